@@ -29,7 +29,7 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	n := &nemesis{cluster: newCluster(t, *previous)}
 	n.binary = build(t)
 	n.awaitReplicated()
-	before := max(1, n.status(0).FeatureLevel) // the first releases name none
+	before := n.status(0).FeatureLevel // the first releases name none
 	install := func(kind, binary string, node int) {
 		time.Sleep(stepLength)
 		n.restart(kind, func() { n.Nodes[node].Command[0] = binary }, node)
@@ -37,13 +37,23 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 	size := small
 	size.Upgrades = true
 	n.judge(size, func() {
-		install("upgrade", n.binary, 0)
-		install("upgrade", n.binary, 1)
-		install("roll back", *previous, 0)
-		n.restart("empty disk", func() { n.swapDisk(1, t.TempDir()) }, 1)
-		install("upgrade", n.binary, 0)
-		n.requireLevels(before, newestLevel, newestLevel, before)
-		install("upgrade", n.binary, 2)
+		if before == newestLevel-1 {
+			install("upgrade", n.binary, 0)
+			install("upgrade", n.binary, 1)
+			install("roll back", *previous, 0)
+			n.restart("empty disk", func() { n.swapDisk(1, t.TempDir()) }, 1)
+			install("upgrade", n.binary, 0)
+			n.requireLevels(before, newestLevel, newestLevel, before)
+			install("upgrade", n.binary, 2)
+		} else {
+			// Only the last release can serve beside this one.
+			time.Sleep(3 * stepLength)
+			n.restart("upgrade", func() {
+				for i := range n.Nodes {
+					n.Nodes[i].Command[0] = n.binary
+				}
+			}, 0, 1, 2)
+		}
 		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 		n.awaitReplicated()
 		n.requireLevels(newestLevel, newestLevel, newestLevel, newestLevel)
@@ -58,7 +68,7 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 func (c *cluster) requireLevels(rules int, builds ...int) {
 	status := c.status(0)
 	for i, node := range status.Nodes {
-		if status.FeatureLevel != rules || node.FeatureLevel != builds[i] || (node.Version != "") != (builds[i] > 1) {
+		if status.FeatureLevel != rules || node.FeatureLevel != builds[i] || node.Version == "" {
 			c.t.Fatalf("want level %d with builds of %v, got %d with %+v", rules, builds, status.FeatureLevel, status.Nodes)
 		}
 	}

@@ -4,8 +4,10 @@ import (
 	"go/ast"
 	"go/parser"
 	"go/token"
+	"go/types"
 	"io/fs"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -115,5 +117,34 @@ func TestFilesStaySmall(t *testing.T) {
 		if s.lines > linesMax {
 			t.Errorf("%s has %d lines; split it by concept", s.path, s.lines)
 		}
+	}
+}
+
+// Code that runs the logs of several feature levels chooses by a model.Rule, whose name says what it chooses.
+// Only the switch, and the formats that are versioned by level, name a level themselves.
+func TestLevelsAreNotComparedRaw(t *testing.T) {
+	switches := []string{"core/model/", "core/fsm/level.go", "core/torrent/shard.go", "backup/file.go"}
+	numbered := func(expression ast.Expr) bool {
+		selector, ok := expression.(*ast.SelectorExpr)
+		return ok && regexp.MustCompile(`^model\.Level\d$`).MatchString(types.ExprString(selector))
+	}
+	for _, s := range sources(t, ".") {
+		if slices.ContainsFunc(switches, func(prefix string) bool { return strings.HasPrefix(s.path, prefix) }) {
+			continue
+		}
+		ast.Inspect(s.file, func(node ast.Node) bool {
+			raw := false
+			switch node := node.(type) {
+			case *ast.BinaryExpr:
+				raw = numbered(node.X) || numbered(node.Y)
+			case *ast.CallExpr:
+				method, ok := node.Fun.(*ast.SelectorExpr)
+				raw = ok && method.Sel.Name == "Has" && slices.ContainsFunc(node.Args, numbered)
+			}
+			if raw {
+				t.Errorf("%s compares feature levels; ask Follows for a rule of core/model/rules.go", s.path)
+			}
+			return true
+		})
 	}
 }

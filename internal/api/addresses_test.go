@@ -84,7 +84,7 @@ func TestAnErasureThatWasCutShortStillErasesTheAddresses(t *testing.T) {
 }
 
 func TestAddressesWaitForLevel4(t *testing.T) {
-	s := site{apitest.StartUnder(t, model.SecondLevelPolicy), t}
+	s := site{apitest.StartUnder(t, model.ThirdLevelPolicy), t}
 	s.want("POST /v1/import", memberLine(1), 200, "")
 	s.want("PUT /v1/members/1/addresses/192.0.2.1", "", 409, "feature level 4")
 	s.wantAddresses(1, api.Addresses{})

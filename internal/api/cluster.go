@@ -52,18 +52,18 @@ var (
 				return NodeList{}, err
 			}
 			return c.changeRoster(roster.AddOnce, roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr})
-		})
+		}, ofRoster)
 	DrainNode = operation("cluster.drain", "POST /v1/cluster/nodes/{id}/drain", ScopeAdmin, "Move a node's replicas to the other nodes.",
 		func(c call, r *NodeRef) (NodeList, error) {
 			return c.changeRoster(roster.DrainOnce, roster.Drain, roster.Node{ID: r.ID})
-		})
+		}, ofRoster)
 	RemoveNode = operation("cluster.remove", "DELETE /v1/cluster/nodes/{id}", ScopeAdmin, "Forget a drained or dead node, once it holds no replicas.",
 		func(c call, r *NodeRef) (NodeList, error) {
 			if err := c.checkHoldsNothing(r.ID); err != nil && !c.repeated() {
 				return NodeList{}, err
 			}
 			return c.changeRoster(roster.RemoveOnce, roster.Remove, roster.Node{ID: r.ID})
-		})
+		}, ofRoster)
 )
 
 // currentStatus is the status once this node has the roster. One that has just started lists only itself.
@@ -108,17 +108,16 @@ func (c call) checkPeerAddr(r *NodeAddress) error {
 	return err
 }
 
-// changeRoster logs the call once the roster has made the change. The second command is for a cluster below level 3.
+// changeRoster logs the call once the roster has made the change. The second command is for a cluster that takes no other
+// writes, since it cannot switch its level until a lost node is removed.
 func (c call) changeRoster(
 	once *fsm.Op[*roster.StateMachine, roster.Change, roster.Plan], unfenced *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], node roster.Node,
 ) (list NodeList, err error) {
 	var plan roster.Plan
 	switch {
-	case c.atLevel3():
+	case c.takesWrites():
 		err = c.delegate(fsm.Roster, func(ticket fsm.Ticket) (err error) {
-			if ticket != 0 { // or it was made below level 3
-				plan, err = once.Call(c.Cluster, fsm.Roster, &roster.Change{Ticket: ticket, Request: node})
-			}
+			plan, err = once.Call(c.Cluster, fsm.Roster, &roster.Change{Ticket: ticket, Request: node})
 			return err
 		})
 	case !c.repeated():

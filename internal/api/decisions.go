@@ -42,11 +42,8 @@ var (
 	Ban = operation("members.ban", "POST /v1/members/{id}/ban", ScopeModerate,
 		"Ban a convicted member or, on your own judgment, a suspect. Its announces are then refused.",
 		func(c call, r *BanDecision) (DecidedMember, error) {
-			switch {
-			case !r.OnJudgment:
+			if !r.OnJudgment {
 				return c.staffDecide(&r.Decision, ledger.StepBan)
-			case !c.atLevel2():
-				return DecidedMember{}, fsm.Refuse(fsm.Conflict, "a suspect can be banned once every node is upgraded")
 			}
 			return c.staffDecide(&r.Decision, ledger.StepBanOnJudgment)
 		})
@@ -82,19 +79,10 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	if err != nil && !c.repeated() {
 		return account, err
 	}
-	step := func(ticket fsm.Ticket) (err error) {
-		if ticket == 0 {
-			account, err = askLedger(c.Service, id, ledger.Decide, &d)
-		} else {
-			account, err = askLedger(c.Service, id, ledger.DecideOnce, &ledger.FencedDecision{Ticket: ticket, Decision: d, Seen: seen})
-		}
+	err = c.delegate(c.Layout.MemberGroup(id), func(ticket fsm.Ticket) (err error) {
+		account, err = askLedger(c.Service, id, ledger.DecideOnce, &ledger.FencedDecision{Ticket: ticket, Decision: d, Seen: seen})
 		return err
-	}
-	if c.atLevel3() {
-		err = c.delegate(c.Layout.MemberGroup(id), step)
-	} else if err = c.note(); err == nil { // without intents, only logging it first leaves none unlogged
-		err = step(0)
-	}
+	})
 	if err != nil {
 		return account, err
 	}
@@ -106,9 +94,6 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 // directory, where announces are refused.
 func (s *Service) copyStanding(act directory.Act, account *ledger.Account) error {
 	c := call{Service: s, act: act}
-	if !s.atLevel2() {
-		return do(c, directory.ChangeMember, &directory.MemberChange{ID: account.Member, Banned: &account.Banned})
-	}
 	return do(c, directory.CopyStanding, &directory.Standing{
 		Member: account.Member, Banned: account.Banned, Referral: account.Referral(), Epoch: s.Cluster.Epoch(), Steps: account.Last.Steps(),
 	})

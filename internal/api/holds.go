@@ -117,9 +117,6 @@ func (h *Hold) release(bytes int64) int64 {
 }
 
 func (b *holdTable) addOutlooks(s *Service, member model.MemberID) (Delay, error) {
-	if !s.atLevel2() {
-		return Delay{}, nil
-	}
 	judgedHeld := byGroup[model.InfoHash]{}
 	for _, row := range b.rows {
 		if row.Recovering > 0 {

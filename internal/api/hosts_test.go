@@ -25,7 +25,7 @@ const (
 
 // poll returns the body with which a process at an address asks for tasks.
 func poll(addr string, status model.HostStatus) string {
-	status.Level, status.Version, status.Addrs = cmp.Or(status.Level, model.Level3), "v2", []netip.Addr{netip.MustParseAddr(addr)}
+	status.Level, status.Version, status.Addrs = cmp.Or(status.Level, model.LevelMax), "v2", []netip.Addr{netip.MustParseAddr(addr)}
 	text, _ := json.Marshal(status)
 	return fmt.Sprintf(`{"witnesses":[{"name":"w","addr":"%s:1"}],"bytes_per_sec":9,"want_time":true,"status":%s}`, addr, text)
 }
@@ -103,7 +103,7 @@ func TestAnOldProcessGetsNoNewKindOfTaskAndYieldsToItsUpgrade(t *testing.T) {
 func TestAProcessFromBeforeToursIsOutdatedAndYieldsOnlyToItsSuccessor(t *testing.T) {
 	s := start(t)
 	token := s.addHost()
-	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a", Level: model.Level2}), 200, "")
+	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a", Level: model.Level3}), 200, "")
 	s.wantProblems("outdated")
 	s.wantAs(token, tasksRoute, poll("198.51.100.2", model.HostStatus{Process: "b"}), 409, leaseIsNotYours)
 	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "c", Replaces: "a"}), 200, "")

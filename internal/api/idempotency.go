@@ -99,7 +99,7 @@ func (c call) recordRefusal(err error) (overruled bool, _ error) {
 	if line, bad := errors.AsType[*trace.Error](err); bad {
 		refusal, refused = &fsm.Refusal{Kind: fsm.Invalid, Message: line.Error()}, true
 	}
-	if !refused || c.key == nil || !c.atLevel2() {
+	if !refused || c.key == nil || !c.takesWrites() {
 		return false, err
 	}
 	_, unrecorded := directory.RecordRefusal.Call(c.Cluster, fsm.Directory, &directory.RefusedAct{ID: c.act.ID, Refusal: *refusal})

@@ -137,15 +137,14 @@ func (in *intake) takeTorrent(line *trace.Line) error {
 	if t.V2Hash != (model.InfoHash{}) {
 		row.V2Hash = new(t.V2Hash)
 	}
-	if t.Snatches > 0 && in.atLevel2() {
+	if t.Snatches > 0 {
 		in.snatches.add(in.Layout.TorrentGroup(t.InfoHash), torrent.SwarmCounts{InfoHash: t.InfoHash, Counts: model.Counts{Snatches: t.Snatches}})
 	}
 	return in.takeName(line, &row.Name)
 }
 
-// takeName passes over a name at level 1, as it would any unknown field.
 func (in *intake) takeName(line *trace.Line, name *string) error {
-	if line.Name == "" || !in.atLevel2() {
+	if line.Name == "" {
 		return nil
 	}
 	if err := in.checkName(&line.Name); err != nil {

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -28,16 +27,13 @@ func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
 }
 
 func (c call) applyImport(in *intake) error {
-	if !c.atLevel3() {
-		return c.importUnfenced(in)
-	}
 	unlisted := c.unlistedBefore()
 	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun)
 	if err := c.catchUpAfter(err); err != nil {
 		return err
 	}
 	if ticket == 0 {
-		return c.importUnfenced(in)
+		return errBegunEarlier
 	}
 	c.unlistSince(unlisted)
 	err = inParts(in.balances, func(group fsm.Group, _ uint64, part []ledger.Balance) error {
@@ -95,67 +91,10 @@ func (s *Service) deleted(hash model.InfoHash) bool {
 	return t.Deleted
 }
 
-// importUnfenced is for an import that began below level 3.
-func (c call) importUnfenced(in *intake) error {
-	if !c.atLevel2() {
-		if err := in.lowerToLevel1(); err != nil {
-			return err
-		}
-	}
-	riders := in.rows.Riders(func(row *directory.TorrentRow) bool { return !in.staysDeleted(row.InfoHash) })
-	steps := func() error {
-		unlisted := c.unlistedBefore()
-		if err := directory.Import(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows); err != nil {
-			return err
-		}
-		if err := scatter(c.Service, directory.NameHybrids, byGroup[directory.Hybrid]{fsm.Directory: riders.Hybrids}); err != nil {
-			return err
-		}
-		if err := c.catchUpAfter(scatter(c.Service, directory.SetNames, byGroup[directory.Name]{fsm.Directory: riders.Names})); err != nil {
-			return err
-		}
-		c.unlistSince(unlisted)
-		if err := scatter(c.Service, ledger.SetBalances, in.balances); err != nil {
-			return err
-		}
-		if err := scatter(c.Service, torrent.ImportSnatches, in.snatches.only(c.servedSnatches)); err != nil {
-			return err
-		}
-		return scatter(c.Service, torrent.ImportPeers, in.peers.only(c.servedPeers))
-	}
-	if len(in.balances)+len(in.peers)+len(in.snatches)+len(riders.Names)+len(riders.Hybrids) == 0 {
-		return steps()
-	}
-	return c.unlessFinished(steps)
-}
-
-// lowerToLevel1 says in the terms of level 1 what can be said in them.
-func (in *intake) lowerToLevel1() error {
-	in.rows.Torrents = slices.DeleteFunc(in.rows.Torrents, func(row directory.TorrentRow) bool { return in.staysDeleted(row.InfoHash) })
-	for i := range in.rows.Torrents {
-		row := &in.rows.Torrents[i]
-		known, _, _ := in.Directory.Torrent(row.InfoHash)
-		row.Freeleech = row.Freeleech || known.Freeleech && !row.Rules.EndFreeleech
-		row.Rules.EndFreeleech, row.Rules.Revive = false, false
-	}
-	if in.rows.HasRules() {
-		return fsm.Refuse(fsm.Conflict, "rules other than freeleech can be imported once every node is upgraded")
-	}
-	return nil
-}
-
 // byGroup is rows sorted by the shard that they are for.
 type byGroup[T any] map[fsm.Group][]T
 
 func (b byGroup[T]) add(group fsm.Group, row T) { b[group] = append(b[group], row) }
-
-func (b byGroup[T]) only(keep func([]T) []T) byGroup[T] {
-	kept := byGroup[T]{}
-	for group, rows := range b {
-		kept[group] = keep(rows)
-	}
-	return kept
-}
 
 // inParts sends each shard its rows, in order, as parts that are numbered from zero.
 func inParts[T any](rows byGroup[T], send func(group fsm.Group, number uint64, part []T) error) error {
@@ -168,12 +107,4 @@ func inParts[T any](rows byGroup[T], send func(group fsm.Group, number uint64, p
 		return None{}, nil
 	})
 	return err
-}
-
-// scatter is inParts for a command that takes the rows alone.
-func scatter[M, T any, List ~[]T](s *Service, op *fsm.Op[M, List, codec.Empty], rows byGroup[T]) error {
-	return inParts(rows, func(group fsm.Group, _ uint64, part []T) error {
-		_, err := op.Call(s.Cluster, group, new(List(part)))
-		return err
-	})
 }

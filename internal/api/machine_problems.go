@@ -46,7 +46,6 @@ func problemsOf(m *directory.WitnessHost, policy *model.Policy, nowMs int64) (pr
 		"Members outside its network cannot dial its private address. Behind a NAT, use --advertise.")
 	note(m.Host.RivalAtMs > 0 && nowMs-m.Host.RivalAtMs <= directory.LeaseMs(policy), "shared_token",
 		"A second process, at %v, uses its token and is kept idle. Give each host a token of its own.", m.Host.RivalAddr)
-	note(policy.Follows(model.ClosedAudits) && !status.Level.Follows(model.ClosedAudits), "outdated", "It runs a release that cannot do closed audits. Upgrade it.")
-	note(policy.Follows(model.StormTours) && status.Level == model.Level2, "outdated", "It runs a release that reaches fewer of a storm's members on a tour. Upgrade it.")
+	note(status.Level < policy.FeatureLevel(), "outdated", "It runs an earlier release, whose audits prove less and convict nobody. Upgrade it.")
 	return problems
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -66,11 +65,8 @@ func (s *Service) labelled(text string) (model.MemberID, bool) {
 
 // checkName refuses a name, if one is given, that could not be set.
 func (s *Service) checkName(name *string) error {
-	switch {
-	case name == nil:
+	if name == nil {
 		return nil
-	case !s.atLevel2():
-		return fsm.Refuse(fsm.Conflict, "name: can be set once every node is upgraded")
 	}
 	return directory.CheckText("name", *name, 0, directory.SiteNameBytesMax)
 }

@@ -35,8 +35,10 @@ type spec struct {
 	or Scope
 	// offline operations answer from this node alone, also without a quorum.
 	offline bool
-	eager   bool
-	room    roomKind
+	// ofRoster operations change the nodes, which must be possible at any feature level.
+	ofRoster bool
+	eager    bool
+	room     roomKind
 	// slow operations can take a node minutes, so a client waits for them.
 	slow         bool
 	bodyBytesMax int64
@@ -49,6 +51,8 @@ func offline(s *spec) { s.offline, s.room = true, noRoom }
 func orScope(scope Scope) option {
 	return func(s *spec) { s.or, s.Access = scope, fmt.Sprintf("Needs the scope %s or %s.", s.needs, scope) }
 }
+
+func ofRoster(s *spec) { s.ofRoster = true }
 
 func slow(s *spec) { s.slow = true }
 
@@ -115,6 +119,9 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 			return response, err
 		}
 		return op.run(c, request)
+	}
+	if !op.offline && !op.ofRoster && !c.takesWrites() {
+		return response, errSwitching
 	}
 	message, err := op.Describe(request)
 	if err != nil {

@@ -26,11 +26,7 @@ var TorrentPeers = operation("torrents.peers", "GET /v1/torrents/{info_hash}/pee
 	})
 
 func (c call) peers(groups []fsm.Group, first torrent.PeerListing) (PeerList, error) {
-	read := c.readPeersByOffset
-	if c.atLevel3() {
-		read = c.readPeers
-	}
-	parts, err := each(groups, func(group fsm.Group) ([]torrent.Peer, error) { return read(group, first) })
+	parts, err := each(groups, func(group fsm.Group) ([]torrent.Peer, error) { return c.readPeers(group, first) })
 	if err != nil {
 		return PeerList{}, err
 	}
@@ -59,23 +55,6 @@ func (c call) readPeers(shard fsm.Group, listing torrent.PeerListing) (peers []t
 			return nil, err
 		}
 		listing = *page.Next
-	}
-}
-
-// readPeersByOffset is all that shards know below level 3. Offsets shift as peers leave, so its pages overlap.
-func (c call) readPeersByOffset(shard fsm.Group, listing torrent.PeerListing) (peers []torrent.Peer, _ error) {
-	request := torrent.PeersRequest{Member: listing.Member}
-	if listing.Member == 0 {
-		request.InfoHash = &listing.InfoHash
-	}
-	for ; ; request.Offset += torrent.PeersPageMax * 9 / 10 {
-		page, err := torrent.Peers.Call(c.Cluster, shard, &request)
-		if peers = append(peers, page.Peers...); err != nil || !page.More {
-			return peers, err
-		}
-		if err := c.enter(bulkRoom); err != nil {
-			return nil, err
-		}
 	}
 }
 

@@ -49,9 +49,6 @@ var RecordedWindows = operation("recorded.windows", "GET /v1/recorded/windows/{s
 
 // readRecorded returns an encoded torrent.RecordedPage. A storm's last window is too large for one reply between nodes.
 func (c call) readRecorded(shard fsm.Group, request *torrent.RecordedRequest) ([]byte, error) {
-	if !c.atLevel3() {
-		return c.passOn(shard, torrent.Recorded.Encode(request))
-	}
 	return torrent.ReadRecorded(c.Cluster, shard, request, func() error { return c.enter(bulkRoom) })
 }
 

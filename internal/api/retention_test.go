@@ -15,7 +15,7 @@ import (
 )
 
 func TestAReplayCountsExpiredWindowsAsNoDifference(t *testing.T) {
-	for _, founding := range []func(windowMs, intervalMs int64) model.Policy{model.SecondLevelPolicy, model.DefaultPolicy} {
+	for _, founding := range []func(windowMs, intervalMs int64) model.Policy{model.SecondLevelPolicy, model.ThirdLevelPolicy, model.DefaultPolicy} {
 		community, _ := apitest.StartAfterUnder(t, founding, "ordinary", simulate.MembersMin, 4*apitest.IntervalMs)
 		s := site{community, t}
 		replays := func() (all, members api.Replay) {
@@ -33,13 +33,20 @@ func TestAReplayCountsExpiredWindowsAsNoDifference(t *testing.T) {
 		if _, err := s.Engine.Finish(); err != nil {
 			t.Fatal(err)
 		}
+		err := s.Service.RaiseLevel(model.LevelMax)
+		for _, shard := range backtest.Layout.TorrentGroups() {
+			err = errors.Join(err, pipeline.SetPolicy(s.Engine.Caller(), shard, new(s.Engine.Directory().Policy())))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
 		all, members := replays()
 		if members.Windows == 0 || all.Expired+members.Expired > 0 {
 			t.Fatalf("at first the replays give %+v and %+v", all, members)
 		}
 
 		call(s, api.ChangePolicy, api.PolicyChange{InputsKeptMs: new(int64(model.DayMs))})
-		err := s.Engine.Advance(s.Engine.NowMs() + 3*model.DayMs)
+		err = s.Engine.Advance(s.Engine.NowMs() + 3*model.DayMs)
 		for _, shard := range backtest.Layout.TorrentGroups() {
 			err = errors.Join(err, pipeline.SetPolicy(s.Engine.Caller(), shard, new(s.Engine.Directory().Policy())))
 			for range 100 { // each deletes one day, and the last releases came weeks after the claims

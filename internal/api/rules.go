@@ -161,9 +161,6 @@ func (c call) pause(paused bool) error {
 // tellLedgers gives the member shards the policy at once, where it would wait for their housekeeping.
 // One that is down gets it ahead of its next batch.
 func (s *Service) tellLedgers() error {
-	_, delay, err := callServing(s, s.Layout.MemberGroups(), ledger.SetPolicy, new(s.Directory.Policy()))
-	if err == nil && !s.atLevel3() {
-		return delay.failure() // the next batch may come from a node of the earlier release
-	}
+	_, _, err := callServing(s, s.Layout.MemberGroups(), ledger.SetPolicy, new(s.Directory.Policy()))
 	return err
 }

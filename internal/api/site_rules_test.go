@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/torrentfile"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
@@ -93,7 +94,7 @@ func (c directoryOnly) Propose(group fsm.Group, command []byte) ([]byte, error) 
 	return c.twins.Propose(group, command)
 }
 
-func TestBelowLevel2AnImportDropsNoRuleSilently(t *testing.T) {
+func TestAClusterOfAnEarlierReleaseTakesNoWriteBeforeItsSwitch(t *testing.T) {
 	twins := fsmtest.New(func(archive fsm.Archive) fsm.StateMachine {
 		return directory.New(model.FirstLevelPolicy(60_000, 60_000), archive)
 	})
@@ -103,13 +104,13 @@ func TestBelowLevel2AnImportDropsNoRuleSilently(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, c := range []struct {
-		fields             string
-		refused, freeleech bool
-	}{{`,"freeleech":true`, false, true}, {"", false, true}, {`,"freeleech":false,"neutral":true`, true, true}, {`,"freeleech":false`, false, false}} {
-		_, err := api.Import.Run(service, operator, &api.Lines{Body: []byte(torrentLineWith(c.fields))})
-		if got, _, _ := local.Torrent(hash); (err != nil) != c.refused || got.Freeleech != c.freeleech {
-			t.Errorf("%s: got %+v, %v", c.fields, got, err)
+	for _, switched := range []bool{false, true} {
+		_, err := api.Import.Run(service, operator, &api.Lines{Body: []byte(torrentLineWith(""))})
+		if _, _, unknown := local.Torrent(hash); errors.Is(err, fsm.ErrUnavailable) == switched || (unknown == nil) != switched {
+			t.Errorf("switched is %t: the import gave %v, and the lookup %v", switched, err, unknown)
+		}
+		if err := directory.RaiseTo(model.LevelMax).Do(twins, directory.Act{}, &codec.Empty{}); err != nil {
+			t.Fatal(err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -15,14 +16,21 @@ import (
 )
 
 // A node can stop between any two steps of a write, and go on at any later time. So no step
-// may rest on what the node saw before it. From feature level 3 on:
+// may rest on what the node saw before it.
 //
 //   - What a write does in the directory is one command, which knows the act's id (do, doWith).
 //   - Its steps in other groups carry the ticket of that command, and fsm.Fence lets each
 //     through once, and never over a later write's (delegate, and the import).
 //   - Every attempt sends every step, and answers 200 only when all have been taken.
 
-func (s *Service) atLevel3() bool { return new(s.Directory.Policy()).Follows(model.FencedWrites) }
+// errSwitching answers a write to a cluster of an earlier release, whose rules lack those steps.
+var errSwitching = fmt.Errorf("%w: the cluster takes writes once it has switched to feature level %d. "+
+	"Start every node on this release, or remove one that is lost", fsm.ErrUnavailable, model.LevelMax)
+
+// errBegunEarlier answers a repeat of a write that has no ticket.
+var errBegunEarlier = fsm.Refuse(fsm.Conflict, "this request was begun before the upgrade. Check its effect, and send it under a new key if need be")
+
+func (s *Service) takesWrites() bool { return new(s.Directory.Policy()).Follows(model.FencedWrites) }
 
 // do makes a change in the directory and logs the call. When it returns, this
 // node's copy shows the change.
@@ -33,21 +41,8 @@ func do[T any, P codec.Pointer[T]](c call, action directory.Action[T, P], change
 
 // doWith is do with riders.
 func doWith[T any, P codec.Pointer[T]](c call, action directory.Carrier[T, P], change *T, riders *directory.Riders) error {
-	if c.atLevel3() {
-		defer c.unlistSince(c.unlistedBefore())
-		return c.catchUpAfter(action.DoWith(c.Cluster, c.act, change, riders))
-	}
-	repeated := c.repeated()
-	if err := do(c, action.Action, change); err != nil || len(riders.Names)+len(riders.Notes) == 0 {
-		return err
-	}
-	for _, name := range riders.Names {
-		if err := c.setNameUnfenced(name, repeated); err != nil {
-			return err
-		}
-	}
-	_, err := each(riders.Notes, func(note directory.Act) (None, error) { return None{}, call{Service: c.Service, act: note}.note() })
-	return c.catchUpAfter(err)
+	defer c.unlistSince(c.unlistedBefore())
+	return c.catchUpAfter(action.DoWith(c.Cluster, c.act, change, riders))
 }
 
 // catchUpAfter makes this node's copy show a change that did not fail.
@@ -67,6 +62,9 @@ func (c call) delegate(group fsm.Group, step func(fsm.Ticket) error) error {
 	ticket, err := directory.Begin.Call(c.Cluster, fsm.Directory, &directory.Intent{Group: group, Act: c.act})
 	if err != nil {
 		return err
+	}
+	if ticket == 0 {
+		return errBegunEarlier
 	}
 	err = step(ticket)
 	if _, refused := errors.AsType[*fsm.Refusal](err); err != nil && !refused {
@@ -99,25 +97,4 @@ func (s *Service) concludeIntents() error {
 		return None{}, err
 	})
 	return err
-}
-
-// unlessFinished is for a cluster below level 3, whose later steps know no ticket. Their end is
-// noted as an act of its own, so that an attempt which starts after it repeats none of them.
-func (c call) unlessFinished(steps func() error) error {
-	if c.key == nil {
-		return steps()
-	}
-	end := c.end()
-	if end.repeated() {
-		return nil
-	}
-	if err := steps(); err != nil {
-		return err
-	}
-	return end.note()
-}
-
-func (c call) end() call {
-	c.act.ID, c.act.Action = ^c.act.ID, c.act.Action+".finished"
-	return c
 }

@@ -66,7 +66,7 @@ var GetSwarm = operation("torrents.swarm", "GET /v1/torrents/{info_hash}/swarm",
 			return swarm, err
 		}
 		swarm.From = r.From
-		if r.Latest && c.atLevel2() {
+		if r.Latest {
 			if swarm.From, err = c.latestWindowsFrom(r.InfoHash); err != nil {
 				return swarm, err
 			}

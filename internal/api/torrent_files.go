@@ -49,7 +49,7 @@ func (c call) storeFile(r *TorrentUpload, file directory.File) error {
 
 func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 	known, _, unknown := c.Directory.Torrent(r.InfoHash)
-	if known.HasPieces() && !known.Deleted && c.atLevel3() {
+	if known.HasPieces() && !known.Deleted {
 		var err error
 		if file.Missing, err = directory.FileIsMissing(c.Cluster, r.InfoHash); err != nil {
 			return err
@@ -65,11 +65,8 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 		return directory.ErrDeleted
 	case known.HasPieces() && !file.Missing:
 		return c.noteIfKeyed() // a repeat would put the whole file through the log again
-	case c.atLevel2():
-		file.KeepDeleted = r.KeepDeleted
-	default:
-		file.Privacy = directory.PrivacyUnknown
 	}
+	file.KeepDeleted = r.KeepDeleted
 	return c.catchUpAfter(directory.PutFile.Do(c.Cluster, c.act, &file))
 }
 
@@ -78,14 +75,12 @@ func (s *Service) readFile(hash model.InfoHash) ([]byte, error) {
 	return directory.ReadFile(s.Cluster, new(s.Directory.Policy()).FeatureLevel(), hash)
 }
 
-func (s *Service) atLevel2() bool { return new(s.Directory.Policy()).Follows(model.FilesInParts) }
-
 // privacyFilesMax is how many files one command reports on.
 const privacyFilesMax = 500
 
 // ReadStoredPrivacy records the private flag of the files that were stored below level 2.
 func (s *Service) ReadStoredPrivacy(ctx context.Context) error {
-	for s.atLevel2() && ctx.Err() == nil {
+	for s.takesWrites() && ctx.Err() == nil {
 		hashes := s.Directory.FilesOfUnknownPrivacy(privacyFilesMax)
 		if len(hashes) == 0 {
 			break

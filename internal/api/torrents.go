@@ -116,17 +116,8 @@ type TorrentDeletion struct {
 var DeleteTorrent = operation("torrents.delete", "DELETE /v1/torrents/{info_hash}", ScopeManage,
 	"Unregister a torrent. Claims already made still get their verdicts.",
 	func(c call, r *TorrentDeletion) (Done, error) {
-		shard, queued := c.Layout.TorrentGroup(r.InfoHash), c.atLevel3()
 		if err := c.catchUpAfter(directory.DeleteTorrent.Do(c.Cluster, c.act, &directory.Deletion{InfoHash: r.InfoHash, Reason: r.Reason})); err != nil {
 			return done(err)
 		}
-		if queued {
-			return done(c.unlist(shard))
-		}
-		// A late attempt must leave the swarm of a second upload alone.
-		if !c.deleted(r.InfoHash) {
-			return done(nil)
-		}
-		_, err := torrent.DeleteTorrent.Call(c.Cluster, shard, &r.InfoHash)
-		return done(err)
+		return done(c.unlist(c.Layout.TorrentGroup(r.InfoHash)))
 	})

@@ -117,7 +117,7 @@ func (s *Service) unasked(action, target, detail string) call {
 // countEarlierConvictions tells the directory of the last day's convictions that were made below level 3.
 func (s *Service) countEarlierConvictions(flagged []ledger.Account) error {
 	recent := s.Directory.Unpermitted(pipeline.RecentConvictions(flagged, s.NowMs()))
-	if len(recent) == 0 || !s.atLevel3() {
+	if len(recent) == 0 || !s.takesWrites() {
 		return nil
 	}
 	_, err := directory.CountConvictions.Call(s.Cluster, fsm.Directory, &recent)

@@ -66,7 +66,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	e.restores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	e.captures = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))
-	if err := store.RaiseLevel(cmp.Or(n.config.FoundingLevel, model.LevelMax)); err != nil {
+	if err := store.RaiseLevel(max(model.LevelMin, cmp.Or(n.config.FoundingLevel, model.LevelMax))); err != nil {
 		e.stop(err)
 		return nil, err
 	}

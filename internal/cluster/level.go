@@ -16,6 +16,7 @@ import (
 // raises its own if its build allows. So nothing of a level reaches a disk that an
 // older build would open, and such a build cannot join. The roster's leader is the
 // first to raise its level, once every node in the roster runs a build that has it.
+// A store below model.LevelMin is raised to that when it is opened.
 
 // levelCheckEvery is how often the roster's leader looks whether all nodes are upgraded.
 const levelCheckEvery = 500 * time.Millisecond

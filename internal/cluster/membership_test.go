@@ -157,7 +157,7 @@ func TestTheLevelRisesOnlyWhenEveryNodeInTheRosterHasIt(t *testing.T) {
 	r.await("a roster", func() bool { return r.node(0).Barrier(fsm.Roster) == nil })
 	time.Sleep(3 * levelCheckEvery)
 	for i := range 3 {
-		if level := r.node(i).Level(); level != model.Level1 {
+		if level := r.node(i).Level(); level != model.LevelMin {
 			t.Fatalf("node %d is at level %d while node 4 is unknown", i+1, level)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // transferWith runs this node's side of a transfer that it opens.
@@ -18,7 +17,6 @@ func (e *engine) transferWith(to roster.NodeID, request transfer.Request, run fu
 		return err
 	}
 	defer stream.Close()
-	request.Level1 = !e.store.Level().Follows(model.CompressedSnapshots)
 	conn, err := transfer.Open(stream, request)
 	if err != nil {
 		return err

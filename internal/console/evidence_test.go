@@ -1,6 +1,7 @@
 package console_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -11,20 +12,27 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
 // startWithEarlierConviction has member 1 convicted and banned at level 2, by audits that level 3 does not accept.
 func startWithEarlierConviction(t *testing.T) (browser, *apitest.Site, api.Member) {
-	b, site := signInTo(t, apitest.StartUnder(t, model.SecondLevelPolicy), 1)
+	site := apitest.StartUnder(t, model.SecondLevelPolicy)
+	caller := site.Engine.Caller()
+	if err := directory.Import(caller, directory.Act{}, &directory.Rows{Members: []directory.MemberRow{{ID: 1, Passkey: model.Passkey{1}}}}); err != nil {
+		t.Fatal(err)
+	}
 	site.ClaimUnbacked(t, 1, 10)
 	site.InflateUndialled(t, 1, 1)
 	site.InflateUndialled(t, 1, 2)
-	b.want(b.open("/console/decide", b.form("/console/members/1", "ban")), 200, "The ban is confirmed")
-	if err := directory.RaiseTo(model.Level3).Do(site.Engine.Caller(), directory.Act{}, &codec.Empty{}); err != nil {
+	_, err := ledger.Decide.Call(caller, backtest.Layout.MemberGroup(1), &ledger.Decision{ID: 1, Member: 1, Kind: ledger.StepBan, Actor: "staff", Reason: "Why"})
+	if err := errors.Join(err, directory.RaiseTo(model.Level3).Do(caller, directory.Act{}, &codec.Empty{})); err != nil {
 		t.Fatal(err)
 	}
+	b, _ := signInTo(t, site, 1)
 	site.VoidRevoked(t)
 	member := apitest.Call(t, site, api.GetMember, api.MemberRef{ID: 1})
 	if !member.HasEarlierConviction() || !member.Banned || member.Forfeited == 0 {

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
@@ -158,7 +159,7 @@ func (p *process) open() (err error) {
 	if p.store, err = open(); err != nil {
 		return err
 	}
-	return p.store.RaiseLevel(p.world.policy.FeatureLevel())
+	return p.store.RaiseLevel(max(model.LevelMin, p.world.policy.FeatureLevel()))
 }
 
 func (p *process) history(group fsm.Group) *archive.Group {

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -89,7 +88,6 @@ func (p *process) transferWith(t *task, to roster.NodeID, request transfer.Reque
 		back.closed = true
 	})
 	defer func() { there.closed = true }()
-	request.Level1 = !p.store.Level().Follows(model.CompressedSnapshots)
 	conn, err := transfer.Open(&stream{t, p, link{to, p.id}, back, there, delayMax}, request)
 	if err != nil {
 		return err

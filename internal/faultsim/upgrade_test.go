@@ -8,9 +8,8 @@ import (
 )
 
 // A quarter of TestSeeds' runs go from level 1 to the newest. These are as many for each other switch.
-// A cluster stops at level 2 if one of its nodes runs the release of that level.
 func TestSeedsThroughEachSwitchOfLevel(t *testing.T) {
-	for _, upgrades := range []levelSwitch{{model.Level1, model.Level2}, {model.Level2, model.Level3}, {model.Level3, model.Level4}} {
+	for _, upgrades := range []levelSwitch{{model.Level2, model.Level4}, {model.Level3, model.Level4}} {
 		for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/4); seed++ {
 			t.Run(fmt.Sprintf("from %d to %d, seed %d", upgrades.from, upgrades.to, seed), func(t *testing.T) {
 				t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -45,12 +46,16 @@ func (c *Cluster) checkReplicated(ctx context.Context, node Node) error {
 	var status struct {
 		FullyReplicated bool              `json:"fully_replicated"`
 		Nodes           []json.RawMessage `json:"nodes"`
+		Level           model.Level       `json:"feature_level"`
 	}
 	if err := get(ctx, node.APIURL, "/v1/cluster", c.Token, &status); err != nil {
 		return err
 	}
 	if !status.FullyReplicated || len(status.Nodes) < len(c.Nodes) {
 		return fmt.Errorf("%s: the cluster is not yet fully replicated", node.APIURL)
+	}
+	if status.Level < model.LevelMin {
+		return fmt.Errorf("%s: the cluster has not yet switched its feature level", node.APIURL)
 	}
 	return get(ctx, node.APIURL, "/readyz", "", nil)
 }

@@ -133,8 +133,8 @@ func (n *node) report(group fsm.Group, step string, err error) {
 // The shards follow when they are sent the policy.
 func (n *node) raiseLevel() error {
 	level := n.cluster.Level()
-	if policy := n.directory.Policy(); policy.Has(level) {
-		return nil
+	if policy := n.directory.Policy(); policy.Has(level) || !policy.Has(model.LevelMin) && level < model.LevelMax {
+		return nil // an earlier cluster skips the levels between, whose conversions had faults
 	}
 	return n.service.RaiseLevel(level)
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // SnapshotBytesMax bounds one group's snapshot. At tenfold size a torrent
@@ -65,12 +64,8 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 	if err := s.Archive.Flush(); err != nil {
 		return err
 	}
-	write := disk.WritePacked
-	if s.Level().Follows(model.CompressedSnapshots) {
-		write = disk.WriteQuick
-	}
 	defer s.noteSnapshot(group, index)
-	return write(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
+	return disk.WriteQuick(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
 		if err := disk.WriteRecord(w, codec.Encode(&header)); err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +20,7 @@ const (
 	// writeBackBytes is how much a large write leaves dirty at once. A big
 	// backlog would hold up the Raft log's syncs on the same device.
 	writeBackBytes = 1 << 20
+	copyBytesMax   = 256 << 10
 	windowBytes    = 1 << 20 // bounds the memory of compressing and expanding
 )
 
@@ -31,7 +33,7 @@ func Replace(fs vfs.FS, path string, write func(io.Writer) error) error {
 		return err
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeBackBytes})
-	if err = write(file); err == nil {
+	if err = write(&copyingWriter{file: file}); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -42,6 +44,23 @@ func Replace(fs vfs.FS, path string, write func(io.Writer) error) error {
 		return err
 	}
 	return SyncDir(fs, fs.PathDir(path))
+}
+
+// copyingWriter makes an io.Writer of a vfs.File, which may modify what it is given.
+type copyingWriter struct {
+	file   vfs.File
+	copied []byte
+}
+
+func (w *copyingWriter) Write(p []byte) (written int, _ error) {
+	for part := range slices.Chunk(p, copyBytesMax) {
+		w.copied = append(w.copied[:0], part...)
+		n, err := w.file.Write(w.copied)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
 }
 
 // MakeDir durably makes a private directory, if it is missing.

@@ -62,7 +62,7 @@ func (r *replica) maybeProposeChecksum() {
 	if len(r.group.comparison.differing) > 0 {
 		period = max(period/recheckDivisor, shortestRecheck)
 	}
-	if !h.atLevel2() || h.awake-r.checks.loggedAt < period {
+	if h.awake-r.checks.loggedAt < period {
 		return
 	}
 	atMs, _ := h.trustedClock()

@@ -11,11 +11,8 @@ func (h *Host) Distance() (farthest time.Duration) {
 }
 
 // NearestTrip returns the shortest among the links' latest round trips. A probe that is still
-// unanswered counts with its wait so far. At feature level 1 there are no probes, and it is zero.
+// unanswered counts with its wait so far.
 func (h *Host) NearestTrip() (nearest time.Duration) {
-	if !h.atLevel2() {
-		return 0
-	}
 	for i, p := range h.peers {
 		if trip := max(p.meter.latest, h.now.Elapsed-p.meter.answeredAt-h.probeInterval()); i == 0 || trip < nearest {
 			nearest = trip

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A command may have a time after which it must not take its place in a log. A pause or a cut
@@ -38,7 +37,7 @@ func (h *Host) expired(b *batch) bool { return h.now.Elapsed > b.expiresAt }
 
 // sendRequest sends an attempt at b to another node that leads its group.
 func (h *Host) sendRequest(b *batch, out *request) {
-	if b.expiresAt == Never || !h.config.Level.Follows(model.ExpiringRequests) {
+	if b.expiresAt == Never {
 		h.addToFrame(b.group.route.leader, out)
 		return
 	}

@@ -74,7 +74,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 // startsLate reports whether another voter would keep its first callers waiting.
 func (r *replica) startsLate(node roster.NodeID) bool {
 	p := r.host.peer(node)
-	return r.host.atLevel2() && (!r.host.prompt(p) || slices.Contains(p.nodeHeartbeat.info.AppliesLate, r.group.name))
+	return !r.host.prompt(p) || slices.Contains(p.nodeHeartbeat.info.AppliesLate, r.group.name)
 }
 
 // firstChoice returns the node that the roster prefers as leader, or zero.
@@ -96,10 +96,7 @@ func (r *replica) standsIn() bool {
 // link to a node that is well is a gain, or leaders would follow whoever last heard a choked one.
 func (h *Host) compareLinks(node roster.NodeID) int {
 	theirs, ours := h.nodeHeartbeatOf(node), h.nodeHeartbeats.last.Links
-	gained := theirs.Links - ours
-	if h.atLevel2() {
-		gained = min(gained, theirs.info.PromptLinks-h.nodeHeartbeats.last.wellLinks)
-	}
+	gained := min(theirs.Links-ours, theirs.info.PromptLinks-h.nodeHeartbeats.last.wellLinks)
 	return max(ours-theirs.Links, 0) - max(gained, 0)
 }
 

@@ -9,9 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// nodeInfo follows each node heartbeat, and holds what a node of feature level 1 does not
-// know of. Such a node drops a frame from the first unknown item on, so this one
-// ends its frame. The zero nodeInfo stands for a node that sends none.
+// nodeInfo follows each node heartbeat, and holds the part of it that a later build can extend.
 type nodeInfo struct {
 	// Sequence is that of the node heartbeat which it follows.
 	Sequence uint64
@@ -127,5 +125,3 @@ func (p *peer) receiveInfo(in *nodeInfo) {
 // SetLevel raises the feature level that the Host acts on. By then its Network must
 // reach no node whose data directory has a lower one. See Config.Level.
 func (h *Host) SetLevel(level model.Level) { h.config.Level = max(h.config.Level, level) }
-
-func (h *Host) atLevel2() bool { return h.config.Level.Follows(model.NodeHealth) }

@@ -28,7 +28,6 @@ type peer struct {
 	// clockBaseMs is its wall clock less this node's elapsed time. A jump of this
 	// node's own wall clock shows against it at once.
 	clockBaseMs int64
-	clockReadAt time.Duration
 	// frameUnixMs is its wall clock when it began the frame that is being read.
 	frameUnixMs   int64
 	throttle      throttle
@@ -74,14 +73,12 @@ func (h *Host) hear(p *peer, head *header) {
 }
 
 // readClock takes the time from a frame. One that was delayed looks like a clock that went
-// back, so only an echo can show that: see receiveProbe. At feature level 1 there are none,
-// and it is believed once no frame has said otherwise for a while.
+// back, so only an echo can show that: see receiveProbe.
 func (h *Host) readClock(p *peer, unixMs int64, first bool) {
 	p.frameUnixMs = unixMs
 	baseMs := unixMs - h.now.Elapsed.Milliseconds()
-	credible := baseMs > p.clockBaseMs-clockToleranceMs/4 || h.awake-p.clockReadAt > leaderSilenceMax
-	if first || baseMs > p.clockBaseMs || credible && !h.atLevel2() {
-		p.clockBaseMs, p.clockReadAt = baseMs, h.awake
+	if first || baseMs > p.clockBaseMs {
+		p.clockBaseMs = baseMs
 	}
 }
 

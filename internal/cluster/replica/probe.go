@@ -79,7 +79,7 @@ func (h *Host) probeInterval() time.Duration {
 }
 
 func (h *Host) sendProbes() {
-	if !h.atLevel2() || h.now.Elapsed < h.health.probeAt {
+	if h.now.Elapsed < h.health.probeAt {
 		return
 	}
 	h.health.probeAt = h.now.Elapsed + h.probeInterval()

@@ -136,7 +136,6 @@ func (h *Host) tickReadiness() {
 	if h.Ready() {
 		r.graceUntil = h.awake + readyGrace
 	}
-	// A node of level 1 does not say, and is in service whenever it can be.
 	relieved := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.nodeHeartbeat.info.OutOfService })
 	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
 		r.caughtUp, h.nodeHeartbeats.urgent = h.Ready(), h.nodeHeartbeats.urgent || h.Ready()

@@ -109,7 +109,7 @@ func (r *replica) maybePromote() bool {
 	if learner == 0 || len(voters) > roster.Voters {
 		return false
 	}
-	if len(voters) < roster.Voters || !r.host.atLevel2() {
+	if len(voters) < roster.Voters {
 		return r.changeMembers(raftpb.ConfChangeAddNode, learner, learnersPromoted)
 	}
 	spare := r.spareVoter(append(slices.Clone(voters), learner))
@@ -164,7 +164,7 @@ func (r *replica) maybeAddLearner() bool {
 
 // maybePinStore tells the roster, on its leader, which data directory a node runs on.
 func (h *Host) maybePinStore() {
-	if h.awake < h.markAt || !h.atLevel2() || !h.Leads(fsm.Roster) {
+	if h.awake < h.markAt || !h.Leads(fsm.Roster) {
 		return
 	}
 	for _, node := range h.plan.Nodes {

@@ -6,8 +6,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
-// At feature level 1 there is no joint consensus. A new replica becomes a fourth
-// voter, and the old one is then removed.
+// Feature level 1 had no joint consensus. A new replica became a fourth voter,
+// so a data directory of that level can hold a group with one too many.
 
 // maybeRemoveVoter drops a voter too many, if a majority of the rest keeps up.
 // A leader that has to go hands over first, and the next one removes it.

@@ -254,7 +254,7 @@ func (h *Host) tickRequests() {
 // Links keep order, so the echo of a later probe shows how far they have come.
 func (h *Host) silentOn(b *batch) bool {
 	heardUntil := h.now.Elapsed
-	if leader := b.group.route.leader; leader != 0 && leader != h.config.Self && h.atLevel2() {
+	if leader := b.group.route.leader; leader != 0 && leader != h.config.Self {
 		heardUntil = h.peer(leader).meter.answeredAt
 	}
 	return heardUntil-b.sentAt >= resendAfter

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // SetDiskSpace gives the figures that every node's Status shows for this one.
@@ -81,7 +80,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	status := NodeStatus{Node: node, Reachable: h.reachable(node.ID), Sickness: h.sicknessOf(node.ID)}
 	nodeHeartbeat := h.nodeHeartbeatOf(node.ID)
 	if nodeHeartbeat.Sequence > 0 {
-		status.Version, status.Level = nodeHeartbeat.info.Version, max(nodeHeartbeat.info.Level, model.Level1)
+		status.Version, status.Level = nodeHeartbeat.info.Version, nodeHeartbeat.info.Level
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space

@@ -61,8 +61,7 @@ type Status struct {
 type NodeStatus struct {
 	roster.Node
 	Reachable bool `json:"reachable"`
-	// Version and Level are those of its build, when it was last heard. A build of
-	// level 1 does not tell its version, and Level is zero for a node not heard yet.
+	// Version and Level are those of its build, when it was last heard. Level is zero for a node not heard yet.
 	Version string      `json:"version"`
 	Level   model.Level `json:"feature_level"`
 	// Refused is set while a process that claims to be this node is being turned away.

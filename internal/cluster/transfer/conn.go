@@ -5,9 +5,6 @@
 // chunks, ended by a status that says whether the sender succeeded, and if not, why.
 // A stream that ends without one has broken off. No failure of a stream is ever
 // taken for damage to a disk.
-//
-// Nodes of feature level 1 know neither chunks nor statuses. With them a failure shows
-// only as contents that lack their closing record or checksum, which are always required.
 package transfer
 
 import (
@@ -51,8 +48,6 @@ const (
 
 // Request opens a transfer.
 type Request struct {
-	// Level1 leaves chunks and statuses out, for a peer that may not know them.
-	Level1  bool
 	Purpose Purpose
 	Group   fsm.Group
 	Index   uint64
@@ -61,12 +56,7 @@ type Request struct {
 
 // Code implements codec.Value.
 func (r *Request) Code(c *codec.Coder) {
-	const newest = 2
-	version := uint8(newest)
-	if r.Level1 {
-		version = 1
-	}
-	r.Level1 = codec.VersionUpTo(c, "stream", version, newest) == 1
+	codec.Version(c, "stream", 2)
 	codec.Uint(c, &r.Purpose)
 	codec.Uint(c, &r.Group)
 	codec.Uint(c, &r.Index)
@@ -82,7 +72,6 @@ type Stream interface {
 // Conn is one end of a transfer. Read returns io.EOF only once the other end has succeeded.
 type Conn struct {
 	stream Stream
-	level1 bool
 
 	in, unread, out []byte
 	status          error // of the other end, once it is known
@@ -90,7 +79,7 @@ type Conn struct {
 
 // Open sends a request.
 func Open(stream Stream, request Request) (*Conn, error) {
-	return &Conn{stream: stream, level1: request.Level1}, disk.WriteRecord(stream, codec.Encode(&request))
+	return &Conn{stream: stream}, disk.WriteRecord(stream, codec.Encode(&request))
 }
 
 // Serve reads a request, lets answer serve it, and sends the outcome as the status.
@@ -99,7 +88,7 @@ func Serve(stream Stream, answer func(*Request, *Conn) error) error {
 	if err := ReadValue(stream, &request); err != nil {
 		return err
 	}
-	c := &Conn{stream: stream, level1: request.Level1}
+	c := &Conn{stream: stream}
 	if err := c.end(answer(&request, c)); err != nil {
 		return fmt.Errorf("%v: %w", request.Group, err)
 	}
@@ -116,9 +105,6 @@ func ReadValue(r io.Reader, value codec.Value) error {
 }
 
 func (c *Conn) Write(p []byte) (written int, _ error) {
-	if c.level1 {
-		return c.stream.Write(p)
-	}
 	for data := range slices.Chunk(p, chunkBytesMax) {
 		if err := c.writeChunk(chunkData, data); err != nil {
 			return written, err
@@ -135,12 +121,7 @@ func (c *Conn) writeChunk(kind byte, data []byte) error {
 
 // end sends this side's status, and returns its outcome or else the failure to send that.
 func (c *Conn) end(outcome error) error {
-	switch {
-	case c.level1 && outcome != nil:
-		return outcome
-	case c.level1:
-		return c.stream.CloseWrite()
-	case outcome == nil:
+	if outcome == nil {
 		return c.writeChunk(chunkSucceeded, nil)
 	}
 	reason := []byte(outcome.Error())
@@ -148,9 +129,6 @@ func (c *Conn) end(outcome error) error {
 }
 
 func (c *Conn) Read(p []byte) (int, error) {
-	if c.level1 {
-		return c.stream.Read(p)
-	}
 	for len(c.unread) == 0 {
 		if c.status != nil {
 			return 0, c.status

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
 type stream struct {
@@ -54,15 +53,5 @@ func TestAFailureReachesTheOtherEndAndIsNoDamageThere(t *testing.T) {
 	_, err := read(answer(t, Request{Purpose: History}, disk.Damaged("block 7")))
 	if err == nil || !strings.Contains(err.Error(), "block 7") || errors.Is(err, disk.ErrDamaged) {
 		t.Fatalf("got %v", err)
-	}
-}
-
-func TestLevel1StreamsKeepTheirFormat(t *testing.T) {
-	request := Request{Level1: true, Purpose: History, Group: 1, Index: 5}
-	if got := codec.Encode(&request); !bytes.Equal(got, []byte{1, 3, 1, 5, 0}) {
-		t.Errorf("the request is %x", got)
-	}
-	if got := answer(t, request, nil); string(got) != "contents" {
-		t.Errorf("the answer is %q", got)
 	}
 }

@@ -16,6 +16,9 @@ const (
 	Level3 Level = 3
 	// Level4 counts by proof, and waits, refuses or marks where two histories look alike.
 	Level4 Level = 4
+	// LevelMin is that of the last release, which is the earliest that can serve beside this build. A
+	// cluster below it only applies the rest of its logs by their own rules, and waits for the switch.
+	LevelMin = Level3
 	// LevelMax is this build's.
 	LevelMax = Level4
 )
@@ -45,5 +48,12 @@ func FirstLevelPolicy(windowMs, intervalMs int64) Policy {
 func SecondLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)
 	policy.Level = Level2
+	return policy
+}
+
+// ThirdLevelPolicy returns the rules that the fourth release gave a new cluster.
+func ThirdLevelPolicy(windowMs, intervalMs int64) Policy {
+	policy := DefaultPolicy(windowMs, intervalMs)
+	policy.Level = Level3
 	return policy
 }

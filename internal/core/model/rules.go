@@ -101,12 +101,6 @@ const (
 
 	// ExactTransfers feeds sites each change of credit by torrent.
 	ExactTransfers = Rule(Level3)
-
-	// ExpiringRequests drops a forwarded request that has waited too long.
-	ExpiringRequests = Rule(Level3)
-
-	// DrawsInGreetings has nodes compare, when they link, what each restore of their cluster drew.
-	DrawsInGreetings = Rule(Level3)
 )
 
 // The rules of level 2.
@@ -152,10 +146,4 @@ const (
 
 	// RecentOutcomes remembers the outcomes of recent writes.
 	RecentOutcomes = Rule(Level2)
-
-	// CompressedSnapshots compresses snapshots quickly, and sends the archive in its second form.
-	CompressedSnapshots = Rule(Level2)
-
-	// NodeHealth has nodes probe each other, compare their replicas and keep the lead from a sick one.
-	NodeHealth = Rule(Level2)
 )

@@ -4,7 +4,6 @@ package clients
 
 import (
 	"bytes"
-	"fmt"
 	"iter"
 	"log/slog"
 	"net/netip"
@@ -47,24 +46,16 @@ type site struct {
 }
 
 func newSite(t *testing.T, interval time.Duration, witnessHosts int) *site {
-	return newSiteAt(t, model.LevelMax, interval, witnessHosts)
-}
-
-func newSiteAt(t *testing.T, level model.Level, interval time.Duration, witnessHosts int) *site {
 	t.Parallel()
 	s := &site{t: t, interval: interval}
 	options := local.Options{Dir: t.TempDir(), Host: newHost(t).String(), Cluster: config.Cluster{
 		Window: config.Duration(interval), Interval: config.Duration(interval), TorrentShards: torrentShards, MemberShards: 1,
 	}}
-	if level == model.LevelMax {
-		must(t, local.Create(options, node.Found))
-		for number := 1; number <= 3; number++ {
-			s.trustProxy(config.Kit(options.Dir).File(number))
-		}
-		s.cluster = &localtest.Start(t, options).Description
-	} else {
-		s.cluster = s.startHeldAt(level, options)
+	must(t, local.Create(options, node.Found))
+	for number := 1; number <= 3; number++ {
+		s.trustProxy(config.Kit(options.Dir).File(number))
 	}
+	s.cluster = &localtest.Start(t, options).Description
 	var err error
 	s.api, err = client.New(s.cluster.APIURLs(), s.cluster.Token)
 	must(t, err)
@@ -78,34 +69,6 @@ func newSiteAt(t *testing.T, level model.Level, interval time.Duration, witnessH
 	return s
 }
 
-// startHeldAt founds a cluster at an earlier feature level. It stays there, since its first node never starts.
-func (s *site) startHeldAt(level model.Level, options local.Options) *local.Description {
-	kit, cluster, number := config.Kit(options.Dir), new(local.Description), 0
-	setting := func(level model.Level) []byte { return fmt.Append(nil, "founding_level = ", level) }
-	must(s.t, local.Create(options, func(settings *config.Node) (err error) {
-		number++
-		settings.Cluster.Level = level
-		text, err := os.ReadFile(kit.File(number))
-		must(s.t, err)
-		must(s.t, os.WriteFile(kit.File(number), bytes.Replace(text, setting(model.LevelMax), setting(level), 1), 0o600))
-		s.trustProxy(kit.File(number))
-		must(s.t, node.Found(settings))
-		if number > 1 {
-			s.spawn(s.t.TempDir(), localtest.Binary(s.t), "node", "--config", kit.File(number))
-			cluster.Nodes = append(cluster.Nodes, local.Node{AnnounceURL: "http://" + settings.Announce.Listen, APIURL: "http://" + settings.API.Listen})
-		}
-		cluster.Token, err = settings.Token()
-		return err
-	}))
-	for _, url := range cluster.APIURLs() {
-		founder, err := client.New([]string{url}, cluster.Token)
-		must(s.t, err)
-		_, err = api.Vouch.Call(s.t.Context(), founder, &api.None{})
-		must(s.t, err)
-	}
-	return cluster
-}
-
 // proxyHost is the address from which nginx asks the nodes.
 const proxyHost = "10.89.0.1"
 
@@ -113,14 +76,6 @@ func (s *site) trustProxy(settingsFile string) {
 	text, err := os.ReadFile(settingsFile)
 	must(s.t, err)
 	must(s.t, os.WriteFile(settingsFile, bytes.Replace(text, []byte("trusted_proxies = []"), []byte("trusted_proxies = ['"+proxyHost+"/32']"), 1), 0o600))
-}
-
-// requireLevel shows that a test met the rules that it is about.
-func (s *site) requireLevel(level model.Level) {
-	status, err := api.GetCluster.Call(s.t.Context(), s.api, &api.None{})
-	if err != nil || status.FeatureLevel != level {
-		s.t.Errorf("the cluster is at feature level %d, not %d: %v", status.FeatureLevel, level, err)
-	}
 }
 
 // witnessHost is a witness host's token and home, and its latest process.

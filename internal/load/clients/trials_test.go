@@ -116,41 +116,20 @@ var unconnectable = flag.Bool("unconnectable", false, "catch cheats that cannot 
 
 // By uTP such a client wins seven bets of ten, and Transmission
 // calls each host only once for each torrent, so this needs many of both.
-func unconnectableTriplers(t *testing.T, level model.Level) *site {
+func unconnectableTriplers(t *testing.T) *site {
 	if !*unconnectable {
 		t.Skip("needs -unconnectable")
 	}
-	s := newSiteAt(t, level, 10*time.Second, 12)
+	s := newSite(t, 10*time.Second, 12)
 	for _, p := range programs {
 		s.seedSoMany(64, p, 3, false)
 	}
 	return s
 }
 
-// Such a client must reach the bar twice.
-func TestEachUnconnectableClientIsConvictedBehindATriplingProxyAtLevel2(t *testing.T) {
-	s := unconnectableTriplers(t, model.Level2)
-	began := time.Now()
-	s.await(func() (missing []string) {
-		for _, m := range s.members {
-			totals := s.totals(m.id)
-			if totals.Referral == ruling.ReferralNewPasskey {
-				_, err := s.venue.ReplacePasskey(t.Context(), s.api, m.id)
-				must(t, err)
-			}
-			if totals.Standing != judge.Convicted {
-				missing = append(missing, fmt.Sprintf("the conviction of %s: %+v", m.name, totals))
-			}
-		}
-		return missing
-	})
-	s.logConvictions(began)
-	s.requireLevel(model.Level2)
-}
-
-// From level 3 only audits that a witness dialled convict.
+// Only audits that a witness dialled convict.
 func TestEachUnconnectableClientIsReferredBehindATriplingProxy(t *testing.T) {
-	s := unconnectableTriplers(t, model.LevelMax)
+	s := unconnectableTriplers(t)
 	s.await(func() (missing []string) {
 		for _, m := range s.members {
 			if totals := s.totals(m.id); totals.Referral != ruling.ReferralNotDialled {

@@ -22,20 +22,13 @@ import (
 // Two of the ring's four members cannot be dialled, unless the test opens their ports.
 func TestInflatersAreConvictedFakersUnpaidAndHardHonestClientsSpared(t *testing.T) {
 	t.Parallel()
-	t.Run("half of the ring can be dialled", func(t *testing.T) { judgeCommunity(t, model.LevelMax, false) })
-	t.Run("all of it can", func(t *testing.T) { judgeCommunity(t, model.LevelMax, true) })
-}
-
-func TestEachUnconnectableMemberOfARingIsConvictedAtLevel2(t *testing.T) {
-	if !*unconnectable {
-		t.Skip("needs -unconnectable")
-	}
-	judgeCommunity(t, model.Level2, false)
+	t.Run("half of the ring can be dialled", func(t *testing.T) { judgeCommunity(t, false) })
+	t.Run("all of it can", func(t *testing.T) { judgeCommunity(t, true) })
 }
 
 // Nobody orders an audit here: the cluster has to find its suspects by itself.
-func judgeCommunity(t *testing.T, level model.Level, ringOpensPorts bool) {
-	s := newSiteAt(t, level, 10*time.Second, 3)
+func judgeCommunity(t *testing.T, ringOpensPorts bool) {
+	s := newSite(t, 10*time.Second, 3)
 	community := swarm.Community{
 		Seed: 1, Duration: timeout, Members: 24, FirstMember: 1000,
 		Cast: map[string]int{
@@ -53,7 +46,7 @@ func judgeCommunity(t *testing.T, level model.Level, ringOpensPorts bool) {
 			honest[m.ID] = "a light peer"
 		} else {
 			m.Reachable = m.Reachable || ringOpensPorts && m.Ring != ""
-			cheats[m.ID], referred[m.ID] = m.Role, !m.Reachable && level >= model.Level3
+			cheats[m.ID], referred[m.ID] = m.Role, !m.Reachable
 		}
 	}
 	// Each real client seeds 16 old torrents, and fetches some of the releases.
@@ -115,7 +108,6 @@ func judgeCommunity(t *testing.T, level model.Level, ringOpensPorts bool) {
 		}
 	}
 	s.requireClaims(honest, blocker, crossSeeder, s.members[len(programs)])
-	s.requireLevel(level)
 }
 
 func (s *site) requireClaims(roles map[model.MemberID]string, members ...*member) {
