@@ -20,3 +20,8 @@ and outages, a simulated storm, real nodes under disorderly announces and writes
 test also scores the shard's sealed windows, so the same logs pin the scorer. With the switch from level 1 they reach 70% of the core's statements, measured before the community's log was cut from 5.3 to 2.2 MB.
 
 Level 3 copies nothing. The scorer and the judge branch on the level of the recorded policy.
+
+## Level 3
+
+`TestLevel3AppliesALogAsTheFourthReleaseDid` has five logs, recorded by a copy of 2b0a0042 and digested by the unchanged release. Four are of the kinds above. The fifth is new: 3,892 short logs, sampled from all that the release's own tests gave to any state machine.
+It takes 0.9 MB, and with it the logs reach 95% of the old counter's statements, 82% of the windows' and 76% of the core's. A whole simulated community took 16 MB, so only the first half of one torrent shard is kept. The test takes 3 s.

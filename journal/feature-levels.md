@@ -36,3 +36,16 @@ field in an old one, which decodes as "invalid" and is skipped.
 - The switch closes every link once. Requests on them would have waited 1.5 s to be sent again, so a node now resends as soon as it hears a peer on a new connection.
 - A node that is rolled back in the instant of the switch is locked out until it is upgraded again. The status says so.
 - A cluster of one node switches at its first start.
+
+## Only the last release serves beside this one
+
+Keeping every earlier release able to share a cluster cost a twin of each write (unfenced imports, renames and decisions), a second stream format, and ten branches in replication. They are deleted.
+An earlier cluster stops, and starts on the new binary. Its store is raised to level 3 when it is opened, so replication has one form. Its state machines keep their old rules until the switch, since they must apply the rest of their logs.
+
+| for a cluster below level 3 | why |
+| --- | --- |
+| Raise its store to 4 at once | Rejected. An old disk that is put back into a cluster in mid-upgrade would switch that cluster early, and lock the released nodes out. |
+| Switch its rules to level 3 at once | Rejected. Level 3's conversion of a level 1 swarm has two known faults, which going straight to level 4 avoids. |
+| **Wait for all nodes, and switch to 4** | The API answers writes with 503 meanwhile. Changes of the roster keep their unfenced form, since a lost node must be removed before the switch. |
+
+Code now asks for a named rule, such as `Follows(model.ServedTime)`, and a test rejects a raw comparison of levels. The names of levels 2 and 3 were given file by file, so a few cover neighbouring corrections too.
