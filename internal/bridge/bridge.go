@@ -2,16 +2,14 @@
 // It uses only the public API and the site's MySQL or MariaDB database. What differs
 // between sites is behind the interface Site.
 //
-// Three things run side by side:
+// Every bridge takes the site's calls (calls.go). One holds the lease (lease.go), and does three things side by side:
 //
-//   - The site's calls are answered (calls.go), and change the tracker at once.
+//   - It makes the calls, its own and the standbys' (forward.go), which change the tracker at once.
 //   - The reconciler (reconcile.go) makes the tracker agree with the site's tables, since
 //     sites drop calls that fail. A recent call outranks the row that it is about (notes.go),
 //     because sites call before they commit.
 //   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
-//     written in one transaction with its cursor, and only if the stored cursor is still the
-//     one that it was fetched with. So a page takes effect exactly once, whatever is killed
-//     and however many bridges run.
+//     written in one transaction with its cursor, so it takes effect exactly once, whatever is killed.
 package bridge
 
 import (
@@ -29,6 +27,7 @@ import (
 
 	"github.com/go-sql-driver/mysql"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -57,7 +56,18 @@ type Bridge struct {
 	backlog   backlog
 	unwritten unwrittenNotes
 	warned    sync.Map
+	wrongKeys wrongKeys
 	editing   sync.Mutex
+	started   time.Time
+	// serving is closed once the site has moved in.
+	serving chan struct{}
+	// lease is nil on a standby. lastTerm is this bridge's latest.
+	lease    atomic.Pointer[lease]
+	lastTerm int64
+	// turn keeps the writing of notes out of the reconciler's turns.
+	turn *semaphore.Weighted
+	// unansweredSince is when the exporter's first request began that the cluster has not answered.
+	unansweredSince atomic.Pointer[time.Time]
 	// restored is set when the feed says that the cluster was restored from a backup, and so may lack what it was sent.
 	restored atomic.Bool
 	// feedReadAt is when the last round of the exporter began that wrote the feed to its end.
@@ -71,7 +81,8 @@ func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite fu
 		return nil, fmt.Errorf("database: %w", err)
 	}
 	b := &Bridge{API: api, DB: db, Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
-	b.site, b.Announces.Since = newSite(b), time.Now()
+	b.started, b.serving, b.turn = time.Now(), make(chan struct{}), semaphore.NewWeighted(wholeTurn)
+	b.site, b.Announces.Since = newSite(b), b.started
 	b.reconcile = reconciler{Bridge: b, sent: map[uint64]Member{}}
 	return b, nil
 }
@@ -80,22 +91,25 @@ func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite fu
 // that arrive meanwhile wait in the listener's queue.
 func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 	defer listener.Close()
-	for {
-		err := b.moveIn(ctx)
-		if err == nil {
-			break
-		}
-		if !passing(err) && !errors.Is(err, errOvertaken) {
-			return fmt.Errorf("moving in: %w", err)
-		}
-		b.warn(ctx, "the database or the cluster is away; trying again", err)
-		if !sleep.For(ctx, exportEvery) {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return b.contend(ctx) })
+	group.Go(func() error {
+		select {
+		case <-b.serving:
+			return b.serveCalls(ctx, listener)
+		case <-ctx.Done():
 			return nil
 		}
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return b.serveCalls(ctx, listener) })
-	group.Go(func() error {
+	})
+	return group.Wait()
+}
+
+// work is what the holder of the lease does until ctx ends.
+func (b *Bridge) work(ctx context.Context) {
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	jobs.Go(func() { b.serveStandbys(ctx) })
+	jobs.Go(func() {
 		for ctx.Err() == nil {
 			more, err := b.export(ctx)
 			b.warn(ctx, "the site's tables could not be written; trying again", err)
@@ -103,27 +117,29 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 				sleep.For(ctx, exportEvery)
 			}
 		}
-		return nil
 	})
-	group.Go(func() error {
-		for ctx.Err() == nil {
-			pause := b.ReconcileEvery
-			if err := b.catchUp(ctx); err != nil && (passing(err) || errors.Is(err, errOvertaken)) {
-				pause = min(pause, retryAfter)
-				b.warn(ctx, "the tracker was not reconciled with the site; trying again", err)
-			} else {
-				b.warn(ctx, "the tracker could not be reconciled with the site", err)
-			}
-			b.warn(ctx, "the members who are owed credit could not be looked for", b.findUnpaid(ctx))
-			select {
-			case <-ctx.Done():
-			case <-b.wake:
-			case <-time.After(pause):
-			}
+	for ctx.Err() == nil {
+		pause := b.ReconcileEvery
+		if err := b.catchUp(ctx); passing(err) {
+			pause = min(pause, retryAfter)
+			b.warn(ctx, "the tracker was not reconciled with the site; trying again", err)
+		} else {
+			b.warn(ctx, "the tracker could not be reconciled with the site", err)
 		}
-		return nil
-	})
-	return group.Wait()
+		b.warn(ctx, "the members who are owed credit could not be looked for", b.findUnpaid(ctx))
+		select {
+		case <-ctx.Done():
+		case <-b.wake:
+		case <-time.After(pause):
+		}
+	}
+}
+
+// nowMs times the bridge's own waits. It began as Unix time, and follows no later setting of any clock.
+func (b *Bridge) nowMs() int64 { return b.msAt(time.Now()) }
+
+func (b *Bridge) msAt(t time.Time) int64 {
+	return b.started.UnixMilli() + t.Sub(b.started).Milliseconds()
 }
 
 // catchUp reconciles. A cluster that was restored is moving in. It is sent every member again,
@@ -152,10 +168,15 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 // passing reports whether an error says that the database or the cluster is away for now.
 func passing(err error) bool {
 	_, network := errors.AsType[net.Error](err)
-	return network || errors.Is(err, client.ErrUnavailable) || errors.Is(err, mysql.ErrInvalidConn) || errors.Is(err, driver.ErrBadConn) ||
-		errors.Is(err, context.Canceled) || errors.Is(err, sql.ErrTxDone) ||
-		slices.Contains([]uint16{errTooManyConnections, errShuttingDown, errLockWaitTimeout, errDeadlock, errIdleTooLong}, errorNumber(err))
+	return network || slices.ContainsFunc(passingErrors, func(e error) bool { return errors.Is(err, e) }) || slices.Contains(passingNumbers, errorNumber(err))
 }
+
+var (
+	passingErrors = []error{
+		client.ErrUnavailable, mysql.ErrInvalidConn, driver.ErrBadConn, context.Canceled, context.DeadlineExceeded, sql.ErrTxDone, errDeposed, errCutOff,
+	}
+	passingNumbers = []uint16{errTooManyConnections, errShuttingDown, errLockWaitTimeout, errDeadlock, errInterrupted, errConnectionKilled, errIdleTooLong}
+)
 
 // ReconcileSoon has the reconciler run without waiting for its turn.
 func (b *Bridge) ReconcileSoon() {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"sync"
@@ -26,6 +27,16 @@ const (
 	callTimeout = 25 * time.Second
 )
 
+// Call is a request of the site without its secret.
+type Call struct {
+	Method   string `json:"method"`
+	Resource string `json:"resource"`
+	Query    []byte `json:"query"`
+	Body     []byte `json:"body"`
+	// Report is set if it changes nothing, so that any bridge may answer it.
+	Report bool `json:"report"`
+}
+
 // Reply is the answer to a call.
 type Reply struct {
 	Status int
@@ -39,6 +50,25 @@ func BadCall(format string, args ...any) error {
 
 // ErrNotFound answers a call for something that there is not, or one with a wrong key.
 var ErrNotFound = &client.Error{Status: http.StatusNotFound, Message: "not found"}
+
+// wrongKeysEvery is the least time between two warnings of calls with a wrong key.
+const wrongKeysEvery = time.Minute
+
+type wrongKeys struct {
+	mu       sync.Mutex
+	unlogged int
+	loggedAt time.Time
+}
+
+// note logs nothing of the request, since a wrong secret may be nearly right.
+func (w *wrongKeys) note(log *slog.Logger, from net.Addr) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.unlogged++; time.Since(w.loggedAt) >= wrongKeysEvery {
+		log.Warn("calls are refused for a wrong secret or path; compare --site-key, and Gazelle's --report-key, with the site's settings", "calls", w.unlogged, "from", from)
+		w.unlogged, w.loggedAt = 0, time.Now()
+	}
+}
 
 // KeyMatches compares a call's secret in constant time.
 func KeyMatches(given, key string) bool {
@@ -85,7 +115,6 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	var body []byte
 	if err == nil {
 		body, err = io.ReadAll(request.Body)
-		request.Body = io.NopCloser(bytes.NewReader(body))
 	}
 	switch {
 	case err != nil:
@@ -94,19 +123,32 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 		err = errors.New("the site gave the call up while it waited, so its tables count instead")
 		b.ReconcileSoon()
 	default:
-		reply, err = b.site.Answer(request.WithContext(ctx))
+		if call, admitted := b.site.Admit(request); admitted {
+			call.Method, call.Query, call.Body = request.Method, []byte(request.URL.RawQuery), body
+			reply, err = b.answer(ctx, &call)
+		} else {
+			b.wrongKeys.note(b.Log, conn.RemoteAddr())
+			err = ErrNotFound
+		}
 	}
-	if refusal, refused := errors.AsType[*client.Error](err); refused {
-		reply = Reply{refusal.Status, []byte(refusal.Message)}
-	} else if err != nil {
-		reply = Reply{http.StatusServiceUnavailable, []byte("try again")}
-	}
-	if !errors.Is(err, ErrNotFound) {
-		b.warn(context.WithoutCancel(ctx), "a call of the site failed", err)
-	}
+	reply = b.replyTo(context.WithoutCancel(ctx), reply, err)
 	response := http.Response{
 		StatusCode: reply.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
 		ContentLength: int64(len(reply.Body)), Body: io.NopCloser(bytes.NewReader(reply.Body)),
 	}
 	_ = response.Write(conn) // a site that has gone needs no answer
+}
+
+// replyTo returns what the site is told of a call's result.
+func (b *Bridge) replyTo(ctx context.Context, reply Reply, err error) Reply {
+	if !errors.Is(err, ErrNotFound) {
+		b.warn(ctx, "a call of the site failed", err)
+	}
+	if refusal, refused := errors.AsType[*client.Error](err); refused {
+		return Reply{refusal.Status, []byte(refusal.Message)}
+	}
+	if err != nil {
+		return Reply{http.StatusServiceUnavailable, []byte("try again")}
+	}
+	return reply
 }

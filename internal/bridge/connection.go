@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"github.com/go-sql-driver/mysql"
-
-	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // silenceMax is how long the database waits for a bridge's next statement. It then ends the
@@ -21,13 +19,22 @@ const silenceMax = 15 * time.Second
 // connectionsMax leaves most of a server's usual 151 to the site.
 const connectionsMax = 24
 
-// sessionSettings makes the bridge's statements mean the same on every server. A session in UTC
-// has no hour that is skipped or repeated. The mode refuses a value that does not fit, and
-// accepts the zero dates that a site's old rows may have.
+// lockWaitMax is how long a statement waits for a row or a table. It then frees what its transaction holds.
+const lockWaitMax = 10 * time.Second
+
+// strictMode refuses a value that does not fit, and accepts the zero dates that a site's old rows may have.
+const strictMode = "'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION'"
+
+// sessionSettings makes the bridge's statements mean the same on every server, whatever its defaults.
+// A session in UTC has no hour that is skipped or repeated. REPEATABLE READ works with every format of the binary log.
 var sessionSettings = []string{
 	"SET @site_zone = @@session.time_zone",
-	fmt.Sprintf(`SET time_zone = '+00:00', sql_mode = 'STRICT_ALL_TABLES,NO_ENGINE_SUBSTITUTION', autocommit = 1, sql_safe_updates = 0,
-		sql_big_selects = 1, sql_select_limit = 18446744073709551615, wait_timeout = %d, innodb_lock_wait_timeout = 10`, silenceMax/time.Second),
+	fmt.Sprintf(`SET time_zone = '+00:00', sql_mode = %s, autocommit = 1, completion_type = 0, sql_safe_updates = 0, sql_auto_is_null = 0, sql_big_selects = 1,
+		sql_select_limit = 18446744073709551615, wait_timeout = %d, innodb_lock_wait_timeout = %[3]d, lock_wait_timeout = %[3]d`,
+		strictMode, silenceMax/time.Second, lockWaitMax/time.Second),
+	"SET SESSION TRANSACTION ISOLATION LEVEL REPEATABLE READ",
+	// Each of these is unknown to some servers. The first would fail a page whose rows the site has written since it began.
+	"SET innodb_snapshot_isolation = OFF", "SET max_statement_time = 0", "SET max_execution_time = 0",
 }
 
 // InSiteZone returns an expression for what the site's own connection shows at a time of the bridge's.
@@ -45,7 +52,7 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 		return nil, err
 	}
 	for _, statement := range sessionSettings {
-		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil {
+		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil && errorNumber(err) != errUnknownVariable {
 			return nil, errors.Join(fmt.Errorf("setting the database session up: %w", err), conn.Close())
 		}
 	}
@@ -53,7 +60,7 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 }
 
 func openDatabase(dsn string) (*sql.DB, error) {
-	config, err := mysql.ParseDSN(dsn)
+	config, err := parseDSN(dsn)
 	if err != nil {
 		return nil, err
 	}
@@ -71,42 +78,19 @@ func openDatabase(dsn string) (*sql.DB, error) {
 	return db, nil
 }
 
-// alone runs work while no other bridge does. Its context ends if the lock is lost.
-func (b *Bridge) alone(ctx context.Context, work func(context.Context) error) error {
-	conn, err := b.DB.Conn(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Close()
-	const lock = "CONCAT('lanternhold ', MD5(DATABASE()))"
-	if _, err := conn.ExecContext(ctx, "DO GET_LOCK("+lock+", 31536000)"); err != nil {
-		return err
-	}
-	defer func() { _, _ = conn.ExecContext(ctx, "DO RELEASE_LOCK("+lock+")") }() // or the connection's end releases it
-	locked, unlock := context.WithCancel(ctx)
-	pinged := make(chan struct{})
-	go func() {
-		defer close(pinged)
-		defer unlock()
-		for held := true; held && sleep.For(locked, silenceMax/5); {
-			held = conn.PingContext(ctx) == nil
-		}
-	}()
-	err = work(locked)
-	unlock()
-	<-pinged
-	return err
-}
-
 // The database's errors that the bridge tells apart.
 const (
 	errTooManyConnections = 1040
 	errShuttingDown       = 1053
 	errNoSuchTable        = 1146
+	errUnknownVariable    = 1193
 	errLockWaitTimeout    = 1205
 	errDeadlock           = 1213
+	errInterrupted        = 1317
+	errNoDefault          = 1364
 	errIncorrectValue     = 1366
 	errSignal             = 1644
+	errConnectionKilled   = 1927
 	errCheckViolated      = 3819
 	errIdleTooLong        = 4031
 )

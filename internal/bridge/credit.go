@@ -71,6 +71,9 @@ const deferralsPerDelay = 4
 // So while upload waits for its verdict, download waits too, for delayMs and at most a
 // quarter more. Nothing is ever paid early, so a cheat's ratio does not rise.
 func (a *account) pay(nowMs, delayMs int64) (uploaded, downloaded int64) {
+	for i := range a.deferred { // an earlier bridge's clock may have been ahead
+		a.deferred[i].UntilMs = min(a.deferred[i].UntilMs, nowMs+delayMs+delayMs/deferralsPerDelay)
+	}
 	due := a.charged
 	for len(a.deferred) > 0 && a.deferred[0].UntilMs <= nowMs {
 		due, a.deferred = a.deferred[0].Charged, a.deferred[1:]
@@ -110,16 +113,15 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 	var absent []uint64
 	table, key := b.site.Totals()
 	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, COALESCE(d.later, '[]'),
-		%[1]s, site.%[3]s IS NULL FROM lanternhold_totals t LEFT JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
+		site.%[3]s IS NULL FROM lanternhold_totals t LEFT JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
 		LEFT JOIN lanternhold_deferred d FORCE INDEX (PRIMARY) ON d.id = t.id
-		WHERE settle_at <= %[1]s LIMIT %[4]d`, nowMs, table, key, paidRowsMax),
+		WHERE settle_at <= %[1]d LIMIT %[4]d`, tx.nowMs, table, key, paidRowsMax),
 		func(rows *sql.Rows) error {
 			var p payment
 			var first deferral
 			var later []byte
-			var atMs int64
 			var isAbsent bool
-			err := rows.Scan(&p.id, &p.awarded, &p.charged, &p.ledgerAwarded, &p.ledgerCharged, &p.pending, &first.Charged, &first.UntilMs, &later, &atMs, &isAbsent)
+			err := rows.Scan(&p.id, &p.awarded, &p.charged, &p.ledgerAwarded, &p.ledgerCharged, &p.pending, &first.Charged, &first.UntilMs, &later, &isAbsent)
 			if err != nil || isAbsent {
 				absent = append(absent, p.id)
 				return err
@@ -128,7 +130,7 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 				err = json.Unmarshal(later, &p.deferred)
 				p.deferred = append([]deferral{first}, p.deferred...)
 			}
-			p.uploaded, p.downloaded = p.pay(atMs, delayMs)
+			p.uploaded, p.downloaded = p.pay(tx.nowMs, delayMs)
 			payments = append(payments, p)
 			return err
 		})
@@ -140,7 +142,7 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 		}
 		b.Log.Warn("the database refused members' credit, which stays due", "first", ids[0], "members", len(ids), "error", cause)
 		// Those that were set aside together are spread out, so that each is soon tried without the others.
-		settleAt(tx, ids, fmt.Sprintf("%s + FLOOR((1 + RAND()) * %d)", nowMs, b.ReconcileEvery.Milliseconds()))
+		settleAt(tx, ids, fmt.Sprintf("%d + FLOOR((1 + RAND()) * %d)", tx.nowMs, b.ReconcileEvery.Milliseconds()))
 	})
 }
 

@@ -7,25 +7,26 @@ import (
 	"fmt"
 	"log/slog"
 	"strings"
-)
 
-// nowMs is the database's clock, which all bridges share.
-const nowMs = "CAST(UNIX_TIMESTAMP(NOW(3)) * 1000 AS SIGNED)"
+	"github.com/go-sql-driver/mysql"
+)
 
 // Tx is a transaction that remembers its first error, and then does nothing more.
 type Tx struct {
 	ctx context.Context
 	tx  *sql.Tx
 	err error
+	// nowMs is Bridge.nowMs when it began.
+	nowMs int64
 }
 
-// transact commits what write does, unless any of it failed.
-func (b *Bridge) transact(ctx context.Context, write func(*Tx)) error {
+// unfenced commits what write does, unless any of it failed. It asks for no lease.
+func (b *Bridge) unfenced(ctx context.Context, write func(*Tx)) error {
 	begun, err := b.DB.BeginTx(ctx, nil)
 	if err != nil {
 		return err
 	}
-	tx := &Tx{ctx: ctx, tx: begun}
+	tx := &Tx{ctx: ctx, tx: begun, nowMs: b.nowMs()}
 	write(tx)
 	if tx.err != nil {
 		_ = begun.Rollback() // the first error says more
@@ -39,14 +40,48 @@ func (tx *Tx) Exec(statement string, values ...any) {
 	if tx.err != nil {
 		return
 	}
-	if _, err := tx.tx.ExecContext(tx.ctx, statement, values...); err != nil {
+	_, err := tx.tx.ExecContext(tx.ctx, statement, values...)
+	if errorNumber(err) == errNoDefault {
+		err = tx.execWithZeroes(statement, values)
+	}
+	if err != nil {
 		tx.err = fmt.Errorf("%.60s: %w", strings.Join(strings.Fields(statement), " "), err)
 	}
 }
 
-func (tx *Tx) each(query string, scan func(*sql.Rows) error) {
+// execWithZeroes repeats an insert into a table to which the site has added a column without a default.
+// That gets its type's zero value, as from the old tracker. A value that does not fit is still an error.
+func (tx *Tx) execWithZeroes(statement string, values []any) error {
+	if _, err := tx.tx.ExecContext(tx.ctx, "SET sql_mode = 'NO_ENGINE_SUBSTITUTION', max_error_count = 1024"); err != nil {
+		return err
+	}
+	_, err := tx.tx.ExecContext(tx.ctx, statement, values...)
+	if err == nil {
+		err = Each(tx.ctx, tx.tx, "SHOW WARNINGS", func(rows *sql.Rows) error {
+			var level string
+			warning := &mysql.MySQLError{SQLState: [5]byte([]byte("01000"))}
+			if err := rows.Scan(&level, &warning.Number, &warning.Message); err != nil || level == "Note" || warning.Number == errNoDefault {
+				return err
+			}
+			return warning
+		})
+	}
+	_, unset := tx.tx.ExecContext(tx.ctx, "SET sql_mode = "+strictMode)
+	return errors.Join(err, unset)
+}
+
+// awaitTables waits for any lock on whole tables now, while the transaction holds no row that the site may want.
+func (tx *Tx) awaitTables(tables []string) {
+	for _, table := range tables {
+		if tx.Exec("SELECT 1 FROM " + table + " LIMIT 0 FOR UPDATE"); refusesAll(tx.err) {
+			tx.err = nil // whatever needs that table is set aside
+		}
+	}
+}
+
+func (tx *Tx) each(query string, scan func(*sql.Rows) error, values ...any) {
 	if tx.err == nil {
-		tx.err = Each(tx.ctx, tx.tx, query, scan)
+		tx.err = Each(tx.ctx, tx.tx, query, scan, values...)
 	}
 }
 
@@ -57,7 +92,7 @@ func (tx *Tx) fail(err error) {
 	}
 }
 
-// mark reads a number that all bridges share, with a locking clause if one is given.
+// mark reads a number that outlasts the process, with a locking clause if one is given.
 func (tx *Tx) mark(name, locking string) (value int64) {
 	tx.each("SELECT value FROM lanternhold_marks WHERE name = '"+name+"' "+locking, func(rows *sql.Rows) error { return rows.Scan(&value) })
 	return value

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"net/url"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api/client"
 )
 
 // exportEvery is the pause once the site's tables have caught up.
@@ -32,7 +34,8 @@ func afterCursor(cursor string) string {
 // snatch finds its peer's address.
 func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	morePeers, peersErr := b.exportPeers(ctx)
-	rules, err := b.Rules(ctx)
+	var rules Rules
+	err := b.watched(func() (err error) { rules, err = b.Rules(ctx); return err })
 	if err != nil {
 		return false, errors.Join(peersErr, err)
 	}
@@ -61,18 +64,29 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	return morePeers || feed.More && (!feed.Delayed || len(feed.Members)+len(feed.Transfers) > 0), errors.Join(peersErr, err)
 }
 
+// watched makes a request of the exporter's, and notes since when the cluster has answered none.
+func (b *Bridge) watched(request func() error) error {
+	b.unansweredSince.CompareAndSwap(nil, new(time.Now()))
+	err := request()
+	if !errors.Is(err, client.ErrUnavailable) {
+		b.unansweredSince.Store(nil)
+	}
+	return err
+}
+
 // exportPage fetches the page after the cursor in a column of lanternhold_cursors, and writes it
-// unless another bridge has moved that cursor meanwhile.
+// unless that cursor has moved meanwhile, as by a commit whose answer was lost.
 func (b *Bridge) exportPage(ctx context.Context, column, path string, page any, next *string, write func(*Tx)) error {
-	query := "SELECT COALESCE(" + column + ", '') FROM lanternhold_cursors WHERE id = 1"
+	query := "SELECT COALESCE(" + column + ", '') FROM lanternhold_cursors"
 	var after string
 	if err := b.DB.QueryRowContext(ctx, query).Scan(&after); err != nil {
 		return err
 	}
-	if err := b.Get(ctx, path+afterCursor(after), page); err != nil {
+	if err := b.watched(func() error { return b.Get(ctx, path+afterCursor(after), page) }); err != nil {
 		return err
 	}
 	return b.transact(ctx, func(tx *Tx) {
+		tx.awaitTables(b.site.Written())
 		var stored string
 		tx.each(query+" FOR UPDATE", func(rows *sql.Rows) error { return rows.Scan(&stored) })
 		if tx.err == nil && stored == after {

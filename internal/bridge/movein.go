@@ -21,39 +21,34 @@ import (
 const settingsSpreadTime = 2 * time.Second
 
 // moveIn loads the site into the cluster, once. Every step can be repeated, so a bridge
-// that is killed midway starts again. A lock in the database makes a second bridge wait.
+// that is killed midway starts again.
 func (b *Bridge) moveIn(ctx context.Context) error {
-	return b.alone(ctx, func(ctx context.Context) error {
-		if err := b.prepareTables(ctx); err != nil {
-			return err
-		}
-		var movedIn bool
-		var feed sql.NullString
-		if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors WHERE id = 1) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
-			return err
-		}
-		if _, err := b.DryRun(ctx); err != nil {
-			return err // a site that cannot be read has changed nothing
-		}
-		if !feed.Valid {
-			// The cluster may be serving, and is not closed until all its totals can be read.
-			if _, err := b.completeFeedPage(ctx, ""); err != nil {
-				return err
-			}
-		}
-		err := b.load(ctx, !feed.Valid)
-		if err != nil && !passing(err) && !errors.Is(err, errUnsettled) {
-			err = errors.Join(err, b.giveUpMove(ctx))
-		}
+	var movedIn bool
+	var feed sql.NullString
+	if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
 		return err
-	})
+	}
+	if _, err := b.DryRun(ctx); err != nil {
+		return err // a site that cannot be read has changed nothing
+	}
+	if !feed.Valid {
+		// The cluster may be serving, and is not closed until all its totals can be read.
+		if _, err := b.completeFeedPage(ctx, ""); err != nil {
+			return err
+		}
+	}
+	err := b.load(ctx, !feed.Valid)
+	if err != nil && !passing(err) && !errors.Is(err, errUnsettled) {
+		err = errors.Join(err, b.giveUpMove(ctx))
+	}
+	return err
 }
 
 // giveUpMove lets a cluster that was in use before serve again. A new one stays closed, since its peers are not loaded.
 func (b *Bridge) giveUpMove(ctx context.Context) error {
 	// Until skipEarlierCredit has listed the members that the cluster had, no bridge has added any.
 	var inUse, untouched bool
-	err := b.DB.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM lanternhold_totals), feed IS NULL FROM lanternhold_cursors WHERE id = 1").Scan(&inUse, &untouched)
+	err := b.DB.QueryRowContext(ctx, "SELECT EXISTS (SELECT 1 FROM lanternhold_totals), feed IS NULL FROM lanternhold_cursors").Scan(&inUse, &untouched)
 	if err == nil && untouched {
 		var page struct {
 			Members []Member `json:"members"`

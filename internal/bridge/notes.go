@@ -6,7 +6,6 @@ import (
 	"database/sql"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strconv"
@@ -21,21 +20,20 @@ import (
 // than a call. Each call therefore leaves a note of the fields that it sets, and the reconciler
 // lays those over the row. It reads the notes and sends its rows in one turn, during which no
 // note is written. So a call either is in what it sends, or is made after that.
+// Only the holder of the lease writes notes, by its own clock. Their table passes them on to the next.
 
 const (
-	// tablesReadAt is the mark that a turn locks. It is when the last pass that had one began.
-	tablesReadAt = "tables_read_at"
 	// callGraceMs is how long a call outranks a row that has not changed, whose commit may follow it.
 	callGraceMs = 2 * 60 * 1000
-	// notesKeptMs is how much longer a note tells the bridges which members a call has changed.
+	// notesKeptMs is how much longer a note tells the reconciler which members a call has changed.
 	notesKeptMs = model.DayMs
 	// DatabaseWaitMax is how long a call waits for the database.
 	DatabaseWaitMax = 5 * time.Second
-	// turnMax ends a turn before the database would end its connection, and with that its lock.
-	turnMax = silenceMax - 3*time.Second
+	// wholeTurn is the weight with which a turn holds Bridge.turn. Writing a note takes 1.
+	wholeTurn = 1 << 30
+	// turnMax ends a turn before another bridge can have taken the lease from a silent one.
+	turnMax = leaseMax
 )
-
-var errOvertaken = errors.New("another bridge has read the site's tables since")
 
 // fields is a row as the API spells it.
 type fields map[string]json.RawMessage
@@ -59,15 +57,15 @@ type note struct {
 	made      time.Time
 }
 
-func (n *note) write(tx *Tx) {
+func (n *note) write(tx *Tx, atMs int64) {
 	for _, name := range slices.Sorted(maps.Keys(n.said)) {
-		tx.Exec("INSERT INTO lanternhold_notes VALUES (?, ?, ?, ?, "+nowMs+` - ?) ON DUPLICATE KEY UPDATE
+		tx.Exec(`INSERT INTO lanternhold_notes VALUES (?, ?, ?, ?, ?) ON DUPLICATE KEY UPDATE
 			said = IF(VALUES(at) >= at, VALUES(said), said), was = IF(VALUES(at) >= at, VALUES(was), was), at = GREATEST(VALUES(at), at)`,
-			n.subject, name, []byte(n.said[name]), []byte(n.was[name]), time.Since(n.made).Milliseconds())
+			n.subject, name, []byte(n.said[name]), []byte(n.was[name]), atMs)
 	}
 }
 
-// unwrittenNotes holds the notes of calls that came while the database was away.
+// unwrittenNotes holds the notes of calls that came while the database or the holder of the lease was away.
 type unwrittenNotes struct {
 	mu    sync.Mutex
 	notes []note
@@ -98,7 +96,11 @@ func (b *Bridge) called(ctx context.Context, subject string, said fields, change
 		}
 	}
 	n.made = time.Now()
-	if err := b.writeNotes(noting, n); err != nil {
+	if b.lease.Load() == nil {
+		b.unwritten.add(n)
+	} else if err := b.writeNotes(noting, n); errors.Is(err, errDeposed) {
+		return err
+	} else if err != nil {
 		b.warn(ctx, "a call is made before it could be noted", err)
 		defer b.ReconcileSoon() // a turn may have crossed it
 	}
@@ -110,12 +112,15 @@ func (b *Bridge) writeNotes(ctx context.Context, notes ...note) error {
 	if len(notes) == 0 {
 		return nil
 	}
-	err := b.transact(ctx, func(tx *Tx) {
-		tx.mark(tablesReadAt, "LOCK IN SHARE MODE")
-		for i := range notes {
-			notes[i].write(tx)
-		}
-	})
+	err := b.turn.Acquire(ctx, 1)
+	if err == nil {
+		defer b.turn.Release(1)
+		err = b.transact(ctx, func(tx *Tx) {
+			for i := range notes {
+				notes[i].write(tx, b.msAt(notes[i].made))
+			}
+		})
+	}
 	if err != nil {
 		b.unwritten.add(notes...)
 	}
@@ -160,36 +165,35 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 	if err := b.writeNotes(ctx, b.unwritten.take()...); err != nil {
 		return err
 	}
-	return b.transact(ctx, func(tx *Tx) {
-		if tx.mark(tablesReadAt, "FOR UPDATE") > readAtMs {
-			tx.fail(errOvertaken)
-		}
-		tx.setMark(tablesReadAt, readAtMs)
-		sending, cancel := context.WithTimeout(ctx, turnMax)
-		defer cancel()
-		calls := recentCalls{}
-		tx.each(fmt.Sprintf("SELECT subject, field, said, was, at >= %d FROM lanternhold_notes WHERE at > %d", readAtMs, readAtMs-b.graceMs()), func(rows *sql.Rows) error {
+	if err := b.turn.Acquire(ctx, wholeTurn); err != nil {
+		return err
+	}
+	defer b.turn.Release(wholeTurn)
+	ctx, cancel := context.WithTimeout(ctx, turnMax)
+	defer cancel()
+	calls := recentCalls{}
+	err := b.transact(ctx, func(tx *Tx) {
+		tx.each("SELECT subject, field, said, was, at >= ? FROM lanternhold_notes WHERE at > ?", func(rows *sql.Rows) error {
 			var subject string
 			var f notedField
 			err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.newer)
 			calls[subject] = append(calls[subject], f)
 			return err
-		})
-		if tx.err == nil {
-			tx.fail(send(sending, calls))
-		}
+		}, readAtMs, readAtMs-b.graceMs())
 	})
+	if err != nil {
+		return err
+	}
+	return send(ctx, calls)
 }
 
-// beginPass returns the database's time. It forgets having sent each member that a call may
+// beginPass returns the time. It forgets having sent each member that a call may
 // have changed since the last pass, because the site may never save what that call said.
 func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
 	if err := r.writeNotes(ctx, r.unwritten.take()...); err != nil {
 		return 0, err
 	}
-	if err := r.DB.QueryRowContext(ctx, "SELECT "+nowMs).Scan(&atMs); err != nil {
-		return 0, err
-	}
+	atMs = r.nowMs()
 	subjects, err := Strings(ctx, r.DB, "SELECT subject FROM lanternhold_notes WHERE at > ?", r.lastPassMs-r.graceMs())
 	if err != nil {
 		return 0, err
@@ -203,9 +207,12 @@ func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
 		clear(r.sent)
 	}
 	r.lastPassMs = atMs
-	_, err = r.DB.ExecContext(ctx, "DELETE FROM lanternhold_notes WHERE at < ?", atMs-r.graceMs()-notesKeptMs)
-	if err == nil { // a mark from before the database's clock was set back would outrank every pass
-		_, err = r.DB.ExecContext(ctx, "UPDATE lanternhold_marks SET value = 0 WHERE name = ? AND value > "+nowMs+" + ?", tablesReadAt, silenceMax.Milliseconds())
-	}
-	return atMs, err
+	return atMs, r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", atMs-r.graceMs()-notesKeptMs) })
+}
+
+// Edit runs a call that reads a value of the tracker's and writes it back, while no other such call runs.
+func (b *Bridge) Edit(edit func() error) error {
+	b.editing.Lock()
+	defer b.editing.Unlock()
+	return edit()
 }

@@ -15,6 +15,8 @@ const (
 	halvingsMax = 64
 	// retriedRowsMax rows take fewer halvings than that, so a sound row is written at its first retry.
 	retriedRowsMax = halvingsMax / 2
+	// retriesMax bounds how many times one page retries that many.
+	retriesMax = 50
 )
 
 // refusesARow reports whether an error is about the values of some row, and not about the
@@ -29,6 +31,9 @@ func refusesARow(err error) bool {
 		slices.Contains([]uint16{errIncorrectValue, errSignal, errCheckViolated}, failure.Number)
 }
 
+// refusesAll reports whether the database refused a statement whatever its rows, as for a missing column or right.
+func refusesAll(err error) bool { return errorNumber(err) != 0 && !refusesARow(err) && !passing(err) }
+
 // writeWhatFits writes rows, and hands those that the database refuses to setAside, so that
 // they hold up no others.
 func writeWhatFits[T any](tx *Tx, rows []T, write func(*Tx, []T), setAside func([]T, error)) {
@@ -38,13 +43,13 @@ func writeWhatFits[T any](tx *Tx, rows []T, write func(*Tx, []T), setAside func(
 		if tx.Exec("SAVEPOINT part"); tx.err != nil {
 			return
 		}
-		if write(tx, rows); !refusesARow(tx.err) {
+		if write(tx, rows); !refusesARow(tx.err) && !refusesAll(tx.err) {
 			return
 		}
 		cause := tx.err
 		tx.err = nil
 		tx.Exec("ROLLBACK TO SAVEPOINT part")
-		if len(rows) == 1 || halvings == halvingsMax {
+		if len(rows) == 1 || halvings == halvingsMax || refusesAll(cause) {
 			setAside(rows, cause)
 			return
 		}
@@ -75,8 +80,8 @@ func writeRows[T any](b *Bridge, tx *Tx, kind rowKind[T], rows []T) {
 			content, _ := json.Marshal(row) // these types never fail
 			return []any{id, content}
 		})
-		tx.Exec("REPLACE INTO lanternhold_refused SELECT ?, id, content, ?, "+nowMs+" + ? FROM lanternhold_aside ORDER BY n",
-			kind.name, fmt.Sprintf("%.1000s", cause), b.ReconcileEvery.Milliseconds())
+		tx.Exec("REPLACE INTO lanternhold_refused SELECT ?, id, content, ?, ? FROM lanternhold_aside ORDER BY n",
+			kind.name, fmt.Sprintf("%.1000s", cause), tx.nowMs+b.ReconcileEvery.Milliseconds())
 	}
 	var waiting bool
 	tx.each("SELECT EXISTS (SELECT 1 FROM lanternhold_refused WHERE kind = '"+kind.name+"')", func(rows *sql.Rows) error { return rows.Scan(&waiting) })
@@ -89,16 +94,22 @@ func writeRows[T any](b *Bridge, tx *Tx, kind rowKind[T], rows []T) {
 		Stage(tx, "lanternhold_replaced", "id VARBINARY(100)", rows, func(row *T) []any { return []any{kind.id(row)} })
 		tx.Exec("DELETE r FROM lanternhold_replaced w STRAIGHT_JOIN lanternhold_refused r FORCE INDEX (PRIMARY) ON r.kind = ? AND r.id = w.id", kind.name)
 	}
-	var due []T
-	tx.each(fmt.Sprintf("SELECT content FROM lanternhold_refused WHERE kind = '%s' AND retry_at <= %s ORDER BY retry_at LIMIT %d", kind.name, nowMs, retriedRowsMax),
-		func(rows *sql.Rows) error {
-			var content []byte
-			due = append(due, *new(T))
-			if err := rows.Scan(&content); err != nil {
-				return err
-			}
-			return json.Unmarshal(content, &due[len(due)-1])
+	for again, tries := true, 0; again && tries < retriesMax; tries++ {
+		due := dueRows[T](tx, kind.name)
+		again = len(due) == retriedRowsMax
+		writeWhatFits(tx, due, writeAndForget, func(refused []T, cause error) {
+			again = false
+			setAside(refused, cause)
 		})
-	writeWhatFits(tx, due, writeAndForget, setAside)
+	}
 	writeWhatFits(tx, rows, writeAndForget, setAside)
+}
+
+func dueRows[T any](tx *Tx, kind string) (due []T) {
+	tx.each("SELECT content FROM lanternhold_refused WHERE kind = ? AND retry_at <= ? ORDER BY retry_at LIMIT ?", func(rows *sql.Rows) error {
+		var content []byte
+		due = append(due, *new(T))
+		return errors.Join(rows.Scan(&content), json.Unmarshal(content, &due[len(due)-1]))
+	}, kind, tx.nowMs, retriedRowsMax)
+	return due
 }

@@ -3,9 +3,10 @@ package bridge
 import (
 	"context"
 	"fmt"
+	"time"
 )
 
-const schemaVersion = 2
+const schemaVersion = 3
 
 // upgradedAt is the mark of when a site that had moved in left version 1. That kept no log of
 // what it wrote, and wrote seeding time from the peers' rows.
@@ -35,7 +36,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_notes (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
 		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
-	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + tablesReadAt + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0), ('` + editTurn + `', 0)`,
+	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + leaseTerm + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See repeats.go.
@@ -49,33 +50,47 @@ var schema = []string{
 	// See refused.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_refused (kind VARBINARY(10), id VARBINARY(100), content BLOB NOT NULL, error BLOB NOT NULL, retry_at BIGINT NOT NULL,
 		PRIMARY KEY (kind, id), KEY (retry_at)) ENGINE=InnoDB`,
+	// See forward.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_calls (id VARBINARY(32) PRIMARY KEY, content MEDIUMBLOB NOT NULL, taken BOOL NOT NULL DEFAULT 0,
+		status INT NOT NULL DEFAULT 0, reply BLOB) ENGINE=InnoDB`,
 	// See peers.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_scanned (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL NOT NULL,
 		PRIMARY KEY (torrent, member_id, peer)) ENGINE=InnoDB`,
 }
 
-// prepareTables makes the bridge's tables, or brings them up to this version. It only adds
-// tables, so the account needs no right to drop or alter one.
-func (b *Bridge) prepareTables(ctx context.Context) error {
-	if err := b.execAll(ctx, stateTable, "INSERT IGNORE INTO lanternhold_state (id, version) VALUES (1, 1)"); err != nil {
-		return err
-	}
-	var version int
-	if err := b.DB.QueryRowContext(ctx, "SELECT version FROM lanternhold_state").Scan(&version); err != nil {
-		return err
-	}
+// state reads lanternhold_state, and refuses tables that are too new.
+func (b *Bridge) state(ctx context.Context) (version int, movedIn bool, err error) {
+	err = b.DB.QueryRowContext(ctx, "SELECT version, moved_in FROM lanternhold_state").Scan(&version, &movedIn)
 	if version > schemaVersion {
-		return fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
+		err = fmt.Errorf("the bridge's tables have version %d, and this build reads up to %d", version, schemaVersion)
 	}
-	if err := b.execAll(ctx, schema...); err != nil || version == schemaVersion {
-		return err
+	return version, movedIn, err
+}
+
+// makeTables returns the version that it found. It only adds tables, so the account needs no right to drop or alter one.
+func (b *Bridge) makeTables(ctx context.Context) (version int, err error) {
+	if err = b.execAll(ctx, stateTable, "INSERT IGNORE INTO lanternhold_state (id, version) VALUES (1, 1)"); err == nil {
+		version, _, err = b.state(ctx)
+	}
+	if err == nil {
+		err = b.execAll(ctx, schema...)
+	}
+	return version, err
+}
+
+// upgradeTables brings the rows up to this version. An older bridge that still runs then finds no cursor, and so writes no more pages.
+func (b *Bridge) upgradeTables(ctx context.Context, version int) error {
+	if version == schemaVersion {
+		return nil
 	}
 	return b.transact(ctx, func(tx *Tx) {
+		if version == 1 {
+			tx.Exec("INSERT INTO lanternhold_cursors SELECT id, feed, peers FROM lanternhold_state")
+			tx.Exec("UPDATE lanternhold_state SET feed = 'upgrade this bridge', peers = 'upgrade this bridge'")
+			tx.Exec("UPDATE lanternhold_marks SET value = (SELECT IF(moved_in, ?, 0) FROM lanternhold_state) WHERE name = ?", time.Now().UnixMilli(), upgradedAt)
+		}
+		tx.Exec("UPDATE lanternhold_cursors SET id = ?", schemaVersion)
 		tx.Exec("UPDATE lanternhold_state SET version = ?", schemaVersion)
-		tx.Exec("INSERT INTO lanternhold_cursors SELECT id, feed, peers FROM lanternhold_state")
-		// A bridge of version 1 that still runs finds no cursor, and so writes no more pages.
-		tx.Exec("UPDATE lanternhold_state SET feed = 'upgrade this bridge', peers = 'upgrade this bridge'")
-		tx.Exec("UPDATE lanternhold_marks SET value = (SELECT IF(moved_in, "+nowMs+", 0) FROM lanternhold_state) WHERE name = ?", upgradedAt)
 	})
 }
 

@@ -21,6 +21,8 @@ type Site interface {
 	// Totals names the table with the columns uploaded and downloaded, and its key.
 	Totals() (table, key string)
 
+	// Written names the tables that the exporter writes.
+	Written() []string
 	// ForgetCounts zeroes every torrent's seeders and leechers.
 	ForgetCounts(tx *Tx)
 	// Shown returns queries of the active peers (torrent, member_id, peer) and of the torrents that count any (torrent).
@@ -31,8 +33,10 @@ type Site interface {
 	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)
 
+	// Admit checks a request's secret, and returns the Resource that it names and whether it is a Report.
+	Admit(r *http.Request) (_ Call, admitted bool)
 	// Answer serves one call of the site.
-	Answer(r *http.Request) (Reply, error)
+	Answer(ctx context.Context, call *Call) (Reply, error)
 }
 
 // Member is an account with its group's rules applied, as a line of an import spells it.

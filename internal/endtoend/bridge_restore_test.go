@@ -79,7 +79,7 @@ func TestARestoreSoonAfterTheBridgesUpgradeRepeatsNoSnatch(t *testing.T) {
 	bridge.kill()
 	b.goBackToFirstTables()
 	bridge = b.startBridge()
-	b.await("SELECT version FROM lanternhold_state", "2")
+	b.await("SELECT version FROM lanternhold_state", "3")
 	b.restore(b.backUp(), bridge)
 	b.download(1, 2, 0)
 	b.download(1, 2, 1000)

@@ -14,21 +14,27 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Answer implements bridge.Site. The site takes any status 200 for success, so a failure never has it.
-func (s *Site) Answer(r *http.Request) (bridge.Reply, error) {
+// Admit implements bridge.Site.
+func (s *Site) Admit(r *http.Request) (bridge.Call, bool) {
 	key, kind, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")
-	c := &call{Site: s, ctx: r.Context(), Values: r.URL.Query()}
-	switch {
-	case kind == "update" && bridge.KeyMatches(key, s.SiteKey):
-		update, known := updates[c.Get("action")]
-		if !known {
-			return bridge.Reply{}, bridge.BadCall("action: %.40q is unknown", c.Get("action"))
-		}
-		return bridge.Reply{Status: http.StatusOK, Body: []byte("success")}, update(c)
-	case kind == "report" && bridge.KeyMatches(key, s.ReportKey):
+	if kind == "report" {
+		return bridge.Call{Report: true}, bridge.KeyMatches(key, s.ReportKey)
+	}
+	return bridge.Call{}, kind == "update" && bridge.KeyMatches(key, s.SiteKey)
+}
+
+// Answer implements bridge.Site. The site takes any status 200 for success, so a failure never has it.
+func (s *Site) Answer(ctx context.Context, request *bridge.Call) (bridge.Reply, error) {
+	values, _ := url.ParseQuery(string(request.Query)) // a malformed parameter counts as missing
+	c := &call{Site: s, ctx: ctx, Values: values}
+	if request.Report {
 		return c.report()
 	}
-	return bridge.Reply{}, bridge.ErrNotFound
+	update, known := updates[c.Get("action")]
+	if !known {
+		return bridge.Reply{}, bridge.BadCall("action: %.40q is unknown", c.Get("action"))
+	}
+	return bridge.Reply{Status: http.StatusOK, Body: []byte("success")}, update(c)
 }
 
 // call is one request of the site.
@@ -249,7 +255,7 @@ func (c *call) putToken(remove bool) error {
 
 // editClients edits the site's own list while the tracker's is empty, since an empty prefix may be hiding other rows.
 func (c *call) editClients(remove string, add ...string) error {
-	return c.Edit(c.ctx, func() error {
+	return c.Edit(func() error {
 		rules, err := c.Rules(c.ctx)
 		if err != nil {
 			return err

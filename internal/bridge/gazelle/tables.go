@@ -111,6 +111,11 @@ func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error
 // Totals implements bridge.Site.
 func (*Site) Totals() (table, key string) { return "users_leech_stats", "UserID" }
 
+// Written implements bridge.Site.
+func (*Site) Written() []string {
+	return []string{"users_leech_stats", "torrents_leech_stats", "xbt_files_users", "xbt_snatched", "users_freeleeches"}
+}
+
 // ForgetCounts implements bridge.Site.
 func (*Site) ForgetCounts(tx *bridge.Tx) {
 	tx.Exec("UPDATE torrents_leech_stats SET Seeders = 0, Leechers = 0 WHERE Seeders <> 0 OR Leechers <> 0")

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"io"
 	"net/http"
 	"net/url"
 	"strings"
@@ -14,29 +13,36 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Answer implements bridge.Site.
-func (s *Site) Answer(r *http.Request) (bridge.Reply, error) {
-	if r.URL.Path == "/announce/health/ping" {
-		return bridge.Reply{Status: http.StatusOK, Body: []byte("PONG")}, nil
+// ping is the one path without a secret.
+const ping = "/announce/health/ping"
+
+// Admit implements bridge.Site.
+func (s *Site) Admit(r *http.Request) (bridge.Call, bool) {
+	if r.URL.Path == ping {
+		return bridge.Call{Resource: ping, Report: true}, true
 	}
 	key, resource, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/announce/"), "/")
-	if !bridge.KeyMatches(key, s.Key) {
+	return bridge.Call{Resource: resource, Report: r.Method == http.MethodGet}, bridge.KeyMatches(key, s.Key)
+}
+
+// Answer implements bridge.Site.
+func (s *Site) Answer(ctx context.Context, r *bridge.Call) (bridge.Reply, error) {
+	if r.Resource == ping {
+		return bridge.Reply{Status: http.StatusOK, Body: []byte("PONG")}, nil
+	}
+	c := &call{Site: s, ctx: ctx, put: r.Method == http.MethodPut}
+	if r.Report {
+		return c.report(r.Resource)
+	}
+	update, known := updates[r.Resource]
+	writes := c.put || r.Method == http.MethodDelete || r.Resource == "config/reload"
+	if !known || !writes {
 		return bridge.Reply{}, bridge.ErrNotFound
 	}
-	c := &call{Site: s, ctx: r.Context(), put: r.Method == http.MethodPut}
-	if r.Method == http.MethodGet {
-		return c.report(resource)
-	}
-	update, known := updates[resource]
-	if !known || !c.put && r.Method != http.MethodDelete && resource != "config/reload" {
-		return bridge.Reply{}, bridge.ErrNotFound
-	}
-	body, err := io.ReadAll(r.Body)
-	if err == nil && len(body) > 0 {
-		err = json.Unmarshal(body, &c.fields)
-	}
-	if err != nil {
-		return bridge.Reply{}, bridge.BadCall("body: %v", err)
+	if len(r.Body) > 0 {
+		if err := json.Unmarshal(r.Body, &c.fields); err != nil {
+			return bridge.Reply{}, bridge.BadCall("body: %v", err)
+		}
 	}
 	return bridge.Reply{Status: http.StatusOK}, update(c)
 }

@@ -1,6 +1,9 @@
 package unit3d
 
 import (
+	"strconv"
+	"time"
+
 	"github.com/lanternhold/lanternhold/internal/bridge"
 )
 
@@ -22,7 +25,8 @@ func secondsSince(column, seconds string) string {
 	return "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone(column) + ", " + utc(seconds) + ")"
 }
 
-var now = timestamp("UNIX_TIMESTAMP()")
+// now is by the bridge's clock. The site compares it with its own, and not with the database's.
+func now() string { return timestamp(strconv.FormatInt(time.Now().Unix(), 10)) }
 
 // known joins a staged table x to its member's group, and leaves out the rows whose
 // member or torrent is gone, which the foreign keys would refuse.
@@ -60,7 +64,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	gap := secondsSince("history.updated_at", "x.at")
 	// The end of a peer, as by its lapse, can come after a later announce of another. A row that only a transfer has made has no agent.
 	// The times are compared as they are stored, since all of an hour that the site's zone skips becomes its end.
-	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(history.updated_at > " + at + " AND history.updated_at <= " + now + ", 0))"
+	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(history.updated_at > " + at + " AND history.updated_at <= " + now() + ", 0))"
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), ` + at + ", " + at + `
 		FROM lanternhold_peers x` + known + seededOf + announced + `
@@ -87,7 +91,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 	bridge.StageCounts(tx, swarms)
 	tx.Exec(`UPDATE lanternhold_counts c STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = c.torrent
-		SET t.seeders = c.seeders, t.leechers = c.leechers, t.updated_at = ` + now + `
+		SET t.seeders = c.seeders, t.leechers = c.leechers, t.updated_at = ` + now() + `
 		WHERE t.seeders <> c.seeders OR t.leechers <> c.leechers`)
 }
 
@@ -106,9 +110,9 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 			history.actual_downloaded = ` + bridge.Sum("history.actual_downloaded", "x.downloaded") + `,
 			history.completed_at = COALESCE(history.completed_at, ` + utc("x.snatched_at") + ")")
 	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = b.torrent SET t.balance = " +
-		bridge.Sum("COALESCE(t.balance, 0)", "b.rise") + ", t.updated_at = " + now)
+		bridge.Sum("COALESCE(t.balance, 0)", "b.rise") + ", t.updated_at = " + now())
 	settleSeedTimes(tx)
 	bridge.StageSnatches(tx, transfers)
 	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = s.torrent " +
-		"SET t.times_completed = t.times_completed + s.rise, t.updated_at = " + now)
+		"SET t.times_completed = t.times_completed + s.rise, t.updated_at = " + now())
 }

@@ -164,9 +164,12 @@ func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error
 // Totals implements bridge.Site.
 func (*Site) Totals() (table, key string) { return "users", "id" }
 
+// Written implements bridge.Site.
+func (*Site) Written() []string { return []string{"users", "torrents", "peers", "history"} }
+
 // ForgetCounts implements bridge.Site.
 func (*Site) ForgetCounts(tx *bridge.Tx) {
-	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0, updated_at = " + now + " WHERE seeders <> 0 OR leechers <> 0")
+	tx.Exec("UPDATE torrents SET seeders = 0, leechers = 0, updated_at = " + now() + " WHERE seeders <> 0 OR leechers <> 0")
 }
 
 // Shown implements bridge.Site.
