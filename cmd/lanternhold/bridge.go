@@ -17,12 +17,48 @@ import (
 type bridgeCommand struct {
 	Gazelle gazelleCommand `cmd:"" help:"Take the place of Ocelot."`
 	Unit3d  unit3dCommand  `cmd:"" name:"unit3d" help:"Take the place of UNIT3D-Announce."`
+	Approve approveCommand `cmd:"" help:"List what a bridge has stopped for, or let it go on."`
+}
+
+type approveCommand struct {
+	databaseFlag
+	Kind   string `arg:"" optional:"" help:"What to approve, as the bridge's log gives it: members, torrents, tokens or restore."`
+	Number int64  `arg:"" optional:"" help:"The number that the log gives with it."`
+}
+
+func (c *approveCommand) Run(ctx context.Context) error {
+	if c.Kind != "" && c.Number <= 0 {
+		return errors.New("give the number too; without arguments this command lists what waits")
+	}
+	approvals, err := bridge.OpenApprovals(c.Database)
+	if err != nil {
+		return err
+	}
+	defer approvals.DB.Close()
+	if c.Kind != "" {
+		if err = approvals.Approve(ctx, c.Kind, c.Number); err == nil {
+			fmt.Println("Approved. The bridge goes on at its next pass.")
+		}
+		return err
+	}
+	waiting, err := approvals.Waiting(ctx)
+	if len(waiting) == 0 && err == nil {
+		fmt.Println("Nothing waits for approval.")
+	}
+	for _, r := range waiting {
+		fmt.Printf("Waiting, since %s.\nTo approve, run: %s\n", r.What, r.Command())
+	}
+	return err
+}
+
+type databaseFlag struct {
+	Database string `required:"" env:"LANTERNHOLD_DATABASE" placeholder:"DSN" help:"The site's database, as in user:password@tcp(db:3306)/site or mysql://user:password@db/site."`
 }
 
 type bridgeFlags struct {
-	API            []string      `name:"api" required:"" env:"LANTERNHOLD_API" placeholder:"URL" help:"The API of one or more nodes."`
-	Token          string        `required:"" env:"LANTERNHOLD_TOKEN" help:"A token with the scopes read, peers, manage and feed."`
-	Database       string        `required:"" env:"LANTERNHOLD_DATABASE" placeholder:"DSN" help:"The site's database, as in user:password@tcp(db:3306)/site."`
+	API   []string `name:"api" required:"" env:"LANTERNHOLD_API" placeholder:"URL" help:"The API of one or more nodes."`
+	Token string   `required:"" env:"LANTERNHOLD_TOKEN" help:"A token with the scopes read, peers, manage and feed."`
+	databaseFlag
 	Torrents       string        `required:"" type:"existingdir" placeholder:"DIR" help:"The site's folder of torrent files."`
 	Listen         string        `required:"" placeholder:"IP:PORT" help:"Where the site calls its tracker. A path is a Unix socket."`
 	SiteKey        string        `required:"" env:"LANTERNHOLD_SITE_KEY" placeholder:"KEY" help:"The secret in the site's calls."`

@@ -17,7 +17,6 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
 	"slices"
@@ -58,7 +57,9 @@ type Bridge struct {
 	warned    sync.Map
 	wrongKeys wrongKeys
 	editing   sync.Mutex
-	started   time.Time
+	// refusalLoggedAt is the exporter's.
+	refusalLoggedAt time.Time
+	started         time.Time
 	// serving is closed once the site has moved in.
 	serving chan struct{}
 	// lease is nil on a standby. lastTerm is this bridge's latest.
@@ -78,7 +79,7 @@ type Bridge struct {
 func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite func(*Bridge) Site) (*Bridge, error) {
 	db, err := openDatabase(dsn)
 	if err != nil {
-		return nil, fmt.Errorf("database: %w", err)
+		return nil, err
 	}
 	b := &Bridge{API: api, DB: db, Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
 	b.started, b.serving, b.turn = time.Now(), make(chan struct{}), semaphore.NewWeighted(wholeTurn)

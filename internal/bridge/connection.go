@@ -62,7 +62,7 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 func openDatabase(dsn string) (*sql.DB, error) {
 	config, err := parseDSN(dsn)
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("database: %w", err)
 	}
 	// The driver escapes values itself, which saves a round trip for each statement.
 	config.InterpolateParams, config.ParseTime = true, false

@@ -12,13 +12,15 @@ const paidRowsMax = 50_000
 
 // memberTotals is a member's running totals in the feed.
 type memberTotals struct {
-	Member   uint64 `json:"member"`
-	Standing string `json:"standing"`
-	Banned   bool   `json:"banned"`
-	Held     int64  `json:"held"`
-	Pending  int64  `json:"pending"`
-	Awarded  int64  `json:"awarded"`
-	Charged  int64  `json:"charged"`
+	Member     uint64 `json:"member"`
+	Standing   string `json:"standing"`
+	Banned     bool   `json:"banned"`
+	Claimed    int64  `json:"claimed"`
+	Downloaded int64  `json:"downloaded"`
+	Held       int64  `json:"held"`
+	Pending    int64  `json:"pending"`
+	Awarded    int64  `json:"awarded"`
+	Charged    int64  `json:"charged"`
 }
 
 // noteTotals keeps the highest totals seen. A restored cluster falls back and counts the
@@ -27,9 +29,10 @@ func noteTotals(tx *Tx, members []memberTotals) {
 	if len(members) == 0 {
 		return
 	}
-	Stage(tx, "lanternhold_feed", "id BIGINT UNSIGNED, standing VARCHAR(16), banned BOOL, held BIGINT, pending BIGINT, awarded BIGINT, charged BIGINT",
+	Stage(tx, "lanternhold_feed", "id BIGINT UNSIGNED, standing VARCHAR(16), banned BOOL, held BIGINT, pending BIGINT, awarded BIGINT, charged BIGINT, "+
+		"claimed BIGINT, downloaded BIGINT",
 		members, func(m *memberTotals) []any {
-			return []any{m.Member, m.Standing, m.Banned, m.Held, m.Pending, m.Awarded, m.Charged}
+			return []any{m.Member, m.Standing, m.Banned, m.Held, m.Pending, m.Awarded, m.Charged, m.Claimed, m.Downloaded}
 		})
 	tx.Exec(`INSERT INTO lanternhold_totals (id, standing, banned, held, pending, ledger_awarded, ledger_charged, settle_at)
 		SELECT f.id, f.standing, f.banned, f.held, f.pending, f.awarded, f.charged, 0 FROM lanternhold_feed f ORDER BY n

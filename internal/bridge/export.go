@@ -34,23 +34,36 @@ func afterCursor(cursor string) string {
 // snatch finds its peer's address.
 func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	morePeers, peersErr := b.exportPeers(ctx)
-	var rules Rules
-	err := b.watched(func() (err error) { rules, err = b.Rules(ctx); return err })
-	if err != nil {
-		return false, errors.Join(peersErr, err)
-	}
-	var feed feedPage
+	moreFeed, err := b.exportFeed(ctx)
+	return morePeers || moreFeed, errors.Join(peersErr, err)
+}
+
+func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 	began := time.Now()
-	err = b.exportPage(ctx, "feed", "/v1/feed", &feed, &feed.Next, func(tx *Tx) {
+	var feed feedPage
+	var rules Rules
+	err := b.exportPage(ctx, "feed", &feed.Next, func(after string) (err error) {
+		if rules, err = b.Rules(ctx); err == nil {
+			err = b.Get(ctx, "/v1/feed"+afterCursor(after), &feed)
+		}
+		if err == nil {
+			err = b.capSnatches(ctx, &feed)
+		}
+		return err
+	}, func(tx *Tx) {
 		if feed.Restored {
 			noteRestore(tx)
-			// The members that the backup has are sent again.
-			tx.Exec("UPDATE lanternhold_totals SET held = 0, pending = 0 WHERE held > 0 OR pending > 0")
 		}
 		noteTotals(tx, feed.Members)
+		if len(feed.Members) > 0 {
+			requireApproval(tx, findOlderThanLog(tx))
+		}
 		b.pay(tx, verdictDelayMs(&rules))
-		writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers}, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
+		b.writeTransfers(tx, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
 	})
+	if refusal, refused := errors.AsType[*unreconciledError](err); refused {
+		return false, b.refuseRestore(ctx, refusal)
+	}
 	if err == nil && !feed.More {
 		b.feedReadAt.Store(&began)
 	}
@@ -61,7 +74,7 @@ func (b *Bridge) export(ctx context.Context) (more bool, _ error) {
 	if feed.Gap {
 		b.Log.Warn("the bridge was away for over a week, so some figures by torrent are lost; members' totals are not")
 	}
-	return morePeers || feed.More && (!feed.Delayed || len(feed.Members)+len(feed.Transfers) > 0), errors.Join(peersErr, err)
+	return feed.More && (!feed.Delayed || len(feed.Members)+len(feed.Transfers) > 0), err
 }
 
 // watched makes a request of the exporter's, and notes since when the cluster has answered none.
@@ -76,13 +89,13 @@ func (b *Bridge) watched(request func() error) error {
 
 // exportPage fetches the page after the cursor in a column of lanternhold_cursors, and writes it
 // unless that cursor has moved meanwhile, as by a commit whose answer was lost.
-func (b *Bridge) exportPage(ctx context.Context, column, path string, page any, next *string, write func(*Tx)) error {
+func (b *Bridge) exportPage(ctx context.Context, column string, next *string, fetch func(after string) error, write func(*Tx)) error {
 	query := "SELECT COALESCE(" + column + ", '') FROM lanternhold_cursors"
 	var after string
 	if err := b.DB.QueryRowContext(ctx, query).Scan(&after); err != nil {
 		return err
 	}
-	if err := b.watched(func() error { return b.Get(ctx, path+afterCursor(after), page) }); err != nil {
+	if err := b.watched(func() error { return fetch(after) }); err != nil {
 		return err
 	}
 	return b.transact(ctx, func(tx *Tx) {

@@ -31,7 +31,8 @@ type peerPage struct {
 // exportPeers writes one page of peer changes.
 func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 	var page peerPage
-	err := b.exportPage(ctx, "peers", "/v1/peer-changes", &page, &page.Next, func(tx *Tx) {
+	fetch := func(after string) error { return b.Get(ctx, "/v1/peer-changes"+afterCursor(after), &page) }
+	err := b.exportPage(ctx, "peers", &page.Next, fetch, func(tx *Tx) {
 		scans := tx.mark(peerScans, "")
 		if scans > 0 {
 			noteScanned(tx, page.Peers, page.Torrents)
@@ -67,8 +68,8 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 }
 
 func (b *Bridge) writePeers(tx *Tx, peers []PeerChange, swarms []SwarmChange) {
-	writeRows(b, tx, rowKind[PeerChange]{"peer", func(p *PeerChange) string { return fmt.Sprintf("%d %d %x", p.SiteID, p.Member, p.PeerID[:]) }, b.site.WritePeers}, peers)
-	writeRows(b, tx, rowKind[SwarmChange]{"counts", func(s *SwarmChange) string { return fmt.Sprint(s.SiteID) }, b.site.WriteCounts}, swarms)
+	writeRows(b, tx, rowKind[PeerChange]{"peer", func(p *PeerChange) string { return fmt.Sprintf("%d %d %x", p.SiteID, p.Member, p.PeerID[:]) }, b.site.WritePeers, nil}, peers)
+	writeRows(b, tx, rowKind[SwarmChange]{"counts", func(s *SwarmChange) string { return fmt.Sprint(s.SiteID) }, b.site.WriteCounts, nil}, swarms)
 }
 
 // noteScanned lists a torrent's counts as a peer of member 0.

@@ -38,14 +38,23 @@ type Plan struct {
 	listed  map[model.InfoHash]bool
 	// tracked holds the members that the tracker has, or is about to.
 	tracked map[uint64]bool
+	// served and trackedTokens are what the tracker has before the plan.
+	served        served
+	trackedTokens int
 }
 
 // String says what the plan would change.
 func (p *Plan) String() string {
-	return fmt.Sprintf("members to add or change: %d\nmembers whose passkey and name are sent again: %d\nmembers to disable, since the site lacks them: %d\n"+
+	text := fmt.Sprintf("members to add or change: %d\nmembers whose passkey and name are sent again: %d\nmembers to disable, since the site lacks them: %d\n"+
 		"torrents to add or change: %d\ntorrent files to upload: %d\ntorrents to delete, since the site lacks them: %d\n"+
 		"freeleech tokens to grant or end: %d\nclient lists and multiplier rule change: %v\n",
 		len(p.Members)-p.Unchanged, p.Unchanged, len(p.Disable), len(p.Torrents), len(p.Files), len(p.Delete), len(p.Tokens), p.Settings != nil)
+	for _, table := range p.guarded() {
+		if table.isLarge() {
+			text += "this will wait for approval: " + table.request().What + "\n"
+		}
+	}
+	return text
 }
 
 // DryRun returns what the first pass would change. It changes nothing in the cluster or the database.
@@ -73,11 +82,19 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	return plan, (&pass{r, readAtMs, map[model.InfoHash]bool{}}).apply(ctx, plan)
+	cleared, held, err := r.holdRemovals(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
+	if err = (&pass{r, readAtMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
+		return nil, err
+	}
+	return plan, errors.Join(err, r.closeRequests(ctx, cleared, held))
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
+	plan.served = served{map[uint64]bool{}, map[model.InfoHash]bool{}}
 	// Tokens are read first, so that one which went with its torrent or member is seen to have.
 	if err := r.planTokens(ctx, &plan); err != nil {
 		return nil, err
@@ -131,6 +148,9 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 	tracked := make(map[uint64]row, len(listed))
 	for _, m := range listed {
 		tracked[m.ID], plan.tracked[m.ID] = m, !m.Erased
+		if !m.Disabled && !m.Erased {
+			plan.served.members[m.ID] = true
+		}
 	}
 	for _, m := range members {
 		if len(m.Passkey) != len(model.Passkey{}) { // it cannot announce, so its last passkey must not work either
@@ -178,6 +198,9 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 	for _, t := range listed {
 		t.Status = cmp.Or(t.Status, Approved)
 		tracked[t.InfoHash] = t
+		if !t.Deleted && t.Status == Approved {
+			plan.served.torrents[t.InfoHash] = true
+		}
 	}
 	for _, t := range torrents {
 		if seen[t.InfoHash] {
@@ -210,6 +233,7 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return fmt.Errorf("reading the site's tokens: %w", err)
 	}
+	plan.trackedTokens = len(listed)
 	stale := make(map[string]Token, len(listed))
 	for _, token := range listed {
 		stale[token.Path()] = token

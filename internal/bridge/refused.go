@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/go-sql-driver/mysql"
 )
@@ -68,41 +69,56 @@ type rowKind[T any] struct {
 	// id is equal for rows of which the later takes the place of the earlier. It may store itself in the row.
 	id    func(*T) string
 	write func(*Tx, []T)
+	// split, if there is one, picks the rows that must wait for a row of the site's.
+	split func(*Tx, []T) (ready, orphans []T)
 }
+
+var errOrphan = errors.New("the site lacks the row of its member or torrent")
 
 // writeRows writes rows. One that the database refuses waits in lanternhold_refused, and is
 // tried again with later pages until it is written or replaced.
 func writeRows[T any](b *Bridge, tx *Tx, kind rowKind[T], rows []T) {
-	setAside := func(refused []T, cause error) {
-		b.Log.Warn("the database refused rows, which wait in lanternhold_refused", "kind", kind.name, "rows", len(refused), "error", cause)
-		Stage(tx, "lanternhold_aside", "id VARBINARY(100), content BLOB", refused, func(row *T) []any {
-			id := kind.id(row)
-			content, _ := json.Marshal(row) // these types never fail
-			return []any{id, content}
-		})
-		tx.Exec("REPLACE INTO lanternhold_refused SELECT ?, id, content, ?, ? FROM lanternhold_aside ORDER BY n",
-			kind.name, fmt.Sprintf("%.1000s", cause), tx.nowMs+b.ReconcileEvery.Milliseconds())
+	write := kind.write
+	waiting := hasRows(tx, "SELECT 1 FROM lanternhold_refused WHERE kind = '"+kind.name+"'")
+	if waiting {
+		write = func(tx *Tx, rows []T) {
+			kind.write(tx, rows)
+			Stage(tx, "lanternhold_replaced", "id VARBINARY(100)", rows, func(row *T) []any { return []any{kind.id(row)} })
+			tx.Exec("DELETE r FROM lanternhold_replaced w STRAIGHT_JOIN lanternhold_refused r FORCE INDEX (PRIMARY) ON r.kind = ? AND r.id = w.id", kind.name)
+		}
 	}
-	var waiting bool
-	tx.each("SELECT EXISTS (SELECT 1 FROM lanternhold_refused WHERE kind = '"+kind.name+"')", func(rows *sql.Rows) error { return rows.Scan(&waiting) })
-	if !waiting {
-		writeWhatFits(tx, rows, kind.write, setAside)
+	try := func(rows []T) (whole bool) {
+		whole = true
+		if kind.split != nil && len(rows) > 0 {
+			var orphans []T
+			rows, orphans = kind.split(tx, rows)
+			kind.setAside(tx, orphans, errOrphan, b.ReconcileEvery)
+		}
+		writeWhatFits(tx, rows, write, func(refused []T, cause error) {
+			b.Log.Warn("the database refused rows, which wait in lanternhold_refused", "kind", kind.name, "rows", len(refused), "error", cause)
+			kind.setAside(tx, refused, cause, b.ReconcileEvery)
+			whole = false
+		})
+		return whole
+	}
+	for tries := 0; waiting && tries < retriesMax; tries++ {
+		due := dueRows[T](tx, kind.name)
+		waiting = try(due) && len(due) == retriedRowsMax
+	}
+	try(rows)
+}
+
+func (kind *rowKind[T]) setAside(tx *Tx, rows []T, cause error, wait time.Duration) {
+	if len(rows) == 0 {
 		return
 	}
-	writeAndForget := func(tx *Tx, rows []T) {
-		kind.write(tx, rows)
-		Stage(tx, "lanternhold_replaced", "id VARBINARY(100)", rows, func(row *T) []any { return []any{kind.id(row)} })
-		tx.Exec("DELETE r FROM lanternhold_replaced w STRAIGHT_JOIN lanternhold_refused r FORCE INDEX (PRIMARY) ON r.kind = ? AND r.id = w.id", kind.name)
-	}
-	for again, tries := true, 0; again && tries < retriesMax; tries++ {
-		due := dueRows[T](tx, kind.name)
-		again = len(due) == retriedRowsMax
-		writeWhatFits(tx, due, writeAndForget, func(refused []T, cause error) {
-			again = false
-			setAside(refused, cause)
-		})
-	}
-	writeWhatFits(tx, rows, writeAndForget, setAside)
+	Stage(tx, "lanternhold_aside", "id VARBINARY(100), content BLOB", rows, func(row *T) []any {
+		id := kind.id(row)
+		content, _ := json.Marshal(row) // these types never fail
+		return []any{id, content}
+	})
+	tx.Exec("REPLACE INTO lanternhold_refused SELECT ?, id, content, ?, ? FROM lanternhold_aside ORDER BY n",
+		kind.name, fmt.Sprintf("%.1000s", cause), tx.nowMs+wait.Milliseconds())
 }
 
 func dueRows[T any](tx *Tx, kind string) (due []T) {

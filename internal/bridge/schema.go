@@ -8,13 +8,6 @@ import (
 
 const schemaVersion = 3
 
-// upgradedAt is the mark of when a site that had moved in left version 1. That kept no log of
-// what it wrote, and wrote seeding time from the peers' rows.
-const upgradedAt = "upgraded_at"
-
-// UpgradedAtMs returns that mark, or zero. A transfer's seeding time is cut to the time since then.
-func (tx *Tx) UpgradedAtMs() int64 { return tx.mark(upgradedAt, "") }
-
 // stateTable had the cursors in version 1.
 const stateTable = `CREATE TABLE IF NOT EXISTS lanternhold_state (
 	id TINYINT PRIMARY KEY, version INT NOT NULL, moved_in BOOL NOT NULL DEFAULT 0, feed TEXT, peers TEXT) ENGINE=InnoDB`
@@ -36,10 +29,16 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_notes (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
 		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
-	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + leaseTerm + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0)`,
+	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + leaseTerm + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0),
+		('` + settledPasses + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
-	// See repeats.go.
+	// See given.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_given (member_id BIGINT UNSIGNED, info_hash BINARY(20), since BIGINT NOT NULL, totals VARBINARY(140) NOT NULL,
+		PRIMARY KEY (member_id, info_hash)) ENGINE=InnoDB`,
+	// See approvals.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_approvals (kind VARBINARY(20) PRIMARY KEY, number BIGINT NOT NULL, what BLOB NOT NULL, approved BIGINT) ENGINE=InnoDB`,
+	// See repeats_level3.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_transferred (
 		id BIGINT UNSIGNED PRIMARY KEY, claimed BIGINT NOT NULL, downloaded BIGINT NOT NULL, awarded BIGINT NOT NULL, charged BIGINT NOT NULL) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_written (n BIGINT AUTO_INCREMENT PRIMARY KEY, member_id BIGINT UNSIGNED NOT NULL, at BIGINT NOT NULL,

@@ -29,6 +29,8 @@ type Site interface {
 	Shown() (peers, torrents string)
 	// Snatched returns a query that has a row if the site knows of a member's snatch of a torrent.
 	Snatched(member, torrent uint64) string
+	// Parents returns a condition on x.member_id and x.torrent, which holds if the site has the rows that a transfer needs.
+	Parents() string
 	WritePeers(tx *Tx, peers []PeerChange)
 	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)
@@ -169,8 +171,18 @@ type Transfer struct {
 	Amounts
 	SeededMs int64 `json:"seeded_ms"`
 	// JudgedHeld is the change in the bytes that verdicts left held.
-	JudgedHeld   int64  `json:"doubted"`
-	MemberTotals Totals `json:"member_totals"`
+	JudgedHeld   int64          `json:"doubted"`
+	MemberTotals Totals         `json:"member_totals"`
+	InfoHash     model.InfoHash `json:"info_hash"`
+	// PairTotals is absent from a transfer that was made below feature level 4.
+	PairTotals *PairTotals `json:"pair_totals,omitempty"`
+
+	// The rest is the bridge's own. MissedSnatches come on top of the one that Snatched tells of.
+	MissedSnatches int64 `json:"missed_snatches,omitempty"`
+	// SnatchesMax, unless it is zero, is a count of the torrent's snatches above which this one does not raise it.
+	SnatchesMax int64 `json:"snatches_max,omitempty"`
+	// OrphanedUntil is the value of the mark settledPasses from which a missing row of the site's is taken to be gone for good.
+	OrphanedUntil int64 `json:"orphaned_until,omitempty"`
 	// Refused names a transfer that waits in lanternhold_refused.
 	Refused string `json:"refused,omitempty"`
 }
@@ -181,6 +193,14 @@ type Amounts struct {
 	Downloaded int64 `json:"downloaded"`
 	Awarded    int64 `json:"awarded"`
 	Charged    int64 `json:"charged"`
+}
+
+// PairTotals are a member's running totals on one torrent, which were zero at SinceMs.
+type PairTotals struct {
+	Totals
+	SinceMs    int64 `json:"since"`
+	Snatches   int64 `json:"snatches"`
+	JudgedHeld int64 `json:"doubted"`
 }
 
 // Totals are a member's running totals.

@@ -1,9 +1,12 @@
 package bridge
 
 import (
+	"cmp"
 	"crypto/rand"
 	"database/sql"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -15,6 +18,36 @@ func (t *Transfer) refusedID() string {
 		t.Refused = rand.Text()
 	}
 	return t.Refused
+}
+
+func (b *Bridge) writeTransfers(tx *Tx, transfers []Transfer) {
+	writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers, b.findOrphans}, transfers)
+}
+
+// findOrphans holds back the transfers that the site has no row for, since its table may be being loaded again.
+// Once a whole pass has found the tables in order, the row is taken to be deleted.
+func (b *Bridge) findOrphans(tx *Tx, transfers []Transfer) (ready, orphans []Transfer) {
+	Stage(tx, "lanternhold_parents", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED", transfers, func(t *Transfer) []any { return []any{t.Member, t.SiteID} })
+	settled, waits := tx.mark(settledPasses, ""), map[int]bool{}
+	tx.each("SELECT n FROM lanternhold_parents x WHERE NOT "+b.site.Parents(), func(rows *sql.Rows) error {
+		var n int
+		err := rows.Scan(&n)
+		transfers[n].OrphanedUntil = cmp.Or(transfers[n].OrphanedUntil, settled+2) // one pass may be under way
+		waits[n] = settled < transfers[n].OrphanedUntil
+		return err
+	})
+	if refusesAll(tx.err) {
+		tx.err = nil
+		return nil, transfers
+	}
+	for n, t := range transfers {
+		if waits[n] {
+			orphans = append(orphans, t)
+		} else {
+			ready = append(ready, t)
+		}
+	}
+	return ready, orphans
 }
 
 // hold is a member's bytes on one torrent that verdicts left held.
@@ -107,13 +140,22 @@ func StageTransfers(tx *Tx, transfers []Transfer) {
 
 // StageSnatches fills the table lanternhold_snatches with one row for each snatch, at Unix seconds.
 func StageSnatches(tx *Tx, transfers []Transfer) {
-	Stage(tx, "lanternhold_snatches", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT",
-		slices.DeleteFunc(slices.Clone(transfers), func(t Transfer) bool { return !t.Snatched }),
-		func(t *Transfer) []any { return []any{t.Member, t.SiteID, t.AtMs / 1000} })
+	var each []*Transfer
+	for i := range transfers {
+		each = append(each, slices.Repeat([]*Transfer{&transfers[i]}, int(transfers[i].rise()[snatches]))...)
+	}
+	Stage(tx, "lanternhold_snatches", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT, most BIGINT", each, func(t **Transfer) []any {
+		return []any{(*t).Member, (*t).SiteID, (*t).AtMs / 1000, cmp.Or((*t).SnatchesMax, math.MaxInt64)}
+	})
 }
 
 // Snatches is a query of each torrent's new snatches, over the table of StageSnatches. They are added, since a restore lowers the tracker's count.
-const Snatches = "(SELECT torrent, COUNT(*) AS rise FROM lanternhold_snatches GROUP BY torrent)"
+const Snatches = "(SELECT torrent, COUNT(*) AS rise, MAX(most) AS most FROM lanternhold_snatches GROUP BY torrent)"
+
+// WithSnatches returns an expression that adds the row s of Snatches to a torrent's count.
+func WithSnatches(count string) string {
+	return fmt.Sprintf("GREATEST(%[1]s, LEAST(%[1]s + s.rise, s.most))", count)
+}
 
 // Balances is a query of the change in each torrent's upload less its download, over the
 // table of StageTransfers.

@@ -132,6 +132,11 @@ func (*Site) Snatched(member, torrent uint64) string {
 	return fmt.Sprintf("SELECT 1 FROM xbt_snatched WHERE uid = %d AND fid = %d", member, torrent)
 }
 
+// Parents implements bridge.Site.
+func (*Site) Parents() string {
+	return "EXISTS (SELECT 1 FROM torrents FORCE INDEX (PRIMARY) WHERE ID = x.torrent)"
+}
+
 const userAgentBytesMax = 51
 
 // WritePeers implements bridge.Site.
@@ -187,7 +192,8 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 		SET t.last_action = ` + bridge.InSiteZone("FROM_UNIXTIME(x.seeded_at)") + ` WHERE x.seeded_ms > 0 AND t.last_action IS NULL`)
 	endSpentTokens(tx, transfers)
 	bridge.StageSnatches(tx, transfers)
-	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = s.torrent SET t.Snatched = t.Snatched + s.rise")
+	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = s.torrent SET t.Snatched = " +
+		bridge.WithSnatches("t.Snatched"))
 	tx.Exec(`INSERT INTO xbt_snatched (uid, fid, tstamp, IP)
 		SELECT member_id, torrent, at, COALESCE((SELECT ip FROM xbt_files_users FORCE INDEX (PRIMARY)
 			WHERE fid = x.torrent AND uid = x.member_id ORDER BY mtime DESC LIMIT 1), '')

@@ -114,5 +114,5 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	settleSeedTimes(tx)
 	bridge.StageSnatches(tx, transfers)
 	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = s.torrent " +
-		"SET t.times_completed = t.times_completed + s.rise, t.updated_at = " + now())
+		"SET t.times_completed = " + bridge.WithSnatches("t.times_completed") + ", t.updated_at = " + now())
 }

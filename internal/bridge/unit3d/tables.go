@@ -182,3 +182,8 @@ func (*Site) Shown() (peers, torrents string) {
 func (*Site) Snatched(member, torrent uint64) string {
 	return fmt.Sprintf("SELECT 1 FROM history WHERE user_id = %d AND torrent_id = %d AND completed_at IS NOT NULL", member, torrent)
 }
+
+// Parents implements bridge.Site.
+func (*Site) Parents() string {
+	return "EXISTS (SELECT 1 FROM users u FORCE INDEX (PRIMARY) STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) WHERE u.id = x.member_id AND t.id = x.torrent)"
+}

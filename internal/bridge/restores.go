@@ -1,0 +1,97 @@
+package bridge
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+const (
+	// restores is the mark that counts them.
+	restores = "restores"
+	// restoreKind is the request to go on after a restore that cannot be reconciled. Its number is the restore's.
+	restoreKind = "restore"
+)
+
+// unreconciledError stops the feed, since what the cluster counts again cannot be told from what is new.
+type unreconciledError struct{ Request }
+
+func (e *unreconciledError) Error() string { return e.What }
+
+// refuseRestore asks for the operator's approval, and says so once in each of the reconciler's periods.
+func (b *Bridge) refuseRestore(ctx context.Context, refusal *unreconciledError) error {
+	if time.Since(b.refusalLoggedAt) >= b.ReconcileEvery {
+		b.refusalLoggedAt = time.Now()
+		b.Log.Error("no credit is written until a later backup is restored or the operator approves", "reason", refusal.What, "approve", refusal.Command())
+	}
+	return b.transact(ctx, func(tx *Tx) {
+		if tx.approval(restoreKind).asked.Int64 != refusal.Number {
+			tx.ask(&refusal.Request)
+		}
+	})
+}
+
+func noteRestore(tx *Tx) {
+	tx.setMark(restores, tx.mark(restores, "")+1)
+	if tx.approval(restoreKind).approved.Int64 != tx.mark(restores, "") {
+		tx.stopAsking(restoreKind)
+	}
+	// Each member's next transfer looks for its place in the log.
+	tx.Exec("INSERT IGNORE INTO lanternhold_rewinding SELECT id FROM lanternhold_transferred")
+	// The members that the backup has are sent again.
+	tx.Exec("UPDATE lanternhold_totals SET held = 0, pending = 0 WHERE held > 0 OR pending > 0")
+}
+
+// requireApproval fails the page for a doubt about the restored backup, unless the operator has accepted that restore.
+func requireApproval(tx *Tx, doubt error) {
+	if doubt == nil {
+		return
+	}
+	restore := max(1, tx.mark(restores, ""))
+	if tx.approval(restoreKind).approved.Int64 != restore {
+		what := fmt.Sprintf("the restored backup cannot be reconciled with the site: %v. Figures by torrent may come out wrong, though members' totals will not", doubt)
+		tx.fail(&unreconciledError{Request{restoreKind, restore, what}})
+	}
+}
+
+// cut takes from a transfer what the site has already. With an error the transfer is still cut, as well as can be.
+func cut(t *Transfer, b *books, g *given) error {
+	unlogged := b.rewind(t)
+	if t.PairTotals == nil {
+		b.takeIncrement(t)
+		return unlogged
+	}
+	moved := g.take(t, b.takeAdvance(t.SiteID))
+	b.payOff(t, anyTorrent)
+	return errors.Join(unlogged, moved)
+}
+
+// unrepeated returns the transfers without what the site has been given. It leaves their members in the table lanternhold_ids.
+func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
+	isEmpty := func(t Transfer) bool { return t.rise() == rise{} && !t.TokenSpent }
+	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
+		return nil
+	}
+	log, pairs, restore := readLog(tx, transfers), readGiven(tx, transfers), tx.mark(restores, "")
+	var unloggedBeforeMs int64
+	if restore > 0 {
+		unloggedBeforeMs = tx.UpgradedAtMs()
+	}
+	var doubt error
+	for i := range transfers {
+		t := &transfers[i]
+		b, hadBytes := log[t.Member], t.Amounts != Amounts{}
+		err := cut(t, b, pairs.of[pair{t.Member, t.InfoHash}])
+		if t.AtMs < unloggedBeforeMs {
+			b.dropUnloggedRepeat(tx, site, t, hadBytes)
+		} else if err != nil && doubt == nil {
+			doubt = fmt.Errorf("for member %d %w", t.Member, err)
+		}
+	}
+	requireApproval(tx, doubt)
+	log.write(tx)
+	pairs.write(tx)
+	return slices.DeleteFunc(transfers, isEmpty)
+}
