@@ -80,10 +80,17 @@ func (c *gazelleCommand) Run(ctx context.Context) error {
 	})
 }
 
-type unit3dCommand struct{ bridgeFlags }
+type unit3dCommand struct {
+	bridgeFlags
+	AppKey string `env:"LANTERNHOLD_APP_KEY" placeholder:"KEY" help:"The site's APP_KEY, with which the addresses of declared seedboxes are read."`
+}
 
 func (c *unit3dCommand) Run(ctx context.Context) error {
-	return c.run(ctx, func(b *bridge.Bridge) bridge.Site { return &unit3d.Site{Bridge: b, Key: c.SiteKey} })
+	appKey, err := unit3d.ParseAppKey(c.AppKey)
+	if err != nil {
+		return fmt.Errorf("app-key: %w", err)
+	}
+	return c.run(ctx, func(b *bridge.Bridge) bridge.Site { return &unit3d.Site{Bridge: b, Key: c.SiteKey, AppKey: appKey} })
 }
 
 func (f *bridgeFlags) run(ctx context.Context, newSite func(*bridge.Bridge) bridge.Site) error {

@@ -92,7 +92,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 	// These need a real roster.
 	script = append(script, "cluster add ", "cluster drain ", "cluster remove ")
 	// These need a database, and run against MariaDB in package endtoend.
-	script = append(script, "bridge gazelle ", "bridge unit3d ")
+	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge approve ")
 	for _, command := range kong.Must(&apiCommands{}).Model.Leaves(false) {
 		if !strings.Contains(strings.Join(script, ""), command.Path()+" ") {
 			t.Errorf("%s is not tested", command.Path())

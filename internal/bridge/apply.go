@@ -182,6 +182,6 @@ func (p *pass) upload(ctx context.Context, t *Torrent) error {
 	if err == nil || errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
 		return err
 	}
-	p.warnOnce(t.File, "a torrent's file cannot be used, so witnesses cannot audit it", "torrent", t.SiteID, "error", err)
+	p.WarnOnce(t.File, "a torrent's file cannot be used, so witnesses cannot audit it", "torrent", t.SiteID, "error", err)
 	return nil
 }

@@ -2,12 +2,13 @@
 // It uses only the public API and the site's MySQL or MariaDB database. What differs
 // between sites is behind the interface Site.
 //
-// Every bridge takes the site's calls (calls.go). One holds the lease (lease.go), and does three things side by side:
+// Every bridge takes the site's calls (calls.go). One holds the lease (lease.go), and does these side by side:
 //
 //   - It makes the calls, its own and the standbys' (forward.go), which change the tracker at once.
 //   - The reconciler (reconcile.go) makes the tracker agree with the site's tables, since
 //     sites drop calls that fail. A recent call outranks the row that it is about (notes.go),
 //     because sites call before they commit.
+//   - The confirmer (addresses.go) tells the tracker which addresses are members' own.
 //   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
 //     written in one transaction with its cursor, so it takes effect exactly once, whatever is killed.
 package bridge
@@ -49,14 +50,15 @@ type Bridge struct {
 	// Announces estimates how many peers change a second.
 	Announces Rates
 
-	site      Site
-	reconcile reconciler
-	wake      chan struct{}
-	backlog   backlog
-	unwritten unwrittenNotes
-	warned    sync.Map
-	wrongKeys wrongKeys
-	editing   sync.Mutex
+	site          Site
+	reconcile     reconciler
+	wake          chan struct{}
+	addressRounds chan addressRound
+	backlog       backlog
+	unwritten     unwrittenNotes
+	warned        sync.Map
+	wrongKeys     wrongKeys
+	editing       sync.Mutex
 	// refusalLoggedAt is the exporter's.
 	refusalLoggedAt time.Time
 	started         time.Time
@@ -83,6 +85,7 @@ func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite fu
 	}
 	b := &Bridge{API: api, DB: db, Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
 	b.started, b.serving, b.turn = time.Now(), make(chan struct{}), semaphore.NewWeighted(wholeTurn)
+	b.addressRounds = make(chan addressRound, 1)
 	b.site, b.Announces.Since = newSite(b), b.started
 	b.reconcile = reconciler{Bridge: b, sent: map[uint64]Member{}}
 	return b, nil
@@ -110,6 +113,7 @@ func (b *Bridge) work(ctx context.Context) {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	jobs.Go(func() { b.serveStandbys(ctx) })
+	jobs.Go(func() { b.confirmAddresses(ctx) })
 	jobs.Go(func() {
 		for ctx.Err() == nil {
 			more, err := b.export(ctx)
@@ -152,6 +156,7 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 	}
 	if b.restored.Swap(false) || rules.MovingIn && !b.reconcile.movingIn {
 		clear(b.reconcile.sent)
+		b.reconcile.lostAddresses = true
 	}
 	b.reconcile.movingIn = rules.MovingIn
 	if !rules.TransferFeed {
@@ -159,7 +164,12 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	if _, err := b.reconcile.run(ctx, true); err != nil || !rules.MovingIn || b.restored.Load() {
+	plan, err := b.reconcile.run(ctx, true)
+	if plan != nil {
+		b.offerAddressRound(plan, b.reconcile.lostAddresses)
+		b.reconcile.lostAddresses = false
+	}
+	if err != nil || !rules.MovingIn || b.restored.Load() {
 		return err
 	}
 	b.reconcile.movingIn = false
@@ -193,8 +203,8 @@ func (b *Bridge) warn(ctx context.Context, message string, err error) {
 	}
 }
 
-// warnOnce logs a message unless this process has done so for the subject.
-func (b *Bridge) warnOnce(subject, message string, attributes ...any) {
+// WarnOnce logs a message unless this process has done so for the subject.
+func (b *Bridge) WarnOnce(subject, message string, attributes ...any) {
 	if _, warned := b.warned.LoadOrStore([2]string{subject, message}, true); !warned {
 		b.Log.Warn(message, attributes...)
 	}

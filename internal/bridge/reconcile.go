@@ -67,6 +67,8 @@ type reconciler struct {
 	// lastPassMs is when the last pass began, and movingIn whether the cluster then was.
 	lastPassMs int64
 	movingIn   bool
+	// lostAddresses is set from a restore until the confirmer has been told.
+	lostAddresses bool
 }
 
 // run makes one pass. The first, which loads the site, has no exporter beside it.
@@ -155,7 +157,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 	for _, m := range members {
 		if len(m.Passkey) != len(model.Passkey{}) { // it cannot announce, so its last passkey must not work either
 			if !m.Disabled {
-				r.warnOnce(MemberPath(m.ID), "a member of the site is not served, since its passkey is not 32 characters long", "member", m.ID)
+				r.WarnOnce(MemberPath(m.ID), "a member of the site is not served, since its passkey is not 32 characters long", "member", m.ID)
 			}
 			continue
 		}
@@ -274,7 +276,7 @@ func (b *Bridge) UsablePrefixes(rows []string) []string {
 		if prefix := strings.TrimSpace(row); prefix != "" && len(prefix) <= len(model.PeerID{}) && utf8.ValidString(prefix) {
 			usable = append(usable, prefix)
 		} else {
-			b.warnOnce(row, "a row of the site's client list is passed over, since it is not text of 1 to 20 bytes", "prefix", row)
+			b.WarnOnce(row, "a row of the site's client list is passed over, since it is not text of 1 to 20 bytes", "prefix", row)
 		}
 	}
 	return usable

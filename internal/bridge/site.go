@@ -18,6 +18,8 @@ type Site interface {
 	Settings(ctx context.Context) (Settings, error)
 	// LivePeers yields the peers whose counters the old tracker last knew.
 	LivePeers(ctx context.Context, yield func(*LivePeer) error) error
+	// AddressSources lists where the site may keep its members' own addresses, the most lasting last.
+	AddressSources() []AddressSource
 	// Totals names the table with the columns uploaded and downloaded, and its key.
 	Totals() (table, key string)
 

@@ -89,7 +89,7 @@ func importWhatFits[T any](b *Bridge, rows []T, lineOf func(T) []byte, send func
 	}
 	if len(rows) == 1 {
 		row, _, _ := bytes.Cut(lineOf(rows[0]), []byte(`,"passkey"`))
-		b.warnOnce(string(row), "the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
+		b.WarnOnce(string(row), "the tracker refused a row of the site", "row", fmt.Sprintf("%.120s", row), "error", err)
 		return nil
 	}
 	if err := importWhatFits(b, rows[:len(rows)/2], lineOf, send); err != nil {

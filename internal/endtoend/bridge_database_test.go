@@ -5,11 +5,8 @@ package endtoend_test
 import (
 	"errors"
 	"fmt"
-	"net/http"
 	"net/url"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -116,47 +113,6 @@ func TestABridgeThatStopsInATransactionStopsNoOther(t *testing.T) {
 	b.await("SELECT u.downloaded, h.downloaded FROM users u, history h", "3000 3000")
 }
 
-func TestAPageThatAnotherBridgeHasWrittenMeanwhileCountsOnce(t *testing.T) {
-	t.Parallel()
-	b := newSmallSite(t, unit3dSite, 1)
-	var holding sync.RWMutex
-	var asked, passed atomic.Int64
-	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
-		if r.URL.Path == api.Feed.Path {
-			asked.Add(1)
-			holding.RLock()
-			defer holding.RUnlock()
-			passed.Add(1)
-		}
-		return false
-	})
-	await := func(what string, done func() bool) {
-		eventually(t, func() error {
-			if !done() {
-				return errors.New("the first bridge never " + what)
-			}
-			return nil
-		})
-	}
-	b.moveIn()
-	b.proxyURL = ""
-	b.startBridge()
-	b.download(1, 1, 0)
-	const totals = "SELECT u.downloaded, h.downloaded FROM users u, history h"
-	var held int64
-	func() {
-		holding.Lock()
-		defer holding.Unlock()
-		await("asks for a page", func() bool { return asked.Load() > passed.Load() })
-		b.download(1, 1, 1000)
-		b.await(totals, "1000 1000")
-		held = asked.Load()
-	}()
-	await("asks for the next page", func() bool { return asked.Load() > held })
-	b.download(1, 1, 3000)
-	b.await(totals, "3000 3000")
-}
-
 func TestAMemberWhoseRowIsGoneHoldsUpNoGoingBackAndIsPaidIfItReturns(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
@@ -169,11 +125,12 @@ func TestAMemberWhoseRowIsGoneHoldsUpNoGoingBackAndIsPaidIfItReturns(t *testing.
 	b.await(b.totals, "1 0 1000")
 }
 
-// goBackToFirstTables leaves the bridge's tables as version 1 would have.
+// goBackToFirstTables leaves the bridge's tables as version 1 would have. Its members have only downloaded.
 func (b *bridged) goBackToFirstTables() {
 	b.exec(`UPDATE lanternhold_state s, lanternhold_cursors c SET s.version = 1, s.feed = c.feed, s.peers = c.peers;
+		REPLACE INTO lanternhold_transferred SELECT id, 0, ledger_charged, ledger_awarded, ledger_charged FROM lanternhold_totals;
 		DROP TABLE lanternhold_notes, lanternhold_marks, lanternhold_written, lanternhold_advanced, lanternhold_rewinding, lanternhold_refused,
-		lanternhold_scanned, lanternhold_seeded, lanternhold_cursors, lanternhold_deferred`)
+		lanternhold_scanned, lanternhold_seeded, lanternhold_cursors, lanternhold_deferred, lanternhold_given`)
 }
 
 func TestTheBridgesFirstTablesAreBroughtUpToDate(t *testing.T) {

@@ -14,8 +14,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// hideReleases has the feed name no torrent for some torrents' released bytes, as where the ledger has not kept it.
-func (b *bridged) hideReleases(siteIDs []uint64) {
+// editFeed changes the pages that the bridges get which start from now on.
+func (b *bridged) editFeed(edit func(*api.FeedPage)) {
 	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path != api.Feed.Path {
 			return false
@@ -25,13 +25,20 @@ func (b *bridged) hideReleases(siteIDs []uint64) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return true
 		}
-		for i := range page.Transfers {
-			if t := &page.Transfers[i]; t.JudgedHeld < 0 && slices.Contains(siteIDs, t.SiteID) {
-				t.InfoHash, t.SiteID = model.InfoHash{}, 0
-			}
-		}
+		edit(&page)
 		_ = json.NewEncoder(w).Encode(page) // the bridge asks again
 		return true
+	})
+}
+
+// hideReleases has the feed name no torrent for some torrents' released bytes, as where the ledger has not kept it.
+func (b *bridged) hideReleases(siteIDs []uint64) {
+	b.editFeed(func(page *api.FeedPage) {
+		for i := range page.Transfers {
+			if t := &page.Transfers[i]; t.JudgedHeld < 0 && slices.Contains(siteIDs, t.SiteID) {
+				t.InfoHash, t.SiteID, t.PairTotals = model.InfoHash{}, 0, nil
+			}
+		}
 	})
 }
 

@@ -234,7 +234,7 @@ func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testin
 			b.download(member, 1, 0)
 			b.announce(peer{member: member, hash: id20(1), downloaded: torrentBytes, left: 1})
 		}
-		b.await("SELECT COUNT(*) FROM lanternhold_transferred", "2")
+		b.await("SELECT COUNT(*) FROM lanternhold_totals WHERE ledger_charged > 0", "2")
 		b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
 		b.await(count[f.name], "1")
 		bridge.kill()
@@ -243,7 +243,11 @@ func TestAfterARestoreAnUpgradedBridgeWritesEachSnatchWithoutBytesOnce(t *testin
 		b.announce(peer{member: 2, hash: id20(1), downloaded: torrentBytes, event: "completed"})
 		b.awaitMember(2, func(m api.Member) bool { return m.Snatches == 1 })
 		b.startBridge()
-		b.await("SELECT COUNT(DISTINCT member_id) FROM lanternhold_written WHERE snatches > 0", "2")
+		b.download(1, 2, 0)
+		b.download(2, 2, 0)
+		b.download(1, 2, 1)
+		b.download(2, 2, 1)
+		b.await("SELECT COUNT(*) FROM lanternhold_given", "4") // the repeats came before these
 		b.await(count[f.name], "2")
 	})
 }

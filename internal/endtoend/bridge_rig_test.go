@@ -21,6 +21,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
 	_ "github.com/go-sql-driver/mysql"
@@ -31,7 +32,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
-var mysqld = flag.String("mysqld", "", "the server of MySQL 8, for the bridges' tests to use in place of MariaDB")
+var mysqld = flag.String("mysqld", "", "the server of MySQL 8 or later, for the bridges' tests to use in place of MariaDB")
 
 const siteKey, reportKey = "ssssssssssssssssssssssssssssssss", "rrrrrrrrrrrrrrrrrrrrrrrrrrrrrrrr"
 
@@ -82,6 +83,32 @@ type process struct {
 	t       *testing.T
 	args    []string
 	command *exec.Cmd
+
+	mu  sync.Mutex
+	log []byte
+}
+
+func (p *process) Write(text []byte) (int, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.log = append(p.log, text...)
+	return p.t.Output().Write(text)
+}
+
+func (p *process) logged() string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return string(p.log)
+}
+
+func (p *process) awaitLog(part string) {
+	p.t.Helper()
+	eventually(p.t, func() error {
+		if !strings.Contains(p.logged(), part) {
+			return fmt.Errorf("the log lacks %q", part)
+		}
+		return nil
+	})
 }
 
 func startProcess(t *testing.T, args ...string) *process {
@@ -93,7 +120,7 @@ func startProcess(t *testing.T, args ...string) *process {
 
 func (p *process) start() {
 	p.command = exec.Command(p.args[0], p.args[1:]...)
-	p.command.Stderr = p.t.Output()
+	p.command.Stderr = p
 	must(p.t, p.command.Start())
 }
 
@@ -107,6 +134,7 @@ type bridged struct {
 	*site
 	family
 	cluster      *local.Cluster
+	stopCluster  func()
 	db           *sql.DB
 	database     *process
 	dsn, folder  string
@@ -135,6 +163,7 @@ func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...
 	socket := filepath.Join(dir, "s")
 	b := &bridged{family: f, dsn: "root@unix(" + socket + ")/test", folder: t.TempDir(), cluster: localtest.Start(t, options)}
 	b.site, b.bridgeOption = newSite(t, &b.cluster.Description), []string{"--reconcile-every", "1s"}
+	b.stopCluster = func() { b.cluster.Stop() }
 	b.database = startProcess(t, append(server, "--skip-networking", "--socket="+socket, "--log-error=log")...)
 	b.db, err = sql.Open("mysql", b.dsn+"?multiStatements=true")
 	must(t, err)
@@ -237,10 +266,12 @@ func (b *bridged) restore(file string, bridge *process) {
 
 func (b *bridged) restoreCluster(file string) {
 	b.t.Helper()
-	b.cluster.Stop()
+	b.stopCluster()
 	dir := filepath.Join(b.t.TempDir(), "restored")
 	run(b.t, "restore", "--dir", dir, file)
-	b.site, _ = up(b.t, dir)
+	var stop func() error
+	b.site, stop = up(b.t, dir)
+	b.stopCluster = func() { must(b.t, stop()) }
 }
 
 // awaitPass returns once a pass that began after this call has sent its members, torrents and tokens.

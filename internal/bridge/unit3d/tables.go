@@ -14,7 +14,8 @@ import (
 type Site struct {
 	*bridge.Bridge
 	// Key is the site's TRACKER_KEY.
-	Key string
+	Key    string
+	AppKey AppKey
 }
 
 // user is a row of the table users, with what its rules depend on.

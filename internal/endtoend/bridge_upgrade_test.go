@@ -1,0 +1,159 @@
+//go:build debian
+
+package endtoend_test
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/localtest"
+)
+
+var releasedBinary = flag.String("released-bridge", "", "the program of release 2b0a0042, from whose cluster and bridge a site is to be upgraded")
+
+// The bridge of the first tables took a torrent's count from the peer changes, which are ahead of the feed.
+func TestTheBridgesUpgradeCountsItsLastSnatchesOnce(t *testing.T) {
+	forBothSites(t, func(t *testing.T, f family) {
+		sql := map[string]struct{ counted, count, snatches string }{
+			"gazelle": {"UPDATE torrents_leech_stats SET Snatched = 1", "SELECT Snatched FROM torrents_leech_stats WHERE TorrentID = 1", "SELECT COUNT(*) FROM xbt_snatched"},
+			"unit3d":  {"UPDATE torrents SET times_completed = 1", "SELECT times_completed FROM torrents WHERE id = 1", "SELECT COUNT(completed_at) FROM history"},
+		}[f.name]
+		b := newSmallSite(t, f, 2)
+		bridge := b.moveIn()
+		b.await("SELECT peers IS NOT NULL FROM lanternhold_cursors", "1")
+		bridge.kill()
+		b.snatch(1, 1)
+		b.exec("%s", sql.counted)
+		b.goBackToFirstTables()
+		b.startBridge()
+		for member := 1; member <= 2; member++ {
+			if member > 1 {
+				b.snatch(member, 1)
+			}
+			b.await(sql.snatches, fmt.Sprint(member))
+			if got, err := b.rows(sql.count); got != fmt.Sprint(member) {
+				t.Errorf("%d snatches are counted as %s (%v)", member, got, err)
+			}
+		}
+	})
+}
+
+func (b *bridged) snatch(member, torrent int) {
+	b.t.Helper()
+	b.download(member, torrent, 0)
+	b.announce(peer{member: member, hash: id20(torrent), downloaded: torrentBytes, event: "completed"})
+}
+
+const downloadsByTorrent = "SELECT actual_downloaded FROM history ORDER BY torrent_id"
+
+func TestABackupThatIsOlderThanTheLogWaitsForALaterOneOrTheOperator(t *testing.T) {
+	t.Parallel()
+	for _, approved := range []bool{false, true} {
+		t.Run(fmt.Sprint("approved: ", approved), func(t *testing.T) {
+			t.Parallel()
+			b := newSmallSite(t, unit3dSite, 2)
+			b.editFeed(func(page *api.FeedPage) { // as at feature level 3
+				for i := range page.Transfers {
+					page.Transfers[i].PairTotals = nil
+				}
+			})
+			bridge := b.moveIn()
+			b.download(1, 1, 0)
+			b.download(1, 2, 0)
+			b.download(1, 1, 100)
+			b.await(downloadsByTorrent, "100, 0")
+			old := b.backUp()
+			b.download(1, 1, 1000)
+			b.await(downloadsByTorrent, "1000, 0")
+			later := b.backUp()
+			b.download(1, 1, 1500)
+			b.await(downloadsByTorrent, "1500, 0")
+			// Days pass, and the log is trimmed. No transfer of that time is sent again.
+			b.exec("DELETE FROM lanternhold_written WHERE downloaded <> 500")
+
+			bridge.kill()
+			endedMs := time.Now().UnixMilli()
+			isOld := func(t api.Transfer) bool { return t.AtMs < endedMs }
+			b.restoreCluster(old)
+			b.editFeed(func(page *api.FeedPage) { page.Transfers = slices.DeleteFunc(page.Transfers, isOld) })
+			bridge = b.moveIn()
+			bridge.awaitLog("lanternhold bridge approve restore 1")
+			if approved {
+				_, err := b.approve("restore", "1")
+				must(t, err)
+			} else {
+				bridge.kill()
+				b.restoreCluster(later)
+				b.editFeed(func(page *api.FeedPage) { page.Transfers = slices.DeleteFunc(page.Transfers, isOld) })
+				b.moveIn()
+			}
+			b.download(1, 1, 1600)
+			b.await(downloadsByTorrent, "1600, 0")
+			b.await(b.totals, "1 0 1600, 2 0 0")
+		})
+	}
+}
+
+// The released bridge runs on through the cluster's upgrade. Each of the backups is then restored, the latest first.
+func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
+	if *releasedBinary == "" {
+		t.Skip("it needs -released-bridge")
+	}
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 3)
+	b.cluster.Stop()
+	options := local.Options{Dir: t.TempDir(), Nodes: 1, Cluster: quick, Executable: *releasedBinary}
+	released, err := local.Start(t.Context(), options)
+	must(t, err)
+	t.Cleanup(func() { released.Stop() })
+	b.site = newSite(t, &released.Description)
+	bridge := startProcess(t, append([]string{*releasedBinary}, b.bridgeArgs()...)...)
+	b.awaitMoveIn()
+	b.download(1, 1, 0)
+	b.download(1, 2, 0)
+	var bytes int64
+	var backups []string
+	step := func() {
+		t.Helper()
+		bytes += 1000
+		b.download(1, 2, 7*bytes)
+		b.download(1, 1, bytes)
+		b.await("SELECT actual_downloaded FROM history WHERE user_id = 1 ORDER BY torrent_id", fmt.Sprint(bytes, ", ", 7*bytes))
+		b.await("SELECT downloaded FROM users WHERE id = 1", fmt.Sprint(8*bytes))
+		b.await("SELECT SUM(times_completed) FROM torrents", "1")
+	}
+	b.snatch(2, 3)
+	step()
+	backups = append(backups, b.backUp())
+	step()
+
+	released.Stop()
+	b.cluster = localtest.Start(t, options)
+	b.site = newSite(t, &b.cluster.Description)
+	b.awaitAPI("/v1/policy", `"feature_level":4`)
+	step()
+	backups = append(backups, b.backUp())
+	step()
+
+	old := bridge
+	bridge = b.startBridge()
+	b.await("SELECT version FROM lanternhold_state", "3")
+	step()
+	old.awaitLog("no rows")
+	old.kill()
+	backups = append(backups, b.backUp())
+	step()
+
+	for _, file := range slices.Backward(backups) {
+		bridge.kill()
+		b.restoreCluster(file)
+		bridge = b.moveIn()
+		step()
+		step()
+	}
+}
