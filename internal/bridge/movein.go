@@ -62,15 +62,10 @@ func (b *Bridge) giveUpMove(ctx context.Context) error {
 	return b.setMoving(ctx, false)
 }
 
-// setMoving starts or ends the move. During it every announce is told to try again, or before
-// feature level 3 those of unknown members and torrents.
+// setMoving starts or ends the move. During the first one every announce is told to try again.
 func (b *Bridge) setMoving(ctx context.Context, moving bool) error {
-	rules, err := b.Rules(ctx)
-	if err != nil {
-		return err
-	}
 	change := map[string]bool{"moving_in": moving, "transfer_feed": true}
-	if moving && rules.Level.Follows(model.MovingIn) {
+	if moving {
 		change["loading"] = true
 	}
 	return b.Patch(ctx, SettingsPath, change)
@@ -156,10 +151,6 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	rules, err := b.Rules(ctx)
-	if err != nil {
-		return 0, err
-	}
 	const importsAtOnce = 3
 	imports, importing := errgroup.WithContext(ctx)
 	imports.SetLimit(importsAtOnce)
@@ -188,8 +179,7 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 	})
 	if err == nil {
 		err = b.site.LivePeers(ctx, func(p *LivePeer) error {
-			// Below feature level 3 an inactive peer's run is taken for ended, and could count again.
-			if !known.torrents[p.InfoHash] || p.Event == Inactive && !rules.Level.Follows(model.MovingIn) {
+			if !known.torrents[p.InfoHash] {
 				return nil
 			}
 			if !p.IP.IsValid() { // hidden by the site; the tracker takes this for no endpoint

@@ -32,6 +32,7 @@ type Site interface {
 	// Snatched returns a query that has a row if the site knows of a member's snatch of a torrent.
 	Snatched(member, torrent uint64) string
 	// Parents returns a condition on x.member_id and x.torrent, which holds if the site has the rows that a transfer needs.
+	// Its subqueries are scalar, since the optimizer may turn others into joins that scan.
 	Parents() string
 	WritePeers(tx *Tx, peers []PeerChange)
 	WriteCounts(tx *Tx, swarms []SwarmChange)

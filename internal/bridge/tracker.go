@@ -203,12 +203,11 @@ func (b *Bridge) uploadFile(ctx context.Context, t *Torrent) error {
 // Rules is the part of GET /v1/policy that a bridge reads.
 type Rules struct {
 	Settings
-	MovingIn           bool        `json:"moving_in"`
-	TransferFeed       bool        `json:"transfer_feed"`
-	Level              model.Level `json:"feature_level"`
-	WindowMs           int64       `json:"window_ms"`
-	IntervalMs         int64       `json:"interval_ms"`
-	AnnounceIntervalMs int64       `json:"announce_interval_ms"`
+	MovingIn           bool  `json:"moving_in"`
+	TransferFeed       bool  `json:"transfer_feed"`
+	WindowMs           int64 `json:"window_ms"`
+	IntervalMs         int64 `json:"interval_ms"`
+	AnnounceIntervalMs int64 `json:"announce_interval_ms"`
 }
 
 // Rules reads the tracker's. AnnounceIntervalMs is never zero.

@@ -17,7 +17,7 @@ import (
 )
 
 // watchAddresses returns a function that waits until the addresses confirmed since its last call are the wanted ones.
-func (b *bridged) watchAddresses() (await func(want ...string)) {
+func (b *bridged) watchAddresses(restored bool) (await func(want ...string)) {
 	var mu sync.Mutex
 	var confirmed []string
 	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
@@ -41,7 +41,8 @@ func (b *bridged) watchAddresses() (await func(want ...string)) {
 		eventually(b.t, func() error {
 			mu.Lock()
 			defer mu.Unlock()
-			if !slices.Equal(confirmed, want) {
+			// A pass may end before the bridge has learned of a restore, and it then confirms everything again.
+			if !slices.Equal(confirmed, want) && (!restored || !slices.Equal(confirmed, slices.Repeat(want, 2))) {
 				return fmt.Errorf("confirmed %q, want %q", confirmed, want)
 			}
 			confirmed = nil
@@ -61,7 +62,7 @@ func TestGazellesVisitsAreConfirmedAndNothingThatCameFromAnAnnounce(t *testing.T
 		INSERT INTO user_seedbox VALUES (3, 'my box', INET_ATON('192.0.2.66'));
 		INSERT INTO xbt_snatched (uid, fid, tstamp, IP) VALUES (3, 1, 0, '192.0.2.66');
 		INSERT INTO xbt_files_users (fid, uid, peer_id, active, ip) VALUES (1, 3, '%s', 1, '192.0.2.66')`, id20(3))
-	await := b.watchAddresses()
+	await := b.watchAddresses(false)
 	bridge := b.moveIn()
 	await("1 192.0.2.9", "1 192.0.2.2")
 	b.exec("INSERT INTO users_sessions VALUES (2, 'a', '192.0.2.3', NOW())")
@@ -72,7 +73,7 @@ func TestGazellesVisitsAreConfirmedAndNothingThatCameFromAnAnnounce(t *testing.T
 
 	bridge.kill()
 	b.restoreCluster(b.backUp())
-	await = b.watchAddresses()
+	await = b.watchAddresses(true)
 	b.moveIn()
 	await("1 192.0.2.9", "1 192.0.2.2", "2 192.0.2.3")
 }
@@ -89,13 +90,13 @@ func TestUnit3dsSessionsAndDeclaredSeedboxesAreConfirmed(t *testing.T) {
 		INSERT INTO sessions VALUES ('a', 1, '2001:db8::1', 1), ('b', NULL, '192.0.2.66', 1), ('c', 1, NULL, 1);
 		INSERT INTO failed_login_attempts VALUES (1, '192.0.2.66'); INSERT INTO seedboxes VALUES (1, 2, '%s');
 		INSERT INTO peers VALUES (1, 1, '%s', x'c0000242', 1001, 'client', 0, 0, 0, 1, 1, 1, NULL, NULL)`, sealed, id20(1))
-	await := b.watchAddresses()
+	await := b.watchAddresses(false)
 	b.bridgeOption = append(b.bridgeOption, "--app-key", strings.Repeat("x", 32))
 	bridge := b.moveIn()
 	await("1 2001:db8::1")
 	bridge.awaitLog("--app-key")
 	bridge.kill()
-	b.bridgeOption = append(b.bridgeOption, "--app-key", appKey)
+	b.bridgeOption[len(b.bridgeOption)-1] = appKey
 	b.startBridge()
 	await("1 2001:db8::1", "2 198.51.100.7")
 }

@@ -5,13 +5,13 @@ package endtoend_test
 import (
 	"flag"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
-	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
 var releasedBinary = flag.String("released-bridge", "", "the program of release 2b0a0042, from whose cluster and bridge a site is to be upgraded")
@@ -107,11 +107,15 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, unit3dSite, 3)
 	b.cluster.Stop()
-	options := local.Options{Dir: t.TempDir(), Nodes: 1, Cluster: quick, Executable: *releasedBinary}
-	released, err := local.Start(t.Context(), options)
-	must(t, err)
-	t.Cleanup(func() { released.Stop() })
-	b.site = newSite(t, &released.Description)
+	dir := t.TempDir()
+	stop := background(t, *releasedBinary, "up", "--dir", dir, "--nodes", "1", "--window", "2s", "--interval", "2s")
+	eventually(t, func() error {
+		description, err := local.ReadDescription(filepath.Join(dir, local.FileName))
+		if err == nil {
+			b.site = newSite(t, description)
+		}
+		return err
+	})
 	bridge := startProcess(t, append([]string{*releasedBinary}, b.bridgeArgs()...)...)
 	b.awaitMoveIn()
 	b.download(1, 1, 0)
@@ -132,9 +136,9 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 	backups = append(backups, b.backUp())
 	step()
 
-	released.Stop()
-	b.cluster = localtest.Start(t, options)
-	b.site = newSite(t, &b.cluster.Description)
+	must(t, stop())
+	b.site, stop = up(t, dir)
+	b.stopCluster = func() { must(t, stop()) }
 	b.awaitAPI("/v1/policy", `"feature_level":4`)
 	step()
 	backups = append(backups, b.backUp())

@@ -134,7 +134,7 @@ func (*Site) Snatched(member, torrent uint64) string {
 
 // Parents implements bridge.Site.
 func (*Site) Parents() string {
-	return "EXISTS (SELECT 1 FROM torrents FORCE INDEX (PRIMARY) WHERE ID = x.torrent)"
+	return "((SELECT 1 FROM torrents FORCE INDEX (PRIMARY) WHERE ID = x.torrent) IS NOT NULL)"
 }
 
 const userAgentBytesMax = 51

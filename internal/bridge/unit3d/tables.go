@@ -186,5 +186,5 @@ func (*Site) Snatched(member, torrent uint64) string {
 
 // Parents implements bridge.Site.
 func (*Site) Parents() string {
-	return "EXISTS (SELECT 1 FROM users u FORCE INDEX (PRIMARY) STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) WHERE u.id = x.member_id AND t.id = x.torrent)"
+	return "((SELECT 1 FROM users FORCE INDEX (PRIMARY) WHERE id = x.member_id) + (SELECT 1 FROM torrents FORCE INDEX (PRIMARY) WHERE id = x.torrent) IS NOT NULL)"
 }
