@@ -96,6 +96,8 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 				continue
 			}
 			c.addChanges(&page, parts[i])
+			// A pass of several pages leaves out what changed behind the reader meanwhile, so another must follow.
+			page.More = page.More || cursor.shards[i].More()
 			cursor.shards[i] = parts[i].Next
 		}
 		c.NoteConsumer(StreamPeers, readThroughMs)
