@@ -39,10 +39,11 @@ func (f *fact) code(c *codec.Coder, near *fact) {
 	codeHash(c, &f.url, near.url)
 	codeHash(c, &f.id, near.id)
 	if f.id != 0 {
-		codec.Flags(c, &f.opened, &f.unbroken, &f.completed)
+		codec.Flags(c, &f.opened, &f.completed)
+		f.unspanned.code(c, Pair{})
 		codec.Near(c, &f.rootMs, f.line>>mintedBits)
 	}
-	if c.Decoding() && (f.atMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down < 0 || !f.total.covers(f.counter)) {
+	if c.Decoding() && (f.atMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down|f.unspanned.Up|f.unspanned.Down < 0 || !f.total.covers(f.counter)) {
 		c.Fail("a fact is impossible")
 	}
 }

@@ -24,9 +24,9 @@ type fact struct {
 	// line names the counter that it shows. It is the arrival of the first request in a chain of
 	// tracker ids, and mintedBits more that tell apart the lines of one millisecond.
 	line int64
-	// rootMs is, for Transmission, since when its URL has had a tracker id, and unbroken says that this covers its run.
+	// rootMs is, for Transmission, since when its URL has had a tracker id, and unspanned is what its run had moved before.
 	rootMs        int64
-	unbroken      bool
+	unspanned     Pair
 	endpoint, url uint16 // hashes, or zero if not known
 	// id is a hash of Transmission's peer id, and opened says that its tier's run has started under that.
 	id                 uint16

@@ -185,19 +185,20 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.placeInTier(q)
 	}
 	heard := r.hear(a, q, at)
-	sure := r.prove(q, heard.readAfterMs)
-	prompt := r.prove(q, max(heard.readAfterMs, q.settledMs))
+	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
 		fell := sure.fell
 		q.crowded, q.line = true, q.atMs<<mintedBits|int64(r.minted)
-		sure, prompt = r.prove(q, heard.readAfterMs), r.prove(q, max(heard.readAfterMs, q.settledMs))
+		sure, prompt = r.proveTwice(q, heard)
 		sure.fell, prompt.fell = fell, true
 	}
 	r.noteFall(q, &sure)
 	reached := r.paid.higher(sure.total)
 	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, &prompt, heard)
 	out.Receipt = r.receiptOf(&prompt)
-	if heard.novel || out.Age != Stale && (q.echoed || r.echoes && !q.counter.none()) || reached != r.paid {
+	// A copy proves nothing new, but a further tier's start looks like one.
+	mayBeNew := q.echoed || r.echoes && !q.counter.none()
+	if heard.novel || out.Age != Stale && mayBeNew || q.habit == tiered && !q.echoed || reached != r.paid {
 		r.accept(&sure, q)
 	}
 	out.Ask = r.asks(a, q, &prompt, heard, out)

@@ -58,6 +58,7 @@ type request struct {
 	habit habit
 	// settledMs is the time after which it was read, if its client waits for the reply.
 	settledMs int64
+	awaited   bool // assume that it does
 	// echo is the fact in its tracker id, if echoed is set.
 	echo fact
 	// stranger says that no fact is from its endpoint.

@@ -2,6 +2,14 @@ package proof
 
 import "github.com/lanternhold/lanternhold/internal/core/model"
 
+// proveTwice returns what holds of q whoever sent it, and what holds if its client waits for the reply.
+func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
+	q.awaited = heard.readAfterMs != 0
+	sure = r.prove(q, heard.readAfterMs)
+	q.awaited = true
+	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs))
+}
+
 // prove returns q's fact, given that its counters were read after a time. Its total is the highest of
 // its own counter, what follows from each earlier reading of that counter, and every other earlier total.
 func (r *Record) prove(q *request, readAfterMs int64) fact {

@@ -83,7 +83,7 @@ func (r *Record) totalInLine(line int64, q *request, readAfterMs int64) (total P
 		case p.line != line:
 		case p.atMs < readAfterMs || q.outlasts(p, readAfterMs):
 			total = total.higher(q.follow(p, false))
-		case q.drawsIDs && q.runs() && p.id == q.id && p.opened:
+		case q.drawsIDs && q.runs() && q.awaited && p.opened && p.id == q.id:
 			total = total.higher(p.zero().plus(q.counter)) // they are of one run, in either order
 		}
 	}
@@ -108,12 +108,13 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 	case q.echoed:
 		// A recheck sends its stopped under the next id.
 		return q.echo.opened && p.id != q.echo.id && r.hasEnded(p, q, q.echo.atMs-patienceMs)
-	case q.event != model.EventStarted || !p.unbroken:
+	case q.event != model.EventStarted:
 		return false
 	}
 	// q lacks bytes of p's run, so its tier was added during that. Had it been added before p, p would have no id.
 	lacked, _ := r.lastOf(func(o *fact) bool {
-		return o.atMs < readAfterMs && o.line == p.line && o.zero() == p.zero() && o.rootMs == p.rootMs && !q.counter.covers(o.counter)
+		sameChain := o.line == p.line && o.rootMs == p.rootMs && o.zero() == p.zero()
+		return sameChain && o.atMs < readAfterMs && !q.counter.covers(o.counter.over(o.unspanned))
 	})
 	return lacked != nil
 }
@@ -128,7 +129,8 @@ func (q *request) noteChain(id *model.PeerID) {
 	q.id = max(1, uint16(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
 	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted
-	started := q.event == model.EventStarted
-	q.opened = started || q.echo.opened && q.echo.id == q.id
-	q.unbroken = q.counter.none() || q.echo.unbroken || q.echo.stopped || started && !q.echoed
+	q.opened = q.event == model.EventStarted || q.echo.opened && q.echo.id == q.id
+	if q.unspanned = q.counter; q.echoed {
+		q.unspanned = q.echo.unspanned.lower(q.counter)
+	}
 }

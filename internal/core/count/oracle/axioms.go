@@ -1,0 +1,257 @@
+// Package oracle decides, slowly and plainly, how little a client can have uploaded. Only tests use it,
+// and it shares no code with the counter.
+//
+// A History is what the tracker has seen. A World is one account of what really happened. Allows checks
+// a world against each axiom of docs/counting.md, and Find searches the worlds.
+package oracle
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Request is an announce as the tracker has seen it.
+type Request struct {
+	AtMs              int64
+	Event             model.Event
+	Uploaded          int64
+	URL, Endpoint, ID int // ID numbers its peer id
+	// Echoes is the position of the request whose reply it echoes, or -1.
+	Echoes int
+	// Read says that its reply is known to have been read, by an echo or by a ticket.
+	Read bool
+}
+
+// History is one identity's requests, in order of arrival.
+type History struct {
+	Prefix   string // of the peer id
+	Requests []Request
+	// Real asks for more than the axioms: the habits of real clients that the counter does not rely on.
+	Real bool
+}
+
+// Reading is the moment at which the client read the counter for a request.
+type Reading struct {
+	Request int // its position in the history
+	Tier    int
+	// Moved is all that the client had uploaded by then.
+	Moved int64
+}
+
+// World is the readings in the order in which they happened.
+type World []Reading
+
+func (h *History) is(prefixes ...string) bool {
+	return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(h.Prefix, p) })
+}
+
+func (h *History) tiered() bool { return h.is("-TR") }
+
+func (h *History) patienceMs() int64 {
+	switch {
+	case h.is("A2-"):
+		return 0
+	case h.Real:
+		return 120_000
+	case h.is("-LT", "-qB", "-DE"):
+		return 300_000
+	}
+	return 125_000
+}
+
+func (h *History) of(r Reading) *Request { return &h.Requests[r.Request] }
+
+// zero is what the client had moved when the counter of a reading began.
+func (h *History) zero(r Reading) int64 { return r.Moved - h.of(r).Uploaded }
+
+func (h *History) stopped(r Reading) bool { return h.of(r).Event == model.EventStopped }
+
+// echoed returns the position in w of the reading whose reply r echoes, or -1.
+func (h *History) echoed(w World, r Reading) int {
+	return slices.IndexFunc(w, func(t Reading) bool { return t.Request == h.of(r).Echoes })
+}
+
+// previous returns the last reading of w that is of r's tier.
+func previous(w World, r Reading) (Reading, bool) {
+	for _, p := range slices.Backward(w) {
+		if p.Tier == r.Tier {
+			return p, true
+		}
+	}
+	return Reading{}, false
+}
+
+// Allows reports whether w has each request once, and breaks no axiom.
+func (h *History) Allows(w World) bool {
+	for i, r := range w {
+		if slices.ContainsFunc(w[:i], func(p Reading) bool { return p.Request == r.Request }) || !h.allowsNext(w[:i], r) {
+			return false
+		}
+	}
+	return len(w) == len(h.Requests)
+}
+
+// allowsNext reports whether r can follow the readings of w.
+func (h *History) allowsNext(w World, r Reading) bool {
+	if !h.inTime(w, r.Request) || !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
+		return false
+	}
+	if h.tiered() && !(h.tiers(w, r) && h.peerIDs(w, r) && h.edits(append(w[:len(w):len(w)], r))) {
+		return false
+	}
+	return !h.Real || h.habits(w, r)
+}
+
+// earliestMs is the axioms Echo and Patience: when a request can have been read at the earliest.
+func (h *History) earliestMs(q *Request) (atMs int64) {
+	if q.Echoes >= 0 {
+		atMs = h.Requests[q.Echoes].AtMs
+	}
+	if q.Read {
+		atMs = max(atMs, q.AtMs-h.patienceMs())
+	}
+	return atMs
+}
+
+// inTime reports whether a request can be read after all of w, and yet before it arrives.
+func (h *History) inTime(w World, request int) bool {
+	q := &h.Requests[request]
+	if q.Echoes >= 0 && h.echoed(w, Reading{Request: request}) < 0 {
+		return false
+	}
+	return !slices.ContainsFunc(w, func(p Reading) bool { return h.earliestMs(h.of(p)) > q.AtMs })
+}
+
+// counters: the total never falls, and a counter is what has moved since some earlier moment.
+func (h *History) counters(w World, r Reading) bool {
+	if len(w) > 0 && r.Moved < w[len(w)-1].Moved {
+		return false
+	}
+	p, found := previous(w, r)
+	return h.zero(r) >= 0 && (!found || h.zero(r) == h.zero(p) || h.zero(r) >= p.Moved)
+}
+
+// sharing: only Transmission has several counters, and each of its URLs and ids stays in one tier.
+// If all of its URLs have one name, a tier that sends tracker ids is told from another by its started.
+func (h *History) sharing(w World, r Reading) bool {
+	if !h.tiered() {
+		return r.Tier == 0
+	}
+	q := h.of(r)
+	if t := h.echoed(w, r); t >= 0 && w[t].Tier != r.Tier {
+		return false
+	}
+	named := slices.ContainsFunc(h.Requests, func(o Request) bool { return o.URL != q.URL })
+	// Until an id has come back, a client that goes on without one is taken to have one tier for each name.
+	first := slices.IndexFunc(h.Requests, func(o Request) bool { return o.Event != model.EventStarted || o.Echoes >= 0 })
+	deaf := first < 0 || h.Requests[first].Echoes < 0
+	if named || deaf {
+		return !slices.ContainsFunc(w, func(p Reading) bool { return h.of(p).URL == q.URL && p.Tier != r.Tier })
+	}
+	heard := slices.ContainsFunc(w, func(p Reading) bool { return p.Tier == r.Tier && p.Request < r.Request })
+	return heard || r.Request == 0 || q.Event == model.EventStarted
+}
+
+// resume: a client resets between a stopped and any other event. An unmeasured one does so always or never.
+// Transmission does so when it reads the reply, and sends only a stopped or a completed before that.
+func (h *History) resume(w World, r Reading) bool {
+	q, all := h.of(r), append(w[:len(w):len(w)], r)
+	if h.tiered() {
+		return !slices.ContainsFunc(w, func(p Reading) bool {
+			answered := q.Echoes == p.Request && (q.Event != model.EventStopped || q.Uploaded != h.of(p).Uploaded)
+			goesOn := q.Event != model.EventStopped && q.Event != model.EventCompleted
+			return p.Tier == r.Tier && h.stopped(p) && (answered || goesOn) && h.zero(r) < p.Moved
+		})
+	}
+	if !h.is("-LT", "-qB", "-DE", "-lt", "A2-") && h.zero(r) == h.zero(all[0]) {
+		return true
+	}
+	for i := 1; i < len(all); i++ {
+		if h.stopped(all[i-1]) && !h.stopped(all[i]) && h.zero(all[i]) < all[i-1].Moved {
+			return false
+		}
+	}
+	return true
+}
+
+// tiers: a request without an event follows the answer to a started or stopped of its tier, which follows the last pause.
+func (h *History) tiers(w World, r Reading) bool {
+	if h.of(r).Event != model.EventNone {
+		return true
+	}
+	answered := -1
+	for i, p := range w {
+		if p.Tier == r.Tier && p.Request < r.Request && (h.stopped(p) || h.of(p).Event == model.EventStarted) {
+			answered = i
+		}
+	}
+	if answered < 0 {
+		return false
+	}
+	for _, s := range w[answered+1:] {
+		t := h.echoed(w, s)
+		if t <= answered {
+			continue
+		}
+		paused := h.stopped(s) && !h.stopped(w[t]) && h.of(w[t]).Event != model.EventCompleted
+		resumed := h.of(s).Event == model.EventStarted && h.stopped(w[t]) && h.of(w[answered]).AtMs < h.of(w[t]).AtMs-h.patienceMs()
+		if paused || resumed {
+			return false
+		}
+	}
+	// Every tier that runs has been answered under a peer id under which another has started.
+	opened := slices.ContainsFunc(h.Requests, func(o Request) bool { return o.ID == h.of(r).ID && o.Event == model.EventStarted })
+	return !opened || h.of(w[answered]).ID == h.of(r).ID
+}
+
+// peerIDs: Transmission's peer id never returns, and a started has no bytes from before its id.
+// Version 3 draws one for each run.
+func (h *History) peerIDs(w World, r Reading) bool {
+	q := h.of(r)
+	for _, p := range w {
+		o := h.of(p)
+		returned := o.ID == q.ID && h.of(w[len(w)-1]).ID != q.ID
+		early := o.ID != q.ID && q.Event == model.EventStarted && h.zero(r) < p.Moved
+		sameRun := h.is("-TR3") && o.ID == q.ID && p.Tier == r.Tier && o.Event == model.EventNone && o.Read
+		if returned || early || sameRun && h.zero(r) != h.zero(p) {
+			return false
+		}
+	}
+	return true
+}
+
+// edits: a change of URLs clears every tracker id, so none is echoed across it. One has happened before a request
+// that has lost its id, and where a tier's counter began if its started has no id, unless that was at a pause.
+func (h *History) edits(w World) bool {
+	for j, later := range w {
+		t := h.echoed(w, later)
+		if t < 0 {
+			continue
+		}
+		for k, r := range w {
+			q := h.of(r)
+			lost := t < k && k < j && q.URL == h.of(later).URL && r.Tier == later.Tier
+			between := w[t].Moved < h.zero(r) || w[t].Moved == h.zero(r) && h.of(w[t]).Echoes >= 0 && h.zero(r) > h.zero(later)
+			added := q.Event == model.EventStarted && between && h.zero(r) < later.Moved && h.zero(r) != h.zero(later)
+			if q.Echoes < 0 && (lost || added) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// habits are what real clients do besides. Each has one request under way for each URL and address, so one that is
+// overtaken there has been given up. Transmission resets a counter only after a stopped or for a new tier.
+func (h *History) habits(w World, r Reading) bool {
+	q := h.of(r)
+	for _, p := range w {
+		if o := h.of(p); o.Read && o.URL == q.URL && o.Endpoint == q.Endpoint && p.Tier == r.Tier && o.AtMs > q.AtMs {
+			return false
+		}
+	}
+	p, found := previous(w, r)
+	return !h.tiered() || !found || h.zero(r) == h.zero(p) || h.stopped(p) || q.Echoes < 0
+}

@@ -1,0 +1,101 @@
+package proof_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+var oracleHistories = flag.Int("oracle-histories", 3000, "how many random histories to check for each client")
+
+// play counts a history, base included, and marks the replies that are proven to have been read.
+// follows says whose redirects are followed.
+func play(t *testing.T, h *oracle.History, follows []bool) int64 {
+	p := peer{TB: t, counted: h.Requests[0].Uploaded}
+	receipts := make([]model.Receipt, len(h.Requests))
+	for i := range h.Requests {
+		q := &h.Requests[i]
+		a := announceOf(h.Prefix, q.Event, q.Uploaded)
+		a.Addr, a.URL, a.PeerID[19] = netip.AddrPortFrom(a.Addr.Addr(), uint16(q.Endpoint)), uint32(1+q.URL), byte(q.ID)
+		if q.Echoes >= 0 {
+			a.Echo, h.Requests[q.Echoes].Read = receipts[q.Echoes], true
+		}
+		out := p.observe(&a, q.AtMs)
+		if receipts[i] = out.Receipt; out.Ask && follows[i] {
+			a.Ticket, q.Read = out.Receipt, true
+			p.observe(&a, q.AtMs)
+		}
+	}
+	return p.counted
+}
+
+// randomHistory is arbitrary, and no generator of clients restricts it. Some have no world at all.
+func randomHistory(random *rand.Rand, prefix string) (h oracle.History, follows []bool) {
+	const started, none, stopped, completed = model.EventStarted, model.EventNone, model.EventStopped, model.EventCompleted
+	h.Prefix = prefix
+	tiered, urls, deaf := prefix[:3] == "-TR", 1+random.IntN(3), random.IntN(6) == 0
+	lastAt, atMs, id, unanswered := []int{-1, -1, -1}, int64(1e6), 0, 0
+	for i := range 2 + random.IntN(6) {
+		atMs += []int64{1000, 70_000, 200_000, 1800_000}[random.IntN(4)]
+		q := oracle.Request{AtMs: atMs, URL: random.IntN(urls), Uploaded: random.Int64N(4), Endpoint: random.IntN(6) / 5}
+		q.Event = []model.Event{started, started, none, none, none, stopped, stopped, completed}[random.IntN(8)]
+		if i == 0 && random.IntN(4) > 0 {
+			q.Event = started
+		}
+		if q.Event == started && random.IntN(3) > 0 {
+			q.Uploaded = 0
+		}
+		if tiered && q.Event != none && random.IntN(4) == 0 {
+			id++
+		}
+		q.ID, q.Echoes = max(0, id-random.IntN(10)/9), lastAt[q.URL]
+		if older := random.IntN(i + 1); older < i && random.IntN(4) == 0 && h.Requests[older].URL == q.URL {
+			q.Echoes = older
+		}
+		if deaf || random.IntN(5) == 0 {
+			q.Echoes = -1
+		}
+		if prefix == unmeasured && q.Event == none {
+			q.Uploaded = max(1, q.Uploaded) // its zeros say nothing
+		}
+		// A client that ignores every ticket is counted by the grace, which these histories do not keep.
+		followed := unanswered == 2 || random.IntN(3) > 0
+		if !followed {
+			unanswered++
+		}
+		h.Requests, follows, lastAt[q.URL] = append(h.Requests, q), append(follows, followed), i
+	}
+	return h, follows
+}
+
+const unmeasured = "-XX1000-"
+
+func TestNoWorldHasLessThanIsCounted(t *testing.T) {
+	for _, prefix := range []string{"-qB4520-", "-lt0D80-", "A2-1-36-", unmeasured, "-TR3000-", "-TR4000-"} {
+		t.Run(prefix, func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(1, 2))
+			var least, above int
+			for range *oracleHistories {
+				h, follows := randomHistory(random, prefix)
+				counted := play(t, &h, follows)
+				if w, found := h.Find(counted - 1); found {
+					t.Errorf("counted %d of %+v, but this has less:\n%s", counted, h.Requests, h.Tell(w))
+					if above++; above == 3 {
+						return
+					}
+				} else if _, found = h.Find(counted); found {
+					least++
+				}
+			}
+			t.Logf("%d histories count their least total, and the others count less or have no world", least)
+			if least < *oracleHistories/2 {
+				t.Errorf("only %d histories count their least total", least)
+			}
+		})
+	}
+}
