@@ -3,6 +3,7 @@ package proof
 import (
 	"encoding/binary"
 
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -34,7 +35,7 @@ type Record struct {
 	named                          bool // its URLs have different names
 
 	hearing
-	numbers *numbers // only with seq
+	numbers *sequence.Numbers // only with seq
 }
 
 // lift is so high that no honest counter reaches it.
@@ -129,6 +130,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		r.see(a, at)
 		out.Age, out.Receipt = Ambiguous, a.Echo // some clients send zeros between events
 	default:
+		r.numbers = nil // the count is about to move without them
 		r.observe(a, &q, at, &out)
 	}
 	counted := r.paid.over(before)

@@ -1,0 +1,115 @@
+package sequence
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// WaitingMax bounds the steps behind missing numbers. A stretch of missing numbers usually takes two.
+const WaitingMax = 1536
+
+// Numbers is what feature level 4 keeps of a peer that sends seq. Its steps are all Exact.
+//
+// No number is forgotten in silence: past WaitingMax the oldest missing ones are given up, and are refused
+// if they come. Behind a missing number only what holds for any announce in its place counts. Lower counters
+// without a start count as a new run once that number has been missing for a while.
+type Numbers struct {
+	gaps Gaps
+	// givenUp is the highest number that has been given up.
+	givenUp uint64
+	// Numbers below lapsed have been missing for long enough. Those below highest have been since highestAtMs.
+	lapsed, highest uint64
+	highestAtMs     int64
+}
+
+// After returns the Numbers of a peer whose announces have all been counted, up to last.
+func After(last Step) *Numbers {
+	return &Numbers{gaps: Gaps{contiguous: Tally{
+		Seq: last.Last, Uploaded: last.Uploaded, Downloaded: last.Downloaded,
+		Left: last.Left, Wanted: model.Add(last.Left, last.Downloaded), Stopped: last.Kind.is(model.EventStopped),
+	}}}
+}
+
+// Unheard returns the Numbers of a new peer. Its base is its lowest number, whenever that comes.
+func Unheard() *Numbers { return &Numbers{gaps: Gaps{contiguous: Tally{Uploaded: noBase}}} }
+
+// Code implements codec.Value.
+func (n *Numbers) Code(c *codec.Coder) {
+	g := &n.gaps
+	g.contiguous.code(c)
+	codec.Int(c, &g.contiguous.Left)
+	codec.Int(c, &g.contiguous.Wanted)
+	codec.Near(c, &g.countedUp, g.contiguous.sumUp)
+	codec.Near(c, &g.countedDown, g.contiguous.sumDown)
+	codec.Uint(c, &n.givenUp)
+	if codec.Slice(c, &g.steps); len(g.steps) > 0 {
+		codec.Uint(c, &n.lapsed)
+		codec.Uint(c, &n.highest)
+		codec.Int(c, &n.highestAtMs)
+	}
+}
+
+// Last returns the highest number that has been heard.
+func (n *Numbers) Last() uint64 {
+	if steps := n.gaps.steps; len(steps) > 0 {
+		return steps[len(steps)-1].Last
+	}
+	return n.gaps.contiguous.Seq
+}
+
+// Forgot reports whether a number may be one that has been given up.
+func (n *Numbers) Forgot(seq uint64) bool { return seq <= n.givenUp }
+
+// Rise is what one announce adds.
+type Rise struct {
+	Uploaded, Downloaded int64
+	Opened               bool // a run
+}
+
+// Observe reads an announce. A number that has been seen adds nothing. waitMs is how long a missing one is waited for.
+func (n *Numbers) Observe(s Step, nowMs, waitMs int64) Rise {
+	g, runs := &n.gaps, n.tally().Runs
+	i, _ := slices.BinarySearchFunc(g.steps, s.First, func(have Step, seq uint64) int { return cmp.Compare(have.Last, seq) })
+	switch {
+	case s.First <= g.contiguous.Seq || i < len(g.steps) && g.steps[i].First <= s.First:
+		return Rise{}
+	case i >= 2 && continues(g.steps[i-2], g.steps[i-1]) && continues(g.steps[i-1], s):
+		s.First = g.steps[i-1].First
+		g.steps[i-1] = s
+	default:
+		g.steps = slices.Insert(g.steps, i, s)
+	}
+	g.fold()
+	for len(g.steps) > WaitingMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
+		if g.steps[0].First != g.contiguous.Seq+1 {
+			n.givenUp = g.steps[0].First - 1
+		}
+		g.contiguous.read(g.steps[0])
+		g.steps = slices.Delete(g.steps, 0, 1)
+	}
+	if len(g.steps) == 0 {
+		n.lapsed, n.highest, n.highestAtMs = 0, 0, 0
+	} else if nowMs-n.highestAtMs > waitMs {
+		n.lapsed, n.highest, n.highestAtMs = n.highest, n.Last(), nowMs
+	}
+	t := n.tally()
+	rise := Rise{max(0, t.sumUp-g.countedUp), max(0, t.sumDown-g.countedDown), t.Runs != runs}
+	g.countedUp, g.countedDown = g.countedUp+rise.Uploaded, g.countedDown+rise.Downloaded
+	return rise
+}
+
+// tally reads all that has arrived.
+func (n *Numbers) tally() Tally {
+	t := n.gaps.contiguous
+	for _, s := range n.gaps.steps {
+		awaited := s.First != t.Seq+1 && s.First > n.lapsed
+		if awaited && s.Kind&MayStart == 0 && Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded) {
+			t.Seq, t.Stopped = s.First-1, false // the missing one may be an ordinary announce
+		}
+		t.read(s)
+	}
+	return t
+}
