@@ -130,7 +130,6 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		r.see(a, at)
 		out.Age, out.Receipt = Ambiguous, a.Echo // some clients send zeros between events
 	default:
-		r.numbers = nil // the count is about to move without them
 		r.observe(a, &q, at, &out)
 	}
 	counted := r.paid.over(before)
@@ -139,6 +138,9 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	}
 	if out.Age == Newest {
 		r.noteNewest(&q, out.Pending.none())
+	}
+	if a.Seq == 0 && r.numbers != nil {
+		r.numbers = numbersAfter(r.numbers.Last(), &r.latest) // the count has moved without them
 	}
 	return out
 }
