@@ -122,7 +122,9 @@ func (r *round) wantsTrial(t *target, c *torrent.Candidate, isolated bool) bool 
 // asked twice, so that must not depend on what it announces now. An honest one may have been busy, so it is asked
 // again, ever more seldom: about nine times in 60 intervals, and 26 times in a month.
 func (r *round) wantsFirstPiece(t *target, c *torrent.Candidate) bool {
-	if !t.Unproved || t.Held == 0 || r.torrents[c.InfoHash] == nil || c.InStorm || !c.Seeds && c.Uploaded == 0 || c.Audits.Verified > 0 {
+	awaited := t.Held > 0 && (t.Unproved || c.AfterStorm) && c.Audits.Verified == 0
+	canAsk := r.torrents[c.InfoHash] != nil && !c.InStorm && (c.Seeds || c.Uploaded > 0)
+	if !awaited || !canAsk {
 		return false
 	}
 	asked := c.Audits.Idle + c.Audits.Busy

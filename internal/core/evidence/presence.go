@@ -18,7 +18,7 @@ const (
 type Presence struct {
 	// Unheard lists the members with a listed peer that has not announced since the window's end, the longest silent first.
 	Unheard []Unheard
-	// EarlySeeders lists, in a swarm's first window, the members that came before its first leecher, in rising order.
+	// EarlySeeders lists, in the window of a swarm's first leecher, the members that came before it, in rising order.
 	// It is empty if ManyEarlySeeders is set.
 	EarlySeeders     []model.MemberID
 	ManyEarlySeeders bool

@@ -1,30 +1,65 @@
 package pipeline
 
 import (
+	"fmt"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// readEarlier sums the recorded downloads for the windows that convert a scorer state of version 1.
-// History may be away for long, so after a failure the rest go without, and keep what that state proves.
-func (f *Finalizer) readEarlier(due torrent.DueWindows) torrent.EarlierDownloads {
+
+// unreadMax is chosen. After so many failures in one Run the history is taken to be away, since each may cost a timeout.
+const unreadMax = 16
+
+// unread is the history that one Run could not read, and the last error of a window that waits for it.
+type unread struct {
+	torrent.UnreadHistory
+	err error
+}
+
+// due returns the windows that are due, apart from those that are known to wait.
+func (f *Finalizer) due(away *unread) (torrent.DueWindows, error) {
+	if away.err == nil {
+		return torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{})
+	}
+	return torrent.DueExcept.Call(f.Caller, f.Shard, &away.UnreadHistory)
+}
+
+// readEarlier sums the recorded downloads for the windows that convert a scorer state of version 1, and returns the windows
+// that can be sealed. One whose history cannot be read waits if it may, and otherwise keeps what that state proves.
+func (f *Finalizer) readEarlier(due torrent.DueWindows, away *unread) (ready torrent.DueWindows, _ torrent.EarlierDownloads) {
 	earlier := torrent.EarlierDownloads{}
 	for _, w := range due {
-		if w.EarlierFromMs == 0 {
-			continue
+		err := fsm.ErrUnavailable
+		switch {
+		case w.EarlierFromMs == 0:
+			err = nil
+		case !away.All:
+			if err = f.sumEarlier(&w, earlier); err != nil {
+				away.Torrents = append(away.Torrents, w.InfoHash)
+				away.All = len(away.Torrents) >= unreadMax
+			}
 		}
-		var err error
-		sum := score.SumEarlier(w.EarlierFromMs, func(yield func(*evidence.Inputs) bool) {
-			err = f.eachRecorded(torrent.RecordedRequest{InfoHash: &w.InfoHash, FromMs: w.EarlierFromMs}, yield)
-		})
-		if err != nil {
-			break
+		if err != nil && w.AwaitsHistory {
+			away.err = fmt.Errorf("torrent %v waits for its recorded windows: %w", w.InfoHash, err)
+		} else {
+			ready = append(ready, w)
 		}
-		earlier[w.InfoHash] = sum
 	}
-	return earlier
+	return ready, earlier
+}
+
+func (f *Finalizer) sumEarlier(w *torrent.DueWindow, into torrent.EarlierDownloads) (err error) {
+	sum := score.SumEarlier(w.EarlierFromMs, func(yield func(*evidence.Inputs) bool) {
+		err = f.eachRecorded(torrent.RecordedRequest{InfoHash: &w.InfoHash, FromMs: w.EarlierFromMs}, yield)
+	})
+	if err == nil {
+		into[w.InfoHash] = sum
+	}
+	return err
 }
 
 func (f *Finalizer) eachRecorded(request torrent.RecordedRequest, yield func(*evidence.Inputs) bool) error {

@@ -40,80 +40,151 @@ func (a *awayArchive) Scan(from, to []byte, visit func(key, value []byte) bool) 
 	return a.MemoryArchive.Scan(from, to, visit)
 }
 
-// A leecher finishes at level 1. Its seeder reports only when it stops, windows later and after the switch to level 3.
+const switchPeriodMs, switchSize = 1_800_000, 1 << 30
+
+// switching is a shard that begins at level 1. On each of some torrents a leecher finishes there, and its seeder
+// reports only when it stops, windows later and after the switch to the newest level.
+type switching struct {
+	*testing.T
+	*withMembers
+	finalizer   Finalizer
+	archive     awayArchive
+	downPercent model.Percent
+	// backed sums the findings by torrent, and named counts those that name the leecher's free download.
+	backed         map[model.InfoHash]int64
+	named, windows int
+}
+
+func newSwitching(t *testing.T, torrents int, downloaded int64, downPercent model.Percent, plain, away bool) *switching {
+	const seeder, leecher = 1, 2
+	one := fsm.Layout{TorrentShards: 1, MemberShards: 1}
+	s := &switching{T: t, downPercent: downPercent, backed: map[model.InfoHash]int64{}}
+	first, newest := model.FirstLevelPolicy(switchPeriodMs, switchPeriodMs), model.DefaultPolicy(switchPeriodMs, switchPeriodMs)
+	first.CompactHistory, newest.Revision = !plain, first.Revision+1
+	s.withMembers = &withMembers{
+		narrow{shard: torrent.New(one.TorrentGroups()[0], one, first, &s.archive), nowMs: model.DayMs},
+		ledger.New(one.MemberGroups()[0], one, newest, new(fsm.MemoryArchive)),
+	}
+	s.finalizer = Finalizer{Caller: s.withMembers, Layout: one, Shard: one.TorrentGroups()[0], OnScored: func(in *evidence.Inputs, result *evidence.Result) {
+		s.windows++
+		for _, finding := range result.Findings {
+			s.backed[in.InfoHash] += finding.Backed + finding.Released
+			if slices.ContainsFunc(finding.Free, func(p evidence.Part) bool { return p.Member == leecher }) {
+				s.named++
+			}
+		}
+	}}
+	everywhere := func(a model.Announce, periods int) {
+		for n := range torrents {
+			s.announce(n, a)
+		}
+		s.must(s.pass(periods))
+	}
+	everywhere(model.Announce{Member: seeder, Event: model.EventStarted}, 0)
+	everywhere(model.Announce{Member: leecher, Event: model.EventStarted, Left: switchSize}, 1)
+	everywhere(model.Announce{Member: leecher, Event: model.EventStopped, Downloaded: downloaded}, 2)
+	everywhere(model.Announce{Member: 3, Event: model.EventStarted, Left: switchSize}, 3)
+	_, err := torrent.SetPolicy.Call(s.withMembers, s.finalizer.Shard, &newest)
+	s.must(err)
+	s.archive.away = away
+	everywhere(model.Announce{Member: seeder, Event: model.EventStopped, Uploaded: switchSize}, 0)
+	return s
+}
+
+func (s *switching) must(err error) {
+	s.Helper()
+	if err != nil {
+		s.Fatal(err)
+	}
+}
+
+func switchHash(n int) model.InfoHash { return model.InfoHash{byte(n), byte(n >> 8)} }
+
+func (s *switching) announce(torrentNumber int, a model.Announce) {
+	a.InfoHash, a.PeerID[0] = switchHash(torrentNumber), byte(a.Member)
+	a.Terms = model.Terms{Size: switchSize, PieceLength: 1 << 20, UpPercent: 100, DownPercent: s.downPercent}
+	s.shard.Apply(fsm.Stamp{AtMs: s.nowMs}, torrent.AppendAnnounce(nil, &a), false)
+}
+
+// pass returns the error of the last period's finalization.
+func (s *switching) pass(periods int) (last error) {
+	for range periods {
+		s.nowMs += switchPeriodMs
+		_, err := torrent.Tick.Call(s.withMembers, s.finalizer.Shard, &torrent.TickRequest{Served: true})
+		last = s.finalizer.Run()
+		s.must(errors.Join(err, s.shard.Restore(s.shard.Snapshot(nil))))
+	}
+	return last
+}
+
+func (s *switching) replay() {
+	for replayed, err := range window.Replay(window.PageRequest{}, func(page *window.PageRequest) (window.Page, error) {
+		return torrent.Recorded.Call(s.withMembers, s.finalizer.Shard, page)
+	}) {
+		s.windows--
+		s.must(cmp.Or(err, replayed.Difference))
+	}
+	if s.windows != 0 {
+		s.Errorf("%d windows were not replayed", s.windows)
+	}
+}
+
 func TestTheSwitchFromLevel1ReadsTheReportedDownloadsFromHistory(t *testing.T) {
-	const periodMs, size, seeder, leecher = 1_800_000, 1 << 30, 1, 2
 	for name, c := range map[string]struct {
 		downloaded, want int64
 		downPercent      model.Percent
-		away, plain      bool
+		plain            bool
 	}{
-		"charged":                 {downloaded: size, downPercent: 100, want: size},
-		"without compact history": {downloaded: size, downPercent: 100, plain: true, want: size},
-		"free":                    {downloaded: size, want: size},
+		"charged":                 {downloaded: switchSize, downPercent: 100, want: switchSize},
+		"without compact history": {downloaded: switchSize, downPercent: 100, plain: true, want: switchSize},
+		"free":                    {downloaded: switchSize, want: switchSize},
 		"only left falls":         {downPercent: 100},
-		"history is away":         {downloaded: size, downPercent: 100, away: true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			one := fsm.Layout{TorrentShards: 1, MemberShards: 1}
-			group, archive := one.TorrentGroups()[0], &awayArchive{away: c.away}
-			first, third := model.FirstLevelPolicy(periodMs, periodMs), model.DefaultPolicy(periodMs, periodMs)
-			first.CompactHistory, third.Revision = !c.plain, first.Revision+1
-			n := &withMembers{
-				narrow{shard: torrent.New(group, one, first, archive), nowMs: model.DayMs},
-				ledger.New(one.MemberGroups()[0], one, third, new(fsm.MemoryArchive)),
+			s := newSwitching(t, 1, c.downloaded, c.downPercent, c.plain, false)
+			s.must(s.pass(30))
+			if backed := s.backed[switchHash(0)]; backed != c.want || (s.named > 0) != (c.downPercent == 0) {
+				t.Errorf("%d MiB are backed, want %d; %d findings name a free download", backed>>20, c.want>>20, s.named)
 			}
-			var backed int64
-			var named, windows int
-			f := Finalizer{Caller: n, Layout: one, Shard: group, OnScored: func(_ *evidence.Inputs, result *evidence.Result) {
-				windows++
-				for _, finding := range result.Findings {
-					backed += finding.Backed + finding.Released
-					if slices.ContainsFunc(finding.Free, func(p evidence.Part) bool { return p.Member == leecher }) {
-						named++
-					}
-				}
-			}}
-			pass := func(periods int) {
-				for range periods {
-					n.nowMs += periodMs
-					_, err := torrent.Tick.Call(n, group, &torrent.TickRequest{Served: true})
-					if err = errors.Join(err, f.Run(), n.shard.Restore(n.shard.Snapshot(nil))); err != nil {
-						t.Fatal(err)
-					}
-				}
-			}
-			announce := func(a model.Announce) {
-				a.PeerID[0], a.Terms = byte(a.Member), model.Terms{Size: size, PieceLength: 1 << 20, UpPercent: 100, DownPercent: c.downPercent}
-				n.shard.Apply(fsm.Stamp{AtMs: n.nowMs}, torrent.AppendAnnounce(nil, &a), false)
-			}
-			announce(model.Announce{Member: seeder, Event: model.EventStarted})
-			announce(model.Announce{Member: leecher, Event: model.EventStarted, Left: size})
-			pass(1)
-			announce(model.Announce{Member: leecher, Event: model.EventStopped, Downloaded: c.downloaded})
-			pass(2)
-			announce(model.Announce{Member: 3, Event: model.EventStarted, Left: size})
-			pass(3)
-			if _, err := torrent.SetPolicy.Call(n, group, &third); err != nil {
-				t.Fatal(err)
-			}
-			announce(model.Announce{Member: seeder, Event: model.EventStopped, Uploaded: size})
-			pass(30)
-			if backed != c.want || (named > 0) != (c.downPercent == 0) {
-				t.Errorf("%d MiB are backed, want %d; %d findings name a free download", backed>>20, c.want>>20, named)
-			}
-
-			archive.away = false
-			for replayed, err := range window.Replay(window.PageRequest{}, func(page *window.PageRequest) (window.Page, error) {
-				return torrent.Recorded.Call(n, group, page)
-			}) {
-				if windows--; err != nil || replayed.Difference != nil {
-					t.Fatal(cmp.Or(err, replayed.Difference))
-				}
-			}
-			if windows != 0 {
-				t.Errorf("%d windows were not replayed", windows)
-			}
+			s.replay()
 		})
 	}
+}
+
+// The history is away for hours. More torrents wait than fill a page of due windows, and a new one is not held up.
+func TestALateSeederLosesItsBackingAtASwitchWithoutHistory(t *testing.T) {
+	for _, torrents := range []int{1, 300} {
+		s := newSwitching(t, torrents, switchSize, 100, false, true)
+		s.announce(torrents, model.Announce{Member: 1, Event: model.EventStarted})
+		s.announce(torrents, model.Announce{Member: 2, Event: model.EventStarted, Left: switchSize})
+		s.must(s.pass(1))
+		s.announce(torrents, model.Announce{Member: 2, Event: model.EventStopped, Downloaded: switchSize})
+		s.announce(torrents, model.Announce{Member: 1, Event: model.EventStopped, Uploaded: switchSize})
+		if err := s.pass(10); !errors.Is(err, fsm.ErrUnavailable) || s.backed[switchHash(torrents)] != switchSize {
+			t.Fatalf("meanwhile the new torrent has %d MiB backed, and the error is %v", s.backed[switchHash(torrents)]>>20, err)
+		}
+		s.archive.away = false
+		s.must(s.pass(4))
+		for n := range torrents {
+			if backed := s.backed[switchHash(n)]; backed != switchSize {
+				t.Fatalf("in torrent %d of %d, a download of 1,024 MiB backs %d", n, torrents, backed>>20)
+			}
+		}
+		s.replay()
+	}
+}
+
+// Version 1's state alone does not tell the download from a bare fall in left, so the claim is judged and held.
+func TestHistoryThatNeverReturnsHoldsUpAWindowForOneHorizon(t *testing.T) {
+	s := newSwitching(t, 1, switchSize, 100, false, true)
+	before := s.windows
+	if err := s.pass(int(3*model.DayMs/switchPeriodMs) - 2); err == nil || s.windows != before {
+		t.Fatalf("%d windows did not wait, and the error is %v", s.windows-before, err)
+	}
+	s.must(s.pass(6))
+	if s.windows == before || s.backed[switchHash(0)] != 0 {
+		t.Errorf("%d windows back %d MiB", s.windows-before, s.backed[switchHash(0)]>>20)
+	}
+	s.archive.away = false
+	s.replay()
 }

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -48,22 +47,23 @@ const partSizeMax, windowSize = 768, 4
 const longPageBytes = 2 << 20
 
 // Run finalizes windows until none is due. It reports a window that cannot be
-// scored last, so that it does not hold up the others.
+// scored, or that waits for history, last, so that it does not hold up the others.
 func (f *Finalizer) Run() error {
 	priors := newPriorReader(f)
 	var failed unscored
+	var away unread
 	var due torrent.DueWindows
 	for {
 		var err error
 		if len(due) == 0 {
-			if due, err = torrent.Due.Call(f.Caller, f.Shard, &codec.Empty{}); err != nil {
+			if due, err = f.due(&away); err != nil {
 				return err
 			}
 		}
 		part := due[:f.partLen(due)]
 		due = due[len(part):]
 		if len(part) > 0 {
-			if err := f.seal(part, priors); err != nil {
+			if err := f.seal(part, priors, &away); err != nil {
 				return err
 			}
 		}
@@ -73,7 +73,7 @@ func (f *Finalizer) Run() error {
 			return err
 		}
 		if len(part)+accepted == 0 && len(failed.Skip) == skipped {
-			return failed.err
+			return cmp.Or(failed.err, away.err)
 		}
 		if f.OnPage != nil {
 			f.OnPage()
@@ -108,14 +108,17 @@ func (f *Finalizer) finishSealed(failed *unscored) (int, error) {
 }
 
 // seal fixes the inputs of the windows with their members' priors.
-func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader) (err error) {
+func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unread) (err error) {
+	due, earlier := f.readEarlier(due, away)
+	if len(due) == 0 {
+		return nil
+	}
 	var request torrent.SealRequest
 	var members []model.MemberID
 	for _, w := range due {
 		request.Windows = append(request.Windows, w.ID)
 		members = append(members, w.Members...)
 	}
-	earlier := f.readEarlier(due)
 	for _, sum := range earlier {
 		for _, d := range sum.Named {
 			members = append(members, d.Member)

@@ -42,6 +42,12 @@ func Members(in *evidence.Inputs) []model.MemberID {
 	return v2.Members(in)
 }
 
+// AwaitedMs returns for how long held bytes can be released by a good piece.
+func AwaitedMs(policy *model.Policy) int64 { return v2.AwaitedMs(policy) }
+
+// Converts reports whether a window has a scorer state of version 1 to convert. It is quicker than EarlierFromMs, which is zero otherwise.
+func Converts(in *evidence.Inputs) bool { return v2.Converts(in) }
+
 // EarlierFromMs returns the start of the recorded windows that SumEarlier should be given for
 // a window, or zero if it needs none. It reads only Policy and ScorerState.
 func EarlierFromMs(in *evidence.Inputs) int64 { return v2.EarlierFromMs(in) }

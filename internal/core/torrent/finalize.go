@@ -37,13 +37,19 @@ func (s *Shard) backlog(*codec.Empty) (Backlog, error) {
 	return backlog, nil
 }
 
-func (s *Shard) due(*codec.Empty) func() DueWindows {
+func (s *Shard) due(*codec.Empty) func() DueWindows { return s.dueExcept(new(UnreadHistory)) }
+
+func (s *Shard) dueExcept(unread *UnreadHistory) func() DueWindows {
 	var windows DueWindows
 	var drafts []*window.Draft
 	size := 0
 	s.eachSealable(func(sw *swarm, period model.Period) bool {
 		draft := sw.buffer.Draft(period, &s.clock, &s.policy)
-		windows, drafts = append(windows, DueWindow{ID: window.ID{InfoHash: sw.hash, StartMs: period.FromMs}}), append(drafts, draft)
+		due := DueWindow{ID: window.ID{InfoHash: sw.hash, StartMs: period.FromMs}, AwaitsHistory: s.awaitsHistory(draft)}
+		if due.AwaitsHistory && unread.has(sw.hash) {
+			return true
+		}
+		windows, drafts = append(windows, due), append(drafts, draft)
 		size += draft.Bytes()
 		return len(windows) < pageWindowsMax && size < dueBytesMax
 	})
@@ -103,6 +109,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}
 		if sw.storm != nil {
+			s.noteStormWindow(sw, period)
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
 			if in.Storm == nil && s.policy.Follows(model.ProofOfPossession) {
 				in.Storm = sw.storm.Pending() // a claim just before the storm would be paid from its first downloads

@@ -89,9 +89,11 @@ type DueWindow struct {
 	Members []model.MemberID
 	// EarlierFromMs is score.EarlierFromMs. Unless it is zero, the window is for SealWithEarlier.
 	EarlierFromMs int64
+	// AwaitsHistory is set from level 4 if it is then not to be sealed without that history.
+	AwaitsHistory bool
 }
 
-// Code implements codec.Value. DueWindows codes EarlierFromMs, which earlier levels lack.
+// Code implements codec.Value. DueWindows codes the other fields, which earlier levels lack.
 func (d *DueWindow) Code(c *codec.Coder) {
 	d.ID.Code(c)
 	codec.Slice(c, &d.Members)
@@ -103,9 +105,15 @@ type DueWindows []DueWindow
 // Code implements codec.Value.
 func (d *DueWindows) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]DueWindow)(d))
-	if codec.Tail(c, slices.ContainsFunc(*d, func(w DueWindow) bool { return w.EarlierFromMs != 0 })) {
+	awaits := slices.ContainsFunc(*d, func(w DueWindow) bool { return w.AwaitsHistory })
+	if codec.Tail(c, awaits || slices.ContainsFunc(*d, func(w DueWindow) bool { return w.EarlierFromMs != 0 })) {
 		for i := range *d {
 			codec.Int(c, &(*d)[i].EarlierFromMs)
+		}
+	}
+	if codec.Tail(c, awaits) {
+		for i := range *d {
+			codec.Bool(c, &(*d)[i].AwaitsHistory)
 		}
 	}
 }

@@ -58,7 +58,8 @@ type Shard struct {
 	// sweepQueue holds every swarm, the longest unswept first.
 	sweepQueue []*swarm
 	// dormant holds the torrents whose swarm has expired.
-	dormant map[model.InfoHash]totals
+	dormant    map[model.InfoHash]totals
+	pastStorms pastStorms
 
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms            map[model.InfoHash]*swarm

@@ -150,6 +150,8 @@ type Candidate struct {
 	Watched   bool
 	// InStorm is set while the swarm has fixed neighbours.
 	InStorm bool
+	// AfterStorm is set from level 4 while a storm's surplus may wait for a piece of this torrent.
+	AfterStorm bool
 	// Swarm is the size of the swarm, without witnesses.
 	Swarm  model.Counts
 	Trials window.TrialHistory
@@ -164,7 +166,7 @@ func (p *Candidate) Code(c *codec.Coder) {
 	for _, n := range [...]*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Left} {
 		codec.Int(c, n)
 	}
-	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Isolated, &p.Watched, &p.InStorm)
+	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Isolated, &p.Watched, &p.InStorm, &p.AfterStorm)
 	p.Swarm.Code(c)
 	p.Trials.Code(c)
 	p.Audits.Code(c)

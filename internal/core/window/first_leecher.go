@@ -2,12 +2,15 @@ package window
 
 import "github.com/lanternhold/lanternhold/internal/core/model"
 
-// FirstLeecher returns the member of the first claim that lacks some of the torrent, or zero.
-func (d *Draft) FirstLeecher() model.MemberID {
+// Leechers returns the member of the first claim that lacks some of the torrent, or zero, and counts the leechers' first announces.
+func (d *Draft) Leechers() (first model.MemberID, joined int64) {
 	for claim := range d.claims.all() {
-		if claim.LeftBefore > 0 || claim.LeftAfter > 0 {
-			return claim.Member
+		if first == 0 && (claim.LeftBefore > 0 || claim.LeftAfter > 0) {
+			first = claim.Member
+		}
+		if claim.Joined && claim.LeftAfter > 0 {
+			joined++
 		}
 	}
-	return 0
+	return first, joined
 }

@@ -47,9 +47,9 @@ func (s *scorer) setAside(a *assessment) bool {
 }
 
 // withoutSignOfData returns an account's unpaid bytes in the gap that its member says it had no piece
-// to send, or that wait for a piece although a storm's audits have had their time.
+// to send, or that wait for a piece although a storm's audits have had their time, or that a rival has outproved.
 func (s *scorer) withoutSignOfData(a *assessment, e *entry) float64 {
-	return max(s.piecelessOf(a, e), s.unprovedSurplus(a, e))
+	return max(s.piecelessOf(a, e), s.unprovedSurplus(a, e), s.outproved(a, e))
 }
 
 // unprovedSurplus returns the second kind. Witnesses were at work if most of the bytes come from members that served one.

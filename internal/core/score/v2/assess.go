@@ -46,8 +46,14 @@ type assessment struct {
 	asideSum float64
 	// pieceless is the unpaid upload that was claimed with no piece, by members with no other sign of the data.
 	pieceless float64
+	// dataless is all unpaid upload of such members.
+	dataless float64
 	// fakers is the unpaid upload of members whose other claims are a faker's.
 	fakers float64
+	// wasWaiting is the period's rivalry.waits before this window.
+	wasWaiting bool
+	// lateClaimants caches the scorer's method of that name.
+	lateClaimants []evidence.Unheard
 }
 
 // entry is what is known of one account apart from the totals.
@@ -64,14 +70,17 @@ type entry struct {
 	unknown bool
 	// ownDownload is set if only the member's own download is left to back it.
 	ownDownload bool
-	// onlyWaits is set if withoutSlack holds it for a while only, which is no cause for suspicion.
+	// onlyWaits is set if withoutSlack or afterRivals holds it for a while only, which is no cause for suspicion.
 	onlyWaits bool
+	// awaitsRival is set in the second case. The totals then say nothing for it yet.
+	awaitsRival bool
 }
 
 // assess decides how much of each of a period's accounts is backed, and adds the payments
 // and the evidence to the findings. age is zero for the open period.
 func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age int64) *assessment {
-	a := &assessment{period: p, sources: sources}
+	a := &assessment{period: p, sources: sources, wasWaiting: p.rivalry.waits}
+	p.rivalry.waits = false
 	if len(p.accounts) == 0 {
 		return a
 	}
@@ -87,6 +96,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	s.gather(a)
 	for i := range a.entries {
 		a.pieceless += s.piecelessOf(a, &a.entries[i])
+		a.dataless += s.datalessOf(a, &a.entries[i])
 		a.fakers += a.entries[i].unpaidFakery(p)
 	}
 	s.assessStorm(a)
@@ -235,8 +245,8 @@ func (s *scorer) pay(a *assessment) {
 			s.funds, s.spendable = signed(float64(s.funds)-float64(more)), s.spendable-float64(more)
 			drawn += float64(more)
 		}
-		if more > 0 {
-			e.finding.Free = append(e.finding.Free, a.sources.parts(more, s.in.Size)...)
+		if paid := s.stages.afterRivals(s, a, e, more); paid > 0 {
+			e.finding.Free = append(e.finding.Free, a.sources.parts(paid, s.in.Size)...)
 		}
 		if !e.unknown || a.Age == 0 { // or a pardon may have paid it
 			s.credit(a.period, e, a.Age == 0)
@@ -260,7 +270,7 @@ func (e *entry) sendsGoodData() bool {
 // credit reports the rise in what is backed. In the open period this window's claim is paid
 // before the earlier ones.
 func (s *scorer) credit(p *period, e *entry, open bool) {
-	backed, f := model.Add(e.drawn, e.witnessed.Verified), e.finding
+	backed, f := model.Add(e.drawn-e.escrow, e.witnessed.Verified), e.finding
 	if e.sendsGoodData() {
 		backed = model.Add(backed, e.witnessed.Unverified)
 	}

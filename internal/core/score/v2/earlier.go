@@ -18,6 +18,9 @@ import (
 // is taken for real, as version 1 took one of thirteen.
 const earlierNamedMax = 64
 
+// Converts reports whether a window's ScorerState is of version 1.
+func Converts(in *evidence.Inputs) bool { return isOfVersion1(in.ScorerState) }
+
 // EarlierFromMs returns the start of the recorded windows whose downloads could be
 // part of a window's backing, or zero. It needs only Policy and ScorerState.
 func EarlierFromMs(in *evidence.Inputs) int64 {

@@ -101,3 +101,46 @@ func TestTheSwitchFromLevel1KnowsWhoseDownloadsAreLeft(t *testing.T) {
 		}
 	}
 }
+
+// acrossTheSwitch adds member 1's claim, which spans version 1's two windows and ends just after them.
+func acrossTheSwitch(t *testing.T, size int64, unrecorded bool, claims ...evidence.Claim) *history {
+	t.Helper()
+	h := newHistory(1, false)
+	h.size, h.reports, h.unrecorded = size, nil, unrecorded
+	h.claims = append(h.claims[:0], claims...)
+	h.claims = append(h.claims, evidence.Claim{Member: 1, Period: during(0, 2), Uploaded: size, UpPercent: 100, Stopped: true})
+	h.play(t, 2)
+	return h
+}
+
+// Version 1's state does not say which claims a download has backed. Member 4 only lets left fall.
+func TestADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1(t *testing.T) {
+	const size = 1 << 30
+	first := model.Period{FromMs: firstMs, ToMs: firstMs + windowMs}
+	for _, unrecorded := range []bool{false, true} {
+		h := acrossTheSwitch(t, size, unrecorded,
+			evidence.Claim{Member: 2, Period: first, Downloaded: size / 2, LeftBefore: size, LeftAfter: size / 2, DownPercent: 100},
+			evidence.Claim{Member: 3, Period: first, Uploaded: size / 2, UpPercent: 100},
+			evidence.Claim{Member: 4, Period: first, LeftBefore: size, DownPercent: 100})
+		if backed := h.backed[1] + h.backed[3]; backed > size/2*103/100 {
+			t.Errorf("a download of 512 MiB backs %d", backed>>20)
+		}
+	}
+}
+
+// Version 1 paid member 2 for bare falls in left too, which cannot be taken back. The late claim gets only what that leaves.
+// In one swarm of 200, that version paid more than its own state records, by an estimate that it later lowered.
+func TestTheSwitchFromLevel1KeepsOnlyUnusedReportedDownloads(t *testing.T) {
+	for _, l := range []lateSeeder{{0, 3}, {25, 1}, {25, 3}, {100, 3}} {
+		var overpaid []uint64
+		for seed := range uint64(200) {
+			reported, _, backed := l.play(t, seed, false)
+			if backed[1] > max(0, reported-backed[2])+max(reported, backed[2])*3/100 {
+				overpaid = append(overpaid, seed)
+			}
+		}
+		if len(overpaid) > 1 {
+			t.Errorf("%+v: the late claim gets more on seeds %v", l, overpaid)
+		}
+	}
+}

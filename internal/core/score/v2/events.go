@@ -53,6 +53,8 @@ type upload struct {
 	// ended is set if a claim came with an event, and so may cover the whole run.
 	ended      bool
 	impossible bool
+	// runFromMs is when the earliest such run began, or zero if that is not known.
+	runFromMs int64
 	// unrecorded and unserved are as in an account.
 	unrecorded, unserved bool
 }
@@ -83,9 +85,7 @@ func (s *scorer) enterEvents() *windowEvents {
 	}
 	s.foresee(b)
 	s.recordUploads(b)
-	if fresh {
-		s.markFirstSeeder()
-	}
+	s.stages.notePresence(s, b, fresh)
 	for _, c := range witness.Compare(s.in, &witness.Swarm{
 		Size: s.size, Downloads: &b.timeline, Uploaders: s.open.members(nil), Leechers: len(s.downloads.Active),
 	}) {
@@ -227,7 +227,9 @@ func (s *scorer) sumUploads() []upload {
 		}
 		u.FromMs, u.ToMs = min(u.FromMs, claim.FromMs-graceMs), max(u.ToMs, claim.ToMs+graceMs)
 		u.activeMs, u.longestMs = model.Add(u.activeMs, max(0, claim.LengthMs())), max(u.longestMs, claim.LengthMs())
-		u.ended = u.ended || claim.Stopped || claim.LeftBefore > 0 && claim.LeftAfter == 0
+		if runFromMs := max(0, min(1000*int64(claim.RunFromSec), claim.FromMs)-graceMs); claim.Ends() && (!u.ended || runFromMs < u.runFromMs) {
+			u.ended, u.runFromMs = true, runFromMs
+		}
 		outage, elsewhere := s.spans(claim, s.in.Outages), s.spans(claim, s.in.Elsewhere)
 		u.unrecorded, u.unserved = u.unrecorded || outage || elsewhere, u.unserved || outage && !elsewhere
 		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
@@ -255,13 +257,13 @@ func (s *scorer) spans(claim *evidence.Claim, times []model.Period) bool {
 func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.Finding) {
 	earlier := s.history.Since(u.FromMs)
 	ownEarlier, ownSpare := s.history.Own(a.Member, u.FromMs)
-	_, allOwnSpare := s.history.Own(a.Member, 0)
+	_, allOwnSpare := s.history.Own(a.Member, u.runFromMs)
 	others := max(0, b.timeline.Most(u.Period)-u.own) + float64(earlier.Received-ownEarlier)
 	fromMs := u.FromMs
-	if older := s.history.Since(0).Spare - earlier.Spare - (allOwnSpare - ownSpare); u.ended && older > 0 && float64(u.possible) > balance.Slack*others {
+	if older := s.history.Since(u.runFromMs).Spare - earlier.Spare - (allOwnSpare - ownSpare); u.ended && older > 0 && float64(u.possible) > balance.Slack*others {
 		// Some clients send their counters only with events. Such a claim may have what
-		// nobody else has claimed, however old.
-		others, fromMs = others+float64(older), s.in.Window.ToMs-s.in.Policy.HorizonMs()
+		// nobody else has claimed since its run began.
+		others, fromMs = others+float64(older), max(u.runFromMs, s.in.Window.ToMs-s.in.Policy.HorizonMs())
 	}
 	if d := bymember.Find(s.downloads.Active, a.Member); d != nil {
 		if !s.level3 && d.ToMs <= s.in.Window.FromMs && d.ToMs > fromMs {
@@ -294,31 +296,4 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 
 func (s *scorer) uploadOf(bytes, activeMs int64) uplink.Upload {
 	return uplink.Upload{Bytes: float64(bytes), Ms: float64(max(1, activeMs, s.in.Policy.GraceMs()))}
-}
-
-// markFirstSeeder finds, in a swarm's first period, the only seeder that was there before
-// the first leecher. Every piece came from it.
-func (s *scorer) markFirstSeeder() {
-	firstLeecherMs := int64(math.MaxInt64)
-	for i := range s.downloads.Active {
-		if d := &s.downloads.Active[i]; d.FromMs != 0 {
-			firstLeecherMs = min(firstLeecherMs, d.FromMs)
-		}
-	}
-	var first model.MemberID
-	for _, claims := range [][]evidence.Claim{s.in.Claims, s.in.Later} {
-		for i := range claims {
-			c := &claims[i]
-			if c.Uploaded <= 0 || c.FromMs > firstLeecherMs || downloads.Concerns(c) || c.Member == first {
-				continue
-			}
-			if first != 0 {
-				return
-			}
-			first = c.Member
-		}
-	}
-	if a := bymember.Find(s.open.accounts, first); a != nil && len(s.downloads.Active) >= crowdMin {
-		a.firstSeeder = true
-	}
 }

@@ -42,6 +42,11 @@ func (s *scorer) updateBeliefs(a *assessment) {
 				update[level] = min(value, 0) // its bytes wait, and say nothing against it
 			}
 		}
+		if e.awaitsRival {
+			for level, value := range update {
+				update[level] = max(value, 0)
+			}
+		}
 		change := update.Minus(e.sent)
 		if max(slices.Max(change[:]), -slices.Min(change[:])) > slight && !e.pardoned() {
 			e.finding.BeliefUpdate.Revised, e.sent = e.finding.BeliefUpdate.Revised.Plus(change), update

@@ -33,16 +33,29 @@ func stateFromV1(in *evidence.Inputs) (*state, error) {
 		s.history = append(s.history, balance.Bucket{Period: downloadBucket.Period, Received: downloadBucket.Received, Spare: downloadBucket.Spare})
 		s.funds = signed(float64(s.funds) + float64(balance.Slack*float64(downloadBucket.Spare)))
 	}
-	s.excuseUnreported(old, in.Earlier)
+	stagesOf(&in.Policy).convert(s, old, in.Earlier)
 	return s, nil
 }
 
-// excuseUnreported turns into an excuse the unclaimed backing that may rest on a bare fall in
-// left, which version 1 took for a download. That version forgets a leecher in the window after
-// it finishes. So what stays is what the leechers that it still knows have reported, less all that
-// was claimed, or else their part in its last window, or else what is unused of the earlier downloads.
-// Claims that version 1 judged keep their backing.
-func (s *state) excuseUnreported(old *v1.State, earlier *evidence.EarlierDownloads) {
+// keepUnusedDownloads is the stage convert. Version 1 took a bare fall in left for a download, and does not say whose
+// claim that has paid. So only reported downloads stay, as far as all claims of their time together leave them unused.
+func (s *state) keepUnusedDownloads(old *v1.State, earlier *evidence.EarlierDownloads) {
+	proved, likely := s.reportedByState(old)
+	if earlier == nil {
+		s.keepOnly(s.openSurplus(), nil, min(proved, likely))
+		return
+	}
+	unpaid := max(0, s.open.received-s.open.drawn())
+	unused, _ := s.unusedOf(earlier, unpaid, likely)
+	s.keepOnly(unpaid, unused, 0)
+}
+
+func (s *state) openSurplus() int64 { return exact.Amount(float64(s.open.received) - s.open.pooled()) }
+
+// reportedByState returns how much of version 1's unclaimed backing was reported, going by the leechers that
+// it still knows. It forgets one in the window after it finishes. proved is what they have reported less all that
+// was claimed, and likely may instead be their part in its last window.
+func (s *state) reportedByState(old *v1.State) (proved, likely int64) {
 	var last balance.Bucket
 	if n := len(s.history); n > 0 {
 		last = s.history[n-1]
@@ -56,12 +69,17 @@ func (s *state) excuseUnreported(old *v1.State, earlier *evidence.EarlierDownloa
 		}
 	}
 	all := s.history.Since(0)
-	surplus := exact.Amount(float64(s.open.received) - s.open.pooled())
+	surplus := s.openSurplus()
 	unclaimed := model.Add(surplus, all.Spare)
-	proved := max(0, reported-max(0, all.Received-unclaimed))
+	proved = max(0, reported-max(0, all.Received-unclaimed))
 	recent := min(reportedLately, last.Received-unreported, model.Add(surplus, last.Spare))
-	kept := max(0, min(unclaimed-unreported, max(proved, recent)))
-	further, kept := s.unusedOf(earlier, surplus, kept)
+	return proved, max(0, min(unclaimed-unreported, max(proved, recent)))
+}
+
+// keepOnly turns the spare backing and a surplus of the open period's into an excuse, apart from some
+// lots and so many bytes without a downloader. The closed periods keep their backing.
+func (s *state) keepOnly(surplus int64, further lots.List, kept int64) {
+	unclaimed := model.Add(surplus, s.history.Since(0).Spare)
 	s.funds = signed(float64(s.funds) - float64(balance.Slack*float64(unclaimed-kept-further.Bytes())))
 
 	// The newest bytes are kept first.

@@ -287,7 +287,7 @@ func TestADamagedStateIsAnError(t *testing.T) {
 			t.Fatalf("a state cut to %d bytes gave %v", cut, err)
 		}
 	}
-	in.ScorerState = append([]byte{4}, scorerState[1:]...)
+	in.ScorerState = append([]byte{byte(model.LevelMax) + 1}, scorerState[1:]...)
 	if _, err := Window(in); !errors.Is(err, codec.ErrTooNew) {
 		t.Errorf("a state of a later version gave %v", err)
 	}

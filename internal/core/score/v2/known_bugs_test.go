@@ -1,7 +1,6 @@
 package v2_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -80,19 +79,6 @@ func TestKnownBugALyingMachineMintsItsTakes(t *testing.T) {
 	knownbug.Expect(t, credited == 0, "%d MiB are credited, and nobody is charged", credited/mB)
 }
 
-// The other seeders announce once with no upload after the first leecher came, so their claims begin after it.
-func TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder(t *testing.T) {
-	for _, seedersAt := range []int64{29, 35} {
-		t.Run(fmt.Sprint(seedersAt), func(t *testing.T) {
-			s := inflaterFirst(t, func(seeder *client, sent int64) {
-				seeder.announce(8*minute, model.EventNone, 0, 0, 0).announce(seedersAt*minute, model.EventNone, sent, 0, 0)
-			})
-			paid := s.results[cheat].Credited
-			knownbug.Expect(t, paid <= 2*gB, "it is paid %d MiB for 1,024, and each seeder %d of 4,096", paid/mB, s.results[200].Credited/mB)
-		})
-	}
-}
-
 // The books are exact without its claim. It sends what a small honest seeder sends beside duplicate blocks.
 func TestKnownBugAFakerThatNoWitnessCanAskKeepsTheSlack(t *testing.T) {
 	s := newSite(t)
@@ -119,15 +105,4 @@ func TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 	s.play()
 	credited := s.results[seeder].Credited
 	knownbug.Expect(t, credited >= gB*2/3, "it is paid %d MiB of the 1,024 that its leecher was charged", credited/mB)
-}
-
-// The seeder sent the copy, and reports it two windows late. Neither has a record, or is asked for a piece.
-func TestKnownBugAFakerWhoseClaimFitsTakesALateSeedersCopy(t *testing.T) {
-	s := newSite(t)
-	sw := s.spareCopy(0, 1)
-	sw.upload(cheat, 0, gB)
-	sw.start(seeder, 0, 0).announce(70*minute, model.EventStopped, gB, 0, 0)
-	s.play()
-	faker, sender := s.results[cheat].Credited, s.results[seeder].Credited
-	knownbug.Expect(t, faker == 0 && sender == gB, "the faker is paid %d MiB, and the seeder %d", faker/mB, sender/mB)
 }

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -13,39 +12,6 @@ import (
 func TestKnownBugFakeSeedersHoldHonestUploadInASmallStormWithFewAudits(t *testing.T) {
 	honest, _ := smallStorm{fakersLeft: 0}.play(t, closedAgeMax+2)
 	knownbug.Expect(t, honest >= 0.999, "%.1f%% of the honest bytes are backed in the end", 100*honest)
-}
-
-// Each of ten accounts reports one copy down and two up, which is within the spread of the honest claims.
-func TestKnownBugOneEarlierPieceLetsADatalessAccountGainInAStorm(t *testing.T) {
-	const members, accounts, size = 200, 10, 1 << 30
-	h, record := &history{size: size, claims: crowd(members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs, Toured: true}
-	for n := range model.MemberID(accounts) {
-		claim := h.claims[0]
-		claim.Member, claim.Uploaded = members+1+n, 2*size
-		h.claims = append(h.claims, claim)
-	}
-	for i := range h.claims {
-		record.Members = append(record.Members, h.claims[i].Member)
-	}
-	var result evidence.Result
-	var paid int64
-	for n := range int64(closedAgeMax) {
-		in := h.inputs(n, result.ScorerState)
-		if in.Audited = true; n == 0 {
-			in.Storm = record
-		}
-		for _, member := range Members(in) {
-			in.Priors = append(in.Priors, evidence.Prior{Member: member, EverVerified: true})
-		}
-		result = mustScore(t, in)
-		for i := range result.Findings {
-			if f := &result.Findings[i]; f.Member > members {
-				paid += f.Backed + f.Released
-			}
-		}
-	}
-	const slack = members / 50
-	knownbug.Expect(t, paid <= (accounts+slack)*size, "they are paid %d copies for %d", paid/size, accounts)
 }
 
 // Nobody lies. The slowest eighth of the leechers vanish before they report their download.

@@ -57,12 +57,8 @@ func (s *scorer) noteExchanges(p *period, b *windowEvents) {
 		if _, is := slices.BinarySearch(present, e.Member); is {
 			e.day = s.in.Window.ToMs / model.DayMs
 		}
-		own := p.lots.Of(e.Member).Bytes()
-		if a := bymember.Find(p.accounts, e.Member); a != nil {
-			own = model.Add(own, a.drawn)
-		}
 		// Derived: a member's lots are at most two copies.
-		e.bytes = min(2*s.size, model.Add(e.bytes, max(0, paid-own)))
+		e.bytes = min(2*s.size, model.Add(e.bytes, max(0, paid-p.ownPart(e.Member))))
 	}
 	oldDay := (s.in.Window.ToMs - s.in.Policy.HorizonMs()) / model.DayMs
 	s.stock.exchanges = slices.DeleteFunc(s.stock.exchanges, func(e exchange) bool {
@@ -70,6 +66,15 @@ func (s *scorer) noteExchanges(p *period, b *windowEvents) {
 		// One that has gone silent is kept, since its download may still be reported.
 		return e.day < oldDay || !is && s.downloads.Backed(e.Member) >= s.size
 	})
+}
+
+// ownPart returns a member's lots in a period, and what it has drawn there.
+func (p *period) ownPart(member model.MemberID) int64 {
+	own := p.lots.Of(member).Bytes()
+	if a := bymember.Find(p.accounts, member); a != nil {
+		own = model.Add(own, a.drawn)
+	}
+	return own
 }
 
 // usableOf returns how much more of a member's lots a period can use, given what it has of them and all its claims.

@@ -197,7 +197,7 @@ func (s *scorer) revisit(p *period) {
 		sources = s.weighSources(p, age)
 	}
 	a := s.assess(p, gap, sources, age)
-	awaited := (a.sources.awaitsRecords || a.sources.awaitsPieces) && age < awaitedAgeMax
+	awaited := (a.sources.awaitsRecords || a.sources.awaitsPieces || p.rivalry.waits) && age < awaitedAgeMax
 	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs) && !s.awaitsLeecher(p)
 	// A large debt outlasts the allowance, so it keeps waiting for the download.
 	if !p.holds() || !awaited && (age >= closedAgeMax || waited && !p.holdsUnlikely() && p.short() <= 2*gap.Tolerance()) {
@@ -216,7 +216,7 @@ func (s *scorer) revisit(p *period) {
 	switch {
 	case a.sources.awaitsAudits:
 		nextAge = min(nextAge, possessionWaitAge)
-	case a.sources.awaitsRecords:
+	case a.sources.awaitsRecords, p.rivalry.waits:
 		nextAge = age + 1
 	case a.sources.awaitsUnasked:
 		nextAge = s.askedByAge(p)

@@ -27,7 +27,7 @@ func (s *scorer) rejoin() {
 		if p.ToMs <= fromMs || p.storm != nil || done.ToMs-p.FromMs > closedAgeMax*s.stepMs {
 			break
 		}
-		if len(p.accounts) > 0 && p.keepsOthersBacking() {
+		if len(p.accounts) > 0 && (s.contest(p, done) || p.keepsOthersBacking()) {
 			first = i
 		}
 	}

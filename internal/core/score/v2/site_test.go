@@ -37,11 +37,13 @@ type site struct {
 	results  map[model.MemberID]backtest.Result
 	verdicts map[model.MemberID][]judge.Verdict
 	denied   map[model.HostID]int64
+	// releasedAgeMs is the longest that any of a member's released bytes were held.
+	releasedAgeMs map[model.MemberID]int64
 }
 
 func newSite(t *testing.T) *site {
 	t.Parallel()
-	return &site{t: t, members: map[model.MemberID]bool{}, denied: map[model.HostID]int64{}}
+	return &site{t: t, members: map[model.MemberID]bool{}, denied: map[model.HostID]int64{}, releasedAgeMs: map[model.MemberID]int64{}}
 }
 
 type swarm struct {
@@ -157,6 +159,9 @@ func (s *site) play() {
 	engine, err := backtest.New(backtest.Options{WindowMs: 30 * minute, IntervalMs: 30 * minute, OnStep: func(step *ledger.StoredStep) {
 		for _, host := range step.Finding.Hosts {
 			s.denied[host.Host] += host.Denied
+		}
+		for _, release := range step.Finding.Releases {
+			s.releasedAgeMs[step.Member] = max(s.releasedAgeMs[step.Member], release.AgeMs)
 		}
 		if step.Outcome.HasVerdict {
 			s.verdicts[step.Member] = append(s.verdicts[step.Member], step.Outcome.Verdict)

@@ -32,15 +32,23 @@ type state struct {
 	// level3 is set once the swarm is scored by that level's rules, which the stock belongs to.
 	level3 bool
 	stock  stock
+
+	// level4 is set once the rest is kept.
+	level4      bool
+	downloading downloading
+	early       earlySeeders
 }
 
 func (s *state) Code(c *codec.Coder) {
 	level := model.Level2
-	if s.level3 {
+	switch {
+	case s.level4:
+		level = model.Level4
+	case s.level3:
 		level = model.Level3
 	}
-	c.SetLevel(codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.Level3)))
-	s.level3 = c.AtLevel(3)
+	c.SetLevel(codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.Level4)))
+	s.level3, s.level4 = c.AtLevel(3), c.AtLevel(4)
 	s.open.Code(c)
 	codec.Slice(c, &s.closed)
 	codec.Int(c, &s.funds)
@@ -51,6 +59,9 @@ func (s *state) Code(c *codec.Coder) {
 	codec.Slice(c, &s.unclaimed)
 	if s.level3 {
 		s.stock.Code(c)
+	}
+	if s.level4 {
+		s.codeSections(c)
 	}
 }
 
@@ -108,6 +119,10 @@ type period struct {
 	overdue overdue
 	// unheard is what leechers that have long been silent may have taken. It explains held bytes, and excuses no gap.
 	unheard int64
+	// rivalry and pieces are level 4's.
+	rivalry rivalry
+	// pieces is set for a storm that began at level 4.
+	pieces *pieces
 
 	arriving  []lots.Lot // the window's late downloads, until they are added to lots
 	pooledSum float64    // caches pooled in a closed period, since every late download asks
@@ -130,6 +145,9 @@ func (p *period) Code(c *codec.Coder) {
 		codec.Int(c, &p.dueMs)
 		p.overdue.Code(c)
 		codec.Int(c, &p.unheard)
+	}
+	if c.AtLevel(4) {
+		p.codeSections(c)
 	}
 }
 
@@ -186,6 +204,7 @@ func (p *period) absorb(next *period) {
 	p.dueMs, p.pooledSum = p.dueWithin(cmp.Or(next.dueMs, p.dueMs)), 0
 	p.overdue.add(next.overdue)
 	p.unheard = model.Add(p.unheard, next.unheard)
+	p.rivalry.absorb(next.rivalry)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))
 	for i := range next.accounts {
 		a, later := bymember.Find(p.accounts, next.accounts[i].Member), &next.accounts[i]
@@ -255,6 +274,9 @@ type account struct {
 	lateFromMs int64
 	// faker is set if its member's record was a faker's at its last claim.
 	faker bool
+
+	// escrow is, from level 4, the part of drawn that is not paid until its rivals have been heard.
+	escrow int64
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -282,6 +304,9 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Int(c, &a.pieceless)
 		codec.Int(c, &a.lateFromMs)
 	}
+	if c.AtLevel(4) {
+		codec.Int(c, &a.escrow)
+	}
 }
 
 // pardoned reports whether the member's record was reset, so that this account sends no more evidence.
@@ -298,8 +323,8 @@ func (a *account) reached(p *period) float64 {
 	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))
 }
 
-func (a *account) amounts() [10]*int64 {
-	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged}
+func (a *account) amounts() [11]*int64 {
+	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged, &a.escrow}
 }
 
 // allPaid reports whether the member's record holds nothing of this account.

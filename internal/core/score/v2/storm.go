@@ -96,7 +96,7 @@ func (s *scorer) asksForProof(p *period) bool {
 // lacksProof reports whether a member has sent no good piece in a storm with a gap, however that is assessed.
 // A download will do in a storm that began before there were tours, since nobody asked those who left.
 func (s *scorer) lacksProof(a *assessment, e *entry) bool {
-	return s.asksForProof(a.period) && !a.Gap.Balanced() && !e.sendsGoodData() &&
+	return s.asksForProof(a.period) && !a.Gap.Balanced() && !s.stages.showedData(s, a, e) &&
 		(a.period.storm.Toured || s.downloads.Backed(e.Member) == 0)
 }
 

@@ -39,8 +39,9 @@ import (
 // scorer is the work on one window.
 type scorer struct {
 	*state
-	in   *evidence.Inputs
-	size int64
+	in     *evidence.Inputs
+	stages stages
+	size   int64
 	// stepMs is the longer of the window and the interval, in which ages are counted.
 	stepMs int64
 
@@ -67,6 +68,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	due := st.due(in.Window)
 
 	windowEvents := s.enterEvents()
+	s.stages.notePieces(s)
 	s.followStorm()
 	for _, i := range due {
 		s.revisit(&s.closed[i])
@@ -135,6 +137,7 @@ func (s *state) due(window model.Period) (due []int) {
 
 func newScorer(in *evidence.Inputs, st *state) *scorer {
 	s := &scorer{state: st, in: in, size: downloads.Size(in), stepMs: max(1, in.Policy.WindowMs, in.Policy.IntervalMs), members: st.members(in)}
+	s.stages, s.level4 = stagesOf(&in.Policy), in.Policy.Follows(model.RivalsHeard)
 	s.findings, s.priors = make([]evidence.Finding, len(s.members)), make([]*evidence.Prior, len(s.members))
 	for i := range in.Priors {
 		if at, listed := slices.BinarySearch(s.members, in.Priors[i].Member); listed {
@@ -189,7 +192,7 @@ func (s *scorer) result() evidence.Result {
 			result.RevisitAtMs = atMs
 		}
 	}
-	if s.open.storm != nil { // its record comes with a later window, even if nobody claims anything
+	if s.open.storm != nil || s.open.rivalry.waits { // a later window ends the wait, even if nobody claims anything
 		nextMs := s.in.Window.ToMs + s.stepMs
 		result.RevisitAtMs = min(nextMs, cmp.Or(result.RevisitAtMs, nextMs))
 	}

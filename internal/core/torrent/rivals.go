@@ -25,8 +25,8 @@ func (s *Shard) presence(sw *swarm, in *window.Draft) (presence evidence.Presenc
 		return presence
 	}
 	presence.Unheard = sw.lastHeardIn(model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: in.Window.ToMs})
-	if len(in.ScorerState) == 0 {
-		presence.EarlySeeders, presence.ManyEarlySeeders = sw.cameBefore(in.FirstLeecher())
+	if first, joined := in.Leechers(); len(in.ScorerState) == 0 || joined >= sw.newLeechers {
+		presence.EarlySeeders, presence.ManyEarlySeeders = sw.cameBefore(first)
 	}
 	return presence
 }

@@ -1,0 +1,90 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+)
+
+// A piece of another torrent does not show that a member has this one. So in a storm that began at level 4,
+// a surplus waits for a good piece of the storm's own torrent. Tours ask for it, and serving audits after them.
+
+// pieces lists, in order of member, those who have sent a witness a good piece since a storm began.
+type pieces []piece
+
+func (p *pieces) Code(c *codec.Coder) { codec.Slice(c, (*[]piece)(p)) }
+
+// piece names the last host that checked one, so that revoking the host voids it.
+type piece struct {
+	bymember.Key
+	host model.HostID
+}
+
+func (p *piece) Code(c *codec.Coder) {
+	p.Member.Code(c)
+	codec.Uint(c, &p.host)
+}
+
+// AwaitedMs returns for how long held bytes can be released by a good piece.
+func AwaitedMs(policy *model.Policy) int64 {
+	return awaitedAgeMax * max(policy.WindowMs, policy.IntervalMs)
+}
+
+// notePieces is the stage of that name. It comes before the open period is given the window's storm.
+func (s *scorer) notePieces() {
+	if s.open.storm == nil && s.in.Storm != nil && s.in.Storm.Toured {
+		s.open.pieces = new(pieces)
+	}
+	var sent []piece
+	for i := range s.in.Observations {
+		if e := &s.in.Observations[i]; e.Member != 0 && e.TakeBytes > 0 && e.Verified > 0 && !s.in.Policy.Revokes(e.Host) {
+			sent = append(sent, piece{bymember.Key{Member: e.Member}, e.Host})
+		}
+	}
+	s.open.pieces.add(sent, &s.in.Policy)
+	for i := range s.closed {
+		p := &s.closed[i]
+		if p.storm == nil {
+			p.pieces = nil // it has been merged with an ordinary period
+		}
+		claimants := slices.DeleteFunc(slices.Clone(sent), func(sent piece) bool { return bymember.Find(p.accounts, sent.Member) == nil })
+		p.pieces.add(claimants, &s.in.Policy)
+	}
+}
+
+// add does nothing to a nil list.
+func (p *pieces) add(sent []piece, policy *model.Policy) {
+	if p == nil {
+		return
+	}
+	members := make([]model.MemberID, len(sent))
+	for i := range sent {
+		members[i] = sent[i].Member
+	}
+	*p = bymember.Insert(slices.DeleteFunc(*p, func(old piece) bool { return policy.Revokes(old.host) }), members)
+	for _, newer := range sent {
+		*bymember.Find(*p, newer.Member) = newer
+	}
+}
+
+// showedData is the stage of that name. A piece of any torrent will do if the whole gap is the upload of members
+// that downloaded nothing, and have sent no piece although audits have had their time. The other claims then balance.
+func (s *scorer) showedData(a *assessment, e *entry) bool {
+	if !e.sendsGoodData() {
+		return false
+	}
+	if a.period.pieces == nil || bymember.Find(*a.period.pieces, e.Member) != nil {
+		return true
+	}
+	return a.Age >= stormAuditedAge && a.Gap.Bytes-a.dataless <= a.Gap.Tolerance()
+}
+
+// datalessOf returns an account's unpaid bytes if its member has neither sent a good piece nor reported a download.
+func (s *scorer) datalessOf(a *assessment, e *entry) float64 {
+	if e.sendsGoodData() || s.downloads.Backed(e.Member) > 0 {
+		return 0
+	}
+	return max(0, e.reached(a.period)-float64(e.drawn))
+}

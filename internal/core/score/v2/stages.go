@@ -1,0 +1,49 @@
+package v2
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
+)
+
+// stages is the steps that feature level 4 replaced. A window chooses them once, by its policy,
+// and the rest of this package is frozen so that recorded windows replay.
+type stages struct {
+	// convert decides which of version 1's unclaimed backing outlasts the switch.
+	convert func(s *state, old *v1.State, earlier *evidence.EarlierDownloads)
+	// notePresence follows a window's events. fresh is set until the swarm has had a download.
+	notePresence func(s *scorer, b *windowEvents, fresh bool)
+	// notePieces follows the window's record of a storm.
+	notePieces func(s *scorer)
+	// showedData reports whether a member has sent the piece for which a storm's surplus waits.
+	showedData func(s *scorer, a *assessment, e *entry) bool
+	// afterRivals is told what an account has just drawn, and returns how much of all its draws is paid now.
+	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
+}
+
+func stagesOf(policy *model.Policy) stages {
+	if !policy.Follows(model.RivalsHeard) {
+		return level3Stages()
+	}
+	return stages{
+		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
+		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals,
+	}
+}
+
+// codeSections codes a swarm's fields from feature level 4 on.
+func (s *state) codeSections(c *codec.Coder) {
+	codec.Sections(c,
+		codec.Section{Number: 25, Empty: s.downloading == downloading{}, Code: s.downloading.Code},
+		codec.Section{Number: 26, Empty: s.early.empty(), Code: s.early.Code},
+	)
+}
+
+// codeSections codes a period's fields from feature level 4 on.
+func (p *period) codeSections(c *codec.Coder) {
+	codec.Sections(c,
+		codec.Section{Number: 25, Empty: p.rivalry == rivalry{}, Code: p.rivalry.Code},
+		codec.Section{Number: 26, Empty: p.pieces == nil, Code: func(c *codec.Coder) { codec.Optional(c, &p.pieces) }},
+	)
+}
