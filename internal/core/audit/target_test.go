@@ -36,3 +36,20 @@ func TestTrialsLeaveTheLastHostToAMemberThatOwesAPiece(t *testing.T) {
 		}
 	}
 }
+
+// An earlier serving audit got nothing, so only the wait for a piece of this torrent calls for another.
+func TestAMemberWithAStormsSurplusIsAskedThoughItHasSentAPieceElsewhere(t *testing.T) {
+	for _, afterStorm := range []bool{false, true} {
+		r := &round{
+			Planner: &Planner{Random: rand.New(rand.NewPCG(1, 2))}, policy: new(model.DefaultPolicy(60_000, 60_000)), assigned: map[witnessInSwarm]bool{},
+			torrents: map[model.InfoHash]*directory.Torrent{{}: {Size: 1 << 30, PieceLength: 1 << 20}},
+		}
+		r.proposeAudits(&target{
+			Target:     ledger.Target{Member: 1, Held: 1 << 30, Judged: 1 << 40},
+			candidates: []torrent.Candidate{{Member: 1, Seeds: true, AfterStorm: afterStorm, Audits: window.AuditHistory{Idle: 1}}},
+		})
+		if asked := len(r.jobs) == 1; asked != afterStorm {
+			t.Errorf("after a storm (%v) it gets %d audits", afterStorm, len(r.jobs))
+		}
+	}
+}

@@ -21,7 +21,8 @@ func TestFakersThatHideInTheTimingErrorAreNotPaid(t *testing.T) {
 	}
 }
 
-// The limit holds in about one such community of four. TestKnownBugCheatsArePaid has one of the others.
+// The limit holds in about one such community of four, and any change to the audits draws the community anew. So
+// this keeps level 3's rules, and the next test compares the newest with those. TestKnownBugCheatsArePaid has one of the others.
 func TestCheatsThatLieAroundOutagesAreSometimesUnpaid(t *testing.T) {
 	t.Parallel()
 	scenario, err := simulate.Find("outage-cheats")
@@ -29,8 +30,35 @@ func TestCheatsThatLieAroundOutagesAreSometimesUnpaid(t *testing.T) {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
-	run := floor{honestCredited: 99, fakeCreditedMax: 5}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	run := floor{honestCredited: 99, fakeCreditedMax: 5}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true, founding: model.ThirdLevelPolicy})
 	if liarsOf([]*Run{run}).members == 0 {
 		t.Error("nobody lied")
+	}
+}
+
+// Without audits both levels judge the same announces, so the comparison has no noise.
+func TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore(t *testing.T) {
+	for _, name := range []string{"outage-cheats", "ring-rotating"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario, err := simulate.Find(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
+			var before, now []*Run
+			for _, job := range (Seeds{First: 1, Count: 3}).Jobs(Job{Scenario: scenario}) {
+				anything := floor{fakeCreditedMax: 100}
+				now = append(now, anything.check(t, job))
+				job.founding = model.ThirdLevelPolicy
+				before = append(before, anything.check(t, job))
+			}
+			if was, is := honestOf(before).real, honestOf(now).real; is.percent() < was.percent()-0.2 {
+				t.Errorf("honest credit fell from %v to %v", was, is)
+			}
+			if was, is := liarsOf(before).fake, liarsOf(now).fake; !(is.percent() <= was.percent()+0.2) {
+				t.Errorf("the fake bytes paid rose from %v to %v", was, is)
+			}
+		})
 	}
 }
