@@ -19,6 +19,8 @@ and sends those. A note needs a shared lock on that row. So a call is either in 
 A note outranks a row if it is newer than the pass, or for two minutes while the row's field is what it was before the call. Once the field has changed, the commit or a later one is there.
 A pass stops if another bridge's later pass has sent anything, so older rows never follow newer ones.
 
+The locked row has since become a mutex in the bridge that holds [the lease](bridge-lease.md).
+
 ## What is left
 
 - A call that cannot be noted within 5 s is made all the same, and a pass follows at once. A turn that is under way for longer than that can overwrite it until then.

@@ -21,9 +21,6 @@ Each is from reading, or was seen once.
 - Of 8,000 scripted histories with copies, overtakes and lost replies, one counts 878 of 858. The last two counting fixes were tried with one URL only.
 - A made-up client that keeps its totals, and resets them in a crash, counted too high. 79328b7 did too.
 - On starved cores, one read of `claimed` in 5,952 was over 5 s late, 22 s after all nodes had restarted. [The known lag](bugs/ready-before-the-totals.md) ended within 4 s of readiness.
-- Restoring one backup twice left UNIT3D's seed time 10 to 24 s too high in 3 of 671 rows. It was not traced.
-- While UNIT3D's `history` was locked, a write of the site to `torrents` waited 25 s. Under `LOCK TABLES` on MariaDB it waited for that table's lock itself, even while the bridge gave up every 10 s.
-  The bridge sets no `lock_wait_timeout`, so behind another kind of table lock it may keep its rows of `torrents` for as long.
 - A crashed Transmission's row that is still active at a move may be taken for the base of a later launch that has moved back to its endpoint. That was mended only for inactive rows.
 - In scripted histories, rTorrent counted 70 of 50 after a failed start, a restore and a URL edit, and Transmission 3 counted 157 of 135 with refused rechecks. Four with a restore and lost requests became low with the last counting fixes.
 - Two cheats whose ports kept opening and shutting were not convicted after 26 and 32 trials with an excess, under the first form of the fix for a shut port.

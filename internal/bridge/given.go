@@ -86,9 +86,9 @@ type given struct {
 // errZeroMovedOn says that the site has bytes of which it cannot be told whether they lie before or after the new zero.
 var errZeroMovedOn = errors.New("its totals by torrent begin later than those that the site has been given")
 
-// take cuts from a transfer what the site has already. advance is what the log says that the site has beyond the restored backup.
-// With an error the transfer is still cut, as well as can be.
-func (g *given) take(t *Transfer, advance rise) (err error) {
+// take cuts from a transfer what the site has already. advance is what the log says that the site has beyond the restored backup,
+// and loggedSnatches is how many it has since the totals began, if that is needed. With an error the transfer is still cut, as well as can be.
+func (g *given) take(t *Transfer, advance rise, loggedSnatches int64) (err error) {
 	totals := t.PairTotals.rise()
 	before := totals.minus(t.rise())
 	switch {
@@ -100,6 +100,8 @@ func (g *given) take(t *Transfer, advance rise) (err error) {
 	default:
 		*g = given{true, t.PairTotals.SinceMs, before, before.plus(advance).plus(g.through.minus(g.from))}
 	}
+	unplaced := rise{snatches: max(0, loggedSnatches-g.through[snatches])}
+	g.from, g.through = g.from.plus(unplaced), g.through.plus(unplaced)
 	excess := totals.minus(g.through)
 	for i := range excess {
 		if i != doubted { // which alone can fall

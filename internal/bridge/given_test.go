@@ -54,6 +54,8 @@ type modelSite struct {
 	has    map[uint64]rise
 	// released is set while a bridge runs that takes no notice of totals by torrent.
 	released bool
+	// oldNodes is set while a restore stays at level 3.
+	oldNodes bool
 }
 
 func newSite() *modelSite {
@@ -83,7 +85,9 @@ func (s *modelSite) write(t Transfer) error {
 func (s *modelSite) restore(t *testing.T, backup *modelLedger, fromMs int64) *modelLedger {
 	t.Helper()
 	l := backup.backup()
-	l.reachLevel4()
+	if !s.oldNodes {
+		l.reachLevel4()
+	}
 	s.log = slices.Clone(s.logged)
 	for _, again := range l.feed {
 		if again.AtMs >= fromMs {
@@ -114,7 +118,7 @@ func TestTheSiteHasTheMostThatWasEverCountedOnEachTorrent(t *testing.T) {
 			if s.released = step < upgradeAt; step == switchAt {
 				l.reachLevel4()
 			}
-			if step > max(switchAt, upgradeAt) && random.IntN(8) == 0 {
+			if s.oldNodes = step < switchAt; random.IntN(8) == 0 {
 				// Any backup of the present history, and perhaps the same one again.
 				backups = backups[:1+random.IntN(len(backups))]
 				l = s.restore(t, backups[len(backups)-1], random.Int64N(steps))
@@ -149,18 +153,25 @@ func TestABackupOfOverThreeDaysMovesNoBytesBetweenTorrents(t *testing.T) {
 	}
 }
 
-// The backup has the first snatch, which moved no bytes.
-func TestASecondSnatchAfterARestoreIsWritten(t *testing.T) {
-	for _, switchedFirst := range []bool{true, false} {
-		l, s := newLedger(), newSite()
-		if switchedFirst {
-			l.reachLevel4()
-		}
-		s.mustWrite(t, l.count(200, 7, rise{snatches: 1}))
-		l = s.restore(t, l.backup(), 300)
-		s.mustWrite(t, l.count(400, 7, rise{1: 5000, snatches: 1}))
-		if got := s.has[7][snatches]; got != 2 {
-			t.Errorf("first snatch at level 4: %t; %d snatches are written", switchedFirst, got)
+// The first snatch moved no bytes, so the member's totals cannot tell whether the backup has it.
+func TestASecondSnatchAfterARestoreIsWrittenAndALostOneIsNotWrittenAgain(t *testing.T) {
+	for _, first := range []string{"at level 3", "by the released bridge", "at level 4"} {
+		for _, lost := range []bool{false, true} {
+			l, s := newLedger(), newSite()
+			if s.released = first == "by the released bridge"; first != "at level 3" {
+				l.reachLevel4()
+			}
+			backup, want := l.backup(), int64(1)
+			if s.mustWrite(t, l.count(200, 7, rise{snatches: 1})); !lost {
+				backup, want = l.backup(), 2
+			}
+			s.released = false
+			l = s.restore(t, backup, 300)
+			s.mustWrite(t, l.count(300, 8, download(1)))
+			s.mustWrite(t, l.count(400, 7, rise{1: 5000, snatches: 1}))
+			if got := s.has[7][snatches]; got != want {
+				t.Errorf("the first was written %s, and lost: %t; the site has %d snatches, want %d", first, lost, got, want)
+			}
 		}
 	}
 }

@@ -20,6 +20,8 @@ const (
 	writtenKeptMs = 3 * model.DayMs
 	// anyTorrent has the advance that the log cannot account for.
 	anyTorrent = math.MaxInt64
+	// snatchesOf, with a torrent's id, has in place of an advance the snatches that the log has since the totals by torrent began.
+	snatchesOf = 1 << 62
 	// trimmedRowsMax is more than a page adds.
 	trimmedRowsMax = 100_000
 
@@ -85,9 +87,12 @@ func (b *books) rewind(t *Transfer) error {
 	b.totals, b.changed = b.totals.minus(fallen), b.changed || fallen != rise{} || len(b.log) > 0
 	for _, w := range b.log {
 		// A snatch without bytes moves no total, so one at the very point of the backup may be lost too.
+		// Totals by torrent will tell, by the number of snatches that they begin with.
 		atThePoint := w.reached == before.position() && w.rise == rise{snatches: 1}
-		surelyKept := t.PairTotals != nil && w.atMs <= t.PairTotals.SinceMs
-		if w.atMs >= t.AtMs || w.reached > before.position() || atThePoint && !surelyKept {
+		if atThePoint && t.PairTotals != nil {
+			b.advances[snatchesOf|w.torrent] = b.snatchesSince(w.torrent, t.PairTotals.SinceMs)
+		}
+		if w.atMs >= t.AtMs || w.reached > before.position() || atThePoint && t.PairTotals == nil {
 			b.undone, b.advances[w.torrent] = append(b.undone, w), b.advances[w.torrent].plus(w.rise)
 			fallen, _ = offset(fallen, w.rise)
 		}
@@ -97,6 +102,15 @@ func (b *books) rewind(t *Transfer) error {
 	}
 	b.advances[anyTorrent] = b.advances[anyTorrent].plus(fallen)
 	return errOlderThanLog
+}
+
+func (b *books) snatchesSince(torrent uint64, sinceMs int64) (r rise) {
+	for _, w := range b.log {
+		if w.torrent == torrent && w.atMs > sinceMs {
+			r[snatches] += w.rise[snatches]
+		}
+	}
+	return r
 }
 
 // takeIncrement logs a transfer without totals, and pays advances off with it.

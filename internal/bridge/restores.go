@@ -63,14 +63,14 @@ func cut(t *Transfer, b *books, g *given) error {
 		b.takeIncrement(t)
 		return unlogged
 	}
-	moved := g.take(t, b.takeAdvance(t.SiteID))
+	moved := g.take(t, b.takeAdvance(t.SiteID), b.takeAdvance(snatchesOf | t.SiteID)[snatches])
 	b.payOff(t, anyTorrent)
 	return errors.Join(unlogged, moved)
 }
 
 // unrepeated returns the transfers without what the site has been given. It leaves their members in the table lanternhold_ids.
 func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
-	isEmpty := func(t Transfer) bool { return t.rise() == rise{} && !t.TokenSpent }
+	isEmpty := func(t Transfer) bool { return t.rise() == rise{} && !t.TokenSpent && !t.SeedRepeated }
 	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
 		return nil
 	}
@@ -82,8 +82,9 @@ func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
 	var doubt error
 	for i := range transfers {
 		t := &transfers[i]
-		b, hadBytes := log[t.Member], t.Amounts != Amounts{}
+		b, hadBytes, hadSeeded := log[t.Member], t.Amounts != Amounts{}, t.SeededMs > 0
 		err := cut(t, b, pairs.of[pair{t.Member, t.InfoHash}])
+		t.SeedRepeated = hadSeeded && t.SeededMs == 0
 		if t.AtMs < unloggedBeforeMs {
 			b.dropUnloggedRepeat(tx, site, t, hadBytes)
 		} else if err != nil && doubt == nil {

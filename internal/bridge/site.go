@@ -182,6 +182,8 @@ type Transfer struct {
 
 	// The rest is the bridge's own. MissedSnatches come on top of the one that Snatched tells of.
 	MissedSnatches int64 `json:"missed_snatches,omitempty"`
+	// SeedRepeated is set if it had seeding time, all of which the site has already.
+	SeedRepeated bool `json:"seed_repeated,omitempty"`
 	// SnatchesMax, unless it is zero, is a count of the torrent's snatches above which this one does not raise it.
 	SnatchesMax int64 `json:"snatches_max,omitempty"`
 	// OrphanedUntil is the value of the mark settledPasses from which a missing row of the site's is taken to be gone for good.

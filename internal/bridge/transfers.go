@@ -119,7 +119,7 @@ func StageTransfers(tx *Tx, transfers []Transfer) {
 		if t.Snatched {
 			snatchedAt[k] = t.AtMs / 1000
 		}
-		if t.SeededMs = min(t.SeededMs, max(0, t.AtMs-sinceMs)); t.SeededMs > 0 {
+		if t.SeededMs = min(t.SeededMs, max(0, t.AtMs-sinceMs)); t.SeededMs > 0 || t.SeedRepeated && t.AtMs > sinceMs {
 			seededAt[k] = t.AtMs / 1000
 		}
 		i, seen := positions[k]

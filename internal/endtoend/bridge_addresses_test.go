@@ -20,7 +20,7 @@ import (
 func (b *bridged) watchAddresses(restored bool) (await func(want ...string)) {
 	var mu sync.Mutex
 	var confirmed []string
-	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
 		if r.URL.Path != "/v1/member-addresses" {
 			return false
 		}

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
@@ -267,4 +268,27 @@ func TestATakeoverKeepsTheClusterServingWhileAMemberShardIsAway(t *testing.T) {
 		return false
 	})
 	b.moveIn()
+}
+
+// The second session's time is all netted, and its estimate must still give way to the ledger's figure.
+func TestSeedTimeThatIsCountedAgainAfterARestoreLeavesNoEstimate(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	bridge := b.moveIn()
+	file := b.backUp()
+	seed := func(run, announces int) (seededMs int64) {
+		b.announce(peer{member: 1, hash: id20(1), run: run, event: "started"})
+		for range announces {
+			time.Sleep(1200 * time.Millisecond)
+			b.announce(peer{member: 1, hash: id20(1), run: run})
+		}
+		b.announce(peer{member: 1, hash: id20(1), run: run, event: "stopped"})
+		b.awaitMember(1, func(m api.Member) bool { seededMs = m.SeededMs; return seededMs > 0 })
+		return seededMs
+	}
+	mostMs := seed(0, 6)
+	b.await("SELECT seedtime, active FROM history", fmt.Sprint(mostMs/1000, " 0"))
+	b.restore(file, bridge)
+	mostMs = max(mostMs, seed(1, 3))
+	b.await("SELECT seedtime, active FROM history", fmt.Sprint(mostMs/1000, " 0"))
 }

@@ -1,4 +1,4 @@
-# The bridge's upgrade counts its last snatches twice (open)
+# The bridge's upgrade counts its last snatches twice
 
 **Found by** a developer, who ran a tester's script of an upgrade from 79328b7 under load.
 
@@ -7,6 +7,7 @@
 **Cause.** The earlier bridge took a torrent's count from the peer changes, and this one adds the feed's snatches. The feed is about a second behind, so a snatch that the earlier bridge saw only in the count is added again.
 By reading, Gazelle's `Snatched` has the same fault.
 
-**No fix was tried**, since it was found too late. Passing over the snatches before the upgrade would lose those of the time without a bridge. For those snatches the bridge could raise the count to the tracker's in place of adding to it.
+**Fix.** Passing over the snatches before the upgrade would lose those of the time without a bridge. So until ten minutes after it, a snatch raises the count no higher than the tracker's.
+The ledger's totals by torrent do not help, since the earlier bridge's count came from another stream.
 
-**Test.** `TestKnownBugTheBridgesUpgradeCountsItsLastSnatchesTwice` in `internal/endtoend`, with the tag `debian`.
+**Test.** `TestTheBridgesUpgradeCountsItsLastSnatchesOnce` in `internal/endtoend`, with the tag `debian`.

@@ -44,7 +44,9 @@ func exemptTimeBeforeUpgrade(tx *bridge.Tx) {
 // settleSeedTimes follows the writing of the staged transfers.
 func settleSeedTimes(tx *bridge.Tx) {
 	openSeedTimes(tx, "lanternhold_transfers")
+	// Time that a restored cluster has counted again adds nothing, and still takes the place of its estimate.
+	const settles = " WHERE x.seeded_ms > 0 OR x.seeded_at > s.through"
 	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + historyOf + `
-		SET h.seedtime = GREATEST(CAST(h.seedtime AS SIGNED) - s.estimated + (s.rest_ms + x.seeded_ms) DIV 1000, 0) WHERE x.seeded_ms > 0`)
-	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + " SET s.estimated = 0, s.rest_ms = (s.rest_ms + x.seeded_ms) MOD 1000, s.through = x.seeded_at WHERE x.seeded_ms > 0")
+		SET h.seedtime = GREATEST(CAST(h.seedtime AS SIGNED) - s.estimated + (s.rest_ms + x.seeded_ms) DIV 1000, 0)` + settles)
+	tx.Exec("UPDATE lanternhold_transfers x" + seededOf + " SET s.estimated = 0, s.rest_ms = (s.rest_ms + x.seeded_ms) MOD 1000, s.through = x.seeded_at" + settles)
 }
