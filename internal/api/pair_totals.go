@@ -22,8 +22,8 @@ func (c call) addPairTotals(shard fsm.Group, transfers []Transfer, through ledge
 	}
 	slices.SortFunc(pairs, ledger.Pair.Compare)
 	latest := map[ledger.Pair]PairTotals{}
-	for some := range slices.Chunk(slices.Compact(pairs), ledger.PairsAtOnceMax) {
-		read, err := ledger.ReadPairs.Call(c.Cluster, shard, &ledger.PairsRequest{Through: through, Pairs: some})
+	for pairs = slices.Compact(pairs); len(pairs) > 0; {
+		read, err := ledger.ReadPairs.Call(c.Cluster, shard, &ledger.PairsRequest{Through: through, Pairs: pairs[:min(len(pairs), ledger.RangesAtOnceMax)]})
 		if err != nil {
 			return err
 		}
@@ -31,6 +31,7 @@ func (c call) addPairTotals(shard fsm.Group, transfers []Transfer, through ledge
 			latest[sum.Pair] = PairTotals{read.SinceMs, sum.Totals}
 		}
 		c.writeSubtotals(shard, read)
+		pairs = pairs[len(read.Sums):]
 	}
 	for i := range slices.Backward(transfers) {
 		t := &transfers[i]

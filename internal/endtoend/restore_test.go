@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -47,6 +48,7 @@ func startRuns(s *site, headStart int) *runs {
 		hashes = append(hashes, id20(member))
 	}
 	s.register(runners, hashes...)
+	run(s.t, "policy", "site", "--transfer-feed", "--api", s.Nodes[0].APIURL, "--token", s.Token)
 	var playing errgroup.Group
 	playing.SetLimit(64)
 	for member := 1; member <= 2; member++ {
@@ -105,6 +107,10 @@ func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *sit
 	for member := 1; member <= runners; member++ {
 		last := int64(atMost[member] + 2)
 		s.awaitMember(member, func(m api.Member) bool { return m.Claimed == 1000*last+last*(last+1)/2 })
+		listed, err := api.MemberTorrents.Call(t.Context(), s.api, &api.TorrentTotalsListing{MemberRef: api.MemberRef{ID: model.MemberID(member)}})
+		if err != nil || len(listed.Torrents) != 1 || listed.Torrents[0].Claimed != 1000*last+last*(last+1)/2 {
+			t.Errorf("member %d's totals by torrent are %+v, %v", member, listed, err)
+		}
 	}
 	return s
 }

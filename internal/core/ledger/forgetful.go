@@ -2,7 +2,9 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -27,12 +29,11 @@ func (k freeCopyKeeper) Put(key, value []byte) {
 	}
 }
 
-func (k freeCopyKeeper) Scan(from, to []byte, visit func(key, value []byte) bool) error {
-	if from[0] != freePrefix {
-		return k.Archive.Scan(from, to, visit)
+func (k freeCopyKeeper) read(pairs []freePair, rows []freeRow) (damage error) {
+	for i, pair := range pairs {
+		if value, found := k.newest[[freePairKeyBytes]byte(pair.key(0))]; found {
+			damage = cmp.Or(damage, codec.Decode(value, &rows[i]))
+		}
 	}
-	if value, found := k.newest[[freePairKeyBytes]byte(from)]; found {
-		visit(from, value)
-	}
-	return nil
+	return damage
 }

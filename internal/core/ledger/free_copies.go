@@ -25,8 +25,6 @@ const (
 	freeRowVersion = 1
 	// freeCachedMs is how long a row stays in the cache: ample for a delivery to follow its rows.
 	freeCachedMs = 60_000
-	// freeRowsAtOnceMax bounds one read, whose rows each take a seek.
-	freeRowsAtOnceMax = PairsAtOnceMax
 )
 
 // errRowsNotLoaded is no refusal, so the caller tries again.
@@ -189,34 +187,42 @@ func (r *freeRows) Code(c *codec.Coder) {
 	}
 }
 
+// readFreeRows returns the rows of the first pairs, which must rise, and at least of one.
 var readFreeRows = fsm.Query(128, func(s *Shard, pairs *freePairs) (freeRows, error) {
 	read := freeRows{kept: s.policy().Follows(model.FreeCopiesByPair), position: s.feed.position}
-	if len(*pairs) > freeRowsAtOnceMax {
-		return read, fsm.Refuse(fsm.Invalid, "at most %d pairs can be read at once", freeRowsAtOnceMax)
+	if len(*pairs) > RangesAtOnceMax || !rising(*pairs, freePair.compare) {
+		return read, fsm.Refuse(fsm.Invalid, "a read is of at most %d pairs, in rising order", RangesAtOnceMax)
 	}
 	if !read.kept {
 		return read, nil
 	}
-	for _, pair := range *pairs {
-		row, err := s.readFreeRow(pair)
-		if err != nil {
-			read.unreadable, row = true, freeRow{judge.FreeCopyPPMMax, s.feed.position}
-		}
-		read.pairs, read.rows = append(read.pairs, pair), append(read.rows, row)
+	rows := make([]freeRow, len(*pairs))
+	done, err := s.scanFreeRows(*pairs, rows)
+	if err != nil {
+		read.unreadable, done, rows = true, len(rows), slices.Repeat([]freeRow{{judge.FreeCopyPPMMax, s.feed.position}}, len(rows))
 	}
+	read.pairs, read.rows = (*pairs)[:done], rows[:done]
 	return read, nil
 })
 
-func (s *Shard) readFreeRow(pair freePair) (row freeRow, _ error) {
-	if cached, found := s.free.cache[pair]; found || s.free.rows == 0 {
-		return cached.freeRow, nil
+// scanFreeRows fills in the rows of the first pairs, and returns of how many.
+func (s *Shard) scanFreeRows(pairs []freePair, rows []freeRow) (done int, _ error) {
+	if s.free.rows == 0 {
+		return len(pairs), nil
+	}
+	if keeper, inMemory := s.archive.(freeCopyKeeper); inMemory {
+		return len(pairs), keeper.read(pairs, rows)
+	}
+	ranges := make([]keyRange, len(pairs))
+	for i, pair := range pairs {
+		ranges[i] = keyRange{pair.key(s.feed.position), pair.key(0)}
 	}
 	var damage error
-	err := s.archive.Scan(pair.key(s.feed.position), pair.key(0), func(_, value []byte) bool {
-		damage = codec.Decode(value, &row)
+	done, err := scanRanges(s.archive, ranges, func(i int, _, value []byte) bool {
+		damage = cmp.Or(damage, codec.Decode(value, &rows[i]))
 		return false
 	})
-	return row, cmp.Or(err, damage)
+	return done, cmp.Or(err, damage)
 }
 
 var loadFreeRows = fsm.Command(126, func(s *Shard, at fsm.Stamp, read *freeRows) (codec.Empty, error) {
@@ -244,8 +250,9 @@ var ErrFreeCopiesUnreadable = errors.New("the member shard's history has a gap")
 // assumeFull is set, it takes them to be at the cap. Only builds with feature level 4 know its calls.
 func Prepare(caller fsm.Caller, shard fsm.Group, batch *outbox.Batch, assumeFull bool) error {
 	var all freeRows
-	for some := range slices.Chunk(freePairsOf(batch.Findings), freeRowsAtOnceMax) {
-		read, err := readFreeRows.Call(caller, shard, new(freePairs(some)))
+	for pairs := freePairsOf(batch.Findings); len(all.pairs) < len(pairs); {
+		some := freePairs(pairs[len(all.pairs):min(len(pairs), len(all.pairs)+RangesAtOnceMax)])
+		read, err := readFreeRows.Call(caller, shard, &some)
 		switch {
 		case err != nil || !read.kept:
 			return err

@@ -113,6 +113,10 @@ func TestRowsThatCannotBeReadAreWaitedForOrTakenToBeFull(t *testing.T) {
 	if err := Prepare(f.Twins, group, &batch, true); err != nil {
 		t.Fatal(err)
 	}
-	f.deliver(batch)
+	batch.Source, batch.Seq = source, f.seq+1
+	call(f, Deliver, batch)
+	if account := call(f, GetMember, 1); account.Judged != 2*mebibyte {
+		t.Errorf("%d bytes are judged", account.Judged)
+	}
 	f.wantBackedCopies(1)
 }

@@ -22,8 +22,6 @@ import (
 const (
 	pairRowVersion = 1
 
-	// PairsAtOnceMax bounds one read of scattered pairs, each of which takes a seek.
-	PairsAtOnceMax = 64
 	// subtotalAfterRows is about as many rows as can be added up in the time of a seek.
 	subtotalAfterRows = 512
 	// listedRowsMax ends a page of a member's pairs early.
@@ -179,7 +177,7 @@ func (p *PairSums) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Sums)
 }
 
-// PairsRequest asks for the totals of up to PairsAtOnceMax pairs, with the transfers up to a cursor.
+// PairsRequest asks for the totals of up to RangesAtOnceMax pairs in rising order, with the transfers up to a cursor.
 type PairsRequest struct {
 	Through TransferCursor
 	Pairs   []Pair
@@ -191,38 +189,31 @@ func (r *PairsRequest) Code(c *codec.Coder) {
 	codec.Slice(c, &r.Pairs)
 }
 
-// ReadPairs returns the totals in the order of the request.
+// ReadPairs returns the totals of the first pairs of the request, and at least of one.
 var ReadPairs = fsm.Query(125, func(s *Shard, r *PairsRequest) (PairSums, error) {
-	sums := PairSums{SinceMs: s.pairs.sinceMs, Through: min(r.Through, TransferCursor(s.feed.position))}
-	if len(r.Pairs) > PairsAtOnceMax {
-		return sums, fsm.Refuse(fsm.Invalid, "at most %d pairs can be read at once", PairsAtOnceMax)
+	read := PairSums{SinceMs: s.pairs.sinceMs, Through: min(r.Through, TransferCursor(s.feed.position))}
+	if len(r.Pairs) > RangesAtOnceMax || !rising(r.Pairs, Pair.Compare) {
+		return read, fsm.Refuse(fsm.Invalid, "a read is of at most %d pairs, in rising order", RangesAtOnceMax)
 	}
 	if uint64(r.Through) <= s.pairs.since {
-		return sums, fmt.Errorf("the totals by torrent have begun anew since position %d", r.Through)
+		return read, fmt.Errorf("the totals by torrent have begun anew since position %d", r.Through)
 	}
-	for _, pair := range r.Pairs {
-		sum, err := s.sumPair(pair, uint64(sums.Through))
-		if err != nil {
-			return sums, err
-		}
-		sums.Sums = append(sums.Sums, sum)
+	ranges, sums, rows := make([]keyRange, len(r.Pairs)), make([]PairSum, len(r.Pairs)), make([]int, len(r.Pairs))
+	for i, pair := range r.Pairs {
+		ranges[i], sums[i].Pair = keyRange{pair.key(uint64(read.Through), subtotalRow), pair.key(s.pairs.since, subtotalRow)}, pair
 	}
-	return sums, nil
-}).Since(model.Level4)
-
-func (s *Shard) sumPair(pair Pair, through uint64) (sum PairSum, _ error) {
-	var rows int
 	var damage error
-	err := s.archive.Scan(pair.key(through, subtotalRow), pair.key(s.pairs.since, subtotalRow), func(key, value []byte) bool {
+	done, err := scanRanges(s.archive, ranges, func(i int, key, value []byte) bool {
 		var row PairTotals
-		damage = codec.Decode(value, &row)
-		sum.Totals.add(row, 1)
-		rows++
-		return damage == nil && key[len(key)-1] == riseRow
+		damage = cmp.Or(damage, codec.Decode(value, &row))
+		sums[i].Totals.add(row, 1)
+		rows[i]++
+		sums[i].Long = rows[i] > subtotalAfterRows
+		return key[len(key)-1] == riseRow
 	})
-	sum.Pair, sum.Long = pair, rows > subtotalAfterRows
-	return sum, cmp.Or(err, damage)
-}
+	read.Sums = sums[:done]
+	return read, cmp.Or(err, damage)
+}).Since(model.Level4)
 
 // WriteSubtotals stores totals that a read has returned, so that later reads stop there.
 var WriteSubtotals = fsm.Command(125, func(s *Shard, _ fsm.Stamp, r *PairSums) (codec.Empty, error) {
@@ -243,7 +234,7 @@ var ListPairs = fsm.Query(126, func(s *Shard, after *Pair) (PairSums, error) {
 		return page, fsm.Refuse(fsm.Conflict, "totals by torrent are kept only while the setting transfer_feed is on")
 	}
 	l := pairLister{Shard: s, member: after.Member, from: fsm.KeyAfter(after.key(0, riseRow))}
-	for seeks := 0; l.from != nil && (seeks < PairsAtOnceMax || len(l.sums) == 0); seeks++ {
+	for seeks := 0; l.from != nil && (seeks < seeksMax || len(l.sums) == 0); seeks++ {
 		if err := l.scan(); err != nil {
 			return page, err
 		}
