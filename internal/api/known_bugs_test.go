@@ -46,13 +46,3 @@ func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {
 	ended := slices.ContainsFunc(page.Peers, func(p api.PeerChange) bool { return p.Member == 1 && !p.Active })
 	knownbug.Expect(t, ended, "the page has %d peers, and gap is %v", len(page.Peers), page.Gap)
 }
-
-func TestKnownBugSeedingTimeLags(t *testing.T) {
-	s := start(t)
-	for range 4 {
-		s.announce(model.Announce{Member: 1})
-		s.wait(1)
-	}
-	seededMs := call(s, api.GetMember, api.MemberRef{ID: 1}).SeededMs
-	knownbug.Expect(t, seededMs > 0, "after three intervals of seeding, seeded_ms is %d", seededMs)
-}

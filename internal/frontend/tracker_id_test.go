@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 func TestAnEchoedTrackerIDCarriesTheRunningTotals(t *testing.T) {
@@ -18,8 +20,31 @@ func TestAnEchoedTrackerIDCarriesTheRunningTotals(t *testing.T) {
 	}{{"uploaded=0&event=started", 0}, {"uploaded=50&event=stopped", 50}, {"uploaded=0&event=started", 50}, {"uploaded=50&event=stopped", 100}} {
 		body := f.expect(strings.Replace(announce, "uploaded=0", step.counters, 1)+"&trackerid="+echoed, 200, "10:tracker id")
 		echoed = inReply.FindStringSubmatch(body)[1]
-		if id := model.ParseTrackerID([]byte(echoed)); id.TotalUp != step.total || id.Offered {
-			t.Errorf("after %s the id is %+v, want a total of %d", step.counters, id, step.total)
+		if total := f.uploaded(); total != step.total {
+			t.Errorf("after %s the total is %d, want %d", step.counters, total, step.total)
+		}
+	}
+}
+
+// uploaded sums all that the shard of hashA has counted. It confirms no batch.
+func (f *fixture) uploaded() (total int64) {
+	group := f.server.layout.TorrentGroup(model.InfoHash([]byte(hashA)))
+	if _, err := torrent.HoldOutbox.Call(f.fakeCluster, group, &torrent.Lease{ID: 1, ForMs: 60_000}); err != nil {
+		f.Fatal(err)
+	}
+	for cursors := new(torrent.Cursors); ; {
+		deliveries, err := torrent.Cut.Call(f.fakeCluster, group, cursors)
+		if err != nil {
+			f.Fatal(err)
+		}
+		if len(deliveries) == 0 {
+			return total
+		}
+		for _, d := range deliveries {
+			*cursors = append(*cursors, outbox.Cursor{Destination: d.Destination, Seq: d.Batch.Seq})
+			for _, usage := range d.Batch.Usage {
+				total += usage.Uploaded
+			}
 		}
 	}
 }

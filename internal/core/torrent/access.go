@@ -103,3 +103,14 @@ func (s *Shard) accepts(sw *swarm, p *peer, a *model.Announce) bool {
 	var buffer [2]netip.AddrPort
 	return slices.ContainsFunc(sw.appendAddrs(buffer[:0], p), func(e netip.AddrPort) bool { return e.Addr() == a.Addr.Addr().Unmap() })
 }
+
+// notePasskey follows a peer to a new passkey. It keeps only that announce's endpoint, since a thief
+// with the former one may have added another.
+func (sw *swarm) notePasskey(self int32, a *model.Announce) {
+	p := sw.edit(self)
+	if used := a.Authorization.Passkey; used != p.passkeys.latest && used != model.PasskeyUnknown && !a.OldPasskey {
+		p.passkeys = passkeys{used, p.passkeys.latest}
+		sw.setEndpoints(p, endpoints{})
+		sw.hear(self, a.Addr, 0, 0)
+	}
+}

@@ -31,6 +31,36 @@ func (a *activity) code(c *codec.Coder) {
 
 func (p *peer) changedAtMs() int64 { return p.heardAtMs + 1000*int64(p.activity.unlistedSec) }
 
+func (s *Shard) beginRun(p *peer) { p.activity = activity{startedAtSec: uint32(s.clock.NowMs / 1000)} }
+
+// noteAnnounce follows the setting of p.heardAtMs.
+func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, listDebt uint16) {
+	// The flag would let a replaced passkey speak from anywhere for a peer whose own is unknown.
+	if own := !a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown; own && a.CountOnly && !p.listed() {
+		p.flags |= flagCutOff
+	}
+	run := &p.activity
+	if run.startedAtSec == 0 {
+		s.beginRun(p)
+	}
+	if run.agent == 0 && !a.UserAgent.Empty() {
+		run.agent = s.agents.intern(&a.UserAgent, a.Member, s.clock.Ago(s.policy.HorizonMs()))
+	}
+	s.agents.use(run.agent, s.clock.NowMs)
+	run.announces, run.unlistedSec, run.listDebt = min(run.announces, math.MaxUint16-1)+1, 0, listDebt
+	sw.changedAtMs = s.clock.NowMs
+}
+
+// rename gives p the next peer id of its client. To readers the peer with the last one has ended.
+func (s *Shard) rename(sw *swarm, p *peer, id *model.PeerID) {
+	ended := s.stateOf(sw, p)
+	ended.Active = false
+	s.tombstones.kept = append(s.tombstones.kept, tombstone{ended, s.clock.NowMs})
+	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
+	p.id = *id
+	s.beginRun(p)
+}
+
 // noteUnlisted is for a peer that leaves the lists without an announce.
 func (s *Shard) noteUnlisted(sw *swarm, p *peer) {
 	if !s.policy.Follows(model.PeerActivity) {

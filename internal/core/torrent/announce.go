@@ -10,19 +10,25 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
-	var a model.Announce
+// applyAnnounce applies an encoded announce. heldMs is for one that is overdue.
+func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte {
+	a := &s.scratch.announce // a receipt that is decoded would move it to the heap
+	*a = model.Announce{}
 	c := codec.Decoder(body)
 	a.Code(&c)
 	err := c.Finish()
 	if err != nil {
 		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
-		err = cmp.Or(checkAnnounce(&a), s.checkOrder(&a))
+		err = cmp.Or(checkAnnounce(a), s.checkOrder(a))
 	}
 	var ack acknowledgement
-	if err == nil {
-		ack, err = level3{s}.apply(&a)
+	switch {
+	case err != nil:
+	case s.policy.Follows(model.CountByProof):
+		ack, err = s.announce(a, heldMs)
+	default:
+		ack, err = level3{s}.apply(a)
 	}
 	switch {
 	case !wantReply:
@@ -32,7 +38,26 @@ func (s *Shard) applyAnnounce(body []byte, wantReply bool) []byte {
 	case a.CountOnly:
 		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{Ticket: ack.ticket})
 	}
-	return s.reply(&a, &ack)
+	return s.reply(a, &ack)
+}
+
+// announce takes a through its four stages, each of which has a file of its name.
+func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, error) {
+	var k account
+	who, err := s.identify(a, &k)
+	if err != nil {
+		return acknowledgement{}, err
+	}
+	if who.self == noPeer {
+		s.noteEndpoint(who.swarm, nil, a) // a refused owner is active all the same
+		return acknowledgement{}, nil
+	}
+	tally, err := s.count(&who, &k, a, heldMs)
+	if err != nil {
+		return acknowledgement{}, err
+	}
+	bill := s.price(&who, &k, a, &tally)
+	return s.record(&who, &k, a, &tally, &bill), nil
 }
 
 // acknowledgement is what an announce that has been applied leaves for its reply.

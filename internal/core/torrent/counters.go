@@ -9,9 +9,9 @@ import (
 
 // counters holds what counting remembers of each peer, by peer.counted.
 type counters struct {
-	arena arena.Arena // of encoded count.Records
+	arena arena.Arena // of encoded accounts, or of count.Records up to feature level 3
 	v1    *countersV1 // in its place below feature level 2
-	spare []byte      // in which short records change
+	spare []byte      // in which records change
 	// indexes belong to the long records. Their seeds come from writes, which clients cannot know.
 	indexes map[arena.Handle]*count.Index
 	writes  uint64
@@ -22,19 +22,6 @@ func newCounters(policy *model.Policy) *counters {
 		return &counters{indexes: map[arena.Handle]*count.Index{}}
 	}
 	return &counters{v1: new(countersV1)}
-}
-
-// set stores the bytes of p's record, which is new or has only been edited.
-func (k *counters) set(p *peer, bytes []byte) {
-	was := p.counted
-	k.writes++
-	k.arena.Set(&p.counted, bytes)
-	if was != p.counted && was.Long() {
-		delete(k.indexes, was)
-	}
-	if was != p.counted && p.counted.Long() {
-		k.indexes[p.counted] = count.NewIndex(model.Mix(k.writes))
-	}
 }
 
 func (k *counters) release(p *peer) {
@@ -53,10 +40,13 @@ func (k *counters) code(c *codec.Coder, p *peer) {
 	}
 	bytes := k.arena.Get(p.counted)
 	codec.Borrowed(c, &bytes)
-	if c.Decoding() && len(bytes) > 0 {
+	switch {
+	case !c.Decoding() || len(bytes) == 0:
+	case !c.AtLevel(4):
 		k.set(p, bytes)
+	case new(account).decode(bytes) != nil:
+		c.Fail("the account of a peer is damaged")
+	default:
+		k.arena.Set(&p.counted, bytes)
 	}
 }
-
-// counted returns where p's counters stand.
-func (s *Shard) counted(p *peer) count.Summary { return level3{s}.counted(p) }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -87,4 +88,23 @@ func (s level3) restoredSince(atMs int64) bool {
 	}
 	lost := s.clock.Restores(0)
 	return len(lost) > 0 && lost[len(lost)-1].ToMs >= atMs
+}
+
+// set stores the bytes of p's record, which is new or has only been edited.
+func (k *counters) set(p *peer, bytes []byte) {
+	was := p.counted
+	k.writes++
+	k.arena.Set(&p.counted, bytes)
+	if was != p.counted && was.Long() {
+		delete(k.indexes, was)
+	}
+	if was != p.counted && p.counted.Long() {
+		k.indexes[p.counted] = count.NewIndex(model.Mix(k.writes))
+	}
+}
+
+func (s level3) reading(p *peer) reading {
+	summary := s.counted(p)
+	uploaded, downloaded := summary.Marks()
+	return reading{proof.Reading{Uploaded: uploaded, Downloaded: downloaded, Left: summary.Left(), ChangedAtMs: summary.ChangedAtMs()}}
 }

@@ -261,7 +261,7 @@ func TestASecondTierIsNoBackupURLAfterTheSwitchOfLevel(t *testing.T) {
 
 func (r *rig) raiseToLevel3() {
 	r.policy = model.DefaultPolicy(usualIntervalMs, usualIntervalMs)
-	r.policy.Revision++
+	r.policy.Level, r.policy.Revision = model.Level3, r.policy.Revision+1
 	call(r, torrent.SetPolicy, r.policy)
 }
 

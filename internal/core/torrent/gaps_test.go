@@ -386,7 +386,7 @@ func (c idleSeeder) lacksReports(t *testing.T) bool {
 	announce := func() {
 		last = *w.seeder
 		if reply := w.mustAnnounce(w.seeder); c.hears > 0 {
-			w.seeder.TrackerID, c.hears = reply.TrackerID, c.hears-1
+			w.seeder.TrackerID, w.seeder.Echo, c.hears = reply.TrackerID, reply.Receipt, c.hears-1
 		}
 		w.seeder.Event = model.EventNone
 	}

@@ -54,13 +54,6 @@ func (s level3) importedAs(sw *swarm, p *peer, r *count.Record, a *model.Announc
 		(sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{}) && (!s.importedInactive(p) || sw.mayEndLastLaunch(p, a))
 }
 
-// mayEndLastLaunch reports whether a is a stopped, and p its member's only Transmission in the swarm. A later launch
-// that the other tracker has paid may be on record at any endpoint.
-func (sw *swarm) mayEndLastLaunch(p *peer, a *model.Announce) bool {
-	noRival := func(other *peer) bool { return other.id == p.id || !count.IsTransmission(&other.id) }
-	return a.Event == model.EventStopped && sw.latestExcept(a.Member, noRival) == noPeer
-}
-
 // predecessor returns the latest of the namesakes, and decodes it into r.
 func (s level3) predecessor(sw *swarm, a *model.Announce, r *count.Record) int32 {
 	best, bestAtMs := int32(noPeer), int64(0)

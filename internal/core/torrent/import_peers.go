@@ -2,8 +2,11 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // onlyImported reports whether p was imported, at feature level 2 or later, and has not announced here.
@@ -25,6 +28,72 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 			return codec.Empty{}, err
 		}
 	}
-	level3{s}.importPeers(*peers)
+	if !s.policy.Follows(model.CountByProof) {
+		level3{s}.importPeers(*peers)
+		return codec.Empty{}, nil
+	}
+	s.importing = true
+	for i := range *peers {
+		s.importPeer(&(*peers)[i])
+	}
+	s.importing = false
 	return codec.Empty{}, nil
+}
+
+// importedInactive reports whether p was no longer active when it was imported. Its client may have had later
+// runs at the other tracker, so p is a base for its own run, and says nothing of any other.
+func (p *peer) importedInactive() bool {
+	return p.onlyImported() && !p.listed() && p.activity.unlistedSec == 0 && p.flags&(flagCutOff|flagReplaced) == 0
+}
+
+// importPeer makes a the base of its peer. It replaces the base of an earlier import, since the other
+// tracker has paid the bytes between.
+func (s *Shard) importPeer(a *model.Announce) {
+	// Sites show a peer that has lapsed like one that has stopped. If its run were
+	// taken for ended, a client that goes on with it could have all of it counted again.
+	refused, inactive := a.CountOnly, a.Event == model.EventStopped
+	if inactive {
+		a.Event, a.CountOnly = model.EventNone, true
+	}
+	sw := s.swarmOf(a.InfoHash)
+	who := s.recordToImport(sw, a, inactive)
+	if who.self == noPeer {
+		return
+	}
+	p, counter := sw.edit(who.self), proof.Pair{Up: a.Uploaded, Down: a.Downloaded}
+	s.store(p, &account{
+		corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
+		heritage: heritage{present: true, Heritage: proof.Heritage{
+			// Another tier of a Transmission may have a counter that reaches further back.
+			Paid: counter, Counter: counter, Left: a.Left, AtMs: s.clock.NowMs, Seq: a.Seq, Whole: !count.IsTransmission(&a.PeerID),
+		}},
+	})
+	sw.learn(a)
+	sw.setEndpoints(p, endpoints{})
+	s.join(&who, a, &tally{}, nil)
+	s.hear(sw, who.self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
+	p.activity.announces, sw.importedAtMs = 0, s.clock.NowMs
+	if inactive && !refused {
+		p.flags &^= flagCutOff | flagReplaced
+	}
+}
+
+// recordToImport returns no record for a row of a peer that has announced here, or that is past its member's quota.
+func (s *Shard) recordToImport(sw *swarm, a *model.Announce, inactive bool) sender {
+	who := sender{swarm: sw, self: noPeer}
+	if sw.announcedFrom(a) {
+		return who // the row is of an earlier life of that client
+	}
+	found, records := s.search(sw, a), sw.recordsOf(a.Member)
+	switch {
+	case found.self != noPeer:
+		if sw.peers[found.self].onlyImported() {
+			who.self, who.earlier.exists = found.self, true
+		}
+	case found.cold && !found.retired.onlyImported, sw.mayHaveForgotten(a):
+	case inactive && records >= UnlistedPerMemberMax: // the rest of its share is for its live peers
+	case records == 0 || records < s.recordsMax() && s.quotaOf(a.Member) == ample:
+		who.self, _ = s.place(sw, a, false) // it has room, so it refuses nothing
+	}
+	return who
 }

@@ -70,3 +70,40 @@ func (sw *swarm) setPartial(p *peer, partial bool) {
 		p.flags, sw.partialSeeds = p.flags&^flagPartial, sw.partialSeeds-1
 	}
 }
+
+// list gives a peer the role that it announces. A member at its limit of listed peers loses the one
+// heard longest ago, which is most likely a client that crashed. So nobody is
+// locked out by its own ghosts, and every announce still counts.
+func (s *Shard) list(sw *swarm, self int32, a *model.Announce) {
+	to := roleOf(a)
+	if to != roleGone && s.overtaken(a) {
+		to = roleGone
+		sw.edit(self).flags |= flagCutOff
+	}
+	if to != roleGone {
+		s.replaceOthers(sw, self, a)
+		sw.edit(self).flags &^= flagReplaced | flagCutOff
+	}
+	if p := &sw.peers[self]; !p.listed() && to != roleGone && s.policy.PeersPerMember > 0 {
+		listed, stalest := int64(0), int32(noPeer)
+		for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
+			if other := &sw.peers[i]; other.listed() {
+				listed++
+				if stalest == noPeer || other.heardAtMs <= sw.peers[stalest].heardAtMs {
+					stalest = i
+				}
+			}
+		}
+		if listed >= s.policy.PeersPerMember {
+			s.unlist(sw, stalest)
+		}
+	}
+	if sw.peers[self].role == roleLeecher && to != roleLeecher {
+		sw.leechedAtMs = s.clock.NowMs
+	}
+	if a.CountOnly && sw.peers[self].listed() {
+		sw.edit(self).flags |= flagCutOff
+	}
+	s.setRole(sw, self, to)
+	sw.setPartial(sw.edit(self), to == roleSeeder && a.Left > 0)
+}

@@ -27,7 +27,7 @@ func bustle(r *rig, seed uint64, steps int) map[model.MemberID]int64 {
 		peers[i] = seeder(random.IntN(3), 1+random.IntN(25))
 		peers[i].PeerID[19], peers[i].Key, peers[i].Left = byte(i), uint64(2*i+1), random.Int64N(2)<<30
 		peers[i].Seq = uint64(i % 2)
-		r.mustAnnounce(peers[i])
+		r.echo(peers[i])
 	}
 	reports := make([]model.WitnessReport, 3)
 	for step := range steps {
@@ -36,7 +36,7 @@ func bustle(r *rig, seed uint64, steps int) map[model.MemberID]int64 {
 		switch n := random.IntN(100); {
 		case n < 75:
 			claimed[a.Member] += advancePeer(random, a)
-			r.mustAnnounce(a)
+			r.echo(a)
 		case n < 85:
 			i := random.IntN(len(reports))
 			reports[i] = model.WitnessReport{

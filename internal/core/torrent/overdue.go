@@ -2,16 +2,17 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Counting assumes that an announce arrives within a grace, which at short intervals is less than an
-// election. Lateness can mislead it only through an announce that has overtaken the late one. If
-// there is none, the history is that of a client that sent the same announce later.
+// Counting a client that brings nothing back assumes that its announces arrive within a grace, which at short
+// intervals is less than an election. Lateness can mislead it only through an announce that has overtaken the
+// late one. If there is none, the history is that of a client that sent the same announce later.
 
-// AnnounceOverdue applies an announce that a node has held for longer than the grace, unless another
-// may have overtaken it. Its reply is an announce's.
+// AnnounceOverdue applies an announce that a node has held for longer than the grace, unless its place
+// among its client's others is in doubt. Its reply is an announce's.
 var AnnounceOverdue = fsm.Command(190, (*Shard).announceOverdue).Since(model.Level3)
 
 // OverdueAnnounce is an announce that is at most AgeMs old when it is stamped.
@@ -27,9 +28,43 @@ func (o *OverdueAnnounce) Code(c *codec.Coder) {
 }
 
 func (s *Shard) announceOverdue(_ fsm.Stamp, o *OverdueAnnounce) (reply model.AnnounceReply, _ error) {
-	if (level3{s}).mayBeOvertaken(&o.Announce, o.AgeMs) {
+	mayBeOvertaken := s.mayBeOvertaken
+	if !s.policy.Follows(model.CountByProof) {
+		mayBeOvertaken = level3{s}.mayBeOvertaken
+	}
+	if mayBeOvertaken(&o.Announce, o.AgeMs) {
 		return reply, fsm.ErrUnavailable
 	}
-	err := DecodeAnnounceReply(s.applyAnnounce(codec.Encode(&o.Announce), true), &reply)
+	err := DecodeAnnounceReply(s.applyAnnounce(codec.Encode(&o.Announce), o.AgeMs, true), &reply)
 	return reply, err
+}
+
+// mayBeOvertaken reports whether a would count less for its wait, or whether its client has been
+// heard since and a does not follow that. Either way the client had better send it again. It changes nothing.
+func (s *Shard) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
+	if a.Seq != 0 {
+		return false
+	}
+	if ageMs >= s.policy.DueAfterMs() {
+		return true // A record that was heard so long ago may have left its swarm.
+	}
+	sw := s.swarms[a.InfoHash]
+	self := s.search(sw, a).self
+	if self == noPeer {
+		return sw != nil && sw.heardSince(a.Member, s.clock.NowMs-ageMs)
+	}
+	try := func(heldMs int64) tally {
+		var k account
+		s.load(&sw.peers[self], &k)
+		t, _ := s.count(&sender{swarm: sw, self: self}, &k, a, heldMs) // only seq is refused
+		return t
+	}
+	held, prompt := try(ageMs), try(0)
+	losesBytes := prompt.Uploaded > held.Uploaded || prompt.Downloaded > held.Downloaded
+	return losesBytes || sw.peers[self].heardAtMs >= s.clock.NowMs-ageMs && held.Age < proof.Repeated
+}
+
+func (sw *swarm) heardSince(member model.MemberID, atMs int64) bool {
+	latest := sw.latestOf(member)
+	return latest != noPeer && sw.peers[latest].heardAtMs >= atMs
 }

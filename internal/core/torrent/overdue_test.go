@@ -112,3 +112,15 @@ func TestAnOverdueAnnounceNeedsLevel3(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+// Both waited for one election, and come in the order in which they were sent.
+func TestTheSecondOfTwoOverdueAnnouncesCounts(t *testing.T) {
+	r := newBriefRig(t)
+	if err := r.overdue(qBittorrent(model.EventNone, 200)); err != nil {
+		t.Fatal(err)
+	}
+	_, err := torrent.AnnounceOverdue.Call(r, group, &torrent.OverdueAnnounce{AgeMs: electionMs, Announce: *qBittorrent(model.EventStopped, 300)})
+	if sum := r.totals(); err != nil || sum.uploaded != 300 {
+		t.Errorf("%v, and %d bytes of 300", err, sum.uploaded)
+	}
+}

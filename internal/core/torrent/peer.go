@@ -14,10 +14,10 @@ const (
 	roleLeecher role = iota
 	roleSeeder       // also a partial seed, which wants nothing either
 	roleGone         // stopped or silent; kept for counting until the horizon
-	roleAlias        // another peer id of the record at place
+	roleAlias        // another peer id of the record at position, up to feature level 3
 )
 
-// peer is the record of one (member, torrent, peer id). Two million of them make
+// peer is the record of one member's client on one torrent. Two million of them make
 // up most of a node's memory, so it is small and holds no pointer.
 type peer struct {
 	// What a search and a peer list read comes first.
@@ -38,7 +38,7 @@ type peer struct {
 	earnedMs  uint32 // what its member has earned of the time since heardAtMs; see earn
 	passkeys  passkeys
 	claim     window.ClaimID
-	counted   arena.Handle // in Shard.counters
+	counted   arena.Handle // its account, in Shard.counters
 	activity  activity
 	heardAtMs int64
 }
@@ -51,9 +51,9 @@ const (
 	flagPartial              // is listed with the seeders, but lacks some of the torrent
 	flagReplaced             // was unlisted by another peer of its member at the same endpoint
 	flagCutOff               // was unlisted because its member lost its access, or has been refused since
-	flagReassigned           // has held other peer ids
+	flagReassigned           // has held other peer ids, at feature levels 2 and 3
 	flagRecalled             // has come back from the cold log
-	flagAliased              // has an alias, from feature level 2
+	flagAliased              // has an alias, at feature levels 2 and 3
 )
 
 const noPeer = -1

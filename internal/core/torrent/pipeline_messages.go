@@ -53,6 +53,8 @@ type Work struct {
 	Open int
 	// SpentTokens says that CutSpentTokens has something to return.
 	SpentTokens bool
+	// DeferredCharges says the same of SettleCharges.
+	DeferredCharges bool
 }
 
 // Code implements codec.Value.
@@ -63,8 +65,8 @@ func (w *Work) Code(c *codec.Coder) {
 	codec.Bool(c, &w.Sealed)
 	codec.Bool(c, &w.Outbox)
 	codec.Int(c, &w.Open)
-	if codec.Tail(c, w.SpentTokens) {
-		codec.Bool(c, &w.SpentTokens)
+	if codec.Tail(c, w.SpentTokens || w.DeferredCharges) {
+		codec.Flags(c, &w.SpentTokens, &w.DeferredCharges)
 	}
 }
 

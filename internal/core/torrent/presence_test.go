@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -51,9 +52,9 @@ func TestAnIdlePeerIsHeardThoughItsDownloadedHasDipped(t *testing.T) {
 		said{3600, 1, periodic, 0, 1000, 0}, said{5400, 1, periodic, 0, 1000, 0})
 	r.play(requests[:4], -1)
 	call(r, torrent.Unlist, model.Unlistings{{Number: 1, Member: 1}})
-	requests[4].Addr = addrOf(7)
+	requests[4].Addr = netip.MustParseAddrPort("198.60.0.1:6881")
 	r.play(requests[4:], 0)
-	if peers := r.listedPeersOf(hashOf(1)).Peers; len(peers) != 1 || peers[0].Addrs[0] != addrOf(7) {
+	if peers := r.listedPeersOf(hashOf(1)).Peers; len(peers) != 1 || peers[0].Addrs[0] != requests[4].Addr {
 		t.Errorf("listed: %+v", peers)
 	}
 }

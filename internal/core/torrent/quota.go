@@ -1,9 +1,13 @@
 package torrent
 
-// A member's records are bounded, and nobody is refused for it. An announce walks all of its
-// member's records in the swarm, so those are few, and the rest go to the cold log (retire.go).
-// Once the quota is scarce a new peer id takes over an old record instead. That record keeps
-// its history, so no replay counts twice.
+import (
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A member's records are bounded. An announce walks all of its member's records in the swarm, so
+// those are few, and the rest go to the cold log (retire.go). Once the quota is scarce, ended records
+// are forgotten instead (forgotten.go). A client is refused only if live ones have used up all of it.
 
 // SpareRecordsMax bounds, over all torrents, the peer ids that one member has a record of
 // besides its first on each. The shards share it equally. In the cold log that is about 25 MB.
@@ -13,8 +17,6 @@ const SpareRecordsMax = 400_000
 const (
 	// UnlistedPerMemberMax is how many records a swarm holds for a member beyond its listed peers.
 	UnlistedPerMemberMax = 64
-	// reassignedMax bounds the records of a member that each of its new peer ids is looked for in.
-	reassignedMax = 4
 )
 
 // quota says how much of SpareRecordsMax a member has left.
@@ -22,8 +24,7 @@ type quota uint8
 
 const (
 	ample quota = iota
-	// scarce is the last quarter. It is kept for further live clients, which would put each
-	// other out of the lists if they took turns with one record.
+	// scarce is the last quarter. It is kept for further live clients.
 	scarce
 	spent
 )
@@ -55,5 +56,113 @@ func (s *Shard) countSpares(sw *swarm, sign int) {
 	}
 }
 
-// RecordsPerMemberMax bounds the records of one member in one swarm at feature level 1.
+// RecordsPerMemberMax bounds the records of one member in one swarm, whatever the policy.
 const RecordsPerMemberMax = 4096
+
+func (s *Shard) quotaOf(member model.MemberID) quota {
+	share := SpareRecordsMax / s.layout.TorrentShards
+	switch used := s.spares[member] + s.retired.Charged(uint64(member), s.busyRecords()); {
+	case used >= share:
+		return spent
+	case used >= share-share/4:
+		return scarce
+	}
+	return ample
+}
+
+// recordsMax is how many of a member's records fill its share of a swarm.
+func (s *Shard) recordsMax() int {
+	if s.policy.PeersPerMember == 0 {
+		return RecordsPerMemberMax
+	}
+	return int(min(s.policy.PeersPerMember+UnlistedPerMemberMax, RecordsPerMemberMax))
+}
+
+var errTooManyClients = fsm.Refuse(fsm.Forbidden, "this account runs too many clients at once")
+
+// enrol returns a record for the unknown client that sends a.
+func (s *Shard) enrol(sw *swarm, a *model.Announce) (int32, error) {
+	self, err := s.place(sw, a, false)
+	if err == nil && sw.mayHaveForgotten(a) {
+		s.beginInDoubt(sw, sw.edit(self))
+	}
+	return self, err
+}
+
+// place returns an empty, unlisted record with a's peer id. It takes the place of an earlier life of the same client,
+// so that restarts do not grow a swarm. recalled says that the client has a record in the cold log.
+func (s *Shard) place(sw *swarm, a *model.Announce, recalled bool) (int32, error) {
+	records, quota := sw.recordsOf(a.Member), s.quotaOf(a.Member)
+	full := records >= s.recordsMax()
+	i := int32(noPeer)
+	if !recalled {
+		i = s.earlierLife(sw, a, quota)
+	}
+	if i == noPeer && (full || quota != ample) {
+		i = sw.stalestUnlisted(a.Member, full || quota == spent)
+	}
+	switch exhausted := quota == spent && records > 0 && !recalled; {
+	case i == noPeer && (full || exhausted):
+		return noPeer, errTooManyClients
+	case i == noPeer:
+		return s.addRecord(sw, &peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: s.clock.NowMs}), nil
+	}
+	s.vacate(sw, i)
+	p := sw.edit(i)
+	*p = peer{member: a.Member, id: a.PeerID, role: roleGone, heardAtMs: s.clock.NowMs, older: p.older, address: p.address, flags: p.flags & flagWide}
+	return i, nil
+}
+
+// earlierLife returns the member's record at a's endpoint, if a's client may take its place, or noPeer.
+func (s *Shard) earlierLife(sw *swarm, a *model.Announce, quota quota) int32 {
+	var k account
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		// One that has come back before may be a second client that names the same port.
+		p := &sw.peers[i]
+		if p.flags&flagRecalled != 0 || !sw.listensAt(p, a.Addr) {
+			continue
+		}
+		if p.listed() && (a.CountOnly || s.overtaken(a)) {
+			continue // a has no authority over a peer that was admitted since
+		}
+		s.load(p, &k)
+		// The last report of an interrupted download may still come, and bears on a's snatch.
+		interrupted := k.download.fetched && a.Left == 0
+		if quota == ample && !interrupted && s.mayRetire(p, &k) || quota != ample && a.Event == model.EventStarted {
+			return i
+		}
+	}
+	return noPeer
+}
+
+// stalestUnlisted returns the member's unlisted record that was heard longest ago, or noPeer. Unless it is
+// forced it spares those that another has replaced, since two clients behind one NAT can take turns at a port.
+func (sw *swarm) stalestUnlisted(member model.MemberID, forced bool) int32 {
+	stalest := int32(noPeer)
+	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
+		p := &sw.peers[i]
+		if p.listed() || !forced && p.flags&flagReplaced != 0 {
+			continue
+		}
+		if stalest == noPeer || p.heardAtMs <= sw.peers[stalest].heardAtMs {
+			stalest = i
+		}
+	}
+	return stalest
+}
+
+// vacate retires or forgets the client of a record.
+func (s *Shard) vacate(sw *swarm, i int32) {
+	if sw.peers[i].listed() {
+		s.unlist(sw, i)
+	}
+	var k account
+	p := sw.edit(i)
+	if s.load(p, &k); s.mayRetire(p, &k) {
+		s.retire(sw, p)
+	} else {
+		s.forget(sw, p, &k)
+	}
+	s.counters.release(p)
+	sw.setEndpoints(p, endpoints{})
+}

@@ -8,6 +8,9 @@ import (
 // Up to feature level 3, a new peer id takes over an old record once the quota is scarce. That record keeps
 // its history, so no replay counts twice.
 
+// reassignedMax bounds the records of a member that each of its new peer ids is looked for in.
+const reassignedMax = 4
+
 func (s level3) quotaOf(member model.MemberID) quota {
 	share := SpareRecordsMax / s.layout.TorrentShards
 	retired := s.retired.Owned(uint64(member))

@@ -89,7 +89,7 @@ func TestAKeptWindowStillReplaysAfterItsDayExpires(t *testing.T) {
 // What the first release's commands did must stay as it was until the policy says otherwise.
 func TestSeedingTimeWaitsOnlyWithCompactHistory(t *testing.T) {
 	for compact, wantStretches := range map[bool]int{false: 100, true: 3} {
-		r := newRig(t, shortIntervalMs)
+		r := newRigAt(t, model.Level3, shortIntervalMs)
 		r.policy.Revision, r.policy.CompactHistory = 2, compact
 		call(r, torrent.SetPolicy, r.policy)
 		a := seeder(1, 1)

@@ -24,6 +24,7 @@ type scratch struct {
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
+	announce   model.Announce
 }
 
 // draws is a SplitMix64 sequence. It is seeded from the log, so a backtest hands

@@ -1,12 +1,11 @@
 package torrent_test
 
 import (
-	"errors"
 	"fmt"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // aPausedDownload has 1000 bytes each way. Its client pauses halfway, and again when it is complete.
@@ -95,13 +94,20 @@ func TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore(t *testing.
 	})
 }
 
-func TestAPausedDownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
+func TestAPausedDownloadAcrossARestoreIsChargedOnlyAfterTheMove(t *testing.T) {
 	eachCrossing(t, 100, func(t *testing.T, c *crossing) {
 		a := c.next(100)
 		a.Authorization.MovingIn = true
-		want := a.Left < c.backedUp.Left && a.Event != stop
-		if _, err := c.announce(a); errors.Is(err, fsm.ErrUnavailable) != want {
-			t.Errorf("got %v, want a wait: %t", err, want)
+		c.deliver()
+		c.follow(a)
+		fetched := c.backedUp.Left - a.Left
+		if byPercent := c.downloads(); byPercent[0] != fetched || byPercent[100] != 0 {
+			t.Errorf("during the move the bytes by multiplier are %v, want %d uncharged", byPercent, fetched)
+		}
+		c.restart()
+		call(c.rig, torrent.SettleCharges, call(c.rig, torrent.SettleCharges, nil))
+		if charged := c.charged(); charged != fetched {
+			t.Errorf("after it %d bytes are charged, want %d", charged, fetched)
 		}
 	})
 }

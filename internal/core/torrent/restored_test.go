@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -34,10 +35,23 @@ func (r *rig) restore(downPercent model.Percent, gapMs int64) {
 func (r *rig) charged() (bytes int64) {
 	for _, batch := range r.deliver() {
 		for _, usage := range batch.Usage {
-			bytes += usage.DownPercent.Of(usage.Downloaded)
+			bytes += usage.DownPercent.Of(usage.Downloaded + usage.Recharged)
 		}
 	}
 	return bytes
+}
+
+// downloads empties the outbox, and returns its downloads by multiplier.
+func (r *rig) downloads() map[model.Percent]int64 {
+	byPercent := map[model.Percent]int64{}
+	for _, batch := range r.deliver() {
+		for _, usage := range batch.Usage {
+			if usage.Downloaded > 0 {
+				byPercent[usage.DownPercent] += usage.Downloaded
+			}
+		}
+	}
+	return byPercent
 }
 
 // claimUnbacked has a seeder claim once an interval, and returns which of its held claims have an innocent cause.
@@ -148,7 +162,7 @@ func TestABackupOfAnEarlierLevelKeepsADownloadsFreeleech(t *testing.T) {
 	}
 }
 
-func TestADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
+func TestAtLevel3ADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
 	for name, c := range map[string]struct {
 		edit     func(*model.Announce)
 		servedMs int64
@@ -162,7 +176,7 @@ func TestADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
 		"more files selected":    {func(a *model.Announce) { a.Left = 5000 }, 0, true},
 		"no download":            {func(a *model.Announce) { a.Downloaded, a.Left = 0, 1000 }, 0, false},
 	} {
-		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		r, a := newRigAt(t, model.Level3, usualIntervalMs), seeder(1, 1)
 		a.Left = 1000
 		r.mustAnnounce(a)
 		r.restore(100, 20*usualIntervalMs)
@@ -175,17 +189,34 @@ func TestADownloadAcrossARestoreWaitsForTheSitesRules(t *testing.T) {
 	}
 }
 
-func TestASeederThatStartsAfterARestoreEarnsNothingForTheLostTime(t *testing.T) {
+func TestTheTimeThatARestoreHasLostCountsOnlyForASeederThatProvesItWentOn(t *testing.T) {
 	const lostMs = 10 * usualIntervalMs
-	for event, wantMs := range map[model.Event]int64{model.EventStarted: 0, model.EventNone: lostMs} {
-		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
-		r.mustAnnounce(a)
-		r.restore(100, lostMs)
-		for _, a.Event = range []model.Event{event, model.EventStopped} {
+	for name, c := range map[string]struct {
+		event          model.Event
+		echoes, paused bool
+		wantMs         int64
+	}{
+		"it starts":                         {event: model.EventStarted, echoes: true},
+		"it echoes the backup's reply":      {echoes: true, wantMs: lostMs},
+		"it echoes nothing":                 {},
+		"it was paused at the lost cluster": {echoes: true, paused: true},
+	} {
+		r, lost, a := newRig(t, usualIntervalMs), newRig(t, usualIntervalMs), seeder(1, 1)
+		lost.mustAnnounce(a)
+		r.echo(a)
+		for _, a.Event = range []model.Event{model.EventStopped, model.EventStarted} {
+			if lost.pass(lostMs / 3); c.paused {
+				lost.echo(a)
+			}
+		}
+		if r.restore(100, lostMs); !c.echoes {
+			a.Echo = model.Receipt{}
+		}
+		for _, a.Event = range []model.Event{c.event, model.EventStopped} {
 			r.mustAnnounce(a)
 		}
-		if gotMs := r.seededMs(); gotMs != wantMs {
-			t.Errorf("after event %v it has earned %d ms, want %d", event, gotMs, wantMs)
+		if gotMs := r.seededMs(); gotMs != c.wantMs {
+			t.Errorf("%s: it has earned %d ms, want %d", name, gotMs, c.wantMs)
 		}
 	}
 }
@@ -214,5 +245,22 @@ func TestARestoredShardAsksForNoLengthThatWasDrawnBefore(t *testing.T) {
 			h.says(192)
 			h.want(c.want, 0)
 		})
+	}
+}
+
+// The added tier's counters lack most of the download, and its announce is the one that crosses the restore.
+func TestAnAddedURLLeavesTheBackupsFreeleechToTheFirst(t *testing.T) {
+	for _, added := range []bool{false, true} {
+		r := newHistoryRig(t)
+		requests := requestsOf(transmission4, said{0, 1, start, 0, 0, 1000}, said{1500, 1, start, 0, 0, 100}, said{1501, 1, stop, 0, 900, 100})
+		requests[0].URL, requests[1].URL, requests[2].URL = 1, 2, 1
+		r.play(requests[:1], -1)
+		if r.restore(0, 1_499_000); added {
+			r.play(requests[1:2], -1)
+		}
+		r.mustAnnounce(&requests[2].Announce)
+		if byPercent := r.downloads(); !maps.Equal(byPercent, map[model.Percent]int64{0: 900}) {
+			t.Errorf("a URL is added: %t; the bytes by multiplier are %v", added, byPercent)
+		}
 	}
 }

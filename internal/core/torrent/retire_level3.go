@@ -12,10 +12,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-// Most records are of clients that have ended, and are kept only in case an announce of
-// theirs is replayed. From feature level 2 those leave their swarm for the shard's cold log,
-// under a hash and without their addresses, and come back if their peer id is heard again.
-
 // mayEvict reports whether no other record depends on p, and the log has room for it.
 func (s level3) mayEvict(p *peer) bool {
 	// A record that is recalled and retired again is there twice, and uses the quota twice.
@@ -43,7 +39,7 @@ func (s level3) retire(sw *swarm, p *peer) {
 		passkeys: p.passkeys, onlyImported: p.onlyImported() && s.policy.Follows(model.TrackerIDs),
 	}
 	if p.role == roleAlias {
-		r.flags, r.counted = flagAliased, new(retiredKey(sw, p.member, &sw.peers[p.position].id))[:]
+		r.flags, r.counted = flagAliased, new(retiredKey(&sw.hash, p.member, &sw.peers[p.position].id))[:]
 	}
 	c := codec.Encoder(s.scratch.encoded[:0])
 	r.code(&c)
@@ -51,7 +47,7 @@ func (s level3) retire(sw *swarm, p *peer) {
 	if s.policy.Follows(model.TrackerIDs) {
 		s.retired.Charge(uint64(p.member), s.busyRecords(), s.clock.NowMs)
 	}
-	s.retired.Put(retiredKey(sw, p.member, &p.id), uint64(p.member), c.Buffer(), s.clock.NowMs)
+	s.retired.Put(retiredKey(&sw.hash, p.member, &p.id), uint64(p.member), c.Buffer(), s.clock.NowMs)
 }
 
 // findRetired returns the record of a's peer id in the cold log, valid until the next search.
@@ -59,7 +55,7 @@ func (s level3) findRetired(sw *swarm, a *model.Announce) (r retiredPeer, found 
 	if s.retired.Owned(uint64(a.Member)) == 0 {
 		return r, false
 	}
-	value, found := s.retired.Get(retiredKey(sw, a.Member, &a.PeerID))
+	value, found := s.retired.Get(retiredKey(&sw.hash, a.Member, &a.PeerID))
 	if found {
 		c := codec.Decoder(value)
 		r.code(&c)
@@ -100,7 +96,7 @@ func (s level3) recall(sw *swarm, a *model.Announce) (self int32, known bool) {
 // aliasedAs returns the member's record that has aliases and that retiredKey, or noPeer.
 func (sw *swarm) aliasedAs(member model.MemberID, key []byte) int32 {
 	i := sw.newestOf(member)
-	for i != noPeer && (sw.peers[i].flags&flagAliased == 0 || !bytes.Equal(new(retiredKey(sw, member, &sw.peers[i].id))[:], key)) {
+	for i != noPeer && (sw.peers[i].flags&flagAliased == 0 || !bytes.Equal(new(retiredKey(&sw.hash, member, &sw.peers[i].id))[:], key)) {
 		i = sw.peers[i].older
 	}
 	return i
@@ -220,4 +216,5 @@ func (s level3) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		sw.release()
 		s.dropPeers(sw, func(p *peer) bool { return p.heardAtMs < horizonMs })
 	}
+	sw.expireHeld(horizonMs)
 }

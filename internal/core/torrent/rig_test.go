@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -44,6 +45,9 @@ type rig struct {
 
 func newRig(tb testing.TB, intervalMs int64) *rig {
 	r := &rig{TB: tb, policy: model.DefaultPolicy(intervalMs, intervalMs), nowMs: epochMs}
+	if name, _, _ := strings.Cut(tb.Name(), "/"); slices.Contains(strings.Fields(pinnedToLevel3), name) {
+		r.policy.Level = model.Level3
+	}
 	r.shard = torrent.New(group, layout, r.policy, &r.archive)
 	r.pass(0)
 	return r
@@ -193,4 +197,19 @@ func newFirstLevelRig(tb testing.TB) *rig {
 	r.shard = torrent.New(group, layout, r.policy, &r.archive)
 	r.pass(0)
 	return r
+}
+
+// follow sends a as a client does that follows a redirect, and returns the last reply.
+func (r *rig) follow(a *model.Announce) model.AnnounceReply {
+	reply := r.mustAnnounce(a)
+	if again := *a; !reply.Ticket.Empty() {
+		again.Ticket = reply.Ticket
+		reply = r.mustAnnounce(&again)
+	}
+	return reply
+}
+
+// echo is follow for a client that also takes the reply's tracker id, which it leaves in a.
+func (r *rig) echo(a *model.Announce) {
+	trackerID{a.TrackerID, a.Echo}.after(r.follow(a)).echoIn(a)
 }

@@ -2,12 +2,36 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // A member earns the time between the announces of each of its listed, complete seeders, and
 // earns it once however many they are.
 
 func (p *peer) seedsAll() bool { return p.role == roleSeeder && p.flags&flagPartial == 0 }
+
+// hasSeededUntilNow is for an announce of p that says that it lacks nothing, before that changes p.
+// A restore may have lost a stopped, unless the announce echoes a reply from before its backup.
+func (s *Shard) hasSeededUntilNow(p *peer, a *model.Announce, t *tally) bool {
+	sameRun := a.Event != model.EventStarted && t.ReadAfterMs != 0 && s.beforeRestore(t.ReadAfterMs)
+	unseenStop := s.beforeRestore(p.heardAtMs) && !sameRun
+	return p.seedsAll() && p.heardAtMs >= s.clock.Ago(window.ListedMs(&s.policy)) && !unseenStop
+}
+
+// Each stretch of seeding time that goes to the ledger is kept for good, so a peer gathers some first. That is
+// a few intervals while its run is young, then a share of the run's age, and at most a day. These are chosen.
+const (
+	seedingFlushHalfIntervalsMin = 5
+	seedingFlushOneIn            = 24
+	seedingFlushIntervals        = 48
+)
+
+// seedingIsDue reports whether the time that p has gathered goes to the ledger now.
+func (s *Shard) seedingIsDue(p *peer) bool {
+	ageMs := s.clock.NowMs - 1000*int64(p.activity.startedAtSec)
+	dueMs := max(seedingFlushHalfIntervalsMin*s.policy.IntervalMs/2, ageMs/seedingFlushOneIn)
+	return int64(p.seededMs) >= min(dueMs, seedingFlushIntervals*s.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
+}
 
 // earn gives p the time since it was last heard, less what its member has earned of that already.
 //

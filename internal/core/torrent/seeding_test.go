@@ -101,3 +101,24 @@ func TestSeedingTimeIsReportedForAllOfAMembersClientsAtOnce(t *testing.T) {
 		t.Errorf("%d ms more are reported", gotMs)
 	}
 }
+
+func TestSeedingTimeReachesTheLedgerInStretchesThatGrow(t *testing.T) {
+	const intervals = 2000
+	r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+	r.mustAnnounce(a)
+	a.Event = model.EventNone
+	var stretches, sentMs int64
+	for age := int64(1); age <= intervals; age++ {
+		r.pass(usualIntervalMs)
+		r.mustAnnounce(a)
+		if ms := r.seededMs(); ms > 0 {
+			stretches, sentMs = stretches+1, sentMs+ms
+		}
+		if waiting := age - sentMs/usualIntervalMs; waiting > min(max(2, age/24), 47) {
+			t.Fatalf("after %d intervals, %d have yet to reach the ledger", age, waiting)
+		}
+	}
+	if stretches > 120 {
+		t.Errorf("the ledger has %d stretches", stretches)
+	}
+}

@@ -1,9 +1,11 @@
 // Package torrent is the torrent shard: the replicated state machine that
 // acknowledges announces, hands out peers and feeds the windows.
 //
-// An announce is counted (package count), listed (listing.go), booked as a claim
-// (package window) and queued for the member's ledger (package outbox). All
-// that takes longer is driven by commands from the pipeline, and each of those
+// An announce passes through four stages (announce.go). It is identified, counted (package proof), priced
+// and recorded: listed, booked as a claim (package window) and queued for the member's ledger (package outbox).
+// The files named *_level3.go and *_level1.go are frozen, and do the same for earlier feature levels.
+//
+// All that takes longer is driven by commands from the pipeline, and each of those
 // does a bounded amount of work. ops.go lists the operations.
 package torrent
 
@@ -51,8 +53,11 @@ type Shard struct {
 	reservations                       []reservation // oldest first
 	// backedUpPercents holds the multipliers that unfinished downloads had in a restored backup.
 	backedUpPercents map[subject]model.Percent
+	deferred         map[subject]deferredCharge
 	// movingInAtMs is when the cluster was last known to be moving in.
 	movingInAtMs int64
+	// switchedAtMs is when the shard reached feature level 4, or zero if it began there.
+	switchedAtMs int64
 	// judged lists, in order, the findings that a member shard had before this shard was salvaged.
 	judged []judgment
 	// sweepQueue holds every swarm, the longest unswept first.
@@ -93,7 +98,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	if len(command) > 0 && command[0] == announceCode {
 		s.advance(at.AtMs, false)
-		return s.applyAnnounce(command[1:], wantReply)
+		return s.applyAnnounce(command[1:], 0, wantReply)
 	}
 	command, reply := s.fragments.Add(s, at, command)
 	if reply != nil {
@@ -140,6 +145,9 @@ func (s *Shard) setPolicy(_ fsm.Stamp, policy *model.Policy) (codec.Empty, error
 	}
 	if was < model.Level3 && s.policy.Has(model.Level3) {
 		s.noteEarlierSeeding()
+	}
+	if was < model.Level4 && s.policy.Has(model.Level4) {
+		s.raiseToLevel4()
 	}
 	return codec.Empty{}, nil
 }

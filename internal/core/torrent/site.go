@@ -38,6 +38,10 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 	s.doubts = slices.DeleteFunc(s.doubts, func(d doubt) bool { return d.member == *member })
 	for _, sw := range s.sweepQueue {
 		maps.DeleteFunc(sw.held, func(key peerKey, _ heldBytes) bool { return key.member == *member })
+		if _, found := sw.forgotten[*member]; found {
+			sw.preserve()
+			delete(sw.forgotten, *member)
+		}
 		newest := sw.newestOf(*member)
 		if newest == noPeer {
 			continue

@@ -77,7 +77,7 @@ func (r *siteRig) admit(a model.Announce, generation int) *model.Announce {
 
 func (r *siteRig) send(a model.Announce, generation int) {
 	r.Helper()
-	r.mustAnnounce(r.admit(a, generation))
+	r.follow(r.admit(a, generation))
 	r.restart()
 }
 

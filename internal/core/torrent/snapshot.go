@@ -121,6 +121,9 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 		codec.Int(c, &sw.importedAtMs)
 		codec.Uint(c, &sw.siteID)
 	}
+	if c.AtLevel(4) {
+		sw.codeSections(c)
+	}
 }
 
 func (p *peer) code(c *codec.Coder, counters *counters) {

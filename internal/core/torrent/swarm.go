@@ -57,9 +57,10 @@ type swarm struct {
 	addresses *addressIndex // nil until a trial or a report needs it
 	contacts  *contacts     // nil unless the swarm is crowded
 
-	buffer      *window.Buffer        // nil until something is claimed or witnessed
-	storm       *neighbours.Graph     // or nil
-	held        map[peerKey]heldBytes // or nil
+	buffer      *window.Buffer               // nil until something is claimed or witnessed
+	storm       *neighbours.Graph            // or nil
+	forgotten   map[model.MemberID]forgotten // or nil
+	held        map[peerKey]heldBytes        // nil, but at feature level 3
 	watched     bool
 	snapshotted *swarmSnapshot // while a snapshot still needs the swarm as it was
 	// The swarm's entry in one of the shard's schedules, if any.

@@ -92,8 +92,8 @@ func TestARestartThatOvertakesItsCompletedMakesOneSnatch(t *testing.T) {
 	}
 }
 
-func TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace(t *testing.T) {
-	for lateMs, want := range map[int64]map[int64]int64{1000: {0: 1000}, usualGraceMs + 1: {0: 500, model.Million: 500}} {
+func TestBytesThatTheirSnatchHasOvertakenStayFree(t *testing.T) {
+	for _, lateMs := range []int64{1000, usualGraceMs + 1, 10 * usualIntervalMs} {
 		r, a := newSiteRig(t), peerOf(1, 1)
 		r.grantToken()
 		r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
@@ -104,7 +104,7 @@ func TestBytesThatTheirSnatchHasOvertakenStayFreeForAGrace(t *testing.T) {
 		r.tokens()
 		r.pass(lateMs)
 		r.send(late, 0)
-		r.expectDownloads(want)
+		r.expectDownloads(map[int64]int64{0: 1000})
 	}
 }
 
@@ -141,9 +141,9 @@ func repairAfterTheSnatch(t *testing.T, last model.Event, echoes bool) *siteRig 
 		saying(a, model.EventStarted, 0, 0, 300), saying(a, last, 0, 200, 100),
 	} {
 		r.pass(1000)
-		next.TrackerID = a.TrackerID
-		if reply := r.mustAnnounce(r.admit(next, 0)); echoes {
-			a.TrackerID = reply.TrackerID
+		next.Echo = a.Echo
+		if reply := r.follow(r.admit(next, 0)); echoes {
+			a.Echo = reply.Receipt
 		}
 	}
 	return r

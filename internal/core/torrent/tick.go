@@ -45,7 +45,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 
 	work := Work{
 		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.snapshotted) > 0, Outbox: s.outbox.Items() > 0,
-		Open: len(s.open) + len(s.snapshotted), SpentTokens: s.expireSpentTokens(),
+		Open: len(s.open) + len(s.snapshotted), SpentTokens: s.expireSpentTokens(), DeferredCharges: len(s.deferred) > 0,
 	}
 	if trying {
 		work.Open++
@@ -76,6 +76,10 @@ func (s *Shard) sweep(unbounded bool) {
 	} else {
 		s.retired.Expire(horizonMs, sweepPagesMax)
 	}
+	expirePeers := s.expirePeers
+	if !s.policy.Follows(model.CountByProof) {
+		expirePeers = level3{s}.expirePeers
+	}
 	for budget := sweepPeersMax; len(s.sweepQueue) > 0 && (budget > 0 || unbounded); {
 		sw := s.sweepQueue[0]
 		if sw.sweptAtMs > s.clock.NowMs-listedMs/4 {
@@ -85,8 +89,7 @@ func (s *Shard) sweep(unbounded bool) {
 		budget -= len(sw.peers) + 1
 		s.packing.leaveQueue(sw)
 		sw.preserve()
-		level3{s}.expirePeers(sw, listedSinceMs, horizonMs)
-		sw.expireHeld(horizonMs)
+		expirePeers(sw, listedSinceMs, horizonMs)
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
 			sw.storm = nil
 		}
@@ -97,7 +100,7 @@ func (s *Shard) sweep(unbounded bool) {
 			s.bufferPool.put(sw.buffer)
 			sw.buffer = nil
 		}
-		if len(sw.peers) == 0 && sw.buffer == nil {
+		if len(sw.peers) == 0 && sw.buffer == nil && sw.forgotten == nil {
 			s.dropSwarm(sw)
 			continue
 		}

@@ -6,14 +6,15 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // How many intervals of seeding time a peer gathers before they go to the ledger,
 // with model.Policy.CompactHistory and without.
 const (
-	seedingFlushIntervals      = 48
-	firstSeedingFlushIntervals = 24
+	compactSeedingFlushIntervals = 48
+	firstSeedingFlushIntervals   = 24
 )
 
 // queueUsage tells the ledger what an announce added. Seeding time waits, since
@@ -21,7 +22,7 @@ const (
 func (s level3) queueUsage(sw *swarm, p *peer, claim *evidence.Claim, snatch bool) {
 	intervals := int64(firstSeedingFlushIntervals)
 	if s.policy.CompactHistory {
-		intervals = seedingFlushIntervals
+		intervals = compactSeedingFlushIntervals
 	}
 	seedingDue := int64(p.seededMs) >= min(intervals*s.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
 	if claim.Uploaded|claim.Downloaded == 0 && !snatch && !seedingDue {
@@ -111,4 +112,11 @@ func (s level3) seedsElsewhere(sw *swarm, p *peer) bool {
 		}
 	}
 	return false
+}
+
+func usageOf(sw *swarm, claim *evidence.Claim) outbox.Usage {
+	return outbox.Usage{
+		Member: claim.Member, InfoHash: sw.hash, SiteID: sw.siteID, Uploaded: claim.Uploaded, Downloaded: claim.Downloaded,
+		UpPercent: claim.UpPercent, DownPercent: claim.DownPercent,
+	}
 }

@@ -169,6 +169,8 @@ type Heard struct {
 	// Current is set when the counters are the peer's latest, so can end a trial.
 	Current bool
 	Stopped bool
+	// Inferred is set if Uploaded is the first rise of a run that the counter had to infer, or only part of a rise.
+	Inferred bool
 }
 
 // Hear follows an announce in the open audits.

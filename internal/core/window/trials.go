@@ -239,7 +239,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 		}
 	case a.Uploaded > 0 && t.isEndedBy(a.Peer):
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
-		t.shared, t.disturbed = a.OldPasskey || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
+		t.shared, t.disturbed = a.OldPasskey || a.Inferred || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
 		// One slow founder would disturb the trials of all, so it counts only where the excess can be its own.
 		t.disturbed = t.disturbed || policy.Follows(model.DialledTrials) && evidence.FitsALeecher(t.claimed, t.TakeBytes) && a.Peer.FounderLeeched(t.openedAtMs)
 		b.closeIfEnded(s, clock, policy)

@@ -54,7 +54,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	ignoresTickets := !r.follows && r.unanswered >= unansweredMax
 	slow := at.Policy.IntervalMs >= redirectIntervalMinMs
 	h.redirects = !a.Unread && !a.NoRedirect && !ignoresTickets && (slow || r.echoes)
-	if q.echoed && q.echo.atMs > r.echoedMs && r.echoes {
+	if q.echoed && q.echo.atMs > r.echoedMs && r.echoes && !at.Seen {
 		r.seen, r.idled, r.idledMs = r.seen[len(r.seen)-min(len(r.seen), 2*echoersSeenMax):], 0, 0
 		h.novel = true
 		return h
@@ -63,7 +63,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
 	atHome := q.endpoint == r.home
 	h.overtaken = q.echoed && r.hasLater(q)
-	h.novel, h.paced = h.novel && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
+	h.novel, h.paced = h.novel && !at.Seen && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
 	r.bare = r.bare || !q.echoed && q.event != model.EventStarted
 	if (h.novel || h.paced) && !h.redirects && (!r.echoes || a.Unread) {
 		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)

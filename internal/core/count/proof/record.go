@@ -87,6 +87,8 @@ type Arrival struct {
 	// Relaunched matters for an identity's first announce. It says that this tracker has heard the member on this
 	// torrent at the same address and port before, under another identity.
 	Relaunched bool
+	// Seen says that the counter which the record has inherited from had heard this request.
+	Seen bool
 }
 
 // Outcome is what one announce adds.

@@ -1,0 +1,84 @@
+package count
+
+import (
+	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Legacy is what a Record leaves to the counter of feature level 4, which is package proof.
+type Legacy struct {
+	// Chain names its tracker ids, or is zero. PaidUp and PaidDown are on their scale.
+	Chain            uint32
+	PaidUp, PaidDown int64
+	// BehindUp and BehindDown are what those ids have counted since the counters were read.
+	BehindUp, BehindDown int64
+	// Whole says that what is paid is at least the sum of all runs whose requests may yet be replayed.
+	Whole bool
+
+	// Uploaded and Downloaded are the highest counters of the last run. They had been read by AtMs.
+	Uploaded, Downloaded, Left, Corrupt int64
+	AtMs                                int64
+	Seq                                 uint64
+	// Stopped says that a stopped has come with those counters.
+	Stopped bool
+	// Resets says that the client has been seen to reset them, and Echoes that it has echoed a tracker id.
+	Resets, Echoes bool
+	// Fetched says that it has downloaded something since it was last complete.
+	Fetched bool
+	// Keys are the KeyTags with which its run began and was last heard.
+	Keys [2]uint32
+}
+
+// KeyTag is what a Record keeps of a key that came with a peer id.
+func KeyTag(key uint64, id *model.PeerID) uint32 { return keyOf(v1.ShortKey(key), id) }
+
+// Legacy returns what r, the record of the peer named id, leaves behind.
+func (r *Record) Legacy(id *model.PeerID) Legacy {
+	c, marks := &r.counter, r.counter.marks
+	for i := 0; r.split != nil && i < len(r.split.clients); i++ {
+		marks = marks.higher(r.split.clients[i].marks)
+	}
+	paid, whole := r.history.sumOfRuns()
+	paid = paid.higher(marks)
+	chain, behind := r.chain.name, r.chain.mark.over(r.chain.byCounter)
+	switch {
+	case chain == 0:
+		whole = whole && !IsTransmission(id) // its earlier runs lie in other records
+	case IsTransmission(id):
+		paid, whole = r.chain.mark, !r.chain.unsure && r.chain.mark.covers(marks)
+	case whole && r.chain.echoedAtMs == 0 && !r.chain.mark.covers(paid):
+		chain, paid = 0, paid.plus(behind) // a deaf client is better served by the scale of its own counters
+	default:
+		paid, whole = r.chain.mark, whole && r.chain.mark.covers(paid)
+	}
+	final := &report{amounts: marks, left: c.left}
+	return Legacy{
+		Chain: chain, PaidUp: paid.up, PaidDown: paid.down, BehindUp: behind.up, BehindDown: behind.down, Whole: whole && r.seq == 0,
+		Uploaded: marks.up, Downloaded: marks.down, Left: r.left(), Corrupt: r.corrupt, AtMs: max(c.changedAtMs, r.chain.roseAtMs), Seq: r.seq,
+		Stopped: c.is(stopped) && (r.seq != 0 || r.history.has(final, model.EventStopped)),
+		Resets:  !c.is(keepsTotals) && (!c.is(first) && !c.is(keyed) || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
+		Fetched: r.left() > 0 && (r.fetching == fetched || r.fetching == unsure && marks.down > 0),
+		Keys:    [2]uint32{c.key, r.history.last.key},
+	}
+}
+
+// sumOfRuns returns at least the sum of the highest counters of each run in h, which a straggler may raise.
+// whole is false if h has lost the values of announces that may be higher.
+func (h *history) sumOfRuns() (sum amounts, whole bool) {
+	e, rest := h.last, h.entries()
+	sum = e.amounts
+	for len(rest) > 0 {
+		next := e
+		rest = e.stepBack(rest)
+		if ended := e.event == model.EventStopped && next.event != model.EventStopped; ended || next.up < e.up || next.down < e.down {
+			sum = sum.plus(e.amounts)
+		}
+	}
+	return sum, h.legacyBytes == 0 && h.forgottenHour == 0 || h.ceiling <= h.last.volume()
+}
+
+// HasHeard reports whether r has counted a, or a request that says the same.
+func (r *Record) HasHeard(a *model.Announce) bool {
+	known := r.history.recall(new(newReport(a, 0)), a, true)
+	return known.seenWithKey || known.seen && r.history.legacyBytes > 0
+}

@@ -1,0 +1,188 @@
+package torrent
+
+import (
+	"encoding/binary"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// account is the part of a peer's record that counting and pricing need. At rest it is a string of
+// bytes in the shard's arena, or in the cold log. It holds no address, and each rare part takes room
+// only while it is in use, so an idle seeder's is its counter and one byte.
+//
+// A decoded account points into its bytes. Its counter or its heritage is always there.
+type account struct {
+	// key is the tag of Transmission's key, which is its identity, or zero.
+	key     uint32
+	counter proof.Record
+	// heritage is set until the counter has gone on from it.
+	heritage heritage
+	// level3 is the count.Record that the client had at the switch of level. It tells the replays of
+	// earlier requests for one horizon.
+	level3   []byte
+	download download
+	// corrupt is the highest of this run.
+	corrupt int64
+	// repeating says that the last announce which vouched for the counters was a repeat, and so perhaps a copy.
+	repeating bool
+	terms     keptTerms
+}
+
+// heritage is what is known of a client from before its counter began: from an earlier feature level,
+// from an import, or from a record that was forgotten. Its Addr is filled in when it is used.
+type heritage struct {
+	proof.Heritage
+	present bool
+	// keyTags are the count.KeyTags of a record of an earlier level, which kept no key.
+	keyTags [2]uint32
+}
+
+func (h *heritage) code(c *codec.Coder) {
+	codec.Flags(c, &h.Whole, &h.Blank, &h.Stopped, &h.Resets, &h.Echoes)
+	codec.Uint(c, &h.Name)
+	codePair(c, &h.Counter, proof.Pair{})
+	codePair(c, &h.Paid, h.Counter)
+	codePair(c, &h.Behind, proof.Pair{})
+	codec.Int(c, &h.Left)
+	codec.Int(c, &h.AtMs)
+	codec.Uint(c, &h.Seq)
+	codec.Uint(c, &h.keyTags[0])
+	codec.Uint(c, &h.keyTags[1])
+}
+
+func codePair(c *codec.Coder, pair *proof.Pair, near proof.Pair) {
+	codec.Near(c, &pair.Up, near.Up)
+	codec.Near(c, &pair.Down, near.Down)
+}
+
+// The bits that begin an account's encoding. The usual ones fit in its first byte.
+const (
+	accountCounts uint64 = 1 << iota
+	accountKeyed
+	accountRepeating
+	accountLacks
+	accountFetched
+	accountCorrupt
+	accountInherits
+	accountKeepsTerms
+	accountAddedAgain
+	accountHasLevel3
+	accountBitsEnd
+)
+
+func bitIf(set bool, bit uint64) uint64 {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+func (k *account) code(c *codec.Coder) {
+	d := &k.download
+	bits := bitIf(k.counter.Begun(), accountCounts) | bitIf(k.key != 0, accountKeyed) | bitIf(k.repeating, accountRepeating) |
+		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
+		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
+		bitIf(len(k.level3) > 0, accountHasLevel3)
+	if codec.Uint(c, &bits); bits >= accountBitsEnd {
+		c.FailTooNew("a peer's account has unknown parts")
+	}
+	k.repeating, k.heritage.present = bits&accountRepeating != 0, bits&accountInherits != 0
+	*d = download{lacks: bits&accountLacks != 0, fetched: bits&accountFetched != 0, addedAgain: bits&accountAddedAgain != 0}
+	if bits&accountKeyed != 0 {
+		var raw [4]byte
+		binary.LittleEndian.PutUint32(raw[:], k.key)
+		codec.Fixed(c, raw[:])
+		k.key = binary.LittleEndian.Uint32(raw[:])
+	}
+	if bits&accountCorrupt != 0 {
+		codec.Int(c, &k.corrupt)
+	}
+	if bits&accountInherits != 0 {
+		k.heritage.code(c)
+	}
+	if bits&accountHasLevel3 != 0 {
+		codec.Borrowed(c, &k.level3)
+	}
+	if bits&accountKeepsTerms != 0 {
+		k.terms.code(c)
+	}
+	if bits&accountCounts != 0 {
+		k.counter.Code(c)
+	}
+}
+
+// decode reads the bytes of an account. No bytes are an empty one.
+func (k *account) decode(bytes []byte) error {
+	if *k = (account{}); len(bytes) == 0 {
+		return nil
+	}
+	c := codec.Decoder(bytes)
+	k.code(&c)
+	return c.Finish()
+}
+
+// load decodes p's account, which is valid until the next store.
+func (s *Shard) load(p *peer, k *account) {
+	if err := k.decode(s.counters.arena.Get(p.counted)); err != nil {
+		panic("torrent: a peer's account is damaged: " + err.Error())
+	}
+}
+
+// store ends the use of k's counter. p must come from edit.
+func (s *Shard) store(p *peer, k *account) {
+	c := codec.Encoder(s.counters.spare[:0])
+	k.code(&c)
+	s.counters.spare = c.Buffer()
+	s.counters.arena.Set(&p.counted, s.counters.spare)
+}
+
+// keyOf returns the key of p's account without decoding the rest.
+func (s *Shard) keyOf(p *peer) uint32 {
+	bytes := s.counters.arena.Get(p.counted)
+	if bits, n := binary.Uvarint(bytes); bits&accountKeyed != 0 && len(bytes) >= n+4 {
+		return binary.LittleEndian.Uint32(bytes[n:])
+	}
+	return 0
+}
+
+// reading is where a peer's counters stand.
+type reading struct{ latest proof.Reading }
+
+// Marks returns the counters.
+func (r reading) Marks() (uploaded, downloaded int64) { return r.latest.Uploaded, r.latest.Downloaded }
+
+// Downloaded returns the second of the Marks.
+func (r reading) Downloaded() int64 { return r.latest.Downloaded }
+
+// Left returns what the peer last said that it lacks.
+func (r reading) Left() int64 { return r.latest.Left }
+
+// ChangedAtMs returns when the counters last changed.
+func (r reading) ChangedAtMs() int64 { return r.latest.ChangedAtMs }
+
+func (k *account) latest() proof.Reading {
+	if h := &k.heritage; !k.counter.Begun() {
+		return proof.Reading{Uploaded: h.Counter.Up, Downloaded: h.Counter.Down, Left: h.Left, Stopped: h.Stopped, ChangedAtMs: h.AtMs}
+	}
+	return k.counter.Latest()
+}
+
+// paid returns where the count stands, on the scale of k's terms.
+func (k *account) paid() proof.Pair {
+	if !k.counter.Begun() {
+		return k.heritage.Paid
+	}
+	return k.counter.Paid()
+}
+
+// counted returns where p's counters stand, at any feature level.
+func (s *Shard) counted(p *peer) reading {
+	if !s.policy.Follows(model.CountByProof) {
+		return level3{s}.reading(p)
+	}
+	var k account
+	s.load(p, &k)
+	return reading{k.latest()}
+}

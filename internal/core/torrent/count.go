@@ -1,0 +1,148 @@
+package torrent
+
+import (
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file is the second stage of an announce, which finds what it adds. Package proof counts the bytes.
+
+// tally is what one announce adds.
+type tally struct {
+	proof.Outcome
+	before, after proof.Reading
+	// from is where the count stood before, on the scale of the account's terms.
+	from    proof.Pair
+	corrupt int64
+	// finished says that the announce ends a download, and snatch that this is the peer's first.
+	finished, snatch bool
+}
+
+func (t *tally) moved() bool { return t.Uploaded|t.Downloaded != 0 }
+
+var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows whether this number was counted")
+
+// count changes only k. heldMs is how long a node has held a, if that was longer than the grace.
+func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) (t tally, err error) {
+	p := &who.swarm.peers[who.self]
+	s.inherit(who.swarm, p, k, a)
+	t.before, t.from = k.latest(), k.paid()
+	t.Outcome = k.counter.Observe(a, proof.Arrival{
+		NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, Relaunched: who.earlier.relaunchedAfterMs != 0, Seen: s.heardAtLevel3(k, a),
+	})
+	if t.Forgotten {
+		return tally{}, errSeqForgotten
+	}
+	// It is a new base if a hybrid's other hash has counted since, or if its client is still in doubt.
+	if p.heardAtMs < a.Authorization.TookOverAtMs || k.heritage.present {
+		t.Uploaded, t.Downloaded = 0, 0
+	}
+	if t.after = k.counter.Latest(); s.mayPrecedeItsStopped(a, &t) {
+		t.Age = proof.Stale
+	}
+	if who.first {
+		k.corrupt, k.download = a.Corrupt, download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0}
+		t.finished = who.finishesAtFirst(a) || t.Downloaded > 0 && a.Left == 0 && who.earlier.left > 0
+		t.snatch = t.finished && !who.earlier.snatched && p.flags&flagSnatched == 0
+		return t, nil
+	}
+	t.corrupt = k.countCorrupt(a, &t)
+	t.finished, t.snatch = k.download.follow(a, &t, p, who.swarm.size)
+	return t, nil
+}
+
+// mayPrecedeItsStopped reports whether a comes just after its peer's stopped, and looks like a request of the
+// run which that has ended. It would put a peer that has left back on the lists.
+func (s *Shard) mayPrecedeItsStopped(a *model.Announce, t *tally) bool {
+	if !t.before.Stopped || s.clock.NowMs-t.before.ChangedAtMs > s.policy.GraceMs() || t.Age == proof.Newest && t.moved() {
+		return false
+	}
+	if t.ReadAfterMs >= t.before.ChangedAtMs && !t.Returned || a.Seq != 0 {
+		return false
+	}
+	return a.Event == model.EventNone || a.Event == model.EventStarted && a.Left > t.before.Left && t.Age == proof.Ambiguous
+}
+
+// inherit begins k's counter from its heritage, if it has one.
+//
+// Any request of a client whose record was forgotten may be a replay. Its counter begins
+// again with each, until one brings a receipt back or no replay can come any more.
+func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce) {
+	h := &k.heritage
+	if !h.present {
+		return
+	}
+	unproven := h.Blank && h.AtMs >= s.clock.Ago(s.policy.HorizonMs()) && !k.counter.Issued(a, s.clock.NowMs)
+	if unproven || !k.counter.Begun() {
+		var buffer [2]netip.AddrPort
+		for _, addr := range sw.appendAddrs(buffer[:0], p) {
+			if !h.Addr.IsValid() || addr.Addr().Is4() == a.Addr.Addr().Unmap().Is4() {
+				h.Addr = addr
+			}
+		}
+		k.counter.Inherit(&h.Heritage, a)
+	}
+	h.present = unproven
+}
+
+// countCorrupt returns the rise of corrupt. It only ever excuses a gap, so the newest announces are enough.
+func (k *account) countCorrupt(a *model.Announce, t *tally) (rise int64) {
+	begins := a.Event == model.EventStarted || t.before.Stopped || t.Inferred
+	if t.Age != proof.Newest {
+		return 0
+	}
+	if begins && a.Corrupt < k.corrupt {
+		k.corrupt = 0
+	}
+	rise, k.corrupt = max(0, a.Corrupt-k.corrupt), max(k.corrupt, a.Corrupt)
+	return rise
+}
+
+// download tells a download from a recheck. Both raise left and bring it back to zero, and the event
+// is no proof: clients say completed after a recheck too, and some say it early or never.
+type download struct {
+	// lacks says that the peer has been heard to lack something since it was last complete, and
+	// fetched that it has downloaded some of that.
+	lacks, fetched bool
+	// addedAgain says that it has come under a new peer id with nothing, and so may make another snatch.
+	addedAgain bool
+}
+
+// follow takes a later announce of p, and reports whether it finishes a download and makes a snatch.
+func (d *download) follow(a *model.Announce, t *tally, p *peer, size int64) (finished, snatch bool) {
+	counted := t.Downloaded > 0
+	switch {
+	case t.Age == proof.Stale && !counted:
+		return false, false
+	case a.Left > 0:
+		d.addedAgain = d.addedAgain || p.id != a.PeerID && a.Left >= size
+		d.lacks, d.fetched = true, d.fetched || counted
+		return false, false
+	case t.Age == proof.Ambiguous && a.Downloaded == 0:
+		return false, false // it may be an old start of a seeder
+	}
+	first := p.flags&flagSnatched == 0
+	lacked := d.lacks || counted && a.Event == model.EventCompleted
+	shown := first && a.Downloaded|t.before.Downloaded > 0
+	finished = lacked && (d.fetched || counted || shown)
+	snatch = finished && (first || d.addedAgain)
+	if finished || t.Pending.Down == 0 { // or the bytes that would finish it have yet to be proven
+		*d = download{}
+	}
+	return finished, snatch
+}
+
+// finishesAtFirst reports whether a peer's first announce finishes a download. Its client may
+// have finished and restarted before it could say so.
+func (who *sender) finishesAtFirst(a *model.Announce) bool {
+	switch {
+	case a.Left > 0:
+		return false
+	case !who.earlier.exists:
+		return a.Event == model.EventCompleted && a.Downloaded > who.swarm.size/2
+	}
+	return who.earlier.interrupted != noPeer
+}

@@ -1,0 +1,90 @@
+package torrent
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// A download that ran across a restore may have been free under a rule which the backup lacks, and a charge
+// is never taken back. So it counts at once, and is charged when the site has repeated its rules.
+
+// deferredCharge is what one member owes for one torrent.
+type deferredCharge struct {
+	bytes int64
+	// percent is the lowest multiplier that has been seen to apply since the backup.
+	percent model.Percent
+	siteID  uint64
+}
+
+func (s *Shard) codeDeferred(c *codec.Coder) {
+	codec.MapFunc(c, &s.deferred, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, func(c *codec.Coder, d *deferredCharge) {
+		codec.Int(c, &d.bytes)
+		codec.Uint(c, &d.percent)
+		codec.Uint(c, &d.siteID)
+	})
+}
+
+// deferCharge takes the charge out of a usage.
+func (s *Shard) deferCharge(u *outbox.Usage) {
+	key, charge := subject{u.Member, u.InfoHash}, deferredCharge{u.Downloaded, u.DownPercent, u.SiteID}
+	if earlier, found := s.deferred[key]; found {
+		charge.bytes, charge.percent = model.Add(charge.bytes, earlier.bytes), lowerOf(charge.percent, earlier.percent)
+	}
+	if s.deferred == nil {
+		s.deferred = map[subject]deferredCharge{}
+	}
+	s.deferred[key], u.DownPercent = charge, 0
+}
+
+// lowerDeferred notes a multiplier that applies now. It may be of a token that ends before the move does.
+func (s *Shard) lowerDeferred(key subject, percent model.Percent) {
+	if charge, found := s.deferred[key]; found {
+		charge.percent = lowerOf(charge.percent, percent)
+		s.deferred[key] = charge
+	}
+}
+
+// Charge names a deferred charge, with the multiplier of its download.
+type Charge struct {
+	Member      model.MemberID
+	InfoHash    model.InfoHash
+	DownPercent model.Percent
+}
+
+// Code implements codec.Value.
+func (h *Charge) Code(c *codec.Coder) {
+	h.Member.Code(c)
+	h.InfoHash.Code(c)
+	codec.Uint(c, &h.DownPercent)
+}
+
+// Charges is a list of them.
+type Charges = codec.List[Charge, *Charge]
+
+// chargesMax keeps one command short.
+const chargesMax = 4096
+
+// SettleCharges sends deferred charges to the ledger, each at the lower of its own multiplier and
+// the given one. It returns some that are still deferred.
+var SettleCharges = fsm.Command(70, (*Shard).settleCharges).Since(model.Level4)
+
+func (s *Shard) settleCharges(_ fsm.Stamp, settled *Charges) (next Charges, _ error) {
+	for _, rule := range *settled {
+		key := subject{rule.Member, rule.InfoHash}
+		charge := s.deferred[key]
+		if percent := lowerOf(charge.percent, rule.DownPercent); percent != 0 {
+			s.outbox.AddUsage(&outbox.Usage{Member: key.member, InfoHash: key.hash, SiteID: charge.siteID, Recharged: charge.bytes, DownPercent: percent})
+		}
+		delete(s.deferred, key)
+	}
+	keys := slices.SortedFunc(maps.Keys(s.deferred), subject.compare)
+	for _, key := range keys[:min(len(keys), chargesMax)] {
+		next = append(next, Charge{key.member, key.hash, s.deferred[key].percent})
+	}
+	return next, nil
+}

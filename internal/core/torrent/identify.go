@@ -1,0 +1,208 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file is the first stage of an announce, which finds its client's record or makes one.
+//
+// A client is known by its peer id. Transmission is known by its key, since its counters outlast its
+// peer ids, and its record bears the latest of those. No two records may follow one client's counters.
+
+// sender is the client that an announce comes from.
+type sender struct {
+	swarm *swarm
+	// self is its record, or noPeer if the announce counts nothing and leaves no record.
+	self int32
+	// first says that the record is new. earlier is then the member's record that was heard last.
+	first   bool
+	earlier earlierPeer
+	// listDebt is the member's with this announce. The record that held it may have given way to self.
+	listDebt uint16
+}
+
+// earlierPeer is what a member's other record says of the download that a new one goes on with.
+type earlierPeer struct {
+	exists, snatched bool
+	left             int64
+	// interrupted is the record of a download that ended without a word at the new peer's endpoint, or noPeer.
+	interrupted int32
+	// relaunchedAfterMs is when another client of the member was last heard at that endpoint, or zero.
+	relaunchedAfterMs int64
+}
+
+// keyTag returns the account.key of a's client. A client that sends seq numbers each peer id by itself.
+func keyTag(a *model.Announce) uint32 {
+	if key := proof.IdentityOf(a).Key; key != 0 && a.Seq == 0 {
+		return uint32(model.Mix(key)) | 1
+	}
+	return 0
+}
+
+// identify decodes the account of a's client into k. An error means that nothing has changed.
+func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) {
+	who = sender{swarm: s.changing(a.InfoHash), self: noPeer}
+	found := s.search(who.swarm, a)
+	if found.self == noPeer && !found.cold && a.CountOnly {
+		return who, nil
+	}
+	sw := s.swarmOf(a.InfoHash)
+	switch who.swarm, who.listDebt = sw, s.chargeList(sw, a); {
+	case found.self != noPeer:
+		who.self = found.self
+	case a.Seq != 0 && sw.mayHaveForgotten(a):
+		err = errSeqForgotten
+	case found.cold:
+		who.self, err = s.recall(sw, a, &found.retired)
+	default:
+		who.first, who.earlier = true, s.earlierPeer(sw, a)
+		if who.self, err = s.enrol(sw, a); who.earlier.interrupted == who.self {
+			who.earlier.interrupted = noPeer
+		}
+	}
+	if err != nil || !who.first && !s.accepts(sw, &sw.peers[who.self], a) {
+		return sender{swarm: sw, self: noPeer}, err
+	}
+	if s.load(&sw.peers[who.self], k); k.key == 0 {
+		k.key = keyTag(a)
+	}
+	return who, nil
+}
+
+// whereabouts says where a client's record is, if anywhere.
+type whereabouts struct {
+	self    int32 // in the swarm, or noPeer
+	cold    bool
+	retired retiredPeer
+}
+
+// search changes nothing. sw is nil if the torrent has no swarm.
+//
+// A record with Transmission's key goes first, wherever it is. It may have taken over from
+// any of the records of that client's peer ids, and those must then stay unused.
+func (s *Shard) search(sw *swarm, a *model.Announce) (found whereabouts) {
+	found.self = noPeer
+	if key := keyTag(a); key != 0 {
+		if found.self = s.findByKey(sw, a.Member, key); found.self != noPeer {
+			return found
+		}
+		if found.retired, found.cold = s.findCold(a, new(coldName(key))); found.cold {
+			return found
+		}
+		found.self = s.findHeir(sw, a)
+	}
+	if found.self == noPeer && sw != nil {
+		found.self = sw.find(a.Member, &a.PeerID)
+	}
+	if found.self == noPeer {
+		found.retired, found.cold = s.findCold(a, &a.PeerID)
+	}
+	return found
+}
+
+func (s *Shard) findByKey(sw *swarm, member model.MemberID, key uint32) int32 {
+	if sw == nil {
+		return noPeer
+	}
+	i := sw.newestOf(member)
+	for i != noPeer && s.keyOf(&sw.peers[i]) != key {
+		i = sw.peers[i].older
+	}
+	return i
+}
+
+// awaitsKey reports whether p, whose account is k, is of a Transmission that has yet to show its key here.
+func awaitsKey(p *peer, k *account) bool {
+	return k.key == 0 && !k.counter.Begun() && count.IsTransmission(&p.id)
+}
+
+// findHeir returns the record that an import or an earlier feature level has left of the Transmission
+// that sends a, or noPeer. Of one launch's records it takes the one that has come furthest.
+func (s *Shard) findHeir(sw *swarm, a *model.Announce) int32 {
+	if sw == nil {
+		return noPeer
+	}
+	heir := int32(noPeer)
+	var furthest heritage
+	var k account
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		p := &sw.peers[i]
+		if s.load(p, &k); !awaitsKey(p, &k) {
+			continue
+		}
+		h, tag := &k.heritage, count.KeyTag(a.Key, &p.id)
+		if p.id != a.PeerID && tag != h.keyTags[0] && tag != h.keyTags[1] && !sw.importedAs(p, a) {
+			continue
+		}
+		if heir == noPeer || h.follows(&furthest) {
+			heir, furthest = i, *h
+		}
+	}
+	return heir
+}
+
+// follows reports whether h is of a later moment of one launch than other is.
+func (h *heritage) follows(other *heritage) bool {
+	if h.Name != 0 && h.Name == other.Name && h.Paid != other.Paid {
+		return h.Paid.Up >= other.Paid.Up && h.Paid.Down >= other.Paid.Down
+	}
+	return h.AtMs > other.AtMs
+}
+
+// importedAs reports whether p may be the Transmission that sends a under its next peer id. Sites do not
+// store the key that would tell, so the endpoint has to, unless the site hid it.
+func (sw *swarm) importedAs(p *peer, a *model.Announce) bool {
+	there := sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{}
+	return p.onlyImported() && there && (!p.importedInactive() || sw.mayEndLastLaunch(p, a))
+}
+
+// lastHeardAt returns when this tracker last heard a's member at a's endpoint, or zero. It is also zero if
+// a's client may be one whose bytes have been counted under another name.
+func (s *Shard) lastHeardAt(sw *swarm, a *model.Announce) (atMs int64) {
+	var k account
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		p := &sw.peers[i]
+		if !sw.listensAt(p, a.Addr) {
+			continue
+		}
+		if s.load(p, &k); !k.counter.Begun() || p.heardAtMs < a.Authorization.TookOverAtMs {
+			return 0
+		}
+		atMs = max(atMs, p.heardAtMs)
+	}
+	return atMs
+}
+
+// earlierPeer comes before an unknown client is given a record.
+func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
+	e.interrupted, e.relaunchedAfterMs = noPeer, s.lastHeardAt(sw, a)
+	latest := sw.latestExcept(a.Member, (*peer).importedInactive)
+	if latest == noPeer {
+		return e
+	}
+	var k account
+	p := &sw.peers[latest]
+	s.load(p, &k)
+	reading := k.latest()
+	e.exists, e.snatched, e.left = true, p.flags&flagSnatched != 0, reading.Left
+	unfinished := k.download.fetched && reading.Left > 0 && !reading.Stopped
+	if !unfinished || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
+		return e
+	}
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		if s.counted(&sw.peers[i]).ChangedAtMs() > reading.ChangedAtMs {
+			return e // only a replay has made p the latest
+		}
+	}
+	e.interrupted = latest
+	return e
+}
+
+// mayEndLastLaunch reports whether a is a stopped, and p its member's only Transmission in the swarm. A later launch
+// that the other tracker has paid may be on record at any endpoint.
+func (sw *swarm) mayEndLastLaunch(p *peer, a *model.Announce) bool {
+	noRival := func(other *peer) bool { return other.id == p.id || !count.IsTransmission(&other.id) }
+	return a.Event == model.EventStopped && sw.latestExcept(a.Member, noRival) == noPeer
+}

@@ -1,0 +1,225 @@
+package torrent
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file is the third stage of an announce, which gives its bytes their multipliers.
+//
+// Terms belong to bytes, and not to the moment at which those come to be counted. A client's count only
+// rises, so a byte is known by its position in that count, and an account keeps terms for stretches of it.
+// No rule here changes how much counts.
+
+// multipliers are the terms of some bytes.
+type multipliers struct{ up, down model.Percent }
+
+func lowerOf(a, b model.Percent) model.Percent {
+	if b.Millionths() < a.Millionths() {
+		return b
+	}
+	return a
+}
+
+// offersMax is chosen. It takes more changes of the multipliers before a receipt comes back to need more.
+const offersMax = 3
+
+// keptTerms are the terms of bytes that have yet to be counted.
+type keptTerms struct {
+	offers     [offersMax]offer // in rising order
+	offerCount int
+	cover      cover
+}
+
+// offer is bytes that were announced, and count once they are proven. They keep that announce's multipliers.
+type offer struct {
+	through proof.Pair
+	multipliers
+	// span is that of the claim which they would have been in.
+	span model.Period
+}
+
+// cover is the download that a spent token or a restored backup still holds to its own multiplier.
+type cover struct {
+	through int64
+	percent model.Percent
+	// restored says that the bytes ran across a restore, so that the site may know of a rule which the backup lacks.
+	restored bool
+}
+
+func (k *keptTerms) empty() bool { return k.offerCount == 0 && k.cover.through == 0 }
+
+func (k *keptTerms) code(c *codec.Coder) {
+	if k.offerCount = codec.Len(c, k.offerCount); k.offerCount > offersMax {
+		c.Fail("a peer has %d offers", k.offerCount)
+		k.offerCount = 0
+	}
+	for i := range k.offers[:k.offerCount] {
+		o := &k.offers[i]
+		codePair(c, &o.through, proof.Pair{})
+		codec.Uint(c, &o.up)
+		codec.Uint(c, &o.down)
+		o.span.Code(c)
+	}
+	if codec.Int(c, &k.cover.through); k.cover.through != 0 {
+		codec.Uint(c, &k.cover.percent)
+		codec.Bool(c, &k.cover.restored)
+	}
+}
+
+// bill is an announce's bytes by their terms. It has at least one item.
+type bill struct {
+	items     [2 * (offersMax + 1)]billed
+	itemCount int
+	// fromMs is the earliest time at which any of the bytes was said to have moved.
+	fromMs int64
+}
+
+// billed is bytes with the same terms.
+type billed struct {
+	proof.Pair
+	multipliers
+	// deferred says that the download is charged only once the site has repeated its rules.
+	deferred bool
+}
+
+func (b *bill) all() []billed { return b.items[:b.itemCount] }
+
+func (b *bill) add(item billed) {
+	if item.Pair == (proof.Pair{}) {
+		return
+	}
+	for i := range b.all() {
+		if same := &b.items[i]; same.multipliers == item.multipliers && same.deferred == item.deferred {
+			same.Pair = sumOf(same.Pair, item.Pair)
+			return
+		}
+	}
+	b.items[b.itemCount] = item
+	b.itemCount++
+}
+
+// charged returns what the download costs, but no more than its size.
+func (b *bill) charged() (bytes int64) {
+	for _, item := range b.all() {
+		bytes = model.Add(bytes, min(item.Down, item.down.Of(item.Down)))
+	}
+	return bytes
+}
+
+func sumOf(a, b proof.Pair) proof.Pair {
+	return proof.Pair{Up: model.Add(a.Up, b.Up), Down: model.Add(a.Down, b.Down)}
+}
+
+// price alone decides the multipliers of counted bytes.
+func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill {
+	s.dropSpentToken(a)
+	p, today := &who.swarm.peers[who.self], multipliers{a.Terms.UpPercent, a.Terms.DownPercent}
+	reached := sumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
+	if !who.first && s.beforeRestore(p.currentAtMs()) {
+		percent := s.downPercentSince(p.currentAtMs(), subject{a.Member, a.InfoHash}, today.down)
+		through := max(model.Add(reached.Down, t.Pending.Down), coverFor(t, t.before.Left-a.Left))
+		k.terms.cover.extend(cover{through, percent, true})
+	}
+	k.terms.dropUnreadOffers(t)
+	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)
+	if t.Pending != (proof.Pair{}) {
+		k.terms.offer(offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
+	} else if t.Age == proof.Newest {
+		k.terms.offerCount = 0
+	}
+	if t.finished && a.Authorization.Grant != 0 {
+		s.spendToken(a)
+		s.coverTokensRest(who, k, t)
+	}
+	if k.terms.cover.through <= reached.Down {
+		k.terms.cover = cover{}
+	}
+	s.lowerDeferred(subject{a.Member, a.InfoHash}, today.down)
+	return b
+}
+
+// wasteOneIn is chosen, far above the share of duplicate and corrupt blocks in real downloads.
+const wasteOneIn = 16
+
+// coverFor returns the position at which a client will have fetched what it lacked before t.
+func coverFor(t *tally, lacked int64) int64 {
+	uncounted := max(0, lacked-t.Downloaded)
+	return model.Add(model.Add(t.from.Down, t.Downloaded), model.Add(uncounted, uncounted/wasteOneIn))
+}
+
+// coverTokensRest comes when a download ends a token. Its last bytes may have been overtaken, and stay free.
+func (s *Shard) coverTokensRest(who *sender, k *account, t *tally) {
+	if !who.first {
+		k.terms.cover.extend(cover{through: coverFor(t, t.before.Left)})
+	} else if who.earlier.interrupted != noPeer {
+		var earlier account
+		p := who.swarm.edit(who.earlier.interrupted)
+		s.load(p, &earlier)
+		earlier.terms.cover.extend(cover{through: coverFor(&tally{from: earlier.paid()}, earlier.latest().Left)})
+		s.store(p, &earlier)
+	}
+}
+
+func (c *cover) extend(by cover) {
+	if c.through != 0 {
+		by = cover{max(c.through, by.through), lowerOf(c.percent, by.percent), c.restored || by.restored}
+	}
+	*c = by
+}
+
+// dropUnreadOffers forgets those whose replies the client has not read. They may have answered replays.
+func (k *keptTerms) dropUnreadOffers(t *tally) {
+	for t.Age == proof.Newest && t.ReadAfterMs != 0 && k.offerCount > 0 && k.offers[k.offerCount-1].span.ToMs > t.ReadAfterMs {
+		k.offerCount--
+	}
+}
+
+func (k *keptTerms) offer(o offer) {
+	if n := k.offerCount; n > 0 {
+		last := &k.offers[n-1]
+		if o.through.Up <= last.through.Up && o.through.Down <= last.through.Down {
+			return
+		}
+		if n == offersMax || last.multipliers == o.multipliers {
+			o.span, k.offerCount = last.span, n-1
+		}
+	}
+	k.offers[k.offerCount] = o
+	k.offerCount++
+}
+
+// bill prices the bytes between two positions, and forgets the offers that they use up.
+func (k *keptTerms) bill(from, to proof.Pair, today multipliers, movingIn bool) bill {
+	b := bill{fromMs: math.MaxInt64}
+	take := func(through proof.Pair, terms multipliers) (took bool) {
+		bytes := proof.Pair{Up: max(0, min(through.Up, to.Up)-from.Up), Down: max(0, min(through.Down, to.Down)-from.Down)}
+		covered := billed{proof.Pair{Down: min(bytes.Down, max(0, k.cover.through-from.Down))}, terms, false}
+		covered.down = lowerOf(terms.down, k.cover.percent)
+		covered.deferred = k.cover.restored && movingIn && covered.down != 0
+		if covered.Down > 0 && covered.Down == bytes.Down {
+			covered.Up = bytes.Up
+		}
+		b.add(covered)
+		b.add(billed{Pair: proof.Pair{Up: bytes.Up - covered.Up, Down: bytes.Down - covered.Down}, multipliers: terms})
+		from = sumOf(from, bytes)
+		return bytes != proof.Pair{}
+	}
+	kept := 0
+	for _, o := range k.offers[:k.offerCount] {
+		if take(o.through, o.multipliers) {
+			b.fromMs = min(b.fromMs, o.span.FromMs)
+		}
+		if o.through.Up > to.Up || o.through.Down > to.Down {
+			k.offers[kept], kept = o, kept+1
+		}
+	}
+	k.offerCount = kept
+	if take(to, today); b.itemCount == 0 {
+		b.items[0], b.itemCount = billed{multipliers: today}, 1
+	}
+	return b
+}

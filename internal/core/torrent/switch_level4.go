@@ -1,0 +1,82 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/arena"
+	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// At the switch to feature level 4 each record becomes a heritage, and the old counter never counts again.
+// The records in the cold log are converted when they are recalled.
+
+// raiseToLevel4 converts the state of level 3. The policy is already the new one.
+func (s *Shard) raiseToLevel4() {
+	for _, sw := range s.sweepQueue {
+		sw.release()
+	}
+	old := s.counters
+	s.counters, s.doubts, s.switchedAtMs = newCounters(&s.policy), nil, s.clock.NowMs
+	var handles []arena.Handle
+	for _, sw := range s.sweepQueue {
+		handles = handles[:0]
+		for i := range sw.peers {
+			p := &sw.peers[i]
+			if p.role == roleAlias { // it goes on as a record of its own
+				p.counted, p.passkeys = handles[p.position], sw.peers[p.position].passkeys
+				p.role, p.flags, p.position = roleGone, sw.peers[p.position].flags&flagSnatched, 0
+			}
+			handles = append(handles, p.counted)
+			k := inheritedAccount(old.arena.Get(p.counted), &p.id)
+			k.terms.keepLots(k.heritage.Paid, sw.held[peerKey{p.member, p.id}])
+			if p.flags&flagReassigned != 0 { // it holds the marks of other peer ids
+				k.heritage.Whole = false
+				sw.setForgotten(p.member, forgotten{untaggedAtMs: s.clock.NowMs, snatched: true})
+			}
+			p.counted, p.flags = 0, p.flags&^(flagReassigned|flagAliased)
+			s.store(p, &k)
+		}
+		sw.held, sw.contacts = nil, nil
+	}
+}
+
+// inheritedAccount converts the encoded count.Record of the peer named id.
+func inheritedAccount(bytes []byte, id *model.PeerID) account {
+	var r count.Record
+	r.Decode(bytes)
+	l := r.Legacy(id)
+	k := account{corrupt: l.Corrupt, repeating: r.Summary().Repeating(), download: download{lacks: l.Left > 0, fetched: l.Fetched}}
+	k.heritage = heritage{present: true, Heritage: proof.Heritage{
+		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Behind: proof.Pair{Up: l.BehindUp, Down: l.BehindDown}, Whole: l.Whole,
+		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
+		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
+	}}
+	if moved := l.PaidUp|l.PaidDown|l.Uploaded|l.Downloaded != 0; moved && l.Seq == 0 {
+		k.level3 = count.WithoutEndpoints(bytes)
+	}
+	if count.IsTransmission(id) {
+		k.heritage.keyTags = l.Keys
+	}
+	return k
+}
+
+// heardAtLevel3 reports whether a may be a replay of a request from before the switch.
+func (s *Shard) heardAtLevel3(k *account, a *model.Announce) bool {
+	if s.switchedAtMs < s.clock.Ago(s.policy.HorizonMs()) {
+		k.level3 = nil
+	}
+	if len(k.level3) == 0 || !a.Echo.Empty() {
+		return false
+	}
+	var r count.Record
+	r.Decode(k.level3)
+	return r.HasHeard(a)
+}
+
+// keepLots makes offers of the bytes that level 3 has held back.
+func (k *keptTerms) keepLots(through proof.Pair, held heldBytes) {
+	for _, l := range held.lots {
+		through = sumOf(through, proof.Pair{Up: l.up, Down: l.down})
+		k.offer(offer{through, multipliers{l.upPercent, l.downPercent}, held.span})
+	}
+}
