@@ -52,8 +52,8 @@ func (c *Client) Announce(node int, a Announce, due record.Time) record.Attempt 
 var trackerID = regexp.MustCompile(`10:tracker id(\d{1,3}):`)
 
 // AnnounceForID is Announce, and also returns the reply's tracker id, if it has one.
-func (c *Client) AnnounceForID(node int, a Announce) (id string, attempt record.Attempt) {
-	attempt = c.announceAndRead(node, a, record.Now(), func(body []byte) {
+func (c *Client) AnnounceForID(node int, a Announce, due record.Time) (id string, attempt record.Attempt) {
+	attempt = c.announceAndRead(node, a, due, func(body []byte) {
 		if match := trackerID.FindSubmatchIndex(body); match != nil {
 			length, _ := strconv.Atoi(string(body[match[2]:match[3]])) // it is digits
 			id = string(body[match[1]:min(match[1]+length, len(body))])

@@ -137,7 +137,7 @@ func (w *Workload) trade(t *trader, due record.Time) {
 	if rand.IntN(twinOdds) == 0 {
 		beside.Go(func() { w.client.Announce(w.anyNode(), a, due) })
 	}
-	if attempt := w.client.Announce(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To) {
+	if id, attempt := w.client.AnnounceForID(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To, id) {
 		w.claims.Add(t.claim)
 	}
 }
@@ -145,7 +145,7 @@ func (w *Workload) trade(t *trader, due record.Time) {
 func (w *Workload) finish(t *trader) {
 	for len(t.unacknowledged) > 0 {
 		attempt, ok := w.send(t.unacknowledged[0])
-		if !ok || t.acknowledge(attempt.To) {
+		if !ok || t.acknowledge(attempt.To, "") {
 			w.claims.Add(t.claim)
 			return
 		}

@@ -13,9 +13,9 @@ type style int
 const (
 	inOrder   style = iota // sends seq
 	shuffled               // sends seq, and each run after its first in any order
-	freshKeys              // sends no seq, and draws a key for each run
+	freshKeys              // sends no seq, echoes tracker ids, and draws a key for each run
 	endless                // sends no seq, and never restarts
-	// The long-lived styles send no seq, and keep one peer id through any number of runs.
+	// The long-lived styles send no seq, echo tracker ids, and keep one peer id through any number of runs.
 	manyRuns    // draws a key for each run, and ends half of them by a crash
 	severalKeys // does too, and sends each announce again under further keys
 )
@@ -55,7 +55,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 	a := &t.last
 	if t.runs == 0 || t.ended {
 		if t.runs == 0 || t.churns || t.runs%runsMax == 0 && t.style < manyRuns {
-			a.Peer, a.Seq = newPeer(), 0
+			a.Peer, a.Seq, a.TrackerID = newPeer(), 0, ""
 		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
@@ -107,7 +107,11 @@ func (t *trader) begin(newPeer func() int64) {
 }
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
-func (t *trader) acknowledge(at record.Time) bool {
+func (t *trader) acknowledge(at record.Time, trackerID string) bool {
+	// Without it, the start of a run within the grace cannot be told from a late start under a further key.
+	if trackerID != "" && (t.style == freshKeys || t.style >= manyRuns) {
+		t.last.TrackerID = trackerID
+	}
 	if len(t.acknowledged) < rememberedMax {
 		t.acknowledged = append(t.acknowledged, t.unacknowledged[0])
 	} else if slot := rand.IntN(rememberedMax); slot != 1 || !t.churns {
