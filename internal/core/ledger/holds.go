@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -74,52 +73,22 @@ func (l holdList) worth() (sum int64) {
 	return sum
 }
 
-// takeUpTo removes up to so many bytes, oldest first and from each hold at most its share, and appends them to taken.
-func (l *holdList) takeUpTo(taken holdList, bytes int64, share func(*hold) int64) holdList {
-	first := len(taken)
-	for i := 0; i < len(*l) && bytes > 0; i++ {
-		if h := &(*l)[i]; share(h) > 0 {
-			part := h.split(min(bytes, share(h)))
-			bytes, taken = bytes-part.bytes, append(taken, part)
-		}
-	}
-	if len(taken) > first {
-		*l = slices.DeleteFunc(*l, func(h hold) bool { return h.bytes == 0 })
-	}
-	return taken
-}
-
-// takeIf is takeUpTo for whole holds that fit.
-func (l *holdList) takeIf(taken holdList, bytes int64, fits func(*hold) bool) holdList {
-	return l.takeUpTo(taken, bytes, func(h *hold) int64 {
-		if fits(h) {
-			return h.bytes
-		}
-		return 0
-	})
-}
-
-func anyHold(*hold) bool { return true }
-
-// takeReleased removes up to so many of the bytes that a finding backs late.
-func (l *holdList) takeReleased(f *evidence.Finding, bytes int64) (taken holdList) {
-	bytes = min(bytes, f.Released)
-	for _, r := range f.Releases {
-		taken = l.takeIf(taken, min(r.Bytes, bytes-taken.bytes()), func(h *hold) bool { return h.hash == f.InfoHash && h.windowMs == f.WindowStartMs-r.AgeMs })
-	}
-	return l.takeIf(taken, bytes-taken.bytes(), func(h *hold) bool { return h.hash == f.InfoHash })
-}
-
 // holds is one member's bytes that are held, and that were forfeited without compensation.
 type holds struct {
 	held, lost holdList
 	// owed has, as its bytes, the worth that feature level 3 credited and has yet to award.
 	owed holdList
+	// These are the books of long lists, whose emptied holds no snapshot has.
+	heldBook, lostBook *book
 }
 
 func (h *holds) code(c *codec.Coder) {
-	codec.Slice(c, (*[]hold)(&h.held))
-	codec.Slice(c, (*[]hold)(&h.lost))
+	for _, list := range [...]*holdList{&h.held, &h.lost} {
+		if h.heldBook != nil || h.lostBook != nil {
+			list = new(slices.DeleteFunc(slices.Clone(*list), func(h hold) bool { return h.bytes == 0 }))
+		}
+		codec.Slice(c, (*[]hold)(list))
+	}
 	codec.Slice(c, (*[]hold)(&h.owed))
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -149,4 +150,27 @@ func (s *Shard) laterTransfers(account *Account, before *judge.Record, step *Ste
 	transfers := h.divide(before, &account.Record, step)
 	s.keepHolds(account.Member, h)
 	return transfers
+}
+
+// takeIf removes up to so many bytes of the holds that fit, oldest first, and appends them to taken.
+func (l *holdList) takeIf(taken holdList, bytes int64, fits func(*hold) bool) holdList {
+	for i := 0; i < len(*l) && bytes > 0; i++ {
+		if h := &(*l)[i]; fits(h) {
+			part := h.split(min(bytes, h.bytes))
+			bytes, taken = bytes-part.bytes, append(taken, part)
+		}
+	}
+	*l = slices.DeleteFunc(*l, func(h hold) bool { return h.bytes == 0 })
+	return taken
+}
+
+func anyHold(*hold) bool { return true }
+
+// takeReleased removes up to so many of the bytes that a finding backs late.
+func (l *holdList) takeReleased(f *evidence.Finding, bytes int64) (taken holdList) {
+	bytes = min(bytes, f.Released)
+	for _, r := range f.Releases {
+		taken = l.takeIf(taken, min(r.Bytes, bytes-taken.bytes()), func(h *hold) bool { return h.hash == f.InfoHash && h.windowMs == f.WindowStartMs-r.AgeMs })
+	}
+	return l.takeIf(taken, bytes-taken.bytes(), func(h *hold) bool { return h.hash == f.InfoHash })
 }

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -13,7 +14,7 @@ import (
 // bytes those are, and so what they are worth: each byte is paid once, at the multiplier of its own claim.
 //
 // Invariant: after a step that moves any, the lists have exactly the record's held and lost bytes, and their worth.
-// No hold is ever forgotten. A list has at most holdsMax of them, and one more for each torrent, site id and multiplier.
+// No hold is ever forgotten.
 
 // priceStep follows a step that the judge has just taken, and corrects its award. It
 // returns the transfers of what the step moved apart from its verdict.
@@ -29,69 +30,116 @@ func (s *Shard) priceStep(account *Account, before *judge.Record, step *Step) []
 
 // move is what one step does to a member's holds.
 type move struct {
-	*holds
-	f                            *evidence.Finding
-	credited, compensated, taken holdList // taken is what the step forfeits
+	held, lost                       *book
+	f                                *evidence.Finding
+	credited, compensated, forfeited holdList
 }
 
 func (h *holds) price(before, after *judge.Record, step *Step) []Transfer {
-	m := move{holds: h, f: &step.Finding}
 	credit, later := &step.Outcome.Credit, &step.Outcome.Later
 	own := step.hold(after.Judged - before.Judged)
 	own.split(credit.Credited)
 	compensated := before.Lost() + later.Forfeited + credit.Forfeited - after.Lost()
 	backed := after.Owed() - before.Owed()
-	if own.bytes == 0 && later.Empty() && compensated == 0 && backed <= 0 {
-		m.excuse(m.f.Excused)
+	movesBytes := own.bytes > 0 || !later.Empty() || compensated > 0
+	if !movesBytes && backed <= 0 && step.Finding.Excused == 0 {
 		return nil
 	}
-	h.complete(before)
-	m.credited = h.held.takeUpTo(nil, min(later.Credited, -backed), func(h *hold) int64 { return h.backed })
-	m.credited = append(m.credited, h.held.takeReleased(m.f, later.Credited-m.credited.bytes())...)
+	m := h.open(before, &step.Finding)
+	m.credited = m.held.take(nil, min(later.Credited, -backed), backedBytes)
+	m.release(later.Credited - m.credited.bytes())
 	m.classify(&own, backed, step)
 	lostAtOnce := own.split(credit.Forfeited)
-	h.held.merge(own)
-	m.credited = h.held.takeUpTo(m.credited, later.Credited-m.credited.bytes(), func(h *hold) int64 { return h.excused })
-	m.credited = h.held.takeIf(m.credited, later.Credited-m.credited.bytes(), anyHold)
-	m.taken = h.held.takeIf(nil, later.Forfeited, anyHold)
-	h.lost.merge(append(slices.Clip(m.taken), lostAtOnce)...)
-	m.compensated = h.lost.takeUpTo(nil, compensated, func(h *hold) int64 { return h.backed })
-	m.compensated = h.lost.takeIf(m.compensated, compensated-m.compensated.bytes(), anyHold)
+	m.held.add(own)
+	m.credited = m.held.take(m.credited, later.Credited-m.credited.bytes(), excusedBytes)
+	m.credited = m.held.take(m.credited, later.Credited-m.credited.bytes(), anyBytes)
+	m.forfeited = m.held.take(nil, later.Forfeited, anyBytes)
+	for _, part := range m.forfeited {
+		m.lost.add(part)
+	}
+	m.lost.add(lostAtOnce)
+	m.compensated = m.lost.take(nil, compensated, backedBytes)
+	m.compensated = m.lost.take(m.compensated, compensated-m.compensated.bytes(), anyBytes)
 	if len(m.credited)+len(m.compensated) > 0 {
 		m.compensated, h.owed = append(m.compensated, h.owed...), nil
 	}
-	price := ruling.Price{Paid: model.Add(m.credited.worth(), m.compensated.worth()), Held: h.held.worth(), Lost: h.lost.worth()}
-	if len(h.held) > 0 {
-		price.Held = model.Add(price.Held, h.owed.worth())
-	} else {
-		price.Lost = model.Add(price.Lost, h.owed.worth())
-	}
-	if price != after.PriceOf(later) {
+	if price := m.price(h.owed.worth()); price != after.PriceOf(later) {
 		step.Price = &price
 		after.Reprice(later, price)
 	}
+	h.held, h.heldBook = m.held.close()
+	h.lost, h.lostBook = m.lost.close()
 	return m.transfers(later.Awarded)
 }
 
-// complete makes the lists agree with the record. They lack what was withheld below feature
-// level 3, without the transfer feed, or past holdsMax. Those bytes count as the oldest.
-func (h *holds) complete(record *judge.Record) {
+// price counts what level 3 still owes with the bytes that a pardon would pay first.
+func (m *move) price(owed int64) ruling.Price {
+	price := ruling.Price{Paid: model.Add(m.credited.worth(), m.compensated.worth()), Held: m.held.worth(), Lost: m.lost.worth()}
+	if m.held.bytes() > 0 {
+		price.Held = model.Add(price.Held, owed)
+	} else {
+		price.Lost = model.Add(price.Lost, owed)
+	}
+	return price
+}
+
+// open makes the lists agree with the record. They lack what was withheld below feature level 3, or at
+// that level without the transfer feed or past holdsMax. Those bytes count as the oldest.
+func (h *holds) open(record *judge.Record, f *evidence.Finding) move {
+	m := move{held: h.heldBook, lost: h.lostBook, f: f}
+	if m.held == nil {
+		m.held = bookOf(h.held)
+	}
+	if m.lost == nil {
+		m.lost = bookOf(h.lost)
+	}
 	pool := record.PriceOf(new(judge.Entry))
-	rest := model.Add(pool.Held, pool.Lost) - model.Add(h.held.worth(), model.Add(h.lost.worth(), h.owed.worth()))
-	held, lost := record.JudgedHeld()-h.held.bytes(), record.Lost()-h.lost.bytes()
+	rest := model.Add(pool.Held, pool.Lost) - model.Add(m.held.worth(), model.Add(m.lost.worth(), h.owed.worth()))
+	held, lost := record.JudgedHeld()-m.held.bytes(), record.Lost()-m.lost.bytes()
 	if held > 0 {
 		worth := model.Scale(max(0, rest), held, held+max(0, lost))
-		h.held, rest = slices.Insert(h.held, 0, hold{bytes: held, weighted: worth}), rest-worth
+		m.held, rest = bookOf(slices.Insert(m.held.live(), 0, hold{bytes: held, weighted: worth})), rest-worth
 	}
 	if lost > 0 {
-		h.lost, rest = slices.Insert(h.lost, 0, hold{bytes: lost, weighted: max(0, rest)}), min(0, rest)
+		m.lost, rest = bookOf(slices.Insert(m.lost.live(), 0, hold{bytes: lost, weighted: max(0, rest)})), min(0, rest)
 	}
-	for _, list := range []holdList{h.held, h.lost} {
-		for i := 0; i < len(list) && rest != 0; i++ { // what rounding has left
-			change := max(rest, -list[i].weighted)
-			list[i].weighted, rest = model.Add(list[i].weighted, change), rest-change
+	m.lost.adjust(m.held.adjust(rest))
+	return m
+}
+
+// adjust changes the worth of the oldest holds by what level 3's rounding has left, and returns what it could not.
+func (b *book) adjust(worth int64) int64 {
+	for i := b.first[anyBytes]; i < len(b.list) && worth != 0; i++ {
+		if b.list[i].bytes > 0 {
+			change := max(worth, -b.list[i].weighted)
+			b.edit(i, func(h *hold) { h.weighted = model.Add(h.weighted, change) })
+			worth -= change
 		}
 	}
+	return worth
+}
+
+// release credits up to so many of the bytes that the finding backs late: those of the windows that it names, and then its torrent's others.
+func (m *move) release(bytes int64) {
+	if bytes = min(bytes, m.f.Released); bytes <= 0 {
+		return
+	}
+	positions := m.held.of(m.f.InfoHash)
+	take := func(most int64, fits func(*hold) bool) {
+		for _, i := range positions {
+			if h := &m.held.list[i]; min(most, bytes, h.bytes) > 0 && fits(h) {
+				part := m.held.split(i, min(most, bytes, h.bytes))
+				m.credited, most, bytes = append(m.credited, part), most-part.bytes, bytes-part.bytes
+			}
+		}
+	}
+	for _, r := range m.f.Releases {
+		take(r.Bytes, func(h *hold) bool { return h.windowMs == m.f.WindowStartMs-r.AgeMs })
+	}
+	// A hold that has absorbed others has lost their windows, but not their multiplier.
+	released := hold{bytes: m.f.Released, weighted: max(0, m.f.ReleasedWeighted)}
+	take(bytes, func(h *hold) bool { return h.percent() == released.percent() })
+	take(bytes, func(*hold) bool { return true })
 }
 
 // classify notes which bytes the step has found backed without paying them, and which it has excused.
@@ -99,16 +147,12 @@ func (h *holds) complete(record *judge.Record) {
 func (m *move) classify(own *hold, backed int64, step *Step) {
 	own.backed = max(0, min(backed, m.f.Backed, own.bytes))
 	backed -= own.backed
-	for _, fits := range []func(*hold) bool{func(h *hold) bool { return h.hash == m.f.InfoHash }, anyHold} {
-		for _, list := range []holdList{m.held, m.lost} {
-			for i := 0; i < len(list) && backed > 0; i++ {
-				if h := &list[i]; fits(h) {
-					more := min(backed, h.bytes-h.backed)
-					h.backed, backed = h.backed+more, backed-more
-					h.excused = min(h.excused, h.bytes-h.backed)
-				}
-			}
-		}
+	if backed > 0 {
+		backed = m.held.back(slices.Values(m.held.of(m.f.InfoHash)), backed)
+		backed = m.lost.back(slices.Values(m.lost.of(m.f.InfoHash)), backed)
+	}
+	if backed > 0 {
+		m.lost.back(m.lost.all(), m.held.back(m.held.all(), backed))
 	}
 	// A release of excused bytes has taken their excuse with it.
 	excused := m.f.Excused
@@ -125,13 +169,31 @@ func (m *move) classify(own *hold, backed int64, step *Step) {
 	}
 }
 
+// back marks up to so many bytes of some holds as backed, and returns how many are left.
+func (b *book) back(positions iter.Seq[int], bytes int64) int64 {
+	for i := range positions {
+		if bytes == 0 {
+			break
+		}
+		b.edit(i, func(h *hold) {
+			more := min(bytes, h.bytes-h.backed)
+			h.backed, bytes = h.backed+more, bytes-more
+			h.excused = min(h.excused, h.bytes-h.backed)
+		})
+	}
+	return bytes
+}
+
 // excuse changes by so much the excused bytes of the finding's torrent, newest first.
 func (m *move) excuse(change int64) {
-	for i := len(m.held) - 1; i >= 0 && change != 0; i-- {
-		if h := &m.held[i]; h.hash == m.f.InfoHash {
+	if change == 0 {
+		return
+	}
+	for _, i := range slices.Backward(m.held.of(m.f.InfoHash)) {
+		m.held.edit(i, func(h *hold) {
 			part := max(-h.excused, min(change, h.bytes-h.backed-h.excused))
 			h.excused, change = h.excused+part, change-part
-		}
+		})
 	}
 }
 
@@ -148,58 +210,10 @@ func (m *move) transfers(awarded int64) (transfers []Transfer) {
 	for _, part := range m.compensated {
 		add(&part, 0, 0, part.weighted)
 	}
-	for _, part := range m.taken {
+	for _, part := range m.forfeited {
 		add(&part, 0, -part.bytes, 0)
 	}
 	return transfers
-}
-
-// merge appends holds. In a long list each joins the latest one of its torrent, site id and multiplier. The
-// two keep the larger one's window, by which the feed finds the site id, and late backing its bytes.
-func (l *holdList) merge(holds ...hold) {
-	var latest map[holdKind]int // for many holds, which would each search the list
-	if len(holds) > holdsMax/8 && len(*l)+len(holds) > holdsMax {
-		latest = make(map[holdKind]int, len(*l))
-		for i := range *l {
-			latest[(*l)[i].kind()] = i
-		}
-	}
-	for _, h := range holds {
-		if h.bytes == 0 {
-			continue
-		}
-		at, found := latest[h.kind()]
-		for i := len(*l) - 1; latest == nil && !found && len(*l) >= holdsMax && i >= 0; i-- {
-			at, found = i, (*l)[i].hash == h.hash && (*l)[i].percent() == h.percent()
-		}
-		if found && len(*l) >= holdsMax && (*l)[at].absorb(&h) {
-			continue
-		}
-		if *l = append(*l, h); latest != nil {
-			latest[h.kind()] = len(*l) - 1
-		}
-	}
-}
-
-type holdKind struct {
-	hash    model.InfoHash
-	percent int64
-}
-
-func (h *hold) kind() holdKind { return holdKind{h.hash, h.percent()} }
-
-// absorb adds another hold of the same kind, unless the site id has changed since either's window.
-func (h *hold) absorb(other *hold) bool {
-	changedMs := max(h.siteIDChangedMs, other.siteIDChangedMs)
-	if changedMs != 0 && changedMs >= min(h.windowMs, other.windowMs) {
-		return false
-	}
-	if other.bytes > h.bytes {
-		h.windowMs = other.windowMs
-	}
-	h.bytes, h.weighted, h.siteIDChangedMs = h.bytes+other.bytes, model.Add(h.weighted, other.weighted), changedMs
-	h.backed, h.excused = h.backed+other.backed, h.excused+other.excused
-	return true
 }
 
 // previewAward returns what a step on a copy of an account has awarded, at the price of its holds.
@@ -207,7 +221,7 @@ func (s *Shard) previewAward(before *judge.Record, account *Account, later judge
 	step := Step{Outcome: judge.Outcome{Later: later}}
 	if s.policy().Follows(model.TotalsByTorrent) {
 		h := s.holds[account.Member]
-		h = holds{slices.Clone(h.held), slices.Clone(h.lost), h.owed}
+		h = holds{held: slices.Clone(h.held), lost: slices.Clone(h.lost), owed: h.owed}
 		h.price(before, &account.Record, &step)
 	}
 	return step.Outcome.Later.Awarded

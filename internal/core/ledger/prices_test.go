@@ -1,11 +1,16 @@
 package ledger
 
 import (
+	"encoding/binary"
+	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // wantReplay recomputes the shard's whole history.
@@ -49,14 +54,14 @@ func TestTheAllowancePaysOnlyExcusedHolds(t *testing.T) {
 	}
 }
 
-// book is the slow twin of the holds: what was claimed on each torrent, whose multiplier is its number modulo 4.
-type book struct {
+// claims is the slow twin of the holds: what was claimed on each torrent, whose multiplier is its number modulo 4.
+type claims struct {
 	*fixture
 	random            *rand.Rand
 	claimed, unbacked [256]int64
 }
 
-func (b *book) step(torrents int) {
+func (b *claims) step(torrents int) {
 	torrent, bytes := 1+b.random.IntN(torrents), 1+b.random.Int64N(100*mebibyte)
 	multiplier := int64(torrent % 4)
 	finding := b.finding(1, bytes, 0)
@@ -81,7 +86,7 @@ func (b *book) step(torrents int) {
 
 func TestEveryByteIsPaidOnceAtItsOwnMultiplier(t *testing.T) {
 	for seed := range uint64(8) {
-		b, torrents := book{fixture: startWithTransfers(t), random: rand.New(rand.NewPCG(seed, 3))}, []int{4, 250}[seed%2]
+		b, torrents := claims{fixture: startWithTransfers(t), random: rand.New(rand.NewPCG(seed, 3))}, []int{4, 250}[seed%2]
 		expires := seed >= 4
 		for n := range 300 {
 			if b.step(torrents); expires && n%100 == 50 {
@@ -115,8 +120,11 @@ func TestHoldsFromBeforeTheSwitchArePaidInFull(t *testing.T) {
 	for seed := range uint64(8) {
 		policy := model.DefaultPolicy(windowMs, windowMs)
 		policy.Level, policy.TransferFeed = model.Level3, seed < 6
-		b, torrents := book{fixture: startWith(t, policy), random: rand.New(rand.NewPCG(seed, 4))}, []int{4, 250}[seed%2]
+		b, torrents := claims{fixture: startWith(t, policy), random: rand.New(rand.NewPCG(seed, 4))}, []int{4, 250}[seed%2]
 		for n := range 400 {
+			if n == 200 && seed%4 >= 2 {
+				b.expireAll()
+			}
 			if b.step(torrents); n == 300 {
 				b.revise(func(p *model.Policy) { p.Level = model.Level4 })
 			}
@@ -131,6 +139,41 @@ func TestHoldsFromBeforeTheSwitchArePaidInFull(t *testing.T) {
 		}
 		b.wantReplay()
 	}
+}
+
+func TestAConvictionAndAPardonNameAThousandTorrents(t *testing.T) {
+	f := startWithTransfers(t)
+	var batch outbox.Batch
+	for n := range int64(1000) {
+		finding := f.finding(1, 1000+n, 0)
+		finding.InfoHash, finding.Weighted = model.InfoHash{0, 1 + byte(n%250), byte(n / 250)}, n%4*finding.Claimed
+		batch.Usage, batch.Findings = append(batch.Usage, outbox.Usage{Member: 1, InfoHash: finding.InfoHash, Uploaded: finding.Claimed}), append(batch.Findings, finding)
+	}
+	f.deliver(batch)
+	f.convict(1)
+	f.pardon()
+	listed := f.listPairs(1)
+	for _, finding := range batch.Findings {
+		if got := listed[Pair{1, finding.InfoHash}]; got.Awarded != finding.Weighted || got.Credited != 0 || got.JudgedHeld != 0 {
+			t.Fatalf("a claim worth %d has %+v", finding.Weighted, got)
+		}
+	}
+}
+
+func TestAbsurdClaimsKeepThePricesInRange(t *testing.T) {
+	f := startWithTransfers(t)
+	for torrent := range byte(3) {
+		finding := f.finding(1, math.MaxInt64/4, 0)
+		finding.InfoHash, finding.Weighted = model.InfoHash{1 + torrent}, math.MaxInt64
+		f.deliverFinding(finding)
+	}
+	f.expireAll()
+	f.pardon()
+	f.byTorrent()
+	if awarded := call(f, GetMember, 1).Awarded; awarded != math.MaxInt64 {
+		t.Errorf("it is awarded %d", awarded)
+	}
+	f.wantReplay()
 }
 
 // The backed bytes of a convicted member are forfeited with the rest, and only those are made up for by a revocation.
@@ -148,4 +191,26 @@ func TestARevocationMakesUpForTheBackedBytesByName(t *testing.T) {
 		t.Errorf("the preview showed %d, and the torrents have %+v", shown, sums)
 	}
 	f.wantReplay()
+}
+
+// BenchmarkAStepAmongManyHolds alternates a held claim and its release, for a member with bytes held on every torrent.
+func BenchmarkAStepAmongManyHolds(b *testing.B) {
+	for _, torrents := range []int{10, 100, 200_000} {
+		b.Run(strconv.Itoa(torrents), func(b *testing.B) {
+			s, n := New(group, layout, model.DefaultPolicy(windowMs, windowMs), new(fsm.MemoryArchive)), 0
+			step := func(claimed, released int64) {
+				f := evidence.Finding{Version: evidence.Version2, Member: 1, Claimed: claimed, Weighted: claimed, Released: released, ReleasedWeighted: released}
+				binary.BigEndian.PutUint64(f.InfoHash[:], uint64(1+n/2%torrents))
+				n++
+				batch := outbox.Batch{Source: source, Seq: uint64(n), Usage: []outbox.Usage{{Member: 1, Uploaded: claimed}}, Findings: []evidence.Finding{f}}
+				s.Apply(fsm.Stamp{AtMs: int64(n)}, Deliver.Encode(&batch), false)
+			}
+			for range 2 * torrents {
+				step(1000, 0)
+			}
+			for b.Loop() {
+				step(int64(1-n%2)*1000, int64(n%2)*1000)
+			}
+		})
+	}
 }
