@@ -70,6 +70,9 @@ func (r *Record) Upgrade(policy *model.Policy) {
 // Resume pays for the backed bytes that were withheld under a stop of credit which Upgrade has lifted.
 func (r *Record) Resume(policy *model.Policy) Entry { return r.second().Resume(policy) }
 
+// Attribute says whether the bets are known to be the owner's, as in conviction.PasskeyUse.
+func (r *Record) Attribute(owned bool, policy *model.Policy) { r.second().Attribute(owned, policy) }
+
 // Apply judges one finding, whose usage must have been passed to Claim before. custody
 // matters only if it has trials. The outcome and the new record depend only on the arguments.
 func (r *Record) Apply(f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) Outcome {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
@@ -131,6 +132,9 @@ var SetAddresses = fsm.Command(90, func(s *Shard, at fsm.Stamp, r *AddressWords)
 		for _, address := range r.Addresses {
 			s.passkeyUse.hear(address, r.Ticket, !r.Withdraw)
 		}
+		for _, address := range r.Addresses {
+			s.attribute(address.Member, at.AtMs)
+		}
 		return nil
 	})
 }).Since(model.Level4)
@@ -160,8 +164,33 @@ func (t *passkeyUseTable) hear(address MemberAddress, ticket fsm.Ticket, own boo
 	row.own.hear(addressWord{hash, ticket, own}, row.endpoint.Address)
 }
 
+// seeEndpoint takes a torrent shard's word of where a passkey was used.
+func (s *Shard) seeEndpoint(u *outbox.Usage, atMs int64) {
+	wasOwned := s.passkeyUse.row(u.Member).owned()
+	s.passkeyUse.seeEndpoint(u, atMs)
+	if s.passkeyUse.row(u.Member).owned() != wasOwned {
+		s.attribute(u.Member, atMs)
+	}
+}
+
+// attribute tells a member's record whether its evidence is the owner's, if that is at the bar. Any other record
+// hears with its next trial. A change is a step of the history, so that replay needs no address.
+func (s *Shard) attribute(member model.MemberID, atMs int64) {
+	row := s.accounts.find(member)
+	if row == nil || row.standing != judge.Suspect {
+		return
+	}
+	account, step := s.accounts.at(row), Step{Kind: StepNotOwned, AtMs: atMs}
+	if s.passkeyUse.row(member).owned() {
+		step.Kind = StepOwned
+	}
+	if account.Referral().StopsCredit() && s.take(&account, &step) {
+		s.save(atMs, &account)
+	}
+}
+
 // EraseAddresses forgets the hashes of members' addresses for good. A repeat changes nothing.
-var EraseAddresses = fsm.Command(91, func(s *Shard, _ fsm.Stamp, members *MemberIDs) (codec.Empty, error) {
+var EraseAddresses = fsm.Command(91, func(s *Shard, at fsm.Stamp, members *MemberIDs) (codec.Empty, error) {
 	for _, member := range *members {
 		if err := s.checkOwner(member); err != nil {
 			return codec.Empty{}, err
@@ -170,6 +199,7 @@ var EraseAddresses = fsm.Command(91, func(s *Shard, _ fsm.Stamp, members *Member
 	for _, member := range *members {
 		row := s.passkeyUse.row(member)
 		row.endpoint, row.own = outbox.Endpoint{}, ownAddresses{floor: afterErasure}
+		s.attribute(member, at.AtMs)
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level4)

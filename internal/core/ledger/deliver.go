@@ -99,7 +99,7 @@ func (s *Shard) checkOwner(member model.MemberID) error {
 
 func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	if u.Endpoint.Address != 0 {
-		s.passkeyUse.seeEndpoint(u, events.atMs)
+		s.seeEndpoint(u, events.atMs)
 		return
 	}
 	if u.Uploaded > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {

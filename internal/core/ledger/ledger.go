@@ -45,8 +45,7 @@ type state struct {
 	convictions uint64 // ever, undone ones too
 	sweep       sweep
 	rounds      uint64 // of housekeeping
-	// unpinned holds, for members with a guilty verdict, the history whose
-	// windows the torrent shards have not yet been told to keep.
+	// unpinned holds the history whose windows the torrent shards have not yet been told to keep. See pins.go.
 	unpinned  map[model.MemberID]span
 	decisions fsm.RecentIDs // of staff, below level 3
 	// decided and balanced fence staff's decisions and imported balances.

@@ -33,10 +33,15 @@ type passkeyUseRow struct {
 	// usableAtMs is when its last usable trial came.
 	usableAtMs int64
 	own        ownAddresses
+	// trialsPinned is the place in its history up to which no trial's window is left to be pinned.
+	trialsPinned Position
 }
 
 // sole reports whether the member's passkeys have only ever been used from one address and port.
 func (r *passkeyUseRow) sole() bool { return r.endpoint.Port != 0 && r.otherAtMs == 0 }
+
+// owned reports whether, beyond that, the site has confirmed that address.
+func (r *passkeyUseRow) owned() bool { return r.sole() && r.own.has(r.endpoint.Address) }
 
 func (r *passkeyUseRow) Code(c *codec.Coder) {
 	r.member.Code(c)
@@ -48,6 +53,7 @@ func (r *passkeyUseRow) Code(c *codec.Coder) {
 	codec.Int(c, &r.usableAtMs)
 	if c.AtLevel(4) {
 		r.own.Code(c)
+		r.trialsPinned.Code(c)
 	}
 }
 
@@ -138,7 +144,7 @@ func (t *passkeyUseTable) passkeyUse(member model.MemberID, atMs int64, policy *
 	}
 	row := &t.rows[i]
 	sole := row.endpoint.Port != 0 && (row.otherAtMs == 0 || !policy.Follows(model.DialledTrials) && atMs-row.otherAtMs > soleEndpointMs)
-	return conviction.PasskeyUse{Sole: sole, OtherAtMs: row.otherAtMs, Numbered: row.numbered}
+	return conviction.PasskeyUse{Sole: sole, Owned: row.owned(), OtherAtMs: row.otherAtMs, Numbered: row.numbered}
 }
 
 func (t *passkeyUseTable) noteTrials(member model.MemberID, trials []evidence.Trial, atMs int64) {

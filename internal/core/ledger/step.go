@@ -62,12 +62,17 @@ const (
 	StepExpiry
 	// StepBanOnJudgment bans a suspect that is not convicted.
 	StepBanOnJudgment
-	// StepNewRules reopens a conviction by version 1.
+	// StepNewRules reopens a case that the rules of an earlier feature level made.
 	StepNewRules
+	// StepOwned and StepNotOwned say whether evidence at the bar is now known to be the owner's.
+	StepOwned
+	StepNotOwned
 )
 
 func (k StepKind) String() string {
-	names := [...]string{"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules"}
+	names := [...]string{
+		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
+	}
 	if int(k) >= len(names) {
 		return cmp.Or(map[StepKind]string{StepSalvaged: "salvaged"}[k], "unknown")
 	}
@@ -178,6 +183,8 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 		record.Ban(s.Kind == StepBanOnJudgment)
 	case StepNewRules:
 		outcome.Later = record.Resume(policy)
+	case StepOwned, StepNotOwned:
+		record.Attribute(s.Kind == StepOwned, policy)
 	}
 	if s.Price != nil {
 		record.Reprice(&outcome.Later, *s.Price)
@@ -228,9 +235,13 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 		account.convicting = account.Last
 		s.convictions++
 	}
-	if convicted && (account.convicting == account.Last || step.Outcome.Verdict.Kind == judge.Guilty) {
+	switch {
+	case convicted && (account.convicting == account.Last || step.Outcome.Verdict.Kind == judge.Guilty):
 		s.wantPins(account)
-	} else if (len(step.Finding.Trials) > 0 || step.Kind == StepNewRules) && s.policy().Follows(model.DialledTrials) && account.Referral() != ruling.ReferralNone {
+	case len(step.Finding.Trials) == 0 && step.Kind != StepNewRules:
+	case s.policy().Follows(model.OwnersEvidence):
+		s.wantTrialPins(account, before, step)
+	case s.policy().Follows(model.DialledTrials) && account.Referral() != ruling.ReferralNone:
 		s.wantPins(account) // staff may take longer than the inputs are kept
 	}
 	return true

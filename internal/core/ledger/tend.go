@@ -59,17 +59,6 @@ func (p *span) Code(c *codec.Coder) {
 	p.through.Code(c)
 }
 
-// wantPins asks that every window of the member's history so far be kept, since
-// a conviction rests on evidence from all of them.
-func (s *Shard) wantPins(account *Account) {
-	pending, waiting := s.unpinned[account.Member]
-	if !waiting {
-		pending.after = account.pinned
-	}
-	pending.through, account.pinned = account.Last, account.Last
-	s.unpinned[account.Member] = pending
-}
-
 // pinMark says how far a member's windows have been pinned.
 type pinMark struct {
 	member   model.MemberID
@@ -112,9 +101,9 @@ var chores = fsm.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
 	budget := PageRowsMax
 	for _, member := range slices.Sorted(maps.Keys(s.unpinned)) {
 		pending := s.unpinned[member]
-		mark := pinMark{member, pending.after}
+		mark, wholeThrough := pinMark{member, pending.after}, s.accounts.get(member).pinned
 		err := s.scanHistory(&HistoryRequest{Member: member, After: pending.after}, func(step *StoredStep) bool {
-			if step.Kind == StepFinding {
+			if step.Kind == StepFinding && (step.Position <= wholeThrough || step.triesMember()) {
 				list.windows = append(list.windows, window.ID{InfoHash: step.Finding.InfoHash, StartMs: step.Finding.WindowStartMs})
 			}
 			mark.position = step.Position

@@ -33,6 +33,13 @@ func (r *Record) UpgradeBets(policy *model.Policy) {
 	}
 }
 
+// Attribute says whether the bets are known to be the owner's. A conviction that has been made stands either way.
+func (r *Record) Attribute(owned bool, policy *model.Policy) {
+	if r.Standing != ruling.Convicted {
+		r.guilt.Attribute(owned, policy)
+	}
+}
+
 // Resume pays what is owed, unless credit is still stopped. The member may never have another finding.
 func (r *Record) Resume(policy *model.Policy) (entry ruling.Entry) {
 	if policy.Follows(model.DialledTrials) && !r.creditStopped(policy) {

@@ -3,35 +3,21 @@ package conviction
 import (
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// enterApart gives a finished trial to the book of its kind, and to the other as a discarded one.
-// The kind is settled before the request is sent, so whoever steers it knows no more than one who has
-// a trial discarded. A missing trial may be of either kind, and is a lost bet in both.
-func (r *Record) enterApart(t *turn, policy *model.Policy) {
-	dialled, called := *t, *t
-	called.Passkey = 0 // a new passkey gives the member no new neighbours
-	switch {
-	case t.End != evidence.TrialFinished:
-	case t.Dialled:
-		called.End = evidence.TrialDiscarded
-	default:
-		dialled.End = evidence.TrialDiscarded
-	}
-	r.enter(&dialled, policy)
-	if _, usable := called.Multiple(); usable || r.called.eventful() {
-		r.called.enter(&called, policy)
-	}
+// Upgrade brings the record to the policy's rules. It never raises the status.
+func (r *Record) Upgrade(policy *model.Policy) {
+	r.dropCalledBets(policy)
+	r.dropExposedBets(policy)
 }
 
-// Upgrade brings the record to the rules of feature level 3, once the policy has them. It never raises the status.
+// dropCalledBets brings the record to the rules of feature level 3, once the policy has them.
 //
 // Until then a bet recorded only whether witnesses had dialled the passkey's sole endpoint. Any other win
 // may have been a neighbour's doing, and is removed. It still shows that a thief may have had that passkey.
-func (r *Record) Upgrade(policy *model.Policy) {
+func (r *Record) dropCalledBets(policy *model.Policy) {
 	if r.apart || !policy.Follows(model.DialledTrials) {
 		return
 	}
@@ -68,11 +54,11 @@ func (s *stake) amend(change func(*bet)) {
 	}
 }
 
-// CalledAtBar reports whether the trials in which the member's address called the witness have
+// CalledAtBar reports whether the trials whose length a neighbour could learn have
 // reached the bar. That is for staff to judge, and stops no credit.
 func (r *Record) CalledAtBar() bool { return r.called.status != Below }
 
-// OnlyCalled reports whether no trial that witnesses dialled has left a swarm in which the next is a bet.
+// OnlyCalled reports whether no trial that can convict has left a swarm in which the next is a bet.
 func (r *Record) OnlyCalled() bool { return len(r.armed) == 0 }
 
 // CalledSummary describes the bets on those trials.

@@ -37,14 +37,16 @@
 // # The passkey
 //
 // The bets say that someone who holds the passkey cheats. That convicts the member at once
-// only if the passkey was used from one endpoint alone, and witnesses dialled that endpoint
-// in every winning bet. Otherwise the bets under a new passkey must reach the bar again.
+// only if the passkey was used from one endpoint alone, which witnesses therefore dialled in every
+// bet, and the site says that this address is the owner's (owner.go). Otherwise the bets under a new
+// passkey must reach the bar again. Below feature level 4 the site is not asked.
 //
-// # Trials that the member's address called
+// # Trials whose length a neighbour can learn
 //
-// Where the witness's dial fails, whoever calls its port from the member's address gets the request. A
-// neighbour on a NAT or a VPN can do that, read t and download a multiple of it. So from feature level 3 such
-// trials have a book of their own (called.go), whose bar only refers the member to staff.
+// Whoever learns t can download a multiple of it from an honest member. Where the witness's dial fails, a
+// neighbour on a NAT or a VPN can call its port in the member's place. Where it dials by TCP, every user of a
+// shared machine can read the socket's byte counts. So such trials have a book of their own, whose bar only
+// refers the member to staff: the first kind from feature level 3, and the second from level 4.
 //
 // # Invariants
 //
@@ -72,7 +74,7 @@ const (
 	// Below is short of the bar.
 	Below Status = iota
 	// AtBar has reached the bar under a passkey that a thief may have used. Credit stops,
-	// and staff are asked for a new passkey.
+	// and staff are asked for a new passkey or the site's word.
 	AtBar
 	// Retesting is short of the bar under the passkey that replaced that one. Credit goes on.
 	Retesting
@@ -84,6 +86,8 @@ const (
 type PasskeyUse struct {
 	// Sole is set if all announces came from one address and port. Feature level 2 looks back 90 days.
 	Sole bool
+	// Owned is set if Sole is, and the site has confirmed that this address is the member's own.
+	Owned bool
 	// OtherAtMs is when an endpoint other than the latest was last seen, or zero.
 	OtherAtMs int64
 	// Numbered is how many of the member's trials have been numbered.
@@ -92,7 +96,7 @@ type PasskeyUse struct {
 
 // Code implements codec.Value.
 func (cu *PasskeyUse) Code(c *codec.Coder) {
-	codec.Bool(c, &cu.Sole)
+	codec.Flags(c, &cu.Sole, &cu.Owned)
 	codec.Int(c, &cu.OtherAtMs)
 	codec.Uint(c, &cu.Numbered)
 }
@@ -100,11 +104,11 @@ func (cu *PasskeyUse) Code(c *codec.Coder) {
 // Record is one member's evidence. The zero Record is a new member's.
 type Record struct {
 	queue
-	// book has the bets that can convict, and called those on trials that the member's address called.
+	// book has the bets that can convict, and called those on trials whose length a neighbour could learn.
 	book
 	called book
-	// apart is set once the record keeps the two apart.
-	apart bool
+	// apart is set once the record keeps the two apart, and concealed once book has only trials that were Concealed.
+	apart, concealed bool
 	// passed counts the trials that finished with no excess.
 	passed int64
 	// resetAtMs is when the member was last pardoned. Trials that opened earlier are ignored.
@@ -117,7 +121,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, &r.passed)
 	codec.Int(c, &r.resetAtMs)
 	eventful, called := len(r.waiting) > 0 || r.eventful(), r.called.eventful()
-	codec.Flags(c, &eventful, &r.apart, &called)
+	codec.Flags(c, &eventful, &r.apart, &called, &r.concealed)
 	if eventful {
 		codec.Slice(c, &r.waiting)
 		r.codeBook(c)
@@ -147,9 +151,12 @@ func (r *Record) Observe(hash model.InfoHash, trials []evidence.Trial, passkeyUs
 			return
 		}
 		t := turn{queued: next, lost: lost, numbered: passkeyUse.Numbered, pardoned: next.FromMs < r.resetAtMs}
-		if r.apart {
-			r.enterApart(&t, policy)
-		} else {
+		switch {
+		case r.concealed:
+			r.enterOwners(&t, passkeyUse.Owned, policy)
+		case r.apart:
+			r.enterBoth(&t, t.Dialled, policy)
+		default:
 			r.enter(&t, policy)
 		}
 		if t.Passed() && !t.pardoned {
