@@ -103,6 +103,7 @@ func (m *audited) run(load context.Context) {
 	for _, swarm := range m.swarms {
 		seeders.Go(func() { swarm.seed(seeding) })
 	}
+	seeders.Go(func() { m.confirmAddress(seeding) })
 	switch m.Role {
 	case record.Inflates:
 		m.awaitStanding(func(s standing) bool { return s.Standing == "convicted" })
@@ -115,6 +116,14 @@ func (m *audited) run(load context.Context) {
 		m.awaitStanding(func(s standing) bool { return s.Standing == "convicted" || s.Referral == "needs_new_passkey" })
 	}
 	<-load.Done()
+}
+
+// confirmAddress gives the site's word on the member's address, once the cluster takes it. A robbed member's thief is there too.
+func (m *audited) confirmAddress(seeding context.Context) {
+	const ownersEvidenceLevel = 4
+	if m.awaitLevel(seeding, ownersEvidenceLevel) {
+		m.call(client.Call{Token: m.Token, Method: http.MethodPut, Path: fmt.Sprint("/v1/members/", m.Member, "/addresses/", addressTowards(m.Nodes[0]))})
+	}
 }
 
 func (m *audited) awaitStanding(decided func(standing) bool) {

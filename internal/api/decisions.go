@@ -102,8 +102,8 @@ func (s *Service) copyStanding(act directory.Act, account *ledger.Account) error
 // referralNotices is what the audit log tells staff of each referral that needs them.
 var referralNotices = map[judge.Referral]string{
 	ruling.ReferralEarlierConviction: "Convicted under the earlier rules, and now a suspect. Pardon, dismiss, or ban on your own judgment.",
-	ruling.ReferralNewPasskey:        "Closed audits reached the bar, which stops credit unless the tracker only observes. The passkey may be stolen: give the member a new one.",
-	ruling.ReferralNotDialled:        "Closed audits that witnesses did not dial reached the bar. A neighbour at its address can cause that. Dismiss, or ban on your own judgment.",
+	ruling.ReferralNewPasskey:        "Closed audits reached the bar, which stops credit unless the tracker only observes. The passkey may be stolen: give the member a new one, or confirm its address.",
+	ruling.ReferralNotDialled:        "Closed audits that witnesses did not dial by uTP reached the bar. A neighbour at its address can cause that. Dismiss, or ban on your own judgment.",
 }
 
 // refreshStanding corrects a copy that a listing showed to differ. It reads the account

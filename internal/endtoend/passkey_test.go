@@ -21,7 +21,7 @@ import (
 )
 
 // Each owner makes one request, and then every node is killed. A thief announces afterwards from
-// 127.0.0.1. Its trials are played into a backup's member shard, since they would take hours.
+// 127.0.0.1, which the site has confirmed. Its trials are played into a backup's member shard, since they would take hours.
 func TestAThiefCannotConvictAnOwnerWhoseRequestsReachNoSwarm(t *testing.T) {
 	t.Parallel()
 	settings := quick
@@ -41,6 +41,12 @@ func TestAThiefCannotConvictAnOwnerWhoseRequestsReachNoSwarm(t *testing.T) {
 		{"127.0.0.1", unregistered(5), "unregistered", true},
 	}
 	s.register(len(owners), id20(1))
+	for i := range owners {
+		eventually(t, func() error {
+			_, err := api.ConfirmAddress.Call(t.Context(), s.api, &api.AddressRef{MemberRef: api.MemberRef{ID: model.MemberID(i + 1)}, IP: "127.0.0.1"})
+			return err
+		})
+	}
 	for i, owner := range owners {
 		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(owner.from)}}
 		client := &http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
@@ -95,7 +101,7 @@ func tripleInTrials(t *testing.T, shard *ledger.Shard, member model.MemberID, no
 			Findings: []evidence.Finding{{Version: evidence.Version2, Member: member, WindowStartMs: nowMs, Claimed: 3072, Trials: []evidence.Trial{{
 				Kind: model.AuditTrial, Member: member, Host: model.HostID(1 + number%12), TakeBytes: 1024, Claimed: 3072,
 				Period:      model.Period{FromMs: nowMs, ToMs: nowMs + windowMs},
-				TrialResult: evidence.TrialResult{Number: number, Passkey: 1, Dialled: true},
+				TrialResult: evidence.TrialResult{Number: number, Passkey: 1, Dialled: true, Concealed: true},
 			}}}},
 		}), true))
 		must(t, err)

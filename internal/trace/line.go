@@ -4,6 +4,7 @@ package trace
 
 import (
 	"fmt"
+	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -28,6 +29,8 @@ const (
 	// TypeNeighbours, before the first announce, says that Lanternhold wrote the peer lists,
 	// so that the members of a storm knew only their neighbours.
 	TypeNeighbours Type = "neighbours"
+	// TypeAddress is the site's word that an address is a member's own.
+	TypeAddress Type = "address"
 	// TypeBalance is a member's opening balance, for moving in.
 	TypeBalance Type = "balance"
 	// TypePeer is a live peer with its counters, for moving in. It fills Announce.
@@ -55,6 +58,13 @@ type Line struct {
 	Assignment *model.Assignment
 	Outage     model.Period
 	Balance    Balance
+	Address    Address
+}
+
+// Address is one of a member's own addresses.
+type Address struct {
+	Member model.MemberID
+	IP     netip.Addr
 }
 
 // Member declares an account.

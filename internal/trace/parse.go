@@ -61,6 +61,8 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeOutage:
 		line.Type = TypeOutage
 		line.Outage = model.Period{FromMs: p.integer("from", 0, line.AtMs), ToMs: p.time("at")}
+	case TypeAddress:
+		line.Type, line.Address = TypeAddress, Address{Member: p.member("member"), IP: p.ip()}
 	case TypeBalance:
 		line.Type = TypeBalance
 		line.Balance = Balance{Member: p.member("member"), Uploaded: p.amount("uploaded"), Downloaded: p.amount("downloaded")}

@@ -140,7 +140,7 @@ func TestOverlongLineAndFailedRead(t *testing.T) {
 }
 
 func FuzzParse(f *testing.F) {
-	for _, seed := range []string{announce, report, assignment, `{"type":"outage","at":9,"from":3}`} {
+	for _, seed := range []string{announce, report, assignment, `{"type":"outage","at":9,"from":3}`, `{"type":"address","member":4,"ip":"::1"}`} {
 		f.Add([]byte(seed))
 	}
 	f.Fuzz(func(t *testing.T, text []byte) {

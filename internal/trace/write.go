@@ -46,6 +46,9 @@ func Append(dst []byte, line *Line) []byte {
 	case TypeNeighbours:
 	case TypeOutage:
 		o.integer("from", line.Outage.FromMs)
+	case TypeAddress:
+		o.integer("member", int64(line.Address.Member))
+		o.text("ip", line.Address.IP)
 	case TypeBalance:
 		o.integer("member", int64(line.Balance.Member))
 		o.integer("uploaded", line.Balance.Uploaded)

@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // Deliver gives a member's shard a usage and findings, as if from a torrent shard that the layout lacks.
@@ -44,11 +46,14 @@ func (s *Site) ClaimUnbacked(t testing.TB, member model.MemberID, torrents int) 
 	s.Deliver(t, outbox.Usage{Member: member}, findings...)
 }
 
+// Home is the endpoint of the members that inflate.
+var Home = netip.MustParseAddrPort("198.51.100.7:6881")
+
 // Inflate has a member claim three times each of 30 closed audits, which the machines 1 to 4 dialled. That
-// reaches the bar. It convicts if the member's passkey has had one endpoint, and otherwise asks for a new one.
+// reaches the bar. It convicts if the member's passkey has had one endpoint, which the site then confirms, and otherwise asks for a new one.
 func (s *Site) Inflate(t testing.TB, member model.MemberID, oneEndpoint bool) {
 	t.Helper()
-	s.inflate(t, member, oneEndpoint, evidence.TrialResult{Passkey: 1, Dialled: true})
+	s.inflate(t, member, oneEndpoint, evidence.TrialResult{Passkey: 1, Dialled: true, Concealed: true})
 }
 
 // InflateUndialled is Inflate for a member that called the witnesses, under one passkey.
@@ -60,7 +65,13 @@ func (s *Site) InflateUndialled(t testing.TB, member model.MemberID, passkey mod
 func (s *Site) inflate(t testing.TB, member model.MemberID, oneEndpoint bool, result evidence.TrialResult) {
 	t.Helper()
 	const audits, machines, request = 30, 4, 1024
-	usage := outbox.Usage{Member: member, Endpoint: outbox.Endpoint{Address: 1, Port: 1}, Moved: !oneEndpoint}
+	usage := outbox.Usage{Member: member, Endpoint: outbox.EndpointOf(Home), Moved: !oneEndpoint}
+	if oneEndpoint && new(s.Engine.Directory().Policy()).Follows(model.OwnersEvidence) {
+		line := trace.Line{Type: trace.TypeAddress, Address: trace.Address{Member: member, IP: Home.Addr()}}
+		if err := s.Engine.Feed(&line); err != nil {
+			t.Fatal(err)
+		}
+	}
 	for i := range uint64(audits) {
 		ask := ledger.NumberRequest{ID: uint64(member)<<32 + uint64(result.Passkey)<<16 + i, Members: ledger.MemberIDs{member}}
 		numbers, err := ledger.NumberTrials.Call(s.Engine.Caller(), backtest.Layout.MemberGroup(member), &ask)

@@ -32,6 +32,7 @@ type fixture struct {
 	policy model.Policy
 	seq    uint64
 	trials map[model.MemberID]uint64
+	byTCP  bool // witnesses dial
 }
 
 func start(t *testing.T) *fixture { return startWith(t, model.DefaultPolicy(windowMs, windowMs)) }
@@ -107,6 +108,9 @@ func (f *fixture) convict(member model.MemberID) {
 	if f.policy.Has(model.Level2) {
 		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: member, Endpoint: outbox.Endpoint{Address: 1, Port: 1}}}})
 	}
+	if f.policy.Follows(model.OwnersEvidence) {
+		f.say(member, 1, true)
+	}
 	for trial := range 200 {
 		if account := call(f, GetMember, member); account.Standing == judge.Convicted || f.policy.ConvictionsPaused && account.Referral().StopsCredit() {
 			return
@@ -117,7 +121,7 @@ func (f *fixture) convict(member model.MemberID) {
 			finding.InfoHash, finding.Trials = model.InfoHash{1}, []evidence.Trial{{
 				Kind: model.AuditTrial, Member: member, Host: model.HostID(1 + trial%3), TakeBytes: 1024, Claimed: 3072,
 				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs},
-				TrialResult: evidence.TrialResult{Number: f.trials[member], Passkey: 1, Dialled: true},
+				TrialResult: evidence.TrialResult{Number: f.trials[member], Passkey: 1, Dialled: true, Concealed: true},
 			}}
 		} else {
 			finding.Samples = failedSample(trial)

@@ -35,7 +35,7 @@ func (f *fixture) tripleTrialsOf(passkey model.PasskeyTag, dialled bool) *Accoun
 			Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1, WindowStartMs: f.NowMs, Claimed: 3072, Trials: []evidence.Trial{{
 				Kind: model.AuditTrial, Member: 1, Host: model.HostID(1 + number%12), TakeBytes: 1024, Claimed: 3072,
 				Period:      model.Period{FromMs: f.NowMs, ToMs: f.NowMs + windowMs},
-				TrialResult: evidence.TrialResult{Number: number, Passkey: passkey, Dialled: dialled},
+				TrialResult: evidence.TrialResult{Number: number, Passkey: passkey, Dialled: dialled, Concealed: f.policy.Follows(model.OwnersEvidence) && !f.byTCP},
 			}}}},
 		})
 	}
@@ -81,6 +81,7 @@ func TestAScrapeIsAnotherEndpointOnlyAtAnotherAddress(t *testing.T) {
 		{[]outbox.Endpoint{otherPort, here, thiefEndpoint}, conviction.AtBar},
 	} {
 		f := start(t)
+		f.say(1, thiefEndpoint.Address, true)
 		for _, endpoint := range c.seen {
 			f.announceFrom(endpoint)
 		}

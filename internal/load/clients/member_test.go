@@ -21,6 +21,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
@@ -54,6 +55,10 @@ func (s *site) enrol(p program) *member {
 	}
 	s.members = append(s.members, m)
 	must(s.t, swarm.Register(s.t.Context(), s.api, &swarm.Plan{Members: []*swarm.Member{{ID: m.id}}}, s.venue))
+	_, err := s.api.ConfirmAddresses(s.t.Context(), []client.MemberAddress{{Member: m.id, IP: m.addr.Addr()}})
+	if client.StatusOf(err) != http.StatusConflict { // as it is below level 4
+		must(s.t, err)
+	}
 	for _, name := range []string{"watch", "data", "state"} {
 		must(s.t, os.Mkdir(m.path(name), 0o700))
 	}

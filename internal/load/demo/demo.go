@@ -143,7 +143,8 @@ func (d *demo) show(ctx context.Context) error {
 	}
 	d.say("\n%d members now move real bytes over %d torrents, watched by %d witness machines.", len(plan.Members), len(plan.Torrents), witnessHosts)
 	d.say("%d of them are a ring: they are 40%% of every fresh swarm, and claim 11 times what they upload.", community.Cast[ringRole])
-	d.say("Those that witnesses cannot dial are referred to staff and not convicted, since a neighbour could have answered for them.")
+	d.say("Those that witnesses cannot dial by uTP are referred to staff and not convicted, since a neighbour could have framed them.")
+	d.say("The site has confirmed each member's address, as a bridge does, so the others are convicted without a new passkey.")
 	d.say("One more is a faker that serves nothing. No test can prove that, so it should end suspect and unpaid.")
 	d.say("The tracker is not told who they are.\n")
 

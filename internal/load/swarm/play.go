@@ -146,19 +146,28 @@ func Play(ctx context.Context, plan *Plan, venue Venue) (*Record, error) {
 	return s.record, nil
 }
 
-// seat gives each of this machine's members its port.
-func (s *stage) seat() (members []*member, err error) {
-	addr := s.Listen.Addr().Unmap()
+// addresses returns the address of each of this machine's members, by its place among them.
+func (v *Venue) addresses() (addressOf func(i int) netip.Addr, err error) {
+	addr := v.Listen.Addr().Unmap()
 	if addr.IsUnspecified() {
-		if addr, err = witness.AddrTowards(s.AnnounceURLs[0]); err != nil {
+		if addr, err = witness.AddrTowards(v.AnnounceURLs[0]); err != nil {
 			return nil, fmt.Errorf("listen: name this machine's address: %w", err)
 		}
 	}
+	if addr.Is4() && addr.IsLoopback() {
+		return func(i int) netip.Addr { return Loopback(i*v.Machines + v.Index) }, nil
+	}
+	return func(int) netip.Addr { return addr }, nil
+}
+
+// seat gives each of this machine's members its port.
+func (s *stage) seat() (members []*member, err error) {
+	addressOf, err := s.addresses()
+	if err != nil {
+		return nil, err
+	}
 	for i, planned := range share(&s.Venue, s.plan.Members) {
-		host, port := addr, int(s.Listen.Port())
-		if addr.Is4() && addr.IsLoopback() {
-			host = Loopback(i*s.Machines + s.Index)
-		}
+		host, port := addressOf(i), int(s.Listen.Port())
 		if port != 0 {
 			port += i
 			if port > math.MaxUint16 {

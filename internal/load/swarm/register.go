@@ -3,6 +3,7 @@ package swarm
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -17,7 +18,7 @@ const (
 )
 
 // Register makes this machine's share of the members and torrents known to the
-// cluster. It can be repeated.
+// cluster, with the site's word on their addresses. It can be repeated.
 func Register(ctx context.Context, api *client.Client, plan *Plan, venue Venue) error {
 	if err := venue.check(); err != nil {
 		return err
@@ -41,6 +42,9 @@ func Register(ctx context.Context, api *client.Client, plan *Plan, venue Venue) 
 			return fmt.Errorf("importing members: %w", err)
 		}
 	}
+	if err := venue.confirmAddresses(ctx, api, plan); err != nil {
+		return fmt.Errorf("confirming addresses: %w", err)
+	}
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(callsAtOnce)
 	for _, content := range torrents {
@@ -50,4 +54,20 @@ func Register(ctx context.Context, api *client.Client, plan *Plan, venue Venue) 
 		return fmt.Errorf("registering torrents: %w", err)
 	}
 	return nil
+}
+
+func (v *Venue) confirmAddresses(ctx context.Context, api *client.Client, plan *Plan) error {
+	addressOf, err := v.addresses()
+	if err != nil {
+		return err
+	}
+	var addresses []client.MemberAddress
+	for i, m := range share(v, plan.Members) {
+		addresses = append(addresses, client.MemberAddress{Member: m.ID, IP: addressOf(i)})
+	}
+	_, err = api.ConfirmAddresses(ctx, addresses)
+	if status := client.StatusOf(err); status == http.StatusConflict || status == http.StatusNotFound {
+		return nil // below feature level 4 a conviction needs no such word
+	}
+	return err
 }

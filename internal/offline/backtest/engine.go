@@ -43,6 +43,7 @@ type Engine struct {
 	declared       directory.Rows    // not yet imported
 	hybrids        directory.Hybrids // among those
 	policyRevision uint64
+	addressTicket  fsm.Ticket // of the last address line
 	witnesses      witnesses
 	command        []byte
 

@@ -28,6 +28,8 @@ func (e *Engine) Feed(line *trace.Line) error {
 		return e.trialReport(line)
 	case trace.TypeAssignment:
 		return e.assign(line)
+	case trace.TypeAddress:
+		return e.confirmAddress(line)
 	case trace.TypeNeighbours:
 		if e.tickedMs != 0 {
 			return line.Errorf("type", "a neighbours line must come before the first line with a time")

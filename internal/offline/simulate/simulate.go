@@ -141,6 +141,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 	for _, cast := range config.Scenario.casts {
 		cast(w)
 	}
+	w.confirmAddresses()
 	// The tail lets every client report its last bytes, late or after a refusal.
 	lastMs := w.endMs + 2*w.IntervalMs
 	for stepEndMs := startMs + w.stepMs; stepEndMs <= lastMs && w.err == nil; stepEndMs += w.stepMs {

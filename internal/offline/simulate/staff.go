@@ -7,10 +7,22 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // newPasskeyMs is how long staff and the member take to replace a passkey.
 const newPasskeyMs = 2 * hour
+
+// confirmAddresses is the site's word on the address that each member has at first. That of a thief has none.
+// Only audits convict, so a trace without them needs no such lines.
+func (w *world) confirmAddresses() {
+	if _, audited := w.tracker.(*auditor); !audited {
+		return
+	}
+	for _, m := range w.members {
+		w.record(&trace.Line{Type: trace.TypeAddress, Address: trace.Address{Member: m.truth.Member, IP: m.addr.Addr()}})
+	}
+}
 
 // attendToCases is staff at work: a member whose bets reach the bar gets a new passkey.
 // A cheat goes on under that, and a thief is locked out.

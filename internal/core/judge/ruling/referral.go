@@ -16,7 +16,7 @@ const (
 	ReferralNewPasskey
 	// ReferralConvictionPending is proof that waits for a verdict that may convict.
 	ReferralConvictionPending
-	// ReferralNotDialled is evidence at the bar from trials that a neighbour at the member's address may have taken.
+	// ReferralNotDialled is evidence at the bar from trials that witnesses did not dial by uTP, whose lengths a neighbour may have learned.
 	ReferralNotDialled
 )
 
@@ -40,7 +40,7 @@ func MorePressing(a, b Referral) Referral {
 	return b
 }
 
-// StopsCredit reports whether the closed audits that witnesses dialled have reached the bar.
+// StopsCredit reports whether the closed audits that can convict have reached the bar.
 func (r Referral) StopsCredit() bool {
 	return r == ReferralNewPasskey || r == ReferralConvictionPending
 }

@@ -38,15 +38,15 @@ type Evidence struct {
 	Wins   int   `json:"wins"`
 	Losses int   `json:"losses"`
 	Passed int64 `json:"passed"`
-	// Called is nil until there is a bet on a closed audit that witnesses did not dial.
+	// Called is nil until there is a bet on a closed audit that witnesses did not dial by uTP.
 	Called *CalledBets `json:"not_dialled,omitempty"`
 	// Isolations is nil until a drawn isolation has shown an excess.
 	Isolations *Isolations `json:"drawn_enclosures,omitempty"`
 }
 
-// CalledBets sums up the closed audits in which the member's address called the witness.
+// CalledBets sums up the closed audits whose lengths a neighbour could learn: the member's address called the witness, or the dial was by TCP.
 type CalledBets struct {
-	LogE   float64 `json:"log_e" help:"At the threshold it refers the member to staff. It never convicts, since a neighbour at that address can be the caller."`
+	LogE   float64 `json:"log_e" help:"At the threshold it refers the member to staff. It never convicts, since a neighbour at that address can learn the secret amounts."`
 	Hosts  int     `json:"machines"`
 	Wins   int     `json:"wins"`
 	Losses int     `json:"losses"`

@@ -39,7 +39,7 @@ type member struct {
 }
 
 func newMember(t reporter) *member {
-	m := &member{t: t, policy: model.DefaultPolicy(windowMs, windowMs), nowMs: 1_000_000 * windowMs, passkeyUse: conviction.PasskeyUse{Sole: true}, passkey: 1}
+	m := &member{t: t, policy: model.DefaultPolicy(windowMs, windowMs), nowMs: 1_000_000 * windowMs, passkeyUse: conviction.PasskeyUse{Sole: true, Owned: true}, passkey: 1}
 	m.policy.Members, m.usedPPM = 400_000, map[model.MemberID]int64{}
 	m.Upgrade(&m.policy)
 	return m
@@ -131,7 +131,7 @@ func (m *member) audited(multiple int64) evidence.Finding {
 	return evidence.Finding{Claimed: multiple * take, Backed: take, Trials: []evidence.Trial{{
 		Kind: model.AuditTrial, Member: 1, Host: model.HostID(1 + m.trials%12), TakeBytes: take, Claimed: multiple * take,
 		Period:      model.Period{FromMs: m.nowMs, ToMs: m.nowMs + windowMs},
-		TrialResult: evidence.TrialResult{Number: m.trials, Passkey: m.passkey, Dialled: true},
+		TrialResult: evidence.TrialResult{Number: m.trials, Passkey: m.passkey, Dialled: true, Concealed: true},
 	}}}
 }
 

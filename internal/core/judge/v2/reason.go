@@ -117,13 +117,13 @@ func (r *Record) referralReason(policy *model.Policy) string {
 	case ruling.ReferralConvictionPending:
 		return fmt.Sprintf("%s, and the next verdict that may convict will do so, because %s.", stopped, proof(r.guilt.LogEValue()))
 	case ruling.ReferralNewPasskey:
-		return fmt.Sprintf("%s, because %s. Someone else may be using its passkey, so the account needs a new one, "+
-			"and is convicted only if the same happens under that.", stopped, steadyMultiple)
+		return fmt.Sprintf("%s, because %s. Someone else may be using its passkey, so the account needs a new one. "+
+			"It is convicted only if the same happens under that, or the passkey is shown to have been used by its owner alone.", stopped, steadyMultiple)
 	case ruling.ReferralRetesting:
 		return "Checks found inflated claims under this account's old passkey, which someone else may have used. Credit goes on under the new one, which is being checked."
 	case ruling.ReferralNotDialled:
-		return fmt.Sprintf("Staff are asked to judge this account, because %s. That is not proof, since those checks may have reached someone else "+
-			"at its address. Its backed bytes are still paid.", steadyMultiple)
+		return fmt.Sprintf("Staff are asked to judge this account, because %s. That is not proof, since someone else at its address "+
+			"may have learned the amounts. Its backed bytes are still paid.", steadyMultiple)
 	case ruling.ReferralEarlierConviction:
 		return "This account was convicted under earlier rules, which could convict honest members. It is a suspect until staff decide."
 	case ruling.ReferralBanned, ruling.ReferralNone:

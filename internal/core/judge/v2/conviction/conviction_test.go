@@ -27,12 +27,13 @@ type member struct {
 	passkey    model.PasskeyTag
 	passkeyUse conviction.PasskeyUse
 	dialled    bool
+	byTCP      bool
 }
 
 func newMember(seed uint64) *member {
 	m := &member{
 		policy: model.DefaultPolicy(intervalMs, intervalMs), random: rand.New(rand.NewPCG(seed, 1)), nowMs: model.DayMs,
-		hosts: 12, passkey: 1, passkeyUse: conviction.PasskeyUse{Sole: true}, dialled: true,
+		hosts: 12, passkey: 1, passkeyUse: conviction.PasskeyUse{Sole: true, Owned: true}, dialled: true,
 	}
 	m.policy.Members = 400_000
 	return m
@@ -50,7 +51,7 @@ func (m *member) next(c client) evidence.Trial {
 	t := evidence.Trial{
 		Kind: model.AuditTrial, Host: model.HostID(1 + m.number%m.hosts), TakeBytes: model.TrialBytesMin << m.random.IntN(model.TrialSizes),
 		Period:      model.Period{FromMs: m.nowMs - intervalMs, ToMs: m.nowMs},
-		TrialResult: evidence.TrialResult{Number: m.number, Passkey: m.passkey, Dialled: m.dialled},
+		TrialResult: evidence.TrialResult{Number: m.number, Passkey: m.passkey, Dialled: m.dialled, Concealed: m.policy.Follows(model.OwnersEvidence) && !m.byTCP},
 	}
 	t.Claimed = c(t.TakeBytes, t.Host)
 	return t
@@ -264,7 +265,11 @@ func TestAPasskeyThatAThiefMayHoldMustBeReplaced(t *testing.T) {
 		"another endpoint":            func(m *member) { m.passkeyUse = conviction.PasskeyUse{OtherAtMs: 5} },
 		"a move since the first wins": func(m *member) { m.passkeyUse.OtherAtMs = 5 },
 	}
-	replacesAt(t, model.LevelMax, redials)
+	replacesAt(t, model.Level3, redials)
+	replacesAt(t, model.LevelMax, map[string]func(*member){
+		"another endpoint":      redials["another endpoint"],
+		"no word from the site": func(m *member) { m.passkeyUse.Owned = false },
+	})
 	redials["one win that was not dialled"] = func(m *member) { m.dialled = false; m.try(steady, 1); m.dialled = true }
 	replacesAt(t, model.Level2, redials)
 }
