@@ -133,7 +133,7 @@ func Near(c *Coder, amount *int64, usual int64) {
 	}
 }
 
-// Flags codes up to seven booleans in one byte. A further bit is an error.
+// Flags codes up to eight booleans, in one byte unless the eighth is set. A further bit is an error.
 func Flags(c *Coder, flags ...*bool) {
 	var set uint8
 	for i, flag := range flags {

@@ -43,6 +43,9 @@ type TrialResult struct {
 	// First is set if the planner found no trial of the member remembered in this swarm. One that
 	// came and was forgotten meanwhile would not make this one Stale.
 	First bool
+	// BesideFounder is set, from feature level 4, if another founder of the member's storm has leeched meanwhile, and the trial is
+	// not Disturbed. Its excess may be the tail of a block, so it can move credit and never a standing.
+	BesideFounder bool
 }
 
 func (t *Trial) codeResult(c *codec.Coder) {
@@ -55,7 +58,7 @@ func (t *Trial) codeResult(c *codec.Coder) {
 	codec.Near(c, &t.ToMs, t.FromMs)
 	codec.Int(c, &t.TakeBytes)
 	codec.Near(c, &t.Claimed, t.TakeBytes)
-	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale, &t.First, &t.Concealed)
+	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale, &t.First, &t.Concealed, &t.BesideFounder)
 }
 
 // An honest client counts the request, at most 13 bytes of framing, and perhaps a

@@ -38,12 +38,3 @@ func TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial(t *testing.T) {
 	}
 	knownbug.Expect(t, running > 0, "each trial has ended 2 ms after it opened")
 }
-
-// The excess is the tail of a block for the slow founder. Most of a tripler's are as small.
-func TestKnownBugAFoundersPartOfABlockPassesForInflation(t *testing.T) {
-	disturbed := triedBesideASlowFounder(t, 2, 4096)
-	if len(disturbed) != 1 {
-		t.Fatalf("it had %d trials", len(disturbed))
-	}
-	knownbug.Expect(t, disturbed[0], "the trial is marked as disturbed: %t", disturbed[0])
-}

@@ -33,6 +33,8 @@ type trial struct {
 	shared    bool
 	disturbed bool
 	stale     bool
+	// besideFounder is as in evidence.TrialResult.
+	besideFounder bool
 }
 
 func (t *trial) Code(c *codec.Coder) {
@@ -43,7 +45,7 @@ func (t *trial) Code(c *codec.Coder) {
 	codec.SliceOf(c, &t.dial, codec.AddrPort)
 	codec.SliceOf(c, &t.ports, codec.AddrPort)
 	t.report.Code(c)
-	codec.Flags(c, &t.shared, &t.disturbed, &t.stale)
+	codec.Flags(c, &t.shared, &t.disturbed, &t.stale, &t.besideFounder)
 	if c.AtLevel(3) {
 		codec.Uint(c, &t.peer)
 	}
@@ -139,6 +141,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 		Period: model.Period{FromMs: t.openedAtMs, ToMs: t.endedAtMs},
 		TrialResult: evidence.TrialResult{
 			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(), Stale: t.stale, First: t.Follows == 0,
+			BesideFounder: t.besideFounder,
 		},
 	}
 	if end == evidence.TrialFinished {

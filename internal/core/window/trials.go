@@ -242,6 +242,7 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 		t.shared, t.disturbed = a.OldPasskey || a.Inferred || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
 		// One slow founder would disturb the trials of all, so it counts only where the excess can be its own.
 		t.disturbed = t.disturbed || policy.Follows(model.DialledTrials) && evidence.FitsALeecher(t.claimed, t.TakeBytes) && a.Peer.FounderLeeched(t.openedAtMs)
+		t.besideFounder = policy.Follows(model.OwnersEvidence) && !t.disturbed && a.Peer.FounderLeeched(t.openedAtMs)
 		b.closeIfEnded(s, clock, policy)
 	case a.Current && a.Seeds:
 		if port, named := t.name(a.Addr, clock.NowMs, policy); named {

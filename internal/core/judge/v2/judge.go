@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
 
 // Apply judges one finding of either version of the scorer. One of version 1 moves credit
@@ -50,27 +51,27 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 		f = new(*f)
 		f.BeliefUpdate.Witness = evidence.Likelihoods{}
 	}
-	r.updateBelief(f, policy)
+	r.learnBeliefs(f, policy)
 	r.gaps.Observe(f)
 	r.hosts.observe(f, policy)
 	r.takers.observe(f, policy)
 }
 
-// updateBelief adds a finding to the belief. From level 3 it sets apart the trials during which the member had others to upload to.
+// updateBelief adds a finding to a belief. From level 3 it sets apart the trials during which the member had others to upload to.
 // Their excess repeats its multiple by chance, which the bets allow for and the belief does not. Only one of far less than
 // a block is seldom a leecher's.
-func (r *Record) updateBelief(f *evidence.Finding, policy *model.Policy) {
+func updateBelief(b *belief.Belief, f *evidence.Finding, policy *model.Policy) {
 	shared := func(t evidence.Trial) bool { return t.Kind == model.AuditTrial && (t.Spoiled || t.Disturbed) }
 	if !policy.Follows(model.DialledTrials) || !slices.ContainsFunc(f.Trials, shared) {
-		r.belief.Learn(f)
+		b.Learn(f)
 		return
 	}
 	alone := *f
 	alone.Trials = slices.DeleteFunc(slices.Clone(f.Trials), shared)
-	r.belief.Learn(&alone)
+	b.Learn(&alone)
 	for _, t := range f.Trials {
 		if shared(t) && !t.Spoiled && !evidence.FitsALeecher(t.Claimed, t.TakeBytes) {
-			r.belief.LearnDisturbed(&t)
+			b.LearnDisturbed(&t)
 		}
 	}
 }

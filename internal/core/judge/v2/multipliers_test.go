@@ -29,7 +29,7 @@ func TestBytesWithheldAtTheBarKeepTheirOwnMultiplier(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMember(t)
-			for m.passkeyUse.Sole = c.sole; m.Conviction().Status() == conviction.Below; {
+			for m.passkeyUse.Sole, m.passkeyUse.Owned = c.sole, c.sole; m.Conviction().Status() == conviction.Below; {
 				m.claim(m.audited(4))
 			}
 			before := m.Awarded

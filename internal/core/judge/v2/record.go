@@ -54,6 +54,8 @@ type State struct {
 	takers     takers
 	isolations isolation.Record
 	referral   ruling.Referral
+	// withoutFounders is nil for most members. See founders.go.
+	withoutFounders *belief.Belief
 }
 
 // Code implements codec.Value.
@@ -74,7 +76,7 @@ func (r *Record) Code(c *codec.Coder) {
 	r.hosts.Code(c)
 	r.freeCopies.Code(c)
 	r.takers.Code(c)
-	codec.Uint(c, &r.referral)
+	r.codeReferral(c)
 }
 
 // Prior returns what the scorer may know of this member from other swarms.

@@ -55,7 +55,7 @@ func (s *State) KeepsBan() bool {
 func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bool) {
 	entry := ruling.Entry{Cause: ruling.CauseVoid}
 	denied, observed := r.hosts.void(host)
-	believed, won := r.belief.Void(host), r.guilt.Void(host, policy)
+	believed, won := r.voidBeliefs(host), r.guilt.Void(host, policy)
 	if !observed && !believed && !won {
 		return entry, false
 	}

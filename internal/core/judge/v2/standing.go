@@ -71,7 +71,7 @@ func (r *Record) ground() ground {
 		return groundReferral
 	case b.unbacked-b.dismissed < unexplainedBytesMin:
 		return noGround
-	case unexplained >= unexplainedBytesMin && (r.auditsSuspicious() || r.belief.InflatesSteadily()):
+	case unexplained >= unexplainedBytesMin && (r.auditsSuspicious() || r.standingBelief().InflatesSteadily()):
 		return groundAudits
 	case unexplained >= unexplainedBytesMin && b.overSpeed > b.dismissed:
 		return groundSpeed
@@ -85,7 +85,7 @@ func (r *Record) ground() ground {
 
 // gapsFollow reports whether the belief blames the member for enough of its claims.
 func (r *Record) gapsFollow(unexplained float64) bool {
-	honest, share := r.belief.Honest(), unexplained/float64(max(1, r.backing.judged-r.backing.dismissed))
+	honest, share := r.standingBelief().Honest(), unexplained/float64(max(1, r.backing.judged-r.backing.dismissed))
 	recurring := honest < likelyFalse && share >= muchUnbacked || honest < surelyFalse && unexplained >= largeClaims*r.belief.TypicalClaim()
 	persistent := honest < surelyFalse && r.gaps.Swarms() >= manySwarms
 	return persistent || recurring && r.gaps.Swarms() >= severalSwarms || honest < likelyFalse && share >= mostUnbacked

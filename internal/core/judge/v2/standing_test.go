@@ -236,7 +236,7 @@ func TestABlockedConvictionLandsOnTheNextVerdictThatMay(t *testing.T) {
 
 func TestAStolenPasskeyCostsItsOwnerNoBackedByte(t *testing.T) {
 	m := newMember(t)
-	m.passkeyUse.Sole = false
+	m.passkeyUse.Sole, m.passkeyUse.Owned = false, false
 	m.inflate(asIs)
 	awarded := m.Awarded
 	m.claim(backed(giB))

@@ -45,7 +45,7 @@ func TestANeighboursWinsAddNothingToDialledOnes(t *testing.T) {
 
 func TestARetestConvictsOnlyOnDialledBets(t *testing.T) {
 	m := newMember(1)
-	m.passkeyUse.Sole = false
+	m.passkeyUse.Sole, m.passkeyUse.Owned = false, false
 	m.until(steady)
 	m.passkey, m.dialled = 2, false
 	if m.try(steady, 200); m.Status() != conviction.Retesting {

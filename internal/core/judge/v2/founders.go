@@ -1,0 +1,64 @@
+package v2
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+)
+
+// A storm's founders have all met, so the excess in one's trial can be the tail of a block for another that
+// still leeches. It can as well be inflation, and a whole storm's pay waits for such trials. So they enter the belief
+// that moves credit. From the first of them on, standing rests on a second belief that has all else.
+
+// standingBelief returns the belief that standing rests on.
+func (s *State) standingBelief() *belief.Belief {
+	if s.withoutFounders != nil {
+		return s.withoutFounders
+	}
+	return &s.belief
+}
+
+func (s *State) learnBeliefs(f *evidence.Finding, policy *model.Policy) {
+	besideFounder := func(t evidence.Trial) bool {
+		_, usable := t.Multiple()
+		return usable && t.BesideFounder
+	}
+	if s.withoutFounders != nil || slices.ContainsFunc(f.Trials, besideFounder) {
+		rest := *f
+		rest.Trials = slices.DeleteFunc(slices.Clone(f.Trials), besideFounder)
+		s.withoutFounders = new(*s.standingBelief())
+		updateBelief(s.withoutFounders, &rest, policy)
+	}
+	updateBelief(&s.belief, f, policy)
+}
+
+// voidBeliefs is belief.Belief.Void for both.
+func (s *State) voidBeliefs(host model.HostID) bool {
+	if s.withoutFounders != nil {
+		s.withoutFounders = new(*s.withoutFounders)
+		s.withoutFounders.Void(host) // its hosts are among the other's
+	}
+	return s.belief.Void(host)
+}
+
+// codeReferral codes the referral, and in a bit above it whether the second belief follows.
+func (s *State) codeReferral(c *codec.Coder) {
+	const follows ruling.Referral = 1 << 6
+	both := s.referral
+	if s.withoutFounders != nil {
+		both |= follows
+	}
+	if codec.Uint(c, &both); c.Decoding() {
+		s.referral, s.withoutFounders = both&^follows, nil
+		if both&follows != 0 {
+			s.withoutFounders = new(belief.Belief)
+		}
+	}
+	if s.withoutFounders != nil {
+		s.withoutFounders.Code(c)
+	}
+}
