@@ -138,7 +138,7 @@ func TestTheSwitchToLevel4RefersWhatANeighbourMayHaveWon(t *testing.T) {
 			f.say(1, homeEndpoint.Address, true)
 			f.claim(1, mebibyte, mebibyte)
 			f.wantCase(judge.Suspect, c.referral)
-			if a := call(f, GetMember, 1); a.Banned != convicted || a.Awarded < before.Awarded+4*mebibyte {
+			if a := call(f, GetMember, 1); a.Banned != convicted || a.Withheld() != before.Withheld()-mebibyte {
 				t.Errorf("banned %t, with %+v", a.Banned, a.Balance)
 			}
 			if a := call(f, Decide, Decision{ID: 2, Member: 1, Kind: StepDismissal, Actor: "ada"}); a.Standing != judge.Good || a.Banned {

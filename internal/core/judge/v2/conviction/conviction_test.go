@@ -330,7 +330,7 @@ func TestAPardonedCheatIsJudgedAfresh(t *testing.T) {
 
 func TestACopyOrAnEncodingIsASnapshot(t *testing.T) {
 	m := newMember(1)
-	m.passkeyUse.Sole = false
+	m.passkeyUse.Sole, m.passkeyUse.Owned = false, false
 	for i := range 400 {
 		before, encoded := m.Record, codec.Encode(m)
 		var decoded conviction.Record
