@@ -58,7 +58,7 @@ type Member struct {
 	IsolationConfidence float64
 	// BarAtMs is when its bets first reached the bar, or zero.
 	BarAtMs int64
-	// ReferredAtMs is the same for its bets on trials that witnesses did not dial. One that is Unreachable has no others.
+	// ReferredAtMs is the same for its bets on trials that witnesses did not dial by uTP. One that is Unreachable has no others.
 	ReferredAtMs int64
 	Unreachable  bool
 	Claims       Claims

@@ -76,7 +76,8 @@ func twinnedSeeders(w *world) {
 func stolenWhileAbsent(w *world) {
 	for _, m := range w.victims("stolen-absent") {
 		thief := w.thief(m, 2*hour)
-		m.abstains, thief.reachable, thief.invents = true, true, inflating(3)
+		m.abstains, thief.invents = true, inflating(3)
+		thief.openPort()
 		for dayMs := int64(0); dayMs < w.DurationMs; dayMs += day {
 			w.after(dayMs+hour, func() { w.exit(m, signsOff, day-hour) })
 		}

@@ -35,7 +35,8 @@ func stolenPasskeys(w *world) {
 func stolenByProxy(w *world) {
 	for _, m := range w.victims("stolen-proxy") {
 		thief := w.thief(m, 0)
-		thief.reachable, thief.invents = true, inflating(3)
+		thief.invents = inflating(3)
+		thief.openPort()
 	}
 }
 

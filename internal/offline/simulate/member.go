@@ -81,6 +81,13 @@ func (w *world) connectBy(m *member, l *line) {
 	m.reachable = w.chance(l.reachable)
 }
 
+// openPort lets witnesses dial the host, by uTP too, so that its trials can convict.
+func (m *member) openPort() {
+	client := *m.client
+	client.tcpOnly = false
+	m.client, m.reachable = &client, true
+}
+
 // enrol creates the scenario's members.
 func (w *world) enrol() {
 	for id := range model.MemberID(w.Members) {

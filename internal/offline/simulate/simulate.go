@@ -120,8 +120,8 @@ type Outcome struct {
 	// bets first reached the bar. Both need an Auditor.
 	Trials  int64
 	BarAtMs map[model.MemberID]int64
-	// ReferredAtMs is the same for the bets on trials that witnesses did not dial, and Unreachable
-	// lists the members that nobody can dial.
+	// ReferredAtMs is the same for the bets on trials that witnesses did not dial by uTP, and Unreachable
+	// lists the members that nobody can dial so.
 	ReferredAtMs map[model.MemberID]int64
 	Unreachable  []model.MemberID
 	// DownloadMs holds how long each member's finished download took, in no order.
@@ -164,7 +164,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 	}
 	for _, m := range w.members {
 		outcome.Members = append(outcome.Members, m.truth)
-		if !m.reachable {
+		if !m.reachable || m.client.tcpOnly {
 			outcome.Unreachable = append(outcome.Unreachable, m.truth.Member)
 		}
 	}
