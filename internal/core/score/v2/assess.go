@@ -89,7 +89,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	a.unserved = slices.ContainsFunc(p.accounts, func(acc account) bool { return acc.unserved })
 	suspected, refuted := float64(a.sources.suspected*gap.Received), float64(a.sources.refuted*gap.Received)
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
-	a.Level3, a.Unlikely = s.level3, float64(a.sources.charged*gap.Received)
+	a.Level3, a.Patient, a.Unlikely = s.level3, s.stages.patientBar, float64(a.sources.charged*gap.Received)
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+suspected+refuted, max(0, gap.Received-suspected-refuted), gap.Excuse+suspected
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 

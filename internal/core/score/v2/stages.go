@@ -20,6 +20,8 @@ type stages struct {
 	showedData func(s *scorer, a *assessment, e *entry) bool
 	// afterRivals is told what an account has just drawn, and returns how much of all its draws is paid now.
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
+	// patientBar is payment.Input.Patient.
+	patientBar bool
 }
 
 func stagesOf(policy *model.Policy) stages {
@@ -28,7 +30,7 @@ func stagesOf(policy *model.Policy) stages {
 	}
 	return stages{
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
-		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals,
+		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true,
 	}
 }
 

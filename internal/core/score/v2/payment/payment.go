@@ -31,6 +31,9 @@ type Input struct {
 	Witnessed bool
 	// Level3 selects that level's bar.
 	Level3 bool
+	// Patient keeps the bar from falling sooner where convicted members explain the gap. What those really sent is known
+	// only roughly, and the cheats that no trial can convict hid in that error. See journal/owners-evidence.md.
+	Patient bool
 }
 
 // Payee is what payment needs to know of a member.
@@ -79,7 +82,7 @@ func (in *Input) Bar() float64 {
 		return 1
 	}
 	age, convicted := in.Age, in.convictedPart()
-	if convicted >= explainedShare*in.Gap.Bytes {
+	if !in.Patient && convicted >= explainedShare*in.Gap.Bytes {
 		age = max(bars[1].untilAge, explainedHaste*age)
 	}
 	for _, bar := range bars {
