@@ -2,12 +2,22 @@ package model
 
 import (
 	"net/netip"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
 // WitnessNameBytesMax bounds a witness's name, which each session keeps in replicated state.
 const WitnessNameBytesMax = 128
+
+// staySeparator is in no name that a witness sends.
+const staySeparator = "\x00"
+
+// NameOfStay returns the name under which the events of one stay are kept, if its witness has named it.
+func NameOfStay(witness, stay string) string { return witness + staySeparator + stay }
+
+// NamesAStay reports whether a name is a result of NameOfStay.
+func NamesAStay(name string) bool { return strings.Contains(name, staySeparator) }
 
 // WitnessEvent is a join, a report or a trial's report; exactly one of the three is set.
 type WitnessEvent struct {

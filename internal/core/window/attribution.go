@@ -1,86 +1,67 @@
 package window
 
 import (
-	"cmp"
 	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// reporting returns the session that a report belongs to, or nil if there is none yet.
-// Reports name only their witness, which may have been here several times. before is the
-// ended session whose numbering the report continues, if any.
-func (b *Buffer) reporting(event *model.WitnessEvent, policy *model.Policy) (s, before *session, repeat bool) {
+// sessionFor returns the session that a report belongs to, or nil for a repeat.
+func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) (*session, error) {
+	if !policy.Follows(model.GapsByLoggedTime) {
+		return b.sessionForAtLevel3(event, admit, nowMs, policy)
+	}
 	report := event.Report
-	var own []*session
-	for s := range b.sessionsNamed(event.Witness) {
-		// A witness may have moved to another host since its last session.
-		if s.final && s.lastSeq+1 == report.Seq && s.coveredToMs() <= report.FromMs {
-			before = s
+	own := slices.DeleteFunc(slices.Collect(b.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
+	if slices.ContainsFunc(own, func(s *session) bool { return s.repeats(report) }) {
+		b.dropRepeatedJoin(event, nowMs)
+		return nil, nil
+	}
+	s := bestFit(own, report)
+	if s == nil {
+		if err := admit(); err != nil {
+			return nil, err
 		}
-		if !s.of(event.Host, event.Witness) {
+		s = b.openSession(event.Host, event.Witness, min(report.FromMs, nowMs), nowMs)
+		s.public = b.listsAtOpening(s, policy)
+	}
+	first := report.Seq <= 1 || s.traced() && b.numbersOn(s, event, nowMs, policy)
+	if err := b.admitReport(s, report, first, nowMs, policy); err != nil {
+		return nil, err
+	}
+	b.takeFromColdStore(s)
+	s.openedAtMs = s.owesFromMs()
+	b.shareDebts(s, own, report, nowMs, policy)
+	s.aheadMs, s.behindMs = max(s.aheadMs, report.ToMs-nowMs), s.mostBehindMs(report, first, nowMs)
+	s.placeStart(report, first)
+	return s, nil
+}
+
+// placeStart moves startMs to the witness's clock, so that hasFirst is true once a first report is the earliest.
+func (s *session) placeStart(report *model.WitnessReport, first bool) {
+	switch {
+	case len(s.spans) > 0 && report.FromMs > s.spans[0].FromMs:
+	case first:
+		s.startMs = report.FromMs
+	case len(s.spans) == 0 || report.FromMs < s.spans[0].FromMs:
+		s.startMs = min(s.startMs, report.FromMs-1)
+	}
+}
+
+// numbersOn reports whether a report in a trace is a session's first, although it continues the numbers of
+// its witness's last session. A trace has one clock, which shows that. A live witness gives first_seq instead.
+func (b *Buffer) numbersOn(s *session, event *model.WitnessEvent, nowMs int64, policy *model.Policy) bool {
+	report := event.Report
+	for before := range b.sessionsNamed(event.Witness) {
+		if !before.final || before.lastSeq+1 != report.Seq || before.coveredToMs() > report.FromMs {
 			continue
 		}
-		if s.repeats(report) {
-			return nil, nil, true
-		}
-		own = append(own, s)
-	}
-	if policy.Follows(model.NumberedReports) {
-		return bestFit(own, report), before, false
-	}
-	return fitByPeriod(own, report), before, false
-}
-
-// fitByPeriod is bestFit before feature level 3.
-func fitByPeriod(sessions []*session, report *model.WitnessReport) *session {
-	var adjoining, begun, upcoming *session
-	for _, s := range sessions {
-		switch {
-		case s.final && report.ToMs > s.coveredToMs():
-		case s.adjoins(report):
-			adjoining = s
-		case s.startMs < report.ToMs:
-			begun = s
-		case upcoming == nil:
-			upcoming = s
+		if before.coveredToMs() == report.FromMs || s.joined && s.beginsAtJoin(report.Period, nowMs, policy) {
+			return true
 		}
 	}
-	if adjoining == nil && begun != nil && begun.closedAtMs != 0 && upcoming != nil && len(upcoming.spans) == 0 {
-		return upcoming // the join of a spooled session was logged after all that it reports
-	}
-	return cmp.Or(adjoining, begun, upcoming)
-}
-
-// isFirst reports whether no earlier report of the session s, which may be nil, can be missing.
-//
-// A witness either numbers each session's reports from 1, or numbers on from its last
-// session. So the number after that session's last fits both a first report and a later
-// one whose predecessors were lost. Level 1 believes the former. Level 2 does so only if
-// the report leaves no time for another: it begins where that session ended, or at the join.
-func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
-	switch {
-	case report.Seq <= 1:
-		return true
-	case before == nil:
-		return false
-	case policy.Follows(model.NumberedReports) && s != nil && s.joined && len(s.spans) == 0 && report.FromMs == s.heardAtMs:
-		return true // it begins in the very millisecond of the join
-	case !policy.Follows(model.MissingReports) || before.coveredToMs() == report.FromMs:
-		return true
-	}
-	if s == nil || !s.joined {
-		return false
-	}
-	// Whatever its clock says, a period began no later than its length before now. If that is by the join,
-	// from which an unassigned witness owes reports, no earlier one is owed. Any allowance for the time on
-	// the way would hide as short a report of a witness with a slow clock. A trace has one clock.
-	_, granted := b.findGrant(s.id)
-	if traced := granted && s.join.Assignment == 0; policy.Follows(model.NumberedReports) && !traced {
-		return report.FromMs == s.startMs || s.join.Assignment == 0 && len(s.spans) == 0 && nowMs-report.LengthMs() <= s.startMs
-	}
-	return s.beginsAtJoin(report.Period, nowMs, policy)
+	return false
 }
 
 // beginsAtJoin reports whether a period that arrives now leaves none of a session before it.
@@ -175,23 +156,4 @@ func bestFit(sessions []*session, report *model.WitnessReport) (best *session) {
 		}
 	}
 	return best
-}
-
-// shareDebt is called before s takes a report for its first, and so stops owing the time before it. Unless
-// the stamps single s out, the report may be that of another session that lacks its first. That one
-// then owes what either would have, until a report of its own shows that both have begun.
-func (b *Buffer) shareDebt(s *session, report *model.WitnessReport) {
-	distanceMs := report.FromMs - s.startMs // the reports that overtook it may be another's too
-	if len(s.spans) == 0 {
-		distanceMs = s.distanceMs(report)
-	}
-	if s.hasFirst() || distanceMs <= clockErrorMs {
-		return
-	}
-	for _, other := range b.sessions {
-		if other != s && other.of(s.host, s.witness) && !other.hasFirst() && other.joined {
-			other.startMs, other.heardAtMs, other.closedAtMs = min(other.startMs, s.startMs), max(other.heardAtMs, s.heardAtMs), 0
-			b.index = nil
-		}
-	}
 }

@@ -26,82 +26,103 @@ func (s *session) findGapEnd(stampMs int64) (int, bool) {
 	return slices.BinarySearchFunc(s.gapEnds, stampMs, func(g gapEnd, ms int64) int { return cmp.Compare(g.stampMs, ms) })
 }
 
-// gaps yields the parts of a session that no report covers. An open session's last gap has no end.
-// From feature level 3 they are in the shard's time, and take in all that the witness's clock leaves in doubt.
+// gaps yields, in the shard's time, the parts of a session that a missing report may cover. An open
+// session's last gap has no end.
+//
+// A missing report ended before a later one was logged, and is owed from the session's opening. Those two
+// times bound a gap, whatever the witness's clock says. Its reports move the start only if the
+// session cannot have begun before it was opened, or while it goes on and lacks nothing else.
 func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
-	if !policy.Follows(model.NumberedReports) {
-		return s.gapsAtLevel2(policy)
+	if !policy.Follows(model.GapsByLoggedTime) {
+		return s.gapsAtLevel3(policy)
 	}
 	return func(yield func(model.Period) bool) {
-		aheadMs, hiddenMs, earliestMs := s.mostAheadMs(), s.hiddenAheadMs(policy), s.startMs
-		if s.hasFirst() {
-			earliestMs -= s.aheadMs // it is then by the witness's clock
-		}
-		place := func(fromMs, toMs int64) model.Period {
-			byMs := s.heardByMs(toMs)
-			if i, found := s.findGapEnd(toMs); found {
-				byMs = s.gapEnds[i].byMs
+		anchored, wholeMs := !s.shared && (s.join.Assignment != 0 || s.traced()), min(s.owesFromMs(), s.startMs)
+		var marked model.Period
+		for hole := range s.holes() {
+			gap := model.Period{FromMs: wholeMs, ToMs: s.endOfGapMs(hole.ToMs)}
+			if anchored {
+				gap.FromMs = max(wholeMs, s.earliestMs(hole.FromMs))
 			}
-			fromMs = max(fromMs-aheadMs-hiddenMs, min(fromMs, earliestMs))
-			// A clock that seems to be a little ahead may be right, and logged time behind.
-			return model.Period{FromMs: min(fromMs, byMs-1), ToMs: max(byMs, min(toMs, byMs+clockErrorMs))}
+			// Gaps that all begin at the opening are yielded as one.
+			if marked.ToMs != 0 && gap.FromMs != marked.FromMs && !yield(marked) {
+				return
+			}
+			marked = model.Period{FromMs: min(gap.FromMs, gap.ToMs-1), ToMs: max(gap.ToMs, marked.ToMs)}
 		}
+		if marked.ToMs != 0 && !yield(marked) || s.final {
+			return
+		}
+		tail := model.Period{FromMs: wholeMs, ToMs: s.expectedToMs()}
+		switch {
+		case anchored:
+			tail.FromMs = max(wholeMs, s.earliestMs(s.coveredToMs()))
+		case s.open():
+			// It may have begun before its join was logged, which like any request takes up to a grace.
+			tail.FromMs = max(wholeMs, s.earliestMs(s.coveredToMs())-policy.GraceMs())
+		}
+		if tail.FromMs < tail.ToMs {
+			yield(tail)
+		}
+	}
+}
+
+// holes yields, by the witness's clock, the periods of the missing reports that a later one shows.
+func (s *session) holes() iter.Seq[model.Period] {
+	return func(yield func(model.Period) bool) {
 		fromMs := s.startMs
 		for _, span := range s.spans {
-			if fromMs < span.FromMs && !yield(place(fromMs, span.FromMs)) {
+			if fromMs < span.FromMs && !yield(model.Period{FromMs: fromMs, ToMs: span.FromMs}) {
 				return
 			}
 			fromMs = max(fromMs, span.ToMs)
 		}
 		for atMs := range s.numbers.skips() {
-			if !yield(place(atMs-1, atMs)) {
+			if !yield(model.Period{FromMs: atMs - 1, ToMs: atMs}) {
 				return
 			}
-		}
-		fromMs = max(fromMs-aheadMs-hiddenMs, min(fromMs-aheadMs, earliestMs))
-		if endMs := s.expectedToMs(); !s.final && fromMs < endMs {
-			yield(model.Period{FromMs: fromMs, ToMs: endMs})
 		}
 	}
 }
 
-// gapsAtLevel2 believes the witness's clock, except that an incomplete session which seems to
-// have ended over a grace before it was last heard also lacks the time between.
-func (s *session) gapsAtLevel2(policy *model.Policy) iter.Seq[model.Period] {
-	return func(yield func(model.Period) bool) {
-		fromMs, endMs := s.startMs, s.expectedToMs()
-		if s.final && !s.complete() && endMs < s.heardAtMs-policy.GraceMs() {
-			endMs = s.heardAtMs
-		}
-		for _, span := range s.spans {
-			toMs := min(span.FromMs, endMs)
-			if fromMs < toMs && !yield(model.Period{FromMs: fromMs, ToMs: toMs}) {
-				return
-			}
-			fromMs = max(fromMs, span.ToMs)
-		}
-		if fromMs < endMs {
-			yield(model.Period{FromMs: fromMs, ToMs: endMs})
-		}
-	}
-}
+// owesFromMs returns when the session was opened. Until openedAtMs is set, which its first report
+// at feature level 4 does, that follows from startMs.
+func (s *session) owesFromMs() int64 { return cmp.Or(s.openedAtMs, s.startMs-s.aheadMs) }
 
-// mostAheadMs returns how far the witness's clock can be ahead. No report arrives
-// before it ends, and none begins before its session is expected.
-func (s *session) mostAheadMs() int64 {
+// earliestMs returns the earliest logged time of a stamp, if the session began no earlier than it was opened.
+func (s *session) earliestMs(stampMs int64) int64 {
 	if len(s.spans) == 0 {
-		return 0
+		return s.owesFromMs()
 	}
-	return max(s.aheadMs, s.coveredToMs()-s.heardAtMs, s.spans[0].FromMs-s.startMs)
+	return stampMs - max(s.aheadMs, s.coveredToMs()-s.heardAtMs, s.spans[0].FromMs-s.owesFromMs())
 }
 
-// hiddenAheadMs returns how much further ahead a clock can be that has been seen to be ahead. A witness
-// that nobody assigned may begin before its join is logged, which like any request takes up to a grace.
-func (s *session) hiddenAheadMs(policy *model.Policy) int64 {
-	if s.join.Assignment != 0 || s.aheadMs <= clockErrorMs {
-		return 0
+// endOfGapMs returns the latest logged time of the stamp at which a hole ends.
+func (s *session) endOfGapMs(stampMs int64) int64 {
+	byMs := s.heardByMs(stampMs)
+	switch i, found := s.findGapEnd(stampMs); {
+	case s.shared:
+		byMs = s.heardAtMs + 1
+	case found:
+		byMs = s.gapEnds[i].byMs
 	}
-	return policy.GraceMs()
+	// A clock that seems to be a little ahead may be right, and logged time behind.
+	return max(byMs, min(stampMs, byMs+clockErrorMs))
+}
+
+// beganByMs returns the latest time at which a report that arrives now can have begun. It is called
+// before the report is taken. Logged time can stand still, so what else has the time of its arrival may be earlier.
+func (s *session) beganByMs(report *model.WitnessReport, nowMs int64, policy *model.Policy) int64 {
+	if !policy.Follows(model.GapsByLoggedTime) {
+		return s.beganByMsAtLevel3(report, nowMs)
+	}
+	if i, _ := s.findGapEnd(report.FromMs); i < len(s.gapEnds) {
+		return s.gapEnds[i].byMs // it lies in that gap
+	}
+	if s.fillsGap(report) {
+		return s.heardAtMs + 1
+	}
+	return nowMs + 1
 }
 
 // mostBehindMs returns how far the witness's clock can be behind, given a report that is about to be
@@ -122,25 +143,6 @@ func (s *session) mostBehindMs(report *model.WitnessReport, first bool, nowMs in
 // fillsGap reports whether a report is one that a later report has shown to be missing.
 func (s *session) fillsGap(report *model.WitnessReport) bool {
 	return len(s.spans) > 0 && report.ToMs <= s.coveredToMs()
-}
-
-// beganByMs returns the latest time at which a report that arrives now can have begun. It
-// is called before the report is taken.
-//
-// A report's delay bounds how far the clock is behind. Either clock may have been set during this
-// one, so the delay of the one before counts too, and without any the arrival is all that is known.
-// Logged time can stand still, so what else has the time of that arrival may be earlier.
-func (s *session) beganByMs(report *model.WitnessReport, nowMs int64) int64 {
-	if i, _ := s.findGapEnd(report.FromMs); i < len(s.gapEnds) {
-		return s.gapEnds[i].byMs // it lies in that gap, anywhere in which a clock may have been set
-	}
-	if len(s.spans) == 0 {
-		return nowMs + 1
-	}
-	if s.fillsGap(report) {
-		return s.heardByMs(report.FromMs)
-	}
-	return min(nowMs+1, report.FromMs+max(nowMs-report.ToMs, s.heardAtMs-s.coveredToMs()))
 }
 
 // heardByMs returns the latest time for a stamp in a gap from before feature level 3, which has no gapEnd.

@@ -58,6 +58,12 @@ type session struct {
 	overdueWindows int64
 	// barred, from feature level 3, is set once arrears have ended it. That stands when its host is forgiven.
 	barred bool
+	// openedAtMs, from feature level 4, is the logged time of its first event, or of that of a session whose debts it shares.
+	openedAtMs int64
+	// shared is set if its reports may be those of another session with the same name and openedAtMs.
+	shared bool
+	// rejoined is set if its join equals that of a session which had ended.
+	rejoined bool
 }
 
 // codeHead codes the start of a session. A decoder stops before the join if that is nil.
@@ -76,7 +82,10 @@ func (s *session) Code(c *codec.Coder) {
 	if c.Decoding() {
 		s.witness = string(witness)
 	}
-	codec.Bool(c, &s.joined)
+	timed := s.openedAtMs != 0
+	if codec.Flags(c, &s.joined, &timed, &s.shared, &s.rejoined); timed {
+		codec.Int(c, &s.openedAtMs)
+	}
 	codec.Bool(c, &s.public)
 	codec.Int(c, &s.startMs)
 	codec.Slice(c, &s.spans)
@@ -171,7 +180,7 @@ func (s *session) take(report *model.WitnessReport, cutOff bool, nowMs int64, po
 	heardAtMs, limit := nowMs, spansMaxAtLevel2
 	if policy.Follows(model.NumberedReports) {
 		limit = spansMax
-		beganByMs := s.beganByMs(report, nowMs)
+		beganByMs := s.beganByMs(report, nowMs, policy)
 		if cutOff && !report.Final {
 			beganByMs = min(beganByMs, s.closedAtMs) // nothing later is owed
 		}
@@ -241,7 +250,7 @@ func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awai
 	for s := range b.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
-		case s.joined && s.isRetriedBy(event.Join, policy):
+		case s.joined && s.isRetriedBy(event.Join, policy) && !s.mayBeJoinedAgain(policy):
 			return s, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
@@ -285,8 +294,10 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 		if err := admit(); err != nil {
 			return err
 		}
+		rejoined := b.hasJoined(event, policy)
 		s = b.openSession(event.Host, event.Witness, clock.NowMs, clock.NowMs)
 		s.public = b.listsAtOpening(s, policy) && event.Join.Assignment == 0 // an audit that is over is shown to nobody
+		s.rejoined = rejoined
 	}
 	b.takeFromColdStore(s)
 	if len(s.spans) == 0 {
@@ -312,54 +323,6 @@ func (b *Buffer) admitReport(s *session, report *model.WitnessReport, first bool
 		return fsm.Refuse(fsm.Conflict, "this stay kept owing reports, so it was ended at %d", s.closedAtMs)
 	}
 	return nil
-}
-
-// sessionFor returns the session that a report belongs to, or nil for a repeat.
-func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) (*session, error) {
-	s, before, repeat := b.reporting(event, policy)
-	if repeat {
-		return nil, nil
-	}
-	report, level3 := event.Report, policy.Follows(model.NumberedReports)
-	first := b.isFirst(report, s, before, nowMs, policy)
-	if level3 && s != nil {
-		if err := b.admitReport(s, report, first, nowMs, policy); err != nil {
-			return nil, err
-		}
-	}
-	aheadMs := report.ToMs - nowMs
-	if first && s != nil && level3 {
-		b.shareDebt(s, report)
-		aheadMs = max(aheadMs, report.FromMs-s.startMs) // it may have begun as soon as it was expected
-	}
-	switch {
-	case s == nil:
-		if err := admit(); err != nil {
-			return nil, err
-		}
-		s = b.openSession(event.Host, event.Witness, report.FromMs, nowMs)
-		s.public = b.listsAtOpening(s, policy)
-		if !first {
-			s.startMs-- // it overtook its join, and perhaps other reports, which are then missing
-		}
-	case len(s.spans) > 0 && report.FromMs > s.spans[0].FromMs:
-	case len(s.spans) > 0 && report.FromMs == s.spans[0].FromMs && (!level3 || !first):
-	case first:
-		// The join was timed by our clock and the report by the witness's. Only the
-		// number can tell a gap between the two from a report that is missing.
-		s.startMs = report.FromMs
-	case report.FromMs < s.startMs || level3 && report.FromMs == s.startMs:
-		s.startMs = report.FromMs - 1 // the join was logged late, and an earlier report is missing
-	}
-	if level3 {
-		s.aheadMs, s.behindMs = max(s.aheadMs, aheadMs), s.mostBehindMs(report, first, nowMs)
-	}
-	// A witness whose clock is far ahead owes the time until then. From level 3 it does so only while its first report is missing.
-	if policy.Follows(model.MissingReports) && s.startMs > nowMs+clockErrorMs && (!level3 || !first && !s.hasFirst()) {
-		s.startMs = nowMs
-	}
-	b.takeFromColdStore(s)
-	return s, nil
 }
 
 // Advance closes the sessions of silent witnesses, calling silent for each, and ends

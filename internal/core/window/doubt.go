@@ -1,0 +1,73 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Events name their witness, but need not name their session. Where they could be of either of
+// two sessions, the buffer waits for what would be owed under both readings.
+
+// traced reports whether the session is from a trace, whose events all have one clock.
+func (s *session) traced() bool { return s.public && s.join.Assignment == 0 }
+
+// mayBeJoinedAgain reports whether a join that equals the session's own may open another session, and not be a retry.
+func (s *session) mayBeJoinedAgain(policy *model.Policy) bool {
+	identified := s.join.Assignment != 0 || s.traced() || model.NamesAStay(s.witness)
+	return policy.Follows(model.GapsByLoggedTime) && !s.open() && !identified
+}
+
+// hasJoined reports whether a join, which is not taken for a retry, equals an earlier one.
+func (b *Buffer) hasJoined(event *model.WitnessEvent, policy *model.Policy) bool {
+	for s := range b.sessionsNamed(event.Witness) {
+		if s.host == event.Host && s.joined && s.isRetriedBy(event.Join, policy) {
+			return true
+		}
+	}
+	return false
+}
+
+// dropRepeatedJoin follows a repeated report. An equal join just before it was part of a request that was sent again.
+func (b *Buffer) dropRepeatedJoin(event *model.WitnessEvent, nowMs int64) {
+	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool {
+		justRejoined := s.rejoined && s.startMs == nowMs && len(s.spans) == 0
+		return justRejoined && s.of(event.Host, event.Witness)
+	})
+	b.index = nil
+}
+
+// shareDebts is called before s takes a report. own has the sessions of its witness. Those that might have sent it
+// instead then owe from the earliest of their openings, and each event of one counts as word from all.
+func (b *Buffer) shareDebts(s *session, own []*session, report *model.WitnessReport, nowMs int64, policy *model.Policy) {
+	for _, other := range own {
+		if other == s || !other.mayHaveSent(report, s) {
+			continue
+		}
+		b.takeFromColdStore(other)
+		other.openedAtMs = other.owesFromMs()
+		earlierMs, laterMs := min(s.openedAtMs, other.openedAtMs), max(s.openedAtMs, other.openedAtMs)
+		s.shared, other.shared = true, true
+		for _, sharer := range own {
+			if sharer.shared && sharer.openedAtMs == laterMs {
+				sharer.openedAtMs = earlierMs
+			}
+		}
+	}
+	for _, other := range own {
+		sharing := s.shared && other.shared && other.openedAtMs == s.openedAtMs
+		if sharing && !other.complete() && !b.isCutOff(other, nowMs, policy) {
+			other.heardAtMs, other.closedAtMs, b.index = nowMs, 0, nil
+		}
+	}
+}
+
+// mayHaveSent reports whether a report that suits the session best may be this one's.
+func (s *session) mayHaveSent(report *model.WitnessReport, best *session) bool {
+	if s.complete() || s.fit(report) == fitNone || best.fit(report) == fitExact {
+		return false
+	}
+	// Otherwise one session that never reported would leave every later one of its witness in doubt.
+	stampedAtJoin := len(best.spans) == 0 && best.distanceMs(report) <= clockErrorMs
+	return s.closedAtMs == 0 || !stampedAtJoin
+}
