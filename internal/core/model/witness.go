@@ -10,7 +10,6 @@ import (
 // WitnessNameBytesMax bounds a witness's name, which each session keeps in replicated state.
 const WitnessNameBytesMax = 128
 
-// staySeparator is in no name that a witness sends.
 const staySeparator = "\x00"
 
 // NameOfStay returns the name under which the events of one stay are kept, if its witness has named it.
@@ -72,7 +71,7 @@ func IsAnywhere(endpoint netip.AddrPort) bool { return endpoint == Anywhere(endp
 
 // WitnessReport is what a witness exchanged during one period of its session.
 type WitnessReport struct {
-	Seq uint64 // counts per witness and torrent; a retry repeats it
+	Seq uint64 // counts a stay's reports from 1; a retry repeats it
 	Period
 	Final bool
 	Peers []PeerObservation

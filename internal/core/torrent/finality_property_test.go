@@ -25,8 +25,8 @@ type trueStay struct {
 	// heardAtMs has the times at which its events were first acknowledged.
 	heardAtMs []int64
 	reports   []*trueReport
-	// doubtful is set if the shard cannot know that it is complete: it numbers on, or a report of it
-	// overtook an earlier event while another stay of its witness was unfinished too.
+	// doubtful is set if the shard cannot know that it is complete. It is not named, and numbers on, or repeats its
+	// join when it may have ended, or a report of it overtook an earlier event while another stay of its witness was unfinished too.
 	doubtful bool
 }
 
@@ -95,6 +95,8 @@ func (h *finalityHistory) deliver(s *trueStay, atMs int64, event model.WitnessEv
 		if err == nil && !done {
 			done, s.heardAtMs = true, append(s.heardAtMs, h.nowMs)
 			acked()
+		} else if err == nil && event.Join != nil && event.Join.Assignment == 0 && !model.NamesAStay(s.witness) {
+			s.doubtful = s.doubtful || h.mayHaveEnded(s)
 		}
 	}
 	h.at(atMs, send)
@@ -103,10 +105,18 @@ func (h *finalityHistory) deliver(s *trueStay, atMs int64, event model.WitnessEv
 	}
 }
 
-// planWitness draws one witness's stays. Its clock is wrong by a steady amount.
+// mayHaveEnded reports whether the shard can have taken some final report for this stay's, or given it up.
+func (h *finalityHistory) mayHaveEnded(s *trueStay) bool {
+	return h.nowMs >= s.owedUntilMs(&h.policy) || slices.ContainsFunc(h.stays, func(other *trueStay) bool {
+		return other.witness == s.witness && other.reports[len(other.reports)-1].ackedBy(h.nowMs)
+	})
+}
+
+// planWitness draws one witness's stays. Its clock is wrong, and may be set between them.
 func (h *finalityHistory) planWitness(host model.HostID, witness string) {
-	offsetMs := pick[int64](h, 0, 0, 1700, -1700, 41_000, -41_000, 3_600_000, -3_600_000)
-	numbersOn, lossPercent, latePercent := h.IntN(4) == 0, pick(h, 0, 0, 10, 30), pick(h, 0, 20, 100)
+	offsets := []int64{0, 0, 1700, -1700, 3000, 20_000, 41_000, -41_000, 3_600_000, -3_600_000}
+	offsetMs, names := pick(h, offsets...), h.IntN(3) == 0
+	numbersOn, lossPercent, latePercent := !names && h.IntN(4) == 0, pick(h, 0, 0, 10, 30), pick(h, 0, 20, 100)
 	atMs, seq := h.nowMs, uint64(0)
 	for stay := range 1 + h.IntN(3) {
 		if !numbersOn {
@@ -121,10 +131,14 @@ func (h *finalityHistory) planWitness(host model.HostID, witness string) {
 			assignment = h.assignments
 			h.at(atMs, func() { h.assignStay(s, assignment) })
 			atMs += 1 + h.Int64N(3000)
+		} else if names {
+			s.witness = model.NameOfStay(witness, fmt.Sprint(stay))
 		}
-		// A clock that is ahead does not show if all events are as late. Nor, until its join, does a
-		// new stay whose first report could be an earlier one's from such a clock.
-		if assignment != 0 || offsetMs <= 0 && (stay == 0 || lossPercent+latePercent == 0) {
+		if (names || numbersOn) && h.IntN(3) == 0 {
+			offsetMs = pick(h, offsets...)
+		}
+		// Until its join, the reports of a new stay without a name pass for those that an earlier one has lost.
+		if names || stay == 0 || lossPercent+latePercent == 0 {
 			joinDelayMs = pick(h, 0, 0, h.Int64N(30_000))
 		}
 		join := &model.WitnessJoin{PeerID: model.PeerID(hashOf(len(h.stays))), Addr: addrOf(1000), Assignment: assignment}

@@ -156,9 +156,9 @@ func TestALostFirstReportIsMissedAfterAnEarlierSession(t *testing.T) {
 		"numbered from 1, and the first is lost":                  {0, 5000, 10_000, model.Level2},
 		"the first is lost, and the clock is behind":              {0, -1000, 4000, model.Level2},
 		"the first is lost, and the join was delayed":             {7, -1000, 10_000, model.Level2},
-		"numbered on, and none is lost":                           {0, 0, 10_000, 0},
+		"numbered on, and none is lost":                           {0, 0, 10_000, model.Level4},
 		"stamped before it was heard, as if short ones were lost": {0, -200, 9700, model.Level3},
-		"numbered on, and begun before the join by any clock":     {0, -200, 9900, 0},
+		"numbered on, and begun before the join by any clock":     {0, -200, 9900, model.Level4},
 	} {
 		for level := model.Level2; level <= model.LevelMax; level++ {
 			w := newWitnessedAt(t, level)

@@ -14,7 +14,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	}
 	report := event.Report
 	own := slices.DeleteFunc(slices.Collect(b.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
-	if slices.ContainsFunc(own, func(s *session) bool { return s.repeats(report) }) {
+	if slices.ContainsFunc(own, func(s *session) bool { return s.repeats(report) && !s.endedBefore(report) }) {
 		b.dropRepeatedJoin(event, nowMs)
 		return nil, nil
 	}
@@ -36,6 +36,11 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	s.aheadMs, s.behindMs = max(s.aheadMs, report.ToMs-nowMs), s.mostBehindMs(report, first, nowMs)
 	s.placeStart(report, first)
 	return s, nil
+}
+
+// endedBefore reports whether a report's number comes after the session's last, so that it is no repeat, whatever its period.
+func (s *session) endedBefore(report *model.WitnessReport) bool {
+	return s.final && len(s.numbers) > 0 && report.Seq > s.lastSeq
 }
 
 // placeStart moves startMs to the witness's clock, so that hasFirst is true once a first report is the earliest.

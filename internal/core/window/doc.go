@@ -34,13 +34,13 @@
 //
 //   - Reports arrive out of order, before their join, or twice: They are put in place by their
 //     numbers and periods. A repeat changes nothing. A skipped number is a gap even if no time is.
-//   - The witness has had several sessions: A report goes to the one that it fits best. If a first
-//     report could be either's, the other owes the time of both (see bestFit and shareDebt).
-//   - The earliest report of a session has a seq above 1: An earlier report is missing, unless this
-//     one continues the numbering of the witness's last session and leaves no time for
-//     another (see isFirst).
-//   - The witness's clock may be wrong: Each gap begins earlier by all that the clock can be ahead. It ends
-//     later by the delay of the reports beside it, up to the arrival of the one that follows it.
+//   - The witness has had several sessions: A report goes to the one that it fits best. Sessions that it
+//     could also be of share their debts (see shareDebts). A witness avoids that by naming each stay.
+//   - A join equals that of a session that has ended: It opens another, unless it has an assignment or names its stay.
+//   - The earliest report of a session has a seq above 1: An earlier report is missing. Only a trace, which has one
+//     clock, may number on from the witness's last session without first_seq.
+//   - The witness's clock may be wrong: A gap ends when the report after it was logged. It begins at the
+//     session's opening or, if that was an assignment, as early as the clock's error allows (see gaps).
 //   - Logged time stands still, or is a little behind: A gap includes the millisecond of that arrival, and
 //     up to 2 s more of the period that its stamps name.
 //   - A gap overlaps the window, or the span of a claim in it, however old: The window waits until its

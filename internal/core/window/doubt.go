@@ -49,7 +49,7 @@ func (b *Buffer) shareDebts(s *session, own []*session, report *model.WitnessRep
 		earlierMs, laterMs := min(s.openedAtMs, other.openedAtMs), max(s.openedAtMs, other.openedAtMs)
 		s.shared, other.shared = true, true
 		for _, sharer := range own {
-			if sharer.shared && sharer.openedAtMs == laterMs {
+			if owing := sharer == s || !sharer.complete(); owing && sharer.shared && sharer.openedAtMs == laterMs {
 				sharer.openedAtMs = earlierMs
 			}
 		}

@@ -1,0 +1,104 @@
+package torrent_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+func TestASecondStayUnderOnePeerIDIsWaitedFor(t *testing.T) {
+	if !lacksReportsOfASecondStay(t, 1000) {
+		t.Error("the second join is taken for a retry of the first, which it equals")
+	}
+}
+
+// Its events equal those of a witness with a right clock and a prompt join, whose gap lies after the claim.
+func TestASlowJoinMovesNoGapOfAClockThatIsAhead(t *testing.T) {
+	if !lacksReportsAfterASlowJoin(t, 3000, true) {
+		t.Error("the report on the 2 s after the join is missing, and the claim made in them is sealed as complete")
+	}
+}
+
+// The first stay's report is nearer to the second's join, so each stay is given the other's reports.
+func TestTwoStaysOfAWrongClockShareTheirGaps(t *testing.T) {
+	const aheadMs = 41_000
+	w := newWitnessed(t)
+	w.wait(45)
+	w.must(w.join(1, 0))
+	firstMs := w.nowMs + aheadMs
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(15)
+	w.must(w.join(1, 0))
+	secondMs := w.nowMs + aheadMs
+	w.wait(30)
+	w.report(1, firstMs, firstMs+500, false)
+	w.wait(10)
+	w.report(2, secondMs+20_000, secondMs+40_000, true)
+	w.report(1, secondMs, secondMs+20_000, false)
+	w.wait(600)
+	if !w.lacksReports(atMs) {
+		t.Error("the first stay's last report is missing, and the claim made in it is sealed as complete")
+	}
+}
+
+// Its events equal those of a witness that numbers on, joins slowly, and has its clock set forward between its stays.
+func TestAClockThatIsSetForwardHidesNoLostFirstReport(t *testing.T) {
+	const behindMs = 41_000
+	w := newWitnessed(t)
+	w.must(w.join(1, 0))
+	w.wait(5)
+	w.report(1, w.nowMs-5000-behindMs, w.nowMs-behindMs, true)
+	w.wait(5)
+	w.must(w.join(1, 0))
+	w.wait(10)
+	atMs := w.claim()
+	w.wait(30)
+	w.report(2, w.nowMs-20_000-behindMs, w.nowMs, true)
+	w.wait(600)
+	if !w.lacksReports(atMs) {
+		t.Error("the second stay's first report is missing, and the claim made in it is sealed as complete")
+	}
+}
+
+// A request with a whole stay is sent again, after a time-out or later.
+func TestAStayThatIsSentAgainOwesNothing(t *testing.T) {
+	for name, together := range map[string]bool{"w": true, model.NameOfStay("w", "first"): false} {
+		w := newWitnessed(t)
+		stay := torrent.WitnessEvents{
+			{Host: 1, Witness: name, InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(1000)}},
+			{Host: 1, Witness: name, InfoHash: hashOf(1), Report: &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: w.nowMs - 1000, ToMs: w.nowMs}, Final: true}},
+		}
+		call(w.rig, torrent.Witness, stay)
+		if w.wait(5); !together {
+			stay = stay[:1]
+		}
+		call(w.rig, torrent.Witness, stay)
+		w.wait(5)
+		atMs := w.claim()
+		if w.wait(600); w.lacksReports(atMs) {
+			t.Errorf("%q owes a report", name)
+		}
+	}
+}
+
+// Its first stay never reported, and was given up.
+func TestASilentStayLeavesNoDoubtOnALaterOneWithARightClock(t *testing.T) {
+	w := newWitnessed(t)
+	w.must(w.join(1, 0))
+	w.wait(600)
+	w.claim()
+	w.must(w.join(1, 0))
+	var atMs int64
+	for seq := range uint64(10) {
+		w.wait(30)
+		w.report(seq+1, w.nowMs-30_000, w.nowMs, seq == 9)
+		if claimedMs := w.claim(); seq == 3 {
+			atMs = claimedMs
+		}
+	}
+	if w.wait(600); w.lacksReports(atMs) {
+		t.Error("the later stay's claim lacks a report")
+	}
+}
