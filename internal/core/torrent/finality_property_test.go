@@ -141,6 +141,10 @@ func (h *finalityHistory) planWitness(host model.HostID, witness string) {
 		if names || stay == 0 || lossPercent+latePercent == 0 {
 			joinDelayMs = pick(h, 0, 0, h.Int64N(30_000))
 		}
+		// A clock that is ahead does not show if all events are as late, and then the join is given a grace.
+		if assignment == 0 && offsetMs > 0 && offsetMs < joinDelayMs+3000 {
+			joinDelayMs = min(joinDelayMs, h.policy.GraceMs())
+		}
 		join := &model.WitnessJoin{PeerID: model.PeerID(hashOf(len(h.stays))), Addr: addrOf(1000), Assignment: assignment}
 		h.deliver(s, atMs+joinDelayMs, model.WitnessEvent{Join: join}, func() { s.expectedAtMs = cmp.Or(s.expectedAtMs, h.nowMs) })
 		for left := 1 + h.IntN(10); left > 0; left-- {

@@ -14,7 +14,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	}
 	report := event.Report
 	own := slices.DeleteFunc(slices.Collect(b.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
-	if slices.ContainsFunc(own, func(s *session) bool { return s.repeats(report) && !s.endedBefore(report) }) {
+	if slices.ContainsFunc(own, func(s *session) bool { return s.has(report) }) {
 		b.dropRepeatedJoin(event, nowMs)
 		return nil, nil
 	}
@@ -38,9 +38,16 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 	return s, nil
 }
 
-// endedBefore reports whether a report's number comes after the session's last, so that it is no repeat, whatever its period.
-func (s *session) endedBefore(report *model.WitnessReport) bool {
-	return s.final && len(s.numbers) > 0 && report.Seq > s.lastSeq
+// has reports whether the session has had a report. Periods alone do not say so, since a clock can be set back.
+func (s *session) has(report *model.WitnessReport) bool {
+	_, numbered := s.numbers.find(report.Seq)
+	switch {
+	case s.final && len(s.numbers) > 0 && report.Seq > s.lastSeq:
+		return false
+	case numbered && report.Final && report.ToMs < s.coveredToMs():
+		return s.covers(report.Period) // it did not end the session, which has later stamps
+	}
+	return s.repeats(report)
 }
 
 // placeStart moves startMs to the witness's clock, so that hasFirst is true once a first report is the earliest.

@@ -58,13 +58,21 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 		case anchored:
 			tail.FromMs = max(wholeMs, s.earliestMs(s.coveredToMs()))
 		case s.open():
-			// It may have begun before its join was logged, which like any request takes up to a grace.
-			tail.FromMs = max(wholeMs, s.earliestMs(s.coveredToMs())-policy.GraceMs())
+			tail.FromMs = max(wholeMs, s.earliestMs(s.coveredToMs())-s.headStartMs(policy))
 		}
 		if tail.FromMs < tail.ToMs {
 			yield(tail)
 		}
 	}
+}
+
+// headStartMs returns how long before its join was logged a session may have begun. Like any request, a join
+// takes up to a grace. More would delay every window, so it is allowed only for a clock that is seen to be ahead.
+func (s *session) headStartMs(policy *model.Policy) int64 {
+	if toMs := s.coveredToMs(); toMs-s.earliestMs(toMs) > clockErrorMs {
+		return policy.DeadlineAfterMs()
+	}
+	return policy.GraceMs()
 }
 
 // holes yields, by the witness's clock, the periods of the missing reports that a later one shows.
