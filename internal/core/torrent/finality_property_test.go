@@ -15,6 +15,7 @@ import (
 )
 
 var finalitySeeds = flag.Uint64("finality-seeds", 300, "how many histories TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing draws")
+var finalityFirst = flag.Uint64("finality-first", 0, "the seed of the first of those")
 
 // trueStay is what a witness really did, in the shard's time. The shard sees only its events.
 type trueStay struct {
@@ -218,9 +219,13 @@ func (h *finalityHistory) run() {
 
 // check holds a sealed claim against the true stays, and reports whether a report on it was owed.
 func (h *finalityHistory) check(in *evidence.Inputs, claim model.Period) (owed bool, problem string) {
+	// A report in the very millisecond of the seal may have come before it, and a join after it.
+	owedAround := func(s *trueStay, span model.Period) bool {
+		return s.owes(span, in.SealedAtMs-1, &h.policy) && s.owes(span, in.SealedAtMs, &h.policy)
+	}
 	settled := true
 	for _, s := range h.stays {
-		owed = owed || s.owes(claim, in.SealedAtMs-1, &h.policy) || s.owes(in.Window, in.SealedAtMs-1, &h.policy)
+		owed = owed || owedAround(s, claim) || owedAround(s, in.Window)
 		settled = settled && !s.doubtful && s.isComplete(in.SealedAtMs-1)
 	}
 	switch lacks := in.LacksReports(claim); {
@@ -236,7 +241,7 @@ func (h *finalityHistory) check(in *evidence.Inputs, claim model.Period) (owed b
 
 func TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing(t *testing.T) {
 	claims := map[bool]int{}
-	for seed := range *finalitySeeds {
+	for seed := *finalityFirst; seed < *finalityFirst+*finalitySeeds; seed++ {
 		h := &finalityHistory{witnessed: newWitnessed(t), Rand: rand.New(rand.NewPCG(seed, 2))}
 		h.run()
 		fail := func(format string, args ...any) {

@@ -40,11 +40,10 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 
 // has reports whether the session has had a report. Periods alone do not say so, since a clock can be set back.
 func (s *session) has(report *model.WitnessReport) bool {
-	_, numbered := s.numbers.find(report.Seq)
 	switch {
-	case s.final && len(s.numbers) > 0 && report.Seq > s.lastSeq:
+	case s.numbers.lacks(report.Seq):
 		return false
-	case numbered && report.Final && report.ToMs < s.coveredToMs():
+	case report.Final && report.ToMs < s.coveredToMs():
 		return s.covers(report.Period) // it did not end the session, which has later stamps
 	}
 	return s.repeats(report)
