@@ -48,9 +48,13 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeWitnessJoin:
 		line.Type, line.Witness = TypeWitnessJoin, p.witness()
 		line.Witness.Join = p.join()
+		p.readStay(&line.Witness)
 	case TypeWitnessReport:
 		line.Type, line.Witness = TypeWitnessReport, p.witness()
+		object := p.object
 		line.Witness.Report = p.report()
+		p.object = object // report has gone on to the peers
+		p.readStay(&line.Witness)
 	case TypeTrialReport:
 		line.Type, line.Witness = TypeTrialReport, p.witness()
 		line.Witness.Trial = p.trialReport(text)

@@ -11,7 +11,7 @@ import (
 func TestAWitnessCanNameItsStayAndItsFirstNumber(t *testing.T) {
 	head := `{"at":9,"witness":"w","info_hash":"` + strings.Repeat("ab", 20) + `",`
 	join := head + `"type":"witness_join","ip":"192.0.2.1","port":1,"peer_id":"` + strings.Repeat("cd", 20) + `",`
-	report := head + `"type":"witness_report","from":1,"to":2,"peers":[],"seq":7,`
+	report := head + `"type":"witness_report","from":1,"to":2,"peers":[{"peer_id":"` + strings.Repeat("ef", 20) + `","ip":"192.0.2.2","received":1}],"seq":7,`
 	for text, want := range map[string]struct {
 		name, problem string
 		seq           uint64

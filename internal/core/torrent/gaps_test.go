@@ -208,26 +208,6 @@ func TestAMissingNumberIsWaitedForThoughThePeriodsLeaveNoGap(t *testing.T) {
 	}
 }
 
-// lacksReportsOfAWitnessThatNumbersOn has two stays of one report each, which is delayMs on the way. Each join takes 100 ms.
-func lacksReportsOfAWitnessThatNumbersOn(t *testing.T, delayMs int64) bool {
-	w := newWitnessed(t)
-	for seq := uint64(1); seq <= 2; seq++ {
-		w.wait(5)
-		w.must(w.join(1, 0))
-		w.wait(5)
-		w.report(seq, w.nowMs-5100, w.nowMs-delayMs, true)
-	}
-	atMs := w.claim()
-	w.wait(600)
-	return w.lacksReports(atMs)
-}
-
-func TestAWitnessThatNumbersOnOwesNothingIfItsReportLeavesNoTimeForAnother(t *testing.T) {
-	if lacksReportsOfAWitnessThatNumbersOn(t, 0) {
-		t.Error("its second session is taken for one whose first report was lost")
-	}
-}
-
 // lacksReportsOfASecondStay has a witness come back under the same peer id, and never report.
 func lacksReportsOfASecondStay(t *testing.T, addr int) bool {
 	w := newWitnessed(t)

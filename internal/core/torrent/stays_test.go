@@ -102,3 +102,20 @@ func TestASilentStayLeavesNoDoubtOnALaterOneWithARightClock(t *testing.T) {
 		t.Error("the later stay's claim lacks a report")
 	}
 }
+
+// Each join takes 100 ms, and each report 500. The API turns numbers with a first_seq into those from 1.
+func TestAWitnessThatNumbersOnOwesNothingAfterASlowFirstReportIfItSaysSo(t *testing.T) {
+	for second, want := range map[uint64]bool{1: false, 2: true} {
+		w := newWitnessed(t)
+		for _, seq := range []uint64{1, second} {
+			w.wait(5)
+			w.must(w.join(1, 0))
+			w.wait(5)
+			w.report(seq, w.nowMs-5100, w.nowMs-500, true)
+		}
+		atMs := w.claim()
+		if w.wait(600); w.lacksReports(atMs) != want {
+			t.Errorf("the second stay begins with number %d; the claim lacks a report: %t", second, !want)
+		}
+	}
+}
