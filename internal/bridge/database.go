@@ -52,22 +52,37 @@ func (tx *Tx) Exec(statement string, values ...any) {
 // execWithZeroes repeats an insert into a table to which the site has added a column without a default.
 // That gets its type's zero value, as from the old tracker. A value that does not fit is still an error.
 func (tx *Tx) execWithZeroes(statement string, values []any) error {
-	if _, err := tx.tx.ExecContext(tx.ctx, "SET sql_mode = 'NO_ENGINE_SUBSTITUTION', max_error_count = 1024"); err != nil {
+	if _, err := tx.tx.ExecContext(tx.ctx, "SET sql_mode = 'NO_ENGINE_SUBSTITUTION'"); err != nil {
 		return err
 	}
 	_, err := tx.tx.ExecContext(tx.ctx, statement, values...)
 	if err == nil {
-		err = Each(tx.ctx, tx.tx, "SHOW WARNINGS", func(rows *sql.Rows) error {
-			var level string
-			warning := &mysql.MySQLError{SQLState: [5]byte([]byte("01000"))}
-			if err := rows.Scan(&level, &warning.Number, &warning.Message); err != nil || level == "Note" || warning.Number == errNoDefault {
-				return err
-			}
-			return warning
-		})
+		err = tx.otherWarning()
 	}
 	_, unset := tx.tx.ExecContext(tx.ctx, "SET sql_mode = "+strictMode)
 	return errors.Join(err, unset)
+}
+
+// otherWarning returns as an error any warning of the last statement but that of a missing default.
+func (tx *Tx) otherWarning() error {
+	var unseen int
+	if err := tx.tx.QueryRowContext(tx.ctx, "SHOW COUNT(*) WARNINGS").Scan(&unseen); err != nil {
+		return err
+	}
+	warning := &mysql.MySQLError{SQLState: [5]byte([]byte("01000"))}
+	err := Each(tx.ctx, tx.tx, "SHOW WARNINGS", func(rows *sql.Rows) error {
+		var level string
+		unseen--
+		if err := rows.Scan(&level, &warning.Number, &warning.Message); err != nil || level == "Note" || warning.Number == errNoDefault {
+			return err
+		}
+		return warning
+	})
+	if err == nil && unseen > 0 {
+		warning.Number, warning.Message = errNoDefault, "there are more warnings than the server lists"
+		return warning
+	}
+	return err
 }
 
 // awaitTables waits for any lock on whole tables now, while the transaction holds no row that the site may want.

@@ -287,7 +287,7 @@ func TestSeedTimeThatIsCountedAgainAfterARestoreLeavesNoEstimate(t *testing.T) {
 		return seededMs
 	}
 	mostMs := seed(0, 6)
-	b.await("SELECT seedtime, active FROM history", fmt.Sprint(mostMs/1000, " 0"))
+	b.await("SELECT seedtime, estimated FROM history, lanternhold_seeded", fmt.Sprint(mostMs/1000, " 0"))
 	b.restore(file, bridge)
 	mostMs = max(mostMs, seed(1, 3))
 	b.await("SELECT seedtime, active FROM history", fmt.Sprint(mostMs/1000, " 0"))

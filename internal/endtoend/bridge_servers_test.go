@@ -3,6 +3,7 @@
 package endtoend_test
 
 import (
+	"fmt"
 	"net/http"
 	"strconv"
 	"strings"
@@ -111,6 +112,29 @@ func TestAnAddedColumnWithoutADefaultGetsItsZero(t *testing.T) {
 		}
 		b.await(b.totals, "1 0 1000")
 	})
+}
+
+func TestALargePageIsWrittenBesideAColumnWithoutADefault(t *testing.T) {
+	t.Parallel()
+	const peers = 3000 // more than a server lists warnings
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("ALTER TABLE xbt_files_users ADD rating INT NOT NULL")
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != "/v1/peer-changes" {
+			return false
+		}
+		var rows []string
+		for id := 0; id < peers && r.FormValue("after") == ""; id++ {
+			rows = append(rows, fmt.Sprintf(`{"member":1,"site_id":1,"peer_id":"%x","announces":1,"left":1}`, id20(id)))
+		}
+		fmt.Fprintf(w, `{"next":"end","peers":[%s]}`, strings.Join(rows, ","))
+		return true
+	})
+	bridge := b.moveIn()
+	b.await("SELECT COUNT(*) FROM xbt_files_users", fmt.Sprint(peers))
+	if strings.Contains(bridge.logged(), "refused") {
+		t.Error("rows were set aside")
+	}
 }
 
 func TestAValueThatDoesNotFitIsRefusedBesideAColumnWithoutADefault(t *testing.T) {

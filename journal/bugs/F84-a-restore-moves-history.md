@@ -7,7 +7,7 @@
 **Cause.** Repeats were cut by the member's total, from whichever torrent came first.
 
 **Fix.** They are cut by torrent. See [repeats after a restore](../repeats-after-a-restore.md), which has the cost. What a backup of over three days lacks is still cut from any torrent.
-A longer log would only move that limit, at 13 million rows a day. `TestKnownBugABackupOfOverThreeDaysMovesBytesBetweenTorrents` shows it.
+A longer log would only move that limit, at 13 million rows a day. [Totals by torrent](../repeats-after-a-restore.md) have since ended it.
 
 **The last attempt** merged what leaves the log into one row for each torrent and period. A row that spans the backup got a share of what the member's totals had lost. It ran in a model around the bridge's own `books`,
 with 300 members and a backup of seven days. The figures are the differences by torrent from a log that is never trimmed, as a share of the lost bytes, for upload and then download.

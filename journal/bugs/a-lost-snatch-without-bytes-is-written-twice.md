@@ -8,6 +8,6 @@
 
 **Fix.** A snatch without bytes that was written at just the restored totals is taken for lost, so the next one on that torrent is not written.
 
-**Cost.** If the backup did have it, a true second snatch of that torrent by that member is left out, as `TestKnownBugASecondSnatchAfterARestoreIsLeftOut` shows.
+**Cost.** If the backup did have it, a true second snatch of that torrent by that member was left out, until [totals by torrent](../repeats-after-a-restore.md) told the two apart.
 
 **Test.** `TestASnatchWithoutBytesThatARestoreLosesIsWrittenOnce` in `internal/bridge`.
