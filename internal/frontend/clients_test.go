@@ -1,11 +1,17 @@
 package frontend
 
 import (
+	"errors"
 	"net/http"
 	"net/url"
 	"regexp"
 	"strings"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
 func TestARacerIsAskedBackWithinAMinute(t *testing.T) {
@@ -48,5 +54,28 @@ func TestAnAnnounceThroughAnUnlistedProxyIsCountedAndReported(t *testing.T) {
 	}
 	if reported != 1 || f.submitted.Load() != 1 {
 		t.Errorf("%v reported, %d submitted", reported, f.submitted.Load())
+	}
+}
+
+func TestAHybridsSecondHashTakesAClientOverFromAnotherShard(t *testing.T) {
+	const second = "dddddddddddddddddddd"
+	f, hashes := start(t), [2]model.InfoHash{model.InfoHash([]byte(hashA)), model.InfoHash([]byte(second))}
+	f.register(second)
+	groups := [2]fsm.Group{f.server.layout.TorrentGroup(hashes[0]), f.server.layout.TorrentGroup(hashes[1])}
+	report := func(hash, uploaded, want string) {
+		f.expect(strings.NewReplacer(hashA, hash, "uploaded=0", "uploaded="+uploaded).Replace(announce), 200, want)
+	}
+	report(hashA, "0", "5:peers")
+	_, err := directory.NameHybrids.Call(f.fakeCluster, fsm.Directory, &directory.Hybrids{{V1: hashes[0], V2: hashes[1]}})
+	err = errors.Join(err, directory.DeleteTorrent.Do(f.fakeCluster, directory.Act{}, &directory.Deletion{InfoHash: hashes[0]}), f.Barrier(fsm.Directory))
+	if err = errors.Join(err, pipeline.Unlist(f.fakeCluster, f.local, groups[0], new(model.UnlistingNumber))); err != nil || groups[0] == groups[1] {
+		t.Fatal(groups, err)
+	}
+	report(hashA, "100", "unregistered torrent")
+	report(second, "350", "5:peers")
+	report(hashA, "400", "unregistered torrent")
+	report(second, "1000", "5:peers")
+	if first, other := f.uploaded(hashA), f.uploaded(second); first != 350 || other != 650 {
+		t.Errorf("the hashes have counted %d and %d", first, other)
 	}
 }

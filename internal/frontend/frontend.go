@@ -2,8 +2,8 @@
 // against this node's copy of the directory, sheds it if the cluster is behind,
 // submits it to the torrent's shard, and replies once it is committed and applied.
 //
-// Nothing on the way of an announce blocks or starts a goroutine, unless its member has
-// download slots to count. No request is ever logged, since its path holds a passkey.
+// Nothing on the way of an announce blocks or starts a goroutine, unless its member has download
+// slots to count, or a hybrid's hashes have just changed turns. No request is ever logged, since its path holds a passkey.
 //
 // A node that is not overloaded takes a shard that has answered nothing for 0.2 s to be holding an
 // election, and queues more announces for it.

@@ -167,6 +167,10 @@ func (r *request) proceed() {
 		r.tryAgain(outcomeShed)
 		return
 	}
+	if last := s.directory.HandOver(&r.announce, r.exchange.Arrived.UnixMilli()); last != nil {
+		go r.submitAfter(last, group)
+		return
+	}
 	if r.conditions.DownloadSlots != directory.Unlimited {
 		go r.submitWithinSlots(group)
 		return

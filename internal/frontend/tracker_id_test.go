@@ -20,15 +20,15 @@ func TestAnEchoedTrackerIDCarriesTheRunningTotals(t *testing.T) {
 	}{{"uploaded=0&event=started", 0}, {"uploaded=50&event=stopped", 50}, {"uploaded=0&event=started", 50}, {"uploaded=50&event=stopped", 100}} {
 		body := f.expect(strings.Replace(announce, "uploaded=0", step.counters, 1)+"&trackerid="+echoed, 200, "10:tracker id")
 		echoed = inReply.FindStringSubmatch(body)[1]
-		if total := f.uploaded(); total != step.total {
+		if total := f.uploaded(hashA); total != step.total {
 			t.Errorf("after %s the total is %d, want %d", step.counters, total, step.total)
 		}
 	}
 }
 
-// uploaded sums all that the shard of hashA has counted. It confirms no batch.
-func (f *fixture) uploaded() (total int64) {
-	group := f.server.layout.TorrentGroup(model.InfoHash([]byte(hashA)))
+// uploaded sums all that the shard of a torrent has counted. It confirms no batch.
+func (f *fixture) uploaded(hash string) (total int64) {
+	group := f.server.layout.TorrentGroup(model.InfoHash([]byte(hash)))
 	if _, err := torrent.HoldOutbox.Call(f.fakeCluster, group, &torrent.Lease{ID: 1, ForMs: 60_000}); err != nil {
 		f.Fatal(err)
 	}

@@ -17,6 +17,8 @@ type accessLog struct {
 	last       model.UnlistingNumber
 	// oldPasskeys no longer open anything, but the last reports made with them count.
 	oldPasskeys map[model.Passkey]oldPasskey
+	// firstOfLevel4 is the number of the first unlisting under OneIdentityForAHybrid, or zero.
+	firstOfLevel4 model.UnlistingNumber
 	// latest is the last of the unlistings for each member, and each torrent. It is no part of a snapshot.
 	latest map[tokenKey]model.UnlistingNumber
 }
@@ -88,6 +90,9 @@ func (s *state) unlist(u model.Unlisting) {
 		return
 	default:
 		u.Number = s.access.last + 1
+	}
+	if s.policy.Follows(model.OneIdentityForAHybrid) {
+		s.access.firstOfLevel4 = cmp.Or(s.access.firstOfLevel4, u.Number)
 	}
 	s.access.last, s.access.unlistings = u.Number, append(s.access.unlistings, u)
 	s.access.index(&u)

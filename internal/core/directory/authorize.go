@@ -99,16 +99,21 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 // grant fills in all that an announce takes from the directory.
 func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passkey *model.Passkey) {
 	a.Member, a.Terms = member.ID, s.terms(member, torrent)
-	if !s.policy.Follows(model.OrderedAccess) {
-		return
+	if s.policy.Follows(model.OrderedAccess) {
+		a.Authorization = s.authorization(member, torrent, passkey.Hash())
 	}
-	a.Authorization = model.Authorization{
-		Passkey: passkey.Hash(), Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
-		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn, TookOverAtMs: s.tookOverAtMs(torrent),
+}
+
+func (s *state) authorization(member *Member, torrent *Torrent, passkey model.PasskeyHash) model.Authorization {
+	a := model.Authorization{
+		Passkey: passkey, Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
+		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn,
 	}
+	s.takeTurn(&a, torrent)
 	if token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token.endsAtSnatch {
-		a.Authorization.Grant, a.Authorization.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent
+		a.Grant, a.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent
 	}
+	return a
 }
 
 // AuthorizeImported is Authorize for a peer that another tracker knew, which names its member. One

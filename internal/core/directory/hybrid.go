@@ -47,16 +47,6 @@ func (s *state) yieldsToSecondHash(hash model.InfoHash) bool {
 	return own && outlived && v2 != hash && s.hybrids[v2] == hash
 }
 
-// TookOverAtMs returns that field of an Authorization, from the local copy.
-func (d *Directory) TookOverAtMs(hash model.InfoHash) int64 {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if t, err := d.torrent(hash); err == nil {
-		return d.tookOverAtMs(t)
-	}
-	return 0
-}
-
 // tookOverAtMs returns when t began to count in place of a hybrid's other hash: at that one's deletion, or at its own second upload.
 func (s *state) tookOverAtMs(t *Torrent) int64 {
 	if v1, second := s.hybrids[t.InfoHash]; second && s.yieldsToSecondHash(v1) {
@@ -75,7 +65,7 @@ func (s *state) isCountedElsewhere(hash model.InfoHash) bool {
 	if v1, second := s.hybrids[hash]; second && v1 != hash {
 		return !s.yieldsToSecondHash(v1)
 	}
-	return s.yieldsToSecondHash(hash)
+	return !s.handsOver(hash) && s.yieldsToSecondHash(hash)
 }
 
 // isSecondHash reports whether hash is the v2 hash of a hybrid that is tracked by its v1 hash. A row of its

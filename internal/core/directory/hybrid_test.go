@@ -5,9 +5,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func TestAHybridsSecondHashIsNoTorrentOfItsOwn(t *testing.T) {
@@ -49,12 +50,12 @@ func TestADeletedHybridCountsUnderOneHash(t *testing.T) {
 			counted := 0
 			for _, h := range []model.InfoHash{hash, second} {
 				a := model.Announce{Member: 1, InfoHash: h}
-				if _, err := f.Authorize(&a, passkey(1)); err == nil || a.CountOnly {
+				if _, err := f.Authorize(&a, passkey(1)); (err == nil || a.CountOnly) && f.HandOver(&a, 0) == nil {
 					counted++
 				}
 			}
 			if counted != 1 {
-				t.Errorf("the second hash has a row: %v, and %d hashes count", ownRow, counted)
+				t.Errorf("the second hash has a row: %v, and %d hashes count without a handover", ownRow, counted)
 			}
 			f.must(f.Restore(f.Snapshot(nil)))
 		}
@@ -63,7 +64,10 @@ func TestADeletedHybridCountsUnderOneHash(t *testing.T) {
 
 // deleteInTurn registers both hashes, and deletes some.
 func deleteInTurn(t *testing.T, second model.InfoHash, deleted ...model.InfoHash) *fixture {
-	f := start(t)
+	return start(t).deleteInTurn(second, deleted...)
+}
+
+func (f *fixture) deleteInTurn(second model.InfoHash, deleted ...model.InfoHash) *fixture {
 	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: second, Size: 100, PieceLength: 10}}}))
 	_, err := NameHybrids.Call(f.Twins, fsm.Directory, &Hybrids{{V1: hash, V2: second}})
 	f.must(err)
@@ -79,25 +83,43 @@ func (f *fixture) countsOnly(h model.InfoHash) bool {
 	return a.CountOnly
 }
 
-func TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast(t *testing.T) {
-	second := model.InfoHash{2}
-	if last, earlier := deleteInTurn(t, second, second, hash).countsOnly(hash), deleteInTurn(t, second, hash, second).countsOnly(hash); !last || earlier {
-		t.Errorf("the first hash counts: %v if it was deleted last, and %v if not", last, earlier)
-	}
+// handsOver reports whether an announce of h first hands its client over from the other hash's swarm.
+func (f *fixture) handsOver(h, other model.InfoHash) bool {
+	a := model.Announce{Member: 1, InfoHash: h}
+	_, _ = f.Authorize(&a, passkey(1)) // it may be refused, and count all the same
+	last := f.HandOver(&a, 0)
+	return last != nil && last.InfoHash == other && last.CountOnly
 }
 
 // The client may be one that knows only the first hash.
-func TestKnownBugAHybridThatIsServedByItsSecondHashLosesTheFirstsLastReports(t *testing.T) {
-	counts := deleteInTurn(t, model.InfoHash{2}, hash).countsOnly(hash)
-	knownbug.Expect(t, counts, "the last report under the first hash does not count")
+func TestAHybridsFirstHashCountsUntilTheSecondTakesItsClientOver(t *testing.T) {
+	second := model.InfoHash{2}
+	for _, deleted := range [][]model.InfoHash{{hash}, {hash, second}} {
+		f := deleteInTurn(t, second, deleted...)
+		for range 2 {
+			if !f.countsOnly(hash) || f.handsOver(hash, second) || !f.handsOver(second, hash) {
+				t.Errorf("after the deletion of %v the first hash counts: %v", deleted, f.countsOnly(hash))
+			}
+			f.must(f.Restore(f.Snapshot(nil)))
+		}
+	}
+	if f := deleteInTurn(t, second, second, hash); !f.countsOnly(hash) || f.countsOnly(second) {
+		t.Error("the hash that was deleted first counts, or the other does not")
+	}
 }
 
-func TestAHybridWhoseHashesAreBothDeletedCountsUnderOne(t *testing.T) {
+// The second hash has counted since such a deletion, and no record of the first knows that.
+func TestAHybridThatWasDeletedBeforeLevel4HandsNobodyOver(t *testing.T) {
 	second := model.InfoHash{2}
-	for _, order := range [][]model.InfoHash{{hash, second}, {second, hash}} {
-		f := deleteInTurn(t, second, order...)
-		if first, other := f.countsOnly(hash), f.countsOnly(second); first == other {
-			t.Errorf("after the deletion of %v, both count or neither: %v", order, first)
-		}
+	f := &fixture{T: t, Twins: fsmtest.New(func(archive fsm.Archive) fsm.StateMachine {
+		return New(model.ThirdLevelPolicy(minuteMs, minuteMs), archive)
+	})}
+	f.Directory = f.Follower.(*Directory)
+	f.must(Import(f.Twins, f.act(), &Rows{Members: memberRows(1, 2), Torrents: []TorrentRow{{InfoHash: hash, Size: 100, PieceLength: 10}}}))
+	f.deleteInTurn(second, hash)
+	f.must(RaiseToLevel4.Do(f.Twins, f.act(), &codec.Empty{}))
+	f.must(ChangeMember.Do(f.Twins, f.act(), &MemberChange{ID: 2, Disabled: new(true)}))
+	if f.countsOnly(hash) || f.handsOver(second, hash) {
+		t.Error("both hashes count")
 	}
 }

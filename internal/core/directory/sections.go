@@ -5,6 +5,7 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 // codeSections codes the directory's fields from feature level 4 on.
 func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
+		codec.Section{Number: 10, Code: s.access.firstOfLevel4.Code},
 		codec.Section{Number: 40, Code: func(c *codec.Coder) { codec.Uint(c, &s.log.outcomes.archived) }},
 	)
 }

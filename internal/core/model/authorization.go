@@ -19,6 +19,8 @@ type Authorization struct {
 	MovingIn bool
 	// TookOverAtMs is when this hash of a hybrid began to count in place of the other, or zero.
 	TookOverAtMs int64
+	// TurnAtMs is, under OneIdentityForAHybrid, when the latest turn of this hash began, if both hashes are registered.
+	TurnAtMs int64
 }
 
 // Code implements codec.Value.
@@ -28,9 +30,12 @@ func (a *Authorization) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Grant)
 	codec.Uint(c, &a.DownPercent)
 	codec.Uint(c, &a.SiteID)
-	tookOver := a.TookOverAtMs != 0
-	if codec.Flags(c, &a.MovingIn, &tookOver); tookOver {
+	tookOver, takesTurns := a.TookOverAtMs != 0, a.TurnAtMs != 0
+	if codec.Flags(c, &a.MovingIn, &tookOver, &takesTurns); tookOver {
 		codec.Int(c, &a.TookOverAtMs)
+	}
+	if takesTurns {
+		codec.Int(c, &a.TurnAtMs)
 	}
 }
 

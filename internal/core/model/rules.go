@@ -18,8 +18,8 @@ const (
 	// TermsOnBytes attaches a multiplier or a token to bytes, and not to the time of their announce.
 	TermsOnBytes = Rule(Level4)
 
-	// OneSwarmForAHybrid counts both hashes of a hybrid in one swarm.
-	OneSwarmForAHybrid = Rule(Level4)
+	// OneIdentityForAHybrid counts a client in one of a hybrid's swarms at a time, and hands it over without a gap.
+	OneIdentityForAHybrid = Rule(Level4)
 
 	// OwnersEvidence convicts only on evidence that is the owner's, is secret and can be replayed.
 	OwnersEvidence = Rule(Level4)

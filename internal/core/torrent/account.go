@@ -28,6 +28,7 @@ type account struct {
 	// repeating says that the last announce which vouched for the counters was a repeat, and so perhaps a copy.
 	repeating bool
 	terms     keptTerms
+	turn      turn
 }
 
 // heritage is what is known of a client from before its counter began: from an earlier feature level,
@@ -69,6 +70,7 @@ const (
 	accountKeepsTerms
 	accountAddedAgain
 	accountHasLevel3
+	accountTakesTurns
 	accountBitsEnd
 )
 
@@ -84,6 +86,7 @@ func (k *account) code(c *codec.Coder) {
 	bits := bitIf(k.counter.Begun(), accountCounts) | bitIf(k.key != 0, accountKeyed) | bitIf(k.repeating, accountRepeating) |
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
+		bitIf(k.turn != turn{}, accountTakesTurns) |
 		bitIf(len(k.level3) > 0, accountHasLevel3)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
@@ -107,6 +110,9 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountKeepsTerms != 0 {
 		k.terms.code(c)
+	}
+	if bits&accountTakesTurns != 0 {
+		k.turn.code(c)
 	}
 	if bits&accountCounts != 0 {
 		k.counter.Code(c)

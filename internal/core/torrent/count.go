@@ -29,16 +29,20 @@ var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows 
 func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) (t tally, err error) {
 	p := &who.swarm.peers[who.self]
 	s.inherit(who.swarm, p, k, a)
-	t.before, t.from = k.latest(), k.paid()
+	t.before = k.latest()
+	rebased := k.rebaseForHybrid(p, a)
+	t.from = k.paid()
 	t.Outcome = k.counter.Observe(a, proof.Arrival{
 		NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, Relaunched: who.earlier.relaunchedAfterMs != 0, Seen: s.heardAtLevel3(k, a),
 	})
 	if t.Forgotten {
 		return tally{}, errSeqForgotten
 	}
-	// It is a new base if a hybrid's other hash has counted since, or if its client is still in doubt.
-	if p.heardAtMs < a.Authorization.TookOverAtMs || k.heritage.present {
-		t.Uploaded, t.Downloaded = 0, 0
+	if rebased && !who.first {
+		t.from = k.paid()
+	}
+	if k.heritage.present {
+		t.Uploaded, t.Downloaded = 0, 0 // its client is still in doubt, so it is a new base
 	}
 	if t.after = k.counter.Latest(); s.mayPrecedeItsStopped(a, &t) {
 		t.Age = proof.Stale

@@ -1,42 +1,177 @@
 package torrent_test
 
 import (
+	"errors"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
+
+// hybridRig is a site that has registered both hashes of a hybrid.
+type hybridRig struct {
+	*siteRig
+	first, second model.InfoHash
+	// echoes are the tracker ids of its one client, which also follows redirects.
+	echoes map[model.InfoHash]model.Receipt
+}
+
+func newHybridRig(t *testing.T) *hybridRig {
+	return &hybridRig{newSiteRig(t), hashOf(1), hashOf(2), map[model.InfoHash]model.Receipt{}}
+}
+
+func (r *hybridRig) pair() {
+	_, err := directory.NameHybrids.Call(r, fsm.Directory, &directory.Hybrids{{V1: r.first, V2: r.second}})
+	r.must(err)
+}
+
+func (r *hybridRig) register(hash model.InfoHash) {
+	r.pass(1000)
+	r.must(directory.Import(r, directory.Act{}, &directory.Rows{Torrents: []directory.TorrentRow{{InfoHash: hash, Size: 1000, PieceLength: 10}}}))
+}
+
+func (r *hybridRig) delete(hash model.InfoHash) {
+	r.pass(1000)
+	decree(r.siteRig, directory.DeleteTorrent, directory.Deletion{InfoHash: hash})
+	r.unlist()
+}
+
+// admit returns what a node would do with a now. That may be done later, as by a node that lags.
+func (r *hybridRig) admit(a model.Announce, hash model.InfoHash) (send func()) {
+	a.InfoHash, a.Echo = hash, r.echoes[hash]
+	if _, err := r.directory.Authorize(&a, passkeyOf(int(a.Member), 0)); err != nil && !a.CountOnly {
+		return func() {}
+	}
+	last := r.directory.HandOver(&a, r.nowMs)
+	return func() {
+		if last != nil {
+			_, err := torrent.HandOver.Call(r, group, &torrent.Handover{Last: *last, TurnAtMs: a.Authorization.TurnAtMs})
+			if errors.Is(err, fsm.ErrUnavailable) {
+				return
+			}
+			r.must(err)
+		}
+		reply := r.mustAnnounce(&a)
+		r.restart()
+		if !reply.Ticket.Empty() && a.Ticket.Empty() {
+			a.Ticket, a.NoRedirect = reply.Ticket, true
+			r.admit(a, hash)()
+		} else if !reply.Receipt.Empty() {
+			r.echoes[hash] = reply.Receipt
+		}
+	}
+}
+
+func (r *hybridRig) report(uploaded int64, hashes ...model.InfoHash) {
+	r.pass(usualIntervalMs)
+	for _, hash := range hashes {
+		r.admit(saying(peerOf(1, 1), periodic, uploaded, 0, 0), hash)()
+	}
+}
+
+func (r *hybridRig) expect(uploaded int64) {
+	r.Helper()
+	if got := r.totals().uploaded; got != uploaded {
+		r.Errorf("counted %d of %d", got, uploaded)
+	}
+}
 
 // The client announces both hashes. The first is deleted and uploaded again, so each counts for a while in the other's place.
 func TestAHybridsHashesTakeTurnsWithoutRecounting(t *testing.T) {
-	r, first, second := newSiteRig(t), hashOf(1), hashOf(2)
-	register := func(hash model.InfoHash) {
-		r.must(directory.Import(r, directory.Act{}, &directory.Rows{Torrents: []directory.TorrentRow{{InfoHash: hash, Size: 1000, PieceLength: 10}}}))
-	}
-	report := func(uploaded int64) {
-		r.pass(usualIntervalMs)
-		for _, hash := range []model.InfoHash{first, second} {
-			a := saying(peerOf(1, 1), periodic, uploaded, 0, 0)
-			a.InfoHash = hash
-			if _, err := r.directory.Authorize(&a, passkeyOf(1, 0)); err == nil || a.CountOnly {
-				r.mustAnnounce(&a)
+	r := newHybridRig(t)
+	r.report(0, r.first, r.second)
+	r.pair()
+	r.report(1000, r.first, r.second)
+	r.delete(r.first)
+	r.report(1000, r.first, r.second)
+	r.report(1200, r.first, r.second)
+	r.register(r.first)
+	r.report(1200, r.first, r.second)
+	r.report(1230, r.first, r.second)
+	r.expect(1230)
+}
+
+func TestAHybridThatIsServedByItsSecondHashKeepsTheFirstsLastReports(t *testing.T) {
+	r := newHybridRig(t)
+	r.pair()
+	r.report(0, r.first)
+	r.report(100, r.first)
+	r.delete(r.first)
+	r.report(350, r.first)
+	r.expect(350)
+}
+
+func TestALaggingNodeDoesNotUndoAHandover(t *testing.T) {
+	r := newHybridRig(t)
+	r.pair()
+	r.report(0, r.first, r.second)
+	late := r.admit(saying(peerOf(1, 1), periodic, 100, 0, 0), r.first)
+	r.delete(r.first)
+	r.report(100, r.second)
+	late()
+	r.report(300, r.first, r.second)
+	late = r.admit(saying(peerOf(1, 1), periodic, 400, 0, 0), r.second)
+	r.register(r.first)
+	r.report(400, r.first)
+	late()
+	r.report(700, r.second, r.first)
+	r.expect(700)
+}
+
+func TestAnOvertakenAnnounceHandsNobodyOver(t *testing.T) {
+	r := newHybridRig(t)
+	r.pair()
+	r.report(0, r.first)
+	r.report(340, r.first)
+	r.delete(r.first)
+	r.report(350, r.first)
+	r.admit(saying(peerOf(1, 1), periodic, 340, 0, 0), r.second)()
+	r.report(400, r.second, r.first)
+	r.report(500, r.second, r.first)
+	r.expect(500)
+}
+
+// Clients know one hash or both, announce them in any order and at any distance, and pause and resume.
+func TestAHybridsClientsAreCountedExactlyThroughAnyTurns(t *testing.T) {
+	for seed := range uint64(200) {
+		r, random := newHybridRig(t), rand.New(rand.NewPCG(seed, 8))
+		known := [][]model.InfoHash{{r.first}, {r.first, r.second}, {r.second, r.first}}[seed%3]
+		var counter, total int64
+		say := func(event model.Event, moves bool) {
+			for i, hash := range known {
+				if moves && (i == 0 || event == periodic && random.IntN(2) == 0) {
+					rise := random.Int64N(1000)
+					counter, total = counter+rise, total+rise
+					r.pass(usualIntervalMs / 2)
+				}
+				r.admit(saying(peerOf(1, 1), event, counter, 0, 0), hash)()
 			}
 		}
-		r.pass(1000)
-	}
-	register(second)
-	report(0)
-	_, err := directory.NameHybrids.Call(r, fsm.Directory, &directory.Hybrids{{V1: first, V2: second}})
-	r.must(err)
-	report(1000)
-	r.must(directory.DeleteTorrent.Do(r, directory.Act{}, &directory.Deletion{InfoHash: first}))
-	report(1000)
-	report(1200)
-	register(first)
-	report(1200)
-	report(1230)
-	if got := r.totals().uploaded; got != 1230 {
-		t.Errorf("counted %d of 1230", got)
+		say(model.EventStarted, false)
+		r.pair()
+		for step, deleted := 0, false; step < 20; step++ {
+			switch choice := random.IntN(6); {
+			case choice == 0 && deleted:
+				r.register(r.first)
+				deleted = false
+			case choice == 0:
+				r.delete(r.first)
+				deleted = true
+			case choice == 1 && (!deleted || len(known) == 2): // the runs of a client that is refused are not this test's matter
+				say(model.EventStopped, true)
+				r.pass(usualIntervalMs)
+				counter = 0
+				say(model.EventStarted, false)
+			default:
+				say(periodic, true)
+			}
+		}
+		say(model.EventStopped, true)
+		if got := r.totals().uploaded; got != total {
+			t.Errorf("seed %d: counted %d of %d", seed, got, total)
+		}
 	}
 }

@@ -167,7 +167,7 @@ func (s *Shard) lastHeardAt(sw *swarm, a *model.Announce) (atMs int64) {
 		if !sw.listensAt(p, a.Addr) {
 			continue
 		}
-		if s.load(p, &k); !k.counter.Begun() || p.heardAtMs < a.Authorization.TookOverAtMs {
+		if s.load(p, &k); !k.counter.Begun() || p.heardAtMs < max(a.Authorization.TookOverAtMs, a.Authorization.TurnAtMs) {
 			return 0
 		}
 		atMs = max(atMs, p.heardAtMs)

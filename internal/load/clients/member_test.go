@@ -18,6 +18,7 @@ import (
 	"regexp"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -48,9 +49,12 @@ type member struct {
 	announced map[[2]string]int64
 }
 
+// ports numbers the members of all sites, whose clients' control ports share one address.
+var ports atomic.Uint32
+
 func (s *site) enrol(p program) *member {
 	m := &member{
-		program: p, site: s, id: model.MemberID(len(s.members) + 1), addr: netip.AddrPortFrom(newHost(s.t), uint16(20_000+hosts.Load())),
+		program: p, site: s, id: model.MemberID(len(s.members) + 1), addr: netip.AddrPortFrom(newHost(s.t), uint16(20_000+ports.Add(1))),
 		dir: s.t.TempDir(), uplinkKiB: 4096, factor: 1, announced: map[[2]string]int64{},
 	}
 	s.members = append(s.members, m)

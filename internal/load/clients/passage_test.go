@@ -84,6 +84,8 @@ func (t tap) relay(request *http.Request) (fate, location string, body []byte) {
 		t.redirects++
 	case status == http.StatusOK && fate == answered:
 		t.requests, t.heard = t.requests+1, t.heard+1
+	case status == http.StatusServiceUnavailable:
+		t.requests, fate = t.requests+1, shed
 	case status == http.StatusOK, status == 0:
 		t.requests++
 	default:

@@ -12,7 +12,6 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -74,15 +73,15 @@ func TestRecord(t *testing.T) {
 	}
 	s := newSite(t, recordedInterval, 0)
 	var enrolling sync.Mutex
-	eachScript(t, regexp.MustCompile(""), func(t *testing.T, name string, client steering, leeches bool, steps string) {
+	eachScript(t, func(string) bool { return true }, func(t *testing.T, name string, client steering, leeches bool, steps string) {
 		r := s.newRecording(t, &enrolling, client, leeches, nil)
 		defer r.save(filepath.Join(*recordTo, name+".txt"))
 		r.play(steps)
 	})
 }
 
-// eachScript plays the cases whose names match, all at once.
-func eachScript(t *testing.T, chosen *regexp.Regexp, play func(t *testing.T, name string, client steering, leeches bool, steps string)) {
+// eachScript plays the chosen cases, all at once.
+func eachScript(t *testing.T, chosen func(name string) bool, play func(t *testing.T, name string, client steering, leeches bool, steps string)) {
 	var all sync.WaitGroup
 	for _, script := range scripts {
 		for _, client := range steerings {
@@ -91,7 +90,7 @@ func eachScript(t *testing.T, chosen *regexp.Regexp, play func(t *testing.T, nam
 					continue
 				}
 				name := strings.ToLower(client.name) + "-" + role + "-" + script.name
-				if chosen.MatchString(name) {
+				if chosen(name) {
 					all.Go(func() { t.Run(name, func(t *testing.T) { play(t, name, client, role == "leecher", script.steps) }) })
 				}
 			}

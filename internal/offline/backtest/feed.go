@@ -109,8 +109,16 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	if announce.Terms, err = e.directory.Terms(announce.Member, announce.InfoHash); err != nil {
 		return e.unknown(line, reply != nil)
 	}
-	announce.Authorization.TookOverAtMs = e.directory.TookOverAtMs(announce.InfoHash)
+	e.directory.TakeTurn(&announce)
 	announce.Returned = model.Returned{Unread: true} // a trace holds nothing that a reply has caused
+	if last := e.directory.HandOver(&announce, line.AtMs); last != nil {
+		_, err := torrent.HandOver.Call(&e.host, Layout.TorrentGroup(last.InfoHash), &torrent.Handover{Last: *last, TurnAtMs: announce.Authorization.TurnAtMs})
+		if err != nil && reply == nil {
+			return nil // a cluster would have had it try again
+		} else if err != nil {
+			return err
+		}
+	}
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
 	shard := e.host.find(Layout.TorrentGroup(announce.InfoHash))
 	if reply == nil {

@@ -1,0 +1,85 @@
+package directory
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A site may have registered both hashes of a hybrid. They then take turns: the second is served while the
+// first is deleted. Their swarms lie in different shards, and each may have a record of one client.
+//
+// Under OneIdentityForAHybrid exactly one of those records counts. A client's announce under the hash whose
+// turn it is first goes to the other swarm, which counts it and hands the client over. So a client that
+// knows only the first hash is counted there to its end, and one that knows both is counted without a gap.
+
+// secondRow returns the row of a hybrid's second hash, or nil.
+func (s *state) secondRow(v1 model.InfoHash) *Torrent {
+	v2, hybrid := s.secondHashes[v1]
+	if !hybrid || v2 == v1 || s.hybrids[v2] != v1 {
+		return nil
+	}
+	if row, own := s.rowOfHash(v2); own {
+		return s.torrents.at(row)
+	}
+	return nil
+}
+
+// handsOver reports whether the hybrid v1 was deleted within the horizon, and hands its clients over.
+// It does not after a deletion of an earlier level, since the second hash has counted them unnoticed.
+func (s *state) handsOver(v1 model.InfoHash) bool {
+	first := s.access.firstOfLevel4
+	return first != 0 && s.access.latest[tokenKey{hash: v1}] >= first && s.secondRow(v1) != nil
+}
+
+// takeTurn fills in the part of an Authorization that concerns hybrids.
+func (s *state) takeTurn(a *model.Authorization, t *Torrent) {
+	a.TookOverAtMs, a.TurnAtMs = s.tookOverAtMs(t), 0
+	if !s.policy.Follows(model.OneIdentityForAHybrid) {
+		return
+	}
+	if v1, second := s.hybrids[t.InfoHash]; second && v1 != t.InfoHash {
+		a.TurnAtMs = max(a.TookOverAtMs, 1) // which is before any other, once the deletion is forgotten
+	} else if s.secondRow(t.InfoHash) != nil {
+		if a.TurnAtMs = t.AddedAtMs; s.handsOver(t.InfoHash) {
+			a.TookOverAtMs = 0 // its records know whether the other hash has counted
+		}
+	}
+}
+
+// TakeTurn is that part of Authorize for an announce that has its Terms.
+func (d *Directory) TakeTurn(a *model.Announce) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	if t, err := d.torrent(a.InfoHash); err == nil {
+		d.takeTurn(&a.Authorization, t)
+	}
+}
+
+// HandOver returns the announce that must go to the hybrid's other swarm before the authorized a goes to its own.
+// It is nil for nearly all, and once a turn is a horizon old.
+func (d *Directory) HandOver(a *model.Announce, nowMs int64) *model.Announce {
+	if a.Authorization.TurnAtMs == 0 {
+		return nil
+	}
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	var other *Torrent
+	v1, second := d.hybrids[a.InfoHash]
+	if second && d.handsOver(v1) {
+		other, _ = d.torrent(v1) // only a known torrent is paired
+	} else if !second && !d.deleted(a.InfoHash) && nowMs-a.Authorization.TurnAtMs < d.policy.HorizonMs() {
+		other = d.secondRow(a.InfoHash)
+	}
+	member, err := d.member(a.Member)
+	if other == nil || err != nil {
+		return nil
+	}
+	last := *a
+	last.InfoHash, last.Terms, last.CountOnly, last.Returned = other.InfoHash, d.terms(member, other), true, model.Returned{Unread: true}
+	last.TrackerID, last.Authorization = model.TrackerID{}, d.authorization(member, other, a.Authorization.Passkey)
+	if last.Authorization.TurnAtMs = 0; !second {
+		last.Authorization.TookOverAtMs = math.MaxInt64 // a record that has had no turn is from before the hashes were paired
+	}
+	return &last
+}
