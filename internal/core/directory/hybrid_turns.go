@@ -40,10 +40,11 @@ func (s *state) takeTurn(a *model.Authorization, t *Torrent) {
 	}
 	if v1, second := s.hybrids[t.InfoHash]; second && v1 != t.InfoHash {
 		a.TurnAtMs = max(a.TookOverAtMs, 1) // which is before any other, once the deletion is forgotten
-	} else if s.secondRow(t.InfoHash) != nil {
-		if a.TurnAtMs = t.AddedAtMs; s.handsOver(t.InfoHash) {
-			a.TookOverAtMs = 0 // its records know whether the other hash has counted
-		}
+	} else if !t.Deleted && s.secondRow(t.InfoHash) != nil {
+		a.TurnAtMs = t.AddedAtMs
+	}
+	if s.handsOver(t.InfoHash) {
+		a.TookOverAtMs = 0 // its records know whether the other hash has counted
 	}
 }
 
@@ -68,7 +69,7 @@ func (d *Directory) HandOver(a *model.Announce, nowMs int64) *model.Announce {
 	v1, second := d.hybrids[a.InfoHash]
 	if second && d.handsOver(v1) {
 		other, _ = d.torrent(v1) // only a known torrent is paired
-	} else if !second && !d.deleted(a.InfoHash) && nowMs-a.Authorization.TurnAtMs < d.policy.HorizonMs() {
+	} else if !second && nowMs-a.Authorization.TurnAtMs < d.policy.HorizonMs() {
 		other = d.secondRow(a.InfoHash)
 	}
 	member, err := d.member(a.Member)

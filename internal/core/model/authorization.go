@@ -19,7 +19,7 @@ type Authorization struct {
 	MovingIn bool
 	// TookOverAtMs is when this hash of a hybrid began to count in place of the other, or zero.
 	TookOverAtMs int64
-	// TurnAtMs is, under OneIdentityForAHybrid, when the latest turn of this hash began, if both hashes are registered.
+	// TurnAtMs is, under OneIdentityForAHybrid, when this hash's turn began, if it has it and both hashes are registered.
 	TurnAtMs int64
 }
 

@@ -41,10 +41,14 @@ func (t *turn) code(c *codec.Coder) {
 	codec.Bool(c, &t.others)
 }
 
-// rebaseForHybrid makes a the base of p's counter if the other swarm has counted up to it, and reports whether it did.
-// A record that has heard of no turn may have missed that.
+// countedElsewhere reports whether the other swarm has counted p's client up to a. A record that has heard of no turn may have missed that.
+func (k *account) countedElsewhere(p *peer, a *model.Announce) bool {
+	return k.turn.others || k.turn == turn{} && p.heardAtMs < a.Authorization.TookOverAtMs
+}
+
+// rebaseForHybrid makes a the base of p's counter if it is counted elsewhere, and reports whether it did.
 func (k *account) rebaseForHybrid(p *peer, a *model.Announce) bool {
-	countedThere := k.turn.others || k.turn == turn{} && p.heardAtMs < a.Authorization.TookOverAtMs
+	countedThere := k.countedElsewhere(p, a)
 	if a.Authorization.TurnAtMs > k.turn.atMs {
 		k.turn = turn{atMs: a.Authorization.TurnAtMs}
 	}
@@ -67,12 +71,19 @@ func (s *Shard) handOver(_ fsm.Stamp, h *Handover) (none codec.Empty, _ error) {
 	if err != nil || who.self == noPeer || k.turn.others && k.turn.atMs >= h.TurnAtMs {
 		return none, err
 	}
+	// The other swarm takes its announce as a base, which a replay or a straggler would set too low.
+	// The client's next one will do, or this one once it is no longer in doubt.
+	p := &who.swarm.peers[who.self]
+	paying, elsewhere := !k.countedElsewhere(p, a), who.swarm.endpointsOf(p) != endpoints{} && !who.swarm.listensAt(p, a.Addr)
+	if paying && elsewhere && s.clock.NowMs-p.heardAtMs <= s.policy.LongestIntervalMs() {
+		return none, fsm.ErrUnavailable
+	}
 	tally, err := s.count(&who, &k, a, 0)
 	if err != nil {
 		return none, err
 	}
-	// The other swarm takes its announce as a base, which a straggler would set too low.
-	if tally.Age == proof.Stale && !k.turn.others {
+	crossed := tally.Age == proof.Ambiguous && s.clock.NowMs-tally.before.ChangedAtMs <= s.policy.GraceMs()
+	if paying && (crossed || tally.Age == proof.Stale) {
 		err = fsm.ErrUnavailable
 	} else if h.TurnAtMs >= k.turn.atMs {
 		k.turn = turn{h.TurnAtMs, true}

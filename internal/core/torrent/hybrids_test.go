@@ -30,7 +30,9 @@ func (r *hybridRig) pair() {
 
 func (r *hybridRig) register(hash model.InfoHash) {
 	r.pass(1000)
-	r.must(directory.Import(r, directory.Act{}, &directory.Rows{Torrents: []directory.TorrentRow{{InfoHash: hash, Size: 1000, PieceLength: 10}}}))
+	row := directory.TorrentRow{InfoHash: hash, Size: 1000, PieceLength: 10, Rules: directory.TorrentRules{Revive: true}}
+	r.must(directory.Import(r, directory.Act{}, &directory.Rows{Torrents: []directory.TorrentRow{row}}))
+	r.must(r.directory.Serves(hash))
 }
 
 func (r *hybridRig) delete(hash model.InfoHash) {
@@ -134,9 +136,25 @@ func TestAnOvertakenAnnounceHandsNobodyOver(t *testing.T) {
 	r.expect(500)
 }
 
+func TestAReplayFromElsewhereHandsNobodyOver(t *testing.T) {
+	r := newHybridRig(t)
+	r.pair()
+	r.report(0, r.first, r.second)
+	r.report(100, r.first, r.second)
+	r.report(300, r.first, r.second)
+	r.delete(r.first)
+	r.pass(usualIntervalMs / 2)
+	replay := saying(peerOf(1, 1), periodic, 100, 0, 0)
+	replay.Addr, r.echoes[r.second] = addrOf(999), model.Receipt{}
+	r.admit(replay, r.second)()
+	r.report(400, r.second, r.first)
+	r.report(500, r.second, r.first)
+	r.expect(500)
+}
+
 // Clients know one hash or both, announce them in any order and at any distance, and pause and resume.
 func TestAHybridsClientsAreCountedExactlyThroughAnyTurns(t *testing.T) {
-	for seed := range uint64(200) {
+	for seed := range uint64(300) {
 		r, random := newHybridRig(t), rand.New(rand.NewPCG(seed, 8))
 		known := [][]model.InfoHash{{r.first}, {r.first, r.second}, {r.second, r.first}}[seed%3]
 		var counter, total int64
