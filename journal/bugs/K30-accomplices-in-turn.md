@@ -26,6 +26,6 @@ No record of bounded size keeps the limit for each pair exactly. After N downloa
 Keeping every pair was then built and measured. The accomplices back 4.1 copies each, and an honest freeleech site of 200 members is paid as before over 30 days. But each pair adds 6 bytes to a record that every finding decodes, digests and encodes, and history copies.
 With 600, 5,000 and 20,000 downloaders a finding takes 0.07, 0.36 and 1.3 ms, against 0.01, and nothing bounds that. A seeder of a thousand torrents would stop its member shard for over a second in each window, so it was dropped.
 A table outside the record would spare that time, and would still grow for good with every pair on a site without witnesses.
-`TestKnownBugOrdinaryDownloadersLiftTheLimitOnFreeCopies` in `internal/core/judge/v2` shows it.
+Level 4 [has that table](../free-copies-by-pair.md), and `TestOrdinaryDownloadersLiftTheLimitOnFreeCopies` in `internal/core/ledger` shows it.
 
 **Test.** `TestFreeCopiesAreCappedHoweverManyAccomplicesTakeTurns` in `internal/core/judge/v2`, and `TestManyAccomplicesInTurnDoNotLiftTheLimitOnFreeCopies` in `internal/core/score/v2`.

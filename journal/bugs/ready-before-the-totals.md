@@ -1,4 +1,4 @@
-# Nodes are ready before the totals have caught up (open)
+# Nodes are ready before the totals have caught up
 
 **Found by** a tester of the record, as one late read in 5,952 on starved cores. The developer of storage repeated it on real processes.
 
@@ -13,4 +13,6 @@ It would also keep every node unready while a member shard is down, which is pro
 
 Sending the second batch at once would shorten the lag and not end it. That was not built.
 
-**Test.** `TestKnownBugNodesAreReadyBeforeTheTotalsHaveCaughtUp` in `internal/faultsim`.
+**Fix.** From level 4, [reads wait for the outbox](../reads-wait-for-the-outbox.md).
+
+**Test.** `TestNodesAreReadyBeforeTheTotalsHaveCaughtUp` in `internal/faultsim`.

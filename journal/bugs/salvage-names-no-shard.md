@@ -17,7 +17,7 @@ those members' counters, as it does where a snapshot is ahead. This is the share
 | Kept | 93.7% | 79.4% |
 
 It was dropped, since most clients run on, and the logs of one disk nearly always end some moments apart. Kept upload whose window was still open would also never get a verdict, because
-its claims were on the lost disks. A delivery names no peer and no counter, so an exact fix would have to invent both claims and counters. `TestKnownBugSalvageLeavesOutWhatOnlyAMemberShardHolds` stays.
+its claims were on the lost disks. A delivery names no peer and no counter, so an exact fix would have to invent both claims and counters. Level 4 [keeps the usage as a surplus](../totals-by-torrent.md#salvage), and `TestSalvageLeavesOutWhatOnlyAMemberShardHolds` shows it.
 
 **Cost.** None.
 

@@ -14,7 +14,7 @@ The judge is unchanged. The feed now takes an advance from each multiplier in pr
 That costs one more list for such a member, and a transfer may have `awarded` without `credited`. `TestAdvancesAwardEachTorrentItsOwnMultiplier` and `TestEachTorrentEndsWithItsOwnMultiplierWhateverWasAdvanced` show it.
 
 **What is left.** While some bytes stay held, the judge's total follows the average of all unbacked bytes, so no choice of torrents can make each exact. In the tester's random load a few torrents were then off by up to a sixth.
-That ends when the rest is released or pardoned. Only a judge that kept named holds would avoid it. `TestKnownBugAwardedRunsAheadOfCreditedAfterAnAdvance` shows it.
+That ends when the rest is released or pardoned. Only a judge that kept named holds would avoid it. Level 4 [prices bytes by their holds](../totals-by-torrent.md#named-holds), and `TestAwardedRunsAheadOfCreditedAfterAnAdvance` shows it.
 
 **Tried, and dropped.** The judge corrected its advances only when a release repaid one, and otherwise paid a release its own worth. The known test then passed.
 But the member's total went wrong once all was backed, by 7,987 MiB for 7,782 and 7,167 for 7,372, and another torrent was awarded 100 MiB for 60 credited. A wrong total is worse than a right one that is shared out early.

@@ -1,0 +1,27 @@
+# Reads wait for the outbox
+
+**Problem.** After a restart, or beside a shard that was down, a member's totals lacked acknowledged announces and did not say so. [Holding back readiness](bugs/ready-before-the-totals.md) had broken two promises of availability.
+
+| option | why not |
+| --- | --- |
+| Each torrent shard logs its time in each member shard | An idle cluster would sync 48 more entries a second, and a read would compare two machines' clocks. |
+| Each read asks every torrent shard | Twelve queries and up to a second of waiting for every read. |
+| **Each node watches with queries** | Built. |
+
+A torrent shard can say which batch will carry the last usage that it has now. Once a member shard's cursor has reached that number, it has everything from before the question. A node asks once a second,
+by its own monotonic clock, and a read waits only if that knowledge is over 4 s old. Five minutes after its last read a node asks every 15 s, which is 0.8 queries a second and no write.
+The price is that the first read after such a pause waits for one delivery. A new leader also sends its second batch at once, which was not measured by itself.
+
+Five real nodes, with 40 members announcing and six readers, one run each. A read is stale if it lacks an announce from over 5 s before, or from before the time that it states.
+
+| | 2b0a0042 | now |
+| --- | --- | --- |
+| no fault | 0 of 1,729 stale | 0 of 2,049, with a p99 of 18 ms |
+| all nodes killed and restarted, four times | 958 of 4,718 | 0 of 4,871 |
+| two nodes down, three times | 736 of 5,176 answers | 0 of 3,326, of which 198 said `delayed` with a time |
+
+**The read that was late 22 s after a restart** was on starved cores, and I did not reproduce it. A delivery needs a tick, a cut and the member shard's entry in turn, and nothing made a read wait for them.
+Now a read waits or answers 503 whatever delays them.
+
+**The stale peer change.** A reader of the peer changes makes passes, and one that changes behind it is sent by the next pass. But the last page of a pass said `more: false`, so a reader that then stopped kept a stale row.
+It needs over a page of changes in one shard. That page now says `more`. `TestAReaderIsCurrentOnceThereIsNoMore` fails without the change. The tester's scripts are lost, so I cannot tell whether this was its case.
