@@ -175,8 +175,8 @@ func (e *engine) turn(now replica.Time, taken *batch) replica.Wake {
 
 func (e *engine) publish() {
 	running := e.ctx.Err() == nil
-	e.ready.Store(running && e.host.Ready())
-	e.inService.Store(running && e.host.InService())
+	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
+	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
 	for group, queues := range e.groups {
 		queues.leads.Store(running && e.host.Leads(group))
 	}

@@ -11,6 +11,12 @@ import (
 // settleEvery is short, so that the name is agreed about when the cluster first serves.
 const settleEvery = 50 * time.Millisecond
 
+// knowsEpoch is false while a restored cluster's name may still change, which would void the cursors handed out until then.
+func (e *engine) knowsEpoch() bool {
+	origin := e.mesh.Origin()
+	return len(origin.Draws) == 0 || origin.Settled()
+}
+
 // settleEpoch has the roster choose one founder's draw as the name of a restore. The
 // founders may start in any order, so the draws that a node knows cannot decide that.
 func (e *engine) settleEpoch() {

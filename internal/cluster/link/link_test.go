@@ -240,8 +240,10 @@ func TestAProcessThatWasReplacedDoesNotTakeItsLinkBack(t *testing.T) {
 	clone := start(t, authority, 2, 22, 0)
 	clone.Connect([]string{a.address})
 	a.await("a report of the duplicate", func() bool { _, refused := a.Refused(2); return refused })
-	if p := a.pipe(2); p == nil || p.boot != clone.boot || a.downs != 1 {
-		t.Fatalf("the link was lost %d times", a.downs)
+	var downs int
+	a.await("the first link's end", func() bool { downs = a.downs; return downs > 0 })
+	if p := a.pipe(2); p == nil || p.boot != clone.boot || downs != 1 {
+		t.Fatalf("the link was lost %d times", downs)
 	}
 }
 
