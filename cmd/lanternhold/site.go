@@ -26,7 +26,7 @@ type memberCommand struct {
 	GrantFreeleech  api.FreeleechGrant       `cmd:"" help:"Make one torrent free for this member."`
 	RemoveFreeleech api.FreeleechRef         `cmd:"" help:"End such a token."`
 	Evidence        api.MemberRef            `cmd:"" help:"What the standing rests on: the deciding claims and audits."`
-	Holds           api.MemberRef            `cmd:"" help:"By torrent, what is pending, in doubt, released and forfeited, and why."`
+	Holds           api.HoldListing          `cmd:"" help:"By torrent, what is pending, in doubt, released and forfeited, and why."`
 	Find            api.SearchRequest        `cmd:"" help:"Find members and torrents by name or id."`
 	Export          api.MemberListing        `cmd:"" help:"The record as the member may see it, without witnesses."`
 	Replay          api.MemberRef            `cmd:"" help:"Recompute the member's verdicts on a node."`

@@ -44,7 +44,7 @@ type CaseList struct {
 	Open     int    `json:"open"`
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
 	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
-	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, members that need a new passkey, and those that failed audits which were not dialled."`
+	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, members that need a new passkey, and those that failed audits which were not dialled by uTP."`
 	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
 }
 
@@ -119,9 +119,6 @@ func (s *Service) caseGroups() ([][]*ledger.Account, Delay, error) {
 	return groups, delay, err
 }
 
-// HasEarlierConviction reports whether staff have yet to decide on a conviction under the earlier rules.
-func (t *Totals) HasEarlierConviction() bool { return t.Referral == ruling.ReferralEarlierConviction }
-
 func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 	summary := Case{ID: group[0].Member, Reason: group[0].Reason(policy)}
 	for _, a := range group {
@@ -176,7 +173,7 @@ type CaseFile struct {
 	Delay
 	Case
 	Standings []Dossier     `json:"standings" help:"Each member's own evidence, by withheld bytes."`
-	Swarms    []SharedSwarm `json:"swarms"`
+	Swarms    []SharedSwarm `json:"swarms" help:"The 30 with most of them, among the latest 300 verdicts of the 100 members with most withheld."`
 }
 
 // GetCase reads the case that a member is in.

@@ -16,7 +16,16 @@ import (
 type Decision struct {
 	MemberRef
 	Reason string `json:"reason" required:"" help:"Why. It goes into the member's history and the audit log."`
-	Seen   string `json:"seen,omitempty" help:"The seen of the evidence that you read. The decision is refused if the standing, the ban or what a pardon pays has changed since."`
+	Seen   string `json:"seen,omitempty" help:"The seen of the evidence that you read. The decision is refused if the standing or the ban has changed since. A pardon then pays no more than pardon_pays was, and another can pay the rest."`
+}
+
+// SawBan reports whether the evidence that was read showed a ban with nothing left to decide. If that is unknown it goes by now.
+func (d *Decision) SawBan(now *Totals) bool {
+	var seen ledger.Seen
+	if decodeCursor(d.Seen, &seen) != nil {
+		seen.Banned, seen.Referral = now.Banned, now.Referral
+	}
+	return now.Banned && seen.Banned && seen.Referral != ruling.ReferralEarlierConviction
 }
 
 // BanDecision is a Decision to ban.
@@ -75,7 +84,7 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
 	// An earlier attempt may have made the decision, which the ledger knows.
-	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account), d.Check(&account))
+	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, new(c.Directory.Policy())), d.Check(&account))
 	if err != nil && !c.repeated() {
 		return account, err
 	}

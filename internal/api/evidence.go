@@ -28,9 +28,9 @@ type Evidence struct {
 	PardonPays int64     `json:"pardon_pays" help:"What a pardon would add to awarded."`
 	Addresses  Addresses `json:"addresses"`
 	Timeline   []Moment  `json:"timeline"`
-	Claims     []Verdict `json:"deciding_claims" help:"The claims of which the most was not credited."`
-	Tests      []Test    `json:"tests" help:"The latest audits, up to any conviction."`
-	Decisions  []Entry   `json:"decisions" help:"Recent pardons, dismissals, bans, expiries and voidings."`
+	Claims     []Verdict `json:"deciding_claims" help:"The ten of which the most was not credited, among the latest 2,000 verdicts and the 2,000 up to any conviction."`
+	Tests      []Test    `json:"tests" help:"The latest 100 audits, up to any conviction."`
+	Decisions  []Entry   `json:"decisions" help:"Pardons, dismissals, bans, expiries and voidings during the latest 2,000 verdicts."`
 }
 
 // GetEvidence gathers what staff need for a case or an appeal.
@@ -54,35 +54,46 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 			e.Timeline = append(e.Timeline, Moment{m.AtMs, m.Claimed, m.Credited, m.Forfeited})
 		}
 		e.Timeline = append(e.Timeline, Moment{c.NowMs(), account.Claimed, account.Credited, account.Forfeited})
-		if err := e.findDeciding(c.Service, &account); err != nil {
-			return e, err
-		}
-		err = c.walk(r.ID, verdictsBefore(account.Last, evidenceVerdictsSearched), func(step *ledger.StoredStep) bool {
-			if step.Kind != ledger.StepFinding {
-				e.Decisions = append(e.Decisions, entriesOf(step, true)...)
-			}
-			return step.Position < account.Last
-		})
-		return e, err
+		return e, e.readHistory(c.Service, &account)
 	})
 
-func (e *Evidence) findDeciding(s *Service, account *ledger.Account) error {
-	end := account.Decisive()
-	err := s.walk(account.Member, verdictsBefore(end, evidenceVerdictsSearched), func(step *ledger.StoredStep) bool {
-		if step.Kind == ledger.StepPardon {
-			e.Claims, e.Tests = nil, nil
+// readHistory reads the latest steps and, if a conviction lies further back, those up to it.
+func (e *Evidence) readHistory(s *Service, account *ledger.Account) error {
+	decisive, latest := account.Decisive(), verdictsBefore(account.Last, evidenceVerdictsSearched)
+	var read ledger.Position
+	for _, end := range []ledger.Position{decisive, account.Last} {
+		if read == end {
+			continue
 		}
-		if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
-			e.Claims = append(e.Claims, verdictOf(step))
+		err := s.walk(account.Member, max(read, verdictsBefore(end, evidenceVerdictsSearched)), func(step *ledger.StoredStep) bool {
+			e.add(step, step.Position <= decisive, step.Position > latest)
+			return step.Position < end
+		})
+		if err != nil {
+			return err
 		}
-		e.Tests = append(e.Tests, testsOf(&step.Finding)...)
-		return step.Position < end
-	})
+		read = end
+	}
 	slices.SortStableFunc(e.Claims, func(a, b Verdict) int { return cmp.Compare(b.Claimed-b.Credited, a.Claimed-a.Credited) })
 	e.Claims, e.Tests = e.Claims[:min(len(e.Claims), evidenceClaimsMax)], e.Tests[max(0, len(e.Tests)-evidenceTestsMax):]
 	policy := s.Directory.Policy()
 	for i := range e.Tests {
 		e.Tests[i].Void = policy.Revokes(e.Tests[i].Host)
 	}
-	return err
+	return nil
+}
+
+func (e *Evidence) add(step *ledger.StoredStep, deciding, recent bool) {
+	if step.Kind == ledger.StepPardon {
+		e.Claims, e.Tests = nil, nil
+	}
+	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
+		e.Claims = append(e.Claims, verdictOf(step))
+	}
+	if deciding {
+		e.Tests = append(e.Tests, testsOf(&step.Finding)...)
+	}
+	if recent && step.Kind != ledger.StepFinding {
+		e.Decisions = append(e.Decisions, entriesOf(step, true)...)
+	}
 }

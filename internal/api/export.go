@@ -109,7 +109,9 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 			}
 			if step.Kind == ledger.StepPardon {
 				settle()
-				export.pardon()
+				for i := export.pardon(step.Unpaid); i < len(withheldThrough); i++ {
+					withheldThrough[i] = math.MaxInt64 // only another pardon pays it
+				}
 				clear(withheld)
 				holds = holdTable{positions: map[model.InfoHash]int{}}
 			}
@@ -155,10 +157,17 @@ func staysConvicted(before bool, step *ledger.StoredStep) bool {
 	return before && (step.Kind == ledger.StepBan || step.Kind == ledger.StepExpiry)
 }
 
-func (e *Export) pardon() {
+// pardon marks the withheld claims, apart from the latest that hold its unpaid bytes. It returns where those begin.
+func (e *Export) pardon(unpaid int64) (paidClaims int) {
+	paidClaims = len(e.Claims)
 	for i := len(e.Claims) - 1; i >= 0 && e.Claims[i].Outcome != claimPardoned; i-- {
-		if e.Claims[i].Outcome == claimWithheld {
-			e.Claims[i].Outcome = claimPardoned
+		switch claim := &e.Claims[i]; {
+		case claim.Outcome != claimWithheld:
+		case unpaid > 0 && e.Next == 0:
+			unpaid, paidClaims = unpaid-claim.Claimed, i
+		default:
+			claim.Outcome = claimPardoned
 		}
 	}
+	return paidClaims
 }

@@ -11,10 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-const (
-	holdVerdictsSearched = 20_000
-	holdsListedMax       = 200
-)
+const holdVerdictsSearched = 20_000
 
 // Hold is what became of a member's upload on one torrent that was not credited at once.
 type Hold struct {
@@ -27,20 +24,29 @@ type Hold struct {
 	Reason        string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then."`
 	WindowStartMs int64          `json:"window_start,omitempty" help:"The window of that verdict."`
 	NextLookMs    int64          `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
+	Deleted       bool           `json:"deleted,omitempty" help:"Whether the torrent is deleted. Its pending bytes still get their verdict, but no new download can back those in doubt."`
 }
 
-// HoldList is a member's holds.
+// HoldListing asks for a page of a member's holds.
+type HoldListing struct {
+	MemberRef
+	After uint32 `query:"after" help:"How many torrents to skip: the previous page's next."`
+}
+
+// HoldList is a page of a member's holds.
 type HoldList struct {
 	Delay
-	Holds []Hold `json:"holds" help:"Up to 200, by bytes in doubt and then pending."`
-	// Partial is set if older verdicts or further torrents are left out.
-	Partial bool `json:"partial" help:"Whether older verdicts or further torrents are left out."`
+	Holds        []Hold `json:"holds" help:"Up to 200, by bytes in doubt and then pending."`
+	Count        int    `json:"count" help:"How many torrents there are on all pages."`
+	Next         int    `json:"next,omitempty" help:"The after of the next page, if there is one."`
+	OlderLeftOut bool   `json:"older_left_out,omitempty" help:"Whether the member has more than 20,000 verdicts."`
+	Partial      bool   `json:"partial" help:"Whether older verdicts or further torrents are left out."`
 }
 
 // Holds tells a moderator why a member's upload is held.
 var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview,
 	"By torrent, what is pending, in doubt, released and forfeited, why, and when it is next looked at. It covers the latest 20,000 verdicts.",
-	func(c call, r *MemberRef) (list HoldList, _ error) {
+	func(c call, r *HoldListing) (list HoldList, _ error) {
 		account, err := askLedger(c.Service, r.ID, ledger.GetMember, &r.ID)
 		if err != nil {
 			return list, err
@@ -57,10 +63,23 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 		slices.SortStableFunc(holds.rows, func(a, b Hold) int {
 			return cmp.Or(cmp.Compare(b.Recovering, a.Recovering), cmp.Compare(b.Pending, a.Pending), cmp.Compare(b.Forfeited, a.Forfeited), a.InfoHash.Compare(b.InfoHash))
 		})
-		list.Holds = holds.rows[:min(len(holds.rows), holdsListedMax)]
-		list.Partial = len(holds.rows) > holdsListedMax || account.Last.Verdicts() > holdVerdictsSearched
+		list.Holds, list.Count = pageAfter(holds.rows, r.After), len(holds.rows)
+		if next := int(r.After) + len(list.Holds); next < list.Count {
+			list.Next = next
+		}
+		for i := range list.Holds {
+			list.Holds[i].Deleted = c.IsDeleted(list.Holds[i].InfoHash)
+		}
+		list.OlderLeftOut = account.Last.Verdicts() > holdVerdictsSearched
+		list.Partial = list.Next != 0 || list.OlderLeftOut
 		return list, err
 	})
+
+// IsDeleted reports whether this node's copy of the directory has a torrent as deleted.
+func (s *Service) IsDeleted(hash model.InfoHash) bool {
+	t, err := s.torrent(hash)
+	return err == nil && t.Deleted
+}
 
 // holdTable sorts a member's history by torrent. The ledger keeps one balance, so bytes that
 // move without a finding about their torrent are taken from the torrents held longest.
@@ -93,7 +112,7 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 		forfeited := min(later.Forfeited, row.Recovering)
 		row.Recovering, row.Forfeited, later.Forfeited = row.Recovering-forfeited, row.Forfeited+forfeited, later.Forfeited-forfeited
 	}
-	for i := 0; step.Kind == ledger.StepPardon && i < len(b.rows); i++ {
+	for i := 0; step.Kind == ledger.StepPardon && step.Unpaid == 0 && i < len(b.rows); i++ {
 		b.rows[i].Compensated = b.rows[i].Forfeited
 	}
 }

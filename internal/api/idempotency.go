@@ -40,10 +40,14 @@ func keyOf(r *http.Request, body []byte) (requestKey, error) {
 		return nil, invalid(client.IdempotencyHeader, "must be random text of %d to %d bytes, such as a UUID", keyBytesMin, keyBytesMax)
 	}
 	secret, _ := bearerSecret(r)
-	mac := hmac.New(sha256.New, []byte(secret))
-	_, _ = fmt.Fprintf(mac, "%q %q %q ", key, r.Method, r.URL.RequestURI()) // a hash never fails
+	return newRequestKey(secret, key, r.Method, r.URL.RequestURI(), body), nil
+}
+
+func newRequestKey(caller, key, method, target string, body []byte) requestKey {
+	mac := hmac.New(sha256.New, []byte(caller))
+	_, _ = fmt.Fprintf(mac, "%q %q %q ", key, method, target) // a hash never fails
 	_, _ = mac.Write(body)
-	return mac.Sum(nil), nil
+	return mac.Sum(nil)
 }
 
 func (k requestKey) actID() uint64 { return endian.BigEndian.Uint64(k) | 1 }

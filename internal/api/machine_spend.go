@@ -26,7 +26,7 @@ type Budget struct {
 	MemberBytes  int64   `json:"member_bytes" help:"What members downloaded."`
 	WitnessBytes int64   `json:"witness_bytes" help:"What witnesses took."`
 	BudgetBytes  int64   `json:"budget_bytes" help:"What witnesses may take."`
-	SharePercent float64 `json:"share_percent" help:"witness_bytes as a percentage of member_bytes."`
+	SharePercent float64 `json:"share_percent" help:"witness_bytes as a percentage of the sum of the two."`
 }
 
 // SpendRow is one day's tasks of one kind, as the witness processes counted them.
@@ -87,8 +87,8 @@ func (s *Service) Budget() (budget Budget, _ error) {
 		budget.WitnessBytes = model.Add(budget.WitnessBytes, shards[i].Spend.WitnessBytes)
 	}
 	budget.BudgetBytes = audit.BudgetBytes(budget.MemberBytes)
-	if budget.MemberBytes > 0 {
-		budget.SharePercent = 100 * float64(budget.WitnessBytes) / float64(budget.MemberBytes)
+	if all := model.Add(budget.MemberBytes, budget.WitnessBytes); all > 0 {
+		budget.SharePercent = 100 * (float64(budget.WitnessBytes) / float64(all))
 	}
 	return budget, err
 }

@@ -52,7 +52,7 @@ func TestHoldsByTorrentAddUpToTheTotals(t *testing.T) {
 			apitest.Call(t, site, api.Pardon, api.Decision{MemberRef: ref, Reason: "test"})
 		}
 		var sum api.Hold
-		for _, hold := range apitest.Call(t, site, api.Holds, ref).Holds {
+		for _, hold := range apitest.Call(t, site, api.Holds, api.HoldListing{MemberRef: ref}).Holds {
 			sum.Pending, sum.Recovering = sum.Pending+hold.Pending, sum.Recovering+hold.Recovering
 			sum.Forfeited, sum.Compensated = sum.Forfeited+hold.Forfeited, sum.Compensated+hold.Compensated
 			all.Released += hold.Released

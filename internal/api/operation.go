@@ -110,6 +110,18 @@ func (op *Operation[Req, Resp]) Run(s *Service, who *Principal, request *Req) (R
 	return op.attempt(c, request)
 }
 
+// RunOnce is Run with an idempotency key, which must be random. All runs of one request under it are one write.
+func (op *Operation[Req, Resp]) RunOnce(s *Service, who *Principal, key string, request *Req) (response Resp, _ error) {
+	message, err := op.Encode(request)
+	if err != nil {
+		return response, err
+	}
+	c := s.newCall(who)
+	defer c.leave()
+	c.key = newRequestKey(who.Name, key, op.Method, message.Target, message.Body)
+	return op.attempt(c, request)
+}
+
 func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, err error) {
 	if err := op.admit(c.who); err != nil {
 		return response, err

@@ -162,7 +162,7 @@ func TestARevocationLiftsOnlyTheBansThatItSaysItDoes(t *testing.T) {
 		if lifted := !s.refused(member); lifted == onJudgment || (said.BansLifted == 1) != lifted || logged != lifted {
 			t.Errorf("on judgment %v: lifted is %v and logged %v, after %+v", onJudgment, lifted, logged, said)
 		}
-		hold, totals := call(s, api.Holds, member).Holds, call(s, api.GetMember, member)
+		hold, totals := call(s, api.Holds, api.HoldListing{MemberRef: member}).Holds, call(s, api.GetMember, member)
 		var compensated int64
 		for _, row := range hold {
 			compensated += row.Compensated

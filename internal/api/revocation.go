@@ -25,7 +25,7 @@ type Revocation struct {
 	Delay
 	Host              model.HostID       `json:"machine"`
 	Name              string             `json:"name"`
-	AlreadyRevoked    bool               `json:"already_revoked"`
+	AlreadyRevoked    bool               `json:"already_revoked" help:"Whether another request had revoked it."`
 	ConvictionsUndone int                `json:"convictions_undone"`
 	BansLifted        int                `json:"bans_lifted"`
 	Awarded           int64              `json:"awarded" help:"The credit that would be given back now, in all. Each member's entries say what was."`
@@ -127,6 +127,7 @@ var RevokeHost = operation("machines.revoke", "POST /v1/witness-machines/{id}/re
 	func(c call, r *HostRevocation) (Revocation, error) {
 		affected, err := c.previewRevocation(r.ID)
 		if err != nil || affected.AlreadyRevoked {
+			affected.AlreadyRevoked = affected.AlreadyRevoked && !c.repeated() // or else this request did it
 			return affected, err
 		}
 		// What it does to the members of a shard that is down could be neither shown nor logged.

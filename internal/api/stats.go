@@ -14,8 +14,8 @@ const hotTorrentsMax = 10
 
 // Stats sums up all shards.
 type Stats struct {
-	Members           int    `json:"members"`
-	Registered        int    `json:"registered_torrents"`
+	Members           int    `json:"members" help:"Those that are not erased."`
+	Registered        int    `json:"registered_torrents" help:"Those that are not deleted."`
 	Suspects          int64  `json:"suspects"`
 	Convicted         int64  `json:"convicted"`
 	RecentConvictions int64  `json:"convictions_in_24h"`

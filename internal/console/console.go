@@ -40,6 +40,7 @@ func New(service *api.Service) http.Handler {
 		"GET /console/cases/{id}":           (*visit).caseFile,
 		"GET /console/circles":              (*visit).circles,
 		"GET /console/members/{id}":         (*visit).member,
+		"GET /console/members/{id}/holds":   (*visit).holds,
 		"GET /console/members/{id}/pardon":  (*visit).pardon,
 		"GET /console/members/{id}/replay":  (*visit).replay,
 		"GET /console/members/{id}/export":  (*visit).export,
@@ -51,6 +52,7 @@ func New(service *api.Service) http.Handler {
 		"GET /console/find":                 (*visit).find,
 
 		"POST /console/decide":                     (*visit).decide,
+		"POST /console/members/{id}/addresses":     (*visit).address,
 		"POST /console/torrents/{info_hash}/watch": (*visit).watch,
 		"POST /console/witnesses/{id}/revoke":      (*visit).revoke,
 		"POST /console/convictions":                (*visit).pause,
@@ -79,7 +81,7 @@ func New(service *api.Service) http.Handler {
 
 // parsePages joins each page with the shared parts, whose names start with "part_".
 func (c *console) parsePages() map[string]*template.Template {
-	labels := template.FuncMap{"memberLabel": c.memberLabel, "torrentLabel": c.torrentLabel, "leadUp": c.leadUp}
+	labels := template.FuncMap{"memberLabel": c.memberLabel, "torrentLabel": c.torrentLabel, "leadUp": c.leadUp, "deleted": c.deleted}
 	shared := template.Must(template.New("").Funcs(formats).Funcs(labels).ParseFS(files, "pages/part_*.html"))
 	names, _ := fs.Glob(files, "pages/*.html") // the pattern is well formed
 	pages := map[string]*template.Template{}
@@ -132,6 +134,10 @@ func run[Req, Resp any](v *visit, op *api.Operation[Req, Resp], request *Req) (r
 	if op.Method != http.MethodGet {
 		if err := api.CheckAwaited(v.r); err != nil {
 			return response, err
+		}
+		// A double click sends a form twice, and the browser shows only the second answer.
+		if key := v.r.PostFormValue("once"); key != "" {
+			return op.RunOnce(v.service, v.Who, v.CSRF+key, request)
 		}
 	}
 	return op.Run(v.service, v.Who, request)

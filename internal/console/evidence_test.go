@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
@@ -35,7 +36,7 @@ func startWithEarlierConviction(t *testing.T) (browser, *apitest.Site, api.Membe
 	b, _ := signInTo(t, site, 1)
 	site.VoidRevoked(t)
 	member := apitest.Call(t, site, api.GetMember, api.MemberRef{ID: 1})
-	if !member.HasEarlierConviction() || !member.Banned || member.Forfeited == 0 {
+	if member.Referral != ruling.ReferralEarlierConviction || !member.Banned || member.Forfeited == 0 {
 		t.Fatalf("after the switch: %+v", member)
 	}
 	return b, site, member
@@ -57,7 +58,7 @@ func TestAnEarlierConvictionWaitsForStaffWhoMayDecideItThreeWays(t *testing.T) {
 			}
 			b.want(b.open("/console/decide", b.form(c.page, c.action)), 200, "user 1 #1")
 			after := apitest.Call(t, site, api.GetMember, api.MemberRef{ID: 1})
-			if after.HasEarlierConviction() || after.Banned != c.banned || (after.Awarded >= before.Awarded+before.Forfeited) != c.pays {
+			if after.Referral == ruling.ReferralEarlierConviction || after.Banned != c.banned || (after.Awarded >= before.Awarded+before.Forfeited) != c.pays {
 				t.Errorf("from %+v\nto %+v", before, after)
 			}
 			b.want(b.open("/console/?referred=true", nil), 200, "No open cases")

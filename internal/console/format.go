@@ -2,6 +2,7 @@ package console
 
 import (
 	"cmp"
+	"crypto/rand"
 	"fmt"
 	"html/template"
 	"math"
@@ -33,6 +34,8 @@ var formats = template.FuncMap{
 	"residual": residual,
 	// tens turns a natural log into factors of ten, the unit of a verdict's score.
 	"tens": func(logE float64) string { return fmt.Sprintf("%.1f", max(0, logE)/math.Ln10) },
+	// once tells one showing of a form from another.
+	"once": rand.Text,
 	"pair": func(a, b any) [2]any { return [2]any{a, b} },
 }
 
@@ -51,6 +54,9 @@ func (c *console) memberLabel(id model.MemberID) string {
 func (c *console) torrentLabel(hash model.InfoHash) string {
 	return cmp.Or(c.service.Directory.TorrentName(hash), short(hash))
 }
+
+// deleted reports whether the site has unregistered a torrent.
+func (c *console) deleted(hash model.InfoHash) bool { return c.service.IsDeleted(hash) }
 
 // leadUpWindows is how much of a swarm's page shows what led up to a window.
 const leadUpWindows = 24

@@ -1,7 +1,6 @@
 package console
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -21,7 +21,7 @@ var outcomes = map[string]string{
 	"dismiss": "Dismissed: %s. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
 	"ban":     "The ban is confirmed for %s. Announces are refused from now on.",
 	"judge":   "Banned on your own judgment, and recorded as that: %s. Announces are refused from now on.",
-	"pardon":  "Pardoned: %s. Standing and evidence are reset, and the site is paid that for what was withheld.",
+	"pardon":  "Pardoned: %s. Standing and evidence are reset, and the site is paid for what was withheld.",
 }
 
 // decide acts on exactly the members that the form lists, and not on whoever is
@@ -91,7 +91,7 @@ func (v *visit) act(action string, decision api.Decision) (done, detail string, 
 		_, err = run(v, api.Dismiss, &decision)
 	case action == "pardon":
 		detail, err = v.grantPardon(&decision)
-	case member.Banned && !member.HasEarlierConviction(): // so that a ban is logged once
+	case decision.SawBan(&member.Totals): // so that a ban is logged once
 		err = fsm.Refuse(fsm.Conflict, "member %d is banned already", member.Member)
 	default:
 		_, err = run(v, api.Ban, &api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
@@ -102,15 +102,44 @@ func (v *visit) act(action string, decision api.Decision) (done, detail string, 
 	return action, detail, err
 }
 
-// grantPardon says what it paid. That is what was seen, or the pardon is refused.
-func (v *visit) grantPardon(decision *api.Decision) (paid string, _ error) {
-	evidence, err := run(v, api.GetEvidence, &decision.MemberRef)
-	if err != nil {
+// grantPardon says what it paid, and what it left because that was withheld after the page was shown.
+func (v *visit) grantPardon(decision *api.Decision) (detail string, _ error) {
+	if _, err := run(v, api.Pardon, decision); err != nil {
 		return "", err
 	}
-	decision.Seen = cmp.Or(decision.Seen, evidence.Seen)
-	_, err = run(v, api.Pardon, decision)
-	return " (" + model.FormatBytes(evidence.PardonPays) + ")", err
+	// The pardon is made, so it is reported even if its amount cannot be read.
+	evidence, _ := run(v, api.GetEvidence, &decision.MemberRef)
+	for _, entry := range slices.Backward(evidence.Decisions) {
+		if entry.Cause != ledger.StepPardon.String() {
+			continue
+		}
+		if evidence.PardonPays == 0 {
+			return fmt.Sprintf(" (%s)", model.FormatBytes(entry.Awarded)), nil
+		}
+		return fmt.Sprintf(" (%s; another %s was withheld after you looked, which a second pardon pays)",
+			model.FormatBytes(entry.Awarded), model.FormatBytes(evidence.PardonPays)), nil
+	}
+	return "", nil
+}
+
+// address gives the site's word on one of a member's addresses, or takes it back. No notice names the address, since it travels in a URL.
+func (v *visit) address() error {
+	ref := api.AddressRef{IP: v.r.PostFormValue("ip")}
+	if err := v.bind(&ref.MemberRef); err != nil {
+		return err
+	}
+	switch v.r.PostFormValue("action") {
+	case "confirm":
+		_, err := run(v, api.ConfirmAddress, &ref)
+		return v.finish("The address is confirmed as this member's own.", err)
+	case "withdraw":
+		_, err := run(v, api.WithdrawAddress, &ref)
+		return v.finish("The address is not confirmed any more. A conviction that has been made stands until a pardon.", err)
+	case "withdraw-all":
+		_, err := run(v, api.WithdrawAddresses, &ref.MemberRef)
+		return v.finish("None of this member's addresses is confirmed any more. A conviction that has been made stands until a pardon.", err)
+	}
+	return fsm.Refuse(fsm.Invalid, "Choose an action.")
 }
 
 func (v *visit) watch() error {
@@ -131,7 +160,7 @@ func (v *visit) revoke() error {
 	if revoked.AlreadyRevoked {
 		return v.finish("The machine was revoked already, so nothing changed.", err)
 	}
-	notice := []string{"The machine is revoked, and its evidence is being voided."}
+	notice := []string{"The machine is revoked, and its evidence is being voided. The audit log lists whom that lifts, unbans or pays."}
 	for _, effect := range revoked.Members {
 		notice = append(notice, v.memberLabel(effect.Member)+": "+effect.Summary())
 	}

@@ -51,8 +51,8 @@ func (b browser) lacks(p page, part string) {
 	}
 }
 
-func TestAPardonPaysWhatItsButtonSaidOrNothing(t *testing.T) {
-	b, site := startSignedIn(t, 1)
+func TestAtLevel3APardonPaysWhatItsButtonSaidOrNothing(t *testing.T) {
+	b, site := signInTo(t, apitest.StartUnder(t, model.ThirdLevelPolicy), 1)
 	site.ClaimUnbacked(t, 1, 10)
 	stale := b.form("/console/members/1/pardon", "pardon")
 	site.ClaimUnbacked(t, 1, 1)
@@ -136,8 +136,8 @@ func TestLongListsSayWhatTheyLeaveOut(t *testing.T) {
 	site.ClaimUnbacked(t, 1, 2100)
 	member := b.open("/console/members/1", nil)
 	b.want(member, 200, "Verdicts <small>2,110</small>")
-	b.want(member, 200, "the largest and latest only")
-	b.want(member, 200, "among up to 2,000 verdicts")
+	b.want(member, 200, "200 of 2,100 torrents")
+	b.want(member, 200, "among the latest 2,000 verdicts")
 	_, holds, _ := strings.Cut(member.text, "Upload by torrent <small>")
 	if holds, _, _ = strings.Cut(holds, "</section>"); !strings.Contains(holds, fmt.Sprintf("?from=%d", site.Engine.NowMs()-24*apitest.IntervalMs)) {
 		t.Error("a held torrent's link does not lead to its claim")

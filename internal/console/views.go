@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/console/plot"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -127,7 +128,7 @@ func (v *visit) member() (err error) {
 	if page.Evidence, err = run(v, api.GetEvidence, &request.MemberRef); err != nil {
 		return err
 	}
-	if page.HoldList, err = run(v, api.Holds, &request.MemberRef); err != nil {
+	if page.HoldList, err = run(v, api.Holds, &api.HoldListing{MemberRef: request.MemberRef}); err != nil {
 		return err
 	}
 	member, err := run(v, api.GetMember, &request.MemberRef)
@@ -149,6 +150,24 @@ func (v *visit) member() (err error) {
 	page.Credit = creditChart(page.Timeline)
 	return v.show("member", page)
 }
+
+func (v *visit) holds() error {
+	var request api.HoldListing
+	if err := v.bind(&request); err != nil {
+		return err
+	}
+	list, err := run(v, api.Holds, &request)
+	if err != nil {
+		return err
+	}
+	return v.show("holds", struct {
+		api.HoldList
+		Member model.MemberID
+	}{list, request.ID})
+}
+
+// KeepsAddresses reports whether the cluster takes the site's word on addresses.
+func (v *visit) KeepsAddresses() bool { return v.Rules.Follows(model.OwnersEvidence) }
 
 // neighbours returns the after parameters of the pages on either side, or nothing.
 func neighbours(after, size, total uint64) (older, newer string) {

@@ -21,6 +21,13 @@ func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32
 func (x *rowIndex) add(hash, row uint32)    { x[hash>>24].add(hash, row) }
 func (x *rowIndex) remove(hash, row uint32) { x[hash>>24].remove(hash, row) }
 
+func (x *rowIndex) len() (rows int) {
+	for i := range x {
+		rows += x[i].used
+	}
+	return rows
+}
+
 // indexPart probes linearly and is at most three quarters full.
 type indexPart struct {
 	slots []slot

@@ -64,11 +64,11 @@ func (d *Directory) Knows(hash model.InfoHash) bool {
 	return known || hybrid
 }
 
-// Size returns how many members and torrents the local copy has ever held.
+// Size returns how many members and torrents the local copy has, apart from the erased and the deleted.
 func (d *Directory) Size() (members, torrents int) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.members.rows, d.torrents.rows
+	return d.byPasskey.len(), d.torrents.rows - len(d.deletionReasons)
 }
 
 func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {

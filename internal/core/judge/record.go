@@ -108,9 +108,12 @@ func (r *Record) Prior(member model.MemberID) evidence.Prior {
 
 // Pardon resets standing and evidence, credits doubted bytes, and awards
 // compensation for forfeited ones.
-func (r *Record) Pardon(nowMs int64) Entry {
+func (r *Record) Pardon(nowMs int64) Entry { return r.PardonAllBut(0, nowMs) }
+
+// PardonAllBut is Pardon that leaves so many bytes withheld. Version 1 leaves none.
+func (r *Record) PardonAllBut(unpaid, nowMs int64) Entry {
 	if r.converted {
-		return r.second().Pardon(nowMs)
+		return r.second().Pardon(unpaid, nowMs)
 	}
 	return r.first().Pardon()
 }

@@ -51,14 +51,14 @@ var Decide = fsm.Command(3, func(s *Shard, at fsm.Stamp, d *Decision) (Account, 
 	if s.decisions.Has(d.ID) {
 		return account, nil
 	}
-	err := s.decide(at, d, &account)
+	err := s.decide(at, d, nil, &account)
 	if err == nil {
 		s.decisions.Add(d.ID)
 	}
 	return account, err
 })
 
-func (s *Shard) decide(at fsm.Stamp, d *Decision, account *Account) error {
+func (s *Shard) decide(at fsm.Stamp, d *Decision, seen *Seen, account *Account) error {
 	if err := s.checkOwner(d.Member); err != nil {
 		return err
 	}
@@ -68,7 +68,32 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, account *Account) error {
 	if err := d.Check(account); err != nil {
 		return err
 	}
-	s.take(account, &Step{Kind: d.Kind, AtMs: at.AtMs, Actor: d.Actor, Reason: d.Reason})
+	step := Step{Kind: d.Kind, AtMs: at.AtMs, Actor: d.Actor, Reason: d.Reason}
+	if d.Kind == StepPardon && seen != nil && s.policy().Follows(model.PardonsAsShown) {
+		step.Unpaid = s.unpaidWithin(account, seen.PardonPays)
+	}
+	s.take(account, &step)
 	s.save(at.AtMs, account)
 	return nil
+}
+
+// unpaidWithin returns the fewest bytes that a pardon must leave withheld, to pay no more than staff were shown.
+// A payment cannot be taken back, and another pardon can pay the rest.
+func (s *Shard) unpaidWithin(account *Account, shown int64) int64 {
+	fits := func(unpaid int64) bool {
+		pardoned := *account
+		return s.previewAward(&account.Record, &pardoned, pardoned.PardonAllBut(unpaid, 0)) <= shown
+	}
+	if fits(0) {
+		return 0
+	}
+	tooFew, enough := int64(0), account.Withheld()
+	for enough-tooFew > 1 {
+		if middle := tooFew + (enough-tooFew)/2; fits(middle) {
+			enough = middle
+		} else {
+			tooFew = middle
+		}
+	}
+	return enough
 }

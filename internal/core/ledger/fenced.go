@@ -32,7 +32,7 @@ func SeenOf(account *Account) Seen {
 }
 
 // Check refuses a decision if the account is no longer as it was seen. A nil Seen refuses nothing.
-func (s *Seen) Check(kind StepKind, account *Account) error {
+func (s *Seen) Check(kind StepKind, account *Account, policy *model.Policy) error {
 	if s == nil {
 		return nil
 	}
@@ -42,7 +42,7 @@ func (s *Seen) Check(kind StepKind, account *Account) error {
 		return fsm.Refuse(fsm.Conflict, "member %d has been banned since you looked"+again, account.Member)
 	case now.Banned != s.Banned || now.Standing != s.Standing || now.Referral != s.Referral:
 		return fsm.Refuse(fsm.Conflict, "member %d's standing or ban has changed since you looked"+again, account.Member)
-	case kind == StepPardon && now.PardonPays != s.PardonPays:
+	case kind == StepPardon && now.PardonPays != s.PardonPays && !policy.Follows(model.PardonsAsShown):
 		return fsm.Refuse(fsm.Conflict, "a pardon of member %d now pays %s, and you were shown %s"+again,
 			account.Member, model.FormatBytes(now.PardonPays), model.FormatBytes(s.PardonPays))
 	}
@@ -67,10 +67,10 @@ func (d *FencedDecision) Code(c *codec.Coder) {
 var DecideOnce = fsm.Command(180, func(s *Shard, at fsm.Stamp, d *FencedDecision) (Account, error) {
 	err := s.decided.Once(at, fsm.Step{Ticket: d.Ticket, Subject: uint64(d.Member), Kind: uint8(d.Kind)}, func() error {
 		account := s.accounts.get(d.Member)
-		if err := d.Seen.Check(d.Kind, &account); err != nil {
+		if err := d.Seen.Check(d.Kind, &account, s.policy()); err != nil {
 			return err
 		}
-		err := s.decide(at, &d.Decision, &account)
+		err := s.decide(at, &d.Decision, d.Seen, &account)
 		if err == nil {
 			s.decisions.Add(d.ID) // for an attempt that has stalled since before the switch
 		}

@@ -111,6 +111,8 @@ type Step struct {
 	// Finding's downloaders had used, and the worth of the holds. Each is left out where it changes nothing.
 	UsedPPM []int64
 	Price   *ruling.Price
+	// Unpaid is the bytes that a pardon leaves withheld, since staff were not shown them.
+	Unpaid int64
 
 	Outcome judge.Outcome
 	After   Totals
@@ -128,6 +130,7 @@ func (s *Step) Code(c *codec.Coder) {
 	if codec.VersionUpTo(c, "history step", version, stepVersionWithRows) == stepVersionWithRows {
 		codec.SliceOf(c, &s.UsedPPM, codec.Int[int64])
 		codec.Optional(c, &s.Price)
+		codec.Int(c, &s.Unpaid)
 	}
 	codec.Uint(c, &s.Kind)
 	codec.Int(c, &s.AtMs)
@@ -151,7 +154,7 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Digest)
 }
 
-func (s *Step) hasRows() bool { return len(s.UsedPPM) > 0 || s.Price != nil }
+func (s *Step) hasRows() bool { return len(s.UsedPPM) > 0 || s.Price != nil || s.Unpaid != 0 }
 
 func (s *Step) codePasskeyUse(c *codec.Coder) {
 	if len(s.Finding.Trials) > 0 {
@@ -172,7 +175,7 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	case StepSalvaged:
 		record.HoldPending(s.Finding.Claimed, s.Finding.Weighted, policy, s.AtMs)
 	case StepPardon:
-		outcome.Later = record.Pardon(s.AtMs)
+		outcome.Later = record.PardonAllBut(s.Unpaid, s.AtMs)
 	case StepDismissal:
 		record.Dismiss()
 	case StepVoid:

@@ -24,6 +24,9 @@ const (
 	// OwnersEvidence convicts only on evidence that is the owner's, is secret and can be replayed.
 	OwnersEvidence = Rule(Level4)
 
+	// PardonsAsShown has a pardon pay what staff were shown, where it was refused once more had been withheld.
+	PardonsAsShown = Rule(Level4)
+
 	// DrawnPieces has the cluster draw the piece that proves possession, whatever the member offers.
 	DrawnPieces = Rule(Level4)
 

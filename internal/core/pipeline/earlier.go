@@ -10,7 +10,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-
 // unreadMax is chosen. After so many failures in one Run the history is taken to be away, since each may cost a timeout.
 const unreadMax = 16
 

@@ -21,10 +21,10 @@ func (r *Record) Referral() ruling.Referral {
 	return r.referral
 }
 
-// Pardon pays for all that was withheld, and has the member judged afresh.
-func (r *Record) Pardon(nowMs int64) ruling.Entry {
+// Pardon pays for all that was withheld but so many bytes, and has the member judged afresh.
+func (r *Record) Pardon(unpaid, nowMs int64) ruling.Entry {
 	entry := ruling.Entry{Cause: ruling.CausePardon}
-	r.Restore(&entry, r.Withheld())
+	r.Restore(&entry, r.Withheld()-unpaid)
 	r.Standing, r.ConvictedAtMs = ruling.Good, 0
 	r.guilt.Reset(nowMs)
 	*r.State = State{speed: r.speed, allowance: r.allowance, guilt: r.guilt, forgivenMs: r.speed.windows[0].startMs}
