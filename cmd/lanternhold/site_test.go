@@ -82,7 +82,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"access add-token site --scopes read,feed", "lh_site_"}, {"access tokens", "site feed, read"}, {"access remove-token site", "ok: true"},
 		{"access log --last 1", "tokens.delete"},
 		{"cluster status", "is fully replicated, and it can lose a node. node address"}, {"cluster status --json", `"fully_replicated":true`},
-		{"cluster stats", "members: 1"}, {"cluster vouch", "ok: true"},
+		{"cluster stats", "members: 0 registered_torrents: 0"}, {"cluster vouch", "ok: true"},
 		{"replay --all", "error: nothing was checked"},
 	} {
 		if got := runAgainst(t, site, step[0]); !strings.Contains(got, step[1]) {

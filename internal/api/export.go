@@ -154,7 +154,7 @@ func staysConvicted(before bool, step *ledger.StoredStep) bool {
 	if step.Kind == ledger.StepFinding {
 		return before || step.Outcome.Later.Cause == ruling.CauseConviction && !step.Outcome.Later.Empty()
 	}
-	return before && (step.Kind == ledger.StepBan || step.Kind == ledger.StepExpiry)
+	return before && slices.Contains([]ledger.StepKind{ledger.StepBan, ledger.StepExpiry, ledger.StepSalvaged}, step.Kind)
 }
 
 // pardon marks the withheld claims, apart from the latest that hold its unpaid bytes. It returns where those begin.

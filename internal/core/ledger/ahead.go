@@ -24,9 +24,6 @@ const (
 	aheadEndedMax = 256
 )
 
-// StepSalvaged holds such upload. Its Finding gives only the torrent, the bytes and their worth.
-const StepSalvaged StepKind = 16
-
 // surplus is what the ledger has of a pair and its torrent shard lacks.
 type surplus struct {
 	uploaded, downloaded, snatches, seededMs int64

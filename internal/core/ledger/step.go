@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"hash/crc32"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -67,14 +66,17 @@ const (
 	// StepOwned and StepNotOwned say whether evidence at the bar is now known to be the owner's.
 	StepOwned
 	StepNotOwned
+	// StepSalvaged holds salvaged upload that nobody reported again. Its Finding gives only the torrent, the bytes and their worth.
+	StepSalvaged
 )
 
 func (k StepKind) String() string {
 	names := [...]string{
 		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
+		"salvaged",
 	}
 	if int(k) >= len(names) {
-		return cmp.Or(map[StepKind]string{StepSalvaged: "salvaged"}[k], "unknown")
+		return "unknown"
 	}
 	return names[k]
 }

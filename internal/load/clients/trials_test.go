@@ -88,7 +88,8 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 	}
 }
 
-func TestEachClientIsConvictedBehindATriplingProxy(t *testing.T) {
+// One without uTP is referred to staff, since a neighbour could have read each length from its socket.
+func TestEachClientIsConvictedOrReferredBehindATriplingProxy(t *testing.T) {
 	s := newSite(t, 10*time.Second, 6)
 	for _, p := range programs {
 		s.seedIdly(p, 3, true)
@@ -96,8 +97,8 @@ func TestEachClientIsConvictedBehindATriplingProxy(t *testing.T) {
 	began := time.Now()
 	s.await(func() (missing []string) {
 		for _, m := range s.members {
-			if totals := s.totals(m.id); totals.Standing != judge.Convicted {
-				missing = append(missing, fmt.Sprintf("the conviction of %s: %+v", m.name, totals))
+			if totals := s.totals(m.id); !caught("", !m.hasUTP, &totals) {
+				missing = append(missing, fmt.Sprintf("%s to be caught: %+v", m.name, totals))
 			}
 		}
 		return missing
@@ -108,7 +109,9 @@ func TestEachClientIsConvictedBehindATriplingProxy(t *testing.T) {
 func (s *site) logConvictions(began time.Time) {
 	trials := s.trials(model.AuditTrial)
 	for _, m := range s.members {
-		s.t.Logf("%s: convicted after %s, and %d trials in all", m.name, time.UnixMilli(s.totals(m.id).ConvictedAtMs).Sub(began).Round(time.Second), len(trials[m.id]))
+		if atMs := s.totals(m.id).ConvictedAtMs; atMs != 0 {
+			s.t.Logf("%s: convicted after %s, and %d trials in all", m.name, time.UnixMilli(atMs).Sub(began).Round(time.Second), len(trials[m.id]))
+		}
 	}
 }
 
