@@ -47,6 +47,7 @@ Credit did not change: `freeleech-site`, `ring-freeleech` and `minters-free` gav
 
 A member shard's log can go past a torrent shard's. Skipping those deliveries lost acknowledged upload, and [keeping them whole](bugs/salvage-names-no-shard.md) lost more, since the counters had to go.
 Now the usage is kept as a surplus of its pair, which later usage pays off. Over 20 seeded disks each member has the larger of the two copies' totals, and exactly what it announced once its client has run on.
+On five real nodes, with three torrent shards some seconds behind, 12 of 40 seeders kept 30 MiB that only member shards had. All ended exact with their verdicts, and replay found no difference.
 
 The findings of those deliveries are still left out. Their windows' inputs were on the lost disks, so they would not replay, and the recounted claims would have to be cut down to match.
 Upload that nobody reports again would stay pending for good, which no pardon pays. So after two horizons it becomes held.

@@ -99,3 +99,21 @@ func TestPairTotalsBeginAtTheSwitch(t *testing.T) {
 		t.Errorf("after the feed was off: %+v", listed)
 	}
 }
+
+func TestAnInventoryMissesARowOfEitherTable(t *testing.T) {
+	f := startWithTransfers(t)
+	f.deliver(f.freeBatch(100, 2, mebibyte))
+	for _, lost := range []byte{0, pairPrefix, freePrefix} {
+		inventory, dropped := f.Leader.(*Shard).Inventory(), false
+		_ = f.Archive.Scan([]byte{0}, []byte{0xff}, func(key, _ []byte) bool {
+			if key[0] != lost || dropped {
+				inventory.Found(key)
+			}
+			dropped = dropped || key[0] == lost
+			return true
+		})
+		if err := inventory.Lacks(); (err != nil) != (lost != 0) {
+			t.Errorf("without a row under %q: %v", lost, err)
+		}
+	}
+}
