@@ -43,7 +43,7 @@ func (s site) seedersUpload(transfers []api.Transfer) map[uint64]ledger.Amounts 
 		}
 		sum := sums[t.SiteID]
 		sums[t.SiteID] = ledger.Amounts{Claimed: sum.Claimed + t.Claimed, Credited: sum.Credited + t.Credited, Awarded: sum.Awarded + t.Awarded}
-		if awarded += t.Awarded; t.MemberTotals.Awarded != awarded {
+		if awarded += t.Awarded; t.MemberTotals.Awarded != awarded || t.PairTotals != nil && t.PairTotals.Awarded != awarded {
 			s.Errorf("the transfers award %d, and the totals of %+v differ", awarded, t)
 		}
 	}
