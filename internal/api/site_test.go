@@ -139,7 +139,7 @@ func TestAMovedPeerCountsFromItsImportedCounters(t *testing.T) {
 	s := start(t)
 	lines := `{"type":"balance","member":1,"uploaded":5000,"downloaded":7}` + "\n" + fmt.Sprintf(
 		`{"type":"peer","member":1,"info_hash":"%s","peer_id":"%s","ip":"192.0.2.1","port":6881,"uploaded":1000,"downloaded":0,"left":0}`,
-		hash, model.PeerID{1})
+		hash, model.PeerID{1, 5})
 	s.want("POST /v1/import", lines, 200, `"balances":1,"peers":1`)
 	s.want("GET /v1/torrents/"+hash.String(), "", 200, `"seeders":1`)
 	s.wait(1)
