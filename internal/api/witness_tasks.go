@@ -65,7 +65,7 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	if policy.Follows(model.ClosedAudits) && host.Host.Status.Process != r.Status.Process {
 		return reply, fsm.Refuse(fsm.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
 	}
-	lists, err := askPromptShards(c.Service, torrent.Tasks, &torrent.TasksRequest{Host: host.ID})
+	lists, err := c.taskLists(host.ID, &policy)
 	for shard := range c.Layout.TorrentShards {
 		tasks, answered := lists[shard]
 		reply.Assignments = append(reply.Assignments, tasks...)
@@ -78,6 +78,19 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
 	return reply, err
+}
+
+// taskLists returns a machine's tasks by torrent shard.
+func (s *Service) taskLists(host model.HostID, policy *model.Policy) (map[int]torrent.TaskList, error) {
+	if !policy.Follows(model.DrawnPieces) {
+		return askPromptShards(s, torrent.Tasks, &torrent.TasksRequest{Host: host})
+	}
+	answers, err := askPromptShards(s, torrent.TasksWithLeft, &torrent.TasksRequest{Host: host})
+	lists := make(map[int]torrent.TaskList, len(answers))
+	for shard, tasks := range answers {
+		lists[shard] = torrent.TaskList(tasks)
+	}
+	return lists, err
 }
 
 // slowShardWait is how much longer a poll waits for those whose last call failed.

@@ -202,3 +202,23 @@ func TestAProbeTimesFiveSecondsFromTheFirstBlock(t *testing.T) {
 		t.Errorf("it read %d bytes a second, from %+v", rate, got)
 	}
 }
+
+func TestAnInvitationJoinsInEachFamilyThatItNames(t *testing.T) {
+	t.Parallel()
+	c, content := newCluster(t), &swarm.Content{Seed: 52, Size: mebibyte}
+	c.member = 7
+	listen(t, netip.IPv6Loopback()) // or the test is skipped
+	start(t, c.config())
+	homes := []netip.Addr{swarm.Loopback(1), netip.IPv6Loopback()}
+	task := c.assign(model.AuditServing, content, content.Size, time.Minute, model.Anywhere(homes[0]), model.Anywhere(homes[1]))
+	c.awaitSession(task, "two joins", func(s seen) bool { return s.joins == len(homes) })
+	for i, home := range homes {
+		var port netip.AddrPort
+		c.with(func() { port = c.events[i].Join.Addr })
+		member, err := callFrom(t, home, port, content)
+		if err != nil {
+			t.Fatalf("calling %s: %v", port, err)
+		}
+		member.takeRequest()
+	}
+}

@@ -56,6 +56,8 @@ type cluster struct {
 	holder string
 	// member is the one that new tasks name.
 	member model.MemberID
+	// left is what they say that their endpoints lack.
+	left []int64
 	// fetches counts the requests for torrent files.
 	fetches int
 	// answer, if set, gives the status for a batch of events.
@@ -165,7 +167,7 @@ func (c *cluster) assign(kind model.AuditKind, content *swarm.Content, takeBytes
 	hash, info := content.Torrent().InfoHash, content.Info()
 	c.with(func() {
 		listener, nowMs := c.offer.Witnesses[len(c.tasks)%len(c.offer.Witnesses)], time.Now().UnixMilli()+c.aheadMs
-		task = model.Task{Dial: dial, ConnectMs: connectMs, Assignment: model.Assignment{
+		task = model.Task{Dial: dial, Left: c.left, ConnectMs: connectMs, Assignment: model.Assignment{
 			ID: uint64(len(c.tasks) + 1), Kind: kind, Member: c.member, InfoHash: hash, Witness: listener.Name, Addr: listener.Addr, Shown: true,
 			Period: model.Period{FromMs: nowMs, ToMs: nowMs + length.Milliseconds()}, TakeBytes: takeBytes,
 		}}

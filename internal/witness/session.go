@@ -48,10 +48,11 @@ type session struct {
 	// callersBytes is the payload that has come over incoming connections.
 	callersBytes atomic.Int64
 
-	mu        sync.Mutex
-	endpoints map[netip.AddrPort]*endpoint
-	hosts     map[netip.Addr]bool // hostOf each endpoint
-	tallies   []*tally
+	mu         sync.Mutex
+	endpoints  map[netip.AddrPort]*endpoint
+	hosts      map[netip.Addr]bool // hostOf each endpoint
+	tallies    []*tally
+	challenges challenges
 	// guests lists the other hosts whose datagrams a session that invites has heard.
 	guests []netip.Addr
 	// seen is what the next report holds so far.
@@ -100,7 +101,7 @@ func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) 
 	s.seq = 1
 	s.asking, s.stopAsking = context.WithCancel(context.Background())
 	s.cut, s.cutNow = context.WithCancel(context.Background())
-	s.learn(task.Dial)
+	s.learn(&task.Task)
 	return s
 }
 
@@ -127,10 +128,11 @@ func (s *session) listedAt() netip.AddrPort {
 	return s.task.Addr // the machine has just lost its address
 }
 
-// join spools the join. A tour joins in each family, since its members are not known yet.
+// join spools the join. A tour joins in each family, since its members are not known yet, and so does
+// an invitation, which has a port in each family that its member announces from.
 func (s *session) join() (err error) {
 	addrs := []netip.AddrPort{s.listedAt()}
-	if other := s.task.listener.port(1 - familyOf(addrs[0].Addr())); s.task.IsTour() && other.Port != nil {
+	if other := s.task.listener.port(1 - familyOf(addrs[0].Addr())); (s.task.IsTour() || s.task.invites) && other.Port != nil {
 		addrs = append(addrs, other.public)
 	}
 	for i := 0; i < len(addrs) && err == nil; i++ {
@@ -192,8 +194,8 @@ func (s *session) watch(ctx context.Context, length time.Duration) error {
 		case <-s.needs.Done():
 		case <-s.probe.over():
 			return nil
-		case addrs := <-s.task.lists:
-			s.learn(addrs)
+		case latest := <-s.task.lists:
+			s.learn(&latest)
 		case <-steps:
 			err = s.draft()
 		case <-reports.C:

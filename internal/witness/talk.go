@@ -11,6 +11,7 @@ import (
 	pp "github.com/anacrolix/torrent/peer_protocol"
 	"golang.org/x/time/rate"
 
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
@@ -40,15 +41,18 @@ type endpoint struct {
 	// barred is set for good once it has sent garbage.
 	barred    bool
 	allowance *wire.Allowance
+	holding   wire.Holding
 	// share is what a tour wants from it, and unlisted is set if that was given up unfinished.
 	share    *wire.Needs
 	unlisted bool
 }
 
 // learn takes the endpoints of the task's latest copy.
-func (s *session) learn(addrs []netip.AddrPort) {
+func (s *session) learn(task *model.Task) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	addrs := task.Dial
+	defer s.learnHoldings(task)
 	for _, addr := range addrs {
 		if s.task.invites && addr.Port() != 0 && slices.Contains(addrs, netip.AddrPortFrom(addr.Addr(), 0)) {
 			continue // another member has this endpoint too, and may answer
@@ -225,6 +229,7 @@ func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *ta
 		Needs: needs, Observer: tally, Budget: s.host.budget, InFlight: s.inFlight, RetryTimeout: timeout,
 		Progress: wire.NewProgress(s.self.Torrent, takenBytes),
 	}
+	options.Challenge, options.Holding = s.challengeFor(conn.Remote())
 	if s.probe != nil {
 		options.Budget, options.Deep = rate.NewLimiter(rate.Inf, 0), true
 	}

@@ -51,7 +51,7 @@ func TestAClosedAuditIsShownOnlyToItsMembersHosts(t *testing.T) {
 	} {
 		closed := &task{Task: model.Task{Assignment: model.Assignment{Kind: model.AuditClosed}}, listener: new(listener)}
 		s := newSession(new(Host), closed, &wire.Torrent{Size: 1, PieceLength: 1}, 0)
-		s.learn([]netip.AddrPort{netip.MustParseAddrPort(test.member)}) // the session never runs, so dials nobody
+		s.learn(&model.Task{Dial: []netip.AddrPort{netip.MustParseAddrPort(test.member)}}) // the session never runs, so dials nobody
 		p := &listener{sessions: map[model.InfoHash]*session{{}: s}}
 		if got := len(p.swarms(netip.MustParseAddr(test.caller))) > 0; got != test.want {
 			t.Errorf("%+v: got %t", test, got)
@@ -88,7 +88,7 @@ func TestOnlyAnInvitationHearsUTPFromAFewUnnamedHosts(t *testing.T) {
 	for invites, want := range map[bool]int{false: 0, true: guestsMax} {
 		audit := &task{Task: model.Task{Assignment: model.Assignment{Kind: model.AuditServing, Member: 7}}, listener: new(listener), invites: invites}
 		s, member := newSession(new(Host), audit, &wire.Torrent{Size: 1, PieceLength: 1}, 0), netip.MustParseAddrPort("203.0.113.1:1")
-		s.learn([]netip.AddrPort{member}) // the session never runs, so dials nobody
+		s.learn(&model.Task{Dial: []netip.AddrPort{member}}) // the session never runs, so dials nobody
 		p, heard := &listener{sessions: map[model.InfoHash]*session{{}: s}}, 0
 		for n := range byte(100) {
 			if caller := netip.AddrFrom4([4]byte{198, 51, 100, n}); p.expects(caller) {

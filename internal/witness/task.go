@@ -5,7 +5,6 @@ import (
 	"crypto/sha1"
 	"errors"
 	"net/http"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -52,8 +51,8 @@ type task struct {
 	listener *listener
 	// invites is set if the listener is the task's own.
 	invites bool
-	// lists holds the latest list of endpoints until the session takes it.
-	lists chan []netip.AddrPort
+	// lists holds the latest copy, with its list of endpoints, until the session takes it.
+	lists chan model.Task
 	// unlisted ends once the cluster no longer lists the task, and abandon ends the task itself.
 	unlisted        context.Context
 	unlist, abandon context.CancelFunc
@@ -95,7 +94,7 @@ func (e *task) update(sent *model.Task, nowMs int64) {
 	}
 	if e.ID == sent.ID {
 		select {
-		case e.lists <- sent.Dial:
+		case e.lists <- *sent:
 		default: // the next poll brings the list again
 		}
 	}
@@ -124,7 +123,7 @@ func (m *Host) wants(a *model.Assignment) (bool, error) {
 
 // start is called with mu held.
 func (m *Host) start(ctx context.Context, work *errgroup.Group, sent model.Task, shape model.Shape) {
-	e := &task{Task: sent, listener: m.listenerNamed(sent.Witness), lists: make(chan []netip.AddrPort, 1)}
+	e := &task{Task: sent, listener: m.listenerNamed(sent.Witness), lists: make(chan model.Task, 1)}
 	ctx, e.abandon = context.WithCancel(ctx)
 	e.unlisted, e.unlist = context.WithCancel(ctx)
 	m.tasks[taskKeyOf(&e.Assignment)] = e

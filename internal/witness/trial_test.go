@@ -29,12 +29,16 @@ type script struct {
 
 // shake exchanges plain handshakes and offers every piece. It fails if the witness hangs up.
 func shake(t *testing.T, socket net.Conn, content *swarm.Content) (*script, error) {
+	return shakeShowing(t, socket, content, pp.Message{Type: pp.HaveAll})
+}
+
+func shakeShowing(t *testing.T, socket net.Conn, content *swarm.Content, offer pp.Message) (*script, error) {
 	t.Cleanup(func() { _ = socket.Close() })
 	_ = socket.SetDeadline(time.Now().Add(time.Minute))
 	hash := content.Torrent().InfoHash
 	_, err := pp.Handshake(t.Context(), socket, (*metainfo.Hash)(hash[:]), [20]byte{1}, pp.NewPeerExtensionBytes(pp.ExtensionBitFast))
 	s := &script{t, socket, pp.Decoder{R: bufio.NewReader(socket), MaxLength: 1 << 20}}
-	s.send(pp.Message{Type: pp.HaveAll})
+	s.send(offer)
 	return s, err
 }
 

@@ -23,7 +23,7 @@ const (
 	AuditClosed AuditKind = "closed"
 	// AuditServing asks one member of a busy swarm for random pieces.
 	AuditServing AuditKind = "serving"
-	// AuditPossession asks a supposed downloader for a piece that it says it has. Without a
+	// AuditPossession asks a supposed downloader for a piece of those that it says it has. Without a
 	// member it is a tour, which asks each of those that its task lists for one piece.
 	AuditPossession AuditKind = "possession"
 )
@@ -111,6 +111,9 @@ type Task struct {
 	Assignment
 	// Dial lists the audited members' endpoints or, for a watch, a peer list.
 	Dial []netip.AddrPort `json:"dial"`
+	// Left has, for each of those endpoints, the fewest bytes that a peer of its member says that it lacks. It is
+	// empty in a trial and below feature level 4. It is no part of the task's own encoding.
+	Left []int64 `json:"left,omitempty"`
 	// ConnectMs is a trial's Policy.TrialConnectMs.
 	ConnectMs int64 `json:"connect_ms,omitempty"`
 }

@@ -1,17 +1,12 @@
 package torrent
 
 import (
-	"cmp"
-	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
-
-// dialMax bounds the endpoints in one task.
-const dialMax = 50
 
 func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) error {
 	kinds := []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession}
@@ -109,63 +104,4 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 		}
 	}
 	return scene
-}
-
-func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
-	tasks := s.trialTasks(request.Host)
-	for _, sw := range s.watched {
-		for a := range sw.buffer.Tasks(s.clock.NowMs) {
-			if a.Host == request.Host {
-				tasks = append(tasks, model.Task{Assignment: *a, Dial: s.endpointsFor(sw, a)})
-			}
-		}
-	}
-	slices.SortFunc(tasks, func(a, b model.Task) int { return cmp.Compare(a.ID, b.ID) })
-	return tasks, nil
-}
-
-// endpointsFor returns a task's endpoints. A member that shares one is invited to call from anywhere, and so is one that has sent
-// no piece, in every second audit. The others keep strangers out. A shared address is listed once more with port zero,
-// which tells a witness that invites not to dial it, since the neighbour may answer.
-func (s *Shard) endpointsFor(sw *swarm, a *model.Assignment) []netip.AddrPort {
-	addrs := sw.dial(a, s.clock.NowMs)
-	if !s.policy.Follows(model.ProofOfPossession) || a.Member == 0 || a.Kind != model.AuditServing && a.Kind != model.AuditPossession {
-		return addrs
-	}
-	invited := sw.buffer.Invites(a.Member)
-	for i, addr := range addrs {
-		if s.sharedByAnother(sw, a.Member, addrs[i:i+1]) {
-			addrs, invited = append(addrs, netip.AddrPortFrom(addr.Addr(), 0)), true
-		}
-	}
-	if p := sw.latestPeer(a.Member); invited && p != nil {
-		for _, addr := range sw.appendAddrs(nil, p) {
-			addrs = append(addrs, model.Anywhere(addr.Addr()))
-		}
-	}
-	return addrs
-}
-
-// dial returns the audited members' endpoints or, for a watch, a peer list.
-func (sw *swarm) dial(a *model.Assignment, nowMs int64) []netip.AddrPort {
-	if a.IsTour() {
-		return sw.tourStops(a)
-	}
-	var addrs []netip.AddrPort
-	if a.Member != 0 {
-		for p := range sw.listedPeers(a.Member) {
-			addrs = sw.appendAddrs(addrs, p)
-		}
-	} else {
-		var t scratch
-		random := draws(a.Seed + uint64(nowMs))
-		t.pick(sw, &peer{role: roleGone}, dialMax, &random)
-		for _, i := range t.picks {
-			if !sw.buffer.OnTrial(sw.peers[i].member) {
-				addrs = sw.appendAddrs(addrs, &sw.peers[i])
-			}
-		}
-	}
-	addrs = slices.DeleteFunc(addrs, func(addr netip.AddrPort) bool { return addr.Port() == 0 })
-	return addrs[:min(len(addrs), dialMax)]
 }

@@ -62,14 +62,14 @@ func (sw *swarm) awaitsTour(member model.MemberID) bool {
 	return sw.storm != nil && !sw.storm.Served(member) && !sw.buffer.UnderAudit(member)
 }
 
-// tourStops returns the endpoints that a tour's witness is to dial.
-func (sw *swarm) tourStops(a *model.Assignment) (addrs []netip.AddrPort) {
+// tourStops returns the peers that a tour's witness is to dial.
+func (sw *swarm) tourStops(a *model.Assignment) (stops []*peer) {
 	for _, member := range sw.buffer.Booked(a.ID) {
 		if p := sw.latestPeer(member); p != nil && sw.awaitsTour(member) {
-			addrs = sw.appendAddrs(addrs, p)
+			stops = append(stops, p)
 		}
 	}
-	return addrs
+	return stops
 }
 
 // notePieces tells a storm who has sent a witness a good piece.

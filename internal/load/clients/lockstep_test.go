@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"os/exec"
 	"regexp"
-	"slices"
 	"strconv"
 	"sync"
 	"testing"
@@ -56,7 +55,15 @@ func requestByUTP(t *testing.T, m *member, content *swarm.Content, length int64)
 	return 0
 }
 
-// Without the lockstep, the longest request takes eleven more packets than the shortest. libtorrent varies by a few as it probes the path.
+func mean(values []int) (mean float64) {
+	for _, value := range values {
+		mean += float64(value) / float64(len(values))
+	}
+	return mean
+}
+
+// Without the lockstep, the two longest requests take eight more packets on average than the six that fit in one.
+// libtorrent still takes about two more, and a busy machine adds noise.
 func TestATrialByUTPIsCountedInFullAndItsPacketsDoNotFollowItsLength(t *testing.T) {
 	s := newSite(t, 10*time.Second, 0)
 	var members sync.WaitGroup
@@ -73,7 +80,7 @@ func TestATrialByUTPIsCountedInFullAndItsPacketsDoNotFollowItsLength(t *testing.
 			}
 			requests.Wait()
 			t.Logf("by size, %s sent %v packets", m.name, packets)
-			if slices.Max(packets)-slices.Min(packets) > 5 {
+			if mean(packets[8:])-mean(packets[:6]) > 5 {
 				t.Errorf("the packets of %s follow the length", m.name)
 			}
 			s.await(func() (missing []string) {

@@ -61,6 +61,9 @@ type FetchOptions struct {
 	Deep bool
 	// Progress, if set, is what the remote is shown of our download.
 	Progress *Progress
+	// Challenge, if set, draws the piece that the remote must send before any is reported as verified, from its Holding.
+	Challenge *Challenge
+	Holding   Holding
 	// RetryTimeout is how long a silent remote keeps the pieces that it has begun.
 	RetryTimeout time.Duration
 }
@@ -73,6 +76,7 @@ type Fetch struct {
 
 	remoteState
 	interested bool
+	proof      proof
 
 	pieces      []*piece
 	outstanding int
@@ -89,7 +93,7 @@ type Fetch struct {
 
 // NewFetch starts downloading from a connection.
 func NewFetch(conn *Conn, options FetchOptions) *Fetch {
-	return &Fetch{FetchOptions: options, conn: conn, remoteState: newRemoteState(conn.Self.Torrent)}
+	return &Fetch{FetchOptions: options, conn: conn, remoteState: newRemoteState(conn.Self.Torrent), proof: proof{owed: options.Challenge != nil}}
 }
 
 // PipelineMax returns the most requests that the fetch keeps outstanding.
@@ -127,6 +131,7 @@ func (f *Fetch) Handle(message *pp.Message, now time.Time) error {
 			f.answered(1)
 			f.allowedFast.Clear(p.index)
 			f.retryAt = now.Add(rejectBackoff)
+			f.followReject(p)
 		}
 	case pp.Piece:
 		return f.receive(message, now)
@@ -163,7 +168,11 @@ func (f *Fetch) receive(message *pp.Message, now time.Time) error {
 		return nil
 	}
 	verified := p.verify(f.conn.Self.Torrent)
-	f.Observer.Piece(p.index, verified)
+	if verified {
+		f.noteVerified(p.index)
+	} else {
+		f.Observer.Piece(p.index, false)
+	}
 	f.pieces = slices.DeleteFunc(f.pieces, func(other *piece) bool { return other == p })
 	f.Needs.release(p.index, verified, 0)
 	if verified {
@@ -227,14 +236,16 @@ func (f *Fetch) Pump(now time.Time) (Wait, time.Duration) {
 		f.recentBlocks, f.halvedAt = f.recentBlocks/2, now
 	}
 	if now.Sub(f.progressAt) > f.RetryTimeout {
+		f.proof.refused = f.proof.refused || slices.ContainsFunc(f.pieces, f.isUnanswered)
 		f.abandon(everyPiece)
 	} else if !f.unchoked && f.outstanding == 0 {
 		f.abandon(func(p *piece) bool { return p.missingBytes == p.sizeBytes && !f.allowedFast.Test(p.index) })
 	}
+	f.followChallenge()
 	for _, piece := range f.Progress.catchUp(f.pieces) {
 		f.conn.Send(pp.Message{Type: pp.Have, Index: pp.Integer(piece)})
 	}
-	if wanted := len(f.pieces) > 0 || f.Needs.wantsAny(f.offered()); wanted != f.interested {
+	if wanted := len(f.pieces) > 0 || f.wantsDrawn() || f.Needs.wantsAny(f.offered()); wanted != f.interested {
 		f.interested = wanted
 		kind := pp.NotInterested
 		if wanted {
@@ -249,6 +260,8 @@ func (f *Fetch) Pump(now time.Time) (Wait, time.Duration) {
 	switch {
 	case heldBack && f.outstanding == 0:
 		f.progressAt = now // the remote is not the one being slow
+		return WaitNothing, delay
+	case !f.owesData():
 		return WaitNothing, delay
 	case f.unchoked:
 		return WaitData, delay
@@ -305,11 +318,7 @@ func (f *Fetch) nextBlock(now time.Time) (*piece, int) {
 	if held >= PipelineBlocksMax || len(f.pieces) >= f.PipelineMax() || !f.unchoked && f.allowedFast.None() {
 		return nil, 0
 	}
-	offered := f.offered()
-	if !f.unchoked {
-		offered = offered.Intersection(f.allowedFast)
-	}
-	index, ok := f.Needs.claim(offered)
+	index, ok := f.claim()
 	if !ok {
 		return nil, 0
 	}

@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -16,8 +14,8 @@ const (
 	lockstepEvery = 200 * time.Millisecond
 	// lockstepWindowBytes has room for one full packet of any client, and not for two.
 	lockstepWindowBytes = 1452
-	// lockstepBytesMax bounds what is taken in after the request. It allows for packets that are sent twice.
-	lockstepBytesMax = 4 * model.TrialBytesMax
+	// lockstepPacketsMax bounds the data packets that are taken in after the request, apart from copies. A block needs 12 to 32.
+	lockstepPacketsMax = 64
 	// blockHeadBytes is the framing of a block.
 	blockHeadBytes = 13
 )
@@ -34,8 +32,9 @@ type lockstep struct {
 	net.PacketConn
 
 	mu sync.Mutex
-	// askedBytes is zero until the request, and takenBytes is what has come since.
+	// askedBytes is zero until the request, and takenBytes is what has come since, in the packets that taken numbers.
 	askedBytes, takenBytes int
+	taken                  []uint16
 	// sentSeq is the number of our latest data packet, and requestSeq that of the request's.
 	sentSeq, requestSeq uint16
 	// ack is the latest acknowledgement that was held back since the last step.
@@ -74,10 +73,14 @@ func (l *lockstep) ReadFrom(packet []byte) (int, net.Addr, error) {
 func (l *lockstep) takes(packet []byte) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.askedBytes > 0 && len(packet) > utpHeaderBytes && packet[0]>>4 == utpData {
-		l.takenBytes = min(l.takenBytes+len(packet)-utpHeaderBytes, lockstepBytesMax)
+	if l.askedBytes == 0 || len(packet) < utpHeaderBytes || packet[0]>>4 != utpData {
+		return true
 	}
-	return l.takenBytes < lockstepBytesMax
+	seq := binary.BigEndian.Uint16(packet[utpSeqAt:])
+	if !slices.Contains(l.taken, seq) && len(l.taken) < lockstepPacketsMax {
+		l.taken, l.takenBytes = append(l.taken, seq), l.takenBytes+len(packet)-utpHeaderBytes
+	}
+	return slices.Contains(l.taken, seq)
 }
 
 func (l *lockstep) WriteTo(packet []byte, to net.Addr) (int, error) {

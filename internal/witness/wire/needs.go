@@ -20,9 +20,11 @@ type Needs struct {
 	// time, since part of a piece proves nothing.
 	quotaBytes int64
 	claims     int
-	random     *rand.Rand
-	done       chan struct{}
-	finished   bool
+	// copies counts the claims on pieces that were not free, which a Challenge can make.
+	copies   map[uint]int
+	random   *rand.Rand
+	done     chan struct{}
+	finished bool
 }
 
 // NewNeeds wants whole pieces up to quotaBytes in all, and at least one if the
@@ -30,7 +32,7 @@ type Needs struct {
 func NewNeeds(torrent *Torrent, quotaBytes int64, seed uint64) *Needs {
 	n := &Needs{
 		torrent: torrent, free: bitset.New(torrent.Pieces()).Complement(),
-		random: rand.New(rand.NewPCG(seed, 0)), done: make(chan struct{}),
+		random: rand.New(rand.NewPCG(seed, 0)), done: make(chan struct{}), copies: map[uint]int{},
 	}
 	n.quotaBytes = Quota(torrent, quotaBytes)
 	n.maybeFinish()
@@ -103,14 +105,14 @@ func (n *Needs) maybeFinish() {
 func (n *Needs) wantsAny(offered *bitset.BitSet) bool {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	return !n.exhausted() && n.free.IntersectionCardinality(offered) > 0 && (n.whole == nil || n.claims == 0 && n.whole.wantsAny(offered))
+	return n.open() && n.free.IntersectionCardinality(offered) > 0 && (n.whole == nil || n.whole.wantsAny(offered))
 }
 
 // claim reserves one of the offered pieces, each as likely as any other.
 func (n *Needs) claim(offered *bitset.BitSet) (piece uint, ok bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.exhausted() || n.whole != nil && n.claims > 0 {
+	if !n.open() {
 		return 0, false
 	}
 	candidates := n.free.Intersection(offered)
@@ -119,13 +121,45 @@ func (n *Needs) claim(offered *bitset.BitSet) (piece uint, ok bool) {
 		return 0, false
 	}
 	piece = candidates.Select(n.random.UintN(count))
+	return piece, n.take(piece)
+}
+
+// claimThis reserves one piece, even if it has come or is coming from another remote.
+func (n *Needs) claimThis(piece uint) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.open() && n.take(piece)
+}
+
+// take is called with mu held.
+func (n *Needs) take(piece uint) bool {
 	if n.whole != nil && !n.whole.charge(n.torrent.PieceBytes(piece)) {
-		return 0, false
+		return false
+	}
+	if !n.free.Test(piece) {
+		n.copies[piece]++
 	}
 	n.free.Clear(piece)
 	n.quotaBytes -= n.torrent.PieceBytes(piece)
 	n.claims++
-	return piece, true
+	return true
+}
+
+// open reports whether another piece may be claimed. A share has one at a time. The caller holds mu.
+func (n *Needs) open() bool { return !n.exhausted() && (n.whole == nil || n.claims == 0) }
+
+// hasRoom reports whether claimThis would succeed.
+func (n *Needs) hasRoom() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.open() && (n.whole == nil || n.whole.hasRoom())
+}
+
+// hasSpare reports whether the quota would cover a further piece after the next. A share never does.
+func (n *Needs) hasSpare() bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.whole == nil && n.quotaBytes >= 2*n.torrent.PieceLength
 }
 
 // release ends a claim. An unverified piece is wanted again, and the bytes of it
@@ -133,7 +167,11 @@ func (n *Needs) claim(offered *bitset.BitSet) (piece uint, ok bool) {
 func (n *Needs) release(piece uint, verified bool, refundBytes int64) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.free.SetTo(piece, !verified)
+	if n.copies[piece] > 0 {
+		n.copies[piece]--
+	} else {
+		n.free.SetTo(piece, !verified)
+	}
 	n.quotaBytes += refundBytes
 	n.claims--
 	if n.whole != nil {

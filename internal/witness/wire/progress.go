@@ -102,19 +102,24 @@ func (p *Progress) standIns(begun []*piece) []uint {
 	return pieces
 }
 
-// allowed returns those of the remote's pieces that may be begun.
-func (p *Progress) allowed(has *bitset.BitSet, begun []*piece) *bitset.BitSet {
+// hasRoom reports whether another piece would leave what we take under one copy.
+func (p *Progress) hasRoom(begun []*piece) bool {
 	if p == nil {
-		return has
+		return true
 	}
 	promised := p.takenBytes
 	for _, piece := range begun {
 		promised += piece.missingBytes
 	}
-	if promised > 0 && promised+p.torrent.PieceLength > p.shownMax()*p.torrent.PieceLength {
+	return promised == 0 || promised+p.torrent.PieceLength <= p.shownMax()*p.torrent.PieceLength
+}
+
+// allowed returns those of the remote's pieces that may be begun.
+func (p *Progress) allowed(has *bitset.BitSet, begun []*piece) *bitset.BitSet {
+	if !p.hasRoom(begun) {
 		return new(bitset.BitSet)
 	}
-	if p.count == 0 {
+	if p == nil || p.count == 0 {
 		return has
 	}
 	return has.Difference(p.shown)

@@ -1,0 +1,121 @@
+package torrent
+
+import (
+	"cmp"
+	"math"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// dialMax bounds the endpoints in one task, other than a tour.
+const dialMax = 50
+
+// TasksWithLeft is Tasks, with what the members have announced that they lack. A witness draws its piece by that.
+var TasksWithLeft = fsm.Query(95, func(s *Shard, request *TasksRequest) (TaskListWithLeft, error) {
+	tasks, err := s.tasks(request)
+	return TaskListWithLeft(tasks), err
+}).Since(model.Level4)
+
+// TaskListWithLeft is TasksWithLeft's reply.
+type TaskListWithLeft []model.Task
+
+// Code implements codec.Value.
+func (l *TaskListWithLeft) Code(c *codec.Coder) {
+	(*TaskList)(l).Code(c)
+	for i := range *l {
+		codec.SliceOf(c, &(*l)[i].Left, codec.Int[int64])
+	}
+}
+
+func (s *Shard) tasks(request *TasksRequest) (TaskList, error) {
+	tasks := s.trialTasks(request.Host)
+	for _, sw := range s.watched {
+		for a := range sw.buffer.Tasks(s.clock.NowMs) {
+			if a.Host == request.Host {
+				tasks = append(tasks, s.taskFor(sw, a))
+			}
+		}
+	}
+	slices.SortFunc(tasks, func(a, b model.Task) int { return cmp.Compare(a.ID, b.ID) })
+	return tasks, nil
+}
+
+func (s *Shard) taskFor(sw *swarm, a *model.Assignment) model.Task {
+	task := model.Task{Assignment: *a}
+	add := func(addr netip.AddrPort, member model.MemberID) {
+		task.Dial = append(task.Dial, addr)
+		if s.policy.Follows(model.DrawnPieces) {
+			task.Left = append(task.Left, s.leastLeft(sw, member))
+		}
+	}
+	for _, p := range sw.visited(a, s.clock.NowMs) {
+		for _, addr := range sw.appendAddrs(nil, p) {
+			if a.IsTour() || addr.Port() != 0 && len(task.Dial) < dialMax {
+				add(addr, p.member)
+			}
+		}
+	}
+	for _, addr := range s.invitations(sw, a, task.Dial) {
+		add(addr, a.Member)
+	}
+	return task
+}
+
+// leastLeft returns the fewest bytes that a member's listed peers lack. A piece counts for the member, whichever peer
+// sends it, so one that announces little progress must not answer for one that announces much.
+func (s *Shard) leastLeft(sw *swarm, member model.MemberID) int64 {
+	least := int64(math.MaxInt64)
+	for p := range sw.listedPeers(member) {
+		least = min(least, s.counted(p).Left())
+	}
+	return min(least, model.AssignmentIDMax) // JSON readers hold no more
+}
+
+// visited returns the peers of the audited members or, for a watch, a peer list.
+func (sw *swarm) visited(a *model.Assignment, nowMs int64) (peers []*peer) {
+	if a.IsTour() {
+		return sw.tourStops(a)
+	}
+	if a.Member != 0 {
+		return slices.Collect(sw.listedPeers(a.Member))
+	}
+	var t scratch
+	random := draws(a.Seed + uint64(nowMs))
+	t.pick(sw, &peer{role: roleGone}, dialMax, &random)
+	for _, i := range t.picks {
+		if !sw.buffer.OnTrial(sw.peers[i].member) {
+			peers = append(peers, &sw.peers[i])
+		}
+	}
+	return peers
+}
+
+// invitations returns the endpoints that a task lists beyond those to dial. A member that shares one is invited to call from anywhere,
+// in each address family that any of its peers has. So is one that has sent no piece, in every second audit. The others keep strangers out.
+// A shared address is listed once more with port zero, which tells a witness that invites not to dial it, since the neighbour may answer.
+func (s *Shard) invitations(sw *swarm, a *model.Assignment, dial []netip.AddrPort) (addrs []netip.AddrPort) {
+	asksForAPiece := a.Kind == model.AuditServing || a.Kind == model.AuditPossession
+	if !s.policy.Follows(model.ProofOfPossession) || a.Member == 0 || !asksForAPiece {
+		return nil
+	}
+	for i, addr := range dial {
+		if s.sharedByAnother(sw, a.Member, dial[i:i+1]) {
+			addrs = append(addrs, netip.AddrPortFrom(addr.Addr(), 0))
+		}
+	}
+	if len(addrs) == 0 && !sw.buffer.Invites(a.Member) {
+		return nil
+	}
+	for p := range sw.listedPeers(a.Member) {
+		for _, addr := range sw.appendAddrs(nil, p) {
+			if anywhere := model.Anywhere(addr.Addr()); !slices.Contains(addrs, anywhere) {
+				addrs = append(addrs, anywhere)
+			}
+		}
+	}
+	return addrs
+}
