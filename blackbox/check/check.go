@@ -65,6 +65,7 @@ var checks = []check{
 	{"1 every claim is acknowledged in the end", (*run).allAcknowledged},
 	{"1 totals equal what was acknowledged", (*run).exactTotals},
 	{"1 no total is ahead of what was sent", (*run).neverAhead},
+	{"1 a redirect leads to an answer", (*run).redirectsEnd},
 	{"1 claimed follows within 5 s", (*run).fresh},
 	{"1 snatches and scrapes are linearizable", (*run).linearizableSnatches},
 	{"2 no verdict before its window is due", (*run).notBeforeDue},

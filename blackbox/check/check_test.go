@@ -111,7 +111,7 @@ func withoutAudits() *record.Record {
 			{Span: span(205.5, 205.6), Outcome: record.TryAgain},
 		},
 		Attempts: []record.Attempt{
-			{Span: span(99, 100), Outcome: record.Served},
+			{Span: span(99, 100), Outcome: record.Served, Ticketed: true},
 			{Span: span(101, 105), Outcome: record.TryAgain},
 			{Span: span(101, 102), Node: 1, Outcome: record.TryAgain},
 			{Span: span(102, 103), Node: 1, Outcome: record.Served},
@@ -139,6 +139,9 @@ var doctorings = []struct {
 	{"an announce is never taken", "acknowledged in the end", func(r *record.Record) { r.Claims[0].To = 0 }},
 	{"an upload is lost", "totals equal", func(r *record.Record) { r.Reads[3].Claimed-- }},
 	{"an upload counts twice", "totals equal", func(r *record.Record) { r.Reads[3].Claimed += 30 }},
+	{"an unproven upload counts twice", "totals equal", func(r *record.Record) { r.Claims[1].Unproven, r.Reads[3].Claimed = true, 130 }},
+	{"a proven upload is lost beside an unproven one", "totals equal", func(r *record.Record) { r.Claims[1].Unproven, r.Reads[3].Claimed = true, 69 }},
+	{"a ticket is redirected again", "redirect leads", func(r *record.Record) { r.Attempts[0].Outcome = record.Wrong }},
 	{"a download is lost", "totals equal", func(r *record.Record) { r.Reads[3].Downloaded = 0 }},
 	{"a member cannot be read", "totals equal", func(r *record.Record) { r.Reads = r.Reads[:3] }},
 	{"a total runs ahead", "ahead of what was sent", func(r *record.Record) { r.Reads[0].Claimed++ }},

@@ -22,6 +22,10 @@ func (a *amount) add(c record.Claim) {
 	a.downloaded += c.Downloaded
 }
 
+func (a amount) covers(other amount) bool {
+	return a.uploaded >= other.uploaded && a.downloaded >= other.downloaded
+}
+
 func (x *run) allAcknowledged(result *Result) {
 	for _, claim := range x.Claims {
 		result.expect(claim.To != 0, func() string { return fmt.Sprintf("never acknowledged: %+v", claim) })
@@ -40,12 +44,15 @@ func (x *run) lastRead(member int32, source record.Source) (last record.Read, fo
 
 func (x *run) exactTotals(result *Result) {
 	for member, claims := range x.claims {
-		var want amount
+		var proven, want amount
 		for _, claim := range claims {
-			want.add(claim)
+			if want.add(claim); !claim.Unproven {
+				proven.add(claim)
+			}
 		}
 		got, found := x.lastRead(member, record.Final)
-		result.expect(found && want == amount{got.Claimed, got.Downloaded}, func() string {
+		counted := amount{got.Claimed, got.Downloaded}
+		result.expect(found && counted.covers(proven) && want.covers(counted), func() string {
 			text := fmt.Sprintf("member %d sent %+v, but ends as %s", member, want, describeRead(got))
 			// Amounts are random, so a single claim that was lost or doubled can be named.
 			for _, claim := range claims {
@@ -83,7 +90,7 @@ func (x *run) fresh(result *Result) {
 	for member, reads := range x.reads {
 		var owed amount
 		sweep(x.claims[member], func(c record.Claim) record.Time { return c.To.Add(claimedLag) }, func(c record.Claim) {
-			if c.To != 0 {
+			if c.To != 0 && !c.Unproven {
 				owed.add(c)
 			}
 		}, reads, func(r record.Read) record.Time { return r.From }, func(read record.Read) {
@@ -93,5 +100,14 @@ func (x *run) fresh(result *Result) {
 				})
 			}
 		})
+	}
+}
+
+// redirectsEnd also shows that the run had redirects.
+func (x *run) redirectsEnd(result *Result) {
+	for _, attempt := range x.Attempts {
+		if attempt.Ticketed {
+			result.expect(attempt.Outcome != record.Wrong, func() string { return fmt.Sprintf("%+v", attempt) })
+		}
 	}
 }

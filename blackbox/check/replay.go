@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"maps"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
@@ -25,6 +26,10 @@ func (x *run) verdictsAddUp(result *Result) {
 		unjudged := map[int32]int64{}
 		for _, claim := range claims {
 			unjudged[claim.Torrent] += claim.Uploaded
+		}
+		if slices.ContainsFunc(claims, func(c record.Claim) bool { return c.Unproven }) {
+			read, _ := x.lastRead(member, record.Final)
+			unjudged[claims[0].Torrent] = read.Claimed // such a member has one torrent
 		}
 		for _, verdict := range x.history[member] {
 			unjudged[verdict.Torrent] -= verdict.Claimed

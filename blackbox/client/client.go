@@ -76,6 +76,7 @@ type exchange struct {
 	judge   func(status int, body []byte) record.Outcome
 	// redirected, unless it is nil, judges a redirect.
 	redirected func(location string, body []byte) record.Outcome
+	ticketed   bool
 }
 
 func (c *Client) do(port *fasthttp.HostClient, e exchange) record.Attempt {
@@ -95,7 +96,7 @@ func (c *Client) try(port *fasthttp.HostClient, e exchange) record.Attempt {
 	}
 
 	err := port.DoTimeout(request, response, retryTimeout)
-	attempt := record.Attempt{Span: record.Span{From: e.from, To: record.Now()}, Torrent: e.torrent, Node: uint8(e.node)}
+	attempt := record.Attempt{Span: record.Span{From: e.from, To: record.Now()}, Torrent: e.torrent, Node: uint8(e.node), Ticketed: e.ticketed}
 	conn, _ := response.LocalAddr().(*connection)
 	if conn != nil {
 		attempt.Connected = conn.made

@@ -16,10 +16,12 @@ import (
 
 // Announce is one announce. Seq, Key, Event and TrackerID are left out when they are zero.
 type Announce struct {
-	Member, Torrent            int32
-	Peer                       int64
-	Port                       int
-	Event, TrackerID           string
+	Member, Torrent  int32
+	Peer             int64
+	Port             int
+	Event, TrackerID string
+	// Make, unless it is empty, replaces the beginning of the peer id.
+	Make                       string
 	Seq, Key                   int
 	Uploaded, Downloaded, Left int64
 	// Close ends the connection afterwards, as most real clients do.
@@ -28,7 +30,7 @@ type Announce struct {
 
 func (a Announce) uri() []byte {
 	uri := fmt.Appendf(make([]byte, 0, 256), "/%s/announce?info_hash=%s&peer_id=%s&port=%d&uploaded=%d&downloaded=%d&left=%d",
-		Passkey(a.Member), strings.ReplaceAll(url.QueryEscape(InfoHash(a.Torrent)), "+", "%20"), PeerID(a.Peer), a.Port, a.Uploaded, a.Downloaded, a.Left)
+		Passkey(a.Member), strings.ReplaceAll(url.QueryEscape(InfoHash(a.Torrent)), "+", "%20"), a.Make+PeerID(a.Peer)[len(a.Make):], a.Port, a.Uploaded, a.Downloaded, a.Left)
 	if a.Event != "" {
 		uri = fmt.Appendf(uri, "&event=%s", a.Event)
 	}
@@ -96,7 +98,7 @@ func (c *Client) announceAndJudge(node int, a Announce, due record.Time, judge f
 		}}
 	attempt := c.do(c.announce[node], e)
 	if follow {
-		e.from, e.redirected = record.Now(), nil
+		e.from, e.redirected, e.ticketed = record.Now(), nil, true
 		attempt = c.do(c.announce[node], e)
 	}
 	return attempt

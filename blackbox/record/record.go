@@ -57,6 +57,8 @@ type Attempt struct {
 	Torrent   int32
 	Node      uint8
 	Outcome   Outcome
+	// Ticketed marks a request that follows a redirect.
+	Ticketed bool
 }
 
 // Claim is a rise of a peer's counters that must count exactly once. Its span
@@ -65,6 +67,8 @@ type Claim struct {
 	Span
 	Member, Torrent      int32
 	Uploaded, Downloaded int64
+	// Unproven marks one that the manuals allow to count in part, or not at all.
+	Unproven bool
 }
 
 // Totals are a member's running totals.

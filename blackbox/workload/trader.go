@@ -18,6 +18,7 @@ const (
 	// The long-lived styles send no seq, echo tracker ids, and keep one peer id through any number of runs.
 	manyRuns    // draws a key for each run, and ends half of them by a crash
 	severalKeys // does too, and sends each announce again under further keys
+	oneKey      // keeps one key too, and so is only played deaf
 )
 
 const (
@@ -38,6 +39,8 @@ type trader struct {
 	style style
 	// churns draws a peer id for each run, and keeps one announce for very late replays.
 	churns bool
+	// deaf echoes no tracker id. Its restarts are quicker than the grace, so only its first run is sure to count.
+	deaf bool
 	// last is the newest announce that was made up, which need not have been sent.
 	last client.Announce
 	runs int
@@ -59,7 +62,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
-		if t.style == freshKeys || t.style >= manyRuns {
+		if t.style == freshKeys || t.style == manyRuns || t.style == severalKeys {
 			a.Key += keysMax
 		}
 	} else {
@@ -103,13 +106,13 @@ func (t *trader) begin(newPeer func() int64) {
 			run, t.keysUsed[i] = append(run, again), true
 		}
 	}
-	t.unacknowledged = run
+	t.unacknowledged, t.claim.Unproven = run, t.deaf && t.runs > 1
 }
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
 func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	// Without it, the start of a run within the grace cannot be told from a late start under a further key.
-	if trackerID != "" && (t.style == freshKeys || t.style >= manyRuns) {
+	if trackerID != "" && !t.deaf && (t.style == freshKeys || t.style >= manyRuns) {
 		t.last.TrackerID = trackerID
 	}
 	if len(t.acknowledged) < rememberedMax {

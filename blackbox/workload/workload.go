@@ -13,6 +13,8 @@
 //     and draw a peer id for each run, which takes that member past its limit of peer records.
 //   - Restarters keep one peer id and one key through all runs. Those that echo the tracker id also
 //     crash, repeat an earlier run's counters and replay old announces. The others always stop.
+//   - Deaf traders restart in all those ways without the tracker id, and must never count too much.
+//     Others lose the id at each pause, as aria2 does. Every client follows redirects.
 //   - Probes send 10%, to 64 torrents at even steps, so that a stalled shard shows as a gap.
 //   - Readers poll totals, verdicts, credit entries, the feed, scrapes and /readyz through every
 //     node.
@@ -150,6 +152,11 @@ func (w *Workload) Run(load context.Context) *record.Record {
 		if w.record.HasEdits {
 			clients.Go(func() { w.editMembers(load) })
 		}
+		clients.Go(func() {
+			if w.awaitLevel(load, 4) {
+				w.testProofs(load)
+			}
+		})
 		w.restartClients(load)
 	})
 	clients.Go(func() {
