@@ -25,7 +25,8 @@ type Announce struct {
 	Seq, Key                   int
 	Uploaded, Downloaded, Left int64
 	// Close ends the connection afterwards, as most real clients do.
-	Close bool
+	Close    bool
+	replayed bool
 }
 
 func (a Announce) uri() []byte {
@@ -49,6 +50,12 @@ func (a Announce) uri() []byte {
 // Announce sends an announce to a node once. It is timed from due.
 func (c *Client) Announce(node int, a Announce, due record.Time) record.Attempt {
 	return c.announceAndRead(node, a, due, func([]byte) {})
+}
+
+// Replay sends an old announce to a node once. Nobody acts on the reply to one, so it follows no redirect.
+func (c *Client) Replay(node int, a Announce, due record.Time) {
+	a.replayed = true
+	c.Announce(node, a, due)
 }
 
 var trackerID = regexp.MustCompile(`10:tracker id(\d{1,3}):`)
@@ -97,7 +104,7 @@ func (c *Client) announceAndJudge(node int, a Announce, due record.Time, judge f
 			return record.Served
 		}}
 	attempt := c.do(c.announce[node], e)
-	if follow {
+	if follow && !a.replayed {
 		e.from, e.redirected, e.ticketed = record.Now(), nil, true
 		attempt = c.do(c.announce[node], e)
 	}

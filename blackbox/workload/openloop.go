@@ -124,7 +124,7 @@ func (w *Workload) maybeHangUp(beside *sync.WaitGroup, a client.Announce) {
 // trade gives a trader one turn. An announce that fails is sent again at its next turn, to any node.
 func (w *Workload) trade(t *trader, due record.Time) {
 	if len(t.acknowledged) > 0 && rand.IntN(replayOdds) == 0 {
-		w.client.Announce(w.anyNode(), t.acknowledged[rand.IntN(len(t.acknowledged))], due)
+		w.client.Replay(w.anyNode(), t.acknowledged[rand.IntN(len(t.acknowledged))], due)
 		return
 	}
 	if len(t.unacknowledged) == 0 {

@@ -70,7 +70,7 @@ func (r *restarter) step(event string, rise int64) bool {
 		return ok && sleep(r.ctx, max(time.Second, r.record.Interval/6)+restartPause)
 	}
 	if rand.IntN(4) == 0 {
-		r.client.Announce(r.anyNode(), r.past[rand.IntN(len(r.past))], record.Now())
+		r.client.Replay(r.anyNode(), r.past[rand.IntN(len(r.past))], record.Now())
 	}
 	return ok && sleep(r.ctx, restartPause)
 }
