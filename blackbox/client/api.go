@@ -45,8 +45,10 @@ func (call Call) exchange(node int) exchange {
 			if call.Key != "" {
 				request.Header.Set("Idempotency-Key", call.Key)
 			}
-			if call.Body != nil {
+			if call.Body != nil || call.Method != "" {
 				request.Header.SetMethod(cmp.Or(call.Method, http.MethodPost))
+			}
+			if call.Body != nil {
 				request.Header.SetContentType("application/json")
 				request.SetBodyRaw(call.Body)
 			}
