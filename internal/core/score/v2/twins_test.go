@@ -1,0 +1,156 @@
+package v2_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	v2 "github.com/lanternhold/lanternhold/internal/core/score/v2"
+)
+
+// Each test here has two stories that no tracker can tell apart, and checks that the answer is safe in both.
+
+// tell has each member report within 25 minutes.
+func (s *swarm) tell(atMs int64, reports []v2.Report) {
+	for _, r := range reports {
+		if r.Downloaded > 0 {
+			s.download(r.Member, atMs, r.Downloaded)
+		} else {
+			s.upload(r.Member, atMs, r.Uploaded)
+		}
+	}
+}
+
+// unseenLeechers plays swarms in which a seeder serves one member and a stranger, or doubles what it sent the member.
+func unseenLeechers(t *testing.T, swarms int64) *site {
+	s := newSite(t)
+	for i := range swarms {
+		seen := v2.Sent{From: seeder, To: model.MemberID(100 + i), Bytes: gB}
+		s.swarm(gB, false).tell(i*hour, v2.Twins(t, seeder,
+			v2.Story{Sent: []v2.Sent{seen, {From: seeder, Bytes: gB}}},
+			v2.Story{Sent: []v2.Sent{seen}, Invented: []v2.Report{{Member: seeder, Uploaded: gB}}}))
+	}
+	s.play()
+	return s
+}
+
+func TestUnseenLeechersMakeAnHonestSeederSuspect(t *testing.T) {
+	s := unseenLeechers(t, 20)
+	s.wantCredit(seeder, 50, 51)
+	s.wantStanding(seeder, judge.Suspect)
+	if r := s.results[seeder]; r.Forfeited != 0 || r.GuiltyVerdicts != 0 {
+		t.Errorf("it has %+v", r)
+	}
+}
+
+// The confidence is that a claim exceeds what announced leechers took. It holds for that, and is high for both twins.
+func TestUnseenLeechersBreakTheConfidence(t *testing.T) {
+	const swarms = 20
+	past := func(s *site) (count int) {
+		for _, v := range s.verdicts[seeder] {
+			if v.ClaimScore.Confidence() > 0.9 {
+				count++
+			}
+		}
+		return count
+	}
+	t.Run("unseen", func(t *testing.T) {
+		if count := past(unseenLeechers(t, swarms)); count < swarms/2 {
+			t.Errorf("only %d of the inflater's %d claims pass a confidence of 0.9", count, swarms)
+		}
+	})
+	t.Run("announced", func(t *testing.T) {
+		s := newSite(t)
+		for i := range int64(swarms) {
+			s.trade(seeder, i*hour, gB)
+		}
+		s.play()
+		if count := past(s); len(s.verdicts[seeder]) != swarms || count > swarms/10 {
+			t.Errorf("%d of %d honest claims pass a confidence of 0.9", count, len(s.verdicts[seeder]))
+		}
+	})
+}
+
+// A leecher reports 400 MiB, and the rest 15 hours later. Either its counter lagged, or the uploaders inflated and a web seed sent the rest.
+func TestALateDownloadReleasesNothingOfSeveralUploaders(t *testing.T) {
+	const other, early = 4, 400 * mB
+	for name, uploaders := range map[string][]model.MemberID{"two uploaders": {seeder, other}, "one uploader": {seeder}} {
+		t.Run(name, func(t *testing.T) {
+			var honest v2.Story
+			twin, n := v2.Story{Sent: []v2.Sent{{To: leecher, Bytes: gB - early}}}, int64(len(uploaders))
+			for _, member := range uploaders {
+				honest.Sent = append(honest.Sent, v2.Sent{From: member, To: leecher, Bytes: gB / n})
+				twin.Sent = append(twin.Sent, v2.Sent{From: member, To: leecher, Bytes: early / n})
+				twin.Invented = append(twin.Invented, v2.Report{Member: member, Uploaded: (gB - early) / n})
+			}
+			s := newSite(t)
+			sw := s.swarm(gB, false)
+			for _, r := range v2.Twins(t, seeder, honest, twin) {
+				if r.Member != leecher {
+					sw.upload(r.Member, 0, r.Uploaded)
+					continue
+				}
+				c := sw.start(leecher, minute, gB)
+				for i := range int64(30) {
+					c.announce((20+30*i)*minute, model.EventNone, 0, early, gB-early)
+				}
+				c.announce(15*hour+20*minute, model.EventCompleted, 0, r.Downloaded, 0)
+			}
+			s.play()
+			var credited int64
+			for _, member := range uploaders {
+				credited += s.results[member].Credited
+				s.wantStanding(member, judge.Good)
+			}
+			if most := int64(early * 102 / 100 * 11 / 10); credited < early || credited > most { // with the slack and the allowance
+				t.Errorf("%d MiB are credited", credited/mB)
+			}
+		})
+	}
+}
+
+// A machine reports that a member sent it twice its assigned take. That may be so, or the member may be its accomplice.
+func TestALyingMachineMintsItsTakes(t *testing.T) {
+	const swarms, take = 10, 128 * mB
+	s := newSite(t)
+	for i := range int64(swarms) {
+		sw := s.swarm(gB, false)
+		reports := v2.Twins(t, cheat,
+			v2.Story{Sent: []v2.Sent{{From: cheat, Bytes: 2 * take}}},
+			v2.Story{Invented: []v2.Report{{Member: cheat, Uploaded: 2 * take}}})
+		sw.tell(i*hour, reports)
+		sw.assign(1, 0, i*hour+minute, take).report(true, vouched(cheat, reports[0].Uploaded))
+	}
+	s.play()
+	s.wantCredit(cheat, 50, 55)
+	s.wantNothingMinted(swarms * take)
+}
+
+// Witnesses ask two members in vain. One sent the copy beside a faker, or is the faker beside the other and a web seed.
+func TestASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
+	for name, piece := range map[string]bool{"without a piece": false, "after a piece": true} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t)
+			s.askInVain(seeder, 0, 1, 2)
+			s.askInVain(cheat, 0, 1, 2)
+			sw := s.swarm(gB, false)
+			sw.assign(1, 0, hour, mB).report(true)
+			sw.tell(hour, v2.Twins(t, seeder,
+				v2.Story{Sent: []v2.Sent{{From: seeder, To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: cheat, Uploaded: gB / 3}}},
+				v2.Story{
+					Sent:     []v2.Sent{{From: cheat, To: leecher, Bytes: gB / 3}, {To: leecher, Bytes: gB - gB/3}},
+					Invented: []v2.Report{{Member: seeder, Uploaded: gB}},
+				}))
+			if piece {
+				s.sendPiece(seeder, 6*hour)
+			}
+			s.play()
+			s.wantCredit(cheat, 0, 0)
+			if piece {
+				s.wantCredit(seeder, 100*2/3.0, 100)
+			} else {
+				s.wantCredit(seeder, 0, 0)
+			}
+		})
+	}
+}
