@@ -50,6 +50,8 @@ type assessment struct {
 	dataless float64
 	// fakers is the unpaid upload of members whose other claims are a faker's.
 	fakers float64
+	// overdue is the stage of that name.
+	overdue float64
 	// wasWaiting is the period's rivalry.waits before this window.
 	wasWaiting bool
 	// lateClaimants caches the scorer's method of that name.
@@ -93,6 +95,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+suspected+refuted, max(0, gap.Received-suspected-refuted), gap.Excuse+suspected
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
+	a.overdue = s.stages.overdue(s, p)
 	s.gather(a)
 	for i := range a.entries {
 		a.pieceless += s.piecelessOf(a, &a.entries[i])
@@ -294,7 +297,7 @@ func (s *scorer) credit(p *period, e *entry, open bool) {
 func (e *entry) excuse(share payment.Share, a *assessment) {
 	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid), max(0, e.pooled()-e.drawn)
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
-	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard))/max(1, a.short))
+	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard)+a.overdue)/max(1, a.short))
 	if a.storm.solved() {
 		innocent = 0
 	}

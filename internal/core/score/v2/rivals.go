@@ -113,3 +113,14 @@ func (s *scorer) lateClaimants(a *assessment) []evidence.Unheard {
 	a.lateClaimants = late[:min(2, len(late))]
 	return a.lateClaimants
 }
+
+// overdue is the stage of that name: all that the leechers lack who have not been heard since a period. Their announces
+// may have been refused, and their last rate says little of what they took. It pays nothing, and ends when they report.
+func (s *scorer) overdue(p *period) (bytes float64) {
+	for i := range s.downloads.Active {
+		if d := &s.downloads.Active[i]; d.Silent && d.ToMs <= p.ToMs {
+			bytes += float64(d.Left)
+		}
+	}
+	return bytes
+}

@@ -22,6 +22,8 @@ type stages struct {
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
 	// patientBar is payment.Input.Patient.
 	patientBar bool
+	// overdue returns the bytes that explain a period's gap for now, beyond its excuses.
+	overdue func(s *scorer, p *period) float64
 }
 
 func stagesOf(policy *model.Policy) stages {
@@ -31,6 +33,7 @@ func stagesOf(policy *model.Policy) stages {
 	return stages{
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
 		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true,
+		overdue: (*scorer).overdue,
 	}
 }
 

@@ -22,6 +22,7 @@ func level3Stages() stages {
 		notePieces:  func(*scorer) {},
 		showedData:  func(_ *scorer, _ *assessment, e *entry) bool { return e.sendsGoodData() },
 		afterRivals: func(_ *scorer, _ *assessment, _ *entry, drawn int64) int64 { return drawn },
+		overdue:     func(*scorer, *period) float64 { return 0 },
 	}
 }
 
