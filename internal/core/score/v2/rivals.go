@@ -83,12 +83,22 @@ func (s *scorer) hasUnheardRival(a *assessment, member model.MemberID) bool {
 	if a.Age > 0 && !a.wasWaiting {
 		return false
 	}
-	sentBeforeMs := min(a.period.ToMs, s.downloading.toMs)
-	isRival := func(u evidence.Unheard) bool { return u.Member != member && u.HeardAtMs < sentBeforeMs }
+	beforeMs := s.rivalsBeforeMs(a.period)
+	isRival := func(u evidence.Unheard) bool { return u.Member != member && u.HeardAtMs < beforeMs }
 	if a.Age < a.period.rivalAgeMax() && slices.ContainsFunc(s.in.Presence.Unheard, isRival) {
 		return true
 	}
 	return a.Age < a.period.rivalAgeMax()+openAgeMax && slices.ContainsFunc(s.lateClaimants(a), isRival)
+}
+
+// rivalsBeforeMs returns the time before which a rival was last heard. Where no audit can end the wait,
+// only a member counts that has not been heard since the downloads began, and so may have sent all of them.
+func (s *scorer) rivalsBeforeMs(p *period) int64 {
+	beforeMs := min(p.ToMs, s.downloading.toMs)
+	if !p.auditable {
+		return min(beforeMs, s.downloading.pause.ToMs+s.in.Policy.GraceMs())
+	}
+	return beforeMs
 }
 
 // lateClaimants returns the two members with the earliest claims that came too late for a period, and

@@ -112,6 +112,26 @@ func TestAClaimWaitsOnlyUntilItsRivalIsHeardOrExpires(t *testing.T) {
 	}
 }
 
+// All announce on time for an hour, and then fall silent one after the other. No witness could release their bytes.
+func TestWithoutWitnessesOnlyARivalThatWasSilentThroughoutIsWaitedFor(t *testing.T) {
+	const other = 4
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	first, second, taker := sw.start(seeder, 0, 0), sw.start(other, 0, 0), sw.start(leecher, minute, gB)
+	for n := int64(1); n <= 2; n++ {
+		first.announce((30*n-10)*minute, model.EventNone, n*100*mB, 0, 0)
+		second.announce((30*n-9)*minute, model.EventNone, n*100*mB, 0, 0)
+		taker.announce((30*n-8)*minute, model.EventNone, 0, n*200*mB, gB-n*200*mB)
+	}
+	s.trade(99, 6*hour, mB) // keeps the clock at its usual pace
+	s.play()
+	for _, member := range []model.MemberID{seeder, other} {
+		if last := s.verdicts[member][1]; last.Credited != last.Claimed {
+			t.Errorf("member %d waits: %+v", member, last)
+		}
+	}
+}
+
 // A client that sends its counters only with events may claim a download of long ago, if it was running then.
 func TestAMemberThatJoinsAfterADownloadIsNotPaidForIt(t *testing.T) {
 	for _, windows := range []int64{3, 13, 40, 100} {
