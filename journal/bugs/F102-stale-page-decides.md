@@ -11,3 +11,5 @@
 **Cost.** A pardon of a member whose held bytes keep rising may need a second look.
 
 **Test.** `TestAPardonPaysWhatItsButtonSaidOrNothing`, `TestAStalePageLiftsNoColleaguesBan` and `TestAStalePreviewRevokesNothing` in `internal/console`.
+
+**Later.** From feature level 4 [a pardon pays what was shown](../a-form-is-one-decision.md#pardons), and is not refused for its amount.

@@ -21,3 +21,5 @@ Asking for a new passkey before every conviction would mend the first, but no co
 the second to four liars, and a site with three machines could convict nobody. For the third, the witness already reads nothing and keeps its buffer small, and the rest of the leak is outside the cluster.
 
 **Stopped credit breaks no promise.** The design stops credit at the bar. The backed bytes that are withheld are paid after the first trial under the new passkey, so the owner's credit is delayed and not lost.
+
+**Later.** Feature level 4 [spares the owner who never announced](../owners-evidence.md), by asking the site. The other two cases have a test that shows their twin.

@@ -47,3 +47,5 @@ In the other runs that still passed 5%, the largest payments mostly went to newc
 We did not try to keep the totals from raising the odds of a claim that is smaller than the error in the convicted members' part.
 
 **Test.** `TestKnownBugCheatsThatCannotBeDialledArePaid` in `internal/offline/evaluate`.
+
+**Later.** From feature level 4 [convictions do not lower the bar](../owners-evidence.md#what-it-cost-in-credit).

@@ -23,3 +23,5 @@ A storm of 141 honest members with eight slow founders had no suspect with eithe
 **Cost.** Some inflating founders turn suspect a few intervals later.
 
 **Test.** `TestAFounderThatLeechesDisturbsTheTrialsOfFoundersThatClaimABlock` in `internal/core/torrent`. `TestKnownBugAFoundersPartOfABlockPassesForInflation` shows the smaller excess, which is still not marked.
+
+**Later.** Feature level 4 [lets the smaller excess move credit and never a standing](../owners-evidence.md#founders).

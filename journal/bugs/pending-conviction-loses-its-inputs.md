@@ -12,3 +12,5 @@
 An operator can have that by setting the retention. Keeping just the windows of won bets would leave out the lost ones, and would let anyone who downloads from a seeder unannounced fill the disk for good.
 
 **Tests.** `TestTheAuditsBehindAPendingConvictionAreKept` in `internal/core/ledger`. `TestKnownBugAuditsBelowTheBarExpire` shows the rest.
+
+**Later.** Feature level 4 [keeps the windows of trials from the first won bet on](../owners-evidence.md#pins), which fixes the rest.
