@@ -138,7 +138,11 @@ func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 	for _, members := range []int{simulate.MembersMin, 800} {
 		t.Run(fmt.Sprint(members, " members"), func(t *testing.T) {
 			t.Parallel()
-			runs := audited(t, "ring-everywhere+flaky", 2, 0, func(job *Job) { job.Scenario.Members = members })
+			runs := audited(t, "ring-everywhere+flaky", 2, 0, func(job *Job) {
+				if job.Scenario.Members = members; members == simulate.MembersMin {
+					job.Scenario.GiveCheatsUTP() // or fewer than ten could be dialled
+				}
+			})
 			dialled, others := liarsThat(runs, true), liarsThat(runs, false)
 			if honest := honestOf(runs); honest.atBar+honest.referred > 0 || dialled.members < 10 || 2*dialled.convicted < dialled.members || runs[0].WindowsMissingReports == 0 {
 				t.Errorf("%d of %d liars that can be dialled are convicted, with %d windows missing reports", dialled.convicted, dialled.members, runs[0].WindowsMissingReports)

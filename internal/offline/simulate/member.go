@@ -83,9 +83,14 @@ func (w *world) connectBy(m *member, l *line) {
 
 // openPort lets witnesses dial the host, by uTP too, so that its trials can convict.
 func (m *member) openPort() {
+	m.speakUTP()
+	m.reachable = true
+}
+
+func (m *member) speakUTP() {
 	client := *m.client
 	client.tcpOnly = false
-	m.client, m.reachable = &client, true
+	m.client = &client
 }
 
 // enrol creates the scenario's members.
