@@ -39,21 +39,21 @@ type AddressSource struct {
 	Parse func(string) netip.Addr
 }
 
-// addressRound is what a pass tells the confirmer. afresh is set if the tracker may have lost what it was told.
+// addressRound is what a pass tells the confirmer. The tracker has taken the members, and afresh is set if it may have lost their addresses.
 type addressRound struct {
 	members []uint64
 	afresh  bool
 }
 
-// offerAddressRound replaces a round that has not begun. It is for the reconciler's goroutine.
-func (b *Bridge) offerAddressRound(plan *Plan, afresh bool) {
+// offerAddressRound follows a pass, and replaces a round that has not begun.
+func (r *reconciler) offerAddressRound() {
 	select {
-	case waiting := <-b.addressRounds:
-		afresh = afresh || waiting.afresh
+	case waiting := <-r.addressRounds:
+		r.lostAddresses = r.lostAddresses || waiting.afresh
 	default:
 	}
-	members := slices.DeleteFunc(slices.Sorted(maps.Keys(plan.tracked)), func(id uint64) bool { return !plan.tracked[id] })
-	b.addressRounds <- addressRound{members, afresh}
+	r.addressRounds <- addressRound{slices.Sorted(maps.Keys(r.sent)), r.lostAddresses}
+	r.lostAddresses = false
 }
 
 // confirmer sends each member's addresses whenever they have changed.

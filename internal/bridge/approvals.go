@@ -31,8 +31,10 @@ func (tx *Tx) approval(kind string) (a approval) {
 	return a
 }
 
-func (tx *Tx) ask(r *Request) {
-	tx.Exec("REPLACE INTO lanternhold_approvals (kind, number, what) VALUES (?, ?, ?)", r.Kind, r.Number, r.What)
+// ask drops the approval that was last read, which was too small, and keeps one that has come since.
+func (tx *Tx) ask(r *Request, last approval) {
+	tx.Exec(`INSERT INTO lanternhold_approvals (kind, number, what) VALUES (?, ?, ?)
+		ON DUPLICATE KEY UPDATE number = VALUES(number), what = VALUES(what), approved = NULLIF(approved, ?)`, r.Kind, r.Number, r.What, last.approved)
 }
 
 func (tx *Tx) stopAsking(kind string) {

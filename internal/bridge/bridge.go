@@ -164,11 +164,8 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
-	plan, err := b.reconcile.run(ctx, true)
-	if plan != nil {
-		b.offerAddressRound(plan, b.reconcile.lostAddresses)
-		b.reconcile.lostAddresses = false
-	}
+	_, err = b.reconcile.run(ctx, true)
+	b.reconcile.offerAddressRound()
 	if err != nil || !rules.MovingIn || b.restored.Load() {
 		return err
 	}

@@ -74,12 +74,13 @@ func count[T any](rows []T, counts func(T) bool) (n int) {
 func (r *reconciler) holdRemovals(ctx context.Context, plan *Plan) (cleared []string, held bool, _ error) {
 	err := r.transact(ctx, func(tx *Tx) {
 		for _, table := range plan.guarded() {
-			if !table.waits(tx.approval(table.kind)) {
+			last := tx.approval(table.kind)
+			if !table.waits(last) {
 				cleared = append(cleared, table.kind)
 				continue
 			}
 			request := table.request()
-			tx.ask(request)
+			tx.ask(request, last)
 			table.spare()
 			held = true
 			r.Log.Warn("removals are stopped until the site's table is whole again or the operator approves", "reason", request.What, "approve", request.Command())

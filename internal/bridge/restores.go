@@ -27,8 +27,8 @@ func (b *Bridge) refuseRestore(ctx context.Context, refusal *unreconciledError) 
 		b.Log.Error("no credit is written until a later backup is restored or the operator approves", "reason", refusal.What, "approve", refusal.Command())
 	}
 	return b.transact(ctx, func(tx *Tx) {
-		if tx.approval(restoreKind).asked.Int64 != refusal.Number {
-			tx.ask(&refusal.Request)
+		if last := tx.approval(restoreKind); last.asked.Int64 != refusal.Number {
+			tx.ask(&refusal.Request, last)
 		}
 	})
 }
