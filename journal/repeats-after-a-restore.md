@@ -28,6 +28,8 @@ The oracle is that the site has, on each torrent, the most that any history has 
 Two cases cannot be reconciled and are refused: a backup older than the log, and a later backup from below level 4 after an earlier one. Refusing at a member's first transfer was not enough, since other
 members' rows would by then have the wrong zero for the later backup. The members' totals that a restore sends show it before anything is written.
 
+Turning `transfer_feed` off and on also moves the zero, and the first version took that for a restore and stopped all credit. A zero that lies after a pair's last transfer now starts it afresh.
+
 The log cannot say whether a backup has a member's last snatch, if that brought no bytes. The totals can: the bridge notes how many snatches the log has on that torrent since they began,
 and compares that with the number that the next transfer starts from.
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -78,28 +77,34 @@ type pair struct {
 // of the log (repeats_level3.go), and the log or its advances still account for that part.
 type given struct {
 	known bool
-	// sinceMs is when the ledger's totals were zero. Restoring a backup from before then moves it.
-	sinceMs       int64
-	from, through rise
+	// sinceMs is when the ledger's totals were zero. Restoring a backup from before then moves it,
+	// and so does turning the feed of transfers off and on.
+	sinceMs int64
+	// lastMs is the time of the latest transfer, and earlierMs that of the latest one before the feed was last turned on, if any.
+	lastMs, earlierMs int64
+	from, through     rise
 }
 
-// errZeroMovedOn says that the site has bytes of which it cannot be told whether they lie before or after the new zero.
-var errZeroMovedOn = errors.New("its totals by torrent begin later than those that the site has been given")
+// errZeroMoved says that the site has bytes of which it cannot be told whether they lie before or after the new zero.
+var errZeroMoved = errors.New("its totals by torrent do not begin where the site's figures can be matched with them")
 
 // take cuts from a transfer what the site has already. advance is what the log says that the site has beyond the restored backup,
 // and loggedSnatches is how many it has since the totals began, if that is needed. With an error the transfer is still cut, as well as can be.
 func (g *given) take(t *Transfer, advance rise, loggedSnatches int64) (err error) {
 	totals := t.PairTotals.rise()
 	before := totals.minus(t.rise())
-	switch {
-	case g.known && g.sinceMs == t.PairTotals.SinceMs:
+	switch sinceMs := t.PairTotals.SinceMs; {
+	case g.known && sinceMs == g.sinceMs:
 		g.from = g.from.minus(advance) // through has it
-	case g.known && g.sinceMs < t.PairTotals.SinceMs:
-		err = errZeroMovedOn
-		fallthrough
-	default:
-		*g = given{true, t.PairTotals.SinceMs, before, before.plus(advance).plus(g.through.minus(g.from))}
+	case g.known && sinceMs >= g.lastMs: // all that the site has lies before the new zero
+		g.sinceMs, g.earlierMs, g.from, g.through = sinceMs, g.lastMs, before, before.plus(advance)
+	default: // all that the site has must lie after it
+		if g.known && (sinceMs > g.sinceMs || g.earlierMs != 0) {
+			err = errZeroMoved
+		}
+		g.known, g.sinceMs, g.from, g.through = true, sinceMs, before, before.plus(advance).plus(g.through.minus(g.from))
 	}
+	g.lastMs = max(g.lastMs, t.AtMs)
 	unplaced := rise{snatches: max(0, loggedSnatches-g.through[snatches])}
 	g.from, g.through = g.from.plus(unplaced), g.through.plus(unplaced)
 	excess := totals.minus(g.through)
@@ -113,23 +118,29 @@ func (g *given) take(t *Transfer, advance rise, loggedSnatches int64) (err error
 	return err
 }
 
-// encode packs the totals, since a large site has tens of millions of pairs.
+func (g *given) numbers() []*int64 {
+	numbers := []*int64{&g.lastMs, &g.earlierMs}
+	for i := range g.from {
+		numbers = append(numbers, &g.from[i], &g.through[i])
+	}
+	return numbers
+}
+
+// encode packs the numbers, since a large site has tens of millions of pairs.
 func (g *given) encode() (packed []byte) {
-	for _, total := range slices.Concat(g.from[:], g.through[:]) {
-		packed = binary.AppendVarint(packed, total)
+	for _, number := range g.numbers() {
+		packed = binary.AppendVarint(packed, *number)
 	}
 	return packed
 }
 
 func (g *given) decode(packed []byte) error {
-	for _, r := range []*rise{&g.from, &g.through} {
-		for i := range r {
-			total, size := binary.Varint(packed)
-			if size <= 0 {
-				return errors.New("a row of lanternhold_given is damaged")
-			}
-			r[i], packed = total, packed[size:]
+	for _, number := range g.numbers() {
+		value, size := binary.Varint(packed)
+		if size <= 0 {
+			return errors.New("a row of lanternhold_given is damaged")
 		}
+		*number, packed = value, packed[size:]
 	}
 	g.known = true
 	return nil

@@ -182,7 +182,7 @@ func TestABackupThatCannotBeReconciledIsRefused(t *testing.T) {
 	s.mustWrite(t, l.count(100, 7, download(1000)))
 	later := l.backup()
 	s.mustWrite(t, s.restore(t, earlier, 0).count(200, 7, download(10)))
-	if err := s.write(s.restore(t, later, 0).count(300, 7, download(10))); !errors.Is(err, errZeroMovedOn) {
+	if err := s.write(s.restore(t, later, 0).count(300, 7, download(10))); !errors.Is(err, errZeroMoved) {
 		t.Errorf("a later backup from below level 4, after an earlier one: got %v", err)
 	}
 
@@ -191,6 +191,21 @@ func TestABackupThatCannotBeReconciledIsRefused(t *testing.T) {
 	s.logged = nil // it was trimmed
 	if err := s.write(s.restore(t, earlier, 0).count(2*writtenKeptMs, 8, download(5000))); !errors.Is(err, errOlderThanLog) {
 		t.Errorf("a backup that is older than the log: got %v", err)
+	}
+}
+
+func TestTotalsThatBeginAgainWithoutARestoreAreAllNew(t *testing.T) {
+	l, s := newLedger(), newSite()
+	l.reachLevel4()
+	backup := l.backup()
+	s.mustWrite(t, l.count(100, 7, download(1000)))
+	l.sinceMs, l.pairs = 150, map[uint64]rise{} // the feed of transfers is turned off and on
+	s.mustWrite(t, l.count(200, 7, download(10)))
+	if s.has[7] != download(1010) {
+		t.Errorf("the site has %v", s.has[7])
+	}
+	if err := s.write(s.restore(t, backup, 0).count(300, 7, download(10))); !errors.Is(err, errZeroMoved) {
+		t.Errorf("a backup from before then: got %v", err)
 	}
 }
 

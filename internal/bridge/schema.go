@@ -34,7 +34,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See given.go.
-	`CREATE TABLE IF NOT EXISTS lanternhold_given (member_id BIGINT UNSIGNED, info_hash BINARY(20), since BIGINT NOT NULL, totals VARBINARY(140) NOT NULL,
+	`CREATE TABLE IF NOT EXISTS lanternhold_given (member_id BIGINT UNSIGNED, info_hash BINARY(20), since BIGINT NOT NULL, totals VARBINARY(160) NOT NULL,
 		PRIMARY KEY (member_id, info_hash)) ENGINE=InnoDB`,
 	// See approvals.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_approvals (kind VARBINARY(20) PRIMARY KEY, number BIGINT NOT NULL, what BLOB NOT NULL, approved BIGINT) ENGINE=InnoDB`,
