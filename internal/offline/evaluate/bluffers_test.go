@@ -115,3 +115,25 @@ func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
 		t.Errorf("the seeders have %v of their bytes", seeders.real)
 	}
 }
+
+// Without witnesses nothing measures their lines, so they bear more than their share of a gap of a tenth.
+// TestALargeStormWithoutWitnessesShortsItsSeeders in package score/v2 shows why no rule can pay them all.
+func TestALargeStormWithoutWitnessesPaysItsSeedersMostOfTheirBytes(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("storm-revived")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 3000, model.DayMs/4
+	run, err := (&Job{Scenario: scenario, Seed: 1, Audits: true}).Do(t.Context(), func(float64) {})
+	if err != nil {
+		t.Fatal(err)
+	}
+	seeders := tallyOf([]*Run{run}, Product, func(m *Member) bool { return m.Case == "old-seeder" })
+	if seeders.members == 0 {
+		t.Fatal("the storm has no old seeder")
+	}
+	if seeders.real.percent() < 66 || seeders.convicted > 0 {
+		t.Errorf("the seeders have %v of their bytes, and %d are convicted", seeders.real, seeders.convicted)
+	}
+}

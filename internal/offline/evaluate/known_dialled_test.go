@@ -20,5 +20,5 @@ func TestKnownBugCheatsThatCannotBeDialledArePaid(t *testing.T) {
 			t.Fatalf("on seed %d every liar can be dialled", seed)
 		}
 	}
-	knownbug.Expect(t, paid.percent() <= percentMax, "on seed %d, %v of their fake bytes are paid", seed, paid)
+	knownbug.ExpectWithin(t, paid.percent(), knownbug.Bound[float64]{Right: percentMax, Worst: 35}, "on seed %d, %v of their fake bytes are paid", seed, paid)
 }
