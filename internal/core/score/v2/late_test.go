@@ -292,3 +292,32 @@ func TestARecordEarnsNoAllowanceAcrossAnOutage(t *testing.T) {
 		}
 	}
 }
+
+// A leecher takes 1 MiB in one interval, and 200 in each of the next three, whose announces are refused. Held bytes
+// make a member suspect only if nothing explains them.
+func TestARefusedLeecherExplainsWhatItsSeederSentMeanwhile(t *testing.T) {
+	const size, step, rounds = 1 << 30, 200 << 20, 3
+	for name, c := range map[string]struct {
+		level     model.Level
+		listed    bool
+		explained bool
+	}{"overdue": {listed: true, explained: true}, "at level 3": {level: model.Level3, listed: true}, "it has stopped": {}} {
+		h := &history{size: size, level: c.level, claims: []evidence.Claim{
+			{Member: 2, Period: during(-1, 0), Downloaded: 1 << 20, LeftBefore: size, LeftAfter: size - 1<<20, DownPercent: 100, Stopped: !c.listed},
+		}}
+		for n := range int64(rounds) {
+			h.claims = append(h.claims, evidence.Claim{Member: 1, Period: during(n, n+1), Uploaded: step, UpPercent: 100})
+		}
+		var held, explained int64
+		for _, f := range h.follow(t, rounds+1, func(_ int64, in *evidence.Inputs) {
+			if c.listed {
+				in.Silent = []evidence.Silent{{Member: 2, LastAtMs: during(0, 0).ToMs, Left: size - 1<<20}}
+			}
+		}) {
+			held, explained = held+f.Claimed-f.Backed-f.Released, explained+f.Explained
+		}
+		if held < rounds*step-2<<20 || (explained == held) != c.explained {
+			t.Errorf("%s: %d MiB are held, and %d of them explained", name, held>>20, explained>>20)
+		}
+	}
+}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // The other seeders announce with no upload, or restart, after the first leecher came. So their claims begin after it.
@@ -148,4 +149,32 @@ func TestAMemberThatJoinsAfterADownloadIsNotPaidForIt(t *testing.T) {
 			})
 		}
 	}
+}
+
+
+// Four of 40 leechers are never heard after an outage, and another member claims ten times what moved.
+// The allowance pays nothing in that period, but the seeder has all that was reported, and stays good.
+func TestALargeLieAfterAnOutageCostsASeederOnlyItsAllowance(t *testing.T) {
+	const leechers, silent, atMs = 40, 4, 20 * hour
+	s := newSite(t)
+	for i := range int64(10) {
+		s.trade(seeder, i*hour, 10*gB)
+	}
+	sw := s.swarm(gB, false)
+	sender, liar := sw.start(seeder, atMs, 0), sw.start(cheat, atMs, 0)
+	for i := range model.MemberID(leechers) {
+		if c := sw.start(100+i, atMs+minute, gB); i >= silent {
+			c.announce(atMs+125*minute, model.EventStopped, 0, gB, 0)
+		}
+	}
+	outage := trace.Line{Type: trace.TypeOutage, AtMs: startMs + atMs + 2*hour}
+	outage.Outage.FromMs, outage.Outage.ToMs = startMs+atMs+10*minute, outage.AtMs
+	s.lines = append(s.lines, outage)
+	sender.announce(atMs+126*minute, model.EventStopped, leechers*gB, 0, 0)
+	liar.announce(atMs+127*minute, model.EventStopped, 10*leechers*gB, 0, 0)
+	s.play()
+	if r := s.results[seeder]; r.Held > silent*gB || r.Forfeited > 0 || r.Standing != judge.Good {
+		t.Errorf("the seeder has %+v", r)
+	}
+	s.wantCredit(cheat, 0, 0)
 }
