@@ -87,7 +87,7 @@ func (t *task) livePeer() {
 		t.sleep(t.between(0, time.Second))
 		if t.chance(25) {
 			t.counts["announces_repeated"]++
-			_ = t.anywhere().announce(new(pick(t.world, sent))) // Nobody waits for a stray copy.
+			_, _ = t.anywhere().announceOnce(new(pick(t.world, sent))) // Nobody waits for a stray copy.
 		}
 		a.Event, rise = model.EventNone, totals{uploaded: 1 + t.random.Int64N(1<<24), downloaded: min(a.Left, t.random.Int64N(1<<24))}
 		if numbered && t.chance(20) {
@@ -97,12 +97,24 @@ func (t *task) livePeer() {
 	}
 }
 
+// announce follows a redirect, which acknowledges nothing.
 func (c caller) announce(a *model.Announce) error {
-	reply, err := c.request(c.task.layout.TorrentGroup(a.InfoHash), replica.Bulk, torrent.AppendAnnounce(nil, a))
-	if err != nil {
-		return err
+	ticket, err := c.announceOnce(a)
+	if err == nil && !ticket.Empty() {
+		again := *a
+		again.Ticket, again.NoRedirect = ticket, true
+		_, err = c.announceOnce(&again)
 	}
-	return torrent.DecodeAnnounceReply(reply, new(model.AnnounceReply))
+	return err
+}
+
+func (c caller) announceOnce(a *model.Announce) (ticket model.Receipt, _ error) {
+	encoded, err := c.request(c.task.layout.TorrentGroup(a.InfoHash), replica.Bulk, torrent.AppendAnnounce(nil, a))
+	var reply model.AnnounceReply
+	if err == nil {
+		err = torrent.DecodeAnnounceReply(encoded, &reply)
+	}
+	return reply.Ticket, err
 }
 
 // insist repeats a call until it succeeds.
