@@ -22,6 +22,8 @@ type Inputs struct {
 	ReportsMissing bool
 	// Missing lists those reports, and the ones in the span of any claim. Version 1 lacks it.
 	Missing []MissingReport
+	// IdleInGaps lists, from feature level 4 and in rising order, the members whose claims lack a report on their IdleMs.
+	IdleInGaps []model.MemberID
 	// Audited is set when the shard has lately had assignments. Version 1 lacks it.
 	Audited bool
 	// Storm is set if the swarm has fixed neighbours. Version 1 lacks it.
@@ -146,6 +148,9 @@ type Claim struct {
 	// RunFromSec is, from feature level 4, when the peer's run began, in seconds since 1970. Recorded
 	// inputs keep it only for a window's own uploads that came with an event.
 	RunFromSec uint32
+	// IdleMs is, from feature level 4, how long before FromMs an upload may have begun, if the idle announces
+	// of that time were copies. Recorded inputs keep only what follows from it, in IdleInGaps.
+	IdleMs uint32
 }
 
 // Code implements codec.Value.
@@ -164,6 +169,7 @@ func (cl *Claim) Code(c *codec.Coder) {
 	codec.Bool(c, &cl.Joined)
 	if c.AtLevel(4) { // in a shard's snapshot
 		cl.codeRun(c)
+		codec.Uint(c, &cl.IdleMs)
 	}
 }
 

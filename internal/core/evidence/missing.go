@@ -36,3 +36,10 @@ func (in *Inputs) LacksReports(span model.Period) bool {
 		return m.OverlapMs(span) > 0 || m.OverlapMs(in.Window) > 0
 	})
 }
+
+// WasIdleInAGap reports whether a member's claim may have begun in a time that lacks a report, though its
+// span does not reach there. Its verdict must be "insufficient evidence" too.
+func (in *Inputs) WasIdleInAGap(member model.MemberID) bool {
+	_, found := slices.BinarySearch(in.IdleInGaps, member)
+	return found
+}

@@ -14,6 +14,7 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 	}
 	runs := slices.ContainsFunc(in.Claims, func(claim Claim) bool { return claim.mayCoverRun() })
 	codec.Sections(c,
+		codec.Section{Number: 1, Empty: len(in.IdleInGaps) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.IdleInGaps) }},
 		codec.Section{Number: 25, Empty: in.Presence.empty(), Code: in.Presence.Code},
 		codec.Section{Number: 26, Empty: !runs, Code: in.codeRuns},
 	)

@@ -23,6 +23,14 @@ type tally struct {
 
 func (t *tally) moved() bool { return t.Uploaded|t.Downloaded != 0 }
 
+// provenCurrentMs returns the last time at which the counters before this announce are known to have been the client's present ones.
+func (t *tally) provenCurrentMs() int64 {
+	if t.Returned {
+		return t.before.ChangedAtMs // a ticket says nothing of the time before its request
+	}
+	return max(t.before.ChangedAtMs, t.ReadAfterMs)
+}
+
 var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows whether this number was counted")
 
 // count changes only k. heldMs is how long a node has held a, if that was longer than the grace.

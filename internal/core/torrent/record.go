@@ -84,6 +84,9 @@ func (s *Shard) update(who *sender, k *account, a *model.Announce, t *tally, b *
 		Corrupt: t.corrupt, LeftBefore: t.before.Left, LeftAfter: t.after.Left, AfterReset: t.Inferred,
 		Stopped: a.Event == model.EventStopped && t.Age != proof.Stale,
 	}
+	if t.Uploaded > 0 && a.Seq == 0 {
+		claim.IdleMs = clampMs(claim.FromMs - t.provenCurrentMs())
+	}
 	was := p.role
 	if s.superseded(p, a) {
 		claim.Stopped = claim.Stopped && !p.listed()

@@ -49,7 +49,7 @@ func (b *Buffer) reportsMissing(window model.Period, policy *model.Policy) bool 
 	for range b.missing(window, policy) {
 		return true
 	}
-	return b.lacksTrialWithin(window, policy) || len(b.missingTrialReports(window, policy)) > 0
+	return b.lacksTrialWithin(window, policy) || len(b.missingTrialReports(window, policy)) > 0 || len(b.membersIdleInGaps(window, policy)) > 0
 }
 
 // reportsMissingAtLevel1 looks back only an interval, and overlooks a session that was

@@ -242,7 +242,7 @@ func (s *scorer) sumUploads() []upload {
 			u.pieceless = model.Add(u.pieceless, claim.Uploaded)
 		}
 		f.Claimed, f.Weighted = model.Add(f.Claimed, claim.Uploaded), model.Add(f.Weighted, claim.UpPercent.Of(claim.Uploaded))
-		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period)
+		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period) || s.in.WasIdleInAGap(claim.Member)
 	}
 	return uploads
 }

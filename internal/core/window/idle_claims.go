@@ -1,0 +1,48 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A deaf client's idle announce cannot be told from a late copy of its last. So the bytes of its next claim may
+// have moved at any time since its counters last changed. A gap in that time labels the claim. It excuses nothing
+// and is not held against its witness again, or every old gap would serve an idle seeder's claims for days.
+
+// membersIdleInGaps returns, in rising order, the members with a claim of upload in a window whose idle time lacks a report.
+func (b *Buffer) membersIdleInGaps(window model.Period, policy *model.Policy) (members []model.MemberID) {
+	if !policy.Follows(model.GapsByLoggedTime) {
+		return nil
+	}
+	gaps := b.allGaps(policy)
+	if len(gaps) == 0 {
+		return nil
+	}
+	for claim := range b.claims.all() {
+		if claim.ToMs > window.ToMs {
+			break
+		}
+		idle := model.Period{FromMs: claim.FromMs - int64(claim.IdleMs), ToMs: claim.FromMs}
+		if claim.IdleMs > 0 && slices.ContainsFunc(gaps, func(gap model.Period) bool { return gap.OverlapMs(idle) > 0 }) {
+			members = append(members, claim.Member)
+		}
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+// allGaps returns the times on which an expected report has not come.
+func (b *Buffer) allGaps(policy *model.Policy) (gaps []model.Period) {
+	for _, s := range b.sessions {
+		if !policy.Revokes(s.host) {
+			gaps = slices.AppendSeq(gaps, s.gaps(policy))
+		}
+	}
+	for i := range b.closed.unreported {
+		if m := &b.closed.unreported[i]; !policy.Revokes(m.Host) {
+			gaps = append(gaps, m.Period)
+		}
+	}
+	return gaps
+}
