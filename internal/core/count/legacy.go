@@ -51,10 +51,13 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 	default:
 		paid, whole = r.chain.mark, whole && r.chain.mark.covers(paid)
 	}
+	if IsTransmission(id) && r.chain.roseAtMs > c.changedAtMs {
+		behind = paid // the record of another peer id has counted since
+	}
 	final := &report{amounts: marks, left: c.left}
 	return Legacy{
 		Chain: chain, PaidUp: paid.up, PaidDown: paid.down, BehindUp: behind.up, BehindDown: behind.down, Whole: whole && r.seq == 0,
-		Uploaded: marks.up, Downloaded: marks.down, Left: r.left(), Corrupt: r.corrupt, AtMs: max(c.changedAtMs, r.chain.roseAtMs), Seq: r.seq,
+		Uploaded: marks.up, Downloaded: marks.down, Left: r.left(), Corrupt: r.corrupt, AtMs: c.changedAtMs, Seq: r.seq,
 		Stopped: c.is(stopped) && (r.seq != 0 || r.history.has(final, model.EventStopped)),
 		Resets:  !c.is(keepsTotals) && (!c.is(first) && !c.is(keyed) || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
 		Fetched: r.left() > 0 && (r.fetching == fetched || r.fetching == unsure && marks.down > 0),

@@ -1,0 +1,96 @@
+package torrent_test
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+var switchedHistories = flag.Int("switched-histories", 12, "how many histories of each client to count across the switch to level 4")
+
+func (r *rig) raiseToLevel4() {
+	r.policy.Raise(model.Level4)
+	call(r, torrent.SetPolicy, r.policy)
+	r.restart()
+}
+
+// countAcrossLevel4 has level 3 count the requests before a position, and level 4 the rest. Clients keep their tracker ids.
+func countAcrossLevel4(t *testing.T, intervalMs int64, requests []request, at int) totals {
+	r := newRigAt(t, model.Level3, intervalMs)
+	var heard replies
+	for i, q := range requests {
+		if r.pass(epochMs + q.atMs - r.nowMs); i == at {
+			r.raiseToLevel4()
+		}
+		heard.exchange(r, &q)
+	}
+	return r.totals()
+}
+
+// switches sums up how histories come out that are counted across the switch.
+type switches struct {
+	count, low  int
+	bytes, lost int64
+}
+
+// check switches at a few places. The count may be no higher than the truth or than either level's own, and must
+// not be lower than both if exact is set.
+func (s *switches) check(t *testing.T, name string, requests []request, truth totals, exact bool, random *rand.Rand) {
+	t.Helper()
+	third, fourth := countAcrossLevel4(t, usualIntervalMs, requests, -1), countAcrossLevel4(t, usualIntervalMs, requests, 0)
+	most, least := truth.higher(third).higher(fourth), third.lower(fourth).lower(truth)
+	for range 4 {
+		at := random.IntN(len(requests))
+		got := countAcrossLevel4(t, usualIntervalMs, requests, at)
+		s.count, s.bytes, s.lost = s.count+1, s.bytes+least.uploaded, s.lost+max(0, least.uploaded-got.uploaded)
+		if least.exceeds(got) {
+			s.low++
+		}
+		if got.exceeds(most) || got.snatches > max(1, third.snatches, fourth.snatches) || exact && least.exceeds(got) {
+			t.Errorf("%s, switched before %d of %d: counted %v of %v; level 3 counts %v and level 4 %v", name, at, len(requests), got, truth, third, fourth)
+		}
+	}
+}
+
+func (s *switches) String() string {
+	return fmt.Sprintf("%d of %d switches count less than both levels, by %.3f%% of the upload", s.low, s.count, 100*float64(s.lost)/float64(max(1, s.bytes)))
+}
+
+func TestGeneratedHistoriesAcrossTheSwitchToLevel4(t *testing.T) {
+	for _, echo := range []echoing{latest, never} {
+		for _, n := range networks {
+			t.Run(fmt.Sprint(n.name, ", echoed: ", echo == latest), func(t *testing.T) {
+				t.Parallel()
+				var all switches
+				for _, h := range echoingAs(echo, slices.Concat(clients, recordedClients)...) {
+					if h.copiesID {
+						continue // two machines under one peer id break an axiom
+					}
+					for seed := range uint64(*switchedHistories) {
+						g := generate(h, n, seed, 40)
+						all.check(t, fmt.Sprint(h.name, ", seed ", seed), g.arrived, g.sent, n.name == "perfect" && echo == latest && !h.forgetsTrackerID, rand.New(rand.NewPCG(seed, 4)))
+					}
+				}
+				t.Log(&all)
+			})
+		}
+	}
+}
+
+func TestTransmissionsTiersAcrossTheSwitchToLevel4(t *testing.T) {
+	t.Parallel()
+	for _, h := range tieredClients {
+		var all switches
+		h.echoes = true
+		for seed := range uint64(*switchedHistories) {
+			sent := h.history(rand.New(rand.NewPCG(seed, 27))).sent
+			all.check(t, fmt.Sprint(h.name, ", seed ", seed), sent, told(sent), false, rand.New(rand.NewPCG(seed, 4)))
+		}
+		t.Logf("%-36s %v", h.name, &all)
+	}
+}
