@@ -83,5 +83,6 @@ func (h *history) sumOfRuns() (sum amounts, whole bool) {
 // HasHeard reports whether r has counted a, or a request that says the same.
 func (r *Record) HasHeard(a *model.Announce) bool {
 	known := r.history.recall(new(newReport(a, 0)), a, true)
-	return known.seenWithKey || known.seen && r.history.legacyBytes > 0
+	// The history has one key's copy of each request. Only a start may be the same again under a new key.
+	return known.seenWithKey || known.seen && (r.history.legacyBytes > 0 || a.Uploaded|a.Downloaded != 0)
 }

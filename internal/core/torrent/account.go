@@ -153,6 +153,12 @@ func (s *Shard) keyOf(p *peer) uint32 {
 	return 0
 }
 
+// isInDoubt reports whether p's counter has begun, and has yet to go on from its heritage.
+func (s *Shard) isInDoubt(p *peer) bool {
+	bits, _ := binary.Uvarint(s.counters.arena.Get(p.counted))
+	return bits&accountCounts != 0 && bits&accountInherits != 0
+}
+
 // reading is where a peer's counters stand.
 type reading struct{ latest proof.Reading }
 

@@ -51,10 +51,11 @@ func identityTag(id *model.PeerID, key uint32) uint32 {
 func (s *Shard) forget(sw *swarm, p *peer, k *account) {
 	s.noteForgotten(sw, p)
 	snatched := p.flags&flagSnatched != 0
-	if k.paid() == (proof.Pair{}) && !snatched && !k.heritage.present {
+	f := sw.forgotten[p.member]
+	inherited := k.heritage.present && !k.heritage.Blank
+	if k.heritage.present && k.heritage.Blank && snatched == f.snatched || k.paid() == (proof.Pair{}) && !snatched && !inherited {
 		return
 	}
-	f := sw.forgotten[p.member]
 	if len(f.tags) == forgottenTagsMax || awaitsKey(p, k) {
 		f.untaggedAtMs = s.clock.NowMs
 	} else {

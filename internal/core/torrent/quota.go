@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"cmp"
+
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -95,11 +97,11 @@ func (s *Shard) place(sw *swarm, a *model.Announce, recalled bool) (int32, error
 	records, quota := sw.recordsOf(a.Member), s.quotaOf(a.Member)
 	full := records >= s.recordsMax()
 	i := int32(noPeer)
-	if !recalled {
+	if !recalled && !sw.mayHaveForgotten(a) { // or a may be a replay, at the endpoint of a live client
 		i = s.earlierLife(sw, a, quota)
 	}
 	if i == noPeer && (full || quota != ample) {
-		i = sw.stalestUnlisted(a.Member, full || quota == spent)
+		i = s.leastNeeded(sw, a.Member, full || quota == spent)
 	}
 	switch exhausted := quota == spent && records > 0 && !recalled; {
 	case i == noPeer && (full || exhausted):
@@ -135,20 +137,27 @@ func (s *Shard) earlierLife(sw *swarm, a *model.Announce, quota quota) int32 {
 	return noPeer
 }
 
-// stalestUnlisted returns the member's unlisted record that was heard longest ago, or noPeer. Unless it is
-// forced it spares those that another has replaced, since two clients behind one NAT can take turns at a port.
-func (sw *swarm) stalestUnlisted(member model.MemberID, forced bool) int32 {
-	stalest := int32(noPeer)
+// leastNeeded returns the member's unlisted record that is best spared, or noPeer. Unless it is forced it leaves those
+// that another has replaced, since a replay can do that to a live client, and so can a second client behind one NAT.
+func (s *Shard) leastNeeded(sw *swarm, member model.MemberID, forced bool) int32 {
+	const ended, replacedInDoubt, replaced = 0, 1, 2
+	best, bestRank := int32(noPeer), 0
 	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
-		p := &sw.peers[i]
-		if p.listed() || !forced && p.flags&flagReplaced != 0 {
+		p, rank := &sw.peers[i], ended
+		switch {
+		case p.listed(), p.flags&flagReplaced != 0 && !forced:
 			continue
+		case p.flags&flagReplaced == 0:
+		case s.isInDoubt(p):
+			rank = replacedInDoubt
+		default:
+			rank = replaced
 		}
-		if stalest == noPeer || p.heardAtMs <= sw.peers[stalest].heardAtMs {
-			stalest = i
+		if best == noPeer || cmp.Or(cmp.Compare(rank, bestRank), cmp.Compare(p.heardAtMs, sw.peers[best].heardAtMs)) <= 0 {
+			best, bestRank = i, rank
 		}
 	}
-	return stalest
+	return best
 }
 
 // vacate retires or forgets the client of a record.

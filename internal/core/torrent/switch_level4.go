@@ -60,17 +60,38 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 	return k
 }
 
-// heardAtLevel3 reports whether a may be a replay of a request from before the switch.
-func (s *Shard) heardAtLevel3(k *account, a *model.Announce) bool {
+// heardAtLevel3 reports whether a may be a replay of a request from before the switch. k is the account of its client.
+func (s *Shard) heardAtLevel3(who *sender, k *account, a *model.Announce) bool {
 	if s.switchedAtMs < s.clock.Ago(s.policy.HorizonMs()) {
 		k.level3 = nil
-	}
-	if len(k.level3) == 0 || !a.Echo.Empty() {
 		return false
 	}
+	if !a.Echo.Empty() {
+		return false
+	}
+	return hasHeard(k.level3, a) || k.key != 0 && hasHeard(s.level3RecordOfID(who, a), a)
+}
+
+func hasHeard(record []byte, a *model.Announce) bool {
 	var r count.Record
-	r.Decode(k.level3)
-	return r.HasHeard(a)
+	r.Decode(record)
+	return len(record) > 0 && r.HasHeard(a)
+}
+
+// level3RecordOfID returns the count.Record that a's peer id had. A Transmission had one for each.
+func (s *Shard) level3RecordOfID(who *sender, a *model.Announce) []byte {
+	sw := who.swarm
+	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
+		if i != who.self && sw.peers[i].id == a.PeerID {
+			var other account
+			s.load(&sw.peers[i], &other)
+			return other.level3
+		}
+	}
+	if retired, found := s.findCold(a, &a.PeerID); found && !retired.account && retired.flags&flagAliased == 0 {
+		return retired.counted
+	}
+	return nil
 }
 
 // keepLots makes offers of the bytes that level 3 has held back.
