@@ -218,7 +218,7 @@ func TestTrackerIDsTakeOverAtTheSwitchOfLevel(t *testing.T) {
 
 // The counter holds back the 10 bytes that the tracker id has counted, and would count them with the 30.
 func TestAPeerThatLosesItsRecordKeepsWhatItsTrackerIDsCounted(t *testing.T) {
-	r := newQuotaRig(t, 8)
+	r := newQuotaRigAt(t, model.Level3, 8)
 	others := func(first int) {
 		for id := first; id < first+20; id++ {
 			a := seeder(1, 1)

@@ -52,8 +52,9 @@ func (s *Shard) forget(sw *swarm, p *peer, k *account) {
 	s.noteForgotten(sw, p)
 	snatched := p.flags&flagSnatched != 0
 	f := sw.forgotten[p.member]
-	inherited := k.heritage.present && !k.heritage.Blank
-	if k.heritage.present && k.heritage.Blank && snatched == f.snatched || k.paid() == (proof.Pair{}) && !snatched && !inherited {
+	untouched := k.paid() == proof.Pair{} && !k.heritage.present && !snatched
+	stillInDoubt := k.heritage.present && k.heritage.Blank && snatched == f.snatched
+	if untouched || stillInDoubt {
 		return
 	}
 	if len(f.tags) == forgottenTagsMax || awaitsKey(p, k) {

@@ -5,9 +5,10 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // One session of a host leaves gaps for 25 windows. Another reports on, and then loses two reports.
@@ -359,7 +360,9 @@ type idleSeeder struct {
 	copied bool
 }
 
-func (c idleSeeder) lacksReports(t *testing.T) bool {
+func (c idleSeeder) lacksReports(t *testing.T) bool { return c.windowOfClaim(t).ReportsMissing }
+
+func (c idleSeeder) windowOfClaim(t *testing.T) *evidence.Inputs {
 	w := &witnessed{rig: newRig(t, shortIntervalMs), seeder: seeder(1, 1)}
 	copy(w.seeder.PeerID[:], c.client)
 	var last model.Announce
@@ -386,7 +389,25 @@ func (c idleSeeder) lacksReports(t *testing.T) bool {
 	w.seeder.Event = model.EventStopped
 	atMs := w.claim()
 	w.wait(400)
-	return w.lacksReports(atMs)
+	i := slices.IndexFunc(w.windows, func(in evidence.Inputs) bool { return in.Window.FromMs < atMs && atMs <= in.Window.ToMs })
+	if i < 0 {
+		t.Fatal("the claim is not final")
+	}
+	return &w.windows[i]
+}
+
+func TestALateCopyOfAnIdleAnnounceHidesNoGap(t *testing.T) {
+	in := idleSeeder{earlier: 1, copied: true}.windowOfClaim(t)
+	result, err := score.Window(in)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if f := result.Findings[0]; !in.ReportsMissing || !f.ReportsMissing {
+		t.Error("a report on a deaf client's claim never came, and it lacks none")
+	}
+	if len(in.Missing) > 0 {
+		t.Errorf("the old gap excuses the claim: %+v", in.Missing)
+	}
 }
 
 func TestALateCopyOfAStartDoesNotShortenTheNextClaim(t *testing.T) {
@@ -404,12 +425,9 @@ func TestAClaimReachesBackToTheReplyThatItsClientLastHeard(t *testing.T) {
 		}
 	}
 	for _, c := range cases {
-		if c.lacksReports(t) != c.copied {
-			t.Errorf("%+v: the claim lacks a report: %t", c, !c.copied)
+		// Without a new tracker id, a prompt announce is the same as a copy.
+		if want := c.copied || c.hears < all; c.lacksReports(t) != want {
+			t.Errorf("%+v: the claim lacks a report: %t", c, !want)
 		}
 	}
-}
-
-func TestKnownBugALateCopyOfAnIdleAnnounceHidesAGap(t *testing.T) {
-	knownbug.Expect(t, idleSeeder{earlier: 1, copied: true}.lacksReports(t), "a report on a deaf client's claim never came, and it lacks none")
 }

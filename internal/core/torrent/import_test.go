@@ -89,19 +89,14 @@ func TestAPeerThatMovesAndSoonEndsLosesNoBytes(t *testing.T) {
 	}
 }
 
-func TestASecondClientUnderAnImportedIdAddsNothingOfItsPast(t *testing.T) {
-	r, first, second := newSiteRig(t), peerOf(1, 1), peerOf(1, 1)
-	r.importPeers(saying(first, 0, 1000, 0, 0))
-	second.Addr = addrOf(7)
+// A second machine under the imported peer id sends the same, and breaks the axiom that an identity has one counter.
+func TestAnImportedClientThatHasMovedGoesOnFromItsRow(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.importPeers(saying(a, 0, 1000, 0, 0))
+	a.Addr = addrOf(7)
 	r.pass(usualIntervalMs / 3)
-	r.send(saying(second, 0, 9000, 0, 0), 0)
-	r.pass(usualIntervalMs / 3)
-	r.send(saying(first, 0, 1010, 0, 0), 0)
-	for range 6 {
-		r.pass(usualIntervalMs)
-	}
-	if got := r.totals(); got.uploaded > 10 {
-		t.Errorf("%d bytes count, of 10", got.uploaded)
+	if r.send(saying(a, 0, 9000, 0, 0), 0); r.totals().uploaded != 8000 {
+		t.Error("its 8000 bytes do not count")
 	}
 }
 

@@ -35,7 +35,7 @@ func everyChange(t *testing.T) (log []logged) {
 		a := &crowd[random.IntN(len(crowd))]
 		switch advancePeer(random, a); step % 10 {
 		case 0:
-			a.PeerID[18]++ // an alias
+			a.PeerID[18]++ // a new peer id
 		case 1:
 			a.Addr = netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 15: byte(step)}), 1)
 		case 2:
@@ -59,6 +59,17 @@ func everyChange(t *testing.T) (log []logged) {
 			continue
 		}
 		call(r, torrent.Witness, torrent.WitnessEvents{event})
+	}
+	for id := range 80 { // more than a swarm holds for one member, of which each ends a token of the one before
+		a := launch(8, id/2, id)
+		a.Left, a.Authorization.Grant = 100, model.TokenGrant(id+1)
+		copy(a.PeerID[:], []string{"-TR3000-", "-qB4520-"}[id/2%2])
+		if id%2 == 1 {
+			a.Left = 0
+		}
+		r.mustAnnounce(a)
+		a.Event, a.Downloaded, a.Left, a.PeerID[8] = model.EventNone, 50, a.Left/2, byte('0'+id/2%2^1)
+		r.mustAnnounce(a)
 	}
 	r.deliver()
 	call(r, torrent.EraseMember, 3)

@@ -87,7 +87,11 @@ func TestAnOverdueAnnounceOfTheNextRunCounts(t *testing.T) {
 		r.mustAnnounce(qBittorrent(model.EventStopped, 300))
 		r.mustAnnounce(qBittorrent(model.EventStarted, 0))
 		r.pass(sinceMs)
-		if err, sum := r.overdue(qBittorrent(event, 200)), r.totals(); err != nil || sum.uploaded != 500 {
+		err := r.overdue(qBittorrent(event, 200))
+		if errors.Is(err, fsm.ErrUnavailable) && sinceMs < r.policy.GraceMs() { // it may be the last run's, and is sent again
+			_, err = r.announce(qBittorrent(event, 200))
+		}
+		if sum := r.totals(); err != nil || sum.uploaded != 500 {
 			t.Errorf("event %v: %v, and %d bytes of 500", event, err, sum.uploaded)
 		}
 	}

@@ -19,9 +19,9 @@ func (r *rig) raiseToLevel4() {
 	r.restart()
 }
 
-// countAcrossLevel4 has level 3 count the requests before a position, and level 4 the rest. Clients keep their tracker ids.
-func countAcrossLevel4(t *testing.T, intervalMs int64, requests []request, at int) totals {
-	r := newRigAt(t, model.Level3, intervalMs)
+// countAcrossLevel4 has an earlier level count the requests before a position, and level 4 the rest. Clients keep their tracker ids.
+func countAcrossLevel4(t *testing.T, from model.Level, requests []request, at int) totals {
+	r := newRigAt(t, from, usualIntervalMs)
 	var heard replies
 	for i, q := range requests {
 		if r.pass(epochMs + q.atMs - r.nowMs); i == at {
@@ -34,6 +34,7 @@ func countAcrossLevel4(t *testing.T, intervalMs int64, requests []request, at in
 
 // switches sums up how histories come out that are counted across the switch.
 type switches struct {
+	from        model.Level
 	count, low  int
 	bytes, lost int64
 }
@@ -42,17 +43,17 @@ type switches struct {
 // not be lower than both if exact is set.
 func (s *switches) check(t *testing.T, name string, requests []request, truth totals, exact bool, random *rand.Rand) {
 	t.Helper()
-	third, fourth := countAcrossLevel4(t, usualIntervalMs, requests, -1), countAcrossLevel4(t, usualIntervalMs, requests, 0)
-	most, least := truth.higher(third).higher(fourth), third.lower(fourth).lower(truth)
+	earlier, later := countAcrossLevel4(t, s.from, requests, -1), countAcrossLevel4(t, s.from, requests, 0)
+	most, least := truth.higher(earlier).higher(later), earlier.lower(later).lower(truth)
 	for range 4 {
 		at := random.IntN(len(requests))
-		got := countAcrossLevel4(t, usualIntervalMs, requests, at)
+		got := countAcrossLevel4(t, s.from, requests, at)
 		s.count, s.bytes, s.lost = s.count+1, s.bytes+least.uploaded, s.lost+max(0, least.uploaded-got.uploaded)
 		if least.exceeds(got) {
 			s.low++
 		}
-		if got.exceeds(most) || got.snatches > max(1, third.snatches, fourth.snatches) || exact && least.exceeds(got) {
-			t.Errorf("%s, switched before %d of %d: counted %v of %v; level 3 counts %v and level 4 %v", name, at, len(requests), got, truth, third, fourth)
+		if got.exceeds(most) || got.snatches > max(1, earlier.snatches, later.snatches) || exact && least.exceeds(got) {
+			t.Errorf("%s, switched before %d of %d: counted %v of %v; level %d counts %v and level 4 %v", name, at, len(requests), got, truth, s.from, earlier, later)
 		}
 	}
 }
@@ -66,7 +67,7 @@ func TestGeneratedHistoriesAcrossTheSwitchToLevel4(t *testing.T) {
 		for _, n := range networks {
 			t.Run(fmt.Sprint(n.name, ", echoed: ", echo == latest), func(t *testing.T) {
 				t.Parallel()
-				var all switches
+				all := switches{from: model.Level3}
 				for _, h := range echoingAs(echo, slices.Concat(clients, recordedClients)...) {
 					if h.copiesID {
 						continue // two machines under one peer id break an axiom
@@ -84,13 +85,16 @@ func TestGeneratedHistoriesAcrossTheSwitchToLevel4(t *testing.T) {
 
 func TestTransmissionsTiersAcrossTheSwitchToLevel4(t *testing.T) {
 	t.Parallel()
-	for _, h := range tieredClients {
-		var all switches
-		h.echoes = true
-		for seed := range uint64(*switchedHistories) {
-			sent := h.history(rand.New(rand.NewPCG(seed, 27))).sent
-			all.check(t, fmt.Sprint(h.name, ", seed ", seed), sent, told(sent), false, rand.New(rand.NewPCG(seed, 4)))
+	for _, from := range []model.Level{model.Level2, model.Level3} {
+		for _, h := range tieredClients {
+			all := switches{from: from}
+			h.echoes = true
+			for seed := range uint64(*switchedHistories) {
+				sent := h.history(rand.New(rand.NewPCG(seed, 27))).sent
+				exact := from == model.Level3 && !h.adds && !h.edits
+				all.check(t, fmt.Sprint(h.name, ", seed ", seed), sent, told(sent), exact, rand.New(rand.NewPCG(seed, 4)))
+			}
+			t.Logf("from level %d, %-36s %v", from, h.name, &all)
 		}
-		t.Logf("%-36s %v", h.name, &all)
 	}
 }
