@@ -10,15 +10,15 @@ type Legacy struct {
 	// Chain names its tracker ids, or is zero. PaidUp and PaidDown are on their scale.
 	Chain            uint32
 	PaidUp, PaidDown int64
-	// BehindUp and BehindDown are what those ids have counted since the counters were read.
-	BehindUp, BehindDown int64
 	// Whole says that what is paid is at least the sum of all runs whose requests may yet be replayed.
 	Whole bool
 
 	// Uploaded and Downloaded are the highest counters of the last run. They had been read by AtMs.
 	Uploaded, Downloaded, Left, Corrupt int64
 	AtMs                                int64
-	Seq                                 uint64
+	// Apart says that no count can go on from them, since they may not be where the count stands.
+	Apart bool
+	Seq   uint64
 	// Stopped says that a stopped has come with those counters.
 	Stopped bool
 	// Resets says that the client has been seen to reset them, and Echoes that it has echoed a tracker id.
@@ -40,29 +40,42 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 	}
 	paid, whole := r.history.sumOfRuns()
 	paid = paid.higher(marks)
-	chain, behind := r.chain.name, r.chain.mark.over(r.chain.byCounter)
+	chain := r.chain.name
 	switch {
 	case chain == 0:
 		whole = whole && !IsTransmission(id) // its earlier runs lie in other records
 	case IsTransmission(id):
 		paid, whole = r.chain.mark, !r.chain.unsure && r.chain.mark.covers(marks)
 	case whole && r.chain.echoedAtMs == 0 && !r.chain.mark.covers(paid):
-		chain, paid = 0, paid.plus(behind) // a deaf client is better served by the scale of its own counters
+		chain = 0 // a deaf client is better served by the scale of its own counters
 	default:
 		paid, whole = r.chain.mark, whole && r.chain.mark.covers(paid)
 	}
-	if IsTransmission(id) && r.chain.roseAtMs > c.changedAtMs {
-		behind = paid // the record of another peer id has counted since
-	}
-	final := &report{amounts: marks, left: c.left}
-	return Legacy{
-		Chain: chain, PaidUp: paid.up, PaidDown: paid.down, BehindUp: behind.up, BehindDown: behind.down, Whole: whole && r.seq == 0,
+	l := Legacy{
+		Chain: chain, PaidUp: paid.up, PaidDown: paid.down, Whole: whole && r.seq == 0,
 		Uploaded: marks.up, Downloaded: marks.down, Left: r.left(), Corrupt: r.corrupt, AtMs: c.changedAtMs, Seq: r.seq,
-		Stopped: c.is(stopped) && (r.seq != 0 || r.history.has(final, model.EventStopped)),
+		Stopped: c.is(stopped) && (r.seq != 0 || r.history.has(&report{amounts: marks, left: c.left}, model.EventStopped)),
 		Resets:  !c.is(keepsTotals) && (!c.is(first) && !c.is(keyed) || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
 		Fetched: r.left() > 0 && (r.fetching == fetched || r.fetching == unsure && marks.down > 0),
 		Keys:    [2]uint32{c.key, r.history.last.key},
 	}
+	if l.Apart = r.seq == 0 && !r.marksMatchCount(id, l.Stopped); l.Apart {
+		l.AtMs = max(l.AtMs, r.chain.roseAtMs)
+	}
+	return l
+}
+
+// marksMatchCount reports whether the marks are the counters of one request, after which nothing has been counted.
+// They may instead be a run behind the tracker ids, or hold what another tier or address has said.
+func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
+	echoes := r.chain.echoedAtMs != 0
+	switch {
+	case r.chain.mark.over(r.chain.byCounter) != amounts{}, IsTransmission(id) && (echoes || r.chain.roseAtMs > r.counter.changedAtMs):
+		return false
+	case !echoes && !IsTransmission(id):
+		return true
+	}
+	return r.split == nil && (ended || r.history.last.amounts == r.counter.marks)
 }
 
 // sumOfRuns returns at least the sum of the highest counters of each run in h, which a straggler may raise.

@@ -41,11 +41,10 @@ type heritage struct {
 }
 
 func (h *heritage) code(c *codec.Coder) {
-	codec.Flags(c, &h.Whole, &h.Blank, &h.Stopped, &h.Resets, &h.Echoes)
+	codec.Flags(c, &h.Whole, &h.Blank, &h.Apart, &h.Stopped, &h.Resets, &h.Echoes)
 	codec.Uint(c, &h.Name)
 	codePair(c, &h.Counter, proof.Pair{})
 	codePair(c, &h.Paid, h.Counter)
-	codePair(c, &h.Behind, proof.Pair{})
 	codec.Int(c, &h.Left)
 	codec.Int(c, &h.AtMs)
 	codec.Uint(c, &h.Seq)

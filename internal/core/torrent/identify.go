@@ -148,7 +148,7 @@ func (h *heritage) follows(other *heritage) bool {
 	if h.Name != 0 && h.Name == other.Name && h.Paid != other.Paid {
 		return h.Paid.Up >= other.Paid.Up && h.Paid.Down >= other.Paid.Down
 	}
-	return h.AtMs > other.AtMs
+	return h.AtMs > other.AtMs || h.AtMs == other.AtMs && other.Apart && !h.Apart
 }
 
 // importedAs reports whether p may be the Transmission that sends a under its next peer id. Sites do not

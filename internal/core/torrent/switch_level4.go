@@ -47,7 +47,7 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 	l := r.Legacy(id)
 	k := account{corrupt: l.Corrupt, repeating: r.Summary().Repeating(), download: download{lacks: l.Left > 0, fetched: l.Fetched}}
 	k.heritage = heritage{present: true, Heritage: proof.Heritage{
-		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Behind: proof.Pair{Up: l.BehindUp, Down: l.BehindDown}, Whole: l.Whole,
+		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Apart: l.Apart, Whole: l.Whole,
 		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
 		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
 	}}

@@ -46,7 +46,7 @@ func TestZZ(t *testing.T) {
 		}
 		red := heard.exchange(r, &q)
 		id := heard.echoed[q.serial]
-		if got := r.totals(); i > at-7 && i < at+6 {
+		if got := r.totals(); i > at-9 && i < at+9 {
 			fmt.Printf("%8.1f run %d %x k%03x %v u%d %-9v %d %d left %d copy %t old(%.1f %d/%d tot %d) new %t redir %t => %v\n", float64(q.atMs)/1000, q.run, q.PeerID[18:], q.Key%4096, q.Addr, q.URL, q.Event, q.Uploaded>>10, q.Downloaded>>10, q.Left>>10, q.again, float64(max(0, id.old.AtMs-epochMs))/1000, id.old.Uploaded>>10, id.old.Downloaded>>10, id.old.TotalUp>>10, !id.receipt.Empty(), red, []int64{got.uploaded >> 10, got.downloaded >> 10})
 		}
 	}
