@@ -72,6 +72,9 @@ func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
 	switch {
 	case r.chain.mark.over(r.chain.byCounter) != amounts{}, IsTransmission(id) && (echoes || r.chain.roseAtMs > r.counter.changedAtMs):
 		return false
+	case IsTransmission(id) && r.chain.name == 0: // level 2 has read all tiers as one
+		sum, _ := r.history.sumOfRuns()
+		return sum == r.counter.marks
 	case !echoes && !IsTransmission(id):
 		return true
 	}
@@ -98,4 +101,18 @@ func (r *Record) HasHeard(a *model.Announce) bool {
 	known := r.history.recall(new(newReport(a, 0)), a, true)
 	// The history has one key's copy of each request. Only a start may be the same again under a new key.
 	return known.seenWithKey || known.seen && (r.history.legacyBytes > 0 || a.Uploaded|a.Downloaded != 0)
+}
+
+// AwaitsNumbers reports whether some seq below r's highest has yet to come.
+func (r *Record) AwaitsNumbers() bool { return r.gaps != nil }
+
+// CountAwaited counts a, if its seq is one of those. Later numbers go on from r's marks whatever it says.
+func (r *Record) CountAwaited(a *model.Announce, nowMs int64) (uploaded, downloaded int64) {
+	if a.Seq == 0 || a.Seq >= r.seq {
+		return 0, 0
+	}
+	x := newReport(a, nowMs)
+	x.level3 = true
+	rise := r.observeNumbered(&x, a).rise
+	return rise.up, rise.down
 }

@@ -145,10 +145,15 @@ func (s *Shard) findHeir(sw *swarm, a *model.Announce) int32 {
 
 // follows reports whether h is of a later moment of one launch than other is.
 func (h *heritage) follows(other *heritage) bool {
-	if h.Name != 0 && h.Name == other.Name && h.Paid != other.Paid {
+	switch {
+	case h.Blank != other.Blank:
+		return other.Blank
+	case h.Name != 0 && h.Name == other.Name && h.Paid != other.Paid:
 		return h.Paid.Up >= other.Paid.Up && h.Paid.Down >= other.Paid.Down
+	case h.AtMs == other.AtMs:
+		return other.Apart && !h.Apart
 	}
-	return h.AtMs > other.AtMs || h.AtMs == other.AtMs && other.Apart && !h.Apart
+	return h.AtMs > other.AtMs
 }
 
 // importedAs reports whether p may be the Transmission that sends a under its next peer id. Sites do not

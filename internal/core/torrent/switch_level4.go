@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
@@ -33,6 +35,9 @@ func (s *Shard) raiseToLevel4() {
 				k.heritage.Whole = false
 				sw.setForgotten(p.member, forgotten{untaggedAtMs: s.clock.NowMs, snatched: true})
 			}
+			if p.flags&flagRecalled != 0 && count.IsTransmission(&p.id) && k.heritage.Seq == 0 {
+				k.heritage.doubt(s.clock.NowMs)
+			}
 			p.counted, p.flags = 0, p.flags&^(flagReassigned|flagAliased)
 			s.store(p, &k)
 		}
@@ -51,7 +56,7 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
 		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
 	}}
-	if moved := l.PaidUp|l.PaidDown|l.Uploaded|l.Downloaded != 0; moved && l.Seq == 0 {
+	if moved := l.PaidUp|l.PaidDown|l.Uploaded|l.Downloaded != 0; moved && l.Seq == 0 || r.AwaitsNumbers() {
 		k.level3 = count.WithoutEndpoints(bytes)
 	}
 	if count.IsTransmission(id) {
@@ -60,13 +65,32 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 	return k
 }
 
+// doubt is for the record of a Transmission's peer id that has been in the cold log. Later ids of its launch may have counted more.
+func (h *heritage) doubt(nowMs int64) {
+	h.Name, h.Blank, h.Whole, h.AtMs = (h.Name+2)|1, true, false, nowMs // under another name, its old tracker ids prove nothing
+}
+
+// countAwaited counts a request whose seq was missing at the switch, by the rules under which its neighbours were counted.
+func (s *Shard) countAwaited(k *account, a *model.Announce) (counted proof.Pair) {
+	if a.Seq == 0 || len(k.level3) == 0 {
+		return counted
+	}
+	var r count.Record
+	r.Decode(slices.Clone(k.level3))
+	counted.Up, counted.Down = r.CountAwaited(a, s.clock.NowMs)
+	if k.level3 = nil; r.AwaitsNumbers() {
+		k.level3 = r.Encode()
+	}
+	return counted
+}
+
 // heardAtLevel3 reports whether a may be a replay of a request from before the switch. k is the account of its client.
 func (s *Shard) heardAtLevel3(who *sender, k *account, a *model.Announce) bool {
 	if s.switchedAtMs < s.clock.Ago(s.policy.HorizonMs()) {
 		k.level3 = nil
 		return false
 	}
-	if !a.Echo.Empty() {
+	if !a.Echo.Empty() || a.Seq != 0 {
 		return false
 	}
 	return hasHeard(k.level3, a) || k.key != 0 && hasHeard(s.level3RecordOfID(who, a), a)
