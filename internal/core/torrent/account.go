@@ -19,8 +19,8 @@ type account struct {
 	counter proof.Record
 	// heritage is set until the counter has gone on from it.
 	heritage heritage
-	// level3 is the count.Record that the client had at the switch of level. It tells the replays of
-	// earlier requests for one horizon.
+	// level3 is the count.Record that the client had at the switch of level. For one horizon it tells
+	// the replays of earlier requests, and counts those whose seq it was missing.
 	level3   []byte
 	download download
 	// corrupt is the highest of this run.

@@ -52,6 +52,9 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	if k.heritage.present {
 		t.Uploaded, t.Downloaded = 0, 0 // its client is still in doubt, so it is a new base
 	}
+	if awaited := s.countAwaited(k, a); awaited != (proof.Pair{}) {
+		t.Uploaded, t.Downloaded = awaited.Up, awaited.Down
+	}
 	if t.after = k.counter.Latest(); s.mayPrecedeItsStopped(a, &t) {
 		t.Age = proof.Stale
 	}
@@ -95,6 +98,9 @@ func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce) {
 				h.Addr = addr
 			}
 		}
+		// Lower counters of a Transmission may be another tier's, and then show no reset.
+		lower := a.Uploaded < h.Counter.Up || a.Downloaded < h.Counter.Down
+		h.Apart = h.Apart || k.key != 0 && lower
 		k.counter.Inherit(&h.Heritage, a)
 	}
 	h.present = unproven

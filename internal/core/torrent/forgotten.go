@@ -53,7 +53,7 @@ func (s *Shard) forget(sw *swarm, p *peer, k *account) {
 	snatched := p.flags&flagSnatched != 0
 	f := sw.forgotten[p.member]
 	untouched := k.paid() == proof.Pair{} && !k.heritage.present && !snatched
-	stillInDoubt := k.heritage.present && k.heritage.Blank && snatched == f.snatched
+	stillInDoubt := s.isInDoubt(p) && snatched == f.snatched && (f.untaggedAtMs != 0 || slices.Contains(f.tags, identityTag(&p.id, k.key)))
 	if untouched || stillInDoubt {
 		return
 	}

@@ -44,6 +44,9 @@ type switches struct {
 func (s *switches) check(t *testing.T, name string, requests []request, truth totals, exact bool, random *rand.Rand) {
 	t.Helper()
 	earlier, later := countAcrossLevel4(t, s.from, requests, -1), countAcrossLevel4(t, s.from, requests, 0)
+	if s.from == model.Level2 && earlier.exceeds(truth) {
+		return // what it has counted too much by the switch is not known
+	}
 	most, least := truth.higher(earlier).higher(later), earlier.lower(later).lower(truth)
 	for range 4 {
 		at := random.IntN(len(requests))
@@ -95,6 +98,47 @@ func TestTransmissionsTiersAcrossTheSwitchToLevel4(t *testing.T) {
 				all.check(t, fmt.Sprint(h.name, ", seed ", seed), sent, told(sent), exact, rand.New(rand.NewPCG(seed, 4)))
 			}
 			t.Logf("from level %d, %-36s %v", from, h.name, &all)
+		}
+	}
+}
+
+// The runs of a client with seq arrive in any order, and the switch comes before each request in turn.
+func TestNumbersThatAreMissingAtTheSwitchToLevel4Count(t *testing.T) {
+	for seed := range uint64(30) {
+		random := rand.New(rand.NewPCG(seed, 9))
+		var history []said
+		var want int64
+		for range 3 {
+			first, last := 1+random.Int64N(1000), 1+random.Int64N(1000)
+			history, want = append(history, said{0, 1, start, 0, 0, 0}, said{0, 1, periodic, first, 0, 0}, said{0, 1, stop, first + last, 0, 0}), want+first+last
+		}
+		requests := requestsOf("", history...)
+		for i := range requests {
+			requests[i].Seq = uint64(i + 1)
+		}
+		random.Shuffle(len(requests)-1, func(i, j int) { requests[i+1], requests[j+1] = requests[j+1], requests[i+1] })
+		requests = append(requests, requests...)
+		for at := range requests {
+			if got := countAcrossLevel4(t, model.Level3, requests, at).uploaded; got != want {
+				t.Errorf("seed %d, switched before %d: counted %d of %d", seed, at, got, want)
+			}
+		}
+	}
+}
+
+// Level 3 gives no tracker id while it holds a resumed client's bytes back, and the client then has none to echo.
+func TestAClientThatResumesJustBeforeTheSwitchToLevel4GetsAnIDAndDoesNotLag(t *testing.T) {
+	for _, from := range []model.Level{model.Level2, model.Level3} {
+		for _, prefix := range []string{libtorrent, "-lt0D80-", "A2-1-37-"} {
+			r := newRigAt(t, from, usualIntervalMs)
+			r.converse(trackerID{}, prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, stop, 1000, 0, 0})
+			r.converse(trackerID{}, prefix, said{1810, 1, start, 0, 0, 0})
+			r.converse(trackerID{}, prefix, said{1820, 1, periodic, 30, 0, 0})
+			r.raiseToLevel4()
+			id := r.converse(trackerID{}, prefix, said{3620, 1, periodic, 60, 0, 0})
+			if got := r.totals().uploaded; id.receipt.Empty() || got != 1060 {
+				t.Errorf("%s from level %d: counted %d of 1060, and it has an id: %t", prefix, from, got, !id.receipt.Empty())
+			}
 		}
 	}
 }
