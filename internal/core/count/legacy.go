@@ -70,15 +70,15 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
 	echoes := r.chain.echoedAtMs != 0
 	switch {
-	case r.chain.mark.over(r.chain.byCounter) != amounts{}, IsTransmission(id) && (echoes || r.chain.roseAtMs > r.counter.changedAtMs):
+	case r.split != nil, r.chain.mark.over(r.chain.byCounter) != amounts{}, IsTransmission(id) && (echoes || r.chain.roseAtMs > r.counter.changedAtMs):
 		return false
 	case IsTransmission(id) && r.chain.name == 0: // level 2 has read all tiers as one
 		sum, _ := r.history.sumOfRuns()
-		return sum == r.counter.marks
+		return sum == r.counter.marks && !ended
 	case !echoes && !IsTransmission(id):
 		return true
 	}
-	return r.split == nil && (ended || r.history.last.amounts == r.counter.marks)
+	return ended || r.history.last.amounts == r.counter.marks
 }
 
 // sumOfRuns returns at least the sum of the highest counters of each run in h, which a straggler may raise.

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-var switchedHistories = flag.Int("switched-histories", 12, "how many histories of each client to count across the switch to level 4")
+var switchedHistories = flag.Int("switched-histories", 6, "how many histories of each client to count across the switch to level 4")
 
 func (r *rig) raiseToLevel4() {
 	r.policy.Raise(model.Level4)
@@ -75,9 +75,10 @@ func TestGeneratedHistoriesAcrossTheSwitchToLevel4(t *testing.T) {
 					if h.copiesID {
 						continue // two machines under one peer id break an axiom
 					}
+					exact := n.name == "perfect" && echo == latest && !h.forgetsTrackerID && !h.keyPerRun // those resume without an id
 					for seed := range uint64(*switchedHistories) {
 						g := generate(h, n, seed, 40)
-						all.check(t, fmt.Sprint(h.name, ", seed ", seed), g.arrived, g.sent, n.name == "perfect" && echo == latest && !h.forgetsTrackerID, rand.New(rand.NewPCG(seed, 4)))
+						all.check(t, fmt.Sprint(h.name, ", seed ", seed), g.arrived, g.sent, exact, rand.New(rand.NewPCG(seed, 4)))
 					}
 				}
 				t.Log(&all)

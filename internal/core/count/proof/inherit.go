@@ -13,10 +13,10 @@ type Heritage struct {
 	// Paid is what had been counted, and Counter the highest counters of the run that it ends in.
 	Paid, Counter Pair
 	Left          int64
-	// Behind is the part of Paid that was counted after Counter was read.
-	Behind Pair
 	// Whole says that Paid is at least the sum of all the client's runs. Blank says that nothing but Paid is known.
 	Whole, Blank bool
+	// Apart says that Paid may not be the total at Counter. All that is known then is that its bytes came before AtMs.
+	Apart bool
 	// Stopped says that this run has ended, Resets that the client has been seen to reset, and Echoes that it has echoed an id.
 	Stopped, Resets, Echoes bool
 	// AtMs is when it was last heard, or later. Addr is from where.
@@ -28,8 +28,8 @@ type Heritage struct {
 // Inherit makes r a record that goes on from h. a is its client's next announce, which is yet to be observed.
 func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	*r = Record{name: h.Name, lifted: !h.Whole, resets: h.Resets, currentMs: h.AtMs}
-	total := h.Paid.over(h.Behind).plus(r.origin()).higher(h.Counter)
-	r.paid = h.Paid.plus(r.origin()).higher(total)
+	total := h.Paid.plus(r.origin()).higher(h.Counter)
+	r.paid = total
 	if r.name == 0 {
 		r.name = nameOf(a, h.AtMs)
 	}
@@ -43,6 +43,9 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 		if !h.Echoes {
 			r.facts[0].url = hashURL(a.URL)
 		}
+	}
+	if h.Apart {
+		r.facts[0] = fact{atMs: h.AtMs, total: r.paid}
 	}
 	if h.Blank {
 		r.facts[0] = fact{total: total}
@@ -58,8 +61,10 @@ func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	if !r.Begun() || t.Chain != r.name {
 		return f, false
 	}
+	// Two tiers are often answered in one millisecond, and must not share a line.
+	line := max(1, t.AtMs<<mintedBits-1-int64(hashURL(a.URL)))
 	f = fact{
-		atMs: t.AtMs, line: t.AtMs << mintedBits, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
+		atMs: t.AtMs, line: line, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets, echoed: t.Renewed,
 	}
 	if t.Offered {
