@@ -131,6 +131,7 @@ func (s *scenario) parseAnnounce() *model.Announce {
 	if s.has("addr") {
 		a.Addr = netip.MustParseAddrPort(s.text("addr"))
 	}
+	a.Seq = uint64(s.number("seq", 0))
 	return a
 }
 
