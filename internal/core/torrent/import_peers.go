@@ -2,7 +2,6 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -64,8 +63,7 @@ func (s *Shard) importPeer(a *model.Announce) {
 	s.store(p, &account{
 		corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
 		heritage: heritage{present: true, Heritage: proof.Heritage{
-			// Another tier of a Transmission may have a counter that reaches further back.
-			Paid: counter, Counter: counter, Left: a.Left, AtMs: s.clock.NowMs, Seq: a.Seq, Whole: !count.IsTransmission(&a.PeerID),
+			Paid: counter, Counter: counter, Left: a.Left, AtMs: s.clock.NowMs, Seq: a.Seq, Whole: true,
 		}},
 	})
 	sw.learn(a)

@@ -32,6 +32,8 @@ type keptTerms struct {
 	offers     [offersMax]offer // in rising order
 	offerCount int
 	cover      cover
+	// tokenThrough is where the download will end that lacked what it did when its present token first applied, or zero.
+	tokenThrough int64
 }
 
 // offer is bytes that were announced, and count once they are proven. They keep that announce's multipliers.
@@ -50,7 +52,7 @@ type cover struct {
 	restored bool
 }
 
-func (k *keptTerms) empty() bool { return k.offerCount == 0 && k.cover.through == 0 }
+func (k *keptTerms) empty() bool { return k.offerCount == 0 && k.cover.through|k.tokenThrough == 0 }
 
 func (k *keptTerms) code(c *codec.Coder) {
 	if k.offerCount = codec.Len(c, k.offerCount); k.offerCount > offersMax {
@@ -64,6 +66,7 @@ func (k *keptTerms) code(c *codec.Coder) {
 		codec.Uint(c, &o.down)
 		o.span.Code(c)
 	}
+	codec.Int(c, &k.tokenThrough)
 	if codec.Int(c, &k.cover.through); k.cover.through != 0 {
 		codec.Uint(c, &k.cover.percent)
 		codec.Bool(c, &k.cover.restored)
@@ -124,6 +127,9 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 		through := max(model.Add(reached.Down, t.Pending.Down), coverFor(t, t.before.Left-a.Left))
 		k.terms.cover.extend(cover{through, percent, true})
 	}
+	if s.isLateForItsToken(who, a, t) {
+		k.terms.cover.extend(cover{through: coverFor(t, max(t.before.Left, t.Downloaded))})
+	}
 	k.terms.dropUnreadOffers(t)
 	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)
 	if t.Pending != (proof.Pair{}) {
@@ -131,10 +137,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 	} else if t.Age == proof.Newest {
 		k.terms.offerCount = 0
 	}
-	if t.finished && a.Authorization.Grant != 0 {
-		s.spendToken(a)
-		s.coverTokensRest(who, k, t)
-	}
+	s.followToken(who, k, a, t)
 	if k.terms.cover.through <= reached.Down {
 		k.terms.cover = cover{}
 	}
@@ -151,17 +154,44 @@ func coverFor(t *tally, lacked int64) int64 {
 	return model.Add(model.Add(t.from.Down, t.Downloaded), model.Add(uncounted, uncounted/wasteOneIn))
 }
 
-// coverTokensRest comes when a download ends a token. Its last bytes may have been overtaken, and stay free.
-func (s *Shard) coverTokensRest(who *sender, k *account, t *tally) {
-	if !who.first {
-		k.terms.cover.extend(cover{through: coverFor(t, t.before.Left)})
-	} else if who.earlier.interrupted != noPeer {
+// followToken notes what a download lacks when a token first applies, and spends the token when that download ends.
+// Bytes of it that have not been counted by then may have been overtaken, and stay free.
+func (s *Shard) followToken(who *sender, k *account, a *model.Announce, t *tally) {
+	terms := &k.terms
+	switch {
+	case a.Authorization.Grant == 0:
+		terms.tokenThrough = 0
+		return
+	case terms.tokenThrough == 0 && who.first && a.Left > 0:
+		terms.tokenThrough = model.Add(model.Add(t.from.Down, t.Downloaded), a.Left)
+	case terms.tokenThrough == 0 && t.before.Left|t.after.Left > 0:
+		terms.tokenThrough = model.Add(t.from.Down, max(t.before.Left, t.after.Left))
+	}
+	if !t.finished {
+		return
+	}
+	s.spendToken(a)
+	terms.cover.extend(cover{through: coverFor(t, max(t.before.Left, terms.tokenThrough-t.from.Down))})
+	if terms.tokenThrough = 0; who.first && who.earlier.interrupted != noPeer {
 		var earlier account
 		p := who.swarm.edit(who.earlier.interrupted)
 		s.load(p, &earlier)
 		earlier.terms.cover.extend(cover{through: coverFor(&tally{from: earlier.paid()}, earlier.latest().Left)})
 		s.store(p, &earlier)
 	}
+}
+
+// isLateForItsToken reports whether a comes from an earlier life of a client whose download has just spent a token.
+// A second client of the member is listed, and pays from the snatch on.
+func (s *Shard) isLateForItsToken(who *sender, a *model.Announce, t *tally) bool {
+	if _, spent := s.spentTokens[subject{a.Member, a.InfoHash}]; !spent || t.Downloaded == 0 && t.Pending.Down == 0 {
+		return false
+	}
+	if who.first {
+		return who.earlier.snatched && who.earlier.left == 0 && a.Left > 0
+	}
+	p := &who.swarm.peers[who.self]
+	return !p.listed() && p.flags&(flagReplaced|flagRecalled) != 0 && p.flags&flagSnatched == 0
 }
 
 func (c *cover) extend(by cover) {

@@ -126,3 +126,17 @@ func TestBytesKeepTheMultipliersOfTheAnnounceThatFirstReportedThem(t *testing.T)
 		t.Error("no bytes were counted late")
 	}
 }
+
+// The download is 1000 bytes in two runs, and the last report of the first comes after the snatch.
+func TestAnEarlierRunOfAFreeDownloadStaysFreeAfterItsSnatch(t *testing.T) {
+	r, first := newSiteRig(t), peerOf(1, 1)
+	second := first
+	second.PeerID[19] = 'x'
+	r.grantToken()
+	r.send(saying(first, model.EventStarted, 0, 0, 1000), 0)
+	r.send(saying(second, model.EventStarted, 0, 0, 700), 0)
+	r.send(saying(second, model.EventCompleted, 0, 700, 0), 0)
+	r.tokens()
+	r.send(saying(first, model.EventStopped, 0, 300, 700), 0)
+	r.expectDownloads(map[int64]int64{0: 1000})
+}
