@@ -46,9 +46,18 @@ func (s *session) challengeFor(remote netip.AddrPort) (*wire.Challenge, wire.Hol
 		s.challenges.byRemote = map[netip.AddrPort]*wire.Challenge{}
 	}
 	if s.challenges.byRemote[key] == nil {
-		s.challenges.byRemote[key] = wire.NewChallenge(s.task.Seed + uint64(len(s.challenges.byRemote)))
+		s.challenges.byRemote[key] = wire.NewChallenge(s.task.Seed+uint64(len(s.challenges.byRemote)), s.standIns(remote)...)
 	}
 	return s.challenges.byRemote[key], s.holdingOf(remote)
+}
+
+// standIns lets a tour take a piece that libtorrent allows our address while it chokes us, since a storm's fastest members leave
+// before they would unchoke a witness. To foresee those saves a cheat little, as a storm would send it any piece at once.
+func (s *session) standIns(remote netip.AddrPort) []uint {
+	if !s.task.IsTour() {
+		return nil
+	}
+	return wire.AllowedFastFor(s.self.Torrent, s.task.listener.port(familyOf(remote.Addr())).public.Addr())
 }
 
 // holdingOf takes a caller to hold the most that any endpoint which may be its own has announced. The caller holds mu.

@@ -40,7 +40,7 @@ func (v *verifiedPieces) Piece(_ uint, verified bool) {
 }
 
 // sendsDrawnPiece makes one connection as a possession audit does.
-func sendsDrawnPiece(t *testing.T, m *member, content *swarm.Content, from netip.Addr, leftBytes int64, seed uint64) bool {
+func sendsDrawnPiece(t *testing.T, m *member, content *swarm.Content, from netip.Addr, leftBytes int64, challenge *wire.Challenge) bool {
 	self := wire.Identity{Torrent: content.Torrent(), PeerID: model.PeerID([]byte("-qB4520-" + rand.Text())), Listen: netip.AddrPortFrom(from, 0)}
 	conn, err := wire.Dial(t.Context(), self, m.addr)
 	if err != nil {
@@ -50,8 +50,8 @@ func sendsDrawnPiece(t *testing.T, m *member, content *swarm.Content, from netip
 	defer time.AfterFunc(time.Minute, conn.Close).Stop()
 	var verified verifiedPieces
 	fetch := wire.NewFetch(conn, wire.FetchOptions{
-		Needs: wire.NewNeeds(self.Torrent, 1, seed), Observer: &verified, Budget: rate.NewLimiter(rate.Inf, 0), RetryTimeout: time.Minute,
-		Challenge: wire.NewChallenge(seed), Holding: wire.Announced(leftBytes),
+		Needs: wire.NewNeeds(self.Torrent, 1, 0), Observer: &verified, Budget: rate.NewLimiter(rate.Inf, 0), RetryTimeout: time.Minute,
+		Challenge: challenge, Holding: wire.Announced(leftBytes),
 	})
 	for messages := conn.Open(fetch.Progress.Shown()); verified == 0; {
 		_, delay := fetch.Pump(time.Now())
@@ -105,7 +105,7 @@ func TestEachClientSendsEveryPieceThatIsDrawn(t *testing.T) {
 				})
 				for draw := range uint64(draws) {
 					leftBytes := left.(int64)
-					sent := sendsDrawnPiece(t, m, content, newHost(t), leftBytes, content.Seed+draw)
+					sent := sendsDrawnPiece(t, m, content, newHost(t), leftBytes, wire.NewChallenge(content.Seed+draw))
 					if !sent || (leftBytes > 0) != setUp.hasHalf {
 						t.Errorf("%s announced left=%d, and sent the drawn piece: %t", m.name, leftBytes, sent)
 					}
@@ -115,6 +115,20 @@ func TestEachClientSendsEveryPieceThatIsDrawn(t *testing.T) {
 		m.start()
 	}
 	audits.Wait()
+}
+
+// The caller's address is public, since libtorrent never chokes a private one.
+func TestAChokingLibtorrentSendsATourItsStandIn(t *testing.T) {
+	s := newSite(t, 10*time.Second, 0)
+	content, from := s.publish(1, 64*mebibyte)[0], netip.MustParseAddr("198.18.39.1")
+	must(t, run("ip", "address", "add", from.String()+"/32", "dev", "lo"))
+	m := s.enrol(libtorrentIn("choking")).seed(content).start()
+	s.await(func() (missing []string) {
+		if !sendsDrawnPiece(t, m, content, from, 0, wire.NewChallenge(1, wire.AllowedFastFor(content.Torrent(), from)...)) {
+			missing = append(missing, "a stand-in")
+		}
+		return missing
+	})
 }
 
 func TestASuperSeederPassesServingAudits(t *testing.T) {

@@ -1,8 +1,11 @@
 package wire
 
 import (
+	"crypto/sha1"
+	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"sync"
 
 	"github.com/bits-and-blooms/bitset"
@@ -11,6 +14,9 @@ import (
 // unfinishedPiecesMax is how many pieces' worth of a leecher's announced progress may lie in pieces that it cannot show yet.
 // Transmission and aria2 count those, and work on about one for each peer that serves them.
 const unfinishedPiecesMax = 32
+
+// singledShareMax bounds the pieces that a draw avoids to an eighth, so that naming some raises the odds of the rest by little.
+const singledShareMax = 8
 
 // Holding is how much of a torrent a remote is taken to have. The zero value, for a remote of which nothing is
 // known, demands the most: that it has whichever piece is drawn.
@@ -41,44 +47,82 @@ func (h Holding) fits(torrent *Torrent, shown uint) bool {
 // Challenge is the draw of the one piece that shows that a remote holds what it has announced. Any other piece
 // may be the only one that it has, so none is reported as verified until this one has come.
 //
-// The remote has no say in the draw. A seeder's is made among all pieces, and a leecher's among those that it shows,
+// The remote cannot steer the draw. A seeder's is made among all pieces, and a leecher's among those that it shows,
 // once they fit its announce. The draw then stands through chokes, rejects and new connections. It is safe for concurrent use.
 type Challenge struct {
-	seed uint64
+	// standIns may pass in the drawn piece's place, for a remote that chokes us and allows them fast.
+	standIns []uint
 
-	mu    sync.Mutex
-	drawn bool
-	piece uint
+	mu     sync.Mutex
+	random *rand.Rand
+	// drawn is set once there is a piece, and settled once that cannot change.
+	drawn, settled bool
+	piece          uint
 	// passed has the endpoints that have sent the piece.
 	passed map[netip.AddrPort]bool
 }
 
 // NewChallenge returns one that a secret seed decides.
-func NewChallenge(seed uint64) *Challenge {
-	return &Challenge{seed: seed, passed: map[netip.AddrPort]bool{}}
+func NewChallenge(seed uint64, standIns ...uint) *Challenge {
+	return &Challenge{standIns: standIns, random: rand.New(rand.NewPCG(seed, 1)), passed: map[netip.AddrPort]bool{}}
+}
+
+// AllowedFastFor returns the pieces that libtorrent lets an address fetch while it is choked. They follow from that address
+// and the info hash as in BEP 6, except that libtorrent hashes the whole address. So a remote can foresee them, but not choose them.
+func AllowedFastFor(torrent *Torrent, addr netip.Addr) (pieces []uint) {
+	hash := sha1.Sum(append(addr.AsSlice(), torrent.InfoHash[:]...))
+	for word := range slices.Chunk(hash[:], 4) {
+		pieces = append(pieces, uint(binary.BigEndian.Uint32(word))%torrent.Pieces())
+	}
+	return pieces
 }
 
 // draw returns the piece, unless the remote has yet to show enough.
-func (c *Challenge) draw(torrent *Torrent, holding Holding, shown *bitset.BitSet) (piece uint, ok bool) {
+//
+// Audits are repeated, so a remote that offers its one piece each time would in the end be lucky. A draw that falls on one of a few
+// pieces that it has singled out is therefore made again among the others. That happens once, or it could steer the draw step by step.
+func (c *Challenge) draw(torrent *Torrent, holding Holding, remote *remoteState) (piece uint, ok bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.drawn {
-		return c.piece, true
+	pool := func() *bitset.BitSet {
+		if holding.leftBytes == 0 {
+			return bitset.New(torrent.Pieces()).Complement()
+		}
+		return remote.has
 	}
-	random := rand.New(rand.NewPCG(c.seed, 1))
-	if holding.leftBytes == 0 {
-		c.piece, c.drawn = random.UintN(torrent.Pieces()), true
-	} else if count := shown.Count(); holding.fits(torrent, count) {
-		c.piece, c.drawn = shown.Select(random.UintN(count)), true
+	if !c.drawn && (holding.leftBytes == 0 || holding.fits(torrent, remote.has.Count())) {
+		c.piece, c.drawn = c.pick(pool()), true
 	}
-	return c.piece, c.drawn
+	if !c.drawn || c.settled {
+		return c.piece, c.drawn
+	}
+	singled := remote.allowedFast
+	if holding.leftBytes == 0 && remote.has.Count() <= superSeededMax {
+		singled = singled.Union(remote.has)
+	}
+	if singled.Test(c.piece) && singledShareMax*singled.Count() <= pool().Count() {
+		c.piece, c.settled = c.pick(pool().Difference(singled)), true
+	}
+	return c.piece, true
+}
+
+func (c *Challenge) pick(pieces *bitset.BitSet) uint {
+	return pieces.Select(c.random.UintN(pieces.Count()))
+}
+
+// settle is called before the piece is requested, which gives it away. It reports false if another connection has just changed the draw.
+func (c *Challenge) settle(piece uint) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.settled = true
+	return c.piece == piece || slices.Contains(c.standIns, piece)
 }
 
 // note takes a verified piece, and reports whether its sender has now passed.
 func (c *Challenge) note(from netip.AddrPort, piece uint) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.drawn && piece == c.piece {
+	if c.settled && piece == c.piece || slices.Contains(c.standIns, piece) {
 		c.passed[from] = true
 	}
 	return c.passed[from]

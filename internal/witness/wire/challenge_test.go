@@ -3,6 +3,7 @@ package wire
 import (
 	"bufio"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -60,6 +61,14 @@ func TestOneStoredPiecePassesOnlyIfItIsDrawn(t *testing.T) {
 	for name, play := range map[string]func(r *remote, lacking []uint){
 		"shows it alone": func(r *remote, _ []uint) { r.show(0); r.send(unchoke) },
 		"allows it fast": func(r *remote, _ []uint) { r.send(everything); r.send(pp.Message{Type: pp.AllowedFast}) },
+		"allows the others fast in turn": func(r *remote, _ []uint) {
+			for piece := range pp.Integer(challengePieces - 1) {
+				r.reconnect()
+				r.send(everything)
+				r.send(pp.Message{Type: pp.AllowedFast, Index: piece + 1})
+			}
+			r.send(unchoke)
+		},
 		"chokes and unchokes": func(r *remote, _ []uint) {
 			r.send(everything)
 			r.send(pp.Message{Type: pp.Choke})
@@ -88,7 +97,7 @@ func TestOneStoredPiecePassesOnlyIfItIsDrawn(t *testing.T) {
 						t.Fatalf("one that %s passed with %v, and the draw is %d", name, r.verified, drawn.piece)
 					}
 				}
-				if passed > 4*seeds/challengePieces {
+				if singlesOut := strings.HasSuffix(name, "alone") || strings.HasSuffix(name, "fast"); singlesOut && passed > 0 || passed > 4*seeds/challengePieces {
 					t.Errorf("one that %s, with %+v and a take of %d, passed %d of %d times", name, holding, takePieces, passed, seeds)
 				}
 			}
@@ -177,5 +186,21 @@ func TestASuperSeederIsToldThatOnlyTheDrawnPieceIsLacking(t *testing.T) {
 	r.send(pp.Message{Type: pp.Have, Index: pp.Integer(drawn)})
 	if r.serve(0); !slices.Equal(r.verified, []uint{drawn}) {
 		t.Errorf("verified %v", r.verified)
+	}
+}
+
+func TestOnlyAStandInPassesWhileChoked(t *testing.T) {
+	standIns := []uint{7, 9}
+	for _, allowed := range []uint{8, 9} {
+		r := challenged(t, 1, Announced(0), 1)
+		r.fetch.Challenge = NewChallenge(1, standIns...)
+		r.send(pp.Message{Type: pp.HaveAll})
+		r.send(pp.Message{Type: pp.AllowedFast, Index: pp.Integer(allowed)})
+		for len(r.requests) > 0 {
+			r.serve(0)
+		}
+		if (len(r.verified) == 1) != slices.Contains(standIns, allowed) {
+			t.Errorf("with piece %d allowed fast, it verified %v", allowed, r.verified)
+		}
 	}
 }

@@ -27,7 +27,11 @@ func (f *Fetch) followChallenge() {
 	case f.Challenge.passedBy(f.conn.Remote()): // on another connection
 		f.pass()
 	default:
-		p.piece, p.known = f.Challenge.draw(f.conn.Self.Torrent, f.Holding, f.has)
+		p.piece, p.known = f.Challenge.draw(f.conn.Self.Torrent, f.Holding, &f.remoteState)
+		offered := func(piece uint) bool { return f.allowedFast.Test(piece) && f.has.Test(piece) }
+		if i := slices.IndexFunc(f.Challenge.standIns, offered); i >= 0 && p.known && !f.unchoked {
+			p.piece = f.Challenge.standIns[i]
+		}
 	}
 }
 
@@ -108,7 +112,7 @@ func (f *Fetch) mayTakeOthers() bool { return !f.awaitsDrawn() || f.Needs.hasSpa
 // claim picks the next piece to begin.
 func (f *Fetch) claim() (piece uint, ok bool) {
 	if f.wantsDrawn() && (f.unchoked || f.allowedFast.Test(f.proof.piece)) {
-		return f.proof.piece, f.Needs.claimThis(f.proof.piece)
+		return f.proof.piece, f.Challenge.settle(f.proof.piece) && f.Needs.claimThis(f.proof.piece)
 	}
 	if !f.mayTakeOthers() {
 		return 0, false

@@ -1,6 +1,6 @@
 """Run libtorrent on one address, with every torrent file in a folder.
 
-usage: run_libtorrent.py IP PORT UPLOAD_BYTES_PER_SEC WATCH_DIR DATA_DIR [super-seeding | partial]
+usage: run_libtorrent.py IP PORT UPLOAD_BYTES_PER_SEC WATCH_DIR DATA_DIR [super-seeding | partial | choking]
 """
 
 import sys
@@ -23,6 +23,8 @@ def main(ip: str, port: str, upload_bytes_per_sec: str, watch_dir: str, data_dir
             "min_announce_interval": 1,
         }
     )
+    if mode == "choking":
+        session.apply_settings({"unchoke_slots_limit": 0})
     for path in sorted(Path(watch_dir).glob("*.torrent")):
         params = libtorrent.add_torrent_params()
         params.ti = libtorrent.torrent_info(str(path))
