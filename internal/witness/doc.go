@@ -34,18 +34,20 @@
 //
 // A session ends when it has its take or its time is up. Pieces that it has begun get up to two
 // more intervals to finish. It reports in the log's time. In a report, received is all payload,
-// pieces is the part that verified, and wanted_ms leaves out the time in which the host's own
-// budget held it back. What a host has taken from an endpoint is forgotten after 32 days without
-// contact.
+// and pieces is the part that verified, once the remote has sent a drawn one (wire.Challenge).
+// wanted_ms leaves out the time in which the host's own budget or that draw held it back. What a host
+// has taken from an endpoint is forgotten after 32 days without contact.
 //
 // A probe is a session that measures an uplink. It tries four connections with up to 250 requests
 // on each, and stops asking five seconds after the first block. Its unchoked_ms is the time from
 // the first block to the last.
 //
-// A trial never sends a second request, even after a crash. It dials the member first. If that
-// fails it opens a random port that answers only the member's announced addresses, and counts the
-// connections there. It uses the smallest receive buffer, reads nothing after the request, and
-// resets the connection five seconds later. Over uTP the small buffer keeps a client from counting
-// more than about 2 kB, and Transmission calls again after the reset. Neither harms an honest
-// member, but both make a cheat lose bets.
+// A trial never sends a second request, even after a crash. It dials the member first, by uTP and
+// then by TCP. If both fail it opens a random port that answers only the member's announced addresses,
+// and counts the connections there. It resets the connection five seconds after the request.
+//
+// If it has dialled by uTP, it takes the answer one packet at a time, among packets that elicit
+// acknowledgements. Otherwise it uses the smallest receive buffer and reads nothing. That keeps a
+// client which calls by uTP from counting more than about 2 kB, and Transmission calls again after the
+// reset. Neither harms an honest member, but both make a cheat lose bets.
 package witness

@@ -15,7 +15,7 @@
 //   - Lines run from 1 Mbit/s to 10 Gbit/s. Three members in ten cannot be dialled, and four in
 //     ten home computers are off for hours at a time.
 //   - Announces follow libtorrent, qBittorrent, Transmission, rTorrent and aria2, with their
-//     restarts, pauses, retries and missing events.
+//     restarts, pauses, retries and missing events. The last two, which 15% of members run, lack uTP.
 //   - A ring has 50 members in 1,000, and makes up 40% of about half the releases.
 //   - Without audits, 1% of a fresh swarm's leechers are witnesses by chance.
 //   - In a storm 5% of announces are lost, 20% are up to 4 minutes late, and 10% are repeated.
