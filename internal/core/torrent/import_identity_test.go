@@ -147,3 +147,20 @@ func TestInactiveImportsLeaveRoomForALivePeer(t *testing.T) {
 		t.Errorf("%d bytes of 700 count", got.uploaded)
 	}
 }
+
+func TestAClientThatWasImportedAsStoppedMayResumeAtOnce(t *testing.T) {
+	for _, client := range []string{"-qB4600-", "-TR4050-", "-lt0D80-"} {
+		r, a := newSiteRig(t), peerOf(1, 1)
+		copy(a.PeerID[:], client)
+		r.importPeers(saying(a, model.EventStopped, 500, 0, 0))
+		resumed := r.admit(started(a), 0)
+		for _, resumed.Uploaded = range []int64{0, 4, 8} {
+			r.pass(1000)
+			r.echo(resumed)
+			resumed.Event = model.EventNone
+		}
+		if got := r.totals().uploaded; got != 8 {
+			t.Errorf("%s: %d bytes of 8 count", client, got)
+		}
+	}
+}

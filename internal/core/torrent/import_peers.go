@@ -60,10 +60,14 @@ func (s *Shard) importPeer(a *model.Announce) {
 		return
 	}
 	p, counter := sw.edit(who.self), proof.Pair{Up: a.Uploaded, Down: a.Downloaded}
+	readAtMs := s.clock.NowMs
+	if inactive { // whatever its client sends next was read later
+		readAtMs = max(1, readAtMs-model.DayMs)
+	}
 	s.store(p, &account{
 		corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
 		heritage: heritage{present: true, Heritage: proof.Heritage{
-			Paid: counter, Counter: counter, Left: a.Left, AtMs: s.clock.NowMs, Seq: a.Seq, Whole: true,
+			Paid: counter, Counter: counter, Left: a.Left, AtMs: readAtMs, Seq: a.Seq, Whole: true,
 		}},
 	})
 	sw.learn(a)
