@@ -48,7 +48,6 @@ type habits struct {
 	backupURL                bool // some announces go there, and a stopped goes to both
 	reconnects               bool // it says started with its totals when its interface returns
 	echo                     echoing
-	atLevel2                 bool // its tracker has not left that feature level
 }
 
 var clients = []habits{
@@ -110,6 +109,8 @@ type request struct {
 	// scanned says that it is replayed by somebody else, who follows redirects.
 	scanned bool
 }
+
+func (r *request) moved() totals { return totals{uploaded: r.up, downloaded: r.down} }
 
 // client is one running program.
 type client struct {
@@ -394,6 +395,10 @@ func (n network) deliver(random *rand.Rand, sent []request, periodMs int64) (arr
 
 func (t totals) higher(o totals) totals {
 	return totals{uploaded: max(t.uploaded, o.uploaded), downloaded: max(t.downloaded, o.downloaded)}
+}
+
+func (t totals) lower(o totals) totals {
+	return totals{uploaded: min(t.uploaded, o.uploaded), downloaded: min(t.downloaded, o.downloaded)}
 }
 
 // reportedByRun returns each run's highest counters among the requests.

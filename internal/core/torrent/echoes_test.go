@@ -63,6 +63,27 @@ func inOneLine(requests []request) []request {
 // A mishap changes what has happened to some requests.
 type mishap func([]request)
 
+func after(requests []request, mishaps ...mishap) []request {
+	for _, happen := range mishaps {
+		happen(requests)
+	}
+	return requests
+}
+
+// deafAtSecondURL sends some requests to a second URL, and the others to the first.
+func deafAtSecondURL(some ...int) mishap {
+	return func(all []request) {
+		for i := range all {
+			if all[i].URL = 1; slices.Contains(some, i) {
+				all[i].URL = 2
+			}
+		}
+	}
+}
+
+// regularCopies is what has happened in regularReplaysOf.
+var regularCopies = []mishap{copyOf(0, 2), sentAt(3, 1799), copyOf(3, 4, 5)}
+
 func sentAt(i int, sec int64) mishap {
 	return func(all []request) { all[i].sentAtMs, all[i].replyLost = 1000*sec, true }
 }
@@ -93,9 +114,12 @@ func toSecondURL(some ...int) mishap {
 	}
 }
 
-// Most of these are miscounted for a client that echoes nothing, and are among the known bugs.
 func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 	flood, before := aRestartAfterAFlood(periodic)
+	less := map[string]int64{
+		"it returns to a URL of an earlier run":                        300,
+		"libtorrent's stopped fails, and it resumes at its backup URL": 300,
+	}
 	for name, c := range map[string]struct {
 		requests []request
 		mishaps  []mishap
@@ -119,7 +143,7 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 			said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), []mishap{sentAt(3, 950), sentAt(4, 980)}, 50},
 		"a request is later than the grace": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{800, 1, stop, 120, 0, 0},
 			said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 10, 0, 0}, said{2000, 1, periodic, 100, 0, 0}, said{2400, 1, stop, 20, 0, 0}), []mishap{sentAt(5, 700)}, 140},
-		"a straggler is replayed regularly": {echoed("", regularReplaysOf(300)...), []mishap{copyOf(0, 2), sentAt(3, 1799), copyOf(3, 4, 5)}, 1010},
+		"a straggler is replayed regularly": {echoed("", regularReplaysOf(300)...), regularCopies, 1010},
 		"a refused request is sent again after a replay of the start": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 50, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
 			said{3610, 1, periodic, 210, 0, 0}, said{3700, 1, start, 0, 0, 0}, said{4000, 1, periodic, 200, 0, 0}, said{4400, 1, stop, 300, 0, 0}), []mishap{copyOf(0, 4), sentAt(5, 3600)}, 300},
 		"a start overtakes the stopped before it": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0},
@@ -161,12 +185,9 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 		"rTorrent returns to a URL of an earlier run": {echoed("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{905, 1, start, 0, 0, 0},
 			said{2700, 1, periodic, 200, 0, 0}, said{4500, 1, periodic, 250, 0, 0}, said{6300, 1, periodic, 260, 0, 0}), []mishap{toSecondURL(1, 2, 3)}, 360},
 	} {
-		for _, happen := range c.mishaps {
-			happen(c.requests)
-		}
-		if got := newHistoryRig(t).play(c.requests, len(c.requests)-1).uploaded; got != c.want {
-			t.Errorf("%s: counted %d, want %d", name, got, c.want)
-		}
+		r := newHistoryRig(t)
+		got := r.play(after(c.requests, c.mishaps...), len(c.requests)-1)
+		r.requireTotal(name, totals{uploaded: got.uploaded}, totals{uploaded: c.want}, less)
 	}
 }
 
@@ -309,9 +330,7 @@ func TestALostReplySpoilsNoLaterFailover(t *testing.T) {
 		said{1000, 2, start, 0, 0, 0}, said{1900, 2, stop, 80, 0, 0}, said{2000, 3, start, 0, 0, 0}, said{2900, 3, stop, 10, 0, 0})
 	replyLost(0)(requests)
 	toSecondURL(1, 4, 5, 6)(requests)
-	if got := newHistoryRig(t).play(requests, 4).uploaded; got != 190 {
-		t.Errorf("counted %d of 190", got)
-	}
+	requireTwin(t, 190, 110, requests)
 }
 
 // After the lost reply there may be two tiers, but the first URL's periodic announce shows that it slept through the pause.

@@ -65,8 +65,11 @@ func (h *replies) exchange(r *rig, q *request) (redirected bool) {
 	a := q.Announce
 	id.echoIn(&a)
 	reply, read := r.mustAnnounce(&a), !again && q.isRead() || q.scanned
-	if a.Ticket = reply.Ticket; !a.Ticket.Empty() {
-		redirected = true
+	redirected = !reply.Ticket.Empty()
+	if !q.again && !again {
+		r.heard.note(&a, q.atMs, id, trackerID{}.after(reply), redirected && read && !q.followUpLost)
+	}
+	if a.Ticket = reply.Ticket; redirected {
 		if read = read && !q.followUpLost; read {
 			r.followUps++
 			reply, read = r.mustAnnounce(&a), !q.lastReplyLost

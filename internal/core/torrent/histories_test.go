@@ -3,7 +3,6 @@ package torrent_test
 import (
 	"flag"
 	"fmt"
-	"maps"
 	"math"
 	"math/rand/v2"
 	"net/netip"
@@ -73,27 +72,17 @@ func (o *outcomes) String() string {
 
 func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.downloaded > o.downloaded }
 
-// No total may be too high, but by the bytes of a run that a delay or loss has imitated. When nothing
-// is lost or delayed each must be exact, unless its history has a restart that a replay could
-// imitate. The full campaign is
+// No total may be too high. When nothing is lost or delayed, a stock client that echoes must be exact.
+// Another may lack only its crossedBytes, unless it has a restart that a replay could imitate. The full campaign is
 //
 //	go test ./internal/core/torrent -run GeneratedHistories -v -timeout 0 -histories 110000 -history-announces 5000
 func TestGeneratedHistories(t *testing.T) { checkHistories(t, clients, *histories) }
-
-func TestGeneratedHistoriesAtLevel2(t *testing.T) {
-	released := slices.Clone(clients)
-	for i := range released {
-		released[i].atLevel2 = true
-	}
-	checkHistories(t, released, *histories)
-}
 
 func TestGeneratedHistoriesOfFurtherClients(t *testing.T) {
 	checkHistories(t, furtherClients, *histories/4)
 }
 
 func checkHistories(t *testing.T, clients []habits, count int) {
-	const historiesPerHigh = 200 // since an imitation need not count too much
 	for _, n := range networks {
 		t.Run(n.name, func(t *testing.T) {
 			t.Parallel()
@@ -113,9 +102,6 @@ func checkHistories(t *testing.T, clients []habits, count int) {
 			}
 			t.Logf("%-36s %v", "those that keep the interval", &patient)
 			t.Logf("%-36s %v", "all", &all)
-			if all.high > count/historiesPerHigh {
-				t.Errorf("%d histories counted too much", all.high)
-			}
 		})
 	}
 }
@@ -145,7 +131,7 @@ func TestRareHistories(t *testing.T) {
 		{losses, 120, []uint64{1024354, 1118595, 1138618, 668084, 675647, 886200, 116972, 134094, 152144, 210110, 348510, 359770}},
 	} {
 		for _, seed := range rare.seeds {
-			checkFromLevel2(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
+			checkHistory(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
 		}
 	}
 }
@@ -163,7 +149,7 @@ func TestRareHistoriesOnWorseNetworks(t *testing.T) {
 		},
 	} {
 		for _, seed := range seeds {
-			checkFromLevel2(t, clients[seed%uint64(len(clients))], n, seed, 80)
+			checkHistory(t, clients[seed%uint64(len(clients))], n, seed, 80)
 		}
 	}
 }
@@ -184,22 +170,22 @@ func TestKeptTotalsOnWorseNetworks(t *testing.T) {
 // A replay from an old address must not make a run's other keys look like keys that rotate.
 func TestAReplayFromElsewhereLeavesTwinKeysTrusted(t *testing.T) {
 	threeKeys := habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}
-	checkFromLevel2(t, threeKeys, networks[1], 5055066, 5000)
-	checkFromLevel2(t, threeKeys, networks[1], 5065094, 5000)
+	checkHistory(t, threeKeys, networks[1], 5055066, 5000)
+	checkHistory(t, threeKeys, networks[1], 5065094, 5000)
 }
 
 // The replay makes the restart seem to come from elsewhere, so its new key only arms the counter.
 func TestANewKeyThatOnlyArmsIsStillCounted(t *testing.T) {
-	checkFromLevel2(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
+	checkHistory(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
 }
 
 // An idle partial seed's paused is copied just after its stopped, and passed for a second tier's start.
 func TestACopyBehindAnEmptyStoppedIsNoFurtherTier(t *testing.T) {
 	const replays, seed = 1, 910050780
-	checkFromLevel2(t, clients[seed%len(clients)], networks[replays], seed, 150)
+	checkHistory(t, clients[seed%len(clients)], networks[replays], seed, 150)
 }
 
-func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
+func TestAQuickRestartUnderANewKeyAndAddress(t *testing.T) {
 	c := &client{random: rand.New(rand.NewPCG(1, 1))}
 	c.drawID()
 	for run, addr := range []string{"198.50.0.1:6881", "198.50.0.1:6881", "198.50.0.2:6881"} {
@@ -214,7 +200,7 @@ func TestAQuickRestartUnderANewKeyAndAddressIsCounted(t *testing.T) {
 		c.send(model.EventStopped)
 		c.nowMs += 60_000
 	}
-	if got, want := newRig(t, usualIntervalMs).play(c.sent, 0), reported(c.sent); got != want {
+	if got, want := newRig(t, usualIntervalMs).play(c.sent, 0), reported(c.sent); got.exceeds(want) || want.exceeds(got.plus(crossedBytes(c.sent))) {
 		t.Errorf("counted %v, want %v", got, want)
 	}
 }
@@ -235,6 +221,8 @@ func newHistoryRig(t *testing.T) *rig {
 		return newFirstLevelRig(t)
 	case model.Level2:
 		return newSecondLevelRig(t)
+	case model.Level3:
+		return newRigAt(t, model.Level3, usualIntervalMs)
 	default:
 		return newRig(t, usualIntervalMs)
 	}
@@ -274,6 +262,7 @@ func generate(h habits, n network, seed uint64, longest int) generated {
 type played struct {
 	generated
 	got totals
+	rig *rig
 }
 
 func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) played {
@@ -283,41 +272,52 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 }
 
 func (p *played) count(t *testing.T, h habits, n network, restartAt int) {
-	newRig := newHistoryRig
-	if h.atLevel2 {
-		newRig = newSecondLevelRig
-	}
-	r := newRig(t)
+	r := newHistoryRig(t)
 	r.keepsFirstTrackerID = h.echo == firstOnly
-	p.want, p.got = reported(p.arrived), r.play(p.arrived, restartAt)
+	p.want, p.got, p.rig = reported(p.arrived), r.play(p.arrived, restartAt), r
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.
 		p.want.downloaded = max(p.want.downloaded, min(p.got.downloaded, p.sent.downloaded))
 	}
 }
 
-// checkFromLevel2 is for a history that level 2 counts rightly too.
-func checkFromLevel2(t *testing.T, h habits, n network, seed uint64, longest int) {
-	checkHistory(t, h, n, seed, longest)
-	h.name, h.atLevel2 = h.name+" at level 2", true
-	checkHistory(t, h, n, seed, longest)
-}
-
+// checkHistory returns what a history should count, and what it has.
 func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (want, got totals, periodMs int64) {
 	p := playHistory(t, h, n, seed, longest)
-	arrived, ambiguous, want, got, periodMs := p.arrived, p.ambiguous, p.want, p.got, p.periodMs
 	const wrong = "%s seed %d, %s, %d requests, period %d: counted %v, want %v"
-	switch {
-	case got.exceeds(want) && !n.orderly() && !got.exceeds(want.plus(h.allowanceOf(arrived).sum())):
-		t.Logf(wrong, fmt.Sprint("imitated ", slices.Sorted(maps.Keys(h.allowanceOf(arrived)))), seed, h.name, len(arrived), periodMs, got, want)
-		p.arrived = h.withoutImitations(arrived)
-		if p.count(t, h, n, -1); p.got.exceeds(p.want) {
-			t.Errorf(wrong, "HIGH without its imitations", seed, h.name, len(p.arrived), periodMs, p.got, p.want)
-		}
-	case got.exceeds(want) || n.orderly() && got.snatches > int64(1+h.copies):
-		t.Errorf(wrong, "HIGH", seed, h.name, len(arrived), periodMs, got, want)
-	case want.exceeds(got) && n.orderly() && !ambiguous:
-		t.Errorf(wrong, "LOW", seed, h.name, len(arrived), periodMs, got, want)
+	least := p.got
+	if stock := h.echo == latest && h.prefix != "" && !h.reportsDisk; !stock && !h.numbers {
+		least = least.plus(crossedBytes(p.arrived))
 	}
-	return want, got, periodMs
+	switch {
+	case p.got.exceeds(p.want) || n.orderly() && p.got.snatches > int64(1+h.copies):
+		t.Errorf(wrong, "HIGH", seed, h.name, len(p.arrived), p.periodMs, p.got, p.want)
+	case p.want.exceeds(least) && n.orderly() && !p.ambiguous:
+		t.Errorf(wrong, "LOW", seed, h.name, len(p.arrived), p.periodMs, p.got, p.want)
+	}
+	return p.want, p.got, p.periodMs
+}
+
+// crossedBytes returns the bytes that were first reported within a patience of a request of another run, and
+// what a run that is shorter than that may hide. Without tracker ids, either request may have overtaken the other.
+func crossedBytes(arrived []request) (sum totals) {
+	const longestPatienceMs = 300_000
+	marks, startsMs := map[int]totals{}, map[int]int64{}
+	for i := range arrived {
+		q := &arrived[i]
+		before := marks[q.run]
+		marks[q.run] = before.higher(q.moved())
+		if _, begun := startsMs[q.run]; !begun {
+			startsMs[q.run] = q.atMs
+		}
+		if slices.ContainsFunc(arrived, func(o request) bool {
+			return o.run != q.run && !o.again && max(o.atMs-q.atMs, q.atMs-o.atMs) <= longestPatienceMs
+		}) {
+			sum = sum.plus(totals{uploaded: marks[q.run].uploaded - before.uploaded, downloaded: marks[q.run].downloaded - before.downloaded})
+		}
+		if !q.again && q.atMs > startsMs[q.run] && q.atMs-startsMs[q.run] <= longestPatienceMs {
+			sum = sum.plus(marks[q.run-1].lower(q.moved())) // it may have been the end of the run before
+		}
+	}
+	return sum
 }

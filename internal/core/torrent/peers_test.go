@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// The first counter looked such announces up in a Bloom filter, and lost some.
+// The first counter looked such announces up in a Bloom filter, and lost some. Each run has a new key.
 func TestALongLivedPeerLosesNoByte(t *testing.T) {
 	const peers, runs, announces = 20, 100, 20
 	r, random := newRig(t, usualIntervalMs), rand.New(rand.NewPCG(1, 7))
@@ -23,11 +23,11 @@ func TestALongLivedPeerLosesNoByte(t *testing.T) {
 		for run := range runs {
 			a.Key, a.Event, a.Uploaded = uint64(2*run+1), model.EventStarted, 0
 			for range announces {
-				r.nowMs++
-				r.mustAnnounce(a)
+				r.nowMs += patienceMs + 10_000
+				r.follow(a)
 				a.Event, a.Uploaded = model.EventNone, a.Uploaded+1+random.Int64N(1<<20)
 			}
-			r.mustAnnounce(a)
+			r.follow(a)
 			want += a.Uploaded
 		}
 	}

@@ -51,7 +51,7 @@ func (c refusedClient) history(random *rand.Rand) (requests []request) {
 	return requests
 }
 
-func TestRefusalsCostAnEchoingClientNoBytes(t *testing.T) {
+func TestRefusalsCostAnEchoingClientOnlyCrossedBytes(t *testing.T) {
 	for _, c := range []refusedClient{
 		{name: "libtorrent", prefix: libtorrent, repeatsStart: true},
 		{name: "libtorrent, new passkeys", prefix: libtorrent, repeatsStart: true, newPasskeys: true},
@@ -62,7 +62,10 @@ func TestRefusalsCostAnEchoingClientNoBytes(t *testing.T) {
 	} {
 		for seed := range uint64(300) {
 			requests := c.history(rand.New(rand.NewPCG(seed, 5)))
-			if got, want := newRig(t, usualIntervalMs).play(requests, len(requests)/2), reported(requests); got != want {
+			r := newRig(t, usualIntervalMs)
+			got, want := r.play(requests, len(requests)/2), reported(requests)
+			// While it gets no tracker id, only time orders its runs.
+			if got.exceeds(want) || want.exceeds(got.plus(crossedBytes(requests))) {
 				t.Errorf("%s, seed %d: counted %v, want %v", c.name, seed, got, want)
 			}
 		}

@@ -39,6 +39,7 @@ type rig struct {
 	keepsFirstTrackerID bool
 	// followUps counts the redirects that they have followed.
 	followUps int
+	heard     transcript
 	// record, if set, sees every command.
 	record func(atMs int64, command []byte)
 }

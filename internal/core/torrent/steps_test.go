@@ -70,5 +70,5 @@ func TestAShortRunAfterLostRepliesCounts(t *testing.T) {
 }
 
 func TestTheURLWhoseFirstReplyWasLostTakesALaterRunsStopped(t *testing.T) {
-	requireCount(t, 280<<20, stepsOf(t, transmission, "0 a started 0 lost, 1 b started 0, 20 b stopped 100, id, 25 b started 0, 60 a stopped 180"))
+	requireTwin(t, 280<<20, 180<<20, stepsOf(t, transmission, "0 a started 0 lost, 1 b started 0, 20 b stopped 100, id, 25 b started 0, 60 a stopped 180"))
 }

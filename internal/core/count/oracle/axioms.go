@@ -22,6 +22,8 @@ type Request struct {
 	Echoes int
 	// Read says that its reply is known to have been read, by an echo or by a ticket.
 	Read bool
+	// OldPasskey says that it was refused for a passkey that had been replaced.
+	OldPasskey bool
 }
 
 // History is one identity's requests, in order of arrival.
@@ -51,8 +53,6 @@ func (h *History) tiered() bool { return h.is("-TR") }
 
 func (h *History) patienceMs() int64 {
 	switch {
-	case h.is("A2-"):
-		return 0
 	case h.Real:
 		return 120_000
 	case h.is("-LT", "-qB", "-DE"):
@@ -98,7 +98,7 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if !h.inTime(w, r.Request) || !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
 		return false
 	}
-	if h.tiered() && !(h.tiers(w, r) && h.peerIDs(w, r) && h.edits(append(w[:len(w):len(w)], r))) {
+	if h.tiered() && !(h.tiers(w, r) && h.peerIDs(w, r) && h.edits(w.with(r))) {
 		return false
 	}
 	return !h.Real || h.habits(w, r)
@@ -108,6 +108,15 @@ func (h *History) allowsNext(w World, r Reading) bool {
 func (h *History) earliestMs(q *Request) (atMs int64) {
 	if q.Echoes >= 0 {
 		atMs = h.Requests[q.Echoes].AtMs
+	}
+	// A passkey is issued after the last reply under the one before.
+	for i := 0; q.Echoes < 0 && !q.OldPasskey && i < len(h.Requests); i++ {
+		if o := &h.Requests[i]; o.OldPasskey && o.Echoes >= 0 && o.AtMs < q.AtMs {
+			atMs = max(atMs, h.Requests[o.Echoes].AtMs+1)
+		}
+	}
+	if q.Read && h.is("A2-") && q.Echoes < 0 && slices.ContainsFunc(h.Requests, func(o Request) bool { return o.Echoes >= 0 && o.AtMs < q.AtMs }) {
+		return q.AtMs // it gives up a request before it sends the next
 	}
 	if q.Read {
 		atMs = max(atMs, q.AtMs-h.patienceMs())
@@ -121,7 +130,18 @@ func (h *History) inTime(w World, request int) bool {
 	if q.Echoes >= 0 && h.echoed(w, Reading{Request: request}) < 0 {
 		return false
 	}
-	return !slices.ContainsFunc(w, func(p Reading) bool { return h.earliestMs(h.of(p)) > q.AtMs })
+	return !slices.ContainsFunc(w, func(p Reading) bool {
+		return p.Request > request && h.earliestMs(h.of(p)) > q.AtMs || h.replaced(q, h.of(p))
+	})
+}
+
+// replaced reports whether the tracker id of q had been replaced by the one that later has. An id never returns.
+func (h *History) replaced(q, later *Request) bool {
+	if q.Echoes < 0 || later.Echoes < 0 {
+		return false
+	}
+	between := &h.Requests[later.Echoes]
+	return between.Echoes == q.Echoes && between.URL == q.URL && later.URL == q.URL
 }
 
 // counters: the total never falls, and a counter is what has moved since some earlier moment.
@@ -157,7 +177,7 @@ func (h *History) sharing(w World, r Reading) bool {
 // resume: a client resets between a stopped and any other event. An unmeasured one does so always or never.
 // Transmission does so when it reads the reply, and sends only a stopped or a completed before that.
 func (h *History) resume(w World, r Reading) bool {
-	q, all := h.of(r), append(w[:len(w):len(w)], r)
+	q, all := h.of(r), w.with(r)
 	if h.tiered() {
 		return !slices.ContainsFunc(w, func(p Reading) bool {
 			answered := q.Echoes == p.Request && (q.Event != model.EventStopped || q.Uploaded != h.of(p).Uploaded)
@@ -167,6 +187,16 @@ func (h *History) resume(w World, r Reading) bool {
 	}
 	if !h.is("-LT", "-qB", "-DE", "-lt", "A2-") && h.zero(r) == h.zero(all[0]) {
 		return true
+	}
+	if p, found := previous(w, r); found && h.is("-LT", "-qB", "-DE", "-lt") && h.stopped(p) && r.Moved != p.Moved && h.zero(r) < p.Moved {
+		return false // nothing moves in a pause
+	}
+	// aria2 drops its tracker id only at a pause.
+	if h.is("A2-") && q.Echoes < 0 && slices.ContainsFunc(w, func(p Reading) bool { return h.of(p).Echoes >= 0 && h.zero(r) < p.Moved }) {
+		return false
+	}
+	if t := h.echoed(w, r); h.is("A2-") && t >= 0 && slices.ContainsFunc(w[t+1:], func(p Reading) bool { return h.of(p).Echoes < 0 }) {
+		return false
 	}
 	for i := 1; i < len(all); i++ {
 		if h.stopped(all[i-1]) && !h.stopped(all[i]) && h.zero(all[i]) < all[i-1].Moved {
@@ -213,13 +243,22 @@ func (h *History) peerIDs(w World, r Reading) bool {
 	for _, p := range w {
 		o := h.of(p)
 		returned := o.ID == q.ID && h.of(w[len(w)-1]).ID != q.ID
-		early := o.ID != q.ID && q.Event == model.EventStarted && h.zero(r) < p.Moved
+		early := o.ID != q.ID && h.restarts(w, r) && h.zero(r) < p.Moved
 		sameRun := h.is("-TR3") && o.ID == q.ID && p.Tier == r.Tier && o.Event == model.EventNone && o.Read
 		if returned || early || sameRun && h.zero(r) != h.zero(p) {
 			return false
 		}
 	}
 	return true
+}
+
+// restarts reports whether r's tier has been reset or added under r's peer id.
+func (h *History) restarts(w World, r Reading) bool {
+	q := h.of(r)
+	if t := h.echoed(w, r); t >= 0 && h.stopped(w[t]) && h.of(w[t]).ID == q.ID && h.zero(r) != h.zero(w[t]) {
+		return true
+	}
+	return q.Event == model.EventStarted
 }
 
 // edits: a change of URLs clears every tracker id, so none is echoed across it. One has happened before a request

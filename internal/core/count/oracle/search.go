@@ -3,94 +3,156 @@ package oracle
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 	"strings"
 )
 
 const (
 	tiersMax = 4
-	// exhaustiveMax is the highest total up to which Find tries every number.
-	exhaustiveMax = 32
-	// stepsMax bounds a search for a higher one.
-	stepsMax = 3_000_000
+	// effortMax bounds the worlds that a search for a twin looks at.
+	effortMax = 12_000
 )
 
-// Find returns a world that h allows, in which the client has uploaded at most so much. Up to exhaustiveMax
-// it tries them all. Beyond that it tries the totals that the counters suggest, and may miss a world.
-func (h *History) Find(most int64) (World, bool) {
-	s := search{History: h, most: most, used: make([]bool, len(h.Requests))}
-	return s.extend(nil)
-}
+// Find returns a world that h allows, in which the client has uploaded at most so much.
+// It tries every world, and so is for a few requests and bytes.
+func (h *History) Find(most int64) (World, bool) { return h.extend(nil, most) }
 
-type search struct {
-	*History
-	most  int64
-	used  []bool
-	steps int
-}
-
-func (s *search) extend(w World) (World, bool) {
-	if len(w) == len(s.Requests) {
+func (h *History) extend(w World, most int64) (World, bool) {
+	if len(w) == len(h.Requests) {
 		return w, true
 	}
-	tiers := 1
-	for _, p := range w {
-		if s.tiered() {
-			tiers = min(tiersMax, max(tiers, p.Tier+2))
-		}
-	}
-	first := slices.Index(s.used, false)
-	for i := first; i < len(s.Requests); i++ {
-		// The first that is left must still be able to arrive in time.
-		if s.used[i] || s.earliestMs(&s.Requests[i]) > s.Requests[first].AtMs || !s.inTime(w, i) {
-			continue
-		}
-		for tier := range tiers {
-			for _, moved := range s.totals(w, Reading{Request: i, Tier: tier}) {
-				r := Reading{i, tier, moved}
-				if s.steps++; s.most > exhaustiveMax && s.steps > stepsMax || !s.allowsNext(w, r) {
-					continue
-				}
-				s.used[i] = true
-				whole, found := s.extend(append(w[:len(w):len(w)], r))
-				if s.used[i] = false; found {
-					return whole, true
-				}
+	for _, r := range h.candidates(w, math.MaxInt64) {
+		for r.Moved = 0; r.Moved <= most; r.Moved++ {
+			if !h.allowsNext(w, r) {
+				continue
+			}
+			if whole, found := h.extend(w.with(r), most); found {
+				return whole, true
 			}
 		}
 	}
 	return nil, false
 }
 
-// totals returns what the client may have moved at r.
-func (s *search) totals(w World, r Reading) (all []int64) {
-	if s.most <= exhaustiveMax {
-		for moved := range s.most + 1 {
-			all = append(all, moved)
-		}
-		return all
+func (w World) with(r Reading) World { return append(w[:len(w):len(w)], r) }
+
+// Moved returns all that the client has uploaded in w.
+func (w World) Moved() int64 { return w[len(w)-1].Moved }
+
+func (h *History) unread(w World) []bool {
+	left := slices.Repeat([]bool{true}, len(h.Requests))
+	for _, p := range w {
+		left[p.Request] = false
 	}
-	counter := s.of(r).Uploaded
-	all = append(all, counter)
-	p, found := previous(w, r)
-	if found {
-		all = []int64{s.zero(p) + counter, p.Moved + counter}
+	return left
+}
+
+// candidates returns each request that may be read next, in each tier, if no other is then over lateMs late.
+func (h *History) candidates(w World, lateMs int64) (all []Reading) {
+	tiers, left := 1, h.unread(w)
+	for i := 0; h.tiered() && i < len(w); i++ {
+		tiers = min(tiersMax, max(tiers, w[i].Tier+2))
 	}
-	// A new tier may have begun wherever another's counters show.
-	if s.tiered() && s.of(r).Echoes < 0 {
-		for _, p := range w {
-			all = append(all, p.Moved, p.Moved+counter, s.zero(p)+counter)
+	dueMs := h.Requests[slices.Index(left, true)].AtMs
+	for i := range h.Requests {
+		if q := &h.Requests[i]; !left[i] || q.AtMs-dueMs > lateMs || h.earliestMs(q) > dueMs {
+			continue
 		}
-		for i := 0; len(w) > 0 && i < len(s.Requests); i++ {
-			for k, own := range s.Requests {
-				if !s.used[i] && !s.used[k] && own.URL == s.of(r).URL {
-					all = append(all, s.zero(w[len(w)-1])+s.Requests[i].Uploaded-own.Uploaded+counter)
+		for tier := range tiers {
+			all = append(all, Reading{Request: i, Tier: tier})
+		}
+	}
+	return all
+}
+
+// Twin looks for a world in which the client has uploaded at most so much, and no request is over lateMs late.
+// It takes histories of any size, and may miss a world. Check what it returns with Allows.
+func (h *History) Twin(most, lateMs int64) (World, bool) {
+	for worldsMax := 4; worldsMax*len(h.Requests) <= effortMax; worldsMax *= 4 {
+		if w, found := h.search(most, lateMs, worldsMax); found {
+			return w, true
+		}
+	}
+	return nil, false
+}
+
+// search reads one request at a time, and keeps the most promising worlds.
+func (h *History) search(most, lateMs int64, worldsMax int) (World, bool) {
+	worlds := []World{nil}
+	for range h.Requests {
+		next := map[string]World{}
+		for _, w := range worlds {
+			h.eachNext(w, most, lateMs, func(longer World) {
+				if old, known := next[h.stateOf(longer)]; !known || longer.Moved() < old.Moved() {
+					next[h.stateOf(longer)] = longer
 				}
+			})
+		}
+		worlds = worlds[:0]
+		for _, state := range slices.Sorted(maps.Keys(next)) {
+			worlds = append(worlds, next[state])
+		}
+		slices.SortStableFunc(worlds, func(a, b World) int {
+			return cmp.Or(cmp.Compare(h.zero(a[len(a)-1]), h.zero(b[len(b)-1])), cmp.Compare(a.Moved(), b.Moved()))
+		})
+		if worlds = worlds[:min(len(worlds), worldsMax)]; len(worlds) == 0 {
+			return nil, false
+		}
+	}
+	return slices.MinFunc(worlds, func(a, b World) int { return cmp.Compare(a.Moved(), b.Moved()) }), true
+}
+
+func (h *History) eachNext(w World, most, lateMs int64, take func(World)) {
+	for _, r := range h.candidates(w, lateMs) {
+		for _, r.Moved = range h.likelyTotals(w, r) {
+			if r.Moved <= most && h.allowsNext(w, r) {
+				take(w.with(r))
 			}
 		}
 	}
-	slices.SortFunc(all, cmp.Compare)
-	return slices.DeleteFunc(slices.Compact(all), func(moved int64) bool { return moved > s.most })
+}
+
+// stateOf names what the rest of a world mostly depends on.
+func (h *History) stateOf(w World) string {
+	state := make([]byte, len(h.Requests))
+	for _, p := range w {
+		state[p.Request] = 1
+	}
+	for tier := range tiersMax {
+		if p, found := previous(w, Reading{Tier: tier}); found {
+			state = fmt.Appendf(state, " %d", p.Request)
+			if h.tiered() {
+				state = fmt.Appendf(state, ":%d", p.Moved)
+			}
+		}
+	}
+	return string(state)
+}
+
+// likelyTotals returns the totals at r that the counters suggest.
+func (h *History) likelyTotals(w World, r Reading) []int64 {
+	q := h.of(r)
+	all := []int64{q.Uploaded}
+	if p, found := previous(w, r); found {
+		all = []int64{h.zero(p) + q.Uploaded, p.Moved + q.Uploaded}
+	}
+	if !h.tiered() || len(w) == 0 {
+		return all
+	}
+	// A tier may have begun at the last reading, or where its counter and another's come to the same total.
+	last, left := w[len(w)-1], h.unread(w)
+	all = append(all, last.Moved, last.Moved+q.Uploaded, h.zero(last)+q.Uploaded)
+	for i := 0; q.Echoes < 0 && i < min(len(left), r.Request+8); i++ {
+		for k := r.Request; left[i] && k < min(len(left), r.Request+8); k++ {
+			if h.Requests[k].URL == q.URL && h.Requests[i].URL != q.URL {
+				all = append(all, h.zero(last)+h.Requests[i].Uploaded-h.Requests[k].Uploaded+q.Uploaded)
+			}
+		}
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
 }
 
 // Tell describes a world for people, with a line for each request in the order of sending.

@@ -29,9 +29,11 @@ func codeTime(c *codec.Coder, atMs *int64, present bool, near int64) {
 }
 
 func (f *fact) code(c *codec.Coder, near *fact) {
-	codec.Flags(c, &f.stopped, &f.resets, &f.echoed, &f.inferred, &f.fell)
+	echoed := f.echoMs != 0
+	codec.Flags(c, &f.stopped, &f.resets, &echoed, &f.inferred, &f.fell)
 	codec.Near(c, &f.atMs, near.atMs)
 	codec.Near(c, &f.line, cmp.Or(near.line, f.atMs<<mintedBits))
+	codeTime(c, &f.echoMs, echoed, f.atMs)
 	f.total.code(c, near.total)
 	f.counter.code(c, f.total.over(near.zero()))
 	codec.Near(c, &f.left, near.left)
@@ -43,7 +45,7 @@ func (f *fact) code(c *codec.Coder, near *fact) {
 		f.unspanned.code(c, Pair{})
 		codec.Near(c, &f.rootMs, f.line>>mintedBits)
 	}
-	if c.Decoding() && (f.atMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down|f.unspanned.Up|f.unspanned.Down < 0 || !f.total.covers(f.counter)) {
+	if c.Decoding() && (f.atMs|f.echoMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down|f.unspanned.Up|f.unspanned.Down < 0 || !f.total.covers(f.counter)) {
 		c.Fail("a fact is impossible")
 	}
 }
@@ -68,10 +70,11 @@ func (r *Record) Code(c *codec.Coder) {
 	if c.Decoding() {
 		*r = Record{}
 	}
-	paused, unheard, sees, numbered := r.pausedMs != 0, r.unheardMs != 0, len(r.seen) > 0, r.numbers != nil
+	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0, r.numbers != nil
+	rekeyed := r.rekeyedMs != 0
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named)
-	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare)
+	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed)
 	r.paid.code(c, r.origin())
 	codec.Int(c, &r.currentMs)
 	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
@@ -82,10 +85,13 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, &r.latest.Left)
 	codec.Uint(c, &r.home)
 	codec.Uint(c, &r.minted)
-	codeTime(c, &r.pausedMs, paused, r.currentMs)
-	codeTime(c, &r.stoppedMs, paused, r.pausedMs)
+	codeTime(c, &r.stoppedMs, paused, r.currentMs)
+	codeTime(c, &r.pausedMs, paused, r.stoppedMs)
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
+	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
 	if sees {
+		codec.Flags(c, &r.united, &r.several, &r.keeps)
+		r.ended.code(c, Pair{})
 		codec.Borrowed(c, &r.seen)
 		codec.Uint(c, &r.unanswered)
 		codec.Uint(c, &r.idled)
@@ -99,7 +105,7 @@ func (r *Record) Code(c *codec.Coder) {
 }
 
 func (r *Record) codeFacts(c *codec.Coder) {
-	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%2 != 0 || r.paid.Up|r.paid.Down < 0 {
+	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%2 != 0 || r.paid.Up|r.paid.Down|r.ended.Up|r.ended.Down < 0 {
 		c.Fail("a record is impossible")
 		r.factCount = 0
 	}

@@ -19,6 +19,7 @@ func (a Pair) none() bool         { return a == Pair{} }
 // fact is what is proven of one request. Its total covers its counter.
 type fact struct {
 	atMs           int64 // of its arrival
+	echoMs         int64 // of the reply that it echoes, or zero
 	counter, total Pair
 	left           int64
 	// line names the counter that it shows. It is the arrival of the first request in a chain of
@@ -34,7 +35,6 @@ type fact struct {
 	stopped, completed bool
 	fell               bool // it is below a running counter, and has no tracker id
 	resets             bool // the client has been seen to reset
-	echoed             bool // the request had a tracker id
 	inferred           bool // its run's beginning rests on more than its tracker ids
 }
 
@@ -50,6 +50,9 @@ const factsMax = 8
 
 // implies reports whether f proves all that p does, for a request that follows both.
 func (f *fact) implies(p *fact, h habit, settled bool) bool {
+	if p.endpoint == 0 && h != tiered {
+		return f.total.covers(p.total)
+	}
 	sameWay := f.line == p.line || f.endpoint == p.endpoint
 	if h == tiered {
 		sameWay = f.line == p.line && f.url == p.url && (f.id == p.id || settled)
@@ -88,6 +91,14 @@ func (r *Record) accept(f *fact, q *request) {
 	r.forget(q)
 }
 
+// reach pays a total that no single request shows. It is kept as a fact that is of no counter.
+func (r *Record) reach(total Pair, q *request) {
+	if !r.paid.covers(total) && q.habit != tiered {
+		r.accept(&fact{atMs: q.atMs, total: total}, q)
+	}
+	r.paid = r.paid.higher(total)
+}
+
 // forget drops the facts that settled ones imply, and one more if there are too many.
 // A fact is settled once every request that a client still waits for must follow it.
 func (r *Record) forget(q *request) {
@@ -102,8 +113,9 @@ func (r *Record) forget(q *request) {
 	if r.factCount <= factsMax {
 		return
 	}
-	// The newest that a later one implies goes, so that older ones get to settle.
-	for i := r.factCount - 2; i >= 0; i-- {
+	// The newest that a later one implies goes, so that older ones get to settle. If half have settled,
+	// the oldest goes, which is of an endpoint or a URL that the client has left.
+	for i := r.factCount - 2; i >= 0 && r.facts[factsMax/2].atMs > q.settledMs; i-- {
 		for j := i + 1; j < r.factCount; j++ {
 			if r.facts[j].implies(&r.facts[i], q.habit, true) {
 				r.drop(i)

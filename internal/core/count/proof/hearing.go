@@ -12,6 +12,8 @@ type hearing struct {
 	echoes, follows bool
 	// bare says that it has gone on from its start without a tracker id.
 	bare bool
+	// ignores says that it has been redirected, and has never followed.
+	ignores bool
 	// unanswered counts the redirects of new requests since the last that was followed.
 	unanswered uint8
 	// seen has two bytes for each different request that no new tracker id has vouched for, oldest first.
@@ -23,15 +25,22 @@ type hearing struct {
 	// new requests a fall is remembered for, and crowded says that another came in that time.
 	watched uint8
 	crowded bool
+	// united says that two endpoints have reported the same bytes at once, and so are one client's.
+	united bool
+	// keeps says that it has kept its counters over a pause, whatever its peer id says.
+	keeps bool
+	// ended is the sum of the different stoppeds in seen, of a client whose every stopped ends a run.
+	ended Pair
 }
 
 const (
 	// seenMax bounds seen, and echoersSeenMax does so for a client that echoes.
-	seenMax, echoersSeenMax = 512, 8
+	seenMax, echoersSeenMax = 512, 32
 	// unansweredMax redirects that are not followed show a client that follows none.
 	unansweredMax = 3
 	// watchedMax is the most for watched, and deafMin different requests without a tracker id show a deaf client.
 	watchedMax, deafMin = 4, 6
+	atOnceMs            = 2000
 	// idledMin repeats at the client's pace are no copies.
 	idledMin = 2
 	// redirectIntervalMinMs is the shortest interval at which tickets are used. Below it the grace is far
@@ -45,6 +54,7 @@ type hearsay struct {
 	readAfterMs int64
 	novel       bool // it is no copy
 	paced       bool // it repeats the last at the client's pace
+	foreign     bool // it looks like a copy, and is left out
 	overtaken   bool // a later tracker id of its line has come back
 	redirects   bool // its client may be redirected
 }
@@ -62,10 +72,20 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	h.novel, h.paced = r.see(a, at)
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
 	atHome := q.endpoint == r.home
+	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
+	h.foreign = !h.novel && !atHome && atURL != nil
+	if !h.novel && r.bare && !r.echoes && atURL != nil && q.habit == tiered && q.event == model.EventStarted {
+		// Without ids, a start in mid-run may be an added tier's with the same name. Its next request shows that.
+		h.foreign = h.foreign || !atURL.stopped && !q.counter.covers(atURL.counter)
+	}
 	h.overtaken = q.echoed && r.hasLater(q)
 	h.novel, h.paced = h.novel && !at.Seen && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
+	r.united = r.united || !atHome && !q.counter.none() && r.repeats(q) && q.atMs-r.latest.ChangedAtMs < atOnceMs
 	r.bare = r.bare || !q.echoed && q.event != model.EventStarted
-	if (h.novel || h.paced) && !h.redirects && (!r.echoes || a.Unread) {
+	ticketless := !h.redirects || r.ignores
+	// A start that follows a measured client's stopped may be a copy, but whatever comes next is of a new run too.
+	resumes := q.habit == plain && q.event == model.EventStarted && r.latest.Stopped && atHome
+	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) {
 		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}
@@ -74,20 +94,24 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 
 // hasLater reports whether q's client has echoed a later tracker id of q's URL than q does.
 func (r *Record) hasLater(q *request) bool {
-	if q.echo.atMs >= r.echoedMs {
-		return false
-	}
-	for i := range r.known() {
-		if p := &r.facts[i]; p.url != q.url || p.line != q.line && p.atMs < q.line>>mintedBits {
-			return false
-		}
-	}
-	return true
+	later, _ := r.lastOf(func(p *fact) bool { return p.url == q.url && p.echoMs > q.echoMs })
+	otherURL, _ := r.lastOf(func(p *fact) bool { return p.url != q.url })
+	return later != nil || otherURL == nil && q.echoMs < r.echoedMs
 }
 
 func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
-	h := model.Mix(uint64(a.Uploaded) + model.Mix(uint64(a.Downloaded)+model.Mix(uint64(a.Left)+model.Mix(a.Key+uint64(a.Event)))))
-	print := uint16(model.Mix(h + binary.LittleEndian.Uint64(a.PeerID[12:])))
+	h := model.Mix(uint64(a.Uploaded) + model.Mix(uint64(a.Downloaded)+model.Mix(uint64(a.Left)+model.Mix(uint64(a.Event)))))
+	if a.Uploaded|a.Downloaded == 0 {
+		h += a.Key // a start under a new key is no copy
+	}
+	if habit, _ := habitOf(&a.PeerID); habit == tiered && a.Event == model.EventStarted {
+		h += model.Mix(uint64(a.URL)) // nor is a further tier's
+	}
+	h = model.Mix(h + binary.LittleEndian.Uint64(a.PeerID[12:]))
+	if a.Event == model.EventStopped && a.Uploaded > 0 {
+		h = model.Mix(uint64(a.Uploaded)) // see sumOfRuns
+	}
+	print := uint16(h)
 	for i := len(r.seen) - 2; i >= 0; i -= 2 {
 		if binary.LittleEndian.Uint16(r.seen[i:]) != print {
 			continue
@@ -106,6 +130,16 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 
 func (h *hearing) deaf() bool { return !h.echoes && len(h.seen) >= 2*deafMin }
 
+// sumOfRuns returns a total that needs no order at all: nothing moves in a pause, so different stoppeds are of
+// different runs. It is for a client without tracker ids, while all of its requests are remembered.
+func (r *Record) sumOfRuns(q *request, heard hearsay) Pair {
+	remembered := len(r.seen) < 2*seenMax && !r.echoes && !r.lifted
+	if q.stopped && heard.novel && remembered && q.habit == plain && !q.forgets && !q.keeps {
+		r.ended = r.ended.plus(q.counter)
+	}
+	return r.ended
+}
+
 // crowds reports whether q, whose fact is f, is the second sign of two machines. It tells of no new run, and yet has fallen.
 func (h *hearing) crowds(q *request, f *fact) bool {
 	return f.fell && h.watched > 0 && h.watched < watchedMax && q.event != model.EventStarted && !q.counter.none()
@@ -120,15 +154,17 @@ func (h *hearing) noteFall(q *request, f *fact) {
 
 // asks reports whether q's total needs a redirect. Whoever replays a request from elsewhere gets none.
 func (r *Record) asks(a *model.Announce, q *request, prompt *fact, heard hearsay, out *Outcome) bool {
-	trusted := heard.novel || q.endpoint == r.home && !r.echoes
-	if !heard.redirects || !trusted || r.knows(prompt, q.habit) {
+	trusted := heard.novel || q.endpoint == r.home && (!r.echoes || a.CountOnly && !heard.overtaken)
+	// One that has been counted by the grace may yet show that it follows.
+	graced := heard.readAfterMs != 0 && prompt.total != prompt.counter
+	if !heard.redirects || heard.foreign || !trusted || r.knows(prompt, q.habit) && !graced {
 		return false
 	}
 	// A client that echoes proves as much with its next announce, unless this reply is a refusal.
 	if out.Pending.none() && (r.echoes || q.habit != unmeasured && !r.bare) && !a.CountOnly {
 		return false
 	}
-	if heard.novel {
+	if r.ignores = !r.follows; heard.novel {
 		r.unanswered = min(r.unanswered+1, unansweredMax)
 	}
 	return true

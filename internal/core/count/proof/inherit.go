@@ -65,7 +65,10 @@ func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	line := max(1, t.AtMs<<mintedBits-1-int64(hashURL(a.URL)))
 	f = fact{
 		atMs: t.AtMs, line: line, counter: Pair{t.Uploaded, t.Downloaded}, total: Pair{t.TotalUp, t.TotalDown}.plus(r.origin()), left: t.Left,
-		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets, echoed: t.Renewed,
+		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: t.Stopped, resets: t.Resets,
+	}
+	if t.Renewed {
+		f.echoMs = 1 // at some time
 	}
 	if t.Offered {
 		f.total = f.total.lower(r.paid)

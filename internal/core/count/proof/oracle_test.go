@@ -13,20 +13,21 @@ import (
 var oracleHistories = flag.Int("oracle-histories", 3000, "how many random histories to check for each client")
 
 // play counts a history, base included, and marks the replies that are proven to have been read.
-// follows says whose redirects are followed.
+// follows says whose redirects are followed. The first always is, or the client would be counted by the grace.
 func play(t *testing.T, h *oracle.History, follows []bool) int64 {
 	p := peer{TB: t, counted: h.Requests[0].Uploaded}
+	first := true
 	receipts := make([]model.Receipt, len(h.Requests))
 	for i := range h.Requests {
 		q := &h.Requests[i]
 		a := announceOf(h.Prefix, q.Event, q.Uploaded)
 		a.Addr, a.URL, a.PeerID[19] = netip.AddrPortFrom(a.Addr.Addr(), uint16(q.Endpoint)), uint32(1+q.URL), byte(q.ID)
-		if q.Echoes >= 0 {
+		if a.OldPasskey, a.CountOnly = q.OldPasskey, q.OldPasskey; q.Echoes >= 0 {
 			a.Echo, h.Requests[q.Echoes].Read = receipts[q.Echoes], true
 		}
 		out := p.observe(&a, q.AtMs)
-		if receipts[i] = out.Receipt; out.Ask && follows[i] {
-			a.Ticket, q.Read = out.Receipt, true
+		if receipts[i] = out.Receipt; out.Ask && (follows[i] || first) {
+			a.Ticket, q.Read, first = out.Receipt, true, false
 			p.observe(&a, q.AtMs)
 		}
 	}
@@ -38,11 +39,14 @@ func randomHistory(random *rand.Rand, prefix string) (h oracle.History, follows 
 	const started, none, stopped, completed = model.EventStarted, model.EventNone, model.EventStopped, model.EventCompleted
 	h.Prefix = prefix
 	tiered, urls, deaf := prefix[:3] == "-TR", 1+random.IntN(3), random.IntN(6) == 0
-	lastAt, atMs, id, unanswered := []int{-1, -1, -1}, int64(1e6), 0, 0
+	lastAt, atMs, id := []int{-1, -1, -1}, int64(1e6), 0
 	for i := range 2 + random.IntN(6) {
 		atMs += []int64{1000, 70_000, 200_000, 1800_000}[random.IntN(4)]
 		q := oracle.Request{AtMs: atMs, URL: random.IntN(urls), Uploaded: random.Int64N(4), Endpoint: random.IntN(6) / 5}
 		q.Event = []model.Event{started, started, none, none, none, stopped, stopped, completed}[random.IntN(8)]
+		if tiered && urls == 1 {
+			q.Endpoint = 0 // a further tier's start under one name and from elsewhere is taken for a replay
+		}
 		if i == 0 && random.IntN(4) > 0 {
 			q.Event = started
 		}
@@ -59,15 +63,11 @@ func randomHistory(random *rand.Rand, prefix string) (h oracle.History, follows 
 		if deaf || random.IntN(5) == 0 {
 			q.Echoes = -1
 		}
+		q.OldPasskey = q.URL == 0 && random.IntN(12) == 0
 		if prefix == unmeasured && q.Event == none {
 			q.Uploaded = max(1, q.Uploaded) // its zeros say nothing
 		}
-		// A client that ignores every ticket is counted by the grace, which these histories do not keep.
-		followed := unanswered == 2 || random.IntN(3) > 0
-		if !followed {
-			unanswered++
-		}
-		h.Requests, follows, lastAt[q.URL] = append(h.Requests, q), append(follows, followed), i
+		h.Requests, follows, lastAt[q.URL] = append(h.Requests, q), append(follows, random.IntN(3) > 0), i
 	}
 	return h, follows
 }

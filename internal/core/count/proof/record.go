@@ -27,11 +27,14 @@ type Record struct {
 	currentMs int64
 	// echoedMs is the time of the newest reply that has been echoed.
 	echoedMs int64
+	// rekeyedMs is a time after which the member's passkey was replaced, or zero.
+	rekeyedMs int64
 	// runUp is the uploaded total at which the last run that added bytes began.
 	runUp int64
 
 	// Transmission was paused after pausedMs and before stoppedMs. Facts up to unheardMs may be missing.
 	pausedMs, stoppedMs, unheardMs int64
+	several                        bool // tiers have one name
 	named                          bool // its URLs have different names
 
 	hearing
@@ -60,6 +63,13 @@ func (r *Record) Paid() Pair {
 	return r.paid
 }
 
+// Precedes reports whether a, an identity's first announce, can be of a later launch of r's client. That must be
+// a real one, which echoes, and a must not have gone on from its counters.
+func (r *Record) Precedes(a *model.Announce) bool {
+	last := r.latest.counter()
+	return r.echoes && (last.none() || !Pair{a.Uploaded, a.Downloaded}.covers(last))
+}
+
 // Begun reports whether r has heard or inherited anything.
 func (r *Record) Begun() bool { return r.name != 0 }
 
@@ -85,7 +95,7 @@ type Arrival struct {
 	// HeldMs is how long a node has held the announce beyond what the grace allows for.
 	HeldMs int64
 	// Relaunched matters for an identity's first announce. It says that this tracker has heard the member on this
-	// torrent at the same address and port before, under another identity.
+	// torrent at the same address and port before, under another identity whose record Precedes it.
 	Relaunched bool
 	// Seen says that the counter which the record has inherited from had heard this request.
 	Seen bool
@@ -163,9 +173,12 @@ func (r *Record) begin(a *model.Announce, q *request, relaunched bool) {
 		r.paid = Pair{}
 		return
 	}
-	if q.habit == tiered && q.event != model.EventStarted && q.event != model.EventPaused {
+	if q.habit == tiered && q.event != model.EventStarted && q.event != model.EventPaused && !q.counter.none() {
 		// Another tier's counter may reach further back.
 		r.lifted, r.paid, r.unheardMs = true, q.counter.plus(lift), q.atMs
+	}
+	if q.habit == tiered && q.runs() {
+		r.unheardMs = q.atMs
 	}
 	r.runUp = r.paid.Up - q.counter.Up
 }
@@ -185,12 +198,17 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	before := r.paid
 	if q.echoed {
 		r.accept(&q.echo, q)
-		r.echoes = r.echoes || q.echo.echoed || q.habit != unmeasured
+		r.echoes = r.echoes || q.echo.echoMs != 0 || q.habit != unmeasured
 	}
-	if q.habit == tiered {
-		r.placeInTier(q)
+	if a.OldPasskey && q.echoed {
+		r.rekeyedMs = max(r.rekeyedMs, q.echo.atMs+1)
+	} else if !a.CountOnly && !q.echoed {
+		q.rekeyedMs = r.rekeyedMs
 	}
 	heard := r.hear(a, q, at)
+	if q.habit == tiered && !heard.foreign {
+		r.placeInTier(q, heard.novel)
+	}
 	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
 		fell := sure.fell
@@ -199,14 +217,15 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		sure.fell, prompt.fell = fell, true
 	}
 	r.noteFall(q, &sure)
-	reached := r.paid.higher(sure.total)
-	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, &prompt, heard)
+	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(r.sumOfRuns(q, heard))
+	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, heard)
 	out.Receipt = r.receiptOf(&prompt)
 	// A copy proves nothing new, but a further tier's start looks like one.
 	mayBeNew := q.echoed || r.echoes && !q.counter.none()
-	if heard.novel || out.Age != Stale && mayBeNew || q.habit == tiered && !q.echoed || reached != r.paid {
+	if heard.novel || out.Age != Stale && mayBeNew || q.habit == tiered && !q.echoed && !heard.foreign || reached != r.paid {
 		r.accept(&sure, q)
 	}
+	r.reach(reached, q)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
 	out.Inferred = r.noteRise(&sure, before)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)
@@ -223,7 +242,7 @@ func (r *Record) redeem(ticket *fact, q *request, out *Outcome) {
 	}
 	r.accept(ticket, q)
 	r.noteFall(q, ticket)
-	r.follows, r.unanswered = true, 0
+	r.follows, r.ignores, r.unanswered = true, false, 0
 	out.Inferred = r.noteRise(ticket, before)
 }
 
@@ -243,9 +262,11 @@ func (r *Record) repeats(q *request) bool {
 }
 
 // ageOf places q before its facts are accepted.
-func (r *Record) ageOf(q *request, sure, prompt *fact, heard hearsay) Age {
-	leads := sure.total.Up >= r.paid.Up && !(r.latest.Stopped && q.counter == r.latest.counter() && q.event == model.EventNone)
+func (r *Record) ageOf(q *request, sure *fact, heard hearsay) Age {
+	crossed := r.latest.Stopped && r.latest.ChangedAtMs >= q.settledMs && q.counter == r.latest.counter() && q.runs()
 	switch {
+	case r.hasSuccessor(q):
+		return Stale
 	case !r.paid.covers(sure.total) && sure.total.Up >= r.paid.Up:
 		return Newest
 	case q.echoed && q.echo.atMs > r.echoedMs && q.echo.atMs >= r.latest.ChangedAtMs, heard.paced:
@@ -254,7 +275,7 @@ func (r *Record) ageOf(q *request, sure, prompt *fact, heard hearsay) Age {
 		return Repeated
 	case heard.overtaken:
 		return Stale
-	case heard.novel && leads && prompt.total.Up >= r.paid.Up:
+	case heard.novel && !crossed && sure.total.Up >= r.paid.Up:
 		return Newest
 	case heard.novel || q.event == model.EventStarted || q.event == model.EventPaused || q.counter.none():
 		return Ambiguous

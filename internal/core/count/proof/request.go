@@ -27,10 +27,8 @@ func habitOf(id *model.PeerID) (h habit, waitsMs int64) {
 	switch string(id[:3]) {
 	case "-LT", "-qB", "-DE":
 		return plain, queuedPatienceMs
-	case "-lt":
+	case "-lt", "A2-":
 		return plain, patienceMs
-	case "A2-":
-		return plain, 0 // it gives up a request before it sends the next
 	case "-TR":
 		return tiered, patienceMs
 	}
@@ -58,12 +56,17 @@ type request struct {
 	habit habit
 	// settledMs is the time after which it was read, if its client waits for the reply.
 	settledMs int64
+	// rekeyedMs is a time after which its passkey was issued, or zero.
+	rekeyedMs int64
 	awaited   bool // assume that it does
 	// echo is the fact in its tracker id, if echoed is set.
-	echo fact
+	echo   fact
+	echoed bool
 	// stranger says that no fact is from its endpoint.
 	stranger bool
-	crowded  bool // its record's
+	// aria2 forgets its tracker id at a pause, and only then.
+	forgets, forgot        bool
+	united, crowded, keeps bool // its record's
 	// namesakes says that several lines have its URL's name.
 	namesakes bool
 	drawsIDs  bool // at each resume, as Transmission did before version 4
@@ -76,13 +79,21 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: a.Event == model.EventStopped,
 	}}
 	q.total = q.counter
+	q.forgets = string(a.PeerID[:3]) == "A2-"
+	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
+	if q.forgot && r.echoes {
+		q.settledMs = nowMs // it gives up a request before it sends the next
+	}
 	if q.echo, q.echoed = r.echoOf(a, nowMs); q.echoed {
-		q.line = q.echo.line
+		q.line, q.echoMs = q.echo.line, q.echo.atMs
 	} else {
 		r.minted = (r.minted + 1) % (1 << mintedBits)
 		q.line = nowMs<<mintedBits | int64(r.minted)
 	}
-	if q.crowded = r.crowded; h == tiered {
+	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
+	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
+	r.keeps = r.keeps || resumes && !r.echoes && !q.echoed && q.counter == r.latest.counter() && !q.counter.none()
+	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
 		q.noteChain(&a.PeerID)
 	}
 	for i := range r.known() {

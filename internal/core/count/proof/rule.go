@@ -5,6 +5,7 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // proveTwice returns what holds of q whoever sent it, and what holds if its client waits for the reply.
 func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 	q.awaited = heard.readAfterMs != 0
+	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs)
 	sure = r.prove(q, heard.readAfterMs)
 	q.awaited = true
 	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs))
@@ -24,12 +25,15 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		switch p := &r.facts[i]; {
 		case q.habit == tiered && r.beginsAfter(p, q, readAfterMs):
 			f.total = f.total.higher(p.total.plus(q.counter))
-		case p.atMs >= readAfterMs && !q.outlasts(p, readAfterMs): // it may be the later one
+		case p.atMs >= readAfterMs && !q.outlasts(p, readAfterMs) && !q.succeeds(p): // it may be the later one
+			f.fell = f.fell && q.counter.Up < p.counter.Up
 		case q.shares(p):
 			f.total = f.total.higher(q.follow(p, f.resets))
-			f.fell = q.counter.Up < p.counter.Up && !q.echoed && !p.stopped && !r.echoes
+			f.fell = q.counter.Up < p.counter.Up && !q.echoed && !p.stopped && !r.echoes && q.habit != tiered
+		case p.endpoint == 0 && q.counter.Down > 0: // it has no counter that would show a dip
+			f.total.Up = max(f.total.Up, p.total.Up)
 		default: // it may be of another counter, so all that is known is that its bytes came before
-			f.total = f.total.higher(p.total.over(Pair{Down: q.dip(p)}))
+			f.total, f.fell = f.total.higher(p.total.over(Pair{Down: q.dip(p)})), false
 		}
 	}
 	if q.habit == tiered {
@@ -62,14 +66,43 @@ func (q *request) shares(p *fact) bool {
 	case q.habit == tiered || p.endpoint == 0:
 		return false
 	case !q.echoed:
-		return !q.crowded && (p.endpoint == q.endpoint || q.stranger)
+		return !q.crowded && (p.endpoint == q.endpoint || q.united || q.stranger && (q.event == model.EventStarted || p.stopped || q.counter.Up >= p.counter.Up))
 	}
 	return p.endpoint == q.endpoint && (p.url != q.url || p.atMs <= q.line>>mintedBits)
 }
 
-// dip returns a fall of downloaded that wasted bytes can explain.
+// succeeds reports whether q has the tracker id that replaced p's.
+func (q *request) succeeds(p *fact) bool {
+	return p.echoMs > 1 && p.echoMs == q.echo.echoMs && p.url == q.url && p.url == q.echo.url && p.line == q.line
+}
+
+// inEitherOrder returns a total that the client has reached, whether it read q's fact f before or after each
+// other reading of that counter. It need not be the total of either.
+func (r *Record) inEitherOrder(q *request, f *fact) (total Pair) {
+	for i := range r.known() {
+		p := &r.facts[i]
+		if p.atMs < q.echo.atMs || !q.shares(p) || q.stranger && p.line != q.line {
+			continue
+		}
+		other := request{fact: *p, habit: q.habit, forgets: q.forgets, keeps: q.keeps}
+		if p.completed {
+			other.event = model.EventCompleted
+		}
+		if echo, _ := r.lastOf(func(o *fact) bool { return o.atMs == p.echoMs && o.url == p.url }); echo != nil {
+			other.echo = *echo
+		}
+		reached := other.follow(f, f.resets)
+		if !other.succeeds(f) {
+			reached = reached.lower(q.follow(p, f.resets))
+		}
+		total = total.higher(reached)
+	}
+	return total
+}
+
+// dip returns a fall of downloaded that wasted bytes can explain. They cannot if left has fallen by all of it.
 func (q *request) dip(p *fact) int64 {
-	if fall := p.counter.Down - q.counter.Down; fall > 0 && fall <= q.counter.Down {
+	if fall := p.counter.Down - q.counter.Down; fall > 0 && fall <= q.counter.Down && p.left-q.left < q.counter.Down {
 		return fall
 	}
 	return 0
@@ -77,7 +110,7 @@ func (q *request) dip(p *fact) int64 {
 
 // follow returns the least total at q, given that p is an earlier reading of the same counter.
 func (q *request) follow(p *fact, resets bool) Pair {
-	reset := q.counter.Up < p.counter.Up || p.stopped && q.resumes(p, resets)
+	reset := q.counter.Up < p.counter.Up || p.stopped && q.resumes(p, resets) || q.forgot && p.echoMs != 0
 	halved := q.counter.Down < p.counter.Down && q.dip(p) == 0
 	// Some clients' downloaded is what they have on the disk.
 	onDisk := q.habit == unmeasured && q.counter.Down > 0 && q.counter.Down-p.counter.Down == p.left-q.left
@@ -93,8 +126,13 @@ func (q *request) follow(p *fact, resets bool) Pair {
 
 // resumes reports whether q's counter has been reset since p, which is a stopped.
 func (q *request) resumes(p *fact, resets bool) bool {
+	if q.keeps {
+		return false
+	}
 	if q.habit != tiered {
-		return !q.stopped && (resets || q.habit == plain)
+		// Nothing moves in a pause, so a further stopped has the same counters. aria2 sends its tiers theirs in turn.
+		goesOn := !q.stopped || q.habit == plain && !q.forgets && q.counter.Up != p.counter.Up
+		return goesOn && (resets || q.habit == plain)
 	}
 	if q.echoed && q.echo.atMs == p.atMs && q.echo.stopped {
 		return q.counter != p.counter || !q.stopped // version 4 repeats a stopped over its other address family

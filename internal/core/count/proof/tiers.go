@@ -12,9 +12,12 @@ import (
 // A line of its facts is one tier's. Several lines may be the same tier's, unless that is proven.
 
 // placeInTier finds the line of a request that has no tracker id, and notes a pause that one with an id shows.
-func (r *Record) placeInTier(q *request) {
+func (r *Record) placeInTier(q *request, novel bool) {
 	other, _ := r.lastOf(func(p *fact) bool { return p.url != q.url && p.url != 0 })
 	r.named = r.named || other != nil
+	if q.stopped {
+		r.stoppedMs = q.atMs
+	}
 	if q.echoed {
 		// A completed can hold up the stopped and the started behind it for any time.
 		pauses := q.stopped && !q.echo.stopped && !q.echo.completed
@@ -27,9 +30,16 @@ func (r *Record) placeInTier(q *request) {
 	}
 	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
 	last, alone := r.lastOf(func(*fact) bool { return true })
-	deaf := r.deaf() || !r.echoes && alone && (r.bare || q.event != model.EventStarted)
+	deaf := r.deaf() || !r.echoes && (alone && q.event != model.EventStarted || r.bare)
+	if last != nil {
+		r.noteFurtherTier(q, last, deaf, novel)
+	}
+	oneTier := deaf && !r.crowded && (!r.several || q.runs() || q.event == model.EventStarted)
+	if opener, _ := r.lastOf(q.opens); opener != nil && (atURL == nil || oneTier && opener.line == atURL.line) && q.runs() {
+		q.opened = true
+	}
 	switch {
-	case atURL != nil && (r.named || deaf) && !r.crowded:
+	case atURL != nil && (r.named || oneTier):
 		q.line = atURL.line
 	case alone && q.runs() && r.unheardMs == 0:
 		q.line = last.line // the only tier's, perhaps at a backup URL
@@ -37,6 +47,19 @@ func (r *Record) placeInTier(q *request) {
 		// Behind a proxy that changes Host all tiers have one name.
 		q.namesakes = atURL != nil && q.event != model.EventStarted
 	}
+}
+
+// noteFurtherTier looks for a counter that is lower than the last, though no stopped was heard between them.
+// Tiers that have one name and no ids cannot be told apart then, until the next pause aligns them.
+func (r *Record) noteFurtherTier(q *request, last *fact, deaf, novel bool) {
+	lower := !last.stopped && !q.counter.covers(last.counter)
+	switch {
+	case q.event == model.EventStarted:
+		r.crowded = !last.stopped && (r.crowded || deaf && lower)
+	case lower && novel && (q.runs() && last.url != q.url || deaf && !r.named):
+		r.crowded, r.unheardMs = deaf, q.atMs
+	}
+	r.several = r.several || r.crowded
 }
 
 // lastOf returns the newest fact that fits, and whether all that do are of one line.
@@ -47,6 +70,15 @@ func (r *Record) lastOf(fits func(*fact) bool) (last *fact, alone bool) {
 		}
 	}
 	return last, alone
+}
+
+// opens reports whether p's tier has started under q's peer id.
+func (q *request) opens(p *fact) bool { return p.opened && p.id == q.id }
+
+// hasSuccessor reports whether the torrent has started under a newer peer id than q's.
+func (r *Record) hasSuccessor(q *request) bool {
+	next, _ := r.lastOf(func(p *fact) bool { return p.opened && p.id != q.id && p.atMs > q.echo.atMs })
+	return next != nil && q.echoed && q.echo.id == q.id && q.stopped
 }
 
 // runs reports whether q's tier has had an answer to its started or stopped since the last pause.
@@ -61,11 +93,11 @@ func (r *Record) leastOfTiers(q *request, readAfterMs int64) Pair {
 	if !q.runs() && !q.namesakes || r.unheardMs != 0 && r.unheardMs >= sinceMs {
 		return Pair{}
 	}
-	opener, _ := r.lastOf(func(p *fact) bool { return p.opened && p.id == q.id })
+	opener, _ := r.lastOf(q.opens)
 	least, found := Pair{math.MaxInt64, math.MaxInt64}, false
 	for i := range r.known() {
 		p := &r.facts[i]
-		silent := p.atMs < sinceMs || q.runs() && opener != nil && r.hasEnded(p, q, readAfterMs)
+		silent := p.atMs < sinceMs || q.runs() && opener != nil && p.atMs <= r.stoppedMs && r.hasEnded(p, q, readAfterMs)
 		if !silent && (q.runs() || p.url == q.url) {
 			least, found = least.lower(r.totalInLine(p.line, q, readAfterMs)), true
 		}
@@ -81,9 +113,9 @@ func (r *Record) totalInLine(line int64, q *request, readAfterMs int64) (total P
 	for i := range r.known() {
 		switch p := &r.facts[i]; {
 		case p.line != line:
-		case p.atMs < readAfterMs || q.outlasts(p, readAfterMs):
+		case p.atMs < readAfterMs || q.outlasts(p, readAfterMs) || q.succeeds(p):
 			total = total.higher(q.follow(p, false))
-		case q.drawsIDs && q.runs() && q.awaited && p.opened && p.id == q.id:
+		case q.drawsIDs && q.runs() && q.awaited && q.opens(p):
 			total = total.higher(p.zero().plus(q.counter)) // they are of one run, in either order
 		}
 	}
@@ -105,6 +137,8 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 	switch {
 	case q.opened && r.hasEnded(p, q, readAfterMs):
 		return true
+	case q.echoed && q.echo.stopped && q.echo.id == q.id && q.resumes(&q.echo, false):
+		return r.hasEnded(p, q, readAfterMs)
 	case q.echoed:
 		// A recheck sends its stopped under the next id.
 		return q.echo.opened && p.id != q.echo.id && r.hasEnded(p, q, q.echo.atMs-patienceMs)
@@ -121,6 +155,9 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 
 // outlasts reports whether q has lost the tracker id that its URL had from before it was read until p.
 func (q *request) outlasts(p *fact, readAfterMs int64) bool {
+	if q.forgot {
+		return p.echoMs != 0 && p.line>>mintedBits < readAfterMs
+	}
 	return !q.echoed && p.url == q.url && p.line == q.line && p.rootMs != 0 && p.rootMs < readAfterMs
 }
 

@@ -61,7 +61,29 @@ func (n *Numbers) Last() uint64 {
 }
 
 // Forgot reports whether a number may be one that has been given up.
-func (n *Numbers) Forgot(seq uint64) bool { return seq <= n.givenUp }
+func (n *Numbers) Forgot(seq uint64) bool {
+	_, missing := n.find(seq)
+	return !missing && seq <= n.givenUp
+}
+
+// find returns where a number belongs among the steps, and whether it is missing.
+func (n *Numbers) find(seq uint64) (at int, missing bool) {
+	steps := n.gaps.steps
+	at, _ = slices.BinarySearchFunc(steps, seq, func(have Step, seq uint64) int { return cmp.Compare(have.Last, seq) })
+	return at, seq > n.gaps.contiguous.Seq && (at == len(steps) || steps[at].First > seq)
+}
+
+// makeRoom gives up the oldest numbers that are missing in mid-run, since those hardly ever add a byte.
+func (n *Numbers) makeRoom() {
+	steps := n.gaps.steps
+	for i := 2; len(steps) > WaitingMax && i < len(steps)/2; i++ {
+		if goesOn(steps[i-2], steps[i-1]) && goesOn(steps[i-1], steps[i]) {
+			n.givenUp, steps[i].First = max(n.givenUp, steps[i].First-1), steps[i-1].First
+			n.gaps.steps = slices.Delete(steps, i-1, i)
+			return
+		}
+	}
+}
 
 // Rise is what one announce adds.
 type Rise struct {
@@ -72,9 +94,9 @@ type Rise struct {
 // Observe reads an announce. A number that has been seen adds nothing. waitMs is how long a missing one is waited for.
 func (n *Numbers) Observe(s Step, nowMs, waitMs int64) Rise {
 	g, runs := &n.gaps, n.tally().Runs
-	i, _ := slices.BinarySearchFunc(g.steps, s.First, func(have Step, seq uint64) int { return cmp.Compare(have.Last, seq) })
+	i, missing := n.find(s.First)
 	switch {
-	case s.First <= g.contiguous.Seq || i < len(g.steps) && g.steps[i].First <= s.First:
+	case !missing:
 		return Rise{}
 	case i >= 2 && continues(g.steps[i-2], g.steps[i-1]) && continues(g.steps[i-1], s):
 		s.First = g.steps[i-1].First
@@ -83,9 +105,10 @@ func (n *Numbers) Observe(s Step, nowMs, waitMs int64) Rise {
 		g.steps = slices.Insert(g.steps, i, s)
 	}
 	g.fold()
+	n.makeRoom()
 	for len(g.steps) > WaitingMax || len(g.steps) > 0 && g.steps[0].First == g.contiguous.Seq+1 {
 		if g.steps[0].First != g.contiguous.Seq+1 {
-			n.givenUp = g.steps[0].First - 1
+			n.givenUp = max(n.givenUp, g.steps[0].First-1)
 		}
 		g.contiguous.read(g.steps[0])
 		g.steps = slices.Delete(g.steps, 0, 1)

@@ -44,27 +44,27 @@ func TestARunBetweenTwoChangesOfPasskeyIsCounted(t *testing.T) {
 	}
 }
 
-func TestKnownBugASecondChangeOfPasskeyCanLoseARun(t *testing.T) {
-	expectMiscount(t, 45, twoNewPasskeys(transmission, true))
+func TestASecondChangeOfPasskeyCanLoseARun(t *testing.T) {
+	requireCount(t, 45, twoNewPasskeys(transmission, true))
 }
 
 // libtorrent sends no stopped for the second run, since none of its starts was acknowledged.
-func TestKnownBugARunWhoseStartsAreAllRefusedCanBeLost(t *testing.T) {
+func TestARunWhoseStartsAreAllRefusedCanBeLost(t *testing.T) {
 	const steps = "0 a started 0, 10 a stopped 10, 20 a started 0, 30 a started 30, 40 a started 0, 50 a - 0, 60 a - 45, 70 a stopped 50"
 	requireCount(t, 90<<20, stepsOf(t, libtorrent, steps))
-	expectMiscount(t, 90<<20, refusing(2, 3, stepsOf(t, libtorrent, steps)))
+	requireCount(t, 90<<20, refusing(2, 3, stepsOf(t, libtorrent, steps)))
 }
 
 // The second peer id's start overtakes the first one's stopped, and the third one's start is lost.
-func TestKnownBugARefusedStoppedAfterAddingATorrentAgainCountsTooMuch(t *testing.T) {
+func TestARefusedStoppedAfterAddingATorrentAgainCountsTooMuch(t *testing.T) {
 	requests := echoed(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, stop, 0, 0, 0}, said{2, 1, start, 0, 0, 0},
 		said{3, 2, start, 0, 0, 0}, said{4, 1, stop, 20, 0, 0}, said{5, 2, periodic, 10, 0, 0}, said{6, 2, stop, 40, 0, 0},
 		said{7, 3, stop, 0, 0, 0}, said{8, 3, start, 0, 0, 0}, said{9, 3, stop, 10, 0, 0}, said{10, 3, stop, 20, 0, 0}, said{11, 3, stop, 40, 0, 0})
-	expectMiscount(t, 100, refusing(8, 11, withLinePerID(requests)))
+	requireCount(t, 100, refusing(8, 11, withLinePerID(requests)))
 }
 
 // Two tiers report runs of 2, 17, 39, 0 and 85 bytes, each under its own peer id.
-func TestKnownBugAddingATorrentAgainWhileRefusedCanLoseTheNextRun(t *testing.T) {
+func addedAgainWhileRefused() []request {
 	var requests []request
 	for i, s := range []struct {
 		url, id byte
@@ -82,5 +82,5 @@ func TestKnownBugAddingATorrentAgainWhileRefusedCanLoseTheNextRun(t *testing.T) 
 		q.URL, q.line, q.serial, q.sentAtMs = uint32(s.url), int(s.url), i, q.atMs-1
 		requests = append(requests, q)
 	}
-	expectMiscount(t, 143, refusing(20, 25, withLinePerID(requests)))
+	return refusing(20, 25, withLinePerID(requests))
 }
