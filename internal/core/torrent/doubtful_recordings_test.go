@@ -19,7 +19,7 @@ var (
 	)
 	losesWithoutATwin = anyOf(
 		`(aria2|libtorrent|rtorrent)-leecher-(pauses|recheck)/stripped-within-a-grace`,
-		`(transmission-.*|libtorrent-seeder-repair|rtorrent-leecher-completed-shed)/stripped-within-a-grace`,
+		`(transmission-.*|libtorrent-seeder-repair|rtorrent-seeder-pauses|rtorrent-leecher-completed-shed)/stripped-within-a-grace`,
 	)
 )
 

@@ -289,6 +289,9 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	if stock := h.echo == latest && h.prefix != "" && !h.reportsDisk; !stock && !h.numbers {
 		least = least.plus(crossedBytes(p.arrived))
 	}
+	if h.echo == firstOnly && h.prefix == libtorrent {
+		least = p.want // the real one takes each id, and is not redirected
+	}
 	switch {
 	case p.got.exceeds(p.want) || n.orderly() && p.got.snatches > int64(1+h.copies):
 		t.Errorf(wrong, "HIGH", seed, h.name, len(p.arrived), p.periodMs, p.got, p.want)

@@ -167,6 +167,7 @@ func (sw *swarm) importedAs(p *peer, a *model.Announce) bool {
 // a's client may be one whose bytes have been counted under another name.
 func (s *Shard) lastHeardAt(sw *swarm, a *model.Announce) (atMs int64) {
 	var k account
+	var precedes bool
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
 		p := &sw.peers[i]
 		if !sw.listensAt(p, a.Addr) {
@@ -175,7 +176,12 @@ func (s *Shard) lastHeardAt(sw *swarm, a *model.Announce) (atMs int64) {
 		if s.load(p, &k); !k.counter.Begun() || p.heardAtMs < max(a.Authorization.TookOverAtMs, a.Authorization.TurnAtMs) {
 			return 0
 		}
-		atMs = max(atMs, p.heardAtMs)
+		if p.heardAtMs >= atMs {
+			atMs, precedes = p.heardAtMs, k.counter.Precedes(a)
+		}
+	}
+	if !precedes {
+		return 0
 	}
 	return atMs
 }

@@ -221,8 +221,10 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, heard)
 	out.Receipt = r.receiptOf(&prompt)
 	// A copy proves nothing new, but a further tier's start looks like one.
-	mayBeNew := q.echoed || r.echoes && !q.counter.none()
-	if heard.novel || out.Age != Stale && mayBeNew || q.habit == tiered && !q.echoed && !heard.foreign || reached != r.paid {
+	current := heard.novel || heard.readAfterMs != 0 || reached != r.paid
+	mayBeNew := out.Age != Stale && (q.echoed || r.echoes && !q.counter.none())
+	mayBeTier := q.habit == tiered && !heard.foreign && q.line>>mintedBits == q.atMs
+	if current || mayBeNew || mayBeTier {
 		r.accept(&sure, q)
 	}
 	r.reach(reached, q)
