@@ -50,6 +50,9 @@ We ran the attack again for nine minutes, with three nodes, six witness machines
 | as it comes, address confirmed | 0 | 0 won, 3 lost | none | good |
 | with uTP turned off, address confirmed | 81 | none | 63 won, 8 lost | referred as `not_dialled` |
 
+The demo took 1m54s, and the release's 2m13s beside it. Both convicted five of the ring after about 37 s, and referred the sixth. On loaded cores one run took 2m54s, waiting for that referral.
+Confirming three addresses for each of 400,000 members took 19 s on three local nodes, and about 120 MB of resident memory on each.
+
 ## What it cost in credit
 
 In the simulator 15% of clients have no uTP, so those cheats are now referred and still paid what seems backed. We had expected no change in pay, since their claims are held either way. That was wrong.

@@ -2,6 +2,7 @@ package console_test
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 func TestTheLargestClaimsIncludeThoseAfterAConviction(t *testing.T) {
@@ -80,4 +82,28 @@ func TestWhatIsDeletedOrErasedIsNeitherAwaitedNorCounted(t *testing.T) {
 	if holds := apitest.Call(t, site, api.Holds, api.HoldListing{MemberRef: api.MemberRef{ID: 1}}).Holds; len(holds) != 1 || !holds[0].Deleted {
 		t.Errorf("its holds are %+v", holds)
 	}
+}
+
+// A witness takes three times what the only member downloads.
+func TestCoverageIsAShareOfAllDownloads(t *testing.T) {
+	b, site := startSignedIn(t, 1)
+	nowMs, hash := site.Engine.NowMs(), model.InfoHash{1}
+	const announce = `{"type":"announce","at":%[1]d,"member":1,"info_hash":"%[2]s","peer_id":"%[2]s","ip":"192.0.2.1","port":1,"uploaded":0,"left":0,`
+	text := fmt.Sprintf(`{"type":"torrent","info_hash":"%[2]s","size":4000000,"piece_length":1000000}
+`+announce+`"downloaded":0,"event":"started"}
+{"type":"witness_join","at":%[1]d,"witness":"w","info_hash":"%[2]s","peer_id":"%[4]s","ip":"192.0.2.2","port":1}
+{"type":"witness_report","at":%[3]d,"witness":"w","info_hash":"%[2]s","seq":1,"from":%[1]d,"to":%[3]d,"final":true,"peers":[{"peer_id":"%[2]s","ip":"192.0.2.1","received":3000000}]}
+`, nowMs, hash, nowMs+1000, model.InfoHash{2}) + fmt.Sprintf(announce+`"downloaded":1000000}`, nowMs+1000, hash)
+	for line, err := range trace.Lines(strings.NewReader(text)) {
+		if err == nil {
+			err = site.Engine.Feed(line)
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	if spend := apitest.Call(t, site, api.GetSpend, api.SpendRequest{}); math.Round(spend.SharePercent) != 75 {
+		t.Errorf("%+v", spend.Budget)
+	}
+	b.want(b.open("/console/witnesses", nil), 200, "<dd>75.0% ")
 }

@@ -106,6 +106,30 @@ func TestEachClientIsConvictedOrReferredBehindATriplingProxy(t *testing.T) {
 	s.logConvictions(began)
 }
 
+// It claims nothing but what witnesses take, so the verdict that convicts needs another audit.
+func TestTheSitesWordAfterTheBarConvictsAnIdleTripler(t *testing.T) {
+	s := newSite(t, 10*time.Second, 6)
+	s.seedIdly(libtorrent, 3, true)
+	m := s.members[0]
+	address := api.AddressRef{MemberRef: api.MemberRef{ID: m.id}, IP: m.addr.Addr().String()}
+	_, err := api.WithdrawAddress.Call(t.Context(), s.api, &address)
+	must(t, err)
+	await := func(what string, reached func(api.Totals) bool) {
+		s.await(func() []string {
+			if totals := s.totals(m.id); !reached(totals) {
+				return []string{fmt.Sprintf("%s: %+v", what, totals)}
+			}
+			return nil
+		})
+	}
+	await("the bar", func(totals api.Totals) bool { return totals.Referral == ruling.ReferralNewPasskey })
+	began := time.Now()
+	_, err = api.ConfirmAddress.Call(t.Context(), s.api, &address)
+	must(t, err)
+	await("the conviction", func(totals api.Totals) bool { return totals.Standing == judge.Convicted })
+	s.logConvictions(began)
+}
+
 func (s *site) logConvictions(began time.Time) {
 	trials := s.trials(model.AuditTrial)
 	for _, m := range s.members {
