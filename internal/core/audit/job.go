@@ -47,13 +47,20 @@ func wholePieces(t *directory.Torrent, bytes int64) int64 {
 	return min(t.Size, model.Scale(t.PieceLength, max(0, bytes-1)/t.PieceLength+1, 1))
 }
 
-// auditJob has the witness there for the member's next announce, so that one which cannot
-// be dialled learns of it, and gone before the announce after that.
+// callMsMin is measured: Transmission sends no piece within 5 s of learning a port, does within 22, and calls each machine only once.
+const callMsMin = 25_000
+
+// auditJob has the witness there for the member's next announce, so that one which cannot be dialled
+// learns of it. It is gone before the announce after that, unless such a member needs longer to call.
 func (r *round) auditJob(kind model.AuditKind, why purpose, c *torrent.Candidate, bytes int64) job {
+	afterMs := r.policy.IntervalMs / 2
+	if c.Trials.Unreached() {
+		afterMs = max(afterMs, callMsMin)
+	}
 	return job{
 		kind: kind, purpose: why, infoHash: c.InfoHash, member: c.Member, endpoints: c.Addrs, shown: c.Trials.Shown,
 		takeBytes: wholePieces(r.torrents[c.InfoHash], bytes),
-		untilMs:   max(r.nowMs, c.HeardAtMs+r.policy.LongestIntervalMs()) + r.policy.IntervalMs/2,
+		untilMs:   max(r.nowMs, c.HeardAtMs+r.policy.LongestIntervalMs()) + afterMs,
 	}
 }
 

@@ -53,3 +53,13 @@ func TestAMemberWithAStormsSurplusIsAskedThoughItHasSentAPieceElsewhere(t *testi
 		}
 	}
 }
+
+func TestAMemberThatMustCallHasTimeToAtAShortInterval(t *testing.T) {
+	r := &round{policy: new(model.DefaultPolicy(10_000, 10_000)), torrents: map[model.InfoHash]*directory.Torrent{{}: {Size: 1 << 30, PieceLength: 1 << 20}}}
+	for wantMs, trials := range map[int64]window.TrialHistory{5000: {}, callMsMin: {Shown: make([]netip.Addr, 1)}} {
+		j := r.servingJob(forPossession, &torrent.Candidate{Member: 1, Seeds: true, Trials: trials})
+		if afterMs := j.untilMs - r.policy.LongestIntervalMs(); afterMs != wantMs {
+			t.Errorf("with %+v the audit lasts %d ms past the next announce", trials, afterMs)
+		}
+	}
+}
