@@ -9,10 +9,8 @@ The others have their attempt or proof in `bugs/`, or in [the last attempts at c
 
 Each is from reading, or was seen once.
 
-- At an interval of 10 s, five of six Transmission clients that could not be dialled sent an audit no piece, and so did a slow leecher with pieces of 16 MiB. Their seeders' free bytes stayed held.
-- Beside a large lie after an outage, an honest seeder was paid 30 of 40 GiB, where 79328b7 paid 38.
+- A slow leecher with pieces of 16 MiB sent an audit no piece at an interval of 10 s.
 - Two small fakers at shared endpoints kept 5 and 9% with invitations, and nothing before.
-- An invitation opens only the address family of a member's latest peer.
 - A node stores one id for each address, so an old snapshot of the roster might overwrite an address that another node has taken over.
 - On starved cores, nodes that shared one clock logged that they were up to 60 s ahead. The machine's own clock had stepped at about that time.
 - The memory for a backup's second copy of the directory was not measured at 400,000 members.
@@ -24,5 +22,3 @@ Each is from reading, or was seen once.
 - A crashed Transmission's row that is still active at a move may be taken for the base of a later launch that has moved back to its endpoint. That was mended only for inactive rows.
 - In scripted histories, rTorrent counted 70 of 50 after a failed start, a restore and a URL edit, and Transmission 3 counted 157 of 135 with refused rechecks. Four with a restore and lost requests became low with the last counting fixes.
 - Two cheats whose ports kept opening and shutting were not convicted after 26 and 32 trials with an excess, under the first form of the fix for a shut port.
-- At an interval of 15 s, six of fifteen Transmission clients that could not be dialled sent no piece, two of them although the last machine was kept for them.
-- A member that joins 13 windows after a download is paid for it at level 3, but not at level 1.

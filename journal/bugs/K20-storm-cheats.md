@@ -34,3 +34,5 @@ Giving the slack only to those who left before a tour came, as [other swarms do]
 **Asking for a piece of this very torrent was tried, and dropped.** An earlier piece then released no surplus, and the ten accounts of the known test were paid their ten copies and no more.
 But a later piece elsewhere released none either, so an honest crowd that no tour had reached kept half of its bytes held for good. In `surge-dataless`, with 1,500 members and seeds 212000 and 212001, honest credit fell from 99.99 to 99.86%.
 And the cheat need lose nothing. It is charged for a copy anyway, so it can download one and pass the tour. It then sends what an honest member with twice the upload sends.
+
+**At level 4** the test that was expected to fail here is an ordinary one: see [rivals](../rivals.md).

@@ -59,3 +59,5 @@ The double backing stays. In its test level 1 has paid all 512 MiB for good, whi
 
 **Tests.** `TestTheSwitchFromLevel1ReadsTheReportedDownloadsFromHistory` in `internal/core/pipeline`, and `earlier_test.go` in `internal/core/score/v2`. The digest of level 3 in `TestGolden` changed with the new input, and is the old one without it.
 `TestKnownBugADownloadBacksClaimsOnBothSidesOfTheSwitchFromLevel1` and `TestKnownBugALateSeederLosesItsBackingAtASwitchWithoutHistory` are expected to fail.
+
+**At level 4** the test that was expected to fail here is an ordinary one: see [rivals](../rivals.md).

@@ -1,4 +1,4 @@
-# An inflater passes for a swarm's only first seeder (open)
+# An inflater passes for a swarm's only first seeder
 
 **Found by** the developer who mended the inflater that announces first. Release 79328b7 has it too.
 
@@ -13,3 +13,5 @@ The four honest seeders beside the inflater were still paid nothing there.
 Recording just who had been there would keep the late faker out. It would not mend the second case, in which the other seeder really was there and sent three copies.
 
 **Tests.** `TestKnownBugAnInflaterCanPassForTheOnlyFirstSeeder` in `internal/core/score/v2` is expected to fail. `TestLateSeedersDoNotUnseatTheFirstSeeder` fails with the rule that was undone.
+
+**At level 4** the test that was expected to fail here is an ordinary one: see [rivals](../rivals.md).

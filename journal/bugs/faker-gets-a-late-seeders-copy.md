@@ -25,3 +25,5 @@ The limit alone is what stops a newcomer, which has no record yet. I guessed wro
 **Test.** `TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate` and `TestAKnownFakerGetsWhatOthersLeaveOnlyAfterAGoodPiece` in `internal/core/score/v2`.
 
 **Both fixes together**, with [that of the timing error](exact-books-held-for-timing.md), on 400 members and seeds 33000 and 33001: honest uploaders paid in time went from 99.6 to 100% in `ordinary`, from 83.6 to 88.6% in `hard`, and from 96.7 to 97.7% in `vanishing`. `hard` varies by several points between runs.
+
+**At level 4** the test that was expected to fail here is an ordinary one: see [rivals](../rivals.md).

@@ -1,0 +1,85 @@
+# Pay only after every rival has been heard
+
+**Problem.** The scorer knew a member only by its claims, so an idle or late seeder did not exist for it. Five known bugs and one lead followed from that, or from a piece that proved too much.
+
+| bug | what level 3 did | level 4 |
+| --- | --- | --- |
+| An inflater passes for the only first seeder | paid it 12 copies for 1 | 1.1 to 1.6, and the four seeders everything |
+| A faker's claim fits a late seeder's copy | paid the faker, and made the seeder suspect | holds both, and pays the one that sends a piece |
+| One earlier piece in a storm | 20 copies for 10 charged | 10 |
+| A download backs claims on both sides of the switch from level 1 | 512 MiB backed 1,034 | 512 |
+| That switch without history | the seeder lost its backing | the window waits |
+| A member joins 13 windows after a download | paid it | pays it nothing |
+
+## What is sealed
+
+Listing every seeder would have cost bytes in every window of a busy swarm. A window is sealed after everyone should have announced, so it lists only those who have not: at most eight, the longest silent first.
+One unheard rival is enough to wait, so that bound loses nothing. The list is read from the peers' records at the seal, and a swarm without windows pays nothing.
+
+Who came before the first leecher is read from the order of the records. The start of the run was the first idea, but a restart moves it, as an idle announce moves a claim's start.
+Claims that come with an event also record when their run began, since only that run's downloads can be theirs.
+
+## The wait
+
+All figures are honest bytes credited / fake bytes paid, without audits, on 400 members, two days and seeds 410001 to 410004.
+
+| version | `ring-rotating` | `ring` | |
+| --- | --- | --- | --- |
+| Level 3 | 99.49/10.44 | 99.46/2.96 | |
+| The first seeder's rule alone | the same | the same | |
+| Late claims' speed alone | the same | 99.47/2.96 | |
+| A waiting claim draws nothing | 98.95/11.29 | 99.32/3.06 | Seven honest members with exact books lost up to 58%, since exchanges and lots follow what was drawn. Patching those let a ring mint. |
+| Its share goes into escrow | 98.95/11.26 | 99.31/3.15 | Exact books are paid again, and nothing is minted. |
+| Escrow, and periods are never joined | 99.49/10.24 | 99.48/2.92 | The late seeder gets nothing. |
+| **Escrow, joined if the late claims exceed the period's slack** | 99.48/10.17 | 99.49/2.88 | |
+| Escrow, joined only if the waiting period has no large gap | 99.68/9.29 | 99.47/2.92 | A second, gross faker would switch the rule off. |
+
+We guessed that the delay itself cost the honest, and built escrow for that. The cost was one join: 168 MiB of late claims merged two periods of a ring's swarm, and one run lost three points. Escrow stayed because it is simpler.
+
+Three things were found on the way.
+
+- **A waiting faker vouched for itself.** Its period balanced, that gave it a good record, and the record ended the wait. A waiting claim now sends only evidence against its member.
+- **Being late won ties.** At level 3 a claim that came 55 to 67 minutes after its last announce took 684 to 1,024 MiB of a tied copy, even from a seeder that had sent a piece, because it looked slower. The time in which nobody downloaded no longer counts.
+- **Without witnesses the wait was too common.** When scripted clients all stop at once, each is the others' rival, and the bridge's test under faults ended with 70% of a member's claims still held. No audit can shorten the wait there, so only a rival that was silent since the downloads began counts.
+
+The known test wanted the late seeder paid with no audit. Its twin has the same announces with the roles swapped, so the ordinary test plays both, with and without a piece.
+
+**What is left.** A seeder that stays silent until it leaves the lists still loses its copy to a claim that fits. A member that has sent a piece does not wait. Two tied members that both have the data stay held, as they do when both are on time.
+
+## Storms
+
+A surplus waits for a piece of the storm's own torrent. That was tried before and dropped, since nothing asked a member that was proved elsewhere once the storm was over. The shard now remembers its storms, and the planner asks.
+A piece of any torrent still does if members with no piece and no download explain the whole gap. `surge-dataless` went from 100.00 to 99.99% of honest bytes.
+
+A piece proves only the share that its member had announced at that moment, so an account can pass an early tour with one piece. Counting only later pieces would hold the fastest members, who leave first. That is not fixed.
+
+## The switch from level 1
+
+The conversion keeps what the recorded windows reported, less all that was used, and what version 1's open period had not yet paid counts as unused. On 200 swarms of each of four kinds, the late claim got more than that on one seed.
+There version 1 had paid 1,024 MiB and recorded 504, by an estimate that it later lowered. [The earlier trial](bugs/K40-switch-from-level-1.md) has the cost: where level 1 paid a bare fall in `left`, a later honest claim is short by as much.
+
+A window whose history cannot be read waits for up to a horizon, and a second query lists the due windows without it. Waiting for ever was weighed, but history with no sound copy never returns. A cluster goes from level 1 straight to the newest, so level 2 is skipped.
+
+## The leads
+
+**Suspects after an overload.** A leecher took 1 MiB in one interval, its announces were refused, and it took 15 MiB in the next. A silent leecher excuses twice its last rate, so a seeder with no other claim turned suspect until the report came.
+Now all that an overdue leecher lacks explains held bytes, for as long as it is overdue. It pays nothing.
+
+| `lanternhold bench` over HTTPS | the release | level 4 |
+| --- | --- | --- |
+| 60,000 peers in 40,000 torrents, with 8 to 41% refused for 135 s | up to 7 suspects | 0 |
+| The same traffic in a backtest, 40,000 peers, 30 to 45% refused, four runs | 5 | 0 |
+
+Two earlier real runs showed none. They had fewer members with a single small claim, which is what it takes.
+
+**30 of 40 GiB after an outage.** With four of 40 leechers lost in the outage and a liar with a good record beside it, the seeder got 28.3 GiB against level 2's 38.3. The 10 GiB are the allowance, which [pays nothing across an outage](bugs/a-record-pays-for-lies-in-outages.md) unless known causes cover the gap.
+The bytes stay held and nobody is suspected, so no promise is broken. A cheat that lies in outages is the seeder's twin, and this is unchanged.
+
+**Transmission that cannot be dialled.** Six real clients behind proxies were given four machines. At an interval of 45 s all six sent a piece in their first invitation. At 10 s none did in 45 trials and audits: an audit ended 5 s after the announce that named it, and Transmission calls each machine once.
+An audit of such a member now lasts at least 25 s past that announce. XTRESULT The slow leecher with pieces of 16 MiB was not run again.
+
+## Measuring with audits
+
+One random stream drives the whole simulator, so any change to an audit draws the community anew. `outage-cheats` paid 0.6 to 36% on eight seeds, and the same seed differed by up to 18 points between two builds.
+For the comparison below, both builds were patched so that each scheduled event has a stream of its own, which keeps releases and arrivals the same. That patch is not in the project, since it would redraw every seeded test.
+
