@@ -76,7 +76,7 @@ Two earlier real runs showed none. They had fewer members with a single small cl
 The bytes stay held and nobody is suspected, so no promise is broken. A cheat that lies in outages is the seeder's twin, and this is unchanged.
 
 **Transmission that cannot be dialled.** Six real clients behind proxies were given four machines. At an interval of 45 s all six sent a piece in their first invitation. At 10 s none did in 45 trials and audits: an audit ended 5 s after the announce that named it, and Transmission calls each machine once.
-An audit of such a member now lasts at least 25 s past that announce. XTRESULT The slow leecher with pieces of 16 MiB was not run again.
+An audit of such a member now lasts at least 25 s past that announce. Five of six then sent one. The sixth had been shown the last machine in a plain audit before any trial, which is still not noted. The slow leecher with pieces of 16 MiB was not run again.
 
 ## Measuring with audits
 

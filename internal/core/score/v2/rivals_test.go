@@ -151,7 +151,6 @@ func TestAMemberThatJoinsAfterADownloadIsNotPaidForIt(t *testing.T) {
 	}
 }
 
-
 // Four of 40 leechers are never heard after an outage, and another member claims ten times what moved.
 // The allowance pays nothing in that period, but the seeder has all that was reported, and stays good.
 func TestALargeLieAfterAnOutageCostsASeederOnlyItsAllowance(t *testing.T) {
