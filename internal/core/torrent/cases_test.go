@@ -55,7 +55,8 @@ func (c *announceCase) run(t *testing.T, rough, follows bool) (uploaded, downloa
 			continue
 		}
 		a.Member, a.Terms = 1, terms
-		if reply := r.mustAnnounce(&a); follows && !(seen[request.Query] && strings.Contains(c.Name, "replayed")) && !reply.Ticket.Empty() {
+		copied := seen[request.Query] && strings.Contains(c.Name, "replayed")
+		if reply := r.mustAnnounce(&a); follows && !copied && !reply.Ticket.Empty() {
 			again := a
 			again.Ticket = reply.Ticket
 			r.mustAnnounce(&again)

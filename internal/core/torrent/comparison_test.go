@@ -123,7 +123,13 @@ func TestBothCountersOnGeneratedHistories(t *testing.T) {
 		for _, n := range networks {
 			t.Run(name+"/"+n.name, func(t *testing.T) {
 				t.Parallel()
-				compare(t, group, n, nil)
+				all, patient := compare(t, group, n, nil)
+				// These are the targets. A small sample can miss them by chance.
+				if enough := *compared >= 2000; enough && name == "stock" && all.percent(all.lost[1][0], 0) > 2 {
+					t.Errorf("stock clients lose over 2%%: %v", &all)
+				} else if enough && name == "deaf" && n.orderly() && patient.percent(patient.lost[1][0], 0) > 1 {
+					t.Errorf("deaf clients that keep the interval lose over 1%%: %v", &patient)
+				}
 			})
 		}
 	}
@@ -178,8 +184,9 @@ func TestBothCountersOnTwoMachinesAtOneEndpoint(t *testing.T) {
 					g.arrived[i].Addr = addrOf(1)
 				}
 			})
-			if all.excess[1] > all.excess[0] {
-				t.Errorf("more is counted twice than at level 3: %v", &all)
+			const releasedPercent = 13 // in 20,000 histories
+			if all.percent(all.excess[1], 0) > releasedPercent {
+				t.Errorf("more is counted twice than in the release: %v", &all)
 			}
 		})
 	}

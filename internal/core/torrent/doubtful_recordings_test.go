@@ -27,7 +27,7 @@ func TestAResumeWhoseRequestsFailLosesBytes(t *testing.T) {
 	for _, name := range []string{"libtorrent-seeder-outage", "libtorrent-leecher-outage", "rtorrent-seeder-outage", "rtorrent-seeder-added-passkey"} {
 		r := readRecording(t, name)
 		got := replays[2].play(t, replays[2].paced(&r))
-		got.rig.requireExactOrTwin(got.totals, r.told, true)
+		got.rig.requireExactOrTwin(got.totals, r.told)
 	}
 }
 
@@ -37,14 +37,14 @@ func TestStockClientsWithoutTheirTrackerIDsLoseRuns(t *testing.T) {
 		for _, p := range replays[3:5] {
 			got := p.play(t, p.paced(&r))
 			t.Log(r.name, p.name)
-			got.rig.requireExactOrTwin(got.totals, r.told, true)
+			got.rig.requireExactOrTwin(got.totals, r.told)
 		}
 	}
 }
 
 func TestACopiedStartHidesATierThatMissedItsStopped(t *testing.T) {
 	r := readRecording(t, "transmission-seeder-two-tiers-one-down")
-	if got, _ := replays[4].disturbed(t, &r, 2); got.uploaded != r.told.uploaded {
+	if got := replays[4].disturbed(t, &r, 2); got.uploaded != r.told.uploaded {
 		t.Error(r.describe("wrong", &got))
 	}
 }

@@ -84,3 +84,19 @@ func addedAgainWhileRefused() []request {
 	}
 	return refusing(20, 25, withLinePerID(requests))
 }
+
+// Told that its torrent is unregistered, Transmission 4 neither retries its stopped nor resets its counters.
+func TestARefusedStoppedResetsNoTier(t *testing.T) {
+	const steps = "0 a started 0, 1800 a - 100, 2000 a stopped 101, 2200 a started 102, 2400 a stopped 103, 2600 a started 103"
+	requireCount(t, 103<<20, refusing(2, 5, stepsOf(t, transmission4, steps)))
+}
+
+// Integration tests send these, with no tracker id and no time between them.
+func TestQuickRunsOfAScriptAreCounted(t *testing.T) {
+	requireCount(t, 95, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 30, 0, 0}, said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 12, 0, 0},
+		said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 50, 0, 0}, said{0, 1, start, 0, 0, 0}, said{0, 1, stop, 3, 0, 0}))
+	for _, prefix := range []string{libtorrent, transmission4} {
+		requireCount(t, 42, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 30, 0, 0}, said{1800, 1, start, 30, 0, 0},
+			said{2700, 1, periodic, 37, 0, 0}, said{3600, 1, stop, 42, 0, 0}))
+	}
+}

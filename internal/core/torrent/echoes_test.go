@@ -302,7 +302,7 @@ func TestAnOvertakenStoppedIsNoWholeRun(t *testing.T) {
 		}
 	}
 	r := readRecording(t, "libtorrent-seeder-two-addresses")
-	if got, _ := replays[2].disturbed(t, &r, 1025); r.excess(&got) != "" {
+	if got := replays[2].disturbed(t, &r, 1025); r.excess(&got) != "" {
 		t.Error(r.describe(r.excess(&got), &got))
 	}
 }

@@ -113,7 +113,7 @@ func TestAURLThatReturnsAfterALostReplyBecomesTheHead(t *testing.T) {
 
 func TestADeafClientsAddedURLCountsOnceInItsFirstRun(t *testing.T) {
 	r := readRecording(t, "transmission-seeder-added-url")
-	if got, _ := replays[4].disturbed(t, &r, 1031); r.excess(&got) != "" {
+	if got := replays[4].disturbed(t, &r, 1031); r.excess(&got) != "" {
 		t.Error(r.describe(r.excess(&got), &got))
 	}
 }

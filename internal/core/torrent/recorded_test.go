@@ -215,7 +215,7 @@ func TestRecordedClientsAreCountedExactly(t *testing.T) {
 		case wrong == "" || r.excess(&got) == "" && losesWithoutATwin.MatchString(name):
 		case wrong == tooFewBytes && losesLikeItsTwin.MatchString(name):
 			t.Log(name)
-			got.rig.requireExactOrTwin(got.totals, r.told, true)
+			got.rig.requireExactOrTwin(got.totals, r.told)
 		default:
 			t.Errorf("%s: %s\n%s", name, r.describe(wrong, &got), got.trace)
 		}
@@ -244,16 +244,16 @@ func TestRecordedClientsAreCountedAcrossTheSwitchOfLevel(t *testing.T) {
 }
 
 // disturbed plays a recording with a seed's copies. An odd seed adds delays.
-func (p replay) disturbed(t *testing.T, r *recording, seed uint64) (got replayed, delays bool) {
-	delays = seed%2 == 1
-	return p.play(t, p.disturb(rand.New(rand.NewPCG(seed, model.HashKey([]byte(r.name)))), p.paced(r), delays)), delays
+func (p replay) disturbed(t *testing.T, r *recording, seed uint64) replayed {
+	delays := seed%2 == 1
+	return p.play(t, p.disturb(rand.New(rand.NewPCG(seed, model.HashKey([]byte(r.name)))), p.paced(r), delays))
 }
 
 func TestCopiesAndDelaysOfRecordedRequestsAddNothing(t *testing.T) {
 	t.Parallel()
 	eachReplay(t, "*", func(r *recording, p replay, name string) {
 		for seed := *historyFirst; seed < *historyFirst+uint64(*disturbances); seed++ {
-			got, _ := p.disturbed(t, r, seed)
+			got := p.disturbed(t, r, seed)
 			if wrong := r.excess(&got); wrong != "" && wrong != overcharged { // TODO(shard): pricing after the snatch
 				t.Errorf("%s, seed %d: %s\n%s", name, seed, r.describe(wrong, &got), got.trace)
 			}

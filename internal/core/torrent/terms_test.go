@@ -120,7 +120,7 @@ func TestAStaleStartGetsNoOvertakenBytesCharged(t *testing.T) {
 		"rtorrent-leecher-disabled":            {replays[5], 31},
 	} {
 		r := readRecording(t, name)
-		if got, _ := c.replay.disturbed(t, &r, c.seed); got.charged != 0 {
+		if got := c.replay.disturbed(t, &r, c.seed); got.charged != 0 {
 			t.Errorf("%s: %s", name, r.describe(overcharged, &got))
 		}
 	}

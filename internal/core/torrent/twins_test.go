@@ -64,15 +64,14 @@ func (s *transcript) histories(both bool) (all []*oracle.History) {
 }
 
 // twin describes a history with r's requests in which no more has moved than got, which is short of want.
-// Unless real is set, a client may have several requests under way at one URL, as the generated ones do.
-func (r *rig) twin(got, want totals, real bool) (text string, found bool) {
+func (r *rig) twin(got, want totals) (text string, found bool) {
 	both := got.downloaded < want.downloaded
 	most := got.uploaded
 	if both {
 		most += got.downloaded
 	}
 	for i, h := range r.heard.histories(both) {
-		if h.Real = real; i == 0 {
+		if h.Real = true; i == 0 {
 			most += h.Requests[0].Uploaded // its base
 		}
 		lateMs := int64(math.MaxInt64)
@@ -111,16 +110,16 @@ func (r *rig) requireTwin(got, want totals, counted int64) {
 	if got.uploaded != counted || !want.exceeds(got) {
 		r.Errorf("counted %v of %v, where %d of upload is expected", got, want, counted)
 	}
-	r.requireExactOrTwin(got, want, true)
+	r.requireExactOrTwin(got, want)
 }
 
 // requireExactOrTwin requires the bytes of want, or fewer and a twin.
-func (r *rig) requireExactOrTwin(got, want totals, real bool) (exact bool) {
+func (r *rig) requireExactOrTwin(got, want totals) (exact bool) {
 	r.Helper()
 	if got.exceeds(want) {
 		r.Errorf("counted %v, which is more than %v", got, want)
 	} else if want.exceeds(got) {
-		twin, found := r.twin(got, want, real)
+		twin, found := r.twin(got, want)
 		if !found {
 			r.Errorf("counted %v of %v, and no twin was found", got, want)
 		}

@@ -98,7 +98,7 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if !h.inTime(w, r.Request) || !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
 		return false
 	}
-	if h.tiered() && !(h.tiers(w, r) && h.peerIDs(w, r) && h.edits(w.with(r))) {
+	if h.tiered() && (!h.tiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
 		return false
 	}
 	return !h.Real || h.habits(w, r)
@@ -182,7 +182,8 @@ func (h *History) resume(w World, r Reading) bool {
 		return !slices.ContainsFunc(w, func(p Reading) bool {
 			answered := q.Echoes == p.Request && (q.Event != model.EventStopped || q.Uploaded != h.of(p).Uploaded)
 			goesOn := q.Event != model.EventStopped && q.Event != model.EventCompleted
-			return p.Tier == r.Tier && h.stopped(p) && (answered || goesOn) && h.zero(r) < p.Moved
+			ended := p.Tier == r.Tier && h.stopped(p) && !h.of(p).OldPasskey
+			return ended && (answered || goesOn) && h.zero(r) < p.Moved
 		})
 	}
 	if !h.is("-LT", "-qB", "-DE", "-lt", "A2-") && h.zero(r) == h.zero(all[0]) {

@@ -41,7 +41,7 @@ func (f *fact) code(c *codec.Coder, near *fact) {
 	codeHash(c, &f.url, near.url)
 	codeHash(c, &f.id, near.id)
 	if f.id != 0 {
-		codec.Flags(c, &f.opened, &f.completed)
+		codec.Flags(c, &f.opened, &f.completed, &f.refused)
 		f.unspanned.code(c, Pair{})
 		codec.Near(c, &f.rootMs, f.line>>mintedBits)
 	}
@@ -90,7 +90,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
 	if sees {
-		codec.Flags(c, &r.united, &r.several, &r.keeps)
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare)
 		r.ended.code(c, Pair{})
 		codec.Borrowed(c, &r.seen)
 		codec.Uint(c, &r.unanswered)

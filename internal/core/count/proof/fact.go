@@ -30,18 +30,21 @@ type fact struct {
 	unspanned     Pair
 	endpoint, url uint16 // hashes, or zero if not known
 	// id is a hash of Transmission's peer id, and opened says that its tier's run has started under that.
-	id                 uint16
-	opened             bool
-	stopped, completed bool
-	fell               bool // it is below a running counter, and has no tracker id
-	resets             bool // the client has been seen to reset
-	inferred           bool // its run's beginning rests on more than its tracker ids
+	id                          uint16
+	opened                      bool
+	stopped, completed, refused bool
+	fell                        bool // it is below a running counter, and has no tracker id
+	resets                      bool // the client has been seen to reset
+	inferred                    bool // its run's beginning rests on more than its tracker ids
 }
 
 const mintedBits = 4
 
 // zero is the total at which f's counter began.
 func (f *fact) zero() Pair { return f.total.over(f.counter) }
+
+// ends reports whether f is a stopped after which a client resets. Transmission does not if it is refused.
+func (f *fact) ends() bool { return f.stopped && !f.refused }
 
 // factsMax bounds a record. A lower bound could only lose bytes.
 const factsMax = 8
@@ -57,7 +60,7 @@ func (f *fact) implies(p *fact, h habit, settled bool) bool {
 	if h == tiered {
 		sameWay = f.line == p.line && f.url == p.url && (f.id == p.id || settled)
 	}
-	ended := f.stopped || !p.stopped || f.zero().covers(p.total)
+	ended := f.ends() || !p.ends() || f.zero().covers(p.total)
 	return sameWay && ended && f.total.covers(p.total) && f.zero().covers(p.zero())
 }
 

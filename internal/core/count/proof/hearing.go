@@ -10,8 +10,8 @@ import (
 type hearing struct {
 	// echoes says that the client brings back each tracker id, and follows that it has brought back a ticket.
 	echoes, follows bool
-	// bare says that it has gone on from its start without a tracker id.
-	bare bool
+	// bare says that it has gone on from its start without a tracker id, and resumedBare that Transmission has resumed so.
+	bare, resumedBare bool
 	// ignores says that it has been redirected, and has never followed.
 	ignores bool
 	// unanswered counts the redirects of new requests since the last that was followed.
@@ -111,9 +111,9 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 	if a.Event == model.EventStopped && a.Uploaded > 0 {
 		h = model.Mix(uint64(a.Uploaded)) // see sumOfRuns
 	}
-	print := uint16(h)
+	fingerprint := uint16(h)
 	for i := len(r.seen) - 2; i >= 0; i -= 2 {
-		if binary.LittleEndian.Uint16(r.seen[i:]) != print {
+		if binary.LittleEndian.Uint16(r.seen[i:]) != fingerprint {
 			continue
 		}
 		if i == len(r.seen)-2 && a.Event == model.EventNone && at.NowMs-r.idledMs >= at.Policy.IntervalMs/2 {
@@ -123,12 +123,12 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 		return false, false
 	}
 	kept := r.seen[len(r.seen)-min(len(r.seen), 2*(seenMax-1)) : len(r.seen) : len(r.seen)]
-	r.seen, r.idled, r.idledMs = binary.LittleEndian.AppendUint16(kept, print), 0, at.NowMs
+	r.seen, r.idled, r.idledMs = binary.LittleEndian.AppendUint16(kept, fingerprint), 0, at.NowMs
 	r.watched = max(1, r.watched) - 1
 	return true, false
 }
 
-func (h *hearing) deaf() bool { return !h.echoes && len(h.seen) >= 2*deafMin }
+func (h *hearing) deaf() bool { return !h.echoes && (h.resumedBare || len(h.seen) >= 2*deafMin) }
 
 // sumOfRuns returns a total that needs no order at all: nothing moves in a pause, so different stoppeds are of
 // different runs. It is for a client without tracker ids, while all of its requests are remembered.

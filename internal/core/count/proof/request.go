@@ -94,7 +94,7 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
 	r.keeps = r.keeps || resumes && !r.echoes && !q.echoed && q.counter == r.latest.counter() && !q.counter.none()
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
-		q.noteChain(&a.PeerID)
+		q.noteChain(&a.PeerID, a.CountOnly)
 	}
 	for i := range r.known() {
 		q.stranger = q.stranger && r.facts[i].endpoint != q.endpoint

@@ -110,7 +110,7 @@ func (q *request) dip(p *fact) int64 {
 
 // follow returns the least total at q, given that p is an earlier reading of the same counter.
 func (q *request) follow(p *fact, resets bool) Pair {
-	reset := q.counter.Up < p.counter.Up || p.stopped && q.resumes(p, resets) || q.forgot && p.echoMs != 0
+	reset := q.counter.Up < p.counter.Up || p.ends() && q.resumes(p, resets) || q.forgot && p.echoMs != 0
 	halved := q.counter.Down < p.counter.Down && q.dip(p) == 0
 	// Some clients' downloaded is what they have on the disk.
 	onDisk := q.habit == unmeasured && q.counter.Down > 0 && q.counter.Down-p.counter.Down == p.left-q.left

@@ -30,7 +30,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	}
 	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
 	last, alone := r.lastOf(func(*fact) bool { return true })
-	deaf := r.deaf() || !r.echoes && (alone && q.event != model.EventStarted || r.bare)
+	r.resumedBare = r.resumedBare || last != nil && last.stopped && q.event == model.EventStarted
+	deaf := r.deaf() || !r.echoes && alone && r.bare
 	if last != nil {
 		r.noteFurtherTier(q, last, deaf, novel)
 	}
@@ -53,10 +54,12 @@ func (r *Record) placeInTier(q *request, novel bool) {
 // Tiers that have one name and no ids cannot be told apart then, until the next pause aligns them.
 func (r *Record) noteFurtherTier(q *request, last *fact, deaf, novel bool) {
 	lower := !last.stopped && !q.counter.covers(last.counter)
+	settled, _ := r.lastOf(func(p *fact) bool { return p.atMs < q.settledMs || p.stopped })
+	fell := settled != nil && !settled.stopped && !q.counter.covers(settled.counter)
 	switch {
 	case q.event == model.EventStarted:
 		r.crowded = !last.stopped && (r.crowded || deaf && lower)
-	case lower && novel && (q.runs() && last.url != q.url || deaf && !r.named):
+	case fell && novel && (q.runs() && settled.url != q.url || deaf && !r.named):
 		r.crowded, r.unheardMs = deaf, q.atMs
 	}
 	r.several = r.several || r.crowded
@@ -162,7 +165,8 @@ func (q *request) outlasts(p *fact, readAfterMs int64) bool {
 }
 
 // noteChain records in q what its tracker id shows of its tier.
-func (q *request) noteChain(id *model.PeerID) {
+func (q *request) noteChain(id *model.PeerID, refused bool) {
+	q.refused = refused
 	q.id = max(1, uint16(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
 	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted
