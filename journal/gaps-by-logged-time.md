@@ -7,7 +7,7 @@ Level 3 placed a missing report by the witness's stamps, corrected by what it co
 ## The rule
 
 - A missing report is owed from the stay's logged opening, and ended before a later report was logged. Those two times bound the gap.
-- Only number 1 is a first report. `first_seq` and `stay` let a witness say what the tracker used to guess. Both are applied when the line is read, so the state machine has no new field for them.
+- Only number 1 is a first report, or the next number at the very stamp where the last stay ended. `first_seq` and `stay` let a witness say what the tracker used to guess. Both are applied when the line is read, so the state machine has no new field for them.
 - Stays that a report could be of share their earliest opening, and each event counts as word from all.
 - An equal join after a stay's end opens another.
 
@@ -28,6 +28,8 @@ What is left needs a clock that is ahead by more than a grace, and a join and re
 The property test now draws slow joins beside clocks that are ahead, clocks that are set between stays, and named stays, for which it allows no needless mark. It passes 40,000 histories, and the fault simulator's seeds pass.
 
 It found three faults on the way. A join of 28 s beside a clock an hour ahead outlasted the grace (1 history in 5,000). And twice an acknowledged report was dropped or doubled after a clock was set back, because a period that the stay had covered passed for a repeat. The number now decides.
+
+The first version counted every marked window as arrears, and took no number but 1 for a first. A test's witness that numbers on and loses a tenth of its reports was then refused new stays. Arrears now count only the windows where the gap likely lies.
 
 ## Cost
 

@@ -45,6 +45,9 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 		if m.OverlapMs(in.Window) == 0 {
 			continue // an earlier window has counted it
 		}
+		if b.isOnlyInDoubt(m.Session, in) {
+			continue
+		}
 		overdue[m.Session] = true
 		i := slices.IndexFunc(b.arrears, func(a arrears) bool { return a.host == m.Host })
 		if i < 0 {
@@ -63,6 +66,12 @@ func (b *Buffer) noteArrears(in *evidence.Inputs) {
 		}
 		s.barred = !s.final && b.closedByArrears(s, in.SealedAtMs, &in.Policy)
 	}
+}
+
+// isOnlyInDoubt reports whether a session's gap reaches into a window only because its start is unknown.
+func (b *Buffer) isOnlyInDoubt(session uint64, in *evidence.Inputs) bool {
+	i, found := b.findSession(session)
+	return found && in.Policy.Follows(model.GapsByLoggedTime) && !b.sessions[i].likelyOwes(in.Window, &in.Policy)
 }
 
 // closedByArrears reports whether a session owes too much to go on. From feature level 3 that

@@ -26,7 +26,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		s = b.openSession(event.Host, event.Witness, min(report.FromMs, nowMs), nowMs)
 		s.public = b.listsAtOpening(s, policy)
 	}
-	first := report.Seq <= 1 || s.traced() && b.numbersOn(s, event, nowMs, policy)
+	first := report.Seq <= 1 || b.numbersOn(s, event, nowMs, policy)
 	if err := b.admitReport(s, report, first, nowMs, policy); err != nil {
 		return nil, err
 	}
@@ -60,15 +60,16 @@ func (s *session) placeStart(report *model.WitnessReport, first bool) {
 	}
 }
 
-// numbersOn reports whether a report in a trace is a session's first, although it continues the numbers of
-// its witness's last session. A trace has one clock, which shows that. A live witness gives first_seq instead.
+// numbersOn reports whether a report is a session's first, although it continues the numbers of its witness's last
+// session. It is if it begins at the very stamp where that ended. Nearness to the join shows it only in a
+// trace, which has one clock. A live witness gives first_seq instead.
 func (b *Buffer) numbersOn(s *session, event *model.WitnessEvent, nowMs int64, policy *model.Policy) bool {
 	report := event.Report
 	for before := range b.sessionsNamed(event.Witness) {
 		if !before.final || before.lastSeq+1 != report.Seq || before.coveredToMs() > report.FromMs {
 			continue
 		}
-		if before.coveredToMs() == report.FromMs || s.joined && s.beginsAtJoin(report.Period, nowMs, policy) {
+		if before.coveredToMs() == report.FromMs || s.traced() && s.joined && s.beginsAtJoin(report.Period, nowMs, policy) {
 			return true
 		}
 	}

@@ -37,8 +37,8 @@
 //   - The witness has had several sessions: A report goes to the one that it fits best. Sessions that it
 //     could also be of share their debts (see shareDebts). A witness avoids that by naming each stay.
 //   - A join equals that of a session that has ended: It opens another, unless it has an assignment or names its stay.
-//   - The earliest report of a session has a seq above 1: An earlier report is missing. Only a trace, which has one
-//     clock, may number on from the witness's last session without first_seq.
+//   - The earliest report of a session has a seq above 1: An earlier report is missing. The exceptions
+//     continue the numbers of the witness's last session, and leave no time for another (see numbersOn).
 //   - The witness's clock may be wrong: A gap ends when the report after it was logged. It begins at the
 //     session's opening or, if that was an assignment, as early as the clock's error allows (see gaps).
 //   - Logged time stands still, or is a little behind: A gap includes the millisecond of that arrival, and

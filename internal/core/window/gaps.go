@@ -36,8 +36,24 @@ func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
 	if !policy.Follows(model.GapsByLoggedTime) {
 		return s.gapsAtLevel3(policy)
 	}
+	return s.placeGaps(!s.shared && (s.join.Assignment != 0 || s.traced()), policy)
+}
+
+// likelyOwes reports whether a gap overlaps a period if the session began no earlier than it was opened.
+// Arrears go by this, so that the doubt about a gap's start ends no session sooner.
+func (s *session) likelyOwes(period model.Period, policy *model.Policy) bool {
+	for gap := range s.placeGaps(!s.shared, policy) {
+		if gap.OverlapMs(period) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// placeGaps is gaps for a session that is anchored, so that it began no earlier than it was opened, or is not.
+func (s *session) placeGaps(anchored bool, policy *model.Policy) iter.Seq[model.Period] {
 	return func(yield func(model.Period) bool) {
-		anchored, wholeMs := !s.shared && (s.join.Assignment != 0 || s.traced()), min(s.owesFromMs(), s.startMs)
+		wholeMs := min(s.owesFromMs(), s.startMs)
 		var marked model.Period
 		for hole := range s.holes() {
 			gap := model.Period{FromMs: wholeMs, ToMs: s.endOfGapMs(hole.ToMs)}
