@@ -7,6 +7,6 @@
 **Cause.** A client's closing alert is data too, so the last data's age says nothing of a request before it. The port then dates the request from its own last reply.
 Idle connections are closed after two minutes, so by reading the default interval is safe.
 
-**No fix was tried.** Without that rule, a request that waited through a pause would look new, and could count a run twice. The port could apply it only after a stall of its own.
+**Fix.** Without that rule, a request that waited through a pause would look new. So the port [notes when it last found the connection empty](../port-faults.md).
 
-**Test.** `TestKnownBugAnIdleTLSClientThatHangsUpLooksLate`, in `internal/frontend/port`.
+**Test.** `TestAnIdleTLSClientThatHangsUpIsNotLate`, in `internal/frontend/port`.

@@ -8,7 +8,7 @@
 
 **Fix.** They do not count for a hybrid whose second hash has a row that is served, or that was deleted later. The first fix asked only whether it had a row. The tester of that change showed that this lost the last reports of a torrent whose duplicate had been deleted long before. The next tester showed that both hashes then counted, so exactly one of the two now does. That leaves out up to an interval before the second hash's first counted announce, none of which was acknowledged.
 
-**Still open.** A client that knows only the first hash loses its last report while the second is served. Its request equals that of a client which announces both, and the two hashes are in different shards. [Counting one more report](../last-counting-attempts.md) was tried, and counted the other kind of client too high.
+**Open until [level 4](../hybrid-turns.md).** A client that knows only the first hash lost its last report while the second is served. Its request equals that of a client which announces both, and the two hashes are in different shards. [Counting one more report](../last-counting-attempts.md) was tried, and counted the other kind of client too high.
 
 **Test.** `TestAHybridsLastReportsCountUnderTheHashThatWasDeletedLast`, a known bug beside it, and `TestADeletedHybridCountsUnderOneHash`.
 

@@ -1,0 +1,15 @@
+# Five faults of the announce port
+
+**An idle TLS client that hangs up looked late.** Its closing alert hides when its request came, so the port dated the request from its own last reply. Closing idle connections after half a grace was considered, and would cost
+handshakes and race with a client's next request. Trusting the last data's age unless the process had stalled would miss a starved goroutine. The port now looks at each idle connection four times in a grace, and dates the request from when it last found
+nothing there. The handshake loop has that time for free. A time-out alone is no proof, since Go reports one without reading when the process wakes from a pause.
+
+**Late bytes cost the reply.** A close on unread bytes resets the connection, and the kernel dropped the reply that it was holding back for the FIN: 45 to 72 of 100 replies. Looking for unread bytes before the close leaves a race.
+The port now shuts its side down first, which sends the reply, and lingers if bytes have come: 0 of 100. That is two more system calls for each such connection, whose cost was not measured.
+
+**A second `?`** was handled by `access-log` for one spelling. Both now share the port's parser, where it ends any pair but a binary value.
+
+**A private address hid a public one.** Keeping every address would have changed the address index and each caller's buffers. A narrower address now replaces a wider one only once that has been silent for as long as a peer stays listed.
+A leecher on the same private network is then shown the public address.
+
+**A silent proxy was not logged.** No single request shows it, so each node takes a census of 64 members at a time. The thresholds are chosen: a seedbox provider may hold half of a site's members at one public address.

@@ -1,0 +1,48 @@
+# Where a redirect points
+
+**Problem.** The counter asks for a redirect when only a returning ticket can prove that a request is fresh. The URL holds the passkey, and the node may not know the URL that the client used: a proxy may have changed
+the scheme, the host and the path, and `Host` is whatever the sender wrote.
+
+## Options
+
+| `Location` | what is wrong with it |
+| --- | --- |
+| Absolute, from `Host` | A forged or cached `Host` sends the passkey elsewhere. The scheme is unknown behind a proxy. |
+| The request's own path | `//other.example/PASSKEY/announce` is a valid path here, and a host to a client. A rewritten path leads nowhere. |
+| The last segment and the query | Right unless a proxy renames that segment. |
+| The query alone | Right behind every proxy, if the client resolves it as RFC 3986 says. |
+
+Debian's four clients were sent the last two, and `./SEGMENT?query`, from `/t/announce/KEY`. This is where each came back.
+
+| | libtorrent 2.0.8 | aria2 1.36 | Transmission 3.00, rTorrent 0.9.8 |
+| --- | --- | --- | --- |
+| `?query` | `/t/announce/` | `/t/announce/` | `/t/announce/KEY` |
+| `KEY?query` | `/t/announce/KEY` | `/t/announce/KEY` | `/t/announce/KEY` |
+| `./KEY?query` | `/t/announce/./KEY` | `/t/announce/KEY` | `/t/announce/KEY` |
+
+So no form suits every client behind every proxy. The first guess was to choose by whether a proxy is in front, but a proxy need not show itself.
+
+**Chosen.** The query alone, and the last segment too for peer ids that are known to drop it. BiglyBT and Vuze are among them from what is known of `java.net.URL`, and were not measured. Other programs that embed libtorrent have other peer ids,
+so the port also takes a ticket whose path has lost its last segment, and puts the passkey into the query if that segment was the passkey. Two cases still fail for up to three announces, after which the counter stops asking:
+a known dropper behind a proxy that renames the last segment, and an unknown one behind a proxy that routes by it.
+
+Every byte of the query outside `A-Za-z0-9%&=+?-._~` is escaped. That ends header injection, fragments, and the search for `://` by which some clients decide that a reference is absolute.
+
+## The body
+
+A client that ignores the status still finds peers, since the redirect holds the whole reply. The port never redirects a request that has a ticket, whatever the shard says, so there is no loop.
+
+## Mirrors
+
+Nothing in a mirrored request shows that its reply is thrown away, so the shipped configuration adds a header. It is believed from anyone, since it gains a client no more than forging `uploaded`.
+
+## Measured with real clients
+
+`TestRealClientsAreCountedExactly` played 69 or 70 scripts for each row on three real nodes. Level 3 ran the same scripts. Timing differs between runs, and so does whether a client reports its last bytes.
+
+RESULTS
+
+## A replayer that follows redirects
+
+The black-box check first sent its replays through the same client as everything else, from the same address. Its imitation of aria2 was then counted 20 to 29% too high, since an old `stopped` got a redirect and its ticket came back.
+That breaks the axiom that only the sender acts on a reply, so its replays now follow nothing.
