@@ -75,7 +75,7 @@ func TestAHybridsSecondHashTakesAClientOverFromAnotherShard(t *testing.T) {
 	report(second, "350", "5:peers")
 	report(hashA, "400", "unregistered torrent")
 	report(second, "1000", "5:peers")
-	if first, other := f.uploaded(hashA), f.uploaded(second); first != 350 || other != 650 {
+	if first, other := f.uploaded(hashA), f.uploaded(second); first != 100 || other != 900 {
 		t.Errorf("the hashes have counted %d and %d", first, other)
 	}
 }

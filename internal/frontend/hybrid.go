@@ -7,27 +7,15 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// submitAfter has a hybrid's other swarm count last and hand the client over, and then submits the announce.
-func (r *request) submitAfter(last *model.Announce, group fsm.Group) {
-	cluster, other := r.server.cluster, r.server.layout.TorrentGroup(last.InfoHash)
-	request := &torrent.Handover{Last: *last, TurnAtMs: r.announce.Authorization.TurnAtMs}
-	deadline := r.lastCallBy()
-	if r.expiresAt.Before(deadline) {
-		deadline = r.expiresAt
-	}
-	_, err := askAll(deadline, []fsm.Group{other}, func(other fsm.Group) (none struct{}, _ error) {
-		done := make(chan error, 1)
-		cluster.SubmitBy(other, torrent.HandOver.Encode(request), deadline, func(answer []byte, err error) {
-			if err == nil {
-				_, err = fsm.OpenReply(answer)
-			}
-			done <- err
-		})
-		return none, <-done
+// moveAndSubmit fetches the client's account from a hybrid's other swarm, and then submits the announce.
+func (r *request) moveAndSubmit(former *model.Announce, group fsm.Group) {
+	s, announce := r.server, r.announce // the calls may outlast r
+	_, err := askAll(r.lastCallBy(), []fsm.Group{group}, func(fsm.Group) (none struct{}, _ error) {
+		return none, torrent.MoveAccount(s.cluster, s.layout, former, &announce)
 	})
 	switch {
 	case err != nil:
-		r.acknowledge(nil, fsm.ErrUnavailable)
+		r.acknowledge(nil, err)
 	case r.conditions.DownloadSlots != directory.Unlimited:
 		r.submitWithinSlots(group)
 	default:

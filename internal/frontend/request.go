@@ -167,8 +167,8 @@ func (r *request) proceed() {
 		r.tryAgain(outcomeShed)
 		return
 	}
-	if last := s.directory.HandOver(&r.announce, r.exchange.Arrived.UnixMilli()); last != nil {
-		go r.submitAfter(last, group)
+	if former := s.directory.HandOver(&r.announce, r.exchange.Arrived.UnixMilli()); former != nil {
+		go r.moveAndSubmit(former, group)
 		return
 	}
 	if r.conditions.DownloadSlots != directory.Unlimited {

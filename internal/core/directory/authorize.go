@@ -101,6 +101,7 @@ func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passk
 	a.Member, a.Terms = member.ID, s.terms(member, torrent)
 	if s.policy.Follows(model.OrderedAccess) {
 		a.Authorization = s.authorization(member, torrent, passkey.Hash())
+		s.takeTurn(a, torrent)
 	}
 }
 
@@ -109,7 +110,6 @@ func (s *state) authorization(member *Member, torrent *Torrent, passkey model.Pa
 		Passkey: passkey, Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
 		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn,
 	}
-	s.takeTurn(&a, torrent)
 	if token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token.endsAtSnatch {
 		a.Grant, a.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent
 	}

@@ -10,7 +10,7 @@ import (
 // first is deleted. Their swarms lie in different shards, and each may have a record of one client.
 //
 // Under OneIdentityForAHybrid exactly one of those records counts. A client's announce under the hash whose
-// turn it is first goes to the other swarm, which counts it and hands the client over. So a client that
+// turn it is first fetches its account from the other swarm, which hands it over. So a client that
 // knows only the first hash is counted there to its end, and one that knows both is counted without a gap.
 
 // secondRow returns the row of a hybrid's second hash, or nil.
@@ -32,14 +32,17 @@ func (s *state) handsOver(v1 model.InfoHash) bool {
 	return first != 0 && s.access.latest[tokenKey{hash: v1}] >= first && s.secondRow(v1) != nil
 }
 
-// takeTurn fills in the part of an Authorization that concerns hybrids.
-func (s *state) takeTurn(a *model.Authorization, t *Torrent) {
+// takeTurn fills in the parts of an announce that concern hybrids.
+func (s *state) takeTurn(announce *model.Announce, t *Torrent) {
+	a := &announce.Authorization
 	a.TookOverAtMs, a.TurnAtMs = s.tookOverAtMs(t), 0
 	if !s.policy.Follows(model.OneIdentityForAHybrid) {
 		return
 	}
 	if v1, second := s.hybrids[t.InfoHash]; second && v1 != t.InfoHash {
 		a.TurnAtMs = max(a.TookOverAtMs, 1) // which is before any other, once the deletion is forgotten
+		// A client may keep a tracker id for each hash, so the second counts as another URL. All others are odd.
+		announce.URL = announce.URL&^1 | 2
 	} else if !t.Deleted && s.secondRow(t.InfoHash) != nil {
 		a.TurnAtMs = t.AddedAtMs
 	}
@@ -53,11 +56,11 @@ func (d *Directory) TakeTurn(a *model.Announce) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	if t, err := d.torrent(a.InfoHash); err == nil {
-		d.takeTurn(&a.Authorization, t)
+		d.takeTurn(a, t)
 	}
 }
 
-// HandOver returns the announce that must go to the hybrid's other swarm before the authorized a goes to its own.
+// HandOver returns the authorized a as the hybrid's other swarm knows its client, if torrent.MoveAccount must come first.
 // It is nil for nearly all, and once a turn is a horizon old.
 func (d *Directory) HandOver(a *model.Announce, nowMs int64) *model.Announce {
 	if a.Authorization.TurnAtMs == 0 {
@@ -72,15 +75,13 @@ func (d *Directory) HandOver(a *model.Announce, nowMs int64) *model.Announce {
 	} else if !second && nowMs-a.Authorization.TurnAtMs < d.policy.HorizonMs() {
 		other = d.secondRow(a.InfoHash)
 	}
-	member, err := d.member(a.Member)
-	if other == nil || err != nil {
+	if other == nil {
 		return nil
 	}
-	last := *a
-	last.InfoHash, last.Terms, last.CountOnly, last.Returned = other.InfoHash, d.terms(member, other), true, model.Returned{Unread: true}
-	last.TrackerID, last.Authorization = model.TrackerID{}, d.authorization(member, other, a.Authorization.Passkey)
-	if last.Authorization.TurnAtMs = 0; !second {
-		last.Authorization.TookOverAtMs = math.MaxInt64 // a record that has had no turn is from before the hashes were paired
+	former := *a
+	former.InfoHash, former.CountOnly, former.Authorization = other.InfoHash, true, model.Authorization{Passkey: a.Authorization.Passkey}
+	if !second {
+		former.Authorization.TookOverAtMs = math.MaxInt64 // a record that has had no turn is from before the hashes were paired
 	}
-	return &last
+	return &former
 }

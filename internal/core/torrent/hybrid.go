@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"cmp"
+	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
@@ -9,30 +10,54 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// The two swarms of a hybrid whose hashes take turns each follow a client's counters, and only one pays.
-// directory/hybrid_turns.go says when.
+// A client of a hybrid whose hashes take turns has one account, which moves between their swarms with all that
+// it knows of replays. directory/hybrid_turns.go says when. Neither command counts anything, and both may be
+// repeated or come late, so at most one swarm counts for the client whatever fails between them.
 
-// HandOver counts an announce of the hybrid's other hash, after which its client counts nothing in this
-// swarm until a later turn of this one. It does nothing for an unknown client.
-var HandOver = fsm.Command(75, (*Shard).handOver).Since(model.Level4)
+var (
+	// handOver freezes a client's account, and returns it.
+	handOver = fsm.Command(75, (*Shard).handOver).Since(model.Level4)
+	// takeOver installs such an account, unless it has done so before.
+	takeOver = fsm.Command(76, (*Shard).takeOver).Since(model.Level4)
+)
 
-// Handover is a CountOnly announce for this swarm, and when the other's turn began.
-type Handover struct {
-	Last     model.Announce
-	TurnAtMs int64
+// MoveAccount brings the account of a's client to a's swarm from the one that former names, if that has it.
+func MoveAccount(caller fsm.Caller, layout fsm.Layout, former, a *model.Announce) error {
+	moved, err := handOver.Call(caller, layout.TorrentGroup(former.InfoHash), &movedAccount{client: *former, turnAtMs: a.Authorization.TurnAtMs})
+	if err == nil && len(moved.account) > 0 {
+		moved.client = *a
+		_, err = takeOver.Call(caller, layout.TorrentGroup(a.InfoHash), &moved)
+	}
+	return err
+}
+
+// movedAccount is an account on its way, and the turn at which it was frozen.
+type movedAccount struct {
+	client    model.Announce
+	turnAtMs  int64
+	account   []byte
+	heardAtMs int64
+	staleMs   uint32
+	passkeys  passkeys
+	snatched  bool
 }
 
 // Code implements codec.Value.
-func (h *Handover) Code(c *codec.Coder) {
-	codec.Int(c, &h.TurnAtMs)
-	h.Last.Code(c)
+func (m *movedAccount) Code(c *codec.Coder) {
+	m.client.Code(c)
+	codec.Int(c, &m.turnAtMs)
+	codec.Bytes(c, &m.account)
+	codec.Int(c, &m.heardAtMs)
+	codec.Uint(c, &m.staleMs)
+	m.passkeys.code(c)
+	codec.Bool(c, &m.snatched)
 }
 
 // turn is the latest turn that a record has heard of. It only moves forward, so an announce
 // that a lagging node has admitted changes nothing.
 type turn struct {
 	atMs int64
-	// others says that it is the other hash's.
+	// others says that it is the other hash's. The account is then frozen, for that swarm to copy.
 	others bool
 }
 
@@ -41,7 +66,13 @@ func (t *turn) code(c *codec.Coder) {
 	codec.Bool(c, &t.others)
 }
 
-// countedElsewhere reports whether the other swarm has counted p's client up to a. A record that has heard of no turn may have missed that.
+// shutsOut reports whether a comes from before the account was frozen, or is a refused one of the hash that has lost its turn.
+func (t *turn) shutsOut(a *model.Announce) bool {
+	return t.others && a.Authorization.TurnAtMs <= t.atMs
+}
+
+// countedElsewhere reports whether the other swarm has counted p's client, and has not given its account back.
+// A record that has heard of no turn may have missed that.
 func (k *account) countedElsewhere(p *peer, a *model.Announce) bool {
 	return k.turn.others || k.turn == turn{} && p.heardAtMs < a.Authorization.TookOverAtMs
 }
@@ -58,37 +89,59 @@ func (k *account) rebaseForHybrid(p *peer, a *model.Announce) bool {
 	return countedThere
 }
 
-func (s *Shard) handOver(_ fsm.Stamp, h *Handover) (none codec.Empty, _ error) {
-	a := &h.Last
-	if !a.CountOnly {
-		return none, fsm.Refuse(fsm.Invalid, "only a refused announce hands over")
+func (s *Shard) handOver(_ fsm.Stamp, request *movedAccount) (moved movedAccount, _ error) {
+	a := request.client
+	if err := checkAnnounce(&a); err != nil {
+		return moved, err
 	}
-	if err := cmp.Or(checkAnnounce(a), s.checkOrder(a)); err != nil {
-		return none, err
-	}
+	a.CountOnly, a.Authorization.TurnAtMs = true, math.MaxInt64 // so it makes no record, and finds a frozen one
 	var k account
-	who, err := s.identify(a, &k)
-	if err != nil || who.self == noPeer || k.turn.others && k.turn.atMs >= h.TurnAtMs {
+	who, err := s.identify(&a, &k)
+	if err != nil || who.self == noPeer {
+		return moved, err
+	}
+	p := who.swarm.edit(who.self)
+	if !k.turn.others {
+		if k.countedElsewhere(p, &a) || request.turnAtMs < k.turn.atMs {
+			return moved, nil
+		}
+		k.turn = turn{request.turnAtMs, true}
+		s.store(p, &k)
+	}
+	return movedAccount{
+		turnAtMs: k.turn.atMs, account: s.counters.arena.Get(p.counted),
+		heardAtMs: p.heardAtMs, staleMs: p.staleMs, passkeys: p.passkeys, snatched: p.flags&flagSnatched != 0,
+	}, nil
+}
+
+func (s *Shard) takeOver(_ fsm.Stamp, moved *movedAccount) (none codec.Empty, err error) {
+	a := &moved.client
+	var k, own account
+	if k.decode(moved.account) != nil || !k.counter.Begun() && !k.heritage.present {
+		return none, fsm.Refuse(fsm.Invalid, "account: is malformed")
+	}
+	if err = cmp.Or(checkAnnounce(a), s.checkOrder(a)); err != nil {
 		return none, err
 	}
-	// The other swarm takes its announce as a base, which a replay or a straggler would set too low.
-	// The client's next one will do, or this one once it is no longer in doubt.
-	p := &who.swarm.peers[who.self]
-	paying, elsewhere := !k.countedElsewhere(p, a), who.swarm.endpointsOf(p) != endpoints{} && !who.swarm.listensAt(p, a.Addr)
-	if paying && elsewhere && s.clock.NowMs-p.heardAtMs <= s.policy.LongestIntervalMs() {
-		return none, fsm.ErrUnavailable
+	sw := s.swarmOf(a.InfoHash)
+	found := s.search(sw, a)
+	if found.self == noPeer && found.cold {
+		found.self, err = s.recall(sw, a, &found.retired)
+	} else if found.self == noPeer {
+		found.self, err = s.place(sw, a, true)
 	}
-	tally, err := s.count(&who, &k, a, 0)
 	if err != nil {
 		return none, err
 	}
-	crossed := tally.Age == proof.Ambiguous && s.clock.NowMs-tally.before.ChangedAtMs <= s.policy.GraceMs()
-	if paying && (crossed || tally.Age == proof.Stale) {
-		err = fsm.ErrUnavailable
-	} else if h.TurnAtMs >= k.turn.atMs {
-		k.turn = turn{h.TurnAtMs, true}
+	p := sw.edit(found.self)
+	if s.load(p, &own); own.turn.atMs >= moved.turnAtMs {
+		return none, nil
 	}
-	bill := s.price(&who, &k, a, &tally)
-	s.record(&who, &k, a, &tally, &bill)
-	return none, err
+	k.turn = turn{atMs: moved.turnAtMs}
+	s.store(p, &k)
+	p.heardAtMs, p.staleMs, p.passkeys = min(moved.heardAtMs, s.clock.NowMs), moved.staleMs, moved.passkeys
+	if moved.snatched {
+		p.flags |= flagSnatched
+	}
+	return none, nil
 }

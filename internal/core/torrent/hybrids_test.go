@@ -17,10 +17,12 @@ type hybridRig struct {
 	first, second model.InfoHash
 	// echoes are the tracker ids of its one client, which also follows redirects.
 	echoes map[model.InfoHash]model.Receipt
+	// sharesID keeps one of them for both hashes, and lags allows a "try again".
+	sharesID, lags bool
 }
 
 func newHybridRig(t *testing.T) *hybridRig {
-	return &hybridRig{newSiteRig(t), hashOf(1), hashOf(2), map[model.InfoHash]model.Receipt{}}
+	return &hybridRig{newSiteRig(t), hashOf(1), hashOf(2), map[model.InfoHash]model.Receipt{}, false, false}
 }
 
 func (r *hybridRig) pair() {
@@ -43,28 +45,39 @@ func (r *hybridRig) delete(hash model.InfoHash) {
 
 // admit returns what a node would do with a now. That may be done later, as by a node that lags.
 func (r *hybridRig) admit(a model.Announce, hash model.InfoHash) (send func()) {
-	a.InfoHash, a.Echo = hash, r.echoes[hash]
+	a.InfoHash, a.Echo, a.URL = hash, r.echoes[hash], 0x12345
 	if _, err := r.directory.Authorize(&a, passkeyOf(int(a.Member), 0)); err != nil && !a.CountOnly {
 		return func() {}
 	}
 	last := r.directory.HandOver(&a, r.nowMs)
 	return func() {
 		if last != nil {
-			_, err := torrent.HandOver.Call(r, group, &torrent.Handover{Last: *last, TurnAtMs: a.Authorization.TurnAtMs})
-			if errors.Is(err, fsm.ErrUnavailable) {
-				return
-			}
-			r.must(err)
+			r.must(torrent.MoveAccount(r, layout, last, &a))
 		}
-		reply := r.mustAnnounce(&a)
+		reply, err := r.announce(&a)
+		if errors.Is(err, fsm.ErrUnavailable) && r.lags {
+			return
+		}
+		r.must(err)
 		r.restart()
 		if !reply.Ticket.Empty() && a.Ticket.Empty() {
 			a.Ticket, a.NoRedirect = reply.Ticket, true
 			r.admit(a, hash)()
 		} else if !reply.Receipt.Empty() {
 			r.echoes[hash] = reply.Receipt
+			if r.sharesID {
+				r.echoes[r.first], r.echoes[r.second] = reply.Receipt, reply.Receipt
+			}
 		}
 	}
+}
+
+// scan replays a request from another address, and follows any redirect.
+func (r *hybridRig) scan(a model.Announce) {
+	r.pass(1000)
+	scanner := hybridRig{r.siteRig, r.first, r.second, map[model.InfoHash]model.Receipt{a.InfoHash: a.Echo}, false, false}
+	a.Addr = addrOf(999)
+	scanner.admit(a, a.InfoHash)()
 }
 
 func (r *hybridRig) report(uploaded int64, hashes ...model.InfoHash) {
@@ -109,6 +122,7 @@ func TestAHybridThatIsServedByItsSecondHashKeepsTheFirstsLastReports(t *testing.
 func TestALaggingNodeDoesNotUndoAHandover(t *testing.T) {
 	r := newHybridRig(t)
 	r.pair()
+	r.lags = true
 	r.report(0, r.first, r.second)
 	late := r.admit(saying(peerOf(1, 1), periodic, 100, 0, 0), r.first)
 	r.delete(r.first)
@@ -123,7 +137,7 @@ func TestALaggingNodeDoesNotUndoAHandover(t *testing.T) {
 	r.expect(700)
 }
 
-func TestAnOvertakenAnnounceHandsNobodyOver(t *testing.T) {
+func TestAStragglerThatMovesAnAccountAddsNothing(t *testing.T) {
 	r := newHybridRig(t)
 	r.pair()
 	r.report(0, r.first)
@@ -136,7 +150,7 @@ func TestAnOvertakenAnnounceHandsNobodyOver(t *testing.T) {
 	r.expect(500)
 }
 
-func TestAReplayFromElsewhereHandsNobodyOver(t *testing.T) {
+func TestAReplayThatMovesAnAccountAddsNothing(t *testing.T) {
 	r := newHybridRig(t)
 	r.pair()
 	r.report(0, r.first, r.second)
@@ -145,19 +159,22 @@ func TestAReplayFromElsewhereHandsNobodyOver(t *testing.T) {
 	r.delete(r.first)
 	r.pass(usualIntervalMs / 2)
 	replay := saying(peerOf(1, 1), periodic, 100, 0, 0)
-	replay.Addr, r.echoes[r.second] = addrOf(999), model.Receipt{}
-	r.admit(replay, r.second)()
+	replay.InfoHash = r.second
+	r.scan(replay)
 	r.report(400, r.second, r.first)
 	r.report(500, r.second, r.first)
 	r.expect(500)
 }
 
-// Clients know one hash or both, announce them in any order and at any distance, and pause and resume.
+// Clients know one hash or both, announce them in any order and at any distance, and pause and resume. A scanner replays them.
 func TestAHybridsClientsAreCountedExactlyThroughAnyTurns(t *testing.T) {
 	for seed := range uint64(300) {
 		r, random := newHybridRig(t), rand.New(rand.NewPCG(seed, 8))
 		known := [][]model.InfoHash{{r.first}, {r.first, r.second}, {r.second, r.first}}[seed%3]
 		var counter, total int64
+		var sent []model.Announce
+		numbered := seed%4 == 3
+		r.sharesID = seed%4 == 1
 		say := func(event model.Event, moves bool) {
 			for i, hash := range known {
 				if moves && (i == 0 || event == periodic && random.IntN(2) == 0) {
@@ -165,7 +182,12 @@ func TestAHybridsClientsAreCountedExactlyThroughAnyTurns(t *testing.T) {
 					counter, total = counter+rise, total+rise
 					r.pass(usualIntervalMs / 2)
 				}
-				r.admit(saying(peerOf(1, 1), event, counter, 0, 0), hash)()
+				a := saying(peerOf(1, 1), event, counter, 0, 0)
+				if a.InfoHash, a.Echo = hash, r.echoes[hash]; numbered {
+					a.Seq = uint64(1 + len(sent))
+				}
+				sent = append(sent, a)
+				r.admit(a, hash)()
 			}
 		}
 		say(model.EventStarted, false)
@@ -183,6 +205,8 @@ func TestAHybridsClientsAreCountedExactlyThroughAnyTurns(t *testing.T) {
 				r.pass(usualIntervalMs)
 				counter = 0
 				say(model.EventStarted, false)
+			case choice == 2:
+				r.scan(sent[random.IntN(len(sent))])
 			default:
 				say(periodic, true)
 			}

@@ -3,6 +3,7 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -67,6 +68,12 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 	}
 	if s.load(&sw.peers[who.self], k); k.key == 0 {
 		k.key = keyTag(a)
+	}
+	if k.turn.shutsOut(a) {
+		if !a.CountOnly {
+			err = fsm.ErrUnavailable // its node will soon know of the turn
+		}
+		return sender{swarm: sw, self: noPeer}, err
 	}
 	return who, nil
 }

@@ -111,12 +111,9 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	}
 	e.directory.TakeTurn(&announce)
 	announce.Returned = model.Returned{Unread: true} // a trace holds nothing that a reply has caused
-	if last := e.directory.HandOver(&announce, line.AtMs); last != nil {
-		_, err := torrent.HandOver.Call(&e.host, Layout.TorrentGroup(last.InfoHash), &torrent.Handover{Last: *last, TurnAtMs: announce.Authorization.TurnAtMs})
-		if err != nil && reply == nil {
-			return nil // a cluster would have had it try again
-		} else if err != nil {
-			return err
+	if former := e.directory.HandOver(&announce, line.AtMs); former != nil {
+		if err := torrent.MoveAccount(&e.host, Layout, former, new(announce)); err != nil {
+			return blame(line, err)
 		}
 	}
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
