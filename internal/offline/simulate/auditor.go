@@ -196,8 +196,7 @@ func (a *auditor) carryOut(v *witness, task *model.Task) *peer {
 	if p == nil {
 		return nil
 	}
-	policy := a.engine.Directory().Policy()
-	p.session.probe, p.session.draws = task.Kind == model.AuditProbe, policy.Follows(model.DrawnPieces) && !task.IsTour()
+	p.session.probe = task.Kind == model.AuditProbe
 	if task.IsTour() && p.session.toured == nil {
 		p.session.toured = map[*peer]int64{}
 	}
