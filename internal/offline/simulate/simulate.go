@@ -20,6 +20,8 @@
 //   - Without audits, 1% of a fresh swarm's leechers are witnesses by chance.
 //   - In a storm 5% of announces are lost, 20% are up to 4 minutes late, and 10% are repeated.
 //   - There is no latency, slow disk or partial seed.
+//   - Any piece proves possession, though a real witness waits for a drawn one. That may flatter honest
+//     credit by about half a point where many downloads are hidden (journal/drawn-pieces.md).
 //
 // The choking rules were fitted to recorded libtorrent swarms, which "go test -run Resemble -v"
 // compares with the model.
