@@ -43,8 +43,8 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 
 // announce takes a through its four stages, each of which has a file of its name.
 func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, error) {
-	var k account
-	who, err := s.identify(a, &k)
+	k := &s.scratch.account // which would otherwise be allocated
+	who, err := s.identify(a, k)
 	if err != nil {
 		return acknowledgement{}, err
 	}
@@ -52,12 +52,12 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 		s.noteEndpoint(who.swarm, nil, a) // a refused owner is active all the same
 		return acknowledgement{}, nil
 	}
-	tally, err := s.count(&who, &k, a, heldMs)
+	tally, err := s.count(&who, k, a, heldMs)
 	if err != nil {
 		return acknowledgement{}, err
 	}
-	bill := s.price(&who, &k, a, &tally)
-	return s.record(&who, &k, a, &tally, &bill), nil
+	bill := s.price(&who, k, a, &tally)
+	return s.record(&who, k, a, &tally, &bill), nil
 }
 
 // acknowledgement is what an announce that has been applied leaves for its reply.

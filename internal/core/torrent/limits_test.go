@@ -104,6 +104,16 @@ func TestAnnouncesDoNotAllocate(t *testing.T) {
 	}); allocations != 0 {
 		t.Errorf("%v allocations an announce", allocations)
 	}
+	var reply model.AnnounceReply
+	if allocations := testing.AllocsPerRun(1000, func() {
+		a.Uploaded, a.Echo = a.Uploaded+1, reply.Receipt
+		r.nowMs++
+		if err := torrent.DecodeAnnounceReply(r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.AppendAnnounce(command, a), true), &reply); err != nil {
+			t.Fatal(err)
+		}
+	}); allocations != 0 {
+		t.Errorf("%v allocations an announce that echoes", allocations)
+	}
 }
 
 // A new leader proposes a large window's chunks again, in part and out of turn.

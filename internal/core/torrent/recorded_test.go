@@ -117,7 +117,11 @@ func (p replay) playOn(shard *rig, lines []happening) (got replayed) {
 		}
 		switch h.text {
 		case "upgrade":
-			decree(r, directory.RaiseToLevel3, codec.Empty{})
+			if r.policy.Level == model.Level2 {
+				decree(r, directory.RaiseToLevel3, codec.Empty{})
+			} else {
+				decree(r, directory.RaiseToLevel4, codec.Empty{})
+			}
 			r.policy = r.directory.Policy()
 			call(r.rig, torrent.SetPolicy, r.policy)
 		case "new-passkey":
@@ -223,21 +227,36 @@ func TestRecordedClientsAreCountedExactly(t *testing.T) {
 }
 
 // The switch comes before each request in turn. It may count only as wrongly as one of the two levels does alone.
+// unplacedAtTheSwitch names the requests that lose an earlier run's worth of bytes if they are the first at level 4. Each has no
+// current tracker id, after an outage or at another URL, and the record inherits too little to place it.
+var unplacedAtTheSwitch = map[string]int{
+	"aria2-leecher-outage": 9, "aria2-seeder-outage": 9, "transmission-leecher-backup-url": 10, "transmission-leecher-removed-url": 9,
+}
+
 func TestRecordedClientsAreCountedAcrossTheSwitchOfLevel(t *testing.T) {
+	for _, from := range []model.Level{model.Level2, model.Level3} {
+		t.Run(fmt.Sprint("from level ", from), func(t *testing.T) { checkRecordingsAcrossTheSwitch(t, from) })
+	}
+}
+
+func checkRecordingsAcrossTheSwitch(t *testing.T, from model.Level) {
 	t.Parallel()
 	p := replays[1]
 	for _, r := range readRecordings(t, "*") {
 		lines := p.paced(&r)
-		second, third := p.playOn(newSecondLevelRig(t), lines), p.play(t, lines)
+		earlier, later := p.playOn(newRigAt(t, from, p.intervalMs), lines), p.playOn(newRigAt(t, from+1, p.intervalMs), lines)
 		for i, h := range lines {
 			if !h.arrives {
 				continue
 			}
-			got := p.playOn(newSecondLevelRig(t), slices.Insert(slices.Clone(lines), i, happening{atMs: h.atMs, text: "upgrade"}))
-			high := got.exceeds(r.moved.higher(second.totals)) || got.snatches > max(r.moved.snatches, second.snatches)
-			low := second.exceeds(got.totals) && third.exceeds(got.totals) || got.snatches < min(second.snatches, third.snatches)
-			if high || low || h.number == 1 && got.totals != third.totals {
-				t.Errorf("%s, before #%d: %s; level 2 counts %v\n%s", r.name, h.number, r.describe("wrong", &got), second.totals, got.trace)
+			got := p.playOn(newRigAt(t, from, p.intervalMs), slices.Insert(slices.Clone(lines), i, happening{atMs: h.atMs, text: "upgrade"}))
+			high := got.exceeds(r.moved.higher(earlier.totals)) || got.snatches > max(r.moved.snatches, earlier.snatches)
+			low := earlier.exceeds(got.totals) && later.exceeds(got.totals) || got.snatches < min(earlier.snatches, later.snatches)
+			if from == model.Level3 && unplacedAtTheSwitch[r.name] == h.number {
+				low = earlier.exceeds(got.plus(totals{278528, 278528, 0}))
+			}
+			if high || low || h.number == 1 && got.totals != later.totals {
+				t.Errorf("%s, before #%d: %s; the earlier level counts %v\n%s", r.name, h.number, r.describe("wrong", &got), earlier.totals, got.trace)
 			}
 		}
 	}
@@ -254,7 +273,7 @@ func TestCopiesAndDelaysOfRecordedRequestsAddNothing(t *testing.T) {
 	eachReplay(t, "*", func(r *recording, p replay, name string) {
 		for seed := *historyFirst; seed < *historyFirst+uint64(*disturbances); seed++ {
 			got := p.disturbed(t, r, seed)
-			if wrong := r.excess(&got); wrong != "" && wrong != overcharged { // TODO(shard): pricing after the snatch
+			if wrong := r.excess(&got); wrong != "" {
 				t.Errorf("%s, seed %d: %s\n%s", name, seed, r.describe(wrong, &got), got.trace)
 			}
 		}

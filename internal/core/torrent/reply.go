@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/neighbours"
@@ -24,6 +25,8 @@ type scratch struct {
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
+	account    account
+	counting   proof.Scratch
 	announce   model.Announce
 }
 

@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -46,9 +45,6 @@ type rig struct {
 
 func newRig(tb testing.TB, intervalMs int64) *rig {
 	r := &rig{TB: tb, policy: model.DefaultPolicy(intervalMs, intervalMs), nowMs: epochMs}
-	if name, _, _ := strings.Cut(tb.Name(), "/"); slices.Contains(strings.Fields(pinnedToLevel3), name) {
-		r.policy.Level = model.Level3
-	}
 	r.shard = torrent.New(group, layout, r.policy, &r.archive)
 	r.pass(0)
 	return r

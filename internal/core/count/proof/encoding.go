@@ -99,7 +99,10 @@ func (r *Record) Code(c *codec.Coder) {
 		codec.Near(c, &r.idledMs, r.currentMs)
 	}
 	if numbered {
-		codec.Optional(c, &r.numbers)
+		// The copies keep the coder off the heap in the usual case.
+		coder, numbers := *c, r.numbers
+		codec.Optional(&coder, &numbers)
+		*c, r.numbers = coder, numbers
 	}
 	r.codeFacts(c)
 }
@@ -137,9 +140,8 @@ func (r *Record) Decode(bytes []byte) error {
 
 // receiptOf returns a receipt that holds f and r's name. It is not signed, since forging it gains no more
 // than forging uploaded. Counters too large to fit are given none.
-func (r *Record) receiptOf(f *fact) model.Receipt {
-	var buffer [2 * model.ReceiptBytesMax]byte
-	c, name := codec.Encoder(buffer[:0]), r.name
+func (r *Record) receiptOf(f *fact, scratch *Scratch) model.Receipt {
+	c, name := codec.Encoder(scratch.receipt[:0]), r.name
 	codeName(&c, &name)
 	f.code(&c, &fact{total: r.origin()})
 	return model.ReceiptOf(c.Buffer())

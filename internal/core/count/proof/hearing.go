@@ -122,7 +122,7 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 		}
 		return false, false
 	}
-	kept := r.seen[len(r.seen)-min(len(r.seen), 2*(seenMax-1)) : len(r.seen) : len(r.seen)]
+	kept := append(at.Scratch.seen[:0], r.seen[len(r.seen)-min(len(r.seen), 2*(seenMax-1)):]...)
 	r.seen, r.idled, r.idledMs = binary.LittleEndian.AppendUint16(kept, fingerprint), 0, at.NowMs
 	r.watched = max(1, r.watched) - 1
 	return true, false

@@ -99,6 +99,14 @@ type Arrival struct {
 	Relaunched bool
 	// Seen says that the counter which the record has inherited from had heard this request.
 	Seen bool
+	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
+	Scratch *Scratch
+}
+
+// Scratch is memory in which one announce after another is counted.
+type Scratch struct {
+	receipt [2 * model.ReceiptBytesMax]byte
+	seen    [2 * seenMax]byte
 }
 
 // Outcome is what one announce adds.
@@ -124,6 +132,9 @@ type Outcome struct {
 
 // Observe counts an announce. An identity's first is its base, since those bytes may have been counted elsewhere.
 func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
+	if at.Scratch == nil {
+		at.Scratch = new(Scratch)
+	}
 	q, first := r.newRequest(a, at.NowMs), !r.Begun()
 	if first {
 		r.begin(a, &q, at.Relaunched)
@@ -137,7 +148,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	case a.Seq != 0:
 		r.observeNumbered(a, &q, at, &out)
 	case returned:
-		r.redeem(&ticket, &q, &out)
+		r.redeem(&ticket, &q, at.Scratch, &out)
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
 		r.see(a, at)
 		out.Age, out.Receipt = Ambiguous, a.Echo // some clients send zeros between events
@@ -219,7 +230,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	r.noteFall(q, &sure)
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(r.sumOfRuns(q, heard))
 	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, heard)
-	out.Receipt = r.receiptOf(&prompt)
+	out.Receipt = r.receiptOf(&prompt, at.Scratch)
 	// A copy proves nothing new, but a further tier's start looks like one.
 	current := heard.novel || heard.readAfterMs != 0 || reached != r.paid
 	mayBeNew := out.Age != Stale && (q.echoed || r.echoes && !q.counter.none())
@@ -234,9 +245,9 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 }
 
 // redeem counts the fact of a ticket, whose request is now proven to have been prompt.
-func (r *Record) redeem(ticket *fact, q *request, out *Outcome) {
+func (r *Record) redeem(ticket *fact, q *request, scratch *Scratch, out *Outcome) {
 	before := r.paid
-	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket)
+	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket, scratch)
 	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && ticket.total.Up >= r.paid.Up {
 		out.Age, out.ReadAfterMs = Newest, ticket.atMs
 	} else if r.repeats(q) {
