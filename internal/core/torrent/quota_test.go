@@ -202,7 +202,7 @@ func TestRestartsFarPastTheQuotaCountOnce(t *testing.T) {
 					r.mustAnnounce(a)
 				}
 				if random.IntN(4) == 0 {
-					if _, err := r.announce(&sent[max(0, len(sent)-1-random.IntN(2000))]); err != nil && !(c.numbers && isRefusal(err, fsm.Invalid)) {
+					if _, err := r.announce(&sent[max(0, len(sent)-1-random.IntN(2000))]); err != nil && (!c.numbers || !isRefusal(err, fsm.Invalid)) {
 						t.Fatal(err)
 					}
 				}
