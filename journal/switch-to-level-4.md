@@ -13,14 +13,14 @@ Every running client has a record of the old counter, and most hold one of its t
 ## What the first version got wrong
 
 `TestGeneratedHistoriesAcrossTheSwitchToLevel4` switches at random places of generated histories, and compares with the truth and with each level alone. In its first run 58 of 36,320 switches counted too much.
-The fault simulator and the black-box upgrade found two more faults.
+The fault simulator and the black-box upgrade found the rest.
 
 | fault | remedy |
 | --- | --- |
 | The old marks are not always one request's counters. They can be a run behind the ids, the highest of several addresses, or a sum over tiers. The next request then looked like a reset. | Such a record leaves only "its bytes came before". |
 | Transmission has a record for each peer id, and an earlier one became the heir. | The heir is the one that has come furthest. A record that has been in the cold log counts only from a new receipt. |
 | Two tiers that were answered in one millisecond shared a line. | The line of an old id includes its URL. |
-| The new counter had seen nothing, so a replay of an old request was new to it. | The old record is kept for one horizon, only to tell such replays. |
+| The new counter had seen nothing, so a replay of an old request was new to it. | The old record is kept for one horizon, only to tell such replays. We first left out those without bytes, and one of 700 seeds of the simulator then replayed such a start. |
 | A scale that began above every counter made a deaf client's last announce unprovable. | The scale begins at zero wherever the history bounds the sum of the runs. |
 | Numbers of `seq` that were missing at the switch never counted. | The old record counts those when they come. |
 

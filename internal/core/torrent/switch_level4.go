@@ -56,7 +56,7 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
 		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
 	}}
-	if moved := l.PaidUp|l.PaidDown|l.Uploaded|l.Downloaded != 0; moved && l.Seq == 0 || r.AwaitsNumbers() {
+	if l.Seq == 0 || r.AwaitsNumbers() {
 		k.level3 = count.WithoutEndpoints(bytes)
 	}
 	if count.IsTransmission(id) {

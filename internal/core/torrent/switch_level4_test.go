@@ -143,3 +143,20 @@ func TestAClientThatResumesJustBeforeTheSwitchToLevel4GetsAnIDAndDoesNotLag(t *t
 		}
 	}
 }
+
+// The client is deaf and gets no redirects at this interval, so only what has been seen tells the copy from a restart.
+func TestACopyOfAStartFromBeforeTheSwitchToLevel4OpensNoRun(t *testing.T) {
+	r, a := newRigAt(t, model.Level3, briefIntervalMs), seeder(1, 1)
+	first := *a
+	r.mustAnnounce(a)
+	r.raiseToLevel4()
+	for a.Event, a.Uploaded = model.EventNone, 100; a.Uploaded <= 300; a.Uploaded += 100 {
+		r.pass(briefIntervalMs)
+		r.mustAnnounce(a)
+		r.pass(briefIntervalMs)
+		r.mustAnnounce(&first)
+	}
+	if got := r.totals().uploaded; got != 300 {
+		t.Errorf("counted %d of 300", got)
+	}
+}
