@@ -38,9 +38,21 @@ Nothing in a mirrored request shows that its reply is thrown away, so the shippe
 
 ## Measured with real clients
 
-`TestRealClientsAreCountedExactly` played 69 or 70 scripts for each row on three real nodes. Level 3 ran the same scripts. Timing differs between runs, and so does whether a client reports its last bytes.
+`TestRealClientsAreCountedExactly` played 68 to 70 scripts for each row on three real nodes. Level 3 ran the same scripts. Timing differs between runs, and so does whether a client reports its last bytes.
 
-RESULTS
+| way to the node | interval | exact at level 3 | exact at level 4 | upload lost at levels 3 and 4 | redirects in about 800 announces |
+| --- | --- | --- | --- | --- | --- |
+| direct | 30 min | 64 of 70 | 62 of 68 | 1.6%, 1.5% | 0 |
+| direct | 6 s | 63 of 70 | 60 of 68 | 1.8%, 2.1% | 1 |
+| beside a scanner | 30 min, 6 s | not run | 62 of 68 in each | 1.5%, 1.6% at level 4 | 1, 0 |
+| nginx | 30 min, 6 s | not run | 63 of 68 in each | 0.9%, 1.3% at level 4 | 1, 2 |
+| nginx that drops ids | 6 s | 62 of 70 | 62 of 68 | 2.3%, 1.6% | 0 |
+| nginx that drops ids | 30 min | 59 of 70 | 49 of 68 | 3.3%, 8.9% | 19 |
+
+None was too high. The losses that were read are of three kinds: bytes that the client never reported before an exit or an edit, a removed URL whose bytes a second tier could have had too, and
+rTorrent's quick resume at a refused URL. In the last row the scripts pause and resume within seconds, which is far inside both the grace and the patience. That row began at 18 of 69 and 26%.
+
+The first run found one total that was too high, for Transmission without ids, whose refused `stopped` had not reset its tier. Imitated clients beside a scanner found 8 of 60 raised, all with Transmission's peer id. After the counter's fixes none was.
 
 ## A replayer that follows redirects
 
