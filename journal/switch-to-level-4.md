@@ -17,7 +17,7 @@ The fault simulator and the black-box upgrade found the rest.
 
 | fault | remedy |
 | --- | --- |
-| The old marks are not always one request's counters. They can be a run behind the ids, the highest of several addresses, or a sum over tiers. The next request then looked like a reset. | Such a record leaves only "its bytes came before". |
+| The old marks are not always one request's counters. They can be a run behind the ids, the highest of several addresses, a late request's, or a sum over tiers. The next request then looked like a reset. | Such a record leaves only "its bytes came before". |
 | Transmission has a record for each peer id, and an earlier one became the heir. | The heir is the one that has come furthest. A record that has been in the cold log counts only from a new receipt. |
 | Two tiers that were answered in one millisecond shared a line. | The line of an old id includes its URL. |
 | The new counter had seen nothing, so a replay of an old request was new to it. | The old record is kept for one horizon, only to tell such replays. We first left out those without bytes, and one of 700 seeds of the simulator then replayed such a start. |
@@ -26,7 +26,18 @@ The fault simulator and the black-box upgrade found the rest.
 
 ## Result
 
-RESULT
+These are generated histories, and a loss is measured against the lower of the two levels alone. The command is `go test ./internal/core/torrent -run AcrossTheSwitchToLevel4 -v -switched-histories 100`.
+
+| from level 3 | switches | too high | low | upload lost |
+| --- | --- | --- | --- | --- |
+| all clients, on four networks, with and without tracker ids | 86,400 | 0 | 1,029 | 0.004% to 0.5%, by network |
+| Transmission with fixed tiers | 2,800 | 0 | 0 | 0 |
+| Transmission whose URLs are added or edited | 1,600 | 0 | 96 | 0.4% to 0.6% |
+
+These seeds were also used to find the faults. Straight from level 2, which issued no ids, about a third of Transmission's switches lose bytes: 3% to 10% of these short histories, in a run of 40 seeds.
+Four requests of the real recordings lose bytes if they are the first at level 4, and `unplacedAtTheSwitch` names them.
+
+A shard of 170,000 peers converts in 0.15 s, during which it applies nothing else. Upgrades from the release under the black-box load had four low totals before the remedy for `seq`, and none after it.
 
 ## The lead: clients that resumed near the switch to level 3 lagged
 

@@ -78,7 +78,9 @@ func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
 	case !echoes && !IsTransmission(id):
 		return true
 	}
-	return ended || r.history.last.amounts == r.counter.marks
+	// A late request of an earlier run can move the marks and count nothing.
+	counted := r.counter.marks == amounts{} || r.counter.changedAtMs <= r.chain.roseAtMs
+	return counted && (ended || r.history.last.amounts == r.counter.marks)
 }
 
 // sumOfRuns returns at least the sum of the highest counters of each run in h, which a straggler may raise.
