@@ -16,9 +16,6 @@ Each is from reading, or was seen once.
 - The memory for a backup's second copy of the directory was not measured at 400,000 members.
 - The fourth tester of the record had failed runs that were not traced: a stale row in the peer changes, and 62 wrong totals in one upgrade. Its scripts are lost, and later testers saw neither.
   Its 800 low totals of 12,000 at the default interval were probably the lag of deaf clients that are held back: a later run had 1,109, all of that kind, where 79328b7 had 2,179.
-- Of 8,000 scripted histories with copies, overtakes and lost replies, one counts 878 of 858. The last two counting fixes were tried with one URL only.
-- A made-up client that keeps its totals, and resets them in a crash, counted too high. 79328b7 did too.
 - On starved cores, one read of `claimed` in 5,952 was over 5 s late, 22 s after all nodes had restarted. [The known lag](bugs/ready-before-the-totals.md) ended within 4 s of readiness.
 - A crashed Transmission's row that is still active at a move may be taken for the base of a later launch that has moved back to its endpoint. That was mended only for inactive rows.
-- In scripted histories, rTorrent counted 70 of 50 after a failed start, a restore and a URL edit, and Transmission 3 counted 157 of 135 with refused rechecks. Four with a restore and lost requests became low with the last counting fixes.
 - Two cheats whose ports kept opening and shutting were not convicted after 26 and 32 trials with an excess, under the first form of the fix for a shut port.

@@ -205,3 +205,31 @@ func TestADeafClientsRepairRightAfterTheSnatchIsFree(t *testing.T) {
 		t.Errorf("%d of 200 bytes are charged", charged)
 	}
 }
+
+func TestAClientThatKeepsItsTotalsExceptInACrashCountsNothingTwice(t *testing.T) {
+	for _, echo := range []echoing{never, latest} {
+		h := habits{name: "keeps totals and its peer id", keepsTotals: true, idKept: true, keyKept: true, echo: echo}
+		for seed := range uint64(300) {
+			if p := playHistory(t, h, networks[0], seed, 60); p.got.exceeds(p.want) {
+				t.Errorf("seed %d, echo %d: counted %v of %v", seed, echo, p.got, p.want)
+			}
+		}
+	}
+}
+
+// Each recheck draws a peer id, and the stopped is sent again until it is acknowledged.
+func TestRefusedRechecksCountNothingTwice(t *testing.T) {
+	const steps = "0 a started 0, 1800 a - 80, id, 2000 a stopped 100, 2020 a stopped 102, id, 2400 a stopped 122, 3300 a stopped 125, 5100 a - 10"
+	requireCount(t, 135<<20, refusing(2, 4, stepsOf(t, transmission, steps)))
+}
+
+// Its first start has failed, and the backup has 20 bytes.
+func TestRTorrentCountsOnceAfterAFailedStartARestoreAndAnEdit(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	requests := stepsOf(t, "-lt0D80-", "0 a - 0, 1800 a - 20, edit, 5400 b started 40, 7200 b - 50")
+	got := r.play(requests[:2], -1)
+	r.isDownUntil(5000, true)
+	if got = got.plus(r.play(requests[2:], -1)); got.uploaded != 50<<20 {
+		t.Errorf("counted %d MiB of 50", got.uploaded>>20)
+	}
+}

@@ -70,7 +70,7 @@ func (r *Record) Code(c *codec.Coder) {
 	if c.Decoding() {
 		*r = Record{}
 	}
-	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0, r.numbers != nil
+	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps, r.numbers != nil
 	rekeyed := r.rekeyedMs != 0
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named)
@@ -108,7 +108,7 @@ func (r *Record) Code(c *codec.Coder) {
 }
 
 func (r *Record) codeFacts(c *codec.Coder) {
-	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%2 != 0 || r.paid.Up|r.paid.Down|r.ended.Up|r.ended.Down < 0 {
+	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%printBytes != 0 || r.paid.Up|r.paid.Down|r.ended.Up|r.ended.Down < 0 {
 		c.Fail("a record is impossible")
 		r.factCount = 0
 	}

@@ -16,7 +16,7 @@ type hearing struct {
 	ignores bool
 	// unanswered counts the redirects of new requests since the last that was followed.
 	unanswered uint8
-	// seen has two bytes for each different request that no new tracker id has vouched for, oldest first.
+	// seen has a fingerprint of each different request that no new tracker id has vouched for, oldest first.
 	seen []byte
 	// idled counts how often the last of those has come again at the client's pace, last at idledMs.
 	idled   uint8
@@ -34,6 +34,8 @@ type hearing struct {
 }
 
 const (
+	// printBytes is the size of a fingerprint. A collision can only lose bytes.
+	printBytes = 3
 	// seenMax bounds seen, and echoersSeenMax does so for a client that echoes.
 	seenMax, echoersSeenMax = 512, 32
 	// unansweredMax redirects that are not followed show a client that follows none.
@@ -65,7 +67,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	slow := at.Policy.IntervalMs >= redirectIntervalMinMs
 	h.redirects = !a.Unread && !a.NoRedirect && !ignoresTickets && (slow || r.echoes)
 	if q.echoed && q.echo.atMs > r.echoedMs && r.echoes && !at.Seen {
-		r.seen, r.idled, r.idledMs = r.seen[len(r.seen)-min(len(r.seen), 2*echoersSeenMax):], 0, 0
+		r.seen, r.idled, r.idledMs = r.seen[len(r.seen)-min(len(r.seen), printBytes*echoersSeenMax):], 0, 0
 		h.novel = true
 		return h
 	}
@@ -111,29 +113,29 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 	if a.Event == model.EventStopped && a.Uploaded > 0 {
 		h = model.Mix(uint64(a.Uploaded)) // see sumOfRuns
 	}
-	fingerprint := uint16(h)
-	for i := len(r.seen) - 2; i >= 0; i -= 2 {
-		if binary.LittleEndian.Uint16(r.seen[i:]) != fingerprint {
+	fingerprint := [printBytes]byte{byte(h), byte(h >> 8), byte(h >> 16)}
+	for i := len(r.seen) - printBytes; i >= 0; i -= printBytes {
+		if [printBytes]byte(r.seen[i:]) != fingerprint {
 			continue
 		}
-		if i == len(r.seen)-2 && a.Event == model.EventNone && at.NowMs-r.idledMs >= at.Policy.IntervalMs/2 {
+		if i == len(r.seen)-printBytes && a.Event == model.EventNone && at.NowMs-r.idledMs >= at.Policy.IntervalMs/2 {
 			r.idled, r.idledMs = min(r.idled+1, idledMin), at.NowMs
 			return false, r.idled == idledMin
 		}
 		return false, false
 	}
-	kept := append(at.Scratch.seen[:0], r.seen[len(r.seen)-min(len(r.seen), 2*(seenMax-1)):]...)
-	r.seen, r.idled, r.idledMs = binary.LittleEndian.AppendUint16(kept, fingerprint), 0, at.NowMs
+	kept := append(at.Scratch.seen[:0], r.seen[len(r.seen)-min(len(r.seen), printBytes*(seenMax-1)):]...)
+	r.seen, r.idled, r.idledMs = append(kept, fingerprint[:]...), 0, at.NowMs
 	r.watched = max(1, r.watched) - 1
 	return true, false
 }
 
-func (h *hearing) deaf() bool { return !h.echoes && (h.resumedBare || len(h.seen) >= 2*deafMin) }
+func (h *hearing) deaf() bool { return !h.echoes && (h.resumedBare || len(h.seen) >= printBytes*deafMin) }
 
 // sumOfRuns returns a total that needs no order at all: nothing moves in a pause, so different stoppeds are of
 // different runs. It is for a client without tracker ids, while all of its requests are remembered.
 func (r *Record) sumOfRuns(q *request, heard hearsay) Pair {
-	remembered := len(r.seen) < 2*seenMax && !r.echoes && !r.lifted
+	remembered := len(r.seen) < printBytes*seenMax && !r.echoes && !r.lifted
 	if q.stopped && heard.novel && remembered && q.habit == plain && !q.forgets && !q.keeps {
 		r.ended = r.ended.plus(q.counter)
 	}

@@ -106,7 +106,7 @@ type Arrival struct {
 // Scratch is memory in which one announce after another is counted.
 type Scratch struct {
 	receipt [2 * model.ReceiptBytesMax]byte
-	seen    [2 * seenMax]byte
+	seen    [printBytes * seenMax]byte
 }
 
 // Outcome is what one announce adds.
@@ -151,7 +151,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		r.redeem(&ticket, &q, at.Scratch, &out)
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
 		r.see(a, at)
-		out.Age, out.Receipt = Ambiguous, a.Echo // some clients send zeros between events
+		out.Age = Ambiguous // some clients send zeros between events
 	default:
 		r.observe(a, &q, at, &out)
 	}

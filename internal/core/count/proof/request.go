@@ -92,7 +92,8 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	}
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
-	r.keeps = r.keeps || resumes && !r.echoes && !q.echoed && q.counter == r.latest.counter() && !q.counter.none()
+	doubted := h == unmeasured || !r.echoes && !q.echoed
+	r.keeps = r.keeps || resumes && doubted && q.counter == r.latest.counter() && !q.counter.none()
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
 		q.noteChain(&a.PeerID, a.CountOnly)
 	}
