@@ -211,3 +211,24 @@ func TestBothCountersBesideAScanner(t *testing.T) {
 		})
 	}
 }
+
+// On a real site 19 of 20 clients are stock ones that echo, all keep the interval, and few requests meet a fault.
+func TestBothCountersOnARealisticMix(t *testing.T) {
+	t.Parallel()
+	stock, others := echoingAs(latest, stockClients()...), slices.DeleteFunc(allButTransmission(), func(h habits) bool { return h.copiesID })
+	var all comparison
+	for seed := *historyFirst; all.histories < *compared; seed++ {
+		h := stock[seed/20%uint64(len(stock))]
+		if seed%20 == 0 {
+			h = others[seed/20%uint64(len(others))]
+		}
+		g := generate(h, network{copied: 1, replayed: 1, delayed: 1, lost: 1}, seed, *historyLongest)
+		if g.periodMs != usualIntervalMs {
+			continue
+		}
+		if got := all.add(t, g.arrived, false, g.want, g.most); got.exceeds(g.most) {
+			t.Errorf("HIGH seed %d, %s: counted %v of %v", seed, h.name, got, g.most)
+		}
+	}
+	t.Logf("ROW %s %v", t.Name(), &all)
+}

@@ -63,3 +63,29 @@ func TestTwoRunsAreCountedByTrackerIDsOrByTickets(t *testing.T) {
 		}
 	}
 }
+
+// An idle seeder is the commonest peer, and a site may have 25 million.
+func TestARecordStaysSmall(t *testing.T) {
+	for name, c := range map[string]struct {
+		prefix    string
+		rise      int64
+		echoes    bool
+		bytesMost int
+	}{
+		"idle":              {"-qB4520-", 0, true, 60},
+		"idle Transmission": {"-TR4060-", 0, true, 70},
+		"busy":              {"-qB4520-", 50 << 20, true, 100},
+		"busy and deaf":     {unmeasured, 50 << 20, false, 1700},
+	} {
+		p, a := peer{TB: t}, announceOf(c.prefix, model.EventStarted, 0)
+		for i := range int64(1000) {
+			if receipt := p.observe(&a, i*intervalMs).Receipt; c.echoes {
+				a.Echo = receipt
+			}
+			a.Event, a.Uploaded = model.EventNone, a.Uploaded+c.rise
+		}
+		if t.Log(name, len(p.stored)); len(p.stored) > c.bytesMost {
+			t.Errorf("%s: %d bytes", name, len(p.stored))
+		}
+	}
+}
