@@ -83,3 +83,67 @@ An audit of such a member now lasts at least 25 s past that announce. Five of si
 One random stream drives the whole simulator, so any change to an audit draws the community anew. `outage-cheats` paid 0.6 to 36% on eight seeds, and the same seed differed by up to 18 points between two builds.
 For the comparison below, both builds were patched so that each scheduled event has a stream of its own, which keeps releases and arrivals the same. That patch is not in the project, since it would redraw every seeded test.
 
+Figures are honest bytes credited / fake bytes paid, with audits, for the release and for commit a6498f4 with all of level 4. They pool seeds 410001 to 410004, with 400 members, or 3,000 in a storm, and two days.
+
+| scenario | release | level 4 |
+| --- | --- | --- |
+| `blocklists` | 99.98 | 99.97 |
+| `chaff` | 99.98/0.39 | 99.97/0.22 |
+| `crowd-proxies` | 99.85/0.66 | 99.83/2.94 |
+| `decoys` | 99.99/0.02 | 99.98/0.02 |
+| `fakers-excused-known` | 99.95/99.5 | 99.96/99.7 |
+| `fakers-excused` | 99.99/38.9 | 99.99/40.4 |
+| `fakers-informed` | 99.94 | 99.91 |
+| `fakers-latching` | 100.00/0.28 | 99.99/0.32 |
+| `fakers-resetting` | 100.00 | 99.98 |
+| `fakers-restless` | 100.00 | 100.00 |
+| `fakers-weighted` | 99.99/0.20 | 99.99/0.19 |
+| `fakers` | 99.97/0.01 | 99.95/0.01 |
+| `framed` | 91.72 | 91.79 |
+| `freeleech-site` | 100.00 | 99.99 |
+| `gleaners` | 99.99/2.76 | 100.00/3.92 |
+| `hard+ring` | 98.13/0.33 | 97.78/0.67 |
+| `hard`, nine seeds | 97.49 | 97.41 |
+| `jumps` | 100.00/0.00 | 99.99/0.67 |
+| `minters-free` | 100.00 | 100.00 |
+| `minters-paid` | 100.00/100.0 | 100.00/100.0 |
+| `minters-quiet` | 99.99/42.2 | 100.00/42.2 |
+| `ordinary` | 100.00 | 99.99 |
+| `outage-cheats` | 99.51/7.09 | 99.48/7.21 |
+| `outage` | 99.98 | 99.97 |
+| `outside-peers` | 97.27 | 97.26 |
+| `proxies-late` | 99.85/1.76 | 99.98/2.72 |
+| `proxies-rounding` | 99.96/2.52 | 99.85/2.31 |
+| `ratio-spoof` | 99.92/0.01 | 99.94/0.01 |
+| `ring-booking` | 99.27/0.12 | 99.68/0.16 |
+| `ring-dataless` | 99.74 | 99.74 |
+| `ring-everywhere` | 99.66/0.07 | 99.71/0.02 |
+| `ring-freeleech` | 99.61/0.09 | 99.48/0.12 |
+| `ring-hiding` | 97.29/2.88 | 97.72/2.89 |
+| `ring-informed` | 98.29/1.95 | 98.92/1.57 |
+| `ring-leeching` | 96.55/13.4 | 96.88/13.9 |
+| `ring-one-copy` | 99.99/96.6 | 99.99/96.3 |
+| `ring-rotating` | 99.71/6.06 | 99.43/7.07 |
+| `ring-serving-witnesses` | 97.95/1.04 | 98.10/1.13 |
+| `ring-subtle` | 99.99/7.31 | 99.96/8.21 |
+| `ring-turncoat` | 99.82/0.72 | 99.68/0.83 |
+| `ring-unfinished` | 99.54/0.84 | 99.44/1.04 |
+| `ring`, nine seeds | 98.44/0.79 | 98.28/0.63 |
+| `skimmers` | 99.98/92.9 | 99.98/91.5 |
+| `storm-dataless` | 98.33/16.7 | 98.42/16.7 |
+| `storm-harsh` | 97.27/4.26 | 96.97/4.26 |
+| `storm-informed` | 96.51/4.97 | 96.26/5.31 |
+| `storm-lying-host` | 93.56/7.29 | 93.17/6.95 |
+| `storm-small` | 97.33/66.3 | 97.36/66.1 |
+| `storm-throttled` | 90.83/90.9 | 90.72/91.5 |
+| `storm-unfinished` | 95.05/3.25 | 94.68/3.18 |
+| `storm-unwatched` | 96.59/12.2 | 96.69/12.9 |
+| `storm` | 98.68/1.25 | 98.67/1.26 |
+| `surge-dataless` | 100.00/16.7 | 100.00/16.7 |
+| `triplers` | 99.99/0.54 | 99.97/0.91 |
+| `vanishing` | 99.58 | 99.58 |
+| `vouched` | 100.00/0.11 | 100.00/0.11 |
+
+Of 56 scenarios, 6 lost over 0.2 points of honest credit and 4 gained as much. Noise of that size remains: `ring` had lost 0.65 on four seeds and `hard` 0.21, and on nine seeds they lost 0.16 and 0.08.
+`storm-harsh` and `hard+ring` lose the same with this entry's stages switched off, and `crowd-proxies` is paid as much with those or the patient bar off. So we put the proxies' gain down to conviction by uTP alone. The storms' loss was not traced.
+Without audits, `chaff` is paid 1.4 points more, nearly all on one seed. That too stays with these stages off, and was not traced.

@@ -83,5 +83,5 @@ until it notices. The excuse therefore lasts until the new process first answers
 | K81: no real site | The bridges' tests also run on MySQL 8. Both kinds of site move in with 100,000 peers and catch up with a burst. | No site's PHP was run, nor a ten-minute storm through a bridge, and the black-box check has only UNIT3D. One machine could do all three. |
 | K82: container, units and alerts | Once, by hand: Prometheus 2.42's `promtool check rules` accepts all 25 alerts, and `systemd-analyze verify` misses only the installed binary. | No alert was made to fire, and PeerBanHelper was not run. The container and the units' sandbox need a container engine and a running systemd. |
 | K83: tests behind flags | CI runs `-spill`, `-pause 45s`, `-awkward`, `-unconnectable` and `-bridge-members`. The choked link passed 40 more seeds. | The cause of its one reported failure is unknown. The simulator still has no ports, TLS, threads, spills or slow reads. |
-| K84: old figures | [One table](../docs/evaluation.md#feature-level-3) compares credit at level 3 with the old ones. | Faults on followers need separate machines to be timed. Further ratio tools with real bytes were not reached. |
+| K84: old figures | One table, since replaced, compared credit at level 3 with the old ones. | Faults on followers need separate machines to be timed. Further ratio tools with real bytes were not reached. |
 | K85: beliefs about libraries | The versions of raft and Pebble are those that [were read](library-assumptions.md), and of the two beliefs that guard data, the simulator's power cuts test one and `TestCrashLeavesTheArchiveAtItsMark` the other. | **No test can** make them promises. They must be read again at each upgrade. |
