@@ -67,7 +67,7 @@ func parsePairKey(key []byte) (hash model.InfoHash, position uint64, kind byte) 
 type PairTotals struct {
 	Amounts
 	Snatches   int64 `json:"snatches"`
-	JudgedHeld int64 `json:"doubted" help:"The bytes that verdicts have left held. It is the only total that can fall."`
+	JudgedHeld int64 `json:"doubted" help:"The change in the bytes that verdicts have left held. It is the only total that can fall, and is negative once more have been released than were held after since."`
 }
 
 // Code implements codec.Value.
