@@ -100,3 +100,10 @@ func TestQuickRunsOfAScriptAreCounted(t *testing.T) {
 			said{2700, 1, periodic, 37, 0, 0}, said{3600, 1, stop, 42, 0, 0}))
 	}
 }
+
+// The stopped was refused. Its copy is acknowledged, but the client does not hear that.
+func TestAnAcknowledgedCopyOfARefusedStoppedResetsNoTier(t *testing.T) {
+	requests := refusing(1, 3, stepsOf(t, transmission4, "0 a started 0, 900 a stopped 20, 1100 a started 20, 1300 a - 64, 1500 a stopped 20, 3100 a - 64, 4900 a - 70"))
+	requests[4].Addr = secondAddress
+	requireCount(t, 70<<20, after(requests, copyOf(1, 4)))
+}

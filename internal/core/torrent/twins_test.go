@@ -114,7 +114,7 @@ func (r *rig) requireTwin(got, want totals, counted int64) {
 }
 
 // requireExactOrTwin requires the bytes of want, or fewer and a twin.
-func (r *rig) requireExactOrTwin(got, want totals) (exact bool) {
+func (r *rig) requireExactOrTwin(got, want totals) {
 	r.Helper()
 	if got.exceeds(want) {
 		r.Errorf("counted %v, which is more than %v", got, want)
@@ -125,5 +125,4 @@ func (r *rig) requireExactOrTwin(got, want totals) (exact bool) {
 		}
 		r.Logf("counted %v of %v, like this twin:\n%s", got, want, twin)
 	}
-	return !got.exceeds(want) && !want.exceeds(got)
 }

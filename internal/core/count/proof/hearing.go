@@ -86,7 +86,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	r.bare = r.bare || !q.echoed && q.event != model.EventStarted
 	ticketless := !h.redirects || r.ignores
 	// A start that follows a measured client's stopped may be a copy, but whatever comes next is of a new run too.
-	resumes := q.habit == plain && q.event == model.EventStarted && r.latest.Stopped && atHome
+	resumes := q.habit != unmeasured && q.event == model.EventStarted && r.latest.Stopped && atHome
 	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) {
 		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)
 		q.settledMs = max(q.settledMs, h.readAfterMs)
@@ -125,12 +125,15 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 		return false, false
 	}
 	kept := append(at.Scratch.seen[:0], r.seen[len(r.seen)-min(len(r.seen), printBytes*(seenMax-1)):]...)
-	r.seen, r.idled, r.idledMs = append(kept, fingerprint[:]...), 0, at.NowMs
+	kept = append(kept, fingerprint[:]...)
+	r.seen, r.idled, r.idledMs = kept, 0, at.NowMs
 	r.watched = max(1, r.watched) - 1
 	return true, false
 }
 
-func (h *hearing) deaf() bool { return !h.echoes && (h.resumedBare || len(h.seen) >= printBytes*deafMin) }
+func (h *hearing) deaf() bool {
+	return !h.echoes && (h.resumedBare || len(h.seen) >= printBytes*deafMin)
+}
 
 // sumOfRuns returns a total that needs no order at all: nothing moves in a pause, so different stoppeds are of
 // different runs. It is for a client without tracker ids, while all of its requests are remembered.

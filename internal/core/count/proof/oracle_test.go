@@ -60,7 +60,8 @@ func randomHistory(random *rand.Rand, prefix string) (h oracle.History, follows 
 		if older := random.IntN(i + 1); older < i && random.IntN(4) == 0 && h.Requests[older].URL == q.URL {
 			q.Echoes = older
 		}
-		if deaf || random.IntN(5) == 0 {
+		// A refusal has no tracker id.
+		if deaf || random.IntN(5) == 0 || q.Echoes >= 0 && h.Requests[q.Echoes].OldPasskey {
 			q.Echoes = -1
 		}
 		q.OldPasskey = q.URL == 0 && random.IntN(12) == 0

@@ -227,6 +227,9 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		sure, prompt = r.proveTwice(q, heard)
 		sure.fell, prompt.fell = fell, true
 	}
+	if q.habit == tiered && !heard.novel {
+		sure.refused = true // the original of a copy may have been
+	}
 	r.noteFall(q, &sure)
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(r.sumOfRuns(q, heard))
 	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, heard)
