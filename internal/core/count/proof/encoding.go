@@ -90,7 +90,11 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
 	if sees {
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare)
+		opens := r.opening.sinceMs != 0
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &opens)
+		if opens {
+			r.opening.code(c, r.currentMs)
+		}
 		r.ended.code(c, Pair{})
 		codec.Borrowed(c, &r.seen)
 		codec.Uint(c, &r.unanswered)

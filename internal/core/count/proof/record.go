@@ -38,6 +38,7 @@ type Record struct {
 	named                          bool // its URLs have different names
 
 	hearing
+	opening opening
 	numbers *sequence.Numbers // only with seq
 }
 
@@ -220,6 +221,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	if q.habit == tiered && !heard.foreign {
 		r.placeInTier(q, heard.novel)
 	}
+	r.placeInOpening(a, q, heard.novel)
 	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
 		fell := sure.fell

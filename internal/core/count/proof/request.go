@@ -58,6 +58,8 @@ type request struct {
 	settledMs int64
 	// rekeyedMs is a time after which its passkey was issued, or zero.
 	rekeyedMs int64
+	// resumedMs is a time after which its run began from zero, or zero.
+	resumedMs int64
 	awaited   bool // assume that it does
 	// echo is the fact in its tracker id, if echoed is set.
 	echo   fact

@@ -5,7 +5,7 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // proveTwice returns what holds of q whoever sent it, and what holds if its client waits for the reply.
 func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 	q.awaited = heard.readAfterMs != 0
-	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs)
+	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs, q.resumedMs)
 	sure = r.prove(q, heard.readAfterMs)
 	q.awaited = true
 	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs))
@@ -128,6 +128,9 @@ func (q *request) follow(p *fact, resets bool) Pair {
 func (q *request) resumes(p *fact, resets bool) bool {
 	if q.keeps {
 		return false
+	}
+	if p.atMs == q.resumedMs-1 {
+		return true
 	}
 	if q.habit != tiered {
 		// Nothing moves in a pause, so a further stopped has the same counters. aria2 sends its tiers theirs in turn.
