@@ -95,7 +95,10 @@ func (h *History) Allows(w World) bool {
 
 // allowsNext reports whether r can follow the readings of w.
 func (h *History) allowsNext(w World, r Reading) bool {
-	if !h.inTime(w, r.Request) || !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
+	if !h.inTime(w, r.Request) || !h.keepsOpening(w, r) {
+		return false
+	}
+	if !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
 		return false
 	}
 	if h.tiered() && (!h.tiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
