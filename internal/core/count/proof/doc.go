@@ -16,6 +16,8 @@
 //	Identity  Different identities move different bytes, and no copy outlasts its record.
 //	Grace     Only for a client that can bring back neither a tracker id nor a ticket: a request first arrives
 //	          within the grace, and its copies do not keep the client's pace.
+//	Opening   Without tracker ids, the requests of an identity's first patience were sent in the order of their
+//	          arrival, while that is the order of a client that resets.
 //
 // Each request is proven twice. The sure fact counts at once. The prompt one assumes that the sender
 // still waits for the reply. It goes into a receipt, and counts when that comes back as a tracker id
