@@ -1,4 +1,6 @@
-# The state of every bug
+# The state of every bug at release 2b0a0042
+
+Feature level 4 replaced most of the mechanisms below, and `docs/known-issues.md` has what is still open. This page is the record of what had been tried until then.
 
 The K numbers were on record at release 79328b7, and testers found the F numbers in it. The later bugs were found since, many of them in our own fixes.
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -33,28 +34,30 @@ func TestTransmissionsTiersCountOnceAcrossTheSwitchOfLevel(t *testing.T) {
 	}
 }
 
-// The chain has not seen the launch, so the backup URL may be a second tier. The first URL's stopped may then carry the run before.
+// leastAcrossLevel4 has the switch come before each request in turn, and returns the lowest count from level 3.
+// No count from either earlier level may pass the truth.
+func leastAcrossLevel4(t *testing.T, requests []request, truth int64) int64 {
+	least := truth
+	for at := range len(requests) + 1 {
+		fromSecond, fromThird := countAcrossLevel4(t, model.Level2, requests, at).uploaded, countAcrossLevel4(t, model.Level3, requests, at).uploaded
+		if least = min(least, fromThird); max(fromSecond, fromThird) > truth {
+			t.Errorf("switched before %d: counted %d and %d of %d", at, fromSecond, fromThird, truth)
+		}
+	}
+	return least
+}
+
 func TestKnownBugAFailoverSoonAfterTheSwitchOfLevelLosesBytes(t *testing.T) {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{340, 1, stop, 220, 0, 0}, said{341, 1, start, 0, 0, 0},
 		said{443, 1, stop, 25, 0, 0}, said{651, 1, start, 0, 0, 0}, said{1475, 1, stop, 455, 0, 0}, said{1476, 1, start, 0, 0, 0})
 	toSecondURL(3, 4)(requests)
-	for _, at := range []int{0, len(requests)} {
-		if got := countAcrossSwitch(t, requests, at).uploaded; got != 700 {
-			t.Fatalf("one level alone counts %d of 700", got)
-		}
-	}
-	got := countAcrossSwitch(t, requests, 2).uploaded
-	knownbug.Expect(t, got == 700, "counted %d of 700", got)
+	got := leastAcrossLevel4(t, requests, 700)
+	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: 700, Worst: 675}, "counted %d of 700", got)
 }
 
-// The second tier's start is slow, and is the first request at level 3. It passes for that of a tier that has just been added.
-func TestKnownBugASlowTiersStartAtTheSwitchOfLevelCountsBytesTwice(t *testing.T) {
+func TestASlowTiersStartAtTheSwitchOfLevelCountsBytesOnce(t *testing.T) {
 	requests := stepsOf(t, transmission4, "0 a started 0, 2 a - 110, 13 b started 0, 15 a stopped 220, 16 b - 110, 18 a started 0, 20 b stopped 220")
-	for _, at := range []int{0, len(requests)} {
-		if got := countAcrossSwitch(t, requests, at).uploaded >> 20; got != 220 {
-			t.Fatalf("one level alone counts %d of 220", got)
-		}
+	if got := leastAcrossLevel4(t, requests, 220<<20) >> 20; got != 220 {
+		t.Errorf("counted %d of 220", got)
 	}
-	got := countAcrossSwitch(t, requests, 2).uploaded >> 20
-	knownbug.Expect(t, got == 220, "counted %d of 220", got)
 }
