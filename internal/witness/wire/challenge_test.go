@@ -204,3 +204,19 @@ func TestOnlyAStandInPassesWhileChoked(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDrawnPieceOvertakesOneThatWasAllowedFast(t *testing.T) {
+	r := newRemote(t, 64<<20, 1<<20, true)
+	options := r.fetch.FetchOptions
+	options.Challenge, options.Holding = NewChallenge(1), Announced(0)
+	r.fetch = NewFetch(r.conn, options)
+	r.send(pp.Message{Type: pp.HaveAll})
+	r.send(pp.Message{Type: pp.AllowedFast, Index: pp.Integer(r.fetch.proof.piece+1) % 64})
+	r.send(pp.Message{Type: pp.Unchoke})
+	for range 1<<20/BlockBytes + pipelineBlocksMin {
+		r.serve(0)
+	}
+	if !slices.Equal(r.verified, []uint{r.fetch.proof.piece}) {
+		t.Errorf("after %d bytes it has verified %v", r.received, r.verified)
+	}
+}

@@ -305,6 +305,7 @@ func (f *Fetch) request(now time.Time) (delay time.Duration, heldBack bool) {
 // need be. A remote that holds back one block cannot make us keep more than about
 // a pipeline of later ones.
 func (f *Fetch) nextBlock(now time.Time) (*piece, int) {
+	f.beginDrawn(now)
 	held := 0
 	for _, p := range f.pieces {
 		held += len(p.early)

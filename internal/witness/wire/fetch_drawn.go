@@ -2,6 +2,7 @@ package wire
 
 import (
 	"slices"
+	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
 )
@@ -109,11 +110,21 @@ func (f *Fetch) owesData() bool {
 // mayTakeOthers reports whether a piece other than the drawn one would leave the quota for that.
 func (f *Fetch) mayTakeOthers() bool { return !f.awaitsDrawn() || f.Needs.hasSpare() }
 
-// claim picks the next piece to begin.
-func (f *Fetch) claim() (piece uint, ok bool) {
-	if f.wantsDrawn() && (f.unchoked || f.allowedFast.Test(f.proof.piece)) {
-		return f.proof.piece, f.Challenge.settle(f.proof.piece) && f.Needs.claimThis(f.proof.piece)
+// beginDrawn puts the drawn piece ahead of all others as soon as the remote would serve it. A slow remote may have time for only one.
+func (f *Fetch) beginDrawn(now time.Time) {
+	index := f.proof.piece
+	mayAsk := f.wantsDrawn() && (f.unchoked || f.allowedFast.Test(index))
+	if !mayAsk || !f.Challenge.settle(index) || !f.Needs.claimThis(index) {
+		return
 	}
+	if len(f.pieces) == 0 {
+		f.progressAt = now
+	}
+	f.pieces = slices.Insert(f.pieces, 0, newPiece(f.conn.Self.Torrent, index))
+}
+
+// claim picks another piece to begin.
+func (f *Fetch) claim() (piece uint, ok bool) {
 	if !f.mayTakeOthers() {
 		return 0, false
 	}
