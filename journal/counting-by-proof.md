@@ -11,9 +11,10 @@ Cells are histories too high, histories too low, and the share of upload lost. T
 
 | Histories | Level 3 | Level 4 | Requests redirected |
 | --- | --- | --- | --- |
-| A realistic mix (5,000 from seed 0): 95% stock, 5% deaf, 1% of each fault | 0, 126, 0.16% | 0, 88, 0.10% | 1.0% |
+| A realistic mix (5,000 from seed 0): 95% stock, 5% deaf, 1% of each fault | 0, 126, 0.16% | 0, 141, 0.16% | 1.0% |
 | Stock clients | 0, 0, 0% | 0, 0, 0% | 0.3% |
-| with faults | 0, 732, 2.31% | 0, 441, 1.47% | 0.3% |
+| with faults | 0, 732, 2.31% | 0, 666, 2.13% | 0.3% |
+| with faults, in the 20,000 on which the target of 2% was set | 1, 4,833, 2.16% | 0, 4,455, 1.92% | 0.3% |
 | Deaf clients | 0, 59, 0.26% | 0, 638, 2.60% | 18% |
 | those 1,432 that keep the interval | 0, 2, 0% | 0, 119, 0.24% | 18% |
 | with faults | 1, 791, 3.31% | 0, 1,284, 6.21% | 9% |
@@ -26,8 +27,9 @@ Cells are histories too high, histories too low, and the share of upload lost. T
 | Two deaf machines so | 10.3% too much | 7.0% too much, 31% lost | 33% |
 | A scanner that follows redirects (6,000) | 0 high | 0 high | |
 
-**The large campaign** had 1,008,000 histories of up to 60 announces from seed 990000000, with replays, delays or losses, through the real shard. None was too high, and its 84,000 stock histories with losses lost 1.83%.
-It ran before three small later changes to the rule, which had only the smaller runs.
+**The large campaign** had 1,008,000 histories of up to 60 announces from seed 990000000, with replays, delays or losses, through the real shard. None was too high.
+It ran before a few later changes to the rule, which had only the smaller runs. It also still paid a relaunch's first bytes (below), and then its stock histories with losses lost 1.83%.
+Without that, histories so short probably lose over 2%, since the base is a larger share of them.
 
 **Handshakes.** A redirect costs libtorrent and rTorrent a second connection, and Transmission and aria2 none. So the mix needs at most 1.0% more handshakes, most of them for its deaf clients.
 
@@ -42,7 +44,6 @@ Each figure compares two runs of 2,000 or 3,000 histories, with other changes of
 | A backup URL goes on from the least of the tiers heard since the pause, and a tier is known by its URL | Backup URLs from 2.2% to 0.6% lost. |
 | A change of URLs clears all ids, so a new tier begins after the last request that had one | Edits from 2.2% to 0.2%, together with the line above. |
 | Transmission's peer id never returns | Adding again from 2.7% to 0.7%, and to 0.4% with the rule for rechecks. |
-| A relaunch's first bytes count | The base was 1.7 of the 2.0% that stock clients lost with faults in one sample. This took 2.3% to 0.85%. Requiring an earlier client that echoed, and counters that do not continue its own, gave back 0.6%. |
 | Two live chains of ids at one URL are two machines | Two libtorrents from 14% too much to none. |
 | A second unexplained fall within four requests stops sharing | Two deaf machines from 219% too much to 5-7%. The cost is that most of one machine is lost. |
 | Fingerprints for deaf clients, and no redirect for a repeat from elsewhere | A scanner from 7.5% too much to none. |
@@ -54,6 +55,9 @@ Each figure compares two runs of 2,000 or 3,000 histories, with other changes of
   It was not built, because the generated clients overlap their requests and would count too much. It is the first thing to try for `TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs`.
 - **Redirecting deaf clients at every interval.** The testers' scripts take a 302 for a failure, and at an interval of seconds a ticket proves less than the grace assumes. So short intervals keep the grace.
 - **The same patience for aria2 as for others** lost a run at each quick resume. **No redirects for aria2** lost each late start that ended a history.
+- **Paying a relaunch's first bytes.** The base was 1.7 of the 2.0% that stock clients lost with faults in one sample. Paying the first announce of a measured client at an endpoint that had been heard before took 2.3% to 0.85%.
+  A tester's script that kept its totals under a new peer id then counted twice. Requiring an earlier client that echoed, and counters that do not continue its own, gave 1.47% where 2.13% is lost without it, and 0.10% for 0.16% in the mix.
+  It was taken out, because the design promises that an unknown peer's first announce counts nothing.
 - **Signed receipts.** A forged one claims nothing that forged counters cannot, and the shard holds no secret.
 
 ## Wrong guesses

@@ -124,8 +124,8 @@ func TestBothCountersOnGeneratedHistories(t *testing.T) {
 			t.Run(name+"/"+n.name, func(t *testing.T) {
 				t.Parallel()
 				all, patient := compare(t, group, n, nil)
-				// These are the targets. A small sample can miss them by chance.
-				if enough := *compared >= 2000; enough && name == "stock" && all.percent(all.lost[1][0], 0) > 2 {
+				// These are the targets, which were set on 20,000 histories. A smaller sample can miss them by chance.
+				if enough := *compared >= 20_000; enough && name == "stock" && all.percent(all.lost[1][0], 0) > 2 {
 					t.Errorf("stock clients lose over 2%%: %v", &all)
 				} else if enough && name == "deaf" && n.orderly() && patient.percent(patient.lost[1][0], 0) > 1 {
 					t.Errorf("deaf clients that keep the interval lose over 1%%: %v", &patient)

@@ -41,7 +41,7 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	rebased := k.rebaseForHybrid(p, a)
 	t.from = k.paid()
 	t.Outcome = k.counter.Observe(a, proof.Arrival{
-		NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, Relaunched: who.earlier.relaunchedAfterMs != 0, Seen: s.heardAtLevel3(who, k, a),
+		NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, Seen: s.heardAtLevel3(who, k, a),
 		Scratch: &s.scratch.counting,
 	})
 	if t.Forgotten {

@@ -30,8 +30,6 @@ type earlierPeer struct {
 	left             int64
 	// interrupted is the record of a download that ended without a word at the new peer's endpoint, or noPeer.
 	interrupted int32
-	// relaunchedAfterMs is when another client of the member was last heard at that endpoint, or zero.
-	relaunchedAfterMs int64
 }
 
 // keyTag returns the account.key of a's client. A client that sends seq numbers each peer id by itself.
@@ -170,32 +168,9 @@ func (sw *swarm) importedAs(p *peer, a *model.Announce) bool {
 	return p.onlyImported() && there && (!p.importedInactive() || sw.mayEndLastLaunch(p, a))
 }
 
-// lastHeardAt returns when this tracker last heard a's member at a's endpoint, or zero. It is also zero if
-// a's client may be one whose bytes have been counted under another name.
-func (s *Shard) lastHeardAt(sw *swarm, a *model.Announce) (atMs int64) {
-	var k account
-	var precedes bool
-	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
-		p := &sw.peers[i]
-		if !sw.listensAt(p, a.Addr) {
-			continue
-		}
-		if s.load(p, &k); !k.counter.Begun() || p.heardAtMs < max(a.Authorization.TookOverAtMs, a.Authorization.TurnAtMs) {
-			return 0
-		}
-		if p.heardAtMs >= atMs {
-			atMs, precedes = p.heardAtMs, k.counter.Precedes(a)
-		}
-	}
-	if !precedes {
-		return 0
-	}
-	return atMs
-}
-
 // earlierPeer comes before an unknown client is given a record.
 func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
-	e.interrupted, e.relaunchedAfterMs = noPeer, s.lastHeardAt(sw, a)
+	e.interrupted = noPeer
 	latest := sw.latestExcept(a.Member, (*peer).importedInactive)
 	if latest == noPeer {
 		return e

@@ -67,7 +67,7 @@ func (s *Shard) join(who *sender, a *model.Announce, t *tally, b *bill) {
 	claim := newClaim(a, nowMs, nowMs)
 	claim.LeftBefore = cmp.Or(who.earlier.left, a.Left)
 	if t.moved() {
-		claim.FromMs, claim.AfterReset = max(who.earlier.relaunchedAfterMs, s.clock.Ago(window.ListedMs(&s.policy))), true
+		claim.FromMs, claim.AfterReset = s.clock.Ago(window.ListedMs(&s.policy)), true
 		s.book(sw, p, claim, b)
 	} else if claim.LeftBefore > 0 {
 		claim.Joined = true
