@@ -15,8 +15,25 @@ func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 1500, model.DayMs/4
-	run := floor{honestCredited: 93, fakeCreditedMax: 20}.check(t, Job{Scenario: scenario, Seed: *communitySeed, Audits: true})
-	if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
-		t.Errorf("%d honest members are suspect", suspect)
+	play := func(limits floor, job Job) *Run {
+		run := limits.check(t, job)
+		if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
+			t.Errorf("on seed %d, %d honest members are suspect", job.Seed, suspect)
+		}
+		return run
+	}
+	const honestMin, fakeMax = 93, 20
+	job := Job{Scenario: scenario, Seed: *communitySeed, Audits: true}
+	atLevel3 := job
+	atLevel3.founding = model.ThirdLevelPolicy
+	play(floor{honestCredited: honestMin, fakeCreditedMax: fakeMax}, atLevel3)
+
+	// One storm's honest credit is 90 to 96% by its seed, at either level, so that limit is on many together.
+	var runs []*Run
+	for _, job := range (Seeds{First: job.Seed, Count: 16}).Jobs(job) {
+		runs = append(runs, play(floor{fakeCreditedMax: fakeMax}, job))
+	}
+	if credited := honestOf(runs).real; !(credited.percent() >= honestMin) {
+		t.Errorf("%v of the honest bytes are credited", credited)
 	}
 }
