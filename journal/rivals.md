@@ -149,4 +149,4 @@ Of 56 scenarios, 6 lost over 0.2 points of honest credit and 4 gained as much. N
 Without audits, `chaff` is paid 1.4 points more, nearly all on one seed. That too stays with these stages off, and was not traced.
 
 **The storm with a lying host.** Its test wanted 93% of honest bytes on one seed, and got 92.45 where the release has 94.91. With counting by proof switched off that seed gives 94.86, and 16 seeds equal the release, so the new counter is what draws storms anew.
-On seeds 1 to 16 the release is under 93% six times, and averages 93.58 against level 4's 93.09. On 40 further seeds with the streams above, it has 93.15/8.45 against 93.28/7.32. So we found no loss to fix, and the test now puts that limit on 16 seeds together. Its margin is still thin.
+On seeds 1 to 16 the release is under 93% seven times, and averages 93.58 against level 4's 93.09. On 40 further seeds with the streams above, it has 93.15/8.45 against 93.28/7.32. So we found no loss to fix, and the test now puts that limit on 16 seeds together. Its margin is still thin.
