@@ -99,6 +99,8 @@ func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte,
 		shard.NoteRestore(shard.HeldAfterMs(b.Lease), b.terms)
 	case *ledger.Shard:
 		shard.NoteRestore()
+	case *directory.Directory:
+		shard.NoteRestore(b.TakenAt.UnixMilli())
 	}
 	return m.Snapshot(nil), nil
 }

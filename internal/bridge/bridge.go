@@ -158,7 +158,7 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 		clear(b.reconcile.sent)
 		b.reconcile.lostAddresses = true
 	}
-	b.reconcile.movingIn = rules.MovingIn
+	b.reconcile.movingIn, b.reconcile.restoredToMs = rules.MovingIn, rules.RestoredToMs
 	if !rules.TransferFeed {
 		if err := b.Patch(ctx, SettingsPath, map[string]bool{"transfer_feed": true}); err != nil {
 			return err

@@ -67,6 +67,8 @@ type reconciler struct {
 	// lastPassMs is when the last pass began, and movingIn whether the cluster then was.
 	lastPassMs int64
 	movingIn   bool
+	// restoredToMs is the time of the backup that the cluster was last restored from, or zero.
+	restoredToMs int64
 	// lostAddresses is set from a restore until the confirmer has been told.
 	lostAddresses bool
 }
@@ -231,14 +233,17 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	tokens, err := r.site.Tokens(ctx)
-	if err != nil {
-		return fmt.Errorf("reading the site's tokens: %w", err)
-	}
 	plan.trackedTokens = len(listed)
 	stale := make(map[string]Token, len(listed))
 	for _, token := range listed {
 		stale[token.Path()] = token
+	}
+	tokens, err := r.site.Tokens(ctx)
+	if err == nil {
+		tokens, err = r.coverLostDownloads(ctx, tokens, stale)
+	}
+	if err != nil {
+		return fmt.Errorf("reading the site's tokens: %w", err)
 	}
 	for _, token := range tokens {
 		if stale[token.Path()] != token {

@@ -15,6 +15,8 @@ type Site interface {
 	Members(ctx context.Context, id uint64) ([]Member, error)
 	Torrents(ctx context.Context, id uint64) ([]Torrent, error)
 	Tokens(ctx context.Context) ([]Token, error)
+	// SpentTokens returns the tokens that have made a download free since a time, and have ended.
+	SpentTokens(ctx context.Context, sinceMs int64) ([]Token, error)
 	Settings(ctx context.Context) (Settings, error)
 	// LivePeers yields the peers whose counters the old tracker last knew.
 	LivePeers(ctx context.Context, yield func(*LivePeer) error) error

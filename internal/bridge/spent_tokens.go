@@ -2,6 +2,7 @@ package bridge
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -52,4 +53,26 @@ func (b *Bridge) awaitFeed(ctx context.Context, after time.Time) bool {
 			return false
 		}
 	}
+}
+
+// coverLostDownloads adds to the site's tokens those that were spent after a restored backup was taken. Their clients
+// report those downloads again, which must be free again. Each is granted during the move, and then left to be spent or to lapse.
+func (r *reconciler) coverLostDownloads(ctx context.Context, tokens []Token, tracked map[string]Token) ([]Token, error) {
+	isCover := func(t Token) bool { return t.EndsAtSnatch && t.ExpiresAtMs != 0 }
+	if r.restoredToMs == 0 || !r.movingIn && !slices.ContainsFunc(slices.Collect(maps.Values(tracked)), isCover) {
+		return tokens, nil
+	}
+	spent, err := r.site.SpentTokens(ctx, r.restoredToMs)
+	if err != nil {
+		return nil, err
+	}
+	for _, token := range spent {
+		if known := tracked[token.Path()]; isCover(known) {
+			tokens = append(tokens, known)
+		} else if r.movingIn {
+			token.ExpiresAtMs = time.Now().UnixMilli() + tokenLapseMs
+			tokens = append(tokens, token)
+		}
+	}
+	return tokens, nil
 }

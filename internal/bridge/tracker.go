@@ -205,6 +205,7 @@ type Rules struct {
 	Settings
 	MovingIn           bool  `json:"moving_in"`
 	TransferFeed       bool  `json:"transfer_feed"`
+	RestoredToMs       int64 `json:"restored_to"`
 	WindowMs           int64 `json:"window_ms"`
 	IntervalMs         int64 `json:"interval_ms"`
 	AnnounceIntervalMs int64 `json:"announce_interval_ms"`

@@ -91,3 +91,38 @@ func TestTheTokenOfAMemberThatTheTrackerLacksWaitsForIt(t *testing.T) {
 	b.exec("UPDATE users SET group_id = 1 WHERE id = 2")
 	b.awaitAPI("/v1/freeleech-tokens", `"member":2`)
 }
+
+func TestADownloadUnderATokenThatARestoreLacksStaysFree(t *testing.T) {
+	t.Parallel()
+	const buy = "INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (%[1]d, %[1]d, NOW())"
+	b := newSmallSite(t, gazelleSite, 3)
+	finish := func(id int, event string) {
+		b.announce(peer{member: id, hash: id20(id), downloaded: torrentBytes, event: event})
+	}
+	b.exec(buy, 3)
+	bridge := b.moveIn()
+	for id := 1; id <= 3; id++ {
+		b.download(id, id, 0)
+	}
+	finish(3, "completed")
+	b.await("SELECT Expired FROM users_freeleeches", "1")
+	file := b.backUp()
+	time.Sleep(time.Second) // the site's times are in seconds
+	b.exec(buy, 1)
+	b.awaitAPI("/v1/freeleech-tokens", `"member":1`)
+	finish(1, "completed")
+	finish(2, "completed")
+	b.await("SELECT Expired FROM users_freeleeches", "1, 1")
+
+	b.restore(file, bridge)
+	b.awaitPass()
+	b.requireCount("/v1/freeleech-tokens", `"member"`, 1)
+	finish(1, "")
+	finish(2, "")
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	b.download(1, 2, 0)
+	b.download(1, 2, 1000)
+	b.await(b.totals+" WHERE UserID <= 3", fmt.Sprintf("1 0 1000, 2 0 %d, 3 0 0", int64(torrentBytes)))
+	b.awaitPass()
+	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
+}

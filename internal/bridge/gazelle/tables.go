@@ -74,6 +74,17 @@ func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
 	})
 }
 
+// SpentTokens implements bridge.Site. A token that was bought before that time is known by its snatch.
+func (s *Site) SpentTokens(ctx context.Context, sinceMs int64) ([]bridge.Token, error) {
+	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f
+		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID WHERE f.Expired AND f.Downloaded > 0
+		AND (f.Time > `+bridge.InSiteZone("FROM_UNIXTIME(?)")+` OR (f.UserID, f.TorrentID) IN (SELECT uid, fid FROM xbt_snatched WHERE tstamp > ?))`,
+		func(token *bridge.Token) []any {
+			token.EndsAtSnatch = true
+			return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
+		}, sinceMs/1000, sinceMs/1000)
+}
+
 // Settings implements bridge.Site.
 func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 	rows, err := s.whitelist(ctx)

@@ -14,6 +14,9 @@ import (
 // StartMovingIn sets Settings.MovingIn.
 func (d *Directory) StartMovingIn() { d.settings.MovingIn = true }
 
+// NoteRestore sets Settings.RestoredToMs. It needs feature level 4.
+func (d *Directory) NoteRestore(takenAtMs int64) { d.settings.RestoredToMs = takenAtMs }
+
 // DecidedAfter returns, in order, the members whose Standing was copied after more steps than a ledger has.
 func (d *Directory) DecidedAfter(steps func(model.MemberID) uint32) (members []model.MemberID) {
 	for id, standing := range d.standings {

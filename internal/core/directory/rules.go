@@ -44,6 +44,8 @@ type Settings struct {
 	// Without it 40 of 40 seeders that came early lost their last upload. It is off because nobody is served
 	// meanwhile. Set it for a move that imports peers. See journal/bugs/F88-the-move-serves-too-early.md.
 	Loading bool `json:"loading"`
+	// RestoredToMs is when the backup began from which the cluster was last restored, or zero.
+	RestoredToMs int64 `json:"restored_to,omitempty" help:"When the backup began from which the cluster was last restored."`
 }
 
 func defaultSettings() Settings {

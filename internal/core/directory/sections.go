@@ -7,5 +7,6 @@ func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 10, Code: s.access.firstOfLevel4.Code},
 		codec.Section{Number: 40, Code: func(c *codec.Coder) { codec.Uint(c, &s.log.outcomes.archived) }},
+		codec.Section{Number: 49, Code: func(c *codec.Coder) { codec.Int(c, &s.settings.RestoredToMs) }},
 	)
 }
