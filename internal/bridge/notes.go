@@ -187,16 +187,16 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 	return send(ctx, calls)
 }
 
-// beginPass returns the time. It forgets having sent each member that a call may
+// beginPass sets lastPassMs. It forgets having sent each member that a call may
 // have changed since the last pass, because the site may never save what that call said.
-func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
+func (r *reconciler) beginPass(ctx context.Context) error {
 	if err := r.writeNotes(ctx, r.unwritten.take()...); err != nil {
-		return 0, err
+		return err
 	}
-	atMs = r.nowMs()
+	atMs := r.nowMs()
 	subjects, err := Strings(ctx, r.DB, "SELECT subject FROM lanternhold_notes WHERE at > ?", r.lastPassMs-r.graceMs())
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for _, subject := range subjects {
 		if id, isMember := memberAt(subject); isMember {
@@ -207,7 +207,7 @@ func (r *reconciler) beginPass(ctx context.Context) (atMs int64, _ error) {
 		clear(r.sent)
 	}
 	r.lastPassMs = atMs
-	return atMs, r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", atMs-r.graceMs()-notesKeptMs) })
+	return r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", atMs-r.graceMs()-notesKeptMs) })
 }
 
 // Edit runs a call that reads a value of the tracker's and writes it back, while no other such call runs.

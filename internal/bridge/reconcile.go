@@ -41,6 +41,13 @@ type Plan struct {
 	// served and trackedTokens are what the tracker has before the plan.
 	served        served
 	trackedTokens int
+	// granted holds the paths of the site's tokens.
+	granted map[string]bool
+	// refilling holds the kinds of removal whose table has just regained a row.
+	refilling map[string]bool
+	// freeMembers and freeTorrents follow the rows that make a member's or a torrent's downloads free.
+	freeMembers  freeRows[uint64]
+	freeTorrents freeRows[model.InfoHash]
 }
 
 // String says what the plan would change.
@@ -71,15 +78,17 @@ type reconciler struct {
 	restoredToMs int64
 	// lostAddresses is set from a restore until the confirmer has been told.
 	lostAddresses bool
+	// freeMembers and freeTorrents are those of the last plan.
+	freeMembers  freeRows[uint64]
+	freeTorrents freeRows[model.InfoHash]
 }
 
 // run makes one pass. The first, which loads the site, has no exporter beside it.
 func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
-	readAtMs, err := r.beginPass(ctx)
-	if err != nil {
-		return nil, err
+	plan, err := r.read(ctx)
+	if err == nil && exporting && plan.needsSecondLook() {
+		plan, err = r.lookAgain(ctx, plan)
 	}
-	plan, err := r.plan(ctx)
 	if err == nil && exporting {
 		err = r.dropSpentTokens(ctx, plan)
 	}
@@ -90,10 +99,17 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err = (&pass{r, readAtMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
+	if err = (&pass{r, r.lastPassMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
 		return nil, err
 	}
 	return plan, errors.Join(err, r.closeRequests(ctx, cleared, held))
+}
+
+func (r *reconciler) read(ctx context.Context) (*Plan, error) {
+	if err := r.beginPass(ctx); err != nil {
+		return nil, err
+	}
+	return r.plan(ctx)
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
@@ -108,6 +124,9 @@ func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 		group.Go(func() error { return part(ctx, &plan) })
 	}
 	err := group.Wait()
+	if err == nil {
+		r.freeMembers, r.freeTorrents = plan.freeMembers, plan.freeTorrents
+	}
 	plan.letTokensLapse()
 	// The tracker would skip these, and be sent them again in each pass.
 	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return !t.Remove && !plan.tracked[t.Member] })
@@ -166,6 +185,9 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		known, isKnown := tracked[m.ID]
 		delete(tracked, m.ID)
 		plan.enabled[m.ID] = !m.Disabled
+		if isKnown && !known.Erased || m.FreeByRow {
+			plan.freeMembers.follow(&r.freeMembers, m.ID, m.FreeByRow, known.Percentages, m.Percentages)
+		}
 		agrees := isKnown && known.MemberRules == m.MemberRules
 		// A member that is disabled and unknown needs no row.
 		if known.Erased || !isKnown && m.Disabled || agrees && r.sent[m.ID] == m {
@@ -212,6 +234,9 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		}
 		seen[t.InfoHash] = true
 		known, isKnown := tracked[t.InfoHash]
+		if isKnown || t.FreeByRow {
+			plan.freeTorrents.follow(&r.freeTorrents, t.InfoHash, t.FreeByRow, known.Percentages, t.Percentages)
+		}
 		t.Name = cmp.Or(oneLine(t.Name), known.Name)
 		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(1, t.Size) {
 			plan.Torrents = append(plan.Torrents, t)
@@ -233,7 +258,7 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	plan.trackedTokens = len(listed)
+	plan.trackedTokens, plan.granted = len(listed), map[string]bool{}
 	stale := make(map[string]Token, len(listed))
 	for _, token := range listed {
 		stale[token.Path()] = token
@@ -249,6 +274,7 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 		if stale[token.Path()] != token {
 			plan.Tokens = append(plan.Tokens, token)
 		}
+		plan.granted[token.Path()] = true
 		delete(stale, token.Path())
 	}
 	for _, token := range stale {

@@ -4,6 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 const (
@@ -12,6 +16,17 @@ const (
 	removalsPercentMax = 5
 	// settledPasses is the mark that counts the passes that held no removal back.
 	settledPasses = "settled_passes"
+	// secondLookAfter is chosen, above the time between two statements of a dump.
+	secondLookAfter = 5 * time.Second
+)
+
+// The kinds of removal, as the operator names them.
+const (
+	membersKind     = "members"
+	torrentsKind    = "torrents"
+	tokensKind      = "tokens"
+	freeleechesKind = "freeleeches"
+	featuresKind    = "features"
 )
 
 // removal is how many rows of one table a plan deletes or disables, of those that the tracker serves.
@@ -51,14 +66,49 @@ func (p *Plan) guarded() []guardedTable {
 	withdraws := func(t Torrent) bool { return t.Status != Approved && p.served.torrents[t.InfoHash] }
 	ends := func(t Token) bool { return t.Remove }
 	return []guardedTable{
-		{removal{len(p.Disable) + count(p.Members, disables), len(p.served.members)}, "members", "disable", func() {
+		{removal{len(p.Disable) + count(p.Members, disables), len(p.served.members)}, membersKind, "disable", func() {
 			p.Disable, p.Members = nil, slices.DeleteFunc(p.Members, disables)
 		}},
-		{removal{len(p.Delete) + count(p.Torrents, withdraws), len(p.served.torrents)}, "torrents", "unregister", func() {
+		{removal{len(p.Delete) + count(p.Torrents, withdraws), len(p.served.torrents)}, torrentsKind, "unregister", func() {
 			p.Delete, p.Torrents = nil, slices.DeleteFunc(p.Torrents, withdraws)
 		}},
-		{removal{count(p.Tokens, ends), p.trackedTokens}, "tokens", "end", func() { p.Tokens = slices.DeleteFunc(p.Tokens, ends) }},
+		{removal{count(p.Tokens, ends), p.trackedTokens}, tokensKind, "end", func() { p.Tokens = slices.DeleteFunc(p.Tokens, ends) }},
+		{p.freeMembers.removal(), freeleechesKind, "end", func() {
+			for i := range p.Members {
+				p.freeMembers.spare(p.Members[i].ID, &p.Members[i].Percentages)
+			}
+		}},
+		{p.freeTorrents.removal(), featuresKind, "end", func() {
+			for i := range p.Torrents {
+				p.freeTorrents.spare(p.Torrents[i].InfoHash, &p.Torrents[i].Percentages)
+			}
+		}},
 	}
+}
+
+// needsSecondLook reports whether the plan has removals that are too few to wait for approval.
+// They may be the last rows of a table that is being loaded.
+func (p *Plan) needsSecondLook() bool {
+	return slices.ContainsFunc(p.guarded(), func(table guardedTable) bool { return table.rows > 0 && !table.isLarge() })
+}
+
+// lookAgain makes a new plan after a pause, and notes which tables have regained a row meanwhile.
+func (r *reconciler) lookAgain(ctx context.Context, first *Plan) (*Plan, error) {
+	if !sleep.For(ctx, min(secondLookAfter, r.ReconcileEvery)) {
+		return nil, ctx.Err()
+	}
+	plan, err := r.read(ctx)
+	if err != nil {
+		return nil, err
+	}
+	plan.refilling = map[string]bool{
+		membersKind:     slices.ContainsFunc(first.Disable, func(id uint64) bool { return plan.enabled[id] }),
+		torrentsKind:    slices.ContainsFunc(first.Delete, func(hash model.InfoHash) bool { return plan.listed[hash] }),
+		tokensKind:      slices.ContainsFunc(first.Tokens, func(t Token) bool { return t.Remove && plan.granted[t.Path()] }),
+		freeleechesKind: plan.freeMembers.regainedSince(&first.freeMembers),
+		featuresKind:    plan.freeTorrents.regainedSince(&first.freeTorrents),
+	}
+	return plan, nil
 }
 
 func count[T any](rows []T, counts func(T) bool) (n int) {
@@ -75,7 +125,7 @@ func (r *reconciler) holdRemovals(ctx context.Context, plan *Plan) (cleared []st
 	err := r.transact(ctx, func(tx *Tx) {
 		for _, table := range plan.guarded() {
 			last := tx.approval(table.kind)
-			if !table.waits(last) {
+			if refilling := table.rows > 0 && plan.refilling[table.kind]; !refilling && !table.waits(last) {
 				cleared = append(cleared, table.kind)
 				continue
 			}

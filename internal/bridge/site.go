@@ -52,6 +52,8 @@ type Member struct {
 	Passkey string `json:"passkey"`
 	Name    string `json:"name,omitempty"`
 	MemberRules
+	// FreeByRow is set if a row of another table makes its downloads free.
+	FreeByRow bool `json:"-"`
 }
 
 // MemberRules is what the tracker lists of a member.
@@ -84,6 +86,8 @@ type Torrent struct {
 	Snatches int64 `json:"snatches,omitempty"`
 	// File is the path of its torrent file inside Bridge.Torrents.
 	File string `json:"-"`
+	// FreeByRow is as a Member's.
+	FreeByRow bool `json:"-"`
 }
 
 // TorrentRules is what the tracker lists of a torrent.

@@ -4,8 +4,10 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/http"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
@@ -32,11 +34,17 @@ func TestATableThatIsBeingLoadedAgainRemovesNothing(t *testing.T) {
 		"torrents":         {"torrents", "/v1/torrents", `"deleted":true`},
 		"groups":           {"members", "/v1/members", `"disabled":true`},
 		"freeleech_tokens": {"tokens", "/v1/freeleech-tokens", `"tokens":[]`},
+
+		"personal_freeleeches": {"freeleeches", "/v1/members", `"down_percent":100`},
+		"featured_torrents":    {"features", "/v1/torrents", `"down_percent":100`},
 	} {
 		t.Run(table, func(t *testing.T) {
 			t.Parallel()
 			b := newSmallSite(t, unit3dSite, rows)
 			b.exec("INSERT INTO freeleech_tokens SELECT id, id FROM users")
+			if column := map[string]string{"personal_freeleeches": "user_id", "featured_torrents": "torrent_id"}[table]; column != "" {
+				b.exec("INSERT INTO %s (%s) SELECT id FROM users", table, column)
+			}
 			bridge := b.moveIn()
 			b.download(1, 1, 0)
 			b.await("SELECT COUNT(*) FROM history", "1")
@@ -51,6 +59,33 @@ func TestATableThatIsBeingLoadedAgainRemovesNothing(t *testing.T) {
 			b.requireCount(want.path, want.part, 0)
 		})
 	}
+}
+
+func TestALoadThatIsFirstMetNearItsEndRemovesNothing(t *testing.T) {
+	t.Parallel()
+	const rows, lacking = 20, 5
+	b := newSmallSite(t, unit3dSite, rows)
+	// A pass lists the tracker's tokens before it reads any of the site's tables. One more row has arrived by each reading.
+	var loading atomic.Bool
+	var readings atomic.Int32
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.Method == http.MethodDelete {
+			t.Errorf("the bridge sent DELETE %s", r.URL.Path)
+		}
+		if loading.Load() && r.URL.Path == "/v1/freeleech-tokens" {
+			if n := readings.Add(1); n == 1 {
+				b.exec("CREATE TABLE saved AS SELECT * FROM torrents; DELETE FROM torrents WHERE id > %d", rows-lacking)
+			} else {
+				b.exec("INSERT INTO torrents SELECT * FROM saved WHERE id = %d", rows-lacking+n-1)
+			}
+		}
+		return false
+	})
+	b.moveIn()
+	loading.Store(true)
+	b.await("SELECT (SELECT COUNT(*) FROM saved), COUNT(*) FROM torrents", fmt.Sprint(rows, rows))
+	b.awaitPass()
+	b.await("SELECT COUNT(*) FROM lanternhold_approvals", "0")
 }
 
 func TestALargeRemovalWaitsForTheOperatorAndTheRestGoesOn(t *testing.T) {

@@ -56,7 +56,7 @@ func (s *Site) members(ctx context.Context, users []user) (members []bridge.Memb
 	}
 	for _, u := range users {
 		g, grouped := groups[u.GroupID]
-		members = append(members, bridge.Member{ID: u.ID, Passkey: u.Passkey, Name: u.name, MemberRules: bridge.MemberRules{
+		members = append(members, bridge.Member{ID: u.ID, Passkey: u.Passkey, Name: u.name, FreeByRow: u.freeleech, MemberRules: bridge.MemberRules{
 			Disabled: u.deleted || g.blocked || !grouped, CanLeech: u.CanDownload, DownloadSlots: max(g.downloadSlots, bridge.UnlimitedSlots),
 			Percentages: boosted(bridge.Plain, g.doubleUpload, g.freeleech || u.freeleech),
 		}})
@@ -102,6 +102,7 @@ type torrent struct {
 
 func (t *torrent) tracked() bridge.Torrent {
 	tracked := t.Torrent
+	tracked.FreeByRow = t.featured
 	tracked.Status, tracked.Percentages = statusOf(t.status), boosted(t.Percentages, t.featured, t.featured)
 	return tracked
 }
