@@ -55,6 +55,8 @@ because it reshuffles every seeded run, and `TestKnownBugCheatsArePaid/outage-ch
 
 `TestServingAuditsReachBusyClients` waits for six good audits of each saturated real client. It took 170 s on the release, and 313 and 331 s with the draw. The drawn piece could queue behind
 one that was allowed fast, and now goes first. A run after that change had still not ended when it was stopped at about 220 s, so busy clients still prove themselves more slowly.
+In a further 150 s libtorrent, Transmission and rTorrent passed 22 of 24 audits, and aria2 0 of 5, against at least 6 of 8 on the release. aria2 chokes for 10 to 40 s of these 20 s audits, and presumably
+used to pass by an allowed-fast piece. Audits at the default interval last far longer, but I did not measure them.
 
 ## Still open
 

@@ -119,7 +119,7 @@ func (m *Host) describe() (taskRequest, error) {
 	request := taskRequest{
 		Offer: model.Offer{BytesPerSec: m.config.BudgetBytesPerSec},
 		Status: model.HostStatus{
-			Process: m.process, Version: m.config.Version, Level: model.Level3, Addrs: m.addresses.Load().public(),
+			Process: m.process, Version: m.config.Version, Level: model.LevelMax, Addrs: m.addresses.Load().public(),
 		},
 	}
 	err := m.meter.fill(&request.Status)
