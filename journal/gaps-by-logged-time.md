@@ -31,6 +31,8 @@ It found three faults on the way. A join of 28 s beside a clock an hour ahead ou
 
 The first version counted every marked window as arrears, and took no number but 1 for a first. A test's witness that numbers on and loses a tenth of its reports was then refused new stays. Arrears now count only the windows where the gap likely lies.
 
+An equal join also opened a second stay when the first had only been given up. The checker of promises cut a witness off, let it join again and deliver everything, and got 7 marked verdicts of 7. Such a join now reopens the first.
+
 ## Cost
 
 A witness without `stay` whose join is retried alone after its final report gets needless `insufficient_evidence` for one deadline. One that numbers on without `first_seq` gets it for each later stay. The shipped witness does neither.

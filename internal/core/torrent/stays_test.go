@@ -119,3 +119,25 @@ func TestAWitnessThatNumbersOnOwesNothingAfterASlowFirstReportIfItSaysSo(t *test
 		}
 	}
 }
+
+// The witness was cut off for longer than the deadline, and begins again with its join.
+func TestAnEqualJoinReopensAStayThatWasGivenUp(t *testing.T) {
+	for _, delivers := range []bool{true, false} {
+		w := newWitnessed(t)
+		join := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}
+		w.must(w.send(join))
+		joinedMs := w.nowMs
+		w.wait(600)
+		w.claim()
+		w.wait(60)
+		w.must(w.send(join))
+		w.wait(5)
+		atMs := w.claim()
+		if delivers {
+			w.report(1, joinedMs, w.nowMs, true)
+		}
+		if w.wait(600); w.lacksReports(atMs) == delivers {
+			t.Errorf("it delivers its report: %t; the claim lacks one: %t", delivers, delivers)
+		}
+	}
+}

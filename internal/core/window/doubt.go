@@ -12,10 +12,17 @@ import (
 // traced reports whether the session is from a trace, whose events all have one clock.
 func (s *session) traced() bool { return s.public && s.join.Assignment == 0 }
 
-// mayBeJoinedAgain reports whether a join that equals the session's own may open another session, and not be a retry.
+// mayBeJoinedAgain reports whether a join that equals the session's own may be another stay's, and no retry.
 func (s *session) mayBeJoinedAgain(policy *model.Policy) bool {
 	identified := s.join.Assignment != 0 || s.traced() || model.NamesAStay(s.witness)
 	return policy.Follows(model.GapsByLoggedTime) && !s.open() && !identified
+}
+
+// awaitAgain follows an equal join. If the session was given up, it is waited for again: as itself, or in place of a second stay.
+func (b *Buffer) awaitAgain(s *session, nowMs int64, policy *model.Policy) {
+	if s.mayBeJoinedAgain(policy) && !b.isCutOff(s, nowMs, policy) {
+		s.closedAtMs, s.heardAtMs = 0, nowMs
+	}
 }
 
 // hasJoined reports whether a join, which is not taken for a retry, equals an earlier one.

@@ -250,7 +250,7 @@ func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awai
 	for s := range b.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
-		case s.joined && s.isRetriedBy(event.Join, policy) && !s.mayBeJoinedAgain(policy):
+		case s.joined && s.isRetriedBy(event.Join, policy) && (!s.final || !s.mayBeJoinedAgain(policy)):
 			return s, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
@@ -288,6 +288,7 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 		if policy.Follows(model.NumberedReports) && !s.final && !s.otherAddr.IsValid() && s.isWidenedBy(event.Join) {
 			s.otherAddr = event.Join.Addr
 		}
+		b.awaitAgain(s, clock.NowMs, policy)
 		return nil
 	}
 	if s == nil {
