@@ -64,13 +64,6 @@ func (r *Record) Paid() Pair {
 	return r.paid
 }
 
-// Precedes reports whether a, an identity's first announce, can be of a later launch of r's client. That must be
-// a real one, which echoes, and a must not have gone on from its counters.
-func (r *Record) Precedes(a *model.Announce) bool {
-	last := r.latest.counter()
-	return r.echoes && (last.none() || !Pair{a.Uploaded, a.Downloaded}.covers(last))
-}
-
 // Begun reports whether r has heard or inherited anything.
 func (r *Record) Begun() bool { return r.name != 0 }
 
@@ -95,9 +88,6 @@ type Arrival struct {
 	Policy *model.Policy
 	// HeldMs is how long a node has held the announce beyond what the grace allows for.
 	HeldMs int64
-	// Relaunched matters for an identity's first announce. It says that this tracker has heard the member on this
-	// torrent at the same address and port before, under another identity whose record Precedes it.
-	Relaunched bool
 	// Seen says that the counter which the record has inherited from had heard this request.
 	Seen bool
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
@@ -138,7 +128,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	}
 	q, first := r.newRequest(a, at.NowMs), !r.Begun()
 	if first {
-		r.begin(a, &q, at.Relaunched)
+		r.begin(a, &q)
 	}
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
@@ -177,14 +167,8 @@ func nameOf(a *model.Announce, nowMs int64) uint32 {
 	return uint32(model.Mix(model.Mix(h^a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:]))) | 1
 }
 
-func (r *Record) begin(a *model.Announce, q *request, relaunched bool) {
+func (r *Record) begin(a *model.Announce, q *request) {
 	r.name, r.paid, r.currentMs = nameOf(a, q.atMs), q.counter, q.atMs
-	// A measured client draws its identity at its launch, which came after this tracker had heard the one before.
-	// One that has any tracker id has been answered before.
-	if relaunched && q.habit != unmeasured && a.Seq == 0 && a.Echo.Empty() && a.TrackerID.Chain == 0 {
-		r.paid = Pair{}
-		return
-	}
 	if q.habit == tiered && q.event != model.EventStarted && q.event != model.EventPaused && !q.counter.none() {
 		// Another tier's counter may reach further back.
 		r.lifted, r.paid, r.unheardMs = true, q.counter.plus(lift), q.atMs
