@@ -72,6 +72,9 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		return h
 	}
 	h.novel, h.paced = r.see(a, at)
+	if r.strays(q) {
+		return hearsay{foreign: true}
+	}
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
 	atHome := q.endpoint == r.home
 	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
@@ -92,6 +95,13 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}
 	return h
+}
+
+// strays reports whether q is from a new address, and has fallen below a run that goes on without telling of another.
+// That is a replay of a request that this record has not heard, as from before an import. A later one must not go on from it.
+func (r *Record) strays(q *request) bool {
+	fallen := !r.latest.Stopped && q.counter.Up < r.latest.Uploaded
+	return fallen && q.stranger && q.endpoint != r.home && !q.echoed && q.runs()
 }
 
 // hasLater reports whether q's client has echoed a later tracker id of q's URL than q does.
