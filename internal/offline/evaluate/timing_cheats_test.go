@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
@@ -34,6 +35,19 @@ func TestCheatsThatLieAroundOutagesAreSometimesUnpaid(t *testing.T) {
 	if liarsOf([]*Run{run}).members == 0 {
 		t.Error("nobody lied")
 	}
+}
+
+// This is the community of the test above, under the newest rules.
+func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
+	t.Parallel()
+	scenario, err := simulate.Find("outage-cheats")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
+	run := floor{honestCredited: 99, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	fake := liarsOf([]*Run{run}).fake
+	knownbug.ExpectWithin(t, fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 45}, "%v of the fake bytes are paid", fake)
 }
 
 // Without audits both levels judge the same announces, so the comparison has no noise.
