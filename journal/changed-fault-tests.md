@@ -62,3 +62,35 @@ The release's tests of `internal/core` and `internal/frontend` were also run onc
 | A passkey that was never saved; Gazelle's calls; a client list that is saved after its call | The first failed once in CI, and always when a pass was made to begin during its call. It aged the call's note by exactly the grace, which put it before what that pass had covered, as real time never does. The note now expires at that moment. The second waits for passes in place of 2 s, and the third repeats its set-up if that took longer than the bridge's last look | a tester | The old passkey test was wrong, and the new one fails on the planted bug. The client list's retry proved less, and is undone |
 | Founders' trials, a repair after the snatch, the tiers' clients, the gate's elections, the front end's waits, the watermark; the golden digest of level 3 again | Set-up moved into helpers, gained options that are off, or follows a new name. The digest follows a change of level 3 | another developer | As strict. Level 2's digest is unchanged |
 | The alert of a client that hangs up | Its set-up became a function that a known bug shares | the lead developer | As strict: the same steps and assertion |
+
+## Since 2b0a0042
+
+The reviewer of level 4, a model that wrote none of these changes, made all of these checks. "Read" means that the diff was read and nothing was run.
+"Restored" means that the strict form is back as a bounded known bug, unless the row says that it passes.
+
+| test | change | how | verdict |
+| --- | --- | --- | --- |
+| Black box: traders with fresh keys; the deaf restarter | They echo, and the restarter's first run is larger. The deaf traders are `Unproven` after their first run | read; a like history was run on one shard | Weaker. `Unproven` has no lower bound. That history counts 1.3% where level 3 counts all. Restored on one shard only, as `QuickRunsUnderFreshKeysAreLost` |
+| Black box and simulator: redirects | Clients follow them, and replays do not | read | As strict for clients. A replay from the same address that follows them counts too much, which the axiom Patience excludes. No fault test plays it |
+| Black box: the site's word, concealed trials, upgrades from before 2b0a0042. Simulator: switches to level 4 | Follow the product | read | As strict for what is still promised |
+| Simulator: totals after a crash | The known bug now waits as the API does | read | As strict, with the new test through the API |
+| Cluster: a stopped shard, an empty node, a replaced link, level 1's streams; the bounds of overload's known bugs | Follow the new readiness; one wait; one deletion with its code | read | As strict or stricter |
+| Finality property | More draws; a tie at the seal; a repeated unnamed join is doubtful; assigned later stays lost their slow joins | ran 1,500 seeds | The slow joins are restored, and pass. The old rule for the tie passes too. The rest is sound |
+| Scenarios; stays; sessions; gaps of deaf clients | Expect a missing report in more cases, or avoid those cases | read | As strict on safety, and looser on needless waits. A witness that numbers on must now say so |
+| Cheats around outages, seed 1 | Moved to level 3 when it failed | ran | Weaker. Restored: 15.3% is paid, where the limit is 5%. The floor for honest members passes |
+| A storm with a lying host | The floor is on the mean of 16 seeds, after seed 1 gave 92.45% of 93% | read | Accepted, since the release misses it on 6 of them. The other limits now hold on each. The mean is only 93.09% |
+| Convictions in 200 members; undialled cheats; other bounds of credit | Cheats get uTP; all 19 seeds must pass | read | As strict, or stricter |
+| Ten known bugs of scoring and two of conviction that became twins | Assert the safe answer | read | Accepted. They are limits and no fixes: the large storm's seeders have a floor of 66%, where 90% was asked |
+| Known bugs of the API, ledger, salvage, bridge, scorer, port, restore and witnesses that became ordinary | Mostly renamed | read; those of hybrids were not | Each keeps its answer. The late seeder needs a piece, the history must return, and the bridge's two need level 4 |
+| Counting's known bugs that became exact or never too high | Some scripts now mark copies, stragglers or second URLs | read; ran those with second URLs as they were | Marking copies and stragglers is sound. Naming the URLs hid totals of 240 and 140 for 130, one of them exact at level 3. Restored |
+| Scripted twins | Exact totals and low known bugs became twins | ran, and read each twin | Most are real. Three are not: rTorrent with two announces under way, and two that ignore `left`. Restored |
+| The same: a short run after a removed tier, a removed first URL, the same upload twice, a proxy without ids | The oracle prints a world that Transmission cannot make, or needs two tiers under one name | ran | Accepted, since a second tier gives a real twin by hand |
+| The same: a lost reply before a failover, a shorter run at a backup URL, libtorrent with two addresses or at a backup URL, an edit after an announce | Need a whole run's bytes within seconds or minutes, or many stragglers | ran | Accepted as possible, and unlikely. The release counted several exactly |
+| Twins that are only in a comment | A `stopped` ahead of its run; a resume after a restore | read | The first is wrong, since its requests prove 60 and 50 count. Restored. The second is real |
+| Twins of recordings | 65 are printed | ran; read 12 | Those are real, though some printed orders are not. The rest are unchecked |
+| Generated histories, tiers, refusals, a quick restart, recordings without ids | Exact became a bound, with no twin | ran at levels 3 and 4 | Weaker. Refusals of measured clients are restored, and pass. The rest is restored as counts of low histories, with two lost snatches. The quick restart and changed URLs keep their bounds |
+| A second machine under an imported id | Replaced by its twin with the higher total | ran | Weaker. Restored: 8,000 bytes count for 10 |
+| Two machines in a backtest; four requests at the switch | Expect the loss, with no twin | ran | Restored |
+| The comparison of both counters | The target of 2% is checked from 20,000 histories on, and no longer from 2,000 | read | Changed when a sample gave 2.13%. The target is met on its own sample only, and the default run does not check it |
+| A relaunch's first announce | Counted for a while, against the design's rule | ran at levels 3 and 4 | Its author took it out. Neither level counts it |
+| Quotas at level 3 only; real clients that may lose | Level 4's forms ask less | not checked | Open |

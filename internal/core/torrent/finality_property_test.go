@@ -139,7 +139,7 @@ func (h *finalityHistory) planWitness(host model.HostID, witness string) {
 			offsetMs = pick(h, offsets...)
 		}
 		// Until its join, the reports of a new stay without a name pass for those that an earlier one has lost.
-		if names || stay == 0 || lossPercent+latePercent == 0 {
+		if assignment != 0 || names || stay == 0 || lossPercent+latePercent == 0 {
 			joinDelayMs = pick(h, 0, 0, h.Int64N(30_000))
 		}
 		// A clock that is ahead does not show if all events are as late, and then the join is given a grace.

@@ -94,6 +94,22 @@ func TestKnownBugQuickRunsUnderFreshKeysAreLost(t *testing.T) {
 	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: want, Worst: want / 100}, "counted %d of %d", got, want)
 }
 
+// While it gets no tracker id, only time orders its runs. The measured clients are in TestRefusalsCostAnEchoingClientNoBytes.
+func TestKnownBugRefusalsCostAnUnknownClientBytes(t *testing.T) {
+	low := 0
+	for seed := range uint64(300) {
+		requests := refusedClient{prefix: "-XX1000-"}.history(rand.New(rand.NewPCG(seed, 5)))
+		got, want := newRig(t, usualIntervalMs).play(requests, len(requests)/2), reported(requests)
+		if got.exceeds(want) || want.exceeds(got.plus(crossedBytes(requests))) {
+			t.Errorf("seed %d: counted %v, want %v", seed, got, want)
+		}
+		if got != want {
+			low++
+		}
+	}
+	knownbug.ExpectWithin(t, low, knownbug.Bound[int]{Worst: 6}, "%d of 300 histories are too low", low)
+}
+
 func TestKnownBugQuickRunsWithoutTrackerIDsLoseASnatch(t *testing.T) {
 	var lost []string
 	eachReplay(t, "*", func(r *recording, p replay, name string) {

@@ -51,21 +51,17 @@ func (c refusedClient) history(random *rand.Rand) (requests []request) {
 	return requests
 }
 
-func TestRefusalsCostAnEchoingClientOnlyCrossedBytes(t *testing.T) {
+func TestRefusalsCostAnEchoingClientNoBytes(t *testing.T) {
 	for _, c := range []refusedClient{
 		{name: "libtorrent", prefix: libtorrent, repeatsStart: true},
 		{name: "libtorrent, new passkeys", prefix: libtorrent, repeatsStart: true, newPasskeys: true},
 		{name: "rTorrent", prefix: "-lt0D80-"},
 		{name: "rTorrent, new passkeys", prefix: "-lt0D80-", newPasskeys: true},
 		{name: "aria2", prefix: "A2-1-36-", repeatsStart: true, forgetsID: true},
-		{name: "an unknown client", prefix: "-XX1000-"},
 	} {
 		for seed := range uint64(300) {
 			requests := c.history(rand.New(rand.NewPCG(seed, 5)))
-			r := newRig(t, usualIntervalMs)
-			got, want := r.play(requests, len(requests)/2), reported(requests)
-			// While it gets no tracker id, only time orders its runs.
-			if got.exceeds(want) || want.exceeds(got.plus(crossedBytes(requests))) {
+			if got, want := newRig(t, usualIntervalMs).play(requests, len(requests)/2), reported(requests); got != want {
 				t.Errorf("%s, seed %d: counted %v, want %v", c.name, seed, got, want)
 			}
 		}
