@@ -17,7 +17,7 @@ func expectLoss(t *testing.T, uploaded, worst int64, requests []request) {
 // The counter weighs two requests at a time, and here only the order of three or more shows the runs.
 func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testing.T) {
 	var got, told int64
-	eachReplay(t, "*", func(r *recording, p replay, name string) {
+	eachReplay(t, func(r *recording, p replay, name string) {
 		if losesWithoutATwin.MatchString(name) {
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}

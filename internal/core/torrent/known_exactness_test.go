@@ -112,7 +112,7 @@ func TestKnownBugRefusalsCostAnUnknownClientBytes(t *testing.T) {
 
 func TestKnownBugQuickRunsWithoutTrackerIDsLoseASnatch(t *testing.T) {
 	var lost []string
-	eachReplay(t, "*", func(r *recording, p replay, name string) {
+	eachReplay(t, func(r *recording, p replay, name string) {
 		if losesWithoutATwin.MatchString(name) && p.play(t, p.paced(r)).snatches < r.told.snatches {
 			lost = append(lost, name)
 		}

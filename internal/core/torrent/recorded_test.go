@@ -202,9 +202,9 @@ func (r *recording) describe(wrong string, got *replayed) string {
 	return fmt.Sprintf("%s: counted %v and charged %d, of %v moved and %v told", wrong, got.totals, got.charged, r.moved, r.told)
 }
 
-// eachReplay runs a check on every replay of the recordings that match a pattern.
-func eachReplay(t *testing.T, pattern string, check func(r *recording, p replay, name string)) {
-	for _, r := range readRecordings(t, pattern) {
+// eachReplay runs a check on every replay of every recording.
+func eachReplay(t *testing.T, check func(r *recording, p replay, name string)) {
+	for _, r := range readRecordings(t, "*") {
 		for _, p := range replays {
 			check(&r, p, r.name+"/"+p.name)
 		}
@@ -213,7 +213,7 @@ func eachReplay(t *testing.T, pattern string, check func(r *recording, p replay,
 
 func TestRecordedClientsAreCountedExactly(t *testing.T) {
 	t.Parallel()
-	eachReplay(t, "*", func(r *recording, p replay, name string) {
+	eachReplay(t, func(r *recording, p replay, name string) {
 		got := p.play(t, p.paced(r))
 		switch wrong := cmp.Or(r.excess(&got), r.shortfall(&got)); {
 		case wrong == "" || r.excess(&got) == "" && losesWithoutATwin.MatchString(name):
@@ -270,7 +270,7 @@ func (p replay) disturbed(t *testing.T, r *recording, seed uint64) replayed {
 
 func TestCopiesAndDelaysOfRecordedRequestsAddNothing(t *testing.T) {
 	t.Parallel()
-	eachReplay(t, "*", func(r *recording, p replay, name string) {
+	eachReplay(t, func(r *recording, p replay, name string) {
 		for seed := *historyFirst; seed < *historyFirst+uint64(*disturbances); seed++ {
 			got := p.disturbed(t, r, seed)
 			if wrong := r.excess(&got); wrong != "" {
