@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"errors"
 	"fmt"
+	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 const (
@@ -153,4 +155,26 @@ func TestAHolderWhoseTermIsOverCommitsNothing(t *testing.T) {
 	release()
 	b.await(downloads, "1000 1000")
 	b.await("SELECT term FROM paid_in", "8")
+}
+
+func TestKnownBugACallThatWaitsAtAStandbyOutranksALaterRow(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	holder := b.moveIn()
+	b.startStandby()
+	must(t, holder.command.Process.Signal(syscall.SIGSTOP))
+	conn, err := net.Dial("tcp", b.calls)
+	must(t, err)
+	_, err = fmt.Fprintf(conn, "GET /%s/update?action=change_passkey&oldpasskey=%s&newpasskey=%s HTTP/1.1\r\n\r\n", siteKey, passkey(1), passkey(11))
+	must(t, err)
+	b.await("SELECT COUNT(*) FROM lanternhold_calls", "1")
+	must(t, conn.Close()) // the site gives the call up, and the member resets its passkey once more
+	b.exec("UPDATE users_main SET torrent_pass = '%s' WHERE ID = 1", passkey(12))
+	b.await("SELECT COUNT(*) FROM lanternhold_calls", "0")
+	b.awaitAPI("/v1/passkeys/"+passkey(11), `"id":1`)
+	must(t, holder.command.Process.Signal(syscall.SIGCONT))
+	b.await("SELECT COUNT(*) FROM lanternhold_notes", "1")
+	b.awaitPass()
+	err = b.shows("/v1/passkeys/"+passkey(12), `"id":1`)
+	knownbug.Expect(t, err == nil, "the member's latest passkey is refused until the call's two minutes are over: %v", err)
 }
