@@ -81,7 +81,7 @@ The reviewer of level 4, a model that wrote none of these changes, made all of t
 | A storm with a lying host | The floor is on the mean of 16 seeds, after seed 1 gave 92.45% of 93% | read | Accepted, since the release misses it on 6 of them. The other limits now hold on each. The mean is only 93.09% |
 | Convictions in 200 members; undialled cheats; other bounds of credit | Cheats get uTP; all 19 seeds must pass | read | As strict, or stricter |
 | Ten known bugs of scoring and two of conviction that became twins | Assert the safe answer | read | Accepted. They are limits and no fixes: the large storm's seeders have a floor of 66%, where 90% was asked |
-| Known bugs of the API, ledger, salvage, bridge, scorer, port, restore and witnesses that became ordinary | Mostly renamed | read; those of hybrids were not | Each keeps its answer. The late seeder needs a piece, the history must return, and the bridge's two need level 4 |
+| Known bugs of the API, ledger, salvage, bridge, scorer, port, restore and witnesses that became ordinary | Mostly renamed | read | Each keeps its answer. The late seeder needs a piece, the history must return, and the bridge's two need level 4 |
 | Counting's known bugs that became exact or never too high | Some scripts now mark copies, stragglers or second URLs | read; ran those with second URLs as they were | Marking copies and stragglers is sound. Naming the URLs hid totals of 240 and 140 for 130, one of them exact at level 3. Restored |
 | Scripted twins | Exact totals and low known bugs became twins | ran, and read each twin | Most are real. Three are not: rTorrent with two announces under way, and two that ignore `left`. Restored |
 | The same: a short run after a removed tier, a removed first URL, the same upload twice, a proxy without ids | The oracle prints a world that Transmission cannot make, or needs two tiers under one name | ran | Accepted, since a second tier gives a real twin by hand |
@@ -93,4 +93,8 @@ The reviewer of level 4, a model that wrote none of these changes, made all of t
 | Two machines in a backtest; four requests at the switch | Expect the loss, with no twin | ran | Restored |
 | The comparison of both counters | The target of 2% is checked from 20,000 histories on, and no longer from 2,000 | read | Changed when a sample gave 2.13%. The target is met on its own sample only, and the default run does not check it |
 | A relaunch's first announce | Counted for a while, against the design's rule | ran at levels 3 and 4 | Its author took it out. Neither level counts it |
-| Quotas at level 3 only; real clients that may lose | Level 4's forms ask less | not checked | Open |
+| Packets of a trial by uTP, a new test | A spread of 5 became a difference of means of 5, after it failed once under load | read | Weaker, and not restored, since the first form fails at random. That it fails without the lockstep is derived, and was not run. libtorrent still sends about two more packets for long requests |
+| A slow tier's start and a failover at the switch | They try the switch to level 4 at every request, in place of one at the switch to level 3 | read | Stricter for this build. From level 2 they require only that nothing is too high |
+| Hybrids in the directory | Both hashes count, with a handover | read | As strict in the directory. The shard's tests of the totals were not read |
+| Quotas | Seven tests run at level 3 only. Level 4's allow a loss of 2%, or 40% without tracker ids, far past the quota | read in part | Weaker, with no twin, and not restored |
+| Real clients that may lose, a new test | Transmission's restarts, edits and new passkey need only not be too high | read | No twin is shown, so it does not establish that these are exact wherever the release is |
