@@ -97,11 +97,12 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	return h
 }
 
-// strays reports whether q is from a new address, and has fallen below a run that goes on without telling of another.
+// strays reports whether q is from a new address, and has fallen below the latest without telling of a new run.
 // That is a replay of a request that this record has not heard, as from before an import. A later one must not go on from it.
 func (r *Record) strays(q *request) bool {
-	fallen := !r.latest.Stopped && q.counter.Up < r.latest.Uploaded
-	return fallen && q.stranger && q.endpoint != r.home && !q.echoed && q.runs()
+	fallen := q.counter.Up < r.latest.Uploaded && q.event != model.EventStarted && q.event != model.EventPaused
+	elsewhere := q.stranger && q.endpoint != r.home
+	return fallen && elsewhere && !q.echoed && (q.habit == unmeasured || q.runs() && !r.latest.Stopped)
 }
 
 // hasLater reports whether q's client has echoed a later tracker id of q's URL than q does.

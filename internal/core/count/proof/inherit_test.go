@@ -42,6 +42,14 @@ func TestAReplayFromBeforeAnImportIsNoBase(t *testing.T) {
 	}
 }
 
+func TestAScannersReplayOfAnUnheardEventAddsNothing(t *testing.T) {
+	for _, event := range []model.Event{model.EventStopped, model.EventCompleted} {
+		if got := countBesideAScanner(t, "-XX1000-", scriptStep{event, 200}, scriptStep{event, 300}); got != 8 {
+			t.Errorf("after %v: counted %d of 8", event, got)
+		}
+	}
+}
+
 // Until the client is heard at its old address again, this looks like a resume at a new one.
 func TestKnownBugAScannersReplayOfARunFromBeforeAnImportCounts(t *testing.T) {
 	got := countBesideAScanner(t, "-XX1000-", scriptStep{model.EventStarted, 0}, scriptStep{model.EventNone, 300})
