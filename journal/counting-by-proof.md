@@ -28,8 +28,9 @@ Cells are histories too high, histories too low, and the share of upload lost. T
 | A scanner that follows redirects (6,000) | 0 high | 0 high | |
 
 **The large campaign** had 1,008,000 histories of up to 60 announces from seed 990000000, with replays, delays or losses, through the real shard. None was too high.
-It ran before a few later changes to the rule, which had only the smaller runs. It also still paid a relaunch's first bytes (below), and then its stock histories with losses lost 1.83%.
-Without that, histories so short probably lose over 2%, since the base is a larger share of them.
+It was run again after the axiom Opening was added and the rule for relaunches (below) was taken out. One was then too high: a straggler with its `stopped`'s counters broke that axiom.
+The opening now ends at such a request, and only the three deaf rows were run a third time. A lower straggler there can still count twice.
+In these short histories stock clients with losses lose 2.53%, since the base is a larger share of them. With the rule for relaunches they lost 1.83%.
 
 **Handshakes.** A redirect costs libtorrent and rTorrent a second connection, and Transmission and aria2 none. So the mix needs at most 1.0% more handshakes, most of them for its deaf clients.
 

@@ -232,3 +232,9 @@ func TestRTorrentCountsOnceAfterAFailedStartARestoreAndAnEdit(t *testing.T) {
 		t.Errorf("counted %d MiB of 50", got.uploaded>>20)
 	}
 }
+
+// The first run's last announce arrives during the second, within the client's first two minutes.
+func TestAStragglerWithItsStoppedsCountersOpensNoRun(t *testing.T) {
+	requireCount(t, 110, after(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{36, 1, stop, 110, 0, 0}, said{38, 1, start, 0, 0, 0},
+		said{58, 1, periodic, 0, 0, 0}, said{97, 1, periodic, 110, 0, 0}), sentAt(4, 21)))
+}

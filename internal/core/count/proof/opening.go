@@ -61,6 +61,10 @@ func (r *Record) placeInOpening(a *model.Announce, q *request, novel bool) {
 func (r *Record) continueOpening(q *request) {
 	o := &r.opening
 	if end, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.atMs == o.endedMs }); end != nil {
+		if q.counter == end.counter && !q.stopped {
+			*o = opening{} // it is probably the announce that this stopped overtook
+			return
+		}
 		fetchedLess := q.left <= end.left && q.counter.Down < end.counter.Down/2
 		beyond := q.counter.Up > o.highest || q.left < end.left || fetchedLess
 		o.reset = o.reset || q.counter.Up < end.counter.Up || fetchedLess
