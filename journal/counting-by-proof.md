@@ -80,4 +80,7 @@ The history that counted 878 of 858 could not be rebuilt.
 ## Still open
 
 One of 15,000 histories of Transmission with one name for all URLs counted too much: a second tier was first heard by its late `stopped`. That breaks the axiom that a URL is in one tier.
+A deaf Transmission with two tiers under one name can count a run twice. Counting no `stopped` that could carry the run before would end that, but would cost a deaf one with one URL the end of every run
+that outgrows the last, so it was not built. A second machine under an imported peer id looks like a client that has moved, and counts its past.
+A scanner's replays from before an import are left out only while they are below the running counter, and that has been confirmed within two intervals.
 The search for twins finds none for most long histories of tiers, so their tests bound the loss and do not prove it.

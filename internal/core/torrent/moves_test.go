@@ -85,3 +85,17 @@ func TestAClaimSpansTheTimeInWhichItsBytesMoved(t *testing.T) {
 		}
 	}
 }
+
+// The scanner has the URLs of the old tracker's time, which this one has never seen.
+func TestAScannersReplaysFromBeforeAnImportAddNothing(t *testing.T) {
+	r := newHistoryRig(t)
+	call(r, torrent.ImportPeers, torrent.Announces{said{0, 1, periodic, 1000, 0, 0}.request(libtorrent).Announce})
+	history := requestsOf(libtorrent, said{600, 1, periodic, 1010, 0, 0}, said{1000, 1, start, 0, 0, 0}, said{1400, 1, periodic, 300, 0, 0},
+		said{1800, 1, periodic, 700, 0, 0}, said{2400, 1, periodic, 1014, 0, 0})
+	for i := 1; i <= 3; i++ {
+		history[i].Addr, history[i].scanned = addrOf(7), true
+	}
+	if got := r.play(history, 3).uploaded; got != 14 {
+		t.Errorf("counted %d of 14", got)
+	}
+}

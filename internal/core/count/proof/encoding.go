@@ -91,7 +91,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
 	if sees {
 		opens := r.opening.sinceMs != 0
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &opens)
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens)
 		if opens {
 			r.opening.code(c, r.currentMs)
 		}

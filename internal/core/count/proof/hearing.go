@@ -27,6 +27,8 @@ type hearing struct {
 	crowded bool
 	// united says that two endpoints have reported the same bytes at once, and so are one client's.
 	united bool
+	// inherited says that seen lacks the requests from before the record.
+	inherited bool
 	// keeps says that it has kept its counters over a pause, whatever its peer id says.
 	keeps bool
 	// ended is the sum of the different stoppeds in seen, of a client whose every stopped ends a run.
@@ -83,6 +85,9 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		// Without ids, a start in mid-run may be an added tier's with the same name. Its next request shows that.
 		h.foreign = h.foreign || !atURL.stopped && !q.counter.covers(atURL.counter)
 	}
+	if !atHome && r.mayPredate(q, at) {
+		h.novel, h.foreign = false, true
+	}
 	h.overtaken = q.echoed && r.hasLater(q)
 	h.novel, h.paced = h.novel && !at.Seen && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
 	r.united = r.united || !atHome && !q.counter.none() && r.repeats(q) && q.atMs-r.latest.ChangedAtMs < atOnceMs
@@ -103,6 +108,13 @@ func (r *Record) strays(q *request) bool {
 	fallen := q.counter.Up < r.latest.Uploaded && q.event != model.EventStarted && q.event != model.EventPaused
 	elsewhere := q.stranger && q.endpoint != r.home
 	return fallen && elsewhere && !q.echoed && (q.habit == unmeasured || q.runs() && !r.latest.Stopped)
+}
+
+// mayPredate reports whether q may be a copy of a request that only an earlier tracker saw. It is below
+// the counter of an inherited client that is still running.
+func (r *Record) mayPredate(q *request, at Arrival) bool {
+	running := !r.latest.Stopped && at.NowMs-r.currentMs < 2*at.Policy.IntervalMs
+	return r.inherited && running && !q.echoed && q.counter.Up < r.latest.Uploaded
 }
 
 // hasLater reports whether q's client has echoed a later tracker id of q's URL than q does.

@@ -29,7 +29,7 @@ type Heritage struct {
 func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	*r = Record{name: h.Name, lifted: !h.Whole, resets: h.Resets, currentMs: h.AtMs}
 	total := h.Paid.plus(r.origin()).higher(h.Counter)
-	r.paid = total
+	r.paid, r.inherited = total, true
 	if r.name == 0 {
 		r.name = nameOf(a, h.AtMs)
 	}
