@@ -117,7 +117,9 @@ func (c call) changeRoster(
 	switch {
 	case c.takesWrites():
 		err = c.delegate(fsm.Roster, func(ticket fsm.Ticket) (err error) {
-			plan, err = once.Call(c.Cluster, fsm.Roster, &roster.Change{Ticket: ticket, Request: node})
+			if ticket != 0 { // or it was logged after it had been made
+				plan, err = once.Call(c.Cluster, fsm.Roster, &roster.Change{Ticket: ticket, Request: node})
+			}
 			return err
 		})
 	case !c.repeated():

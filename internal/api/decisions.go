@@ -89,7 +89,11 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 		return account, err
 	}
 	err = c.delegate(c.Layout.MemberGroup(id), func(ticket fsm.Ticket) (err error) {
-		account, err = askLedger(c.Service, id, ledger.DecideOnce, &ledger.FencedDecision{Ticket: ticket, Decision: d, Seen: seen})
+		if ticket == 0 {
+			account, err = askLedger(c.Service, id, ledger.Decide, &d) // the ledger knows it by its id
+		} else {
+			account, err = askLedger(c.Service, id, ledger.DecideOnce, &ledger.FencedDecision{Ticket: ticket, Decision: d, Seen: seen})
+		}
 		return err
 	})
 	if err != nil {

@@ -32,10 +32,10 @@ func (c call) applyImport(in *intake) error {
 	if err := c.catchUpAfter(err); err != nil {
 		return err
 	}
-	if ticket == 0 {
+	c.unlistSince(unlisted)
+	if ticket == 0 && len(in.balances)+len(in.peers)+len(in.snatches) > 0 {
 		return errBegunEarlier
 	}
-	c.unlistSince(unlisted)
 	err = inParts(in.balances, func(group fsm.Group, _ uint64, part []ledger.Balance) error {
 		_, err := ledger.SetBalancesOnce.Call(c.Cluster, group, &ledger.FencedBalances{Ticket: ticket, Request: part})
 		return err

@@ -27,7 +27,7 @@ import (
 var errSwitching = fmt.Errorf("%w: the cluster takes writes once it has switched to feature level %d. "+
 	"Start every node on this release, or remove one that is lost", fsm.ErrUnavailable, model.LevelMax)
 
-// errBegunEarlier answers a repeat of a write that has no ticket.
+// errBegunEarlier answers a repeat of an import that has no ticket.
 var errBegunEarlier = fsm.Refuse(fsm.Conflict, "this request was begun before the upgrade. Check its effect, and send it under a new key if need be")
 
 func (s *Service) takesWrites() bool { return new(s.Directory.Policy()).Follows(model.FencedWrites) }
@@ -57,14 +57,11 @@ func (s *Service) catchUpAfter(failure error) error {
 func (c call) note() error { return directory.Note.Do(c.Cluster, c.act, &codec.Empty{}) }
 
 // delegate has another group make or refuse the call, by step, and logs it if it was made.
-// If this node stops before that, concludeIntents does.
+// If this node stops before that, concludeIntents does. The ticket is zero for a call that a release without tickets began.
 func (c call) delegate(group fsm.Group, step func(fsm.Ticket) error) error {
 	ticket, err := directory.Begin.Call(c.Cluster, fsm.Directory, &directory.Intent{Group: group, Act: c.act})
 	if err != nil {
 		return err
-	}
-	if ticket == 0 {
-		return errBegunEarlier
 	}
 	err = step(ticket)
 	if _, refused := errors.AsType[*fsm.Refusal](err); err != nil && !refused {

@@ -39,6 +39,8 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 		marks = marks.higher(r.split.clients[i].marks)
 	}
 	paid, whole := r.history.sumOfRuns()
+	// A record from feature level 1 does not say which run is its first, so only an ended run with bytes shows a reset.
+	hasReset := !c.is(first) && !c.is(keyed) && !marks.covers(paid)
 	paid = paid.higher(marks)
 	chain := r.chain.name
 	switch {
@@ -55,7 +57,7 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 		Chain: chain, PaidUp: paid.up, PaidDown: paid.down, Whole: whole && r.seq == 0,
 		Uploaded: marks.up, Downloaded: marks.down, Left: r.left(), Corrupt: r.corrupt, AtMs: c.changedAtMs, Seq: r.seq,
 		Stopped: c.is(stopped) && (r.seq != 0 || r.history.has(&report{amounts: marks, left: c.left}, model.EventStopped)),
-		Resets:  !c.is(keepsTotals) && (!c.is(first) && !c.is(keyed) || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
+		Resets:  !c.is(keepsTotals) && (hasReset || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
 		Fetched: r.left() > 0 && (r.fetching == fetched || r.fetching == unsure && marks.down > 0),
 		Keys:    [2]uint32{c.key, r.history.last.key},
 	}
