@@ -29,7 +29,7 @@ func TestKnownBugAHalfClosedWriteIsRefused(t *testing.T) {
 	_ = conn.(*net.TCPConn).CloseWrite()
 	close(resume)
 	status, _ := bufio.NewReader(conn).ReadString('\n')
-	knownbug.Expect(t, strings.Contains(status, " 200 "), "got %q", status)
+	knownbug.ExpectUnsized(t, strings.Contains(status, " 200 "), "got %q", status)
 }
 
 func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {
@@ -44,5 +44,5 @@ func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {
 	}
 	page := call(s, api.PeerChanges, api.PeerChangesRequest{After: cursor})
 	ended := slices.ContainsFunc(page.Peers, func(p api.PeerChange) bool { return p.Member == 1 && !p.Active })
-	knownbug.Expect(t, ended, "the page has %d peers, and gap is %v", len(page.Peers), page.Gap)
+	knownbug.ExpectUnsized(t, ended, "the page has %d peers, and gap is %v", len(page.Peers), page.Gap)
 }

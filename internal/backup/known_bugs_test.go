@@ -14,5 +14,5 @@ func TestKnownBugATokenThatNoCopyOfTheDirectoryHasIsLost(t *testing.T) {
 	file := b.takeOnASlowNode()
 	file.Earlier, file.Lease = nil, 0
 	charged := chargedAfterRestore(t, file)
-	knownbug.Expect(t, charged == 0, "%d bytes are charged", charged)
+	knownbug.ExpectUnsized(t, charged == 0, "%d bytes are charged", charged)
 }

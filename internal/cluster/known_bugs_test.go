@@ -19,5 +19,5 @@ func TestKnownBugHistoryWithNoSoundCopyIsNeverMended(t *testing.T) {
 	mended := func() bool { return r.node(0).engine.Load().groups[fsm.Directory].archive.Complete() }
 	r.await("the gap in the history", func() bool { return !mended() })
 	time.Sleep(4 * fetchesBeforeJoin * fetchEvery)
-	knownbug.Expect(t, mended(), "the directory's history has a gap on node 1")
+	knownbug.ExpectUnsized(t, mended(), "the directory's history has a gap on node 1")
 }

@@ -176,5 +176,5 @@ func TestKnownBugACallThatWaitsAtAStandbyOutranksALaterRow(t *testing.T) {
 	b.await("SELECT COUNT(*) FROM lanternhold_notes", "1")
 	b.awaitPass()
 	err = b.shows("/v1/passkeys/"+passkey(12), `"id":1`)
-	knownbug.Expect(t, err == nil, "the member's latest passkey is refused until the call's two minutes are over: %v", err)
+	knownbug.ExpectUnsized(t, err == nil, "the member's latest passkey is refused until the call's two minutes are over: %v", err)
 }

@@ -32,5 +32,5 @@ func TestKnownBugAFreeleechThatARestoreLacksIsCharged(t *testing.T) {
 	must(t, err)
 	charged, err := strconv.Atoi(row)
 	must(t, err)
-	knownbug.ExpectWithin(t, charged, knownbug.Bound[int]{Right: paid, Worst: paid + free}, "the member is charged %d bytes, of which %d were free", charged, free)
+	knownbug.Expect(t, charged, knownbug.Bound[int]{Right: paid, Worst: paid + free}, "the member is charged %d bytes, of which %d were free", charged, free)
 }

@@ -33,5 +33,5 @@ func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
 	if !rolledBack {
 		t.Fatal(err)
 	}
-	knownbug.Expect(t, err == nil, "%v", err)
+	knownbug.ExpectUnsized(t, err == nil, "%v", err)
 }

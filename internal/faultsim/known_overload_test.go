@@ -20,7 +20,7 @@ func TestKnownBugAQueueOfSecondsLeavesNoLeader(t *testing.T) {
 		s.sleep(10 * time.Second)
 		stream = s.offer(5*time.Second, s.nodes...)
 	})
-	knownbug.Expect(t, stream.refused < len(stream.latencies), "%d of %d announces were refused", stream.refused, len(stream.latencies))
+	knownbug.ExpectUnsized(t, stream.refused < len(stream.latencies), "%d of %d announces were refused", stream.refused, len(stream.latencies))
 }
 
 // An import causes delay too, so its seconds are not judged.
@@ -41,7 +41,7 @@ func TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards(t *testing.T) {
 		s.offer(2*diagnosisMax, s.nodes...)
 		leads = sick.status().Leads
 	})
-	knownbug.ExpectWithin(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 }
 
 // For a second the sound node has no prompt link, and the choked node's last word is that it is well.
@@ -58,5 +58,5 @@ func TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird(t *testing.T) {
 		s.sleep(5 * time.Second)
 		inService = s.nodes[2].process.host.InService()
 	})
-	knownbug.Expect(t, inService, "5 s after another node's pause, the sound node is out of service")
+	knownbug.ExpectUnsized(t, inService, "5 s after another node's pause, the sound node is out of service")
 }

@@ -8,10 +8,10 @@ import (
 	"testing"
 )
 
-// Expect marks a check as expected to fail. holds is whether the right behaviour was seen,
+// ExpectUnsized is Expect for a bug that only shows or does not. holds is whether the right behaviour was seen,
 // and the rest says what was seen. The test fails once the check holds, so that a fixed
 // bug gets an ordinary test and leaves that page.
-func Expect(t testing.TB, holds bool, format string, args ...any) {
+func ExpectUnsized(t testing.TB, holds bool, format string, args ...any) {
 	t.Helper()
 	seen := fmt.Sprintf(format, args...)
 	if holds {
@@ -25,13 +25,13 @@ func Expect(t testing.TB, holds bool, format string, args ...any) {
 // Worst, means that the bug is fixed. One past Worst means that it has grown worse.
 type Bound[N cmp.Ordered] struct{ Right, Worst N }
 
-// ExpectWithin is Expect for a bug that has a size. It also fails once the bug has grown worse.
-func ExpectWithin[N cmp.Ordered](t testing.TB, got N, bound Bound[N], format string, args ...any) {
+// Expect marks a measure as expected to be wrong. The test fails once the bug is fixed, or has grown worse.
+func Expect[N cmp.Ordered](t testing.TB, got N, bound Bound[N], format string, args ...any) {
 	t.Helper()
 	worse := cmp.Compare(bound.Worst, bound.Right)
 	if cmp.Compare(got, bound.Worst) == worse {
 		t.Errorf("this known bug has grown worse: %v is past %v (%s)", got, bound.Worst, fmt.Sprintf(format, args...))
 		return
 	}
-	Expect(t, cmp.Compare(got, bound.Right) != worse, format, args...)
+	ExpectUnsized(t, cmp.Compare(got, bound.Right) != worse, format, args...)
 }

@@ -27,7 +27,7 @@ func TestABugThatIsFixedOrWorseFailsItsTest(t *testing.T) {
 		{91, tooLittle, "no longer"}, {90, tooLittle, "no longer"}, {89, tooLittle, ""}, {60, tooLittle, ""}, {59, tooLittle, "worse"},
 	} {
 		var o outcome
-		ExpectWithin(&o, c.got, c.bound, "seen")
+		Expect(&o, c.got, c.bound, "seen")
 		if !strings.Contains(o.failure, c.want) || (o.failure == "") != (c.want == "") {
 			t.Errorf("%d within %+v gave %q, want %q", c.got, c.bound, o.failure, c.want)
 		}

@@ -36,5 +36,5 @@ func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
 	other := &swarm.Content{Seed: 59, Size: mebibyte}
 	c.finished(c.assign(model.AuditServing, other, 1, time.Hour, seed(t, other, other).addr)) // by now it has delivered its spool
 	session := c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
-	knownbug.Expect(t, session.peers[addr].Received == wire.BlockBytes, "the member sent a block, and the stay shows as %+v", session)
+	knownbug.ExpectUnsized(t, session.peers[addr].Received == wire.BlockBytes, "the member sent a block, and the stay shows as %+v", session)
 }

@@ -12,7 +12,7 @@ func TestKnownBugALeaderWithLittleRoomRecoversSlowly(t *testing.T) {
 	s := squeezed(t)
 	got, offered := s.offer(time.Second, s.followers()...)
 	s.offer(time.Second, s.followers()...)
-	knownbug.ExpectWithin(t, got.served, knownbug.Bound[int]{Right: offered * 95 / 100, Worst: offered * 70 / 100}, "10 s after the links had widened, %d of %d announces were acknowledged within a second or two", got.served, offered)
+	knownbug.Expect(t, got.served, knownbug.Bound[int]{Right: offered * 95 / 100, Worst: offered * 70 / 100}, "10 s after the links had widened, %d of %d announces were acknowledged within a second or two", got.served, offered)
 }
 
 // A link that has been full speaks against moving a load there, although it may have room again.
@@ -29,7 +29,7 @@ func TestKnownBugANarrowLeaderKeepsItsStormAfterAnotherLinkWasFull(t *testing.T)
 	s.byteTime[s.leader] = justCarries * 7 / 5
 	s.offer(10*time.Second, s.followers()...)
 	got, offered := s.offer(10*time.Second, s.followers()...)
-	knownbug.ExpectWithin(t, got.served, knownbug.Bound[int]{Right: offered * 9 / 10, Worst: offered * 65 / 100}, "10 s after the second leader's link alone had narrowed, %d of %d announces were acknowledged", got.served, offered)
+	knownbug.Expect(t, got.served, knownbug.Bound[int]{Right: offered * 9 / 10, Worst: offered * 65 / 100}, "10 s after the second leader's link alone had narrowed, %d of %d announces were acknowledged", got.served, offered)
 }
 
 // The announces that it answered before it was choked excuse its backlog, for up to two seconds.
@@ -42,7 +42,7 @@ func TestKnownBugAStormsChokedLeaderIsFoundLate(t *testing.T) {
 	for ; !s.follower.sick(s.leader.config.Self) && took < searched; took += step {
 		s.offer(step, s.followers()...)
 	}
-	knownbug.ExpectWithin(t, took, knownbug.Bound[time.Duration]{Right: 1500 * time.Millisecond, Worst: 2500 * time.Millisecond}, "it is found sick after %v", took)
+	knownbug.Expect(t, took, knownbug.Bound[time.Duration]{Right: 1500 * time.Millisecond, Worst: 2500 * time.Millisecond}, "it is found sick after %v", took)
 }
 
 // shareInbound has all frames to one node wait in one queue, in place of their senders'.
@@ -73,5 +73,5 @@ func TestKnownBugAFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle(t *testin
 		s.offer(15*time.Second, s.followers()...)
 	}
 	got, offered := s.offer(10*time.Second, s.followers()...)
-	knownbug.ExpectWithin(t, got.served, knownbug.Bound[int]{Right: offered * 9 / 10, Worst: offered * 45 / 100}, "15 s after one follower's link had widened, %d of both followers' %d announces were acknowledged", got.served, offered)
+	knownbug.Expect(t, got.served, knownbug.Bound[int]{Right: offered * 9 / 10, Worst: offered * 45 / 100}, "15 s after one follower's link had widened, %d of both followers' %d announces were acknowledged", got.served, offered)
 }

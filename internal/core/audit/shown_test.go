@@ -101,5 +101,5 @@ func TestKnownBugAPortThatIsShutBetweenTrialsCanPreventConviction(t *testing.T) 
 		t.Fatalf("the trials went to %v", hosts)
 	}
 	later := slices.Compact(slices.Sorted(slices.Values(hosts[2:])))
-	knownbug.Expect(t, len(later) == len(s.hosts), "later trials go only to the hosts %v", later)
+	knownbug.ExpectUnsized(t, len(later) == len(s.hosts), "later trials go only to the hosts %v", later)
 }

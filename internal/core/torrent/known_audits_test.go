@@ -20,7 +20,7 @@ func TestKnownBugACheatThatSplitsItsClaimsPassesEveryTrial(t *testing.T) {
 	if len(trials) != 1 {
 		t.Fatalf("got %+v", trials)
 	}
-	knownbug.Expect(t, !trials[0].Passed(), "it claimed three times the request, and the trial is %+v", trials[0])
+	knownbug.ExpectUnsized(t, !trials[0].Passed(), "it claimed three times the request, and the trial is %+v", trials[0])
 }
 
 func TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial(t *testing.T) {
@@ -37,7 +37,7 @@ func TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial(t *testing.T) {
 		h.report(model.TrialReport{Final: true})
 		h.assign()
 	}
-	knownbug.Expect(t, running > 0, "each trial has ended 2 ms after it opened")
+	knownbug.ExpectUnsized(t, running > 0, "each trial has ended 2 ms after it opened")
 }
 
 func TestKnownBugAnEarlyPieceProvesALaterDownload(t *testing.T) {
@@ -48,5 +48,5 @@ func TestKnownBugAnEarlyPieceProvesALaterDownload(t *testing.T) {
 	r.pass(usualIntervalMs)
 	r.mustAnnounce(member)
 	proofs := call(r, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1}, Limit: 1})[0].Audits.Verified
-	knownbug.ExpectWithin(t, proofs, knownbug.Bound[int64]{Right: 0, Worst: 1}, "the only piece that it had announced still proves the whole torrent")
+	knownbug.Expect(t, proofs, knownbug.Bound[int64]{Right: 0, Worst: 1}, "the only piece that it had announced still proves the whole torrent")
 }

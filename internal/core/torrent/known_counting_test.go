@@ -11,7 +11,7 @@ import (
 func expectLoss(t *testing.T, uploaded, worst int64, requests []request) {
 	t.Helper()
 	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
-	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
 }
 
 // The counter weighs two requests at a time, and here only the order of three or more shows the runs.
@@ -22,7 +22,7 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}
 	})
-	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: told, Worst: told * 8 / 10}, "counted %d of %d", got, told)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: told * 8 / 10}, "counted %d of %d", got, told)
 	expectLoss(t, 143, 85, addedAgainWhileRefused())
 }
 
@@ -59,7 +59,7 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 		}
 		counted, all = counted+got.uploaded+got.downloaded, all+want.uploaded+want.downloaded
 	}
-	knownbug.ExpectWithin(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
+	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
 }
 
 // Only the machine that is ahead counts. For other clients one machine with two addresses is a twin, but aria2 has one chain of ids.

@@ -22,7 +22,7 @@ func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testi
 			said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}),
 	} {
 		got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
-		knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
+		knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
 	}
 }
 
@@ -39,7 +39,7 @@ func TestKnownBugASecondMachineUnderAnImportedPeerIDCountsItsPast(t *testing.T) 
 		r.pass(usualIntervalMs)
 	}
 	got := r.totals().uploaded
-	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: 10, Worst: 8000}, "%d bytes count, of 10", got)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 10, Worst: 8000}, "%d bytes count, of 10", got)
 }
 
 // Nothing is lost or delayed, and no restart could be a replay. checkHistory allows these clients their crossedBytes.
@@ -52,7 +52,7 @@ func TestKnownBugGeneratedHistoriesWithoutFaultsLoseBytes(t *testing.T) {
 				low++
 			}
 		}
-		knownbug.ExpectWithin(t, low, knownbug.Bound[int]{Worst: worst}, "with echo %d, %d of 400 histories are too low", echo, low)
+		knownbug.Expect(t, low, knownbug.Bound[int]{Worst: worst}, "with echo %d, %d of 400 histories are too low", echo, low)
 	}
 }
 
@@ -73,7 +73,7 @@ func TestKnownBugADeafTransmissionLosesBytesWithoutFaults(t *testing.T) {
 			}
 		}
 	}
-	knownbug.ExpectWithin(t, low, knownbug.Bound[int]{Worst: histories * 22 / 100}, "%d of %d histories are too low", low, histories)
+	knownbug.Expect(t, low, knownbug.Bound[int]{Worst: histories * 22 / 100}, "%d of %d histories are too low", low, histories)
 }
 
 // Each run has a key of its own, as those of the black-box test's deaf traders have. TestALongLivedPeerLosesNoByte takes its time.
@@ -91,7 +91,7 @@ func TestKnownBugQuickRunsUnderFreshKeysAreLost(t *testing.T) {
 		want += a.Uploaded
 	}
 	got := r.totals().uploaded
-	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: want, Worst: want / 100}, "counted %d of %d", got, want)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: want, Worst: want / 100}, "counted %d of %d", got, want)
 }
 
 // While it gets no tracker id, only time orders its runs. The measured clients are in TestRefusalsCostAnEchoingClientNoBytes.
@@ -107,7 +107,7 @@ func TestKnownBugRefusalsCostAnUnknownClientBytes(t *testing.T) {
 			low++
 		}
 	}
-	knownbug.ExpectWithin(t, low, knownbug.Bound[int]{Worst: 6}, "%d of 300 histories are too low", low)
+	knownbug.Expect(t, low, knownbug.Bound[int]{Worst: 6}, "%d of 300 histories are too low", low)
 }
 
 func TestKnownBugQuickRunsWithoutTrackerIDsLoseASnatch(t *testing.T) {
@@ -117,7 +117,7 @@ func TestKnownBugQuickRunsWithoutTrackerIDsLoseASnatch(t *testing.T) {
 			lost = append(lost, name)
 		}
 	})
-	knownbug.ExpectWithin(t, len(lost), knownbug.Bound[int]{Worst: 2}, "these lack a snatch: %v", lost)
+	knownbug.Expect(t, len(lost), knownbug.Bound[int]{Worst: 2}, "these lack a snatch: %v", lost)
 }
 
 // The oracle's twins of these are no histories of real clients, or it finds none.
@@ -134,7 +134,7 @@ func TestKnownBugResumesAtABackupURLLoseBytesWithoutARealTwin(t *testing.T) {
 		{knownbug.Bound[int64]{Right: 8, Worst: 4}, "0 a started 0, 20 a stopped 4, 35 b started 0, 36 b stopped 4", []int64{900, 896, 896, 892}},
 	} {
 		got := newRig(t, usualIntervalMs).play(asLeecher(stepsOf(t, transmission4, c.steps), c.lefts...), -1).downloaded >> 20
-		knownbug.ExpectWithin(t, got, c.mebibytes, "counted %d MiB of %d", got, c.mebibytes.Right)
+		knownbug.Expect(t, got, c.mebibytes, "counted %d MiB of %d", got, c.mebibytes.Right)
 	}
 }
 
@@ -153,6 +153,6 @@ func TestKnownBugTheFirstRequestAtLevel4CanLoseARun(t *testing.T) {
 		earlier, later := p.playOn(newRigAt(t, model.Level3, p.intervalMs), lines), p.playOn(newRigAt(t, model.Level4, p.intervalMs), lines)
 		i := slices.IndexFunc(lines, func(h happening) bool { return h.number == number })
 		got := p.playOn(newRigAt(t, model.Level3, p.intervalMs), slices.Insert(lines, i, happening{atMs: lines[i].atMs, text: "upgrade"}))
-		knownbug.Expect(t, !earlier.exceeds(got.totals) || !later.exceeds(got.totals), "%s: counted %v, and level 3 alone %v", name, got.totals, earlier.totals)
+		knownbug.ExpectUnsized(t, !earlier.exceeds(got.totals) || !later.exceeds(got.totals), "%s: counted %v, and level 3 alone %v", name, got.totals, earlier.totals)
 	}
 }

@@ -35,5 +35,5 @@ func TestKnownBugPastTheQuotaAtTheSwitchNewClientsAreInDoubt(t *testing.T) {
 		t.Fatalf("without a switch, counted %d of %d", got, 2*bytes)
 	}
 	got := countAfter(model.Level3, deaf) + countAfter(model.Level3, numbered)
-	knownbug.Expect(t, got == 2*bytes, "counted %d of %d", got, 2*bytes)
+	knownbug.ExpectUnsized(t, got == 2*bytes, "counted %d of %d", got, 2*bytes)
 }

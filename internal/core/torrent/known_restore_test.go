@@ -14,5 +14,5 @@ func TestKnownBugADownloadUnderARuleThatIsNeverRepeatedIsCharged(t *testing.T) {
 	r.restore(100, usualIntervalMs)
 	r.mustAnnounce(new(said{0, 1, periodic, 0, 1000, 0}.request("").Announce))
 	charged := r.charged()
-	knownbug.ExpectWithin(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 1000}, "%d bytes are charged", charged)
+	knownbug.Expect(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 1000}, "%d bytes are charged", charged)
 }

@@ -52,7 +52,7 @@ func TestKnownBugAFailoverSoonAfterTheSwitchOfLevelLosesBytes(t *testing.T) {
 		said{443, 1, stop, 25, 0, 0}, said{651, 1, start, 0, 0, 0}, said{1475, 1, stop, 455, 0, 0}, said{1476, 1, start, 0, 0, 0})
 	toSecondURL(3, 4)(requests)
 	got := leastAcrossLevel4(t, requests, 700)
-	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: 700, Worst: 675}, "counted %d of 700", got)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 700, Worst: 675}, "counted %d of 700", got)
 }
 
 func TestASlowTiersStartAtTheSwitchOfLevelCountsBytesOnce(t *testing.T) {

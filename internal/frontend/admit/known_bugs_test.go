@@ -19,5 +19,5 @@ func TestKnownBugANodeThatIsStillBehindShedsDuringAnElection(t *testing.T) {
 		held += len(offer(g, perAdapt, func(i int) (int, *model.Announce) { return 0, announce(step*perAdapt+i, 0, model.EventNone) }))
 		g.Adapt()
 	}
-	knownbug.ExpectWithin(t, held, knownbug.Bound[int]{Right: election * perAdapt, Worst: 5300}, "it held %d of %d announces", held, election*perAdapt)
+	knownbug.Expect(t, held, knownbug.Bound[int]{Right: election * perAdapt, Worst: 5300}, "it held %d of %d announces", held, election*perAdapt)
 }

@@ -32,5 +32,5 @@ func TestKnownBugAnOverloadedHTTPSPortResetsInPlaceOfAnswering(t *testing.T) {
 		})
 	}
 	all.Wait()
-	knownbug.Expect(t, unanswered.Load() == 0, "%d of %d clients got no answer", unanswered.Load(), clients)
+	knownbug.ExpectUnsized(t, unanswered.Load() == 0, "%d of %d clients got no answer", unanswered.Load(), clients)
 }

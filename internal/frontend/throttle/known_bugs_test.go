@@ -21,7 +21,7 @@ func TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients(t *testing.T) {
 			lost, longest = max(lost, r.lost), max(longest, r.lastDrop-filled)
 		}
 	}
-	knownbug.ExpectWithin(t, lost, knownbug.Bound[int]{Right: 0, Worst: 56_000}, "on a link that the port never filled, SYNs were dropped for up to %v, and up to %d clients gave up", longest, lost)
+	knownbug.Expect(t, lost, knownbug.Bound[int]{Right: 0, Worst: 56_000}, "on a link that the port never filled, SYNs were dropped for up to %v, and up to %d clients gave up", longest, lost)
 }
 
 // Such a route gives the readings of the full buffer that a stall leaves.
@@ -34,7 +34,7 @@ func TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients(t *testing.T) {
 	swelled.run(2*time.Second, 3000, 0, 0)
 	swelled.fill(20*time.Second, 3000, 3*time.Second)
 	swelled.run(time.Minute, 3000, 3000, 3000)
-	knownbug.ExpectWithin(t, r.lost+swelled.lost, knownbug.Bound[int]{Right: 0, Worst: 4000}, "%d clients gave up after a jump, and %d after a slow rise in a surge", r.lost, swelled.lost)
+	knownbug.Expect(t, r.lost+swelled.lost, knownbug.Bound[int]{Right: 0, Worst: 4000}, "%d clients gave up after a jump, and %d after a slow rise in a surge", r.lost, swelled.lost)
 }
 
 // Its delay stands still, as a route's does. So does that of a longer buffer, once refusing has not moved it and the link has widened.
@@ -55,7 +55,7 @@ func TestKnownBugAFullBufferOfUnderThreeSecondsIsNotDrained(t *testing.T) {
 		}
 		shares = append(shares, play(1100*time.Millisecond, 10, 1000, trips[last]))
 	}
-	knownbug.Expect(t, min(shares[0], shares[1]) >= 0.9, "it drops %.2f of SYNs", shares)
+	knownbug.ExpectUnsized(t, min(shares[0], shares[1]) >= 0.9, "it drops %.2f of SYNs", shares)
 }
 
 // A SYN crosses the link before the port can drop it, so repeated ones take most of the room that would drain the buffer.
@@ -67,5 +67,5 @@ func TestKnownBugADeepBufferDrainsSlowly(t *testing.T) {
 	l.packets *= 10
 	l.run(15 * time.Second)
 	served, _ := l.run(5 * time.Second)
-	knownbug.ExpectWithin(t, served, knownbug.Bound[float64]{Right: usualRate * 0.9, Worst: usualRate * 0.7}, "15 s after the link had widened, it served %.0f a second of %d", served, usualRate)
+	knownbug.Expect(t, served, knownbug.Bound[float64]{Right: usualRate * 0.9, Worst: usualRate * 0.7}, "15 s after the link had widened, it served %.0f a second of %d", served, usualRate)
 }

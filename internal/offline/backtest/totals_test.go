@@ -31,5 +31,5 @@ func TestKnownBugTwoMachinesUnderOnePeerIDLoseBytesInABacktest(t *testing.T) {
 	if got.Claimed > 3500e6 || got.Downloaded != 0 || got.Standing != judge.Good {
 		t.Errorf("member 1 ends as %+v", got)
 	}
-	knownbug.ExpectWithin(t, got.Claimed, knownbug.Bound[int64]{Right: 3500e6, Worst: 3250e6}, "counted %d of 3,500 MB", got.Claimed)
+	knownbug.Expect(t, got.Claimed, knownbug.Bound[int64]{Right: 3500e6, Worst: 3250e6}, "counted %d of 3,500 MB", got.Claimed)
 }

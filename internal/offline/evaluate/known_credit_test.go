@@ -39,7 +39,7 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 			if cheats.members == 0 {
 				t.Fatal("nobody lied")
 			}
-			knownbug.ExpectWithin(t, cheats.fake.percent(), c.percent, "%v of the fake bytes are paid", cheats.fake)
+			knownbug.Expect(t, cheats.fake.percent(), c.percent, "%v of the fake bytes are paid", cheats.fake)
 		})
 	}
 }
@@ -56,5 +56,5 @@ func TestKnownBugFakersThatNoAuditWasSentToArePaid(t *testing.T) {
 	if fakers.members == 0 {
 		t.Fatal("nobody lied")
 	}
-	knownbug.ExpectWithin(t, fakers.fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 48}, "%v of the fake bytes are paid", fakers.fake)
+	knownbug.Expect(t, fakers.fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 48}, "%v of the fake bytes are paid", fakers.fake)
 }

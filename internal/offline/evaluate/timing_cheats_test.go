@@ -47,7 +47,7 @@ func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
 	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
 	run := floor{honestCredited: 99, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
 	fake := liarsOf([]*Run{run}).fake
-	knownbug.ExpectWithin(t, fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 45}, "%v of the fake bytes are paid", fake)
+	knownbug.Expect(t, fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 45}, "%v of the fake bytes are paid", fake)
 }
 
 // Without audits both levels judge the same announces, so the comparison has no noise.

@@ -53,5 +53,5 @@ func TestAScannersReplayOfAnUnheardEventAddsNothing(t *testing.T) {
 // Until the client is heard at its old address again, this looks like a resume at a new one.
 func TestKnownBugAScannersReplayOfARunFromBeforeAnImportCounts(t *testing.T) {
 	got := countBesideAScanner(t, "-XX1000-", scriptStep{model.EventStarted, 0}, scriptStep{model.EventNone, 300})
-	knownbug.ExpectWithin(t, got, knownbug.Bound[int64]{Right: 8, Worst: 308}, "counted %d of 8", got)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 8, Worst: 308}, "counted %d of 8", got)
 }

@@ -17,5 +17,5 @@ func TestKnownBugARingWithoutDataIsNotSuspected(t *testing.T) {
 	}
 	m.repeat(50, evidence.Finding{Claimed: giB, Explained: giB, Hold: evidence.HoldUnproved})
 	m.wantAwarded(0)
-	knownbug.Expect(t, m.Standing == judge.Suspect, "it is %s", m.Standing)
+	knownbug.ExpectUnsized(t, m.Standing == judge.Suspect, "it is %s", m.Standing)
 }

@@ -24,5 +24,5 @@ func TestKnownBugAFakerThatNoWitnessCanAskKeepsTheSlack(t *testing.T) {
 	for i := range model.MemberID(swarms) {
 		most = max(most, s.results[30+i].Credited)
 	}
-	knownbug.ExpectWithin(t, most, knownbug.Bound[int64]{Right: 0, Worst: 24 * mB}, "one is paid %d MiB", most/mB)
+	knownbug.Expect(t, most, knownbug.Bound[int64]{Right: 0, Worst: 24 * mB}, "one is paid %d MiB", most/mB)
 }
