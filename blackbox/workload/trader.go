@@ -41,10 +41,6 @@ type trader struct {
 	churns bool
 	// deaf echoes no tracker id. Its restarts are quicker than the grace, so only its first run is sure to count.
 	deaf bool
-	// blindStart is set while its newest announce is a restart without a tracker id, which levels 1 and 2 do not
-	// give. afterBlindStart is set while that is the one before. Level 4 cannot tell that start from a late one under
-	// a further key, so the rise after it may count in part.
-	blindStart, afterBlindStart bool
 	// last is the newest announce that was made up, which need not have been sent.
 	last client.Announce
 	runs int
@@ -60,10 +56,9 @@ type trader struct {
 // next makes up the announce that follows last, and adds its rise to the claim.
 func (t *trader) next(newPeer func() int64) client.Announce {
 	a := &t.last
-	t.blindStart, t.afterBlindStart = t.ended && a.TrackerID == "", t.blindStart
 	if t.runs == 0 || t.ended {
 		if t.runs == 0 || t.churns || t.runs%runsMax == 0 && t.style < manyRuns {
-			a.Peer, a.Seq, a.TrackerID, t.blindStart = newPeer(), 0, "", false
+			a.Peer, a.Seq, a.TrackerID = newPeer(), 0, ""
 		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
@@ -119,7 +114,6 @@ func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	// Without it, the start of a run within the grace cannot be told from a late start under a further key.
 	if trackerID != "" && !t.deaf && (t.style == freshKeys || t.style >= manyRuns) {
 		t.last.TrackerID = trackerID
-		t.claim.Unproven = t.claim.Unproven || t.afterBlindStart
 	}
 	if len(t.acknowledged) < rememberedMax {
 		t.acknowledged = append(t.acknowledged, t.unacknowledged[0])

@@ -61,3 +61,28 @@ func TestASlowTiersStartAtTheSwitchOfLevelCountsBytesOnce(t *testing.T) {
 		t.Errorf("counted %d of 220", got)
 	}
 }
+
+// Runs of two rises follow each other within seconds. The client echoes as soon as it is given an id.
+func TestKnownBugAKeyedRunAtTheSwitchFromLevel2LosesBytes(t *testing.T) {
+	const runs, runBytes = 6, 2000
+	var mostLost int64
+	for at := range 3 * runs {
+		r, a := newRigAt(t, model.Level2, usualIntervalMs), seeder(1, 1)
+		var want int64
+		for i := range 3 * runs {
+			if r.pass(1000); i == at {
+				r.raiseToLevel4()
+			}
+			a.Key, a.Event = uint64(1+i/3), []model.Event{model.EventStarted, model.EventNone, model.EventStopped}[i%3]
+			a.Uploaded = int64(i%3) * (runBytes/2 + int64(i/3)*runBytes)
+			if r.echo(a); a.Event == model.EventStopped {
+				want += a.Uploaded
+			}
+		}
+		got := r.totals().uploaded
+		if mostLost = max(mostLost, want-got); got > want {
+			t.Errorf("switched before %d: counted %d of %d", at, got, want)
+		}
+	}
+	knownbug.Expect(t, mostLost, knownbug.Bound[int64]{Right: 0, Worst: 2 * runs * runBytes}, "up to %d bytes are lost", mostLost)
+}
