@@ -56,7 +56,32 @@ because it reshuffles every seeded run, and `TestKnownBugCheatsArePaid/outage-ch
 `TestServingAuditsReachBusyClients` waits for six good audits of each saturated real client. It took 170 s on the release, and 313 and 331 s with the draw. The drawn piece could queue behind
 one that was allowed fast, and now goes first. A run after that change had still not ended when it was stopped at about 220 s, so busy clients still prove themselves more slowly.
 In a further 150 s libtorrent, Transmission and rTorrent passed 22 of 24 audits, and aria2 0 of 5, against at least 6 of 8 on the release. aria2 chokes for 10 to 40 s of these 20 s audits, and presumably
-used to pass by an allowed-fast piece. Audits at the default interval last far longer, but I did not measure them.
+used to pass by an allowed-fast piece.
+
+## Getting a busy aria2 to unchoke
+
+A trace of every message confirmed that guess. aria2 allows ten pieces fast and serves them while it chokes, but its unchoke mostly came after the audit had stopped beginning pieces.
+Its source shows why. Three peers keep their slots, and a fourth is drawn at random in two of every three rounds, which are 10 s apart. It also runs a round whenever a choked peer declares interest.
+So the witness now repeats `interested` every 250 ms while a choke keeps the drawn piece from it, up to 120 times on a connection. What counts as proof has not changed.
+
+These are all the runs of `TestServingAuditsReachBusyClients`, with 8 leechers, on a heavily loaded machine. Each ends when every client has six good audits.
+
+| witness | time of the test | aria2's audits by then | its median wait for an unchoke |
+| --- | --- | --- | --- |
+| The release, which takes any piece | 192 s | 12 | 27 s |
+| The drawn piece | 286 s | 19 | 20 s |
+| **With repeated interest (chosen)** | 144, 169, 180 s | 8, 8, 10 | 1.5, 2.0, 2.5 s |
+| With a pipeline of its own for the drawn piece | 237 s | 14 | 12 s |
+| With both | 191, 157, 187 s | 7, 7, 10 | 22, 1.8, 2.3 s |
+
+The trace also showed the drawn piece waiting up to 20 s behind four unanswered requests for an allowed-fast piece. A pipeline of its own ended that wait, but gained nothing on top of repeated interest, so I took it out.
+
+In a direct test, a saturated aria2 sent a piece within a minute on 5 of 8 connections when any piece would do, 3 of 8 for the drawn one, and 9 of 10 with repeated interest.
+It uploaded 940, 889 and 854 KiB/s meanwhile, in one run with a witness in each of its torrents nearly all the time. Each extra round can displace a leecher, so that fall may be real.
+By the source, a repeat wins the slot about once in 1.5 × (peers − 3) tries, so 120 should do for 40 leechers nine times in ten. I did not measure that, nor a leeching aria2, nor the default interval.
+
+I did not accept allowed-fast pieces outside tours. BEP 6's set would not have matched, because aria2 masks most addresses to 16 bits and not 24. Worse, a cheat that knows the witnesses could store one piece
+for each of their networks, or ten if the witness drew among the set, and pass every audit. As it is, a cheat must store the whole torrent to pass every audit, or relay, and a share passes that share of them.
 
 ## Still open
 

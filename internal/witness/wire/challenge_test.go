@@ -220,3 +220,43 @@ func TestTheDrawnPieceOvertakesOneThatWasAllowedFast(t *testing.T) {
 		t.Errorf("after %d bytes it has verified %v", r.received, r.verified)
 	}
 }
+
+// remindersWithin lets time pass as Pump asks, and counts the times that interest is declared.
+func (r *remote) remindersWithin(length time.Duration) (count int) {
+	for end := r.now.Add(length); !r.now.After(end); {
+		_, delay := r.fetch.Pump(r.now)
+		var message pp.Message
+		for decoder := (pp.Decoder{R: bufio.NewReader(&r.conn.unsent), MaxLength: 100}); decoder.Decode(&message) == nil; {
+			if message.Type == pp.Interested {
+				count++
+			}
+		}
+		r.now = r.now.Add(delay)
+	}
+	return count
+}
+
+func TestOnlyARemoteThatChokesTheDrawnPieceIsReminded(t *testing.T) {
+	r := challenged(t, 1, Announced(0), 2)
+	r.send(pp.Message{Type: pp.HaveAll})
+	if got := r.remindersWithin(4 * remindEvery); got != 4 {
+		t.Errorf("%d reminders while choked", got)
+	}
+	r.send(pp.Message{Type: pp.Unchoke})
+	if got := r.remindersWithin(4 * remindEvery); got != 0 {
+		t.Errorf("%d reminders while unchoked", got)
+	}
+	r.serve(0)
+	r.send(pp.Message{Type: pp.Choke})
+	if got := r.remindersWithin(4 * remindEvery); got != 0 || len(r.verified) != 1 {
+		t.Errorf("%d reminders after it sent %v", got, r.verified)
+	}
+}
+
+func TestRemindersEnd(t *testing.T) {
+	r := challenged(t, 1, Announced(0), 1)
+	r.send(pp.Message{Type: pp.HaveAll})
+	if got := r.remindersWithin(time.Hour); got != remindersMax {
+		t.Errorf("%d reminders", got)
+	}
+}

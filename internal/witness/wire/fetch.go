@@ -257,6 +257,7 @@ func (f *Fetch) Pump(now time.Time) (Wait, time.Duration) {
 		return WaitNothing, recheckEvery
 	}
 	delay, heldBack := f.request(now)
+	delay = min(delay, f.remind(now))
 	switch {
 	case heldBack && f.outstanding == 0:
 		f.progressAt = now // the remote is not the one being slow

@@ -10,6 +10,9 @@ import (
 // superSeededMax is the most pieces that a remote may show and be taken for a super-seeder. libtorrent shows two.
 const superSeededMax = 4
 
+// A remote that chokes us is reminded of our interest this often, and at most so many times on one connection.
+const remindEvery, remindersMax = 250 * time.Millisecond, 120
+
 // proof is a fetch's part in its Challenge.
 type proof struct {
 	// owed is set while the remote has not sent the drawn piece, and known once that piece has been drawn.
@@ -19,6 +22,9 @@ type proof struct {
 	withheld []uint
 	// refused is set once a seeder has not served the drawn piece without showing it. It is asked again when it does show it.
 	refused bool
+	// reminders counts those sent, and remindAt is when the next is due. It is zero while none is needed.
+	reminders int
+	remindAt  time.Time
 }
 
 // followChallenge is called before a fetch decides what to request.
@@ -34,6 +40,25 @@ func (f *Fetch) followChallenge() {
 			p.piece = f.Challenge.standIns[i]
 		}
 	}
+}
+
+// remind repeats our interest to a remote whose choke keeps the drawn piece from us, and returns how soon to call again.
+// aria2 gives its optimistic unchoke to a random peer each time that a choked one declares interest, and otherwise only twice in 30 seconds.
+// The limit spares the remote's other peers, since each unchoke displaces one of them.
+func (f *Fetch) remind(now time.Time) time.Duration {
+	p := &f.proof
+	blocked := p.owed && p.known && !f.unchoked && !f.allowedFast.Test(p.piece)
+	switch {
+	case !blocked || p.reminders == remindersMax:
+		p.remindAt = time.Time{}
+		return recheckEvery
+	case p.remindAt.IsZero():
+		p.remindAt = now.Add(remindEvery)
+	case !now.Before(p.remindAt):
+		p.reminders, p.remindAt = p.reminders+1, now.Add(remindEvery)
+		f.conn.Send(pp.Message{Type: pp.Interested})
+	}
+	return p.remindAt.Sub(now)
 }
 
 // isHidden reports whether a piece in progress is the drawn one, of a seeder that does not show it. A lazy
