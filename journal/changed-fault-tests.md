@@ -106,3 +106,6 @@ This black-box test fails, and is not mended. In five runs of six, 2 to 16 of ab
 - A first attempt excused only the rise after such a restart. It did not cover every loss, and a checker found its twin only partly shown, so it was taken back. Bytes that the old counter was holding back are the likely rest; that was not traced.
 - The test is unchanged by default. CI runs it with `-keyed-runs-wait`, which keeps those clients idle until the switch, so that everything else is still checked. That is weaker, and nobody else has checked it. The upgrade from the last release runs whole.
 - Staying at level 3 for two intervals would give every live client an id first. It was not built, and would bring back that level's faults in converting level 1.
+
+With that flag, one run of four still lost part of a download. A model of the check's traders traced it to `seq`: a `started` was missing at the switch, and the old counter was paid for it without seeing the later numbers. That lost bytes in 33 of 2,500 histories, from level 3 too.
+The old counter now reads all of that client's numbers until none is missing. The model then lost nothing in 1,500 histories of each kind of trader, and `TestShuffledRunsCountExactlyAcrossTheSwitchToLevel4` keeps the case.

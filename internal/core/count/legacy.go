@@ -110,11 +110,8 @@ func (r *Record) HasHeard(a *model.Announce) bool {
 // AwaitsNumbers reports whether some seq below r's highest has yet to come.
 func (r *Record) AwaitsNumbers() bool { return r.gaps != nil }
 
-// CountAwaited counts a, if its seq is one of those. Later numbers go on from r's marks whatever it says.
+// CountAwaited counts a, which has a seq, while r awaits numbers.
 func (r *Record) CountAwaited(a *model.Announce, nowMs int64) (uploaded, downloaded int64) {
-	if a.Seq == 0 || a.Seq >= r.seq {
-		return 0, 0
-	}
 	x := newReport(a, nowMs)
 	x.level3 = true
 	rise := r.observeNumbered(&x, a).rise

@@ -53,8 +53,8 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	if k.heritage.present {
 		t.Uploaded, t.Downloaded = 0, 0 // its client is still in doubt, so it is a new base
 	}
-	if awaited := s.countAwaited(k, a); awaited != (proof.Pair{}) {
-		t.Uploaded, t.Downloaded = awaited.Up, awaited.Down
+	if counted, awaited := s.countAwaited(k, a); awaited {
+		t.Uploaded, t.Downloaded = counted.Up, counted.Down
 	}
 	if t.after = k.counter.Latest(); s.mayPrecedeItsStopped(a, &t) {
 		t.Age = proof.Stale

@@ -70,18 +70,25 @@ func (h *heritage) doubt(nowMs int64) {
 	h.Name, h.Blank, h.Whole, h.AtMs = (h.Name+2)|1, true, false, nowMs // under another name, its old tracker ids prove nothing
 }
 
-// countAwaited counts a request whose seq was missing at the switch, by the rules under which its neighbours were counted.
-func (s *Shard) countAwaited(k *account, a *model.Announce) (counted proof.Pair) {
+// countAwaited counts the requests of a client that had numbers missing at the switch, until those have come. A missing
+// start changes how all later numbers are read, so the rules that began that reading must finish it.
+func (s *Shard) countAwaited(k *account, a *model.Announce) (counted proof.Pair, awaited bool) {
 	if a.Seq == 0 || len(k.level3) == 0 {
-		return counted
+		return counted, false
 	}
 	var r count.Record
-	r.Decode(slices.Clone(k.level3))
-	counted.Up, counted.Down = r.CountAwaited(a, s.clock.NowMs)
-	if k.level3 = nil; r.AwaitsNumbers() {
-		k.level3 = r.Encode()
+	if r.Decode(slices.Clone(k.level3)); !r.AwaitsNumbers() {
+		return counted, false
 	}
-	return counted
+	counted.Up, counted.Down = r.CountAwaited(a, s.clock.NowMs)
+	if r.AwaitsNumbers() {
+		k.level3 = r.Encode()
+		return counted, true
+	}
+	l := r.Legacy(&a.PeerID)
+	k.level3 = nil
+	k.counter.GoOnAfter(l.Seq, &proof.Reading{Uploaded: l.Uploaded, Downloaded: l.Downloaded, Left: l.Left, Stopped: l.Stopped})
+	return counted, true
 }
 
 // heardAtLevel3 reports whether a may be a replay of a request from before the switch. k is the account of its client.

@@ -160,3 +160,39 @@ func TestACopyOfAStartFromBeforeTheSwitchToLevel4OpensNoRun(t *testing.T) {
 		t.Errorf("counted %d of 300", got)
 	}
 }
+
+// Each run after the first comes in any order, so a start is often missing at the switch. Its run then seems to go on from the last.
+func TestShuffledRunsCountExactlyAcrossTheSwitchToLevel4(t *testing.T) {
+	for seed := range uint64(400) {
+		random := rand.New(rand.NewPCG(seed, 5))
+		r, a := newRigAt(t, model.Level2+model.Level(seed%2), shortIntervalMs), seeder(1, 1)
+		var sent []model.Announce
+		var want totals
+		for run := range 6 {
+			first, rises := len(sent), 1+random.IntN(4)
+			a.Event, a.Uploaded, a.Downloaded = model.EventStarted, 0, 0
+			for i := range 1 + rises {
+				if i > 0 {
+					a.Event, a.Uploaded, a.Downloaded = model.EventNone, a.Uploaded+1+random.Int64N(8<<20), a.Downloaded+1+random.Int64N(8<<20)
+				}
+				a.Seq, a.Left = a.Seq+1, 1<<30-a.Downloaded
+				sent = append(sent, *a)
+			}
+			sent[len(sent)-1].Event = model.EventStopped
+			want.uploaded, want.downloaded = want.uploaded+a.Uploaded, want.downloaded+a.Downloaded
+			if own := sent[first:]; run > 0 {
+				random.Shuffle(len(own), func(i, j int) { own[i], own[j] = own[j], own[i] })
+			}
+		}
+		at := random.IntN(len(sent))
+		for i := range sent {
+			if r.pass(100); i == at {
+				r.raiseToLevel4()
+			}
+			r.mustAnnounce(&sent[i])
+		}
+		if got := r.totals(); got.uploaded != want.uploaded || got.downloaded != want.downloaded {
+			t.Errorf("seed %d: counted %v, want %v", seed, got, want)
+		}
+	}
+}

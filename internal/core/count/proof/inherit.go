@@ -55,6 +55,9 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	}
 }
 
+// GoOnAfter says that an earlier counter has counted every number through seq, and where that has left the run.
+func (r *Record) GoOnAfter(seq uint64, marks *Reading) { r.numbers = numbersAfter(seq, marks) }
+
 // inheritedEcho reads a tracker id of feature level 3. What it only offered was a guess, and is left out.
 func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	t := &a.TrackerID
