@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func TestASecondStayUnderOnePeerIDIsWaitedFor(t *testing.T) {
@@ -140,4 +141,18 @@ func TestAnEqualJoinReopensAStayThatWasGivenUp(t *testing.T) {
 			t.Errorf("it delivers its report: %t; the claim lacks one: %t", delivers, delivers)
 		}
 	}
+}
+
+// A join that comes while its stay is open is taken for a retry, as nearly all are.
+func TestKnownBugASecondStayWhoseEqualJoinOvertakesTheFirstsEndIsNotWaitedFor(t *testing.T) {
+	w := newWitnessed(t)
+	join := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}
+	w.must(w.send(join))
+	w.wait(1)
+	w.must(w.send(join))
+	w.report(1, w.nowMs-1000, w.nowMs, true)
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(600)
+	knownbug.ExpectUnsized(t, w.lacksReports(atMs), "the second stay never reported, and the claim made in it is sealed as complete")
 }
