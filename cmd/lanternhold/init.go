@@ -22,10 +22,11 @@ type hostFlags struct {
 
 func address(host string, port uint16) string { return net.JoinHostPort(host, strconv.Itoa(int(port))) }
 
-func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peers []config.PeerAddress) error {
+func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peer config.Peer) error {
+	peer.Listen = address("", f.PeerPort)
 	err := kit.Issue(number, config.Node{
 		DataDir: f.DataDir, Cluster: cluster,
-		Peer:     config.Peer{Listen: address("", f.PeerPort), Nodes: peers},
+		Peer:     peer,
 		Announce: config.Announce{Port: config.Port{Listen: address("", f.AnnouncePort)}},
 		API:      config.Port{Listen: address("", f.APIPort)},
 	})
@@ -47,16 +48,16 @@ func (c *initCommand) Run(context.Context) error {
 	if err := cluster.Check(); err != nil {
 		return err
 	}
-	if len(c.Hosts) < roster.Voters || len(c.Hosts) > roster.NodesMax {
-		return fmt.Errorf("hosts: a cluster has %d to %d nodes; to try Lanternhold on one machine, run lanternhold up", roster.Voters, roster.NodesMax)
+	if len(c.Hosts) < roster.VotersMin || len(c.Hosts) > roster.NodesMax {
+		return fmt.Errorf("hosts: a cluster has %d to %d nodes; to try Lanternhold on one machine, run lanternhold up", roster.VotersMin, roster.NodesMax)
 	}
 	var addresses []string
 	for _, host := range c.Hosts {
 		addresses = append(addresses, address(host, c.PeerPort))
 	}
-	peers := config.Numbered(addresses)
-	if err := config.CheckPeers(peers); err != nil {
-		return fmt.Errorf("hosts: %w; give each machine's name or address once, without a port", err)
+	peers, err := config.Founders(addresses, nil, roster.VotersMin)
+	if err != nil {
+		return err
 	}
 	kit, err := config.NewKit(c.Dir)
 	for i := 0; i < len(c.Hosts) && err == nil; i++ {
@@ -83,5 +84,5 @@ func (c *addNodeCommand) Run(context.Context) error {
 	}
 	// The address may be that of a retired node. The cluster refuses it if that still answers there.
 	peers := slices.DeleteFunc(last.Peer.Nodes, func(peer config.PeerAddress) bool { return peer.Address == added.Address })
-	return c.issue(kit, int(added.ID), c.Host, last.Cluster, append(peers, added))
+	return c.issue(kit, int(added.ID), c.Host, last.Cluster, config.Peer{Nodes: append(peers, added)})
 }

@@ -97,7 +97,7 @@ func newStage(t *testing.T) *stage {
 	for id := roster.NodeID(1); id <= 5; id++ {
 		nodes = append(nodes, roster.Node{ID: id, Addr: fmt.Sprintf("node-%d:7003", id)})
 	}
-	plan, err := roster.NewPlan(nodes, backtest.Layout)
+	plan, err := roster.NewPlan(nodes, roster.VotersMin, backtest.Layout)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -33,8 +33,10 @@ type Config struct {
 	// Listener accepts the other nodes. The Node closes it, also if Start fails.
 	Listener net.Listener
 	// Peers gives ids and addresses, this node's among them. For Found they are
-	// all the founders. For Start any will do, as the roster names the rest.
+	// all the founders, with their zones. For Start any will do, as the roster names the rest.
 	Peers []roster.Node
+	// Replicas is read only by Found. From then on the roster has it.
+	Replicas roster.Replicas
 
 	// Layout must be the same on every node for the cluster's whole life.
 	Layout fsm.Layout

@@ -42,7 +42,7 @@ func Restore(config Config, source Source) (err error) {
 	if source != nil {
 		stamps, level = source.Stamps(), model.LevelMax
 	}
-	foundings, err := replica.Found(self.ID, config.Peers, config.Layout, stamps)
+	foundings, err := replica.Found(self.ID, config.Peers, config.Replicas, config.Layout, stamps)
 	if err != nil {
 		return err
 	}
@@ -51,7 +51,7 @@ func Restore(config Config, source Source) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, dir.Unlock()) }()
-	return dir.Create(originOf(config.Peers, stamps), func(store *datadir.Store) error {
+	return dir.Create(originOf(config.Peers, config.Replicas, stamps), func(store *datadir.Store) error {
 		if err := errors.Join(store.RaiseLevel(level), removedDir(config.RemovedDir).clear()); err != nil {
 			return err
 		}
@@ -92,13 +92,16 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 const restoreRevision uint8 = 4
 
 // originOf digests all that the founders must agree on.
-func originOf(founders []roster.Node, stamps map[fsm.Group]fsm.Stamp) uint64 {
+func originOf(founders []roster.Node, replicas roster.Replicas, stamps map[fsm.Group]fsm.Stamp) uint64 {
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b roster.Node) int { return cmp.Compare(a.ID, b.ID) })
 	c := codec.Encoder(nil)
 	codec.Slice(&c, &founders)
 	codec.Map(&c, &stamps, codec.Uint[fsm.Group], codeStamp)
 	if stamps != nil {
 		codec.Uint(&c, new(restoreRevision))
+	}
+	if replicas > roster.VotersMin {
+		replicas.Code(&c)
 	}
 	return digest(c.Buffer())
 }

@@ -75,7 +75,7 @@ func (c *durabilityCheck) noteApplied(m *watched, at fsm.Stamp, command []byte) 
 	for _, nodes := range c.holders[name] {
 		copies = max(copies, bits.OnesCount64(nodes))
 	}
-	if copies <= min(c.world.shape.nodes, roster.Voters)/2 {
+	if copies <= min(c.world.shape.nodes, roster.VotersMin)/2 {
 		c.world.fail(durability, "entry %d of %v is applied while %d disks hold it", at.Index, m.group, copies)
 	}
 }

@@ -152,7 +152,7 @@ func failDuringRebuild(t *task, n *node) {
 
 // destroy takes a machine away for good. Nobody is asked to rebuild its replicas.
 func destroy(t *task, n *node) {
-	if len(t.members()) > roster.Voters && t.harm(n) {
+	if len(t.members()) > roster.VotersMin && t.harm(n) {
 		t.note("nodes_destroyed", n.id)
 		n.cutPower()
 		n.gone = true

@@ -100,7 +100,7 @@ func (n *node) lockDir() (*datadir.Dir, error) {
 }
 
 func (n *node) found(founders []roster.Node) error {
-	foundings, err := replica.Found(n.id, founders, n.world.layout, nil)
+	foundings, err := replica.Found(n.id, founders, roster.VotersMin, n.world.layout, nil)
 	if err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package local
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -42,11 +42,12 @@ func (c *Cluster) AwaitReplicated(ctx context.Context) error {
 	}
 }
 
+// checkReplicated also notes the zones, which may have changed since the cluster was created.
 func (c *Cluster) checkReplicated(ctx context.Context, node Node) error {
 	var status struct {
-		FullyReplicated bool              `json:"fully_replicated"`
-		Nodes           []json.RawMessage `json:"nodes"`
-		Level           model.Level       `json:"feature_level"`
+		FullyReplicated bool          `json:"fully_replicated"`
+		Nodes           []roster.Node `json:"nodes"`
+		Level           model.Level   `json:"feature_level"`
 	}
 	if err := get(ctx, node.APIURL, "/v1/cluster", c.Token, &status); err != nil {
 		return err
@@ -56,6 +57,11 @@ func (c *Cluster) checkReplicated(ctx context.Context, node Node) error {
 	}
 	if status.Level < model.LevelMin {
 		return fmt.Errorf("%s: the cluster has not yet switched its feature level", node.APIURL)
+	}
+	for _, listed := range status.Nodes {
+		if i := int(listed.ID) - 1; i >= 0 && i < len(c.Nodes) {
+			c.Nodes[i].Zone = listed.Zone
+		}
 	}
 	return get(ctx, node.APIURL, "/readyz", "", nil)
 }

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -15,6 +16,7 @@ import (
 const (
 	nodesDefault = 3
 	nodesMax     = 30
+	zonesMax     = 26 // one for each letter
 	hostDefault  = "127.0.0.1"
 
 	// Only this mark tells a node that was never founded from one that lost its disk.
@@ -63,7 +65,14 @@ func Create(options Options, found func(*config.Node) error) error {
 func checkUnchanged(options Options, nodes []*config.Node) error {
 	has := nodes[0].Cluster
 	host, _, _ := net.SplitHostPort(nodes[0].Peer.Listen)
-	if options.Or(has) == has && cmp.Or(options.Nodes, len(nodes)) == len(nodes) && cmp.Or(options.Host, host) == host {
+	zones, replicas := len((&roster.Plan{Nodes: nodes[0].Peer.Roster()}).Zones()), cmp.Or(nodes[0].Peer.Replicas, roster.VotersMin)
+	sameNodes := cmp.Or(options.Nodes, len(nodes)) == len(nodes) && cmp.Or(options.Host, host) == host
+	samePlacement := cmp.Or(options.Zones, zones) == zones && cmp.Or(options.Replicas, replicas) == replicas
+	switch {
+	case !samePlacement:
+		return fmt.Errorf("%s holds a cluster that was created with %d zones and %d replicas; reopen it without --zones and --replicas, "+
+			"and change them with lanternhold cluster add and lanternhold cluster replicas", options.Dir, zones, replicas)
+	case options.Or(has) == has && sameNodes:
 		return nil
 	}
 	return fmt.Errorf("%s holds a cluster with --nodes %d --host %s --window %v --interval %v --torrent-shards %d --member-shards %d; "+
@@ -71,11 +80,22 @@ func checkUnchanged(options Options, nodes []*config.Node) error {
 		options.Dir, len(nodes), host, has.Window, has.Interval, has.TorrentShards, has.MemberShards)
 }
 
+// dealZones gives the nodes the zones A, B, and so on in turn.
+func dealZones(nodes, zones int) (dealt []string) {
+	for i := 0; i < nodes && zones > 0; i++ {
+		dealt = append(dealt, string(rune('A'+i%zones)))
+	}
+	return dealt
+}
+
 func configure(options Options) error {
 	const portsPerNode = 3
 	count, settings := cmp.Or(options.Nodes, nodesDefault), options.Or(config.DefaultCluster)
 	if count < 1 || count > nodesMax {
 		return fmt.Errorf("nodes must be from 1 to %d", nodesMax)
+	}
+	if options.Zones < 0 || options.Zones > min(count, zonesMax) {
+		return fmt.Errorf("zones must be from 1 to %d, with %d nodes", min(count, zonesMax), count)
 	}
 	if err := settings.Check(); err != nil {
 		return err
@@ -85,11 +105,16 @@ func configure(options Options) error {
 		return err
 	}
 	announce, api, peers := addrs[:count], addrs[count:2*count], addrs[2*count:]
+	peer, err := config.Founders(peers, dealZones(count, options.Zones), options.Replicas)
+	if err != nil {
+		return err
+	}
 	kit, err := config.NewKit(options.Dir)
 	for i := 0; i < count && err == nil; i++ {
+		peer.Listen = peers[i]
 		err = kit.Issue(i+1, config.Node{
 			DataDir: "../" + strconv.Itoa(i+1), PIDFile: "pid", Cluster: settings,
-			Peer:     config.Peer{Listen: peers[i], Nodes: config.Numbered(peers)},
+			Peer:     peer,
 			Announce: config.Announce{Port: config.Port{Listen: announce[i]}},
 			API:      config.Port{Listen: api[i]},
 		})

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -26,6 +27,9 @@ type Options struct {
 	Dir   string
 	Nodes int
 	Host  string
+	// Zones is how many zones the nodes are dealt to.
+	Zones    int
+	Replicas roster.Replicas
 	config.Cluster
 	// Executable is the lanternhold binary; by default this process's.
 	Executable string
@@ -42,6 +46,7 @@ type Node struct {
 	AnnounceURL string   `json:"announce_url"`
 	APIURL      string   `json:"api_url"`
 	PeerAddr    string   `json:"peer_addr"`
+	Zone        string   `json:"zone"`
 	DataDir     string   `json:"data_dir"`
 	PID         int      `json:"pid"`
 	Command     []string `json:"command"`

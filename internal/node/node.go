@@ -21,7 +21,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/pagefile"
-	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -58,16 +57,13 @@ func ClusterConfig(settings *config.Node) (cluster.Config, error) {
 		return cluster.Config{}, fmt.Errorf("identity_file: %w", err)
 	}
 	policy := settings.Cluster.Policy()
-	c := cluster.Config{
+	return cluster.Config{
 		DataDir: settings.DataDir, Identity: identity, Version: settings.Version,
 		RemovedDir: filepath.Join(filepath.Dir(settings.IdentityFile), "removed"),
 		Layout:     settings.Cluster.Layout(), Genesis: codec.Encode(&policy), FoundingLevel: policy.FeatureLevel(),
 		CompareEvery: min(compareEveryMax, intervalsPerComparison*time.Duration(settings.Cluster.Interval)),
-	}
-	for _, peer := range settings.Peer.Nodes {
-		c.Peers = append(c.Peers, roster.Node{ID: roster.NodeID(peer.ID), Addr: peer.Address})
-	}
-	return c, nil
+		Peers:        settings.Peer.Roster(), Replicas: settings.Peer.Replicas,
+	}, nil
 }
 
 // Found prepares the empty data directory of one of a new cluster's nodes.

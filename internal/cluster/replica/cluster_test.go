@@ -70,7 +70,7 @@ func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
 	founders := []roster.Node{{ID: 1, Addr: "a:1"}, {ID: 2, Addr: "b:1"}, {ID: 3, Addr: "c:1"}}
 	for _, founder := range founders {
 		n, boot := &testNode{cluster: c, files: map[string][]byte{}}, Boot{Saved: map[fsm.Group]*Saved{}}
-		foundings, err := Found(founder.ID, founders, layout, nil)
+		foundings, err := Found(founder.ID, founders, roster.VotersMin, layout, nil)
 		for _, f := range foundings {
 			boot.Saved[f.Record.Group] = &Saved{State: f.Record.State}
 			n.files[fmt.Sprint(f.Record.Group, f.Index)] = f.Snapshot

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
 const (
@@ -51,7 +49,7 @@ func (r *replica) noteNewTerm() {
 	wait := campaignRetry << min(r.timer.fruitless, campaignDoublingsMax)
 	r.timer.fruitless++
 	if r.host.distrusted(r.host.config.Self) {
-		wait += (roster.Voters - 1) * campaignStagger // It often has the longest log.
+		wait += time.Duration(r.host.plan.Voters()-1) * campaignStagger // It often has the longest log.
 	}
 	r.timer.campaignAt = r.host.awake + wait + r.host.jitter(wait)
 }
@@ -73,7 +71,7 @@ func (r *replica) campaignDelay() (wait time.Duration) {
 		}
 	}
 	if h.slowDisk() || h.distrusted(h.config.Self) || !slices.Contains(h.plan.Placement[r.group.name], h.config.Self) {
-		wait += (roster.Voters - 1) * campaignStagger
+		wait += time.Duration(h.plan.Voters()-1) * campaignStagger
 	}
 	return wait
 }

@@ -21,13 +21,13 @@ type Founding struct {
 }
 
 // Found returns what a founder of a new cluster writes to its empty data
-// directory. Every founder must be given the same nodes, layout and from, which
+// directory. Every founder must be given the same nodes, replicas, layout and from, which
 // holds the last stamp of each group in a backup and is otherwise nil.
 //
 // Founded replicas start in doubt like any others, so a cluster first serves
 // when all its founders are up, and founding one node twice loses nothing.
-func Found(self roster.NodeID, nodes []roster.Node, layout fsm.Layout, from map[fsm.Group]fsm.Stamp) ([]Founding, error) {
-	plan, err := roster.NewPlan(nodes, layout)
+func Found(self roster.NodeID, nodes []roster.Node, replicas roster.Replicas, layout fsm.Layout, from map[fsm.Group]fsm.Stamp) ([]Founding, error) {
+	plan, err := roster.NewPlan(nodes, replicas, layout)
 	if err != nil {
 		return nil, err
 	}

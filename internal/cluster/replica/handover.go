@@ -46,7 +46,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 	node := h.nodeHeartbeatOf(id.Node())
 	rank := slices.Index(h.plan.Placement[r.group.name], id.Node())
 	if rank < 0 {
-		rank = roster.Voters
+		rank = h.plan.Voters()
 	}
 	var leaving, sick, unfit, recovering int
 	if node.Resigned || h.reportOf(id.Node(), r.group).Damaged || r.group.differs(id) {
@@ -65,7 +65,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if h.distrusted(id.Node()) || node.info.CatchingUp || id != r.state.ID && r.startsLate(id.Node()) {
 		recovering, rank = 1, 0
 	}
-	if id == r.state.ID && rank < roster.Voters && r.standsIn() {
+	if id == r.state.ID && rank < h.plan.Voters() && r.standsIn() {
 		rank = min(rank, 1) // Only the first choice comes before it, so each episode moves a group twice.
 	}
 	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), recovering, rank}

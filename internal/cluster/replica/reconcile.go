@@ -106,10 +106,10 @@ func (r *replica) readyLearner() ID {
 // A leader that is the only spare one hands over first, and the next one swaps it out.
 func (r *replica) maybePromote() bool {
 	voters, learner := r.handed.Members.Voters, r.readyLearner()
-	if learner == 0 || len(voters) > roster.Voters {
+	if learner == 0 || len(voters) > r.host.plan.Voters() {
 		return false
 	}
-	if len(voters) < roster.Voters {
+	if len(voters) < r.host.plan.Voters() {
 		return r.changeMembers(raftpb.ConfChangeAddNode, learner, learnersPromoted)
 	}
 	spare := r.spareVoter(append(slices.Clone(voters), learner))
@@ -135,7 +135,7 @@ func (r *replica) mustLeave(id ID) bool {
 	if members.joint() {
 		return !slices.Contains(members.Voters, id)
 	}
-	return !r.planned(id) && (len(members.Voters) > roster.Voters || r.readyLearner() != 0)
+	return !r.planned(id) && (len(members.Voters) > r.host.plan.Voters() || r.readyLearner() != 0)
 }
 
 func (r *replica) maybeRemoveLearner() bool {

@@ -2,8 +2,6 @@ package replica
 
 import (
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
 // Feature level 1 had no joint consensus. A new replica became a fourth voter,
@@ -13,7 +11,7 @@ import (
 // A leader that has to go hands over first, and the next one removes it.
 func (r *replica) maybeRemoveVoter() bool {
 	voters := r.handed.Members.Voters
-	if len(voters) <= roster.Voters {
+	if len(voters) <= r.host.plan.Voters() {
 		return false
 	}
 	spare := r.spareVoter(voters)

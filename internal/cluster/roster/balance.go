@@ -72,12 +72,12 @@ func (b *balancer) idlest(load map[NodeID]int, voters []NodeID) (best NodeID) {
 // fill gives every group its voters. A dead or draining node keeps its place
 // when no other can take it, since it may yet come back with the data.
 func (b *balancer) fill() {
-	load := b.load(Voters)
+	load := b.load(VotersMax)
 	for _, group := range b.groups {
 		voters := slices.DeleteFunc(b.plan.Placement[group], func(id NodeID) bool {
 			return slices.Contains(b.plan.Removed, id)
 		})
-		for i := 0; i < Voters && i <= len(voters); i++ {
+		for i := 0; i < b.plan.Voters() && i <= len(voters); i++ {
 			if i < len(voters) && slices.Contains(b.usable, voters[i]) {
 				continue
 			}
@@ -92,7 +92,7 @@ func (b *balancer) fill() {
 
 // moveReplica makes the move that evens the load most, if any does.
 func (b *balancer) moveReplica() bool {
-	load := b.load(Voters)
+	load := b.load(VotersMax)
 	var slot *NodeID
 	var target NodeID
 	gain := unit
@@ -119,7 +119,7 @@ func (b *balancer) orderLeaders() {
 	heirs := map[[2]NodeID]int{}
 	for _, group := range b.groups {
 		voters := b.plan.Placement[group]
-		if len(voters) < Voters {
+		if len(voters) < VotersMin {
 			continue
 		}
 		if heirs[[2]NodeID{voters[0], voters[2]}] < heirs[[2]NodeID{voters[0], voters[1]}] {

@@ -1,8 +1,10 @@
 package roster
 
 import (
+	"cmp"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -11,8 +13,8 @@ import (
 // The operations of the group fsm.Roster. Each command answers with the new
 // plan, and reads only the fields of its Node that are named here.
 var (
-	// Add admits a node by ID and Addr. For a known ID it changes the address
-	// and ends a drain.
+	// Add admits a node by ID, Addr and Zone. For a known ID it changes the address, changes the
+	// zone if one is given, and ends a drain. A zone is sent from feature level 4 on.
 	Add = fsm.Command(1, change((*Plan).add))
 	// Drain moves the replicas of node ID elsewhere while it keeps serving.
 	Drain = fsm.Command(2, change((*Plan).drain))
@@ -21,7 +23,7 @@ var (
 	// SetDead records Dead for node ID. The roster's leader sends it.
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
-	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings)
+	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas)
 )
 
 // StateMachine is the roster's state machine.
@@ -59,19 +61,25 @@ func (m *StateMachine) Restore(encoded []byte) error {
 	return nil
 }
 
-// change makes a command of an edit: it edits a copy, and rebalances that.
+// change makes a command of an edit to one node.
 func change(edit func(*Plan, Node) error) func(*StateMachine, fsm.Stamp, *Node) (Plan, error) {
 	return func(m *StateMachine, _ fsm.Stamp, node *Node) (Plan, error) {
-		next := m.plan.clone()
-		if err := edit(next, *node); err != nil {
-			return Plan{}, err
-		}
-		if !slices.Equal(next.Nodes, m.plan.Nodes) {
-			next.balance()
-			m.plan = next
-		}
-		return *m.plan, nil
+		err := m.edit(func(p *Plan) error { return edit(p, *node) })
+		return *m.plan, err
 	}
+}
+
+// edit changes a copy of the plan, and rebalances that.
+func (m *StateMachine) edit(edit func(*Plan) error) error {
+	next := m.plan.clone()
+	if err := edit(next); err != nil {
+		return err
+	}
+	if !slices.Equal(next.Nodes, m.plan.Nodes) || next.Voters() != m.plan.Voters() {
+		next.balance()
+		m.plan = next
+	}
+	return nil
 }
 
 func (p *Plan) add(node Node) error {
@@ -84,14 +92,19 @@ func (p *Plan) add(node Node) error {
 	if slices.Contains(p.Removed, node.ID) {
 		return fsm.Refuse(fsm.Conflict, "id: node %d was removed, and ids are not used twice", node.ID)
 	}
+	if err := CheckZone(node.Zone); err != nil && node.Zone != "" {
+		return err
+	}
 	i, known := p.find(node.ID)
 	switch {
 	case known:
-		p.Nodes[i].Addr, p.Nodes[i].Draining = node.Addr, false
+		p.Nodes[i].Addr, p.Nodes[i].Zone, p.Nodes[i].Draining = node.Addr, cmp.Or(node.Zone, p.Nodes[i].Zone), false
+	case node.Zone == "" && len(p.Zones()) > 0:
+		return fsm.Refuse(fsm.Invalid, "zone: a new node needs one, since the cluster has the zones %s", strings.Join(p.Zones(), ", "))
 	case len(p.Nodes) == NodesMax:
 		return fsm.Refuse(fsm.Conflict, "a cluster has at most %d nodes", NodesMax)
 	default:
-		p.Nodes = slices.Insert(p.Nodes, i, Node{ID: node.ID, Addr: node.Addr})
+		p.Nodes = slices.Insert(p.Nodes, i, Node{ID: node.ID, Addr: node.Addr, Zone: node.Zone})
 	}
 	return nil
 }
@@ -134,15 +147,14 @@ func (p *Plan) findSpare(id NodeID) (int, error) {
 	if !known {
 		return 0, fsm.Refuse(fsm.NotFound, "id: there is no node %d", id)
 	}
-	others := 0
-	for _, node := range p.Nodes {
-		if node.ID != id && !node.Draining {
-			others++
-		}
-	}
-	if others < Voters {
+	rest := &Plan{Nodes: slices.Delete(slices.Clone(p.Nodes), i, i+1), replicas: p.replicas}
+	if others := len(rest.staying()); others < p.Voters() {
 		return 0, fsm.Refuse(fsm.Conflict,
-			"without node %d only %d nodes would hold replicas, and %d are needed: add a node first", id, others, Voters)
+			"without node %d only %d nodes would hold replicas, and %d are needed: add a node first", id, others, p.Voters())
+	}
+	if p.givesUpZones(rest) {
+		return 0, fsm.Refuse(fsm.Conflict,
+			"without node %d one zone would hold a majority of the replicas: add a node in its zone or in a new one first", id)
 	}
 	return i, nil
 }

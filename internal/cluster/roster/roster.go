@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -9,8 +10,6 @@ import (
 )
 
 const (
-	// Voters is how many nodes vote in each group, given that many nodes.
-	Voters = 3
 	// NodesMax bounds a cluster. Every node reports to every other one.
 	NodesMax = 64
 	// AddrBytesMax bounds a node's address: a full host name and a port.
@@ -25,6 +24,8 @@ type Node struct {
 	ID NodeID `json:"id"`
 	// Addr is where the other nodes reach it.
 	Addr string `json:"peer_addr"`
+	// Zone names the nodes that can fail together, such as one provider's. It may be empty.
+	Zone string `json:"zone"`
 	// Draining is set by the operator. The node's replicas move elsewhere.
 	Draining bool `json:"draining"`
 	// Dead is set once the node has been silent for long, and cleared when it
@@ -32,8 +33,14 @@ type Node struct {
 	Dead bool `json:"dead"`
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value for a node that ends its message.
 func (n *Node) Code(c *codec.Coder) {
+	if codeWithoutZone(c, n); codec.Tail(c, n.Zone != "") {
+		codec.String(c, &n.Zone)
+	}
+}
+
+func codeWithoutZone(c *codec.Coder, n *Node) {
 	codec.Uint(c, &n.ID)
 	codec.String(c, &n.Addr)
 	codec.Bool(c, &n.Draining)
@@ -52,6 +59,8 @@ type Plan struct {
 	Stores map[NodeID]Stores
 	// Restore names the restore that began this cluster. It is zero in one that was founded, and until NameRestore.
 	Restore uint32
+
+	replicas Replicas
 }
 
 // Code implements codec.Value.
@@ -60,8 +69,12 @@ func (p *Plan) Code(c *codec.Coder) {
 	if p.Restore != 0 {
 		needed = 3
 	}
-	version := codec.VersionUpTo(c, "roster", needed, 3)
-	codec.Slice(c, &p.Nodes)
+	sections := p.sections()
+	if slices.ContainsFunc(sections, func(s codec.Section) bool { return !s.Empty }) {
+		needed = 4
+	}
+	version := codec.VersionUpTo(c, "roster", needed, 4)
+	codec.SliceOf(c, &p.Nodes, codeWithoutZone)
 	codeIDs(c, &p.Removed)
 	codec.Map(c, &p.Placement, codec.Uint[fsm.Group], codeIDs)
 	if version >= 2 {
@@ -70,12 +83,15 @@ func (p *Plan) Code(c *codec.Coder) {
 	if version >= 3 {
 		codec.Uint(c, &p.Restore)
 	}
+	if version >= 4 {
+		codec.Sections(c, sections...)
+	}
 }
 
 func codeIDs(c *codec.Coder, ids *[]NodeID) { codec.SliceOf(c, ids, codec.Uint[NodeID]) }
 
 // NewPlan returns the plan of a new cluster.
-func NewPlan(nodes []Node, layout fsm.Layout) (*Plan, error) {
+func NewPlan(nodes []Node, replicas Replicas, layout fsm.Layout) (*Plan, error) {
 	if len(nodes) == 0 {
 		return nil, fsm.Refuse(fsm.Invalid, "nodes: a cluster needs at least one")
 	}
@@ -87,6 +103,9 @@ func NewPlan(nodes []Node, layout fsm.Layout) (*Plan, error) {
 		if err := plan.add(node); err != nil {
 			return nil, err
 		}
+	}
+	if err := plan.setReplicas(cmp.Or(replicas, VotersMin)); err != nil {
+		return nil, err
 	}
 	for _, group := range layout.Groups() {
 		plan.Placement[group] = nil
@@ -117,6 +136,16 @@ func KeptEverywhere(group fsm.Group) bool {
 	return group == fsm.Roster || group == fsm.Directory
 }
 
+// staying lists the nodes that are not draining.
+func (p *Plan) staying() (ids []NodeID) {
+	for _, node := range p.Nodes {
+		if !node.Draining {
+			ids = append(ids, node.ID)
+		}
+	}
+	return ids
+}
+
 func (p *Plan) find(id NodeID) (int, bool) {
 	return slices.BinarySearchFunc(p.Nodes, id, func(n Node, id NodeID) int { return int(n.ID) - int(id) })
 }
@@ -124,7 +153,7 @@ func (p *Plan) find(id NodeID) (int, bool) {
 func (p *Plan) clone() *Plan {
 	next := &Plan{
 		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores), Restore: p.Restore,
-		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)),
+		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)), replicas: p.replicas,
 	}
 	for group, voters := range p.Placement {
 		next.Placement[group] = slices.Clone(voters)

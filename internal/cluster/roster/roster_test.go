@@ -24,7 +24,7 @@ func found(t *testing.T, count int, layout fsm.Layout) *roster.StateMachine {
 	for id := range count {
 		nodes = append(nodes, node(id+1))
 	}
-	plan, err := roster.NewPlan(nodes, layout)
+	plan, err := roster.NewPlan(nodes, roster.VotersMin, layout)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -65,7 +65,7 @@ func requireEven(t *testing.T, plan *roster.Plan, groups []fsm.Group) {
 		held, led := 0, 0
 		for _, group := range groups {
 			voters := plan.Placement[group]
-			if len(slices.Compact(slices.Sorted(slices.Values(voters)))) != roster.Voters {
+			if len(slices.Compact(slices.Sorted(slices.Values(voters)))) != roster.VotersMin {
 				t.Fatalf("%v has voters %v", group, voters)
 			}
 			if slices.Contains(voters, n.ID) {
@@ -88,7 +88,7 @@ func requireEven(t *testing.T, plan *roster.Plan, groups []fsm.Group) {
 
 func TestGrowingAndShrinkingStaysEvenWithFewMoves(t *testing.T) {
 	for _, layout := range []fsm.Layout{{TorrentShards: 12, MemberShards: 4}, {TorrentShards: 60, MemberShards: 15}, {TorrentShards: 256, MemberShards: 32}} {
-		m, replicas := found(t, 3, layout), (len(layout.TorrentGroups())+len(layout.MemberGroups()))*roster.Voters
+		m, replicas := found(t, 3, layout), (len(layout.TorrentGroups())+len(layout.MemberGroups()))*roster.VotersMin
 		check := func(moves, nodes int) {
 			t.Helper()
 			requireEven(t, m.Plan(), layout.TorrentGroups())
@@ -123,7 +123,7 @@ func TestADeadNodesGroupsFallToBothOthers(t *testing.T) {
 	leads := map[roster.NodeID]int{}
 	for _, group := range layout.TorrentGroups() {
 		voters := m.Plan().Placement[group]
-		if len(voters) != roster.Voters {
+		if len(voters) != roster.VotersMin {
 			t.Fatalf("%v has voters %v", group, voters)
 		}
 		leads[voters[slices.IndexFunc(voters, func(id roster.NodeID) bool { return id != 1 })]]++

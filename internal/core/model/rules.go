@@ -12,6 +12,9 @@ func (l Level) Follows(rule Rule) bool { return l >= Level(rule) }
 
 // The rules of level 4.
 const (
+	// Zones lets the operator give nodes zones, and groups five voters.
+	Zones = Rule(Level4)
+
 	// CountByProof pays only what the counter can prove from its axioms.
 	CountByProof = Rule(Level4)
 

@@ -70,12 +70,15 @@ var DefaultCluster = Cluster{
 type Peer struct {
 	Listen string        `toml:"listen"`
 	Nodes  []PeerAddress `toml:"nodes" comment:"This node and those that were there before it or with it. It learns of later ones by itself."`
+	// Replicas is absent for three, so that the release before zones can read the file.
+	Replicas roster.Replicas `toml:"founding_replicas,omitempty" comment:"This and the zones count only when the cluster is founded or restored."`
 }
 
 // PeerAddress is where the others reach one node.
 type PeerAddress struct {
 	ID      uint16 `toml:"id"`
 	Address string `toml:"address"`
+	Zone    string `toml:"zone,omitempty"`
 }
 
 // Port is a public port.
@@ -167,6 +170,10 @@ func (n *Node) check() error {
 	}
 	if err := CheckPeers(n.Peer.Nodes); err != nil {
 		return fmt.Errorf("peer.nodes: %w", err)
+	}
+	zoned := slices.ContainsFunc(n.Peer.Nodes, func(node PeerAddress) bool { return node.Zone != "" })
+	if (zoned || n.Peer.Replicas != 0) && !n.Cluster.Level.Follows(model.Zones) {
+		return errors.New("peer: this cluster was founded without zones or founding_replicas; use lanternhold cluster add and lanternhold cluster replicas")
 	}
 	for name, port := range map[string]Port{"announce": n.Announce.Port, "api": n.API} {
 		if (port.TLSCertFile == "") != (port.TLSKeyFile == "") {

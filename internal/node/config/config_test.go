@@ -14,7 +14,7 @@ func issue(t *testing.T) Kit {
 		t.Fatal(err)
 	}
 	err = kit.Issue(1, Node{
-		DataDir: "../data", Cluster: DefaultCluster, Peer: Peer{Listen: ":1", Nodes: []PeerAddress{{1, "a:1"}}},
+		DataDir: "../data", Cluster: DefaultCluster, Peer: Peer{Listen: ":1", Nodes: []PeerAddress{{ID: 1, Address: "a:1"}}},
 		Announce: Announce{Port: Port{Listen: ":2"}}, API: Port{Listen: ":3"},
 	})
 	if err != nil {

@@ -105,14 +105,6 @@ func (k Kit) Issue(number int, node Node) error {
 	return writeSecrets(filepath.Dir(k.File(number)), []secret{{identityName, identity.PEM()}, {tokenName, token}, {fileName, text}})
 }
 
-// Numbered gives the addresses the ids 1, 2, and so on.
-func Numbered(addresses []string) (nodes []PeerAddress) {
-	for i, address := range addresses {
-		nodes = append(nodes, PeerAddress{ID: uint16(i + 1), Address: address})
-	}
-	return nodes
-}
-
 // Identity reads the node's certificate and key.
 func (n *Node) Identity() (*pki.Identity, error) { return readPEM(n.IdentityFile, pki.ParseIdentity) }
 
