@@ -57,6 +57,7 @@ func startCrowded(t *testing.T) site {
 }
 
 func TestAPeerListHasEachSteadyPeerOnce(t *testing.T) {
+	t.Parallel()
 	s, gone := startCrowded(t), model.MemberID(0)
 	// Between two pages 600 peers leave from the start of the swarm, and the rest move up.
 	got := crowdsPeers.sendTo(s.watchedNode(func() {

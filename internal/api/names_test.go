@@ -40,6 +40,7 @@ func TestSearchFindsNamesIdsAndShortHashes(t *testing.T) {
 }
 
 func TestHoldsByTorrentAddUpToTheTotals(t *testing.T) {
+	t.Parallel()
 	site, members := apitest.StartWithCheats(t)
 	// The last announces are pending in their torrent shards before the ledger has them.
 	if err := site.Engine.Advance(site.Engine.NowMs() + 10_000); err != nil {

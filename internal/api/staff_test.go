@@ -27,6 +27,7 @@ import (
 
 // The steps share one simulated community, and each leaves it changed for the next.
 func TestStaffWork(t *testing.T) {
+	t.Parallel()
 	community, _ := apitest.StartWithCheats(t)
 	for _, step := range []struct {
 		name string
@@ -199,6 +200,7 @@ func checkSpike(s site) {
 
 // Rounds are 10 s apart here, so only the poll between them can trip the switch in time.
 func TestASpikeIsSeenBetweenRounds(t *testing.T) {
+	t.Parallel()
 	community, _ := apitest.StartWithCheats(t)
 	call(site{community, t}, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2))})
 	synctest.Test(t, func(t *testing.T) {
@@ -229,6 +231,7 @@ func (c *lateSpike) Query(group fsm.Group, query []byte) ([]byte, error) {
 }
 
 func TestASpikeDuringARoundBansNobody(t *testing.T) {
+	t.Parallel()
 	community, _ := apitest.StartWithCheats(t)
 	s := site{community, t}
 	call(s, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2)), AutomaticBans: new(true)})

@@ -158,6 +158,7 @@ func TestTheClusterPageWorksWithoutAQuorum(t *testing.T) {
 }
 
 func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
+	t.Parallel()
 	const hostile, pagesOfAKindMax = `<script>alert("x")</script>`, 12
 	site, _ := apitest.StartWithCheats(t)
 	b := newBrowser(t, site)
@@ -198,6 +199,7 @@ func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
 }
 
 func TestBanningARingGivesAPlainAccountOnce(t *testing.T) {
+	t.Parallel()
 	site, _ := apitest.StartWithCheats(t)
 	b := newBrowser(t, site)
 	form := url.Values{"csrf": {b.signIn(apitest.Token)}, "action": {"ban"}, "reason": {"A ring"}}

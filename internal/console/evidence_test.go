@@ -88,6 +88,7 @@ func TestDrawnIsolationsAreShownAndConvictNobody(t *testing.T) {
 }
 
 func TestAStormsPagesAgreeWithTheAPI(t *testing.T) {
+	t.Parallel()
 	site, _ := apitest.StartAfter(t, "storm", 1500, 12*apitest.IntervalMs)
 	b := newBrowser(t, site)
 	b.signIn(apitest.Token)
