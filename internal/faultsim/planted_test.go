@@ -43,8 +43,8 @@ var bugs = []bug{
 		"slices.Contains(boot.Cleared, found.ID)", "slices.Contains(boot.Cleared, found.ID) || true",
 	},
 	{
-		"a vote below the floor", durability, "cluster/replica/recovery.go",
-		"r.state.Floor = later(floor, r.state.Needed)", "r.state.Floor = position{}",
+		"a vote below the floor", durability, "cluster/replica/inquiry.go",
+		"s.Floor = later(floor, s.Needed)", "s.Floor = position{}",
 	},
 	{
 		"a vote for a replica in memory", durability, "cluster/replica/node_heartbeat.go",

@@ -25,7 +25,10 @@ const (
 	clearedByRestartMarker
 	clearedByPeers
 	clearedByLeader
+	clearedByMajority
 	clearedByVouch
+	fencesSent
+	abstentions
 	floorsSet
 	floorsLowered
 	votesRefusedByFloor
@@ -70,6 +73,9 @@ var counterNames = [counterCount]string{
 	clearedByRestartMarker: "cleared_by_proof",
 	clearedByPeers:         "cleared_by_peers",
 	clearedByLeader:        "cleared_by_leader",
+	clearedByMajority:      "cleared_by_majority",
+	fencesSent:             "fences_sent",
+	abstentions:            "abstentions",
 	clearedByVouch:         "cleared_by_vouch",
 	floorsLowered:          "floors_lowered",
 	floorsSet:              "floors_set",

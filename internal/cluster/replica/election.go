@@ -97,9 +97,7 @@ func (r *replica) tickFollower() {
 		return
 	}
 	if h.awake >= timer.campaignAt && r.mayLead() {
-		timer.campaignAt = h.awake + campaignRetry + h.jitter(campaignRetry)
-		_ = r.node.Campaign() // It cannot fail.
-		r.drain()
+		r.campaign()
 	}
 }
 

@@ -41,6 +41,8 @@ const (
 	tagNodeInfo
 	tagProbe
 	tagExpiringRequest
+	tagFencingQuestion
+	tagFencingAnswer
 )
 
 type item interface {
@@ -202,14 +204,14 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 		if c.Err() == nil {
 			h.receiveNodeHeartbeat(from, &in)
 		}
-	case tagQuestion:
-		var in question
+	case tagQuestion, tagFencingQuestion:
+		in := question{fencing: kind == tagFencingQuestion}
 		in.Code(c)
 		if c.Err() == nil {
 			h.receiveQuestion(from, &in)
 		}
-	case tagAnswer:
-		var in answer
+	case tagAnswer, tagFencingAnswer:
+		in := answer{question: question{fencing: kind == tagFencingAnswer}}
 		in.Code(c)
 		if c.Err() == nil {
 			h.receiveAnswer(from.id, &in)

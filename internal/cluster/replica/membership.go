@@ -87,6 +87,20 @@ func (m *membership) votes(id ID) bool {
 	return slices.Contains(m.Voters, id) || slices.Contains(m.Outgoing, id)
 }
 
+// majority reports whether the voters that pass a test could decide by themselves.
+func (m *membership) majority(test func(ID) bool) bool {
+	most := func(ids []ID) bool {
+		passed := 0
+		for _, id := range ids {
+			if test(id) {
+				passed++
+			}
+		}
+		return passed > len(ids)/2
+	}
+	return most(m.Voters) && (!m.joint() || most(m.Outgoing))
+}
+
 func (m *membership) has(id ID) bool { return m.votes(id) || slices.Contains(m.Learners, id) }
 
 func (m *membership) confState() *raftpb.ConfState {

@@ -131,9 +131,14 @@ func (r *replica) screen(m *message) bool {
 	var unsent bool // it acknowledges what this leader never sent
 	switch m.GetType() {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
-		return r.mayVoteFor(position{m.GetLogTerm(), m.GetIndex()})
+		return r.screenVote(m.Message)
+	case raftpb.MsgPreVoteResp:
+		return r.screenTrialVote(m.Message)
 	case raftpb.MsgTimeoutNow:
-		return r.trust() == Current && !r.host.diskFull
+		if r.trust() == Current && !r.host.diskFull {
+			r.takeOver(m.Message)
+		}
+		return false
 	case raftpb.MsgHeartbeat:
 		return r.screenHeartbeat(m.Message)
 	case raftpb.MsgApp:

@@ -12,13 +12,29 @@ import (
 type question struct {
 	Group fsm.Group
 	Asker ID
+	// fencing is set on the form of feature level 4, which has tags of its own. An answer
+	// in that form comes from a node that obeys a fence.
+	fencing bool
+	// Fence, unless zero, is a term that the replica must reach before it answers.
+	Fence uint64
 }
 
-func (*question) tag() tag { return tagQuestion }
+func (q *question) tag() tag {
+	if q.fencing {
+		return tagFencingQuestion
+	}
+	return tagQuestion
+}
 
 func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Group)
 	codec.Uint(c, &q.Asker)
+	if q.fencing {
+		codec.Uint(c, &q.Fence)
+	}
+	if q.Fence >= counterLimit {
+		c.Fail("term %d", q.Fence)
+	}
 }
 
 // knowledge is how far a replica has got.
@@ -45,9 +61,16 @@ type answer struct {
 	// Confirmed is set by a leader that a majority has followed since the question
 	// came. The asker was not among them, since it takes no part while in doubt.
 	Confirmed bool
+	// Led is set if the replica leads, or follows a leader.
+	Led bool
 }
 
-func (*answer) tag() tag { return tagAnswer }
+func (a *answer) tag() tag {
+	if a.fencing {
+		return tagFencingAnswer
+	}
+	return tagAnswer
+}
 
 func (a *answer) Code(c *codec.Coder) {
 	a.question.Code(c)
@@ -59,6 +82,9 @@ func (a *answer) Code(c *codec.Coder) {
 	a.Members.Code(c)
 	a.Match.Code(c)
 	codec.Bool(c, &a.Confirmed)
+	if a.fencing {
+		codec.Bool(c, &a.Led)
+	}
 	if a.Term >= counterLimit {
 		c.Fail("term %d", a.Term)
 	}
@@ -75,8 +101,12 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 	}
 	blank := answer{question: *in, Boot: from.boot}
 	if h.diskFull {
+		blank.fencing = false // It can store no term.
 		h.answerFromFullDisk(g, blank)
 		return
+	}
+	if r := g.replica; r != nil && r.trust() != Empty {
+		r.obeyFence(in.Fence)
 	}
 	h.answer(g, blank)
 	if r := g.replica; r != nil && r.lead != nil {
@@ -91,7 +121,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 func (h *Host) answer(g *group, out answer) {
 	if r := g.replica; r != nil && r.trust() != Empty {
 		r.recallMembers()
-		out.knowledge = r.knowledge()
+		out.knowledge, out.Led = r.knowledge(), r.timer.leader != 0
 		match := r.match(out.Asker)
 		out.Match = position{r.log.term(match), match}
 	}

@@ -119,7 +119,7 @@ func (r *replica) persist(m *raftpb.Message) {
 		case ID(response.GetTo()) == r.state.ID:
 			r.host.afterSync(func() { r.step(response) })
 		case kind == raftpb.MsgPreVoteResp:
-			r.send(response) // It promises nothing.
+			r.answerTrialVote(response)
 		case kind == raftpb.MsgAppResp:
 			r.acknowledge(response)
 		default:

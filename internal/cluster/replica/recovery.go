@@ -1,25 +1,34 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-const askInterval = 200 * time.Millisecond
+const (
+	askInterval = 200 * time.Millisecond
+	// answerWait is how long a replica that a majority has answered waits for more. A leader's answer
+	// saves an election, and the last voter's keeps the group safe beside a second old disk.
+	answerWait = 2 * time.Second
+)
 
 // recovery is a restarted replica's inquiry into its own disk.
 //
 // Raft assumes that a voter remembers all that it acknowledged, which a disk
 // restored from a copy does not, and nothing on the disk can show that. So a
-// replica takes no part until the Proof, its peers or the operator clear it.
+// replica takes no part until the restart marker, its peers or the operator clear it.
 type recovery struct {
-	answers map[roster.NodeID]*answer
-	askAt   time.Duration
+	inquiry
+	askAt time.Duration
+	// waitUntil is zero until a majority is among the answers.
+	waitUntil time.Duration
+	// fenceSent is set once a question has carried the fence.
+	fenceSent bool
 	// durable is set once what cleared the replica is durable.
 	durable bool
 }
@@ -38,16 +47,41 @@ func (r *replica) recallMembers() {
 // peers are by now. A replica below its floor keeps asking: the floor may sink, or
 // a leader may meanwhile have received an acknowledgement from before the restart.
 func (r *replica) ask() {
-	h := r.host
-	if h.awake < r.recovery.askAt {
+	h, doubt := r.host, &r.recovery
+	out := question{Group: r.group.name, Asker: r.state.ID, fencing: h.config.Level.Follows(model.FencedRecovery)}
+	if r.mustFence() {
+		out.Fence = doubt.fence
+		if !doubt.fenceSent {
+			h.counters[fencesSent]++
+			doubt.fenceSent, doubt.askAt = true, h.awake
+		}
+	}
+	if h.awake < doubt.askAt {
 		return
 	}
-	r.recovery.askAt = h.awake + askInterval
+	doubt.askAt = h.awake + askInterval
 	for _, p := range h.peers {
-		h.addToFrame(p.id, &question{Group: r.group.name, Asker: r.state.ID})
+		h.addToFrame(p.id, &out)
 	}
 	r.maybeClear()
 }
+
+// mustFence reports whether to move the others on to the fence's term, which deposes any leader from before it.
+func (r *replica) mustFence() bool {
+	doubt, members := &r.recovery, &r.group.members
+	if r.timer.leader != 0 || !doubt.canFence(members) {
+		return false
+	}
+	led := doubt.any(func(in *answer) bool { return in.Led })
+	return r.hasWaited() || !led && doubt.allAnswered(members, r.state.ID)
+}
+
+func (r *replica) hasWaited() bool {
+	return r.recovery.waitUntil != 0 && r.host.awake >= r.recovery.waitUntil
+}
+
+// forgetAnswers starts a new round. The fence still holds.
+func (d *recovery) forgetAnswers() { d.answers, d.waitUntil = nil, 0 }
 
 func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	g := h.groupByName[in.Group]
@@ -61,10 +95,10 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	case in.Term >= r.state.Term && r.lacks(in.Match):
 		r.giveUp(oldByMatch, "its log lacks entries that it acknowledged")
 	default:
-		if r.recovery.answers == nil {
-			r.recovery.answers = map[roster.NodeID]*answer{}
+		r.recovery.add(from, in, &g.members)
+		if r.recovery.waitUntil == 0 && r.recovery.canFence(&g.members) {
+			r.recovery.waitUntil = h.awake + answerWait
 		}
-		r.recovery.answers[from] = in
 		r.maybeClear()
 		r.maybeLowerFloor()
 	}
@@ -76,87 +110,67 @@ func (r *replica) lacks(entry position) bool {
 	return entry.Index > r.log.last().Index || term != 0 && entry.Term != 0 && term != entry.Term
 }
 
-// confirmed reports whether a leader that a majority follows has answered.
-func (d *recovery) confirmed() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(d.answers)), func(in *answer) bool { return in.Confirmed })
-}
-
-// allAnswered reports whether every other voter has answered, by the newest
-// membership that anyone knows to be committed. That is enough: a majority of the
-// next membership includes one of them, and the one after that is logged only
-// together with the news that the next is committed.
-//
-// Only the voter itself can answer. A node that has lost its disk, or holds a later life
-// of the replica, knows nothing of what the voter acknowledged. Another life on this node need not
-// answer, since the two never ran at once, and so were never in one majority.
-func (r *replica) allAnswered() bool {
-	h, voters := r.host, r.group.members.voting()
+// heardEnough reports whether the peers' answers suffice without a leader's. It goes by the
+// newest membership that any of them knows to be committed.
+func (r *replica) heardEnough() bool {
+	doubt, members := &r.recovery, &r.group.members
 	// A lone voter has nobody to contradict it, yet its group may have grown since.
-	if len(voters) == 1 && slices.ContainsFunc(h.peers, func(p *peer) bool { return r.recovery.answers[p.id] == nil }) {
+	if len(members.voting()) == 1 && slices.ContainsFunc(r.host.peers, func(p *peer) bool { return doubt.answers[p.id] == nil }) {
 		return false
 	}
-	return !slices.ContainsFunc(voters, func(id ID) bool {
-		in := r.recovery.answers[id.Node()]
-		return id.Node() != h.config.Self && (in == nil || in.From != id)
-	})
+	return doubt.settled(members, r.state.ID) && (doubt.allAnswered(members, r.state.ID) || r.hasWaited())
 }
 
-// maybeClear ends the doubt once the answers are in. Whatever this replica
-// voted for or acknowledged before, one of those who answered knows as much. So
-// it takes their highest term with its vote spent, and their longest log as its floor.
+// maybeClear ends the doubt once the answers are in.
 func (r *replica) maybeClear() {
 	members, why := &r.group.members, clearedByPeers
-	if r.recovery.confirmed() {
-		why = clearedByLeader
-	}
-	if r.trust() != Recovering || !members.has(r.state.ID) || why == clearedByPeers && !r.allAnswered() {
+	switch {
+	case r.trust() != Recovering || !members.has(r.state.ID):
 		return
+	case r.recovery.confirmed():
+		why = clearedByLeader
+	case !r.heardEnough():
+		return
+	case !r.recovery.allAnswered(members, r.state.ID):
+		why = clearedByMajority
 	}
-	for _, in := range r.recovery.answers {
-		r.state.Term = max(r.state.Term, in.Term)
-	}
-	r.takeFloor()
-	r.state.Vote = uint64(r.state.ID)
+	r.recovery.mend(&r.state, members)
 	r.clear(why)
 	if r.trust() == BelowFloor {
 		r.host.counters[floorsSet]++
 	}
 }
 
-func (r *replica) takeFloor() {
-	var floor position
-	for _, in := range r.recovery.answers {
-		r.state.Needed = later(r.state.Needed, in.Committed)
-		// Only a voter can be elected, so a floor at the end of another's log might never be reached.
-		if r.group.members.votes(in.From) || in.Confirmed {
-			floor = later(floor, in.Last)
-		}
+// canClear reports whether enough of a group's other voters are there to end a node's doubt.
+func (h *Host) canClear(g *group, node roster.NodeID) bool {
+	answers := func(id ID) bool {
+		return id.Node() != node && h.reportOf(id.Node(), g).ID == id && h.stoppedOn(id.Node(), g) == ""
 	}
-	r.state.Floor = later(floor, r.state.Needed)
+	return h.config.Level.Follows(model.FencedRecovery) && g.members.majority(answers)
 }
 
 // maybeLowerFloor takes a fresh set of answers. The entry at the floor may never
 // have been committed, and its only copy may since have been replaced or lost.
 func (r *replica) maybeLowerFloor() {
-	if r.trust() != BelowFloor || !r.allAnswered() {
+	if r.trust() != BelowFloor || !r.heardEnough() {
 		return
 	}
 	before := r.state.Floor
-	r.takeFloor()
+	r.recovery.takeFloor(&r.state, &r.group.members)
 	if r.state.Floor.before(before) {
 		r.host.counters[floorsLowered]++
 		r.save(Record{})
 	} else {
 		r.state.Floor = before // A floor that followed a busy leader would never be reached.
 	}
-	r.recovery.answers = nil
+	r.recovery.forgetAnswers()
 }
 
 func (r *replica) clear(why counter) {
 	h := r.host
 	h.counters[why]++
 	h.env.Logger.Debug("out of doubt", "shard", r.group.name.String(), "how", counterNames[why], "term", r.state.Term, "floor", r.state.Floor)
-	r.recovery.answers = nil
+	r.recovery.forgetAnswers()
 	r.save(Record{})
 	h.afterSync(func() {
 		r.recovery.durable = true

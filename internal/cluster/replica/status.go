@@ -101,7 +101,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			status.Leads++
 		}
 		absent := func(r MemberStatus) bool { return r.Voter && (r.Trust == Missing || r.Trust == Stopped) }
-		stuck := group.Leader == 0 && slices.ContainsFunc(group.Replicas, absent)
+		stuck := group.Leader == 0 && slices.ContainsFunc(group.Replicas, absent) && !h.canClear(h.groupByName[group.Group], node.ID)
 		listed := slices.ContainsFunc(group.Replicas, func(r MemberStatus) bool { return r.Node == node.ID })
 		if !status.Reachable && !listed && group.Unheard() {
 			status.Replicas++

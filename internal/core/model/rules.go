@@ -54,6 +54,9 @@ const (
 	// DeliveredThrough tells member shards through what time a torrent shard has delivered everything.
 	DeliveredThrough = Rule(Level4)
 
+	// FencedRecovery lets a majority of the other voters end a restarted replica's doubt.
+	FencedRecovery = Rule(Level4)
+
 	// ServedShards has each node tell the others on which shards it can get announces acknowledged.
 	ServedShards = Rule(Level4)
 )

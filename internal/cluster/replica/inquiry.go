@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+)
+
+// inquiry decides when a restarted replica has heard enough. docs/recovery.md has the proof.
+//
+// The replica may have forgotten votes and acknowledgements that a silent node still counts on.
+// An inquiry that is settled has bounded both:
+//   - No forgotten vote is for a term after highestTerm() + 1.
+//   - No entry after the floor is committed, now or later, with a forgotten acknowledgement.
+type inquiry struct {
+	// answers holds each node's latest since the restart.
+	answers map[roster.NodeID]*answer
+	// fence is a term in which nobody had been elected before the restart. It is
+	// zero until a majority has answered, and then never changes.
+	fence uint64
+}
+
+func (q *inquiry) add(from roster.NodeID, in *answer, members *membership) {
+	if q.answers == nil {
+		q.answers = map[roster.NodeID]*answer{}
+	}
+	q.answers[from] = in
+	if q.fence == 0 && q.canFence(members) {
+		q.fence = q.highestTerm() + 1
+	}
+}
+
+// of returns a replica's answer, or nil. A node that has lost its disk, or holds a later
+// life of the replica, knows nothing of what it acknowledged.
+func (q *inquiry) of(id ID) *answer {
+	if in := q.answers[id.Node()]; in != nil && in.From == id {
+		return in
+	}
+	return nil
+}
+
+func (q *inquiry) any(test func(*answer) bool) bool {
+	for _, in := range q.answers {
+		if test(in) {
+			return true
+		}
+	}
+	return false
+}
+
+// confirmed reports whether a leader that a majority follows has answered.
+func (q *inquiry) confirmed() bool { return q.any(func(in *answer) bool { return in.Confirmed }) }
+
+// canFence reports whether a majority has answered that would obey a fence. The asker is not among them.
+func (q *inquiry) canFence(members *membership) bool { return q.reached(members, 0) }
+
+// reached reports whether a majority has a term or a later one on disk.
+func (q *inquiry) reached(members *membership, term uint64) bool {
+	return members.majority(func(id ID) bool {
+		in := q.of(id)
+		return in != nil && in.fencing && in.Term >= term
+	})
+}
+
+// allAnswered reports whether every other voter has answered. Another life on the asker's
+// node need not, since the two never ran at once, and so were never in one majority.
+func (q *inquiry) allAnswered(members *membership, asker ID) bool {
+	return !slices.ContainsFunc(members.voting(), func(id ID) bool { return id.Node() != asker.Node() && q.of(id) == nil })
+}
+
+// settled reports whether the answers suffice without a leader's. Where no majority
+// can be fenced, it takes those of all the other voters, so that none is silent.
+func (q *inquiry) settled(members *membership, asker ID) bool {
+	if q.canFence(members) {
+		return q.fence != 0 && q.reached(members, q.fence)
+	}
+	return q.allAnswered(members, asker)
+}
+
+func (q *inquiry) highestTerm() (term uint64) {
+	for _, in := range q.answers {
+		term = max(term, in.Term)
+	}
+	return term
+}
+
+// takeFloor sets a state's floor to the end of the longest log.
+func (q *inquiry) takeFloor(s *state, members *membership) {
+	var floor position
+	for _, in := range q.answers {
+		s.Needed = later(s.Needed, in.Committed)
+		// Only a voter can be elected, so a floor at the end of another's log might never be reached.
+		if members.votes(in.From) || in.Confirmed {
+			floor = later(floor, in.Last)
+		}
+	}
+	s.Floor = later(floor, s.Needed)
+}
+
+// mend makes a state honour all that it may have forgotten, once the inquiry is confirmed or settled.
+func (q *inquiry) mend(s *state, members *membership) {
+	s.Term, s.Vote = max(s.Term, q.highestTerm()), uint64(s.ID)
+	q.takeFloor(s, members)
+	if q.any(func(in *answer) bool { return in.Confirmed && in.fencing }) {
+		s.Abstains = max(s.Abstains, q.highestTerm()+1) // It stays in the leader's term, to follow it.
+	}
+}
