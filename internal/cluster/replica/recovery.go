@@ -51,10 +51,6 @@ func (r *replica) ask() {
 	out := question{Group: r.group.name, Asker: r.state.ID, fencing: h.config.Level.Follows(model.FencedRecovery)}
 	if r.mustFence() {
 		out.Fence = doubt.fence
-		if !doubt.fenceSent {
-			h.counters[fencesSent]++
-			doubt.fenceSent, doubt.askAt = true, h.awake
-		}
 	}
 	if h.awake < doubt.askAt {
 		return
@@ -98,6 +94,11 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 		r.recovery.add(from, in, &g.members)
 		if r.recovery.waitUntil == 0 && r.recovery.canFence(&g.members) {
 			r.recovery.waitUntil = h.awake + answerWait
+		}
+		if !r.recovery.fenceSent && r.mustFence() {
+			h.counters[fencesSent]++
+			r.recovery.fenceSent, r.recovery.askAt = true, h.awake
+			r.ask()
 		}
 		r.maybeClear()
 		r.maybeLowerFloor()
