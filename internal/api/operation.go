@@ -95,12 +95,14 @@ type call struct {
 	// act is how the audit log shows this call, if it changes anything.
 	act directory.Act
 	key requestKey
+	// awaited reports whether the client still waits for the answer.
+	awaited func() bool
 	*stay
 }
 
 // newCall returns a call, which must leave once its reply is sent.
 func (s *Service) newCall(who *Principal) call {
-	return call{Service: s, who: who, stay: &stay{rooms: s.rooms}}
+	return call{Service: s, who: who, awaited: func() bool { return true }, stay: &stay{rooms: s.rooms}}
 }
 
 // Run runs the operation on this node for a principal from Service.Authenticate.
@@ -159,7 +161,7 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 }
 
 // logged reports whether the operation is a write that the audit log shows. The other
-// writes are the witnesses', whose sequence numbers make a late attempt harmless.
+// writes are the witnesses', whose late attempts the shards make harmless.
 func (s *spec) logged() bool { return s.Method != http.MethodGet && s.needs != ScopeWitness }
 
 func (s *spec) admit(who *Principal) error {

@@ -75,10 +75,10 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 	}, bodyUpTo(witnessEventsBytesMax))
 
 // recordEvents goes on past an event that is refused for a quota, and then returns that refusal.
-func (s *Service) recordEvents(byShard byGroup[model.WitnessEvent]) error {
+func (c call) recordEvents(byShard byGroup[model.WitnessEvent]) error {
 	refusals, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (refusal error, _ error) {
 		for events := range slices.Chunk(torrent.WitnessEvents(byShard[shard]), commandEventsMax) {
-			_, err := torrent.Witness.Call(s.Cluster, shard, &events)
+			err := c.recordInShard(shard, events)
 			if _, refused := errors.AsType[*fsm.Refusal](err); err != nil && !refused {
 				return nil, err
 			}
@@ -87,6 +87,15 @@ func (s *Service) recordEvents(byShard byGroup[model.WitnessEvent]) error {
 		return refusal, nil
 	})
 	return cmp.Or(err, cmp.Or(refusals...))
+}
+
+func (c call) recordInShard(shard fsm.Group, events torrent.WitnessEvents) error {
+	unassignedJoin := slices.ContainsFunc(events, func(e model.WitnessEvent) bool { return e.Join != nil && e.Join.Assignment == 0 })
+	if policy := c.Directory.Policy(); unassignedJoin && policy.Follows(model.GapsByLoggedTime) {
+		return torrent.WitnessWhileAwaited(c.Cluster, shard, events, c.awaited)
+	}
+	_, err := torrent.Witness.Call(c.Cluster, shard, &events)
+	return err
 }
 
 // eventCheck refuses malformed events before any shard has applied part of a request.

@@ -2,6 +2,8 @@ package api_test
 
 import (
 	"fmt"
+	"io"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
@@ -51,4 +53,32 @@ func TestOneWitnessHostCannotShutOthersOut(t *testing.T) {
 	if hosts := s.Engine.Directory().Hosts(); !strings.Contains(hosts[broken.ID-1].Flag, "refused") || hosts[sound.ID-1].Flag != "" {
 		t.Errorf("staff are told %+v", hosts)
 	}
+}
+
+// A paused node finds a join whose sender has since been answered elsewhere, and has ended that stay.
+func TestALateCopyOfAJoinOpensNoStay(t *testing.T) {
+	s := start(t)
+	const route = "POST /v1/witness/events"
+	token, join := call(s, api.AddHost, api.NewHost{Name: "w"}).Token, s.joinLine("w", 7100)
+	s.wantAs(token, route, join, 200, "")
+	s.wantAs(token, route, fmt.Sprintf(`{"type":"witness_report","witness":"w","info_hash":"%s","seq":1,"from":%d,"to":%d,"final":true,"peers":[]}`,
+		hash, s.Engine.NowMs()-1, s.Engine.NowMs()), 200, "")
+
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	resume := make(chan struct{})
+	s.Lag.Store(new(func() { <-resume }))
+	fmt.Fprintf(conn, "%s HTTP/1.0\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s", route, token, len(join), join)
+	_ = conn.(*net.TCPConn).CloseWrite()
+	close(resume)
+	if reply, _ := io.ReadAll(conn); !strings.Contains(string(reply), " 200 ") {
+		t.Errorf("got %q", reply)
+	}
+	s.want("GET /v1/witness-machines", "", 200, `"open_stays":0`)
+
+	s.wantAs(token, route, join, 200, "") // this sender waits, so it may mean another stay
+	s.want("GET /v1/witness-machines", "", 200, `"open_stays":1`)
 }

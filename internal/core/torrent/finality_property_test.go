@@ -14,7 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-var finalitySeeds = flag.Uint64("finality-seeds", 300, "how many histories TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing draws")
+var finalitySeeds = flag.Uint64("finality-seeds", 300, "how many histories each property test of finality draws")
 var finalityFirst = flag.Uint64("finality-first", 0, "the seed of the first of those")
 
 // trueStay is what a witness really did, in the shard's time. The shard sees only its events.
@@ -29,6 +29,8 @@ type trueStay struct {
 	// doubtful is set if the shard cannot know that it is complete. It is not named, and numbers on, or repeats its
 	// join when it may have ended, or a report of it overtook an earlier event while another stay of its witness was unfinished too.
 	doubtful bool
+	// passesForRetry is set if it reuses a peer id without a name, and a witness that only retried its join sends the same events.
+	passesForRetry bool
 }
 
 type trueReport struct {
@@ -51,7 +53,7 @@ func (s *trueStay) owedUntilMs(policy *model.Policy) int64 {
 
 // owes is promise 2: a report on some expected part of a span had not been acknowledged by a time.
 func (s *trueStay) owes(span model.Period, byMs int64, policy *model.Policy) bool {
-	if s.expectedAtMs == 0 || s.expectedAtMs > byMs {
+	if s.passesForRetry || s.expectedAtMs == 0 || s.expectedAtMs > byMs {
 		return false
 	}
 	span = model.Period{FromMs: max(span.FromMs, s.expectedAtMs), ToMs: min(span.ToMs, s.owedUntilMs(policy))}
@@ -190,10 +192,10 @@ func (h *finalityHistory) assignStay(s *trueStay, id uint64) {
 	h.log = append(h.log, fmt.Sprintf("%d: assigned", h.nowMs))
 }
 
-func (h *finalityHistory) run() {
+func (h *finalityHistory) run(planWitness func(*finalityHistory, model.HostID, string)) {
 	const lengthMs, tickMs = 1_500_000, 4000
 	for i := range 1 + h.IntN(2) {
-		h.planWitness(model.HostID(1+h.IntN(2)), fmt.Sprint("w", i))
+		planWitness(h, model.HostID(1+h.IntN(2)), fmt.Sprint("w", i))
 	}
 	for atMs := h.nowMs; atMs < h.nowMs+lengthMs-300_000; {
 		atMs += 1 + h.Int64N(pick[int64](h, 30_000, 100_000, 200_000))
@@ -240,10 +242,14 @@ func (h *finalityHistory) check(in *evidence.Inputs, claim model.Period) (owed b
 }
 
 func TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing(t *testing.T) {
+	checkFinality(t, (*finalityHistory).planWitness)
+}
+
+func checkFinality(t *testing.T, planWitness func(*finalityHistory, model.HostID, string)) {
 	claims := map[bool]int{}
 	for seed := *finalityFirst; seed < *finalityFirst+*finalitySeeds; seed++ {
 		h := &finalityHistory{witnessed: newWitnessed(t), Rand: rand.New(rand.NewPCG(seed, 2))}
-		h.run()
+		h.run(planWitness)
 		fail := func(format string, args ...any) {
 			t.Fatalf("%s\nseed %d: %s", strings.Join(h.log, "\n"), seed, fmt.Sprintf(format, args...))
 		}

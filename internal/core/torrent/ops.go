@@ -91,6 +91,6 @@ var table = fsm.NewTable[*Shard](
 	Peers, ReadStats, Survey, FindCandidates, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn, SettleCharges,
-	TasksWithLeft,
+	TasksWithLeft, witnessLive,
 	fsm.Command(sealWithEarlierCode, (*Shard).sealWithEarlier).Since(model.Level3),
 )

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func TestASecondStayUnderOnePeerIDIsWaitedFor(t *testing.T) {
@@ -143,8 +142,7 @@ func TestAnEqualJoinReopensAStayThatWasGivenUp(t *testing.T) {
 	}
 }
 
-// A join that comes while its stay is open is taken for a retry, as nearly all are.
-func TestKnownBugASecondStayWhoseEqualJoinOvertakesTheFirstsEndIsNotWaitedFor(t *testing.T) {
+func TestASecondStayWhoseEqualJoinOvertakesTheFirstsEndIsWaitedFor(t *testing.T) {
 	w := newWitnessed(t)
 	join := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}
 	w.must(w.send(join))
@@ -154,5 +152,54 @@ func TestKnownBugASecondStayWhoseEqualJoinOvertakesTheFirstsEndIsNotWaitedFor(t 
 	w.wait(5)
 	atMs := w.claim()
 	w.wait(600)
-	knownbug.ExpectUnsized(t, w.lacksReports(atMs), "the second stay never reported, and the claim made in it is sealed as complete")
+	if !w.lacksReports(atMs) {
+		t.Error("the second stay never reported, and the claim made in it is sealed as complete")
+	}
+}
+
+// The second stay's join passes for a retry of the repeated one, whose deadline comes sooner.
+func TestEachEqualJoinIsWaitedForUntilItsOwnDeadline(t *testing.T) {
+	w := newWitnessed(t)
+	join := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}
+	w.must(w.send(join))
+	w.wait(20)
+	w.report(1, w.nowMs-20_000, w.nowMs, true)
+	w.must(w.send(join))
+	w.wait(100)
+	w.must(w.send(join))
+	w.wait(110)
+	w.claim()
+	w.wait(60)
+	atMs := w.claim()
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the claim spans the last seconds before the second stay's deadline, and is sealed as complete")
+	}
+}
+
+// The first stay ends just after its join is acknowledged, and the second begins when its own is. Both joins lose an answer in an outage.
+func TestJoinsThatAreRetriedInAnOutageLeaveNoDebt(t *testing.T) {
+	for _, clockMs := range []int64{0, 200, -8000, 3_600_000, -3_600_000} {
+		for _, outage := range []int{0, 1, 40, 125} {
+			w := newWitnessed(t)
+			join := func(id int) {
+				event := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{PeerID: model.PeerID(hashOf(id)), Addr: addrOf(1000)}}
+				w.must(w.send(event))
+				w.wait(outage)
+				w.must(w.send(event))
+			}
+			beganMs := w.nowMs + clockMs
+			join(1)
+			w.report(1, beganMs, w.nowMs+clockMs+1, true)
+			w.wait(3)
+			join(2)
+			beganMs = w.nowMs + clockMs
+			w.wait(30)
+			atMs := w.claim()
+			w.report(2, beganMs+15_000, beganMs+30_000, true)
+			w.report(1, beganMs, beganMs+15_000, false)
+			if w.wait(300); w.lacksReports(atMs) {
+				t.Errorf("with a clock off by %d ms and outages of %d s, the claim lacks a report", clockMs, outage)
+			}
+		}
+	}
 }

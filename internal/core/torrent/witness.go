@@ -13,8 +13,12 @@ import (
 // witness records events. An event that would pass its host's quota is left out. The
 // others are recorded all the same, and the reply is then that event's refusal.
 func (s *Shard) witness(_ fsm.Stamp, events *WitnessEvents) (codec.Empty, error) {
+	return codec.Empty{}, s.recordLiveEvents(*events, s.clock.NowMs)
+}
+
+func (s *Shard) recordLiveEvents(events WitnessEvents, awaitedAtMs int64) error {
 	open := openSessions{}
-	return codec.Empty{}, s.recordEvents(*events, func(sw *swarm, host model.HostID) window.Admit {
+	return s.recordEvents(events, awaitedAtMs, func(sw *swarm, host model.HostID) window.Admit {
 		return func() error {
 			if !s.policy.Follows(model.ClosedAudits) {
 				return nil
@@ -40,12 +44,13 @@ func (t *TracedEvents) Code(c *codec.Coder) {
 // WitnessFromTrace is Witness for a trace that records no assignments, where every
 // session counts as assigned. No route of the API leads to it.
 var WitnessFromTrace = fsm.Command(30, func(s *Shard, _ fsm.Stamp, traced *TracedEvents) (codec.Empty, error) {
-	return codec.Empty{}, s.recordEvents(traced.Events, func(sw *swarm, _ model.HostID) window.Admit {
+	return codec.Empty{}, s.recordEvents(traced.Events, s.clock.NowMs, func(sw *swarm, _ model.HostID) window.Admit {
 		return sw.buffer.AssumeAssigned(traced.TakeBytes)
 	})
 }).Since(model.Level2)
 
-func (s *Shard) recordEvents(events WitnessEvents, admitter func(*swarm, model.HostID) window.Admit) (refusal error) {
+// recordEvents takes the time at which the sender still waited for the answer, or zero if it had left.
+func (s *Shard) recordEvents(events WitnessEvents, awaitedAtMs int64, admitter func(*swarm, model.HostID) window.Admit) (refusal error) {
 	for i := range events {
 		event := &events[i]
 		if err := CheckWitnessEvent(event, s.clock.NowMs); err != nil {
@@ -67,16 +72,27 @@ func (s *Shard) recordEvents(events WitnessEvents, admitter func(*swarm, model.H
 		sw := s.swarmOf(event.InfoHash)
 		unmapAddrs(event)
 		s.openBuffer(sw)
-		refusal = cmp.Or(refusal, s.recordEvent(sw, event, admitter(sw, event.Host)))
+		if admit := admitter(sw, event.Host); event.Join != nil {
+			refusal = cmp.Or(refusal, s.recordJoin(sw, events, i, awaitedAtMs, admit))
+		} else {
+			refusal = cmp.Or(refusal, s.recordReport(sw, event, admit))
+		}
 		s.watch(sw)
 	}
 	return refusal
 }
 
-func (s *Shard) recordEvent(sw *swarm, event *model.WitnessEvent, admit window.Admit) error {
-	if event.Join != nil {
-		return sw.buffer.Join(event, admit, &s.clock, &s.policy)
+func (s *Shard) recordJoin(sw *swarm, events WitnessEvents, i int, awaitedAtMs int64, admit window.Admit) error {
+	switch kind := sw.buffer.KindOfJoin(events, i, &s.policy); {
+	case kind == window.PlainJoin:
+		return sw.buffer.Join(&events[i], admit, &s.clock, &s.policy)
+	case kind == window.EqualJoin && awaitedAtMs != 0:
+		return sw.buffer.JoinAgain(&events[i], awaitedAtMs, admit, &s.clock, &s.policy)
 	}
+	return nil
+}
+
+func (s *Shard) recordReport(sw *swarm, event *model.WitnessEvent, admit window.Admit) error {
 	observations, err := sw.buffer.Report(event, matcher{sw, &s.policy}, admit, &s.clock, &s.policy)
 	if len(observations) > 0 {
 		s.traffic.countReport(observations, s.clock.NowMs)

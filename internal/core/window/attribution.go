@@ -13,12 +13,11 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		return b.sessionForAtLevel3(event, admit, nowMs, policy)
 	}
 	report := event.Report
-	own := slices.DeleteFunc(slices.Collect(b.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
+	own := b.sessionsOf(event)
 	if slices.ContainsFunc(own, func(s *session) bool { return s.has(report) }) {
-		b.dropRepeatedJoin(event, nowMs)
 		return nil, nil
 	}
-	s := bestFit(own, report)
+	s := bestFit(slices.DeleteFunc(slices.Clone(own), func(s *session) bool { return s.followsEndAfter(report, own) }), report)
 	if s == nil {
 		if err := admit(); err != nil {
 			return nil, err
@@ -154,6 +153,9 @@ func (s *session) adjoins(report *model.WitnessReport) bool {
 func (s *session) distanceMs(report *model.WitnessReport) int64 {
 	if len(s.spans) > 0 {
 		return max(0, s.spans[0].FromMs-report.ToMs, report.FromMs-s.coveredToMs())
+	}
+	if s.equalJoins.count > 0 && report.Seq <= 1 {
+		return max(s.startMs-report.FromMs, report.FromMs-s.startMs)
 	}
 	return max(0, s.startMs-report.FromMs, report.FromMs-s.heardAtMs)
 }

@@ -36,7 +36,8 @@
 //     numbers and periods. A repeat changes nothing. A skipped number is a gap even if no time is.
 //   - The witness has had several sessions: A report goes to the one that it fits best. Sessions that it
 //     could also be of share their debts (see shareDebts). A witness avoids that by naming each stay.
-//   - A join equals that of a session that has ended: It opens another, or reopens one that was given up, unless it has an assignment or names its stay.
+//   - A join equals that of a session that nobody assigned: It renews the wait for that session. Unless it names its
+//     stay, it opens another if that one had ended. It does nothing if its sender has left, or if it comes with that session's report (see rejoin.go).
 //   - The earliest report of a session has a seq above 1: An earlier report is missing. The exceptions
 //     continue the numbers of the witness's last session, and leave no time for another (see numbersOn).
 //   - The witness's clock may be wrong: A gap ends when the report after it was logged. It begins at the

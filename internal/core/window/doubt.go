@@ -1,48 +1,12 @@
 package window
 
-import (
-	"slices"
-
-	"github.com/lanternhold/lanternhold/internal/core/model"
-)
+import "github.com/lanternhold/lanternhold/internal/core/model"
 
 // Events name their witness, but need not name their session. Where they could be of either of
 // two sessions, the buffer waits for what would be owed under both readings.
 
 // traced reports whether the session is from a trace, whose events all have one clock.
 func (s *session) traced() bool { return s.public && s.join.Assignment == 0 }
-
-// mayBeJoinedAgain reports whether a join that equals the session's own may be another stay's, and no retry.
-func (s *session) mayBeJoinedAgain(policy *model.Policy) bool {
-	identified := s.join.Assignment != 0 || s.traced() || model.NamesAStay(s.witness)
-	return policy.Follows(model.GapsByLoggedTime) && !s.open() && !identified
-}
-
-// awaitAgain follows an equal join. If the session was given up, it is waited for again: as itself, or in place of a second stay.
-func (b *Buffer) awaitAgain(s *session, nowMs int64, policy *model.Policy) {
-	if s.mayBeJoinedAgain(policy) && !b.isCutOff(s, nowMs, policy) {
-		s.closedAtMs, s.heardAtMs = 0, nowMs
-	}
-}
-
-// hasJoined reports whether a join, which is not taken for a retry, equals an earlier one.
-func (b *Buffer) hasJoined(event *model.WitnessEvent, policy *model.Policy) bool {
-	for s := range b.sessionsNamed(event.Witness) {
-		if s.host == event.Host && s.joined && s.isRetriedBy(event.Join, policy) {
-			return true
-		}
-	}
-	return false
-}
-
-// dropRepeatedJoin follows a repeated report. An equal join just before it was part of a request that was sent again.
-func (b *Buffer) dropRepeatedJoin(event *model.WitnessEvent, nowMs int64) {
-	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool {
-		justRejoined := s.rejoined && s.startMs == nowMs && len(s.spans) == 0
-		return justRejoined && s.of(event.Host, event.Witness)
-	})
-	b.index = nil
-}
 
 // shareDebts is called before s takes a report. own has the sessions of its witness. Those that might have sent it
 // instead then owe from the earliest of their openings, and each event of one counts as word from all.

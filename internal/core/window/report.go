@@ -43,6 +43,9 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if s.open() != wasOpen {
 		b.index = nil
 	}
+	if s.equalJoins.count > 0 {
+		b.decideEqualJoins(s, event, admit, clock.NowMs, policy)
+	}
 
 	b.noteEvidence(report.FromMs+1, clock, policy)
 	first := len(b.observations)

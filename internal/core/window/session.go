@@ -62,8 +62,10 @@ type session struct {
 	openedAtMs int64
 	// shared is set if its reports may be those of another session with the same name and openedAtMs.
 	shared bool
-	// rejoined is set if its join equals that of a session which had ended.
-	rejoined bool
+	// equalJoins is kept from feature level 4, unless the session has an assignment or names its stay.
+	equalJoins equalJoins
+	// mayBeRetry is set if an equal join opened it, which may have come before the end of the session that it equals.
+	mayBeRetry bool
 }
 
 // codeHead codes the start of a session. A decoder stops before the join if that is nil.
@@ -82,9 +84,12 @@ func (s *session) Code(c *codec.Coder) {
 	if c.Decoding() {
 		s.witness = string(witness)
 	}
-	timed := s.openedAtMs != 0
-	if codec.Flags(c, &s.joined, &timed, &s.shared, &s.rejoined); timed {
+	timed, rejoined := s.openedAtMs != 0, s.equalJoins.count > 0
+	if codec.Flags(c, &s.joined, &timed, &s.shared, &s.mayBeRetry, &rejoined); timed {
 		codec.Int(c, &s.openedAtMs)
+	}
+	if rejoined {
+		s.equalJoins.Code(c)
 	}
 	codec.Bool(c, &s.public)
 	codec.Int(c, &s.startMs)
@@ -250,7 +255,7 @@ func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awai
 	for s := range b.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
-		case s.joined && s.isRetriedBy(event.Join, policy) && (!s.final || !s.mayBeJoinedAgain(policy)):
+		case s.joined && s.isRetriedBy(event.Join, policy):
 			return s, true
 		case s.joined:
 		case s.join.Assignment != 0 && s.join.Assignment == event.Join.Assignment:
@@ -280,7 +285,7 @@ func (s *session) isWidenedBy(join *model.WitnessJoin) bool {
 // an error, the event changes nothing.
 type Admit func() error
 
-// Join records that a witness entered the swarm. A repeat changes nothing.
+// Join records a PlainJoin, by which a witness entered the swarm. A repeat changes nothing.
 func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, policy *model.Policy) error {
 	b.index = nil
 	s, repeat := b.awaiting(event, policy)
@@ -288,18 +293,16 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 		if policy.Follows(model.NumberedReports) && !s.final && !s.otherAddr.IsValid() && s.isWidenedBy(event.Join) {
 			s.otherAddr = event.Join.Addr
 		}
-		b.awaitAgain(s, clock.NowMs, policy)
 		return nil
 	}
 	if s == nil {
 		if err := admit(); err != nil {
 			return err
 		}
-		rejoined := b.hasJoined(event, policy)
 		s = b.openSession(event.Host, event.Witness, clock.NowMs, clock.NowMs)
 		s.public = b.listsAtOpening(s, policy) && event.Join.Assignment == 0 // an audit that is over is shown to nobody
-		s.rejoined = rejoined
 	}
+	b.dropRetries(event)
 	b.takeFromColdStore(s)
 	if len(s.spans) == 0 {
 		s.closedAtMs = 0

@@ -1,0 +1,228 @@
+package window
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A join that equals a session's own is a retry, or the join of another stay under the same peer id. From feature
+// level 4 its time decides: stays under one peer id do not overlap, so it is another's if the session had ended by then.
+// Its time is when its sender was last known to wait for the answer, since no report is owed for a copy that was given up.
+
+// equalJoins are those that have come since a session's own.
+type equalJoins struct {
+	count int64
+	// firstMs is no later than the first, and lastMs is the time of the last.
+	firstMs, lastMs int64
+}
+
+func (j *equalJoins) Code(c *codec.Coder) {
+	codec.Int(c, &j.count)
+	codec.Int(c, &j.firstMs)
+	codec.Near(c, &j.lastMs, j.firstMs)
+}
+
+func (j *equalJoins) add(more equalJoins) {
+	if more.count == 0 {
+		return
+	}
+	if j.count == 0 || more.firstMs < j.firstMs {
+		j.firstMs = more.firstMs
+	}
+	j.count, j.lastMs = j.count+more.count, max(j.lastMs, more.lastMs)
+}
+
+// sessionsOf returns those of an event's witness, oldest first, as sessionsNamed does.
+func (b *Buffer) sessionsOf(event *model.WitnessEvent) []*session {
+	return slices.DeleteFunc(slices.Collect(b.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
+}
+
+// joinedAlike returns a session that nobody assigned, and whose join an event equals: the first without a final report, or else the last.
+func (b *Buffer) joinedAlike(event *model.WitnessEvent, policy *model.Policy) (found *session) {
+	if !policy.Follows(model.GapsByLoggedTime) || event.Join.Assignment != 0 {
+		return nil
+	}
+	for _, s := range b.sessionsOf(event) {
+		alike := s.joined && !s.traced() && s.isRetriedBy(event.Join, policy)
+		if alike && (found == nil || found.final) {
+			found = s
+		}
+	}
+	return found
+}
+
+// JoinKind is what a join means, given the sessions that there are.
+type JoinKind int
+
+const (
+	// PlainJoin is for Buffer.Join.
+	PlainJoin JoinKind = iota
+	// ResentJoin came with a report of the session whose join it equals. It changes nothing.
+	ResentJoin
+	// EqualJoin is for Buffer.JoinAgain, if its sender still waits for the answer.
+	EqualJoin
+)
+
+// KindOfJoin classifies the join events[i], where events are those of one request.
+func (b *Buffer) KindOfJoin(events []model.WitnessEvent, i int, policy *model.Policy) JoinKind {
+	join := &events[i]
+	if b.joinedAlike(join, policy) == nil {
+		return PlainJoin
+	}
+	own := b.sessionsOf(join)
+	for _, step := range [...]int{1, -1} {
+		report := reportBeside(events, i, step)
+		if report == nil || step < 0 && report.Final {
+			continue
+		}
+		s := bestFit(own, report)
+		if at := slices.IndexFunc(own, func(s *session) bool { return s.has(report) }); at >= 0 {
+			s = own[at]
+		}
+		if s != nil && s.joined && (s.shared || s.isRetriedBy(join.Join, policy)) {
+			return ResentJoin
+		}
+	}
+	return EqualJoin
+}
+
+// reportBeside returns the nearest event of the same witness and torrent in one direction, if that is a report.
+func reportBeside(events []model.WitnessEvent, i, step int) *model.WitnessReport {
+	for at := i + step; at >= 0 && at < len(events); at += step {
+		if e := &events[at]; e.Host == events[i].Host && e.Witness == events[i].Witness && e.InfoHash == events[i].InfoHash {
+			return e.Report
+		}
+	}
+	return nil
+}
+
+// JoinAgain records an EqualJoin whose sender still waited for the answer at awaitedAtMs. It is word from the
+// witness, so a session that goes on is waited for anew, even if it had been given up.
+func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit Admit, clock *Clock, policy *model.Policy) error {
+	s := b.joinedAlike(event, policy)
+	if !s.final && !b.isCutOff(s, clock.NowMs, policy) {
+		s.closedAtMs, s.heardAtMs, b.index = 0, clock.NowMs, nil
+	}
+	if model.NamesAStay(s.witness) {
+		return nil
+	}
+	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs}
+	if s.final {
+		return b.openNextStays(s, join, event, admit, clock.NowMs, policy)
+	}
+	s.equalJoins.add(join)
+	return nil
+}
+
+// decideEqualJoins follows a report that the session has taken, which may show when it began or ended.
+// A host that is refused new sessions gets none this way either.
+func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) {
+	newIDs := b.changesPeerIDs(s, event)
+	if event.Report.Seq <= 1 && s.beganAtLaterJoin(policy) && !newIDs {
+		_ = b.openEarlierStay(s, admit, nowMs)
+	}
+	// A report that may be of a stay under another peer id does not show when this one ended.
+	if ended := s.final && event.Report.Final; ended && !(s.shared && newIDs) {
+		_ = b.openNextStays(s, s.equalJoins, event, admit, nowMs, policy)
+	}
+}
+
+// openEarlierStay adds a session, given up, for the time from the opening of s until it began. One of the equal joins was that of s.
+func (b *Buffer) openEarlierStay(s *session, admit Admit, nowMs int64) error {
+	if err := admit(); err != nil {
+		return err
+	}
+	silent := b.openSession(s.host, s.witness, s.owesFromMs(), s.owesFromMs())
+	silent.join, silent.joined, silent.public = s.join, true, false
+	silent.closedAtMs = min(nowMs, s.startMs+clockErrorMs)
+	silent.equalJoins.add(equalJoins{s.equalJoins.count - 1, s.equalJoins.firstMs, min(s.equalJoins.lastMs, silent.closedAtMs)})
+	return nil
+}
+
+// beganAtLaterJoin reports whether the session's reports begin at an equal join, and later after its opening than
+// a join takes. An earlier stay then opened it, and has not reported.
+func (s *session) beganAtLaterJoin(policy *model.Policy) bool {
+	byMs := s.owesFromMs() + policy.GraceMs() + clockErrorMs
+	return s.aheadMs <= clockErrorMs && s.startMs > byMs && s.startMs <= s.equalJoins.lastMs+clockErrorMs
+}
+
+// openNextStays gives each of the joins that came after a session's end a session of its own.
+func (b *Buffer) openNextStays(s *session, joins equalJoins, event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) error {
+	for s.final {
+		endMs := s.endedAtMs(policy)
+		if joins.count == 0 || joins.lastMs < endMs {
+			return nil
+		}
+		joins.firstMs = max(joins.firstMs, endMs)
+		next := b.unjoined(event, joins.firstMs+policy.GraceMs()+clockErrorMs)
+		if next == nil {
+			if err := admit(); err != nil {
+				return err
+			}
+			next = b.openSession(s.host, s.witness, joins.firstMs, nowMs)
+			inTime := joins.lastMs <= min(s.heardAtMs, s.owesFromMs()+s.lengthMs()+clockErrorMs)
+			next.public, next.mayBeRetry = false, inTime && (event.Report != nil || joins.lastMs < s.heardAtMs)
+		} else {
+			b.takeFromColdStore(next)
+			next.openedAtMs = min(next.owesFromMs(), joins.firstMs)
+		}
+		next.join, next.joined, next.heardAtMs, b.index = s.join, true, nowMs, nil
+		if s = next; !s.final || s.endedAtMs(policy) > joins.firstMs {
+			joins.count-- // otherwise its own join was lost, or passed for a retry
+		}
+	}
+	s.equalJoins.add(joins)
+	return nil
+}
+
+// unjoined returns the witness's first session that reports have opened and no join has, unless it began after a time.
+func (b *Buffer) unjoined(event *model.WitnessEvent, byMs int64) *session {
+	for _, s := range b.sessionsOf(event) {
+		if later := s.hasFirst() && s.startMs-s.aheadMs > byMs; !s.joined && s.join.Assignment == 0 && !later {
+			return s
+		}
+	}
+	return nil
+}
+
+// followsEndAfter reports whether an equal join opened the session after another had ended, and a report is from before that end.
+func (s *session) followsEndAfter(report *model.WitnessReport, own []*session) bool {
+	unreported := s.joined && s.join.Assignment == 0 && len(s.spans) == 0
+	return unreported && slices.ContainsFunc(own, func(before *session) bool {
+		earlier := before.joined && before.join.PeerID == s.join.PeerID && before.owesFromMs() < s.owesFromMs()
+		return earlier && before.final && report.FromMs < before.coveredToMs()
+	})
+}
+
+func (s *session) lengthMs() int64 { return s.coveredToMs() - s.spans[0].FromMs }
+
+// endedAtMs estimates the logged time at which a session with a final report ended. Its stamps are believed unless they
+// are seen to be wrong. Then it began at most a grace before its opening, which helps only if its length is known.
+func (s *session) endedAtMs(policy *model.Policy) int64 {
+	beganFromMs := s.owesFromMs() - policy.GraceMs()
+	stampMs := s.coveredToMs() - s.aheadMs
+	latestMs := min(s.heardAtMs, stampMs+s.behindMs)
+	switch {
+	case s.aheadMs <= clockErrorMs && s.spans[0].FromMs >= beganFromMs:
+		return min(latestMs, stampMs)
+	case s.hasFirst():
+		return min(latestMs, beganFromMs+s.lengthMs())
+	}
+	return latestMs
+}
+
+// changesPeerIDs reports whether a session's witness has had another under a different peer id.
+func (b *Buffer) changesPeerIDs(s *session, event *model.WitnessEvent) bool {
+	return slices.ContainsFunc(b.sessionsOf(event), func(other *session) bool { return other.joined && other.join.PeerID != s.join.PeerID })
+}
+
+// dropRetries is called for a join. If it has a new peer id, its witness takes one for each stay, so
+// an equal join that may have come before its session's end was a retry after all.
+func (b *Buffer) dropRetries(event *model.WitnessEvent) {
+	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool {
+		unconfirmed := s.mayBeRetry && len(s.spans) == 0 && !s.shared
+		return unconfirmed && s.of(event.Host, event.Witness) && s.join.PeerID != event.Join.PeerID
+	})
+}
