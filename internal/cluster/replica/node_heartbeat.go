@@ -195,10 +195,11 @@ func (h *Host) keepsUp(g *group, id ID, behind []ID) bool {
 // whole reports whether a group has a leader and exactly the voters that the
 // roster plans, all keeping up.
 func (h *Host) whole(g *group) bool {
-	if g.route.leader == 0 {
+	planned := h.plan.Placement[g.name]
+	if g.route.leader == 0 || len(planned) < min(h.plan.Voters(), len(h.plan.Nodes)) {
 		return false
 	}
-	leader, planned := h.reportOf(g.route.leader, g), h.plan.Placement[g.name]
+	leader := h.reportOf(g.route.leader, g)
 	return leader.Leads && !g.members.joint() && len(g.members.Voters) == len(planned) && !slices.ContainsFunc(g.members.Voters, func(id ID) bool {
 		return !slices.Contains(planned, id.Node()) || !h.keepsUp(g, id, leader.Behind)
 	})

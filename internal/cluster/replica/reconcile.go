@@ -15,8 +15,8 @@ import (
 //
 // A new replica joins as a learner. Once it has caught up it takes the old one's vote
 // by joint consensus: for a moment decisions need a majority of the old voters and one
-// of the new. The two voters that stay are a majority of both, so the group outlives
-// the failure of the old replica, the new one or both, at any step.
+// of the new. The voters that stay are a majority of both, so the group outlives
+// the failure of the old replica, the new one or both, at any step. voterChoice picks the steps.
 func (r *replica) reconcile() bool {
 	switch {
 	case r.handed.Members.joint():
@@ -24,7 +24,7 @@ func (r *replica) reconcile() bool {
 	case len(r.host.plan.Placement[r.group.name]) == 0:
 		return false
 	}
-	return r.maybeRemoveVoter() || r.maybePromote() || r.maybeRemoveLearner() || r.maybeAddLearner()
+	return r.maybeChangeVoters() || r.maybeRemoveLearner() || r.maybeAddLearner()
 }
 
 func (r *replica) changeMembers(kind raftpb.ConfChangeType, id ID, event counter) bool {
@@ -56,34 +56,6 @@ func (r *replica) planned(id ID) bool {
 	return slices.Contains(r.host.plan.Placement[r.group.name], id.Node())
 }
 
-// spareVoter picks the one of these voters to do without: a node's earlier life, or
-// else one that is not planned, and an absent one first. It never picks this leader.
-// It returns zero if there is none, or if no majority of the rest keeps up.
-func (r *replica) spareVoter(voters []ID) (spare ID) {
-	behind := r.behind()
-	absent := func(id ID) bool { return !r.host.keepsUp(r.group, id, behind) }
-	for i, id := range voters {
-		if supersededIn(voters, i) && id != r.state.ID {
-			spare = id
-			break
-		}
-		if id != r.state.ID && !r.planned(id) && (spare == 0 || absent(id)) {
-			spare = id
-		}
-	}
-	rest := without(voters, spare)
-	if len(slices.DeleteFunc(slices.Clone(rest), absent)) <= len(rest)/2 {
-		return 0
-	}
-	return spare
-}
-
-// supersededIn reports whether a later life of a voter's node votes too. Voters
-// are in the order of their promotion.
-func supersededIn(voters []ID, i int) bool {
-	return slices.ContainsFunc(voters[i+1:], func(later ID) bool { return later.Node() == voters[i].Node() })
-}
-
 // removalOf says how a voter leaves. It stays as a learner if its node should keep a copy.
 func (r *replica) removalOf(voter ID) raftpb.ConfChangeType {
 	if h := r.host; h.plan.Holds(voter.Node(), r.group.name) && h.reportOf(voter.Node(), r.group).ID == voter {
@@ -92,34 +64,34 @@ func (r *replica) removalOf(voter ID) raftpb.ConfChangeType {
 	return raftpb.ConfChangeRemoveNode
 }
 
-// readyLearner returns a learner that should vote and has caught up, or zero.
-func (r *replica) readyLearner() ID {
-	for _, id := range r.handed.Members.Learners {
-		if r.planned(id) && r.host.keepsUp(r.group, id, r.behind()) {
-			return id
-		}
+func (r *replica) voterChoice() *voterChoice {
+	h, members, behind := r.host, &r.handed.Members, r.behind()
+	keepsUp := func(id ID) bool { return h.keepsUp(r.group, id, behind) }
+	return &voterChoice{
+		plan: h.plan, planned: h.plan.Placement[r.group.name], voters: members.Voters,
+		ready:  slices.DeleteFunc(slices.Clone(members.Learners), func(id ID) bool { return !r.planned(id) || !keepsUp(id) }),
+		absent: slices.DeleteFunc(slices.Clone(members.Voters), keepsUp),
 	}
-	return 0
 }
 
-// maybePromote gives a learner a vote: that of a spare voter, unless there are too few.
-// A leader that is the only spare one hands over first, and the next one swaps it out.
-func (r *replica) maybePromote() bool {
-	voters, learner := r.handed.Members.Voters, r.readyLearner()
-	if learner == 0 || len(voters) > r.host.plan.Voters() {
+// maybeChangeVoters never drops this leader. One that has to go hands over first, and the next one drops it.
+func (r *replica) maybeChangeVoters() bool {
+	change, found := r.voterChoice().next(r.state.ID)
+	if !found {
 		return false
 	}
-	if len(voters) < r.host.plan.Voters() {
-		return r.changeMembers(raftpb.ConfChangeAddNode, learner, learnersPromoted)
+	var steps []*raftpb.ConfChangeSingle
+	for _, id := range change.promoted {
+		steps = append(steps, &raftpb.ConfChangeSingle{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(id))})
 	}
-	spare := r.spareVoter(append(slices.Clone(voters), learner))
-	return spare != 0 && r.proposeChange(&raftpb.ConfChangeV2{
-		Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(),
-		Changes: []*raftpb.ConfChangeSingle{
-			{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(learner))},
-			{Type: r.removalOf(spare).Enum(), NodeId: new(uint64(spare))},
-		},
-	}, learner, learnersPromoted)
+	for _, id := range change.dropped {
+		steps = append(steps, &raftpb.ConfChangeSingle{Type: r.removalOf(id).Enum(), NodeId: new(uint64(id))})
+	}
+	event := map[raftpb.ConfChangeType]counter{
+		raftpb.ConfChangeAddNode: learnersPromoted, raftpb.ConfChangeAddLearnerNode: votersDemoted, raftpb.ConfChangeRemoveNode: votersRemoved,
+	}[steps[0].GetType()]
+	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: steps}
+	return r.proposeChange(joint, ID(steps[0].GetNodeId()), event)
 }
 
 // maybeEndSwap leaves a joint configuration. A leader that would lose its vote by
@@ -135,7 +107,11 @@ func (r *replica) mustLeave(id ID) bool {
 	if members.joint() {
 		return !slices.Contains(members.Voters, id)
 	}
-	return !r.planned(id) && (len(members.Voters) > r.host.plan.Voters() || r.readyLearner() != 0)
+	if r.planned(id) {
+		return false
+	}
+	change, _ := r.voterChoice().next(0)
+	return slices.Contains(change.dropped, id)
 }
 
 func (r *replica) maybeRemoveLearner() bool {

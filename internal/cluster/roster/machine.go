@@ -23,7 +23,7 @@ var (
 	// SetDead records Dead for node ID. The roster's leader sends it.
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
-	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas)
+	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas, SetDistances)
 )
 
 // StateMachine is the roster's state machine.
@@ -75,8 +75,8 @@ func (m *StateMachine) edit(edit func(*Plan) error) error {
 	if err := edit(next); err != nil {
 		return err
 	}
-	if !slices.Equal(next.Nodes, m.plan.Nodes) || next.Voters() != m.plan.Voters() {
-		next.balance()
+	if !next.placesAlike(m.plan) {
+		next.Placement = place(next)
 		m.plan = next
 	}
 	return nil

@@ -60,7 +60,8 @@ type Plan struct {
 	// Restore names the restore that began this cluster. It is zero in one that was founded, and until NameRestore.
 	Restore uint32
 
-	replicas Replicas
+	replicas  Replicas
+	distances Distances // replaced, never changed
 }
 
 // Code implements codec.Value.
@@ -110,7 +111,7 @@ func NewPlan(nodes []Node, replicas Replicas, layout fsm.Layout) (*Plan, error) 
 	for _, group := range layout.Groups() {
 		plan.Placement[group] = nil
 	}
-	plan.balance()
+	plan.Placement = place(plan)
 	return plan, nil
 }
 
@@ -153,7 +154,7 @@ func (p *Plan) find(id NodeID) (int, bool) {
 func (p *Plan) clone() *Plan {
 	next := &Plan{
 		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores), Restore: p.Restore,
-		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)), replicas: p.replicas,
+		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)), replicas: p.replicas, distances: p.distances,
 	}
 	for group, voters := range p.Placement {
 		next.Placement[group] = slices.Clone(voters)

@@ -16,5 +16,6 @@ func (p *Plan) sections() []codec.Section {
 				c.Fail("roster of %d replicas", p.replicas)
 			}
 		}},
+		{Number: 3, Empty: len(p.distances) == 0, Code: p.distances.Code},
 	}
 }
