@@ -88,6 +88,12 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: Some shard is short of a replica.}
 
+      - alert: LanternholdCannotLoseAZone
+        expr: max(lanternhold_cluster_can_lose_a_zone) == 0 and max(lanternhold_cluster_zones) > 1
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: 'The loss of one zone would stop a shard. "lanternhold cluster status" says why.'}
+
       - alert: LanternholdSlowAnnounces
         expr: histogram_quantile(0.99, sum by (le) (rate(lanternhold_announce_seconds_bucket[5m]))) > 0.05
         for: 10m

@@ -13,12 +13,13 @@ import (
 
 type clusterCommand struct {
 	connection
-	Status api.None        `cmd:"" help:"Nodes, shards, leaders, lag and any repair that is needed."`
-	Stats  api.None        `cmd:"" help:"Members, peers, windows, finalization lag and hot torrents."`
-	Vouch  api.None        `cmd:"" help:"Vouch that one node's disk was not restored from a copy."`
-	Add    api.NodeAddress `cmd:"" help:"Admit a node, change its address or end its drain."`
-	Drain  api.NodeRef     `cmd:"" help:"Move a node's replicas to the others."`
-	Remove api.NodeRef     `cmd:"" help:"Forget a drained or dead node, once it holds no replicas."`
+	Status   api.None         `cmd:"" help:"Nodes, shards, leaders, lag and any repair that is needed."`
+	Stats    api.None         `cmd:"" help:"Members, peers, windows, finalization lag and hot torrents."`
+	Vouch    api.None         `cmd:"" help:"Vouch that one node's disk was not restored from a copy."`
+	Add      api.NodeAddress  `cmd:"" help:"Admit a node, change its address or zone, or end its drain."`
+	Drain    api.NodeRef      `cmd:"" help:"Move a node's replicas to the others."`
+	Remove   api.NodeRef      `cmd:"" help:"Forget a drained or dead node, once it holds no replicas."`
+	Replicas api.ReplicaCount `cmd:"" help:"Give every shard three replicas or five."`
 }
 
 func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -31,6 +32,7 @@ func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"status": send(api.GetCluster, &c.Status), "stats": send(api.GetStats, &c.Stats), "vouch": send(api.Vouch, &c.Vouch),
 		"add": send(api.AddNode, &c.Add), "drain": send(api.DrainNode, &c.Drain), "remove": send(api.RemoveNode, &c.Remove),
+		"replicas": send(api.SetReplicas, &c.Replicas),
 	})
 }
 

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -37,15 +38,17 @@ func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config
 }
 
 type initCommand struct {
-	Dir   string   `required:"" type:"path" help:"New folder for the cluster's credentials. Keep it safe."`
-	Hosts []string `arg:"" help:"Each machine's name or address, as the other nodes reach it."`
+	Dir      string          `required:"" type:"path" help:"New folder for the cluster's credentials. Keep it safe."`
+	Hosts    []string        `arg:"" help:"Each machine's name or address, as the other nodes reach it."`
+	Zones    []string        `placeholder:"A,A,B" help:"Each machine's zone, in the same order. Machines that can fail together, such as one provider's, share a zone."`
+	Replicas roster.Replicas `default:"3" help:"Replicas of each shard: 3, or 5 to outlive any two nodes."`
 	hostFlags
 	config.Cluster `embed:""`
 }
 
 func (c *initCommand) Run(context.Context) error {
 	cluster := c.Or(config.DefaultCluster)
-	if err := cluster.Check(); err != nil {
+	if err := cmp.Or(cluster.Check(), c.Replicas.Check()); err != nil {
 		return err
 	}
 	if len(c.Hosts) < roster.VotersMin || len(c.Hosts) > roster.NodesMax {
@@ -55,13 +58,16 @@ func (c *initCommand) Run(context.Context) error {
 	for _, host := range c.Hosts {
 		addresses = append(addresses, address(host, c.PeerPort))
 	}
-	peers, err := config.Founders(addresses, nil, roster.VotersMin)
+	peers, err := config.Founders(addresses, c.Zones, c.Replicas)
 	if err != nil {
 		return err
 	}
 	kit, err := config.NewKit(c.Dir)
 	for i := 0; i < len(c.Hosts) && err == nil; i++ {
 		err = c.issue(kit, i+1, c.Hosts[i], cluster, peers)
+	}
+	if err == nil && len(c.Zones) > 0 && len((&roster.Plan{Nodes: peers.Roster()}).Zones()) < roster.VotersMin {
+		fmt.Println("With fewer than three zones, the cluster cannot lose one and go on.")
 	}
 	return err
 }

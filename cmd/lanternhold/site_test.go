@@ -81,7 +81,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"access add-staff ada --role viewer", "lh_staff_"}, {"access staff", "ada viewer"}, {"access remove-staff ada", "ok: true"},
 		{"access add-token site --scopes read,feed", "lh_site_"}, {"access tokens", "site feed, read"}, {"access remove-token site", "ok: true"},
 		{"access log --last 1", "tokens.delete"},
-		{"cluster status", "is fully replicated, and it can lose a node. node address"}, {"cluster status --json", `"fully_replicated":true`},
+		{"cluster status", "is fully replicated, and it can lose a node. It keeps 3 replicas of each shard, and can NOT lose a zone. The nodes have no zones. node address"}, {"cluster status --json", `"fully_replicated":true`},
 		{"cluster stats", "members: 0 registered_torrents: 0"}, {"cluster vouch", "ok: true"},
 		{"replay --all", "error: nothing was checked"},
 	} {
@@ -91,7 +91,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		script = append(script, step[0]+" ")
 	}
 	// These need a real roster.
-	script = append(script, "cluster add ", "cluster drain ", "cluster remove ")
+	script = append(script, "cluster add ", "cluster drain ", "cluster remove ", "cluster replicas ")
 	// These need a database, and run against MariaDB in package endtoend.
 	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge approve ")
 	for _, command := range kong.Must(&apiCommands{}).Model.Leaves(false) {

@@ -37,6 +37,7 @@ type NodeRef struct {
 type NodeAddress struct {
 	NodeRef
 	PeerAddr string `json:"peer_addr" required:"" arg:"" help:"HOST:PORT of its peer port."`
+	Zone     string `json:"zone,omitempty" placeholder:"NAME" help:"The provider or site with which it can fail. A known node keeps its zone if none is given."`
 }
 
 // NodeList is the cluster's nodes.
@@ -46,12 +47,15 @@ type NodeList struct {
 
 // The operations on nodes.
 var (
-	AddNode = operation("cluster.add", "PUT /v1/cluster/nodes/{id}", ScopeAdmin, "Admit a node, change its address or end its drain.",
+	AddNode = operation("cluster.add", "PUT /v1/cluster/nodes/{id}", ScopeAdmin, "Admit a node, change its address or zone, or end its drain.",
 		func(c call, r *NodeAddress) (NodeList, error) {
 			if err := c.checkPeerAddr(r); err != nil && !c.repeated() {
 				return NodeList{}, err
 			}
-			return c.changeRoster(roster.AddOnce, roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr})
+			if err := c.checkKnowsZones("zone"); err != nil && r.Zone != "" {
+				return NodeList{}, err
+			}
+			return c.changeRoster(roster.AddOnce, roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr, Zone: r.Zone})
 		}, ofRoster)
 	DrainNode = operation("cluster.drain", "POST /v1/cluster/nodes/{id}/drain", ScopeAdmin, "Move a node's replicas to the other nodes.",
 		func(c call, r *NodeRef) (NodeList, error) {

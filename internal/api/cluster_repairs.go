@@ -139,7 +139,11 @@ func (s *Service) configFileOf(node, self roster.NodeID) string {
 func shardRepairs(group *replica.GroupStatus) (repairs []Repair) {
 	var stopped, differing []string
 	var reason string
+	var current int
 	for _, r := range group.Replicas {
+		if r.Trust == replica.Current {
+			current++
+		}
 		if r.Trust == replica.Stopped {
 			stopped, reason = append(stopped, fmt.Sprint(r.Node)), r.StopReason
 		}
@@ -156,6 +160,9 @@ func shardRepairs(group *replica.GroupStatus) (repairs []Repair) {
 	case len(differing) == 1:
 		repairs = append(repairs, Repair{Problem: fmt.Sprintf("Shard %s differs on node %s from its other replicas. "+
 			"Stop that node, move its data directory aside and start it, so that it copies theirs. Check its memory, and report it.", group.Name, differing[0])})
+	case len(differing) > 1 && 2*len(differing) < current:
+		repairs = append(repairs, Repair{Problem: fmt.Sprintf("Shard %s differs on nodes %s from most of its replicas. One node at a time, "+
+			"stop it, move its data directory aside and start it, so that it copies theirs. Report it.", group.Name, strings.Join(differing, " and "))})
 	case len(differing) > 1:
 		repairs = append(repairs, Repair{Problem: fmt.Sprintf("Shard %s differs between nodes %s, and no majority agrees. "+
 			"Keep every disk, take a backup, and report it.", group.Name, strings.Join(differing, " and "))})

@@ -14,9 +14,9 @@ import (
 // ClusterStatus is the cluster as the answering node sees it.
 type ClusterStatus struct {
 	replica.Status
+	replica.Tolerance
 	fsm.Layout
 	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one."`
-	CanLoseANode bool        `json:"can_lose_a_node" help:"Whether every shard would keep its majority if any one more node failed."`
 	Repairs      []Repair    `json:"repairs" help:"What an operator needs to do, most urgent first."`
 }
 
@@ -31,15 +31,8 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 	func(c call, _ *None) (ClusterStatus, error) {
 		status, err := c.Cluster.Status()
 		policy := c.Directory.Policy()
-		return ClusterStatus{status, c.Layout, policy.FeatureLevel(), canLoseANode(&status), c.repairsFor(&status)}, err
+		return ClusterStatus{status, status.Tolerance(), c.Layout, policy.FeatureLevel(), c.repairsFor(&status)}, err
 	}, offline)
-
-func canLoseANode(status *replica.Status) bool {
-	return len(status.Groups) > 0 && !slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
-		voters, current := votersOf(&group, func(r replica.MemberStatus) bool { return r.KeepsUp })
-		return group.Leader == 0 || current-1 <= voters/2
-	})
-}
 
 // RaiseLevel switches the cluster to a feature level. Every node must have it.
 func (s *Service) RaiseLevel(level model.Level) error {

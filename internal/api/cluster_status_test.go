@@ -111,12 +111,12 @@ func TestANodeCanBeLostOnlyOnceTheOthersHaveCaughtUp(t *testing.T) {
 	status := leaderless(replica.Current, replica.Current, replica.Current)
 	status.Groups[0].Leader = 1
 	for i := range status.Groups[0].Replicas {
-		if canLoseANode(&status) {
+		if status.Tolerance().CanLoseANode {
 			t.Errorf("a node can be lost while %d of 3 replicas keep up", i)
 		}
 		status.Groups[0].Replicas[i].KeepsUp = true
 	}
-	if !canLoseANode(&status) {
+	if !status.Tolerance().CanLoseANode {
 		t.Error("no node can be lost although all keep up")
 	}
 }

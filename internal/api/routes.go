@@ -37,7 +37,7 @@ func endpoints() []endpoint {
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
-		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, RecordedWindows, RecordedHistory, RecordedRetention,
+		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, RecordedWindows, RecordedHistory, RecordedRetention,
 
 		ConfirmBackup,
 		operation("backup", "GET /v1/backup", ScopeBackup,

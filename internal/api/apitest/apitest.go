@@ -194,7 +194,7 @@ func (n node) Vouch() error {
 }
 
 func (n node) Status() (replica.Status, error) {
-	status := replica.Status{Self: 1, Ready: n.Ready(), FullyReplicated: n.Ready()}
+	status := replica.Status{Self: 1, Ready: n.Ready(), FullyReplicated: n.Ready(), Replicas: roster.VotersMin}
 	var replicas []replica.MemberStatus
 	var leader roster.NodeID
 	for id := roster.NodeID(1); id <= 3; id++ {

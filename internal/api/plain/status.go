@@ -17,21 +17,23 @@ import (
 // what to do, the nodes, and only the shards that are not well.
 func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(out, "As node %d sees it, announces %s acknowledged, the cluster %s fully replicated, and it %s lose a node.\n", status.Self,
-		either(status.Ready, "are", "are NOT"), either(status.FullyReplicated, "is", "is NOT"), either(status.CanLoseANode, "can", "can NOT"))
+	fmt.Fprintf(out, "As node %d sees it, announces %s acknowledged, the cluster %s fully replicated, and it %s lose %s.\n", status.Self,
+		either(status.Ready, "are", "are NOT"), either(status.FullyReplicated, "is", "is NOT"), either(status.CanLoseANode, "can", "can NOT"),
+		either(status.CanLoseNodes > 1, "any two nodes", "a node"))
+	writeZones(out, status)
 	for _, repair := range status.Repairs {
 		fmt.Fprintf(out, "\n%s\n", printable(repair.Problem))
 		if repair.Command != "" {
 			fmt.Fprintf(out, "    %s\n", printable(repair.Command))
 		}
 	}
-	fmt.Fprintln(out, "\nnode\taddress\tstate\treplicas\tleads\tdisk left\tversion\tlevel")
+	fmt.Fprintln(out, "\nnode\taddress\tstate\treplicas\tleads\tdisk left\tversion\tlevel\tzone")
 	for _, node := range status.Nodes {
 		state := either(node.Reachable, "up", either(node.Dead, "dead", "silent")) + either(node.Draining, ", draining", "") +
 			either(node.Sickness != nil, ", slow", "") + either(node.CatchingUp, ", catching up", "")
 		disk := either(node.DiskTotalBytes > 0, model.FormatBytes(float64(node.DiskFreeBytes)), "-")
-		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk,
-			cmp.Or(printable(node.Version), "-"), either(node.Level > 0, fmt.Sprint(node.Level), "-"))
+		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk,
+			cmp.Or(printable(node.Version), "-"), either(node.Level > 0, fmt.Sprint(node.Level), "-"), cmp.Or(printable(node.Zone), "-"))
 	}
 	fmt.Fprintf(out, "\nThe rules are those of feature level %d.\n", status.FeatureLevel)
 	heading := "\nshard\tleader\treplicas, by node\n"
@@ -47,6 +49,16 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 		heading = ""
 	}
 	return out.Flush()
+}
+
+func writeZones(out io.Writer, status *api.ClusterStatus) {
+	if status.Replicas == 0 {
+		return // The node runs the release before zones.
+	}
+	fmt.Fprintf(out, "It keeps %d replicas of each shard, and %s lose a zone.\n", status.Replicas, either(status.CanLoseAZone, "can", "can NOT"))
+	for _, reason := range status.WhyNot {
+		fmt.Fprintln(out, printable(reason))
+	}
 }
 
 func either(condition bool, yes, no string) string {

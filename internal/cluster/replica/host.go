@@ -48,6 +48,7 @@ type Host struct {
 	nodeHeartbeats nodeHeartbeats
 	health         health
 	readiness      readiness
+	survey         survey
 	counters       counters
 
 	snapshotting bool
@@ -172,6 +173,7 @@ func (h *Host) tick() {
 	h.maybeSnapshot()
 	h.maybeMarkDead()
 	h.maybePinStore()
+	h.maybeRecordDistances()
 	h.tickHealth()
 	h.tickReadiness()
 	h.tickNodeHeartbeat()

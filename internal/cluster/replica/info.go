@@ -36,6 +36,8 @@ type nodeInfo struct {
 	Findings    map[roster.NodeID]finding
 	// Unserved lists the torrent shards on which it cannot get announces acknowledged.
 	Unserved []fsm.Group
+	// TripsMs holds its fastest round trips to the nodes of other zones.
+	TripsMs map[roster.NodeID]int
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -87,6 +89,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	if n.Level.Follows(model.ServedShards) {
 		codec.SliceOf(c, &n.Unserved, codec.Uint[fsm.Group])
 	}
+	if n.Level.Follows(model.Zones) {
+		codec.Map(c, &n.TripsMs, codec.Uint[roster.NodeID], codec.Int[int])
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -94,7 +99,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
-		Unserved: h.unserved(),
+		Unserved: h.unserved(), TripsMs: h.tripsMs(),
 	}
 	h.describeOwnWork(&info)
 	for _, p := range h.peers {

@@ -13,7 +13,10 @@ func (h *Host) SetDiskSpace(freeBytes, totalBytes uint64) {
 
 // Status describes the cluster.
 func (h *Host) Status() Status {
-	status := Status{Self: h.config.Self, Ready: h.Ready(), FullyReplicated: len(h.plan.Nodes) > 0}
+	status := Status{
+		Self: h.config.Self, Ready: h.Ready(), FullyReplicated: len(h.plan.Nodes) > 0,
+		Replicas: h.plan.Voters(), TooFewZones: h.plan.LeastExcess() > 0,
+	}
 	for _, g := range h.groups {
 		status.Groups = append(status.Groups, h.groupStatus(g))
 		status.FullyReplicated = status.FullyReplicated && h.whole(g) && h.copiesKept(g)
@@ -62,6 +65,9 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 			member.Trust, member.Applied, member.Damaged = report.Trust, report.Applied, report.Damaged
 		}
 		member.KeepsUp = leader.Leads && h.keepsUp(g, id, leader.Behind)
+		if member.Voter && g.members.joint() {
+			member.Joining, member.Leaving = !slices.Contains(g.members.Outgoing, id), !slices.Contains(g.members.Voters, id)
+		}
 		if member.StopReason != "" {
 			member.Trust = Stopped
 		}
@@ -97,6 +103,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		})
 	}
 	for _, group := range groups {
+		status.Planned = status.Planned || slices.Contains(h.plan.Placement[group.Group], node.ID)
 		if group.Leader == node.ID {
 			status.Leads++
 		}

@@ -55,6 +55,10 @@ type Status struct {
 	FullyReplicated bool          `json:"fully_replicated"`
 	Nodes           []NodeStatus  `json:"nodes"`
 	Groups          []GroupStatus `json:"shards"`
+	// Replicas is how many voters each group should have.
+	Replicas int `json:"replicas"`
+	// TooFewZones is true if no plan could keep every zone from a majority.
+	TooFewZones bool `json:"-"`
 }
 
 // NodeStatus is one node.
@@ -85,6 +89,8 @@ type NodeStatus struct {
 	// silent, those of which no replica answers. A draining node can be removed once this is zero.
 	Replicas int `json:"replicas"`
 	Leads    int `json:"leads"`
+	// Planned is true if the roster has it among some group's voters.
+	Planned bool `json:"-"`
 	// NeedsVouch is true if a group has no leader while this node's replica waits
 	// for one that is missing. The operator can end the wait.
 	NeedsVouch bool `json:"needs_vouch"`
@@ -146,6 +152,9 @@ type MemberStatus struct {
 	Lag uint64 `json:"lag"`
 	// KeepsUp is true if it is Current and has caught up with its leader, so a majority can rest on it.
 	KeepsUp bool `json:"-"`
+	// Joining and Leaving mark the voters that are only among the new ones or the old, while those change.
+	Joining bool `json:"-"`
+	Leaving bool `json:"-"`
 	// Damaged is true while it votes, but cannot rebuild another replica: it is fetching
 	// its history again, or its snapshot is spoilt.
 	Damaged bool `json:"damaged"`
