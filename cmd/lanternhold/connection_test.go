@@ -22,7 +22,7 @@ func TestAConfigPinsTheCertificatesInItsFiles(t *testing.T) {
 		}
 	}
 	kit, flags := config.Kit(t.TempDir()), hostFlags{DataDir: "data", AnnouncePort: 1, APIPort: 2, PeerPort: 3}
-	must((&initCommand{Dir: string(kit), Hosts: []string{"a", "b", "c"}, hostFlags: flags}).Run(t.Context()))
+	must((&initCommand{Replicas: 3, Dir: string(kit), Hosts: []string{"a", "b", "c"}, hostFlags: flags}).Run(t.Context()))
 	nodes, err := kit.Nodes()
 	must(err)
 	for i, shown := range []struct {

@@ -14,10 +14,10 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 	dir := t.TempDir()
 	for want, err := range map[string]error{
 		"--nodes":        (&upCommand{Dir: dir, Nodes: new(0)}).Run(t.Context()),
-		"without a port": (&initCommand{Dir: dir, Hosts: []string{"a:7003", "b", "c"}}).Run(t.Context()),
-		"3 to 64 nodes":  (&initCommand{Dir: dir, Hosts: []string{"a", "b"}}).Run(t.Context()),
-		`"a\r:0" is not`: (&initCommand{Dir: dir, Hosts: []string{"a\r", "b\r", "c\r"}}).Run(t.Context()),
-		"given twice":    (&initCommand{Dir: dir, Hosts: []string{"a", "b", "a"}}).Run(t.Context()),
+		"without a port": (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a:7003", "b", "c"}}).Run(t.Context()),
+		"3 to 64 nodes":  (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a", "b"}}).Run(t.Context()),
+		`"a\r:0" is not`: (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a\r", "b\r", "c\r"}}).Run(t.Context()),
+		"given twice":    (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a", "b", "a"}}).Run(t.Context()),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)
@@ -30,7 +30,7 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 
 func TestARetiredMachineComesBackUnderANewID(t *testing.T) {
 	kit, flags := config.Kit(t.TempDir()), hostFlags{DataDir: "data", AnnouncePort: 1, APIPort: 2, PeerPort: 3}
-	if err := (&initCommand{Dir: string(kit), Hosts: []string{"a", "b", "c"}, hostFlags: flags}).Run(t.Context()); err != nil {
+	if err := (&initCommand{Replicas: 3, Dir: string(kit), Hosts: []string{"a", "b", "c"}, hostFlags: flags}).Run(t.Context()); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.RemoveAll(filepath.Dir(kit.File(2))); err != nil {

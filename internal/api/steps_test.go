@@ -163,7 +163,7 @@ var peerJoins = write{route: "an announce"}
 
 // state is all that a site or its staff can see, with the audit log in no order.
 func (s *stage) state() string {
-	lines := []string{fmt.Sprint(s.roster.Plan().Nodes), fmt.Sprint(s.Engine.Directory().Knows(model.InfoHash{0xbb}))}
+	lines := []string{fmt.Sprint(s.roster.Plan().Nodes, s.roster.Plan().Voters()), fmt.Sprint(s.Engine.Directory().Knows(model.InfoHash{0xbb}))}
 	for _, path := range []string{
 		"members/1", "members/2", "members/3", "members/2/entries", "torrents/" + hash.String(), "torrents/" + hash.String() + "/peers",
 		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff",
@@ -245,6 +245,8 @@ func races() map[string]race {
 		"a revocation":          undone(write{"POST /v1/witness-machines/1/revocation", pardon.body}, write{"POST /v1/witness-machines", `{"name":"next"}`}),
 		"a drain":               undone(drain, admit),
 		"the end of a drain":    undone(admit, drain),
+		"a zone":                undone(write{admit.route, `{"peer_addr":"a:1","zone":"A"}`}, write{admit.route, `{"peer_addr":"a:1","zone":"B"}`}),
+		"five replicas":         undone(write{"PUT /v1/cluster/replicas", `{"replicas":5}`}, write{"PUT /v1/cluster/replicas", `{"replicas":3}`}),
 		"a removal":             undone(write{"DELETE /v1/cluster/nodes/5", ""}, admit),
 		"a removal, in service": undone(write{"DELETE /v1/cluster/nodes/4", ""}, drain),
 	}
