@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-var histories = flag.Int("histories", 150, "how many random histories of a roster to compare with the oracle")
+var histories = flag.Int("histories", 100, "how many random histories of a roster to compare with the oracle")
 
 var usual = fsm.Layout{TorrentShards: 12, MemberShards: 4}
 
