@@ -27,10 +27,17 @@ groups:
         annotations: {summary: 'The site is over ten minutes behind on {{ $labels.stream }}. Check the bridge and its database.'}
 
       - alert: LanternholdBackupStale
-        expr: time() - max(max_over_time(lanternhold_backup_finished_timestamp_seconds[2d])) > 26 * 3600
+        expr: time() - max(max_over_time(lanternhold_backup_finished_timestamp_seconds[2d])) > 26 * 3600 unless count(lanternhold_backup_lag_seconds < 60)
         for: 1h
         labels: {severity: ticket}
         annotations: {summary: 'No backup has been taken for over a day.'}
+
+      # It fires if a continuous backup has run in the last two days, and no node now knows it to be current.
+      - alert: LanternholdBackupBehind
+        expr: count(max_over_time(lanternhold_backup_lag_seconds[2d]) >= 0) unless count(lanternhold_backup_lag_seconds < 60)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: 'The continuous backup is over a minute behind. Check the follower and its folder or bucket.'}
 
       - alert: LanternholdCertificateExpiring
         expr: (lanternhold_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400

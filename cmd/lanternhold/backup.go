@@ -9,7 +9,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/backup"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -24,17 +23,21 @@ type gapsFlag struct {
 type backupCommand struct {
 	connection
 	gapsFlag
-	File string `arg:"" type:"path" help:"The file to write, which must be new. It will hold every passkey."`
+	followFlags
+	Dest string `arg:"" place:"" help:"The file to write, which must be new and will hold every passkey. With --follow, a folder or s3://BUCKET/PREFIX."`
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
+	if c.Follow {
+		return c.follow(ctx)
+	}
 	cluster, err := c.dial()
 	if err != nil {
 		return err
 	}
 	defer cluster.Close()
 	var summary *backup.Summary
-	if err := backup.Download(ctx, cluster, c.File, func(path string) error {
+	if err := backup.Download(ctx, cluster, c.Dest, func(path string) error {
 		summary, err = c.verify(ctx, path)
 		return err
 	}); err != nil {
@@ -79,27 +82,13 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	return (&connection{JSON: c.JSON}).report(summary, nil)
 }
 
-type verifyCommand struct {
-	gapsFlag
-	File string `arg:"" type:"existingfile" help:"The backup."`
-	JSON bool   `name:"json" help:"Print JSON."`
-}
-
-func (c *verifyCommand) Run(ctx context.Context) error {
-	summary, err := c.verify(ctx, c.File)
-	if err != nil {
-		return err
-	}
-	return (&connection{JSON: c.JSON}).report(summary, nil)
-}
-
 func (g gapsFlag) verify(ctx context.Context, path string) (*backup.Summary, error) {
 	file, err := backup.Open(ctx, path)
 	if err != nil {
 		return nil, err
 	}
 	defer file.Close()
-	summary, err := file.Verify(func(group fsm.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) })
+	summary, err := file.Verify(noteSound)
 	return summary, cmp.Or(ctx.Err(), g.judge(err)) // an interruption closes the file under the check
 }
 

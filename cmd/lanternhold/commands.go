@@ -22,7 +22,8 @@ type commands struct {
 	Backtest  backtestCommand  `cmd:"" group:"Check" help:"Count, window and score a trace, and print where each member ends up."`
 	AccessLog accessLogCommand `cmd:"" group:"Check" help:"Turn nginx access logs into a trace."`
 
-	Backup  backupCommand  `cmd:"" group:"Back up" help:"Copy a serving cluster to one file, and check it."`
+	Backup  backupCommand  `cmd:"" group:"Back up" help:"Copy a serving cluster to one file, or continuously to a folder or S3."`
+	Keygen  keygenCommand  `cmd:"" group:"Back up" help:"Write the private key of a continuous backup, and print its recipient."`
 	Salvage salvageCommand `cmd:"" group:"Back up" help:"Make a backup from the data directory of a stopped node, when the others are lost."`
 	Verify  verifyCommand  `cmd:"" group:"Back up" help:"Check a backup."`
 	Restore restoreCommand `cmd:"" group:"Back up" help:"Prepare a new cluster from a backup."`

@@ -26,13 +26,14 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends a command that is slow to stop.
 	context.AfterFunc(ctx, stop)
-	cli := kong.Parse(&commands{}, append(parserOptions(ctx),
+	var parsed commands
+	cli := kong.Parse(&parsed, append(parserOptions(ctx),
 		kong.Name("lanternhold"),
 		kong.Description("A replicated private BitTorrent tracker that checks members' upload claims."),
 		kong.Vars{"version": buildVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)...)
-	handleHangups(cli.Command(), stop)
+	handleHangups(isService(cli.Command()) || parsed.Backup.Follow, stop)
 	err := cli.Run()
 	stop()
 	cli.FatalIfErrorf(err)

@@ -95,9 +95,14 @@ func refuseStreams(parsed *kong.Context) error {
 		if step.Flag != nil {
 			value = step.Flag.Value
 		}
-		if value != nil && (value.Tag.Type == "path" || value.Tag.Type == "existingfile") && parsed.Value(step).String() == "-" {
+		if value != nil && isPath(value.Tag) && parsed.Value(step).String() == "-" {
 			return fmt.Errorf("%s must be a path: standard input and output cannot be used here", value.ShortSummary())
 		}
 	}
 	return nil
+}
+
+// isPath includes the tag "place", of a path that may also be a bucket's URL.
+func isPath(tag *kong.Tag) bool {
+	return tag.Type == "path" || tag.Type == "existingfile" || tag.Has("place")
 }

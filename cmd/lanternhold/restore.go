@@ -2,30 +2,81 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup"
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 type restoreCommand struct {
-	gapsFlag
-	File   string `arg:"" type:"existingfile" help:"The backup."`
-	Config string `required:"" xor:"target" type:"path" placeholder:"node.toml" help:"Prepare this node, in place of found. Run it once on each node that a new init wrote."`
-	Dir    string `required:"" xor:"target" type:"path" help:"Or prepare a whole cluster on this machine, in a new folder, for up to run."`
-	Nodes  int    `default:"3" help:"With --dir, the number of nodes."`
+	backupSource
+	Config   string          `required:"" xor:"target" type:"path" placeholder:"node.toml" help:"Prepare this node, in place of found. Run it once on each node that a new init wrote."`
+	Dir      string          `required:"" xor:"target" type:"path" help:"Or prepare a whole cluster on this machine, in a new folder, for up to run."`
+	Nodes    int             `default:"3" help:"With --dir, the number of nodes."`
+	Zones    int             `placeholder:"N" help:"With --dir, deal the nodes to so many zones."`
+	Replicas roster.Replicas `placeholder:"3|5" help:"With --dir, the replicas of each shard."`
+}
+
+func (c *restoreCommand) Validate() error {
+	if c.Dir == "" && (c.Zones != 0 || c.Replicas != 0) {
+		return errors.New("--zones and --replicas need --dir; on separate machines, give them to init")
+	}
+	return nil
+}
+
+// restorable is a backup's file, or a continuous backup at one moment.
+type restorable interface {
+	Policy() (model.Policy, error)
+	Verify(checked func(fsm.Group)) (*backup.Summary, error)
+	Restore(target cluster.Config) error
 }
 
 func (c *restoreCommand) Run(ctx context.Context) error {
-	file, err := backup.Open(ctx, c.File)
+	if isContinuous, err := c.isContinuous(); err != nil {
+		return err
+	} else if isContinuous {
+		return c.restoreMoment(ctx)
+	}
+	file, err := backup.Open(ctx, c.Backup)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
+	return c.restore(file, &file.Manifest)
+}
+
+func (c *restoreCommand) restoreMoment(ctx context.Context) error {
+	reader, err := c.openContinuous(ctx)
+	if err != nil {
+		return err
+	}
+	if err := c.judge(damage(reader.Faults)); err != nil {
+		return err
+	}
+	found, err := backup.Find(ctx, reader, c.moment())
+	if err != nil {
+		return err
+	}
+	defer found.Close()
+	if err := c.judge(damage(found.Faults)); err != nil {
+		return err
+	}
+	if entry := found.Before; entry != nil {
+		fmt.Printf("Entry %d is %s %s, by %s.\n", entry.N, entry.Action, entry.Target, entry.Actor)
+	}
+	fmt.Printf("The restored audit log ends with entry %d.\n", found.AuditEntries)
+	return c.restore(found.Point, &found.Manifest)
+}
+
+func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) error {
 	policy, err := file.Policy()
 	if err != nil {
 		return err
@@ -33,7 +84,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	cluster := config.Cluster{
 		Window:        config.Duration(time.Duration(policy.WindowMs) * time.Millisecond),
 		Interval:      config.Duration(time.Duration(policy.IntervalMs) * time.Millisecond),
-		TorrentShards: file.Layout.TorrentShards, MemberShards: file.Layout.MemberShards,
+		TorrentShards: manifest.Layout.TorrentShards, MemberShards: manifest.Layout.MemberShards,
 	}
 	restore := func(settings *config.Node) error {
 		if settings.Cluster != cluster.Or(settings.Cluster) {
@@ -45,7 +96,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 			err = file.Restore(target)
 		}
 		if err == nil {
-			fmt.Printf("Restored %s as of %s.\n", settings.DataDir, file.TakenAt.Format(time.RFC3339))
+			fmt.Printf("Restored %s as of %s.\n", settings.DataDir, manifest.TakenAt.Format(time.RFC3339Nano))
 		}
 		return err
 	}
@@ -56,7 +107,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err := c.prepare(cluster, restore); err != nil {
 		return err
 	}
-	for _, sentence := range file.MayLack {
+	for _, sentence := range manifest.MayLack {
 		fmt.Println(sentence)
 	}
 	fmt.Println(`The cluster starts as moving in, so unknown passkeys and torrents get "try again". Once the site has added
@@ -66,7 +117,7 @@ its newer ones again, run: lanternhold policy site --moving-in=false`)
 
 func (c *restoreCommand) prepare(cluster config.Cluster, restore func(*config.Node) error) error {
 	if c.Dir != "" {
-		return local.Create(local.Options{Dir: c.Dir, Nodes: c.Nodes, Cluster: cluster}, restore)
+		return local.Create(local.Options{Dir: c.Dir, Nodes: c.Nodes, Zones: c.Zones, Replicas: c.Replicas, Cluster: cluster}, restore)
 	}
 	settings, err := config.Load(c.Config)
 	if err != nil {

@@ -39,7 +39,7 @@ func endpoints() []endpoint {
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, RecordedWindows, RecordedHistory, RecordedRetention,
 
-		ConfirmBackup,
+		ConfirmBackup, backupLog, backupSnapshot, backupHistory,
 		operation("backup", "GET /v1/backup", ScopeBackup,
 			"Stream a consistent backup of the whole cluster. With ?confirm, the metrics count it only after POST /v1/backup/stored.",
 			func(c call, _ *None) (http.Handler, error) {

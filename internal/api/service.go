@@ -52,6 +52,8 @@ type Config struct {
 	Serving func() bool
 	// NoteConsumer, if set, is told the time up to which a reader of a stream had read.
 	NoteConsumer func(stream string, atMs int64)
+	// Followers serves the routes of a continuous backup.
+	Followers *Followers
 	// NoteBackup, if set, is told that a backup has been stored.
 	NoteBackup func()
 	// Outboxes, if set, has reads of totals wait for the announces that are on their way.

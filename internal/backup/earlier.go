@@ -59,9 +59,9 @@ func (f *File) loadEarlier() (map[fsm.Group]*directory.Directory, error) {
 }
 
 // terms returns those of an unfinished download, from the directory that has the lower multiplier.
-func (b *movingIn) terms(member model.MemberID, hash model.InfoHash) (model.Terms, error) {
+func (b *move) terms(member model.MemberID, hash model.InfoHash) (model.Terms, error) {
 	terms, err := b.directory.Terms(member, hash)
-	earlier := b.earlier[b.Layout.TorrentGroup(hash)]
+	earlier := b.earlier[b.manifest.Layout.TorrentGroup(hash)]
 	if earlier == nil {
 		return terms, err
 	}

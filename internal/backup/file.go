@@ -148,15 +148,19 @@ func (f *File) readState(name string) (snapshot []byte, err error) {
 
 func unpackState(packed io.Reader, stamped bool) (snapshot []byte, _ error) {
 	err := disk.Unpack(packed, func(r io.Reader) (err error) {
-		if stamped {
-			_, err = disk.ReadRecord(r, nil, stampBytesMax) // the manifest has it too
-		}
-		if err == nil {
-			snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
-		}
+		snapshot, err = readState(r, stamped)
 		return err
 	})
 	return snapshot, err
+}
+
+func readState(r io.Reader, stamped bool) (snapshot []byte, _ error) {
+	if stamped {
+		if _, err := disk.ReadRecord(r, nil, stampBytesMax); err != nil { // the manifest has it too
+			return nil, err
+		}
+	}
+	return disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
 }
 
 // History implements cluster.Source.

@@ -13,17 +13,23 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// movingIn is the cluster.Source that a backup becomes. Its directory answers "try again" for unknown passkeys
+// move turns a backup's machines into those of a new cluster. Its directory answers "try again" for unknown passkeys
 // and torrents. The site may have added them since, and members' tools act on a refusal. Its shards are told of
 // the restore. Earlier feature levels have no rules for one, so each group first switches, as if that had
 // been the last entry before the backup.
-type movingIn struct {
-	*File
+type move struct {
+	manifest *Manifest
 	// directory has not switched yet, since that adds to its history.
 	directory *directory.Directory
 	earlier   map[fsm.Group]*directory.Directory
 	// convictions are the recent ones of the member shards that have yet to switch.
 	convictions map[fsm.Group]directory.Convictions
+}
+
+// movingIn is the cluster.Source that a File becomes.
+type movingIn struct {
+	*File
+	*move
 }
 
 // movingIn loads every group, so that a restore fails before it writes.
@@ -32,11 +38,19 @@ func (f *File) movingIn() (*movingIn, error) {
 	if err != nil {
 		return nil, err
 	}
-	b := &movingIn{File: f, earlier: earlier, convictions: map[fsm.Group]directory.Convictions{}}
+	move, err := newMove(&f.Manifest, earlier, func(group fsm.Group) (fsm.StateMachine, error) {
+		m, _, err := f.load(group)
+		return m, err
+	})
+	return &movingIn{f, move}, err
+}
+
+func newMove(f *Manifest, earlier map[fsm.Group]*directory.Directory, load func(fsm.Group) (fsm.StateMachine, error)) (*move, error) {
+	b := &move{manifest: f, earlier: earlier, convictions: map[fsm.Group]directory.Convictions{}}
 	var noting sync.Mutex
 	policies := map[fsm.Group]model.Policy{}
 	if err := f.eachGroup(func(group fsm.Group) error {
-		m, _, err := f.load(group)
+		m, err := load(group)
 		if err != nil {
 			return err
 		}
@@ -64,17 +78,17 @@ func (f *File) movingIn() (*movingIn, error) {
 func mustSwitch(m fsm.StateMachine) bool { return !new(m.(policyHolder).Policy()).Has(model.LevelMax) }
 
 // Stamps implements cluster.Source.
-func (b *movingIn) Stamps() map[fsm.Group]fsm.Stamp {
+func (m *Manifest) Stamps() map[fsm.Group]fsm.Stamp {
 	stamps := map[fsm.Group]fsm.Stamp{}
-	for _, group := range groupsInOrder(b.Layout) {
-		stamps[group] = b.stamp(group)
+	for _, group := range groupsInOrder(m.Layout) {
+		stamps[group] = m.stamp(group)
 	}
 	return stamps
 }
 
 // stamp gives the restore an entry of its own, at the time of the group's last.
-func (b *movingIn) stamp(group fsm.Group) fsm.Stamp {
-	last := b.Shards[group.String()]
+func (m *Manifest) stamp(group fsm.Group) fsm.Stamp {
+	last := m.Shards[group.String()]
 	return fsm.Stamp{Index: last.Index + 1, AtMs: last.AtMs}
 }
 
@@ -89,23 +103,31 @@ func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte,
 	if err != nil {
 		return nil, err
 	}
-	if mustSwitch(m) {
-		if err := b.switchLevel(offline{m, b.stamp(group)}, group); err != nil {
-			return nil, fmt.Errorf("switching to feature level %d: %w", model.LevelMax, err)
-		}
-	}
-	switch shard := m.(type) {
-	case *torrent.Shard:
-		shard.NoteRestore(shard.HeldAfterMs(b.Lease), b.terms)
-	case *ledger.Shard:
-		shard.NoteRestore()
-	case *directory.Directory:
-		shard.NoteRestore(b.TakenAt.UnixMilli())
+	if err := b.prepare(group, m); err != nil {
+		return nil, err
 	}
 	return m.Snapshot(nil), nil
 }
 
-func (b *movingIn) switchLevel(caller fsm.Caller, group fsm.Group) error {
+// prepare makes the restore's own entry.
+func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
+	if mustSwitch(m) {
+		if err := b.switchLevel(offline{m, b.manifest.stamp(group)}, group); err != nil {
+			return fmt.Errorf("switching to feature level %d: %w", model.LevelMax, err)
+		}
+	}
+	switch shard := m.(type) {
+	case *torrent.Shard:
+		shard.NoteRestore(shard.HeldAfterMs(b.manifest.Lease), b.terms)
+	case *ledger.Shard:
+		shard.NoteRestore()
+	case *directory.Directory:
+		shard.NoteRestore(b.manifest.TakenAt.UnixMilli())
+	}
+	return nil
+}
+
+func (b *move) switchLevel(caller fsm.Caller, group fsm.Group) error {
 	if group != fsm.Directory {
 		policy := b.directory.Policy()
 		policy.Raise(model.LevelMax)
@@ -116,7 +138,7 @@ func (b *movingIn) switchLevel(caller fsm.Caller, group fsm.Group) error {
 		return err
 	}
 	var recent directory.Convictions
-	for _, shard := range b.Layout.MemberGroups() {
+	for _, shard := range b.manifest.Layout.MemberGroups() {
 		recent = append(recent, b.convictions[shard]...)
 	}
 	_, err := directory.CountConvictions.Call(caller, group, &recent)

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -223,14 +222,13 @@ func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed b
 
 // deliveryIn returns the batch of a member shard's command, if that is a delivery.
 func deliveryIn(command []byte) (batch outbox.Batch, _ bool) {
-	var permitted ledger.PermittedBatch
-	if body, found := bytes.CutPrefix(command, ledger.DeliverPermitted.Encode(&permitted)[:1]); found {
-		sound := codec.Decode(body, &permitted) == nil
-		return permitted.Batch, sound
+	if permitted, is := ledger.DeliverPermitted.Request(command); is {
+		return permitted.Batch, true
 	}
-	body, isDelivery := bytes.CutPrefix(command, ledger.Deliver.Encode(&batch)[:1])
-	isDelivery = isDelivery && codec.Decode(body, &batch) == nil
-	return batch, isDelivery
+	if plain, is := ledger.Deliver.Request(command); is {
+		return *plain, true
+	}
+	return batch, false
 }
 
 // reconcile makes an outbox go on where its destination's cursor is, and says what that costs.

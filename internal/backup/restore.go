@@ -51,27 +51,45 @@ var ErrIncomplete = errors.New("the backup is incomplete")
 //
 // With ErrIncomplete, the Summary is valid and says what is missing.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
-	summary := &Summary{Cluster: f.Cluster, TakenAt: f.TakenAt, Layout: f.Layout, MayLack: f.MayLack}
 	if _, err := f.loadEarlier(); err != nil {
-		return summary, err
+		return new(Summary), err
 	}
-	var summing sync.Mutex
-	err := f.eachGroup(func(group fsm.Group) error {
+	return f.verify(checked, func(group fsm.Group) (groupContents, error) {
 		m, stateBytes, err := f.load(group)
+		if err != nil {
+			return groupContents{}, err
+		}
+		return groupContents{m.(fsm.Inventoried).Inventory(), stateBytes, f.Shards[group.String()].Index}, nil
+	}, f.History)
+}
+
+// groupContents is what a group's state says of its history.
+type groupContents struct {
+	inventory  fsm.Inventory
+	stateBytes int
+	lastIndex  uint64
+}
+
+func (m *Manifest) verify(
+	checked func(fsm.Group), load func(fsm.Group) (groupContents, error), history func(fsm.Group, func(io.Reader) error) error,
+) (*Summary, error) {
+	summary := &Summary{Cluster: m.Cluster, TakenAt: m.TakenAt, Layout: m.Layout, MayLack: m.MayLack}
+	var summing sync.Mutex
+	err := m.eachGroup(func(group fsm.Group) error {
+		contents, err := load(group)
 		if err != nil {
 			return err
 		}
-		inventory := m.(fsm.Inventoried).Inventory()
 		var historyBytes byteCount
-		if err := f.History(group, func(r io.Reader) error {
-			return archive.Check(io.TeeReader(r, &historyBytes), group, f.Shards[group.String()].Index, inventory.Found)
+		if err := history(group, func(r io.Reader) error {
+			return archive.Check(io.TeeReader(r, &historyBytes), group, contents.lastIndex, contents.inventory.Found)
 		}); err != nil {
 			return err
 		}
 		summing.Lock()
 		defer summing.Unlock()
-		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(stateBytes), summary.HistoryBytes+int64(historyBytes)
-		if lacks := inventory.Lacks(); lacks != nil {
+		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(contents.stateBytes), summary.HistoryBytes+int64(historyBytes)
+		if lacks := contents.inventory.Lacks(); lacks != nil {
 			summary.Lacks = append(summary.Lacks, fmt.Sprintf("%v lacks %v", group, lacks))
 		} else {
 			checked(group)
@@ -85,8 +103,8 @@ func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
 	return summary, err
 }
 
-func (f *File) eachGroup(check func(fsm.Group) error) error {
-	return together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), groupsInOrder(f.Layout), check)
+func (m *Manifest) eachGroup(check func(fsm.Group) error) error {
+	return together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), groupsInOrder(m.Layout), check)
 }
 
 // load returns a group's machine without its history, and its snapshot's size.
@@ -120,16 +138,23 @@ func (f *File) Policy() (model.Policy, error) {
 // Restore writes the data directory of one founder of a new cluster. If it
 // fails, it has written no store.
 func (f *File) Restore(config cluster.Config) error {
-	if config.Layout != f.Layout {
-		return fmt.Errorf("the backup's shard counts are %+v, and the new cluster's are %+v", f.Layout, config.Layout)
-	}
-	// A surviving node of the old cluster would otherwise mix the two histories.
-	if clusterName(config.Identity.Cluster()) == f.Cluster {
-		return errors.New("these credentials are those of the cluster that was backed up; a restore needs new ones, from `lanternhold init`")
+	if err := f.checkTarget(config); err != nil {
+		return err
 	}
 	backup, err := f.movingIn()
 	if err != nil {
 		return err
 	}
 	return cluster.Restore(config, backup)
+}
+
+func (m *Manifest) checkTarget(config cluster.Config) error {
+	if config.Layout != m.Layout {
+		return fmt.Errorf("the backup's shard counts are %+v, and the new cluster's are %+v", m.Layout, config.Layout)
+	}
+	// A surviving node of the old cluster would otherwise mix the two histories.
+	if clusterName(config.Identity.Cluster()) == m.Cluster {
+		return errors.New("these credentials are those of the cluster that was backed up; a restore needs new ones, from `lanternhold init`")
+	}
+	return nil
 }

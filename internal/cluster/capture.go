@@ -61,6 +61,21 @@ func (n *Node) History(group fsm.Group, through uint64, w io.Writer) error {
 	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through, nil) })
 }
 
+// HistoryBetween is History for the entries in (after, through], less what any group has deleted since.
+func (n *Node) HistoryBetween(group fsm.Group, after, through uint64, w io.Writer) error {
+	if err := n.checkFollowable(); err != nil {
+		return err
+	}
+	request := transfer.HistoryBetween(group, after, through)
+	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through, nil) })
+}
+
+// ReadStamp reads the first record of an unpacked State.
+func ReadStamp(r io.Reader) (last fsm.Stamp, err error) {
+	err = transfer.ReadValue(r, (*stampValue)(&last))
+	return last, err
+}
+
 // StateAndHistory is State and then History for a group that every node keeps. Both are of one moment,
 // so nothing that is deleted meanwhile fails it, unless this node's own archive is out of use.
 func (n *Node) StateAndHistory(group fsm.Group, state, history io.Writer) (last fsm.Stamp, err error) {

@@ -20,6 +20,7 @@ import (
 // but the roster, at this build's feature level.
 type Source interface {
 	Stamps() map[fsm.Group]fsm.Stamp
+	// History calls read for each export that the history is made of, oldest first.
 	History(group fsm.Group, read func(io.Reader) error) error
 	// State is given the archive that holds that History, and may add to it under the group's stamp.
 	State(group fsm.Group, history fsm.Archive) (snapshot []byte, _ error)
@@ -78,7 +79,7 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 	if err != nil {
 		return err
 	}
-	if err := source.History(group, func(r io.Reader) error { return history.Import(r, 0) }); err != nil {
+	if err := source.History(group, func(r io.Reader) error { return history.Import(r, history.Mark()) }); err != nil {
 		return err
 	}
 	history.Enter(founding.Index)

@@ -49,6 +49,7 @@ type Node struct {
 	diskRetries atomic.Int32
 	// snapshotAsked is set by SnapshotDirectorySoon, and outlasts an engine.
 	snapshotAsked atomic.Bool
+	followedToMs  atomic.Int64
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte

@@ -6,31 +6,64 @@ import (
 	"fmt"
 	"strconv"
 	"testing"
-
-	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"time"
 )
 
-func TestKnownBugAFreeleechThatARestoreLacksIsCharged(t *testing.T) {
+// A backup in one file lacks the freeleech, and is the same as if there had been none. So there the download is charged.
+func TestAFreeleechThatEndsBeforeARestoreNeedsAContinuousBackup(t *testing.T) {
 	t.Parallel()
 	const free, paid = 5000, 7
-	b := newSmallSite(t, unit3dSite, 2)
-	bridge := b.moveIn()
-	b.download(1, 1, 0)
-	b.download(1, 2, 0)
-	file := b.backUp()
-	b.exec("UPDATE torrents SET free = 100 WHERE id = 1")
-	b.awaitPass()
-	b.download(1, 1, free)
-	b.await("SELECT downloaded, actual_downloaded FROM history WHERE torrent_id = 1", fmt.Sprint(0, free))
-	b.exec("UPDATE torrents SET free = 0")
-	b.restore(file, bridge)
-	b.download(1, 1, free)
-	b.download(1, 2, paid)
-	b.await("SELECT downloaded % 10 FROM users WHERE id = 1", strconv.Itoa(paid))
-	b.awaitPass()
-	row, err := b.rows("SELECT downloaded FROM users WHERE id = 1")
-	must(t, err)
-	charged, err := strconv.Atoi(row)
-	must(t, err)
-	knownbug.Expect(t, charged, knownbug.Bound[int]{Right: paid, Worst: paid + free}, "the member is charged %d bytes, of which %d were free", charged, free)
+	for kind, charged := range map[string]int{"continuous": paid, "file": paid + free} {
+		t.Run(kind, func(t *testing.T) {
+			t.Parallel()
+			b := newSmallSite(t, unit3dSite, 2)
+			bridge := b.moveIn()
+			b.download(1, 1, 0)
+			b.download(1, 2, 0)
+			file, f := b.backUp(), b.follow(t.TempDir())
+			b.exec("UPDATE torrents SET free = 100 WHERE id = 1")
+			b.awaitPass()
+			b.download(1, 1, free)
+			b.await("SELECT downloaded, actual_downloaded FROM history WHERE torrent_id = 1", fmt.Sprint(0, free))
+			b.exec("UPDATE torrents SET free = 0")
+			b.awaitPass()
+			if must(t, f.stop()); kind == "file" {
+				b.restore(file, bridge)
+			} else {
+				b.restore(f.dest, bridge, "--identity", f.identity)
+			}
+			b.download(1, 1, free)
+			b.download(1, 2, paid)
+			b.await("SELECT downloaded % 10 FROM users WHERE id = 1", strconv.Itoa(paid))
+			b.awaitPass()
+			b.await("SELECT downloaded FROM users WHERE id = 1", strconv.Itoa(charged))
+		})
+	}
+}
+
+// The site has been paid for trade after the moment, which the clients then report again.
+func TestABridgePaysNothingTwiceAfterARestoreToAnEarlierMoment(t *testing.T) {
+	totals := map[string]string{
+		"gazelle": "SELECT SUM(Uploaded), SUM(Downloaded) FROM users_leech_stats", "unit3d": "SELECT SUM(uploaded), SUM(downloaded) FROM users",
+	}
+	forBothSites(t, func(t *testing.T, site family) {
+		const step = 1 << 20
+		b := newSmallSite(t, site, 2)
+		bridge := b.moveIn()
+		f := b.follow(t.TempDir())
+		b.trade(0, "started")
+		b.trade(step, "")
+		moment := time.Now()
+		b.awaitBackedUp()
+		b.trade(3*step, "")
+		b.await(totals[site.name], fmt.Sprint(3*step, 3*step))
+		must(t, f.stop())
+
+		b.restore(f.dest, bridge, "--identity", f.identity, "--until", moment.Format(time.RFC3339Nano))
+		b.awaitAPI("/v1/members/1", fmt.Sprintf(`"claimed":%d,`, step))
+		b.trade(7*step, "stopped")
+		b.awaitAPI("/v1/members/1", fmt.Sprintf(`"credited":%d,`, 7*step))
+		b.awaitPass()
+		b.await(totals[site.name], fmt.Sprint(7*step, 7*step))
+	})
 }

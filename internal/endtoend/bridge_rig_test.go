@@ -257,18 +257,18 @@ func (b *bridged) backUp() (file string) {
 }
 
 // restore replaces the cluster and the bridge, and waits for the move to end.
-func (b *bridged) restore(file string, bridge *process) {
+func (b *bridged) restore(file string, bridge *process, flags ...string) {
 	b.t.Helper()
 	bridge.kill()
-	b.restoreCluster(file)
+	b.restoreCluster(file, flags...)
 	b.moveIn()
 }
 
-func (b *bridged) restoreCluster(file string) {
+func (b *bridged) restoreCluster(file string, flags ...string) {
 	b.t.Helper()
 	b.stopCluster()
 	dir := filepath.Join(b.t.TempDir(), "restored")
-	run(b.t, "restore", "--dir", dir, file)
+	run(b.t, append([]string{"restore", "--dir", dir, file}, flags...)...)
 	var stop func() error
 	b.site, stop = up(b.t, dir)
 	b.stopCluster = func() { must(b.t, stop()) }

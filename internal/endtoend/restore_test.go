@@ -95,6 +95,12 @@ func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *sit
 	dir := filepath.Join(t.TempDir(), "restored")
 	restoreAlone(t, file, dir)
 	s := newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
+	s.requireExact(held, atMost)
+	return s
+}
+
+func (s *site) requireExact(held, atMost [runners + 1]int) {
+	t := s.t
 	var again sync.WaitGroup
 	for member := 1; member <= runners; member++ {
 		again.Go(func() {
@@ -112,7 +118,6 @@ func requireExact(t *testing.T, file string, held, atMost [runners + 1]int) *sit
 			t.Errorf("member %d's totals by torrent are %+v, %v", member, listed, err)
 		}
 	}
-	return s
 }
 
 // fetchBackup makes one attempt, and unlike the command does not verify what it gets.

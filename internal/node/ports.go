@@ -36,11 +36,11 @@ func (n *node) newService(token string) *api.Service {
 		Name: "lanternhold_consumer_position_timestamp_seconds", Help: "How far the last reader that asked this process had read, or 0.",
 	}, []string{"stream"})
 	consumers.WithLabelValues(api.StreamFeed).Set(0)
-	n.metrics.MustRegister(backedUp, consumers)
+	n.metrics.MustRegister(backedUp, consumers, n.backupLag())
 	return api.New(api.Config{
 		Cluster: n.cluster, Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
-		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Logger: n.logger,
+		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})

@@ -4,6 +4,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -207,13 +208,21 @@ func Waiting(ctx context.Context, wait time.Duration) context.Context {
 	return context.WithValue(ctx, waitKey{}, wait)
 }
 
+type silenceKey struct{}
+
+// Hurried returns the context of a request that gives a node up sooner than usual, if its reply has not begun.
+func Hurried(ctx context.Context, silence time.Duration) context.Context {
+	return context.WithValue(ctx, silenceKey{}, silence)
+}
+
 var errSilent = errors.New("the node stopped answering")
 
 func (c *Client) try(ctx context.Context, method, target string, header http.Header, body []byte, read func(io.Reader) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	wait, _ := ctx.Value(waitKey{}).(time.Duration)
-	silence := time.AfterFunc(max(wait, replyTimeout)+time.Duration(len(body)/replyBytesPerSec)*time.Second, func() { cancel(errSilent) })
+	hurry, _ := ctx.Value(silenceKey{}).(time.Duration)
+	silence := time.AfterFunc(cmp.Or(hurry, max(wait, replyTimeout))+time.Duration(len(body)/replyBytesPerSec)*time.Second, func() { cancel(errSilent) })
 	defer silence.Stop()
 
 	request, err := http.NewRequestWithContext(ctx, method, target, bytes.NewReader(body))
@@ -240,7 +249,7 @@ func (c *Client) try(ctx context.Context, method, target string, header http.Hea
 	return &Error{status, message}
 }
 
-// watched puts the timer off for as long as bytes arrive.
+// watched runs the timer only while it waits for bytes, since a slow reader is not the node's fault.
 type watched struct {
 	io.Reader
 	silence *time.Timer
@@ -248,6 +257,7 @@ type watched struct {
 
 func (w watched) Read(p []byte) (int, error) {
 	w.silence.Reset(replyTimeout)
+	defer w.silence.Stop()
 	return w.Reader.Read(p)
 }
 

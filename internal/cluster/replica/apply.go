@@ -159,14 +159,15 @@ func (r *replica) apply(m *raftpb.Message) {
 	awaited := r.lead != nil || roster.KeptEverywhere(r.group.name) || r.firstChoice() == r.host.config.Self
 	tasks := make([]task, len(m.GetEntries()))
 	for i, entry := range m.GetEntries() {
-		in := openEntry(entry)
+		in, previous := openEntry(entry), r.handedStamp()
 		r.handed.position = positionOf(entry)
 		r.handed.AtMs = max(r.handed.AtMs, in.atMs)
 		if in.checksum {
 			in.checksum = r.acceptChecksum(in.askedAtMs)
 		}
 		r.snapshots.loggedBytes += entryBytes(entry)
-		tasks[i] = task{stamp: fsm.Stamp{AtMs: r.handed.AtMs, Index: r.handed.Index}, contents: in, proposal: r.claimProposal()}
+		tasks[i] = task{stamp: r.handedStamp(), contents: in, proposal: r.claimProposal()}
+		r.host.tail.add(r.group.name, previous, Entry{tasks[i].stamp, in.commands}, r.host.awake)
 		if next, change := r.handed.Members.after(entry); change != nil {
 			r.node.ApplyConfChange(change)
 			r.setMembers(next)

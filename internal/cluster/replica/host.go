@@ -50,6 +50,7 @@ type Host struct {
 	readiness      readiness
 	survey         survey
 	counters       counters
+	tail           tail
 
 	snapshotting bool
 	sending      int           // snapshots being streamed

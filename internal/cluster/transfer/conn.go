@@ -43,7 +43,8 @@ type Purpose uint8
 const (
 	Snapshot Purpose = iota + 1 // take a snapshot and an archive
 	State                       // give the current state, for a backup
-	History                     // give the archive through an index
+	History                     // give the archive through an index, and from feature level 4 on after the one in the note
+	Tails                       // give the latest committed entries, for a continuous backup; feature level 4
 )
 
 // Request opens a transfer.

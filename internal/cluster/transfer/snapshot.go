@@ -69,7 +69,18 @@ func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(snapshot []byte
 // by age, so its answer fails if it has deleted anything since the index.
 func WriteHistory(w io.Writer, request *Request, history *archive.Group) error {
 	span := archive.Span{Through: request.Index, Exact: request.Group == fsm.Directory}
+	if len(request.Note) > 0 {
+		span.Exact = false
+		if err := codec.Decode(request.Note, (*mark)(&span.After)); err != nil {
+			return err
+		}
+	}
 	return disk.Pack(w, func(w io.Writer) error { return history.Export(w, span) })
+}
+
+// HistoryBetween is the request of a reader that also takes the log from there on, so that later deletions cost it nothing.
+func HistoryBetween(group fsm.Group, after, through uint64) Request {
+	return Request{Purpose: History, Group: group, Index: through, Note: codec.Encode((*mark)(&after))}
 }
 
 // WholeHistory is the request whose answer FillHistory takes.

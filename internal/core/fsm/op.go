@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -60,6 +61,24 @@ func LongQuery[M, Req, Resp any, PReq codec.Pointer[Req], PResp codec.Pointer[Re
 // Encode returns the bytes that ask for this operation.
 func (op *Op[M, Req, Resp]) Encode(request *Req) []byte {
 	return codec.Append([]byte{op.code}, op.request(request))
+}
+
+// Request returns the request in a command, if the command is this operation. It may point into the command.
+func (op *Op[M, Req, Resp]) Request(command []byte) (*Req, bool) {
+	if len(command) == 0 || command[0] != op.code {
+		return nil, false
+	}
+	request := new(Req)
+	return request, codec.Decode(command[1:], op.request(request)) == nil
+}
+
+// Begins returns the start of the request, if a command is this operation or its first fragment.
+func (op *Op[M, Req, Resp]) Begins(command []byte) (start []byte, _ bool) {
+	var first fragment
+	if body, split := bytes.CutPrefix(command, []byte{fragmentCode}); split && codec.Decode(body, &first) == nil && first.offset == 0 {
+		command = first.bytes
+	}
+	return bytes.CutPrefix(command, []byte{op.code})
 }
 
 // Decode reads the machine's answer: a result, a *Refusal or ErrUnavailable.

@@ -25,6 +25,11 @@ func (s *Shard) NoteRestore() {
 // Steps returns the length of a member's history.
 func (s *Shard) Steps(member model.MemberID) uint32 { return s.accounts.get(member).Last.Steps() }
 
+// HasDecided reports whether it has made or refused the decision with a ticket.
+func (s *Shard) HasDecided(ticket fsm.Ticket) bool {
+	return len(s.decided.Endings(fsm.Tickets{ticket})) > 0
+}
+
 // BalancesSince counts the opening balances that it has from imports since a time. It knows none below feature level 3.
 func (s *Shard) BalancesSince(atMs int64) int { return s.balanced.StepsSince(atMs) }
 

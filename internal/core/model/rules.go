@@ -15,6 +15,9 @@ const (
 	// Zones lets the operator give nodes zones, and groups five voters.
 	Zones = Rule(Level4)
 
+	// ContinuousBackup lets nodes ask each other for committed entries and spans of history.
+	ContinuousBackup = Rule(Level4)
+
 	// CountByProof pays only what the counter can prove from its axioms.
 	CountByProof = Rule(Level4)
 

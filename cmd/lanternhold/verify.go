@@ -1,0 +1,62 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/backup"
+	"github.com/lanternhold/lanternhold/internal/backup/continuous"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+type verifyCommand struct {
+	backupSource
+	JSON bool `name:"json" help:"Print JSON."`
+}
+
+// continuousSummary describes a continuous backup, and the moment that was replayed.
+type continuousSummary struct {
+	backup.Summary
+	AuditEntries uint64              `json:"audit_entries"`
+	Objects      int                 `json:"objects"`
+	Bases        int                 `json:"bases"`
+	Restorable   []continuous.Period `json:"restorable"`
+}
+
+func (c *verifyCommand) Run(ctx context.Context) error {
+	var summary any
+	isContinuous, err := c.isContinuous()
+	if isContinuous {
+		summary, err = c.verifyContinuous(ctx)
+	} else if err == nil {
+		summary, err = c.verify(ctx, c.Backup)
+	}
+	if err != nil {
+		return cmp.Or(ctx.Err(), err)
+	}
+	return (&connection{JSON: c.JSON}).report(summary, nil)
+}
+
+// verifyContinuous checks every object, and then replays one moment as a restore would.
+func (c *verifyCommand) verifyContinuous(ctx context.Context) (*continuousSummary, error) {
+	reader, err := c.openContinuous(ctx)
+	if err != nil {
+		return nil, err
+	}
+	objects, faults, err := reader.Check(ctx)
+	if err := cmp.Or(err, c.judge(damage(slices.Concat(reader.Faults, faults)))); err != nil {
+		return nil, err
+	}
+	found, err := backup.Find(ctx, reader, c.moment())
+	if err != nil {
+		return nil, err
+	}
+	defer found.Close()
+	summary, err := found.Verify(noteSound)
+	return &continuousSummary{*summary, found.AuditEntries, objects, len(reader.Bases), reader.Periods()}, c.judge(err)
+}
+
+func noteSound(group fsm.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) }

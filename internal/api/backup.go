@@ -1,0 +1,156 @@
+package api
+
+import (
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+const (
+	// A node sends so many replies of each kind to followers at once, which bounds the memory that slow ones hold.
+	followerRepliesMax = 4
+	// followerStallMax ends a reply whose reader has not taken followerWriteBytes.
+	followerStallMax   = time.Minute
+	followerWriteBytes = 256 << 10
+)
+
+// Followed is the part of a cluster.Node that a continuous backup reads.
+type Followed interface {
+	Logs(request *cluster.LogRequest) (*cluster.Logs, error)
+	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
+	HistoryBetween(group fsm.Group, after, through uint64, packed io.Writer) error
+}
+
+// Followers serves continuous backups.
+type Followers struct {
+	cluster     Followed
+	logs, parts chan struct{}
+}
+
+// NewFollowers returns the Followers of a node.
+func NewFollowers(cluster Followed) *Followers {
+	return &Followers{cluster, make(chan struct{}, followerRepliesMax), make(chan struct{}, followerRepliesMax)}
+}
+
+type logRequest struct {
+	After string `query:"after" required:"" help:"Where the follower is in each group's log."`
+}
+
+// GroupRequest names a group of the cluster that a backup follows.
+type GroupRequest struct {
+	Epoch string `query:"epoch" required:"" help:"The cluster's, as the log gave it."`
+	Group string `query:"group" required:"" help:"A group's name, such as torrent-3."`
+}
+
+type historyRequest struct {
+	GroupRequest
+	After   uint64 `query:"after"`
+	Through uint64 `query:"through" required:""`
+}
+
+var (
+	backupLog = operation("backup.log", "GET /v1/backup/log", ScopeBackup, "For backup --follow: the entries that each group has committed since.",
+		func(c call, r *logRequest) (http.Handler, error) {
+			var request cluster.LogRequest
+			if encoded, err := base64.RawURLEncoding.DecodeString(r.After); err != nil || codec.Decode(encoded, &request) != nil {
+				return nil, invalid("after", "is not a follower's position")
+			}
+			return c.streamed(c.Followers.logs, func(w io.Writer) error {
+				logs, err := c.Followers.cluster.Logs(&request)
+				if err != nil {
+					return err
+				}
+				return disk.WriteRecord(w, codec.Encode(logs))
+			}), nil
+		}, replies(typeBinary))
+
+	backupSnapshot = operation("backup.snapshot", "GET /v1/backup/snapshot", ScopeBackup, "For backup --follow: one group's state.",
+		func(c call, r *GroupRequest) (http.Handler, error) {
+			group, err := c.followedGroup(r)
+			if err == nil && group == fsm.Directory { // so the audit log shows each base once
+				c.act = newAct(c.who.Name, "backup.follow", "/v1/backup/snapshot", "")
+				err = c.note()
+			}
+			return c.streamedPart(func(w io.Writer) error {
+				_, err := c.Followers.cluster.State(group, w)
+				return err
+			}, err)
+		}, replies(typeBinary))
+
+	backupHistory = operation("backup.history", "GET /v1/backup/history", ScopeBackup, "For backup --follow: the history that some of a group's entries wrote.",
+		func(c call, r *historyRequest) (http.Handler, error) {
+			group, err := c.followedGroup(&r.GroupRequest)
+			return c.streamedPart(func(w io.Writer) error { return c.Followers.cluster.HistoryBetween(group, r.After, r.Through, w) }, err)
+		}, replies(typeBinary))
+)
+
+func (s *Service) followedGroup(r *GroupRequest) (fsm.Group, error) {
+	groups := s.Layout.Groups()
+	i := slices.IndexFunc(groups, func(group fsm.Group) bool { return group.String() == r.Group && group != fsm.Roster })
+	switch {
+	case i < 0:
+		return 0, invalid("group", "is neither the directory nor a shard")
+	case r.Epoch != fmt.Sprintf("%x", s.Cluster.Epoch()):
+		return 0, fsm.Refuse(fsm.Conflict, "this is not the cluster that the backup follows")
+	}
+	return groups[i], nil
+}
+
+func (s *Service) streamedPart(write func(io.Writer) error, refusal error) (http.Handler, error) {
+	if refusal != nil {
+		return nil, refusal
+	}
+	return s.streamed(s.Followers.parts, write), nil
+}
+
+// streamed replies with what write gives, if one of the places is free.
+func (s *Service) streamed(places chan struct{}, write func(io.Writer) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body := &followerReply{w: w}
+		err := fmt.Errorf("%w: this node is sending all that it can to backups", fsm.ErrUnavailable)
+		select {
+		case places <- struct{}{}:
+			defer func() { <-places }()
+			err = write(body)
+		default:
+		}
+		if err != nil && body.begun {
+			panic(http.ErrAbortHandler) // how net/http breaks a reply off, so that it cannot look whole
+		} else if err != nil {
+			(&handler{Service: s}).fail(w, r, err)
+		}
+	})
+}
+
+// followerReply replaces the server's limit on a whole reply with one on each piece.
+type followerReply struct {
+	w     http.ResponseWriter
+	begun bool
+}
+
+func (f *followerReply) Write(p []byte) (written int, _ error) {
+	if !f.begun {
+		f.begun = true
+		f.w.Header().Set("Content-Type", typeBinary)
+		f.w.Header().Set("Cache-Control", "no-store")
+	}
+	for piece := range slices.Chunk(p, followerWriteBytes) {
+		if err := http.NewResponseController(f.w).SetWriteDeadline(time.Now().Add(followerStallMax)); err != nil && !errors.Is(err, http.ErrNotSupported) {
+			return written, err
+		}
+		n, err := f.w.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}

@@ -1,0 +1,268 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/backup/objects"
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+const (
+	// lastRoundMax bounds the round that follows a signal.
+	lastRoundMax = 5 * time.Second
+	// complainEvery spaces the warnings of one outage.
+	complainEvery = 30 * time.Second
+)
+
+// Source is a cluster. Its methods are those of a cluster.Node, and fail if it has another epoch.
+type Source interface {
+	Logs(ctx context.Context, request *cluster.LogRequest) (*cluster.Logs, error)
+	State(ctx context.Context, epoch uint64, group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
+	History(ctx context.Context, epoch uint64, group fsm.Group, after, through uint64, packed io.Writer) error
+}
+
+// finalError is a failure that waiting cannot mend.
+type finalError struct{ error }
+
+func (e finalError) Unwrap() error { return e.error }
+
+// Follower copies a cluster to a store.
+//
+// Its head is always one whose segment is stored. Only that head and the store decide what it does next, so a new
+// process goes on where any other has stopped. Of two followers, the one that began later goes on.
+type Follower struct {
+	Source     Source
+	Store      objects.Store
+	Recipients Recipients
+	// Every is the time between two segments, and Retention how long each moment stays restorable.
+	Every, Retention time.Duration
+	Logger           *slog.Logger
+
+	head *Head
+	// unsent is a segment that the store has yet to take. A write that has failed may still arrive, so the same bytes are sent again.
+	unsent *sealedSegment
+	upkeep upkeep
+}
+
+type sealedSegment struct {
+	head  Head
+	bytes []byte
+}
+
+// Run follows until ctx ends, and then stores a last segment. It waits out any failure of the cluster or the store, once it has
+// reached the store. It fails if it is refused, or if another follower takes over.
+func (f *Follower) Run(ctx context.Context) error {
+	if err := f.Resume(ctx); err != nil {
+		return err
+	}
+	defer f.Close()
+	var complainedAt time.Time
+	for ctx.Err() == nil {
+		next := time.After(f.Every)
+		err := f.Round(ctx)
+		switch _, final := errors.AsType[finalError](err); {
+		case final:
+			return err
+		case err != nil && ctx.Err() == nil && time.Since(complainedAt) > complainEvery:
+			complainedAt = time.Now()
+			f.Logger.Warn("the backup is falling behind", "error", err)
+		case err == nil && !complainedAt.IsZero():
+			complainedAt = time.Time{}
+			f.Logger.Info("the backup goes on")
+		}
+		if err == nil && f.upkeep.copied != nil && f.head.confirmedMs() == f.head.MomentMs {
+			continue // a base waits only for the next segment
+		}
+		select {
+		case <-next:
+		case finish := <-f.upkeep.ended:
+			finish()
+		case <-ctx.Done():
+		}
+	}
+	last, cancel := context.WithTimeout(context.WithoutCancel(ctx), lastRoundMax)
+	defer cancel()
+	if err := f.Round(last); err != nil {
+		f.Logger.Warn("the last segment was not stored", "error", err)
+	}
+	if ms := f.head.storedMs(); ms != 0 {
+		f.Logger.Info("stopped", "restorable_to", FormatMoment(ms))
+	}
+	return nil
+}
+
+// Resume reads the store's head. It comes before the first Round, and changes nothing.
+func (f *Follower) Resume(ctx context.Context) error {
+	head, err := readCurrentHead(ctx, f.Store)
+	if errors.Is(err, fs.ErrNotExist) && !holdsBases(ctx, f.Store) {
+		head, err = &Head{Version: formatVersion, Recipients: f.Recipients.hash}, nil
+	}
+	switch damaged := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAltered) || errors.Is(err, errOldHead); {
+	case damaged:
+		return fmt.Errorf("%w; keep this backup as it is, and follow to a new place", err)
+	case err != nil:
+		return err
+	case head.Recipients != f.Recipients.hash:
+		return errors.New("this backup is encrypted to other recipients; follow to a new place to change them")
+	}
+	var generation uint64
+	if len(head.Writers) > 0 {
+		_, _ = fmt.Sscanf(head.writer(), "%d-", &generation) // the head's hash has vouched for it
+	}
+	head.Writers = append(head.Writers, Writer{fmt.Sprintf("%08d-%08x", generation+1, rand.Uint32()), head.Segment + 1})
+	f.head, f.upkeep = head, upkeep{ended: make(chan func(), 1), catalog: catalog{}}
+	return nil
+}
+
+// hasTakenOver reports whether this process has stored a head. Until then an earlier one may go on.
+func (f *Follower) hasTakenOver() bool {
+	return f.head.Segment >= f.head.Writers[len(f.head.Writers)-1].FromSegment
+}
+
+func holdsBases(ctx context.Context, store objects.Store) bool {
+	for range store.List(ctx, basesFolder) {
+		return true
+	}
+	return false
+}
+
+// Round stores one segment, and starts any upkeep that is due.
+func (f *Follower) Round(ctx context.Context) error {
+	if err := f.send(ctx); err != nil {
+		return err
+	}
+	if !f.hasTakenOver() {
+		if err := f.Resume(ctx); err != nil {
+			return err
+		}
+	}
+	f.upkeep.collect()
+	request := cluster.LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: f.head.storedMs()}
+	for _, g := range f.head.Groups {
+		request.After[g.Group] = g.Stamp()
+	}
+	logs, err := f.Source.Logs(ctx, &request)
+	if err != nil {
+		return err
+	}
+	segment, err := f.segmentOf(logs)
+	if err != nil {
+		return err
+	}
+	if err := f.noteUpkeep(ctx, &segment.Head); err != nil {
+		return err
+	}
+	sealed, err := segment.seal(f.Recipients)
+	if err != nil {
+		return err
+	}
+	segment.Head.SHA256 = hashOf(sealed)
+	segment.Head.LoggedBytes += int64(len(sealed))
+	f.unsent = &sealedSegment{segment.Head, sealed}
+	if err := f.send(ctx); err != nil {
+		return err
+	}
+	f.startUpkeep(ctx, logs)
+	return nil
+}
+
+// segmentOf returns the segment that follows the head.
+func (f *Follower) segmentOf(logs *cluster.Logs) (*Segment, error) {
+	if f.head.Segment > 0 && logs.Epoch != f.head.Epoch {
+		return nil, finalError{errors.New("this is the backup of another cluster, or of the time before a restore; follow to a new place")}
+	}
+	s := &Segment{Head: *f.head}
+	head := &s.Head
+	head.Cluster, head.Epoch, head.Groups = logs.Cluster, logs.Epoch, slices.Clone(head.Groups)
+	head.Mark = Mark{head.Segment + 1, max(logs.AskedAtMs, head.MomentMs+1)}
+	for _, g := range head.Groups {
+		head.MomentMs = max(head.MomentMs, g.AtMs)
+	}
+	sameGroups := slices.EqualFunc(head.Groups, logs.Excerpts, func(g Progress, x replica.Excerpt) bool { return g.Group == x.Group })
+	if !sameGroups || anyFinds(logs, replica.Dropped, replica.Behind, replica.Forked) {
+		return s, f.beginRun(head, logs)
+	}
+	for i, x := range logs.Excerpts {
+		if x.Finding != replica.Continued {
+			continue
+		}
+		g := &head.Groups[i]
+		if x.After != g.Stamp() {
+			return nil, fmt.Errorf("the entries of %v do not follow entry %d", x.Group, g.Index)
+		}
+		if g.Position = positionOf(x.Group, x.Last()); x.Confirmed {
+			g.ConfirmedMs = head.MomentMs
+		}
+		s.Excerpts = append(s.Excerpts, x)
+	}
+	return s, nil
+}
+
+func anyFinds(logs *cluster.Logs, findings ...replica.Finding) bool {
+	return slices.ContainsFunc(logs.Excerpts, func(x replica.Excerpt) bool { return x.Confirmed && slices.Contains(findings, x.Finding) })
+}
+
+// beginRun ends the head's run, and begins one at the groups' last entries.
+func (f *Follower) beginRun(head *Head, logs *cluster.Logs) error {
+	head.Groups = nil
+	for _, x := range logs.Excerpts {
+		if !x.Confirmed {
+			return fmt.Errorf("%w: a base is needed, and %v has no leader", fsm.ErrUnavailable, x.Group)
+		}
+		head.Groups = append(head.Groups, Progress{positionOf(x.Group, x.Last()), head.MomentMs})
+	}
+	f.upkeep.abandon()
+	if head.Base == nil {
+		return nil
+	}
+	ended := *head.Base
+	if ended.End == nil {
+		ended.End = new(f.head.Mark)
+		f.Logger.Warn("the cluster no longer has the next entries, so no moment can be restored until a new base is complete", "after", FormatMoment(f.head.MomentMs))
+	}
+	ended.Forked = ended.Forked || anyFinds(logs, replica.Behind, replica.Forked)
+	head.Base = &ended
+	return nil
+}
+
+// send stores the unsent segment, if there is one, and then its head.
+func (f *Follower) send(ctx context.Context) error {
+	if f.unsent == nil {
+		return nil
+	}
+	head := &f.unsent.head
+	if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
+		return err
+	}
+	switch stored, err := readHead(ctx, f.Store); {
+	case errors.Is(err, fs.ErrNotExist) && f.head.Base != nil && !holdsBases(ctx, f.Store):
+		return finalError{errors.New("the backup is gone from its place; is its disk mounted?")}
+	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAltered): // which this write mends
+	case err != nil:
+		return err
+	case stored.writer() == head.writer():
+	case !f.hasTakenOver() && stored.SHA256 != f.head.SHA256:
+		f.unsent = nil
+		return errors.New("another follower is still writing")
+	case stored.writer() > head.writer():
+		return finalError{errors.New("another follower has taken this backup over")}
+	}
+	if err := writeHead(ctx, f.Store, head); err != nil {
+		return err
+	}
+	if head.Base != nil && head.Base.FromMs == head.MomentMs {
+		f.Logger.Info("a base is complete", "number", head.Base.Number, "restorable_from", FormatMoment(head.MomentMs), "snapshot_bytes", head.Base.SnapshotBytes)
+	}
+	f.head, f.unsent = new(*head), nil
+	return nil
+}

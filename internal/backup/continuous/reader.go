@@ -1,0 +1,196 @@
+package continuous
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"slices"
+	"strings"
+
+	"filippo.io/age"
+
+	"github.com/lanternhold/lanternhold/internal/backup/objects"
+)
+
+// ErrNoBackup means that a store has no part of a continuous backup.
+var ErrNoBackup = errors.New("there is no continuous backup here")
+
+var errOldHead = errors.New("it is older than the segments beside it")
+
+// Reader is a backup as it was when it was opened. A follower may go on writing meanwhile.
+type Reader struct {
+	Head *Head
+	// Bases are those whose manifests can be reached, oldest first.
+	Bases []*Base
+	// Faults are those of the head and the manifests.
+	Faults []error
+
+	store      objects.Store
+	identities []age.Identity
+}
+
+// Open reads the head and the manifests. If the head is lost, it takes the copy in the newest segment, and notes a fault.
+func Open(ctx context.Context, store objects.Store, identities []age.Identity) (*Reader, error) {
+	r := &Reader{store: store, identities: identities}
+	var fault error
+	if r.Head, fault = readCurrentHead(ctx, store); fault != nil {
+		r.Faults = append(r.Faults, fault)
+		if err := r.recoverHead(ctx); errors.Is(err, ErrNoBackup) && errors.Is(fault, fs.ErrNotExist) {
+			return nil, err
+		} else if err != nil {
+			return nil, fault
+		}
+	}
+	if r.Bases, fault = (catalog{}).read(ctx, store, r.Head); fault != nil {
+		r.Faults = append(r.Faults, fault)
+		r.recoverBases(ctx)
+	}
+	if len(r.Bases) == 0 {
+		return nil, cmp.Or(fault, errors.New("the backup has no restore point yet, since its first base is not complete"))
+	}
+	return r, nil
+}
+
+// readCurrentHead refuses an old head that was put back. A follower is never more than one segment ahead of its head.
+func readCurrentHead(ctx context.Context, store objects.Store) (*Head, error) {
+	head, err := readHead(ctx, store)
+	if err != nil {
+		return nil, err
+	}
+	var newest uint64
+	for object, err := range store.List(ctx, fmt.Sprintf("%s/%06d", logFolder, (head.Segment+2)/segmentsPerFolder)) {
+		if err != nil {
+			return nil, err
+		}
+		number, _ := segmentNumber(object.Name)
+		newest = max(newest, number)
+	}
+	if head, err = readHead(ctx, store); err == nil && newest > head.Segment+1 {
+		err = &ObjectError{headName, errOldHead}
+	}
+	return head, err
+}
+
+func (r *Reader) recoverHead(ctx context.Context) error {
+	var newest string
+	for object, err := range r.store.List(ctx, logFolder) {
+		if err != nil {
+			return err
+		}
+		if _, isSegment := segmentNumber(object.Name); isSegment && strings.HasSuffix(object.Name, ".age") {
+			newest = object.Name
+		}
+	}
+	if newest == "" {
+		return ErrNoBackup
+	}
+	last := r.fetchSegment(ctx, newest)
+	r.Head = &last.Head
+	r.Head.SHA256 = last.ref.SHA256
+	return last.err
+}
+
+// recoverBases adds the bases behind a lost manifest. The last segment from before that base links to them too.
+func (r *Reader) recoverBases(ctx context.Context) {
+	lost := r.Head.Base.Number - uint64(len(r.Bases))
+	var before *Head
+	for low, high := uint64(1), r.Head.Segment; low <= high; {
+		middle := (low + high) / 2
+		switch f := r.fetchSegment(ctx, r.Head.segmentName(middle)); {
+		case f.err != nil || f.Head.Base == nil: // as one that has expired
+			low = middle + 1
+		case f.Head.Base.Number < lost:
+			before, low = &f.Head, middle+1
+		default:
+			high = middle - 1
+		}
+	}
+	if before == nil {
+		return
+	}
+	// Unless their run had ended, it is the lost base's.
+	link, end := r.Head.Base, r.Head.Mark
+	if len(r.Bases) > 0 {
+		link, end = r.Bases[0].Previous, r.Bases[0].End
+	}
+	before.Mark, before.FirstBase = *cmp.Or(link.End, &end), r.Head.FirstBase
+	earlier, fault := catalog{}.read(ctx, r.store, before)
+	if r.Bases = append(earlier, r.Bases...); fault != nil {
+		r.Faults = append(r.Faults, fault)
+	}
+}
+
+// Read passes an object's contents to read. What that saw can be trusted only once Read has returned nil.
+func (r *Reader) Read(ctx context.Context, ref Ref, read func(io.Reader) error) error {
+	err := getChecked(ctx, r.store, ref, decrypting(r.identities, read))
+	if errors.Is(err, ErrWrongIdentity) {
+		return ErrWrongIdentity
+	}
+	return err
+}
+
+// Period is a time of which every moment can be restored.
+type Period struct {
+	From string `json:"from"`
+	To   string `json:"to"`
+}
+
+// Periods has one for each run.
+func (r *Reader) Periods() (periods []Period) {
+	for i, base := range r.Bases {
+		if i == 0 || r.Bases[i-1].End != base.End {
+			periods = append(periods, Period{FormatMoment(base.FromMs), FormatMoment(base.End.MomentMs)})
+		}
+	}
+	return periods
+}
+
+// BasesFor returns those that restore a moment, newest first.
+func (r *Reader) BasesFor(momentMs int64) (bases []*Base, _ error) {
+	for _, base := range slices.Backward(r.Bases) {
+		if base.FromMs <= momentMs && momentMs <= base.End.MomentMs {
+			bases = append(bases, base)
+		}
+	}
+	if len(bases) == 0 {
+		return nil, r.Lacks(FormatMoment(momentMs))
+	}
+	return bases, nil
+}
+
+// Lacks returns an error that says which moments the backup does have.
+func (r *Reader) Lacks(what string) error {
+	var periods []string
+	for _, p := range r.Periods() {
+		periods = append(periods, "from "+p.From+" to "+p.To)
+	}
+	return fmt.Errorf("the backup does not cover %s; it has every moment %s", what, strings.Join(periods, ", and "))
+}
+
+// catalog keeps the manifests that have been read.
+type catalog map[Ref]*Base
+
+// read returns the bases that a head keeps, oldest first, and forgets all others. With an error it has those after the damage.
+func (c catalog) read(ctx context.Context, store objects.Store, head *Head) (bases []*Base, err error) {
+	kept, end := catalog{}, head.Mark
+	for link := head.Base; link != nil && link.Number >= head.FirstBase; {
+		base := c[link.Ref]
+		if base == nil {
+			base = new(Base)
+			if err = getChecked(ctx, store, link.Ref, decodingJSON(base)); err != nil {
+				break
+			}
+		}
+		end = *cmp.Or(link.End, &end)
+		base.End, kept[link.Ref] = end, base
+		bases, link = append(bases, base), base.Previous
+	}
+	clear(c)
+	maps.Copy(c, kept)
+	slices.Reverse(bases)
+	return bases, err
+}

@@ -1,0 +1,48 @@
+// Package objects keeps named byte strings in a folder or an S3 bucket.
+package objects
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"iter"
+	"strings"
+)
+
+// Store is safe for concurrent use. Names are paths with slashes.
+type Store interface {
+	// Put makes an object durable, in place of any with that name. It appears whole or not at all.
+	Put(ctx context.Context, name string, write func(io.Writer) error) error
+	// Get fails with fs.ErrNotExist if there is no such object.
+	Get(ctx context.Context, name string) (io.ReadCloser, error)
+	// List yields the objects below a folder, in the order of their names.
+	List(ctx context.Context, folder string) iter.Seq2[Object, error]
+	// Delete succeeds if there is no such object.
+	Delete(ctx context.Context, name string) error
+}
+
+// Object is one item of a listing.
+type Object struct {
+	Name  string
+	Bytes int64
+}
+
+// Open returns the store at a folder's path, or at s3://BUCKET/PREFIX. It reaches neither yet.
+func Open(place string, access S3Access) (Store, error) {
+	scheme, rest, isURL := strings.Cut(place, "://")
+	switch {
+	case !isURL:
+		return Folder(place), nil
+	case scheme == "s3":
+		return openBucket(rest, access)
+	}
+	return nil, fmt.Errorf("%s is neither a folder nor s3://BUCKET/PREFIX", place)
+}
+
+// PutBytes is Put for an object that is in memory.
+func PutBytes(ctx context.Context, store Store, name string, data []byte) error {
+	return store.Put(ctx, name, func(w io.Writer) error {
+		_, err := w.Write(data)
+		return err
+	})
+}

@@ -1,0 +1,213 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"runtime"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/backup/continuous"
+	"github.com/lanternhold/lanternhold/internal/backup/cut"
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Point is a continuous backup at one moment, as the founders of a new cluster begin with it.
+// It holds every group's snapshot in memory, and the history since the base. The rest stays in the store.
+type Point struct {
+	Manifest
+	// AuditEntries is the length of the audit log.
+	AuditEntries uint64
+
+	policy model.Policy
+	groups map[fsm.Group]*pointGroup
+	recent *archive.Store
+	read   func(continuous.Ref, func(io.Reader) error) error
+}
+
+// pointGroup has a machine until it is settled, and the last two fields from then on.
+type pointGroup struct {
+	cut.Copy
+	stored    *continuous.GroupCopy
+	recent    *archive.Group
+	snapshot  []byte
+	inventory fsm.Inventory
+}
+
+// replayFrom makes the Point of a limit from one of its bases.
+func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit cut.Limit) (_ *Point, err error) {
+	p := &Point{
+		Manifest: Manifest{Cluster: clusterName(reader.Head.Cluster), TakenAt: time.UnixMilli(limit.MomentMs).UTC(), Layout: base.Layout, Shards: map[string]Position{}},
+		groups:   map[fsm.Group]*pointGroup{},
+		read:     func(ref continuous.Ref, read func(io.Reader) error) error { return reader.Read(ctx, ref, read) },
+	}
+	if p.recent, err = archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving); err != nil {
+		return nil, err
+	}
+	copies, err := p.load(ctx, reader, base)
+	if err == nil {
+		err = replaySegments(ctx, reader, base, cut.New(p.Layout, limit, copies))
+	}
+	if err == nil {
+		p.noteEnds(copies, min(limit.MomentMs, base.End.MomentMs))
+		err = p.settle()
+	}
+	if err != nil {
+		return nil, errors.Join(err, p.Close())
+	}
+	return p, nil
+}
+
+func (p *Point) load(ctx context.Context, reader *continuous.Reader, base *continuous.Base) (copies []*cut.Copy, err error) {
+	for _, group := range groupsInOrder(p.Layout) {
+		g := &pointGroup{stored: base.Copy(group)}
+		if g.recent, err = p.recent.Group(group); err != nil {
+			return nil, err
+		}
+		g.Copy = cut.Copy{Group: group, Archive: g.recent}
+		p.groups[group], copies = g, append(copies, &g.Copy)
+	}
+	// The directory is the largest, so it goes first.
+	return copies, together(2*runtime.GOMAXPROCS(0), append([]fsm.Group{fsm.Directory}, shardsInOrder(p.Layout)...), func(group fsm.Group) (err error) {
+		g := p.groups[group]
+		g.Machine, g.Last, err = loadFromBase(ctx, reader, base, group, g.recent)
+		return err
+	})
+}
+
+func loadFromBase(ctx context.Context, reader *continuous.Reader, base *continuous.Base, group fsm.Group, history fsm.Archive) (fsm.StateMachine, fsm.Stamp, error) {
+	stored := base.Copy(group)
+	switch {
+	case base.Level > model.LevelMax:
+		return nil, fsm.Stamp{}, fmt.Errorf("the backup has feature level %d, and this build has %d", base.Level, model.LevelMax)
+	case stored == nil:
+		return nil, fsm.Stamp{}, fmt.Errorf("base %d lacks %v", base.Number, group)
+	}
+	var snapshot []byte
+	if err := reader.Read(ctx, stored.Snapshot, func(r io.Reader) (err error) {
+		snapshot, err = readState(r, true)
+		return err
+	}); err != nil {
+		return nil, fsm.Stamp{}, err
+	}
+	m, err := restoreMachine(base.Layout, group, snapshot, history)
+	return m, stored.Stamp(), err
+}
+
+// logError is a segment that cannot be read. No base before it gets past it.
+type logError struct{ error }
+
+func (e logError) Unwrap() error { return e.error }
+
+func replaySegments(ctx context.Context, reader *continuous.Reader, base *continuous.Base, replay *cut.Replay) error {
+	var soundToMs int64
+	for segment, err := range reader.Segments(ctx, base.FirstSegment, base.End.Segment) {
+		if err != nil && soundToMs >= base.FromMs {
+			return logError{fmt.Errorf("%w; --until %s restores the last moment before it", err, continuous.FormatMoment(soundToMs))}
+		} else if err != nil {
+			return logError{fmt.Errorf("%w; only a moment of another base can be restored, with --until", err)}
+		}
+		done, err := replay.Add(segment.Head.MomentMs, segment.Excerpts)
+		if err != nil {
+			return err
+		}
+		if soundToMs = segment.Head.MomentMs; done {
+			break
+		}
+	}
+	return replay.Finish()
+}
+
+// noteEnds records where the groups stand, and names those that could not be asked up to the moment.
+func (p *Point) noteEnds(copies []*cut.Copy, momentMs int64) {
+	var silent []string
+	sinceMs := momentMs
+	for _, c := range copies {
+		p.Shards[c.Group.String()] = Position{Index: c.Last.Index, AtMs: c.Last.AtMs}
+		if c.ConfirmedMs < momentMs {
+			silent, sinceMs = append(silent, c.Group.String()), min(sinceMs, c.ConfirmedMs)
+		}
+	}
+	if len(silent) > 0 {
+		p.MayLack = append(p.MayLack, fmt.Sprintf("At the end the follower reached no leader of %s. The backup may lack what was acknowledged there after %s.",
+			strings.Join(silent, ", "), continuous.FormatMoment(sinceMs)))
+	}
+}
+
+// settle tells each machine of the restore, and replaces it with its snapshot.
+func (p *Point) settle() error {
+	d := p.groups[fsm.Directory].Machine.(*directory.Directory)
+	p.policy, p.AuditEntries = d.Policy(), d.LogLength()
+	move, err := newMove(&p.Manifest, nil, func(group fsm.Group) (fsm.StateMachine, error) { return p.groups[group].Machine, nil })
+	if err != nil {
+		return err
+	}
+	settleGroup := func(group fsm.Group) error {
+		g := p.groups[group]
+		g.inventory = g.Machine.(fsm.Inventoried).Inventory()
+		g.recent.Enter(p.stamp(group).Index)
+		err := move.prepare(group, g.Machine)
+		g.recent.Commit()
+		g.snapshot, g.Copy = g.Machine.Snapshot(nil), cut.Copy{}
+		return err
+	}
+	if err := together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), shardsInOrder(p.Layout), settleGroup); err != nil {
+		return err
+	}
+	return settleGroup(fsm.Directory) // which the shards have read as it was
+}
+
+// Close releases the memory.
+func (p *Point) Close() error { return p.recent.Close() }
+
+// Policy returns the policy that was in force.
+func (p *Point) Policy() (model.Policy, error) { return p.policy, nil }
+
+// History implements cluster.Source.
+func (p *Point) History(group fsm.Group, read func(io.Reader) error) error {
+	g := p.groups[group]
+	for _, part := range g.stored.History {
+		if err := p.read(part.Ref, read); err != nil {
+			return err
+		}
+	}
+	recent, w := io.Pipe()
+	exported := make(chan struct{})
+	go func() {
+		defer close(exported)
+		w.CloseWithError(g.recent.Export(w, archive.Since(0)))
+	}()
+	err := errors.Join(read(recent), recent.Close())
+	<-exported
+	return err
+}
+
+// State implements cluster.Source.
+func (p *Point) State(group fsm.Group, _ fsm.Archive) ([]byte, error) {
+	return p.groups[group].snapshot, nil
+}
+
+// Verify is File's. It serves once.
+func (p *Point) Verify(checked func(fsm.Group)) (*Summary, error) {
+	return p.verify(checked, func(group fsm.Group) (groupContents, error) {
+		g := p.groups[group]
+		return groupContents{g.inventory, len(g.snapshot), p.stamp(group).Index}, nil
+	}, p.History)
+}
+
+// Restore is File's.
+func (p *Point) Restore(config cluster.Config) error {
+	if err := p.checkTarget(config); err != nil {
+		return err
+	}
+	return cluster.Restore(config, p)
+}

@@ -1,0 +1,273 @@
+package cluster
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// These are chosen so that a group without a leader, or a silent node, delays the other groups' entries by little.
+const (
+	// confirmWaitMax is how long a node waits for its barriers, before it gives what it has.
+	confirmWaitMax = 800 * time.Millisecond
+	// holderSilenceMax gives another node up for one request.
+	holderSilenceMax = confirmWaitMax + 700*time.Millisecond
+)
+
+// LogsBytesMax bounds an encoded Logs: the tails of the most nodes that a cluster can have.
+const LogsBytesMax = 16 << 30
+
+// LogRequest asks for the entries that the groups have committed since.
+type LogRequest struct {
+	// After has the last entry that the reader has of each group.
+	After map[fsm.Group]fsm.Stamp
+	// StoredMs is the last moment to which the reader's backup can be restored, or zero.
+	StoredMs int64
+}
+
+// Code implements codec.Value.
+func (r *LogRequest) Code(c *codec.Coder) {
+	codec.Version(c, "request for logs", 1)
+	codec.Map(c, &r.After, codec.Uint[fsm.Group], codeStamp)
+	codec.Int(c, &r.StoredMs)
+}
+
+// Logs answers a LogRequest.
+type Logs struct {
+	Cluster, Epoch uint64
+	Level          model.Level
+	Layout         fsm.Layout
+	// AskedAtMs is the cluster's time before any group was asked.
+	AskedAtMs int64
+	// Excerpts has one for each group but the roster.
+	Excerpts []replica.Excerpt
+}
+
+// Code implements codec.Value.
+func (l *Logs) Code(c *codec.Coder) {
+	codec.Version(c, "logs", 1)
+	codec.Uint(c, &l.Cluster)
+	codec.Uint(c, &l.Epoch)
+	codec.Uint(c, &l.Level)
+	l.Layout.Code(c)
+	codec.Int(c, &l.AskedAtMs)
+	codec.Slice(c, &l.Excerpts)
+}
+
+type excerpts = codec.List[replica.Excerpt, *replica.Excerpt]
+
+// FollowedToMs returns the last StoredMs that any node has passed on to this one, or zero.
+func (n *Node) FollowedToMs() int64 { return n.followedToMs.Load() }
+
+func (n *Node) checkFollowable() error {
+	if level := n.Level(); !level.Follows(model.ContinuousBackup) {
+		return fsm.Refuse(fsm.Conflict, "a continuous backup needs feature level 4, and the cluster has %d", level)
+	}
+	return nil
+}
+
+// Logs gathers every group's entries from the tails of its replicas. It logs nothing and holds nothing back.
+func (n *Node) Logs(request *LogRequest) (*Logs, error) {
+	if err := n.checkFollowable(); err != nil {
+		return nil, err
+	}
+	e := n.engine.Load()
+	logs := &Logs{Cluster: n.ClusterID(), Level: n.Level(), Layout: n.Layout()}
+	status, err := ask(e, func(h *replica.Host) replica.Status {
+		logs.AskedAtMs = h.KeepTail()
+		return h.Status()
+	})
+	if err != nil {
+		return nil, err
+	}
+	logs.Excerpts = e.searchTails(request, &status)
+	if !e.knowsEpoch() || !slices.ContainsFunc(logs.Excerpts, func(x replica.Excerpt) bool { return x.Confirmed }) {
+		return nil, fmt.Errorf("%w: this node reaches no leader", fsm.ErrUnavailable)
+	}
+	logs.Epoch = n.Epoch()
+	return logs, nil
+}
+
+// tailSearch looks for one group's entries on one node after another.
+type tailSearch struct {
+	best    replica.Excerpt
+	holders []roster.NodeID // yet to be asked
+}
+
+// newTailSearch begins with this node, and then the leader.
+func newTailSearch(g *replica.GroupStatus, self roster.NodeID) *tailSearch {
+	s := &tailSearch{best: replica.Excerpt{Group: g.Group}}
+	for _, r := range g.Replicas {
+		if r.Trust == replica.Current {
+			s.holders = append(s.holders, r.Node)
+		}
+	}
+	for _, first := range []roster.NodeID{g.Leader, self} {
+		if i := slices.Index(s.holders, first); i > 0 {
+			s.holders = slices.Insert(slices.Delete(s.holders, i, i+1), 0, first)
+		}
+	}
+	return s
+}
+
+// consider keeps entries before any other finding, since that would cost the backup a new base.
+func (s *tailSearch) consider(x replica.Excerpt) {
+	continued, hadContinued := x.Finding == replica.Continued, s.best.Finding == replica.Continued
+	switch {
+	case continued && x.Confirmed:
+		s.best, s.holders = x, nil
+	case continued && len(x.Entries) >= len(s.best.Entries), !hadContinued && x.Confirmed:
+		s.best = x
+	}
+}
+
+func (e *engine) searchTails(request *LogRequest, status *replica.Status) (found []replica.Excerpt) {
+	searches := map[fsm.Group]*tailSearch{}
+	for i := range status.Groups {
+		if g := &status.Groups[i]; g.Group != fsm.Roster {
+			searches[g.Group] = newTailSearch(g, status.Self)
+			if s := searches[g.Group]; g.Leader == 0 { // no other node could confirm it either
+				s.holders = s.holders[:min(1, len(s.holders))]
+			}
+		}
+	}
+	for _, node := range status.Nodes {
+		if node.Reachable && node.ID != status.Self {
+			// Every node keeps its tail and shows the lag, since the reader may turn to any.
+			go e.readTailsOf(node.ID, &LogRequest{StoredMs: request.StoredMs})
+		}
+	}
+	for began := time.Now(); time.Since(began) < holderSilenceMax && e.askHolders(request, searches); {
+	}
+	for _, g := range status.Groups {
+		if s := searches[g.Group]; s != nil {
+			found = append(found, s.best)
+		}
+	}
+	return found
+}
+
+// askHolders asks the next node of each search, and reports whether there was any.
+func (e *engine) askHolders(request *LogRequest, searches map[fsm.Group]*tailSearch) bool {
+	parts := map[roster.NodeID]*LogRequest{}
+	for group, s := range searches {
+		if len(s.holders) == 0 {
+			continue
+		}
+		if parts[s.holders[0]] == nil {
+			parts[s.holders[0]] = &LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: request.StoredMs}
+		}
+		parts[s.holders[0]].After[group], s.holders = request.After[group], s.holders[1:]
+	}
+	answers := make(chan excerpts, len(parts))
+	for holder, part := range parts {
+		go func() { answers <- e.readTailsOf(holder, part) }()
+	}
+	for range parts {
+		for _, x := range <-answers {
+			if s := searches[x.Group]; s != nil {
+				s.consider(x)
+			}
+		}
+	}
+	return len(parts) > 0
+}
+
+// readTailsOf returns nothing if the node fails or falls silent.
+func (e *engine) readTailsOf(holder roster.NodeID, request *LogRequest) excerpts {
+	if holder == e.node.self.ID {
+		return e.readTails(request)
+	}
+	answer := make(chan excerpts, 1)
+	var heard noticing
+	go func() {
+		var found excerpts
+		if e.transferWith(holder, transfer.Request{Purpose: transfer.Tails, Group: fsm.Directory, Note: codec.Encode(request)}, func(conn *transfer.Conn) error {
+			record, err := disk.ReadRecord(io.TeeReader(conn, &heard), nil, LogsBytesMax)
+			if err == nil {
+				_, err = io.Copy(io.Discard, conn)
+			}
+			if err != nil {
+				return err
+			}
+			return codec.Decode(record, &found)
+		}) != nil {
+			found = nil
+		}
+		answer <- found
+	}()
+	for {
+		select {
+		case found := <-answer:
+			return found
+		case <-time.After(holderSilenceMax):
+			if !heard.Swap(false) {
+				return nil
+			}
+		}
+	}
+}
+
+// noticing is set by each write.
+type noticing struct{ atomic.Bool }
+
+func (n *noticing) Write(p []byte) (int, error) {
+	n.Store(true)
+	return len(p), nil
+}
+
+// writeTails answers another node's readTailsOf.
+func (e *engine) writeTails(note []byte, w io.Writer) error {
+	var request LogRequest
+	if err := codec.Decode(note, &request); err != nil {
+		return err
+	}
+	return disk.WriteRecord(w, codec.Encode(new(e.readTails(&request))))
+}
+
+// readTails reads this node's own tail, for the groups that the request names.
+func (e *engine) readTails(wanted *LogRequest) excerpts {
+	if wanted.StoredMs != 0 {
+		e.node.followedToMs.Store(wanted.StoredMs)
+	}
+	passed := make(chan fsm.Group, len(wanted.After))
+	for group := range wanted.After {
+		e.inbox.submit(request{group: group, kind: replica.Barrier, expiresAt: replica.Never, done: func(_ []byte, err error) {
+			if err != nil {
+				group = fsm.Roster
+			}
+			passed <- group
+		}}, nil)
+	}
+	waiting, cancel := context.WithTimeout(e.ctx, confirmWaitMax)
+	defer cancel()
+	confirmed := map[fsm.Group]bool{}
+	for range wanted.After {
+		select {
+		case group := <-passed:
+			confirmed[group] = true
+		case <-waiting.Done():
+		}
+	}
+	found, _ := ask(e, func(h *replica.Host) (found excerpts) { // a node that has stopped has nothing
+		h.KeepTail()
+		for group, after := range wanted.After {
+			x := h.ReadTail(group, after)
+			x.Confirmed = confirmed[group] && x.Finding != replica.NotHeld
+			found = append(found, x)
+		}
+		return found
+	})
+	return found
+}
