@@ -18,8 +18,6 @@ import (
 
 var previous = flag.String("previous", "", "the binary of an earlier release, from which to upgrade under load")
 
-var keyedRunsWait = flag.Bool("keyed-runs-wait", false, "leave out the known loss of runs at a switch from level 1 or 2")
-
 const newestLevel = workload.NewestLevel
 
 func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
@@ -37,7 +35,7 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		n.restart(kind, func() { n.Nodes[node].Command[0] = binary }, node)
 	}
 	size := small
-	size.Upgrades, size.KeyedRunsWait = true, *keyedRunsWait && before < newestLevel-1
+	size.Upgrades = true
 	n.judge(size, func() {
 		if before == newestLevel-1 {
 			install("upgrade", n.binary, 0)

@@ -102,9 +102,7 @@ func (w *Workload) fill(slot int, due record.Time, traders, longLived chan *trad
 	}
 	select {
 	case t := <-idle:
-		if keyed := t.style == freshKeys || t.style >= manyRuns; !keyed || !w.KeyedRunsWait || w.level.Load() == NewestLevel {
-			w.trade(t, due)
-		}
+		w.trade(t, due)
 		idle <- t
 		return
 	default: // the slot is a seeder's, or all traders wait for answers

@@ -70,9 +70,6 @@ type Config struct {
 	// Upgrades says that the cluster may start at an earlier feature level. The clients that a level is known to
 	// get wrong then wait for the next. Otherwise the cluster is held to the newest promises, whatever it runs.
 	Upgrades bool
-	// KeyedRunsWait keeps the traders that draw a key for each run idle until the newest level. Levels 1 and 2 give
-	// them no tracker id, and such a run can lose bytes at the switch, which is a known issue.
-	KeyedRunsWait bool
 	// Site, unless it is nil, is the database of a UNIT3D site with the rows of WriteSiteRows.
 	// A bridge keeps the members as the site has them, so the workload disables and edits none.
 	Site *sql.DB

@@ -1,6 +1,7 @@
 package count
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -97,23 +98,43 @@ func (h *history) sumOfRuns() (sum amounts, whole bool) {
 			sum = sum.plus(e.amounts)
 		}
 	}
-	return sum, h.legacyBytes == 0 && h.forgottenHour == 0 || h.ceiling <= h.last.volume()
+	return sum, h.legacyBytes == 0 && h.forgottenHour == 0 || h.ceiling <= min(sum.up, sum.down)
 }
 
 // HasHeard reports whether r has counted a, or a request that says the same.
 func (r *Record) HasHeard(a *model.Announce) bool {
 	known := r.history.recall(new(newReport(a, 0)), a, true)
 	// The history has one key's copy of each request. Only a start may be the same again under a new key.
-	return known.seenWithKey || known.seen && (r.history.legacyBytes > 0 || a.Uploaded|a.Downloaded != 0)
+	return known.seenWithKey || known.seen && (r.history.legacyBytes > 0 && known.keyKnown || a.Uploaded|a.Downloaded != 0)
 }
 
-// AwaitsNumbers reports whether some seq below r's highest has yet to come.
-func (r *Record) AwaitsNumbers() bool { return r.gaps != nil }
+// ReadAfter returns the AtMs of r's Legacy if a was read no earlier than its counters, and otherwise zero.
+// It is for a client that has no tracker id to show that.
+func (r *Record) ReadAfter(a *model.Announce, nowMs int64) (atMs int64) {
+	x, c := newReport(a, 0), &r.counter
+	var precedes bool
+	switch {
+	case IsTransmission(&a.PeerID) || r.split != nil || r.chain.echoedAtMs != 0:
+	case x.amounts == c.marks:
+		precedes = !c.is(stopped) || x.event == model.EventStopped // it says no more than they do
+	case c.owns(x.key):
+		onlyRun := c.is(first|keyed) && !c.is(manyKeys|crossed)   // of that key
+		settled := nowMs > max(c.ended.untilMs, c.cutOff.untilMs) // so only copies come from earlier runs
+		precedes = x.covers(c.marks) && (onlyRun || settled && !r.HasHeard(a))
+	case x.event == model.EventStarted && x.volume() == 0:
+		// A measured client draws keys for its addresses, and not for its runs.
+		precedes = !x.knownToReset && !c.is(manyKeys) && !r.history.recall(&x, a, true).keyKnown
+	}
+	if !precedes {
+		return 0
+	}
+	return c.changedAtMs
+}
 
-// CountAwaited counts a, which has a seq, while r awaits numbers.
-func (r *Record) CountAwaited(a *model.Announce, nowMs int64) (uploaded, downloaded int64) {
-	x := newReport(a, nowMs)
-	x.level3 = true
-	rise := r.observeNumbered(&x, a).rise
-	return rise.up, rise.down
+// MissingNumbers returns the state in which r has left a client with seq, or nil if no number is missing.
+func (r *Record) MissingNumbers() *sequence.Numbers {
+	if r.gaps == nil {
+		return nil
+	}
+	return sequence.Behind(r.gaps)
 }

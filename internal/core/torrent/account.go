@@ -20,7 +20,7 @@ type account struct {
 	// heritage is set until the counter has gone on from it.
 	heritage heritage
 	// level3 is the count.Record that the client had at the switch of level. For one horizon it tells
-	// the replays of earlier requests, and counts those whose seq it was missing.
+	// the replays of earlier requests, and which requests came later. With seq it has the missing numbers.
 	level3   []byte
 	download download
 	// corrupt is the highest of this run.

@@ -1,8 +1,6 @@
 package torrent
 
 import (
-	"net/netip"
-
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -36,14 +34,13 @@ var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows 
 // count changes only k. heldMs is how long a node has held a, if that was longer than the grace.
 func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) (t tally, err error) {
 	p := &who.swarm.peers[who.self]
-	s.inherit(who.swarm, p, k, a)
+	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, Scratch: &s.scratch.counting}
+	at.Seen, at.AfterMs = s.placeAtLevel3(who, k, a)
+	s.inherit(who.swarm, p, k, a, at.Seen)
 	t.before = k.latest()
 	rebased := k.rebaseForHybrid(p, a)
 	t.from = k.paid()
-	t.Outcome = k.counter.Observe(a, proof.Arrival{
-		NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, Seen: s.heardAtLevel3(who, k, a),
-		Scratch: &s.scratch.counting,
-	})
+	t.Outcome = k.counter.Observe(a, at)
 	if t.Forgotten {
 		return tally{}, errSeqForgotten
 	}
@@ -52,9 +49,6 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	}
 	if k.heritage.present {
 		t.Uploaded, t.Downloaded = 0, 0 // its client is still in doubt, so it is a new base
-	}
-	if counted, awaited := s.countAwaited(k, a); awaited {
-		t.Uploaded, t.Downloaded = counted.Up, counted.Down
 	}
 	if t.after = k.counter.Latest(); s.mayPrecedeItsStopped(a, &t) {
 		t.Age = proof.Stale
@@ -80,31 +74,6 @@ func (s *Shard) mayPrecedeItsStopped(a *model.Announce, t *tally) bool {
 		return false
 	}
 	return a.Event == model.EventNone || a.Event == model.EventStarted && a.Left > t.before.Left && t.Age == proof.Ambiguous
-}
-
-// inherit begins k's counter from its heritage, if it has one.
-//
-// Any request of a client whose record was forgotten may be a replay. Its counter begins
-// again with each, until one brings a receipt back or no replay can come any more.
-func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce) {
-	h := &k.heritage
-	if !h.present {
-		return
-	}
-	unproven := h.Blank && h.AtMs >= s.clock.Ago(s.policy.HorizonMs()) && !k.counter.Issued(a, s.clock.NowMs)
-	if unproven || !k.counter.Begun() {
-		var buffer [2]netip.AddrPort
-		for _, addr := range sw.appendAddrs(buffer[:0], p) {
-			if !h.Addr.IsValid() || addr.Addr().Is4() == a.Addr.Addr().Unmap().Is4() {
-				h.Addr = addr
-			}
-		}
-		// Lower counters of a Transmission may be another tier's, and then show no reset.
-		lower := a.Uploaded < h.Counter.Up || a.Downloaded < h.Counter.Down
-		h.Apart = h.Apart || k.key != 0 && lower
-		k.counter.Inherit(&h.Heritage, a)
-	}
-	h.present = unproven
 }
 
 // countCorrupt returns the rise of corrupt. It only ever excuses a gap, so the newest announces are enough.

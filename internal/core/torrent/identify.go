@@ -44,13 +44,15 @@ func keyTag(a *model.Announce) uint32 {
 func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) {
 	who = sender{swarm: s.changing(a.InfoHash), self: noPeer}
 	found := s.search(who.swarm, a)
-	if found.self == noPeer && !found.cold && a.CountOnly {
+	if found.self == noPeer && !found.dormant() && a.CountOnly {
 		return who, nil
 	}
 	sw := s.swarmOf(a.InfoHash)
 	switch who.swarm, who.listDebt = sw, s.chargeList(sw, a); {
 	case found.self != noPeer:
 		who.self = found.self
+	case found.parked:
+		who.self, err = s.unpark(sw, a)
 	case a.Seq != 0 && sw.mayHaveForgotten(a):
 		err = errSeqForgotten
 	case found.cold:
@@ -81,14 +83,19 @@ type whereabouts struct {
 	self    int32 // in the swarm, or noPeer
 	cold    bool
 	retired retiredPeer
+	parked  bool
 }
+
+func (w *whereabouts) dormant() bool { return w.cold || w.parked }
 
 // search changes nothing. sw is nil if the torrent has no swarm.
 //
 // A record with Transmission's key goes first, wherever it is. It may have taken over from
 // any of the records of that client's peer ids, and those must then stay unused.
 func (s *Shard) search(sw *swarm, a *model.Announce) (found whereabouts) {
-	found.self = noPeer
+	if found.self, found.parked = noPeer, sw.findParked(a) >= 0; found.parked {
+		return found
+	}
 	if key := keyTag(a); key != 0 {
 		if found.self = s.findByKey(sw, a.Member, key); found.self != noPeer {
 			return found
@@ -102,7 +109,7 @@ func (s *Shard) search(sw *swarm, a *model.Announce) (found whereabouts) {
 		found.self = sw.find(a.Member, &a.PeerID)
 	}
 	if found.self == noPeer {
-		found.retired, found.cold = s.findCold(a, &a.PeerID)
+		found.retired, found.cold = s.findEnded(sw, a)
 	}
 	return found
 }

@@ -92,7 +92,7 @@ func (s *Shard) recordToImport(sw *swarm, a *model.Announce, inactive bool) send
 		if sw.peers[found.self].onlyImported() {
 			who.self, who.earlier.exists = found.self, true
 		}
-	case found.cold && !found.retired.onlyImported, sw.mayHaveForgotten(a):
+	case found.cold && !found.retired.onlyImported, found.parked, sw.mayHaveForgotten(a):
 	case inactive && records >= UnlistedPerMemberMax: // the rest of its share is for its live peers
 	case records == 0 || records < s.recordsMax() && s.quotaOf(a.Member) == ample:
 		who.self, _ = s.place(sw, a, false) // it has room, so it refuses nothing

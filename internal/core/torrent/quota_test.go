@@ -164,28 +164,41 @@ func TestLiveClientsPastTheQuotaAreRefusedAndTheOthersLoseNothing(t *testing.T) 
 	}
 }
 
-// Each of a dozen clients restarts again and again, and any earlier request may be replayed.
+// Each client restarts again and again, and any earlier request may be replayed.
 func TestRestartsFarPastTheQuotaCountOnce(t *testing.T) {
 	for name, c := range map[string]struct {
-		ids, share      int
-		echoes, numbers bool
-		lostPercent     int64
+		clients, ids, share int
+		echoes, numbers     bool
+		switchAt            int // the id before which level 3 ends
 	}{
-		"deaf":                           {ids: 3000, share: 100},
-		"numbered":                       {ids: 3000, share: 100, numbers: true},
-		"echoing, past the swarm's tags": {ids: 6000, share: 100, echoes: true, lostPercent: 2},
-		"deaf, past the swarm's tags":    {ids: 6000, share: 100, lostPercent: 40},
+		"deaf":                        {clients: 12, ids: 6000, share: 100},
+		"numbered":                    {clients: 12, ids: 3000, share: 100, numbers: true},
+		"echoing":                     {clients: 12, ids: 6000, share: 100, echoes: true},
+		"more than are listed":        {clients: 100, ids: 3000, share: 1000},
+		"for long":                    {clients: 12, ids: 40_000, share: 1000},
+		"deaf, across the switch":     {clients: 12, ids: 3000, share: 100, switchAt: 2000},
+		"numbered, across the switch": {clients: 12, ids: 3000, share: 100, switchAt: 2000, numbers: true},
+		"echoing, across the switch":  {clients: 12, ids: 3000, share: 100, switchAt: 2000, echoes: true},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			recordsMax := int64(1 + c.share)
 			r, random := newQuotaRig(t, c.share), rand.New(rand.NewPCG(1, 1))
-			clients := make([]*model.Announce, 12)
+			if c.switchAt != 0 {
+				r = newQuotaRigAt(t, model.Level3, c.share)
+			}
+			clients := make([]*model.Announce, c.clients)
 			var sent []model.Announce
 			var want, got int64
 			for ids := 0; ids < c.ids; r.nowMs += 5 {
 				i := random.IntN(len(clients))
 				a := clients[i]
 				if a == nil || a.Event == model.EventStopped {
-					ids++
+					if ids++; ids == c.switchAt {
+						recordsMax = call(r, torrent.ReadStats, codec.Empty{}).PeerRecords // level 3 has gone past the share
+						r.policy.Raise(model.Level4)
+						call(r, torrent.SetPolicy, r.policy)
+					}
 					a = launch(1, i, ids)
 					clients[i] = a
 				} else {
@@ -210,10 +223,10 @@ func TestRestartsFarPastTheQuotaCountOnce(t *testing.T) {
 					r.reload()
 				}
 			}
-			if got > want || 100*(want-got) > c.lostPercent*want {
+			if got != want {
 				t.Errorf("counted %d bytes of %d", got, want)
 			}
-			if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records > int64(1+c.share) {
+			if records := call(r, torrent.ReadStats, codec.Empty{}).PeerRecords; records > recordsMax {
 				t.Errorf("there are %d records", records)
 			}
 		})
@@ -231,7 +244,9 @@ func forgetful(t *testing.T) (*rig, *model.Announce) {
 	a.Event, a.Uploaded = model.EventNone, 1000
 	r.echo(a)
 	r.pass(usualIntervalMs)
-	r.mustAnnounce(launch(1, 1, 2))
+	for id := 1000; id < 1500; id++ { // more than are parked
+		r.mustAnnounce(launch(1, 1, id))
+	}
 	r.reload()
 	return r, a
 }

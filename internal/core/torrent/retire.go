@@ -103,8 +103,20 @@ func (s *Shard) findCold(a *model.Announce, name *model.PeerID) (r retiredPeer, 
 	return r, found && r.heardAtMs >= s.clock.Ago(s.policy.HorizonMs())
 }
 
-// recall brings the record of a's client back from the cold log, and returns its index.
-func (s *Shard) recall(sw *swarm, a *model.Announce, r *retiredPeer) (int32, error) {
+// findEnded returns the newest record of a's peer id that has left its swarm, which may be nil.
+func (s *Shard) findEnded(sw *swarm, a *model.Announce) (retiredPeer, bool) {
+	r, found := s.findCold(a, &a.PeerID)
+	if found && r.account {
+		return r, true
+	}
+	if former, found := s.findFormer(sw, a); found {
+		return former, true
+	}
+	return r, found
+}
+
+// placeRetired returns a record that has all of r but its account.
+func (s *Shard) placeRetired(sw *swarm, a *model.Announce, r *retiredPeer) (int32, error) {
 	self, err := s.place(sw, a, true)
 	if err != nil {
 		return noPeer, err
@@ -112,6 +124,16 @@ func (s *Shard) recall(sw *swarm, a *model.Announce, r *retiredPeer) (int32, err
 	p := sw.edit(self)
 	p.flags |= r.flags&(flagSnatched|flagCutOff) | flagRecalled
 	p.heardAtMs, p.staleMs, p.passkeys = r.heardAtMs, r.staleMs, r.passkeys
+	return self, nil
+}
+
+// recall brings the record of a's client back from the cold log, and returns its index.
+func (s *Shard) recall(sw *swarm, a *model.Announce, r *retiredPeer) (int32, error) {
+	self, err := s.placeRetired(sw, a, r)
+	if err != nil {
+		return noPeer, err
+	}
+	p := sw.edit(self)
 	switch {
 	case sw.mayHaveForgotten(a), r.flags&flagAliased != 0: // a later record may have counted more
 		s.beginInDoubt(sw, p)
@@ -150,7 +172,7 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		sw.release()
 		s.dropPeers(sw, func(p *peer) bool { return p.heardAtMs < horizonMs })
 	}
-	sw.expireForgotten(s.clock.NowMs, horizonMs)
+	s.expireForgotten(sw, horizonMs)
 }
 
 // hasEnded reports whether a sweep retires the unlisted record p. Its address serves witnesses' reports

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -32,8 +33,7 @@ func (s *Shard) raiseToLevel4() {
 			k := inheritedAccount(old.arena.Get(p.counted), &p.id)
 			k.terms.keepLots(k.heritage.Paid, sw.held[peerKey{p.member, p.id}])
 			if p.flags&flagReassigned != 0 { // it holds the marks of other peer ids
-				k.heritage.Whole = false
-				sw.setForgotten(p.member, forgotten{untaggedAtMs: s.clock.NowMs, snatched: true})
+				s.keepFormers(sw, p, &k, old.arena.Get(p.counted))
 			}
 			if p.flags&flagRecalled != 0 && count.IsTransmission(&p.id) && k.heritage.Seq == 0 {
 				k.heritage.doubt(s.clock.NowMs)
@@ -50,13 +50,9 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 	var r count.Record
 	r.Decode(bytes)
 	l := r.Legacy(id)
-	k := account{corrupt: l.Corrupt, repeating: r.Summary().Repeating(), download: download{lacks: l.Left > 0, fetched: l.Fetched}}
-	k.heritage = heritage{present: true, Heritage: proof.Heritage{
-		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Apart: l.Apart, Whole: l.Whole,
-		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
-		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
-	}}
-	if l.Seq == 0 || r.AwaitsNumbers() {
+	k := accountOf(&l)
+	k.repeating = r.Summary().Repeating()
+	if l.Seq == 0 || r.MissingNumbers() != nil {
 		k.level3 = count.WithoutEndpoints(bytes)
 	}
 	if count.IsTransmission(id) {
@@ -65,42 +61,85 @@ func inheritedAccount(bytes []byte, id *model.PeerID) account {
 	return k
 }
 
+func accountOf(l *count.Legacy) account {
+	return account{corrupt: l.Corrupt, download: download{lacks: l.Left > 0, fetched: l.Fetched}, heritage: heritage{present: true, Heritage: proof.Heritage{
+		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Apart: l.Apart, Whole: l.Whole,
+		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
+		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
+	}}}
+}
+
 // doubt is for the record of a Transmission's peer id that has been in the cold log. Later ids of its launch may have counted more.
 func (h *heritage) doubt(nowMs int64) {
 	h.Name, h.Blank, h.Whole, h.AtMs = (h.Name+2)|1, true, false, nowMs // under another name, its old tracker ids prove nothing
 }
 
-// countAwaited counts the requests of a client that had numbers missing at the switch, until those have come. A missing
-// start changes how all later numbers are read, so the rules that began that reading must finish it.
-func (s *Shard) countAwaited(k *account, a *model.Announce) (counted proof.Pair, awaited bool) {
-	if a.Seq == 0 || len(k.level3) == 0 {
-		return counted, false
+// keepFormers is for a record with which peer ids took turns past their member's quota. Its history has
+// where each of them stood, and goes to the swarm. k is the account of the last of them.
+func (s *Shard) keepFormers(sw *swarm, p *peer, k *account, record []byte) {
+	f := sw.forgotten[p.member]
+	f.formers, f.snatched = append(f.formers, count.FormersOf(record)), f.snatched || p.flags&flagSnatched != 0
+	sw.setForgotten(p.member, f)
+	if k.heritage.Whole = false; k.heritage.Seq == 0 {
+		k.level3 = nil
 	}
-	var r count.Record
-	if r.Decode(slices.Clone(k.level3)); !r.AwaitsNumbers() {
-		return counted, false
-	}
-	counted.Up, counted.Down = r.CountAwaited(a, s.clock.NowMs)
-	if r.AwaitsNumbers() {
-		k.level3 = r.Encode()
-		return counted, true
-	}
-	l := r.Legacy(&a.PeerID)
-	k.level3 = nil
-	k.counter.GoOnAfter(l.Seq, &proof.Reading{Uploaded: l.Uploaded, Downloaded: l.Downloaded, Left: l.Left, Stopped: l.Stopped})
-	return counted, true
 }
 
-// heardAtLevel3 reports whether a may be a replay of a request from before the switch. k is the account of its client.
-func (s *Shard) heardAtLevel3(who *sender, k *account, a *model.Announce) bool {
+// findFormer returns the account of a's client, if that had lost its record to another at the switch. sw may be nil.
+func (s *Shard) findFormer(sw *swarm, a *model.Announce) (r retiredPeer, found bool) {
+	if sw == nil {
+		return r, false
+	}
+	f := sw.forgotten[a.Member]
+	for i := range f.formers {
+		l, found := f.formers[i].Legacy(&a.PeerID, s.switchedAtMs)
+		if !found {
+			continue
+		}
+		k, c := accountOf(&l), codec.Encoder(nil)
+		if count.IsTransmission(&a.PeerID) && a.Seq == 0 {
+			k.heritage.doubt(s.clock.NowMs)
+		}
+		k.code(&c)
+		r = retiredPeer{heardAtMs: s.switchedAtMs, staleMs: clampMs(s.policy.DueAfterMs()), counted: c.Buffer(), account: true}
+		if f.snatched {
+			r.flags = flagSnatched
+		}
+		return r, true
+	}
+	return r, false
+}
+
+// inheritNumbers gives k's new counter the announces that were waiting behind missing numbers at the switch.
+func (k *account) inheritNumbers() {
+	var r count.Record
+	r.Decode(k.level3)
+	if numbers := r.MissingNumbers(); numbers != nil {
+		k.counter.Await(numbers)
+		k.level3 = nil
+	}
+}
+
+// placeAtLevel3 returns the Seen and AfterMs of a's proof.Arrival. k is the account of its client.
+func (s *Shard) placeAtLevel3(who *sender, k *account, a *model.Announce) (seen bool, afterMs int64) {
 	if s.switchedAtMs < s.clock.Ago(s.policy.HorizonMs()) {
 		k.level3 = nil
-		return false
+		return false, 0
 	}
 	if !a.Echo.Empty() || a.Seq != 0 {
-		return false
+		return false, 0
 	}
-	return hasHeard(k.level3, a) || k.key != 0 && hasHeard(s.level3RecordOfID(who, a), a)
+	if len(k.level3) > 0 {
+		var r count.Record
+		r.Decode(k.level3)
+		if atMs := r.ReadAfter(a, s.clock.NowMs); atMs != 0 {
+			afterMs = min(atMs+1, s.switchedAtMs)
+		}
+		seen = r.HasHeard(a)
+	}
+	heardFormerly := func(f count.Formers) bool { return f.HasHeard(a) }
+	seen = seen || slices.ContainsFunc(who.swarm.forgotten[a.Member].formers, heardFormerly)
+	return seen || k.key != 0 && hasHeard(s.level3RecordOfID(who, a), a), afterMs
 }
 
 func hasHeard(record []byte, a *model.Announce) bool {

@@ -63,7 +63,7 @@ func TestASlowTiersStartAtTheSwitchOfLevelCountsBytesOnce(t *testing.T) {
 }
 
 // Runs of two rises follow each other within seconds. The client echoes as soon as it is given an id.
-func TestKnownBugAKeyedRunAtTheSwitchFromLevel2LosesBytes(t *testing.T) {
+func TestAKeyedRunAtTheSwitchFromLevel2LosesNoByte(t *testing.T) {
 	const runs, runBytes = 6, 2000
 	var mostLost int64
 	for at := range 3 * runs {
@@ -84,5 +84,7 @@ func TestKnownBugAKeyedRunAtTheSwitchFromLevel2LosesBytes(t *testing.T) {
 			t.Errorf("switched before %d: counted %d of %d", at, got, want)
 		}
 	}
-	knownbug.Expect(t, mostLost, knownbug.Bound[int64]{Right: 0, Worst: 2 * runs * runBytes}, "up to %d bytes are lost", mostLost)
+	if mostLost != 0 {
+		t.Errorf("up to %d bytes are lost", mostLost)
+	}
 }

@@ -3,6 +3,7 @@ package proof
 import (
 	"net/netip"
 
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -55,8 +56,8 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	}
 }
 
-// GoOnAfter says that an earlier counter has counted every number through seq, and where that has left the run.
-func (r *Record) GoOnAfter(seq uint64, marks *Reading) { r.numbers = numbersAfter(seq, marks) }
+// Await follows Inherit for a client some of whose numbers are missing.
+func (r *Record) Await(numbers *sequence.Numbers) { r.numbers = numbers }
 
 // inheritedEcho reads a tracker id of feature level 3. What it only offered was a guess, and is left out.
 func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {

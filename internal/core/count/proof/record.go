@@ -90,6 +90,8 @@ type Arrival struct {
 	HeldMs int64
 	// Seen says that the counter which the record has inherited from had heard this request.
 	Seen bool
+	// AfterMs, unless it is zero, is a time after which that counter shows this request to have been read.
+	AfterMs int64
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
 	Scratch *Scratch
 }
@@ -200,6 +202,9 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.rekeyedMs = max(r.rekeyedMs, q.echo.atMs+1)
 	} else if !a.CountOnly && !q.echoed {
 		q.rekeyedMs = r.rekeyedMs
+	}
+	if q.endpoint == r.home {
+		q.rekeyedMs = max(q.rekeyedMs, at.AfterMs)
 	}
 	heard := r.hear(a, q, at)
 	if q.habit == tiered && !heard.foreign {

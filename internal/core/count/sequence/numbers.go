@@ -33,6 +33,9 @@ func After(last Step) *Numbers {
 	}}}
 }
 
+// Behind returns the Numbers that go on from the Gaps of an earlier feature level, which they take over.
+func Behind(gaps *Gaps) *Numbers { return &Numbers{gaps: *gaps} }
+
 // Unheard returns the Numbers of a new peer. Its base is its lowest number, whenever that comes.
 func Unheard() *Numbers { return &Numbers{gaps: Gaps{contiguous: Tally{Uploaded: noBase}}} }
 

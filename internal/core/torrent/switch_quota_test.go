@@ -5,11 +5,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// Past the quota, level 3 gave one record to peer id after peer id. The switch cannot name those, so it doubts every new one.
-func TestKnownBugPastTheQuotaAtTheSwitchNewClientsAreInDoubt(t *testing.T) {
+// Past the quota, level 3 gave one record to peer id after peer id.
+func TestPastTheQuotaAtTheSwitchNewClientsCount(t *testing.T) {
 	const restarts, bytes = 20, 1000
 	countAfter := func(level model.Level, seq uint64) int64 {
 		r := newQuotaRigAt(t, level, 8)
@@ -34,6 +33,7 @@ func TestKnownBugPastTheQuotaAtTheSwitchNewClientsAreInDoubt(t *testing.T) {
 	if got := countAfter(model.Level4, deaf) + countAfter(model.Level4, numbered); got != 2*bytes {
 		t.Fatalf("without a switch, counted %d of %d", got, 2*bytes)
 	}
-	got := countAfter(model.Level3, deaf) + countAfter(model.Level3, numbered)
-	knownbug.ExpectUnsized(t, got == 2*bytes, "counted %d of %d", got, 2*bytes)
+	if got := countAfter(model.Level3, deaf) + countAfter(model.Level3, numbered); got != 2*bytes {
+		t.Errorf("counted %d of %d", got, 2*bytes)
+	}
 }
