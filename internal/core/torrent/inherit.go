@@ -10,27 +10,39 @@ import (
 //
 // Any request of a client whose record was forgotten may be a replay. Its counter begins
 // again with each, until one brings a receipt back or no replay can come any more.
+// A record that has left its swarm keeps no address, and takes none from a replay, so it begins again after one too.
 func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen bool) {
 	h := &k.heritage
 	if !h.present {
 		return
 	}
-	unproven := h.Blank && h.AtMs >= s.clock.Ago(s.policy.HorizonMs()) && !k.counter.Issued(a, s.clock.NowMs)
-	if unproven || !k.counter.Begun() {
-		var buffer [2]netip.AddrPort
-		for _, addr := range sw.appendAddrs(buffer[:0], p) {
-			if !h.Addr.IsValid() || addr.Addr().Is4() == a.Addr.Addr().Unmap().Is4() {
-				h.Addr = addr
-			}
-		}
-		// Lower counters of a Transmission may be another tier's, and then show no reset.
-		lower := a.Uploaded < h.Counter.Up || a.Downloaded < h.Counter.Down
-		if goesOn := !lower && !seen; goesOn && p.flags&flagRecalled != 0 && !h.Addr.IsValid() {
-			h.Addr = a.Addr // a record that has left its swarm keeps no address
-		}
-		h.Apart = h.Apart || k.key != 0 && lower
-		k.counter.Inherit(&h.Heritage, a)
-		k.inheritNumbers()
+	expired := h.Blank && h.AtMs < s.clock.Ago(s.policy.HorizonMs())
+	if k.counter.Issued(a, s.clock.NowMs) || expired && k.counter.Begun() {
+		h.present = false
+		return
 	}
-	h.present = unproven
+	lower, recalled := a.Uploaded < h.Counter.Up || a.Downloaded < h.Counter.Down, p.flags&flagRecalled != 0
+	if h.Addr = sw.endpointLike(p, a.Addr); k.counter.Begun() && !h.Blank {
+		h.Addr = netip.AddrPort{} // it is a replay's
+	}
+	homeless := recalled && !h.Addr.IsValid()
+	if homeless && !lower && !seen {
+		h.Addr = a.Addr
+	}
+	// Lower counters of a Transmission may be another tier's, and then show no reset.
+	h.Apart = h.Apart || k.key != 0 && lower
+	k.counter.Inherit(&h.Heritage, a)
+	k.inheritNumbers()
+	h.present = h.Blank && !expired || homeless && seen && !k.counter.Issued(a, s.clock.NowMs)
+}
+
+// endpointLike returns p's endpoint in the address family of another, or else any that it has.
+func (sw *swarm) endpointLike(p *peer, other netip.AddrPort) (like netip.AddrPort) {
+	var buffer [2]netip.AddrPort
+	for _, addr := range sw.appendAddrs(buffer[:0], p) {
+		if !like.IsValid() || addr.Addr().Is4() == other.Addr().Unmap().Is4() {
+			like = addr
+		}
+	}
+	return like
 }
