@@ -25,14 +25,17 @@ import (
 type toyTracker struct {
 	refuseEvery int           // announces that get a 503 and are not counted
 	redirects   bool          // it counts only an announce that has followed its redirect
+	idBytes     int           // of its tracker ids, which begin with the number of the run
 	forgetful   bool          // it acknowledges one member's downloads without counting them
 	delay       time.Duration // of every reply
 
 	mu        sync.Mutex
 	announces int
 	reports   int
-	members   map[model.Passkey]model.MemberID
-	marks     map[model.MemberID]map[model.PeerID]account
+	// echoes and pauses count the announces with an id, and the stoppeds.
+	echoes, pauses int
+	members        map[model.Passkey]model.MemberID
+	marks          map[model.MemberID]map[model.PeerID]account
 }
 
 func (tr *toyTracker) announce(x *port.Exchange) {
@@ -54,9 +57,17 @@ func (tr *toyTracker) announce(x *port.Exchange) {
 		if tr.forgetful && member == 1 {
 			a.Downloaded = 0
 		}
+		id := make([]byte, tr.idBytes)
+		if !a.Echo.Empty() && len(a.Echo.Bytes()) == tr.idBytes {
+			id[0], tr.echoes = a.Echo.Bytes()[0], tr.echoes+1
+			a.PeerID[0] += id[0] // so each run has marks of its own
+		}
+		if a.Event == model.EventStopped {
+			id[0], tr.pauses = id[0]+1, tr.pauses+1
+		}
 		mark := tr.marks[member][a.PeerID]
 		tr.marks[member][a.PeerID] = account{Claimed: max(mark.Claimed, a.Uploaded), Downloaded: max(mark.Downloaded, a.Downloaded)}
-		x.Body = reply.Announce(x.Body, &model.AnnounceReply{IntervalSec: 1800}, true)
+		x.Body = reply.Announce(x.Body, &model.AnnounceReply{IntervalSec: 1800, Receipt: model.ReceiptOf(id)}, true)
 	}
 	time.AfterFunc(tr.delay, func() { x.Finish(status) })
 }
@@ -168,6 +179,23 @@ func TestARedirectIsFollowedAndAcknowledgesNothing(t *testing.T) {
 		if run := report.Runs[0]; run.Announces.Rejected != 0 || report.Totals.Claimed == 0 {
 			t.Errorf("%s: run %v, totals %+v", connection, &run, report.Totals)
 		}
+	}
+}
+
+func TestClientsEchoShortAndLongIDsAndPause(t *testing.T) {
+	t.Parallel()
+	for _, idBytes := range []int{20, 80} {
+		tracker, options := &toyTracker{idBytes: idBytes, refuseEvery: 10}, small()
+		options.DeafPercent, options.PausePercent = 50, 30
+		report, err := Measure(t.Context(), options, tracker.start(t), io.Discard)
+		if err != nil {
+			t.Fatal(err) // as it would if a total were wrong
+		}
+		tracker.mu.Lock()
+		if sent := int(report.Runs[0].Announces.Acknowledged); tracker.echoes < sent/3 || tracker.echoes > sent*3/4 || tracker.pauses < tracker.echoes/10 {
+			t.Errorf("of %d announces, %d echo an id of %d bytes and %d are pauses", sent, tracker.echoes, idBytes, tracker.pauses)
+		}
+		tracker.mu.Unlock()
 	}
 }
 

@@ -25,6 +25,7 @@ type shot struct {
 	resent    bool
 	keepAlive bool
 	ticket    string // of the redirect that it follows
+	trackerID string // of its acknowledgement
 }
 
 // driver carries one worker's announces.

@@ -27,6 +27,7 @@ func Merge(parts []Report) ([]Run, error) {
 				return nil, fmt.Errorf("report %d: %w", p+1, err)
 			}
 			all.Merge(times)
+			sum.Redirected += run.Redirected
 			sum.Rate += run.Rate
 			sum.AcknowledgedPerSec += run.AcknowledgedPerSec
 			sum.Announces.Acknowledged += run.Announces.Acknowledged

@@ -21,6 +21,9 @@ type Options struct {
 	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
 	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`
 
+	DeafPercent  float64 `default:"5" help:"Percentage of the clients that echo no tracker id."`
+	PausePercent float64 `default:"2" help:"Percentage of the other clients' announces that are a pause. Each resumes at its next turn."`
+
 	FollowReadyz bool `help:"Send no announces to a node whose /readyz fails, as a load balancer would. The API URLs must be in the order of the announce URLs."`
 
 	Peers      int `default:"2000000" help:"Live peers, over all parts."`
@@ -66,6 +69,8 @@ func (o *Options) check() error {
 		return errors.New("--peers, --members and --torrents: each part needs at least one, and the most is 2^31-1")
 	case !(o.Herd >= 0 && o.Herd <= 100) || !(o.Reads >= 0 && o.Reads <= 1e6):
 		return errors.New("--herd must be from 0 to 100, and --reads from 0 to 1,000,000")
+	case !(min(o.DeafPercent, o.PausePercent) >= 0 && max(o.DeafPercent, o.PausePercent) <= 100):
+		return errors.New("--deaf-percent and --pause-percent: must be from 0 to 100")
 	case min(o.Restarts, o.StormPeers, o.Witnesses, o.Workers) < 0 || min(o.ReportDelay, o.StormJoin) < 0:
 		return errors.New("--restarts, --storm-peers, --storm-join, --witnesses, --workers and --report-delay: must not be negative")
 	case o.KillAfter < 0 || o.KillAfter >= o.Duration:

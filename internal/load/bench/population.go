@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"sync/atomic"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -32,6 +33,8 @@ type peer struct {
 	started              bool // its first announce is acknowledged
 	unacknowledged       bool // its last announce carried bytes that are not
 	busy                 bool // an announce is in flight
+	stopped              bool // its last announce was a stopped
+	id                   trackerID
 }
 
 // population is this generator's part of the community. Parts share torrents, and
@@ -43,7 +46,8 @@ type population struct {
 	stormFrom int
 	restarts  uint64 // of every client, so far
 	// Claims come out of each swarm's debt, so the totals balance and every member is honest.
-	debts []debt
+	debts   []debt
+	longIDs sync.Map // by index of peer
 }
 
 // debt is the pieces that a swarm's leecher has received and nobody has claimed yet.
@@ -145,15 +149,20 @@ func (p *population) loopbackEndpoint(index int) netip.AddrPort {
 func (p *population) restart() {
 	p.restarts++
 	for i := range p.peers {
-		e := &p.peers[i]
-		e.pastUp, e.pastDown = e.pastUp+e.uploaded, e.pastDown+e.downloaded
-		e.uploaded, e.downloaded, e.started = 0, 0, false
+		p.peers[i].beginRun()
+		p.peers[i].id.length = 0
 	}
 }
 
 // advance moves a peer's counters on to its next announce.
 func (p *population) advance(index int, random *rand.Rand) {
 	e := &p.peers[index]
+	if e.stopped {
+		if !e.unacknowledged { // or it repeats the stopped
+			e.beginRun()
+		}
+		return
+	}
 	served := int64(atomic.SwapInt32(&e.served, 0))
 	if !e.started { // an unknown peer's counters would be taken as its base
 		return
@@ -165,4 +174,5 @@ func (p *population) advance(index int, random *rand.Rand) {
 	sent := served + p.debts[e.torrent].trade(e.member, received)
 	e.uploaded, e.downloaded = e.uploaded+sent*pieceBytes, e.downloaded+received*pieceBytes
 	e.unacknowledged = e.unacknowledged || sent+received > 0
+	p.mayPause(e, random)
 }

@@ -34,6 +34,8 @@ type Run struct {
 	// Calls holds the other interfaces. A failed call counts as 12 s.
 	Calls              map[string]Latency `json:"calls,omitempty"`
 	AcknowledgedPerSec float64            `json:"acknowledged_per_sec"`
+	// Redirected counts the announces that took a second request.
+	Redirected int64 `json:"redirected"`
 	// CPUMicros is all the servers' time for each acknowledged announce.
 	CPUMicros float64 `json:"cpu_us_per_announce"`
 	// ResidentMiB is the most that one server process held.
@@ -78,6 +80,9 @@ func (r *Run) String() string {
 	}
 	if r.Behind.P99 > float64(latencyTarget.Milliseconds())/10 {
 		fmt.Fprintf(&text, "; the generator was behind by %.0f ms at p99", r.Behind.P99)
+	}
+	if r.Redirected > 0 {
+		fmt.Fprintf(&text, "; %d redirected", r.Redirected)
 	}
 	if r.CPUMicros > 0 {
 		fmt.Fprintf(&text, "; %.0f µs CPU each, %d MiB", r.CPUMicros, r.ResidentMiB)
@@ -244,8 +249,9 @@ func (r *Run) summarize(tallies []*tally, cpuSec float64) {
 		all.usual.merge(&t.usual)
 		all.storm.merge(&t.storm)
 		all.behind.Merge(t.behind.Histogram)
+		all.redirected += t.redirected
 	}
-	r.Behind = all.behind.summary()
+	r.Behind, r.Redirected = all.behind.summary(), all.redirected
 	r.Announces = all.usual.summary()
 	storm := all.storm.summary()
 	if storm.Count > 0 {

@@ -72,6 +72,7 @@ type tally struct {
 	killAt       time.Time // zero for none
 	usual, storm class
 	behind       timings // how late each announce was sent
+	redirected   int64
 }
 
 func newTally(start, killAt time.Time, length time.Duration) *tally {

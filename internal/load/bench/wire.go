@@ -26,8 +26,11 @@ func (p *population) appendRequest(dst []byte, index int, keepAlive bool, ticket
 	dst = append(append(dst, "&corrupt=0&key="...), id[12:]...)
 	if !e.started {
 		dst = append(dst, "&event=started"...)
+	} else if e.stopped {
+		dst = append(dst, "&event=stopped"...)
 	}
 	dst = append(dst, "&numwant=50&compact=1&no_peer_id=1&supportcrypto=1&redundant=0"...)
+	dst = p.appendID(dst, index)
 	if ticket != "" {
 		dst = append(append(dst, "&ticket="...), ticket...)
 	}
@@ -76,6 +79,7 @@ func (s *shot) classify(response []byte) answer {
 		return redirected
 	case bytes.HasPrefix(head, []byte("HTTP/1.1 200")) && bytes.HasPrefix(body, []byte("d8:complete")) &&
 		bytes.Contains(body, []byte("8:intervali")):
+		s.trackerID = trackerIDIn(body)
 		return acknowledged
 	}
 	return rejected

@@ -90,6 +90,7 @@ func (w *worker) collect(report func(shot, answer)) {
 		e.busy = false
 		if result == acknowledged {
 			e.started, e.unacknowledged = true, false
+			w.keepID(s.peer, s.trackerID)
 		}
 		report(s, result)
 	})
@@ -118,7 +119,11 @@ func (w *worker) offer(ctx context.Context, perSec float64, storm bool, t *tally
 			}
 			next = next.Add(gap())
 		}
-		w.collect(func(s shot, result answer) { t.record(s.peer >= w.stormFrom, s.scheduled, result) })
+		w.collect(func(s shot, result answer) {
+			if t.record(s.peer >= w.stormFrom, s.scheduled, result); s.ticket != "" {
+				t.redirected++
+			}
+		})
 	}
 }
 
