@@ -15,9 +15,18 @@ type Formers struct {
 	keys []uint32
 }
 
-// FormersOf copies an encoded Record.
-func FormersOf(record []byte) Formers {
-	f := Formers{record: slices.Clone(WithoutEndpoints(record))}
+// FormersOf converts an encoded Record. The peer named id had it last, and becomes one of them.
+func FormersOf(record []byte, id *model.PeerID, nowMs int64, policy *model.Policy) Formers {
+	var r Record
+	r.Decode(slices.Clone(WithoutEndpoints(record)))
+	last := r.history.last
+	r.Vacate(id, false, nowMs, policy)
+	r.history.add(&report{amounts: last.amounts, left: last.left, event: last.event, key: last.key, nowMs: nowMs}) // a note cannot be encoded last
+	return indexFormers(r.Encode())
+}
+
+func indexFormers(record []byte) Formers {
+	f := Formers{record: record}
 	h := &f.decode().history
 	e, rest := h.last, h.entries()
 	for f.keys = append(f.keys, e.key); len(rest) > 0; f.keys = append(f.keys, e.key) {
@@ -32,7 +41,7 @@ func FormersOf(record []byte) Formers {
 func (f *Formers) Code(c *codec.Coder) {
 	record := f.record
 	if codec.Borrowed(c, &record); c.Decoding() {
-		*f = FormersOf(record)
+		*f = indexFormers(slices.Clone(record))
 	}
 }
 
@@ -47,8 +56,8 @@ func (f *Formers) hasKey(key uint32) bool {
 	return found
 }
 
-// Legacy returns what the peer named id had when it last lost the record, which was by switchedAtMs.
-func (f *Formers) Legacy(id *model.PeerID, switchedAtMs int64) (l Legacy, found bool) {
+// Legacy returns what the peer named id had when it last lost the record, which was by atMs.
+func (f *Formers) Legacy(id *model.PeerID, atMs int64) (l Legacy, found bool) {
 	if !f.hasKey(keyOf(marksKey, id)) {
 		return l, false
 	}
@@ -57,16 +66,22 @@ func (f *Formers) Legacy(id *model.PeerID, switchedAtMs int64) (l Legacy, found 
 	state, _, _ := r.parkedState(id)
 	return Legacy{
 		PaidUp: marks.latest.up, PaidDown: marks.latest.down, Uploaded: marks.latest.up, Downloaded: marks.latest.down,
-		Left: marks.latestLeft, AtMs: switchedAtMs, Apart: r.noted(aheadKey, id).latest != amounts{},
+		Left: marks.latestLeft, AtMs: atMs, Apart: r.noted(aheadKey, id).latest != amounts{},
 		Seq: uint64(r.noted(seqKey, id).latestLeft), Stopped: state&stopped != 0, Fetched: marks.latestLeft > 0 && marks.latest.down > 0,
 	}, marks.keyKnown
 }
 
-// HasHeard reports whether the record has counted a.
-func (f *Formers) HasHeard(a *model.Announce) bool {
+// Place reports whether the record has counted a, or else whether a goes on from where its peer stood.
+func (f *Formers) Place(a *model.Announce, nowMs int64) (heard, follows bool) {
 	if !f.hasKey(KeyTag(a.Key, &a.PeerID)) {
-		return false
+		return false, false
 	}
-	_, heard := f.decode().Remembers(a)
-	return heard
+	r := f.decode()
+	if _, heard = r.Remembers(a); heard {
+		return true, false
+	}
+	marks, settled := r.noted(marksKey, &a.PeerID), nowMs > r.noted(stragglersKey, &a.PeerID).latestLeft
+	state, _, _ := r.parkedState(&a.PeerID)
+	running := marks.keyKnown && state&stopped == 0 && !IsTransmission(&a.PeerID)
+	return false, running && settled && amounts{a.Uploaded, a.Downloaded}.covers(marks.latest)
 }

@@ -1,8 +1,6 @@
 package torrent
 
 import (
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count"
@@ -31,6 +29,7 @@ func (s *Shard) raiseToLevel4() {
 			}
 			handles = append(handles, p.counted)
 			k := inheritedAccount(old.arena.Get(p.counted), &p.id)
+			k.heritage.AtMs = min(k.heritage.AtMs, s.switchedAtMs-1) // before any request of level 4
 			k.terms.keepLots(k.heritage.Paid, sw.held[peerKey{p.member, p.id}])
 			if p.flags&flagReassigned != 0 { // it holds the marks of other peer ids
 				s.keepFormers(sw, p, &k, old.arena.Get(p.counted))
@@ -78,7 +77,8 @@ func (h *heritage) doubt(nowMs int64) {
 // where each of them stood, and goes to the swarm. k is the account of the last of them.
 func (s *Shard) keepFormers(sw *swarm, p *peer, k *account, record []byte) {
 	f := sw.forgotten[p.member]
-	f.formers, f.snatched = append(f.formers, count.FormersOf(record)), f.snatched || p.flags&flagSnatched != 0
+	f.formers = append(f.formers, count.FormersOf(record, &p.id, s.clock.NowMs, &s.policy))
+	f.snatched = f.snatched || p.flags&flagSnatched != 0
 	sw.setForgotten(p.member, f)
 	if k.heritage.Whole = false; k.heritage.Seq == 0 {
 		k.level3 = nil
@@ -92,7 +92,7 @@ func (s *Shard) findFormer(sw *swarm, a *model.Announce) (r retiredPeer, found b
 	}
 	f := sw.forgotten[a.Member]
 	for i := range f.formers {
-		l, found := f.formers[i].Legacy(&a.PeerID, s.switchedAtMs)
+		l, found := f.formers[i].Legacy(&a.PeerID, s.switchedAtMs-1)
 		if !found {
 			continue
 		}
@@ -137,8 +137,12 @@ func (s *Shard) placeAtLevel3(who *sender, k *account, a *model.Announce) (seen 
 		}
 		seen = r.HasHeard(a)
 	}
-	heardFormerly := func(f count.Formers) bool { return f.HasHeard(a) }
-	seen = seen || slices.ContainsFunc(who.swarm.forgotten[a.Member].formers, heardFormerly)
+	for _, formers := range who.swarm.forgotten[a.Member].formers {
+		heard, follows := formers.Place(a, s.clock.NowMs)
+		if seen = seen || heard; follows {
+			afterMs = s.switchedAtMs
+		}
+	}
 	return seen || k.key != 0 && hasHeard(s.level3RecordOfID(who, a), a), afterMs
 }
 
