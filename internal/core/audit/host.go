@@ -66,6 +66,19 @@ func (h *host) withinQuota(policy *model.Policy) bool {
 		(h.BytesPerSec <= 0 || h.reservedBytes < model.Scale(h.BytesPerSec, policy.IntervalMs, 1000))
 }
 
+// isUpgraded reports whether the host dials trials by uTP, and draws the piece that it asks for.
+func (h *host) isUpgraded() bool { return h.Host.Status.Level.Follows(model.DrawnPieces) }
+
+// upgraded returns those of some hosts that are, if they are enough to convict, and otherwise all.
+// An earlier process convicts nobody at level 4, and lets one stored piece pass for a torrent.
+func (r *round) upgraded(hosts []*host) []*host {
+	upgraded := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return !h.isUpgraded() })
+	if len(upgraded) < hostsToConvict || !r.policy.Follows(model.DrawnPieces) {
+		return hosts
+	}
+	return upgraded
+}
+
 // witnessInSwarm is a witness in a swarm, or with no witness a member under audit there.
 type witnessInSwarm struct {
 	infoHash model.InfoHash
@@ -86,6 +99,9 @@ func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 		})
 	}
 	slices.SortStableFunc(hosts, func(a, b *host) int { return a.shownIn(j.shown) - b.shownIn(j.shown) })
+	if upgraded := r.upgraded(hosts); len(upgraded) < len(hosts) {
+		hosts = append(upgraded, slices.DeleteFunc(hosts, (*host).isUpgraded)...)
+	}
 	for _, h := range hosts {
 		if !h.withinQuota(r.policy) || !h.runs(j.kind, j.endpoints) {
 			continue

@@ -57,6 +57,7 @@ func (r *round) trialHost(t *trial) *host {
 	if reliable := slices.DeleteFunc(slices.Clone(able), func(h *host) bool { return h.unreliable }); len(reliable) >= hostsToConvict {
 		able = reliable
 	}
+	able = r.upgraded(able)
 	turn := int((model.Mix(uint64(t.Member))>>1 + t.number) % uint64(len(able)))
 	if retry := slices.IndexFunc(able, func(h *host) bool { return h.ID == t.Trials.Retry }); retry >= 0 {
 		turn = retry
