@@ -33,6 +33,9 @@ func (r *round) noteWitnesses() (missed error) {
 	return missed
 }
 
+// lapsedSamples is how often a member whose proof has lapsed is asked in vain. Two hosts must agree to refute it.
+const lapsedSamples = 2
+
 // passOverProved takes out of the free downloaders, from level 3, those of whom another piece would
 // tell nothing. While a member is audited it can have no trial in that swarm.
 func (r *round) passOverProved() (missed error) {
@@ -59,6 +62,10 @@ func (r *round) passOverProved() (missed error) {
 	}
 	r.free = slices.DeleteFunc(r.free, func(c torrent.Candidate) bool {
 		prior := priors[c.Member]
+		refuted := r.policy.Follows(model.DrawnPieces) && prior.Possession == evidence.PossessionRefuted
+		if refuted || c.ProofLapsed && c.Audits.Sampled < lapsedSamples {
+			return false
+		}
 		return prior.Possession == evidence.PossessionProved || prior.EverVerified && c.Audits.Sampled > 0
 	})
 	return missed

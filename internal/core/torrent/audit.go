@@ -62,6 +62,9 @@ func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, er
 			}
 			s.noteAssigned(a.Host)
 			sw.noteStormAudit(a)
+			if asks := a.Kind == model.AuditServing || a.Kind == model.AuditPossession; asks && a.Member != 0 && s.policy.Follows(model.DrawnPieces) {
+				sw.buffer.NoteAsked(s.heldBytes(sw, a.Member), sw.size)
+			}
 			s.watch(sw)
 			if a.Kind == model.AuditWatch {
 				sw.watches++

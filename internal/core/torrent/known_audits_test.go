@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -38,15 +37,4 @@ func TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial(t *testing.T) {
 		h.assign()
 	}
 	knownbug.ExpectUnsized(t, running > 0, "each trial has ended 2 ms after it opened")
-}
-
-func TestKnownBugAnEarlyPieceProvesALaterDownload(t *testing.T) {
-	r, member := newRig(t, usualIntervalMs), seeder(1, 1)
-	member.Left = terms.Size - terms.PieceLength
-	r.askForPiece(member, 1, pieceFrom(member.Addr))
-	member.Left, member.Downloaded = 0, member.Left
-	r.pass(usualIntervalMs)
-	r.mustAnnounce(member)
-	proofs := call(r, torrent.FindCandidates, torrent.CandidatesRequest{Members: []model.MemberID{1}, Limit: 1})[0].Audits.Verified
-	knownbug.Expect(t, proofs, knownbug.Bound[int64]{Right: 0, Worst: 1}, "the only piece that it had announced still proves the whole torrent")
 }

@@ -152,6 +152,8 @@ type Candidate struct {
 	InStorm bool
 	// AfterStorm is set from level 4 while a storm's surplus may wait for a piece of this torrent.
 	AfterStorm bool
+	// ProofLapsed is set from level 4 if it has announced far more than its last piece here proved.
+	ProofLapsed bool
 	// Swarm is the size of the swarm, without witnesses.
 	Swarm  model.Counts
 	Trials window.TrialHistory
@@ -166,7 +168,7 @@ func (p *Candidate) Code(c *codec.Coder) {
 	for _, n := range [...]*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Left} {
 		codec.Int(c, n)
 	}
-	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Isolated, &p.Watched, &p.InStorm, &p.AfterStorm)
+	codec.Flags(c, &p.Seeds, &p.Contested, &p.Audited, &p.Isolated, &p.Watched, &p.InStorm, &p.AfterStorm, &p.ProofLapsed)
 	p.Swarm.Code(c)
 	p.Trials.Code(c)
 	p.Audits.Code(c)

@@ -151,6 +151,7 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	}
 	if sw.buffer != nil {
 		s.hearDrawn(sw, self, a, heard)
+		sw.buffer.NoteProgress(a.Member, sw.size-a.Left)
 	}
 	if sw.buffer == nil || !sw.buffer.Tries(a.Member, s.clock.NowMs) {
 		return reply

@@ -101,6 +101,14 @@ func (s *Shard) recordReport(sw *swarm, event *model.WitnessEvent, admit window.
 	return err
 }
 
+// heldBytes returns how much of a torrent a member has announced, or zero if it has left.
+func (s *Shard) heldBytes(sw *swarm, member model.MemberID) int64 {
+	if p := sw.latestPeer(member); p != nil {
+		return max(0, sw.size-s.counted(p).Left())
+	}
+	return 0
+}
+
 // watch makes ticks look after a swarm's sessions and audits.
 func (s *Shard) watch(sw *swarm) {
 	if !sw.watched {

@@ -33,13 +33,17 @@ type audit struct {
 	lingerMs, lingersUntilMs int64
 	// booked lists a tour's members.
 	booked []model.MemberID
+	proof  partProof
 }
 
 func (a *audit) Code(c *codec.Coder) {
 	a.Assignment.Code(c)
 	a.trial.Code(c)
 	codec.Uint(c, &a.session)
-	codec.Flags(c, &a.strayed, &a.counted)
+	partial := a.proof.heldBytes != 0
+	if codec.Flags(c, &a.strayed, &a.counted, &partial); partial {
+		a.proof.Code(c)
+	}
 	if c.AtLevel(2) {
 		codec.Int(c, &a.lingerMs)
 		codec.Int(c, &a.lingersUntilMs)
@@ -271,7 +275,7 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 		}
 		b.noteEvidence(a.trial.FromMs, clock, policy)
 		b.trials = append(b.trials, a.trial)
-		b.countOutcome(&a.trial, policy)
+		b.countOutcome(a, policy)
 		return true
 	})
 	if len(b.audits)+len(b.isolations) == 0 {

@@ -50,7 +50,8 @@ type memberOutcomes struct {
 	member model.MemberID
 	atMs   int64 // of the latest; they expire at the horizon
 	// free is set from level 3 if a sealed claim of the member's had a free download.
-	free bool
+	free  bool
+	proof partProof
 }
 
 func (o *memberOutcomes) Code(c *codec.Coder) {
@@ -62,7 +63,10 @@ func (o *memberOutcomes) Code(c *codec.Coder) {
 	o.member.Code(c)
 	codec.Int(c, &o.atMs)
 	if c.AtLevel(3) {
-		codec.Bool(c, &o.free)
+		partial := o.proof.heldBytes != 0
+		if codec.Flags(c, &o.free, &partial); partial {
+			o.proof.Code(c)
+		}
 	}
 }
 
@@ -70,12 +74,17 @@ func (b *Buffer) findOutcomes(member model.MemberID) (int, bool) {
 	return slices.BinarySearchFunc(b.outcomes, member, func(o memberOutcomes, m model.MemberID) int { return cmp.Compare(o.member, m) })
 }
 
-// AuditHistory returns a member's.
+// AuditHistory returns a member's. Once its proof has lapsed, the earlier requests for a piece do not count.
 func (b *Buffer) AuditHistory(member model.MemberID) AuditHistory {
-	if i, ok := b.findOutcomes(member); ok {
-		return b.outcomes[i].AuditHistory
+	i, ok := b.findOutcomes(member)
+	if !ok {
+		return AuditHistory{}
 	}
-	return AuditHistory{}
+	history, proof := b.outcomes[i].AuditHistory, &b.outcomes[i].proof
+	if proof.lapsed {
+		history.Sampled, history.Verified = proof.sampled, 0
+	}
+	return history
 }
 
 // Invites reports whether a member's audit takes its call from anywhere. Every second one does, until it has sent a piece.
@@ -86,8 +95,8 @@ func (b *Buffer) Invites(member model.MemberID) bool {
 	return audits.Verified == 0 && (asked%2 == 1 || asked == 0 && trials.Unreached())
 }
 
-func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {
-	level2 := policy.Follows(model.ClosedAudits)
+func (b *Buffer) countOutcome(a *audit, policy *model.Policy) {
+	t, level2 := &a.trial, policy.Follows(model.ClosedAudits)
 	if !t.Shown || !level2 && (t.Kind != model.AuditClosed || t.Disturbed) {
 		return
 	}
@@ -97,6 +106,7 @@ func (b *Buffer) countOutcome(t *evidence.Trial, policy *model.Policy) {
 	}
 	o := &b.outcomes[i]
 	o.atMs = t.ToMs
+	o.countProof(a)
 	if level2 {
 		o.count(t)
 	} else {

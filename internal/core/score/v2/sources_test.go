@@ -28,6 +28,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	}{
 		"a site without witnesses":   {paidAt: 0, capped: true},
 		"known to send good data":    {audited: true, downloader: evidence.Prior{EverVerified: true}, paidAt: 0, capped: true},
+		"refused two hosts since":    {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionRefuted}, paidAt: -1},
 		"seen to by two hosts":       {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionProved}, paidAt: 0},
 		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
 		"no sample in time":          {audited: true, paidAt: -1},

@@ -22,6 +22,8 @@ type stages struct {
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
 	// patientBar is payment.Input.Patient.
 	patientBar bool
+	// piecesLapse is set if a good piece no longer vouches for free downloads once two hosts have since been refused one.
+	piecesLapse bool
 	// overdue returns the bytes that explain a period's gap for now, beyond its excuses.
 	overdue func(s *scorer, p *period) float64
 }
@@ -32,7 +34,7 @@ func stagesOf(policy *model.Policy) stages {
 	}
 	return stages{
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
-		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true,
+		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true, piecesLapse: true,
 		overdue: (*scorer).overdue,
 	}
 }

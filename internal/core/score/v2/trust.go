@@ -36,6 +36,8 @@ func (s *scorer) trustIn(member model.MemberID) trust {
 		return awaitsRecord
 	case prior.Possession == evidence.PossessionProved:
 		return trustProved
+	case s.stages.piecesLapse && prior.EverVerified && prior.Possession == evidence.PossessionRefuted:
+		return awaitsPiece
 	case prior.EverVerified || audit != nil && audit.Passed:
 		return trustCapped
 	}
