@@ -119,13 +119,12 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	switch {
 	case err != nil:
 		err = BadCall("this is no HTTP request of at most %d bytes", callBytesMax)
-	case b.backlog.givenUp(conn):
-		err = errors.New("the site gave the call up while it waited, so its tables count instead")
-		b.ReconcileSoon()
+	case b.backlog.possible() && isClosed(conn):
+		err = errGivenUp
 	default:
 		if call, admitted := b.site.Admit(request); admitted {
 			call.Method, call.Query, call.Body = request.Method, []byte(request.URL.RawQuery), body
-			reply, err = b.answer(ctx, &call)
+			reply, err = b.answer(awaitedUntil(ctx, func() bool { return isClosed(conn) }), &call)
 		} else {
 			b.wrongKeys.note(b.Log, conn.RemoteAddr())
 			err = ErrNotFound
@@ -141,6 +140,9 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 
 // replyTo returns what the site is told of a call's result.
 func (b *Bridge) replyTo(ctx context.Context, reply Reply, err error) Reply {
+	if errors.Is(err, errGivenUp) {
+		b.ReconcileSoon()
+	}
 	if !errors.Is(err, ErrNotFound) {
 		b.warn(ctx, "a call of the site failed", err)
 	}

@@ -16,6 +16,7 @@ import (
 // A standby hands the site's changes to the holder of the lease through the table lanternhold_calls,
 // so bridges need no way to reach each other. A row is sent, then taken by the holder, then answered.
 // Either the holder takes a row or its sender withdraws it, never both. A new holder deletes all rows.
+// The sender also deletes the row of a call that the site gives up, which the holder then does not begin.
 
 // forwardPollEvery is how often the holder looks for rows, and a standby for its answer.
 const forwardPollEvery = 40 * time.Millisecond
@@ -40,12 +41,15 @@ type sentNote struct {
 // answer has a call made by the holder. If there is none in time, as while the database is away, this bridge makes it.
 func (b *Bridge) answer(ctx context.Context, call *Call) (Reply, error) {
 	for {
+		if givenUp(ctx) {
+			return Reply{}, errGivenUp
+		}
 		if !call.Report && b.lease.Load() == nil {
 			reply, err := b.forward(ctx, &message{Call: call})
 			if errors.Is(err, errDeposed) {
 				continue
 			}
-			if err == nil || ctx.Err() != nil {
+			if err == nil || ctx.Err() != nil || errors.Is(err, errGivenUp) {
 				return reply, err
 			}
 			b.warn(ctx, "a standby makes a call itself", err)
@@ -77,6 +81,9 @@ func (b *Bridge) forward(ctx context.Context, m *message) (reply Reply, _ error)
 		}
 		if err != nil || reply.Status != 0 {
 			return reply, err
+		}
+		if givenUp(ctx) {
+			return reply, errGivenUp
 		}
 		if time.Since(began) > DatabaseWaitMax {
 			if withdrawn, err := b.execSoon(ctx, "DELETE FROM lanternhold_calls WHERE id = ? AND NOT taken", id); withdrawn > 0 || err != nil {
@@ -154,6 +161,14 @@ func (b *Bridge) takeMessages(ctx context.Context) (map[string]*message, error) 
 	return messages, nil
 }
 
+// isWithdrawn reports whether a standby has deleted its row. A call stands if the database does not say so.
+func (b *Bridge) isWithdrawn(ctx context.Context, id string) bool {
+	ctx, cancel := context.WithTimeout(ctx, DatabaseWaitMax)
+	defer cancel()
+	ids, err := Strings(ctx, b.DB, "SELECT id FROM lanternhold_calls WHERE id = ?", id)
+	return err == nil && len(ids) == 0
+}
+
 func (b *Bridge) serveMessage(ctx context.Context, id string, m *message) {
 	reply := Reply{Status: http.StatusOK}
 	for _, n := range m.Notes {
@@ -163,7 +178,7 @@ func (b *Bridge) serveMessage(ctx context.Context, id string, m *message) {
 	if m.Call != nil {
 		making, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		answer, err := b.site.Answer(making, m.Call)
+		answer, err := b.site.Answer(awaitedUntil(making, func() bool { return b.isWithdrawn(making, id) }), m.Call)
 		if errors.Is(err, errDeposed) || ctx.Err() != nil {
 			return // the standby sends it to the next holder
 		}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -14,6 +15,8 @@ import (
 const (
 	// pausedAfter is the silence from which the process is taken to have been paused.
 	pausedAfter = 2 * time.Second
+	// delayedAfter is longer than a call takes to reach the holder, and shorter than a site waits.
+	delayedAfter = 500 * time.Millisecond
 	// backlogTime is ample for taking the calls that queued meanwhile. They carry no time of their own.
 	backlogTime = 5 * time.Second
 )
@@ -41,12 +44,44 @@ func (q *backlog) watch(ctx context.Context) {
 	}
 }
 
-// givenUp reports whether the site has stopped waiting for a call, whose request has been read. It
-// may since have made later ones at another bridge, which this one must not undo.
-func (q *backlog) givenUp(conn net.Conn) bool {
-	if !q.possible() {
+// errGivenUp answers a call that the site has stopped waiting for. It may since have changed the same row,
+// or made later calls at another bridge, which this one must not undo.
+var errGivenUp = errors.New("the site gave the call up while it waited, so its tables count instead")
+
+type givenUpKey struct{}
+
+// awaitedUntil returns the context of a call that has just arrived. hasLeft is asked only once the call is
+// delayed, since a site may shut its sending side, and only until a part of the call has been made.
+func awaitedUntil(ctx context.Context, hasLeft func() bool) context.Context {
+	return context.WithValue(ctx, givenUpKey{}, &waitingSite{since: time.Now(), hasLeft: hasLeft})
+}
+
+type waitingSite struct {
+	since   time.Time
+	hasLeft func() bool
+	begun   atomic.Bool
+}
+
+// givenUp reports whether the site has stopped waiting for the call of a context.
+func givenUp(ctx context.Context) bool {
+	site, ok := ctx.Value(givenUpKey{}).(*waitingSite)
+	delayed := ok && !site.begun.Load() && time.Since(site.since) > delayedAfter
+	return delayed && site.hasLeft()
+}
+
+// begin reports whether the call of a context may be made. If so, all of it is.
+func begin(ctx context.Context) bool {
+	if givenUp(ctx) {
 		return false
 	}
+	if site, ok := ctx.Value(givenUpKey{}).(*waitingSite); ok {
+		site.begun.Store(true)
+	}
+	return true
+}
+
+// isClosed reports whether the site has closed a connection whose request has been read.
+func isClosed(conn net.Conn) bool {
 	_ = conn.SetReadDeadline(time.Now().Add(20 * time.Millisecond)) // a failure shows in the read
 	_, err := conn.Read(make([]byte, 1))
 	return err != nil && !errors.Is(err, os.ErrDeadlineExceeded)

@@ -95,6 +95,9 @@ func (b *Bridge) called(ctx context.Context, subject string, said fields, change
 			n.was = fieldsOf(rows[0])
 		}
 	}
+	if !begin(ctx) {
+		return errGivenUp // the row that was just read may be later than the call
+	}
 	n.made = time.Now()
 	if b.lease.Load() == nil {
 		b.unwritten.add(n)

@@ -14,7 +14,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 const (
@@ -157,7 +156,7 @@ func TestAHolderWhoseTermIsOverCommitsNothing(t *testing.T) {
 	b.await("SELECT term FROM paid_in", "8")
 }
 
-func TestKnownBugACallThatWaitsAtAStandbyOutranksALaterRow(t *testing.T) {
+func TestACallThatWaitsAtAStandbyOutranksNoLaterRow(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
 	holder := b.moveIn()
@@ -171,10 +170,9 @@ func TestKnownBugACallThatWaitsAtAStandbyOutranksALaterRow(t *testing.T) {
 	must(t, conn.Close()) // the site gives the call up, and the member resets its passkey once more
 	b.exec("UPDATE users_main SET torrent_pass = '%s' WHERE ID = 1", passkey(12))
 	b.await("SELECT COUNT(*) FROM lanternhold_calls", "0")
-	b.awaitAPI("/v1/passkeys/"+passkey(11), `"id":1`)
 	must(t, holder.command.Process.Signal(syscall.SIGCONT))
-	b.await("SELECT COUNT(*) FROM lanternhold_notes", "1")
 	b.awaitPass()
-	err = b.shows("/v1/passkeys/"+passkey(12), `"id":1`)
-	knownbug.ExpectUnsized(t, err == nil, "the member's latest passkey is refused until the call's two minutes are over: %v", err)
+	b.awaitPass() // by now the standby would have handed over a note
+	must(t, b.shows("/v1/passkeys/"+passkey(12), `"id":1`))
+	b.await("SELECT COUNT(*) FROM lanternhold_notes", "0")
 }
