@@ -118,6 +118,7 @@ func TestEveryAttemptGetsTheTokenThatWorks(t *testing.T) {
 	}
 }
 
+// A client that has only shut its sending side sends the same packets as one that has left, so it is refused too.
 func TestAWriteWithoutAKeyIsDroppedOnceItsClientHasLeft(t *testing.T) {
 	s := start(t)
 	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))

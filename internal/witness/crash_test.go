@@ -10,12 +10,11 @@ import (
 	pp "github.com/anacrolix/torrent/peer_protocol"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
-	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
-func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
+// Bytes that reached only the kernel cannot be reported, so the session must not look complete.
+func TestASessionThatLostBytesInACrashGetsNoFinalReport(t *testing.T) {
 	t.Parallel()
 	c, content, stateDir := newCluster(t), &swarm.Content{Seed: 58, Size: 32 * mebibyte}, t.TempDir()
 	listener, addr := listen(t, swarm.Loopback(1))
@@ -36,5 +35,7 @@ func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
 	other := &swarm.Content{Seed: 59, Size: mebibyte}
 	c.finished(c.assign(model.AuditServing, other, 1, time.Hour, seed(t, other, other).addr)) // by now it has delivered its spool
 	session := c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
-	knownbug.ExpectUnsized(t, session.peers[addr].Received == wire.BlockBytes, "the member sent a block, and the stay shows as %+v", session)
+	if session.final {
+		t.Errorf("the member sent a block that was never read, and the stay shows as %+v", session)
+	}
 }
