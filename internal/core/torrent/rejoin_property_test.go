@@ -42,6 +42,7 @@ type retrier struct {
 	names, reusesID  bool
 	lossPct, latePct int
 	own              []*trueStay
+	lastJoinMs       int64
 }
 
 func planRetrier(h *finalityHistory, host model.HostID, witness string) {
@@ -131,7 +132,9 @@ func (r *retrier) planReport(s *trueStay, i int, join model.WitnessEvent) {
 	r.at(atMs, func() {
 		r.post(r.rig, stillThere, event)
 		s.heardAtMs = append(s.heardAtMs, r.nowMs)
-		r.noteAcked(s, report)
+		if r.noteAcked(s, report); event.Report.Final {
+			r.noteBacklog(s, report.ToMs)
+		}
 	})
 	if again := pick(r.finalityHistory, nil, nil, torrent.WitnessEvents{event}, torrent.WitnessEvents{join, event}); again != nil {
 		r.at(atMs+1+r.Int64N(200_000), func() { r.post(r.rig, stillThere, again...) })
@@ -140,6 +143,9 @@ func (r *retrier) planReport(s *trueStay, i int, join model.WitnessEvent) {
 
 func (r *retrier) post(node fsm.Caller, awaited func() bool, events ...model.WitnessEvent) {
 	err := torrent.WitnessWhileAwaited(node, group, events, awaited)
+	if len(events) == 1 && events[0].Join != nil && awaited() {
+		r.lastJoinMs = r.nowMs
+	}
 	for _, e := range events {
 		r.log = append(r.log, fmt.Sprintf("%d: %s, clock %+d, awaited %t, one of %d: %v %+v %v", r.nowMs, e.Witness, r.offsetMs, awaited(), len(events), e.Join, e.Report, err))
 	}
@@ -159,6 +165,16 @@ func (r *retrier) noteTwins(s *trueStay, earlier []*trueStay) {
 		brief := s.reports[0].FromMs-before.expectedAtMs <= r.policy.GraceMs()+2000
 		if silent && (r.offsetMs != 0 || brief) {
 			before.passesForRetry = true // or that the later one began later
+		}
+	}
+}
+
+// noteBacklog follows a final report. If it is overdue and a join has just come, the two look like a backlog that is delivered in order.
+func (r *retrier) noteBacklog(s *trueStay, endMs int64) {
+	inOrder := r.lastJoinMs-endMs > r.policy.GraceMs() && r.nowMs-r.lastJoinMs <= r.policy.GraceMs()
+	for _, later := range r.own[slices.Index(r.own, s)+1:] {
+		if joined := later.expectedAtMs != 0; inOrder && joined {
+			later.passesForRetry = r.reusesID && !r.names
 		}
 	}
 }

@@ -123,8 +123,14 @@ func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit A
 	if event.Report.Seq <= 1 && s.beganAtLaterJoin(policy) && !newIDs {
 		_ = b.openEarlierStay(s, admit, nowMs)
 	}
+	if !s.final || !event.Report.Final {
+		return
+	}
 	// A report that may be of a stay under another peer id does not show when this one ended.
-	if ended := s.final && event.Report.Final; ended && !(s.shared && newIDs) {
+	unsure := s.shared && newIDs
+	// A witness that was cut off delivers its backlog in order: the join that had no answer, and then the overdue reports.
+	backlog := s.equalJoins.lastMs-s.endedAtMs(policy) > policy.GraceMs() && nowMs-s.equalJoins.lastMs <= policy.GraceMs()
+	if !unsure && !backlog {
 		_ = b.openNextStays(s, s.equalJoins, event, admit, nowMs, policy)
 	}
 }
