@@ -28,14 +28,18 @@ type cluster struct {
 	binary string
 	dir    string
 	Token  string
-	Nodes  []struct {
-		AnnounceURL string `json:"announce_url"`
-		APIURL      string `json:"api_url"`
-		DataDir     string `json:"data_dir"`
-		PID         int
-		Command     []string
-		authorities *x509.CertPool
-	}
+	Nodes  []process
+}
+
+// process is one node.
+type process struct {
+	PeerAddr    string `json:"peer_addr"`
+	AnnounceURL string `json:"announce_url"`
+	APIURL      string `json:"api_url"`
+	DataDir     string `json:"data_dir"`
+	PID         int
+	Command     []string
+	authorities *x509.CertPool
 }
 
 func execute(t *testing.T, words ...string) {
@@ -168,7 +172,10 @@ func (c *cluster) api(node int, method, path, body string) []byte {
 type status struct {
 	FullyReplicated bool `json:"fully_replicated"`
 	Ready           bool
-	FeatureLevel    int `json:"feature_level"`
+	CanLoseAZone    bool     `json:"can_lose_a_zone"`
+	CanLoseNodes    int      `json:"can_lose_nodes"`
+	WhyNot          []string `json:"why_not"`
+	FeatureLevel    int      `json:"feature_level"`
 	Repairs         []struct{ Problem string }
 	Nodes           []struct {
 		Version      string

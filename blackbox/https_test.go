@@ -17,7 +17,9 @@ import (
 func (c *cluster) serveHTTPS(node int) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	c.must(err)
-	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.IPv4(127, 0, 0, 1)}}
+	host, _, err := net.SplitHostPort(c.addresses()[node].Announce)
+	c.must(err)
+	template := &x509.Certificate{NotAfter: time.Now().Add(24 * time.Hour), IPAddresses: []net.IP{net.ParseIP(host)}}
 	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	c.must(err)
 	secret, err := x509.MarshalPKCS8PrivateKey(key)

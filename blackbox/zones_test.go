@@ -1,0 +1,252 @@
+package main
+
+import (
+	"flag"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/blackbox/check"
+	"github.com/lanternhold/lanternhold/blackbox/record"
+)
+
+var (
+	withZones  = flag.Bool("zones", false, "lose zones, and two of five replicas, under load; each test takes about two minutes")
+	zonesTimed = flag.Bool("zones-timed", false, "also fail if a loss costs more time than its target; use it on an idle machine")
+	zonesRate  = flag.Int("zones-rate", 300, "announces a second in those tests")
+	zonesPeers = flag.Int("zones-peers", small.Peers, "peers in those tests")
+)
+
+const (
+	roundTrip = 30 * time.Millisecond
+	// After a loss, acknowledgements should resume within resumeMax, and their p99 should then be within settledP99Max.
+	resumeMax     = 3 * time.Second
+	settledP99Max = 50*time.Millisecond + 2*roundTrip
+
+	// These kinds of fault split a loss at resumeMax.
+	justLost, stillLost = "just lost", "still lost"
+)
+
+var equalLinks = []string{"1-2=" + roundTrip.String(), "1-3=" + roundTrip.String(), "2-3=" + roundTrip.String()}
+
+// runsHere skips a test that was not asked for, and reports whether this is the process that runs it.
+func runsHere(t *testing.T) bool {
+	if !*withZones {
+		t.Skip("it needs -zones")
+	}
+	t.Parallel()
+	return !ranInNamespaces(t)
+}
+
+// watchZones fails the test if the first node ever shows a zone with a majority of a shard's voters. While
+// the voters change, it shows the old and the new together.
+func (c *cluster) watchZones() {
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		judged := 0
+		for ; c.t.Context().Err() == nil; time.Sleep(100 * time.Millisecond) {
+			for _, shard := range c.status(0).Shards {
+				var voters int
+				var inZone [zoneCount]int
+				for _, replica := range shard.Replicas {
+					if replica.Voter {
+						voters++
+						inZone[zoneOf(replica.Node-1)]++
+					}
+				}
+				if judged++; 2*slices.Max(inZone[:]) > voters {
+					c.t.Errorf("one zone holds the majority of %+v", shard)
+					return
+				}
+			}
+		}
+		if judged == 0 {
+			c.t.Error("no shard's zones were seen")
+		}
+	})
+	c.t.Cleanup(watching.Wait)
+}
+
+// awaitVoters waits until the first node finds every shard whole with that many voters, and able to lose a zone.
+func (c *cluster) awaitVoters(voters int) {
+	c.t.Helper()
+	c.await(fmt.Sprint(voters, " voters that can lose a zone"), func() bool {
+		status := c.status(0)
+		return status.FullyReplicated && status.CanLoseAZone && status.CanLoseNodes == voters/2
+	})
+}
+
+func (c *cluster) nodesIn(zone int) (nodes []int) {
+	for node := zone; node < len(c.Nodes); node += zoneCount {
+		nodes = append(nodes, node)
+	}
+	return nodes
+}
+
+// outlast journals the time from a loss on, in two parts.
+func (n *nemesis) outlast(loss record.Fault, meanwhile func()) {
+	loss.Kind = justLost
+	n.during(loss, func() { time.Sleep(resumeMax) })
+	loss.Kind = stillLost
+	n.during(loss, meanwhile)
+}
+
+// silence cuts a zone off from the others, while clients still reach it. On the loopback it pauses the zone.
+func (n *nemesis) silence(zone int, length time.Duration) {
+	nodes, other := n.nodesIn(zone), (zone+1)%zoneCount
+	wait := func() {
+		time.Sleep(length)
+		if status := n.status(other); !status.Ready || status.CanLoseAZone || len(status.WhyNot) == 0 {
+			n.t.Errorf("without zone %s the status is %+v", zoneName(zone), status)
+		}
+	}
+	signal := func(signal syscall.Signal) {
+		for _, node := range nodes {
+			n.signal(node, signal)
+		}
+	}
+	if hasNamespaces() {
+		n.ip("-n %[1]s link set %[1]s down", site(zone))
+		n.outlast(record.Fault{CutOff: nodes}, wait)
+		n.ip("-n %[1]s link set %[1]s up", site(zone))
+	} else {
+		n.during(record.Fault{Kind: "pause", Down: nodes}, func() {
+			signal(syscall.SIGSTOP)
+			defer signal(syscall.SIGCONT)
+			n.outlast(record.Fault{Down: nodes}, wait)
+		})
+	}
+	n.during(record.Fault{Kind: "zone is back"}, n.awaitReplicated)
+}
+
+// destroy kills nodes and deletes their disks. Afterwards they start again with empty ones.
+func (n *nemesis) destroy(meanwhile func(), nodes ...int) {
+	n.during(record.Fault{Kind: "destroy", Down: nodes}, func() {
+		for _, node := range nodes {
+			n.kill(node)
+		}
+		n.outlast(record.Fault{Down: nodes}, meanwhile)
+		for _, node := range nodes {
+			n.swapDisk(node, n.t.TempDir())
+			n.start(node)
+		}
+	})
+	n.during(record.Fault{Kind: "back with empty disks"}, func() {})
+}
+
+// recordLosses is record. It also requires that announces were served after each loss.
+func (n *nemesis) recordLosses(breakIt func()) {
+	size := small
+	size.AnnouncesPerSec, size.Peers, size.Members, size.Torrents = *zonesRate, *zonesPeers, *zonesPeers/10, *zonesPeers/20
+	_, r := n.record(size, func() {
+		breakIt()
+		n.leaveAlone()
+	})
+	for _, cost := range check.Costs(r, n.faults) {
+		stopped := cost.Kind == stillLost && cost.Gap >= cost.To.Sub(cost.From)
+		slow := cost.Kind == justLost && cost.Gap > resumeMax || cost.Kind == stillLost && (cost.Gap > resumeMax || cost.P99 > settledP99Max)
+		if stopped || slow && *zonesTimed {
+			n.t.Errorf("a loss cost too much: %+v", cost)
+		}
+	}
+}
+
+func TestZonesFallSilentInTurn(t *testing.T) {
+	if !runsHere(t) {
+		return
+	}
+	n := &nemesis{cluster: newZonedCluster(t, 6, 3, equalLinks...)}
+	for node := range n.Nodes {
+		n.serveHTTPS(node)
+	}
+	n.watchZones()
+	n.recordLosses(func() {
+		n.silence(0, 10*time.Second)
+		n.silence(1, deadAfter+5*time.Second)
+		n.silence(2, 10*time.Second)
+		n.destroy(func() { time.Sleep(5 * time.Second) }, n.nodesIn(1)...)
+		n.awaitReplicated()
+	})
+}
+
+func TestZonesRebuildTwoOfFiveReplicasAndThenLoseTwoMore(t *testing.T) {
+	if !runsHere(t) {
+		return
+	}
+	n := &nemesis{cluster: newZonedCluster(t, 7, 5, equalLinks...)}
+	n.serveHTTPS(0)
+	n.watchZones()
+	n.recordLosses(func() {
+		n.destroy(func() {
+			n.awaitVoters(5)
+			n.destroy(func() { time.Sleep(10 * time.Second) }, 2, 4)
+		}, 1, 3)
+		n.awaitReplicated()
+		n.silence(0, 10*time.Second)
+	})
+}
+
+func TestZonesThatAreFarLeadNothing(t *testing.T) {
+	if !runsHere(t) {
+		return
+	}
+	if !hasNamespaces() {
+		t.Skip("the loopback has no distances")
+	}
+	c := newZonedCluster(t, 6, 3, "1-2=20ms", "1-3=60ms", "2-3=60ms")
+	c.await("the near nodes to lead three torrent shards each", func() bool {
+		var leads [7]int
+		for _, shard := range c.status(0).Shards {
+			if strings.HasPrefix(shard.Name, "torrent") {
+				leads[shard.Leader]++
+			}
+		}
+		return leads == [7]int{1: 3, 2: 3, 4: 3, 5: 3}
+	})
+	if c.reports("slow") {
+		t.Errorf("distance is taken for sickness: %+v", c.status(0).Repairs)
+	}
+}
+
+// changeShape gives a cluster of six its zones, and takes it to five replicas and back. It drains a node on the way.
+func (c *cluster) changeShape(atFive func()) {
+	for node := range c.Nodes {
+		c.manage("add", fmt.Sprint(node+1), c.Nodes[node].PeerAddr, "--zone", zoneName(zoneOf(node)))
+	}
+	c.awaitVoters(3)
+	c.watchZones()
+	c.manage("replicas", "5")
+	c.awaitVoters(5)
+	atFive()
+	c.manage("drain", "6")
+	c.manage("replicas", "3")
+	c.awaitVoters(3)
+	if !c.reports("is drained") {
+		c.t.Errorf("the drain has not ended: %+v", c.status(0))
+	}
+}
+
+func TestAnIdleClusterIsGivenZonesAndFiveReplicas(t *testing.T) {
+	newCluster(t, build(t), "--nodes", "6", "--torrent-shards", "2", "--member-shards", "1").changeShape(func() {})
+}
+
+func TestZonesAndFiveReplicasComeUnderLoad(t *testing.T) {
+	if !*withZones {
+		t.Skip("it needs -zones")
+	}
+	t.Parallel()
+	n := &nemesis{cluster: newCluster(t, build(t), "--nodes", "6")}
+	n.serveHTTPS(1)
+	n.recordLosses(func() {
+		lose := func(nodes ...int) {
+			n.destroy(func() { time.Sleep(5 * time.Second) }, nodes...)
+			n.awaitReplicated()
+		}
+		n.during(record.Fault{Kind: "change of shape"}, func() { n.changeShape(func() { lose(1, 2) }) })
+		lose(n.nodesIn(1)...)
+	})
+}
