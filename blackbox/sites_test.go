@@ -1,7 +1,6 @@
 package main
 
 import (
-	"flag"
 	"fmt"
 	"net"
 	"os"
@@ -34,12 +33,7 @@ func ranInNamespaces(t *testing.T) bool {
 	}
 	delay := filepath.Join(t.TempDir(), "delay")
 	execute(t, "go", "build", "-o", delay, "../benchmarks/delay")
-	inside := exec.Command(unshare[0], append(unshare[1:], os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$", "-binary", build(t))...)
-	flag.Visit(func(f *flag.Flag) {
-		if strings.HasPrefix(f.Name, "zones") {
-			inside.Args = append(inside.Args, fmt.Sprintf("-%s=%s", f.Name, f.Value))
-		}
-	})
+	inside := exec.Command(unshare[0], append(unshare[1:], os.Args[0], "-test.v", "-test.run", "^"+t.Name()+"$", "-zones", "-binary", build(t))...)
 	inside.Env, inside.Stdout, inside.Stderr = append(os.Environ(), delayVariable+"="+delay), t.Output(), t.Output()
 	if err := inside.Run(); err != nil {
 		t.Error(err)

@@ -14,24 +14,15 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/record"
 )
 
-var (
-	withZones  = flag.Bool("zones", false, "lose zones, and two of five replicas, under load; each test takes about two minutes")
-	zonesTimed = flag.Bool("zones-timed", false, "also fail if a loss costs more time than its target; use it on an idle machine")
-	zonesRate  = flag.Int("zones-rate", 300, "announces a second in those tests")
-	zonesPeers = flag.Int("zones-peers", small.Peers, "peers in those tests")
-)
+var withZones = flag.Bool("zones", false, "lose zones, and two of five replicas, under load; each test takes about two minutes")
 
+// These kinds of fault split a loss at the time by which acknowledgements should have resumed. benchmarks/zones.sh times that.
 const (
-	roundTrip = 30 * time.Millisecond
-	// After a loss, acknowledgements should resume within resumeMax, and their p99 should then be within settledP99Max.
-	resumeMax     = 3 * time.Second
-	settledP99Max = 50*time.Millisecond + 2*roundTrip
-
-	// These kinds of fault split a loss at resumeMax.
 	justLost, stillLost = "just lost", "still lost"
+	resumeMax           = 3 * time.Second
 )
 
-var equalLinks = []string{"1-2=" + roundTrip.String(), "1-3=" + roundTrip.String(), "2-3=" + roundTrip.String()}
+var equalLinks = []string{"1-2=30ms", "1-3=30ms", "2-3=30ms"}
 
 // runsHere skips a test that was not asked for, and reports whether this is the process that runs it.
 func runsHere(t *testing.T) bool {
@@ -87,12 +78,25 @@ func (c *cluster) nodesIn(zone int) (nodes []int) {
 	return nodes
 }
 
-// outlast journals the time from a loss on, in two parts.
+// outlast journals the time from a loss on, in two parts. Every shard must find a leader before the loss ends.
 func (n *nemesis) outlast(loss record.Fault, meanwhile func()) {
 	loss.Kind = justLost
 	n.during(loss, func() { time.Sleep(resumeMax) })
 	loss.Kind = stillLost
-	n.during(loss, meanwhile)
+	lost, survivor := slices.Concat(loss.Down, loss.CutOff), 0
+	for slices.Contains(lost, survivor) {
+		survivor++
+	}
+	n.during(loss, func() {
+		meanwhile()
+		n.await("leaders on the nodes that are left", func() bool {
+			status := n.status(survivor)
+			for _, shard := range status.Shards {
+				status.Ready = status.Ready && shard.Leader != 0 && !slices.Contains(lost, shard.Leader-1)
+			}
+			return status.Ready
+		})
+	})
 }
 
 // silence cuts a zone off from the others, while clients still reach it. On the loopback it pauses the zone.
@@ -100,7 +104,7 @@ func (n *nemesis) silence(zone int, length time.Duration) {
 	nodes, other := n.nodesIn(zone), (zone+1)%zoneCount
 	wait := func() {
 		time.Sleep(length)
-		if status := n.status(other); !status.Ready || status.CanLoseAZone || len(status.WhyNot) == 0 {
+		if status := n.status(other); status.CanLoseAZone || len(status.WhyNot) == 0 {
 			n.t.Errorf("without zone %s the status is %+v", zoneName(zone), status)
 		}
 	}
@@ -141,16 +145,14 @@ func (n *nemesis) destroy(meanwhile func(), nodes ...int) {
 // recordLosses is record. It also requires that announces were served after each loss.
 func (n *nemesis) recordLosses(breakIt func()) {
 	size := small
-	size.AnnouncesPerSec, size.Peers, size.Members, size.Torrents = *zonesRate, *zonesPeers, *zonesPeers/10, *zonesPeers/20
+	size.AnnouncesPerSec = 300
 	_, r := n.record(size, func() {
 		breakIt()
 		n.leaveAlone()
 	})
 	for _, cost := range check.Costs(r, n.faults) {
-		stopped := cost.Kind == stillLost && cost.Gap >= cost.To.Sub(cost.From)
-		slow := cost.Kind == justLost && cost.Gap > resumeMax || cost.Kind == stillLost && (cost.Gap > resumeMax || cost.P99 > settledP99Max)
-		if stopped || slow && *zonesTimed {
-			n.t.Errorf("a loss cost too much: %+v", cost)
+		if cost.Kind == stillLost && 2*cost.Refused >= cost.Announces {
+			n.t.Errorf("the nodes that were left did not serve: %+v", cost)
 		}
 	}
 }

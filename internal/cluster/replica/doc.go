@@ -19,10 +19,10 @@
 //  1. Any node gathers the commands for one group into a batch, and sends it to the leader.
 //  2. The leader packs the batches of all nodes into one entry, and stamps it with the time.
 //  3. The entries of all groups share one frame to each peer, and one sync on each node.
-//  4. Once two replicas have synced the entry, the leader applies it on that group's executor and
+//  4. Once a majority has synced the entry, the leader applies it on that group's executor and
 //     answers.
 //
-// The leader need not be one of those two, so its own disk is not on the path while both followers are
+// The leader need not be in that majority, so its own disk is not on the path while its followers are
 // well. No client waits for a follower of a shard, so that applies entries every 20 ms, or up to 0.3 s
 // late on a busy node.
 //
