@@ -53,7 +53,7 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 
 func writeZones(out io.Writer, status *api.ClusterStatus) {
 	if status.Replicas == 0 {
-		return // The node runs the release before zones.
+		return // The node has no roster yet, or runs the release before zones.
 	}
 	fmt.Fprintf(out, "It keeps %d replicas of each shard, and %s lose a zone.\n", status.Replicas, either(status.CanLoseAZone, "can", "can NOT"))
 	for _, reason := range status.WhyNot {

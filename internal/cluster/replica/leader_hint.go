@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/lanternhold/lanternhold/internal/cluster/roster"
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+)
 
 // hearLeader notes that a node leads a group in a term.
 func (h *Host) hearLeader(g *group, leader roster.NodeID, term uint64) {
@@ -44,7 +48,17 @@ func (h *Host) tickRoute(g *group) {
 // has not plainly lost its majority.
 func (h *Host) served(g *group) bool {
 	leader := g.route.leader
-	return leader != 0 && h.reachable(leader) && h.nodeHeartbeatOf(leader).Links >= len(g.members.Voters)/2
+	if leader == 0 || !h.reachable(leader) {
+		return false
+	}
+	// A zone that is cut off keeps its own links, so only those to voters count.
+	heartbeat, heard := h.nodeHeartbeatOf(leader), 0
+	for _, id := range g.members.Voters {
+		if slices.Contains(heartbeat.Hears, id.Node()) {
+			heard++
+		}
+	}
+	return min(heard, heartbeat.Links) >= len(g.members.Voters)/2
 }
 
 // leaderless reports whether a group has gone unserved for longer than an election.

@@ -27,7 +27,7 @@ const (
 	noMessages needless = iota
 	emptyAppends
 	allAppends
-	// learnerHeartbeats cannot confirm a read, and all but three nodes are learners of the directory.
+	// learnerHeartbeats cannot confirm a read, and most nodes of a large cluster are learners of the directory.
 	learnerHeartbeats
 )
 
@@ -88,7 +88,7 @@ func (r *replica) drainSkipping(skip needless) {
 // Raft applies only what it thinks stable, so it is told at once that the
 // entries are. What it counts toward a majority is the acknowledgements, its own
 // among them, and those wait for the sync. So a leader whose disk is slow
-// commits and answers at the speed of its two followers.
+// commits and answers at the speed of its followers.
 func (r *replica) persist(m *raftpb.Message) {
 	before := r.state
 	if m.Term != nil {

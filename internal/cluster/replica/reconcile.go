@@ -68,10 +68,20 @@ func (r *replica) voterChoice() *voterChoice {
 	h, members, behind := r.host, &r.handed.Members, r.behind()
 	keepsUp := func(id ID) bool { return h.keepsUp(r.group, id, behind) }
 	return &voterChoice{
-		plan: h.plan, planned: h.plan.Placement[r.group.name], voters: members.Voters,
+		plan: h.plan, planned: h.plan.Placement[r.group.name], voters: members.Voters, mayBeStale: !h.planIsCurrent(),
 		ready:  slices.DeleteFunc(slices.Clone(members.Learners), func(id ID) bool { return !r.planned(id) || !keepsUp(id) }),
 		absent: slices.DeleteFunc(slices.Clone(members.Voters), keepsUp),
 	}
+}
+
+// planIsCurrent reports whether this node has applied all that the roster's leader last said it had.
+func (h *Host) planIsCurrent() bool {
+	g := h.groupByName[fsm.Roster]
+	if g.replica == nil || g.replica.trust() != Current || !h.served(g) {
+		return false
+	}
+	leader := h.reportOf(g.route.leader, g)
+	return leader.Leads && g.replica.applied >= leader.Applied
 }
 
 // maybeChangeVoters never drops this leader. One that has to go hands over first, and the next one drops it.

@@ -13,9 +13,9 @@ func (h *Host) SetDiskSpace(freeBytes, totalBytes uint64) {
 
 // Status describes the cluster.
 func (h *Host) Status() Status {
-	status := Status{
-		Self: h.config.Self, Ready: h.Ready(), FullyReplicated: len(h.plan.Nodes) > 0,
-		Replicas: h.plan.Voters(), TooFewZones: h.plan.LeastExcess() > 0,
+	status := Status{Self: h.config.Self, Ready: h.Ready()}
+	if len(h.plan.Nodes) > 0 {
+		status.FullyReplicated, status.Replicas, status.TooFewZones = true, h.plan.Voters(), h.plan.LeastExcess() > 0
 	}
 	for _, g := range h.groups {
 		status.Groups = append(status.Groups, h.groupStatus(g))

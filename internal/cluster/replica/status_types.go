@@ -55,7 +55,7 @@ type Status struct {
 	FullyReplicated bool          `json:"fully_replicated"`
 	Nodes           []NodeStatus  `json:"nodes"`
 	Groups          []GroupStatus `json:"shards"`
-	// Replicas is how many voters each group should have.
+	// Replicas is how many voters each group should have. It is zero on a node that has no roster yet.
 	Replicas int `json:"replicas"`
 	// TooFewZones is true if no plan could keep every zone from a majority.
 	TooFewZones bool `json:"-"`

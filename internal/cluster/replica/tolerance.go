@@ -128,6 +128,8 @@ func (s *Status) whyNotRebuilt() string {
 // whyCrowded says why a zone could not be lost even if all replicas were well.
 func (s *Status) whyCrowded(zones []ZoneStatus, unzoned []roster.NodeID) string {
 	switch {
+	case s.Replicas == 0:
+		return "This node does not know the cluster's nodes yet."
 	case len(zones) == 0:
 		return "The nodes have no zones."
 	case len(unzoned) > 0:

@@ -22,6 +22,8 @@ type voterChoice struct {
 	ready []ID
 	// absent lists the voters that do not keep up.
 	absent []ID
+	// mayBeStale is set unless the plan is known to be the roster's latest. An old one of three voters must not cost a group two of its five.
+	mayBeStale bool
 }
 
 // next returns the best step that does not drop the given voter. Coming to the
@@ -29,7 +31,7 @@ type voterChoice struct {
 func (c *voterChoice) next(kept ID) (_ voterChange, found bool) {
 	lacking := min(c.plan.Voters(), len(c.plan.Nodes)) - len(c.voters)
 	sizes := [][2]int{{1, 1}}
-	if lacking != 0 {
+	if lacking > 0 || lacking < 0 && !c.mayBeStale {
 		sizes = [][2]int{{max(lacking, 0), max(-lacking, 0)}, {1, 1}}
 	}
 	for _, size := range sizes {

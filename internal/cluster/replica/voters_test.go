@@ -75,6 +75,18 @@ func takeSteps(t *testing.T, zones string, c *voterChoice) {
 	}
 }
 
+func TestAPlanThatMayBeStaleShrinksNoGroup(t *testing.T) {
+	c := voterChoice{plan: zonedPlan(t, "ABCAB", 3), planned: []roster.NodeID{1, 2, 3}}
+	for id := range roster.NodeID(5) {
+		c.voters = append(c.voters, newID(id+1, 1))
+	}
+	for _, c.mayBeStale = range []bool{false, true} {
+		if change, found := c.next(0); found == c.mayBeStale {
+			t.Errorf("with mayBeStale %t the step is %+v", c.mayBeStale, change)
+		}
+	}
+}
+
 func TestAFourthVoterOfLevel1IsDroppedButNotByItself(t *testing.T) {
 	earlier, later := newID(3, 1), newID(3, 2)
 	c := voterChoice{plan: zonedPlan(t, "ABC", 3), planned: []roster.NodeID{1, 2, 3}, voters: []ID{newID(1, 1), newID(2, 1), earlier, later}}

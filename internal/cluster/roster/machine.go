@@ -92,7 +92,7 @@ func (p *Plan) add(node Node) error {
 	if slices.Contains(p.Removed, node.ID) {
 		return fsm.Refuse(fsm.Conflict, "id: node %d was removed, and ids are not used twice", node.ID)
 	}
-	if err := CheckZone(node.Zone); err != nil && node.Zone != "" {
+	if err := p.checkZoneOf(node); err != nil {
 		return err
 	}
 	i, known := p.find(node.ID)

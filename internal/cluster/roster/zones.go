@@ -19,6 +19,19 @@ func CheckZone(name string) error {
 	return nil
 }
 
+// checkZoneOf also refuses another spelling of a zone, which would pass for a further one.
+func (p *Plan) checkZoneOf(node Node) error {
+	if node.Zone == "" {
+		return nil
+	}
+	for _, other := range p.Nodes {
+		if other.ID != node.ID && other.Zone != node.Zone && strings.EqualFold(other.Zone, node.Zone) {
+			return fsm.Refuse(fsm.Invalid, "zone: node %d spells it %s", other.ID, other.Zone)
+		}
+	}
+	return CheckZone(node.Zone)
+}
+
 // ZoneOf returns a node's zone. That is empty if it has none, or is not listed.
 func (p *Plan) ZoneOf(id NodeID) string {
 	node, _ := p.Node(id)

@@ -180,6 +180,7 @@ func TestChangesThatWouldGiveAZoneAMajorityAreRefused(t *testing.T) {
 	refused(setReplicas(m, 2, 4), "must be 3 or 5")
 	refused(try(m, roster.Add, node(6)), "zones A, B, C")
 	refused(try(m, roster.Add, in("a b", 6)), "zone: must be")
+	refused(try(m, roster.Add, in("b", 6)), "node 4 spells it B")
 	run(t, m, roster.Add, in("B", 6))
 	if err := setReplicas(m, 4, 5); err != nil {
 		t.Fatal(err)
