@@ -46,8 +46,8 @@ func zoneOf(node int) int { return node % zoneCount }
 
 func zoneName(zone int) string { return string(rune('A' + zone)) }
 
-// site names a zone's namespace, and its device toward the other zones.
-func site(zone int) string { return fmt.Sprint("site", zone+1) }
+// siteOf names a zone's namespace, and its device toward the other zones.
+func siteOf(zone int) string { return fmt.Sprint("site", zone+1) }
 
 func (c *cluster) ip(format string, values ...any) {
 	c.t.Helper()
@@ -85,18 +85,18 @@ func (c *cluster) layNetwork(links []string) {
 	c.ip("link add name clients up address 02:00:00:00:00:01 type bridge")
 	c.ip("address add 10.98.0.100/24 dev clients")
 	for zone := range zoneCount {
-		c.await("a site's device", func() bool { _, err := net.InterfaceByName(site(zone)); return err == nil })
+		c.await("a site's device", func() bool { _, err := net.InterfaceByName(siteOf(zone)); return err == nil })
 		for _, step := range []string{
 			"netns add %[1]s", "link set %[1]s netns %[1]s", "-n %[1]s link set %[1]s txqueuelen 10000 up", "-n %[1]s link set lo up",
 			"link add name to-%[1]s up master clients type veth peer name eth0 netns %[1]s", "-n %[1]s link set eth0 up",
 		} {
-			c.ip(step, site(zone))
+			c.ip(step, siteOf(zone))
 		}
 	}
 }
 
 func (c *cluster) foundInSite(node int, peerHost string) {
-	folder, space, host := filepath.Join(c.dir, fmt.Sprint("node-", node+1)), site(zoneOf(node)), fmt.Sprint("10.98.0.", node+1)
+	folder, space, host := filepath.Join(c.dir, fmt.Sprint("node-", node+1)), siteOf(zoneOf(node)), fmt.Sprint("10.98.0.", node+1)
 	config := filepath.Join(folder, "node.toml")
 	c.ip("-n %s address add %s/16 dev %[1]s", space, peerHost)
 	c.ip("-n %s address add %s/24 dev eth0", space, host)

@@ -114,9 +114,9 @@ func (n *nemesis) silence(zone int, length time.Duration) {
 		}
 	}
 	if hasNamespaces() {
-		n.ip("-n %[1]s link set %[1]s down", site(zone))
+		n.ip("-n %[1]s link set %[1]s down", siteOf(zone))
 		n.outlast(record.Fault{CutOff: nodes}, wait)
-		n.ip("-n %[1]s link set %[1]s up", site(zone))
+		n.ip("-n %[1]s link set %[1]s up", siteOf(zone))
 	} else {
 		n.during(record.Fault{Kind: "pause", Down: nodes}, func() {
 			signal(syscall.SIGSTOP)
