@@ -13,6 +13,7 @@ type commands struct {
 	AddNode addNodeCommand `cmd:"" group:"Run" help:"Write the credentials and configuration of one more node."`
 	Found   foundCommand   `cmd:"" group:"Run" help:"Prepare a node of a new cluster. Run it once on each node that init wrote, and never again."`
 	Node    nodeCommand    `cmd:"" group:"Run" help:"Run one node."`
+	Upgrade upgradeCommand `cmd:"" group:"Run" help:"Hold an upgrade, so that it can be undone, or finish it."`
 	Witness witnessCommand `cmd:"" group:"Run" help:"Run the witnesses of one machine."`
 
 	TLSTerminator terminatorCommand `cmd:"" name:"tls-terminator" hidden:"" help:"Serve HTTPS for the node that starts this."`

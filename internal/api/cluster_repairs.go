@@ -32,7 +32,7 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 			}
 		}
 		add(&urgent, s.outageOf(status, node))
-		add(&others, upkeepOf(status, node))
+		add(&others, s.upkeepOf(status, node))
 	}
 	return append(urgent, others...)
 }
@@ -93,7 +93,7 @@ func describeSickness(s *replica.Sickness) string {
 }
 
 // upkeepOf says what a node needs that can wait.
-func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
+func (s *Service) upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 	var newest model.Level
 	for _, other := range status.Nodes {
 		newest = max(newest, other.Level)
@@ -112,6 +112,9 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 		return Repair{Problem: "was slow, and is well again. It leads shards once it has stayed so for a while."}
 	case node.Level < newest:
 		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/operations.md).", newest)}
+	case node.HoldsUpgrade:
+		return Repair{fmt.Sprintf("holds the upgrade, so the last release can be put back. To switch to feature level %d for good, finish it on that machine.", node.Level),
+			"lanternhold upgrade finish --config " + s.configFileOf(node.ID, status.Self)}
 	}
 	return Repair{}
 }

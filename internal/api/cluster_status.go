@@ -16,7 +16,7 @@ type ClusterStatus struct {
 	replica.Status
 	replica.Tolerance
 	fsm.Layout
-	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one."`
+	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one, unless a node holds the upgrade."`
 	Repairs      []Repair    `json:"repairs" help:"What an operator needs to do, most urgent first."`
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 
 	// FoundingLevel is the feature level that the cluster began at, by default model.LevelMax.
 	FoundingLevel model.Level
+	// HoldsUpgrade, if set, is asked twice a second until the switch to this build's level. While it is true, no node begins that.
+	HoldsUpgrade func() bool
 
 	// These are replica.Config's, and optional.
 	SnapshotAfterBytes int

@@ -15,7 +15,8 @@ import (
 // Two nodes link only if their stores have the same level, and the one with the lower
 // raises its own if its build allows. So nothing of a level reaches a disk that an
 // older build would open, and such a build cannot join. The roster's leader is the
-// first to raise its level, once every node in the roster runs a build that has it.
+// first to raise its level, once every node in the roster runs a build that has it,
+// and none holds the upgrade.
 // A store below model.LevelMin is raised to that when it is opened.
 
 // levelCheckEvery is how often the roster's leader looks whether all nodes are upgraded.
@@ -39,9 +40,20 @@ func (e *engine) raiseLevel(level model.Level) {
 	e.logger.Info("the feature level is raised, and earlier releases can no longer run on this data directory", "feature_level", level)
 }
 
-// awaitUpgrade raises the level once every node has this build's.
+func (e *engine) holdsUpgrade() bool {
+	holds := e.node.config.HoldsUpgrade
+	return holds != nil && holds()
+}
+
+func blocksSwitch(n replica.NodeStatus) bool {
+	return !n.Reachable || n.Level < model.LevelMax || n.HoldsUpgrade
+}
+
+// awaitUpgrade raises the level once every node has this build's, and none holds the upgrade.
 func (e *engine) awaitUpgrade() {
 	for e.mesh.Level() < model.LevelMax && sleep.For(e.ctx, levelCheckEvery) {
+		held := e.holdsUpgrade()
+		e.inbox.enqueue(func() { e.host.HoldUpgrade(held) })
 		if !e.groups[fsm.Roster].leads.Load() {
 			continue
 		}
@@ -50,7 +62,7 @@ func (e *engine) awaitUpgrade() {
 			continue
 		}
 		status, err := ask(e, (*replica.Host).Status)
-		if err == nil && !slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return !n.Reachable || n.Level < model.LevelMax }) {
+		if err == nil && !slices.ContainsFunc(status.Nodes, blocksSwitch) {
 			e.raiseLevel(model.LevelMax)
 		}
 	}

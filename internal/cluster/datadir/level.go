@@ -1,6 +1,9 @@
 package datadir
 
 import (
+	"errors"
+	"io/fs"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -17,6 +20,18 @@ func (s *Store) Level() model.Level {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	return s.identity.level
+}
+
+// LevelAt returns the level of a data directory that a node may be running on. It is zero without a store.
+func LevelAt(options Options) (model.Level, error) {
+	id, err := (&Dir{Options: options}).readIdentity()
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return 0, nil
+	case err != nil:
+		return 0, err
+	}
+	return id.level, nil
 }
 
 // RaiseLevel durably marks the store as holding a feature level, so that a build

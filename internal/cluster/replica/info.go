@@ -38,6 +38,8 @@ type nodeInfo struct {
 	Unserved []fsm.Group
 	// TripsMs holds its fastest round trips to the nodes of other zones.
 	TripsMs map[roster.NodeID]int
+	// HoldsUpgrade is set while its operator keeps the cluster below Level.
+	HoldsUpgrade bool
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -92,6 +94,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	if n.Level.Follows(model.Zones) {
 		codec.Map(c, &n.TripsMs, codec.Uint[roster.NodeID], codec.Int[int])
 	}
+	if n.Level.Follows(model.HeldUpgrades) {
+		codec.Bool(c, &n.HoldsUpgrade)
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -100,6 +105,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
 		Unserved: h.unserved(), TripsMs: h.tripsMs(),
+		HoldsUpgrade: h.config.HoldsUpgrade && h.config.Level < model.LevelMax,
 	}
 	h.describeOwnWork(&info)
 	for _, p := range h.peers {
@@ -126,6 +132,9 @@ func (p *peer) receiveInfo(in *nodeInfo) {
 		p.nodeHeartbeat.info = *in
 	}
 }
+
+// HoldUpgrade changes Config.HoldsUpgrade.
+func (h *Host) HoldUpgrade(held bool) { h.config.HoldsUpgrade = held }
 
 // SetLevel raises the feature level that the Host acts on. By then its Network must
 // reach no node whose data directory has a lower one. See Config.Level.

@@ -87,6 +87,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	nodeHeartbeat := h.nodeHeartbeatOf(node.ID)
 	if nodeHeartbeat.Sequence > 0 {
 		status.Version, status.Level = nodeHeartbeat.info.Version, nodeHeartbeat.info.Level
+		status.HoldsUpgrade = nodeHeartbeat.info.HoldsUpgrade
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space

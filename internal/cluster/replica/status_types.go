@@ -68,6 +68,8 @@ type NodeStatus struct {
 	// Version and Level are those of its build, when it was last heard. Level is zero for a node not heard yet.
 	Version string      `json:"version"`
 	Level   model.Level `json:"feature_level"`
+	// HoldsUpgrade is true if it keeps the cluster from switching to that level.
+	HoldsUpgrade bool `json:"holds_upgrade"`
 	// Refused is set while a process that claims to be this node is being turned away.
 	Refused *Refused `json:"refused,omitempty"`
 	// HeardByOthers is true if it is not Reachable from here, but another node hears it.

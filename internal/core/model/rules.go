@@ -60,6 +60,9 @@ const (
 	// FencedRecovery lets a majority of the other voters end a restarted replica's doubt.
 	FencedRecovery = Rule(Level4)
 
+	// HeldUpgrades has each node tell the others whether it holds the upgrade.
+	HeldUpgrades = Rule(Level4)
+
 	// ServedShards has each node tell the others on which shards it can get announces acknowledged.
 	ServedShards = Rule(Level4)
 )
