@@ -28,7 +28,6 @@ const (
 	clearedByMajority
 	clearedByVouch
 	fencesSent
-	abstentions
 	floorsSet
 	floorsLowered
 	votesRefusedByFloor
@@ -75,7 +74,6 @@ var counterNames = [counterCount]string{
 	clearedByLeader:        "cleared_by_leader",
 	clearedByMajority:      "cleared_by_majority",
 	fencesSent:             "fences_sent",
-	abstentions:            "abstentions",
 	clearedByVouch:         "cleared_by_vouch",
 	floorsLowered:          "floors_lowered",
 	floorsSet:              "floors_set",

@@ -142,7 +142,7 @@ func (r *replica) maybeDepose() {
 	}
 	timer.deposeAt = h.awake + handoverRetry
 	h.counters[leadersDeposed]++
-	r.takeOver(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(timer.leader)), To: new(uint64(r.state.ID)), Term: new(r.state.Term)})
+	r.step(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(uint64(timer.leader)), To: new(uint64(r.state.ID)), Term: new(r.state.Term)})
 }
 
 // timeoutWith returns how long another voter must look better than this leader.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -9,9 +10,8 @@ import (
 // inquiry decides when a restarted replica has heard enough. docs/recovery.md has the proof.
 //
 // The replica may have forgotten votes and acknowledgements that a silent node still counts on.
-// An inquiry that is settled has bounded both:
-//   - No forgotten vote is for a term after highestTerm() + 1.
-//   - No entry after the floor is committed, now or later, with a forgotten acknowledgement.
+// A majority's first answers give the fence, and no forgotten vote is for a later term. Once a
+// majority has reached that term, it holds every entry that a forgotten acknowledgement can commit.
 type inquiry struct {
 	// answers holds each node's latest since the restart.
 	answers map[roster.NodeID]*answer
@@ -39,17 +39,10 @@ func (q *inquiry) of(id ID) *answer {
 	return nil
 }
 
-func (q *inquiry) any(test func(*answer) bool) bool {
-	for _, in := range q.answers {
-		if test(in) {
-			return true
-		}
-	}
-	return false
-}
-
 // confirmed reports whether a leader that a majority follows has answered.
-func (q *inquiry) confirmed() bool { return q.any(func(in *answer) bool { return in.Confirmed }) }
+func (q *inquiry) confirmed() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(q.answers)), func(in *answer) bool { return in.Confirmed })
+}
 
 // canFence reports whether a majority has answered that would obey a fence. The asker is not among them.
 func (q *inquiry) canFence(members *membership) bool { return q.reached(members, 0) }
@@ -101,7 +94,4 @@ func (q *inquiry) takeFloor(s *state, members *membership) {
 func (q *inquiry) mend(s *state, members *membership) {
 	s.Term, s.Vote = max(s.Term, q.highestTerm()), uint64(s.ID)
 	q.takeFloor(s, members)
-	if q.any(func(in *answer) bool { return in.Confirmed && in.fencing }) {
-		s.Abstains = max(s.Abstains, q.highestTerm()+1) // It stays in the leader's term, to follow it.
-	}
 }

@@ -133,12 +133,9 @@ func (r *replica) screen(m *message) bool {
 	case raftpb.MsgVote, raftpb.MsgPreVote:
 		return r.screenVote(m.Message)
 	case raftpb.MsgPreVoteResp:
-		return r.screenTrialVote(m.Message)
+		return m.GetReject() || m.GetTerm() > r.state.Term // Raft would count one for the term before.
 	case raftpb.MsgTimeoutNow:
-		if r.trust() == Current && !r.host.diskFull {
-			r.takeOver(m.Message)
-		}
-		return false
+		return r.trust() == Current && !r.host.diskFull
 	case raftpb.MsgHeartbeat:
 		return r.screenHeartbeat(m.Message)
 	case raftpb.MsgApp:

@@ -59,10 +59,9 @@ type answer struct {
 	// Match is the last entry that the asker has acknowledged to this leader.
 	Match position
 	// Confirmed is set by a leader that a majority has followed since the question
-	// came. The asker was not among them, since it takes no part while in doubt.
+	// came. The asker was not among them, since it takes no part while in doubt. Only
+	// feature level 3 has it, where that majority is all the other voters.
 	Confirmed bool
-	// Led is set if the replica leads, or follows a leader.
-	Led bool
 }
 
 func (a *answer) tag() tag {
@@ -82,9 +81,6 @@ func (a *answer) Code(c *codec.Coder) {
 	a.Members.Code(c)
 	a.Match.Code(c)
 	codec.Bool(c, &a.Confirmed)
-	if a.fencing {
-		codec.Bool(c, &a.Led)
-	}
 	if a.Term >= counterLimit {
 		c.Fail("term %d", a.Term)
 	}
@@ -109,7 +105,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 		r.obeyFence(in.Fence)
 	}
 	h.answer(g, blank)
-	if r := g.replica; r != nil && r.lead != nil {
+	if r := g.replica; r != nil && r.lead != nil && !in.fencing {
 		blank.Confirmed = true
 		// If there is no room, the asker asks again.
 		r.lead.reads.add(caller{}, func(uint64) { h.answer(g, blank) })
@@ -121,7 +117,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 func (h *Host) answer(g *group, out answer) {
 	if r := g.replica; r != nil && r.trust() != Empty {
 		r.recallMembers()
-		out.knowledge, out.Led = r.knowledge(), r.timer.leader != 0
+		out.knowledge = r.knowledge()
 		match := r.match(out.Asker)
 		out.Match = position{r.log.term(match), match}
 	}

@@ -133,9 +133,6 @@ type state struct {
 	// can sink, but not below Needed, which a peer knew to be committed.
 	Floor, Needed position
 	Snapshot      checkpoint
-	// Abstains is the last term in which it may have cast a vote that it has forgotten. It casts
-	// none up to that. It is zero below feature level 4, whose builds do not read it.
-	Abstains uint64
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -147,9 +144,6 @@ func (s *state) Code(c *codec.Coder) {
 	s.Floor.Code(c)
 	s.Needed.Code(c)
 	s.Snapshot.Code(c)
-	if codec.Tail(c, s.Abstains != 0) {
-		codec.Uint(c, &s.Abstains)
-	}
 }
 
 // check reports a saved log that Raft could not have written.

@@ -12,8 +12,8 @@ import (
 
 const (
 	askInterval = 200 * time.Millisecond
-	// answerWait is how long a replica that a majority has answered waits for more. A leader's answer
-	// saves an election, and the last voter's keeps the group safe beside a second old disk.
+	// answerWait is how long a replica that a majority has answered waits for the last voter.
+	// That one's answer keeps the group safe even beside a second old disk.
 	answerWait = 2 * time.Second
 )
 
@@ -27,7 +27,7 @@ type recovery struct {
 	askAt time.Duration
 	// waitUntil is zero until a majority is among the answers.
 	waitUntil time.Duration
-	// fenceSent is set once a question has carried the fence.
+	// fenceSent is set once the fence has been sent without waiting for askAt.
 	fenceSent bool
 	// durable is set once what cleared the replica is durable.
 	durable bool
@@ -64,16 +64,17 @@ func (r *replica) ask() {
 
 // mustFence reports whether to move the others on to the fence's term, which deposes any leader from before it.
 func (r *replica) mustFence() bool {
-	doubt, members := &r.recovery, &r.group.members
-	if r.timer.leader != 0 || !doubt.canFence(members) {
+	members := &r.group.members
+	if r.timer.leader != 0 || !members.has(r.state.ID) {
 		return false
 	}
-	led := doubt.any(func(in *answer) bool { return in.Led })
-	return r.hasWaited() || !led && doubt.allAnswered(members, r.state.ID)
+	return r.recovery.canFence(members) && r.hasWaited()
 }
 
+// hasWaited reports whether no more answers are expected.
 func (r *replica) hasWaited() bool {
-	return r.recovery.waitUntil != 0 && r.host.awake >= r.recovery.waitUntil
+	timedOut := r.recovery.waitUntil != 0 && r.host.awake >= r.recovery.waitUntil
+	return timedOut || r.recovery.allAnswered(&r.group.members, r.state.ID)
 }
 
 // forgetAnswers starts a new round. The fence still holds.
@@ -119,7 +120,7 @@ func (r *replica) heardEnough() bool {
 	if len(members.voting()) == 1 && slices.ContainsFunc(r.host.peers, func(p *peer) bool { return doubt.answers[p.id] == nil }) {
 		return false
 	}
-	return doubt.settled(members, r.state.ID) && (doubt.allAnswered(members, r.state.ID) || r.hasWaited())
+	return doubt.settled(members, r.state.ID) && r.hasWaited()
 }
 
 // maybeClear ends the doubt once the answers are in.
