@@ -1,7 +1,9 @@
 package faultsim
 
 import (
+	"maps"
 	"math/bits"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -18,15 +20,22 @@ func (t totals) plus(u totals) totals {
 
 func totalsOf(account *ledger.Account) totals { return totals{account.Claimed, account.Downloaded} }
 
-// durabilityCheck is promise 1. Besides the totals it checks their two causes,
-// which fail at once where a total would fail only after an unlucky crash: an
-// entry is on a majority of disks before it is applied, and is never replaced.
+// durabilityCheck is promise 1. Besides the totals it checks their causes,
+// which fail at once where a total would fail only after an unlucky crash: an entry
+// is on a majority of disks, in two zones, before it is applied. It is never replaced, and
+// no replica votes for two others in one term.
 type durabilityCheck struct {
 	world              *world
 	sent, acknowledged map[model.MemberID]totals
 	// holders has, for each term in which an entry was written, a bit for each node that synced it.
 	holders  map[entryName]map[uint64]uint64
 	commands map[entryName][]applied
+	votes    map[ballot]replica.ID
+}
+
+type ballot struct {
+	voter replica.ID
+	term  uint64
 }
 
 type applied struct {
@@ -37,7 +46,7 @@ type applied struct {
 func newDurabilityCheck(w *world) durabilityCheck {
 	return durabilityCheck{
 		world: w, sent: map[model.MemberID]totals{}, acknowledged: map[model.MemberID]totals{},
-		holders: map[entryName]map[uint64]uint64{}, commands: map[entryName][]applied{},
+		holders: map[entryName]map[uint64]uint64{}, commands: map[entryName][]applied{}, votes: map[ballot]replica.ID{},
 	}
 }
 
@@ -52,6 +61,7 @@ func (c *durabilityCheck) noteAcknowledged(member model.MemberID, rise totals) {
 
 func (c *durabilityCheck) noteSynced(node roster.NodeID, records []replica.Record) {
 	for _, record := range records {
+		c.noteVote(&record)
 		for _, entry := range record.Entries {
 			name := entryName{record.Group, entry.GetIndex()}
 			if c.holders[name] == nil {
@@ -60,6 +70,18 @@ func (c *durabilityCheck) noteSynced(node roster.NodeID, records []replica.Recor
 			c.holders[name][entry.GetTerm()] |= 1 << node
 		}
 	}
+}
+
+func (c *durabilityCheck) noteVote(record *replica.Record) {
+	voter, term, candidate, err := record.Vote()
+	c.world.must(err)
+	if candidate == 0 || candidate == voter {
+		return // A vote for itself may only be a spent one.
+	}
+	if earlier := c.votes[ballot{voter, term}]; earlier != 0 && earlier != candidate {
+		c.world.fail(durability, "node %d votes for nodes %d and %d in term %d of %v", voter.Node(), earlier.Node(), candidate.Node(), term, record.Group)
+	}
+	c.votes[ballot{voter, term}] = candidate
 }
 
 func (c *durabilityCheck) noteApplied(m *watched, at fsm.Stamp, command []byte) {
@@ -71,12 +93,17 @@ func (c *durabilityCheck) noteApplied(m *watched, at fsm.Stamp, command []byte) 
 		return
 	}
 	c.commands[name] = append(c.commands[name], now)
-	copies := 0
-	for _, nodes := range c.holders[name] {
-		copies = max(copies, bits.OnesCount64(nodes))
+	var holders uint64
+	for _, term := range slices.Sorted(maps.Keys(c.holders[name])) {
+		if nodes := c.holders[name][term]; bits.OnesCount64(nodes) >= bits.OnesCount64(holders) {
+			holders = nodes
+		}
 	}
-	if copies <= min(c.world.shape.nodes, roster.VotersMin)/2 {
+	if copies := bits.OnesCount64(holders); copies <= c.world.fewestVoters/2 {
 		c.world.fail(durability, "entry %d of %v is applied while %d disks hold it", at.Index, m.group, copies)
+	}
+	if c.world.inOneZone(holders) {
+		c.world.fail(durability, "entry %d of %v is applied while only one zone holds it", at.Index, m.group)
 	}
 }
 

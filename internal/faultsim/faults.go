@@ -23,8 +23,12 @@ var faults = []fault{
 
 // injectFaults returns once the last of them has been undone.
 func (t *task) injectFaults(length time.Duration) {
-	mix := []fault{pick(t.world, faults)}
-	for _, f := range faults {
+	kinds := faults
+	if t.zones > 0 {
+		kinds = slices.Concat(faults, zoneFaults)
+	}
+	mix := []fault{pick(t.world, kinds)}
+	for _, f := range kinds {
 		for range pick(t.world, []int{0, 0, 1, 3}) {
 			mix = append(mix, f)
 		}

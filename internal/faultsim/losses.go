@@ -10,6 +10,7 @@ import (
 )
 
 const (
+	// nodesMax bounds the nodes that a run ever has. Each zone allows one more.
 	nodesMax = 7
 	// newsDelay is how long after a loss every report from before it has been replaced.
 	newsDelay = stragglerDelayMax + time.Second
@@ -20,6 +21,8 @@ type loss struct {
 	// harmed is the node, if any, that has lost data and is not yet made whole.
 	harmed   *node
 	harmedAt time.Duration
+	// companions lost their disks together with that node, which zones or five replicas allow.
+	companions []*node
 	// intact is set if that node has lost nothing, and is only being replaced.
 	intact bool
 	// repeatable is set if that node may lose its data again. Level 1 does not survive that.
@@ -44,13 +47,16 @@ func (t *task) harm(n *node) bool {
 			t.sleep(500 * time.Millisecond)
 		}
 		t.note("losses_mended", n.id)
-		t.harmed = nil
+		t.harmed, t.companions = nil, nil
 	})
 	return true
 }
 
 func (w *world) mended() bool {
 	if w.now < w.harmedAt+newsDelay || w.unfinished > 0 || w.retiring != nil || !w.whole() {
+		return false
+	}
+	if w.zones > 0 && slices.ContainsFunc(w.members(), func(n *node) bool { return n.joining }) {
 		return false
 	}
 	return !slices.ContainsFunc(w.members(), func(n *node) bool { return !n.process.scrub() })
@@ -152,10 +158,16 @@ func failDuringRebuild(t *task, n *node) {
 
 // destroy takes a machine away for good. Nobody is asked to rebuild its replicas.
 func destroy(t *task, n *node) {
+	if t.zones > 0 && len(t.nodes) >= nodesMax+t.zones {
+		return
+	}
 	if len(t.members()) > roster.VotersMin && t.harm(n) {
 		t.note("nodes_destroyed", n.id)
 		n.cutPower()
 		n.gone = true
+		if t.zones > 0 {
+			t.growZone(n.zone, t.outage) // or its zone may have no room for them
+		}
 	}
 }
 
@@ -167,15 +179,20 @@ func (t *task) administer(op *fsm.Op[*roster.StateMachine, roster.Node, roster.P
 	})
 }
 
-func addNode(t *task, _ *node) {
-	if len(t.nodes) >= nodesMax {
-		return
+// addNode adds one to a node's zone.
+func addNode(t *task, beside *node) {
+	if len(t.nodes) < nodesMax+t.zones {
+		t.growZone(beside.zone, func() {})
 	}
-	n := t.addNode()
+}
+
+func (t *task) growZone(zone string, beforeAdmission func()) {
+	n := t.addNode(zone)
 	t.checks.refusal.noteCuts()
 	t.note("nodes_added", n.id)
 	n.joining = true
 	n.start()
+	beforeAdmission()
 	t.administer(roster.Add, n)
 	n.joining = false
 }
@@ -183,7 +200,7 @@ func addNode(t *task, _ *node) {
 // replaceNode follows the operator's procedure: add, drain, wait, remove.
 func replaceNode(t *task, n *node) {
 	intact := t.harmed == nil
-	if len(t.nodes) >= nodesMax || n.joining || !t.harm(n) {
+	if len(t.nodes) >= nodesMax+t.zones || n.joining || !t.harm(n) {
 		return
 	}
 	t.retiring, t.intact = n, intact

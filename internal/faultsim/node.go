@@ -23,6 +23,7 @@ import (
 type node struct {
 	world         *world
 	id            roster.NodeID
+	zone          string
 	disk          *disk
 	restartMarker restartMarker // empty after a reboot
 	process       *process
@@ -71,8 +72,8 @@ type process struct {
 	calls     []*call
 }
 
-func (w *world) addNode() *node {
-	n := &node{world: w, id: roster.NodeID(len(w.nodes) + 1), disk: newDisk()}
+func (w *world) addNode(zone string) *node {
+	n := &node{world: w, id: roster.NodeID(len(w.nodes) + 1), zone: zone, disk: newDisk()}
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -82,7 +83,9 @@ func (w *world) members() []*node {
 	return slices.DeleteFunc(slices.Clone(w.nodes), func(n *node) bool { return n.gone })
 }
 
-func (n *node) entry() roster.Node { return roster.Node{ID: n.id, Addr: fmt.Sprintf("node%d:1", n.id)} }
+func (n *node) entry() roster.Node {
+	return roster.Node{ID: n.id, Addr: fmt.Sprintf("node%d:1", n.id), Zone: n.zone}
+}
 
 const (
 	dataPath = "/data"
@@ -100,7 +103,7 @@ func (n *node) lockDir() (*datadir.Dir, error) {
 }
 
 func (n *node) found(founders []roster.Node) error {
-	foundings, err := replica.Found(n.id, founders, roster.VotersMin, n.world.layout, nil)
+	foundings, err := replica.Found(n.id, founders, n.world.replicas, n.world.layout, nil)
 	if err != nil {
 		return err
 	}

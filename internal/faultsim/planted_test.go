@@ -3,6 +3,7 @@ package faultsim
 import (
 	"encoding/json"
 	"flag"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -18,6 +19,9 @@ var planted = flag.Bool("planted", false, "rebuild the simulator with each plant
 // plantedSeeds is how many seeds a planted bug may survive.
 const plantedSeeds = "300"
 
+// plantedProcessors is each bug's share. All are hunted at once, and most fall to one of the first seeds.
+const plantedProcessors = "4"
+
 // bug is one edit of the product's source, made through the compiler's overlay
 // so that the product holds no switch for it.
 type bug struct {
@@ -25,6 +29,7 @@ type bug struct {
 	file, from, to string
 }
 
+// bugs must fall to the random faults of TestSeeds.
 var bugs = []bug{
 	{
 		"an acknowledgement before the sync", durability, "cluster/replica/acknowledge.go",
@@ -84,22 +89,67 @@ var bugs = []bug{
 	},
 }
 
+// zonedBugs need zones or five voters. Each is listed under the test that must catch it.
+var zonedBugs = map[string][]bug{
+	"TestZonedSeeds": {{
+		"a placement that ignores zones", durability, "cluster/roster/zones.go",
+		"return node.Zone", "return node.Addr",
+	}},
+	"TestAForgottenPromiseIsKept/acknowledgements": {{
+		"a fence that deposes no leader", durability, "cluster/replica/inquiry.go",
+		"q.fence = q.highestTerm() + 1", "q.fence = q.highestTerm()",
+	}},
+	"TestAForgottenPromiseIsKept/votes": {{
+		"a leader's word beside a silent candidate", durability, "cluster/replica/question.go",
+		"r.lead != nil && !in.fencing", "r.lead != nil",
+	}, {
+		"a trial vote counted for the next term", durability, "cluster/replica/message.go",
+		"m.GetReject() || m.GetTerm() > r.state.Term", "true",
+	}},
+	"TestAForgottenPromiseIsKept/commits": {{
+		"a majority that includes the asker", durability, "cluster/replica/membership.go",
+		"return passed > len(ids)/2", "return passed+1 > len(ids)/2",
+	}},
+	"TestTwoOldDisksOfFiveWaitForAVoterThatIsSlow": {{
+		"no wait for the last voter", durability, "cluster/replica/recovery.go",
+		"answerWait = 2 * time.Second", "answerWait = 0",
+	}},
+	"TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator": {{
+		"a wait for every voter", scenario, "cluster/replica/recovery.go",
+		"answerWait = 2 * time.Second", "answerWait = time.Hour",
+	}},
+	"TestAFloorSinksWhenItsOnlyHolderDies": {{
+		"a floor that needs every voter to sink", scenario, "cluster/replica/recovery.go",
+		"BelowFloor || !r.heardEnough()", "BelowFloor || !r.recovery.allAnswered(&r.group.members, r.state.ID)",
+	}},
+}
+
+// Without -planted this only checks that each bug can still be planted.
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if !*planted {
-		t.Skip("it rebuilds the simulator for each bug; run with -planted")
+	hunts := maps.Clone(zonedBugs)
+	hunts["TestSeeds"] = bugs
+	for test, bugs := range hunts {
+		for _, b := range bugs {
+			t.Run(b.name, func(t *testing.T) {
+				t.Parallel()
+				if overlay := b.overlay(t); *planted {
+					b.hunt(t, overlay, test)
+				}
+			})
+		}
 	}
-	for _, b := range bugs {
-		t.Run(b.name, func(t *testing.T) {
-			run := exec.CommandContext(t.Context(), "go", "test", "-overlay", b.overlay(t), "-vet=off", ".",
-				"-run", "TestSeeds", "-seeds", plantedSeeds, "-promise", strconv.Itoa(slices.Index(promises, b.checker)+1))
-			output, err := run.CombinedOutput()
-			caught := regexp.MustCompile(regexp.QuoteMeta(b.checker) + `.*\n.*-seed \d+`).Find(output)
-			if err == nil || caught == nil {
-				t.Fatalf("the checker of %s did not catch it:\n%s", b.checker, output)
-			}
-			t.Logf("%s", caught)
-		})
+}
+
+func (b *bug) hunt(t *testing.T, overlay, test string) {
+	t.Helper()
+	run := exec.CommandContext(t.Context(), "go", "test", "-overlay", overlay, "-vet=off", "-cpu", plantedProcessors, ".",
+		"-run", test+"$", "-seeds", plantedSeeds, "-promise", strconv.Itoa(slices.Index(promises, b.checker)+1))
+	output, err := run.CombinedOutput()
+	caught := regexp.MustCompile(`(seed \d+: )?` + regexp.QuoteMeta(b.checker) + `: at .*(\n.*-seed \d+)?`).Find(output)
+	if err == nil || caught == nil {
+		t.Fatalf("the checker of %s did not catch it:\n%s", b.checker, output)
 	}
+	t.Logf("%s", caught)
 }
 
 // overlay writes the edited file, and returns the path of the overlay that names it.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -41,12 +42,11 @@ func Run(seed uint64, options Options) (counts map[string]uint64, err error) {
 
 // run leaves it to the seed whether the level rises, if upgrades is zero.
 func run(seed uint64, upgrades levelSwitch, options Options) (counts map[string]uint64, err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
-		}
-	}()
 	random := rand.New(rand.NewPCG(seed, 0))
+	return runShape(random, drawShape(random, upgrades), options)
+}
+
+func drawShape(random *rand.Rand, upgrades levelSwitch) shape {
 	drawn := shape{
 		nodes:              []int{3, 3, 3, 4, 5}[random.IntN(5)],
 		layout:             fsm.Layout{TorrentShards: 1 + random.IntN(3), MemberShards: 1 + random.IntN(2)},
@@ -57,6 +57,15 @@ func run(seed uint64, upgrades levelSwitch, options Options) (counts map[string]
 	if random.IntN(4) == 0 {
 		drawn.upgrades = cmp.Or(upgrades, levelSwitch{model.Level1, model.LevelMax})
 	}
+	return drawn
+}
+
+func runShape(random *rand.Rand, drawn shape, options Options) (counts map[string]uint64, err error) {
+	defer func() {
+		if cause := recover(); cause != nil {
+			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
+		}
+	}()
 	w := newWorld(random, drawn, options)
 	return w.counts, w.direct(func(t *task) {
 		t.startLoad()
@@ -93,7 +102,8 @@ func (w *world) describe() string {
 }
 
 // heal requires that the cluster becomes whole by itself. The operator vouches
-// only in the one case that may need it: a machine has rebooted while another has lost its data.
+// only in the one case that may need it: a machine has rebooted while another has lost its data,
+// or with five replicas two others.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -102,17 +112,26 @@ func (t *task) heal() {
 	}
 	healedAt := t.now
 	t.require("the cluster is whole", func() bool {
-		if t.harmed != nil && !t.intact && t.now > healedAt+newsDelay {
-			t.vouchWhereAsked(t.harmed)
+		if t.mayNeedVouch() && t.now > healedAt+newsDelay {
+			t.vouchWhereAsked(append([]*node{t.harmed}, t.companions...)...)
 		}
 		return t.harmed == nil && t.whole() && t.upgraded()
 	})
 }
 
+func (w *world) mayNeedVouch() bool {
+	if w.harmed == nil || w.intact {
+		return false
+	}
+	return w.fewestVoters < roster.VotersMax || len(w.companions) > 0
+}
+
 // vouchWhereAsked vouches for each sound node that has rebooted and whose own status asks for it,
-// if it waits in a leaderless group that has lost its voter on the harmed one.
-func (t *task) vouchWhereAsked(harmed *node) {
-	lost := func(r replica.MemberStatus) bool { return r.Node == harmed.id && r.Voter && r.Trust == replica.Missing }
+// if it waits in a leaderless group that has lost its voter on a harmed one.
+func (t *task) vouchWhereAsked(harmed ...*node) {
+	lost := func(r replica.MemberStatus) bool {
+		return slices.Contains(harmed, t.nodes[r.Node-1]) && r.Voter && r.Trust == replica.Missing
+	}
 	for _, n := range t.members() {
 		status := n.process.host.Status()
 		asks := slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch })
@@ -122,7 +141,7 @@ func (t *task) vouchWhereAsked(harmed *node) {
 		stuck := slices.ContainsFunc(status.Groups, func(g replica.GroupStatus) bool {
 			return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) && slices.ContainsFunc(g.Replicas, waits)
 		})
-		if n != harmed && !n.settled && asks && stuck {
+		if rebooted := !n.settled && !slices.Contains(harmed, n); rebooted && asks && stuck {
 			t.note("vouches_needed")
 			vouch(t, n)
 		}

@@ -372,7 +372,7 @@ func TestClusterGrowsFromOneNodeAndSpreadsItsLeaders(t *testing.T) {
 	play(t, 1, 2, func(s *task) {
 		s.startLoad()
 		for range 4 {
-			addNode(s, nil)
+			addNode(s, s.nodes[0])
 			s.sleep(s.between(0, 3*time.Second))
 		}
 		s.require("the work is spread", func() bool {

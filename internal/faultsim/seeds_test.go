@@ -17,7 +17,7 @@ import (
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed to run")
 	seedCount = flag.Uint64("seeds", 40, "how many seeds to run")
-	promise   = flag.Int("promise", 0, "heed only the checker of the promise with this number")
+	promise   = flag.Int("promise", 0, "heed only the checker of the promise with this number, and stop once it fails")
 	story     = flag.Bool("story", false, "print the faults and what the nodes log")
 )
 
@@ -31,14 +31,21 @@ const coverageSeedsMin = 2000
 // replica reach these.
 var neverSimulated = []string{"messages_rejected", "batches_shed"}
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { sweep(t, Run, *seedCount, neverSimulated) }
+
+// These runs are larger, so there are fewer. None has feature level 3, which alone clears by a leader.
+func TestZonedSeeds(t *testing.T) {
+	sweep(t, RunZoned, max(1, *seedCount/4), append([]string{"cleared_by_leader"}, neverSimulated...))
+}
+
+func sweep(t *testing.T, run func(uint64, Options) (map[string]uint64, error), seeds uint64, unreachable []string) {
 	var mu sync.Mutex
-	total, failures := map[string]uint64{}, 0
+	total, failures, caught := map[string]uint64{}, 0, false
 	var runs errgroup.Group
 	runs.SetLimit(runtime.GOMAXPROCS(0))
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+	for seed := *firstSeed; seed < *firstSeed+seeds; seed++ {
 		runs.Go(func() error {
-			counts, err := runOne(seed)
+			counts, err := run(seed, flagOptions())
 			mu.Lock()
 			defer mu.Unlock()
 			for name, count := range counts {
@@ -46,12 +53,13 @@ func TestSeeds(t *testing.T) {
 			}
 			if err != nil {
 				failures++
-				t.Errorf("%v\nrepeat with: go test ./internal/faultsim -run TestSeeds -seed %d -seeds 1 -story -v", err, seed)
+				caught = caught || *promise != 0 && strings.HasPrefix(err.Error(), promises[*promise-1])
+				t.Errorf("%v\nrepeat with: go test ./internal/faultsim -run %s$ -seed %d -seeds 1 -story -v", err, t.Name(), seed)
 			}
 			return nil
 		})
 		mu.Lock()
-		enough := failures >= failuresMax
+		enough := failures >= failuresMax || caught
 		mu.Unlock()
 		if enough {
 			break
@@ -61,19 +69,19 @@ func TestSeeds(t *testing.T) {
 	var table strings.Builder
 	for _, name := range slices.Sorted(maps.Keys(total)) {
 		fmt.Fprintf(&table, "\n%12d %s", total[name], name)
-		if total[name] == 0 && *seedCount >= coverageSeedsMin && !slices.Contains(neverSimulated, name) {
+		if total[name] == 0 && seeds >= coverageSeedsMin && !slices.Contains(unreachable, name) {
 			t.Errorf("%s never happened", name)
 		}
 	}
-	t.Logf("%d seeds from %d:%s", *seedCount, *firstSeed, &table)
+	t.Logf("%d seeds from %d:%s", seeds, *firstSeed, &table)
 }
 
-func runOne(seed uint64) (map[string]uint64, error) {
+func flagOptions() Options {
 	options := Options{Promise: *promise}
 	if *story {
 		options.Story = os.Stdout
 	}
-	return Run(seed, options)
+	return options
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {

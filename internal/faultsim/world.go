@@ -18,7 +18,10 @@ const epochMs = 1_800_000_000_000
 
 // shape is the cluster that a run starts with.
 type shape struct {
-	nodes              int
+	nodes int
+	// zones, unless zero, is how many zones the nodes are dealt to.
+	zones              int
+	replicas           roster.Replicas
 	layout             fsm.Layout
 	snapshotAfterBytes int
 	deadAfter          time.Duration
@@ -46,6 +49,8 @@ type world struct {
 	// retiring is the node, if any, that the operator is replacing.
 	retiring *node
 
+	resizing
+
 	// onTurn, if set, sees each process after each of its turns.
 	onTurn func(*process)
 
@@ -69,8 +74,9 @@ func newWorld(random *rand.Rand, shape shape, options Options) *world {
 	}
 	w.checks = newChecks(w)
 	var founders []roster.Node
-	for range shape.nodes {
-		founders = append(founders, w.addNode().entry())
+	w.fewestVoters = min(shape.nodes, max(int(shape.replicas), roster.VotersMin))
+	for i := range shape.nodes {
+		founders = append(founders, w.addNode(shape.zoneOf(i)).entry())
 	}
 	for _, n := range w.nodes {
 		w.must(n.found(founders))

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"flag"
 	"fmt"
 	"math/bits"
@@ -48,16 +47,16 @@ func (v *modelVoter) raise(term uint8) {
 	}
 }
 
-func (v *modelVoter) key() (key uint32) {
-	for _, field := range [...]uint8{v.term, uint8(v.role), v.backers, v.answeredTerm, v.answeredLast} {
-		key = key<<3 | uint32(field)
+// key packs a voter into a number. Terms must be under 8.
+func (v *modelVoter) key() uint32 {
+	key := uint32(v.term|v.backers<<3|uint8(v.role)<<6)<<24 | uint32(v.answeredTerm|v.answeredLast<<4)<<16 | uint32(v.log)<<8
+	if v.voted {
+		key |= 1
 	}
-	for _, field := range [...]bool{v.voted, v.backedBy0} {
-		if key <<= 1; field {
-			key++
-		}
+	if v.backedBy0 {
+		key |= 2
 	}
-	return key<<8 | uint32(v.log)
+	return key
 }
 
 type modelPhase uint8
@@ -77,6 +76,19 @@ type modelState struct {
 	elected, committed, dropped uint8
 }
 
+// modelKey is the same for states that differ only in the order of the voters after the first.
+type modelKey [roster.VotersMax + 2]uint32
+
+func (s *modelState) key() (key modelKey) {
+	for i := range s.voters {
+		key[i] = s.voters[i].key()
+	}
+	slices.Sort(key[1:roster.VotersMax])
+	key[roster.VotersMax] = uint32(s.phase)<<16 | uint32(s.fence)<<8 | uint32(s.floor)
+	key[roster.VotersMax+1] = uint32(s.elected)<<16 | uint32(s.committed)<<8 | uint32(s.dropped)
+	return key
+}
+
 // flaw is a part of the rule that a run of the model leaves out.
 type flaw string
 
@@ -94,7 +106,7 @@ type recoveryModel struct {
 	termMax uint8
 	flaw    flaw
 	members membership
-	seen    map[modelState]struct{}
+	seen    map[modelKey]struct{}
 	open    []modelState
 	broken  string
 	// clearances counts the steps in which voter 0 left its doubt while another voter had not answered.
@@ -102,17 +114,20 @@ type recoveryModel struct {
 }
 
 func explore(size int, termMax uint8, flaw flaw) *recoveryModel {
-	m := &recoveryModel{size: size, termMax: termMax, flaw: flaw, seen: map[modelState]struct{}{}}
+	m := &recoveryModel{size: size, termMax: termMax, flaw: flaw, seen: map[modelKey]struct{}{}}
 	for i := range size {
 		m.members.Voters = append(m.members.Voters, newID(roster.NodeID(i+1), 1))
 	}
-	for m.visit(modelState{}); len(m.open) > 0 && m.broken == ""; m.open = m.open[1:] {
-		s := m.open[0]
+	for m.visit(modelState{}); len(m.open) > 0 && m.broken == ""; {
+		s := m.open[len(m.open)-1]
+		m.open = m.open[:len(m.open)-1]
 		m.stepRecovery(s)
 		for i := range size {
 			m.stand(s, i)
 			for j := range size {
-				m.deliver(s, i, j)
+				if i != j && s.voters[i].term >= s.voters[j].term {
+					m.deliver(s, i, j)
+				}
 			}
 		}
 	}
@@ -120,9 +135,8 @@ func explore(size int, termMax uint8, flaw flaw) *recoveryModel {
 }
 
 func (m *recoveryModel) visit(s modelState) {
-	// The other voters are alike, so their order does not matter.
-	slices.SortFunc(s.voters[1:m.size], func(a, b modelVoter) int { return cmp.Compare(a.key(), b.key()) })
-	if _, known := m.seen[s]; known {
+	key := s.key()
+	if _, known := m.seen[key]; known {
 		return
 	}
 	if s.committed&s.dropped != 0 {
@@ -131,7 +145,7 @@ func (m *recoveryModel) visit(s modelState) {
 	if m.couldElectALoser(&s) {
 		m.broken = "a voter that lacks a committed entry could be elected"
 	}
-	m.seen[s] = struct{}{}
+	m.seen[key] = struct{}{}
 	m.open = append(m.open, s)
 }
 
@@ -179,7 +193,7 @@ func (m *recoveryModel) stand(s modelState, i int) {
 // deliver lets voter j hear of voter i's term, and also lets it answer i's request for a vote or i's entry.
 func (m *recoveryModel) deliver(s modelState, i, j int) {
 	from, to := &s.voters[i], &s.voters[j]
-	if i == j || from.term < to.term || s.phase == inDoubt && min(i, j) == 0 {
+	if s.phase == inDoubt && min(i, j) == 0 {
 		return
 	}
 	if to.term < from.term {
@@ -205,7 +219,7 @@ func (m *recoveryModel) deliver(s modelState, i, j int) {
 		}
 		from.backedBy0 = from.backedBy0 || j == 0
 		if from.backers >= m.quorum() {
-			s.committed |= entry
+			s.committed, from.backers, from.backedBy0 = s.committed|entry, m.quorum(), false
 		}
 	default:
 		return
@@ -224,11 +238,16 @@ func (m *recoveryModel) stepRecovery(s modelState) {
 	if s.phase == outOfDoubt && s.voters[0].last() >= s.floor {
 		return
 	}
+	var answers uint8
 	for j := 1; j < m.size; j++ {
+		answers += min(1, s.voters[j].answeredTerm)
 		m.answer(s, j, 0)
 		if s.voters[j].term < s.fence {
 			m.answer(s, j, s.fence)
 		}
+	}
+	if answers+1 < m.quorum() {
+		return
 	}
 	q := m.inquiry(&s)
 	settled := q.settled(&m.members, m.members.Voters[0])
@@ -272,7 +291,23 @@ func (m *recoveryModel) answer(s modelState, j int, fence uint8) {
 		q.add(in.From.Node(), in, &m.members)
 		s.fence = uint8(q.fence)
 	}
+	if m.flaw != noFence && m.flaw != leadersWord {
+		s.dropUnfencedAnswers()
+	}
 	m.visit(s)
+}
+
+// dropUnfencedAnswers keeps of them only the terms, until those have given the fence. Their logs
+// could only raise the floor, so the model allows more than the product, in far fewer states.
+func (s *modelState) dropUnfencedAnswers() {
+	for j := range s.voters {
+		switch v := &s.voters[j]; {
+		case s.fence == 0:
+			v.answeredLast = 0
+		case v.answeredTerm <= s.fence:
+			v.answeredTerm, v.answeredLast = 0, 0
+		}
+	}
 }
 
 // conclude ends voter 0's doubt, or lowers its floor.
@@ -302,7 +337,7 @@ func TestNoOrderOfStepsBreaksRecovery(t *testing.T) {
 		t.Run(fmt.Sprint(size, " voters"), func(t *testing.T) {
 			t.Parallel()
 			m := explore(size, uint8(*modelTerms), noFlaw)
-			if m.broken != "" || (m.clearances > 0) != (size > roster.VotersMin) {
+			if m.broken != "" || (m.clearances > 0) != (size == roster.VotersMax) {
 				t.Errorf("with %d clearances beside a silent voter: %s", m.clearances, m.broken)
 			}
 			t.Logf("%d states", len(m.seen))

@@ -33,6 +33,13 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.SliceOf(c, &r.Entries, codeEntry)
 }
 
+// Vote returns the replica that wrote a record, its term, and whom it has voted for in that, if anyone.
+func (r *Record) Vote() (voter ID, term uint64, candidate ID, _ error) {
+	var saved state
+	err := codec.Decode(r.State, &saved)
+	return saved.ID, saved.Term, ID(saved.Vote), err
+}
+
 // wholeEntry holds an entry and the numbers that it points to in one object. A node
 // keeps some hundred thousand entries, which every collection has to mark.
 type wholeEntry struct {

@@ -1,0 +1,166 @@
+package faultsim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// playZoned is play in three zones, under load. In the end every total must be exact.
+func playZoned(t *testing.T, nodes int, replicas roster.Replicas, seeds uint64, script func(*task)) {
+	t.Helper()
+	for seed := range seeds {
+		w := newWorld(rand.New(rand.NewPCG(seed, 3)), shape{
+			nodes: nodes, zones: 3, replicas: replicas,
+			layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
+		}, flagOptions())
+		err := w.direct(func(s *task) {
+			s.require("the cluster has started", s.whole)
+			s.startLoad()
+			s.sleep(s.between(3*time.Second, 4*time.Second))
+			script(s)
+			s.conclude()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+// bury ends nodes for good.
+func bury(nodes ...*node) {
+	for _, n := range nodes {
+		n.cutPower()
+		n.gone = true
+	}
+}
+
+func (t *task) rebootAll() {
+	for _, n := range t.members() {
+		n.cutPower()
+		n.start()
+	}
+}
+
+// expectService requires that every announce is acknowledged after a time, and that nobody asks for a vouch meanwhile.
+func (t *task) expectService(after time.Duration) {
+	t.sleep(time.Second) // for the nodes to hear each other
+	asks := t.await(after-time.Second, func() bool {
+		return slices.ContainsFunc(t.members(), func(n *node) bool { return n.status().NeedsVouch })
+	})
+	stream := t.offer(time.Second, t.members()...)
+	t.expect(!asks, "a node asks for a vouch")
+	t.expect(stream.refused == 0 && stream.percentile(100) < 500*time.Millisecond,
+		"%d announces were refused, and the slowest took %v\n%s", stream.refused, stream.percentile(100), t.describe())
+}
+
+func TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	for _, die := range []func(*node){func(n *node) { bury(n) }, func(n *node) { n.cutPower(); n.disk = newDisk() }} {
+		playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
+			voters, _ := s.cast()
+			copied := voters[1].disk.synced()
+			s.sleep(time.Second)
+			die(voters[0])
+			if s.chance(50) {
+				voters[1].restoreCopy(copied, true)
+			}
+			s.rebootAll()
+			s.expectService(4 * time.Second)
+		})
+	}
+}
+
+func TestAFloorSinksWhenItsOnlyHolderDies(t *testing.T) {
+	t.Parallel()
+	playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
+		voters, _ := s.cast()
+		s.cutOff(voters[0], true, true)
+		s.spawn(func(t *task) { t.offer(100*time.Millisecond, voters[0]) })
+		s.sleep(500 * time.Millisecond)
+		s.healNetwork()
+		s.rebootAll()
+		s.sleep(100 * time.Millisecond)
+		bury(voters[0])
+		s.expectService(4 * time.Second)
+		s.expect(s.total("floors_lowered") > 0, "no floor sank")
+	})
+}
+
+// The two may only be cut off, and one of the three may be old. That looks the same.
+func TestAPowerCutBesideTwoDeadMachinesOfFiveAsksForAVouch(t *testing.T) {
+	t.Parallel()
+	playZoned(t, 5, roster.VotersMax, 1, func(s *task) {
+		bury(s.nodes[:2]...)
+		s.rebootAll()
+		stream := s.offer(6*time.Second, s.members()...)
+		s.expect(stream.refused == len(stream.latencies), "announces were acknowledged")
+		for _, n := range s.members() {
+			s.expect(n.status().NeedsVouch, "node %d asks for no vouch", n.id)
+			vouch(s, n)
+		}
+		s.expectService(3 * time.Second)
+	})
+}
+
+func TestAForgottenPromiseIsKept(t *testing.T) {
+	t.Parallel()
+	for name, forget := range map[string]fault{"acknowledgements": forgetAcknowledgement, "votes": forgetVote, "commits": forgetCommit} {
+		t.Run(name, func(t *testing.T) {
+			playZoned(t, 5, roster.VotersMax, max(1, *seedCount/20), func(s *task) {
+				forget(s, nil)
+				s.expect(s.counts[name+"_forgotten"] == 1, "nothing was forgotten")
+				s.heal()
+			})
+		})
+	}
+}
+
+// The leader, A and B commit by themselves. A and B forget that, and the leader's answers come last.
+func TestTwoOldDisksOfFiveWaitForAVoterThatIsSlow(t *testing.T) {
+	t.Parallel()
+	playZoned(t, 5, roster.VotersMax, max(1, *seedCount/20), func(s *task) {
+		voters, _ := s.cast()
+		copies := []*disk{voters[1].disk.synced(), voters[2].disk.synced()}
+		for _, n := range voters[3:] {
+			n.kill()
+		}
+		s.sleep(2 * time.Second)
+		for i, copied := range copies {
+			voters[1+i].restoreCopy(copied, true)
+		}
+		s.cutOff(voters[0], true, true)
+		for _, n := range voters {
+			n.start()
+		}
+		s.sleep(1500 * time.Millisecond)
+		s.healNetwork()
+		s.require("the cluster is whole", s.whole)
+	})
+}
+
+func TestALostZoneCostsUnderThreeSeconds(t *testing.T) {
+	t.Parallel()
+	for _, replicas := range []roster.Replicas{roster.VotersMin, roster.VotersMax} {
+		playZoned(t, 6, replicas, 2, func(s *task) {
+			inside, outside := s.splitZone(s.victim())
+			bury(inside...)
+			stream := s.offer(3*time.Second, outside...)
+			s.expect(stream.refused == 0 && stream.percentile(100) < 3*time.Second, "%d refused, and the slowest took %v", stream.refused, stream.percentile(100))
+		})
+	}
+}
+
+func TestTwoDestroyedNodesOfSevenAreRebuiltUnasked(t *testing.T) {
+	t.Parallel()
+	playZoned(t, 7, roster.VotersMax, 1, func(s *task) {
+		bury(s.nodes[:2]...)
+		s.expectService(3 * time.Second)
+		s.load.stopping = true
+		s.require("the replicas are rebuilt", func() bool { return s.whole() && s.allHaveVoters(roster.VotersMax) })
+	})
+}
