@@ -112,6 +112,7 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 		n.run(n.binary, 0, 1, 2)
 		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 		time.Sleep(2 * heldStep)
+	})
 	dir := filepath.Join(t.TempDir(), "restored")
 	execute(t, *previous, "restore", "--dir", dir, n.backupFile)
 	restored := up(t, *previous, dir)
