@@ -118,12 +118,12 @@
 //   - The clean-restart marker: The process restarted and the machine did not; A file in memory, outside the data
 //     directory, holds the log's last position and the replicas that were current. If the disk ends
 //     there, they still are. If it is behind, all its replicas are given up.
-//   - Its peers: After a reboot, or a power cut of the whole cluster; It asks every node. It needs all
-//     the other voters' answers, or that of a leader which a majority has since confirmed. A node that
-//     has lost the voter's state cannot answer for it. If the
-//     leader has an acknowledgement that the log lacks, the replica is given up. Otherwise it takes
-//     their highest term with its vote spent, and the end of the longest voter's log as its floor.
-//   - The operator: A machine rebooted while another replica is missing or empty, and the node's status has
+//   - Its peers: After a reboot, or a power cut of the whole cluster; It asks every node, and needs a
+//     majority without itself. A node that has lost the voter's state cannot answer for it. If the
+//     leader has an acknowledgement that the log lacks, the replica is given up. Otherwise it moves
+//     them on to a new term, takes that with its vote spent, and takes the end of the longest voter's
+//     log as its floor. See inquiry, and docs/recovery.md.
+//   - The operator: A machine rebooted while too many replicas are missing or empty, and the node's status has
 //     needs_vouch; lanternhold cluster vouch, on that machine. If the disk was in fact restored, this
 //     can lose acknowledged writes.
 //

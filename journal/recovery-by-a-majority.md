@@ -1,0 +1,51 @@
+# Recovery by a majority
+
+## Problem
+
+After a reboot a replica needed every other voter's answer, or a confirmed leader's ([doubt after a restart](doubt-after-restart.md)). With five replicas, a power cut beside one dead machine would so have needed an operator, and more often than with three.
+The rule and its proof are in [docs/recovery.md](../docs/recovery.md).
+
+## Options
+
+| option | result |
+| --- | --- |
+| Take a majority's answers in place of all | Unsafe. The silent voter can be the leader, and still count the forgotten acknowledgement. The model finds it within 9,610 states. |
+| Crash vectors: each message carries the restarts that its sender knows of | Not built. It changes every Raft message, and etcd raft cannot take back a counted vote. |
+| Jump far ahead in terms | Rejected on paper. A candidate that only the asker hears can be any distance ahead, and so can another replica's jump. |
+| Fence only without a leader. With a confirmed leader, follow it and sit out the next term's vote | Built and landed (f1c6b5b9). It passed the simulator, which then had only three replicas. **Unsafe**: see below. |
+| **Always fence, and have the deposed leader stand again at once** | Chosen. It is also the least code. |
+
+## Wrong guesses
+
+**A confirmed leader's word is enough if the replica does not vote twice.** We had a proof on paper. The model broke it on its first run, within 650,000 states.
+A votes for C in term 2 and forgets it. The leader of term 1 is confirmed by B and D, and clears A. A and B then acknowledge an entry, which commits. D votes for C, which wins without that entry.
+A vote is also a promise to follow no earlier leader. With three voters the confirming majority is everybody else, so the release is not affected.
+The stored abstention, its refusal message and its form of handover were deleted.
+
+**The trial vote already bounds terms.** It does not. A voter grants one for any later term without taking it, and etcd raft counts a late grant for term t toward t + 1.
+With that second check left out, the simulator shows a double vote on its first seed.
+
+**A fence can be treated as any new term.** That reset the campaign timers at random, so new clusters elected other leaders than planned, and a test of starved nodes saw three needless elections. A fence now keeps the usual order.
+
+**Waiting for the last voter is pointless.** It protects against two old disks, as when a provider restores both of its machines. With no wait the simulator loses an entry on its first seed.
+
+## Costs
+
+Every reboot now costs each of that node's groups one election, which the old leader starts at once. A restart of the process costs none. The time was not measured on real machines.
+With one of five dead, every announce is acknowledged 4 s after the power returns, in simulated time. Two of those seconds are the wait.
+
+## The model
+
+| form | states with five voters |
+| --- | --- |
+| Elections in three terms | 6.7 million with only four voters, in 35 s |
+| Two terms, and a check of who could win the next election | 4.4 million, in 31 s |
+| The same, dropping answers from before the fence, which could only raise the floor | 1.04 million, in 7 s |
+
+## The planted bugs
+
+They were hunted one after another, each on all cores until five seeds had failed. Now all are hunted at once, and each stops at the first failure of its own checker. The limit of 300 seeds is the same.
+The new bugs need several steps to line up, so each has a scripted fault. Three of those faults are in the random mix too.
+Runs with zones have seeds of their own, so the earlier seeds still draw the same clusters and faults from the same lists.
+
+One known bug, `ALeaderWithLittleRoomRecoversSlowly`, vanished when founding took one tick longer. Before this change it showed at 4 of 25 starting times, so its test depends on the phase of the heartbeats.
