@@ -5,39 +5,31 @@ import (
 	"context"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
-	"github.com/lanternhold/lanternhold/internal/frontend/throttle"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // distanceEvery is how often the gate is told how far the other nodes are.
 const distanceEvery = time.Second
 
-// throttledTrip is what a full link adds to a round trip while the ports are throttled. The gate
-// allows for it, since a refusal would only add to that link's load.
-const throttledTrip = 150 * time.Millisecond
-
 // followDistance has a goroutine of its own, since asking waits for the cluster's loop.
 func (s *Server) followDistance(ctx context.Context) {
 	for sleep.For(ctx, distanceEvery) {
-		distance := s.cluster.Distance()
-		if s.portStatus().Throttled {
-			distance += throttledTrip
-		}
-		s.gate.SetDistance(distance)
+		s.gate.SetDistance(s.cluster.Distance())
 	}
 }
 
 // throttlePorts keeps new connections from filling the network link, and logs when it begins and ends.
 func (s *Server) throttlePorts(ctx context.Context) {
-	for throttled := false; sleep.For(ctx, throttle.Every); {
-		nodeTrip := s.cluster.NearestTrip()
+	for throttled := false; sleep.For(ctx, admit.Every); {
+		pressure := admit.Pressure{NodeTrip: s.cluster.NearestTrip(), Yield: s.gate.Yield()}
 		if s.port != nil {
-			s.port.Throttle(nodeTrip)
+			s.port.Throttle(pressure)
 		}
 		if s.tlsPort != nil {
 			s.tlsPort.CheckIdleEvery(time.Duration(s.fresh.grace.Load()) / idleChecksPerGrace)
-			s.tlsPort.Throttle(nodeTrip)
+			s.tlsPort.Throttle(pressure)
 		}
 		if s.portStatus().Throttled == throttled {
 			continue

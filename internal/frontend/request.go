@@ -180,6 +180,9 @@ func (r *request) proceed() {
 
 func (r *request) acknowledge(answer []byte, err error) {
 	r.server.gate.Leave(r.ticket)
+	if errors.Is(err, fsm.ErrUnavailable) {
+		r.server.gate.ObserveFailure(time.Since(r.exchange.Arrived))
+	}
 	if err == nil {
 		err = torrent.DecodeAnnounceReply(answer, &r.result)
 	}

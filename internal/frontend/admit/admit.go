@@ -24,7 +24,7 @@ const (
 	shrinkMax = 6
 )
 
-// RetryTimeout, counted in calls of Adapt.
+// Failover mode, counted in calls of Adapt.
 const (
 	// silentAfter is how long a shard must have kept requests and answered none.
 	silentAfter = 2
@@ -56,6 +56,7 @@ type Gate struct {
 	// behind is whether the last acknowledgements that Adapt saw were slow. A starved
 	// node sends them in bursts, and the silence between two is no lost leader.
 	behind bool
+	yield  yield
 
 	// The rooms are counted apart, so that those who are still in the patient one when
 	// timeout ends, as behind a stuck shard, do not shut everyone out of the usual one.
@@ -95,6 +96,7 @@ func (g *Gate) SetDistance(roundTrip time.Duration) {
 func (g *Gate) Adapt() {
 	capacity, timeout := g.capacity.Load(), g.timeout.Load()
 	waits := g.waits.Swap(0)
+	g.yield.adapt(waits)
 	allowed := int64(slowAfter) + g.travel.Load()
 	slow := g.waited.Swap(0) > waits*allowed
 	if waits > 0 {
@@ -135,7 +137,7 @@ type Ticket struct {
 // Enter admits an announce, or reports that it must be shed. The caller hands an
 // admitted one's ticket to Leave.
 func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
-	open, free, finalFree, share := g.openPool()
+	open, free, finalFree, share := g.openPool(shard.Index() % buckets)
 	t := Ticket{
 		pool:    open,
 		shard:   uint16(shard.Index() % buckets),
@@ -153,17 +155,24 @@ func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
 	}
 	if admitted {
 		t.add(1)
+	} else {
+		g.yield.wasted.Add(1)
 	}
 	return t, admitted
 }
 
 // openPool returns the pool that admits now, the places left there for ordinary announces
 // and for final events, and the multiple of the former that one torrent may hold.
-func (g *Gate) openPool() (open *pool, free, finalFree, share int32) {
+func (g *Gate) openPool(shard int) (open *pool, free, finalFree, share int32) {
 	finalFree = g.failoverCapacity - int32(g.InFlight())
 	free = finalFree - g.failoverCapacity/failoverReserve
 	if g.timeout.Load() > 0 {
 		return &g.failover, free, finalFree, failoverShare
+	}
+	if g.unanswered[shard].Load() > silentAfter {
+		// The node was behind when this shard fell silent. What the usual pool has given up is there for it.
+		spare := g.capacityMax - g.capacityMax/shrinkMax - int32(g.InFlight())
+		return &g.failover, min(free, spare), finalFree, failoverShare
 	}
 	total := g.usual.total.Load()
 	return &g.usual, min(free, g.capacity.Load()/8*7-total), min(finalFree, g.capacityMax-total), 1

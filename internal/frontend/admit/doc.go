@@ -1,6 +1,10 @@
-// Package admit decides which requests to shed when the cluster falls behind.
+// Package admit is a node's admission controller. The Gate limits the announces under way, and sheds the
+// rest. Those that wait for a leader's window count too. While the node's own link is full, each port's Throttle
+// keeps out the connections that the Gate would have to shed.
 //
-// It uses the dynamic thresholds of Choudhury and Hahne (1998), which switches
+// # The gate
+//
+// The gate uses the dynamic thresholds of Choudhury and Hahne (1998), which switches
 // use to share packet buffers: one shard, torrent or member may have in flight
 // only a multiple of the pool that is still free. A lone heavy user is never
 // held to a fixed quota, yet it always leaves room, so a quiet torrent is
@@ -13,6 +17,16 @@
 // gate enters failover mode for that time and a while after. It then admits to a second room,
 // which is larger, does not shrink, and is nearly all open to one torrent.
 //
+// # The throttle
+//
+// A refusal costs a link as many packets as an acknowledgement, and brings the client back, so a full link
+// stays full after the cause has gone. The one reply that costs nothing is none. So a port leaves some
+// SYNs unanswered, and their clients' kernels send them again.
+//
+// No round trip tells a queue from a longer route, so the throttle does not try. It goes by the
+// share of announces that are acknowledged. A delay that they get through costs no SYN, however long it is.
+// journal/admission.md compares the designs.
+//
 // # Sizes
 //
 // A node queues up to 12,288 announces for the cluster. One shard may hold at most twice the places
@@ -23,7 +37,7 @@
 //
 // If a shard stops answering for 0.2 s, a node that is not overloaded assumes an election and queues
 // up to 32,768 more, nine tenths of them for one torrent at most. That lasts three times as long as
-// the silence, and at most 3 s after it.
+// the silence, and at most 3 s after it. A node that was behind queues up to 10,240 in all.
 //
 // Scrapes have a queue of their own (2,048), and so do requests with an unknown passkey or torrent
 // (4,096).

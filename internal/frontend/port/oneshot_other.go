@@ -8,6 +8,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 )
 
 // serve gives every connection a goroutine.
@@ -58,4 +60,4 @@ func descriptorLimit() int { return 10240 }
 // intake takes every connection.
 type intake struct{ throttling }
 
-func (*intake) adapt(time.Duration) {}
+func (*intake) adapt(admit.Pressure) {}

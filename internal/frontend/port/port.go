@@ -24,6 +24,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 )
 
 // The limits on one client.
@@ -125,9 +127,9 @@ func (s *Server) Status() Status {
 	}
 }
 
-// Throttle decides how many new connections to take, given the round trip to the nearest other
-// node. It should be called at the interval throttle.Every. Only Linux throttles.
-func (s *Server) Throttle(nodeTrip time.Duration) { s.intake.adapt(nodeTrip) }
+// Throttle decides how many new connections to take.
+// It should be called at the interval admit.Every. Only Linux throttles.
+func (s *Server) Throttle(pressure admit.Pressure) { s.intake.adapt(pressure) }
 
 // CheckIdleEvery has the port make sure so often that nothing has come on an idle TLS connection. The Delay
 // of a client that hangs up is overstated by up to that much. Without a call it is IdleTimeout.

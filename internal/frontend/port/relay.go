@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -26,7 +27,7 @@ type Relay struct {
 	// finished has space for all of the Forwarder's connections, so Finish never blocks.
 	finished  chan *Exchange
 	closing   chan struct{}
-	nodeTrips chan time.Duration
+	pressures chan admit.Pressure
 	// idleCheckEvery is a time.Duration, which goes with each batch of replies.
 	idleCheckEvery atomic.Int64
 
@@ -42,7 +43,7 @@ type Relay struct {
 func NewRelay(config Config, handler Handler) *Relay {
 	return &Relay{
 		handler: handler, finished: make(chan *Exchange, config.openMax()), heard: time.Now(),
-		closing: make(chan struct{}, 1), nodeTrips: make(chan time.Duration, 1),
+		closing: make(chan struct{}, 1), pressures: make(chan admit.Pressure, 1),
 	}
 }
 
@@ -64,9 +65,9 @@ func (r *Relay) Heartbeats() uint64 {
 func (r *Relay) ClosePort() { r.closing <- struct{}{} }
 
 // Throttle is Server.Throttle for the Forwarder's port. It does nothing while the last call is still on its way.
-func (r *Relay) Throttle(nodeTrip time.Duration) {
+func (r *Relay) Throttle(pressure admit.Pressure) {
 	select {
-	case r.nodeTrips <- nodeTrip:
+	case r.pressures <- pressure:
 	default:
 	}
 }
@@ -135,7 +136,7 @@ func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {
 		case x = <-r.finished:
 		case <-r.closing:
 			header.closing = true
-		case header.nodeTrip = <-r.nodeTrips:
+		case header.pressure = <-r.pressures:
 			header.throttles = true
 		case <-ended:
 			return

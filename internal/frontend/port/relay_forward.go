@@ -46,7 +46,7 @@ func (f *Forwarder) Run(conn io.ReadWriter) error {
 			header.Code(c)
 			f.server.CheckIdleEvery(header.idleCheckEvery)
 			if header.throttles {
-				f.server.Throttle(header.nodeTrip)
+				f.server.Throttle(header.pressure)
 			}
 			if header.closing {
 				go func() {

@@ -4,12 +4,14 @@ import (
 	"bufio"
 	"encoding/binary"
 	"io"
+	"math"
 	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 )
 
 // A port can be served by another process, which relays each request to the handler's over a
@@ -70,9 +72,9 @@ func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 // repliesHeader begins a batch of replies.
 type repliesHeader struct {
 	closing bool
-	// throttles is set if the port should call Throttle with nodeTrip.
+	// throttles is set if the port should call Throttle with pressure.
 	throttles bool
-	nodeTrip  time.Duration
+	pressure  admit.Pressure
 	// idleCheckEvery is for CheckIdleEvery.
 	idleCheckEvery time.Duration
 }
@@ -80,7 +82,10 @@ type repliesHeader struct {
 func (h *repliesHeader) Code(c *codec.Coder) {
 	codec.Bool(c, &h.closing)
 	codec.Bool(c, &h.throttles)
-	codec.Int(c, &h.nodeTrip)
+	codec.Int(c, &h.pressure.NodeTrip)
+	yield := math.Float64bits(h.pressure.Yield)
+	codec.Uint(c, &yield)
+	h.pressure.Yield = math.Float64frombits(yield)
 	codec.Int(c, &h.idleCheckEvery)
 }
 

@@ -5,8 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
-	"github.com/lanternhold/lanternhold/internal/frontend/throttle"
 )
 
 const (
@@ -24,7 +24,7 @@ type intake struct {
 	listener int
 	open     bool
 	fastest  time.Duration
-	throttle throttle.Throttle
+	throttle admit.Throttle
 	readAt   time.Time
 	drops    uint32 // the listener's count at readAt
 	// dropShare is the throttle's last answer, and switching is set while keepSwitching runs.
@@ -58,14 +58,14 @@ func (in *intake) noteAccepted(fd int) {
 	}
 }
 
-func (in *intake) adapt(nodeTrip time.Duration) {
+func (in *intake) adapt(pressure admit.Pressure) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if !in.open {
 		return
 	}
 	now, drops := time.Now(), socket.Drops(in.listener)
-	reading := throttle.Reading{Elapsed: now.Sub(in.readAt), Accepted: in.accepted.Swap(0), ClientTrip: in.fastest, NodeTrip: nodeTrip}
+	reading := admit.Reading{Elapsed: now.Sub(in.readAt), Accepted: in.accepted.Swap(0), ClientTrip: in.fastest, Pressure: pressure}
 	if in.dropShare > 0 {
 		// With TCP_DEFER_ACCEPT the kernel also counts the last packet of each handshake as dropped.
 		reading.Dropped = max(0, int64(drops-in.drops)-reading.Accepted)
@@ -90,7 +90,7 @@ func (in *intake) keepSwitching() {
 		}
 		began := time.Now()
 		time.Sleep(switchEvery)
-		cycle.pass(min(time.Since(began), throttle.Every), share)
+		cycle.pass(min(time.Since(began), admit.Every), share)
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
@@ -35,7 +36,7 @@ func TestAPortBehindAQueueDropsSYNsUntilThatHasGone(t *testing.T) {
 			return s.intake.readAt
 		}
 		last := readAt()
-		for relay.Throttle(nodeTrip); readAt().Equal(last); {
+		for relay.Throttle(admit.Pressure{NodeTrip: nodeTrip}); readAt().Equal(last); {
 			time.Sleep(time.Millisecond)
 		}
 	}

@@ -27,6 +27,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -110,7 +111,7 @@ func newTerminator(config Config, handler port.Handler, logger *slog.Logger) (*T
 func (t *Terminator) Status() port.Status { return t.current.Load().relay.Status() }
 
 // Throttle is port.Server's.
-func (t *Terminator) Throttle(nodeTrip time.Duration) { t.current.Load().relay.Throttle(nodeTrip) }
+func (t *Terminator) Throttle(pressure admit.Pressure) { t.current.Load().relay.Throttle(pressure) }
 
 // CheckIdleEvery is port.Server.CheckIdleEvery for the present process.
 func (t *Terminator) CheckIdleEvery(every time.Duration) {

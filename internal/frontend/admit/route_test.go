@@ -1,4 +1,4 @@
-package throttle
+package admit
 
 import (
 	"cmp"
