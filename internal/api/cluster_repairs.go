@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -79,13 +80,13 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 	return Repair{"does not answer. Start it on its machine; if its disk is lost, it recovers from the others.", start}
 }
 
-func describeSickness(s *replica.Sickness) string {
+func describeSickness(s *health.Sickness) string {
 	switch s.Symptom {
-	case replica.Delay:
+	case health.Delay:
 		return fmt.Sprintf("is slow, so it leads no shard: a round trip to it takes %d ms or more. Check whether its link is saturated or rerouted.", s.RoundTripMs)
-	case replica.Loss:
+	case health.Loss:
 		return fmt.Sprintf("is slow, so it leads no shard: its links lose %.1f%% of their packets. Check its network interface and provider.", s.LossPercent)
-	case replica.Starvation:
+	case health.Starvation:
 		return fmt.Sprintf("is slow, so it leads no shard: its threads wait for a processor %d%% as long as they run. Check what else runs there.", s.CPUWaitPercent)
 	default:
 		return fmt.Sprintf("is slow, so it leads no shard: it stalls for up to %d ms. Check what else uses its processors, memory and link.", s.RoundTripMs)

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -75,7 +76,7 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 		},
 		"has found damaged data": func(s *replica.Status) { s.Groups[0].Replicas[2].Damaged = true },
 		"Node 3 is slow, so it leads no shard: its links lose 4.5%": func(s *replica.Status) {
-			s.Nodes[2].Sickness = &replica.Sickness{Symptom: replica.Loss, LossPercent: 4.5}
+			s.Nodes[2].Sickness = &health.Sickness{Symptom: health.Loss, LossPercent: 4.5}
 		},
 		"Node 2 runs, but its link with node 1 is down": func(s *replica.Status) { s.Nodes[1].Reachable, s.Nodes[1].HeardByOthers = false, true },
 		"Node 1 has a full disk":                        func(s *replica.Status) { s.Nodes[0].DiskFull = true },

@@ -5,7 +5,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
@@ -64,10 +64,10 @@ type cpuWatch struct {
 }
 
 // read returns the times since the last call.
-func (w *cpuWatch) read() (replica.CPUTime, error) {
+func (w *cpuWatch) read() (health.CPUTime, error) {
 	// Waiting for the node's own TLS process is no starvation.
 	child := yield.ChildCPU()
-	cpu := replica.CPUTime{Cores: yield.Cores(), Ran: child - w.lastChild}
+	cpu := health.CPUTime{Cores: yield.Cores(), Ran: child - w.lastChild}
 	w.lastChild = child
 	usual, err := w.self.Stat()
 	if err != nil {

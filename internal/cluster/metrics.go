@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 )
 
@@ -71,7 +72,7 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	summarize(&status, gauge)
 	sick := describe("sick_node", "1 if a majority finds that node slow, with that symptom.", "node", "symptom")
 	for _, node := range status.Nodes {
-		for _, symptom := range []replica.Symptom{replica.Delay, replica.Loss, replica.Starvation, replica.Stalls} {
+		for _, symptom := range []health.Symptom{health.Delay, health.Loss, health.Starvation, health.Stalls} {
 			found := one(node.Sickness != nil && node.Sickness.Symptom == symptom)
 			out <- prometheus.MustNewConstMetric(sick, prometheus.GaugeValue, float64(found), fmt.Sprint(node.ID), string(symptom))
 		}

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // reportCPU has a node's kernel give the same account every second, for a while.
-func (t *task) reportCPU(n *node, length time.Duration, cpu replica.CPUTime) {
+func (t *task) reportCPU(n *node, length time.Duration, cpu health.CPUTime) {
 	t.keepDoing(1, length, func(t *task) {
 		p := n.process
 		p.enqueue(func() { p.host.SetCPUTime(cpu) })
@@ -31,13 +31,13 @@ func TestANodesOwnWorkIsNoSickness(t *testing.T) {
 			})
 		},
 		"a preload that fills its cores": func(s *task) {
-			s.reportCPU(s.nodes[0], length, replica.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
+			s.reportCPU(s.nodes[0], length, health.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
 			s.spawn(func(t *task) { t.afflict(t.nodes[0], starved, length) })
 		},
 		"an overload that leaves one node fewer cores": func(s *task) {
-			s.reportCPU(s.nodes[0], length, replica.CPUTime{Ran: time.Second, Waited: 2 * time.Second, Cores: 4})
+			s.reportCPU(s.nodes[0], length, health.CPUTime{Ran: time.Second, Waited: 2 * time.Second, Cores: 4})
 			for _, n := range s.nodes[1:] {
-				s.reportCPU(n, length, replica.CPUTime{Ran: 3 * time.Second, Waited: 6 * time.Second, Cores: 4})
+				s.reportCPU(n, length, health.CPUTime{Ran: 3 * time.Second, Waited: 6 * time.Second, Cores: 4})
 			}
 		},
 		"catching up after a restart": func(s *task) {
@@ -46,7 +46,7 @@ func TestANodesOwnWorkIsNoSickness(t *testing.T) {
 			s.offer(time.Second, s.nodes[1:]...)
 			n.start()
 			n.process.busyUntil[s.layout.TorrentGroups()[0]] = s.now + length
-			s.reportCPU(n, length, replica.CPUTime{Ran: time.Second, Waited: 2 * time.Second, Cores: 4})
+			s.reportCPU(n, length, health.CPUTime{Ran: time.Second, Waited: 2 * time.Second, Cores: 4})
 			s.spawn(func(t *task) { t.afflict(n, starved, length) })
 		},
 	} {
@@ -65,7 +65,7 @@ func TestABusyNodeThatIsPausedIsSick(t *testing.T) {
 	t.Parallel()
 	play(t, 3, *sickSeeds, func(s *task) {
 		sick := s.nodes[0]
-		s.reportCPU(sick, diagnosisMax, replica.CPUTime{Ran: 3 * time.Second, Cores: 4, Paused: true})
+		s.reportCPU(sick, diagnosisMax, health.CPUTime{Ran: 3 * time.Second, Cores: 4, Paused: true})
 		s.spawn(func(t *task) {
 			t.afflict(sick, ailment{pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second}, diagnosisMax)
 		})

@@ -3,7 +3,7 @@ package faultsim
 import (
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
@@ -95,7 +95,7 @@ func (t *task) afflict(n *node, a ailment, length time.Duration) {
 
 func (n *node) reportCPUWait(waited time.Duration) {
 	if p := n.process; p != nil {
-		p.enqueue(func() { p.host.SetCPUTime(replica.CPUTime{Ran: time.Second, Waited: waited, Cores: 4}) })
+		p.enqueue(func() { p.host.SetCPUTime(health.CPUTime{Ran: time.Second, Waited: waited, Cores: 4}) })
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -27,18 +28,18 @@ var starved = ailment{pause: 120 * time.Millisecond, pauseEvery: 400 * time.Mill
 var ailments = []struct {
 	name string
 	ailment
-	symptoms []replica.Symptom
+	symptoms []health.Symptom
 	// withdraws is set if announces through the sick node have a p99 over 200 ms.
 	withdraws bool
 }{
-	{"200 ms of delay", ailment{delay: 200 * time.Millisecond}, []replica.Symptom{replica.Delay}, true},
-	{"a choked link", ailment{bytesPerSec: 20_000}, []replica.Symptom{replica.Delay, replica.Stalls}, true},
-	{"10% loss", ailment{lossPercent: 10}, []replica.Symptom{replica.Loss}, true},
-	{"5% loss", ailment{lossPercent: 5}, []replica.Symptom{replica.Loss}, true},
-	{"2% loss", ailment{lossPercent: 2}, []replica.Symptom{replica.Loss}, true},
-	{"pauses", ailment{pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second}, []replica.Symptom{replica.Stalls}, true},
-	{"busy", ailment{busy: 80 * time.Millisecond}, []replica.Symptom{replica.Starvation}, false},
-	{"starved", starved, []replica.Symptom{replica.Stalls}, false},
+	{"200 ms of delay", ailment{delay: 200 * time.Millisecond}, []health.Symptom{health.Delay}, true},
+	{"a choked link", ailment{bytesPerSec: 20_000}, []health.Symptom{health.Delay, health.Stalls}, true},
+	{"10% loss", ailment{lossPercent: 10}, []health.Symptom{health.Loss}, true},
+	{"5% loss", ailment{lossPercent: 5}, []health.Symptom{health.Loss}, true},
+	{"2% loss", ailment{lossPercent: 2}, []health.Symptom{health.Loss}, true},
+	{"pauses", ailment{pause: 300 * time.Millisecond, pauseEvery: 2 * time.Second}, []health.Symptom{health.Stalls}, true},
+	{"busy", ailment{busy: 80 * time.Millisecond}, []health.Symptom{health.Starvation}, false},
+	{"starved", starved, []health.Symptom{health.Stalls}, false},
 }
 
 // readThrough times member reads through some nodes, for a while.
@@ -147,7 +148,7 @@ func TestWhatAllShareIsNoSickness(t *testing.T) {
 		"all busy": afflictAll(ailment{busy: 20 * time.Millisecond}),
 		"one busy with its own work": func(s *task) {
 			for range 5 {
-				s.nodes[0].process.host.SetCPUTime(replica.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
+				s.nodes[0].process.host.SetCPUTime(health.CPUTime{Ran: 3 * time.Second, Waited: 4 * time.Second, Cores: 4})
 			}
 		},
 		"one busy spell":       func(s *task) { s.spawn(func(t *task) { t.afflict(t.nodes[0], starved, 5*time.Second) }) },

@@ -11,8 +11,8 @@
 // leader, retry), serve (pack into an entry), ready and persist (Raft's output),
 // apply, finish. Reads leave that way at read. The rest keeps the groups alive: node heartbeat,
 // election, recovery, snapshot, reconcile and handover. In checksum replicas are compared,
-// and in stop one that cannot go on is taken out of its group. In probe, health and
-// readiness, nodes find the one that is sick but not dead.
+// and in stop one that cannot go on is taken out of its group. In monitor the Host feeds
+// package health, and in lanes and catch_up it holds back the traffic that can wait.
 //
 // # The way of a command
 //
@@ -65,7 +65,8 @@
 // A leader sends heartbeats every 100 ms, and steps down after one to two seconds without a majority.
 // Followers give it up after 1 s of silence, or 300 ms if its connection has broken. They count only
 // time in which they ran themselves, so a node that was starved or paused accuses nobody. They then
-// campaign in the roster's order of preference, 200 ms apart, with a trial vote first.
+// campaign in the roster's order of preference, 200 ms apart, with a trial vote first. Where a
+// majority is far away, the waits of an election grow with the measured round trip.
 //
 // Four times a second every node tells every other which replicas it has, which it leads and whom it
 // hears. A leader hands its group over when another voter has been better for 1.5 s, or for 0.4 s if
@@ -81,28 +82,9 @@
 //
 // # Sick nodes
 //
-// Every node probes every other 20 times a second. It finds a peer slow if the link to it is much
-// worse than its median link, so distance or overload that all share counts against nobody. A node
-// that a majority finds slow is sick, and the status names the symptom.
-//
-//   - delay: For 3 s no round trip is under 25 ms plus 8 times the median link's, or under
-//     100 ms more than a median link of up to 125 ms. Or it is heard
-//     while its probes are 0.6 s overdue, and they stay so for 0.3 s, which is a backlog.
-//   - loss: TCP sends 0.8% of its segments again, at least 12, and 4 times the median (Linux).
-//   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times
-//     the median (Linux).
-//   - stalls: For 7 s, 3% of round trips are 40 ms and one round trip late, and 4 times the median. Or as many
-//     of its own probes leave 40 ms late, which no distance hides.
-//
-// A node's own work does not count against it. The seconds in which it imports, catches up or moves a
-// snapshot are left out. While it uses half its cores it does not starve, and stalls only if it was paused.
-//
-// A sick leader that has not handed over after 2 s is voted out, and one with a backlog at once. The
-// node is then on probation until it has been well for a minute, which doubles with each quick
-// relapse, up to 16 minutes. A restart ends it. Meanwhile each leader takes at most 20,000 of its
-// announces a second, since they come in bursts, and sends it no shard's entries while its link is
-// full. Once a sixth of the nodes, and at least two, are on probation, only delay and loss add more.
-// With two nodes left nobody new is found sick.
+// Package health says which nodes are sick. A sick leader that has not handed over after 2 s is voted out,
+// and one with a backlog at once. While the node is on probation each leader takes at most 20,000
+// of its announces a second, since they come in bursts.
 //
 // /readyz fails on a sick node whose p99 is over 200 ms or whose links have a backlog, and for up to
 // a minute on one that is catching up after a start. It does so only while another node's passes.

@@ -24,6 +24,9 @@ const (
 	// campaignDoublingsMax times, since a vote takes two syncs of any slowness.
 	campaignRetry        = 250 * time.Millisecond
 	campaignDoublingsMax = 4
+	// A new leader is ticked at most ticksPerFirstTrip times in the round trip before its first answers,
+	// since Raft makes it step down after leaderSilenceMax of ticks without them.
+	ticksPerFirstTrip = 12
 )
 
 // electionTimer stands in for Raft's, which draws from crypto/rand and so cannot
@@ -32,8 +35,10 @@ type electionTimer struct {
 	leader     ID // as Raft sees it
 	heardAt    time.Duration
 	campaignAt time.Duration
-	deposeAt   time.Duration // zero unless the leader is sick
-	fruitless  int           // terms since there last was a leader
+	// askedAt is when this replica last asked for votes, or saw a new term.
+	askedAt   time.Duration
+	deposeAt  time.Duration // zero unless the leader is sick
+	fruitless int           // terms since there last was a leader
 }
 
 // hearLeader notes a message that only a leader sends, after Raft has seen it.
@@ -48,7 +53,8 @@ func (r *replica) hearLeader(m *raftpb.Message) {
 func (r *replica) noteNewTerm() {
 	wait := campaignRetry << min(r.timer.fruitless, campaignDoublingsMax)
 	r.timer.fruitless++
-	if r.host.distrusted(r.host.config.Self) {
+	r.timer.askedAt = r.host.awake
+	if r.host.health.Distrusted(r.host.config.Self) {
 		wait += time.Duration(r.host.plan.Voters()-1) * campaignStagger // It often has the longest log.
 	}
 	r.timer.campaignAt = r.host.awake + wait + r.host.jitter(wait)
@@ -66,11 +72,11 @@ func (r *replica) campaignDelay() (wait time.Duration) {
 		if node == h.config.Self {
 			break
 		}
-		if node != r.timer.leader.Node() && h.reachable(node) && !h.distrusted(node) {
+		if node != r.timer.leader.Node() && h.reachable(node) && !h.health.Distrusted(node) {
 			wait += campaignStagger
 		}
 	}
-	if h.slowDisk() || h.distrusted(h.config.Self) || !slices.Contains(h.plan.Placement[r.group.name], h.config.Self) {
+	if h.slowDisk() || h.health.Distrusted(h.config.Self) || !slices.Contains(h.plan.Placement[r.group.name], h.config.Self) {
 		wait += time.Duration(h.plan.Voters()-1) * campaignStagger
 	}
 	return wait
@@ -96,9 +102,42 @@ func (r *replica) tickFollower() {
 	if r.learnCommit() {
 		return
 	}
-	if h.awake >= timer.campaignAt && r.mayLead() {
+	if h.awake >= timer.campaignAt && r.mayLead() && !r.awaitsVotes() {
+		timer.askedAt = h.awake
 		r.campaign()
 	}
+}
+
+// quorumTrip returns the round trip in which a majority answers, or zero if none does.
+// A longer one than requestTimeout would serve nobody.
+func (r *replica) quorumTrip() time.Duration {
+	h, voters := r.host, r.handed.Members.Voters
+	trips := []time.Duration{0}
+	for _, id := range voters {
+		if id.Node() != h.config.Self && h.reachable(id.Node()) {
+			trips = append(trips, h.health.Link(id.Node()).Trip)
+		}
+	}
+	if slices.Sort(trips); len(trips) <= len(voters)/2 {
+		return 0
+	}
+	return min(trips[len(voters)/2], requestTimeout)
+}
+
+// awaitsVotes reports whether the last election may still be on its way. Those who come later
+// in the order of preference wait a round trip more each.
+func (r *replica) awaitsVotes() bool {
+	trip := r.quorumTrip()
+	return r.host.awake < r.timer.askedAt+trip*3/2+trip*time.Duration(int64(r.campaignDelay()/campaignStagger))
+}
+
+// tickIsDue slows Raft's clock while a new leader's first answers are on their way.
+func (l *leadership) tickIsDue(awake time.Duration) bool {
+	if awake < l.since+l.firstTrip*5/4 && awake < l.tickedAt+l.firstTrip/ticksPerFirstTrip {
+		return false
+	}
+	l.tickedAt = awake
+	return true
 }
 
 func (r *replica) mayLead() bool {
@@ -122,7 +161,9 @@ func (r *replica) learnCommit() bool {
 }
 
 func (r *replica) tickLeader() {
-	r.node.Tick()
+	if r.lead.tickIsDue(r.host.awake) {
+		r.node.Tick()
+	}
 	r.drain()
 	if r.lead == nil {
 		r.host.counters[quorumsLost]++

@@ -59,10 +59,10 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if node.BadClock || node.SlowDisk {
 		unfit, rank = 1, 0 // Nothing is gained by a move from one such node to another.
 	}
-	if h.sick(id.Node()) {
+	if h.health.Sick(id.Node()) {
 		sick = 1
 	}
-	if h.distrusted(id.Node()) || node.info.CatchingUp || id != r.state.ID && r.startsLate(id.Node()) {
+	if h.health.Distrusted(id.Node()) || node.info.CatchingUp || id != r.state.ID && r.startsLate(id.Node()) {
 		recovering, rank = 1, 0
 	}
 	if id == r.state.ID && rank < h.plan.Voters() && r.standsIn() {
@@ -74,7 +74,7 @@ func (r *replica) drawbacks(id ID) [6]int {
 // startsLate reports whether another voter would keep its first callers waiting.
 func (r *replica) startsLate(node roster.NodeID) bool {
 	p := r.host.peer(node)
-	return !r.host.prompt(p) || slices.Contains(p.nodeHeartbeat.info.AppliesLate, r.group.name)
+	return !r.host.health.Prompt(node) || slices.Contains(p.nodeHeartbeat.info.AppliesLate, r.group.name)
 }
 
 // firstChoice returns the node that the roster prefers as leader, or zero.
@@ -88,7 +88,7 @@ func (r *replica) firstChoice() roster.NodeID {
 // standsIn reports whether the group's first choice of leader is expected back.
 func (r *replica) standsIn() bool {
 	first, listed := r.host.plan.Node(r.firstChoice())
-	return listed && (!first.Dead || r.host.distrusted(first.ID))
+	return listed && (!first.Dead || r.host.health.Distrusted(first.ID))
 }
 
 // compareLinks is negative if a node reaches more of the others than this one, and positive
@@ -127,13 +127,13 @@ func (r *replica) maybeHandOver() {
 // library's step for a handover, which the other follower may vote for at once.
 func (r *replica) maybeDepose() {
 	h, timer := r.host, &r.timer
-	if !h.sick(timer.leader.Node()) || h.distrusted(h.config.Self) || r.lagging() || !r.mayLead() {
+	if !h.health.Sick(timer.leader.Node()) || h.health.Distrusted(h.config.Self) || r.lagging() || !r.mayLead() {
 		timer.deposeAt = 0
 		return
 	}
 	if timer.deposeAt == 0 {
 		timer.deposeAt = h.awake + 2*r.campaignDelay()
-		if !h.peer(timer.leader.Node()).meter.backlog.lasts { // in which a handover would wait too
+		if !h.health.Link(timer.leader.Node()).Backlog { // in which a handover would wait too
 			timer.deposeAt += deposeAfter
 		}
 	}
@@ -150,7 +150,7 @@ func (h *Host) timeoutWith(node roster.NodeID) time.Duration {
 	switch {
 	case h.resigned:
 		return 0
-	case h.compareLinks(node) < 0 || h.sick(h.config.Self):
+	case h.compareLinks(node) < 0 || h.health.Sick(h.config.Self):
 		return linkTimeout
 	}
 	return handoverTimeout

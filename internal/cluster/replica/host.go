@@ -8,13 +8,14 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
-	tickInterval = 50 * time.Millisecond
+	tickInterval = health.Tick
 	// stallMax is the most that one gap between turns adds to Host.awake.
 	stallMax = 4 * tickInterval
 
@@ -46,7 +47,7 @@ type Host struct {
 	pacer          pacer
 	writer         writer
 	nodeHeartbeats nodeHeartbeats
-	health         health
+	health         *health.Monitor
 	readiness      readiness
 	survey         survey
 	counters       counters
@@ -96,9 +97,9 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	h := &Host{
 		config: config, env: env, random: rand.New(rand.NewChaCha8(config.Seed)),
 		now: now, nextTick: now.Elapsed, groupByName: map[fsm.Group]*group{}, plan: &roster.Plan{},
-		health: health{findings: map[roster.NodeID]finding{}},
 		router: router{sent: map[uint64]*batch{}}, diskFull: config.InMemory, resigned: config.InMemory,
 	}
+	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {

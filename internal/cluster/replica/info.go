@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -11,6 +12,8 @@ import (
 
 // nodeInfo follows each node heartbeat, and holds the part of it that a later build can extend.
 type nodeInfo struct {
+	health.Report
+
 	// Sequence is that of the node heartbeat which it follows.
 	Sequence uint64
 	// Level is the highest feature level that the node's build has.
@@ -22,18 +25,9 @@ type nodeInfo struct {
 	Stopped   map[fsm.Group]string
 	Checksums map[fsm.Group]checksum
 
-	OutOfService, CatchingUp, DiskFull bool
-	// PromptLinks counts its links that are answering in time, to nodes that are not sick.
-	PromptLinks int
-	// CPUWaitPercent is how long its threads keep waiting for a processor, against the time that they run.
-	CPUWaitPercent int64
-	// Saturated is set if it keeps its own cores busy. That explains stalls, unless it was Paused lately.
-	Saturated, Paused bool
-	// BulkWork is set while it imports, catches up or moves a snapshot, which explains any symptom.
-	BulkWork bool
+	CatchingUp, DiskFull bool
 	// AppliesLate lists the groups whose Machines are not yet quick enough to take the lead.
 	AppliesLate []fsm.Group
-	Findings    map[roster.NodeID]finding
 	// Unserved lists the torrent shards on which it cannot get announces acknowledged.
 	Unserved []fsm.Group
 	// TripsMs holds its fastest round trips to the nodes of other zones.
@@ -81,7 +75,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.OutOfService)
 	codec.Bool(c, &n.CatchingUp)
 	codec.Int(c, &n.PromptLinks)
-	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *finding) { f.Code(c) })
+	codec.Map(c, &n.Findings, codec.Uint[roster.NodeID], func(c *codec.Coder, f *health.Finding) { f.Code(c) })
 	codec.Bool(c, &n.DiskFull)
 	codec.Int(c, &n.CPUWaitPercent)
 	codec.Bool(c, &n.Saturated)
@@ -103,16 +97,11 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	info := nodeInfo{
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
-		OutOfService: !h.InService(), CatchingUp: !h.readiness.caughtUp, Findings: h.health.findings, DiskFull: h.diskFull,
+		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
 		Unserved: h.unserved(), TripsMs: h.tripsMs(),
 		HoldsUpgrade: h.config.HoldsUpgrade && h.config.Level < model.LevelMax,
 	}
-	h.describeOwnWork(&info)
-	for _, p := range h.peers {
-		if h.prompt(p) && !h.sick(p.id) {
-			info.PromptLinks++
-		}
-	}
+	info.OutOfService = !h.InService()
 	for _, g := range h.groups {
 		if g.stopped != "" {
 			info.Stopped[g.name] = g.stopped

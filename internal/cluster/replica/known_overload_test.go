@@ -39,7 +39,7 @@ func TestKnownBugAStormsChokedLeaderIsFoundLate(t *testing.T) {
 	s.byteTime[s.leader] = 5 * stormByteTime
 	const step, searched = 250 * time.Millisecond, 5 * time.Second
 	var took time.Duration
-	for ; !s.follower.sick(s.leader.config.Self) && took < searched; took += step {
+	for ; !s.follower.health.Sick(s.leader.config.Self) && took < searched; took += step {
 		s.offer(step, s.followers()...)
 	}
 	knownbug.Expect(t, took, knownbug.Bound[time.Duration]{Right: 1500 * time.Millisecond, Worst: 2500 * time.Millisecond}, "it is found sick after %v", took)

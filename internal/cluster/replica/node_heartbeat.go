@@ -99,7 +99,7 @@ func (h *Host) sendNodeHeartbeats() {
 		if h.reachable(p.id) {
 			out.Links++
 		}
-		if h.reachable(p.id) && !h.sick(p.id) {
+		if h.reachable(p.id) && !h.health.Sick(p.id) {
 			out.wellLinks++
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/lane"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -31,9 +32,8 @@ type peer struct {
 	// frameUnixMs is its wall clock when it began the frame that is being read.
 	frameUnixMs   int64
 	throttle      throttle
-	meter         meter
-	window        window
-	probation     probation
+	window        lane.Window
+	budget        lane.Budget
 	nodeHeartbeat nodeHeartbeat
 	reports       map[fsm.Group]report
 	attempts      []lastAttempt
@@ -50,6 +50,7 @@ func (h *Host) peer(id roster.NodeID) *peer {
 	if !known {
 		p := &peer{id: id, heardAt: h.awake, lost: true, reports: map[fsm.Group]report{}}
 		h.peers = slices.Insert(slices.Clip(h.peers), i, p) // A loop may be ranging over the old slice.
+		h.health.Meet(id)
 	}
 	return h.peers[i]
 }
@@ -58,8 +59,7 @@ func (h *Host) hear(p *peer, head *header) {
 	first := p.boot == 0
 	if head.Boot != p.boot {
 		p.boot, p.nodeHeartbeat, p.lost, p.lostAt = head.Boot, nodeHeartbeat{}, true, h.awake
-		delete(h.health.findings, p.id)
-		p.meter, p.probation = meter{}, probation{} // A restart may well have been the cure.
+		h.health.Meet(p.id)
 		clear(p.reports)
 	}
 	if p.lost && !first {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -13,6 +15,8 @@ const (
 	catchUpMax = time.Minute
 	// lateAnnounce is the p99 at which a sick node should be sent no more announces.
 	lateAnnounce = 200 * time.Millisecond
+	// tailSeconds is how far back that p99 looks.
+	tailSeconds = 8
 	// shortestWithdrawal keeps a load balancer from swinging with each measurement.
 	shortestWithdrawal = 10 * time.Second
 	// readyGrace outlasts a change of leader, during which no node is Ready and announces
@@ -34,7 +38,7 @@ type readiness struct {
 	owed   uint64
 	owedAt time.Duration
 	// announces counts those of the last seconds, the newest first.
-	announces [meterSeconds]struct{ all, late int }
+	announces [tailSeconds]struct{ all, late int }
 }
 
 func (r *readiness) openSecond() {
@@ -146,14 +150,19 @@ func (h *Host) tickReadiness() {
 	switch {
 	case linked && !relieved:
 		r.withdrawnUntil = 0
-	case !linked && h.awake < r.withdrawnUntil, h.ownLinkIsBehind(),
-		h.sick(self) && (r.tailIsLate() || h.majorityFinds(self, func(f finding) bool { return f.Severe })):
+	case !linked && h.awake < r.withdrawnUntil, h.health.OwnLinkIsBehind(),
+		h.health.Sick(self) && (r.tailIsLate() || h.health.SeverelySick(self)):
 		r.withdrawnUntil = h.awake + shortestWithdrawal
 	}
 }
 
-func (h *Host) withdrawnAndCutOff() bool {
-	return h.awake < h.readiness.withdrawnUntil && !slices.ContainsFunc(h.peers, h.prompt)
+// sicknessOf describes a distrusted node for the status, and is nil for any other.
+func (h *Host) sicknessOf(node roster.NodeID) *health.Sickness {
+	cutOff := node == h.config.Self && h.awake < h.readiness.withdrawnUntil && !h.health.AnyPrompt()
+	if cutOff && !h.health.Sick(node) { // The others' findings cannot reach it.
+		return health.Choked()
+	}
+	return h.health.SicknessOf(node)
 }
 
 // catchUp reports whether each replica has by now reached what its leader last said that it

@@ -63,7 +63,7 @@ func (r *replica) drainSkipping(skip needless) {
 			case kind == raftpb.MsgStorageApply:
 				r.apply(m)
 			case kind == raftpb.MsgApp && (skip == allAppends || skip == emptyAppends && len(m.GetEntries()) == 0):
-			case kind == raftpb.MsgApp && len(m.GetEntries()) > 0 && r.withholds(ID(m.GetTo()).Node()):
+			case kind == raftpb.MsgApp && r.deferAppend(m):
 			case kind == raftpb.MsgHeartbeat && skip == learnerHeartbeats && !r.handed.Members.votes(ID(m.GetTo())):
 			case kind != raftpb.MsgVote:
 				r.send(m)

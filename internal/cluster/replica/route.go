@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/lane"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -61,7 +62,7 @@ type batch struct {
 	attempt uint64
 	sentAt  time.Duration
 	// window counts an attempt at announces. waitsSince is when one first had no room for them.
-	window     *window
+	window     *lane.Window
 	waitsSince time.Duration
 	// index is what a Barrier's replica must reach, once the leader has said.
 	index uint64
@@ -76,7 +77,7 @@ type route struct {
 	// changed is set until the batches under way have been sent to the new leader.
 	changed bool
 	// window is the one that its announces last went through.
-	window *window
+	window *lane.Window
 
 	open   [kindCount]*batch
 	queued [kindCount]int
@@ -95,9 +96,7 @@ type router struct {
 	rerouted    bool
 	endings     []ending // of this turn
 	spareBodies []packed
-	ownWindow   window // for the groups that this node leads
-	// bestAnswers is the most announces a second that another node has lately answered without a queue.
-	bestAnswers int
+	ownWindow   lane.Window // for the groups that this node leads
 }
 
 // Submit starts a request, and copies its body.
@@ -191,7 +190,7 @@ func (h *Host) attempt(b *batch) {
 	}
 	if b.kind == Bulk {
 		b.window = route.window
-		b.window.underWay += len(b.dones)
+		b.window.Send(len(b.dones))
 	}
 	h.router.attempts++
 	b.attempt, b.sentAt = h.router.attempts, h.now.Elapsed
@@ -207,7 +206,7 @@ func (h *Host) attempt(b *batch) {
 func (h *Host) forgetAttempt(b *batch) {
 	delete(h.router.sent, b.attempt)
 	if b.window != nil {
-		b.window.underWay -= len(b.dones)
+		b.window.End(len(b.dones))
 	}
 	b.attempt, b.window = 0, nil
 }
@@ -229,7 +228,7 @@ func (h *Host) reroute() {
 }
 
 func (h *Host) tickRequests() {
-	h.tickWindows()
+	h.tickLanes()
 	for _, b := range h.router.pending {
 		switch {
 		case b.dones == nil:
@@ -255,7 +254,7 @@ func (h *Host) tickRequests() {
 func (h *Host) silentOn(b *batch) bool {
 	heardUntil := h.now.Elapsed
 	if leader := b.group.route.leader; leader != 0 && leader != h.config.Self {
-		heardUntil = h.peer(leader).meter.answeredAt
+		heardUntil = h.health.Link(leader).AnsweredAt
 	}
 	return heardUntil-b.sentAt >= resendAfter
 }
@@ -267,7 +266,7 @@ func (h *Host) receiveResponse(in *response) {
 		return
 	}
 	if b.window != nil && in.Outcome == served {
-		b.window.answers[0] += len(b.dones)
+		b.window.Acknowledge(len(b.dones))
 	}
 	h.forgetAttempt(b)
 	switch {

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
@@ -37,6 +39,8 @@ type proposal struct {
 
 // leadership is a replica's state for one term as leader.
 type leadership struct {
+	// since is when the term was won, and firstTrip how far away a majority was then.
+	since, firstTrip, tickedAt time.Duration
 	// entry is the data of the next entry, and callers are those packed into it.
 	entry        []byte
 	callers      []caller
@@ -50,11 +54,16 @@ type leadership struct {
 	sendAfter time.Duration
 	// repeatAt is when each follower's entries may next be sent again.
 	repeatAt map[roster.NodeID]time.Duration
+	// deferred has the appends that wait for each follower's lowest lane, in order.
+	deferred map[ID][]*raftpb.Message
 }
 
 func (r *replica) startLeading() {
 	h := r.host
-	r.lead = &leadership{configurableAt: r.log.last().Index, repeatAt: map[roster.NodeID]time.Duration{}}
+	r.lead = &leadership{
+		since: h.awake, firstTrip: r.quorumTrip(), configurableAt: r.log.last().Index,
+		repeatAt: map[roster.NodeID]time.Duration{}, deferred: map[ID][]*raftpb.Message{},
+	}
 	r.timer.fruitless = 0
 	h.hearLeader(r.group, h.config.Self, r.state.Term)
 	h.nodeHeartbeats.urgent = true

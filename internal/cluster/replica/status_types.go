@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -78,7 +79,7 @@ type NodeStatus struct {
 	InService  bool `json:"in_service"`
 	CatchingUp bool `json:"catching_up"`
 	// Sickness is set while the other nodes keep leaders away from it.
-	Sickness *Sickness `json:"sickness,omitempty"`
+	Sickness *health.Sickness `json:"sickness,omitempty"`
 	// ClockOffsetMs is how far its clock is ahead of this node's or, if that is bad, of the median.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 	// BadClock and SlowDisk are its reasons, if any, for not leading.
@@ -96,17 +97,6 @@ type NodeStatus struct {
 	// NeedsVouch is true if a group has no leader while this node's replica waits
 	// for one that is missing. The operator can end the wait.
 	NeedsVouch bool `json:"needs_vouch"`
-}
-
-// Sickness is what a majority has found wrong with a node.
-type Sickness struct {
-	// Symptom is empty if it is well again, and on probation.
-	Symptom Symptom `json:"symptom"`
-	// RoundTripMs is the fastest round trip for Delay, and otherwise the slowest.
-	RoundTripMs int64   `json:"round_trip_ms"`
-	LossPercent float64 `json:"loss_percent"`
-	// CPUWaitPercent is how long its threads wait for a processor, against the time that they run.
-	CPUWaitPercent int64 `json:"cpu_wait_percent"`
 }
 
 // Refused is a process whose connections are refused.

@@ -34,7 +34,7 @@ type throttled struct {
 // throttles reports whether a request must queue. It also must behind earlier
 // ones, since a leader takes a node's attempts in order.
 func (h *Host) throttles(from *peer, in *request) bool {
-	return in.Kind == Bulk && (len(from.throttle.queue) > 0 || h.health.findings[from.id].Distrusted)
+	return in.Kind == Bulk && (len(from.throttle.queue) > 0 || h.health.OnProbation(from.id))
 }
 
 func (h *Host) enqueueThrottled(t *throttle, c caller, in *request) {

@@ -10,8 +10,18 @@ import (
 func TestABurstFromASickNodeWaitsBehindOtherAnnounces(t *testing.T) {
 	c := newTestCluster(t, 1)
 	leader, sick := c.roles()
-	leader.health.findings = map[roster.NodeID]finding{sick.config.Self: {Distrusted: true}}
-	leader.health.judgeAt = c.now + time.Hour
+	var late []func()
+	sick.queue = func(_ roster.NodeID, _ int, deliver func()) { late = append(late, deliver) }
+	for range 20 { // It stalls, and is then on probation.
+		c.run(500*time.Millisecond, tickInterval)
+		for ; len(late) > 0; late = late[1:] {
+			late[0]()
+		}
+	}
+	sick.queue = nil
+	if c.run(time.Second, tickInterval); !leader.health.OnProbation(sick.config.Self) {
+		t.Fatal("the node was not found sick")
+	}
 
 	const burst = 4 * batchCommandsMax
 	var ofSick, ofLeader outcomes

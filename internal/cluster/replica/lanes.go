@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"slices"
+	"cmp"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/lane"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
@@ -26,23 +27,6 @@ func (h *Host) holdsBack(b *batch) bool {
 	return h.congested(b.group.route.leader)
 }
 
-// withholds reports whether a leader keeps its entries from a sick follower whose link is full, since
-// the others make a majority. Raft would send them again and again, and megabytes would queue up.
-// The follower's copy of the directory is worth its few bytes.
-func (r *replica) withholds(follower roster.NodeID) bool {
-	h := r.host
-	if !h.health.findings[follower].Distrusted || roster.KeptEverywhere(r.group.name) {
-		return false
-	}
-	if !h.peer(follower).meter.backlog.lasts && !h.congested(follower) {
-		return false
-	}
-	behind := r.behind()
-	return !slices.ContainsFunc(r.handed.Members.voting(), func(id ID) bool {
-		return id.Node() != follower && !h.keepsUp(r.group, id, behind)
-	})
-}
-
 // quorumCongested reports whether a leader's entry would need a congested link to reach a majority.
 func (r *replica) quorumCongested() bool {
 	h, voters := r.host, r.handed.Members.Voters
@@ -55,4 +39,36 @@ func (r *replica) quorumCongested() bool {
 		}
 	}
 	return congested > 0 && free <= len(voters)/2
+}
+
+func (h *Host) tickLanes() {
+	for _, p := range h.peers {
+		link := h.health.Link(p.id)
+		p.window.Adapt(h.now.Elapsed, link)
+		p.budget.Adapt(h.now.Elapsed, link)
+	}
+	h.router.ownWindow.Adapt(h.now.Elapsed, h.health.BestLink())
+	h.sendDeferred()
+}
+
+func (h *Host) windowTo(leader roster.NodeID) *lane.Window {
+	if leader == h.config.Self {
+		return &h.router.ownWindow
+	}
+	return &h.peer(leader).window
+}
+
+// waitsForWindow reports whether a batch that is not under way has to stay so. Its group must have a leader.
+func (h *Host) waitsForWindow(b *batch) bool {
+	if b.kind != Bulk {
+		return false
+	}
+	route, now := &b.group.route, h.now.Elapsed
+	window := h.windowTo(route.leader)
+	window.Inherit(cmp.Or(route.window, window))
+	if route.window = window; window.Admits(now, now-cmp.Or(b.waitsSince, now)) {
+		return false
+	}
+	b.waitsSince = cmp.Or(b.waitsSince, now)
+	return true
 }

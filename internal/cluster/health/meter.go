@@ -1,15 +1,14 @@
-package replica
+package health
 
 import (
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
 // Every node probes every other. A probe and its echo travel in the same frames as
 // requests and pass through both Hosts, so a round trip meets whatever an announce
 // would: a slow or lossy link, a queue, and a process that is paused or starved.
-// Like announces they wait for the beat, so they add no frames to a busy node's.
 
 const (
 	// probesPerTick bounds the cost in a large cluster, where peers take turns.
@@ -28,22 +27,6 @@ const (
 	severeExcess = 150 * time.Millisecond
 )
 
-// probe asks for its own echo.
-type probe struct {
-	Echo bool
-	// Boot and SentAt are the asker's.
-	Boot   uint64
-	SentAt time.Duration
-}
-
-func (*probe) tag() tag { return tagProbe }
-
-func (p *probe) Code(c *codec.Coder) {
-	codec.Bool(c, &p.Echo)
-	codec.Uint(c, &p.Boot)
-	codec.Int(c, &p.SentAt)
-}
-
 // sample is one second's measurements of a link. An echo counts in the second in which
 // it arrives, so one outage, however long, spoils one or two.
 type sample struct {
@@ -54,8 +37,8 @@ type sample struct {
 	pauses           int
 	fastest, slowest time.Duration
 	segments, resent uint64
-	// bulkWork is set if either end did some, and saturated if the peer was. See ownWork.
-	bulkWork, saturated bool
+	// bulkWork is set if either end did some, and peersWork if that was the peer's own. saturated is set if the peer was. See ownWork.
+	bulkWork, peersWork, saturated bool
 }
 
 // meter measures the link to one peer.
@@ -63,6 +46,8 @@ type meter struct {
 	samples [meterSeconds]sample // the newest first; that one is still open
 	// answeredAt is when the latest probe to be answered was sent, and latest its round trip.
 	answeredAt, latest time.Duration
+	// least is the shortest round trip since the peer started.
+	least time.Duration
 	// askedAt is when the peer sent its latest probe, by its own clock.
 	askedAt time.Duration
 	// segments and resent are the Network's counts when the last sample was closed.
@@ -74,36 +59,27 @@ type meter struct {
 	importUntil time.Duration
 }
 
-func (h *Host) probeInterval() time.Duration {
-	return tickInterval * time.Duration(1+(len(h.peers)-1)/probesPerTick)
+func (h *Monitor) probeInterval() time.Duration {
+	return Tick * time.Duration(1+(len(h.peers)-1)/probesPerTick)
 }
 
-func (h *Host) sendProbes() {
-	if h.now.Elapsed < h.health.probeAt {
-		return
+// ProbesDue reports whether it is time to probe every peer, which the caller must then do.
+func (h *Monitor) ProbesDue() bool {
+	if h.now() < h.probeAt {
+		return false
 	}
-	h.health.probeAt = h.now.Elapsed + h.probeInterval()
-	for _, p := range h.peers {
-		if !p.lost {
-			h.hold(p, &probe{Boot: h.boot, SentAt: h.now.Elapsed})
-		}
-	}
+	h.probeAt = h.now() + h.probeInterval()
+	return true
 }
 
-func (h *Host) receiveProbe(from *peer, in *probe) {
-	if !in.Echo {
-		from.meter.noteAsked(in.SentAt, h.probeInterval())
-		in.Echo = true
-		h.hold(from, in)
-		return
-	}
-	trip := h.now.Elapsed - in.SentAt
-	if in.Boot != h.boot || trip < 0 {
-		return
-	}
-	from.meter.add(in.SentAt, trip)
-	// Its clock was read within this round trip, which bounds how far behind it can really be.
-	from.clockBaseMs = min(from.clockBaseMs, from.frameUnixMs-in.SentAt.Milliseconds())
+// NoteProbe takes a probe that a peer sent at a time of its own clock.
+func (h *Monitor) NoteProbe(from roster.NodeID, sentAt time.Duration) {
+	h.peer(from).meter.noteAsked(sentAt, h.probeInterval())
+}
+
+// NoteEcho takes the answer to a probe that this node sent.
+func (h *Monitor) NoteEcho(from roster.NodeID, sentAt time.Duration) {
+	h.peer(from).meter.add(sentAt, h.now()-sentAt)
 }
 
 // noteAsked finds stalls by the gaps between a peer's own probes. No link has a part in those, so
@@ -121,7 +97,9 @@ func (m *meter) add(sentAt, trip time.Duration) {
 		s.fastest = trip
 	}
 	s.echoes++
-	m.latest = trip
+	if m.latest = trip; m.answeredAt == 0 || trip < m.least {
+		m.least = trip
+	}
 	s.slowest, m.answeredAt = max(s.slowest, trip), max(m.answeredAt, sentAt)
 	base := m.fastest(2) // so that a new route's longer trip is soon no stall
 	excess := trip - base
@@ -159,21 +137,31 @@ func (m *meter) worstFastest() (worst time.Duration) {
 }
 
 // closeSample ends a second. A peer that is heard but answers nothing has stalled throughout.
-func (h *Host) closeSample(p *peer) {
+func (h *Monitor) closeSample(p *peer) {
 	m, s := &p.meter, &p.meter.samples[0]
-	if waited := h.now.Elapsed - m.answeredAt; s.echoes == 0 && h.hears(p) && m.answeredAt > 0 {
+	if waited := h.now() - m.answeredAt; s.echoes == 0 && h.cluster.Contact(p.id).Heard && m.answeredAt > 0 {
 		missed := int(time.Second / h.probeInterval())
 		s.echoes, s.late, s.stalls, s.severe, s.fastest, s.slowest = missed, missed, missed, missed, waited, waited
 	}
 	s.stalls = max(s.stalls, s.pauses)
-	segments, resent := h.env.Network.Segments(p.id)
+	segments, resent := h.cluster.Segments(p.id)
 	if segments >= m.segments && resent >= m.resent { // A new connection counts from zero.
 		s.segments, s.resent = segments-m.segments, resent-m.resent
 	}
 	m.segments, m.resent = segments, resent
-	if s.bulkWork && !h.health.findings[p.id].Distrusted {
-		*s = sample{} // Even loss is explained, since that is how TCP finds a link's capacity.
+	if s.bulkWork && !h.findings[p.id].Distrusted {
+		s.excuse()
 	}
+}
+
+// excuse leaves out what bulk work explains. That includes loss, by which TCP finds a link's capacity.
+// Work that is not the peer's own delays the other links as much, so the fastest round trip still counts.
+func (s *sample) excuse() {
+	if s.peersWork {
+		*s = sample{peersWork: true}
+		return
+	}
+	*s = sample{echoes: s.echoes, fastest: s.fastest, slowest: s.fastest}
 }
 
 func (m *meter) openSample() {
@@ -203,6 +191,6 @@ func (m *meter) keepsStalling(paused bool) bool {
 }
 
 // prompt reports whether a link is answering about as fast as it can.
-func (h *Host) prompt(p *peer) bool {
-	return h.reachable(p.id) && h.overdue(p) < severeExcess
+func (h *Monitor) prompt(p *peer) bool {
+	return h.cluster.Reachable(p.id) && h.overdue(p) < severeExcess
 }

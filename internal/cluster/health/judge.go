@@ -1,4 +1,4 @@
-package replica
+package health
 
 import (
 	"cmp"
@@ -8,15 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
-
-// Nodes judge each other by their probes, since a sick node is a poor judge of itself.
-//
-// Once a second each node compares its links, and finds a peer slow if the link to it is
-// much worse than its median link. So it finds nothing if its own side is at fault, or if
-// all suffer alike, and it never finds half its peers slow. Findings go out with the
-// node heartbeats. A node that a majority finds slow is sick: it leads nothing, and is on probation
-// until it has been well for a while. All this only places leaders and steers a load
-// balancer. No promise depends on it.
 
 const (
 	// lastingSeconds is in how many of the measured seconds any symptom but Stalls must show.
@@ -76,8 +67,8 @@ const (
 	Stalls Symptom = "stalls"
 )
 
-// finding is what one node says of another.
-type finding struct {
+// Finding is what one node says of another.
+type Finding struct {
 	// Symptom is empty unless it finds the other slow now.
 	Symptom Symptom
 	// Severe is set if announces through the other would be far too late.
@@ -92,22 +83,14 @@ type finding struct {
 	LossLasts bool
 }
 
-func (f *finding) Code(c *codec.Coder) {
+// Code implements codec.Value.
+func (f *Finding) Code(c *codec.Coder) {
 	codec.String(c, &f.Symptom)
 	codec.Bool(c, &f.Severe)
 	codec.Bool(c, &f.Distrusted)
 	codec.Int(c, &f.RoundTripMs)
 	codec.Int(c, &f.LossPerMille)
 	codec.Bool(c, &f.LossLasts)
-}
-
-// health is a node's part in the judging.
-type health struct {
-	probeAt, judgeAt time.Duration
-	// promptAt is when any link was last prompt.
-	promptAt time.Duration
-	findings map[roster.NodeID]finding
-	ownWork  ownWork
 }
 
 // probation is how long one node goes on distrusting another.
@@ -118,123 +101,118 @@ type linkQuality struct {
 	peer *peer
 	// worstFastest is the fastest round trip of the worst of the seconds in which fastest was taken.
 	fastest, worstFastest, slowest time.Duration
-	lateShare, stallShare, loss    float64
+	// distance is the shortest round trip between the two nodes' zones.
+	distance                    time.Duration
+	lateShare, stallShare, loss float64
 	// excused is set if only its network may count against the peer. See troubleIsShared.
 	excused bool
 	// full is set if the peer's own traffic explains its delay. See carriesFullLink. overrun is
 	// set if it does not, and the delay is short only since announces are held back or shed.
-	full, overrun                 bool
-	cpuWaitPercent                int64
-	stallsLast, lossLasts, severe bool
-}
-
-func (h *Host) tickHealth() {
-	h.sendProbes()
-	h.tickOwnWork()
-	if h.now.Elapsed >= h.health.judgeAt {
-		h.health.judgeAt, h.health.ownWork.directoryBytes = h.now.Elapsed+time.Second, 0
-		h.judge()
-	}
-	h.findBacklogs()
+	full, overrun                       bool
+	cpuWaitPercent                      int64
+	stallsLast, lossLasts, severe, busy bool
 }
 
 // judge ends a second of measurements, and replaces this node's findings.
-func (h *Host) judge() {
-	findings := map[roster.NodeID]finding{}
+func (h *Monitor) judge() {
+	findings := map[roster.NodeID]Finding{}
 	var links []linkQuality
 	shared := h.troubleIsShared()
-	h.closeWindowSecond()
+	distances := h.zoneDistances()
 	for _, p := range h.peers {
 		h.closeSample(p)
 		link, sent, measured := h.qualityOf(p)
 		if sent.LossPerMille > 0 {
 			findings[p.id] = sent
 		}
-		link.excused = shared && !h.health.findings[p.id].Distrusted
-		link.full = h.carriesFullLink(p)
+		link.excused = shared && !h.findings[p.id].Distrusted
+		link.full, link.busy = h.carriesFullLink(p), h.cluster.Report(p.id).busy()
 		// A busy leader's queue may be for its processors.
-		link.overrun = h.aloneIsFull(p) && !p.nodeHeartbeat.info.busy() || !link.full && p.window.behind.length(h.now.Elapsed) >= lastingSeconds*time.Second
+		link.overrun = h.isNarrow(p) && !link.busy
+		link.distance = distances[h.zoneOf(p.id)]
 		if measured {
 			links = append(links, link)
+		} else if h.steady(p) && p.meter.samples[0].peersWork {
+			// Nothing counts against it, but it shows that this node's own side is sound.
+			links = append(links, linkQuality{peer: p, distance: link.distance, worstFastest: p.traffic.trip})
 		}
 		p.meter.openSample()
 	}
 	findSlow(links, findings)
 	for _, p := range h.peers {
 		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
-		if last := h.health.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.recovered(p) {
+		if last := h.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.recovered(p) {
 			findings[p.id] = last
 		}
 	}
-	h.health.findings = findings
+	h.findings = findings
 	for _, p := range h.peers {
 		h.updateProbation(p)
 	}
-	h.readiness.openSecond()
 }
 
 // recovered reports whether a link that was slow, and no longer stands out, can be believed. While
 // no link is steady, as under pauses that all share, it is enough that this one holds and has no backlog.
-func (h *Host) recovered(p *peer) bool {
+func (h *Monitor) recovered(p *peer) bool {
 	if slices.ContainsFunc(h.peers, h.steady) {
 		return h.steady(p)
 	}
-	return h.reachable(p.id) && h.awake-p.lostAt >= meterSeconds*time.Second && !p.meter.backlog.lasts
+	return h.cluster.Reachable(p.id) && h.awake()-h.cluster.Contact(p.id).LostAt >= meterSeconds*time.Second && !p.meter.backlog.lasts
 }
 
 // troubleIsShared reports whether so many nodes are on probation that stalls and starvation say little about any one.
 // Their shards weigh on the rest, so finding more would spread an overload.
-func (h *Host) troubleIsShared() bool {
+func (h *Monitor) troubleIsShared() bool {
 	distrusted := 0
-	for _, f := range h.health.findings {
+	for _, f := range h.findings {
 		if f.Distrusted {
 			distrusted++
 		}
 	}
-	return distrusted >= max(2, len(h.plan.Nodes)/distrustedDivisor)
+	return distrusted >= max(2, len(h.cluster.Plan().Nodes)/distrustedDivisor)
 }
 
 // qualityOf also returns a finding with nothing but the losses of what this node sent.
-func (h *Host) qualityOf(p *peer) (link linkQuality, sent finding, measured bool) {
+func (h *Monitor) qualityOf(p *peer) (link linkQuality, sent Finding, measured bool) {
 	sum, seconds, lossy := p.meter.total()
-	sent = finding{LossPerMille: int64(1000 * sum.resent / max(sum.segments, 1)), LossLasts: lossy >= lastingSeconds && sum.resent >= resentMin}
+	sent = Finding{LossPerMille: int64(1000 * sum.resent / max(sum.segments, 1)), LossLasts: lossy >= lastingSeconds && sum.resent >= resentMin}
 	// Only a sender sees its losses, so each end tells the other.
-	received := p.nodeHeartbeat.info.Findings[h.config.Self]
+	received := h.cluster.Report(p.id).Findings[h.self]
 	loss := max(sent.LossPerMille, received.LossPerMille)
 	link = linkQuality{
 		peer: p, fastest: p.meter.fastest(lastingSeconds), slowest: sum.slowest, loss: float64(loss) / 1000,
-		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(p.nodeHeartbeat.info.Paused),
+		stallShare: float64(sum.stalls) / float64(max(sum.echoes, 1)), stallsLast: p.meter.keepsStalling(h.cluster.Report(p.id).Paused),
 		worstFastest: p.meter.worstFastest(),
 		lateShare:    float64(sum.late) / float64(max(sum.echoes, 1)),
-		lossLasts:    sent.LossLasts || received.LossLasts, cpuWaitPercent: p.nodeHeartbeat.info.CPUWaitPercent,
+		lossLasts:    sent.LossLasts || received.LossLasts, cpuWaitPercent: h.cluster.Report(p.id).CPUWaitPercent,
 	}
 	link.severe = sum.severe*100 > sum.echoes || link.fastest > severeExcess || link.loss >= severeLossShare
-	return link, sent, seconds >= lastingSeconds && h.awake-p.heardAt < findingMemory
+	return link, sent, seconds >= lastingSeconds && h.silence(p.id) < findingMemory
 }
 
 // findSlow adds the links that stand out from the median one to the findings.
-func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
+func findSlow(links []linkQuality, findings map[roster.NodeID]Finding) {
 	if len(links) < 2 {
 		return
 	}
 	// Its worst second counts, or the last node to recover from an overload would stand out.
-	usualTrip := lowMedian(links, func(l linkQuality) time.Duration { return l.worstFastest })
+	usualExcess := lowMedian(links, func(l linkQuality) time.Duration { return max(0, l.worstFastest-l.distance) })
 	usualLoss := lowMedian(links, func(l linkQuality) float64 { return l.loss })
 	// A long link hides short stalls, so under an overload that all share the short ones would stand out.
 	usualStalls := lowMedian(links, func(l linkQuality) float64 { return max(l.stallShare, l.lateShare/2) })
 	usualWait := lowMedian(links, func(l linkQuality) int64 { return l.cpuWaitPercent })
-	slow := map[roster.NodeID]finding{}
+	slow := map[roster.NodeID]Finding{}
 	for _, link := range links {
 		f := findings[link.peer.id]
 		f.Severe, f.RoundTripMs = link.severe, link.slowest.Milliseconds()
 		switch {
-		case link.overrun, link.fastest > distantFrom(usualTrip) && (!link.full || link.fastest > usualTrip+queueLate):
+		case link.overrun, link.fastest > link.tripMax(usualExcess):
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.lossLasts && link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss
 		case link.excused:
 			continue
-		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.peer.nodeHeartbeat.info.busy():
+		case link.cpuWaitPercent >= cpuWaitPercentMin && link.cpuWaitPercent > outlierFactor*usualWait && !link.busy:
 			f.Symptom = Starvation
 		case !link.full && link.stallsLast && link.stallShare >= stallShareMin && link.stallShare > outlierFactor*usualStalls:
 			f.Symptom = Stalls
@@ -250,11 +228,15 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]finding) {
 	}
 }
 
-// distantFrom returns the round trip past which a link stands out from the median one.
-func distantFrom(usual time.Duration) time.Duration {
+// tripMax returns the round trip past which a link stands out, given what the median link adds to its zones' distance.
+func (l *linkQuality) tripMax(usualExcess time.Duration) time.Duration {
+	usual := l.distance + usualExcess
 	limit := distanceFloor + distanceFactor*usual
-	if usual <= siteDistanceMax {
-		return min(limit, usual+siteSpread)
+	if usual <= max(siteDistanceMax, l.distance+distanceFloor) {
+		limit = min(limit, usual+siteSpread)
+	}
+	if l.full {
+		return max(limit, usual+severeExcess)
 	}
 	return limit
 }
@@ -268,30 +250,29 @@ func lowMedian[T cmp.Ordered](links []linkQuality, value func(linkQuality) T) T 
 	return values[(len(values)-1)/2]
 }
 
-func (h *Host) updateProbation(p *peer) {
-	now, last, f := h.now.Elapsed, p.probation, h.health.findings[p.id]
+func (h *Monitor) updateProbation(p *peer) {
+	now, last, f := h.now(), p.probation, h.findings[p.id]
 	switch serving := now < last.until; {
 	case serving && f.Symptom != "":
 		p.probation.until = now + last.length
-	case !serving && h.sick(p.id):
+	case !serving && h.Sick(p.id):
 		length := firstProbation
 		if last.length > 0 && now-last.until < relapseWithin {
 			length = min(2*last.length, probationMax)
 		}
 		p.probation = probation{until: now + length, length: length}
-		h.counters[nodesFoundSick]++
-		h.env.Logger.Warn("a majority finds a node slow, so it will lead no shard", "node", p.id, "symptom", f.Symptom, "probation", length)
+		h.cluster.FoundSick(p.id, f.Symptom, length)
 	}
 	if now < p.probation.until {
 		f.Distrusted = true
-		h.health.findings[p.id] = f
+		h.findings[p.id] = f
 	}
 }
 
 // majorityFinds reports whether a majority of the living nodes says something of one.
-func (h *Host) majorityFinds(node roster.NodeID, says func(finding) bool) bool {
+func (h *Monitor) majorityFinds(node roster.NodeID, says func(Finding) bool) bool {
 	living, agreeing := 0, 0
-	for _, judge := range h.plan.Nodes {
+	for _, judge := range h.cluster.Plan().Nodes {
 		if !judge.Dead {
 			living++
 		}
@@ -302,44 +283,49 @@ func (h *Host) majorityFinds(node roster.NodeID, says func(finding) bool) bool {
 	return agreeing > 1 && 2*agreeing > living
 }
 
-func (h *Host) findingOf(judge, node roster.NodeID) finding {
-	if judge == h.config.Self {
-		return h.health.findings[node]
+func (h *Monitor) findingOf(judge, node roster.NodeID) Finding {
+	if judge == h.self {
+		return h.findings[node]
 	}
-	if p := h.peer(judge); h.awake-p.heardAt < findingMemory {
-		return p.nodeHeartbeat.info.Findings[node]
+	if h.silence(judge) < findingMemory {
+		return h.cluster.Report(judge).Findings[node]
 	}
-	return finding{}
+	return Finding{}
 }
 
-// sick reports whether a majority finds a node slow now.
-func (h *Host) sick(node roster.NodeID) bool {
-	return h.majorityFinds(node, func(f finding) bool { return f.Symptom != "" })
+// Sick reports whether a majority finds a node slow now.
+func (h *Monitor) Sick(node roster.NodeID) bool {
+	return h.majorityFinds(node, func(f Finding) bool { return f.Symptom != "" })
 }
 
-// distrusted reports whether a node is sick or on probation.
-func (h *Host) distrusted(node roster.NodeID) bool {
-	return h.majorityFinds(node, func(f finding) bool { return f.Symptom != "" || f.Distrusted })
+// Distrusted reports whether a node is sick or on probation.
+func (h *Monitor) Distrusted(node roster.NodeID) bool {
+	return h.majorityFinds(node, func(f Finding) bool { return f.Symptom != "" || f.Distrusted })
 }
 
-// sicknessOf describes a distrusted node for the status, and is nil for any other.
-func (h *Host) sicknessOf(node roster.NodeID) *Sickness {
-	if node == h.config.Self && h.withdrawnAndCutOff() && !h.sick(node) { // The others' findings cannot reach it.
-		return &Sickness{Symptom: Delay, RoundTripMs: backlogOverdue.Milliseconds()}
-	}
-	if !h.distrusted(node) || node != h.config.Self && h.awake-h.peer(node).heardAt > diagnosisMemory {
+// SicknessOf describes a distrusted node for the status, and is nil for any other.
+func (h *Monitor) SicknessOf(node roster.NodeID) *Sickness {
+	if !h.Distrusted(node) || node != h.self && h.silence(node) > diagnosisMemory {
 		return nil
 	}
 	sickness := new(Sickness)
-	if !h.sick(node) {
+	if !h.Sick(node) {
 		return sickness
 	}
-	for _, judge := range h.plan.Nodes {
+	for _, judge := range h.cluster.Plan().Nodes {
 		if f := h.findingOf(judge.ID, node); f.Symptom != "" {
 			loss := max(f.LossPerMille, h.findingOf(node, judge.ID).LossPerMille)
 			*sickness = Sickness{Symptom: f.Symptom, RoundTripMs: f.RoundTripMs, LossPercent: float64(loss) / 10}
-			sickness.CPUWaitPercent = h.nodeHeartbeatOf(node).info.CPUWaitPercent
+			sickness.CPUWaitPercent = h.cluster.Report(node).CPUWaitPercent
 		}
 	}
 	return sickness
 }
+
+// SeverelySick reports whether a majority finds that announces through a node would be far too late.
+func (h *Monitor) SeverelySick(node roster.NodeID) bool {
+	return h.majorityFinds(node, func(f Finding) bool { return f.Severe })
+}
+
+// OnProbation reports whether this node keeps a peer on probation, whatever the others do.
+func (h *Monitor) OnProbation(peer roster.NodeID) bool { return h.findings[peer].Distrusted }
