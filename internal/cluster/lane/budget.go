@@ -9,7 +9,7 @@ import (
 
 const (
 	// catchUpQueue is shorter than announceQueue, so that catching up gives way first.
-	catchUpQueue = announceQueue / 2
+	catchUpQueue = 40 * time.Millisecond
 	// A budget is in bytes a tick, from 80 kB to 80 MB a second. It halves for a queue, once in a round
 	// trip, and grows by one in budgetGrowth for each tick in which it was spent.
 	budgetMin, budgetFirst, budgetMax = 4 << 10, 64 << 10, 4 << 20

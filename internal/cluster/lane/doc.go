@@ -3,7 +3,7 @@
 //  1. Heartbeats, votes, probes, reads, commands other than announces, and the entries that a
 //     majority needs are sent at once.
 //  2. Announces go through a Window, which gives way to a queue of 150 ms.
-//  3. Entries that nobody waits for go through a Budget, which gives way to a queue of 75 ms.
+//  3. Entries that nobody waits for go through a Budget, which gives way to a queue of 40 ms.
 //
 // The lanes share one connection. Reordering what waits in this machine would not pass a queue in a
 // switch, so the lower lanes wait before they are sent, and keep every queue on the way short. LEDBAT

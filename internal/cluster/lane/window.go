@@ -14,41 +14,42 @@ const (
 	windowMin, windowGrowth = 512, 16
 	// windowLasts is how long after the last queue there is a bound at all.
 	windowLasts = time.Minute
-	// staleAfter is the wait from which announces give way to newer ones. Otherwise the oldest
-	// would always go first, and all be answered too late.
-	staleAfter = time.Second
+	// Those that have waited fill a window over backlogTicks. In one burst they would be answered in one, and leave the link idle.
+	backlogTicks = 4
+	// A leader is behind while announces wait behindAfter for the window.
+	behindAfter = time.Second
 )
 
 // Window bounds the announces that are under way to one leader, whose link carries each of them to every
 // follower and so fills first. What does not fit waits on the node that was asked, where
 // the front end sees it and sheds. The zero value has no bound.
 type Window struct {
-	underWay, answered int
+	underWay, sentInTick, answered int
 	// size is zero if there is no bound.
 	size  int
 	cutAt time.Duration
-	// full is set if the bound has held something back since the last tick. behindUntil is a tick after that was last stale.
+	// full is set if the bound has held something back since the last tick. behindUntil is a tick after that had last waited long.
 	full        bool
 	behindUntil time.Duration
 }
 
 // Admits reports whether announces that have waited so long may be sent now.
 func (w *Window) Admits(now, waited time.Duration) bool {
-	room, stale := w.size, waited >= staleAfter
-	if stale {
-		room /= 2
-	}
-	if w.size == 0 || w.underWay < room {
+	paced := waited > 0 && w.sentInTick >= w.size/backlogTicks
+	if w.size == 0 || w.underWay < w.size && !paced {
 		return true
 	}
-	if w.full = true; stale {
+	if w.full = true; waited >= behindAfter {
 		w.behindUntil = now + health.Tick
 	}
 	return false
 }
 
 // Send counts announces as under way.
-func (w *Window) Send(announces int) { w.underWay += announces }
+func (w *Window) Send(announces int) {
+w.underWay += announces
+w.sentInTick += announces
+}
 
 // End follows each Send.
 func (w *Window) End(announces int) { w.underWay -= announces }
@@ -82,5 +83,5 @@ func (w *Window) Adapt(now time.Duration, link health.Link) {
 	case !w.full && now-w.cutAt > windowLasts:
 		w.size = 0
 	}
-	w.full = false
+	w.full, w.sentInTick = false, 0
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/lane"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -71,4 +72,13 @@ func (h *Host) waitsForWindow(b *batch) bool {
 	}
 	b.waitsSince = cmp.Or(b.waitsSince, now)
 	return true
+}
+
+// fillWindows tries the batches that have had to wait, the newest first. Otherwise all would be answered too late.
+func (h *Host) fillWindows() {
+	for _, b := range slices.Backward(h.router.pending) {
+		if waits := b.attempt == 0 && b.waitsSince != 0; waits && b.unanswered() && !h.holdsBack(b) {
+			h.attempt(b)
+		}
+	}
 }

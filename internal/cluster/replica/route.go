@@ -238,10 +238,12 @@ func (h *Host) tickRequests() {
 		case h.leaderless(b.group):
 			h.finish(b, nil, errNoLeader)
 		case b.attempt != 0 && h.expired(b): // The copy that is under way may have been in time.
+		case b.attempt == 0 && b.waitsSince != 0: // See fillWindows.
 		case b.unanswered() && (b.attempt == 0 || h.silentOn(b)) && !h.holdsBack(b):
 			h.attempt(b)
 		}
 	}
+	h.fillWindows()
 	h.router.pending = slices.DeleteFunc(h.router.pending, func(b *batch) bool { return b.dones == nil })
 	for _, g := range h.groups {
 		h.releaseBarriers(g)
@@ -252,11 +254,16 @@ func (h *Host) tickRequests() {
 // queues does not count, since a copy would lengthen them and void the answer that is on its way.
 // Links keep order, so the echo of a later probe shows how far they have come.
 func (h *Host) silentOn(b *batch) bool {
-	heardUntil := h.now.Elapsed
-	if leader := b.group.route.leader; leader != 0 && leader != h.config.Self {
-		heardUntil = h.health.Link(leader).AnsweredAt
+	switch leader := b.group.route.leader; {
+	case h.now.Elapsed-b.sentAt < resendAfter:
+		return false
+	case leader == 0:
+		return true
+	case leader == h.config.Self:
+		return h.health.BestLink().AnsweredAt-b.sentAt >= resendAfter
+	default:
+		return h.health.Link(leader).AnsweredAt-b.sentAt >= resendAfter
 	}
-	return heardUntil-b.sentAt >= resendAfter
 }
 
 // receiveResponse takes a leader's answer, and keeps its replies.

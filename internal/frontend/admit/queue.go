@@ -60,3 +60,5 @@ func (q *queue) learnClientTrip() {
 func (q *queue) shows() bool { return q.shownFor > 0 }
 
 func (q *queue) lasts() bool { return q.shownFor >= queueLasts }
+
+func (q *queue) isNew() bool { return q.shownFor == Every }

@@ -1,6 +1,9 @@
 package admit
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Every is how often a Gate should adapt, and a Throttle get a Reading.
 const Every = 100 * time.Millisecond
@@ -10,8 +13,10 @@ const (
 	yieldMin = 0.95
 	// rateMin is the connections a second that are always taken. They measure the queue.
 	rateMin = 100
-	// The limit grows by these shares with each reading that shows no waste.
-	growthWithoutQueue, growthBehindQueue = 0.1, 0.02
+	// After waste the limit first falls by drainShare with each reading, so that the queue drains. That turns into growth,
+	// by one of these steps each time, up to growthMax.
+	drainShare, growthMax             = 0.02, 0.1
+	stepWithoutQueue, stepBehindQueue = 0.01, 0.002
 	// releaseAfter is how long a port stays engaged after its last drop. Its connections inherit
 	// the listener's deafness, which it undoes only while engaged.
 	releaseAfter = 5 * time.Second
@@ -46,10 +51,12 @@ type Throttle struct {
 	queue queue
 	// accepted and limit are in connections a second, and offered in SYNs.
 	accepted, limit, offered float64
+	// failedAt is the rate at which the present waste began, or zero.
+	failedAt float64
 	// busiest is the highest that accepted has been. A port that never passed rateMin has filled no link.
-	busiest    float64
-	dropShare  float64
-	engagedFor time.Duration
+	busiest           float64
+	growth, dropShare float64
+	engagedFor        time.Duration
 }
 
 // Engaged reports whether the link is full, or was a moment ago.
@@ -63,21 +70,14 @@ func (t *Throttle) Update(r Reading) (dropShare float64) {
 	t.queue.note(r, !wasting && !t.Engaged())
 	t.engagedFor = max(0, t.engagedFor-elapsed)
 
-	succeeding := max(t.accepted*r.Yield, rateMin)
-	switch {
-	case !t.Engaged():
+	if !t.Engaged() {
 		if !wasting || !t.queue.lasts() || t.busiest <= rateMin {
 			t.dropShare = 0
 			return 0
 		}
-		t.limit = succeeding
-	case !t.queue.shows():
-		t.limit *= 1 + growthWithoutQueue
-	case wasting:
-		t.limit = min(t.limit, succeeding)
-	default:
-		t.limit *= 1 + growthBehindQueue
+		t.limit = t.accepted
 	}
+	t.adapt(r.Yield)
 	t.dropShare = max(0, 1-t.limit/max(t.offered, rateMin))
 	if t.closed() {
 		t.dropShare = max(t.dropShare, countedShare)
@@ -86,6 +86,23 @@ func (t *Throttle) Update(r Reading) (dropShare float64) {
 		t.engagedFor = releaseAfter
 	}
 	return t.dropShare
+}
+
+func (t *Throttle) adapt(yield float64) {
+	switch {
+	case t.queue.shows() && yield < yieldMin:
+		t.failedAt = cmp.Or(t.failedAt, min(t.limit, t.accepted))
+		t.limit, t.growth = min(t.limit, t.failedAt*yield), -drainShare
+	case t.failedAt > 0:
+		t.limit, t.failedAt = max(t.limit, t.failedAt/2), 0 // as TCP resumes after a loss
+	case !t.queue.shows():
+		t.growth = min(max(t.growth, 0)+stepWithoutQueue, growthMax)
+	case t.queue.isNew():
+		t.growth = -drainShare - max(t.growth, 0) // It shows a reading late.
+	default:
+		t.growth = min(max(t.growth, -drainShare)+stepBehindQueue, growthMax)
+	}
+	t.limit = max(t.limit*(1+t.growth), rateMin)
 }
 
 func (t *Throttle) closed() bool { return t.limit == rateMin }
