@@ -129,7 +129,7 @@ func (h *Monitor) judge() {
 		link.full, link.busy = h.carriesFullLink(p), h.cluster.Report(p.id).busy()
 		// A busy leader's queue may be for its processors.
 		link.overrun = h.isNarrow(p) && !link.busy
-		link.distance = distances[h.zoneOf(p.id)]
+		link.distance = distances[h.cluster.Plan().ZoneOf(p.id)]
 		if measured {
 			links = append(links, link)
 		} else if h.steady(p) && p.meter.samples[0].peersWork {

@@ -12,8 +12,8 @@ import (
 type Link struct {
 	// AnsweredAt is when the latest probe to be answered was sent.
 	AnsweredAt time.Duration
-	// Trip is the fastest round trip of the last second or two.
-	Trip time.Duration
+	// Trip is the fastest round trip of the last second or two, and Distance that of all the measured seconds.
+	Trip, Distance time.Duration
 	// Overdue is how much later than it could the link has answered.
 	Overdue time.Duration
 	// Queue is how late its echoes keep coming. After a pause they come at once instead.
@@ -27,7 +27,7 @@ func (h *Monitor) Link(id roster.NodeID) Link {
 	p := h.peer(id)
 	m, overdue := &p.meter, h.overdue(p)
 	return Link{
-		AnsweredAt: m.answeredAt, Trip: m.fastest(2), Overdue: overdue,
+		AnsweredAt: m.answeredAt, Trip: m.fastest(2), Distance: m.fastest(meterSeconds), Overdue: overdue,
 		Queue: min(overdue, m.latest-m.fastest(lastingSeconds)), Backlog: m.backlog.lasts,
 	}
 }
@@ -75,15 +75,10 @@ func (h *Monitor) NearestTrip() (nearest time.Duration) {
 func (h *Monitor) zoneDistances() map[string]time.Duration {
 	distances := map[string]time.Duration{}
 	for _, p := range h.peers {
-		zone := h.zoneOf(p.id)
+		zone := h.cluster.Plan().ZoneOf(p.id)
 		if known, found := distances[zone]; p.meter.answeredAt > 0 && (!found || p.meter.least < known) {
 			distances[zone] = p.meter.least
 		}
 	}
 	return distances
-}
-
-func (h *Monitor) zoneOf(id roster.NodeID) string {
-	node, _ := h.cluster.Plan().Node(id)
-	return node.Zone
 }

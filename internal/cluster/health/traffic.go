@@ -136,6 +136,7 @@ func (h *Monitor) isNarrow(p *peer) bool {
 // carriesFullLink reports whether the announces that a leader answers explain a short queue on its link.
 func (h *Monitor) carriesFullLink(p *peer) bool {
 	t := &p.traffic
-	full := t.load.Bounded && t.rate >= 1 || t.staysFull(h.now())
+	bounded := t.load.Bounded && t.rate >= 1
+	full := bounded || t.staysFull(h.now()) || h.movingIsFutile(p)
 	return full && !h.isNarrow(p) && !h.cluster.Report(p.id).Paused
 }

@@ -47,8 +47,8 @@ func (w *Window) Admits(now, waited time.Duration) bool {
 
 // Send counts announces as under way.
 func (w *Window) Send(announces int) {
-w.underWay += announces
-w.sentInTick += announces
+	w.underWay += announces
+	w.sentInTick += announces
 }
 
 // End follows each Send.

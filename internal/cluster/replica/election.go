@@ -103,7 +103,6 @@ func (r *replica) tickFollower() {
 		return
 	}
 	if h.awake >= timer.campaignAt && r.mayLead() && !r.awaitsVotes() {
-		timer.askedAt = h.awake
 		r.campaign()
 	}
 }

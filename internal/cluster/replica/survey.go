@@ -27,7 +27,7 @@ func (h *Host) tripsMs() map[roster.NodeID]int {
 	trips := map[roster.NodeID]int{}
 	for _, p := range h.peers {
 		elsewhere := h.plan.ZoneOf(p.id) != "" && !h.plan.SameZone(p.id, h.config.Self)
-		if trip := p.meter.fastest(meterSeconds); elsewhere && trip > 0 && h.reachable(p.id) {
+		if trip := h.health.Link(p.id).Distance; elsewhere && trip > 0 && h.reachable(p.id) {
 			trips[p.id] = int(trip.Milliseconds())
 		}
 	}

@@ -37,6 +37,7 @@ func (r *replica) obeyFence(term uint64) {
 
 // campaign starts a trial vote.
 func (r *replica) campaign() {
+	r.timer.askedAt = r.host.awake
 	r.timer.campaignAt = r.host.awake + campaignRetry + r.host.jitter(campaignRetry)
 	_ = r.node.Campaign() // It cannot fail.
 	r.drain()

@@ -155,3 +155,19 @@ func TestAFailoverBetweenSitesShedsOnlyForWantOfDescriptors(t *testing.T) {
 		t.Errorf("%d are shed with the manual's descriptors, and %d with fewer", ample.shed, scarce.shed)
 	}
 }
+
+// Its last replies were late, as after a pause of its own.
+func TestANodeThatIsStillBehindShedsNothingDuringAnElection(t *testing.T) {
+	const perAdapt, election = 400, 20
+	g := NewGate(12288, 32768)
+	g.Observe(time.Second)
+	g.Adapt()
+	held := 0
+	for step := range election {
+		held += len(offer(g, perAdapt, func(i int) (int, *model.Announce) { return 0, announce(step*perAdapt+i, 0, model.EventNone) }))
+		g.Adapt()
+	}
+	if held < election*perAdapt {
+		t.Errorf("it held %d of %d announces", held, election*perAdapt)
+	}
+}

@@ -18,6 +18,7 @@ const (
 type link struct {
 	throttle    Throttle
 	unthrottled bool
+	node        *node
 	// packets is what it carries in a second. distance is added to every round trip, and is no queue.
 	packets  float64
 	distance time.Duration
@@ -32,6 +33,9 @@ type link struct {
 // run returns the connections a second that were served, and how many SYNs were dropped in all.
 func (l *link) run(length time.Duration) (servedPerSec, dropped float64) {
 	const peers, seconds = usualRate * 10, float64(Every) / float64(time.Second)
+	if l.node == nil {
+		l.node = newNode()
+	}
 	for range length / Every {
 		fresh := (peers - l.waiting) / 10 * seconds
 		syns := fresh + l.waiting*seconds*0.7
@@ -53,7 +57,8 @@ func (l *link) run(length time.Duration) (servedPerSec, dropped float64) {
 		servedPerSec, dropped = servedPerSec+served/length.Seconds(), dropped+syns-passed
 		if !l.unthrottled {
 			l.dropShare = l.throttle.Update(Reading{
-				Elapsed: Every, Accepted: int64(served), Dropped: int64((syns - passed) * carried), ClientTrip: trip + time.Millisecond, NodeTrip: 2 * trip,
+				Elapsed: Every, Accepted: int64(served), Dropped: int64((syns - passed) * carried), ClientTrip: trip + time.Millisecond,
+				Pressure: Pressure{NodeTrip: 2*trip + time.Millisecond, Yield: l.node.serve(int(served), 2*waits)},
 			})
 		}
 	}
@@ -113,13 +118,13 @@ func TestOnlyAQueueOnBothPathsEngages(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for name, reading := range map[string]func(since time.Duration) Reading{
 		"a node that is cut off": func(since time.Duration) Reading {
-			return Reading{Accepted: 300, ClientTrip: time.Duration(20+random.IntN(60)) * time.Millisecond, NodeTrip: since}
+			return Reading{Accepted: 300, ClientTrip: time.Duration(20+random.IntN(60)) * time.Millisecond, Pressure: Pressure{NodeTrip: since}}
 		},
 		"slow clients": func(since time.Duration) Reading {
-			return Reading{Accepted: 300, ClientTrip: since, NodeTrip: 100 * time.Millisecond}
+			return Reading{Accepted: 300, ClientTrip: since, Pressure: Pressure{NodeTrip: 100 * time.Millisecond}}
 		},
 		"too few to fill a link": func(since time.Duration) Reading {
-			return Reading{Accepted: 5, ClientTrip: since, NodeTrip: since}
+			return Reading{Accepted: 5, ClientTrip: since, Pressure: Pressure{NodeTrip: since}}
 		},
 	} {
 		var throttle Throttle
@@ -154,7 +159,7 @@ func TestAQueueThatComesBackAfterALullIsThrottledAgain(t *testing.T) {
 	play := func(length time.Duration, accepted, dropped int64, from, to time.Duration) (share float64) {
 		for since := Every; since <= length; since += Every {
 			trip := time.Millisecond + from + time.Duration(float64(to-from)*float64(since)/float64(length))
-			share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: dropped, ClientTrip: trip, NodeTrip: 3 * trip})
+			share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: dropped, ClientTrip: trip, Pressure: stormBehind(3 * trip)})
 		}
 		return share
 	}
@@ -174,11 +179,11 @@ func TestAQueueThatComesBackAfterALullIsThrottledAgain(t *testing.T) {
 func TestAQueueThatGrowsUnevenlyOnABusyMachineEngages(t *testing.T) {
 	var throttle Throttle
 	for range time.Minute / Every {
-		throttle.Update(Reading{Elapsed: Every, Accepted: 80, ClientTrip: time.Millisecond, NodeTrip: time.Millisecond})
+		throttle.Update(Reading{Elapsed: Every, Accepted: 80, ClientTrip: time.Millisecond, Pressure: stormBehind(time.Millisecond)})
 	}
 	for _, ms := range []time.Duration{5, 54, 123, 162, 284, 273, 306, 306, 439} {
-		for range strideMax {
-			throttle.Update(Reading{Elapsed: Every, Accepted: 200, ClientTrip: ms * 1e6, NodeTrip: ms * 3e6})
+		for range 5 {
+			throttle.Update(Reading{Elapsed: Every, Accepted: 200, ClientTrip: ms * 1e6, Pressure: stormBehind(ms * 3e6)})
 		}
 	}
 	if !throttle.Engaged() {
@@ -191,7 +196,7 @@ func TestAQueueThatAStallLeftIsDrained(t *testing.T) {
 	var throttle Throttle
 	play := func(length time.Duration, accepted int64, trip time.Duration) (share float64) {
 		for range length / Every {
-			share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: 200, ClientTrip: trip, NodeTrip: max(trip, time.Millisecond)})
+			share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: 200, ClientTrip: trip, Pressure: stormBehind(max(trip, time.Millisecond))})
 		}
 		return share
 	}
@@ -209,12 +214,39 @@ func TestAQueueThatAStallLeftIsDrained(t *testing.T) {
 func TestAHeavySurgeEngagesWithoutASlope(t *testing.T) {
 	var throttle Throttle
 	for since := -time.Minute; since < 3*time.Second; since += Every {
-		throttle.Update(Reading{Elapsed: Every, Accepted: map[bool]int64{true: 200, false: 400}[since < 0], ClientTrip: time.Millisecond, NodeTrip: time.Millisecond})
+		throttle.Update(Reading{Elapsed: Every, Accepted: map[bool]int64{true: 200, false: 400}[since < 0], ClientTrip: time.Millisecond, Pressure: stormBehind(time.Millisecond)})
 	}
 	for _, r := range [][3]int64{{0, 0, 182}, {0, 0, 133}, {71, 37, 114}, {169, 88, 200}, {1042, 156, 341}, {509, 253, 358}} {
-		throttle.Update(Reading{Elapsed: Every, Accepted: r[0], ClientTrip: time.Duration(r[1] * 1e6), NodeTrip: time.Duration(r[2] * 1e6)})
+		throttle.Update(Reading{Elapsed: Every, Accepted: r[0], ClientTrip: time.Duration(r[1] * 1e6), Pressure: stormBehind(time.Duration(r[2] * 1e6))})
 	}
 	if !throttle.Engaged() {
 		t.Error("it is not engaged")
+	}
+}
+
+// stormBehind gives the pressure on a node whose gate holds stormRoom of a storm, each for two round trips.
+func stormBehind(nodeTrip time.Duration) Pressure {
+	const stormRoom = 896
+	return Pressure{NodeTrip: nodeTrip, Yield: min(1, stormRoom/(usualRate*2*nodeTrip.Seconds()))}
+}
+
+// Its delay stands still, as a route's does.
+func TestAFullBufferOfUnderThreeSecondsIsDrained(t *testing.T) {
+	for _, trips := range [][]time.Duration{{2 * time.Second}, {3 * time.Second, 700 * time.Millisecond}} {
+		var throttle Throttle
+		play := func(length time.Duration, accepted, dropped int64, trip time.Duration) (share float64) {
+			for range length / Every {
+				share = throttle.Update(Reading{Elapsed: Every, Accepted: accepted, Dropped: dropped, ClientTrip: trip, Pressure: stormBehind(trip)})
+			}
+			return share
+		}
+		play(time.Minute, 300, 0, time.Millisecond)
+		last := len(trips) - 1
+		for _, trip := range trips[:last] {
+			play(time.Minute, 10, 1000, trip)
+		}
+		if share := play(1100*time.Millisecond, 10, 1000, trips[last]); share < 0.9 {
+			t.Errorf("behind %v it drops %.2f of SYNs", trips, share)
+		}
 	}
 }

@@ -4,7 +4,7 @@ import "time"
 
 const (
 	// A queue shows if it adds queueMin to both round trips, and lasts once it has for queueLasts.
-	queueMin, queueLasts = 20 * time.Millisecond, 800 * time.Millisecond
+	queueMin, queueLasts = 20 * time.Millisecond, 400 * time.Millisecond
 	// usualOver is about how long a round trip takes to become the usual one.
 	usualOver = time.Minute
 	// usualDeviations is TCP's margin for a round trip that varies (RFC 6298).
@@ -21,7 +21,7 @@ type queue struct {
 	nodeFloors [2]time.Duration
 	floorAge   time.Duration
 
-	shownFor time.Duration
+	shownFor, grownFor, drainedFor time.Duration
 }
 
 // note takes a reading. A delay becomes usual only while it is harmless.
@@ -39,7 +39,7 @@ func (q *queue) note(r Reading, harmless bool) {
 	nodesAreLate := r.NodeTrip >= min(q.nodeFloors[0], q.nodeFloors[1])+queueMin
 
 	if r.ClientTrip > 0 {
-		q.clientTrip = r.ClientTrip
+		q.follow(r.ClientTrip)
 		if !nodesAreLate {
 			q.learnClientTrip()
 		}
@@ -49,6 +49,18 @@ func (q *queue) note(r Reading, harmless bool) {
 	if q.shownFor += Every; !nodesAreLate || !clientsAreLate {
 		q.shownFor = 0
 	}
+}
+
+// follow counts the readings in a row that change the client's trip by so much that queueLasts of them would show.
+func (q *queue) follow(clientTrip time.Duration) {
+	const step = queueMin / (queueLasts / Every)
+	if q.grownFor += Every; clientTrip < q.clientTrip+step {
+		q.grownFor = 0
+	}
+	if q.drainedFor += Every; clientTrip > q.clientTrip-step {
+		q.drainedFor = 0
+	}
+	q.clientTrip = clientTrip
 }
 
 func (q *queue) learnClientTrip() {
@@ -62,3 +74,7 @@ func (q *queue) shows() bool { return q.shownFor > 0 }
 func (q *queue) lasts() bool { return q.shownFor >= queueLasts }
 
 func (q *queue) isNew() bool { return q.shownFor == Every }
+
+func (q *queue) grows() bool { return q.grownFor >= queueLasts }
+
+func (q *queue) drains() bool { return q.drainedFor >= queueLasts }

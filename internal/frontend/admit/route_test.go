@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -11,7 +12,12 @@ import (
 // route delays a node's packets and is never full. Its clients repeat a SYN as Linux does.
 type route struct {
 	throttle Throttle
-	random   *rand.Rand
+	// node, if set, fails announces that take too long. Otherwise each one that connects is acknowledged.
+	node        *node
+	unthrottled bool
+	// cutOff makes it refuse every announce.
+	cutOff bool
+	random *rand.Rand
 	// clientTrip draws how far away a client is.
 	clientTrip func() time.Duration
 	now        time.Duration
@@ -26,7 +32,8 @@ type route struct {
 	// dropped counts SYNs, and lost the clients that were not connected within their patience.
 	dropped, lost int
 	lastDrop      time.Duration
-	probes        []probe // under way
+	probes        []probe         // under way
+	nodeTrips     []time.Duration // of the last 8 s
 	answered      probe
 }
 
@@ -70,7 +77,7 @@ func (r *route) step(perSec int, delay, nodeTrip time.Duration) {
 	for range perSec*8/100 + r.random.IntN(perSec*4/100+1) {
 		r.syns[r.now] = append(r.syns[r.now], r.now)
 	}
-	reading := Reading{Elapsed: Every, NodeTrip: nodeTrip}
+	reading := Reading{Elapsed: Every, Pressure: Pressure{NodeTrip: nodeTrip, Yield: 1}}
 	for _, began := range r.syns[r.now] {
 		again := 2*r.now - began + time.Second
 		switch {
@@ -95,7 +102,16 @@ func (r *route) step(perSec int, delay, nodeTrip time.Duration) {
 	}
 	delete(r.syns, r.now)
 	delete(r.handshakes, r.now)
-	r.dropShare, r.now = r.throttle.Update(reading), r.now+Every
+	if r.cutOff {
+		reading.Yield = 0
+	} else if r.node != nil {
+		r.nodeTrips = append(r.nodeTrips[max(0, len(r.nodeTrips)-80):], nodeTrip)
+		r.node.gate.SetDistance(slices.Min(r.nodeTrips))
+		reading.Yield = r.node.serve(len(trips), nodeTrip)
+	}
+	if r.now += Every; !r.unthrottled {
+		r.dropShare = r.throttle.Update(reading)
+	}
 }
 
 // longerRoutes are delays from and to so many milliseconds.
@@ -154,7 +170,7 @@ func (r *route) wantUntouched(t *testing.T) {
 }
 
 func TestARouteOfSecondsCostsNoSYN(t *testing.T) {
-	forEachRoute(t, [][2]int{{2100, 2100}, {2100, 2600}, {2900, 2900}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
+	forEachRoute(t, [][2]int{{2100, 2100}, {2100, 2600}, {2900, 2900}, {4000, 4000}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
 		r.run(time.Minute, perSec, lowMs, highMs)
 		r.run(30*time.Second, 2*perSec, 0, 0)
 		r.wantUntouched(t)
@@ -178,17 +194,13 @@ func TestOneLongerRouteAfterAnotherIsPutUpWith(t *testing.T) {
 	}
 }
 
-// For the clients of that time, see TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients.
-func TestALongerRouteStillIsTriedOnce(t *testing.T) {
-	forEachRoute(t, [][2]int{{4000, 4000}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
-		changed := r.now
-		if r.run(time.Minute, perSec, lowMs, highMs); r.lastDrop > changed+20*time.Second {
-			t.Errorf("SYNs were dropped for %v, and %d clients gave up", r.lastDrop-changed, r.lost)
-		}
-		r.dropped = 0
-		r.run(30*time.Second, 2*perSec, 0, 0)
-		r.wantUntouched(t)
-	})
+func TestARouteThatSwellsToSecondsInASurgeCostsNoSYN(t *testing.T) {
+	r := newRoute(1)
+	r.run(time.Minute, 1500, 0, 0)
+	r.run(2*time.Second, 3000, 0, 0)
+	r.fill(20*time.Second, 3000, 3*time.Second)
+	r.run(time.Minute, 3000, 3000, 3000)
+	r.wantUntouched(t)
 }
 
 // fill lengthens the delay evenly, as other traffic does that fills a buffer on the way.
@@ -210,32 +222,20 @@ func TestABufferThatOtherTrafficKeepsFillingCostsNoSYN(t *testing.T) {
 	})
 }
 
-// Until SYNs are refused, these readings are those of a link that the port fills. From 3 s, see
-// TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients.
-func TestAQueueThatRefusingDoesNotMoveLosesNoClient(t *testing.T) {
+// These round trips are those of a link that the port fills.
+func TestAQueueThatAnnouncesGetThroughCostsNoSYN(t *testing.T) {
 	for name, c := range map[string]struct {
 		surge, toMs int
 		over        time.Duration
 	}{"steep": {1, 1500, time.Second}, "in a surge": {2, 600, 2 * time.Second}, "long, in a surge": {2, 2900, 20 * time.Second}} {
 		t.Run(name, func(t *testing.T) {
-			dropped := 0
-			forEachRoute(t, [][2]int{{c.toMs, c.toMs}, {0, c.toMs}, {0, 0}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
+			forEachRoute(t, [][2]int{{c.toMs, c.toMs}, {0, c.toMs}, {0, 120}, {0, 0}}, func(t *testing.T, r *route, perSec, lowMs, highMs int) {
 				perSec *= c.surge
 				r.run(2*time.Second, perSec, 0, 0)
 				r.fill(c.over, perSec, time.Duration(c.toMs)*time.Millisecond)
-				filled := r.now
-				limit, known := patience, highMs-lowMs == 600 // For its lost clients, see TestKnownBugJitterAfterAFalseAlarmInASurgeLosesClients.
-				if known {
-					limit = 40 * time.Second
-				}
-				if r.run(time.Minute, perSec, lowMs, highMs); r.lost > 0 && !known || r.lastDrop > filled+limit || r.throttle.Engaged() {
-					t.Errorf("%d SYNs were dropped, the last after %v, and %d clients gave up", r.dropped, r.lastDrop-filled, r.lost)
-				}
-				dropped += r.dropped
+				r.run(time.Minute, perSec, lowMs, highMs)
+				r.wantUntouched(t)
 			})
-			if dropped == 0 {
-				t.Error("the throttle never engaged")
-			}
 		})
 	}
 }
@@ -254,11 +254,41 @@ func TestACutOffNodeWithFewNearClientsStaysOpen(t *testing.T) {
 					return r.between(farMs, farMs+120)
 				}
 				r.run(30*time.Second, 370, 0, 0)
+				r.cutOff = true
 				for silent := Every; silent < time.Minute; silent += Every {
 					r.step((2+int(seed%2))*370, 0, silent)
 				}
 				r.wantUntouched(t)
 			}
 		}
+	}
+}
+
+// Here the delay also makes the gate shed, so the throttle may engage. A port that takes everyone is the yardstick.
+func TestAFalseAlarmCostsFewAcknowledgements(t *testing.T) {
+	dropped := 0
+	for _, perSec := range []int{370, 1500} {
+		for _, stall := range []time.Duration{0, 4 * time.Second} {
+			for seed, delay := range [][2]int{{0, 0}, {50, 50}, {0, 120}, {0, 120}, {300, 300}, {0, 600}, {0, 600}, {700, 700}, {1200, 1200}, {0, 1500}, {0, 1500}, {2900, 2900}} {
+				play := func(unthrottled bool) *route {
+					r := newRoute(uint64(seed))
+					r.run(time.Minute, perSec, 0, 0)
+					r.node, r.unthrottled = newNode(), unthrottled
+					r.fill(2*time.Second, 2*perSec, 600*time.Millisecond)
+					r.run(stall, 2*perSec, 2500, 2500)
+					r.run(time.Minute, 2*perSec, delay[0], delay[1])
+					return r
+				}
+				open, r := play(true), play(false)
+				dropped += r.dropped
+				t.Log(perSec, stall, delay, r.node.acknowledged, open.node.acknowledged, open.node.asked, r.lost, r.dropped)
+				if r.node.acknowledged < open.node.acknowledged*9/10 {
+					t.Errorf("%d a second, stalled for %v and then %v ms: %d were acknowledged, and %d without a throttle", 2*perSec, stall, delay, r.node.acknowledged, open.node.acknowledged)
+				}
+			}
+		}
+	}
+	if dropped == 0 {
+		t.Error("the throttle never engaged")
 	}
 }

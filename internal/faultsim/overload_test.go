@@ -9,8 +9,9 @@ import (
 )
 
 // A full link delays every frame and loses none. The announce port's throttle drains a queue that
-// new connections cause. This one stays, as it would under other traffic.
-func TestKnownBugAQueueOfSecondsLeavesNoLeader(t *testing.T) {
+// new connections cause. This one stays, as it would under other traffic. Only a leader's own announces,
+// which are a third, can then be acknowledged in time: a forwarded one takes two round trips.
+func TestAQueueOfSecondsKeepsItsLeaders(t *testing.T) {
 	t.Parallel()
 	var stream *traffic
 	play(t, 3, 1, func(s *task) {
@@ -20,16 +21,33 @@ func TestKnownBugAQueueOfSecondsLeavesNoLeader(t *testing.T) {
 		s.sleep(10 * time.Second)
 		stream = s.offer(5*time.Second, s.nodes...)
 	})
-	knownbug.ExpectUnsized(t, stream.refused < len(stream.latencies), "%d of %d announces were refused", stream.refused, len(stream.latencies))
+	if stream.refused > len(stream.latencies)*4/5 {
+		t.Errorf("%d of %d announces were refused", stream.refused, len(stream.latencies))
+	}
 }
 
-// An import causes delay too, so its seconds are not judged.
-func TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards(t *testing.T) {
+// An import causes delay too, but on all links alike.
+func TestANodeThatFallsSickDuringAnImportGivesUpItsShards(t *testing.T) {
 	t.Parallel()
-	var leads int
+	if leads := leadsAfterADelayInAnImport(t, false); leads > 0 {
+		t.Errorf("20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	}
+}
+
+// The import may be what delays its sender, and would follow the directory to any other.
+func TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItFallsSick(t *testing.T) {
+	t.Parallel()
+	leads := leadsAfterADelayInAnImport(t, true)
+	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+}
+
+func leadsAfterADelayInAnImport(t *testing.T, ofSender bool) (leads int) {
 	play(t, 3, 1, func(s *task) {
 		leader := s.leaderOf(fsm.Directory)
 		sick := s.nodes[int(leader.id)%len(s.nodes)]
+		if ofSender {
+			sick = leader
+		}
 		s.keepDoing(1, 3*diagnosisMax, func(t *task) {
 			filler := make([]byte, 400<<10)
 			filler[0] = 1 // It is logged and refused.
@@ -41,11 +59,11 @@ func TestKnownBugANodeThatFallsSickDuringAnImportKeepsItsShards(t *testing.T) {
 		s.offer(2*diagnosisMax, s.nodes...)
 		leads = sick.status().Leads
 	})
-	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	return leads
 }
 
 // For a second the sound node has no prompt link, and the choked node's last word is that it is well.
-func TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird(t *testing.T) {
+func TestALongPauseBesideAChokedNodeLeavesTheThirdInService(t *testing.T) {
 	t.Parallel()
 	var inService bool
 	play(t, 3, 1, func(s *task) {
@@ -58,5 +76,7 @@ func TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird(t *testing.T) {
 		s.sleep(5 * time.Second)
 		inService = s.nodes[2].process.host.InService()
 	})
-	knownbug.ExpectUnsized(t, inService, "5 s after another node's pause, the sound node is out of service")
+	if !inService {
+		t.Errorf("5 s after another node's pause, the sound node is out of service")
+	}
 }
