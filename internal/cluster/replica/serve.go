@@ -180,6 +180,9 @@ func (r *replica) propose() {
 		h.counters[stampsCorrected]++
 	}
 	h.counters[entriesProposed]++
+	for follower := range lead.deferred {
+		h.peer(follower.Node()).budget.NoteLogged(len(lead.entry))
+	}
 	lead.proposals = append(lead.proposals, proposal{
 		position: position{r.state.Term, r.log.last().Index + 1},
 		bytes:    len(lead.entry) - entryHeaderBytes, callers: lead.callers,

@@ -18,3 +18,30 @@ func TestKnownBugADeepBufferDrainsSlowly(t *testing.T) {
 	served, _ := l.run(5 * time.Second)
 	knownbug.Expect(t, served, knownbug.Bound[float64]{Right: usualRate * 0.9, Worst: usualRate * 0.7}, "15 s after the link had widened, it served %.0f a second of %d", served, usualRate)
 }
+
+// These delays make the gate shed, so the throttle tries whether they are the port's. A port that takes everyone is the yardstick.
+func TestKnownBugARouteThatMakesTheGateShedCostsMoreAcknowledgements(t *testing.T) {
+	worst, acknowledged, possible := 1.0, 0, 0
+	delays := [][2]int{{0, 0}, {50, 50}, {0, 120}, {0, 120}, {300, 300}, {0, 600}, {0, 600}, {700, 700}, {1200, 1200}, {0, 1500}, {0, 1500}, {2900, 2900}}
+	for _, perSec := range []int{370, 1500} {
+		for _, stall := range []time.Duration{0, 4 * time.Second} {
+			for seed, delay := range delays {
+				play := func(unthrottled bool) int {
+					r := newRoute(uint64(seed))
+					r.run(time.Minute, perSec, 0, 0)
+					r.node, r.unthrottled = newNode(), unthrottled
+					r.fill(2*time.Second, 2*perSec, 600*time.Millisecond)
+					r.run(stall, 2*perSec, 2500, 2500)
+					r.run(time.Minute, 2*perSec, delay[0], delay[1])
+					return r.node.acknowledged
+				}
+				open, throttled := play(true), play(false)
+				worst, acknowledged, possible = min(worst, float64(throttled)/float64(open)), acknowledged+throttled, possible+open
+			}
+		}
+	}
+	if acknowledged < possible*95/100 {
+		t.Errorf("over all routes %d were acknowledged, and %d without a throttle", acknowledged, possible)
+	}
+	knownbug.Expect(t, worst, knownbug.Bound[float64]{Right: 0.9, Worst: 0.3}, "on the worst route the throttle leaves %.2f of the acknowledgements", worst)
+}

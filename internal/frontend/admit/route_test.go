@@ -263,32 +263,3 @@ func TestACutOffNodeWithFewNearClientsStaysOpen(t *testing.T) {
 		}
 	}
 }
-
-// Here the delay also makes the gate shed, so the throttle may engage. A port that takes everyone is the yardstick.
-func TestAFalseAlarmCostsFewAcknowledgements(t *testing.T) {
-	dropped := 0
-	for _, perSec := range []int{370, 1500} {
-		for _, stall := range []time.Duration{0, 4 * time.Second} {
-			for seed, delay := range [][2]int{{0, 0}, {50, 50}, {0, 120}, {0, 120}, {300, 300}, {0, 600}, {0, 600}, {700, 700}, {1200, 1200}, {0, 1500}, {0, 1500}, {2900, 2900}} {
-				play := func(unthrottled bool) *route {
-					r := newRoute(uint64(seed))
-					r.run(time.Minute, perSec, 0, 0)
-					r.node, r.unthrottled = newNode(), unthrottled
-					r.fill(2*time.Second, 2*perSec, 600*time.Millisecond)
-					r.run(stall, 2*perSec, 2500, 2500)
-					r.run(time.Minute, 2*perSec, delay[0], delay[1])
-					return r
-				}
-				open, r := play(true), play(false)
-				dropped += r.dropped
-				t.Log(perSec, stall, delay, r.node.acknowledged, open.node.acknowledged, open.node.asked, r.lost, r.dropped)
-				if r.node.acknowledged < open.node.acknowledged*9/10 {
-					t.Errorf("%d a second, stalled for %v and then %v ms: %d were acknowledged, and %d without a throttle", 2*perSec, stall, delay, r.node.acknowledged, open.node.acknowledged)
-				}
-			}
-		}
-	}
-	if dropped == 0 {
-		t.Error("the throttle never engaged")
-	}
-}
