@@ -111,3 +111,23 @@ func TestDeferredEntriesLeaveAtOnceWhenAMajorityNeedsThem(t *testing.T) {
 		t.Errorf("%d of %d announces were acknowledged", got.served, offered)
 	}
 }
+
+// The link has room for the storm with one copy of each entry, and not with two.
+func TestAFullLinkDoesNotLeaveAFollowerEverFurtherBehind(t *testing.T) {
+	s, justCarries := shedStorm(t)
+	for _, n := range s.nodes {
+		s.byteTime[n] = justCarries * 7 / 5
+	}
+	for round := range 12 {
+		owed := s.leader.replica().log.last().Index
+		s.offer(5*time.Second, s.nodes...)
+		for _, n := range s.nodes {
+			if last := n.replica().log.last().Index; last < owed {
+				t.Errorf("in round %d, node %d lacks %d entries that are 5 s old", round, n.config.Self, owed-last)
+			}
+			if n.Leads(shard) {
+				s.leader = n
+			}
+		}
+	}
+}
