@@ -3,8 +3,8 @@ package admit
 import "time"
 
 const (
-	// A queue shows if it adds queueMin to both round trips, and lasts once it has for queueLasts.
-	queueMin, queueLasts = 20 * time.Millisecond, 400 * time.Millisecond
+	// A queue shows if it adds shortestQueue to both round trips, and lasts once it has for queueLasts.
+	shortestQueue, queueLasts = 20 * time.Millisecond, 400 * time.Millisecond
 	// usualOver is about how long a round trip takes to become the usual one.
 	usualOver = time.Minute
 	// usualDeviations is TCP's margin for a round trip that varies (RFC 6298).
@@ -36,7 +36,7 @@ func (q *queue) note(r Reading, harmless bool) {
 		q.nodeFloors, q.floorAge = [2]time.Duration{r.NodeTrip, q.nodeFloors[0]}, 0
 	}
 	q.nodeFloors[0] = min(q.nodeFloors[0], r.NodeTrip)
-	nodesAreLate := r.NodeTrip >= min(q.nodeFloors[0], q.nodeFloors[1])+queueMin
+	nodesAreLate := r.NodeTrip >= min(q.nodeFloors[0], q.nodeFloors[1])+shortestQueue
 
 	if r.ClientTrip > 0 {
 		q.follow(r.ClientTrip)
@@ -44,7 +44,7 @@ func (q *queue) note(r Reading, harmless bool) {
 			q.learnClientTrip()
 		}
 	}
-	clientsAreLate := q.clientTrip >= q.clientMean+usualDeviations*q.clientDeviation+queueMin
+	clientsAreLate := q.clientTrip >= q.clientMean+usualDeviations*q.clientDeviation+shortestQueue
 
 	if q.shownFor += Every; !nodesAreLate || !clientsAreLate {
 		q.shownFor = 0
@@ -53,7 +53,7 @@ func (q *queue) note(r Reading, harmless bool) {
 
 // follow counts the readings in a row that change the client's trip by so much that queueLasts of them would show.
 func (q *queue) follow(clientTrip time.Duration) {
-	const step = queueMin / (queueLasts / Every)
+	const step = shortestQueue / (queueLasts / Every)
 	if q.grownFor += Every; clientTrip < q.clientTrip+step {
 		q.grownFor = 0
 	}
