@@ -21,7 +21,9 @@ type account struct {
 	heritage heritage
 	// level3 is the count.Record that the client had at the switch of level. For one horizon it tells
 	// the replays of earlier requests, and which requests came later. With seq it has the missing numbers.
-	level3   []byte
+	level3 []byte
+	// homeAtMs is zero unless it began with another tracker's row. See proof.Arrival.
+	homeAtMs int64
 	download download
 	// corrupt is the highest of this run.
 	corrupt int64
@@ -70,6 +72,7 @@ const (
 	accountAddedAgain
 	accountHasLevel3
 	accountTakesTurns
+	accountImported
 	accountBitsEnd
 )
 
@@ -85,7 +88,7 @@ func (k *account) code(c *codec.Coder) {
 	bits := bitIf(k.counter.Begun(), accountCounts) | bitIf(k.key != 0, accountKeyed) | bitIf(k.repeating, accountRepeating) |
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
-		bitIf(k.turn != turn{}, accountTakesTurns) |
+		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
 		bitIf(len(k.level3) > 0, accountHasLevel3)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
@@ -112,6 +115,9 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountTakesTurns != 0 {
 		k.turn.code(c)
+	}
+	if bits&accountImported != 0 {
+		codec.Int(c, &k.homeAtMs)
 	}
 	if bits&accountCounts != 0 {
 		k.counter.Code(c)

@@ -65,7 +65,7 @@ func (s *Shard) importPeer(a *model.Announce) {
 		readAtMs = max(1, readAtMs-model.DayMs)
 	}
 	s.store(p, &account{
-		corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
+		homeAtMs: readAtMs, corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
 		heritage: heritage{present: true, Heritage: proof.Heritage{
 			Paid: counter, Counter: counter, Left: a.Left, AtMs: readAtMs, Seq: a.Seq, Whole: true,
 		}},

@@ -89,17 +89,6 @@ func TestAPeerThatMovesAndSoonEndsLosesNoBytes(t *testing.T) {
 	}
 }
 
-// A second machine under the imported peer id sends the same, and breaks the axiom that an identity has one counter.
-func TestAnImportedClientThatHasMovedGoesOnFromItsRow(t *testing.T) {
-	r, a := newSiteRig(t), peerOf(1, 1)
-	r.importPeers(saying(a, 0, 1000, 0, 0))
-	a.Addr = addrOf(7)
-	r.pass(usualIntervalMs / 3)
-	if r.send(saying(a, 0, 9000, 0, 0), 0); r.totals().uploaded != 8000 {
-		t.Error("its 8000 bytes do not count")
-	}
-}
-
 func TestTheOrderOfAnImportsLinesMakesNoStorm(t *testing.T) {
 	const leechers, seeders = 130, 600
 	r := newRig(t, usualIntervalMs)

@@ -26,7 +26,9 @@ func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen 
 		h.Addr = netip.AddrPort{} // it is a replay's
 	}
 	homeless := recalled && !h.Addr.IsValid()
-	if homeless && !lower && !seen {
+	// Some sites store no port, or another than the client names.
+	rowsHost := k.homeAtMs != 0 && h.Addr.Addr() == a.Addr.Addr().Unmap()
+	if rowsHost || homeless && !lower && !seen {
 		h.Addr = a.Addr
 	}
 	// Lower counters of a Transmission may be another tier's, and then show no reset.

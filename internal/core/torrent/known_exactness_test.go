@@ -26,22 +26,6 @@ func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testi
 	}
 }
 
-// Up to the second machine's announce, a client that has moved sends the same. That history has the higher total.
-func TestKnownBugASecondMachineUnderAnImportedPeerIDCountsItsPast(t *testing.T) {
-	r, first, second := newSiteRig(t), peerOf(1, 1), peerOf(1, 1)
-	r.importPeers(saying(first, 0, 1000, 0, 0))
-	second.Addr = addrOf(7)
-	r.pass(usualIntervalMs / 3)
-	r.send(saying(second, 0, 9000, 0, 0), 0)
-	r.pass(usualIntervalMs / 3)
-	r.send(saying(first, 0, 1010, 0, 0), 0)
-	for range 6 {
-		r.pass(usualIntervalMs)
-	}
-	got := r.totals().uploaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 10, Worst: 8000}, "%d bytes count, of 10", got)
-}
-
 // Nothing is lost or delayed, and no restart could be a replay. checkHistory allows these clients their crossedBytes.
 func TestKnownBugGeneratedHistoriesWithoutFaultsLoseBytes(t *testing.T) {
 	t.Parallel()

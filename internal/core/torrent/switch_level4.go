@@ -30,6 +30,9 @@ func (s *Shard) raiseToLevel4() {
 			handles = append(handles, p.counted)
 			k := inheritedAccount(old.arena.Get(p.counted), &p.id)
 			k.heritage.AtMs = min(k.heritage.AtMs, s.switchedAtMs-1) // before any request of level 4
+			if p.onlyImported() {
+				k.homeAtMs = p.heardAtMs
+			}
 			k.terms.keepLots(k.heritage.Paid, sw.held[peerKey{p.member, p.id}])
 			if p.flags&flagReassigned != 0 { // it holds the marks of other peer ids
 				s.keepFormers(sw, p, &k, old.arena.Get(p.counted))

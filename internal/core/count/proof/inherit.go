@@ -80,3 +80,23 @@ func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	f.total = f.total.higher(f.counter)
 	return f, true
 }
+
+// awaitsHome reports whether q is left out because an imported client may still be at its own endpoint. From
+// another, and without a tracker id, q may be a replay of what only the other tracker heard, or a second machine's
+// whose past that tracker has paid. A client that has moved catches up once its endpoint has been silent for long enough.
+func (r *Record) awaitsHome(q *request, at Arrival) bool {
+	recent := at.HomeAtMs != 0 && at.NowMs-at.HomeAtMs < 2*at.Policy.IntervalMs
+	elsewhere := q.endpoint != r.home && r.home != hashEndpoint(netip.AddrPort{})
+	return recent && elsewhere && !q.echoed
+}
+
+// IsHome reports whether addr is the endpoint of the newest announce.
+func (r *Record) IsHome(addr netip.AddrPort) bool { return r.home == hashEndpoint(addr) }
+
+// ageAwayFromHome has a client that may have moved listed at its new endpoint meanwhile.
+func (r *Record) ageAwayFromHome(q *request) Age {
+	if q.counter.Up < r.latest.Uploaded && q.event != model.EventStarted {
+		return Stale
+	}
+	return Ambiguous
+}

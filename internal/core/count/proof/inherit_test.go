@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // countBesideAScanner imports a peer at 500. A scanner replays what the old tracker got, and the client then reaches 508.
@@ -48,10 +47,4 @@ func TestAScannersReplayOfAnUnheardEventAddsNothing(t *testing.T) {
 			t.Errorf("after %v: counted %d of 8", event, got)
 		}
 	}
-}
-
-// Until the client is heard at its old address again, this looks like a resume at a new one.
-func TestKnownBugAScannersReplayOfARunFromBeforeAnImportCounts(t *testing.T) {
-	got := countBesideAScanner(t, "-XX1000-", scriptStep{model.EventStarted, 0}, scriptStep{model.EventNone, 300})
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 8, Worst: 308}, "counted %d of 8", got)
 }

@@ -92,6 +92,9 @@ type Arrival struct {
 	Seen bool
 	// AfterMs, unless it is zero, is a time after which that counter shows this request to have been read.
 	AfterMs int64
+	// HomeAtMs is for a record that goes on from another tracker's row, and so has not heard that tracker's
+	// requests. It is when a request last came from its own endpoint.
+	HomeAtMs int64
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
 	Scratch *Scratch
 }
@@ -142,6 +145,8 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		r.observeNumbered(a, &q, at, &out)
 	case returned:
 		r.redeem(&ticket, &q, at.Scratch, &out)
+	case r.awaitsHome(&q, at):
+		out.Age = r.ageAwayFromHome(&q)
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
 		r.see(a, at)
 		out.Age = Ambiguous // some clients send zeros between events
