@@ -27,8 +27,7 @@ type spell struct{ lines, longestGapMs int64 }
 // feedOutageBefore tells the engine of the outage that a line ends, unless the line
 // does so itself. Declarations are no traffic, and Feed refuses a line out of order.
 func (s *silences) feedOutageBefore(line *trace.Line, e *Engine) error {
-	declares := line.Type == trace.TypeMember || line.Type == trace.TypeTorrent || line.Type == trace.TypeAddress
-	if declares || line.AtMs < max(1, e.NowMs()) {
+	if declares(line) || line.AtMs < max(1, e.NowMs()) {
 		return nil
 	}
 	fromMs, found := s.outageBefore(line.AtMs)

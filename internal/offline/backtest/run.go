@@ -40,7 +40,8 @@ func Run(ctx context.Context, text io.Reader, options Options) ([]Result, error)
 	}
 	gaps := silences{intervalMs: options.IntervalMs}
 	var notedMs int64
-	for line, err := range trace.Lines(text) {
+	policy := new(e.directory.Policy())
+	for line, err := range withMachinesApart(withHindsight(trace.Lines(text), policy.GraceMs()), policy) {
 		if err == nil && line.Number%linesPerCheck == 0 {
 			err = ctx.Err()
 		}

@@ -27,32 +27,11 @@ type told struct {
 	totals map[model.MemberID]transfer
 	// fell marks the members whose counters have fallen within a run, which no real client's do.
 	fell map[model.MemberID]bool
-	// unheard has the first counters of each peer id, until one of its announces arrives. That one is its
-	// base, so bases sums what need not count where a start has been overtaken.
-	unheard map[peerName]*transfer
-	bases   map[model.MemberID]transfer
-}
-
-type peerName struct {
-	member model.MemberID
-	hash   model.InfoHash
-	id     model.PeerID
-}
-
-func (t *told) arrive(a *model.Announce) {
-	name := peerName{a.Member, a.InfoHash, a.PeerID}
-	if first, sum := t.unheard[name], t.bases[a.Member]; first != nil {
-		t.unheard[name], t.bases[a.Member] = nil, transfer{sum.up + a.Uploaded - first.up, sum.down + a.Downloaded - first.down}
-	}
 }
 
 type transfer struct{ up, down int64 }
 
 func (t *told) note(run any, a *model.Announce) {
-	name := peerName{a.Member, a.InfoHash, a.PeerID}
-	if _, known := t.unheard[name]; !known {
-		t.unheard[name] = &transfer{a.Uploaded, a.Downloaded}
-	}
 	last, begun := t.last[run]
 	if t.last[run] = (transfer{a.Uploaded, a.Downloaded}); !begun {
 		return
@@ -70,11 +49,9 @@ func expectExact(t *testing.T, s simulate.Scenario, write func(*trace.Line), wri
 		s = small(s)
 	}
 	s.LoseNoAnnounces()
-	clients := told{map[any]transfer{}, map[model.MemberID]transfer{}, map[model.MemberID]bool{}, map[peerName]*transfer{}, map[model.MemberID]transfer{}}
+	clients := told{map[any]transfer{}, map[model.MemberID]transfer{}, map[model.MemberID]bool{}}
 	if _, err := simulate.Run(t.Context(), simulate.Config{Scenario: s, Seed: *exactSeed, OnCompose: clients.note, Emit: func(line *trace.Line) error {
-		if write(line); line.Type == trace.TypeAnnounce {
-			clients.arrive(&line.Announce)
-		}
+		write(line)
 		return nil
 	}}); err != nil {
 		t.Fatal(err)
@@ -82,8 +59,7 @@ func expectExact(t *testing.T, s simulate.Scenario, write func(*trace.Line), wri
 	for _, result := range backtestOf(t, s, written()) {
 		want := clients.totals[result.Member]
 		off := transfer{result.Claimed - want.up, result.Downloaded - want.down}
-		base := clients.bases[result.Member]
-		high, low := off.up > 0 || off.down > 0, -off.up > base.up || -off.down > base.down
+		high, low := off.up > 0 || off.down > 0, off.up < 0 || off.down < 0
 		if high || low && !clients.fell[result.Member] {
 			t.Errorf("member %d announced %+v, and its count is off by %+v", result.Member, want, off)
 		}
