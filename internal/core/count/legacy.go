@@ -24,6 +24,8 @@ type Legacy struct {
 	Stopped bool
 	// Resets says that the client has been seen to reset them, and Echoes that it has echoed a tracker id.
 	Resets, Echoes bool
+	// HadID says that the request which reached what is paid had a tracker id. It is known of aria2.
+	HadID bool
 	// Fetched says that it has downloaded something since it was last complete.
 	Fetched bool
 	// Keys are the KeyTags with which its run began and was last heard.
@@ -61,6 +63,9 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 		Resets:  !c.is(keepsTotals) && (hasReset || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
 		Fetched: r.left() > 0 && (r.fetching == fetched || r.fetching == unsure && marks.down > 0),
 		Keys:    [2]uint32{c.key, r.history.last.key},
+	}
+	if heads := r.chain.heads; string(id[:3]) == "A2-" && len(heads) > 0 {
+		l.HadID = heads[0].totals == paid && !heads[0].started && !l.Stopped
 	}
 	if l.Apart = r.seq == 0 && !r.marksMatchCount(id, l.Stopped); l.Apart {
 		l.AtMs = max(l.AtMs, r.chain.roseAtMs)

@@ -43,7 +43,7 @@ type heritage struct {
 }
 
 func (h *heritage) code(c *codec.Coder) {
-	codec.Flags(c, &h.Whole, &h.Blank, &h.Apart, &h.Stopped, &h.Resets, &h.Echoes)
+	codec.Flags(c, &h.Whole, &h.Blank, &h.Apart, &h.Stopped, &h.Resets, &h.Echoes, &h.HadID)
 	codec.Uint(c, &h.Name)
 	codePair(c, &h.Counter, proof.Pair{})
 	codePair(c, &h.Paid, h.Counter)

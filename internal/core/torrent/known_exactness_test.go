@@ -2,7 +2,6 @@ package torrent_test
 
 import (
 	"math/rand/v2"
-	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -126,17 +125,4 @@ func TestKnownBugResumesAtABackupURLLoseBytesWithoutARealTwin(t *testing.T) {
 func TestKnownBugAStoppedAheadOfItsRunLosesBytes(t *testing.T) {
 	expectLoss(t, 70, 50, after(requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
 		said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), sentAt(3, 950), sentAt(4, 980)))
-}
-
-// Either level alone counts more. TestRecordedClientsAreCountedAcrossTheSwitchOfLevel bounds the loss.
-func TestKnownBugTheFirstRequestAtLevel4CanLoseARun(t *testing.T) {
-	p := replays[1]
-	for name, number := range unplacedAtTheSwitch {
-		r := readRecording(t, name)
-		lines := p.paced(&r)
-		earlier, later := p.playOn(newRigAt(t, model.Level3, p.intervalMs), lines), p.playOn(newRigAt(t, model.Level4, p.intervalMs), lines)
-		i := slices.IndexFunc(lines, func(h happening) bool { return h.number == number })
-		got := p.playOn(newRigAt(t, model.Level3, p.intervalMs), slices.Insert(lines, i, happening{atMs: lines[i].atMs, text: "upgrade"}))
-		knownbug.ExpectUnsized(t, !earlier.exceeds(got.totals) || !later.exceeds(got.totals), "%s: counted %v, and level 3 alone %v", name, got.totals, earlier.totals)
-	}
 }

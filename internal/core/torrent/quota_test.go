@@ -264,6 +264,41 @@ func TestAForgottenClientCountsFromItsNextReceipt(t *testing.T) {
 	}
 }
 
+func TestAForgottenClientIsChargedForItsDownload(t *testing.T) {
+	r, a := forgetful(t)
+	for _, a.Downloaded = range []int64{100, 300, 600} {
+		r.pass(usualIntervalMs)
+		a.Left = 1000 - a.Downloaded
+		r.echo(a)
+	}
+	if got := r.totals().downloaded; got != 500 {
+		t.Errorf("counted %d bytes, want all but the 100 before its return", got)
+	}
+}
+
+// Past its tags a swarm cannot tell a new client from a replay, so it counts only from a receipt.
+func TestPastTheSwarmsTagsNoReplayCounts(t *testing.T) {
+	t.Parallel()
+	const ids = 66_000
+	r := newQuotaRig(t, 8)
+	for id := range ids {
+		a := launch(1, 1, id)
+		r.nowMs++
+		r.echo(a)
+		a.Event, a.Uploaded = model.EventStopped, 10
+		r.echo(a)
+	}
+	for id := 0; id < ids; id += 50 {
+		a := launch(1, 1, id)
+		r.mustAnnounce(a)
+		a.Event, a.Uploaded = model.EventStopped, 10
+		r.mustAnnounce(a)
+	}
+	if got := r.totals().uploaded; got != 10*ids {
+		t.Errorf("counted %d bytes of %d", got, 10*ids)
+	}
+}
+
 func TestWhatIsLeftOfForgottenClientsExpires(t *testing.T) {
 	r, _ := forgetful(t)
 	for range 8 {

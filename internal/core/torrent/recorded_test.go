@@ -226,13 +226,6 @@ func TestRecordedClientsAreCountedExactly(t *testing.T) {
 	})
 }
 
-// The switch comes before each request in turn. It may count only as wrongly as one of the two levels does alone.
-// unplacedAtTheSwitch names the requests that lose an earlier run's worth of bytes if they are the first at level 4. Each has no
-// current tracker id, after an outage or at another URL, and the record inherits too little to place it.
-var unplacedAtTheSwitch = map[string]int{
-	"aria2-leecher-outage": 9, "aria2-seeder-outage": 9, "transmission-leecher-backup-url": 10, "transmission-leecher-removed-url": 9,
-}
-
 func TestRecordedClientsAreCountedAcrossTheSwitchOfLevel(t *testing.T) {
 	for _, from := range []model.Level{model.Level2, model.Level3} {
 		t.Run(fmt.Sprint("from level ", from), func(t *testing.T) { checkRecordingsAcrossTheSwitch(t, from) })
@@ -252,9 +245,6 @@ func checkRecordingsAcrossTheSwitch(t *testing.T, from model.Level) {
 			got := p.playOn(newRigAt(t, from, p.intervalMs), slices.Insert(slices.Clone(lines), i, happening{atMs: h.atMs, text: "upgrade"}))
 			high := got.exceeds(r.moved.higher(earlier.totals)) || got.snatches > max(r.moved.snatches, earlier.snatches)
 			low := earlier.exceeds(got.totals) && later.exceeds(got.totals) || got.snatches < min(earlier.snatches, later.snatches)
-			if from == model.Level3 && unplacedAtTheSwitch[r.name] == h.number {
-				low = earlier.exceeds(got.plus(totals{278528, 278528, 0}))
-			}
 			if high || low || h.number == 1 && got.totals != later.totals {
 				t.Errorf("%s, before #%d: %s; the earlier level counts %v\n%s", r.name, h.number, r.describe("wrong", &got), earlier.totals, got.trace)
 			}

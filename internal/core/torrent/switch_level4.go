@@ -67,7 +67,7 @@ func accountOf(l *count.Legacy) account {
 	return account{corrupt: l.Corrupt, download: download{lacks: l.Left > 0, fetched: l.Fetched}, heritage: heritage{present: true, Heritage: proof.Heritage{
 		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Apart: l.Apart, Whole: l.Whole,
 		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,
-		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes,
+		Stopped: l.Stopped, Resets: l.Resets, Echoes: l.Echoes, HadID: l.HadID,
 	}}}
 }
 

@@ -20,6 +20,8 @@ type Heritage struct {
 	Apart bool
 	// Stopped says that this run has ended, Resets that the client has been seen to reset, and Echoes that it has echoed an id.
 	Stopped, Resets, Echoes bool
+	// HadID says that the request with Counter echoed one.
+	HadID bool
 	// AtMs is when it was last heard, or later. Addr is from where.
 	AtMs int64
 	Addr netip.AddrPort
@@ -39,17 +41,24 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	r.factCount, r.facts[0] = 1, fact{
 		atMs: h.AtMs, line: h.AtMs << mintedBits, counter: h.Counter, total: total, left: h.Left, endpoint: r.home, stopped: h.Stopped,
 	}
-	if habit, _ := habitOf(&a.PeerID); habit == tiered {
+	if h.HadID {
+		r.facts[0].echoMs = 1 // at some time
+	}
+	habit, _ := habitOf(&a.PeerID)
+	if habit == tiered {
 		r.unheardMs = h.AtMs
 		if !h.Echoes {
 			r.facts[0].url = hashURL(a.URL)
 		}
 	}
-	if h.Apart {
-		r.facts[0] = fact{atMs: h.AtMs, total: r.paid}
-	}
-	if h.Blank {
-		r.facts[0] = fact{total: total}
+	// No request goes on from a fact without an endpoint. Its counter only bounds a dip.
+	switch {
+	case h.Blank:
+		r.facts[0] = fact{total: total, counter: Pair{Down: a.Downloaded}.lower(total), left: a.Left}
+	case h.Apart && habit == tiered:
+		r.facts[0] = fact{atMs: h.AtMs, total: total, counter: Pair{Down: h.Counter.Down}, left: h.Left}
+	case h.Apart:
+		r.facts[0] = fact{atMs: h.AtMs, total: total}
 	}
 	if h.Seq != 0 {
 		r.numbers = numbersAfter(h.Seq, &r.latest)

@@ -30,8 +30,9 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		case q.shares(p):
 			f.total = f.total.higher(q.follow(p, f.resets))
 			f.fell = q.counter.Up < p.counter.Up && !q.echoed && !p.stopped && !r.echoes && q.habit != tiered
-		case p.endpoint == 0 && q.counter.Down > 0: // it has no counter that would show a dip
-			f.total.Up = max(f.total.Up, p.total.Up)
+		case p.endpoint == 0 && p.counter.none(): // it has no counter that would show a dip, which is of half at most
+			f.total = f.total.higher(p.total.over(Pair{Down: q.counter.Down}))
+			f.fell = f.fell && q.counter.Down > 0
 		default: // it may be of another counter, so all that is known is that its bytes came before
 			f.total, f.fell = f.total.higher(p.total.over(Pair{Down: q.dip(p)})), false
 		}
