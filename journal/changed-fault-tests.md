@@ -101,7 +101,7 @@ The reviewer of level 4, a model that wrote none of these changes, made all of t
 
 ## The upgrade from levels 1 and 2 straight to level 4
 
-This black-box test fails, and is not mended. In five runs of six, 2 to 16 of about 700 members' totals were low, each by about one announce, at the moment of the switch. The losers that were looked at restart under a fresh key, and have no tracker id since those levels give none. The switch to level 3 lost nothing.
+This black-box test failed at first. It is [now mended](carrying-records-over.md), and runs without the flag below. In five runs of six, 2 to 16 of about 700 members' totals were low, each by about one announce, at the moment of the switch. The losers that were looked at restart under a fresh key, and have no tracker id since those levels give none. The switch to level 3 lost nothing.
 
 - A first attempt excused only the rise after such a restart. It did not cover every loss, and a checker found its twin only partly shown, so it was taken back. Bytes that the old counter was holding back are the likely rest; that was not traced.
 - The test is unchanged by default. CI runs it with `-keyed-runs-wait`, which keeps those clients idle until the switch, so that everything else is still checked. That is weaker, and nobody else has checked it. The upgrade from the last release runs whole.
