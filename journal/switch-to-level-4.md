@@ -35,7 +35,7 @@ These are generated histories, and a loss is measured against the lower of the t
 | Transmission whose URLs are added or edited | 1,600 | 0 | 96 | 0.4% to 0.6% |
 
 These seeds were also used to find the faults. Straight from level 2, which issued no ids, about a third of Transmission's switches lose bytes: 3% to 10% of these short histories, in a run of 40 seeds.
-Four requests of the real recordings lose bytes if they are the first at level 4, and `unplacedAtTheSwitch` names them.
+Four requests of the real recordings lost bytes if they were the first at level 4. [That is mended](carrying-records-over.md), and the remedy for `seq` is replaced.
 
 A shard of 170,000 peers converts in 0.15 s, during which it applies nothing else. Upgrades from the release under the black-box load had four low totals before the remedy for `seq`, and none after it.
 
