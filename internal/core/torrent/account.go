@@ -24,6 +24,7 @@ type account struct {
 	level3 []byte
 	// homeAtMs is zero unless it began with another tracker's row. See proof.Arrival.
 	homeAtMs int64
+	away     awayRequest
 	download download
 	// corrupt is the highest of this run.
 	corrupt int64
@@ -73,6 +74,7 @@ const (
 	accountHasLevel3
 	accountTakesTurns
 	accountImported
+	accountAway
 	accountBitsEnd
 )
 
@@ -89,7 +91,7 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
 		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
-		bitIf(len(k.level3) > 0, accountHasLevel3)
+		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -118,6 +120,9 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountImported != 0 {
 		codec.Int(c, &k.homeAtMs)
+	}
+	if bits&accountAway != 0 {
+		k.away.code(c)
 	}
 	if bits&accountCounts != 0 {
 		k.counter.Code(c)
@@ -158,9 +163,14 @@ func (s *Shard) keyOf(p *peer) uint32 {
 	return 0
 }
 
+func (s *Shard) bitsOf(p *peer) uint64 {
+	bits, _ := binary.Uvarint(s.counters.arena.Get(p.counted))
+	return bits
+}
+
 // isInDoubt reports whether p's counter has begun, and has yet to go on from its heritage.
 func (s *Shard) isInDoubt(p *peer) bool {
-	bits, _ := binary.Uvarint(s.counters.arena.Get(p.counted))
+	bits := s.bitsOf(p)
 	return bits&accountCounts != 0 && bits&accountInherits != 0
 }
 

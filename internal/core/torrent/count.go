@@ -44,9 +44,6 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	if t.Forgotten {
 		return tally{}, errSeqForgotten
 	}
-	if k.homeAtMs != 0 && k.counter.IsHome(a.Addr) {
-		k.homeAtMs = at.NowMs
-	}
 	if rebased && !who.first {
 		t.from = k.paid()
 	}

@@ -154,6 +154,7 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 	unmatchedAtMs := s.clock.Ago(2 * window.ListedMs(&s.policy))
 	expired := false
 	for i := range sw.peers {
+		s.settleAway(sw, int32(i))
 		p := &sw.peers[i]
 		if p.listed() && p.heardAtMs < listedSinceMs {
 			s.unlist(sw, int32(i))

@@ -90,11 +90,14 @@ func (r *Record) inheritedEcho(a *model.Announce) (f fact, ok bool) {
 	return f, true
 }
 
+// AwayIntervals of silence show that a client has left its endpoint. It is chosen.
+const AwayIntervals = 2
+
 // awaitsHome reports whether q is left out because an imported client may still be at its own endpoint. From
 // another, and without a tracker id, q may be a replay of what only the other tracker heard, or a second machine's
 // whose past that tracker has paid. A client that has moved catches up once its endpoint has been silent for long enough.
 func (r *Record) awaitsHome(q *request, at Arrival) bool {
-	recent := at.HomeAtMs != 0 && at.NowMs-at.HomeAtMs < 2*at.Policy.IntervalMs
+	recent := at.HomeAtMs != 0 && at.NowMs-at.HomeAtMs < AwayIntervals*at.Policy.IntervalMs
 	elsewhere := q.endpoint != r.home && r.home != hashEndpoint(netip.AddrPort{})
 	return recent && elsewhere && !q.echoed
 }

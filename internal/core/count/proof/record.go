@@ -122,6 +122,8 @@ type Outcome struct {
 	Ask     bool
 	// Returned says that the announce follows a redirect, and so repeats one that has been observed.
 	Returned bool
+	// Away says that it has been left out, since its imported client may still be elsewhere.
+	Away bool
 	// Forgotten says that its seq is too old to tell whether it was counted. It must be refused.
 	Forgotten bool
 }
@@ -146,7 +148,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	case returned:
 		r.redeem(&ticket, &q, at.Scratch, &out)
 	case r.awaitsHome(&q, at):
-		out.Age = r.ageAwayFromHome(&q)
+		out.Age, out.Away = r.ageAwayFromHome(&q), true
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
 		r.see(a, at)
 		out.Age = Ambiguous // some clients send zeros between events

@@ -1,0 +1,69 @@
+package torrent
+
+import (
+	"net/netip"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// The counter leaves out an imported client's requests from elsewhere while it may still be at home. If it has
+// moved and then ends, no later request makes up for them. So the highest waits in the account, and counts in a sweep.
+
+// awayRequest is such a request. The zero value is none.
+type awayRequest struct {
+	counter proof.Pair
+	left    int64
+	event   model.Event
+	url     uint32
+	multipliers
+}
+
+func (w *awayRequest) code(c *codec.Coder) {
+	codePair(c, &w.counter, proof.Pair{})
+	codec.Int(c, &w.left)
+	codec.Uint(c, &w.event)
+	codec.Uint(c, &w.url)
+	codec.Uint(c, &w.up)
+	codec.Uint(c, &w.down)
+}
+
+// noteWhereabouts follows the count and the price of an announce.
+func (k *account) noteWhereabouts(a *model.Announce, t *tally, nowMs int64) {
+	highest := a.Uploaded >= max(t.before.Uploaded, k.away.counter.Up) && a.Downloaded >= max(t.before.Downloaded, k.away.counter.Down)
+	switch {
+	case k.homeAtMs == 0:
+	case t.Away && highest && !t.before.Stopped:
+		k.away = awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliers{a.Terms.UpPercent, a.Terms.DownPercent}}
+	case k.counter.IsHome(a.Addr):
+		k.homeAtMs, k.away = nowMs, awayRequest{}
+	}
+}
+
+// settleAway counts the request that waits in a record, once its client's own endpoint has been silent for long enough.
+func (s *Shard) settleAway(sw *swarm, i int32) {
+	if p := &sw.peers[i]; p.staleMs == 0 || s.bitsOf(p)&accountAway == 0 {
+		return
+	}
+	var k account
+	if s.load(&sw.peers[i], &k); k.homeAtMs > s.clock.Ago(proof.AwayIntervals*s.policy.IntervalMs) {
+		return
+	}
+	p, w, from, left := sw.edit(i), k.away, k.paid(), k.latest().Left
+	out := k.counter.Observe(&model.Announce{
+		Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addr: sw.endpointLike(p, netip.AddrPort{}), URL: w.url,
+		Event: w.event, Uploaded: w.counter.Up, Downloaded: w.counter.Down, Left: w.left, Returned: model.Returned{Unread: true},
+	}, proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, Scratch: &s.scratch.counting})
+	b := k.terms.bill(from, k.paid(), w.multipliers, false)
+	k.away = awayRequest{}
+	if s.store(p, &k); out.Uploaded|out.Downloaded == 0 {
+		return
+	}
+	sw.changedAtMs = s.clock.NowMs
+	s.book(sw, p, evidence.Claim{
+		Member: p.member, Period: model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}, LeftBefore: left, LeftAfter: w.left, Stopped: !p.listed(),
+	}, &b)
+	s.queueUsage(sw, p, &b, false)
+}
