@@ -30,6 +30,8 @@ type Job struct {
 	truthful bool
 	// plainLists keeps a storm from getting fixed neighbours, for comparison.
 	plainLists bool
+	// paired is simulate.Config.Paired.
+	paired bool
 	// founding, if set, gives the rules of an earlier feature level.
 	founding func(windowMs, intervalMs int64) model.Policy
 }
@@ -129,7 +131,7 @@ func (c *collector) simulate(
 		return nil, nil, err
 	}
 	config := simulate.Config{Scenario: job.Scenario, Seed: job.Seed, Truthful: job.truthful, PlainLists: job.plainLists,
-		OnClaim: c.truths.add, Progress: progress}
+		Paired: job.paired, OnClaim: c.truths.add, Progress: progress}
 	if job.Audits {
 		config.Auditor = engine
 	} else {

@@ -156,6 +156,7 @@ func (w *world) send(req *request) {
 
 func (w *world) arrive(req *request) {
 	p := req.peer
+	defer w.rejoin(w.branch(req.run.key, uint64(req.timer)))
 	if w.lockedOut(p.member) {
 		return
 	}

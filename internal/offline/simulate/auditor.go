@@ -196,7 +196,8 @@ func (a *auditor) carryOut(v *witness, task *model.Task) *peer {
 	if p == nil {
 		return nil
 	}
-	p.session.probe = task.Kind == model.AuditProbe
+	policy := a.engine.Directory().Policy()
+	p.session.probe, p.session.draws = task.Kind == model.AuditProbe, policy.Follows(model.DrawnPieces) && !task.IsTour()
 	if task.IsTour() && p.session.toured == nil {
 		p.session.toured = map[*peer]int64{}
 	}

@@ -51,6 +51,7 @@ func (w *world) connect(p, remote *peer) {
 		slices.ContainsFunc(p.links, func(l *link) bool { return l.to == remote }):
 		return
 	}
+	defer w.rejoin(w.branch(p.key()+remote.key(), uint64(w.nowMs/hour)))
 	pair := new([2]link)
 	quality := w.around(1, 0.5)
 	for i, ends := range [2][2]*peer{{p, remote}, {remote, p}} {
@@ -90,6 +91,7 @@ func (l *link) servable() bool {
 
 // rechoke decides whom the peer serves in the coming step.
 func (w *world) rechoke(p *peer) {
+	defer w.rejoin(w.branch(p.run.key, uint64(w.nowMs)))
 	c := p.client
 	slots := max(1, min(c.slotsPerTorrent, c.slotsInAll/max(1, p.wasSending)))
 	// Every client rewards the fastest while it downloads.

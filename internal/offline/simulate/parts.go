@@ -58,7 +58,9 @@ func (w *world) fetch(p, from *peer, bytes int64) {
 		if rare := choice.without(s.spread); !rare.empty() {
 			choice = rare
 		}
+		left := w.branch(^p.run.key, uint64(p.have.count()))
 		part := choice.pick(w.random.Uint32())
+		w.rejoin(left)
 		p.have.add(part)
 		if p.session == nil {
 			s.spread.add(part)

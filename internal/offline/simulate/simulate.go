@@ -20,8 +20,7 @@
 //   - Without audits, 1% of a fresh swarm's leechers are witnesses by chance.
 //   - In a storm 5% of announces are lost, 20% are up to 4 minutes late, and 10% are repeated.
 //   - There is no latency, slow disk or partial seed.
-//   - Any piece proves possession, though a real witness waits for a drawn one. That may flatter honest
-//     credit by about half a point where many downloads are hidden (journal/drawn-pieces.md).
+//   - A drawn piece takes an unchoke, except on a tour. A witness is unchoked no sooner than any other peer.
 //
 // The choking rules were fitted to recorded libtorrent swarms, which "go test -run Resemble -v"
 // compares with the model.
@@ -82,6 +81,9 @@ const (
 type Config struct {
 	Scenario Scenario
 	Seed     uint64
+	// Paired keeps releases, arrivals and peers' choices as they are when the tracker's answers or audits
+	// change, so that two sets of rules can be compared on few seeds. It gives a seed another community.
+	Paired bool
 	// Truthful leaves the invented bytes out of announces, and changes nothing else.
 	Truthful bool
 	// Auditor, if set, is a new engine that serves as the tracker: it is fed the

@@ -49,6 +49,8 @@ type session struct {
 	// closed is set in a closed audit.
 	closed bool
 	probe  bool
+	// draws is set if it reports no piece of a peer until that has sent one that the witness drew, which takes an unchoke. A tour needs none.
+	draws bool
 	// toured is set on a tour, and holds what each peer has sent.
 	toured map[*peer]int64
 	// forged goes into the next report.
@@ -60,7 +62,8 @@ type peerObservation struct {
 	model.PeerObservation
 	link       *link
 	allowance  int64 // the bytes that it may still fetch while choked
-	unverified int64 // of the piece in progress
+	unverified int64 // of the piece in progress, and of those that are withheld
+	drawnBytes int64 // what has come while unchoked
 }
 
 // hire adds witness hosts until there are this many.
@@ -164,17 +167,32 @@ func (w *world) observe(p *peer) {
 		if p.probes() || !p.wantsFrom(l.from) {
 			continue
 		}
+		offered := l.peerObservation.allowance
+		if !l.unchoked && offered > 0 && l.peerObservation.owesDrawn() {
+			if offered = min(offered, p.spareBytes()); offered <= 0 {
+				continue // it declines, and the wait counts against nobody
+			}
+		}
 		l.peerObservation.WantedMs += w.openMs(l)
 		if l.unchoked {
 			l.peerObservation.UnchokedMs += w.openMs(l)
-		} else if l.peerObservation.allowance > 0 && l.servable() {
-			w.open(l, float64(l.peerObservation.allowance))
+		} else if offered > 0 && l.servable() {
+			w.open(l, float64(offered))
 		}
 	}
 }
 
+func (s *peerObservation) owesDrawn() bool {
+	return s.link.to.session.draws && s.drawnBytes < s.link.to.swarm.PieceLength
+}
+
+// spareBytes returns what a witness may take and still have the quota for a drawn piece.
+func (p *peer) spareBytes() int64 { return p.wants - p.got - p.swarm.PieceLength }
+
 func (s *peerObservation) receive(bytes int64, unchoked bool) {
-	if !unchoked {
+	if unchoked {
+		s.drawnBytes += bytes
+	} else {
 		s.allowance -= bytes
 	}
 	s.Received += bytes
@@ -182,7 +200,7 @@ func (s *peerObservation) receive(bytes int64, unchoked bool) {
 	if session.toured != nil {
 		session.toured[s.link.from] += bytes
 	}
-	for s.unverified += bytes; s.unverified >= pieceLength; s.unverified -= pieceLength {
+	for s.unverified += bytes; s.unverified >= pieceLength && !s.owesDrawn(); s.unverified -= pieceLength {
 		s.Pieces = append(s.Pieces, session.nextPiece)
 		session.nextPiece++
 	}

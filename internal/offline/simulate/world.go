@@ -25,6 +25,8 @@ type tracker interface {
 type world struct {
 	Scenario
 	random *rand.Rand
+	stream stream
+	paired bool
 	emit   func(*trace.Line) error
 	// truthful drops what cheats invent.
 	truthful  bool
@@ -72,13 +74,14 @@ type world struct {
 func newWorld(config Config) *world {
 	w := &world{
 		Scenario: config.Scenario,
-		random:   rand.New(rand.NewPCG(config.Seed, model.Mix(config.Seed))),
-		emit:     config.Emit, truthful: config.Truthful, onClaim: config.OnClaim, onCompose: config.OnCompose,
+		stream:   stream{PCG: *rand.NewPCG(config.Seed, model.Mix(config.Seed)), key: model.Mix(config.Seed)}, paired: config.Paired,
+		emit: config.Emit, truthful: config.Truthful, onClaim: config.OnClaim, onCompose: config.OnCompose,
 		nowMs: startMs, endMs: startMs + config.Scenario.DurationMs,
 		stepMs:         config.Scenario.IntervalMs / stepsPerInterval,
 		freeleechShare: 0.1,
 		trialPorts:     map[netip.AddrPort]*trial{}, barAtMs: map[model.MemberID]int64{}, referredAtMs: map[model.MemberID]int64{},
 	}
+	w.random = rand.New(&w.stream)
 	w.tracker = &roll{world: w, lists: map[model.InfoHash]*rollLists{}}
 	if config.Auditor != nil {
 		w.tracker = newAuditor(w, config.Auditor)
@@ -112,7 +115,7 @@ func (w *world) over() bool { return w.nowMs >= w.endMs }
 // after does something later.
 func (w *world) after(delayMs int64, do func()) {
 	w.calendar.added++
-	w.calendar.entries = append(w.calendar.entries, entry{w.nowMs + delayMs, w.calendar.added, do})
+	w.calendar.entries = append(w.calendar.entries, entry{w.nowMs + delayMs, w.calendar.added, w.stream.childKey(), do})
 	heap.Fix(&w.calendar, w.calendar.Len()-1)
 }
 
@@ -131,7 +134,9 @@ func (w *world) runUntil(atMs int64) {
 		next := c.entries[0]
 		heap.Pop(c)
 		w.nowMs = next.atMs
+		left := w.branch(next.key, 0)
 		next.do()
+		w.rejoin(left)
 	}
 	w.nowMs = atMs
 }
@@ -145,6 +150,7 @@ type calendar struct {
 type entry struct {
 	atMs  int64
 	order uint64
+	key   uint64 // of its stream
 	do    func()
 }
 
