@@ -31,6 +31,8 @@ type Prior struct {
 	FailedPiece  bool
 	// Unanswered is set from level 3 if witnesses have asked it for a piece more than once, and it is not known to send good ones.
 	Unanswered bool
+	// Inflates is set from level 4 while audits show that it claims a multiple of what it sends.
+	Inflates bool
 }
 
 // Possession says whether a member has lately been seen to hold what it downloads.
@@ -53,7 +55,7 @@ func (p *Prior) Code(c *codec.Coder) {
 	codec.Int(c, &p.ForgivenMs)
 	if p.Version >= Version2 {
 		codec.Int(c, &p.TotalLogRate)
-		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered)
+		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered, &p.Inflates)
 	}
 }
 

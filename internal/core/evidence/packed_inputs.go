@@ -202,7 +202,9 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	for i := range h.Final {
 		rounded |= h.Final[i] | h.Witness[i]
 	}
-	if !b.Is(rounded%quarter == 0 && h.Pending == Likelihoods{} && !p.Convicted && p.ForgivenMs == 0 && !p.Unanswered) {
+	marked := p.Convicted || p.Unanswered || p.Inflates
+	plain := h.Pending == Likelihoods{} && p.ForgivenMs == 0 && !marked
+	if !b.Is(rounded%quarter == 0 && plain) {
 		p.Code(b.Coder)
 		return
 	}

@@ -106,6 +106,9 @@ func (r *Record) Prior(member model.MemberID) evidence.Prior {
 	return r.first().Prior(member)
 }
 
+// Inflates reports whether audits show that the member claims a multiple of what it sends.
+func (r *Record) Inflates() bool { return r.converted && r.second().Inflates() }
+
 // Pardon resets standing and evidence, credits doubted bytes, and awards
 // compensation for forfeited ones.
 func (r *Record) Pardon(nowMs int64) Entry { return r.PardonAllBut(0, nowMs) }

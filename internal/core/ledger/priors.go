@@ -23,7 +23,9 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 		s.accounts.prefetch(i, len(*members), func(i int) model.MemberID { return (*members)[i] })
 		if known := s.accounts.load(member, &s.account); known {
 			s.account.Upgrade(s.policy())
-			priors = append(priors, s.account.Prior(member))
+			prior := s.account.Prior(member)
+			prior.Inflates = s.policy().Follows(model.InflatersPaidLast) && s.account.Inflates()
+			priors = append(priors, prior)
 		} else if s.policy().Follows(model.ProofOfPossession) {
 			priors = append(priors, evidence.Prior{Version: evidence.Version2, Member: member})
 		}

@@ -42,6 +42,9 @@ const (
 	// RivalsHeard pays an unproved claim only once every seeder that was present has been heard.
 	RivalsHeard = Rule(Level4)
 
+	// InflatersPaidLast pays a member whose audits show inflation only what the other claims leave.
+	InflatersPaidLast = Rule(Level4)
+
 	// KeptOutcomes remembers the outcome of every write that has a key, or refuses the write.
 	KeptOutcomes = Rule(Level4)
 

@@ -42,6 +42,8 @@ type Payee struct {
 	Paid float64
 	// Convicted members are credited nothing, so they take nothing from the others.
 	Convicted bool
+	// Inflates is evidence.Prior.Inflates.
+	Inflates bool
 	// HoldsData is set if it has sent a witness good data.
 	HoldsData bool
 }
@@ -164,7 +166,7 @@ func Pay(in *Input) []Share {
 	// Bytes that nobody can have received are believed only of a member with a good record.
 	const unreceivedOddsMin = 10 // fitted
 	shares, all, bar := make([]Share, len(in.Claims)), make([]layers, len(in.Claims)), in.Bar()
-	rank := in.rank()
+	rank, left := in.rank(), in.inflatersShare()
 	for i := range in.Claims {
 		c, s := &in.Claims[i], &shares[i]
 		all[i] = in.layersOf(c, &in.Results[i].Posterior)
@@ -176,6 +178,11 @@ func Pay(in *Input) []Share {
 			if odds >= unreceivedOddsMin || c.NearlyReceived() {
 				s.Believed = c.Claimed - c.Least
 			}
+		}
+		if in.Payees[i].Inflates && left < 1 {
+			most := float64(left * (c.Most - c.Least))
+			all[i].limit(most)
+			s.Backed, s.Believed = min(s.Backed, most), min(s.Believed, most)
 		}
 	}
 	ration(in, shares, all)
