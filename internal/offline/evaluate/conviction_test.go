@@ -63,6 +63,7 @@ var everyLiarConvictable = map[string]func(*Job){
 // An earlier design convicted most victims of each kind. The bar here is that of 200 members,
 // which is lower than any large site's.
 func TestEnemiesGetNobodyConvicted(t *testing.T) {
+	t.Parallel()
 	for name, days := range map[string]int64{
 		"besieged+besieged-new+split-route+stalled+queued":                      2,
 		"censored+stalked+probed+guessed+impostor":                              2,
@@ -91,6 +92,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 }
 
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host", "triplers+ring-everywhere+flaky+silent-host"} {
 		for setting, change := range everyLiarConvictable {
 			t.Run(name+" "+setting, func(t *testing.T) {

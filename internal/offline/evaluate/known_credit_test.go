@@ -12,6 +12,7 @@ import (
 // Each limit is what the design or a target allows, and the scorer is far from all of them. Any change to the
 // audits draws these communities anew, so each bound lies a little past the worst seed that was seen.
 func TestKnownBugCheatsArePaid(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		scenario   string
 		members    int

@@ -33,6 +33,7 @@ func (f floor) check(t *testing.T, job Job) *Run {
 }
 
 func TestRecordedTraces(t *testing.T) {
+	t.Parallel()
 	for edit, limits := range map[string]floor{
 		"honest": {honestCredited: 97},
 		// Three leechers in ten report no download, and a bare fall in left backs nothing.
@@ -56,6 +57,7 @@ func TestRecordedTraces(t *testing.T) {
 }
 
 func TestScenarios(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
 		name   string
 		audits bool

@@ -52,6 +52,7 @@ func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
 
 // Without audits both levels judge the same announces, so the comparison has no noise.
 func TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore(t *testing.T) {
+	t.Parallel()
 	for _, name := range []string{"outage-cheats", "ring-rotating"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 // They are never convicted. At level 3 the others' convictions lowered the bar of payment for them, and one seed in three failed.
 func TestCheatsThatCannotBeDialledAreNotPaid(t *testing.T) {
+	t.Parallel()
 	for seed := uint64(2); seed <= 20; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()

@@ -45,20 +45,26 @@ func (s *State) voidBeliefs(host model.HostID) bool {
 	return s.belief.Void(host)
 }
 
-// codeReferral codes the referral, and in a bit above it whether the second belief follows.
+// codeReferral codes the referral, and in two bits above it whether the second belief and the passes owed follow.
 func (s *State) codeReferral(c *codec.Coder) {
-	const follows ruling.Referral = 1 << 6
+	const follows, owes ruling.Referral = 1 << 6, 1 << 5
 	both := s.referral
 	if s.withoutFounders != nil {
 		both |= follows
 	}
+	if s.passesOwed != (passesOwed{}) {
+		both |= owes
+	}
 	if codec.Uint(c, &both); c.Decoding() {
-		s.referral, s.withoutFounders = both&^follows, nil
+		s.referral, s.withoutFounders, s.passesOwed = both&^(follows|owes), nil, passesOwed{}
 		if both&follows != 0 {
 			s.withoutFounders = new(belief.Belief)
 		}
 	}
 	if s.withoutFounders != nil {
 		s.withoutFounders.Code(c)
+	}
+	if both&owes != 0 {
+		s.passesOwed.Code(c)
 	}
 }

@@ -62,9 +62,6 @@ func (s *State) auditsSuspicious() bool {
 	return max(s.guilt.LogEValue(), s.guilt.CalledLogEValue()) >= exact.Log(suspiciousEValue)
 }
 
-// Inflates reports whether audits show a steady multiple, in the bets of either book or in the belief.
-func (s *State) Inflates() bool { return s.auditsSuspicious() || s.standingBelief().InflatesSteadily() }
-
 // Evidence returns the case against the member.
 func (r *Record) Evidence(policy *model.Policy) ruling.Evidence {
 	bets := r.guilt.Summary(policy)

@@ -52,6 +52,7 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 		f.BeliefUpdate.Witness = evidence.Likelihoods{}
 	}
 	r.learnBeliefs(f, policy)
+	r.countPasses(f, policy)
 	r.gaps.Observe(f)
 	r.hosts.observe(f, policy)
 	r.takers.observe(f, policy)

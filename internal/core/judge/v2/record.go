@@ -54,6 +54,7 @@ type State struct {
 	takers     takers
 	isolations isolation.Record
 	referral   ruling.Referral
+	passesOwed passesOwed
 	// withoutFounders is nil for most members. See founders.go.
 	withoutFounders *belief.Belief
 }

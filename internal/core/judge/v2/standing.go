@@ -71,7 +71,7 @@ func (r *Record) ground() ground {
 		return groundReferral
 	case b.unbacked-b.dismissed < unexplainedBytesMin:
 		return noGround
-	case unexplained >= unexplainedBytesMin && r.Inflates():
+	case unexplained >= unexplainedBytesMin && r.showsSteadyMultiple():
 		return groundAudits
 	case unexplained >= unexplainedBytesMin && b.overSpeed > b.dismissed:
 		return groundSpeed

@@ -75,15 +75,31 @@ func (b *Belief) LearnDisturbed(t *evidence.Trial) {
 	b.audits.observe(t, max(b.audits.logOdds, firstExcess+steadyExcess))
 }
 
+// inFlightBytes is measured: an honest client claims up to so much more than a witness read.
+const inFlightBytes = 256 << 10
+
+// ShowsExcess reports whether an audit's claim is a multiple of its take that a proxy could have.
+func ShowsExcess(t *evidence.Trial) bool {
+	_, excessive := claimOverTake(t)
+	return excessive
+}
+
+// ShowsNoExcess reports whether the member served a closed or serving audit, and claimed no more than that.
+func ShowsNoExcess(t *evidence.Trial) bool {
+	if t.Kind != model.AuditServing {
+		return t.Passed()
+	}
+	return min(t.Received, t.Claimed) > 0 && t.Claimed <= t.Received+inFlightBytes
+}
+
 // claimOverTake returns the multiple that an audit showed, and whether a proxy could have it.
 func claimOverTake(t *evidence.Trial) (multiple float64, excessive bool) {
 	if t.Kind == model.AuditTrial {
 		_, usable := t.Multiple()
 		return float64(t.Claimed) / float64(max(1, t.TakeBytes)), usable
 	}
-	// Whole pieces also show proxies that round their claims, or inflate them late. Measured:
-	// an honest client claims up to inFlightBytes more than a witness read.
-	const inFlightBytes, multipleMin, multipleMax = 256 << 10, 1.25, 100
+	// Whole pieces also show proxies that round their claims, or inflate them late.
+	const multipleMin, multipleMax = 1.25, 100
 	multiple = float64(t.Claimed) / float64(max(1, t.Received))
 	alone := t.Kind == model.AuditServing && !t.Disturbed
 	return multiple, alone && t.Claimed > max(t.Received, t.TakeBytes)+inFlightBytes && multiple >= multipleMin && multiple <= multipleMax
