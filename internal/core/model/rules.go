@@ -45,6 +45,9 @@ const (
 	// InflatersPaidLast pays a member whose audits show inflation only what the other claims leave.
 	InflatersPaidLast = Rule(Level4)
 
+	// SecondProbes repeats the probes of a storm's largest claims, even if they fit.
+	SecondProbes = Rule(Level4)
+
 	// KeptOutcomes remembers the outcome of every write that has a key, or refuses the write.
 	KeptOutcomes = Rule(Level4)
 

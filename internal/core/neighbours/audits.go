@@ -54,6 +54,18 @@ func (g *Graph) DoubtProbe(member model.MemberID, bytes, ms int64) {
 	}
 }
 
+// secondOpinionCopies is fitted: few claims are so large, and one of them can be most of a storm's false bytes.
+const secondOpinionCopies = 8
+
+// DoubtLargeClaim has the member of one await another probe, whatever the last one showed. A machine that
+// vouches for cheats has its probes dropped, which would otherwise leave their claims unchecked.
+func (g *Graph) DoubtLargeClaim(member model.MemberID) {
+	if self, known := g.byMember[member]; known && g.nodes[self].probed && g.nodes[self].uploaded/secondOpinionCopies >= g.size {
+		g.nodes[self].doubted = true
+		g.RepeatProbes([]model.MemberID{member})
+	}
+}
+
 // Unaudited returns up to so many members that await a probe, and finished ones that await
 // a closed audit, the largest claims first. A probe needs an idle line, so both wait until the
 // traffic has died down. A closed audit also waits for the member's neighbours to finish.

@@ -176,6 +176,9 @@ func (s *Shard) repeatProbes(sw *swarm, endedBefore int) {
 		} else if s.policy.Follows(model.StormTours) {
 			sw.storm.DoubtProbe(probe.Member, probe.Received, probe.UnchokedMs)
 		}
+		if s.policy.Follows(model.SecondProbes) {
+			sw.storm.DoubtLargeClaim(probe.Member)
+		}
 	}
 }
 
