@@ -35,3 +35,20 @@ func TestAMissedProbeIsRepeatedTwice(t *testing.T) {
 		t.Errorf("the member was probed %d times", offered)
 	}
 }
+
+func TestOnlyALargeClaimIsProbedAgainAfterAProbeThatFits(t *testing.T) {
+	for copies, want := range map[int64]int{secondOpinionCopies - 1: 1, secondOpinionCopies: model.ProbesMax} {
+		g, offered := crowd(200), 0
+		g.Hear(&Announce{Member: 200, Uploaded: copies * size, Seeds: true}, 1000, 0)
+		g.Hear(&Announce{Member: 200, Seeds: true}, intervalMs, 0)
+		for range 5 {
+			probes, _ := g.Unaudited(1, 0, intervalMs)
+			offered += len(probes)
+			g.NoteAudit(200, model.AuditProbe)
+			g.DoubtLargeClaim(200)
+		}
+		if offered != want {
+			t.Errorf("a claim of %d copies was probed %d times", copies, offered)
+		}
+	}
+}

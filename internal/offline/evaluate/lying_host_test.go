@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"runtime"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -15,25 +16,26 @@ func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 1500, model.DayMs/4
-	play := func(limits floor, job Job) *Run {
-		run := limits.check(t, job)
-		if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
-			t.Errorf("on seed %d, %d honest members are suspect", job.Seed, suspect)
-		}
-		return run
-	}
-	const honestMin, fakeMax = 93, 20
+	limits := floor{honestCredited: 93, fakeCreditedMax: 20}
 	job := Job{Scenario: scenario, Seed: *communitySeed, Audits: true}
 	atLevel3 := job
 	atLevel3.founding = model.ThirdLevelPolicy
-	play(floor{honestCredited: honestMin, fakeCreditedMax: fakeMax}, atLevel3)
-
-	// One storm's honest credit is 90 to 96% by its seed, at either level, so that limit is on many together.
-	var runs []*Run
-	for _, job := range (Seeds{First: job.Seed, Count: 16}).Jobs(job) {
-		runs = append(runs, play(floor{fakeCreditedMax: fakeMax}, job))
+	jobs := append([]Job{atLevel3}, Seeds{First: job.Seed, Count: 16}.Jobs(job)...)
+	runs, err := NewSuite(jobs).Run(t.Context(), runtime.GOMAXPROCS(0))
+	if err != nil {
+		t.Fatal(err)
 	}
-	if credited := honestOf(runs).real; !(credited.percent() >= honestMin) {
+	for _, run := range runs {
+		own := limits
+		if run.founding == nil {
+			own.honestCredited = 0 // that is 90 to 96% by the seed, so the newest level's seeds meet it together
+		}
+		own.checkRun(t, run)
+		if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
+			t.Errorf("on seed %d, %d honest members are suspect", run.Seed, suspect)
+		}
+	}
+	if credited := honestOf(runs[1:]).real; !(credited.percent() >= limits.honestCredited) {
 		t.Errorf("%v of the honest bytes are credited", credited)
 	}
 }

@@ -19,6 +19,12 @@ func (f floor) check(t *testing.T, job Job) *Run {
 	if err != nil {
 		t.Fatal(err)
 	}
+	f.checkRun(t, run)
+	return run
+}
+
+func (f floor) checkRun(t *testing.T, run *Run) {
+	t.Helper()
 	honest, liars := honestOf([]*Run{run}), liarsOf([]*Run{run})
 	convicted := share{float64(liars.convicted), float64(liars.members)}
 	t.Logf("honest bytes %v, fake bytes %v, liars flagged %v and convicted %v", honest.real, liars.fake, liars.flagged, convicted)
@@ -29,7 +35,6 @@ func (f floor) check(t *testing.T, job Job) *Run {
 		liars.flagged.percent() < f.liarsFlagged || convicted.percent() < f.liarsConvicted {
 		t.Errorf("the limits are %+v", f)
 	}
-	return run
 }
 
 func TestRecordedTraces(t *testing.T) {
