@@ -41,3 +41,9 @@ time back to its own. So a wrong clock can shorten a wait or begin it again, and
   MariaDB's `LOCK TABLES` also locks the parents of a foreign key, so the site's own write waited for its own lock. No setting of the bridge's changes that.
 
 conda-forge has MySQL up to 9.6 and no MariaDB server. Current MariaDB's default is therefore tested by turning the setting on in Debian's 10.11.
+
+## A call that the site gives up while it waits
+
+A call's note holds the row as it was when the call was made. After 5 s at a standby that row could already be a later one, which the call then outranked for two minutes. Only a bridge that had itself been paused looked whether the site was still there.
+Now any call that has waited 500 ms is dropped if the site has hung up, and the tables count instead. The look follows the reading of the row, and a standby passes the news on by deleting its row. A call that has begun is finished, or a long list of removals would be left to the guard on removals.
+Reading the row when the call arrives was not built: a call by passkey does not name its member until the tracker has been asked.

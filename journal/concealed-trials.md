@@ -63,3 +63,7 @@ I then padded requests of 64, 1,024 and 8,192 bytes with bad requests, before an
 
 Keeping the block unsent hides nothing, since `ss` shows the send queue too. Ten trials at once on ten torrents, with each size used once, would leave a reader ten sockets and no
 way to match them. But rTorrent's bitfield gives each socket's torrent away, and the draws would no longer be independent. **No TCP trial was built**, and cheats without uTP are only referred.
+
+## Testing the packet count
+
+Real clients' counts vary with load, so their test compares means. `TestEachStepBringsExactlyOnePacketWhateverTheLength` checks the witness's side without timers, and allows no spread at all.

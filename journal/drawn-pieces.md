@@ -83,7 +83,24 @@ By the source, a repeat wins the slot about once in 1.5 × (peers − 3) tries, 
 I did not accept allowed-fast pieces outside tours. BEP 6's set would not have matched, because aria2 masks most addresses to 16 bits and not 24. Worse, a cheat that knows the witnesses could store one piece
 for each of their networks, or ten if the witness drew among the set, and pass every audit. As it is, a cheat must store the whole torrent to pass every audit, or relay, and a share passes that share of them.
 
+## An early piece
+
+A member could prove the one piece that it had announced, announce the rest, and never be asked again. Now a proof from below half the torrent lapses once the member announces over twice as much, and a free downloader is then asked twice more.
+Asking alone would change no payment, since any good piece vouched for life. So refusals to two hosts since the last good piece now suspend that.
+
+These are with audits and 300 members. The runs of a seed are not paired.
+
+| scenario | seeds | honest credit | honest suspects | fake bytes paid | witnesses' bytes |
+| --- | --- | --- | --- | --- | --- |
+| `freeleech-site` | 7400 to 7403 | 100 to 100% | 0 to 0 | | 0.34 to 0.33% |
+| `minters-free` | 7400 to 7403 | 100 to 100% | 0 to 0 | 0 to 0% | 0.26 to 0.26% |
+| `ring-freeleech` | 7400 to 7403 | 99.93 to 99.59% | 0 to 0 | 0.06 to 0.15% | 0.37 to 0.38% |
+| `ring-freeleech` | 7500 to 7519 | 99.83 to 99.88% | 0 to 2 of 5,400 | 0.10 to 0.15% | 0.36 to 0.38% |
+
+The two suspects were not traced. No simulated cheat plays this trick, so the gain is shown only by unit tests.
+
 ## Still open
 
-- A piece proves only what its member had announced. The scorer keeps that proof when the member later announces the rest (`AnEarlyPieceProvesALaterDownload`).
+- A tour's early piece does not lapse, and tours still accept five foreseeable pieces. An honest member that chokes the witness and leaves at once looks the same. Holding both was measured at 1.7 points of honest credit for the five pieces (above), and [0.4 to 0.5](storm-tours.md) for asking early. Drawing one of the five in secret would only make a cheat fetch five, so it was not built.
+- A member whose proof has lapsed, and that then leaves or cannot be reached, keeps the credit of its early piece, like one with a piece of another torrent.
 - A faker that relays the request to a real seeder passes, as before.

@@ -33,7 +33,7 @@ The first version counted every marked window as arrears, and took no number but
 
 An equal join also opened a second stay when the first had only been given up. The checker of promises cut a witness off, let it join again and deliver everything, and got 7 marked verdicts of 7. Such a join now reopens the first.
 
-The last check on real processes missed one silent second stay under a reused peer id, among 104 silent witnesses. Its record was not traced. An equal join that overtakes the first stay's final report gives that result, and is a known bug. Waiting there too would mark every stay whose join was retried.
+[Equal joins](equal-joins.md) were later given a rule of their own.
 
 ## Cost
 
