@@ -100,7 +100,7 @@ func (r *round) chooseWitness(j *job) (*host, model.Endpoint, bool) {
 	}
 	slices.SortStableFunc(hosts, func(a, b *host) int { return a.shownIn(j.shown) - b.shownIn(j.shown) })
 	if upgraded := r.upgraded(hosts); len(upgraded) < len(hosts) {
-		hosts = append(upgraded, slices.DeleteFunc(hosts, (*host).isUpgraded)...)
+		hosts = slices.Concat(upgraded, slices.DeleteFunc(hosts, (*host).isUpgraded))
 	}
 	for _, h := range hosts {
 		if !h.withinQuota(r.policy) || !h.runs(j.kind, j.endpoints) {
