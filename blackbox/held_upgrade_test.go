@@ -76,7 +76,7 @@ func (c *cluster) requireNoComplaint(node int) {
 func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 	n := holdCluster(t, 1)
 	size := small
-	size.Upgrades, size.Audits = true, true
+	size.Upgrades, size.NeverSwitches, size.Audits = true, true, true
 	w, r := n.record(size, func() {
 		n.run(n.binary, 0)
 		n.run(n.binary, 1)
@@ -106,12 +106,6 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 			n.requireNoComplaint(node)
 		}
 		execute(t, *previous, "replay", "--api", n.Nodes[0].APIURL, "--token", n.Token, "--all")
-
-		// The second attempt goes through.
-		execute(t, n.upgradeCommand("finish", 1)...)
-		n.run(n.binary, 0, 1, 2)
-		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
-		time.Sleep(2 * heldStep)
 	})
 	dir := filepath.Join(t.TempDir(), "restored")
 	execute(t, *previous, "restore", "--dir", dir, n.backupFile)

@@ -24,6 +24,7 @@ A file that cannot be looked at counts as a hold. The price is that `upgrade fin
 The last release mends a file that it cannot read by copying it from the others, so correct totals alone would prove little. The test therefore puts it back on all nodes at once, after the new binary has rewritten every snapshot, and requires its counters of damage and bad frames to be zero.
 It also rebuilds a node of the last release from new ones, compares the replicas of both, and has the last release replay every window and restore a backup from the hold.
 
-We expected the work on level 4 to have leaked something into level 3's formats. The test found nothing. Its first run failed only because three checks had no cases, so it gained a minority and a final switch.
+We expected the work on level 4 to have leaked something into level 3's formats. The test found nothing. Two runs failed through faults of the test. In the first, three checks had no cases, so it gained a minority and a final switch.
+In the second, the workload's poll of the status counted as a request that a minority had served, and the final switch turned a conviction into a referral, as documented. That poll is now left out like the other one, and the test ends on the last release.
 
 Witnesses and bridges of the new release were not taken back. The manual has them upgraded after the switch.

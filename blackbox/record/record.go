@@ -269,6 +269,8 @@ type Record struct {
 	Members int
 	// HasAudits, HasSite and HasEdits say whether the run had closed audits, a bridge, and editors of members.
 	HasAudits, HasSite, HasEdits bool
+	// BeforeRedirects says that the cluster stayed at a feature level that sends none.
+	BeforeRedirects bool
 	// Load is when the open loop ran.
 	Load Span
 	// Probes is how many torrents, from number 0, were announced to at short and even steps.

@@ -70,6 +70,8 @@ type Config struct {
 	// Upgrades says that the cluster may start at an earlier feature level. The clients that a level is known to
 	// get wrong then wait for the next. Otherwise the cluster is held to the newest promises, whatever it runs.
 	Upgrades bool
+	// NeverSwitches says that such a cluster keeps its earlier level to the end.
+	NeverSwitches bool
 	// Site, unless it is nil, is the database of a UNIT3D site with the rows of WriteSiteRows.
 	// A bridge keeps the members as the site has them, so the workload disables and edits none.
 	Site *sql.DB
@@ -180,6 +182,7 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	feed.catchUp()
 	slog.Info("replaying")
 	w.replay()
+	w.record.BeforeRedirects = w.NeverSwitches
 	return w.collect()
 }
 
@@ -224,7 +227,9 @@ func (w *Workload) readLevel() int32 {
 	var status struct {
 		FeatureLevel int32 `json:"feature_level"`
 	}
-	w.call(client.Call{Token: w.Token, Path: "/v1/cluster", Reply: &status})
+	w.insist(func(node int) record.Attempt {
+		return w.client.Ask(node, client.Call{Token: w.Token, Path: "/v1/cluster", Reply: &status})
+	})
 	return max(1, status.FeatureLevel) // the first releases name none
 }
 
