@@ -66,8 +66,12 @@ type testNode struct {
 
 func newTestCluster(tb testing.TB, torrentShards int) *testCluster {
 	tb.Helper()
+	return foundTestCluster(tb, torrentShards, []roster.Node{{ID: 1, Addr: "a:1"}, {ID: 2, Addr: "b:1"}, {ID: 3, Addr: "c:1"}})
+}
+
+func foundTestCluster(tb testing.TB, torrentShards int, founders []roster.Node) *testCluster {
+	tb.Helper()
 	c, layout := new(testCluster), fsm.Layout{TorrentShards: torrentShards, MemberShards: 1}
-	founders := []roster.Node{{ID: 1, Addr: "a:1"}, {ID: 2, Addr: "b:1"}, {ID: 3, Addr: "c:1"}}
 	for _, founder := range founders {
 		n, boot := &testNode{cluster: c, files: map[string][]byte{}}, Boot{Saved: map[fsm.Group]*Saved{}}
 		foundings, err := Found(founder.ID, founders, roster.VotersMin, layout, nil)

@@ -161,24 +161,3 @@ func (h *Host) maybePinStore() {
 		}
 	}
 }
-
-// maybeMarkDead tells the roster, on its leader, of a node that has died or
-// come back. The roster then plans that node's replicas anew.
-func (h *Host) maybeMarkDead() {
-	if h.awake < h.markAt || !h.Leads(fsm.Roster) {
-		return
-	}
-	for _, node := range h.plan.Nodes {
-		silent := node.ID != h.config.Self && h.awake-h.peer(node.ID).heardAt > h.config.DeadAfter
-		full := h.nodeHeartbeatOf(node.ID).info.DiskFull
-		if !node.Dead && (silent || full) || node.Dead && h.reachable(node.ID) && !full {
-			node.Dead = !node.Dead
-			h.env.Logger.Warn("planning replicas anew", "node", node.ID, "dead", node.Dead)
-			h.counters[nodesMarked]++
-			h.markAt = h.awake + requestTimeout
-			// If it fails, the plan still differs after markAt and it is sent again.
-			h.Submit(fsm.Roster, Command, roster.SetDead.Encode(&node), func([]byte, error) {})
-			return
-		}
-	}
-}

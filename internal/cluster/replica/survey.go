@@ -15,11 +15,13 @@ const (
 	surveysToSettle = 10
 )
 
-// survey is how the roster's leader learns the distances between zones, by which the plan places leaders.
+// survey is what the roster's leader has seen of the zones, and has yet to tell the roster.
 type survey struct {
 	nextAt time.Duration
 	// outdated counts the surveys in a row that disagreed with the plan, for each pair of zones.
 	outdated map[string]int
+	// goneAt holds, for each dead node, when it was last not back.
+	goneAt map[roster.NodeID]time.Duration
 }
 
 // tripsMs returns the round trip without any queueing to each node of another zone.
