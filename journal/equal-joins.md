@@ -1,0 +1,59 @@
+# Telling a retried join from another stay's
+
+## The problem
+
+A join without `stay` that equals an earlier one is a retry, or a second stay under a reused peer id. The release took each for a retry, and its manual asks for a new peer id. Level 4 first took each that came after the final report for a second stay. Three faults followed.
+
+| fault | cause |
+| --- | --- |
+| The black box got `insufficient_evidence` with complete reports | The witness's first join waited in a paused node's socket. The witness gave it up, joined elsewhere and ended that stay. The node woke and logged the copy. Witness events were the only writes that did not look for their client. |
+| The checker of promises found a silent stay that was not waited for | Its record shows a repeated join at 84.06 s, which opened a stay, and the real one at 85.91 s, which passed for a retry of that. The deadline ran from the first, so the last 1.85 s were not owed. |
+| A second join that overtook the first stay's final report was not waited for | Any join passed for a retry while its stay was open. |
+
+Both earlier guesses were wrong. The first fault was not the retry of the second join during the outage, and the second was not the overtaking join.
+The failed run's record was not kept. Its times fit this cause: the second join was sent 190 ms after the node woke. Of five candidate histories on real processes, only this one gave the verdict, and with the fix none did.
+
+## The rule
+
+- An equal join renews the wait for its session.
+- It counts only if its sender still waits after the shard has seen it. The shard answers with its time, the node looks at the socket, and a second command carries that time. Other joins take one command.
+- It is another stay's if it came after the first had ended, which the final report shows afterwards.
+- It is a retry if it comes in one request with a report of its session, or just ahead of a final report that is overdue by a grace. It is one too if it may have come before the end, and the witness's next join has a new peer id.
+- A stay whose reports begin at a later equal join leaves the time before owed.
+
+## Options
+
+Only the last was built.
+
+| option | why not, or why |
+| --- | --- |
+| Every equal join is a retry, as in the release | A silent second stay is never waited for. |
+| Refuse the join with 409 | A retry was documented as harmless. |
+| Look for the client before the write, like other writes | It misses a pause after the look, and a command that commits after its 503. It also refuses every event of a client that shuts its sending side. |
+| Mark every stay whose join came twice | Each lost answer would cost a verdict. |
+| **Date the join by a look that follows its first command** | A sender that has ended its stay had closed the old connection before. |
+
+## Checks
+
+A second property test draws lost answers, copies in paused nodes, delayed second commands, lost, late and repeated reports, names, reused ids and wrong clocks. Its oracle is the true stays. It found six faults in my first version.
+
+- A renewed wait drew other stays' first reports to that session.
+- A complete session without a join swallowed a much later join.
+- A silent stay between two others was forgotten, in two ways.
+- A late report from before a stay's end completed the next stay.
+- A report that went to the wrong session made a retry look late.
+
+With those mended, about 19,000 histories gave one more failure, which is a twin. An existing scenario then showed the backlog, which the generator does not draw, since its witness never ends a stay before the join's answer.
+
+## What is left
+
+These histories send the same events, so the oracle excuses them.
+
+| history | twin | answer |
+| --- | --- | --- |
+| A join is repeated alone after its stay's end, outside a backlog, and its sender waits | A silent second stay | Marked |
+| A join is retried just before the end, and the clock is wrong | The same | Marked, until a new peer id follows |
+| A reused id overtakes a final report, with a wrong clock, a slow join or an overdue report | A retry | Not waited for |
+| A reused id follows a silent stay within a grace, or with a wrong clock | A retry | Not waited for |
+
+The last two break the manual's rule of a name or a new peer id. Marking them would mark witnesses that keep it.
