@@ -127,7 +127,7 @@ func (s *tailSearch) consider(x replica.Excerpt) {
 	switch {
 	case continued && x.Confirmed:
 		s.best, s.holders = x, nil
-	case continued && len(x.Entries) >= len(s.best.Entries), !hadContinued && x.Confirmed:
+	case continued && len(x.Entries) >= len(s.best.Entries), !hadContinued && x.Confirmed && x.Finding > s.best.Finding:
 		s.best = x
 	}
 }

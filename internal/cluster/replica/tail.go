@@ -98,7 +98,7 @@ func (g *groupTail) stampAfter(entries int) fsm.Stamp {
 // Finding says what a node has of a group's log.
 type Finding uint8
 
-// The findings.
+// The findings. Of the last three, each says more than the one before.
 const (
 	// NotHeld means that no replica was there to ask.
 	NotHeld Finding = iota
