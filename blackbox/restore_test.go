@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -35,8 +36,15 @@ func (c *cluster) follow() *follower {
 		f.command = append(f.command, "--api", node.APIURL)
 	}
 	f.pid = c.spawn(syscall.SIGKILL, f.command...)
-	c.await("a restore point", func() bool { return len(f.periods()) > 0 })
+	f.awaitPresent()
 	return f
+}
+
+func (f *follower) awaitPresent() {
+	now := time.Now()
+	f.await("the backup to reach the present", func() bool {
+		return slices.ContainsFunc(f.periods(), func(p period) bool { return p.To.After(now) })
+	})
 }
 
 func (f *follower) crash() {
@@ -67,7 +75,7 @@ func TestRestoresToRandomMomentsUnderFaults(t *testing.T) {
 		n.pause(0, func() { time.Sleep(5 * time.Second) })
 		f.crash()
 		n.breakEveryWay()
-		time.Sleep(2 * time.Second)
+		f.awaitPresent()
 		n.killProcess(f.pid)
 	})
 	periods, random := f.periods(), rand.New(rand.NewPCG(1, 1))
@@ -75,8 +83,8 @@ func TestRestoresToRandomMomentsUnderFaults(t *testing.T) {
 		t.Fatal("the backup is not sound")
 	}
 	for i := range *moments {
-		p := periods[i%len(periods)]
-		moment := p.From.Add(time.Duration(random.Float64() * float64(p.To.Sub(p.From)))).Truncate(time.Millisecond)
+		p, share := periods[i%len(periods)], (float64(i)+random.Float64())/float64(*moments)
+		moment := p.From.Add(time.Duration(share * float64(p.To.Sub(p.From)))).Truncate(time.Millisecond)
 		t.Run(moment.Format("15:04:05.000"), func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "restored")
 			execute(t, n.binary, "restore", f.dest, "--identity", f.identity, "--until", moment.Format(time.RFC3339Nano), "--dir", dir)

@@ -45,6 +45,8 @@ func (c *backupCommand) Validate() error {
 		return errors.New("a bucket needs --follow")
 	case c.Follow && len(c.Recipient) == 0:
 		return errors.New("--follow needs a --recipient, which `lanternhold keygen FILE` prints")
+	case c.Follow && c.AllowGaps:
+		return errors.New("--follow copies whatever history the cluster has, so it takes no --allow-gaps")
 	case c.Retention != nil && *c.Retention < time.Second:
 		return errors.New("--retention must be at least 1s")
 	}

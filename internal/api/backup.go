@@ -78,6 +78,7 @@ var (
 			group, err := c.followedGroup(r)
 			if err == nil && group == fsm.Directory { // so the audit log shows each base once
 				c.act = newAct(c.who.Name, "backup.follow", "/v1/backup/snapshot", "")
+				c.act.Routine = true
 				err = c.note()
 			}
 			return c.streamedPart(func(w io.Writer) error {

@@ -49,9 +49,11 @@ func (b *busy) takeOnASlowNode() *File {
 }
 
 // chargedAfterRestore has the client report its whole download to a restored cluster.
-func chargedAfterRestore(t *testing.T, file *File) int64 {
+func chargedAfterRestore(t *testing.T, file *File) int64 { return chargedOn(t, restoredMachines(t, file)) }
+
+func chargedOn(t *testing.T, restored map[fsm.Group]fsm.StateMachine) int64 {
 	b := newBusy(t, 0)
-	b.stateMachines, b.last.AtMs = restoredMachines(t, file), b.last.AtMs+600_000
+	b.stateMachines, b.last.AtMs = restored, b.last.AtMs+600_000
 	b.download(downloadBytes)
 	b.claims()
 	account, err := ledger.GetMember.Call(b, layout.MemberGroup(token.Member), &token.Member)

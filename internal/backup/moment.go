@@ -48,6 +48,10 @@ func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found 
 	}
 	for _, base := range bases {
 		found.Point, err = replayFrom(ctx, reader, base, limit)
+		if err == nil && moment == (Moment{}) && limit.MomentMs < reader.Head.MomentMs {
+			found.MayLack = append(found.MayLack, fmt.Sprintf("The cluster ran until %s or longer, but the follower had fallen behind, and did not complete a new base.",
+				continuous.FormatMoment(reader.Head.MomentMs)))
+		}
 		_, ofObject := errors.AsType[*continuous.ObjectError](err)
 		if _, ofLog := errors.AsType[logError](err); !ofObject || ofLog || ctx.Err() != nil {
 			return found, err

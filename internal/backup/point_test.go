@@ -5,7 +5,6 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
-	"net/netip"
 	"testing"
 	"time"
 
@@ -210,15 +209,7 @@ func TestTheDirectoryIsNeverAheadOfTheShards(t *testing.T) {
 			must(t, err)
 			must(t, directory.CopyStanding.Do(f, directory.Act{}, &directory.Standing{Member: token.Member, Steps: 1}))
 		}, 0},
-		"a spent token": {func(f *followed) {
-			for _, left := range []int64{downloadBytes, 0} {
-				a := model.Announce{InfoHash: token.InfoHash, Addr: netip.MustParseAddrPort("192.0.2.1:6881"), Downloaded: downloadBytes - left, Left: left}
-				_, err := f.directory().Authorize(&a, model.Passkey{'a'})
-				must(t, err)
-				f.announce(&a)
-			}
-			must(t, pipeline.EndSpentTokens(f, layout.TorrentGroup(token.InfoHash)))
-		}, 0},
+		"a spent token": {func(f *followed) { f.download(0); f.finishDownload() }, 0},
 	} {
 		f := newFollowed(t, 1, time.Hour)
 		f.register(model.Passkey{'a'})
@@ -238,6 +229,11 @@ func TestTheDirectoryIsNeverAheadOfTheShards(t *testing.T) {
 			t.Errorf("after %s, the groups end at %v in place of %v", name, got, f.ends())
 		}
 	}
+}
+
+func (f *followed) finishDownload() {
+	f.download(downloadBytes)
+	must(f.t, pipeline.EndSpentTokens(f, layout.TorrentGroup(token.InfoHash)))
 }
 
 func (f *followed) register(passkey model.Passkey) {

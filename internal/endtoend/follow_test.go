@@ -148,27 +148,3 @@ func TestAContinuousBackupsCommandsRefuseWhatCannotWork(t *testing.T) {
 	}
 	run(t, append(restore, "--identity", f.identity, "--allow-gaps")...)
 }
-
-// The download is free under a rule that begins and ends after the backup in one file, and that the site does not repeat.
-// That file is the same if the download was never free, so its restore charges it.
-func TestADownloadUnderARuleThatIsNeverRepeatedStaysFreeInAContinuousBackup(t *testing.T) {
-	t.Parallel()
-	const free, paid = 5000, 7
-	s := newSite(t, &localtest.Start(t, local.Options{Cluster: quick, Nodes: 1}).Description)
-	call := func(s *site, args ...string) { run(t, append(args, "--api", s.Nodes[0].APIURL, "--token", s.Token)...) }
-	s.register(2, id20(1))
-	s.trade(0, "started")
-	f, file, dir := s.follow(t.TempDir()), filepath.Join(t.TempDir(), "backup.zip"), filepath.Join(t.TempDir(), "restored")
-	call(s, "backup", file)
-	call(s, "member", "set", "2", "--down-percent", "0")
-	s.trade(free, "")
-	call(s, "member", "set", "2", "--down-percent", "100")
-	must(t, f.stop())
-
-	restoreAlone(t, file, dir)
-	for charged, s := range map[int64]*site{paid: f.restore(t), free + paid: newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)} {
-		s.trade(free+paid, "")
-		call(s, "policy", "site", "--moving-in=false")
-		s.awaitMember(2, func(m api.Member) bool { return m.Downloaded == free+paid && m.Charged == charged })
-	}
-}

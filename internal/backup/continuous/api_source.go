@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
@@ -29,8 +30,8 @@ type API struct{ *client.Client }
 
 // Logs implements Source.
 func (a API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *cluster.Logs, err error) {
-	path := "/v1/backup/log?after=" + base64.RawURLEncoding.EncodeToString(codec.Encode(request))
-	err = a.Stream(client.Hurried(ctx, logsSilenceMax), http.MethodGet, path, "", nil, func(r io.Reader) error {
+	query := "?after=" + base64.RawURLEncoding.EncodeToString(codec.Encode(request))
+	err = a.Stream(client.Hurried(ctx, logsSilenceMax), http.MethodGet, "/v1/backup/log"+query, "", nil, func(r io.Reader) error {
 		record, err := disk.ReadRecord(r, nil, cluster.LogsBytesMax)
 		logs = new(cluster.Logs)
 		_, unfinished := io.Copy(io.Discard, r) // so that the connection is used again
@@ -38,6 +39,8 @@ func (a API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *clust
 	})
 	if _, refused := errors.AsType[*client.Error](err); refused {
 		err = finalError{err}
+	} else if err != nil {
+		err = errors.New(strings.ReplaceAll(err.Error(), query, "")) // it is long, and tells a reader nothing
 	}
 	return logs, err
 }

@@ -230,7 +230,10 @@ func (f *Follower) beginRun(head *Head, logs *cluster.Logs) error {
 		ended.End = new(f.head.Mark)
 		f.Logger.Warn("the cluster no longer has the next entries, so no moment can be restored until a new base is complete", "after", FormatMoment(f.head.MomentMs))
 	}
-	ended.Forked = ended.Forked || anyFinds(logs, replica.Behind, replica.Forked)
+	if anyFinds(logs, replica.Behind, replica.Forked) {
+		ended.Forked = true
+		f.Logger.Error("the cluster has gone back to old disks, and lacks acknowledged writes that this backup has", "restore_until", FormatMoment(ended.End.MomentMs))
+	}
 	head.Base = &ended
 	return nil
 }

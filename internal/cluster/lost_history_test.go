@@ -1,15 +1,18 @@
 package cluster
 
 import (
+	"errors"
+	"io"
+	"math"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // Node 2 is down throughout, so the damaged block of node 1 is the last copy once node 3 has lost its disk.
-func TestKnownBugHistoryWithNoSoundCopyIsNeverMended(t *testing.T) {
+// Only a restore can bring that history back.
+func TestHistoryWithNoSoundCopyIsRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).found()
 	r.kill(1)
@@ -19,5 +22,7 @@ func TestKnownBugHistoryWithNoSoundCopyIsNeverMended(t *testing.T) {
 	mended := func() bool { return r.node(0).engine.Load().groups[fsm.Directory].archive.Complete() }
 	r.await("the gap in the history", func() bool { return !mended() })
 	time.Sleep(4 * fetchesBeforeJoin * fetchEvery)
-	knownbug.ExpectUnsized(t, mended(), "the directory's history has a gap on node 1")
+	if err := r.node(0).History(fsm.Directory, math.MaxUint64, io.Discard); mended() || !errors.Is(err, fsm.ErrUnavailable) {
+		t.Errorf("node 1 takes its history for whole: %v; reading it gives %v", mended(), err)
+	}
 }

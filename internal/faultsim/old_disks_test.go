@@ -2,16 +2,26 @@ package faultsim
 
 import (
 	"math/rand/v2"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// A and B acknowledge while C is down, and both return rebooted, with copies of their disks from before that.
-func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
+// A and B return rebooted while C is down, with copies of their disks. If nothing was acknowledged after the copies, that is a power cut,
+// after which they must serve. They cannot tell that from the other case, whose writes only a continuous backup still has.
+func TestTwoOldDisksPassForAPowerCut(t *testing.T) {
 	t.Parallel()
+	if err := returnWithTwoCopies(t, func(*task) {}); err != nil {
+		t.Errorf("after a power cut: %v", err)
+	}
+	if err := returnWithTwoCopies(t, func(s *task) { s.livePeer() }); err == nil || !strings.Contains(err.Error(), durability) {
+		t.Errorf("with writes that the copies lack, the checks find %v", err)
+	}
+}
+
+func returnWithTwoCopies(t *testing.T, afterCopies func(*task)) error {
 	w := newWorld(rand.New(rand.NewPCG(0, 1)), shape{
 		nodes: 3, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
 	}, Options{Promise: 1})
@@ -21,7 +31,7 @@ func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
 		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
 		c.kill()
 		copyOfA, copyOfB := a.disk.synced(), b.disk.synced()
-		s.livePeer()
+		afterCopies(s)
 		a.restoreCopy(copyOfA, true)
 		b.restoreCopy(copyOfB, true)
 		rolledBack = true
@@ -33,5 +43,5 @@ func TestKnownBugTwoOldDisksGoOnWithoutTheirLastWrites(t *testing.T) {
 	if !rolledBack {
 		t.Fatal(err)
 	}
-	knownbug.ExpectUnsized(t, err == nil, "%v", err)
+	return err
 }
