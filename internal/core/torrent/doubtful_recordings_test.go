@@ -17,10 +17,7 @@ var (
 		`(libtorrent|rtorrent)-\w+-outage/.*`, `aria2-\w+-outage/stripped.*`, `rtorrent-seeder-added-passkey/.*`, `transmission-seeder-removed-url/.*`,
 		`\w+-seeder-stop-shed/stripped`, `(aria2-seeder|rtorrent-leecher)-short-runs/stripped-slowly`, `.*/stripped-within-a-grace`,
 	)
-	losesWithoutATwin = anyOf(
-		`(aria2|libtorrent|rtorrent)-leecher-(pauses|recheck)/stripped-within-a-grace`,
-		`(transmission-.*|libtorrent-seeder-repair|rtorrent-seeder-pauses|rtorrent-leecher-completed-shed)/stripped-within-a-grace`,
-	)
+	losesWithoutATwin = anyOf(`transmission-leecher-(first-unheard|new-passkey)/stripped-within-a-grace`)
 )
 
 func TestAResumeWhoseRequestsFailLosesBytes(t *testing.T) {

@@ -29,7 +29,7 @@ func TestARunThatEndsWhileItIsHeldBackIsLost(t *testing.T) {
 }
 
 func TestClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {
-	requireTwin(t, 110, 100, requestsOf(libtorrent,
+	requireCount(t, 110, requestsOf(libtorrent,
 		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}))
 }
 
@@ -230,6 +230,15 @@ func TestRTorrentCountsOnceAfterAFailedStartARestoreAndAnEdit(t *testing.T) {
 	r.isDownUntil(5000, true)
 	if got = got.plus(r.play(requests[2:], -1)); got.uploaded != 50<<20 {
 		t.Errorf("counted %d MiB of 50", got.uploaded>>20)
+	}
+}
+
+// In each, a straggler follows an announce that is proven to be of the second run.
+func TestAStragglerAmidTheOpeningsSecondRunAddsNothing(t *testing.T) {
+	const delays = 2
+	deaf := allButTransmission()
+	for _, seed := range []uint64{1230038783, 1230076106} {
+		checkHistory(t, deaf[seed%uint64(len(deaf))], networks[delays], seed, 60)
 	}
 }
 

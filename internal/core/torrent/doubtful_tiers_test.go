@@ -19,6 +19,16 @@ func TestASecondURLsRetriedStartCountsARunTwice(t *testing.T) {
 	}
 }
 
+// Both tiers have one name, and no ids. These are the twins of a single tier whose start is repeated.
+func TestADeafTransmissionWhoseTwoTiersHaveStartedCountsNoRunTwice(t *testing.T) {
+	for _, secondStart := range []said{{0, 1, start, 0, 0, 0}, {20, 1, start, 3, 0, 0}} {
+		requireCount(t, 110, aRetriedStart(secondStart)[:5])
+		requireCount(t, 130, aRetriedStart(secondStart))
+	}
+	requireCount(t, 130, requestsOf(fourth, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}))
+}
+
 // afterARestore returns the upload that is counted in all, if the backup has 1,000 bytes of a run.
 func afterARestore(t *testing.T, prefix string, later []request) int64 {
 	r := newRig(t, usualIntervalMs)

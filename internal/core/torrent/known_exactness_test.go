@@ -10,21 +10,6 @@ import (
 
 // Level 3 counts most of these exactly. The ordinary tests of the same histories allow a loss, or have changed the history.
 
-// TestASecondURLsRetriedStartCountsARunTwice and TestAnUnknownTiersLateStoppedCountsARunTwice give each URL a name of its own.
-func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testing.T) {
-	for _, requests := range [][]request{
-		aRetriedStart(said{0, 1, start, 0, 0, 0}),
-		aRetriedStart(said{20, 1, start, 3, 0, 0}),
-		requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-			said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0}),
-		requestsOf(fourth, said{0, 1, start, 0, 0, 0}, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-			said{905, 1, start, 0, 0, 0}, said{1230, 1, stop, 110, 0, 0}, said{2700, 1, periodic, 30, 0, 0}),
-	} {
-		got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
-		knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
-	}
-}
-
 // Nothing is lost or delayed, and no restart could be a replay. checkHistory allows these clients their crossedBytes.
 func TestKnownBugGeneratedHistoriesWithoutFaultsLoseBytes(t *testing.T) {
 	t.Parallel()
@@ -91,16 +76,6 @@ func TestKnownBugRefusalsCostAnUnknownClientBytes(t *testing.T) {
 		}
 	}
 	knownbug.Expect(t, low, knownbug.Bound[int]{Worst: 6}, "%d of 300 histories are too low", low)
-}
-
-func TestKnownBugQuickRunsWithoutTrackerIDsLoseASnatch(t *testing.T) {
-	var lost []string
-	eachReplay(t, func(r *recording, p replay, name string) {
-		if losesWithoutATwin.MatchString(name) && p.play(t, p.paced(r)).snatches < r.told.snatches {
-			lost = append(lost, name)
-		}
-	})
-	knownbug.Expect(t, len(lost), knownbug.Bound[int]{Worst: 2}, "these lack a snatch: %v", lost)
 }
 
 // The oracle's twins of these are no histories of real clients, or it finds none.

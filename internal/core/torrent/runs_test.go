@@ -46,7 +46,10 @@ func requestsOf(prefix string, history ...said) (requests []request) {
 func TestRunsOfStockClients(t *testing.T) {
 	// Without tracker ids, the second stopped may be a retry of the first.
 	less := map[string]int64{
-		"one URL, and the same upload twice": 100,
+		"one URL, and the same upload twice":                                   100,
+		"the reply to a start is lost":                                         110,
+		"it is sent again with the next run's bytes":                           150,
+		"a start was copied, so the next stopped waits for the start after it": 110,
 	}
 	for name, c := range map[string]struct {
 		prefix  string
@@ -253,7 +256,7 @@ func TestDisturbedRunsWithoutTrackerIDs(t *testing.T) {
 		"a stopped comes after thousands of gaps":        {slices.Concat(gaps[:1], gaps[2:], gaps[1:2]), 3000},
 	} {
 		r := newHistoryRig(t)
-		r.requireTotal(name, r.play(c.requests, len(c.requests)-1), totals{uploaded: c.want}, nil)
+		r.requireTotal(name, r.play(c.requests, len(c.requests)-1), totals{uploaded: c.want}, map[string]int64{"Transmission's start is copied": 110})
 	}
 }
 

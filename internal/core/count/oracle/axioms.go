@@ -22,6 +22,8 @@ type Request struct {
 	Echoes int
 	// Read says that its reply is known to have been read, by an echo or by a ticket.
 	Read bool
+	// Followed says that its ticket has come back.
+	Followed bool
 	// OldPasskey says that it was refused for a passkey that had been replaced.
 	OldPasskey bool
 }
@@ -50,6 +52,8 @@ func (h *History) is(prefixes ...string) bool {
 }
 
 func (h *History) tiered() bool { return h.is("-TR") }
+
+func (h *History) measured() bool { return h.is("-LT", "-qB", "-DE", "-lt", "A2-", "-TR") }
 
 func (h *History) patienceMs() int64 {
 	switch {
@@ -95,7 +99,7 @@ func (h *History) Allows(w World) bool {
 
 // allowsNext reports whether r can follow the readings of w.
 func (h *History) allowsNext(w World, r Reading) bool {
-	if !h.inTime(w, r.Request) || !h.keepsOpening(w, r) {
+	if !h.inTime(w, r.Request) || !h.keepsOpening(w, r) || !h.turns(w, r) {
 		return false
 	}
 	if !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
@@ -147,6 +151,15 @@ func (h *History) replaced(q, later *Request) bool {
 	return between.Echoes == q.Echoes && between.URL == q.URL && later.URL == q.URL
 }
 
+// turns: a measured client has given up a request before it sends another with bytes to that URL from that address.
+func (h *History) turns(w World, r Reading) bool {
+	q := h.of(r)
+	return !h.measured() || q.Uploaded == 0 || !slices.ContainsFunc(w, func(p Reading) bool {
+		o := h.of(p)
+		return o.Followed && p.Request > r.Request && o.URL == q.URL && o.Endpoint == q.Endpoint && p.Tier == r.Tier
+	})
+}
+
 // counters: the total never falls, and a counter is what has moved since some earlier moment.
 func (h *History) counters(w World, r Reading) bool {
 	if len(w) > 0 && r.Moved < w[len(w)-1].Moved {
@@ -167,9 +180,9 @@ func (h *History) sharing(w World, r Reading) bool {
 		return false
 	}
 	named := slices.ContainsFunc(h.Requests, func(o Request) bool { return o.URL != q.URL })
-	// Until an id has come back, a client that goes on without one is taken to have one tier for each name.
+	// Until an id has come back, a client that goes on without one is taken to have one tier for each name, if it has started once.
 	first := slices.IndexFunc(h.Requests, func(o Request) bool { return o.Event != model.EventStarted || o.Echoes >= 0 })
-	deaf := first < 0 || h.Requests[first].Echoes < 0
+	deaf := first < 0 || h.Requests[first].Echoes < 0 && (first < 2 || !h.Real)
 	if named || deaf {
 		return !slices.ContainsFunc(w, func(p Reading) bool { return h.of(p).URL == q.URL && p.Tier != r.Tier })
 	}

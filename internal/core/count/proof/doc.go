@@ -8,6 +8,7 @@
 //	Counters  A counter is what has moved since some earlier moment. Only downloaded can dip, by half at most.
 //	Echo      A request's counters are read after the reply that it echoes was issued, and before it arrives.
 //	Patience  Only the sender reads a reply, and only to a request that it read at most a patience before its arrival.
+//	Turns     A measured client follows no redirect once it has sent a later request with bytes to that URL from that address.
 //	Sharing   An identity has one counter. Transmission has one for each tier, and each URL is in one tier.
 //	Resume    A measured client resets between a stopped and any other event, and Transmission when it reads
 //	          the reply. Another client does so once it has been seen to.
@@ -16,8 +17,8 @@
 //	Identity  Different identities move different bytes, and no copy outlasts its record.
 //	Grace     Only for a client that can bring back neither a tracker id nor a ticket: a request first arrives
 //	          within the grace, and its copies do not keep the client's pace.
-//	Opening   Without tracker ids, the requests of an identity's first patience were sent in the order of their
-//	          arrival, while that is the order of a client that resets.
+//	Opening   Without tracker ids, a client whose first patience has the order of one that resets does so, and has one
+//	          counter. A request that may be a straggler is still taken for one.
 //
 // Each request is proven twice. The sure fact counts at once. The prompt one assumes that the sender
 // still waits for the reply. It goes into a receipt, and counts when that comes back as a tracker id

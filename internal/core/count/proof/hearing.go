@@ -32,7 +32,12 @@ type hearing struct {
 	// keeps says that it has kept its counters over a pause, whatever its peer id says.
 	keeps bool
 	// ended is the sum of the different stoppeds in seen, of a client whose every stopped ends a run.
+	// Of a doubled Transmission it is the last that cannot have held an earlier run.
 	ended Pair
+	// doubled says that one run has started twice at one name and endpoint, so two URLs may have that name.
+	doubled bool
+	// turnedMs is the arrival of the last started or stopped, until that has settled.
+	turnedMs int64
 }
 
 const (
@@ -56,11 +61,12 @@ const (
 type hearsay struct {
 	// readAfterMs is a time after which it was read by the axiom of the grace, or zero.
 	readAfterMs int64
-	novel       bool // it is no copy
-	paced       bool // it repeats the last at the client's pace
-	foreign     bool // it looks like a copy, and is left out
-	overtaken   bool // a later tracker id of its line has come back
-	redirects   bool // its client may be redirected
+	turnedMs    int64 // its request's, if its ticket comes back
+	novel       bool  // it is no copy
+	paced       bool  // it repeats the last at the client's pace
+	foreign     bool  // it looks like a copy, and is left out
+	overtaken   bool  // a later tracker id of its line has come back
+	redirects   bool  // its client may be redirected
 }
 
 // hear notes q among the requests that have been seen.
@@ -100,6 +106,28 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}
 	return h
+}
+
+// takeTurn returns q's turnedMs. The axiom would order every request of a URL and endpoint. It is used only across a
+// started or stopped, so that a script which follows the redirect of an overtaken request opens no run.
+func (r *Record) takeTurn(a *model.Announce, q *request, heard hearsay) (turnedMs int64) {
+	if r.turnedMs < q.settledMs {
+		r.turnedMs = 0
+	}
+	if heard.foreign || r.echoes && !a.CountOnly {
+		return 0
+	}
+	if last, _ := r.lastOf(q.sameWay); last != nil && q.event == model.EventStarted && !q.echoed {
+		r.doubled = r.doubled || !last.stopped && !r.latest.Stopped && last.id == q.id && q.counter.covers(last.counter)
+	}
+	asked := heard.redirects && heard.novel && (r.bare || a.CountOnly)
+	if asked && q.habit != unmeasured && !r.doubled {
+		turnedMs = r.turnedMs
+	}
+	if q.stopped || q.event == model.EventStarted && r.factCount > 0 {
+		r.turnedMs = q.atMs
+	}
+	return turnedMs
 }
 
 // strays reports whether q is from a new address, and has fallen below the latest without telling of a new run.
@@ -182,7 +210,8 @@ func (h *hearing) noteFall(q *request, f *fact) {
 
 // asks reports whether q's total needs a redirect. Whoever replays a request from elsewhere gets none.
 func (r *Record) asks(a *model.Announce, q *request, prompt *fact, heard hearsay, out *Outcome) bool {
-	trusted := heard.novel || q.endpoint == r.home && (!r.echoes || a.CountOnly && !heard.overtaken)
+	mayRecur := q.endpoint == r.home && (q.event != model.EventCompleted || r.latest.Left > 0 || r.latest.counter() == q.counter)
+	trusted := heard.novel || mayRecur && (!r.echoes || a.CountOnly && !heard.overtaken)
 	// One that has been counted by the grace may yet show that it follows.
 	graced := heard.readAfterMs != 0 && prompt.total != prompt.counter
 	if !heard.redirects || heard.foreign || !trusted || r.knows(prompt, q.habit) && !graced {

@@ -20,8 +20,6 @@ type opening struct {
 	stopped bool
 	// endedMs is the arrival of the stopped before this run, or zero. No earlier run has uploaded more than highest.
 	endedMs, highest int64
-	// apart says that this run's requests cannot be stragglers of the one before, or that there are too many of them.
-	apart bool
 	// reset says that this run has begun from zero. A client that keeps its totals may only have had its first start copied.
 	reset bool
 }
@@ -30,7 +28,7 @@ func (o *opening) code(c *codec.Coder, nearMs int64) {
 	codec.Near(c, &o.sinceMs, nearMs)
 	o.last.code(c, Pair{})
 	codec.Uint(c, &o.who)
-	codec.Flags(c, &o.stopped, &o.apart, &o.reset)
+	codec.Flags(c, &o.stopped, &o.reset)
 	codec.Int(c, &o.endedMs)
 	codec.Int(c, &o.highest)
 }
@@ -47,7 +45,7 @@ func (r *Record) placeInOpening(a *model.Announce, q *request, novel bool) {
 	case q.atMs-o.sinceMs > patienceMs || q.endpoint != r.home:
 		*o = opening{}
 	case starts && o.stopped:
-		o.apart, o.reset = novel && who != o.who, novel || r.resets || q.habit != unmeasured
+		o.reset = novel || r.resets || q.habit != unmeasured
 		o.last, o.who, o.stopped = Pair{}, who, false
 	case who == o.who && q.counter == o.last && q.stopped == o.stopped && !novel: // a retry
 	case who != o.who || o.stopped || !novel || q.event == model.EventStarted || !q.counter.covers(o.last):
@@ -61,18 +59,14 @@ func (r *Record) placeInOpening(a *model.Announce, q *request, novel bool) {
 func (r *Record) continueOpening(q *request) {
 	o := &r.opening
 	if end, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.atMs == o.endedMs }); end != nil {
-		if q.counter == end.counter && !q.stopped {
-			*o = opening{} // it is probably the announce that this stopped overtook
-			return
-		}
 		fetchedLess := q.left <= end.left && q.counter.Down < end.counter.Down/2
 		beyond := q.counter.Up > o.highest || q.left < end.left || fetchedLess
 		o.reset = o.reset || q.counter.Up < end.counter.Up || fetchedLess
-		if o.reset && (o.apart || q.stopped || beyond) {
+		if o.reset && (q.stopped || beyond) { // any other may be a straggler
 			q.resumedMs = end.atMs + 1
 		}
 	}
-	o.last, o.stopped, o.apart = q.counter, q.stopped, true
+	o.last, o.stopped = q.counter, q.stopped
 	if q.stopped {
 		o.endedMs, o.highest = q.atMs, max(o.highest, q.counter.Up)
 	}

@@ -19,7 +19,7 @@ func TestAScriptsQuickRunsAreCounted(t *testing.T) {
 		want int64
 	}{
 		"a smaller run that stops":    {[]scriptStep{{started, 0}, {none, 7}, {stopped, 12}}, 42},
-		"a smaller run that goes on":  {[]scriptStep{{started, 0}, {none, 7}, {none, 12}}, 42},
+		"a copy and two stragglers":   {[]scriptStep{{started, 0}, {none, 7}, {none, 12}}, 30},
 		"a run that passes the first": {[]scriptStep{{started, 0}, {none, 7}, {none, 70}}, 100},
 		"three runs":                  {[]scriptStep{{started, 0}, {stopped, 12}, {started, 0}, {stopped, 50}}, 92},
 		"retries":                     {[]scriptStep{{stopped, 30}, {started, 0}, {started, 0}, {stopped, 12}, {stopped, 12}}, 42},
@@ -37,6 +37,39 @@ func TestAScriptsQuickRunsAreCounted(t *testing.T) {
 				if p.counted != c.want {
 					t.Errorf("%s, %s, %d ms apart: counted %d of %d", name, prefix, gapMs, p.counted, c.want)
 				}
+			}
+		}
+	}
+}
+
+// A second URL has a key of its own, and its requests are late.
+func TestStragglersUnderAFurtherKeyOpenNoRun(t *testing.T) {
+	p := peer{TB: t}
+	for i, step := range []scriptStep{{model.EventStarted, 0}, {model.EventStopped, 30}, {model.EventStarted, 0}, {model.EventNone, 10}, {model.EventNone, 20}} {
+		a := announceOf(unmeasured, step.event, step.uploaded)
+		a.Key = uint64(1 + min(1, i/2))
+		p.observe(&a, int64(i)*1000)
+	}
+	if p.counted != 30 {
+		t.Errorf("counted %d of 30", p.counted)
+	}
+}
+
+// A straggler's ticket does not come back. Where two URLs have one name it may, and so proves nothing.
+func TestATicketTellsAQuickRunFromAStraggler(t *testing.T) {
+	run := []scriptStep{{model.EventStarted, 0}, {model.EventStopped, 30}, {model.EventStarted, 0}, {model.EventNone, 7}}
+	for _, prefix := range []string{"-qB4520-", "-TR3000-", "-TR4050-", "-lt0D80-", "A2-1-36-"} {
+		for want, steps := range map[int64][]scriptStep{37: run, 30: append(run[:1:1], run...)} {
+			p := peer{TB: t}
+			for i, step := range steps {
+				a := announceOf(prefix, step.event, step.uploaded)
+				if out := p.observe(&a, int64(i)*1000); out.Ask {
+					a.Ticket = out.Receipt
+					p.observe(&a, int64(i)*1000+50)
+				}
+			}
+			if p.counted != want {
+				t.Errorf("%s: counted %d of %d", prefix, p.counted, want)
 			}
 		}
 	}

@@ -4,10 +4,10 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 
 // proveTwice returns what holds of q whoever sent it, and what holds if its client waits for the reply.
 func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
-	q.awaited = heard.readAfterMs != 0
+	q.awaited, q.turnedMs = heard.readAfterMs != 0, 0
 	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs, q.resumedMs)
 	sure = r.prove(q, heard.readAfterMs)
-	q.awaited = true
+	q.awaited, q.turnedMs = true, heard.turnedMs
 	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs))
 }
 
@@ -25,7 +25,7 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		switch p := &r.facts[i]; {
 		case q.habit == tiered && r.beginsAfter(p, q, readAfterMs):
 			f.total = f.total.higher(p.total.plus(q.counter))
-		case p.atMs >= readAfterMs && !q.outlasts(p, readAfterMs) && !q.succeeds(p): // it may be the later one
+		case !q.isAfter(p, readAfterMs): // it may be the later one
 			f.fell = f.fell && q.counter.Up < p.counter.Up
 		case q.shares(p):
 			f.total = f.total.higher(q.follow(p, f.resets))
@@ -71,6 +71,15 @@ func (q *request) shares(p *fact) bool {
 	}
 	return p.endpoint == q.endpoint && (p.url != q.url || p.atMs <= q.line>>mintedBits)
 }
+
+// isAfter reports whether q is proven to have been read after p.
+func (q *request) isAfter(p *fact, readAfterMs int64) bool {
+	// A recheck's started, which has no bytes, can pass the stopped before it.
+	inTurn := p.atMs <= q.turnedMs && q.sameWay(p) && !p.counter.none()
+	return p.atMs < readAfterMs || inTurn || q.outlasts(p, readAfterMs) || q.succeeds(p)
+}
+
+func (q *request) sameWay(p *fact) bool { return p.url == q.url && p.endpoint == q.endpoint }
 
 // succeeds reports whether q has the tracker id that replaced p's.
 func (q *request) succeeds(p *fact) bool {

@@ -28,7 +28,11 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		}
 		return
 	}
-	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
+	if r.mayCarry(q, novel) {
+		q.refused = true // so no later request goes on from it
+		return
+	}
+	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url && (!r.doubled || p.stopped == p.ends()) })
 	last, alone := r.lastOf(func(*fact) bool { return true })
 	r.resumedBare = r.resumedBare || last != nil && last.stopped && q.event == model.EventStarted
 	deaf := r.deaf() || !r.echoes && alone && r.bare
@@ -48,6 +52,21 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		// Behind a proxy that changes Host all tiers have one name.
 		q.namesakes = atURL != nil && q.event != model.EventStarted
 	}
+}
+
+// mayCarry reports whether q may be the stopped of a second tier with the first one's name, which has missed a pause.
+// It then holds the run before as well, or has ended a run that began later than the first tier's.
+func (r *Record) mayCarry(q *request, novel bool) bool {
+	if !r.doubled || r.echoes || !q.stopped {
+		return false
+	}
+	if !r.ended.none() && (q.counter.covers(r.ended) || r.latest.Stopped && r.latest.counter() == r.ended) {
+		return true
+	}
+	if novel {
+		r.ended = q.counter
+	}
+	return false
 }
 
 // noteFurtherTier looks for a counter that is lower than the last, though no stopped was heard between them.
@@ -116,7 +135,7 @@ func (r *Record) totalInLine(line int64, q *request, readAfterMs int64) (total P
 	for i := range r.known() {
 		switch p := &r.facts[i]; {
 		case p.line != line:
-		case p.atMs < readAfterMs || q.outlasts(p, readAfterMs) || q.succeeds(p):
+		case q.isAfter(p, readAfterMs):
 			total = total.higher(q.follow(p, false))
 		case q.drawsIDs && q.runs() && q.awaited && q.opens(p):
 			total = total.higher(p.zero().plus(q.counter)) // they are of one run, in either order
