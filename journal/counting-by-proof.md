@@ -53,7 +53,7 @@ Each figure compares two runs of 2,000 or 3,000 histories, with other changes of
 ## What was tried and dropped
 
 - **A ticket proves its request the newest of its URL.** Real clients have one request under way for each URL, and this would make quick runs without ids exact: behind a proxy that strips ids, scripts with pauses seconds apart lost 26%.
-  It was not built, because the generated clients overlap their requests and would count too much. It is the first thing to try for `TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs`.
+  It was not built, because the generated clients overlap their requests and would count too much. [It was built later](counting-by-turns.md).
 - **Redirecting deaf clients at every interval.** The testers' scripts take a 302 for a failure, and at an interval of seconds a ticket proves less than the grace assumes. So short intervals keep the grace.
 - **The same patience for aria2 as for others** lost a run at each quick resume. **No redirects for aria2** lost each late start that ended a history.
 - **Paying a relaunch's first bytes.** The base was 1.7 of the 2.0% that stock clients lost with faults in one sample. Paying the first announce of a measured client at an endpoint that had been heard before took 2.3% to 0.85%.

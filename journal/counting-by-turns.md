@@ -1,0 +1,46 @@
+# Ordering quick runs by tickets
+
+**Problem.** Without tracker ids, real clients that pause and resume within seconds were exact in 49 of 68 scripts, where level 3 had 59 of 70. The axiom Opening won some of that back by
+assuming an order, and counted 50 for 30 when stragglers came under a further key.
+
+**Decision.** The axiom Turns takes the place of the assumed order. It was measured in 48 cases of Debian's four clients: no ticket came back after a later request.
+The counter uses less than that. It orders only new requests of measured clients, across a `started` or `stopped`, at one URL and endpoint, and only while no run has started twice there.
+The opening now counts only a `stopped`, or counters that no straggler can have. The generators let measured clients follow the redirect of an overtaken request, which real ones never did. They no longer do.
+
+| Exact replays of 178 recordings | Level 3 | Level 4 |
+| --- | --- | --- |
+| Without ids, at real pace and an interval of 30 min | 156 | 159 |
+| Without ids, at 6 s, and stretched to 30 min | 166, 166 | 169, 171 |
+| With ids, in those three ways | 174, 175, 175 | 172, 172, 173 |
+
+Both lost snatches count now.
+
+## Two tiers under one name
+
+Once a deaf Transmission has started twice in one run, a `stopped` that may hold the run before is proven by itself, and nothing goes on from it. Three histories of 130 bytes that counted 240, 240 and 140 are exact.
+Their twins, in which one tier's start was repeated, now lose the smaller run. A second tier that is first heard by its late `stopped` still counts 240.
+
+## Remedies that were measured and not kept
+
+| Remedy | Result |
+| --- | --- |
+| Doubt every such `stopped` of a deaf Transmission, for that last history | With one URL and no faults, 224 of 500 histories are low and 6.0% of upload is lost. |
+| Redirect deaf clients at intervals under 5 minutes too | Recordings without ids at 6 s fall from 169 exact to 159, below level 3. |
+| Redirect no repeated `completed` | It stops a replay that follows redirects, but loses a second download with the same counters. Only one that comes while the client is complete, with other counters, is left out. |
+
+## The target of 2%
+
+In 112,000 histories of stock clients with losses, of up to 60 announces from seed 1230000000, the bases alone are 2.26% of upload. No counter can reach 2% there while a first announce counts nothing.
+Paying a base when its overtaken `started` arrives would win at most 0.75 points. It was not built, because it changes that promise. It would also have to tell a late start from a resume just after a move from another tracker.
+
+## The twins of recordings
+
+The 50 that are left have 17 shapes, and each was read. Several printed orders are not real, since they put an announce before its `started` or make a whole run late. A copied start, a straggler or a second tier gives a
+likely twin by hand for most. The six of aria2's outage without ids need a `started` with the running totals after an answered one, which only libtorrent sends. Level 3 is low in those too.
+
+## Not tried
+
+- The search finds twins for only 22 of 49 low deaf histories without faults, 0 of 4 echoing ones, 14 of 31 with Transmission's backup URL and 2 of 14 with an edited one. It can miss worlds, so the rest are undecided.
+- The counter still weighs two requests at a time. It could take the least over all orders of its unsettled facts.
+- An unknown client's runs from before its first proven reset could be paid once it has shown one.
+- `left` and fresh keys prove nothing yet, and two chains of aria2's ids are not taken for two machines.
