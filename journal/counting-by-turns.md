@@ -13,7 +13,10 @@ The opening now counts only a `stopped`, or counters that no straggler can have.
 | Without ids, at 6 s, and stretched to 30 min | 166, 166 | 169, 171 |
 | With ids, in those three ways | 174, 175, 175 | 172, 172, 173 |
 
-Both lost snatches count now.
+Both lost snatches count now. In one run of the real clients at 30 min, 58 of 68 scripts were exact without ids (3.7% of upload lost, where it was 8.9%), and 61 of 68 directly (1.9%). None was too high.
+
+A campaign of 1,008,000 histories from seed 1230000000 had four too high, from three seeds. In one, a first version let a proven announce vouch for the rest of its run, and a straggler followed it.
+The other two were too high before this work too. One ended with the same change. In the other, zeros between events passed for a reset, which they no longer do after any announce with bytes.
 
 ## Two tiers under one name
 

@@ -233,11 +233,11 @@ func TestRTorrentCountsOnceAfterAFailedStartARestoreAndAnEdit(t *testing.T) {
 	}
 }
 
-// In each, a straggler follows an announce that is proven to be of the second run.
-func TestAStragglerAmidTheOpeningsSecondRunAddsNothing(t *testing.T) {
+// Two have a straggler in the opening. In the other, zeros between events follow a completed whose run is not proven.
+func TestRareDeafHistories(t *testing.T) {
 	const delays = 2
 	deaf := allButTransmission()
-	for _, seed := range []uint64{1230038783, 1230076106} {
+	for _, seed := range []uint64{1230038783, 1230100867, 1230076106} {
 		checkHistory(t, deaf[seed%uint64(len(deaf))], networks[delays], seed, 60)
 	}
 }

@@ -10,6 +10,14 @@ import (
 
 // Level 3 counts most of these exactly. The ordinary tests of the same histories allow a loss, or have changed the history.
 
+// The second tier is first heard by its late stopped. Up to that, one URL and two plain runs send the same.
+func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testing.T) {
+	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0})
+	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
+}
+
 // Nothing is lost or delayed, and no restart could be a replay. checkHistory allows these clients their crossedBytes.
 func TestKnownBugGeneratedHistoriesWithoutFaultsLoseBytes(t *testing.T) {
 	t.Parallel()

@@ -149,7 +149,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		r.redeem(&ticket, &q, at.Scratch, &out)
 	case r.awaitsHome(&q, at):
 		out.Age, out.Away = r.ageAwayFromHome(&q), true
-	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && !r.latest.counter().none():
+	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && r.hasBytes():
 		r.see(a, at)
 		out.Age = Ambiguous // some clients send zeros between events
 	default:
@@ -169,6 +169,12 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 }
 
 func (l *Reading) counter() Pair { return Pair{l.Uploaded, l.Downloaded} }
+
+// hasBytes reports whether the latest announce has any, or one that has come since.
+func (r *Record) hasBytes() bool {
+	since, _ := r.lastOf(func(p *fact) bool { return p.atMs > r.latest.ChangedAtMs && !p.counter.none() })
+	return since != nil || !r.latest.counter().none()
+}
 
 // nameOf draws a name. Receipts of another record must not fit it, also those from before a restore.
 func nameOf(a *model.Announce, nowMs int64) uint32 {
