@@ -29,7 +29,8 @@ func place(p *Plan) map[fsm.Group][]NodeID {
 	for _, kind := range []fsm.Kind{fsm.KindTorrent, fsm.KindMember, fsm.KindDirectory, fsm.KindRoster} {
 		b.groups = slices.DeleteFunc(slices.Clone(groups), func(g fsm.Group) bool { return g.Kind() != kind })
 		b.settleVoters()
-		for b.moveReplica() || b.moveChain() {
+		for moved := true; moved; {
+			moved = b.moveReplica() || b.moveChain()
 		}
 		b.orderLeaders()
 		b.done = append(b.done, b.groups...)
