@@ -16,7 +16,7 @@ The opening now counts only a `stopped`, or counters that no straggler can have.
 Both lost snatches count now. In one run of the real clients at 30 min, 58 of 68 scripts were exact without ids (3.7% of upload lost, where it was 8.9%), and 61 of 68 directly (1.9%). None was too high.
 
 A campaign of 1,008,000 histories from seed 1230000000 had four too high, from three seeds. In one, a first version let a proven announce vouch for the rest of its run, and a straggler followed it.
-The other two were too high before this work too. One ended with the same change. In the other, zeros between events passed for a reset, which they no longer do after any announce with bytes.
+The other two were too high before this work too. One ended with the same change. In the other, zeros between events passed for a reset, which they no longer do after any announce with bytes. The same campaign then had none too high, and stock clients with losses lost 2.43%.
 
 ## Two tiers under one name
 
