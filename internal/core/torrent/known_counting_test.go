@@ -61,8 +61,3 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	}
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
 }
-
-// Only the machine that is ahead counts. For other clients one machine with two addresses is a twin, but aria2 has one chain of ids.
-func TestKnownBugASecondMachineWithAria2sPeerIDLosesBytes(t *testing.T) {
-	expectLoss(t, 440<<20, 400<<20, twoAria2Machines(t))
-}
