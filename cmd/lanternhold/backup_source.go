@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime/debug"
 	"strings"
 	"time"
 
@@ -14,6 +15,9 @@ import (
 
 // faultsShownMax keeps the report of a lost folder readable.
 const faultsShownMax = 20
+
+// replayGCPercent lets a replay, which holds every shard, fit on a machine that was sized for a node.
+const replayGCPercent = 30
 
 // backupSource is the arguments of the commands that read a backup.
 type backupSource struct {
@@ -50,6 +54,9 @@ func (s *backupSource) isContinuous() (bool, error) {
 }
 
 func (s *backupSource) openContinuous(ctx context.Context) (*continuous.Reader, error) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(replayGCPercent)
+	}
 	identities, err := continuous.ReadIdentities(s.Identity)
 	if err != nil {
 		return nil, err

@@ -21,6 +21,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// unpackedPerPacked is about how much a snapshot expands. Room for that spares its buffer most copies.
+const unpackedPerPacked = 2
+
 // Point is a continuous backup at one moment, as the founders of a new cluster begin with it.
 // It holds every group's snapshot in memory, and the history since the base. The rest stays in the store.
 type Point struct {
@@ -77,7 +80,7 @@ func (p *Point) load(ctx context.Context, reader *continuous.Reader, base *conti
 		p.groups[group], copies = g, append(copies, &g.Copy)
 	}
 	// The directory is the largest, so it goes first.
-	return copies, together(2*runtime.GOMAXPROCS(0), append([]fsm.Group{fsm.Directory}, shardsInOrder(p.Layout)...), func(group fsm.Group) (err error) {
+	return copies, together(runtime.GOMAXPROCS(0)+1, append([]fsm.Group{fsm.Directory}, shardsInOrder(p.Layout)...), func(group fsm.Group) (err error) {
 		g := p.groups[group]
 		g.Machine, g.Last, err = loadFromBase(ctx, reader, base, group, g.recent)
 		return err
@@ -157,7 +160,7 @@ func (p *Point) settle() error {
 		g.recent.Enter(p.stamp(group).Index)
 		err := move.prepare(group, g.Machine)
 		g.recent.Commit()
-		g.snapshot, g.Copy = g.Machine.Snapshot(nil), cut.Copy{}
+		g.snapshot, g.Copy = g.Machine.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), cut.Copy{}
 		return err
 	}
 	if err := together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), shardsInOrder(p.Layout), settleGroup); err != nil {

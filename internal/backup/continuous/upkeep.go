@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A base is due once the segments since the last are as large as its snapshots, which bounds the time of a restore.
+	// A base is due once the segments since the last are half as large as its snapshots, which bounds the time of a restore.
 	// loggedBytesMin spares a small cluster a base every minute.
 	loggedBytesMin = 64 << 20
 	// A base is also due after baseAgeMax, or this share of the retention, since moments expire a base at a time.
@@ -81,7 +81,7 @@ func (f *Follower) baseIsDue(logs *cluster.Logs) bool {
 		return true
 	}
 	old := f.head.MomentMs-last.FromMs >= min(baseAgeMax, f.Retention/basesPerRetention).Milliseconds()
-	return old || f.head.LoggedBytes >= max(loggedBytesMin, last.SnapshotBytes)
+	return old || f.head.LoggedBytes >= max(loggedBytesMin, last.SnapshotBytes/2)
 }
 
 func (f *Follower) startUpkeep(ctx context.Context, logs *cluster.Logs) {
