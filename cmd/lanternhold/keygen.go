@@ -14,7 +14,7 @@ type keygenCommand struct {
 }
 
 func (c *keygenCommand) Run() error {
-	identity, err := age.GenerateX25519Identity()
+	identity, err := age.GenerateHybridIdentity()
 	if err != nil {
 		return err
 	}

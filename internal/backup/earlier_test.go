@@ -49,7 +49,9 @@ func (b *busy) takeOnASlowNode() *File {
 }
 
 // chargedAfterRestore has the client report its whole download to a restored cluster.
-func chargedAfterRestore(t *testing.T, file *File) int64 { return chargedOn(t, restoredMachines(t, file)) }
+func chargedAfterRestore(t *testing.T, file *File) int64 {
+	return chargedOn(t, restoredMachines(t, file))
+}
 
 func chargedOn(t *testing.T, restored map[fsm.Group]fsm.StateMachine) int64 {
 	b := newBusy(t, 0)

@@ -48,7 +48,7 @@ type followed struct {
 	counters [members + 1]int64
 
 	store    *memoryStore
-	identity *age.X25519Identity
+	identity *age.HybridIdentity
 	follower *continuous.Follower
 }
 
@@ -86,7 +86,7 @@ func newFollowed(t *testing.T, seed uint64, retention time.Duration) *followed {
 		}
 	}
 	var err error
-	f.identity, err = age.GenerateX25519Identity()
+	f.identity, err = age.GenerateHybridIdentity()
 	must(t, err)
 	f.follower = f.newFollower(retention)
 	return f

@@ -148,7 +148,10 @@ func (e *engine) searchTails(request *LogRequest, status *replica.Status) (found
 			go e.readTailsOf(node.ID, &LogRequest{StoredMs: request.StoredMs})
 		}
 	}
-	for began := time.Now(); time.Since(began) < holderSilenceMax && e.askHolders(request, searches); {
+	for began := time.Now(); time.Since(began) < holderSilenceMax; {
+		if !e.askHolders(request, searches) {
+			break
+		}
 	}
 	for _, g := range status.Groups {
 		if s := searches[g.Group]; s != nil {

@@ -85,8 +85,8 @@ func TestAContinuousBackupKeepsTheWritesThatOldDisksLack(t *testing.T) {
 	must(t, f.stop())
 
 	var summary struct{ Restorable []continuous.Period }
-	output := run(t, "verify", f.dest, "--identity", f.identity, "--json")
-	if must(t, json.Unmarshal([]byte(output[strings.Index(output, "{"):]), &summary)); len(summary.Restorable) != 2 {
+	_, fields, _ := strings.Cut(run(t, "verify", f.dest, "--identity", f.identity, "--json"), "{")
+	if must(t, json.Unmarshal([]byte("{"+fields), &summary)); len(summary.Restorable) != 2 {
 		t.Fatalf("the two histories make the periods %v", summary.Restorable)
 	}
 	s = f.restore(t, "--until", summary.Restorable[0].To)

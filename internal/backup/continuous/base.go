@@ -21,8 +21,8 @@ const (
 	groupsAtOnce = 2
 	// objectAttemptsMax is how often an object is begun, a segment's time apart, before its base is given up.
 	objectAttemptsMax = 8
-	// wholeHistoryAgeMin is the least time between two copies of a whole history. Such a copy drops what the cluster has deleted.
-	wholeHistoryAgeMin = 7 * 24 * time.Hour
+	// wholeHistoryEvery is the least time between two copies of a whole history. Such a copy drops what the cluster has deleted.
+	wholeHistoryEvery = 7 * 24 * time.Hour
 )
 
 // baseCopy is one attempt at a base.
@@ -88,7 +88,7 @@ func (b *baseCopy) reusableHistory(ctx context.Context) (map[fsm.Group][]History
 		}
 		sizes[object.Name] = object.Bytes
 	}
-	oldMs := b.head.MomentMs - max(wholeHistoryAgeMin, f.Retention).Milliseconds()
+	oldMs := b.head.MomentMs - max(wholeHistoryEvery, f.Retention).Milliseconds()
 	for _, c := range bases[len(bases)-1].Groups {
 		parts := c.History
 		if i := slices.IndexFunc(parts, func(p HistoryPart) bool { return sizes[p.Name] != p.Bytes || p.CopiedAtMs < oldMs }); i >= 0 {

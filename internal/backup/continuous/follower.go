@@ -104,7 +104,7 @@ func (f *Follower) Run(ctx context.Context) error {
 // Resume reads the store's head. It comes before the first Round, and changes nothing.
 func (f *Follower) Resume(ctx context.Context) error {
 	head, err := readCurrentHead(ctx, f.Store)
-	if errors.Is(err, fs.ErrNotExist) && !holdsBases(ctx, f.Store) {
+	if errors.Is(err, fs.ErrNotExist) && isEmpty(ctx, f.Store) {
 		head, err = &Head{Version: formatVersion, Recipients: f.Recipients.hash}, nil
 	}
 	switch damaged := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAltered) || errors.Is(err, errOldHead); {
@@ -129,11 +129,14 @@ func (f *Follower) hasTakenOver() bool {
 	return f.head.Segment >= f.head.Writers[len(f.head.Writers)-1].FromSegment
 }
 
-func holdsBases(ctx context.Context, store objects.Store) bool {
-	for range store.List(ctx, basesFolder) {
-		return true
-	}
-	return false
+// isEmpty reports whether a store is known to hold no base.
+func isEmpty(ctx context.Context, store objects.Store) bool {
+	empty := true
+	store.List(ctx, basesFolder)(func(objects.Object, error) bool {
+		empty = false
+		return false
+	})
+	return empty
 }
 
 // Round stores one segment, and starts any upkeep that is due.
@@ -248,7 +251,7 @@ func (f *Follower) send(ctx context.Context) error {
 		return err
 	}
 	switch stored, err := readHead(ctx, f.Store); {
-	case errors.Is(err, fs.ErrNotExist) && f.head.Base != nil && !holdsBases(ctx, f.Store):
+	case errors.Is(err, fs.ErrNotExist) && f.head.Base != nil && isEmpty(ctx, f.Store):
 		return finalError{errors.New("the backup is gone from its place; is its disk mounted?")}
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAltered): // which this write mends
 	case err != nil:

@@ -19,7 +19,7 @@ type Recipients struct {
 // ParseRecipients takes keys as age prints them. Its error repeats none, in case that is a private one.
 func ParseRecipients(texts []string) (Recipients, error) {
 	lines := strings.Join(slices.Compact(slices.Sorted(strings.FieldsSeq(strings.Join(texts, " ")))), "\n")
-	keys, err := age.ParseRecipients(strings.NewReader(lines))
+	keys, err := age.ParseRecipients(strings.NewReader(lines)) //nolint:staticcheck // keygen makes post-quantum keys, but an operator may bring a classic one
 	if err != nil {
 		return Recipients{}, errors.New("a recipient must be a public key that begins with age1, as `lanternhold keygen` prints it")
 	}
