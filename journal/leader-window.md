@@ -1,5 +1,7 @@
 # A window for each leader
 
+[A later design](admission.md) replaced much of this, and renamed the tests.
+
 ## Problem
 
 A storm of 9,000 announces a second takes 36 of the 40 Mbit/s on its leader's link. After the links had carried 10 Mbit/s for 15 s, the cluster [stayed at about 5,000](throttling-connections.md#what-is-left).

@@ -1,5 +1,7 @@
 # Telling a queue from a route
 
+[A later design](admission.md) replaced much of this, and renamed the tests.
+
 ## Problem
 
 The [throttle](throttling-connections.md) must ignore SYNs on a link that the port fills, and none on a route that is only long. Its first two forms went by the length of the delay, and both [shut healthy ports](bugs/throttle-takes-a-route-for-a-queue.md).

@@ -1,5 +1,7 @@
 # Throttling connections on a full link
 
+[A later design](admission.md) replaced much of this, and renamed the tests.
+
 ## Problem
 
 Behind a deep queue the cluster [stayed down](saturated-network.md) after its overload had ended. Three cases show it on one machine, with three nodes and their peers on six cores.

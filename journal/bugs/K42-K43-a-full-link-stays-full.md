@@ -14,3 +14,5 @@ of acknowledgements returns. Over 5% of attempts can still fail for long afterwa
 
 **Tests.** `TestAFullLinkRecoversOnlyWhenThrottled` and the others in `internal/frontend/throttle`, `TestAPortBehindAQueueDropsSYNsUntilThatHasGone` in `internal/frontend/port`, and
 `TestABatchIsNotSentAgainWhileItsAnswerIsInAQueue` in `internal/cluster/replica`. `window_test.go` there has the window's.
+
+**Later.** [Lanes and admission](../admission.md) says what has been mended since.

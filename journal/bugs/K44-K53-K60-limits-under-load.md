@@ -47,3 +47,5 @@ Such a test must fail in the same way on every run. These are rates and times of
 | K46 | The shedding is explained, and is gone with the manual's descriptors: see `TestAFailoverBetweenSitesShedsOnlyForWantOfDescriptors`. The 0.2 s beyond the target were not traced, and need real TCP over delayed links. |
 | K51 | No cause or trigger is known, and six tries did not show it. |
 | K52 | It showed in one run of five at 50,000 a second, and on 15 nodes at 201,000. Both are limits of speed, beyond one test machine. |
+
+**Later.** [Lanes and admission](../admission.md) says what has been mended since.

@@ -26,3 +26,5 @@ Why it is worse than in 79328b7 is not settled. The window and the announce port
 | A leader withholds entries from a sick follower whenever that link is not prompt | 28, 28 | |
 
 **Open.** No announce is lost, and a load balancer that follows `/readyz` avoids the node. `TestKnownBugAFollowerThatCatchesUpOnANarrowLinkAcknowledgesLittle` in `internal/cluster/replica` shows the slow recovery, but not the difference between the releases.
+
+**Later.** [Lanes and admission](../admission.md) says what has been mended since.

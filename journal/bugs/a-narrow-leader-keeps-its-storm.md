@@ -31,3 +31,5 @@ Ten runs of 200 s, in which all links were full or changed together, had the sam
 But when the storm also came through the first narrow leader, 95,220 of 120,000 were acknowledged with the change and without it. A node keeps no such rate for its own link, and two nodes must find a leader slow. It was not kept.
 
 **Tests.** `TestANarrowLeaderGivesWayWhileTheFrontEndsShed`, `TestALeaderWhoseLinkAloneIsNarrowGivesWay` and `TestAStormThatFillsEveryLinkDoesNotKeepMoving` in `internal/cluster/replica`.
+
+**Later.** [Lanes and admission](../admission.md) says what has been mended since.

@@ -21,3 +21,5 @@ But a link that drops packets also leaves one connection silent. With no pause a
 In the simulator at 300 bytes a second it took up to 2.2 s in place of 1.7. That trades a double fault, in which announces are still answered, for a single one in which they fail. It was not kept.
 
 **Tests.** `TestPausesBesideAChokedNodeLeaveTheOthersInService` in `internal/faultsim` fails without the fix, in its case with one pausing node. `TestKnownBugALongPauseBesideAChokedNodeWithdrawsTheThird` shows what is left.
+
+**Later.** [Lanes and admission](../admission.md) says what has been mended since.

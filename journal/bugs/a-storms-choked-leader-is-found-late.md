@@ -16,3 +16,5 @@
 But when every real link was cut from 18 to 5 or 8 Mbit/s for 10 s, a node was found sick in three of four runs, against one of four with the excuse. Such moves are what the window was built to end, so the change was not kept.
 
 **Open.** The takeover is still well within the promised 10 s. `TestKnownBugAStormsChokedLeaderIsFoundLate` in `internal/cluster/replica` shows it, and the attempt mends that test's case.
+
+**Later.** [Lanes and admission](../admission.md) says what has been mended since.
