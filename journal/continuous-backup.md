@@ -49,7 +49,7 @@ The machine's other cores were overloaded throughout, so differences of a few pe
 | 10 million peers, µs for each, in 15 s runs | 147, 148, 158 | 195, 145, 156 |
 | p99 in ms | 18, 15, 16 | 359, 18, 29 |
 
-The median pair differs by 5% at the small size, and by -1% at the large. A seventh small pair was not recorded. One profile of 6 s put 1.3% of the node's samples in the tail and its route. The follower itself took about 3 µs for each announce.
+The median pair differs by 5% at the small size, and by -1% at the large. A seventh small pair overlapped a base, and had 153 and 189 µs. One profile of 6 s put 1.3% of the node's samples in the tail and its route. The follower itself took about 3 µs for each announce.
 The run with 359 ms was not traced; the node's memory fell by 2 GiB just after it, which suggests a collection. So "p99 unmoved" is not shown, and it is false during a base:
 the first at 10 million peers took about 80 s for 755 MB, with p99 at 25 to 40 ms and 210 to 246 µs for each announce. At that rate a base is due about every 19 minutes.
 
