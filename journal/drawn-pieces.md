@@ -51,7 +51,7 @@ These are honest bytes credited with audits, without and with the rule in the si
 | `hard`, 400 members | 5 × 10 | 97.3, 96.6, 96.1, 96.5, 97.1% | 95.6, 96.3, 95.9, 96.5, 96.6% |
 
 `hard` falls by 0.55 points, with a standard error of 0.3, so a real cost is likely and is not resolved. The commit "Model the drawn piece in the simulator" holds that model. It was taken out again,
-because it reshuffles every seeded run, and `TestKnownBugCheatsArePaid/outage-cheats` then paid 52% against a bound of 45%. The simulator therefore leaves this cost out.
+because it reshuffles every seeded run, and `TestKnownBugCheatsArePaid/outage-cheats` then paid 52% against a bound of 45%. It was later put back. On [paired seeds](inflaters.md#measuring-first) all of level 4 costs `hard` 0.05 ± 0.03 points, so the 0.55 was noise.
 
 `TestServingAuditsReachBusyClients` waits for six good audits of each saturated real client. It took 170 s on the release, and 313 and 331 s with the draw. The drawn piece could queue behind
 one that was allowed fast, and now goes first. A run after that change had still not ended when it was stopped at about 220 s, so busy clients still prove themselves more slowly.

@@ -1,0 +1,73 @@
+# Paying inflaters last
+
+**Problem.** Level 4 seemed to pay more fake bytes than the release: `crowd-proxies` 2.9% against 0.66%, and seven other scenarios 0.4 to 1.5 points more. Honest credit was over 0.2 points lower in six of 56,
+and a rough model of the drawn piece cost 0.55 points in `hard`. [Those figures](rivals.md#measuring-with-audits) had no standard errors.
+
+## Measuring first
+
+`simulate.Config.Paired` gives each event, announce, connection, choke and choice of piece a random stream of its own. An extra audit then changes only the bytes near it. Seeded tests keep the single stream.
+This plays both levels on the same seeds, with 400 members, or 3,000 in a storm, for two days:
+
+```sh
+go test ./internal/offline/evaluate -run '^$' -bench AgainstLevel3 -seed 500 -paired-seeds 14 -paired crowd-proxies,hard
+```
+
+Cells are the change from level 3 in points, with its standard error. Seeds from 500 were used for tuning. The drawn piece is modelled throughout.
+
+| scenario, seeds | honest, before | after | fake, before | after |
+| --- | --- | --- | --- | --- |
+| `crowd-proxies`, 14 | −0.04 ± 0.08 | +0.09 ± 0.05 | +0.38 ± 0.51 | **−0.65 ± 0.23** |
+| `hard+ring`, 7 and then 14 | **−0.48 ± 0.12** | +0.06 ± 0.11 | +0.22 ± 0.13 | **−0.21 ± 0.06** |
+| `ring`, 14 | −0.35 ± 0.21 | −0.09 ± 0.24 | −0.14 ± 0.04 | −0.23 ± 0.05 |
+| `triplers`, 7 | 0.00 | 0.00 | +0.10 ± 0.07 | +0.03 ± 0.03 |
+| `proxies-late`, 7 | 0.00 | 0.00 | +0.29 ± 0.34 | −0.22 ± 0.21 |
+| `ring-rotating`, 7 | +0.48 ± 0.55 | +0.04 ± 0.11 | −0.08 ± 0.29 | +0.08 ± 0.32 |
+| `ring-subtle`, 7 | +0.01 ± 0.02 | −0.05 ± 0.03 | +1.4 ± 5.0 | −3.2 ± 3.9 |
+| `hard`, 14 | −0.05 ± 0.03 | | | |
+| `outage-cheats`, 7 | −0.01 ± 0.02 | | +0.11 ± 0.13 | |
+| `gleaners`, 7 | 0.00 | | −0.56 ± 0.52 | |
+| `jumps`, 7 | +0.02 ± 0.01 | | −0.03 ± 0.03 | |
+| `chaff` without audits, 7 | 0.00 | | 0.00 | |
+
+So most of the reported rises were noise, and so was the drawn piece's cost. `outage-cheats` is paid about 8% at both levels: its seed 1 is simply another community at each.
+
+## The cause
+
+In `crowd-proxies`, referred members had 1.44 of the 1.46% paid at level 3, and all of level 4's 1.84%. A convicted cheat ends with less than it really sent. Level 4 only refers those without uTP, so it has more members in an old leak.
+
+A trace of one showed the leak. It claimed 296 GB in a period with a gap of 261 GB, and had sent 40. Its latest trial fell in the level 0.16 to 0.38, so it was paid 19% of its claim, or 57 GB.
+The totals left it 35. Its tool draws a multiple from 5 to 9, which straddles two levels, and credit keeps the kindest estimate. The excess came out of the honest members' share.
+
+## Options
+
+| option | `ring`: honest, fake | `hard+ring`: honest, fake |
+| --- | --- | --- |
+| Level 4 as it was | −0.35, −0.14 | −0.48, +0.22 |
+| With conviction by TCP, for diagnosis | −0.62, −0.05 | |
+| With any piece as proof, for diagnosis | −0.63, +0.05 | |
+| With convictions lowering the bar early, as at level 3 | −0.42, −0.03 | |
+| **Inflaters bear the gap first (chosen)** | −0.09, −0.23 | +0.06, −0.21 |
+| That, and convictions lower the bar early | −0.29, −0.18 | −0.33, −0.11 |
+| That, and inflaters lower it too | −0.16, +0.09 | +0.33, +0.03 |
+
+The honest figures have errors of about 0.2, and the fake ones 0.05 to 0.14. I had guessed that the patient bar cost the honest, and it does not. What a ring costs them falls on two or three fast members that are taken for its own, which pairing does not steady.
+
+Two options were not built. Stopping a referred member's credit, or dividing its claims by the multiple, would let a neighbour who reads its sockets take its honest credit. Under the chosen rule it loses nothing in a period without a gap.
+
+**Release by audit.** The first version held for as long as the belief did, and a pass counts for nothing there. Now two passes of the kind that showed the excess end the rule. Two is also what ends a swarm's trials after an excess.
+That changed no figure of `crowd-proxies`. The two rings above were measured before it. For `impostor+guessed+probed+stalked`, honest credit changed by −0.17 ± 0.25, with 520 suspects against 509. For `outside-peers` it was +0.04 ± 0.02, with 30 against 31.
+
+## A second probe of large claims
+
+With the drawn piece, one of the sixteen storms of the lying host's test paid 24.8% of fake bytes, against a limit of 20. The host had vouched for a claim of 130 copies. Its probes were rightly dropped,
+but only a probe that accuses was ever repeated, so nothing stood in. Now every probe of eight copies or more is repeated, within the old limit of three.
+
+| on 14 seeds | `storm-lying-host`: honest, fake | honest suspects | `storm-harsh`: honest, fake |
+| --- | --- | --- | --- |
+| Before | −0.27 ± 0.34, −0.39 ± 0.41 | 0 | −0.06 ± 0.12, +0.02 ± 0.17 |
+| **Second probes (chosen)** | +0.26 ± 0.39, −0.35 ± 0.44 | 0 | −0.11 ± 0.09, −0.05 ± 0.18 |
+| And repeats queued at a quarter of their size, not a sixteenth | +0.91 ± 0.35, −0.09 ± 0.46 | 2 | −0.11 ± 0.12, +0.08 ± 0.27 |
+
+Witnesses take 0.02 points more of the bytes. The mean gain is within the noise, and the change also redraws the failing storm, so the case for it is the traced claim. The worst of the sixteen is now 16.8%.
+The last option was refused for its two suspects, which I did not trace. Switching off the new counter, the rivals or the drawn piece moved nothing beyond its error.
+Seed 1 of that test credits 92.996% against level 3's floor of 93, so level 4 still meets that floor only on sixteen seeds together.
