@@ -41,7 +41,23 @@ The three tied, within 0.1 points of bytes. Huber is used, since the samples are
 
 ## What each is worth in version 2
 
-[Evaluation](../docs/evaluation.md#what-each-part-adds) has the table. Each row is a build of commit 55a4f9e with one function changed: a check's `Likelihood` returns `Even`,
+Pairs are honest bytes credited / fake bytes paid, in percent, on seed 7000 at feature level 2. Only `crowd-proxies` has audits.
+
+| without | `real-c-inflate` | `ring` | `crowd-proxies` |
+| --- | --- | --- | --- |
+| nothing | 93.7/3.1 | 99.9/0.6 | 99.9/0.1 |
+| balance | 96.2/6.9 | 97.6/5.1 | 86.7/0.0 |
+| witness | 94.9/7.1 | 99.8/1.3 | 99.9/0.0 |
+| uplink | 90.3/4.0 | 99.6/0.5 | 99.8/0.0 |
+| steady multiples | 93.7/3.1 | 99.9/0.6 | 99.1/2.7 |
+| swarm effect | 98.3/6.1 | 100/1.3 | 99.9/0.0 |
+| baseline from downloads | 91.8/4.1 | 99.8/0.3 | 99.9/0.1 |
+| biweight | 92.3/5.0 | 99.8/0.8 | 99.8/0.1 |
+| all robust estimators | 90.3/5.8 | 99.8/0.8 | 99.8/0.0 |
+
+Each other estimator moves these by at most 0.1.
+
+Each row is a build of commit 55a4f9e with one function changed: a check's `Likelihood` returns `Even`,
 `posterior.Solve` returns the priors, the audits' or attendance's evidence is zero, `applySwarmEffect` is skipped, or an estimator returns the mean or the standard deviation.
 
 I expected all the robust estimators to matter. The baseline from the books and the biweight do, and only where members have no record. The median absolute deviation changes nothing,

@@ -36,6 +36,8 @@ Seeds 8000 to 8002 at commit 55a4f9e, without / with audits. With audits, honest
 
 ![How many members of each kind reach each score](../docs/images/scores.png)
 
+![Credit against real upload](../docs/images/credit.png)
+
 ![Share of liars convicted, by time since the first lie](../docs/images/detection.png)
 
 On `ring` without audits, a threshold of 100 Mbit/s convicts 101 of 2,850 honest members and pays 8% of the fake bytes. Three standard deviations above a window's mean speed convicts 305, and pays 13%.

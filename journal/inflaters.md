@@ -71,3 +71,89 @@ but only a probe that accuses was ever repeated, so nothing stood in. Now every 
 Witnesses take 0.02 points more of the bytes. The mean gain is within the noise, and the change also redraws the failing storm, so the case for it is the traced claim. The worst of the sixteen is now 16.8%.
 The last option was refused for its two suspects, which I did not trace. Switching off the new counter, the rivals or the drawn piece moved nothing beyond its error.
 Seed 1 of that test credits 92.996% against level 3's floor of 93, so level 4 still meets that floor only on sixteen seeds together.
+
+## On new seeds
+
+These are seeds 920001 to 920004, played once after the rules were fixed. No honest member was convicted, and 40 were suspect in all, against 38.
+
+| scenario | honest credited | change | fake paid | change |
+| --- | --- | --- | --- | --- |
+| `blocklists` | 100.00 | −0.00 ± 0.00 | | |
+| `chaff` | 99.98 | +0.01 ± 0.01 | 2.12 | −0.02 ± 0.15 |
+| `crowd-proxies` | 99.94 | +0.05 ± 0.05 | 1.93 | −0.42 ± 0.83 |
+| `decoys` | 99.99 | +0.01 ± 0.01 | 0.04 | −0.04 ± 0.05 |
+| `fakers-excused-known` | 99.99 | +0.01 ± 0.01 | 96.01 | −1.71 ± 1.28 |
+| `fakers-excused` | 99.99 | −0.00 ± 0.00 | 19.20 | −6.85 ± 7.37 |
+| `fakers-informed` | 99.95 | +0.02 ± 0.02 | 0.00 | −0.01 ± 0.01 |
+| `fakers-latching` | 100.00 | +0.00 ± 0.00 | 0.23 | −0.06 ± 0.05 |
+| `fakers-resetting` | 99.98 | +0.00 ± 0.01 | 0.00 | −0.00 ± 0.00 |
+| `fakers-restless` | 100.00 | +0.00 ± 0.00 | 0.02 | +0.00 ± 0.00 |
+| `fakers-weighted` | 99.99 | +0.00 ± 0.00 | 0.22 | −0.19 ± 0.19 |
+| `fakers` | 99.97 | +0.00 ± 0.02 | 0.02 | −0.01 ± 0.00 |
+| `framed` | 90.36 | −0.62 ± 0.47 | | |
+| `freeleech-site` | 99.99 | −0.00 ± 0.00 | | |
+| `gleaners` | 99.99 | −0.00 ± 0.00 | 2.85 | +0.72 ± 0.60 |
+| `hard+ring` | 95.47 | +0.10 ± 0.31 | 0.26 | −0.16 ± 0.12 |
+| `hard` | 96.91 | −0.15 ± 0.14 | | |
+| `jumps` | 99.93 | +0.11 ± 0.11 | 0.17 | −0.12 ± 0.13 |
+| `minters-free` | 100.00 | +0.00 ± 0.00 | 0.00 | +0.00 ± 0.00 |
+| `minters-paid` | 99.99 | −0.01 ± 0.01 | 100.00 | +0.00 ± 0.00 |
+| `minters-quiet` | 100.00 | −0.00 ± 0.00 | 38.80 | +0.00 ± 0.00 |
+| `ordinary` | 100.00 | −0.00 ± 0.00 | | |
+| `outage-cheats` | 99.75 | −0.01 ± 0.15 | 11.73 | −0.64 ± 2.62 |
+| `outage` | 100.00 | −0.00 ± 0.00 | | |
+| `outside-peers` | 96.15 | +0.01 ± 0.02 | | |
+| `proxies-late` | 99.98 | −0.01 ± 0.01 | 2.45 | +0.65 ± 0.44 |
+| `proxies-rounding` | 99.96 | −0.02 ± 0.01 | 3.40 | +0.05 ± 0.83 |
+| `ratio-spoof` | 99.95 | −0.01 ± 0.02 | 0.01 | −0.01 ± 0.00 |
+| `ring-booking` | 99.84 | +0.01 ± 0.13 | 0.13 | −0.01 ± 0.06 |
+| `ring-dataless` | 99.86 | +0.04 ± 0.09 | 0.00 | +0.00 ± 0.00 |
+| `ring-everywhere` | 99.79 | +0.06 ± 0.05 | 0.04 | −0.03 ± 0.01 |
+| `ring-freeleech` | 99.28 | −0.20 ± 0.22 | 0.17 | −0.09 ± 0.23 |
+| `ring-hiding` | 97.44 | −0.33 ± 0.45 | 2.67 | −0.14 ± 0.05 |
+| `ring-informed` | 98.79 | −0.16 ± 0.07 | 1.64 | +0.20 ± 0.40 |
+| `ring-leeching` | 96.73 | −0.83 ± 0.40 | 11.30 | +0.92 ± 0.56 |
+| `ring-one-copy` | 100.00 | +0.00 ± 0.00 | 96.22 | −0.61 ± 0.29 |
+| `ring-rotating` | 99.94 | +0.23 ± 0.22 | 8.65 | −3.10 ± 0.83 |
+| `ring-serving-witnesses` | 98.32 | −0.01 ± 0.21 | 1.91 | +0.18 ± 0.18 |
+| `ring-subtle` | 99.87 | −0.06 ± 0.02 | 18.98 | +6.44 ± 1.16 |
+| `ring-turncoat` | 99.38 | +0.23 ± 0.21 | 0.59 | −0.05 ± 0.06 |
+| `ring-unfinished` | 99.71 | +0.09 ± 0.14 | 1.44 | +0.09 ± 0.08 |
+| `ring` | 99.60 | −0.00 ± 0.17 | 0.43 | −0.10 ± 0.07 |
+| `skimmers` | 99.99 | +0.01 ± 0.01 | 100.00 | +0.00 ± 0.00 |
+| `storm-dataless` | 98.98 | +0.13 ± 0.14 | 16.66 | −0.00 ± 0.00 |
+| `storm-harsh` | 97.27 | +0.05 ± 0.32 | 2.98 | −0.15 ± 0.22 |
+| `storm-informed` | 97.45 | +0.96 ± 0.24 | 5.08 | +0.34 ± 0.54 |
+| `storm-lying-host` | 94.35 | +0.30 ± 0.60 | 6.52 | +0.59 ± 0.65 |
+| `storm-small` | 96.64 | −0.40 ± 0.56 | 53.10 | −5.08 ± 4.90 |
+| `storm-throttled` | 90.43 | −0.01 ± 0.10 | 94.39 | −0.21 ± 0.31 |
+| `storm-unfinished` | 94.88 | +0.56 ± 1.51 | 2.80 | −0.79 ± 0.51 |
+| `storm-unwatched` | 95.90 | +0.31 ± 0.30 | 11.39 | −0.61 ± 0.27 |
+| `storm` | 98.37 | +0.22 ± 0.05 | 0.64 | −0.03 ± 0.18 |
+| `surge-dataless` | 99.99 | +0.00 ± 0.01 | 16.67 | +0.00 ± 0.00 |
+| `triplers` | 99.97 | −0.01 ± 0.01 | 0.88 | −1.09 ± 0.98 |
+| `vanishing` | 99.71 | +0.02 ± 0.02 | | |
+| `vouched` | 99.98 | −0.00 ± 0.00 | 0.00 | −0.03 ± 0.04 |
+
+Six of those that looked worse got eight more seeds. These figures include the first four, for which they were picked, and so lean toward a loss.
+
+| scenario | honest credited | change | fake paid | change |
+| --- | --- | --- | --- | --- |
+| `ring-subtle` | 99.91 | +0.03 ± 0.04 | 14.33 | +0.35 ± 1.83 |
+| `ring-leeching` | 95.97 | −0.63 ± 0.31 | 14.12 | +0.22 ± 0.60 |
+| `framed` | 89.44 | −0.35 ± 0.18 | | |
+| `ring-hiding` | 97.53 | −0.24 ± 0.31 | 3.22 | −0.01 ± 0.18 |
+| `proxies-late` | 99.96 | −0.01 ± 0.01 | 3.57 | +0.46 ± 0.23 |
+| `gleaners` | 99.98 | +0.00 ± 0.01 | 1.52 | +0.57 ± 0.57 |
+
+## What is left
+
+- **Honest credit in `ring-leeching` and `framed`** is lower by two standard errors. `ring-leeching` loses 0.70 without the drawn piece and 1.25 without the rivals' stages, so neither is the cause. `framed` was not traced, and the inflaters' rule is the first to switch off there.
+- **`proxies-late`** is paid more by two standard errors, where the tuning seeds paid it less. Among a hundred figures, two or three should be that far on the bad side by chance. Fresh seeds would settle these.
+- **`ring-subtle`** showed +6.4 ± 1.2 on four seeds and nothing on twelve, so errors from four seeds are themselves rough.
+- **Not tried:** paying an inflater by the median of its multiples, dropping both kinds of audit of a host that is an outlier in one, and any size but eight copies for second probes.
+
+## The tests' cost
+
+No two of package `evaluate`'s simulations were found to be alike, so no run could be shared. A run's profile is flat: announces take 28%, witness reports 20%, the planner 17% and scoring 8%.
+Seven tests waited for each other, and one played 17 storms in turn. They now run side by side, with less garbage collection. The package still takes 17 to 19 minutes of CPU time, and its gain on 32 cores was not measured.
