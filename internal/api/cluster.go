@@ -49,10 +49,10 @@ type NodeList struct {
 var (
 	AddNode = operation("cluster.add", "PUT /v1/cluster/nodes/{id}", ScopeAdmin, "Admit a node, change its address or zone, or end its drain.",
 		func(c call, r *NodeAddress) (NodeList, error) {
-			if err := c.checkPeerAddr(r); err != nil && !c.repeated() {
+			if err := c.checkKnowsZones("zone"); err != nil && r.Zone != "" {
 				return NodeList{}, err
 			}
-			if err := c.checkKnowsZones("zone"); err != nil && r.Zone != "" {
+			if err := c.checkPeerAddr(r); err != nil && !c.repeated() {
 				return NodeList{}, err
 			}
 			return c.changeRoster(roster.AddOnce, roster.Add, roster.Node{ID: r.ID, Addr: r.PeerAddr, Zone: r.Zone})
