@@ -47,7 +47,17 @@ So we put the real gate behind 48 such routes, each after a surge and a rising d
 | The old throttle | 4,881,081 | 107,340 | 8 |
 | The new one | 4,913,837 | 74,137 | 5 |
 
-That is better and not mended: `TestKnownBugARouteThatMakesTheGateShedCostsMoreAcknowledgements`. The gate allows for at most 300 ms of distance, and raising that was not tried.
+That is better in sum and not mended: `TestKnownBugARouteThatMakesTheGateShedCostsMoreAcknowledgements`. The gate allows for at most 300 ms of distance, and raising that was not tried.
+
+We had called the throttle's two false alarms mended. A tester then put the real gate behind the old routes too, and showed that they are not. Two cases are worse than before, and all three have known-bug tests.
+
+| clients not connected in 10 s | old | new |
+| --- | --- | --- |
+| Jitter after a false alarm in a surge | about 55,000 | 15,107 |
+| A route of 4 s, and one that swells to 3 s. Few announces get through either. | under 4,000 | 64,733 |
+| A stall of 4 s, and then a longer route, at 1,500 a second | 0 | 1,635 |
+
+Letting a new queue cut the limit only above the usual rate brought the first down to 3,778. The lost leader then ended at 637, 2,387 and 2,395, so that was not kept.
 
 The gate had one bug of its own. A node that was behind got no room for an election. A silent shard may now use the places by which the usual pool can shrink, so the test's node holds all 8,000 announces, where it held about 5,400.
 
