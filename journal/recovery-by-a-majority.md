@@ -49,3 +49,8 @@ The new bugs need several steps to line up, so each has a scripted fault. Three 
 Runs with zones have seeds of their own, so the earlier seeds still draw the same clusters and faults from the same lists.
 
 One known bug, `ALeaderWithLittleRoomRecoversSlowly`, vanished when founding took one tick longer. Before this change it showed at 4 of 25 starting times, so its test depends on the phase of the heartbeats.
+
+## A planted bug that escaped
+
+Once elections allowed for the measured round trip, a candidate no longer stood again while the late trial votes of the scripted fault were arriving. So the planted bug that counts them for the next term survived all 15 seeds.
+The first fault stays as it was. A second holds those votes back for 4 s more, and catches the bug on its first seed.

@@ -70,7 +70,12 @@ func forgetAcknowledgement(t *task, _ *node) {
 
 // forgetVote has A alone vote for C, and forget that. C got its trial votes from A and D, while the
 // leader and B slept. The leader goes on without C, and then fails, so that A is asked again.
-func forgetVote(t *task, _ *node) {
+func forgetVote(t *task, _ *node) { t.forgetLoneVote("votes_forgotten", 0) }
+
+// forgetLateVote also holds D's later trial votes back until C has given up on D, and stands again.
+func forgetLateVote(t *task, _ *node) { t.forgetLoneVote("late_votes_forgotten", 4*time.Second) }
+
+func (t *task) forgetLoneVote(event string, holdBack time.Duration) {
 	voters, ok := t.cast()
 	if !ok {
 		return
@@ -81,13 +86,15 @@ func forgetVote(t *task, _ *node) {
 	t.sever(true, a, leader, b)
 	copied, thaws := a.disk.synced(), []func(){leader.freeze(), b.freeze()}
 	t.network.distance[link{d.id, c.id}] = 3 * time.Second
-	t.sleep(3500 * time.Millisecond)
+	t.sleep(2500 * time.Millisecond)
+	t.network.distance[link{d.id, c.id}] += holdBack
+	t.sleep(time.Second)
 	t.network.cut[link{c.id, d.id}] = true
-	t.sleep(4 * time.Second)
+	t.sleep(4*time.Second + holdBack)
 	delete(t.network.distance, link{d.id, c.id})
 	t.healNetwork()
 	t.cutOff(c, true, true)
-	t.forget("votes_forgotten", a, copied)
+	t.forget(event, a, copied)
 	for _, thaw := range thaws {
 		thaw()
 	}

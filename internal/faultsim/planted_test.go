@@ -102,7 +102,8 @@ var zonedBugs = map[string][]bug{
 	"TestAForgottenPromiseIsKept/votes": {{
 		"a leader's word beside a silent candidate", durability, "cluster/replica/question.go",
 		"r.lead != nil && !in.fencing", "r.lead != nil",
-	}, {
+	}},
+	"TestAForgottenPromiseIsKept/late_votes": {{
 		"a trial vote counted for the next term", durability, "cluster/replica/message.go",
 		"m.GetReject() || m.GetTerm() > r.state.Term", "true",
 	}},

@@ -109,7 +109,9 @@ func TestAPowerCutBesideTwoDeadMachinesOfFiveAsksForAVouch(t *testing.T) {
 
 func TestAForgottenPromiseIsKept(t *testing.T) {
 	t.Parallel()
-	for name, forget := range map[string]fault{"acknowledgements": forgetAcknowledgement, "votes": forgetVote, "commits": forgetCommit} {
+	for name, forget := range map[string]fault{
+		"acknowledgements": forgetAcknowledgement, "votes": forgetVote, "late_votes": forgetLateVote, "commits": forgetCommit,
+	} {
 		t.Run(name, func(t *testing.T) {
 			playZoned(t, 5, roster.VotersMax, max(1, *seedCount/20), func(s *task) {
 				forget(s, nil)
