@@ -15,6 +15,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -47,8 +48,8 @@ type Config struct {
 
 	// FoundingLevel is the feature level that the cluster began at, by default model.LevelMax.
 	FoundingLevel model.Level
-	// HoldsUpgrade, if set, is asked twice a second until the switch to this build's level. While it is true, no node begins that.
-	HoldsUpgrade func() bool
+	// UpgradeHold, if set, is asked twice a second until the switch to this build's level. It is told whether any node holds that up.
+	UpgradeHold func(isHeld bool) replica.UpgradeHold
 
 	// These are replica.Config's, and optional.
 	SnapshotAfterBytes int

@@ -108,7 +108,7 @@ func (e *engine) hostConfig() replica.Config {
 	config := replica.Config{
 		Self: e.node.self.ID, Layout: c.Layout, SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
 		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
-		HoldsUpgrade: e.holdsUpgrade(),
+		UpgradeHold: e.upgradeHold(false),
 	}
 	for _, peer := range c.Peers {
 		if peer.ID != config.Self {

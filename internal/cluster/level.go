@@ -40,9 +40,17 @@ func (e *engine) raiseLevel(level model.Level) {
 	e.logger.Info("the feature level is raised, and earlier releases can no longer run on this data directory", "feature_level", level)
 }
 
-func (e *engine) holdsUpgrade() bool {
-	holds := e.node.config.HoldsUpgrade
-	return holds != nil && holds()
+func (e *engine) upgradeHold(isHeld bool) replica.UpgradeHold {
+	if hold := e.node.config.UpgradeHold; hold != nil {
+		return hold(isHeld)
+	}
+	return replica.NoHold
+}
+
+func (e *engine) renewUpgradeHold() {
+	status, _ := ask(e, (*replica.Host).Status) // a node that has stopped knows of no hold
+	hold := e.upgradeHold(slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return n.HoldsUpgrade }))
+	e.inbox.enqueue(func() { e.host.HoldUpgrade(hold) })
 }
 
 func blocksSwitch(n replica.NodeStatus) bool {
@@ -52,8 +60,7 @@ func blocksSwitch(n replica.NodeStatus) bool {
 // awaitUpgrade raises the level once every node has this build's, and none holds the upgrade.
 func (e *engine) awaitUpgrade() {
 	for e.mesh.Level() < model.LevelMax && sleep.For(e.ctx, levelCheckEvery) {
-		held := e.holdsUpgrade()
-		e.inbox.enqueue(func() { e.host.HoldUpgrade(held) })
+		e.renewUpgradeHold()
 		if !e.groups[fsm.Roster].leads.Load() {
 			continue
 		}

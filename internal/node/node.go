@@ -133,7 +133,7 @@ func (n *node) join() error {
 	if c.Listener, err = net.Listen("tcp", n.settings.Peer.Listen); err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
-	c.HoldsUpgrade = func() bool { return holdsUpgrade(n.settings) }
+	c.UpgradeHold = holdFilesOf(n.settings).read
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
 	newStateMachine := pipeline.StateMachines(n.layout, n.settings.Cluster.Policy())
 	pages := pagefile.New(n.settings.DataDir, n.logger)

@@ -11,24 +11,70 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
-// holdFile keeps the cluster at its feature level while it exists. It lies beside the configuration, so it outlives
-// the data disk. It is no setting in that file, and no entry in a log, because the last release would refuse either.
-func holdFile(settings *config.Node) string {
-	return filepath.Join(filepath.Dir(settings.Path), "upgrade-held")
+// holdFiles say by their existence whether the cluster keeps its feature level. They are no setting,
+// and no entry in a log, because the last release would refuse either.
+type holdFiles struct {
+	config string
+	// The operator's two lie beside the configuration, so they outlive the data disk.
+	held, finished string
+	// inherited is in the data directory, where the node may write.
+	inherited string
 }
 
-// holdsUpgrade takes a file that cannot be looked at for a hold, since a switch cannot be undone.
-func holdsUpgrade(settings *config.Node) bool {
-	_, err := os.Lstat(holdFile(settings))
-	if errors.Is(err, fs.ErrNotExist) {
-		_, err = os.Lstat(settings.Path) // or the whole folder is away
-		return err != nil
+// holdFilesOf names the files that stay by the level, so that they mean nothing at the next upgrade.
+func holdFilesOf(settings *config.Node) holdFiles {
+	dir := filepath.Dir(settings.Path)
+	return holdFiles{
+		config:    settings.Path,
+		held:      filepath.Join(dir, "upgrade-held"),
+		finished:  filepath.Join(dir, fmt.Sprintf("upgrade-%d-finished", model.LevelMax)),
+		inherited: filepath.Join(settings.DataDir, fmt.Sprintf("upgrade-%d-held", model.LevelMax)),
 	}
-	return true
+}
+
+func isMissing(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
+}
+
+// read notes if the cluster is held. It takes a file that cannot be looked at for a hold, since a switch cannot be undone.
+func (f holdFiles) read(isHeld bool) replica.UpgradeHold {
+	if isHeld && isMissing(f.inherited) {
+		_ = createEmpty(f.inherited) // the next call tries again
+	}
+	_, notFinished := os.Lstat(f.finished)
+	switch {
+	case !isMissing(f.held) || isMissing(f.config): // or the whole folder is away
+		return replica.OwnHold
+	case notFinished == nil:
+		return replica.FinishedHold
+	case isHeld || !isMissing(f.inherited):
+		return replica.InheritedHold
+	}
+	return replica.NoHold
+}
+
+func createEmpty(path string) error {
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		return err
+	}
+	return disk.SyncDir(vfs.Default, filepath.Dir(path))
+}
+
+// replaceMark leaves an empty file in place of another beside it, which need not exist.
+func replaceMark(old, path string) error {
+	switch {
+	case !isMissing(old):
+		return errors.Join(os.Rename(old, path), disk.SyncDir(vfs.Default, filepath.Dir(path)))
+	case isMissing(path):
+		return createEmpty(path)
+	}
+	return nil
 }
 
 // HoldUpgrade keeps a node's cluster from switching to this build's feature level. The node may be running, on either release.
@@ -44,16 +90,12 @@ func HoldUpgrade(settings *config.Node) error {
 	if max(level, c.FoundingLevel) >= model.LevelMax {
 		return fmt.Errorf("the cluster already has feature level %d, so there is no upgrade to hold", model.LevelMax)
 	}
-	if err := os.WriteFile(holdFile(settings), nil, 0o600); err != nil {
-		return err
-	}
-	return disk.SyncDir(vfs.Default, filepath.Dir(settings.Path))
+	files := holdFilesOf(settings)
+	return replaceMark(files.finished, files.held)
 }
 
-// FinishUpgrade ends a node's hold, if it has one.
+// FinishUpgrade ends a node's own hold, if it has one, and those that any node has inherited.
 func FinishUpgrade(settings *config.Node) error {
-	if err := os.Remove(holdFile(settings)); err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return disk.SyncDir(vfs.Default, filepath.Dir(settings.Path))
+	files := holdFilesOf(settings)
+	return replaceMark(files.held, files.finished)
 }

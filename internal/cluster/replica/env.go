@@ -134,8 +134,8 @@ type Config struct {
 	// Level is the feature level of the data directory, by default model.LevelMax. The Host
 	// writes and sends the formats of that level, so its Network must reach no node of a lower one.
 	Level model.Level
-	// HoldsUpgrade tells the other nodes not to switch to the level of this build.
-	HoldsUpgrade bool
+	// UpgradeHold tells the other nodes whether to switch to the level of this build.
+	UpgradeHold UpgradeHold
 	// Version names this build, for the status.
 	Version string
 	// Store is the data directory's id, which the roster pins. Zero is none.

@@ -32,8 +32,8 @@ type nodeInfo struct {
 	Unserved []fsm.Group
 	// TripsMs holds its fastest round trips to the nodes of other zones.
 	TripsMs map[roster.NodeID]int
-	// HoldsUpgrade is set while its operator keeps the cluster below Level.
-	HoldsUpgrade bool
+	// UpgradeHold is NoHold once the cluster has Level.
+	UpgradeHold UpgradeHold
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -89,7 +89,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 		codec.Map(c, &n.TripsMs, codec.Uint[roster.NodeID], codec.Int[int])
 	}
 	if n.Level.Follows(model.HeldUpgrades) {
-		codec.Bool(c, &n.HoldsUpgrade)
+		codec.Uint(c, &n.UpgradeHold)
 	}
 }
 
@@ -99,7 +99,9 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
 		Unserved: h.unserved(), TripsMs: h.tripsMs(),
-		HoldsUpgrade: h.config.HoldsUpgrade && h.config.Level < model.LevelMax,
+	}
+	if h.config.Level < model.LevelMax {
+		info.UpgradeHold = h.config.UpgradeHold
 	}
 	info.OutOfService = !h.InService()
 	for _, g := range h.groups {
@@ -121,9 +123,6 @@ func (p *peer) receiveInfo(in *nodeInfo) {
 		p.nodeHeartbeat.info = *in
 	}
 }
-
-// HoldUpgrade changes Config.HoldsUpgrade.
-func (h *Host) HoldUpgrade(held bool) { h.config.HoldsUpgrade = held }
 
 // SetLevel raises the feature level that the Host acts on. By then its Network must
 // reach no node whose data directory has a lower one. See Config.Level.

@@ -24,6 +24,7 @@ func (h *Host) Status() Status {
 	for _, node := range h.knownNodes() {
 		status.Nodes = append(status.Nodes, h.nodeStatus(node, status.Groups))
 	}
+	markHolders(status.Nodes)
 	return status
 }
 
@@ -87,7 +88,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	nodeHeartbeat := h.nodeHeartbeatOf(node.ID)
 	if nodeHeartbeat.Sequence > 0 {
 		status.Version, status.Level = nodeHeartbeat.info.Version, nodeHeartbeat.info.Level
-		status.HoldsUpgrade = nodeHeartbeat.info.HoldsUpgrade
+		status.hold = nodeHeartbeat.info.UpgradeHold
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space

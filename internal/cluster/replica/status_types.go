@@ -71,6 +71,7 @@ type NodeStatus struct {
 	Level   model.Level `json:"feature_level"`
 	// HoldsUpgrade is true if it keeps the cluster from switching to that level.
 	HoldsUpgrade bool `json:"holds_upgrade"`
+	hold         UpgradeHold
 	// Refused is set while a process that claims to be this node is being turned away.
 	Refused *Refused `json:"refused,omitempty"`
 	// HeardByOthers is true if it is not Reachable from here, but another node hears it.

@@ -1,0 +1,28 @@
+package replica
+
+import "slices"
+
+// UpgradeHold is a node's part in keeping the cluster below the feature level of its build.
+type UpgradeHold uint8
+
+// The parts that a node can have.
+const (
+	NoHold UpgradeHold = iota
+	// OwnHold was set by the operator on this machine, and only ends there.
+	OwnHold
+	// InheritedHold was heard of from another node, so that a hold outlives the machines on which it was set.
+	InheritedHold
+	// FinishedHold was set by the operator on this machine. It ends every node's InheritedHold.
+	FinishedHold
+)
+
+// HoldUpgrade changes Config.UpgradeHold.
+func (h *Host) HoldUpgrade(hold UpgradeHold) { h.config.UpgradeHold = hold }
+
+// markHolders sets HoldsUpgrade where the operator has yet to finish. An inherited hold shows only once no other is left.
+func markHolders(nodes []NodeStatus) {
+	decided := slices.ContainsFunc(nodes, func(n NodeStatus) bool { return n.hold == OwnHold || n.hold == FinishedHold })
+	for i, n := range nodes {
+		nodes[i].HoldsUpgrade = n.hold == OwnHold || n.hold == InheritedHold && !decided
+	}
+}
