@@ -18,6 +18,8 @@ type nemesis struct {
 	faults     []record.Fault
 	backup     record.Span
 	backupFile string
+	// workload is set while record runs it.
+	workload *workload.Workload
 }
 
 // during journals what happens in breakIt as one fault.
@@ -92,6 +94,7 @@ func (n *nemesis) record(size workload.Config, breakIt func()) (*workload.Worklo
 	size.Nodes, size.Token, size.Binary, size.Drain = n.addresses(), n.Token, n.binary, time.Minute
 	w, err := workload.Prepare(n.t.Context(), size)
 	n.must(err)
+	n.workload = w
 	load, stop := context.WithCancel(n.t.Context())
 	recorded := make(chan *record.Record, 1)
 	go func() { recorded <- w.Run(load) }()

@@ -18,6 +18,9 @@ import (
 // heldStep lets enough windows fall due for each release to finalize some that the other began.
 const heldStep = 8 * time.Second
 
+// switchWait is longer than a cluster without a hold takes to switch, which is a second or two.
+const switchWait = 5 * time.Second
+
 // holdCluster starts a cluster of the last release, in which the given nodes hold the upgrade.
 func holdCluster(t *testing.T, holders ...int) *nemesis {
 	if *previous == "" {
@@ -32,9 +35,13 @@ func holdCluster(t *testing.T, holders ...int) *nemesis {
 	return n
 }
 
-func (c *cluster) upgradeCommand(verb string, node int) []string {
+func (c *cluster) configOf(node int) string {
 	command := c.Nodes[node].Command
-	return []string{c.binary, "upgrade", verb, "--config", command[slices.Index(command, "--config")+1]}
+	return command[slices.Index(command, "--config")+1]
+}
+
+func (c *cluster) upgradeCommand(verb string, node int) []string {
+	return []string{c.binary, "upgrade", verb, "--config", c.configOf(node)}
 }
 
 // run restarts nodes on a binary, all at once.
@@ -76,7 +83,7 @@ func (c *cluster) requireNoComplaint(node int) {
 func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 	n := holdCluster(t, 1)
 	size := small
-	size.Upgrades, size.NeverSwitches, size.Audits = true, true, true
+	size.Upgrades, size.Audits = true, true
 	w, r := n.record(size, func() {
 		n.run(n.binary, 0)
 		n.run(n.binary, 1)
@@ -106,6 +113,14 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 			n.requireNoComplaint(node)
 		}
 		execute(t, *previous, "replay", "--api", n.Nodes[0].APIURL, "--token", n.Token, "--all")
+
+		// The second attempt goes through.
+		n.workload.ExpectSwitch()
+		execute(t, n.upgradeCommand("finish", 1)...)
+		n.run(n.binary, 0, 1, 2)
+		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
+		time.Sleep(2 * heldStep)
+		n.workload.AwaitCases() // the audits begin again, and a conviction takes over a minute
 	})
 	dir := filepath.Join(t.TempDir(), "restored")
 	execute(t, *previous, "restore", "--dir", dir, n.backupFile)
@@ -117,8 +132,6 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 }
 
 func TestTheLastReleaseIsLockedOutOnlyWhenEveryHoldHasEnded(t *testing.T) {
-	// A cluster without a hold switches within a second or two.
-	const switchWait = 5 * time.Second
 	n := holdCluster(t, 0, 1, 2)
 	n.run(n.binary, 0, 1, 2)
 	for node := range n.Nodes {
@@ -134,4 +147,25 @@ func TestTheLastReleaseIsLockedOutOnlyWhenEveryHoldHasEnded(t *testing.T) {
 	if output, err := exec.Command(late[0], late[1:]...).CombinedOutput(); err == nil || !strings.Contains(string(output), "no upgrade to hold") {
 		t.Errorf("a hold after the switch gave %v: %s", err, output)
 	}
+}
+
+func TestTheWayBackToTheLastReleaseOutlastsEveryMachine(t *testing.T) {
+	n := holdCluster(t, 0)
+	n.run(n.binary, 0, 1, 2)
+	time.Sleep(switchWait)
+	for node := range n.Nodes {
+		n.restart("new machine", func() {
+			n.swapDisk(node, t.TempDir())
+			n.must(os.RemoveAll(filepath.Join(filepath.Dir(n.configOf(node)), "upgrade-held")))
+		}, node)
+	}
+	time.Sleep(switchWait)
+	n.run(n.binary, 0, 1, 2)
+	time.Sleep(switchWait)
+	n.requireLevels(newestLevel-1, newestLevel, newestLevel, newestLevel)
+	if !n.reports("holds the upgrade") {
+		t.Errorf("the status names no hold: %+v", n.status(0).Repairs)
+	}
+	execute(t, n.upgradeCommand("finish", 0)...)
+	n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 }

@@ -25,6 +25,20 @@ The last release mends a file that it cannot read by copying it from the others,
 It also rebuilds a node of the last release from new ones, compares the replicas of both, and has the last release replay every window and restore a backup from the hold.
 
 We expected the work on level 4 to have leaked something into level 3's formats. The test found nothing. Two runs failed through faults of the test. In the first, three checks had no cases, so it gained a minority and a final switch.
-In the second, the workload's poll of the status counted as a request that a minority had served, and the final switch turned a conviction into a referral, as documented. That poll is now left out like the other one, and the test ends on the last release.
+In the second, the workload's poll of the status counted as a request that a minority had served, and the final switch turned a conviction into a referral, as documented. That poll is now left out like the other one, since a minority must show its status to ask for a vouch.
+
+The switch was first taken out of the test, on that guess. An independent tester put it back, and recorded the convict's standing twice a second. The guess was right: the member becomes `earlier_conviction` at the switch.
+The check had taken every verdict after the first guilty one for a convict's. It now places each read of the standing among the verdicts, by the bytes judged. Two new checks require that the conviction ends at the switch and only then,
+and that the next guilty verdict reaches the bar by later audits alone.
+
+## Replacing machines
+
+The same tester held on all three machines, and replaced each in turn as the manual says. The cluster switched by itself after the third.
+
+| remedy | verdict |
+| --- | --- |
+| Tell the operator to hold on each new machine | One forgotten step still cannot be undone. |
+| Copy the file to every node that hears of it | A node may not write beside its configuration, and one that had finished would be held again by the rest. |
+| **Remember a hold that was heard of, and make `finish` a mark of its own** | Chosen. The absence of a file no longer means consent. A mark on any node ends all remembered holds, so the commands are used as before. |
 
 Witnesses and bridges of the new release were not taken back. The manual has them upgraded after the switch.

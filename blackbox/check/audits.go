@@ -47,7 +47,9 @@ func (x *run) convictsWaitToo(result *Result) {
 // convictsAreGuilty is the control of convictsWaitToo: but for the missing report, those verdicts would be guilty.
 func (x *run) convictsAreGuilty(result *Result) {
 	x.reported(x.ofConvicts(func(trial record.Trial, verdict peerObservation) {
-		result.expect(verdict.Kind == record.Guilty, func() string { return describeTrial(trial, verdict) })
+		if !x.lapseOf(trial.Member).covers(verdict) {
+			result.expect(verdict.Kind == record.Guilty, func() string { return describeTrial(trial, verdict) })
+		}
 	}))
 }
 
@@ -72,29 +74,31 @@ func (x *run) robbedReferred(result *Result) {
 	}
 }
 
-// barReached takes every reported audit for a win.
-// Leaving out the two machines with the most, they must reach the bar at its lowest, 2/α.
 func (x *run) barReached(result *Result) {
-	needed := math.Log(2*float64(x.Members)/0.01) / math.Log(4)
 	for _, a := range x.Audited {
-		guilty := x.firstGuilty(a.Member)
-		if guilty.N == 0 {
-			continue
+		if guilty := x.firstGuilty(a.Member); guilty.N > 0 {
+			x.expectBar(result, a.Member, 0, guilty)
 		}
-		byMachine := map[int]int{-1: 0, -2: 0}
-		for _, audit := range x.Audits {
-			if audit.Member == a.Member && audit.Reported && audit.At < guilty.at {
-				byMachine[audit.Machine]++
-			}
-		}
-		wins, counts := 0, slices.Sorted(maps.Values(byMachine))
-		for _, count := range counts[:len(counts)-2] {
-			wins += count
-		}
-		result.expect(float64(wins) >= needed, func() string {
-			return fmt.Sprintf("member %d was guilty at %v after audits by machine of %v, and needs %.1f", a.Member, guilty.at, counts, needed)
-		})
 	}
+}
+
+// expectBar takes every audit that was reported since a time for a win.
+// Leaving out the two machines with the most, they must reach the bar at its lowest, 2/α.
+func (x *run) expectBar(result *Result, member int32, since record.Time, guilty peerObservation) {
+	needed := math.Log(2*float64(x.Members)/0.01) / math.Log(4)
+	byMachine := map[int]int{-1: 0, -2: 0}
+	for _, audit := range x.Audits {
+		if inTime := since <= audit.At && audit.At < guilty.at; audit.Member == member && audit.Reported && inTime {
+			byMachine[audit.Machine]++
+		}
+	}
+	wins, counts := 0, slices.Sorted(maps.Values(byMachine))
+	for _, count := range counts[:len(counts)-2] {
+		wins += count
+	}
+	result.expect(float64(wins) >= needed, func() string {
+		return fmt.Sprintf("member %d was guilty at %v after audits by machine of %v, and needs %.1f", member, guilty.at, counts, needed)
+	})
 }
 
 // inflationUnpaid allows each audit its request and 16 bytes, the slack of 2%, and the allowance of a tenth.

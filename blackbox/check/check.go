@@ -65,7 +65,7 @@ var checks = []check{
 	{"1 every claim is acknowledged in the end", (*run).allAcknowledged},
 	{"1 totals equal what was acknowledged", (*run).exactTotals},
 	{"1 no total is ahead of what was sent", (*run).neverAhead},
-	{redirectCheck, (*run).redirectsEnd},
+	{"1 a redirect leads to an answer", (*run).redirectsEnd},
 	{"1 claimed follows within 5 s", (*run).fresh},
 	{"1 snatches and scrapes are linearizable", (*run).linearizableSnatches},
 	{"2 no verdict before its window is due", (*run).notBeforeDue},
@@ -93,13 +93,14 @@ var checks = []check{
 	{"C an impossible speed makes a suspect", (*run).speedersSuspect},
 }
 
-const redirectCheck = "1 a redirect leads to an answer"
-
 // All runs every check that the run was set up for. clockSlack is how far the cluster's time may have been ahead of the clients'.
 func All(r *record.Record, faults []record.Fault, clockSlack time.Duration) []Result {
-	all := slices.DeleteFunc(slices.Clone(checks), func(c check) bool { return r.BeforeRedirects && c.name == redirectCheck })
+	all := slices.Clone(checks)
 	if r.HasAudits {
 		all = append(all, auditChecks...)
+	}
+	if r.Switch.From != 0 {
+		all = append(all, switchChecks...)
 	}
 	if r.HasEdits {
 		all = append(all, editChecks...)

@@ -173,6 +173,17 @@ type Audited struct {
 	Standing, Referral string
 }
 
+// Standing is one read of an audited member. Judged is what its verdicts until then add up to.
+type Standing struct {
+	Span
+	Member             int32
+	Standing, Referral string
+	Judged             int64
+}
+
+// Convicted reports whether the member was.
+func (s Standing) Convicted() bool { return s.Standing == "convicted" }
+
 // Audit is a closed audit that a witness carried out.
 type Audit struct {
 	At       Time
@@ -269,8 +280,10 @@ type Record struct {
 	Members int
 	// HasAudits, HasSite and HasEdits say whether the run had closed audits, a bridge, and editors of members.
 	HasAudits, HasSite, HasEdits bool
-	// BeforeRedirects says that the cluster stayed at a feature level that sends none.
-	BeforeRedirects bool
+	// Switch, unless it is zero, has the switch to feature level 4 within it, and follows a conviction.
+	Switch Span
+	// Standings has each audited cheat's in order, until its case is decided at that level.
+	Standings []Standing
 	// Load is when the open loop ran.
 	Load Span
 	// Probes is how many torrents, from number 0, were announced to at short and even steps.

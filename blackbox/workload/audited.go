@@ -104,16 +104,28 @@ func (m *audited) run(load context.Context) {
 		seeders.Go(func() { swarm.seed(seeding) })
 	}
 	seeders.Go(func() { m.confirmAddress(seeding) })
-	switch m.Role {
-	case record.Inflates:
+	convict := func() {
 		m.awaitStanding(func(s standing) bool { return s.Standing == "convicted" })
 		m.convicts.Add(m.Member)
 		// These give the checks of a convicted member's verdicts their cases, however short the load is.
 		for i := range 3 * reportings {
 			seeders.Go(func() { m.holdTrial(load, m.Member, i%reportings, false) })
 		}
+	}
+	// The switch reopens every case.
+	switched := func() bool { return m.level.Load() == NewestLevel }
+	switch m.Role {
+	case record.Inflates:
+		if !switched() {
+			convict()
+			m.awaitStanding(func(standing) bool { return switched() })
+		}
+		convict()
+		m.hasConvict.Store(true)
 	case record.Robbed:
-		m.awaitStanding(func(s standing) bool { return s.Standing == "convicted" || s.Referral == "needs_new_passkey" })
+		m.awaitStanding(func(s standing) bool {
+			return s.Standing == "convicted" || s.Referral == "needs_new_passkey" && switched()
+		})
 	}
 	<-load.Done()
 }
@@ -128,7 +140,12 @@ func (m *audited) confirmAddress(seeding context.Context) {
 
 func (m *audited) awaitStanding(decided func(standing) bool) {
 	for sleep(m.ctx, m.record.Window/4) {
-		if s := m.standing(m.Member); decided(s) {
+		from := record.Now()
+		s := m.standing(m.Member)
+		m.standings.Add(record.Standing{
+			Span: record.Span{From: from, To: record.Now()}, Member: m.Member, Standing: s.Standing, Referral: s.Referral, Judged: s.Claimed - s.Pending,
+		})
+		if decided(s) {
 			m.Standing, m.Referral = s.Standing, s.Referral
 			return
 		}

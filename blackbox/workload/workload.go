@@ -70,8 +70,6 @@ type Config struct {
 	// Upgrades says that the cluster may start at an earlier feature level. The clients that a level is known to
 	// get wrong then wait for the next. Otherwise the cluster is held to the newest promises, whatever it runs.
 	Upgrades bool
-	// NeverSwitches says that such a cluster keeps its earlier level to the end.
-	NeverSwitches bool
 	// Site, unless it is nil, is the database of a UNIT3D site with the rows of WriteSiteRows.
 	// A bridge keeps the members as the site has them, so the workload disables and edits none.
 	Site *sql.DB
@@ -112,6 +110,10 @@ type Workload struct {
 	repairs    record.Log[record.Repair]
 	speeders   record.Log[record.Speeder]
 	convicts   record.Log[int32]
+	standings  record.Log[record.Standing]
+	// switchFrom is the time of ExpectSwitch, and hasConvict is set by a conviction at the newest level.
+	switchFrom atomic.Int64
+	hasConvict atomic.Bool
 }
 
 // Prepare loads the population into a new cluster. Ending ctx abandons the whole run.
@@ -182,7 +184,7 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	feed.catchUp()
 	slog.Info("replaying")
 	w.replay()
-	w.record.BeforeRedirects = w.NeverSwitches
+	w.record.Switch.From, w.record.Standings = record.Time(w.switchFrom.Load()), w.standings.All()
 	return w.collect()
 }
 
@@ -192,9 +194,20 @@ func (w *Workload) AwaitCases() {
 	waiting, done := context.WithTimeout(w.ctx, w.Drain)
 	defer done()
 	hasEntries := func(s record.Statement) bool { return len(s.Digests) > 0 }
-	for (!slices.ContainsFunc(w.statements.All(), hasEntries) || w.Audits && len(w.convicts.All()) == 0) && waiting.Err() == nil {
+	for (!slices.ContainsFunc(w.statements.All(), hasEntries) || w.Audits && !w.hasConvict.Load()) && waiting.Err() == nil {
 		sleep(waiting, drainPause)
 	}
+}
+
+// ExpectSwitch waits until closed audits have convicted a member, or for the time of Drain.
+// The cluster must switch to the newest feature level after that, and not before.
+func (w *Workload) ExpectSwitch() {
+	waiting, done := context.WithTimeout(w.ctx, w.Drain)
+	defer done()
+	for len(w.convicts.All()) == 0 && waiting.Err() == nil {
+		sleep(waiting, drainPause)
+	}
+	w.switchFrom.Store(int64(record.Now()))
 }
 
 // Inspect reads every member of another cluster, which was restored from a backup
@@ -237,6 +250,7 @@ func (w *Workload) followLevel(load context.Context) {
 	for w.level.Load() < NewestLevel && sleep(load, drainPause) {
 		if level := w.readLevel(); level > w.level.Load() && sleep(load, switchLag) {
 			w.level.Store(level)
+			w.record.Switch.To = record.Now()
 		}
 	}
 }
