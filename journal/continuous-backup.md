@@ -37,6 +37,16 @@ A ban or pardon enters the audit log after its member shard has made it. Cutting
 - The first `keygen` made X25519 keys. age 1.4 deprecates those, and a seized backup is just what is decrypted years later, so it now makes post-quantum ones.
 - A base was first due when the log had grown as large as the snapshots, on a guess of 2 µs to replay an announce. It takes 7.5 µs, so the bound is now half that.
 
+## What an independent tester found
+
+Fifteen restores to random moments, after kills and pauses of nodes, followers and MinIO, all had exactly what clients had been told. The faults were elsewhere.
+
+- **Two histories were mixed.** All disks went back to old copies while the follower was away, so it saw only dropped entries, and later bases reused history that the cluster no longer had. None of them could be restored, and the lag looked well.
+  Comparing a hash of the old history with the cluster's would fail whenever inputs have expired, which is daily. So all history is now copied again after any gap. That lengthens the gap by the time of the copy, which was not measured at size.
+- **A full store stayed full.** Objects were deleted only after a head without them was stored. A reserve file would not help in a bucket with a quota. The follower now deletes an expired base first, but for its manifest, when five writes in a row fail.
+- An earlier base stood in for a damaged snapshot, but not for damaged history, which was read only after the base had been chosen.
+- Each killed follower left its unfinished base until one was complete. Two followers under systemd would have taken over from each other every few seconds, and never completed a large one.
+
 ## Measurements
 
 These are from `benchmarks/backup.sh` with one node that holds every shard, on two cores, with X25519 keys. The generator and the follower shared a third core, and the backup was on the node's disk.

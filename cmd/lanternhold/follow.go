@@ -75,8 +75,16 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	if c.Retention != nil {
 		follower.Retention = *c.Retention
 	}
-	if err := follower.Run(ctx); err != nil {
-		return fmt.Errorf("%s: %w", c.Dest, err)
+	if err = follower.Run(ctx); err != nil {
+		err = fmt.Errorf("%s: %w", c.Dest, err)
 	}
-	return nil
+	if errors.Is(err, continuous.ErrTakenOver) {
+		return takenOverError{err}
+	}
+	return err
 }
+
+// takenOverError has the status after which deploy/lanternhold-backup.service does not restart.
+type takenOverError struct{ error }
+
+func (takenOverError) ExitCode() int { return 3 }

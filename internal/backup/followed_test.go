@@ -218,6 +218,8 @@ type memoryStore struct {
 	objects map[string][]byte
 	// flaky, if set, fails one change in six. Half of those are made all the same.
 	flaky *rand.Rand
+	// objectsMax, unless zero, is how many fill it.
+	objectsMax int
 }
 
 func (s *memoryStore) change(apply func()) error {
@@ -233,6 +235,9 @@ func (s *memoryStore) change(apply func()) error {
 }
 
 func (s *memoryStore) Put(_ context.Context, name string, write func(io.Writer) error) error {
+	if s.objectsMax > 0 && len(s.all()) >= s.objectsMax {
+		return errors.New("the store is full")
+	}
 	var data bytes.Buffer
 	if err := write(&data); err != nil {
 		return err

@@ -35,6 +35,11 @@ type Point struct {
 	groups map[fsm.Group]*pointGroup
 	recent *archive.Store
 	read   func(continuous.Ref, func(io.Reader) error) error
+
+	// These are what checkHistory found.
+	summary *Summary
+	whole   []fsm.Group
+	lacks   error
 }
 
 // pointGroup has a machine until it is settled, and the last two fields from then on.
@@ -63,6 +68,9 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 	if err == nil {
 		p.noteEnds(copies, min(limit.MomentMs, base.End.MomentMs))
 		err = p.settle()
+	}
+	if err == nil {
+		err = p.checkHistory()
 	}
 	if err != nil {
 		return nil, errors.Join(err, p.Close())
@@ -199,12 +207,26 @@ func (p *Point) State(group fsm.Group, _ fsm.Archive) ([]byte, error) {
 	return p.groups[group].snapshot, nil
 }
 
-// Verify is File's. It serves once.
-func (p *Point) Verify(checked func(fsm.Group)) (*Summary, error) {
-	return p.verify(checked, func(group fsm.Group) (groupContents, error) {
+// checkHistory fails if the history cannot be read, so that another base can be tried. Verify reports what it lacks.
+func (p *Point) checkHistory() (err error) {
+	noteWhole := func(group fsm.Group) { p.whole = append(p.whole, group) }
+	p.summary, err = p.verify(noteWhole, func(group fsm.Group) (groupContents, error) {
 		g := p.groups[group]
 		return groupContents{g.inventory, len(g.snapshot), p.stamp(group).Index}, nil
 	}, p.History)
+	if errors.Is(err, ErrIncomplete) {
+		p.lacks, err = err, nil
+	}
+	return err
+}
+
+// Verify is File's.
+func (p *Point) Verify(checked func(fsm.Group)) (*Summary, error) {
+	for _, group := range p.whole {
+		checked(group)
+	}
+	p.summary.MayLack = p.MayLack
+	return p.summary, p.lacks
 }
 
 // Restore is File's.

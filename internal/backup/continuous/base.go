@@ -39,12 +39,13 @@ func (f *Follower) newBaseCopy(head *Head, logs *cluster.Logs) *baseCopy {
 	if head.Base != nil {
 		b.Number = head.Base.Number + 1
 	}
-	b.folder = fmt.Sprintf("%s/%08d-%08x", basesFolder, b.Number, rand.Uint32())
+	b.folder = fmt.Sprintf("%s/%08d-%s-%08x", basesFolder, b.Number, head.writer(), rand.Uint32())
 	return b
 }
 
 // run stores every object but the manifest.
 func (b *baseCopy) run(ctx context.Context) error {
+	b.deleteAttempts(ctx)
 	reusable, err := b.reusableHistory(ctx)
 	if err != nil {
 		return err
@@ -61,11 +62,7 @@ func (b *baseCopy) run(ctx context.Context) error {
 		})
 	}
 	if err := copies.Wait(); err != nil {
-		for object, unlisted := range b.follower.Store.List(ctx, b.folder) {
-			if unlisted != nil || b.follower.Store.Delete(ctx, object.Name) != nil {
-				break // the next complete base deletes the rest
-			}
-		}
+		b.deleteAttempts(ctx)
 		return err
 	}
 	for _, c := range b.Groups {
@@ -74,11 +71,26 @@ func (b *baseCopy) run(ctx context.Context) error {
 	return nil
 }
 
+// deleteAttempts deletes what this follower and earlier ones have stored of this base. A later follower's names sort higher.
+func (b *baseCopy) deleteAttempts(ctx context.Context) {
+	from := fmt.Sprintf("%s/%08d-", basesFolder, b.Number)
+	to := from + b.head.writer() + "."
+	for object, err := range b.follower.Store.List(ctx, basesFolder) {
+		if from < object.Name && object.Name < to {
+			err = b.follower.Store.Delete(ctx, object.Name)
+		}
+		if err != nil {
+			return // the next complete base deletes the rest
+		}
+	}
+}
+
 // reusableHistory returns the last base's parts, as far as the store still has them.
+// It returns none once that base's run has ended, since the cluster may have gone back to old disks unseen.
 func (b *baseCopy) reusableHistory(ctx context.Context) (map[fsm.Group][]HistoryPart, error) {
 	f, reusable := b.follower, map[fsm.Group][]HistoryPart{}
 	bases, _ := f.upkeep.catalog.read(ctx, f.Store, b.head) // without the last manifest, all is copied again
-	if len(bases) == 0 || b.head.Base.Forked {
+	if len(bases) == 0 || b.head.Base.End != nil {
 		return reusable, nil
 	}
 	sizes := map[string]int64{}

@@ -31,6 +31,9 @@ type Source interface {
 	History(ctx context.Context, epoch uint64, group fsm.Group, after, through uint64, packed io.Writer) error
 }
 
+// ErrTakenOver ends the earlier of two followers. If it were started again, neither might run for long enough to complete a base.
+var ErrTakenOver = errors.New("another follower has taken this backup over")
+
 // finalError is a failure that waiting cannot mend.
 type finalError struct{ error }
 
@@ -55,8 +58,9 @@ type Follower struct {
 }
 
 type sealedSegment struct {
-	head  Head
-	bytes []byte
+	failures int
+	head     Head
+	bytes    []byte
 }
 
 // Run follows until ctx ends, and then stores a last segment. It waits out any failure of the cluster or the store, once it has
@@ -171,7 +175,7 @@ func (f *Follower) Round(ctx context.Context) error {
 	}
 	segment.Head.SHA256 = hashOf(sealed)
 	segment.Head.LoggedBytes += int64(len(sealed))
-	f.unsent = &sealedSegment{segment.Head, sealed}
+	f.unsent = &sealedSegment{head: segment.Head, bytes: sealed}
 	if err := f.send(ctx); err != nil {
 		return err
 	}
@@ -234,18 +238,30 @@ func (f *Follower) beginRun(head *Head, logs *cluster.Logs) error {
 		f.Logger.Warn("the cluster no longer has the next entries, so no moment can be restored until a new base is complete", "after", FormatMoment(f.head.MomentMs))
 	}
 	if anyFinds(logs, replica.Behind, replica.Forked) {
-		ended.Forked = true
 		f.Logger.Error("the cluster has gone back to old disks, and lacks acknowledged writes that this backup has", "restore_until", FormatMoment(ended.End.MomentMs))
 	}
 	head.Base = &ended
 	return nil
 }
 
-// send stores the unsent segment, if there is one, and then its head.
+// send stores the unsent segment, if there is one. A store that keeps refusing it may be full.
 func (f *Follower) send(ctx context.Context) error {
 	if f.unsent == nil {
 		return nil
 	}
+	unsent := f.unsent
+	err := f.storeUnsent(ctx)
+	if err == nil {
+		return nil
+	}
+	if unsent.failures++; unsent.failures%failuresPerDeletion == 0 {
+		err = errors.Join(err, f.makeRoom(ctx))
+	}
+	return err
+}
+
+// storeUnsent stores the segment, and then its head.
+func (f *Follower) storeUnsent(ctx context.Context) error {
 	head := &f.unsent.head
 	if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
 		return err
@@ -261,7 +277,7 @@ func (f *Follower) send(ctx context.Context) error {
 		f.unsent = nil
 		return errors.New("another follower is still writing")
 	case stored.writer() > head.writer():
-		return finalError{errors.New("another follower has taken this backup over")}
+		return finalError{ErrTakenOver}
 	}
 	if err := writeHead(ctx, f.Store, head); err != nil {
 		return err

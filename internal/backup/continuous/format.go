@@ -86,8 +86,6 @@ type Link struct {
 	Outline
 	// End is the last segment of the base's run, if that ended before the next base.
 	End *Mark `json:"end,omitempty"`
-	// Forked says that the cluster then went on from an earlier state, so that none of this history may be used again.
-	Forked bool `json:"forked,omitempty"`
 }
 
 // Outline is what the follower needs of a base, to tell when the next is due.

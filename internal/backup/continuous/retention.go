@@ -2,11 +2,17 @@ package continuous
 
 import (
 	"context"
+	"slices"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster"
 )
 
 // tidyAgainMax is how long a failed deletion, or a damaged manifest, waits for another look.
 const tidyAgainMax = 10 * time.Minute
+
+// failuresPerDeletion is how often a segment is refused before an expired base is deleted to make room.
+const failuresPerDeletion = 5
 
 // kept says what the next heads must keep.
 type kept struct {
@@ -21,18 +27,13 @@ func (f *Follower) tidy(ctx context.Context, head *Head) (kept, error) {
 	k := kept{firstBase: head.FirstBase, untilMs: head.MomentMs + min(tidyAgainMax, f.Retention).Milliseconds()}
 	bases, err := f.upkeep.catalog.read(ctx, f.Store, head)
 	if err == nil {
-		k.firstSegment, err = bases[0].FirstSegment, f.deleteUnused(ctx, head, bases[0].FirstSegment)
+		k.firstSegment, err = bases[0].FirstSegment, f.deleteUnused(ctx, head, f.upkeep.catalog, bases[0])
 	}
 	for _, base := range bases {
 		if base.Previous == nil || base.Number == head.FirstBase {
 			continue
 		}
-		// The bases before this one are needed for the moments up to here.
-		neededToMs := base.FromMs
-		if base.Previous.End != nil {
-			neededToMs = base.Previous.End.MomentMs
-		}
-		expiryMs := neededToMs + f.Retention.Milliseconds()
+		expiryMs := f.expiryBefore(base)
 		if k.untilMs = min(k.untilMs, expiryMs); expiryMs <= head.MomentMs {
 			k.firstBase = base.Number
 		}
@@ -40,12 +41,45 @@ func (f *Follower) tidy(ctx context.Context, head *Head) (kept, error) {
 	return k, err
 }
 
-// deleteUnused touches no number above the head's, which may be that of a follower that has taken over.
-func (f *Follower) deleteUnused(ctx context.Context, head *Head, firstSegment uint64) error {
+// expiryBefore returns when the bases before this one expire.
+func (f *Follower) expiryBefore(base *Base) (ms int64) {
+	if base.Previous.End != nil {
+		return base.Previous.End.MomentMs + f.Retention.Milliseconds()
+	}
+	return base.FromMs + f.Retention.Milliseconds()
+}
+
+// makeRoom deletes the oldest base, if it has expired. A full store cannot first take a head that leaves it out,
+// so its manifest stays, and the stored head still leads to every other base.
+func (f *Follower) makeRoom(ctx context.Context) error {
+	head, err := readHead(ctx, f.Store)
+	if err != nil || head.SHA256 != f.head.SHA256 {
+		return nil //nolint:nilerr // the store is down, or another follower's
+	}
+	now, err := f.Source.Logs(ctx, &cluster.LogRequest{StoredMs: head.storedMs()})
+	if err != nil || now.Epoch != head.Epoch {
+		return err
+	}
+	manifests, kept := catalog{}, &f.upkeep.kept
+	bases, err := manifests.read(ctx, f.Store, head)
+	bases = slices.DeleteFunc(bases, func(b *Base) bool { return b.Number < kept.firstBase })
+	if err != nil || len(bases) < 2 || f.expiryBefore(bases[1]) > now.AskedAtMs {
+		return err
+	}
+	if err = f.deleteUnused(ctx, head, manifests, bases[1]); err == nil {
+		kept.firstBase, kept.untilMs = bases[1].Number, 0
+	}
+	return err
+}
+
+// deleteUnused keeps the manifests, and what the bases from the first on need.
+// It touches no number above the head's, which may be that of a follower that has taken over.
+func (f *Follower) deleteUnused(ctx context.Context, head *Head, manifests catalog, first *Base) error {
 	used := map[string]bool{}
-	for manifest, base := range f.upkeep.catalog {
-		for _, ref := range append(base.refs(), manifest) {
-			used[ref.Name] = true
+	for manifest, base := range manifests {
+		used[manifest.Name] = true
+		for _, ref := range base.refs() {
+			used[ref.Name] = used[ref.Name] || base.Number >= first.Number
 		}
 	}
 	for object, err := range f.Store.List(ctx, basesFolder) {
@@ -57,7 +91,7 @@ func (f *Follower) deleteUnused(ctx context.Context, head *Head, firstSegment ui
 		}
 	}
 	for object, err := range f.Store.List(ctx, logFolder) {
-		if number, ours := segmentNumber(object.Name); ours && number >= firstSegment {
+		if number, ours := segmentNumber(object.Name); ours && number >= first.FirstSegment {
 			break
 		} else if ours {
 			err = f.Store.Delete(ctx, object.Name)
