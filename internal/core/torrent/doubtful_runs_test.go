@@ -24,8 +24,8 @@ func TestARestartUnderTheSameNameCanLookLikeAReplay(t *testing.T) {
 		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 50, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1200, 1, stop, 50, 0, 0}))
 }
 
-func TestARunThatEndsWhileItIsHeldBackIsLost(t *testing.T) {
-	requireTwin(t, 170, 100, after(requestsOf("", aShortRunAfterAStraggler...), sentAt(2, 400)))
+func TestARunThatEndsWhileItIsHeldBackIsCounted(t *testing.T) {
+	requireCount(t, 170, after(requestsOf("", aShortRunAfterAStraggler...), sentAt(2, 400)))
 }
 
 func TestClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {

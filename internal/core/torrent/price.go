@@ -138,6 +138,9 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 		k.terms.offerCount = 0
 	}
 	s.followToken(who, k, a, t)
+	if t.Withheld > t.Pending.Down {
+		k.terms.cover.extend(cover{through: model.Add(reached.Down, t.Withheld), percent: today.down})
+	}
 	if k.terms.cover.through <= reached.Down {
 		k.terms.cover = cover{}
 	}

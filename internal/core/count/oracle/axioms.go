@@ -219,8 +219,32 @@ func (h *History) resume(w World, r Reading) bool {
 		if h.stopped(all[i-1]) && !h.stopped(all[i]) && h.zero(all[i]) < all[i-1].Moved {
 			return false
 		}
+		if slices.ContainsFunc(all[:i], func(p Reading) bool { return h.zero(all[i]) < p.Moved && h.endTwoRuns(p.Request, all[i].Request) }) {
+			return false
+		}
 	}
 	return true
+}
+
+// endTwoRuns is the axiom Stop: a client that has started again waits for no further stopped of the run before, with other counters.
+func (h *History) endTwoRuns(i, j int) bool {
+	i, j = min(i, j), max(i, j)
+	first, second := &h.Requests[i], &h.Requests[j]
+	if first.Event != model.EventStopped || second.Event != model.EventStopped {
+		return false
+	}
+	if first.URL != second.URL || first.Uploaded == second.Uploaded {
+		return false
+	}
+	between := h.Requests[i+1 : j]
+	begins := func(o Request) bool { return o.Uploaded == 0 && first.Uploaded > 0 }
+	goesOn := func(o Request) bool {
+		return begins(o) || o.Event != model.EventStopped && (o.Uploaded > first.Uploaded || h.earliestMs(&o) > first.AtMs)
+	}
+	fromThere := func(o Request) bool {
+		return goesOn(o) && o.URL == first.URL && (first.Endpoint == second.Endpoint || o.Endpoint == second.Endpoint)
+	}
+	return (second.Read || h.earliestMs(second) > first.AtMs) && slices.ContainsFunc(between, fromThere)
 }
 
 // tiers: a request without an event follows the answer to a started or stopped of its tier, which follows the last pause.

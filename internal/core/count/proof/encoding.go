@@ -71,9 +71,9 @@ func (r *Record) Code(c *codec.Coder) {
 		*r = Record{}
 	}
 	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps, r.numbers != nil
-	rekeyed := r.rekeyedMs != 0
+	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
 	codeName(c, &r.name)
-	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named)
+	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
 	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed)
 	r.paid.code(c, r.origin())
 	codec.Int(c, &r.currentMs)
@@ -102,6 +102,9 @@ func (r *Record) Code(c *codec.Coder) {
 		codec.Uint(c, &r.idled)
 		codec.Uint(c, &r.watched)
 		codec.Near(c, &r.idledMs, r.currentMs)
+	}
+	if summed {
+		r.runs.code(c, r.currentMs)
 	}
 	if numbered {
 		// The copies keep the coder off the heap in the usual case.

@@ -31,8 +31,7 @@ type hearing struct {
 	inherited bool
 	// keeps says that it has kept its counters over a pause, whatever its peer id says.
 	keeps bool
-	// ended is the sum of the different stoppeds in seen, of a client whose every stopped ends a run.
-	// Of a doubled Transmission it is the last that cannot have held an earlier run.
+	// ended is a doubled Transmission's last stopped that cannot have held an earlier run.
 	ended Pair
 	// doubled says that one run has started twice at one name and endpoint, so two URLs may have that name.
 	doubled bool
@@ -66,6 +65,7 @@ type hearsay struct {
 	paced       bool  // it repeats the last at the client's pace
 	foreign     bool  // it looks like a copy, and is left out
 	overtaken   bool  // a later tracker id of its line has come back
+	partsRuns   bool  // its ticket would
 	redirects   bool  // its client may be redirected
 }
 
@@ -135,7 +135,8 @@ func (r *Record) takeTurn(a *model.Announce, q *request, heard hearsay) (turnedM
 func (r *Record) strays(q *request) bool {
 	fallen := q.counter.Up < r.latest.Uploaded && q.event != model.EventStarted && q.event != model.EventPaused
 	elsewhere := q.stranger && q.endpoint != r.home
-	return fallen && elsewhere && !q.echoed && (q.habit == unmeasured || q.runs() && !r.latest.Stopped)
+	unforeseen := q.habit == unmeasured && !r.runs.resumed() || q.runs() && !r.latest.Stopped
+	return fallen && elsewhere && !q.echoed && unforeseen
 }
 
 // mayPredate reports whether q may be a copy of a request that only an earlier tracker saw. It is below
@@ -162,7 +163,7 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 	}
 	h = model.Mix(h + binary.LittleEndian.Uint64(a.PeerID[12:]))
 	if a.Event == model.EventStopped && a.Uploaded > 0 {
-		h = model.Mix(uint64(a.Uploaded)) // see sumOfRuns
+		h = model.Mix(uint64(a.Uploaded)) // nothing is uploaded in a pause
 	}
 	fingerprint := [printBytes]byte{byte(h), byte(h >> 8), byte(h >> 16)}
 	for i := len(r.seen) - printBytes; i >= 0; i -= printBytes {
@@ -186,15 +187,7 @@ func (h *hearing) deaf() bool {
 	return !h.echoes && (h.resumedBare || len(h.seen) >= printBytes*deafMin)
 }
 
-// sumOfRuns returns a total that needs no order at all: nothing moves in a pause, so different stoppeds are of
-// different runs. It is for a client without tracker ids, while all of its requests are remembered.
-func (r *Record) sumOfRuns(q *request, heard hearsay) Pair {
-	remembered := len(r.seen) < printBytes*seenMax && !r.echoes && !r.lifted
-	if q.stopped && heard.novel && remembered && q.habit == plain && !q.forgets && !q.keeps {
-		r.ended = r.ended.plus(q.counter)
-	}
-	return r.ended
-}
+func (h *hearing) remembersAll() bool { return len(h.seen) < printBytes*seenMax && !h.echoes }
 
 // crowds reports whether q, whose fact is f, is the second sign of two machines. It tells of no new run, and yet has fallen.
 func (h *hearing) crowds(q *request, f *fact) bool {
@@ -214,11 +207,13 @@ func (r *Record) asks(a *model.Announce, q *request, prompt *fact, heard hearsay
 	trusted := heard.novel || mayRecur && (!r.echoes || a.CountOnly && !heard.overtaken)
 	// One that has been counted by the grace may yet show that it follows.
 	graced := heard.readAfterMs != 0 && prompt.total != prompt.counter
-	if !heard.redirects || heard.foreign || !trusted || r.knows(prompt, q.habit) && !graced {
+	idle := out.Pending.none() && !heard.partsRuns
+	needless := r.knows(prompt, q.habit) && !graced && idle
+	if !heard.redirects || heard.foreign || !trusted || needless {
 		return false
 	}
 	// A client that echoes proves as much with its next announce, unless this reply is a refusal.
-	if out.Pending.none() && (r.echoes || q.habit != unmeasured && !r.bare) && !a.CountOnly {
+	if idle && (r.echoes || q.habit != unmeasured && !r.bare) && !a.CountOnly {
 		return false
 	}
 	if r.ignores = !r.follows; heard.novel {

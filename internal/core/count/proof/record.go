@@ -39,6 +39,7 @@ type Record struct {
 
 	hearing
 	opening opening
+	runs    runs
 	numbers *sequence.Numbers // only with seq
 }
 
@@ -117,6 +118,8 @@ type Outcome struct {
 	SinceMs int64
 	// Pending is what the receipt will add if it comes back.
 	Pending Pair
+	// Withheld is all the download that waits for the client to show a reset, if this announce has added to it.
+	Withheld int64
 	// Receipt is the reply's tracker id. If Ask is set, it is also the ticket of a redirect.
 	Receipt model.Receipt
 	Ask     bool
@@ -140,13 +143,13 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
 	}
-	before := r.paid
+	before, withheld := r.paid, r.withheld()
 	out := Outcome{SinceMs: r.currentMs, ReadAfterMs: q.echo.atMs}
 	switch ticket, returned := r.ticketOf(a, &q); {
 	case a.Seq != 0:
 		r.observeNumbered(a, &q, at, &out)
 	case returned:
-		r.redeem(&ticket, &q, at.Scratch, &out)
+		r.redeem(a, &ticket, &q, at.Scratch, &out)
 	case r.awaitsHome(&q, at):
 		out.Age, out.Away = r.ageAwayFromHome(&q), true
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && r.hasBytes():
@@ -154,6 +157,9 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		out.Age = Ambiguous // some clients send zeros between events
 	default:
 		r.observe(a, &q, at, &out)
+	}
+	if now := r.withheld(); now > withheld {
+		out.Withheld = now
 	}
 	counted := r.paid.over(before)
 	if out.Uploaded, out.Downloaded = counted.Up, counted.Down; first {
@@ -225,6 +231,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.placeInTier(q, heard.novel)
 	}
 	r.placeInOpening(a, q, heard.novel)
+	sighted := r.sight(a, q, heard)
 	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
 		fell := sure.fell
@@ -236,8 +243,10 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		sure.refused = true // the original of a copy may have been
 	}
 	r.noteFall(q, &sure)
-	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(r.sumOfRuns(q, heard))
-	out.Pending, out.Age = prompt.total.over(reached), r.ageOf(q, &sure, heard)
+	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
+	heard.partsRuns = helps
+	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(summed)
+	out.Pending, out.Age = prompt.total.higher(promised).over(reached), r.ageOf(q, sure.raisedTo(summed, r.paid), heard)
 	out.Receipt = r.receiptOf(&prompt, at.Scratch)
 	// A copy proves nothing new, but a further tier's start looks like one.
 	current := heard.novel || heard.readAfterMs != 0 || reached != r.paid
@@ -248,23 +257,35 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	}
 	r.reach(reached, q)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
-	out.Inferred = r.noteRise(&sure, before)
+	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)
 }
 
 // redeem counts the fact of a ticket, whose request is now proven to have been prompt.
-func (r *Record) redeem(ticket *fact, q *request, scratch *Scratch, out *Outcome) {
+func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Scratch, out *Outcome) {
 	before := r.paid
 	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket, scratch)
-	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && ticket.total.Up >= r.paid.Up {
+	r.accept(ticket, q)
+	summed := r.redeemRuns(a, ticket, q)
+	r.reach(summed, q)
+	raised := ticket.raisedTo(summed, before)
+	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && raised.total.Up >= before.Up {
 		out.Age, out.ReadAfterMs = Newest, ticket.atMs
 	} else if r.repeats(q) {
 		out.Age = Repeated
 	}
-	r.accept(ticket, q)
 	r.noteFall(q, ticket)
 	r.follows, r.ignores, r.unanswered = true, false, 0
-	out.Inferred = r.noteRise(ticket, before)
+	out.Inferred = r.noteRise(raised, before)
+}
+
+// raisedTo returns f as if it were the last reading of a sum of runs, if that has risen above paid. The result proves nothing.
+func (f *fact) raisedTo(summed, paid Pair) *fact {
+	raised := *f
+	if !f.total.higher(paid).covers(summed) {
+		raised.total, raised.inferred = f.total.higher(summed), true
+	}
+	return &raised
 }
 
 // noteRise reports whether f has paid the first bytes of an inferred run.

@@ -97,7 +97,8 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
 	doubted := h == unmeasured || !r.echoes && !q.echoed
-	r.keeps = r.keeps || resumes && doubted && q.counter == r.latest.counter() && !q.counter.none()
+	kept := q.counter == r.latest.counter() && (q.counter.Up > 0 || h != unmeasured && q.counter.Down > 0) // another's downloaded may be its disk's
+	r.keeps = r.keeps || resumes && doubted && kept
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
 		q.noteChain(&a.PeerID, a.CountOnly)
 	}

@@ -39,6 +39,8 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 	}
 	if q.habit == tiered {
 		f.total = f.total.higher(r.leastOfTiers(q, readAfterMs))
+	} else if r.runs.count > 0 && (f.resets || q.habit == plain) {
+		f.total = f.total.higher(r.runs.totalAt(q, readAfterMs))
 	}
 	f.inferred = f.total != byEcho || q.echo.inferred && q.echo.zero().Up != r.runUp
 	return f
@@ -49,7 +51,9 @@ func (r *Record) seenToReset(q *request, readAfterMs int64) bool {
 		return true
 	}
 	for i := range r.known() {
-		if p := &r.facts[i]; p.atMs < readAfterMs && q.counter.Up < p.counter.Up && q.shares(p) && p.endpoint == q.endpoint {
+		p := &r.facts[i]
+		oneMachine := p.endpoint == q.endpoint && q.shares(p) || p.stopped && q.event == model.EventStarted && !q.echoed
+		if p.atMs < readAfterMs && q.counter.Up < p.counter.Up && oneMachine {
 			return true
 		}
 	}
@@ -121,6 +125,7 @@ func (q *request) dip(p *fact) int64 {
 // follow returns the least total at q, given that p is an earlier reading of the same counter.
 func (q *request) follow(p *fact, resets bool) Pair {
 	reset := q.counter.Up < p.counter.Up || p.ends() && q.resumes(p, resets) || q.forgot && p.echoMs != 0
+	reset = reset || q.fetchedAllSince(p)
 	halved := q.counter.Down < p.counter.Down && q.dip(p) == 0
 	// Some clients' downloaded is what they have on the disk.
 	onDisk := q.habit == unmeasured && q.counter.Down > 0 && q.counter.Down-p.counter.Down == p.left-q.left
@@ -134,6 +139,13 @@ func (q *request) follow(p *fact, resets bool) Pair {
 	return zero.plus(q.counter)
 }
 
+// fetchedAllSince reports whether q is a measured client's start whose whole download has come since p, which had one too.
+// A download at p that is tiny beside q's could be an error of left.
+func (q *request) fetchedAllSince(p *fact) bool {
+	starts := q.habit == plain && q.event == model.EventStarted && q.counter.Down > 0
+	return starts && p.counter.Down > q.counter.Down/16 && p.left-q.left >= q.counter.Down
+}
+
 // resumes reports whether q's counter has been reset since p, which is a stopped.
 func (q *request) resumes(p *fact, resets bool) bool {
 	if q.keeps {
@@ -143,8 +155,8 @@ func (q *request) resumes(p *fact, resets bool) bool {
 		return true
 	}
 	if q.habit != tiered {
-		// Nothing moves in a pause, so a further stopped has the same counters. aria2 sends its tiers theirs in turn.
-		goesOn := !q.stopped || q.habit == plain && !q.forgets && q.counter.Up != p.counter.Up
+		// Nothing moves in a pause, so a further stopped has the same counters.
+		goesOn := !q.stopped || q.rests() && q.counter.Up != p.counter.Up
 		return goesOn && (resets || q.habit == plain)
 	}
 	if q.echoed && q.echo.atMs == p.atMs && q.echo.stopped {

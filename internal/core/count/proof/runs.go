@@ -1,0 +1,360 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// runs proves a total without knowing any order. Different runs move different bytes, so their counters add up.
+//
+// It holds one reading for each run. Every two of them, those summed up in past included, are of different runs if
+// the client resets at each resume. They are kept before that is known, and count once it is. Transmission has none,
+// since its tiers' runs overlap, and nor has a measured client whose one chain of tracker ids orders its runs.
+type runs struct {
+	recent [runsMax + 1]run
+	count  int
+	past   sum
+	// pastMs is the last arrival of those in past, and pastUp their highest upload.
+	pastMs, pastUp int64
+	// pastOpen says that one of them was no stopped, and pastUnkeyed that one was not underAnEndedKey.
+	pastOpen, pastUnkeyed bool
+	// startLeft is left at the last start from zero. refetched says that one has had more than the one before.
+	startLeft int64
+	refetched bool
+	// fell says that a stopped has had less than that of the run before, so the client resets.
+	fell bool
+	keys keys
+}
+
+// runsMax bounds recent. A lower bound could only lose bytes.
+const runsMax = 4
+
+// run is the highest reading of one run.
+type run struct {
+	atMs          int64
+	counter       Pair
+	left          int64
+	endpoint, url uint16
+	// nextEndpoint is the last from which a later run has been heard at that URL, or zero.
+	nextEndpoint uint16
+	// overMs is a time after which no request of the run was read, or zero.
+	overMs int64
+	// line and echoMs are its fact's, if it is aria2's and has a tracker id.
+	line, echoMs int64
+	// resumed says that another run has been heard since this stopped, and whole that left has fallen by just its download.
+	stopped, resumed, whole bool
+	keyed                   keyed
+	byKey                   bool // only a key parts it from some other
+}
+
+// sum adds up runs. Some clients' downloaded is what they have on the disk, so it and left always come to one size.
+type sum struct {
+	Pair
+	size     int64
+	measured bool // its client is none of those
+}
+
+func (s *sum) add(counter Pair, left int64) {
+	size := model.Add(counter.Down, left)
+	if size == s.size && !s.measured {
+		counter.Down = max(0, counter.Down-s.Down)
+	} else if counter.Down > 0 {
+		s.size = size
+	}
+	s.Pair = s.plus(counter)
+}
+
+func (s *runs) known() []run { return s.recent[:s.count] }
+
+func (s *runs) empty() bool { return s.count == 0 && s.keys.sinceMs|s.startLeft == 0 && !s.refetched }
+
+// sighting is a request, and what is known of when it was read.
+type sighting struct {
+	*request
+	readAfterMs int64
+	novel       bool // it is no copy of a recent request
+	unique      bool // nor of any other
+	keyed       bool // it is under the present key
+	answered    bool // its client has read the reply, or it is an event of the opening
+}
+
+// keepsRuns reports whether q's client needs runs.
+func (r *Record) keepsRuns(q *request) bool {
+	switch {
+	case q.habit == tiered || r.keeps || r.lifted:
+		return false
+	case q.habit == unmeasured:
+		return !r.inherited
+	}
+	return !r.echoes || q.forgets && slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.line != 0 })
+}
+
+// apart reports whether v is of another run than p.
+func (s *runs) apart(p *run, v sighting) bool {
+	switch {
+	case p.line != 0 && v.isBeside(p.line, p.echoMs):
+		return true
+	case p.whole && s.startLeft <= p.left && model.Add(v.left, v.counter.Down) == s.startLeft:
+		return true
+	case !p.stopped:
+		return false
+	case !v.stopped && (p.resumed || v.habit == plain):
+		return p.atMs < v.readAfterMs || v.counter.Up > p.counter.Up
+	case !v.stopped:
+		return p.atMs < v.readAfterMs && v.counter.Up < p.counter.Up
+	case v.counter.Up == p.counter.Up:
+		return false
+	case v.rests(), p.overMs != 0 && p.overMs < v.readAfterMs:
+		return true
+	}
+	// Another client may send one run's stopped with fresh counters, as a retry or to its next URL.
+	inTime := v.answered || p.atMs < v.readAfterMs
+	sameWay := p.url == v.url && (p.endpoint == v.endpoint || p.nextEndpoint == v.endpoint)
+	return inTime && p.nextEndpoint != 0 && sameWay
+}
+
+// isBeside reports whether q is aria2's, and its chain of tracker ids has been alive at the same time as another.
+// One aria2 has one chain for all its URLs, so that takes two machines.
+func (q *request) isBeside(line, echoMs int64) bool {
+	return q.forgets && line != q.line && max(line, q.line)>>mintedBits < min(echoMs, q.echoMs)
+}
+
+// apartFromPast reports whether v is of none of the runs in past.
+func (s *runs) apartFromPast(v sighting) bool {
+	if s.pastMs == 0 || v.keyed && s.keys.shown && !s.pastUnkeyed {
+		return true
+	}
+	beyond := s.pastMs < v.readAfterMs || v.counter.Up > s.pastUp
+	return !s.pastOpen && (beyond || v.stopped && v.unique)
+}
+
+// take notes a reading. It replaces the one that may be of its run, unless that is higher.
+func (s *runs) take(v sighting) {
+	s.keys.shown, s.past.measured = s.keys.shown || s.fallsUnderKey(v), v.habit == plain
+	var byKey [runsMax]bool
+	same, alone := -1, s.apartFromPast(v)
+	for i := range s.known() {
+		p := &s.recent[i]
+		if v.stopped && !p.stopped && v.counter == p.counter {
+			p.stopped, p.atMs, p.url, p.endpoint = true, v.atMs, v.url, v.endpoint
+		}
+		apart := s.apart(p, v)
+		if byKey[i] = !apart && s.partedByKey(p, v); !apart && !byKey[i] {
+			same, alone = i, alone && same < 0
+		}
+		if p.stopped {
+			lower := v.stopped && v.counter.Up < p.counter.Up && v.counter.Up > 0
+			s.fell = s.fell || apart && lower
+			p.noteSequel(v, apart)
+		}
+	}
+	if !alone || v.counter.none() {
+		return
+	}
+	if same >= 0 && !v.passes(&s.recent[same]) {
+		return
+	}
+	for i := range s.known() {
+		s.recent[i].byKey = s.recent[i].byKey || byKey[i]
+	}
+	if same >= 0 {
+		s.count = len(slices.Delete(s.known(), same, same+1))
+	}
+	s.recent[s.count] = s.runOf(v)
+	if s.count++; s.count > runsMax {
+		s.fold()
+	}
+}
+
+// noteSequel notes in p, which is a stopped, what v shows of the time after it.
+func (p *run) noteSequel(v sighting, apart bool) {
+	if v.rests() {
+		return // its stoppeds need no such sign
+	}
+	begins := v.counter.Up == 0 && v.counter != p.counter
+	begun := v.echoed && v.echo.atMs > p.atMs && v.echo.counter.Up == 0 && v.echo.counter != p.counter
+	if begins && (v.novel || v.answered) || begun || apart {
+		if p.resumed = true; v.url == p.url {
+			p.nextEndpoint = v.endpoint
+		}
+	}
+	if apart && p.overMs == 0 && p.atMs < v.readAfterMs {
+		p.overMs = v.atMs
+	}
+}
+
+// rests reports whether q's client is known to move nothing in a pause. aria2 sends its tiers their stoppeds in turn.
+func (q *request) rests() bool { return q.habit == plain && !q.forgets }
+
+// resumed reports whether the last run has stopped, and a start has followed.
+func (s *runs) resumed() bool { return s.count > 0 && s.recent[s.count-1].resumed }
+
+// passes reports whether q says more of a run than p does. A run that seems to be over stays, since a ticket may yet part them.
+func (q sighting) passes(p *run) bool {
+	if p.resumed || q.keyed && p.keyed > underTheKey {
+		return false
+	}
+	if q.counter.Up != p.counter.Up {
+		return q.counter.Up > p.counter.Up
+	}
+	return !p.stopped && (q.stopped || q.counter.Down > p.counter.Down)
+}
+
+func (s *runs) runOf(q sighting) run {
+	p := run{atMs: q.atMs, counter: q.counter, left: q.left, endpoint: q.endpoint, url: q.url, stopped: q.stopped}
+	p.whole = !s.refetched && q.counter.Down > 0 && model.Add(q.left, q.counter.Down) == s.startLeft
+	if q.keyed {
+		p.keyed = underTheKey
+	}
+	if q.forgets && q.echoed {
+		p.line, p.echoMs = q.line, q.echoMs
+	}
+	return p
+}
+
+// fold moves the oldest run into past.
+func (s *runs) fold() {
+	if p := &s.recent[0]; (p.stopped || p.keyed == underAnEndedKey) && s.counts(p) {
+		s.past.add(p.counter, p.left)
+		s.pastMs, s.pastUp = max(s.pastMs, p.atMs), max(s.pastUp, p.counter.Up)
+		s.pastOpen, s.pastUnkeyed = s.pastOpen || !p.stopped, s.pastUnkeyed || p.keyed != underAnEndedKey
+	}
+	s.count = len(slices.Delete(s.known(), 0, 1))
+}
+
+func (s *runs) counts(p *run) bool { return !p.byKey || s.keys.shown }
+
+// total returns what the client has moved. resets says that it is known to reset at each resume.
+func (s *runs) total(resets bool) Pair {
+	if !resets && !s.fell && !s.keys.shown {
+		return Pair{}
+	}
+	all := s.past
+	for i := range s.known() {
+		if p := &s.recent[i]; s.counts(p) {
+			all.add(p.counter, p.left)
+		}
+	}
+	return all.Pair
+}
+
+// totalAt returns the total at q by the runs that had stopped before a time, after which it was read.
+func (s *runs) totalAt(q *request, readAfterMs int64) Pair {
+	all := sum{measured: s.past.measured}
+	v := sighting{request: q, readAfterMs: readAfterMs}
+	if s.pastMs < readAfterMs && !s.pastOpen && !q.stopped {
+		all = s.past
+	}
+	for i := range s.known() {
+		if p := &s.recent[i]; p.stopped && p.atMs < readAfterMs && s.counts(p) && s.apart(p, v) {
+			all.add(p.counter, p.left)
+		}
+	}
+	all.add(q.counter, q.left)
+	return all.Pair
+}
+
+// noteStart takes a start from zero that is no copy. It reports whether that lacks no more than a whole run has left, and so shows a reset.
+func (s *runs) noteStart(q *request, first bool) (reset bool) {
+	if s.refetched = s.refetched || !first && q.left > s.startLeft; s.refetched {
+		return false
+	}
+	s.startLeft = q.left
+	return slices.ContainsFunc(s.known(), func(p run) bool { return p.whole && q.left <= p.left })
+}
+
+// sight returns q as runs takes it, and notes what it shows of its client's habits.
+func (r *Record) sight(a *model.Announce, q *request, heard hearsay) sighting {
+	if r.noteSecondMachine(q); !r.keepsRuns(q) {
+		r.runs = runs{}
+	}
+	if !r.keepsRuns(q) || heard.foreign {
+		return sighting{}
+	}
+	rekeyed := heard.novel && r.runs.noteKey(a, q)
+	restarted := heard.novel && q.counter.none() && !q.runs() && r.runs.noteStart(q, r.latest.ChangedAtMs == 0)
+	r.resets = r.resets || q.habit == unmeasured && (rekeyed || restarted)
+	return sighting{
+		request: q, readAfterMs: max(heard.readAfterMs, q.echo.atMs, q.rekeyedMs, q.resumedMs),
+		answered: r.opening.sinceMs != 0 && (q.stopped || q.counter.none()),
+		novel:    heard.novel, unique: heard.novel && r.remembersAll(), keyed: r.runs.keys.holds(a),
+	}
+}
+
+// sumOfRuns takes v, and returns the total of the runs, and what that will be if v's ticket comes back.
+// helps says that the ticket would part runs, though they may count only later.
+func (r *Record) sumOfRuns(v sighting, sure, prompt *fact) (now, then Pair, helps bool) {
+	if v.request == nil {
+		return now, then, false
+	}
+	r.runs.take(v)
+	later := r.runs
+	v.readAfterMs, v.answered = max(v.readAfterMs, v.settledMs), true
+	later.take(v)
+	helps = later.resumed() != r.runs.resumed() || v.stopped && later.total(true) != r.runs.total(true)
+	return r.runs.total(v.habit == plain || sure.resets), later.total(v.habit == plain || prompt.resets), helps
+}
+
+// withheld returns the download that will count if the client shows a reset.
+func (r *Record) withheld() int64 { return r.runs.total(true).over(r.paid).Down }
+
+// redeemRuns takes the request of a ticket, and returns the total of the runs.
+func (r *Record) redeemRuns(a *model.Announce, ticket *fact, q *request) Pair {
+	if !r.keepsRuns(q) {
+		return Pair{}
+	}
+	r.runs.take(sighting{
+		request: q, readAfterMs: q.settledMs - (q.atMs - ticket.atMs), answered: true,
+		unique: ticket.atMs == r.idledMs && r.remembersAll(), keyed: r.runs.keys.holds(a),
+	})
+	return r.runs.total(q.habit == plain || r.resets)
+}
+
+// noteSecondMachine begins the runs of an aria2 that echoes, once it has two chains of tracker ids.
+func (r *Record) noteSecondMachine(q *request) {
+	if !q.forgets || r.inherited || r.keepsRuns(q) {
+		return
+	}
+	if p, _ := r.lastOf(func(p *fact) bool { return p.url == q.url && q.isBeside(p.line, p.echoMs) }); p != nil {
+		r.runs = runs{}
+		r.runs.take(sighting{request: &request{fact: *p, forgets: true, echoed: true}})
+	}
+}
+
+func (s *runs) code(c *codec.Coder, nearMs int64) {
+	if s.count = codec.Len(c, s.count); s.count > runsMax {
+		c.Fail("a record has too many runs")
+		s.count = 0
+	}
+	folded := s.pastMs != 0
+	if codec.Flags(c, &folded, &s.pastOpen, &s.pastUnkeyed, &s.refetched, &s.fell); folded {
+		codec.Near(c, &s.pastMs, nearMs)
+		s.past.code(c, Pair{})
+		codec.Int(c, &s.past.size)
+		codec.Int(c, &s.pastUp)
+	}
+	codec.Int(c, &s.startLeft)
+	s.keys.code(c, nearMs)
+	signs := s.past.Up | s.past.Down
+	for i := range s.known() {
+		p := &s.recent[i]
+		over, chained := p.overMs != 0, p.line != 0
+		codec.Flags(c, &p.stopped, &p.resumed, &p.whole, &p.byKey, &over, &chained)
+		codec.Near(c, &p.atMs, nearMs)
+		codeTime(c, &p.overMs, over, p.atMs)
+		codeTime(c, &p.echoMs, chained, p.atMs)
+		codeTime(c, &p.line, chained, p.atMs<<mintedBits)
+		p.counter.code(c, Pair{})
+		codec.Int(c, &p.left)
+		codec.Uint(c, &p.endpoint)
+		codeHash(c, &p.nextEndpoint, p.endpoint)
+		codec.Uint(c, &p.url)
+		codec.Uint(c, &p.keyed)
+		signs |= p.counter.Up | p.counter.Down | p.left
+	}
+	if signs < 0 {
+		c.Fail("a run is impossible")
+	}
+}

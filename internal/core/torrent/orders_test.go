@@ -1,0 +1,108 @@
+package torrent_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// In these histories no chain of tracker ids orders the runs.
+
+// Nothing is lost or delayed, and no restart could be a replay.
+func TestEchoingHistoriesWithoutFaultsAreExact(t *testing.T) {
+	t.Parallel()
+	all := echoingAs(latest, clients...)
+	for seed := range uint64(400) {
+		if p := playHistory(t, all[seed%uint64(len(all))], networks[0], seed, 150); !p.ambiguous && p.want.exceeds(p.got) || p.got.exceeds(p.want) {
+			t.Errorf("seed %d: counted %v of %v", seed, p.got, p.want)
+		}
+	}
+}
+
+// Each run has a key of its own, as those of the black-box test's deaf traders have. TestALongLivedPeerLosesNoByte takes its time.
+func TestQuickRunsUnderFreshKeysAreCounted(t *testing.T) {
+	for _, gapMs := range []int64{1, 1000, 20_000} {
+		for way := range 8 {
+			follows, stops, prefix := way&1 != 0, way&2 != 0, []string{"-XX1000-", libtorrent}[way/4]
+			r, random, a := newRig(t, usualIntervalMs), rand.New(rand.NewPCG(1, 7)), seeder(1, 1)
+			copy(a.PeerID[:], prefix)
+			send := map[bool]func(*model.Announce) model.AnnounceReply{true: r.follow, false: r.mustAnnounce}[follows]
+			var want int64
+			for run := range 100 {
+				a.Key, a.Event, a.Uploaded = uint64(2*run+1), model.EventStarted, 0
+				for range 20 {
+					r.nowMs += gapMs
+					send(a)
+					a.Event, a.Uploaded = model.EventNone, a.Uploaded+1+random.Int64N(1<<20)
+				}
+				if stops {
+					a.Event = model.EventStopped
+				}
+				send(a)
+				want += a.Uploaded
+			}
+			if got := r.totals().uploaded; got != want {
+				t.Errorf("%s, %d ms apart, follows %t, stops %t: counted %d of %d", prefix, gapMs, follows, stops, got, want)
+			}
+		}
+	}
+}
+
+func TestKeysOfOneRunAddNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		mebibytes int64
+		steps     string
+		keys      []uint64
+	}{
+		"two URLs with one name":             {90, "0 a started 0, 1 a started 0, 10 a - 50, 11 a - 49, 20 a stopped 90, 21 a stopped 90", []uint64{1, 2, 1, 2, 1, 2}},
+		"the second one's start is slow":     {90, "0 a started 0, 10 a - 50, 20 a started 0, 1800 a - 80, 1810 a - 90", []uint64{1, 1, 2, 2, 1}},
+		"a key rotates just before the stop": {50, "0 a started 0, 600 a - 20, 700 a started 0, 701 a stopped 50", []uint64{1, 1, 2, 2}},
+		"a first run's start comes late":     {80, "0 a started 0, 10 a - 50, 20 a started 0, 900 a - 80", []uint64{2, 2, 1, 2}},
+	} {
+		for _, prefix := range []string{"-XX1000-", libtorrent} {
+			requests := stepsOf(t, prefix, c.steps)
+			for i := range requests {
+				requests[i].Key, requests[i].line = c.keys[i], 0
+			}
+			t.Run(name+prefix, func(t *testing.T) { requireCount(t, c.mebibytes<<20, requests) })
+		}
+	}
+}
+
+func withoutTrackerIDs(requests []request) []request {
+	for i := range requests {
+		requests[i].line = 0
+	}
+	return requests
+}
+
+// The second run could be a kept total, until the third shows that this client resets.
+func TestARunFromBeforeTheFirstProvenResetCountsLater(t *testing.T) {
+	const twoRuns = "0 a started 0, 1800 a stopped 100, 1802 a started 0, 3600 a - 130, 3700 a stopped 150"
+	requireCount(t, 150<<20, withoutTrackerIDs(stepsOf(t, "-XX1000-", twoRuns)))
+	requireCount(t, 257<<20, withoutTrackerIDs(stepsOf(t, "-XX1000-", twoRuns+", 5000 a started 0, 6800 a - 7")))
+}
+
+func TestOneRunsStoppedsWithFreshCountersCountOnce(t *testing.T) {
+	const resets = "0 a started 0, 900 a stopped 10, 1800 a started 0, "
+	for name, steps := range map[string]string{
+		"a retry":                 "3000 a stopped 100 lost, 3020 a stopped 101, 3030 a started 0",
+		"the first attempt, late": "3020 a stopped 101, 3030 a started 0, 3040 a stopped 100 @3000",
+		"a second URL's, late":    "3000 a stopped 100, 3010 a started 0, 3020 b stopped 101",
+	} {
+		for _, prefix := range []string{"-XX1000-", "A2-1-36-"} {
+			t.Run(name+prefix, func(t *testing.T) { requireCount(t, 111<<20, withoutTrackerIDs(stepsOf(t, prefix, resets+steps))) })
+		}
+	}
+}
+
+// For other clients one machine with two addresses is a twin, but aria2 has one chain of ids.
+func TestASecondMachineWithAria2sPeerIDIsCounted(t *testing.T) {
+	requireCount(t, 440<<20, twoAria2Machines(t))
+}
+
+// In the twin a second tier's announce is slow, and the first tier's retry passes it. Debian's rTorrent does that (journal/counting-runs.md).
+func TestRTorrentsResumeAtABackupURLLooksLikeASlowSecondTier(t *testing.T) {
+	requireTwin(t, 400<<20, 300<<20, stepsOf(t, "-lt0D80-", "0 a started 0, 1800 a - 100, 1830 b - 0, 3630 b - 200, 4000 b stopped 300"))
+}
