@@ -29,7 +29,7 @@ func TestARunThatEndsWhileItIsHeldBackIsCounted(t *testing.T) {
 }
 
 func TestClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {
-	requireCount(t, 110, requestsOf(libtorrent,
+	requireTwin(t, 110, 100, requestsOf(libtorrent,
 		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}))
 }
 

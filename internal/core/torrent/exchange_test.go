@@ -93,19 +93,6 @@ func (n network) loseReplies(seed uint64, arrived []request) {
 	}
 }
 
-// takesTurns reports whether h has the peer id of a client that was measured to have one request under way for each URL and address.
-func (h habits) takesTurns() bool { return h.prefix != "" && !h.reportsDisk }
-
-// abandonOvertaken has no redirect followed once a later request of that URL and address has arrived. Other replies are still read.
-func abandonOvertaken(arrived []request) {
-	for i := range arrived {
-		q := &arrived[i]
-		q.followUpLost = q.followUpLost || slices.ContainsFunc(arrived[:i], func(o request) bool {
-			return o.serial > q.serial && o.URL == q.URL && o.Addr == q.Addr && o.Uploaded|o.Downloaded != 0 && !q.again
-		})
-	}
-}
-
 // converse sends announces that each echo the last reply, and returns the id to echo next.
 func (r *rig) converse(id trackerID, prefix string, history ...said) trackerID {
 	r.Helper()

@@ -252,9 +252,6 @@ func generate(h habits, n network, seed uint64, longest int) generated {
 			arrived[i].replyLost = true
 		}
 	}
-	if h.takesTurns() {
-		abandonOvertaken(arrived)
-	}
 	g := generated{arrived, ambiguous, periodMs, random.IntN(len(sent)), reported(sent), reported(arrived), reported(arrived)}
 	if h.reportsDisk && !n.orderly() {
 		g.most.downloaded = g.sent.downloaded // a later run tells of the download that a lost announce had

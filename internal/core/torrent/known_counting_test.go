@@ -22,7 +22,7 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}
 	})
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 590292}, "counted %d of %d", got, told)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 5607085}, "counted %d of %d", got, told)
 	expectLoss(t, 143, 85, addedAgainWhileRefused())
 }
 

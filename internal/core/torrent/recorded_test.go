@@ -75,12 +75,9 @@ func (p replay) disturb(random *rand.Rand, lines []happening, delays bool) []hap
 				}
 			}
 			lines[i].atMs += random.Int64N(latestMs - h.atMs + 1)
-			// Each client gives up a request before it sends the next to that URL from that address, and aria2 before any next.
-			overtaken := slices.ContainsFunc(sent[i+1:], func(later happening) bool {
-				sameWay := later.announce.URL == h.announce.URL && later.announce.Addr == h.announce.Addr
-				return later.number != 0 && later.atMs < lines[i].atMs && (sameWay || string(h.announce.PeerID[:3]) == "A2-")
-			})
-			lines[i].givenUp = lines[i].atMs-h.atMs > patienceMs || overtaken
+			// aria2 gives up a request before it sends the next.
+			overtaken := slices.ContainsFunc(sent[i+1:], func(later happening) bool { return later.number != 0 && later.atMs < lines[i].atMs })
+			lines[i].givenUp = lines[i].atMs-h.atMs > patienceMs || overtaken && string(h.announce.PeerID[:3]) == "A2-"
 		}
 		for h.copied = true; random.IntN(4) == 0; {
 			h.atMs = lines[i].atMs + random.Int64N([]int64{graceMs, p.intervalMs, endMs}[random.IntN(3)])

@@ -23,7 +23,7 @@ type transcript struct {
 
 // note adds a request that echoed one id and was issued another. followed says that its ticket came back.
 func (s *transcript) note(a *model.Announce, atMs int64, echoed, issued trackerID, followed bool) {
-	q := oracle.Request{AtMs: atMs, Event: a.Event, Uploaded: a.Uploaded, URL: int(a.URL), Echoes: -1, Read: followed, Followed: followed, OldPasskey: a.OldPasskey}
+	q := oracle.Request{AtMs: atMs, Event: a.Event, Uploaded: a.Uploaded, URL: int(a.URL), Echoes: -1, Read: followed, OldPasskey: a.OldPasskey}
 	if s.issued == nil {
 		s.issued = map[trackerID]int{}
 	}

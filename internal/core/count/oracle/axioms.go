@@ -22,8 +22,6 @@ type Request struct {
 	Echoes int
 	// Read says that its reply is known to have been read, by an echo or by a ticket.
 	Read bool
-	// Followed says that its ticket has come back.
-	Followed bool
 	// OldPasskey says that it was refused for a passkey that had been replaced.
 	OldPasskey bool
 }
@@ -52,8 +50,6 @@ func (h *History) is(prefixes ...string) bool {
 }
 
 func (h *History) tiered() bool { return h.is("-TR") }
-
-func (h *History) measured() bool { return h.is("-LT", "-qB", "-DE", "-lt", "A2-", "-TR") }
 
 func (h *History) patienceMs() int64 {
 	switch {
@@ -99,7 +95,7 @@ func (h *History) Allows(w World) bool {
 
 // allowsNext reports whether r can follow the readings of w.
 func (h *History) allowsNext(w World, r Reading) bool {
-	if !h.inTime(w, r.Request) || !h.keepsOpening(w, r) || !h.turns(w, r) {
+	if !h.inTime(w, r.Request) || !h.keepsOpening(w, r) {
 		return false
 	}
 	if !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
@@ -149,15 +145,6 @@ func (h *History) replaced(q, later *Request) bool {
 	}
 	between := &h.Requests[later.Echoes]
 	return between.Echoes == q.Echoes && between.URL == q.URL && later.URL == q.URL
-}
-
-// turns: a measured client has given up a request before it sends another with bytes to that URL from that address.
-func (h *History) turns(w World, r Reading) bool {
-	q := h.of(r)
-	return !h.measured() || q.Uploaded == 0 || !slices.ContainsFunc(w, func(p Reading) bool {
-		o := h.of(p)
-		return o.Followed && p.Request > r.Request && o.URL == q.URL && o.Endpoint == q.Endpoint && p.Tier == r.Tier
-	})
 }
 
 // counters: the total never falls, and a counter is what has moved since some earlier moment.

@@ -8,7 +8,6 @@
 //	Counters  A counter is what has moved since some earlier moment. Only downloaded can dip, by half at most.
 //	Echo      A request's counters are read after the reply that it echoes was issued, and before it arrives.
 //	Patience  Only the sender reads a reply, and only to a request that it read at most a patience before its arrival.
-//	Turns     A measured client follows no redirect once it has sent a later request with bytes to that URL from that address.
 //	Sharing   An identity has one counter. Transmission has one for each tier, and each URL is in one tier.
 //	Resume    A measured client resets between a stopped and any other event, and Transmission when it reads
 //	          the reply. Another client does so once it has been seen to.

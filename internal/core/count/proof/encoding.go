@@ -90,9 +90,8 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
 	if sees {
-		opens, turned := r.opening.sinceMs != 0, r.turnedMs != 0
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &turned, &r.doubled)
-		codeTime(c, &r.turnedMs, turned, r.currentMs)
+		opens := r.opening.sinceMs != 0
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled)
 		if opens {
 			r.opening.code(c, r.currentMs)
 		}

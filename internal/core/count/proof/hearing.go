@@ -35,8 +35,6 @@ type hearing struct {
 	ended Pair
 	// doubled says that one run has started twice at one name and endpoint, so two URLs may have that name.
 	doubled bool
-	// turnedMs is the arrival of the last started or stopped, until that has settled.
-	turnedMs int64
 }
 
 const (
@@ -60,13 +58,12 @@ const (
 type hearsay struct {
 	// readAfterMs is a time after which it was read by the axiom of the grace, or zero.
 	readAfterMs int64
-	turnedMs    int64 // its request's, if its ticket comes back
-	novel       bool  // it is no copy
-	paced       bool  // it repeats the last at the client's pace
-	foreign     bool  // it looks like a copy, and is left out
-	overtaken   bool  // a later tracker id of its line has come back
-	partsRuns   bool  // its ticket would
-	redirects   bool  // its client may be redirected
+	novel       bool // it is no copy
+	paced       bool // it repeats the last at the client's pace
+	foreign     bool // it looks like a copy, and is left out
+	overtaken   bool // a later tracker id of its line has come back
+	partsRuns   bool // its ticket would
+	redirects   bool // its client may be redirected
 }
 
 // hear notes q among the requests that have been seen.
@@ -108,26 +105,14 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	return h
 }
 
-// takeTurn returns q's turnedMs. The axiom would order every request of a URL and endpoint. It is used only across a
-// started or stopped, so that a script which follows the redirect of an overtaken request opens no run.
-func (r *Record) takeTurn(a *model.Announce, q *request, heard hearsay) (turnedMs int64) {
-	if r.turnedMs < q.settledMs {
-		r.turnedMs = 0
-	}
+// noteSecondStart sets doubled.
+func (r *Record) noteSecondStart(a *model.Announce, q *request, heard hearsay) {
 	if heard.foreign || r.echoes && !a.CountOnly {
-		return 0
+		return
 	}
 	if last, _ := r.lastOf(q.sameWay); last != nil && q.event == model.EventStarted && !q.echoed {
 		r.doubled = r.doubled || !last.stopped && !r.latest.Stopped && last.id == q.id && q.counter.covers(last.counter)
 	}
-	asked := heard.redirects && heard.novel && (r.bare || a.CountOnly)
-	if asked && q.habit != unmeasured && !r.doubled {
-		turnedMs = r.turnedMs
-	}
-	if q.stopped || q.event == model.EventStarted && r.factCount > 0 {
-		r.turnedMs = q.atMs
-	}
-	return turnedMs
 }
 
 // strays reports whether q is from a new address, and has fallen below the latest without telling of a new run.

@@ -54,23 +54,3 @@ func TestStragglersUnderAFurtherKeyOpenNoRun(t *testing.T) {
 		t.Errorf("counted %d of 30", p.counted)
 	}
 }
-
-// A straggler's ticket does not come back. Where two URLs have one name it may, and so proves nothing.
-func TestATicketTellsAQuickRunFromAStraggler(t *testing.T) {
-	run := []scriptStep{{model.EventStarted, 0}, {model.EventStopped, 30}, {model.EventStarted, 0}, {model.EventNone, 7}}
-	for _, prefix := range []string{"-qB4520-", "-TR3000-", "-TR4050-", "-lt0D80-", "A2-1-36-"} {
-		for want, steps := range map[int64][]scriptStep{37: run, 30: append(run[:1:1], run...)} {
-			p := peer{TB: t}
-			for i, step := range steps {
-				a := announceOf(prefix, step.event, step.uploaded)
-				if out := p.observe(&a, int64(i)*1000); out.Ask {
-					a.Ticket = out.Receipt
-					p.observe(&a, int64(i)*1000+50)
-				}
-			}
-			if p.counted != want {
-				t.Errorf("%s: counted %d of %d", prefix, p.counted, want)
-			}
-		}
-	}
-}

@@ -27,7 +27,7 @@ func play(t *testing.T, h *oracle.History, follows []bool) int64 {
 		}
 		out := p.observe(&a, q.AtMs)
 		if receipts[i] = out.Receipt; out.Ask && (follows[i] || first) {
-			a.Ticket, q.Read, q.Followed, first = out.Receipt, true, true, false
+			a.Ticket, q.Read, first = out.Receipt, true, false
 			p.observe(&a, q.AtMs)
 		}
 	}

@@ -226,7 +226,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		q.rekeyedMs = max(q.rekeyedMs, at.AfterMs)
 	}
 	heard := r.hear(a, q, at)
-	heard.turnedMs = r.takeTurn(a, q, heard)
+	r.noteSecondStart(a, q, heard)
 	if q.habit == tiered && !heard.foreign {
 		r.placeInTier(q, heard.novel)
 	}

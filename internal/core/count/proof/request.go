@@ -60,9 +60,7 @@ type request struct {
 	rekeyedMs int64
 	// resumedMs is a time after which its run began from zero, or zero.
 	resumedMs int64
-	// turnedMs is the time up to which the axiom Turns puts the requests of its URL and endpoint before it, or zero.
-	turnedMs int64
-	awaited  bool // assume that it does
+	awaited   bool // assume that it does
 	// echo is the fact in its tracker id, if echoed is set.
 	echo   fact
 	echoed bool

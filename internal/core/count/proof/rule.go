@@ -4,10 +4,10 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 
 // proveTwice returns what holds of q whoever sent it, and what holds if its client waits for the reply.
 func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
-	q.awaited, q.turnedMs = heard.readAfterMs != 0, 0
+	q.awaited = heard.readAfterMs != 0
 	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs, q.resumedMs)
 	sure = r.prove(q, heard.readAfterMs)
-	q.awaited, q.turnedMs = true, heard.turnedMs
+	q.awaited = true
 	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs))
 }
 
@@ -78,9 +78,7 @@ func (q *request) shares(p *fact) bool {
 
 // isAfter reports whether q is proven to have been read after p.
 func (q *request) isAfter(p *fact, readAfterMs int64) bool {
-	// A recheck's started, which has no bytes, can pass the stopped before it.
-	inTurn := p.atMs <= q.turnedMs && q.sameWay(p) && !p.counter.none()
-	return p.atMs < readAfterMs || inTurn || q.outlasts(p, readAfterMs) || q.succeeds(p)
+	return p.atMs < readAfterMs || q.outlasts(p, readAfterMs) || q.succeeds(p)
 }
 
 func (q *request) sameWay(p *fact) bool { return p.url == q.url && p.endpoint == q.endpoint }
