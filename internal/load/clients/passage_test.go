@@ -62,14 +62,21 @@ var intervals = regexp.MustCompile(`intervali\d+e`)
 // intervals, so that a script takes a minute whatever the cluster's are.
 func (t tap) relay(request *http.Request) (fate, location string, body []byte) {
 	from, target, q := netip.MustParseAddrPort(request.RemoteAddr).Addr(), t.node+request.RequestURI, request.URL.Query()
+	if t.behindNAT {
+		from = t.member.addr.Addr()
+	}
 	t.mu.Lock()
 	fate = t.drawFate(cmp.Or(q.Get("event"), "-"))
 	t.mu.Unlock()
+	if fate == held {
+		t.hold(request)
+		fate = answered
+	}
 	status, body := 0, []byte(tryAgain)
 	if fate != lost && fate != shed {
 		status, location, body = t.get(&http.Client{
 			Transport: transportFrom(from), CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-		}, request.Host, target)
+		}, cmp.Or(t.host, request.Host), target)
 	}
 	t.note(t.url, from, q.Get("peer_id")[16:], q.Get("event"), q.Get("uploaded"), q.Get("downloaded"), q.Get("left"),
 		"id:", q.Has("trackerid"), "ticket:", q.Has("ticket"), fate, status, fmt.Sprintf("%.24q", body))

@@ -56,6 +56,11 @@ type recording struct {
 	// passage, unless it is nil, has the taps pass replies on as they are. moved is what the trades have moved.
 	passage *passage
 	moved   transfer
+	// released ends the wait of held requests. host, unless it is empty, is the one name that the tracker sees for all URLs.
+	released chan struct{}
+	host     string
+	// behindNAT has all of its requests come from one address.
+	behindNAT bool
 
 	mu              sync.Mutex
 	text            bytes.Buffer
@@ -205,7 +210,7 @@ func (r *recording) take(step []string) {
 		r.awaitAnnounce(&r.requests)
 	case "wait":
 		time.Sleep(recordedInterval / 2)
-	case lost, unheard, shed, slow, "mend":
+	case lost, unheard, shed, slow, held, "mend":
 		r.plan(verb, arguments)
 	case "quit", "kill":
 		r.note(verb)

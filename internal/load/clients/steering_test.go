@@ -108,6 +108,7 @@ func launchTransmission(r *recording) []string {
 func pressTransmission(r *recording, button, argument string) error {
 	method := map[string]string{
 		"pause": "stop", "resume": "start", "recheck": "verify", "announce": "reannounce", "add-url": "set", "edit-url": "set", "remove-url": "set",
+		"remove": "remove",
 	}[button]
 	arguments := map[string]map[string][]any{
 		"add-url": {"trackerAdd": {argument}}, "edit-url": {"trackerReplace": {0, argument}}, "remove-url": {"trackerRemove": {0}},
