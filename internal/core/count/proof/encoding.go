@@ -84,7 +84,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Near(c, &r.latest.Downloaded, r.Paid().Down)
 	codec.Int(c, &r.latest.Left)
 	codec.Uint(c, &r.home)
-	codec.Uint(c, &r.minted)
+	codec.Near(c, &r.stampMs, r.currentMs)
 	codeTime(c, &r.stoppedMs, paused, r.currentMs)
 	codeTime(c, &r.pausedMs, paused, r.stoppedMs)
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
@@ -164,7 +164,7 @@ func (r *Record) open(receipt *model.Receipt, nowMs int64) (f fact, ok bool) {
 	if codeName(&c, &name); name != r.name {
 		return fact{}, false
 	}
-	if f.code(&c, &fact{total: r.origin()}); c.Finish() != nil || f.atMs > nowMs {
+	if f.code(&c, &fact{total: r.origin()}); c.Finish() != nil || f.atMs > max(nowMs, r.stampMs) {
 		return fact{}, false
 	}
 	return f, true

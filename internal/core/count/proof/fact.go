@@ -23,7 +23,7 @@ type fact struct {
 	counter, total Pair
 	left           int64
 	// line names the counter that it shows. It is the arrival of the first request in a chain of
-	// tracker ids, and mintedBits more that tell apart the lines of one millisecond.
+	// tracker ids, and mintedBits more that tell apart the inherited lines of one millisecond.
 	line int64
 	// rootMs is, for Transmission, since when its URL has had a tracker id, and unspanned is what its run had moved before.
 	rootMs        int64

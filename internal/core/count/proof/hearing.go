@@ -76,7 +76,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		h.novel = true
 		return h
 	}
-	h.novel, h.paced = r.see(a, at)
+	h.novel, h.paced = r.see(a, q.atMs, at)
 	if r.strays(q) {
 		return hearsay{foreign: true}
 	}
@@ -138,7 +138,7 @@ func (r *Record) hasLater(q *request) bool {
 	return later != nil || otherURL == nil && q.echoMs < r.echoedMs
 }
 
-func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
+func (r *Record) see(a *model.Announce, atMs int64, at Arrival) (novel, paced bool) {
 	h := model.Mix(uint64(a.Uploaded) + model.Mix(uint64(a.Downloaded)+model.Mix(uint64(a.Left)+model.Mix(uint64(a.Event)))))
 	if a.Uploaded|a.Downloaded == 0 {
 		h += a.Key // a start under a new key is no copy
@@ -155,15 +155,15 @@ func (r *Record) see(a *model.Announce, at Arrival) (novel, paced bool) {
 		if [printBytes]byte(r.seen[i:]) != fingerprint {
 			continue
 		}
-		if i == len(r.seen)-printBytes && a.Event == model.EventNone && at.NowMs-r.idledMs >= at.Policy.IntervalMs/2 {
-			r.idled, r.idledMs = min(r.idled+1, idledMin), at.NowMs
+		if i == len(r.seen)-printBytes && a.Event == model.EventNone && atMs-r.idledMs >= at.Policy.IntervalMs/2 {
+			r.idled, r.idledMs = min(r.idled+1, idledMin), atMs
 			return false, r.idled == idledMin
 		}
 		return false, false
 	}
 	kept := append(at.Scratch.seen[:0], r.seen[len(r.seen)-min(len(r.seen), printBytes*(seenMax-1)):]...)
 	kept = append(kept, fingerprint[:]...)
-	r.seen, r.idled, r.idledMs = kept, 0, at.NowMs
+	r.seen, r.idled, r.idledMs = kept, 0, atMs
 	r.watched = max(1, r.watched) - 1
 	return true, false
 }

@@ -30,7 +30,7 @@ type Heritage struct {
 
 // Inherit makes r a record that goes on from h. a is its client's next announce, which is yet to be observed.
 func (r *Record) Inherit(h *Heritage, a *model.Announce) {
-	*r = Record{name: h.Name, lifted: !h.Whole, resets: h.Resets, currentMs: h.AtMs}
+	*r = Record{name: h.Name, lifted: !h.Whole, resets: h.Resets, currentMs: h.AtMs, stampMs: h.AtMs}
 	total := h.Paid.plus(r.origin()).higher(h.Counter)
 	r.paid, r.inherited = total, true
 	if r.name == 0 {

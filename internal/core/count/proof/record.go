@@ -20,9 +20,11 @@ type Record struct {
 	factCount int
 	resets    bool // the client has been seen to reset
 
-	minted uint8 // counts new lines
-	latest Reading
-	home   uint16 // the endpoint of the latest
+	// stampMs is the last request's time of arrival. Each is later than the one before, even if the clock stands still,
+	// so it names that request and orders it. It can be ahead of the clock, which alone measures a patience.
+	stampMs int64
+	latest  Reading
+	home    uint16 // the endpoint of the latest
 	// currentMs is when paid was last known to hold all that the client had reported.
 	currentMs int64
 	// echoedMs is the time of the newest reply that has been echoed.
@@ -153,7 +155,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	case r.awaitsHome(&q, at):
 		out.Age, out.Away = r.ageAwayFromHome(&q), true
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && r.hasBytes():
-		r.see(a, at)
+		r.see(a, q.atMs, at)
 		out.Age = Ambiguous // some clients send zeros between events
 	default:
 		r.observe(a, &q, at, &out)
@@ -161,12 +163,13 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if now := r.withheld(); now > withheld {
 		out.Withheld = now
 	}
+	out.ReadAfterMs = min(out.ReadAfterMs, at.NowMs)
 	counted := r.paid.over(before)
 	if out.Uploaded, out.Downloaded = counted.Up, counted.Down; first {
 		out.Age = Newest
 	}
 	if out.Age == Newest {
-		r.noteNewest(&q, out.Pending.none())
+		r.noteNewest(&q, at.NowMs, out.Pending.none())
 	}
 	if a.Seq == 0 && r.numbers != nil {
 		r.numbers = numbersAfter(r.numbers.Last(), &r.latest) // the count has moved without them
@@ -200,13 +203,13 @@ func (r *Record) begin(a *model.Announce, q *request) {
 	r.runUp = r.paid.Up - q.counter.Up
 }
 
-func (r *Record) noteNewest(q *request, current bool) {
+func (r *Record) noteNewest(q *request, nowMs int64, current bool) {
 	now := Reading{q.counter.Up, q.counter.Down, q.left, q.stopped, r.latest.ChangedAtMs}
 	if now != r.latest || now.ChangedAtMs == 0 {
-		now.ChangedAtMs = q.atMs
+		now.ChangedAtMs = nowMs
 	}
 	if r.latest, r.home = now, q.endpoint; current {
-		r.currentMs = q.atMs
+		r.currentMs = nowMs
 	}
 }
 
@@ -235,7 +238,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
 		fell := sure.fell
-		q.crowded, q.line = true, q.atMs<<mintedBits|int64(r.minted)
+		q.crowded, q.line = true, q.atMs<<mintedBits
 		sure, prompt = r.proveTwice(q, heard)
 		sure.fell, prompt.fell = fell, true
 	}

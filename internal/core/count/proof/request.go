@@ -76,21 +76,22 @@ type request struct {
 
 func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	h, waitsMs := habitOf(&a.PeerID)
+	echo, echoed := r.echoOf(a, nowMs)
+	r.stampMs = max(nowMs, r.stampMs+1, echo.atMs+1)
 	q := request{event: a.Event, habit: h, settledMs: nowMs - waitsMs, stranger: true, fact: fact{
-		atMs: nowMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
+		atMs: r.stampMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: a.Event == model.EventStopped,
 	}}
 	q.total = q.counter
 	q.forgets = string(a.PeerID[:3]) == "A2-"
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
 	if q.forgot && r.echoes {
-		q.settledMs = nowMs // it gives up a request before it sends the next
+		q.settledMs = q.atMs // it gives up a request before it sends the next
 	}
-	if q.echo, q.echoed = r.echoOf(a, nowMs); q.echoed {
+	if q.echo, q.echoed = echo, echoed; echoed {
 		q.line, q.echoMs = q.echo.line, q.echo.atMs
 	} else {
-		r.minted = (r.minted + 1) % (1 << mintedBits)
-		q.line = nowMs<<mintedBits | int64(r.minted)
+		q.line = q.atMs << mintedBits
 	}
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
