@@ -82,13 +82,24 @@ func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
 		return false
 	case IsTransmission(id) && r.chain.name == 0: // level 2 has read all tiers as one
 		sum, _ := r.history.sumOfRuns()
-		return sum == r.counter.marks && !ended
+		return !ended && (sum == r.counter.marks || r.history.last.amounts == r.counter.marks && r.history.hasResumed())
 	case !echoes && !IsTransmission(id):
 		return true
 	}
 	// A late request of an earlier run can move the marks and count nothing.
 	counted := r.counter.marks == amounts{} || r.counter.changedAtMs <= r.chain.roseAtMs
 	return counted && (ended || r.history.last.amounts == r.counter.marks)
+}
+
+// hasResumed reports whether h ends in a stopped and a run with counters that only rise. A pause has then aligned all tiers that run.
+func (h *history) hasResumed() bool {
+	for e, rest := h.last, h.entries(); len(rest) > 0; {
+		next := e
+		if rest = e.stepBack(rest); e.event == model.EventStopped || !next.covers(e.amounts) {
+			return e.event == model.EventStopped && (next.event == model.EventStarted || next.event == model.EventNone)
+		}
+	}
+	return false
 }
 
 // sumOfRuns returns at least the sum of the highest counters of each run in h, which a straggler may raise.

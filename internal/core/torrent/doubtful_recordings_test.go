@@ -18,8 +18,8 @@ var (
 		`\w+-seeder-stop-shed/stripped`, `(aria2-seeder|rtorrent-leecher)-short-runs/stripped-slowly`, `.*/stripped-within-a-grace`,
 	)
 	losesWithoutATwin = anyOf(
-		`transmission-leecher-(first-unheard|new-passkey|outage|stop-unheard|two-tiers-stop-shed)/stripped-within-a-grace`,
-		`transmission-(\w+-(added-url|disabled|recheck)|seeder-edited-url)/stripped-within-a-grace`,
+		`transmission-leecher-(new-passkey|outage)/stripped-within-a-grace`,
+		`transmission-(\w+-disabled|seeder-edited-url)/stripped-within-a-grace`,
 		`(libtorrent-seeder-repair|rtorrent-seeder-pauses|rtorrent-leecher-completed-shed)/stripped-within-a-grace`,
 	)
 )

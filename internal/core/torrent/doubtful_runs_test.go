@@ -72,9 +72,9 @@ func TestAnOldStartInPlaceOfAResumeCountsARunTwice(t *testing.T) {
 		said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 50, 0, 0}, said{1000, 1, start, 0, 0, 0}, said{2800, 1, periodic, 80, 0, 0}), copyOf(0, 2)))
 }
 
-// The second run's start and announce are late, so it has 70 bytes. The loss is TestKnownBugAStoppedAheadOfItsRunLosesBytes.
+// The second run's start and announce are late, so it has 70 bytes.
 func TestAStoppedAheadOfItsRunCountsItTwice(t *testing.T) {
-	requireCount(t, 50, after(requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
+	requireCount(t, 70, after(requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
 		said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), sentAt(3, 950), sentAt(4, 980)))
 }
 

@@ -104,6 +104,9 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if h.tiered() && (!h.tiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
 		return false
 	}
+	if h.tiered() && (!h.origins(w.with(r)) || !h.stopsFirst(w, r) || !h.parts(w, r)) {
+		return false
+	}
 	return !h.Real || h.habits(w, r)
 }
 

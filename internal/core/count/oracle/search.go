@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -106,7 +108,7 @@ func (h *History) search(most, lateMs int64, worldsMax int) (World, bool) {
 
 func (h *History) eachNext(w World, most, lateMs int64, take func(World)) {
 	for _, r := range h.candidates(w, lateMs) {
-		for _, r.Moved = range h.likelyTotals(w, r) {
+		for _, r.Moved = range append(h.likelyTotals(w, r), h.addedTotals(w, r, most)...) {
 			if r.Moved <= most && h.allowsNext(w, r) {
 				take(w.with(r))
 			}
@@ -129,6 +131,16 @@ func (h *History) stateOf(w World) string {
 		}
 	}
 	return string(state)
+}
+
+// addedTotals returns, for Transmission's first reading, the totals at which its tier was added if it ends at most.
+func (h *History) addedTotals(w World, r Reading, most int64) (all []int64) {
+	for _, o := range h.Requests {
+		if ends := o.URL == h.of(r).URL && o.Event == model.EventStopped; ends && h.tiered() && len(w) == 0 {
+			all = append(all, most-o.Uploaded+h.of(r).Uploaded)
+		}
+	}
+	return all
 }
 
 // likelyTotals returns the totals at r that the counters suggest.

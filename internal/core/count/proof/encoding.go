@@ -41,11 +41,18 @@ func (f *fact) code(c *codec.Coder, near *fact) {
 	codeHash(c, &f.url, near.url)
 	codeHash(c, &f.id, near.id)
 	if f.id != 0 {
-		codec.Flags(c, &f.opened, &f.completed, &f.refused)
-		f.unspanned.code(c, Pair{})
+		joins, ties, withholds := f.kin != 0, f.kinRootMs != 0, !f.withheld.none() || f.resumedID != 0
+		codec.Flags(c, &f.opened, &f.completed, &f.refused, &joins, &ties, &withholds, &f.parted)
+		if withholds {
+			f.withheld.code(c, Pair{})
+			codeHash(c, &f.resumedID, f.id)
+		}
+		codeTime(c, &f.kin, joins, f.line)
+		codeTime(c, &f.kinRootMs, ties, f.kin>>mintedBits)
+		f.spanned.code(c, f.counter)
 		codec.Near(c, &f.rootMs, f.line>>mintedBits)
 	}
-	if c.Decoding() && (f.atMs|f.echoMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down|f.unspanned.Up|f.unspanned.Down < 0 || !f.total.covers(f.counter)) {
+	if c.Decoding() && (f.atMs|f.echoMs|f.line|f.rootMs|f.left|f.counter.Up|f.counter.Down|f.kin|f.withheld.Up|f.withheld.Down|f.spanned.Up|f.spanned.Down < 0 || !f.total.covers(f.counter)) {
 		c.Fail("a fact is impossible")
 	}
 }
@@ -72,9 +79,10 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps, r.numbers != nil
 	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
+	tiered := r.ends != ends{}
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
-	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed)
+	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered)
 	r.paid.code(c, r.origin())
 	codec.Int(c, &r.currentMs)
 	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
@@ -89,6 +97,9 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.pausedMs, paused, r.stoppedMs)
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
+	if tiered {
+		r.ends.code(c, r.currentMs, r.paid)
+	}
 	if sees {
 		opens := r.opening.sinceMs != 0
 		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled)

@@ -25,9 +25,16 @@ type fact struct {
 	// line names the counter that it shows. It is the arrival of the first request in a chain of
 	// tracker ids, and mintedBits more that tell apart the inherited lines of one millisecond.
 	line int64
-	// rootMs is, for Transmission, since when its URL has had a tracker id, and unspanned is what its run had moved before.
-	rootMs        int64
-	unspanned     Pair
+	// kin is another line of its tier. If kinRootMs is set, that holds only if the URLs have not changed since then.
+	kin, kinRootMs int64
+	// rootMs is, for Transmission, since when its URL has had a tracker id, and spanned is what those ids show to have moved since.
+	rootMs  int64
+	spanned Pair
+	// withheld is what a stopped's total lacks of the runs up to it. That counts if it is parted from the stopped before by
+	// a started under its own peer id, or if resumedID is its own. That is the peer id of the started after it, or zero.
+	parted        bool
+	resumedID     uint16
+	withheld      Pair
 	endpoint, url uint16 // hashes, or zero if not known
 	// id is a hash of Transmission's peer id, and opened says that its tier's run has started under that.
 	id                          uint16
@@ -58,11 +65,14 @@ func (f *fact) implies(p *fact, h habit, settled bool) bool {
 	}
 	sameWay := f.line == p.line || f.endpoint == p.endpoint
 	if h == tiered {
-		sameWay = f.line == p.line && f.url == p.url && (f.id == p.id || settled)
+		sameWay = f.line == p.line && f.url == p.url && (settled || f.id == p.id && f.opensAs(p))
 	}
-	ended := f.ends() || !p.ends() || f.zero().covers(p.total)
-	return sameWay && ended && f.total.covers(p.total) && f.zero().covers(p.zero())
+	ended := f.ends() || !p.ends() || f.zero().covers(p.sum())
+	covers := f.total.covers(p.total) && f.total.plus(f.withheld).covers(p.total.plus(p.withheld))
+	return sameWay && ended && covers && f.zero().covers(p.zero())
 }
+
+func (f *fact) opensAs(p *fact) bool { return f.opened || !p.opened }
 
 func (r *Record) known() []fact { return r.facts[:r.factCount] }
 
@@ -82,7 +92,10 @@ func (r *Record) knows(f *fact, h habit) bool {
 
 // accept takes a proven fact. It is kept in order of arrival.
 func (r *Record) accept(f *fact, q *request) {
-	r.paid, r.resets = r.paid.higher(f.total), r.resets || f.resets
+	r.paid, r.resets = r.paid.higher(f.sum()), r.resets || f.resets
+	if q.habit == tiered {
+		r.noteOrigin(f)
+	}
 	if r.knows(f, q.habit) {
 		return
 	}
@@ -120,7 +133,7 @@ func (r *Record) forget(q *request) {
 	// the oldest goes, which is of an endpoint or a URL that the client has left.
 	for i := r.factCount - 2; i >= 0 && r.facts[factsMax/2].atMs > q.settledMs; i-- {
 		for j := i + 1; j < r.factCount; j++ {
-			if r.facts[j].implies(&r.facts[i], q.habit, true) {
+			if p, f := &r.facts[i], &r.facts[j]; p.resumedID == 0 && f.opensAs(p) && f.implies(p, q.habit, true) {
 				r.drop(i)
 				return
 			}

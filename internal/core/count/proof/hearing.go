@@ -111,7 +111,10 @@ func (r *Record) noteSecondStart(a *model.Announce, q *request, heard hearsay) {
 		return
 	}
 	if last, _ := r.lastOf(q.sameWay); last != nil && q.event == model.EventStarted && !q.echoed {
-		r.doubled = r.doubled || !last.stopped && !r.latest.Stopped && last.id == q.id && q.counter.covers(last.counter)
+		running := !last.stopped && !r.latest.Stopped && r.ends.lastMs < last.atMs
+		unstopped := r.ends.started && !r.named && q.endpoint == r.home
+		again := (last.stopped || !last.refused) && last.id == q.id && q.counter.covers(last.counter)
+		r.doubled = r.doubled || (running || unstopped) && again
 	}
 }
 
@@ -133,6 +136,12 @@ func (r *Record) mayPredate(q *request, at Arrival) bool {
 
 // hasLater reports whether q's client has echoed a later tracker id of q's URL than q does.
 func (r *Record) hasLater(q *request) bool {
+	if q.habit == tiered && !r.named && q.endpoint == r.home {
+		// Its URLs may have one name, and then only their chains tell them apart.
+		last, _ := r.lastOf(func(p *fact) bool { return p.echoMs > q.echoMs && p.rootMs == q.rootMs })
+		other, _ := r.lastOf(func(p *fact) bool { return p.rootMs != q.rootMs })
+		return last != nil || other == nil && q.echoMs < r.echoedMs
+	}
 	later, _ := r.lastOf(func(p *fact) bool { return p.url == q.url && p.echoMs > q.echoMs })
 	otherURL, _ := r.lastOf(func(p *fact) bool { return p.url != q.url })
 	return later != nil || otherURL == nil && q.echoMs < r.echoedMs

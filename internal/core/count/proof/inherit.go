@@ -46,7 +46,7 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	}
 	habit, _ := habitOf(&a.PeerID)
 	if habit == tiered {
-		r.unheardMs = h.AtMs
+		r.unheardMs, r.ends = h.AtMs, unheardEnds(h.AtMs)
 		if !h.Echoes {
 			r.facts[0].url = hashURL(a.URL)
 		}
@@ -55,7 +55,7 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	switch {
 	case h.Blank:
 		r.facts[0] = fact{total: total, counter: Pair{Down: a.Downloaded}.lower(total), left: a.Left}
-	case h.Apart && habit == tiered:
+	case habit == tiered && (h.Apart || h.mayCarry(a)):
 		r.facts[0] = fact{atMs: h.AtMs, total: total, counter: Pair{Down: h.Counter.Down}, left: h.Left}
 	case h.Apart:
 		r.facts[0] = fact{atMs: h.AtMs, total: total}
@@ -63,6 +63,11 @@ func (r *Record) Inherit(h *Heritage, a *model.Announce) {
 	if h.Seq != 0 {
 		r.numbers = numbersAfter(h.Seq, &r.latest)
 	}
+}
+
+// mayCarry reports whether a may hold runs that were paid before h's last, because its tier has missed a pause.
+func (h *Heritage) mayCarry(a *model.Announce) bool {
+	return h.Name == 0 && h.Paid != h.Counter && a.Event != model.EventNone
 }
 
 // Await follows Inherit for a client some of whose numbers are missing.

@@ -38,6 +38,7 @@ type Record struct {
 	pausedMs, stoppedMs, unheardMs int64
 	several                        bool // tiers have one name
 	named                          bool // its URLs have different names
+	ends                           ends
 
 	hearing
 	opening opening
@@ -164,6 +165,9 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		out.Withheld = now
 	}
 	out.ReadAfterMs = min(out.ReadAfterMs, at.NowMs)
+	if q.habit == tiered && !out.Returned {
+		r.ends.note(&q)
+	}
 	counted := r.paid.over(before)
 	if out.Uploaded, out.Downloaded = counted.Up, counted.Down; first {
 		out.Age = Newest
@@ -199,6 +203,9 @@ func (r *Record) begin(a *model.Announce, q *request) {
 	}
 	if q.habit == tiered && q.runs() {
 		r.unheardMs = q.atMs
+	}
+	if q.habit == tiered && !q.starts() {
+		r.ends = unheardEnds(q.atMs)
 	}
 	r.runUp = r.paid.Up - q.counter.Up
 }
@@ -242,12 +249,14 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		sure, prompt = r.proveTwice(q, heard)
 		sure.fell, prompt.fell = fell, true
 	}
+	if fresh := heard.novel || r.repeats(q) && !heard.foreign; q.habit == tiered && q.ends() && fresh {
+		r.withhold(&prompt, q.settledMs)
+	}
 	if q.habit == tiered && !heard.novel {
-		sure.refused = true // the original of a copy may have been
+		sure.refused, q.refused = true, true // the original of a copy may have been
 	}
 	r.noteFall(q, &sure)
 	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
-	heard.partsRuns = helps
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(summed)
 	out.Pending, out.Age = prompt.total.higher(promised).over(reached), r.ageOf(q, sure.raisedTo(summed, r.paid), heard)
 	out.Receipt = r.receiptOf(&prompt, at.Scratch)
@@ -259,6 +268,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.accept(&sure, q)
 	}
 	r.reach(reached, q)
+	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
 	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)
@@ -277,6 +287,7 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 	} else if r.repeats(q) {
 		out.Age = Repeated
 	}
+	r.noteResume(ticket, q)
 	r.noteFall(q, ticket)
 	r.follows, r.ignores, r.unanswered = true, false, 0
 	out.Inferred = r.noteRise(raised, before)

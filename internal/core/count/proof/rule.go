@@ -39,6 +39,8 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 	}
 	if q.habit == tiered {
 		f.total = f.total.higher(r.leastOfTiers(q, readAfterMs))
+		r.proveOrigin(q, &f, readAfterMs)
+		r.proveResume(q, &f, readAfterMs)
 	} else if r.runs.count > 0 && (f.resets || q.habit == plain) {
 		f.total = f.total.higher(r.runs.totalAt(q, readAfterMs))
 	}
@@ -93,6 +95,9 @@ func (q *request) succeeds(p *fact) bool {
 func (r *Record) inEitherOrder(q *request, f *fact) (total Pair) {
 	for i := range r.known() {
 		p := &r.facts[i]
+		if p.opened && f.opened && p.id != f.id { // runs under different peer ids share no byte
+			total = total.higher(p.total.plus(f.counter).lower(f.total.plus(p.counter)))
+		}
 		if p.atMs < q.echo.atMs || !q.shares(p) || q.stranger && p.line != q.line {
 			continue
 		}

@@ -19,10 +19,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		r.stoppedMs = q.atMs
 	}
 	if q.echoed {
-		// A completed can hold up the stopped and the started behind it for any time.
-		pauses := q.stopped && !q.echo.stopped && !q.echo.completed
 		resumes := q.event == model.EventStarted && q.echo.stopped && (q.echo.left > 0 || q.echo.counter.Down == 0)
-		turns := pauses || resumes
+		turns := q.pauses() || resumes
 		if pausedMs := q.echo.atMs - patienceMs; turns && pausedMs > r.pausedMs {
 			r.pausedMs, r.stoppedMs = pausedMs, q.atMs
 		}
@@ -39,8 +37,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	if last != nil {
 		r.noteFurtherTier(q, last, deaf, novel)
 	}
-	oneTier := deaf && !r.crowded && (!r.several || q.runs() || q.event == model.EventStarted)
-	if opener, _ := r.lastOf(q.opens); opener != nil && (atURL == nil || oneTier && opener.line == atURL.line) && q.runs() {
+	oneTier := deaf && !r.crowded && (!r.several || q.runs() || q.starts())
+	if opener, _ := r.lastOf(q.opens); opener != nil && q.runs() {
 		q.opened = true
 	}
 	switch {
@@ -52,6 +50,12 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		// Behind a proxy that changes Host all tiers have one name.
 		q.namesakes = atURL != nil && q.event != model.EventStarted
 	}
+}
+
+// pauses reports whether q shows a pause since its echo was read. A completed can hold up a stopped for any time.
+func (q *request) pauses() bool {
+	running := !q.echo.stopped && !q.echo.completed
+	return q.stopped && q.echoed && running
 }
 
 // mayCarry reports whether q may be the stopped of a second tier with the first one's name, which has missed a pause.
@@ -75,9 +79,13 @@ func (r *Record) noteFurtherTier(q *request, last *fact, deaf, novel bool) {
 	lower := !last.stopped && !q.counter.covers(last.counter)
 	settled, _ := r.lastOf(func(p *fact) bool { return p.atMs < q.settledMs || p.stopped })
 	fell := settled != nil && !settled.stopped && !q.counter.covers(settled.counter)
+	mayBeOther := last.ends() || last.stopped && (q.stopped || q.counter.Up >= last.counter.Up)
+	unstarted := r.doubled && !r.named && !r.ends.started
 	switch {
-	case q.event == model.EventStarted:
+	case q.event == model.EventStarted || q.starts() && last.stopped:
 		r.crowded = !last.stopped && (r.crowded || deaf && lower)
+	case unstarted && mayBeOther && novel && deaf:
+		r.crowded, r.unheardMs = true, q.atMs // another tier has stopped
 	case fell && novel && (q.runs() && settled.url != q.url || deaf && !r.named):
 		r.crowded, r.unheardMs = deaf, q.atMs
 	}
@@ -170,7 +178,7 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 	// q lacks bytes of p's run, so its tier was added during that. Had it been added before p, p would have no id.
 	lacked, _ := r.lastOf(func(o *fact) bool {
 		sameChain := o.line == p.line && o.rootMs == p.rootMs && o.zero() == p.zero()
-		return sameChain && o.atMs < readAfterMs && !q.counter.covers(o.counter.over(o.unspanned))
+		return sameChain && o.atMs < readAfterMs && !q.counter.covers(o.counter.lower(o.spanned))
 	})
 	return lacked != nil
 }
@@ -190,7 +198,7 @@ func (q *request) noteChain(id *model.PeerID, refused bool) {
 	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted
 	q.opened = q.event == model.EventStarted || q.echo.opened && q.echo.id == q.id
-	if q.unspanned = q.counter; q.echoed {
-		q.unspanned = q.echo.unspanned.lower(q.counter)
+	if q.echo.rootMs != 0 {
+		q.spanned = q.echo.spanned.plus(q.follow(&q.echo, false)).over(q.echo.total)
 	}
 }

@@ -1,0 +1,78 @@
+package oracle
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// origins: a counter of Transmission's begins when the reply to its stopped is read, or else at a change of URLs.
+// A history that does not begin with a started, or has no stopped at all, may have had stoppeds answered elsewhere.
+func (h *History) origins(w World) bool {
+	for k, r := range w {
+		p, found := previous(w[:k], r)
+		switch {
+		case found && h.zero(p) == h.zero(r), !found && h.Requests[0].Event != model.EventStarted && h.beganBy(w, r, 0):
+		case found && h.stopped(p) && p.Request < r.Request && h.beganBy(w, r, p.Request):
+		case found && r.Tier == 0 && !slices.ContainsFunc(w, h.stopped):
+		case h.of(r).Echoes >= 0 || h.isSpanned(w, h.zero(r)):
+			return false
+		}
+	}
+	return true
+}
+
+// beganBy reports whether r's counter can have begun within a patience of a request's arrival.
+func (h *History) beganBy(w World, r Reading, request int) bool {
+	return !slices.ContainsFunc(w, func(p Reading) bool {
+		return h.earliestMs(h.of(p)) > h.Requests[request].AtMs+h.patienceMs() && p.Moved < h.zero(r)
+	})
+}
+
+// isSpanned reports whether one chain of tracker ids has a reading below a total, and another above it.
+func (h *History) isSpanned(w World, total int64) bool {
+	for _, later := range w {
+		for t := h.echoed(w, later); t >= 0 && later.Moved > total; t = h.echoed(w, w[t]) {
+			if w[t].Moved < total {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// stopsFirst: after a pause, a tier that was there starts or runs only once its own stopped has been answered.
+func (h *History) stopsFirst(w World, r Reading) bool {
+	if event := h.of(r).Event; event != model.EventNone && event != model.EventStarted {
+		return true
+	}
+	for k, s := range w {
+		t := h.echoed(w, s)
+		if t < 0 || !h.stopped(s) || h.stopped(w[t]) || h.of(w[t]).Event == model.EventCompleted {
+			continue
+		}
+		answered := slices.ContainsFunc(w[t:], func(p Reading) bool { return p.Tier == r.Tier && h.stopped(p) && p.Request < r.Request })
+		since := w.with(r)[k:]
+		first := since[slices.IndexFunc(since, func(p Reading) bool { return p.Tier == r.Tier })]
+		if added := h.of(first).Echoes < 0 && h.zero(r) >= s.Moved; !answered && !added {
+			return false
+		}
+	}
+	return true
+}
+
+// parts: two stoppeds of a tier are of different runs, if a started has followed its redirect between them.
+// It has the second one's peer id, unless the torrent has started under that too.
+func (h *History) parts(w World, r Reading) bool {
+	started := func(from, to int, fits func(*Request) bool) bool {
+		return slices.ContainsFunc(h.Requests[from:to], func(o Request) bool { return o.Event == model.EventStarted && o.Read && fits(&o) })
+	}
+	return !h.stopped(r) || !slices.ContainsFunc(w, func(p Reading) bool {
+		first, second := min(p.Request, r.Request), max(p.Request, r.Request)
+		q := &h.Requests[second]
+		atURL := func(o *Request) bool { return o.URL == q.URL && o.Echoes < 0 }
+		sameRun := h.stopped(p) && p.Tier == r.Tier && h.zero(r) < p.Moved
+		underID := started(first, len(h.Requests), func(o *Request) bool { return atURL(o) && o.ID == q.ID })
+		return sameRun && h.of(p).Uploaded != h.of(r).Uploaded && underID && started(first, second, atURL)
+	})
+}

@@ -1,0 +1,269 @@
+package proof
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// By the axiom Origins, a counter of Transmission's begins when its tier is added or when the reply to a stopped is read.
+// No chain of tracker ids spans the first, and this tracker has heard the second. So a counter that is proven to be
+// younger than some moment has few places to begin, and a single line of stoppeds since then shows which tier it is.
+
+// ends is what a record knows of Transmission's stoppeds, copies included.
+// Every one that has arrived after othersMs is of line, and the pause is shown by one of those.
+type ends struct {
+	line                      int64
+	lastMs, priorMs, othersMs int64 // priorMs is the arrival of the last but one
+	// The stoppeds from beforeMs to othersMs were of earlier, and the next came at firstMs.
+	earlier, beforeMs, firstMs int64
+	started                    bool // a started has come since the last
+	tie                        tie
+	pause                      pause
+	mark                       mark
+}
+
+// pause is one that came after afterMs. Its stopped had a tracker id and a total, and arrived at atMs. The zero value is none.
+type pause struct {
+	afterMs, atMs int64
+	total         Pair
+}
+
+// mark is a request in a chain of tracker ids, which was read after afterMs. The zero value is none.
+type mark struct {
+	line, rootMs, afterMs int64
+	spanned               Pair
+}
+
+// tie says that a line is of the same tier as another, unless the URLs changed between rootMs and untilMs. The zero value is none.
+type tie struct {
+	line, other, rootMs, untilMs int64
+	resumes                      bool // the line has gone on after the other's stopped
+}
+
+func (e *ends) code(c *codec.Coder, nearMs int64, paid Pair) {
+	prior, others, paused, marked := e.priorMs != 0, e.othersMs != 0, e.pause != pause{}, e.mark != mark{}
+	tied, heard := e.tie != tie{}, e.lastMs != 0
+	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.tie.resumes, &e.started, &heard)
+	if !heard && !marked && !tied {
+		return
+	}
+	codec.Near(c, &e.line, nearMs<<mintedBits)
+	codec.Near(c, &e.lastMs, nearMs)
+	codeTime(c, &e.priorMs, prior, e.lastMs)
+	if others {
+		codec.Near(c, &e.othersMs, e.lastMs)
+		codec.Near(c, &e.earlier, e.line)
+		codec.Int(c, &e.beforeMs)
+		codec.Near(c, &e.firstMs, e.lastMs)
+	}
+	if tied {
+		codec.Near(c, &e.tie.line, e.line)
+		codec.Near(c, &e.tie.other, e.line)
+		codec.Near(c, &e.tie.rootMs, e.tie.other>>mintedBits)
+		codec.Near(c, &e.tie.untilMs, e.tie.line>>mintedBits)
+	}
+	if paused {
+		codec.Near(c, &e.pause.atMs, e.lastMs)
+		codec.Near(c, &e.pause.afterMs, e.lastMs)
+		e.pause.total.code(c, paid)
+	}
+	if marked {
+		codec.Near(c, &e.mark.line, e.line)
+		codec.Near(c, &e.mark.rootMs, e.mark.line>>mintedBits)
+		codec.Near(c, &e.mark.afterMs, nearMs)
+		e.mark.spanned.code(c, Pair{})
+	}
+}
+
+// unheardEnds is for a client whose stoppeds up to a time have gone elsewhere.
+func unheardEnds(atMs int64) ends { return ends{lastMs: atMs, priorMs: atMs, othersMs: atMs} }
+
+// besides returns a time since which no other line than p's has sent a stopped that may have been answered before p.
+func (e *ends) besides(p *fact) int64 {
+	switch {
+	case p.line == e.line:
+		return e.othersMs
+	case p.atMs+patienceMs >= e.firstMs:
+	case p.line == e.earlier:
+		return e.beforeMs
+	}
+	return e.lastMs
+}
+
+// readAfterMs is for a fact whose receipt has come back.
+func (f *fact) readAfterMs() int64 { return max(f.atMs-patienceMs, f.echoMs) }
+
+// note takes each request that follows no redirect, once it has been counted.
+func (e *ends) note(q *request) {
+	if _, found := e.markOf(&q.echo); !found && q.echo.rootMs != 0 {
+		e.mark = mark{q.echo.line, q.echo.rootMs, q.echo.readAfterMs(), q.echo.spanned}
+	}
+	if e.started = !q.stopped && (e.started || q.starts()); !q.stopped {
+		return
+	}
+	if q.line != e.line {
+		if e.lastMs != 0 {
+			e.earlier, e.beforeMs, e.firstMs = e.line, e.othersMs, q.atMs
+		}
+		e.line, e.othersMs, e.pause = q.line, e.lastMs, pause{}
+	}
+	e.priorMs, e.lastMs = e.lastMs, q.atMs
+	if q.pauses() && !q.refused && e.othersMs < q.echo.readAfterMs() {
+		e.pause = pause{q.echo.readAfterMs(), q.atMs, q.follow(&q.echo, false)}
+	}
+}
+
+// markOf returns a request of p's chain after which no other line has read the reply to a stopped.
+func (e *ends) markOf(p *fact) (m mark, found bool) {
+	answeredMs := e.besides(p) + patienceMs
+	if m = (mark{line: p.line, rootMs: p.rootMs, afterMs: p.rootMs - patienceMs}); m.afterMs > answeredMs {
+		return m, true
+	}
+	return e.mark, e.mark.line == p.line && e.mark.rootMs == p.rootMs && e.mark.afterMs > answeredMs
+}
+
+// noteOrigin takes a proven fact of Transmission's.
+func (r *Record) noteOrigin(f *fact) {
+	e := &r.ends
+	if f.kinRootMs != 0 {
+		e.tie = tie{f.line, f.kin, f.kinRootMs, f.rootMs, !f.stopped}
+	} else if f.kin != 0 {
+		r.rename(f.kin, f.line)
+	}
+	if f.stopped && f.atMs == e.pause.atMs && f.line == e.line && e.priorMs != e.lastMs {
+		e.pause.total = e.pause.total.higher(f.total)
+	}
+}
+
+// rename makes two lines one.
+func (r *Record) rename(line, to int64) {
+	for i := range r.known() {
+		if p := &r.facts[i]; p.line == line {
+			p.line = to
+		}
+	}
+	if r.ends.line == line {
+		r.ends.line = to
+	}
+}
+
+// proveOrigin raises q's fact f by where its counter can have begun, and joins it to the line of its tier.
+func (r *Record) proveOrigin(q *request, f *fact, readAfterMs int64) {
+	e := &r.ends
+	if e.pause.atMs != 0 && e.pause.atMs < readAfterMs && (q.runs() || q.event == model.EventStarted) {
+		// Its tier has sent that stopped, or was added after it.
+		f.total = f.total.higher(e.pause.total.plus(q.counter))
+		if q.answeredMs() < e.pause.afterMs {
+			r.join(q, f, e.pause.afterMs, readAfterMs)
+		} else if last, _ := r.lastOf(func(p *fact) bool { return p.line == e.line }); last != nil && last.echoMs <= e.pause.atMs && last.rootMs < e.pause.atMs {
+			f.tieTo(last)
+		}
+	}
+	if q.echoed && !q.echo.stopped && r.hasFallen(q, readAfterMs) {
+		r.join(q, f, q.echo.atMs, readAfterMs)
+	}
+	if e.tie.holdsBy(q, readAfterMs) {
+		r.joinLine(q, f, e.tie.line, readAfterMs)
+	}
+	for i := range r.known() {
+		if o := &r.facts[i]; o.atMs < readAfterMs && o.line != q.line {
+			r.proveYounger(q, f, o, readAfterMs)
+		}
+	}
+}
+
+// hasFallen reports whether q's counter has been reset since the request that it echoes.
+func (r *Record) hasFallen(q *request, readAfterMs int64) bool {
+	above := func(p *fact) bool { return p.counter.Up > q.counter.Up || p.counter.Down > q.counter.Down+q.dip(p) }
+	later, _ := r.lastOf(func(p *fact) bool { return q.sharesEcho(p) && p.atMs < readAfterMs && above(p) })
+	return later != nil || above(&q.echo)
+}
+
+func (q *request) sharesEcho(p *fact) bool { return p.line == q.line && p.echoMs == q.echoMs }
+
+// tieTo is for a fact that is of p's tier, unless the URLs have changed since p's chain began.
+func (f *fact) tieTo(p *fact) {
+	if f.kin == 0 && f.line != p.line && p.rootMs != 0 {
+		f.kin, f.kinRootMs = p.line, p.rootMs
+	}
+}
+
+// holdsBy reports whether q's tracker id shows that the URLs have not changed. A change while a reply is under way leaves
+// that one id, so q's URL must not have resumed by itself as well.
+func (t *tie) holdsBy(q *request, readAfterMs int64) bool {
+	spans := q.rootMs <= t.rootMs && t.untilMs < readAfterMs
+	unresumed := q.echo.stopped && q.echo.atMs <= t.untilMs && !q.starts()
+	return q.line == t.other && spans && (unresumed || !t.resumes)
+}
+
+// answeredMs returns a time at which q's tier existed, and since which its URL has had no stopped answered.
+func (q *request) answeredMs() int64 {
+	switch {
+	case !q.echoed:
+		return q.atMs
+	case !q.echo.stopped && q.echo.counter.none():
+		return max(q.echo.echoMs, q.rootMs)
+	}
+	return q.echo.atMs
+}
+
+// proveYounger is for a q that lacks bytes of the chain of o, which is earlier.
+func (r *Record) proveYounger(q *request, f, o *fact, readAfterMs int64) {
+	m, found := r.ends.markOf(o)
+	moved := o.spanned.over(m.spanned)
+	if !found || q.counter.covers(moved) {
+		return
+	}
+	stops := o.line == r.ends.line && r.ends.lastMs >= m.afterMs-patienceMs
+	if stops && q.echoed && q.echo.atMs < m.afterMs {
+		r.join(q, f, m.afterMs-patienceMs, readAfterMs)
+	}
+	if r.runsBeside(q, o) || !q.counter.covers(q.spanned) {
+		return
+	}
+	// It is of that tier, or was added after o.
+	if f.total = f.total.higher(q.follow(o, false)); stops && q.stopped && !q.echoed {
+		f.tieTo(o)
+	}
+	if !q.counter.covers(moved.lower(o.counter)) {
+		f.total = f.total.higher(o.total.plus(q.counter)) // it is younger than that run, too
+	}
+}
+
+// runsBeside reports whether q's line was heard during o's chain. Its tier was then added while a reply was under way.
+func (r *Record) runsBeside(q *request, o *fact) bool {
+	during := func(p *fact) bool {
+		own := p.line == q.line || q.namesakes && p.line != o.line
+		return own && p.rootMs < o.atMs && p.atMs > o.rootMs
+	}
+	heard, _ := r.lastOf(during)
+	bornMs := q.line >> mintedBits
+	return heard != nil || during(&q.fact) || bornMs < o.atMs && bornMs > o.rootMs
+}
+
+// join is for a q whose tier has sent a stopped that arrived after a time.
+func (r *Record) join(q *request, f *fact, afterMs, readAfterMs int64) {
+	e := &r.ends
+	othersMs := e.othersMs
+	if e.earlier == q.line && afterMs >= q.echo.atMs && r.hasOneURL(q) {
+		othersMs = e.beforeMs // the reply to one of its own would have replaced its tracker id
+	}
+	if othersMs >= afterMs || e.lastMs < afterMs {
+		return
+	}
+	if e.priorMs < afterMs && r.named && q.line != e.line {
+		readAfterMs = max(readAfterMs, e.lastMs+1) // it has read the reply to the only one
+	}
+	r.joinLine(q, f, e.line, readAfterMs)
+}
+
+func (r *Record) hasOneURL(q *request) bool {
+	other, _ := r.lastOf(func(p *fact) bool { return p.line == q.line && p.url != q.url })
+	return r.named && r.unheardMs == 0 && other == nil
+}
+
+func (r *Record) joinLine(q *request, f *fact, line, readAfterMs int64) {
+	if f.total = f.total.higher(r.totalInLine(line, q, readAfterMs)); q.line != line {
+		f.line, f.kin, f.kinRootMs = line, q.line, 0
+	}
+}

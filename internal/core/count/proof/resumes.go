@@ -1,0 +1,95 @@
+package proof
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// A stopped of Transmission's may be the retry of the one before, and then holds that one's bytes too. But a tier does
+// not start while its stopped is unanswered. So if a started follows its redirect between two stoppeds, they are
+// of different runs, in whichever order they were read. This is for clients without tracker ids.
+//
+// The exception is a torrent that is removed and added again. Its started can overtake the last stopped,
+// and has a new peer id.
+
+// starts reports whether q may be a started. A partial seed says paused instead.
+func (q *request) starts() bool {
+	return q.event == model.EventStarted || q.event == model.EventPaused && q.counter.none()
+}
+
+// sum returns a total that the client had reached when f arrived.
+func (f *fact) sum() Pair {
+	if f.parted || f.resumedID == f.id {
+		return f.total.plus(f.withheld)
+	}
+	return f.total
+}
+
+// lastEnd returns the last stopped of f's URL and tier, if it ended a run.
+func (r *Record) lastEnd(f *fact) *fact {
+	end, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.line == f.line && p.atMs <= f.atMs })
+	if r.echoes || end == nil {
+		return nil
+	}
+	if !end.ends() || end.url != f.url {
+		return nil
+	}
+	return end
+}
+
+// needsTicket reports whether Transmission's ticket would prove what no pending bytes show.
+// Its tracker id is not waited for, since it may leave that URL for good.
+func (r *Record) needsTicket(q *request, sure, prompt *fact) bool {
+	if q.habit != tiered {
+		return false
+	}
+	if prompt.total.plus(prompt.withheld) != sure.total || prompt.line != sure.line {
+		return !r.knows(prompt, tiered) || r.awaitsResume(q)
+	}
+	return r.awaitsResume(q)
+}
+
+// awaitsResume reports whether q's ticket would part two runs.
+func (r *Record) awaitsResume(q *request) bool {
+	end := r.lastEnd(&q.fact)
+	return q.starts() && end != nil && end.resumedID == 0
+}
+
+// noteResume takes the ticket that q has brought back.
+func (r *Record) noteResume(ticket *fact, q *request) {
+	if q.habit != tiered || !q.starts() || r.keeps {
+		return
+	}
+	if end := r.lastEnd(ticket); end != nil && end.resumedID == 0 {
+		end.resumedID = q.id
+		r.paid = r.paid.higher(end.sum())
+	}
+}
+
+// proveResume raises q's fact f by the runs that have ended before it.
+func (r *Record) proveResume(q *request, f *fact, readAfterMs int64) {
+	for i := range r.known() {
+		p := &r.facts[i]
+		if p.line != q.line || p.atMs >= readAfterMs || !p.ends() {
+			continue
+		}
+		total := q.follow(p, false)
+		if p.resumedID == q.id && q.counter != p.counter && !q.keeps {
+			total = p.total.plus(q.counter)
+		}
+		f.total = f.total.higher(total.plus(p.sum().over(p.total)))
+	}
+}
+
+// withhold notes in the prompt fact of a stopped what the run before adds to it. It must be no old copy.
+func (r *Record) withhold(f *fact, settledMs int64) {
+	end := r.lastEnd(f)
+	if end == nil || end.resumedID == 0 || end.counter == f.counter {
+		return
+	}
+	zero := f.zero()
+	for i := range r.known() {
+		if p := &r.facts[i]; p.line == f.line && p.resumedID != 0 && p.atMs < settledMs {
+			zero = zero.higher(p.sum())
+		}
+	}
+	both := zero.lower(end.zero()).plus(end.sum().over(end.zero())).plus(f.counter)
+	f.withheld, f.parted = both.over(f.total), end.resumedID == f.id
+}

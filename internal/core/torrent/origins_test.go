@@ -1,0 +1,88 @@
+package torrent_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file is about where a counter of Transmission's can have begun.
+
+// The new URL's stopped lags, so its start was not a second tier's from the launch.
+func TestALaggingStoppedShowsThatItsURLWasAdded(t *testing.T) {
+	lagging := anEditAfterAStart(40)
+	lagging[3].Uploaded = 30
+	requireCount(t, 80, lagging)
+}
+
+// The first URL's stopped has less than its announce before, so its tier has read the reply to the other's.
+func TestAFallenCounterShowsWhoseStoppedWasAnswered(t *testing.T) {
+	requireCount(t, 1024<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3100 a stopped 20"))
+}
+
+func TestTransmissionLosesNothingAroundTheseChangesOfURLs(t *testing.T) {
+	oneName := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
+	oneName.requireExact(t, 1486, 340005448, 340005688, 340008681, 340009670, 360015561, 610009479)
+	oneName.prefix = third
+	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360004692, 360011257, 360011945, 360017187, 360017418, 360018289)
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 423, 1160, 1969)
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243, 340007932)
+	tierHabits{prefix: fourth, tiers: 1, editsBack: true}.requireExact(t, 340006075)
+	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
+}
+
+// A URL keeps its chain of ids if a tier is added while its reply is under way. Here that happens at every change.
+func TestAChangeOfURLsThatLeavesAnIDCountsNothingTwice(t *testing.T) {
+	t.Parallel()
+	for seed := *historyFirst; seed < *historyFirst+uint64(*histories/2); seed++ {
+		h := tierHabits{prefix: []string{third, fourth}[seed%2], tiers: 1, echoes: true, adds: seed%4 < 2, togglesSecond: seed%4 >= 2}
+		sent := h.history(rand.New(rand.NewPCG(seed, 27))).sent
+		for i := range sent {
+			if sent[i].URL == sent[0].URL {
+				sent[i].line = 1
+			}
+		}
+		if want, got := told(sent), newRig(t, usualIntervalMs).play(sent, -1); got.exceeds(want) {
+			t.Errorf("seed %d: counted %v of %v", seed, got, want)
+		}
+	}
+}
+
+func TestADeafTransmissionLosesNothingWithoutFaults(t *testing.T) {
+	t.Parallel()
+	for _, h := range tieredClients {
+		if h.echoes = true; !h.keepsItsIDs() || h.fails {
+			continue
+		}
+		h.echoes = false
+		for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
+			if _, want, got := h.play(t, seed); want.exceeds(got) || got.exceeds(want) {
+				t.Errorf("%s, seed %d: counted %v of %v", h.name, seed, got, want)
+			}
+		}
+	}
+}
+
+func TestADeafTransmissionsTiersUnderOneNameCountOnce(t *testing.T) {
+	for h, seeds := range map[tierHabits][]uint64{
+		{prefix: fourth, tiers: 1, adds: true, oneName: true}:  {61, 117, 137, 169, 293, 465, 475},
+		{prefix: third, tiers: 2, trouble: 20, oneName: true}:  {8, 182},
+		{prefix: fourth, tiers: 2, trouble: 20, oneName: true}: {47, 145},
+	} {
+		for _, seed := range seeds {
+			if _, want, got := h.play(t, seed); got.exceeds(want) {
+				t.Errorf("seed %d: counted %v of %v", seed, got, want)
+			}
+		}
+	}
+}
+
+// Level 2 has read all of a Transmission's tiers as one, but the pause has aligned those that run.
+func TestAResumedTransmissionLosesNoRiseAtTheSwitch(t *testing.T) {
+	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{1500, 1, start, 0, 0, 0},
+		said{3300, 1, periodic, 20, 0, 0}, said{5100, 1, periodic, 50, 0, 0}, said{6900, 1, periodic, 60, 0, 0})
+	if got := countAcrossLevel4(t, model.Level2, requests, 4).uploaded; got != 160 {
+		t.Errorf("counted %d of 160", got)
+	}
+}
