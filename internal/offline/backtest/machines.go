@@ -9,8 +9,11 @@ import (
 )
 
 // Two machines that run copies of one session share a peer id, and the counter pays the one that is ahead. A log
-// lacks no request, so it can show two: one starts from zero at another port, and a grace later the first is
-// still in its run. From then on the second has a peer id of its own.
+// lacks no request, so it can show two: one starts from zero at another port, and the first has been in one run
+// with an upload from well before that until a grace after. From then on the second has a peer id of its own.
+
+// overtakenMaxMs exceeds the measured clients' time-outs. A start that is later than that has been sent again, with the upload.
+const overtakenMaxMs = 125_000
 
 // machines follows each client's port.
 type machines struct {
@@ -22,6 +25,8 @@ type machines struct {
 type firstMachine struct {
 	port                uint16
 	uploaded, heardAtMs int64
+	// sinceMs is when its run was first heard with an upload.
+	sinceMs int64
 	// several says that its run has been heard at other ports too, as libtorrent's with several interfaces.
 	several bool
 }
@@ -59,7 +64,7 @@ func (m *machines) follow(line *trace.Line) (base *trace.Line) {
 	case second != nil && port == second.last.Addr.Port():
 		if second.last = *a; second.apart {
 			second.rename(a)
-		} else if a.Uploaded >= first.uploaded {
+		} else if a.Uploaded >= first.uploaded || a.Event == model.EventStarted && a.Uploaded > 0 {
 			delete(m.seconds, client) // it may be a further port of the first, whose start was late
 		}
 	case second != nil && second.apart:
@@ -70,7 +75,11 @@ func (m *machines) follow(line *trace.Line) (base *trace.Line) {
 			delete(m.seconds, client)
 			return nil
 		}
-		m.firsts[client] = firstMachine{port, a.Uploaded, line.AtMs, first.several}
+		if !running || a.Event == model.EventStarted { // libtorrent may resume so, with no stopped before
+			first.sinceMs, second = line.AtMs, nil
+			delete(m.seconds, client)
+		}
+		m.firsts[client] = firstMachine{port, a.Uploaded, line.AtMs, first.sinceMs, first.several}
 		noCopy := a.Uploaded > first.uploaded || m.isPace(line.AtMs-first.heardAtMs)
 		if second != nil && noCopy && line.AtMs-second.startedAtMs > m.policy.GraceMs() {
 			second.apart, base = true, new(*line)
@@ -78,7 +87,8 @@ func (m *machines) follow(line *trace.Line) (base *trace.Line) {
 			second.rename(&base.Announce)
 		}
 	case second == nil:
-		if first.several = first.several || a.Uploaded > 0; first.several {
+		mayBeLate := line.AtMs-first.sinceMs <= min(m.policy.GraceMs(), overtakenMaxMs)
+		if first.several = first.several || a.Uploaded > 0 || mayBeLate; first.several {
 			m.firsts[client] = first
 		} else if a.Event == model.EventStarted && a.Uploaded|a.Downloaded == 0 {
 			m.seconds[client] = &secondMachine{startedAtMs: line.AtMs, last: *a}

@@ -44,6 +44,12 @@ func TestWhatOnlyTheWholeLogShows(t *testing.T) {
 			"0 1 started 0 0 0, 1800 1 - 50 0 0, 2000 2 started 0 0 0, 3600 1 - 60 0 0, 3800 2 - 200 0 0, 4000 1 stopped 70 0 0, 5600 2 - 300 0 0", 370},
 		"a client restarts at another port, and an old request is replayed": {
 			"0 1 started 0 0 0, 1800 1 - 50 0 0, 2400 2 started 0 0 0, 4200 2 - 20 0 0, 4300 1 - 50 0 0, 6000 2 - 30 0 0", 80},
+		"the start at a client's second port is slow": {
+			"0 1 started 0 0 0, 30 1 - 50 0 0, 40 2 started 0 0 0, 1830 1 - 500 0 0, 1840 2 - 505 0 0, 3000 1 stopped 900 0 0, 3000 2 stopped 900 0 0", 900},
+		"it is so slow that it is sent again": {
+			"0 1 started 0 0 0, 30 1 - 50 0 0, 80 2 started 55 0 0, 200 2 started 0 0 0, 1830 1 - 500 0 0, 1880 2 - 505 0 0", 505},
+		"a client resumes at two ports, and sends no stopped": {
+			"0 1 started 0 0 0, 900 1 - 60 0 0, 1800 1 - 100 0 0, 2400 2 started 0 0 0, 3600 1 started 500 0 0, 4200 2 - 900 0 0, 5400 1 - 900 0 0", 1000},
 		"a start at one of a client's two ports is replayed": {
 			"0 1 started 0 0 0, 0 2 started 0 0 0, 1800 1 - 50 0 0, 1800 2 - 50 0 0, 2400 2 started 0 0 0, 3600 1 - 60 0 0, 3600 2 - 60 0 0", 60},
 	} {
