@@ -30,6 +30,15 @@ func (w *awayRequest) code(c *codec.Coder) {
 	codec.Uint(c, &w.down)
 }
 
+// homeAtMs returns k's for the counter. An outage is no silence of the client's, so it moves that time on.
+func (s *Shard) homeAtMs(k *account) int64 {
+	if k.homeAtMs == 0 {
+		return 0
+	}
+	spanMs := proof.AwayIntervals * s.policy.IntervalMs
+	return k.homeAtMs + s.clock.NowMs - spanMs - s.clock.Ago(spanMs)
+}
+
 // noteWhereabouts follows the count and the price of an announce.
 func (k *account) noteWhereabouts(a *model.Announce, t *tally, nowMs int64) {
 	highest := a.Uploaded >= max(t.before.Uploaded, k.away.counter.Up) && a.Downloaded >= max(t.before.Downloaded, k.away.counter.Down)

@@ -34,7 +34,7 @@ var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows 
 // count changes only k. heldMs is how long a node has held a, if that was longer than the grace.
 func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) (t tally, err error) {
 	p := &who.swarm.peers[who.self]
-	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, HomeAtMs: k.homeAtMs, Scratch: &s.scratch.counting}
+	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, HomeAtMs: s.homeAtMs(k), Scratch: &s.scratch.counting}
 	at.Seen, at.AfterMs = s.placeAtLevel3(who, k, a)
 	s.inherit(who.swarm, p, k, a, at.Seen)
 	t.before = k.latest()

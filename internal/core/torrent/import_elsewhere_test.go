@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 var importedClients = []string{"-qB4600-", "-TR3000-", "-TR4050-", "-lt0D80-", "A2-1-36-", "-XX1000-"}
@@ -73,6 +74,50 @@ func TestAScannersReplayOfARunFromBeforeAnImportAddsNothing(t *testing.T) {
 		}
 		if got := r.totals().uploaded; got != a.Uploaded-500 {
 			t.Errorf("seed %d, %s: counted %d of %d", seed, row.PeerID[:8], got, a.Uploaded-500)
+		}
+	}
+}
+
+// importedWithASecondMachine returns the announces of both. The other tracker has paid their counters.
+func importedWithASecondMachine(t *testing.T, client string) (r *siteRig, home, second *model.Announce) {
+	r, row := newSiteRig(t), peerOf(1, 1)
+	copy(row.PeerID[:], client)
+	r.importPeers(saying(row, 0, 1000, 0, 0))
+	home, second = r.admit(saying(row, 0, 1000, 0, 0), 0), r.admit(saying(row, 0, 9000, 0, 0), 0)
+	second.Addr = addrOf(7)
+	return r, home, second
+}
+
+func TestAnOutageIsNoSilenceOfAnImportedClient(t *testing.T) {
+	for _, client := range importedClients {
+		r, home, second := importedWithASecondMachine(t, client)
+		r.pass(1000)
+		r.echo(home)
+		r.nowMs += 3 * usualIntervalMs
+		r.echo(second)
+		r.pass(1000)
+		if r.echo(home); r.totals().uploaded != 0 {
+			t.Errorf("%s: the second machine's past counts", client)
+		}
+	}
+}
+
+// A client that has moved sends much the same, and is owed those bytes. The lower total should count.
+func TestKnownBugWhatOutlastsAnImportedClientCountsItsPast(t *testing.T) {
+	for _, client := range importedClients {
+		for _, scanned := range []bool{false, true} {
+			r, home, other := importedWithASecondMachine(t, client)
+			r.pass(1000)
+			r.echo(home)
+			for i := range 4 {
+				if r.pass(usualIntervalMs); !scanned {
+					r.echo(other)
+				} else if i == 0 {
+					r.follow(other) // it is of an earlier run
+				}
+			}
+			got := r.totals().uploaded
+			knownbug.Expect(t, got, knownbug.Bound[int64]{Worst: 8000}, "%s, scanned %t: %d bytes count, and none have moved", client, scanned, got)
 		}
 	}
 }
