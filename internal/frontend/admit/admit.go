@@ -119,10 +119,10 @@ func (g *Gate) Adapt() {
 // findSilence reports whether any shard is silent. One that fails its requests is not.
 func (g *Gate) findSilence() (found bool) {
 	for shard := range buckets {
-		if g.usual.shards[shard].Load()+g.failover.shards[shard].Load() == 0 {
+		if g.usual.shards[shard].Load()+g.failover.shards[shard].Load() > 0 {
+			found = g.unanswered[shard].Add(1) > silentAfter || found
+		} else if g.unanswered[shard].Load() > 0 {
 			g.unanswered[shard].Store(0)
-		} else if g.unanswered[shard].Add(1) > silentAfter {
-			found = true
 		}
 	}
 	return found

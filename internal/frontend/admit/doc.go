@@ -23,9 +23,14 @@
 // stays full after the cause has gone. The one reply that costs nothing is none. So a port leaves some
 // SYNs unanswered, and their clients' kernels send them again.
 //
-// No round trip tells a queue from a longer route, so the throttle does not try. It goes by the
-// share of announces that are acknowledged. A delay that they get through costs no SYN, however long it is.
-// journal/admission.md compares the designs.
+// The queue lies in every round trip of this node, so it is no longer than the shortest to a client,
+// or the shortest to another node. So neither slow clients nor lost nodes can close the port.
+//
+// A long route also delays both, and also makes announces fail. But a queue grows a little with each packet,
+// and a full buffer lets few handshakes through, while a route changes in steps and delivers them all. So the
+// throttle engages on a slope, on a trickle, or on a queue that crept up in a surge until the Gate shed.
+// It tries a delay of seconds once in any case. It lets go of a delay that refusing does not move, or that
+// steps up, and puts up with a short one that announces get through. journal/admission.md compares the designs.
 //
 // # Sizes
 //

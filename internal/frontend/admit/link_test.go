@@ -250,3 +250,26 @@ func TestAFullBufferOfUnderThreeSecondsIsDrained(t *testing.T) {
 		}
 	}
 }
+
+// These are the readings of a real node that had taken over a lost leader's peers. Its slope is uneven, and its surge is not heavy.
+func TestAQueueThatCreepsUpInASurgeEngagesOnceAnnouncesFail(t *testing.T) {
+	var throttle Throttle
+	play := func(accepted, clientMs, nodeMs int64, yield float64) {
+		throttle.Update(Reading{
+			Elapsed: Every, Accepted: accepted, ClientTrip: time.Duration(clientMs * 1e6),
+			Pressure: Pressure{NodeTrip: time.Duration(nodeMs * 1e6), Yield: yield},
+		})
+	}
+	for since := -time.Minute; since < 2*time.Second; since += Every {
+		play(map[bool]int64{true: 80, false: 140}[since < 0], 1, 1, 1)
+	}
+	for _, r := range [][3]int64{{154, 25, 118}, {373, 53, 88}, {138, 19, 85}, {391, 38, 134}, {161, 89, 246}, {286, 75, 354}, {359, 110, 255}, {257, 137, 285}, {117, 144, 358}, {241, 154, 392}} {
+		play(r[0], r[1], r[2], 1)
+	}
+	if throttle.Engaged() {
+		t.Fatal("it engaged while every announce was acknowledged")
+	}
+	if play(257, 171, 503, 0.7); !throttle.Engaged() {
+		t.Error("it is not engaged")
+	}
+}

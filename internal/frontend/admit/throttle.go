@@ -1,36 +1,30 @@
 package admit
 
-import (
-	"cmp"
-	"time"
-)
+import "time"
 
-// Every is how often a Gate should adapt, and a Throttle get a Reading.
+// Every is how often a Throttle should get a Reading.
 const Every = 100 * time.Millisecond
 
 const (
-	// yieldMin is the yield below which a node is wasting its link.
-	yieldMin = 0.95
-	// A link has collapsed if less than collapsedShare of the announces succeed, or of the usual connections arrive.
-	collapsedShare = 0.25
-	// A throttle rests after futileAfter, and until there has been no queue for restFor.
-	futileAfter, restFor = 2500 * time.Millisecond, 20 * time.Second
+	// The queue is held near target, on the node's scale. The rate falls in proportion above that, to rateMin at closedAt.
+	target   = 30 * time.Millisecond
+	closedAt = 700 * time.Millisecond
 	// rateMin is the connections a second that are always taken. They measure the queue.
 	rateMin = 100
-	// After waste the limit first falls by drainShare with each reading, so that the queue drains. That turns into growth,
-	// by one of these steps each time, up to growthMax.
-	drainShare, growthMax             = 0.02, 0.1
-	stepWithoutQueue, stepBehindQueue = 0.01, 0.002
-	// For waryLasts after waste a new queue is enough to start that again.
-	waryLasts = 5 * time.Second
-	// releaseAfter is how long a port stays engaged after its last drop. Its connections inherit
-	// the listener's deafness, which it undoes only while engaged.
-	releaseAfter = 5 * time.Second
-	// rateWeight smooths the counts. Repeated SYNs come in bunches, since the kernel rounds its timers.
-	rateWeight = 0.3
-	// usualWeight makes the usual rate that of about ten seconds.
-	usualWeight = 0.01
-	// countedShare is dropped at rateMin in any case, since only dropped SYNs can be counted.
+	// The estimate of what the link carries grows by growthStep more with each reading that
+	// finds no queue. A queue takes from it in proportion, decayMax at closedAt.
+	growthStep, growthMax = 0.01, 0.1
+	decayMax              = 0.1
+	// releaseAfter is how long there must have been no sign of overload for that to be over.
+	releaseAfter = 10 * time.Second
+	// Nothing is dropped for the last openBeforeRelease of that, since a port undoes what its connections inherit only while engaged.
+	openBeforeRelease = 2 * time.Second
+
+	// The rates are averaged over these times. recentOver spans the gap that a hiccup leaves, and the bunch after it.
+	recentOver, usualOver = 2 * time.Second, 20 * time.Second
+	// offeredWeight smooths the count of SYNs. Repeated ones come in bunches, since the kernel rounds its timers.
+	offeredWeight = 0.3
+	// countedShare is dropped from a closed port in any case, since only dropped SYNs can be counted.
 	countedShare = 0.05
 )
 
@@ -52,115 +46,113 @@ type Reading struct {
 	ClientTrip time.Duration
 }
 
-// Throttle turns the Gate's limit into a port's rate of connections. It is in one of three states:
+// Throttle is a delay-based rate control. The zero value takes every connection.
 //
-//   - Open, it takes every connection. So does the zero value.
-//   - It is limiting once the link holds a queue and announces fail, and then takes the rate that succeeds.
-//   - It is resting once that has not drained the queue. Only a collapse then makes it limit again.
+// It drops SYNs only during a trial, which isOverloaded begins and weighEvidence ends. What is usual is learned only between trials.
 type Throttle struct {
 	queue queue
-	// These are in connections a second, and offered in SYNs. failedAt is the rate at which the present waste began, or zero.
-	accepted, usual, limit, failedAt, offered float64
-	growth, dropShare                         float64
-	// collapsedFor is how long only a trickle has come through a queue.
-	// futileFor is how long a limit that announces get through has left a queue standing.
-	collapsedFor, futileFor time.Duration
-	// These count down.
-	engagedFor, waryFor, restingFor time.Duration
+	evidence
+	// The rates are in connections a second, and offered in SYNs.
+	recentRate, usualRate, capacity, taking, offered float64
+	growth                                           float64
+	dropping                                         float64 // the share of SYNs
+	// promptRate is the usual rate, or a lower recent one, from before the present long delay.
+	promptRate float64
+	// learned is how long usualRate has been measured, and trickled how long few connections have come through a long delay.
+	learned, trickled time.Duration
+	// These count down. It stays engaged for engagedFor, unless there is more overload.
+	engagedFor, doubted time.Duration
+	// gaveUpAt is the length of a delay that refusing did not move, for as long as that lasts.
+	gaveUpAt time.Duration
 }
 
 // Engaged reports whether the link is full, or was a moment ago.
 func (t *Throttle) Engaged() bool { return t.engagedFor > 0 }
 
+func (t *Throttle) limits() bool { return t.engagedFor > openBeforeRelease }
+
+func (t *Throttle) halved() bool { return t.taking < t.engagedRate/2 }
+
+func (t *Throttle) closed() bool { return t.taking == rateMin }
+
 // Update returns the share of SYNs to drop until the next reading.
 func (t *Throttle) Update(r Reading) (dropShare float64) {
-	r.Elapsed = max(r.Elapsed, Every/2)
-	t.queue.note(r, r.Yield >= yieldMin && !t.Engaged())
-	t.count(r)
-	switch {
-	case t.futileFor >= futileAfter:
-		t.limit, t.futileFor, t.restingFor = 0, 0, restFor
-	case t.limit > 0 && t.Engaged():
-		t.adapt(r.Yield)
-	case t.isOverloaded(r.Yield):
-		t.limit, t.failedAt, t.growth, t.restingFor = t.accepted, max(t.accepted, t.usual), 0, 0
-		t.adapt(r.Yield)
-	default:
-		t.limit = 0
+	elapsed := max(r.Elapsed, Every/2)
+	accepted, dropped := float64(r.Accepted)/elapsed.Seconds(), float64(r.Dropped)/elapsed.Seconds()
+	t.recentRate += weight(elapsed, recentOver) * (accepted - t.recentRate)
+	t.engagedFor = max(0, t.engagedFor-elapsed)
+	t.doubted = max(0, t.doubted-elapsed)
+	t.queue.note(r, t.dropping == 0)
+	t.noteTrickle(accepted)
+	if t.queue.client.excess() < min(t.gaveUpAt, collapsedAt)/2 {
+		t.gaveUpAt = 0
 	}
-	switch {
-	case t.limit == 0:
-		t.dropShare = 0
-	case t.closed():
-		t.dropShare = max(countedShare, 1-t.limit/max(t.offered, rateMin))
-	default:
-		t.dropShare = max(0, 1-t.limit/max(t.offered, rateMin))
+	if t.limits() {
+		t.weighEvidence(r)
+	} else if t.isOverloaded(r) {
+		t.engagedFor, t.capacity, t.offered, t.growth = releaseAfter, max(t.recentRate, t.usualRate), accepted, 0
+		excess := t.queue.client.excess()
+		t.evidence = evidence{engagedRate: t.capacity, shortest: excess, longest: excess, wasted: t.wastes(r)}
+		t.trust()
 	}
-	if t.dropShare > 0 {
+	if !t.limits() {
+		t.learn(elapsed, accepted)
+		t.dropping = 0
+		return 0
+	}
+	var queue time.Duration
+	if t.trusted > 0 {
+		queue = t.queue.length()
+	}
+	if t.tolerate(r.Yield, queue); queue <= t.tolerated {
+		queue = 0
+	}
+	if queue > target && r.Accepted+r.Dropped > 0 {
 		t.engagedFor = releaseAfter
 	}
-	return t.dropShare
+	if t.taking = t.rate(queue); t.closed() {
+		t.recentRate = min(t.recentRate, 2*rateMin) // so that it soon shows what comes of those
+	}
+	t.dropping = t.share(accepted, dropped)
+	return t.dropping
 }
 
-func (t *Throttle) isOverloaded(yield float64) bool {
-	switch {
-	case !t.queue.lasts() || t.usual < rateMin:
-		return false
-	case t.restingFor > 0:
-		return t.collapsedFor >= futileAfter
-	}
-	return yield < yieldMin || t.collapsedFor >= queueLasts
+func (t *Throttle) learn(elapsed time.Duration, acceptedPerSec float64) {
+	t.queue.client.floorAge += elapsed
+	t.queue.node.floorAge += elapsed
+	t.learned = min(t.learned+elapsed, usualOver)
+	t.usualRate += weight(elapsed, max(t.learned, 2*recentOver)) * (acceptedPerSec - t.usualRate)
 }
 
-func (t *Throttle) adapt(yield float64) {
-	if t.collapsedFor >= queueLasts {
-		yield = 0 // Most attempts fail before the gate could count them.
-	}
-	switch {
-	case t.queue.shows() && yield < yieldMin:
-		t.failedAt = cmp.Or(t.failedAt, min(t.limit, t.accepted))
-		t.limit, t.growth, t.waryFor = min(t.limit, t.failedAt*yield), -drainShare, waryLasts
-	case !t.queue.shows():
-		t.limit, t.failedAt = max(t.limit, t.failedAt/2), 0 // as TCP resumes after a loss
-		t.growth = min(max(t.growth, 0)+stepWithoutQueue, growthMax)
-	case t.queue.grows():
-		t.limit, t.growth, t.waryFor = min(t.limit, t.accepted*yieldMin), -drainShare, waryLasts
-	case t.queue.isNew() && t.waryFor > 0:
-		t.growth = -drainShare - max(t.growth, 0) // It shows a reading late.
-	default:
-		t.growth = min(max(t.growth, -drainShare)+stepBehindQueue, growthMax)
-	}
-	t.limit = max(t.limit*(1+t.growth), rateMin)
-}
-
-func (t *Throttle) closed() bool { return t.limit == rateMin }
-
-func (t *Throttle) count(r Reading) {
-	accepted, dropped := float64(r.Accepted)/r.Elapsed.Seconds(), float64(r.Dropped)/r.Elapsed.Seconds()
+// share returns how many of the SYNs to drop, so that connections come at the rate that is taken.
+func (t *Throttle) share(accepted, dropped float64) float64 {
 	offered := accepted + dropped
-	if t.closed() && t.dropShare > 0 {
-		offered = max(offered, dropped/t.dropShare) // Those that were let in may never finish their handshake.
+	if t.closed() && t.dropping >= countedShare {
+		offered = max(offered, dropped/t.dropping) // Those that were let in may never finish their handshake.
 	}
-	t.offered += rateWeight * (offered - t.offered)
-	t.accepted += rateWeight * (accepted - t.accepted)
-	t.engagedFor, t.waryFor = max(0, t.engagedFor-r.Elapsed), max(0, t.waryFor-r.Elapsed)
-	if !t.queue.shows() {
-		t.collapsedFor, t.futileFor, t.restingFor = 0, 0, max(0, t.restingFor-r.Elapsed)
-		if !t.Engaged() {
-			t.usual += usualWeight * (accepted - t.usual)
-		}
-		return
+	t.offered += offeredWeight * (offered - t.offered)
+	share := max(0, 1-t.taking/max(t.offered, rateMin))
+	if t.closed() {
+		return max(share, countedShare)
 	}
-	expected := min(cmp.Or(t.limit, t.usual), t.usual)
-	switch {
-	case r.ClientTrip == 0 && t.limit == 0 && r.Yield >= yieldMin: // A longer route leaves a gap too.
-	case accepted < expected*collapsedShare || r.Yield < collapsedShare:
-		t.collapsedFor += Every
-	case t.queue.grows() || t.queue.drains():
-		t.collapsedFor, t.futileFor = 0, 0
-	case t.dropShare > 0 && r.Yield >= yieldMin:
-		t.collapsedFor, t.futileFor = 0, t.futileFor+Every
-	default:
-		t.collapsedFor = 0
-	}
+	return share
 }
+
+// rate returns how many connections a second to take. The estimate moves only while that can have
+// an effect, so it neither grows on a port that takes all comers, nor decays on a closed one.
+func (t *Throttle) rate(queue time.Duration) float64 {
+	excess := max(0, float64(queue-target)/float64(closedAt-target))
+	switch {
+	case t.dropping == 0:
+	case excess == 0:
+		t.growth = min(t.growth+growthStep, growthMax)
+		t.capacity *= 1 + t.growth
+	case t.capacity*(1-excess) > rateMin:
+		// A queue shows two readings late, so the growth in those was too much.
+		t.growth, t.capacity = 0, t.capacity*(1-decayMax*excess)/((1+t.growth)*(1+t.growth))
+	}
+	return max(t.capacity*(1-excess), rateMin)
+}
+
+// weight is that of a new value in an average over a time.
+func weight(elapsed, over time.Duration) float64 { return min(1, elapsed.Seconds()/over.Seconds()) }

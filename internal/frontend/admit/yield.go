@@ -6,6 +6,13 @@ import (
 	"time"
 )
 
+const (
+	// yieldMin is the yield below which a node is wasting its link.
+	yieldMin = 0.95
+	// yieldWeight smooths it over a few readings.
+	yieldWeight = 0.3
+)
+
 // yield follows the share of announces that are acknowledged.
 type yield struct {
 	// Since the last Adapt, wasted counts the announces that were shed or waited in vain, and refused those that failed at once.
@@ -36,6 +43,6 @@ func (y *yield) adapt(acknowledged int64) {
 		return
 	}
 	loss := math.Float64frombits(y.loss.Load())
-	loss += rateWeight * (float64(wasted)/float64(acknowledged+wasted) - loss)
+	loss += yieldWeight * (float64(wasted)/float64(acknowledged+wasted) - loss)
 	y.loss.Store(math.Float64bits(loss))
 }

@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"hash/maphash"
 	"testing"
 	"time"
 
@@ -8,17 +9,46 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// calendar holds what is due in each of the next readings, up to a client's patience ahead.
+type calendar[T any] [patience / Every][]T
+
+func (c *calendar[T]) add(at time.Duration, item T) {
+	due := &c[at%patience/Every]
+	*due = append(*due, item)
+}
+
+func (c *calendar[T]) take(at time.Duration) []T {
+	due := c[at%patience/Every]
+	c[at%patience/Every] = due[:0]
+	return due
+}
+
 // node is a real Gate before a cluster that takes a given time for each announce.
 type node struct {
 	gate                *Gate
 	now                 time.Duration
-	ending              map[time.Duration][]waiter // by the reading that they end in
+	ending              calendar[waiter] // by the reading that they end in
 	asked, acknowledged int
 }
 
 func newNode() *node {
-	return &node{gate: NewGate(12288, 32768), ending: map[time.Duration][]waiter{}}
+	n := &node{gate: NewGate(12288, 32768)}
+	n.gate.seed = spreadSeed
+	return n
 }
+
+var spreadSeed = maphash.MakeSeed()
+
+// spread has one announce for each of a gate's buckets, so that no result depends on the seed of its hash.
+var spread = func() (all [buckets]model.Announce) {
+	for key := range 40 * buckets {
+		a := announce(key, key, model.EventNone)
+		a.InfoHash[2] = byte(key >> 16)
+		all[maphash.Comparable(spreadSeed, a.InfoHash)%buckets].InfoHash = a.InfoHash
+		all[maphash.Comparable(spreadSeed, a.Member)%buckets].Member = a.Member
+	}
+	return all
+}()
 
 // serve plays one reading, and returns the yield.
 func (n *node) serve(announces int, wait time.Duration) float64 {
@@ -26,11 +56,11 @@ func (n *node) serve(announces int, wait time.Duration) float64 {
 	ends := n.now + min(wait, timeout).Truncate(Every)
 	for range announces {
 		n.asked++
-		if ticket, ok := n.gate.Enter(fsm.NewGroup(fsm.KindTorrent, n.asked%shardCount), announce(n.asked, n.asked, model.EventNone)); ok {
-			n.ending[ends] = append(n.ending[ends], waiter{Ticket: ticket, arrived: n.now})
+		if ticket, ok := n.gate.Enter(fsm.NewGroup(fsm.KindTorrent, n.asked%shardCount), &spread[n.asked%buckets]); ok {
+			n.ending.add(ends, waiter{Ticket: ticket, arrived: n.now})
 		}
 	}
-	for _, w := range n.ending[n.now] {
+	for _, w := range n.ending.take(n.now) {
 		n.gate.Leave(w.Ticket)
 		if waited := n.now - w.arrived; waited < timeout {
 			n.gate.Observe(waited)
@@ -39,7 +69,6 @@ func (n *node) serve(announces int, wait time.Duration) float64 {
 			n.gate.ObserveFailure(waited)
 		}
 	}
-	delete(n.ending, n.now)
 	n.now += Every
 	n.gate.Adapt()
 	return n.gate.Yield()
