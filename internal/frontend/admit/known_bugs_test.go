@@ -1,3 +1,6 @@
+// These models run on one goroutine, so the race detector would only slow them.
+//go:build !race
+
 package admit
 
 import (

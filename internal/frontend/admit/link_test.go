@@ -1,3 +1,6 @@
+// These models run on one goroutine, so the race detector would only slow them.
+//go:build !race
+
 package admit
 
 import (
@@ -11,7 +14,6 @@ const (
 	packetsPerSec = 30_000 // which carries 3,750 connections
 	// A connection takes packetsEach, its SYN included.
 	packetsEach = 8
-	patience    = 10 * time.Second
 )
 
 // link is a fluid model of one node's link, and of peers that keep trying.

@@ -9,6 +9,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// patience is how long a client waits.
+const patience = 10 * time.Second
+
 // calendar holds what is due in each of the next readings, up to a client's patience ahead.
 type calendar[T any] [patience / Every][]T
 
