@@ -119,7 +119,11 @@ func (l *load) expectNoVote() {
 func (l *load) makeSpace(files *fillable) {
 	l.t.Helper()
 	files.full.Store(false)
-	l.await("the node to take part again", func() bool { return !l.node(0).engine.Load().diskFull.Load() })
+	l.await("the node to take part again", func() bool {
+		// An engine whose archive has just failed hands its groups over before it notes the full disk.
+		e := l.node(0).engine.Load()
+		return !e.diskFull.Load() && e.store.Archive.Err() == nil
+	})
 	must(l.t, l.node(0).Err())
 }
 

@@ -11,12 +11,14 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // slowLine passes everything on to the site. It holds back the answer to every other form, which the site has
@@ -44,8 +46,24 @@ func (c chromium) doubleClick(button, notice string) {
 	c.Helper()
 	const twice = `{ document.querySelector("[role=status]")?.remove(); const b = document.querySelector(%q); b.click(); setTimeout(() => b.click(), 300) }`
 	do(c, chromedp.Evaluate[chromedp.Void](fmt.Sprintf(twice, button)))
-	if shown := do(c, chromedp.Text(chromedp.CSS("[role=status], [role=alert]"))); !strings.Contains(shown, notice) {
+	if shown := c.awaitNotice(); !strings.Contains(shown, notice) {
 		c.Errorf("%s: the page says %q, and not %q", button, shown, notice)
+	}
+}
+
+// awaitNotice returns the notice of the next page that has one, once that has loaded.
+// The browser fails a question that comes while it replaces the page.
+func (c chromium) awaitNotice() string {
+	c.Helper()
+	const read = `document.readyState == "complete" && document.querySelector("[role=status], [role=alert]")?.innerText || ""`
+	for {
+		shown, err := chromedp.Run(c.ctx, chromedp.Evaluate[string](read))
+		if shown != "" {
+			return shown
+		}
+		if !sleep.For(c.ctx, 20*time.Millisecond) {
+			c.Fatalf("no page with a notice has loaded (last error: %v)", err)
+		}
 	}
 }
 
