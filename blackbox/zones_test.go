@@ -78,24 +78,32 @@ func (c *cluster) nodesIn(zone int) (nodes []int) {
 	return nodes
 }
 
-// outlast journals the time from a loss on, in two parts. Every shard must find a leader before the loss ends.
+// outlast journals the time from a loss on, in two parts. Every shard must have a leader at the end of each.
 func (n *nemesis) outlast(loss record.Fault, meanwhile func()) {
+	lost := slices.Concat(loss.Down, loss.CutOff)
 	loss.Kind = justLost
-	n.during(loss, func() { time.Sleep(resumeMax) })
+	n.during(loss, func() {
+		time.Sleep(resumeMax)
+		n.awaitLeadersWithout(lost)
+	})
 	loss.Kind = stillLost
-	lost, survivor := slices.Concat(loss.Down, loss.CutOff), 0
+	n.during(loss, func() {
+		meanwhile()
+		n.awaitLeadersWithout(lost)
+	})
+}
+
+func (c *cluster) awaitLeadersWithout(lost []int) {
+	survivor := 0
 	for slices.Contains(lost, survivor) {
 		survivor++
 	}
-	n.during(loss, func() {
-		meanwhile()
-		n.await("leaders on the nodes that are left", func() bool {
-			status := n.status(survivor)
-			for _, shard := range status.Shards {
-				status.Ready = status.Ready && shard.Leader != 0 && !slices.Contains(lost, shard.Leader-1)
-			}
-			return status.Ready
-		})
+	c.await("leaders on the nodes that are left", func() bool {
+		status := c.status(survivor)
+		for _, shard := range status.Shards {
+			status.Ready = status.Ready && shard.Leader != 0 && !slices.Contains(lost, shard.Leader-1)
+		}
+		return status.Ready
 	})
 }
 
@@ -142,7 +150,7 @@ func (n *nemesis) destroy(meanwhile func(), nodes ...int) {
 	n.during(record.Fault{Kind: "back with empty disks"}, func() {})
 }
 
-// recordLosses is record. It also requires that announces were served after each loss.
+// recordLosses is record. It also requires that every shard served announces after each loss.
 func (n *nemesis) recordLosses(breakIt func()) {
 	size := small
 	size.AnnouncesPerSec = 300
@@ -153,6 +161,11 @@ func (n *nemesis) recordLosses(breakIt func()) {
 	for _, cost := range check.Costs(r, n.faults) {
 		if cost.Kind == stillLost && 2*cost.Refused >= cost.Announces {
 			n.t.Errorf("the nodes that were left did not serve: %+v", cost)
+		}
+	}
+	for _, fault := range n.faults {
+		if stalled := check.StalledProbes(r, fault); fault.Kind == stillLost && len(stalled) > 0 {
+			n.t.Errorf("the nodes that were left never served the torrents %v: %+v", stalled, fault)
 		}
 	}
 }

@@ -56,7 +56,7 @@ func measure(fault record.Fault, announces []record.Attempt) Cost {
 	cost := Cost{Fault: fault}
 	var latencies []time.Duration
 	for _, a := range announces {
-		if slices.Contains(fault.Down, int(a.Node)) || slices.Contains(fault.CutOff, int(a.Node)) || slices.Contains(fault.Sick, int(a.Node)) {
+		if isStruck(fault, a.Node) {
 			continue
 		}
 		cost.Announces++
@@ -91,4 +91,28 @@ func probeGaps(r *record.Record, announces []record.Attempt) []record.Span {
 		}
 	}
 	return gaps
+}
+
+func isStruck(fault record.Fault, node uint8) bool {
+	return slices.Contains(fault.Down, int(node)) || slices.Contains(fault.CutOff, int(node)) || slices.Contains(fault.Sick, int(node))
+}
+
+// StalledProbes lists the probe torrents that the sound nodes were asked about more than once during a fault, and
+// never acknowledged. A Gap cannot show that, since it also grows while a probe's turns fall on nodes that are down.
+func StalledProbes(r *record.Record, fault record.Fault) (stalled []int) {
+	asked, served := make([]int, r.Probes), make([]bool, r.Probes)
+	for _, a := range r.Attempts {
+		isProbe := a.Torrent != record.NoTorrent && int(a.Torrent) < r.Probes
+		atSoundNode := !isStruck(fault, a.Node) && a.Outcome != record.Unreachable // Another fault may have killed it.
+		if during := fault.From <= a.From && a.From < fault.To; isProbe && during && atSoundNode {
+			asked[a.Torrent]++
+			served[a.Torrent] = served[a.Torrent] || a.Outcome == record.Served
+		}
+	}
+	for torrent := range r.Probes {
+		if asked[torrent] > 1 && !served[torrent] {
+			stalled = append(stalled, torrent)
+		}
+	}
+	return stalled
 }
