@@ -29,13 +29,15 @@ type trueStay struct {
 	// doubtful is set if the shard cannot know that it is complete. It is not named, and numbers on, or repeats its
 	// join when it may have ended, or a report of it overtook an earlier event while another stay of its witness was unfinished too.
 	doubtful bool
-	// passesForRetry is set if it reuses a peer id without a name, and a witness that only retried its join sends the same events.
+	// passesForRetry is set if it reuses a peer id without a name, and a witness that only retried its join sends the same events,
+	// until one of its reports comes.
 	passesForRetry bool
 }
 
 type trueReport struct {
 	model.Period
 	ackedAtMs int64
+	lost      bool
 }
 
 func (r *trueReport) ackedBy(atMs int64) bool { return r.ackedAtMs != 0 && r.ackedAtMs <= atMs }
@@ -53,7 +55,8 @@ func (s *trueStay) owedUntilMs(policy *model.Policy) int64 {
 
 // owes is promise 2: a report on some expected part of a span had not been acknowledged by a time.
 func (s *trueStay) owes(span model.Period, byMs int64, policy *model.Policy) bool {
-	if s.passesForRetry || s.expectedAtMs == 0 || s.expectedAtMs > byMs {
+	unseen := s.passesForRetry && s.isSilent(byMs)
+	if unseen || s.expectedAtMs == 0 || s.expectedAtMs > byMs {
 		return false
 	}
 	span = model.Period{FromMs: max(span.FromMs, s.expectedAtMs), ToMs: min(span.ToMs, s.owedUntilMs(policy))}
@@ -61,6 +64,10 @@ func (s *trueStay) owes(span model.Period, byMs int64, policy *model.Policy) boo
 		instant := r.LengthMs() == 0 && span.FromMs < r.ToMs && r.ToMs <= span.ToMs
 		return !r.ackedBy(byMs) && (instant || r.OverlapMs(span) > 0)
 	})
+}
+
+func (s *trueStay) isSilent(byMs int64) bool {
+	return !slices.ContainsFunc(s.reports, func(r *trueReport) bool { return r.ackedBy(byMs) })
 }
 
 func (s *trueStay) isComplete(byMs int64) bool {

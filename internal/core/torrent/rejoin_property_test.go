@@ -117,7 +117,7 @@ func (r *retrier) planJoin(s *trueStay, join model.WitnessEvent, beganMs int64) 
 }
 
 func (r *retrier) planReport(s *trueStay, i int, join model.WitnessEvent) {
-	if r.IntN(100) < r.lossPct {
+	if s.reports[i].lost = r.IntN(100) < r.lossPct; s.reports[i].lost {
 		return
 	}
 	report, event := s.reports[i], join
@@ -157,13 +157,15 @@ func (r *retrier) noteTwins(s *trueStay, earlier []*trueStay) {
 		return
 	}
 	for _, before := range earlier {
-		slow := before != earlier[0] && before.expectedAtMs-before.reports[0].FromMs > r.policy.GraceMs() // which looks like a clock that is behind
-		if (r.offsetMs != 0 || slow) && !before.reports[len(before.reports)-1].ackedBy(r.nowMs) {
+		first, final := before.reports[0], before.reports[len(before.reports)-1]
+		// Whatever the clock, a stay has ended once its length has passed since its join.
+		surelyEnded := (first == final || first.ackedBy(r.nowMs)) && r.nowMs > before.expectedAtMs+final.ToMs-first.FromMs+2000
+		slow := before != earlier[0] && before.expectedAtMs-first.FromMs > r.policy.GraceMs() // which looks like a clock that is behind
+		if mayGoOn := !final.ackedBy(r.nowMs) && (final.lost || !surelyEnded); mayGoOn && (r.offsetMs != 0 || slow) {
 			s.passesForRetry = true // only the stamps could show that the earlier stay had ended
 		}
-		silent := !slices.ContainsFunc(before.reports, func(report *trueReport) bool { return report.ackedBy(r.nowMs) })
 		brief := s.reports[0].FromMs-before.expectedAtMs <= r.policy.GraceMs()+2000
-		if silent && (r.offsetMs != 0 || brief) {
+		if before.isSilent(r.nowMs) && (r.offsetMs != 0 || brief) {
 			before.passesForRetry = true // or that the later one began later
 		}
 	}

@@ -165,7 +165,7 @@ func (s *scenario) witnessAddr() netip.AddrPort {
 
 func (s *scenario) witness(event model.WitnessEvent) {
 	event.Host, event.Witness, event.InfoHash = 1, fmt.Sprint(s.number("witness", 1)), hashOf(1)
-	if _, err := torrent.Witness.Call(s.rig, group, &torrent.WitnessEvents{event}); err != nil {
+	if err := s.postEvents(event); err != nil {
 		s.printf("refused: %v", err)
 	}
 }

@@ -56,7 +56,15 @@ func (w *witnessed) claim() int64 {
 
 func (w *witnessed) send(event model.WitnessEvent) error {
 	event.InfoHash = hashOf(1)
-	_, err := torrent.Witness.Call(w.rig, group, &torrent.WitnessEvents{event})
+	return w.postEvents(event)
+}
+
+// postEvents does what the API does for a sender that waits for its answer.
+func (r *rig) postEvents(events ...model.WitnessEvent) error {
+	if r.policy.Follows(model.GapsByLoggedTime) {
+		return torrent.WitnessWhileAwaited(r, group, events, stillThere)
+	}
+	_, err := torrent.Witness.Call(r, group, (*torrent.WitnessEvents)(&events))
 	return err
 }
 

@@ -70,11 +70,11 @@ func TestAStayThatIsSentAgainOwesNothing(t *testing.T) {
 			{Host: 1, Witness: name, InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(1000)}},
 			{Host: 1, Witness: name, InfoHash: hashOf(1), Report: &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: w.nowMs - 1000, ToMs: w.nowMs}, Final: true}},
 		}
-		call(w.rig, torrent.Witness, stay)
+		w.must(w.postEvents(stay...))
 		if w.wait(5); !together {
 			stay = stay[:1]
 		}
-		call(w.rig, torrent.Witness, stay)
+		w.must(w.postEvents(stay...))
 		w.wait(5)
 		atMs := w.claim()
 		if w.wait(600); w.lacksReports(atMs) {
@@ -201,5 +201,59 @@ func TestJoinsThatAreRetriedInAnOutageLeaveNoDebt(t *testing.T) {
 				t.Errorf("with a clock off by %d ms and outages of %d s, the claim lacks a report", clockMs, outage)
 			}
 		}
+	}
+}
+
+// The node is paused after it has looked for the sender. By a clock that is behind, the stay had ended before that look.
+func TestARetriedJoinThatIsLoggedAfterTheNextPeerIDOpensNoStay(t *testing.T) {
+	const behindMs = 1500
+	w := newWitnessed(t)
+	node, beganMs := &pausing{Caller: w.rig}, w.nowMs
+	join := model.WitnessEvent{Host: 1, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(1000)}}
+	w.must(w.send(join))
+	w.wait(5)
+	_ = torrent.WitnessWhileAwaited(node, group, torrent.WitnessEvents{join}, stillThere)
+	w.wait(1)
+	w.report(1, beganMs-behindMs, w.nowMs-behindMs, true)
+	w.must(w.join(1, 0))
+	node.resume()
+	w.wait(20)
+	atMs := w.claim()
+	w.report(1, w.nowMs-20_000-behindMs, w.nowMs-behindMs, true)
+	if w.wait(600); w.lacksReports(atMs) {
+		t.Error("both stays are complete, and the claim lacks a report")
+	}
+}
+
+func TestAJoinThatWasProposedBeforeTheSwitchOpensNoSecondStay(t *testing.T) {
+	w := newWitnessedAt(t, model.Level3)
+	join := model.WitnessEvent{Host: 1, Witness: "w", InfoHash: hashOf(1), Join: &model.WitnessJoin{Addr: addrOf(1000)}}
+	w.must(w.send(join))
+	w.wait(5)
+	w.report(1, w.nowMs-5000, w.nowMs, true)
+	w.raiseToLevel4()
+	call(w.rig, torrent.Witness, torrent.WitnessEvents{join})
+	w.wait(20)
+	atMs := w.claim()
+	if w.wait(600); w.lacksReports(atMs) {
+		t.Error("the only stay is complete, and the claim lacks a report")
+	}
+}
+
+// Two stays share a peer id, and the clock is an hour ahead. The second's report comes first, and takes the first's join.
+func TestAStayWhoseJoinALaterOneTookOwesFromThatJoin(t *testing.T) {
+	const aheadMs = 3_600_000
+	w := newWitnessed(t)
+	join, beganMs := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}, w.nowMs+aheadMs
+	w.must(w.send(join))
+	w.wait(10)
+	atMs := w.claim()
+	w.wait(30)
+	w.must(w.send(join))
+	w.wait(30)
+	w.report(1, beganMs+40_000, beganMs+70_000, true)
+	w.report(2, beganMs+20_000, beganMs+39_000, true)
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the first stay's first report is missing, and the claim made in it is sealed as complete")
 	}
 }

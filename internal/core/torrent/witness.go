@@ -12,8 +12,11 @@ import (
 
 // witness records events. An event that would pass its host's quota is left out. The
 // others are recorded all the same, and the reply is then that event's refusal.
+//
+// Nobody has looked for the sender, so an equal join is a retry. It was one by the rules of the node that
+// proposed it, which may have done so before the switch to feature level 4, and long before it is logged.
 func (s *Shard) witness(_ fsm.Stamp, events *WitnessEvents) (codec.Empty, error) {
-	return codec.Empty{}, s.recordLiveEvents(*events, s.clock.NowMs)
+	return codec.Empty{}, s.recordLiveEvents(*events, 0)
 }
 
 func (s *Shard) recordLiveEvents(events WitnessEvents, awaitedAtMs int64) error {

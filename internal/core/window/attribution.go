@@ -24,6 +24,7 @@ func (b *Buffer) sessionFor(event *model.WitnessEvent, admit Admit, nowMs int64,
 		}
 		s = b.openSession(event.Host, event.Witness, min(report.FromMs, nowMs), nowMs)
 		s.public = b.listsAtOpening(s, policy)
+		s.oweFromTakenJoin(own, report)
 	}
 	first := report.Seq <= 1 || b.numbersOn(s, event, nowMs, policy)
 	if err := b.admitReport(s, report, first, nowMs, policy); err != nil {

@@ -119,7 +119,7 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 // decideEqualJoins follows a report that the session has taken, which may show when it began or ended.
 // A host that is refused new sessions gets none this way either.
 func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) {
-	newIDs := b.changesPeerIDs(s, event)
+	newIDs := b.changedPeerIDSince(s, event, 0)
 	if event.Report.Seq <= 1 && s.beganAtLaterJoin(policy) && !newIDs {
 		_ = b.openEarlierStay(s, admit, nowMs)
 	}
@@ -154,6 +154,16 @@ func (s *session) beganAtLaterJoin(policy *model.Policy) bool {
 	return s.aheadMs <= clockErrorMs && s.startMs > byMs && s.startMs <= s.equalJoins.lastMs+clockErrorMs
 }
 
+// oweFromTakenJoin is called for a session that a report has just opened. If a session with later
+// stamps has had equal joins, the join that opened that one may have been this one's.
+func (s *session) oweFromTakenJoin(own []*session, report *model.WitnessReport) {
+	for _, other := range own {
+		if other.equalJoins.count > 0 && len(other.spans) > 0 && report.ToMs <= other.spans[0].FromMs {
+			s.openedAtMs = min(s.owesFromMs(), other.owesFromMs())
+		}
+	}
+}
+
 // openNextStays gives each of the joins that came after a session's end a session of its own.
 func (b *Buffer) openNextStays(s *session, joins equalJoins, event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) error {
 	for s.final {
@@ -164,12 +174,16 @@ func (b *Buffer) openNextStays(s *session, joins equalJoins, event *model.Witnes
 		joins.firstMs = max(joins.firstMs, endMs)
 		next := b.unjoined(event, joins.firstMs+policy.GraceMs()+clockErrorMs)
 		if next == nil {
+			inTime := joins.lastMs <= min(s.heardAtMs, s.owesFromMs()+s.lengthMs()+clockErrorMs)
+			mayBeRetry := inTime && (event.Report != nil || joins.lastMs < s.heardAtMs)
+			if mayBeRetry && b.changedPeerIDSince(s, event, joins.lastMs) {
+				return nil // dropRetries has come and gone
+			}
 			if err := admit(); err != nil {
 				return err
 			}
 			next = b.openSession(s.host, s.witness, joins.firstMs, nowMs)
-			inTime := joins.lastMs <= min(s.heardAtMs, s.owesFromMs()+s.lengthMs()+clockErrorMs)
-			next.public, next.mayBeRetry = false, inTime && (event.Report != nil || joins.lastMs < s.heardAtMs)
+			next.public, next.mayBeRetry = false, mayBeRetry
 		} else {
 			b.takeFromColdStore(next)
 			next.openedAtMs = min(next.owesFromMs(), joins.firstMs)
@@ -219,9 +233,11 @@ func (s *session) endedAtMs(policy *model.Policy) int64 {
 	return latestMs
 }
 
-// changesPeerIDs reports whether a session's witness has had another under a different peer id.
-func (b *Buffer) changesPeerIDs(s *session, event *model.WitnessEvent) bool {
-	return slices.ContainsFunc(b.sessionsOf(event), func(other *session) bool { return other.joined && other.join.PeerID != s.join.PeerID })
+// changedPeerIDSince reports whether a session's witness has opened another under a different peer id since a time.
+func (b *Buffer) changedPeerIDSince(s *session, event *model.WitnessEvent, sinceMs int64) bool {
+	return slices.ContainsFunc(b.sessionsOf(event), func(other *session) bool {
+		return other.joined && other.join.PeerID != s.join.PeerID && other.owesFromMs() >= sinceMs
+	})
 }
 
 // dropRetries is called for a join. If it has a new peer id, its witness takes one for each stay, so

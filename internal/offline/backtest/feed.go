@@ -153,7 +153,7 @@ func (e *Engine) witness(line *trace.Line) error {
 	group := Layout.TorrentGroup(line.Witness.InfoHash)
 	var err error
 	if e.witnesses.assigned {
-		_, err = torrent.Witness.Call(&e.host, group, &events)
+		err = e.witnessAsCluster(group, events)
 	} else if declared, _, unknown := e.directory.Torrent(line.Witness.InfoHash); unknown != nil {
 		return blame(line, unknown)
 	} else {
@@ -163,6 +163,15 @@ func (e *Engine) witness(line *trace.Line) error {
 		return nil // past its host's quota, as it would have been on a cluster
 	}
 	return blame(line, err)
+}
+
+// witnessAsCluster records events as if their witness had posted them, and waited for the answer.
+func (e *Engine) witnessAsCluster(group fsm.Group, events torrent.WitnessEvents) error {
+	if new(e.directory.Policy()).Follows(model.GapsByLoggedTime) {
+		return torrent.WitnessWhileAwaited(&e.host, group, events, func() bool { return true })
+	}
+	_, err := torrent.Witness.Call(&e.host, group, &events)
+	return err
 }
 
 func (e *Engine) trialReport(line *trace.Line) error {
