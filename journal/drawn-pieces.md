@@ -99,6 +99,20 @@ These are with audits and 300 members. The runs of a seed are not paired.
 
 The two suspects were not traced. No simulated cheat plays this trick, so the gain is shown only by unit tests.
 
+## What a tour's weak piece is worth
+
+A tester asked what a cheat gains by it. A member that stores one foreseen piece of 64 passed 8 of 8 tours, and one that sent its only piece on arrival was not asked again when it claimed two copies.
+The scorer cannot tell such a piece from a drawn one. Ten accounts that each report one copy down and two up are paid 10 copies without it and 20 with it, in storms of 200 and 400. The honest then get 97.1 and 96.3%.
+The piece also counts in the member's record, but so does a piece of any small torrent.
+
+| remedy | why it was not built |
+| --- | --- |
+| Order a real audit after a weak piece, and pay meanwhile | It costs the honest nothing, and the cheat nothing. Credit cannot be taken back, and a cheat that chokes or leaves looks like the honest members for whom tours exist. |
+| Hold the surplus until that audit passes | This is the rule that cost 1.7 points. |
+| Count weak pieces in the record, and hold the surplus of a member with many and no drawn one | It may work, since the honest seed elsewhere and can be asked there. It needs a new field in witness reports, and was not measured. |
+
+`TestKnownBugOneForeseenPiecePassesATour` and `TestKnownBugAToursEarlyPieceProvesALaterSurplus` keep the two cases.
+
 ## Still open
 
 - A tour's early piece does not lapse, and tours still accept five foreseeable pieces. An honest member that chokes the witness and leaves at once looks the same. Holding both was measured at 1.7 points of honest credit for the five pieces (above), and [0.4 to 0.5](storm-tours.md) for asking early. Drawing one of the five in secret would only make a cheat fetch five, so it was not built.

@@ -45,6 +45,25 @@ A second property test draws lost answers, copies in paused nodes, delayed secon
 
 With those mended, about 19,000 histories gave one more failure, which is a twin. An existing scenario then showed the backlog, which the generator does not draw, since its witness never ends a stay before the join's answer.
 
+## A tester's review
+
+A third property test plays only what the black box does, with its checks and no excuses. Any copy of any event can be logged at any later time, a node can stop before or after it looks for the sender,
+stamps can be stale, and an outage or the switch from level 3 can fall anywhere. It found two faults, each of which marked a verdict whose reports were complete.
+
+| fault | how often | remedy |
+| --- | --- | --- |
+| A retry's second command was logged after the next stay's join, which was to have withdrawn it | 1 of 30,000 histories | The two give the same result in either order. |
+| A join that a node proposed at level 3 was logged at level 4, and passed for one whose sender waited | 38 of about 11,000 with a switch | The old command keeps the old meaning: an equal join is a retry. |
+
+On real processes, the black box was given twelve times as many trials, and 27 faults in two minutes, among them pauses that outlast the client's patience. None of its 1,702 verdicts with complete reports and 3,131 without was wrong.
+Neither fault was reproduced there, since each needs a pause at one instant.
+
+The second test's excuses were wider than their twins. A stay that passed for a retry was excused even after its own reports had come, and a wrong clock excused a join that came later than the whole earlier stay was long.
+With both narrowed, one history of about 4,700 showed a real fault. A later stay's report had taken the first stay's join, so the first owed reports only from its own first report, and a claim was sealed as complete.
+It now owes from that join, and 10,000 histories passed.
+
+In 600 histories, 31% of stays were excused for being marked, and 9% for not being waited for. Yet taking out any one excuse failed at most ten histories, and three failed none. They are still wider than they need be.
+
 ## What is left
 
 These histories send the same events, so the oracle excuses them.
@@ -56,4 +75,5 @@ These histories send the same events, so the oracle excuses them.
 | A reused id overtakes a final report, with a wrong clock, a slow join or an overdue report | A retry | Not waited for |
 | A reused id follows a silent stay within a grace, or with a wrong clock | A retry | Not waited for |
 
-The last two break the manual's rule of a name or a new peer id. Marking them would mark witnesses that keep it.
+The last two break the manual's rule of a name or a new peer id. Marking them would mark witnesses that keep it. So those two answers are not safe in both histories, and the first two are.
+A proxy that hides the sender's hang-up turns a late copy into the first row.

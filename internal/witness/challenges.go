@@ -52,7 +52,7 @@ func (s *session) challengeFor(remote netip.AddrPort) (*wire.Challenge, wire.Hol
 }
 
 // standIns lets a tour take a piece that libtorrent allows our address while it chokes us, since a storm's fastest members leave
-// before they would unchoke a witness. To foresee those saves a cheat little, as a storm would send it any piece at once.
+// before they would unchoke a witness. A cheat can foresee those pieces, and pass with one of them.
 func (s *session) standIns(remote netip.AddrPort) []uint {
 	if !s.task.IsTour() {
 		return nil

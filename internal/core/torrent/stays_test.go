@@ -248,11 +248,11 @@ func TestAStayWhoseJoinALaterOneTookOwesFromThatJoin(t *testing.T) {
 	w.must(w.send(join))
 	w.wait(10)
 	atMs := w.claim()
-	w.wait(30)
+	w.wait(90)
 	w.must(w.send(join))
 	w.wait(30)
-	w.report(1, beganMs+40_000, beganMs+70_000, true)
-	w.report(2, beganMs+20_000, beganMs+39_000, true)
+	w.report(1, beganMs+100_000, beganMs+130_000, true)
+	w.report(2, beganMs+80_000, beganMs+99_000, true)
 	if w.wait(600); !w.lacksReports(atMs) {
 		t.Error("the first stay's first report is missing, and the claim made in it is sealed as complete")
 	}
