@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net/netip"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -290,9 +289,6 @@ func checkHistory(t *testing.T, h habits, n network, seed uint64, longest int) (
 	if stock := h.echo == latest && h.prefix != "" && !h.reportsDisk; !stock && !h.numbers {
 		least = least.plus(crossedBytes(p.arrived))
 	}
-	if h.echo == never && strings.HasPrefix(h.prefix, "-TR") {
-		least = least.plus(carriedBytes(p.arrived))
-	}
 	if h.echo == firstOnly && h.prefix == libtorrent {
 		least = p.want // the real one takes each id, and is not redirected
 	}
@@ -324,25 +320,6 @@ func crossedBytes(arrived []request) (sum totals) {
 		}
 		if !q.again && q.atMs > startsMs[q.run] && q.atMs-startsMs[q.run] <= longestPatienceMs {
 			sum = sum.plus(marks[q.run-1].lower(q.moved())) // it may have been the end of the run before
-		}
-	}
-	return sum
-}
-
-// carriedBytes returns what a deaf Transmission may lack once a start of its launch has been copied. In the twin a second tier
-// has sent the copy, and each stopped that exceeds the run before is that tier's and holds both runs.
-func carriedBytes(arrived []request) (sum totals) {
-	runs, doubled, carried := reportedByRun(arrived), map[uint64]bool{}, map[int]bool{}
-	for i := range arrived {
-		q := &arrived[i]
-		doubled[q.Key] = doubled[q.Key] || q.again && q.Event == model.EventStarted
-		before := q.run - 1
-		for before > 1 && runs[before] == (totals{}) {
-			before--
-		}
-		mayCarry := q.Event == model.EventStopped && doubled[q.Key] && !runs[before].exceeds(q.moved())
-		if mayCarry && !carried[q.run] {
-			sum, carried[q.run] = sum.plus(runs[before]), true
 		}
 	}
 	return sum

@@ -46,8 +46,8 @@ func leastAcrossLevel4(t *testing.T, requests []request, truth int64) int64 {
 	return least
 }
 
-// The backup URL's first request is a stopped, which a second tier that was down would send too. So level 4
-// by itself leaves out its 25 bytes, and the switch must cost no more.
+// In the twin the second URL is in a tier of its own, behind another tracker that answered the first stopped. The first
+// URL's next stopped fails, and its retry holds those 25 bytes. So level 4 by itself leaves them out, and the switch must cost no more.
 func TestAFailoverAroundTheSwitchOfLevelCountsLikeItsTwin(t *testing.T) {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{340, 1, stop, 220, 0, 0}, said{341, 1, start, 0, 0, 0},
 		said{443, 1, stop, 25, 0, 0}, said{651, 1, start, 0, 0, 0}, said{1475, 1, stop, 455, 0, 0}, said{1476, 1, start, 0, 0, 0})
