@@ -41,6 +41,10 @@ func (h *History) isSpanned(w World, total int64) bool {
 	return false
 }
 
+func (h *History) running(r Reading) bool {
+	return !h.stopped(r) && h.of(r).Event != model.EventCompleted
+}
+
 // stopsFirst: after a pause, a tier that was there starts or runs only once its own stopped has been answered.
 func (h *History) stopsFirst(w World, r Reading) bool {
 	if event := h.of(r).Event; event != model.EventNone && event != model.EventStarted {
@@ -48,7 +52,7 @@ func (h *History) stopsFirst(w World, r Reading) bool {
 	}
 	for k, s := range w {
 		t := h.echoed(w, s)
-		if t < 0 || !h.stopped(s) || h.stopped(w[t]) || h.of(w[t]).Event == model.EventCompleted {
+		if t < 0 || !h.stopped(s) || !h.running(w[t]) {
 			continue
 		}
 		answered := slices.ContainsFunc(w[t:], func(p Reading) bool { return p.Tier == r.Tier && h.stopped(p) && p.Request < r.Request })
@@ -62,7 +66,7 @@ func (h *History) stopsFirst(w World, r Reading) bool {
 }
 
 // parts: two stoppeds of a tier are of different runs, if a started has followed its redirect between them.
-// It has the second one's peer id, unless the torrent has started under that too.
+// It has the second one's peer id, unless the torrent has started under that too. An echo of a running announce between them does as well.
 func (h *History) parts(w World, r Reading) bool {
 	started := func(from, to int, fits func(*Request) bool) bool {
 		return slices.ContainsFunc(h.Requests[from:to], func(o Request) bool { return o.Event == model.EventStarted && o.Read && fits(&o) })
@@ -73,6 +77,9 @@ func (h *History) parts(w World, r Reading) bool {
 		atURL := func(o *Request) bool { return o.URL == q.URL && o.Echoes < 0 }
 		sameRun := h.stopped(p) && p.Tier == r.Tier && h.zero(r) < p.Moved
 		underID := started(first, len(h.Requests), func(o *Request) bool { return atURL(o) && o.ID == q.ID })
-		return sameRun && h.of(p).Uploaded != h.of(r).Uploaded && underID && started(first, second, atURL)
+		t := h.echoed(w, r)
+		ranSince := t >= 0 && w[t].Request > p.Request && h.running(w[t])
+		parted := ranSince || underID && started(first, second, atURL)
+		return sameRun && h.of(p).Uploaded != h.of(r).Uploaded && parted
 	})
 }

@@ -113,7 +113,8 @@ func (r *Record) noteSecondStart(a *model.Announce, q *request, heard hearsay) {
 	if last, _ := r.lastOf(q.sameWay); last != nil && q.event == model.EventStarted && !q.echoed {
 		running := !last.stopped && !r.latest.Stopped && r.ends.lastMs < last.atMs
 		unstopped := r.ends.started && !r.named && q.endpoint == r.home
-		again := (last.stopped || !last.refused) && last.id == q.id && q.counter.covers(last.counter)
+		goesOn := !last.refused && q.counter.covers(last.counter)
+		again := last.id == q.id && (last.stopped || goesOn)
 		r.doubled = r.doubled || (running || unstopped) && again
 	}
 }

@@ -165,5 +165,8 @@ func (q *request) resumes(p *fact, resets bool) bool {
 	if q.echoed && q.echo.atMs == p.atMs && q.echo.stopped {
 		return q.counter != p.counter || !q.stopped // version 4 repeats a stopped over its other address family
 	}
+	if q.pauses() && p.atMs < q.echo.atMs {
+		return q.counter != p.counter // its tier has been answered as a running one since
+	}
 	return !q.stopped && q.event != model.EventCompleted // only those two can stay ahead of a stopped in its queue
 }
