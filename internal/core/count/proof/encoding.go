@@ -15,7 +15,7 @@ func (a *Pair) code(c *codec.Coder, near Pair) {
 	codec.Near(c, &a.Down, near.Down)
 }
 
-func codeHash(c *codec.Coder, hash *uint16, near uint16) {
+func codeHash[H uint16 | uint32](c *codec.Coder, hash *H, near H) {
 	change := *hash ^ near
 	codec.Uint(c, &change)
 	*hash = change ^ near

@@ -33,11 +33,11 @@ type fact struct {
 	// withheld is what a stopped's total lacks of the runs up to it. That counts if it is parted from the stopped before by
 	// a started under its own peer id, or if resumedID is its own. That is the peer id of the started after it, or zero.
 	parted        bool
-	resumedID     uint16
+	resumedID     uint32
 	withheld      Pair
 	endpoint, url uint16 // hashes, or zero if not known
 	// id is a hash of Transmission's peer id, and opened says that its tier's run has started under that.
-	id                          uint16
+	id                          uint32
 	opened                      bool
 	stopped, completed, refused bool
 	fell                        bool // it is below a running counter, and has no tracker id

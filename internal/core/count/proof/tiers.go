@@ -194,7 +194,7 @@ func (q *request) outlasts(p *fact, readAfterMs int64) bool {
 // noteChain records in q what its tracker id shows of its tier.
 func (q *request) noteChain(id *model.PeerID, refused bool) {
 	q.refused = refused
-	q.id = max(1, uint16(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
+	q.id = max(1, uint32(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
 	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted
 	q.opened = q.event == model.EventStarted || q.echo.opened && q.echo.id == q.id
