@@ -82,7 +82,8 @@ func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
 		return false
 	case IsTransmission(id) && r.chain.name == 0: // level 2 has read all tiers as one
 		sum, _ := r.history.sumOfRuns()
-		return !ended && (sum == r.counter.marks || r.history.last.amounts == r.counter.marks && r.history.hasResumed())
+		resumed := !drawsIDs(id) && r.history.last.amounts == r.counter.marks && r.history.hasPlainRuns()
+		return !ended && (sum == r.counter.marks || resumed)
 	case !echoes && !IsTransmission(id):
 		return true
 	}
@@ -91,15 +92,22 @@ func (r *Record) marksMatchCount(id *model.PeerID, ended bool) bool {
 	return counted && (ended || r.history.last.amounts == r.counter.marks)
 }
 
-// hasResumed reports whether h ends in a stopped and a run with counters that only rise. A pause has then aligned all tiers that run.
-func (h *history) hasResumed() bool {
-	for e, rest := h.last, h.entries(); len(rest) > 0; {
+// hasPlainRuns reports whether h begins with a started, and its counters fall only after a single stopped each time.
+// Then nothing shows a second tier.
+func (h *history) hasPlainRuns() bool {
+	e := h.last
+	for rest := h.entries(); len(rest) > 0; {
 		next := e
-		if rest = e.stepBack(rest); e.event == model.EventStopped || !next.covers(e.amounts) {
-			return e.event == model.EventStopped && (next.event == model.EventStarted || next.event == model.EventNone)
+		rest = e.stepBack(rest)
+		goesOn := next.covers(e.amounts) && next.event != model.EventStarted
+		if e.event == model.EventStopped {
+			goesOn = next.event != model.EventStopped
+		}
+		if !goesOn {
+			return false
 		}
 	}
-	return false
+	return e.event == model.EventStarted
 }
 
 // sumOfRuns returns at least the sum of the highest counters of each run in h, which a straggler may raise.

@@ -14,8 +14,8 @@ func (h *History) origins(w World) bool {
 		switch {
 		case found && h.zero(p) == h.zero(r), !found && h.Requests[0].Event != model.EventStarted && h.beganBy(w, r, 0):
 		case found && h.stopped(p) && p.Request < r.Request && h.beganBy(w, r, p.Request):
-		case found && r.Tier == 0 && !slices.ContainsFunc(w, h.stopped):
-		case h.of(r).Echoes >= 0 || h.isSpanned(w, h.zero(r)):
+		case h.of(r).Echoes >= 0 && r.Tier == 0 && !slices.ContainsFunc(w, h.stopped):
+		case h.of(r).Echoes >= 0 || h.of(r).Event == model.EventNone || h.isSpanned(w, h.zero(r)):
 			return false
 		}
 	}

@@ -192,7 +192,8 @@ func (f *fact) tieTo(p *fact) {
 // that one id, so q's URL must not have resumed by itself as well.
 func (t *tie) holdsBy(q *request, readAfterMs int64) bool {
 	spans := q.rootMs <= t.rootMs && t.untilMs < readAfterMs
-	unresumed := q.echo.stopped && q.echo.atMs <= t.untilMs && !q.starts()
+	goesOn := !q.starts() && q.resumes(&q.echo, false)
+	unresumed := q.echo.stopped && q.echo.atMs <= t.untilMs && goesOn
 	return q.line == t.other && spans && (unresumed || !t.resumes)
 }
 

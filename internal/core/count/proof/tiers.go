@@ -38,7 +38,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		r.noteFurtherTier(q, last, deaf, novel)
 	}
 	oneTier := deaf && !r.crowded && (!r.several || q.runs() || q.starts())
-	if opener, _ := r.lastOf(q.opens); opener != nil && q.runs() {
+	refusal, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.refused && p.id == q.id })
+	if opener, _ := r.lastOf(q.opens); opener != nil && refusal == nil && q.runs() {
 		q.opened = true
 	}
 	switch {
