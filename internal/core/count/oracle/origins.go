@@ -11,10 +11,11 @@ import (
 func (h *History) origins(w World) bool {
 	for k, r := range w {
 		p, found := previous(w[:k], r)
+		fell := h.of(r).Echoes >= 0 && h.of(r).Uploaded < h.of(p).Uploaded
 		switch {
 		case found && h.zero(p) == h.zero(r), !found && h.Requests[0].Event != model.EventStarted && h.beganBy(w, r, 0):
 		case found && h.stopped(p) && p.Request < r.Request && h.beganBy(w, r, p.Request):
-		case h.of(r).Echoes >= 0 && r.Tier == 0 && !slices.ContainsFunc(w, h.stopped):
+		case fell && r.Tier == 0 && !slices.ContainsFunc(w, h.stopped):
 		case h.of(r).Echoes >= 0 || h.of(r).Event == model.EventNone || h.isSpanned(w, h.zero(r)):
 			return false
 		}

@@ -67,15 +67,25 @@ func (r *Record) noteResume(ticket *fact, q *request) {
 func (r *Record) proveResume(q *request, f *fact, readAfterMs int64) {
 	for i := range r.known() {
 		p := &r.facts[i]
+		if q.awaited && q.startsAt(p) {
+			f.total.Down = max(f.total.Down, p.total.Down)
+		}
 		if p.line != q.line || p.atMs >= readAfterMs || !p.ends() {
 			continue
 		}
 		total := q.follow(p, false)
-		if p.resumedID == q.id && q.counter != p.counter && !q.keeps {
+		if again := q.stopped && q.counter != p.counter; again && p.resumedID == q.id && !q.keeps {
 			total = p.total.plus(q.counter)
 		}
 		f.total = f.total.higher(total.plus(p.sum().over(p.total)))
 	}
+}
+
+// startsAt reports whether q starts an unfinished download just where p stopped it.
+// Each block lowers left, so nothing was downloaded between the two, in either order.
+func (q *request) startsAt(p *fact) bool {
+	sameLeft := q.left == p.left && q.left > 0
+	return q.event == model.EventStarted && p.stopped && sameLeft
 }
 
 // withhold notes in the prompt fact of a stopped what the run before adds to it. It must be no old copy.
