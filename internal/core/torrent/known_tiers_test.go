@@ -3,6 +3,7 @@ package torrent_test
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -18,6 +19,9 @@ func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testi
 		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0})
 	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
+	// Here one tier's started passes for the other's resume.
+	_, want, counted := tierHabits{prefix: fourth, tiers: 2, trouble: 20, oneName: true}.play(t, 1321)
+	knownbug.Expect(t, counted.uploaded, knownbug.Bound[int64]{Right: want.uploaded, Worst: want.uploaded + 19<<20}, "counted %v of %v", counted, want)
 }
 
 // The counter weighs two requests at a time, and here only the order of three or more shows the runs.
@@ -30,6 +34,7 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 	})
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 2819595}, "counted %d of %d", got, told)
 	expectLoss(t, 143, 85, addedAgainWhileRefused())
+	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 2}, 587)
 }
 
 // No twin is known for these.
@@ -37,14 +42,23 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 	// Without tracker ids and under one name, the new URL's tier passes for a second one.
 	expectLoss(t, 270, 210, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{2500, 1, start, 0, 0, 0},
 		said{4300, 1, periodic, 40, 0, 0}, said{6100, 1, periodic, 70, 0, 0}, said{7900, 1, periodic, 200, 0, 0}, said{8000, 1, stop, 210, 0, 0}))
-	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}, 360005099)
+	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
+	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, togglesSecond: true, echoes: true}, 14, 46)
+	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
 }
 
-// expectTierLoss is for the sum of some seeds' histories, with tracker ids. None may count too much.
+// Level 2 has read all of a Transmission's tiers as one. Its counters are a base only after plain runs, and not for an event.
+func TestKnownBugAResumedTransmissionLosesARiseAtTheSwitch(t *testing.T) {
+	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{1500, 1, start, 0, 0, 0},
+		said{3300, 1, periodic, 20, 0, 0}, said{5100, 1, stop, 50, 0, 0})
+	got := countAcrossLevel4(t, model.Level2, requests, 4).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 150, Worst: 120}, "counted %d of 150", got)
+}
+
+// expectTierLoss is for the sum of some seeds' histories. None may count too much.
 func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	t.Helper()
 	var counted, all int64
-	h.echoes = true
 	for _, seed := range seeds {
 		_, want, got := h.play(t, seed)
 		if got.exceeds(want) {
