@@ -53,9 +53,9 @@ func TestLeftShowsATierThatHasMissedAPause(t *testing.T) {
 		"its start outlasts the run":          {4, asLeecher(stepsOf(t, transmission4, slow), 900, 896, 900, 896)},
 		"that start is a resume":              {8, asLeecher(stepsOf(t, transmission4, slow), 900, 896, 896, 892)},
 	} {
-		// Its left proves no backup URL, since a recheck moves that both ways with nothing downloaded. In the twins b is a second tier,
-		// and its stopped follows a recheck of 102 or 4 MiB that were copied into place. Its late start has blocks of unfinished pieces.
-		r, less := newRig(t, usualIntervalMs), map[string]int64{"that URL is a backup": 0, "that start is a resume": 0}
+		// Its left proves no backup URL, since a recheck moves that both ways with nothing downloaded. In the twin b is a second tier,
+		// and its stopped follows a recheck of 102 MiB that were copied into place.
+		r, less := newRig(t, usualIntervalMs), map[string]int64{"that URL is a backup": 0}
 		r.requireTotal(name, r.play(c.requests, len(c.requests)-1), totals{downloaded: c.mebibytes << 20}, less)
 	}
 	tierHabits{prefix: third, tiers: 2, trouble: 20}.requireExact(t, 340005075)

@@ -42,7 +42,7 @@ func (f *fact) code(c *codec.Coder, near *fact) {
 	codeHash(c, &f.id, near.id)
 	if f.id != 0 {
 		joins, ties, withholds := f.kin != 0, f.kinRootMs != 0, !f.withheld.none() || f.resumedID != 0
-		codec.Flags(c, &f.opened, &f.completed, &f.refused, &joins, &ties, &withholds, &f.parted)
+		codec.Flags(c, &f.opened, &f.completed, &f.refused, &joins, &ties, &withholds, &f.parted, &f.guessed)
 		if withholds {
 			f.withheld.code(c, Pair{})
 			codeHash(c, &f.resumedID, f.id)
@@ -192,7 +192,11 @@ func (r *Record) echoOf(a *model.Announce, nowMs int64) (fact, bool) {
 	if f, ok := r.inheritedEcho(a); ok && f.atMs <= nowMs {
 		return f, true
 	}
-	return r.open(&a.Echo, nowMs)
+	f, ok := r.open(&a.Echo, nowMs)
+	if f.guessed {
+		f.line = f.atMs << mintedBits
+	}
+	return f, ok
 }
 
 // ticketOf returns the fact in a's ticket, if that was issued for these counters and this endpoint.

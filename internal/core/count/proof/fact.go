@@ -25,6 +25,8 @@ type fact struct {
 	// line names the counter that it shows. It is the arrival of the first request in a chain of
 	// tracker ids, and mintedBits more that tell apart the inherited lines of one millisecond.
 	line int64
+	// guessed says that it was put in its line only because its client seemed deaf.
+	guessed bool
 	// kin is another line of its tier. If kinRootMs is set, that holds only if the URLs have not changed since then.
 	kin, kinRootMs int64
 	// rootMs is, for Transmission, since when its URL has had a tracker id, and spanned is what those ids show to have moved since.

@@ -44,7 +44,7 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	}
 	switch {
 	case atURL != nil && (r.named || oneTier):
-		q.line = atURL.line
+		q.line, q.guessed = atURL.line, !r.named
 	case alone && q.runs() && r.unheardMs == 0:
 		q.line = last.line // the only tier's, perhaps at a backup URL
 	default:
@@ -181,7 +181,7 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 		sameChain := o.line == p.line && o.rootMs == p.rootMs && o.zero() == p.zero()
 		return sameChain && o.atMs < readAfterMs && !q.counter.covers(o.counter.lower(o.spanned))
 	})
-	return lacked != nil
+	return lacked != nil && !r.runsBeside(q, p)
 }
 
 // outlasts reports whether q has lost the tracker id that its URL had from before it was read until p.
