@@ -13,6 +13,8 @@
 //	          the reply. Another client does so once it has been seen to.
 //	Tiers     A tier announces without an event only once this tracker has answered its started or stopped,
 //	          since the last pause. A change of URLs clears every tracker id.
+//	Origins   A tier's counter begins when it is added, or when this tracker answers its stopped. Until then
+//	          a tier that was paused sends no started.
 //	Identity  Different identities move different bytes, and no copy outlasts its record.
 //	Grace     Only for a client that can bring back neither a tracker id nor a ticket: a request first arrives
 //	          within the grace, and its copies do not keep the client's pace.
