@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"encoding/binary"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -14,9 +15,14 @@ type keys struct {
 	key           uint32
 	sinceMs       int64
 	endpoint, url uint16
+	// former has the keys before it, oldest first, so that a copy of an old start is known.
+	former []byte
 	// shown says that the client has begun a run under a fresh key, and mixed that a key has come in any other way, or returned.
 	shown, mixed bool
 }
+
+// keyBytes is the size of a key in former, and formerMax bounds their number.
+const keyBytes, formerMax = 4, 64
 
 // keyed says how a run's key stands to the present one.
 type keyed uint8
@@ -34,8 +40,18 @@ func keyOf(a *model.Announce) uint32 { return uint32(model.Mix(a.Key)) }
 // holds reports whether a is under the present key.
 func (k *keys) holds(a *model.Announce) bool { return k.sinceMs != 0 && !k.mixed && k.key == keyOf(a) }
 
+// mayHaveHad reports whether key may be a former one. Past formerMax only a deaf client's fingerprints still tell.
+func (k *keys) mayHaveHad(key uint32, echoes bool) bool {
+	for former := range slices.Chunk(k.former, keyBytes) {
+		if binary.LittleEndian.Uint32(former) == key {
+			return true
+		}
+	}
+	return echoes && len(k.former) >= keyBytes*formerMax
+}
+
 // noteKey takes a request that is no copy, and reports whether it shows a reset.
-func (s *runs) noteKey(a *model.Announce, q *request) (reset bool) {
+func (s *runs) noteKey(a *model.Announce, q *request, echoes bool) (reset bool) {
 	k, starts := &s.keys, q.event == model.EventStarted && q.counter.none()
 	switch {
 	case k.sinceMs == 0 && starts:
@@ -44,9 +60,12 @@ func (s *runs) noteKey(a *model.Announce, q *request) (reset bool) {
 	case k.holds(a):
 		k.endpoint = q.endpoint
 	case q.endpoint != k.endpoint:
+	case starts && k.mayHaveHad(keyOf(a), echoes):
 	case starts:
 		reset = slices.ContainsFunc(s.known(), func(p run) bool { return p.keyed == underTheKey && p.stopped })
 		s.endKey(q.atMs-k.sinceMs < patienceMs)
+		kept := slices.Clone(k.former[max(0, len(k.former)-keyBytes*(formerMax-1)):])
+		k.former = binary.LittleEndian.AppendUint32(kept, k.key)
 		k.key, k.sinceMs = keyOf(a), q.atMs
 	default:
 		k.shown, k.mixed = false, true
@@ -91,5 +110,9 @@ func (k *keys) code(c *codec.Coder, nearMs int64) {
 		codec.Near(c, &k.sinceMs, nearMs)
 		codec.Uint(c, &k.endpoint)
 		codec.Uint(c, &k.url)
+		codec.Borrowed(c, &k.former)
+	}
+	if len(k.former)%keyBytes != 0 {
+		c.Fail("a former key is cut short")
 	}
 }

@@ -128,7 +128,6 @@ func (q *request) dip(p *fact) int64 {
 // follow returns the least total at q, given that p is an earlier reading of the same counter.
 func (q *request) follow(p *fact, resets bool) Pair {
 	reset := q.counter.Up < p.counter.Up || p.ends() && q.resumes(p, resets) || q.forgot && p.echoMs != 0
-	reset = reset || q.fetchedAllSince(p)
 	halved := q.counter.Down < p.counter.Down && q.dip(p) == 0
 	// Some clients' downloaded is what they have on the disk.
 	onDisk := q.habit == unmeasured && q.counter.Down > 0 && q.counter.Down-p.counter.Down == p.left-q.left
@@ -140,13 +139,6 @@ func (q *request) follow(p *fact, resets bool) Pair {
 		zero.Down = p.total.Down
 	}
 	return zero.plus(q.counter)
-}
-
-// fetchedAllSince reports whether q is a measured client's start whose whole download has come since p, which had one too.
-// A download at p that is tiny beside q's could be an error of left.
-func (q *request) fetchedAllSince(p *fact) bool {
-	starts := q.habit == plain && q.event == model.EventStarted && q.counter.Down > 0
-	return starts && p.counter.Down > q.counter.Down/16 && p.left-q.left >= q.counter.Down
 }
 
 // resumes reports whether q's counter has been reset since p, which is a stopped.

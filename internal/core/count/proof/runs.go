@@ -70,27 +70,6 @@ func (s *runs) known() []run { return s.recent[:s.count] }
 
 func (s *runs) empty() bool { return s.count == 0 && s.keys.sinceMs|s.startLeft == 0 && !s.refetched }
 
-// sighting is a request, and what is known of when it was read.
-type sighting struct {
-	*request
-	readAfterMs int64
-	novel       bool // it is no copy of a recent request
-	unique      bool // nor of any other
-	keyed       bool // it is under the present key
-	answered    bool // its client has read the reply, or it is an event of the opening
-}
-
-// keepsRuns reports whether q's client needs runs.
-func (r *Record) keepsRuns(q *request) bool {
-	switch {
-	case q.habit == tiered || r.keeps || r.lifted:
-		return false
-	case q.habit == unmeasured:
-		return !r.inherited
-	}
-	return !r.echoes || q.forgets && slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.line != 0 })
-}
-
 // apart reports whether v is of another run than p.
 func (s *runs) apart(p *run, v sighting) bool {
 	switch {
@@ -110,9 +89,9 @@ func (s *runs) apart(p *run, v sighting) bool {
 		return true
 	}
 	// Another client may send one run's stopped with fresh counters, as a retry or to its next URL.
-	inTime := v.answered || p.atMs < v.readAfterMs
-	sameWay := p.url == v.url && (p.endpoint == v.endpoint || p.nextEndpoint == v.endpoint)
-	return inTime && p.nextEndpoint != 0 && sameWay
+	there := p.endpoint == v.endpoint || p.nextEndpoint == v.endpoint
+	resumedAtURL := p.url == v.url && p.nextEndpoint != 0
+	return resumedAtURL && (p.atMs < v.readAfterMs || v.answered && there)
 }
 
 // isBeside reports whether q is aria2's, and its chain of tracker ids has been alive at the same time as another.
@@ -173,9 +152,10 @@ func (p *run) noteSequel(v sighting, apart bool) {
 	if v.rests() {
 		return // its stoppeds need no such sign
 	}
-	begins := v.counter.Up == 0 && v.counter != p.counter
+	begins := v.counter.Up == 0 && v.counter != p.counter && (v.novel || v.answered)
 	begun := v.echoed && v.echo.atMs > p.atMs && v.echo.counter.Up == 0 && v.echo.counter != p.counter
-	if begins && (v.novel || v.answered) || begun || apart {
+	moved := p.nextEndpoint != 0 && v.stranger && v.novel
+	if sign := begins || begun || moved; sign || apart {
 		if p.resumed = true; v.url == p.url {
 			p.nextEndpoint = v.endpoint
 		}
@@ -256,71 +236,20 @@ func (s *runs) totalAt(q *request, readAfterMs int64) Pair {
 	return all.Pair
 }
 
-// noteStart takes a start from zero that is no copy. It reports whether that lacks no more than a whole run has left, and so shows a reset.
+// noteStart takes a request that is no copy. It reports whether that begins a run with no more left than a whole one had, and so shows a reset.
 func (s *runs) noteStart(q *request, first bool) (reset bool) {
-	if s.refetched = s.refetched || !first && q.left > s.startLeft; s.refetched {
+	startLeft := model.Add(q.left, q.counter.Down)
+	reset = slices.ContainsFunc(s.known(), func(p run) bool { return p.whole && startLeft <= p.left && p.url == q.url })
+	// aria2 repeats a start that has failed, with the bytes since.
+	late := q.forgets && q.event == model.EventStarted && reset
+	if !late && (q.runs() || !q.counter.none()) {
 		return false
 	}
-	s.startLeft = q.left
-	return slices.ContainsFunc(s.known(), func(p run) bool { return p.whole && q.left <= p.left })
-}
-
-// sight returns q as runs takes it, and notes what it shows of its client's habits.
-func (r *Record) sight(a *model.Announce, q *request, heard hearsay) sighting {
-	if r.noteSecondMachine(q); !r.keepsRuns(q) {
-		r.runs = runs{}
+	if s.refetched = s.refetched || !first && startLeft > s.startLeft; s.refetched {
+		return false
 	}
-	if !r.keepsRuns(q) || heard.foreign {
-		return sighting{}
-	}
-	rekeyed := heard.novel && r.runs.noteKey(a, q)
-	restarted := heard.novel && q.counter.none() && !q.runs() && r.runs.noteStart(q, r.latest.ChangedAtMs == 0)
-	r.resets = r.resets || q.habit == unmeasured && (rekeyed || restarted)
-	return sighting{
-		request: q, readAfterMs: max(heard.readAfterMs, q.echo.atMs, q.rekeyedMs, q.resumedMs),
-		answered: r.opening.sinceMs != 0 && (q.stopped || q.counter.none()),
-		novel:    heard.novel, unique: heard.novel && r.remembersAll(), keyed: r.runs.keys.holds(a),
-	}
-}
-
-// sumOfRuns takes v, and returns the total of the runs, and what that will be if v's ticket comes back.
-// helps says that the ticket would part runs, though they may count only later.
-func (r *Record) sumOfRuns(v sighting, sure, prompt *fact) (now, then Pair, helps bool) {
-	if v.request == nil {
-		return now, then, false
-	}
-	r.runs.take(v)
-	later := r.runs
-	v.readAfterMs, v.answered = max(v.readAfterMs, v.settledMs), true
-	later.take(v)
-	helps = later.resumed() != r.runs.resumed() || v.stopped && later.total(true) != r.runs.total(true)
-	return r.runs.total(v.habit == plain || sure.resets), later.total(v.habit == plain || prompt.resets), helps
-}
-
-// withheld returns the download that will count if the client shows a reset.
-func (r *Record) withheld() int64 { return r.runs.total(true).over(r.paid).Down }
-
-// redeemRuns takes the request of a ticket, and returns the total of the runs.
-func (r *Record) redeemRuns(a *model.Announce, ticket *fact, q *request) Pair {
-	if !r.keepsRuns(q) {
-		return Pair{}
-	}
-	r.runs.take(sighting{
-		request: q, readAfterMs: q.settledMs - (q.atMs - ticket.atMs), answered: true,
-		unique: ticket.atMs == r.idledMs && r.remembersAll(), keyed: r.runs.keys.holds(a),
-	})
-	return r.runs.total(q.habit == plain || r.resets)
-}
-
-// noteSecondMachine begins the runs of an aria2 that echoes, once it has two chains of tracker ids.
-func (r *Record) noteSecondMachine(q *request) {
-	if !q.forgets || r.inherited || r.keepsRuns(q) {
-		return
-	}
-	if p, _ := r.lastOf(func(p *fact) bool { return p.url == q.url && q.isBeside(p.line, p.echoMs) }); p != nil {
-		r.runs = runs{}
-		r.runs.take(sighting{request: &request{fact: *p, forgets: true, echoed: true}})
-	}
+	s.startLeft = startLeft
+	return reset
 }
 
 func (s *runs) code(c *codec.Coder, nearMs int64) {
