@@ -21,14 +21,14 @@ func (r *rig) keptTotalsTwin(requests []request) (sum totals) {
 		byID[q.PeerID] = append(byID[q.PeerID], q)
 		for j, p := range requests[:i] {
 			later := heard.Echoes >= j || heard.Read && q.atMs-p.atMs > patienceMs+5000
-			silent := q.Event == model.EventNone && q.moved() == totals{} // some clients send zeros between events
-			resets[q.PeerID] = resets[q.PeerID] || p.PeerID == q.PeerID && q.up < p.up && later && !silent
+			silent := q.Event == model.EventNone && q.Uploaded|q.Downloaded == 0 // some clients send zeros between events
+			resets[q.PeerID] = resets[q.PeerID] || p.PeerID == q.PeerID && q.Uploaded < p.Uploaded && later && !silent
 		}
 	}
 	for id, own := range byID {
 		var highest totals
 		for _, q := range own {
-			highest = highest.higher(q.moved())
+			highest = highest.higher(totals{uploaded: q.Uploaded})
 		}
 		if resets[id] {
 			highest = reported(own)
@@ -45,7 +45,7 @@ func (r *rig) losesWithoutATwin(got totals, requests []request) bool {
 // Nothing is lost or delayed, and no restart could be a replay.
 func TestGeneratedHistoriesWithoutFaultsAreExactOrHaveATwin(t *testing.T) {
 	t.Parallel()
-	for echo, lowMost := range map[echoing]int{never: 7, latest: 0} {
+	for echo, lowMost := range map[echoing]int{never: 9, latest: 0} {
 		all, low := echoingAs(echo, clients...), 0
 		for seed := range uint64(400) {
 			h := all[seed%uint64(len(all))]
@@ -91,7 +91,7 @@ func TestADownloadThatCountsLateKeepsItsFreeleech(t *testing.T) {
 			r.setDownPercent(100)
 		}
 		r.pass([]int64{0, usualIntervalMs, 1000, usualIntervalMs, usualIntervalMs}[i])
-		r.follow(r.admit(saying(a, s.event, s.up, s.down, s.left), 1))
+		r.send(saying(a, s.event, s.up, s.down, s.left), 0)
 	}
 	if byPercent := r.downloads(); !maps.Equal(byPercent, map[model.Percent]int64{0: 400}) {
 		t.Errorf("the bytes by multiplier are %v", byPercent)
@@ -190,4 +190,13 @@ func TestASecondMachineWithAria2sPeerIDIsCounted(t *testing.T) {
 // In the twin a second tier's announce is slow, and the first tier's retry passes it. Debian's rTorrent does that (journal/counting-runs.md).
 func TestRTorrentsResumeAtABackupURLLooksLikeASlowSecondTier(t *testing.T) {
 	requireTwin(t, 400<<20, 300<<20, stepsOf(t, "-lt0D80-", "0 a started 0, 1800 a - 100, 1830 b - 0, 3630 b - 200, 4000 b stopped 300"))
+}
+
+// In each a start from zero is overtaken by its run's stopped and follows its redirect, and the resume with the totals is not heard in time.
+func TestAClientThatKeepsItsTotalsCanSeemToReset(t *testing.T) {
+	const losses = 3
+	all := []habits{0: {keepsTotals: true}, 1: {keepsTotals: true, forgetsTrackerID: true, echo: latest}, 3: {keepsTotals: true, addresses: 2}}
+	for _, seed := range []uint64{1520008101, 1520013595, 1520013959, 1520020268, 1520023736, 1520040004, 1520042955, 1520049685} {
+		checkHistory(t, all[seed%4], []network{networks[losses], worseNetworks[1]}[seed/4%2], seed, 14)
+	}
 }

@@ -77,7 +77,7 @@ func (r *Record) Code(c *codec.Coder) {
 	if c.Decoding() {
 		*r = Record{}
 	}
-	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps, r.numbers != nil
+	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps || r.inherited, r.numbers != nil
 	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
 	tiered := r.ends != ends{}
 	codeName(c, &r.name)

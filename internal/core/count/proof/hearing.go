@@ -83,7 +83,9 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
 	atHome := q.endpoint == r.home
 	atURL, _ := r.lastOf(func(p *fact) bool { return p.url == q.url })
-	h.foreign = !h.novel && !atHome && atURL != nil
+	mayResume := q.habit == unmeasured && q.counter.none() && r.runs.stoppedAt(q.endpoint)
+	own := atHome || mayResume
+	h.foreign = !h.novel && !own && atURL != nil
 	if !h.novel && r.bare && !r.echoes && atURL != nil && q.habit == tiered && q.event == model.EventStarted {
 		// Without ids, a start in mid-run may be an added tier's with the same name. Its next request shows that.
 		h.foreign = h.foreign || !atURL.stopped && !q.counter.covers(atURL.counter)
@@ -198,7 +200,8 @@ func (h *hearing) noteFall(q *request, f *fact) {
 
 // asks reports whether q's total needs a redirect. Whoever replays a request from elsewhere gets none.
 func (r *Record) asks(a *model.Announce, q *request, prompt *fact, heard hearsay, out *Outcome) bool {
-	mayRecur := q.endpoint == r.home && (q.event != model.EventCompleted || r.latest.Left > 0 || r.latest.counter() == q.counter)
+	own := q.endpoint == r.home || heard.partsRuns && r.runs.stoppedAt(q.endpoint)
+	mayRecur := own && (q.event != model.EventCompleted || r.latest.Left > 0 || r.latest.counter() == q.counter)
 	trusted := heard.novel || mayRecur && (!r.echoes || a.CountOnly && !heard.overtaken)
 	// One that has been counted by the grace may yet show that it follows.
 	graced := heard.readAfterMs != 0 && prompt.total != prompt.counter

@@ -23,7 +23,7 @@ type runs struct {
 	// startLeft is left at the last start from zero. refetched says that one has had more than the one before.
 	startLeft int64
 	refetched bool
-	// fell says that a stopped has had less than that of the run before, so the client resets.
+	// fell says that a run has had less than the stopped before it, so the client resets.
 	fell bool
 	keys keys
 }
@@ -78,7 +78,7 @@ func (s *runs) apart(p *run, v sighting) bool {
 	case p.whole && s.startLeft <= p.left && model.Add(v.left, v.counter.Down) == s.startLeft:
 		return true
 	case !p.stopped:
-		return false
+		return v.stopped && v.habit == plain && v.counter.Up < p.counter.Up
 	case !v.stopped && (p.resumed || v.habit == plain):
 		return p.atMs < v.readAfterMs || v.counter.Up > p.counter.Up
 	case !v.stopped:
@@ -119,14 +119,13 @@ func (s *runs) take(v sighting) {
 		if v.stopped && !p.stopped && v.counter == p.counter {
 			p.stopped, p.atMs, p.url, p.endpoint = true, v.atMs, v.url, v.endpoint
 		}
+		p.noteResume(v)
 		apart := s.apart(p, v)
 		if byKey[i] = !apart && s.partedByKey(p, v); !apart && !byKey[i] {
 			same, alone = i, alone && same < 0
 		}
-		if p.stopped {
-			lower := v.stopped && v.counter.Up < p.counter.Up && v.counter.Up > 0
-			s.fell = s.fell || apart && lower
-			p.noteSequel(v, apart)
+		if p.stopped && apart && !v.rests() {
+			s.noteSequel(p, v)
 		}
 	}
 	if !alone || v.counter.none() {
@@ -147,26 +146,45 @@ func (s *runs) take(v sighting) {
 	}
 }
 
-// noteSequel notes in p, which is a stopped, what v shows of the time after it.
-func (p *run) noteSequel(v sighting, apart bool) {
-	if v.rests() {
-		return // its stoppeds need no such sign
+// noteResume notes in p what v shows of a start after it.
+func (p *run) noteResume(v sighting) {
+	if !p.stopped || v.rests() {
+		return // such stoppeds need no sign
 	}
-	begins := v.counter.Up == 0 && v.counter != p.counter && (v.novel || v.answered)
-	begun := v.echoed && v.echo.atMs > p.atMs && v.echo.counter.Up == 0 && v.echo.counter != p.counter
+	fromZero := func(counter Pair) bool { return counter.Up == 0 && counter != p.counter }
+	begins := fromZero(v.counter) && (v.novel || v.answered)
+	begun := v.echoed && v.echo.atMs > p.atMs && fromZero(v.echo.counter)
 	moved := p.nextEndpoint != 0 && v.stranger && v.novel
-	if sign := begins || begun || moved; sign || apart {
-		if p.resumed = true; v.url == p.url {
-			p.nextEndpoint = v.endpoint
-		}
+	if begins || begun || moved {
+		p.resume(v)
 	}
-	if apart && p.overMs == 0 && p.atMs < v.readAfterMs {
+}
+
+func (p *run) resume(v sighting) {
+	if p.resumed = true; v.url == p.url {
+		p.nextEndpoint = v.endpoint
+	}
+}
+
+// noteSequel takes a request that is of another run than the stopped p.
+func (s *runs) noteSequel(p *run, v sighting) {
+	after := p.atMs < v.readAfterMs
+	lower := v.counter.Up < p.counter.Up && (v.counter.Up > 0 || !v.runs())
+	if after && lower && p.resumed {
+		s.fell = true
+	}
+	if p.resume(v); p.overMs == 0 && after {
 		p.overMs = v.atMs
 	}
 }
 
 // rests reports whether q's client is known to move nothing in a pause. aria2 sends its tiers their stoppeds in turn.
 func (q *request) rests() bool { return q.habit == plain && !q.forgets }
+
+// stoppedAt reports whether the last run has stopped at an endpoint.
+func (s *runs) stoppedAt(endpoint uint16) bool {
+	return s.count > 0 && s.recent[s.count-1].stopped && s.recent[s.count-1].endpoint == endpoint
+}
 
 // resumed reports whether the last run has stopped, and a start has followed.
 func (s *runs) resumed() bool { return s.count > 0 && s.recent[s.count-1].resumed }

@@ -21,10 +21,10 @@ type sighting struct {
 // keepsRuns reports whether q's client needs runs.
 func (r *Record) keepsRuns(q *request) bool {
 	switch {
-	case q.habit == tiered || r.keeps || r.lifted:
-		return false
+	case q.habit == tiered || r.keeps || r.inherited:
+		return false // an inherited record would not know a copy of an earlier stopped
 	case q.habit == unmeasured:
-		return !r.inherited
+		return true
 	}
 	return !r.echoes || q.forgets && slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.line != 0 })
 }
