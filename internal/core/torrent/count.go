@@ -73,7 +73,8 @@ func (s *Shard) mayPrecedeItsStopped(a *model.Announce, t *tally) bool {
 	if t.ReadAfterMs >= t.before.ChangedAtMs && !t.Returned || a.Seq != 0 {
 		return false
 	}
-	return a.Event == model.EventNone || a.Event == model.EventStarted && a.Left > t.before.Left && t.Age == proof.Ambiguous
+	lackedMore := a.Left > t.before.Left && t.before.Downloaded > 0
+	return a.Event == model.EventNone || a.Event == model.EventStarted && lackedMore && t.Age == proof.Ambiguous
 }
 
 // countCorrupt returns the rise of corrupt. It only ever excuses a gap, so the newest announces are enough.

@@ -14,13 +14,12 @@ func anyOf(patterns ...string) *regexp.Regexp {
 // These replays of recordings lose bytes. TestRecordedClientsAreCountedExactly shows a twin for each of the first.
 var (
 	losesLikeItsTwin = anyOf(
-		`(libtorrent|rtorrent)-\w+-outage/.*`, `aria2-\w+-outage/stripped.*`, `rtorrent-seeder-added-passkey/.*`, `transmission-seeder-removed-url/.*`,
+		`(libtorrent|rtorrent)-\w+-outage/.*`, `aria2-seeder-outage/stripped.*`, `rtorrent-seeder-added-passkey/.*`, `transmission-seeder-removed-url/.*`,
 		`\w+-seeder-stop-shed/stripped`, `(aria2-seeder|rtorrent-leecher)-short-runs/stripped-slowly`, `.*/stripped-within-a-grace`,
 	)
 	losesWithoutATwin = anyOf(
 		`transmission-leecher-(new-passkey|outage)/stripped-within-a-grace`,
 		`transmission-(\w+-disabled|seeder-edited-url)/stripped-within-a-grace`,
-		`(libtorrent-seeder-repair|rtorrent-seeder-pauses|rtorrent-leecher-completed-shed)/stripped-within-a-grace`,
 	)
 )
 

@@ -3,6 +3,7 @@ package torrent_test
 import (
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -198,5 +199,25 @@ func TestAClientThatKeepsItsTotalsCanSeemToReset(t *testing.T) {
 	all := []habits{0: {keepsTotals: true}, 1: {keepsTotals: true, forgetsTrackerID: true, echo: latest}, 3: {keepsTotals: true, addresses: 2}}
 	for _, seed := range []uint64{1520008101, 1520013595, 1520013959, 1520020268, 1520023736, 1520040004, 1520042955, 1520049685} {
 		checkHistory(t, all[seed%4], []network{networks[losses], worseNetworks[1]}[seed/4%2], seed, 14)
+	}
+}
+
+// Its resume is first heard with bytes. A second tier that takes over sends the same, and can have the first one's name.
+func TestADeafAria2sLateResumeLooksLikeAFailover(t *testing.T) {
+	for name, number := range map[string]int{"aria2-seeder-outage": 9, "aria2-seeder-two-tiers-one-down": 5} {
+		heard := slices.DeleteFunc(readRecording(t, name).lines, func(h happening) bool { return !h.arrives || h.number > number })
+		if len(heard) != 3 || heard[1].announce.Event != periodic || heard[2].announce.Event != start {
+			t.Fatalf("%s has sent %v", name, heard)
+		}
+		heard[2].announce.URL = heard[0].announce.URL
+		if got := replays[3].play(t, heard); got.uploaded != heard[2].announce.Uploaded {
+			t.Errorf("%s: counted %d", name, got.uploaded)
+		}
+	}
+	leecher := readRecording(t, "aria2-leecher-outage") // its left tells
+	for _, p := range replays {
+		if got := p.play(t, p.paced(&leecher)); got.totals != leecher.told {
+			t.Errorf("%s: counted %v of %v", p.name, got.totals, leecher.told)
+		}
 	}
 }

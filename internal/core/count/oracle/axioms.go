@@ -231,10 +231,12 @@ func (h *History) endTwoRuns(i, j int) bool {
 	goesOn := func(o Request) bool {
 		return begins(o) || o.Event != model.EventStopped && (o.Uploaded > first.Uploaded || h.earliestMs(&o) > first.AtMs)
 	}
+	after := h.earliestMs(second) > first.AtMs
 	fromThere := func(o Request) bool {
-		return goesOn(o) && o.URL == first.URL && (first.Endpoint == second.Endpoint || o.Endpoint == second.Endpoint)
+		there := after || first.Endpoint == second.Endpoint || o.Endpoint == second.Endpoint
+		return goesOn(o) && o.URL == first.URL && there
 	}
-	return (second.Read || h.earliestMs(second) > first.AtMs) && slices.ContainsFunc(between, fromThere)
+	return (second.Read || after) && slices.ContainsFunc(between, fromThere)
 }
 
 // tiers: a request without an event follows the answer to a started or stopped of its tier, which follows the last pause.
