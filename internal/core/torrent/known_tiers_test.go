@@ -32,7 +32,7 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}
 	})
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 2819595}, "counted %d of %d", got, told)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 1951243}, "counted %d of %d", got, told)
 	expectLoss(t, 143, 85, addedAgainWhileRefused())
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 2}, 587)
 }

@@ -2,8 +2,6 @@ package torrent_test
 
 import (
 	"testing"
-
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // Debian's clients have sent these, and followed the last request's redirect (TestAnOvertakenRequestOfARealClientAddsNothing).
@@ -16,12 +14,14 @@ func TestTheTicketOfAnOvertakenRequestOpensNoRun(t *testing.T) {
 		said{3604, 1, start, 0, 0, 0}, said{3606, 1, stop, 5, 0, 0}, said{3609, 1, periodic, 12, 0, 0}))
 }
 
-func TestKnownBugQuickRunsWithoutTrackerIDsLoseASnatch(t *testing.T) {
+func TestQuickRunsWithoutTrackerIDsKeepTheirSnatch(t *testing.T) {
 	var lost []string
 	eachReplay(t, func(r *recording, p replay, name string) {
 		if losesWithoutATwin.MatchString(name) && p.play(t, p.paced(r)).snatches < r.told.snatches {
 			lost = append(lost, name)
 		}
 	})
-	knownbug.Expect(t, len(lost), knownbug.Bound[int]{Worst: 2}, "these lack a snatch: %v", lost)
+	if len(lost) > 0 {
+		t.Errorf("these lack a snatch: %v", lost)
+	}
 }

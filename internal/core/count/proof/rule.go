@@ -54,7 +54,9 @@ func (r *Record) seenToReset(q *request, readAfterMs int64) bool {
 	}
 	for i := range r.known() {
 		p := &r.facts[i]
-		oneMachine := p.endpoint == q.endpoint && q.shares(p) || p.stopped && q.event == model.EventStarted && !q.echoed
+		// A fall between endpoints may be that between two machines, unless a start has followed a stopped.
+		resumed := r.runs.resumed() || p.stopped && q.event == model.EventStarted
+		oneMachine := p.endpoint == q.endpoint && q.shares(p) || resumed && !q.echoed
 		if p.atMs < readAfterMs && q.counter.Up < p.counter.Up && oneMachine {
 			return true
 		}
