@@ -68,3 +68,11 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	}
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
 }
+
+// The other tracker has answered a tier's started, so that tier passes for one that this tracker has heard.
+func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
+	for seed, url := range map[uint64]uint32{8807086: 2, 1700001814: 12} {
+		moved, got := besideAnotherTracker(t, seed, url)
+		knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 3 * 4}, "counted %v of %v", got, moved)
+	}
+}

@@ -2,6 +2,7 @@ package torrent_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -84,5 +85,20 @@ func TestAResumedTransmissionLosesNoRiseAtTheSwitch(t *testing.T) {
 		said{3300, 1, periodic, 20, 0, 0}, said{5100, 1, periodic, 50, 0, 0}, said{6900, 1, periodic, 60, 0, 0})
 	if got := countAcrossLevel4(t, model.Level2, requests, 4).uploaded; got != 160 {
 		t.Errorf("counted %d of 160", got)
+	}
+}
+
+// besideAnotherTracker plays a history in which one URL is another tracker's. It returns what has moved, and what is counted.
+func besideAnotherTracker(t *testing.T, seed uint64, url uint32) (moved, got totals) {
+	h := tierGroups["everything"][1]
+	h.prefix, h.echoes = third, true
+	sent := h.history(rand.New(rand.NewPCG(seed, 27))).sent
+	moved = told(sent)
+	return moved, newRig(t, usualIntervalMs).play(slices.DeleteFunc(sent, func(q request) bool { return q.URL == url }), -1)
+}
+
+func TestATierThatAnotherTrackerHasResetIsNoAddedOne(t *testing.T) {
+	if moved, got := besideAnotherTracker(t, 8802314, 2); got.exceeds(moved) {
+		t.Errorf("counted %v of %v", got, moved)
 	}
 }

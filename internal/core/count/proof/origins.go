@@ -219,7 +219,9 @@ func (r *Record) proveYounger(q *request, f, o *fact, readAfterMs int64) {
 	if stops && q.echoed && q.echo.atMs < m.afterMs {
 		r.join(q, f, m.afterMs-patienceMs, readAfterMs)
 	}
-	if r.runsBeside(q, o) || !q.counter.covers(q.spanned) {
+	// These show a stopped that was answered unheard, as by another tracker. An added tier would have started first.
+	unstarted := q.runs() && q.echoed && !q.echo.opened
+	if r.runsBeside(q, o) || unstarted || !q.counter.covers(q.spanned) {
 		return
 	}
 	// It is of that tier, or was added after o.
