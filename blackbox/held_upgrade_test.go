@@ -120,7 +120,7 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 		n.run(n.binary, 0, 1, 2)
 		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 		time.Sleep(2 * heldStep)
-		n.workload.AwaitCases() // the audits begin again, and a conviction takes over a minute
+		n.workload.AwaitReopenedCases()
 	})
 	dir := filepath.Join(t.TempDir(), "restored")
 	execute(t, *previous, "restore", "--dir", dir, n.backupFile)

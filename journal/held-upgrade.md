@@ -30,6 +30,7 @@ In the second, the workload's poll of the status counted as a request that a min
 The switch was first taken out of the test, on that guess. An independent tester put it back, and recorded the convict's standing twice a second. The guess was right: the member becomes `earlier_conviction` at the switch.
 The check had taken every verdict after the first guilty one for a convict's. It now places each read of the standing among the verdicts, by the bytes judged. Two new checks require that the conviction ends at the switch and only then,
 and that the next guilty verdict reaches the bar by later audits alone.
+One run of three on three overloaded cores then failed, because a client went on for a minute after the load, and left no time for the final reads. We take it to have been the robbed member, whose reopened case nothing had waited for. The test now waits for both cases under load.
 
 ## Replacing machines
 

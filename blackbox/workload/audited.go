@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -126,6 +127,7 @@ func (m *audited) run(load context.Context) {
 		m.awaitStanding(func(s standing) bool {
 			return s.Standing == "convicted" || s.Referral == "needs_new_passkey" && switched()
 		})
+		m.hasReferral.Store(true)
 	}
 	<-load.Done()
 }
@@ -139,13 +141,17 @@ func (m *audited) confirmAddress(seeding context.Context) {
 }
 
 func (m *audited) awaitStanding(decided func(standing) bool) {
+	var last standing
 	for sleep(m.ctx, m.record.Window/4) {
 		from := record.Now()
 		s := m.standing(m.Member)
 		m.standings.Add(record.Standing{
 			Span: record.Span{From: from, To: record.Now()}, Member: m.Member, Standing: s.Standing, Referral: s.Referral, Judged: s.Claimed - s.Pending,
 		})
-		if decided(s) {
+		if s.Standing != last.Standing || s.Referral != last.Referral {
+			slog.Info("an audited member was read", "role", m.Role, "standing", s.Standing, "referral", s.Referral)
+		}
+		if last = s; decided(s) {
 			m.Standing, m.Referral = s.Standing, s.Referral
 			return
 		}

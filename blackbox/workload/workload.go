@@ -111,9 +111,9 @@ type Workload struct {
 	speeders   record.Log[record.Speeder]
 	convicts   record.Log[int32]
 	standings  record.Log[record.Standing]
-	// switchFrom is the time of ExpectSwitch, and hasConvict is set by a conviction at the newest level.
-	switchFrom atomic.Int64
-	hasConvict atomic.Bool
+	// switchFrom is the time of ExpectSwitch. The others say that an inflater's case, and a robbed member's, are decided at the newest level.
+	switchFrom              atomic.Int64
+	hasConvict, hasReferral atomic.Bool
 }
 
 // Prepare loads the population into a new cluster. Ending ctx abandons the whole run.
@@ -208,6 +208,16 @@ func (w *Workload) ExpectSwitch() {
 		sleep(waiting, drainPause)
 	}
 	w.switchFrom.Store(int64(record.Now()))
+}
+
+// AwaitReopenedCases waits until the audits since the switch have decided both kinds of case, or for twice the time of Drain.
+// A case that is still open when the load ends uses up the time for the final reads.
+func (w *Workload) AwaitReopenedCases() {
+	waiting, done := context.WithTimeout(w.ctx, 2*w.Drain)
+	defer done()
+	for (!w.hasConvict.Load() || !w.hasReferral.Load()) && waiting.Err() == nil {
+		sleep(waiting, drainPause)
+	}
 }
 
 // Inspect reads every member of another cluster, which was restored from a backup
