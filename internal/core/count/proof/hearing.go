@@ -77,7 +77,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		return h
 	}
 	h.novel, h.paced = r.see(a, q.atMs, at)
-	if r.strays(q) {
+	if excused := h.novel && r.mayHaveMissedAResume(at); r.strays(q) && !excused {
 		return hearsay{foreign: true}
 	}
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
@@ -128,6 +128,12 @@ func (r *Record) strays(q *request) bool {
 	elsewhere := q.stranger && q.endpoint != r.home
 	unforeseen := q.habit == unmeasured && !r.runs.resumed() || q.runs() && !r.latest.Stopped
 	return fallen && elsewhere && !q.echoed && unforeseen
+}
+
+// mayHaveMissedAResume reports whether the record knows every request but those that a lost cluster heard.
+// Their bytes have not been counted, so even a replay of them adds only what has moved.
+func (r *Record) mayHaveMissedAResume(at Arrival) bool {
+	return at.Restored && r.remembersAll() && !r.inherited
 }
 
 // mayPredate reports whether q may be a copy of a request that only an earlier tracker saw. It is below

@@ -99,6 +99,8 @@ type Arrival struct {
 	// HomeAtMs is for a record that goes on from another tracker's row, and so has not heard that tracker's
 	// requests. It is when a request last came from its own endpoint.
 	HomeAtMs int64
+	// Restored says that the latest announce is in a backup, from which another cluster may have gone on.
+	Restored bool
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
 	Scratch *Scratch
 }
