@@ -44,6 +44,4 @@ likely twin by hand for most. The six of aria2's outage without ids need a `star
 ## Not tried
 
 - The search finds twins for only 22 of 49 low deaf histories without faults, 0 of 4 echoing ones, 14 of 31 with Transmission's backup URL and 2 of 14 with an edited one. It can miss worlds, so the rest are undecided.
-- The counter still weighs two requests at a time. It could take the least over all orders of its unsettled facts.
-- An unknown client's runs from before its first proven reset could be paid once it has shown one.
-- `left` and fresh keys prove nothing yet, and two chains of aria2's ids are not taken for two machines.
+- [The sum of runs](counting-runs.md) has since tried the other remedies.
