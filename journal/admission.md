@@ -13,6 +13,8 @@ In the **lost leader** the storm's leader loses power at 30 s. In the **squeeze*
 
 ## The port
 
+The throttle of this section was withdrawn, for the regressions at its end. [Its successor](shape-and-yield.md) goes by shape and yield together.
+
 | design | lost leader | squeeze |
 | --- | --- | --- |
 | The old throttle | 95, 0, 2,390 | 2,388 |
@@ -49,7 +51,7 @@ So we put the real gate behind 48 such routes, each after a surge and a rising d
 
 That is better in sum and not mended: `TestKnownBugARouteThatMakesTheGateShedCostsMoreAcknowledgements`. The gate allows for at most 300 ms of distance, and raising that was not tried.
 
-We had called the throttle's two false alarms mended. A tester then put the real gate behind the old routes too, and showed that they are not. Two cases are worse than before, and all three have known-bug tests.
+We had called the throttle's two false alarms mended. A tester then put the real gate behind the old routes too, and showed that they are not. Two cases are worse than before, and all three got known-bug tests.
 
 | clients not connected in 10 s | old | new |
 | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Telling a queue from a route
 
-[A later design](admission.md) replaced much of this, and renamed the tests.
+[A later design](shape-and-yield.md) adds to this, and mends or narrows its known bugs.
 
 ## Problem
 

@@ -30,7 +30,7 @@
 // and a full buffer lets few handshakes through, while a route changes in steps and delivers them all. So the
 // throttle engages on a slope, on a trickle, or on a queue that crept up in a surge until the Gate shed.
 // It tries a delay of seconds once in any case. It lets go of a delay that refusing does not move, or that
-// steps up, and puts up with a short one that announces get through. journal/admission.md compares the designs.
+// steps up, and puts up with a short one that announces get through. journal/shape-and-yield.md compares the designs.
 //
 // # Sizes
 //
