@@ -61,7 +61,9 @@ func TestGeneratedHistoriesWithoutFaultsAreExactOrHaveATwin(t *testing.T) {
 	}
 }
 
-func (h habits) isDeafTransmission() bool { return h.echo == never && strings.HasPrefix(h.prefix, "-TR") }
+func (h habits) isDeafTransmission() bool {
+	return h.echo == never && strings.HasPrefix(h.prefix, "-TR")
+}
 
 // While it gets no tracker id, only time orders its runs. The measured clients are in TestRefusalsCostAnEchoingClientNoBytes.
 func TestRefusalsCostAnUnknownClientNothingOnceItHasShownAReset(t *testing.T) {
