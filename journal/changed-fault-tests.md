@@ -109,3 +109,36 @@ This black-box test failed at first. It is [now mended](carrying-records-over.md
 
 With that flag, one run of four still lost part of a download. A model of the check's traders traced it to `seq`: a `started` was missing at the switch, and the old counter was paid for it without seeing the later numbers. That lost bytes in 33 of 2,500 histories, from level 3 too.
 The old counter now reads all of that client's numbers until none is missing. The model then lost nothing in 1,500 histories of each kind of trader, and `TestShuffledRunsCountExactlyAcrossTheSwitchToLevel4` keeps the case.
+
+## Counting after the axiom Turns
+
+A tester who wrote none of these changes checked them. A twin is accepted if real clients can send the same requests. "By hand" means that the order which the oracle prints is not real, and the tester found another.
+
+| test | change | verdict |
+| --- | --- | --- |
+| Generated histories and disturbed recordings | Measured clients no longer followed the redirect of an overtaken request | **Wrong, and restored.** Real clients do follow it, and were [counted too high](counting-by-turns.md#the-axiom-was-false) |
+| Three cases of `TestRunsOfStockClients`, one of `TestDisturbedRunsWithoutTrackerIDs` | A deaf Transmission that started twice loses a run | Accepted, by hand for three. A second tier with the same name has its `stopped` fail, and sends it again with both runs |
+| `checkHistory` | Allowed a deaf Transmission `carriedBytes` after a copied start | **Removed.** Seed 4144 loses the end of a run, though its `stopped` is too small to hold both. The default seeds pass without it, and at least 8 of the first 4,600 did not. `TestKnownBugACopiedStartCostsADeafTransmissionTheEndOfALaterRun` has the case |
+| `TestAScriptsQuickRunsAreCounted` | A smaller run that goes on counts 30, and not 42 | Accepted. A script that copies and reorders its requests sends the same. No stock client does so within milliseconds |
+| A failover around the switch | 675 of 700 | Accepted, by hand, and the comment's twin was replaced. The real one needs another tracker in the second URL's tier |
+| An imported client that has moved | Counts after two intervals | Accepted, since a second machine sends the same until then. What outlasts the client is now `TestKnownBugWhatOutlastsAnImportedClientCountsItsPast` |
+| rTorrent's resume at a backup URL | A known bug became a twin | Accepted. Its author measured the overlap, and the tester saw an announce without an event at a second tier that had no `started` |
+| aria2's outage without ids | Its twin was thought unreal | Accepted. Debian's aria2 sent a second tier `started` with its running totals |
+| A leecher's resumes at a backup URL | Two known bugs became twins | The first is accepted: files are copied into place and rechecked. The second had none, and its author made it exact |
+| Unmeasured clients without faults, or refused | Two known bugs became exact or `keptTotalsTwin` | Accepted as possible, and unlikely. It needs a client that keeps its totals, an overtaken start and a lost resume. anacrolix's keeps them, by its source; none was run |
+| The same test | Left out deaf Transmission | **Restored** as `TestKnownBugADeafTransmissionLosesBytesInGeneratedHistories` |
+
+The withdrawal gave `TestClaimedLagsWhileAnAnnounceIsHeldBack` its earlier twin back, deleted the test of the axiom itself, and returned 12 replays to the known bugs. Most of those are exact again by other rules. Nobody else has checked these three changes.
+
+### Totals that this check found wrong
+
+| history | counted | the release | now |
+| --- | --- | --- | --- |
+| Real libtorrent announces before its first whole piece, finishes, and has its URLs edited. A new rule took `left` for proof of a reset | 10.8 MB of 8.4 | exact | The rule is gone |
+| In a backtest, the `started` of a client's second port is 40 s late, or it resumes with no `stopped` | 1,800 of 900 or 1,000 | 900 | A second machine needs a first that has been uploading for over a time-out, and does not start again |
+| After an import and an outage of two intervals, a second machine is heard first | 8,000 of 0 | not run | An outage is no silence |
+| A deaf client resumed after a backup, and reaches the restored cluster from a new address | 0 of 900 | exact | Its new requests count. A scanner's replay of requests that never arrived would count then too |
+| One of a Transmission's URLs is another tracker's | 2 of 12,000 too high | 1 of those | One is fixed, and one is a known bug |
+
+What outlasts an imported client could be left out by taking the first request from elsewhere for a base. That would cost an interval's bytes to every client whose address differs from its row, against the promise of moving in, so it was not built.
+Nothing was too high in about 35,000 other histories of tiers with scanners or another tracker, 4,500 with parked records, or 50 seeds of each client across the switch. Delaying arrivals into batches of one time found nothing either, but it also missed a known fault of that kind.

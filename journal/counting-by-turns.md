@@ -1,5 +1,7 @@
 # Ordering quick runs by tickets
 
+This decision was [withdrawn](#the-axiom-was-false).
+
 **Problem.** Without tracker ids, real clients that pause and resume within seconds were exact in 49 of 68 scripts, where level 3 had 59 of 70. The axiom Opening won some of that back by
 assuming an order, and counted 50 for 30 when stragglers came under a further key.
 
@@ -17,6 +19,19 @@ Both lost snatches count now. In one run of the real clients at 30 min, 58 of 68
 
 A campaign of 1,008,000 histories from seed 1230000000 had four too high, from three seeds. In one, a first version let a proven announce vouch for the rest of its run, and a straggler followed it.
 The other two were too high before this work too. One ended with the same change. In the other, zeros between events passed for a reset, which they no longer do after any announce with bytes. The same campaign then had none too high, and stock clients with losses lost 2.43%.
+
+## The axiom was false
+
+A tester held one request of Debian's clients in a proxy while they went on, in about 20 scripts, against real nodes at an interval of 30 minutes (`TestAnOvertakenRequestOfARealClientAddsNothing`).
+Around plain pauses, rechecks and forced announces the axiom held: rTorrent hangs up, and the others wait. These did not keep it:
+
+| While an announce is under way | Blocks counted without ids | After the withdrawal |
+| --- | --- | --- |
+| Transmission's torrent is removed | 29 of 17 | 17 |
+| libtorrent is paused, its URLs are edited, and it runs again | 27 of 17 | 17 |
+| libtorrent's second listen socket goes on, behind one address | 17 of 17, since it had started twice | 17 |
+
+The 48 cases had pressed none of those buttons. The axiom could have been kept for rTorrent and aria2, but the workloads would then have stayed weaker, so it went whole and both were restored.
 
 ## Two tiers under one name
 
