@@ -193,9 +193,7 @@ func (r *Record) echoOf(a *model.Announce, nowMs int64) (fact, bool) {
 		return f, true
 	}
 	f, ok := r.open(&a.Echo, nowMs)
-	if f.guessed {
-		f.line = f.atMs << mintedBits
-	}
+	f.line = f.provenLine()
 	return f, ok
 }
 

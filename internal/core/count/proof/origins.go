@@ -93,6 +93,14 @@ func (e *ends) besides(p *fact) int64 {
 // readAfterMs is for a fact whose receipt has come back.
 func (f *fact) readAfterMs() int64 { return max(f.atMs-patienceMs, f.echoMs) }
 
+// provenLine returns f's line, or a new one in place of a guess.
+func (f *fact) provenLine() int64 {
+	if f.guessed {
+		return f.atMs << mintedBits
+	}
+	return f.line
+}
+
 // note takes each request that follows no redirect, once it has been counted.
 func (e *ends) note(q *request) {
 	if _, found := e.markOf(&q.echo); !found && q.echo.rootMs != 0 {
@@ -101,11 +109,11 @@ func (e *ends) note(q *request) {
 	if e.started = !q.stopped && (e.started || q.starts()); !q.stopped {
 		return
 	}
-	if q.line != e.line {
+	if q.provenLine() != e.line {
 		if e.lastMs != 0 {
 			e.earlier, e.beforeMs, e.firstMs = e.line, e.othersMs, q.atMs
 		}
-		e.line, e.othersMs, e.pause = q.line, e.lastMs, pause{}
+		e.line, e.othersMs, e.pause = q.provenLine(), e.lastMs, pause{}
 	}
 	e.priorMs, e.lastMs = e.lastMs, q.atMs
 	if q.pauses() && !q.refused && e.othersMs < q.echo.readAfterMs() {
