@@ -49,6 +49,9 @@ In the last column only the third lost leader and HTTPS ran the final build.
 For HTTPS the links had 1.1 Mbit/s for 15 s and then 7, and the cell is the mean of the next 35 s. Each is one run on three busy cores, and in all three the slowest announces still took about 10 s at the end.
 At 900 a second the cores were overloaded before the fault. The throttle by shape then gave 610, and the final build, which ran beside a compiler, gave 273.
 
+Three real nodes at 1,500 announces a second also met a stall of 4 s, a route of 300 ms, and later one of 4 s, once with 2b0a0042 and once with the final build.
+Both dropped SYNs only on the last route, and acknowledged 43,367 and 44,006 in all. In both the nodes stayed unready through the 12 s of the 300 ms route, which we did not trace.
+
 We also drew 300 routes at random, with surges, lulls, stalls, slopes and jitter. The throttle by shape lost 350,940 clients, and the final one 213,366.
 It was better on nine routes and worse on two, which lost 63 against 46 and 9,617 against 1,438. Both are jitter after a slope in a surge, so that known bug is narrowed and not mended.
 
