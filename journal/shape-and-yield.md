@@ -45,6 +45,7 @@ In 16 traces of real nodes on full links, the delay never doubled in such a step
 
 The lost leader and the squeeze use [the same rig](admission.md#the-rig), and their first two columns are its earlier runs. Two shorter runs of the throttle by shape ended at 479 and 1,727.
 In the last column only the third lost leader and HTTPS ran the final build.
+Its runs had no second rig on their cores, and most of the others did. So the throttle by shape and the final build then lost a leader side by side, and ended at 2,405 and 2,390.
 
 For HTTPS the links had 1.1 Mbit/s for 15 s and then 7, and the cell is the mean of the next 35 s. Each is one run on three busy cores, and in all three the slowest announces still took about 10 s at the end.
 At 900 a second the cores were overloaded before the fault. The throttle by shape then gave 610, and the final build, which ran beside a compiler, gave 273.
