@@ -55,3 +55,10 @@ In 150,000 of those short histories the last version that was measured had one t
 
 The lead traced a total of 100 for 50 to requests with equal times, since a time also named a reply. With the shard's clock rounded to 4 s or 60 s, 11 of the first 100 generated histories were too high.
 A record now gives each request a later time than the one before, and measures a patience by the clock alone. None of 6,000 was too high then.
+
+## The last campaigns
+
+Beside a scanner, 3 of 8,000 echoing histories were too high before this work, and 1 after it. An announce of zeros was ignored with its tracker id, so its copy seemed to bring a new id from the scanner's address.
+That id is now noted, and none of 12,000 is too high. Two deaf machines at one endpoint have 7.2% counted twice (7.1% before), and lose 11% (30%).
+
+After that edit, none of 256,000 histories with delays or losses was too high (seed 1560000000, up to 60 announces). Stock clients with losses lost 2.39%, so the target of 2% is still missed.

@@ -223,3 +223,17 @@ func TestADeafAria2sLateResumeLooksLikeAFailover(t *testing.T) {
 		}
 	}
 }
+
+// The id in an announce of zeros was not noted, so its copy seemed to bring a new one, and made the scanner's address the client's.
+func TestAScannersCopyOfZerosIsNoMove(t *testing.T) {
+	const replays = 1
+	g := generate(habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true, echo: latest}, networks[replays], 1540004347, 150)
+	for i := range g.arrived {
+		if q := &g.arrived[i]; q.again {
+			q.Addr, q.scanned = addrOf(7), true
+		}
+	}
+	if got := newRig(t, usualIntervalMs).play(g.arrived, -1); got.exceeds(g.most) {
+		t.Errorf("counted %v of %v", got, g.most)
+	}
+}

@@ -160,6 +160,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && r.hasBytes():
 		r.see(a, q.atMs, at)
 		out.Age = Ambiguous // some clients send zeros between events
+		r.echoedMs = max(r.echoedMs, q.echo.atMs)
 	default:
 		r.observe(a, &q, at, &out)
 	}
