@@ -97,7 +97,10 @@ These are with audits and 300 members. The runs of a seed are not paired.
 | `ring-freeleech` | 7400 to 7403 | 99.93 to 99.59% | 0 to 0 | 0.06 to 0.15% | 0.37 to 0.38% |
 | `ring-freeleech` | 7500 to 7519 | 99.83 to 99.88% | 0 to 2 of 5,400 | 0.10 to 0.15% | 0.36 to 0.38% |
 
-The two suspects were not traced. No simulated cheat plays this trick, so the gain is shown only by unit tests.
+No simulated cheat plays this trick, so the gain is shown only by unit tests.
+
+A tester traced the two suspects, in seeds 7514 and 7516. Each had uploaded in free swarms where the ring was lying, and ended with nearly half of its bytes held. In none of their 209 windows had any member's piece been suspended, so the scorer's new rule did not touch them.
+Later changes redrew those 20 seeds, which then had no suspect. On 40 paired seeds from 940001, the whole rule changed honest credit by +0.02 ± 0.03 points and fake bytes by +0.02 ± 0.02. It left 2 honest suspects, against 1 without it.
 
 ## What a tour's weak piece is worth
 

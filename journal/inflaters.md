@@ -146,10 +146,23 @@ Six of those that looked worse got eight more seeds. These figures include the f
 | `proxies-late` | 99.96 | −0.01 ± 0.01 | 3.57 | +0.46 ± 0.23 |
 | `gleaners` | 99.98 | +0.00 ± 0.01 | 1.52 | +0.57 ± 0.57 |
 
+## The worst three, on fresh seeds
+
+Three figures were two standard errors on the bad side, as two or three of a hundred should be by chance. `ring-leeching` lost 0.70 without the drawn piece and 1.25 without the rivals' stages, and the inflaters' rule was suspected for `framed`.
+A tester played them again, with no rule changed.
+
+| figure | seeds 930001 to 930020 | further seeds | both, weighted by seeds |
+| --- | --- | --- | --- |
+| Honest credit in `framed` | +0.05 ± 0.08 | | |
+| Honest credit in `ring-leeching` | +0.06 ± 0.45 | +0.15 ± 0.17 on 79 | +0.13 ± 0.16 |
+| Fake bytes in `proxies-late` | +0.46 ± 0.34 | −0.75 ± 0.26 on 58 | −0.44 ± 0.21 |
+
+The further seeds were added because the first 20 settled only `framed`. They ran for a fixed time, from 951001 and 952001 for `proxies-late`, and from 953001, 954001 and 955001 for the ring.
+There the ring left 56 honest suspects against level 3's 63, and none convicted.
+So none of the three losses held, and nothing was changed. The two batches of `proxies-late` differ by nearly three standard errors, so its errors are probably too small, and no gain is claimed.
+
 ## What is left
 
-- **Honest credit in `ring-leeching` and `framed`** is lower by two standard errors. `ring-leeching` loses 0.70 without the drawn piece and 1.25 without the rivals' stages, so neither is the cause. `framed` was not traced, and the inflaters' rule is the first to switch off there.
-- **`proxies-late`** is paid more by two standard errors, where the tuning seeds paid it less. Among a hundred figures, two or three should be that far on the bad side by chance. Fresh seeds would settle these.
 - **`ring-subtle`** showed +6.4 ± 1.2 on four seeds and nothing on twelve, so errors from four seeds are themselves rough.
 - **Not tried:** paying an inflater by the median of its multiples, dropping both kinds of audit of a host that is an outlier in one, and any size but eight copies for second probes.
 
