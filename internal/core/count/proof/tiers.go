@@ -176,6 +176,10 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 	case q.event != model.EventStarted:
 		return false
 	}
+	// p may be a retry, with bytes from after q's tier was reset at the same pause.
+	if queued := p.stopped || p.completed; queued && r.ends.besides(p) > p.echoMs && !q.counter.none() {
+		return false
+	}
 	// q lacks bytes of p's run, so its tier was added during that. Had it been added before p, p would have no id.
 	lacked, _ := r.lastOf(func(o *fact) bool {
 		sameChain := o.line == p.line && o.rootMs == p.rootMs && o.zero() == p.zero()
