@@ -19,6 +19,9 @@ func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testi
 		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0})
 	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
+	// It happens with tracker ids too.
+	_, moved, echoing := tierHabits{prefix: third, tiers: 2, trouble: 20, oneName: true, echoes: true}.play(t, 1900003412)
+	knownbug.Expect(t, echoing.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded + 1300<<20}, "counted %v of %v", echoing, moved)
 	// Here one tier's started passes for the other's resume.
 	_, want, counted := tierHabits{prefix: fourth, tiers: 2, trouble: 20, oneName: true}.play(t, 1321)
 	knownbug.Expect(t, counted.uploaded, knownbug.Bound[int64]{Right: want.uploaded, Worst: want.uploaded + 19<<20}, "counted %v of %v", counted, want)

@@ -103,12 +103,13 @@ func TestATierThatAnotherTrackerHasResetIsNoAddedOne(t *testing.T) {
 	}
 }
 
-// Each counted too much: by a collision of peer ids, by a retried start after an edit, or because two tiers seemed one deaf client.
+// Each counted too much: by a collision of peer ids, by a retried start, by an announce whose reply was lost, or because two tiers seemed one deaf client.
 func TestRareHistoriesOfTiers(t *testing.T) {
 	for h, seeds := range map[tierHabits][]uint64{
 		{prefix: fourth, tiers: 1, backups: 1, trouble: 20, readds: true, echoes: true}: {1500001575},
 		addsInTrouble: {1600003108},
-		{prefix: fourth, tiers: 2, trouble: 20, oneName: true, echoes: true}: {1600000399, 1800008219},
+		{prefix: third, tiers: 2, backups: 1, rearranges: true, slow: true, trouble: 20, readds: true, echoes: true}: {1900010914, 1900011790},
+		{prefix: fourth, tiers: 2, trouble: 20, oneName: true, echoes: true}:                                         {1600000399, 1800008219},
 	} {
 		for _, seed := range seeds {
 			if _, want, got := h.play(t, seed); got.exceeds(want) {

@@ -220,7 +220,7 @@ func (q *request) answeredMs() int64 {
 func (r *Record) proveYounger(q *request, f, o *fact, readAfterMs int64) {
 	m, found := r.ends.markOf(o)
 	moved := o.spanned.over(m.spanned)
-	if !found || q.counter.covers(moved) {
+	if behind := o.echoMs > m.afterMs; !found || !behind || q.counter.covers(moved) {
 		return
 	}
 	stops := o.line == r.ends.line && r.ends.lastMs >= m.afterMs-patienceMs
