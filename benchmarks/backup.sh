@@ -17,6 +17,14 @@ go build -o "$program" ./cmd/lanternhold
 described() { sed -nE "s/.*\"$1\": *\"?([^\",]+).*/\1/p" "$work/cluster/cluster.json"; }
 await() { until "$@" &>/dev/null; do kill -0 "$up"; sleep 0.1; done; }
 after_run() { await awk -v n="$1" '/^[0-9]+\/s/ { runs++ } END { exit runs < n }' "$work/runs"; }
+peak() { awk '/^VmHWM/ { print int($2 / 1024), "MiB"; alive = 1 } END { exit !alive }' "/proc/$1/status" 2>/dev/null; }
+restore() {
+	taskset -c "$NODE_CORES" "$program" restore "$work/backup" --identity "$work/key" --dir "$work/cluster" --nodes 1 &
+	local pid=$! held=unknown now
+	while now=$(peak "$pid"); do held=$now && sleep 0.1; done
+	wait "$pid"
+	echo "-- restore held at most $held"
+}
 start_cluster() {
 	taskset -c "$NODE_CORES" "$program" up --dir "$work/cluster" --nodes 1 >/dev/null &
 	up=$!
@@ -43,10 +51,12 @@ after_run "$run" && sleep 3.5
 kill -KILL "$(described pid)" "$generator"
 date -u '+-- killed at %T.%3N'
 awk '{ printf "-- the follower has used %.1f s of CPU\n", ($14 + $15) / 100 }' "/proc/$follower/stat"
+echo "-- the follower held at most $(peak "$follower")"
 kill "$follower" "$up"
 wait "$follower" "$up"
 rm -r "$work/cluster"
 du -sh "$work"/backup/{bases,log}
 TIMEFORMAT='-- restore took %1R s, and %1U + %1S s of CPU'
-time taskset -c "$NODE_CORES" "$program" restore "$work/backup" --identity "$work/key" --dir "$work/cluster" --nodes 1
+time restore
 TIMEFORMAT='-- the node served %1R s after its start' && time start_cluster
+echo "-- the node held at most $(peak "$(described pid)")"

@@ -1,16 +1,18 @@
 #!/usr/bin/env bash
 # Offers announces over HTTPS, each on a new connection, to NODES nodes that are dealt to three zones 30 ms apart.
-# It makes four runs of 20 s. Just before the second ends, the nodes in LOST fall silent, so
+# After a warm-up it makes four runs of 20 s. Just before the second ends, the nodes in LOST fall silent, so
 # the third holds the time until they count as dead, and the fourth any rebuild. Only the other nodes are asked.
 #
 #   benchmarks/zones.sh [BENCH FLAGS]                          a zone is lost
 #   NODES=7 REPLICAS=5 LOST="1 2" benchmarks/zones.sh          two of five replicas are lost
 #
+# CORES gives each node so many cores. The generator then takes the rest, and shares those of the nodes in LOST.
 # It needs Linux, root, iproute2 and openssl, and stays in namespaces of its own.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 : "${NODES:=6}" "${REPLICAS:=3}" "${LOST:=1 4}" "${LINKS:=1-2=30ms 1-3=30ms 2-3=30ms}" "${RATE:=19000}" "${PEERS:=10000000}"
-: "${LOAD_SEC:=300}" # for importing the community and starting its peers
+# Short periods make windows finalize during the runs, but peers that are not asked in time expire.
+: "${WINDOW:=30s}" "${INTERVAL:=30s}"
 
 if [[ -z ${INSIDE:-} ]]; then
 	# When this shell ends, so does every process in the new namespaces.
@@ -23,8 +25,15 @@ trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 go build -o "$dir" ./cmd/lanternhold ./benchmarks/delay
 : "${SERVER:=$dir/lanternhold}"
 
+load_cores=$(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status) cores=()
+if [[ -n ${CORES:-} ]]; then
+	load_cores=$((NODES * CORES))-$(($(nproc) - 1))
+	for ((n = 1; n <= NODES; n++)); do cores[n]=$(((n - 1) * CORES))-$((n * CORES - 1)); done
+	for n in $LOST; do load_cores+=,${cores[n]}; done
+fi
+
 # shellcheck disable=SC2086 # LINKS is a list of words
-"$dir/delay" $LINKS &
+taskset -c "$load_cores" "$dir/delay" $LINKS &
 until [[ $(ip -o link | grep -c ': site') == 3 ]]; do sleep 0.1; done
 ip link add name clients up address 02:00:00:00:00:01 type bridge
 ip addr add 10.98.0.100/24 dev clients
@@ -44,24 +53,28 @@ done
 commas() { (IFS=, && echo "$*"); }
 openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=bench -addext "subjectAltName=$(commas "${names[@]}")" \
 	-keyout "$dir/key.pem" -out "$dir/cert.pem" 2>/dev/null
-"$SERVER" init --dir "$dir/kit" --data-dir data --window 30s --interval 30s --zones "$(commas "${zones[@]}")" --replicas "$REPLICAS" "${hosts[@]}" >/dev/null
+"$SERVER" init --dir "$dir/kit" --data-dir data --window "$WINDOW" --interval "$INTERVAL" --zones "$(commas "${zones[@]}")" --replicas "$REPLICAS" "${hosts[@]}" >/dev/null
 for ((n = 1; n <= NODES; n++)); do
 	config=$dir/kit/node-$n/node.toml
 	ip -n "${zones[n]}" addr add "${hosts[n]}/16" dev "${zones[n]}"
 	ip -n "${zones[n]}" addr add "10.98.0.$n/24" dev eth0
 	sed -i -E "s#':7003'#'${hosts[n]}:7003'#; s#':(700[12])'#'10.98.0.$n:\1'#; /^\[announce\]/,/^\[api\]/ s#^tls_(cert|key)_file.*#tls_\1_file = '$dir/\1.pem'#" "$config"
 	"$SERVER" found --config "$config" >/dev/null
-	ip netns exec "${zones[n]}" "$SERVER" node --config "$config" 2>"$dir/node$n.log" &
+	ip netns exec "${zones[n]}" taskset -c "${cores[n]:-$load_cores}" "$SERVER" node --config "$config" 2>"$dir/node$n.log" &
 	pids[n]=$!
 done
 LANTERNHOLD_TOKEN=$(<"$dir/kit/token")
 export LANTERNHOLD_TOKEN SSL_CERT_FILE=$dir/cert.pem
 until curl -sf --noproxy '*' "${api[0]}/readyz" >/dev/null; do sleep 0.2; done
 
-"$dir/lanternhold" bench --api "$(commas "${api[@]}")" --announce "$(commas "${announce[@]}")" --start-at $(($(date +%s) + LOAD_SEC)) \
-	--peers "$PEERS" --members $((PEERS / 25)) --torrents $((PEERS / 15)) --rate "$RATE,$RATE,$RATE,$RATE" --duration 20s "$@" &
+taskset -c "$load_cores" "$dir/lanternhold" bench --api "$(commas "${api[@]}")" --announce "$(commas "${announce[@]}")" --pid "$(commas "${pids[@]}")" \
+	--peers "$PEERS" --members "${MEMBERS:-$((PEERS / 25))}" --torrents $((PEERS / 15)) --rate "$RATE,$RATE,$RATE,$RATE" --warm-up 20s --duration 20s "$@" > >(tee "$dir/runs") &
 generator=$!
-sleep $((LOAD_SEC + 37))
+until grep -qs '^warmed up' "$dir/runs"; do
+	kill -0 "$generator"
+	sleep 0.1
+done
+sleep 37
 # A paused process closes no connection, so the others learn nothing but its silence.
 for n in $LOST; do kill -STOP "${pids[n]}"; done
 wait "$generator"
