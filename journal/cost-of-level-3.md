@@ -1,7 +1,36 @@
 # What feature level 3 cost along the way
 
-[Performance](../docs/performance.md#what-feature-level-3-costs) compares release `79328b7` with the last builds, and gives the method. These are the earlier comparisons.
+[Performance](../docs/performance.md) gives the method. The first section compares release `79328b7` with the last builds, and the others hold the earlier comparisons.
 Lists are separate runs, p99 is in ms, and bold figures miss the target of 50. Each pair was timed at a different time, so compare only within a pair.
+
+## The last builds
+
+Release `79328b7`, at level 2, and level 3 took turns three times on an otherwise idle machine. That was commit `43a27c2` for plain announces, and `3470ec6`, which syncs each write only once, for HTTPS.
+By the medians, level 3 takes 19% more CPU for a plain announce and 48% more memory at 60,000 a second. Over HTTPS it takes 5 to 8% more CPU and 8 to 9% more memory. The load's clients echo no `tracker id`, so its cost is understated.
+No total was wrong in any run.
+
+    benchmarks/run.sh cluster --rate 60000 --warm-up 50s --duration 20s
+    CORES=2 benchmarks/run.sh tls --rate 5000,6500 --no-resume --no-hybrid --no-resend --warm-up 30s --duration 8s
+
+The second command gives each node 2 cores, and each announce a full handshake. CPU is the sum over the nodes, and memory is the most that one process held.
+
+| load | level | p99 | CPU each, µs | memory, MiB |
+| --- | --- | --- | --- | --- |
+| Plain, 60,000/s | 2 | 18, 16, 19 | 112, 99, 97 | 1,254, 1,158, 1,160 |
+| | 3 | 35, 26, 22 | 128, 118, 114 | 1,715, 1,699, 1,721 |
+| HTTPS, 5,000/s | 2 | 32, 34, 30 | 767, 770, 768 | 860, 826, 841 |
+| | 3 | 39, 35, **51** | 804, 767, 831 | 894, 905, 911 |
+| HTTPS, 6,500/s | 2 | 35, 37, 31 | 655, 642, 641 | 838, 828, 826 |
+| | 3 | 38, 35, 42 | 691, 660, 692 | 890, 905, 912 |
+
+Each run first imports 400,000 members and their torrents, and loads the peers. Memory is higher in the warm-up that follows.
+
+| load | level | importing, s | loading the peers, s | memory in the warm-up, MiB |
+| --- | --- | --- | --- | --- |
+| Plain | 2 | 2.8, 2.5, 2.4 | 15.3, 12.6, 12.1 | 1,339, 1,465, 1,505 |
+| | 3 | 3.3, 2.9, 2.9 | 15.9, 16.4, 15.5 | 1,981, 2,006, 2,024 |
+| HTTPS | 2 | 3.3, 2.7, 3.5 | 38.4, 28.9, 32.6 | 879, 895, 895 |
+| | 3 | 3.4, 3.5, 3.3 | 37.7, 37.4, 37.0 | 1,295, 1,314, 1,286 |
 
 ## Plain announces
 
