@@ -17,6 +17,7 @@ A recheck moved `left` both ways with nothing downloaded, so `left` proves only 
 | Joining two lines once an old id shows that no URL was added; an older id under one name is not taken for overtaken | 905 |
 | A fall at one URL shows whose `stopped` was answered, and the guards below | 896 |
 | A running announce between two `stopped`s parts them | 829 |
+| The guards that fresh campaigns called for | 860 |
 
 These are 500 seeds of each of 25 habits, which were also used to find the causes. Of the 29 listed cases of the known bug, 27 are exact.
 
@@ -26,10 +27,13 @@ These are 500 seeds of each of 25 habits, which were also used to find the cause
 - We meant to assume that a tier has one request under way at all of its URLs. In the source a failed scrape frees the tier, so that was dropped.
 - A first remedy for deaf clients rested on the axiom Turns, which was then withdrawn. Now a `started` that follows its redirect only parts the `stopped`s around it, in either order. The known bug's 440 faultless histories went from 11 low to none, and 1 of 2,400 is still low.
 - One history in 62,500 counted a run twice. Widening the hash of the peer id from 16 to 32 bits ended that.
+- Three further campaigns, of 604,000 histories in all, had six too high. Two tiers had been guessed to be one deaf client (2), a retried `started` passed for an added tier's (2), and a chain was measured from a branch whose reply was lost (1).
+  Those are mended. In the sixth, a second tier under one name is first heard after a pause, which is a known bug. The next 252,000 histories with faults, from seed 2000000000, had none too high.
+- Another tracker in a tier breaks this axiom and the axiom Tiers. The tester found 2 of 12,000 such histories too high, and we one more. One is mended.
 
 ## Deaf tiers under one name
 
-Generated histories of this kind had never been run, and 21 of 1,000 were too high. After a run has started twice, whatever follows a `stopped` without a `started` is now another tier's. That leaves 11 of 6,000.
+Generated histories of this kind had never been run, and 21 of 1,000 were too high. After a run has started twice, whatever follows a `stopped` without a `started` is now another tier's. That leaves 12 of 6,000.
 
 | Remedy that was not kept | Result |
 | --- | --- |
