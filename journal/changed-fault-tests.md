@@ -142,3 +142,7 @@ The withdrawal gave `TestClaimedLagsWhileAnAnnounceIsHeldBack` its earlier twin 
 
 What outlasts an imported client could be left out by taking the first request from elsewhere for a base. That would cost an interval's bytes to every client whose address differs from its row, against the promise of moving in, so it was not built.
 Nothing was too high in about 35,000 other histories of tiers with scanners or another tracker, 4,500 with parked records, or 50 seeds of each client across the switch. Delaying arrivals into batches of one time found nothing either, but it also missed a known fault of that kind.
+
+Two campaigns of 1,008,000 histories with faults and up to 60 announces ran under the restored workloads, on 56057b57 from seed 2120000000 and on c3f516cf from 2140000000. None was too high.
+Stock clients with losses lost 2.44% and 2.45% there, so both runs fail the test's check of 2%. On the target's own sample they lose 1.93%, and level 3 loses 2.16%.
+Two deaf machines at one endpoint count 7.4% too much in 6,000 histories of up to 150 announces, where level 3 has 8.4%. With up to 60 it is 9.7% against 5.1%, which misses that target.
