@@ -283,7 +283,8 @@ func TestSeedTimeThatIsCountedAgainAfterARestoreLeavesNoEstimate(t *testing.T) {
 			b.announce(peer{member: 1, hash: id20(1), run: run})
 		}
 		b.announce(peer{member: 1, hash: id20(1), run: run, event: "stopped"})
-		b.awaitMember(1, func(m api.Member) bool { seededMs = m.SeededMs; return seededMs > 0 })
+		// The time can reach the ledger in parts.
+		b.awaitMember(1, func(m api.Member) bool { seededMs = m.SeededMs; return seededMs >= int64(announces)*1200 })
 		return seededMs
 	}
 	mostMs := seed(0, 6)
