@@ -53,11 +53,11 @@ func (n *node) openPorts() (closePorts func(), err error) {
 		return nil, fmt.Errorf("announce: %w", err)
 	}
 	settings := &n.settings.Announce
-	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.TrustedProxies, Layout: n.layout, Logger: n.logger, Metrics: n.metrics}
+	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), Layout: n.layout, Logger: n.logger, Metrics: n.metrics}
 	if secure != nil {
 		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
 			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,
-			TrustedProxies: settings.TrustedProxies, LogLevel: n.settings.LogLevel,
+			TrustedProxies: settings.Proxies(), LogLevel: n.settings.LogLevel,
 		}
 	}
 	announces, err := frontend.Start(ports, n.directory, n.cluster)

@@ -34,6 +34,7 @@ type Exchange struct {
 	ProxyFault ProxyFault
 
 	remote    netip.Addr
+	opening   bool    // a header of the PROXY protocol may be next
 	floods    *floods // nil if the port is in another process, which is told of limited
 	limited   bool
 	relayID   uint64
@@ -62,6 +63,7 @@ func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
 	x.Delay, x.floods, x.Location = 0, s.floods, x.Location[:0]
+	x.opening = s.trusts(x.remote)
 	return x
 }
 

@@ -12,7 +12,7 @@ type ProxyFault string
 // The signs. A client can also cause the last two, by sending such a header itself.
 const (
 	NoProxyFault   ProxyFault = ""
-	ProxySilent    ProxyFault = "a trusted proxy sent no address in X-Forwarded-For or X-Real-IP"
+	ProxySilent    ProxyFault = "a trusted proxy sent no address in X-Forwarded-For, X-Real-IP or a PROXY header"
 	ProxyUntrusted ProxyFault = "the address forwarded a request, and is not in trusted_proxies"
 	ProxyDisagrees ProxyFault = "another header names a different client than the one that was believed"
 )

@@ -30,8 +30,14 @@ type head struct {
 // parse reads the request at the start of x.in. It is complete once its blank
 // line has arrived, or once it is known to be bad.
 func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
-	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
 	x.headOnly, x.UserAgent, x.Host, x.Mirrored = false, nil, 0, false
+	if x.opening && x.takeProxyHeader() != nil {
+		return true, errProxyHeader
+	}
+	if x.opening {
+		return false, nil
+	}
+	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
 	// RFC 9112 section 2.2 lets empty lines precede a request.
 	line, rest, found := cutLine(bytes.TrimLeft(x.in, "\r\n"))
 	if found {

@@ -40,7 +40,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	}
 	c := &stream{server: s, wire: conn, socket: conn, exchange: s.newExchange(remote)}
 	if s.config.TLS != nil {
-		c.wire = tls.Server(conn, s.config.TLS)
+		c.wire = tls.Server(c.exchange.beneathTLS(conn), s.config.TLS)
 	}
 	c.serve()
 }

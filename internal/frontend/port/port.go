@@ -47,7 +47,7 @@ const acceptRetryAfter = 10 * time.Millisecond
 type Config struct {
 	Listen string
 	TLS    *tls.Config // nil for plain HTTP
-	// TrustedProxies are the only sources whose forwarding headers are believed.
+	// TrustedProxies are the only sources whose forwarding headers and PROXY headers are believed.
 	TrustedProxies []netip.Prefix
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.

@@ -222,8 +222,8 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		}
 		return resumed
 	}
-	c.conn = tls.Server(c, s.config.TLS)
 	x := s.newExchange(h.remote)
+	c.conn = tls.Server(x.beneathTLS(c), s.config.TLS)
 	helloAt := time.Now().Add(-unreadFor(h.fd))
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)

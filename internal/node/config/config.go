@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -98,7 +97,7 @@ type Announce struct {
 	PlainListen string `toml:"plain_listen,omitempty" comment:"A second address that serves plain HTTP, where listen serves TLS."`
 	// TrustedProxies gives members behind a proxy their own addresses, a gain that was not measured. It is empty because
 	// anyone can send such a header. List the site's own proxies, if it has any. See journal/moving-in-rules.md.
-	TrustedProxies []netip.Prefix `toml:"trusted_proxies" comment:"Networks, such as \"10.0.0.5/32\", whose connections may name the client in X-Forwarded-For."`
+	TrustedProxies []Network `toml:"trusted_proxies" comment:"Addresses or networks, such as \"10.0.0.5\" or \"10.0.0.0/24\", whose connections may name the client in X-Forwarded-For or by the PROXY protocol."`
 }
 
 // Duration is a time.Duration written as in "30m".
