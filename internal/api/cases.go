@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -22,20 +23,21 @@ const (
 	ringSwarmsListedMax    = 30
 )
 
-// Case is one member, or one ring, that is not in good standing.
+// Case is one member or one ring that is not in good standing, or members that have a concern.
 type Case struct {
 	// ID is the lowest member id. Any member's id finds the case.
-	ID        model.MemberID   `json:"id"`
-	Standing  judge.Standing   `json:"standing" help:"The worst of its members'."`
-	Withheld  int64            `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
-	Undecided int64            `json:"undecided" help:"The part of withheld whose members are not banned, or wait for staff."`
-	Claimed   int64            `json:"claimed"`
-	Convicted int              `json:"convicted"`
-	Banned    int              `json:"banned"`
-	Referral  judge.Referral   `json:"referral,omitempty" help:"The most pressing of its members'."`
-	Members   []model.MemberID `json:"members"`
-	Reason    string           `json:"reason"`
-	Seen      string           `json:"seen,omitempty" help:"For a decision on a case of one member, as in its evidence."`
+	ID        model.MemberID       `json:"id"`
+	Standing  judge.Standing       `json:"standing" help:"The worst of its members'."`
+	Withheld  int64                `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
+	Undecided int64                `json:"undecided" help:"The part of withheld whose members are not banned, or wait for staff."`
+	Claimed   int64                `json:"claimed"`
+	Convicted int                  `json:"convicted"`
+	Banned    int                  `json:"banned"`
+	Referral  judge.Referral       `json:"referral,omitempty" help:"The most pressing of its members'."`
+	Concerns  []ledger.ConcernKind `json:"concerns,omitempty" help:"The kinds of its members' open concerns, which change no standing."`
+	Members   []model.MemberID     `json:"members"`
+	Reason    string               `json:"reason"`
+	Seen      string               `json:"seen,omitempty" help:"For a decision on a case of one member, as in its evidence."`
 }
 
 // CaseList is the open cases.
@@ -44,7 +46,7 @@ type CaseList struct {
 	Open     int    `json:"open"`
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
 	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
-	Referred int    `json:"referred" help:"Open cases that wait for staff: earlier convictions, members that need a new passkey, and those that failed audits which were not dialled by uTP."`
+	Referred int    `json:"referred" help:"Open cases that wait for staff: concerns, earlier convictions, members that need a new passkey, and those that failed audits which were not dialled by uTP."`
 	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
 }
 
@@ -90,8 +92,9 @@ func pageAfter[T any](items []T, after uint32) []T {
 }
 
 // waitsForStaff is true of an earlier conviction even if the member is banned for it.
-func waitsForStaff(a *ledger.Account) bool {
-	return a.Referral() == ruling.ReferralEarlierConviction || (a.Referral() == ruling.ReferralNewPasskey || a.Referral() == ruling.ReferralNotDialled) && !a.Banned
+func waitsForStaff(a *ledger.Party) bool {
+	asks := a.Referral() == ruling.ReferralNewPasskey || a.Referral() == ruling.ReferralNotDialled || len(a.Concerns) > 0
+	return a.Referral() == ruling.ReferralEarlierConviction || asks && !a.Banned
 }
 
 // flagged returns each member shard's accounts that are not in good standing, as fromServing does.
@@ -101,26 +104,62 @@ func (s *Service) flagged() ([]*[]ledger.Account, Delay, error) {
 	})
 }
 
-func (s *Service) caseGroups() ([][]*ledger.Account, Delay, error) {
-	shards, delay, err := s.flagged()
-	flagged := slices.Concat(present(shards)...)
-	accounts, partners := map[model.MemberID]*ledger.Account{}, map[model.MemberID][]model.MemberID{}
+// parties returns those of a shard's members that are not in good standing, or have an open concern.
+func (s *Service) parties(shard fsm.Group) (parties []ledger.Party, _ error) {
+	flagged, err := pipeline.Flagged(s.Cluster, shard)
 	for i := range flagged {
-		accounts[flagged[i].Member], partners[flagged[i].Member] = &flagged[i], flagged[i].Partners()
+		parties = append(parties, ledger.Party{Account: flagged[i]})
 	}
-	var groups [][]*ledger.Account
-	for _, ids := range judge.Cases(partners) {
-		group := make([]*ledger.Account, len(ids))
+	if err != nil || !s.keepsConcerns() {
+		return parties, err
+	}
+	concerned, err := ledger.OpenConcerns(s.Cluster, shard)
+	return append(parties, concerned...), err // a member's later entry is the whole one
+}
+
+func (s *Service) caseGroups() ([][]*ledger.Party, Delay, error) {
+	shards, delay, err := fromServing(s.Layout.MemberGroups(), s.parties)
+	all := slices.Concat(present(shards)...)
+	parties, links := map[model.MemberID]*ledger.Party{}, map[model.MemberID][]model.MemberID{}
+	for i := range all {
+		parties[all[i].Member] = &all[i]
+	}
+	for id, party := range parties {
+		links[id] = linksOf(party, parties)
+	}
+	var groups [][]*ledger.Party
+	for _, ids := range judge.Cases(links) {
+		group := make([]*ledger.Party, len(ids))
 		for i, id := range ids {
-			group[i] = accounts[id]
+			group[i] = parties[id]
 		}
 		groups = append(groups, group)
 	}
 	return groups, delay, err
 }
 
-func caseOf(group []*ledger.Account, policy *model.Policy) Case {
-	summary := Case{ID: group[0].Member, Reason: group[0].Reason(policy)}
+// linksOf returns the members that are in one case with a. Gaps join only suspects, and concerns only members that have one.
+func linksOf(a *ledger.Party, parties map[model.MemberID]*ledger.Party) (links []model.MemberID) {
+	for _, id := range a.Partners() {
+		if other := parties[id]; other != nil && a.Standing != judge.Good && other.Standing != judge.Good {
+			links = append(links, id)
+		}
+	}
+	for _, concern := range a.Concerns {
+		for _, id := range concern.Others {
+			if other := parties[id]; other != nil && slices.ContainsFunc(other.Concerns, func(c ledger.Concern) bool { return c.Kind == concern.Kind }) {
+				links = append(links, id)
+			}
+		}
+	}
+	return links
+}
+
+func caseOf(group []*ledger.Party, policy *model.Policy) Case {
+	summary := Case{ID: group[0].Member, Reason: reasonOf(group, policy)}
+	for _, concern := range largestConcerns(group) {
+		summary.Concerns = append(summary.Concerns, concern.Kind)
+	}
 	for _, a := range group {
 		summary.Members = append(summary.Members, a.Member)
 		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), ruling.MorePressing(summary.Referral, a.Referral())
@@ -136,12 +175,49 @@ func caseOf(group []*ledger.Account, policy *model.Policy) Case {
 		}
 	}
 	if len(group) == 1 {
-		summary.Seen = seenOf(group[0])
-	} else {
-		summary.Reason = fmt.Sprintf("Upload that nobody received follows these %d members from swarm to swarm. "+
-			"Turning up together convicts nobody: %d of them are convicted, each on evidence of its own.", len(group), summary.Convicted)
+		summary.Seen = seenOf(&group[0].Account)
 	}
 	return summary
+}
+
+func reasonOf(group []*ledger.Party, policy *model.Policy) string {
+	flagged := slices.DeleteFunc(slices.Clone(group), func(a *ledger.Party) bool { return a.Standing == judge.Good })
+	convicted := slices.DeleteFunc(slices.Clone(flagged), func(a *ledger.Party) bool { return a.Standing != judge.Convicted })
+	var sentences []string
+	switch {
+	case len(group) == 1:
+		sentences = append(sentences, group[0].Reason(policy))
+	case len(flagged) == len(group):
+		sentences = append(sentences, fmt.Sprintf("Upload that nobody received follows these %d members from swarm to swarm. "+
+			"Turning up together convicts nobody: %d of them are convicted, each on evidence of its own.", len(group), len(convicted)))
+	case len(flagged) > 0:
+		sentences = append(sentences, fmt.Sprintf("The claims of %d of these %d members are in doubt.", len(flagged), len(group)))
+	}
+	for _, concern := range largestConcerns(group) {
+		sentences = append(sentences, concern.Reason())
+	}
+	return strings.Join(sentences, " ")
+}
+
+// largestConcerns returns the group's largest concern of each kind.
+func largestConcerns(group []*ledger.Party) (concerns []ledger.Concern) {
+	for _, a := range group {
+		concerns = append(concerns, a.Concerns...)
+	}
+	slices.SortStableFunc(concerns, func(a, b ledger.Concern) int {
+		return cmp.Or(cmp.Compare(a.Kind, b.Kind), cmp.Compare(b.Amount, a.Amount))
+	})
+	return slices.CompactFunc(concerns, func(a, b ledger.Concern) bool { return a.Kind == b.Kind })
+}
+
+func (s *Service) keepsConcerns() bool { return new(s.Directory.Policy()).Follows(model.Concerns) }
+
+// concerns returns a member's open concerns.
+func (s *Service) concerns(id model.MemberID) (ledger.Concerns, error) {
+	if !s.keepsConcerns() {
+		return nil, nil
+	}
+	return askLedger(s, id, ledger.ReadConcerns, &id)
 }
 
 // Dossier is a member's totals and the case against it.
@@ -152,10 +228,11 @@ type Dossier struct {
 	Evidence judge.Evidence   `json:"evidence"`
 	Partners []model.MemberID `json:"partners" help:"Members whom the same gaps have followed."`
 	Seen     string           `json:"seen" help:"Give this with a decision, so that it is refused if the member has changed since."`
+	Concerns []ledger.Concern `json:"concerns,omitempty" help:"What staff are asked to look at. They change neither standing nor credit."`
 }
 
-func dossierOf(a *ledger.Account, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(a), a.Withheld(), a.Reason(policy), a.Evidence(policy), a.Partners(), seenOf(a)}
+func dossierOf(a *ledger.Party, policy *model.Policy) Dossier {
+	return Dossier{totalsOf(&a.Account), a.Withheld(), reasonOf([]*ledger.Party{a}, policy), a.Evidence(policy), a.Partners(), seenOf(&a.Account), a.Concerns}
 }
 
 func seenOf(a *ledger.Account) string { return encodeCursor(new(ledger.SeenOf(a))) }
@@ -183,8 +260,8 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		if file.Delay = delay; err != nil {
 			return file, err
 		}
-		i := slices.IndexFunc(groups, func(group []*ledger.Account) bool {
-			return slices.ContainsFunc(group, func(a *ledger.Account) bool { return a.Member == r.ID })
+		i := slices.IndexFunc(groups, func(group []*ledger.Party) bool {
+			return slices.ContainsFunc(group, func(a *ledger.Party) bool { return a.Member == r.ID })
 		})
 		if i < 0 && delay.Delayed {
 			return file, fmt.Errorf("%w: member %d is in no case of the shards that answer", fsm.ErrUnavailable, r.ID)
@@ -193,7 +270,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		}
 		group, policy := groups[i], c.Directory.Policy()
 		file.Case = caseOf(group, &policy)
-		slices.SortStableFunc(group, func(a, b *ledger.Account) int { return cmp.Compare(b.Withheld(), a.Withheld()) })
+		slices.SortStableFunc(group, func(a, b *ledger.Party) int { return cmp.Compare(b.Withheld(), a.Withheld()) })
 		for _, a := range group {
 			file.Standings = append(file.Standings, dossierOf(a, &policy))
 		}
@@ -201,8 +278,8 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		return file, err
 	})
 
-func (s *Service) sharedSwarms(group []*ledger.Account) ([]SharedSwarm, error) {
-	heldBy, err := each(group, func(a *ledger.Account) (map[model.InfoHash]SharedSwarm, error) {
+func (s *Service) sharedSwarms(group []*ledger.Party) ([]SharedSwarm, error) {
+	heldBy, err := each(group, func(a *ledger.Party) (map[model.InfoHash]SharedSwarm, error) {
 		held := map[model.InfoHash]SharedSwarm{}
 		return held, s.walk(a.Member, verdictsBefore(a.Last, ringVerdictsSearched), func(step *ledger.StoredStep) bool {
 			if v := &step.Outcome.Verdict; v.Credited < v.Claimed {

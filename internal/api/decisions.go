@@ -31,7 +31,7 @@ func (d *Decision) SawBan(now *Totals) bool {
 // BanDecision is a Decision to ban.
 type BanDecision struct {
 	Decision
-	OnJudgment bool `json:"on_judgment,omitempty" help:"Ban a suspect that is not convicted, on your own judgment. The history records it as that."`
+	OnJudgment bool `json:"on_judgment,omitempty" help:"Ban a member that has a case and is not convicted, on your own judgment. The history records it as that."`
 }
 
 // DecidedMember is a member after a decision. Its totals need the scope read.
@@ -46,10 +46,10 @@ var (
 		"Reset a member's standing and evidence, lift any ban, and make up for the credit withheld.",
 		func(c call, r *Decision) (DecidedMember, error) { return c.staffDecide(r, ledger.StepPardon) })
 	Dismiss = operation("members.dismiss", "POST /v1/members/{id}/dismiss", ScopeModerate,
-		"Close a suspect's case until new evidence arrives, and lift any ban. Held bytes stay held.",
+		"Close a member's case until new evidence arrives, and lift any ban. Held bytes stay held.",
 		func(c call, r *Decision) (DecidedMember, error) { return c.staffDecide(r, ledger.StepDismissal) })
 	Ban = operation("members.ban", "POST /v1/members/{id}/ban", ScopeModerate,
-		"Ban a convicted member or, on your own judgment, a suspect. Its announces are then refused.",
+		"Ban a convicted member or, on your own judgment, one that has a case. Its announces are then refused.",
 		func(c call, r *BanDecision) (DecidedMember, error) {
 			if !r.OnJudgment {
 				return c.staffDecide(&r.Decision, ledger.StepBan)
@@ -79,12 +79,16 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	if err != nil {
 		return account, err
 	}
+	concerns, err := c.concerns(id)
+	if err != nil {
+		return account, err
+	}
 	if kind == ledger.StepBanOnJudgment && account.Standing == judge.Convicted {
 		kind = ledger.StepBan
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
 	// An earlier attempt may have made the decision, which the ledger knows.
-	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, new(c.Directory.Policy())), d.Check(&account))
+	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, new(c.Directory.Policy())), d.Check(&account, concerns))
 	if err != nil && !c.repeated() {
 		return account, err
 	}

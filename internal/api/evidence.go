@@ -41,7 +41,11 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		if err != nil {
 			return e, err
 		}
-		e.Dossier = dossierOf(&account, new(c.Directory.Policy()))
+		concerns, err := c.concerns(r.ID)
+		if err != nil {
+			return e, err
+		}
+		e.Dossier = dossierOf(&ledger.Party{Account: account, Concerns: concerns}, new(c.Directory.Policy()))
 		e.PardonPays = ledger.SeenOf(&account).PardonPays
 		if e.Addresses, err = c.addresses(r.ID); err != nil {
 			return e, err

@@ -199,6 +199,7 @@ var EraseAddresses = fsm.Command(91, func(s *Shard, at fsm.Stamp, members *Membe
 	for _, member := range *members {
 		row := s.passkeyUse.row(member)
 		row.endpoint, row.own = outbox.Endpoint{}, ownAddresses{floor: afterErasure}
+		s.concerns.erase(member)
 		s.attribute(member, at.AtMs)
 	}
 	return codec.Empty{}, nil

@@ -27,9 +27,10 @@ func (d *Decision) Code(c *codec.Coder) {
 	codec.String(c, &d.Reason)
 }
 
-// Check says whether the decision can be made on an account as it stands.
-func (d *Decision) Check(account *Account) error {
+// Check says whether the decision can be made on an account as it stands, with its open concerns.
+func (d *Decision) Check(account *Account, concerns Concerns) error {
 	convicted := account.Standing == judge.Convicted
+	inQuestion := account.Standing == judge.Suspect || !convicted && len(concerns) > 0
 	switch {
 	case d.Actor == "" || !slices.Contains([]StepKind{StepPardon, StepDismissal, StepBan, StepBanOnJudgment}, d.Kind):
 		return fsm.Refuse(fsm.Invalid, "not a staff decision")
@@ -39,7 +40,7 @@ func (d *Decision) Check(account *Account) error {
 		return fsm.Refuse(fsm.Conflict, "member %d is convicted; only a pardon undoes that", d.Member)
 	case d.Kind == StepDismissal && account.Referral().StopsCredit():
 		return fsm.Refuse(fsm.Conflict, "member %d's credit is stopped (%s); a dismissal does not undo that, and a pardon does", d.Member, account.Referral())
-	case d.Kind == StepBanOnJudgment && account.Standing != judge.Suspect:
+	case d.Kind == StepBanOnJudgment && !inQuestion:
 		return fsm.Refuse(fsm.Conflict, "member %d is not a suspect, so it cannot be banned on staff's judgment", d.Member)
 	}
 	return nil
@@ -65,12 +66,15 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, seen *Seen, account *Account) 
 	if d.Kind == StepBanOnJudgment && !s.policy().Follows(model.StaffBans) {
 		return errLevelNotReached
 	}
-	if err := d.Check(account); err != nil {
+	if err := d.Check(account, s.concerns.open(d.Member)); err != nil {
 		return err
 	}
 	step := Step{Kind: d.Kind, AtMs: at.AtMs, Actor: d.Actor, Reason: d.Reason}
 	if d.Kind == StepPardon && seen != nil && s.policy().Follows(model.PardonsAsShown) {
 		step.Unpaid = s.unpaidWithin(account, seen.PardonPays)
+	}
+	if d.Kind == StepDismissal || d.Kind == StepPardon {
+		s.concerns.close(d.Member)
 	}
 	s.take(account, &step)
 	s.save(at.AtMs, account)

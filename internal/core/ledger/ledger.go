@@ -57,6 +57,8 @@ type state struct {
 	pairs  pairTable
 	free   freeTable
 	ahead  aheadTable
+
+	concerns concernTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -72,7 +74,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
-	SetAddresses, EraseAddresses, ReadAddresses,
+	SetAddresses, EraseAddresses, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned,
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,

@@ -18,6 +18,18 @@ const (
 	// ContinuousBackup lets nodes ask each other for committed entries and spans of history.
 	ContinuousBackup = Rule(Level4)
 
+	// Concerns opens cases that change no standing.
+	Concerns = Rule(Level4)
+
+	// AnnounceHistory has each node keep members' latest announces, and ask the others for theirs.
+	AnnounceHistory = Rule(Level4)
+
+	// PeerSearch lets staff search the live peers by address and peer id, and shows their user agents.
+	PeerSearch = Rule(Level4)
+
+	// NetworkBans refuses announces by their address or port, and those whose user agent contradicts their peer id.
+	NetworkBans = Rule(Level4)
+
 	// CountByProof pays only what the counter can prove from its axioms.
 	CountByProof = Rule(Level4)
 

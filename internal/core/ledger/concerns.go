@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	// concernsMax bounds a shard's concerns. It is chosen, far above what staff can work through. Past it no new one is opened.
+	concernsMax = 16384
+	// ConcernOthersMax bounds the members that one concern names.
+	ConcernOthersMax = 8
+)
+
+// ConcernKind says what staff are asked to look at. Its text form is its name.
+type ConcernKind uint8
+
+// The kinds. They are stored, so none is reused.
+const (
+	// ConcernSharedPasskey has the number of networks as its amount.
+	ConcernSharedPasskey ConcernKind = iota + 1
+	// ConcernSharedAddress has the number of accounts.
+	ConcernSharedAddress
+)
+
+var concernKinds = map[ConcernKind]struct {
+	name   string
+	reason func(*Concern) string
+}{
+	ConcernSharedPasskey: {"shared_passkey", func(c *Concern) string {
+		return fmt.Sprintf("Different clients on at least %d networks used this account's passkey at once, so it has probably leaked or is shared.", c.Amount)
+	}},
+	ConcernSharedAddress: {"shared_address", func(c *Concern) string {
+		return fmt.Sprintf("%d accounts announced through one client, or only from one address that looks like no seedbox or VPN. They may be one person's, or a household's.", c.Amount)
+	}},
+}
+
+func (k ConcernKind) String() string { return cmp.Or(concernKinds[k].name, "unknown") }
+
+// MarshalText implements encoding.TextMarshaler.
+func (k ConcernKind) MarshalText() ([]byte, error) { return []byte(k.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (k *ConcernKind) UnmarshalText(text []byte) error {
+	for kind, known := range concernKinds {
+		if known.name == string(text) {
+			*k = kind
+			return nil
+		}
+	}
+	return fmt.Errorf("%.40q is no kind of concern", text)
+}
+
+// Concern is a ground for a case that changes neither standing nor credit.
+type Concern struct {
+	Member model.MemberID `json:"-"`
+	Kind   ConcernKind    `json:"kind"`
+	// Amount is the most that was found since it was opened, in the unit of its kind.
+	Amount int64 `json:"amount"`
+	// Others are in the same case, while they have a concern of their own.
+	Others     []model.MemberID `json:"others"`
+	OpenedAtMs int64            `json:"opened_at"`
+	FoundAtMs  int64            `json:"last_found_at"`
+	// closed is set by a dismissal or a pardon.
+	closed bool
+}
+
+// Code implements codec.Value.
+func (k *Concern) Code(c *codec.Coder) {
+	k.Member.Code(c)
+	codec.Uint(c, &k.Kind)
+	if _, known := concernKinds[k.Kind]; c.Decoding() && !known {
+		c.Fail("concern of kind %d", k.Kind)
+	}
+	codec.Int(c, &k.Amount)
+	codec.Slice(c, &k.Others)
+	codec.Int(c, &k.OpenedAtMs)
+	codec.Int(c, &k.FoundAtMs)
+	codec.Bool(c, &k.closed)
+}
+
+// Reason explains the concern to staff.
+func (k *Concern) Reason() string { return concernKinds[k.Kind].reason(k) }
+
+// Concerns is a list of them.
+type Concerns = codec.List[Concern, *Concern]
+
+// concernTable has at most one concern for each member and kind, in that order.
+type concernTable []Concern
+
+func (t *concernTable) Code(c *codec.Coder) { codec.Slice(c, (*[]Concern)(t)) }
+
+func (t *concernTable) search(member model.MemberID, kind ConcernKind) (int, bool) {
+	return slices.BinarySearchFunc(*t, member, func(c Concern, member model.MemberID) int {
+		return cmp.Or(cmp.Compare(c.Member, member), cmp.Compare(c.Kind, kind))
+	})
+}
+
+// span returns where a member's concerns lie.
+func (t *concernTable) span(member model.MemberID) (from, to int) {
+	from, _ = t.search(member, 0)
+	for to = from; to < len(*t) && (*t)[to].Member == member; {
+		to++
+	}
+	return from, to
+}
+
+func (t *concernTable) open(member model.MemberID) Concerns {
+	from, to := t.span(member)
+	return slices.DeleteFunc(slices.Clone(Concerns((*t)[from:to])), func(c Concern) bool { return c.closed })
+}
+
+func (t *concernTable) close(member model.MemberID) {
+	for i, end := t.span(member); i < end; i++ {
+		(*t)[i].closed = true
+	}
+}
+
+func (t *concernTable) erase(member model.MemberID) {
+	from, to := t.span(member)
+	*t = slices.Delete(*t, from, to)
+}
+
+// raise opens a concern, or renews it. One that staff have closed opens again when its amount has
+// doubled, or when it is found anew after a horizon without it.
+func (s *Shard) raise(found Concern, atMs int64) {
+	found.OpenedAtMs, found.FoundAtMs, found.closed = atMs, atMs, false
+	found.Others = slices.Clone(found.Others[:min(len(found.Others), ConcernOthersMax)])
+	lapsed := func(c Concern) bool { return c.closed && c.FoundAtMs < atMs-s.policy().HorizonMs() }
+	if len(s.concerns) == concernsMax {
+		s.concerns = slices.DeleteFunc(s.concerns, lapsed)
+	}
+	i, known := s.concerns.search(found.Member, found.Kind)
+	if !known {
+		if len(s.concerns) < concernsMax {
+			s.concerns = slices.Insert(s.concerns, i, found)
+		}
+		return
+	}
+	switch kept := &s.concerns[i]; {
+	case lapsed(*kept), kept.closed && found.Amount/2 >= max(1, kept.Amount):
+		*kept = found
+	case kept.closed || found.Amount < kept.Amount:
+		kept.FoundAtMs = atMs
+	default:
+		kept.Amount, kept.Others, kept.FoundAtMs = found.Amount, found.Others, atMs
+	}
+}
+
+// RaiseConcerns opens or renews up to PageRowsMax concerns. A repeat opens nothing.
+var RaiseConcerns = fsm.Command(70, func(s *Shard, at fsm.Stamp, found *Concerns) (codec.Empty, error) {
+	if len(*found) > PageRowsMax {
+		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "there are more than %d concerns", PageRowsMax)
+	}
+	for _, concern := range *found {
+		if err := s.checkOwner(concern.Member); err != nil {
+			return codec.Empty{}, err
+		}
+	}
+	for _, concern := range *found {
+		if !s.passkeyUse.row(concern.Member).own.erased() {
+			s.raise(concern, at.AtMs)
+		}
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level4)
+
+// ReadConcerns returns a member's open concerns.
+var ReadConcerns = fsm.Query(70, func(s *Shard, member *model.MemberID) (Concerns, error) {
+	return s.concerns.open(*member), nil
+}).Since(model.Level4)
+
+// Party is an account in a case, with its open concerns.
+type Party struct {
+	Account
+	Concerns Concerns
+}
+
+// Code implements codec.Value.
+func (p *Party) Code(c *codec.Coder) {
+	p.Account.Code(c)
+	p.Concerns.Code(c)
+}
+
+// listConcerned pages by member id.
+var listConcerned = fsm.Query(71, func(s *Shard, from *model.MemberID) (page Page[Party, *Party], _ error) {
+	for i, _ := s.concerns.span(*from); i < len(s.concerns); {
+		member := s.concerns[i].Member
+		if len(page.Items) == PageRowsMax {
+			page.Next = uint64(member)
+			break
+		}
+		if open := s.concerns.open(member); len(open) > 0 {
+			page.Items = append(page.Items, Party{s.accounts.get(member), open})
+		}
+		_, i = s.concerns.span(member)
+	}
+	return page, nil
+}).Since(model.Level4)
+
+// OpenConcerns returns a shard's members that have an open concern. It needs model.Concerns.
+func OpenConcerns(caller fsm.Caller, shard fsm.Group) ([]Party, error) {
+	return ReadPages(func(from uint64) (Page[Party, *Party], error) {
+		return listConcerned.Call(caller, shard, new(model.MemberID(from)))
+	})
+}
