@@ -16,6 +16,7 @@ type Rules struct {
 	directory.Settings
 	MultiplierRule     string `json:"multipliers" help:"product or best."`
 	AnnounceIntervalMs int64  `json:"announce_interval_ms" help:"What clients are told. When it falls, interval_ms follows once they have all heard it."`
+	WitnessBudgetPPM   int64  `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download."`
 }
 
 // GetRules reads the rules.
@@ -30,7 +31,7 @@ const (
 
 func (s *Service) rules() Rules {
 	rules := Rules{Policy: s.Directory.Policy(), Settings: s.Directory.Settings(), MultiplierRule: MultipliersProduct}
-	rules.AnnounceIntervalMs = rules.Policy.AnnounceIntervalMs()
+	rules.AnnounceIntervalMs, rules.WitnessBudgetPPM = rules.Policy.AnnounceIntervalMs(), rules.WitnessBudget()
 	if rules.BestMultiplier {
 		rules.MultiplierRule = MultipliersBest
 	}
@@ -124,15 +125,19 @@ type PolicyChange struct {
 	SpikeConvictions *int64             `json:"spike_convictions" help:"How many convictions in 24 hours pause further ones."`
 	HeldExpiryMs     *int64             `json:"held_expiry_ms" help:"Forfeit bytes that were held this long. 0 keeps them held."`
 	InputsKeptMs     *int64             `json:"inputs_kept_ms" help:"How long a finalized window can be replayed."`
+	WitnessBudgetPPM *int64             `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download. The default is 2,500, and 0 stops them."`
 	CompactHistory   bool               `json:"compact_history" help:"For a cluster of the first release, once every node is upgraded. It cannot be undone."`
 }
 
 // ChangePolicy changes how far verdicts reach.
-var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdmin, "Change enforcement, bans, the spike limit or retention.",
+var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdmin, "Change enforcement, bans, the spike limit, retention or the witness budget.",
 	func(c call, r *PolicyChange) (Rules, error) {
+		if r.WitnessBudgetPPM != nil && !new(c.Directory.Policy()).Follows(model.StorageAudits) {
+			return Rules{}, fsm.Refuse(fsm.Conflict, "witness_budget_ppm: needs feature level 4, which the cluster has once every node is upgraded")
+		}
 		rules, err := c.changeRules(&directory.RulesChange{
 			Enforcement: r.Enforcement, AutomaticBans: r.AutomaticBans, SpikeConvictions: r.SpikeConvictions,
-			HeldExpiryMs: r.HeldExpiryMs, InputsKeptMs: r.InputsKeptMs,
+			HeldExpiryMs: r.HeldExpiryMs, InputsKeptMs: r.InputsKeptMs, WitnessBudgetPPM: r.WitnessBudgetPPM,
 		})
 		if err != nil || !r.CompactHistory {
 			return rules, err

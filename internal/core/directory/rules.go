@@ -100,6 +100,8 @@ type RulesChange struct {
 	Level2Rules
 	// Loading needs feature level 3.
 	Loading *bool
+	// WitnessBudgetPPM needs feature level 4.
+	WitnessBudgetPPM *int64
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -122,14 +124,18 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil) {
+	level4 := r.WitnessBudgetPPM != nil
+	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil || level4) {
 		codeChange(c, &r.DeniedClients, codeStrings)
 		codeChange(c, &r.BestMultiplier, codec.Bool)
 		codeChange(c, &r.IntervalMs, codec.Int[int64])
 		codeChange(c, &r.TransferFeed, codec.Bool)
 	}
-	if codec.Tail(c, r.Loading != nil) {
+	if codec.Tail(c, r.Loading != nil || level4) {
 		codeChange(c, &r.Loading, codec.Bool)
+	}
+	if codec.Tail(c, level4) {
+		codeChange(c, &r.WitnessBudgetPPM, codec.Int[int64])
 	}
 }
 
@@ -171,6 +177,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 		checkRange("peers_per_member", r.PeersPerMember, 1, peersPerMemberMax),
 		checkRange("inputs_kept_ms", r.InputsKeptMs, policy.WindowMs, periodMsMax),
 		checkRange("spike_convictions", r.SpikeConvictions, 1, math.MaxInt32),
+		checkRange("witness_budget_ppm", r.WitnessBudgetPPM, 0, model.WitnessBudgetPPMMax),
 	)
 }
 
@@ -187,6 +194,9 @@ var ChangeRules = action(8, func(d *Directory, at fsm.Stamp, r *RulesChange) err
 	change(&d.policy.HeldExpiryMs, r.HeldExpiryMs)
 	change(&d.policy.InputsKeptMs, r.InputsKeptMs)
 	change(&d.policy.TransferFeed, r.TransferFeed)
+	if r.WitnessBudgetPPM != nil {
+		d.policy.SetWitnessBudget(*r.WitnessBudgetPPM)
+	}
 	if r.IntervalMs != nil {
 		d.setInterval(*r.IntervalMs, at.AtMs)
 	}

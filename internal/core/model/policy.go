@@ -55,6 +55,8 @@ type Policy struct {
 	// member and torrent. It is off because they take a week of disk, whose size was not measured. Turn it
 	// on for a consumer that keeps such totals; a bridge does so itself. See journal/peer-changes.md.
 	TransferFeed bool `json:"transfer_feed"`
+	// ExtraWitnessPPM is by how much the operator has changed WitnessBudget from its default.
+	ExtraWitnessPPM int64 `json:"-"`
 	// Level is the feature level, or zero for Level1. See Has.
 	Level Level `json:"feature_level,omitempty"`
 }
@@ -79,8 +81,13 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.String(c, &p.Enforcement)
 	codec.Bool(c, &p.ConvictionsPaused)
 	// A policy of Level1 keeps its first encoding, from which a cluster's identity is derived.
-	leveled, shortening := p.Has(Level2), p.ShorterIntervalMs != 0
-	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening)
+	leveled, shortening, budgeted := p.Has(Level2), p.ShorterIntervalMs != 0, p.ExtraWitnessPPM != 0
+	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening, &budgeted)
+	if budgeted {
+		codec.Int(c, &p.ExtraWitnessPPM)
+	} else if c.Decoding() {
+		p.ExtraWitnessPPM = 0
+	}
 	if shortening {
 		codec.Int(c, &p.ShorterIntervalMs)
 	} else if c.Decoding() {
