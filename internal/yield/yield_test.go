@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 )
 
 func TestWriterPassesEverythingOn(t *testing.T) {
@@ -27,12 +28,14 @@ func TestWriterPassesEverythingOn(t *testing.T) {
 // It also fails if a new Go renames the scheduler's metrics.
 func TestAWaitingGoroutineGetsTheProcessor(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var ran atomic.Bool
-	go ran.Store(true)
-	new(Job).Yield()
-	if !ran.Load() {
-		t.Fatal("the job kept the only processor")
-	}
+	synctest.Test(t, func(t *testing.T) { // a real rest can be over before it has begun
+		var ran atomic.Bool
+		go ran.Store(true)
+		new(Job).Yield()
+		if !ran.Load() {
+			t.Fatal("the job kept the only processor")
+		}
+	})
 }
 
 // A job that began with rest in hand would hold a busy node's only snapshot slot for nothing.
