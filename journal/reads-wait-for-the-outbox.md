@@ -25,3 +25,20 @@ Now a read waits or answers 503 whatever delays them.
 
 **The stale peer change.** A reader of the peer changes makes passes, and one that changes behind it is sent by the next pass. But the last page of a pass said `more: false`, so a reader that then stopped kept a stale row.
 It needs over a page of changes in one shard. That page now says `more`. `TestAReaderIsCurrentOnceThereIsNoMore` fails without the change. The tester's scripts are lost, so I cannot tell whether this was its case.
+
+## The feed
+
+The feed did not ask the watch. So while a member shard worked off a backlog, its pages had old totals and did not say so. The black-box run with a spill found that on busy machines.
+
+| option | why not |
+| --- | --- |
+| Wait, and then answer 503, as a read of one member does | Rejected on paper. A site would be paid nothing for as long as an overload lasts. |
+| Leave the late shard out, like one that is down | Rejected on paper. The same, for that shard's members. |
+| Wait a second or two for each page | Rejected on paper. A reader would get one page in that time, just when most has changed. |
+| **Send what there is, and say `delayed` with a time** | Built. |
+
+The feed waits in at most 2 s of each minute. Without any wait, a site that reads every ten minutes would always be told `delayed` by a watch that had gone idle.
+
+A watch kept its newest 16 marks, so its time stood still once a backlog was over 16 s long. Reads had answered 503 by then, so nothing had shown it. It now keeps the oldest.
+
+The black-box check ignored `delayed`. It now holds such a page to its `complete_through`, also during faults, and every other read to 5 s as before.

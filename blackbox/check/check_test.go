@@ -146,6 +146,10 @@ var doctorings = []struct {
 	{"a member cannot be read", "totals equal", func(r *record.Record) { r.Reads = r.Reads[:3] }},
 	{"a total runs ahead", "ahead of what was sent", func(r *record.Record) { r.Reads[0].Claimed++ }},
 	{"a total lags", "within 5 s", func(r *record.Record) { r.Reads[1].Claimed = 70 }},
+	{"the feed lags without a word", "within 5 s", func(r *record.Record) { r.Reads[1].Source, r.Reads[1].Claimed = record.Feed, 70 }},
+	{"the feed lags more than it says", "within 5 s", func(r *record.Record) {
+		r.Reads[1].Delayed, r.Reads[1].Through, r.Reads[1].Claimed = true, r.Claims[1].To+1, 70
+	}},
 	{"a scrape goes back", "linearizable", func(r *record.Record) { r.Snatches[2].Count = 0 }},
 	{"a snatch counts twice", "linearizable", func(r *record.Record) { r.Snatches[2].Count = 2 }},
 	{"a verdict is early", "before its window is due", func(r *record.Record) { r.Pages[0].Span = span(13, 13.5) }},

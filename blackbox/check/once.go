@@ -86,17 +86,26 @@ func touches(f record.Fault, span record.Span) bool {
 	return f.Kind != record.NoFault && f.From <= span.To && span.From <= f.To.Add(recovery)
 }
 
+// promisedThrough is the time before which a read must lack no acknowledged claim.
+func promisedThrough(r record.Read) record.Time {
+	if r.Delayed {
+		return r.Through
+	}
+	return r.From.Add(-claimedLag)
+}
+
+// fresh holds a delayed page of the feed to the time that it states, also during a fault.
 func (x *run) fresh(result *Result) {
 	for member, reads := range x.reads {
 		var owed amount
-		sweep(x.claims[member], func(c record.Claim) record.Time { return c.To.Add(claimedLag) }, func(c record.Claim) {
+		sweep(x.claims[member], func(c record.Claim) record.Time { return c.To }, func(c record.Claim) {
 			if c.To != 0 && !c.Unproven {
 				owed.add(c)
 			}
-		}, reads, func(r record.Read) record.Time { return r.From }, func(read record.Read) {
-			if calm(x.faults, record.Span{From: read.From.Add(-claimedLag), To: read.To}) {
+		}, reads, promisedThrough, func(read record.Read) {
+			if read.Delayed || calm(x.faults, record.Span{From: read.From.Add(-claimedLag), To: read.To}) {
 				result.expect(read.Claimed >= owed.uploaded, func() string {
-					return fmt.Sprintf("%+v was acknowledged 5 s before %s", owed, describeRead(read))
+					return fmt.Sprintf("%+v was acknowledged by %v, for %s", owed, promisedThrough(read), describeRead(read))
 				})
 			}
 		})

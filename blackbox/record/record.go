@@ -97,6 +97,9 @@ type Read struct {
 	Member int32
 	Node   uint8
 	Source Source
+	// Delayed marks a row of a page of the feed that said so, and Through is its complete_through, if it had one.
+	Delayed bool
+	Through Time
 }
 
 // The kinds of verdict that the checks tell apart.

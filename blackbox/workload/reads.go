@@ -111,8 +111,9 @@ func (f *feedReader) catchUp() {
 				Member int32
 				record.Totals
 			}
-			Next string
-			More bool
+			Next          string
+			More, Delayed bool
+			ThroughMs     int64 `json:"complete_through"`
 		}
 		path := "/v1/feed"
 		if f.cursor != "" {
@@ -123,7 +124,10 @@ func (f *feedReader) catchUp() {
 			return
 		}
 		for _, row := range page.Members {
-			f.reads.Add(record.Read{Span: attempt.Span, Totals: row.Totals, Member: row.Member, Node: attempt.Node, Source: record.Feed})
+			f.reads.Add(record.Read{
+				Span: attempt.Span, Totals: row.Totals, Member: row.Member, Node: attempt.Node, Source: record.Feed,
+				Delayed: page.Delayed, Through: record.Time(time.UnixMilli(page.ThroughMs).UnixMicro()),
+			})
 		}
 		f.cursor, more = page.Next, page.More
 	}

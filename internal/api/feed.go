@@ -33,7 +33,8 @@ type Transfer struct {
 
 // FeedPage is what has changed.
 type FeedPage struct {
-	Delay
+	Delayed   bool           `json:"delayed,omitempty" help:"Whether a shard is down or catching up, so that announces that are over 5 s old may be missing. Later pages have them."`
+	ThroughMs int64          `json:"complete_through,omitempty" help:"With delayed, the time before which this page's totals lack no announce, if this node knows one."`
 	Members   []Totals       `json:"members" help:"The running totals of each member that changed."`
 	Activity  []Activity     `json:"activity"`
 	Outages   []model.Period `json:"outages" help:"Times in which some announces were refused. They may overlap."`
@@ -42,6 +43,16 @@ type FeedPage struct {
 	More      bool           `json:"more" help:"Whether more is waiting now, or may be in a shard that is delayed."`
 	Gap       bool           `json:"gap" help:"Whether activity or outages older than 30 days, or transfers older than 7, were skipped. Totals never are."`
 	Restored  bool           `json:"restored" help:"Whether the cursor came from before a restore. Every member is then sent again, and totals may be lower."`
+}
+
+// shardPage is one member shard's changes, and what the shard lacked just before they were read.
+type shardPage struct {
+	ledger.FeedPage
+	lag lag
+}
+
+func completeThroughMs(pages []shardPage) int64 {
+	return slices.MinFunc(pages, func(a, b shardPage) int { return cmp.Compare(a.lag.throughMs, b.lag.throughMs) }).lag.throughMs
 }
 
 type feedCursor struct {
@@ -61,8 +72,8 @@ func (f *feedCursor) Code(c *codec.Coder) {
 
 // readThroughMs is about how far the cursor's holder has come, given what it had yet to read.
 // The latest position counts, since that of a quiet shard is old without anyone being late.
-func (f *feedCursor) readThroughMs(unread []ledger.FeedPage, nowMs int64) (atMs int64) {
-	if !slices.ContainsFunc(unread, func(page ledger.FeedPage) bool { return len(page.Accounts) > 0 }) {
+func (f *feedCursor) readThroughMs(unread []shardPage, nowMs int64) (atMs int64) {
+	if !slices.ContainsFunc(unread, func(page shardPage) bool { return len(page.Accounts) > 0 }) {
 		return nowMs
 	}
 	for i := range f.shards {
@@ -98,14 +109,16 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if err != nil {
 			return feed, err
 		}
-		pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (ledger.FeedPage, error) {
-			return ledger.ReadFeed.Call(c.Cluster, group, &cursor.shards[group.Index()])
+		pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (shardPage, error) {
+			lag := c.Outboxes.state(group)
+			page, err := ledger.ReadFeed.Call(c.Cluster, group, &cursor.shards[group.Index()])
+			return shardPage{page, lag}, err
 		})
 		if err != nil {
 			return feed, err
 		}
 		c.NoteConsumer(StreamFeed, cursor.readThroughMs(present(pages), c.NowMs()))
-		feed.Delay = delay
+		feed.Delayed = delay.Delayed
 		for i, page := range pages {
 			if page == nil {
 				continue // its place in the cursor stays
@@ -118,12 +131,16 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 				feed.Activity = append(feed.Activity, Activity{activity, siteID})
 			}
 			feed.Outages = append(feed.Outages, page.Outages...)
+			feed.Delayed = feed.Delayed || page.lag.late()
 			cursor.shards[i], feed.More, feed.Gap = page.Next, feed.More || page.More, feed.Gap || page.Gap
 		}
 		if c.Directory.Policy().TransferFeed {
 			err = c.addTransfers(&feed, cursor.transfers, pages)
 		}
-		feed.Next, feed.More = encodeCursor(&cursor), feed.more(r.After, feed.More)
+		if feed.Delayed {
+			feed.ThroughMs = completeThroughMs(present(pages))
+		}
+		feed.Next, feed.More = encodeCursor(&cursor), Delay{feed.Delayed}.more(r.After, feed.More)
 		return feed, err
 	}, in(streamRoom))
 
@@ -145,7 +162,7 @@ func (c call) readTransfers(shard fsm.Group, after ledger.TransferCursor) (page 
 }
 
 // addTransfers moves the cursors on, of the shards that gave their totals.
-func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*ledger.FeedPage) error {
+func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, totals []*shardPage) error {
 	pages, delay, err := fromServing(c.Layout.MemberGroups(), func(group fsm.Group) (transferPage, error) {
 		if totals[group.Index()] == nil {
 			return transferPage{}, fsm.ErrUnavailable
@@ -155,7 +172,7 @@ func (c call) addTransfers(feed *FeedPage, cursors []ledger.TransferCursor, tota
 	if err != nil {
 		return err
 	}
-	feed.Delay = delay
+	feed.Delayed = feed.Delayed || delay.Delayed
 	for i, page := range pages {
 		if page == nil {
 			continue

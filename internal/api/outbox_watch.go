@@ -23,6 +23,9 @@ const (
 	catchUpWaitMax = 5 * time.Second
 	// catchUpPoll is how often a waiting read looks.
 	catchUpPoll = 25 * time.Millisecond
+	// The feed waits only in the first feedWaitMax of every feedWaitEvery. That lets a watch that was idle
+	// find out, and costs a reader little of its time while a backlog lasts.
+	feedWaitMax, feedWaitEvery = 2 * time.Second, time.Minute
 	// silentAfter is how long a shard may leave a question open before it counts as down.
 	silentAfter = time.Second
 
@@ -60,6 +63,8 @@ type OutboxWatch struct {
 	watermarks *pipeline.Watermarks // on the scale of sinceStartMs
 	probes     map[fsm.Group]*probe
 	readAt     time.Time
+	// feedWaitedAt is when the feed last began to wait.
+	feedWaitedAt time.Time
 }
 
 // probe is the state of the questions to one shard.
@@ -160,8 +165,10 @@ func (w *OutboxWatch) await(destination fsm.Group) (Completeness, error) {
 		lag := w.lagOf(destination, began)
 		// A shard that was down may be back by now, so it gets a moment to say so.
 		switch waited := time.Since(began); {
-		case !lag.behind && (!lag.Delayed || waited >= downShardWait/2):
-			return lag.Completeness, nil
+		case !lag.late():
+			return Completeness{}, nil
+		case !lag.behind && waited >= downShardWait/2:
+			return Completeness{Delayed: true, ThroughMs: lag.throughMs}, nil
 		case lag.destinationDown && waited >= downShardWait:
 			return Completeness{}, fmt.Errorf("%w: shard %v does not answer", fsm.ErrUnavailable, destination)
 		case waited >= catchUpWaitMax:
@@ -170,11 +177,36 @@ func (w *OutboxWatch) await(destination fsm.Group) (Completeness, error) {
 	}
 }
 
-// lag is what a member shard lacks. behind is set if a torrent shard that serves has yet to deliver it.
-type lag struct {
-	Completeness
-	behind, destinationDown bool
+// state says what the member shard may lack, for a read that goes on in any case. It comes before that read.
+func (w *OutboxWatch) state(destination fsm.Group) lag {
+	if !w.enabled() {
+		return lag{}
+	}
+	for began := time.Now(); ; time.Sleep(catchUpPoll) {
+		if lag := w.lagOf(destination, began); !lag.late() || lag.destinationDown || !w.feedMayWait() {
+			return lag
+		}
+	}
 }
+
+func (w *OutboxWatch) feedMayWait() bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if time.Since(w.feedWaitedAt) >= feedWaitEvery {
+		w.feedWaitedAt = time.Now()
+	}
+	return time.Since(w.feedWaitedAt) < feedWaitMax
+}
+
+// lag is what a member shard lacks of the announces that are over totalsAgeMax old.
+type lag struct {
+	// behind is set if a torrent shard that serves has yet to deliver some, and sourceDown if one that is down may have.
+	behind, sourceDown, destinationDown bool
+	// throughMs is the time before which it lacks none, or zero if none is known.
+	throughMs int64
+}
+
+func (l lag) late() bool { return l.behind || l.sourceDown }
 
 // lagOf is for a read that began at the given time. It asks the shards that the read waits for.
 func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
@@ -189,7 +221,7 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 			continue
 		}
 		if w.probes[source].down() {
-			l.Delayed = true
+			l.sourceDown = true
 			w.ask(source, catchUpPoll)
 		} else {
 			l.behind = true
@@ -200,8 +232,8 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 		w.ask(destination, catchUpPoll)
 		l.destinationDown = w.probes[destination].down()
 	}
-	if l.Delayed && throughMs > 0 {
-		l.ThroughMs = w.readAt.UnixMilli() - (nowMs - throughMs) - 1
+	if throughMs > 0 {
+		l.throughMs = w.readAt.UnixMilli() - (nowMs - throughMs) - 1
 	}
 	return l
 }

@@ -107,6 +107,56 @@ func TestAReadStatesTheTimeWhileATorrentShardIsDown(t *testing.T) {
 	})
 }
 
+// The torrent shard seals a batch each second, and the member shard takes them for a while at half that rate.
+func TestTheFeedStatesABacklogWithoutWaitingForIt(t *testing.T) {
+	watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+		const overloadSeconds = 120
+		began := time.Now()
+		for second := range uint64(overloadSeconds + 10) {
+			time.AfterFunc(time.Duration(second)*time.Second, func() {
+				shards.set(func() {
+					if shards.marks[1], shards.cursors[1] = second, second; second < overloadSeconds {
+						shards.cursors[1] /= 2
+					}
+				})
+			})
+		}
+		var waited time.Duration
+		var last lag
+		for ; time.Since(began) < (overloadSeconds+10)*time.Second; time.Sleep(70 * time.Millisecond) {
+			asked := time.Now()
+			last = watch.state(watchedShard)
+			waited += time.Since(asked)
+			var firstMissing time.Time
+			shards.set(func() { firstMissing = began.Add(time.Duration(shards.cursors[1]+1) * time.Second) })
+			if asked.Sub(firstMissing) > totalsAgeMax && !last.late() {
+				t.Fatalf("it is %v behind, and says %+v", asked.Sub(firstMissing), last)
+			}
+			if earlyMs := firstMissing.UnixMilli() - last.throughMs; earlyMs < 0 || earlyMs > 30_000 {
+				t.Fatalf("after %v, it states a time that is %d ms early", time.Since(began), earlyMs)
+			}
+		}
+		if last.late() || waited > 3*feedWaitMax {
+			t.Errorf("the reader waited for %v, and in the end is told %+v", waited, last)
+		}
+	})
+}
+
+func TestTheFeedIsDelayedByATorrentShardThatIsDownAndNotByAnIdleWatch(t *testing.T) {
+	watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+		time.Sleep(watchFor + watchIdleEvery*2/3)
+		if got := watch.state(watchedShard); got.late() {
+			t.Errorf("after a pause: %+v", got)
+		}
+		shards.set(func() { shards.down = watchedLayout.TorrentGroups()[0] })
+		downMs := time.Now().UnixMilli()
+		time.Sleep(totalsAgeMax + time.Second)
+		if got := watch.state(watchedShard); !got.late() || got.throughMs == 0 || got.throughMs > downMs {
+			t.Errorf("got %+v; the shard went down at %d", got, downMs)
+		}
+	})
+}
+
 func TestAnIdleWatchAsksLittleAndNothingBelowItsLevel(t *testing.T) {
 	for level, most := range map[model.Level]int{model.Level3: 0, model.Level4: 2 * 5} {
 		watchScripted(t, level, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {

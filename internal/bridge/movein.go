@@ -140,7 +140,7 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 
 func (b *Bridge) completeFeedPage(ctx context.Context, after string) (page feedPage, err error) {
 	if err = b.Get(ctx, "/v1/feed"+afterCursor(after), &page); err == nil && page.Delayed {
-		err = fmt.Errorf("%w: a member shard is away", client.ErrUnavailable)
+		err = fmt.Errorf("%w: a shard is away or catching up", client.ErrUnavailable)
 	}
 	return page, err
 }

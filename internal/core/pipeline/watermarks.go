@@ -8,6 +8,7 @@ import (
 )
 
 // marksMax bounds the marks that wait for one cursor. Forgetting one only makes Through earlier.
+// The oldest are kept, or Through would stand still for as long as a long backlog lasts.
 const marksMax = 16
 
 // Watermarks knows through what time each torrent shard has delivered everything to each member shard.
@@ -43,7 +44,7 @@ func NewWatermarks(layout fsm.Layout) *Watermarks {
 func (w *Watermarks) NoteMarks(source fsm.Group, marks outbox.Seqs, askedMs int64) {
 	for i, seq := range marks[:min(len(marks), len(w.routes))] {
 		r := &w.routes[i][source.Index()]
-		r.waiting = append(r.waiting[max(0, len(r.waiting)+1-marksMax):], mark{seq, askedMs})
+		r.waiting = append(r.waiting[:min(len(r.waiting), marksMax-1)], mark{seq, askedMs})
 		r.settle()
 	}
 }
