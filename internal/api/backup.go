@@ -95,7 +95,7 @@ var (
 )
 
 func (s *Service) followedGroup(r *GroupRequest) (fsm.Group, error) {
-	groups := s.Layout.Groups()
+	groups := s.Layout().Groups()
 	i := slices.IndexFunc(groups, func(group fsm.Group) bool { return group.String() == r.Group && group != fsm.Roster })
 	switch {
 	case i < 0:

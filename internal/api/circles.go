@@ -17,6 +17,6 @@ type CircleList struct {
 var ListCircles = operation("cases.circles", "GET /v1/circles", ScopeReview,
 	"Members whose upload nearly all goes to a few accounts that depend on them. Friends look the same, so this holds no credit.",
 	func(c call, r *CircleListing) (CircleList, error) {
-		circles, err := ledger.ClosedCircles(c.Cluster, c.Layout)
+		circles, err := ledger.ClosedCircles(c.Cluster, c.Layout())
 		return CircleList{len(circles), pageAfter(circles, r.After)}, err
 	})

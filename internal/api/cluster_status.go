@@ -31,7 +31,7 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 	func(c call, _ *None) (ClusterStatus, error) {
 		status, err := c.Cluster.Status()
 		policy := c.Directory.Policy()
-		return ClusterStatus{status, status.Tolerance(), c.Layout, policy.FeatureLevel(), c.repairsFor(&status)}, err
+		return ClusterStatus{status, status.Tolerance(), c.Layout(), policy.FeatureLevel(), c.repairsFor(&status)}, err
 	}, offline)
 
 // RaiseLevel switches the cluster to a feature level. Every node must have it.

@@ -83,11 +83,11 @@ func (f *feedCursor) readThroughMs(unread []shardPage, nowMs int64) (atMs int64)
 }
 
 func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ error) {
-	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout.MemberShards), make([]ledger.TransferCursor, s.Layout.MemberShards)}
+	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout().MemberShards), make([]ledger.TransferCursor, s.Layout().MemberShards)}
 	if text == "" {
 		return cursor, false, nil
 	}
-	if decodeCursor(text, &cursor) != nil || len(cursor.shards) != s.Layout.MemberShards || len(cursor.transfers) != len(cursor.shards) {
+	if decodeCursor(text, &cursor) != nil || len(cursor.shards) != s.Layout().MemberShards || len(cursor.transfers) != len(cursor.shards) {
 		return cursor, false, invalid("after", "is not a cursor of this cluster's feed")
 	}
 	if cursor.epoch == s.Cluster.Epoch() {

@@ -58,8 +58,8 @@ var Import = operation(directory.ImportAction, "POST /v1/import", ScopeManage,
 	func(c call, r *Lines) (Imported, error) {
 		in := intake{
 			Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
-			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{}, peers: byGroup[model.Announce]{},
-			snatches: byGroup[torrent.SwarmCounts]{}, named: map[model.InfoHash]bool{}, begun: c.repeated(),
+			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{},
+			named: map[model.InfoHash]bool{}, begun: c.repeated(),
 		}
 		if err := r.read(&in.job, in.take); err != nil {
 			return Imported{}, err
@@ -80,8 +80,8 @@ type intake struct {
 	torrents map[model.InfoHash]bool
 	opening  map[model.MemberID]trace.Balance
 	balances byGroup[ledger.Balance]
-	peers    byGroup[model.Announce]
-	snatches byGroup[torrent.SwarmCounts]
+	peers    []model.Announce
+	snatches []torrent.SwarmCounts
 	named    map[model.InfoHash]bool // by any line
 	// begun says that an earlier attempt passed the checks, which later writes must not fail.
 	begun bool
@@ -108,7 +108,7 @@ func (in *intake) take(line *trace.Line) error {
 	case trace.TypePeer:
 		peer := line.Announce
 		in.named[peer.InfoHash] = true
-		in.peers.add(in.Layout.TorrentGroup(peer.InfoHash), peer)
+		in.peers = append(in.peers, peer)
 		if in.staysDeleted(peer.InfoHash) {
 			in.counts.LeftDeleted++
 			return nil
@@ -138,7 +138,7 @@ func (in *intake) takeTorrent(line *trace.Line) error {
 		row.V2Hash = new(t.V2Hash)
 	}
 	if t.Snatches > 0 {
-		in.snatches.add(in.Layout.TorrentGroup(t.InfoHash), torrent.SwarmCounts{InfoHash: t.InfoHash, Counts: model.Counts{Snatches: t.Snatches}})
+		in.snatches = append(in.snatches, torrent.SwarmCounts{InfoHash: t.InfoHash, Counts: model.Counts{Snatches: t.Snatches}})
 	}
 	return in.takeName(line, &row.Name)
 }

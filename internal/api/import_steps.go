@@ -43,30 +43,39 @@ func (c call) applyImport(in *intake) error {
 	if err != nil {
 		return err
 	}
-	return in.fillSwarms(ticket)
+	_, err = fsm.Steady(c.Layout, func() (None, error) { return None{}, in.fillSwarms(ticket, c.Layout()) })
+	return err
 }
 
 // fillSwarms cuts the rows into parts before it drops any, so that every attempt has the same parts.
-func (in *intake) fillSwarms(ticket fsm.Ticket) error {
+// Another version of the shard map gives other parts, so its parts have other numbers.
+func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
+	first, peers, snatches := uint64(layout.Splits)<<32, byGroup[model.Announce]{}, byGroup[torrent.SwarmCounts]{}
+	for _, peer := range in.peers {
+		peers.add(layout.TorrentGroup(peer.InfoHash), peer)
+	}
+	for _, row := range in.snatches {
+		snatches.add(layout.TorrentGroup(row.InfoHash), row)
+	}
 	// An earlier deletion must not reach a shard after the rows of the torrent's second upload.
 	behind := map[fsm.Group]bool{}
 	for hash := range in.named {
 		if in.Directory.DeletedLately(hash) {
-			behind[in.Layout.TorrentGroup(hash)] = true
+			behind[layout.TorrentGroup(hash)] = true
 		}
 	}
 	if _, err := each(slices.Sorted(maps.Keys(behind)), func(shard fsm.Group) (None, error) { return None{}, in.unlist(shard) }); err != nil {
 		return err
 	}
-	err := inParts(in.snatches, func(shard fsm.Group, number uint64, part []torrent.SwarmCounts) error {
-		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2 * number, Snatches: in.servedSnatches(part)})
+	err := inParts(snatches, func(shard fsm.Group, number uint64, part []torrent.SwarmCounts) error {
+		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: first + 2*number, Snatches: in.servedSnatches(part)})
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	return inParts(in.peers, func(shard fsm.Group, number uint64, part []model.Announce) error {
-		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2*number + 1, Peers: in.servedPeers(part)})
+	return inParts(peers, func(shard fsm.Group, number uint64, part []model.Announce) error {
+		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: first + 2*number + 1, Peers: in.servedPeers(part)})
 		return err
 	})
 }

@@ -187,7 +187,7 @@ var EraseMember = operation("members.erase", "DELETE /v1/members/{id}", ScopeMan
 		if err := c.catchUpAfter(directory.EraseMember.Do(c.Cluster, c.act, &r.ID)); err != nil {
 			return done(err)
 		}
-		_, err := each(c.Layout.TorrentGroups(), func(shard fsm.Group) (codec.Empty, error) {
+		_, err := eachTorrentShard(c.Service, func(shard fsm.Group) (codec.Empty, error) {
 			if err := c.unlist(shard); err != nil {
 				return codec.Empty{}, err
 			}

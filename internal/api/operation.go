@@ -132,6 +132,9 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 		if err := c.enter(op.room); err != nil {
 			return response, err
 		}
+		if op.Method == http.MethodGet && !op.offline {
+			return fsm.Steady(c.Layout, func() (Resp, error) { return op.run(c, new(*request)) })
+		}
 		return op.run(c, request)
 	}
 	if !op.offline && !op.ofRoster && !c.takesWrites() {

@@ -55,7 +55,7 @@ func leastComplete(all []Completeness) (least Completeness) {
 // It sends only queries, and has at most one open to each shard.
 type OutboxWatch struct {
 	caller  fsm.Caller
-	layout  fsm.Layout
+	layout  fsm.ShardMap
 	policy  func() model.Policy
 	started time.Time
 
@@ -80,15 +80,19 @@ func (p *probe) down() bool {
 }
 
 // NewOutboxWatch returns a watch for a node's Config. Call Run too.
-func NewOutboxWatch(caller fsm.Caller, layout fsm.Layout, policy func() model.Policy) *OutboxWatch {
-	w := &OutboxWatch{
+func NewOutboxWatch(caller fsm.Caller, layout fsm.ShardMap, policy func() model.Policy) *OutboxWatch {
+	return &OutboxWatch{
 		caller: caller, layout: layout, policy: policy, started: time.Now(), readAt: time.Now(),
-		watermarks: pipeline.NewWatermarks(layout), probes: map[fsm.Group]*probe{},
+		watermarks: pipeline.NewWatermarks(layout()), probes: map[fsm.Group]*probe{},
 	}
-	for _, group := range append(layout.TorrentGroups(), layout.MemberGroups()...) {
+}
+
+// probe needs mu.
+func (w *OutboxWatch) probe(group fsm.Group) *probe {
+	if w.probes[group] == nil {
 		w.probes[group] = new(probe)
 	}
-	return w
+	return w.probes[group]
 }
 
 // sinceStartMs is monotonic, and positive for the start itself.
@@ -126,7 +130,7 @@ func (w *OutboxWatch) refresh() {
 
 // ask sends a shard its question, unless one is open or was sent within the gap. It needs mu.
 func (w *OutboxWatch) ask(group fsm.Group, gap time.Duration) {
-	p, now := w.probes[group], time.Now()
+	p, now := w.probe(group), time.Now()
 	if p.open || now.Sub(p.askedAt) < gap {
 		return
 	}
@@ -220,7 +224,7 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 		if throughMs = min(throughMs, deliveredMs); deliveredMs >= neededMs {
 			continue
 		}
-		if w.probes[source].down() {
+		if w.probe(source).down() {
 			l.sourceDown = true
 			w.ask(source, catchUpPoll)
 		} else {
@@ -230,7 +234,7 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 	}
 	if l.behind && w.watermarks.Waits(destination) {
 		w.ask(destination, catchUpPoll)
-		l.destinationDown = w.probes[destination].down()
+		l.destinationDown = w.probe(destination).down()
 	}
 	if throughMs > 0 {
 		l.throughMs = w.readAt.UnixMilli() - (nowMs - throughMs) - 1

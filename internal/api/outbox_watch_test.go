@@ -53,7 +53,7 @@ func (s *scriptedShards) set(change func()) {
 func watchScripted(t *testing.T, level model.Level, test func(*testing.T, *scriptedShards, *OutboxWatch)) {
 	synctest.Test(t, func(t *testing.T) {
 		shards := &scriptedShards{down: fsm.Directory}
-		watch := NewOutboxWatch(shards, watchedLayout, func() model.Policy { return model.Policy{Level: level} })
+		watch := NewOutboxWatch(shards, watchedLayout.Fixed(), func() model.Policy { return model.Policy{Level: level} })
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go watch.Run(ctx)

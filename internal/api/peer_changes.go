@@ -1,6 +1,7 @@
 package api
 
 import (
+	"fmt"
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -55,18 +56,30 @@ func (p *peerCursor) Code(c *codec.Coder) {
 
 // openPeerCursor starts again from nothing after a restore.
 func (s *Service) openPeerCursor(text string) (_ peerCursor, restored bool, _ error) {
-	start := peerCursor{s.Cluster.Epoch(), make([]torrent.ChangeCursor, s.Layout.TorrentShards)}
+	layout := s.Layout()
+	start := peerCursor{s.Cluster.Epoch(), make([]torrent.ChangeCursor, layout.TorrentShards)}
 	var given peerCursor
 	switch {
 	case text == "":
 		return start, false, nil
-	case decodeCursor(text, &given) != nil || len(given.shards) != len(start.shards):
-		return start, false, invalid("after", "is not a cursor of this cluster's peer changes")
+	case decodeCursor(text, &given) != nil:
+		return start, false, errNoPeerCursor
 	case given.epoch != start.epoch:
 		return start, true, nil
+	case len(given.shards) < layout.AfterSplits(0).TorrentShards:
+		return start, false, errNoPeerCursor
+	case len(given.shards) > layout.TorrentShards:
+		return start, false, fmt.Errorf("%w: this node has not heard of the latest split yet", fsm.ErrUnavailable)
+	}
+	// A shard that was split off since goes on from its parent's position.
+	for _, child := range layout.TorrentGroups()[len(given.shards):] {
+		parent, _ := layout.Sides(layout.SplitOf(child))
+		given.shards = append(given.shards, given.shards[parent.Index()])
 	}
 	return given, false, nil
 }
+
+var errNoPeerCursor = invalid("after", "is not a cursor of this cluster's peer changes")
 
 // PeerChanges is the stream from which a site keeps its table of peers.
 var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
@@ -79,7 +92,7 @@ var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 		if err != nil {
 			return PeerChangePage{}, err
 		}
-		parts, delay, err := fromServing(c.Layout.TorrentGroups(), func(group fsm.Group) (torrent.Changes, error) {
+		parts, delay, err := fromServing(c.Layout.TorrentGroups()[:len(cursor.shards)], func(group fsm.Group) (torrent.Changes, error) {
 			return torrent.ReadChanges.Call(c.Cluster, group, &torrent.ChangesRequest{
 				After: cursor.shards[group.Index()], Limit: peerChangesPageRows / len(cursor.shards),
 			})

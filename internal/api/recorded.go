@@ -54,12 +54,20 @@ func (c call) readRecorded(shard fsm.Group, request *torrent.RecordedRequest) ([
 
 // replayRecorded scores a torrent's recorded windows again, on this node.
 func (c call) replayRecorded(request torrent.RecordedRequest) iter.Seq2[*window.Replayed, error] {
-	return window.Replay(request, c.recordedPage)
+	return func(yield func(*window.Replayed, error) bool) {
+		for _, shard := range c.Layout.Lineage(*request.InfoHash) {
+			for replayed, err := range window.Replay(request, func(r *torrent.RecordedRequest) (window.Page, error) { return c.recordedPage(shard, r) }) {
+				if !yield(replayed, err) || err != nil {
+					return
+				}
+			}
+		}
+	}
 }
 
 // recordedPage reads a page of one torrent's windows.
-func (c call) recordedPage(request *torrent.RecordedRequest) (page window.Page, _ error) {
-	encoded, err := c.readRecorded(c.Layout.TorrentGroup(*request.InfoHash), request)
+func (c call) recordedPage(shard fsm.Group, request *torrent.RecordedRequest) (page window.Page, _ error) {
+	encoded, err := c.readRecorded(shard, request)
 	if err == nil && len(encoded) > scoredInPlaceBytesMax {
 		err = c.enter(bulkRoom)
 	}

@@ -134,7 +134,7 @@ type runCheck struct {
 // replayRun scores the steps' windows again.
 func (c call) replayRun(steps []ledger.StoredStep) (check runCheck, _ error) {
 	first := &steps[0].Finding
-	shard, request := c.Layout.TorrentGroup(first.InfoHash), torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
+	request := torrent.RecordedRequest{InfoHash: &first.InfoHash, FromMs: first.WindowStartMs, Limit: len(steps)}
 	var absent []ledger.StoredStep
 	for replayed, err := range c.replayRecorded(request) {
 		if err != nil {
@@ -155,9 +155,9 @@ func (c call) replayRun(steps []ledger.StoredStep) (check runCheck, _ error) {
 	if absent = append(absent, steps...); len(absent) == 0 {
 		return check, nil
 	}
-	keptFromMs, err := c.keptFromMs(shard)
+	keptFromMs, err := each(c.Layout.Lineage(first.InfoHash), c.keptFromMs)
 	for i := range absent {
-		if absent[i].Finding.WindowStartMs < keptFromMs {
+		if absent[i].Finding.WindowStartMs < slices.Max(keptFromMs) {
 			check.expired++
 		} else {
 			check.differences = append(check.differences, fmt.Errorf("step %d: its window is missing, and has not expired", absent[i].Position.Steps()))

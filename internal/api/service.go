@@ -36,7 +36,7 @@ type Config struct {
 	Cluster Cluster
 	// Directory is this node's copy.
 	Directory *directory.Directory
-	Layout    fsm.Layout
+	Layout    fsm.ShardMap
 	// OperatorToken opens every route but the witnesses'. It is not in the
 	// directory, so it works on a node that has no quorum or no data.
 	OperatorToken string
@@ -86,7 +86,7 @@ func New(config Config) *Service {
 		config.NoteConsumer = func(string, int64) {}
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
-		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout.MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
+		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
 		erasedThrough: new(atomic.Uint64)}
 }
 
@@ -110,4 +110,9 @@ func each[Item, Answer any](items []Item, ask func(Item) (Answer, error)) ([]Ans
 // callEach runs the same operation on every one of the groups.
 func callEach[M, Req, Resp any](s *Service, groups []fsm.Group, op *fsm.Op[M, Req, Resp], request *Req) ([]Resp, error) {
 	return each(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
+}
+
+// eachTorrentShard is each for shards that together held every torrent when they answered.
+func eachTorrentShard[Answer any](s *Service, ask func(fsm.Group) (Answer, error)) ([]Answer, error) {
+	return fsm.Steady(s.Layout, func() ([]Answer, error) { return each(s.Layout.TorrentGroups(), ask) })
 }

@@ -58,8 +58,8 @@ func (c call) claimsByID(key windowKey, ids directory.SiteIDs) (memberClaims, er
 		return claims, nil
 	}
 	request := torrent.RecordedRequest{InfoHash: &key.hash, FromMs: key.startMs, Limit: 1}
-	for {
-		page, err := c.recordedPage(&request)
+	for shards := c.Layout.Lineage(key.hash); len(shards) > 0; {
+		page, err := c.recordedPage(shards[0], &request)
 		if err != nil {
 			return nil, err
 		}
@@ -74,9 +74,10 @@ func (c call) claimsByID(key windowKey, ids directory.SiteIDs) (memberClaims, er
 			}
 		}
 		if request.After = page.Next; len(page.Next) == 0 {
-			return memberClaims{}, nil
+			shards = shards[1:]
 		}
 	}
+	return memberClaims{}, nil
 }
 
 func sumByID(all []evidence.Claim, ids directory.SiteIDs) memberClaims {

@@ -20,7 +20,7 @@ func (s *Service) unlistSince(known model.UnlistingNumber) {
 	if s.Directory.LastUnlisting() == known {
 		return
 	}
-	_, _ = each(s.Layout.TorrentGroups(), func(shard fsm.Group) (None, error) { return None{}, s.unlist(shard) })
+	_, _ = eachTorrentShard(s, func(shard fsm.Group) (None, error) { return None{}, s.unlist(shard) })
 }
 
 // unlist brings a shard all the unlistings of this node's copy of the directory.

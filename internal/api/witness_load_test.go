@@ -47,7 +47,7 @@ func TestAShardThatIsAwayHoldsUpNoOthersTasks(t *testing.T) {
 	token, body := s.addHost(), poll("203.0.113.1", model.HostStatus{Process: "a"})
 	s.wantAs(token, "POST /v1/witness/tasks", body, 200, "")
 	s.assignHost(7, model.AuditWatch, 0)
-	away := fsm.NewGroup(fsm.KindTorrent, (s.Service.Layout.TorrentGroup(hash).Index()+1)%s.Service.Layout.TorrentShards)
+	away := fsm.NewGroup(fsm.KindTorrent, (s.Service.Layout.TorrentGroup(hash).Index()+1)%s.Service.Layout().TorrentShards)
 	behaviour := make(chan func() error, 1)
 	send := s.hooked(func(group fsm.Group) error {
 		if group != away {

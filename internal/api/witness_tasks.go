@@ -51,7 +51,7 @@ var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assi
 func (c call) tasks(r *taskRequest) (taskReply, error) {
 	policy := c.Directory.Policy()
 	// A shorter interval shortens the deadlines later, and witnesses must keep its pace by then.
-	reply := taskReply{IntervalMs: policy.AnnounceIntervalMs(), TorrentShards: c.Layout.TorrentShards}
+	reply := taskReply{IntervalMs: policy.AnnounceIntervalMs()}
 	host, err := c.Directory.Host(c.who.host)
 	if err != nil {
 		return reply, err
@@ -65,19 +65,29 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 	if policy.Follows(model.ClosedAudits) && host.Host.Status.Process != r.Status.Process {
 		return reply, fsm.Refuse(fsm.Conflict, "another process, at %v, holds the lease of witness machine %d; give each host a token of its own", host.Addrs(), host.ID)
 	}
-	lists, err := c.taskLists(host.ID, &policy)
-	for shard := range c.Layout.TorrentShards {
-		tasks, answered := lists[shard]
-		reply.Assignments = append(reply.Assignments, tasks...)
-		if !answered {
-			reply.Unanswered = append(reply.Unanswered, shard)
-		}
-	}
+	var layout fsm.Layout
+	lists, err := fsm.Steady(c.Layout, func() (map[int]torrent.TaskList, error) {
+		layout = c.Layout()
+		return c.taskLists(host.ID, &policy)
+	})
+	reply.gather(layout, lists)
 	reply.Assignments = slices.DeleteFunc(reply.Assignments, func(task model.Task) bool {
 		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
 	return reply, err
+}
+
+// gather takes the shards' tasks. A witness places torrents by a plain modulus, so
+// during a doubling each shard that has yet to split is shown as both its halves.
+func (r *taskReply) gather(layout fsm.Layout, lists map[int]torrent.TaskList) {
+	r.TorrentShards = layout.Modulus()
+	for residue := range r.TorrentShards {
+		r.Assignments = append(r.Assignments, lists[residue]...)
+		if _, answered := lists[layout.Holder(residue).Index()]; !answered {
+			r.Unanswered = append(r.Unanswered, residue)
+		}
+	}
 }
 
 // taskLists returns a machine's tasks by torrent shard.

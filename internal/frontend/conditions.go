@@ -112,7 +112,7 @@ func (s *slotSearch) find(group fsm.Group, conditions directory.Conditions) erro
 	// The first count needs no reservation, so a client that keeps being refused makes none.
 	var queued torrent.Queued
 	for {
-		all, err := s.leeching(s.layout.TorrentGroups()...)
+		all, err := fsm.Steady(s.layout, func() (torrent.Leeching, error) { return s.leeching(s.layout.TorrentGroups()...) })
 		switch {
 		case err != nil || all.Already:
 			return err
@@ -144,7 +144,7 @@ func (s *slotSearch) confirmDirectory() error {
 
 // queue returns the shard that holds the member's reservations.
 func (s *slotSearch) queue() fsm.Group {
-	groups := s.layout.TorrentGroups()
+	groups := s.layout().AfterSplits(0).TorrentGroups() // on which all nodes agree
 	return groups[uint64(s.request.Member)%uint64(len(groups))]
 }
 

@@ -67,7 +67,7 @@ type Config struct {
 	TLS *terminator.Config
 	// TrustedProxies are the only sources whose forwarding headers the plain port believes.
 	TrustedProxies []netip.Prefix
-	Layout         fsm.Layout
+	Layout         fsm.ShardMap
 	Logger         *slog.Logger          // nil for the default
 	Metrics        prometheus.Registerer // nil for none
 }
@@ -76,7 +76,7 @@ type Config struct {
 type Server struct {
 	directory *directory.Directory
 	cluster   Cluster
-	layout    fsm.Layout
+	layout    fsm.ShardMap
 	logger    *slog.Logger
 
 	port        *port.Server           // or nil

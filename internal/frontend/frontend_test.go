@@ -110,7 +110,7 @@ func startWith(t *testing.T, policy model.Policy) *fixture {
 	}
 	f.register(hashA)
 	var err error
-	config := Config{Listen: "127.0.0.1:0", Layout: layout, Metrics: f.registry, Logger: slog.New(slog.DiscardHandler)}
+	config := Config{Listen: "127.0.0.1:0", Layout: layout.Fixed(), Metrics: f.registry, Logger: slog.New(slog.DiscardHandler)}
 	if f.server, err = Start(config, f.local, f.fakeCluster); err != nil {
 		t.Fatal(err)
 	}

@@ -30,7 +30,9 @@ func (r *request) startScrape() {
 	go func() {
 		var files []reply.File
 		var err error
-		served := s.limits.InTurn(r.announce.Member, len(r.hashes), r.lastCallBy(), func() { files, err = s.scrape(r.hashes) })
+		served := s.limits.InTurn(r.announce.Member, len(r.hashes), r.lastCallBy(), func() {
+			files, err = fsm.Steady(s.layout, func() ([]reply.File, error) { return s.scrape(r.hashes) })
+		})
 		s.scrapes.Leave(r.ticket)
 		if !served {
 			r.tryAgain(outcomeShed)

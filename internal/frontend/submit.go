@@ -28,11 +28,25 @@ func (r *request) submit(group fsm.Group, done func([]byte, error)) {
 }
 
 func (r *request) attemptEnded(answer []byte, err error) {
+	if fsm.Moved(answer) && r.server.layout.TorrentGroup(r.announce.InfoHash) != r.group {
+		go r.followSplit()
+		return
+	}
 	if err == nil || !r.hasExpired(err) || !r.mayHold() {
 		r.submitted(answer, err)
 		return
 	}
 	go r.submitOverdue() // This is the cluster's own goroutine.
+}
+
+// followSplit sends the same command to the shard that has taken the torrent over.
+func (r *request) followSplit() {
+	r.group = r.server.layout.TorrentGroup(r.announce.InfoHash)
+	if time.Now().After(r.lastCallBy()) {
+		r.submitted(nil, fsm.ErrMoved)
+		return
+	}
+	r.server.cluster.SubmitBy(r.group, r.command, r.expiresAt, r.onAttempt)
 }
 
 // hasExpired reports whether the attempt that ended with err ran out of time. It may do so early, with its batch.

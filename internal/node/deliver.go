@@ -33,8 +33,8 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 		err      error
 	}
 	courier := pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs}
-	courier.BringPolicy(n.layout, n.directory.Policy)
-	outcomes := make(chan outcome, n.layout.MemberShards)
+	courier.BringPolicy(n.layout(), n.directory.Policy)
+	outcomes := make(chan outcome, n.layout().MemberShards)
 	busy := map[fsm.Group]bool{}
 	failed := map[fsm.Group]bool{} // whether the last delivery did not get through, or none was made yet
 	for _, destination := range n.layout.MemberGroups() {

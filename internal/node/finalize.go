@@ -41,7 +41,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
-		Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together,
+		Caller: n.cluster, Layout: n.layout(), Shard: shard, Together: together,
 		Scoring: func(long bool, work func()) {
 			if long {
 				aside(work)

@@ -10,7 +10,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -40,7 +39,7 @@ const (
 // node is a running process's parts.
 type node struct {
 	settings  *config.Node
-	layout    fsm.Layout
+	layout    fsm.ShardMap
 	logger    *slog.Logger
 	metrics   *prometheus.Registry
 	cluster   *cluster.Node
@@ -78,7 +77,7 @@ func Found(settings *config.Node) error {
 // Run serves until ctx ends, or until the node has to stop itself.
 func Run(ctx context.Context, settings *config.Node) (err error) {
 	n := &node{
-		settings: settings, layout: settings.Cluster.Layout(), metrics: prometheus.NewRegistry(),
+		settings: settings, metrics: prometheus.NewRegistry(),
 		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})),
 	}
 	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
@@ -89,9 +88,10 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	if err := n.join(); err != nil {
 		return err
 	}
+	n.layout = n.cluster.Layout
 	n.cluster.SplitLargeCommands(func(group fsm.Group) bool {
 		// The commands of the other groups are small.
-		return new(n.directory.Policy()).Follows(model.LargeCommands) && (group == fsm.Directory || slices.Contains(n.layout.TorrentGroups(), group))
+		return new(n.directory.Policy()).Follows(model.LargeCommands) && (group == fsm.Directory || group.Kind() == fsm.KindTorrent)
 	})
 	n.token = n.newOperatorToken(token)
 	n.service = n.newService(token)
@@ -135,7 +135,7 @@ func (n *node) join() error {
 	}
 	c.UpgradeHold = holdFilesOf(n.settings).read
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
-	newStateMachine := pipeline.StateMachines(n.layout, n.settings.Cluster.Policy())
+	newStateMachine := pipeline.StateMachines(c.Layout, n.settings.Cluster.Policy())
 	pages := pagefile.New(n.settings.DataDir, n.logger)
 	n.cluster, err = cluster.Start(c, func(group fsm.Group, archive fsm.Archive) fsm.StateMachine {
 		m := newStateMachine(group, archive)

@@ -69,9 +69,10 @@ func (n *node) planAudits(
 	// Members must not be able to predict the draws.
 	var seed [32]byte
 	_, _ = cryptorand.Read(seed[:]) // it never fails
-	planner := audit.Planner{Caller: n.cluster, Layout: n.layout, Random: rand.New(rand.NewChaCha8(seed))}
+	planner := audit.Planner{Caller: n.cluster, Random: rand.New(rand.NewChaCha8(seed))}
 	period := func() time.Duration { return time.Duration(periodMs(new(n.directory.Policy()))) * time.Millisecond }
 	n.whileLeading(ctx, fsm.Directory, name, period, func() error {
+		planner.Layout = n.layout()
 		_, err := run(&planner, time.Now().UnixMilli())
 		return err
 	})

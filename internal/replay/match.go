@@ -134,7 +134,7 @@ func (m *matcher) compare(retention func() (api.Retention, error), differs func(
 				if err != nil {
 					return expired, err
 				}
-				if int(k.Shard) < len(kept.KeptFromMs) && k.StartMs < kept.KeptFromMs[k.Shard] {
+				if m.hasExpired(&k, kept) {
 					expired++
 				} else {
 					differs(fmt.Errorf("member %d, step %d: its window is missing, and has not expired", k.Member, k.Step))
@@ -148,6 +148,13 @@ func (m *matcher) compare(retention func() (api.Retention, error), differs func(
 		}
 	}
 	return expired, nil
+}
+
+// hasExpired reports whether any shard that may have recorded a step's window has deleted its day.
+func (m *matcher) hasExpired(k *mark, kept api.Retention) bool {
+	return slices.ContainsFunc(m.layout.Lineage(fsm.NewGroup(fsm.KindTorrent, int(k.Shard))), func(shard fsm.Group) bool {
+		return shard.Index() < len(kept.KeptFromMs) && k.StartMs < kept.KeptFromMs[shard.Index()]
+	})
 }
 
 func (p *part) read() (marks []mark, _ error) {

@@ -59,6 +59,9 @@ func (r *Run) All(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if layout, err = r.layout(ctx); err != nil { // a new shard may have finalized some of them
+		return err
+	}
 	err = eachShard(ctx, layout.TorrentShards, func(ctx context.Context, shard uint16) error {
 		return r.windows(ctx, api.WindowsRequest{Shard: shard}, findings.addWindow)
 	})
@@ -88,8 +91,13 @@ func (r *Run) Torrent(ctx context.Context, hash model.InfoHash) error {
 	if err != nil {
 		return err
 	}
-	first := api.WindowsRequest{Shard: uint16(layout.TorrentGroup(hash).Index()), InfoHash: hash}
-	return r.windows(ctx, first, func(window.ID, []evidence.Finding) {})
+	for _, shard := range layout.Lineage(layout.TorrentGroup(hash)) {
+		first := api.WindowsRequest{Shard: uint16(shard.Index()), InfoHash: hash}
+		if err := r.windows(ctx, first, func(window.ID, []evidence.Finding) {}); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (r *Run) layout(ctx context.Context) (fsm.Layout, error) {

@@ -51,13 +51,19 @@ func (g Group) String() string {
 	return fmt.Sprintf("group-%d", uint32(g))
 }
 
-// Layout is the number of shards. It is fixed when a cluster is created.
+// Layout is one version of the shard map.
+//
+// Torrents are placed by linear hashing (Litwin, 1980). Shard r holds the hashes that leave r under its
+// modulus m, which begins as the founding number of shards. A split doubles m, and gives the hashes that
+// then leave r+m to a new shard of that index. Shards split in the order of their indexes, so
+// the number of splits says where every torrent is, and is the map's version.
 type Layout struct {
 	TorrentShards int `json:"torrent_shards"`
 	MemberShards  int `json:"member_shards"`
+	Splits        int `json:"splits,omitempty" help:"How many of the torrent shards were split off since the cluster was founded."`
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value for a founding layout. It leaves Splits out.
 func (l *Layout) Code(c *codec.Coder) {
 	codec.Int(c, &l.TorrentShards)
 	codec.Int(c, &l.MemberShards)
@@ -68,7 +74,7 @@ func (l Layout) TorrentGroup(hash model.InfoHash) Group {
 	// Made-up hashes often differ in a few bytes only, so all of them count.
 	folded := model.Mix(binary.BigEndian.Uint64(hash[:])) + binary.BigEndian.Uint64(hash[8:])
 	folded = model.Mix(folded) + uint64(binary.BigEndian.Uint32(hash[16:]))
-	return NewGroup(KindTorrent, int(model.Mix(folded)%uint64(l.TorrentShards)))
+	return l.Holder(int(model.Mix(folded) % uint64(l.Modulus())))
 }
 
 // MemberGroup returns the shard that holds a member's ledger.

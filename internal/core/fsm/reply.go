@@ -6,10 +6,11 @@ import (
 )
 
 // ReplyOK is the first byte of a reply that carries a result. Any other first
-// byte is a RefusalKind, replyUnsupported or replyUnavailable, followed by a message.
+// byte is a RefusalKind, replyMoved, replyUnsupported or replyUnavailable, followed by a message.
 const ReplyOK = 0
 
 const (
+	replyMoved       = 253 // see ErrMoved
 	replyUnsupported = 254 // see Unsupported
 	replyUnavailable = 255
 )
@@ -44,6 +45,9 @@ func AppendError(dst []byte, err error) []byte {
 	if refusal, ok := errors.AsType[*Refusal](err); ok {
 		return append(append(dst, byte(refusal.Kind)), refusal.Message...)
 	}
+	if errors.Is(err, ErrMoved) {
+		return append(dst, replyMoved)
+	}
 	return append(append(dst, replyUnavailable), err.Error()...)
 }
 
@@ -54,8 +58,13 @@ func OpenReply(reply []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%w: empty reply", ErrUnavailable)
 	case reply[0] == ReplyOK:
 		return reply[1:], nil
+	case Moved(reply):
+		return nil, ErrMoved
 	case reply[0] == replyUnavailable || reply[0] == replyUnsupported:
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, reply[1:])
 	}
 	return nil, &Refusal{Kind: RefusalKind(reply[0]), Message: string(reply[1:])}
 }
+
+// Moved reports whether a reply carries ErrMoved.
+func Moved(reply []byte) bool { return len(reply) > 0 && reply[0] == replyMoved }

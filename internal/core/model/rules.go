@@ -83,6 +83,9 @@ const (
 
 	// ServedShards has each node tell the others on which shards it can get announces acknowledged.
 	ServedShards = Rule(Level4)
+
+	// SplitShards has a torrent shard refuse the torrents of others, and lets it split.
+	SplitShards = Rule(Level4)
 )
 
 // The rules of level 3.

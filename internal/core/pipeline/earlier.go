@@ -62,8 +62,8 @@ func (f *Finalizer) sumEarlier(w *torrent.DueWindow, into torrent.EarlierDownloa
 }
 
 func (f *Finalizer) eachRecorded(request torrent.RecordedRequest, yield func(*evidence.Inputs) bool) error {
-	for more := true; more; more = len(request.After) > 0 {
-		encoded, err := torrent.ReadRecorded(f.Caller, f.Shard, &request, func() error { return nil })
+	for shards := f.Layout.Lineage(f.Shard); len(shards) > 0; {
+		encoded, err := torrent.ReadRecorded(f.Caller, shards[0], &request, func() error { return nil })
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,9 @@ func (f *Finalizer) eachRecorded(request torrent.RecordedRequest, yield func(*ev
 				return nil
 			}
 		}
-		request.After = page.Next
+		if request.After = page.Next; len(page.Next) == 0 {
+			shards = shards[1:]
+		}
 	}
 	return nil
 }

@@ -17,7 +17,7 @@ const tendRoundsMax = 8
 // Housekeeper tends member shards.
 type Housekeeper struct {
 	Caller fsm.Caller
-	Layout fsm.Layout
+	Layout fsm.ShardMap
 	// Admits, unless nil, reports whether the directory lets every member announce.
 	Admits func() bool
 	// AtOnce calls all torrent shards side by side, so that a round takes no longer with many distant ones.
@@ -27,7 +27,7 @@ type Housekeeper struct {
 
 // Tend is Housekeeper.Tend for a simulator.
 func Tend(caller fsm.Caller, layout fsm.Layout, shard fsm.Group) error {
-	return Housekeeper{Caller: caller, Layout: layout}.Tend(shard)
+	return Housekeeper{Caller: caller, Layout: layout.Fixed()}.Tend(shard)
 }
 
 // Tend does a share of a member shard's housekeeping, and has the torrent shards
@@ -60,14 +60,15 @@ func (t *torrentShards) each(call func(fsm.Group) error) bool {
 }
 
 func (t *torrentShards) Keep(windows []window.ID) bool {
-	byShard := make([]torrent.WindowIDs, t.Layout.TorrentShards)
+	byShard := map[fsm.Group]torrent.WindowIDs{}
 	for _, id := range windows {
-		i := t.Layout.TorrentGroup(id.InfoHash).Index()
-		byShard[i] = append(byShard[i], id)
+		for _, shard := range t.Layout.Lineage(id.InfoHash) {
+			byShard[shard] = append(byShard[shard], id)
+		}
 	}
 	return t.each(func(shard fsm.Group) (err error) {
-		if ids := &byShard[shard.Index()]; len(*ids) > 0 {
-			_, err = torrent.Keep.Call(t.Caller, shard, ids)
+		if ids := byShard[shard]; len(ids) > 0 {
+			_, err = torrent.Keep.Call(t.Caller, shard, &ids)
 		}
 		return err
 	})

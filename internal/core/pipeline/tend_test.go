@@ -143,7 +143,7 @@ func (s *site) hold(batch outbox.Batch) {
 // tendFor returns what member 2 has then forfeited.
 func (s *site) tendFor(ms int64) int64 {
 	shard := layout.MemberGroups()[0]
-	housekeeper := Housekeeper{Caller: s, Layout: layout, Admits: func() bool { return !s.refusing }, AtOnce: atOnce}
+	housekeeper := Housekeeper{Caller: s, Layout: layout.Fixed(), Admits: func() bool { return !s.refusing }, AtOnce: atOnce}
 	for endMs := s.nowMs + ms; s.nowMs < endMs; s.nowMs += 1000 {
 		if err := housekeeper.Tend(shard); (err != nil) != (s.down != 0) {
 			s.Fatalf("with shard %v down, the error is %v", s.down, err)
@@ -240,8 +240,8 @@ func TestHeldBytesExpireWithManyDistantTorrentShards(t *testing.T) {
 		s, shard := farSite{newSite(t, model.DefaultPolicy(60_000, 60_000))}, layout.MemberGroups()[0]
 		s.nowMs = time.Now().UnixMilli()
 		s.hold(outbox.Batch{})
-		housekeeper := Housekeeper{Caller: s, Layout: layout, AtOnce: atOnce}
-		housekeeper.Layout.TorrentShards = 48
+		housekeeper := Housekeeper{Caller: s, Layout: layout.Fixed(), AtOnce: atOnce}
+		housekeeper.Layout = fsm.Layout{TorrentShards: 48, MemberShards: layout.MemberShards}.Fixed()
 		for range expiryMs / 1000 {
 			if err := housekeeper.Tend(shard); err != nil {
 				t.Fatal(err)

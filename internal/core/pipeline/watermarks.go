@@ -35,7 +35,7 @@ type mark struct {
 func NewWatermarks(layout fsm.Layout) *Watermarks {
 	w := &Watermarks{routes: make([][]route, layout.MemberShards)}
 	for i := range w.routes {
-		w.routes[i] = make([]route, layout.TorrentShards)
+		w.routes[i] = make([]route, fsm.ShardsMax) // so that splits need no notice
 	}
 	return w
 }

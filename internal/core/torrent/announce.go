@@ -20,7 +20,7 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 	if err != nil {
 		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
-		err = cmp.Or(checkAnnounce(a), s.checkOrder(a))
+		err = cmp.Or(checkAnnounce(a), s.checkOwner(a.InfoHash), s.checkOrder(a))
 	}
 	var ack acknowledgement
 	switch {

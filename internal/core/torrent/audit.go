@@ -41,6 +41,9 @@ func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) err
 }
 
 func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, error) {
+	if err := checkOwners(s, *assignments, func(a *model.Assignment) model.InfoHash { return a.InfoHash }); err != nil {
+		return nil, err
+	}
 	for i := range *assignments {
 		if err := checkAssignment(&(*assignments)[i], s.clock.NowMs, &s.policy); err != nil {
 			return nil, err

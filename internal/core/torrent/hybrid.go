@@ -91,7 +91,7 @@ func (k *account) rebaseForHybrid(p *peer, a *model.Announce) bool {
 
 func (s *Shard) handOver(_ fsm.Stamp, request *movedAccount) (moved movedAccount, _ error) {
 	a := request.client
-	if err := checkAnnounce(&a); err != nil {
+	if err := cmp.Or(checkAnnounce(&a), s.checkOwner(a.InfoHash)); err != nil {
 		return moved, err
 	}
 	a.CountOnly, a.Authorization.TurnAtMs = true, math.MaxInt64 // so it makes no record, and finds a frozen one
@@ -120,7 +120,7 @@ func (s *Shard) takeOver(_ fsm.Stamp, moved *movedAccount) (none codec.Empty, er
 	if k.decode(moved.account) != nil || !k.counter.Begun() && !k.heritage.present {
 		return none, fsm.Refuse(fsm.Invalid, "account: is malformed")
 	}
-	if err = cmp.Or(checkAnnounce(a), s.checkOrder(a)); err != nil {
+	if err = cmp.Or(checkAnnounce(a), s.checkOwner(a.InfoHash), s.checkOrder(a)); err != nil {
 		return none, err
 	}
 	sw := s.swarmOf(a.InfoHash)

@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"cmp"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -23,7 +25,7 @@ func (sw *swarm) announcedFrom(a *model.Announce) bool {
 
 func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) {
 	for i := range *peers {
-		if err := checkAnnounce(&(*peers)[i]); err != nil {
+		if err := cmp.Or(checkAnnounce(&(*peers)[i]), s.checkOwner((*peers)[i].InfoHash)); err != nil {
 			return codec.Empty{}, err
 		}
 	}

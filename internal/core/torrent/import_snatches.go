@@ -13,6 +13,9 @@ type SwarmCountsList = codec.List[SwarmCounts, *SwarmCounts]
 var ImportSnatches = fsm.Command(140, (*Shard).importSnatches).Since(model.Level2)
 
 func (s *Shard) importSnatches(_ fsm.Stamp, list *SwarmCountsList) (codec.Empty, error) {
+	if err := checkOwners(s, *list, func(row *SwarmCounts) model.InfoHash { return row.InfoHash }); err != nil {
+		return codec.Empty{}, err
+	}
 	for _, row := range *list {
 		sw, past := s.changing(row.InfoHash), s.dormant[row.InfoHash]
 		switch {

@@ -28,6 +28,9 @@ func (o *OverdueAnnounce) Code(c *codec.Coder) {
 }
 
 func (s *Shard) announceOverdue(_ fsm.Stamp, o *OverdueAnnounce) (reply model.AnnounceReply, _ error) {
+	if err := s.checkOwner(o.Announce.InfoHash); err != nil {
+		return reply, err
+	}
 	mayBeOvertaken := s.mayBeOvertaken
 	if !s.policy.Follows(model.CountByProof) {
 		mayBeOvertaken = level3{s}.mayBeOvertaken

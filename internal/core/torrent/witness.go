@@ -56,7 +56,7 @@ var WitnessFromTrace = fsm.Command(30, func(s *Shard, _ fsm.Stamp, traced *Trace
 func (s *Shard) recordEvents(events WitnessEvents, awaitedAtMs int64, admitter func(*swarm, model.HostID) window.Admit) (refusal error) {
 	for i := range events {
 		event := &events[i]
-		if err := CheckWitnessEvent(event, s.clock.NowMs); err != nil {
+		if err := cmp.Or(CheckWitnessEvent(event, s.clock.NowMs), s.checkOwner(event.InfoHash)); err != nil {
 			return err
 		}
 		if event.Trial != nil && !s.policy.Follows(model.ClosedAudits) {

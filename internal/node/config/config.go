@@ -226,15 +226,14 @@ func (c Cluster) Or(other Cluster) Cluster {
 
 // Check refuses settings that no cluster can run with.
 func (c Cluster) Check() error {
-	const shardsMax = 256
 	if err := model.CheckPeriods(time.Duration(c.Window).Milliseconds(), time.Duration(c.Interval).Milliseconds()); err != nil {
 		return err
 	}
 	if c.Level > model.LevelMax {
 		return fmt.Errorf("founding_level is %d, and this build has feature level %d", c.Level, model.LevelMax)
 	}
-	if min(c.TorrentShards, c.MemberShards) < 1 || max(c.TorrentShards, c.MemberShards) > shardsMax {
-		return fmt.Errorf("torrent_shards and member_shards must be from 1 to %d", shardsMax)
+	if min(c.TorrentShards, c.MemberShards) < 1 || max(c.TorrentShards, c.MemberShards) > fsm.ShardsMax {
+		return fmt.Errorf("torrent_shards and member_shards must be from 1 to %d", fsm.ShardsMax)
 	}
 	return nil
 }

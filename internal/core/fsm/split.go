@@ -1,0 +1,77 @@
+package fsm
+
+import (
+	"fmt"
+	"slices"
+)
+
+// ShardsMax bounds the shards of each kind.
+const ShardsMax = 256
+
+// ErrMoved ends a request that names a torrent of another shard. It has changed nothing.
+var ErrMoved = fmt.Errorf("%w: the torrent is in another shard", ErrUnavailable)
+
+// AfterSplits returns the version of the map that has so many splits. Version zero is the founding one.
+func (l Layout) AfterSplits(splits int) Layout {
+	l.TorrentShards, l.Splits = l.TorrentShards-l.Splits+splits, splits
+	return l
+}
+
+// Including returns the first version from l on that has a group.
+func (l Layout) Including(group Group) Layout {
+	if group.Kind() != KindTorrent {
+		return l
+	}
+	return l.AfterSplits(max(l.Splits, l.SplitOf(group)))
+}
+
+// Modulus returns the largest of the torrent shards' moduli. It is their number once a doubling is complete.
+func (l Layout) Modulus() int {
+	modulus := max(1, l.TorrentShards-l.Splits)
+	for modulus < l.TorrentShards {
+		modulus *= 2
+	}
+	return modulus
+}
+
+// Holder returns the shard of the hashes that leave a residue under Modulus.
+func (l Layout) Holder(residue int) Group {
+	if residue >= l.TorrentShards {
+		residue -= l.Modulus() / 2
+	}
+	return NewGroup(KindTorrent, residue)
+}
+
+// SplitOf returns the number of the split that makes a group, or zero for a founding one.
+func (l Layout) SplitOf(group Group) int {
+	if group.Kind() != KindTorrent {
+		return 0
+	}
+	return max(0, group.Index()+1-(l.TorrentShards-l.Splits))
+}
+
+// Sides returns the shard that a split divides, and the one that it makes. Splits are numbered from 1.
+func (l Layout) Sides(split int) (parent, child Group) {
+	after := l.AfterSplits(split)
+	index := after.TorrentShards - 1
+	return NewGroup(KindTorrent, index-after.Modulus()/2), NewGroup(KindTorrent, index)
+}
+
+// NextSplit returns the number of the first split after l that divides one of its torrent shards.
+func (l Layout) NextSplit(shard Group) int {
+	modulus := l.Modulus()
+	if half := modulus / 2; shard.Index() < half && shard.Index()+half >= l.TorrentShards {
+		modulus = half
+	}
+	return l.SplitOf(NewGroup(KindTorrent, shard.Index()+modulus))
+}
+
+// Lineage lists the shards that have held a shard's torrents, oldest first. Each keeps the windows that it finalized.
+func (l Layout) Lineage(shard Group) []Group {
+	lineage := []Group{shard}
+	for l.SplitOf(lineage[0]) > 0 {
+		parent, _ := l.Sides(l.SplitOf(lineage[0]))
+		lineage = slices.Insert(lineage, 0, parent)
+	}
+	return lineage
+}
