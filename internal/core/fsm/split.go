@@ -3,6 +3,8 @@ package fsm
 import (
 	"fmt"
 	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
 // ShardsMax bounds the shards of each kind.
@@ -74,4 +76,41 @@ func (l Layout) Lineage(shard Group) []Group {
 		lineage = slices.Insert(lineage, 0, parent)
 	}
 	return lineage
+}
+
+// Split asks a shard to divide. The reply is the snapshot of the new shard, which its host starts from that.
+// A split that is not the shard's next is refused, so a repeat makes nothing.
+type Split struct {
+	Number int
+	// Note is the host's own, and the machine ignores it.
+	Note []byte
+}
+
+// SplitCode is the command's code.
+const SplitCode = 250
+
+// Code implements codec.Value.
+func (s *Split) Code(c *codec.Coder) {
+	codec.Int(c, &s.Number)
+	codec.Bytes(c, &s.Note)
+}
+
+// Encode returns the command.
+func (s *Split) Encode() []byte { return codec.Append([]byte{SplitCode}, s) }
+
+// IsSplit reports whether a command is a Split. Its host wants the reply even if no caller does.
+func IsSplit(command []byte) bool { return len(command) > 0 && command[0] == SplitCode }
+
+// Splitter is a Machine that takes Split.
+type Splitter interface {
+	// LastSplit returns the number of the last split that divided or made it, or zero.
+	LastSplit() int
+}
+
+// LastSplit is Splitter's for any Machine.
+func LastSplit(m StateMachine) int {
+	if splitter, ok := m.(Splitter); ok {
+		return splitter.LastSplit()
+	}
+	return 0
 }

@@ -1,6 +1,10 @@
 package ledger
 
 import (
+	"fmt"
+	"maps"
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -20,6 +24,9 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 	cursor := outbox.Cursor{Destination: s.group, Seq: s.cursors[batch.Source]}
 	if batch.Seq != cursor.Seq+1 {
 		return cursor, nil
+	}
+	if !s.hasTaken(batch.After) {
+		return cursor, fmt.Errorf("the batches of %v from before its split have to come first", batch.After.Source)
 	}
 	if err := s.checkBatch(batch); err != nil {
 		return cursor, err
@@ -52,6 +59,8 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
 	return cursor, nil
 }
+
+func (s *Shard) hasTaken(id outbox.BatchID) bool { return s.cursors[id.Source] >= id.Seq }
 
 func (s *Shard) stepOf(at fsm.Stamp, finding *evidence.Finding) Step {
 	step := Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
@@ -129,7 +138,11 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 
 // ReadCursors returns this shard's cursor for each torrent shard. Only builds with feature level 4 know it.
 var ReadCursors = fsm.Query(127, func(s *Shard, _ *codec.Empty) (cursors outbox.Seqs, _ error) {
-	for _, source := range s.layout.TorrentGroups() {
+	layout := s.layout
+	for _, source := range slices.Sorted(maps.Keys(s.cursors)) {
+		layout = layout.Including(source)
+	}
+	for _, source := range layout.TorrentGroups() {
 		cursors = append(cursors, s.cursors[source])
 	}
 	return cursors, nil

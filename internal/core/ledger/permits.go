@@ -67,7 +67,8 @@ func (r *Receipt) Code(c *codec.Coder) {
 // DeliverPermitted is Deliver that convicts nobody without a permit. Such a member's conviction stays pending.
 var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (receipt Receipt, err error) {
 	receipt.Cursor = outbox.Cursor{Destination: s.group, Seq: s.cursors[r.Batch.Source]}
-	if !r.Asked && r.Batch.Seq == receipt.Cursor.Seq+1 && s.checkBatch(&r.Batch) == nil {
+	isNext := r.Batch.Seq == receipt.Cursor.Seq+1 && s.hasTaken(r.Batch.After)
+	if !r.Asked && isNext && s.checkBatch(&r.Batch) == nil {
 		if receipt.Wanted = s.wouldConvict(at, &r.Batch); len(receipt.Wanted) > 0 {
 			return receipt, nil
 		}

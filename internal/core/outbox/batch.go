@@ -14,7 +14,8 @@ import (
 // A finding never arrives before the usage that it judges.
 type Batch struct {
 	Source   fsm.Group
-	Seq      uint64 // from 1, for each source and destination
+	Seq      uint64  // from 1, for each source and destination
+	After    BatchID // which the destination must have first; see Split
 	Usage    []Usage
 	Findings []evidence.Finding
 	Outages  []model.Period // sent to the first member shard only, for the change feed
@@ -22,7 +23,17 @@ type Batch struct {
 
 // Code implements codec.Value.
 func (b *Batch) Code(c *codec.Coder) {
-	codec.Uint(c, &b.Source)
+	const waitsFlag = 1 << 31 // above every group
+	source := b.Source
+	if b.After.Seq != 0 {
+		source |= waitsFlag
+	}
+	if codec.Uint(c, &source); source&waitsFlag != 0 {
+		b.After.Code(c)
+	}
+	if c.Decoding() {
+		b.Source = source &^ waitsFlag
+	}
 	codec.Uint(c, &b.Seq)
 	codec.Slice(c, &b.Usage)
 	codec.Slice(c, &b.Findings)

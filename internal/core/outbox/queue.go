@@ -12,7 +12,8 @@ import (
 // queue is what one destination has yet to confirm. While that is down, usage
 // grows with the number of active peers and not with time.
 type queue struct {
-	seq      uint64 // of the last sealed batch
+	seq      uint64  // of the last sealed batch
+	after    BatchID // what the first batch waits for, until that is sealed
 	sealed   []Batch
 	usage    []Usage
 	usageCut uint64 // how many usages were ever sealed
@@ -96,8 +97,8 @@ func (q *queue) addUsage(u *Usage) {
 // seal takes the next batch from what is waiting.
 func (q *queue) seal(source fsm.Group) Batch {
 	q.seq++
-	batch := Batch{Source: source, Seq: q.seq, Outages: q.outages}
-	q.outages = nil
+	batch := Batch{Source: source, Seq: q.seq, After: q.after, Outages: q.outages}
+	q.after, q.outages = BatchID{}, nil
 
 	n := min(len(q.usage), BatchUsageMax)
 	batch.Usage, q.usage = q.usage[:n:n], q.usage[n:]

@@ -22,8 +22,10 @@ func (l *lease) Code(c *codec.Coder) {
 }
 
 func (s *Shard) expireLeases() {
-	s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return l.renewedAtMs <= s.clock.Ago(l.ForMs) })
+	s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return !s.isInForce(l) })
 }
+
+func (s *Shard) isInForce(l lease) bool { return l.renewedAtMs > s.clock.Ago(l.ForMs) }
 
 func (s *Shard) cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 	s.expireLeases()

@@ -1,8 +1,15 @@
 package torrent
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // RecordsInSwarm returns how many records each announce of a member has to walk.
 func (s *Shard) RecordsInSwarm(hash model.InfoHash, member model.MemberID) int {
 	return s.swarms[hash].recordsOf(member)
 }
+
+// ShareQuota gives the shard the quota of one among so many, although it holds every torrent.
+func (s *Shard) ShareQuota(shards int) { s.undivided = undividedQuota{shards, math.MaxInt64} }

@@ -27,7 +27,7 @@ type inventory map[string]bool
 
 // Inventory implements fsm.Inventoried, for each torrent's last window and the findings that have spilled.
 func (s *Shard) Inventory() fsm.Inventory {
-	v, fromMs := inventory{}, s.history.KeptFromMs()
+	v, fromMs := inventory{}, max(s.history.KeptFromMs(), s.history.BeganAtMs)
 	if s.policy.InputsKeptMs > 0 {
 		fromMs = max(fromMs, s.clock.NowMs+model.DayMs-s.policy.InputsKeptMs)
 	}

@@ -214,7 +214,8 @@ func TestStateStaysFlat(t *testing.T) {
 func TestASeedboxPastItsQuotaIsStillCounted(t *testing.T) {
 	const torrents, restarts = 5000, 12
 	r := newRig(t, 1800_000)
-	r.shard = torrent.New(group, fsm.Layout{TorrentShards: 10, MemberShards: 2}, r.policy, &r.archive)
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	r.shard.ShareQuota(10)
 	var sent []model.Announce
 	for restart := range restarts {
 		r.pass(60_000)

@@ -32,7 +32,7 @@ const (
 )
 
 // busyRecords is the most of a member's share that others' records in the cold log can take.
-func (s *Shard) busyRecords() int { return SpareRecordsMax / s.layout.TorrentShards / 8 }
+func (s *Shard) busyRecords() int { return s.quotaShare() / 8 }
 
 // addRecord appends an unlisted record to a swarm, and returns its index.
 func (s *Shard) addRecord(sw *swarm, p *peer) int32 {
@@ -62,7 +62,7 @@ func (s *Shard) countSpares(sw *swarm, sign int) {
 const RecordsPerMemberMax = 4096
 
 func (s *Shard) quotaOf(member model.MemberID) quota {
-	share := SpareRecordsMax / s.layout.TorrentShards
+	share := s.quotaShare()
 	switch used := s.spares[member] + s.retired.Charged(uint64(member), s.busyRecords()); {
 	case used >= share:
 		return spent

@@ -12,7 +12,7 @@ import (
 const reassignedMax = 4
 
 func (s level3) quotaOf(member model.MemberID) quota {
-	share := SpareRecordsMax / s.layout.TorrentShards
+	share := s.quotaShare()
 	retired := s.retired.Owned(uint64(member))
 	if s.policy.Follows(model.TrackerIDs) {
 		retired = s.retired.Charged(uint64(member), s.busyRecords())

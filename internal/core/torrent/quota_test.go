@@ -17,7 +17,8 @@ func newQuotaRig(t *testing.T, share int) *rig { return newQuotaRigAt(t, model.L
 
 func newQuotaRigAt(t *testing.T, level model.Level, share int) *rig {
 	r := newRigAt(t, level, usualIntervalMs)
-	r.shard = torrent.New(group, fsm.Layout{TorrentShards: torrent.SpareRecordsMax / share, MemberShards: 2}, r.policy, &r.archive)
+	r.shard = torrent.New(group, layout, r.policy, &r.archive)
+	r.shard.ShareQuota(torrent.SpareRecordsMax / share)
 	r.pass(0)
 	return r
 }

@@ -25,7 +25,7 @@ const OutageGapMs = 5000
 // Shard is one torrent shard. It implements fsm.StateMachine.
 type Shard struct {
 	group   fsm.Group
-	layout  fsm.Layout
+	layout  fsm.Layout // as of the last split that divided or made it
 	archive fsm.Archive
 
 	policy       model.Policy
@@ -65,6 +65,7 @@ type Shard struct {
 	// dormant holds the torrents whose swarm has expired.
 	dormant    map[model.InfoHash]totals
 	pastStorms pastStorms
+	undivided  undividedQuota
 
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms            map[model.InfoHash]*swarm

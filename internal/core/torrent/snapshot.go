@@ -12,15 +12,23 @@ func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 
 // Restore implements fsm.StateMachine. After an error the shard is unchanged.
 func (s *Shard) Restore(snapshot []byte) error {
-	fresh := New(s.group, s.layout, s.policy, s.archive)
+	fresh := New(s.group, s.layout.AfterSplits(0), s.policy, s.archive)
 	fresh.UsePages(s.retired.Pages)
 	if err := codec.Decode(snapshot, fresh); err != nil {
 		return fmt.Errorf("snapshot of %v: %w", s.group, err)
 	}
 	*s = *fresh
+	s.indexSwarms()
+	return nil
+}
+
+// indexSwarms makes anew all that follows from the swarms, after a restore or a split.
+func (s *Shard) indexSwarms() {
+	s.swarms, s.spares, s.downloads = make(map[model.InfoHash]*swarm, len(s.sweepQueue)), map[model.MemberID]int{}, map[model.MemberID]int32{}
+	s.open, s.snapshotted, s.watched, s.trials, s.listedPeers = nil, nil, nil, nil, 0
 	s.packing.loose = len(s.sweepQueue)
 	for _, sw := range s.sweepQueue {
-		s.swarms[sw.hash] = sw
+		s.swarms[sw.hash], sw.schedule = sw, nil
 		s.listedPeers += sw.listed()
 		s.countSpares(sw, +1)
 		for _, i := range sw.lists[roleLeecher] {
@@ -34,7 +42,6 @@ func (s *Shard) Restore(snapshot []byte) error {
 			s.watched = append(s.watched, sw)
 		}
 	}
-	return nil
 }
 
 // Code implements codec.Value. Decode only through Restore.

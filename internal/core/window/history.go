@@ -27,6 +27,8 @@ type History struct {
 	keptFromDay int64
 	// pinned lists, in key order, the windows from that day on that outlive it.
 	pinned []ID
+	// BeganAtMs is when its shard was split off, or zero. Earlier windows may be in another shard's. Code leaves it out.
+	BeganAtMs int64
 
 	scratch []byte
 }
@@ -65,11 +67,20 @@ func (h *History) put(id ID, digest Digest, inputs []byte) {
 	h.Finalized++
 	h.firstDay, h.lastDay = min(h.firstDay, day), max(h.lastDay, day)
 	// Retention may have taken the start of a late window's run.
-	record := appendRecord(h.scratch[:0], digest, inputs, day < h.keptFromDay)
+	record := appendRecord(h.scratch[:0], digest, inputs, day < h.keptFromDay || h.mayLackPrevious(inputs))
 	h.archive.Put(id.key(), record)
 	if cap(record) <= scratchBytesMax {
 		h.scratch = record
 	}
+}
+
+// mayLackPrevious reports whether the window before these inputs may have been recorded before the split.
+func (h *History) mayLackPrevious(inputs []byte) bool {
+	if h.BeganAtMs == 0 {
+		return false
+	}
+	in, _ := evidence.Head(inputs) // the shard encoded them itself
+	return in.PreviousMs <= h.BeganAtMs
 }
 
 // compare orders IDs as their keys are.

@@ -1,0 +1,138 @@
+package torrent
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// Split is fsm.Split. It waits for any backup that holds the outbox, whose list of shards must stay whole.
+//
+// The new shard begins as a copy of this one, and is encoded like any snapshot. So a swarm moves with all that
+// it holds, and every other field is in both halves unless divide says otherwise. The command's work grows with the shard.
+var Split = fsm.Command(fsm.SplitCode, (*Shard).split).Since(model.Level4)
+
+// Half is the snapshot of a shard that was split off.
+type Half []byte
+
+// Code implements codec.Value, for a value that ends its message.
+func (h *Half) Code(c *codec.Coder) {
+	if c.Decoding() {
+		*h = make(Half, len(c.Buffer()))
+	}
+	codec.Fixed(c, *h)
+}
+
+// LastSplit implements fsm.Splitter.
+func (s *Shard) LastSplit() int { return s.layout.Splits }
+
+func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
+	if next := s.layout.NextSplit(s.group); request.Number != next {
+		return nil, fsm.Refuse(fsm.Conflict, "the next split of %v is number %d", s.group, next)
+	}
+	if slices.ContainsFunc(s.leases, s.isInForce) {
+		return nil, fsm.Refuse(fsm.Conflict, "a backup is copying %v", s.group)
+	}
+	s.layout = s.layout.AfterSplits(request.Number)
+	child := s.divide()
+	snapshot := child.Snapshot(make([]byte, 0, s.listedPeers/2*recordBytesUsual))
+	for _, sw := range child.sweepQueue {
+		s.discard(sw)
+	}
+	s.indexSwarms()
+	return snapshot, nil
+}
+
+// divide returns the new shard. That shares memory with s, and serves only to be encoded.
+func (s *Shard) divide() *Shard {
+	if !s.keepsUndividedQuota() {
+		s.undivided.shards = s.layout.Modulus() / 2
+	}
+	s.undivided.atMs = s.clock.NowMs
+
+	child := new(*s)
+	_, child.group = s.layout.Sides(s.layout.Splits)
+	child.outbox, child.leases = s.outbox.Split(child.group), nil
+	child.history = window.History{BeganAtMs: s.clock.NowMs}
+	child.announces, child.traffic = 0, traffic{fadedAtMs: s.traffic.fadedAtMs} // readers add these up
+	child.reservations = nil                                                    // the queues stay in the founding shards
+	s.keepOwn()
+	child.keepOwn()
+	return child
+}
+
+// keepOwn drops what belongs to other shards' torrents. It changes nothing in place, since the other half shares that.
+func (s *Shard) keepOwn() {
+	ownsSubject := func(key subject) bool { return s.owns(key.hash) }
+	s.sweepQueue = keptItems(s.sweepQueue, func(sw *swarm) bool { return s.owns(sw.hash) })
+	s.judged = keptItems(s.judged, func(j judgment) bool { return s.owns(j.hash) })
+	s.dormant, s.pastStorms = keptKeys(s.dormant, s.owns), keptKeys(s.pastStorms, s.owns)
+	s.spentTokens, s.deferred = keptKeys(s.spentTokens, ownsSubject), keptKeys(s.deferred, ownsSubject)
+	s.backedUpPercents = keptKeys(s.backedUpPercents, ownsSubject)
+
+	// Readers' cursors count tombstones, so each keeps its place.
+	s.tombstones.kept = slices.Clone(s.tombstones.kept)
+	for i := range s.tombstones.kept {
+		if stone := &s.tombstones.kept[i]; !s.owns(stone.InfoHash) {
+			stone.PeerState = PeerState{}
+		}
+	}
+}
+
+func keptItems[S ~[]T, T any](items S, keep func(T) bool) S {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !keep(item) })
+}
+
+func keptKeys[M ~map[K]V, K comparable, V any](all M, keep func(K) bool) M {
+	kept := maps.Clone(all)
+	maps.DeleteFunc(kept, func(key K, _ V) bool { return !keep(key) })
+	return kept
+}
+
+// discard frees a swarm that has left for another shard.
+func (s *Shard) discard(sw *swarm) {
+	sw.release()
+	for i := range sw.peers {
+		s.counters.release(&sw.peers[i])
+	}
+	if sw.buffer != nil {
+		s.bufferPool.put(sw.buffer)
+	}
+	s.swarmPool.put(sw)
+}
+
+// undividedQuota says among how many shards a member's records were shared before a split. The keys of
+// the cold log hide their torrents, so both halves keep all of it, and that share until it has expired.
+type undividedQuota struct {
+	shards int
+	atMs   int64
+}
+
+func (s *Shard) keepsUndividedQuota() bool {
+	return s.undivided.shards > 0 && s.undivided.atMs >= s.clock.Ago(s.policy.HorizonMs())
+}
+
+// quotaShare returns this shard's part of SpareRecordsMax.
+func (s *Shard) quotaShare() int {
+	if s.keepsUndividedQuota() {
+		return SpareRecordsMax / s.undivided.shards
+	}
+	return SpareRecordsMax / s.layout.Modulus()
+}
+
+func (s *Shard) codeSplit(c *codec.Coder) {
+	splits := s.layout.Splits
+	if codec.Int(c, &splits); splits < 0 || splits > fsm.ShardsMax {
+		c.Fail("a shard of split %d", splits)
+	} else if c.Decoding() {
+		s.layout = s.layout.AfterSplits(splits)
+	}
+	s.outbox.CodeOrigin(c)
+	codec.Int(c, &s.history.BeganAtMs)
+	codec.Int(c, &s.undivided.shards)
+	codec.Int(c, &s.undivided.atMs)
+}

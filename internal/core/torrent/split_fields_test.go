@@ -1,0 +1,34 @@
+package torrent
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// A field of a swarm moves with it. A new field of the shard is copied to both halves, which is wrong for anything that
+// is kept by torrent or added up over the shards. So decide what a split does with it, do that in split.go, and list it here.
+var fieldsAtASplit = map[string]string{
+	"divided by torrent, in keepOwn": `
+		sweepQueue dormant pastStorms spentTokens deferred backedUpPercents judged tombstones`,
+	"begun anew in the child, in divide": `
+		group outbox leases history announces traffic reservations`,
+	"right in both halves as it is": `
+		layout policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
+		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
+	"follows from the swarms, so indexSwarms empties and fills it": `
+		swarms open snapshotted watched trials spares downloads listedPeers`,
+	"holds nothing of its own between two commands of level 4": `
+		archive counters doubts packing swarmPool bufferPool scratch earlier largePage importing plainLists`,
+}
+
+func TestASplitAccountsForEveryField(t *testing.T) {
+	listed := strings.Fields(strings.Join(slices.Collect(maps.Values(fieldsAtASplit)), " "))
+	for field := range reflect.TypeFor[Shard]().Fields() {
+		if !slices.Contains(listed, field.Name) {
+			t.Errorf("fieldsAtASplit does not say what a split does with Shard.%s", field.Name)
+		}
+	}
+}
