@@ -99,7 +99,7 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 func TestANodeWithReplicasIsNotRemovedEvenIfSilent(t *testing.T) {
 	status := leaderless(replica.Current, replica.Current, replica.Missing)
 	status.Nodes[2].Draining, status.Nodes[2].Reachable = true, false
-	service := New(Config{Cluster: fixedStatus{status: status}})
+	service := New(Config{Layout: fsm.Layout{}.Fixed(), Cluster: fixedStatus{status: status}})
 	_, err := RemoveNode.Run(service, &Principal{scopes: roles[roleAdmin]}, &NodeRef{ID: 3})
 	if refusal, ok := errors.AsType[*fsm.Refusal](err); !ok || refusal.Kind != fsm.Conflict {
 		t.Errorf("got %v", err)

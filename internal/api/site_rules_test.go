@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
 func torrentLineWith(fields string) string {
@@ -99,7 +100,7 @@ func TestAClusterOfAnEarlierReleaseTakesNoWriteBeforeItsSwitch(t *testing.T) {
 		return directory.New(model.FirstLevelPolicy(60_000, 60_000), archive)
 	})
 	local := twins.Leader.(*directory.Directory)
-	service := api.New(api.Config{Cluster: directoryOnly{twins: twins}, Directory: local, OperatorToken: "t"})
+	service := api.New(api.Config{Layout: backtest.Layout.Fixed(), Cluster: directoryOnly{twins: twins}, Directory: local, OperatorToken: "t"})
 	operator, err := service.Authenticate(directory.HashSecret("t"), false)
 	if err != nil {
 		t.Fatal(err)

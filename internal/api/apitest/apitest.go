@@ -107,7 +107,7 @@ func start(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy)
 	s := &Site{Engine: engine}
 	stub := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "stub") })
 	s.Service = api.New(api.Config{
-		Cluster: node{s}, Directory: engine.Directory(), Layout: backtest.Layout.Fixed(), OperatorToken: Token, ConfigFile: "/etc/lanternhold/node.toml",
+		Cluster: node{s}, Directory: engine.Directory(), Layout: engine.Layout, OperatorToken: Token, ConfigFile: "/etc/lanternhold/node.toml",
 		Metrics: stub, Backup: stub, Profiles: stub, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
 		NowMs: engine.NowMs,
 	})

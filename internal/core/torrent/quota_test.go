@@ -222,6 +222,7 @@ func TestRestartsFarPastTheQuotaCountOnce(t *testing.T) {
 				}
 				if got += r.totals().uploaded; len(sent)%1000 == 0 {
 					r.reload()
+					r.shard.ShareQuota(torrent.SpareRecordsMax / c.share) // which a snapshot of level 3 lacks
 				}
 			}
 			if got != want {

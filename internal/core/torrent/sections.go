@@ -8,7 +8,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 1, Empty: len(s.deferred) == 0, Code: s.codeDeferred},
 		codec.Section{Number: 2, Empty: s.switchedAtMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.switchedAtMs) }},
 		codec.Section{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
-		codec.Section{Number: 26, Empty: s.layout.Splits == 0, Code: s.codeSplit},
+		codec.Section{Number: 26, Empty: s.undivided.shards == 0, Code: s.codeSplit},
 	)
 }
 

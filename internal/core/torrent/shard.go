@@ -66,6 +66,8 @@ type Shard struct {
 	dormant    map[model.InfoHash]totals
 	pastStorms pastStorms
 	undivided  undividedQuota
+	// parentsAnnounces is the part of announces from before it was split off.
+	parentsAnnounces int64
 
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms            map[model.InfoHash]*swarm

@@ -58,8 +58,8 @@ func (s *Shard) divide() *Shard {
 	_, child.group = s.layout.Sides(s.layout.Splits)
 	child.outbox, child.leases = s.outbox.Split(child.group), nil
 	child.history = window.History{BeganAtMs: s.clock.NowMs}
-	child.announces, child.traffic = 0, traffic{fadedAtMs: s.traffic.fadedAtMs} // readers add these up
-	child.reservations = nil                                                    // the queues stay in the founding shards
+	child.parentsAnnounces, child.traffic = s.announces, traffic{fadedAtMs: s.traffic.fadedAtMs} // readers add these up
+	child.reservations = nil                                                                     // the queues stay in the founding shards
 	s.keepOwn()
 	child.keepOwn()
 	return child
@@ -133,6 +133,7 @@ func (s *Shard) codeSplit(c *codec.Coder) {
 	}
 	s.outbox.CodeOrigin(c)
 	codec.Int(c, &s.history.BeganAtMs)
+	codec.Int(c, &s.parentsAnnounces)
 	codec.Int(c, &s.undivided.shards)
 	codec.Int(c, &s.undivided.atMs)
 }

@@ -14,9 +14,9 @@ var fieldsAtASplit = map[string]string{
 	"divided by torrent, in keepOwn": `
 		sweepQueue dormant pastStorms spentTokens deferred backedUpPercents judged tombstones`,
 	"begun anew in the child, in divide": `
-		group outbox leases history announces traffic reservations`,
+		group outbox leases history parentsAnnounces traffic reservations`,
 	"right in both halves as it is": `
-		layout policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
+		layout announces policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
 		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		swarms open snapshotted watched trials spares downloads listedPeers`,

@@ -187,3 +187,6 @@ func (sw *swarm) noteStormAudit(a *model.Assignment) {
 		sw.storm.NoteAudit(a.Member, a.Kind)
 	}
 }
+
+// AssumesPlainLists returns what AssumePlainLists was last given.
+func (s *Shard) AssumesPlainLists() bool { return s.plainLists }

@@ -28,7 +28,7 @@ func (e *Engine) confirmAddress(line *trace.Line) error {
 		return nil
 	}
 	e.addressTicket = e.addressTicket.Next(e.NowMs())
-	_, err := ledger.SetAddresses.Call(&e.host, Layout.MemberGroup(member), &ledger.AddressWords{
+	_, err := ledger.SetAddresses.Call(&e.host, e.layout.MemberGroup(member), &ledger.AddressWords{
 		Ticket: e.addressTicket, Key: [16]byte{1}, // a trace has the addresses anyway
 		Addresses: []ledger.MemberAddress{{Member: member, Digest: outbox.AddressOnly(line.Address.IP).Address}},
 	})

@@ -1,6 +1,8 @@
 package backtest
 
 import (
+	"cmp"
+
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -8,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 // Layout is fixed, so that a result does not depend on the machine's cores.
@@ -16,11 +19,17 @@ var Layout = fsm.Layout{TorrentShards: 4, MemberShards: 4}
 // Options configures an Engine.
 type Options struct {
 	WindowMs, IntervalMs int64
+	// Layout, if set, stands in for the package's.
+	Layout fsm.Layout
+	// ByTorrent delivers each round's findings in the order of their torrents, which no layout changes.
+	ByTorrent bool
 	// BarMembers sets the bar for conviction as on a site of that many members, if the trace has fewer.
 	BarMembers int64
 	// Parallel works on the shards side by side, with the same result. The hooks
 	// are then called concurrently.
 	Parallel bool
+	// BeforeLine, if set, comes before Run feeds each line.
+	BeforeLine func(*Engine, *trace.Line) error
 	// OnWindow, if set, sees each window as it is scored.
 	OnWindow func(*evidence.Inputs, *evidence.Result)
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
@@ -34,6 +43,7 @@ type Options struct {
 // Engine is a whole cluster in memory. It is not for concurrent use.
 type Engine struct {
 	options   Options
+	layout    fsm.Layout
 	host      host
 	directory *directory.Directory
 	shards    []*torrent.Shard
@@ -43,6 +53,7 @@ type Engine struct {
 	declared       directory.Rows    // not yet imported
 	hybrids        directory.Hybrids // among those
 	policyRevision uint64
+	mergedBatches  uint64     // see Options.ByTorrent
 	addressTicket  fsm.Ticket // of the last address line
 	witnesses      witnesses
 	command        []byte
@@ -72,30 +83,21 @@ func New(options Options) (*Engine, error) {
 	policy := options.Founding(options.WindowMs, options.IntervalMs)
 	policy.Members = max(policy.Members, options.BarMembers)
 	policy.CompactHistory = options.Archives != nil // packing changes no result, and would keep steps from OnStep
+	layout := cmp.Or(options.Layout, Layout)
 	e := &Engine{
+		layout:         layout,
 		options:        options,
 		directory:      directory.New(policy, new(fsm.MemoryArchive)),
-		histories:      make([]fsm.MemoryArchive, Layout.MemberShards),
+		histories:      make([]fsm.MemoryArchive, layout.MemberShards),
 		policyRevision: policy.Revision,
 		grid:           gridOf(&policy),
 	}
 	e.host.add(fsm.Directory, e.directory)
-	newHost := pipeline.StateMachines(Layout, policy)
-	for _, group := range Layout.TorrentGroups() {
-		var archive fsm.Archive = noArchive{}
-		if options.Archives != nil {
-			archive = options.Archives(group)
-		}
-		shard := torrent.New(group, Layout, policy, archive)
-		shard.AssumePlainLists(true)
-		e.host.add(group, shard)
-		e.shards = append(e.shards, shard)
-		e.sources = append(e.sources, source{
-			finalizer: pipeline.Finalizer{Caller: &e.host, Layout: Layout, Shard: group, OnScored: options.OnWindow},
-			courier:   pipeline.Courier{Caller: &e.host, Shard: group},
-		})
+	newHost := pipeline.StateMachines(e.layout, policy)
+	for _, group := range e.layout.TorrentGroups() {
+		e.addTorrentShard(group)
 	}
-	for i, group := range Layout.MemberGroups() {
+	for i, group := range e.layout.MemberGroups() {
 		var archive fsm.Archive = noArchive{}
 		if options.OnStep != nil {
 			archive = &e.histories[i]
@@ -108,6 +110,38 @@ func New(options Options) (*Engine, error) {
 	}
 	return e, nil
 }
+
+func (e *Engine) addTorrentShard(group fsm.Group) *torrent.Shard {
+	var archive fsm.Archive = noArchive{}
+	if e.options.Archives != nil {
+		archive = e.options.Archives(group)
+	}
+	shard := torrent.New(group, e.layout, e.directory.Policy(), archive)
+	shard.AssumePlainLists(true)
+	e.host.add(group, shard)
+	e.shards = append(e.shards, shard)
+	e.sources = append(e.sources, source{
+		finalizer: pipeline.Finalizer{Caller: &e.host, Layout: e.layout, Shard: group, OnScored: e.options.OnWindow},
+		courier:   pipeline.Courier{Caller: &e.host, Shard: group},
+	})
+	return shard
+}
+
+// Split makes the next split of a torrent shard.
+func (e *Engine) Split() error {
+	parent, child := e.layout.Sides(e.layout.Splits + 1)
+	half, err := torrent.Split.Call(&e.host, parent, &fsm.Split{Number: e.layout.Splits + 1})
+	if err != nil {
+		return err
+	}
+	e.layout = e.layout.Including(child)
+	shard := e.addTorrentShard(child)
+	defer shard.AssumePlainLists(e.shards[parent.Index()].AssumesPlainLists())
+	return shard.Restore(half)
+}
+
+// Layout is the engine's fsm.ShardMap.
+func (e *Engine) Layout() fsm.Layout { return e.layout }
 
 // Caller reaches the engine's state machines at its present time, for the audit
 // planner for example. Call Advance first.
@@ -135,7 +169,7 @@ func (e *Engine) sync() error {
 		return nil
 	}
 	e.policyRevision = policy.Revision
-	for _, group := range append(Layout.TorrentGroups(), Layout.MemberGroups()...) {
+	for _, group := range append(e.layout.TorrentGroups(), e.layout.MemberGroups()...) {
 		if err := pipeline.SetPolicy(&e.host, group, new(policy)); err != nil {
 			return err
 		}

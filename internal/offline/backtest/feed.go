@@ -57,11 +57,11 @@ func (e *Engine) assign(line *trace.Line) error {
 		return err
 	}
 	e.ExpectAssignments()
-	if _, err := torrent.Assign.Call(&e.host, Layout.TorrentGroup(a.InfoHash), &torrent.Assignments{*a}); err != nil || a.Kind != model.AuditTrial {
+	if _, err := torrent.Assign.Call(&e.host, e.layout.TorrentGroup(a.InfoHash), &torrent.Assignments{*a}); err != nil || a.Kind != model.AuditTrial {
 		return blame(line, err)
 	}
 	// The member's shard must know which results it had before this trial was numbered.
-	_, err := ledger.NumberTrials.Call(&e.host, Layout.MemberGroup(a.Member), &ledger.NumberRequest{ID: a.ID, Members: ledger.MemberIDs{a.Member}})
+	_, err := ledger.NumberTrials.Call(&e.host, e.layout.MemberGroup(a.Member), &ledger.NumberRequest{ID: a.ID, Members: ledger.MemberIDs{a.Member}})
 	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok && refusal.Kind == fsm.Conflict {
 		return nil // the line is a repeat
 	}
@@ -73,7 +73,7 @@ func (e *Engine) noteWitnesses() error {
 	if !e.witnesses.assigned || !new(e.directory.Policy()).Follows(model.DialledTrials) {
 		return nil
 	}
-	for _, group := range Layout.TorrentGroups() {
+	for _, group := range e.layout.TorrentGroups() {
 		if _, err := torrent.NoteWitnesses.Call(&e.host, group, &torrent.AuditableTorrents{}); err != nil {
 			return err
 		}
@@ -112,12 +112,12 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	e.directory.TakeTurn(&announce)
 	announce.Returned = model.Returned{Unread: true} // a trace holds nothing that a reply has caused
 	if former := e.directory.HandOver(&announce, line.AtMs); former != nil {
-		if err := torrent.MoveAccount(&e.host, Layout, former, new(announce)); err != nil {
+		if err := torrent.MoveAccount(&e.host, e.layout, former, new(announce)); err != nil {
 			return blame(line, err)
 		}
 	}
 	e.command = torrent.AppendAnnounce(e.command[:0], &announce)
-	shard := e.host.find(Layout.TorrentGroup(announce.InfoHash))
+	shard := e.host.find(e.layout.TorrentGroup(announce.InfoHash))
 	if reply == nil {
 		shard.enqueue(line.AtMs, e.command)
 		return nil
@@ -150,7 +150,7 @@ func (e *Engine) witness(line *trace.Line) error {
 	if len(events) == 0 {
 		return nil
 	}
-	group := Layout.TorrentGroup(line.Witness.InfoHash)
+	group := e.layout.TorrentGroup(line.Witness.InfoHash)
 	var err error
 	if e.witnesses.assigned {
 		err = e.witnessAsCluster(group, events)
@@ -181,7 +181,7 @@ func (e *Engine) trialReport(line *trace.Line) error {
 	if line.Witness.Host == 0 {
 		return line.Errorf("machine", "is missing")
 	}
-	_, err := torrent.Witness.Call(&e.host, Layout.TorrentGroup(line.Witness.InfoHash), &torrent.WitnessEvents{line.Witness})
+	_, err := torrent.Witness.Call(&e.host, e.layout.TorrentGroup(line.Witness.InfoHash), &torrent.WitnessEvents{line.Witness})
 	return blame(line, err)
 }
 

@@ -45,6 +45,9 @@ func Run(ctx context.Context, text io.Reader, options Options) ([]Result, error)
 		if err == nil && line.Number%linesPerCheck == 0 {
 			err = ctx.Err()
 		}
+		if err == nil && options.BeforeLine != nil {
+			err = options.BeforeLine(e, line)
+		}
 		if err == nil {
 			err = gaps.feedOutageBefore(line, e)
 		}
@@ -81,7 +84,7 @@ func (e *Engine) Finish() ([]Result, error) {
 			return results, err
 		}
 		for _, member := range members {
-			account, err := ledger.GetMember.Call(&e.host, Layout.MemberGroup(member.ID), &member.ID)
+			account, err := ledger.GetMember.Call(&e.host, e.layout.MemberGroup(member.ID), &member.ID)
 			if err != nil {
 				return nil, err
 			}
