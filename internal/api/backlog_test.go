@@ -31,7 +31,7 @@ func TestTheFeedSaysThatAShardIsCatchingUpAndGoesOn(t *testing.T) {
 	s.wait(1)
 	layout := s.Service.Layout
 	current := call(s, api.Feed, api.FeedRequest{})
-	s.Service.Outboxes = api.NewOutboxWatch(backlog{layout: layout}, layout, s.Engine.Directory().Policy)
+	s.Service.Outboxes = api.NewOutboxWatch(backlog{layout: layout()}, layout, s.Engine.Directory().Policy)
 	page := call(s, api.Feed, api.FeedRequest{})
 	if current.Delayed || !page.Delayed || !page.More {
 		t.Errorf("without a backlog the page is %+v, and with one %+v", current, page)
