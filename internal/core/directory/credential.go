@@ -39,6 +39,8 @@ const (
 	HolderStaff   Holder = "staff"
 	HolderSite    Holder = "site"
 	HolderWitness Holder = "witness"
+	// HolderOperator has the old and the new token while the operator's is rotated.
+	HolderOperator Holder = "operator"
 )
 
 // Credential is a staff account, a site's token or a witness host's token.
@@ -51,6 +53,8 @@ type Credential struct {
 	Scopes      []string     `json:"scopes,omitempty"`
 	Host        model.HostID `json:"-"`
 	CreatedAtMs int64        `json:"created_at"`
+	// ExpiresAtMs is zero for never. Code leaves it out; see expiring.go.
+	ExpiresAtMs int64 `json:"expires_at,omitempty"`
 }
 
 // Code implements codec.Value.

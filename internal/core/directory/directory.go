@@ -55,6 +55,7 @@ type state struct {
 	permits     []Conviction // see PermitConvictions
 
 	log       actLog
+	webhooks  webhooks
 	access    accessLog
 	fragments fsm.Assembler
 
@@ -84,6 +85,7 @@ var operations = fsm.NewTable[*Directory](
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
 	PresentToken, LookUpOutcome,
+	ReadEdits, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 

@@ -57,6 +57,7 @@ var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChun
 			return err == nil && member.Erased
 		})
 	}
+	defer d.watchEdits(at, ActID(r.act.ID), 0, r.rows.subjects())()
 	err := d.carry(at, &r.act, d.ridersOf(&r.rows), func() error { return d.importChunk(at, &r.importChunk) })
 	switch {
 	case err == nil && r.first:

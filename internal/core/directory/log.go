@@ -72,6 +72,7 @@ func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, fsm.Stamp
 		return err
 	}
 	return Action[T, P]{fsm.Command(code, func(d *Directory, at fsm.Stamp, r *acted[T, P]) (codec.Empty, error) {
+		defer d.watchChange(at, &r.act, &r.change)()
 		return codec.Empty{}, apply(d, at, r)
 	}), apply}
 }
@@ -115,6 +116,7 @@ type actLog struct {
 	outcomes            outcomes
 	lastTicket          fsm.Ticket
 	intents             []Intent // oldest first
+	edits               uint64   // counts the commands whose edits are in the archive
 }
 
 func (l *actLog) Code(c *codec.Coder) {

@@ -123,6 +123,7 @@ var EraseMember = action(3, func(d *Directory, at fsm.Stamp, id *model.MemberID)
 	d.byPasskey.remove(hashOf(member.Passkey[:]), row)
 	member.Passkey, member.Erased = model.Passkey{}, true
 	d.access.erase(*id)
+	d.eraseEdits(*id)
 	d.unlist(model.Unlisting{Member: *id, Erased: true, AtMs: at.AtMs})
 	d.memberNames.set(row, "")
 	d.memberNames.compact()

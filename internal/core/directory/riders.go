@@ -58,6 +58,7 @@ func (r *carried[T, P]) Code(c *codec.Coder) {
 
 func carrier[T any, P codec.Pointer[T]](code byte, a Action[T, P]) Carrier[T, P] {
 	return Carrier[T, P]{a, fsm.Command(code, func(d *Directory, at fsm.Stamp, r *carried[T, P]) (codec.Empty, error) {
+		defer d.watchChange(at, &r.act, &r.change)()
 		return codec.Empty{}, d.carry(at, &r.act, &r.riders, func() error { return a.apply(d, at, &r.acted) })
 	}).Since(model.Level3)}
 }

@@ -182,7 +182,9 @@ func (r *RulesChange) check(policy *model.Policy) error {
 }
 
 // ChangeRules changes the policy and the settings.
-var ChangeRules = action(8, func(d *Directory, at fsm.Stamp, r *RulesChange) error {
+var ChangeRules = action(8, (*Directory).changeRules)
+
+func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
 	if err := r.check(&d.policy); err != nil {
 		return err
 	}
@@ -215,7 +217,7 @@ var ChangeRules = action(8, func(d *Directory, at fsm.Stamp, r *RulesChange) err
 	change(&d.settings.BestMultiplier, r.BestMultiplier)
 	change(&d.settings.SpikeConvictions, r.SpikeConvictions)
 	return nil
-})
+}
 
 // CompactHistory turns model.Policy.CompactHistory on.
 var CompactHistory = action(24, func(d *Directory, _ fsm.Stamp, _ *codec.Empty) error {

@@ -180,11 +180,15 @@ var DeleteTorrent = action(5, func(d *Directory, at fsm.Stamp, r *Deletion) erro
 	if err := cmp.Or(err, CheckText("reason", r.Reason, 0, ReasonBytesMax)); err != nil {
 		return err
 	}
+	d.deleteTorrent(at, torrent, r.Reason)
+	return nil
+})
+
+func (d *Directory) deleteTorrent(at fsm.Stamp, torrent *Torrent, reason string) {
 	if torrent.HasPieces() {
 		d.archive.DeleteRange(fsm.Key(filePrefix, torrent.File), fsm.Key(filePrefix, torrent.File+1))
 	}
 	torrent.File, torrent.Deleted, torrent.Privacy = 0, true, PrivacyUnknown
-	d.deletionReasons[r.InfoHash] = r.Reason
-	d.unlist(model.Unlisting{InfoHash: r.InfoHash, Deleted: true, AtMs: at.AtMs})
-	return nil
-})
+	d.deletionReasons[torrent.InfoHash] = reason
+	d.unlist(model.Unlisting{InfoHash: torrent.InfoHash, Deleted: true, AtMs: at.AtMs})
+}

@@ -42,6 +42,12 @@ const (
 	// OwnersEvidence convicts only on evidence that is the owner's, is secret and can be replayed.
 	OwnersEvidence = Rule(Level4)
 
+	// LoggedEdits keeps the old values of imports and settings, so that they can be undone.
+	LoggedEdits = Rule(Level4)
+
+	// OperatorsTools has corrections of members' totals, webhooks, and tokens that expire.
+	OperatorsTools = Rule(Level4)
+
 	// PardonsAsShown has a pardon pay what staff were shown, where it was refused once more had been withheld.
 	PardonsAsShown = Rule(Level4)
 

@@ -1,0 +1,231 @@
+package directory
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// The audit log's old and new values lie in the archive by subject, so that an erasure can remove a member's
+// and an undo can see what came later. Each command that changes something has a number, and lists its subjects under its act's id.
+const (
+	subjectsPrefix = 'c' // then the act's id
+	editsPrefix    = 's' // then the subject, and the command's number
+
+	// actPartsMax is more than the chunks of the largest import, whose ids follow each other.
+	actPartsMax = 64
+	// SubjectsPageMax bounds the subjects of one query or undo.
+	SubjectsPageMax = 500
+)
+
+// subjectList is what one command changed.
+type subjectList struct {
+	number   uint64
+	atMs     int64
+	subjects []Subject
+}
+
+func (l *subjectList) Code(c *codec.Coder) {
+	codec.Version(c, "changed subjects", 1)
+	codec.Uint(c, &l.number)
+	codec.Int(c, &l.atMs)
+	codec.Slice(c, &l.subjects)
+}
+
+// editRow is what one command did to one subject. An addition has none, since a site moves in with millions.
+type editRow struct {
+	act, undoes ActID
+	atMs        int64
+	edits       []Edit
+}
+
+func (r *editRow) Code(c *codec.Coder) {
+	codec.Version(c, "edits", 1)
+	codec.Uint(c, &r.act)
+	codec.Uint(c, &r.undoes)
+	codec.Int(c, &r.atMs)
+	codec.Slice(c, &r.edits)
+}
+
+func editsKey(subject Subject, number uint64) []byte {
+	return fsm.AppendKey(codec.Append([]byte{editsPrefix}, &subject), number)
+}
+
+// watchEdits comes before a change of subjects, and its result must be called after. A subject may be named twice.
+func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subject) (changed func()) {
+	if act == 0 || !d.policy.Follows(model.LoggedEdits) {
+		return func() {}
+	}
+	before := make([]values, len(subjects))
+	for i, subject := range subjects {
+		before[i] = d.valuesOf(subject)
+	}
+	return func() {
+		list, listed := subjectList{number: d.log.edits + 1, atMs: at.AtMs}, map[Subject]bool{}
+		for i, subject := range subjects {
+			now := d.valuesOf(subject)
+			if now == before[i] || listed[subject] {
+				continue
+			}
+			if before[i].exists {
+				edits := editsBetween(subject, before[i], now)
+				if len(edits) == 0 {
+					continue
+				}
+				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
+			}
+			list.subjects, listed[subject] = append(list.subjects, subject), true
+		}
+		if len(list.subjects) > 0 {
+			d.log.edits++
+			d.archive.Put(fsm.Key(subjectsPrefix, uint64(act)), codec.Encode(&list))
+		}
+	}
+}
+
+// editing is a change of one subject, whose old values the audit log keeps.
+type editing interface{ subject() Subject }
+
+func (m *MemberChange) subject() Subject  { return Subject{Member: m.ID} }
+func (t *TorrentChange) subject() Subject { return TorrentSubject(t.InfoHash) }
+func (*RulesChange) subject() Subject     { return Subject{} }
+
+// watchChange is watchEdits for the change of any Action.
+func (d *Directory) watchChange(at fsm.Stamp, act *Act, change any) (changed func()) {
+	if edit, is := change.(editing); is {
+		return d.watchEdits(at, ActID(act.ID), 0, []Subject{edit.subject()})
+	}
+	return func() {}
+}
+
+func (r *Rows) subjects() []Subject {
+	subjects := make([]Subject, 0, len(r.Members)+len(r.Torrents))
+	for i := range r.Members {
+		subjects = append(subjects, Subject{Member: r.Members[i].ID})
+	}
+	for i := range r.Torrents {
+		subjects = append(subjects, TorrentSubject(r.Torrents[i].InfoHash))
+	}
+	return subjects
+}
+
+func (d *Directory) eraseEdits(member model.MemberID) {
+	if subject := (Subject{Member: member}); d.policy.Follows(model.LoggedEdits) {
+		d.archive.DeleteRange(editsKey(subject, 0), editsKey(subject, d.log.edits+1))
+	}
+}
+
+// scanEdits visits a subject's rows from a command's on. After a restart the archive can be ahead of the machine.
+func (d *Directory) scanEdits(subject Subject, from uint64, visit func(number uint64, row *editRow)) error {
+	return fsm.Scan(d.archive, editsKey(subject, from-1), editsKey(subject, d.log.edits), func(key []byte, row *editRow) bool {
+		visit(binary.BigEndian.Uint64(key[len(key)-8:]), row)
+		return true
+	})
+}
+
+// EditsRequest asks for the same page of subjects of each of some acts.
+type EditsRequest struct {
+	Acts []ActID
+	Page
+}
+
+// Code implements codec.Value.
+func (r *EditsRequest) Code(c *codec.Coder) {
+	codec.Slice(c, &r.Acts)
+	r.Page.Code(c)
+}
+
+// PastEdit is an edit, and what has become of it.
+type PastEdit struct {
+	Edit
+	AtMs int64
+	// Overtaken says that a later act has changed the value, and has not been undone.
+	Overtaken bool
+}
+
+// Code implements codec.Value.
+func (e *PastEdit) Code(c *codec.Coder) {
+	e.Edit.Code(c)
+	codec.Int(c, &e.AtMs)
+	codec.Bool(c, &e.Overtaken)
+}
+
+// EditPage is the edits of a page of an act's subjects, with passkeys, and how many subjects the act has.
+type EditPage struct {
+	Edits    []PastEdit
+	Subjects uint64
+}
+
+// Code implements codec.Value.
+func (p *EditPage) Code(c *codec.Coder) {
+	codec.Slice(c, &p.Edits)
+	codec.Uint(c, &p.Subjects)
+}
+
+// ReadEdits returns a page for each act.
+var ReadEdits = fsm.Query(60, func(d *Directory, r *EditsRequest) (pages codec.List[EditPage, *EditPage], _ error) {
+	if uint64(len(r.Acts))*uint64(max(r.Limit, 1)) > SubjectsPageMax {
+		return nil, fsm.Refuse(fsm.Invalid, "more than %d subjects are asked for", SubjectsPageMax)
+	}
+	for _, act := range r.Acts {
+		page, err := d.readEdits(uint64(act), r.Page)
+		if err != nil {
+			return nil, err
+		}
+		pages = append(pages, page)
+	}
+	return pages, nil
+}).Since(model.Level4)
+
+func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) {
+	var lists []subjectList
+	err := fsm.Scan(d.archive, fsm.Key(subjectsPrefix, max(act, 1)-1), fsm.Key(subjectsPrefix, min(act, math.MaxUint64-actPartsMax)+actPartsMax),
+		func(_ []byte, list *subjectList) bool {
+			if list.number > d.log.edits {
+				return true
+			}
+			part := subjectList{number: list.number, atMs: list.atMs}
+			for _, subject := range list.subjects {
+				if page.Subjects++; page.Subjects > wanted.After && page.Subjects-wanted.After <= uint64(wanted.Limit) {
+					part.subjects = append(part.subjects, subject)
+				}
+			}
+			lists = append(lists, part)
+			return true
+		})
+	for _, list := range lists {
+		for i := 0; i < len(list.subjects) && err == nil; i++ {
+			var edits []PastEdit
+			edits, err = d.pastEdits(list.subjects[i], &list)
+			page.Edits = append(page.Edits, edits...)
+		}
+	}
+	return page, err
+}
+
+func (d *Directory) pastEdits(subject Subject, of *subjectList) (past []PastEdit, _ error) {
+	edits := []Edit{{Subject: subject, Field: FieldAdded}}
+	later := map[string][]ActID{} // by field, the acts whose changes stand
+	err := d.scanEdits(subject, of.number, func(number uint64, row *editRow) {
+		if number == of.number {
+			edits = slices.Clone(row.edits)
+			return
+		}
+		for _, edit := range row.edits {
+			acts := later[edit.Field]
+			if i := slices.IndexFunc(acts, func(act ActID) bool { return row.undoes != 0 && act-row.undoes < actPartsMax }); i < 0 {
+				later[edit.Field] = append(acts, row.act)
+			} else if later[edit.Field] = slices.Delete(acts, i, i+1); len(acts) == 1 {
+				delete(later, edit.Field)
+			}
+		}
+	})
+	for _, edit := range edits {
+		past = append(past, PastEdit{edit, of.atMs, later[edit.Field] != nil || edit.Field == FieldAdded && len(later) > 0})
+	}
+	return past, err
+}
