@@ -49,6 +49,8 @@ type apiCommands struct {
 	Cases          casesCommand       `cmd:"" group:"Staff" help:"List open cases, or show one."`
 	WitnessMachine witnessHostCommand `cmd:"" group:"Staff" help:"List, add or revoke witness machines."`
 	Access         accessCommand      `cmd:"" group:"Staff" help:"Manage staff accounts and site tokens, and read the audit log."`
+	Change         changeCommand      `cmd:"" group:"Staff" help:"Show or undo an import or a change of settings, or reprice a period."`
+	Webhook        webhookCommand     `cmd:"" group:"Staff" help:"Have cases, convictions and repairs posted to a URL, Discord or Slack."`
 
 	Replay replayCommand `cmd:"" group:"Check" help:"Recompute finalized windows and verdicts from their recorded inputs."`
 }

@@ -16,6 +16,7 @@ type importCommand struct {
 	// may be the only list of torrents. Give it when the torrents were registered in an earlier run.
 	Revive    bool     `help:"Let torrent lines, or without them torrent files, register deleted torrents again."`
 	KnownOnly bool     `help:"Take only the files of torrents that are registered. That is implied when torrent lines are imported too."`
+	DryRun    bool     `help:"Print what would be added and changed, and change nothing."`
 	Paths     []string `arg:"" name:"path" help:"Files of member, torrent, balance and peer lines (- for standard input), torrent files, or folders of them."`
 }
 
@@ -26,6 +27,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	loader := movein.Loader{Client: cluster, Revive: c.Revive, KnownOnly: c.KnownOnly}
+	if c.DryRun {
+		loader.DryRun = movein.NewDryRun()
+	}
 	stop := showProgress(func() string {
 		r := loader.Report()
 		return fmt.Sprintf("import: %d members, %d torrents, %d balances, %d peers, %d torrent files", r.Members, r.Torrents, r.Balances, r.Peers, r.Files)
@@ -44,6 +48,11 @@ func (c *importCommand) Run(ctx context.Context) error {
 	}
 	if len(report.Skipped) > 0 {
 		err = fmt.Errorf("%d torrent files were skipped", len(report.Skipped))
+	}
+	if c.DryRun {
+		fmt.Fprintln(os.Stderr, "This was a dry run, and nothing has changed.")
+		loader.DryRun.Skipped = report.Skipped
+		return c.report(loader.DryRun, err)
 	}
 	return c.report(&report, err)
 }

@@ -16,7 +16,8 @@ type memberCommand struct {
 	Show            api.MemberRef            `cmd:"" help:"Standing and totals."`
 	List            api.Listing              `cmd:"" help:"One page of all members."`
 	Set             api.MemberChange         `cmd:"" help:"Change a member or, given a passkey, add one."`
-	Erase           api.MemberRef            `cmd:"" help:"Erase the passkey, addresses and peer ids for good."`
+	Erase           erasure                  `cmd:"" help:"Erase the passkey, addresses and peer ids for good."`
+	Correct         api.CorrectionRequest    `cmd:"" help:"Add to the upload or download on the site, or take from it, as in --upload=-1000."`
 	Verdicts        api.MemberListing        `cmd:"" help:"One page of final verdicts."`
 	Entries         api.EntryListing         `cmd:"" help:"One page of credit history."`
 	Snatches        api.MemberListing        `cmd:"" help:"One page of completed downloads."`
@@ -44,7 +45,7 @@ type memberCommand struct {
 func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"show": send(api.GetMember, &c.Show), "list": send(api.ListMembers, &c.List),
-		"set": send(api.ChangeMember, &c.Set), "erase": send(api.EraseMember, &c.Erase),
+		"set": send(api.ChangeMember, &c.Set), "erase": c.Erase.send, "correct": send(api.Correct, &c.Correct),
 		"verdicts": send(api.Verdicts, &c.Verdicts), "entries": send(api.Entries, &c.Entries),
 		"snatches": send(api.Snatches, &c.Snatches), "seeding": send(api.MemberSeeding, &c.Seeding), "peers": send(api.MemberPeers, &c.Peers),
 		"grant-freeleech": send(api.GrantFreeleech, &c.GrantFreeleech), "remove-freeleech": send(api.RemoveFreeleech, &c.RemoveFreeleech),

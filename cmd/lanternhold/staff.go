@@ -51,12 +51,16 @@ type accessCommand struct {
 	AddToken    api.SiteToken    `cmd:"" help:"Create a scoped token, in place of any with that name."`
 	RemoveToken api.NameRef      `cmd:"" help:"End a site token."`
 	Log         api.LogListing   `cmd:"" help:"One page of the audit log."`
+
+	RotateOperatorToken api.Rotation `cmd:"" help:"Print a new token for the operator. For a day every node accepts it and the present one."`
+	EndRotation         api.None     `cmd:"" help:"End that overlap, once every node has restarted with the new token."`
 }
 
 func (c *accessCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"staff": send(api.ListStaff, &c.Staff), "add-staff": send(api.PutStaff, &c.AddStaff), "remove-staff": send(api.DeleteStaff, &c.RemoveStaff),
 		"tokens": send(api.ListTokens, &c.Tokens), "add-token": send(api.PutToken, &c.AddToken), "remove-token": send(api.DeleteToken, &c.RemoveToken),
-		"log": send(api.AuditLog, &c.Log),
+		"log": send(api.AuditLog, &c.Log), "rotate-operator-token": send(api.RotateOperatorToken, &c.RotateOperatorToken),
+		"end-rotation": send(api.EndRotation, &c.EndRotation),
 	})
 }

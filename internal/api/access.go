@@ -34,7 +34,7 @@ const (
 // tokenScopes are those that a site's token can be given.
 var tokenScopes = []Scope{ScopeRead, ScopePeers, ScopeManage, ScopeFeed, ScopeMetrics, ScopeBackup, ScopeReview, ScopeModerate}
 
-const roleAdmin = "admin"
+const roleAdmin, operatorName = "admin", "operator"
 
 var roles = map[string][]Scope{
 	"viewer":    {ScopeRead, ScopeReview},
@@ -42,7 +42,7 @@ var roles = map[string][]Scope{
 	roleAdmin:   append(slices.Clone(tokenScopes), ScopeAdmin),
 }
 
-// ErrUnknownToken means that a token is missing, wrong or revoked.
+// ErrUnknownToken means that a token is missing, wrong, expired or revoked.
 var ErrUnknownToken = errors.New("the token is missing or wrong; send it as \"Authorization: Bearer TOKEN\"")
 
 // Principal is who makes a request.
@@ -53,6 +53,7 @@ type Principal struct {
 	Role   string
 	scopes []Scope
 	host   model.HostID
+	token  directory.SecretHash // only the operator's
 }
 
 // Can reports whether the principal has a scope.
@@ -87,19 +88,24 @@ func (s *Service) findHolder(token directory.SecretHash, offline bool) (*Princip
 	if who := s.holderOf(token); who != nil && (err == nil || offline) {
 		return who, nil
 	}
+	if credential, _ := s.Directory.Credential(token); err == nil && s.hasExpired(&credential) {
+		return nil, expiredError(credential.ExpiresAtMs)
+	}
 	return nil, cmp.Or(err, ErrUnknownToken)
 }
 
 func (s *Service) holderOf(token directory.SecretHash) *Principal {
-	if token == s.operator {
-		return &Principal{Name: "operator", Role: roleAdmin, scopes: roles[roleAdmin]}
-	}
 	credential, known := s.Directory.Credential(token)
+	known = known && !s.hasExpired(&credential)
+	if token == s.operator || known && credential.Holder == directory.HolderOperator {
+		return &Principal{Name: operatorName, Role: roleAdmin, scopes: roles[roleAdmin], token: token}
+	}
 	if !known {
 		return nil
 	}
 	who := &Principal{Name: string(credential.Holder) + ":" + credential.Name, Role: credential.Role, host: credential.Host}
 	switch credential.Holder {
+	case directory.HolderOperator:
 	case directory.HolderStaff:
 		who.scopes = roles[credential.Role]
 	case directory.HolderWitness:

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // NameRef names a staff account or a site's token.
@@ -15,10 +14,13 @@ type NameRef struct {
 
 var namePattern = regexp.MustCompile(`^[\pL\pN][\pL\pM\pN._@-]*$`)
 
+var errBadName = invalid("name", "must start with a letter or digit, and hold only those and . _ @ -")
+
 // Issued is a new token, which is shown only once.
 type Issued struct {
-	Name  string `json:"name"`
-	Token string `json:"token"`
+	Name        string `json:"name"`
+	Token       string `json:"token"`
+	ExpiresAtMs int64  `json:"expires_at,omitempty" help:"For the operator's token, when the overlap ends."`
 }
 
 // CredentialList is staff accounts or site tokens, without their secrets.
@@ -30,12 +32,14 @@ type CredentialList struct {
 type StaffAccount struct {
 	NameRef
 	Role string `json:"role" required:"" help:"viewer, moderator or admin."`
+	Expiry
 }
 
 // SiteToken is a token to create.
 type SiteToken struct {
 	NameRef
 	Scopes []string `json:"scopes" required:"" help:"Any of read, peers, manage, feed, metrics, backup, review and moderate."`
+	Expiry
 }
 
 // The operations on staff accounts and site tokens.
@@ -46,7 +50,7 @@ var (
 			if roles[r.Role] == nil {
 				return Issued{}, invalid("role", "must be viewer, moderator or admin")
 			}
-			return c.issue(&directory.Credential{Holder: directory.HolderStaff, Name: r.Name, Role: r.Role})
+			return c.issue(&directory.Credential{Holder: directory.HolderStaff, Name: r.Name, Role: r.Role}, r.Expiry)
 		})
 	DeleteStaff = operation("staff.delete", "DELETE /v1/staff/{name}", ScopeAdmin, "Remove a staff account and end its sessions.",
 		deleteCredential(directory.HolderStaff))
@@ -59,7 +63,7 @@ var (
 				return Issued{}, invalid("scopes", "must be one or more of %s", tokenScopes)
 			}
 			scopes := slices.Compact(slices.Sorted(slices.Values(r.Scopes)))
-			return c.issue(&directory.Credential{Holder: directory.HolderSite, Name: r.Name, Scopes: scopes})
+			return c.issue(&directory.Credential{Holder: directory.HolderSite, Name: r.Name, Scopes: scopes}, r.Expiry)
 		})
 	DeleteToken = operation("tokens.delete", "DELETE /v1/tokens/{name}", ScopeAdmin, "End a site token.", deleteCredential(directory.HolderSite))
 )
@@ -76,35 +80,15 @@ func deleteCredential(holder directory.Holder) func(call, *NameRef) (Done, error
 	}
 }
 
-func (c call) issue(credential *directory.Credential) (Issued, error) {
+func (c call) issue(credential *directory.Credential, expiry Expiry) (Issued, error) {
 	if !namePattern.MatchString(credential.Name) {
-		return Issued{}, invalid("name", "must start with a letter or digit, and hold only those and . _ @ -")
+		return Issued{}, errBadName
 	}
 	token := c.newToken(credential.Holder)
 	credential.Hash = directory.HashSecret(token)
-	return Issued{credential.Name, token}, do(c, directory.PutCredential, credential)
+	if expiry.ExpiresIn == "" {
+		return Issued{Name: credential.Name, Token: token}, do(c, directory.PutCredential, credential)
+	}
+	expiresAtMs, err := c.putExpiring("expires_in", expiry.ExpiresIn, *credential)
+	return Issued{credential.Name, token, expiresAtMs}, err
 }
-
-// LogListing asks for a page of the audit log.
-type LogListing struct {
-	After uint64 `query:"after" help:"The n of the last entry already read."`
-	Last  uint16 `query:"last" help:"Start this many entries before the end instead."`
-	Brief bool   `query:"brief" help:"Leave out changes to members, torrents and the site's settings. The rest are numbered on their own."`
-}
-
-// AuditLog pages through the audit log.
-var AuditLog = operation("audit_log", "GET /v1/audit-log", ScopeAdmin, "Who changed what, oldest first, until an empty page.",
-	func(c call, r *LogListing) (directory.LogPage, error) {
-		read, page := directory.ReadLog, directory.Page{After: r.After, Limit: directory.LogPageMax}
-		if r.Brief {
-			read = directory.ReadBriefLog
-		}
-		if r.Last > 0 {
-			end, err := read.Call(c.Cluster, fsm.Directory, &directory.Page{})
-			if err != nil {
-				return end, err
-			}
-			page.After = end.Length - min(end.Length, uint64(r.Last))
-		}
-		return read.Call(c.Cluster, fsm.Directory, &page)
-	})

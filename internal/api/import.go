@@ -52,22 +52,32 @@ type Imported struct {
 	LeftDeleted int `json:"left_deleted,omitempty" help:"The torrent and peer lines that were passed over because their torrent is deleted."`
 }
 
+// Add counts more lines.
+func (i *Imported) Add(n Imported) {
+	*i = Imported{i.Members + n.Members, i.Torrents + n.Torrents, i.Balances + n.Balances, i.Peers + n.Peers, i.LeftDeleted + n.LeftDeleted}
+}
+
 // Import loads members, torrents, opening balances and live peers.
 var Import = operation(directory.ImportAction, "POST /v1/import", ScopeManage,
 	"Import member, torrent, balance and peer lines, up to 100,000. Idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (Imported, error) {
-		in := intake{
-			Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
-			opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{},
-			named: map[model.InfoHash]bool{}, begun: c.repeated(),
-		}
-		if err := r.read(&in.job, in.take); err != nil {
+		in, err := c.readImport(r)
+		if err != nil {
 			return Imported{}, err
 		}
 		n := in.counts
 		c.act.Detail = directory.ImportDetail(n.Members, n.Torrents, n.Balances, n.Peers)
-		return n, c.applyImport(&in)
+		return n, c.applyImport(in)
 	}, bodyUpTo(LinesBytesMax))
+
+func (c call) readImport(r *Lines) (*intake, error) {
+	in := &intake{
+		Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
+		opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{},
+		named: map[model.InfoHash]bool{}, begun: c.repeated(),
+	}
+	return in, r.read(&in.job, in.take)
+}
 
 // intake is an import that has been read and not yet applied. Its rows do not depend on the
 // cluster's state, so that every attempt cuts them into the same commands.

@@ -38,6 +38,8 @@ type spec struct {
 	// ofRoster operations change the nodes, which must be possible at any feature level.
 	ofRoster bool
 	eager    bool
+	// readOnly operations are reads that need a body, and so are posted.
+	readOnly bool
 	room     roomKind
 	// slow operations can take a node minutes, so a client waits for them.
 	slow         bool
@@ -53,6 +55,8 @@ func orScope(scope Scope) option {
 }
 
 func ofRoster(s *spec) { s.ofRoster = true }
+
+func readOnly(s *spec) { s.readOnly, s.Headers = true, nil }
 
 func slow(s *spec) { s.slow = true }
 
@@ -165,7 +169,9 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 
 // logged reports whether the operation is a write that the audit log shows. The other
 // writes are the witnesses', whose late attempts the shards make harmless.
-func (s *spec) logged() bool { return s.Method != http.MethodGet && s.needs != ScopeWitness }
+func (s *spec) logged() bool {
+	return s.Method != http.MethodGet && s.needs != ScopeWitness && !s.readOnly
+}
 
 func (s *spec) admit(who *Principal) error {
 	if who.Can(s.needs) || s.or != "" && who.Can(s.or) {

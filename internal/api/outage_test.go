@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -158,7 +157,7 @@ func TestARevocationLiftsOnlyTheBansThatItSaysItDoes(t *testing.T) {
 			s.VoidRevoked(t)
 		}
 		s.round()
-		logged := slices.ContainsFunc(call(s, api.AuditLog, api.LogListing{}).Entries, func(e directory.LogEntry) bool { return strings.Contains(e.Detail, "ban is lifted") })
+		logged := slices.ContainsFunc(call(s, api.AuditLog, api.LogListing{}).Entries, func(e api.LogEntry) bool { return strings.Contains(e.Detail, "ban is lifted") })
 		if lifted := !s.refused(member); lifted == onJudgment || (said.BansLifted == 1) != lifted || logged != lifted {
 			t.Errorf("on judgment %v: lifted is %v and logged %v, after %+v", onJudgment, lifted, logged, said)
 		}

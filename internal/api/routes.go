@@ -37,6 +37,7 @@ func endpoints() []endpoint {
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
+		PreviewImport, ListChanges, Undo, Correct, Reprice, RotateOperatorToken, EndRotation, ListWebhooks, PutWebhook, DeleteWebhook, TryWebhook,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, RecordedWindows, RecordedHistory, RecordedRetention,
 
 		ConfirmBackup, backupLog, backupSnapshot, backupHistory,

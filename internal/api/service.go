@@ -75,6 +75,7 @@ type Service struct {
 	failedPolls *sync.Map
 	// erasedThrough is the last unlisting that finishErasures has seen to.
 	erasedThrough *atomic.Uint64
+	repairs       *repairWatch
 }
 
 // New returns a Service. Call Run too.
@@ -87,7 +88,7 @@ func New(config Config) *Service {
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
 		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
-		erasedThrough: new(atomic.Uint64)}
+		erasedThrough: new(atomic.Uint64), repairs: new(repairWatch)}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

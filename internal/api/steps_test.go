@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
@@ -114,6 +115,7 @@ func newStage(t *testing.T) *stage {
 			t.Fatal(got)
 		}
 	}
+	s.setUpTools()
 	s.founding = s.Engine.Directory().Snapshot(nil)
 	return s
 }
@@ -166,11 +168,12 @@ func (s *stage) state() string {
 	lines := []string{fmt.Sprint(s.roster.Plan().Nodes, s.roster.Plan().Voters()), fmt.Sprint(s.Engine.Directory().Knows(model.InfoHash{0xbb}))}
 	for _, path := range []string{
 		"members/1", "members/2", "members/3", "members/2/entries", "torrents/" + hash.String(), "torrents/" + hash.String() + "/peers",
-		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff",
+		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks",
 	} {
 		lines = append(lines, write{route: "GET /v1/" + path}.sendTo(s.handler).body)
 	}
 	lines = append(lines, fmt.Sprint(call(s.site, api.GetEvidence, api.MemberRef{ID: 1}).Addresses, call(s.site, api.GetEvidence, api.MemberRef{ID: 2}).Addresses))
+	lines = append(lines, fmt.Sprint(s.Engine.Directory().Credentials(directory.HolderOperator)))
 	var logged []string
 	for _, entry := range call(s.site, api.AuditLog, api.LogListing{}).Entries {
 		logged = append(logged, entry.Action+" "+entry.Target)
@@ -206,7 +209,7 @@ func races() map[string]race {
 		return race{first: write{route, first}, later: []write{{route, later}}}
 	}
 	undone := func(first write, later ...write) race { return race{first: first, later: later} }
-	return map[string]race{
+	return withToolRaces(map[string]race{
 		"a member":              pair("PATCH /v1/members/1", `{"name":"old","disabled":true}`, `{"name":"","disabled":false}`),
 		"a torrent":             pair("PATCH "+torrent, `{"name":"old","freeleech":true}`, `{"name":"new","freeleech":false}`),
 		"a setting":             pair("PATCH /v1/settings", `{"transfer_feed":true}`, `{"transfer_feed":false}`),
@@ -249,7 +252,7 @@ func races() map[string]race {
 		"five replicas":         undone(write{"PUT /v1/cluster/replicas", `{"replicas":5}`}, write{"PUT /v1/cluster/replicas", `{"replicas":3}`}),
 		"a removal":             undone(write{"DELETE /v1/cluster/nodes/5", ""}, admit),
 		"a removal, in service": undone(write{"DELETE /v1/cluster/nodes/4", ""}, drain),
-	}
+	})
 }
 
 // ending is how a serial run ends.
@@ -380,8 +383,8 @@ func TestEveryWritingRouteIsRaced(t *testing.T) {
 	for path, methods := range document.Paths {
 		for method := range methods {
 			route := regexp.MustCompile("^" + strings.ToUpper(method) + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, `[\w.]+`) + "$")
-			// Witnesses number their writes, and a vouch or a metric is one node's own.
-			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path
+			// Witnesses number their writes, and a vouch or a metric is one node's own. A dry run writes nothing.
+			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path || path == api.PreviewImport.Path
 			if method != "get" && !strings.HasPrefix(path, "/v1/witness/") && !own && !slices.ContainsFunc(raced, route.MatchString) {
 				t.Errorf("%s %s is in no race", method, path)
 			}

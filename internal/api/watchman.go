@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -27,10 +28,13 @@ const (
 	permitUsedMs = 10_000
 )
 
-// Run does a Round every few seconds and watches for a spike in between, while
+// Run does a Round every few seconds, watches for a spike in between and delivers webhooks, while
 // this node leads the directory and until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	s = s.reading(func() bool { return ctx.Err() != nil })
+	var deliveries sync.WaitGroup
+	defer deliveries.Wait()
+	deliveries.Go(func() { s.deliverWebhooks(ctx) })
 	interval := time.Duration(s.Directory.Policy().IntervalMs) * time.Millisecond
 	rounds, polls := time.Tick(min(max(interval/10, roundPauseLeast), roundPauseMax)), time.Tick(spikePoll)
 	var convictions ledger.Count
@@ -70,7 +74,7 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 
 // Round does what nobody asks for: it pauses convictions on a spike, flags
 // witness hosts, keeps bans and referrals in step, logs or erases what a stopped node left,
-// and expires tokens and orders. Each part
+// logs new cases and repairs, and expires tokens and orders. Each part
 // compares states, so a round that is cut short or runs twice does no harm.
 func (s *Service) Round() error {
 	if err := s.Cluster.Barrier(fsm.Directory); err != nil {
@@ -81,7 +85,7 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
-	return errors.Join(s.concludeIntents(), s.finishErasures(), s.watchMembers())
+	return errors.Join(s.concludeIntents(), s.finishErasures(), s.noteConditions(), s.watchMembers())
 }
 
 func (s *Service) watchMembers() error {

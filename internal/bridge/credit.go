@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"encoding/json"
 	"fmt"
+	"slices"
 )
 
 // paidRowsMax bounds one transaction. The rest wait for the next.
@@ -21,6 +22,7 @@ type memberTotals struct {
 	Pending    int64  `json:"pending"`
 	Awarded    int64  `json:"awarded"`
 	Charged    int64  `json:"charged"`
+	corrected
 }
 
 // noteTotals keeps the highest totals seen. A restored cluster falls back and counts the
@@ -38,6 +40,7 @@ func noteTotals(tx *Tx, members []memberTotals) {
 		SELECT f.id, f.standing, f.banned, f.held, f.pending, f.awarded, f.charged, 0 FROM lanternhold_feed f ORDER BY n
 		ON DUPLICATE KEY UPDATE standing = f.standing, banned = f.banned, held = f.held, pending = f.pending, settle_at = 0,
 			ledger_awarded = GREATEST(ledger_awarded, f.awarded), ledger_charged = GREATEST(ledger_charged, f.charged)`)
+	noteCorrections(tx, members)
 }
 
 // verdictDelayMs is the longest that a claim waits for its verdict: the rest of its
@@ -108,6 +111,7 @@ func (a *account) deferRest(nowMs, delayMs int64) {
 type payment struct {
 	account
 	uploaded, downloaded int64
+	correctionDue        bool
 }
 
 // pay adds to the site's totals, and never overwrites them, since the site changes them too.
@@ -116,15 +120,16 @@ func (b *Bridge) pay(tx *Tx, delayMs int64) {
 	var absent []uint64
 	table, key := b.site.Totals()
 	tx.each(fmt.Sprintf(`SELECT t.id, awarded, charged, ledger_awarded, ledger_charged, pending, deferred, deferred_until, COALESCE(d.later, '[]'),
-		site.%[3]s IS NULL FROM lanternhold_totals t LEFT JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
-		LEFT JOIN lanternhold_deferred d FORCE INDEX (PRIMARY) ON d.id = t.id
-		WHERE settle_at <= %[1]d LIMIT %[4]d`, tx.nowMs, table, key, paidRowsMax),
+		site.%[3]s IS NULL, %[5]s FROM lanternhold_totals t LEFT JOIN %[2]s site FORCE INDEX (PRIMARY) ON site.%[3]s = t.id
+		LEFT JOIN lanternhold_deferred d FORCE INDEX (PRIMARY) ON d.id = t.id LEFT JOIN lanternhold_corrections c FORCE INDEX (PRIMARY) ON c.id = t.id
+		WHERE settle_at <= %[1]d LIMIT %[4]d`, tx.nowMs, table, key, paidRowsMax, correctionDue),
 		func(rows *sql.Rows) error {
 			var p payment
 			var first deferral
 			var later []byte
 			var isAbsent bool
-			err := rows.Scan(&p.id, &p.awarded, &p.charged, &p.ledgerAwarded, &p.ledgerCharged, &p.pending, &first.Charged, &first.UntilMs, &later, &isAbsent)
+			err := rows.Scan(&p.id, &p.awarded, &p.charged, &p.ledgerAwarded, &p.ledgerCharged, &p.pending, &first.Charged, &first.UntilMs, &later, &isAbsent,
+				&p.correctionDue)
 			if err != nil || isAbsent {
 				absent = append(absent, p.id)
 				return err
@@ -166,6 +171,9 @@ func (b *Bridge) writePayments(tx *Tx, payments []payment) {
 		SET awarded = awarded + p.up, charged = charged + p.down,
 		t.deferred = p.deferred, t.deferred_until = p.deferred_until, settle_at = NULLIF(p.deferred_until, 0)`)
 	tx.Exec("REPLACE INTO lanternhold_deferred SELECT id, later FROM lanternhold_payments WHERE deferred_until <> 0")
+	if slices.ContainsFunc(payments, func(p payment) bool { return p.correctionDue }) {
+		b.writeCorrections(tx)
+	}
 }
 
 // settleAt sets when pay next looks at some members.
@@ -180,7 +188,9 @@ func settleAt(tx *Tx, ids []uint64, when string) {
 func (b *Bridge) findUnpaid(ctx context.Context) error {
 	table, key := b.site.Totals()
 	ids, err := All(ctx, b.DB, fmt.Sprintf(`SELECT t.id FROM lanternhold_totals t STRAIGHT_JOIN %s site FORCE INDEX (PRIMARY) ON site.%s = t.id
-		WHERE settle_at IS NULL AND (awarded < ledger_awarded OR charged < ledger_charged)`, table, key), func(id *uint64) []any { return []any{id} })
+		LEFT JOIN lanternhold_corrections c FORCE INDEX (PRIMARY) ON c.id = t.id
+		WHERE settle_at IS NULL AND (awarded < ledger_awarded OR charged < ledger_charged OR %s)`, table, key, correctionDue),
+		func(id *uint64) []any { return []any{id} })
 	if len(ids) == 0 || err != nil {
 		return err
 	}

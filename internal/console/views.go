@@ -9,7 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/console/plot"
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -267,7 +266,7 @@ func (v *visit) cluster() (err error) {
 func (v *visit) auditLog() (err error) {
 	var request api.LogListing
 	var page struct {
-		directory.LogPage
+		api.LogPage
 		Staff, Tokens api.CredentialList
 		Older, Newer  string
 	}

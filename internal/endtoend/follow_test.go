@@ -14,7 +14,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -107,7 +106,7 @@ func TestARestoreUndoesAnEntryOfTheAuditLogAndKeepsAllBeforeIt(t *testing.T) {
 	must(t, err)
 	page, err := api.AuditLog.Call(t.Context(), s.api, new(api.LogListing))
 	must(t, err)
-	erasure := page.Entries[slices.IndexFunc(page.Entries, func(e directory.LogEntry) bool { return e.Action == "members.erase" })]
+	erasure := page.Entries[slices.IndexFunc(page.Entries, func(e api.LogEntry) bool { return e.Action == "members.erase" })]
 	must(t, f.stop())
 
 	s = f.restore(t, "--before-entry", fmt.Sprint(erasure.N))

@@ -12,7 +12,8 @@ import (
 func (n *node) keepCredentials(ctx context.Context) {
 	var kept []directory.Credential
 	repeat(ctx, n.period, func() {
-		present := slices.Concat(n.directory.Credentials(directory.HolderStaff), n.directory.Credentials(directory.HolderSite))
+		present := slices.Concat(n.directory.Credentials(directory.HolderStaff), n.directory.Credentials(directory.HolderSite),
+			n.directory.Credentials(directory.HolderOperator))
 		if !slices.EqualFunc(present, kept, func(a, b directory.Credential) bool { return a.Hash == b.Hash }) {
 			n.cluster.SnapshotDirectorySoon()
 			kept = present

@@ -54,6 +54,8 @@ type Loader struct {
 	Revive bool
 	// KnownOnly keeps files from adding torrents even if no lines were loaded.
 	KnownOnly bool
+	// DryRun, if set, is told what would be loaded, and nothing is.
+	DryRun *DryRun
 
 	mu     sync.Mutex
 	report Report
@@ -161,17 +163,16 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 		if count == 0 {
 			return errors.New("is empty; did the export fail?")
 		}
-		n, err := api.Import.Call(ctx, l.Client, &api.Lines{Body: body.Bytes()})
-		if refusal, ok := errors.AsType[*client.Error](err); ok && sent > 0 {
+		n, err := l.sendLines(ctx, body.Bytes())
+		if refusal, ok := errors.AsType[*client.Error](err); ok && l.DryRun != nil {
+			return errors.New(renumber(refusal.Message, sent))
+		} else if ok && sent > 0 {
 			return fmt.Errorf("%s; the first %d lines are imported, and can be sent again", renumber(refusal.Message, sent), sent)
 		} else if err != nil {
 			return err
 		}
 		sent += count
-		l.record(func(r *Report) {
-			r.Members, r.Torrents, r.Balances, r.Peers = r.Members+n.Members, r.Torrents+n.Torrents, r.Balances+n.Balances, r.Peers+n.Peers
-			r.LeftDeleted += n.LeftDeleted
-		})
+		l.record(func(r *Report) { r.Add(n) })
 	}
 }
 
@@ -261,7 +262,7 @@ func (l *Loader) upload(ctx context.Context, path string, named bool) error {
 	loaded := l.Report()
 	listed := loaded.Torrents+loaded.LeftDeleted > 0
 	upload.KeepDeleted, upload.KnownOnly = !l.Revive || listed && !named, l.KnownOnly || listed
-	torrent, err := api.PutTorrent.Call(ctx, l.Client, upload)
+	warning, err := l.sendFile(ctx, upload)
 	why := whyUnregistered(err)
 	if err != nil && why == "" {
 		return fmt.Errorf("%s: %w", path, err)
@@ -275,7 +276,7 @@ func (l *Loader) upload(ctx context.Context, path string, named bool) error {
 		default:
 			r.Files++
 		}
-		if torrent.Warning != "" {
+		if warning != "" {
 			r.NotPrivate = append(r.NotPrivate, path)
 		}
 	})

@@ -1,9 +1,11 @@
 package directory
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"slices"
+	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -45,6 +47,25 @@ type ActID uint64
 
 // Code implements codec.Value.
 func (id *ActID) Code(c *codec.Coder) { codec.Uint(c, id) }
+
+func (id ActID) String() string { return fmt.Sprintf("%016x", uint64(id)) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (id ActID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (id *ActID) UnmarshalText(text []byte) error {
+	n, err := strconv.ParseUint(string(text), 16, 64)
+	if *id = ActID(n); err != nil || len(text) != len(id.String()) {
+		return errors.New("must be the 16 hex digits in the audit log's column change")
+	}
+	return nil
+}
+
+// Unknown is the refusal for an id without edits.
+func (id ActID) Unknown() error {
+	return fsm.Refuse(fsm.NotFound, "the audit log has no changes under the id %s", id)
+}
 
 // OutcomeLookup is what the archive has of an act.
 type OutcomeLookup struct {

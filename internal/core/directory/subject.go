@@ -53,7 +53,8 @@ func (s *state) valuesOf(subject Subject) (v values) {
 		Enforcement: &p.Enforcement, ConvictionsPaused: &p.ConvictionsPaused, AutomaticBans: &p.AutomaticBans, PeersPerMember: &p.PeersPerMember,
 		HeldExpiryMs: &p.HeldExpiryMs, InputsKeptMs: &p.InputsKeptMs, MovingIn: &set.MovingIn, Loading: &set.Loading,
 		MultiplierChange: MultiplierChange{&set.UpPercent, &set.DownPercent}, Clients: &set.Clients, SpikeConvictions: &set.SpikeConvictions,
-		Level2Rules: Level2Rules{&set.DeniedClients, &set.BestMultiplier, new(p.AnnounceIntervalMs()), &p.TransferFeed},
+		Level2Rules:      Level2Rules{&set.DeniedClients, &set.BestMultiplier, new(p.AnnounceIntervalMs()), &p.TransferFeed},
+		WitnessBudgetPPM: new(p.WitnessBudget()),
 	}}
 }
 
@@ -88,6 +89,7 @@ func (v *values) fields(of Subject) []field {
 			{"moving_in", r.MovingIn}, {"loading", r.Loading}, {"up_percent", r.UpPercent}, {"down_percent", r.DownPercent},
 			{"best_multiplier", r.BestMultiplier}, {"clients", r.Clients}, {"denied_clients", r.DeniedClients},
 			{"peers_per_member", r.PeersPerMember}, {"announce_interval_ms", r.IntervalMs}, {"transfer_feed", r.TransferFeed},
+			{"witness_budget_ppm", r.WitnessBudgetPPM},
 		}
 	}
 }

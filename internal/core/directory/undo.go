@@ -23,7 +23,7 @@ func Undo(caller fsm.Caller, act Act, undone ActID) error {
 			return err
 		}
 		if subjects = pages[0].Subjects; subjects == 0 {
-			return fsm.Refuse(fsm.NotFound, "the audit log has no changes under the id %s", undone)
+			return undone.Unknown()
 		}
 		chunk.edits = append(chunk.edits, pages[0].Edits...)
 		if after += SubjectsPageMax; after%chunkRows != 0 && after < subjects {

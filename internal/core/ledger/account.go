@@ -22,6 +22,7 @@ type Account struct {
 	// are part of no other total.
 	OpeningUploaded   int64
 	OpeningDownloaded int64
+	Corrected         Corrected
 	Banned            bool
 	// Last is the place of the latest step of history, convicting that of the
 	// latest conviction, and pinned that of the latest guilty verdict.
@@ -54,7 +55,13 @@ func (a *Account) codeTail(c *codec.Coder) {
 	codec.Int(c, &a.SeededMs)
 	codec.Int(c, &a.OpeningUploaded)
 	codec.Int(c, &a.OpeningDownloaded)
-	codec.Bool(c, &a.Banned)
+	corrected := a.Corrected != Corrected{}
+	codec.Flags(c, &a.Banned, &corrected)
+	if corrected {
+		a.Corrected.Code(c)
+	} else if c.Decoding() {
+		a.Corrected = Corrected{}
+	}
 	a.Last.Code(c)
 	a.convicting.Code(c)
 	a.pinned.Code(c)

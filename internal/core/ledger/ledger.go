@@ -75,6 +75,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned,
+	CorrectOnce, Reprice, ListActive, addUp,
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,

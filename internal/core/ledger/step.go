@@ -68,12 +68,14 @@ const (
 	StepNotOwned
 	// StepSalvaged holds salvaged upload that nobody reported again. Its Finding gives only the torrent, the bytes and their worth.
 	StepSalvaged
+	// StepCorrection changes only Account.Corrected.
+	StepCorrection
 )
 
 func (k StepKind) String() string {
 	names := [...]string{
 		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
-		"salvaged",
+		"salvaged", "correction",
 	}
 	if int(k) >= len(names) {
 		return "unknown"
@@ -108,6 +110,7 @@ type Step struct {
 	PasskeyUse     conviction.PasskeyUse // for a Finding with trials
 	Host           model.HostID          // for StepVoid
 	Actor, Reason  string                // for staff's decisions
+	Correction     Correction            // for StepCorrection
 
 	// From feature level 4, these are what the step took from the ledger's tables: the free copies that the
 	// Finding's downloaders had used, and the worth of the holds. Each is left out where it changes nothing.
@@ -145,6 +148,9 @@ func (s *Step) Code(c *codec.Coder) {
 		codec.Uint(c, &s.Host)
 		codec.String(c, &s.Actor)
 		codec.String(c, &s.Reason)
+	}
+	if s.Kind == StepCorrection {
+		s.Correction.Code(c)
 	}
 	codec.Bool(c, &s.Outcome.HasVerdict)
 	if s.Outcome.HasVerdict {

@@ -1,0 +1,111 @@
+package api
+
+import (
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+)
+
+// The audit log's actions for the conditions that webhooks are told of.
+const (
+	actionCaseOpened = "cases.open"
+	actionConvicted  = "members.convict"
+	actionRepair     = "cluster.needs_repair"
+)
+
+// repairLastsMs is how long a problem must have lasted, so that a quick restart or an election tells nobody.
+const repairLastsMs = 5000
+
+// conditions holds the entry for each condition that holds, by a key that begins with its action.
+type conditions map[string]directory.Act
+
+func (c conditions) add(action, instance, target, detail string) {
+	c[action+" "+instance] = newAct(directory.SystemActor, action, target, detail)
+}
+
+// noteConditions logs the cases, convictions and repairs that are new, if any webhook would be told.
+func (s *Service) noteConditions() error {
+	if hooks, _ := s.Directory.Webhooks(); len(hooks) == 0 {
+		return nil
+	}
+	raised, holding := s.Directory.Raised(), conditions{}
+	allCases, allRepairs := s.findCases(holding), s.findRepairs(holding, raised)
+	var changes []directory.Condition
+	for key := range raised {
+		known := allCases
+		if strings.HasPrefix(key, actionRepair) {
+			known = allRepairs
+		}
+		if _, holds := holding[key]; known && !holds {
+			changes = append(changes, directory.Condition{Key: key})
+		}
+		delete(holding, key)
+	}
+	for _, key := range slices.Sorted(maps.Keys(holding)) {
+		changes = append(changes, directory.Condition{Key: key, Act: holding[key]})
+	}
+	for part := range slices.Chunk(changes, commandRowsMax) {
+		if _, err := directory.NoteConditions.Call(s.Cluster, fsm.Directory, new(directory.ConditionChanges(part))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findCases reports whether every member shard answered.
+func (s *Service) findCases(holding conditions) (complete bool) {
+	groups, delay, err := s.caseGroups()
+	policy := s.Directory.Policy()
+	for _, a := range slices.Concat(groups...) {
+		target := fmt.Sprintf("/v1/members/%d", a.Member)
+		for _, concern := range a.Concerns {
+			holding.add(actionCaseOpened, fmt.Sprint(target, " ", concern.Kind, " ", concern.OpenedAtMs), target, concern.Reason())
+		}
+		if a.Standing != judge.Good {
+			holding.add(actionCaseOpened, target, target, a.Reason(&policy))
+		}
+		if a.Standing == judge.Convicted {
+			holding.add(actionConvicted, fmt.Sprint(target, " ", a.ConvictedAtMs), target, a.Reason(&policy))
+		}
+	}
+	return err == nil && !delay.Delayed
+}
+
+// repairWatch remembers when this node first saw each problem that it still sees.
+type repairWatch struct {
+	mu      sync.Mutex
+	sinceMs map[string]int64
+}
+
+// figures finds the numbers in a problem's text, but for a node's id. They change while the problem lasts.
+var figures = regexp.MustCompile(`(^Node \d+)|-?\d[\d.]*`)
+
+// findRepairs reports whether it could tell.
+func (s *Service) findRepairs(holding conditions, raised map[string]bool) (complete bool) {
+	status, err := s.Cluster.Status()
+	if err != nil {
+		return false
+	}
+	s.repairs.mu.Lock()
+	defer s.repairs.mu.Unlock()
+	nowMs, sinceMs := s.NowMs(), map[string]int64{}
+	for _, repair := range s.repairsFor(&status) {
+		problem := figures.ReplaceAllString(repair.Problem, "$1")
+		first, seen := s.repairs.sinceMs[problem]
+		if !seen {
+			first = nowMs
+		}
+		if sinceMs[problem] = first; nowMs-first >= repairLastsMs || raised[actionRepair+" "+problem] {
+			holding.add(actionRepair, problem, "/v1/cluster", strings.TrimSpace(repair.Problem+" "+repair.Command))
+		}
+	}
+	s.repairs.sinceMs = sinceMs
+	return true
+}

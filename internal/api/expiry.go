@@ -1,0 +1,75 @@
+package api
+
+import (
+	"cmp"
+	"strings"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const lifetimeMax = 100 * 365 * 24 * time.Hour
+
+// Expiry is how long a new token works.
+type Expiry struct {
+	ExpiresIn string `json:"expires_in,omitempty" placeholder:"DURATION" help:"How long the token works, such as 90d or 12h. Without it the token does not expire."`
+}
+
+// putExpiring stores credentials for the time that a request's field gives, and returns when the first expires.
+func (c call) putExpiring(field, lifetime string, credentials ...directory.Credential) (expiresAtMs int64, _ error) {
+	unit := time.Duration(1)
+	if days, inDays := strings.CutSuffix(lifetime, "d"); inDays && strings.Trim(days, "0123456789.") == "" {
+		lifetime, unit = days+"h", 24
+	}
+	duration, err := time.ParseDuration(lifetime)
+	if err != nil || duration > lifetimeMax/unit || duration < time.Second/unit {
+		return 0, invalid(field, "must be a time such as 90d, 12h or 30m, from a second to 100 years")
+	}
+	if err = c.needRule(model.OperatorsTools); err == nil {
+		err = do(c, directory.PutExpiring, &directory.Expiring{Credentials: credentials, LifetimeMs: (duration * unit).Milliseconds()})
+	}
+	stored, _ := c.Directory.Credential(credentials[0].Hash) // it may have been replaced already
+	return stored.ExpiresAtMs, err
+}
+
+// Rotation asks for a new token for the operator.
+type Rotation struct {
+	Overlap string `json:"overlap,omitempty" placeholder:"24h" help:"How long every node accepts both tokens."`
+}
+
+// The operations on the operator's token.
+var (
+	RotateOperatorToken = operation("operator_token.rotate", "POST /v1/operator-token/rotation", ScopeAdmin,
+		"Make a new token for the operator, who alone may ask. For a time every node accepts it and the one in this request, whichever its token_file holds.",
+		func(c call, r *Rotation) (issued Issued, err error) {
+			if c.who.Name != operatorName {
+				return issued, fsm.Refuse(fsm.Conflict, "send this with the operator's token, which is the one that it replaces")
+			}
+			issued = Issued{Name: operatorName, Token: c.newToken(directory.HolderOperator)}
+			issued.ExpiresAtMs, err = c.putExpiring("overlap", cmp.Or(r.Overlap, "24h"),
+				directory.Credential{Holder: directory.HolderOperator, Name: "new", Hash: directory.HashSecret(issued.Token)},
+				directory.Credential{Holder: directory.HolderOperator, Name: "old", Hash: c.who.token})
+			return issued, err
+		})
+	EndRotation = operation("operator_token.end_rotation", "DELETE /v1/operator-token/rotation", ScopeAdmin,
+		"End that time now. Each node then accepts only the token that it read from its token_file.",
+		func(c call, _ *None) (Done, error) {
+			if err := c.needRule(model.OperatorsTools); err != nil {
+				return done(err)
+			}
+			return done(do(c, directory.EndRotation, &codec.Empty{}))
+		})
+)
+
+func (s *Service) hasExpired(credential *directory.Credential) bool {
+	return credential.ExpiresAtMs != 0 && s.NowMs() >= credential.ExpiresAtMs
+}
+
+// expiredError is the ErrUnknownToken of a token that expired at that time.
+type expiredError int64
+
+func (e expiredError) Error() string { return "the token expired at " + formatMs(int64(e)) }
+func (expiredError) Unwrap() error   { return ErrUnknownToken }

@@ -1,0 +1,47 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func TestATokenExpires(t *testing.T) {
+	s := start(t)
+	issued := call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"read", "metrics"}, Expiry: api.Expiry{ExpiresIn: "1d"}})
+	restored := directory.New(model.Policy{}, nil)
+	if err := restored.Restore(s.Engine.Directory().Snapshot(nil)); err != nil {
+		t.Fatal(err)
+	}
+	if kept := restored.Credentials(directory.HolderSite)[0].ExpiresAtMs; kept != issued.ExpiresAtMs || kept != s.Engine.NowMs()+model.DayMs {
+		t.Errorf("it expires at %d, and after a restart at %d", issued.ExpiresAtMs, kept)
+	}
+	s.wait(47)
+	s.wantAs(issued.Token, "GET /v1/members/1", "", 200, "")
+	s.wait(1)
+	for _, route := range []string{"GET /v1/members/1", "GET /v1/policy", "GET /metrics"} {
+		s.wantAs(issued.Token, route, "", 401, "expired at 2027-01-16T08:00:00Z")
+	}
+	for _, bad := range []string{"0s", "-1h", "90", "d", "99999d", "1h1d"} {
+		s.want("PUT /v1/staff/ada", `{"role":"viewer","expires_in":"`+bad+`"}`, 400, "expires_in")
+	}
+}
+
+func TestOnlyTheOperatorRotatesItsToken(t *testing.T) {
+	s := start(t)
+	admin := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "ada"}, Role: "admin"})
+	s.wantAs(admin.Token, "POST /v1/operator-token/rotation", "", 409, "operator's token")
+	next := call(s, api.RotateOperatorToken, api.Rotation{Overlap: "1h"})
+	s.wantAs(next.Token, "GET /v1/staff", "", 200, "ada")
+	s.wait(2)
+	s.wantAs(next.Token, "GET /v1/staff", "", 401, "expired")
+	s.want("GET /v1/staff", "", 200, "ada")
+}
+
+func TestAReplacedOperatorTokenReadsNoMember(t *testing.T) {
+	s := start(t)
+	s.Service.AdmitOperator = func(bool) error { return api.ErrUnknownToken }
+	s.want("GET /v1/members/1", "", 401, "token")
+}

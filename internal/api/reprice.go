@@ -1,0 +1,281 @@
+package api
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A repricing compares what bytes were paid or charged with what the multipliers around the blunder allow, and corrects
+// the difference, less what earlier repricings of the period corrected. So it can be run any number of times.
+// See journal/corrections.md.
+
+const (
+	repricedListedMax = 200
+	// roundingBytes is a difference that may come from rounding alone.
+	roundingBytes = 16
+)
+
+// RepricingRequest names a period with mistaken multipliers.
+type RepricingRequest struct {
+	From   string `json:"from" required:"" placeholder:"TIME" help:"A time before the mistaken multipliers were set, such as 2027-01-08T14:00:00Z."`
+	To     string `json:"to" required:"" placeholder:"TIME" help:"A time after they were set back."`
+	Reason string `json:"reason" help:"Why. It goes into each member's history and the audit log. Only a dry run needs none."`
+	DryRun bool   `json:"dry_run" help:"Say what would be corrected, and change nothing."`
+}
+
+// RepricedMember is one member's correction.
+type RepricedMember struct {
+	Member   model.MemberID `json:"member"`
+	Upload   int64          `json:"upload"`
+	Download int64          `json:"download"`
+}
+
+// Repriced is what a repricing corrected, or would.
+type Repriced struct {
+	Members int `json:"members"`
+	ledger.Corrected
+	Notes   []string         `json:"notes" help:"What is left to do."`
+	Largest []RepricedMember `json:"largest" help:"The 200 largest corrections."`
+}
+
+// Reprice corrects every member for a period's mistaken multipliers.
+var Reprice = operation("reprice", "POST /v1/reprice", ScopeAdmin,
+	"Correct all members as if the multipliers that were both set and replaced within a period had never been set. A repeat corrects only what is left.",
+	func(c call, r *RepricingRequest) (Repriced, error) {
+		report, err := c.reprice(r)
+		if errors.Is(err, errCorrectedMeanwhile) {
+			_, err = c.reprice(r) // for those members
+		}
+		return report, err
+	}, slow)
+
+var errCorrectedMeanwhile = fmt.Errorf("%w: some members had another correction meanwhile", fsm.ErrUnavailable)
+
+func (c call) reprice(r *RepricingRequest) (Repriced, error) {
+	job := repricing{call: c, request: r}
+	if err := job.check(); err != nil {
+		return Repriced{}, err
+	}
+	for _, shard := range c.Layout().MemberGroups() {
+		if err := job.plan(shard); err != nil {
+			return Repriced{}, err
+		}
+	}
+	if r.DryRun {
+		return job.report(), nil
+	}
+	return job.report(), job.apply()
+}
+
+type repricing struct {
+	call
+	request *RepricingRequest
+	// around holds the start of every window in which bytes that were priced during blunder can lie.
+	blunder, around model.Period
+	corrections     []ledger.MemberCorrection
+	// withheld is the upload with a mistaken price that has not been paid.
+	withheld int64
+}
+
+func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time.RFC3339Nano) }
+
+func (r *repricing) check() error {
+	from, badFrom := time.Parse(time.RFC3339, r.request.From)
+	to, badTo := time.Parse(time.RFC3339, r.request.To)
+	policy := r.Directory.Policy()
+	marginMs := policy.WindowMs + policy.DueAfterMs()
+	r.blunder = model.Period{FromMs: from.UnixMilli(), ToMs: to.UnixMilli()}
+	r.around = model.Period{FromMs: r.blunder.FromMs - marginMs, ToMs: r.blunder.ToMs + marginMs}
+	switch {
+	case badFrom != nil:
+		return invalid("from", "must be a time such as 2027-01-08T14:00:00Z")
+	case badTo != nil || !to.After(from):
+		return invalid("to", "must be a time such as 2027-01-08T14:05:00Z, and later than from")
+	case r.request.DryRun:
+		return r.needRule(model.OperatorsTools)
+	}
+	return cmp.Or(directory.CheckText("reason", r.request.Reason, 1, directory.ReasonBytesMax), r.needRule(model.OperatorsTools))
+}
+
+func (r *repricing) plan(shard fsm.Group) error {
+	refunds, err := r.refunds(shard)
+	for request := (ledger.ActiveRequest{Period: r.around}); err == nil; {
+		var page []ledger.Active
+		if page, err = ledger.ListActive.Call(r.Cluster, shard, &request); len(page) == 0 {
+			break
+		}
+		request.After = page[len(page)-1].Row
+		var plans []memberPlan
+		plans, err = each(page, func(member ledger.Active) (memberPlan, error) { return r.planMember(&member, refunds[member.Member]) })
+		for _, plan := range plans {
+			if r.withheld = model.Add(r.withheld, plan.withheld); plan.Upload != 0 || plan.Download != 0 {
+				r.corrections = append(r.corrections, plan.MemberCorrection)
+			}
+		}
+	}
+	return err
+}
+
+// shortfall returns what must be added to the worth of some bytes to bring it within a range.
+func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
+	right := min(max(p.Worth, model.Scale(p.Bytes, price.Least, model.Million)), model.Scale(p.Bytes, price.Most, model.Million))
+	if p.Bytes <= 0 || max(right-p.Worth, p.Worth-right) <= roundingBytes {
+		return 0
+	}
+	return right - p.Worth
+}
+
+func (r *repricing) prices(pairs []directory.Pair) (all []directory.Prices, _ error) {
+	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
+		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.blunder, Around: r.around, Pairs: page})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, prices...)
+	}
+	return all, nil
+}
+
+// hasTransfers reports whether the period's transfers are kept. Nothing else says when download was charged.
+func (r *repricing) hasTransfers() bool {
+	return r.Directory.Policy().TransferFeed && r.blunder.FromMs > r.NowMs()-ledger.TransfersKeptMs
+}
+
+// refunds returns what each member was charged too much. Nobody is charged afterwards for a download that was offered cheaply.
+func (r *repricing) refunds(shard fsm.Group) (map[model.MemberID]int64, error) {
+	refunds := map[model.MemberID]int64{}
+	for cursor, more := ledger.TransfersFrom(r.blunder.FromMs), r.hasTransfers(); more; {
+		page, err := ledger.ReadTransfers.Call(r.Cluster, shard, &cursor)
+		if err != nil {
+			return nil, err
+		}
+		cursor, more = page.Next, page.More
+		var pairs []directory.Pair
+		var charges []ledger.Priced
+		for _, t := range page.Transfers {
+			if t.AtMs > r.around.ToMs {
+				more = false
+			} else if t.Charged > 0 {
+				pairs = append(pairs, directory.Pair{Member: t.Member, InfoHash: t.InfoHash})
+				charges = append(charges, ledger.Priced{Bytes: t.Downloaded, Worth: t.Charged})
+			}
+		}
+		prices, err := r.prices(pairs)
+		if err != nil {
+			return nil, err
+		}
+		for i, pair := range pairs {
+			refunds[pair.Member] = model.Add(refunds[pair.Member], max(0, -shortfall(charges[i], prices[i].Down)))
+		}
+	}
+	return refunds, nil
+}
+
+type memberPlan struct {
+	ledger.MemberCorrection
+	withheld int64
+}
+
+func (r *repricing) planMember(member *ledger.Active, refund int64) (plan memberPlan, _ error) {
+	judged, earlier, err := r.readHistory(member)
+	if err != nil {
+		return plan, err
+	}
+	var pairs []directory.Pair
+	for hash := range judged {
+		pairs = append(pairs, directory.Pair{Member: member.Member, InfoHash: hash})
+	}
+	prices, err := r.prices(pairs)
+	if err != nil {
+		return plan, err
+	}
+	withheld, due := byTorrent{}, ledger.Corrected{}
+	for _, part := range member.Withheld {
+		withheld.add(part)
+	}
+	for i, pair := range pairs {
+		all, unpaid := judged[pair.InfoHash], withheld[pair.InfoHash]
+		due.Add(&ledger.Correction{Upload: shortfall(ledger.Priced{Bytes: max(0, all.Bytes-unpaid.Bytes), Worth: max(0, all.Worth-unpaid.Worth)}, prices[i].Up)})
+		if shortfall(unpaid, prices[i].Up) != 0 {
+			plan.withheld = model.Add(plan.withheld, unpaid.Bytes)
+		}
+	}
+	plan.MemberCorrection = ledger.MemberCorrection{Member: member.Member, Actor: r.act.Actor, Reason: r.request.Reason, After: member.Corrected}
+	plan.Correction = ledger.Correction{Upload: due.UploadAdded - due.UploadRemoved - earlier.Upload, Download: min(0, -refund-earlier.Download), Repriced: r.blunder}
+	return plan, nil
+}
+
+type byTorrent map[model.InfoHash]ledger.Priced
+
+func (b byTorrent) add(p ledger.Priced) {
+	b[p.InfoHash] = ledger.Priced{Bytes: model.Add(b[p.InfoHash].Bytes, p.Bytes), Worth: model.Add(b[p.InfoHash].Worth, max(0, p.Worth))}
+}
+
+// readHistory returns the member's judged upload around the blunder, and the sum of the earlier repricings within it.
+func (r *repricing) readHistory(member *ledger.Active) (judged byTorrent, earlier ledger.Correction, conflict error) {
+	judged = byTorrent{}
+	marginMs := r.around.ToMs - r.blunder.ToMs
+	err := r.walk(member.Member, member.Since, func(step *ledger.StoredStep) bool {
+		switch f, other := &step.Finding, step.Correction.Repriced; {
+		case step.Position > member.Last:
+			return false
+		case step.Kind == ledger.StepFinding && f.WindowStartMs >= r.around.FromMs && f.WindowStartMs <= r.around.ToMs:
+			judged.add(ledger.Priced{InfoHash: f.InfoHash, Bytes: f.Claimed, Worth: f.Weighted})
+		case other == model.Period{}:
+		case other.FromMs >= r.blunder.FromMs && other.ToMs <= r.blunder.ToMs:
+			earlier.Upload, earlier.Download = earlier.Upload+step.Correction.Upload, earlier.Download+step.Correction.Download
+		case other.FromMs-marginMs <= r.around.ToMs && other.ToMs+marginMs >= r.around.FromMs:
+			conflict = fsm.Refuse(fsm.Conflict, "an earlier repricing shares windows with this one; give a period that covers both, from %s to %s",
+				formatMs(min(other.FromMs, r.blunder.FromMs)), formatMs(max(other.ToMs, r.blunder.ToMs)))
+		}
+		return true
+	})
+	return judged, earlier, cmp.Or(err, conflict)
+}
+
+func (r *repricing) apply() error {
+	if err := r.note(); err != nil {
+		return err
+	}
+	rows := byGroup[ledger.MemberCorrection]{}
+	for _, correction := range r.corrections {
+		rows.add(r.Layout().MemberGroup(correction.Member), correction)
+	}
+	return inParts(rows, func(shard fsm.Group, _ uint64, part []ledger.MemberCorrection) error {
+		overtaken, err := ledger.Reprice.Call(r.Cluster, shard, new(ledger.Corrections(part)))
+		if overtaken > 0 {
+			return errCorrectedMeanwhile
+		}
+		return err
+	})
+}
+
+func (r *repricing) report() Repriced {
+	report, policy := Repriced{Members: len(r.corrections)}, r.Directory.Policy()
+	for _, correction := range r.corrections {
+		report.Add(&correction.Correction)
+		report.Largest = append(report.Largest, RepricedMember{correction.Member, correction.Upload, correction.Download})
+	}
+	size := func(m RepricedMember) int64 { return max(m.Upload, -m.Upload, -m.Download) }
+	slices.SortStableFunc(report.Largest, func(a, b RepricedMember) int { return cmp.Compare(size(b), size(a)) })
+	report.Largest = report.Largest[:min(len(report.Largest), repricedListedMax)]
+	note := func(applies bool, format string, args ...any) {
+		if applies {
+			report.Notes = append(report.Notes, fmt.Sprintf(format, args...))
+		}
+	}
+	settledMs := r.around.ToMs + policy.WindowMs + policy.DueAfterMs() + policy.DeadlineAfterMs()
+	note(report.Members == 0, "Nothing is to be corrected now. Only multipliers that were both set and replaced within the period count as mistaken.")
+	note(r.NowMs() < settledMs, "Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
+	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. Run this again if it is released or pardoned.", model.FormatBytes(r.withheld))
+	note(!r.hasTransfers(), "Download is not repriced. That needs the setting transfer_feed, and a period within the last 7 days.")
+	return report
+}

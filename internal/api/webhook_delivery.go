@@ -1,0 +1,131 @@
+package api
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api/webhook"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+)
+
+// Events are entries of the brief audit log. The directory's leader sends them in order, and moves a webhook's place
+// only after the receiver has answered. So a failure can repeat an event, and cannot lose one. See journal/webhooks.md.
+
+const (
+	deliveryPoll                   = 250 * time.Millisecond
+	retryPauseLeast, retryPauseMax = time.Second, 30 * time.Second
+	// retryAfterMax bounds a pause that the receiver asks for.
+	retryAfterMax = 10 * time.Minute
+)
+
+// events names the actions that are sent.
+var events = map[string]string{
+	actionCaseOpened: "case_opened", actionConvicted: "member_convicted", actionRepair: "repair_needed",
+	"members.refer": "member_referred", "members.ban": "member_banned", "members.pardon": "member_pardoned", "members.dismiss": "case_dismissed",
+	"rules.pause": "convictions_paused", "machines.flag": "witness_flagged", "webhooks.test": "test",
+}
+
+// deliverWebhooks runs one sender for each webhook while this node leads the directory, until ctx ends.
+func (s *Service) deliverWebhooks(ctx context.Context) {
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	var busy sync.Map
+	for sleep.For(ctx, deliveryPoll) {
+		hooks, logged := s.Directory.Webhooks()
+		for _, hook := range hooks {
+			if hook.Delivered >= logged || !s.Cluster.Leads(fsm.Directory) {
+				continue
+			}
+			if _, running := busy.LoadOrStore(hook.Name, true); !running {
+				senders.Go(func() {
+					defer busy.Delete(hook.Name)
+					s.keepDelivering(ctx, hook.Name)
+				})
+			}
+		}
+	}
+}
+
+// keepDelivering tries until a page of the log is through, or the job is no longer this node's.
+func (s *Service) keepDelivering(ctx context.Context, name string) {
+	for pause := retryPauseLeast; ctx.Err() == nil && s.Cluster.Leads(fsm.Directory); pause = min(2*pause, retryPauseMax) {
+		tried, _ := s.webhook(name)
+		err := s.DeliverWebhook(ctx, name)
+		if err == nil {
+			return
+		}
+		if refusal, refused := errors.AsType[*webhook.Refusal](err); refused {
+			pause = max(pause, min(refusal.RetryAfter, retryAfterMax))
+		}
+		for until := time.Now().Add(pause); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
+			if now, _ := s.webhook(name); now.Secret != tried.Secret {
+				return // it was replaced or removed
+			}
+		}
+	}
+}
+
+// DeliverWebhook sends a webhook the events in its next page of the log, up to the first that fails.
+func (s *Service) DeliverWebhook(ctx context.Context, name string) error {
+	hook, known := s.webhook(name)
+	if !known {
+		return nil
+	}
+	page, err := directory.ReadBriefLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: hook.Delivered, Limit: directory.LogPageMax})
+	for i := 0; i < len(page.Entries) && err == nil; i++ {
+		if now, _ := s.webhook(name); now.Secret != hook.Secret || !s.Cluster.Leads(fsm.Directory) {
+			break
+		}
+		progress, event := directory.Progress{Delivered: page.Entries[i].N}, s.eventOf(&page.Entries[i], name)
+		if event != nil {
+			err = webhook.Send(ctx, &hook, event)
+		} else if i < len(page.Entries)-1 {
+			continue
+		}
+		if err != nil {
+			s.Logger.Warn("a webhook failed, and is tried again", "webhook", name, "error", err)
+			progress = directory.Progress{Delivered: progress.Delivered - 1, Failure: fmt.Sprintf("%.200s", err)}
+		}
+		if progress != hook.Progress && ctx.Err() == nil {
+			_, unstored := directory.AdvanceWebhook.Call(s.Cluster, fsm.Directory, &directory.Webhook{Name: name, Progress: progress})
+			err = cmp.Or(err, unstored)
+		}
+	}
+	return err
+}
+
+// eventOf returns nil for an entry that the named webhook is not told of.
+func (s *Service) eventOf(entry *directory.LogEntry, name string) *webhook.Event {
+	event := webhook.Event{ID: directory.ActID(entry.ID).String(), Event: events[entry.Action], AtMs: entry.AtMs, Actor: entry.Actor}
+	if event.Event == "" || entry.Action == TryWebhook.Name && entry.Detail != name {
+		return nil
+	}
+	// The detail is a request's body, or else a sentence.
+	var detail struct {
+		Reason string `json:"reason"`
+		Paused *bool  `json:"paused"`
+	}
+	if json.Unmarshal([]byte(entry.Detail), &detail) != nil {
+		detail.Reason = entry.Detail
+	}
+	if detail.Paused != nil && !*detail.Paused {
+		event.Event = "convictions_resumed"
+	}
+	event.Text = strings.ToUpper(event.Event[:1]) + strings.ReplaceAll(event.Event[1:], "_", " ")
+	if entry.Actor != directory.SystemActor {
+		event.Text += " by " + entry.Actor
+	}
+	if _, err := fmt.Sscanf(entry.Target, "/v1/members/%d", &event.Member); err == nil {
+		event.Text += ": " + strings.TrimSpace(fmt.Sprintf("%.100s #%d", s.Directory.MemberName(event.Member), event.Member))
+	}
+	event.Text = strings.TrimSpace(event.Text + ". " + detail.Reason)
+	return &event
+}

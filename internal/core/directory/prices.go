@@ -1,0 +1,136 @@
+package directory
+
+import (
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// PriceRequest asks what members' bytes would have been worth without a blunder.
+type PriceRequest struct {
+	// Blunder covers the mistaken multipliers, which are those that were both set and replaced within it.
+	Blunder model.Period
+	// Around is the time in which the bytes may have been priced.
+	Around model.Period
+	// Pairs has up to SubjectsPageMax.
+	Pairs []Pair
+}
+
+// Pair is a member on a torrent.
+type Pair struct {
+	Member   model.MemberID
+	InfoHash model.InfoHash
+}
+
+// Code implements codec.Value.
+func (r *PriceRequest) Code(c *codec.Coder) {
+	r.Blunder.Code(c)
+	r.Around.Code(c)
+	codec.SliceOf(c, &r.Pairs, func(c *codec.Coder, p *Pair) {
+		p.Member.Code(c)
+		p.InfoHash.Code(c)
+	})
+}
+
+// PriceRange is the least and the most that a byte was worth, in millionths.
+type PriceRange struct{ Least, Most int64 }
+
+func (r *PriceRange) include(percent model.Percent) {
+	r.Least, r.Most = min(r.Least, percent.Millionths()), max(r.Most, percent.Millionths())
+}
+
+// Prices is a pair's prices but for the blunder. Each range is unlimited unless the blunder went beyond it.
+type Prices struct{ Up, Down PriceRange }
+
+// Code implements codec.Value.
+func (p *Prices) Code(c *codec.Coder) {
+	for _, n := range []*int64{&p.Up.Least, &p.Up.Most, &p.Down.Least, &p.Down.Most} {
+		codec.Int(c, n)
+	}
+}
+
+// ReadPrices returns the Prices of each pair.
+var ReadPrices = fsm.Query(61, func(d *Directory, r *PriceRequest) (list codec.List[Prices, *Prices], err error) {
+	if len(r.Pairs) > SubjectsPageMax {
+		return nil, fsm.Refuse(fsm.Invalid, "more than %d pairs are asked for", SubjectsPageMax)
+	}
+	known := map[Subject]pastValues{}
+	for _, pair := range r.Pairs {
+		var all, meant [3][]values
+		for i, subject := range []Subject{{}, {Member: pair.Member}, TorrentSubject(pair.InfoHash)} {
+			if _, found := known[subject]; !found {
+				if known[subject], err = d.pastValues(subject, r); err != nil {
+					return nil, err
+				}
+			}
+			all[i], meant[i] = known[subject].all, known[subject].meant
+		}
+		given, prices := d.pricesOf(all), d.pricesOf(meant)
+		if given.Up == prices.Up {
+			prices.Up = PriceRange{Most: math.MaxInt64}
+		}
+		if given.Down == prices.Down {
+			prices.Down = PriceRange{Most: math.MaxInt64}
+		}
+		list = append(list, prices)
+	}
+	return list, nil
+}).Since(model.Level4)
+
+// pastValues is the different prices that a subject has had.
+type pastValues struct{ all, meant []values }
+
+var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier"}
+
+// pastValues goes back from a subject's present values through its edits.
+func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValues, _ error) {
+	rows := []editRow{{atMs: math.MinInt64}}
+	err := d.scanEdits(subject, 1, func(_ uint64, row *editRow) {
+		row.edits = slices.DeleteFunc(row.edits, func(e Edit) bool { return !slices.Contains(priceFields, e.Field) })
+		if len(row.edits) > 0 && row.atMs >= r.Around.FromMs {
+			rows = append(rows, *row)
+		}
+	})
+	untilMs, then := int64(math.MaxInt64), map[string]string{}
+	for _, row := range slices.Backward(rows) {
+		v := d.valuesOf(subject)
+		for _, f := range v.fields(subject) {
+			if text, changed := then[f.name]; changed {
+				f.set(text)
+			}
+		}
+		add := func(list *[]values) {
+			same := func(other values) bool { return len(editsBetween(subject, v, other)) == 0 }
+			if row.atMs <= r.Around.ToMs && !slices.ContainsFunc(*list, same) {
+				*list = append(*list, v)
+			}
+		}
+		if add(&past.all); row.atMs < r.Blunder.FromMs || untilMs > r.Blunder.ToMs {
+			add(&past.meant)
+		}
+		for _, edit := range row.edits {
+			then[edit.Field] = edit.Old
+		}
+		untilMs = row.atMs
+	}
+	return past, err
+}
+
+// pricesOf tries every combination of the site's, the member's and the torrent's values.
+func (d *Directory) pricesOf(past [3][]values) Prices {
+	prices, then := Prices{PriceRange{Least: math.MaxInt64}, PriceRange{Least: math.MaxInt64}}, state{policy: d.policy}
+	for _, site := range past[0] {
+		then.settings = Settings{Multipliers: Multipliers{*site.rules.UpPercent, *site.rules.DownPercent}, BestMultiplier: *site.rules.BestMultiplier}
+		for i := range past[1] {
+			for j := range past[2] {
+				terms := then.termsWithoutToken(&past[1][i].member, &past[2][j].torrent)
+				prices.Up.include(terms.UpPercent)
+				prices.Down.include(terms.DownPercent)
+			}
+		}
+	}
+	return prices
+}
