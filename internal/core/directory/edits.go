@@ -22,6 +22,38 @@ const (
 	SubjectsPageMax = 500
 )
 
+// recentEditsMax is far more than a site changes while an undo reads one chunk.
+const recentEditsMax = 1024
+
+// editCounter numbers the commands with edits. A command cannot read the archive, so it also keeps the latest subjects.
+type editCounter struct {
+	last   uint64
+	recent []recentEdit // oldest first
+}
+
+type recentEdit struct {
+	number  uint64
+	subject Subject
+}
+
+func (e *editCounter) Code(c *codec.Coder) {
+	codec.Uint(c, &e.last)
+	codec.SliceOf(c, &e.recent, func(c *codec.Coder, r *recentEdit) {
+		codec.Uint(c, &r.number)
+		r.subject.Code(c)
+	})
+}
+
+func (e *editCounter) note(edit recentEdit) {
+	e.recent = append(e.recent[max(0, len(e.recent)+1-recentEditsMax):], edit)
+}
+
+// mayHaveChanged reports whether a command after a number may have edited any of some subjects.
+func (e *editCounter) mayHaveChanged(after uint64, subjects map[Subject][]PastEdit) bool {
+	forgotten := len(e.recent) == recentEditsMax && e.recent[0].number > after
+	return forgotten || slices.ContainsFunc(e.recent, func(r recentEdit) bool { return r.number > after && subjects[r.subject] != nil })
+}
+
 // subjectList is what one command changed.
 type subjectList struct {
 	number   uint64
@@ -65,7 +97,7 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 		before[i] = d.valuesOf(subject)
 	}
 	return func() {
-		list, listed := subjectList{number: d.log.edits + 1, atMs: at.AtMs}, map[Subject]bool{}
+		list, listed := subjectList{number: d.log.edits.last + 1, atMs: at.AtMs}, map[Subject]bool{}
 		for i, subject := range subjects {
 			now := d.valuesOf(subject)
 			if now == before[i] || listed[subject] {
@@ -77,11 +109,12 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 					continue
 				}
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
+				d.log.edits.note(recentEdit{list.number, subject})
 			}
 			list.subjects, listed[subject] = append(list.subjects, subject), true
 		}
 		if len(list.subjects) > 0 {
-			d.log.edits++
+			d.log.edits.last++
 			d.archive.Put(fsm.Key(subjectsPrefix, uint64(act)), codec.Encode(&list))
 		}
 	}
@@ -115,13 +148,13 @@ func (r *Rows) subjects() []Subject {
 
 func (d *Directory) eraseEdits(member model.MemberID) {
 	if subject := (Subject{Member: member}); d.policy.Follows(model.LoggedEdits) {
-		d.archive.DeleteRange(editsKey(subject, 0), editsKey(subject, d.log.edits+1))
+		d.archive.DeleteRange(editsKey(subject, 0), editsKey(subject, d.log.edits.last+1))
 	}
 }
 
 // scanEdits visits a subject's rows from a command's on. After a restart the archive can be ahead of the machine.
 func (d *Directory) scanEdits(subject Subject, from uint64, visit func(number uint64, row *editRow)) error {
-	return fsm.Scan(d.archive, editsKey(subject, from-1), editsKey(subject, d.log.edits), func(key []byte, row *editRow) bool {
+	return fsm.Scan(d.archive, editsKey(subject, from-1), editsKey(subject, d.log.edits.last), func(key []byte, row *editRow) bool {
 		visit(binary.BigEndian.Uint64(key[len(key)-8:]), row)
 		return true
 	})
@@ -158,12 +191,14 @@ func (e *PastEdit) Code(c *codec.Coder) {
 type EditPage struct {
 	Edits    []PastEdit
 	Subjects uint64
+	asOf     uint64 // the number of the last command
 }
 
 // Code implements codec.Value.
 func (p *EditPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Edits)
 	codec.Uint(c, &p.Subjects)
+	codec.Uint(c, &p.asOf)
 }
 
 // ReadEdits returns a page for each act.
@@ -182,10 +217,11 @@ var ReadEdits = fsm.Query(60, func(d *Directory, r *EditsRequest) (pages codec.L
 }).Since(model.Level4)
 
 func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) {
+	page.asOf = d.log.edits.last
 	var lists []subjectList
 	err := fsm.Scan(d.archive, fsm.Key(subjectsPrefix, max(act, 1)-1), fsm.Key(subjectsPrefix, min(act, math.MaxUint64-actPartsMax)+actPartsMax),
 		func(_ []byte, list *subjectList) bool {
-			if list.number > d.log.edits {
+			if list.number > d.log.edits.last {
 				return true
 			}
 			part := subjectList{number: list.number, atMs: list.atMs}

@@ -116,7 +116,7 @@ type actLog struct {
 	outcomes            outcomes
 	lastTicket          fsm.Ticket
 	intents             []Intent // oldest first
-	edits               uint64   // counts the commands whose edits are in the archive
+	edits               editCounter
 }
 
 func (l *actLog) Code(c *codec.Coder) {

@@ -1,6 +1,8 @@
 package directory
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -11,28 +13,37 @@ import (
 // reasonUndone is what clients are told of a torrent whose import was undone.
 const reasonUndone = "its import was undone"
 
+const rereadsMax = 5
+
 // Undo sets back what an act changed, but for the values that have changed since. Rows are never removed, so a member
 // that the act added is disabled, and a torrent is deleted. An undo is an act too, and so can be undone.
 //
 // Like an import it goes in chunks, which are the same in every attempt. If it fails some may be in, and it can be run again.
 func Undo(caller fsm.Caller, act Act, undone ActID) error {
-	chunk := reversal{act: act, undone: undone, first: true}
-	for after, subjects := uint64(0), uint64(1); after < subjects; {
-		pages, err := ReadEdits.Call(caller, fsm.Directory, &EditsRequest{[]ActID{undone}, Page{after, SubjectsPageMax}})
-		if err != nil {
+	for part, subjects, rereads := uint64(0), uint64(1), 0; part*chunkRows < subjects; {
+		chunk := reversal{act: act, undone: undone, first: part == 0}
+		chunk.act.ID += part
+		for after := part * chunkRows; after < min(subjects, (part+1)*chunkRows); after += SubjectsPageMax {
+			pages, err := ReadEdits.Call(caller, fsm.Directory, &EditsRequest{[]ActID{undone}, Page{after, SubjectsPageMax}})
+			if err != nil {
+				return err
+			}
+			if subjects = pages[0].Subjects; subjects == 0 {
+				return undone.Unknown()
+			}
+			chunk.edits, chunk.asOf = append(chunk.edits, pages[0].Edits...), cmp.Or(chunk.asOf, pages[0].asOf)
+		}
+		answer, err := revert.Call(caller, fsm.Directory, &chunk)
+		switch {
+		case err != nil:
 			return err
+		case answer.Admitted:
+			part, rereads = part+1, 0
+		case rereads == rereadsMax:
+			return fmt.Errorf("%w: the rows to undo keep changing", fsm.ErrUnavailable)
+		default:
+			rereads++
 		}
-		if subjects = pages[0].Subjects; subjects == 0 {
-			return undone.Unknown()
-		}
-		chunk.edits = append(chunk.edits, pages[0].Edits...)
-		if after += SubjectsPageMax; after%chunkRows != 0 && after < subjects {
-			continue
-		}
-		if _, err := revert.Call(caller, fsm.Directory, &chunk); err != nil {
-			return err
-		}
-		chunk.act.ID, chunk.edits, chunk.first = chunk.act.ID+1, nil, false
 	}
 	return nil
 }
@@ -41,6 +52,7 @@ type reversal struct {
 	act    Act
 	undone ActID
 	edits  []PastEdit
+	asOf   uint64
 	first  bool // only an undo's first chunk is logged
 }
 
@@ -48,12 +60,14 @@ func (r *reversal) Code(c *codec.Coder) {
 	r.act.Code(c)
 	r.undone.Code(c)
 	codec.Slice(c, &r.edits)
+	codec.Uint(c, &r.asOf)
 	codec.Bool(c, &r.first)
 }
 
-var revert = fsm.Command(60, func(d *Directory, at fsm.Stamp, r *reversal) (codec.Empty, error) {
+// revert does not admit a chunk whose subjects have changed since it was read.
+var revert = fsm.Command(60, func(d *Directory, at fsm.Stamp, r *reversal) (Admission, error) {
 	if ended, refusal := d.outcomeOf(&r.act); ended {
-		return codec.Empty{}, refusal
+		return Admission{true}, refusal
 	}
 	var subjects []Subject
 	edits := map[Subject][]PastEdit{}
@@ -62,20 +76,23 @@ var revert = fsm.Command(60, func(d *Directory, at fsm.Stamp, r *reversal) (code
 			subjects, edits[edit.Subject] = append(subjects, edit.Subject), append(edits[edit.Subject], edit)
 		}
 	}
+	if d.log.edits.mayHaveChanged(r.asOf, edits) {
+		return Admission{}, nil
+	}
 	subjects = slices.Compact(subjects)
 	defer d.watchEdits(at, ActID(r.act.ID), r.undone, subjects)()
 	for _, subject := range subjects {
 		if err := d.revert(at, subject, edits[subject]); err != nil {
-			return codec.Empty{}, err // only the rules can fail, and they come alone
+			return Admission{}, err // only the rules can fail, and they come alone
 		}
 	}
 	if d.remember(at, r.act.ID); r.first {
 		d.record(at, r.act)
 	}
-	return codec.Empty{}, nil
+	return Admission{true}, nil
 }).Since(model.Level4)
 
-// revert also compares each value, since it may have changed after the edits were read.
+// revert also compares each value, since the cluster changes some by itself, and so does a torrent's file.
 func (d *Directory) revert(at fsm.Stamp, subject Subject, edits []PastEdit) error {
 	v := d.valuesOf(subject)
 	if uploadedAgain := v.torrent.AddedAtMs > edits[0].AtMs; !v.exists || uploadedAgain {
