@@ -27,6 +27,7 @@ A hybrid logical clock in every frame would be the general answer, but changes t
 So the groups advance together, round by round, and each stops before a command whose cause another lacks. Only the last rounds are examined, so a wrong rule can cost seconds and never stall a replay.
 The rules are a list, in `backup/cut/causes.go`, and a new command between groups must be added to it. Two cases are knowingly left out, both only within the clocks' difference:
 an announce can carry the terms of a change that the cut lacks, and a hybrid's account can have moved without the former swarm's last announce, whose bytes are then lost.
+[Causal time](causal-time.md) has since replaced that list.
 
 A ban or pardon enters the audit log after its member shard has made it. Cutting at the entry's own time would have restored it, so `--before-entry` looks for the intent that began it.
 

@@ -42,7 +42,11 @@ type followed struct {
 	random *rand.Rand
 	mu     sync.Mutex // while a base is copied
 	nowMs  int64
+	// causal is that of the one node which makes every call.
+	causal replica.CausalTime
 	groups map[fsm.Group]*loggedGroup
+	// order has the group of each entry, in the order in which they were made.
+	order []fsm.Group
 	// busy has work go on between the copies of any two groups.
 	busy     bool
 	counters [members + 1]int64
@@ -128,7 +132,8 @@ func (f *followed) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	g := f.groups[group]
 	f.nowMs += f.random.Int64N(10)
 	at := fsm.Stamp{AtMs: max(g.last().AtMs, f.nowMs+g.skewMs), Index: g.last().Index + 1}
-	g.log, g.counters = append(g.log, replica.NewEntry(at, command)), append(g.counters, f.counters)
+	f.causal, f.order = f.causal.Next(f.nowMs+g.skewMs), append(f.order, group)
+	g.log, g.counters = append(g.log, replica.NewEntry(at, f.causal, command)), append(g.counters, f.counters)
 	g.archive.Enter(at.Index)
 	defer g.archive.Commit()
 	return bytes.Clone(g.machine.Apply(at, command, true)), nil
@@ -157,20 +162,24 @@ func (f *followed) upload(member int, rise int64) {
 	})
 }
 
+func (f *followed) deliver(shard fsm.Group) {
+	courier := f.groups[shard].courier
+	deliveries, err := courier.Collect()
+	must(f.t, err)
+	for i := range deliveries {
+		cursor, err := courier.Deliver(&deliveries[i])
+		must(f.t, err)
+		courier.Confirm(cursor)
+	}
+}
+
 func (f *followed) work() {
 	for i := 0; f.busy && i < 4; i++ {
 		switch member, kind := 1+f.random.IntN(members), f.random.IntN(8); {
 		case kind == 0:
 			must(f.t, directory.Note.Do(f, f.act(), new(codec.Empty)))
 		case kind < 4:
-			courier := f.groups[shardOf(member)].courier
-			deliveries, err := courier.Collect()
-			must(f.t, err)
-			for i := range deliveries {
-				cursor, err := courier.Deliver(&deliveries[i])
-				must(f.t, err)
-				courier.Confirm(cursor)
-			}
+			f.deliver(shardOf(member))
 		case f.counters[member] == 0:
 			f.upload(member, 0)
 			fallthrough
@@ -183,10 +192,12 @@ func (f *followed) work() {
 func (f *followed) Logs(_ context.Context, request *cluster.LogRequest) (*cluster.Logs, error) {
 	groups := groupsInOrder(layout)
 	logs := &cluster.Logs{Level: model.LevelMax, Layout: layout, AskedAtMs: f.nowMs, Excerpts: make([]replica.Excerpt, len(groups))}
+	logs.ClosedMs = max(f.nowMs, f.causal.UnixMs())
+	f.causal = replica.StartOf(logs.ClosedMs + 1)
 	for _, i := range f.random.Perm(len(groups)) {
 		f.work()
 		g, after := f.groups[groups[i]], request.After[groups[i]]
-		x := replica.Excerpt{Group: groups[i], Finding: replica.Dropped, Confirmed: !g.leaderless, After: g.last()}
+		x := replica.Excerpt{Group: groups[i], Finding: replica.Dropped, Confirmed: !g.leaderless, After: g.last(), Reached: g.log[len(g.log)-1].Causal}
 		if after.Index >= g.dropped && !g.leaderless {
 			x.Finding, x.After, x.Entries = replica.Continued, after, g.log[after.Index+1:]
 		}

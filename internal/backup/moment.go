@@ -5,10 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sort"
 
 	"github.com/lanternhold/lanternhold/internal/backup/continuous"
-	"github.com/lanternhold/lanternhold/internal/backup/cut"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -32,15 +32,15 @@ type Found struct {
 
 // Find replays a continuous backup to a moment.
 func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found Found, err error) {
-	limit := cut.Limit{MomentMs: cmp.Or(moment.UntilMs, reader.Bases[len(reader.Bases)-1].End.MomentMs)}
-	coveredMs := limit.MomentMs
+	coveredMs := cmp.Or(moment.UntilMs, reader.LastMomentMs())
+	limit := replica.StartOf(coveredMs + 1)
 	if moment.BeforeEntry != 0 {
-		search := entrySearch{wanted: moment.BeforeEntry, begun: map[uint64]cut.Limit{}}
-		endMs, err := search.run(ctx, reader)
+		search := entrySearch{wanted: moment.BeforeEntry}
+		endMs, err := search.run(ctx, reader, reader.Bases)
 		if err != nil {
 			return found, err
 		}
-		found.Before, limit, coveredMs = search.entry, search.limit, min(search.limit.MomentMs-1, endMs)
+		found.Before, limit, coveredMs = search.entry, search.limit, min(search.limit.UnixMs()-1, endMs)
 	}
 	bases, err := reader.BasesFor(coveredMs)
 	if err != nil {
@@ -48,7 +48,7 @@ func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found 
 	}
 	for _, base := range bases {
 		found.Point, err = replayFrom(ctx, reader, base, limit)
-		if err == nil && moment == (Moment{}) && limit.MomentMs < reader.Head.MomentMs {
+		if err == nil && moment == (Moment{}) && reader.Bases[len(reader.Bases)-1].End.MomentMs < reader.Head.MomentMs {
 			found.MayLack = append(found.MayLack, fmt.Sprintf("The cluster ran until %s or longer, but the follower had fallen behind, and did not complete a new base.",
 				continuous.FormatMoment(reader.Head.MomentMs)))
 		}
@@ -67,36 +67,41 @@ type entrySearch struct {
 	directory *directory.Directory
 	last      fsm.Stamp
 	// begun has the first step of each act that another group makes, since such an act is logged only after that.
-	begun map[uint64]cut.Limit
+	// It is zero for an act that began before the base.
+	begun map[uint64]replica.CausalTime
 
 	entry *directory.LogEntry
-	limit cut.Limit
+	limit replica.CausalTime
 }
 
 // run returns the last moment of the run that has the entry.
-func (s *entrySearch) run(ctx context.Context, reader *continuous.Reader) (endMs int64, err error) {
+func (s *entrySearch) run(ctx context.Context, reader *continuous.Reader, bases []*continuous.Base) (endMs int64, err error) {
 	// A base that cannot be read counts as too late, since an earlier one may serve.
 	var base *continuous.Base
-	sort.Search(len(reader.Bases), func(i int) bool {
-		m, last, fault := loadFromBase(ctx, reader, reader.Bases[i], fsm.Directory, new(fsm.MemoryArchive))
+	sort.Search(len(bases), func(i int) bool {
+		m, last, fault := loadFromBase(ctx, reader, bases[i], fsm.Directory, new(fsm.MemoryArchive))
 		if err = cmp.Or(err, fault); fault != nil || m.(*directory.Directory).LogLength() >= s.wanted {
 			return true
 		}
-		base, s.directory, s.last = reader.Bases[i], m.(*directory.Directory), last
+		base, s.directory, s.last = bases[i], m.(*directory.Directory), last
 		return false
 	})
 	notFound := cmp.Or(err, reader.Lacks(fmt.Sprintf("the time of an entry %d in the audit log", s.wanted)))
 	if base == nil {
 		return 0, notFound
 	}
+	s.entry, s.begun = nil, map[uint64]replica.CausalTime{}
 	for _, intent := range s.directory.Intents() {
-		s.begun[intent.Act.ID] = cut.Limit{MomentMs: intent.Ticket.IssuedAtMs() - 1}
+		s.begun[intent.Act.ID] = 0
 	}
 	for segment, err := range reader.Segments(ctx, base.FirstSegment, base.End.Segment) {
 		for i := 0; err == nil && i < len(segment.Excerpts); i++ {
 			if x := &segment.Excerpts[i]; x.Group == fsm.Directory {
 				err = s.apply(x.Entries)
 			}
+		}
+		if err == nil && s.entry != nil && s.limit == 0 {
+			return s.run(ctx, reader, bases[:slices.Index(bases, base)])
 		}
 		if err != nil || s.entry != nil {
 			return base.End.MomentMs, err
@@ -105,15 +110,22 @@ func (s *entrySearch) run(ctx context.Context, reader *continuous.Reader) (endMs
 	return 0, notFound
 }
 
+// beginning returns the time of an act's first step, given that of any step.
+func (s *entrySearch) beginning(act uint64, step replica.CausalTime) replica.CausalTime {
+	if first, known := s.begun[act]; known {
+		return first
+	}
+	return step
+}
+
 func (s *entrySearch) apply(entries []replica.Entry) error {
 	for _, entry := range entries {
 		if entry.Index <= s.last.Index {
 			continue
 		}
-		before := cut.Limit{MomentMs: entry.AtMs, DirectoryIndex: entry.Index}
 		for command := range entry.Commands() {
 			if intent, begins := directory.Begin.Request(command); begins {
-				s.begun[intent.Act.ID] = cmp.Or(s.begun[intent.Act.ID], before)
+				s.begun[intent.Act.ID] = s.beginning(intent.Act.ID, entry.Causal)
 			}
 			s.directory.Apply(entry.Stamp, command, false)
 		}
@@ -122,7 +134,7 @@ func (s *entrySearch) apply(entries []replica.Entry) error {
 		}
 		page, err := directory.ReadLog.Call(offline{machine: s.directory}, fsm.Directory, &directory.Page{After: s.wanted - 1, Limit: 1})
 		if err == nil {
-			s.entry, s.limit = &page.Entries[0], cmp.Or(s.begun[page.Entries[0].ID], before)
+			s.entry, s.limit = &page.Entries[0], s.beginning(page.Entries[0].ID, entry.Causal)
 		}
 		return err
 	}

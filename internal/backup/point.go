@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/backup/cut"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -51,10 +52,10 @@ type pointGroup struct {
 	inventory fsm.Inventory
 }
 
-// replayFrom makes the Point of a limit from one of its bases.
-func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit cut.Limit) (_ *Point, err error) {
+// replayFrom makes the Point just before a limit from one of its bases.
+func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit replica.CausalTime) (_ *Point, err error) {
 	p := &Point{
-		Manifest: Manifest{Cluster: clusterName(reader.Head.Cluster), TakenAt: time.UnixMilli(limit.MomentMs).UTC(), Layout: base.Layout, Shards: map[string]Position{}},
+		Manifest: Manifest{Cluster: clusterName(reader.Head.Cluster), TakenAt: time.UnixMilli((limit - 1).UnixMs()).UTC(), Layout: base.Layout, Shards: map[string]Position{}},
 		groups:   map[fsm.Group]*pointGroup{},
 		read:     func(ref continuous.Ref, read func(io.Reader) error) error { return reader.Read(ctx, ref, read) },
 	}
@@ -66,7 +67,7 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 		err = replaySegments(ctx, reader, base, cut.New(p.Layout, limit, copies))
 	}
 	if err == nil {
-		p.noteEnds(copies, min(limit.MomentMs, base.End.MomentMs))
+		p.noteEnds(copies, min(limit, replica.StartOf(base.End.MomentMs+1)))
 		err = p.settle()
 	}
 	if err == nil {
@@ -127,7 +128,7 @@ func replaySegments(ctx context.Context, reader *continuous.Reader, base *contin
 		} else if err != nil {
 			return logError{fmt.Errorf("%w; only a moment of another base can be restored, with --until", err)}
 		}
-		done, err := replay.Add(segment.Head.MomentMs, segment.Excerpts)
+		done, err := replay.Add(segment.Head.ClosedMs, segment.Excerpts)
 		if err != nil {
 			return err
 		}
@@ -138,19 +139,20 @@ func replaySegments(ctx context.Context, reader *continuous.Reader, base *contin
 	return replay.Finish()
 }
 
-// noteEnds records where the groups stand, and names those that could not be asked up to the moment.
-func (p *Point) noteEnds(copies []*cut.Copy, momentMs int64) {
-	var silent []string
-	sinceMs := momentMs
+// noteEnds records where the groups stand, and names those that may end before the limit.
+func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
+	var short []string
+	since := limit
 	for _, c := range copies {
 		p.Shards[c.Group.String()] = Position{Index: c.Last.Index, AtMs: c.Last.AtMs}
-		if c.ConfirmedMs < momentMs {
-			silent, sinceMs = append(silent, c.Group.String()), min(sinceMs, c.ConfirmedMs)
+		if c.WholeBefore < limit {
+			short, since = append(short, c.Group.String()), min(since, c.WholeBefore)
 		}
 	}
-	if len(silent) > 0 {
-		p.MayLack = append(p.MayLack, fmt.Sprintf("At the end the follower reached no leader of %s. The backup may lack what was acknowledged there after %s.",
-			strings.Join(silent, ", "), continuous.FormatMoment(sinceMs)))
+	if len(short) > 0 {
+		p.MayLack = append(p.MayLack, fmt.Sprintf("At the end the follower did not reach every leader. The backup may lack what %s acknowledged after %s, "+
+			"although other shards have what followed from it. With that time, --until restores all shards to one moment.",
+			strings.Join(short, ", "), continuous.FormatMoment(since.UnixMs()-1)))
 	}
 }
 

@@ -91,7 +91,7 @@ func (s *salvage) replayMemberShard(c *groupCopy, routes map[route]*offered) err
 	members := c.stateMachine.(*ledger.Shard)
 	subtotals := ledger.WriteSubtotals.Encode(new(ledger.PairSums))[:1]
 	return c.apply(func(at fsm.Stamp, command []byte) bool {
-		batch, isDelivery := deliveryIn(command)
+		batch, isDelivery := ledger.DeliveryIn(command)
 		if !isDelivery {
 			return !bytes.HasPrefix(command, subtotals) // they may include credit that is left out
 		}
@@ -218,17 +218,6 @@ func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed b
 	if committed {
 		o.committed = last
 	}
-}
-
-// deliveryIn returns the batch of a member shard's command, if that is a delivery.
-func deliveryIn(command []byte) (batch outbox.Batch, _ bool) {
-	if permitted, is := ledger.DeliverPermitted.Request(command); is {
-		return permitted.Batch, true
-	}
-	if plain, is := ledger.Deliver.Request(command); is {
-		return *plain, true
-	}
-	return batch, false
 }
 
 // reconcile makes an outbox go on where its destination's cursor is, and says what that costs.

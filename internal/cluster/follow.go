@@ -50,6 +50,8 @@ type Logs struct {
 	Layout         fsm.Layout
 	// AskedAtMs is the cluster's time before any group was asked.
 	AskedAtMs int64
+	// ClosedMs is the causal time then. A confirmed excerpt has all its group's causes of any entry up to that millisecond.
+	ClosedMs int64
 	// Excerpts has one for each group but the roster.
 	Excerpts []replica.Excerpt
 }
@@ -62,7 +64,24 @@ func (l *Logs) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Level)
 	l.Layout.Code(c)
 	codec.Int(c, &l.AskedAtMs)
+	codec.Int(c, &l.ClosedMs)
 	codec.Slice(c, &l.Excerpts)
+}
+
+// tailRequest is one node's part of a LogRequest.
+type tailRequest struct {
+	LogRequest
+	closedMs int64
+}
+
+func (r *tailRequest) Code(c *codec.Coder) {
+	r.LogRequest.Code(c)
+	codec.Int(c, &r.closedMs)
+}
+
+// forNoGroup returns a copy to which groups can be added.
+func (r *tailRequest) forNoGroup() *tailRequest {
+	return &tailRequest{LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: r.StoredMs}, r.closedMs}
 }
 
 type excerpts = codec.List[replica.Excerpt, *replica.Excerpt]
@@ -85,18 +104,35 @@ func (n *Node) Logs(request *LogRequest) (*Logs, error) {
 	e := n.engine.Load()
 	logs := &Logs{Cluster: n.ClusterID(), Level: n.Level(), Layout: n.Layout()}
 	status, err := ask(e, func(h *replica.Host) replica.Status {
-		logs.AskedAtMs = h.KeepTail()
+		logs.AskedAtMs, logs.ClosedMs = h.KeepTail(), h.CloseMoment()
 		return h.Status()
 	})
 	if err != nil {
 		return nil, err
 	}
-	logs.Excerpts = e.searchTails(request, &status)
+	logs.Excerpts = e.searchTails(&tailRequest{*request, logs.ClosedMs}, &status)
+	e.observe(logs.Reached())
 	if !e.knowsEpoch() || !slices.ContainsFunc(logs.Excerpts, func(x replica.Excerpt) bool { return x.Confirmed }) {
 		return nil, fmt.Errorf("%w: this node reaches no leader", fsm.ErrUnavailable)
 	}
 	logs.Epoch = n.Epoch()
 	return logs, nil
+}
+
+// Reached returns the causal time of the latest entry in any group.
+func (l *Logs) Reached() (latest replica.CausalTime) {
+	for _, x := range l.Excerpts {
+		latest = max(latest, x.Reached)
+	}
+	return latest
+}
+
+// observe returns once the Host has reached a causal time, or has stopped.
+func (e *engine) observe(t replica.CausalTime) {
+	_, _ = ask(e, func(h *replica.Host) bool {
+		h.Observe(t)
+		return true
+	})
 }
 
 // tailSearch looks for one group's entries on one node after another.
@@ -132,7 +168,7 @@ func (s *tailSearch) consider(x replica.Excerpt) {
 	}
 }
 
-func (e *engine) searchTails(request *LogRequest, status *replica.Status) (found []replica.Excerpt) {
+func (e *engine) searchTails(request *tailRequest, status *replica.Status) (found []replica.Excerpt) {
 	searches := map[fsm.Group]*tailSearch{}
 	for i := range status.Groups {
 		if g := &status.Groups[i]; g.Group != fsm.Roster {
@@ -145,7 +181,7 @@ func (e *engine) searchTails(request *LogRequest, status *replica.Status) (found
 	for _, node := range status.Nodes {
 		if node.Reachable && node.ID != status.Self {
 			// Every node keeps its tail and shows the lag, since the reader may turn to any.
-			go e.readTailsOf(node.ID, &LogRequest{StoredMs: request.StoredMs})
+			go e.readTailsOf(node.ID, request.forNoGroup())
 		}
 	}
 	for began := time.Now(); time.Since(began) < holderSilenceMax; {
@@ -162,14 +198,14 @@ func (e *engine) searchTails(request *LogRequest, status *replica.Status) (found
 }
 
 // askHolders asks the next node of each search, and reports whether there was any.
-func (e *engine) askHolders(request *LogRequest, searches map[fsm.Group]*tailSearch) bool {
-	parts := map[roster.NodeID]*LogRequest{}
+func (e *engine) askHolders(request *tailRequest, searches map[fsm.Group]*tailSearch) bool {
+	parts := map[roster.NodeID]*tailRequest{}
 	for group, s := range searches {
 		if len(s.holders) == 0 {
 			continue
 		}
 		if parts[s.holders[0]] == nil {
-			parts[s.holders[0]] = &LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: request.StoredMs}
+			parts[s.holders[0]] = request.forNoGroup()
 		}
 		parts[s.holders[0]].After[group], s.holders = request.After[group], s.holders[1:]
 	}
@@ -188,7 +224,7 @@ func (e *engine) askHolders(request *LogRequest, searches map[fsm.Group]*tailSea
 }
 
 // readTailsOf returns nothing if the node fails or falls silent.
-func (e *engine) readTailsOf(holder roster.NodeID, request *LogRequest) excerpts {
+func (e *engine) readTailsOf(holder roster.NodeID, request *tailRequest) excerpts {
 	if holder == e.node.self.ID {
 		return e.readTails(request)
 	}
@@ -232,7 +268,7 @@ func (n *noticing) Write(p []byte) (int, error) {
 
 // writeTails answers another node's readTailsOf.
 func (e *engine) writeTails(note []byte, w io.Writer) error {
-	var request LogRequest
+	var request tailRequest
 	if err := codec.Decode(note, &request); err != nil {
 		return err
 	}
@@ -240,10 +276,11 @@ func (e *engine) writeTails(note []byte, w io.Writer) error {
 }
 
 // readTails reads this node's own tail, for the groups that the request names.
-func (e *engine) readTails(wanted *LogRequest) excerpts {
+func (e *engine) readTails(wanted *tailRequest) excerpts {
 	if wanted.StoredMs != 0 {
 		e.node.followedToMs.Store(wanted.StoredMs)
 	}
+	e.observe(replica.StartOf(wanted.closedMs + 1))
 	passed := make(chan fsm.Group, len(wanted.After))
 	for group := range wanted.After {
 		e.inbox.submit(request{group: group, kind: replica.Barrier, expiresAt: replica.Never, done: func(_ []byte, err error) {

@@ -37,7 +37,7 @@ func TestAReaderOfTheLogsGoesOnThroughANodeThatWasRebuilt(t *testing.T) {
 	r.awaitWhole()
 	l.stop()
 	group := groupOf(0)
-	if own := r.node(2).engine.Load().readTails(&LogRequest{After: map[fsm.Group]fsm.Stamp{group: after[group]}}); own[0].Finding != replica.Dropped {
+	if own := r.node(2).engine.Load().readTails(&tailRequest{LogRequest: LogRequest{After: map[fsm.Group]fsm.Stamp{group: after[group]}}}); own[0].Finding != replica.Dropped {
 		t.Fatalf("the rebuilt node's own tail finds %v, so no other is tried", own[0].Finding)
 	}
 	for _, x := range r.confirmedLogs(2, after) {

@@ -191,10 +191,8 @@ func (f *Follower) segmentOf(logs *cluster.Logs) (*Segment, error) {
 	s := &Segment{Head: *f.head}
 	head := &s.Head
 	head.Cluster, head.Epoch, head.Groups = logs.Cluster, logs.Epoch, slices.Clone(head.Groups)
-	head.Mark = Mark{head.Segment + 1, max(logs.AskedAtMs, head.MomentMs+1)}
-	for _, g := range head.Groups {
-		head.MomentMs = max(head.MomentMs, g.AtMs)
-	}
+	head.Mark = Mark{head.Segment + 1, max(logs.ClosedMs, head.MomentMs+1, head.ReachedMs)}
+	head.ClosedMs, head.ReachedMs = logs.ClosedMs, max(head.ReachedMs, logs.Reached().UnixMs())
 	sameGroups := slices.EqualFunc(head.Groups, logs.Excerpts, func(g Progress, x replica.Excerpt) bool { return g.Group == x.Group })
 	if !sameGroups || anyFinds(logs, replica.Dropped, replica.Behind, replica.Forked) {
 		return s, f.beginRun(head, logs)

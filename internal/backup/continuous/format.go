@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	headName      = "head.json"
 	logFolder     = "log"
 	basesFolder   = "bases"
@@ -28,6 +28,10 @@ type Head struct {
 	// Writers has each process that has followed, oldest first. Their names rise.
 	Writers []Writer `json:"writers"`
 	Mark
+	// ClosedMs is that of the segment's cluster.Logs. It is the segment's moment, unless the cluster's time has gone back.
+	ClosedMs int64 `json:"closed"`
+	// ReachedMs is the causal time of the latest entry that the cluster has told of.
+	ReachedMs int64 `json:"reached"`
 	// SHA256 is the segment's. In a segment's own copy of the head, it is that of the one before.
 	SHA256 string     `json:"sha256"`
 	Groups []Progress `json:"groups"`
@@ -39,7 +43,7 @@ type Head struct {
 }
 
 // Mark is a segment and its moment, which is when the cluster was asked for it. Moments rise, and none is
-// before the stamp of an entry in an earlier segment.
+// before the causal time of an entry in an earlier segment.
 type Mark struct {
 	Segment  uint64 `json:"segment"`
 	MomentMs int64  `json:"moment"`

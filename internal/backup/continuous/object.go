@@ -155,8 +155,8 @@ func readHead(ctx context.Context, store objects.Store) (*Head, error) {
 
 func (h *Head) decode(text []byte) error {
 	switch err := json.Unmarshal(text, h); {
-	case h.Version > formatVersion:
-		return fmt.Errorf("the backup has format version %d, and this build reads up to %d", h.Version, formatVersion)
+	case h.Version != 0 && h.Version != formatVersion:
+		return fmt.Errorf("the backup has format version %d, and this build reads version %d", h.Version, formatVersion)
 	case err != nil || len(h.Writers) == 0:
 		return errAltered
 	}

@@ -162,6 +162,19 @@ func (r *Reader) BasesFor(momentMs int64) (bases []*Base, _ error) {
 	return bases, nil
 }
 
+// wholeMomentAgeMsMax is how much is given up for a moment that every group has. It is chosen, so that a disaster loses at most 5 s.
+const wholeMomentAgeMsMax = 3000
+
+// LastMomentMs returns the moment that is restored unless another is chosen. Machines seldom die
+// together, so the last segments may lack some groups.
+func (r *Reader) LastMomentMs() int64 {
+	base, wholeMs := r.Bases[len(r.Bases)-1], r.Head.storedMs()
+	if wholeMs >= max(base.FromMs, base.End.MomentMs-wholeMomentAgeMsMax) {
+		return min(wholeMs, base.End.MomentMs)
+	}
+	return base.End.MomentMs
+}
+
 // Lacks returns an error that says which moments the backup does have.
 func (r *Reader) Lacks(what string) error {
 	var periods []string

@@ -1,9 +1,11 @@
-// Package cut replays the groups' logs to one moment, and ends them where they agree.
+// Package cut replays the groups' logs to one moment.
 //
-// Each group stops before its first entry that is stamped later. That alone is no consistent cut, since the groups' leaders
-// have different clocks, and their logs are read at different instants. So a group also stops before any command whose cause
-// another group lacks, such as the delivery of a batch that its torrent shard has not sealed. Every group then has a
-// state that it really had. Last, each outbox gets back the batches that it has dropped and that its ledger lacks.
+// Each group stops before its first entry that has a later replica.CausalTime. An effect is always later than its cause, so the
+// cut is consistent whatever the clocks said, and no command needs a rule here. Every group has a state that it really had.
+// Last, each outbox gets back the batches that it has dropped and that its ledger lacks.
+//
+// A group that had no leader at the end of the backup may lack entries from before the moment. The others are not cut back
+// to it, since that could lose hours of them. Only a ledger that took a batch from those entries stops there, so that no byte counts twice.
 package cut
 
 import (
@@ -20,13 +22,6 @@ import (
 // batchBytes of entries are gathered before the groups apply them, each on its own core.
 const batchBytes = 32 << 20
 
-// Limit is where a replay ends at the latest.
-type Limit struct {
-	MomentMs int64
-	// DirectoryIndex, unless zero, is the directory's first entry to leave out.
-	DirectoryIndex uint64
-}
-
 // Archive is told which entry a machine's writes belong to.
 type Archive interface {
 	Enter(index uint64)
@@ -40,38 +35,26 @@ type Copy struct {
 	Archive Archive
 	// Last is the stamp of the last entry that Machine has.
 	Last fsm.Stamp
-	// ConfirmedMs is the last moment before which the log is known to lack nothing.
-	ConfirmedMs int64
+	// WholeBefore is the time before which it is known to lack no entry.
+	WholeBefore replica.CausalTime
 
-	waiting []waitingEntry
-	// limited is set once an entry lay past the limit. Until then wholeRound is the last round that was confirmed.
-	limited    bool
-	wholeRound int
-	routes     []route // of a torrent shard
+	waiting []replica.Entry
+	routes  []route // of a torrent shard
 }
 
-type waitingEntry struct {
-	replica.Entry
-	round int
-}
-
-// Replay takes the logs round by round. A round is asked for only after the one before it has ended.
-//
-// So a cause, which was committed before its effect was proposed, comes at the latest in the next round that confirms its
-// group. The entries before a round that every group has whole are therefore applied without looking at them.
+// Replay takes the logs round by round, and applies the entries before a limit.
 type Replay struct {
-	layout  fsm.Layout
-	limit   Limit
+	limit   replica.CausalTime
 	copies  []*Copy
 	byGroup map[fsm.Group]*Copy
 
-	round, addedBytes int
+	addedBytes int
 }
 
 // New begins at the snapshots of every group but the roster. The limit must lie past a round
 // that was asked for after all of them were taken, and that confirmed every group.
-func New(layout fsm.Layout, limit Limit, copies []*Copy) *Replay {
-	r := &Replay{layout: layout, limit: limit, copies: copies, byGroup: map[fsm.Group]*Copy{}}
+func New(layout fsm.Layout, limit replica.CausalTime, copies []*Copy) *Replay {
+	r := &Replay{limit: limit, copies: copies, byGroup: map[fsm.Group]*Copy{}}
 	for _, c := range copies {
 		if r.byGroup[c.Group] = c; c.Group.Kind() == fsm.KindTorrent {
 			c.watchOutbox(layout)
@@ -80,40 +63,45 @@ func New(layout fsm.Layout, limit Limit, copies []*Copy) *Replay {
 	return r
 }
 
-// Add takes the round that was asked for at a moment. It reports whether the logs are now whole up to the limit.
-func (r *Replay) Add(momentMs int64, excerpts []replica.Excerpt) (done bool, err error) {
-	r.round++
+// Add takes the round that closed a moment. It reports whether the logs are now whole up to the limit.
+func (r *Replay) Add(closedMs int64, excerpts []replica.Excerpt) (done bool, err error) {
 	for i := range excerpts {
-		if err := r.queue(momentMs, &excerpts[i]); err != nil {
+		if err := r.queue(closedMs, &excerpts[i]); err != nil {
 			return false, err
 		}
 	}
 	if r.addedBytes >= batchBytes {
 		err = r.advance()
 	}
-	return !slices.ContainsFunc(r.copies, func(c *Copy) bool { return c.ConfirmedMs < r.limit.MomentMs }), err
+	return r.wholeBefore() >= r.limit, err
 }
 
-func (r *Replay) queue(momentMs int64, x *replica.Excerpt) error {
+func (r *Replay) wholeBefore() replica.CausalTime {
+	before := r.limit
+	for _, c := range r.copies {
+		before = min(before, c.WholeBefore)
+	}
+	return before
+}
+
+func (r *Replay) queue(closedMs int64, x *replica.Excerpt) error {
 	c := r.byGroup[x.Group]
 	if c == nil {
 		return fmt.Errorf("there is a log of %v, and no snapshot", x.Group)
 	}
 	for _, entry := range x.Entries {
-		next := c.Last.Index + uint64(len(c.waiting)) + 1
-		leftOut := c.Group == fsm.Directory && entry.Index == r.limit.DirectoryIndex
-		switch {
-		case c.limited || entry.Index < next:
+		switch next := c.Last.Index + uint64(len(c.waiting)) + 1; {
+		case entry.Index < next:
+		case entry.Causal >= r.limit && (entry.Index == next || c.WholeBefore >= r.limit):
+			c.WholeBefore = r.limit
 		case entry.Index > next:
 			return fmt.Errorf("the log of %v lacks entry %d", c.Group, next)
-		case entry.AtMs > r.limit.MomentMs || leftOut:
-			c.limited, c.ConfirmedMs = true, r.limit.MomentMs
 		default:
-			c.waiting, r.addedBytes = append(c.waiting, waitingEntry{entry, r.round}), r.addedBytes+entry.Bytes()
+			c.waiting, r.addedBytes = append(c.waiting, entry), r.addedBytes+entry.Bytes()
 		}
 	}
-	if x.Confirmed && !c.limited {
-		c.wholeRound, c.ConfirmedMs = r.round, momentMs
+	if x.Confirmed {
+		c.WholeBefore = max(c.WholeBefore, replica.StartOf(closedMs+1))
 	}
 	return nil
 }
@@ -124,6 +112,9 @@ func (r *Replay) Finish() error {
 		return err
 	}
 	for _, c := range r.copies {
+		if len(c.waiting) > 0 {
+			c.WholeBefore = min(c.WholeBefore, c.waiting[0].Causal)
+		}
 		if err := r.requeue(c); err != nil {
 			return err
 		}
@@ -131,31 +122,14 @@ func (r *Replay) Finish() error {
 	return nil
 }
 
-// advance applies every waiting entry whose causes are there.
+// advance applies the waiting entries. A ledger's are examined from the time at which some log may not be whole.
 func (r *Replay) advance() error {
-	settled := r.round
-	for _, c := range r.copies {
-		settled = min(settled, c.wholeRound)
-	}
-	var applying errgroup.Group
-	applying.SetLimit(runtime.GOMAXPROCS(0))
-	for _, c := range r.copies {
-		applying.Go(func() error {
-			_, err := c.applyWhile(func(e *waitingEntry) bool { return e.round < settled })
-			return err
-		})
-	}
-	if err := applying.Wait(); err != nil {
+	whole := r.wholeBefore()
+	if err := r.applyWhile(func(c *Copy, e *replica.Entry) bool { return e.Causal < whole || c.Group.Kind() != fsm.KindMember }); err != nil {
 		return err
 	}
-	for moved := true; moved; {
-		moved = false
-		for _, c := range r.copies {
-			applied, err := c.applyWhile(func(e *waitingEntry) bool { return r.hasCauses(c.Group, &e.Entry) })
-			if moved = moved || applied > 0; err != nil {
-				return err
-			}
-		}
+	if err := r.applyWhile(r.hasBatches); err != nil {
+		return err
 	}
 	for _, c := range r.copies {
 		r.forgetDelivered(c)
@@ -164,9 +138,19 @@ func (r *Replay) advance() error {
 	return nil
 }
 
-func (c *Copy) applyWhile(admit func(*waitingEntry) bool) (applied int, _ error) {
+func (r *Replay) applyWhile(admit func(*Copy, *replica.Entry) bool) error {
+	var applying errgroup.Group
+	applying.SetLimit(runtime.GOMAXPROCS(0))
+	for _, c := range r.copies {
+		applying.Go(func() error { return c.applyWhile(admit) })
+	}
+	return applying.Wait()
+}
+
+func (c *Copy) applyWhile(admit func(*Copy, *replica.Entry) bool) error {
+	var applied int
 	var commands [][]byte
-	for ; applied < len(c.waiting) && admit(&c.waiting[applied]); applied++ {
+	for ; applied < len(c.waiting) && admit(c, &c.waiting[applied]); applied++ {
 		entry := &c.waiting[applied]
 		c.Archive.Enter(entry.Index)
 		commands = slices.AppendSeq(commands[:0], entry.Commands())
@@ -174,7 +158,7 @@ func (c *Copy) applyWhile(admit func(*waitingEntry) bool) (applied int, _ error)
 			fsm.Preview(c.Machine, some)
 			for _, command := range some {
 				if fsm.Unsupported(c.Machine.Apply(entry.Stamp, command, false)) {
-					return 0, fmt.Errorf("%v: entry %d has a command of a later build", c.Group, entry.Index)
+					return fmt.Errorf("%v: entry %d has a command of a later build", c.Group, entry.Index)
 				}
 			}
 		}
@@ -183,5 +167,5 @@ func (c *Copy) applyWhile(admit func(*waitingEntry) bool) (applied int, _ error)
 	}
 	c.Archive.Commit()
 	c.waiting = slices.Delete(c.waiting, 0, applied)
-	return applied, nil
+	return nil
 }

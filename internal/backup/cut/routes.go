@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -41,6 +43,22 @@ func (c *Copy) noteSealed() {
 		}
 		r.last = last
 	}
+}
+
+func (r *Replay) ledger(group fsm.Group) *ledger.Shard {
+	return r.byGroup[group].Machine.(*ledger.Shard)
+}
+
+// hasBatches reports whether the torrent shards' copies have sealed all that a member shard's entry delivers.
+func (r *Replay) hasBatches(destination *Copy, entry *replica.Entry) bool {
+	for command := range entry.Commands() {
+		batch, delivers := ledger.DeliveryIn(command)
+		unsealed := func(kept route) bool { return kept.destination == destination.Group && batch.Seq > kept.last }
+		if source := r.byGroup[batch.Source]; delivers && source != nil && slices.ContainsFunc(source.routes, unsealed) {
+			return false
+		}
+	}
+	return true
 }
 
 func (r *Replay) forgetDelivered(source *Copy) {

@@ -19,6 +19,8 @@ const (
 	entryHeaderBytes = 1 + 8
 	// checksumFlag in the header byte marks a checksum command, which has no list.
 	checksumFlag = 0x80
+	// causalFlag in the header byte says that the data ends with the entry's CausalTime.
+	causalFlag, causalBytes = 0x40, 8
 )
 
 // scratchBytesMax is the largest buffer that is kept for reuse.
@@ -29,12 +31,18 @@ func putEntryHeader(data []byte, level model.Level, atMs int64) {
 	binary.LittleEndian.PutUint64(data[1:], uint64(atMs))
 }
 
+func appendCausalTime(data []byte, t CausalTime) []byte {
+	data[0] |= causalFlag
+	return binary.LittleEndian.AppendUint64(data, uint64(t))
+}
+
 // contents is an entry's data. It is zero for the entries that Raft makes for itself.
 type contents struct {
 	level    model.Level
 	checksum bool
 	// atMs is the stamp. That of a checksum command is in askedAtMs, as it must not move the group's time.
 	atMs, askedAtMs int64
+	causal          CausalTime
 	commands        packed
 }
 
@@ -44,8 +52,15 @@ func openEntry(entry *raftpb.Entry) contents {
 		return contents{}
 	}
 	in := contents{
-		level: model.Level(data[0] &^ checksumFlag), checksum: data[0]&checksumFlag != 0,
+		level: model.Level(data[0] &^ (checksumFlag | causalFlag)), checksum: data[0]&checksumFlag != 0,
 		atMs: int64(binary.LittleEndian.Uint64(data[1:])), commands: data[entryHeaderBytes:],
+	}
+	if data[0]&causalFlag != 0 {
+		end := len(in.commands) - causalBytes
+		if end < 0 {
+			return contents{}
+		}
+		in.commands, in.causal = in.commands[:end], CausalTime(binary.LittleEndian.Uint64(in.commands[end:]))
 	}
 	if in.checksum {
 		in.atMs, in.askedAtMs = 0, in.atMs
@@ -162,12 +177,14 @@ func (r *replica) apply(m *raftpb.Message) {
 		in, previous := openEntry(entry), r.handedStamp()
 		r.handed.position = positionOf(entry)
 		r.handed.AtMs = max(r.handed.AtMs, in.atMs)
+		r.handed.Causal = max(r.handed.Causal, in.causal)
+		r.host.Observe(in.causal)
 		if in.checksum {
 			in.checksum = r.acceptChecksum(in.askedAtMs)
 		}
 		r.snapshots.loggedBytes += entryBytes(entry)
 		tasks[i] = task{stamp: r.handedStamp(), contents: in, proposal: r.claimProposal()}
-		r.host.tail.add(r.group.name, previous, Entry{tasks[i].stamp, in.commands}, r.host.awake)
+		r.host.tail.add(r.group.name, previous, Entry{tasks[i].stamp, r.handed.Causal, in.commands}, r.host.awake)
 		if next, change := r.handed.Members.after(entry); change != nil {
 			r.node.ApplyConfChange(change)
 			r.setMembers(next)

@@ -58,6 +58,8 @@ type testNode struct {
 	stuck []func()
 	// unsynced holds the ends of its writes, unless it is nil.
 	unsynced []func()
+	// skewMs is how far its wall clock is ahead.
+	skewMs int64
 	// jams lists the nodes to which its links are congested.
 	jams []roster.NodeID
 	// queue, if set, gets the delivery of each frame that it sends.
@@ -110,7 +112,7 @@ func (c *testCluster) run(length, step time.Duration) {
 			for _, n := range c.nodes {
 				inputs := n.inputs
 				n.inputs = nil
-				n.Begin(c.time())
+				n.Begin(Time{Elapsed: c.now, UnixMs: c.time().UnixMs + n.skewMs})
 				for _, input := range inputs {
 					input()
 				}

@@ -43,6 +43,7 @@ const (
 	tagExpiringRequest
 	tagFencingQuestion
 	tagFencingAnswer
+	tagCausalTime
 )
 
 type item interface {
@@ -114,13 +115,22 @@ func (h *Host) addToFrame(to roster.NodeID, out item) {
 func (h *Host) hold(p *peer, out item) {
 	if len(p.frame.Buffer()) == 0 {
 		(&header{Boot: h.boot, UnixMs: h.now.UnixMs}).Code(&p.frame)
+		p.frameCausal = 0 // the last frame may be lost
 	}
-	kind := out.tag()
-	codec.Uint(&p.frame, &kind)
-	out.Code(&p.frame)
+	if p.frameCausal < h.causal && h.keepsCausalTime() {
+		p.frameCausal = h.causal
+		p.addItem(&p.frameCausal)
+	}
+	p.addItem(out)
 	if len(p.frame.Buffer()) >= frameBytesTarget {
 		h.sendFrame(p)
 	}
+}
+
+func (p *peer) addItem(out item) {
+	kind := out.tag()
+	codec.Uint(&p.frame, &kind)
+	out.Code(&p.frame)
 }
 
 func (h *Host) flushFrames(due bool) {
@@ -227,6 +237,12 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 		in.Code(c)
 		if c.Err() == nil {
 			h.receiveProbe(from, &in)
+		}
+	case tagCausalTime:
+		var in CausalTime
+		in.Code(c)
+		if c.Err() == nil {
+			h.Observe(in)
 		}
 	default:
 		c.Fail("item with tag %d", kind)

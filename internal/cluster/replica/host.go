@@ -32,7 +32,8 @@ type Host struct {
 	// boot tells this run's requests and questions from an earlier run's.
 	boot uint64
 
-	now Time
+	now    Time
+	causal CausalTime
 	// awake is the time for which this node has really been running. Silence is
 	// measured in it, so that a node that was starved or paused blames nobody else.
 	awake    time.Duration

@@ -38,6 +38,8 @@ type peer struct {
 	reports       map[fsm.Group]report
 	attempts      []lastAttempt
 	frame         codec.Coder
+	// frameCausal is the latest time that frame holds.
+	frameCausal CausalTime
 	// pressing is set if the frame holds something that cannot wait for the pacer.
 	pressing bool
 }

@@ -122,12 +122,17 @@ type checkpoint struct {
 	position
 	AtMs    int64
 	Members membership
+	Causal  CausalTime
 }
 
+// Code must come last in its message.
 func (p *checkpoint) Code(c *codec.Coder) {
 	p.position.Code(c)
 	codec.Int(c, &p.AtMs)
 	p.Members.Code(c)
+	if codec.Tail(c, p.Causal != 0) {
+		p.Causal.Code(c)
+	}
 }
 
 // state is a replica's durable state apart from its entries: Record.State.

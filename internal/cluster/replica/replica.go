@@ -78,6 +78,7 @@ func (h *Host) newReplica(g *group, saved state) *replica {
 	}
 	r := &replica{host: h, group: g, state: saved, handed: saved.Snapshot, worker: &worker{stateMachine: g.stateMachine}}
 	r.log.base, r.synced.committed = saved.Snapshot.position, saved.Commit
+	h.Observe(saved.Snapshot.Causal)
 	r.rescheduleSnapshot(0)
 	r.checks.loggedAt = h.awake - h.jitter(h.config.CompareEvery*3/4) // so that groups take turns
 	g.replica = r
@@ -113,6 +114,9 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 		return nil
 	}
 	r.log.append(entries)
+	for _, entry := range entries {
+		h.Observe(openEntry(entry).causal)
+	}
 	r.recallMembers()
 	if boot.Old {
 		r.giveUp(oldByRestartMarker, "the disk is older than this machine remembers")

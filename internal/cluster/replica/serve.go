@@ -173,7 +173,12 @@ func (r *replica) propose() {
 		return
 	}
 	putEntryHeader(lead.entry, h.config.Level, atMs)
-	if r.node.Propose(lead.entry) != nil {
+	data := lead.entry
+	if h.keepsCausalTime() {
+		h.causal = h.causal.Next(atMs)
+		data = appendCausalTime(data, h.causal)
+	}
+	if r.node.Propose(data) != nil {
 		return
 	}
 	if atMs != h.now.UnixMs {
@@ -187,7 +192,7 @@ func (r *replica) propose() {
 		position: position{r.state.Term, r.log.last().Index + 1},
 		bytes:    len(lead.entry) - entryHeaderBytes, callers: lead.callers,
 	})
-	lead.entry, lead.callers = reuse(lead.entry), make([]caller, 0, len(lead.callers)) // Raft has made its own copy.
+	lead.entry, lead.callers = reuse(data), make([]caller, 0, len(lead.callers)) // Raft has made its own copy.
 	r.drain()
 }
 

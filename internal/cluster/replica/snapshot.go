@@ -318,6 +318,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 	}
 	r.state.Snapshot, r.handed, r.log = point, point, memoryLog{base: point.position}
 	r.snapshots.loggedBytes = 0
+	h.Observe(point.Causal)
 	r.setMembers(point.Members)
 	r.restore(point.Index)
 }

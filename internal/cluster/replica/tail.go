@@ -41,15 +41,16 @@ type tailArrival struct {
 	at    time.Duration
 }
 
-// Entry is a committed entry. Those that Raft makes for itself have no commands.
+// Entry is a committed entry. Those that Raft makes for itself have no commands, and the times of the one before.
 type Entry struct {
 	fsm.Stamp
+	Causal   CausalTime
 	commands packed
 }
 
 // NewEntry returns an entry with copies of the commands.
-func NewEntry(at fsm.Stamp, commands ...[]byte) Entry {
-	entry := Entry{Stamp: at}
+func NewEntry(at fsm.Stamp, causal CausalTime, commands ...[]byte) Entry {
+	entry := Entry{Stamp: at, Causal: causal}
 	for _, command := range commands {
 		entry.commands = entry.commands.add(command)
 	}
@@ -121,6 +122,8 @@ type Excerpt struct {
 	// After is the entry that Entries follow. Unless Continued, it is the replica's last.
 	After   fsm.Stamp
 	Entries []Entry
+	// Reached is the time of the replica's last entry.
+	Reached CausalTime
 }
 
 // Last returns the stamp at which the excerpt ends.
@@ -134,13 +137,16 @@ func (x *Excerpt) Code(c *codec.Coder) {
 	codec.Bool(c, &x.Confirmed)
 	codec.Uint(c, &x.After.Index)
 	codec.Int(c, &x.After.AtMs)
-	previous := x.After
+	x.Reached.Code(c)
+	previous, causal := x.After, x.Reached
 	codec.SliceOf(c, &x.Entries, func(c *codec.Coder, e *Entry) {
-		laterMs := e.AtMs - previous.AtMs
+		laterMs, step := e.AtMs-previous.AtMs, e.Causal-causal
 		codec.Int(c, &laterMs)
+		step.Code(c)
+		causal += step
 		codec.Borrowed(c, (*[]byte)(&e.commands))
 		if previous = (fsm.Stamp{AtMs: previous.AtMs + laterMs, Index: previous.Index + 1}); c.Decoding() {
-			e.Stamp = previous
+			e.Stamp, e.Causal = previous, causal
 		}
 	})
 }
@@ -163,15 +169,18 @@ func (h *Host) ReadTail(group fsm.Group, after fsm.Stamp) Excerpt {
 		kept = &groupTail{base: last}
 	}
 	skipped := int(after.Index - kept.base.Index)
+	x := Excerpt{Group: group, After: last, Reached: g.replica.handed.Causal}
 	switch {
 	case after.Index < kept.base.Index:
-		return Excerpt{Group: group, Finding: Dropped, After: last}
+		x.Finding = Dropped
 	case after.Index > last.Index:
-		return Excerpt{Group: group, Finding: Behind, After: last}
+		x.Finding = Behind
 	case kept.stampAfter(skipped) != after:
-		return Excerpt{Group: group, Finding: Forked, After: last}
+		x.Finding = Forked
+	default:
+		x.Finding, x.After, x.Entries = Continued, after, slices.Clone(kept.entries[skipped:])
 	}
-	return Excerpt{Group: group, Finding: Continued, After: after, Entries: slices.Clone(kept.entries[skipped:])}
+	return x
 }
 
 func (r *replica) handedStamp() fsm.Stamp {

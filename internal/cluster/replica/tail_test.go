@@ -13,7 +13,7 @@ func TestTheTailIsBoundedWhateverItsReaderDoes(t *testing.T) {
 		t.Helper()
 		for range count {
 			next := fsm.Stamp{Index: last.Index + 1}
-			kept.add(fsm.Directory, last, Entry{next, command}, now)
+			kept.add(fsm.Directory, last, Entry{Stamp: next, commands: command}, now)
 			last = next
 		}
 		if g := kept.groups[fsm.Directory]; len(g.entries) != want || g.base.Index != last.Index-uint64(want) || g.last() != last {

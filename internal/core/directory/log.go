@@ -83,15 +83,6 @@ func (a Action[T, P]) Do(caller fsm.Caller, act Act, change *T) error {
 	return err
 }
 
-// Change returns the change in a command, if the command is this action.
-func (a Action[T, P]) Change(command []byte) (*T, bool) {
-	request, is := a.op.Request(command)
-	if !is {
-		return nil, false
-	}
-	return &request.change, true
-}
-
 // Note logs an act whose effect lies outside the directory.
 var Note = action(15, func(*Directory, fsm.Stamp, *codec.Empty) error { return nil })
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -20,9 +19,6 @@ func (d *Directory) NoteRestore(takenAtMs int64) { d.settings.RestoredToMs = tak
 
 // LogLength returns the number of the audit log's last entry.
 func (d *Directory) LogLength() uint64 { return d.log.length }
-
-// HasIssued reports whether it has the first step of the write with a ticket.
-func (d *Directory) HasIssued(ticket fsm.Ticket) bool { return ticket <= d.log.lastTicket }
 
 // DecidedAfter returns, in order, the members whose Standing was copied after more steps than a ledger has.
 func (d *Directory) DecidedAfter(steps func(model.MemberID) uint32) (members []model.MemberID) {

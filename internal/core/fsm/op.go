@@ -1,7 +1,6 @@
 package fsm
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 
@@ -70,15 +69,6 @@ func (op *Op[M, Req, Resp]) Request(command []byte) (*Req, bool) {
 	}
 	request := new(Req)
 	return request, codec.Decode(command[1:], op.request(request)) == nil
-}
-
-// Begins returns the start of the request, if a command is this operation or its first fragment.
-func (op *Op[M, Req, Resp]) Begins(command []byte) (start []byte, _ bool) {
-	var first fragment
-	if body, split := bytes.CutPrefix(command, []byte{fragmentCode}); split && codec.Decode(body, &first) == nil && first.offset == 0 {
-		command = first.bytes
-	}
-	return bytes.CutPrefix(command, []byte{op.code})
 }
 
 // Decode reads the machine's answer: a result, a *Refusal or ErrUnavailable.

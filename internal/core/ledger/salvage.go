@@ -4,6 +4,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // Policy returns the policy in force.
@@ -25,9 +26,15 @@ func (s *Shard) NoteRestore() {
 // Steps returns the length of a member's history.
 func (s *Shard) Steps(member model.MemberID) uint32 { return s.accounts.get(member).Last.Steps() }
 
-// HasDecided reports whether it has made or refused the decision with a ticket.
-func (s *Shard) HasDecided(ticket fsm.Ticket) bool {
-	return len(s.decided.Endings(fsm.Tickets{ticket})) > 0
+// DeliveryIn returns the batch of a member shard's command, if that is a delivery.
+func DeliveryIn(command []byte) (batch outbox.Batch, _ bool) {
+	if permitted, is := DeliverPermitted.Request(command); is {
+		return permitted.Batch, true
+	}
+	if plain, is := Deliver.Request(command); is {
+		return *plain, true
+	}
+	return batch, false
 }
 
 // BalancesSince counts the opening balances that it has from imports since a time. It knows none below feature level 3.

@@ -26,11 +26,6 @@ func (s *Shard) HeldAfterMs(id uint64) int64 {
 	return math.MaxInt64
 }
 
-// HasSpent reports whether it remembers the snatch that spent a token.
-func (s *Shard) HasSpent(t model.SpentToken) bool {
-	return s.spentTokens[subject{t.Member, t.InfoHash}].grant >= t.Grant
-}
-
 // Outbox is for an offline backup, which may change it outside the log. No replica calls it.
 func (s *Shard) Outbox() *outbox.Outbox { return &s.outbox }
 
