@@ -213,3 +213,26 @@ func TestNoCausalTimeIsSentOrLoggedBelowItsLevel(t *testing.T) {
 		t.Errorf("a follower has %d commands, and the time %d", follower.applied(shard), follower.causal)
 	}
 }
+
+func TestEachItemOfAFrameBringsItsSendersTime(t *testing.T) {
+	c := newTestCluster(t, 1)
+	from, to := c.nodes[0], c.nodes[1]
+	p, later := from.peer(to.config.Self), StartOf(c.time().UnixMs+1000)
+	send := func(times ...CausalTime) {
+		for _, from.causal = range times {
+			from.hold(p, &response{})
+		}
+		from.sendFrame(p)
+	}
+	receive := func() CausalTime {
+		to.inputs[len(to.inputs)-1]()
+		return to.causal
+	}
+	if send(later, later+1); receive() != later+1 {
+		t.Error("a frame lacks the time of its second item")
+	}
+	send(later + 2)
+	if send(later + 2); receive() != later+2 {
+		t.Error("a frame lacks the time that a lost one had")
+	}
+}
