@@ -41,4 +41,7 @@ The feed waits in at most 2 s of each minute. Without any wait, a site that read
 
 A watch kept its newest 16 marks, so its time stood still once a backlog was over 16 s long. Reads had answered 503 by then, so nothing had shown it. It now keeps the oldest.
 
+A torrent shard counted as down once a question had been open for a second. So an overloaded one that had a leader could make a member's read go on with old totals, against the first promise.
+That was found by reading. Now only a shard without a leader counts as down.
+
 The black-box check ignored `delayed`. It now holds such a page to its `complete_through`, also during faults, and every other read to 5 s as before.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -26,7 +27,7 @@ const (
 	// The feed waits only in the first feedWaitMax of every feedWaitEvery. That lets a watch that was idle
 	// find out, and costs a reader little of its time while a backlog lasts.
 	feedWaitMax, feedWaitEvery = 2 * time.Second, time.Minute
-	// silentAfter is how long a shard may leave a question open before it counts as down.
+	// silentAfter is how long a member shard may leave a question open before reads stop waiting for it.
 	silentAfter = time.Second
 
 	// The shards are asked every watchEvery until watchFor after a read, so that the next read does
@@ -73,9 +74,16 @@ type probe struct {
 	askedAt time.Time
 	// silentSince is when the first question without an answer was asked, or zero.
 	silentSince time.Time
+	// leaderless is set if the last question failed for want of a leader.
+	leaderless bool
 }
 
+// down is false for a shard that is only slow. Without a leader a question fails at once, so one that stays open has found one.
 func (p *probe) down() bool {
+	return p.leaderless && (!p.open || time.Since(p.askedAt) < downShardWait/4)
+}
+
+func (p *probe) silent() bool {
 	return !p.silentSince.IsZero() && time.Since(p.silentSince) >= silentAfter
 }
 
@@ -141,7 +149,7 @@ func (w *OutboxWatch) ask(group fsm.Group, gap time.Duration) {
 		seqs, err := w.query(group)
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if p.open = false; err != nil {
+		if p.open, p.leaderless = false, errors.Is(err, fsm.ErrNoLeader); err != nil {
 			return
 		}
 		if p.silentSince = (time.Time{}); group.Kind() == fsm.KindTorrent {
@@ -234,7 +242,7 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 	}
 	if l.behind && w.watermarks.Waits(destination) {
 		w.ask(destination, catchUpPoll)
-		l.destinationDown = w.probe(destination).down()
+		l.destinationDown = w.probe(destination).silent()
 	}
 	if throughMs > 0 {
 		l.throughMs = w.readAt.UnixMilli() - (nowMs - throughMs) - 1

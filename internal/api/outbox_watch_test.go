@@ -19,7 +19,9 @@ type scriptedShards struct {
 	mu             sync.Mutex
 	marks, cursors [2]uint64
 	down           fsm.Group
-	queries        int
+	// busy has the shard that is down fail as one that has a leader does.
+	busy    bool
+	queries int
 }
 
 var (
@@ -36,9 +38,12 @@ func (s *scriptedShards) Query(group fsm.Group, _ []byte) ([]byte, error) {
 	defer s.mu.Unlock()
 	s.queries++
 	seqs := outbox.Seqs(s.cursors[:])
-	if group == s.down {
+	switch {
+	case group == s.down && s.busy:
 		return nil, fsm.ErrUnavailable
-	} else if group.Kind() == fsm.KindTorrent {
+	case group == s.down:
+		return nil, fsm.ErrNoLeader
+	case group.Kind() == fsm.KindTorrent:
 		seqs = outbox.Seqs{s.marks[group.Index()]}
 	}
 	return codec.Append([]byte{fsm.ReplyOK}, &seqs), nil
@@ -103,6 +108,17 @@ func TestAReadStatesTheTimeWhileATorrentShardIsDown(t *testing.T) {
 		time.AfterFunc(time.Second, func() { shards.set(func() { shards.cursors[0] = 5 }) })
 		if got, took, err := timedRead(watch); err != nil || got.Delayed || took < time.Second {
 			t.Errorf("once it is back, a read gave %+v, %v after %v", got, err, took)
+		}
+	})
+}
+
+func TestAReadDoesNotGoOnWithoutATorrentShardThatIsOnlyBusy(t *testing.T) {
+	watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+		time.Sleep(10 * time.Second)
+		shards.set(func() { shards.down, shards.busy = watchedLayout.TorrentGroups()[0], true })
+		time.Sleep(10 * time.Second)
+		if got, _, err := timedRead(watch); !errors.Is(err, fsm.ErrUnavailable) {
+			t.Errorf("a read gave %+v, %v", got, err)
 		}
 	})
 }

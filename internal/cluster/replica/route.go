@@ -35,7 +35,6 @@ const (
 )
 
 var (
-	errNoLeader  = fmt.Errorf("%w: the shard has no leader", fsm.ErrUnavailable)
 	errBusy      = fmt.Errorf("%w: too many requests are waiting", fsm.ErrUnavailable)
 	errTimeout   = fmt.Errorf("%w: the shard did not answer in time", fsm.ErrUnavailable)
 	errNoReplica = fmt.Errorf("%w: this node has no current copy", fsm.ErrUnavailable)
@@ -139,7 +138,7 @@ func (h *Host) admit(g *group, kind Kind, bodyBytes int) error {
 	case bodyBytes > RequestBytesMax:
 		return errTooLarge
 	case h.leaderless(g):
-		return errNoLeader
+		return fsm.ErrNoLeader
 	case kind == Barrier && g.replica == nil:
 		return errNoReplica
 	case g.route.queued[kind] >= groupRequestsMax || h.router.queuedBytes[kind]+bodyBytes > queuedBytesMax:
@@ -236,7 +235,7 @@ func (h *Host) tickRequests() {
 			h.counters[batchesTimedOut]++
 			h.finish(b, nil, errTimeout)
 		case h.leaderless(b.group):
-			h.finish(b, nil, errNoLeader)
+			h.finish(b, nil, fsm.ErrNoLeader)
 		case b.attempt != 0 && h.expired(b): // The copy that is under way may have been in time.
 		case b.attempt == 0 && b.waitsSince != 0: // See fillWindows.
 		case b.unanswered() && (b.attempt == 0 || h.silentOn(b)) && !h.holdsBack(b):

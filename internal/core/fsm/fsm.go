@@ -12,6 +12,9 @@ import (
 // ErrUnavailable means "try again". A command that ends with it may still commit.
 var ErrUnavailable = errors.New("unavailable, try again")
 
+// ErrNoLeader ends a request to a group whose leader this node has not reached for seconds. One that is only slow gives another error.
+var ErrNoLeader = fmt.Errorf("%w: the shard has no leader", ErrUnavailable)
+
 // ErrExpired ends a command whose time has passed, or that of another in its batch. An earlier attempt may have been in time.
 var ErrExpired = fmt.Errorf("%w: the request has expired", ErrUnavailable)
 
