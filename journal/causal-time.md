@@ -30,3 +30,9 @@ Three real hosts with clocks that jump by up to 3 s write and read at random ove
 In 12 seeds, 18,905 pairs had the effect stamped before its cause, and none had it earlier in causal time. No closed moment lacked a cause. The test keeps 8 seeds.
 
 Of seven faults planted by hand, the first tests found five. They missed a frame that relies on the one before it, and a frame with only its first item's time. A direct test now has both.
+
+## Nine bytes found a cliff
+
+The test of a storm that needs 1.4 times every link then had 9 changes of leader, where it allows 4. Without the clock it had 9 at 1.41 times and 23 at 1.44, so it had passed by under 1%.
+Once the queue on the new leader's link was over 150 ms, that node was found distant, although another link was known to be full at the same rate. Such a delay no longer counts, just as a backlog already did not.
+There are now 4 changes at five loads from 1.4 to 1.6 times. At twice the link's width there are 11, which was not traced.

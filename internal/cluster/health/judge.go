@@ -108,7 +108,9 @@ type linkQuality struct {
 	excused bool
 	// full is set if the peer's own traffic explains its delay. See carriesFullLink. overrun is
 	// set if it does not, and the delay is short only since announces are held back or shed.
-	full, overrun                       bool
+	full, overrun bool
+	// futile is set if that traffic would fill another link too.
+	futile                              bool
 	cpuWaitPercent                      int64
 	stallsLast, lossLasts, severe, busy bool
 }
@@ -127,6 +129,7 @@ func (h *Monitor) judge() {
 		}
 		link.excused = shared && !h.findings[p.id].Distrusted
 		link.full, link.busy = h.carriesFullLink(p), h.cluster.Report(p.id).busy()
+		link.futile = link.full && h.movingIsFutile(p)
 		// A busy leader's queue may be for its processors.
 		link.overrun = h.isNarrow(p) && !link.busy
 		link.distance = distances[h.cluster.Plan().ZoneOf(p.id)]
@@ -206,7 +209,7 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]Finding) {
 		f := findings[link.peer.id]
 		f.Severe, f.RoundTripMs = link.severe, link.slowest.Milliseconds()
 		switch {
-		case link.overrun, link.fastest > link.tripMax(usualExcess):
+		case link.overrun, !link.futile && link.fastest > link.tripMax(usualExcess):
 			f.Symptom, f.RoundTripMs = Delay, link.fastest.Milliseconds()
 		case link.lossLasts && link.loss >= lossShareMin && link.loss > outlierFactor*usualLoss:
 			f.Symptom = Loss

@@ -158,3 +158,15 @@ func TestAStormThatFillsEveryLinkDoesNotKeepMoving(t *testing.T) {
 		t.Errorf("%d of %d announces were acknowledged, with %d changes of leader", got.served, offered, s.moves()-before)
 	}
 }
+
+// The queue on such a link is long enough to pass for distance.
+func TestAStormFarBeyondEveryLinkMovesOnce(t *testing.T) {
+	s, justCarries := shedStorm(t)
+	for _, n := range s.nodes {
+		s.byteTime[n] = justCarries * 3 / 2
+	}
+	before := s.moves()
+	if s.offer(40*time.Second, s.nodes...); s.moves() > before+2 {
+		t.Errorf("there were %d changes of leader", s.moves()-before)
+	}
+}
