@@ -24,8 +24,11 @@ type account struct {
 	level3 []byte
 	// homeAtMs is zero unless it began with another tracker's row. See proof.Arrival.
 	homeAtMs int64
-	away     awayRequest
-	download download
+	// heardAtHome says that it has announced here since.
+	heardAtHome bool
+	// firstAway and away are the first and the highest of the requests that wait.
+	firstAway, away awayRequest
+	download        download
 	// corrupt is the highest of this run.
 	corrupt int64
 	// repeating says that the last announce which vouched for the counters was a repeat, and so perhaps a copy.
@@ -75,6 +78,7 @@ const (
 	accountTakesTurns
 	accountImported
 	accountAway
+	accountHeardAtHome
 	accountBitsEnd
 )
 
@@ -91,11 +95,12 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
 		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
-		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway)
+		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
 	k.repeating, k.heritage.present = bits&accountRepeating != 0, bits&accountInherits != 0
+	k.heardAtHome = bits&accountHeardAtHome != 0
 	*d = download{lacks: bits&accountLacks != 0, fetched: bits&accountFetched != 0, addedAgain: bits&accountAddedAgain != 0}
 	if bits&accountKeyed != 0 {
 		var raw [4]byte
@@ -122,6 +127,7 @@ func (k *account) code(c *codec.Coder) {
 		codec.Int(c, &k.homeAtMs)
 	}
 	if bits&accountAway != 0 {
+		k.firstAway.code(c)
 		k.away.code(c)
 	}
 	if bits&accountCounts != 0 {

@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"cmp"
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -11,6 +12,9 @@ import (
 
 // The counter leaves out an imported client's requests from elsewhere while it may still be at home. If it has
 // moved and then ends, no later request makes up for them. So the highest waits in the account, and counts in a sweep.
+//
+// The row is the base of the first endpoint that goes on from it. What takes over from that one may be a second
+// machine or a replay, whose past the other tracker has paid, so its first request is a base of its own.
 
 // awayRequest is such a request. The zero value is none.
 type awayRequest struct {
@@ -19,6 +23,18 @@ type awayRequest struct {
 	event   model.Event
 	url     uint32
 	multipliers
+}
+
+func awayRequestOf(a *model.Announce) awayRequest {
+	return awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliers{a.Terms.UpPercent, a.Terms.DownPercent}}
+}
+
+// observe has k's counter take w from the sender of another announce. Nobody reads the reply.
+func (w *awayRequest) observe(k *account, from *model.Announce, at proof.Arrival) proof.Outcome {
+	return k.counter.Observe(&model.Announce{
+		Member: from.Member, InfoHash: from.InfoHash, PeerID: from.PeerID, Addr: from.Addr, URL: w.url,
+		Event: w.event, Uploaded: w.counter.Up, Downloaded: w.counter.Down, Left: w.left, Returned: model.Returned{Unread: true},
+	}, at)
 }
 
 func (w *awayRequest) code(c *codec.Coder) {
@@ -45,9 +61,21 @@ func (k *account) noteWhereabouts(a *model.Announce, t *tally, nowMs int64) {
 	switch {
 	case k.homeAtMs == 0:
 	case t.Away && highest && !t.before.Stopped:
-		k.away = awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliers{a.Terms.UpPercent, a.Terms.DownPercent}}
+		k.away = awayRequestOf(a)
+		k.firstAway = cmp.Or(k.firstAway, k.away)
 	case k.counter.IsHome(a.Addr):
-		k.homeAtMs, k.away = nowMs, awayRequest{}
+		k.homeAtMs, k.heardAtHome = nowMs, true
+		k.firstAway, k.away = awayRequest{}, awayRequest{}
+	}
+}
+
+// rebaseAway comes before a is counted. What it adds to the counter is not paid.
+func (k *account) rebaseAway(a *model.Announce, at proof.Arrival) {
+	if !k.heardAtHome || !k.counter.TakesOver(a, at) {
+		return
+	}
+	if base := cmp.Or(k.firstAway, awayRequestOf(a)); base.counter != (proof.Pair{}) {
+		base.observe(k, a, at)
 	}
 }
 
@@ -60,13 +88,16 @@ func (s *Shard) settleAway(sw *swarm, i int32) {
 	if s.load(&sw.peers[i], &k); k.homeAtMs > s.clock.Ago(proof.AwayIntervals*s.policy.IntervalMs) {
 		return
 	}
-	p, w, from, left := sw.edit(i), k.away, k.paid(), k.latest().Left
-	out := k.counter.Observe(&model.Announce{
-		Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addr: sw.endpointLike(p, netip.AddrPort{}), URL: w.url,
-		Event: w.event, Uploaded: w.counter.Up, Downloaded: w.counter.Down, Left: w.left, Returned: model.Returned{Unread: true},
-	}, proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, Scratch: &s.scratch.counting})
+	p, w, left := sw.edit(i), k.away, k.latest().Left
+	home := model.Announce{Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addr: sw.endpointLike(p, netip.AddrPort{})}
+	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, Scratch: &s.scratch.counting}
+	if k.heardAtHome {
+		k.firstAway.observe(&k, &home, at)
+	}
+	from := k.paid()
+	out := w.observe(&k, &home, at)
 	b := k.terms.bill(from, k.paid(), w.multipliers, false)
-	k.away = awayRequest{}
+	k.firstAway, k.away = awayRequest{}, awayRequest{}
 	if s.store(p, &k); out.Uploaded|out.Downloaded == 0 {
 		return
 	}

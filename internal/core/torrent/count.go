@@ -40,6 +40,7 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	t.before = k.latest()
 	at.Restored = !who.first && s.beforeRestore(t.before.ChangedAtMs)
 	rebased := k.rebaseForHybrid(p, a)
+	k.rebaseAway(a, at)
 	t.from = k.paid()
 	t.Outcome = k.counter.Observe(a, at)
 	if t.Forgotten {

@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 var importedClients = []string{"-qB4600-", "-TR3000-", "-TR4050-", "-lt0D80-", "A2-1-36-", "-XX1000-"}
@@ -102,22 +101,52 @@ func TestAnOutageIsNoSilenceOfAnImportedClient(t *testing.T) {
 	}
 }
 
-// A client that has moved sends much the same, and is owed those bytes. The lower total should count.
-func TestKnownBugWhatOutlastsAnImportedClientCountsItsPast(t *testing.T) {
+func TestWhatOutlastsAnImportedClientAddsNothingOfItsPast(t *testing.T) {
 	for _, client := range importedClients {
-		for _, scanned := range []bool{false, true} {
+		for way := range 8 {
+			scanned, deaf, late := way&1 != 0, way&2 != 0, way&4 != 0
 			r, home, other := importedWithASecondMachine(t, client)
-			r.pass(1000)
-			r.echo(home)
+			if r.pass(1000); deaf {
+				r.follow(home)
+			} else {
+				r.echo(home)
+			}
+			if late {
+				r.pass(3 * usualIntervalMs)
+			}
 			for i := range 4 {
 				if r.pass(usualIntervalMs); !scanned {
 					r.echo(other)
 				} else if i == 0 {
 					r.follow(other) // it is of an earlier run
 				}
+				r.restart()
 			}
-			got := r.totals().uploaded
-			knownbug.Expect(t, got, knownbug.Bound[int64]{Worst: 8000}, "%s, scanned %t: %d bytes count, and none have moved", client, scanned, got)
+			if got := r.totals().uploaded; got != 0 {
+				t.Errorf("%s, scanned %t, deaf %t, late %t: %d bytes count, and none have moved", client, scanned, deaf, late, got)
+			}
+		}
+	}
+}
+
+// It may be the client itself, which has moved. What it reports while it waits is not lost.
+func TestWhatOutlastsAnImportedClientCountsFromItsFirstAnnounce(t *testing.T) {
+	for _, client := range importedClients {
+		for _, announces := range []int64{2, 8} {
+			r, home, other := importedWithASecondMachine(t, client)
+			r.pass(1000)
+			r.follow(home)
+			for range announces {
+				r.pass(usualIntervalMs / 2)
+				r.follow(other)
+				other.Uploaded += 10
+			}
+			for range 4 {
+				r.pass(usualIntervalMs)
+			}
+			if got, want := r.totals().uploaded, 10*(announces-1); got != want {
+				t.Errorf("%s: %d bytes of %d count", client, got, want)
+			}
 		}
 	}
 }

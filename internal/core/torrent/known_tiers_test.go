@@ -13,20 +13,6 @@ func expectLoss(t *testing.T, uploaded, worst int64, requests []request) {
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
 }
 
-// The second tier is first heard by its late stopped. Up to that, one URL and two plain runs send the same.
-func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testing.T) {
-	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0})
-	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
-	// It happens with tracker ids too.
-	_, moved, echoing := tierHabits{prefix: third, tiers: 2, trouble: 20, oneName: true, echoes: true}.play(t, 1900003412)
-	knownbug.Expect(t, echoing.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded + 1300<<20}, "counted %v of %v", echoing, moved)
-	// Here one tier's started passes for the other's resume.
-	_, want, counted := tierHabits{prefix: fourth, tiers: 2, trouble: 20, oneName: true}.play(t, 1321)
-	knownbug.Expect(t, counted.uploaded, knownbug.Bound[int64]{Right: want.uploaded, Worst: want.uploaded + 19<<20}, "counted %v of %v", counted, want)
-}
-
 // The counter weighs two requests at a time, and here only the order of three or more shows the runs.
 func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testing.T) {
 	var got, told int64
@@ -46,7 +32,6 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 	expectLoss(t, 270, 210, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{2500, 1, start, 0, 0, 0},
 		said{4300, 1, periodic, 40, 0, 0}, said{6100, 1, periodic, 70, 0, 0}, said{7900, 1, periodic, 200, 0, 0}, said{8000, 1, stop, 210, 0, 0}))
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
-	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, togglesSecond: true, echoes: true}, 14, 46)
 	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
 }
 
@@ -74,7 +59,7 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 
 // The other tracker has answered a tier's started, so that tier passes for one that this tracker has heard.
 func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
-	for seed, url := range map[uint64]uint32{8807086: 2, 1700001814: 12} {
+	for seed, url := range map[uint64]uint32{1700001814: 12} {
 		moved, got := besideAnotherTracker(t, seed, url)
 		knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 3 * 4}, "counted %v of %v", got, moved)
 	}

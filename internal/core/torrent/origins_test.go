@@ -68,8 +68,9 @@ func TestADeafTransmissionLosesNothingWithoutFaults(t *testing.T) {
 func TestADeafTransmissionsTiersUnderOneNameCountOnce(t *testing.T) {
 	for h, seeds := range map[tierHabits][]uint64{
 		{prefix: fourth, tiers: 1, adds: true, oneName: true}:  {61, 117, 137, 169, 293, 465, 475},
+		{prefix: third, tiers: 1, adds: true, oneName: true}:   {1284, 2166, 3522},
 		{prefix: third, tiers: 2, trouble: 20, oneName: true}:  {8, 182},
-		{prefix: fourth, tiers: 2, trouble: 20, oneName: true}: {47, 145},
+		{prefix: fourth, tiers: 2, trouble: 20, oneName: true}: {47, 145, 1321},
 	} {
 		for _, seed := range seeds {
 			if _, want, got := h.play(t, seed); got.exceeds(want) {
@@ -98,9 +99,27 @@ func besideAnotherTracker(t *testing.T, seed uint64, url uint32) (moved, got tot
 }
 
 func TestATierThatAnotherTrackerHasResetIsNoAddedOne(t *testing.T) {
-	if moved, got := besideAnotherTracker(t, 8802314, 2); got.exceeds(moved) {
-		t.Errorf("counted %v of %v", got, moved)
+	for seed, url := range map[uint64]uint32{8802314: 2, 8807086: 2} {
+		if moved, got := besideAnotherTracker(t, seed, url); got.exceeds(moved) {
+			t.Errorf("seed %d: counted %v of %v", seed, got, moved)
+		}
 	}
+}
+
+// Another tracker has answered the second tier's stopped. The first tier's retry holds 30 MiB of the next run.
+func TestARetriedStoppedIsNoOriginOfAnotherTier(t *testing.T) {
+	requireCount(t, 300<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 60, id, 2900 a stopped 100 lost, 2901 b started 0, 3230 a stopped 130, 4700 b - 200"))
+}
+
+// A second tier that had missed the first pause would say 250 or more in the last request.
+func TestACopiedStartCostsADeafTransmissionNothingOfALaterRun(t *testing.T) {
+	requireCount(t, 260, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{1600, 1, stop, 100, 0, 0},
+		said{3600, 2, start, 0, 0, 0}, said{5400, 2, periodic, 150, 0, 0}, said{6200, 2, stop, 160, 0, 0}))
+}
+
+// A change of URLs has cleared the tracker ids between two stoppeds, which are within one patience.
+func TestPeerIDsOrderTheRunsAroundAChangeOfURLs(t *testing.T) {
+	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 14, 46)
 }
 
 // Each counted too much: by a collision of peer ids, by a retried start, by an announce whose reply was lost, or because two tiers seemed one deaf client.
@@ -110,6 +129,7 @@ func TestRareHistoriesOfTiers(t *testing.T) {
 		addsInTrouble: {1600003108},
 		{prefix: third, tiers: 2, backups: 1, rearranges: true, slow: true, trouble: 20, readds: true, echoes: true}: {1900010914, 1900011790},
 		{prefix: fourth, tiers: 2, trouble: 20, oneName: true, echoes: true}:                                         {1600000399, 1800008219},
+		{prefix: third, tiers: 2, trouble: 20, oneName: true, echoes: true}:                                          {1900003412},
 	} {
 		for _, seed := range seeds {
 			if _, want, got := h.play(t, seed); got.exceeds(want) {

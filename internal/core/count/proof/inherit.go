@@ -102,9 +102,23 @@ const AwayIntervals = 2
 // another, and without a tracker id, q may be a replay of what only the other tracker heard, or a second machine's
 // whose past that tracker has paid. A client that has moved catches up once its endpoint has been silent for long enough.
 func (r *Record) awaitsHome(q *request, at Arrival) bool {
-	recent := at.HomeAtMs != 0 && at.NowMs-at.HomeAtMs < AwayIntervals*at.Policy.IntervalMs
-	elsewhere := q.endpoint != r.home && r.home != hashEndpoint(netip.AddrPort{})
-	return recent && elsewhere && !q.echoed
+	return at.mayBeHome() && r.isElsewhere(q.endpoint) && !q.echoed
+}
+
+func (at *Arrival) mayBeHome() bool {
+	return at.HomeAtMs != 0 && at.NowMs-at.HomeAtMs < AwayIntervals*at.Policy.IntervalMs
+}
+
+func (r *Record) isElsewhere(endpoint uint16) bool {
+	return endpoint != r.home && r.home != hashEndpoint(netip.AddrPort{})
+}
+
+// TakesOver reports whether a would have been left out, had its client's own endpoint not been silent for long enough.
+func (r *Record) TakesOver(a *model.Announce, at Arrival) bool {
+	if a.Seq != 0 || at.mayBeHome() {
+		return false
+	}
+	return r.isElsewhere(hashEndpoint(a.Addr)) && !r.Issued(a, at.NowMs)
 }
 
 // IsHome reports whether addr is the endpoint of the newest announce.

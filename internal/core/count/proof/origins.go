@@ -116,7 +116,9 @@ func (e *ends) note(q *request) {
 		e.line, e.othersMs, e.pause = q.provenLine(), e.lastMs, pause{}
 	}
 	e.priorMs, e.lastMs = e.lastMs, q.atMs
-	if q.pauses() && !q.refused && e.othersMs < q.echo.readAfterMs() {
+	// A retry may hold bytes from after the resume, which a tier that another tracker has reset holds too.
+	first := e.pause.atMs <= q.echo.atMs && e.othersMs < q.echo.readAfterMs()
+	if q.pauses() && !q.refused && first {
 		e.pause = pause{q.echo.readAfterMs(), q.atMs, q.follow(&q.echo, false)}
 	}
 }
@@ -228,7 +230,7 @@ func (r *Record) proveYounger(q *request, f, o *fact, readAfterMs int64) {
 		r.join(q, f, m.afterMs-patienceMs, readAfterMs)
 	}
 	// These show a stopped that was answered unheard, as by another tracker. An added tier would have started first.
-	unstarted := q.runs() && q.echoed && !q.echo.opened
+	unstarted := q.runs() && !q.echo.opened
 	if r.runsBeside(q, o) || unstarted || !q.counter.covers(q.spanned) {
 		return
 	}

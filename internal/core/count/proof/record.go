@@ -260,6 +260,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	}
 	r.noteFall(q, &sure)
 	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
+	promised = promised.higher(r.ticketInEitherOrder(q, &prompt))
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(summed)
 	out.Pending, out.Age = prompt.total.higher(promised).over(reached), r.ageOf(q, sure.raisedTo(summed, r.paid), heard)
 	out.Receipt = r.receiptOf(&prompt, at.Scratch)
@@ -282,7 +283,7 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 	before := r.paid
 	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket, scratch)
 	r.accept(ticket, q)
-	summed := r.redeemRuns(a, ticket, q)
+	summed := r.redeemRuns(a, ticket, q).higher(r.ticketInEitherOrder(q, ticket))
 	r.reach(summed, q)
 	raised := ticket.raisedTo(summed, before)
 	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && raised.total.Up >= before.Up {

@@ -25,7 +25,7 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		switch p := &r.facts[i]; {
 		case q.habit == tiered && r.beginsAfter(p, q, readAfterMs):
 			f.total = f.total.higher(p.total.plus(q.counter))
-		case !q.isAfter(p, readAfterMs): // it may be the later one
+		case !r.precedes(p, q, readAfterMs): // it may be the later one
 			f.fell = f.fell && q.counter.Up < p.counter.Up
 		case q.shares(p):
 			f.total = f.total.higher(q.follow(p, f.resets))
@@ -80,9 +80,10 @@ func (q *request) shares(p *fact) bool {
 	return p.endpoint == q.endpoint && (p.url != q.url || p.atMs <= q.line>>mintedBits)
 }
 
-// isAfter reports whether q is proven to have been read after p.
-func (q *request) isAfter(p *fact, readAfterMs int64) bool {
-	return p.atMs < readAfterMs || q.outlasts(p, readAfterMs) || q.succeeds(p)
+// precedes reports whether p is proven to have been read before q.
+func (r *Record) precedes(p *fact, q *request, readAfterMs int64) bool {
+	byTrackerID := q.outlasts(p, readAfterMs) || q.succeeds(p)
+	return p.atMs < readAfterMs || byTrackerID || r.hasEnded(p, q, readAfterMs)
 }
 
 func (q *request) sameWay(p *fact) bool { return p.url == q.url && p.endpoint == q.endpoint }
@@ -117,6 +118,16 @@ func (r *Record) inEitherOrder(q *request, f *fact) (total Pair) {
 		total = total.higher(reached)
 	}
 	return total
+}
+
+// ticketInEitherOrder is inEitherOrder for the prompt fact of q, if that is Transmission's. Other clients have their runs.
+func (r *Record) ticketInEitherOrder(q *request, prompt *fact) Pair {
+	if q.habit != tiered || r.doubled {
+		return Pair{}
+	}
+	asked := *q
+	asked.fact = *prompt
+	return r.inEitherOrder(&asked, prompt)
 }
 
 // dip returns a fall of downloaded that wasted bytes can explain. They cannot if left has fallen by all of it.

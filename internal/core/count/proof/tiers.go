@@ -46,11 +46,18 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	case atURL != nil && (r.named || oneTier):
 		q.line, q.guessed = atURL.line, !r.named
 	case alone && q.runs() && r.unheardMs == 0:
-		q.line = last.line // the only tier's, perhaps at a backup URL
+		// It is the only tier's, at a backup URL. But another tracker may have answered the started of a second.
+		q.line, q.guessed = last.line, r.named
 	default:
 		// Behind a proxy that changes Host all tiers have one name.
-		q.namesakes = atURL != nil && q.event != model.EventStarted
+		q.namesakes = atURL != nil && q.event != model.EventStarted && !r.mayBeUnheardTier(q)
 	}
+}
+
+// mayBeUnheardTier reports whether q is a further stopped of one pause, and large enough to hold all earlier runs.
+func (r *Record) mayBeUnheardTier(q *request) bool {
+	further := q.stopped && r.latest.Stopped
+	return further && r.echoes && q.counter.covers(r.paid)
 }
 
 // pauses reports whether q shows a pause since its echo was read. A completed can hold up a stopped for any time.
@@ -65,8 +72,13 @@ func (r *Record) mayCarry(q *request, novel bool) bool {
 	if !r.doubled || r.echoes || !q.stopped {
 		return false
 	}
-	if !r.ended.none() && (q.counter.covers(r.ended) || r.latest.Stopped && r.latest.counter() == r.ended) {
+	if !r.ended.none() && r.latest.Stopped && r.latest.counter() == r.ended {
 		return true
+	}
+	if !r.ended.none() && q.counter.covers(r.ended) {
+		// Such a tier would hold what this run has reported too.
+		ran, _ := r.lastOf(func(p *fact) bool { return p.atMs < q.settledMs && p.atMs > r.ends.lastMs+patienceMs })
+		return ran == nil || q.counter.covers(r.ended.plus(ran.counter))
 	}
 	if novel {
 		r.ended = q.counter
@@ -81,8 +93,14 @@ func (r *Record) noteFurtherTier(q *request, last *fact, deaf, novel bool) {
 	settled, _ := r.lastOf(func(p *fact) bool { return p.atMs < q.settledMs || p.stopped })
 	fell := settled != nil && !settled.stopped && !q.counter.covers(settled.counter)
 	mayBeOther := last.ends() || last.stopped && (q.stopped || q.counter.Up >= last.counter.Up)
+	namesakes := r.doubled && !r.named && !r.echoes
 	unstarted := r.doubled && !r.named && !r.ends.started
+	unreset := q.starts() && last.stopped && !q.counter.none()
 	switch {
+	case namesakes && unreset && q.counter.covers(last.counter):
+		r.crowded, r.unheardMs = true, q.atMs // it may have resumed before the other tier stopped
+	case namesakes && !q.starts() && novel && (lower || fell):
+		r.crowded, r.unheardMs = true, q.atMs
 	case q.event == model.EventStarted || q.starts() && last.stopped:
 		r.crowded = !last.stopped && (r.crowded || deaf && lower)
 	case unstarted && mayBeOther && novel && deaf:
@@ -144,7 +162,7 @@ func (r *Record) totalInLine(line int64, q *request, readAfterMs int64) (total P
 	for i := range r.known() {
 		switch p := &r.facts[i]; {
 		case p.line != line:
-		case q.isAfter(p, readAfterMs):
+		case r.precedes(p, q, readAfterMs):
 			total = total.higher(q.follow(p, false))
 		case q.drawsIDs && q.runs() && q.awaited && q.opens(p):
 			total = total.higher(p.zero().plus(q.counter)) // they are of one run, in either order

@@ -1,0 +1,151 @@
+package torrent_test
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Each history here that counts too much breaks an axiom. Its twin keeps them all, sends the
+// same requests and has moved what is counted, so no counter is right in both.
+
+// scriptedTransmission has tiers with one host and path, and the counters and queues of tieredClient.
+type scriptedTransmission struct {
+	prefix  string
+	echoes  bool
+	tiers   []urlTier
+	id      byte
+	edition int
+	moved   int64
+	sent    []request
+}
+
+// play takes the steps "resume", "pause", "edit", "move BYTES", "fail TIER", which loses a request, and "SECOND TIER", which sends one.
+func (c *scriptedTransmission) play(t *testing.T, steps string) {
+	number := func(text string) int64 {
+		n, err := strconv.ParseInt(text, 10, 64)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return n
+	}
+	for step := range strings.SplitSeq(steps, ", ") {
+		switch verb, object, _ := strings.Cut(step, " "); verb {
+		case "resume":
+			if c.prefix == transmission {
+				c.id++
+			}
+			c.tell(model.EventStarted)
+		case "pause":
+			c.tell(model.EventStopped)
+		case "edit":
+			c.edition++
+		case "move":
+			c.moved += number(object)
+			for i := range c.tiers {
+				c.tiers[i].up += number(object)
+			}
+		case "fail":
+			k := &c.tiers[number(object)]
+			k.push(k.pop(), 0)
+		default:
+			c.send(number(verb), int(number(object)))
+		}
+	}
+}
+
+func (c *scriptedTransmission) tell(event model.Event) {
+	for i := range c.tiers {
+		c.tiers[i].push(event, 0)
+	}
+}
+
+func (k *urlTier) pop() (event model.Event) {
+	if len(k.queue) > 0 {
+		event, k.queue = k.queue[0], k.queue[1:]
+	}
+	return event
+}
+
+func (c *scriptedTransmission) send(atSec int64, tier int) {
+	k := &c.tiers[tier]
+	q := said{atSec, c.id, k.pop(), k.up, 0, 0}.request(c.prefix)
+	if q.serial = len(c.sent); c.echoes {
+		q.line = 1 + 10*c.edition + tier
+	}
+	if c.sent = append(c.sent, q); q.Event == model.EventStopped {
+		k.up = 0
+	}
+}
+
+// requireHigherTwin requires that the tracker sees the same of both histories, and counts what has moved in the twin.
+func requireHigherTwin(t *testing.T, breaking, twin []request, moved, twinMoved int64) {
+	t.Helper()
+	first, second := newRig(t, usualIntervalMs), newRig(t, usualIntervalMs)
+	got, twinGot := first.play(breaking, -1).uploaded, second.play(twin, -1).uploaded
+	if !slices.Equal(first.heard.announces, second.heard.announces) || !slices.Equal(first.heard.requests, second.heard.requests) {
+		t.Errorf("the tracker sees\n%v, and of the twin\n%v", first.heard.requests, second.heard.requests)
+	}
+	if got != twinMoved || twinGot != twinMoved || moved >= twinMoved {
+		t.Errorf("counted %d of %d, and of the twin %d of %d", got, moved, twinGot, twinMoved)
+	}
+}
+
+// The second tier is down until after a pause, and breaks the axiom Sharing by its name. The twin has one URL.
+func TestASecondTierUnderOneNameLooksLikeAFurtherRun(t *testing.T) {
+	const firstRun = "resume, 0 0, move 100, pause, 900 0, resume, 905 0, "
+	both := []string{transmission, transmission4}
+	for name, c := range map[string]struct {
+		prefixes         []string
+		echoes           bool
+		twoTiers, oneURL string
+	}{
+		"its late stopped": {both, false, "move 10, 1230 1", "move 110, pause, 1230 0"},
+		"with tracker ids": {both, true, "move 10, 1230 1", "move 110, edit, pause, 1230 0"},
+		"the first tier goes on": {
+			both[1:], false, "move 10, 1230 1, move 20, 2700 0", "move 100, pause, resume, fail 0, move 10, 1230 0, move 30, 2700 0",
+		},
+		"the first tier goes down, so that waiting shows nothing": {
+			both[1:], false, "move 10, 1230 1, 1231 1, move 20, 3000 1, 4800 1, 6600 1",
+			"move 110, pause, 1230 0, resume, 1231 0, move 20, 3000 0, 4800 0, 6600 0",
+		},
+	} {
+		for _, prefix := range c.prefixes {
+			t.Run(name+prefix, func(t *testing.T) {
+				two := scriptedTransmission{prefix: prefix, echoes: c.echoes, tiers: make([]urlTier, 2)}
+				one := scriptedTransmission{prefix: prefix, echoes: c.echoes, tiers: make([]urlTier, 1)}
+				two.play(t, firstRun+c.twoTiers)
+				one.play(t, firstRun+c.oneURL)
+				requireHigherTwin(t, two.sent, one.sent, two.moved, one.moved)
+			})
+		}
+	}
+}
+
+// A client keeps its totals. Its first start is copied after its stopped, a straggler follows, and its resume is late,
+// which breaks the axiom Opening. The twin resets, and sends each request of the opening just when it arrives.
+func TestAKeptTotalInADisturbedOpeningLooksLikeAScriptThatResets(t *testing.T) {
+	const losses, openingMs = 3, 125_000
+	p := playHistory(t, habits{keepsTotals: true}, networks[losses], 1520016536, 14)
+	var twin []request
+	var ended, counter int64
+	for _, q := range p.arrived {
+		if q.atMs > openingMs {
+			break
+		}
+		if q.Uploaded < counter || q.Event == model.EventStarted && q.Uploaded != 0 {
+			t.Fatalf("no client that resets says %q with %d after %d", q.Event, q.Uploaded, counter)
+		}
+		if counter = q.Uploaded; q.Event == model.EventStopped {
+			ended, counter = ended+counter, 0
+		}
+		twin = append(twin, request{Announce: q.Announce, atMs: q.atMs, sentAtMs: q.atMs, serial: len(twin)})
+	}
+	r := newRig(t, usualIntervalMs)
+	if got := r.play(twin, -1).uploaded; got != ended+counter || p.got.uploaded != got || r.followUps != 0 {
+		t.Errorf("counted %v of %v, and of the twin %d of %d, with %d redirects", p.got, p.want, got, ended+counter, r.followUps)
+	}
+}
