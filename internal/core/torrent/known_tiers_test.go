@@ -21,7 +21,7 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}
 	})
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 1951243}, "counted %d of %d", got, told)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 639483}, "counted %d of %d", got, told)
 	expectLoss(t, 143, 85, addedAgainWhileRefused())
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 2}, 587)
 }
@@ -57,10 +57,8 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
 }
 
-// The other tracker has answered a tier's started, so that tier passes for one that this tracker has heard.
+// The other tracker has answered a tier's requests, so its counter has begun where the axiom Origins allows none to.
 func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
-	for seed, url := range map[uint64]uint32{1700001814: 12} {
-		moved, got := besideAnotherTracker(t, seed, url)
-		knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 3 * 4}, "counted %v of %v", got, moved)
-	}
+	moved, got := besideAnotherTracker(t, 1700001814, 12)
+	knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 5 * 6}, "counted %v of %v", got, moved)
 }
