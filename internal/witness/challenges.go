@@ -52,12 +52,12 @@ func (s *session) challengeFor(remote netip.AddrPort) (*wire.Challenge, wire.Hol
 }
 
 // standIns lets a tour take a piece that libtorrent allows our address while it chokes us, since a storm's fastest members leave
-// before they would unchoke a witness. A cheat can foresee those pieces, and pass with one of them.
+// before they would unchoke a witness. The cluster knows those pieces, and takes one for a partial proof.
 func (s *session) standIns(remote netip.AddrPort) []uint {
 	if !s.task.IsTour() {
 		return nil
 	}
-	return wire.AllowedFastFor(s.self.Torrent, s.task.listener.port(familyOf(remote.Addr())).public.Addr())
+	return model.AllowedFast(s.self.Torrent.InfoHash, s.self.Torrent.Pieces(), s.task.listener.port(familyOf(remote.Addr())).public.Addr())
 }
 
 // holdingOf takes a caller to hold the most that any endpoint which may be its own has announced. The caller holds mu.

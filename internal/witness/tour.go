@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
-// A tour takes one piece from each endpoint that its task lists, and hangs up. The list grows as members announce.
+// A tour takes a drawn piece from each endpoint that its task lists, and hangs up. The list grows as members announce.
 
 // tourDialsMax leaves a tour room for callers, since each dial of a firewalled member takes the whole timeout.
 const tourDialsMax = connectionsMax * 2 / 3

@@ -28,6 +28,8 @@ type Inputs struct {
 	Audited bool
 	// Storm is set if the swarm has fixed neighbours. Version 1 lacks it.
 	Storm *Storm
+	// PastAudits comes, from feature level 4, with a storm's record. It lists the uploaders from whom no audit can get a whole proof.
+	PastAudits []model.MemberID
 	// Asked lists the members whose possession audits were still open at the seal, and Unauditable is
 	// set if the torrent lacks the file by which pieces are checked. Both are level 3's.
 	Asked       []model.MemberID
@@ -206,6 +208,8 @@ type Observation struct {
 	// TakeBytes is the session's whole assigned take, or zero if nobody assigned it. In an
 	// audit only the audited member's observation and the strangers' have it. Version 1 lacks it.
 	TakeBytes int64
+	// PartBytes is set, from feature level 4, if its good pieces are only a partial proof, of that much of the torrent.
+	PartBytes int64
 }
 
 // Good returns the bytes that may be real: after a failed piece, only the verified ones.

@@ -17,5 +17,7 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 		codec.Section{Number: 1, Empty: len(in.IdleInGaps) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.IdleInGaps) }},
 		codec.Section{Number: 25, Empty: in.Presence.empty(), Code: in.Presence.Code},
 		codec.Section{Number: 26, Empty: !runs, Code: in.codeRuns},
+		codec.Section{Number: 27, Empty: !in.hasPartialProofs(), Code: in.codeProofs},
+		codec.Section{Number: 28, Empty: len(in.PastAudits) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.PastAudits) }},
 	)
 }

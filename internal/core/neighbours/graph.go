@@ -89,6 +89,8 @@ type node struct {
 	// doubted is set by DoubtProbe.
 	doubted bool
 	tours   uint8
+	// provedBytes, from level 4, is its best partial proof. Only a whole one sets served.
+	provedBytes int64
 }
 
 func (n *node) Code(c *codec.Coder) {
@@ -108,6 +110,9 @@ func (n *node) Code(c *codec.Coder) {
 		codec.Int(c, &n.charged)
 		codec.Flags(c, &n.served, &n.doubted)
 		codec.Uint(c, &n.tours)
+	}
+	if c.AtLevel(4) {
+		codec.Int(c, &n.provedBytes)
 	}
 }
 

@@ -8,14 +8,16 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // toursMax is chosen: it bounds the places that a member which never answers takes from others.
 const toursMax = 8
 
-func (n *node) owesPiece() bool {
-	return n.uploaded > n.charged && !n.served && !n.stopped && n.tours < toursMax
+func (n *node) hasUnprovedSurplus() bool {
+	return !n.served && n.uploaded > max(n.charged, model.VouchedBytes(n.provedBytes))
 }
+
+func (n *node) owesPiece() bool { return n.hasUnprovedSurplus() && !n.stopped && n.tours < toursMax }
 
 // NoteToursFromStart records that the storm began at a level that has tours.
 func (g *Graph) NoteToursFromStart() { g.record.Toured = true }
 
-// OwesPiece reports whether a member has a surplus, has sent no good piece, and may be asked again.
+// OwesPiece reports whether a member has a surplus that no piece vouches for, and may be asked again.
 func (g *Graph) OwesPiece(member model.MemberID) bool {
 	self, known := g.byMember[member]
 	return known && g.nodes[self].owesPiece()
@@ -31,10 +33,14 @@ func (g *Graph) Arriving(member model.MemberID) bool {
 	return n.left > 0 && n.downloaded == 0 && n.tours == 0 && !n.stopped && g.traffic.quietMs == 0
 }
 
-// Served reports whether a member has sent a witness a good piece in this storm.
+// Served reports whether a member has sent a witness a good piece in this storm, and needs no better one so far.
 func (g *Graph) Served(member model.MemberID) bool {
 	self, known := g.byMember[member]
-	return known && g.nodes[self].served
+	if !known {
+		return false
+	}
+	n := &g.nodes[self]
+	return n.served || n.provedBytes > 0 && !n.hasUnprovedSurplus()
 }
 
 // NoteTour records that a member was booked on one.
@@ -44,11 +50,24 @@ func (g *Graph) NoteTour(member model.MemberID) {
 	}
 }
 
-// NotePiece records that a member has sent a witness a good piece.
-func (g *Graph) NotePiece(member model.MemberID) {
+// NotePiece records that a member has sent a witness a good piece. partBytes is zero for a whole proof.
+func (g *Graph) NotePiece(member model.MemberID, partBytes int64) {
 	if self, known := g.byMember[member]; known {
-		g.nodes[self].served = true
+		n := &g.nodes[self]
+		n.served, n.provedBytes = n.served || partBytes == 0, max(n.provedBytes, partBytes)
 	}
+}
+
+// PastAudits returns the uploaders that lack a whole proof and cannot give one, since they have left or have under half of the torrent.
+func (g *Graph) PastAudits(nowMs int64) (members []model.MemberID) {
+	atMs := g.sinceStart(nowMs)
+	for i := range g.nodes {
+		n := &g.nodes[i]
+		if canProve := g.present(n, atMs) && n.lacks <= g.size/2; n.uploaded > 0 && !n.served && !canProve {
+			members = append(members, g.record.Members[i])
+		}
+	}
+	return members
 }
 
 // PiecesOwed counts the members that owe one and are not being asked, and the leechers that may come to

@@ -65,6 +65,7 @@ func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, er
 			}
 			s.noteAssigned(a.Host)
 			sw.noteStormAudit(a)
+			s.noteHolding(sw, a.Member)
 			if asks := a.Kind == model.AuditServing || a.Kind == model.AuditPossession; asks && a.Member != 0 && s.policy.Follows(model.DrawnPieces) {
 				sw.buffer.NoteAsked(s.heldBytes(sw, a.Member), sw.size)
 			}

@@ -111,6 +111,9 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		if sw.storm != nil {
 			s.noteStormWindow(sw, period)
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
+			if recorded := in.Storm != nil && !in.Storm.Pending(); recorded && s.policy.Follows(model.DrawnPieces) {
+				in.PastAudits = sw.storm.PastAudits(s.clock.NowMs)
+			}
 			if in.Storm == nil && s.policy.Follows(model.ProofOfPossession) {
 				in.Storm = sw.storm.Pending() // a claim just before the storm would be paid from its first downloads
 			}

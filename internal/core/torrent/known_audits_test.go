@@ -38,17 +38,3 @@ func TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial(t *testing.T) {
 	}
 	knownbug.ExpectUnsized(t, running > 0, "each trial has ended 2 ms after it opened")
 }
-
-func TestKnownBugAToursEarlyPieceProvesALaterSurplus(t *testing.T) {
-	const member = stormMembers + 1
-	v := newTour(newStorm(newRig(t, stormIntervalMs)), 1)
-	if v.says(member, terms.Size, 0); len(v.stops()) != 1 {
-		t.Fatal("it is not booked as it arrives")
-	}
-	v.reports(true, member)
-	next := newTour(v.storm, 2)
-	if !next.meets(1, 2*terms.Size) {
-		t.Fatal("a surplus without any piece is not booked")
-	}
-	knownbug.ExpectUnsized(t, next.meets(member, 2*terms.Size), "it sent its only piece on arrival, now claims two copies, and is not asked again")
-}

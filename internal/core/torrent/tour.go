@@ -40,12 +40,26 @@ func (s *Shard) bookTour(sw *swarm, p *peer, draw uint64) {
 		return
 	}
 	var endpoints [2]netip.AddrPort
-	member := p.member
-	if owes := sw.storm.OwesPiece(member); (owes || sw.asksEarly() && sw.storm.Arriving(member)) &&
+	member, owes := p.member, sw.storm.OwesPiece(p.member)
+	if owes {
+		sw.buffer.LeaveOutgrownTour(member, s.heldBytes(sw, member), s.clock.NowMs)
+	}
+	if (owes || sw.asksEarly() && sw.storm.Arriving(member)) &&
 		sw.buffer.Book(member, sw.appendAddrs(endpoints[:0], p), owes, draw, sw.pieceLength, s.clock.NowMs) {
 		sw.storm.NoteTour(member)
 	}
 }
+
+// noteHolding follows an announce of a member in a watched swarm, or a new audit of it. It goes by what witnesses are told.
+func (s *Shard) noteHolding(sw *swarm, member model.MemberID) {
+	asked := s.policy.Follows(model.DrawnPieces) && member != 0 && sw.buffer.Asks(member)
+	if asked && sw.latestPeer(member) != nil {
+		sw.buffer.NoteHolding(member, sw.size-s.leastLeft(sw, member), sw.size)
+	}
+}
+
+// InfoHash implements window.Swarm.
+func (m matcher) InfoHash() model.InfoHash { return m.hash }
 
 // witnessesFor returns those that a member of a watched swarm is shown. Its own comes last.
 func (s *Shard) witnessesFor(sw *swarm, member model.MemberID) []window.Witness {
@@ -76,7 +90,7 @@ func (sw *swarm) tourStops(a *model.Assignment) (stops []*peer) {
 func (s *Shard) notePieces(sw *swarm, observations []evidence.Observation) {
 	for i := 0; i < len(observations) && sw.storm != nil && s.policy.Follows(model.StormTours); i++ {
 		if e := &observations[i]; e.TakeBytes > 0 && e.Verified > 0 {
-			sw.storm.NotePiece(e.Member)
+			sw.storm.NotePiece(e.Member, e.PartBytes)
 		}
 	}
 }

@@ -148,6 +148,7 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	}
 	if sw.watched {
 		sw.buffer.Hear(heard, s.clock.NowMs)
+		s.noteHolding(sw, a.Member)
 	}
 	if sw.buffer != nil {
 		s.hearDrawn(sw, self, a, heard)

@@ -66,6 +66,9 @@ func (b *Buffer) Code(c *codec.Coder) {
 		codec.Bool(c, &b.unauditable)
 		evidence.CodeTours(c, b.observations)
 	}
+	if c.AtLevel(4) {
+		evidence.CodeProofs(c, b.observations)
+	}
 	if c.Decoding() && c.Err() == nil {
 		b.moveToColdStore()
 	}

@@ -23,6 +23,7 @@ type grant struct {
 	tour      bool
 	// booked is a tour's members once the tour is forgotten, for the reports that are still to come. It never changes.
 	booked []model.MemberID
+	pools  []pool
 }
 
 func (g *grant) Code(c *codec.Coder) {
@@ -35,6 +36,9 @@ func (g *grant) Code(c *codec.Coder) {
 		if codec.Bool(c, &g.tour); g.tour {
 			codec.Slice(c, &g.booked)
 		}
+	}
+	if c.AtLevel(4) {
+		codec.Slice(c, &g.pools)
 	}
 }
 

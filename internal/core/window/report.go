@@ -15,6 +15,7 @@ type Swarm interface {
 	Match(report *model.WitnessReport) []model.MemberID
 	// Geometry returns the torrent's size and piece length, zero where unknown.
 	Geometry() (size, pieceLength int64)
+	InfoHash() model.InfoHash
 }
 
 // Report records what a witness saw. Addresses are turned into members here, so
@@ -54,6 +55,9 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 	if policy.Follows(model.MissingReports) {
 		b.grantOf(s.id).mark(b.observations[first:])
 		b.markTour(s.id, b.observations[first:])
+	}
+	if policy.Follows(model.DrawnPieces) {
+		b.markProofs(s, report, swarm, b.observations[first:])
 	}
 	for _, a := range b.audits {
 		if a.session == s.id {

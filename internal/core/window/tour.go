@@ -71,7 +71,7 @@ func (b *Buffer) bookings() map[model.MemberID][]*audit {
 // up can come back, so there may be two, and their order differs after a restore.
 func (b *Buffer) tourOf(member model.MemberID, nowMs int64) (found *audit) {
 	for _, a := range b.bookings()[member] {
-		if b.touring(a, nowMs) && (found == nil || a.ID < found.ID) {
+		if b.touring(a, nowMs) && !b.hasOutgrown(member, a) && (found == nil || a.ID < found.ID) {
 			found = a
 		}
 	}
@@ -90,10 +90,11 @@ func (b *Buffer) TourWitness(member model.MemberID, nowMs int64) (_ Witness, boo
 	return b.sessionOf(a).witnessShown(), true
 }
 
-// Booked returns the members of the tour with this ID, which the caller must not change.
+// Booked returns the members of the tour with this ID, but for those that have outgrown it.
 func (b *Buffer) Booked(id uint64) []model.MemberID {
 	if i := slices.IndexFunc(b.indexed().tours, func(a *audit) bool { return a.ID == id }); i >= 0 {
-		return b.indexed().tours[i].booked
+		a := b.indexed().tours[i]
+		return slices.DeleteFunc(slices.Clone(a.booked), func(member model.MemberID) bool { return b.hasOutgrown(member, a) })
 	}
 	return nil
 }

@@ -124,7 +124,7 @@ func TestAChokingLibtorrentSendsATourItsStandIn(t *testing.T) {
 	must(t, run("ip", "address", "add", from.String()+"/32", "dev", "lo"))
 	m := s.enrol(libtorrentIn("choking")).seed(content).start()
 	s.await(func() (missing []string) {
-		if !sendsDrawnPiece(t, m, content, from, 0, wire.NewChallenge(1, wire.AllowedFastFor(content.Torrent(), from)...)) {
+		if !sendsDrawnPiece(t, m, content, from, 0, wire.NewChallenge(1, model.AllowedFast(content.Torrent().InfoHash, content.Torrent().Pieces(), from)...)) {
 			missing = append(missing, "a stand-in")
 		}
 		return missing

@@ -197,9 +197,9 @@ func (a *auditor) carryOut(v *witness, task *model.Task) *peer {
 		return nil
 	}
 	policy := a.engine.Directory().Policy()
-	p.session.probe, p.session.draws = task.Kind == model.AuditProbe, policy.Follows(model.DrawnPieces) && !task.IsTour()
+	p.session.probe, p.session.draws = task.Kind == model.AuditProbe, policy.Follows(model.DrawnPieces)
 	if task.IsTour() && p.session.toured == nil {
-		p.session.toured = map[*peer]int64{}
+		p.session.toured, p.session.stoodIn = map[*peer]int64{}, map[*peer]int64{}
 	}
 	for _, addr := range task.Dial {
 		w.dial(p, addr)

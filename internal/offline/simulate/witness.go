@@ -49,10 +49,10 @@ type session struct {
 	// closed is set in a closed audit.
 	closed bool
 	probe  bool
-	// draws is set if it reports no piece of a peer until that has sent one that the witness drew, which takes an unchoke. A tour needs none.
+	// draws is set if it reports no piece of a peer until that has sent one that the witness drew, which takes an unchoke. A tour also reports a stand-in.
 	draws bool
-	// toured is set on a tour, and holds what each peer has sent.
-	toured map[*peer]int64
+	// toured is set on a tour, and holds what each peer has sent of the piece that ends its visit. stoodIn holds what it has sent of a stand-in.
+	toured, stoodIn map[*peer]int64
 	// forged goes into the next report.
 	forged []model.PeerObservation
 }
@@ -169,7 +169,7 @@ func (w *world) observe(p *peer) {
 		}
 		offered := l.peerObservation.allowance
 		if !l.unchoked && offered > 0 && l.peerObservation.owesDrawn() {
-			if offered = min(offered, p.spareBytes()); offered <= 0 {
+			if offered = min(offered, p.spareBytes(l.from)); offered <= 0 {
 				continue // it declines, and the wait counts against nobody
 			}
 		}
@@ -187,7 +187,38 @@ func (s *peerObservation) owesDrawn() bool {
 }
 
 // spareBytes returns what a witness may take and still have the quota for a drawn piece.
-func (p *peer) spareBytes() int64 { return p.wants - p.got - p.swarm.PieceLength }
+func (p *peer) spareBytes(from *peer) int64 {
+	if p.tours() {
+		return p.swarm.PieceLength - p.session.stoodIn[from]
+	}
+	return p.wants - p.got - p.swarm.PieceLength
+}
+
+// standIns returns the pieces that libtorrent allows a witness fast.
+func (p *peer) standIns() []uint {
+	return model.AllowedFast(p.swarm.InfoHash, uint((p.swarm.Size-1)/p.swarm.PieceLength+1), p.addr.Addr())
+}
+
+// receiveOnTour lists a piece of a tour that draws, once it is whole. The tracker tells a stand-in by its number.
+func (s *peerObservation) receiveOnTour(bytes int64, unchoked bool) {
+	visitor, from := s.link.to, s.link.from
+	sent := visitor.session.stoodIn
+	if unchoked {
+		sent = visitor.session.toured
+	}
+	lacking := visitor.swarm.PieceLength - sent[from]
+	if sent[from] += bytes; lacking <= 0 || bytes < lacking {
+		return
+	}
+	standIns := visitor.standIns()
+	piece := standIns[0]
+	if unchoked {
+		for piece = 0; slices.Contains(standIns, piece); {
+			piece++
+		}
+	}
+	s.Pieces = append(s.Pieces, uint32(piece))
+}
 
 func (s *peerObservation) receive(bytes int64, unchoked bool) {
 	if unchoked {
@@ -197,6 +228,10 @@ func (s *peerObservation) receive(bytes int64, unchoked bool) {
 	}
 	s.Received += bytes
 	session, pieceLength := s.link.to.session, s.link.to.swarm.PieceLength
+	if session.toured != nil && session.draws {
+		s.receiveOnTour(bytes, unchoked)
+		return
+	}
 	if session.toured != nil {
 		session.toured[s.link.from] += bytes
 	}

@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"crypto/sha1"
-	"encoding/binary"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -50,7 +48,7 @@ func (h Holding) fits(torrent *Torrent, shown uint) bool {
 // The remote cannot steer the draw. A seeder's is made among all pieces, and a leecher's among those that it shows,
 // once they fit its announce. The draw then stands through chokes, rejects and new connections. It is safe for concurrent use.
 type Challenge struct {
-	// standIns may pass in the drawn piece's place, for a remote that chokes us and allows them fast.
+	// standIns are pieces that a remote can foresee. One is taken and reported while it chokes us, but passes nothing.
 	standIns []uint
 
 	mu     sync.Mutex
@@ -58,6 +56,8 @@ type Challenge struct {
 	// drawn is set once there is a piece, and settled once that cannot change.
 	drawn, settled bool
 	piece          uint
+	// stoodIn is set once a stand-in has come.
+	stoodIn bool
 	// passed has the endpoints that have sent the piece.
 	passed map[netip.AddrPort]bool
 }
@@ -65,16 +65,6 @@ type Challenge struct {
 // NewChallenge returns one that a secret seed decides.
 func NewChallenge(seed uint64, standIns ...uint) *Challenge {
 	return &Challenge{standIns: standIns, random: rand.New(rand.NewPCG(seed, 1)), passed: map[netip.AddrPort]bool{}}
-}
-
-// AllowedFastFor returns the pieces that libtorrent lets an address fetch while it is choked. They follow from that address
-// and the info hash as in BEP 6, except that libtorrent hashes the whole address. So a remote can foresee them, but not choose them.
-func AllowedFastFor(torrent *Torrent, addr netip.Addr) (pieces []uint) {
-	hash := sha1.Sum(append(addr.AsSlice(), torrent.InfoHash[:]...))
-	for word := range slices.Chunk(hash[:], 4) {
-		pieces = append(pieces, uint(binary.BigEndian.Uint32(word))%torrent.Pieces())
-	}
-	return pieces
 }
 
 // draw returns the piece, unless the remote has yet to show enough.
@@ -106,8 +96,28 @@ func (c *Challenge) draw(torrent *Torrent, holding Holding, remote *remoteState)
 	return c.piece, true
 }
 
+// pick avoids the stand-ins if it can, since the cluster takes none of them for a drawn piece.
 func (c *Challenge) pick(pieces *bitset.BitSet) uint {
+	others := pieces.Clone()
+	for _, piece := range c.standIns {
+		others.Clear(piece)
+	}
+	if others.Any() {
+		pieces = others
+	}
 	return pieces.Select(c.random.UintN(pieces.Count()))
+}
+
+// standIn returns one that a remote offers, unless one has come already.
+func (c *Challenge) standIn(remote *remoteState) (piece uint, ok bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, piece := range c.standIns {
+		if !c.stoodIn && remote.allowedFast.Test(piece) && remote.has.Test(piece) {
+			return piece, true
+		}
+	}
+	return 0, false
 }
 
 // settle is called before the piece is requested, which gives it away. It reports false if another connection has just changed the draw.
@@ -118,14 +128,16 @@ func (c *Challenge) settle(piece uint) bool {
 	return c.piece == piece || slices.Contains(c.standIns, piece)
 }
 
-// note takes a verified piece, and reports whether its sender has now passed.
-func (c *Challenge) note(from netip.AddrPort, piece uint) bool {
+// note takes a verified piece, and reports whether its sender has now passed, or else whether it is a stand-in.
+func (c *Challenge) note(from netip.AddrPort, piece uint) (passed, standIn bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.settled && piece == c.piece || slices.Contains(c.standIns, piece) {
+	if c.settled && piece == c.piece {
 		c.passed[from] = true
 	}
-	return c.passed[from]
+	standIn = slices.Contains(c.standIns, piece)
+	c.stoodIn = c.stoodIn || standIn
+	return c.passed[from], standIn
 }
 
 func (c *Challenge) passedBy(remote netip.AddrPort) bool {

@@ -35,9 +35,8 @@ func (f *Fetch) followChallenge() {
 		f.pass()
 	default:
 		p.piece, p.known = f.Challenge.draw(f.conn.Self.Torrent, f.Holding, &f.remoteState)
-		offered := func(piece uint) bool { return f.allowedFast.Test(piece) && f.has.Test(piece) }
-		if i := slices.IndexFunc(f.Challenge.standIns, offered); i >= 0 && p.known && !f.unchoked {
-			p.piece = f.Challenge.standIns[i]
+		if standIn, ok := f.Challenge.standIn(&f.remoteState); ok && p.known && !f.unchoked {
+			p.piece = standIn
 		}
 	}
 }
@@ -94,9 +93,18 @@ func (f *Fetch) followReject(p *piece) {
 
 // noteVerified reports a piece that has passed its hash check, or withholds it.
 func (f *Fetch) noteVerified(piece uint) {
-	f.proof.withheld = append(f.proof.withheld, piece)
-	if !f.proof.owed || f.Challenge.note(f.conn.Remote(), piece) {
+	passed, standIn := true, false
+	if f.proof.owed {
+		passed, standIn = f.Challenge.note(f.conn.Remote(), piece)
+	}
+	if standIn {
+		f.Observer.Piece(piece, true)
+	} else {
+		f.proof.withheld = append(f.proof.withheld, piece)
+	}
+	if passed {
 		f.pass()
+		f.Needs.endShare()
 	}
 }
 

@@ -39,10 +39,10 @@ func NewNeeds(torrent *Torrent, quotaBytes int64, seed uint64) *Needs {
 	return n
 }
 
-// Share returns needs for one good piece out of this quota, whichever pieces other shares have had.
-// It allows for a few that are broken off.
+// Share returns needs for one drawn piece out of this quota, whichever pieces other shares have had.
+// It allows for a stand-in, and for a few that are broken off.
 func (n *Needs) Share() *Needs {
-	const attempts = 3
+	const attempts = 4
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	share := NewNeeds(n.torrent, attempts*n.torrent.PieceBytes(0), n.random.Uint64())
@@ -86,6 +86,13 @@ func (n *Needs) Stop() {
 	defer n.mu.Unlock()
 	n.quotaBytes = -n.torrent.Size // below what any release can refund
 	n.maybeFinish()
+}
+
+// endShare is called when the drawn piece has come, which is all that a share is for.
+func (n *Needs) endShare() {
+	if n.whole != nil {
+		n.Stop()
+	}
 }
 
 // exhausted reports whether no piece is left that the quota covers.
@@ -176,9 +183,6 @@ func (n *Needs) release(piece uint, verified bool, refundBytes int64) {
 	n.claims--
 	if n.whole != nil {
 		n.whole.release(piece, false, refundBytes) // another share may have that piece too
-		if verified {
-			n.quotaBytes = 0
-		}
 	}
 	n.maybeFinish()
 }

@@ -52,6 +52,8 @@ type assessment struct {
 	fakers float64
 	// overdue is the stage of that name.
 	overdue float64
+	// leavers has the most that each of them may be paid.
+	leavers map[model.MemberID]int64
 	// wasWaiting is the period's rivalry.waits before this window.
 	wasWaiting bool
 	// lateClaimants caches the scorer's method of that name.
@@ -102,10 +104,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 		a.dataless += s.datalessOf(a, &a.entries[i])
 		a.fakers += a.entries[i].unpaidFakery(p)
 	}
-	s.assessStorm(a)
-	if a.storm == nil {
-		s.weighClaims(a)
-	}
+	s.stages.weigh(s, a)
 	s.pay(a)
 	s.updateBeliefs(a)
 	if a.storm == nil { // everyone attends a storm, and its cheats need not know each other
@@ -113,6 +112,14 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 		linkPartners(a)
 	}
 	return a
+}
+
+// weigh sets a period's results.
+func (s *scorer) weigh(a *assessment) {
+	s.assessStorm(a)
+	if a.storm == nil {
+		s.weighClaims(a)
+	}
 }
 
 // gather runs the uplink and witness checks, and sets each claim's prior.
@@ -254,7 +261,7 @@ func (s *scorer) pay(a *assessment) {
 		if !e.unknown || a.Age == 0 { // or a pardon may have paid it
 			s.credit(a.period, e, a.Age == 0)
 		}
-		e.excuse(share, a)
+		s.excuse(a, e, share)
 	}
 	s.reserve = max(0, s.reserve-exact.Amount(drawn-own))
 }
@@ -294,7 +301,7 @@ func (s *scorer) credit(p *period, e *entry, open bool) {
 }
 
 // excuse reports the changes in the unpaid bytes that are believed, and that have an innocent cause.
-func (e *entry) excuse(share payment.Share, a *assessment) {
+func (s *scorer) excuse(a *assessment, e *entry, share payment.Share) {
 	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid), max(0, e.pooled()-e.drawn)
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
 	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard)+a.overdue)/max(1, a.short))
@@ -305,7 +312,7 @@ func (e *entry) excuse(share payment.Share, a *assessment) {
 		innocent = 1
 	}
 	explained := max(0, unpaid-undrawn) + min(unpaid, exact.Amount(innocent*float64(undrawn)))
-	explained = max(explained, min(unpaid, e.witnessed.Unassigned))
+	explained = max(explained, min(unpaid, e.witnessed.Unassigned), min(unpaid, s.stages.displaced(s, a, e)))
 	f := e.finding
 	f.Excused, e.excused = signed(float64(f.Excused)+float64(excused-e.excused)), excused
 	f.Explained, e.explained = signed(float64(f.Explained)+float64(explained-e.explained)), explained

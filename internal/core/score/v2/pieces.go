@@ -10,22 +10,31 @@ import (
 
 // A piece of another torrent does not show that a member has this one. So in a storm that began at level 4,
 // a surplus waits for a good piece of the storm's own torrent. Tours ask for it, and serving audits after them.
+// A partial proof releases only what it vouches for.
 
 // pieces lists, in order of member, those who have sent a witness a good piece since a storm began.
 type pieces []piece
 
 func (p *pieces) Code(c *codec.Coder) { codec.Slice(c, (*[]piece)(p)) }
 
-// piece names the last host that checked one, so that revoking the host voids it.
+// piece is a member's best proof.
 type piece struct {
 	bymember.Key
+	// host checked it, so revoking that host voids it. It is zero for a member that has none, and is listed as pastAudits.
 	host model.HostID
+	// partBytes is what a partial proof proves, and is zero for a whole one.
+	partBytes  int64
+	pastAudits bool
 }
 
 func (p *piece) Code(c *codec.Coder) {
 	p.Member.Code(c)
 	codec.Uint(c, &p.host)
+	codec.Int(c, &p.partBytes)
+	codec.Bool(c, &p.pastAudits)
 }
+
+func (p *piece) isWhole() bool { return p != nil && p.host != 0 && p.partBytes == 0 }
 
 // AwaitedMs returns for how long held bytes can be released by a good piece.
 func AwaitedMs(policy *model.Policy) int64 {
@@ -39,11 +48,14 @@ func (s *scorer) notePieces() {
 	}
 	var sent []piece
 	for i := range s.in.Observations {
-		if e := &s.in.Observations[i]; e.Member != 0 && e.TakeBytes > 0 && e.Verified > 0 && !s.in.Policy.Revokes(e.Host) {
-			sent = append(sent, piece{bymember.Key{Member: e.Member}, e.Host})
+		if e := &s.in.Observations[i]; e.ProvesPiece() && !s.in.Policy.Revokes(e.Host) {
+			sent = append(sent, piece{Key: bymember.Key{Member: e.Member}, host: e.Host, partBytes: e.PartBytes})
 		}
 	}
 	s.open.pieces.add(sent, &s.in.Policy)
+	if s.open.pieces != nil {
+		s.open.pieces.notePastAudits(s.in.PastAudits)
+	}
 	for i := range s.closed {
 		p := &s.closed[i]
 		if p.storm == nil {
@@ -63,10 +75,28 @@ func (p *pieces) add(sent []piece, policy *model.Policy) {
 	for i := range sent {
 		members[i] = sent[i].Member
 	}
-	*p = bymember.Insert(slices.DeleteFunc(*p, func(old piece) bool { return policy.Revokes(old.host) }), members)
-	for _, newer := range sent {
-		*bymember.Find(*p, newer.Member) = newer
+	for i := range *p {
+		if old := &(*p)[i]; policy.Revokes(old.host) {
+			old.host, old.partBytes = 0, 0
+		}
 	}
+	*p = bymember.Insert(*p, members)
+	for _, newer := range sent {
+		if old := bymember.Find(*p, newer.Member); newer.isWhole() || !old.isWhole() && newer.partBytes >= old.partBytes {
+			old.host, old.partBytes = newer.host, newer.partBytes
+		}
+	}
+}
+
+// vouchedFor returns how much of a member's upload its partial proof releases.
+func (a *assessment) vouchedFor(e *entry) int64 {
+	if a.period.pieces == nil || !e.sendsGoodData() {
+		return 0
+	}
+	if proof := bymember.Find(*a.period.pieces, e.Member); proof != nil {
+		return max(a.leavers[e.Member], model.VouchedBytes(proof.partBytes))
+	}
+	return 0
 }
 
 // showedData is the stage of that name. A piece of any torrent will do if the whole gap is the upload of members
@@ -75,7 +105,7 @@ func (s *scorer) showedData(a *assessment, e *entry) bool {
 	if !e.sendsGoodData() {
 		return false
 	}
-	if a.period.pieces == nil || bymember.Find(*a.period.pieces, e.Member) != nil {
+	if a.period.pieces == nil || bymember.Find(*a.period.pieces, e.Member).isWhole() {
 		return true
 	}
 	return a.Age >= stormAuditedAge && a.Gap.Bytes-a.dataless <= a.Gap.Tolerance()

@@ -6,8 +6,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
 )
 
 // A claim that fits the downloads may be false all the same, if their real sender has yet to report. Credit cannot
@@ -125,12 +127,29 @@ func (s *scorer) lateClaimants(a *assessment) []evidence.Unheard {
 }
 
 // overdue is the stage of that name: all that the leechers lack who have not been heard since a period. Their announces
-// may have been refused, and their last rate says little of what they took. It pays nothing, and ends when they report.
+// may have been refused, and their last rate says little of what they took. It pays nothing.
+// Once they report, what they took stands in for that, until a window has entered it.
 func (s *scorer) overdue(p *period) (bytes float64) {
 	for i := range s.downloads.Active {
 		if d := &s.downloads.Active[i]; d.Silent && d.ToMs <= p.ToMs {
 			bytes += float64(d.Left)
 		}
 	}
+	for _, reported := range [...][]downloads.Download{s.reported.Entered, s.reported.Foreseen} {
+		for _, d := range reported {
+			if d.FromMs <= p.ToMs && d.LengthMs() > s.in.Policy.DueAfterMs() {
+				bytes += float64(d.Backing)
+			}
+		}
+	}
 	return bytes
+}
+
+// displaced is the stage of that name. Late downloads go to the claims that waited longest, so a leecher
+// whose own announce was late can find the others' downloads spent, and only its own left, which cannot back it.
+func (s *scorer) displaced(a *assessment, e *entry) int64 {
+	if e.lateFromMs == 0 || a.storm != nil {
+		return 0
+	}
+	return min(s.downloads.Backed(e.Member), exact.Amount(e.reached(a.period)))
 }

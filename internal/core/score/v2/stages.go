@@ -18,6 +18,8 @@ type stages struct {
 	notePieces func(s *scorer)
 	// showedData reports whether a member has sent the piece for which a storm's surplus waits.
 	showedData func(s *scorer, a *assessment, e *entry) bool
+	// weigh sets a period's results.
+	weigh func(s *scorer, a *assessment)
 	// afterRivals is told what an account has just drawn, and returns how much of all its draws is paid now.
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
 	// patientBar is payment.Input.Patient.
@@ -26,6 +28,8 @@ type stages struct {
 	piecesLapse bool
 	// overdue returns the bytes that explain a period's gap for now, beyond its excuses.
 	overdue func(s *scorer, p *period) float64
+	// displaced returns the bytes of an account that may be unpaid only because of the order in which late announces came.
+	displaced func(s *scorer, a *assessment, e *entry) int64
 }
 
 func stagesOf(policy *model.Policy) stages {
@@ -35,7 +39,7 @@ func stagesOf(policy *model.Policy) stages {
 	return stages{
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
 		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true, piecesLapse: true,
-		overdue: (*scorer).overdue,
+		overdue: (*scorer).overdue, displaced: (*scorer).displaced, weigh: (*scorer).weighWithLeavers,
 	}
 }
 

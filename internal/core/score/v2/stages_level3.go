@@ -22,6 +22,8 @@ func level3Stages() stages {
 		notePieces:  func(*scorer) {},
 		showedData:  func(_ *scorer, _ *assessment, e *entry) bool { return e.sendsGoodData() },
 		afterRivals: func(_ *scorer, _ *assessment, _ *entry, drawn int64) int64 { return drawn },
+		weigh:       (*scorer).weigh,
+		displaced:   func(*scorer, *assessment, *entry) int64 { return 0 },
 		overdue:     func(*scorer, *period) float64 { return 0 },
 	}
 }

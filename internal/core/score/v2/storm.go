@@ -107,7 +107,7 @@ func (s *scorer) payable(a *assessment, e *entry) int64 {
 	if !s.lacksProof(a, e) || a.Gap.Bytes-a.pieceless <= a.Gap.Tolerance() && s.downloads.Backed(e.Member) > 0 {
 		return e.pooled()
 	}
-	return min(e.pooled(), a.sources.all.Of(e.Member).Charged)
+	return min(e.pooled(), max(a.sources.all.Of(e.Member).Charged, a.vouchedFor(e)))
 }
 
 func (s *scorer) solveStorm(a *assessment) {

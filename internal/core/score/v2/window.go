@@ -52,6 +52,8 @@ type scorer struct {
 	priors   []*evidence.Prior
 	// spendable is funds, with the downloads that later windows will enter.
 	spendable float64
+	// reported is the window's downloads, and those after it.
+	reported downloads.Output
 	// deferred is the open period's deferredGap.
 	deferred float64
 	baseline evidence.Baseline
@@ -68,6 +70,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	due := st.due(in.Window)
 
 	windowEvents := s.enterEvents()
+	s.reported = windowEvents.Output
 	s.stages.notePieces(s)
 	s.followStorm()
 	for _, i := range due {
