@@ -69,11 +69,17 @@ func (s *scorer) findLeavers(a *assessment) (assured map[model.MemberID]float64)
 	return assured
 }
 
-// believed returns all of a claim whose member has shown data and is more likely honest than not, and nothing of any other.
+// believed returns how much of a claim would be paid if its member's proof were whole, and there were downloads enough.
 func (a *assessment) believed(i int) float64 {
 	e := &a.entries[i]
-	if !e.sendsGoodData() || a.Results[i].Posterior[belief.Honest] < 0.5 {
-		return 0
+	switch {
+	case !e.sendsGoodData():
+	case a.storm.solved():
+		payee := a.storm.payees[i]
+		payee.Most = e.reached(a.period)
+		return payee.Believed(a.storm.bar)
+	case a.Results[i].Posterior[belief.Honest] >= 0.5:
+		return e.reached(a.period)
 	}
-	return e.reached(a.period)
+	return 0
 }

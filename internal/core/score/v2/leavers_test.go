@@ -8,6 +8,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// onePieceFaker never gives more than a partial proof.
+const onePieceFaker = 1002
+
 // partlyProved is a storm in which some members give only a partial proof, and all others a whole one.
 type partlyProved struct {
 	claims    []evidence.Claim
@@ -25,7 +28,7 @@ func (c partlyProved) play(t *testing.T) (theirs, others float64) {
 		member := c.claims[i].Member
 		record.Members = append(record.Members, member)
 		piece := evidence.Observation{Session: 1, Host: 7, Member: member, Period: during(0, 0), Received: 1, Verified: 1, TakeBytes: twinSize, Tour: true}
-		if slices.Contains(c.partial, member) {
+		if slices.Contains(c.partial, member) || member == onePieceFaker {
 			piece.PartBytes = c.partBytes
 		}
 		h.reports = append(h.reports, piece)
@@ -86,15 +89,15 @@ func TestAPartialProofReleasesOnlyWhatItVouchesFor(t *testing.T) {
 // A faker keeps the gap open. Ten honest members with a surplus have choked their tours.
 func TestAnHonestPartialProofIsPaidAfterAnAuditOrAsALeaver(t *testing.T) {
 	const claimed = 40
-	story := Story{Sent: fanOut(200, 4), Invented: []Report{{Member: 1001, Uploaded: 190 * twinSize}}}
+	story := Story{Sent: fanOut(200, 4), Invented: []Report{{Member: onePieceFaker, Uploaded: 190 * twinSize}}}
 	claims, partial := claimsOf(story.reports()), []model.MemberID{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}
 	for _, c := range []struct {
 		partlyProved
 		copies float64
 	}{{partlyProved{}, 10}, {partlyProved{wholeAt: 40}, claimed}, {partlyProved{left: true}, claimed}} {
 		c.claims, c.partial, c.partBytes = claims, partial, 1
-		if theirs, _ := c.play(t); theirs < 0.98*c.copies || theirs > c.copies+0.001 {
-			t.Errorf("with left=%t and a whole proof at %d, they are paid %.1f copies and not %.1f", c.left, c.wholeAt, theirs, c.copies)
+		if theirs, others := c.play(t); theirs < 0.98*c.copies || theirs > c.copies+0.001 {
+			t.Errorf("with left=%t and a whole proof at %d, they are paid %.1f copies and not %.1f, and the others %.1f", c.left, c.wholeAt, theirs, c.copies, others)
 		}
 	}
 }

@@ -13,10 +13,10 @@ type Payee struct {
 	Convicted bool
 }
 
-// believed returns the layers of a claim that reach a bar. A layer is the bytes that are true at one
+// Believed returns the layers of a claim that reach a bar. A layer is the bytes that are true at one
 // factor and at no higher one. Its odds are those of an honest member against the layer being
 // false, so a cheat's own true bytes count for nothing: paying them would pay some false ones.
-func (p *Payee) believed(bar float64) float64 {
+func (p *Payee) Believed(bar float64) float64 {
 	var worse float64
 	for f := factors - 1; f > 0; f-- {
 		worse += p.Posterior[f]
@@ -46,7 +46,7 @@ func Pay(payees []Payee, bar, budget float64) (backed, believed []float64) {
 			if payees[i].Source {
 				own = max(bar, raised/sourceFavour)
 			}
-			backed[i] = max(payees[i].Paid, payees[i].believed(own))
+			backed[i] = max(payees[i].Paid, payees[i].Believed(own))
 			if !payees[i].Convicted {
 				spent += backed[i]
 			}
@@ -54,7 +54,7 @@ func Pay(payees []Payee, bar, budget float64) (backed, believed []float64) {
 		return spent <= budget
 	}
 	for i := range payees {
-		believed[i] = payees[i].believed(bar)
+		believed[i] = payees[i].Believed(bar)
 	}
 	if fits(bar) {
 		return backed, believed

@@ -22,7 +22,7 @@ func LimitSurpluses(unproved []Unproved, bar, slack float64) {
 	surpluses := make([]float64, len(unproved))
 	for i, u := range unproved {
 		downloaded += u.Downloaded
-		surpluses[i] = max(0, u.believed(bar)-u.Downloaded)
+		surpluses[i] = max(0, u.Believed(bar)-u.Downloaded)
 	}
 	fits := func(share float64) bool {
 		var spent float64
