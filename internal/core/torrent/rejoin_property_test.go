@@ -164,16 +164,16 @@ func (r *retrier) noteTwins(s *trueStay, earlier []*trueStay) {
 		if mayGoOn := !final.ackedBy(r.nowMs) && (final.lost || !surelyEnded); mayGoOn && (r.offsetMs != 0 || slow) {
 			s.passesForRetry = true // only the stamps could show that the earlier stay had ended
 		}
-		brief := s.reports[0].FromMs-before.expectedAtMs <= r.policy.GraceMs()+2000
-		if before.isSilent(r.nowMs) && (r.offsetMs != 0 || brief) {
+		brief := s.reports[0].FromMs+r.offsetMs-before.expectedAtMs <= 2000
+		if before.isSilent(r.nowMs) && (max(r.offsetMs, -r.offsetMs) > 2000 || brief) {
 			before.passesForRetry = true // or that the later one began later
 		}
 	}
 }
 
-// noteBacklog follows a final report. If it is overdue and a join has just come, the two look like a backlog that is delivered in order.
+// noteBacklog follows a final report. If it is overdue and a join has just come, ahead of all reports, the two look like a backlog that is delivered in order.
 func (r *retrier) noteBacklog(s *trueStay, endMs int64) {
-	inOrder := r.lastJoinMs-endMs > r.policy.GraceMs() && r.nowMs-r.lastJoinMs <= r.policy.GraceMs()
+	inOrder := s.isSilent(r.lastJoinMs-1) && r.lastJoinMs-endMs > r.policy.GraceMs() && r.nowMs-r.lastJoinMs <= r.policy.GraceMs()
 	for _, later := range r.own[slices.Index(r.own, s)+1:] {
 		if joined := later.expectedAtMs != 0; inOrder && joined {
 			later.passesForRetry = r.reusesID && !r.names

@@ -16,12 +16,15 @@ type equalJoins struct {
 	count int64
 	// firstMs is no later than the first, and lastMs is the time of the last.
 	firstMs, lastMs int64
+	// afterReport is set if one came when the session had already reported.
+	afterReport bool
 }
 
 func (j *equalJoins) Code(c *codec.Coder) {
 	codec.Int(c, &j.count)
 	codec.Int(c, &j.firstMs)
 	codec.Near(c, &j.lastMs, j.firstMs)
+	codec.Bool(c, &j.afterReport)
 }
 
 func (j *equalJoins) add(more equalJoins) {
@@ -32,6 +35,7 @@ func (j *equalJoins) add(more equalJoins) {
 		j.firstMs = more.firstMs
 	}
 	j.count, j.lastMs = j.count+more.count, max(j.lastMs, more.lastMs)
+	j.afterReport = j.afterReport || more.afterReport
 }
 
 // sessionsOf returns those of an event's witness, oldest first, as sessionsNamed does.
@@ -108,7 +112,7 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 	if model.NamesAStay(s.witness) {
 		return nil
 	}
-	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs}
+	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs, afterReport: len(s.spans) > 0}
 	if s.final {
 		return b.openNextStays(s, join, event, admit, clock.NowMs, policy)
 	}
@@ -120,7 +124,7 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 // A host that is refused new sessions gets none this way either.
 func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit Admit, nowMs int64, policy *model.Policy) {
 	newIDs := b.changedPeerIDSince(s, event, 0)
-	if event.Report.Seq <= 1 && s.beganAtLaterJoin(policy) && !newIDs {
+	if event.Report.Seq <= 1 && s.beganAtLaterJoin() && !newIDs {
 		_ = b.openEarlierStay(s, admit, nowMs)
 	}
 	if !s.final || !event.Report.Final {
@@ -129,7 +133,8 @@ func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit A
 	// A report that may be of a stay under another peer id does not show when this one ended.
 	unsure := s.shared && newIDs
 	// A witness that was cut off delivers its backlog in order: the join that had no answer, and then the overdue reports.
-	backlog := s.equalJoins.lastMs-s.endedAtMs(policy) > policy.GraceMs() && nowMs-s.equalJoins.lastMs <= policy.GraceMs()
+	overdue := s.equalJoins.lastMs-s.endedAtMs(policy) > policy.GraceMs()
+	backlog := overdue && !s.equalJoins.afterReport && nowMs-s.equalJoins.lastMs <= policy.GraceMs()
 	if !unsure && !backlog {
 		_ = b.openNextStays(s, s.equalJoins, event, admit, nowMs, policy)
 	}
@@ -143,14 +148,14 @@ func (b *Buffer) openEarlierStay(s *session, admit Admit, nowMs int64) error {
 	silent := b.openSession(s.host, s.witness, s.owesFromMs(), s.owesFromMs())
 	silent.join, silent.joined, silent.public = s.join, true, false
 	silent.closedAtMs = min(nowMs, s.startMs+clockErrorMs)
-	silent.equalJoins.add(equalJoins{s.equalJoins.count - 1, s.equalJoins.firstMs, min(s.equalJoins.lastMs, silent.closedAtMs)})
+	silent.equalJoins.add(equalJoins{count: s.equalJoins.count - 1, firstMs: s.equalJoins.firstMs, lastMs: min(s.equalJoins.lastMs, silent.closedAtMs)})
 	return nil
 }
 
-// beganAtLaterJoin reports whether the session's reports begin at an equal join, and later after its opening than
-// a join takes. An earlier stay then opened it, and has not reported.
-func (s *session) beganAtLaterJoin(policy *model.Policy) bool {
-	byMs := s.owesFromMs() + policy.GraceMs() + clockErrorMs
+// beganAtLaterJoin reports whether the session's reports begin at an equal join, and after its opening.
+// An earlier stay may then have opened it, and has not reported. A retry by a clock that is ahead looks the same, so both are waited for.
+func (s *session) beganAtLaterJoin() bool {
+	byMs := s.owesFromMs() + clockErrorMs
 	return s.aheadMs <= clockErrorMs && s.startMs > byMs && s.startMs <= s.equalJoins.lastMs+clockErrorMs
 }
 

@@ -1,0 +1,60 @@
+package torrent_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func (w *witnessed) joinUnderOneID() {
+	w.Helper()
+	w.must(w.send(model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}))
+}
+
+func TestABriefSilentStayBeforeAReusedPeerIDIsWaitedFor(t *testing.T) {
+	w := newWitnessed(t)
+	w.joinUnderOneID()
+	w.wait(1)
+	atMs := w.claim()
+	w.wait(2)
+	w.joinUnderOneID()
+	w.wait(20)
+	w.report(1, w.nowMs-20_000, w.nowMs, true)
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the first stay never reported, and the claim made in it is sealed as complete")
+	}
+}
+
+// A backlog would have had the join ahead of both reports.
+func TestAReusedPeerIDJustAheadOfAnOverdueFinalReportIsWaitedFor(t *testing.T) {
+	w := newWitnessed(t)
+	w.joinUnderOneID()
+	beganMs := w.nowMs
+	w.wait(20)
+	w.report(1, beganMs, w.nowMs, false)
+	w.wait(60)
+	w.joinUnderOneID()
+	w.report(2, beganMs+20_000, beganMs+40_000, true)
+	w.wait(5)
+	atMs := w.claim()
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the second stay never reported, and the claim made in it is sealed as complete")
+	}
+}
+
+// The witness's clock is an hour ahead, and its report is ten seconds late. Or its first stay was silent, and it reused the
+// peer id for a second, by a clock that is ten seconds less ahead. A retry is promised to be harmless, so it is taken for one.
+func TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes(t *testing.T) {
+	w := newWitnessed(t)
+	w.joinUnderOneID()
+	stampMs := w.nowMs + 3_600_000
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(5)
+	w.joinUnderOneID()
+	w.wait(60)
+	w.report(1, stampMs, stampMs+60_000, true)
+	if w.wait(600); w.lacksReports(atMs) {
+		t.Error("a retried join costs a verdict")
+	}
+}
