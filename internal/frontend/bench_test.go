@@ -3,7 +3,6 @@ package frontend
 import (
 	"bufio"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -42,7 +41,7 @@ func BenchmarkAnnounce(b *testing.B) {
 		if err != nil || reply.StatusCode != http.StatusOK || reply.ContentLength < 80 {
 			b.Fatal(reply, err)
 		}
-		_, _ = io.Copy(io.Discard, reply.Body) // the next read fails too
+		reply.Body.Close() // which reads it
 	}
 	for member := range members {
 		announce(1 + member)
@@ -72,7 +71,7 @@ func serveSite(b *testing.B, members, torrents int) *Server {
 	if err != nil {
 		b.Fatal(err)
 	}
-	server, err := Start(Config{Listen: "127.0.0.1:0", Layout: layout}, local, cluster)
+	server, err := Start(Config{Listen: "127.0.0.1:0", Layout: layout.Fixed()}, local, cluster)
 	if err != nil {
 		b.Fatal(err)
 	}
