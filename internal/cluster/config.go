@@ -60,6 +60,9 @@ type Config struct {
 	// copy of the directory. The node never sets that copy back within such a time.
 	DirectoryLease time.Duration
 
+	// Answer, if set, answers any node's AskNodes from what this node alone knows.
+	Answer func(question []byte) ([]byte, error)
+
 	// Logger is optional.
 	Logger *slog.Logger
 	// Metrics is optional.

@@ -34,6 +34,8 @@ func (n *network) Serve(peer link.Peer, stream *link.Stream) {
 			return n.snapshots.receive(idOf(peer), request, conn)
 		case !n.hasRoster.Load():
 			return fmt.Errorf("%w: this node does not know yet which nodes were removed", fsm.ErrUnavailable)
+		case request.Purpose == transfer.Question:
+			return n.writeAnswer(request.Note, conn)
 		case request.Purpose == transfer.Tails:
 			return n.writeTails(request.Note, conn)
 		}

@@ -45,6 +45,7 @@ const (
 	State                       // give the current state, for a backup
 	History                     // give the archive through an index, and from feature level 4 on after the one in the note
 	Tails                       // give the latest committed entries, for a continuous backup; feature level 4
+	Question                    // answer the note from the node's own memory; feature level 4
 )
 
 // Request opens a transfer.
