@@ -1,0 +1,216 @@
+// Package sharing finds passkeys that many people use, and accounts that one person may hold, in a census of the live peers.
+//
+// An address says little by itself. One client has many behind a VPN or with IPv6's privacy addresses, and
+// a seedbox or a VPN's exit has many members. So the rules count clients, which differ in port or program, or meet in a swarm.
+package sharing
+
+import (
+	"cmp"
+	"encoding/binary"
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// These are chosen; see journal/shared-passkeys.md.
+const (
+	// NetworksMin is how many clients, each on a network of its own, make a passkey shared.
+	NetworksMin = 8
+	// AccountsMin is how many accounts make a group. Two are often a couple.
+	AccountsMin = 3
+	// homeAccountsMax is the most accounts at an address that is not taken for a seedbox or a VPN.
+	homeAccountsMax = 4
+	// crowdAccountsMin is how many accounts at an address make it likely that some have the same port by chance.
+	crowdAccountsMin = 200
+
+	// These bound a census to 64 MiB of sightings. It passes over further ones.
+	sightingsMax, sightingsPerMemberMax = 2 << 20, 48
+)
+
+// Sighting is one endpoint of a live peer.
+type Sighting struct {
+	member model.MemberID
+	// network is an IPv4 address, or the first half of an IPv6 address.
+	network uint64
+	program uint32 // a hash of the start of the peer id, which names it and its version
+	port    uint16
+	rank    uint8
+	isIPv6  bool
+}
+
+// Sight returns a Sighting. rank tells the member's running peers in one swarm apart, and is zero for one that may have ended.
+func Sight(member model.MemberID, endpoint netip.AddrPort, id *model.PeerID, rank uint8) Sighting {
+	s := Sighting{member: member, port: endpoint.Port(), rank: rank, isIPv6: endpoint.Addr().Is6()}
+	if raw := endpoint.Addr().As16(); s.isIPv6 {
+		s.network = binary.BigEndian.Uint64(raw[:])
+	} else {
+		s.network = uint64(binary.BigEndian.Uint32(raw[12:]))
+	}
+	if id[0] == '-' && id[7] == '-' { // any other id may be random throughout
+		s.program = uint32(model.Mix(binary.BigEndian.Uint64(id[:])))
+	}
+	return s
+}
+
+// Code implements codec.Value.
+func (s *Sighting) Code(c *codec.Coder) {
+	s.member.Code(c)
+	codec.Uint(c, &s.network)
+	codec.Uint(c, &s.program)
+	codec.Uint(c, &s.port)
+	codec.Uint(c, &s.rank)
+	codec.Bool(c, &s.isIPv6)
+}
+
+// isLocal reports whether the address is 127.0.0.1 or ::1, and so a proxy's on the tracker's own machine.
+func (s *Sighting) isLocal() bool { return s.network == 0 || s.network == 0x7f000001 }
+
+// hasOwnPort is false for the ports that clients have unless someone sets another.
+func (s *Sighting) hasOwnPort() bool {
+	const transmission = 51413
+	return s.port > 1 && s.port != transmission && (s.port < 6881 || s.port > 6999)
+}
+
+// Census collects each member's different sightings. The zero value is empty.
+type Census struct {
+	sightings []linked
+	newest    map[model.MemberID]int32
+}
+
+type linked struct {
+	Sighting
+	older int32 // one more than the place of the member's previous sighting, or zero
+	// roams is set, by Findings, if the member is also on another network of this family.
+	roams bool
+}
+
+// Add takes a sighting, unless it is known.
+func (c *Census) Add(s Sighting) {
+	newest, known := c.newest[s.member], 0
+	for link := newest; link != 0; link = c.sightings[link-1].older {
+		if known++; c.sightings[link-1].Sighting == s {
+			return
+		}
+	}
+	if known == sightingsPerMemberMax || len(c.sightings) == sightingsMax {
+		return
+	}
+	if c.newest == nil {
+		c.newest = map[model.MemberID]int32{}
+	}
+	c.sightings = append(c.sightings, linked{Sighting: s, older: newest})
+	c.newest[s.member] = int32(len(c.sightings))
+}
+
+// Passkey is a member whose passkey is in use on many networks.
+type Passkey struct {
+	Member   model.MemberID
+	Networks int
+}
+
+// Group is accounts at one address, in order of id.
+type Group struct {
+	Members []model.MemberID
+	// OneClient says that they have the same port and program too.
+	OneClient bool
+}
+
+// Findings ends the census.
+func (c *Census) Findings() (passkeys []Passkey, groups []Group) {
+	all, whole := c.sightings, len(c.sightings) < sightingsMax
+	*c = Census{}
+	eachRun(all, byMemberAndFamily, func(own []linked) {
+		roams := slices.ContainsFunc(own, func(s linked) bool { return s.network != own[0].network })
+		for i := range own {
+			own[i].roams = roams
+		}
+		if networks := clientsApart(own); networks >= NetworksMin {
+			passkeys = append(passkeys, Passkey{own[0].member, networks})
+		}
+	})
+	// What speaks for a group is the other sightings, so none may be missing.
+	if whole {
+		eachRun(all, byNetwork, func(here []linked) { groups = append(groups, groupsAt(here)...) })
+	}
+	return passkeys, groups
+}
+
+// clientsApart counts running clients of which no two share a network.
+func clientsApart(own []linked) int {
+	var buffer [sightingsPerMemberMax]Sighting
+	apart := buffer[:0]
+	for _, s := range own {
+		taken := slices.ContainsFunc(apart, func(other Sighting) bool {
+			sameClient := other.port == s.port && other.program == s.program && other.rank == s.rank
+			return sameClient || other.network == s.network
+		})
+		if s.rank != 0 && !taken {
+			apart = append(apart, s.Sighting)
+		}
+	}
+	return len(apart)
+}
+
+// groupsAt takes all sightings on one network.
+func groupsAt(here []linked) (groups []Group) {
+	if len(here) < AccountsMin || here[0].isLocal() {
+		return nil
+	}
+	members := membersOf(here)
+	if len(members) < AccountsMin || len(members) >= crowdAccountsMin {
+		return nil
+	}
+	eachRun(here, byClient, func(client []linked) {
+		if users := membersOf(client); len(users) >= AccountsMin && client[0].hasOwnPort() {
+			groups = append(groups, Group{Members: users, OneClient: true})
+		}
+	})
+	isHome := len(members) <= homeAccountsMax && !slices.ContainsFunc(here, func(s linked) bool { return s.roams })
+	if isHome && groups == nil {
+		groups = append(groups, Group{Members: members})
+	}
+	return groups
+}
+
+func membersOf(sightings []linked) (members []model.MemberID) {
+	for _, s := range sightings {
+		members = append(members, s.member)
+	}
+	slices.Sort(members)
+	return slices.Compact(members)
+}
+
+// eachRun sorts the sightings, and visits each run of equal ones.
+func eachRun(sightings []linked, compare func(a, b linked) int, visit func([]linked)) {
+	slices.SortFunc(sightings, compare)
+	for len(sightings) > 0 {
+		n := 1
+		for n < len(sightings) && compare(sightings[0], sightings[n]) == 0 {
+			n++
+		}
+		visit(sightings[:n])
+		sightings = sightings[n:]
+	}
+}
+
+func byFamily(a, b linked) int {
+	switch {
+	case a.isIPv6 == b.isIPv6:
+		return 0
+	case a.isIPv6:
+		return 1
+	}
+	return -1
+}
+
+func byMemberAndFamily(a, b linked) int {
+	return cmp.Or(cmp.Compare(a.member, b.member), byFamily(a, b))
+}
+
+func byNetwork(a, b linked) int { return cmp.Or(cmp.Compare(a.network, b.network), byFamily(a, b)) }
+
+func byClient(a, b linked) int {
+	return cmp.Or(cmp.Compare(a.port, b.port), cmp.Compare(a.program, b.program))
+}
