@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -147,14 +148,16 @@ const (
 )
 
 // Search finds, in the local copy, up to limit members and as many torrents: by a part of
-// the name in any case, by the member's or the site's id, or by the start of the info hash.
+// the name in any case and with any separators, by the member's or the site's id, or by the start of the info hash.
 // Exact matches come first.
 func (d *Directory) Search(text string, limit int) (members []model.MemberID, torrents []model.InfoHash) {
 	text = strings.ToLower(text)
 	id, _ := strconv.ParseUint(strings.TrimPrefix(text, "#"), 10, 64) // zero is nobody's
+	words, buffer := appendWords(nil, []byte(text)), []byte(nil)
 	named := func(name []byte) (exact, partly bool) {
 		name = bytes.ToLower(name)
-		return string(name) == text, bytes.Contains(name, []byte(text))
+		buffer = appendWords(buffer[:0], name)
+		return string(name) == text, bytes.Contains(name, []byte(text)) || len(words) > 0 && bytes.Contains(buffer, words)
 	}
 	members = searchRows(d, limit, &d.members, func(row uint32, m *Member) (_ model.MemberID, exact, partly bool) {
 		exact, partly = named(d.memberNames.of(row))
@@ -166,6 +169,14 @@ func (d *Directory) Search(text string, limit int) (members []model.MemberID, to
 		return t.InfoHash, exact || hashed || id != 0 && t.SiteID == id, partly
 	})
 	return members, torrents
+}
+
+// appendWords appends the words of a name with one space between them. Names of releases have dots, dashes or underscores there.
+func appendWords(dst, name []byte) []byte {
+	for word := range bytes.FieldsFuncSeq(name, func(r rune) bool { return unicode.IsSpace(r) || strings.ContainsRune("._-", r) }) {
+		dst = append(append(dst, word...), ' ')
+	}
+	return bytes.TrimSuffix(dst, []byte(" "))
 }
 
 func searchRows[Row, Key any, P codec.Pointer[Row]](
