@@ -47,6 +47,7 @@ type apiCommands struct {
 	Feed    feedCommand    `cmd:"" group:"Site" help:"Print one page of the change feed."`
 
 	Cases          casesCommand       `cmd:"" group:"Staff" help:"List open cases, or show one."`
+	Peers          peersCommand       `cmd:"" group:"Staff" help:"Find peers by address or peer id, and ban ranges and ports."`
 	WitnessMachine witnessHostCommand `cmd:"" group:"Staff" help:"List, add or revoke witness machines."`
 	Access         accessCommand      `cmd:"" group:"Staff" help:"Manage staff accounts and site tokens, and read the audit log."`
 	Change         changeCommand      `cmd:"" group:"Staff" help:"Show or undo an import or a change of settings, or reprice a period."`

@@ -32,9 +32,13 @@ type memberCommand struct {
 	Export          api.MemberListing        `cmd:"" help:"The record as the member may see it, without witnesses."`
 	Replay          api.MemberRef            `cmd:"" help:"Recompute the member's verdicts on a node."`
 	Audit           api.AuditOrder           `cmd:"" help:"Have the member audited ahead of everyone else."`
-	Dismiss         api.Decision             `cmd:"" help:"Close a suspect's case until new evidence arrives."`
-	Ban             api.BanDecision          `cmd:"" help:"Ban a convicted member or, with --on-judgment, a suspect."`
+	Dismiss         api.Decision             `cmd:"" help:"Close a member's case until new evidence arrives."`
+	Ban             api.BanDecision          `cmd:"" help:"Ban a convicted member or, with --on-judgment, one that has a case."`
 	Pardon          api.Decision             `cmd:"" help:"Reset standing and evidence, lift any ban and make up for withheld credit."`
+
+	Announces api.MemberRef `cmd:"" help:"The latest announces, with what each counted and why."`
+	Trace     api.MemberRef `cmd:"" help:"Keep this member's latest 1,000 announces."`
+	Untrace   api.MemberRef `cmd:"" help:"End that trace."`
 
 	ConfirmAddress    api.AddressRef `cmd:"" help:"Give the site's word that an address is this member's own."`
 	ConfirmAddresses  addressFile    `cmd:"" help:"Give that word for all the addresses in a file."`
@@ -51,6 +55,8 @@ func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		"grant-freeleech": send(api.GrantFreeleech, &c.GrantFreeleech), "remove-freeleech": send(api.RemoveFreeleech, &c.RemoveFreeleech),
 		"confirm-address": send(api.ConfirmAddress, &c.ConfirmAddress), "withdraw-address": send(api.WithdrawAddress, &c.WithdrawAddress),
 		"confirm-addresses": c.ConfirmAddresses.confirm, "withdraw-addresses": send(api.WithdrawAddresses, &c.WithdrawAddresses),
+		"announces": send(api.MemberAnnounces, &c.Announces), "trace": send(api.TraceMember, &api.TraceChange{MemberRef: c.Trace, Traced: true}),
+		"untrace":  send(api.TraceMember, &api.TraceChange{MemberRef: c.Untrace}),
 		"evidence": send(api.GetEvidence, &c.Evidence), "export": send(api.ExportMember, &c.Export),
 		"holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find), "torrents": send(api.MemberTorrents, &c.Torrents),
 		"replay": send(api.ReplayMember, &c.Replay), "audit": send(api.OrderAudit, &c.Audit),

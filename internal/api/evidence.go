@@ -31,6 +31,7 @@ type Evidence struct {
 	Claims     []Verdict `json:"deciding_claims" help:"The ten of which the most was not credited, among the latest 2,000 verdicts and the 2,000 up to any conviction."`
 	Tests      []Test    `json:"tests" help:"The latest 100 audits, up to any conviction."`
 	Decisions  []Entry   `json:"decisions" help:"Pardons, dismissals, bans, expiries and voidings during the latest 2,000 verdicts."`
+	BanLifted  *Entry    `json:"ban_lifted,omitempty" help:"The decision that last lifted a ban of the member, however long ago."`
 }
 
 // GetEvidence gathers what staff need for a case or an appeal.
@@ -48,6 +49,9 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		e.Dossier = dossierOf(&ledger.Party{Account: account, Concerns: concerns}, new(c.Directory.Policy()))
 		e.PardonPays = ledger.SeenOf(&account).PardonPays
 		if e.Addresses, err = c.addresses(r.ID); err != nil {
+			return e, err
+		}
+		if e.BanLifted, err = c.lastUnban(r.ID); err != nil {
 			return e, err
 		}
 		moments, err := askLedger(c.Service, r.ID, ledger.Timeline, &r.ID)
@@ -70,7 +74,7 @@ func (e *Evidence) readHistory(s *Service, account *ledger.Account) error {
 			continue
 		}
 		err := s.walk(account.Member, max(read, verdictsBefore(end, evidenceVerdictsSearched)), func(step *ledger.StoredStep) bool {
-			e.add(step, step.Position <= decisive, step.Position > latest)
+			e.add(s, step, step.Position <= decisive, step.Position > latest)
 			return step.Position < end
 		})
 		if err != nil {
@@ -87,7 +91,7 @@ func (e *Evidence) readHistory(s *Service, account *ledger.Account) error {
 	return nil
 }
 
-func (e *Evidence) add(step *ledger.StoredStep, deciding, recent bool) {
+func (e *Evidence) add(s *Service, step *ledger.StoredStep, deciding, recent bool) {
 	if step.Kind == ledger.StepPardon {
 		e.Claims, e.Tests = nil, nil
 	}
@@ -98,6 +102,6 @@ func (e *Evidence) add(step *ledger.StoredStep, deciding, recent bool) {
 		e.Tests = append(e.Tests, testsOf(&step.Finding)...)
 	}
 	if recent && step.Kind != ledger.StepFinding {
-		e.Decisions = append(e.Decisions, entriesOf(step, true)...)
+		e.Decisions = append(e.Decisions, s.decisionOf(step))
 	}
 }

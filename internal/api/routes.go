@@ -30,6 +30,7 @@ func endpoints() []endpoint {
 		Import, Feed, PeerChanges, Search, LookupPasskey, ListFreeleech, ChangeFreeleech,
 		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberTorrents, MemberPeers, GrantFreeleech, RemoveFreeleech,
 		ConfirmAddress, WithdrawAddress, WithdrawAddresses, ConfirmAddresses,
+		MemberAnnounces, TraceMember, SearchPeers, ListNetworkBans, AddNetworkBan, LiftNetworkBan,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,

@@ -54,6 +54,8 @@ type Config struct {
 	NoteConsumer func(stream string, atMs int64)
 	// Followers serves the routes of a continuous backup.
 	Followers *Followers
+	// AskNodes puts a question to the announcelog.Log of every node, and reports whether all have answered.
+	AskNodes func(question []byte) (answers [][]byte, complete bool)
 	// NoteBackup, if set, is told that a backup has been stored.
 	NoteBackup func()
 	// Outboxes, if set, has reads of totals wait for the announces that are on their way.

@@ -116,6 +116,7 @@ func newStage(t *testing.T) *stage {
 		}
 	}
 	s.setUpTools()
+	s.sendAll([]write{{"POST /v1/bans", `{"target":"25","reason":"r"}`}})
 	s.founding = s.Engine.Directory().Snapshot(nil)
 	return s
 }
@@ -168,7 +169,7 @@ func (s *stage) state() string {
 	lines := []string{fmt.Sprint(s.roster.Plan().Nodes, s.roster.Plan().Voters()), fmt.Sprint(s.Engine.Directory().Knows(model.InfoHash{0xbb}))}
 	for _, path := range []string{
 		"members/1", "members/2", "members/3", "members/2/entries", "torrents/" + hash.String(), "torrents/" + hash.String() + "/peers",
-		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks",
+		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks", "bans",
 	} {
 		lines = append(lines, write{route: "GET /v1/" + path}.sendTo(s.handler).body)
 	}
@@ -237,6 +238,9 @@ func races() map[string]race {
 		"its withdrawal":        undone(noWord, word),
 		"all addresses":         undone(write{"DELETE /v1/members/1/addresses", ""}, word),
 		"a list of addresses":   {words, []write{noWord, {"DELETE /v1/members/2/addresses", ""}}, true},
+		"a trace":               pair("PATCH /v1/members/1/announces", `{"traced":true}`, `{"traced":false}`),
+		"a banned range":        pair("POST /v1/bans", `{"target":"192.0.2.0/24","reason":"r"}`, `{"target":"99","reason":"r"}`),
+		"a lifted ban":          undone(write{"DELETE /v1/bans/1", ""}, write{"POST /v1/bans", `{"target":"99","reason":"r"}`}),
 		"a pardon":              undone(write{"POST /v1/members/1/pardon", pardon.body}, ban),
 		"a ban":                 undone(ban, pardon),
 		"a dismissal":           undone(write{"POST /v1/members/2/dismiss", pardon.body}, pardon),

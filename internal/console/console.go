@@ -28,6 +28,7 @@ type console struct {
 	service   *api.Service
 	seals     sealer
 	templates map[string]*template.Template
+	pages     http.Handler
 }
 
 // New returns the handler of everything under /console/.
@@ -35,6 +36,7 @@ func New(service *api.Service) http.Handler {
 	c := &console{service: service, seals: newSealer(service.OperatorToken)}
 	c.templates = c.parsePages()
 	mux := http.NewServeMux()
+	c.pages = mux
 	for pattern, handle := range map[string]func(*visit) error{
 		"GET /console/{$}":                  (*visit).cases,
 		"GET /console/cases/{id}":           (*visit).caseFile,
@@ -50,6 +52,15 @@ func New(service *api.Service) http.Handler {
 		"GET /console/log":                  (*visit).auditLog,
 		"GET /console/log/all":              (*visit).auditLog,
 		"GET /console/find":                 (*visit).find,
+
+		"GET /console/members/{id}/announces":     (*visit).announces,
+		"POST /console/members/{id}/announces":    (*visit).trace,
+		"GET /console/members/{id}/peers":         (*visit).memberPeers,
+		"GET /console/torrents/{info_hash}/peers": (*visit).torrentPeers,
+		"GET /console/peers":                      (*visit).findPeers,
+		"GET /console/bans":                       (*visit).bans,
+		"POST /console/bans":                      (*visit).addBan,
+		"POST /console/bans/{id}/lift":            (*visit).liftBan,
 
 		"POST /console/decide":                     (*visit).decide,
 		"POST /console/members/{id}/addresses":     (*visit).address,
@@ -103,6 +114,8 @@ type visit struct {
 	CSRF   string
 	Path   string
 	Notice string
+	Alert  string
+	Failed *failedForm // or nil
 	// Next is the page that a visitor wanted before signing in.
 	Next  string
 	Rules api.Rules
@@ -111,9 +124,9 @@ type visit struct {
 
 func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.noticeOf(r)}
+		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.takeNotice(w, r), Failed: failedFormOf(r)}
 		if r.Method == http.MethodGet {
-			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates}
+			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages}
 		}
 		err := v.resume(offline)
 		if err == nil {
@@ -122,9 +135,12 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 		if err == nil {
 			err = handle(v)
 		}
-		if errors.Is(err, api.ErrUnknownToken) {
+		switch {
+		case errors.Is(err, api.ErrUnknownToken):
 			http.Redirect(w, r, signInFor(r), http.StatusSeeOther)
-		} else if err != nil {
+		case err != nil && v.isOwnForm():
+			v.failForm(err)
+		case err != nil:
 			v.fail(err)
 		}
 	})
@@ -146,7 +162,13 @@ func run[Req, Resp any](v *visit, op *api.Operation[Req, Resp], request *Req) (r
 // Ago says how long ago a time was.
 func (v *visit) Ago(atMs int64) string { return duration(max(0, v.service.NowMs()-atMs)) + " ago" }
 
-func (v *visit) show(page string, data any) error { return v.render(http.StatusOK, page, data) }
+func (v *visit) show(page string, data any) error {
+	if v.Failed != nil {
+		v.Alert = v.Failed.Message
+		return v.render(v.Failed.Status, page, data)
+	}
+	return v.render(http.StatusOK, page, data)
+}
 
 func (v *visit) render(status int, page string, data any) error {
 	v.Data = data
@@ -167,6 +189,9 @@ type problem struct {
 
 func (v *visit) fail(cause error) {
 	status, message := v.service.Explain(cause)
+	if v.Failed != nil {
+		status, message = v.Failed.Status, v.Failed.Message
+	}
 	if err := v.render(status, "problem", problem{status, message}); err != nil {
 		http.Error(v.w, message, status)
 	}

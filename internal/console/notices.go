@@ -2,6 +2,7 @@ package console
 
 import (
 	"crypto/hmac"
+	"crypto/rand"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -9,10 +10,13 @@ import (
 )
 
 // A form ends in a redirect, so that a reload repeats nothing. The account of what it did
-// travels in the URL, signed, so that a link cannot make the console say anything else.
+// travels in the URL, signed, so that a link cannot make the console say anything else. The signature covers a
+// random cookie, which the next page empties, so going back does not bring the notice back.
 const (
 	noticeParameter, noticeSealParameter = "done", "seal"
 	noticeBytesMax                       = 2000
+	noticeCookie                         = "lanternhold_notice"
+	noticeSeconds                        = 300
 )
 
 var consolePath = regexp.MustCompile(`^/console/[a-z0-9/]*(\?[a-zA-Z0-9=&%+._-]*)?$`)
@@ -34,16 +38,28 @@ func (v *visit) finish(notice string, err error) error {
 		notice = strings.ToValidUTF8(notice[:noticeBytesMax], "") + "… The audit log has the rest."
 	}
 	page, _, _ := strings.Cut(consolePathOr(v.r.PostFormValue("next")), "?")
-	query := url.Values{noticeParameter: {notice}, noticeSealParameter: {v.seals.sign("notice", notice)}}
+	showing := rand.Text()
+	setNoticeCookie(v.w, showing)
+	query := url.Values{noticeParameter: {notice}, noticeSealParameter: {v.seals.sign("notice", showing+" "+notice)}}
 	http.Redirect(v.w, v.r, page+"?"+query.Encode(), http.StatusSeeOther)
 	return nil
 }
 
-// noticeOf returns what the last form did, if a request's URL truly says so.
-func (c *console) noticeOf(r *http.Request) string {
+// takeNotice returns what the last form did, if a request's URL truly says so. Any other page ends that notice.
+func (c *console) takeNotice(w http.ResponseWriter, r *http.Request) string {
+	showing, err := r.Cookie(noticeCookie)
+	if err != nil || showing.Value == "" {
+		return ""
+	}
 	query := r.URL.Query()
-	if notice := query.Get(noticeParameter); hmac.Equal([]byte(query.Get(noticeSealParameter)), []byte(c.seals.sign("notice", notice))) {
+	notice := query.Get(noticeParameter)
+	if hmac.Equal([]byte(query.Get(noticeSealParameter)), []byte(c.seals.sign("notice", showing.Value+" "+notice))) {
 		return notice
 	}
+	setNoticeCookie(w, "") // Chromium would show the page from its memory if the cookie were only removed
 	return ""
+}
+
+func setNoticeCookie(w http.ResponseWriter, value string) {
+	http.SetCookie(w, &http.Cookie{Name: noticeCookie, Value: value, Path: home, MaxAge: noticeSeconds, HttpOnly: true, SameSite: http.SameSiteLaxMode})
 }

@@ -56,6 +56,9 @@ func TestGazellesCallsChangeTheTrackerAndOutrankItsTables(t *testing.T) {
 		{update + "update_announce_interval&new_announce_interval=3", "", "success", "/v1/policy", `"announce_interval_ms":3000`},
 		{"GET " + reportKey + "/report?get=stats", "", `"announce interval":{"type":"number","value":3}`, "", ""},
 		{"GET " + reportKey + "/report?get=user&key=" + passkey(7), "", `"id":7,"leeching":0,"protected":0,"seeding":0,"traced":0}` + "\n", "", ""},
+		{update + "trace_user&trace=1&passkey=" + passkey(7), "", "success", "/v1/members/7/announces", `"traced":true`},
+		{"GET " + reportKey + "/report?get=user&key=" + passkey(7), "", `"traced":1}`, "", ""},
+		{update + "trace_user&trace=0&passkey=" + passkey(7), "", "success", "/v1/members/7/announces", `"traced":false`},
 		{"GET " + reportKey + "/report?get=torrent&info_hash=" + raw, "", `"fltoken_list":[7]`, "", ""},
 	})
 	for _, target := range []string{"/" + reportKey + "/update?action=remove_user&passkey=" + passkey(7), "/" + siteKey + "/update?action=add_user&id=x"} {

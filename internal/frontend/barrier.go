@@ -116,7 +116,7 @@ func (r *request) decide(barrier error) {
 
 // deny shows the client why the directory refuses it.
 func (r *request) deny(err error) {
-	switch {
+	switch r.shown = err; {
 	case errors.Is(err, directory.ErrMovingIn):
 		r.tryAgain(outcomeUnavailable)
 	case errors.Is(err, directory.ErrUnregistered), errors.Is(err, directory.ErrNotApproved), errors.Is(err, errNoSlot):

@@ -20,6 +20,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/time/rate"
 
+	"github.com/lanternhold/lanternhold/internal/announcelog"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -68,8 +69,10 @@ type Config struct {
 	// TrustedProxies are the only sources whose forwarding headers the plain port believes.
 	TrustedProxies []netip.Prefix
 	Layout         fsm.ShardMap
-	Logger         *slog.Logger          // nil for the default
-	Metrics        prometheus.Registerer // nil for none
+	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.
+	Latest  *announcelog.Log
+	Logger  *slog.Logger          // nil for the default
+	Metrics prometheus.Registerer // nil for none
 }
 
 // Server is a running front end.
@@ -89,6 +92,7 @@ type Server struct {
 	slotTurns   slotTurns
 	passkeyUses *passkeyUses
 	metrics     *metrics
+	latest      *announcelog.Log
 	pool        sync.Pool
 	knows       func(model.InfoHash) bool // the directory's, bound once
 
@@ -106,6 +110,9 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		gate: admit.NewGate(announcesInFlightMax, electionQueueMax()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
 		passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
+	}
+	if s.latest = config.Latest; s.latest == nil {
+		s.latest = announcelog.New()
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 )
 
@@ -31,6 +32,8 @@ type metrics struct {
 	byLabel  *prometheus.CounterVec
 	requests [len(actionNames)][len(outcomeNames)]prometheus.Counter
 	latency  prometheus.Histogram
+	byCause  *prometheus.CounterVec
+	refusals [model.Causes]prometheus.Counter
 
 	proxyFaults prometheus.Counter
 }
@@ -40,6 +43,9 @@ func newMetrics() *metrics {
 		byLabel: prometheus.NewCounterVec(prometheus.CounterOpts{
 			Name: "lanternhold_tracker_requests_total", Help: "Requests on the announce port, by how they ended.",
 		}, []string{"action", "outcome"}),
+		byCause: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "lanternhold_announces_refused_total", Help: "Announces that were refused or told to try again, by cause.",
+		}, []string{"cause"}),
 		latency: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "lanternhold_announce_seconds", Help: "Time from reading an announce to its acknowledgement.",
 			Buckets: []float64{.001, .0025, .005, .01, .025, .05, .1, .25, 1, 2.5},
@@ -51,6 +57,11 @@ func newMetrics() *metrics {
 	for action, actionName := range actionNames {
 		for why, outcomeName := range outcomeNames {
 			m.requests[action][why] = m.byLabel.WithLabelValues(actionName, outcomeName)
+		}
+	}
+	for cause := range model.Causes {
+		if !cause.Applied() && cause.String() != "" {
+			m.refusals[cause] = m.byCause.WithLabelValues(cause.String())
 		}
 	}
 	return m
@@ -76,6 +87,7 @@ func (s *Server) register(registry prometheus.Registerer) error {
 			Name: "lanternhold_syns_dropped_total", Help: "Attempts to connect to the announce port that were ignored, since the network link was full.",
 		}, func() float64 { return float64(s.portStatus().DroppedSYNs) })),
 		registry.Register(s.metrics.byLabel),
+		registry.Register(s.metrics.byCause),
 		registry.Register(s.metrics.latency),
 		registry.Register(s.metrics.proxyFaults),
 		gauge("lanternhold_announces_in_flight", "Announces that wait for their shard.", s.gate.InFlight),

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -45,6 +46,8 @@ type request struct {
 	compact    bool
 	command    []byte
 	result     model.AnnounceReply
+	counting   model.Counted       // from result, which conclude drops
+	shown      error               // the refusal that the client is given, if any
 	denial     error               // to be shown once the announce is counted
 	onReply    func([]byte, error) // acknowledge, bound once
 	onAttempt  func([]byte, error) // attemptEnded, likewise
@@ -67,6 +70,7 @@ func (r *request) lastCallBy() time.Time { return r.exchange.WaitingSince().Add(
 func (s *Server) serve(x *port.Exchange) {
 	r, _ := s.pool.Get().(*request)
 	r.exchange = x
+	r.announce.InfoHash, r.announce.Event, r.announce.Uploaded = model.InfoHash{}, model.EventNone, 0 // for noteEnd, if they cannot be parsed
 	r.sentAt, r.expiresAt = s.fresh.lifetime(x.Arrived.Add(-x.Delay))
 	var err error
 	r.target, err = query.ParseTarget(x.Target)
@@ -85,6 +89,7 @@ func (s *Server) serve(x *port.Exchange) {
 	switch {
 	case err != nil:
 		r.noteUse(false, nil)
+		r.shown = err
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
@@ -125,7 +130,7 @@ func (r *request) authorize() (err error) {
 	r.returned = model.Returned{}
 	r.announce = model.Announce{InfoHash: r.hashes[0]} // what a scrape is shed by
 	r.announce.Member, err = r.server.directory.MemberOf(r.target.Passkey)
-	return err
+	return cmp.Or(err, r.server.directory.CheckAddress(r.exchange.From))
 }
 
 // known reports whether the copy says yes to all of the request. Only a copy that
@@ -190,7 +195,7 @@ func (r *request) acknowledge(answer []byte, err error) {
 		r.refuse(err)
 		return
 	}
-	if r.denial != nil {
+	if r.counting = r.result.Counted; r.denial != nil {
 		r.deny(r.denial)
 		return
 	}
@@ -211,6 +216,7 @@ func (r *request) acknowledge(answer []byte, err error) {
 // refuse shows a final refusal to the client, and hides any other error.
 func (r *request) refuse(err error) {
 	if refusal, ok := errors.AsType[*fsm.Refusal](err); ok {
+		r.shown = refusal
 		r.fail(outcomeRefused, http.StatusOK, refusal.Message)
 		return
 	}
@@ -254,6 +260,10 @@ func (s *Server) retrySec() int64 {
 func (r *request) finish(why outcome, status int) {
 	s, x := r.server, r.exchange
 	s.metrics.requests[r.target.Action][why].Inc()
+	if r.target.Action == query.ActionAnnounce {
+		r.noteEnd(why)
+	}
+	r.counting, r.shown = model.Counted{}, nil
 	r.exchange, r.hashes, r.denial, r.submitted = nil, nil, nil, nil
 	r.result.Ticket = model.Receipt{}
 	s.pool.Put(r)

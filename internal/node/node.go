@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
+	"github.com/lanternhold/lanternhold/internal/announcelog"
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/pagefile"
@@ -45,6 +46,7 @@ type node struct {
 	cluster   *cluster.Node
 	directory *directory.Directory
 	service   *api.Service
+	announces *announcelog.Log
 	token     *operatorToken
 	panicked  prometheus.Counter
 }
@@ -133,6 +135,8 @@ func (n *node) join() error {
 	if c.Listener, err = net.Listen("tcp", n.settings.Peer.Listen); err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
+	n.announces = announcelog.New()
+	c.Answer = n.announces.Answer
 	c.UpgradeHold = holdFilesOf(n.settings).read
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
 	newStateMachine := pipeline.StateMachines(c.Layout, n.settings.Cluster.Policy())

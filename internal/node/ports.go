@@ -42,6 +42,7 @@ func (n *node) newService(token string) *api.Service {
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
 		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),
+		AskNodes:     n.cluster.AskNodes,
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
 }
@@ -54,6 +55,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	}
 	settings := &n.settings.Announce
 	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), Layout: n.layout, Logger: n.logger, Metrics: n.metrics}
+	ports.Latest = n.announces
 	if secure != nil {
 		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
 			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,

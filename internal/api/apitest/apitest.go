@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/announcelog"
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -49,7 +50,10 @@ type Site struct {
 	EditStatus atomic.Pointer[func(*replica.Status)]
 	// NoPermits has Deliver convict as it is done below level 3.
 	NoPermits bool
+	// Announces stands in for the front end's.
+	Announces *announcelog.Log
 
+	census    api.Census
 	delivered map[fsm.Group]uint64 // by Deliver
 }
 
@@ -104,12 +108,12 @@ func start(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy)
 	if err != nil {
 		t.Fatal(err)
 	}
-	s := &Site{Engine: engine}
+	s := &Site{Engine: engine, Announces: announcelog.New()}
 	stub := http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = io.WriteString(w, "stub") })
 	s.Service = api.New(api.Config{
 		Cluster: node{s}, Directory: engine.Directory(), Layout: engine.Layout, OperatorToken: Token, ConfigFile: "/etc/lanternhold/node.toml",
 		Metrics: stub, Backup: stub, Profiles: stub, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
-		NowMs: engine.NowMs,
+		NowMs: engine.NowMs, AskNodes: s.askNodes,
 	})
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = s.Service.Server(console.New(s.Service))

@@ -52,6 +52,7 @@ type fields = map[string]any
 var updates = map[string]func(*call) error{
 	"add_user":    (*call).addUser,
 	"update_user": (*call).updateUser,
+	"trace_user":  (*call).traceUser,
 	// Removing means disabling: the same id comes back when the member is enabled again.
 	"remove_user":    func(c *call) error { return c.removeUsers("passkey") },
 	"remove_users":   func(c *call) error { return c.removeUsers("passkeys") },
@@ -76,7 +77,7 @@ var updates = map[string]func(*call) error{
 		return c.Patch(c.ctx, bridge.SettingsPath, fields{"announce_interval_ms": seconds * 1000})
 	},
 	// These steer Ocelot's own log and jitter. The tracker's jitter is always a tenth either way.
-	"update_announce_jitter": (*call).passOver, "trace_user": (*call).passOver, "info_torrent": (*call).passOver,
+	"update_announce_jitter": (*call).passOver, "info_torrent": (*call).passOver,
 }
 
 func (c *call) passOver() error {
@@ -138,6 +139,15 @@ func (c *call) updateUser() error {
 			change["hide_address"] = hides
 		}
 		return c.Change(c.ctx, bridge.MemberPath(id), change)
+	})
+}
+
+func (c *call) traceUser() error {
+	if !c.Has("passkey") {
+		return nil
+	}
+	return c.withUser(c.Get("passkey"), func(id uint64) error {
+		return c.Patch(c.ctx, bridge.MemberPath(id)+"/announces", fields{"traced": c.Get("trace") != "0"})
 	})
 }
 

@@ -59,10 +59,13 @@ func (c *call) user() (fields, error) {
 		return nil, err
 	}
 	var peers bridge.PeerList
-	err = c.Site.Get(c.ctx, bridge.MemberPath(m.ID)+"/peers", &peers)
+	var traced struct {
+		Traced bool `json:"traced"`
+	}
+	err = errors.Join(c.Site.Get(c.ctx, bridge.MemberPath(m.ID)+"/peers", &peers), c.Site.Get(c.ctx, bridge.MemberPath(m.ID), &traced))
 	return fields{
 		"id": m.ID, "leeching": peers.Leeching, "seeding": peers.Seeding, "deleted": flag(m.Disabled), "protected": flag(m.HideAddress),
-		"can_leech": flag(m.CanLeech), "traced": 0,
+		"can_leech": flag(m.CanLeech), "traced": flag(traced.Traced),
 	}, err
 }
 

@@ -38,6 +38,7 @@ type Conditions struct {
 	// EndsToken asks, at feature level 2, for EndTokenAtSnatch once the announce is acknowledged. Each
 	// of the peer's announces asks until that is done, so the command may be lost.
 	EndsToken bool
+	Traced    bool // as in the member's Limits
 }
 
 // Authorize fills in an announce's Member and Terms, or says why it is refused. A
@@ -79,6 +80,9 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 	}
 	// A last announce is let through, since it carries bytes that nothing else will.
 	if a.Event != model.EventStopped {
+		if err := d.checkSender(a); err != nil {
+			return err
+		}
 		leeches := a.Left > 0 && a.Event != model.EventPaused
 		switch {
 		case len(d.settings.Clients) > 0 && !hasPrefix(&a.PeerID, d.settings.Clients):
@@ -92,6 +96,7 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 		}
 	}
 	d.grant(a, member, torrent, &member.Passkey)
+	conditions.Traced = member.Traced
 	conditions.EndsToken = !d.policy.Follows(model.OrderedAccess) && a.Left == 0 && a.Downloaded > 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
 	return nil
 }

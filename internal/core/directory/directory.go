@@ -54,6 +54,7 @@ type state struct {
 	lastOrder   uint64
 	permits     []Conviction // see PermitConvictions
 
+	bans      banList
 	log       actLog
 	webhooks  webhooks
 	access    accessLog
@@ -81,6 +82,7 @@ var operations = fsm.NewTable[*Directory](
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, RaiseToLevel4.op, PutCredential.op, DeleteCredential.op, AddHost.op,
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
+	SetTrace.op.Since(model.Level4), AddBan.op.Since(model.Level4), LiftBan.op.Since(model.Level4),
 	SetPrivacy, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,

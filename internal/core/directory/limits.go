@@ -16,12 +16,14 @@ const (
 type Limits struct {
 	DownloadSlots int32 `json:"download_slots" help:"How many torrents the member may download at once, or -1 for any number."`
 	HideAddress   bool  `json:"hide_address" help:"Whether the member's addresses are left out of the peer changes."`
+	// Traced is set from feature level 4, by SetTrace.
+	Traced bool `json:"traced,omitempty" help:"Whether more of the member's announces are kept."`
 }
 
 // codeWithFlag codes the limits in the spare bits of a flag. Without any, that byte is as at level 1.
 func (l *Limits) codeWithFlag(c *codec.Coder, flag *bool) {
 	limited := l.DownloadSlots != Unlimited
-	codec.Flags(c, flag, &l.HideAddress, &limited)
+	codec.Flags(c, flag, &l.HideAddress, &limited, &l.Traced)
 	if limited {
 		codec.Int(c, &l.DownloadSlots)
 	} else if c.Decoding() {

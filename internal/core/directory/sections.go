@@ -6,6 +6,7 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 10, Code: s.access.firstOfLevel4.Code},
+		codec.Section{Number: 20, Empty: s.bans.last == 0, Code: s.bans.Code},
 		codec.Section{Number: 40, Code: func(c *codec.Coder) { codec.Uint(c, &s.log.outcomes.archived) }},
 		codec.Section{Number: 49, Code: func(c *codec.Coder) { codec.Int(c, &s.settings.RestoredToMs) }},
 		codec.Section{Number: 70, Empty: s.log.edits.last == 0, Code: s.log.edits.Code},

@@ -59,6 +59,7 @@ type state struct {
 	ahead  aheadTable
 
 	concerns concernTable
+	unbans   unbans
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -74,7 +75,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
-	SetAddresses, EraseAddresses, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned,
+	SetAddresses, EraseAddresses, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
 	CorrectOnce, Reprice, ListActive, addUp,
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,

@@ -6,6 +6,7 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 20, Empty: len(s.concerns) == 0, Code: s.concerns.Code},
+		codec.Section{Number: 21, Empty: len(s.unbans) == 0, Code: s.unbans.Code},
 		codec.Section{Number: 30, Empty: s.pairs == pairTable{}, Code: s.pairs.Code},
 		codec.Section{Number: 31, Empty: s.free.empty(), Code: s.free.Code},
 		codec.Section{Number: 32, Empty: len(s.ahead.pairs) == 0, Code: s.ahead.Code},

@@ -241,7 +241,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 	s.noteStep(account, before, step, later)
 
 	convicted := account.Standing == judge.Convicted
-	account.Banned = account.KeepsBan() && (account.Banned || step.Kind == StepBan || step.Kind == StepBanOnJudgment)
+	s.followBan(account, step.Kind)
 	if convicted && before.Standing != judge.Convicted {
 		account.convicting = account.Last
 		s.convictions++

@@ -26,6 +26,9 @@ func (u *UserAgent) Set(header []byte) {
 // Empty reports whether the client sent none.
 func (u *UserAgent) Empty() bool { return u.length == 0 }
 
+// Bytes returns the text, which points into u.
+func (u *UserAgent) Bytes() []byte { return u.text[:u.length] }
+
 func (u *UserAgent) String() string { return string(u.text[:u.length]) }
 
 // Code implements codec.Value.

@@ -175,6 +175,14 @@ type AnnounceReply struct {
 	// Ticket, unless it is none, asks for a redirect that carries it. The rest of the reply is whole all
 	// the same, for a client that does not follow. A refused announce's reply may have a ticket too.
 	Ticket Receipt
+	// Counted is given under CountByProof.
+	Counted Counted
+}
+
+// Counted is the upload that one announce has added to its member's claims, and why.
+type Counted struct {
+	Uploaded int64
+	Cause    Cause
 }
 
 // Code implements codec.Value.
@@ -185,14 +193,19 @@ func (r *AnnounceReply) Code(c *codec.Coder) {
 	codec.Borrowed(c, &r.Peers6)
 	codec.Borrowed(c, &r.PeerIDs)
 	if c.Decoding() {
-		r.TrackerID, r.Receipt, r.Ticket = TrackerID{}, Receipt{}, Receipt{}
+		r.TrackerID, r.Receipt, r.Ticket, r.Counted = TrackerID{}, Receipt{}, Receipt{}, Counted{}
 	}
+	explained := r.Counted.Cause != 0
 	hasReceipts := !r.Receipt.Empty() || !r.Ticket.Empty()
-	if codec.Tail(c, r.TrackerID.Chain != 0 || hasReceipts) {
+	if codec.Tail(c, r.TrackerID.Chain != 0 || hasReceipts || explained) {
 		r.TrackerID.Code(c)
 	}
-	if codec.Tail(c, hasReceipts) {
+	if codec.Tail(c, hasReceipts || explained) {
 		r.Receipt.Code(c)
 		r.Ticket.Code(c)
+	}
+	if codec.Tail(c, explained) {
+		codec.Int(c, &r.Counted.Uploaded)
+		codec.Uint(c, &r.Counted.Cause)
 	}
 }

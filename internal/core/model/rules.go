@@ -21,6 +21,9 @@ const (
 	// Concerns opens cases that change no standing.
 	Concerns = Rule(Level4)
 
+	// ExplainedUnbans remembers which step lifted a member's ban.
+	ExplainedUnbans = Rule(Level4)
+
 	// AnnounceHistory has each node keep members' latest announces, and ask the others for theirs.
 	AnnounceHistory = Rule(Level4)
 

@@ -36,7 +36,7 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 	case err != nil:
 		return fsm.AppendError(nil, err)
 	case a.CountOnly:
-		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{Ticket: ack.ticket})
+		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{Ticket: ack.ticket, Counted: ack.counted})
 	}
 	return s.reply(a, &ack)
 }
@@ -68,6 +68,7 @@ type acknowledgement struct {
 	listDebt        uint16
 	trial           window.TrialReply
 	receipt, ticket model.Receipt
+	counted         model.Counted
 	trackerID       model.TrackerID // up to feature level 3
 }
 

@@ -61,13 +61,12 @@ func (r *ChangesRequest) Code(c *codec.Coder) {
 // PeerState is a peer as it stands, live or not.
 type PeerState struct {
 	Peer
-	UserAgent     string `json:"user_agent"`
-	StartedAtMs   int64  `json:"started_at" help:"When the client's present run began."`
-	Announces     int    `json:"announces" help:"The announces of that run, which are none for a peer that was only imported."`
-	Active        bool   `json:"active" help:"False once the peer has stopped, lapsed or been refused."`
-	MemberActive  bool   `json:"member_active" help:"Whether any peer of the member is active on this torrent."`
-	MemberSeeding bool   `json:"member_seeding" help:"Whether any of those has the whole torrent."`
-	Refused       bool   `json:"refused,omitempty" help:"True if the peer has lost its access or been refused since it was last active. A refused announce still moves last_at."`
+	StartedAtMs   int64 `json:"started_at" help:"When the client's present run began."`
+	Announces     int   `json:"announces" help:"The announces of that run, which are none for a peer that was only imported."`
+	Active        bool  `json:"active" help:"False once the peer has stopped, lapsed or been refused."`
+	MemberActive  bool  `json:"member_active" help:"Whether any peer of the member is active on this torrent."`
+	MemberSeeding bool  `json:"member_seeding" help:"Whether any of those has the whole torrent."`
+	Refused       bool  `json:"refused,omitempty" help:"True if the peer has lost its access or been refused since it was last active. A refused announce still moves last_at."`
 }
 
 // Code implements codec.Value.
@@ -205,10 +204,11 @@ func (s *Shard) describe(sw *swarm, p *peer) Peer {
 
 func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
 	state := PeerState{
-		Peer: s.describe(sw, p), UserAgent: s.agents.text(p.activity.agent), StartedAtMs: int64(p.activity.startedAtSec) * 1000,
+		Peer: s.describe(sw, p), StartedAtMs: int64(p.activity.startedAtSec) * 1000,
 		Announces: int(p.activity.announces), Active: p.listed(),
 		Refused: p.flags&flagCutOff != 0 && !p.listed() && s.policy.Follows(model.OrderedAccess),
 	}
+	state.UserAgent = s.agents.text(p.activity.agent)
 	if state.StartedAtMs == 0 {
 		state.StartedAtMs = p.heardAtMs // it has not announced since the upgrade
 	}

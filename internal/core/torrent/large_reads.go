@@ -46,14 +46,11 @@ type PeerListPage struct {
 func (p *PeerListPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Peers)
 	codec.Optional(c, &p.Next)
+	codeUserAgents(c, p.Peers)
 }
 
 func (s *Shard) listPeers(r *PeerListing) (page PeerListPage, _ error) {
-	add := func(sw *swarm, p *peer) {
-		described := s.describe(sw, p)
-		described.Addrs = sw.appendAddrs(nil, p)
-		page.Peers = append(page.Peers, described)
-	}
+	add := func(sw *swarm, p *peer) { page.Peers = append(page.Peers, s.describeLive(sw, p)) }
 	if r.Member != 0 {
 		// A page ends between two swarms, since a member has few listed peers in each.
 		for _, sw := range s.swarmsOf(r.Member) {

@@ -90,6 +90,7 @@ var table = fsm.NewTable[*Shard](
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
+	FindPeers, ListSightings,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn, SettleCharges,
 	TasksWithLeft, witnessLive,
 	fsm.Command(sealWithEarlierCode, (*Shard).sealWithEarlier).Since(model.Level3),

@@ -16,6 +16,7 @@ import (
 func (s *Shard) record(who *sender, k *account, a *model.Announce, t *tally, b *bill) acknowledgement {
 	sw := who.swarm
 	ack := acknowledgement{swarm: sw, self: who.self, listDebt: who.listDebt, receipt: t.Receipt}
+	ack.counted = model.Counted{Uploaded: t.Uploaded, Cause: t.cause(who, k, a)}
 	if t.Ask {
 		ack.ticket = t.Receipt
 	}

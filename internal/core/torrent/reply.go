@@ -77,6 +77,7 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 	reply := model.AnnounceReply{
 		Counts: sw.counts(), IntervalSec: max(1, min(intervalMs+500, toldMs+spreadMs)/1000),
 		Peers4: t.v4, Peers6: t.v6, PeerIDs: t.ids4, TrackerID: ack.trackerID, Receipt: ack.receipt, Ticket: ack.ticket,
+		Counted: ack.counted,
 	}
 	if sw.isolates(a.Member) {
 		reply.Leechers, reply.PartialSeeds = 0, 0

@@ -70,9 +70,10 @@ type Peer struct {
 	Downloaded int64            `json:"downloaded"`
 	Left       int64            `json:"left"`
 	LastAtMs   int64            `json:"last_at"`
+	UserAgent  string           `json:"user_agent"`
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value, but for the user agent.
 func (p *Peer) Code(c *codec.Coder) {
 	p.Member.Code(c)
 	p.InfoHash.Code(c)

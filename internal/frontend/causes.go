@@ -1,0 +1,72 @@
+package frontend
+
+import (
+	"errors"
+
+	"github.com/lanternhold/lanternhold/internal/announcelog"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+var denials = []struct {
+	err   error
+	cause model.Cause
+}{
+	{directory.ErrUnregistered, model.CauseUnregistered},
+	{directory.ErrHybrid, model.CauseSecondHash},
+	{directory.ErrUnknownPasskey, model.CauseUnknownPasskey},
+	{directory.ErrNotApproved, model.CauseNotApproved},
+	{directory.ErrDisabled, model.CauseDisabled},
+	{directory.ErrMayNotLeech, model.CauseMayNotLeech},
+	{directory.ErrClient, model.CauseClientNotAllowed},
+	{directory.ErrDeniedClient, model.CauseClientDenied},
+	{directory.ErrAgent, model.CauseAgentContradicts},
+	{directory.ErrBannedAddress, model.CauseAddressBanned},
+	{directory.ErrBannedPort, model.CausePortBanned},
+	{directory.ErrMovingIn, model.CauseMovingIn},
+	{errNoSlot, model.CauseNoSlot},
+}
+
+// causeOf returns why the announce has ended as it has.
+func (r *request) causeOf(why outcome) model.Cause {
+	for i := 0; r.shown != nil && i < len(denials); i++ {
+		if errors.Is(r.shown, denials[i].err) {
+			return denials[i].cause
+		}
+	}
+	switch why {
+	case outcomeMalformed:
+		return model.CauseMalformed
+	case outcomeRefused:
+		return model.CauseRecordLimit // all that a shard refuses
+	case outcomeUnavailable:
+		return model.CauseUnavailable
+	case outcomeShed:
+		return model.CauseShed
+	case outcomeTooOld:
+		return model.CauseTooOld
+	case outcomeLimited:
+		return model.CauseLimited
+	default:
+		return r.counting.Cause
+	}
+}
+
+// noteEnd counts an announce's cause in the metrics, and adds it to its member's latest announces.
+func (r *request) noteEnd(why outcome) {
+	s, a := r.server, &r.announce
+	member, entry := a.Member, announcelog.Entry{
+		AtMicros: r.exchange.Arrived.UnixMicro(), InfoHash: a.InfoHash, Event: a.Event, Uploaded: a.Uploaded, Counted: r.counting.Uploaded,
+		Cause: r.causeOf(why), Redirected: why == outcomeRedirected, Traced: r.conditions.Traced,
+	}
+	if !entry.Cause.Applied() {
+		s.metrics.refusals[entry.Cause].Inc()
+		member, entry.Traced = s.directory.Owner(r.target.Passkey)
+	}
+	if r.shown != nil && (entry.Cause == model.CauseMalformed || entry.Cause == model.CauseRecordLimit) {
+		entry.Detail = r.shown.Error()
+	}
+	if member != 0 && entry.Cause != 0 { // a shard below feature level 4 gives none
+		s.latest.Add(member, &entry)
+	}
+}
