@@ -45,3 +45,16 @@ A torrent shard counted as down once a question had been open for a second. So a
 That was found by reading. Now only a shard without a leader counts as down.
 
 The black-box check ignored `delayed`. It now holds such a page to its `complete_through`, also during faults, and every other read to 5 s as before.
+
+These runs with a spill had five nodes and their clients on three cores, beside other work.
+
+| run | stale reads | other checks |
+| --- | --- | --- |
+| before | 1,266 of 45,721 | passed |
+| 1 | 0 of 147,304 | passed |
+| 2, beside the bridges' tests and then compilers | 0 of 201,547 | **failed**: 220 of 102,141 verdicts came after the minute that the test waits, and the restored cluster was late too |
+| 3 | 0 of 68,918 | passed |
+| 4 | 0 of 109,855 | passed |
+
+Run 2 had no wrong verdict, but its windows were up to 69 s behind. In runs 3 and 4, finalization fell 30 and 48 s behind under load, and then caught up within 10 s. So run 2 most likely lacked processor time, which was not measured in that run.
+In 356 samples of run 4 the finalizer waited for its shards 58% of the time, scored for 19%, and gave way to announces for 22%. It takes one page at a time, and gives way even when it is a minute late. Neither was changed.
