@@ -19,7 +19,6 @@ import (
 
 func (c chromium) search(name, text, want string) {
 	c.Helper()
-	do(c, chromedp.Evaluate[string](`document.querySelector("[name=q]").value = ""`))
 	c.visit(name, want, enter(`input[name="q"]`, text+"\r"))
 }
 
@@ -69,6 +68,7 @@ func TestALeakedPasskeyIsWorkedInChromium(t *testing.T) {
 	c.visit("by-address", "Peers that match 203.0.113.7", click(`a[href="/console/peers?q=203.0.113.7"]`))
 	c.search("by-range", "203.0.113.16/30", "203.0.113.19:6881")
 	c.search("no-name", "-qB5010-000100010003", "Nothing matches")
+	c.wantTyped(`input[name="q"]`, "-qB5010-000100010003")
 	c.visit("by-id", "203.0.113.3:6881", click("#find-peers"))
 
 	c.visit("bans", "No range or port", click(`nav a[href="/console/bans"]`))
