@@ -1,0 +1,42 @@
+package window
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+)
+
+// A storage audit is in a buffer so that the bytes which its witness takes are paid, and so that no
+// other audit of its member runs beside it. It yields no trial, so its silence never reaches the scorer.
+
+// markStorage follows grant.mark. The take also covers the seeders that finish the member's piece. Like a
+// tour's, it is the same whatever a member could send.
+func (a *audit) markStorage(observations []evidence.Observation) {
+	for i := range observations {
+		observations[i].TakeBytes, observations[i].Tour = a.TakeBytes, true
+	}
+}
+
+// storageIsOver reports whether the witness has left, and the member has announced what it took.
+func (b *Buffer) storageIsOver(a *audit, nowMs, voidBeforeMs int64) bool {
+	s := b.sessionOf(a)
+	if s == nil || a.ToMs < voidBeforeMs {
+		return true
+	}
+	if neverCame := a.ToMs <= nowMs && !s.joined && len(s.spans) == 0; neverCame && s.open() {
+		s.closedAtMs = nowMs
+	}
+	// A repeated assignment must be recognized for as long as a command can be sent again.
+	const repeatMs = 15_000
+	return s.complete() && a.trial.ToMs != 0 && nowMs >= min(a.ToMs, a.FromMs+repeatMs)
+}
+
+// OpenForStorage is called on a new buffer that a storage audit needs. Such audits reach many idle swarms,
+// and the scorer has nothing to remember of one until somebody downloads there.
+func (b *Buffer) OpenForStorage() { b.undownloaded = true }
+
+// noteDownloads is called with the number of claims that a seal takes.
+func (b *Buffer) noteDownloads(claims int) {
+	for i := 0; i < claims && b.undownloaded; i++ {
+		claim := b.claims.at(i)
+		b.undownloaded = claim.Downloaded|claim.LeftBefore|claim.LeftAfter == 0
+	}
+}
