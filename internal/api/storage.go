@@ -34,7 +34,7 @@ func storageTotalsOf(tally *storage.Tally) StorageTotals {
 // StorageTry is one attempt at a draw.
 type StorageTry struct {
 	AtMs   int64          `json:"at"`
-	Result storage.Result `json:"result" help:"good_piece, passed_lately, junk, no_answer, choked, unfinished, not_seeding, no_file, no_witness or busy."`
+	Result storage.Result `json:"result" help:"good_piece, passed_lately, junk, no_answer, choked, unfinished, not_seeding, no_file or no_witness."`
 }
 
 // StorageDraw is one torrent that stood for some of a member's seeding time.
@@ -67,7 +67,6 @@ var storageReasons = map[storage.Result]string{
 	storage.NotSeeding:   "The torrent was no longer seeded.",
 	storage.NoFile:       "The tracker lacks this torrent's file, so it cannot check pieces.",
 	storage.NoWitness:    "No witness machine has the client's address family.",
-	storage.Busy:         "Other audits left no time for this one.",
 }
 
 const storageDrawsMax = 50

@@ -12,7 +12,6 @@ import (
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
 
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/storage"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )

@@ -179,7 +179,7 @@ func (r *storageRound) record(plans []ledger.DrawPlan) (missed error) {
 			continue
 		}
 		plan := &plans[i]
-		plan.Key, plan.KeepsUp = [2]uint64{r.Random.Uint64(), r.Random.Uint64() | 1}, len(r.hosts) > 0 && !r.behind && !r.due[i].More
+		plan.Key, plan.Witnessed, plan.Behind = [2]uint64{r.Random.Uint64(), r.Random.Uint64() | 1}, len(r.hosts) > 0, r.behind || r.due[i].More
 		if _, err := ledger.PlanDraws.Call(r.Caller, group, plan); err != nil {
 			missed = errors.Join(missed, err)
 			r.assignments = slices.DeleteFunc(r.assignments, func(a model.Assignment) bool { return r.Layout.MemberGroup(a.Member) == group })

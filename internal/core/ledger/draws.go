@@ -54,8 +54,9 @@ func (d *OpenDraw) Code(c *codec.Coder) {
 type drawTable struct {
 	// key is the secret of the draws, which the planner keeps replacing. Nothing is audited until there is one.
 	key [2]uint64
-	// openUntilMs is how long new draws are made. It lapses while the witnesses cannot keep up.
+	// openUntilMs is how long new draws are made. It lapses without witnesses. behind is set while they cannot keep up.
 	openUntilMs int64
+	behind      bool
 	// open is in order of ID. During a command, one that has ended has no member.
 	open   []OpenDraw
 	lastID uint64
@@ -69,6 +70,7 @@ func (t *drawTable) Code(c *codec.Coder) {
 	codec.Uint(c, &t.key[0])
 	codec.Uint(c, &t.key[1])
 	codec.Int(c, &t.openUntilMs)
+	codec.Bool(c, &t.behind)
 	codec.Slice(c, &t.open)
 	codec.Uint(c, &t.lastID)
 	codec.Uint(c, &t.events)
@@ -113,7 +115,7 @@ func (s *Shard) noteSeeding(atMs int64, account *Account, hash model.InfoHash, m
 		return
 	}
 	tally.Seed(hash, ms, t.random())
-	if atMs >= t.openUntilMs || len(t.open) >= openDrawsMax || !tally.Due(atMs) {
+	if atMs >= t.openUntilMs || len(t.open) >= openDrawsMax || !tally.Due(atMs, t.behind) {
 		return
 	}
 	intervalMs := s.policy().IntervalMs
@@ -225,16 +227,16 @@ func (p *PlannedTry) Code(c *codec.Coder) {
 type DrawPlan struct {
 	// Key is random.
 	Key [2]uint64
-	// KeepsUp is set if witnesses could take on more draws.
-	KeepsUp bool
-	Tries   []PlannedTry
+	// Witnessed is set if there are witnesses, and Behind if draws wait for them or for the budget.
+	Witnessed, Behind bool
+	Tries             []PlannedTry
 }
 
 // Code implements codec.Value.
 func (p *DrawPlan) Code(c *codec.Coder) {
 	codec.Uint(c, &p.Key[0])
 	codec.Uint(c, &p.Key[1])
-	codec.Bool(c, &p.KeepsUp)
+	codec.Flags(c, &p.Witnessed, &p.Behind)
 	codec.Slice(c, &p.Tries)
 }
 
@@ -247,8 +249,8 @@ var PlanDraws = fsm.Command(150, func(s *Shard, at fsm.Stamp, plan *DrawPlan) (c
 	if plan.Key[1] == t.key[1] {
 		return codec.Empty{}, nil
 	}
-	t.key, t.openUntilMs = plan.Key, 0
-	if plan.KeepsUp {
+	t.key, t.behind = plan.Key, plan.Behind
+	if plan.Witnessed {
 		t.openUntilMs = at.AtMs + policy.IntervalMs
 	}
 	t.spentBytes, t.fadedAtMs = t.faded(at.AtMs, policy.IntervalMs)

@@ -26,7 +26,7 @@ const (
 	PassedLately Result = "passed_lately"
 	// NoFile is a torrent without piece hashes.
 	NoFile Result = "no_file"
-	// NotSeeding, NoWitness and Busy make a draw wait. Busy is another audit of that member and torrent, or a storm.
+	// NotSeeding, NoWitness and Busy make a draw wait. Busy is another audit of that member and torrent, or a storm, and never ends a draw.
 	NotSeeding Result = "not_seeding"
 	NoWitness  Result = "no_witness"
 	Busy       Result = "busy"
@@ -37,8 +37,6 @@ func (r Result) IsSilence() bool { return r == NoAnswer || r == Choked || r == U
 
 // IsReported reports whether it is a witness's.
 func (r Result) IsReported() bool { return r == GoodPiece || r == Junk || r.IsSilence() }
-
-func (r Result) isObstacle() bool { return r == NotSeeding || r == NoWitness || r == Busy }
 
 // Outcome says how a draw ended.
 type Outcome string
@@ -80,7 +78,7 @@ func (d *Draw) Code(c *codec.Coder) {
 	codec.Uint(c, &d.Silences)
 }
 
-// take counts a result. An obstacle is taken only once the draw has waited long enough.
+// take counts a result. One that makes a draw wait is taken only once it has waited long enough.
 func (d *Draw) take(result Result) Outcome {
 	switch {
 	case result == GoodPiece, result == PassedLately:
@@ -99,22 +97,28 @@ func (d *Draw) take(result Result) Outcome {
 // Schedule says when an open draw is looked at next.
 type Schedule struct {
 	DueAtMs int64
-	waits   uint8
+	// clashes counts the looks that found it Busy, and waits the others.
+	waits, clashes uint8
 }
 
 // Code implements codec.Value.
 func (s *Schedule) Code(c *codec.Coder) {
 	codec.Int(c, &s.DueAtMs)
 	codec.Uint(c, &s.waits)
+	codec.Uint(c, &s.clashes)
 }
 
 // Wait puts the draw off if the result is an obstacle that may yet go away, and reports whether it did.
 func (s *Schedule) Wait(result Result, atMs, intervalMs int64) bool {
-	if !result.isObstacle() || s.waits == waitsMax {
+	switch {
+	case result == Busy:
+		s.clashes = min(s.clashes+1, waitsMax)
+	case (result == NotSeeding || result == NoWitness) && s.waits < waitsMax:
+		s.waits++
+	default:
 		return false
 	}
-	s.waits++
-	s.DueAtMs = atMs + min(int64(s.waits)*intervalMs/8, waitIntervalsMax*intervalMs)
+	s.DueAtMs = atMs + min(int64(s.waits+s.clashes)*intervalMs/8, waitIntervalsMax*intervalMs)
 	return true
 }
 

@@ -145,9 +145,10 @@ func withBonus(ms int64) int64 { return model.Add(ms, ms/bonusOneIn) }
 
 // Due reports whether it is time for a draw, which never depends on the sample. One comes early once the
 // stake equals all earlier ones together, so that the advance keeps up with a new member.
-func (t *Tally) Due(atMs int64) bool {
-	stakeMs := t.totalMs - t.drawnMs
-	allowed := stakeMs > 0 && t.open < openMax && atMs >= t.soonestMs
+// While the witnesses are behind, members take turns with one open draw each.
+func (t *Tally) Due(atMs int64, behind bool) bool {
+	stakeMs, hasRoom := t.totalMs-t.drawnMs, t.open == 0 || t.open < openMax && !behind
+	allowed := stakeMs > 0 && hasRoom && atMs >= t.soonestMs
 	return allowed && (atMs >= t.dueAtMs || stakeMs >= t.drawnMs)
 }
 

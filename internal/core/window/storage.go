@@ -1,7 +1,10 @@
 package window
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A storage audit is in a buffer so that the bytes which its witness takes are paid, and so that no
@@ -13,6 +16,11 @@ func (a *audit) markStorage(observations []evidence.Observation) {
 	for i := range observations {
 		observations[i].TakeBytes, observations[i].Tour = a.TakeBytes, true
 	}
+}
+
+// AuditsStorage reports whether a session is a storage audit's.
+func (b *Buffer) AuditsStorage(session uint64) bool {
+	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.session == session && a.Kind == model.AuditStorage })
 }
 
 // storageIsOver reports whether the witness has left, and the member has announced what it took.
