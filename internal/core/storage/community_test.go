@@ -105,7 +105,7 @@ func (c *community) advance() {
 	for _, group := range layout.TorrentGroups() {
 		work, err := torrent.Tick.Call(c, group, &torrent.TickRequest{Served: true})
 		if c.must(err); work.Due {
-			c.must((&pipeline.Finalizer{Caller: c, Layout: layout, Shard: group}).Drain())
+			c.must((&pipeline.Finalizer{Caller: c, Layout: layout, Shard: group}).Run())
 		}
 		c.must((&pipeline.Courier{Caller: c, Shard: group}).Drain())
 	}

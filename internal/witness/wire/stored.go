@@ -81,9 +81,9 @@ type StoredFetch struct {
 	requested map[int]bool
 	heardAt   time.Time
 	// askAt is the end of a pause after a reject or a stall, or for the budget.
-	askAt     time.Time
-	reminders int
-	narrowed  bool
+	askAt                time.Time
+	reminders            int
+	interested, narrowed bool
 }
 
 // Run opens the connection and asks for the piece, until that is whole or the connection or ctx ends. It returns the
@@ -92,7 +92,7 @@ func (f *StoredFetch) Run(ctx context.Context, conn *Conn) <-chan *pp.Message {
 	s := f.Piece
 	f.conn, f.remoteState, f.requested = conn, newRemoteState(s.torrent), map[int]bool{}
 	messages := conn.Open(f.Progress.Shown().Clone().Clear(s.piece.index))
-	conn.Send(pp.Message{Type: pp.Interested})
+	f.showInterest()
 	defer f.locked(f.cancel)
 	for ticks := time.Tick(remindEvery); conn.Flush() == nil; f.locked(f.request) {
 		select {
@@ -120,9 +120,21 @@ func (f *StoredFetch) locked(run func()) {
 	}
 }
 
+// showInterest withholds it from a super-seeder until that shows the piece, since libtorrent offers another only to a peer without interest.
+func (f *StoredFetch) showInterest() {
+	wanted, kind := !f.narrowed || f.has.Test(f.Piece.piece.index), pp.NotInterested
+	if wanted {
+		kind = pp.Interested
+	}
+	if wanted != f.interested {
+		f.interested = wanted
+		f.conn.Send(pp.Message{Type: kind})
+	}
+}
+
 // remind is for aria2, as in Fetch.remind.
 func (f *StoredFetch) remind() {
-	if !f.unchoked && f.reminders < remindersMax {
+	if f.interested && !f.unchoked && f.reminders < remindersMax {
 		f.reminders++
 		f.conn.Send(pp.Message{Type: pp.Interested})
 	}
@@ -130,6 +142,7 @@ func (f *StoredFetch) remind() {
 
 func (f *StoredFetch) follow(message *pp.Message) {
 	f.handle(message)
+	defer f.showInterest()
 	p := f.Piece.piece
 	block, ours := p.block(message)
 	switch {
@@ -207,7 +220,7 @@ func (f *StoredFetch) request() {
 	if s.turn != f || now.Sub(f.heardAt) > 2*storedStall {
 		f.cancel()
 	}
-	if mayAsk := f.unchoked || f.allowedFast.Test(p.index); !mayAsk || now.Before(f.askAt) || !f.mayTakeTurn(now) {
+	if mayAsk := f.interested && (f.unchoked || f.allowedFast.Test(p.index)); !mayAsk || now.Before(f.askAt) || !f.mayTakeTurn(now) {
 		return
 	}
 	from, to := p.hashed, min(p.hashed+storedPipelineBlocks, len(p.blocks))
