@@ -3,6 +3,7 @@ package wire
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,9 +30,10 @@ type StoredPiece struct {
 	mu         sync.Mutex
 	piece      *piece
 	drawnBlock int
-	// turn is the connection with requests out, and sender the one of the last block.
-	turn, sender *StoredFetch
-	state        StoredState
+	// turn is the connection with requests out, and senders those whose blocks are in the piece.
+	turn    *StoredFetch
+	senders []Observer
+	state   StoredState
 }
 
 // StoredState is how far a StoredPiece has come.
@@ -43,7 +45,6 @@ type StoredState struct {
 	BlockAt time.Time
 	// Good is set if the hash is right. Junk is set if it is wrong, and one accountable connection sent all of the piece.
 	Good, Junk bool
-	mixed      bool
 }
 
 // NewStoredPiece returns the one that a secret seed decides.
@@ -185,15 +186,17 @@ func (f *StoredFetch) receive(block int, data []byte) {
 		return
 	}
 	f.heardAt = time.Now()
-	s.state.mixed = s.state.mixed || s.sender != nil && s.sender != f
-	s.sender, s.state.Begun, s.state.BlockAt = f, true, f.heardAt
+	if !slices.Contains(s.senders, f.Observer) {
+		s.senders = append(s.senders, f.Observer)
+	}
+	s.state.Begun, s.state.BlockAt = true, f.heardAt
 	if p.add(block, data); p.missingBytes > 0 {
 		return
 	}
 	s.state.Good = p.verify(s.torrent)
-	s.state.Junk = !s.state.Good && !s.state.mixed && f.Accountable
-	if s.state.Good || s.state.Junk {
-		f.Observer.Piece(p.index, s.state.Good)
+	s.state.Junk = !s.state.Good && len(s.senders) == 1 && f.Accountable
+	for i := 0; i < len(s.senders) && (s.state.Good || s.state.Junk); i++ {
+		s.senders[i].Piece(p.index, s.state.Good)
 	}
 	close(s.done)
 }
