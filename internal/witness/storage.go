@@ -123,13 +123,13 @@ func (t *storageTry) begin(conn *wire.Conn) (*wire.StoredFetch, *tally) {
 }
 
 // ask takes the place of session.talk. It times no wait, since silence must not count against a member's upload.
+// The tally outlasts the connection, since a later one may complete the piece.
 func (t *storageTry) ask(conn *wire.Conn) {
 	defer conn.Close()
 	fetch, tally := t.begin(conn)
 	if fetch == nil {
 		return
 	}
-	defer tally.end()
 	defer context.AfterFunc(t.cut, conn.Close)()
 	messages := fetch.Run(t.asking, conn)
 	conn.HangUp()
