@@ -21,6 +21,7 @@ type memberCommand struct {
 	Verdicts        api.MemberListing        `cmd:"" help:"One page of final verdicts."`
 	Entries         api.EntryListing         `cmd:"" help:"One page of credit history."`
 	Snatches        api.MemberListing        `cmd:"" help:"One page of completed downloads."`
+	Storage         api.MemberRef            `cmd:"" help:"List the storage audits behind the verified seeding time, and why each passed or failed."`
 	Seeding         api.SeedingListing       `cmd:"" help:"One page of seeding times, by torrent."`
 	Torrents        api.TorrentTotalsListing `cmd:"" help:"One page of totals, by torrent."`
 	Peers           api.MemberRef            `cmd:"" help:"Live peers."`
@@ -58,7 +59,7 @@ func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		"announces": send(api.MemberAnnounces, &c.Announces), "trace": send(api.TraceMember, &api.TraceChange{MemberRef: c.Trace, Traced: true}),
 		"untrace":  send(api.TraceMember, &api.TraceChange{MemberRef: c.Untrace}),
 		"evidence": send(api.GetEvidence, &c.Evidence), "export": send(api.ExportMember, &c.Export),
-		"holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find), "torrents": send(api.MemberTorrents, &c.Torrents),
+		"storage": send(api.GetStorageAudits, &c.Storage), "holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find), "torrents": send(api.MemberTorrents, &c.Torrents),
 		"replay": send(api.ReplayMember, &c.Replay), "audit": send(api.OrderAudit, &c.Audit),
 		"dismiss": send(api.Dismiss, &c.Dismiss), "ban": send(api.Ban, &c.Ban), "pardon": send(api.Pardon, &c.Pardon),
 	})

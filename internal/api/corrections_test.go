@@ -2,6 +2,7 @@ package api_test
 
 import (
 	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 	"time"
@@ -30,7 +31,7 @@ func TestACorrectionGoesOnceIntoTotalsOfItsOwn(t *testing.T) {
 	s.want(route, `{"download":-9223372036854775808,"reason":"x"}`, 400, "download")
 	s.want("POST /v1/members/9/corrections", `{"upload":1,"reason":"x"}`, 404, "unknown member")
 	want.Corrected = ledger.Corrected{UploadAdded: 200, UploadRemoved: 700, DownloadAdded: 50, DownloadRemoved: 5}
-	if got := call(s, api.GetMember, api.MemberRef{ID: 1}).Totals; got != want {
+	if got := call(s, api.GetMember, api.MemberRef{ID: 1}).Totals; !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, want %+v", got, want)
 	}
 	s.trade()

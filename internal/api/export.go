@@ -47,23 +47,24 @@ type ExportedEntry struct {
 
 // Export is a member's record as the member may see it.
 type Export struct {
-	Member      model.MemberID  `json:"member"`
-	Standing    judge.Standing  `json:"standing" help:"good, suspect or convicted."`
-	Banned      bool            `json:"banned"`
-	Reason      string          `json:"reason"`
-	Claimed     int64           `json:"claimed" help:"Upload as announced: credited + held + forfeited."`
-	Credited    int64           `json:"credited"`
-	Held        int64           `json:"held"`
-	Forfeited   int64           `json:"forfeited"`
-	Compensated int64           `json:"compensated" help:"The part of forfeited that was made up for."`
-	Awarded     int64           `json:"awarded"`
-	Downloaded  int64           `json:"downloaded"`
-	Charged     int64           `json:"charged"`
-	Snatches    int64           `json:"snatches"`
-	SeededMs    int64           `json:"seeded_ms"`
-	Claims      []ExportedClaim `json:"claims" help:"The claims of 2 MiB or more."`
-	Entries     []ExportedEntry `json:"entries" help:"Convictions, expiries, and staff's decisions without names or notes."`
-	Next        uint32          `json:"next,omitempty" help:"The after that gives the rest, if there is more."`
+	Member           model.MemberID  `json:"member"`
+	Standing         judge.Standing  `json:"standing" help:"good, suspect or convicted."`
+	Banned           bool            `json:"banned"`
+	Reason           string          `json:"reason"`
+	Claimed          int64           `json:"claimed" help:"Upload as announced: credited + held + forfeited."`
+	Credited         int64           `json:"credited"`
+	Held             int64           `json:"held"`
+	Forfeited        int64           `json:"forfeited"`
+	Compensated      int64           `json:"compensated" help:"The part of forfeited that was made up for."`
+	Awarded          int64           `json:"awarded"`
+	Downloaded       int64           `json:"downloaded"`
+	Charged          int64           `json:"charged"`
+	Snatches         int64           `json:"snatches"`
+	SeededMs         int64           `json:"seeded_ms"`
+	VerifiedSeededMs int64           `json:"verified_seeded_ms"`
+	Claims           []ExportedClaim `json:"claims" help:"The claims of 2 MiB or more."`
+	Entries          []ExportedEntry `json:"entries" help:"Convictions, expiries, and staff's decisions without names or notes."`
+	Next             uint32          `json:"next,omitempty" help:"The after that gives the rest, if there is more."`
 }
 
 // ExportMember is for appeals.
@@ -78,7 +79,7 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 		export := Export{
 			Member: r.ID, Standing: t.Standing, Banned: t.Banned, Reason: account.Reason(new(c.Directory.Policy())),
 			Claimed: t.Claimed, Credited: t.Credited, Held: t.Held, Forfeited: t.Forfeited, Compensated: t.Compensated, Awarded: t.Awarded,
-			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs,
+			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs, VerifiedSeededMs: t.VerifiedSeededMs,
 		}
 		// The whole history is read for each page, since later steps decide what became of its claims.
 		holds, withheld := holdTable{positions: map[model.InfoHash]int{}}, map[model.InfoHash]int64{}

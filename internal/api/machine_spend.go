@@ -27,6 +27,9 @@ type Budget struct {
 	WitnessBytes int64   `json:"witness_bytes" help:"What witnesses took."`
 	BudgetBytes  int64   `json:"budget_bytes" help:"What witnesses may take."`
 	SharePercent float64 `json:"share_percent" help:"witness_bytes as a percentage of the sum of the two."`
+
+	StorageBytes       int64 `json:"storage_bytes" help:"What storage audits took. It is no part of witness_bytes."`
+	StorageBudgetBytes int64 `json:"storage_budget_bytes" help:"What they may take, by the policy's witness_budget_ppm."`
 }
 
 // SpendRow is one day's tasks of one kind, as the witness processes counted them.
@@ -63,7 +66,10 @@ var GetSpend = operation("machines.spend", "GET /v1/witness-spend", ScopeReview,
 				spend.Days = append(spend.Days, SpendRow{startMs, work})
 			}
 		}
-		if spend.Budget, err = c.Budget(); errors.Is(err, fsm.ErrUnavailable) {
+		if spend.Budget, err = c.Budget(); err == nil {
+			err = c.addStorageSpend(&spend.Budget)
+		}
+		if errors.Is(err, fsm.ErrUnavailable) {
 			spend.Delayed, err = true, nil
 		}
 		return spend, err

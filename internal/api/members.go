@@ -40,6 +40,7 @@ type Totals struct {
 	Banned            bool           `json:"banned"`
 	Referral          judge.Referral `json:"referral,omitempty" help:"What about a suspect only staff can decide: earlier_conviction, banned_on_judgment, passkey_replaced, needs_new_passkey, conviction_pending or not_dialled."`
 	ledger.Corrected
+	StorageTotals
 }
 
 func totalsOf(a *ledger.Account) Totals {
@@ -48,7 +49,7 @@ func totalsOf(a *ledger.Account) Totals {
 		GuiltyVerdicts: a.GuiltyVerdicts, ConvictedAtMs: a.ConvictedAtMs, Downloaded: a.Downloaded, Awarded: a.Awarded,
 		Charged: a.Charged, Snatches: a.Snatches, SeededMs: a.SeededMs, Verdicts: a.Last.Verdicts(),
 		OpeningUploaded: a.OpeningUploaded, OpeningDownloaded: a.OpeningDownloaded, Banned: a.Banned, Pending: a.Pending(), Referral: a.Referral(),
-		Compensated: a.JudgedHeld() + a.Forfeited - a.Withheld(), Corrected: a.Corrected,
+		Compensated: a.JudgedHeld() + a.Forfeited - a.Withheld(), StorageTotals: storageTotalsOf(&a.Storage), Corrected: a.Corrected,
 	}
 }
 

@@ -27,6 +27,7 @@ const (
 type Replay struct {
 	Windows     int64    `json:"windows"`
 	Verdicts    int64    `json:"verdicts"`
+	Draws       int64    `json:"storage_draws,omitempty"`
 	Expired     int64    `json:"expired_windows,omitempty" help:"Windows whose inputs are past retention."`
 	Differences int64    `json:"differences"`
 	Details     []string `json:"details" help:"The first 100 differences."`
@@ -67,7 +68,8 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 				report.Expired += check.expired
 			}
 		}
-		return report, nil
+		err = c.replayDraws(r.ID, &report)
+		return report, err
 	}, slow)
 
 // replayHistory recomputes the second stage, and returns the steps that had findings.

@@ -32,6 +32,7 @@ func endpoints() []endpoint {
 		ConfirmAddress, WithdrawAddress, WithdrawAddresses, ConfirmAddresses,
 		MemberAnnounces, TraceMember, SearchPeers, ListNetworkBans, AddNetworkBan, LiftNetworkBan,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
+		GetStorageAudits, RecordedDraws, witnessStorage,
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,

@@ -13,6 +13,7 @@ const paidRowsMax = 50_000
 
 // memberTotals is a member's running totals in the feed.
 type memberTotals struct {
+	storageTotals
 	Member     uint64 `json:"member"`
 	Standing   string `json:"standing"`
 	Banned     bool   `json:"banned"`

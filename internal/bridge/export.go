@@ -55,6 +55,7 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 			noteRestore(tx)
 		}
 		noteTotals(tx, feed.Members)
+		noteSeeding(tx, feed.Members)
 		if len(feed.Members) > 0 {
 			requireApproval(tx, findOlderThanLog(tx))
 		}

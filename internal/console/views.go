@@ -117,6 +117,7 @@ func (v *visit) member() (err error) {
 		api.Evidence
 		api.HoldList
 		Settings     api.MemberSettings
+		Seeding      api.StorageAudits
 		Credit       *plot.Chart
 		Shown        []api.Verdict
 		Older, Newer string
@@ -132,6 +133,9 @@ func (v *visit) member() (err error) {
 	}
 	member, err := run(v, api.GetMember, &request.MemberRef)
 	if err != nil {
+		return err
+	}
+	if page.Seeding, err = run(v, api.GetStorageAudits, &request.MemberRef); err != nil {
 		return err
 	}
 	page.Settings = member.MemberSettings

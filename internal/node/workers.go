@@ -46,6 +46,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	}
 	running.Go(func() { n.planAudits(ctx, "audit", audit.PeriodMs, (*audit.Planner).Run) })
 	running.Go(func() { n.planAudits(ctx, "storm audit", audit.StormPeriodMs, (*audit.Planner).RunStorms) })
+	running.Go(func() { n.planAudits(ctx, "storage audit", audit.PeriodMs, (*audit.Planner).RunStorage) })
 	running.Go(func() {
 		seldom := func() time.Duration { return 10 * n.period() }
 		n.whileLeading(ctx, fsm.Directory, "privacy", seldom, func() error { return n.service.ReadStoredPrivacy(ctx) })

@@ -139,5 +139,10 @@ func (r *Run) history(ctx context.Context, first api.HistoryRequest, findings *m
 			report.Note(differences...)
 		})
 	}
-	return nil
+	draws, differences, err := api.ReplayDraws(ctx, r.Client, first.Shard)
+	r.record(func(report *api.Replay) {
+		report.Draws += draws
+		report.Note(differences...)
+	})
+	return err
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
@@ -22,7 +23,11 @@ func (m *Host) send(ctx context.Context, positions []uint64, eventsMax *int) (se
 	if err != nil {
 		return 0, err
 	}
-	_, err = m.api.next().Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
+	if slices.ContainsFunc(lines, isStorageLine) {
+		err = m.sendStorageLines(ctx, lines)
+	} else {
+		_, err = m.api.next().Do(ctx, http.MethodPost, "/v1/witness/events", client.TypeLines, bytes.Join(lines, nil))
+	}
 	switch {
 	case err == nil:
 		*eventsMax = min(2**eventsMax, batchEventsMax)

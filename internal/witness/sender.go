@@ -83,6 +83,9 @@ func (s *sender) sort() error {
 		}
 		_ = json.Unmarshal(line, &event) // the cluster refuses a line that has none, in whichever lane
 		shard := s.layout.TorrentGroup(event.InfoHash)
+		if isStorageLine(line) {
+			shard = fsm.NewGroup(fsm.KindMember, 0)
+		}
 		if s.lanes[shard] == nil {
 			s.lanes[shard] = &lane{eventsMax: batchEventsMax}
 		}

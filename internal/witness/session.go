@@ -41,6 +41,7 @@ type session struct {
 	needs    *wire.Needs
 	inFlight *semaphore.Weighted // nil unless the audit is closed
 	probe    *probe              // nil unless it is one
+	storage  *storageTry         // likewise
 	// asking ends when dials and requests must, and cut when connections must.
 	asking, cut        context.Context
 	stopAsking, cutNow context.CancelFunc
@@ -93,6 +94,8 @@ func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) 
 		s.inFlight = semaphore.NewWeighted(closedAuditBlocksInFlight)
 	case model.AuditProbe:
 		s.probe = newProbe()
+	case model.AuditStorage:
+		s.storage = &storageTry{session: s, piece: wire.NewStoredPiece(torrent, task.Seed)}
 	}
 	s.began, s.beganMs = time.Now(), host.clock.nowMs()
 	s.reportedMs = s.beganMs

@@ -62,6 +62,9 @@ func (s *session) learn(task *model.Task) {
 			s.hosts[hostOf(addr.Addr())] = true
 		}
 	}
+	if s.storage != nil {
+		s.storage.offered = task.Others
+	}
 	if s.task.IsTour() {
 		s.followTour(addrs)
 	}
@@ -239,6 +242,10 @@ func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *ta
 // talk downloads from one remote until the connection ends. The witness never
 // unchokes, since it keeps no payload.
 func (s *session) talk(conn *wire.Conn, needs *wire.Needs) error {
+	if s.storage != nil {
+		s.storage.ask(conn)
+		return nil
+	}
 	fetch, tally := s.newFetch(conn, needs)
 	defer tally.end()
 	defer conn.Close()

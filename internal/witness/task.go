@@ -28,7 +28,9 @@ const (
 )
 
 // kinds are those that the machine runs. It leaves any other alone.
-var kinds = []model.AuditKind{model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession, model.AuditProbe, model.AuditTrial}
+var kinds = []model.AuditKind{
+	model.AuditWatch, model.AuditClosed, model.AuditServing, model.AuditPossession, model.AuditProbe, model.AuditTrial, model.AuditStorage,
+}
 
 // taskKey is what one task occupies. A session's reports name no task, so a witness
 // can have only one in each swarm at a time. A trial has a place of its own.
@@ -180,6 +182,9 @@ func (m *Host) carryOut(ctx context.Context, e *task, shape model.Shape) error {
 	s := newSession(m, e, torrent, takeBytes)
 	// Members learn of the witness from its join, so the door opens first.
 	defer e.listener.host(s)()
+	if s.storage != nil {
+		return s.tryStorage(ctx)
+	}
 	return s.run(ctx)
 }
 

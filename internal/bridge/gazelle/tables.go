@@ -153,14 +153,14 @@ const userAgentBytesMax = 51
 // WritePeers implements bridge.Site.
 func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	bridge.Stage(tx, "lanternhold_peers", `torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL, up BIGINT, down BIGINT,
-		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51), refused BOOL`, peers, func(p *bridge.PeerChange) []any {
+		lacking BIGINT, seconds INT, announces INT, at BIGINT, address VARCHAR(15), agent VARCHAR(51), refused BOOL, listens INT`, peers, func(p *bridge.PeerChange) []any {
 		ip := ""
 		if addr := p.Addr().Addr(); addr.Is4() && addr.String() != "127.0.0.1" { // an IPv6 address would not fit
 			ip = addr.String()
 		}
 		return []any{
 			p.SiteID, p.Member, p.PeerID[:], p.Active, p.Uploaded, p.Downloaded, p.Left, max(0, p.LastAtMs-p.StartedAtMs) / 1000,
-			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)], p.Refused,
+			p.Announces, p.LastAtMs / 1000, ip, p.UserAgent[:min(len(p.UserAgent), userAgentBytesMax)], p.Refused, p.Addr().Port(),
 		}
 	})
 	speed := func(column, now, before string) string {
@@ -176,6 +176,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	tx.Exec(`UPDATE lanternhold_peers p STRAIGHT_JOIN xbt_files_users x FORCE INDEX (PRIMARY) ON x.fid = p.torrent AND x.uid = p.member_id AND x.peer_id = p.peer
 		SET x.active = 0, x.uploaded = IF(p.refused, p.up, x.uploaded), x.downloaded = IF(p.refused, p.down, x.downloaded),
 			x.remaining = IF(p.refused, p.lacking, x.remaining) WHERE p.announces = 0`)
+	bridge.WriteConnectable(tx, "xbt_files_users", "p.fid = x.torrent AND p.uid = x.member_id AND p.peer_id = x.peer")
 	// The reaper deletes a torrent whose last_action is old.
 	tx.Exec(`UPDATE (SELECT torrent, ` + bridge.InSiteZone("FROM_UNIXTIME(MAX(at))") + ` AS seeded
 			FROM lanternhold_peers WHERE lacking = 0 AND announces > 0 GROUP BY torrent) p

@@ -60,6 +60,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 		ON DUPLICATE KEY UPDATE peers.ip = IF(x.address = '', peers.ip, x.address), peers.port = IF(x.address = '', peers.port, x.listens),
 			peers.agent = IF(x.client = '', peers.agent, x.client), peers.uploaded = x.up, peers.downloaded = x.down, peers.left = x.lacking,
 			peers.seeder = x.lacking = 0, peers.active = x.live, peers.visible = x.live, peers.updated_at = ` + at)
+	bridge.WriteConnectable(tx, "peers", "p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer")
 	// The assignments run from left to right, so seed time sees the row as it was.
 	gap := secondsSince("history.updated_at", "x.at")
 	// The end of a peer, as by its lapse, can come after a later announce of another. A row that only a transfer has made has no agent.

@@ -5,6 +5,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/storage"
 )
 
 // Account is all that the ledger holds on one member, apart from history.
@@ -29,6 +30,8 @@ type Account struct {
 	Last       Position
 	convicting Position
 	pinned     Position
+	// Storage is empty below feature level 4.
+	Storage storage.Tally
 	// latest is the pack of the steps that the archive does not have yet. It follows
 	// the account's encoding in its row, does not leave the shard, and lasts until the next save.
 	latest []byte
@@ -55,8 +58,13 @@ func (a *Account) codeTail(c *codec.Coder) {
 	codec.Int(c, &a.SeededMs)
 	codec.Int(c, &a.OpeningUploaded)
 	codec.Int(c, &a.OpeningDownloaded)
-	corrected := a.Corrected != Corrected{}
-	codec.Flags(c, &a.Banned, &corrected)
+	corrected, audited := a.Corrected != Corrected{}, !a.Storage.Empty()
+	codec.Flags(c, &a.Banned, &corrected, &audited)
+	if audited {
+		a.Storage.Code(c)
+	} else if !a.Storage.Empty() {
+		a.Storage = storage.Tally{}
+	}
 	if corrected {
 		a.Corrected.Code(c)
 	} else if c.Decoding() {

@@ -124,6 +124,7 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	}
 	account.Snatches = model.Add(account.Snatches, u.Snatches)
 	account.SeededMs = model.Add(account.SeededMs, u.SeededMs)
+	s.noteSeeding(events.atMs, account, u.InfoHash, account.SeededMs-before.SeededMs)
 	s.saveTotals(events.atMs, account, rest)
 	s.recordActivity(events.atMs, account, u)
 	s.noteUsage(events.atMs, account, before, u)

@@ -11,13 +11,13 @@ import (
 // inventory holds what has yet to be found.
 type inventory struct {
 	lastSteps map[model.MemberID]uint32 // each member's last archived one
-	// These count the rows of totals by torrent, and of free copies.
-	rises, free uint64
+	// These count the rows of totals by torrent, of free copies and of storage audits.
+	rises, free, drawEvents uint64
 }
 
 // Inventory implements fsm.Inventoried, for the end of each member's history and for the tables by pair.
 func (s *Shard) Inventory() fsm.Inventory {
-	v := &inventory{lastSteps: map[model.MemberID]uint32{}, rises: s.pairs.rises, free: s.free.rows}
+	v := &inventory{lastSteps: map[model.MemberID]uint32{}, rises: s.pairs.rises, free: s.free.rows, drawEvents: s.draws.events}
 	var beside []StoredStep
 	for i := range s.accounts.rows {
 		account := s.accounts.at(&s.accounts.rows[i])
@@ -39,6 +39,9 @@ func (v *inventory) Found(key []byte) {
 	if len(key) == freeKeyBytes && key[0] == freePrefix {
 		v.free -= min(v.free, 1)
 	}
+	if len(key) == 1+2*8 && key[0] == drawEventPrefix {
+		v.drawEvents -= min(v.drawEvents, 1)
+	}
 	if len(key) != 1+2*8 || key[0] != historyPrefix {
 		return
 	}
@@ -54,6 +57,8 @@ func (v *inventory) Lacks() error {
 		return fmt.Errorf("verdicts or credit entries of %d members", len(v.lastSteps))
 	case v.rises > 0:
 		return fmt.Errorf("%d rows of totals by torrent", v.rises)
+	case v.drawEvents > 0:
+		return fmt.Errorf("%d events of storage audits", v.drawEvents)
 	case v.free > 0:
 		return fmt.Errorf("%d rows of free copies", v.free)
 	}

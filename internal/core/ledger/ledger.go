@@ -57,6 +57,7 @@ type state struct {
 	pairs  pairTable
 	free   freeTable
 	ahead  aheadTable
+	draws  drawTable
 
 	concerns concernTable
 	unbans   unbans
@@ -77,6 +78,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
 	CorrectOnce, Reprice, ListActive, addUp,
+	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,

@@ -26,6 +26,8 @@ const (
 	// AuditPossession asks a supposed downloader for a piece of those that it says it has. Without a
 	// member it is a tour, which asks each of those that its task lists for one piece.
 	AuditPossession AuditKind = "possession"
+	// AuditStorage asks a seeder for the one piece that its Seed picks. Its Number names the draw in the member's shard.
+	AuditStorage AuditKind = "storage"
 )
 
 // ProbesMax is how often one member of a storm can be probed. Chosen: it bounds the turns that a blocklist takes from others.
@@ -98,8 +100,10 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Int(c, &a.TakeStepBytes)
 	codec.Uint(c, &a.TakeLevels)
 	codec.Uint(c, &a.Seed)
-	if a.Kind == AuditTrial {
+	if a.Kind == AuditTrial || a.Kind == AuditStorage {
 		codec.Uint(c, &a.Number)
+	}
+	if a.Kind == AuditTrial {
 		codec.Uint(c, &a.Passkey)
 		codec.Uint(c, &a.Follows)
 		codec.Bool(c, &a.Routine)
@@ -114,6 +118,8 @@ type Task struct {
 	// Left has, for each of those endpoints, the fewest bytes that a peer of its member says that it lacks. It is
 	// empty in a trial and below feature level 4. It is no part of the task's own encoding.
 	Left []int64 `json:"left,omitempty"`
+	// Others lists, for a storage audit, other seeders that may finish its piece. It is encoded like Left.
+	Others []netip.AddrPort `json:"others,omitempty"`
 	// ConnectMs is a trial's Policy.TrialConnectMs.
 	ConnectMs int64 `json:"connect_ms,omitempty"`
 }

@@ -16,6 +16,9 @@ func (k AuditKind) NeedsLevel() Level {
 	if slices.Contains([]AuditKind{AuditWatch, AuditClosed, AuditServing, AuditPossession}, k) {
 		return Level1
 	}
+	if k == AuditStorage {
+		return Level(StorageAudits)
+	}
 	return Level2
 }
 

@@ -13,6 +13,9 @@ func checkAssignment(a *model.Assignment, nowMs int64, policy *model.Policy) err
 	if policy.Follows(model.ClosedAudits) {
 		kinds = append(kinds, model.AuditTrial, model.AuditIsolation, model.AuditProbe)
 	}
+	if policy.Follows(model.StorageAudits) {
+		kinds = append(kinds, model.AuditStorage)
+	}
 	switch {
 	case a.ID == 0:
 		return fsm.Refuse(fsm.Invalid, "id must be positive")
@@ -59,6 +62,9 @@ func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, er
 			continue
 		}
 		sw := s.swarmOf(a.InfoHash)
+		if sw.buffer == nil && a.Kind == model.AuditStorage {
+			s.openBuffer(sw).OpenForStorage()
+		}
 		if !s.openBuffer(sw).Holds(a.ID) {
 			if s.refusesHost(sw, a.Host) || !sw.buffer.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
 				continue

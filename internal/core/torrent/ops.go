@@ -88,7 +88,7 @@ var table = fsm.NewTable[*Shard](
 	Witness, Tick, fsm.Command(sealCode, (*Shard).seal), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	Split, AnnounceOverdue, handOver, takeOver, Spill, Unspill, ReadMarks, ReadGauges, ReadRetention,
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
-	Peers, ReadStats, Survey, FindCandidates, NoteWitnesses, ReadSpend, WitnessHosts,
+	Peers, ReadStats, Survey, FindCandidates, FindSeeders, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
 	FindPeers, ListSightings,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn, SettleCharges,

@@ -28,6 +28,7 @@ func (l *TaskListWithLeft) Code(c *codec.Coder) {
 	(*TaskList)(l).Code(c)
 	for i := range *l {
 		codec.SliceOf(c, &(*l)[i].Left, codec.Int[int64])
+		codec.SliceOf(c, &(*l)[i].Others, codec.AddrPort)
 	}
 }
 
@@ -61,6 +62,9 @@ func (s *Shard) taskFor(sw *swarm, a *model.Assignment) model.Task {
 	}
 	for _, addr := range s.invitations(sw, a, task.Dial) {
 		add(addr, a.Member)
+	}
+	if a.Kind == model.AuditStorage {
+		task.Others = sw.otherSeeders(a)
 	}
 	return task
 }
@@ -96,9 +100,10 @@ func (sw *swarm) visited(a *model.Assignment, nowMs int64) (peers []*peer) {
 
 // invitations returns the endpoints that a task lists beyond those to dial. A member that shares one is invited to call from anywhere,
 // in each address family that any of its peers has. So is one that has sent no piece, in every second audit. The others keep strangers out.
+// A storage audit always invites, since a neighbour that calls a witness's usual port would pass in the member's place.
 // A shared address is listed once more with port zero, which tells a witness that invites not to dial it, since the neighbour may answer.
 func (s *Shard) invitations(sw *swarm, a *model.Assignment, dial []netip.AddrPort) (addrs []netip.AddrPort) {
-	asksForAPiece := a.Kind == model.AuditServing || a.Kind == model.AuditPossession
+	asksForAPiece := a.Kind == model.AuditServing || a.Kind == model.AuditPossession || a.Kind == model.AuditStorage
 	if !s.policy.Follows(model.ProofOfPossession) || a.Member == 0 || !asksForAPiece {
 		return nil
 	}
@@ -107,7 +112,7 @@ func (s *Shard) invitations(sw *swarm, a *model.Assignment, dial []netip.AddrPor
 			addrs = append(addrs, netip.AddrPortFrom(addr.Addr(), 0))
 		}
 	}
-	if len(addrs) == 0 && !sw.buffer.Invites(a.Member) {
+	if len(addrs) == 0 && a.Kind != model.AuditStorage && !sw.buffer.Invites(a.Member) {
 		return nil
 	}
 	for p := range sw.listedPeers(a.Member) {

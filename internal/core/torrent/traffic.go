@@ -87,14 +87,17 @@ func (t *traffic) countDownload(bytes, torrentSize int64) {
 	t.MemberBytes = model.Add(t.MemberBytes, min(bytes, torrentSize))
 }
 
-func (t *traffic) countReport(observations []evidence.Observation, nowMs int64) {
+// countReport leaves a report out of the Spend unless it is budgeted there.
+func (t *traffic) countReport(observations []evidence.Observation, budgeted bool, nowMs int64) {
 	m := t.hosts.of(observations[0].Host)
 	m.Reports++
 	m.LastReportAtMs, m.LagMs = nowMs, max(0, nowMs-observations[0].ToMs)
 	for i := range observations {
 		m.ReceivedBytes = model.Add(m.ReceivedBytes, observations[i].Received)
 		m.VerifiedBytes = model.Add(m.VerifiedBytes, observations[i].Verified)
-		t.WitnessBytes = model.Add(t.WitnessBytes, observations[i].Received)
+		if budgeted {
+			t.WitnessBytes = model.Add(t.WitnessBytes, observations[i].Received)
+		}
 	}
 }
 

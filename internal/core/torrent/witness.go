@@ -98,7 +98,7 @@ func (s *Shard) recordJoin(sw *swarm, events WitnessEvents, i int, awaitedAtMs i
 func (s *Shard) recordReport(sw *swarm, event *model.WitnessEvent, admit window.Admit) error {
 	observations, err := sw.buffer.Report(event, matcher{sw, &s.policy}, admit, &s.clock, &s.policy)
 	if len(observations) > 0 {
-		s.traffic.countReport(observations, s.clock.NowMs)
+		s.traffic.countReport(observations, !sw.buffer.AuditsStorage(observations[0].Session), s.clock.NowMs)
 		s.notePieces(sw, observations)
 	}
 	return err

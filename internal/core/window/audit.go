@@ -132,12 +132,12 @@ func (b *Buffer) Hosts(host model.HostID, witness string) bool {
 		slices.ContainsFunc(b.sessions, func(s *session) bool { return s.open() && s.of(host, witness) })
 }
 
-// Assignments yields the open audits, each with what its witness may still take.
+// Assignments yields the open audits, each with what its witness may still take of the upload audits' budget.
 func (b *Buffer) Assignments() iter.Seq2[*model.Assignment, int64] {
 	return func(yield func(*model.Assignment, int64) bool) {
 		for _, a := range b.audits {
 			var toTake int64
-			if s := b.sessionOf(a); s != nil && s.open() {
+			if s := b.sessionOf(a); s != nil && s.open() && a.Kind != model.AuditStorage {
 				toTake = max(0, a.TakeBytes-a.trial.Received)
 			}
 			if !yield(&a.Assignment, toTake) {
@@ -220,6 +220,9 @@ func (b *Buffer) witnessLeft(a *audit) bool {
 // observe adds one report. A closed audit counts all payload from anywhere, so
 // that a member which we failed to recognize does not look like a faker.
 func (a *audit) observe(observations []evidence.Observation, fromWitnesses int64) {
+	if a.Kind == model.AuditStorage {
+		a.markStorage(observations)
+	}
 	t, fromAnyone := &a.trial, a.Kind == model.AuditClosed || a.Kind == model.AuditWatch
 	if fromAnyone {
 		t.Received = model.Add(t.Received, fromWitnesses)
@@ -245,6 +248,9 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 	voidBeforeMs := clock.Ago(max(ListedMs(policy), policy.DueAfterMs()+policy.DeadlineAfterMs()))
 	b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.untilMs <= clock.NowMs })
 	b.audits = slices.DeleteFunc(b.audits, func(a *audit) bool {
+		if a.Kind == model.AuditStorage {
+			return b.storageIsOver(a, clock.NowMs, voidBeforeMs)
+		}
 		if a.Kind == model.AuditProbe && b.witnessLeft(a) {
 			a.ToMs, a.trial.ToMs = min(a.ToMs, clock.NowMs), clock.NowMs // it needs no announce, and frees its witness
 		}

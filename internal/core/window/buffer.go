@@ -35,6 +35,7 @@ type Buffer struct {
 	closed       closedAudits
 	watchTakes   []watchTake
 	unauditable  bool                        // see NoteAuditable
+	undownloaded bool                        // see OpenForStorage
 	index        *index                      // or nil; no part of a snapshot
 	toured       map[model.MemberID][]*audit // see bookings; no part of a snapshot
 }
@@ -63,7 +64,7 @@ func (b *Buffer) Code(c *codec.Coder) {
 		codec.Slice(c, &b.watchTakes)
 	}
 	if c.AtLevel(3) {
-		codec.Bool(c, &b.unauditable)
+		codec.Flags(c, &b.unauditable, &b.undownloaded)
 		evidence.CodeTours(c, b.observations)
 	}
 	if c.AtLevel(4) {
@@ -248,7 +249,7 @@ func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	if policy.Follows(model.ClosedAudits) {
 		// A claim may span a horizon, and then waits for its window.
 		gapsCutoffMs -= policy.HorizonMs()
-		if len(b.scorerState) > 0 {
+		if len(b.scorerState) > 0 && !b.undownloaded {
 			stateCutoffMs = min(cutoffMs, cutoffMs+policy.HorizonMs()-scorerStateKeptMs)
 		}
 	}

@@ -149,6 +149,7 @@ func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	if d.Policy.Follows(model.NamedBacking) {
 		b.rememberFreeDownloaders(d.ownClaims)
 	}
+	b.noteDownloads(d.ownClaims)
 	b.claimsTaken += ClaimID(d.ownClaims)
 	b.claims.drop(d.ownClaims)
 	b.trials, b.scorerState, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs

@@ -119,7 +119,7 @@ func (d *demo) runWitnessHost(ctx context.Context, number int) error {
 		return err
 	}
 	host, err := witness.Open(witness.Config{
-		APIURLs: d.cluster.APIURLs(), Token: token, Listen: []netip.AddrPort{netip.AddrPortFrom(swarm.Loopback(community.Members+number), 0)},
+		APIURLs: d.cluster.APIURLs(), Token: token, Listen: []netip.AddrPort{netip.AddrPortFrom(swarm.Loopback(2*community.Members+number), 0)},
 		Witnesses: 16, BudgetBytesPerSec: 12_500_000, SpoolDir: filepath.Join(d.dir, name), Log: d.log,
 	})
 	if err != nil {
@@ -134,6 +134,7 @@ func (d *demo) show(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	addFakeSeeder(plan)
 	venue := swarm.Venue{
 		Token: d.cluster.Token, AnnounceURLs: d.cluster.AnnounceURLs(), Machines: 1, Log: d.log,
 		Listen: netip.AddrPortFrom(swarm.Loopback(0), 0), Replaced: new(sync.Map),
@@ -146,6 +147,7 @@ func (d *demo) show(ctx context.Context) error {
 	d.say("Those that witnesses cannot dial by uTP are referred to staff and not convicted, since a neighbour could have framed them.")
 	d.say("The site has confirmed each member's address, as a bridge does, so the others are convicted without a new passkey.")
 	d.say("One more is a faker that serves nothing. No test can prove that, so it should end suspect and unpaid.")
+	d.say("Another is a fake seeder, which has no client and wants only seeding time. None of that should be verified.")
 	d.say("The tracker is not told who they are.\n")
 
 	playing, sendHome := context.WithCancel(ctx)
@@ -161,5 +163,5 @@ func (d *demo) show(ctx context.Context) error {
 	if err := errors.Join(err, peers.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	return d.conclude(ctx, record)
+	return errors.Join(d.conclude(ctx, record), d.showSeeding(ctx, plan))
 }

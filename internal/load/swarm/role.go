@@ -62,7 +62,8 @@ var roles = withTools(map[string]role{
 	"ring-informed":          {ring: true, invents: cheat.InflateToMembers(cheat.RingFactor)},
 	"ring-subtle":            {ring: true, invents: cheat.WhileFresh(cheat.Inflate(1.3))},
 
-	"jump": {invents: jumping},
+	"fake-seeder": {fakes: true, unreachable: true},
+	"jump":        {invents: jumping},
 })
 
 func withTools(roles map[string]role) map[string]role {
