@@ -72,6 +72,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"torrent set " + hash + " --freeleech", "freeleech: true"}, {"torrent show " + hash, "seeders: 0"}, {"torrent list", hash},
 		{"torrent peers " + hash, "peers: -"}, {"torrent swarm " + hash, "windows: -"}, {"torrent watch " + hash, "upload its file first"},
 		{"torrent snatchers " + hash + " --after 3", "snatchers: -"}, {"member seeding 7 --info-hash " + hash, "torrents: -"},
+		{"member storage 7", "storage: untested"},
 		{"member torrents 7", "transfer_feed"},
 		{"torrent delete " + hash + " --reason dupe", "ok: true"},
 		{"policy site --moving-in --clients=-qB5,-TR4", "moving_in: true up_percent: 100 down_percent: 100 clients: -qB5, -TR4"},

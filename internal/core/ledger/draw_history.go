@@ -53,7 +53,7 @@ func (e *DrawEvent) Code(c *codec.Coder) {
 // DrawEvents is DrawHistory's reply. The history ends with an empty one.
 type DrawEvents = codec.List[DrawEvent, *DrawEvent]
 
-// DrawHistory pages through the events of storage audits.
+// DrawHistory pages through the events of storage audits. Only builds with feature level 4 know it.
 var DrawHistory = fsm.Query(151, func(s *Shard, r *DrawHistoryRequest) (page DrawEvents, _ error) {
 	through := r.Member
 	if r.Onward {
@@ -74,7 +74,7 @@ var DrawHistory = fsm.Query(151, func(s *Shard, r *DrawHistoryRequest) (page Dra
 		return len(page) < PageRowsMax
 	})
 	return page, err
-}).Since(model.Level4)
+})
 
 // ReplayDraws recomputes verified seeding time from the pages that read returns, beginning with a member's
 // first event. It returns how many draws it has checked, and the first difference of each member that has one.

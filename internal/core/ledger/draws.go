@@ -186,7 +186,7 @@ func (d *DueDraws) Code(c *codec.Coder) {
 	codec.Flags(c, &d.Begun, &d.More)
 }
 
-// ReadDueDraws lists the draws that need a try, and says what tries have lately spent.
+// ReadDueDraws lists the draws that need a try, and says what tries have lately spent. Only builds with feature level 4 know it.
 var ReadDueDraws = fsm.LongQuery(150, func(s *Shard, r *DueDrawsRequest) func() DueDraws {
 	due := DueDraws{Begun: s.draws.begun()}
 	due.SpentBytes, _ = s.draws.faded(r.NowMs, s.policy().IntervalMs)
@@ -202,7 +202,7 @@ var ReadDueDraws = fsm.LongQuery(150, func(s *Shard, r *DueDrawsRequest) func() 
 		}
 		return due
 	}
-}).Since(model.Level4)
+})
 
 // PlannedTry is what the planner does about a due draw: it has met an obstacle, or else sends a witness until a time.
 type PlannedTry struct {
