@@ -14,13 +14,27 @@ func (h *History) origins(w World) bool {
 		fell := h.of(r).Echoes >= 0 && h.of(r).Uploaded < h.of(p).Uploaded
 		switch {
 		case found && h.zero(p) == h.zero(r), !found && h.Requests[0].Event != model.EventStarted && h.beganBy(w, r, 0):
-		case found && h.stopped(p) && p.Request < r.Request && h.beganBy(w, r, p.Request):
+		case found && h.stopped(p) && h.beganAtReply(w, r, p.Request):
 		case fell && r.Tier == 0 && !slices.ContainsFunc(w, h.stopped):
-		case h.of(r).Echoes >= 0 || h.of(r).Event == model.EventNone || h.isSpanned(w, h.zero(r)):
+		case h.of(r).Echoes >= 0 || h.of(r).Event == model.EventNone || h.isSpanned(w, h.zero(r)), h.outlivesTier(w, k):
 			return false
 		}
 	}
 	return true
+}
+
+// beganAtReply reports whether r's counter can have begun when the reply to a request was read. All that arrived before was read by then.
+func (h *History) beganAtReply(w World, r Reading, request int) bool {
+	early := slices.ContainsFunc(w, func(p Reading) bool { return p.Request < request && p.Moved > h.zero(r) })
+	return request < r.Request && !early && h.beganBy(w, r, request)
+}
+
+// outlivesTier reports whether the tier that a change of URLs has made at w[k] echoes an id of the one that it replaced.
+func (h *History) outlivesTier(w World, k int) bool {
+	return slices.ContainsFunc(w[k:], func(later Reading) bool {
+		t := h.echoed(w, later)
+		return later.Tier == w[k].Tier && t >= 0 && t < k
+	})
 }
 
 // beganBy reports whether r's counter can have begun within a patience of a request's arrival.
