@@ -1,7 +1,7 @@
 # The last nine bugs of counting
 
 **Problem.** Four known bugs counted too much and five too little. Each needed a fix, a twin, or a list of failed remedies.
-One is fixed, two have twins, one is half fixed with a twin for the rest, and five stay open. All histories are generated unless a client is named.
+One is fixed, two have twins, one is half fixed with a twin for the rest, and five stay open. A larger run of the oracle found a tenth. All histories are generated unless a client is named.
 
 ## Changes that were kept
 
@@ -36,6 +36,37 @@ Each was measured alone, on the same seeds with and without it, unless the row s
 | | Always trust its counters | 456 were low and none too high. But the test leaves out the histories in which level 2 mixed tiers up, which that doubt is for. |
 
 An imported peer that is first heard from elsewhere still goes on from its row. The manual promises that, and a site that stores other addresses would otherwise lose bytes of every peer.
+
+## A larger run of the oracle
+
+CI checks 3,000 random histories of each client. With 60,000 of Transmission's, four counted more than their least world, and three of them had done so before these changes.
+Those worlds broke the axiom Origins as the manual states it: a counter began before its `stopped` was answered, or a new tier echoed the id of the one that it replaced. The oracle now excludes both.
+
+With 200,000, six more did, and five of them had before. **That run still fails, with five.**
+
+| Histories | What they are |
+| --- | --- |
+| One | A `stopped` had overtaken the echoed announce. It is fixed. |
+| One | A tier is added while a reply is under way, and passes for a backup URL. It is a known bug. Tying no `stopped` to another line mends it, and backup URLs then lose 0.26% and not 0.25%. But three exact seeds of the tests become low, and the oracle finds no twin for them, since it lacks that exception. |
+| Four | Their worlds seem to be no real client's, as when a tier stops without a pause. They were only read. One is new with these changes. |
+
+## Results
+
+The seeds are new. The runs of level 4 came before the fix of the overtaken announce, and the first two rows before all changes.
+
+| | Level 3 | Level 4 |
+| --- | --- | --- |
+| Upload lost by deaf clients that keep the interval, without faults (9,425 histories) | 0.00% | 0.08% |
+| The realistic mix (20,000): upload lost, and requests redirected | 0.15%, none | 0.14%, 1.12% |
+| Stock clients with all faults (20,000 of up to 150 announces): too high, and upload lost | 4, 2.06% | 0, 1.85% |
+| The same with up to 60 announces (84,000) | not run | 0, 2.50% |
+| Too high, of 1,008,000 with faults and 84,000 of Transmission's tiers | not run | 0 |
+| Too high, of 40,000 deaf Transmissions, and of 4,000 more with tiers under one name | not run | 0, and 3 |
+| Exact scripts of real clients, of 68 at an interval of 30 minutes | 61 | 60, then 61 |
+
+A redirect costs at most one handshake, so the mix needs at most 1.1% more. The real clients' second run had 2 redirects in 794 announces.
+Level 3's scripts ran against the release's source, and level 4's before and after the changes. Only `transmission-leecher-removed-url` was exact in the release and low in both of those runs.
+A second tier that was added earlier explains its upload, but not its `left`.
 
 ## What is left
 

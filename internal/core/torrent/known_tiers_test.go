@@ -62,3 +62,10 @@ func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.
 	moved, got := besideAnotherTracker(t, 1700001814, 12)
 	knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 5 * 6}, "counted %v of %v", got, moved)
 }
+
+// The second URL is added while the reply to the first stopped is under way, which leaves that tracker id. The first tier then misses a pause.
+func TestKnownBugATierAddedDuringAReplyPassesForABackupURL(t *testing.T) {
+	requests := stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1100 b started 0, 2000 b stopped 50, 2100 b started 0, 2300 a stopped 70")
+	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded >> 20
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 170, Worst: 220}, "counted %d MiB of 170", got)
+}

@@ -138,3 +138,8 @@ func TestRareHistoriesOfTiers(t *testing.T) {
 		}
 	}
 }
+
+// The first stopped has overtaken the announce of 20, so the fall to 10 does not show that the second was answered.
+func TestAFallAfterAnOvertakenAnnounceMayFollowEitherStopped(t *testing.T) {
+	requireCount(t, 40<<20, stepsOf(t, transmission, "0 a started 0, 70 a stopped 30, 140 b - 20, id, 210 c started 0, 2010 c stopped 10, 2210 b - 10 @2000"))
+}

@@ -264,6 +264,9 @@ func (r *Record) join(q *request, f *fact, afterMs, readAfterMs int64) {
 	if othersMs >= afterMs || e.lastMs < afterMs {
 		return
 	}
+	if afterMs == q.echo.atMs {
+		afterMs = q.echo.readAfterMs() // a stopped may have overtaken the echoed request
+	}
 	if e.priorMs < afterMs && r.named && q.line != e.line {
 		readAfterMs = max(readAfterMs, e.lastMs+1) // it has read the reply to the only one
 	}
