@@ -94,8 +94,8 @@ func (e *engine) repeatSnapshot() {
 // Spare returns the line in which this node's work waits for a spare processor.
 func (n *Node) Spare() *yield.Line { return n.spare }
 
-// Layout returns the cluster's shard counts.
-func (n *Node) Layout() fsm.Layout { return n.config.Layout }
+// Layout is this node's fsm.ShardMap.
+func (n *Node) Layout() fsm.Layout { return *n.layout.Load() }
 
 // ClusterID is the id of the cluster's credentials.
 func (n *Node) ClusterID() uint64 { return n.dir.Owner.Cluster }

@@ -39,7 +39,7 @@ type Config struct {
 	// Replicas is read only by Found. From then on the roster has it.
 	Replicas roster.Replicas
 
-	// Layout must be the same on every node for the cluster's whole life.
+	// Layout is the founding one. It must be the same on every node, and splits do not change it.
 	Layout fsm.Layout
 	// Genesis is whatever else shapes an empty machine, such as the encoded
 	// founding policy. Replicas that started from different states would diverge,

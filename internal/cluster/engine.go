@@ -44,7 +44,7 @@ type engine struct {
 	logger           *slog.Logger
 	store            *datadir.Store
 	mesh             *link.Mesh
-	groups           map[fsm.Group]*groupQueues // the whole layout; never changed
+	groups           map[fsm.Group]*groupQueues // all that splits can ever make; never changed
 	inbox            inbox
 	ready, inService atomic.Bool
 	diskFull         atomic.Bool
@@ -76,7 +76,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 		net.Meet(new(roster.Plan))
 		e.host, err = replica.NewHost(e.hostConfig(), replica.Env{
 			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, RestartMarker: store, Executor: executor{e},
-			NewStateMachine: e.newStateMachine, Logger: e.logger,
+			NewStateMachine: e.newStateMachine, Logger: e.logger, OnSplit: func(layout fsm.Layout) { n.layout.Store(&layout) },
 		}, store.Boot, e.now())
 		store.Boot.Saved, store.Boot.Shelved = nil, nil // so that entries are freed once they are compacted
 	}
@@ -106,7 +106,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 func (e *engine) hostConfig() replica.Config {
 	c := &e.node.config
 	config := replica.Config{
-		Self: e.node.self.ID, Layout: c.Layout, SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
+		Self: e.node.self.ID, Layout: e.node.Layout(), SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
 		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
 		UpgradeHold: e.upgradeHold(false),
 	}
@@ -178,8 +178,8 @@ func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
 	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
-	for group, queues := range e.groups {
-		queues.leads.Store(running && e.host.Leads(group))
+	for _, group := range e.host.Layout().Groups() {
+		e.groups[group].leads.Store(running && e.host.Leads(group))
 	}
 }
 
@@ -195,7 +195,7 @@ func (e *engine) failRequests(taken []request) {
 func (e *engine) resign() {
 	e.inbox.enqueue(e.host.Resign)
 	for deadline := time.Now().Add(resignWaitMax); time.Now().Before(deadline); time.Sleep(publishEvery) {
-		leads, _ := ask(e, func(h *replica.Host) bool { return slices.ContainsFunc(e.node.config.Layout.Groups(), h.Leads) })
+		leads, _ := ask(e, func(h *replica.Host) bool { return slices.ContainsFunc(e.node.Layout().Groups(), h.Leads) })
 		if !leads || e.mesh.Connected() == 0 {
 			return
 		}

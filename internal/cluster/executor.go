@@ -36,7 +36,7 @@ type groupQueues struct {
 
 func (e *engine) startGroups() error {
 	e.groups = map[fsm.Group]*groupQueues{}
-	for _, group := range e.node.config.Layout.Groups() {
+	for _, group := range e.node.config.Layout.Largest().Groups() {
 		history, err := e.store.Archive.Group(group)
 		if err != nil {
 			return err

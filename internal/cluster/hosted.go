@@ -33,6 +33,9 @@ func (h *hosted) BeginQuery(query []byte) func() []byte { return fsm.BeginQuery(
 // Preview implements fsm.Previewer, likewise.
 func (h *hosted) Preview(commands [][]byte) int64 { return fsm.Preview(h.StateMachine, commands) }
 
+// LastSplit implements fsm.Splitter, likewise.
+func (h *hosted) LastSplit() int { return fsm.LastSplit(h.StateMachine) }
+
 // Abandon implements replica.Abandoner.
 func (h *hosted) Abandon() { h.history.Abandon() }
 

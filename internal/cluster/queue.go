@@ -7,14 +7,16 @@ import "sync"
 type queue[T any] struct {
 	wake chan struct{}
 
+start func()
+
 	mu    sync.Mutex
 	items []T
 }
 
-// startQueue starts a queue that runs until its engine stops.
+// startQueue returns a queue that runs from its first item until its engine stops.
 func startQueue[T any](e *engine, serve func([]T)) *queue[T] {
 	l := &queue[T]{wake: make(chan struct{}, 1)}
-	e.tasks.Go(func() {
+	run := func() {
 		var items []T
 		for e.ctx.Err() == nil {
 			l.mu.Lock()
@@ -30,11 +32,13 @@ func startQueue[T any](e *engine, serve func([]T)) *queue[T] {
 			case <-e.ctx.Done():
 			}
 		}
-	})
+	}
+	l.start = sync.OnceFunc(func() { e.tasks.Go(run) })
 	return l
 }
 
 func (l *queue[T]) push(item T) {
+l.start()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.items = append(l.items, item)

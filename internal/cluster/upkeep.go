@@ -58,7 +58,7 @@ func (e *engine) checkFiles() {
 func (e *engine) keepHistoryComplete() {
 	failures := map[fsm.Group]int{}
 	for sleep.For(e.ctx, fetchEvery) {
-		for _, group := range e.node.config.Layout.Groups() {
+		for _, group := range e.node.Layout().Groups() {
 			if e.ctx.Err() != nil || e.groups[group].archive.Complete() {
 				continue
 			}

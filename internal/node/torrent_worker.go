@@ -9,6 +9,18 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
+// newShardsEvery is how often a node looks for shards that were split off.
+const newShardsEvery = 200 * time.Millisecond
+
+// startTorrentWorkers gives each torrent shard its worker, until ctx ends.
+func (n *node) startTorrentWorkers(ctx context.Context, running *sync.WaitGroup) {
+	for started := 0; ctx.Err() == nil; sleep.For(ctx, newShardsEvery) {
+		for ; started < n.layout().TorrentShards; started++ {
+			n.startTorrentWorker(ctx, running, fsm.NewGroup(fsm.KindTorrent, started))
+		}
+	}
+}
+
 // startTorrentWorker runs separate loops for one torrent shard, so that a long
 // finalization holds up neither its clock nor its outbox.
 func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, shard fsm.Group) {

@@ -29,9 +29,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 		Name: "lanternhold_pipeline_panics_total", Help: "Steps of the pipeline that ended in a panic, and are tried again.",
 	})
 	running.Go(func() { n.whileLeading(ctx, fsm.Directory, "raise level", n.period, n.raiseLevel) })
-	for _, group := range n.layout.TorrentGroups() {
-		n.startTorrentWorker(ctx, running, group)
-	}
+	running.Go(func() { n.startTorrentWorkers(ctx, running) })
 	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, AtOnce: atOnce}
 	for _, group := range n.layout.MemberGroups() {
 		var sentRevision uint64

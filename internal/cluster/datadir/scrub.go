@@ -22,7 +22,7 @@ func (r *scrubRecord) Code(c *codec.Coder) {
 // Scrub reads all history into sink, which sets the pace. Damage fails the Archive.
 // A pass that finishes is recorded at the time that now gives.
 func (s *Store) Scrub(sink io.Writer, now func() time.Time) error {
-	for _, group := range s.dir.Layout.Groups() {
+	for _, group := range s.dir.Layout.Largest().Groups() {
 		history, err := s.Archive.Group(group)
 		if err == nil && !history.Complete() {
 			err = archive.ErrIncomplete

@@ -114,7 +114,7 @@ func (s *Store) openArchive(mode archive.Mode) (err error) {
 	if s.Archive, err = archive.Open(s.dir.Files, s.path("archive"), s.dir.Logger, mode); err != nil {
 		return err
 	}
-	for _, group := range s.dir.Layout.Groups() {
+	for _, group := range s.dir.Layout.Largest().Groups() {
 		if _, err := s.Archive.Group(group); err != nil {
 			return errors.Join(err, s.Archive.Close())
 		}

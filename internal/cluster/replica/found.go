@@ -27,6 +27,7 @@ type Founding struct {
 // Founded replicas start in doubt like any others, so a cluster first serves
 // when all its founders are up, and founding one node twice loses nothing.
 func Found(self roster.NodeID, nodes []roster.Node, replicas roster.Replicas, layout fsm.Layout, from map[fsm.Group]fsm.Stamp) ([]Founding, error) {
+	layout = layoutWith(layout, from)
 	plan, err := roster.NewPlan(nodes, replicas, layout)
 	if err != nil {
 		return nil, err

@@ -23,7 +23,8 @@ var (
 	// SetDead records Dead for node ID. The roster's leader sends it.
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
-	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas, SetDistances, setMarks)
+	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas, SetDistances, setMarks,
+WantShards, PlaceChild)
 )
 
 // StateMachine is the roster's state machine.

@@ -59,6 +59,8 @@ type Plan struct {
 	Stores map[NodeID]Stores
 	// Restore names the restore that began this cluster. It is zero in one that was founded, and until NameRestore.
 	Restore uint32
+	// WantedShards is the number up to which the torrent shards are to split, or zero.
+	WantedShards ShardCount
 
 	replicas  Replicas
 	distances Distances // replaced, never changed
@@ -154,7 +156,7 @@ func (p *Plan) find(id NodeID) (int, bool) {
 func (p *Plan) clone() *Plan {
 	next := &Plan{
 		Nodes: slices.Clone(p.Nodes), Removed: slices.Clone(p.Removed), Stores: maps.Clone(p.Stores), Restore: p.Restore,
-		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)), replicas: p.replicas, distances: p.distances,
+		Placement: make(map[fsm.Group][]NodeID, len(p.Placement)), replicas: p.replicas, distances: p.distances, WantedShards: p.WantedShards,
 	}
 	for group, voters := range p.Placement {
 		next.Placement[group] = slices.Clone(voters)

@@ -19,6 +19,9 @@ func (l Layout) AfterSplits(splits int) Layout {
 	return l
 }
 
+// Largest returns the last version that the map can reach.
+func (l Layout) Largest() Layout { return l.Including(NewGroup(KindTorrent, ShardsMax-1)) }
+
 // Including returns the first version from l on that has a group.
 func (l Layout) Including(group Group) Layout {
 	if group.Kind() != KindTorrent {
@@ -78,7 +81,7 @@ func (l Layout) Lineage(shard Group) []Group {
 	return lineage
 }
 
-// Split asks a shard to divide. The reply is the snapshot of the new shard, which its host starts from that.
+// Split asks a shard to divide. The reply is the snapshot of the new shard, which its host may keep.
 // A split that is not the shard's next is refused, so a repeat makes nothing.
 type Split struct {
 	Number int

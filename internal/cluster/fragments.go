@@ -21,7 +21,7 @@ type splitter struct {
 // true. Those groups' machines must have a fsm.Assembler.
 func (n *Node) SplitLargeCommands(splits func(fsm.Group) bool) {
 	s := &splitter{splits, map[fsm.Group]chan struct{}{}}
-	for _, group := range n.Layout().Groups() {
+	for _, group := range n.Layout().Largest().Groups() {
 		s.inFlight[group] = make(chan struct{}, fragmentsInFlightMax)
 	}
 	n.splitter.Store(s)

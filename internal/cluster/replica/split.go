@@ -1,0 +1,254 @@
+package replica
+
+// One entry in a torrent shard's log splits it. Each replica that applies the entry saves the other half as the first
+// snapshot of a new group, the child, whose members are the parent's at that entry. Nothing crosses the network.
+//
+// These hold throughout:
+//
+//   - A node's layout has only committed splits. Every frame carries their number, so a node knows of
+//     a split before it has any answer that followed it.
+//   - The parent's log is the only source of the child until a majority has saved that. So a replica takes no
+//     snapshot past the entry, and changes no member, until it has saved its child and heard of that one's leader.
+//   - A child's id is used again only by a replica in doubt. See spell.
+//   - A replica that passes the entry by a snapshot keeps its vote in the child, as a stub: a replica below
+//     its floor that has no state. Being away during a split is so no worse than being away at any other time.
+
+const (
+	// firstIndex is that of a child's first snapshot, and stubIndex that of a stub's empty one.
+	firstIndex, stubIndex = 2, 1
+	// splitRetry is the pause before a leader asks its shard again, which may be waiting for a backup.
+	splitRetry = time.Second
+)
+
+// A spell names a time in which a node's disk has never gone back. It is drawn at each start, unless the restart marker
+// vouches for the disk, which then holds it as an id of no node. A split's entry names each node's spell. If that is still
+// the node's own and its log has no child, it has never had one. Otherwise the child starts in doubt.
+type spell uint32
+
+// spellBits is half of an id's life. The other half comes from the parent's id.
+const spellBits, spellMask = 23, 1<<23 - 1
+
+func (s spell) id() ID { return newID(0, uint64(s)) }
+
+func spellAt(boot uint64, cleared []ID) spell {
+	if i := slices.IndexFunc(cleared, func(id ID) bool { return id.Node() == 0 }); i >= 0 {
+		return cleared[i].spell()
+	}
+	return spell(boot%spellMask) + 1
+}
+
+func (id ID) spell() spell { return spell(id>>nodeBits) & spellMask }
+
+// heir returns a replica's id in a child.
+func (id ID) heir(child fsm.Group, during spell) ID {
+	origin := model.Mix(model.Mix(uint64(id))+uint64(child)) & spellMask
+	return newID(id.Node(), 1<<(2*spellBits)|origin<<spellBits|uint64(during&spellMask))
+}
+
+// spells is the note in a fsm.Split.
+type spells map[roster.NodeID]spell
+
+func (s *spells) Code(c *codec.Coder) {
+	codec.Map(c, (*map[roster.NodeID]spell)(s), codec.Uint[roster.NodeID], codec.Uint[spell])
+}
+
+// splitCount is the version of the sender's layout, as an item of a frame.
+type splitCount int
+
+func (*splitCount) tag() tag { return tagSplitCount }
+
+func (n *splitCount) Code(c *codec.Coder) { codec.Int(c, n) }
+
+// Layout returns the newest shard map that this node knows.
+func (h *Host) Layout() fsm.Layout { return h.layout }
+
+// hearSplits adds the groups of the splits that are news.
+func (h *Host) hearSplits(splits int) {
+	for h.layout.Splits < splits && h.layout.TorrentShards < fsm.ShardsMax {
+		h.layout = h.layout.AfterSplits(h.layout.Splits + 1)
+		_, name := h.layout.Sides(h.layout.Splits)
+		g := &group{name: name, route: route{servedAt: h.awake}, beginning: h.readiness.caughtUp}
+		// A caller may be ranging over the old slice.
+		h.groups, h.groupByName[name] = slices.Insert(slices.Clone(h.groups), slices.Index(h.layout.Groups(), name), g), g
+		h.nodeHeartbeats.urgent = true
+		if h.env.OnSplit != nil {
+			h.env.OnSplit(h.layout)
+		}
+	}
+}
+
+// layoutWith returns the first version from this node's on that has all the groups.
+func layoutWith[T any](layout fsm.Layout, groups map[fsm.Group]T) fsm.Layout {
+	for _, name := range slices.Sorted(maps.Keys(groups)) {
+		layout = layout.Including(name)
+	}
+	return layout
+}
+
+// maybeProposeSplit logs the shard's next split, if that is wanted and its turn has come.
+func (r *replica) maybeProposeSplit() {
+	h, lead := r.host, r.lead
+	if r.group.name.Kind() != fsm.KindTorrent || h.awake < lead.splitAfter || r.applied < lead.configurableAt {
+		return
+	}
+	number := h.layout.AfterSplits(r.lastSplit).NextSplit(r.group.name)
+	if !h.splitIsDue(number) || r.guardsChild() {
+		return
+	}
+	named := spells{}
+	for _, id := range r.handed.Members.all() {
+		named[id.Node()] = h.nodeHeartbeatOf(id.Node()).info.Spell
+	}
+	if len(lead.callers) > 0 {
+		r.propose() // so that the split begins its entry
+	}
+	split := fsm.Split{Number: number, Note: codec.Encode(&named)}
+	if r.lead == lead && r.pack(caller{count: 1}, &request{Kind: Command, Body: packed(nil).add(split.Encode())}) {
+		lead.splitAfter = h.awake + splitRetry
+	}
+}
+
+// splitIsDue has each split wait until the child of the one before serves.
+func (h *Host) splitIsDue(number int) bool {
+	if h.layout.AfterSplits(number).TorrentShards > int(h.plan.WantedShards) || number > h.layout.Splits+1 {
+		return false
+	}
+	_, last := h.layout.Sides(number - 1)
+	return h.plan.Places(last) && h.served(h.groupByName[last])
+}
+
+// beginsWithSplit tells a follower that callers will soon wait for its child.
+func (p packed) beginsWithSplit() bool {
+	for command := range p.items() {
+		return fsm.IsSplit(command)
+	}
+	return false
+}
+
+// offshoot is what a split has made.
+type offshoot struct {
+	number   int
+	spells   spells
+	snapshot []byte
+}
+
+// split applies a fsm.Split, and returns the reply for its caller.
+func (w *worker) split(t *task, command []byte) []byte {
+	reply := w.stateMachine.Apply(t.stamp, command, true)
+	snapshot, err := fsm.OpenReply(reply)
+	if err != nil {
+		return reply
+	}
+	var request fsm.Split
+	_ = codec.Decode(command[1:], &request) // as the Machine has
+	t.offshoot = &offshoot{number: request.Number, snapshot: snapshot}
+	_ = codec.Decode(request.Note, &t.offshoot.spells) // without them the child starts in doubt
+	return reply[:1]
+}
+
+// branch starts this node's replica of a child. at describes the parent as of the split.
+func (r *replica) branch(made *offshoot, at checkpoint) {
+	h := r.host
+	_, name := h.layout.Sides(made.number)
+	g := h.groupByName[name]
+	heirs := func(ids []ID) (heirs []ID) {
+		for _, id := range ids {
+			heirs = append(heirs, id.heir(name, made.spells[id.Node()]))
+		}
+		return heirs
+	}
+	at.position = position{Term: 1, Index: firstIndex}
+	at.Members = membership{at.position, heirs(at.Members.Voters), heirs(at.Members.Learners), heirs(at.Members.Outgoing)}
+	g.hearMembers(at.Members)
+	r.children = append(r.children, g)
+	h.env.Logger.Info("shard split", "shard", r.group.name.String(), "new", name.String(), "bytes", len(made.snapshot))
+	if id := r.state.ID.heir(name, made.spells[h.config.Self]); at.Members.has(id) && g.untouched() {
+		h.counters[splitsApplied]++
+		h.startChild(g, state{ID: id, Snapshot: at}, made.snapshot, r.lead != nil)
+	}
+}
+
+// untouched reports whether this node's log has never had a replica of the group, and none is on its way.
+func (g *group) untouched() bool { return !g.recorded && !g.starting && g.replica == nil }
+
+// startChild saves a child's first snapshot while its Machine loads it.
+func (h *Host) startChild(g *group, first state, snapshot []byte, campaigns bool) {
+	first.Term, first.Commit = 1, first.Snapshot.Index
+	g.starting, g.stateMachine = true, h.env.NewStateMachine(g.name)
+	w, size := &worker{stateMachine: g.stateMachine}, len(snapshot)
+	if size > 0 {
+		h.env.Executor.Run(g.name, func() { w.guard(func() { w.failure = w.stateMachine.Restore(snapshot) }) }, func() {})
+	}
+	h.env.Snapshots.Save(g.name, first.Commit, fsm.Whole(snapshot), func(int) {
+		if h.diskFull {
+			return // The next Host on this disk applies the split again.
+		}
+		g.starting = false
+		r := h.newReplica(g, first)
+		r.worker, r.timer.eager = w, campaigns
+		r.rescheduleSnapshot(size)
+		r.execute(func(fsm.StateMachine) {}, func() { r.reached(first.Commit) })
+		r.save(Record{})
+		if first.ID.spell() == h.spell {
+			r.recovery.durable = true
+			h.publishCleared()
+			r.start()
+			r.tickFollower()
+		}
+	})
+}
+
+// guardsChild reports whether the replica's log is still needed to start a child.
+func (r *replica) guardsChild() bool { return len(r.children) > 0 }
+
+// releaseChildren forgets those that no longer need the log.
+func (r *replica) releaseChildren() {
+	if !r.guardsChild() {
+		return
+	}
+	r.children = slices.DeleteFunc(r.children, func(g *group) bool { return !g.starting && g.route.term > 0 })
+	if !r.guardsChild() {
+		r.host.SnapshotSoon(r.group.name) // which spares a restart the split
+	}
+}
+
+// inherits reports whether this node's replica of a child is to come from that of its parent, and starts any stub.
+func (h *Host) inherits(g *group) bool {
+	number := h.layout.SplitOf(g.name)
+	if number == 0 || !g.untouched() {
+		return g.starting
+	}
+	name, _ := h.layout.Sides(number)
+	parent := h.groupByName[name].replica
+	switch {
+	case parent == nil:
+		return h.inherits(h.groupByName[name])
+	case parent.trust() == Empty:
+		return false
+	case parent.lastSplit < number || g.members.Index == 0:
+		return true
+	}
+	for _, id := range g.members.voting() {
+		if id == parent.state.ID.heir(g.name, id.spell()) {
+			h.startStub(g, id)
+		}
+	}
+	return g.starting
+}
+
+func (h *Host) startStub(g *group, id ID) {
+	h.counters[stubsStarted]++
+	first, empty := position{Term: 1, Index: firstIndex}, position{Term: 1, Index: stubIndex}
+	members := membership{position: empty, Voters: g.members.voting()}
+	h.startChild(g, state{ID: id, Floor: first, Needed: first, Snapshot: checkpoint{position: empty, Members: members}}, nil, false)
+}
+
+// maybePlaceChild tells the roster, on its leader, of a shard that it does not place yet.
+func (h *Host) maybePlaceChild() {
+	for number := 1; number <= h.layout.Splits && h.awake >= h.markAt && h.Leads(fsm.Roster); number++ {
+		if parent, child := h.layout.Sides(number); !h.plan.Places(child) {
+			h.markAt = h.awake + requestTimeout
+			h.Submit(fsm.Roster, Command, roster.PlaceChild.Encode(&roster.Sides{Parent: parent, Child: child}), func([]byte, error) {})
+		}
+	}
+}
