@@ -37,7 +37,7 @@ var errStopped = fmt.Errorf("%w: this node has stopped", fsm.ErrUnavailable)
 // Its methods are safe for concurrent use.
 type Node struct {
 	splitter  atomic.Pointer[splitter]
-	layout atomic.Pointer[fsm.Layout]
+	layout    atomic.Pointer[fsm.Layout]
 	config    Config
 	self      roster.Node
 	dir       *datadir.Dir
@@ -69,7 +69,7 @@ type Node struct {
 // shard whenever a replica of it starts here.
 func Start(config Config, factory fsm.Factory) (*Node, error) {
 	n := &Node{config: config, factory: factory, directory: newHosted(factory, fsm.Directory), spare: yield.NewLine(), done: make(chan struct{})}
-n.layout.Store(&config.Layout)
+	n.layout.Store(&config.Layout)
 	n.metrics, n.emptyDirectory = newMetrics(n), n.directory.Snapshot(nil)
 	if err := n.open(); err != nil {
 		return nil, errors.Join(err, config.Listener.Close())

@@ -7,7 +7,7 @@ import "sync"
 type queue[T any] struct {
 	wake chan struct{}
 
-start func()
+	start func()
 
 	mu    sync.Mutex
 	items []T
@@ -38,7 +38,7 @@ func startQueue[T any](e *engine, serve func([]T)) *queue[T] {
 }
 
 func (l *queue[T]) push(item T) {
-l.start()
+	l.start()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.items = append(l.items, item)

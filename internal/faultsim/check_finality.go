@@ -56,6 +56,7 @@ type session struct {
 }
 
 type owed struct {
+	torrent    model.InfoHash
 	report     *model.WitnessReport
 	loggedAtMs int64 // zero until it is
 }
@@ -73,7 +74,7 @@ func (c *finalityCheck) newSession(torrent model.InfoHash) *session {
 }
 
 func (s *session) expect(command []byte, report *model.WitnessReport) {
-	s.events = append(s.events, &owed{report: report})
+	s.events = append(s.events, &owed{torrent: s.torrent, report: report})
 	s.check.byCommand[checksum(command)] = s.events[len(s.events)-1]
 }
 
@@ -81,7 +82,8 @@ func (c *finalityCheck) noteApplied(m *watched, at fsm.Stamp, command []byte) {
 	if at.AtMs < m.last.AtMs || at.AtMs > c.world.unixMs()+stampLeadMsMax {
 		c.world.fail(finality, "%v logs time %d after %d, at true time %d", m.group, at.AtMs, m.last.AtMs, c.world.unixMs())
 	}
-	if event := c.byCommand[checksum(command)]; event != nil && event.loggedAtMs == 0 {
+	event := c.byCommand[checksum(command)]
+	if event != nil && event.loggedAtMs == 0 && c.world.layout.AfterSplits(m.LastSplit()).TorrentGroup(event.torrent) == m.group {
 		event.loggedAtMs = at.AtMs
 	}
 }

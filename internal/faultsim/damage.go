@@ -126,9 +126,10 @@ func (t *task) othersCatchUp(n *node) bool {
 	return true
 }
 
+// holds also reports true if the node has not heard of the group yet.
 func (n *node) holds(group fsm.Group) bool {
-	status := n.process.host.Status().Groups[slices.Index(n.world.layout.Groups(), group)]
-	return slices.ContainsFunc(status.Replicas, func(m replica.MemberStatus) bool { return m.Node == n.id })
+	i := slices.Index(n.process.host.Layout().Groups(), group)
+	return i < 0 || slices.ContainsFunc(n.process.host.Status().Groups[i].Replicas, func(m replica.MemberStatus) bool { return m.Node == n.id })
 }
 
 // flakyReads is no loss, so it may strike any number of nodes at once.

@@ -33,6 +33,9 @@ func (t *task) injectFaults(length time.Duration) {
 			mix = append(mix, f)
 		}
 	}
+	if t.splitsUpTo > 0 {
+		mix = append(mix, slices.Repeat(splitFaults, 1+len(mix)/8)...)
+	}
 	active, gapMax := 0, t.between(time.Second, 8*time.Second)
 	for end := t.now + length; t.now < end; t.sleep(t.between(0, gapMax)) {
 		t.copyDisk(pick(t.world, t.members()))

@@ -96,7 +96,7 @@ const (
 func (n *node) lockDir() (*datadir.Dir, error) {
 	w := n.world
 	return datadir.Lock(datadir.Options{
-		Files: n.disk, Path: dataPath, Owner: datadir.Owner{Node: uint64(n.id)}, Layout: w.layout, Logger: w.logger(n.id),
+		Files: n.disk, Path: dataPath, Owner: datadir.Owner{Node: uint64(n.id)}, Layout: w.layout.AfterSplits(0), Logger: w.logger(n.id),
 		OpenRestartMarker: func() (datadir.RestartMarker, []byte, error) { return &n.restartMarker, n.restartMarker.record, nil },
 		NewStoreID:        w.random.Uint64, SegmentBytes: segmentBytes, ArchiveMode: archive.Stepped,
 	})
@@ -130,7 +130,7 @@ func (n *node) start() {
 		return
 	}
 	config := replica.Config{
-		Self: n.id, Layout: w.layout, Level: p.store.Level(), InMemory: p.store.InMemory,
+		Self: n.id, Layout: w.layout.AfterSplits(0), Level: p.store.Level(), InMemory: p.store.InMemory,
 		DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second,
 	}
 	for _, peer := range w.members() {
@@ -138,6 +138,7 @@ func (n *node) start() {
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	env := replica.Env{Log: p, Snapshots: snapshots{p}, Network: p, RestartMarker: p.store, Executor: p, NewStateMachine: p.newStateMachine, Logger: w.logger(n.id)}
+	env.OnSplit = p.noteSplit
 	if p.host, err = replica.NewHost(config, env, p.store.Boot, p.time()); err != nil {
 		w.must(err)
 		return
@@ -173,7 +174,7 @@ func (p *process) history(group fsm.Group) *archive.Group {
 
 func (p *process) newStateMachine(group fsm.Group) fsm.StateMachine {
 	w := p.world
-	m := &watched{StateMachine: pipeline.StateMachines(w.layout, w.policy)(group, watchedArchive{p.history(group), w, group}), process: p, group: group}
+	m := &watched{StateMachine: pipeline.StateMachines(w.layout.AfterSplits(0), w.policy)(group, watchedArchive{p.history(group), w, group}), process: p, group: group}
 	if d, isDirectory := m.StateMachine.(*directory.Directory); isDirectory {
 		p.directory = d
 	}

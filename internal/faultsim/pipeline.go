@@ -12,38 +12,44 @@ import (
 // runPipeline drives the shards that a process leads, with the server's steps.
 // Now and then it also drives one that it does not, as a deposed leader would.
 func (w *world) runPipeline(p *process) {
-	everyRound := func(group fsm.Group, step func(caller) error) {
-		w.spawn(func(t *task) {
-			for ; !p.dead; t.sleep(w.between(200*time.Millisecond, 800*time.Millisecond)) {
-				if p.paused || !p.host.Leads(group) && !w.chance(5) {
-					continue
-				}
-				if err := step(caller{t, p}); err != nil && !errors.Is(err, fsm.ErrUnavailable) {
-					w.fail(progress, "the pipeline of %v: %v", group, err)
-				}
-			}
-		})
-	}
 	if w.upgrades.planned() {
-		everyRound(fsm.Directory, caller.switchRules)
+		p.everyRound(fsm.Directory, caller.switchRules)
 	}
-	for _, group := range w.layout.TorrentGroups() {
-		everyRound(group, func(c caller) error {
-			work, err := torrent.Tick.Call(c, group, &torrent.TickRequest{})
-			if err != nil || !work.Due && !work.Sealed {
-				return err
-			}
-			return (&pipeline.Finalizer{Caller: repeater{c}, Layout: w.layout, Shard: group}).Run()
-		})
-		courier := pipeline.Courier{Shard: group}
-		everyRound(group, func(c caller) error {
-			courier.Caller = repeater{c}
-			return courier.Drain()
-		})
+	for _, group := range p.host.Layout().TorrentGroups() {
+		p.runTorrentPipeline(group)
 	}
 	for _, group := range w.layout.MemberGroups() {
-		everyRound(group, func(c caller) error { return pipeline.Tend(c, w.layout, group) })
+		p.everyRound(group, func(c caller) error { return pipeline.Tend(c, w.layout, group) })
 	}
+}
+
+func (p *process) everyRound(group fsm.Group, step func(caller) error) {
+	w := p.world
+	w.spawn(func(t *task) {
+		for ; !p.dead; t.sleep(w.between(200*time.Millisecond, 800*time.Millisecond)) {
+			if p.paused || !p.host.Leads(group) && !w.chance(5) {
+				continue
+			}
+			if err := step(caller{t, p}); err != nil && !errors.Is(err, fsm.ErrUnavailable) {
+				w.fail(progress, "the pipeline of %v: %v", group, err)
+			}
+		}
+	})
+}
+
+func (p *process) runTorrentPipeline(group fsm.Group) {
+	p.everyRound(group, func(c caller) error {
+		work, err := torrent.Tick.Call(c, group, &torrent.TickRequest{})
+		if err != nil || !work.Due && !work.Sealed {
+			return err
+		}
+		return (&pipeline.Finalizer{Caller: repeater{c}, Layout: p.world.layout, Shard: group}).Run()
+	})
+	courier := pipeline.Courier{Shard: group}
+	p.everyRound(group, func(c caller) error {
+		courier.Caller = repeater{c}
+		return courier.Drain()
+	})
 }
 
 // repeater sends some commands twice, as a step does that is cut off before it

@@ -71,6 +71,9 @@ func runShape(random *rand.Rand, drawn shape, options Options) (counts map[strin
 		t.startLoad()
 		t.spawn((*task).noteSettled)
 		t.spawn((*task).upgrade)
+		if t.splitsUpTo > 0 {
+			t.spawn((*task).splitNowAndThen)
+		}
 		t.injectFaults(faultPhase)
 		t.heal()
 		t.conclude()
@@ -115,7 +118,8 @@ func (t *task) heal() {
 		if t.mayNeedVouch() && t.now > healedAt+newsDelay {
 			t.vouchWhereAsked(append([]*node{t.harmed}, t.companions...)...)
 		}
-		return t.harmed == nil && t.whole() && t.upgraded()
+		grown := t.upgraded() && t.layout.TorrentShards >= t.wantedShards
+		return t.harmed == nil && t.whole() && grown
 	})
 }
 

@@ -31,11 +31,17 @@ const coverageSeedsMin = 2000
 // replica reach these.
 var neverSimulated = []string{"messages_rejected", "batches_shed"}
 
-func TestSeeds(t *testing.T) { sweep(t, Run, *seedCount, neverSimulated) }
+func TestSeeds(t *testing.T) {
+	sweep(t, Run, *seedCount, slices.Concat(onlyWithSplits, neverSimulated))
+}
+
+var onlyWithSplits = []string{"splits_applied", "splits_missed"}
+
+func TestSplittingSeeds(t *testing.T) { sweep(t, RunSplitting, max(1, *seedCount/4), neverSimulated) }
 
 // These runs are larger, so there are fewer. None has feature level 3, which alone clears by a leader.
 func TestZonedSeeds(t *testing.T) {
-	sweep(t, RunZoned, max(1, *seedCount/4), append([]string{"cleared_by_leader"}, neverSimulated...))
+	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, onlyWithSplits, neverSimulated))
 }
 
 func sweep(t *testing.T, run func(uint64, Options) (map[string]uint64, error), seeds uint64, unreachable []string) {

@@ -109,7 +109,15 @@ func (c caller) announce(a *model.Announce) error {
 }
 
 func (c caller) announceOnce(a *model.Announce) (ticket model.Receipt, _ error) {
-	encoded, err := c.request(c.task.layout.TorrentGroup(a.InfoHash), replica.Bulk, torrent.AppendAnnounce(nil, a))
+	shard := c.shardOf(a.InfoHash)
+	encoded, err := c.request(shard, replica.Bulk, torrent.AppendAnnounce(nil, a))
+	if fsm.Moved(encoded) {
+		if c.shardOf(a.InfoHash) == shard {
+			c.task.fail(progress, "node %d has an answer from after a split of %v, and does not know of that", c.process.id, shard)
+		}
+		c.task.counts["announces_moved"]++
+		return c.announceOnce(a)
+	}
 	var reply model.AnnounceReply
 	if err == nil {
 		err = torrent.DecodeAnnounceReply(encoded, &reply)
@@ -142,7 +150,8 @@ func (t *task) sessionAsWitness() {
 		session.expect(torrent.Witness.Encode(&events), event.Report)
 		return func(t *task) {
 			t.insist(func() error {
-				_, err := torrent.Witness.Call(t.anywhere(), t.layout.TorrentGroup(events[0].InfoHash), &events)
+				through := t.anywhere()
+				_, err := torrent.Witness.Call(through, through.shardOf(events[0].InfoHash), &events)
 				if t.checks.finality.noteRefusal(&events[0], err) {
 					t.note("witnesses_refused")
 					refused = true

@@ -27,6 +27,8 @@ type shape struct {
 	deadAfter          time.Duration
 	// upgrades, unless zero, is the switch of feature level that falls in the run.
 	upgrades levelSwitch
+	// splitsUpTo, unless zero, is the most torrent shards that the operator asks for.
+	splitsUpTo int
 }
 
 // world is one run.
@@ -50,6 +52,7 @@ type world struct {
 	retiring *node
 
 	resizing
+	wantedShards int
 
 	// onTurn, if set, sees each process after each of its turns.
 	onTurn func(*process)

@@ -3,10 +3,12 @@ package node
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // newShardsEvery is how often a node looks for shards that were split off.

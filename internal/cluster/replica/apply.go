@@ -137,9 +137,10 @@ func (r *replica) executeBy(run func(group fsm.Group, work, done func()), work f
 	w := r.worker
 	var failure error
 	var plan *roster.Plan
+	var lastSplit int
 	run(r.group.name, func() {
 		w.guard(func() { work(w.stateMachine) })
-		failure = w.failure
+		failure, lastSplit = w.failure, fsm.LastSplit(w.stateMachine)
 		if m, isRoster := w.stateMachine.(*roster.StateMachine); isRoster {
 			plan = m.Plan()
 		}
@@ -152,6 +153,8 @@ func (r *replica) executeBy(run func(group fsm.Group, work, done func()), work f
 			if plan != nil {
 				r.host.adopt(plan)
 			}
+			r.lastSplit = lastSplit
+			r.host.hearSplits(lastSplit)
 			done()
 		}
 	})
@@ -162,7 +165,10 @@ type task struct {
 	stamp    fsm.Stamp
 	contents contents
 	// pieces is the state after a checksum command.
-	pieces   iter.Seq[[]byte]
+	pieces iter.Seq[[]byte]
+	// offshoot is what a split has made, and handed the Machine as of its entry.
+	offshoot *offshoot
+	handed   checkpoint
 	proposal proposal // has no callers unless this leader proposed the entry
 }
 
@@ -183,7 +189,7 @@ func (r *replica) apply(m *raftpb.Message) {
 			in.checksum = r.acceptChecksum(in.askedAtMs)
 		}
 		r.snapshots.loggedBytes += entryBytes(entry)
-		tasks[i] = task{stamp: r.handedStamp(), contents: in, proposal: r.claimProposal()}
+		tasks[i] = task{stamp: r.handedStamp(), contents: in, handed: r.handed, proposal: r.claimProposal()}
 		r.host.tail.add(r.group.name, previous, Entry{tasks[i].stamp, r.handed.Causal, in.commands}, r.host.awake)
 		if next, change := r.handed.Members.after(entry); change != nil {
 			r.node.ApplyConfChange(change)
@@ -192,7 +198,7 @@ func (r *replica) apply(m *raftpb.Message) {
 			r.save(Record{})
 		}
 		// Raft lets nobody campaign or take over until it hears that these are applied.
-		awaited = awaited || entry.GetType() != raftpb.EntryNormal
+		awaited = awaited || entry.GetType() != raftpb.EntryNormal || in.commands.beginsWithSplit()
 	}
 	run := r.host.env.Executor.RunAtLowPriority
 	if awaited {
@@ -207,6 +213,9 @@ func (r *replica) apply(m *raftpb.Message) {
 			r.appliesLateUntil = r.host.awake + markInterval
 		}
 		for i := range tasks {
+			if made := tasks[i].offshoot; made != nil {
+				r.branch(made, tasks[i].handed)
+			}
 			r.host.answerProposal(lead, &tasks[i].proposal)
 			if tasks[i].pieces != nil {
 				r.hash(tasks[i].stamp.Index, tasks[i].pieces)
@@ -252,7 +261,12 @@ func (w *worker) run(t *task, replies packed) packed {
 		if i%fsm.PreviewMax == 0 {
 			fsm.Preview(w.stateMachine, w.commands[i:min(i+fsm.PreviewMax, len(w.commands))])
 		}
-		reply := w.stateMachine.Apply(t.stamp, command, len(callers) > 0)
+		var reply []byte
+		if fsm.IsSplit(command) {
+			reply = w.split(t, command)
+		} else {
+			reply = w.stateMachine.Apply(t.stamp, command, len(callers) > 0)
+		}
 		if fsm.Unsupported(reply) {
 			w.failure = fmt.Errorf("entry %d has a command of a later build: %s", t.stamp.Index, reply[1:])
 			break

@@ -27,6 +27,8 @@ const (
 	clearedByLeader
 	clearedByMajority
 	clearedByVouch
+	splitsApplied
+	stubsStarted
 	fencesSent
 	floorsSet
 	floorsLowered
@@ -75,6 +77,8 @@ var counterNames = [counterCount]string{
 	clearedByMajority:      "cleared_by_majority",
 	fencesSent:             "fences_sent",
 	clearedByVouch:         "cleared_by_vouch",
+	splitsApplied:          "splits_applied",
+	stubsStarted:           "splits_missed",
 	floorsLowered:          "floors_lowered",
 	floorsSet:              "floors_set",
 	votesRefusedByFloor:    "votes_refused_by_floor",

@@ -36,9 +36,11 @@ type electionTimer struct {
 	heardAt    time.Duration
 	campaignAt time.Duration
 	// askedAt is when this replica last asked for votes, or saw a new term.
-	askedAt   time.Duration
-	deposeAt  time.Duration // zero unless the leader is sick
-	fruitless int           // terms since there last was a leader
+	askedAt  time.Duration
+	deposeAt time.Duration // zero unless the leader is sick
+	// eager is set on the heir of a parent's leader. It campaigns at each tick, since the others start a moment later.
+	eager     bool
+	fruitless int // terms since there last was a leader
 }
 
 // hearLeader notes a message that only a leader sends, after Raft has seen it.
@@ -102,7 +104,8 @@ func (r *replica) tickFollower() {
 	if r.learnCommit() {
 		return
 	}
-	if h.awake >= timer.campaignAt && r.mayLead() && !r.awaitsVotes() {
+	due := h.awake >= timer.campaignAt || timer.eager && r.state.Term == 1
+	if due && r.mayLead() && !r.awaitsVotes() {
 		r.campaign()
 	}
 }
@@ -173,5 +176,8 @@ func (r *replica) tickLeader() {
 	}
 	if r.lead != nil {
 		r.maybeProposeChecksum()
+	}
+	if r.lead != nil {
+		r.maybeProposeSplit()
 	}
 }

@@ -26,7 +26,9 @@ type Env struct {
 	// once for the directory, for a shard whenever a replica of it starts here,
 	// and never for fsm.Roster.
 	NewStateMachine func(fsm.Group) fsm.StateMachine
-	Logger          *slog.Logger
+	// OnSplit, if set, is given each later version of the layout, before any answer that follows it.
+	OnSplit func(fsm.Layout)
+	Logger  *slog.Logger
 }
 
 // Log is the write-ahead log that all of a node's groups share.

@@ -44,6 +44,7 @@ const (
 	tagFencingQuestion
 	tagFencingAnswer
 	tagCausalTime
+	tagSplitCount
 )
 
 type item interface {
@@ -115,11 +116,15 @@ func (h *Host) addToFrame(to roster.NodeID, out item) {
 func (h *Host) hold(p *peer, out item) {
 	if len(p.frame.Buffer()) == 0 {
 		(&header{Boot: h.boot, UnixMs: h.now.UnixMs}).Code(&p.frame)
-		p.frameCausal = 0 // the last frame may be lost
+		p.frameCausal, p.frameSplits = 0, 0 // the last frame may be lost
 	}
 	if p.frameCausal < h.causal && h.keepsCausalTime() {
 		p.frameCausal = h.causal
 		p.addItem(&p.frameCausal)
+	}
+	if int(p.frameSplits) < h.layout.Splits {
+		p.frameSplits = splitCount(h.layout.Splits)
+		p.addItem(&p.frameSplits)
 	}
 	p.addItem(out)
 	if len(p.frame.Buffer()) >= frameBytesTarget {
@@ -231,6 +236,11 @@ func (h *Host) receiveItem(from *peer, c *codec.Coder) {
 		in.Code(c)
 		if c.Err() == nil {
 			from.receiveInfo(&in)
+		}
+	case tagSplitCount:
+		var in splitCount
+		if in.Code(c); c.Err() == nil {
+			h.hearSplits(int(in))
 		}
 	case tagProbe:
 		var in probe

@@ -39,7 +39,9 @@ type Host struct {
 	awake    time.Duration
 	nextTick time.Duration
 
-	groups      []*group
+	spell       spell
+	layout      fsm.Layout
+	groups      []*group // in the layout's order
 	groupByName map[fsm.Group]*group
 	peers       []*peer // ordered by id
 	plan        *roster.Plan
@@ -75,6 +77,10 @@ type group struct {
 	// leftover is set while the files of a replica that was given up may remain.
 	leftover bool
 	dropping bool
+	// recorded is set once the Log has anything of the group, and starting while a split's first snapshot is saved.
+	recorded, starting bool
+	// beginning is set from a split that this node has lived through until the child is first served.
+	beginning bool
 	// stopped says why its replica has stopped, if it has. See replica.fail.
 	stopped    string
 	comparison comparison
@@ -102,6 +108,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
+	h.layout, h.spell = config.Layout, spellAt(h.boot, boot.Cleared)
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {
 			h.peer(id)
@@ -115,6 +122,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 		h.groups = append(h.groups, g)
 		h.groupByName[name] = g
 	}
+	h.hearSplits(layoutWith(layoutWith(h.layout, boot.Saved), boot.Shelved).Splits)
 	for name := range boot.Saved {
 		if h.groupByName[name] == nil {
 			return nil, errors.New("the data directory holds more shards than this node is set up for")
@@ -122,6 +130,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	for _, g := range h.groups {
 		if saved := boot.Saved[g.name]; saved != nil {
+			g.recorded = true
 			if err := h.reopen(g, saved, &boot); err != nil {
 				return nil, fmt.Errorf("%v: %w", g.name, err)
 			}
@@ -176,6 +185,7 @@ func (h *Host) tick() {
 	h.maybeSnapshot()
 	h.maybeMarkDead()
 	h.maybePinStore()
+	h.maybePlaceChild()
 	h.maybeRecordDistances()
 	h.tickHealth()
 	h.tickReadiness()
@@ -193,7 +203,7 @@ func (h *Host) tend(g *group) {
 		if !wanted && r.trust() == Empty {
 			r.retire("it is no longer planned here")
 		}
-	case g.dropping || g.stopped != "":
+	case g.dropping || g.stopped != "" || h.inherits(g):
 	case wanted:
 		h.join(g)
 	case g.leftover && h.whole(g) && h.copiesKept(g) && !h.snapshotting:
@@ -220,6 +230,7 @@ func (h *Host) adopt(plan *roster.Plan) {
 		return
 	}
 	h.plan, h.markAt = plan, 0
+	h.hearSplits(layoutWith(h.layout, plan.Placement).Splits)
 	for _, node := range plan.Nodes {
 		if node.ID != h.config.Self {
 			h.peer(node.ID)

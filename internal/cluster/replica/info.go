@@ -34,6 +34,7 @@ type nodeInfo struct {
 	TripsMs map[roster.NodeID]int
 	// UpgradeHold is NoHold once the cluster has Level.
 	UpgradeHold UpgradeHold
+	Spell       spell
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -91,6 +92,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	if n.Level.Follows(model.HeldUpgrades) {
 		codec.Uint(c, &n.UpgradeHold)
 	}
+	if n.Level.Follows(model.SplitShards) {
+		codec.Uint(c, &n.Spell)
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -98,7 +102,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
-		Unserved: h.unserved(), TripsMs: h.tripsMs(),
+		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell,
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold

@@ -40,7 +40,7 @@ func (h *Host) tickRoute(g *group) {
 		route.leader = 0
 	}
 	if h.served(g) {
-		route.servedAt = h.awake
+		route.servedAt, g.beginning = h.awake, false
 	}
 }
 

@@ -40,6 +40,7 @@ type peer struct {
 	frame         codec.Coder
 	// frameCausal is the latest time that frame holds.
 	frameCausal CausalTime
+	frameSplits splitCount // likewise
 	// pressing is set if the frame holds something that cannot wait for the pacer.
 	pressing bool
 }

@@ -35,6 +35,7 @@ type writer struct {
 
 func (h *Host) write(record Record) {
 	w := &h.writer
+	h.groupByName[record.Group].recorded = true
 	w.open.records = append(w.open.records, record)
 	for _, entry := range record.Entries {
 		w.open.bytes += entryBytes(entry)

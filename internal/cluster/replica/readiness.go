@@ -73,6 +73,7 @@ func (h *Host) Ready() bool {
 		case g.name.Kind() != fsm.KindTorrent:
 		case h.acknowledges(g):
 			servesAny = true
+		case g.beginning && !h.leaderless(g):
 		case !h.downEverywhere(g):
 			return false
 		}

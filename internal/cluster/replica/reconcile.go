@@ -21,7 +21,7 @@ func (r *replica) reconcile() bool {
 	switch {
 	case r.handed.Members.joint():
 		return r.maybeEndSwap()
-	case len(r.host.plan.Placement[r.group.name]) == 0:
+	case len(r.host.plan.Placement[r.group.name]) == 0 || r.guardsChild():
 		return false
 	}
 	return r.maybeChangeVoters() || r.maybeRemoveLearner() || r.maybeAddLearner()

@@ -197,7 +197,7 @@ func (h *Host) Vouch() {
 }
 
 func (h *Host) publishCleared() {
-	var cleared []ID
+	cleared := []ID{h.spell.id()}
 	for _, g := range h.groups {
 		if g.replica != nil && g.replica.recovery.durable {
 			cleared = append(cleared, g.replica.state.ID)

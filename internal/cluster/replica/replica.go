@@ -60,6 +60,10 @@ type replica struct {
 	// synced is what it can acknowledge again without its disk.
 	synced syncedLog
 
+	// lastSplit is the Machine's, and children are the shards split off it that still need its log.
+	lastSplit int
+	children  []*group
+
 	snapshots snapshotSchedule
 	checks    checks
 	// damaged is set if its files failed a check although it still runs from memory.
@@ -190,6 +194,7 @@ func (r *replica) tick() {
 	if r.host.awake-r.markedAt >= markInterval {
 		r.mark()
 	}
+	r.releaseChildren()
 	switch trust := r.trust(); {
 	case trust != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):
 		r.giveUp(removedReplicas, "its group has removed it")

@@ -52,6 +52,8 @@ type leadership struct {
 	handover       handover
 	// sendAfter delays the next snapshot stream after one has failed.
 	sendAfter time.Duration
+	// splitAfter delays the next attempt at a split.
+	splitAfter time.Duration
 	// repeatAt is when each follower's entries may next be sent again.
 	repeatAt map[roster.NodeID]time.Duration
 	// deferred has the appends that wait for each follower's lowest lane, in order.
@@ -225,7 +227,7 @@ func (h *Host) respond(c caller, out response) {
 		out.Outcome, out.Replies = overloaded, nil
 	}
 	switch {
-	case c.node == 0: // A read that the Host made for itself.
+	case c.node == 0: // A request that the Host made for itself.
 	case c.node == h.config.Self:
 		h.receiveResponse(&out)
 	case c.kind == Bulk:

@@ -92,13 +92,17 @@ func (h *Host) maybeSnapshot() {
 	var next *replica
 	highest := 0
 	for _, g := range h.groups {
-		if r := g.replica; r != nil && !r.checks.hashing && r.handed.Index > r.state.Snapshot.Index && r.snapshots.urgency(h.awake) > highest {
+		if r := g.replica; r != nil && r.maySnapshot() && r.snapshots.urgency(h.awake) > highest {
 			next, highest = r, r.snapshots.urgency(h.awake)
 		}
 	}
 	if next != nil && !h.snapshotting && !h.writesNothing() && (!next.snapshots.quiet() || h.rested()) {
 		next.takeSnapshot()
 	}
+}
+
+func (r *replica) maySnapshot() bool {
+	return !r.checks.hashing && !r.guardsChild() && r.handed.Index > r.state.Snapshot.Index
 }
 
 // rested reports whether snapshotGap has passed since the node's last snapshot.
@@ -124,7 +128,7 @@ func (r *replica) takeSnapshot() {
 		w.guard(func() { pieces = fsm.LazySnapshot(w.stateMachine) })
 		failure = w.failure
 	}, func() {
-		if failure != nil || r.retired {
+		if failure != nil || r.retired || r.guardsChild() {
 			ended()
 			return
 		}
@@ -254,7 +258,7 @@ func checkpointOf(snapshot *raftpb.Snapshot) (point checkpoint) {
 // ignores one that does not list its recipient, so it must have the newest members.
 func (r *replica) offerSnapshot() (*raftpb.Snapshot, error) {
 	h := r.host
-	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index
+	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index && !r.guardsChild()
 	r.snapshots.wanted = r.snapshots.wanted || stale
 	if stale || h.sending >= sendingMax || r.lead == nil || h.awake < r.lead.sendAfter {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable

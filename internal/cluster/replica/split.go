@@ -1,5 +1,16 @@
 package replica
 
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
 // One entry in a torrent shard's log splits it. Each replica that applies the entry saves the other half as the first
 // snapshot of a new group, the child, whose members are the parent's at that entry. Nothing crosses the network.
 //

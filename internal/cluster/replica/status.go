@@ -17,6 +17,7 @@ func (h *Host) Status() Status {
 	if len(h.plan.Nodes) > 0 {
 		status.FullyReplicated, status.Replicas, status.TooFewZones = true, h.plan.Voters(), h.plan.LeastExcess() > 0
 	}
+	status.WantedShards = max(h.layout.TorrentShards, int(h.plan.WantedShards))
 	for _, g := range h.groups {
 		status.Groups = append(status.Groups, h.groupStatus(g))
 		status.FullyReplicated = status.FullyReplicated && h.whole(g) && h.copiesKept(g)

@@ -59,7 +59,8 @@ type Status struct {
 	// Replicas is how many voters each group should have. It is zero on a node that has no roster yet.
 	Replicas int `json:"replicas"`
 	// TooFewZones is true if no plan could keep every zone from a majority.
-	TooFewZones bool `json:"-"`
+	TooFewZones  bool `json:"-"`
+	WantedShards int  `json:"wanted_torrent_shards" help:"More than torrent_shards while a split is under way."`
 }
 
 // NodeStatus is one node.

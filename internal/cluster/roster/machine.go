@@ -24,7 +24,7 @@ var (
 	SetDead = fsm.Command(4, change((*Plan).setDead))
 
 	operations = fsm.NewTable[*StateMachine](Add, Drain, Remove, SetDead, PinStore, NameRestore, AddOnce, DrainOnce, RemoveOnce, ReadEndings, SetReplicas, SetDistances, setMarks,
-WantShards, PlaceChild)
+		WantShards, PlaceChild)
 )
 
 // StateMachine is the roster's state machine.

@@ -17,6 +17,6 @@ func (p *Plan) sections() []codec.Section {
 			}
 		}},
 		{Number: 3, Empty: len(p.distances) == 0, Code: p.distances.Code},
-{Number: 4, Empty: p.WantedShards == 0, Code: p.WantedShards.Code},
+		{Number: 4, Empty: p.WantedShards == 0, Code: p.WantedShards.Code},
 	}
 }

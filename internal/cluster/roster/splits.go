@@ -1,5 +1,12 @@
 package roster
 
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
 // The operator asks for splits here, each shard's leader makes its own, and the roster's leader then places the new shards.
 // Both commands only ever raise a number, so they may be repeated or come late. They are sent from feature level 4 on.
 
@@ -14,13 +21,17 @@ func (n *ShardCount) Code(c *codec.Coder) {
 }
 
 // WantShards raises Plan.WantedShards.
-var WantShards = fsm.Command(184, func(m *StateMachine, _ fsm.Stamp, count *ShardCount) (codec.Empty, error) {
-	if *count > m.plan.WantedShards {
+var WantShards = fsm.Command(184, func(m *StateMachine, at fsm.Stamp, r *ShardsWanted) (codec.Empty, error) {
+	const subject = 1 << 16 // no node's id
+	return codec.Empty{}, m.fence.Once(at, fsm.Step{Ticket: r.Ticket, Subject: subject}, func() error {
 		m.plan = m.plan.clone()
-		m.plan.WantedShards = *count
-	}
-	return codec.Empty{}, nil
+		m.plan.WantedShards = max(m.plan.WantedShards, r.Request)
+		return nil
+	})
 })
+
+// ShardsWanted is WantShards' request.
+type ShardsWanted = fsm.Ticketed[ShardCount, *ShardCount]
 
 // Sides are the two shards of a split.
 type Sides struct{ Parent, Child fsm.Group }
