@@ -20,6 +20,7 @@ type clusterCommand struct {
 	Drain    api.NodeRef      `cmd:"" help:"Move a node's replicas to the others."`
 	Remove   api.NodeRef      `cmd:"" help:"Forget a drained or dead node, once it holds no replicas."`
 	Replicas api.ReplicaCount `cmd:"" help:"Give every shard three replicas or five."`
+	Split    api.ShardCount   `cmd:"" help:"Raise the number of torrent shards while they serve, and wait until that is done."`
 }
 
 func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
@@ -28,6 +29,9 @@ func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	}
 	if parsed.Selected().Name == "status" && !c.JSON {
 		return c.showStatus(ctx)
+	}
+	if parsed.Selected().Name == "split" {
+		return c.split(ctx)
 	}
 	return c.run(ctx, parsed, actions{
 		"status": send(api.GetCluster, &c.Status), "stats": send(api.GetStats, &c.Stats), "vouch": send(api.Vouch, &c.Vouch),

@@ -84,7 +84,7 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 	cluster := config.Cluster{
 		Window:        config.Duration(time.Duration(policy.WindowMs) * time.Millisecond),
 		Interval:      config.Duration(time.Duration(policy.IntervalMs) * time.Millisecond),
-		TorrentShards: manifest.Layout.TorrentShards, MemberShards: manifest.Layout.MemberShards,
+		TorrentShards: manifest.Layout.AfterSplits(0).TorrentShards, MemberShards: manifest.Layout.MemberShards,
 	}
 	restore := func(settings *config.Node) error {
 		if settings.Cluster != cluster.Or(settings.Cluster) {

@@ -40,7 +40,7 @@ func endpoints() []endpoint {
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		PreviewImport, ListChanges, Undo, Correct, Reprice, RotateOperatorToken, EndRotation, ListWebhooks, PutWebhook, DeleteWebhook, TryWebhook,
-		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, RecordedWindows, RecordedHistory, RecordedRetention,
+		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, SplitShards, RecordedWindows, RecordedHistory, RecordedRetention,
 
 		ConfirmBackup, backupLog, backupSnapshot, backupHistory,
 		operation("backup", "GET /v1/backup", ScopeBackup,

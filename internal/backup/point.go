@@ -45,7 +45,7 @@ type Point struct {
 
 // pointGroup has a machine until it is settled, and the last two fields from then on.
 type pointGroup struct {
-	cut.Copy
+	*cut.Copy
 	stored    *continuous.GroupCopy
 	recent    *archive.Group
 	snapshot  []byte
@@ -64,7 +64,10 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 	}
 	copies, err := p.load(ctx, reader, base)
 	if err == nil {
-		err = replaySegments(ctx, reader, base, cut.New(p.Layout, limit, copies))
+		replay := cut.New(p.Layout, limit, copies)
+		replay.LoadChild = p.loadChild
+		err = replaySegments(ctx, reader, base, replay)
+		p.Layout, copies = replay.Layout(), replay.Copies()
 	}
 	if err == nil {
 		p.noteEnds(copies, min(limit, replica.StartOf(base.End.MomentMs+1)))
@@ -85,8 +88,8 @@ func (p *Point) load(ctx context.Context, reader *continuous.Reader, base *conti
 		if g.recent, err = p.recent.Group(group); err != nil {
 			return nil, err
 		}
-		g.Copy = cut.Copy{Group: group, Archive: g.recent}
-		p.groups[group], copies = g, append(copies, &g.Copy)
+		g.Copy = &cut.Copy{Group: group, Archive: g.recent}
+		p.groups[group], copies = g, append(copies, g.Copy)
 	}
 	// The directory is the largest, so it goes first.
 	return copies, together(runtime.GOMAXPROCS(0)+1, append([]fsm.Group{fsm.Directory}, shardsInOrder(p.Layout)...), func(group fsm.Group) (err error) {
@@ -94,6 +97,16 @@ func (p *Point) load(ctx context.Context, reader *continuous.Reader, base *conti
 		g.Machine, g.Last, err = loadFromBase(ctx, reader, base, group, g.recent)
 		return err
 	})
+}
+
+func (p *Point) loadChild(c *cut.Copy, snapshot []byte) (err error) {
+	g := &pointGroup{Copy: c, stored: new(continuous.GroupCopy)}
+	if g.recent, err = p.recent.Group(c.Group); err != nil {
+		return err
+	}
+	p.groups[c.Group], c.Archive = g, g.recent
+	c.Machine, err = restoreMachine(p.Layout.Including(c.Group), c.Group, snapshot, g.recent)
+	return err
 }
 
 func loadFromBase(ctx context.Context, reader *continuous.Reader, base *continuous.Base, group fsm.Group, history fsm.Archive) (fsm.StateMachine, fsm.Stamp, error) {
@@ -170,7 +183,7 @@ func (p *Point) settle() error {
 		g.recent.Enter(p.stamp(group).Index)
 		err := move.prepare(group, g.Machine)
 		g.recent.Commit()
-		g.snapshot, g.Copy = g.Machine.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), cut.Copy{}
+		g.snapshot, g.Copy = g.Machine.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), nil
 		return err
 	}
 	if err := together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), shardsInOrder(p.Layout), settleGroup); err != nil {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -123,6 +124,9 @@ func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte, history
 	if err := m.Restore(snapshot); err != nil {
 		return nil, fmt.Errorf("%s: %w", snapshotName(group), err)
 	}
+	if split := fsm.LastSplit(m); split > layout.Splits {
+		return nil, disk.Damaged("%s is from after split %d, whose other half the backup lacks", snapshotName(group), split)
+	}
 	return m, nil
 }
 
@@ -149,8 +153,8 @@ func (f *File) Restore(config cluster.Config) error {
 }
 
 func (m *Manifest) checkTarget(config cluster.Config) error {
-	if config.Layout != m.Layout {
-		return fmt.Errorf("the backup's shard counts are %+v, and the new cluster's are %+v", m.Layout, config.Layout)
+	if founding := m.Layout.AfterSplits(0); config.Layout != founding {
+		return fmt.Errorf("the backup's founding shard counts are %+v, and the new cluster's are %+v", founding, config.Layout)
 	}
 	// A surviving node of the old cluster would otherwise mix the two histories.
 	if clusterName(config.Identity.Cluster()) == m.Cluster {

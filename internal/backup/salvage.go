@@ -43,18 +43,25 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 		}
 		level = max(level, survivor.Level())
 	}
+	factory := pipeline.StateMachines(config.Layout, founding)
+	if err := s.findSplits(factory); err != nil {
+		return err
+	}
 	for _, group := range groupsInOrder(s.layout) {
 		c := s.copies[group]
 		if c == nil {
 			return fmt.Errorf("there is no replica of %v in %v; add the data directory of a node that held it", group, dataDirs)
 		}
-		if err := c.load(pipeline.StateMachines(s.layout, founding), recent); err != nil {
+		if err := c.load(factory, recent); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
 	}
 	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(s.lastMs()))
 	out.manifest.setLevel(level)
 	if out.manifest.MayLack, err = s.replay(); err != nil {
+		return err
+	}
+	if err := s.checkSplits(); err != nil {
 		return err
 	}
 	return s.write(out)
@@ -97,24 +104,30 @@ func (s *salvage) consider(survivor *datadir.Survivor) error {
 type groupCopy struct {
 	group          fsm.Group
 	survivor       *datadir.Survivor
+	unsaved        []byte // the first snapshot of a child that no survivor has
 	log            *replica.Kept
 	stateMachine   fsm.StateMachine
 	stored, recent *archive.Group
 }
 
 func (c *groupCopy) load(factory fsm.Factory, recent *archive.Store) (err error) {
-	var snapshot []byte
-	if snapshot, c.stored, err = c.survivor.Load(c.group, c.log.Snapshot.Index); err != nil {
-		return err
-	}
 	if c.recent, err = recent.Group(c.group); err != nil {
 		return err
 	}
-	c.stateMachine = factory(c.group, c.recent)
-	if len(snapshot) == 0 {
-		return nil
+	c.stateMachine, c.stored = factory(c.group, c.recent), c.recent // an unsaved child has no earlier history
+	return c.restore(c.stateMachine)
+}
+
+// restore loads the snapshot that the log follows, and opens the history up to that.
+func (c *groupCopy) restore(m fsm.StateMachine) (err error) {
+	snapshot := c.unsaved
+	if c.survivor != nil {
+		snapshot, c.stored, err = c.survivor.Load(c.group, c.log.Snapshot.Index)
 	}
-	return c.stateMachine.Restore(snapshot)
+	if err != nil || len(snapshot) == 0 {
+		return err
+	}
+	return m.Restore(snapshot)
 }
 
 // apply runs the commands of the log that admit accepts.

@@ -102,7 +102,7 @@ type taker struct {
 }
 
 func (t *taker) writeShardSnapshots() (err error) {
-	shards := t.manifest.Layout.TorrentGroups()
+	var shards []fsm.Group
 	defer func() {
 		if err != nil {
 			var releases sync.WaitGroup
@@ -112,13 +112,18 @@ func (t *taker) writeShardSnapshots() (err error) {
 			releases.Wait()
 		}
 	}()
-	var holds errgroup.Group
-	for _, shard := range shards {
-		holds.Go(func() error {
-			return retry(io.Discard, func(io.Writer) error { _, err := t.hold(shard, holdMs); return err })
-		})
-	}
-	if err := holds.Wait(); err != nil {
+	// A shard that is held does not split.
+	if t.manifest.Layout, err = fsm.Steady(t.cluster.Layout, func() (fsm.Layout, error) {
+		layout := t.cluster.Layout()
+		shards = layout.TorrentGroups()
+		var holds errgroup.Group
+		for _, shard := range shards {
+			holds.Go(func() error {
+				return retry(io.Discard, func(io.Writer) error { _, err := t.hold(shard, holdMs); return err })
+			})
+		}
+		return layout, holds.Wait()
+	}); err != nil {
 		return err
 	}
 	// A restore takes later terms from the claims since the lease, so this copy must not be older than that.

@@ -63,6 +63,7 @@ func (l *Logs) Code(c *codec.Coder) {
 	codec.Uint(c, &l.Epoch)
 	codec.Uint(c, &l.Level)
 	l.Layout.Code(c)
+	codec.Int(c, &l.Layout.Splits)
 	codec.Int(c, &l.AskedAtMs)
 	codec.Int(c, &l.ClosedMs)
 	codec.Slice(c, &l.Excerpts)
@@ -101,6 +102,10 @@ func (n *Node) Logs(request *LogRequest) (*Logs, error) {
 	if err := n.checkFollowable(); err != nil {
 		return nil, err
 	}
+	return fsm.Steady(n.Layout, func() (*Logs, error) { return n.gatherLogs(request) })
+}
+
+func (n *Node) gatherLogs(request *LogRequest) (*Logs, error) {
 	e := n.engine.Load()
 	logs := &Logs{Cluster: n.ClusterID(), Level: n.Level(), Layout: n.Layout()}
 	status, err := ask(e, func(h *replica.Host) replica.Status {

@@ -129,6 +129,9 @@ func (c *Client) Pin(serverName string, certificates ...[]byte) {
 	}
 }
 
+// TryAnother has the next request begin with the next node.
+func (c *Client) TryAnother() { c.preferred.Add(1) }
+
 // Close releases idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 

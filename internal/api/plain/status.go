@@ -21,6 +21,9 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 		either(status.Ready, "are", "are NOT"), either(status.FullyReplicated, "is", "is NOT"), either(status.CanLoseANode, "can", "can NOT"),
 		either(status.CanLoseNodes > 1, "any two nodes", "a node"))
 	writeZones(out, status)
+	if status.WantedShards > status.TorrentShards {
+		fmt.Fprintf(out, "A split has reached %d of %d torrent shards. It waits while a backup runs or a shard is down.\n", status.TorrentShards, status.WantedShards)
+	}
 	for _, repair := range status.Repairs {
 		fmt.Fprintf(out, "\n%s\n", printable(repair.Problem))
 		if repair.Command != "" {

@@ -193,6 +193,10 @@ func (f *Follower) segmentOf(logs *cluster.Logs) (*Segment, error) {
 	head.Cluster, head.Epoch, head.Groups = logs.Cluster, logs.Epoch, slices.Clone(head.Groups)
 	head.Mark = Mark{head.Segment + 1, max(logs.ClosedMs, head.MomentMs+1, head.ReachedMs)}
 	head.ClosedMs, head.ReachedMs = logs.ClosedMs, max(head.ReachedMs, logs.Reached().UnixMs())
+	if len(logs.Excerpts) < len(head.Groups) {
+		return nil, fmt.Errorf("%w: this node has not heard of the latest split yet", fsm.ErrUnavailable)
+	}
+	f.followSplits(head, logs)
 	sameGroups := slices.EqualFunc(head.Groups, logs.Excerpts, func(g Progress, x replica.Excerpt) bool { return g.Group == x.Group })
 	if !sameGroups || anyFinds(logs, replica.Dropped, replica.Behind, replica.Forked) {
 		return s, f.beginRun(head, logs)
@@ -211,6 +215,17 @@ func (f *Follower) segmentOf(logs *cluster.Logs) (*Segment, error) {
 		s.Excerpts = append(s.Excerpts, x)
 	}
 	return s, nil
+}
+
+// followSplits begins the log of each shard that was split off. Its first state follows from its parent's
+// log, so the run goes on. A base that is being copied may have a parent without its child, and starts again.
+func (f *Follower) followSplits(head *Head, logs *cluster.Logs) {
+	for i, x := range logs.Excerpts {
+		if i < len(head.Groups) && head.Groups[i].Group != x.Group && logs.Layout.SplitOf(x.Group) > 0 {
+			head.Groups = slices.Insert(head.Groups, i, Progress{positionOf(x.Group, replica.ChildStart()), f.head.confirmedMs()})
+			f.upkeep.abandon()
+		}
+	}
 }
 
 func anyFinds(logs *cluster.Logs, findings ...replica.Finding) bool {

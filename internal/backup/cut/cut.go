@@ -38,12 +38,17 @@ type Copy struct {
 	// WholeBefore is the time before which it is known to lack no entry.
 	WholeBefore replica.CausalTime
 
-	waiting []replica.Entry
-	routes  []route // of a torrent shard
+	waiting  []replica.Entry
+	routes   []route // of a torrent shard
+	offshoot *offshoot
 }
 
 // Replay takes the logs round by round, and applies the entries before a limit.
 type Replay struct {
+	// LoadChild sets the Machine and the Archive of a shard that a split has made.
+	LoadChild func(c *Copy, snapshot []byte) error
+
+	layout  fsm.Layout
 	limit   replica.CausalTime
 	copies  []*Copy
 	byGroup map[fsm.Group]*Copy
@@ -54,7 +59,7 @@ type Replay struct {
 // New begins at the snapshots of every group but the roster. The limit must lie past a round
 // that was asked for after all of them were taken, and that confirmed every group.
 func New(layout fsm.Layout, limit replica.CausalTime, copies []*Copy) *Replay {
-	r := &Replay{limit: limit, copies: copies, byGroup: map[fsm.Group]*Copy{}}
+	r := &Replay{layout: layout, limit: limit, copies: copies, byGroup: map[fsm.Group]*Copy{}}
 	for _, c := range copies {
 		if r.byGroup[c.Group] = c; c.Group.Kind() == fsm.KindTorrent {
 			c.watchOutbox(layout)
@@ -65,7 +70,11 @@ func New(layout fsm.Layout, limit replica.CausalTime, copies []*Copy) *Replay {
 
 // Add takes the round that closed a moment. It reports whether the logs are now whole up to the limit.
 func (r *Replay) Add(closedMs int64, excerpts []replica.Excerpt) (done bool, err error) {
+	whole := r.wholeBefore()
 	for i := range excerpts {
+		if r.isToCome(excerpts[i].Group) {
+			r.child(excerpts[i].Group, whole)
+		}
 		if err := r.queue(closedMs, &excerpts[i]); err != nil {
 			return false, err
 		}
@@ -111,6 +120,7 @@ func (r *Replay) Finish() error {
 	if err := r.advance(); err != nil {
 		return err
 	}
+	r.copies = slices.DeleteFunc(r.copies, func(c *Copy) bool { return r.isToCome(c.Group) })
 	for _, c := range r.copies {
 		if len(c.waiting) > 0 {
 			c.WholeBefore = min(c.WholeBefore, c.waiting[0].Causal)
@@ -125,8 +135,20 @@ func (r *Replay) Finish() error {
 // advance applies the waiting entries. A ledger's are examined from the time at which some log may not be whole.
 func (r *Replay) advance() error {
 	whole := r.wholeBefore()
-	if err := r.applyWhile(func(c *Copy, e *replica.Entry) bool { return e.Causal < whole || c.Group.Kind() != fsm.KindMember }); err != nil {
-		return err
+	isReady := func(c *Copy, e *replica.Entry) bool {
+		if c.Group.Kind() == fsm.KindMember {
+			return e.Causal < whole
+		}
+		return !r.skipsSplit(c, e)
+	}
+	for more := true; more; {
+		err := r.applyWhile(isReady)
+		if err == nil {
+			more, err = r.startChild()
+		}
+		if err != nil {
+			return err
+		}
 	}
 	if err := r.applyWhile(r.hasBatches); err != nil {
 		return err
@@ -142,7 +164,9 @@ func (r *Replay) applyWhile(admit func(*Copy, *replica.Entry) bool) error {
 	var applying errgroup.Group
 	applying.SetLimit(runtime.GOMAXPROCS(0))
 	for _, c := range r.copies {
-		applying.Go(func() error { return c.applyWhile(admit) })
+		if !r.isToCome(c.Group) {
+			applying.Go(func() error { return c.applyWhile(admit) })
+		}
 	}
 	return applying.Wait()
 }
@@ -157,7 +181,7 @@ func (c *Copy) applyWhile(admit func(*Copy, *replica.Entry) bool) error {
 		for some := range slices.Chunk(commands, fsm.PreviewMax) {
 			fsm.Preview(c.Machine, some)
 			for _, command := range some {
-				if fsm.Unsupported(c.Machine.Apply(entry.Stamp, command, false)) {
+				if fsm.Unsupported(c.apply(entry, command)) {
 					return fmt.Errorf("%v: entry %d has a command of a later build", c.Group, entry.Index)
 				}
 			}

@@ -53,6 +53,9 @@ func (r *Replay) ledger(group fsm.Group) *ledger.Shard {
 func (r *Replay) hasBatches(destination *Copy, entry *replica.Entry) bool {
 	for command := range entry.Commands() {
 		batch, delivers := ledger.DeliveryIn(command)
+		if delivers && r.isToCome(batch.Source) {
+			return false
+		}
 		unsealed := func(kept route) bool { return kept.destination == destination.Group && batch.Seq > kept.last }
 		if source := r.byGroup[batch.Source]; delivers && source != nil && slices.ContainsFunc(source.routes, unsealed) {
 			return false

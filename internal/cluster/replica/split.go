@@ -31,6 +31,9 @@ const (
 	splitRetry = time.Second
 )
 
+// ChildStart stands for a child's first stamp, for a reader of its log that does not know the time of the split.
+func ChildStart() fsm.Stamp { return fsm.Stamp{Index: firstIndex} }
+
 // A spell names a time in which a node's disk has never gone back. It is drawn at each start, unless the restart marker
 // vouches for the disk, which then holds it as an id of no node. A split's entry names each node's spell. If that is still
 // the node's own and its log has no child, it has never had one. Otherwise the child starts in doubt.

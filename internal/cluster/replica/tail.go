@@ -175,7 +175,7 @@ func (h *Host) ReadTail(group fsm.Group, after fsm.Stamp) Excerpt {
 		x.Finding = Dropped
 	case after.Index > last.Index:
 		x.Finding = Behind
-	case kept.stampAfter(skipped) != after:
+	case kept.stampAfter(skipped) != after && after != ChildStart():
 		x.Finding = Forked
 	default:
 		x.Finding, x.After, x.Entries = Continued, after, slices.Clone(kept.entries[skipped:])

@@ -21,7 +21,7 @@ func (n *ShardCount) Code(c *codec.Coder) {
 }
 
 // WantShards raises Plan.WantedShards.
-var WantShards = fsm.Command(184, func(m *StateMachine, at fsm.Stamp, r *ShardsWanted) (codec.Empty, error) {
+var WantShards = fsm.Command(240, func(m *StateMachine, at fsm.Stamp, r *ShardsWanted) (codec.Empty, error) {
 	const subject = 1 << 16 // no node's id
 	return codec.Empty{}, m.fence.Once(at, fsm.Step{Ticket: r.Ticket, Subject: subject}, func() error {
 		m.plan = m.plan.clone()
@@ -43,7 +43,7 @@ func (s *Sides) Code(c *codec.Coder) {
 }
 
 // PlaceChild plans a new shard where its parent is. Only the last one rebalances, so that no split waits for a move.
-var PlaceChild = fsm.Command(185, func(m *StateMachine, _ fsm.Stamp, split *Sides) (codec.Empty, error) {
+var PlaceChild = fsm.Command(241, func(m *StateMachine, _ fsm.Stamp, split *Sides) (codec.Empty, error) {
 	if m.plan.Places(split.Child) {
 		return codec.Empty{}, nil
 	}

@@ -89,7 +89,7 @@ type Split struct {
 	Note []byte
 }
 
-// SplitCode is the command's code.
+// SplitCode is the command's code. No machine may use it for another, since hosts look for it.
 const SplitCode = 250
 
 // Code implements codec.Value.

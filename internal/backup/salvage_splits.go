@@ -1,0 +1,64 @@
+package backup
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// findSplits settles the layout. A node may have stopped before it had saved a child, whose first state then comes from its parent's log.
+func (s *salvage) findSplits(factory fsm.Factory) error {
+	maps.DeleteFunc(s.copies, func(group fsm.Group, c *groupCopy) bool {
+		return s.layout.SplitOf(group) > 0 && c.log.Snapshot.Index < replica.ChildStart().Index // it has a vote, and no state
+	})
+	for _, group := range s.layout.Largest().TorrentGroups() {
+		if c := s.copies[group]; c != nil {
+			s.layout = s.layout.Including(group)
+			if err := s.recoverChildren(c, factory); err != nil {
+				return fmt.Errorf("%v: %w", group, err)
+			}
+		}
+	}
+	return nil
+}
+
+// recoverChildren applies a log that has a split to a machine of its own.
+func (s *salvage) recoverChildren(parent *groupCopy, factory fsm.Factory) error {
+	if !slices.ContainsFunc(parent.log.Entries, func(e replica.KeptEntry) bool { return slices.ContainsFunc(e.Commands, fsm.IsSplit) }) {
+		return nil
+	}
+	m := factory(parent.group, new(fsm.MemoryArchive))
+	if err := parent.restore(m); err != nil {
+		return err
+	}
+	for _, entry := range parent.log.Entries {
+		for _, command := range entry.Commands {
+			snapshot, err := fsm.OpenReply(m.Apply(entry.Stamp, command, fsm.IsSplit(command)))
+			if err != nil || !fsm.IsSplit(command) {
+				continue
+			}
+			if _, child := s.layout.Sides(fsm.LastSplit(m)); s.copies[child] == nil {
+				first := fsm.Stamp{AtMs: entry.AtMs, Index: replica.ChildStart().Index}
+				s.copies[child] = &groupCopy{group: child, unsaved: snapshot, log: &replica.Kept{Snapshot: first, Last: first, Committed: first.Index}}
+			}
+		}
+	}
+	return nil
+}
+
+// checkSplits refuses a parent that still has its child's torrents, which would count them twice.
+func (s *salvage) checkSplits() error {
+	for split := 1; split <= s.layout.Splits+1; split++ {
+		parent, child := s.layout.Sides(split)
+		switch made := fsm.LastSplit(s.copies[parent].stateMachine) >= split; {
+		case !made && split <= s.layout.Splits:
+			return fmt.Errorf("the copy of %v ends before %v was split off it; add the data directory of another node that held it", parent, child)
+		case made && split > s.layout.Splits:
+			return fmt.Errorf("there is no replica of %v; add the data directory of a node that held it", child)
+		}
+	}
+	return nil
+}
