@@ -175,6 +175,7 @@ type status struct {
 	CanLoseAZone    bool     `json:"can_lose_a_zone"`
 	CanLoseNodes    int      `json:"can_lose_nodes"`
 	WhyNot          []string `json:"why_not"`
+	TorrentShards   int      `json:"torrent_shards"`
 	FeatureLevel    int      `json:"feature_level"`
 	Repairs         []struct{ Problem string }
 	Nodes           []struct {

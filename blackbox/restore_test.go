@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/blackbox/check"
 	"github.com/lanternhold/lanternhold/blackbox/record"
+	"github.com/lanternhold/lanternhold/blackbox/workload"
 )
 
 var moments = flag.Int("moments", 0, "restore a continuous backup to so many random moments")
@@ -78,6 +79,11 @@ func TestRestoresToRandomMomentsUnderFaults(t *testing.T) {
 		f.awaitPresent()
 		n.killProcess(f.pid)
 	})
+	f.restoreToMoments(w, r)
+}
+
+func (f *follower) restoreToMoments(w *workload.Workload, r *record.Record) {
+	t := f.t
 	periods, random := f.periods(), rand.New(rand.NewPCG(1, 1))
 	if t.Logf("the backup covers %v", periods); len(periods) == 0 {
 		t.Fatal("the backup is not sound")
@@ -87,8 +93,8 @@ func TestRestoresToRandomMomentsUnderFaults(t *testing.T) {
 		moment := p.From.Add(time.Duration(share * float64(p.To.Sub(p.From)))).Truncate(time.Millisecond)
 		t.Run(moment.Format("15:04:05.000"), func(t *testing.T) {
 			dir := filepath.Join(t.TempDir(), "restored")
-			execute(t, n.binary, "restore", f.dest, "--identity", f.identity, "--until", moment.Format(time.RFC3339Nano), "--dir", dir)
-			restored := up(t, n.binary, dir)
+			execute(t, f.binary, "restore", f.dest, "--identity", f.identity, "--until", moment.Format(time.RFC3339Nano), "--dir", dir)
+			restored := up(t, f.binary, dir)
 			restored.awaitReplicated()
 			at := record.Time(moment.UnixMicro())
 			if !check.ReportRestore(t.Output(), r, record.Span{From: at, To: at.Add(time.Millisecond)}, w.Inspect(t.Context(), restored.addresses(), restored.Token)) {

@@ -89,8 +89,23 @@ var bugs = []bug{
 	},
 }
 
-// zonedBugs need zones or five voters. Each is listed under the test that must catch it.
+// zonedBugs need zones, five voters or splits. Each is listed under the test that must catch it.
 var zonedBugs = map[string][]bug{
+	"TestSplittingSeeds": {{
+		"a child's findings ahead of its parent's usage", replay, "core/ledger/deliver.go",
+		"s.cursors[id.Source] >= id.Seq", "true",
+	}, {
+		"a parent that serves its child's torrents", durability, "core/torrent/announce.go",
+		"s.checkOwner(a.InfoHash), ", "",
+	}},
+	"TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain": {{
+		"a child that is never in doubt", durability, "cluster/replica/split.go",
+		"first.ID.spell() == h.spell", "true",
+	}},
+	"TestEveryProcessMayDieBeforeAChildIsSaved": {{
+		"a child that is always in doubt", progress, "cluster/replica/split.go",
+		"first.ID.spell() == h.spell", "false",
+	}},
 	"TestZonedSeeds": {{
 		"a placement that ignores zones", durability, "cluster/roster/zones.go",
 		"return node.Zone", "return node.Addr",

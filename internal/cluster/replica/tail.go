@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -163,6 +164,9 @@ func (h *Host) ReadTail(group fsm.Group, after fsm.Stamp) Excerpt {
 	g := h.groupByName[group]
 	if g == nil || g.replica == nil || g.replica.trust() < BelowFloor {
 		return Excerpt{Group: group}
+	}
+	if h.layout.SplitOf(group) > 0 {
+		after = cmp.Or(after, ChildStart()) // the reader has not heard of it yet
 	}
 	last, kept := g.replica.handedStamp(), h.tail.groups[group]
 	if kept == nil || kept.last() != last {

@@ -1,0 +1,100 @@
+package faultsim
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// playSplitting is play for one torrent shard, under load. In the end every total must be exact.
+func playSplitting(t *testing.T, script func(*task)) {
+	t.Helper()
+	for seed := range uint64(3) {
+		w := newWorld(rand.New(rand.NewPCG(seed, 5)), shape{
+			nodes: 3, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 1 << 10, deadAfter: time.Hour,
+		}, flagOptions())
+		err := w.direct(func(s *task) {
+			s.require("the cluster has started", s.whole)
+			s.startLoad()
+			s.sleep(s.between(3*time.Second, 4*time.Second))
+			script(s)
+			s.conclude()
+		})
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestNoAnnounceWaitsLongForASplit(t *testing.T) {
+	t.Parallel()
+	play(t, 4, 2, func(s *task) {
+		s.spawn(func(operator *task) { operator.wantShards(12) })
+		s.onTurn = func(p *process) { s.expect(p.host.InService(), "node %d is out of service", p.id) }
+		stream := s.offer(4*time.Second, s.nodes...)
+		s.expect(s.layout.TorrentShards == 12, "there are %d shards", s.layout.TorrentShards)
+		s.expect(stream.refused == 0 && stream.percentile(100) < 400*time.Millisecond,
+			"%d announces were refused, and one took %v", stream.refused, stream.percentile(100))
+	})
+}
+
+func TestANodeThatMissedSplitsStillMakesAMajority(t *testing.T) {
+	t.Parallel()
+	playSplitting(t, func(s *task) {
+		away := s.nodes[2]
+		away.kill()
+		s.wantShards(4)
+		s.sleep(40 * time.Second)
+		bury(s.nodes[0])
+		away.start()
+		s.require("the node has joined each child", func() bool { return s.total("splits_missed") == 3 })
+	})
+}
+
+func TestEveryProcessMayDieBeforeAChildIsSaved(t *testing.T) {
+	t.Parallel()
+	playSplitting(t, func(s *task) {
+		s.spawn(func(operator *task) { operator.wantShards(2) })
+		for s.layout.Splits == 0 {
+			s.sleep(100 * time.Microsecond)
+		}
+		bury(s.nodes[0])
+		for _, n := range s.members() {
+			n.kill()
+			n.start()
+		}
+	})
+}
+
+// A and B acknowledge in the child while C is down. A returns from before the split, makes the child again, and then B is away.
+func TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain(t *testing.T) {
+	t.Parallel()
+	playSplitting(t, func(s *task) {
+		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+		copied := a.disk.synced()
+		s.wantShards(2)
+		s.require("the child is whole", func() bool { return s.layout.Splits == 1 && s.whole() })
+		c.kill()
+		s.sleep(4 * time.Second)
+		b.kill() // so that no leader remembers what A acknowledged
+		a.restoreCopy(copied, true)
+		children := func() uint64 { return s.total("splits_applied") + s.total("splits_missed") }
+		before := children()
+		s.onTurn = func(*process) {
+			if children() > before {
+				s.onTurn = nil
+				s.after(0, b.kill)
+			}
+		}
+		s.network.cut[link{b.id, c.id}], s.network.cut[link{c.id, b.id}] = true, true
+		s.checks.refusal.noteCuts()
+		for _, n := range s.nodes {
+			n.start()
+		}
+		s.require("A has made the child again", func() bool { return b.process == nil })
+		s.sleep(5 * time.Second)
+		s.heal()
+	})
+}
