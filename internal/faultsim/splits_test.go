@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -96,5 +97,27 @@ func TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain(t *testing.T) {
 		s.require("A has made the child again", func() bool { return b.process == nil })
 		s.sleep(5 * time.Second)
 		s.heal()
+	})
+}
+
+func TestANodeThatItsParentHasDroppedStillVotesInTheChild(t *testing.T) {
+	t.Parallel()
+	playSplitting(t, func(s *task) {
+		away := s.nodes[2]
+		away.cutPower()
+		s.wantShards(2)
+		s.sleep(5 * time.Second)
+		added := s.addNode("")
+		s.checks.refusal.noteCuts()
+		added.start()
+		added.process.receiving[s.layout.TorrentGroups()[1]] = true // so that only the parent can move
+		s.administer(roster.Add, added)
+		s.administer(roster.Drain, away)
+		s.sleep(15 * time.Second)
+		away.start()
+		s.require("it has left the parent and joined the child", func() bool {
+			counters := away.process.host.Counters()
+			return counters["removed_replicas"] > 0 && counters["splits_missed"] == 1 && !away.holds(s.layout.TorrentGroups()[0])
+		})
 	})
 }

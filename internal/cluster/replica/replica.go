@@ -197,7 +197,7 @@ func (r *replica) tick() {
 	r.releaseChildren()
 	switch trust := r.trust(); {
 	case trust != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):
-		r.giveUp(removedReplicas, "its group has removed it")
+		r.leave()
 	case r.damaged && r.host.whole(r.group):
 		r.giveUp(damagedReplicas, "its files are damaged")
 	case trust == Recovering:

@@ -21,8 +21,8 @@ import (
 //   - The parent's log is the only source of the child until a majority has saved that. So a replica takes no
 //     snapshot past the entry, and changes no member, until it has saved its child and heard of that one's leader.
 //   - A child's id is used again only by a replica in doubt. See spell.
-//   - A replica that passes the entry by a snapshot keeps its vote in the child, as a stub: a replica below
-//     its floor that has no state. Being away during a split is so no worse than being away at any other time.
+//   - A replica that passes the entry by a snapshot, or is removed first, keeps its vote in the child as a stub:
+//     a replica below its floor that has no state. So being away during a split costs no majority later.
 
 const (
 	// firstIndex is that of a child's first snapshot, and stubIndex that of a stub's empty one.
@@ -239,15 +239,31 @@ func (h *Host) inherits(g *group) bool {
 		return h.inherits(h.groupByName[name])
 	case parent.trust() == Empty:
 		return false
-	case parent.lastSplit < number || g.members.Index == 0:
-		return true
 	}
-	for _, id := range g.members.voting() {
-		if id == parent.state.ID.heir(g.name, id.spell()) {
-			h.startStub(g, id)
+	return parent.lastSplit < number || parent.passVote(g)
+}
+
+// passVote starts a stub if the replica's heir votes in a child. It reports false once there is nothing to wait for.
+func (r *replica) passVote(child *group) (waits bool) {
+	for _, id := range child.members.voting() {
+		if child.untouched() && id == r.state.ID.heir(child.name, id.spell()) {
+			r.host.startStub(child, id)
 		}
 	}
-	return g.starting
+	return child.starting || child.untouched() && child.members.Index == 0
+}
+
+// leave gives up a replica that its group has removed. Its children may still count on its votes, so those are passed on first.
+func (r *replica) leave() {
+	h, waits := r.host, false
+	for number := 1; number <= h.layout.Splits; number++ {
+		if parent, child := h.layout.Sides(number); parent == r.group.name && r.passVote(h.groupByName[child]) {
+			waits = true
+		}
+	}
+	if !waits {
+		r.giveUp(removedReplicas, "its group has removed it")
+	}
 }
 
 func (h *Host) startStub(g *group, id ID) {

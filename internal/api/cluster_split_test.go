@@ -1,0 +1,58 @@
+package api_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/replay"
+)
+
+func splitTo(t *testing.T, s *apitest.Site, shards int) {
+	for s.Engine.Layout().TorrentShards < shards {
+		if err := s.Engine.Split(); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestWindowsAndPeerChangesGoOnThroughSplits(t *testing.T) {
+	s := start(t)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted})
+	s.pass(1000)
+	cursor := call(s, api.PeerChanges, api.PeerChangesRequest{}).Next
+	for i, shards := range []int{4, 6, 8, 16, 40, 64} {
+		s.announce(model.Announce{Member: 1, Uploaded: int64(i+1) << 20})
+		s.pass(1000)
+		splitTo(t, s.Site, shards)
+		page := call(s, api.PeerChanges, api.PeerChangesRequest{After: cursor})
+		active := slices.DeleteFunc(page.Peers, func(p api.PeerChange) bool { return !p.Active })
+		if cursor = page.Next; len(active) != 1 || active[0].Uploaded != int64(i+1)<<20 || page.Gap {
+			t.Errorf("with %d shards the changes are %+v", shards, active)
+		}
+		s.pass(apitest.IntervalMs)
+	}
+	s.pass(4 * apitest.IntervalMs)
+	if lineage := s.Service.Layout.Lineage(hash); len(lineage) < 2 {
+		t.Fatalf("the torrent has stayed in %v", lineage)
+	}
+	var uploaded int64
+	for _, member := range call(s, api.GetSwarm, api.SwarmRequest{InfoHash: hash}).Members {
+		uploaded += member.Uploaded
+	}
+	if uploaded != 6<<20 {
+		t.Errorf("the recorded windows have %d bytes", uploaded)
+	}
+	for name, run := range map[string]func(*replay.Run) error{
+		"all":     func(r *replay.Run) error { return r.All(t.Context()) },
+		"torrent": func(r *replay.Run) error { return r.Torrent(t.Context(), hash) },
+	} {
+		r := &replay.Run{Client: s.Client}
+		if err := run(r); err != nil || r.Report().Windows < 6 || len(r.Report().Differences) > 0 {
+			t.Errorf("the replay of %s gave %+v and %v", name, r.Report(), err)
+		}
+	}
+}
