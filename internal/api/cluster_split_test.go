@@ -40,7 +40,7 @@ func TestWindowsAndPeerChangesGoOnThroughSplits(t *testing.T) {
 		t.Fatalf("the torrent has stayed in %v", lineage)
 	}
 	var uploaded int64
-	for _, member := range call(s, api.GetSwarm, api.SwarmRequest{InfoHash: hash}).Members {
+	for _, member := range call(s, api.GetSwarm, api.SwarmRequest{TorrentRef: api.TorrentRef{InfoHash: hash}}).Members {
 		uploaded += member.Uploaded
 	}
 	if uploaded != 6<<20 {
@@ -51,7 +51,7 @@ func TestWindowsAndPeerChangesGoOnThroughSplits(t *testing.T) {
 		"torrent": func(r *replay.Run) error { return r.Torrent(t.Context(), hash) },
 	} {
 		r := &replay.Run{Client: s.Client}
-		if err := run(r); err != nil || r.Report().Windows < 6 || len(r.Report().Differences) > 0 {
+		if err := run(r); err != nil || r.Report().Windows < 6 || r.Report().Differences > 0 {
 			t.Errorf("the replay of %s gave %+v and %v", name, r.Report(), err)
 		}
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // One entry in a torrent shard's log splits it. Each replica that applies the entry saves the other half as the first
@@ -39,8 +38,11 @@ func ChildStart() fsm.Stamp { return fsm.Stamp{Index: firstIndex} }
 // the node's own and its log has no child, it has never had one. Otherwise the child starts in doubt.
 type spell uint32
 
-// spellBits is half of an id's life. The other half comes from the parent's id.
-const spellBits, spellMask = 23, 1<<23 - 1
+// The life in a child's id is a set bit, the origin, the child's index and the spell. The origin is those bits of the parent's id.
+const (
+	spellBits, spellMask = 23, 1<<23 - 1
+	originMask, heirBit  = (1<<15 - 1) << (spellBits + 8), lifeLimit / 2
+)
 
 func (s spell) id() ID { return newID(0, uint64(s)) }
 
@@ -53,10 +55,9 @@ func spellAt(boot uint64, cleared []ID) spell {
 
 func (id ID) spell() spell { return spell(id>>nodeBits) & spellMask }
 
-// heir returns a replica's id in a child.
+// heir returns a replica's id in a child, or in any later descendant.
 func (id ID) heir(child fsm.Group, during spell) ID {
-	origin := model.Mix(model.Mix(uint64(id))+uint64(child)) & spellMask
-	return newID(id.Node(), 1<<(2*spellBits)|origin<<spellBits|uint64(during&spellMask))
+	return newID(id.Node(), heirBit|uint64(id>>nodeBits)&originMask|uint64(child.Index())<<spellBits|uint64(during&spellMask))
 }
 
 // spells is the note in a fsm.Split.
@@ -228,19 +229,27 @@ func (r *replica) releaseChildren() {
 
 // inherits reports whether this node's replica of a child is to come from that of its parent, and starts any stub.
 func (h *Host) inherits(g *group) bool {
-	number := h.layout.SplitOf(g.name)
-	if number == 0 || !g.untouched() {
+	if h.layout.SplitOf(g.name) == 0 || !g.untouched() {
 		return g.starting
 	}
-	name, _ := h.layout.Sides(number)
-	parent := h.groupByName[name].replica
-	switch {
-	case parent == nil:
-		return h.inherits(h.groupByName[name])
-	case parent.trust() == Empty:
+	ancestor, split := h.nearestAncestor(g)
+	if ancestor == nil {
 		return false
 	}
-	return parent.lastSplit < number || parent.passVote(g)
+	return ancestor.starting || ancestor.replica.lastSplit < split || ancestor.replica.passVote(g)
+}
+
+// nearestAncestor returns that of a child's ancestors which last had its torrents and has state on
+// this node, or soon will. split is the one at which it parts with them.
+func (h *Host) nearestAncestor(g *group) (_ *group, split int) {
+	for h.layout.SplitOf(g.name) > 0 {
+		split = h.layout.SplitOf(g.name)
+		parent, _ := h.layout.Sides(split)
+		if g = h.groupByName[parent]; g.starting || g.replica != nil && g.replica.trust() != Empty {
+			return g, split
+		}
+	}
+	return nil, 0
 }
 
 // passVote starts a stub if the replica's heir votes in a child. It reports false once there is nothing to wait for.
@@ -255,9 +264,9 @@ func (r *replica) passVote(child *group) (waits bool) {
 
 // leave gives up a replica that its group has removed. Its children may still count on its votes, so those are passed on first.
 func (r *replica) leave() {
-	h, waits := r.host, false
-	for number := 1; number <= h.layout.Splits; number++ {
-		if parent, child := h.layout.Sides(number); parent == r.group.name && r.passVote(h.groupByName[child]) {
+	waits := false
+	for _, g := range r.host.groups {
+		if ancestor, _ := r.host.nearestAncestor(g); ancestor == r.group && r.passVote(g) {
 			waits = true
 		}
 	}
