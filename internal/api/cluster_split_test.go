@@ -22,11 +22,11 @@ func TestWindowsAndPeerChangesGoOnThroughSplits(t *testing.T) {
 	s := start(t)
 	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
 	s.announce(model.Announce{Member: 2, Event: model.EventStarted})
-	s.pass(1000)
+	s.pass(10_000)
 	cursor := call(s, api.PeerChanges, api.PeerChangesRequest{}).Next
 	for i, shards := range []int{4, 6, 8, 16, 40, 64} {
 		s.announce(model.Announce{Member: 1, Uploaded: int64(i+1) << 20})
-		s.pass(1000)
+		s.pass(10_000)
 		splitTo(t, s.Site, shards)
 		page := call(s, api.PeerChanges, api.PeerChangesRequest{After: cursor})
 		active := slices.DeleteFunc(page.Peers, func(p api.PeerChange) bool { return !p.Active })
