@@ -102,7 +102,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		script = append(script, step[0]+" ")
 	}
 	// These need a real roster.
-	script = append(script, "cluster add ", "cluster drain ", "cluster remove ", "cluster replicas ")
+	script = append(script, "cluster add ", "cluster drain ", "cluster remove ", "cluster replicas ", "cluster split ")
 	// These need a database, and run against MariaDB in package endtoend.
 	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge approve ")
 	for _, command := range kong.Must(&apiCommands{}).Model.Leaves(false) {

@@ -254,6 +254,7 @@ func races() map[string]race {
 		"the end of a drain":    undone(admit, drain),
 		"a zone":                undone(write{admit.route, `{"peer_addr":"a:1","zone":"A"}`}, write{admit.route, `{"peer_addr":"a:1","zone":"B"}`}),
 		"five replicas":         undone(write{"PUT /v1/cluster/replicas", `{"replicas":5}`}, write{"PUT /v1/cluster/replicas", `{"replicas":3}`}),
+		"a split":               undone(write{"PUT /v1/cluster/torrent-shards", `{"torrent_shards":8}`}, write{"PUT /v1/cluster/torrent-shards", `{"torrent_shards":16}`}),
 		"a removal":             undone(write{"DELETE /v1/cluster/nodes/5", ""}, admit),
 		"a removal, in service": undone(write{"DELETE /v1/cluster/nodes/4", ""}, drain),
 	})
