@@ -29,7 +29,7 @@ func judgeOn(t *testing.T, intervalMs int64, written []byte, layout fsm.Layout, 
 	}}
 	lines, made := bytes.Count(written, []byte("\n")), 0
 	options.BeforeLine = func(engine *backtest.Engine, line *trace.Line) error {
-		if made >= min(splits, int(line.Number)*(splits+1)/lines) {
+		if made >= min(splits, line.Number*(splits+1)/lines) {
 			return nil
 		}
 		made++
