@@ -168,3 +168,26 @@ groups:
         for: 2h
         labels: {severity: ticket}
         annotations: {summary: 'A witness machine is silent or has a problem. "lanternhold witness-machine list" says which, and what to do.'}
+
+      - alert: LanternholdWebhookFailing
+        expr: min(lanternhold_webhooks_failing) > 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: 'A webhook keeps failing. "lanternhold webhook list" says why.'}
+
+      - alert: LanternholdTokenExpiring
+        expr: min(lanternhold_token_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        labels: {severity: ticket}
+        annotations: {summary: 'A site token expires within a week. "lanternhold access tokens" names it.'}
+
+      - alert: LanternholdNoActiveBridge
+        expr: count(up{job="lanternhold-bridge"}) unless count(lanternhold_bridge_active == 1 and lanternhold_bridge_database_up == 1)
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "No bridge is keeping the site's tables current."}
+
+      - alert: LanternholdBridgeWaits
+        expr: max(lanternhold_bridge_approvals_waiting + lanternhold_bridge_refused_rows) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The bridge waits for an approval, or the site's database refuses some of its rows."}

@@ -109,3 +109,8 @@ func (s *Service) findRepairs(holding conditions, raised map[string]bool) (compl
 	s.repairs.sinceMs = sinceMs
 	return true
 }
+
+// Cases is ListCases for the node's own use.
+func (s *Service) Cases() (CaseList, error) {
+	return ListCases.Run(s, &Principal{scopes: []Scope{ScopeReview}}, &CaseListing{})
+}

@@ -75,6 +75,9 @@ type Bridge struct {
 	restored atomic.Bool
 	// feedReadAt is when the last round of the exporter began that wrote the feed to its end.
 	feedReadAt atomic.Pointer[time.Time]
+	// workingSince is when work began, or nil on a standby.
+	workingSince atomic.Pointer[time.Time]
+	tallies tallies
 }
 
 // Open prepares a bridge to the site's database. newSite may keep the bridge.
@@ -110,6 +113,8 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 
 // work is what the holder of the lease does until ctx ends.
 func (b *Bridge) work(ctx context.Context) {
+	b.workingSince.Store(new(time.Now()))
+	defer b.workingSince.Store(nil)
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	jobs.Go(func() { b.serveStandbys(ctx) })
@@ -196,6 +201,7 @@ func (b *Bridge) ReconcileSoon() {
 
 func (b *Bridge) warn(ctx context.Context, message string, err error) {
 	if err != nil && ctx.Err() == nil {
+		b.tallies.warnings.Add(1)
 		b.Log.Warn(message, "error", err)
 	}
 }

@@ -108,6 +108,7 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var reply Reply
+	var header http.Header
 	request, err := http.ReadRequest(bufio.NewReader(io.LimitReader(conn, callBytesMax)))
 	if errors.Is(err, io.EOF) {
 		return // it only looked whether anyone listens
@@ -122,7 +123,10 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	case b.backlog.possible() && isClosed(conn):
 		err = errGivenUp
 	default:
-		if call, admitted := b.site.Admit(request); admitted {
+		if probe, answered := b.monitor(ctx, request); answered {
+			reply, header = probe, http.Header{"Content-Type": {"text/plain; version=0.0.4"}}
+		} else if call, admitted := b.site.Admit(request); admitted {
+			b.tallies.calls.Add(1)
 			call.Method, call.Query, call.Body = request.Method, []byte(request.URL.RawQuery), body
 			reply, err = b.answer(awaitedUntil(ctx, func() bool { return isClosed(conn) }), &call)
 		} else {
@@ -131,8 +135,11 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 		}
 	}
 	reply = b.replyTo(context.WithoutCancel(ctx), reply, err)
+	if err != nil && reply.Status == http.StatusServiceUnavailable {
+		b.tallies.failedCalls.Add(1)
+	}
 	response := http.Response{
-		StatusCode: reply.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true,
+		StatusCode: reply.Status, ProtoMajor: 1, ProtoMinor: 1, Close: true, Header: header,
 		ContentLength: int64(len(reply.Body)), Body: io.NopCloser(bytes.NewReader(reply.Body)),
 	}
 	_ = response.Write(conn) // a site that has gone needs no answer

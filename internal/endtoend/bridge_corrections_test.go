@@ -4,6 +4,8 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -28,4 +30,29 @@ func TestCorrectionsReachTheSiteOnce(t *testing.T) {
 		b.trade(10_000, "")
 		b.await(figures, "9500 30")
 	})
+}
+
+func TestABridgeReportsItsHealth(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.moveIn()
+	await := func(path string, want int, part string) (reply string) {
+		eventually(t, func() error {
+			var status int
+			if status, reply = b.call(http.MethodGet, path, ""); status != want || !strings.Contains(reply, part) {
+				return fmt.Errorf("%s: %d %s", path, status, reply)
+			}
+			return nil
+		})
+		return reply
+	}
+	await("/healthz", http.StatusOK, "ok")
+	must(t, checkMonitored(await("/metrics", http.StatusOK, "lanternhold_bridge_database_up 1"), true))
+	b.database.kill()
+	await("/healthz", http.StatusServiceUnavailable, "database")
+	await("/metrics", http.StatusOK, "lanternhold_bridge_database_up 0")
+	b.database.start()
+	await("/healthz", http.StatusOK, "ok")
+	b.cluster.KillNode(0)
+	await("/healthz", http.StatusServiceUnavailable, "cluster")
 }

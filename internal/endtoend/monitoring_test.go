@@ -1,7 +1,9 @@
 package endtoend_test
 
 import (
+	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -18,18 +20,39 @@ import (
 func TestTheExampleAlertsNameRealMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Nodes: 1})
-	metrics, err := newSite(t, &cluster.Description).api.Do(t.Context(), http.MethodGet, "/metrics", "", nil)
-	if err != nil {
-		t.Fatal(err)
+	s := newSite(t, &cluster.Description)
+	eventually(t, func() error {
+		metrics, err := s.api.Do(t.Context(), http.MethodGet, "/metrics", "", nil)
+		return cmp.Or(err, checkMonitored(string(metrics), false))
+	})
+}
+
+// checkMonitored looks for every metric of a node, or of a bridge, that the alerts and the dashboard name.
+func checkMonitored(metrics string, ofBridge bool) (missing error) {
+	for _, file := range []string{"alerts.yml", "grafana.json"} {
+		text, err := os.ReadFile("../../deploy/" + file)
+		names := regexp.MustCompile(`lanternhold_\w+`).FindAllString(string(text), -1)
+		if len(names) == 0 {
+			return fmt.Errorf("%s names no metric: %w", file, err)
+		}
+		for _, name := range names {
+			found := strings.Contains(metrics, "\n"+name+" ") || strings.Contains(metrics, "\n"+name+"{")
+			if !found && strings.HasPrefix(name, "lanternhold_bridge_") == ofBridge {
+				missing = errors.Join(missing, fmt.Errorf("there is no metric %s", name))
+			}
+		}
 	}
+	return missing
+}
+
+func TestTheRunbookHasALineForEachAlert(t *testing.T) {
 	alerts, err := os.ReadFile("../../deploy/alerts.yml")
-	names := regexp.MustCompile(`lanternhold_\w+`).FindAllString(string(alerts), -1)
-	if len(names) == 0 {
-		t.Fatalf("no alerts: %v", err)
-	}
-	for _, name := range names {
-		if text := string(metrics); !strings.Contains(text, "\n"+name+" ") && !strings.Contains(text, "\n"+name+"{") {
-			t.Errorf("there is no metric %s", name)
+	must(t, err)
+	runbook, err := os.ReadFile("../../docs/runbook.md")
+	must(t, err)
+	for _, alert := range regexp.MustCompile(`- alert: Lanternhold(\w+)`).FindAllStringSubmatch(string(alerts), -1) {
+		if !strings.Contains(string(runbook), "\n| "+alert[1]+" | ") {
+			t.Errorf("docs/runbook.md has no line for %s", alert[1])
 		}
 	}
 }

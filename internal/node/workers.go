@@ -55,7 +55,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { n.service.Run(ctx) })
 	running.Go(func() { n.service.RunCensus(ctx) })
 	running.Go(func() { n.service.Outboxes.Run(ctx) })
-	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, n.panicked)
+	n.metrics.MustRegister(shardCollector{n}, witnessCollector{n}, &staffCollector{node: n}, n.panicked)
 }
 
 // admitsAll reports whether the directory has a majority, and tells no member to try again.

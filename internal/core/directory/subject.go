@@ -20,6 +20,9 @@ type Subject struct {
 // TorrentSubject names a torrent.
 func TorrentSubject(hash model.InfoHash) Subject { return Subject{InfoHash: hash, isTorrent: true} }
 
+// IsTorrent reports whether it is a torrent.
+func (s Subject) IsTorrent() bool { return s.isTorrent }
+
 // Code implements codec.Value.
 func (s *Subject) Code(c *codec.Coder) {
 	if codec.Bool(c, &s.isTorrent); s.isTorrent {

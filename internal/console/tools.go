@@ -1,0 +1,148 @@
+package console
+
+import (
+	"fmt"
+	"math/big"
+	"regexp"
+	"strings"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// toolPages are those for undoing, correcting and webhooks.
+var toolPages = map[string]func(*visit) error{
+	"GET /console/changes/{change}":         func(v *visit) error { return showAnswer(v, "change", api.ListChanges) },
+	"POST /console/changes/{change}":        (*visit).undo,
+	"GET /console/members/{id}/correction":  func(v *visit) error { return showAnswer(v, "correction", api.GetMember) },
+	"POST /console/members/{id}/correction": (*visit).correct,
+	"GET /console/reprice":                  (*visit).previewRepricing,
+	"POST /console/reprice":                 (*visit).reprice,
+	"GET /console/webhooks":                 func(v *visit) error { return v.webhooks(api.WebhookSecret{}) },
+	"POST /console/webhooks":                (*visit).changeWebhook,
+}
+
+func (v *visit) field(name string) string { return strings.TrimSpace(v.r.FormValue(name)) }
+
+func (v *visit) undo() error {
+	request := api.UndoRequest{Reason: v.field("reason")}
+	if err := v.bind(&request.ChangeRef); err != nil {
+		return err
+	}
+	undone, err := run(v, api.Undo, &request)
+	return v.finish(fmt.Sprintf("The undo set %d back, and left %d alone because they had changed since.", undone.Restored, undone.LeftAlone), err)
+}
+
+var amountPattern = regexp.MustCompile(`(?i)^([-+]?\d{1,19}(?:\.\d{1,12})?) *(?:([kmgt])(i?))?b$`)
+
+// amount reads a field such as "-1.5 GiB". It needs the unit, since "5" could mean bytes or gigabytes.
+func (v *visit) amount(name string) (int64, error) {
+	if v.field(name) == "" {
+		return 0, nil
+	}
+	if parts := amountPattern.FindStringSubmatch(v.field(name)); parts != nil {
+		bytes, _ := new(big.Rat).SetString(parts[1]) // the pattern has only decimals
+		step := big.NewRat(1000, 1)
+		if parts[3] != "" {
+			step = big.NewRat(1024, 1)
+		}
+		for range strings.Index(" kmgt", strings.ToLower(parts[2])) {
+			bytes.Mul(bytes, step)
+		}
+		if whole := new(big.Int).Quo(bytes.Num(), bytes.Denom()); whole.IsInt64() {
+			return whole.Int64(), nil
+		}
+	}
+	return 0, fsm.Refuse(fsm.Invalid, "%s: must be an amount with its unit, such as 500 MB or -1.5 GiB", name)
+}
+
+func (v *visit) correct() (err error) {
+	request := api.CorrectionRequest{Reason: v.field("reason")}
+	if err := v.bind(&request.MemberRef); err != nil {
+		return err
+	}
+	if request.Upload, err = v.amount("upload"); err != nil {
+		return err
+	}
+	if request.Download, err = v.amount("download"); err != nil {
+		return err
+	}
+	_, err = run(v, api.Correct, &request)
+	var made ledger.Corrected
+	made.Add(&ledger.Correction{Upload: request.Upload, Download: request.Download})
+	return v.finish(fmt.Sprintf("The correction is made: %s.", corrections(made)), err)
+}
+
+// corrections spells out those of the sums that are not zero.
+func corrections(sums ledger.Corrected) string {
+	var parts []string
+	for i, bytes := range []int64{sums.UploadAdded, sums.UploadRemoved, sums.DownloadAdded, sums.DownloadRemoved} {
+		if bytes != 0 {
+			parts = append(parts, []string{"upload +", "upload −", "download +", "download −"}[i]+model.FormatBytes(bytes))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// period reads two datetime-local fields, whose seconds a browser leaves out if they are zero.
+func (v *visit) period() *api.RepricingRequest {
+	utc := func(text string) string {
+		if len(text) == len("2006-01-02T15:04") {
+			text += ":00"
+		}
+		return text + "Z"
+	}
+	return &api.RepricingRequest{From: utc(v.field("from")), To: utc(v.field("to")), Reason: v.field("reason")}
+}
+
+func (v *visit) previewRepricing() error {
+	page := struct {
+		From, To, Problem string
+		Preview           *api.Repriced
+	}{From: v.field("from"), To: v.field("to")}
+	if request := v.period(); page.From != "" {
+		request.DryRun = true
+		if preview, err := run(v, api.Reprice, request); err != nil {
+			_, page.Problem = v.service.Explain(err)
+		} else {
+			page.Preview = &preview
+		}
+	}
+	return v.show("reprice", page)
+}
+
+func (v *visit) reprice() error {
+	done, err := run(v, api.Reprice, v.period())
+	return v.finish(fmt.Sprintf("The period is repriced. Members corrected: %d. %s", done.Members, strings.Join(done.Notes, " ")), err)
+}
+
+func (v *visit) webhooks(added api.WebhookSecret) error {
+	list, err := run(v, api.ListWebhooks, &api.None{})
+	if err != nil {
+		return err
+	}
+	return v.show("webhooks", struct {
+		api.WebhookList
+		Added api.WebhookSecret
+	}{list, added})
+}
+
+func (v *visit) changeWebhook() error {
+	switch hook := (api.NameRef{Name: v.field("name")}); v.field("action") {
+	case "add":
+		added, err := run(v, api.PutWebhook, &api.NewWebhook{NameRef: hook, URL: v.field("url"), Format: v.field("format")})
+		if err != nil {
+			return err
+		}
+		return v.webhooks(added) // a notice would put the secret in a URL
+	case "test":
+		_, err := run(v, api.TryWebhook, &hook)
+		return v.finish("A test is queued. Reload this page to see whether it failed.", err)
+	case "remove":
+		_, err := run(v, api.DeleteWebhook, &hook)
+		return v.finish("The webhook is removed.", err)
+	}
+	return fsm.Refuse(fsm.Invalid, "Choose an action.")
+}
