@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
@@ -20,23 +21,35 @@ type backtestCommand struct {
 	Window   time.Duration `default:"30m" help:"Length of a scoring window."`
 	Interval time.Duration `default:"30m" help:"Announce interval that the traced tracker handed out."`
 	JSON     bool          `name:"json" help:"Print one JSON line a member, in place of a table."`
+	Policy   string        `placeholder:"JSON|FILE" help:"Instead, list the members whose outcome differs under this policy. It may have enforcement and held_expiry_ms."`
 }
 
-func (c *backtestCommand) Run(ctx context.Context) error {
+func (c *backtestCommand) results(ctx context.Context, founding func(windowMs, intervalMs int64) model.Policy) ([]backtest.Result, error) {
 	file, err := trace.Open(c.Trace)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer file.Close()
 	// Live state is small beside the garbage that scoring makes.
 	debug.SetGCPercent(300)
 	stop := showProgress(func() string { return fmt.Sprintf("backtest: %.0f%% of %s", 100*file.Fraction(), c.Trace) })
 	results, err := backtest.Run(ctx, file, backtest.Options{
-		WindowMs: c.Window.Milliseconds(), IntervalMs: c.Interval.Milliseconds(), Parallel: true,
+		WindowMs: c.Window.Milliseconds(), IntervalMs: c.Interval.Milliseconds(), Parallel: true, Founding: founding,
 	})
 	stop()
 	if err != nil {
-		return fmt.Errorf("%s: %w", c.Trace, err)
+		return nil, fmt.Errorf("%s: %w", c.Trace, err)
+	}
+	return results, nil
+}
+
+func (c *backtestCommand) Run(ctx context.Context) error {
+	if c.Policy != "" {
+		return c.tryPolicy(ctx)
+	}
+	results, err := c.results(ctx, model.DefaultPolicy)
+	if err != nil {
+		return err
 	}
 	out := bufio.NewWriter(os.Stdout)
 	if !c.JSON {

@@ -53,5 +53,6 @@ type apiCommands struct {
 	Change         changeCommand      `cmd:"" group:"Staff" help:"Show or undo an import or a change of settings, or reprice a period."`
 	Webhook        webhookCommand     `cmd:"" group:"Staff" help:"Have cases, convictions and repairs posted to a URL, Discord or Slack."`
 
-	Replay replayCommand `cmd:"" group:"Check" help:"Recompute finalized windows and verdicts from their recorded inputs."`
+	Replay   replayCommand   `cmd:"" group:"Check" help:"Recompute finalized windows and verdicts from their recorded inputs."`
+	Verdicts verdictsCommand `cmd:"" group:"Check" help:"Print every final verdict as a line of JSON."`
 }

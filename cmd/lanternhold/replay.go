@@ -13,6 +13,7 @@ type replayCommand struct {
 	connection
 	All     bool           `required:"" xor:"what" help:"Every recorded window and every verdict."`
 	Torrent model.InfoHash `required:"" xor:"what" placeholder:"INFO_HASH" help:"One torrent's windows."`
+	Policy  string         `placeholder:"JSON|FILE" help:"Instead, list the members whose outcome this policy would have changed. It may have enforcement."`
 }
 
 func (c *replayCommand) Run(ctx context.Context) error {
@@ -22,6 +23,9 @@ func (c *replayCommand) Run(ctx context.Context) error {
 	}
 	defer cluster.Close()
 	run := replay.Run{Client: cluster}
+	if c.Policy != "" {
+		return c.tryPolicy(ctx, &run)
+	}
 	stop := showProgress(func() string {
 		r := run.Report()
 		return fmt.Sprintf("replay: %d windows, %d verdicts, %d differences", r.Windows, r.Verdicts, r.Differences)

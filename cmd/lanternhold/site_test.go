@@ -101,6 +101,8 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		}
 		script = append(script, step[0]+" ")
 	}
+	// This needs verdicts, and runs with the trials of policies.
+	script = append(script, "verdicts ")
 	// These need a real roster.
 	script = append(script, "cluster add ", "cluster drain ", "cluster remove ", "cluster replicas ", "cluster split ")
 	// These need a database, and run against MariaDB in package endtoend.

@@ -96,7 +96,7 @@ func (e *Evidence) add(s *Service, step *ledger.StoredStep, deciding, recent boo
 		e.Claims, e.Tests = nil, nil
 	}
 	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
-		e.Claims = append(e.Claims, verdictOf(step))
+		e.Claims = append(e.Claims, VerdictOf(step))
 	}
 	if deciding {
 		e.Tests = append(e.Tests, testsOf(&step.Finding)...)

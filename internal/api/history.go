@@ -32,7 +32,8 @@ type Verdict struct {
 	AtMs            int64           `json:"at" help:"When the verdict became final."`
 }
 
-func verdictOf(step *ledger.StoredStep) Verdict {
+// VerdictOf returns the verdict of a step that has one.
+func VerdictOf(step *ledger.StoredStep) Verdict {
 	v := &step.Outcome.Verdict
 	verdict := Verdict{
 		N: step.Position.Verdicts(), InfoHash: v.InfoHash, WindowStartMs: v.WindowStartMs, Verdict: v.Kind, Score: v.Score(),
@@ -56,7 +57,7 @@ var Verdicts = operation("members.verdicts", "GET /v1/members/{id}/verdicts", Sc
 		after := ledger.AfterVerdict(uint32(min(r.After, math.MaxUint32)))
 		err = c.walk(r.ID, after, func(step *ledger.StoredStep) bool {
 			if step.Outcome.HasVerdict {
-				list.Verdicts = append(list.Verdicts, verdictOf(step))
+				list.Verdicts = append(list.Verdicts, VerdictOf(step))
 			}
 			return len(list.Verdicts) < ledger.PageRowsMax
 		})

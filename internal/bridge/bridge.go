@@ -77,7 +77,7 @@ type Bridge struct {
 	feedReadAt atomic.Pointer[time.Time]
 	// workingSince is when work began, or nil on a standby.
 	workingSince atomic.Pointer[time.Time]
-	tallies tallies
+	tallies      tallies
 }
 
 // Open prepares a bridge to the site's database. newSite may keep the bridge.
