@@ -58,11 +58,11 @@ func TestAWebhookLosesNothingWithItsSender(t *testing.T) {
 	unanswered, leader := next(arrived), 0
 	eventually(t, func() error {
 		status, err := api.GetCluster.Call(t.Context(), s.api, &api.None{})
-		i := slices.IndexFunc(status.Groups, func(g replica.GroupStatus) bool { return g.Name == fsm.Directory.String() && g.Leader != 0 })
+		i := slices.IndexFunc(status.Status.Groups, func(g replica.GroupStatus) bool { return g.Name == fsm.Directory.String() && g.Leader != 0 })
 		if i < 0 {
 			return fmt.Errorf("the directory has no leader: %w", err)
 		}
-		leader = int(status.Groups[i].Leader)
+		leader = int(status.Status.Groups[i].Leader)
 		return nil
 	})
 	cluster.KillNode(leader - 1)
