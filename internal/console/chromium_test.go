@@ -27,11 +27,11 @@ type chromium struct {
 	ctx context.Context
 }
 
-func startChromium(t *testing.T) chromium {
+func startChromium(t *testing.T, options ...chromedp.ExecAllocatorOption) chromium {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	// The test runs as root, where Chromium has no sandbox, and loads only its own pages.
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.NoSandbox)...)
+	ctx, cancel = chromedp.NewExecAllocator(ctx, append(slices.Concat(chromedp.DefaultExecAllocatorOptions[:], options), chromedp.NoSandbox)...)
 	t.Cleanup(cancel)
 	ctx, cancel = chromedp.NewContext(ctx)
 	t.Cleanup(cancel)

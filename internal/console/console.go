@@ -73,6 +73,9 @@ func New(service *api.Service) http.Handler {
 	} {
 		mux.Handle(pattern, c.signedIn(handle, false))
 	}
+	for pattern, handle := range toolPages {
+		mux.Handle(pattern, c.signedIn(handle, false))
+	}
 	// These work without a quorum, which is when the cluster page is needed most.
 	mux.Handle("GET /console/cluster", c.signedIn((*visit).cluster, true))
 	mux.Handle("POST /console/sign-out", c.signedIn((*visit).signOut, true))

@@ -32,6 +32,8 @@ var formats = template.FuncMap{
 	"under":    strings.HasPrefix,
 	"has":      contains,
 	"residual": residual,
+
+	"corrections": corrections,
 	// tens turns a natural log into factors of ten, the unit of a verdict's score.
 	"tens": func(logE float64) string { return fmt.Sprintf("%.1f", max(0, logE)/math.Ln10) },
 	// once tells one showing of a form from another.
