@@ -45,7 +45,11 @@ func (c *backtestCommand) results(ctx context.Context, founding func(windowMs, i
 
 func (c *backtestCommand) Run(ctx context.Context) error {
 	if c.Policy != "" {
-		return c.tryPolicy(ctx)
+		report, err := c.tryPolicy(ctx)
+		if err != nil {
+			return err
+		}
+		return (&connection{JSON: c.JSON}).report(&report, nil)
 	}
 	results, err := c.results(ctx, model.DefaultPolicy)
 	if err != nil {

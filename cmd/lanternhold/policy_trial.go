@@ -72,35 +72,35 @@ func (c *replayCommand) tryPolicy(ctx context.Context, run *replay.Run) error {
 	return c.report(&report, nil)
 }
 
-func (c *backtestCommand) tryPolicy(ctx context.Context) error {
+func (c *backtestCommand) tryPolicy(ctx context.Context) (report trialReport, _ error) {
 	policy, err := readPolicy(c.Policy)
 	if err != nil {
-		return err
+		return report, err
 	}
 	if info, err := os.Stat(c.Trace); c.Trace == "-" || err == nil && !info.Mode().IsRegular() {
-		return errors.New("policy: the trace is read twice, so it must be a file")
+		return report, errors.New("policy: the trace is read twice, so it must be a file")
 	}
 	is, err := c.results(ctx, model.DefaultPolicy)
 	if err != nil {
-		return err
+		return report, err
 	}
 	wouldBe, err := c.results(ctx, func(windowMs, intervalMs int64) model.Policy {
 		return policy.change(model.DefaultPolicy(windowMs, intervalMs))
 	})
 	if err != nil {
-		return err
+		return report, err
 	}
 	if len(is) != len(wouldBe) {
-		return fmt.Errorf("%s changed while it was read", c.Trace)
+		return report, fmt.Errorf("%s changed while it was read", c.Trace)
 	}
 	outcome := func(r *backtest.Result) ledger.Outcome {
 		return ledger.Outcome{Standing: r.Standing, Credited: r.Credited, Held: r.Held, Forfeited: r.Forfeited}
 	}
-	report := trialReport{Members: len(is)}
+	report.Members = len(is)
 	for i := range is {
 		if a, b := outcome(&is[i]), outcome(&wouldBe[i]); a != b {
 			report.Changed = append(report.Changed, ledger.ChangedOutcome{Member: is[i].Member, Is: a, WouldBe: b})
 		}
 	}
-	return (&connection{JSON: c.JSON}).report(&report, nil)
+	return report, nil
 }
