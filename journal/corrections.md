@@ -6,10 +6,13 @@ A multiplier of 1000% stood for 21 s. `awarded` only grows, sites add its rises,
 
 ## The totals
 
-A correction is a step in the member's history, and raises one of four sums. One signed sum for each direction would be simpler, but a consumer tells
-what is new after a restore by the highest value that it has seen, and that needs totals that only grow. An account without corrections has the same bytes as before.
+A correction is a step in the member's history, and raises one of four sums. One signed sum for each direction would be simpler, but
+promise 4 is about totals that only grow. An account without corrections has the same bytes as before.
 
 A site's columns may be unsigned, and the bridge delays download. So a refund can arrive before its charge. The bridge takes what is there and keeps the rest due, since cutting it off at zero would lose it.
+
+The bridge at first kept the highest sums that it had seen, as it does for credit. That was wrong. Clients report lost bytes again after a restore, but nobody repeats a lost correction,
+so the next one would have been swallowed as its repeat. The bridge now follows the sums down as well.
 
 ## Finding what a period was paid
 
@@ -24,6 +27,7 @@ Only the last was built. For each member and torrent it takes the judged bytes a
 that were meant. Where that range is one value, this is exact. Download comes from the feed's transfers in the same way.
 
 A test runs twin sites, one with a blunder of 21 s. After repricing their figures were equal to the byte for four kinds of blunder, and within 10 bytes where most upload was withheld and then pardoned.
+On three real nodes, 40 members announced up to ten times a second each through 6 s of 1000% upload and 300% download, during which one node was killed. Repricing took back 522 MB and 116 MB, and left all 40 exact.
 
 ## What it does not do
 

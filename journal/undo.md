@@ -28,3 +28,15 @@ The directory now remembers its last 1,024 edited subjects, and sends a chunk ba
 ## The dry run
 
 It copies the rows concerned into an empty directory and runs the import's own code there. A separate comparison would have had to repeat the rules on revival, files and names.
+
+## What it costs
+
+An announce does nothing new, but waits while a chunk of an import is applied. These are three runs of one chunk of 2,500 members, with its encoding and without the archive's writes, on a busy machine.
+
+| the chunk | level 3 | level 4 |
+| --- | --- | --- |
+| changes nothing | 2.8 to 2.9 ms | 4.2 to 4.8 ms |
+| adds all | 3.8 to 4.7 ms | 5.5 to 6.9 ms |
+| replaces every passkey | 5.8 to 6.1 ms | 13.3 to 17.8 ms |
+
+On three nodes that shared three cores with their load, replacing 24,900 passkeys took 1.6 s, and undoing that 2.2 s. The slowest announce meanwhile took 190 ms.

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-const lifetimeMax = 100 * 365 * 24 * time.Hour
+const lifetimeMsMax = 100 * 365 * model.DayMs
 
 // Expiry is how long a new token works.
 type Expiry struct {
@@ -20,16 +20,17 @@ type Expiry struct {
 
 // putExpiring stores credentials for the time that a request's field gives, and returns when the first expires.
 func (c call) putExpiring(field, lifetime string, credentials ...directory.Credential) (expiresAtMs int64, _ error) {
-	unit := time.Duration(1)
+	unit := int64(1)
 	if days, inDays := strings.CutSuffix(lifetime, "d"); inDays && strings.Trim(days, "0123456789.") == "" {
 		lifetime, unit = days+"h", 24
 	}
 	duration, err := time.ParseDuration(lifetime)
-	if err != nil || duration > lifetimeMax/unit || duration < time.Second/unit {
+	lifetimeMs := duration.Milliseconds() * unit
+	if err != nil || lifetimeMs > lifetimeMsMax || lifetimeMs < 1000 {
 		return 0, invalid(field, "must be a time such as 90d, 12h or 30m, from a second to 100 years")
 	}
 	if err = c.needRule(model.OperatorsTools); err == nil {
-		err = do(c, directory.PutExpiring, &directory.Expiring{Credentials: credentials, LifetimeMs: (duration * unit).Milliseconds()})
+		err = do(c, directory.PutExpiring, &directory.Expiring{Credentials: credentials, LifetimeMs: lifetimeMs})
 	}
 	stored, _ := c.Directory.Credential(credentials[0].Hash) // it may have been replaced already
 	return stored.ExpiresAtMs, err

@@ -14,7 +14,7 @@ type corrected struct {
 	DownloadRemoved int64 `json:"download_removed"`
 }
 
-// correctionsTable has the highest sums seen, and the net amounts that the site has been given.
+// correctionsTable has the latest sums, and the net amounts that the site has been given.
 const correctionsTable = `CREATE TABLE IF NOT EXISTS lanternhold_corrections (id BIGINT UNSIGNED PRIMARY KEY,
 	upload_added BIGINT NOT NULL, upload_removed BIGINT NOT NULL, download_added BIGINT NOT NULL, download_removed BIGINT NOT NULL,
 	upload_given BIGINT NOT NULL, download_given BIGINT NOT NULL) ENGINE=InnoDB`
@@ -26,7 +26,11 @@ const (
 	correctionDue = "(" + uploadDue + " <> 0 OR " + downloadDue + " <> 0) IS TRUE"
 )
 
+// noteCorrections follows the members in lanternhold_feed. Unlike credit, a correction that a restore has lost
+// does not come again by itself. So the sums may fall, and the site then loses it too.
 func noteCorrections(tx *Tx, members []memberTotals) {
+	tx.Exec(`UPDATE lanternhold_feed f STRAIGHT_JOIN lanternhold_corrections c FORCE INDEX (PRIMARY) ON c.id = f.id
+		SET upload_added = 0, upload_removed = 0, download_added = 0, download_removed = 0`)
 	members = slices.DeleteFunc(slices.Clone(members), func(m memberTotals) bool { return m.corrected == corrected{} })
 	if len(members) == 0 {
 		return
@@ -35,8 +39,7 @@ func noteCorrections(tx *Tx, members []memberTotals) {
 		return []any{m.Member, m.UploadAdded, m.UploadRemoved, m.DownloadAdded, m.DownloadRemoved}
 	})
 	tx.Exec(`INSERT INTO lanternhold_corrections SELECT f.id, f.ua, f.ur, f.da, f.dr, 0, 0 FROM lanternhold_corrected f ORDER BY n
-		ON DUPLICATE KEY UPDATE upload_added = GREATEST(upload_added, f.ua), upload_removed = GREATEST(upload_removed, f.ur),
-			download_added = GREATEST(download_added, f.da), download_removed = GREATEST(download_removed, f.dr)`)
+		ON DUPLICATE KEY UPDATE upload_added = f.ua, upload_removed = f.ur, download_added = f.da, download_removed = f.dr`)
 }
 
 // writeCorrections follows the payments in lanternhold_payments. It takes no figure below zero, and what

@@ -29,6 +29,13 @@ func TestCorrectionsReachTheSiteOnce(t *testing.T) {
 		b.trade(0, "started")
 		b.trade(10_000, "")
 		b.await(figures, "9500 30")
+
+		backup := b.backUp()
+		correct(400, 0)
+		b.await(figures, "9900 30")
+		b.restore(backup, bridge)
+		correct(7, 0)
+		b.await(figures, "9507 30")
 	})
 }
 

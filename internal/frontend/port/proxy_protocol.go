@@ -81,7 +81,7 @@ func parseBinaryHeader(in []byte) (proxyHeader, error) {
 	}
 	command, family := in[12], in[13]>>4
 	header := proxyHeader{size: binaryFixedBytes + int(binary.BigEndian.Uint16(in[14:]))}
-	addressBytes := 0
+	var addressBytes int
 	switch {
 	case command != commandLocal && command != commandProxy, header.size > HeadBytesMax:
 		return proxyHeader{}, errBadProxyHeader
