@@ -26,7 +26,7 @@ func (s *Service) lastUnban(id model.MemberID) (entry *Entry, _ error) {
 // decisionOf describes a step to staff. Only admins can read the audit log, so it gives a revocation's reason too.
 func (s *Service) decisionOf(step *ledger.StoredStep) Entry {
 	if step.Kind == ledger.StepFinding {
-		return Entry{AtMs: step.AtMs, Cause: "verdict", Verdict: step.Position.Verdicts(), Reason: verdictOf(step).Reason}
+		return Entry{AtMs: step.AtMs, Cause: "verdict", Verdict: step.Position.Verdicts(), Reason: VerdictOf(step).Reason}
 	}
 	entry := entriesOf(step, true)[0]
 	if machine, err := s.Directory.Host(step.Host); err == nil && step.Kind == ledger.StepVoid {
