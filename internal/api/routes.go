@@ -38,6 +38,7 @@ func endpoints() []endpoint {
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
+		offerCanaries, canaryTorrents, recordSightings, ListGhosts, HiddenDownloads, ChargeHiddenDownloads, DismissHiddenDownloads,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		PreviewImport, ListChanges, Undo, Correct, Reprice, RotateOperatorToken, EndRotation, ListWebhooks, PutWebhook, DeleteWebhook, TryWebhook,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, SplitShards, RecordedWindows, RecordedHistory, RecordedRetention,

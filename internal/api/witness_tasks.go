@@ -26,6 +26,7 @@ type taskReply struct {
 	NowMs         int64                          `json:"now_ms" help:"The log's time during this request, by which reports are to be stamped, or zero."`
 	TorrentShards int                            `json:"torrent_shards" help:"How many there are. Events that are sent apart for each do not wait for one that is away."`
 	Unanswered    []int                          `json:"unanswered_shards,omitempty" help:"The torrent shards that did not answer in time. Their tasks are left out, and are not over."`
+	Canaries      bool                           `json:"canaries,omitempty" help:"Asks the machine to offer ports for canaries."`
 }
 
 var witnessTasks = operation("witness.tasks", "POST /v1/witness/tasks", ScopeWitness,
@@ -75,6 +76,7 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
+	reply.Canaries = wantsCanaries(&policy) && !r.Status.Capped()
 	return reply, err
 }
 

@@ -49,6 +49,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 		seldom := func() time.Duration { return 10 * n.period() }
 		n.whileLeading(ctx, fsm.Directory, "privacy", seldom, func() error { return n.service.ReadStoredPrivacy(ctx) })
 	})
+	running.Go(func() { n.spreadGhosts(ctx) })
 	running.Go(func() { n.token.presentSoon(ctx) })
 	running.Go(func() { n.keepCredentials(ctx) })
 	running.Go(func() { collectEarly(ctx) })

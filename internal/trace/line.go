@@ -22,6 +22,9 @@ const (
 	TypeWitnessReport Type = "witness_report"
 	// TypeTrialReport is what a witness says of a closed audit.
 	TypeTrialReport Type = "trial_report"
+	// TypeCanaryPorts is a witness machine's offer of canaries, and TypeSighting what a caller has shown one.
+	TypeCanaryPorts Type = "canary_ports"
+	TypeSighting    Type = "sighting"
 	// TypeAssignment records an audit and its draws.
 	TypeAssignment Type = "assignment"
 	// TypeOutage says that the tracker served nobody from Outage.FromMs until AtMs.
@@ -54,11 +57,13 @@ type Line struct {
 	// Announce has no Terms, since those follow from the torrent's line.
 	Announce model.Announce
 	// Witness has a Machine only where the line names one.
-	Witness    model.WitnessEvent
-	Assignment *model.Assignment
-	Outage     model.Period
-	Balance    Balance
-	Address    Address
+	Witness     model.WitnessEvent
+	Assignment  *model.Assignment
+	CanaryPorts *model.CanaryPorts
+	Sighting    *model.Sighting
+	Outage      model.Period
+	Balance     Balance
+	Address     Address
 }
 
 // Address is one of a member's own addresses.

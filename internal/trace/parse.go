@@ -60,6 +60,12 @@ func (p *parser) parse(text []byte, line *Line) error {
 		line.Witness.Trial = p.trialReport(text)
 	case TypeAssignment:
 		line.Type, line.Assignment = TypeAssignment, p.assignment(text)
+	case TypeCanaryPorts:
+		line.Type, line.CanaryPorts = TypeCanaryPorts, new(model.CanaryPorts)
+		p.ofMachine(text, line.CanaryPorts)
+	case TypeSighting:
+		line.Type, line.Sighting = TypeSighting, new(model.Sighting)
+		p.ofMachine(text, line.Sighting)
 	case TypeNeighbours:
 		line.Type = TypeNeighbours
 	case TypeOutage:

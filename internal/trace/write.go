@@ -43,6 +43,10 @@ func Append(dst []byte, line *Line) []byte {
 		o.witness(&line.Witness)
 	case TypeAssignment:
 		o.inline(line.Assignment)
+	case TypeCanaryPorts:
+		o.inline(line.CanaryPorts)
+	case TypeSighting:
+		o.inline(line.Sighting)
 	case TypeNeighbours:
 	case TypeOutage:
 		o.integer("from", line.Outage.FromMs)

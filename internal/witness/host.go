@@ -20,6 +20,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/memo"
 	"github.com/lanternhold/lanternhold/internal/trace"
+	"github.com/lanternhold/lanternhold/internal/witness/canaries"
 	"github.com/lanternhold/lanternhold/internal/witness/spool"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
@@ -59,6 +60,9 @@ type Host struct {
 	torrentShards atomic.Int64
 	// intervalMs is the cluster's announce interval, or zero before its first reply.
 	intervalMs atomic.Int64
+	// canariesWanted is set while this process has the lease, and the cluster has asked for canaries.
+	canariesWanted atomic.Bool
+	canaries       *canaries.Pool
 
 	mu    sync.Mutex
 	tasks map[taskKey]*task
@@ -82,6 +86,7 @@ func Open(config Config) (_ *Host, err error) {
 	for i := range config.Witnesses {
 		m.listeners = append(m.listeners, newListener(fmt.Sprintf("w%02d", i+1), &m.throttle))
 	}
+	m.canaries = m.newCanaries()
 	m.addresses.Store(new(addresses))
 	if err = m.locate(context.Background()); err == nil {
 		err = m.openSpool()
@@ -124,6 +129,10 @@ func (m *Host) Run(ctx context.Context) error {
 	var background errgroup.Group
 	background.Go(func() error {
 		m.keepLocating(ctx)
+		return nil
+	})
+	background.Go(func() error {
+		m.keepCanaries(ctx)
 		return nil
 	})
 	background.Go(func() error {

@@ -31,6 +31,7 @@ type taskReply struct {
 	// The tasks of the torrent shards in Unanswered are left out.
 	TorrentShards int   `json:"torrent_shards"`
 	Unanswered    []int `json:"unanswered_shards"`
+	Canaries      bool  `json:"canaries"`
 }
 
 // leavesOut reports whether the reply says nothing of a torrent's tasks.
@@ -65,6 +66,7 @@ func (m *Host) keepPolling(ctx context.Context, work *errgroup.Group) error {
 				leased, err = true, m.spool.Leased(m.process)
 				m.earlier = []string{request.Status.Replaces}
 			}
+			m.followCanaries(&reply)
 			if err := errors.Join(err, m.takeUp(ctx, work, &reply)); err != nil {
 				return err
 			}
@@ -72,6 +74,7 @@ func (m *Host) keepPolling(ctx context.Context, work *errgroup.Group) error {
 			return fmt.Errorf("token: the cluster does not take it as a witness machine's: %w", err)
 		case status == http.StatusConflict:
 			m.abandonTasks()
+			m.canariesWanted.Store(false)
 		}
 		if status != last {
 			m.logChange(status, err)

@@ -35,7 +35,7 @@ type job struct {
 	infoHash  model.InfoHash
 	member    model.MemberID
 	endpoints []netip.AddrPort
-	shown     []netip.Addr // the member's window.TrialHistory.Shown
+	shown     []netip.Addr // the member's torrent.Candidate.Shown
 	untilMs   int64
 	takeBytes int64 // positive
 	// stakeBytes is the credit that the job may decide.
@@ -58,7 +58,7 @@ func (r *round) auditJob(kind model.AuditKind, why purpose, c *torrent.Candidate
 		afterMs = max(afterMs, callMsMin)
 	}
 	return job{
-		kind: kind, purpose: why, infoHash: c.InfoHash, member: c.Member, endpoints: c.Addrs, shown: c.Trials.Shown,
+		kind: kind, purpose: why, infoHash: c.InfoHash, member: c.Member, endpoints: c.Addrs, shown: c.Shown(),
 		takeBytes: wholePieces(r.torrents[c.InfoHash], bytes),
 		untilMs:   max(r.nowMs, c.HeardAtMs+r.policy.LongestIntervalMs()) + afterMs,
 	}

@@ -67,7 +67,10 @@ func (r *round) trialHost(t *trial) *host {
 		if h.trials >= trialsPerHostMax {
 			drawback += 2
 		}
-		return drawback + h.shownIn(t.Trials.Shown)
+		if len(t.Trials.Shown) == 0 {
+			return drawback // it may be dialled, which its canaries do not hinder
+		}
+		return drawback + h.shownIn(t.Shown())
 	}
 	return slices.MinFunc(able, func(a, b *host) int { return drawback(a) - drawback(b) })
 }

@@ -107,6 +107,7 @@ func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passk
 	if s.policy.Follows(model.OrderedAccess) {
 		a.Authorization = s.authorization(member, torrent, passkey.Hash())
 		s.takeTurn(a, torrent)
+		a.Authorization.Private = torrent.Privacy == Private && a.Authorization.TurnAtMs == 0 && s.policy.Follows(model.Canaries)
 	}
 }
 

@@ -215,6 +215,8 @@ type Result struct {
 	RevisitAtMs int64
 	// BaselineBytesPerSec is the swarm's typical upload rate, or zero without uploads.
 	BaselineBytesPerSec int64
+	// Matches answers Inputs.Unreported.
+	Matches []Match
 }
 
 // Code implements codec.Value.
@@ -223,4 +225,7 @@ func (r *Result) Code(c *codec.Coder) {
 	codec.Bytes(c, &r.ScorerState)
 	codec.Int(c, &r.RevisitAtMs)
 	codec.Int(c, &r.BaselineBytesPerSec)
+	if codec.Tail(c, len(r.Matches) > 0) {
+		codec.Slice(c, &r.Matches)
+	}
 }

@@ -37,6 +37,8 @@ type Inputs struct {
 	// WitnessesAwayMs is when the site's witnesses were last out of work, or zero. It is level 3's too.
 	WitnessesAwayMs int64
 	Presence        Presence
+	// Unreported lists, from level 4 and in order of member, the downloads that may have been hidden.
+	Unreported []Unreported
 
 	// Claims arrived during the window and Later after it, each in arrival order.
 	Claims []Claim

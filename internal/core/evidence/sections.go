@@ -15,6 +15,7 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 	runs := slices.ContainsFunc(in.Claims, func(claim Claim) bool { return claim.mayCoverRun() })
 	codec.Sections(c,
 		codec.Section{Number: 1, Empty: len(in.IdleInGaps) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.IdleInGaps) }},
+		codec.Section{Number: 12, Empty: len(in.Unreported) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.Unreported) }},
 		codec.Section{Number: 25, Empty: in.Presence.empty(), Code: in.Presence.Code},
 		codec.Section{Number: 26, Empty: !runs, Code: in.codeRuns},
 		codec.Section{Number: 27, Empty: !in.hasPartialProofs(), Code: in.codeProofs},

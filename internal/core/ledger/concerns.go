@@ -26,6 +26,8 @@ const (
 	ConcernSharedPasskey ConcernKind = iota + 1
 	// ConcernSharedAddress has the number of accounts.
 	ConcernSharedAddress
+	// ConcernHiddenDownload has the bytes that were charged or are open.
+	ConcernHiddenDownload
 )
 
 var concernKinds = map[ConcernKind]struct {
@@ -34,6 +36,9 @@ var concernKinds = map[ConcernKind]struct {
 }{
 	ConcernSharedPasskey: {"shared_passkey", func(c *Concern) string {
 		return fmt.Sprintf("Different clients on at least %d networks used this account's passkey at once, so it has probably leaked or is shared.", c.Amount)
+	}},
+	ConcernHiddenDownload: {"hidden_download", func(c *Concern) string {
+		return fmt.Sprintf("Witnesses saw up to %s arrive, with this member's peer lists, that it did not report. Its hidden downloads show what was charged, and what staff can charge.", model.FormatBytes(c.Amount))
 	}},
 	ConcernSharedAddress: {"shared_address", func(c *Concern) string {
 		return fmt.Sprintf("%d accounts announced through one client, or only from one address that looks like no seedbox or VPN. They may be one person's, or a household's.", c.Amount)

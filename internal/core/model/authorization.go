@@ -21,6 +21,8 @@ type Authorization struct {
 	TookOverAtMs int64
 	// TurnAtMs is, under OneIdentityForAHybrid, when this hash's turn began, if it has it and both hashes are registered.
 	TurnAtMs int64
+	// Private says, under Canaries, that the torrent's file has that flag, and that no other swarm counts its clients.
+	Private bool
 }
 
 // Code implements codec.Value.
@@ -31,7 +33,7 @@ func (a *Authorization) Code(c *codec.Coder) {
 	codec.Uint(c, &a.DownPercent)
 	codec.Uint(c, &a.SiteID)
 	tookOver, takesTurns := a.TookOverAtMs != 0, a.TurnAtMs != 0
-	if codec.Flags(c, &a.MovingIn, &tookOver, &takesTurns); tookOver {
+	if codec.Flags(c, &a.MovingIn, &tookOver, &takesTurns, &a.Private); tookOver {
 		codec.Int(c, &a.TookOverAtMs)
 	}
 	if takesTurns {

@@ -84,6 +84,9 @@ const (
 	// DeliveredThrough tells member shards through what time a torrent shard has delivered everything.
 	DeliveredThrough = Rule(Level4)
 
+	// Canaries puts two witness endpoints in a leecher's peer list, and charges the downloads that it hides.
+	Canaries = Rule(Level4)
+
 	// FencedRecovery lets a majority of the other voters end a restarted replica's doubt.
 	FencedRecovery = Rule(Level4)
 

@@ -57,6 +57,7 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 		return acknowledgement{}, err
 	}
 	bill := s.price(&who, k, a, &tally)
+	s.tellCanaries(&who, a, &tally, &bill)
 	k.noteWhereabouts(a, &tally, s.clock.NowMs)
 	return s.record(&who, k, a, &tally, &bill), nil
 }

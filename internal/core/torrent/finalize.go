@@ -108,6 +108,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		if s.policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}
+		in.Unreported = s.unreported(sw)
 		if sw.storm != nil {
 			s.noteStormWindow(sw, period)
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
@@ -195,6 +196,7 @@ func (s *Shard) accept(_ fsm.Stamp, chunks *Chunks) (codec.Empty, error) {
 			continue
 		}
 		if accepted := sw.buffer.Accept(chunk, &s.history); accepted {
+			s.settleUnreported(sw, chunk)
 			for j := range chunk.Findings {
 				if finding := &chunk.Findings[j]; !s.judgedBefore(finding) {
 					s.outbox.AddFinding(finding)

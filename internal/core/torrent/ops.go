@@ -92,6 +92,7 @@ var table = fsm.NewTable[*Shard](
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
 	FindPeers, ListSightings,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn, SettleCharges,
+	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
 	TasksWithLeft, witnessLive,
 	fsm.Command(sealWithEarlierCode, (*Shard).sealWithEarlier).Since(model.Level3),
 )

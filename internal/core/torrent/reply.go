@@ -47,6 +47,7 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 	if sw.watched {
 		t.witnesses = s.witnessesFor(sw, a.Member)
 	}
+	witnesses := len(t.witnesses) // canaries are in no count
 	random := draws(model.Mix(uint64(s.clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
 	if a.Event != model.EventStopped {
@@ -61,6 +62,9 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 			if sw.peers[own].listed() {
 				t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i == own })
 			}
+		}
+		if sw.hasCanaries {
+			s.listCanaries(sw, a, ack, want, &random)
 		}
 		t.nameTrialPort(ack.trial.Port, a.WantPeerIDs)
 		t.spell(sw, a, s.scopeOf(a))
@@ -82,7 +86,7 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 	if sw.isolates(a.Member) {
 		reply.Leechers, reply.PartialSeeds = 0, 0
 	}
-	reply.Leechers += int64(len(t.witnesses))
+	reply.Leechers += int64(witnesses)
 	if ack.trial.Counts {
 		reply.Leechers = max(reply.Leechers, window.TrialLeechers)
 	}

@@ -7,6 +7,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 1, Empty: len(s.deferred) == 0, Code: s.codeDeferred},
 		codec.Section{Number: 2, Empty: s.switchedAtMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.switchedAtMs) }},
+		codec.Section{Number: 12, Empty: s.canaries.fleet.Empty(), Code: s.canaries.fleet.Code},
 		codec.Section{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
 		codec.Section{Number: 26, Empty: s.undivided.shards == 0, Code: s.codeSplit},
 	)
@@ -14,5 +15,8 @@ func (s *Shard) codeSections(c *codec.Coder) {
 
 // codeSections codes the swarm's likewise.
 func (sw *swarm) codeSections(c *codec.Coder) {
-	codec.Sections(c, codec.Section{Number: 1, Empty: len(sw.forgotten) == 0, Code: sw.codeForgotten})
+	codec.Sections(c,
+		codec.Section{Number: 1, Empty: len(sw.forgotten) == 0, Code: sw.codeForgotten},
+		codec.Section{Number: 12, Empty: !sw.hasCanaries, Code: sw.codeCanaries},
+	)
 }

@@ -68,6 +68,7 @@ type Shard struct {
 	undivided  undividedQuota
 	// parentsAnnounces is the part of announces from before it was split off.
 	parentsAnnounces int64
+	canaries         canaries
 
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms            map[model.InfoHash]*swarm

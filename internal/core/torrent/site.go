@@ -42,6 +42,7 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 			sw.preserve()
 			delete(sw.forgotten, *member)
 		}
+		sw.eraseCanaries(*member)
 		newest := sw.newestOf(*member)
 		if newest == noPeer {
 			continue

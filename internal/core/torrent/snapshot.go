@@ -38,6 +38,7 @@ func (s *Shard) indexSwarms() {
 		}
 		s.reschedule(sw)
 		s.listTrials(sw)
+		s.indexCanaries(sw)
 		if sw.watched {
 			s.watched = append(s.watched, sw)
 		}

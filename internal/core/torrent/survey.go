@@ -260,6 +260,7 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 		Audited: buffer.Audited(member) || buffer.OnTrial(member) || buffer.Draws(member), Isolated: buffer.Isolates(member),
 		Watched: buffer.Watched() || sw.watched && buffer.Toured(member), InStorm: sw.storm != nil, AfterStorm: s.afterStorm(sw.hash),
 		Trials: buffer.TrialHistory(member), Audits: buffer.AuditHistory(member), ProofLapsed: buffer.ProofLapsed(member),
+		Canaries: sw.canaryMachines(member),
 	}, true
 }
 

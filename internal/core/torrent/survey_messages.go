@@ -158,11 +158,13 @@ type Candidate struct {
 	Swarm  model.Counts
 	Trials window.TrialHistory
 	Audits window.AuditHistory
+	// Canaries has, from level 4, the addresses of the machines that the member was told as canaries.
+	Canaries []netip.Addr
 }
 
 // Code implements codec.Value.
 func (p *Candidate) Code(c *codec.Coder) {
-	p.Member.Code(c)
+	p.codeMember(c)
 	p.InfoHash.Code(c)
 	codec.SliceOf(c, &p.Addrs, codec.AddrPort)
 	for _, n := range [...]*int64{&p.SwarmAtMs, &p.HeardAtMs, &p.RoseAtMs, &p.Uploaded, &p.Left} {

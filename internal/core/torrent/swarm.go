@@ -62,6 +62,7 @@ type swarm struct {
 	forgotten   map[model.MemberID]forgotten // or nil
 	held        map[peerKey]heldBytes        // nil, but at feature level 3
 	watched     bool
+	hasCanaries bool
 	snapshotted *swarmSnapshot // while a snapshot still needs the swarm as it was
 	// The swarm's entry in one of the shard's schedules, if any.
 	schedule    *schedule

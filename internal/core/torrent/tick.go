@@ -34,6 +34,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	trying := s.closeLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	level3{s}.settleDoubts(request.Served)
+	s.canaries.fleet.Expire(s.moment())
 	s.sweep(request.Served)
 	s.pack()
 	if s.policy.Follows(model.ServedTime) {
@@ -96,7 +97,8 @@ func (s *Shard) sweep(unbounded bool) {
 		if sw.buffer != nil {
 			sw.buffer.ExpireTrials(s.clock.NowMs, horizonMs)
 		}
-		if sw.buffer != nil && !sw.watched && sw.buffer.Expire(horizonMs, &s.policy) {
+		s.sweepCanaries(sw)
+		if inUse := sw.watched || sw.hasCanaries; sw.buffer != nil && !inUse && sw.buffer.Expire(horizonMs, &s.policy) {
 			s.bufferPool.put(sw.buffer)
 			sw.buffer = nil
 		}

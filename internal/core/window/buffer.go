@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,6 +13,9 @@ import (
 
 // Buffer is all that one torrent has on the way to its verdicts. Its zero value is empty.
 type Buffer struct {
+	// Canaries is nil for most torrents. The shard keeps and encodes it.
+	Canaries *canary.Book
+
 	claims       claimList // in order of first arrival
 	claimsTaken  ClaimID   // the last that was sealed
 	observations []evidence.Observation

@@ -46,6 +46,7 @@ type Chunk struct {
 	Last        bool
 	RevisitAtMs int64
 	Digest      Digest
+	Matches     []evidence.Match
 }
 
 // Code implements codec.Value.
@@ -54,7 +55,10 @@ func (ch *Chunk) Code(c *codec.Coder) {
 	codec.Int(c, &ch.Index)
 	codec.Slice(c, &ch.Findings)
 	codec.Bytes(c, &ch.ScorerState)
-	codec.Bool(c, &ch.Last)
+	matched := len(ch.Matches) > 0
+	if codec.Flags(c, &ch.Last, &matched); matched {
+		codec.Slice(c, &ch.Matches)
+	}
 	if ch.Last {
 		codec.Int(c, &ch.RevisitAtMs)
 		codec.Fixed(c, ch.Digest[:])
@@ -71,7 +75,7 @@ func Chunks(in *evidence.Inputs, result *evidence.Result) []Chunk {
 		findings, scorerState = findings[n:], scorerState[size:]
 	}
 	last := &chunks[len(chunks)-1]
-	last.Last, last.RevisitAtMs, last.Digest = true, result.RevisitAtMs, DigestOf(result)
+	last.Last, last.RevisitAtMs, last.Digest, last.Matches = true, result.RevisitAtMs, DigestOf(result), result.Matches
 	return chunks
 }
 

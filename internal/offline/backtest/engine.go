@@ -56,6 +56,7 @@ type Engine struct {
 	mergedBatches  uint64     // see Options.ByTorrent
 	addressTicket  fsm.Ticket // of the last address line
 	witnesses      witnesses
+	hasCanaries    bool // from the first offer on, when every torrent is taken to be private
 	command        []byte
 
 	grid

@@ -28,6 +28,10 @@ func (e *Engine) Feed(line *trace.Line) error {
 		return e.trialReport(line)
 	case trace.TypeAssignment:
 		return e.assign(line)
+	case trace.TypeCanaryPorts:
+		return e.offerCanaries(line)
+	case trace.TypeSighting:
+		return e.sight(line)
 	case trace.TypeAddress:
 		return e.confirmAddress(line)
 	case trace.TypeNeighbours:
@@ -110,6 +114,7 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 		return e.unknown(line, reply != nil)
 	}
 	e.directory.TakeTurn(&announce)
+	announce.Authorization.Private = e.hasCanaries && announce.Authorization.TurnAtMs == 0
 	announce.Returned = model.Returned{Unread: true} // a trace holds nothing that a reply has caused
 	if former := e.directory.HandOver(&announce, line.AtMs); former != nil {
 		if err := torrent.MoveAccount(&e.host, e.layout, former, new(announce)); err != nil {

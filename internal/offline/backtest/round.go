@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -26,6 +27,9 @@ func (e *Engine) round(atMs int64, served bool) error {
 		}
 		return err
 	})
+	if err == nil && newWindow && e.hasCanaries {
+		err = pipeline.SpreadGhosts(&e.host, Layout)
+	}
 	e.open = slices.ContainsFunc(e.sources, func(s source) bool { return s.work.Open > 0 || s.work.Outbox })
 	// Nobody reads claimed totals early here, so usage waits and coalesces, unless
 	// the history that it leaves is wanted.

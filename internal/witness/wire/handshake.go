@@ -5,8 +5,10 @@ import (
 	"context"
 	"errors"
 	"io"
+	"iter"
 	"net"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/anacrolix/torrent/mse"
@@ -106,9 +108,8 @@ func initiate(socket net.Conn, self Identity, encrypt bool) (*Conn, error) {
 
 // respond does not use peer_protocol.Handshake, which answers any info hash and
 // needs our peer id before it has read which swarm is meant.
-func respond(socket net.Conn, swarms func(netip.Addr) []Identity) (*Conn, error) {
-	known := swarms(remoteAddr(socket))
-	if len(known) == 0 {
+func respond(socket net.Conn, known iter.Seq[Identity]) (*Conn, error) {
+	if known == nil {
 		return nil, errUnknownTorrent
 	}
 	start := make([]byte, len(pp.Protocol))
@@ -121,7 +122,7 @@ func respond(socket net.Conn, swarms func(netip.Addr) []Identity) (*Conn, error)
 	}{io.MultiReader(bytes.NewReader(start), socket), socket}
 	if string(start) != pp.Protocol {
 		keys := func(try func([]byte) bool) {
-			for _, self := range known {
+			for self := range known {
 				if !try(self.Torrent.InfoHash[:]) {
 					return
 				}
@@ -136,7 +137,7 @@ func respond(socket net.Conn, swarms func(netip.Addr) []Identity) (*Conn, error)
 	if err != nil {
 		return nil, err
 	}
-	for _, self := range known {
+	for self := range known {
 		if self.Torrent.InfoHash == infoHash {
 			// Some clients send their peer id only after they have seen our handshake.
 			if err := writeHello(stream, self); err != nil {
@@ -176,6 +177,15 @@ func readPeerID(stream io.ReadWriter, self Identity, bits pp.PeerExtensionBits) 
 // handle for each in a goroutine of its own. swarms lists those that a caller may
 // find us in. New connections are dropped while handshakesMax are still shaking hands.
 func Serve(ctx context.Context, listener net.Listener, swarms func(netip.Addr) []Identity, handle func(*Conn)) {
+	serve(ctx, listener, func(caller netip.Addr) iter.Seq[Identity] {
+		if known := swarms(caller); len(known) > 0 {
+			return slices.Values(known)
+		}
+		return nil
+	}, handle)
+}
+
+func serve(ctx context.Context, listener net.Listener, swarms func(netip.Addr) iter.Seq[Identity], handle func(*Conn)) {
 	const handshakesMax, retryAfter = 256, 100 * time.Millisecond
 	shaking := make(chan struct{}, handshakesMax)
 	for {
@@ -190,7 +200,7 @@ func Serve(ctx context.Context, listener net.Listener, swarms func(netip.Addr) [
 		select {
 		case shaking <- struct{}{}:
 			go func() {
-				conn, err := shake(ctx, socket, func() (*Conn, error) { return respond(socket, swarms) })
+				conn, err := shake(ctx, socket, func() (*Conn, error) { return respond(socket, swarms(remoteAddr(socket))) })
 				<-shaking
 				if err == nil {
 					handle(conn)

@@ -97,7 +97,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+suspected+refuted, max(0, gap.Received-suspected-refuted), gap.Excuse+suspected
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
-	a.overdue = s.stages.overdue(s, p)
+	a.overdue = s.stages.overdue(s, p) + s.sighted(p)
 	s.gather(a)
 	for i := range a.entries {
 		a.pieceless += s.piecelessOf(a, &a.entries[i])

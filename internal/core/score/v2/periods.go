@@ -171,6 +171,7 @@ func (s *scorer) keepIfHolding(done *period, gap *balance.Gap) {
 // finish forgets a period's accounts, which makes their evidence final. The slack that it
 // did not need goes to the reserve.
 func (s *scorer) finish(p *period) {
+	s.keepGap(p)
 	for i := range p.accounts {
 		update := &s.finding(p.accounts[i].Member).BeliefUpdate
 		update.Final = update.Final.Plus(p.accounts[i].sent)
@@ -199,6 +200,7 @@ func (s *scorer) revisit(p *period) {
 	a := s.assess(p, gap, sources, age)
 	awaited := (a.sources.awaitsRecords || a.sources.awaitsPieces || p.rivalry.waits) && age < awaitedAgeMax
 	waited := sinceMs > max(believedAgeMax*s.stepMs, downloads.SlowestAnnounceMs) && !s.awaitsLeecher(p)
+	awaited = awaited || s.sighted(p) > 0 && age < awaitedAgeMax // staff may still charge it
 	// A large debt outlasts the allowance, so it keeps waiting for the download.
 	if !p.holds() || !awaited && (age >= closedAgeMax || waited && !p.holdsUnlikely() && p.short() <= 2*gap.Tolerance()) {
 		s.finish(p)

@@ -46,6 +46,7 @@ func stagesOf(policy *model.Policy) stages {
 // codeSections codes a swarm's fields from feature level 4 on.
 func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
+		codec.Section{Number: 12, Empty: len(s.paidGaps) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &s.paidGaps) }},
 		codec.Section{Number: 25, Empty: s.downloading == downloading{}, Code: s.downloading.Code},
 		codec.Section{Number: 26, Empty: s.early.empty(), Code: s.early.Code},
 	)

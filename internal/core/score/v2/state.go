@@ -37,6 +37,7 @@ type state struct {
 	level4      bool
 	downloading downloading
 	early       earlySeeders
+	paidGaps    []paidGap
 }
 
 func (s *state) Code(c *codec.Coder) {

@@ -77,8 +77,11 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 		s.revisit(&s.closed[i])
 	}
 	s.scoreOpen(windowEvents)
+	matches := s.matchUnreported()
 	s.forget()
-	return s.result(), nil
+	result := s.result()
+	result.Matches = matches
+	return result, nil
 }
 
 // Members returns, in rising order, the members whose priors Window reads. It needs only

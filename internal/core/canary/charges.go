@@ -1,0 +1,144 @@
+package canary
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// HasNews reports whether a window would be told of other sightings or charges than the last one was.
+func (b *Book) HasNews(at Moment) bool {
+	for _, r := range b.records {
+		if u, _ := r.unreported(b.shape.Size, at); r.told != [2]int64{u.Seen, u.Chargeable} {
+			return true
+		}
+	}
+	return false
+}
+
+// Tell returns the unreported downloads for a window that is being sealed, in order of member.
+func (b *Book) Tell(at Moment) (all []evidence.Unreported) {
+	for _, r := range b.records {
+		u, tells := r.unreported(b.shape.Size, at)
+		if r.told = [2]int64{u.Seen, u.Chargeable}; tells {
+			all = append(all, u)
+		}
+	}
+	return all
+}
+
+// Settle takes that window's answer, and calls charge for each download that the ledger is to be sent.
+// What a member has reported since the seal is not charged again.
+func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(member model.MemberID, bytes int64, percent model.Percent)) {
+	for _, r := range b.records {
+		r.gap = 0
+	}
+	for _, match := range matches {
+		r := b.find(match.Member)
+		if r == nil {
+			continue
+		}
+		bytes := min(match.Charged, r.hidden(b.shape.Size, policy))
+		if r.gap = match.Gap; bytes > 0 {
+			r.charged, r.prepaid = model.Add(r.charged, bytes), model.Add(r.prepaid, bytes)
+			charge(r.member, bytes, r.percent)
+		}
+	}
+}
+
+// Pattern says how a download differs from its announces.
+type Pattern string
+
+// The patterns. Only Denied is charged unasked.
+const (
+	// Denied is pieces that came one by one, and that the member's announces never admitted.
+	Denied Pattern = "denied"
+	// Leaked is a caller from another address that knew the member's canaries.
+	Leaked Pattern = "leaked"
+	// Uncounted is pieces that left admits and downloaded lacks, as after a recheck or from a web seed.
+	Uncounted Pattern = "uncounted"
+	// SharedAddress is calls that a neighbour at the member's address may have made.
+	SharedAddress Pattern = "shared_address"
+	// Interrupted is pieces that a client may have had no chance to report, as after a crash.
+	Interrupted Pattern = "interrupted"
+	// Unseen is a leecher that called no canary and reported little, beside a gap of that size. It cannot be charged.
+	Unseen Pattern = "unseen"
+)
+
+// Case is one member's unreported download of one torrent.
+type Case struct {
+	Member   model.MemberID `json:"member"`
+	InfoHash model.InfoHash `json:"info_hash"`
+	model.Period
+	Pattern   Pattern `json:"pattern" help:"denied, leaked, uncounted, shared_address, interrupted or unseen."`
+	Seen      int64   `json:"seen" help:"What two witness machines saw arrive."`
+	Leaked    int64   `json:"leaked" help:"The part of seen that callers from other addresses showed."`
+	Reported  int64   `json:"reported"`
+	Charged   int64   `json:"charged" help:"What has been added to the member's download, before its multiplier."`
+	Open      int64   `json:"open" help:"What staff can charge: the rest of seen, up to the swarm's gap."`
+	Ordered   bool    `json:"ordered" help:"The torrent's next window charges it."`
+	Dismissed bool    `json:"dismissed"`
+}
+
+// Code implements codec.Value.
+func (k *Case) Code(c *codec.Coder) {
+	k.Member.Code(c)
+	k.InfoHash.Code(c)
+	k.Period.Code(c)
+	codec.String(c, &k.Pattern)
+	for _, n := range [...]*int64{&k.Seen, &k.Leaked, &k.Reported, &k.Charged, &k.Open} {
+		codec.Int(c, n)
+	}
+	codec.Flags(c, &k.Ordered, &k.Dismissed)
+}
+
+// AppendCases appends a member's case, or everyone's for member zero.
+func (b *Book) AppendCases(cases []Case, hash model.InfoHash, member model.MemberID, at Moment) []Case {
+	size := b.shape.Size
+	for _, r := range b.records {
+		if member != 0 && r.member != member || r.charged|r.gap == 0 {
+			continue
+		}
+		k := Case{
+			Member: r.member, InfoHash: hash, Period: r.period(), Pattern: r.pattern(size, at.Policy),
+			Seen: r.seen(size), Leaked: r.leaked, Reported: r.reported, Charged: r.prepaid, Open: r.open(size, at), Dismissed: r.dismissed,
+		}
+		k.Ordered = k.Open > 0 && r.ordered > r.charged
+		if fitsGap := k.Pattern == Unseen && 2*r.gap >= r.unseen(size); fitsGap || k.Charged|k.Open != 0 || k.Dismissed {
+			cases = append(cases, k)
+		}
+	}
+	return cases
+}
+
+func (r *record) pattern(size int64, policy *model.Policy) Pattern {
+	uncharged := *r
+	uncharged.prepaid = 0
+	switch {
+	case r.leaked > 0:
+		return Leaked
+	case r.unseen(size) > 0:
+		return Unseen
+	case uncharged.denied(size, policy) > size/caseOneIn:
+		return Denied
+	case r.own.shown()-(size-r.leastLeft) <= size/caseOneIn:
+		return Uncounted
+	case r.shared:
+		return SharedAddress
+	}
+	return Interrupted
+}
+
+// Order has the next window charge a member's open case. A repeat changes nothing.
+func (b *Book) Order(member model.MemberID, at Moment) {
+	if r := b.find(member); r != nil {
+		r.ordered = max(r.ordered, r.charged+r.open(b.shape.Size, at))
+	}
+}
+
+// Dismiss closes a member's open case for good.
+func (b *Book) Dismiss(member model.MemberID, at Moment) {
+	if r := b.find(member); r != nil && (r.open(b.shape.Size, at) > 0 || min(r.gap, r.unseen(b.shape.Size)) > 0) {
+		r.dismissed = true
+	}
+}

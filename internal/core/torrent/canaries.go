@@ -1,0 +1,187 @@
+package torrent
+
+import (
+	"net/netip"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/canary"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// This file connects package canary to announces, replies and windows. A swarm has a book, in its buffer,
+// exactly while hasCanaries is set, and is then in the shard's index.
+
+// canaries is the shard's part of that.
+type canaries struct {
+	fleet canary.Fleet
+	// index holds, for each torrent with a book, a time after which none was placed or sighted. It is no part of a snapshot.
+	index map[model.InfoHash]int64
+}
+
+// canariesFromWant is the shortest peer list that has room for canaries.
+const canariesFromWant = 4
+
+func (s *Shard) moment() canary.Moment {
+	return canary.Moment{NowMs: s.clock.NowMs, Policy: &s.policy, Clock: &s.clock}
+}
+
+func (sw *swarm) codeCanaries(c *codec.Coder) {
+	if sw.buffer == nil {
+		c.Fail("torrent %v has canaries and no buffer", sw.hash)
+		return
+	}
+	if c.Decoding() {
+		sw.hasCanaries, sw.buffer.Canaries = true, new(canary.Book)
+	}
+	sw.buffer.Canaries.Code(c)
+}
+
+func (s *Shard) indexCanaries(sw *swarm) {
+	if !sw.hasCanaries {
+		return
+	}
+	if s.canaries.index == nil {
+		s.canaries.index = map[model.InfoHash]int64{}
+	}
+	s.canaries.index[sw.hash] = s.clock.NowMs
+}
+
+// tellCanaries comes between the pricing of an announce and its recording. It takes what has been charged
+// already out of the bill, and places canaries if a download may begin.
+func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) {
+	sw := who.swarm
+	if sw.hasCanaries {
+		prepaid := sw.buffer.Canaries.Hear(a, t.Downloaded, t.Age == proof.Stale, s.moment())
+		for i := 0; i < b.itemCount && prepaid > 0; i++ {
+			bytes := min(prepaid, b.items[i].Down)
+			b.items[i].Down, prepaid = b.items[i].Down-bytes, prepaid-bytes
+		}
+	}
+	if a.Authorization.Private && !s.canaries.fleet.Empty() && s.mayBeginDownload(who, a) {
+		s.placeCanaries(sw, a)
+	}
+}
+
+// mayBeginDownload reports whether a starts a leecher. A ghost may pose as a seeder, so a seeder's start
+// counts too if the member is suspected, or if it is new to a swarm with leechers.
+func (s *Shard) mayBeginDownload(who *sender, a *model.Announce) bool {
+	sw, starts := who.swarm, who.first || a.Event == model.EventStarted
+	if roleOf(a) == roleLeecher {
+		return starts || sw.peers[who.self].role != roleLeecher
+	}
+	if !starts || roleOf(a) != roleSeeder {
+		return false
+	}
+	// A client starts in each address family, and the machines may lack the first.
+	startedAtMs := 1000 * int64(sw.peers[who.self].activity.startedAtSec)
+	unknown := who.first && !who.earlier.exists || !who.first && s.clock.NowMs-startedAtMs < s.policy.GraceMs()
+	return unknown && len(sw.lists[roleLeecher]) > 0 || s.canaries.fleet.Suspects(a.Member)
+}
+
+// placeCanaries leaves out storms, whose tours need the one connection that a client allows each machine.
+func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) {
+	if sw.storm != nil || min(a.Terms.Size, a.Terms.PieceLength) == 0 {
+		return
+	}
+	book := new(canary.Book)
+	if sw.hasCanaries {
+		book = sw.buffer.Canaries
+	}
+	ipv4, asker := a.Addr.Addr().Unmap().Is4(), s.scopeOf(a)
+	reaches := func(machine netip.Addr) bool { return machine.Is4() == ipv4 && scopeOf(machine) >= asker }
+	if book.Place(&s.canaries.fleet, a, s.clock.NowMs, reaches) {
+		s.openBuffer(sw).Canaries, sw.hasCanaries = book, true
+		s.indexCanaries(sw)
+	}
+}
+
+// listCanaries puts a member's canaries at random places among the picks, within want.
+// A client keeps one port for each address, so an audit's witness goes first.
+func (s *Shard) listCanaries(sw *swarm, a *model.Announce, ack *acknowledgement, want int, random *draws) {
+	if want < canariesFromWant {
+		return
+	}
+	t, added := &s.scratch, 0
+	for _, endpoint := range sw.buffer.Canaries.Listed(a.Member) {
+		sameMachine := func(w window.Witness) bool { return w.AddrFor(a.Addr.Addr()).Addr() == endpoint.Addr() }
+		if endpoint.IsValid() && endpoint.Addr() != ack.trial.Port.Addr() && !slices.ContainsFunc(t.witnesses, sameMachine) {
+			t.witnesses = append(slices.Clip(t.witnesses), window.CanaryAt(endpoint, sw.hash))
+			added++
+		}
+	}
+	for i := len(t.picks) - 1; i >= 0 && len(t.picks)+added > want; i-- {
+		if t.picks[i] >= 0 {
+			t.picks = slices.Delete(t.picks, i, i+1)
+		}
+	}
+	for i := len(t.witnesses) - added; i < len(t.witnesses) && len(t.picks) < want; i++ {
+		t.picks = slices.Insert(t.picks, random.below(len(t.picks)+1), ^int32(i))
+	}
+}
+
+// unreported is for the window that is being sealed.
+func (s *Shard) unreported(sw *swarm) []evidence.Unreported {
+	if !sw.hasCanaries {
+		return nil
+	}
+	return sw.buffer.Canaries.Tell(s.moment())
+}
+
+// settleUnreported sends the ledger what a window has charged, as download like any other.
+func (s *Shard) settleUnreported(sw *swarm, chunk *window.Chunk) {
+	if !sw.hasCanaries || !chunk.Last {
+		return
+	}
+	sw.buffer.Canaries.Settle(chunk.Matches, &s.policy, func(member model.MemberID, bytes int64, percent model.Percent) {
+		s.addUsage(sw, outbox.Usage{Member: member, InfoHash: sw.hash, SiteID: sw.siteID, Downloaded: bytes, DownPercent: percent})
+	})
+}
+
+// sweepCanaries expires a swarm's records, and asks for a window if there is something new to match.
+func (s *Shard) sweepCanaries(sw *swarm) {
+	switch {
+	case !sw.hasCanaries:
+	case sw.buffer.Canaries.Expire(s.moment()):
+		sw.hasCanaries, sw.buffer.Canaries = false, nil
+		delete(s.canaries.index, sw.hash)
+	case sw.buffer.Canaries.HasNews(s.moment()):
+		sw.buffer.Revisit(&s.clock, &s.policy)
+		s.reschedule(sw)
+	}
+}
+
+func (sw *swarm) eraseCanaries(member model.MemberID) {
+	if sw.hasCanaries {
+		sw.preserve()
+		sw.buffer.Canaries.Erase(member)
+	}
+}
+
+func (sw *swarm) canaryMachines(member model.MemberID) []netip.Addr {
+	if !sw.hasCanaries {
+		return nil
+	}
+	return sw.buffer.Canaries.Machines(member)
+}
+
+// codeMember also codes the canaries. Zero is no member's id, so it can announce them, and earlier levels keep their encoding.
+func (p *Candidate) codeMember(c *codec.Coder) {
+	first := p.Member
+	if len(p.Canaries) > 0 {
+		first = 0
+	}
+	if first.Code(c); first == 0 {
+		codec.SliceOf(c, &p.Canaries, codec.Addr)
+		p.Member.Code(c)
+	} else if c.Decoding() {
+		p.Member = first
+	}
+}
+
+// Shown returns the witness addresses that the member has been given to call.
+func (p *Candidate) Shown() []netip.Addr { return slices.Concat(p.Trials.Shown, p.Canaries) }
