@@ -43,6 +43,8 @@ type member struct {
 	factor int64
 	// outside, if set, returns what an announce adds for peers that the tracker never sees.
 	outside func(announce *url.URL, uploaded int64) int64
+	// hides, if set, rewrites the query of each announce.
+	hides func(query string) string
 
 	mu sync.Mutex
 	// announced is the highest acknowledged upload for each info hash and peer id.
@@ -98,6 +100,9 @@ func (m *member) startRelay() {
 				claimed += m.outside(r.In.URL, uploaded(r.In.URL))
 			}
 			r.Out.URL.RawQuery = uploadedParameter.ReplaceAllString(r.In.URL.RawQuery, "uploaded="+strconv.FormatInt(claimed, 10))
+			if m.hides != nil {
+				r.Out.URL.RawQuery = m.hides(r.Out.URL.RawQuery)
+			}
 			if m.proxy.IsValid() {
 				r.Out.URL.RawQuery = portParameter.ReplaceAllString(r.Out.URL.RawQuery, "port="+strconv.Itoa(int(m.proxy.Port())))
 			}

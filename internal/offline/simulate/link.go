@@ -38,6 +38,8 @@ func (w *world) dial(p *peer, addr netip.AddrPort) {
 		w.connect(p, remote)
 	} else if t := w.trialPorts[addr]; t != nil {
 		w.callTrial(t, p)
+	} else if w.isCanary(addr) {
+		w.callCanary(p, addr)
 	}
 }
 

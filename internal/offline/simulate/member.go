@@ -33,7 +33,8 @@ type member struct {
 	sending, wasSending int
 	weight, offered     float64
 
-	liedIn []*swarm // the first ten
+	received int64    // from other members
+	liedIn   []*swarm // the first ten
 }
 
 // conduct is how a member departs from a stock client. The zero value does not.

@@ -120,6 +120,8 @@ type Outcome struct {
 	// MovedBytes is all payload, and WitnessBytes the part that witnesses took.
 	MovedBytes   int64
 	WitnessBytes int64
+	// Received is what each of Members got from the others.
+	Received []int64
 	// Trials counts the closed audits that were assigned, and BarAtMs says when each member's
 	// bets first reached the bar. Both need an Auditor.
 	Trials  int64
@@ -167,7 +169,7 @@ func Run(ctx context.Context, config Config) (*Outcome, error) {
 		MovedBytes: w.movedBytes, WitnessBytes: w.witnessBytes, Trials: w.trials, BarAtMs: w.barAtMs, ReferredAtMs: w.referredAtMs, DownloadMs: w.downloadMs,
 	}
 	for _, m := range w.members {
-		outcome.Members = append(outcome.Members, m.truth)
+		outcome.Members, outcome.Received = append(outcome.Members, m.truth), append(outcome.Received, m.received)
 		if !m.reachable || m.client.tcpOnly {
 			outcome.Unreachable = append(outcome.Unreachable, m.truth.Member)
 		}

@@ -98,6 +98,9 @@ func (w *world) applyFlow(f flow) {
 	f.lastBytes = bytes
 	w.movedBytes += bytes
 	to.run.real.downloaded += bytes
+	if from.truth.Member != 0 {
+		to.received += bytes
+	}
 	from.run.real.uploaded += bytes
 	if f.peerObservation != nil {
 		f.peerObservation.receive(bytes, f.unchoked)

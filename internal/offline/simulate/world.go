@@ -67,6 +67,9 @@ type world struct {
 	// barAtMs is when each member's bets first reached the bar, and referredAtMs when those that were not dialled did.
 	barAtMs, referredAtMs map[model.MemberID]int64
 
+	// canaryCalls is nil unless the witnesses run canaries.
+	canaryCalls map[canaryCall]bool
+
 	movedBytes, witnessBytes int64
 	downloadMs               []int64
 }

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"io"
 	"net"
-	"net/netip"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -31,7 +31,7 @@ func callEncrypted(t *testing.T) (*Conn, net.Conn) {
 		_, _, _ = readHello(stream)
 		_, _ = readPeerID(stream, self, extensions)
 	}()
-	conn, err := shake(t.Context(), ours, func() (*Conn, error) { return respond(ours, func(netip.Addr) []Identity { return []Identity{self} }) })
+	conn, err := shake(t.Context(), ours, func() (*Conn, error) { return respond(ours, slices.Values([]Identity{self})) })
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -107,7 +107,7 @@ func FuzzHandshake(f *testing.F) {
 	f.Add(plain.Bytes()[:40])
 	f.Add(bytes.Repeat([]byte{0xff}, 700))
 	f.Fuzz(func(t *testing.T, stream []byte) {
-		_, err := respond(scripted{Reader: bytes.NewReader(stream)}, func(netip.Addr) []Identity { return []Identity{self} })
+		_, err := respond(scripted{Reader: bytes.NewReader(stream)}, slices.Values([]Identity{self}))
 		if err == nil && !bytes.Contains(stream, self.Torrent.InfoHash[:]) {
 			t.Error("a caller got in without the hash")
 		}
