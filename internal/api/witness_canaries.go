@@ -17,7 +17,9 @@ import (
 // sightingsMax bounds one request.
 const sightingsMax = 1000
 
-func wantsCanaries(policy *model.Policy) bool { return policy.Follows(model.Canaries) }
+func wantsCanaries(policy *model.Policy) bool {
+	return policy.Follows(model.Canaries) && policy.WitnessBudget() > 0
+}
 
 func (s *Service) needCanaries() error {
 	if policy := s.Directory.Policy(); !policy.Follows(model.Canaries) {

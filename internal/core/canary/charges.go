@@ -55,8 +55,10 @@ const (
 	Denied Pattern = "denied"
 	// Leaked is a caller from another address that knew the member's canaries.
 	Leaked Pattern = "leaked"
-	// Uncounted is pieces that left admits and downloaded lacks, as after a recheck or from a web seed.
+	// Uncounted is pieces that came one by one, which left admits and downloaded lacks, as from a web seed.
 	Uncounted Pattern = "uncounted"
+	// Appeared is the same for pieces that mostly did not come on its first connections, as after a recheck.
+	Appeared Pattern = "appeared"
 	// SharedAddress is calls that a neighbour at the member's address may have made.
 	SharedAddress Pattern = "shared_address"
 	// Interrupted is pieces that a client may have had no chance to report, as after a crash.
@@ -70,7 +72,7 @@ type Case struct {
 	Member   model.MemberID `json:"member"`
 	InfoHash model.InfoHash `json:"info_hash"`
 	model.Period
-	Pattern   Pattern `json:"pattern" help:"denied, leaked, uncounted, shared_address, interrupted or unseen."`
+	Pattern   Pattern `json:"pattern" help:"denied, leaked, uncounted, appeared, shared_address, interrupted or unseen."`
 	Seen      int64   `json:"seen" help:"What two witness machines saw arrive."`
 	Leaked    int64   `json:"leaked" help:"The part of seen that callers from other addresses showed."`
 	Reported  int64   `json:"reported"`
@@ -114,6 +116,8 @@ func (b *Book) AppendCases(cases []Case, hash model.InfoHash, member model.Membe
 func (r *record) pattern(size int64, policy *model.Policy) Pattern {
 	uncharged := *r
 	uncharged.prepaid = 0
+	admitted := r.own.shown()-(size-r.leastLeft) <= size/caseOneIn
+	_, arrived := r.own.onFirst()
 	switch {
 	case r.leaked > 0:
 		return Leaked
@@ -121,7 +125,9 @@ func (r *record) pattern(size int64, policy *model.Policy) Pattern {
 		return Unseen
 	case uncharged.denied(size, policy) > size/caseOneIn:
 		return Denied
-	case r.own.shown()-(size-r.leastLeft) <= size/caseOneIn:
+	case admitted && 2*arrived < r.seenAtHome(size):
+		return Appeared
+	case admitted:
 		return Uncounted
 	case r.shared:
 		return SharedAddress

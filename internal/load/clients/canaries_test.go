@@ -44,6 +44,10 @@ func (m *member) hidden() (k canary.Case) {
 	if must(m.site.t, err); len(list.Downloads) > 0 {
 		k = list.Downloads[0]
 	}
+	if k != m.lastHidden {
+		m.lastHidden = k
+		m.site.t.Logf("%s: %+v", m.name, k)
+	}
 	return k
 }
 
@@ -98,7 +102,7 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 	})
 	for i, ghost := range ghosts {
 		k := ghost.hidden()
-		if t.Logf("%s: %+v", ghost.name, k); i%2 == 0 {
+		if i%2 == 0 {
 			continue
 		}
 		if totals := s.totals(seeders[i].id); k.Pattern != canary.Uncounted || k.Charged > 0 || totals.Standing != judge.Good {

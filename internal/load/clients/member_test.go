@@ -23,6 +23,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
@@ -44,7 +45,8 @@ type member struct {
 	// outside, if set, returns what an announce adds for peers that the tracker never sees.
 	outside func(announce *url.URL, uploaded int64) int64
 	// hides, if set, rewrites the query of each announce.
-	hides func(query string) string
+	hides      func(query string) string
+	lastHidden canary.Case
 
 	mu sync.Mutex
 	// announced is the highest acknowledged upload for each info hash and peer id.
