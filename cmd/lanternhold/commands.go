@@ -48,6 +48,7 @@ type apiCommands struct {
 
 	Cases          casesCommand       `cmd:"" group:"Staff" help:"List open cases, or show one."`
 	Peers          peersCommand       `cmd:"" group:"Staff" help:"Find peers by address or peer id, and ban ranges and ports."`
+	Ghosts         ghostsCommand      `cmd:"" group:"Staff" help:"List members that hide their downloads, and charge those."`
 	WitnessMachine witnessHostCommand `cmd:"" group:"Staff" help:"List, add or revoke witness machines."`
 	Access         accessCommand      `cmd:"" group:"Staff" help:"Manage staff accounts and site tokens, and read the audit log."`
 	Change         changeCommand      `cmd:"" group:"Staff" help:"Show or undo an import or a change of settings, or reprice a period."`

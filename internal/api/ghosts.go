@@ -61,12 +61,14 @@ func (s *Service) hiddenDownloads(member model.MemberID) (HiddenDownloadList, er
 	if policy := s.Directory.Policy(); !policy.Follows(model.Canaries) {
 		return HiddenDownloadList{}, nil
 	}
-	shards, delay, err := fromServing(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.HiddenDownloadList, error) {
-		return torrent.HiddenDownloads.Call(s.Cluster, group, new(member))
+	return fsm.Steady(s.Layout, func() (HiddenDownloadList, error) {
+		shards, delay, err := fromServing(s.Layout().TorrentGroups(), func(group fsm.Group) (torrent.HiddenDownloadList, error) {
+			return torrent.HiddenDownloads.Call(s.Cluster, group, new(member))
+		})
+		cases := slices.Concat(present(shards)...)
+		slices.SortStableFunc(cases, func(a, b canary.Case) int { return cmp.Compare(b.FromMs, a.FromMs) })
+		return HiddenDownloadList{delay, cases}, err
 	})
-	cases := slices.Concat(present(shards)...)
-	slices.SortStableFunc(cases, func(a, b canary.Case) int { return cmp.Compare(b.FromMs, a.FromMs) })
-	return HiddenDownloadList{delay, cases}, err
 }
 
 func (c call) hiddenDownloadsOf(member model.MemberID) (HiddenDownloadList, error) {
@@ -85,9 +87,9 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 	open := byGroup[model.InfoHash]{}
 	for _, k := range list.Downloads {
 		chosen := len(r.Torrents) == 0 || slices.Contains(r.Torrents, k.InfoHash)
-		dismissible := k.Pattern == canary.Unseen && !k.Dismissed && !charge
+		dismissible := !charge && k.Undecided()
 		if chosen && (k.Open > 0 || dismissible) {
-			open.add(c.Layout.TorrentGroup(k.InfoHash), k.InfoHash)
+			open.add(c.Layout().TorrentGroup(k.InfoHash), k.InfoHash)
 		}
 	}
 	if len(open) == 0 && !c.repeated() {

@@ -71,7 +71,7 @@ var canaryTorrents = operation("witness.canaries.torrents", "GET /v1/witness/can
 			maps.Copy(reply.Torrents, list.Shapes)
 			throughMs = min(throughMs, list.NowMs)
 		}
-		if len(lists) == len(c.Layout.TorrentGroups()) {
+		if len(lists) == len(c.Layout().TorrentGroups()) {
 			reply.NextMs = throughMs
 		}
 		return reply, err
@@ -100,7 +100,7 @@ var recordSightings = operation("witness.sightings", "POST /v1/witness/sightings
 				return reply, invalid("sightings", "item %d: %v", i, err)
 			}
 			sighting.Host = c.who.host
-			byShard.add(c.Layout.TorrentGroup(sighting.InfoHash), sighting)
+			byShard.add(c.Layout().TorrentGroup(sighting.InfoHash), sighting)
 		}
 		again, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (again []model.InfoHash, _ error) {
 			_, err := torrent.RecordSightings.Call(c.Cluster, shard, new(torrent.Sightings(byShard[shard])))

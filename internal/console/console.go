@@ -41,6 +41,7 @@ func New(service *api.Service) http.Handler {
 		"GET /console/{$}":                  (*visit).cases,
 		"GET /console/cases/{id}":           (*visit).caseFile,
 		"GET /console/circles":              (*visit).circles,
+		"GET /console/ghosts":               (*visit).ghosts,
 		"GET /console/members/{id}":         (*visit).member,
 		"GET /console/members/{id}/holds":   (*visit).holds,
 		"GET /console/members/{id}/pardon":  (*visit).pardon,
@@ -68,6 +69,9 @@ func New(service *api.Service) http.Handler {
 		"POST /console/witnesses/{id}/revoke":      (*visit).revoke,
 		"POST /console/convictions":                (*visit).pause,
 		"POST /console/enforcement":                (*visit).enforce,
+
+		"GET /console/members/{id}/hidden-downloads":  (*visit).hiddenDownloads,
+		"POST /console/members/{id}/hidden-downloads": (*visit).decideHidden,
 
 		"/console/": (*visit).notFound,
 	} {

@@ -24,6 +24,8 @@ type Book struct {
 	salt      uint64
 	records   []*record // in order of member
 	strangers []stranger
+	// byHost has one of the records of each address, or is nil. It is no part of a snapshot.
+	byHost map[hostTag]*record
 }
 
 // Code implements codec.Value.
@@ -71,12 +73,24 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, nowMs int64, reaches func(
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
 	}
-	for _, r := range b.records {
-		if r.host == placed.host {
-			r.shared, placed.shared = true, true
+	placed.shared = b.noteNeighbour(a)
+	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed
+	return true
+}
+
+// noteNeighbour reports whether a comes from the address of another member's record, and marks that.
+func (b *Book) noteNeighbour(a *model.Announce) bool {
+	if b.byHost == nil {
+		b.byHost = make(map[hostTag]*record, len(b.records))
+		for _, r := range b.records {
+			b.byHost[r.host] = r
 		}
 	}
-	b.records = slices.Insert(b.records, i, placed)
+	r := b.byHost[tagOf(a.Addr.Addr(), b.salt)]
+	if r == nil || r.member == a.Member {
+		return false
+	}
+	r.shared = true
 	return true
 }
 
@@ -104,6 +118,7 @@ func (b *Book) ownerOf(posts *[2]post) model.MemberID {
 // Hear notes an announce, and the download that it counts. It returns how much of that has been charged already.
 // stale says that a later announce has overtaken it.
 func (b *Book) Hear(a *model.Announce, downloaded int64, stale bool, at Moment) (prepaid int64) {
+	b.noteNeighbour(a)
 	r := b.find(a.Member)
 	if r == nil {
 		return 0
@@ -205,7 +220,7 @@ func (b *Book) sightStranger(caller hostTag, called post, sighting *model.Sighti
 
 // Expire drops what is old, and reports whether nothing is left.
 func (b *Book) Expire(at Moment) (empty bool) {
-	b.records = slices.DeleteFunc(b.records, func(r *record) bool { return r.expired(b.shape.Size, at) })
+	b.drop(func(r *record) bool { return r.expired(b.shape.Size, at) })
 	b.strangers = slices.DeleteFunc(b.strangers, func(s stranger) bool {
 		return b.find(s.owner) == nil && s.calledAtMs < at.intervalsAgo(settledIntervals)
 	})
@@ -214,7 +229,11 @@ func (b *Book) Expire(at Moment) (empty bool) {
 
 // Erase forgets a member.
 func (b *Book) Erase(member model.MemberID) {
-	if i, found := b.position(member); found {
-		b.records = slices.Delete(b.records, i, i+1)
+	b.drop(func(r *record) bool { return r.member == member })
+}
+
+func (b *Book) drop(selects func(*record) bool) {
+	if slices.ContainsFunc(b.records, selects) {
+		b.records, b.byHost = slices.DeleteFunc(b.records, selects), nil
 	}
 }

@@ -94,6 +94,9 @@ func (k *Case) Code(c *codec.Coder) {
 	codec.Flags(c, &k.Ordered, &k.Dismissed)
 }
 
+// Undecided reports whether staff can still dismiss the case.
+func (k *Case) Undecided() bool { return k.Open > 0 || k.Pattern == Unseen && !k.Dismissed }
+
 // AppendCases appends a member's case, or everyone's for member zero.
 func (b *Book) AppendCases(cases []Case, hash model.InfoHash, member model.MemberID, at Moment) []Case {
 	size := b.shape.Size

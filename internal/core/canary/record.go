@@ -132,7 +132,7 @@ func (r *record) unreported(size int64, at Moment) (u evidence.Unreported, tells
 	if announcing := !r.stopped && r.heardAtMs >= dueSinceMs; announcing && !overdue {
 		u.Seen = min(u.Seen, max(0, r.seenWhenHeard-r.billed()))
 	}
-	if u.Seen <= size/caseOneIn {
+	if u.Seen <= size/caseOneIn && r.charged == 0 {
 		u.Seen, u.ToMs = 0, min(r.heardAtMs, r.placedAtMs+settledIntervals*at.Policy.IntervalMs)+1
 		return u, r.unseen(size) > 0 && r.placedAtMs < dueSinceMs
 	}

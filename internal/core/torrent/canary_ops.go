@@ -57,6 +57,9 @@ func (s *Shard) recordSightings(_ fsm.Stamp, sightings *Sightings) (codec.Empty,
 			return codec.Empty{}, fsm.Refuse(fsm.Invalid, "%v", err)
 		}
 	}
+	if err := checkOwners(s, *sightings, func(s *model.Sighting) model.InfoHash { return s.InfoHash }); err != nil {
+		return codec.Empty{}, err
+	}
 	for _, sighting := range *sightings {
 		if sw := s.changing(sighting.InfoHash); sw != nil && sw.hasCanaries {
 			sw.buffer.Canaries.Sight(sighting, s.clock.NowMs)
@@ -81,6 +84,9 @@ func (d *HiddenDecision) Code(c *codec.Coder) {
 }
 
 func (s *Shard) decideHiddenDownloads(_ fsm.Stamp, d *HiddenDecision) (codec.Empty, error) {
+	if err := checkOwners(s, d.Torrents, func(hash *model.InfoHash) model.InfoHash { return *hash }); err != nil {
+		return codec.Empty{}, err
+	}
 	for _, hash := range d.Torrents {
 		switch sw := s.changing(hash); {
 		case sw == nil || !sw.hasCanaries:

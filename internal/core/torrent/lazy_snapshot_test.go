@@ -71,6 +71,7 @@ func everyChange(t *testing.T) (log []logged) {
 		a.Event, a.Downloaded, a.Left, a.PeerID[8] = model.EventNone, 50, a.Left/2, byte('0'+id/2%2^1)
 		r.mustAnnounce(a)
 	}
+	haunt(r)
 	r.deliver()
 	call(r, torrent.EraseMember, 3)
 	call(r, torrent.DeleteTorrent, hashOf(2))

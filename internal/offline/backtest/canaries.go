@@ -13,7 +13,7 @@ func (e *Engine) offerCanaries(line *trace.Line) error {
 		return err
 	}
 	e.hasCanaries = true
-	for _, group := range Layout.TorrentGroups() {
+	for _, group := range e.Layout().TorrentGroups() {
 		if _, err := torrent.OfferCanaryPorts.Call(&e.host, group, line.CanaryPorts); err != nil {
 			return blame(line, err)
 		}
@@ -26,6 +26,6 @@ func (e *Engine) sight(line *trace.Line) error {
 	if err := e.arrive(line, hash); err != nil {
 		return err
 	}
-	_, err := torrent.RecordSightings.Call(&e.host, Layout.TorrentGroup(hash), &torrent.Sightings{*line.Sighting})
+	_, err := torrent.RecordSightings.Call(&e.host, e.Layout().TorrentGroup(hash), &torrent.Sightings{*line.Sighting})
 	return blame(line, err)
 }

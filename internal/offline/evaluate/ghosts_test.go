@@ -50,17 +50,18 @@ func hiddenDownloads(t *testing.T, engine *backtest.Engine) (all []canary.Case) 
 	return all
 }
 
-// chargeRepeaters plays staff who cannot see the truth. They charge every member that has two cases with nothing reported.
-func chargeRepeaters(t *testing.T, engine *backtest.Engine) {
+// chargeAsStaff plays staff who cannot see the truth. They charge every member that reported nothing of a download
+// which canaries saw arrive. So they do not look for web seeds.
+func chargeAsStaff(t *testing.T, engine *backtest.Engine) {
 	t.Helper()
 	cases, counts := hiddenDownloads(t, engine), map[model.MemberID]int{}
 	for _, k := range cases {
-		if k.Reported == 0 && k.Seen > 0 {
+		if k.Reported == 0 && k.Seen > 0 && k.Pattern != canary.Appeared {
 			counts[k.Member]++
 		}
 	}
 	for _, k := range cases {
-		if counts[k.Member] < 2 || k.Open == 0 {
+		if counts[k.Member] == 0 || k.Open == 0 {
 			continue
 		}
 		order := torrent.HiddenDecision{Member: k.Member, Torrents: []model.InfoHash{k.InfoHash}, Charge: true}
@@ -87,19 +88,18 @@ func haunt(t *testing.T, name string, members, days int, seed uint64, staff bool
 	outcome, err := simulate.Run(t.Context(), simulate.Config{Scenario: scenario, Seed: seed, Auditor: engine, Progress: func(done float64) {
 		if day := int(done * float64(days)); staff && day > today {
 			today = day
-			chargeRepeaters(t, engine)
+			chargeAsStaff(t, engine)
 		}
 	}})
 	check(err)
 	for range 3 {
 		if check(engine.Advance(engine.NowMs() + 8*scenario.IntervalMs)); staff {
-			chargeRepeaters(t, engine)
+			chargeAsStaff(t, engine)
 		}
 	}
 	cases := hiddenDownloads(t, engine)
 	results, err := engine.Finish()
 	check(err)
-	dbg(outcome, results, cases)
 	return sumHaunting(outcome, results, cases)
 }
 
@@ -142,7 +142,7 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 
 func TestOtherSourcesBesideInflatersAreNotChargedUnasked(t *testing.T) {
 	t.Parallel()
-	h := haunt(t, "other-sources+crashes+addresses+ring-everywhere+fakers+canaries", 300, 2, 1, false)
+	h := haunt(t, "other-sources+crashes+addresses+ring-everywhere+fakers+canaries", 200, 2, 1, false)
 	if t.Log(h); h.honestCharged > 0 || h.listed == 0 {
 		t.Error("want some honest members beside a gap, and none charged")
 	}

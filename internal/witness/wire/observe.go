@@ -12,8 +12,8 @@ import (
 	"github.com/bits-and-blooms/bitset"
 )
 
-// nudgeEvery is measured.
-const nudgeEvery = 5 * time.Second
+// nudgeEvery bounds what goes unseen of an rTorrent, which hangs up when it finishes.
+const nudgeEvery = 2 * time.Second
 
 // nudgedPrefixes begin the peer ids of rTorrent, which saves up its have messages for an idle peer, and of aria2, which hangs up on one.
 var nudgedPrefixes = []string{"-lt", "A2-", "aria2"}

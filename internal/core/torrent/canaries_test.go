@@ -1,0 +1,136 @@
+package torrent_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+// offerCanaries has machine n offer 64 ports at 198.18.0.n.
+func (r *rig) offerCanaries(machines byte) {
+	for n := range machines {
+		ports := model.CanaryPorts{Host: model.HostID(n + 1), Seed: uint64(r.nowMs)}
+		for port := range uint16(64) {
+			ports.Endpoints = append(ports.Endpoints, netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, n + 1}), 7000+port))
+		}
+		call(r, torrent.OfferCanaryPorts, ports)
+	}
+}
+
+func (r *rig) canariesFor(a *model.Announce) (endpoints []netip.AddrPort) {
+	for entry := range slices.Chunk(r.mustAnnounce(a).Peers4, 6) {
+		if entry[0] == 198 {
+			endpoints = append(endpoints, netip.AddrPortFrom(netip.AddrFrom4([4]byte(entry)), uint16(entry[4])<<8|uint16(entry[5])))
+		}
+	}
+	return endpoints
+}
+
+func privatePeer(member int, left int64) *model.Announce {
+	a := seeder(9, member)
+	a.Left, a.Authorization.Private = left, true
+	return a
+}
+
+func TestWhoIsToldCanaries(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	want := func(who string, a *model.Announce, count int) {
+		t.Helper()
+		if got := r.canariesFor(a); len(got) != count || count == 2 && got[0].Addr() == got[1].Addr() {
+			t.Errorf("%s is told %v, want %d machines", who, got, count)
+		}
+	}
+	r.offerCanaries(3)
+	want("an idle seeder", privatePeer(1, 0), 0)
+	call(r, torrent.SuspectGhosts, torrent.Suspects{2})
+	want("a suspected seeder", privatePeer(2, 0), 2)
+	want("a leecher", privatePeer(3, terms.Size), 2)
+	want("a new seeder beside it", privatePeer(4, 0), 2)
+	public, ipv6, short := privatePeer(5, 1), privatePeer(6, 1), privatePeer(7, 1)
+	public.Authorization.Private, ipv6.Addr, short.NumWant = false, netip.MustParseAddrPort("[2001:db8::1]:1"), 4
+	want("a leecher of a public torrent", public, 0)
+	want("one in a family that no machine has", ipv6, 0)
+	want("the same in its other family", privatePeer(6, 1), 2)
+	if reply := r.mustAnnounce(short); len(reply.Peers4) != 4*6 || reply.Leechers != 4 {
+		t.Errorf("canaries changed the list's length or the count: %+v", reply)
+	}
+	r.pass(usualIntervalMs)
+	r.offerCanaries(1)
+	want("a leecher while only one machine offers", privatePeer(8, 1), 0)
+}
+
+func TestNoTwoMembersOfASwarmHaveOnePairOfCanaries(t *testing.T) {
+	r, pairs := newRig(t, usualIntervalMs), map[[2]netip.AddrPort]bool{}
+	r.shard.AssumePlainLists(true)
+	r.offerCanaries(2)
+	for member := 1; member <= 1000; member++ {
+		told := r.canariesFor(privatePeer(member, 1))
+		if slices.SortFunc(told, netip.AddrPort.Compare); len(told) == 0 {
+			continue
+		}
+		if pairs[[2]netip.AddrPort(told)] {
+			t.Fatalf("member %d has another's %v", member, told)
+		}
+		pairs[[2]netip.AddrPort(told)] = true
+	}
+	if len(pairs) < 800 {
+		t.Errorf("only %d members have canaries", len(pairs))
+	}
+}
+
+// haunt plays ghost leechers, strangers and staff on one torrent, with the real scorer.
+func haunt(r *rig) {
+	random, source := rand.New(rand.NewPCG(5, 6)), privatePeer(1, 0)
+	for step := range 60 {
+		r.offerCanaries(3)
+		r.mustAnnounce(source)
+		member := 2 + random.IntN(20)
+		ghost, caller := privatePeer(member, terms.Size), addrOf(member+100*random.IntN(2))
+		for _, endpoint := range r.canariesFor(ghost) {
+			call(r, torrent.RecordSightings, torrent.Sightings{{
+				Host: model.HostID(endpoint.Addr().As4()[3]), InfoHash: ghost.InfoHash, Endpoint: endpoint, Caller: caller.Addr(),
+				Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs}, LastBytes: terms.Size,
+			}})
+		}
+		source.Event, source.Uploaded = model.EventNone, source.Uploaded+terms.Size/4
+		call(r, torrent.DecideHiddenDownloads, torrent.HiddenDecision{Member: ghost.Member, Torrents: []model.InfoHash{ghost.InfoHash}, Charge: step%3 > 0})
+		r.pass(r.policy.IntervalMs / 2)
+		for _, in := range r.sealDue() {
+			result, err := score.Window(&in)
+			if err != nil {
+				r.Fatal(err)
+			}
+			call(r, torrent.Accept, window.Chunks(&in, &result))
+		}
+	}
+}
+
+func TestCanariesSurviveARestoreBeforeEachCommandAndExpire(t *testing.T) {
+	r, twin := newRig(t, shortIntervalMs), newRig(t, shortIntervalMs)
+	r.record = func(atMs int64, command []byte) {
+		if twin.restart(); !bytes.Equal(twin.shard.Snapshot(nil), r.shard.Snapshot(nil)) {
+			t.Fatalf("the copies differ before a command with code %d", command[0])
+		}
+		twin.shard.Apply(fsm.Stamp{AtMs: atMs}, command, false)
+	}
+	haunt(r)
+	cases := call(r, torrent.HiddenDownloads, 0)
+	if sum := r.totals(); sum.downloaded == 0 || sum.downloaded > sum.uploaded || len(cases) == 0 {
+		t.Fatalf("%+v with %d cases; want some charges, within the upload", sum, len(cases))
+	}
+	if call(r, torrent.EraseMember, cases[0].Member); len(call(r, torrent.HiddenDownloads, cases[0].Member)) > 0 {
+		t.Error("an erased member has a case")
+	}
+	r.pass(4 * model.DayMs)
+	if left := call(r, torrent.HiddenDownloads, 0); len(left) > 0 {
+		t.Errorf("%d cases never expire", len(left))
+	}
+}
