@@ -6,6 +6,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/client"
 )
 
 type ghostsCommand struct {
@@ -19,6 +20,24 @@ type ghostsCommand struct {
 func (c *ghostsCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"list": send(api.ListGhosts, &c.List), "show": send(api.HiddenDownloads, &c.Show),
-		"charge": send(api.ChargeHiddenDownloads, &c.Charge), "dismiss": send(api.DismissHiddenDownloads, &c.Dismiss),
+		"charge": decideHidden(api.ChargeHiddenDownloads, &c.Charge), "dismiss": decideHidden(api.DismissHiddenDownloads, &c.Dismiss),
 	})
+}
+
+// decideHidden names the torrents if the user has not, so that a late attempt cannot reach a later case.
+func decideHidden(op *api.Operation[api.HiddenDecision, api.HiddenDownloadList], decision *api.HiddenDecision) action {
+	return func(ctx context.Context, c *client.Client) ([]byte, error) {
+		if len(decision.Torrents) == 0 {
+			list, err := api.HiddenDownloads.Call(ctx, c, &decision.MemberRef)
+			if err != nil {
+				return nil, err
+			}
+			for _, k := range list.Downloads {
+				if k.Undecided() {
+					decision.Torrents = append(decision.Torrents, k.InfoHash)
+				}
+			}
+		}
+		return op.Fetch(ctx, c, decision)
+	}
 }

@@ -33,7 +33,7 @@ type HiddenDownloadList struct {
 // HiddenDecision is staff's word on a member's open hidden downloads.
 type HiddenDecision struct {
 	MemberRef
-	Torrents []model.InfoHash `json:"torrents,omitempty" help:"The info hashes to decide on. The default is all that are open."`
+	Torrents []model.InfoHash `json:"torrents" help:"The info hashes to decide on. The command line takes all that are open if you give none."`
 	Reason   string           `json:"reason" required:"" help:"Why. It goes into the audit log."`
 }
 
@@ -84,9 +84,12 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 	if err := cmp.Or(err, directory.CheckText("reason", r.Reason, 1, directory.ReasonBytesMax), list.failure()); err != nil {
 		return list, err
 	}
+	if len(r.Torrents) == 0 {
+		return list, invalid("torrents", "must name at least one open hidden download")
+	}
 	open := byGroup[model.InfoHash]{}
 	for _, k := range list.Downloads {
-		chosen := len(r.Torrents) == 0 || slices.Contains(r.Torrents, k.InfoHash)
+		chosen := slices.Contains(r.Torrents, k.InfoHash)
 		dismissible := !charge && k.Undecided()
 		if chosen && (k.Open > 0 || dismissible) {
 			open.add(c.Layout().TorrentGroup(k.InfoHash), k.InfoHash)

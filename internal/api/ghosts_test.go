@@ -20,6 +20,8 @@ const (
 	hauntedSeeder, hauntedGhost = 1, 2
 )
 
+var hauntedHash = model.InfoHash{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xfc}
+
 // haunted is a torrent with a seeder, and a leecher that has just been told its canaries.
 type haunted struct {
 	*testing.T
@@ -32,7 +34,7 @@ type haunted struct {
 }
 
 func haunt(t *testing.T) *haunted {
-	h, hash := &haunted{T: t, site: apitest.Start(t)}, model.InfoHash{0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xfc}
+	h, hash := &haunted{T: t, site: apitest.Start(t)}, hauntedHash
 	h.feed(trace.Line{Type: trace.TypeTorrent, Torrent: trace.Torrent{InfoHash: hash, Size: hauntedBytes, PieceLength: 1 << 20}})
 	for id := range byte(3) {
 		h.feed(trace.Line{Type: trace.TypeMember, Member: trace.Member{ID: model.MemberID(id + 1)}})
@@ -189,7 +191,7 @@ func TestAChargedDownloadThatIsReportedLaterCountsOnce(t *testing.T) {
 }
 
 func TestStaffChargeAHiddenDownload(t *testing.T) {
-	h, decision := haunt(t), api.HiddenDecision{MemberRef: api.MemberRef{ID: hauntedGhost}, Reason: "no web seed"}
+	h, decision := haunt(t), api.HiddenDecision{MemberRef: api.MemberRef{ID: hauntedGhost}, Torrents: []model.InfoHash{hauntedHash}, Reason: "no web seed"}
 	h.call("10.9.9.9", 0, hauntedBytes, h.canaries...)
 	h.settle()
 	ghosts, cases := apitest.Call(t, h.site, api.ListGhosts, api.GhostListing{}), apitest.Call(t, h.site, api.ListCases, api.CaseListing{})
@@ -220,7 +222,7 @@ func TestStaffChargeAHiddenDownload(t *testing.T) {
 }
 
 func TestADismissedDownloadIsNeverCharged(t *testing.T) {
-	h, decision := haunt(t), api.HiddenDecision{MemberRef: api.MemberRef{ID: hauntedGhost}, Reason: "a web seed"}
+	h, decision := haunt(t), api.HiddenDecision{MemberRef: api.MemberRef{ID: hauntedGhost}, Torrents: []model.InfoHash{hauntedHash}, Reason: "a web seed"}
 	h.show(0, hauntedBytes)
 	h.ghost.Left = 0
 	h.settle()
@@ -237,5 +239,26 @@ func TestAMachineCannotOfferAnothersAddressAsACanary(t *testing.T) {
 	err := machine.JSON(t.Context(), http.MethodPut, "/v1/witness/canaries", map[string]any{"endpoints": []string{"192.0.2.1:80"}}, nil)
 	if client.StatusOf(err) != http.StatusBadRequest {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAChargeWhoseNodeDiesIsMadeAndLoggedOnceByItsRetry(t *testing.T) {
+	charge := write{"POST /v1/members/2/hidden-downloads/charge", `{"reason":"r","torrents":["` + hauntedHash.String() + `"]}`}
+	for before, stopped := 0, true; stopped; before++ {
+		h := haunt(t)
+		h.call("10.9.9.9", 0, hauntedBytes/2, h.canaries...)
+		h.settle()
+		config := h.site.Service.Config
+		dying := &stopping{Cluster: config.Cluster, stage: new(stage), before: before, meanwhile: func() bool { return false }}
+		config.Cluster = dying
+		charge.sendTo(api.New(config).Server(http.NotFoundHandler()).Handler)
+		stopped = dying.stopped
+		for range 2 {
+			got := charge.sendTo(h.site.Service.Server(http.NotFoundHandler()).Handler)
+			_, downloaded := h.settle()
+			if log := apitest.Call(t, h.site, api.AuditLog, api.LogListing{}); got.status != http.StatusOK || downloaded != hauntedBytes/2 || log.Length != 3+1 {
+				t.Fatalf("stopped after %d calls: %+v, charged %d, logged %+v", before, got, downloaded, log)
+			}
+		}
 	}
 }

@@ -206,6 +206,7 @@ func races() map[string]race {
 	drain, admit := write{"POST /v1/cluster/nodes/4/drain", ""}, write{"PUT /v1/cluster/nodes/4", `{"peer_addr":"a:1"}`}
 	word, noWord := write{"PUT /v1/members/1/addresses/192.0.2.1", ""}, write{"DELETE /v1/members/1/addresses/192.0.2.1", ""}
 	words := write{"POST /v1/member-addresses", `{"addresses":[{"member":1,"ip":"192.0.2.1"},{"member":2,"ip":"192.0.2.2"}]}`}
+	hidden := fmt.Sprintf(`{"reason":"r","torrents":["%s"]}`, hash)
 	pair := func(route, first, later string) race {
 		return race{first: write{route, first}, later: []write{{route, later}}}
 	}
@@ -244,6 +245,8 @@ func races() map[string]race {
 		"a pardon":              undone(write{"POST /v1/members/1/pardon", pardon.body}, ban),
 		"a ban":                 undone(ban, pardon),
 		"a dismissal":           undone(write{"POST /v1/members/2/dismiss", pardon.body}, pardon),
+		"a refused charge":      undone(write{"POST /v1/members/1/hidden-downloads/charge", hidden}, pardon),
+		"a refused dismissal":   undone(write{"POST /v1/members/1/hidden-downloads/dismiss", hidden}, pardon),
 		"a refused ban":         undone(write{"POST /v1/members/1/ban", ban.body}, pardon),
 		"a refused change":      undone(write{"PATCH /v1/members/3", `{"disabled":true}`}, account("new", 1)),
 		"a machine":             undone(write{"POST /v1/witness-machines", `{"name":"second"}`}, write{"POST /v1/witness-machines/1/token", ""}),

@@ -16,13 +16,6 @@ import (
 // This file connects package canary to announces, replies and windows. A swarm has a book, in its buffer,
 // exactly while hasCanaries is set, and is then in the shard's index.
 
-// canaries is the shard's part of that.
-type canaries struct {
-	fleet canary.Fleet
-	// index holds, for each torrent with a book, a time after which none was placed or sighted. It is no part of a snapshot.
-	index map[model.InfoHash]int64
-}
-
 // canariesFromWant is the shortest peer list that has room for canaries.
 const canariesFromWant = 4
 
@@ -45,10 +38,10 @@ func (s *Shard) indexCanaries(sw *swarm) {
 	if !sw.hasCanaries {
 		return
 	}
-	if s.canaries.index == nil {
-		s.canaries.index = map[model.InfoHash]int64{}
+	if s.canaryIndex == nil {
+		s.canaryIndex = map[model.InfoHash]int64{}
 	}
-	s.canaries.index[sw.hash] = s.clock.NowMs
+	s.canaryIndex[sw.hash] = s.clock.NowMs
 }
 
 // tellCanaries comes between the pricing of an announce and its recording. It takes what has been charged
@@ -62,7 +55,7 @@ func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) 
 			b.items[i].Down, prepaid = b.items[i].Down-bytes, prepaid-bytes
 		}
 	}
-	if a.Authorization.Private && !s.canaries.fleet.Empty() && s.mayBeginDownload(who, a) {
+	if a.Authorization.Private && !s.canaryFleet.Empty() && s.mayBeginDownload(who, a) {
 		s.placeCanaries(sw, a)
 	}
 }
@@ -80,7 +73,7 @@ func (s *Shard) mayBeginDownload(who *sender, a *model.Announce) bool {
 	// A client starts in each address family, and the machines may lack the first.
 	startedAtMs := 1000 * int64(sw.peers[who.self].activity.startedAtSec)
 	unknown := who.first && !who.earlier.exists || !who.first && s.clock.NowMs-startedAtMs < s.policy.GraceMs()
-	return unknown && len(sw.lists[roleLeecher]) > 0 || s.canaries.fleet.Suspects(a.Member)
+	return unknown && len(sw.lists[roleLeecher]) > 0 || s.canaryFleet.Suspects(a.Member)
 }
 
 // placeCanaries leaves out storms, whose tours need the one connection that a client allows each machine.
@@ -94,7 +87,7 @@ func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) {
 	}
 	ipv4, asker := a.Addr.Addr().Unmap().Is4(), s.scopeOf(a)
 	reaches := func(machine netip.Addr) bool { return machine.Is4() == ipv4 && scopeOf(machine) >= asker }
-	if book.Place(&s.canaries.fleet, a, s.clock.NowMs, reaches) {
+	if book.Place(&s.canaryFleet, a, s.clock.NowMs, reaches) {
 		s.openBuffer(sw).Canaries, sw.hasCanaries = book, true
 		s.indexCanaries(sw)
 	}
@@ -148,7 +141,7 @@ func (s *Shard) sweepCanaries(sw *swarm) {
 	case !sw.hasCanaries:
 	case sw.buffer.Canaries.Expire(s.moment()):
 		sw.hasCanaries, sw.buffer.Canaries = false, nil
-		delete(s.canaries.index, sw.hash)
+		delete(s.canaryIndex, sw.hash)
 	case sw.buffer.Canaries.HasNews(s.moment()):
 		sw.buffer.Revisit(&s.clock, &s.policy)
 		s.reschedule(sw)

@@ -42,12 +42,12 @@ func (s *Shard) offerCanaryPorts(_ fsm.Stamp, ports *model.CanaryPorts) (codec.E
 	if err := ports.Check(); err != nil {
 		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "%v", err)
 	}
-	s.canaries.fleet.Offer(ports, s.clock.NowMs)
+	s.canaryFleet.Offer(ports, s.clock.NowMs)
 	return codec.Empty{}, nil
 }
 
 func (s *Shard) suspectGhosts(_ fsm.Stamp, members *Suspects) (codec.Empty, error) {
-	s.canaries.fleet.Suspect(*members)
+	s.canaryFleet.Suspect(*members)
 	return codec.Empty{}, nil
 }
 
@@ -131,7 +131,7 @@ func (l *CanaryTorrentList) Code(c *codec.Coder) {
 func (s *Shard) canaryTorrents(r *CanaryTorrentsRequest) (CanaryTorrentList, error) {
 	list := CanaryTorrentList{Shapes: map[model.InfoHash]model.Shape{}, NowMs: s.clock.NowMs}
 	sinceMs := max(r.SinceMs, s.moment().AnsweredSinceMs())
-	for hash, activeAtMs := range s.canaries.index {
+	for hash, activeAtMs := range s.canaryIndex {
 		if activeAtMs < sinceMs {
 			continue
 		}
@@ -143,7 +143,7 @@ func (s *Shard) canaryTorrents(r *CanaryTorrentsRequest) (CanaryTorrentList, err
 }
 
 func (s *Shard) hiddenDownloads(member *model.MemberID) (cases HiddenDownloadList, _ error) {
-	for hash := range s.canaries.index {
+	for hash := range s.canaryIndex {
 		cases = s.swarms[hash].buffer.Canaries.AppendCases(cases, hash, *member, s.moment())
 	}
 	slices.SortFunc(cases, func(a, b canary.Case) int {

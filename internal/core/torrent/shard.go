@@ -10,6 +10,7 @@
 package torrent
 
 import (
+	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/cold"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -68,7 +69,7 @@ type Shard struct {
 	undivided  undividedQuota
 	// parentsAnnounces is the part of announces from before it was split off.
 	parentsAnnounces int64
-	canaries         canaries
+	canaryFleet      canary.Fleet
 
 	// The rest follows from the above, and is no part of a snapshot.
 	swarms            map[model.InfoHash]*swarm
@@ -77,6 +78,7 @@ type Shard struct {
 	trials            []listedTrial
 	spares            map[model.MemberID]int   // towards SpareRecordsMax
 	downloads         map[model.MemberID]int32 // the torrents on which each has a listed leecher
+	canaryIndex       map[model.InfoHash]int64 // no earlier than the last placement or sighting in each book
 	listedPeers       int64
 	packing           packing
 	swarmPool         pool[swarm]

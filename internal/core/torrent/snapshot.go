@@ -26,7 +26,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 func (s *Shard) indexSwarms() {
 	s.swarms, s.spares, s.downloads = make(map[model.InfoHash]*swarm, len(s.sweepQueue)), map[model.MemberID]int{}, map[model.MemberID]int32{}
 	s.open, s.snapshotted, s.watched, s.trials, s.listedPeers = nil, nil, nil, nil, 0
-	s.packing.loose, s.canaries.index = len(s.sweepQueue), nil
+	s.packing.loose, s.canaryIndex = len(s.sweepQueue), nil
 	for _, sw := range s.sweepQueue {
 		s.swarms[sw.hash], sw.schedule = sw, nil
 		s.listedPeers += sw.listed()

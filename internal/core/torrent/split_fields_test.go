@@ -16,10 +16,10 @@ var fieldsAtASplit = map[string]string{
 	"begun anew in the child, in divide": `
 		group outbox leases history parentsAnnounces traffic reservations`,
 	"right in both halves as it is": `
-		layout announces policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
+		canaryFleet layout announces policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
 		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
-		swarms open snapshotted watched trials spares downloads listedPeers`,
+		swarms open snapshotted watched trials spares downloads listedPeers canaryIndex`,
 	"holds nothing of its own between two commands of level 4": `
 		archive counters doubts packing swarmPool bufferPool scratch earlier largePage importing plainLists`,
 }

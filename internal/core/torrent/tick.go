@@ -34,7 +34,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	trying := s.closeLateTrials()
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	level3{s}.settleDoubts(request.Served)
-	s.canaries.fleet.Expire(s.moment())
+	s.canaryFleet.Expire(s.moment())
 	s.sweep(request.Served)
 	s.pack()
 	if s.policy.Follows(model.ServedTime) {

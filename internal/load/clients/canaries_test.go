@@ -20,6 +20,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 )
 
@@ -107,7 +108,7 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 		if totals := s.totals(seeders[i].id); k.Pattern != canary.Uncounted || k.Charged > 0 || totals.Standing != judge.Good {
 			t.Errorf("%s looks like a web seed's user, and has %+v; its seeder has %+v", ghost.name, k, totals)
 		}
-		_, err := api.ChargeHiddenDownloads.Call(t.Context(), s.api, &api.HiddenDecision{MemberRef: api.MemberRef{ID: ghost.id}, Reason: "test"})
+		_, err := api.ChargeHiddenDownloads.Call(t.Context(), s.api, &api.HiddenDecision{MemberRef: api.MemberRef{ID: ghost.id}, Torrents: []model.InfoHash{k.InfoHash}, Reason: "test"})
 		must(t, err)
 	}
 	s.await(func() (missing []string) {
