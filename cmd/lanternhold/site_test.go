@@ -57,6 +57,8 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"member grant-freeleech 7 " + hash, "ok: true"}, {"member remove-freeleech 7 " + hash, "ok: true"},
 		{"member audit 7", "ok: true"}, {"cases orders", "orders: id member"}, {"cases list", "open: 0"}, {"cases show 7", "in no case"},
 		{"cases circles", "count: 0"}, {"cases --referred", "referred: 0"},
+		{"ghosts list", "count: 0"}, {"ghosts show 7", "downloads: -"},
+		{"ghosts charge 7 --reason r --torrents " + hash, "no such open hidden download"}, {"ghosts dismiss 7 --reason r", "at least one open"},
 		{"member dismiss 7 --reason r1", "member: 7"}, {"member pardon 7 --reason r2", "member: 7"}, {"member ban 7 --reason r3", "not convicted"},
 		{"member evidence 7", "operator r2"}, {"member export 7", "pardon"}, {"member replay 7", "differences: 0"}, {"feed", "members: member"},
 		{"member holds 7", "partial"},

@@ -40,7 +40,7 @@ const (
 // conviction needs many audits.
 var community = swarm.Community{
 	Seed: 1, Duration: 5 * time.Minute, Members: 36, FirstMember: 1,
-	Cast:              map[string]int{ringRole: 6, fakerRole: 1, "anacrolix": 3, "racer": 1, "blocklist": 1},
+	Cast:              map[string]int{ringRole: 6, fakerRole: 1, "anacrolix": 3, "racer": 1, "blocklist": 1, ghostRole: 1},
 	UplinkBytesPerSec: 2_000_000, TorrentBytes: 2 << 20, OldTorrents: 288, SeedsPerMember: 16,
 	Releases: 40, Crowd: 15, RingShare: 0.4,
 }
@@ -148,6 +148,7 @@ func (d *demo) show(ctx context.Context) error {
 	d.say("The site has confirmed each member's address, as a bridge does, so the others are convicted without a new passkey.")
 	d.say("One more is a faker that serves nothing. No test can prove that, so it should end suspect and unpaid.")
 	d.say("Another is a fake seeder, which has no client and wants only seeding time. None of that should be verified.")
+	d.say("Another is a ghost leecher, which reports none of its downloads. Canaries should see them, and have them charged.")
 	d.say("The tracker is not told who they are.\n")
 
 	playing, sendHome := context.WithCancel(ctx)

@@ -133,6 +133,9 @@ func (d *demo) conclude(ctx context.Context, record *swarm.Record) error {
 	if err := errors.Join(outcome.Write(d.Out), outcome.Check()); err != nil {
 		return err
 	}
+	if err := d.showGhosts(ctx, record); err != nil {
+		return err
+	}
 	if convict == nil {
 		return errors.New("the run ended before any member of the ring was convicted")
 	}

@@ -35,6 +35,8 @@ type role struct {
 	// favoursWitnesses serves nobody else on fresh torrents.
 	favoursWitnesses bool
 	hidesDownloads   bool
+	// hidesProgress always says that it lacks the whole of a torrent that it came to download.
+	hidesProgress bool
 	// crashes leaves each release in mid-run, with no last announce.
 	crashes bool
 	// outsiders has strangers download from it whom the tracker never hears of.
@@ -51,6 +53,7 @@ var roles = withTools(map[string]role{
 	"blocklist":        {blocksWitnesses: true},
 	"crashes":          {crashes: true},
 	"hidden-downloads": {hidesDownloads: true},
+	"ghost-leecher":    {hidesDownloads: true, hidesProgress: true},
 	"outside-peers":    {outsiders: true},
 
 	"ring":                   {ring: true, invents: cheat.WhileFresh(cheat.Inflate(cheat.RingFactor))},

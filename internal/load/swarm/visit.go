@@ -95,6 +95,9 @@ func (a *announcer) announce(ctx context.Context, event model.Event) bool {
 	if m.hidesDownloads {
 		claim.Downloaded = 0
 	}
+	if m.hidesProgress && !a.visit.Seeding {
+		claim.Left = a.visit.Content.Size
+	}
 	if m.tool != nil {
 		m.tool.Edit(&claim, a.visit.Content.Size, &a.memory)
 	}
