@@ -40,6 +40,7 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 		}
 		bytes := min(match.Charged, r.hidden(b.shape.Size, policy))
 		if r.gap = match.Gap; bytes > 0 {
+			r.caught = r.caught || r.denied(b.shape.Size, policy) > 0
 			r.charged, r.prepaid = model.Add(r.charged, bytes), model.Add(r.prepaid, bytes)
 			charge(r.member, bytes, r.percent)
 		}
@@ -117,8 +118,6 @@ func (b *Book) AppendCases(cases []Case, hash model.InfoHash, member model.Membe
 }
 
 func (r *record) pattern(size int64, policy *model.Policy) Pattern {
-	uncharged := *r
-	uncharged.prepaid = 0
 	admitted := r.own.shown()-(size-r.leastLeft) <= size/caseOneIn
 	_, arrived := r.own.onFirst()
 	switch {
@@ -126,7 +125,7 @@ func (r *record) pattern(size int64, policy *model.Policy) Pattern {
 		return Leaked
 	case r.unseen(size) > 0:
 		return Unseen
-	case uncharged.denied(size, policy) > size/caseOneIn:
+	case r.caught, r.denied(size, policy) > 0:
 		return Denied
 	case admitted && 2*arrived < r.seenAtHome(size):
 		return Appeared

@@ -48,6 +48,8 @@ type record struct {
 	// shared is set if another member has the same address, or if that has called a wrong endpoint.
 	shared    bool
 	dismissed bool
+	// caught is set once a charge has been made while some bytes were denied.
+	caught bool
 
 	// gap is the latest Match.Gap, and told the Seen and Chargeable of the latest window.
 	gap  int64
@@ -68,7 +70,7 @@ func (r *record) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &r.percent)
-	codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed)
+	codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught)
 }
 
 // seen returns what both canaries saw the member's callers gain.
