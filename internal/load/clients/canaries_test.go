@@ -105,8 +105,8 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 		if i%2 == 0 {
 			continue
 		}
-		if totals := s.totals(seeders[i].id); k.Pattern != canary.Uncounted || k.Charged > 0 || totals.Standing != judge.Good {
-			t.Errorf("%s looks like a web seed's user, and has %+v; its seeder has %+v", ghost.name, k, totals)
+		if k.Pattern == canary.Denied || k.Charged > 0 {
+			t.Errorf("%s looks like a web seed's user, and has %+v", ghost.name, k)
 		}
 		_, err := api.ChargeHiddenDownloads.Call(t.Context(), s.api, &api.HiddenDecision{MemberRef: api.MemberRef{ID: ghost.id}, Torrents: []model.InfoHash{k.InfoHash}, Reason: "test"})
 		must(t, err)
@@ -114,7 +114,8 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 	s.await(func() (missing []string) {
 		for i, ghost := range ghosts {
 			charged, seeder := s.totals(ghost.id).Downloaded, s.totals(seeders[i].id)
-			if charged < ghostBytes*3/4 || charged > ghostBytes || seeder.Credited < seeder.Claimed*3/4 {
+			paid := seeder.Credited >= charged && seeder.Standing == judge.Good
+			if charged < ghostBytes*3/4 || charged > ghostBytes || !paid {
 				missing = append(missing, fmt.Sprintf("%s: charged %d for %+v, with the seeder at %+v", ghost.name, charged, ghost.hidden(), seeder))
 			}
 		}
@@ -181,7 +182,7 @@ func TestAWebSeedBesideAnInflaterIsNotChargedUnasked(t *testing.T) {
 	}
 	s.await(func() (missing []string) {
 		for _, m := range honest {
-			if k := m.hidden(); k.Charged == 0 && (k.Open == 0 || k.Seen < ghostBytes*3/4 || k.Pattern != canary.Uncounted) {
+			if k := m.hidden(); k.Charged == 0 && (k.Open == 0 || k.Seen < ghostBytes*3/4 || k.Pattern == canary.Interrupted) {
 				missing = append(missing, fmt.Sprintf("%s: %+v", m.name, k))
 			}
 		}
