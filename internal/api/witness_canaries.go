@@ -103,7 +103,7 @@ var recordSightings = operation("witness.sightings", "POST /v1/witness/sightings
 			byShard.add(c.Layout().TorrentGroup(sighting.InfoHash), sighting)
 		}
 		again, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (again []model.InfoHash, _ error) {
-			_, err := torrent.RecordSightings.Call(c.Cluster, shard, new(torrent.Sightings(byShard[shard])))
+			_, err := torrent.RecordSightings.Call(c.Cluster, shard, new(torrent.CanarySightings(byShard[shard])))
 			if !errors.Is(err, fsm.ErrUnavailable) {
 				return nil, err
 			}

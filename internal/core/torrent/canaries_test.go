@@ -95,7 +95,7 @@ func haunt(r *rig) {
 		member := 2 + random.IntN(20)
 		ghost, caller := privatePeer(member, terms.Size), addrOf(member+100*random.IntN(2))
 		for _, endpoint := range r.canariesFor(ghost) {
-			call(r, torrent.RecordSightings, torrent.Sightings{{
+			call(r, torrent.RecordSightings, torrent.CanarySightings{{
 				Host: model.HostID(endpoint.Addr().As4()[3]), InfoHash: ghost.InfoHash, Endpoint: endpoint, Caller: caller.Addr(),
 				Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs}, LastBytes: terms.Size,
 			}})

@@ -30,8 +30,8 @@ var (
 const HiddenDownloadsMax = 16_384
 
 type (
-	// Sightings is RecordSightings' request.
-	Sightings = codec.List[model.Sighting, *model.Sighting]
+	// CanarySightings is RecordSightings' request.
+	CanarySightings = codec.List[model.Sighting, *model.Sighting]
 	// Suspects is SuspectGhosts' request.
 	Suspects = codec.List[model.MemberID, *model.MemberID]
 	// HiddenDownloadList is HiddenDownloads' reply.
@@ -51,7 +51,7 @@ func (s *Shard) suspectGhosts(_ fsm.Stamp, members *Suspects) (codec.Empty, erro
 	return codec.Empty{}, nil
 }
 
-func (s *Shard) recordSightings(_ fsm.Stamp, sightings *Sightings) (codec.Empty, error) {
+func (s *Shard) recordSightings(_ fsm.Stamp, sightings *CanarySightings) (codec.Empty, error) {
 	for i := range *sightings {
 		if err := (*sightings)[i].Check(); err != nil {
 			return codec.Empty{}, fsm.Refuse(fsm.Invalid, "%v", err)

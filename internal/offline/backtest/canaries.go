@@ -26,6 +26,6 @@ func (e *Engine) sight(line *trace.Line) error {
 	if err := e.arrive(line, hash); err != nil {
 		return err
 	}
-	_, err := torrent.RecordSightings.Call(&e.host, e.Layout().TorrentGroup(hash), &torrent.Sightings{*line.Sighting})
+	_, err := torrent.RecordSightings.Call(&e.host, e.Layout().TorrentGroup(hash), &torrent.CanarySightings{*line.Sighting})
 	return blame(line, err)
 }
