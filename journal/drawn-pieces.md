@@ -118,6 +118,6 @@ The piece also counts in the member's record, but so does a piece of any small t
 
 ## Still open
 
-- A tour's early piece does not lapse, and tours still accept five foreseeable pieces. An honest member that chokes the witness and leaves at once looks the same. Holding both was measured at 1.7 points of honest credit for the five pieces (above), and [0.4 to 0.5](storm-tours.md) for asking early. Drawing one of the five in secret would only make a cheat fetch five, so it was not built.
+- A tour's early and foreseeable pieces later became [partial proofs](partial-proofs.md), and their two tests ordinary ones.
 - A member whose proof has lapsed, and that then leaves or cannot be reached, keeps the credit of its early piece, like one with a piece of another torrent.
 - A faker that relays the request to a real seeder passes, as before.
