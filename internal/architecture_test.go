@@ -54,7 +54,7 @@ func sources(t *testing.T, root string) []source {
 // unseeded randomness.
 func TestCoreIsPure(t *testing.T) {
 	allowed := []string{
-		"bytes", "cmp", "container/heap", "crypto/sha256", "crypto/subtle", "encoding/base64", "encoding/binary", "encoding/hex", "errors", "fmt",
+		"bytes", "cmp", "container/heap", "crypto/sha1", "crypto/sha256", "crypto/subtle", "encoding/base64", "encoding/binary", "encoding/hex", "errors", "fmt",
 		"hash/crc32", "hash/fnv", "iter", "maps", "math", "math/bits", "math/rand/v2", "net/netip", "slices", "sort", "strconv", "strings",
 		"unicode", "unicode/utf8", "unsafe",
 	}

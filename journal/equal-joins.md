@@ -80,16 +80,17 @@ A proxy that hides the sender's hang-up turns a late copy into the first row.
 
 ## Narrowing the two unsafe rows
 
-Both rows were wider than their twins.
+The last row was wider than its twin.
 
 | history | before | now | what it costs a witness that keeps the rules |
 | --- | --- | --- | --- |
 | A reused id follows a silent stay | Not waited for within a grace, which is 5 minutes by default | Waited for unless it begins within 2 s, or the clock is wrong | It is marked if its join's answer was lost, its period begins over 2 s after the first copy was logged, and it has used no other peer id there. |
-| A reused id comes just ahead of an overdue final report | Taken for a backlog | A backlog only if no report of the stay came before the join | It is marked if it repeats an old join alone between its reports, after the stay's end. |
 
-The second property test's excuses were narrowed alike, and 1,200 of its histories passed.
+The second property test's excuse was narrowed alike.
+
+I also tried taking a join ahead of an overdue final report for a backlog only if no report had come before it. The property tests passed, but the scenario `witness_reports` repeats its join in just that place, so that is a twin too, and I took the change back.
 
 What remains sends exactly the events of a retried or duplicated join, which the interface promises to be harmless. `TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes` shows it.
 Marking it would fail the first property test and the scenarios of retries in an outage, which both draw wrong clocks. Remembering that a witness has reused an id would protect only its third stay in a swarm, so I did not build that.
 
-Beyond its 300 seeds, the first property test fails at seed 466, with and without this change. A duplicate of a join comes 87 s after its stay's end, and 76 s before the late final report. That is the first row of the table above, for which its oracle has no excuse.
+Beyond its 300 seeds, the first property test fails at seed 466, with and without this change. A duplicate of a join comes 87 s after its stay's end, and 76 s before the late final report. That is the first row under "What is left", for which its oracle has no excuse.

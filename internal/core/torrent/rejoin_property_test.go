@@ -171,9 +171,9 @@ func (r *retrier) noteTwins(s *trueStay, earlier []*trueStay) {
 	}
 }
 
-// noteBacklog follows a final report. If it is overdue and a join has just come, ahead of all reports, the two look like a backlog that is delivered in order.
+// noteBacklog follows a final report. If it is overdue and a join has just come, the two look like a backlog that is delivered in order.
 func (r *retrier) noteBacklog(s *trueStay, endMs int64) {
-	inOrder := s.isSilent(r.lastJoinMs-1) && r.lastJoinMs-endMs > r.policy.GraceMs() && r.nowMs-r.lastJoinMs <= r.policy.GraceMs()
+	inOrder := r.lastJoinMs-endMs > r.policy.GraceMs() && r.nowMs-r.lastJoinMs <= r.policy.GraceMs()
 	for _, later := range r.own[slices.Index(r.own, s)+1:] {
 		if joined := later.expectedAtMs != 0; inOrder && joined {
 			later.passesForRetry = r.reusesID && !r.names

@@ -25,23 +25,6 @@ func TestABriefSilentStayBeforeAReusedPeerIDIsWaitedFor(t *testing.T) {
 	}
 }
 
-// A backlog would have had the join ahead of both reports.
-func TestAReusedPeerIDJustAheadOfAnOverdueFinalReportIsWaitedFor(t *testing.T) {
-	w := newWitnessed(t)
-	w.joinUnderOneID()
-	beganMs := w.nowMs
-	w.wait(20)
-	w.report(1, beganMs, w.nowMs, false)
-	w.wait(60)
-	w.joinUnderOneID()
-	w.report(2, beganMs+20_000, beganMs+40_000, true)
-	w.wait(5)
-	atMs := w.claim()
-	if w.wait(600); !w.lacksReports(atMs) {
-		t.Error("the second stay never reported, and the claim made in it is sealed as complete")
-	}
-}
-
 // The witness's clock is an hour ahead, and its report is ten seconds late. Or its first stay was silent, and it reused the
 // peer id for a second, by a clock that is ten seconds less ahead. A retry is promised to be harmless, so it is taken for one.
 func TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes(t *testing.T) {

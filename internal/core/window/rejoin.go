@@ -16,15 +16,12 @@ type equalJoins struct {
 	count int64
 	// firstMs is no later than the first, and lastMs is the time of the last.
 	firstMs, lastMs int64
-	// afterReport is set if one came when the session had already reported.
-	afterReport bool
 }
 
 func (j *equalJoins) Code(c *codec.Coder) {
 	codec.Int(c, &j.count)
 	codec.Int(c, &j.firstMs)
 	codec.Near(c, &j.lastMs, j.firstMs)
-	codec.Bool(c, &j.afterReport)
 }
 
 func (j *equalJoins) add(more equalJoins) {
@@ -35,7 +32,6 @@ func (j *equalJoins) add(more equalJoins) {
 		j.firstMs = more.firstMs
 	}
 	j.count, j.lastMs = j.count+more.count, max(j.lastMs, more.lastMs)
-	j.afterReport = j.afterReport || more.afterReport
 }
 
 // sessionsOf returns those of an event's witness, oldest first, as sessionsNamed does.
@@ -112,7 +108,7 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 	if model.NamesAStay(s.witness) {
 		return nil
 	}
-	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs, afterReport: len(s.spans) > 0}
+	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs}
 	if s.final {
 		return b.openNextStays(s, join, event, admit, clock.NowMs, policy)
 	}
@@ -133,8 +129,7 @@ func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit A
 	// A report that may be of a stay under another peer id does not show when this one ended.
 	unsure := s.shared && newIDs
 	// A witness that was cut off delivers its backlog in order: the join that had no answer, and then the overdue reports.
-	overdue := s.equalJoins.lastMs-s.endedAtMs(policy) > policy.GraceMs()
-	backlog := overdue && !s.equalJoins.afterReport && nowMs-s.equalJoins.lastMs <= policy.GraceMs()
+	backlog := s.equalJoins.lastMs-s.endedAtMs(policy) > policy.GraceMs() && nowMs-s.equalJoins.lastMs <= policy.GraceMs()
 	if !unsure && !backlog {
 		_ = b.openNextStays(s, s.equalJoins, event, admit, nowMs, policy)
 	}
