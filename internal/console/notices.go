@@ -19,7 +19,7 @@ const (
 	noticeSeconds                        = 300
 )
 
-var consolePath = regexp.MustCompile(`^/console/[a-z0-9/]*(\?[a-zA-Z0-9=&%+._-]*)?$`)
+var consolePath = regexp.MustCompile(`^/console/[a-z0-9/-]*(\?[a-zA-Z0-9=&%+._-]*)?$`)
 
 // consolePathOr returns path if it is one of the console's pages, and otherwise the first.
 func consolePathOr(path string) string {

@@ -125,9 +125,17 @@ func (p *peer) meet(addrs []netip.AddrPort) {
 	p.dialMore()
 }
 
+// limit lets a ghost leecher meet its whole list, as a stock client does. With fewer dials it would often finish before it called its canaries.
+func (p *peer) limit(usual int) int {
+	if p.engine.hidesProgress {
+		return 2 * numWant
+	}
+	return usual
+}
+
 // dialMore is called with mu held.
 func (p *peer) dialMore() {
-	for len(p.dialled) < dialsMax && len(p.candidates) > 0 && p.alive.Err() == nil {
+	for len(p.dialled) < p.limit(dialsMax) && len(p.candidates) > 0 && p.alive.Err() == nil {
 		addr := p.candidates[0]
 		p.candidates = p.candidates[1:]
 		if p.dialled[addr] || p.linkedTo(addr) {
@@ -163,7 +171,7 @@ func (p *peer) connect(conn *wire.Conn, dialled bool) {
 	// Cheats and blocklists are assumed to know every witness.
 	l := &link{peer: p, conn: conn, dialled: dialled, news: make(chan struct{}, 1), witness: bytes.HasPrefix(conn.PeerID[:], []byte(witness.PeerIDPrefix))}
 	p.mu.Lock()
-	if p.alive.Err() != nil || len(p.links) >= linksMax || p.links[conn.PeerID] != nil || l.witness && p.engine.blocksWitnesses {
+	if p.alive.Err() != nil || len(p.links) >= p.limit(linksMax) || p.links[conn.PeerID] != nil || l.witness && p.engine.blocksWitnesses {
 		p.mu.Unlock()
 		return
 	}

@@ -1,0 +1,36 @@
+package console_test
+
+import (
+	"fmt"
+	"net/url"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/canary"
+)
+
+func TestStaffChargeAGhostLeecherInTheConsole(t *testing.T) {
+	site, _ := apitest.StartAfter(t, "ghost-leechers+canaries", 200, 24*apitest.IntervalMs)
+	ghosts := apitest.Call(t, site, api.ListGhosts, api.GhostListing{}).Ghosts
+	i := slices.IndexFunc(ghosts, func(g canary.Ghost) bool { return g.Open > 0 })
+	if i < 0 {
+		t.Fatalf("no open case among %+v", ghosts)
+	}
+	b, member := newBrowser(t, site), fmt.Sprint("/console/members/", ghosts[i].Member)
+	path, csrf := member+"/hidden-downloads", b.signIn(addStaff(t, site, "moderator"))
+	b.want(b.open("/console/ghosts", nil), 200, path)
+	b.want(b.open(member, nil), 200, path)
+	boxes := regexp.MustCompile(`name="torrent" value="(\w+)"`).FindStringSubmatch(b.open(path, nil).text)
+	if boxes == nil {
+		t.Fatal("there is nothing to tick")
+	}
+	form := url.Values{"csrf": {csrf}, "next": {path}, "action": {"charge"}, "reason": {"no web seed"}}
+	b.want(b.open(path, form), 400, "at least one torrent")
+	form.Set("torrent", boxes[1])
+	b.want(b.open(path, form), 200, "pill ordered")
+	form.Set("csrf", b.signIn(addStaff(t, site, "viewer")))
+	b.want(b.open(path, form), 403, "may not")
+}
