@@ -20,7 +20,7 @@ Gazelle's `trace_user` gives a member 1,000 entries in a fourth class. Writing t
 ## What it costs
 
 `BenchmarkAdd` fills all classes from 400,000 members. `BenchmarkAnnounce` in `frontend` runs from a kept-alive socket to the shard, without replication, and takes
-34 to 42 µs where a real cluster spends 120. The machine was shared, and single runs of it differ by 8%, so the last column is from its profile.
+34 to 42 µs where a real cluster spends 120. The machine was shared, and single runs of it differ by up to 45%, so the last column is from its profile.
 
 | step | `BenchmarkAdd`, ns | heap, MiB | share of `BenchmarkAnnounce` |
 | --- | --- | --- | --- |
@@ -29,3 +29,9 @@ Gazelle's `trace_user` gives a member 1,000 entries in a fourth class. Writing t
 | Batches of 128, whose rows and slots are read ahead, under one lock | 582 | 56.3 | 2.0% |
 
 I had guessed 300 ns for the first. Nearly all of the time is misses of the cache and the TLB, which come one after another unless they are batched.
+
+Nine alternating runs before and after all of these tools averaged 39.0 and 40.2 µs, with ranges of 34 to 45 and 32 to 47, which shows nothing. Running both builds at once on one core gives
+them the same noise. Six such pairs of a million announces took 3.0 to 3.8% more processor time, or 1.1 to 1.5 µs for each announce. A paired profile puts 1.7% in the log and 0.2% in the check of
+the user agent. The rest is spread over other functions, probably as misses of the cache. That is over 2% of this benchmark, and about 1.1% of the 120 µs. No whole cluster was timed before and after.
+
+With 2,000 announces a second on three nodes, the counted bytes of 500 sampled members added up to their `claimed`, and a read took 12 ms at the median. With a node paused the first read took 3 s, and all said `partial`.
