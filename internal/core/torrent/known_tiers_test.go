@@ -33,6 +33,31 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		said{4300, 1, periodic, 40, 0, 0}, said{6100, 1, periodic, 70, 0, 0}, said{7900, 1, periodic, 200, 0, 0}, said{8000, 1, stop, 210, 0, 0}))
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
 	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
+	// The rest would be exact if URLs never changed while a reply is under way.
+	lagging := anEditAfterAStart(40)
+	lagging[3].Uploaded = 30
+	expectLoss(t, 80, 50, lagging)
+	expectLoss(t, 300<<20, 260<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 60, id, 2900 a stopped 100 lost, 2901 b started 0, 3230 a stopped 130, 4700 b - 200"))
+	oneName, troubled := tierHabits{backups: 1, failsOver: true, oneName: true}, tierHabits{backups: 1, trouble: 20}
+	for _, c := range []struct {
+		tierHabits
+		version string
+		seed    uint64
+		worst   int64
+	}{
+		{oneName, fourth, 1486, 5129693451}, {oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
+		{oneName, third, 360004692, 3011752796}, {oneName, third, 360011945, 5840007950}, {oneName, third, 360017418, 20499633627},
+		{troubled, third, 423, 30261792788}, {troubled, third, 1160, 21274193735}, {troubled, fourth, 340007932, 43206757486},
+		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294},
+	} {
+		c.prefix, c.tiers, c.echoes = c.version, 1, true
+		_, want, got := c.play(t, c.seed)
+		if got.exceeds(want) {
+			t.Errorf("seed %d: counted %v of %v", c.seed, got, want)
+		}
+		bound := knownbug.Bound[int64]{Right: want.uploaded + want.downloaded, Worst: c.worst}
+		knownbug.Expect(t, got.uploaded+got.downloaded, bound, "seed %d: counted %v of %v", c.seed, got, want)
+	}
 }
 
 // Level 2 has read all of a Transmission's tiers as one. Its counters are a base only after plain runs, and not for an event.
@@ -55,17 +80,4 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 		counted, all = counted+got.uploaded+got.downloaded, all+want.uploaded+want.downloaded
 	}
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
-}
-
-// The other tracker has answered a tier's requests, so its counter has begun where the axiom Origins allows none to.
-func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
-	moved, got := besideAnotherTracker(t, 1700001814, 12)
-	knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 5 * 6}, "counted %v of %v", got, moved)
-}
-
-// The second URL is added while the reply to the first stopped is under way, which leaves that tracker id. The first tier then misses a pause.
-func TestKnownBugATierAddedDuringAReplyPassesForABackupURL(t *testing.T) {
-	requests := stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1100 b started 0, 2000 b stopped 50, 2100 b started 0, 2300 a stopped 70")
-	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded >> 20
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 170, Worst: 220}, "counted %d MiB of 170", got)
 }

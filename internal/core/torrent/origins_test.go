@@ -10,13 +10,6 @@ import (
 
 // This file is about where a counter of Transmission's can have begun.
 
-// The new URL's stopped lags, so its start was not a second tier's from the launch.
-func TestALaggingStoppedShowsThatItsURLWasAdded(t *testing.T) {
-	lagging := anEditAfterAStart(40)
-	lagging[3].Uploaded = 30
-	requireCount(t, 80, lagging)
-}
-
 // The first URL's stopped has less than its announce before, so its tier has read the reply to the other's.
 func TestAFallenCounterShowsWhoseStoppedWasAnswered(t *testing.T) {
 	requireCount(t, 1024<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3100 a stopped 20"))
@@ -24,12 +17,11 @@ func TestAFallenCounterShowsWhoseStoppedWasAnswered(t *testing.T) {
 
 func TestTransmissionLosesNothingAroundTheseChangesOfURLs(t *testing.T) {
 	oneName := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
-	oneName.requireExact(t, 1486, 340005448, 340005688, 340008681, 340009670, 360015561, 610009479)
+	oneName.requireExact(t, 340005448, 340005688, 340009670, 610009479)
 	oneName.prefix = third
-	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360004692, 360011257, 360011945, 360017187, 360017418, 360018289)
-	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 423, 1160, 1969)
-	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243, 340007932)
-	tierHabits{prefix: fourth, tiers: 1, editsBack: true}.requireExact(t, 340006075)
+	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360017187, 360018289)
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1969)
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243)
 	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
 }
 
@@ -47,6 +39,18 @@ func TestAChangeOfURLsThatLeavesAnIDCountsNothingTwice(t *testing.T) {
 		if want, got := told(sent), newRig(t, usualIntervalMs).play(sent, -1); got.exceeds(want) {
 			t.Errorf("seed %d: counted %v of %v", seed, got, want)
 		}
+	}
+}
+
+// The second URL is added while the reply to the first stopped is under way, which leaves that tracker id. The first tier then misses a pause.
+func TestATierAddedDuringAReplyIsNoBackupURL(t *testing.T) {
+	const steps = "0 a started 0, 900 a stopped 100, id, 1100 b started 0, 2000 b stopped 50, id, 2100 b started 0, 2300 a "
+	for _, prefix := range []string{transmission, transmission4} {
+		for _, queued := range []string{"stopped", "completed", "paused"} {
+			requireCount(t, 170<<20, stepsOf(t, prefix, steps+queued+" 70"))
+		}
+		// Only a tier whose stopped has been answered sends no event.
+		requireCount(t, 220<<20, stepsOf(t, prefix, steps+"- 70"))
 	}
 }
 
@@ -99,16 +103,11 @@ func besideAnotherTracker(t *testing.T, seed uint64, url uint32) (moved, got tot
 }
 
 func TestATierThatAnotherTrackerHasResetIsNoAddedOne(t *testing.T) {
-	for seed, url := range map[uint64]uint32{8802314: 2, 8807086: 2} {
+	for seed, url := range map[uint64]uint32{8802314: 2, 8807086: 2, 1700001814: 12} {
 		if moved, got := besideAnotherTracker(t, seed, url); got.exceeds(moved) {
 			t.Errorf("seed %d: counted %v of %v", seed, got, moved)
 		}
 	}
-}
-
-// Another tracker has answered the second tier's stopped. The first tier's retry holds 30 MiB of the next run.
-func TestARetriedStoppedIsNoOriginOfAnotherTier(t *testing.T) {
-	requireCount(t, 300<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 60, id, 2900 a stopped 100 lost, 2901 b started 0, 3230 a stopped 130, 4700 b - 200"))
 }
 
 // A second tier that had missed the first pause would say 250 or more in the last request.

@@ -107,6 +107,9 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if h.tiered() && (!h.origins(w.with(r)) || !h.stopsFirst(w, r) || !h.parts(w, r)) {
 		return false
 	}
+	if h.tiered() && !h.pausesAll(w.with(r)) {
+		return false
+	}
 	return !h.Real || h.habits(w, r)
 }
 

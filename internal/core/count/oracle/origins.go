@@ -80,6 +80,36 @@ func (h *History) stopsFirst(w World, r Reading) bool {
 	return true
 }
 
+// pausesAll: a pause that one tier shows is every tier's, so whatever starts or runs after it has no bytes from before it.
+func (h *History) pausesAll(w World) bool {
+	for k := range w {
+		least, most, paused := h.pauseBefore(w, k)
+		for i := 0; paused && i < len(w); i++ {
+			event := h.of(w[i]).Event
+			goesOn, after := event == model.EventNone || event == model.EventStarted, i > k || w[i].Moved > most
+			if goesOn && after && h.zero(w[i]) < least {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// pauseBefore returns the totals between which w[k] shows a pause: its tier has stopped or been reset since it ran or was added.
+func (h *History) pauseBefore(w World, k int) (least, most int64, paused bool) {
+	s := w[k]
+	p, found := previous(w[:k], s)
+	switch {
+	case !found:
+		return h.zero(s), s.Moved, h.stopped(s) && h.Requests[0].Event == model.EventStarted
+	case !h.running(p):
+		return 0, 0, false
+	case h.zero(s) != h.zero(p) && h.of(s).Echoes >= 0:
+		return p.Moved, h.zero(s), true
+	}
+	return p.Moved, s.Moved, h.stopped(s)
+}
+
 // parts: two stoppeds of a tier are of different runs, if a started has followed its redirect between them.
 // It has the second one's peer id, unless the torrent has started under that too. An echo of a running announce between them does as well.
 func (h *History) parts(w World, r Reading) bool {

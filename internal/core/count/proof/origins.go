@@ -6,8 +6,10 @@ import (
 )
 
 // By the axiom Origins, a counter of Transmission's begins when its tier is added or when the reply to a stopped is read.
-// No chain of tracker ids spans the first, and this tracker has heard the second. So a counter that is proven to be
-// younger than some moment has few places to begin, and a single line of stoppeds since then shows which tier it is.
+// This tracker has heard the second. So if a counter is proven to be younger than its tier's tracker id, a single
+// line of stoppeds since then shows which tier it is.
+//
+// A chain of tracker ids does not show that no tier was added meanwhile, since an id whose reply is under way survives that.
 
 // ends is what a record knows of Transmission's stoppeds, copies included.
 // Every one that has arrived after othersMs is of line, and the pause is shown by one of those.
@@ -22,7 +24,7 @@ type ends struct {
 	mark                       mark
 }
 
-// pause is one that came after afterMs. Its stopped had a tracker id and a total, and arrived at atMs. The zero value is none.
+// pause is one that came after afterMs. Its stopped arrived at atMs, with a tracker id that holds total. The zero value is none.
 type pause struct {
 	afterMs, atMs int64
 	total         Pair
@@ -34,16 +36,15 @@ type mark struct {
 	spanned               Pair
 }
 
-// tie says that a line is of the same tier as another, unless the URLs changed between rootMs and untilMs. The zero value is none.
+// tie says that a line has gone on after another's stopped. It is of that tier, unless the URLs changed between rootMs and untilMs. The zero value is none.
 type tie struct {
 	line, other, rootMs, untilMs int64
-	resumes                      bool // the line has gone on after the other's stopped
 }
 
 func (e *ends) code(c *codec.Coder, nearMs int64, paid Pair) {
 	prior, others, paused, marked := e.priorMs != 0, e.othersMs != 0, e.pause != pause{}, e.mark != mark{}
 	tied, heard := e.tie != tie{}, e.lastMs != 0
-	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.tie.resumes, &e.started, &heard)
+	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.started, &heard)
 	if !heard && !marked && !tied {
 		return
 	}
@@ -116,10 +117,10 @@ func (e *ends) note(q *request) {
 		e.line, e.othersMs, e.pause = q.provenLine(), e.lastMs, pause{}
 	}
 	e.priorMs, e.lastMs = e.lastMs, q.atMs
-	// A retry may hold bytes from after the resume, which a tier that another tracker has reset holds too.
+	// Its own counters may have been read after the resume, and a tier that was added in the pause holds those bytes too.
 	first := e.pause.atMs <= q.echo.atMs && e.othersMs < q.echo.readAfterMs()
 	if q.pauses() && !q.refused && first {
-		e.pause = pause{q.echo.readAfterMs(), q.atMs, q.follow(&q.echo, false)}
+		e.pause = pause{q.echo.readAfterMs(), q.atMs, q.echo.total}
 	}
 }
 
@@ -136,12 +137,9 @@ func (e *ends) markOf(p *fact) (m mark, found bool) {
 func (r *Record) noteOrigin(f *fact) {
 	e := &r.ends
 	if f.kinRootMs != 0 {
-		e.tie = tie{f.line, f.kin, f.kinRootMs, f.rootMs, !f.stopped}
+		e.tie = tie{f.line, f.kin, f.kinRootMs, f.rootMs}
 	} else if f.kin != 0 {
 		r.rename(f.kin, f.line)
-	}
-	if f.stopped && f.atMs == e.pause.atMs && f.line == e.line && e.priorMs != e.lastMs {
-		e.pause.total = e.pause.total.higher(f.total)
 	}
 }
 
@@ -198,13 +196,12 @@ func (f *fact) tieTo(p *fact) {
 	}
 }
 
-// holdsBy reports whether q's tracker id shows that the URLs have not changed. A change while a reply is under way leaves
-// that one id, so q's URL must not have resumed by itself as well.
+// holdsBy reports whether q shows that its tier has resumed at the tied line's URL: it runs, and has sent no started to its own.
+// A stopped or a completed does not show that, since a tier that has missed a pause sends those too.
 func (t *tie) holdsBy(q *request, readAfterMs int64) bool {
-	spans := q.rootMs <= t.rootMs && t.untilMs < readAfterMs
-	goesOn := !q.starts() && q.resumes(&q.echo, false)
-	unresumed := q.echo.stopped && q.echo.atMs <= t.untilMs && goesOn
-	return q.line == t.other && spans && (unresumed || !t.resumes)
+	spans := q.line == t.other && q.rootMs <= t.rootMs && t.untilMs < readAfterMs
+	unresumed := q.echo.stopped && q.echo.atMs <= t.untilMs && q.resumes(&q.echo, false)
+	return spans && unresumed && q.runs()
 }
 
 // answeredMs returns a time at which q's tier existed, and since which its URL has had no stopped answered.
@@ -228,18 +225,6 @@ func (r *Record) proveYounger(q *request, f, o *fact, readAfterMs int64) {
 	stops := o.line == r.ends.line && r.ends.lastMs >= m.afterMs-patienceMs
 	if stops && q.echoed && q.echo.atMs < m.afterMs {
 		r.join(q, f, m.afterMs-patienceMs, readAfterMs)
-	}
-	// These show a stopped that was answered unheard, as by another tracker. An added tier would have started first.
-	unstarted := q.runs() && !q.echo.opened
-	if r.runsBeside(q, o) || unstarted || !q.counter.covers(q.spanned) {
-		return
-	}
-	// It is of that tier, or was added after o.
-	if f.total = f.total.higher(q.follow(o, false)); stops && q.stopped && !q.echoed {
-		f.tieTo(o)
-	}
-	if !q.counter.covers(moved.lower(o.counter)) {
-		f.total = f.total.higher(o.total.plus(q.counter)) // it is younger than that run, too
 	}
 }
 

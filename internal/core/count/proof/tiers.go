@@ -19,9 +19,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		r.stoppedMs = q.atMs
 	}
 	if q.echoed {
-		resumes := q.event == model.EventStarted && q.echo.stopped && (q.echo.left > 0 || q.echo.counter.Down == 0)
-		turns := q.pauses() || resumes
-		if pausedMs := q.echo.atMs - patienceMs; turns && pausedMs > r.pausedMs {
+		// A started does not date its pause, since the stopped that it echoes may have waited in the queue.
+		if pausedMs := q.echo.atMs - patienceMs; q.pauses() && pausedMs > r.pausedMs {
 			r.pausedMs, r.stoppedMs = pausedMs, q.atMs
 		}
 		return
@@ -193,6 +192,8 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 		return q.echo.opened && p.id != q.echo.id && r.hasEnded(p, q, q.echo.atMs-patienceMs)
 	case q.event != model.EventStarted:
 		return false
+	case q.rekeyedMs <= p.echoMs:
+		return false // the URLs may have changed while the reply that p echoes was under way
 	}
 	// p may be a retry, with bytes from after q's tier was reset at the same pause.
 	if queued := p.stopped || p.completed; queued && r.ends.besides(p) > p.echoMs && !q.counter.none() {
