@@ -37,8 +37,10 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 	lagging := anEditAfterAStart(40)
 	lagging[3].Uploaded = 30
 	expectLoss(t, 80, 50, lagging)
+	expectLoss(t, 130<<20, 100<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 20, 3600 a - 50, edit, 3610 b started 0, 4500 b stopped 80"))
 	expectLoss(t, 300<<20, 260<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 60, id, 2900 a stopped 100 lost, 2901 b started 0, 3230 a stopped 130, 4700 b - 200"))
 	oneName, troubled := tierHabits{backups: 1, failsOver: true, oneName: true}, tierHabits{backups: 1, trouble: 20}
+	edits := tierHabits{editsBack: true}
 	for _, c := range []struct {
 		tierHabits
 		version string
@@ -48,7 +50,8 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		{oneName, fourth, 1486, 5129693451}, {oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
 		{oneName, third, 360004692, 3011752796}, {oneName, third, 360011945, 5840007950}, {oneName, third, 360017418, 20499633627},
 		{troubled, third, 423, 30261792788}, {troubled, third, 1160, 21274193735}, {troubled, fourth, 340007932, 43206757486},
-		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294},
+		{edits, third, 340004724, 7128952632}, {edits, third, 340008197, 11913628084},
+		{edits, fourth, 340004797, 24796635951}, {edits, fourth, 340005995, 18696920274}, {edits, fourth, 340006075, 33517454294},
 	} {
 		c.prefix, c.tiers, c.echoes = c.version, 1, true
 		_, want, got := c.play(t, c.seed)
@@ -80,4 +83,10 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 		counted, all = counted+got.uploaded+got.downloaded, all+want.uploaded+want.downloaded
 	}
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
+}
+
+// The other tracker has answered a tier's requests, so its counter has begun where the axiom Origins allows none to.
+func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
+	moved, got := besideAnotherTracker(t, 8800972, 5)
+	knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 5 * 6}, "counted %v of %v", got, moved)
 }

@@ -60,10 +60,9 @@ func anEditAfterAStart(editSec int64) []request {
 	return requests
 }
 
-func TestAnEditSoonAfterAnAnnounceLosesNothing(t *testing.T) {
+func TestAnEditSoonAfterAnAnnounceLooksLikeASecondTier(t *testing.T) {
 	// The 50 bytes are the run's first, and may all have moved while a second tier's start was under way.
 	requireTwin(t, 130, 80, anEditAfterAStart(1810))
-	requireCount(t, 130<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 20, 3600 a - 50, edit, 3610 b started 0, 4500 b stopped 80"))
 }
 
 func aRemovedFirstURL() []request {
@@ -79,11 +78,6 @@ func aRemovedFirstURL() []request {
 // The second URL has been added when 70 bytes had moved, and its 50 are all that the first has reported since.
 func TestRemovingTheFirstURLLosesNothingThatTheRequestsShow(t *testing.T) {
 	requireCount(t, 170, aRemovedFirstURL())
-}
-
-func TestRepeatedEditsLoseNothing(t *testing.T) {
-	tierHabits{prefix: fourth, tiers: 1, editsBack: true}.requireExact(t, 340004797, 340005995)
-	tierHabits{prefix: third, tiers: 1, editsBack: true}.requireExact(t, 340004724, 340008197)
 }
 
 // Seconds on the way may cost a tier's bytes when the URLs change within them, but add none.

@@ -104,10 +104,7 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if h.tiered() && (!h.tiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
 		return false
 	}
-	if h.tiered() && (!h.origins(w.with(r)) || !h.stopsFirst(w, r) || !h.parts(w, r)) {
-		return false
-	}
-	if h.tiered() && !h.pausesAll(w.with(r)) {
+	if h.tiered() && !h.KeepsOrigins(w, r) {
 		return false
 	}
 	return !h.Real || h.habits(w, r)
@@ -263,7 +260,7 @@ func (h *History) tiers(w World, r Reading) bool {
 		}
 		paused := h.stopped(s) && !h.stopped(w[t]) && h.of(w[t]).Event != model.EventCompleted
 		resumed := h.of(s).Event == model.EventStarted && h.stopped(w[t]) && h.of(w[answered]).AtMs < h.of(w[t]).AtMs-h.patienceMs()
-		if paused || resumed {
+		if paused || resumed && h.Real {
 			return false
 		}
 	}

@@ -20,7 +20,8 @@ func (h *History) opening() int {
 		}
 		retried := i > 0 && q.Uploaded == last.Uploaded && (q.Event == model.EventStopped) == (last.Event == model.EventStopped)
 		near := q.AtMs-first.AtMs <= openingMs && q.Endpoint == first.Endpoint
-		if !near || q.Echoes >= 0 || !follows && !retried {
+		apart := q.Echoes >= 0 || h.tiered() && q.URL != first.URL
+		if !near || apart || !follows && !retried {
 			return i
 		}
 		last = q

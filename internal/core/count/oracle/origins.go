@@ -6,6 +6,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// KeepsOrigins reports whether the axiom Origins lets r follow the readings of w.
+func (h *History) KeepsOrigins(w World, r Reading) bool {
+	pauses := h.stopsFirst(w, r) && h.pausesAll(w.with(r))
+	return pauses && h.origins(w.with(r)) && h.parts(w, r)
+}
+
 // origins: a counter of Transmission's begins when the reply to its stopped is read, or else at a change of URLs.
 // A history that does not begin with a started, or has no stopped at all, may have had stoppeds answered elsewhere.
 func (h *History) origins(w World) bool {

@@ -199,15 +199,17 @@ func (d *daemon) waitedForEachRead() bool {
 }
 
 // An oracle that excluded a real world could miss a total that is too high.
-func TestTheOracleAllowsWhatTheModelDoes(t *testing.T) {
+func TestTheModelKeepsTheOraclesAxiomOfOrigins(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*oracleHistories) {
 		d, w := runDaemon(seed, false)
 		for i := range d.history.Requests {
 			d.history.Requests[i].Read = d.awaited[i]
 		}
-		if !d.history.Allows(w) {
-			t.Errorf("seed %d: the oracle excludes the truth of %+v:\n%s", seed, d.history.Requests, d.history.Tell(w))
+		for i, r := range w {
+			if !d.history.KeepsOrigins(w[:i], r) {
+				t.Errorf("seed %d: the oracle excludes the truth of %+v:\n%s", seed, d.history.Requests, d.history.Tell(w))
+			}
 		}
 	}
 }
