@@ -145,6 +145,9 @@ var witnessStorage = operation("witness.storage", "POST /v1/witness/storage", Sc
 			if len(report.Ports) > storage.PortsMax {
 				return done(invalid(fmt.Sprintf("reports[%d].ports", i), "may have at most %d entries", storage.PortsMax))
 			}
+			if len(report.Partial) > storage.PartialBytesMax {
+				return done(invalid(fmt.Sprintf("reports[%d].partial", i), "may have at most %d bytes", storage.PartialBytesMax))
+			}
 			byShard.add(c.Layout.MemberGroup(report.Member), report)
 		}
 		_, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (codec.Empty, error) {

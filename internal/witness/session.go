@@ -95,7 +95,7 @@ func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) 
 	case model.AuditProbe:
 		s.probe = newProbe()
 	case model.AuditStorage:
-		s.storage = &storageTry{session: s, piece: wire.NewStoredPiece(torrent, task.Seed)}
+		s.storage = &storageTry{session: s, piece: wire.NewStoredPiece(torrent, task.Seed, task.Partial)}
 	}
 	s.began, s.beganMs = time.Now(), host.clock.nowMs()
 	s.reportedMs = s.beganMs

@@ -35,7 +35,7 @@ type storageTry struct {
 	offered []netip.AddrPort
 }
 
-// tryStorage is run for a storage audit. A try that this machine cuts short is not reported, and the cluster makes another.
+// tryStorage is run for a storage audit. The silence of a try that this machine cuts short is not reported, and the cluster makes another.
 func (s *session) tryStorage(ctx context.Context) error {
 	t := s.storage
 	steering, stop := context.WithCancel(ctx)
@@ -48,7 +48,9 @@ func (s *session) tryStorage(ctx context.Context) error {
 	stop()
 	<-steered
 	report := t.result()
-	if cutShort := ctx.Err() != nil || s.takeBytes == 0 || !s.task.invites; err != nil || cutShort && report.Result.IsSilence() {
+	cutShort := ctx.Err() != nil || s.takeBytes == 0 || !s.task.invites
+	silent := report.Result.IsSilence() && (report.Partial == "" || report.Partial == s.task.Partial)
+	if err != nil || cutShort && silent {
 		return err
 	}
 	line, _ := json.Marshal(storageLine{report}) // it holds only numbers and text
@@ -151,7 +153,7 @@ func (t *storageTry) result() storage.Report {
 	case state.Junk:
 		report.Result = storage.Junk
 	case state.Asked:
-		report.Result = storage.Unfinished
+		report.Result, report.Partial = storage.Unfinished, t.piece.Partial()
 	case t.met:
 		report.Result = storage.Choked
 	}

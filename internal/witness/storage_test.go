@@ -31,8 +31,8 @@ type storageAudit struct {
 	stop    func()
 }
 
-// auditStorage starts a machine on a try that waits so long for a connection.
-func auditStorage(t *testing.T, wait time.Duration, others []netip.AddrPort, dial ...netip.AddrPort) *storageAudit {
+// auditStorage starts a machine on a try that waits a minute for a connection.
+func auditStorage(t *testing.T, edit func(*model.Task), dial ...netip.AddrPort) *storageAudit {
 	a := &storageAudit{cluster: newCluster(t)}
 	behind, _ := url.Parse(a.url) // it is a test server's
 	routes := http.NewServeMux()
@@ -49,11 +49,12 @@ func auditStorage(t *testing.T, wait time.Duration, others []netip.AddrPort, dia
 	a.await("an offer", func() bool { return len(a.offer.Witnesses) > 0 })
 	torrent, nowMs := storedContent.Torrent(), time.Now().UnixMilli()
 	a.with(func() {
-		endMs := nowMs + wait.Milliseconds() + storage.PatienceMs(a.intervalMs) - storage.CallMs(a.intervalMs)
-		a.task = model.Task{Dial: append(dial, model.Anywhere(swarm.Loopback(1))), Others: others, Assignment: model.Assignment{
+		endMs := nowMs + time.Minute.Milliseconds() + storage.PatienceMs(a.intervalMs) - storage.CallMs(a.intervalMs)
+		a.task = model.Task{Dial: append(dial, model.Anywhere(swarm.Loopback(1))), Assignment: model.Assignment{
 			ID: 1, Kind: model.AuditStorage, Member: 7, Number: 5, Seed: 3, InfoHash: torrent.InfoHash, Witness: a.offer.Witnesses[0].Name, Shown: true,
 			Period: model.Period{FromMs: nowMs, ToMs: endMs}, TakeBytes: torrent.PieceLength,
 		}}
+		edit(&a.task)
 		a.tasks, a.infos[torrent.InfoHash.String()] = []model.Task{a.task}, storedContent.Info()
 	})
 	return a
@@ -95,7 +96,7 @@ func TestAStorageAuditTakesOnePieceFromWhoeverIsTheMember(t *testing.T) {
 			if test.calls {
 				announced, seenAt = notAPeer(t), model.Anywhere(member.addr.Addr())
 			}
-			a := auditStorage(t, time.Minute, nil, announced)
+			a := auditStorage(t, func(*model.Task) {}, announced)
 			if test.calls {
 				a.await("a join", func() bool { return len(a.events) > 0 })
 				a.with(func() { stock.Meet(member.Torrent, a.events[0].Join.Addr) })
@@ -108,7 +109,9 @@ func TestAStorageAuditTakesOnePieceFromWhoeverIsTheMember(t *testing.T) {
 func TestNoOtherSeederPassesAStorageAuditInTheMembersPlace(t *testing.T) {
 	t.Parallel()
 	neighbour := seed(t, storedContent, storedContent)
-	a := auditStorage(t, 2*time.Second, []netip.AddrPort{neighbour.addr}, neighbour.addr, netip.AddrPortFrom(neighbour.addr.Addr(), 0))
+	a := auditStorage(t, func(task *model.Task) {
+		task.Others, task.ToMs = []netip.AddrPort{neighbour.addr}, task.ToMs-58_000
+	}, neighbour.addr, netip.AddrPortFrom(neighbour.addr.Addr(), 0))
 	if a.expect(storage.NoAnswer, nil); neighbour.sent() != 0 {
 		t.Errorf("the neighbour sent %d bytes", neighbour.sent())
 	}
@@ -122,7 +125,7 @@ func TestOneBlockPassesAStorageAuditIfAnotherSeedersRestFitsIt(t *testing.T) {
 			t.Parallel()
 			other, pieceBytes := seed(t, storedContent, storedContent), storedContent.Torrent().PieceLength
 			listener, addr := listen(t, swarm.Loopback(2))
-			a := auditStorage(t, time.Minute, []netip.AddrPort{other.addr}, addr)
+			a := auditStorage(t, func(task *model.Task) { task.Others = []netip.AddrPort{other.addr} }, addr)
 			member := answer(t, listener, storedContent)
 			member.send(pp.Message{Type: pp.AllowedFast})
 			request := member.takeRequest()
@@ -142,9 +145,33 @@ func TestOneBlockPassesAStorageAuditIfAnotherSeedersRestFitsIt(t *testing.T) {
 	}
 }
 
+func TestAStorageAuditGoesOnFromAnotherMachinesPartOfThePiece(t *testing.T) {
+	t.Parallel()
+	const blockBytes = 16 << 10
+	pieceBytes := storedContent.Torrent().PieceLength
+	listener, addr := listen(t, swarm.Loopback(2))
+	first := auditStorage(t, func(*model.Task) {}, addr)
+	member := answer(t, listener, storedContent)
+	request := member.takeRequest()
+	for range 2 {
+		block := make([]byte, request.Length)
+		_, _ = storedContent.ReadAt(block, int64(request.Index)*pieceBytes+int64(request.Begin))
+		member.send(pp.Message{Type: pp.Piece, Index: request.Index, Begin: request.Begin, Piece: block})
+		request, _ = member.until(pp.Request)
+	}
+	first.awaitSession(first.task, "two blocks", func(s seen) bool { return s.peers[addr].Received == 2*blockBytes })
+	_, _ = listener.Close(), member.Close()
+	first.stop()
+	first.expect(storage.Unfinished, nil, storage.Port{Port: addr.Port(), Connectable: true})
+
+	whole := seed(t, storedContent, storedContent)
+	second := auditStorage(t, func(task *model.Task) { task.Partial = first.reports[0].Partial }, whole.addr)
+	second.expect(storage.GoodPiece, map[netip.AddrPort]int64{whole.addr: pieceBytes - blockBytes}, storage.Port{Port: whole.addr.Port(), Connectable: true})
+}
+
 func TestAMachineThatStopsReportsNoSilence(t *testing.T) {
 	t.Parallel()
-	a := auditStorage(t, time.Minute, nil, notAPeer(t))
+	a := auditStorage(t, func(*model.Task) {}, notAPeer(t))
 	a.await("a join", func() bool { return len(a.events) > 0 })
 	a.stop()
 	a.with(func() {

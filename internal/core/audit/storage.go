@@ -139,7 +139,7 @@ func (r *storageRound) plan(d *ledger.OpenDraw) (try ledger.PlannedTry, planned 
 	}
 	a := r.newAssignment(model.AuditStorage, d.InfoHash, d.Member, h, endpoint)
 	a.ToMs = max(r.nowMs, seeder.HeardAtMs+r.policy.LongestIntervalMs()) + storage.PatienceMs(r.policy.AnnounceIntervalMs())
-	a.Number, a.Seed, a.TakeBytes = d.ID, d.Seed, wholePieces(file, 1)
+	a.Number, a.Seed, a.Partial, a.TakeBytes = d.ID, d.Seed, d.Partial, wholePieces(file, 1)
 	r.assigned[audited], r.assigned[witnessInSwarm{infoHash: d.InfoHash, host: h.ID, witness: endpoint.Name}] = true, true
 	h.sessions, h.reservedBytes = h.sessions+1, model.Add(h.reservedBytes, a.TakeBytes)
 	r.assignments, r.spentBytes = append(r.assignments, a), model.Add(r.spentBytes, a.TakeBytes)
@@ -150,7 +150,7 @@ func (r *storageRound) plan(d *ledger.OpenDraw) (try ledger.PlannedTry, planned 
 // storageWitness gives a member's tries to the hosts in turn, since a client is slow to call an address that it
 // knows, and so that no one host can fail a draw by silence. It leaves half of each host's sessions to other audits.
 func (r *storageRound) storageWitness(d *ledger.OpenDraw, seeder *torrent.Candidate) (*host, model.Endpoint) {
-	turn := (model.Mix(uint64(d.Member))>>1 + d.N + uint64(d.Silences)) % uint64(len(r.hosts))
+	turn := (model.Mix(uint64(d.Member))>>1 + d.N + uint64(d.Silences+d.Resumes)) % uint64(len(r.hosts))
 	if unreported := slices.IndexFunc(r.hosts, func(h *host) bool { return h.ID == d.Host }); unreported >= 0 {
 		turn = uint64(unreported + 1)
 	}

@@ -22,6 +22,8 @@ type OpenDraw struct {
 	storage.Schedule
 	// Seed picks the piece. It is the same in every try, or a member with part of the torrent would wait for a piece that it has.
 	Seed uint64
+	// Partial is how far its tries have come with that piece.
+	Partial string
 	// The try under way, if any.
 	DrawTry
 }
@@ -47,6 +49,7 @@ func (d *OpenDraw) Code(c *codec.Coder) {
 	d.Draw.Code(c)
 	d.Schedule.Code(c)
 	codec.Uint(c, &d.Seed)
+	codec.String(c, &d.Partial)
 	d.DrawTry.Code(c)
 }
 
@@ -292,6 +295,12 @@ var ReportDraws = fsm.Command(151, func(s *Shard, at fsm.Stamp, r *DrawReports) 
 		}
 		if slices.Contains([]storage.Result{storage.Busy, storage.NoAnswer, storage.Choked}, report.Result) {
 			t.spentBytes = max(0, t.spentBytes-d.TakeBytes)
+		}
+		if report.Result == storage.Unfinished && report.Partial != d.Partial {
+			if d.Partial = report.Partial; d.Partial != "" && d.Resume(at.AtMs) {
+				d.DrawTry = DrawTry{}
+				continue
+			}
 		}
 		s.endTry(at.AtMs, d, storage.Try{Result: report.Result, Host: r.Host, Piece: report.Piece}, report.Ports)
 	}

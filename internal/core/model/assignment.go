@@ -78,6 +78,9 @@ type Assignment struct {
 	Follows uint64 `json:"follows,omitempty"`
 	// Routine is set if nothing speaks against the member, so that a pass need not be remembered.
 	Routine bool `json:"routine,omitempty"`
+
+	// Partial is how far earlier tries have come with an AuditStorage's piece. Only witnesses read it.
+	Partial string `json:"partial,omitempty"`
 }
 
 // IsTour reports whether it is a possession audit of many members.
@@ -102,6 +105,9 @@ func (a *Assignment) Code(c *codec.Coder) {
 	codec.Uint(c, &a.Seed)
 	if a.Kind == AuditTrial || a.Kind == AuditStorage {
 		codec.Uint(c, &a.Number)
+	}
+	if a.Kind == AuditStorage {
+		codec.String(c, &a.Partial)
 	}
 	if a.Kind == AuditTrial {
 		codec.Uint(c, &a.Passkey)

@@ -24,18 +24,20 @@ func TestVerifiedTimeFollowsWhatIsHeld(t *testing.T) {
 		habit
 		least, most float64
 	}{
-		"idle":                        {habit{}, 0.999, 1},
-		"behind a firewall":           {habit{silent: 0.4}, 0.97, 1},
-		"always saturated":            {habit{silent: 0.3}, 0.98, 1},
-		"deaf half of each day":       {habit{deafHours: 12}, 0.85, 1},
-		"off two thirds of each day":  {habit{offHours: 16}, 0.99, 1},
-		"keeps a torrent for a month": {habit{keepsDays: 30}, 0.97, 1},
-		"keeps a torrent for 3 days":  {habit{keepsDays: 3}, 0.93, 1},
-		"holds nothing":               {habit{lacks: 1}, 0, 0},
-		"sends junk":                  {habit{lacks: 1, sendsJunk: true}, 0, 0},
-		"holds half of its torrents":  {habit{lacks: 0.5}, 0.4, 0.7},
-		"holds half of each torrent":  {habit{lacksPieces: 0.5}, 0.4, 0.7},
-		"fakes only after each pass":  {habit{lacks: 0.75, dodges: true}, 0.4, 0.85},
+		"idle":                         {habit{}, 0.999, 1},
+		"behind a firewall":            {habit{silent: 0.4}, 0.97, 1},
+		"always saturated":             {habit{silent: 0.3}, 0.98, 1},
+		"saturated, and needs 9 tries": {habit{silent: 0.1, extraTries: 8}, 0.95, 1},
+		"never finishes a piece":       {habit{extraTries: 1000}, 0, 0},
+		"deaf half of each day":        {habit{deafHours: 12}, 0.85, 1},
+		"off two thirds of each day":   {habit{offHours: 16}, 0.99, 1},
+		"keeps a torrent for a month":  {habit{keepsDays: 30}, 0.97, 1},
+		"keeps a torrent for 3 days":   {habit{keepsDays: 3}, 0.93, 1},
+		"holds nothing":                {habit{lacks: 1}, 0, 0},
+		"sends junk":                   {habit{lacks: 1, sendsJunk: true}, 0, 0},
+		"holds half of its torrents":   {habit{lacks: 0.5}, 0.4, 0.7},
+		"holds half of each torrent":   {habit{lacksPieces: 0.5}, 0.4, 0.7},
+		"fakes only after each pass":   {habit{lacks: 0.75, dodges: true}, 0.4, 0.85},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

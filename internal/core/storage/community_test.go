@@ -34,6 +34,8 @@ type habit struct {
 	sendsJunk          bool
 	// silent is the chance that a try gets nothing.
 	silent float64
+	// extraTries is how many it needs beyond one, being slow and the only seeder.
+	extraTries int
 	// deafHours and offHours are its hours of each day without answers, and without a client.
 	deafHours, offHours int
 	// keepsDays is the mean time after which it replaces a torrent, or zero.
@@ -200,6 +202,8 @@ func (c *community) resultOf(m *member, a *model.Assignment) (storage.Result, *s
 		return storage.NoAnswer, s
 	case c.random.Float64() < m.silent:
 		return storage.Choked, s
+	case len(a.Partial) < m.extraTries:
+		return storage.Unfinished, s
 	case !has:
 		return storage.Junk, s
 	}
@@ -228,7 +232,8 @@ func (c *community) try(a *model.Assignment) {
 
 func (c *community) report(a *model.Assignment, host model.HostID, result storage.Result) {
 	reports := []storage.Report{{
-		Member: a.Member, Draw: a.Number, Assignment: a.ID, Result: result, Piece: 7, Ports: []storage.Port{{Port: 6881, Connectable: result != storage.NoAnswer}},
+		Member: a.Member, Draw: a.Number, Assignment: a.ID, Result: result, Piece: 7, Partial: a.Partial + "x",
+		Ports: []storage.Port{{Port: 6881, Connectable: result != storage.NoAnswer}},
 	}}
 	_, err := ledger.ReportDraws.Call(c, layout.MemberGroup(a.Member), &ledger.DrawReports{Host: host, Reports: reports})
 	c.must(err)

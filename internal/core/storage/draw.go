@@ -58,6 +58,8 @@ const (
 	// looks, which is about three days. They are counted, so that an outage uses up none.
 	waitIntervalsMax = 2
 	waitsMax         = 80
+	// resumesMax is derived: that many tries bring 16 MiB at a kilobyte a second.
+	resumesMax = 16
 )
 
 // Draw is one torrent that stands for a stake of seeding time.
@@ -99,6 +101,8 @@ type Schedule struct {
 	DueAtMs int64
 	// clashes counts the looks that found it Busy, and waits the others.
 	waits, clashes uint8
+	// Resumes counts the tries that brought part of the piece.
+	Resumes uint8
 }
 
 // Code implements codec.Value.
@@ -106,6 +110,7 @@ func (s *Schedule) Code(c *codec.Coder) {
 	codec.Int(c, &s.DueAtMs)
 	codec.Uint(c, &s.waits)
 	codec.Uint(c, &s.clashes)
+	codec.Uint(c, &s.Resumes)
 }
 
 // Wait puts the draw off if the result is an obstacle that may yet go away, and reports whether it did.
@@ -119,6 +124,15 @@ func (s *Schedule) Wait(result Result, atMs, intervalMs int64) bool {
 		return false
 	}
 	s.DueAtMs = atMs + min(int64(s.waits+s.clashes)*intervalMs/8, waitIntervalsMax*intervalMs)
+	return true
+}
+
+// Resume follows a try that has brought more of the piece, which is no silence. It reports whether the next may go on at once.
+func (s *Schedule) Resume(atMs int64) bool {
+	if s.Resumes == resumesMax {
+		return false
+	}
+	s.Resumes, s.clashes, s.DueAtMs = s.Resumes+1, 0, atMs
 	return true
 }
 

@@ -5,6 +5,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// PartialBytesMax bounds a Report's Partial.
+const PartialBytesMax = 256
+
 // Report is a witness's word on one try.
 type Report struct {
 	Member     model.MemberID `json:"member"`
@@ -12,6 +15,7 @@ type Report struct {
 	Assignment uint64         `json:"assignment" help:"The task's id."`
 	Result     Result         `json:"result" help:"good_piece, junk, no_answer, choked or unfinished."`
 	Piece      uint32         `json:"piece"`
+	Partial    string         `json:"partial,omitempty" help:"For an unfinished piece, up to 256 bytes that the next try's task will carry."`
 	Ports      []Port         `json:"ports,omitempty" help:"Up to four of the member's ports, and whether they answered."`
 }
 
@@ -22,6 +26,7 @@ func (r *Report) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Assignment)
 	codec.String(c, &r.Result)
 	codec.Uint(c, &r.Piece)
+	codec.String(c, &r.Partial)
 	codec.Slice(c, &r.Ports)
 }
 

@@ -2,6 +2,9 @@ package wire
 
 import (
 	"context"
+	"crypto/sha1"
+	"encoding"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -30,6 +33,7 @@ type StoredPiece struct {
 	mu         sync.Mutex
 	piece      *piece
 	drawnBlock int
+	resumed    bool
 	// turn is the connection with requests out, and senders those whose blocks are in the piece.
 	turn    *StoredFetch
 	senders []Observer
@@ -47,14 +51,46 @@ type StoredState struct {
 	Good, Junk bool
 }
 
-// NewStoredPiece returns the one that a secret seed decides.
-func NewStoredPiece(torrent *Torrent, seed uint64) *StoredPiece {
+// NewStoredPiece returns the one that a secret seed decides. It goes on from an earlier one's Partial, if that can be read.
+func NewStoredPiece(torrent *Torrent, seed uint64, partial string) *StoredPiece {
 	offset := rand.New(rand.NewPCG(seed, 2)).Int64N(torrent.Size)
 	index := uint(offset / torrent.PieceLength)
-	return &StoredPiece{
+	s := &StoredPiece{
 		torrent: torrent, done: make(chan struct{}), state: StoredState{Piece: index},
 		piece: newPiece(torrent, index), drawnBlock: int(offset % torrent.PieceLength / BlockBytes),
 	}
+	s.resume(partial)
+	return s
+}
+
+// Partial returns the number of blocks that have been hashed and the hash's state, or nothing if those are none or all.
+// A saturated member that is a torrent's only seeder can need many tries for one piece.
+func (s *StoredPiece) Partial() string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state, err := s.piece.sum.(encoding.BinaryMarshaler).MarshalBinary()
+	if err != nil || s.piece.hashed == 0 || s.piece.missingBytes == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d %x", s.piece.hashed, state)
+}
+
+func (s *StoredPiece) resume(partial string) {
+	p, sum := s.piece, sha1.New()
+	var hashed int
+	var state []byte
+	if _, err := fmt.Sscanf(partial, "%d %x", &hashed, &state); err != nil || hashed < 0 || hashed >= len(p.blocks) {
+		return
+	}
+	if sum.(encoding.BinaryUnmarshaler).UnmarshalBinary(state) != nil {
+		return
+	}
+	p.sum, p.hashed, p.missingBytes = sum, hashed, p.sizeBytes-int64(hashed)*BlockBytes
+	for block := range hashed {
+		p.blocks[block] = blockReceived
+	}
+	// The member must send a block in each try, so that no other seeder is troubled on its behalf alone.
+	s.resumed, s.drawnBlock = true, max(s.drawnBlock, hashed)
 }
 
 // Done is closed once the piece is whole.
@@ -194,7 +230,8 @@ func (f *StoredFetch) receive(block int, data []byte) {
 		return
 	}
 	s.state.Good = p.verify(s.torrent)
-	s.state.Junk = !s.state.Good && len(s.senders) == 1 && f.Accountable
+	alone := len(s.senders) == 1 && !s.resumed
+	s.state.Junk = !s.state.Good && alone && f.Accountable
 	for i := 0; i < len(s.senders) && (s.state.Good || s.state.Junk); i++ {
 		s.senders[i].Piece(p.index, s.state.Good)
 	}
