@@ -145,6 +145,7 @@ func TestOneBlockPassesAStorageAuditIfAnotherSeedersRestFitsIt(t *testing.T) {
 	}
 }
 
+// The drawn block is the piece's second, so the member's first two make a beginning without a hole.
 func TestAStorageAuditGoesOnFromAnotherMachinesPartOfThePiece(t *testing.T) {
 	t.Parallel()
 	const blockBytes = 16 << 10
@@ -166,7 +167,7 @@ func TestAStorageAuditGoesOnFromAnotherMachinesPartOfThePiece(t *testing.T) {
 
 	whole := seed(t, storedContent, storedContent)
 	second := auditStorage(t, func(task *model.Task) { task.Partial = first.reports[0].Partial }, whole.addr)
-	second.expect(storage.GoodPiece, map[netip.AddrPort]int64{whole.addr: pieceBytes - blockBytes}, storage.Port{Port: whole.addr.Port(), Connectable: true})
+	second.expect(storage.GoodPiece, map[netip.AddrPort]int64{whole.addr: pieceBytes - 2*blockBytes}, storage.Port{Port: whole.addr.Port(), Connectable: true})
 }
 
 func TestAMachineThatStopsReportsNoSilence(t *testing.T) {

@@ -298,7 +298,7 @@ var ReportDraws = fsm.Command(151, func(s *Shard, at fsm.Stamp, r *DrawReports) 
 		}
 		if report.Result == storage.Unfinished && report.Partial != d.Partial {
 			if d.Partial = report.Partial; d.Partial != "" && d.Resume(at.AtMs) {
-				d.DrawTry = DrawTry{}
+				t.spentBytes, d.DrawTry = max(0, t.spentBytes-d.TakeBytes), DrawTry{} // the last try pays for the piece
 				continue
 			}
 		}

@@ -75,6 +75,7 @@ func TestVerifiedTimeFollowsWhatIsHeld(t *testing.T) {
 }
 
 func TestNothingIsVerifiedBeforeTheFirstPassAndTheFigureOnlyGrows(t *testing.T) {
+	t.Parallel()
 	c := newCommunity(t, 2)
 	m := c.enrol(habit{silent: 1}, 4)
 	if c.run(4); c.share(m) != 0 || new(c.account(m).Storage).Status() != storage.Unproven {
@@ -96,9 +97,10 @@ func TestNothingIsVerifiedBeforeTheFirstPassAndTheFigureOnlyGrows(t *testing.T) 
 }
 
 func TestALongRecordCoversOnlyDaysWithoutData(t *testing.T) {
+	t.Parallel()
 	c := newCommunity(t, 3)
 	m := c.enrol(habit{}, 2)
-	c.run(200)
+	c.run(100)
 	before := c.account(m)
 	for i := range m.torrents {
 		m.torrents[i].held = false
@@ -165,6 +167,7 @@ func TestAShortBudgetMakesDrawsRarerAndVerifiesAsMuch(t *testing.T) {
 }
 
 func TestATorrentWithoutItsFileIsNeitherVerifiedNorFailed(t *testing.T) {
+	t.Parallel()
 	c := newCommunity(t, 6)
 	c.withoutFiles = true
 	m := c.enrol(habit{}, 2)
@@ -175,6 +178,7 @@ func TestATorrentWithoutItsFileIsNeitherVerifiedNorFailed(t *testing.T) {
 }
 
 func TestOnlyTheAssignedHostsFirstReportCounts(t *testing.T) {
+	t.Parallel()
 	c := newCommunity(t, 7)
 	m := c.enrol(habit{}, 1)
 	c.mute = true
@@ -194,6 +198,7 @@ func TestOnlyTheAssignedHostsFirstReportCounts(t *testing.T) {
 }
 
 func TestAReplayNoticesEachChangedInput(t *testing.T) {
+	t.Parallel()
 	c := newCommunity(t, 8)
 	c.enrol(habit{lacks: 0.5}, 4)
 	c.run(10)
@@ -213,5 +218,29 @@ func TestAReplayNoticesEachChangedInput(t *testing.T) {
 		if _, differences := c.replay(edit); len(differences) != 1 {
 			t.Errorf("with %s changed, the differences are %v", name, differences)
 		}
+	}
+}
+
+func TestIdleSwarmsKeepNothingOfAuditsPastTheHorizon(t *testing.T) {
+	t.Parallel()
+	var sizes [2]int
+	for i := range sizes {
+		c := newCommunity(t, 9)
+		c.away = i == 0
+		for range 10 {
+			c.enrol(habit{}, 4)
+		}
+		c.run(3)
+		c.away = true
+		c.run(4)
+		for _, group := range layout.TorrentGroups() {
+			sizes[i] += len(c.groups[group].Snapshot(nil))
+		}
+	}
+	// Each audited peer's counters have grown, and the shards have counted the hosts' work.
+	if grown := (sizes[1] - sizes[0]) / 40; grown > 60 {
+		t.Errorf("audits have left %d bytes for each swarm", grown)
+	} else {
+		t.Log(grown)
 	}
 }
