@@ -111,11 +111,11 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		s.seeEndpoint(u, events.atMs)
 		return
 	}
-	if u.Uploaded > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {
-		s.passkeyUse.row(u.Member).uploadedAtMs = events.atMs
-	}
 	account := &s.account
 	rest := s.accounts.loadTotals(u.Member, account)
+	if own := account.Storage.OwnUpload(u.InfoHash, u.Uploaded); own > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {
+		s.passkeyUse.row(u.Member).uploadedAtMs = events.atMs
+	}
 	before := account.amounts()
 	account.Claim(u.Uploaded)
 	account.download(u.Downloaded, u.DownPercent)

@@ -141,7 +141,7 @@ func (s *Shard) recordDrawEvent(account *Account, event storage.Event) {
 
 // endTry gives an open draw the result of a try. The caller then calls dropEnded.
 func (s *Shard) endTry(atMs int64, d *OpenDraw, try storage.Try, dialled []storage.Port) {
-	intervalMs := s.policy().IntervalMs
+	intervalMs, takeBytes := s.policy().IntervalMs, d.TakeBytes
 	d.DrawTry = DrawTry{}
 	if waits := d.Wait(try.Result, atMs, intervalMs); waits {
 		return
@@ -149,6 +149,9 @@ func (s *Shard) endTry(atMs int64, d *OpenDraw, try storage.Try, dialled []stora
 	account := &s.account
 	rest := s.accounts.loadTotals(d.Member, account)
 	event := account.Storage.Take(&d.Draw, try, atMs, intervalMs)
+	if try.Result == storage.GoodPiece {
+		account.Storage.NoteTaken(takeBytes)
+	}
 	for _, port := range dialled {
 		account.Storage.Ports.Note(port)
 	}

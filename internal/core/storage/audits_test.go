@@ -238,9 +238,24 @@ func TestIdleSwarmsKeepNothingOfAuditsPastTheHorizon(t *testing.T) {
 		}
 	}
 	// Each audited peer's counters have grown, and the shards have counted the hosts' work.
-	if grown := (sizes[1] - sizes[0]) / 40; grown > 60 {
+	if grown := (sizes[1] - sizes[0]) / 40; grown > 80 {
 		t.Errorf("audits have left %d bytes for each swarm", grown)
-	} else {
-		t.Log(grown)
+	}
+}
+
+func TestAPassCallsForNoAuditOfUploadAndOtherUploadStillDoes(t *testing.T) {
+	t.Parallel()
+	c := newCommunity(t, 10)
+	m := c.enrol(habit{}, 1)
+	for _, uploaded := range []int64{0, pieceLength / 4} {
+		c.run(2)
+		m.torrents[0].uploaded += uploaded
+		for range 8 {
+			c.step()
+		}
+		targets, err := ledger.AuditTargets.Call(c, layout.MemberGroup(m.id), &ledger.TargetsRequest{NowMs: c.nowMs, Limit: 1})
+		if c.must(err); (len(targets) > 0) != (uploaded > 0) || c.account(m).Credited == 0 {
+			t.Errorf("after %d bytes of its own, with %d credited, the targets are %+v", uploaded, c.account(m).Credited, targets)
+		}
 	}
 }

@@ -59,7 +59,9 @@ type Tally struct {
 	// left has a bit for each of its latest draws that found it gone from the torrent.
 	left   uint32
 	passes [passesKept]pass // latest first
-	Ports  Ports
+	// takenBytes is what its last pass took and it has not announced yet.
+	takenBytes int64
+	Ports      Ports
 }
 
 // pass stands for further draws of its torrent until a time.
@@ -88,6 +90,7 @@ func (t *Tally) Code(c *codec.Coder) {
 		codec.Fixed(c, t.passes[i].torrent[:])
 		codec.Near(c, &t.passes[i].untilMs, t.soonestMs)
 	}
+	codec.Int(c, &t.takenBytes)
 	t.Ports.Code(c)
 }
 
@@ -164,6 +167,20 @@ func (t *Tally) Draw(atMs, intervalMs int64, random uint64) Event {
 // HasPassed reports whether a torrent's last pass still stands.
 func (t *Tally) HasPassed(hash model.InfoHash, atMs int64) bool {
 	return slices.ContainsFunc(t.passes[:], func(p pass) bool { return p.torrent == [8]byte(hash[:]) && atMs < p.untilMs })
+}
+
+// NoteTaken follows a pass. It allows for the clients that count each block's framing.
+func (t *Tally) NoteTaken(bytes int64) { t.takenBytes = model.Add(bytes, bytes/512) }
+
+// OwnUpload takes announced upload, and returns the part that the last pass does not explain. Upload
+// calls for other audits, which an idle member must not get merely because it has passed this one.
+func (t *Tally) OwnUpload(hash model.InfoHash, bytes int64) int64 {
+	if t.takenBytes == 0 || t.passes[0].torrent != [8]byte(hash[:]) {
+		return bytes
+	}
+	explained := min(bytes, t.takenBytes)
+	t.takenBytes -= explained
+	return bytes - explained
 }
 
 // Take counts a try of one of the member's open draws.
