@@ -217,7 +217,8 @@ func (c *community) try(a *model.Assignment) {
 	seen := model.PeerObservation{Addr: m.addr(), Checked: true}
 	if result == storage.GoodPiece {
 		seen.Received, seen.Pieces, m.passedAt = pieceLength, []uint32{7}, c.round
-	} else if result == storage.Junk {
+	}
+	if result == storage.Junk {
 		seen.Received, seen.Failed = pieceLength, 1
 	}
 	s.uploaded, c.takenBytes = s.uploaded+seen.Received, c.takenBytes+seen.Received

@@ -65,7 +65,7 @@ var roles = withTools(map[string]role{
 	"ring-informed":          {ring: true, invents: cheat.InflateToMembers(cheat.RingFactor)},
 	"ring-subtle":            {ring: true, invents: cheat.WhileFresh(cheat.Inflate(1.3))},
 
-	"fake-seeder": {fakes: true, unreachable: true},
+	"fake-seeder": {fakes: true, unreachable: true, invents: cheat.Inflate(1)}, // it wants only seeding time
 	"jump":        {invents: jumping},
 })
 
