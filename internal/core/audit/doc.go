@@ -12,6 +12,8 @@
 // of free downloads, probes of storms, watches of fresh torrents, serving audits by the bytes at stake, and
 // serving audits at random.
 //
+// Storage audits (storage.go) are planned in rounds of their own, within a budget of their own.
+//
 // The planner keeps nothing between rounds, so a new leader carries on where the old one stopped.
 //
 // # The budget
