@@ -33,6 +33,8 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		said{4300, 1, periodic, 40, 0, 0}, said{6100, 1, periodic, 70, 0, 0}, said{7900, 1, periodic, 200, 0, 0}, said{8000, 1, stop, 210, 0, 0}))
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
 	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
+	downloaded := newRig(t, usualIntervalMs).play(aSecondURLWithEqualLeft(4), -1).downloaded
+	knownbug.Expect(t, downloaded, knownbug.Bound[int64]{Right: 8, Worst: 4}, "counted a download of %d of 8", downloaded)
 	// The rest would be exact if URLs never changed while a reply is under way.
 	lagging := anEditAfterAStart(40)
 	lagging[3].Uploaded = 30
@@ -89,4 +91,12 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
 	moved, got := besideAnotherTracker(t, 8800972, 5)
 	knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 5 * 6}, "counted %v of %v", got, moved)
+}
+
+// The second tier is first heard by its late stopped. Up to that, one URL and two plain runs send the same, but the whole history has no twin.
+func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testing.T) {
+	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0})
+	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
 }

@@ -142,3 +142,22 @@ func TestRareHistoriesOfTiers(t *testing.T) {
 func TestAFallAfterAnOvertakenAnnounceMayFollowEitherStopped(t *testing.T) {
 	requireCount(t, 40<<20, stepsOf(t, transmission, "0 a started 0, 70 a stopped 30, 140 b - 20, id, 210 c started 0, 2010 c stopped 10, 2210 b - 10 @2000"))
 }
+
+// aSecondURLWithEqualLeft has a second URL say 0 just after the first has said 4, with the same left.
+func aSecondURLWithEqualLeft(lastDownloaded int64) []request {
+	requests := echoed(transmission, said{0, 1, start, 0, 0, 16}, said{34, 1, start, 0, 0, 12}, said{37, 1, periodic, 0, 4, 12},
+		said{40, 1, periodic, 0, 0, 12}, said{52, 1, periodic, 0, lastDownloaded, 8})
+	forgetsID(2)(requests)
+	for _, i := range []int{1, 3, 4} {
+		requests[i].line, requests[i].URL = 7, 2
+	}
+	return requests
+}
+
+// A piece has four blocks. The second tier reads its 0 when one piece has three and another has one.
+// The first piece then fails its hash and the other is finished, which leaves left as it was.
+func TestEqualLeftAroundAFailedPieceCountsNothingTwice(t *testing.T) {
+	if got := newRig(t, usualIntervalMs).play(aSecondURLWithEqualLeft(8), -1).downloaded; got != 8 {
+		t.Errorf("counted %d of 8", got)
+	}
+}
