@@ -42,7 +42,7 @@ An imported peer that is first heard from elsewhere still goes on from its row. 
 CI checks 3,000 random histories of each client. With 60,000 of Transmission's, four counted more than their least world, and three of them had done so before these changes.
 Those worlds broke the axiom Origins as the manual states it: a counter began before its `stopped` was answered, or a new tier echoed the id of the one that it replaced. The oracle now excludes both.
 
-With 200,000, six more did, and five of them had before. **That run still fails, with five.**
+With 200,000, six more did, and five of them had before. That run still failed, with five, which were [settled later](edits-amid-replies.md).
 
 | Histories | What they are |
 | --- | --- |

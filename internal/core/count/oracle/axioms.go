@@ -137,7 +137,8 @@ func (h *History) inTime(w World, request int) bool {
 		return false
 	}
 	return !slices.ContainsFunc(w, func(p Reading) bool {
-		return p.Request > request && h.earliestMs(h.of(p)) > q.AtMs || h.replaced(q, h.of(p))
+		givenUp := h.is("A2-") && h.of(p).Read && h.of(p).URL == q.URL // before aria2 sent q
+		return p.Request > request && (givenUp || h.earliestMs(h.of(p)) > q.AtMs) || h.replaced(q, h.of(p))
 	})
 }
 

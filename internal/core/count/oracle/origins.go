@@ -32,7 +32,11 @@ func (h *History) origins(w World) bool {
 // beganAtReply reports whether r's counter can have begun when the reply to a request was read. All that arrived before was read by then.
 func (h *History) beganAtReply(w World, r Reading, request int) bool {
 	early := slices.ContainsFunc(w, func(p Reading) bool { return p.Request < request && p.Moved > h.zero(r) })
-	return request < r.Request && !early && h.beganBy(w, r, request)
+	stopped := &h.Requests[request]
+	// That reply would have replaced the tracker id of its URL.
+	kept := slices.ContainsFunc(w[slices.Index(w, r):], func(p Reading) bool { return stopped.Echoes >= 0 && h.of(p).Echoes == stopped.Echoes })
+	read := request < r.Request && !kept
+	return read && !early && h.beganBy(w, r, request)
 }
 
 // outlivesTier reports whether the tier that a change of URLs has made at w[k] echoes an id of the one that it replaced.

@@ -116,7 +116,7 @@ func (s *runs) take(v sighting) {
 	same, alone := -1, s.apartFromPast(v)
 	for i := range s.known() {
 		p := &s.recent[i]
-		if v.stopped && !p.stopped && v.counter == p.counter {
+		if s.ends(i, v) {
 			p.stopped, p.atMs, p.url, p.endpoint = true, v.atMs, v.url, v.endpoint
 		}
 		p.noteResume(v)
@@ -144,6 +144,20 @@ func (s *runs) take(v sighting) {
 	if s.count++; s.count > runsMax {
 		s.fold()
 	}
+}
+
+// ends reports whether v is the stopped of the running reading i. It may be another run's that has moved just as much.
+func (s *runs) ends(i int, v sighting) bool {
+	p := &s.recent[i]
+	if !v.stopped || p.stopped || v.counter != p.counter {
+		return false
+	}
+	if v.habit != plain {
+		return true
+	}
+	repeats := slices.ContainsFunc(s.known(), func(o run) bool { return o.stopped && !s.apart(&o, v) })
+	own := !repeats && s.apartFromPast(v) || p.atMs < v.readAfterMs
+	return own && i == s.count-1
 }
 
 // noteResume notes in p what v shows of a start after it.
