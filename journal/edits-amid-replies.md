@@ -31,7 +31,7 @@ The earlier run had been of Transmission alone. The other clients added more fai
 | Three of Transmission's | A tier ran on through a pause that another showed, or was reset by a reply whose id it never took. The oracle now excludes those, and a test checks its axiom Origins against the model. |
 | At least three each of libtorrent's, rTorrent's and aria2's | They were a real fault. Another run's `stopped` ended a run that had moved just as much, which then counted twice. It is fixed. |
 | One of aria2's | It waited for a request after sending the next, against the axiom Patience. The oracle now excludes that. |
-| At least three more of aria2's | **These still fail.** A deaf client's second `stopped` comes from a new address, after a straggler that passed for a resume. The counter applies the axiom Stop across the move, and the oracle does not. |
+| At least three more of aria2's | A deaf client's second `stopped` comes from a new address, after a straggler that passed for a resume. The counter applied the axiom Stop across the move, and no longer does for aria2. |
 
 The oracle still excludes under 1% of the model's worlds without such a change of URLs, by its rules on edits, peer ids and the opening. We let version 3 run on under one peer id after a pause,
 as it does if an announce fails then. That rule was too wide, and failed 2 of 20,000 histories. One of them needs two answered requests of one tier under way at once, and is undecided.

@@ -22,7 +22,7 @@ func TestTheOracleCatchesPlantedErrors(t *testing.T) {
 		"Transmission has one counter":         {"rule.go", "case q.habit == tiered || p.endpoint == 0:", "case p.endpoint == 0:"},
 		"the higher of two orders counts":      {"rule.go", "reached = reached.lower(", "reached = reached.higher("},
 		"a backup URL follows the higher tier": {"tiers.go", "least, found = least.lower(r.totalInLine(p.line, q, readAfterMs)), true", "least, found = r.totalInLine(p.line, q, readAfterMs), true"},
-		"any start without an id is an edit":   {"tiers.go", "return lacked != nil", "return lacked != nil || p.echoMs != 0"},
+		"any start without an id is an edit":   {"tiers.go", "return false // the URLs", "return p.echoMs != 0 && !r.runsBeside(q, p) // the URLs"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			source, err := os.ReadFile(c.file)

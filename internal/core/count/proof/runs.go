@@ -168,7 +168,8 @@ func (p *run) noteResume(v sighting) {
 	fromZero := func(counter Pair) bool { return counter.Up == 0 && counter != p.counter }
 	begins := fromZero(v.counter) && (v.novel || v.answered)
 	begun := v.echoed && v.echo.atMs > p.atMs && fromZero(v.echo.counter)
-	moved := p.nextEndpoint != 0 && v.stranger && v.novel
+	moves := v.stranger && v.novel && !v.forgets
+	moved := p.nextEndpoint != 0 && moves
 	if begins || begun || moved {
 		p.resume(v)
 	}
