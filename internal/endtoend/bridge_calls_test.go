@@ -26,7 +26,10 @@ func (b *bridged) makeCalls(prefix string, calls []siteCall) {
 		if status, answer := b.call(method, prefix+target, c.body); status != http.StatusOK || !strings.Contains(answer, c.answer) {
 			b.t.Errorf("%s: got %d %q, want %q", c.request, status, answer, c.answer)
 		}
-		if err := b.shows(c.path, c.shows); c.path != "" && err != nil {
+		if c.path == "" {
+			continue
+		}
+		if err := b.shows(c.path, c.shows); err != nil {
 			b.t.Errorf("after %s: %v", c.request, err)
 		}
 	}
