@@ -12,6 +12,7 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -61,11 +62,14 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 		return err
 	}
 	header := snapshotHeader{group: group, index: index, archiveMark: history.Mark()}
-	if err := s.Archive.Flush(); err != nil {
+	write := disk.WriteQuick
+	if s.dir.Layout.SplitOf(group) > 0 && index == replica.ChildStart().Index && header.archiveMark == 0 {
+		write = disk.WriteQuickNow // Announces wait for a child's first snapshot, which has no history.
+	} else if err := s.Archive.Flush(); err != nil {
 		return err
 	}
 	defer s.noteSnapshot(group, index)
-	return disk.WriteQuick(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
+	return write(s.dir.Files, s.snapshotPath(group, index), func(w io.Writer) error {
 		if err := disk.WriteRecord(w, codec.Encode(&header)); err != nil {
 			return err
 		}

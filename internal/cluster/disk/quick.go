@@ -49,6 +49,11 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 // WriteQuick replaces a file with what write gives. It is background work, as Pack is.
 func WriteQuick(fs vfs.FS, path string, write func(io.Writer) error) error {
+	return WriteQuickNow(fs, path, func(w io.Writer) error { return write(yield.Writer(w)) })
+}
+
+// WriteQuickNow is WriteQuick for a file that requests wait for.
+func WriteQuickNow(fs vfs.FS, path string, write func(io.Writer) error) error {
 	return Replace(fs, path, func(file io.Writer) error {
 		encoder, _ := quickWriters.Get().(*s2.Writer)
 		encoder.Reset(file)
@@ -56,7 +61,7 @@ func WriteQuick(fs vfs.FS, path string, write func(io.Writer) error) error {
 			encoder.Reset(nil)
 			quickWriters.Put(encoder)
 		}()
-		contents := &countingWriter{to: yield.Writer(encoder)}
+		contents := &countingWriter{to: encoder}
 		if err := write(contents); err != nil {
 			return err
 		}

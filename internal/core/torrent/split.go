@@ -39,12 +39,25 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	}
 	s.layout = s.layout.AfterSplits(request.Number)
 	child := s.divide()
-	snapshot := child.Snapshot(make([]byte, 0, s.listedPeers/2*recordBytesUsual))
+	snapshot := child.Snapshot(make([]byte, 0, child.swarmBytes()))
 	for _, sw := range child.sweepQueue {
 		s.discard(sw)
 	}
 	s.indexSwarms()
 	return snapshot, nil
+}
+
+// swarmBytes estimates, generously, what the swarms take in a snapshot. Growing its buffer would cost more than filling it.
+func (s *Shard) swarmBytes() int {
+	const stride = 64
+	heads, records := codec.Encoder(nil), 0
+	heads.SetLevel(uint8(s.policy.FeatureLevel()))
+	for i, sw := range s.sweepQueue {
+		if records += len(sw.peers); i%stride == 0 && len(sw.peers) < stride {
+			sw.codeHead(&heads)
+		}
+	}
+	return (stride*len(heads.Buffer()) + records*recordBytesUsual) * 5 / 4
 }
 
 // divide returns the new shard. That shares memory with s, and serves only to be encoded.
