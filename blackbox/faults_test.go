@@ -111,10 +111,10 @@ func (n *nemesis) record(size workload.Config, breakIt func()) (*workload.Worklo
 }
 
 // judge is record. It then restores the backup that breakIt took, and checks the new cluster.
-func (n *nemesis) judge(size workload.Config, breakIt func()) {
+func (n *nemesis) judge(size workload.Config, breakIt func(), restoreFlags ...string) {
 	w, r := n.record(size, breakIt)
 	dir := filepath.Join(n.t.TempDir(), "restored")
-	execute(n.t, n.binary, "restore", "--dir", dir, n.backupFile)
+	execute(n.t, append([]string{n.binary, "restore", "--dir", dir, n.backupFile}, restoreFlags...)...)
 	restored := up(n.t, n.binary, dir)
 	restored.awaitReplicated()
 	if !check.ReportRestore(n.t.Output(), r, n.backup, w.Inspect(n.t.Context(), restored.addresses(), restored.Token)) {

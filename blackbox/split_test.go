@@ -36,7 +36,7 @@ func TestPromisesHoldThroughSplits(t *testing.T) {
 			n.backUp()
 			n.forget("empty disk of A", 2, 0, 1, t.TempDir())
 		})
-	})
+	}, "--torrent-shards", "16", "--member-shards", "4")
 }
 
 func TestRestoresToRandomMomentsOfSplits(t *testing.T) {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ type restoreCommand struct {
 	Nodes    int             `default:"3" help:"With --dir, the number of nodes."`
 	Zones    int             `placeholder:"N" help:"With --dir, deal the nodes to so many zones."`
 	Replicas roster.Replicas `placeholder:"3|5" help:"With --dir, the replicas of each shard."`
+
+	TorrentShards int `placeholder:"N" help:"Divide the backup's torrent shards into this multiple. With --config, the default is the file's number."`
+	MemberShards  int `placeholder:"N" help:"The same for the member shards."`
 }
 
 func (c *restoreCommand) Validate() error {
@@ -84,12 +88,18 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 	cluster := config.Cluster{
 		Window:        config.Duration(time.Duration(policy.WindowMs) * time.Millisecond),
 		Interval:      config.Duration(time.Duration(policy.IntervalMs) * time.Millisecond),
-		TorrentShards: manifest.Layout.AfterSplits(0).TorrentShards, MemberShards: manifest.Layout.MemberShards,
+		TorrentShards: c.TorrentShards, MemberShards: c.MemberShards,
+	}
+	if c.Dir != "" {
+		cluster = cluster.Or(config.Cluster{TorrentShards: manifest.Layout.Modulus(), MemberShards: manifest.Layout.MemberShards})
+		if err := manifest.CheckLayout(cluster.Layout()); err != nil {
+			return err
+		}
 	}
 	restore := func(settings *config.Node) error {
-		if settings.Cluster != cluster.Or(settings.Cluster) {
+		if settings.Cluster != cluster.Or(settings.Cluster) || manifest.CheckLayout(settings.Cluster.Layout()) != nil {
 			return fmt.Errorf("the backup needs a cluster made with --window %v --interval %v --torrent-shards %d --member-shards %d",
-				cluster.Window, cluster.Interval, cluster.TorrentShards, cluster.MemberShards)
+				cluster.Window, cluster.Interval, cmp.Or(c.TorrentShards, manifest.Layout.Modulus()), cmp.Or(c.MemberShards, manifest.Layout.MemberShards))
 		}
 		target, err := node.ClusterConfig(settings)
 		if err == nil {

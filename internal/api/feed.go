@@ -87,7 +87,12 @@ func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ e
 	if text == "" {
 		return cursor, false, nil
 	}
-	if decodeCursor(text, &cursor) != nil || len(cursor.shards) != s.Layout().MemberShards || len(cursor.transfers) != len(cursor.shards) {
+	damage, shards := decodeCursor(text, &cursor), s.Layout().MemberShards
+	if had := len(cursor.shards); had > 0 && cursor.epoch != s.Cluster.Epoch() {
+		// The restore may have divided each member shard, whose parts go on from its position.
+		cursor.shards, cursor.transfers = slices.Repeat(cursor.shards, shards/had), slices.Repeat(cursor.transfers, shards/had)
+	}
+	if damage != nil || len(cursor.shards) != shards || len(cursor.transfers) != shards {
 		return cursor, false, invalid("after", "is not a cursor of this cluster's feed")
 	}
 	if cursor.epoch == s.Cluster.Epoch() {

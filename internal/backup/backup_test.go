@@ -299,7 +299,7 @@ func TestVerifyRefusesAHistoryThatRestoreWould(t *testing.T) {
 	}
 }
 
-func TestRestoreNeedsANewClusterOfTheSameShape(t *testing.T) {
+func TestRestoreNeedsANewClusterOfAShapeThatFits(t *testing.T) {
 	identity := func() *pki.Identity {
 		authority, err := pki.NewAuthority()
 		must(t, err)
@@ -320,7 +320,7 @@ func TestRestoreNeedsANewClusterOfTheSameShape(t *testing.T) {
 	}
 	refuses("needs new ones")
 	config.Identity, config.Layout.MemberShards = identity(), 3
-	refuses("shard counts")
+	refuses("a multiple of 2 member shards")
 	config.Layout = layout
 	must(t, file.Restore(config))
 	refuses("already holds")

@@ -249,5 +249,5 @@ func (p *Point) Restore(config cluster.Config) error {
 	if err := p.checkTarget(config); err != nil {
 		return err
 	}
-	return cluster.Restore(config, p)
+	return p.found(config, p)
 }

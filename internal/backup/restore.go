@@ -149,12 +149,12 @@ func (f *File) Restore(config cluster.Config) error {
 	if err != nil {
 		return err
 	}
-	return cluster.Restore(config, backup)
+	return f.found(config, backup)
 }
 
 func (m *Manifest) checkTarget(config cluster.Config) error {
-	if founding := m.Layout.AfterSplits(0); config.Layout != founding {
-		return fmt.Errorf("the backup's founding shard counts are %+v, and the new cluster's are %+v", founding, config.Layout)
+	if err := m.CheckLayout(config.Layout); err != nil {
+		return err
 	}
 	// A surviving node of the old cluster would otherwise mix the two histories.
 	if clusterName(config.Identity.Cluster()) == m.Cluster {

@@ -73,6 +73,7 @@ func (s *Shard) stepOf(at fsm.Stamp, finding *evidence.Finding) Step {
 // checkBatch refuses what no torrent shard sends, since it could lower a total.
 // Findings that are newer than the shard's rules have to be sent again.
 func (s *Shard) checkBatch(batch *outbox.Batch) error {
+	s.dropSiblings(batch)
 	for i := range batch.Usage {
 		u := &batch.Usage[i]
 		if u.Endpoint.Address != 0 && !s.policy().Follows(model.SecondScorer) {

@@ -36,8 +36,10 @@ type Shard struct {
 }
 
 type state struct {
-	policies    []model.Policy // every one that this shard has used, oldest first
-	cursors     map[fsm.Group]uint64
+	policies []model.Policy // every one that this shard has used, oldest first
+	cursors  map[fsm.Group]uint64
+	// dividedFrom is the number of member shards before a restore first raised it, or zero.
+	dividedFrom int
 	accounts    accounts
 	feed        feedState
 	tallies     judge.Tallies

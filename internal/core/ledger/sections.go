@@ -10,6 +10,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 30, Empty: s.pairs == pairTable{}, Code: s.pairs.Code},
 		codec.Section{Number: 31, Empty: s.free.empty(), Code: s.free.Code},
 		codec.Section{Number: 32, Empty: len(s.ahead.pairs) == 0, Code: s.ahead.Code},
+		codec.Section{Number: 33, Empty: s.dividedFrom == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.dividedFrom) }},
 		codec.Section{Number: 50, Empty: !s.draws.begun(), Code: s.draws.Code},
 	)
 }

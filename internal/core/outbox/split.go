@@ -1,6 +1,9 @@
 package outbox
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -26,14 +29,39 @@ func (o *Outbox) Split(child fsm.Group) Outbox {
 	next := New(child, o.layout)
 	for i := range o.queues {
 		q := &o.queues[i]
-		for q.waiting() > 0 {
-			q.sealed = append(q.sealed, q.seal(o.source))
-		}
+		q.sealAll(o.source)
 		if next.queues[i].after = q.after; q.seq > 0 {
 			next.queues[i].after = BatchID{o.source, q.seq}
 		}
 	}
 	return next
+}
+
+func (q *queue) sealAll(source fsm.Group) {
+	for q.waiting() > 0 {
+		q.sealed = append(q.sealed, q.seal(source))
+	}
+}
+
+// Multiply is for a restore into a multiple of the member shards. Each is offered all that waited for the one that it was
+// part of, and takes its own members from that. The outbox then serves only to be encoded.
+func (o *Outbox) Multiply(layout fsm.Layout) {
+	for i := range o.queues {
+		o.queues[i].sealAll(o.source)
+	}
+	o.layout, o.queues = layout, slices.Repeat(o.queues, layout.MemberShards/len(o.queues))
+}
+
+// MultiplySpilled does the same for a row of the archive, and reports whether that is a spilled batch.
+func MultiplySpilled(key []byte, from, to fsm.Layout) (keys [][]byte, spilled bool) {
+	if key[0] != spillPrefix {
+		return nil, false
+	}
+	destination, seq := fsm.Group(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
+	for i := destination.Index(); i < to.MemberShards; i += from.MemberShards {
+		keys = append(keys, spillKey(fsm.NewGroup(fsm.KindMember, i), seq))
+	}
+	return keys, true
 }
 
 // CodeOrigin codes what Code leaves out: the batches that its first ones wait for.

@@ -37,8 +37,10 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	if slices.ContainsFunc(s.leases, s.isInForce) {
 		return nil, fsm.Refuse(fsm.Conflict, "a backup is copying %v", s.group)
 	}
+	s.keepQuota()
 	s.layout = s.layout.AfterSplits(request.Number)
-	child := s.divide()
+	_, group := s.layout.Sides(request.Number)
+	child := s.divide(group)
 	snapshot := child.Snapshot(make([]byte, 0, child.swarmBytes()))
 	for _, sw := range child.sweepQueue {
 		s.discard(sw)
@@ -61,14 +63,9 @@ func (s *Shard) swarmBytes() int {
 }
 
 // divide returns the new shard. That shares memory with s, and serves only to be encoded.
-func (s *Shard) divide() *Shard {
-	if !s.keepsUndividedQuota() {
-		s.undivided.shards = s.layout.Modulus() / 2
-	}
-	s.undivided.atMs = s.clock.NowMs
-
+func (s *Shard) divide(group fsm.Group) *Shard {
 	child := new(*s)
-	_, child.group = s.layout.Sides(s.layout.Splits)
+	child.group = group
 	child.outbox, child.leases = s.outbox.Split(child.group), nil
 	child.history = window.History{BeganAtMs: s.clock.NowMs}
 	child.parentsAnnounces, child.traffic = s.announces, traffic{fadedAtMs: s.traffic.fadedAtMs} // readers add these up
@@ -123,6 +120,14 @@ func (s *Shard) discard(sw *swarm) {
 type undividedQuota struct {
 	shards int
 	atMs   int64
+}
+
+// keepQuota comes before the layout changes.
+func (s *Shard) keepQuota() {
+	if !s.keepsUndividedQuota() {
+		s.undivided.shards = s.layout.Modulus()
+	}
+	s.undivided.atMs = s.clock.NowMs
 }
 
 func (s *Shard) keepsUndividedQuota() bool {

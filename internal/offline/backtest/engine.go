@@ -141,6 +141,13 @@ func (e *Engine) Split() error {
 	return shard.Restore(half)
 }
 
+// Snapshot returns a group's.
+func (e *Engine) Snapshot(group fsm.Group) []byte {
+	g := e.host.find(group)
+	g.catchUp()
+	return g.Snapshot(nil)
+}
+
 // Layout is the engine's fsm.ShardMap.
 func (e *Engine) Layout() fsm.Layout { return e.layout }
 

@@ -1,0 +1,170 @@
+package backup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
+)
+
+const (
+	// A new shard's history is committed every commitBytes, under one of its first rowEntriesMax entries. That allows 16 TiB.
+	commitBytes   = 16 << 20
+	rowEntriesMax = 1 << 20
+)
+
+// CheckLayout says why the backup cannot be restored into a cluster that is founded with a layout, if it cannot.
+func (m *Manifest) CheckLayout(target fsm.Layout) error {
+	switch unit := m.Layout.Modulus(); {
+	case target == m.Layout.AfterSplits(0):
+	case target.TorrentShards < unit || target.TorrentShards%unit != 0:
+		return fmt.Errorf("the backup needs a multiple of %d torrent shards, not %d", unit, target.TorrentShards)
+	case target.MemberShards < m.Layout.MemberShards || target.MemberShards%m.Layout.MemberShards != 0:
+		return fmt.Errorf("the backup needs a multiple of %d member shards, not %d", m.Layout.MemberShards, target.MemberShards)
+	}
+	return nil
+}
+
+// found writes a founder's data directory from the backup's groups, which it divides if the new cluster has more.
+func (m *Manifest) found(config cluster.Config, source cluster.Source) (err error) {
+	if config.Layout == m.Layout.AfterSplits(0) {
+		return cluster.Restore(config, source)
+	}
+	scratch, err := os.MkdirTemp("", "lanternhold-restore-")
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(scratch)) }()
+	store, err := archive.Open(vfs.Default, filepath.Join(scratch, "archive"), slog.New(slog.DiscardHandler), archive.Serving)
+	if err != nil {
+		return err
+	}
+	return errors.Join(cluster.Restore(config, newEnlarged(source, m.Layout, config.Layout, store)), store.Close())
+}
+
+// enlarged is a cluster.Source with a multiple of another's shards, so that each new shard is a part of one old one.
+type enlarged struct {
+	old      cluster.Source
+	from, to fsm.Layout
+	// scratch holds the old shards' history, so that it can be read in order.
+	scratch *archive.Store
+	windows map[fsm.Group]*window.History
+}
+
+func newEnlarged(old cluster.Source, from, to fsm.Layout, scratch *archive.Store) *enlarged {
+	return &enlarged{old, from, to, scratch, map[fsm.Group]*window.History{}}
+}
+
+// origin returns the old group that a new one is part of.
+func (e *enlarged) origin(group fsm.Group) fsm.Group {
+	if group.Kind() == fsm.KindTorrent {
+		return e.from.Holder(group.Index() % e.from.Modulus())
+	}
+	return fsm.NewGroup(group.Kind(), group.Index()%e.from.MemberShards)
+}
+
+func (e *enlarged) Stamps() map[fsm.Group]fsm.Stamp {
+	old := e.old.Stamps()
+	stamps := map[fsm.Group]fsm.Stamp{fsm.Directory: old[fsm.Directory]}
+	for _, shard := range shardsInOrder(e.to) {
+		last := old[e.origin(shard)]
+		stamps[shard] = fsm.Stamp{AtMs: last.AtMs, Index: last.Index + rowEntriesMax}
+	}
+	return stamps
+}
+
+// History leaves a shard's to State.
+func (e *enlarged) History(group fsm.Group, read func(io.Reader) error) error {
+	if group == fsm.Directory {
+		return e.old.History(group, read)
+	}
+	return nil
+}
+
+func (e *enlarged) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
+	if group == fsm.Directory {
+		return e.old.State(group, history)
+	}
+	origin, rows := e.origin(group), &rowCopier{scratch: e.scratch, into: history.(*archive.Group)}
+	m, err := e.load(origin)
+	if err != nil {
+		return nil, err
+	}
+	if members, is := m.(*ledger.Shard); is {
+		members.Divide(group, e.to)
+		err = rows.copy(origin, func(key, value []byte) error { return members.KeepRow(key, value, history) })
+		return members.Snapshot(nil), err
+	}
+	var lineage []*window.History
+	for _, source := range e.from.Lineage(origin) {
+		if e.windows[source] == nil {
+			if _, err := e.load(source); err != nil {
+				return nil, err
+			}
+		}
+		lineage = append(lineage, e.windows[source])
+	}
+	part := m.(*torrent.Shard).Part(group, e.to, lineage)
+	for _, source := range e.from.Lineage(origin) {
+		if err := rows.copy(source, func(key, value []byte) error { return part.KeepRow(source, key, value, history) }); err != nil {
+			return nil, err
+		}
+	}
+	return part.Snapshot(), nil
+}
+
+// load returns an old shard as a restore into its own layout would begin. Its history is then in scratch.
+func (e *enlarged) load(shard fsm.Group) (fsm.StateMachine, error) {
+	history, err := e.scratch.Group(shard)
+	if err == nil && history.Mark() == 0 {
+		err = e.old.History(shard, func(r io.Reader) error { return history.Import(r, history.Mark()) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	history.Enter(e.old.Stamps()[shard].Index)
+	snapshot, err := e.old.State(shard, history)
+	if history.Commit(); err != nil {
+		return nil, err
+	}
+	m, err := restoreMachine(e.from, shard, snapshot, history)
+	if torrents, is := m.(*torrent.Shard); is {
+		e.windows[shard] = torrents.History()
+	}
+	return m, err
+}
+
+// rowCopier fills one new shard's archive.
+type rowCopier struct {
+	scratch *archive.Store
+	into    *archive.Group
+}
+
+func (c *rowCopier) copy(source fsm.Group, keep func(key, value []byte) error) error {
+	history, err := c.scratch.Group(source)
+	if err != nil {
+		return err
+	}
+	uncommitted := commitBytes
+	unread := history.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
+		if uncommitted += len(key) + len(value); uncommitted > commitBytes {
+			uncommitted = 0
+			c.into.Enter(c.into.Commit() + 1)
+		}
+		err = keep(key, value)
+		return err == nil
+	})
+	return cmp.Or(unread, err)
+}

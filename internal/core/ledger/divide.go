@@ -1,0 +1,111 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// A restore can multiply the member shards. Each new one begins as a copy of the old one that had its members, and drops
+// the others. It keeps that one's cursors and feed positions, so outboxes and readers go on where they were.
+
+// Divide makes a backup's shard into one of a larger layout. The shard then serves only for KeepRow and Snapshot.
+func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
+	if group != s.group { // readers add these up
+		s.tallies, s.verdicts, s.convictions, s.draws.spentBytes = nil, 0, 0, 0
+	}
+	s.dividedFrom = cmp.Or(s.dividedFrom, s.layout.MemberShards)
+	s.group, s.layout, s.sweep.next = group, layout, 0
+	s.pairs.rises, s.free.rows, s.draws.events = 0, 0, 0 // KeepRow counts them again
+
+	s.accounts.rows = slices.DeleteFunc(s.accounts.rows, func(r row) bool { return !s.owns(r.member) })
+	s.passkeyUse.rows = slices.DeleteFunc(s.passkeyUse.rows, func(r passkeyUseRow) bool { return !s.owns(r.member) })
+	s.draws.open = slices.DeleteFunc(s.draws.open, func(d OpenDraw) bool { return !s.owns(d.Member) })
+	s.concerns = slices.DeleteFunc(s.concerns, func(c Concern) bool { return !s.owns(c.Member) })
+	maps.DeleteFunc(s.free.cache, func(p freePair, _ cachedRow) bool { return !s.owns(p.uploader) })
+	maps.DeleteFunc(s.ahead.pairs, func(p Pair, _ surplus) bool { return !s.owns(p.Member) })
+	dropOthers(s, s.unpinned)
+	dropOthers(s, s.holds)
+	dropOthers(s, s.free.pardoned)
+	dropOthers(s, s.unbans)
+}
+
+func (s *Shard) owns(member model.MemberID) bool { return s.layout.MemberGroup(member) == s.group }
+
+func dropOthers[M ~map[model.MemberID]V, V any](s *Shard, byMember M) {
+	maps.DeleteFunc(byMember, func(member model.MemberID, _ V) bool { return !s.owns(member) })
+}
+
+// KeepRow puts a divided shard's part of a row of the old archive into the new one.
+func (s *Shard) KeepRow(key, value []byte, into fsm.Archive) error {
+	memberAt, rows := 1, new(uint64)
+	switch key[0] {
+	case eventsPrefix:
+		return s.keepEvents(key, value, into)
+	case transfersPrefix:
+		return s.keepTransfers(key, value, into)
+	case historyPrefix, snatchPrefix, stretchPrefix:
+	case snatcherPrefix:
+		memberAt += len(model.InfoHash{})
+	case pairPrefix:
+		if key[len(key)-1] == riseRow {
+			rows = &s.pairs.rises
+		}
+	case freePrefix:
+		rows = &s.free.rows
+	case drawEventPrefix:
+		rows = &s.draws.events
+	default:
+		return fmt.Errorf("rows of kind %q cannot be divided", key[0])
+	}
+	if s.owns(model.MemberID(binary.BigEndian.Uint64(key[memberAt:]))) {
+		into.Put(key, value)
+		*rows++
+	}
+	return nil
+}
+
+func (s *Shard) keepEvents(key, value []byte, into fsm.Archive) error {
+	var block eventBlock
+	err := codec.Decode(value, &block)
+	if s.group.Index() > 0 {
+		block.outages = nil
+	}
+	block.activity = slices.DeleteFunc(block.activity, func(a Activity) bool { return !s.owns(a.Member) })
+	if len(block.activity)+len(block.outages) > 0 {
+		into.Put(key, codec.Encode(&block))
+	}
+	return err
+}
+
+func (s *Shard) keepTransfers(key, value []byte, into fsm.Archive) error {
+	var block transferBlock
+	err := codec.Decode(value, &block)
+	if block = slices.DeleteFunc(block, func(t Transfer) bool { return !s.owns(t.Member) }); len(block) > 0 {
+		into.Put(key, codec.Encode(&block))
+	}
+	return err
+}
+
+// dropSiblings leaves a batch only this shard's part. One that was sealed before the restore goes to every part of the old shard.
+func (s *Shard) dropSiblings(batch *outbox.Batch) {
+	if s.dividedFrom == 0 {
+		return
+	}
+	ofSibling := func(member model.MemberID) bool {
+		return !s.owns(member) && s.layout.MemberGroup(member).Index()%s.dividedFrom == s.group.Index()%s.dividedFrom
+	}
+	batch.Usage = slices.DeleteFunc(batch.Usage, func(u outbox.Usage) bool { return ofSibling(u.Member) })
+	batch.Findings = slices.DeleteFunc(batch.Findings, func(f evidence.Finding) bool { return ofSibling(f.Member) })
+	if s.group.Index() > 0 {
+		batch.Outages = nil
+	}
+}
