@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/replay"
 )
@@ -55,4 +56,17 @@ func TestWindowsAndPeerChangesGoOnThroughSplits(t *testing.T) {
 			t.Errorf("the replay of %s gave %+v and %v", name, r.Report(), err)
 		}
 	}
+}
+
+func TestAFeedCursorOutlivesARestoreIntoMoreMemberShards(t *testing.T) {
+	s := start(t)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 1, Uploaded: 1 << 20})
+	s.pass(apitest.IntervalMs)
+	s.Service.Layout = fsm.Layout{TorrentShards: 4, MemberShards: 2}.Fixed()
+	cursor := call(s, api.Feed, api.FeedRequest{}).Next
+	s.Service.Layout = s.Engine.Layout
+	s.want("GET /v1/feed?after="+cursor, "", 400, "is not a cursor")
+	s.Restores.Add(1)
+	s.want("GET /v1/feed?after="+cursor, "", 200, `"claimed":1048576`)
 }

@@ -299,7 +299,7 @@ func TestVerifyRefusesAHistoryThatRestoreWould(t *testing.T) {
 	}
 }
 
-func TestRestoreNeedsANewClusterOfAShapeThatFits(t *testing.T) {
+func TestRestoreNeedsANewClusterOfTheSameShape(t *testing.T) {
 	identity := func() *pki.Identity {
 		authority, err := pki.NewAuthority()
 		must(t, err)
