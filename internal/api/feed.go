@@ -67,6 +67,8 @@ func (f *feedCursor) Code(c *codec.Coder) {
 	codec.Slice(c, &f.shards)
 	if codec.Tail(c, slices.ContainsFunc(f.transfers, func(t ledger.TransferCursor) bool { return t != 0 })) {
 		codec.Slice(c, &f.transfers)
+	} else if c.Decoding() {
+		f.transfers = make([]ledger.TransferCursor, len(f.shards))
 	}
 }
 

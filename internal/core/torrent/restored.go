@@ -44,7 +44,7 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 			}
 		}
 	}
-	s.backedUpPercents = percents
+	s.backedUpPercents, s.leases = percents, nil
 	s.clock.MarkRestore()
 }
 

@@ -100,7 +100,15 @@ func TestASplitWaitsForABackup(t *testing.T) {
 	if _, err := torrent.Split.Call(r, group, &fsm.Split{Number: 1}); !isRefusal(err, fsm.Conflict) {
 		t.Fatalf("during a backup a split gave %v", err)
 	}
+	held := r.shard.Snapshot(nil)
 	r.pass(1000)
+	r.split()
+
+	// A restored shard does not wait for the backup that it came from.
+	if err := r.shard.Restore(held); err != nil {
+		t.Fatal(err)
+	}
+	r.shard.NoteRestore(0, nil)
 	r.split()
 }
 
