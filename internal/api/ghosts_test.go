@@ -150,6 +150,7 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 			h.announce(other, model.EventStarted)
 			h.show(0, all)
 		}},
+		{"an idle seeder at the address", canary.SharedAddress, 0, all, func(h *haunted) { h.seeder.Addr = netip.MustParseAddrPort("10.0.0.2:2"); h.show(0, all) }},
 		{"a leaked list", canary.Leaked, 0, all, func(h *haunted) { h.call("10.9.9.9", 0, all, h.canaries...) }},
 		{"a stranger that tried the ports", canary.Unseen, 0, 0, func(h *haunted) { h.call("10.9.9.9", 0, all, append(h.canaries, h.wrongPort())...) }},
 		{"a tracker that only observes", canary.Denied, 0, all, func(h *haunted) {
@@ -187,6 +188,16 @@ func TestAChargedDownloadThatIsReportedLaterCountsOnce(t *testing.T) {
 	h.silent, h.ghost.Left, h.ghost.Downloaded = false, 0, hauntedBytes+5
 	if k, downloaded := h.settle(); downloaded != hauntedBytes+5 || k.Member != 0 || h.totals(hauntedSeeder).Credited > hauntedBytes*103/100 {
 		t.Errorf("charged %d with %+v, and the seeder has %+v", downloaded, k, h.totals(hauntedSeeder))
+	}
+}
+
+func TestAHiddenFreeleechDownloadCostsNothing(t *testing.T) {
+	h := haunt(t)
+	h.feed(trace.Line{Type: trace.TypeTorrent, Torrent: trace.Torrent{InfoHash: hauntedHash, Size: hauntedBytes, PieceLength: 1 << 20, Freeleech: true}})
+	h.announce(h.ghost, model.EventNone)
+	h.show(0, hauntedBytes)
+	if _, downloaded := h.settle(); downloaded != hauntedBytes || h.totals(hauntedGhost).Charged != 0 {
+		t.Errorf("the leecher has %+v", h.totals(hauntedGhost))
 	}
 }
 

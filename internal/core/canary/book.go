@@ -73,21 +73,21 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, nowMs int64, reaches func(
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
 	}
-	placed.shared = b.noteNeighbour(a)
+	placed.shared = b.NoteNeighbour(a.Member, a.Addr.Addr())
 	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed
 	return true
 }
 
-// noteNeighbour reports whether a comes from the address of another member's record, and marks that.
-func (b *Book) noteNeighbour(a *model.Announce) bool {
+// NoteNeighbour reports whether a member is at the address of another member's record, and marks that.
+func (b *Book) NoteNeighbour(member model.MemberID, addr netip.Addr) bool {
 	if b.byHost == nil {
 		b.byHost = make(map[hostTag]*record, len(b.records))
 		for _, r := range b.records {
 			b.byHost[r.host] = r
 		}
 	}
-	r := b.byHost[tagOf(a.Addr.Addr(), b.salt)]
-	if r == nil || r.member == a.Member {
+	r := b.byHost[tagOf(addr, b.salt)]
+	if r == nil || r.member == member {
 		return false
 	}
 	r.shared = true
@@ -118,7 +118,7 @@ func (b *Book) ownerOf(posts *[2]post) model.MemberID {
 // Hear notes an announce, and the download that it counts. It returns how much of that has been charged already.
 // stale says that a later announce has overtaken it.
 func (b *Book) Hear(a *model.Announce, downloaded int64, stale bool, at Moment) (prepaid int64) {
-	b.noteNeighbour(a)
+	b.NoteNeighbour(a.Member, a.Addr.Addr())
 	r := b.find(a.Member)
 	if r == nil {
 		return 0

@@ -1,6 +1,8 @@
 package canary
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -14,6 +16,11 @@ func (b *Book) HasNews(at Moment) bool {
 		}
 	}
 	return false
+}
+
+// MayChargeUnasked reports whether any record would be charged without staff.
+func (b *Book) MayChargeUnasked(policy *model.Policy) bool {
+	return slices.ContainsFunc(b.records, func(r *record) bool { return r.denied(b.shape.Size, policy) > 0 })
 }
 
 // Tell returns the unreported downloads for a window that is being sealed, in order of member.

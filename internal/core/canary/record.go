@@ -16,6 +16,9 @@ const (
 	caseIntervals = 672
 )
 
+// driftIntervals is how long after a download its gap may show, since a period that lacks backing borrows from the next. Chosen.
+const driftIntervals = 6
+
 // caseOneIn is chosen. A smaller share of the torrent is no case, and is not charged unasked.
 const caseOneIn = 32
 
@@ -138,6 +141,7 @@ func (r *record) unreported(size int64, at Moment) (u evidence.Unreported, tells
 		u.Seen, u.ToMs = 0, min(r.heardAtMs, r.placedAtMs+settledIntervals*at.Policy.IntervalMs)+1
 		return u, r.unseen(size) > 0 && r.placedAtMs < dueSinceMs
 	}
+	u.ToMs += driftIntervals * at.Policy.IntervalMs
 	var unasked int64
 	if overdue && at.Policy.Enforcement != model.EnforceObserve {
 		unasked = r.denied(size, at.Policy)

@@ -47,6 +47,9 @@ func (s *Shard) indexCanaries(sw *swarm) {
 // tellCanaries comes between the pricing of an announce and its recording. It takes what has been charged
 // already out of the bill, and places canaries if a download may begin.
 func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) {
+	if unchanged := !who.first && t.before.Left|t.Downloaded == 0; unchanged && seedsOn(a) {
+		return
+	}
 	sw := who.swarm
 	if sw.hasCanaries {
 		prepaid := sw.buffer.Canaries.Hear(a, t.Downloaded, t.Age == proof.Stale, s.moment())
@@ -59,6 +62,9 @@ func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) 
 		s.placeCanaries(sw, a)
 	}
 }
+
+// seedsOn reports whether a is a seeder's regular announce. Most are, and they are spared the cache misses of a book.
+func seedsOn(a *model.Announce) bool { return a.Left == 0 && a.Event == model.EventNone }
 
 // mayBeginDownload reports whether a starts a leecher. A ghost may pose as a seeder, so a seeder's start
 // counts too if the member is suspected, or if it is new to a swarm with leechers.
@@ -96,7 +102,7 @@ func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) {
 // listCanaries puts a member's canaries at random places among the picks, within want.
 // A client keeps one port for each address, so an audit's witness goes first.
 func (s *Shard) listCanaries(sw *swarm, a *model.Announce, ack *acknowledgement, want int, random *draws) {
-	if want < canariesFromWant {
+	if want < canariesFromWant || seedsOn(a) {
 		return
 	}
 	t, added := &s.scratch, 0
@@ -121,6 +127,14 @@ func (s *Shard) listCanaries(sw *swarm, a *model.Announce, ack *acknowledgement,
 func (s *Shard) unreported(sw *swarm) []evidence.Unreported {
 	if !sw.hasCanaries {
 		return nil
+	}
+	if book := sw.buffer.Canaries; book.MayChargeUnasked(&s.policy) {
+		var addrs [2]netip.AddrPort
+		for p := range sw.listedPeers(0) { // the book has not heard the idle ones
+			for _, addr := range sw.appendAddrs(addrs[:0], p) {
+				book.NoteNeighbour(p.member, addr.Addr())
+			}
+		}
 	}
 	return sw.buffer.Canaries.Tell(s.moment())
 }

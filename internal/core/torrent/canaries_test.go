@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -133,4 +134,36 @@ func TestCanariesSurviveARestoreBeforeEachCommandAndExpire(t *testing.T) {
 	if left := call(r, torrent.HiddenDownloads, 0); len(left) > 0 {
 		t.Errorf("%d cases never expire", len(left))
 	}
+}
+
+// BenchmarkCanaries gives the same announces to two shards in turn. In one of them every leecher has canaries.
+func BenchmarkCanaries(b *testing.B) {
+	const peers, batch = 1_000_000, 2000
+	var rigs [2]*rig
+	var crowds [2]*crowd
+	var heaps [2]float64
+	for i := range rigs {
+		before := heapBytes()
+		rigs[i], crowds[i] = newRig(b, usualIntervalMs), newCrowd(peers, peers/13)
+		crowds[i].template.Authorization.Private = true
+		rigs[i].offerCanaries(byte(50 * i))
+		crowds[i].load(rigs[i])
+		heaps[i] = heapBytes() - before
+	}
+	var spent [2][]float64
+	for round := uint64(0); b.Loop(); round++ {
+		for i, r := range rigs {
+			random, start := rand.New(rand.NewPCG(round, 5)), time.Now()
+			for range batch {
+				r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, crowds[i].next(random.IntN(peers), model.EventNone), true)
+			}
+			spent[i], r.nowMs = append(spent[i], float64(time.Since(start))/batch), r.nowMs+100
+			r.deliver()
+		}
+	}
+	for i, name := range []string{"ns/plain", "ns/canaried"} {
+		slices.Sort(spent[i])
+		b.ReportMetric(spent[i][len(spent[i])/2], name)
+	}
+	b.ReportMetric((heaps[1]-heaps[0])/(peers/10), "B/leecher")
 }
