@@ -1,6 +1,7 @@
 package canary
 
 import (
+	"bytes"
 	"cmp"
 	"net/netip"
 	"slices"
@@ -72,6 +73,7 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, nowMs int64, reaches func(
 	placed := &record{
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
+		defers: bytes.HasPrefix(a.PeerID[:], []byte("A2-")) || bytes.HasPrefix(a.PeerID[:], []byte("aria2")),
 	}
 	placed.shared = b.NoteNeighbour(a.Member, a.Addr.Addr())
 	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed
@@ -92,6 +94,19 @@ func (b *Book) NoteNeighbour(member model.MemberID, addr netip.Addr) bool {
 	}
 	r.shared = true
 	return true
+}
+
+// HasRoomForASeeder keeps the seeders' records in proportion to the leechers', even if all of a site's peers start at once.
+func (b *Book) HasRoomForASeeder() bool {
+	room := 1
+	for _, r := range b.records {
+		if r.lacked > 0 {
+			room++
+		} else {
+			room--
+		}
+	}
+	return room > 0
 }
 
 func (b *Book) drawUnused(fleet *Fleet, seed uint64, reaches func(netip.Addr) bool) (posts [2]post, ok bool) {

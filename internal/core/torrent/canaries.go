@@ -79,7 +79,12 @@ func (s *Shard) mayBeginDownload(who *sender, a *model.Announce) bool {
 	// A client starts in each address family, and the machines may lack the first.
 	startedAtMs := 1000 * int64(sw.peers[who.self].activity.startedAtSec)
 	unknown := who.first && !who.earlier.exists || !who.first && s.clock.NowMs-startedAtMs < s.policy.GraceMs()
-	return unknown && len(sw.lists[roleLeecher]) > 0 || s.canaryFleet.Suspects(a.Member)
+	mayFetch := unknown && len(sw.lists[roleLeecher]) > 0
+	return s.canaryFleet.Suspects(a.Member) || mayFetch && sw.hasRoomForASeedersCanaries()
+}
+
+func (sw *swarm) hasRoomForASeedersCanaries() bool {
+	return !sw.hasCanaries || sw.buffer.Canaries.HasRoomForASeeder()
 }
 
 // placeCanaries leaves out storms, whose tours need the one connection that a client allows each machine.
