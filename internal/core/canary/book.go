@@ -1,7 +1,6 @@
 package canary
 
 import (
-	"bytes"
 	"cmp"
 	"net/netip"
 	"slices"
@@ -73,7 +72,6 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, nowMs int64, reaches func(
 	placed := &record{
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
-		defers: bytes.HasPrefix(a.PeerID[:], []byte("A2-")) || bytes.HasPrefix(a.PeerID[:], []byte("aria2")),
 	}
 	placed.shared = b.NoteNeighbour(a.Member, a.Addr.Addr())
 	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed

@@ -51,8 +51,6 @@ type record struct {
 	// shared is set if another member has the same address, or if that has called a wrong endpoint.
 	shared    bool
 	dismissed bool
-	// defers is set for a client that tells of a finished download only in its next regular announce.
-	defers bool
 	// caught is set once a charge has been made while some bytes were denied.
 	caught bool
 
@@ -75,7 +73,7 @@ func (r *record) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &r.percent)
-	codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &r.defers)
+	codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught)
 }
 
 // seen returns what both canaries saw the member's callers gain.
@@ -109,7 +107,7 @@ func (r *record) overdue(at Moment) bool {
 //
 // A recheck or a cross-seed shows its pieces in a bitfield. A web seed's come one by one, and may be missing from
 // downloaded, but they lower left. So a client must have had its say: it has stopped, or has announced after the
-// last piece, or has finished, which all but aria2 tell at once. A restart may lose pieces, and so proves nothing.
+// last piece, or has finished, which it would tell at once. A restart may lose pieces, and so proves nothing.
 func (r *record) denied(size int64, policy *model.Policy) int64 {
 	shown, gained := r.own.onFirst()
 	unadmitted := min(gained-r.reported, shown-(size-r.leastLeft))
@@ -118,7 +116,7 @@ func (r *record) denied(size int64, policy *model.Policy) int64 {
 		return 0
 	case r.stopped, r.heardAtMs > r.gainedAtMs+policy.GraceMs():
 		return max(0, r.seenAtHome(size)-r.billed())
-	case shown == size && !r.defers:
+	case shown == size:
 		return max(0, unadmitted-r.prepaid)
 	}
 	return 0

@@ -15,7 +15,7 @@ import (
 const (
 	callsMax, callsPerHostMax = 8192, 512
 	unsentMax, batchMax       = 65_536, 500
-	patienceMin               = 10 * time.Minute
+	leastPatience             = 10 * time.Minute
 )
 
 // Audit is a host in a torrent, as wire.HostOf spells it.
@@ -59,7 +59,7 @@ func (p *Pool) answer(ctx context.Context, conn *wire.Conn) {
 		return
 	}
 	defer p.release(conn)
-	conn.Observe(max(2*p.machine.Interval(), patienceMin), func(bytes int64) bool {
+	conn.Observe(max(2*p.machine.Interval(), leastPatience), func(bytes int64) bool {
 		if sighting.ToMs == 0 {
 			sighting.FirstBytes = bytes
 		}
