@@ -8,7 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// These are fitted in simulation. See journal/storage-audits.md.
+// These are chosen, and checked in simulation. See journal/storage-audits.md.
 const (
 	// DayIntervals is the mean time between a member's draws.
 	DayIntervals = 48
