@@ -75,7 +75,31 @@ func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
 		return err
 	}
 	return inParts(peers, func(shard fsm.Group, number uint64, part []model.Announce) error {
+		if err := in.expectDownloads(shard, part); err != nil {
+			return err
+		}
 		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: first + 2*number + 1, Peers: in.servedPeers(part)})
+		return err
+	})
+}
+
+// expectDownloads tells the homes of limited members about their imported leechers.
+func (s *Service) expectDownloads(shard fsm.Group, peers []model.Announce) error {
+	if !new(s.Directory.Policy()).Follows(model.SlotCensus) {
+		return nil
+	}
+	var leechers []model.MemberID
+	for i := range peers {
+		if peers[i].Left > 0 {
+			leechers = append(leechers, peers[i].Member)
+		}
+	}
+	byHome := byGroup[model.MemberID]{}
+	for _, member := range s.Directory.WithoutUnlimited(leechers, 0) {
+		byHome.add(torrent.Home(s.Layout(), member), member)
+	}
+	return inParts(byHome, func(home fsm.Group, _ uint64, members []model.MemberID) error {
+		_, err := torrent.ExpectDownloads.Call(s.Cluster, home, &torrent.Expected{Shard: shard, Members: members})
 		return err
 	})
 }

@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -112,14 +114,14 @@ func (s *slotSearch) find(group fsm.Group, conditions directory.Conditions) erro
 	// The first count needs no reservation, so a client that keeps being refused makes none.
 	var queued torrent.Queued
 	for {
-		all, err := fsm.Steady(s.layout, func() (torrent.Leeching, error) { return s.leeching(s.layout.TorrentGroups()...) })
+		all, err := fsm.Steady(s.layout, func() (torrent.Leeching, error) { return s.count(conditions) })
 		switch {
 		case err != nil || all.Already:
 			return err
 		case all.Torrents >= slots:
 			return errNoSlot
 		case !conditions.ReservesSlots, s.reserved != nil && all.Torrents+queued.Ahead < slots:
-			return nil
+			return s.expect(conditions)
 		case s.reserved != nil:
 			time.Sleep(recountEvery)
 		}
@@ -135,6 +137,33 @@ func (s *slotSearch) find(group fsm.Group, conditions directory.Conditions) erro
 	}
 }
 
+// count asks the shards that can have the member's downloads.
+func (s *slotSearch) count(conditions directory.Conditions) (torrent.Leeching, error) {
+	shards := s.layout.TorrentGroups()
+	if conditions.LocatesDownloads {
+		member := torrent.LimitedMember{Member: s.request.Member, Since: s.directory.LimitedSince(s.request.Member)}
+		without, err := askAll(s.deadline, []fsm.Group{s.queue()}, func(home fsm.Group) (torrent.Groups, error) {
+			return torrent.ShardsWithoutDownloads.Call(s.cluster, home, &member)
+		})
+		if err != nil {
+			return torrent.Leeching{}, err
+		}
+		shards = slices.DeleteFunc(shards, func(shard fsm.Group) bool { return slices.Contains(without[0], shard) })
+	}
+	return s.leeching(shards...)
+}
+
+// expect has later counts include the torrent's shard.
+func (s *slotSearch) expect(conditions directory.Conditions) (err error) {
+	if conditions.LocatesDownloads {
+		expected := torrent.Expected{Shard: s.layout.TorrentGroup(s.request.InfoHash), Members: torrent.MemberIDs{s.request.Member}}
+		_, err = askAll(s.deadline, []fsm.Group{s.queue()}, func(home fsm.Group) (codec.Empty, error) {
+			return torrent.ExpectDownloads.Call(s.cluster, home, &expected)
+		})
+	}
+	return err
+}
+
 func (s *slotSearch) confirmDirectory() error {
 	_, err := askAll(s.deadline, []fsm.Group{fsm.Directory}, func(group fsm.Group) (none struct{}, _ error) {
 		return none, s.cluster.Barrier(group)
@@ -143,10 +172,7 @@ func (s *slotSearch) confirmDirectory() error {
 }
 
 // queue returns the shard that holds the member's reservations.
-func (s *slotSearch) queue() fsm.Group {
-	groups := s.layout().AfterSplits(0).TorrentGroups() // on which all nodes agree
-	return groups[uint64(s.request.Member)%uint64(len(groups))]
-}
+func (s *slotSearch) queue() fsm.Group { return torrent.Home(s.layout(), s.request.Member) }
 
 // end gives up the turn. The reservation is left to expire unless the announce is settled, since that may yet list the peer.
 func (s *slotSearch) end(settled bool) {

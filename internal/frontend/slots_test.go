@@ -1,8 +1,10 @@
 package frontend
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -11,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -108,4 +111,34 @@ func TestOnlyACurrentCopyRefusesADownload(t *testing.T) {
 		f.down.Store(false)
 		f.expect(second, 200, "5:peers")
 	}
+}
+
+func TestASilentShardWithoutTheMembersDownloadsBlocksNone(t *testing.T) {
+	f, second := startWithSlots(t, 1)
+	layout := f.server.layout()
+	inTurn := func(shards []fsm.Group, call func(fsm.Group) error) (err error) {
+		for _, shard := range shards {
+			err = errors.Join(err, call(shard))
+		}
+		return err
+	}
+	if err := f.Barrier(fsm.Directory); err != nil {
+		t.Fatal(err)
+	}
+	for _, shard := range layout.TorrentGroups() {
+		if _, err := torrent.Tick.Call(f.fakeCluster, shard, &torrent.TickRequest{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for _, shard := range layout.TorrentGroups() {
+		taker := pipeline.CensusTaker{Caller: f.fakeCluster, Directory: f.local, Layout: layout, Shard: shard, AtOnce: inTurn}
+		if err := errors.Join(taker.Run(1), taker.Run(60_000)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	_, secondHash, _ := strings.Cut(second, "info_hash=")
+	needed := []fsm.Group{torrent.Home(layout, 1), layout.TorrentGroup(model.InfoHash([]byte(hashA))), layout.TorrentGroup(model.InfoHash([]byte(secondHash)))}
+	node := f.through(&hookedCluster{silent: slices.DeleteFunc(layout.TorrentGroups(), func(g fsm.Group) bool { return slices.Contains(needed, g) })[0]})
+	node.expect(announce, 200, "5:peers")
+	node.expect(second, 200, "download slots are in use")
 }

@@ -60,6 +60,10 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 			n.report(shard, "tokens", pipeline.EndSpentTokens(n.cluster, shard))
 		}
 	})
+	running.Go(func() {
+		census, began := pipeline.CensusTaker{Caller: n.cluster, Directory: n.directory, Layout: n.layout(), Shard: shard, AtOnce: atOnce}, time.Now()
+		n.whileLeading(ctx, shard, "census", n.period, func() error { return census.Run(1 + time.Since(began).Milliseconds()) })
+	})
 	running.Go(func() { n.deliver(ctx, shard, queued) })
 }
 

@@ -35,6 +35,8 @@ type Conditions struct {
 	DownloadSlots int32
 	// ReservesSlots says that the cluster has the commands for a download to reserve its slot with.
 	ReservesSlots bool
+	// LocatesDownloads says that its shards keep a census of downloads.
+	LocatesDownloads bool
 	// EndsToken asks, at feature level 2, for EndTokenAtSnatch once the announce is acknowledged. Each
 	// of the peer's announces asks until that is done, so the command may be lost.
 	EndsToken bool
@@ -92,7 +94,7 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 		case leeches && !member.CanLeech:
 			return ErrMayNotLeech
 		case leeches:
-			conditions.DownloadSlots = member.DownloadSlots
+			conditions.DownloadSlots, conditions.LocatesDownloads = member.DownloadSlots, d.policy.Follows(model.SlotCensus)
 		}
 	}
 	d.grant(a, member, torrent, &member.Passkey)

@@ -61,6 +61,8 @@ type state struct {
 	fragments fsm.Assembler
 
 	operatorTokens operatorTokens
+
+	slotEpochs slotEpochs
 }
 
 // New returns the directory of a cluster founded with the given policy.

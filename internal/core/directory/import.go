@@ -250,7 +250,7 @@ func (s *state) importMember(at fsm.Stamp, row *MemberRow) {
 	if s.policy.Follows(model.SiteRows) {
 		member, _ := s.member(row.ID) // it was just added
 		row.Rules.applyTo(&member.Multipliers)
-		row.Rules.applyLimits(&member.Limits)
+		s.setLimits(member, row.Rules.appliedTo(member.Limits))
 		change(&member.CanLeech, row.Rules.CanLeech)
 		change(&member.Disabled, row.Rules.Disabled)
 	}

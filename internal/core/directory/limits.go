@@ -47,9 +47,10 @@ func (l *LimitsChange) checkLimits() error {
 	return checkRange("download_slots", l.DownloadSlots, Unlimited, DownloadSlotsMax)
 }
 
-func (l *LimitsChange) applyLimits(target *Limits) {
+func (l *LimitsChange) appliedTo(target Limits) Limits {
 	change(&target.DownloadSlots, l.DownloadSlots)
 	change(&target.HideAddress, l.HideAddress)
+	return target
 }
 
 // HidesAddress reports whether the local copy keeps a member's addresses from the site.

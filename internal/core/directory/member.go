@@ -103,7 +103,7 @@ var ChangeMember = action(2, func(d *Directory, at fsm.Stamp, r *MemberChange) e
 		return err
 	}
 	r.applyTo(&member.Multipliers)
-	r.applyLimits(&member.Limits)
+	d.setLimits(member, r.appliedTo(member.Limits))
 	change(&member.CanLeech, r.CanLeech)
 	change(&member.Disabled, r.Disabled)
 	if r.Banned != nil {

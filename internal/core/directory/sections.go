@@ -7,6 +7,7 @@ func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 10, Code: s.access.firstOfLevel4.Code},
 		codec.Section{Number: 20, Empty: s.bans.last == 0, Code: s.bans.Code},
+		codec.Section{Number: 26, Empty: s.slotEpochs.current == 0, Code: s.slotEpochs.Code},
 		codec.Section{Number: 40, Code: func(c *codec.Coder) { codec.Uint(c, &s.log.outcomes.archived) }},
 		codec.Section{Number: 49, Code: func(c *codec.Coder) { codec.Int(c, &s.settings.RestoredToMs) }},
 		codec.Section{Number: 70, Empty: s.log.edits.last == 0, Code: s.log.edits.Code},

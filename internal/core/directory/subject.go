@@ -168,7 +168,8 @@ func (d *Directory) store(at fsm.Stamp, subject Subject, v *values) error {
 	case subject.Member != 0:
 		defer d.watchAccess(subject.Member, at.AtMs)()
 		m, _ := d.member(subject.Member)
-		m.Multipliers, m.CanLeech, m.Disabled, m.Limits = v.member.Multipliers, v.member.CanLeech, v.member.Disabled, v.member.Limits
+		m.Multipliers, m.CanLeech, m.Disabled = v.member.Multipliers, v.member.CanLeech, v.member.Disabled
+		d.setLimits(m, v.member.Limits)
 		if d.checkPasskey(m.ID, v.member.Passkey) == nil {
 			d.setPasskey(m.ID, v.member.Passkey)
 		}

@@ -98,6 +98,9 @@ const (
 
 	// SplitShards has a torrent shard refuse the torrents of others, and lets it split.
 	SplitShards = Rule(Level4)
+
+	// SlotCensus keeps track of the shards in which a member with download slots has downloads, so that only those are asked.
+	SlotCensus = Rule(Level4)
 )
 
 // The rules of level 3.

@@ -44,7 +44,7 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 			}
 		}
 	}
-	s.backedUpPercents, s.leases = percents, nil
+	s.backedUpPercents, s.leases, s.slotCensus = percents, nil, nil
 	s.clock.MarkRestore()
 }
 

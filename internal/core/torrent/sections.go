@@ -10,6 +10,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 12, Empty: s.canaryFleet.Empty(), Code: s.canaryFleet.Code},
 		codec.Section{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
 		codec.Section{Number: 26, Empty: s.undivided.shards == 0, Code: s.codeSplit},
+		codec.Section{Number: 27, Empty: len(s.slotCensus) == 0, Code: s.slotCensus.Code},
 	)
 }
 

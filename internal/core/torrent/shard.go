@@ -52,6 +52,7 @@ type Shard struct {
 	spentTokens                        map[subject]spentToken
 	doubts                             []doubt       // oldest first
 	reservations                       []reservation // oldest first
+	slotCensus                         slotCensus
 	// backedUpPercents holds the multipliers that unfinished downloads had in a restored backup.
 	backedUpPercents map[subject]model.Percent
 	deferred         map[subject]deferredCharge

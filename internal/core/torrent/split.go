@@ -69,7 +69,7 @@ func (s *Shard) divide(group fsm.Group) *Shard {
 	child.outbox, child.leases = s.outbox.Split(child.group), nil
 	child.history = window.History{BeganAtMs: s.clock.NowMs}
 	child.parentsAnnounces, child.traffic = s.announces, traffic{fadedAtMs: s.traffic.fadedAtMs} // readers add these up
-	child.reservations = nil                                                                     // the queues stay in the founding shards
+	child.reservations, child.slotCensus = nil, nil                                              // only founding shards are homes
 	s.keepOwn()
 	child.keepOwn()
 	return child

@@ -14,7 +14,7 @@ var fieldsAtASplit = map[string]string{
 	"divided by torrent, in keepOwn": `
 		sweepQueue dormant pastStorms spentTokens deferred backedUpPercents judged tombstones`,
 	"begun anew in the child, in divide": `
-		group outbox leases history parentsAnnounces traffic reservations`,
+		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `
 		canaryFleet layout announces policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
 		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
