@@ -274,6 +274,31 @@ func TestStatementsThatWereReadOnlyAfterTheLoadAreNoCase(t *testing.T) {
 	}
 }
 
+func TestOnlyAFaultExcusesADelayAndOnlyAsFarAsItIsStated(t *testing.T) {
+	calm, inFault := span(11, 12), span(110, 111)
+	for name, c := range map[string]struct {
+		span   record.Span
+		delay  record.Delay
+		passes bool
+	}{
+		"a true time without a fault":   {calm, record.Delay{Stated: true, Delayed: true, Through: at(3)}, false},
+		"no time without a fault":       {calm, record.Delay{Stated: true, Delayed: true}, false},
+		"a true time in a fault":        {inFault, record.Delay{Stated: true, Delayed: true, Through: at(3)}, true},
+		"no time in a fault":            {inFault, record.Delay{Stated: true, Delayed: true}, true},
+		"a false time in a fault":       {inFault, record.Delay{Stated: true, Delayed: true, Through: at(6)}, false},
+		"no word in a fault":            {inFault, record.Delay{Stated: true}, false},
+		"no word from an earlier level": {inFault, record.Delay{}, true},
+	} {
+		r := sound()
+		r.Reads[1].Span, r.Reads[1].Delay, r.Reads[1].Claimed = c.span, c.delay, 70
+		results := All(r, faults, 0)
+		result := results[slices.IndexFunc(results, func(r Result) bool { return strings.Contains(r.Name, "within 5 s") })]
+		if result.Passed() != c.passes {
+			t.Errorf("%s: %+v", name, result)
+		}
+	}
+}
+
 func TestACheckWithoutCasesFails(t *testing.T) {
 	for _, result := range All(&record.Record{HasAudits: true, HasSite: true, HasEdits: true}, nil, 0) {
 		if result.Passed() {

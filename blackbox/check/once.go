@@ -86,15 +86,16 @@ func touches(f record.Fault, span record.Span) bool {
 	return f.Kind != record.NoFault && f.From <= span.To && span.From <= f.To.Add(recovery)
 }
 
-// promisedThrough is the time before which a read must lack no acknowledged claim.
-func promisedThrough(r record.Read) record.Time {
-	if r.Delayed {
-		return r.Through
+// promisedThrough is the time before which a read must lack no acknowledged claim, or zero.
+// Only a fault excuses a delay, and only as far as the reply states it.
+func (x *run) promisedThrough(r record.Read) record.Time {
+	due := r.From.Add(-claimedLag)
+	if r.Stated && !r.Delayed || calm(x.faults, record.Span{From: due, To: r.To}) {
+		return max(due, r.Through)
 	}
-	return r.From.Add(-claimedLag)
+	return r.Through
 }
 
-// fresh holds a delayed page of the feed to the time that it states, also during a fault.
 func (x *run) fresh(result *Result) {
 	for member, reads := range x.reads {
 		var owed amount
@@ -102,10 +103,10 @@ func (x *run) fresh(result *Result) {
 			if c.To != 0 && !c.Unproven {
 				owed.add(c)
 			}
-		}, reads, promisedThrough, func(read record.Read) {
-			if read.Delayed || calm(x.faults, record.Span{From: read.From.Add(-claimedLag), To: read.To}) {
+		}, reads, x.promisedThrough, func(read record.Read) {
+			if through := x.promisedThrough(read); through > 0 {
 				result.expect(read.Claimed >= owed.uploaded, func() string {
-					return fmt.Sprintf("%+v was acknowledged by %v, for %s", owed, promisedThrough(read), describeRead(read))
+					return fmt.Sprintf("%+v was acknowledged by %v, for %s, %+v", owed, through, describeRead(read), read.Delay)
 				})
 			}
 		})

@@ -97,8 +97,14 @@ type Read struct {
 	Member int32
 	Node   uint8
 	Source Source
-	// Delayed marks a row of a page of the feed that said so, and Through is its complete_through, if it had one.
-	Delayed bool
+	Delay
+}
+
+// Delay is what a reply said about the announces that it may lack.
+type Delay struct {
+	// Stated is set if the cluster had the feature level from which a late reply has to say so.
+	Stated, Delayed bool
+	// Through is the reply's complete_through, if it had one.
 	Through Time
 }
 

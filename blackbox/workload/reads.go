@@ -25,13 +25,29 @@ const (
 	reread = 20
 )
 
+// delayReply is part of every reply that has totals.
+type delayReply struct {
+	Delayed   bool
+	ThroughMs int64 `json:"complete_through"`
+}
+
+// at takes the feature level that the cluster had before the request.
+func (d delayReply) at(level int32) record.Delay {
+	const statedFromLevel = 4
+	return record.Delay{Stated: level >= statedFromLevel, Delayed: d.Delayed, Through: record.Time(time.UnixMilli(d.ThroughMs).UnixMicro())}
+}
+
 func (w *Workload) readTotals(node int, member int32, source record.Source) (record.Totals, record.Attempt) {
-	var totals record.Totals
-	attempt := w.client.API(node, client.Call{Token: w.Token, Path: fmt.Sprint("/v1/members/", member), Reply: &totals})
-	if attempt.Outcome == record.Served {
-		w.reads.Add(record.Read{Span: attempt.Span, Totals: totals, Member: member, Node: attempt.Node, Source: source})
+	var reply struct {
+		record.Totals
+		delayReply
 	}
-	return totals, attempt
+	level := w.level.Load()
+	attempt := w.client.API(node, client.Call{Token: w.Token, Path: fmt.Sprint("/v1/members/", member), Reply: &reply})
+	if attempt.Outcome == record.Served {
+		w.reads.Add(record.Read{Span: attempt.Span, Totals: reply.Totals, Member: member, Node: attempt.Node, Source: source, Delay: reply.at(level)})
+	}
+	return reply.Totals, attempt
 }
 
 func (w *Workload) readVerdicts(node int, member int32, after int) ([]record.Verdict, record.Attempt) {
@@ -111,11 +127,11 @@ func (f *feedReader) catchUp() {
 				Member int32
 				record.Totals
 			}
-			Next          string
-			More, Delayed bool
-			ThroughMs     int64 `json:"complete_through"`
+			Next string
+			More bool
+			delayReply
 		}
-		path := "/v1/feed"
+		path, level := "/v1/feed", f.level.Load()
 		if f.cursor != "" {
 			path += "?after=" + url.QueryEscape(f.cursor)
 		}
@@ -125,8 +141,7 @@ func (f *feedReader) catchUp() {
 		}
 		for _, row := range page.Members {
 			f.reads.Add(record.Read{
-				Span: attempt.Span, Totals: row.Totals, Member: row.Member, Node: attempt.Node, Source: record.Feed,
-				Delayed: page.Delayed, Through: record.Time(time.UnixMilli(page.ThroughMs).UnixMicro()),
+				Span: attempt.Span, Totals: row.Totals, Member: row.Member, Node: attempt.Node, Source: record.Feed, Delay: page.at(level),
 			})
 		}
 		f.cursor, more = page.Next, page.More
