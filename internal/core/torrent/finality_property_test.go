@@ -17,6 +17,9 @@ import (
 var finalitySeeds = flag.Uint64("finality-seeds", 300, "how many histories each property test of finality draws")
 var finalityFirst = flag.Uint64("finality-first", 0, "the seed of the first of those")
 
+// finalityTickMs is how often a history finalizes.
+const finalityTickMs = 4000
+
 // trueStay is what a witness really did, in the shard's time. The shard sees only its events.
 type trueStay struct {
 	host    model.HostID
@@ -32,6 +35,12 @@ type trueStay struct {
 	// passesForRetry is set if it reuses a peer id without a name, and a witness that only retried its join sends the same events,
 	// until one of its reports comes.
 	passesForRetry bool
+	// rejoinedAtMs is when it repeated a join that has no name and no assignment, or zero.
+	rejoinedAtMs int64
+	// offsetMs is how far its clock is ahead.
+	offsetMs int64
+	// overtook is set if a report of it has overtaken an earlier event.
+	overtook bool
 }
 
 type trueReport struct {
@@ -64,6 +73,47 @@ func (s *trueStay) owes(span model.Period, byMs int64, policy *model.Policy) boo
 		instant := r.LengthMs() == 0 && span.FromMs < r.ToMs && r.ToMs <= span.ToMs
 		return !r.ackedBy(byMs) && (instant || r.OverlapMs(span) > 0)
 	})
+}
+
+// twinOwes reports whether a repeated join could be that of another stay under the same peer id, which has lost all its reports and owes one on a span.
+func (h *finalityHistory) twinOwes(s *trueStay, span model.Period) bool {
+	if s.rejoinedAtMs == 0 {
+		return false
+	}
+	earlier := s.earlierTwin()
+	wouldBeDoubtful := earlier.LengthMs() > 0 && s.overtook
+	return wouldBeDoubtful || earlier.OverlapMs(span)+h.laterTwin(s).OverlapMs(span) > 0
+}
+
+// laterTwin needs a join that is repeated after the stay's end, and not just ahead of an overdue final report.
+func (h *finalityHistory) laterTwin(s *trueStay) (owed model.Period) {
+	final, policy := s.reports[len(s.reports)-1], &h.policy
+	endMs := final.ToMs
+	if s.offsetMs != 0 {
+		endMs -= policy.GraceMs() // its events may all have been that slow
+	}
+	overdue := s.rejoinedAtMs-final.ToMs-max(0, s.offsetMs) > policy.GraceMs()
+	if backlog := overdue && final.ackedBy(s.rejoinedAtMs+policy.GraceMs()); backlog || s.rejoinedAtMs < endMs {
+		return owed
+	}
+	heardAtMs := s.rejoinedAtMs
+	for _, other := range h.stays {
+		if other.witness == s.witness && len(other.heardAtMs) > 0 {
+			heardAtMs = max(heardAtMs, slices.Max(other.heardAtMs))
+		}
+	}
+	return model.Period{FromMs: s.rejoinedAtMs, ToMs: heardAtMs + policy.DeadlineAfterMs() + finalityTickMs}
+}
+
+// earlierTwin needs a clock that is ahead, a first report that is too late to show it, and stamps that begin by the repeated join.
+func (s *trueStay) earlierTwin() (owed model.Period) {
+	const clockErrorMs = 2000
+	first := s.reports[0]
+	hidden := s.offsetMs > clockErrorMs && !first.ackedBy(first.ToMs+s.offsetMs-clockErrorMs-1)
+	if stampMs := first.FromMs + s.offsetMs; hidden && stampMs <= s.rejoinedAtMs+clockErrorMs {
+		return model.Period{FromMs: first.FromMs, ToMs: stampMs + clockErrorMs}
+	}
+	return owed
 }
 
 func (s *trueStay) isSilent(byMs int64) bool {
@@ -106,7 +156,7 @@ func (h *finalityHistory) deliver(s *trueStay, atMs int64, event model.WitnessEv
 			done, s.heardAtMs = true, append(s.heardAtMs, h.nowMs)
 			acked()
 		} else if err == nil && event.Join != nil && event.Join.Assignment == 0 && !model.NamesAStay(s.witness) {
-			s.doubtful = s.doubtful || h.mayHaveEnded(s)
+			s.doubtful, s.rejoinedAtMs = s.doubtful || h.mayHaveEnded(s), h.nowMs
 		}
 	}
 	h.at(atMs, send)
@@ -147,6 +197,7 @@ func (h *finalityHistory) planWitness(host model.HostID, witness string) {
 		if (names || numbersOn) && h.IntN(3) == 0 {
 			offsetMs = pick(h, offsets...)
 		}
+		s.offsetMs = offsetMs
 		// Until its join, the reports of a new stay without a name pass for those that an earlier one has lost.
 		if assignment != 0 || names || stay == 0 || lossPercent+latePercent == 0 {
 			joinDelayMs = pick(h, 0, 0, h.Int64N(30_000))
@@ -180,7 +231,7 @@ func (h *finalityHistory) noteAcked(s *trueStay, r *trueReport) {
 	s.doubtful = s.doubtful || overtook && slices.ContainsFunc(h.stays, func(other *trueStay) bool {
 		return other != s && other.witness == s.witness && len(other.heardAtMs) > 0 && !other.isComplete(h.nowMs)
 	})
-	r.ackedAtMs = h.nowMs
+	r.ackedAtMs, s.overtook = h.nowMs, s.overtook || overtook
 	h.ackedBytes++
 	if r.LengthMs() == 0 {
 		h.instantBytes++
@@ -200,7 +251,7 @@ func (h *finalityHistory) assignStay(s *trueStay, id uint64) {
 }
 
 func (h *finalityHistory) run(planWitness func(*finalityHistory, model.HostID, string)) {
-	const lengthMs, tickMs = 1_500_000, 4000
+	const lengthMs = 1_500_000
 	for i := range 1 + h.IntN(2) {
 		planWitness(h, model.HostID(1+h.IntN(2)), fmt.Sprint("w", i))
 	}
@@ -208,7 +259,7 @@ func (h *finalityHistory) run(planWitness func(*finalityHistory, model.HostID, s
 		atMs += 1 + h.Int64N(pick[int64](h, 30_000, 100_000, 200_000))
 		h.at(atMs, func() { h.claim() })
 	}
-	for atMs := h.nowMs; atMs < h.nowMs+lengthMs; atMs += tickMs {
+	for atMs := h.nowMs; atMs < h.nowMs+lengthMs; atMs += finalityTickMs {
 		h.at(atMs, func() {
 			if h.windows = append(h.windows, h.finalize()...); h.IntN(40) == 0 {
 				h.restart()
@@ -235,7 +286,8 @@ func (h *finalityHistory) check(in *evidence.Inputs, claim model.Period) (owed b
 	settled := true
 	for _, s := range h.stays {
 		owed = owed || owedAround(s, claim) || owedAround(s, in.Window)
-		settled = settled && !s.doubtful && s.isComplete(in.SealedAtMs-1)
+		unsure := s.doubtful || h.twinOwes(s, claim) || h.twinOwes(s, in.Window)
+		settled = settled && !unsure && s.isComplete(in.SealedAtMs-1)
 	}
 	switch lacks := in.LacksReports(claim); {
 	case owed && !lacks:

@@ -41,3 +41,22 @@ func TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes(t *testing.T) {
 		t.Error("a retried join costs a verdict")
 	}
 }
+
+// The join comes again after the end that the late final report then shows. A second stay that lost its reports sends the same.
+func TestAJoinAfterAStaysEndIsWaitedForThoughItsFinalReportIsLater(t *testing.T) {
+	for _, joinsAgain := range []bool{false, true} {
+		w := newWitnessed(t)
+		w.joinUnderOneID()
+		beganMs := w.nowMs
+		if w.wait(60); joinsAgain {
+			w.joinUnderOneID()
+		}
+		w.wait(5)
+		atMs := w.claim()
+		w.wait(30)
+		w.report(1, beganMs, beganMs+20_000, true)
+		if w.wait(600); w.lacksReports(atMs) != joinsAgain {
+			t.Errorf("the join comes again: %t; the claim lacks a report: %t", joinsAgain, !joinsAgain)
+		}
+	}
+}
