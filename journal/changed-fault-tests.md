@@ -146,3 +146,30 @@ Nothing was too high in about 35,000 other histories of tiers with scanners or a
 Two campaigns of 1,008,000 histories with faults and up to 60 announces ran under the restored workloads, on 56057b57 from seed 2120000000 and on c3f516cf from 2140000000. None was too high.
 Stock clients with losses lost 2.44% and 2.45% there, so both runs fail the test's check of 2%. On the target's own sample they lose 1.93%, and level 3 loses 2.16%.
 Two deaf machines at one endpoint count 7.4% too much in 6,000 histories of up to 150 announces, where level 3 has 8.4%. With up to 60 it is 9.7% against 5.1%, which misses that target.
+
+## The feed's delay, causal time and partial proofs
+
+A tester who wrote none of these changes checked them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| The black box's "claimed follows within 5 s" | A row of a `delayed` page was held only to the page's time, and to nothing if it had none | **Too loose, and replaced.** A feed that always said `delayed` would have passed. Away from faults every read is again held to 5 s |
+| The outbox watch's scripted shard | One that is down fails with `ErrNoLeader` | Accepted. The router returns that error, and a new test requires a 503 after the former one |
+| The backup's fake cluster | Its entries have causal times | Accepted. The two former known bugs keep their cases. The fake makes those times itself, so they test only the cut, and the hosts' clock has its own tests |
+| `TestTheFeedSaysThatAShardIsCatchingUpAndGoesOn`, `TestAToursEarlyPieceProvesNoLaterSurplus` | Were known bugs | Accepted. Each keeps its assertion |
+| `TestOneForeseenPiecePassesNoTour` | Asks whether the challenge is passed, where the known bug counted reported pieces | Accepted. It allows 0 of 128 tours, where that allowed 3 of 8. The piece is still reported, and two more tests require that the shard asks again and that it proves one byte |
+| The oracle of reused peer ids | One excuse is narrower | Accepted |
+| `TestCoreIsPure` | Allows `crypto/sha1` | Accepted. It has no clock, I/O or randomness |
+
+The new check of 5 s is also stricter than the first. From level 4 it holds a reply without `delayed` to 5 s during faults too, and a member's read to its `complete_through`. Only a reply that says `delayed` without a time, during a fault, has no lower bound.
+It found nothing stale in the runs with faults, membership, splits, an upgrade and a spill. The run with a spill had stale pages on a busy machine before, and the feed only states a backlog and does not shorten it. If that comes back, it is a miss of the promise.
+One of the two runs with a spill failed on late verdicts, on three shared cores, like [an earlier one](reads-wait-for-the-outbox.md).
+
+### Finality at seed 466
+
+`TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing` failed at 9 of its first 3,000 seeds, all beyond its default 300. In each a claim lacked a report although all had come. None was sealed as complete wrongly.
+In seed 466 a witness repeats its join 87 s after its stay's end, and its final report comes 76 s after that. A second stay under the same peer id that lost its reports sends the same, and promise 2 says that it is waited for.
+So the oracle was wrong, since it knew that twin only if the final report came first.
+
+To call such a stay doubtful would have excused all its windows. The oracle now computes the time that the twin would owe, and excuses only claims and windows that touch it. Three of the nine also need a wrong clock.
+Seeds up to 15,000 showed three more, in which the twin is waited for longer than I had first computed. The check that nothing owed is sealed as complete is unchanged. Nobody else has checked these two replacements.
