@@ -28,32 +28,18 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 
 // No twin is known for these.
 func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
-	// Without tracker ids and under one name, the new URL's tier passes for a second one.
-	expectLoss(t, 270, 210, requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{2500, 1, start, 0, 0, 0},
-		said{4300, 1, periodic, 40, 0, 0}, said{6100, 1, periodic, 70, 0, 0}, said{7900, 1, periodic, 200, 0, 0}, said{8000, 1, stop, 210, 0, 0}))
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
 	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
-	downloaded := newRig(t, usualIntervalMs).play(aSecondURLWithEqualLeft(4), -1).downloaded
-	knownbug.Expect(t, downloaded, knownbug.Bound[int64]{Right: 8, Worst: 4}, "counted a download of %d of 8", downloaded)
-	// The rest would be exact if URLs never changed while a reply is under way.
-	lagging := anEditAfterAStart(40)
-	lagging[3].Uploaded = 30
-	expectLoss(t, 80, 50, lagging)
-	expectLoss(t, 130<<20, 100<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 20, 3600 a - 50, edit, 3610 b started 0, 4500 b stopped 80"))
-	expectLoss(t, 300<<20, 260<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 60, id, 2900 a stopped 100 lost, 2901 b started 0, 3230 a stopped 130, 4700 b - 200"))
 	oneName, troubled := tierHabits{backups: 1, failsOver: true, oneName: true}, tierHabits{backups: 1, trouble: 20}
-	edits := tierHabits{editsBack: true}
 	for _, c := range []struct {
 		tierHabits
 		version string
 		seed    uint64
 		worst   int64
 	}{
-		{oneName, fourth, 1486, 5129693451}, {oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
-		{oneName, third, 360004692, 3011752796}, {oneName, third, 360011945, 5840007950}, {oneName, third, 360017418, 20499633627},
-		{troubled, third, 423, 30261792788}, {troubled, third, 1160, 21274193735}, {troubled, fourth, 340007932, 43206757486},
-		{edits, third, 340004724, 7128952632}, {edits, third, 340008197, 11913628084},
-		{edits, fourth, 340004797, 24796635951}, {edits, fourth, 340005995, 18696920274}, {edits, fourth, 340006075, 33517454294},
+		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
+		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 43206757486},
+		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294}, // a twin would need its left too
 	} {
 		c.prefix, c.tiers, c.echoes = c.version, 1, true
 		_, want, got := c.play(t, c.seed)

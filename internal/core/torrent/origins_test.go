@@ -19,8 +19,8 @@ func TestTransmissionLosesNothingAroundTheseChangesOfURLs(t *testing.T) {
 	oneName := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
 	oneName.requireExact(t, 340005448, 340005688, 340009670, 610009479)
 	oneName.prefix = third
-	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360017187, 360018289)
-	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1969)
+	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360011945, 360017187, 360017418, 360018289)
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1160, 1969)
 	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243)
 	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
 }
@@ -155,9 +155,21 @@ func aSecondURLWithEqualLeft(lastDownloaded int64) []request {
 }
 
 // A piece has four blocks. The second tier reads its 0 when one piece has three and another has one.
-// The first piece then fails its hash and the other is finished, which leaves left as it was.
+// The first piece then fails its hash and the other is finished, which leaves left as it was. Both tiers report that piece.
 func TestEqualLeftAroundAFailedPieceCountsNothingTwice(t *testing.T) {
-	if got := newRig(t, usualIntervalMs).play(aSecondURLWithEqualLeft(8), -1).downloaded; got != 8 {
+	for _, reporters := range [][]int{{2, 4}, {2}, {4}} {
+		requests := aSecondURLWithEqualLeft(8)
+		for _, i := range reporters {
+			requests[i].Corrupt = 4
+		}
+		if got := newRig(t, usualIntervalMs).play(requests, 3).downloaded; got != 8 {
+			t.Errorf("counted %d of 8, with corrupt in %v", got, reporters)
+		}
+	}
+}
+
+func TestEqualLeftWithoutAFailedPieceLosesNoDownload(t *testing.T) {
+	if got := newRig(t, usualIntervalMs).play(aSecondURLWithEqualLeft(4), 3).downloaded; got != 8 {
 		t.Errorf("counted %d of 8", got)
 	}
 }

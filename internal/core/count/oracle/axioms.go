@@ -24,6 +24,8 @@ type Request struct {
 	Read bool
 	// OldPasskey says that it was refused for a passkey that had been replaced.
 	OldPasskey bool
+	// Left, unless it is zero, is what an unfinished download lacks. Uploaded then stands for the downloaded counter.
+	Left int64
 }
 
 // History is one identity's requests, in order of arrival.
@@ -104,7 +106,7 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if h.tiered() && (!h.tiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
 		return false
 	}
-	if h.tiered() && !h.KeepsOrigins(w, r) {
+	if h.tiered() && (!h.KeepsOrigins(w, r) || !h.keepsLeft(w, r)) {
 		return false
 	}
 	return !h.Real || h.habits(w, r)

@@ -138,3 +138,11 @@ func (h *History) parts(w World, r Reading) bool {
 		return sameRun && h.of(p).Uploaded != h.of(r).Uploaded && parted
 	})
 }
+
+// keepsLeft: nothing is downloaded between two requests under one peer id that lack the same bytes.
+func (h *History) keepsLeft(w World, r Reading) bool {
+	q := h.of(r)
+	return q.Left == 0 || !slices.ContainsFunc(w, func(p Reading) bool {
+		return h.of(p).Left == q.Left && h.of(p).ID == q.ID && p.Moved != r.Moved
+	})
+}

@@ -181,6 +181,9 @@ func TestAModelOfTransmissionIsNeverCountedTooHigh(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(10 * *oracleHistories) {
 		d, w := runDaemon(seed, seed%4 < 2)
+		for i := 0; seed%3 == 0 && i < len(w); i++ { // it downloads instead
+			d.history.Requests[w[i].Request].Left = 1e6 - w[i].Moved
+		}
 		counted := play(t, &d.history, d.awaited)
 		if d.waitedForEachRead() && counted > w.Moved() {
 			t.Errorf("seed %d: counted %d of %+v:\n%s", seed, counted, d.history.Requests, d.history.Tell(w))
@@ -211,5 +214,28 @@ func TestTheModelKeepsTheOraclesAxiomOfOrigins(t *testing.T) {
 				t.Errorf("seed %d: the oracle excludes the truth of %+v:\n%s", seed, d.history.Requests, d.history.Tell(w))
 			}
 		}
+	}
+}
+
+// The search must know no course that the axioms count too much, and must mostly find one that is as good as the truth.
+func TestNoCourseOfTheAnnouncerHasLessThanIsCounted(t *testing.T) {
+	t.Parallel()
+	var searched, enacted int
+	for seed := range uint64(*oracleHistories / 40) {
+		d, w := runDaemon(seed, true)
+		counted := play(t, &d.history, d.awaited)
+		if len(w) > 6 || !d.waitedForEachRead() {
+			continue
+		}
+		least, steps, found := d.history.Enact(oracle.Stage{Most: w.Moved(), LateMs: timeOutMs, Tiers: 2})
+		if searched++; found {
+			enacted++
+		}
+		if found && least < counted {
+			t.Errorf("seed %d: counted %d of %+v, but this has %d: %s", seed, counted, d.history.Requests, least, steps)
+		}
+	}
+	if t.Logf("%d of %d have a course", enacted, searched); 4*enacted < 3*searched {
+		t.Error("that is too few")
 	}
 }

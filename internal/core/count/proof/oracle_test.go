@@ -22,6 +22,9 @@ func play(t *testing.T, h *oracle.History, follows []bool) int64 {
 		q := &h.Requests[i]
 		a := announceOf(h.Prefix, q.Event, q.Uploaded)
 		a.Addr, a.URL, a.PeerID[19] = netip.AddrPortFrom(a.Addr.Addr(), uint16(q.Endpoint)), uint32(1+q.URL), byte(q.ID)
+		if q.Left != 0 {
+			a.Uploaded, a.Downloaded, a.Left = 0, q.Uploaded, q.Left
+		}
 		if a.OldPasskey, a.CountOnly = q.OldPasskey, q.OldPasskey; q.Echoes >= 0 {
 			a.Echo, h.Requests[q.Echoes].Read = receipts[q.Echoes], true
 		}
@@ -98,5 +101,21 @@ func TestNoWorldHasLessThanIsCounted(t *testing.T) {
 				t.Errorf("only %d histories count their least total", least)
 			}
 		})
+	}
+}
+
+// The second tier's announce of 0 may have been read before the first one's of 3, but it lacks the same bytes.
+func TestEqualLeftTiesTheDownloadsOfTwoTiers(t *testing.T) {
+	h := oracle.History{Prefix: "-TR3000-", Requests: []oracle.Request{
+		{AtMs: 1000, Event: model.EventStarted, Left: 9, Echoes: -1},
+		{AtMs: 34_000, URL: 1, Event: model.EventStarted, Left: 6, Echoes: -1},
+		{AtMs: 37_000, Uploaded: 3, Left: 6, Echoes: -1},
+		{AtMs: 40_000, URL: 1, Left: 6, Echoes: 1},
+		{AtMs: 52_000, URL: 1, Uploaded: 4, Left: 2, Echoes: 3},
+	}}
+	counted := play(t, &h, make([]bool, len(h.Requests)))
+	_, less := h.Find(6)
+	if _, exact := h.Find(7); counted != 7 || less || !exact {
+		t.Errorf("counted %d of 7; a world has that: %t, and one has less: %t", counted, exact, less)
 	}
 }

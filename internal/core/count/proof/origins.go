@@ -19,6 +19,7 @@ type ends struct {
 	// The stoppeds from beforeMs to othersMs were of earlier, and the next came at firstMs.
 	earlier, beforeMs, firstMs int64
 	started                    bool // a started has come since the last
+	wasted                     bool // some request has reported a corrupt piece
 	tie                        tie
 	pause                      pause
 	mark                       mark
@@ -44,7 +45,7 @@ type tie struct {
 func (e *ends) code(c *codec.Coder, nearMs int64, paid Pair) {
 	prior, others, paused, marked := e.priorMs != 0, e.othersMs != 0, e.pause != pause{}, e.mark != mark{}
 	tied, heard := e.tie != tie{}, e.lastMs != 0
-	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.started, &heard)
+	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.started, &heard, &e.wasted)
 	if !heard && !marked && !tied {
 		return
 	}
@@ -167,7 +168,7 @@ func (r *Record) proveOrigin(q *request, f *fact, readAfterMs int64) {
 			f.tieTo(last)
 		}
 	}
-	if q.echoed && !q.echo.stopped && r.hasFallen(q, readAfterMs) {
+	if ran := q.echoed && !q.echo.stopped; ran && (r.hasFallen(q, readAfterMs) || r.hasRestarted(q, readAfterMs)) {
 		r.join(q, f, q.echo.atMs, readAfterMs)
 	}
 	if e.tie.holdsBy(q, readAfterMs) {
@@ -176,6 +177,7 @@ func (r *Record) proveOrigin(q *request, f *fact, readAfterMs int64) {
 	for i := range r.known() {
 		if o := &r.facts[i]; o.atMs < readAfterMs && o.line != q.line {
 			r.proveYounger(q, f, o, readAfterMs)
+			r.proveByLeft(q, f, o)
 		}
 	}
 }
@@ -185,6 +187,15 @@ func (r *Record) hasFallen(q *request, readAfterMs int64) bool {
 	above := func(p *fact) bool { return p.counter.Up > q.counter.Up || p.counter.Down > q.counter.Down+q.dip(p) }
 	later, _ := r.lastOf(func(p *fact) bool { return q.sharesEcho(p) && p.atMs < readAfterMs && above(p) })
 	return later != nil || above(&q.echo)
+}
+
+// hasRestarted reports whether q runs under a peer id under which the torrent has started since the request that it echoes.
+func (r *Record) hasRestarted(q *request, readAfterMs int64) bool {
+	if redrawn := q.drawsIDs && q.echo.id != 0 && q.echo.id != q.id; !redrawn || !q.runs() {
+		return false
+	}
+	opener, _ := r.lastOf(q.opens)
+	return opener != nil && r.ends.lastMs < readAfterMs
 }
 
 func (q *request) sharesEcho(p *fact) bool { return p.line == q.line && p.echoMs == q.echoMs }
@@ -228,6 +239,19 @@ func (r *Record) proveYounger(q *request, f, o *fact, readAfterMs int64) {
 	}
 }
 
+// proveByLeft is for a q that echoes a request which lacked just what the earlier o did. Nothing was downloaded between
+// those two, unless a piece failed its hash. q's tier would have reported that by now, and a recheck draws a peer id.
+func (r *Record) proveByLeft(q *request, f, o *fact) {
+	sameLeft := q.echoed && o.left > 0 && o.left == q.echo.left
+	sameID := q.drawsIDs && o.id == q.id && q.echo.id == q.id
+	doubted := r.ends.wasted || o.stopped || q.echo.stopped
+	if sameLeft && sameID && !doubted {
+		echo := q.echo
+		echo.total.Down = max(echo.total.Down, o.total.Down)
+		f.total = f.total.higher(q.follow(&echo, false))
+	}
+}
+
 // runsBeside reports whether q's line was heard during o's chain. Its tier was then added while a reply was under way.
 func (r *Record) runsBeside(q *request, o *fact) bool {
 	during := func(p *fact) bool {
@@ -249,8 +273,13 @@ func (r *Record) join(q *request, f *fact, afterMs, readAfterMs int64) {
 	if othersMs >= afterMs || e.lastMs < afterMs {
 		return
 	}
+	endsEchoedRun := q.echoed && !q.echo.stopped && q.echo.atMs <= afterMs
 	if afterMs == q.echo.atMs {
 		afterMs = q.echo.readAfterMs() // a stopped may have overtaken the echoed request
+	}
+	// That run's earlier bytes were not known to be the stopped's when it came.
+	if only, _ := r.lastOf(func(p *fact) bool { return p.atMs == e.lastMs && p.ends() }); only != nil && e.priorMs < afterMs && endsEchoedRun {
+		f.total = f.total.higher(q.echo.zero().plus(only.counter).plus(q.counter))
 	}
 	if e.priorMs < afterMs && r.named && q.line != e.line {
 		readAfterMs = max(readAfterMs, e.lastMs+1) // it has read the reply to the only one

@@ -31,7 +31,7 @@ func (p *peer) observe(a *model.Announce, atMs int64) proof.Outcome {
 		p.Fatal(err)
 	}
 	out := r.Observe(a, proof.Arrival{NowMs: epochMs + atMs, Policy: &policy})
-	p.stored, p.counted = r.Append(nil), p.counted+out.Uploaded
+	p.stored, p.counted = r.Append(nil), p.counted+out.Uploaded+out.Downloaded
 	return out
 }
 

@@ -100,6 +100,7 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	r.keeps = r.keeps || resumes && doubted && kept
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
 		q.noteChain(&a.PeerID, a.CountOnly)
+		r.ends.wasted = r.ends.wasted || a.Corrupt > 0
 	}
 	for i := range r.known() {
 		q.stranger = q.stranger && r.facts[i].endpoint != q.endpoint

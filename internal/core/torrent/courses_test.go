@@ -1,0 +1,71 @@
+package torrent_test
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
+)
+
+// The twins in this file are courses of Transmission's announcer, which -v prints step by step.
+
+// requireLeastCourse requires that a Transmission's upload counts just the least of any course, which is short of what it was.
+// Each request's line names its real URL.
+func requireLeastCourse(t *testing.T, uploaded int64, requests []request) (got totals) {
+	t.Helper()
+	r := newRig(t, usualIntervalMs)
+	got = r.play(requests, len(requests)/2)
+	h, stage := r.heard.histories(false)[0], oracle.Stage{Most: uploaded - 1, LateMs: usualGraceMs, Tiers: 2}
+	for i := range requests {
+		if h.Requests[i].URL = requests[i].line % 1000; requests[i].replyLost {
+			stage.Lost = append(stage.Lost, i)
+		}
+	}
+	requireLeast(t, h, stage, got.uploaded)
+	return got
+}
+
+func requireLeast(t *testing.T, h *oracle.History, stage oracle.Stage, counted int64) {
+	t.Helper()
+	least, steps, found := h.Enact(stage)
+	if t.Logf("counted %d of %d, like this twin: %s", counted, stage.Most+1, steps); !found || least != counted {
+		t.Errorf("counted %d; a twin was found: %t, with %d", counted, found, least)
+	}
+}
+
+func TestAnEditLooksLikeATierThatWasAddedDuringAReply(t *testing.T) {
+	lagging := anEditAfterAStart(40)
+	lagging[3].Uploaded = 30
+	requireLeastCourse(t, 80, lagging)
+	requireLeastCourse(t, 130<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 20, 3600 a - 50, edit, 3610 b started 0, 4500 b stopped 80"))
+	requireLeastCourse(t, 300<<20, stepsOf(t, transmission, "0 a started 0, 1800 a - 60, id, 2900 a stopped 100 lost, 2901 b started 0, 3230 a stopped 130, 4700 b - 200"))
+}
+
+func TestTheseLossesAroundChangesOfURLsHaveTwins(t *testing.T) {
+	for h, seeds := range map[tierHabits][]uint64{
+		{prefix: fourth, backups: 1, failsOver: true, oneName: true}: {1486},
+		{prefix: third, backups: 1, failsOver: true, oneName: true}:  {360004692},
+		{prefix: third, editsBack: true}:                             {340004724, 340008197},
+		{prefix: fourth, editsBack: true}:                            {340004797, 340005995},
+	} {
+		for _, seed := range seeds {
+			h.tiers, h.echoes = 1, true
+			sent := h.history(rand.New(rand.NewPCG(seed, 27))).sent
+			if want := told(sent); requireLeastCourse(t, want.uploaded, sent).downloaded != want.downloaded {
+				t.Errorf("seed %d: the download is not %d", seed, want.downloaded)
+			}
+		}
+	}
+}
+
+// In the twin both URLs stay, and the last two requests are the first one's.
+func TestADeafTransmissionsEditUnderOneNameLooksLikeASecondTier(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	got := r.play(requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 60, 0, 0}, said{2500, 1, start, 0, 0, 0},
+		said{4300, 1, periodic, 40, 0, 0}, said{6100, 1, periodic, 70, 0, 0}, said{7900, 1, periodic, 200, 0, 0}, said{8000, 1, stop, 210, 0, 0}), -1)
+	h := r.heard.histories(false)[0]
+	for i := 2; i < 5; i++ {
+		h.Requests[i].URL++
+	}
+	requireLeast(t, h, oracle.Stage{Most: 270 - 1, LateMs: usualGraceMs, Tiers: 2, Deaf: true}, got.uploaded)
+}
