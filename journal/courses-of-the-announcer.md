@@ -53,7 +53,7 @@ These runs came before the changes above. A third of the model's URLs were anoth
 | The first sentence of Tiers | 123 | 0.241% | 0.54%, 235 | 0.69% |
 | Both | 0 | 0.248% | 1.58%, 394 | 0.80% |
 
-**Dropping both cures the bug, and we did not keep it.** A stock client with a backup URL would lose four times as much. Ten ordinary tests fail, among them the one of real clients' recordings.
+**Dropping both cures the bug, and we did not keep it.** A stock client with a backup URL would lose four times as much. Ten ordinary tests fail, and a real Transmission's recording with a backup URL counts 295,146 bytes of 409,925.
 Backup URLs are a site's own setup, while another tracker in a private torrent's tier takes a member's edit, which we assume to be rare. The code is on `alternative/no-tiers-or-origins`.
 The kept remedies rest on both axioms, and raise the 241 to 249. In the generator, the same 2 of 3,000 are too high before and after.
 

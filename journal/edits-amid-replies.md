@@ -46,6 +46,5 @@ as it does if an announce fails then. That rule was too wide, and failed 2 of 20
 ## Not tried
 
 - A search over three or more requests, for quick runs and deaf Transmissions.
-- A least total over several lines of `stopped`s, for changes of URLs.
-- Tying downloads only after two pairs with equal `left`. Two failed pieces would refute it.
-- Dropping the axiom Tiers as well, for another tracker. A backup URL's announces would then go on from nothing.
+
+Three more remedies, for changes of URLs and for another tracker, were [taken up later](courses-of-the-announcer.md).

@@ -139,7 +139,7 @@ func (h *History) parts(w World, r Reading) bool {
 	})
 }
 
-// keepsLeft: nothing is downloaded between two requests under one peer id that lack the same bytes.
+// keepsLeft: nothing is downloaded between two requests under one peer id that lack the same bytes. No history here reports corrupt.
 func (h *History) keepsLeft(w World, r Reading) bool {
 	q := h.of(r)
 	return q.Left == 0 || !slices.ContainsFunc(w, func(p Reading) bool {
