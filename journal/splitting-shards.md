@@ -31,7 +31,7 @@ The child's members are the parent's, so its replicas need ids that nobody has a
 - **A disk from before the split applies it again,** and would vote under an id that has voted. Starting every child in doubt is safe, but then no split could be made with one node of three down.
   So the entry names each node's spell, a random number that lasts as long as the restart marker vouches for the disk. A child whose spell matches is new, and any other starts in doubt.
 - **A node is away, and passes the split by a snapshot.** As an empty replica it could not vote, so losing another node just then would end the child while its parent lived. It now starts a stub, which votes and has no state. That needed no new rule, since it is a replica below its floor.
-- **The parent drops that node before it is back.** I had missed this. The first 100 seeds of the simulator passed, and seeds 271 and 295 each left a child without a majority for good. A removed replica now starts its stubs before it gives up.
+- **The parent drops that node before it is back.** I had missed this. The first 100 seeds of the simulator passed, and seeds 271 and 295 each left a child without a majority for good. A removed replica now starts its stubs before it gives up, and seeds 250 to 1,049 then passed.
 
 Waiting until every voter is up would have avoided the last two, and would keep an operator from splitting while a machine is broken.
 
