@@ -137,6 +137,7 @@ func TestCanariesSurviveARestoreBeforeEachCommandAndExpire(t *testing.T) {
 }
 
 // BenchmarkCanaries gives the same announces to two shards in turn. In one of them every leecher has canaries.
+// One announce in fifty is a leecher's.
 func BenchmarkCanaries(b *testing.B) {
 	const peers, batch = 1_000_000, 2000
 	var rigs [2]*rig
@@ -155,7 +156,11 @@ func BenchmarkCanaries(b *testing.B) {
 		for i, r := range rigs {
 			random, start := rand.New(rand.NewPCG(round, 5)), time.Now()
 			for range batch {
-				r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, crowds[i].next(random.IntN(peers), model.EventNone), true)
+				peer := 10 * random.IntN(peers/10)
+				if random.IntN(50) > 0 {
+					peer += 1 + random.IntN(9)
+				}
+				r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, crowds[i].next(peer, model.EventNone), true)
 			}
 			spent[i], r.nowMs = append(spent[i], float64(time.Since(start))/batch), r.nowMs+100
 			r.deliver()
