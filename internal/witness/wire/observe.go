@@ -60,8 +60,11 @@ func (c *Conn) nudge(remote *remoteState) {
 	if !needed {
 		return
 	}
-	c.Send(pp.Message{Type: pp.Interested})
-	if piece, has := remote.has.NextSet(0); has {
+	piece, has := remote.has.NextSet(0)
+	if !has { // a change of interest makes rTorrent choke or unchoke us, and send its first have messages with that
+		c.Send(pp.Message{Type: pp.NotInterested})
+	}
+	if c.Send(pp.Message{Type: pp.Interested}); has {
 		c.Send(pp.Message{Type: pp.Request, Index: pp.Integer(piece), Length: 1})
 		c.Send(pp.Message{Type: pp.Cancel, Index: pp.Integer(piece), Length: 1})
 	}
