@@ -253,7 +253,8 @@ func (h *History) tiers(w World, r Reading) bool {
 			answered = i
 		}
 	}
-	if answered < 0 {
+	// All that arrived before that answer was read by then.
+	if answered < 0 || slices.Contains(h.unread(w)[:w[answered].Request], true) {
 		return false
 	}
 	for _, s := range w[answered+1:] {

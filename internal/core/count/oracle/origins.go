@@ -134,7 +134,8 @@ func (h *History) parts(w World, r Reading) bool {
 		underID := started(first, len(h.Requests), func(o *Request) bool { return atURL(o) && o.ID == q.ID })
 		t := h.echoed(w, r)
 		ranSince := t >= 0 && w[t].Request > p.Request && h.running(w[t])
-		parted := ranSince || underID && started(first, second, atURL)
+		awaited := q.Read || h.earliestMs(q) > h.Requests[first].AtMs
+		parted := ranSince || awaited && underID && started(first, second, atURL)
 		return sameRun && h.of(p).Uploaded != h.of(r).Uploaded && parted
 	})
 }

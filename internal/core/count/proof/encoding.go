@@ -101,8 +101,11 @@ func (r *Record) Code(c *codec.Coder) {
 		r.ends.code(c, r.currentMs, r.paid)
 	}
 	if sees {
-		opens := r.opening.sinceMs != 0
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled)
+		opens, dated := r.opening.sinceMs != 0, r.ids.heard != 0
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated)
+		if dated {
+			r.ids.code(c, r.currentMs)
+		}
 		if opens {
 			r.opening.code(c, r.currentMs)
 		}

@@ -39,6 +39,7 @@ type Record struct {
 	several                        bool // tiers have one name
 	named                          bool // its URLs have different names
 	ends                           ends
+	ids                            ids
 
 	hearing
 	opening opening
@@ -170,6 +171,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	out.ReadAfterMs = min(out.ReadAfterMs, at.NowMs)
 	if q.habit == tiered && !out.Returned {
 		r.ends.note(&q)
+		r.noteID(&q, first, at.Restored)
 	}
 	counted := r.paid.over(before)
 	if out.Uploaded, out.Downloaded = counted.Up, counted.Down; first {
@@ -252,7 +254,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		sure, prompt = r.proveTwice(q, heard)
 		sure.fell, prompt.fell = fell, true
 	}
-	if fresh := heard.novel || r.repeats(q) && !heard.foreign; q.habit == tiered && q.ends() && fresh {
+	if fresh := heard.novel || (r.repeats(q) || r.stopsAlongside(q)) && !heard.foreign; q.habit == tiered && q.ends() && fresh {
 		r.withhold(&prompt, q.settledMs)
 	}
 	if q.habit == tiered && !heard.novel {
@@ -275,6 +277,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
 	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)
+	r.reachInAnyOrder(q, out)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)
 }
 
@@ -292,9 +295,11 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 		out.Age = Repeated
 	}
 	r.noteResume(ticket, q)
+	r.ids.settle(ticket)
 	r.noteFall(q, ticket)
 	r.follows, r.ignores, r.unanswered = true, false, 0
 	out.Inferred = r.noteRise(raised, before)
+	r.reachInAnyOrder(q, out)
 }
 
 // raisedTo returns f as if it were the last reading of a sum of runs, if that has risen above paid. The result proves nothing.

@@ -88,6 +88,12 @@ func (q *request) startsAt(p *fact) bool {
 	return q.event == model.EventStarted && p.stopped && sameLeft
 }
 
+// stopsAlongside reports whether q says what the last stopped has just said at another URL, as each tier does at one pause.
+func (r *Record) stopsAlongside(q *request) bool {
+	last, _ := r.lastOf(func(p *fact) bool { return p.atMs == r.ends.lastMs && p.atMs >= q.settledMs && p.ends() })
+	return last != nil && last.url != q.url && last.counter == q.counter
+}
+
 // withhold notes in the prompt fact of a stopped what the run before adds to it. It must be no old copy.
 func (r *Record) withhold(f *fact, settledMs int64) {
 	end := r.lastEnd(f)

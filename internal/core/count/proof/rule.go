@@ -8,7 +8,7 @@ func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs, q.resumedMs)
 	sure = r.prove(q, heard.readAfterMs)
 	q.awaited = true
-	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs))
+	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs, r.ids.readAfterMs(q)))
 }
 
 // prove returns q's fact, given that its counters were read after a time. Its total is the highest of

@@ -1,0 +1,59 @@
+package proof
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+)
+
+// ids dates the running announces of a deaf Transmission, as a tracker id would.
+//
+// By the axiom Tiers, such an announce follows an answer since the last pause. If the torrent has started under its peer id,
+// that answer was to a request under the same id. So it was read after the first of those arrived, and after all that came before.
+type ids struct {
+	// heard has a bit for each peer id that has arrived and may still be in use. A bit too many can only lose bytes.
+	heard uint64
+	// Every request since the one at sinceMs has had the id last. fresh says that none before has.
+	last    uint32
+	sinceMs int64
+	fresh   bool
+}
+
+func bitOf(id uint32) uint64 { return 1 << (id % 64) }
+
+// noteID takes each request of Transmission's that follows no redirect, copies included.
+func (r *Record) noteID(q *request, first, restored bool) {
+	s := &r.ids
+	if r.echoes {
+		*s = ids{}
+		return
+	}
+	if begins := first && q.starts(); restored || s.heard == 0 && !begins {
+		s.heard, s.fresh = math.MaxUint64, false // any id may have been answered elsewhere
+	}
+	if q.id != s.last {
+		*s = ids{heard: s.heard | bitOf(q.id), last: q.id, sinceMs: q.atMs, fresh: s.heard&bitOf(q.id) == 0}
+	}
+}
+
+// settle takes a ticket that has come back. If it was read after all other ids had arrived, the client waits for no reply under those.
+func (s *ids) settle(ticket *fact) {
+	if s.heard != 0 && ticket.id == s.last && s.sinceMs < ticket.readAfterMs() {
+		s.heard = bitOf(s.last)
+	}
+}
+
+// readAfterMs returns a time after which q was read if its client waits for the reply, or zero.
+func (s *ids) readAfterMs(q *request) int64 {
+	if answered := q.runs() && q.opened; answered && s.fresh && q.id == s.last {
+		return s.sinceMs + 1
+	}
+	return 0
+}
+
+func (s *ids) code(c *codec.Coder, nearMs int64) {
+	codec.Flags(c, &s.fresh)
+	codec.Uint(c, &s.heard)
+	codec.Uint(c, &s.last)
+	codec.Near(c, &s.sinceMs, nearMs)
+}

@@ -1,0 +1,90 @@
+package proof
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// orders is a search for the least total over every order in which a record's facts can have been read.
+type orders struct {
+	record *Record
+	read   [factsMax + 1]fact // in the order being tried, each with its total in that
+	least  Pair
+	steps  int
+}
+
+// stepsMax bounds a search. One that reaches it proves nothing.
+const stepsMax = 256
+
+// reachInAnyOrder pays what only three or more of Transmission's facts prove together.
+func (r *Record) reachInAnyOrder(q *request, out *Outcome) {
+	if q.habit != tiered || r.doubled || r.factCount < 3 {
+		return
+	}
+	if r.facts[r.factCount-2].atMs < q.settledMs {
+		return // time has ordered them
+	}
+	if total := r.inAnyOrder(); !r.paid.covers(total) {
+		r.paid, out.Inferred = r.paid.higher(total), true
+	}
+}
+
+// inAnyOrder returns a total that Transmission has reached, in whichever order it read its counters.
+func (r *Record) inAnyOrder() Pair {
+	s := orders{record: r, least: Pair{math.MaxInt64, math.MaxInt64}}
+	if s.extend(0, 0, Pair{}); s.steps >= stepsMax || s.least.Up == math.MaxInt64 {
+		return Pair{}
+	}
+	return s.least
+}
+
+// extend tries each fact that is not in the set used as the next after count others, which have reached a total.
+func (s *orders) extend(count int, used uint, reached Pair) {
+	r := s.record
+	if count == r.factCount {
+		s.least = s.least.lower(reached)
+		return
+	}
+	for i := range r.known() {
+		if s.steps >= stepsMax || reached.higher(r.paid).covers(s.least) {
+			return
+		}
+		if f := &r.facts[i]; used&(1<<i) == 0 && s.mayFollow(f, count, used) {
+			s.steps++
+			s.read[count] = s.after(f, count)
+			s.extend(count+1, used|1<<i, reached.higher(s.read[count].total))
+		}
+	}
+}
+
+// mayFollow reports whether f can be next. It follows what it echoes, and a peer id never returns.
+func (s *orders) mayFollow(f *fact, count int, used uint) bool {
+	for i := range s.record.known() {
+		p := &s.record.facts[i]
+		returns := count > 0 && p.id == s.read[count-1].id && p.id != f.id
+		if used&(1<<i) == 0 && (p.atMs <= f.echoMs || returns && p.id != 0) {
+			return false
+		}
+	}
+	return true
+}
+
+// after returns f with its least total after the first count facts of the order.
+func (s *orders) after(f *fact, count int) fact {
+	q := request{fact: *f, habit: tiered, keeps: s.record.keeps}
+	if f.completed {
+		q.event = model.EventCompleted
+	}
+	for i := range count {
+		switch p := &s.read[i]; {
+		case f.opened && p.id != f.id && p.id != 0:
+			q.total = q.total.higher(p.total.plus(f.counter))
+		case p.line == f.line:
+			q.total = q.total.higher(q.follow(p, false))
+		default:
+			q.total = q.total.higher(p.total.over(Pair{Down: q.dip(p)}))
+		}
+	}
+	return q.fact
+}
