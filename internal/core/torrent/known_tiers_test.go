@@ -13,7 +13,7 @@ func expectLoss(t *testing.T, uploaded, worst int64, requests []request) {
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
 }
 
-// The counter weighs two requests at a time, and here only the order of three or more shows the runs.
+// The first needs a deaf client's new passkey to be dated, and the second more facts than a record keeps.
 func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testing.T) {
 	var got, told int64
 	eachReplay(t, func(r *recording, p replay, name string) {
@@ -21,9 +21,8 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}
 	})
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 639483}, "counted %d of %d", got, told)
-	expectLoss(t, 143, 85, addedAgainWhileRefused())
-	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 2}, 587)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 360734}, "counted %d of %d", got, told)
+	expectLoss(t, 143, 87, addedAgainWhileRefused())
 }
 
 // No twin is known for these.

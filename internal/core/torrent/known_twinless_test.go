@@ -6,7 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// TestGeneratedHistoriesWithoutFaultsAreExactOrHaveATwin leaves these out.
+// TestGeneratedHistoriesWithoutFaultsAreExactOrHaveATwin leaves these out. The low ones are partial seeds, which say paused for every event but stopped.
 func TestKnownBugADeafTransmissionLosesBytesInGeneratedHistories(t *testing.T) {
 	t.Parallel()
 	all := echoingAs(never, clients...)
@@ -18,5 +18,5 @@ func TestKnownBugADeafTransmissionLosesBytesInGeneratedHistories(t *testing.T) {
 			}
 		}
 	}
-	knownbug.Expect(t, len(low), knownbug.Bound[int]{Worst: 3}, "these seeds are too low: %v", low)
+	knownbug.Expect(t, len(low), knownbug.Bound[int]{Worst: 2}, "these seeds are too low: %v", low)
 }

@@ -103,7 +103,7 @@ func (h *History) allowsNext(w World, r Reading) bool {
 	if !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
 		return false
 	}
-	if h.tiered() && (!h.tiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
+	if h.tiered() && (!h.KeepsTiers(w, r) || !h.peerIDs(w, r) || !h.edits(w.with(r))) {
 		return false
 	}
 	if h.tiered() && (!h.KeepsOrigins(w, r) || !h.keepsLeft(w, r)) {
@@ -242,8 +242,8 @@ func (h *History) endTwoRuns(i, j int) bool {
 	return (second.Read || after) && slices.ContainsFunc(between, fromThere)
 }
 
-// tiers: a request without an event follows the answer to a started or stopped of its tier, which follows the last pause.
-func (h *History) tiers(w World, r Reading) bool {
+// KeepsTiers is the axiom Tiers: a request without an event follows the answer to a started or stopped of its tier, which follows the last pause.
+func (h *History) KeepsTiers(w World, r Reading) bool {
 	if h.of(r).Event != model.EventNone {
 		return true
 	}
