@@ -43,8 +43,8 @@ as it does if an announce fails then. That rule was too wide, and failed 2 of 20
 | A removed URL's download | Equal `left` under one peer id gives equal totals | It held in all 232 pairs of recorded requests, mended a short form of the case, and made 1 of 2,400 generated histories exact. But a piece that fails its hash can restore `left`, and then 12 of 8 counted. The upload stays low anyway. |
 | Another tracker in a tier | Use nothing of `origins.go` | With a third of the model's URLs another tracker's, 241 too high of 100,000 became 125. So that is no cure, as the generator had suggested. |
 
-## Not tried
+## Not tried at the time
 
-- A search over three or more requests, for quick runs and deaf Transmissions.
+A search over three or more requests, for quick runs and deaf Transmissions, was [built later](longer-search.md).
 
 Three more remedies, for changes of URLs and for another tracker, were [taken up later](courses-of-the-announcer.md).

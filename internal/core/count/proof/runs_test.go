@@ -59,7 +59,7 @@ func TestAria2sSecondStoppedFromANewAddressIsNoFurtherRun(t *testing.T) {
 
 // The last announce has waited for the reply to its started, which came after the stopped.
 func TestARunningAnnounceFollowsTheFirstReplyUnderItsPeerID(t *testing.T) {
-	requireLeast(t, 7, "-TR3000-", []bare{{0, "started", 0, 0, 0, 0}, {900, "stopped", 5, 0, 0, 0}, {910, "started", 0, 0, 0, 1}, {930, "", 2, 0, 0, 1}})
+	requireLeast(t, 7, "-TR3000-", []bare{{0, "started", 0, 0, 0, 0}, {10, "stopped", 5, 0, 0, 0}, {20, "started", 0, 0, 0, 1}, {40, "", 2, 0, 0, 1}})
 }
 
 // The last two are stragglers of the first run.
