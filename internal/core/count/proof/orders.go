@@ -2,6 +2,7 @@ package proof
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -24,6 +25,9 @@ func (r *Record) reachInAnyOrder(q *request, out *Outcome) {
 	}
 	if r.facts[r.factCount-2].atMs < q.settledMs {
 		return // time has ordered them
+	}
+	if slices.ContainsFunc(r.known(), func(p fact) bool { return p.id == 0 }) {
+		return // an inherited fact has no peer id to place it by
 	}
 	if total := r.inAnyOrder(); !r.paid.covers(total) {
 		r.paid, out.Inferred = r.paid.higher(total), true
@@ -63,7 +67,7 @@ func (s *orders) mayFollow(f *fact, count int, used uint) bool {
 	for i := range s.record.known() {
 		p := &s.record.facts[i]
 		returns := count > 0 && p.id == s.read[count-1].id && p.id != f.id
-		if used&(1<<i) == 0 && (p.atMs <= f.echoMs || returns && p.id != 0) {
+		if used&(1<<i) == 0 && (p.atMs <= f.echoMs || returns) {
 			return false
 		}
 	}
@@ -78,7 +82,7 @@ func (s *orders) after(f *fact, count int) fact {
 	}
 	for i := range count {
 		switch p := &s.read[i]; {
-		case f.opened && p.id != f.id && p.id != 0:
+		case f.opened && p.id != f.id:
 			q.total = q.total.higher(p.total.plus(f.counter))
 		case p.line == f.line:
 			q.total = q.total.higher(q.follow(p, false))
