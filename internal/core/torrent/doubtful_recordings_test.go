@@ -17,7 +17,7 @@ var (
 		`(libtorrent|rtorrent)-\w+-outage/.*`, `aria2-seeder-outage/stripped.*`, `rtorrent-seeder-added-passkey/.*`, `transmission-seeder-removed-url/.*`,
 		`\w+-seeder-stop-shed/stripped`, `(aria2-seeder|rtorrent-leecher)-short-runs/stripped-slowly`, `.*/stripped-within-a-grace`,
 	)
-	losesWithoutATwin = anyOf(`transmission-leecher-new-passkey/stripped-within-a-grace`)
+	losesWithoutATwin = anyOf(`transmission-(leecher-new-passkey|seeder-removed-url)/stripped-within-a-grace`)
 )
 
 func TestAResumeWhoseRequestsFailLosesBytes(t *testing.T) {

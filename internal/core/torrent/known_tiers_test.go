@@ -13,7 +13,7 @@ func expectLoss(t *testing.T, uploaded, worst int64, requests []request) {
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
 }
 
-// The first needs a deaf client's new passkey to be dated, and the second more facts than a record keeps.
+// The counter searches the orders of eight facts, and not which tier has which URL.
 func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testing.T) {
 	var got, told int64
 	eachReplay(t, func(r *recording, p replay, name string) {
@@ -21,7 +21,7 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 			got, told = got+p.play(t, p.paced(r)).uploaded, told+r.told.uploaded
 		}
 	})
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 360734}, "counted %d of %d", got, told)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 655880}, "counted %d of %d", got, told)
 	expectLoss(t, 143, 87, addedAgainWhileRefused())
 }
 
