@@ -55,6 +55,7 @@ type bench struct {
 // Measure runs a benchmark, and writes a line about each step to progress. A wrong
 // total or a convicted member is an error, which comes with the whole report.
 func Measure(ctx context.Context, options *Options, target Target, progress io.Writer) (*Report, error) {
+	options = options.sized()
 	if err := options.check(); err != nil {
 		return nil, err
 	}

@@ -252,3 +252,44 @@ func TestBadOptionsNameTheFlag(t *testing.T) {
 		}
 	}
 }
+
+func TestTheLargestSiteHasHeavyMembersAndSmallIdleSwarms(t *testing.T) {
+	options := Options{LargestSite: 0.02, Seed: 1, Parts: 1}.sized()
+	swarms, heaviest, leechers := make([]int, options.Torrents), 0, 0
+	for _, e := range newPopulation(options).peers {
+		swarms[e.torrent]++
+		if e.member == 1 {
+			heaviest++
+		}
+		if e.leecher {
+			leechers++
+		}
+	}
+	slices.Sort(swarms)
+	if median := swarms[len(swarms)/2]; median < 4 || median > 5 || len(swarms) != 100_000 {
+		t.Errorf("the median of %d swarms has %d peers", len(swarms), median)
+	}
+	if heaviest < 3800 || heaviest > 4200 || leechers > options.Peers/40 {
+		t.Errorf("of %d peers, the heaviest member has %d, and %d are leechers", options.Peers, heaviest, leechers)
+	}
+}
+
+func TestARebootGivesOnlyTheHostsMembersNewPeerIDs(t *testing.T) {
+	t.Parallel()
+	tracker, options := new(toyTracker), small()
+	options.Disturb = []string{"reboot"}
+	if _, err := Measure(t.Context(), options, tracker.start(t), io.Discard); err != nil {
+		t.Fatal(err) // as it would if a total were wrong
+	}
+	held := map[model.MemberID]int{}
+	for _, e := range newPopulation(options).peers {
+		held[model.MemberID(e.member)]++
+	}
+	tracker.mu.Lock()
+	defer tracker.mu.Unlock()
+	for member, peers := range held {
+		if ids := len(tracker.marks[member]); ids > peers != (member == 1) {
+			t.Errorf("member %d has used %d ids for %d peers", member, ids, peers)
+		}
+	}
+}

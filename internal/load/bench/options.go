@@ -14,7 +14,7 @@ type Options struct {
 	WarmUp   time.Duration `placeholder:"90s" help:"First offer the first rate for about this long, so that windows are falling due. These runs do not count."`
 	Search   bool          `help:"Starting from --rate, find the highest that keeps p99 at or under 50 ms for three runs in a row."`
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
-	Disturb  []string      `enum:"none,announces,scrapes,import" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, or an import of ten times the community."`
+	Disturb  []string      `enum:"none,announces,scrapes,import,reboot" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, an import of ten times the community, or the reboot of a seedbox host with the heaviest member and one in 500 others."`
 
 	Connection string `enum:"new,keep-alive,mixed" default:"new" help:"A new connection for each announce, keep-alive, or mixed: a new one for four peers in five."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
@@ -31,6 +31,8 @@ type Options struct {
 	Torrents   int `default:"150000" help:"Torrents."`
 	Restarts   int `placeholder:"4" help:"First restart every client so many times, under a new peer id, to age the cluster's state."`
 	StormPeers int `placeholder:"60000" help:"This many more peers join one torrent, which takes 90% of the announces."`
+
+	LargestSite float64 `placeholder:"1" help:"In place of those peers, members and torrents, this share of the largest site: 25 million peers, mostly idle, on 5 million torrents."`
 
 	StormJoin time.Duration `placeholder:"1m" help:"The storm's peers all join within this. The default is the whole run."`
 	KillAfter time.Duration `placeholder:"1m" help:"This far into the first run, kill the node of --cluster that leads the storm's shard."`
@@ -65,6 +67,8 @@ func (o *Options) check() error {
 		return errors.New("--disturb: needs a rate for each kind, and no --search")
 	case o.Search && o.Parts > 1:
 		return errors.New("--search: needs a single part; give several generators a list of rates")
+	case !(o.LargestSite >= 0 && o.LargestSite <= 10):
+		return errors.New("--largest-site: must be from 0 to 10")
 	case min(o.Peers, o.Members) < o.Parts || o.Torrents < 1 || max(o.Peers, o.Members, o.Torrents, o.StormPeers) > math.MaxInt32:
 		return errors.New("--peers, --members and --torrents: each part needs at least one, and the most is 2^31-1")
 	case !(o.Herd >= 0 && o.Herd <= 100) || !(o.Reads >= 0 && o.Reads <= 1e6):

@@ -14,9 +14,7 @@ import (
 
 // The shape of the community.
 const (
-	swarmSkew  = 0.85 // Zipf exponent of swarm sizes
-	memberSkew = 0.6  // and of torrents per member; the largest holds thousands
-	// leecherPercent of the peers download. The others are mostly idle seeders.
+	// leecherPercent of the peers download, apart from a shape's idle ones.
 	leecherPercent = 10
 	torrentBytes   = 10 << 30
 	pieceBytes     = 1 << 20
@@ -26,9 +24,10 @@ const (
 // them cost the collector nothing.
 type peer struct {
 	member, torrent      uint32
-	uploaded, downloaded int64 // as last sent
-	pastUp, pastDown     int64 // in the runs before its last restart
-	served               int32 // pieces that witnesses took from it and it has yet to claim; atomic
+	uploaded, downloaded int64  // as last sent
+	pastUp, pastDown     int64  // in the runs before its last restart
+	served               int32  // pieces that witnesses took from it and it has yet to claim; atomic
+	reboots              uint32 // of its host; atomic
 	leecher              bool
 	started              bool // its first announce is acknowledged
 	unacknowledged       bool // its last announce carried bytes that are not
@@ -74,21 +73,21 @@ func newPopulation(o *Options) *population {
 	p := &population{options: o, debts: make([]debt, o.Torrents+1)}
 	residents, members := o.Peers/o.Parts, p.memberCount()
 	p.peers = make([]peer, 0, residents+o.StormPeers/o.Parts)
-	held := make([]uint32, members)
+	held, shape := make([]uint32, members), o.shape()
 	for range residents {
-		held[zipf(random, members, memberSkew)]++
+		held[zipf(random, members, shape.memberSkew)]++
 	}
 	// lastHolder keeps a member from joining one swarm twice, a few redraws apart.
 	lastHolder := make([]uint32, o.Torrents)
 	for member, count := range held {
 		id := uint32(p.memberID(member))
 		for range count {
-			torrent := zipf(random, o.Torrents, swarmSkew)
+			torrent, idle := shape.drawTorrent(random, o.Torrents)
 			for redraws := 0; lastHolder[torrent] == id && redraws < 8; redraws++ {
-				torrent = zipf(random, o.Torrents, swarmSkew)
+				torrent, idle = shape.drawTorrent(random, o.Torrents)
 			}
 			lastHolder[torrent] = id
-			p.peers = append(p.peers, peer{member: id, torrent: uint32(torrent), leecher: random.IntN(100) < leecherPercent})
+			p.peers = append(p.peers, peer{member: id, torrent: uint32(torrent), leecher: !idle && random.IntN(100) < leecherPercent})
 		}
 	}
 	random.Shuffle(len(p.peers), func(i, j int) { p.peers[i], p.peers[j] = p.peers[j], p.peers[i] })
@@ -133,7 +132,8 @@ func (p *population) passkey(member model.MemberID) (key model.Passkey) {
 func (p *population) infoHash(torrent uint32) model.InfoHash { return p.name(1, uint64(torrent)) }
 
 func (p *population) peerID(index int) (id model.PeerID) {
-	name := p.name(2, p.restarts<<40+uint64(index*p.options.Parts+p.options.Part))
+	launch := p.restarts + uint64(atomic.LoadUint32(&p.peers[index].reboots))
+	name := p.name(2, launch<<40+uint64(index*p.options.Parts+p.options.Part))
 	hex.Encode(id[copy(id[:], "-qB4520-"):], name[:6])
 	return id
 }

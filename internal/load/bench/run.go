@@ -203,6 +203,10 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	for i := range tallies {
 		tallies[i] = newTally(start, killAt, o.Duration)
 	}
+	disturbance := b.disturbNext
+	if b.disturbNext = ""; disturbance == "reboot" {
+		b.planReboot()
+	}
 	sleep.For(ctx, time.Until(start))
 
 	run := Run{Rate: rate}
@@ -221,8 +225,6 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	}
 	var killedCPUSec float64
 	var unkilled, undisturbed error
-	disturbance := b.disturbNext
-	b.disturbNext = ""
 	watchers.Go(func() { run.Disturbance, undisturbed = b.disturb(ctx, disturbance, start.Add(o.Duration)) })
 	if !killAt.IsZero() {
 		watchers.Go(func() { killedCPUSec, unkilled = b.killStormLeader(watching, killAt) })
@@ -236,6 +238,9 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	watchers.Wait()
 	if err = cmp.Or(err, unkilled, undisturbed); err != nil {
 		return nil, err
+	}
+	if disturbance == "reboot" {
+		run.Disturbance = b.endReboot()
 	}
 	run.summarize(tallies, cpuSec+killedCPUSec)
 	b.report.Runs = append(b.report.Runs, run)

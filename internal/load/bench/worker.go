@@ -50,6 +50,7 @@ type worker struct {
 	inFlight     int
 	resident     int // the last one that announced
 	joined       int // how many of its storm peers have
+	reboot       reboot
 }
 
 func (w *worker) send(s shot) {
@@ -96,15 +97,16 @@ func (w *worker) collect(report func(shot, answer)) {
 	})
 }
 
-// offer sends a Poisson stream of announces, however slow the replies are.
+// offer sends a Poisson stream of announces, however slow the replies are. A reboot comes on top of perSec.
 func (w *worker) offer(ctx context.Context, perSec float64, storm bool, t *tally) {
+	perSec += float64(len(w.reboot.waiting)) / t.length.Seconds()
 	gap := func() time.Duration { return time.Duration(w.random.ExpFloat64() / perSec * float64(time.Second)) }
 	end := t.start.Add(t.length)
 	for next := t.start.Add(gap()); (next.Before(end) || w.inFlight > 0) && ctx.Err() == nil; {
 		now := time.Now()
 		for burst := 0; burst < burstMax && next.Before(now) && next.Before(end); burst++ {
-			index := -1
-			if storm && w.random.IntN(100) < stormPercent {
+			index := w.rebootedPeer(float64(next.Sub(t.start)) / float64(t.length))
+			if index < 0 && storm && w.random.IntN(100) < stormPercent {
 				index = w.stormPeer(float64(next.Sub(t.start)) / float64(cmp.Or(w.options.StormJoin, t.length)))
 			}
 			if index < 0 {
