@@ -113,6 +113,18 @@ groups:
         labels: {severity: ticket}
         annotations: {summary: Windows are due and not being finalized.}
 
+      - alert: LanternholdMemoryFull
+        expr: lanternhold_memory_admission > 0
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: '{{ $labels.instance }} is near its memory budget, so new peers are told to try again.'}
+
+      - alert: LanternholdMemoryFilling
+        expr: lanternhold_memory_needed_bytes / (lanternhold_memory_budget_bytes > 0) > 0.6
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $labels.instance }} needs over 60% of its memory budget, and refuses new peers from 70%.'}
+
       - alert: LanternholdDiskFilling
         expr: lanternhold_cluster_disk_free_bytes < 10 * 2^30
         for: 10m

@@ -33,6 +33,7 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 			}
 		}
 		add(&urgent, s.outageOf(status, node))
+		add(&urgent, lackOfMemory(node))
 		add(&others, s.upkeepOf(status, node))
 	}
 	return append(urgent, others...)
@@ -78,6 +79,14 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 			"since it may hold acknowledged writes that no running node has.", start}
 	}
 	return Repair{"does not answer. Start it on its machine; if its disk is lost, it recovers from the others.", start}
+}
+
+func lackOfMemory(node *replica.NodeStatus) Repair {
+	if node.Admits == model.AdmitEveryone || node.Dead {
+		return Repair{}
+	}
+	return Repair{Problem: fmt.Sprintf("needs %s of its memory budget of %s, so its shards tell new peers to try again. Give it more memory, or add nodes (docs/operations.md).",
+		model.FormatBytes(float64(node.MemoryNeededBytes)), model.FormatBytes(float64(node.MemoryBudgetBytes)))}
 }
 
 func describeSickness(s *health.Sickness) string {

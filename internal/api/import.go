@@ -62,6 +62,9 @@ var Import = operation(directory.ImportAction, "POST /v1/import", ScopeManage,
 	"Import member, torrent, balance and peer lines, up to 100,000. Idempotent. A bad line changes nothing.",
 	func(c call, r *Lines) (Imported, error) {
 		in, err := c.readImport(r)
+		if err == nil {
+			err = in.checkRoom()
+		}
 		if err != nil {
 			return Imported{}, err
 		}

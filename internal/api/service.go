@@ -17,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Cluster is what the API needs of a node. A *cluster.Node is one.
@@ -56,6 +57,8 @@ type Config struct {
 	Followers *Followers
 	// AskNodes puts a question to the announcelog.Log of every node, and reports whether all have answered.
 	AskNodes func(question []byte) (answers [][]byte, complete bool)
+	// Admission, if set, says whose announces the nodes that hold a group have memory for.
+	Admission func(fsm.Group) model.Admission
 	// NoteBackup, if set, is told that a backup has been stored.
 	NoteBackup func()
 	// Outboxes, if set, has reads of totals wait for the announces that are on their way.

@@ -23,6 +23,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/yield"
@@ -51,6 +52,7 @@ type Node struct {
 	// snapshotAsked is set by SnapshotDirectorySoon, and outlasts an engine.
 	snapshotAsked atomic.Bool
 	followedToMs  atomic.Int64
+	admissions    atomic.Pointer[replica.Admissions]
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte

@@ -47,6 +47,8 @@ func (r *request) causeOf(why outcome) model.Cause {
 		return model.CauseTooOld
 	case outcomeLimited:
 		return model.CauseLimited
+	case outcomeNoMemory:
+		return model.CauseNoMemory
 	default:
 		return r.counting.Cause
 	}

@@ -34,9 +34,10 @@ type freshness struct {
 	flushUntil  atomic.Int64
 
 	// From the policy.
-	grace        atomic.Int64
-	intervalSec  atomic.Int64
-	takesOverdue atomic.Bool
+	grace          atomic.Int64
+	intervalSec    atomic.Int64
+	takesOverdue   atomic.Bool
+	takesAdmission atomic.Bool
 }
 
 func (f *freshness) start(policy model.Policy) {
@@ -47,6 +48,7 @@ func (f *freshness) start(policy model.Policy) {
 func (f *freshness) follow(policy model.Policy) {
 	f.grace.Store(int64(max(graceFloor, time.Duration(policy.GraceMs())*time.Millisecond)))
 	f.takesOverdue.Store(policy.Follows(model.OrderedAccess))
+	f.takesAdmission.Store(policy.Follows(model.MemoryBudget))
 	f.intervalSec.Store(max(1, policy.AnnounceIntervalMs()/1000))
 }
 

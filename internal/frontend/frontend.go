@@ -69,6 +69,8 @@ type Config struct {
 	// TrustedProxies are the only sources whose forwarding headers the plain port believes.
 	TrustedProxies []netip.Prefix
 	Layout         fsm.ShardMap
+	// Admission, if set, says whose announces a shard has memory for. It must not block.
+	Admission func(fsm.Group) model.Admission
 	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.
 	Latest  *announcelog.Log
 	Logger  *slog.Logger          // nil for the default
@@ -81,6 +83,7 @@ type Server struct {
 	cluster   Cluster
 	layout    fsm.ShardMap
 	logger    *slog.Logger
+	admission func(fsm.Group) model.Admission // or nil
 
 	port        *port.Server           // or nil
 	tlsPort     *terminator.Terminator // or nil
@@ -106,7 +109,7 @@ type Server struct {
 // Start opens the announce port. It answers "try again" until the cluster is ready.
 func Start(config Config, local *directory.Directory, cluster Cluster) (*Server, error) {
 	s := &Server{
-		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger,
+		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger, admission: config.Admission,
 		gate: admit.NewGate(announcesInFlightMax, electionQueueMax()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
 		passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 )
 
-// outcome is how a request ended. The last four are answered with 503.
+// outcome is how a request ended. The last five are answered with 503.
 type outcome uint8
 
 const (
@@ -21,10 +21,11 @@ const (
 	outcomeShed
 	outcomeTooOld
 	outcomeLimited
+	outcomeNoMemory
 )
 
 var (
-	outcomeNames = [...]string{"ok", "redirected", "malformed", "refused", "unavailable", "shed", "too_old", "limited"}
+	outcomeNames = [...]string{"ok", "redirected", "malformed", "refused", "unavailable", "shed", "too_old", "limited", "no_memory"}
 	actionNames  = [...]string{query.ActionNone: "other", query.ActionAnnounce: "announce", query.ActionScrape: "scrape"}
 )
 

@@ -172,6 +172,9 @@ func (r *request) proceed() {
 		r.tryAgain(outcomeShed)
 		return
 	}
+	if r.announce.Admission = model.AdmitEveryone; s.admission != nil && s.fresh.takesAdmission.Load() {
+		r.announce.Admission = s.admission(group)
+	}
 	if former := s.directory.HandOver(&r.announce, r.exchange.Arrived.UnixMilli()); former != nil {
 		go r.moveAndSubmit(former, group)
 		return
@@ -220,6 +223,10 @@ func (r *request) refuse(err error) {
 		r.fail(outcomeRefused, http.StatusOK, refusal.Message)
 		return
 	}
+	if errors.Is(err, fsm.ErrNoMemory) {
+		r.tryAgain(outcomeNoMemory)
+		return
+	}
 	if r.target.Action == query.ActionAnnounce && r.hasExpired(err) {
 		r.tryAgain(outcomeTooOld)
 		return
@@ -241,6 +248,8 @@ func (r *request) tryAgain(why outcome) {
 		reason = "tracker is busy, try again"
 	case outcomeLimited:
 		reason = "too many requests with this passkey, try again"
+	case outcomeNoMemory:
+		reason = "tracker has no memory for new peers, try again"
 	default:
 	}
 	r.exchange.Body = reply.TryAgain(r.exchange.Body, reason, r.server.retrySec())

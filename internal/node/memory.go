@@ -2,112 +2,62 @@ package node
 
 import (
 	"context"
-	"math"
 	"os"
-	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
-	"time"
+	"sync"
 
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/node/budget"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
-// All of these are chosen.
-const (
-	// garbageBytes is the least garbage that starts a collection in a heap that is not tight.
-	garbageBytes   = 112 << 20
-	smallHeapBytes = 640 << 20
-	// Collections start on this beat of the wall clock. It bounds their cost when
-	// garbage comes fast, at the price of more memory. An announce needs several
-	// nodes, so it is best that they collect at once.
-	collectionBeat = 3 * time.Second
-	// A heap is tight from tightFromBytes, where the node nears 1 GiB, until its live part alone
-	// is past hope of that. It is then collected on the beat at half of garbageBytes, and between
-	// beats too, at tightGarbageBytes.
-	tightFromBytes, tightUntilBytes = 680 << 20, 900 << 20
-	tightGarbageBytes               = 96 << 20
-	looksPerBeat                    = 6
-	// A node whose garbage has come faster than this, over about hasteLooks, is far past
-	// its peak. Cores are then scarcer than memory, and it keeps to the beat.
-	hasteBytesPerSec, hasteLooks = 120 << 20, 30
-	// One beat's garbage can then reach the runtime's own goal, so that is moved away.
-	usualGCPercent, hasteGCPercent = 100, 400
-	// So much free heap goes back to the system once it has lain unused for so many beats.
-	// The runtime would keep up to the live heap's size after a restore or a burst.
-	surplusBytes, surplusBeats = 96 << 20, 7
-	// A tight heap with little garbage gives back a smaller surplus too.
-	calmSurplusBytes, calmBytesPerSec = 24 << 20, 48 << 20
-)
+// keepBudget comes before the data directory is read, which makes much garbage.
+func (n *node) keepBudget() (stop func()) {
+	root, configured := os.DirFS("/"), uint64(n.settings.MemoryBudget)
+	bytes := budget.Find(root, configured)
+	if bytes < configured {
+		n.logger.Warn("memory_budget is more than the machine or the cgroup allows, so a lower one holds", "budget_bytes", bytes)
+	}
+	keeper := budget.NewKeeper(root, bytes)
+	if bytes == budget.None {
+		bytes = 0
+	}
+	n.memory = func() replica.Memory {
+		reading := keeper.Reading()
+		return replica.Memory{MemoryNeededBytes: reading.NeededBytes, MemoryBudgetBytes: bytes, Admits: reading.Admits}
+	}
+	gauge := func(name, help string, value func() uint64) {
+		n.metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) }))
+	}
+	gauge("lanternhold_memory_budget_bytes", "This node's memory budget, or 0 if it has none.", func() uint64 { return bytes })
+	gauge("lanternhold_memory_needed_bytes", "What this node would hold without any garbage.", func() uint64 { return n.memory().MemoryNeededBytes })
+	gauge("lanternhold_memory_admission", "0 while this node has room for new peers, 1 if only for known members, and 2 if only for known peers.",
+		func() uint64 { return uint64(n.memory().Admits) })
 
-// garbageAllowed spaces out the collections of a larger heap. Those take longer, and
-// in a large cluster each slows the announces of every node. It stays below the
-// seven tenths at which the runtime may start one of its own.
-func garbageAllowed(liveBytes uint64) uint64 {
-	return max(garbageBytes, min(liveBytes-min(liveBytes, smallHeapBytes), liveBytes/3*2))
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { keeper.Run(ctx) })
+	return func() {
+		cancel()
+		running.Wait()
+	}
 }
 
-// collectionAt returns the size of the heap's objects at which a collection starts.
-func collectionAt(liveBytes uint64, onBeat bool) uint64 {
-	usual, tight := uint64(math.MaxUint64), liveBytes+tightGarbageBytes
-	if onBeat {
-		usual, tight = liveBytes+garbageAllowed(liveBytes), liveBytes+garbageBytes/2
-	}
-	if liveBytes >= tightUntilBytes {
-		return usual
-	}
-	return min(usual, max(tight, tightFromBytes))
-}
-
-// collectEarly keeps a large heap from doubling between collections, unless the
-// operator has set GOGC.
-//
-// Lowering GOGC would do that too. But the collector treats its goal as a deadline,
-// and meets a near one by making whoever allocates do the marking, which stalls the
-// Raft loop for hundreds of milliseconds. A collection that starts long before its
-// goal runs in the background.
-func collectEarly(ctx context.Context) {
-	if os.Getenv("GOGC") != "" {
-		return
-	}
-	heap := []metrics.Sample{
-		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/gc/heap/allocs:bytes"},
-	}
-	const look = collectionBeat / looksPerBeat
-	var unusedLooks int
-	var allocated, bytesPerSec float64
-	percent := usualGCPercent
-	for sleep.For(ctx, time.Until(time.Now().Truncate(look).Add(look))) {
-		now := time.Now()
-		onBeat := now.Sub(now.Truncate(collectionBeat)) < look
-		metrics.Read(heap)
-		live, objects, free := heap[0].Value.Uint64(), heap[1].Value.Uint64(), heap[2].Value.Uint64()
-		before := allocated
-		allocated = float64(heap[3].Value.Uint64())
-		bytesPerSec += ((allocated-before)/look.Seconds() - bytesPerSec) / hasteLooks
-		haste, wanted := bytesPerSec >= hasteBytesPerSec, usualGCPercent
-		if haste {
-			wanted = hasteGCPercent
+// shareMemory has a goroutine apart from the keeper's, since it waits for the cluster's loop.
+func (n *node) shareMemory(ctx context.Context) {
+	for was := model.AdmitEveryone; sleep.For(ctx, budget.LookEvery); {
+		memory := n.memory()
+		n.cluster.ShareMemory(memory)
+		switch memory.Admits {
+		case was:
+		case model.AdmitEveryone:
+			n.logger.Info("this node has memory for new peers again")
+		default:
+			n.logger.Warn("this node is near its memory budget, so its shards tell new peers to try again",
+				"admits", memory.Admits, "needed_bytes", memory.MemoryNeededBytes, "budget_bytes", memory.MemoryBudgetBytes)
 		}
-		if wanted != percent {
-			percent = wanted
-			debug.SetGCPercent(percent)
-		}
-		// What garbage may yet fill before the next collection is no surplus.
-		needed, surplus := max(objects, collectionAt(live, true)), uint64(surplusBytes)
-		if needed >= tightFromBytes && live < tightUntilBytes && bytesPerSec < calmBytesPerSec {
-			surplus = calmSurplusBytes
-		}
-		unusedLooks++
-		if objects+free < needed+surplus {
-			unusedLooks = 0
-		}
-		switch {
-		case unusedLooks >= surplusBeats*looksPerBeat:
-			debug.FreeOSMemory()
-			unusedLooks = 0
-		case objects > collectionAt(live, onBeat) && (onBeat || !haste):
-			runtime.GC()
-		}
+		was = memory.Admits
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/pagefile"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -49,6 +50,7 @@ type node struct {
 	announces *announcelog.Log
 	token     *operatorToken
 	panicked  prometheus.Counter
+	memory    func() replica.Memory
 }
 
 // ClusterConfig returns the replication layer's part of a node's settings.
@@ -87,6 +89,7 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	if err != nil {
 		return err
 	}
+	defer n.keepBudget()()
 	if err := n.join(); err != nil {
 		return err
 	}

@@ -43,6 +43,7 @@ func (n *node) newService(token string) *api.Service {
 		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),
 		AskNodes:     n.cluster.AskNodes,
+		Admission:    n.cluster.Admission,
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
 }
@@ -55,7 +56,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	}
 	settings := &n.settings.Announce
 	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), Layout: n.layout, Logger: n.logger, Metrics: n.metrics}
-	ports.Latest = n.announces
+	ports.Latest, ports.Admission = n.announces, n.cluster.Admission
 	if secure != nil {
 		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
 			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,

@@ -52,7 +52,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { n.spreadGhosts(ctx) })
 	running.Go(func() { n.token.presentSoon(ctx) })
 	running.Go(func() { n.keepCredentials(ctx) })
-	running.Go(func() { collectEarly(ctx) })
+	running.Go(func() { n.shareMemory(ctx) })
 	running.Go(func() { n.service.Run(ctx) })
 	running.Go(func() { n.service.RunCensus(ctx) })
 	running.Go(func() { n.service.Outboxes.Run(ctx) })

@@ -33,7 +33,8 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 	fmt.Fprintln(out, "\nnode\taddress\tstate\treplicas\tleads\tdisk left\tversion\tlevel\tzone")
 	for _, node := range status.Nodes {
 		state := either(node.Reachable, "up", either(node.Dead, "dead", "silent")) + either(node.Draining, ", draining", "") +
-			either(node.Sickness != nil, ", slow", "") + either(node.CatchingUp, ", catching up", "")
+			either(node.Sickness != nil, ", slow", "") + either(node.CatchingUp, ", catching up", "") +
+			either(node.Admits != model.AdmitEveryone, ", low on memory", "")
 		disk := either(node.DiskTotalBytes > 0, model.FormatBytes(float64(node.DiskFreeBytes)), "-")
 		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk,
 			cmp.Or(printable(node.Version), "-"), either(node.Level > 0, fmt.Sprint(node.Level), "-"), cmp.Or(printable(node.Zone), "-"))

@@ -60,6 +60,7 @@ type Host struct {
 	sending      int           // snapshots being streamed
 	markAt       time.Duration // when the next command of its own may go to the roster
 	space        DiskSpace
+	memory       Memory
 	resigned     bool
 	diskFull     bool
 	diskFullAt   time.Duration

@@ -35,6 +35,7 @@ type nodeInfo struct {
 	// UpgradeHold is NoHold once the cluster has Level.
 	UpgradeHold UpgradeHold
 	Spell       spell
+	Memory      Memory
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -95,6 +96,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	if n.Level.Follows(model.SplitShards) {
 		codec.Uint(c, &n.Spell)
 	}
+	if n.Level.Follows(model.MemoryBudget) {
+		n.Memory.code(c)
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -102,7 +106,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
-		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell,
+		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold

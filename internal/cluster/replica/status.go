@@ -89,7 +89,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	nodeHeartbeat := h.nodeHeartbeatOf(node.ID)
 	if nodeHeartbeat.Sequence > 0 {
 		status.Version, status.Level = nodeHeartbeat.info.Version, nodeHeartbeat.info.Level
-		status.hold = nodeHeartbeat.info.UpgradeHold
+		status.hold, status.Memory = nodeHeartbeat.info.UpgradeHold, nodeHeartbeat.info.Memory
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space

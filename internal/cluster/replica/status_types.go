@@ -90,6 +90,7 @@ type NodeStatus struct {
 	// DiskFull is true while it stores nothing, and only passes requests on.
 	DiskFull bool `json:"disk_full"`
 	DiskSpace
+	Memory
 	// Replicas counts the shards that it votes in or is catching up on and, while it is
 	// silent, those of which no replica answers. A draining node can be removed once this is zero.
 	Replicas int `json:"replicas"`

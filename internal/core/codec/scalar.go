@@ -133,9 +133,9 @@ func Near(c *Coder, amount *int64, usual int64) {
 	}
 }
 
-// Flags codes up to eight booleans, in one byte unless the eighth is set. A further bit is an error.
+// Flags codes up to sixteen booleans, in one byte unless one past the seventh is set. A further bit is an error.
 func Flags(c *Coder, flags ...*bool) {
-	var set uint8
+	var set uint16
 	for i, flag := range flags {
 		if *flag {
 			set |= 1 << i

@@ -6,14 +6,18 @@ import (
 )
 
 // ReplyOK is the first byte of a reply that carries a result. Any other first
-// byte is a RefusalKind, replyMoved, replyUnsupported or replyUnavailable, followed by a message.
+// byte is a RefusalKind, or one of the constants below, followed by a message.
 const ReplyOK = 0
 
 const (
+	replyNoMemory    = 252 // see ErrNoMemory
 	replyMoved       = 253 // see ErrMoved
 	replyUnsupported = 254 // see Unsupported
 	replyUnavailable = 255
 )
+
+// ErrNoMemory ends a command that would have grown the state of a node near its memory budget. It has changed nothing.
+var ErrNoMemory = fmt.Errorf("%w: a node is near its memory budget", ErrUnavailable)
 
 // RefusalKind says why a request will never succeed as it stands.
 type RefusalKind uint8
@@ -48,6 +52,9 @@ func AppendError(dst []byte, err error) []byte {
 	if errors.Is(err, ErrMoved) {
 		return append(dst, replyMoved)
 	}
+	if errors.Is(err, ErrNoMemory) {
+		return append(dst, replyNoMemory)
+	}
 	return append(append(dst, replyUnavailable), err.Error()...)
 }
 
@@ -60,6 +67,8 @@ func OpenReply(reply []byte) ([]byte, error) {
 		return reply[1:], nil
 	case Moved(reply):
 		return nil, ErrMoved
+	case reply[0] == replyNoMemory:
+		return nil, ErrNoMemory
 	case reply[0] == replyUnavailable || reply[0] == replyUnsupported:
 		return nil, fmt.Errorf("%w: %s", ErrUnavailable, reply[1:])
 	}

@@ -104,6 +104,9 @@ type Announce struct {
 	// Returned is sent under CountByProof. TrackerID then holds only an id from an earlier level.
 	Returned
 
+	// Admission is sent under MemoryBudget.
+	Admission Admission
+
 	// NumWant and WantPeerIDs shape the reply and never the state.
 	NumWant     uint16
 	WantPeerIDs bool
@@ -126,8 +129,8 @@ func (a *Announce) Code(c *codec.Coder) {
 	codec.Uint(c, &a.NumWant)
 	named, authorized := !a.UserAgent.Empty(), a.Authorization != Authorization{}
 	echoes, addressed := a.TrackerID.Chain != 0, a.URL != 0
-	returns := !a.empty()
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns)
+	returns, narrowed := !a.empty(), a.Admission != AdmitEveryone
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns, &narrowed)
 	if named {
 		a.UserAgent.Code(c)
 	}
@@ -142,6 +145,9 @@ func (a *Announce) Code(c *codec.Coder) {
 	}
 	if returns {
 		a.Returned.Code(c)
+	}
+	if narrowed {
+		codec.Uint(c, &a.Admission)
 	}
 }
 

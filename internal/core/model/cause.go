@@ -42,6 +42,7 @@ const (
 	CauseTooOld
 	CauseLimited
 	CauseMovingIn
+	CauseNoMemory
 )
 
 var causes = [...]struct{ name, reason string }{
@@ -75,6 +76,7 @@ var causes = [...]struct{ name, reason string }{
 	CauseTooOld:      {"too_old", "The announce waited too long. It may have counted, and otherwise the next carries its bytes."},
 	CauseLimited:     {"limited", "This passkey made too many requests. The next announce carries these bytes."},
 	CauseMovingIn:    {"moving_in", "The site was still moving in. The next announce carries these bytes."},
+	CauseNoMemory:    {"no_memory", "The tracker had no memory for a new peer. Counting starts with the first announce that it takes."},
 }
 
 // Causes is one more than the highest Cause.

@@ -44,8 +44,11 @@ func keyTag(a *model.Announce) uint32 {
 func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) {
 	who = sender{swarm: s.changing(a.InfoHash), self: noPeer}
 	found := s.search(who.swarm, a)
-	if found.self == noPeer && !found.dormant() && a.CountOnly {
+	switch unknown := found.self == noPeer && !found.dormant(); {
+	case unknown && a.CountOnly:
 		return who, nil
+	case unknown && !s.hasRoomFor(who.swarm, a):
+		return who, fsm.ErrNoMemory
 	}
 	sw := s.swarmOf(a.InfoHash)
 	switch who.swarm, who.listDebt = sw, s.chargeList(sw, a); {

@@ -40,6 +40,8 @@ type Node struct {
 	TokenFile    string     `toml:"token_file" comment:"The operator's API token, the same on every node."`
 	PIDFile      string     `toml:"pid_file,omitempty"`
 	LogLevel     slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
+	// MemoryBudget is zero for nine tenths of what the cgroup or the machine has.
+	MemoryBudget MemoryBudget `toml:"memory_budget,omitempty"`
 
 	Cluster  Cluster  `toml:"cluster" comment:"Fixed when the cluster is created, and the same on every node."`
 	Peer     Peer     `toml:"peer" comment:"Traffic between nodes, always over mutual TLS."`
