@@ -24,7 +24,7 @@ type memberCommand struct {
 	Storage         api.MemberRef            `cmd:"" help:"List the storage audits behind the verified seeding time, and why each passed or failed."`
 	Seeding         api.SeedingListing       `cmd:"" help:"One page of seeding times, by torrent."`
 	Torrents        api.TorrentTotalsListing `cmd:"" help:"One page of totals, by torrent."`
-	Peers           api.MemberRef            `cmd:"" help:"Live peers."`
+	Peers           api.MemberPeerListing    `cmd:"" help:"Live peers: all, or a page."`
 	GrantFreeleech  api.FreeleechGrant       `cmd:"" help:"Make one torrent free for this member."`
 	RemoveFreeleech api.FreeleechRef         `cmd:"" help:"End such a token."`
 	Evidence        api.MemberRef            `cmd:"" help:"What the standing rests on: the deciding claims and audits."`

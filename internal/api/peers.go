@@ -30,24 +30,30 @@ func (c call) peers(groups []fsm.Group, first torrent.PeerListing) (PeerList, er
 	if err != nil {
 		return PeerList{}, err
 	}
-	compare := func(a, b torrent.Peer) int {
-		return cmp.Or(a.InfoHash.Compare(b.InfoHash), cmp.Compare(a.Member, b.Member), bytes.Compare(a.PeerID[:], b.PeerID[:]))
-	}
-	list := PeerList{Peers: slices.Concat(parts...)}
-	slices.SortFunc(list.Peers, compare)
-	list.Peers = slices.CompactFunc(list.Peers, func(a, b torrent.Peer) bool { return compare(a, b) == 0 })
+	peers := slices.Concat(parts...)
+	slices.SortFunc(peers, byInfoHash)
+	return newPeerList(peers), nil
+}
+
+func byInfoHash(a, b torrent.Peer) int {
+	return cmp.Or(a.InfoHash.Compare(b.InfoHash), cmp.Compare(a.Member, b.Member), bytes.Compare(a.PeerID[:], b.PeerID[:]))
+}
+
+// newPeerList takes peers that are sorted byInfoHash.
+func newPeerList(peers []torrent.Peer) PeerList {
+	list := PeerList{Peers: slices.CompactFunc(peers, func(a, b torrent.Peer) bool { return byInfoHash(a, b) == 0 })}
 	for i := range list.Peers {
 		if list.Peers[i].Left == 0 {
 			list.Seeding++
 		}
 	}
 	list.Leeching = len(list.Peers) - list.Seeding
-	return list, nil
+	return list
 }
 
 func (c call) readPeers(shard fsm.Group, listing torrent.PeerListing) (peers []torrent.Peer, _ error) {
 	for {
-		page, err := torrent.ListPeers.Call(c.Cluster, shard, &listing)
+		page, err := torrent.ListPeers.Call(c.Cluster, shard, &torrent.PeerPageRequest{PeerListing: listing})
 		if peers = append(peers, page.Peers...); err != nil || page.Next == nil {
 			return peers, err
 		}
@@ -57,12 +63,3 @@ func (c call) readPeers(shard fsm.Group, listing torrent.PeerListing) (peers []t
 		listing = *page.Next
 	}
 }
-
-// MemberPeers lists a member's peers.
-var MemberPeers = operation("members.peers", "GET /v1/members/{id}/peers", ScopePeers, "All of a member's live peers.",
-	func(c call, r *MemberRef) (PeerList, error) {
-		if _, err := c.Directory.Member(r.ID); err != nil {
-			return PeerList{}, err
-		}
-		return c.peers(c.Layout.TorrentGroups(), torrent.PeerListing{Member: r.ID})
-	})

@@ -71,7 +71,7 @@ func (v *visit) memberPeers() error {
 	if err := v.bind(&request); err != nil {
 		return err
 	}
-	list, err := run(v, api.MemberPeers, &request.MemberRef)
+	list, err := run(v, api.MemberPeers, &api.MemberPeerListing{MemberRef: request.MemberRef})
 	if err != nil {
 		return err
 	}

@@ -71,7 +71,7 @@ func TestHAProxyNamesTheClientWithAndWithoutTLS(t *testing.T) {
 					return nil
 				})
 			}
-			peers, err := api.MemberPeers.Fetch(t.Context(), s.api, &api.MemberRef{ID: model.MemberID(member)})
+			peers, err := api.MemberPeers.Fetch(t.Context(), s.api, &api.MemberPeerListing{MemberRef: api.MemberRef{ID: model.MemberID(member)}})
 			if err != nil || !strings.Contains(string(peers), from.String()) {
 				t.Errorf("%s with %s: the client at %s is listed as %s (%v)", scheme, version, from, peers, err)
 			}

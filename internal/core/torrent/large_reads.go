@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -36,6 +37,21 @@ func (l *PeerListing) Code(c *codec.Coder) {
 	codec.Int(c, &l.Unread)
 }
 
+// PeerPageRequest is ListPeers' request.
+type PeerPageRequest struct {
+	PeerListing
+	// Limit, from feature level 4, ends a member's page sooner than PeersPageMax unless it is zero.
+	Limit int
+}
+
+// Code implements codec.Value.
+func (r *PeerPageRequest) Code(c *codec.Coder) {
+	r.PeerListing.Code(c)
+	if codec.Tail(c, r.Limit != 0) {
+		codec.Int(c, &r.Limit)
+	}
+}
+
 // PeerListPage is ListPeers' reply.
 type PeerListPage struct {
 	Peers []Peer
@@ -49,7 +65,7 @@ func (p *PeerListPage) Code(c *codec.Coder) {
 	codeUserAgents(c, p.Peers)
 }
 
-func (s *Shard) listPeers(r *PeerListing) (page PeerListPage, _ error) {
+func (s *Shard) listPeers(r *PeerPageRequest) (page PeerListPage, _ error) {
 	add := func(sw *swarm, p *peer) { page.Peers = append(page.Peers, s.describeLive(sw, p)) }
 	if r.Member != 0 {
 		// A page ends between two swarms, since a member has few listed peers in each.
@@ -57,7 +73,7 @@ func (s *Shard) listPeers(r *PeerListing) (page PeerListPage, _ error) {
 			if sw.hash.Compare(r.InfoHash) < 0 {
 				continue
 			}
-			if len(page.Peers) >= PeersPageMax {
+			if len(page.Peers) >= min(cmp.Or(r.Limit, PeersPageMax), PeersPageMax) {
 				page.Next = &PeerListing{Member: r.Member, InfoHash: sw.hash}
 				break
 			}
