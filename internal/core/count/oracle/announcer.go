@@ -13,7 +13,9 @@ const (
 	slots, urlsMax, queueMax = 3, 8, 3
 	// A reply can be read only if each way takes at most wayMs, which is half the time-out.
 	wayMs = 60_000
-	none  = -1
+	// An event that is not held up by failures arrives within promptMs.
+	promptMs = 2 * wayMs
+	none     = -1
 	// unused stands for every tracker id that no request echoes.
 	unused = -2
 )
@@ -81,6 +83,11 @@ func (c *course) tell(event model.Event) *course {
 
 func (c *course) hasSent(request int) bool { return c.sent>>request&1 != 0 }
 
+// canWait reports whether c's queues can last. A tier sends an event at once, and a failure reorders a queue of two.
+func (c *course) canWait() bool {
+	return !slices.ContainsFunc(c.tiers[:], func(k tier) bool { return len(k.queue) > 1 })
+}
+
 func (c *course) edit(format string, slot int, k tier) *course {
 	next := c.then(format, slot)
 	next.tiers[slot] = k
@@ -130,6 +137,9 @@ func (s *enactment) send(c *course, slot, request int) {
 	q, k := &s.Requests[request], &c.tiers[slot]
 	fits := int(k.url) == q.URL && int(c.ids[k.url]) == q.Echoes && model.Event(k.queue[0]) == q.Event
 	if !fits || c.hasSent(request) || !s.mayHavePeerID(c, q.ID) {
+		return
+	}
+	if q.AtMs-c.nowMs > promptMs && !c.canWait() {
 		return
 	}
 	next := c.then("#%d is sent", request)
@@ -213,6 +223,11 @@ func (s *enactment) step(c *course) {
 	if c.hasSent(c.arrived) {
 		next := c.then("#%d arrives", c.arrived)
 		next.nowMs, next.arrived = s.Requests[c.arrived].AtMs, c.arrived+1
+		s.take(next)
+	}
+	if untilMs := s.Requests[c.arrived].AtMs - promptMs; untilMs > c.nowMs && c.canWait() {
+		next := c.then("time passes", none)
+		next.nowMs = untilMs
 		s.take(next)
 	}
 	s.take(s.toggle(c))
