@@ -173,3 +173,14 @@ func TestEqualLeftWithoutAFailedPieceLosesNoDownload(t *testing.T) {
 		t.Errorf("counted %d of 8", got)
 	}
 }
+
+// A trace may lack corrupt, but neither it nor a mirror brings back the tracker id that the tie needs.
+func TestEqualLeftCountsNothingTwiceInATraceWithoutCorrupt(t *testing.T) {
+	requests := aSecondURLWithEqualLeft(8)
+	for i := range requests {
+		requests[i].line, requests[i].Unread = 0, true
+	}
+	if got := newRig(t, usualIntervalMs).play(requests, 3).downloaded; got != 8 {
+		t.Errorf("counted %d of 8", got)
+	}
+}
