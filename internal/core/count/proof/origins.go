@@ -171,7 +171,7 @@ func (r *Record) proveOrigin(q *request, f *fact, readAfterMs int64) {
 	if ran := q.echoed && !q.echo.stopped; ran && (r.hasFallen(q, readAfterMs) || r.hasRestarted(q, readAfterMs)) {
 		r.join(q, f, q.echo.atMs, readAfterMs)
 	}
-	if e.tie.holdsBy(q, readAfterMs) {
+	if e.tie.holdsBy(q, readAfterMs) && !r.rivalsTie(q) {
 		r.joinLine(q, f, e.tie.line, readAfterMs)
 	}
 	for i := range r.known() {
@@ -213,6 +213,13 @@ func (t *tie) holdsBy(q *request, readAfterMs int64) bool {
 	spans := q.line == t.other && q.rootMs <= t.rootMs && t.untilMs < readAfterMs
 	unresumed := q.echo.stopped && q.echo.atMs <= t.untilMs && q.resumes(&q.echo, false)
 	return spans && unresumed && q.runs()
+}
+
+// rivalsTie reports whether a third line may have been heard since the pause that q echoes. q's tier may have resumed there.
+func (r *Record) rivalsTie(q *request) bool {
+	sinceMs := min(r.pausedMs, q.echo.atMs)
+	third, _ := r.lastOf(func(p *fact) bool { return p.atMs >= sinceMs && p.line != q.line && p.line != r.ends.tie.line })
+	return third != nil || r.unheardMs > q.echo.atMs
 }
 
 // answeredMs returns a time at which q's tier existed, and since which its URL has had no stopped answered.
