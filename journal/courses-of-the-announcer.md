@@ -57,7 +57,39 @@ These runs came before the changes above. A third of the model's URLs were anoth
 Backup URLs are a site's own setup, while another tracker in a private torrent's tier takes a member's edit, which we assume to be rare. The code is on `alternative/no-tiers-or-origins`.
 The kept remedies rest on both axioms, and raise the 241 to 249. In the generator, the same 2 of 3,000 are too high before and after.
 
-## Not tried
+## The last two remedies
 
-- Raising a whole line of facts when it is joined late. Two of the eight would need that.
-- Letting a `started` show a reset only if no `completed` can have been queued. That needs a new axiom, and the three histories that it could help are of version 4, which we did not measure.
+These runs used other seeds, and also longer histories of the model: 8 to 23 requests in place of 3 to 12, with one failure in 6 steps in place of 10.
+About 93,000 of those were checked, and as many with a third of the URLs another tracker's. The guarded rules were measured on top of the raised line.
+
+| Remedy | Low of 1,200 with backup URLs | Too high in the model | In its longer histories | With another tracker |
+| --- | --- | --- | --- | --- |
+| None | 138 | 0 | 1 | 520 |
+| Raising a whole line when it is joined late | 132 | 0 | The same 1 | 547 |
+| A `started` of version 3 shows a reset if `left` is not zero | 129 | 1 | 14, with the next | 570, with the next |
+| It does so under a newer peer id than its echo's | 131 | 0 | | |
+
+**We kept neither.** The raised line mends both histories that need it. In 10,000 with backup URLs, the lost upload falls from 0.44 to 0.41%.
+It counts nothing too high in 40,000 histories of the oracle and 70,000 generated ones, but it adds 27 beside another tracker. It is on `alternative/raise-a-joined-line`.
+
+We had guessed that only a `completed` lets a `started` pass its `stopped`. The model refutes the first guard without one, and the oracle refutes the second in 1 of 20,000.
+Both are on `alternative/a-guarded-started-shows-a-reset`. Version 4 is still not measured, since conda-forge has no Transmission.
+
+## Three high totals in the longer histories
+
+A reviewer found them among about 420,000. The model's usual histories had been too short to show them. Each has a test in `proof/ties_test.go`.
+
+| Counted | Cause | Fix, and its cost |
+| --- | --- | --- |
+| 74 of 67 | A tie took an added tier for the one that had resumed at a third URL. | No tie holds beside a third line. The generated histories lose nothing by it. |
+| 82 of 51 | A newer peer id than the echo's showed a reset, but the echoed request was a retry from within the pause. | The echoed request must have bytes. The history that this rule had mended is low again, and the loss with backup URLs rises from 0.32 to 0.33%. |
+| 15 of 10 | The opening took an added tier's `started` for a resume. | A second URL name ends the opening. |
+
+Another 380,000, two thirds of them from the same seeds, showed none. That run had a slightly weaker form of the second fix. More may lie in longer campaigns.
+The history that is low again would need the peer id of the `stopped` before the echoed request, which a record forgets. Storing that is not tried.
+
+## Review of the twins and of equal `left`
+
+The search let a tier wait for hours with two events in its queue, though a failure reorders those. It no longer does, and all ten twins remain. The six generated ones have no download.
+
+The tie by equal `left` needs this tracker's own `tracker id`, which neither a backtest nor a mirror brings back. So a trace without `corrupt` counts 8 of 8. Our mirror passes the query on whole.

@@ -36,7 +36,7 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		seed    uint64
 		worst   int64
 	}{
-		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
+		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772}, {oneName, third, 360017418, 20499633627},
 		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 43206757486},
 		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294}, // a twin would need its left too
 	} {

@@ -19,7 +19,7 @@ func TestTransmissionLosesNothingAroundTheseChangesOfURLs(t *testing.T) {
 	oneName := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
 	oneName.requireExact(t, 340005448, 340005688, 340009670, 610009479)
 	oneName.prefix = third
-	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360011945, 360017187, 360017418, 360018289)
+	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360011945, 360017187, 360018289)
 	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1160, 1969)
 	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243)
 	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)

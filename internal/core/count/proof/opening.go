@@ -38,7 +38,7 @@ func (r *Record) placeInOpening(a *model.Announce, q *request, novel bool) {
 	o, who := &r.opening, uint16(model.Mix(model.Mix(a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:])))
 	starts := q.event == model.EventStarted && q.counter.none()
 	switch {
-	case q.echoed || a.CountOnly:
+	case q.echoed || a.CountOnly || r.named: // Transmission may have a counter for each URL
 		*o = opening{}
 	case starts && r.latest.ChangedAtMs == 0:
 		*o = opening{sinceMs: q.atMs, who: who}

@@ -195,7 +195,8 @@ func (r *Record) hasRestarted(q *request, readAfterMs int64) bool {
 		return false
 	}
 	opener, _ := r.lastOf(q.opens)
-	return opener != nil && r.ends.lastMs < readAfterMs
+	// An echoed request without bytes may be a retry from within the pause, after the reset.
+	return opener != nil && r.ends.lastMs < readAfterMs && !q.echo.counter.none()
 }
 
 func (q *request) sharesEcho(p *fact) bool { return p.line == q.line && p.echoMs == q.echoMs }

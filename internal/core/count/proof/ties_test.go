@@ -1,6 +1,7 @@
 package proof_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
@@ -21,11 +22,42 @@ func TestATierThatResumesElsewhereIsNotTakenForOneThatWasAdded(t *testing.T) {
 		{AtMs: 544_000, URL: 1, Uploaded: 26, ID: 1, Echoes: 2},
 		{AtMs: 545_000, URL: 2, Uploaded: 41, ID: 1, Echoes: 6},
 	}}
-	follows := make([]bool, len(h.Requests))
-	for i := range follows {
-		follows[i] = true
-	}
-	if counted := play(t, &h, follows); counted > 67 {
-		t.Errorf("counted %d of 67", counted)
+	requireAtMost(t, 67, &h)
+}
+
+// The started at URL 1 is a retry in the pause, so its tier gets the next peer id without a reset. The last stopped is the other tier's.
+func TestANewPeerIDAfterARetryInAPauseShowsNoReset(t *testing.T) {
+	const started, stopped = model.EventStarted, model.EventStopped
+	h := oracle.History{Prefix: "-TR3000-", Requests: []oracle.Request{
+		{AtMs: 1000, URL: 2, Event: started, Uploaded: 2, Echoes: -1},
+		{AtMs: 71_000, URL: 2, Uploaded: 2, Echoes: 0},
+		{AtMs: 141_000, Event: started, Uploaded: 2, Echoes: -1},
+		{AtMs: 1942_000, URL: 1, Event: stopped, Uploaded: 7, Echoes: -1},
+		{AtMs: 2012_000, URL: 1, Event: started, Echoes: 3},
+		{AtMs: 2153_000, URL: 1, Event: started, Uploaded: 23, ID: 1, Echoes: 4},
+		{AtMs: 3953_000, URL: 2, Event: stopped, Uploaded: 38, ID: 1, Echoes: 1},
+		{AtMs: 3954_000, Event: started, Uploaded: 31, ID: 1, Echoes: -1},
+		{AtMs: 5825_000, URL: 1, Uploaded: 44, ID: 1, Echoes: 4},
+	}}
+	requireAtMost(t, 51, &h)
+}
+
+// The second stopped is a retry, and the started between them is that of a tier which was added.
+func TestASecondURLEndsTheOpening(t *testing.T) {
+	const started, stopped = model.EventStarted, model.EventStopped
+	h := oracle.History{Prefix: "-TR3000-", Requests: []oracle.Request{
+		{AtMs: 1000, Event: started, Echoes: -1},
+		{AtMs: 71_000, Event: stopped, Uploaded: 5, Echoes: -1},
+		{AtMs: 72_000, URL: 1, Event: started, ID: 1, Echoes: -1},
+		{AtMs: 73_000, Event: stopped, Uploaded: 10, ID: 1, Echoes: -1},
+	}}
+	requireAtMost(t, 10, &h)
+}
+
+// requireAtMost is for a client that follows every redirect.
+func requireAtMost(t *testing.T, moved int64, h *oracle.History) {
+	t.Helper()
+	if counted := play(t, h, slices.Repeat([]bool{true}, len(h.Requests))); counted > moved {
+		t.Errorf("counted %d of %d", counted, moved)
 	}
 }
