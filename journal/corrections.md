@@ -35,3 +35,14 @@ Withheld bytes keep their wrong price, and a second run corrects them once they 
 Changing the holds' worth would have put repricing inside the judge's replay. The reply names the amount instead.
 
 A repricing subtracts the earlier ones, and each correction carries the sums that it was worked out from. So repeats and races need no ticket for each member.
+
+## A repeat must see the same past
+
+Since a repricing subtracts the earlier ones, anything that changes its view of the past becomes a wrong correction. A tester found four such things.
+
+| what happened | effect, where 17 MiB was the right correction | now |
+| --- | --- | --- |
+| A torrent with double upload was deleted and uploaded again, which reset its multipliers without an edit | A repeat took another 18 MiB. | That is an edit. |
+| The interval was lengthened and a promotion began, so the margin grew to include it | A repeat gave all 17 MiB back. | The margin comes from the intervals of the period itself. |
+| The member was erased, with its old values | The same. | Erased members are left out. |
+| A promotion ended just before the switch to level 4, so no edit shows it | In another test, the promotion's 2 MiB were taken too. | Windows from before the switch are left out. |

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -125,5 +126,60 @@ func TestRepricingTakesNothingForWithheldUploadUntilItIsPaid(t *testing.T) {
 		for _, each := range []site{s, twin} {
 			each.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
 		}
+	}
+}
+
+func TestARepeatedRepricingCorrectsNothingWhateverHasChangedSince(t *testing.T) {
+	torrent, blunder := "/v1/torrents/"+hash.String(), `{"up_percent":1000}`
+	for name, later := range map[string][][2]string{
+		"the torrent is uploaded again": {{"DELETE " + torrent, ""}, {"PUT " + torrent, torrentFile}},
+		"the interval is shortened":     {{"PATCH /v1/settings", `{"announce_interval_ms":60000}`}},
+		"the interval is lengthened":    {{"PATCH /v1/settings", `{"announce_interval_ms":86400000,"up_percent":200}`}},
+		"the member is erased":          {{"DELETE /v1/members/1", ""}},
+	} {
+		s := start(t)
+		s.want("PATCH "+torrent, `{"up_percent":200}`, 200, "")
+		period := s.tradeThrough(1, "PATCH /v1/members/1", blunder)
+		first := call(s, api.Reprice, period)
+		for _, request := range later {
+			s.want(request[0], request[1], 200, "")
+		}
+		s.wait(4)
+		if again := call(s, api.Reprice, period); first.Members != 1 || again.Members != 0 {
+			t.Errorf("%s: corrected %+v, and then %+v", name, first.Largest, again.Largest)
+		}
+	}
+}
+
+func TestRepricingLeavesAPromotionFromBeforeTheSwitchOfLevel(t *testing.T) {
+	s := site{apitest.StartUnder(t, func(windowMs, intervalMs int64) model.Policy {
+		policy := model.DefaultPolicy(windowMs, intervalMs)
+		policy.Level = model.Level3
+		return policy
+	}), t}
+	s.want("POST /v1/import", memberLine(1)+memberLine(2), 200, "")
+	s.want("PUT /v1/torrents/"+hash.String(), torrentFile, 200, "")
+	s.pass(60_000) // since a window includes its end
+	var period api.RepricingRequest
+	for i, percent := range []int{200, 200, 200, 100, 100, 100, 1000, 100} {
+		if i == 4 {
+			if err := directory.RaiseToLevel4.Do(s.Engine.Caller(), directory.Act{}, &codec.Empty{}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if percent == 1000 {
+			period.From = s.clock()
+		}
+		s.want("PATCH /v1/settings", fmt.Sprintf(`{"up_percent":%d}`, percent), 200, "")
+		event, sent := map[bool]model.Event{true: model.EventStarted}[i == 0], int64(i)<<20
+		s.announce(model.Announce{Member: 1, Event: event, Uploaded: sent})
+		s.announce(model.Announce{Member: 2, Event: event, Downloaded: sent, Left: torrentBytes - sent})
+		s.pass(600_000)
+	}
+	period.To, period.Reason = s.clock(), "a blunder"
+	s.wait(8)
+	notes := strings.Join(call(s, api.Reprice, period).Notes, " ")
+	if got, want := s.siteFigures()[0][0], int64(2*2+5)<<20; got != want || !strings.Contains(notes, "feature level 4") {
+		t.Errorf("got %d and %q, want %d", got, notes, want)
 	}
 }

@@ -59,9 +59,12 @@ var Reprice = operation("reprice", "POST /v1/reprice", ScopeAdmin,
 
 var errCorrectedMeanwhile = fmt.Errorf("%w: some members had another correction meanwhile", fsm.ErrUnavailable)
 
-func (c call) reprice(r *RepricingRequest) (Repriced, error) {
+func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
 	job := repricing{call: c, request: r}
 	if err := job.check(); err != nil {
+		return Repriced{}, err
+	}
+	if job.around, err = directory.ReadAround.Call(c.Cluster, fsm.Directory, &job.blunder); err != nil {
 		return Repriced{}, err
 	}
 	for _, shard := range c.Layout().MemberGroups() {
@@ -78,7 +81,7 @@ func (c call) reprice(r *RepricingRequest) (Repriced, error) {
 type repricing struct {
 	call
 	request *RepricingRequest
-	// around holds the start of every window in which bytes that were priced during blunder can lie.
+	// around is from directory.ReadAround.
 	blunder, around model.Period
 	corrections     []ledger.MemberCorrection
 	// withheld is the upload with a mistaken price that has not been paid.
@@ -90,10 +93,7 @@ func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time
 func (r *repricing) check() error {
 	from, badFrom := time.Parse(time.RFC3339, r.request.From)
 	to, badTo := time.Parse(time.RFC3339, r.request.To)
-	policy := r.Directory.Policy()
-	marginMs := policy.WindowMs + policy.DueAfterMs()
 	r.blunder = model.Period{FromMs: from.UnixMilli(), ToMs: to.UnixMilli()}
-	r.around = model.Period{FromMs: r.blunder.FromMs - marginMs, ToMs: r.blunder.ToMs + marginMs}
 	switch {
 	case badFrom != nil:
 		return invalid("from", "must be a time such as 2027-01-08T14:00:00Z")
@@ -152,7 +152,7 @@ func (r *repricing) hasTransfers() bool {
 // refunds returns what each member was charged too much. Nobody is charged afterwards for a download that was offered cheaply.
 func (r *repricing) refunds(shard fsm.Group) (map[model.MemberID]int64, error) {
 	refunds := map[model.MemberID]int64{}
-	for cursor, more := ledger.TransfersFrom(r.blunder.FromMs), r.hasTransfers(); more; {
+	for cursor, more := ledger.TransfersFrom(max(r.blunder.FromMs, r.around.FromMs)), r.hasTransfers(); more; {
 		page, err := ledger.ReadTransfers.Call(r.Cluster, shard, &cursor)
 		if err != nil {
 			return nil, err
@@ -185,6 +185,9 @@ type memberPlan struct {
 }
 
 func (r *repricing) planMember(member *ledger.Active, refund int64) (plan memberPlan, _ error) {
+	if row, err := r.Directory.Member(member.Member); err == nil && row.Erased {
+		return plan, nil // its old multipliers are gone
+	}
 	judged, earlier, err := r.readHistory(member)
 	if err != nil {
 		return plan, err
@@ -276,6 +279,8 @@ func (r *repricing) report() Repriced {
 	note(report.Members == 0, "Nothing is to be corrected now. Only multipliers that were both set and replaced within the period count as mistaken.")
 	note(r.NowMs() < settledMs, "Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
 	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. Run this again if it is released or pardoned.", model.FormatBytes(r.withheld))
+	note(r.blunder.FromMs-r.around.FromMs < r.around.ToMs-r.blunder.ToMs && r.around.FromMs > 0,
+		"Windows that began before %s are not repriced, since multipliers are recorded only from feature level 4.", formatMs(r.around.FromMs))
 	note(!r.hasTransfers(), "Download is not repriced. That needs the setting transfer_feed, and a period within the last 7 days.")
 	return report
 }

@@ -89,7 +89,7 @@ var operations = fsm.NewTable[*Directory](
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
 	PresentToken, LookUpOutcome,
-	ReadEdits, ReadPrices, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
+	ReadEdits, ReadPrices, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 

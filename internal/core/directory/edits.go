@@ -132,6 +132,9 @@ func (d *Directory) watchChange(at fsm.Stamp, act *Act, change any) (changed fun
 	if edit, is := change.(editing); is {
 		return d.watchEdits(at, ActID(act.ID), 0, []Subject{edit.subject()})
 	}
+	if file, is := change.(*File); is && d.deleted(file.InfoHash) { // which sets its rules back to the defaults
+		return d.watchEdits(at, ActID(act.ID), 0, []Subject{TorrentSubject(file.InfoHash)})
+	}
 	return func() {}
 }
 

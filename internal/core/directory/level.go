@@ -33,7 +33,10 @@ func RaisingAct(level model.Level, why string) Act {
 }
 
 func raiseTo(code byte, level model.Level) Action[codec.Empty, *codec.Empty] {
-	return action(code, func(d *Directory, _ fsm.Stamp, _ *codec.Empty) error {
+	return action(code, func(d *Directory, at fsm.Stamp, _ *codec.Empty) error {
+		if level.Follows(model.LoggedEdits) && !d.policy.Follows(model.LoggedEdits) {
+			d.log.editsFromMs = at.AtMs
+		}
 		d.policy.Raise(level)
 		return nil
 	})

@@ -108,6 +108,8 @@ type actLog struct {
 	lastTicket          fsm.Ticket
 	intents             []Intent // oldest first
 	edits               editCounter
+	// editsFromMs is when the cluster began to keep edits, or zero if it always has.
+	editsFromMs int64
 }
 
 func (l *actLog) Code(c *codec.Coder) {

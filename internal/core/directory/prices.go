@@ -9,6 +9,30 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// ReadAround returns the period that holds the start of every window in which bytes that were priced during a blunder can lie.
+// No later change moves it, so every repricing of the blunder looks at the same windows. It leaves out those from
+// before edits were kept, since their multipliers are unknown.
+var ReadAround = fsm.Query(62, func(d *Directory, blunder *model.Period) (model.Period, error) {
+	longest, passed := model.Policy{}, false
+	err := d.scanEdits(Subject{}, 1, func(_ uint64, row *editRow) {
+		for _, edit := range row.edits {
+			if edit.Field != fieldInterval || passed {
+				continue
+			}
+			var old model.Policy
+			field{value: &old.IntervalMs}.set(edit.Old)
+			if passed = row.atMs > blunder.ToMs; row.atMs+shorteningMs(&old) >= blunder.FromMs {
+				longest.IntervalMs = max(longest.IntervalMs, old.IntervalMs)
+			}
+		}
+	})
+	if !passed {
+		longest.IntervalMs = max(longest.IntervalMs, d.policy.AnnounceIntervalMs())
+	}
+	marginMs := d.policy.WindowMs + longest.DueAfterMs()
+	return model.Period{FromMs: max(blunder.FromMs-marginMs, d.log.editsFromMs), ToMs: blunder.ToMs + marginMs}, err
+}).Since(model.Level4)
+
 // PriceRequest asks what members' bytes would have been worth without a blunder.
 type PriceRequest struct {
 	// Blunder covers the mistaken multipliers, which are those that were both set and replaced within it.

@@ -43,7 +43,7 @@ func (d *Directory) CatchUpWith(policy model.Policy, nowMs int64) (missed bool) 
 	}
 	d.policy, d.settings.intervalFallsAtMs = policy, 0
 	if policy.ShorterIntervalMs != 0 {
-		d.settings.intervalFallsAtMs = nowMs + 2*policy.DueAfterMs()
+		d.settings.intervalFallsAtMs = nowMs + shorteningMs(&policy)
 	}
 	for _, id := range policy.RevokedHosts {
 		// A new machine under a revoked id would have all its evidence voided, so the ids stay taken.

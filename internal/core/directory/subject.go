@@ -71,6 +71,7 @@ type field struct {
 const (
 	fieldPasskey, fieldName     = "passkey", "name"
 	fieldDisabled, fieldDeleted = "disabled", "deleted"
+	fieldInterval               = "announce_interval_ms"
 )
 
 func (v *values) fields(of Subject) []field {
@@ -91,7 +92,7 @@ func (v *values) fields(of Subject) []field {
 			{"spike_convictions", r.SpikeConvictions}, {"held_expiry_ms", r.HeldExpiryMs}, {"inputs_kept_ms", r.InputsKeptMs},
 			{"moving_in", r.MovingIn}, {"loading", r.Loading}, {"up_percent", r.UpPercent}, {"down_percent", r.DownPercent},
 			{"best_multiplier", r.BestMultiplier}, {"clients", r.Clients}, {"denied_clients", r.DeniedClients},
-			{"peers_per_member", r.PeersPerMember}, {"announce_interval_ms", r.IntervalMs}, {"transfer_feed", r.TransferFeed},
+			{"peers_per_member", r.PeersPerMember}, {fieldInterval, r.IntervalMs}, {"transfer_feed", r.TransferFeed},
 			{"witness_budget_ppm", r.WitnessBudgetPPM},
 		}
 	}
