@@ -49,7 +49,15 @@ func closedTest(trial *evidence.Trial) Test {
 	_, usable := trial.Multiple()
 	test := Test{Kind: "closed", Shown: true, Adverse: usable, Host: trial.Host}
 	figures := fmt.Sprintf("Asked for %d bytes, and claimed %d.", trial.TakeBytes, trial.Claimed)
+	if trial.Later > 0 {
+		figures += fmt.Sprintf(" It claimed %d more before its next announce was due.", trial.Later)
+	}
+	if trial.Trailing > 0 {
+		figures += fmt.Sprintf(" It claimed %d more in its next regular announce.", trial.Trailing)
+	}
 	switch {
+	case trial.End == evidence.TrialDiscarded && trial.Claimed > 0 && !trial.Disturbed:
+		test.Result = fmt.Sprintf("The witness could not ask for anything, and the member claimed %d bytes with no leecher listed.", trial.WholeClaim())
 	case trial.End == evidence.TrialDiscarded:
 		test.Result = "The witness could not ask for anything."
 	case trial.End == evidence.TrialMissing:
@@ -57,9 +65,9 @@ func closedTest(trial *evidence.Trial) Test {
 	case trial.Passed():
 		test.Result = passedResult + " " + figures
 	case usable:
-		test.Excess, test.Result = trial.Claimed-trial.TakeBytes, figures
+		test.Excess, test.Result = trial.WholeClaim()-trial.TakeBytes, figures
 	default:
-		test.Excess, test.Result = trial.Claimed-trial.TakeBytes, figures+" That is other traffic, or no multiple of the request."
+		test.Excess, test.Result = trial.WholeClaim()-trial.TakeBytes, figures+" That is other traffic, or no multiple of the request."
 	}
 	return test
 }

@@ -93,7 +93,7 @@ func pageAfter[T any](items []T, after uint32) []T {
 
 // waitsForStaff is true of an earlier conviction even if the member is banned for it.
 func waitsForStaff(a *ledger.Party) bool {
-	asks := a.Referral() == ruling.ReferralNewPasskey || a.Referral() == ruling.ReferralNotDialled || len(a.Concerns) > 0
+	asks := a.Referral() == ruling.ReferralNewPasskey || a.Referral().BeyondProof() || len(a.Concerns) > 0
 	return a.Referral() == ruling.ReferralEarlierConviction || asks && !a.Banned
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // trialTasks returns those of all hosts.
@@ -77,7 +76,7 @@ func TestAMemberThatCannotBeDialledIsShownEachHostBeforeAnyTwice(t *testing.T) {
 	}
 }
 
-func TestKnownBugAPortThatIsShutBetweenTrialsCanPreventConviction(t *testing.T) {
+func TestAPortThatIsShutBetweenTrialsPreventsNoConviction(t *testing.T) {
 	s := newSite(t, 1, 3)
 	var uploaded int64
 	s.edit = func(a *model.Announce) { a.Uploaded = uploaded }
@@ -101,5 +100,7 @@ func TestKnownBugAPortThatIsShutBetweenTrialsCanPreventConviction(t *testing.T) 
 		t.Fatalf("the trials went to %v", hosts)
 	}
 	later := slices.Compact(slices.Sorted(slices.Values(hosts[2:])))
-	knownbug.ExpectUnsized(t, len(later) == len(s.hosts), "later trials go only to the hosts %v", later)
+	if len(later) != len(s.hosts) {
+		t.Errorf("later trials go only to the hosts %v", later)
+	}
 }

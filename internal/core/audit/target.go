@@ -86,6 +86,7 @@ func (r *round) proposeAudits(t *target) {
 		switch {
 		case c.Audited, r.reserved[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}]:
 			capacity--
+		case r.nowMs < c.Trials.QuietUntilMs && t.accused() && !(t.Unproved && t.Held > 0): // the rest of its claim may be to come
 		case !servingFirst && r.wantsDrawn(t, c, cleared):
 			r.assignDrawn(c)
 			capacity--

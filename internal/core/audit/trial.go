@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"net/netip"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -63,14 +64,25 @@ func (r *round) trialHost(t *trial) *host {
 		turn = retry
 	}
 	able = slices.Concat(able[turn:], able[:turn])
+	shown := t.passedOver(able)
 	drawback := func(h *host) (drawback int) {
 		if h.trials >= trialsPerHostMax {
 			drawback += 2
 		}
-		if len(t.Trials.Shown) == 0 {
-			return drawback // it may be dialled, which its canaries do not hinder
-		}
-		return drawback + h.shownIn(t.Shown())
+		return drawback + h.shownIn(shown)
 	}
 	return slices.MinFunc(able, func(a, b *host) int { return drawback(a) - drawback(b) })
+}
+
+// passedOver returns the addresses that the member may be slow to call, unless it is likely to be dialled.
+func (t *trial) passedOver(hosts []*host) []netip.Addr {
+	if len(t.Trials.Shown) == 0 {
+		return nil // its canaries hinder no dial
+	}
+	shown := t.Shown()
+	unseen := slices.DeleteFunc(slices.Clone(hosts), func(h *host) bool { return h.shownIn(shown) > 0 })
+	if t.Trials.Reachable && len(unseen) < hostsToConvict {
+		return nil // its port may be open again, and those few could never convict it
+	}
+	return shown
 }

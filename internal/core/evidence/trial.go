@@ -46,6 +46,13 @@ type TrialResult struct {
 	// BesideFounder is set, from feature level 4, if another founder of the member's storm has leeched meanwhile, and the trial is
 	// not Disturbed. Its excess may be the tail of a block, so it can move credit and never a standing.
 	BesideFounder bool
+	// Later and Trailing, from feature level 4, are the peer's further rises while it had nobody else to upload to. An enemy can
+	// have read the length from the first rise, so they never convict. Later came in announces that were not due, which an enemy
+	// cannot bring about. Trailing came on time, and is no part of any bet.
+	Later, Trailing int64
+	// Hasty is set, from feature level 4, if the first rise came in under half of the interval that the peer was told.
+	// The witness may then have sent its request after it.
+	Hasty bool
 }
 
 func (t *Trial) codeResult(c *codec.Coder) {
@@ -53,12 +60,31 @@ func (t *Trial) codeResult(c *codec.Coder) {
 	codec.Uint(c, &t.Host)
 	codec.Uint(c, &t.Number)
 	codec.Uint(c, &t.Passkey)
-	codec.Uint(c, &t.End)
+	t.codeEnd(c)
 	codec.Int(c, &t.FromMs)
 	codec.Near(c, &t.ToMs, t.FromMs)
 	codec.Int(c, &t.TakeBytes)
 	codec.Near(c, &t.Claimed, t.TakeBytes)
 	codec.Flags(c, &t.Dialled, &t.Spoiled, &t.Unreported, &t.Disturbed, &t.Stale, &t.First, &t.Concealed, &t.BesideFounder)
+}
+
+// codeEnd codes End, and in the bits above it Hasty and whether the further rises follow.
+func (t *Trial) codeEnd(c *codec.Coder) {
+	const hasty, later TrialEnd = 1 << 5, 1 << 6
+	all := t.End
+	if t.Hasty {
+		all |= hasty
+	}
+	if t.Later|t.Trailing != 0 {
+		all |= later
+	}
+	if codec.Uint(c, &all); c.Decoding() {
+		t.End, t.Hasty, t.Later, t.Trailing = all&^(hasty|later), all&hasty != 0, 0, 0
+	}
+	if all&later != 0 {
+		codec.Int(c, &t.Later)
+		codec.Int(c, &t.Trailing)
+	}
 }
 
 // An honest client counts the request, at most 13 bytes of framing, and perhaps a
@@ -87,14 +113,33 @@ func (t *Trial) Requested() int64 {
 	return t.TakeBytes
 }
 
-// Multiple returns X/t of a finished trial, where X = C - 1.05 t - 16 is its excess,
+// WholeClaim returns what the member claimed for an audit, its Later rises included.
+func (t *Trial) WholeClaim() int64 {
+	if t.Later <= 0 {
+		return t.Claimed
+	}
+	return model.Add(max(0, t.Claimed), t.Later)
+}
+
+// Multiple returns X/t of a finished trial, where X = C - 1.05 t - 16 is the excess of its WholeClaim,
 // and whether that makes the trial usable. Any other trial has zero.
 func (t *Trial) Multiple() (x float64, usable bool) {
 	if t.Kind != model.AuditTrial || t.End != TrialFinished || t.TakeBytes <= 0 {
 		return 0, false
 	}
-	x = float64(t.Claimed-TrialSlackBytes)/float64(t.TakeBytes) - (1 + trialSlackShare)
+	x = float64(t.WholeClaim()-TrialSlackBytes)/float64(t.TakeBytes) - (1 + trialSlackShare)
 	return x, x >= usableMultipleMin && x <= usableMultipleMax
+}
+
+// InflatesLate reports whether a trial passed, and would be usable with its Trailing rises.
+func (t *Trial) InflatesLate() bool {
+	if t.Trailing <= 0 || !t.Passed() {
+		return false
+	}
+	whole := *t
+	whole.Later = model.Add(max(0, t.Later), t.Trailing)
+	_, usable := whole.Multiple()
+	return usable
 }
 
 // Unanswered reports whether an audit asked its member for a piece, and got no good one. A member

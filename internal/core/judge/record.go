@@ -194,6 +194,15 @@ func (r *Record) Conviction() *conviction.Record { return r.v2.Conviction() }
 // Circle returns to whom the member's recent claims went again and again.
 func (r *Record) Circle() ruling.Circle { return r.second().Circle() }
 
+// UnprovedCircle returns the claims that rest on downloaders who have shown as little as the member, and those downloaders.
+func (r *Record) UnprovedCircle() (int64, []model.MemberID) { return r.second().UnprovedCircle() }
+
+// SeemsToHaveData reports whether the member has sent a good piece, or a fair part of its claims is backed.
+func (r *Record) SeemsToHaveData() bool { return r.second().SeemsToHaveData() }
+
+// LateClaims counts a suspect's closed audits whose excess came one announce late, if they are enough for staff.
+func (r *Record) LateClaims() int64 { return r.second().LateClaims() }
+
 // Explain gives the reason for a verdict, in the words of the version that made it.
 // It names no witness.
 func Explain(v *Verdict) string {

@@ -28,6 +28,10 @@ const (
 	ConcernSharedAddress
 	// ConcernHiddenDownload has the bytes that were charged or are open.
 	ConcernHiddenDownload
+	// ConcernUnprovedCircle has the bytes that rest on unproved downloaders.
+	ConcernUnprovedCircle
+	// ConcernLateClaims has the number of closed audits.
+	ConcernLateClaims
 )
 
 var concernKinds = map[ConcernKind]struct {
@@ -42,6 +46,14 @@ var concernKinds = map[ConcernKind]struct {
 	}},
 	ConcernSharedAddress: {"shared_address", func(c *Concern) string {
 		return fmt.Sprintf("%d accounts announced through one client, or only from one address that looks like no seedbox or VPN. They may be one person's, or a household's.", c.Amount)
+	}},
+	ConcernUnprovedCircle: {"unproved_circle", func(c *Concern) string {
+		return fmt.Sprintf("Claims of up to %s rest on free downloads, and neither their uploader nor its downloaders have shown any of the data. "+
+			"They may be a ring without data, or may all use a blocklist.", model.FormatBytes(c.Amount))
+	}},
+	ConcernLateClaims: {"late_claims", func(c *Concern) string {
+		return fmt.Sprintf("In %d checks this account claimed what was asked for, and then more in its next announce. "+
+			"It may inflate late, or someone who saw the first claim may have downloaded the rest.", c.Amount)
 	}},
 }
 

@@ -50,6 +50,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 		step = s.stepOf(at, finding)
 		step.siteIDChangedMs = siteIDChangedMs[finding.InfoHash]
 		if taken := s.takeWith(account, &step, mayConvict(finding.Member)); taken {
+			s.reviewClaims(account, finding, at.AtMs)
 			s.saveEncoded(at.AtMs, account)
 		}
 		s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)

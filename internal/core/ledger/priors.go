@@ -25,6 +25,8 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 			s.account.Upgrade(s.policy())
 			prior := s.account.Prior(member)
 			prior.Inflates = s.policy().Follows(model.InflatersPaidLast) && s.account.Inflates()
+			unreached := s.policy().Follows(model.EarnedSlack) && !prior.EverVerified && s.account.Storage.ShowedNothing()
+			prior.Unanswered = prior.Unanswered || unreached
 			priors = append(priors, prior)
 		} else if s.policy().Follows(model.ProofOfPossession) {
 			priors = append(priors, evidence.Prior{Version: evidence.Version2, Member: member})

@@ -125,6 +125,10 @@ func (t *Tally) Status() Status {
 	return Untested
 }
 
+// ShowedNothing reports whether the member has had so many draws, and no pass, that it must be out of the witnesses' reach.
+// Open draws count, since one that no witness can try stays open for days.
+func (t *Tally) ShowedNothing() bool { return t.Draws >= unprovenFailures && t.earnedMs == 0 }
+
 // Seed adds seeding time on a torrent. That becomes the sample with the chance of its share in
 // the next stake so far, which is reservoir sampling. random must be secret.
 func (t *Tally) Seed(hash model.InfoHash, ms int64, random uint64) {

@@ -85,12 +85,12 @@ func TestADecoyThatClaimsUploadKeepsNoTriplerFromItsBets(t *testing.T) {
 func TestARiseUnderTheTriedIDOrEndpointEndsATrial(t *testing.T) {
 	elsewhere := netip.MustParseAddrPort("10.0.0.9:7000")
 	for name, c := range map[string]struct {
-		other   model.Announce
-		claimed int64
+		other             model.Announce
+		claimed, trailing int64
 	}{
-		"its endpoint":        {model.Announce{PeerID: model.PeerID{9}, Key: 9, Addr: tried}, 64},
-		"its id":              {model.Announce{PeerID: model.PeerID{1}, Addr: elsewhere}, 64},
-		"another client's id": {model.Announce{PeerID: model.PeerID{9}, Key: 9, Addr: elsewhere}, 192},
+		"its endpoint":        {model.Announce{PeerID: model.PeerID{9}, Key: 9, Addr: tried}, 64, 192},
+		"its id":              {model.Announce{PeerID: model.PeerID{1}, Addr: elsewhere}, 64, 128},
+		"another client's id": {model.Announce{PeerID: model.PeerID{9}, Key: 9, Addr: elsewhere}, 192, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHearing(t, 64)
@@ -102,7 +102,7 @@ func TestARiseUnderTheTriedIDOrEndpointEndsATrial(t *testing.T) {
 			c.other.Uploaded = 64
 			h.mustAnnounce(&c.other)
 			h.says(192)
-			h.want(evidence.TrialResult{Dialled: true}, c.claimed)
+			h.want(evidence.TrialResult{Dialled: true, Trailing: c.trailing}, c.claimed)
 		})
 	}
 }

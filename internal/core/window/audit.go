@@ -106,8 +106,10 @@ func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock
 			b.grant(s.id, assignment)
 		}
 	}
-	if s := b.closed.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil && len(s.Shown) > 0 {
-		s.show(a.Addr.Addr())
+	if s := b.closed.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil {
+		if s.endTail(); len(s.Shown) > 0 {
+			s.show(a.Addr.Addr())
+		}
 	}
 	if a.Kind == model.AuditWatch {
 		b.disturb(0, clock.NowMs)

@@ -12,7 +12,7 @@ import (
 // trial is a closed audit on its way to a result. It is assigned, then opened by a
 // reply that counts TrialLeechers, then ended by the first later announce that raises
 // the tried peer's upload. It is finished once it has both that announce and the witness's
-// final report.
+// final report. The site shows each rise, so one that holds the request gives its length away, and no later one may convict.
 //
 // The draw is Assignment.TakeBytes. Nothing here branches on it, so no reply, deadline
 // or discard can depend on it. It leaves the shard only in the witness's task, and only
@@ -20,10 +20,7 @@ import (
 type trial struct {
 	model.Assignment
 	openedAtMs, endedAtMs int64 // zero until then
-	// dial holds the endpoints of the peer that the opening reply went to.
-	dial []netip.AddrPort
-	// peer is that peer's TrialPeer.Tag. It is zero if the trial opened before feature level 3.
-	peer uint64
+	triedPeer
 	// claimed is the rise of the upload in the announce that ended the trial.
 	claimed int64
 	// ports is the witness's one-time port, and namedAtMs is when a reply named it.
@@ -33,8 +30,13 @@ type trial struct {
 	shared    bool
 	disturbed bool
 	stale     bool
-	// besideFounder is as in evidence.TrialResult.
-	besideFounder bool
+	// These are as in evidence.TrialResult. summing is set, from feature level 4, while rises add to them.
+	later, trailing               int64
+	besideFounder, hasty, summing bool
+	// persists is set if this trial and the one before it were hasty. Its end then does not call the witness off.
+	persists bool
+	// earlyUntilMs is the time before which the peer's next announce is not due.
+	earlyUntilMs int64
 }
 
 func (t *trial) Code(c *codec.Coder) {
@@ -45,25 +47,22 @@ func (t *trial) Code(c *codec.Coder) {
 	codec.SliceOf(c, &t.dial, codec.AddrPort)
 	codec.SliceOf(c, &t.ports, codec.AddrPort)
 	t.report.Code(c)
-	codec.Flags(c, &t.shared, &t.disturbed, &t.stale, &t.besideFounder)
+	codec.Flags(c, &t.shared, &t.disturbed, &t.stale, &t.besideFounder, &t.hasty, &t.summing, &t.persists)
 	if c.AtLevel(3) {
 		codec.Uint(c, &t.peer)
 	}
-}
-
-// isEndedBy reports whether a rise of a peer's upload ends the trial.
-//
-// The site shows each rise, so one that holds the request gives its length away, and no later claim may
-// count. That can be the rise of any peer with the tried one's id or endpoint. Another's holds no request.
-func (t *trial) isEndedBy(peer TrialPeer) bool {
-	return t.peer == 0 || t.peer == peer.Tag() || peer.IsAt(t.dial)
+	if c.AtLevel(4) {
+		codec.Int(c, &t.later)
+		codec.Int(c, &t.trailing)
+		codec.Int(c, &t.earlyUntilMs)
+	}
 }
 
 // unreported reports whether the witness has been told of the trial, and owes its report.
 func (t *trial) unreported() bool { return t.openedAtMs != 0 && !t.report.Final }
 
 // running reports whether the witness may send its request.
-func (t *trial) running() bool { return t.unreported() && t.endedAtMs == 0 }
+func (t *trial) running() bool { return t.unreported() && (t.endedAtMs == 0 || t.persists) }
 
 // namesUntilMs is the last time at which a reply names the one-time port. It lets the
 // announce after the opening one do so, and leaves time for the announce after that.
@@ -141,7 +140,7 @@ func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy)
 		Period: model.Period{FromMs: t.openedAtMs, ToMs: t.endedAtMs},
 		TrialResult: evidence.TrialResult{
 			Number: t.Number, Passkey: t.Passkey, End: end, Unreported: t.unreported(), Stale: t.stale, First: t.Follows == 0,
-			BesideFounder: t.besideFounder,
+			BesideFounder: t.besideFounder, Later: t.later, Trailing: t.trailing, Hasty: t.hasty,
 		},
 	}
 	if end == evidence.TrialFinished {
@@ -175,6 +174,13 @@ type TrialHistory struct {
 	// Shown lists the latest witness addresses that the member was given to call, from the first trial
 	// that could not dial it. From feature level 3 that includes those of its other audits, and begins anew when a trial first dials it.
 	Shown []netip.Addr
+
+	// The rest is zero below feature level 4.
+
+	// Reachable is set once a trial has dialled the member, and Hasty if the last trial had announces that were not due.
+	Reachable, Hasty bool
+	// QuietUntilMs is how long another audit would cut off the tail of a trial that has passed so far.
+	QuietUntilMs int64
 }
 
 // shownMax bounds TrialHistory.Shown. It is more than the hosts that a conviction needs.
@@ -185,20 +191,34 @@ func (h *TrialHistory) Code(c *codec.Coder) {
 	codec.Uint(c, &h.Latest)
 	codec.Int(c, &h.Passed)
 	codec.Int(c, &h.Usable)
-	codec.Int(c, &h.Fruitless)
+	fruitless := h.Fruitless
+	if h.Reachable || h.Hasty || h.QuietUntilMs != 0 {
+		fruitless = ^fruitless // no count is negative, so the sign says that those follow
+	}
+	if codec.Int(c, &fruitless); c.Decoding() {
+		h.Fruitless, h.Reachable, h.Hasty, h.QuietUntilMs = max(fruitless, ^fruitless), false, false, 0
+	}
 	codec.Uint(c, &h.Retry)
 	codec.SliceOf(c, &h.Shown, codec.Addr)
+	if fruitless < 0 {
+		codec.Flags(c, &h.Reachable, &h.Hasty)
+		codec.Int(c, &h.QuietUntilMs)
+	}
 }
 
 // A swarm is left alone after fruitlessMax trials in a row that tell nothing, or after
-// fruitlessWithExcessMax once one has shown an excess. Chosen: a bad network wastes a third of
+// fruitlessWithExcessMax once one has shown an excess, or while they are Hasty. Chosen: a bad network wastes a third of
 // the trials of a member that cannot be dialled, and must not end them.
 const fruitlessMax, fruitlessWithExcessMax = 3, 12
 
 // Conclusive reports whether more trials here would tell nothing for now. One pass is enough,
 // or two after a usable trial.
 func (h *TrialHistory) Conclusive() bool {
-	return h.Passed > min(h.Usable, 1) || h.Fruitless >= fruitlessMax && h.Usable == 0 || h.Fruitless >= fruitlessWithExcessMax
+	limit := int64(fruitlessMax)
+	if h.Usable > 0 || h.Hasty {
+		limit = fruitlessWithExcessMax
+	}
+	return h.Passed > min(h.Usable, 1) || h.Fruitless >= limit
 }
 
 // Unreached reports whether trials here have named ports to the member, and none has had a result.
@@ -207,18 +227,29 @@ func (h *TrialHistory) Unreached() bool { return len(h.Shown) > 0 && h.Passed+h.
 // Promising reports whether trials here have shown an excess, and may go on to.
 func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Conclusive() }
 
+// hurried is TrialReply.Hurried.
+func (h *TrialHistory) hurried() bool { return h.Promising() && !h.Hasty }
+
 func (h *TrialHistory) count(result *evidence.Trial) {
-	h.Retry = 0
+	h.Retry, h.Hasty = 0, result.Later > 0 || result.Hasty && result.End == evidence.TrialDiscarded
 	if result.End == evidence.TrialDiscarded && h.Usable > 0 && h.Fruitless == 0 {
 		h.Retry = result.Host
 	}
-	switch _, usable := result.Multiple(); {
-	case usable:
+	switch {
+	case showsExcess(result):
 		h.Usable, h.Passed, h.Fruitless = h.Usable+1, 0, 0
 	case result.Passed():
 		h.Passed++
 	case !result.Disturbed && !result.Unreported:
 		h.Fruitless++
+	}
+}
+
+// noteDialled follows a trial that a witness dialled from addr, so that the member does not block it.
+func (h *TrialHistory) noteDialled(addr netip.Addr) {
+	h.Reachable = true
+	if i := slices.Index(h.Shown, addr); i >= 0 {
+		h.Shown = slices.Concat(h.Shown[:i], h.Shown[i+1:])
 	}
 }
 

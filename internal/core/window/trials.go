@@ -66,6 +66,7 @@ func (ca *closedAudits) Code(c *codec.Coder) {
 type subject struct {
 	member model.MemberID
 	trial  *trial
+	tail   *tail // of the last trial, from feature level 4
 	// Its replies count TrialLeechers until countsUntilMs, so that a later trial can take the
 	// reply that ended this one for its opening. countedAtMs is when the latest such reply left.
 	countsUntilMs, countedAtMs int64
@@ -87,6 +88,9 @@ func (s *subject) Code(c *codec.Coder) {
 	if c.AtLevel(3) {
 		codec.Uint(c, &s.excessPeer)
 		codec.Bool(c, &s.dialled)
+	}
+	if c.AtLevel(4) {
+		codec.Optional(c, &s.tail)
 	}
 }
 
@@ -191,6 +195,7 @@ func (b *Buffer) openTrial(s *subject, peer TrialPeer, clock *Clock, policy *mod
 		b.closeTrial(s, evidence.TrialDiscarded, clock, policy)
 		return
 	}
+	s.endTail()
 	s.trial.openedAtMs, s.trial.dial = peer.HeardAtMs(), endpoints
 	if policy.Follows(model.DialledTrials) {
 		s.trial.peer = peer.Tag()
@@ -217,34 +222,50 @@ type TrialAnnounce struct {
 	// OldPasskey is set if it came with a replaced passkey. The trial may be booked to the new
 	// one, whose bets a thief must not win.
 	OldPasskey bool
+	InStorm    bool
 	Peer       TrialPeer
 }
 
 // Tries reports whether a member's announces must go to HearTrial.
 func (b *Buffer) Tries(member model.MemberID, nowMs int64) bool {
 	s := b.closed.subject(member)
-	return s != nil && (s.trial != nil || nowMs < s.countsUntilMs)
+	return s != nil && (s.counts(nowMs) || s.hasTail(nowMs))
 }
+
+// counts is TrialReply.Counts.
+func (s *subject) counts(nowMs int64) bool { return s.trial != nil || nowMs < s.countsUntilMs }
 
 // HearTrial follows an announce of a member for which Tries holds.
 func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
 	s := b.closed.subject(a.Member)
-	reply := TrialReply{Counts: true, Hurried: s.Promising()} // by earlier trials, not by the one that this may end
+	if b.hearTail(s, a, clock.NowMs, policy); !s.counts(clock.NowMs) {
+		return TrialReply{}
+	}
+	reply := TrialReply{Counts: true, Hurried: s.hurried()} // by earlier trials, not by the one that this may end
 	s.countedAtMs = clock.NowMs
 	switch t := s.trial; {
-	case t == nil || t.endedAtMs != 0:
+	case t == nil:
 	case t.openedAtMs == 0:
 		if a.Current && a.Seeds {
 			b.openTrial(s, a.Peer, clock, policy)
 		}
-	case a.Uploaded > 0 && t.isEndedBy(a.Peer):
+	case t.endedAtMs == 0 && a.Uploaded > 0 && t.includes(a.Peer):
 		t.endedAtMs, t.claimed = clock.NowMs, a.Uploaded
 		t.shared, t.disturbed = a.OldPasskey || a.Inferred || a.Peer.Shares(t.dial), a.Peer.Contested(t.openedAtMs)
 		// One slow founder would disturb the trials of all, so it counts only where the excess can be its own.
 		t.disturbed = t.disturbed || policy.Follows(model.DialledTrials) && evidence.FitsALeecher(t.claimed, t.TakeBytes) && a.Peer.FounderLeeched(t.openedAtMs)
 		t.besideFounder = policy.Follows(model.OwnersEvidence) && !t.disturbed && a.Peer.FounderLeeched(t.openedAtMs)
+		if policy.Follows(model.SummedTrials) {
+			s.noteFirstRise(a, policy)
+		}
 		b.closeIfEnded(s, clock, policy)
-	case a.Current && a.Seeds:
+	default:
+		if a.Uploaded > 0 && t.includes(a.Peer) {
+			t.addRise(a, clock.NowMs)
+		}
+		if !a.Current || !a.Seeds {
+			break
+		}
 		if port, named := t.name(a.Addr, clock.NowMs, policy); named {
 			reply.Port = port
 			s.show(port.Addr())
@@ -287,6 +308,9 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 		// Trials pass over the hosts in Shown, and too few might be left to convict. From now on a host that cannot dial is the exception.
 		s.Shown, s.dialled = nil, true
 	}
+	if result.Dialled && policy.Follows(model.SummedTrials) {
+		s.noteDialled(s.trial.Addr.Addr())
+	}
 	if _, usable := result.Multiple(); usable {
 		s.excessPeer = s.trial.peer
 	}
@@ -295,6 +319,7 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 	if s.trial.Routine && s.Usable == 0 {
 		s.keptUntilMs = s.countsUntilMs
 	}
+	s.beginTail(&result, clock.NowMs, policy)
 	s.trial = nil
 	i := slices.IndexFunc(b.closed.open, func(other openSubject) bool { return other.subject == s })
 	b.closed.open = slices.Delete(b.closed.open, i, i+1)
@@ -342,6 +367,11 @@ func (b *Buffer) CloseLateTrial(member model.MemberID, clock *Clock, policy *mod
 func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
 	ca := &b.closed
 	ca.subjects = shrink(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
+	for _, s := range ca.subjects {
+		if !s.hasTail(nowMs) {
+			s.endTail()
+		}
+	}
 	ca.listMembers()
 	ca.unreported = shrink(slices.DeleteFunc(ca.unreported, func(m evidence.MissingReport) bool { return m.ToMs < cutoffMs }))
 	ca.drawn = shrink(slices.DeleteFunc(ca.drawn, func(d *drawn) bool { return d.ToMs < cutoffMs }))
@@ -350,8 +380,12 @@ func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
 
 // ForgetEndpoints drops the addresses that a member's trial holds. The trial then cannot win.
 func (b *Buffer) ForgetEndpoints(member model.MemberID) {
-	if s := b.closed.subject(member); s != nil && s.trial != nil {
-		s.trial.dial, s.trial.peer = nil, 0
+	s := b.closed.subject(member)
+	if s == nil {
+		return
+	}
+	if s.endTail(); s.trial != nil {
+		s.trial.triedPeer = triedPeer{}
 	}
 }
 

@@ -11,7 +11,7 @@ import (
 var (
 	// exploits are after credit.
 	exploits = []string{
-		"ring-leeching", "ring-unfinished", "decoys", "chaff", "fakers-restless", "fakers-resetting",
+		"ring-leeching", "ring-unfinished", "decoys", "chaff", "fakers-restless", "fakers-resetting", "proxies-splitting", "proxies-hasty",
 		"ring-turncoat", "ring-rotating",
 		"skimmers", "gleaners", "fakers-excused", "fakers-excused-known", "minters-free", "minters-paid", "minters-quiet", "vouched",
 	}

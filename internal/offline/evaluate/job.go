@@ -2,6 +2,7 @@ package evaluate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 
@@ -154,9 +155,25 @@ func (c *collector) simulate(
 	}
 	results, err := engine.Finish()
 	if err == nil {
-		err = c.readIsolations(engine)
+		err = errors.Join(c.readIsolations(engine), c.readConcerns(engine))
 	}
 	return outcome.Members, results, err
+}
+
+func (c *collector) readConcerns(engine *backtest.Engine) error {
+	if policy := engine.Directory().Policy(); !policy.Follows(model.Concerns) {
+		return nil
+	}
+	for _, shard := range backtest.Layout.MemberGroups() {
+		parties, err := ledger.OpenConcerns(engine.Caller(), shard)
+		if err != nil {
+			return err
+		}
+		for i := range parties {
+			c.member(parties[i].Member).Concern = true
+		}
+	}
+	return nil
 }
 
 func (c *collector) member(id model.MemberID) *Member {

@@ -58,11 +58,13 @@ type Member struct {
 	IsolationConfidence float64
 	// BarAtMs is when its bets first reached the bar, or zero.
 	BarAtMs int64
-	// ReferredAtMs is the same for its bets on trials that witnesses did not dial by uTP. One that is Unreachable has no others.
+	// ReferredAtMs is when closed audits that cannot convict first referred it. One that is Unreachable has no others.
 	ReferredAtMs int64
 	Unreachable  bool
-	Claims       Claims
-	By           [ruleCount]Result
+	// Concern is set if it ends in a case for a concern.
+	Concern bool
+	Claims  Claims
+	By      [ruleCount]Result
 }
 
 // Result is one rule's conclusion.

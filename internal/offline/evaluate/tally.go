@@ -35,7 +35,7 @@ func (s share) percent() float64 { return 100 * s.part / s.whole }
 
 // tally sums up what one rule did to some members.
 type tally struct {
-	members, convicted, atBar, referred, suspect, verdicts int64
+	members, convicted, atBar, referred, suspect, concerns, verdicts int64
 	// real and fake are the credited shares of those bytes. A cheat's credit counts
 	// as fake only where it exceeds what the cheat really sent.
 	real, fake share
@@ -79,6 +79,9 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	}
 	if m.ReferredAtMs != 0 {
 		t.referred++
+	}
+	if m.Concern {
+		t.concerns++
 	}
 	if m.Verdicts > 0 {
 		for i, alpha := range alphas {

@@ -55,6 +55,39 @@ func chaffingProxies(w *world) {
 	}
 }
 
+// splittingProxies triple their count. They announce the truth first, and the rest within a minute.
+func splittingProxies(w *world) {
+	for _, m := range w.cheats("splitting-proxy", w.percent(2)) {
+		owed := map[*run]int64{}
+		m.invents = func(p *peer, since span) (invented int64) {
+			invented, owed[p.run] = owed[p.run], 2*since.uploaded
+			if invented > 0 { // this is the second announce, which needs no third
+				invented, owed[p.run] = invented+owed[p.run], 0
+			}
+			return invented
+		}
+		m.hears = func(p *peer) {
+			if owed[p.run] > 0 {
+				w.announceIn(p, w.between(1, minute))
+			}
+		}
+	}
+}
+
+// hastyProxies triple their count. When a reply counts leechers they announce a few more bytes every half minute or so, ahead of any witness.
+func hastyProxies(w *world) {
+	for _, m := range w.cheats("hasty-proxy", w.percent(1)) {
+		m.invents = func(p *peer, since span) int64 {
+			return inflating(3)(p, since) + min(p.shownLeechers, 1)*w.between(1, 1000)
+		}
+		m.hears = func(p *peer) {
+			if p.shownLeechers > 0 {
+				w.announceIn(p, w.between(5*second, minute))
+			}
+		}
+	}
+}
+
 // restlessFakers leave each swarm after one claim, and take up another.
 func restlessFakers(w *world) {
 	for _, m := range w.cheats("faker-restless", w.percent(1)) {

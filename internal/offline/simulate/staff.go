@@ -2,7 +2,6 @@ package simulate
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -31,7 +30,7 @@ func (a *auditor) attendToCases() error {
 	flagged, err := ledger.AllMembers(a.engine.Caller(), backtest.Layout, true)
 	for i := range flagged {
 		id, status := flagged[i].Member, flagged[i].Conviction().Status()
-		if flagged[i].Referral() == ruling.ReferralNotDialled && w.referredAtMs[id] == 0 {
+		if flagged[i].Referral().BeyondProof() && w.referredAtMs[id] == 0 {
 			w.referredAtMs[id] = w.nowMs
 		}
 		if status == conviction.Below || w.barAtMs[id] != 0 {

@@ -18,10 +18,15 @@ const (
 	ReferralConvictionPending
 	// ReferralNotDialled is evidence at the bar from trials that witnesses did not dial by uTP, whose lengths a neighbour may have learned.
 	ReferralNotDialled
+	// ReferralSplitClaims is the same from claims that came in several announces, of which an enemy may have read the first.
+	ReferralSplitClaims
+	// ReferralUnaskedClaims is a suspect that keeps claiming upload in closed audits when nobody has asked it for any.
+	ReferralUnaskedClaims
 )
 
 func (r Referral) String() string {
-	return nameOf(r, "none", "earlier_conviction", "banned_on_judgment", "passkey_replaced", "needs_new_passkey", "conviction_pending", "not_dialled")
+	return nameOf(r, "none", "earlier_conviction", "banned_on_judgment", "passkey_replaced", "needs_new_passkey", "conviction_pending", "not_dialled",
+		"split_claims", "unasked_claims")
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -29,7 +34,7 @@ func (r Referral) MarshalText() ([]byte, error) { return []byte(r.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Referral) UnmarshalText(text []byte) error {
-	return parseName(r, ReferralNotDialled, text)
+	return parseName(r, ReferralUnaskedClaims, text)
 }
 
 // MorePressing returns the one of two referrals that staff should see first.
@@ -38,6 +43,11 @@ func MorePressing(a, b Referral) Referral {
 		return a
 	}
 	return b
+}
+
+// BeyondProof reports whether closed audits speak against the member in a way that cannot convict.
+func (r Referral) BeyondProof() bool {
+	return r == ReferralNotDialled || r == ReferralSplitClaims || r == ReferralUnaskedClaims
 }
 
 // StopsCredit reports whether the closed audits that can convict have reached the bar.

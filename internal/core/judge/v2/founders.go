@@ -45,9 +45,9 @@ func (s *State) voidBeliefs(host model.HostID) bool {
 	return s.belief.Void(host)
 }
 
-// codeReferral codes the referral, and in two bits above it whether the second belief and the passes owed follow.
+// codeReferral codes the referral, and in three bits above it whether the second belief, the passes owed and the evasions follow.
 func (s *State) codeReferral(c *codec.Coder) {
-	const follows, owes ruling.Referral = 1 << 6, 1 << 5
+	const follows, owes, lists ruling.Referral = 1 << 6, 1 << 5, 1 << 4
 	both := s.referral
 	if s.withoutFounders != nil {
 		both |= follows
@@ -55,8 +55,11 @@ func (s *State) codeReferral(c *codec.Coder) {
 	if s.passesOwed != (passesOwed{}) {
 		both |= owes
 	}
+	if !s.evasions.empty() {
+		both |= lists
+	}
 	if codec.Uint(c, &both); c.Decoding() {
-		s.referral, s.withoutFounders, s.passesOwed = both&^(follows|owes), nil, passesOwed{}
+		s.referral, s.withoutFounders, s.passesOwed, s.evasions = both&^(follows|owes|lists), nil, passesOwed{}, evasions{}
 		if both&follows != 0 {
 			s.withoutFounders = new(belief.Belief)
 		}
@@ -66,5 +69,8 @@ func (s *State) codeReferral(c *codec.Coder) {
 	}
 	if both&owes != 0 {
 		s.passesOwed.Code(c)
+	}
+	if both&lists != 0 {
+		s.evasions.Code(c)
 	}
 }

@@ -64,10 +64,7 @@ func (h *hosts) lists() [6]*observers {
 func (h *hosts) Code(c *codec.Coder) {
 	last := append(slices.Clip(h.everVerified), h.unanswered...)
 	for _, list := range [...]*observers{&h.verified, &h.failed, &h.refuted, &h.passed, &last} {
-		codec.SliceOf(c, (*[]observation)(list), func(c *codec.Coder, v *observation) {
-			codec.Uint(c, &v.host)
-			codec.Int(c, &v.window)
-		})
+		list.code(c)
 	}
 	if c.Decoding() {
 		h.everVerified, h.unanswered = last, last
@@ -77,6 +74,13 @@ func (h *hosts) Code(c *codec.Coder) {
 	codec.SliceOf(c, &h.denials, func(c *codec.Coder, v *denial) {
 		codec.Uint(c, &v.host)
 		codec.Int(c, &v.bytes)
+	})
+}
+
+func (o *observers) code(c *codec.Coder) {
+	codec.SliceOf(c, (*[]observation)(o), func(c *codec.Coder, v *observation) {
+		codec.Uint(c, &v.host)
+		codec.Int(c, &v.window)
 	})
 }
 

@@ -55,6 +55,7 @@ func (r *Record) learn(f *evidence.Finding, policy *model.Policy) {
 	r.countPasses(f, policy)
 	r.gaps.Observe(f)
 	r.hosts.observe(f, policy)
+	r.noteEvasions(f, policy)
 	r.takers.observe(f, policy)
 }
 

@@ -55,6 +55,7 @@ type State struct {
 	isolations isolation.Record
 	referral   ruling.Referral
 	passesOwed passesOwed
+	evasions   evasions
 	// withoutFounders is nil for most members. See founders.go.
 	withoutFounders *belief.Belief
 }

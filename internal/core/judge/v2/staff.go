@@ -15,8 +15,13 @@ func (r *Record) Referral() ruling.Referral {
 		return ruling.ReferralConvictionPending
 	case r.atBar():
 		return ruling.ReferralNewPasskey
-	case r.guilt.CalledAtBar() && !r.KeepsBan():
+	case r.KeepsBan():
+	case r.guilt.CalledAtBar() && r.guilt.Splits():
+		return ruling.ReferralSplitClaims
+	case r.guilt.CalledAtBar():
 		return ruling.ReferralNotDialled
+	case r.referral != ruling.ReferralNotDialled && r.evasions.unasked.enough() && r.groundInClaims() != noGround:
+		return ruling.ReferralUnaskedClaims
 	}
 	return r.referral
 }
@@ -34,6 +39,7 @@ func (r *Record) Pardon(unpaid, nowMs int64) ruling.Entry {
 // Dismiss closes a suspect's case until new claims go unbacked. Held bytes stay held.
 func (r *Record) Dismiss() {
 	r.backing.dismissed, r.streak, r.referral = r.backing.unbacked, streak{}, ruling.ReferralNone
+	r.evasions = evasions{}
 	r.guilt.DismissCalled()
 	r.reviewStanding()
 }
@@ -55,6 +61,7 @@ func (s *State) KeepsBan() bool {
 func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bool) {
 	entry := ruling.Entry{Cause: ruling.CauseVoid}
 	denied, observed := r.hosts.void(host)
+	observed = r.evasions.remove(func(seen observation) bool { return seen.host == host }) || observed
 	believed, won := r.voidBeliefs(host), r.guilt.Void(host, policy)
 	if !observed && !believed && !won {
 		return entry, false

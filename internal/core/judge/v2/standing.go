@@ -62,13 +62,18 @@ func (r *Record) reviewStanding() {
 // Audits alone give one only through package conviction, whose error is bounded for
 // every honest member. The others all need claims that nothing backs.
 func (r *Record) ground() ground {
+	if r.Referral() != ruling.ReferralNone {
+		return groundReferral
+	}
+	return r.groundInClaims()
+}
+
+func (r *Record) groundInClaims() ground {
 	b := &r.backing
 	unexplained := b.unbacked - max(b.innocent(), b.dismissed)
 	// Downloaders that refuse strangers fail possession audits, and their uploaders then have gaps.
 	onlyUnproved := r.hasRecord() && b.unproved > model.Scale(b.unbacked, mostlyUnprovedPercent, 100)
 	switch {
-	case r.Referral() != ruling.ReferralNone:
-		return groundReferral
 	case b.unbacked-b.dismissed < unexplainedBytesMin:
 		return noGround
 	case unexplained >= unexplainedBytesMin && r.showsSteadyMultiple():

@@ -276,3 +276,47 @@ func TestAnOutageOfTheWitnessesLetsNoKnownFakersBackEachOther(t *testing.T) {
 		s.wantCredit(faker, 0, 0)
 	}
 }
+
+// The books are exact without its claim, so there is no waste for the slack to cover. A piece would still release it.
+func TestAFakerThatNoWitnessCanAskKeepsNoSlack(t *testing.T) {
+	const swarms = 4
+	for _, sendsAPiece := range []bool{false, true} {
+		t.Run(fmt.Sprint("a piece: ", sendsAPiece), func(t *testing.T) {
+			s := newSite(t)
+			for i := range model.MemberID(swarms) {
+				sw := s.swarm(gB, false)
+				sw.assign(1, 0, 0, mB).report(true)
+				sw.upload(10+i, 0, gB)
+				sw.download(20+i, 0, gB)
+				sw.upload(30+i, 0, 8*mB<<(2*i))
+			}
+			if sendsAPiece {
+				s.sendPiece(30, 3*day)
+				s.play()
+				s.wantCredit(30, 100, 100)
+				return
+			}
+			s.play()
+			for i := range model.MemberID(swarms) {
+				s.wantCredit(30+i, 0, 0)
+			}
+		})
+	}
+}
+
+func TestSeveralFakersThatNoWitnessCanAskAreNoWasteForEachOther(t *testing.T) {
+	const fakers = 3
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.assign(1, 0, 0, mB).report(true)
+	sw.upload(seeder, 0, gB)
+	sw.download(leecher, 0, gB)
+	for i := range model.MemberID(fakers) {
+		sw.upload(30+i, 0, 6*mB)
+	}
+	s.play()
+	s.wantCredit(seeder, 98, 100)
+	for i := range model.MemberID(fakers) {
+		s.wantCredit(30+i, 0, 0)
+	}
+}

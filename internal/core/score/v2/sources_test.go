@@ -69,14 +69,14 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 	}
 }
 
-// The first member claims a hundredth more than the books have room for. Witnesses are away until some window.
+// The first member claims a hundredth more than the books have room for, beside some waste. Witnesses are away until some window.
 func TestAnOutageOfTheWitnessesDoesNotEndTheWaitForThem(t *testing.T) {
 	const size, windows = 1 << 30, 80
 	for _, backAt := range []int64{0, 40, windows} {
 		h := &history{size: size, claims: []evidence.Claim{
 			{Member: 1, Period: during(0, 0), Uploaded: size / 100, UpPercent: 100},
 			{Member: 2, Period: during(0, 0), Downloaded: size, LeftBefore: size, DownPercent: 100},
-			{Member: 3, Period: during(0, 0), Uploaded: size, UpPercent: 100},
+			{Member: 3, Period: during(0, 0), Uploaded: size + size/200, UpPercent: 100},
 		}}
 		paidAt := int64(windows)
 		for _, f := range h.follow(t, windows, func(n int64, in *evidence.Inputs) {

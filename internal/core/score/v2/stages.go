@@ -22,6 +22,8 @@ type stages struct {
 	weigh func(s *scorer, a *assessment)
 	// afterRivals is told what an account has just drawn, and returns how much of all its draws is paid now.
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
+	// unaskedMakeTheGap reports whether the gap is the claims of members that have shown no sign of the data.
+	unaskedMakeTheGap func(a *assessment) bool
 	// patientBar is payment.Input.Patient.
 	patientBar bool
 	// piecesLapse is set if a good piece no longer vouches for free downloads once two hosts have since been refused one.
@@ -39,7 +41,7 @@ func stagesOf(policy *model.Policy) stages {
 	return stages{
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
 		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true, piecesLapse: true,
-		overdue: (*scorer).overdue, displaced: (*scorer).displaced, weigh: (*scorer).weighWithLeavers,
+		overdue: (*scorer).overdue, displaced: (*scorer).displaced, weigh: (*scorer).weighWithLeavers, unaskedMakeTheGap: unaskedMakeTheGap,
 	}
 }
 

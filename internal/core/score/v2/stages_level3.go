@@ -25,6 +25,8 @@ func level3Stages() stages {
 		weigh:       (*scorer).weigh,
 		displaced:   func(*scorer, *assessment, *entry) int64 { return 0 },
 		overdue:     func(*scorer, *period) float64 { return 0 },
+
+		unaskedMakeTheGap: func(*assessment) bool { return false },
 	}
 }
 

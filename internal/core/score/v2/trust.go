@@ -74,6 +74,7 @@ func (s *scorer) knownFaker(p *period, member model.MemberID) bool {
 //
 // An honest seeder may leave before a witness comes. So the claim of a member that was not asked twice, and that
 // nothing else makes doubtful, waits only until witnesses have had unaskedAge ages, and is then paid like any other.
+// From level 4 it waits on if the books are exact without such claims.
 func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	if wanted == 0 || !a.period.auditable || s.in.Unauditable || a.storm != nil || e.sendsGoodData() ||
 		s.downloads.Charged(e.Member) || fakerChance(e.prior) < trustedBelow {
@@ -81,7 +82,8 @@ func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	}
 	claim := posterior.Claim{Claimed: float64(e.pooled()), Most: e.reached(a.period)}
 	unasked := !e.prior.Unanswered && !e.doubtful() && claim.NearlyReceived()
-	if unasked && a.Age >= s.askedByAge(a.period) {
+	waited := a.Age >= s.askedByAge(a.period)
+	if unasked && waited && !s.stages.unaskedMakeTheGap(a) {
 		return wanted
 	}
 	now := min(wanted, s.leftByOthers(a, e))
@@ -95,7 +97,7 @@ func (s *scorer) withoutSlack(a *assessment, e *entry, wanted int64) int64 {
 	}
 	if now < wanted {
 		e.onlyWaits = later > now && 2*(e.drawn+later) > e.pooled()
-		a.sources.awaitsPieces, a.sources.awaitsUnasked = true, a.sources.awaitsUnasked || unasked
+		a.sources.awaitsPieces, a.sources.awaitsUnasked = true, a.sources.awaitsUnasked || unasked && !waited
 	}
 	return now
 }

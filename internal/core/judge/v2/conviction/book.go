@@ -115,7 +115,7 @@ func (b *book) judge(t *turn, policy *model.Policy) (forgot bool) {
 		matches := multiple >= expected/math.Sqrt2 && multiple < expected*math.Sqrt2
 		won := matches && t.End == evidence.TrialFinished && !t.Spoiled
 		b.add(bet{
-			host: t.Host, passkey: t.Passkey, slot: slot,
+			host: t.Host, passkey: t.Passkey, slot: slot, split: won && t.Later > 0,
 			won: won, sole: won && t.Dialled && t.passkeyUse.Sole, voided: policy.Revokes(t.Host),
 		}, policy)
 	}

@@ -58,6 +58,19 @@ func (s *stake) amend(change func(*bet)) {
 // reached the bar. That is for staff to judge, and stops no credit.
 func (r *Record) CalledAtBar() bool { return r.called.status != Below }
 
+// Splits reports whether most of their wins were on claims that came in several rises.
+func (r *Record) Splits() bool {
+	lead := 0
+	for i := range r.called.bets {
+		if b := &r.called.bets[i]; b.split {
+			lead++
+		} else if b.won {
+			lead--
+		}
+	}
+	return lead > 0
+}
+
 // OnlyCalled reports whether no trial that can convict has left a swarm in which the next is a bet.
 func (r *Record) OnlyCalled() bool { return len(r.armed) == 0 }
 
@@ -69,6 +82,7 @@ func (r *Record) CalledLogEValue() float64 { return r.called.LogEValue() }
 
 // DismissCalled forgets them.
 func (r *Record) DismissCalled() {
+	r.splits = false
 	if r.called.eventful() {
 		r.called.reset()
 	}

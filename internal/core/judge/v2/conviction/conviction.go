@@ -48,6 +48,8 @@
 // shared machine can read the socket's byte counts. So such trials have a book of their own, whose bar only
 // refers the member to staff: the first kind from feature level 3, and the second from level 4.
 //
+// So can anyone who reads the first rise on the site. The later rises of a trial therefore count only in that second book.
+//
 // # Invariants
 //
 // Trials are judged in the order of their numbers, whatever order they arrive in. No slot and
@@ -109,6 +111,8 @@ type Record struct {
 	called book
 	// apart is set once the record keeps the two apart, and concealed once book has only trials that were Concealed.
 	apart, concealed bool
+	// splits is set once a trial with several rises was usable.
+	splits bool
 	// passed counts the trials that finished with no excess.
 	passed int64
 	// resetAtMs is when the member was last pardoned. Trials that opened earlier are ignored.
@@ -121,7 +125,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codec.Int(c, &r.passed)
 	codec.Int(c, &r.resetAtMs)
 	eventful, called := len(r.waiting) > 0 || r.eventful(), r.called.eventful()
-	codec.Flags(c, &eventful, &r.apart, &called, &r.concealed)
+	codec.Flags(c, &eventful, &r.apart, &called, &r.concealed, &r.splits)
 	if eventful {
 		codec.Slice(c, &r.waiting)
 		r.codeBook(c)

@@ -22,8 +22,13 @@ func (r *Record) enterOwners(t *turn, owned bool, policy *model.Policy) {
 func (r *Record) enterBoth(t *turn, convicts bool, policy *model.Policy) {
 	secret, exposed := *t, *t
 	exposed.Passkey = 0 // a new passkey gives the member no new neighbours
+	secret.Later = 0
+	_, usable := t.Multiple()
+	r.splits = r.splits || usable && t.Later > 0
 	switch {
 	case t.End != evidence.TrialFinished:
+	case convicts && r.splits && (t.Later > 0 || r.called.findArmed(t.swarm) >= 0):
+		// The whole claim is a bet too. Whether it is must not depend on this trial, or only wins might be.
 	case convicts:
 		exposed.End = evidence.TrialDiscarded
 	default:

@@ -30,13 +30,15 @@ type bet struct {
 	sole bool
 	// voided is set once the host is revoked, which removes its wins and keeps its losses.
 	voided bool
+	// split is set for a win whose claim came in several rises.
+	split bool
 }
 
 func (b *bet) Code(c *codec.Coder) {
 	codec.Uint(c, &b.host)
 	codec.Uint(c, &b.passkey)
 	codec.Uint(c, &b.slot)
-	codec.Flags(c, &b.won, &b.sole, &b.voided)
+	codec.Flags(c, &b.won, &b.sole, &b.voided, &b.split)
 }
 
 // points is the bet's factor on the e-value, as a power of 4.

@@ -96,7 +96,7 @@ func ShowsNoExcess(t *evidence.Trial) bool {
 func claimOverTake(t *evidence.Trial) (multiple float64, excessive bool) {
 	if t.Kind == model.AuditTrial {
 		_, usable := t.Multiple()
-		return float64(t.Claimed) / float64(max(1, t.TakeBytes)), usable
+		return float64(t.WholeClaim()) / float64(max(1, t.TakeBytes)), usable
 	}
 	// Whole pieces also show proxies that round their claims, or inflate them late.
 	const multipleMin, multipleMax = 1.25, 100

@@ -1,0 +1,27 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// reviewClaims follows a finding. It shows staff two patterns that an honest member can have too, and that therefore change no standing.
+func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) {
+	telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0
+	if !telling || !s.policy().Follows(model.ClaimConcerns) {
+		return
+	}
+	raise := func(kind ConcernKind, amount int64, others []model.MemberID) {
+		if amount > 0 && !s.passkeyUse.row(account.Member).own.erased() {
+			s.raise(Concern{Member: account.Member, Kind: kind, Amount: amount, Others: others}, atMs)
+		}
+	}
+	raise(ConcernLateClaims, account.LateClaims(), nil)
+	bytes, takers := account.UnprovedCircle()
+	raise(ConcernUnprovedCircle, bytes, takers)
+	if i, raised := s.concerns.search(account.Member, ConcernUnprovedCircle); raised && account.SeemsToHaveData() {
+		s.concerns = slices.Delete(s.concerns, i, i+1)
+	}
+}
