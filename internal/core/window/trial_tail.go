@@ -83,10 +83,6 @@ func (s *subject) beginTail(result *evidence.Trial, nowMs int64, policy *model.P
 		number: t.Number, untilMs: t.endedAtMs + policy.DueAfterMs(),
 		openedAtMs: t.openedAtMs, earlyUntilMs: t.earlyUntilMs, triedPeer: t.triedPeer,
 	}
-	if t.hasty && t.later > 0 {
-		// It keeps announcing, and each further rise would blur the multiple.
-		s.tail.untilMs = min(s.tail.untilMs, nowMs+model.TrialHoldMs+2*(t.endedAtMs-t.openedAtMs))
-	}
 	if result.Passed() {
 		s.QuietUntilMs = s.tail.untilMs
 	}
@@ -127,5 +123,8 @@ func (b *Buffer) hearTail(s *subject, a *TrialAnnounce, nowMs int64, policy *mod
 	if showsExcess(result) && !showed {
 		s.count(result)
 		s.excessPeer, s.keptUntilMs = s.tail.peer, nowMs+historyIntervals*policy.TrialIntervalMs()
+	}
+	if result.Hasty && !result.Passed() {
+		s.endTail() // it keeps announcing, and each further rise would blur the multiple
 	}
 }

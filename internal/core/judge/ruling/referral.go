@@ -20,7 +20,7 @@ const (
 	ReferralNotDialled
 	// ReferralSplitClaims is the same from claims that came in several announces, of which an enemy may have read the first.
 	ReferralSplitClaims
-	// ReferralUnaskedClaims is a suspect that keeps claiming upload in closed audits when nobody has asked it for any.
+	// ReferralUnaskedClaims is a suspect that keeps claiming upload in audits that nobody is seen to take.
 	ReferralUnaskedClaims
 )
 
@@ -45,7 +45,7 @@ func MorePressing(a, b Referral) Referral {
 	return b
 }
 
-// BeyondProof reports whether closed audits speak against the member in a way that cannot convict.
+// BeyondProof reports whether audits speak against the member in a way that cannot convict.
 func (r Referral) BeyondProof() bool {
 	return r == ReferralNotDialled || r == ReferralSplitClaims || r == ReferralUnaskedClaims
 }

@@ -18,10 +18,11 @@ const (
 	incidentsMax        = incidentHostsMin * incidentsPerHostMax
 )
 
-// evasions lists a week's closed audits that speak against the member, and allow no bet. They count only against one that is
+// evasions lists a week's audits that speak against the member, and allow no bet. They count only against one that is
 // suspect on another ground. Both lists are empty below feature level 4, and while the member's claims are backed.
 type evasions struct {
-	// unasked has claims of bytes that neither a witness nor a listed leecher had asked for.
+	// unasked has claims of bytes that neither a witness nor a listed leecher had asked for, and those that
+	// a member with no sign of any data made while it left a witness unanswered.
 	unasked incidents
 	// late has excesses that came with the next regular announce, as does a download by someone who read the first claim.
 	late incidents
@@ -64,10 +65,13 @@ func (s *State) noteEvasions(f *evidence.Finding, policy *model.Policy) {
 
 // claimsUnasked leaves out what a seeder with peers from another tracker does: it has the data, and claims whole blocks on time.
 func (s *State) claimsUnasked(t *evidence.Trial) bool {
+	dataless := !s.hosts.served() && !s.SeemsToHaveData()
 	switch {
+	case t.Unanswered():
+		return dataless && t.Claimed > 0
 	case t.Kind != model.AuditTrial || t.Disturbed || t.Claimed == 0:
 		return false
-	case t.End == evidence.TrialDiscarded && !s.hosts.served():
+	case t.End == evidence.TrialDiscarded && dataless:
 		return true
 	}
 	return t.End != evidence.TrialMissing && t.Hasty && t.Later > 0 && !t.Passed()

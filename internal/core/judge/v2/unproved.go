@@ -11,8 +11,8 @@ import (
 const unprovedBytesMin = 16 << 20
 
 // SeemsToHaveData reports whether the member has sent a good piece, or a fair part of its claims is backed.
-func (r *Record) SeemsToHaveData() bool {
-	return len(r.hosts.everVerified) > 0 || r.backing.judged-r.backing.unbacked > r.backing.judged/recordOneIn
+func (s *State) SeemsToHaveData() bool {
+	return len(s.hosts.everVerified) > 0 || s.backing.judged-s.backing.unbacked > s.backing.judged/recordOneIn
 }
 
 // UnprovedCircle returns the member's claims that rest on unproved downloaders, and those downloaders as far as
