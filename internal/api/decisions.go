@@ -122,7 +122,7 @@ var referralNotices = map[judge.Referral]string{
 	ruling.ReferralNewPasskey:        "Closed audits reached the bar, which stops credit unless the tracker only observes. The passkey may be stolen: give the member a new one, or confirm its address.",
 	ruling.ReferralNotDialled:        "Closed audits that witnesses did not dial by uTP reached the bar. A neighbour at its address can cause that. Dismiss, or ban on your own judgment.",
 	ruling.ReferralSplitClaims:       "Closed audits reached the bar with claims that came in several announces. Anyone who sees its upload to the byte can cause that. Dismiss, or ban on your own judgment.",
-	ruling.ReferralUnaskedClaims:     "This suspect kept claiming upload in audits that nobody was seen to take. Peers from another tracker can cause that. Dismiss, or ban on your own judgment.",
+	ruling.ReferralHastyClaims:       "This suspect kept claiming upload in closed audits, in announces that were not due. A script that reannounces beside peers from another tracker can cause that. Dismiss, or ban on your own judgment.",
 }
 
 // refreshStanding corrects a copy that a listing showed to differ. It reads the account

@@ -38,7 +38,7 @@ type Totals struct {
 	OpeningUploaded   int64          `json:"opening_uploaded" help:"From the previous tracker; part of no other total."`
 	OpeningDownloaded int64          `json:"opening_downloaded"`
 	Banned            bool           `json:"banned"`
-	Referral          judge.Referral `json:"referral,omitempty" help:"What about a suspect only staff can decide: earlier_conviction, banned_on_judgment, passkey_replaced, needs_new_passkey, conviction_pending, not_dialled, split_claims or unasked_claims."`
+	Referral          judge.Referral `json:"referral,omitempty" help:"What about a suspect only staff can decide: earlier_conviction, banned_on_judgment, passkey_replaced, needs_new_passkey, conviction_pending, not_dialled, split_claims or hasty_claims."`
 	ledger.Corrected
 	StorageTotals
 }

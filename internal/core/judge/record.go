@@ -203,6 +203,9 @@ func (r *Record) SeemsToHaveData() bool { return r.second().SeemsToHaveData() }
 // LateClaims counts a suspect's closed audits whose excess came one announce late, if they are enough for staff.
 func (r *Record) LateClaims() int64 { return r.second().LateClaims() }
 
+// DatalessClaims counts the audits in which a suspect with no sign of any data claimed upload, if they are enough for staff.
+func (r *Record) DatalessClaims() int64 { return r.second().DatalessClaims() }
+
 // Explain gives the reason for a verdict, in the words of the version that made it.
 // It names no witness.
 func Explain(v *Verdict) string {

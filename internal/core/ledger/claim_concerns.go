@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// reviewClaims follows a finding. It shows staff two patterns that an honest member can have too, and that therefore change no standing.
+// reviewClaims follows a finding. It shows staff the patterns that an honest member can have too, and that therefore change no standing.
 func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) {
 	telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0
 	if !telling || !s.policy().Follows(model.ClaimConcerns) {
@@ -19,9 +19,18 @@ func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) 
 		}
 	}
 	raise(ConcernLateClaims, account.LateClaims(), nil)
+	if account.SeemsToHaveData() {
+		s.concerns.withdraw(account.Member, ConcernUnprovedCircle)
+		s.concerns.withdraw(account.Member, ConcernNoData)
+		return
+	}
 	bytes, takers := account.UnprovedCircle()
 	raise(ConcernUnprovedCircle, bytes, takers)
-	if i, raised := s.concerns.search(account.Member, ConcernUnprovedCircle); raised && account.SeemsToHaveData() {
-		s.concerns = slices.Delete(s.concerns, i, i+1)
+	raise(ConcernNoData, account.DatalessClaims(), nil)
+}
+
+func (t *concernTable) withdraw(member model.MemberID, kind ConcernKind) {
+	if i, raised := t.search(member, kind); raised {
+		*t = slices.Delete(*t, i, i+1)
 	}
 }

@@ -30,8 +30,9 @@ const (
 	ConcernHiddenDownload
 	// ConcernUnprovedCircle has the bytes that rest on unproved downloaders.
 	ConcernUnprovedCircle
-	// ConcernLateClaims has the number of closed audits.
+	// ConcernLateClaims and ConcernNoData have the number of audits.
 	ConcernLateClaims
+	ConcernNoData
 )
 
 var concernKinds = map[ConcernKind]struct {
@@ -50,6 +51,10 @@ var concernKinds = map[ConcernKind]struct {
 	ConcernUnprovedCircle: {"unproved_circle", func(c *Concern) string {
 		return fmt.Sprintf("Claims of up to %s rest on free downloads, and neither their uploader nor its downloaders have shown any of the data. "+
 			"They may be a ring without data, or may all use a blocklist.", model.FormatBytes(c.Amount))
+	}},
+	ConcernNoData: {"no_data", func(c *Concern) string {
+		return fmt.Sprintf("In %d checks this account claimed upload and sent nothing, and it has never been seen to hold any data. "+
+			"It may run a ratio faker, or be out of reach while it serves peers from another tracker.", c.Amount)
 	}},
 	ConcernLateClaims: {"late_claims", func(c *Concern) string {
 		return fmt.Sprintf("In %d checks this account claimed what was asked for, and then more in its next announce. "+

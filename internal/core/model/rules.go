@@ -66,10 +66,10 @@ const (
 	// InflatersPaidLast pays a member whose audits show inflation only what the other claims leave.
 	InflatersPaidLast = Rule(Level4)
 
-	// SummedTrials follows a trial's claim over several announces, and refers those who split it or claim unasked.
+	// SummedTrials follows a trial's claim over several announces, and refers those who split it or keep announcing.
 	SummedTrials = Rule(Level4)
 
-	// ClaimConcerns shows staff circles in which nobody has shown the data, and excesses that come one announce late.
+	// ClaimConcerns shows staff members and circles that have shown no data, and excesses that come one announce late.
 	ClaimConcerns = Rule(Level4)
 
 	// EarnedSlack denies the slack to a member whose storage audits have all found nothing.

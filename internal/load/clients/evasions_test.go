@@ -55,7 +55,7 @@ func TestClientsThatSplitTheirClaimsOrKeepAnnouncingAreReferred(t *testing.T) {
 		splitter.repeatAnnounces(func(_, uploaded int64) int64 { return 2 * uploaded }, second/5)
 		hasty := s.enrol(p).seed(s.publish(trialTorrents/4, mebibyte)...)
 		hasty.repeatAnnounces(func(invented, _ int64) int64 { return invented + 4*mebibyte }, second/5, second, 2*second, 2*second)
-		want[splitter.id], want[hasty.id] = ruling.ReferralSplitClaims, ruling.ReferralUnaskedClaims
+		want[splitter.id], want[hasty.id] = ruling.ReferralSplitClaims, ruling.ReferralHastyClaims
 		splitter.start().audit()
 		hasty.start()
 	}

@@ -1,6 +1,7 @@
 package evaluate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -170,7 +171,10 @@ func (c *collector) readConcerns(engine *backtest.Engine) error {
 			return err
 		}
 		for i := range parties {
-			c.member(parties[i].Member).Concern = true
+			m := c.member(parties[i].Member)
+			for _, concern := range parties[i].Concerns {
+				m.ConcernAtMs = min(cmp.Or(m.ConcernAtMs, concern.OpenedAtMs), concern.OpenedAtMs)
+			}
 		}
 	}
 	return nil

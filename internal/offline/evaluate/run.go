@@ -61,10 +61,10 @@ type Member struct {
 	// ReferredAtMs is when closed audits that cannot convict first referred it. One that is Unreachable has no others.
 	ReferredAtMs int64
 	Unreachable  bool
-	// Concern is set if it ends in a case for a concern.
-	Concern bool
-	Claims  Claims
-	By      [ruleCount]Result
+	// ConcernAtMs is when the oldest concern that it ends with was opened, or zero.
+	ConcernAtMs int64
+	Claims      Claims
+	By          [ruleCount]Result
 }
 
 // Result is one rule's conclusion.

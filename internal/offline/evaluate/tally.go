@@ -45,7 +45,9 @@ type tally struct {
 	// is later, among those for whom that time came before the run ended.
 	inTime share
 	// barInTime is the same for reaching the bar, with either kind of bet.
-	barInTime   share
+	barInTime share
+	// staffInTime also counts a concern.
+	staffInTime share
 	detectionMs []float64
 	// passed is, for each alpha, the share whose confidence ever reached 1-alpha.
 	passed [len(alphas)]share
@@ -80,7 +82,7 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	if m.ReferredAtMs != 0 {
 		t.referred++
 	}
-	if m.Concern {
+	if m.ConcernAtMs != 0 {
 		t.concerns++
 	}
 	if m.Verdicts > 0 {
@@ -101,7 +103,10 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 	if dueMs, came := run.dueMs(m); came {
 		inTime := convicted && result.ConvictedAtMs <= dueMs
 		t.inTime.count(inTime)
-		t.barInTime.count(inTime || m.BarAtMs != 0 && m.BarAtMs <= dueMs || m.ReferredAtMs != 0 && m.ReferredAtMs <= dueMs)
+		by := func(atMs int64) bool { return atMs != 0 && atMs <= dueMs }
+		either := inTime || by(m.BarAtMs) || by(m.ReferredAtMs)
+		t.barInTime.count(either)
+		t.staffInTime.count(either || by(m.ConcernAtMs))
 	}
 }
 

@@ -20,13 +20,13 @@ const (
 	ReferralNotDialled
 	// ReferralSplitClaims is the same from claims that came in several announces, of which an enemy may have read the first.
 	ReferralSplitClaims
-	// ReferralUnaskedClaims is a suspect that keeps claiming upload in audits that nobody is seen to take.
-	ReferralUnaskedClaims
+	// ReferralHastyClaims is a suspect that keeps claiming upload in closed audits, in announces that are not due.
+	ReferralHastyClaims
 )
 
 func (r Referral) String() string {
 	return nameOf(r, "none", "earlier_conviction", "banned_on_judgment", "passkey_replaced", "needs_new_passkey", "conviction_pending", "not_dialled",
-		"split_claims", "unasked_claims")
+		"split_claims", "hasty_claims")
 }
 
 // MarshalText implements encoding.TextMarshaler.
@@ -34,7 +34,7 @@ func (r Referral) MarshalText() ([]byte, error) { return []byte(r.String()), nil
 
 // UnmarshalText implements encoding.TextUnmarshaler.
 func (r *Referral) UnmarshalText(text []byte) error {
-	return parseName(r, ReferralUnaskedClaims, text)
+	return parseName(r, ReferralHastyClaims, text)
 }
 
 // MorePressing returns the one of two referrals that staff should see first.
@@ -47,7 +47,7 @@ func MorePressing(a, b Referral) Referral {
 
 // BeyondProof reports whether audits speak against the member in a way that cannot convict.
 func (r Referral) BeyondProof() bool {
-	return r == ReferralNotDialled || r == ReferralSplitClaims || r == ReferralUnaskedClaims
+	return r == ReferralNotDialled || r == ReferralSplitClaims || r == ReferralHastyClaims
 }
 
 // StopsCredit reports whether the closed audits that can convict have reached the bar.

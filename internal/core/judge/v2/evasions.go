@@ -19,11 +19,12 @@ const (
 )
 
 // evasions lists a week's audits that speak against the member, and allow no bet. They count only against one that is
-// suspect on another ground. Both lists are empty below feature level 4, and while the member's claims are backed.
+// suspect on another ground. The lists are empty below feature level 4, and while the member's claims are backed.
 type evasions struct {
-	// unasked has claims of bytes that neither a witness nor a listed leecher had asked for, and those that
-	// a member with no sign of any data made while it left a witness unanswered.
-	unasked incidents
+	// hasty has claims that kept coming in announces that were not due, which no enemy can bring about.
+	hasty incidents
+	// dataless has claims by a member with no sign of any data, while a witness got nothing from it.
+	dataless incidents
 	// late has excesses that came with the next regular announce, as does a download by someone who read the first claim.
 	late incidents
 }
@@ -31,17 +32,24 @@ type evasions struct {
 // incidents is oldest first.
 type incidents struct{ observers }
 
+func (e *evasions) lists() [3]*incidents { return [...]*incidents{&e.hasty, &e.dataless, &e.late} }
+
 func (e *evasions) Code(c *codec.Coder) {
-	e.unasked.code(c)
-	e.late.code(c)
+	for _, list := range e.lists() {
+		list.code(c)
+	}
 }
 
-func (e *evasions) empty() bool { return len(e.unasked.observers)+len(e.late.observers) == 0 }
+func (e *evasions) empty() bool {
+	return len(e.hasty.observers)+len(e.dataless.observers)+len(e.late.observers) == 0
+}
 
 // remove drops the incidents that match, and reports whether there were any.
-func (e *evasions) remove(matches func(observation) bool) bool {
-	unasked, late := e.unasked.remove(matches), e.late.remove(matches)
-	return unasked || late
+func (e *evasions) remove(matches func(observation) bool) (removed bool) {
+	for _, list := range e.lists() {
+		removed = list.remove(matches) || removed
+	}
+	return removed
 }
 
 // noteEvasions follows hosts.observe.
@@ -55,34 +63,38 @@ func (s *State) noteEvasions(f *evidence.Finding, policy *model.Policy) {
 	for i := range f.Trials {
 		switch t := &f.Trials[i]; {
 		case policy.Revokes(t.Host):
-		case s.claimsUnasked(t):
-			s.evasions.unasked.note(observation{t.Host, window})
+		case claimsHastily(t):
+			s.evasions.hasty.note(observation{t.Host, window})
+		case claimsUnseen(t) && !s.SeemsToHaveData():
+			s.evasions.dataless.note(observation{t.Host, window})
 		case t.InflatesLate():
 			s.evasions.late.note(observation{t.Host, window})
 		}
 	}
 }
 
-// claimsUnasked leaves out what a seeder with peers from another tracker does: it has the data, and claims whole blocks on time.
-func (s *State) claimsUnasked(t *evidence.Trial) bool {
-	dataless := !s.hosts.served() && !s.SeemsToHaveData()
-	switch {
-	case t.Unanswered():
-		return dataless && t.Claimed > 0
-	case t.Kind != model.AuditTrial || t.Disturbed || t.Claimed == 0:
-		return false
-	case t.End == evidence.TrialDiscarded && dataless:
-		return true
-	}
-	return t.End != evidence.TrialMissing && t.Hasty && t.Later > 0 && !t.Passed()
+// claimsHastily leaves out a single early rise, as from a second URL beside peers from another tracker.
+func claimsHastily(t *evidence.Trial) bool {
+	repeated := t.Hasty && t.Later > 0
+	return repeated && t.End != evidence.TrialMissing && !t.Passed()
+}
+
+func claimsUnseen(t *evidence.Trial) bool {
+	alone := t.Kind == model.AuditTrial && t.End == evidence.TrialDiscarded && !t.Disturbed
+	return t.Claimed > 0 && (alone || t.Unanswered())
 }
 
 // LateClaims returns in how many closed audits a suspect has lately claimed an excess one announce late, if that is enough for staff.
-func (r *Record) LateClaims() int64 {
-	if !r.evasions.late.enough() || r.groundInClaims() == noGround {
+func (r *Record) LateClaims() int64 { return r.forStaff(&r.evasions.late) }
+
+// DatalessClaims is the same for the audits in which a suspect with no sign of any data claimed upload, and sent the witness none.
+func (r *Record) DatalessClaims() int64 { return r.forStaff(&r.evasions.dataless) }
+
+func (r *Record) forStaff(in *incidents) int64 {
+	if !in.enough() || r.groundInClaims() == noGround {
 		return 0
 	}
-	return int64(len(r.evasions.late.observers))
+	return int64(len(in.observers))
 }
 
 func (in *incidents) note(seen observation) {

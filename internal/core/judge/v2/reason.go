@@ -127,9 +127,9 @@ func (r *Record) referralReason(policy *model.Policy) string {
 	case ruling.ReferralSplitClaims:
 		return fmt.Sprintf("Staff are asked to judge this account, because %s, spread over several announces. That is not proof, since someone "+
 			"who saw the first of them may have downloaded the rest. Its backed bytes are still paid.", steadyMultiple)
-	case ruling.ReferralUnaskedClaims:
-		return "Staff are asked to judge this account, because its claims are not backed, and in checks it kept claiming upload that nobody was seen to take. " +
-			"That is not proof, since peers from another tracker can look the same. Its backed bytes are still paid."
+	case ruling.ReferralHastyClaims:
+		return "Staff are asked to judge this account, because its claims are not backed, and in checks it kept claiming upload in announces that were not due. " +
+			"That is not proof, since a client that is made to announce often, and has peers from another tracker, looks the same. Its backed bytes are still paid."
 	case ruling.ReferralEarlierConviction:
 		return "This account was convicted under earlier rules, which could convict honest members. It is a suspect until staff decide."
 	case ruling.ReferralBanned, ruling.ReferralNone:

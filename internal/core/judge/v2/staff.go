@@ -20,8 +20,8 @@ func (r *Record) Referral() ruling.Referral {
 		return ruling.ReferralSplitClaims
 	case r.guilt.CalledAtBar():
 		return ruling.ReferralNotDialled
-	case r.referral != ruling.ReferralNotDialled && r.evasions.unasked.enough() && r.groundInClaims() != noGround:
-		return ruling.ReferralUnaskedClaims
+	case r.referral != ruling.ReferralNotDialled && r.forStaff(&r.evasions.hasty) > 0:
+		return ruling.ReferralHastyClaims
 	}
 	return r.referral
 }
