@@ -230,9 +230,6 @@ func (s *scorer) pay(a *assessment) {
 	if a.Gap.Bytes > reserve+a.Gap.Excuse+a.Gap.Tolerance() {
 		reserve = 0 // it would go to whoever made so large a gap
 	}
-	if s.stages.guardsReserve && a.unserved && !a.excused() {
-		reserve = 0 // such a gap never lowers a record, so its maker could come back for more
-	}
 	a.Budget = min(own+reserve, drawn+max(0, s.spendable))
 	for i, share := range a.shares() {
 		e := &a.entries[i]

@@ -24,8 +24,6 @@ type stages struct {
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
 	// unaskedMakeTheGap reports whether the gap is the claims of members that have shown no sign of the data.
 	unaskedMakeTheGap func(a *assessment) bool
-	// guardsReserve is set if the slack that other periods have left pays no unexplained gap across an outage.
-	guardsReserve bool
 	// patientBar is payment.Input.Patient.
 	patientBar bool
 	// piecesLapse is set if a good piece no longer vouches for free downloads once two hosts have since been refused one.
@@ -44,7 +42,7 @@ func stagesOf(policy *model.Policy) stages {
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
 		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true, piecesLapse: true,
 		overdue: (*scorer).overdue, displaced: (*scorer).displaced, weigh: (*scorer).weighWithLeavers,
-		unaskedMakeTheGap: unaskedMakeTheGap, guardsReserve: true,
+		unaskedMakeTheGap: unaskedMakeTheGap,
 	}
 }
 
