@@ -33,6 +33,8 @@ type Prior struct {
 	Unanswered bool
 	// Inflates is set from level 4 while audits show that it claims a multiple of what it sends.
 	Inflates bool
+	// MuchHeld is set from level 4 while over a tenth of its claims is held.
+	MuchHeld bool
 }
 
 // Possession says whether a member has lately been seen to hold what it downloads.
@@ -55,7 +57,7 @@ func (p *Prior) Code(c *codec.Coder) {
 	codec.Int(c, &p.ForgivenMs)
 	if p.Version >= Version2 {
 		codec.Int(c, &p.TotalLogRate)
-		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered, &p.Inflates)
+		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered, &p.Inflates, &p.MuchHeld)
 	}
 }
 

@@ -202,7 +202,8 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	for i := range h.Final {
 		rounded |= h.Final[i] | h.Witness[i]
 	}
-	marked := p.Convicted || p.Unanswered || p.Inflates
+	paidLast := p.Convicted || p.Inflates || p.MuchHeld
+	marked := paidLast || p.Unanswered
 	plain := h.Pending == Likelihoods{} && p.ForgivenMs == 0 && !marked
 	if !b.Is(rounded%quarter == 0 && plain) {
 		p.Code(b.Coder)

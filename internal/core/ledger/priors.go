@@ -15,6 +15,9 @@ type (
 	PriorList = codec.List[evidence.Prior, *evidence.Prior]
 )
 
+// muchHeldOneIn is fitted in simulation.
+const muchHeldOneIn = 10
+
 // Priors returns the members' priors, in the order asked. Below level 3 it leaves out those without a record.
 // From then on they have a newcomer's, so that a missing prior means that the record was unavailable.
 var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
@@ -25,6 +28,7 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 			s.account.Upgrade(s.policy())
 			prior := s.account.Prior(member)
 			prior.Inflates = s.policy().Follows(model.InflatersPaidLast) && s.account.Inflates()
+			prior.MuchHeld = s.policy().Follows(model.InflatersPaidLast) && s.account.JudgedHeld() > s.account.Judged/muchHeldOneIn
 			unreached := s.policy().Follows(model.EarnedSlack) && !prior.EverVerified && s.account.Storage.ShowedNothing()
 			prior.Unanswered = prior.Unanswered || unreached
 			priors = append(priors, prior)

@@ -159,7 +159,7 @@ func (s *scorer) gather(a *assessment) {
 			likelihood = firstSeeding
 		}
 		a.Claims[i] = e.claim(p, likelihood)
-		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted, Inflates: e.prior.Inflates, HoldsData: e.sendsGoodData()}
+		a.Payees[i] = payment.Payee{Paid: float64(e.drawn), Convicted: e.prior.Convicted, Inflates: e.paidLast(), HoldsData: e.sendsGoodData()}
 		if a.Payees[i].HoldsData {
 			known += e.reached(p)
 		}

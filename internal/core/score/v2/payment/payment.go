@@ -42,7 +42,7 @@ type Payee struct {
 	Paid float64
 	// Convicted members are credited nothing, so they take nothing from the others.
 	Convicted bool
-	// Inflates is evidence.Prior.Inflates.
+	// Inflates is set if it bears the gap first, with the convicted.
 	Inflates bool
 	// HoldsData is set if it has sent a witness good data.
 	HoldsData bool

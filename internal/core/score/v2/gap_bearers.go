@@ -7,3 +7,7 @@ func unaskedMakeTheGap(a *assessment) bool {
 	gap := a.Gap.Bytes
 	return gap-a.Gap.Excuse >= least*a.dataless && gap <= most*a.dataless
 }
+
+// paidLast reports whether an account gets only what the other claims leave. A gap across an outage enters no belief,
+// so held bytes are all that tells a member who lies in each outage from its neighbours.
+func (e *entry) paidLast() bool { return e.prior.Inflates || e.prior.MuchHeld && e.unserved }
