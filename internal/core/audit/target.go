@@ -86,7 +86,7 @@ func (r *round) proposeAudits(t *target) {
 		switch {
 		case c.Audited, r.reserved[witnessInSwarm{infoHash: c.InfoHash, member: c.Member}]:
 			capacity--
-		case r.nowMs < c.Trials.QuietUntilMs && t.accused() && !(t.Unproved && t.Held > 0): // the rest of its claim may be to come
+		case r.awaitsTail(t, c):
 		case !servingFirst && r.wantsDrawn(t, c, cleared):
 			r.assignDrawn(c)
 			capacity--
@@ -98,6 +98,12 @@ func (r *round) proposeAudits(t *target) {
 			servings, capacity = servings-1, capacity-1
 		}
 	}
+}
+
+// awaitsTail reports whether the rest of a trial's claim may be to come. Held bytes that need a first piece do not wait for that.
+func (r *round) awaitsTail(t *target, c *torrent.Candidate) bool {
+	needsPiece := t.Unproved && t.Held > 0
+	return r.nowMs < c.Trials.QuietUntilMs && t.accused() && !needsPiece
 }
 
 // canSpare reports whether a swarm can do without a seeder, so that it may be enclosed.

@@ -73,7 +73,7 @@ func (t *trial) addRise(a *TrialAnnounce, nowMs int64) {
 }
 
 // beginTail follows the close of the subject's trial.
-func (s *subject) beginTail(result *evidence.Trial, nowMs int64, policy *model.Policy) {
+func (s *subject) beginTail(result *evidence.Trial, policy *model.Policy) {
 	t := s.trial
 	incomplete := result.Passed() || t.hasty || t.later > 0
 	if !t.summing || result.End != evidence.TrialFinished || !incomplete {

@@ -319,7 +319,7 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 	if s.trial.Routine && s.Usable == 0 {
 		s.keptUntilMs = s.countsUntilMs
 	}
-	s.beginTail(&result, clock.NowMs, policy)
+	s.beginTail(&result, policy)
 	s.trial = nil
 	i := slices.IndexFunc(b.closed.open, func(other openSubject) bool { return other.subject == s })
 	b.closed.open = slices.Delete(b.closed.open, i, i+1)

@@ -104,7 +104,8 @@ func (in *incidents) note(seen observation) {
 		oldest := slices.IndexFunc(list, ofHost)
 		list = slices.Delete(list, oldest, oldest+1)
 	}
-	in.observers = append(list[max(0, len(list)+1-incidentsMax):], seen)
+	list = append(list, seen)
+	in.observers = list[max(0, len(list)-incidentsMax):]
 }
 
 func (in *incidents) enough() bool {
