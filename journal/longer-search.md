@@ -34,4 +34,4 @@ The search at first counted 330 MiB of 220 at a switch of level, since an inheri
 ## What is left
 
 Of the 38, 7 have a twin. Partial seeds are 19 of the other 31. They say `paused` for every event but `stopped`, so neither the oracle nor the counter can date their announces.
-The search does not try which tier has which URL. It also does not store its result in a fact, so a later run can absorb the gain. Neither was built.
+The search does not try which tier has which URL. It also does not store its result in a fact, so a later run can absorb the gain. [All three were tried later.](deaf-remedies.md)

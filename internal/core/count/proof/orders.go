@@ -13,6 +13,8 @@ type orders struct {
 	read   [factsMax + 1]fact // in the order being tried, each with its total in that
 	least  Pair
 	steps  int
+	// next, if it is set, follows all the facts, and the search is for its total.
+	next *fact
 }
 
 // stepsMax bounds a search. One that reaches it proves nothing.
@@ -29,14 +31,30 @@ func (r *Record) reachInAnyOrder(q *request, out *Outcome) {
 	if slices.ContainsFunc(r.known(), func(p fact) bool { return p.id == 0 }) {
 		return // an inherited fact has no peer id to place it by
 	}
-	if total := r.inAnyOrder(); !r.paid.covers(total) {
+	if total := r.inAnyOrder(nil); !r.paid.covers(total) {
 		r.paid, out.Inferred = r.paid.higher(total), true
 	}
 }
 
-// inAnyOrder returns a total that Transmission has reached, in whichever order it read its counters.
-func (r *Record) inAnyOrder() Pair {
-	s := orders{record: r, least: Pair{math.MaxInt64, math.MaxInt64}}
+// afterAnyOrder returns the least total of q's fact f over the orders of the facts that precede it.
+// So what only a search has paid passes into a fact, and a later run adds to it.
+func (r *Record) afterAnyOrder(q *request, f *fact, readAfterMs int64) Pair {
+	if r.doubled || slices.ContainsFunc(r.known(), func(p fact) bool { return p.id == 0 || p.total.covers(r.paid) }) {
+		return Pair{}
+	}
+	earlier := Record{paid: f.total, hearing: hearing{keeps: r.keeps}}
+	for i := range r.known() {
+		if p := &r.facts[i]; r.precedes(p, q, readAfterMs) {
+			earlier.facts[earlier.factCount] = *p
+			earlier.factCount++
+		}
+	}
+	return earlier.inAnyOrder(f)
+}
+
+// inAnyOrder returns a total that Transmission has reached, or that next has, in whichever order it read its counters.
+func (r *Record) inAnyOrder(next *fact) Pair {
+	s := orders{record: r, next: next, least: Pair{math.MaxInt64, math.MaxInt64}}
 	if s.extend(0, 0, Pair{}); s.steps >= stepsMax || s.least.Up == math.MaxInt64 {
 		return Pair{}
 	}
@@ -47,8 +65,14 @@ func (r *Record) inAnyOrder() Pair {
 func (s *orders) extend(count int, used uint, reached Pair) {
 	r := s.record
 	if count == r.factCount {
+		if s.next != nil {
+			reached = s.after(s.next, count).total
+		}
 		s.least = s.least.lower(reached)
 		return
+	}
+	if s.next != nil {
+		reached = reached.over(Pair{Down: s.next.counter.Down}) // the most that it can dip
 	}
 	for i := range r.known() {
 		if s.steps >= stepsMax || reached.higher(r.paid).covers(s.least) {

@@ -41,6 +41,7 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		f.total = f.total.higher(r.leastOfTiers(q, readAfterMs))
 		r.proveOrigin(q, &f, readAfterMs)
 		r.proveResume(q, &f, readAfterMs)
+		f.total = f.total.higher(r.afterAnyOrder(q, &f, readAfterMs))
 	} else if r.runs.count > 0 && (f.resets || q.habit == plain) {
 		f.total = f.total.higher(r.runs.totalAt(q, readAfterMs))
 	}
@@ -173,5 +174,5 @@ func (q *request) resumes(p *fact, resets bool) bool {
 	if q.pauses() && p.atMs < q.echo.atMs {
 		return q.counter != p.counter // its tier has been answered as a running one since
 	}
-	return !q.stopped && q.event != model.EventCompleted // only those two can stay ahead of a stopped in its queue
+	return !q.stopped && !q.completed // only those two can stay ahead of a stopped in its queue
 }
