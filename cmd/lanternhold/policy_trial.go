@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
@@ -19,8 +20,10 @@ import (
 
 // triedPolicy is the part of the policy that bears on outcomes, under the API's names.
 type triedPolicy struct {
-	Enforcement  model.Enforcement `json:"enforcement"`
-	HeldExpiryMs *int64            `json:"held_expiry_ms"`
+	Enforcement      model.Enforcement `json:"enforcement"`
+	HeldExpiryMs     *int64            `json:"held_expiry_ms"`
+	AllowancePercent *int64            `json:"allowance_percent"`
+	AllowanceBytes   *int64            `json:"allowance_bytes"`
 }
 
 // readPolicy takes JSON, or the name of a file that holds it.
@@ -41,11 +44,15 @@ func readPolicy(given string) (p triedPolicy, err error) {
 	case p.HeldExpiryMs != nil && (*p.HeldExpiryMs < 0 || *p.HeldExpiryMs > 100*365*model.DayMs):
 		return p, errors.New("policy: held_expiry_ms must be from 0 to 100 years")
 	}
+	if err := directory.CheckAllowance(p.AllowancePercent, p.AllowanceBytes); err != nil {
+		return p, fmt.Errorf("policy: %w", err)
+	}
 	return p, nil
 }
 
 func (p *triedPolicy) change(policy model.Policy) model.Policy {
 	policy.Enforcement, policy.HeldExpiryMs = cmp.Or(p.Enforcement, policy.Enforcement), *cmp.Or(p.HeldExpiryMs, &policy.HeldExpiryMs)
+	policy.ChangeAllowance(p.AllowancePercent, p.AllowanceBytes)
 	return policy
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 func TestAReplayUnderAPolicyForetellsASiteThatHasIt(t *testing.T) {
@@ -47,7 +49,7 @@ func TestAReplayUnderAPolicyForetellsASiteThatHasIt(t *testing.T) {
 			t.Errorf("%s: foretold %+v, and the twin has %+v", enforcement, report.Changed, want)
 		}
 	}
-	for _, bad := range []string{`{"enforcment":"hold"}`, `{"enforcement":"ban"}`, `{"held_expiry_ms":1}`, "missing.json"} {
+	for _, bad := range []string{`{"enforcment":"hold"}`, `{"enforcement":"ban"}`, `{"held_expiry_ms":1}`, `{"allowance_percent":101}`, `{"allowance_bytes":-1}`, "missing.json"} {
 		if got := runAgainst(t, observing, "replay --all --policy "+bad); !strings.Contains(got, "error: policy:") {
 			t.Errorf("%s gave %s", bad, got)
 		}
@@ -55,6 +57,69 @@ func TestAReplayUnderAPolicyForetellsASiteThatHasIt(t *testing.T) {
 	exported := runAgainst(t, observing, "verdicts")
 	if count := strings.Count(exported, `{"member":`); uint64(count) != apitest.Call(t, observing, api.GetStats, api.None{}).Verdicts || !strings.Contains(exported, `{"member":2,"n":1500,`) {
 		t.Errorf("exported %d verdicts: %.300s", count, exported)
+	}
+}
+
+func TestAReplayUnderAnotherAllowanceForetellsASiteThatHasIt(t *testing.T) {
+	// Member 1 sends 1,000 MiB that member 2 reports, and 400 MiB more after which that one is never heard again.
+	start := func(flags string) (_ *apitest.Site, credited int64) {
+		site, hash := apitest.Start(t), model.InfoHash{1}
+		runAgainst(t, site, "policy set "+flags)
+		apitest.Call(t, site, api.Import, api.Lines{Body: fmt.Appendf(nil, `{"type":"member","id":1,"passkey":"%032d"}`+"\n"+`{"type":"member","id":2,"passkey":"%032d"}`+"\n"+
+			`{"type":"torrent","info_hash":"%s","size":%d,"piece_length":262144}`, 1, 2, hash, 2000<<20)})
+		announce := func(a model.Announce) {
+			a.InfoHash, a.PeerID, a.Addr = hash, model.PeerID{byte(a.Member)}, netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(a.Member)}), 4000)
+			if err := site.Engine.Feed(&trace.Line{Type: trace.TypeAnnounce, AtMs: site.Engine.NowMs(), Announce: a}); err != nil {
+				t.Fatal(err)
+			}
+		}
+		pass := func(intervals int64) {
+			if err := site.Engine.Advance(site.Engine.NowMs() + intervals*apitest.IntervalMs); err != nil {
+				t.Fatal(err)
+			}
+		}
+		for i, sent := range []int64{0, 1000 << 20, 1400 << 20, 1400 << 20, 1400 << 20} {
+			event := map[bool]model.Event{true: model.EventStarted}[i == 0]
+			announce(model.Announce{Member: 1, Event: event, Uploaded: sent})
+			if i < 2 {
+				announce(model.Announce{Member: 2, Event: event, Downloaded: sent, Left: 2000<<20 - sent})
+			}
+			pass(1)
+		}
+		pass(8)
+		return site, apitest.Call(t, site, api.GetMember, api.MemberRef{ID: 1}).Credited
+	}
+	_, backed := start("--allowance-bytes 0") // which includes the slack
+	usual, _ := start("--enforcement convict")
+	for _, c := range []struct {
+		name            string
+		value, advanced int64
+	}{{"percent", 0, 0}, {"percent", 25, backed / 4}, {"bytes", 7 << 20, 7 << 20}} {
+		twin, credited := start(fmt.Sprintf("--allowance-%s %d", c.name, c.value))
+		var report trialReport
+		printed := runAgainst(t, usual, fmt.Sprintf(`replay --all --json --policy {"allowance_%s":%d}`, c.name, c.value))
+		if err := json.Unmarshal([]byte(printed), &report); err != nil || len(report.Changed) != 1 {
+			t.Fatalf("%v: %s", c, printed)
+		}
+		if credited != backed+c.advanced || report.Changed[0].WouldBe.Credited != credited {
+			t.Errorf("%v: foretold %+v, and the twin credited %d", c, report.Changed, credited)
+		}
+		if replayed := runAgainst(t, twin, "replay --all"); strings.Contains(replayed, "error") {
+			t.Errorf("%v: %s", c, replayed)
+		}
+	}
+}
+
+func TestTheAllowanceIsFixedBeforeLevel4(t *testing.T) {
+	site := apitest.StartUnder(t, func(windowMs, intervalMs int64) model.Policy {
+		policy := model.DefaultPolicy(windowMs, intervalMs)
+		policy.Level = model.Level3
+		return policy
+	})
+	for _, flag := range []string{"--allowance-percent", "--allowance-bytes"} {
+		if got := runAgainst(t, site, "policy set "+flag+" 0"); !strings.Contains(got, "feature level 4") {
+			t.Errorf("%s gave %s", flag, got)
+		}
 	}
 }
 

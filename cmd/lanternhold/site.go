@@ -88,7 +88,7 @@ func (c *torrentCommand) Run(ctx context.Context, parsed *kong.Context) error {
 type policyCommand struct {
 	connection
 	Show   api.None           `cmd:"" help:"The policy and the site's settings."`
-	Set    api.PolicyChange   `cmd:"" help:"Change enforcement, bans, the spike limit or retention."`
+	Set    api.PolicyChange   `cmd:"" help:"Change enforcement, bans, the spike limit, retention, the allowance or the witness budget."`
 	Site   api.SettingsChange `cmd:"" help:"Change moving-in mode, sitewide multipliers, the client lists, the peer limit, the interval or the feed."`
 	Pause  api.None           `cmd:"" help:"Pause convictions."`
 	Resume api.None           `cmd:"" help:"Resume convictions."`

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"cmp"
+
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -14,6 +16,7 @@ import (
 type Rules struct {
 	model.Policy
 	directory.Settings
+	model.Allowance
 	MultiplierRule     string `json:"multipliers" help:"product or best."`
 	AnnounceIntervalMs int64  `json:"announce_interval_ms" help:"What clients are told. When it falls, interval_ms follows once they have all heard it."`
 	WitnessBudgetPPM   int64  `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download."`
@@ -32,6 +35,7 @@ const (
 func (s *Service) rules() Rules {
 	rules := Rules{Policy: s.Directory.Policy(), Settings: s.Directory.Settings(), MultiplierRule: MultipliersProduct}
 	rules.AnnounceIntervalMs, rules.WitnessBudgetPPM = rules.Policy.AnnounceIntervalMs(), rules.WitnessBudget()
+	rules.Allowance = rules.Policy.Allowance()
 	if rules.BestMultiplier {
 		rules.MultiplierRule = MultipliersBest
 	}
@@ -126,18 +130,24 @@ type PolicyChange struct {
 	HeldExpiryMs     *int64             `json:"held_expiry_ms" help:"Forfeit bytes that were held this long. 0 keeps them held."`
 	InputsKeptMs     *int64             `json:"inputs_kept_ms" help:"How long a finalized window can be replayed."`
 	WitnessBudgetPPM *int64             `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download. The default is 2,500, and 0 stops them."`
+	AllowancePercent *int64             `json:"allowance_percent" help:"The most that the allowance pays, in percent of a member's backed upload. The default is 10."`
+	AllowanceBytes   *int64             `json:"allowance_bytes" help:"The most that it pays a member in any 30 days. The default is 10 GiB."`
 	CompactHistory   bool               `json:"compact_history" help:"For a cluster of the first release, once every node is upgraded. It cannot be undone."`
 }
 
 // ChangePolicy changes how far verdicts reach.
-var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdmin, "Change enforcement, bans, the spike limit, retention or the witness budget.",
+var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdmin, "Change enforcement, bans, the spike limit, retention, the allowance or the witness budget.",
 	func(c call, r *PolicyChange) (Rules, error) {
 		if r.WitnessBudgetPPM != nil && !new(c.Directory.Policy()).Follows(model.StorageAudits) {
 			return Rules{}, fsm.Refuse(fsm.Conflict, "witness_budget_ppm: needs feature level 4, which the cluster has once every node is upgraded")
 		}
+		if err := c.needRule(model.OperatorsTools); err != nil && cmp.Or(r.AllowancePercent, r.AllowanceBytes) != nil {
+			return Rules{}, err
+		}
 		rules, err := c.changeRules(&directory.RulesChange{
 			Enforcement: r.Enforcement, AutomaticBans: r.AutomaticBans, SpikeConvictions: r.SpikeConvictions,
 			HeldExpiryMs: r.HeldExpiryMs, InputsKeptMs: r.InputsKeptMs, WitnessBudgetPPM: r.WitnessBudgetPPM,
+			AllowancePercent: r.AllowancePercent, AllowanceBytes: r.AllowanceBytes,
 		})
 		if err != nil || !r.CompactHistory {
 			return rules, err

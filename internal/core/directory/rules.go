@@ -100,8 +100,8 @@ type RulesChange struct {
 	Level2Rules
 	// Loading needs feature level 3.
 	Loading *bool
-	// WitnessBudgetPPM needs feature level 4.
-	WitnessBudgetPPM *int64
+	// These need feature level 4.
+	WitnessBudgetPPM, AllowancePercent, AllowanceBytes *int64
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -124,7 +124,8 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	level4 := r.WitnessBudgetPPM != nil
+	allowance := r.AllowancePercent != nil || r.AllowanceBytes != nil
+	level4 := r.WitnessBudgetPPM != nil || allowance
 	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil || level4) {
 		codeChange(c, &r.DeniedClients, codeStrings)
 		codeChange(c, &r.BestMultiplier, codec.Bool)
@@ -137,6 +138,15 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	if codec.Tail(c, level4) {
 		codeChange(c, &r.WitnessBudgetPPM, codec.Int[int64])
 	}
+	if codec.Tail(c, allowance) {
+		codeChange(c, &r.AllowancePercent, codec.Int[int64])
+		codeChange(c, &r.AllowanceBytes, codec.Int[int64])
+	}
+}
+
+// CheckAllowance checks the parts of an allowance that are not nil.
+func CheckAllowance(percent, bytes *int64) error {
+	return cmp.Or(checkRange("allowance_percent", percent, 0, model.AllowancePercentMax), checkRange("allowance_bytes", bytes, 0, model.AllowanceBytesMax))
 }
 
 func checkPrefixes(field string, prefixes *[]string) error {
@@ -178,6 +188,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 		checkRange("inputs_kept_ms", r.InputsKeptMs, policy.WindowMs, periodMsMax),
 		checkRange("spike_convictions", r.SpikeConvictions, 1, math.MaxInt32),
 		checkRange("witness_budget_ppm", r.WitnessBudgetPPM, 0, model.WitnessBudgetPPMMax),
+		CheckAllowance(r.AllowancePercent, r.AllowanceBytes),
 	)
 }
 
@@ -196,6 +207,7 @@ func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
 	change(&d.policy.HeldExpiryMs, r.HeldExpiryMs)
 	change(&d.policy.InputsKeptMs, r.InputsKeptMs)
 	change(&d.policy.TransferFeed, r.TransferFeed)
+	d.policy.ChangeAllowance(r.AllowancePercent, r.AllowanceBytes)
 	if r.WitnessBudgetPPM != nil {
 		d.policy.SetWitnessBudget(*r.WitnessBudgetPPM)
 	}

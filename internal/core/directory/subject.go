@@ -57,7 +57,7 @@ func (s *state) valuesOf(subject Subject) (v values) {
 		HeldExpiryMs: &p.HeldExpiryMs, InputsKeptMs: &p.InputsKeptMs, MovingIn: &set.MovingIn, Loading: &set.Loading,
 		MultiplierChange: MultiplierChange{&set.UpPercent, &set.DownPercent}, Clients: &set.Clients, SpikeConvictions: &set.SpikeConvictions,
 		Level2Rules:      Level2Rules{&set.DeniedClients, &set.BestMultiplier, new(p.AnnounceIntervalMs()), &p.TransferFeed},
-		WitnessBudgetPPM: new(p.WitnessBudget()),
+		WitnessBudgetPPM: new(p.WitnessBudget()), AllowancePercent: new(p.Allowance().Percent), AllowanceBytes: new(p.Allowance().Bytes),
 	}}
 }
 
@@ -93,7 +93,7 @@ func (v *values) fields(of Subject) []field {
 			{"moving_in", r.MovingIn}, {"loading", r.Loading}, {"up_percent", r.UpPercent}, {"down_percent", r.DownPercent},
 			{"best_multiplier", r.BestMultiplier}, {"clients", r.Clients}, {"denied_clients", r.DeniedClients},
 			{"peers_per_member", r.PeersPerMember}, {fieldInterval, r.IntervalMs}, {"transfer_feed", r.TransferFeed},
-			{"witness_budget_ppm", r.WitnessBudgetPPM},
+			{"witness_budget_ppm", r.WitnessBudgetPPM}, {"allowance_percent", r.AllowancePercent}, {"allowance_bytes", r.AllowanceBytes},
 		}
 	}
 }

@@ -57,6 +57,8 @@ type Policy struct {
 	TransferFeed bool `json:"transfer_feed"`
 	// ExtraWitnessPPM is by how much the operator has changed WitnessBudget from its default.
 	ExtraWitnessPPM int64 `json:"-"`
+	// ExtraAllowance is the same for Allowance.
+	ExtraAllowance Allowance `json:"-"`
 	// Level is the feature level, or zero for Level1. See Has.
 	Level Level `json:"feature_level,omitempty"`
 }
@@ -82,7 +84,13 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Bool(c, &p.ConvictionsPaused)
 	// A policy of Level1 keeps its first encoding, from which a cluster's identity is derived.
 	leveled, shortening, budgeted := p.Has(Level2), p.ShorterIntervalMs != 0, p.ExtraWitnessPPM != 0
-	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening, &budgeted)
+	allowanceSet := p.ExtraAllowance != Allowance{}
+	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening, &budgeted, &allowanceSet)
+	if allowanceSet {
+		p.ExtraAllowance.Code(c)
+	} else if c.Decoding() {
+		p.ExtraAllowance = Allowance{}
+	}
 	if budgeted {
 		codec.Int(c, &p.ExtraWitnessPPM)
 	} else if c.Decoding() {

@@ -43,9 +43,9 @@ func (b *backing) repayWorth(repaid int64) {
 }
 
 // advanceEarlier pays what the allowance now covers of earlier claims, by the rules of level 3.
-func (r *Record) advanceEarlier(entry *ruling.Entry, nowMs int64) {
+func (r *Record) advanceEarlier(entry *ruling.Entry, policy *model.Policy, nowMs int64) {
 	before := r.HeldWorth()
-	r.ReleaseParts(entry, r.advance(r.JudgedHeld(), nowMs), -1, nil)
+	r.ReleaseParts(entry, r.advance(r.JudgedHeld(), policy, nowMs), -1, nil)
 	r.backing.advancedWeighted = model.Add(r.backing.advancedWeighted, before-r.HeldWorth())
 }
 

@@ -7,18 +7,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// The allowance's size is chosen: it is what a cheat can gain from it.
 const (
-	allowanceOneIn    = 10
-	allowanceBytesMax = 10 << 30
 	allowancePeriodMs = 30 * model.DayMs
 	// advanceBucketMs is derived: it bounds allowance.recent to eleven entries.
 	advanceBucketMs = allowancePeriodMs / 10
 )
 
 // allowance pays for uploads that no download backs for an innocent reason, such as a
-// leecher's crash or duplicate blocks. An accomplice can feign either, so it pays at most
-// a tenth of the member's backed bytes, and at most allowanceBytesMax in any 30 days.
+// leecher's crash or duplicate blocks. An accomplice can feign either, so model.Allowance bounds it.
 type allowance struct {
 	// earned is the bytes that this version found backed, and spent what it has advanced.
 	earned, spent int64
@@ -40,15 +36,15 @@ func (a *allowance) code(c *codec.Coder, judged int64) {
 }
 
 // spend returns how much of wanted can be paid now, and records it.
-func (a *allowance) spend(wanted, nowMs int64) int64 {
+func (a *allowance) spend(wanted int64, limit model.Allowance, nowMs int64) int64 {
 	for len(a.recent) > 0 && nowMs-a.recent[0].atMs > allowancePeriodMs {
 		a.recent = a.recent[1:]
 	}
-	left := int64(allowanceBytesMax)
+	left := limit.Bytes
 	for _, paid := range a.recent {
 		left -= paid.bytes
 	}
-	bytes := within(wanted, min(left, a.earned/allowanceOneIn-a.spent))
+	bytes := within(wanted, min(left, limit.EarnedBy(a.earned)-a.spent))
 	if bytes == 0 {
 		return 0
 	}

@@ -130,7 +130,7 @@ func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy 
 		r.ReleaseAt(&out.Later, g.released, g.releasedWeighted)
 	}
 	r.Judged += g.claimed
-	advanced := r.advance(g.claimed-g.backed, nowMs)
+	advanced := r.advance(g.claimed-g.backed, policy, nowMs)
 	believed := g.backed + advanced
 	credited := believed
 	if policy.Enforcement == model.EnforceObserve {
@@ -142,9 +142,9 @@ func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy 
 	r.noteObserved(f, credited-believed)
 	if level3 {
 		r.backing.advancedWeighted = model.Add(r.backing.advancedWeighted, worth(f, believed)-worth(f, g.backed))
-		r.advanceEarlier(&out.Later, nowMs)
+		r.advanceEarlier(&out.Later, policy, nowMs)
 	} else {
-		r.Release(&out.Later, r.advance(r.JudgedHeld(), nowMs), -1)
+		r.Release(&out.Later, r.advance(r.JudgedHeld(), policy, nowMs), -1)
 	}
 
 	v := &out.Verdict
@@ -170,8 +170,8 @@ func worth(f *evidence.Finding, bytes int64) int64 {
 }
 
 // advance returns how many excused bytes the allowance pays now, up to most, and records them.
-func (r *Record) advance(most, nowMs int64) int64 {
-	bytes := r.allowance.spend(min(most, r.advanceable()), nowMs)
+func (r *Record) advance(most int64, policy *model.Policy, nowMs int64) int64 {
+	bytes := r.allowance.spend(min(most, r.advanceable()), policy.Allowance(), nowMs)
 	r.backing.advanced += bytes
 	return bytes
 }
