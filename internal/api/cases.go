@@ -175,7 +175,7 @@ func caseOf(group []*ledger.Party, policy *model.Policy) Case {
 		}
 	}
 	if len(group) == 1 {
-		summary.Seen = seenOf(&group[0].Account)
+		summary.Seen = seenOf(group[0])
 	}
 	return summary
 }
@@ -232,10 +232,12 @@ type Dossier struct {
 }
 
 func dossierOf(a *ledger.Party, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(&a.Account), a.Withheld(), reasonOf([]*ledger.Party{a}, policy), a.Evidence(policy), a.Partners(), seenOf(&a.Account), a.Concerns}
+	return Dossier{totalsOf(&a.Account), a.Withheld(), reasonOf([]*ledger.Party{a}, policy), a.Evidence(policy), a.Partners(), seenOf(a), a.Concerns}
 }
 
-func seenOf(a *ledger.Account) string { return encodeCursor(new(ledger.SeenOf(a))) }
+func seenOf(a *ledger.Party) string {
+	return encodeCursor(new(ledger.SeenOf(&a.Account, a.Concerns...)))
+}
 
 // SharedSwarm is a torrent in which members of a case had bytes held.
 type SharedSwarm struct {

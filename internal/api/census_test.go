@@ -94,6 +94,31 @@ func TestSharingOpensCasesAndHonestSetUpsDoNot(t *testing.T) {
 	}
 }
 
+func TestNoDecisionClosesAConcernThatStaffHaveNotSeen(t *testing.T) {
+	for _, decide := range []*api.Operation[api.Decision, api.DecidedMember]{api.Dismiss, api.Pardon} {
+		site, member := startWithMembers(t, 1), api.MemberRef{ID: 1}
+		decision := api.Decision{MemberRef: member, Reason: "Nothing here.", Seen: apitest.Call(t, site, api.GetEvidence, member).Seen}
+		for range 3 {
+			advance(t, site, apitest.IntervalMs)
+			site.Seed(t, seeders(20, "1 1 N 203.0.113.N:6881")...)
+			site.TakeCensus(t)
+		}
+		_, err := decide.Call(t.Context(), site.Client, &decision)
+		if err == nil || !strings.Contains(err.Error(), "since you looked") || openCases(t, site) == "" {
+			t.Fatalf("%s got %v, and left the cases %q", decide.Name, err, openCases(t, site))
+		}
+		decision.Seen = apitest.Call(t, site, api.ListCases, api.CaseListing{}).Cases[0].Seen
+		if seen := apitest.Call(t, site, api.GetEvidence, member).Seen; seen != decision.Seen {
+			t.Errorf("the evidence has %q, and the case %q", seen, decision.Seen)
+		}
+		site.Seed(t, seeders(30, "1 1 N 203.0.113.N:6881")...)
+		site.TakeCensus(t) // which only renews it
+		if apitest.Call(t, site, decide, decision); openCases(t, site) != "" {
+			t.Errorf("%s left the cases %q", decide.Name, openCases(t, site))
+		}
+	}
+}
+
 func TestCrashesBehindAVPNAndASeedboxThatFillsUpOpenNoCase(t *testing.T) {
 	site := startWithMembers(t, 21)
 	restarts, arrivals := seeders(20, "21 1 N 198.51.N.1:400N"), seeders(20, "N 1 1 203.0.113.1:400N")

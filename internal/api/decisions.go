@@ -16,7 +16,7 @@ import (
 type Decision struct {
 	MemberRef
 	Reason string `json:"reason" required:"" help:"Why. It goes into the member's history and the audit log."`
-	Seen   string `json:"seen,omitempty" help:"The seen of the evidence that you read. The decision is refused if the standing or the ban has changed since. A pardon then pays no more than pardon_pays was, and another can pay the rest."`
+	Seen   string `json:"seen,omitempty" help:"The seen of the evidence that you read. The decision is refused if the standing or the ban has changed since, or if it would close a newer concern. A pardon then pays no more than pardon_pays was, and another can pay the rest."`
 }
 
 // SawBan reports whether the evidence that was read showed a ban with nothing left to decide. If that is unknown it goes by now.
@@ -61,7 +61,7 @@ var (
 func (c call) staffDecide(r *Decision, kind ledger.StepKind) (DecidedMember, error) {
 	var seen *ledger.Seen
 	if r.Seen != "" {
-		if seen = new(ledger.Seen); decodeCursor(r.Seen, seen) != nil {
+		if seen = new(ledger.Seen); decodeCursor(r.Seen, seen) != nil || seen.Concerns != 0 && !c.keepsConcerns() {
 			return DecidedMember{}, invalid("seen", "is not from a member's evidence")
 		}
 	}
@@ -88,7 +88,7 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
 	// An earlier attempt may have made the decision, which the ledger knows.
-	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, new(c.Directory.Policy())), d.Check(&account, concerns))
+	err = cmp.Or(directory.CheckText("reason", reason, 1, directory.ReasonBytesMax), seen.Check(kind, &account, concerns, new(c.Directory.Policy())), d.Check(&account, concerns))
 	if err != nil && !c.repeated() {
 		return account, err
 	}

@@ -112,6 +112,16 @@ func (k *Concern) Reason() string { return concernKinds[k.Kind].reason(k) }
 // Concerns is a list of them.
 type Concerns = codec.List[Concern, *Concern]
 
+// fingerprint changes when a concern opens or closes, and not when it is renewed.
+func fingerprint(open []Concern) (sum uint64) {
+	for _, c := range open {
+		sum += model.Mix(uint64(c.OpenedAtMs)<<8 | uint64(c.Kind))
+	}
+	return sum
+}
+
+func (k StepKind) closesConcerns() bool { return k == StepDismissal || k == StepPardon }
+
 // concernTable has at most one concern for each member and kind, in that order.
 type concernTable []Concern
 

@@ -73,7 +73,7 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, seen *Seen, account *Account) 
 	if d.Kind == StepPardon && seen != nil && s.policy().Follows(model.PardonsAsShown) {
 		step.Unpaid = s.unpaidWithin(account, seen.PardonPays)
 	}
-	if d.Kind == StepDismissal || d.Kind == StepPardon {
+	if d.Kind.closesConcerns() {
 		s.concerns.close(d.Member)
 	}
 	s.take(account, &step)

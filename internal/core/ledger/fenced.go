@@ -16,6 +16,8 @@ type Seen struct {
 	Banned   bool
 	// PardonPays matters only to a pardon.
 	PardonPays int64
+	// Concerns is the fingerprint of the open ones, and so zero before feature level 4.
+	Concerns uint64
 }
 
 // Code implements codec.Value.
@@ -24,24 +26,29 @@ func (s *Seen) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Referral)
 	codec.Bool(c, &s.Banned)
 	codec.Int(c, &s.PardonPays)
+	if codec.Tail(c, s.Concerns != 0) {
+		codec.Uint(c, &s.Concerns)
+	}
 }
 
-// SeenOf returns what staff are shown of an account.
-func SeenOf(account *Account) Seen {
-	return Seen{account.Standing, account.Referral(), account.Banned, new(*account).Pardon(0).Awarded} // the time changes no amount
+// SeenOf returns what staff are shown of an account and its open concerns.
+func SeenOf(account *Account, open ...Concern) Seen {
+	return Seen{account.Standing, account.Referral(), account.Banned, new(*account).Pardon(0).Awarded, fingerprint(open)} // the time changes no amount
 }
 
 // Check refuses a decision if the account is no longer as it was seen. A nil Seen refuses nothing.
-func (s *Seen) Check(kind StepKind, account *Account, policy *model.Policy) error {
+func (s *Seen) Check(kind StepKind, account *Account, open Concerns, policy *model.Policy) error {
 	if s == nil {
 		return nil
 	}
 	const again = "; nothing was decided, so look at the member again"
-	switch now := SeenOf(account); {
+	switch now := SeenOf(account, open...); {
 	case now.Banned && !s.Banned:
 		return fsm.Refuse(fsm.Conflict, "member %d has been banned since you looked"+again, account.Member)
 	case now.Banned != s.Banned || now.Standing != s.Standing || now.Referral != s.Referral:
 		return fsm.Refuse(fsm.Conflict, "member %d's standing or ban has changed since you looked"+again, account.Member)
+	case kind.closesConcerns() && len(open) > 0 && now.Concerns != s.Concerns:
+		return fsm.Refuse(fsm.Conflict, "member %d has a new concern since you looked"+again, account.Member)
 	case kind == StepPardon && now.PardonPays != s.PardonPays && !policy.Follows(model.PardonsAsShown):
 		return fsm.Refuse(fsm.Conflict, "a pardon of member %d now pays %s, and you were shown %s"+again,
 			account.Member, model.FormatBytes(now.PardonPays), model.FormatBytes(s.PardonPays))
@@ -67,7 +74,7 @@ func (d *FencedDecision) Code(c *codec.Coder) {
 var DecideOnce = fsm.Command(180, func(s *Shard, at fsm.Stamp, d *FencedDecision) (Account, error) {
 	err := s.decided.Once(at, fsm.Step{Ticket: d.Ticket, Subject: uint64(d.Member), Kind: uint8(d.Kind)}, func() error {
 		account := s.accounts.get(d.Member)
-		if err := d.Seen.Check(d.Kind, &account, s.policy()); err != nil {
+		if err := d.Seen.Check(d.Kind, &account, s.concerns.open(d.Member), s.policy()); err != nil {
 			return err
 		}
 		err := s.decide(at, &d.Decision, d.Seen, &account)
