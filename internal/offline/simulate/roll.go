@@ -77,7 +77,7 @@ func (r *roll) announce(a *model.Announce) model.AnnounceReply {
 	other.remove(a.Addr)
 	if a.Event == model.EventStopped {
 		own.remove(a.Addr)
-		return model.AnnounceReply{}
+		return model.AnnounceReply{IntervalSec: w.IntervalMs / second}
 	}
 	if _, known := own.positions[a.Addr]; !known && a.Left == lists.swarm.Size && w.fresh(lists.swarm) && w.chance(coverage/(1-coverage)) {
 		r.wanted = append(r.wanted, lists.swarm)
