@@ -53,3 +53,8 @@ One node had 5 million peers on a million torrents, from `bench --largest-site 0
 | Raft log, window buffers, latest announces and the rest | 190 | 40 |
 
 With 100,000 suspects a node peaked at 5.6 GiB, and made 1.9 GiB of garbage a second while idle. Two thirds of that came from listing every suspect's whole account in each round of automatic actions.
+Refusing peers cannot help against that, and under a hard limit of 1,500 MiB the kernel killed the node.
+
+Rounds, cases and webhooks now list *summaries* of about 70 bytes, which a member shard keeps until the account changes. Whole accounts are read only for the cases that are shown.
+A cursor of changes would have sent less, but on a busy site nearly every member changes in every round, and the leader would have had a copy to keep right.
+Under the same limit the node now survives and peaks at 1,237 MiB. It still makes 400 MiB of garbage a second, by scoring 20,000 torrents' held bytes again in each window of 6 s.

@@ -12,7 +12,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
 const (
@@ -62,9 +61,10 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 	func(c call, r *CaseListing) (list CaseList, _ error) {
 		groups, delay, err := c.caseGroups()
 		list.Delay = delay
-		policy := c.Directory.Policy()
+		byID := make(map[model.MemberID][]*party, len(groups))
 		for _, group := range groups {
-			summary, referred := caseOf(group, &policy), slices.ContainsFunc(group, waitsForStaff)
+			byID[group[0].Member] = group
+			summary, referred := caseOf(group), slices.ContainsFunc(group, waitsForStaff)
 			closed := summary.Banned == len(group) && !referred
 			if closed {
 				list.Closed++
@@ -82,7 +82,10 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 			}
 		}
 		slices.SortStableFunc(list.Cases, func(a, b Case) int { return cmp.Compare(b.Undecided, a.Undecided) })
-		list.Cases = pageAfter(list.Cases, r.After)
+		if err != nil {
+			return list, err
+		}
+		list.Cases, err = each(pageAfter(list.Cases, r.After), func(listed Case) (Case, error) { return c.explainedCase(byID[listed.ID]) })
 		return list, err
 	})
 
@@ -92,44 +95,61 @@ func pageAfter[T any](items []T, after uint32) []T {
 }
 
 // waitsForStaff is true of an earlier conviction even if the member is banned for it.
-func waitsForStaff(a *ledger.Party) bool {
-	asks := a.Referral() == ruling.ReferralNewPasskey || a.Referral().BeyondProof() || len(a.Concerns) > 0
-	return a.Referral() == ruling.ReferralEarlierConviction || asks && !a.Banned
+func waitsForStaff(a *party) bool {
+	asks := a.Referral == ruling.ReferralNewPasskey || a.Referral.BeyondProof() || len(a.Concerns) > 0
+	return a.Referral == ruling.ReferralEarlierConviction || asks && !a.Banned
 }
 
 // flagged returns each member shard's accounts that are not in good standing, as fromServing does.
-func (s *Service) flagged() ([]*[]ledger.Account, Delay, error) {
-	return fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.Account, error) {
-		return pipeline.Flagged(s.Cluster, group)
+func (s *Service) flagged() ([]*[]ledger.Summary, Delay, error) {
+	return fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.Summary, error) {
+		return ledger.Flagged(s.Cluster, group, new(s.Directory.Policy()).FeatureLevel())
 	})
 }
 
 // parties returns those of a shard's members that are not in good standing, or have an open concern.
-func (s *Service) parties(shard fsm.Group) (parties []ledger.Party, _ error) {
-	flagged, err := pipeline.Flagged(s.Cluster, shard)
+func (s *Service) parties(shard fsm.Group) (parties []party, _ error) {
+	flagged, err := ledger.Flagged(s.Cluster, shard, new(s.Directory.Policy()).FeatureLevel())
 	for i := range flagged {
-		parties = append(parties, ledger.Party{Account: flagged[i]})
+		parties = append(parties, party{Summary: flagged[i]})
 	}
 	if err != nil || !s.keepsConcerns() {
 		return parties, err
 	}
 	concerned, err := ledger.OpenConcerns(s.Cluster, shard)
-	return append(parties, concerned...), err // a member's later entry is the whole one
+	for i := range concerned {
+		parties = append(parties, *partyOf(&concerned[i])) // a member's later entry is the whole one
+	}
+	return parties, err
 }
 
-func (s *Service) caseGroups() ([][]*ledger.Party, Delay, error) {
+// party is a member of a case, without its account. There may be 100,000 of them.
+type party struct {
+	ledger.Summary
+	Concerns ledger.Concerns
+}
+
+func partyOf(whole *ledger.Party) *party { return &party{whole.Summary(), whole.Concerns} }
+
+// withAccount reads a party's account, which may have changed since its summary.
+func (s *Service) withAccount(p *party) (*ledger.Party, error) {
+	account, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(p.Member), &p.Member)
+	return &ledger.Party{Account: account, Concerns: p.Concerns}, err
+}
+
+func (s *Service) caseGroups() ([][]*party, Delay, error) {
 	shards, delay, err := fromServing(s.Layout.MemberGroups(), s.parties)
 	all := slices.Concat(present(shards)...)
-	parties, links := map[model.MemberID]*ledger.Party{}, map[model.MemberID][]model.MemberID{}
+	parties, links := map[model.MemberID]*party{}, map[model.MemberID][]model.MemberID{}
 	for i := range all {
 		parties[all[i].Member] = &all[i]
 	}
 	for id, party := range parties {
 		links[id] = linksOf(party, parties)
 	}
-	var groups [][]*ledger.Party
+	var groups [][]*party
 	for _, ids := range judge.Cases(links) {
-		group := make([]*ledger.Party, len(ids))
+		group := make([]*party, len(ids))
 		for i, id := range ids {
 			group[i] = parties[id]
 		}
@@ -139,8 +159,8 @@ func (s *Service) caseGroups() ([][]*ledger.Party, Delay, error) {
 }
 
 // linksOf returns the members that are in one case with a. Gaps join only suspects, and concerns only members that have one.
-func linksOf(a *ledger.Party, parties map[model.MemberID]*ledger.Party) (links []model.MemberID) {
-	for _, id := range a.Partners() {
+func linksOf(a *party, parties map[model.MemberID]*party) (links []model.MemberID) {
+	for _, id := range a.Partners {
 		if other := parties[id]; other != nil && a.Standing != judge.Good && other.Standing != judge.Good {
 			links = append(links, id)
 		}
@@ -155,15 +175,37 @@ func linksOf(a *ledger.Party, parties map[model.MemberID]*ledger.Party) (links [
 	return links
 }
 
-func caseOf(group []*ledger.Party, policy *model.Policy) Case {
-	summary := Case{ID: group[0].Member, Reason: reasonOf(group, policy)}
+// explainedCase is caseOf with the reason.
+func (s *Service) explainedCase(group []*party) (Case, error) {
+	if len(group) > 1 {
+		return ringsCase(group), nil
+	}
+	whole, err := s.withAccount(group[0])
+	return membersCase(whole, new(s.Directory.Policy())), err
+}
+
+func ringsCase(group []*party) Case {
+	summary := caseOf(group)
+	summary.Reason = withConcerns(ringsReason(group), group)
+	return summary
+}
+
+func membersCase(a *ledger.Party, policy *model.Policy) Case {
+	group := []*party{partyOf(a)}
+	summary := caseOf(group)
+	summary.Reason, summary.Seen = withConcerns([]string{a.Reason(policy)}, group), seenOf(a)
+	return summary
+}
+
+func caseOf(group []*party) Case {
+	summary := Case{ID: group[0].Member}
 	for _, concern := range largestConcerns(group) {
 		summary.Concerns = append(summary.Concerns, concern.Kind)
 	}
 	for _, a := range group {
 		summary.Members = append(summary.Members, a.Member)
-		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), ruling.MorePressing(summary.Referral, a.Referral())
-		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, a.Withheld()), model.Add(summary.Claimed, a.Claimed)
+		summary.Standing, summary.Referral = max(summary.Standing, a.Standing), ruling.MorePressing(summary.Referral, a.Referral)
+		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, a.Withheld), model.Add(summary.Claimed, a.Claimed)
 		if a.Standing == judge.Convicted {
 			summary.Convicted++
 		}
@@ -171,28 +213,27 @@ func caseOf(group []*ledger.Party, policy *model.Policy) Case {
 			summary.Banned++
 		}
 		if !a.Banned || waitsForStaff(a) {
-			summary.Undecided = model.Add(summary.Undecided, a.Withheld())
+			summary.Undecided = model.Add(summary.Undecided, a.Withheld)
 		}
-	}
-	if len(group) == 1 {
-		summary.Seen = seenOf(group[0])
 	}
 	return summary
 }
 
-func reasonOf(group []*ledger.Party, policy *model.Policy) string {
-	flagged := slices.DeleteFunc(slices.Clone(group), func(a *ledger.Party) bool { return a.Standing == judge.Good })
-	convicted := slices.DeleteFunc(slices.Clone(flagged), func(a *ledger.Party) bool { return a.Standing != judge.Convicted })
-	var sentences []string
+func ringsReason(group []*party) (sentences []string) {
+	flagged := slices.DeleteFunc(slices.Clone(group), func(a *party) bool { return a.Standing == judge.Good })
+	convicted := slices.DeleteFunc(slices.Clone(flagged), func(a *party) bool { return a.Standing != judge.Convicted })
 	switch {
-	case len(group) == 1:
-		sentences = append(sentences, group[0].Reason(policy))
 	case len(flagged) == len(group):
 		sentences = append(sentences, fmt.Sprintf("Upload that nobody received follows these %d members from swarm to swarm. "+
 			"Turning up together convicts nobody: %d of them are convicted, each on evidence of its own.", len(group), len(convicted)))
 	case len(flagged) > 0:
 		sentences = append(sentences, fmt.Sprintf("The claims of %d of these %d members are in doubt.", len(flagged), len(group)))
 	}
+	return sentences
+}
+
+// withConcerns joins the sentences of a reason, and adds those of the group's concerns.
+func withConcerns(sentences []string, group []*party) string {
 	for _, concern := range largestConcerns(group) {
 		sentences = append(sentences, concern.Reason())
 	}
@@ -200,7 +241,7 @@ func reasonOf(group []*ledger.Party, policy *model.Policy) string {
 }
 
 // largestConcerns returns the group's largest concern of each kind.
-func largestConcerns(group []*ledger.Party) (concerns []ledger.Concern) {
+func largestConcerns(group []*party) (concerns []ledger.Concern) {
 	for _, a := range group {
 		concerns = append(concerns, a.Concerns...)
 	}
@@ -232,7 +273,7 @@ type Dossier struct {
 }
 
 func dossierOf(a *ledger.Party, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(&a.Account), a.Withheld(), reasonOf([]*ledger.Party{a}, policy), a.Evidence(policy), a.Partners(), seenOf(a), a.Concerns}
+	return Dossier{totalsOf(&a.Account), a.Withheld(), membersCase(a, policy).Reason, a.Evidence(policy), a.Partners(), seenOf(a), a.Concerns}
 }
 
 func seenOf(a *ledger.Party) string {
@@ -262,16 +303,25 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		if file.Delay = delay; err != nil {
 			return file, err
 		}
-		i := slices.IndexFunc(groups, func(group []*ledger.Party) bool {
-			return slices.ContainsFunc(group, func(a *ledger.Party) bool { return a.Member == r.ID })
+		i := slices.IndexFunc(groups, func(group []*party) bool {
+			return slices.ContainsFunc(group, func(a *party) bool { return a.Member == r.ID })
 		})
 		if i < 0 && delay.Delayed {
 			return file, fmt.Errorf("%w: member %d is in no case of the shards that answer", fsm.ErrUnavailable, r.ID)
 		} else if i < 0 {
 			return file, fsm.Refuse(fsm.NotFound, "member %d is in no case", r.ID)
 		}
-		group, policy := groups[i], c.Directory.Policy()
-		file.Case = caseOf(group, &policy)
+		group, err := each(groups[i], c.withAccount)
+		if err != nil {
+			return file, err
+		}
+		for j, whole := range group {
+			groups[i][j] = partyOf(whole) // so that the sums fit the dossiers
+		}
+		policy := c.Directory.Policy()
+		if file.Case = membersCase(group[0], &policy); len(group) > 1 {
+			file.Case = ringsCase(groups[i])
+		}
 		slices.SortStableFunc(group, func(a, b *ledger.Party) int { return cmp.Compare(b.Withheld(), a.Withheld()) })
 		for _, a := range group {
 			file.Standings = append(file.Standings, dossierOf(a, &policy))

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 )
 
 // The audit log's actions for the conditions that webhooks are told of.
@@ -36,7 +37,7 @@ func (s *Service) noteConditions() error {
 		return nil
 	}
 	raised, holding := s.Directory.Raised(), conditions{}
-	allCases, allRepairs := s.findCases(holding), s.findRepairs(holding, raised)
+	allCases, allRepairs := s.findCases(holding, raised), s.findRepairs(holding, raised)
 	var changes []directory.Condition
 	for key := range raised {
 		known := allCases
@@ -59,20 +60,35 @@ func (s *Service) noteConditions() error {
 	return nil
 }
 
+// newSuspectsMax bounds the accounts that one round reads for their reasons. The other suspects wait for the next.
+const newSuspectsMax = 1000
+
 // findCases reports whether every member shard answered.
-func (s *Service) findCases(holding conditions) (complete bool) {
+func (s *Service) findCases(holding conditions, raised map[string]bool) (complete bool) {
 	groups, delay, err := s.caseGroups()
-	policy := s.Directory.Policy()
+	policy, explained := s.Directory.Policy(), 0
 	for _, a := range slices.Concat(groups...) {
 		target := fmt.Sprintf("/v1/members/%d", a.Member)
+		addWithReason := func(action, instance string) {
+			switch {
+			case raised[action+" "+instance]:
+				holding.add(action, instance, target, "") // it is not logged again
+			case err == nil && (explained < newSuspectsMax || a.Standing == judge.Convicted):
+				var whole *ledger.Party
+				if whole, err = s.withAccount(a); err == nil {
+					holding.add(action, instance, target, whole.Reason(&policy))
+				}
+				explained++
+			}
+		}
 		for _, concern := range a.Concerns {
 			holding.add(actionCaseOpened, fmt.Sprint(target, " ", concern.Kind, " ", concern.OpenedAtMs), target, concern.Reason())
 		}
 		if a.Standing != judge.Good {
-			holding.add(actionCaseOpened, target, target, a.Reason(&policy))
+			addWithReason(actionCaseOpened, target)
 		}
 		if a.Standing == judge.Convicted {
-			holding.add(actionConvicted, fmt.Sprint(target, " ", a.ConvictedAtMs), target, a.Reason(&policy))
+			addWithReason(actionConvicted, fmt.Sprint(target, " ", a.ConvictedAtMs))
 		}
 	}
 	return err == nil && !delay.Delayed

@@ -99,14 +99,15 @@ func (s *Service) watchMembers() error {
 	maps.DeleteFunc(copies, func(id model.MemberID, _ directory.Standing) bool {
 		return shards[s.Layout.MemberGroup(id).Index()] == nil
 	})
-	if err := s.countEarlierConvictions(slices.Concat(present(shards)...)); err != nil {
+	flagged := slices.Concat(present(shards)...)
+	if err := s.countEarlierConvictions(flagged); err != nil {
 		return err
 	}
 	sums, delay, err := s.pauseOnSpike()
 	if err != nil {
 		return err
 	}
-	err = s.syncStandings(copies, slices.Concat(present(shards)...))
+	err = s.syncStandings(copies, flagged)
 	if delay.Delayed {
 		return err // part of the tallies would flag and unflag machines wrongly
 	}
@@ -119,7 +120,7 @@ func (s *Service) unasked(action, target, detail string) call {
 }
 
 // countEarlierConvictions tells the directory of the last day's convictions that were made below level 3.
-func (s *Service) countEarlierConvictions(flagged []ledger.Account) error {
+func (s *Service) countEarlierConvictions(flagged []ledger.Summary) error {
 	recent := s.Directory.Unpermitted(pipeline.RecentConvictions(flagged, s.NowMs()))
 	if len(recent) == 0 || !s.takesWrites() {
 		return nil
@@ -183,7 +184,7 @@ func (s *Service) flagHosts(tallies judge.Tallies) error {
 
 // syncStandings makes the directory's bans and referrals, as read before the listing,
 // agree with the members who are not in good standing.
-func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, flagged []ledger.Account) error {
+func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, flagged []ledger.Summary) error {
 	var failures []error
 	for i := range flagged {
 		account := &flagged[i]
@@ -193,7 +194,7 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		if account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically() {
 			c := s.unasked(Ban.Name, fmt.Sprintf("/v1/members/%d/ban", account.Member), "automatic bans are on")
 			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.", nil)
-		} else if copied.Banned != account.Banned || copied.Referral != account.Referral() {
+		} else if copied.Banned != account.Banned || copied.Referral != account.Referral {
 			err = s.refreshStanding(copied, account.Member)
 		}
 		if errors.Is(err, fsm.ErrUnavailable) {

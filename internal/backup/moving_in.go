@@ -60,8 +60,8 @@ func newMove(f *Manifest, earlier map[fsm.Group]*directory.Directory, load func(
 		case group == fsm.Directory:
 			b.directory = m.(*directory.Directory)
 		case group.Kind() == fsm.KindMember && mustSwitch(m):
-			var flagged []ledger.Account
-			flagged, err = pipeline.Flagged(offline{machine: m}, group)
+			var flagged []ledger.Summary
+			flagged, err = ledger.Flagged(offline{machine: m}, group, new(policies[group]).FeatureLevel())
 			b.convictions[group] = pipeline.RecentConvictions(flagged, f.TakenAt.UnixMilli())
 		}
 		return err

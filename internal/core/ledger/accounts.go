@@ -20,6 +20,8 @@ type accounts struct {
 	// changes orders the rows by their latest change, for the feed. An entry is
 	// stale once its row has changed again, and stale ones are dropped in bulk.
 	changes []rowChange
+	// summaries holds those that listSummaries has made, until their accounts change. It is no part of a snapshot.
+	summaries map[model.MemberID]Summary
 	// coder is here because one on the stack would escape to the heap.
 	coder codec.Coder
 	// fetched only keeps the compiler from dropping the reads of prefetch.
@@ -182,6 +184,9 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 		t.byID[account.Member] = i
 	}
 	r := &t.rows[i]
+	if r.standing != judge.Good {
+		delete(t.summaries, r.member)
+	}
 	r.changed, r.judgedHeld, r.standing, r.recordEnd = position, account.JudgedHeld(), account.Standing, uint16(recordEnd)
 	if int(r.recordEnd) != recordEnd {
 		r.recordEnd = 0

@@ -5,9 +5,6 @@ import (
 	"slices"
 )
 
-// MemoryBudget has each node tell the others of its memory, and lets an announce carry an Admission.
-const MemoryBudget = Rule(Level4)
-
 // Admission says whose announces a torrent shard takes. A higher one is stricter. It narrows as a node
 // nears its memory budget, and travels in each announce, so that all replicas refuse the same ones.
 type Admission uint8

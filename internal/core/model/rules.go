@@ -99,6 +99,12 @@ const (
 	// FencedRecovery lets a majority of the other voters end a restarted replica's doubt.
 	FencedRecovery = Rule(Level4)
 
+	// MemoryBudget has each node tell the others of its memory, and lets an announce carry an Admission.
+	MemoryBudget = Rule(Level4)
+
+	// Summaries lists suspects without their whole accounts.
+	Summaries = Rule(Level4)
+
 	// HeldUpgrades has each node tell the others whether it holds the upgrade.
 	HeldUpgrades = Rule(Level4)
 
