@@ -17,3 +17,5 @@ With one of four machines blocked, none of six cheats was convicted in nine minu
 **What is left.** A port that is shut after the first dial still has its machines passed over. The planner could ignore the list while fewer than three machines are outside it, but it is not told who can be dialled. That was not built.
 
 **Tests.** `TestTheFirstDialledTrialForgetsTheHostsThatWereShown` in `internal/core/torrent` fails with no clearing, and with clearing at every dial. `TestKnownBugAPortThatIsShutBetweenTrialsCanPreventConviction` in `internal/core/audit` shows the rest.
+
+**At level 4** the planner ignores that list for a member that was once dialled, while under three machines are outside it. See `TestAPortThatIsShutBetweenTrialsPreventsNoConviction`.

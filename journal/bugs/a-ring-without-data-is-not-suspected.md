@@ -1,6 +1,6 @@
 # A ring without data is unpaid, but not suspected
 
-**Found by** the developer who measured level 3 against level 2. It is open.
+**Found by** the developer who measured level 3 against level 2.
 
 **Cause.** The ring's claims are held because their downloaders have shown no piece. That is no evidence against an uploader, since honest downloaders block witnesses too. Level 2 took an audit that met nobody for a failed one.
 
@@ -19,3 +19,5 @@ The ring is unpaid either way, so we kept the honest members' standing.
 Eight further seeds gave 4.2% and 1.7%, so a few large claims decide this figure, and we cannot tell the levels apart.
 
 **Test.** `TestKnownBugARingWithoutDataIsNotSuspected` in `internal/core/judge/v2`.
+
+**At level 4** these cheats [go to staff](../claims-without-a-bet.md). See `TestARingWithoutDataIsShownToStaffUntilItSendsAPiece`.

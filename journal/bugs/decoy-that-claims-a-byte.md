@@ -42,3 +42,5 @@ without announcing. A cheat that claims a little every few seconds equals an imp
 It earns nothing, since no download backs the rest.
 
 `TestKnownBugACheatThatSplitsItsClaimsPassesEveryTrial` and `TestKnownBugACheatThatKeepsAnnouncingEndsEveryTrial` are expected to fail.
+
+**At level 4** these cheats [go to staff](../claims-without-a-bet.md). See `trial_tail_test.go`.
