@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -24,58 +25,91 @@ func spacingAfter(batch *outbox.Batch) time.Duration {
 	return work / time.Duration(runtime.GOMAXPROCS(0))
 }
 
-// deliver keeps at most one batch under way to each member shard, each on its
-// own, so that one that is down delays only its own members.
 func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
-	type outcome struct {
-		delivery *outbox.Delivery
-		cursor   outbox.Cursor
-		err      error
-	}
-	courier := pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs}
+	courier := &pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs}
 	courier.BringPolicy(n.layout(), n.directory.Policy)
-	outcomes := make(chan outcome, n.layout().MemberShards)
-	busy := map[fsm.Group]bool{}
-	failed := map[fsm.Group]bool{} // whether the last delivery did not get through, or none was made yet
-	for _, destination := range n.layout.MemberGroups() {
-		failed[destination] = true
+	d := dispatcher{
+		courier: courier, destinations: n.layout().MemberShards, period: n.period,
+		report: func(step string, err error) { n.report(shard, step, err) },
 	}
-	var nextAt time.Time // when the next batch may leave
+	d.run(ctx, queued)
+}
+
+// dispatcher keeps at most one batch under way to each member shard, each on its
+// own, so that one that is down delays only its own members.
+type dispatcher struct {
+	courier interface {
+		Collect() (torrent.Deliveries, error)
+		Deliver(*outbox.Delivery) (outbox.Cursor, error)
+		Confirm(outbox.Cursor)
+	}
+	destinations int
+	period       func() time.Duration
+	report       func(step string, err error)
+}
+
+type delivered struct {
+	*outbox.Delivery
+	collectedAt time.Time
+	cursor      outbox.Cursor
+	err         error
+}
+
+// behind reports whether the next batch is due already. After one that was small and
+// quick it waits for the next period, or each announce would get a batch of its own.
+func (o *delivered) behind(period time.Duration) bool {
+	return len(o.Batch.Usage)+len(o.Batch.Findings) >= outbox.BatchFindingsMax || time.Since(o.collectedAt) >= period
+}
+
+func (d *dispatcher) run(ctx context.Context, queued signal) {
+	outcomes := make(chan delivered, d.destinations)
+	busy := map[fsm.Group]bool{}
+	reached := map[fsm.Group]bool{} // whether the last delivery got through
+	var nextAt time.Time            // when the next batch may leave
 	var more <-chan time.Time
+	note := func(o delivered) {
+		delete(busy, o.Destination)
+		d.report("deliver", o.err)
+		late := !reached[o.Destination]
+		if reached[o.Destination] = o.err == nil; o.err != nil {
+			return
+		}
+		d.courier.Confirm(o.cursor)
+		if late || o.behind(d.period()) {
+			more = time.After(time.Until(nextAt))
+		}
+	}
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case o := <-outcomes:
-			delete(busy, o.delivery.Destination)
-			n.report(shard, "deliver", o.err)
-			late := failed[o.delivery.Destination]
-			if failed[o.delivery.Destination] = o.err != nil; o.err != nil {
+			note(o)
+			continue
+		case <-more:
+		case <-queued:
+		}
+		// A batch that is not confirmed first would be collected again, in place of its successor.
+		for len(outcomes) > 0 {
+			note(<-outcomes)
+		}
+		if more = nil; len(busy) == d.destinations {
+			continue
+		}
+		collectedAt := time.Now()
+		deliveries, err := d.courier.Collect()
+		d.report("collect", err)
+		for i := range deliveries {
+			next, wait := &deliveries[i], max(0, time.Until(nextAt))
+			if busy[next.Destination] {
 				continue
 			}
-			courier.Confirm(o.cursor)
-			// More may be waiting behind it. A small batch waits for the next
-			// period instead, or each announce would get a batch of its own.
-			if late || len(o.delivery.Batch.Usage)+len(o.delivery.Batch.Findings) >= outbox.BatchFindingsMax {
-				more = time.After(time.Until(nextAt))
-			}
-		case <-more:
-			queued.raiseIf(true)
-		case <-queued:
-			deliveries, err := courier.Collect()
-			n.report(shard, "collect", err)
-			for i := range deliveries {
-				d, wait := &deliveries[i], max(0, time.Until(nextAt))
-				if busy[d.Destination] {
-					continue
-				}
-				busy[d.Destination], nextAt = true, time.Now().Add(wait+spacingAfter(&d.Batch))
-				go func() {
-					sleep.For(ctx, wait)
-					cursor, err := courier.Deliver(d)
-					outcomes <- outcome{d, cursor, err}
-				}()
-			}
+			busy[next.Destination], nextAt = true, time.Now().Add(wait+spacingAfter(&next.Batch))
+			go func() {
+				sleep.For(ctx, wait)
+				cursor, err := d.courier.Deliver(next)
+				outcomes <- delivered{next, collectedAt, cursor, err}
+			}()
 		}
 	}
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -39,6 +40,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	}
 	spread := min(spreadMax, time.Duration(n.settings.Cluster.Window)/2) - time.Duration(backlog.LagMs)*time.Millisecond
 	pace := newPace(time.Now(), spread, backlog.Weight)
+	overdue := func() bool { return time.Since(pace.began) >= spread }
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
 		Caller: n.cluster, Layout: n.layout(), Shard: shard, Together: together,
@@ -49,15 +51,20 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 				work()
 			}
 		},
-		OnTime: func() bool { return pace.onTime(time.Now()) },
+		Overdue: overdue,
+		OnTime:  func() bool { return pace.onTime(time.Now()) },
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
-			scoring.Yield()
+			if overdue() {
+				runtime.Gosched() // On starved cores each of Yield's rests would last many slices.
+			} else {
+				scoring.Yield()
+			}
 		},
 		OnPage: func() {
 			sleep.For(ctx, pace.rest(time.Now()))
 			rested := time.Now()
-			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pageTimeout && time.Since(pace.began) < spread })
+			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pageTimeout && !overdue() })
 		},
 	}
 	return finalizer.Run()

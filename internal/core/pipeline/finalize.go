@@ -36,6 +36,9 @@ type Finalizer struct {
 	// OnTime, if set, reports whether there is time to take a page in parts. Each holds up
 	// the shard's announces more briefly, but takes as many round trips as a whole page.
 	OnTime func() bool
+	// Overdue, if set, reports whether the time is up. Each page is then sealed while the last
+	// one is scored, which takes three round trips in place of five. It needs Together.
+	Overdue func() bool
 }
 
 // A part's size counts its members, and windowSize for each window. Both are chosen, so
@@ -52,24 +55,29 @@ func (f *Finalizer) Run() error {
 	priors := newPriorReader(f)
 	var failed unscored
 	var away unread
-	var due torrent.DueWindows
+	var due, part torrent.DueWindows
 	for {
-		var err error
-		if len(due) == 0 {
-			if due, err = f.due(&away); err != nil {
-				return err
-			}
+		overdue := f.Overdue != nil && f.Overdue()
+		inParts := !overdue && f.OnTime != nil && f.OnTime()
+		skipped, accepted := len(failed.Skip), 0
+		var sealErr, finishErr error
+		stages := []func(){
+			func() {
+				if len(due) == 0 {
+					due, sealErr = f.due(&away)
+				}
+				if part, due = cutPart(due, inParts); sealErr == nil {
+					sealErr = f.seal(part, priors, &away)
+				}
+			},
+			func() { accepted, finishErr = f.finishSealed(&failed) },
 		}
-		part := due[:f.partLen(due)]
-		due = due[len(part):]
-		if len(part) > 0 {
-			if err := f.seal(part, priors, &away); err != nil {
-				return err
-			}
+		if overdue {
+			f.Together(stages)
+		} else {
+			inTurn(stages)
 		}
-		skipped := len(failed.Skip)
-		accepted, err := f.finishSealed(&failed)
-		if err != nil {
+		if err := cmp.Or(sealErr, finishErr); err != nil {
 			return err
 		}
 		if len(part)+accepted == 0 && len(failed.Skip) == skipped {
@@ -81,15 +89,16 @@ func (f *Finalizer) Run() error {
 	}
 }
 
-// partLen returns how many of the due windows to take at once.
-func (f *Finalizer) partLen(due torrent.DueWindows) (n int) {
-	if f.OnTime == nil || !f.OnTime() {
-		return len(due)
+// cutPart takes off the due windows that are sealed at once.
+func cutPart(due torrent.DueWindows, inParts bool) (part, rest torrent.DueWindows) {
+	if !inParts {
+		return due, nil
 	}
+	n := 0
 	for size := 0; n < len(due) && size < partSizeMax; n++ {
 		size += windowSize + len(due[n].Members)
 	}
-	return n
+	return due[:n], due[n:]
 }
 
 // finishSealed scores a page of sealed windows, and returns how many chunks it proposed.

@@ -3,6 +3,7 @@ package pipeline
 import (
 	"bytes"
 	"maps"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -101,11 +102,12 @@ func TestAPageInPartsEndsAsAWholeOneDoes(t *testing.T) {
 	const periodMs, torrents = 60_000, 300
 	one := fsm.Layout{TorrentShards: 1, MemberShards: 1}
 	group := one.TorrentGroups()[0]
-	finalize := func(inParts bool) (results map[model.InfoHash]window.Digest, pages int) {
+	finalize := func(inParts bool, overlap func([]func())) (results map[model.InfoHash]window.Digest, pages int) {
 		n := &narrow{shard: torrent.New(group, one, model.DefaultPolicy(periodMs, periodMs), new(fsm.MemoryArchive)), nowMs: model.DayMs}
 		results = map[model.InfoHash]window.Digest{}
 		f := Finalizer{
 			Caller: n, Layout: one, Shard: group, OnPage: func() { pages++ }, OnTime: func() bool { return inParts },
+			Together: overlap, Overdue: func() bool { return overlap != nil },
 			OnScored: func(in *evidence.Inputs, result *evidence.Result) { results[in.InfoHash] = window.DigestOf(result) },
 		}
 		for round := range int64(6) {
@@ -121,8 +123,17 @@ func TestAPageInPartsEndsAsAWholeOneDoes(t *testing.T) {
 		}
 		return results, pages
 	}
-	whole, pages := finalize(false)
-	parted, parts := finalize(true)
+	whole, pages := finalize(false, nil)
+	parted, parts := finalize(true, nil)
+	backwards := func(calls []func()) {
+		slices.Reverse(calls)
+		inTurn(calls)
+	}
+	for _, overlap := range []func([]func()){inTurn, backwards} {
+		if overdue, _ := finalize(true, overlap); !maps.Equal(whole, overdue) {
+			t.Errorf("overlapping stages finalized %d torrents, or with other results", len(overdue))
+		}
+	}
 	if len(whole) != torrents || !maps.Equal(whole, parted) || parts < 2*pages {
 		t.Errorf("%d pages finalized %d torrents, and %d parts %d, alike: %v", pages, len(whole), parts, len(parted), maps.Equal(whole, parted))
 	}
