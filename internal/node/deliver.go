@@ -26,7 +26,7 @@ func spacingAfter(batch *outbox.Batch) time.Duration {
 }
 
 func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
-	courier := &pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs}
+	courier := &pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: together}
 	courier.BringPolicy(n.layout(), n.directory.Policy)
 	d := dispatcher{
 		courier: courier, destinations: n.layout().MemberShards, period: n.period,

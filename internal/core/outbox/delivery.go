@@ -21,10 +21,23 @@ func (cu *Cursor) Code(c *codec.Coder) {
 type Delivery struct {
 	Destination fsm.Group
 	Batch       Batch
+	// SpilledAfter is how many batches are known to follow a spilled one in the archive. Only those may be
+	// fetched without another Cut, since a restored archive can hold later ones from the history that was lost.
+	SpilledAfter uint64
 }
 
 // Code implements codec.Value.
 func (d *Delivery) Code(c *codec.Coder) {
-	codec.Uint(c, &d.Destination)
+	const runFlag = 1 << 31 // above every group
+	destination := d.Destination
+	if d.SpilledAfter > 0 {
+		destination |= runFlag
+	}
+	if codec.Uint(c, &destination); destination&runFlag != 0 {
+		codec.Uint(c, &d.SpilledAfter)
+	}
+	if c.Decoding() {
+		d.Destination = destination &^ runFlag
+	}
 	d.Batch.Code(c)
 }

@@ -99,7 +99,7 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 		}
 		delivery := Delivery{Destination: destination, Batch: q.sealed[next]}
 		if delivery.Batch.Spilled() {
-			delivery.Batch.Seq = applied + 1
+			delivery.Batch.Seq, delivery.SpilledAfter = applied+1, delivery.Batch.Seq-applied-1
 		}
 		deliveries = append(deliveries, delivery)
 	}

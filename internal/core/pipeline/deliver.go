@@ -20,6 +20,8 @@ type Courier struct {
 	Shard  fsm.Group
 	// SiteIDChangedMs, if set, is the directory's.
 	SiteIDChangedMs func(model.InfoHash) int64
+	// Together is as for a Finalizer.
+	Together func(calls []func())
 
 	cursors torrent.Cursors
 	policy  func() model.Policy
@@ -97,21 +99,47 @@ func (c *Courier) Collect() (torrent.Deliveries, error) {
 	return torrent.Cut.Call(c.Caller, c.Shard, &c.cursors)
 }
 
-// Deliver hands one batch over, and returns the cursor to pass to Confirm. It
-// alone may run alongside the Courier's other calls.
+// Deliver hands a batch over, and the spilled ones that follow it, and returns the cursor
+// to pass to Confirm. It alone may run alongside the Courier's other calls.
 func (c *Courier) Deliver(delivery *outbox.Delivery) (outbox.Cursor, error) {
-	previous := outbox.Cursor{Destination: delivery.Destination, Seq: delivery.Batch.Seq - 1}
 	if delivery.Batch.Spilled() {
-		var err error
-		if delivery.Batch, err = torrent.Unspill.Call(c.Caller, c.Shard, &previous); err != nil {
-			return outbox.Cursor{}, err
-		}
+		return c.deliverSpilled(delivery)
 	}
+	return c.handOrSpill(delivery)
+}
+
+func (c *Courier) handOrSpill(delivery *outbox.Delivery) (outbox.Cursor, error) {
 	cursor, err := c.hand(delivery)
 	if errors.Is(err, fsm.ErrUnavailable) {
-		_, _ = torrent.Spill.Call(c.Caller, c.Shard, &previous) // the next failure tries again
+		stuck := outbox.Cursor{Destination: delivery.Destination, Seq: delivery.Batch.Seq - 1}
+		_, _ = torrent.Spill.Call(c.Caller, c.Shard, &stuck) // the next failure tries again
 	}
 	return cursor, err
+}
+
+// deliverSpilled fetches each batch while the last is handed over, since all later usage waits behind them.
+func (c *Courier) deliverSpilled(delivery *outbox.Delivery) (cursor outbox.Cursor, err error) {
+	together := c.Together
+	if together == nil {
+		together = inTurn
+	}
+	var next outbox.Batch
+	var fetchErr error
+	fetchAfter := func(seq uint64) {
+		next, fetchErr = torrent.Unspill.Call(c.Caller, c.Shard, &outbox.Cursor{Destination: delivery.Destination, Seq: seq})
+	}
+	last := delivery.Batch.Seq + delivery.SpilledAfter
+	for fetchAfter(delivery.Batch.Seq - 1); fetchErr == nil; {
+		seq := next.Seq
+		if delivery.Batch = next; seq >= last {
+			return c.handOrSpill(delivery)
+		}
+		together([]func(){func() { cursor, err = c.handOrSpill(delivery) }, func() { fetchAfter(seq) }})
+		if err != nil || cursor.Seq != seq {
+			return cursor, err
+		}
+	}
+	return cursor, fetchErr
 }
 
 // Confirm notes a member shard's cursor for the next Collect.

@@ -18,6 +18,8 @@ type pair struct {
 	shards     map[fsm.Kind]fsm.StateMachine
 	nowMs      int64
 	ledgerDown bool
+	// inRow counts the commands to the member shard since the torrent shard's last, and longestRow is the most.
+	inRow, longestRow int
 }
 
 func (p *pair) Query(group fsm.Group, query []byte) ([]byte, error) {
@@ -31,10 +33,18 @@ func (p *pair) Propose(group fsm.Group, command []byte) ([]byte, error) {
 	if p.ledgerDown && group.Kind() == fsm.KindMember {
 		return nil, fsm.ErrUnavailable
 	}
+	if p.inRow++; group.Kind() != fsm.KindMember {
+		p.inRow = 0
+	}
+	p.longestRow = max(p.longestRow, p.inRow)
 	return bytes.Clone(p.shards[group.Kind()].Apply(fsm.Stamp{AtMs: p.nowMs}, command, true)), nil
 }
 
-func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) { spillAndDeliver(t) }
+func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) {
+	if row := spillAndDeliver(t).longestRow; row < outbox.SpillFindingsMin/outbox.BatchFindingsMax {
+		t.Errorf("at most %d spilled batches were delivered without a Cut between them", row)
+	}
+}
 
 // spillAndDeliver has the member shard down twice, for 30 windows each time. Every round
 // has a new courier and a restored torrent shard, as after a change of leader.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
@@ -29,7 +30,13 @@ func (s *Shard) isInForce(l lease) bool { return l.renewedAtMs > s.clock.Ago(l.F
 
 func (s *Shard) cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 	s.expireLeases()
-	return s.outbox.Cut(*cursors, len(s.leases) > 0), nil
+	deliveries := s.outbox.Cut(*cursors, len(s.leases) > 0)
+	if !s.policy.Follows(model.DeliveredThrough) {
+		for i := range deliveries {
+			deliveries[i].SpilledAfter = 0 // a node of the last release could not decode it
+		}
+	}
+	return deliveries, nil
 }
 
 func (s *Shard) spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
