@@ -1,5 +1,3 @@
-// Blackbox checks a running Lanternhold cluster against its promises, from outside.
-// It shares no code with the product. docs/testing.md describes the method.
 package main
 
 import (

@@ -68,3 +68,5 @@ runtime's goroutines are not run at all, so the simulator has its own short loop
 the unit tests of package `replica` and by `lanternhold bench`.
 
 At level 2 (dc9a792) seeds 1 to 10,000 passed in two CPU-hours. They held 5.2 million acknowledged announces, 33,442 crashes, 7,880 wiped disks, 6,526 full disks and 13,905 sicknesses.
+
+Seeds 1 to 10,000 passed at commit 316b8601.

@@ -102,3 +102,26 @@ of a second is enough. We tried no remedy. Jitter in the interval cannot help th
 
 All 60,000 totals were exact, over 94 GB and 7.2 million announces, and none was given up. The 70,525 windows replayed identically. Nobody honest was convicted, and 2 were suspects. Of the 100 ring members 87 were flagged,
 16 of them convicted. We did not wait the two days for credit. About a minute after the end, honest members had 97.0% with nothing forfeited, and the rings had 1.6 to 2.5% of their fake bytes.
+
+## Summary of both runs
+
+One run of commit 0f87f10 used 1,000 virtual machines: nine nodes of 8 cores, 800 witnesses on 50 machines, a bare handler, and 940 for the peers.
+The interval was 10 s, and credit was read 96 intervals after the end.
+
+```sh
+lanternhold swarm ... --seed 3 --duration 7m --members 60000 --old-torrents 6000 --seeds-per-member 1 --releases 120 --crowd 50 \
+  --cast ring=40,ring-booking=20,ring-everywhere=40 --torrent-bytes 4194304 --uplink-bytes-per-sec 100000 \
+  --storm-peers 60000 --storm-after 1m --storm-join 90s --storm-announce-every 4s
+```
+
+| 94 GB and 7 million announces | target | measured |
+| --- | --- | --- |
+| Exact totals | all | 60,000 of 60,000, and replay is identical |
+| Honest convicted | 0 | 0, and 1 suspect |
+| Honest bytes credited | 98% | 99.0% |
+| Ring members | | 87 of 100 flagged, 16 convicted, 3 to 5% paid |
+| Announces within 50 ms of the bare handler's median | 99% | **91.9%, missed** |
+
+The storm's audits bunched its peers, whose retries filled the network for 50 s. With cheaper audits, de27736 ran on 256 machines, again exactly and fairly. There 99.6% were in time until the storm's leader
+lost power. The cluster then **shed for 30 s** in the same way, and ended at **93.0%**.
+Those builds did not [throttle connections](../docs/announce.md#a-full-link), which has been measured on one machine only.

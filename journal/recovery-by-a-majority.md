@@ -3,7 +3,7 @@
 ## Problem
 
 After a reboot a replica needed every other voter's answer, or a confirmed leader's ([doubt after a restart](doubt-after-restart.md)). With five replicas, a power cut beside one dead machine would so have needed an operator, and more often than with three.
-The rule and its proof are in [docs/recovery.md](../docs/recovery.md).
+The rule is in [docs/recovery.md](../docs/recovery.md#the-rule), and its proof is [below](#the-proof).
 
 ## Options
 
@@ -54,3 +54,33 @@ One known bug, `ALeaderWithLittleRoomRecoversSlowly`, vanished when founding too
 
 Once elections allowed for the measured round trip, a candidate no longer stood again while the late trial votes of the scripted fault were arriving. So the planted bug that counts them for the next term survived all 15 seeds.
 The first fault stays as it was. A second holds those votes back for 4 s more, and catches the bug on its first seed.
+
+## The proof
+
+A is the rebooted replica, and the steps are those of [the rule](../docs/recovery.md#the-rule).
+Assume that A is the only replica that has forgotten anything since the group was last fully replicated. Any number of others may be silent or empty; an empty one has a new id, and its answer counts as none.
+A sound replica that reboots has forgotten nothing, so whatever it is told can only make it more careful.
+
+**A has forgotten no vote after the fence.** Say that it voted in term t. That candidate had won a trial vote, or took over from the leader of t − 1. Either way a majority had t − 1 on disk before the reboot.
+That majority shares a voter with those who answered in step 1, and that voter is not A. So the fence is at least t. A spends its vote in the fence's term or a later one, so it never votes twice in a term, and follows no leader from before a vote.
+
+**A has forgotten no acknowledgement from the fence's term on.** Say that it acknowledged a leader of term t. A majority had voted in t, and one of them answered in step 1. So the fence is after t.
+
+**The floor covers every entry that a forgotten acknowledgement commits, even later.** The majority that commits it shares a voter B with those who answered in step 4.
+B acknowledges nothing of an earlier term once it has reached the fence, so it had the entry before it answered. Take the first later leader that lacks the entry. Until then B keeps the entry, so the floor is at or after it.
+That leader's voters include one that acknowledged the entry. If that is A, it refuses by its floor, and any other refuses by its log. So there is no such leader.
+
+These are all that Raft's own proof needs of A's memory. A lower floor is safe too, since the third claim holds for every majority that has reached the fence.
+
+**Changes of membership.** A goes by the newest membership that any answer shows to be committed. Its majorities meet those of the membership before it and of the one after it.
+A later one is logged only with the news that the one after is committed, which an answer would have shown. The terms and entries of earlier ones have reached the majority that committed this one.
+
+**Progress.** With one of five voters dead, each of the other four is answered by three. Floors sink to the longest log among them, and its holder can be elected.
+
+Feature level 3 has no fence. There A takes the answers of all the other voters, or of a leader that both have since followed.
+
+## The checks
+
+`TestNoOrderOfStepsBreaksRecovery` in `internal/cluster/replica` tries every order of steps of a small Raft around the product's rule. It has three to five voters, one reboot, and elections in two terms, and it looks one election further.
+That is about a million states, without changes of membership. `TestRecoveryNeedsEachPartOfItsRule` requires it to find a fault in five weaker rules.
+The [fault simulator](../docs/testing.md#the-fault-simulator) runs the real code through changes of membership too, and has seven bugs planted against the rule.

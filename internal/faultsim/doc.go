@@ -28,4 +28,15 @@
 //
 // The bugs are planted through the compiler's overlay, so the product holds no switch for them. Each
 // must be caught by its own promise's checker, with the other four silenced.
+//
+// # The faults
+//
+// Beside crashes, partitions and lost disks a seed fills disks, flips bits, fails reads, cuts transfers and
+// switches the feature level, from each earlier one to the newest. Some faults wait for an election, a snapshot or
+// a change of membership, and strike within milliseconds of it.
+//
+// TestZonedSeeds runs a quarter as many seeds on five to seven nodes in three zones, mostly with five replicas. It
+// also cuts off and destroys zones, loses two disks at once, changes the number of replicas, and rolls a disk back
+// while the one node that counts on it is silent. TestSplittingSeeds runs as many while torrent shards split, and
+// strikes within milliseconds of a split.
 package faultsim

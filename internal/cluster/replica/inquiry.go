@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
-// inquiry decides when a restarted replica has heard enough. docs/recovery.md has the proof.
+// inquiry decides when a restarted replica has heard enough. journal/recovery-by-a-majority.md has the proof.
 //
 // The replica may have forgotten votes and acknowledgements that a silent node still counts on.
 // A majority's first answers give the fence, and no forgotten vote is for a later term. Once a

@@ -15,7 +15,8 @@
 //
 // Each group's leader moves its group toward the plan. The new replica joins as a learner, which has
 // no vote, and gets a snapshot. Once it has caught up it takes the old one's vote by joint consensus.
-// The voters that stay are a majority at every step.
+// A step swaps one voter, or adds or drops two. The voters that stay are a majority at every step.
+// Leaders go to the voters whose announces take at most a quarter, or 5 ms, longer than the best one's.
 //
 // The roster also pins the id of each node's data directory. If two processes hold one node's
 // certificate, the one with the pinned directory keeps the link, and the status reports the other. A
@@ -25,6 +26,6 @@
 // is fully replicated, and remove it. A drain or removal that would leave too few nodes, or one zone
 // with a majority, is refused. A removed id cannot be used again.
 //
-// The number of shards is fixed when a cluster is created, and one shard's announces are applied on
-// one core. Create at least two torrent shards for each node that the cluster may come to have.
+// One shard's announces are applied on one core, so a cluster needs at least two torrent shards for
+// each node. Those can split while they serve.
 package roster

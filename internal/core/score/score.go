@@ -1,6 +1,3 @@
-// Package score is the first stage of scoring: a pure function from one sealed
-// window's recorded inputs to one finding per member. It only selects the version
-// of the scorer that the window was sealed for.
 package score
 
 import (

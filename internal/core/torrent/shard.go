@@ -7,6 +7,21 @@
 //
 // All that takes longer is driven by commands from the pipeline, and each of those
 // does a bounded amount of work. ops.go lists the operations.
+//
+// # The stages
+//
+//   - identify finds the client's record by its peer id, or by its key for Transmission. It looks in the swarm and
+//     then among the ended records on disk, and otherwise makes one within the member's quota.
+//   - count has package proof find the bytes that are proven, and whether the announce is the client's newest. It
+//     also finds the end of a download.
+//   - price gives those bytes their multipliers. Bytes that are proven late keep those of the announce that
+//     reported them. A spent token still covers what its download lacked, and so does a restored backup's
+//     multiplier.
+//   - record lists the peer, earns its seeding time, books its claims, queues its usage and tells the audits.
+//
+// A record holds no pointer. It has a fixed part for peer lists, and a string of bytes for counting and pricing. An
+// idle seeder's takes about 110 bytes of a snapshot, and a busy one's 135. The switch to feature level 4 converts
+// each record once, and tracker ids from before it stay valid.
 package torrent
 
 import (

@@ -46,4 +46,13 @@
 //
 // Scrapes have a queue of their own (2,048), and so do requests with an unknown passkey or torrent
 // (4,096).
+//
+// # Thresholds
+//
+// The throttle takes the link to be full when its round trips to the nearest client and to the nearest node are
+// both longer than usual, and one of these holds:
+//
+//   - Connections have surged, and the delay grows steadily, or has crept up until over 5% of announces fail.
+//   - The delay grows steadily by half a second each second.
+//   - The delay has reached 3 s, or it has reached 0.6 s and under a quarter of the usual connections arrive.
 package admit

@@ -56,4 +56,11 @@
 //     3 s. No stock client presses this hard.
 //   - stock: 30 s; Pauses for 5 s, doubling up to 5 min, as rTorrent does. The other stock clients
 //     wait longer.
+//
+// # Many machines
+//
+// To use many machines, run the same lanternhold swarm command on up to 1,000, with --machines N and each one's own
+// --index. Run it first with --prepare, which registers the plan and checks that every node answers and knows the
+// torrents, and then with one --start time. Afterwards run swarm compare on all the --dir folders. With --control,
+// it also compares the latencies with those of a bare handler (go run ./benchmarks/baseline -server port).
 package swarm
