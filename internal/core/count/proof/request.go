@@ -61,6 +61,8 @@ type request struct {
 	// resumedMs is a time after which its run began from zero, or zero.
 	resumedMs int64
 	awaited   bool // assume that it does
+	// goesOn says that it is a paused which was read after the start of its tier.
+	goesOn bool
 	// echo is the fact in its tracker id, if echoed is set.
 	echo   fact
 	echoed bool

@@ -8,6 +8,11 @@ func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs, q.resumedMs)
 	sure = r.prove(q, heard.readAfterMs)
 	q.awaited = true
+	if r.followsItsStart(q) {
+		awaited := *q
+		awaited.opened, awaited.goesOn = true, true
+		q = &awaited
+	}
 	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs, r.ids.readAfterMs(q)))
 }
 
@@ -173,6 +178,9 @@ func (q *request) resumes(p *fact, resets bool) bool {
 	}
 	if q.pauses() && p.atMs < q.echo.atMs {
 		return q.counter != p.counter // its tier has been answered as a running one since
+	}
+	if q.goesOn && p.resumedID != 0 {
+		return true
 	}
 	return !q.stopped && !q.completed // only those two can stay ahead of a stopped in its queue
 }

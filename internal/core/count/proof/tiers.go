@@ -221,7 +221,7 @@ func (q *request) noteChain(id *model.PeerID, refused bool) {
 	q.id = max(1, uint32(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
 	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted || q.event == model.EventPaused // a partial seed says that instead
-	q.opened = q.event == model.EventStarted || q.echo.opened && q.echo.id == q.id
+	q.opened = q.starts() || q.echo.opened && q.echo.id == q.id
 	if q.echo.rootMs != 0 {
 		q.spanned = q.echo.spanned.plus(q.follow(&q.echo, false)).over(q.echo.total)
 	}
