@@ -34,6 +34,8 @@ type History struct {
 	Requests []Request
 	// Real asks for more than the axioms: the habits of real clients that the counter does not rely on.
 	Real bool
+	// TakesTurns asks for all of the axiom Turns, which only the count of a partial seed relies on.
+	TakesTurns bool
 }
 
 // Reading is the moment at which the client read the counter for a request.
@@ -107,6 +109,9 @@ func (h *History) allowsNext(w World, r Reading) bool {
 		return false
 	}
 	if h.tiered() && (!h.KeepsOrigins(w, r) || !h.keepsLeft(w, r)) {
+		return false
+	}
+	if h.TakesTurns && !h.KeepsTurns(w, r) {
 		return false
 	}
 	return !h.Real || h.habits(w, r)

@@ -1,6 +1,7 @@
 package proof_test
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
+
+var longHistories = flag.Bool("long-histories", false, "give the model 8 to 23 requests in place of 3 to 12, and more failures")
 
 // daemon is a model of Transmission's announcer that knows no axiom. Sending a request, its arrival and reading
 // its reply are separate steps, and the member can pause or change the URLs between any two.
@@ -21,6 +24,7 @@ type daemon struct {
 	sent                   []*flight
 	// editsAmidReplies lets the URLs change while a reply is under way, which the oracle does not allow for.
 	editsAmidReplies bool
+	stepsPerFailure  int
 	history          oracle.History
 	awaited          []bool // for each request of the history
 }
@@ -117,7 +121,7 @@ func (d *daemon) advance(k *tier) {
 		}
 		k.queue, d.sent = k.queue[1:], append(d.sent, k.flight)
 	case f == nil:
-	case d.random.IntN(10) == 0:
+	case d.random.IntN(d.stepsPerFailure) == 0:
 		k.fail()
 	case f.reading.Request < 0:
 		d.arrive(f)
@@ -160,13 +164,17 @@ func (d *daemon) step() {
 
 // runDaemon returns a daemon whose first requests have arrived, and what has really happened.
 func runDaemon(seed uint64, editsAmidReplies bool) (d *daemon, w oracle.World) {
-	d = &daemon{random: rand.New(rand.NewPCG(seed, 3)), nowMs: 1e6, ids: map[int]int{}, editsAmidReplies: editsAmidReplies}
+	d = &daemon{random: rand.New(rand.NewPCG(seed+*oracleSeed, 3)), nowMs: 1e6, ids: map[int]int{}, editsAmidReplies: editsAmidReplies}
 	d.history.Prefix = []string{"-TR3000-", "-TR4000-"}[seed%2]
 	for range 1 + d.random.IntN(2) {
 		d.addTier()
 	}
 	d.toggle()
-	for size := 3 + d.random.IntN(10); len(d.awaited) < size; {
+	size := 3 + d.random.IntN(10)
+	if d.stepsPerFailure = 10; *longHistories {
+		size, d.stepsPerFailure = 8+d.random.IntN(16), 6
+	}
+	for len(d.awaited) < size {
 		d.step()
 	}
 	for _, f := range d.sent {
@@ -202,7 +210,7 @@ func (d *daemon) waitedForEachRead() bool {
 }
 
 // An oracle that excluded a real world could miss a total that is too high.
-func TestTheModelKeepsTheOraclesAxiomOfOrigins(t *testing.T) {
+func TestTheModelKeepsTheOraclesAxiomsOfOriginsAndTurns(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*oracleHistories) {
 		d, w := runDaemon(seed, false)
@@ -210,7 +218,7 @@ func TestTheModelKeepsTheOraclesAxiomOfOrigins(t *testing.T) {
 			d.history.Requests[i].Read = d.awaited[i]
 		}
 		for i, r := range w {
-			if !d.history.KeepsOrigins(w[:i], r) {
+			if !d.history.KeepsOrigins(w[:i], r) || !d.history.KeepsTurns(w[:i], r) {
 				t.Errorf("seed %d: the oracle excludes the truth of %+v:\n%s", seed, d.history.Requests, d.history.Tell(w))
 			}
 		}

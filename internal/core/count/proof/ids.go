@@ -17,6 +17,7 @@ type ids struct {
 	last    uint32
 	sinceMs int64
 	fresh   bool
+	turns   turns // only from version 4 on
 }
 
 func bitOf(id uint32) uint64 { return 1 << (id % 64) }
@@ -32,7 +33,10 @@ func (r *Record) noteID(q *request, first, restored bool) {
 		s.heard, s.fresh = math.MaxUint64, false // any id may have been answered elsewhere
 	}
 	if q.id != s.last {
-		*s = ids{heard: s.heard | bitOf(q.id), last: q.id, sinceMs: q.atMs, fresh: s.heard&bitOf(q.id) == 0}
+		s.heard, s.last, s.sinceMs, s.fresh = s.heard|bitOf(q.id), q.id, q.atMs, s.heard&bitOf(q.id) == 0
+	}
+	if !q.drawsIDs {
+		s.turns.note(q)
 	}
 }
 
@@ -52,7 +56,10 @@ func (s *ids) readAfterMs(q *request) int64 {
 }
 
 func (s *ids) code(c *codec.Coder, nearMs int64) {
-	codec.Flags(c, &s.fresh)
+	noted := s.turns != turns{}
+	if codec.Flags(c, &s.fresh, &noted); noted {
+		s.turns.code(c, nearMs)
+	}
 	codec.Uint(c, &s.heard)
 	codec.Uint(c, &s.last)
 	codec.Near(c, &s.sinceMs, nearMs)

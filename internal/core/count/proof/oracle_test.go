@@ -12,6 +12,8 @@ import (
 
 var oracleHistories = flag.Int("oracle-histories", 3000, "how many random histories to check for each client")
 
+var oracleSeed = flag.Uint64("oracle-seed", 0, "added to the seeds of the random histories and of the model")
+
 // play counts a history, base included, and marks the replies that are proven to have been read.
 // follows says whose redirects are followed. The first always is, or the client would be counted by the grace.
 func play(t *testing.T, h *oracle.History, follows []bool) int64 {
@@ -82,7 +84,7 @@ func TestNoWorldHasLessThanIsCounted(t *testing.T) {
 	for _, prefix := range []string{"-qB4520-", "-lt0D80-", "A2-1-36-", unmeasured, "-TR3000-", "-TR4000-"} {
 		t.Run(prefix, func(t *testing.T) {
 			t.Parallel()
-			random := rand.New(rand.NewPCG(1, 2))
+			random := rand.New(rand.NewPCG(1+*oracleSeed, 2))
 			var least, above int
 			for range *oracleHistories {
 				h, follows := randomHistory(random, prefix)

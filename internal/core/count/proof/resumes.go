@@ -57,7 +57,7 @@ func (r *Record) noteResume(ticket *fact, q *request) {
 	if q.habit != tiered || !q.starts() || r.keeps {
 		return
 	}
-	if end := r.lastEnd(ticket); end != nil && end.resumedID == 0 {
+	if end := r.lastEnd(ticket); end != nil && end.resumedID == 0 && !r.ids.turns.mayOvertakeStart(q, end, ticket.readAfterMs()) {
 		end.resumedID = q.id
 		r.paid = r.paid.higher(end.sum())
 	}
@@ -74,7 +74,8 @@ func (r *Record) proveResume(q *request, f *fact, readAfterMs int64) {
 			continue
 		}
 		total := q.follow(p, false)
-		if again := q.stopped && q.counter != p.counter; again && p.resumedID == q.id && !q.keeps {
+		// A refused retry may have been overtaken by the tier with the new passkey.
+		if again := q.ends() && q.counter != p.counter; again && p.resumedID == q.id && !q.keeps {
 			total = p.total.plus(q.counter)
 		}
 		f.total = f.total.higher(total.plus(p.sum().over(p.total)))

@@ -49,7 +49,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		q.line, q.guessed = last.line, r.named
 	default:
 		// Behind a proxy that changes Host all tiers have one name.
-		q.namesakes = atURL != nil && q.event != model.EventStarted && !r.mayBeUnheardTier(q)
+		mayBeAdded := q.event == model.EventStarted || q.event == model.EventPaused
+		q.namesakes = atURL != nil && !mayBeAdded && !r.mayBeUnheardTier(q)
 	}
 }
 
@@ -121,7 +122,7 @@ func (r *Record) lastOf(fits func(*fact) bool) (last *fact, alone bool) {
 }
 
 // opens reports whether p's tier has started under q's peer id.
-func (q *request) opens(p *fact) bool { return p.opened && p.id == q.id }
+func (q *request) opens(p *fact) bool { return p.opened && !p.onlyPaused() && p.id == q.id }
 
 // hasSuccessor reports whether the torrent has started under a newer peer id than q's.
 func (r *Record) hasSuccessor(q *request) bool {
@@ -221,7 +222,7 @@ func (q *request) noteChain(id *model.PeerID, refused bool) {
 	q.id = max(1, uint32(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
 	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted || q.event == model.EventPaused // a partial seed says that instead
-	q.opened = q.starts() || q.echo.opened && q.echo.id == q.id
+	q.opened = q.event == model.EventStarted || q.starts() && !q.echoed || q.opens(&q.echo)
 	if q.echo.rootMs != 0 {
 		q.spanned = q.echo.spanned.plus(q.follow(&q.echo, false)).over(q.echo.total)
 	}
