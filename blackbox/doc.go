@@ -1,6 +1,32 @@
 // Blackbox checks a running Lanternhold cluster against its promises, from outside.
 // It shares no code with the product. docs/testing.md describes the method.
 //
+// # Scenarios
+//
+// Each is run by go test ./blackbox -v with these flags.
+//
+//   - -run RandomMoments -moments 4: Follows a cluster with a continuous backup through the faults of
+//     HoldThroughFaults, and kills the follower twice. It restores four random moments, and checks each against the
+//     record. A second run does the same through splits.
+//   - -run HoldThroughFaults: Runs three nodes, one over HTTPS, at 1,000 announces a second through kills, pauses
+//     and lost disks, until closed audits convict. It restores a backup taken meanwhile.
+//   - -run ThroughSplits: Splits one torrent shard into sixteen through kills and a lost disk, and restores a
+//     backup taken meanwhile into more member shards.
+//   - -run Membership: Runs five nodes, adds a sixth, drains it while another is paused for 13 s, and removes it.
+//     With -run Membership -pause 45s the paused node's replicas must be rebuilt elsewhere.
+//   - -run Upgrade -previous OLD_BINARY: First upgrades from the last release, node by node and with one step back,
+//     or from an earlier one with all nodes stopped.
+//   - -run LastRelease -previous OLD_BINARY: Holds an upgrade through snapshots, rebuilds and a backup, and goes
+//     back to the last release. It then switches, and a convict must be referred and convicted anew.
+//   - -run Bridged -tags debian: Kills nodes, two UNIT3D bridges and MariaDB. The site's totals must end equal to
+//     the ledger's.
+//   - -run Rebuild -rebuilds 100: Kills a wiped node during its rebuild, 100 times. No gap in acknowledgements may
+//     pass 2 s.
+//   - -run Zones -zones: Cuts off and destroys zones, destroys two of five replicas twice, and changes zones and
+//     replicas under load. With root the zones are network namespaces 30 ms apart, and otherwise a silent zone is
+//     paused.
+//   - -run Spill -spill: Keeps a member shard down until findings for it have moved to the archive.
+//
 // # Running it on separate machines
 //
 // Install a new cluster with --window 20s --interval 20s, on machines that you can spare. On one more:

@@ -62,3 +62,9 @@ The slowest announce still takes 12 to 62 ms, when an array grows.
 **The target is missed**, which was 70% of the rate with spread traffic. Lists are now a third of an announce's time on the leader's loop. As much again goes to
 keeping each peer's [fixed neighbours](storm-neighbours.md), which every replica must do, and which moving the lists off the loop would not save. That is where to look next, and then
 at the member shards, which spend more than a third as much as the torrent shards.
+
+## What a member's quota costs
+
+A member has records for 400,000 peer ids besides its first on each torrent, split evenly over the torrent shards. Other members can take up an eighth of that at most.
+From three quarters of a shard's share on, the records of its ended clients are forgotten to make room. New clients lose nothing by that, for up to 65,536 restarts on one torrent in six days.
+About the last 250 that had not stopped lose nothing either. Any other forgotten client that returns counts from the next `tracker id` or ticket that it brings back, and is refused if it sends `seq`. Once live clients fill the share, a further one is refused.

@@ -322,3 +322,20 @@ Seed 91000 at commit 6597f50, without / with audits. The pictures above are from
 | minters-quiet | 50.00% / 50.00% | 0.00% / 0.00% | 0.00% / 0.00% | 39.04% / 38.40% | 3.21 / 3.05 | 100.00% / 100.00% |
 | vouched | 0.00% / 33.33% | 0.00% / 0.00% | 0.00% / 0.00% | 100.00% / 2.48% | 25.65 / 0.48 | 99.99% / 100.00% |
 | flaky+hard+fakers+ring | 91.00% / 100.00% | 0.00% / 40.00% | 0.00% / 34.04% | 0.84% / 0.22% | 0.39 / 0.12 | 96.40% / 97.97% |
+
+## Real clients on earlier builds
+
+The command is `go test -tags debian -v ./internal/load/clients`. These results are from earlier builds. The interval is 10 s, and the bar is that of a few dozen members at most.
+
+| test | result |
+| --- | --- |
+| Closed audits of each client, connectable or not | All passed, with no claim above the request and Transmission's 13 bytes. |
+| Each client behind a tripling proxy, with a staff order | All were convicted, in 53 to 63 s by six machines. With `-unconnectable` all were referred within 170 s by twelve, and kept under half of their claims. |
+| A ring of four and a tripling proxy, with three machines and no order | The three that can be dialled were convicted, after 78 to 109 s, and the other two were referred. |
+| Four fakers that serve nothing, in that run | All were suspect, and none was credited a byte. |
+| Six honest clients in that run, one of which blocks every witness | All stayed good. When the last cheat was caught, four had 99.9 to 100% credited, the one in the ring's swarms 90%, and the one that blocks 77%. |
+| Transmission that mostly serves peers outside the tracker | It was suspect, with 12% credited. |
+| Serving audits of clients whose uplink is full | 3 of 32 got nothing, and median waits were 0 to 30 s. |
+
+A pair below is honest bytes credited / fake bytes paid, in percent. In an earlier build, with real bytes, three nodes and 64 witnesses on one machine, a storm of 1,000 [light peers](../docs/testing.md#the-real-byte-swarm) with 50 elevenfold inflaters gave 99.95/1.0.
+One of 400 honest libtorrent clients credited 98.7%, against 94.9% with plain lists.
