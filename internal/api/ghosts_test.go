@@ -124,7 +124,7 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 	}{
 		{"frozen left", canary.Denied, all, 0, func(h *haunted) { h.show(0, all) }},
 		{"frozen left and a second connection", canary.Denied, all, 0, func(h *haunted) { h.show(0, half); h.show(half, all) }},
-		{"no announce after the first", canary.Denied, all, 0, func(h *haunted) { h.show(0, all); h.silent = true }},
+		{"a web seed and a lost tracker", canary.Interrupted, 0, all, func(h *haunted) { h.show(0, all); h.silent = true }},
 		{"an early stopped", canary.Denied, half, 0, func(h *haunted) { h.announce(h.ghost, model.EventStopped); h.show(0, half); h.silent = true }},
 		{"a smaller gap", canary.Denied, half, 0, func(h *haunted) { h.show(0, all); h.seeder.Uploaded = half }},
 		{"one machine sees more", canary.Denied, half, 0, func(h *haunted) { h.show(0, half); h.call("10.0.0.2", half, all, h.canaries[0]) }},
@@ -143,6 +143,7 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 		{"a web seed and a crash", canary.Interrupted, 0, half, func(h *haunted) { h.show(0, half); h.silent = true }},
 		{"a restart that lost pieces", canary.Interrupted, 0, half, func(h *haunted) { h.show(0, half); h.announce(h.ghost, model.EventStarted) }},
 		{"a neighbour that saw the first call", canary.Interrupted, 0, all, func(h *haunted) { h.show(0, 0); h.show(0, all) }},
+		{"a neighbour that overtook the first call", canary.SharedAddress, 0, all, func(h *haunted) { h.show(0, all); h.show(0, 0) }},
 		{"a neighbour that tried the ports", canary.SharedAddress, 0, all, func(h *haunted) { h.call("10.0.0.2", 0, 0, h.wrongPort()); h.show(0, all) }},
 		{"another member at the address", canary.SharedAddress, 0, all, func(h *haunted) {
 			other := h.ghost
@@ -181,11 +182,11 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 func TestAChargedDownloadThatIsReportedLaterCountsOnce(t *testing.T) {
 	h := haunt(t)
 	h.show(0, hauntedBytes)
-	h.silent, h.seeder.Uploaded = true, 2*hauntedBytes
+	h.seeder.Uploaded = 2 * hauntedBytes
 	if _, downloaded := h.settle(); downloaded != hauntedBytes {
 		t.Fatalf("charged %d", downloaded)
 	}
-	h.silent, h.ghost.Left, h.ghost.Downloaded = false, 0, hauntedBytes+5
+	h.ghost.Left, h.ghost.Downloaded = 0, hauntedBytes+5
 	if k, downloaded := h.settle(); downloaded != hauntedBytes+5 || k.Member != 0 || h.totals(hauntedSeeder).Credited > hauntedBytes*103/100 {
 		t.Errorf("charged %d with %+v, and the seeder has %+v", downloaded, k, h.totals(hauntedSeeder))
 	}

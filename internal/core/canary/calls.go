@@ -29,14 +29,31 @@ type calls struct {
 	first, last int64
 	// most is the most bytes shown on any.
 	most int64
+	// again is set after a second connection. resumed is the fewest bytes that any but the first began with.
+	again   bool
+	resumed int64
 }
+
+func (c *calls) resume(bytes int64) {
+	if !c.again || bytes < c.resumed {
+		c.again, c.resumed = true, bytes
+	}
+}
+
+// twoClients reports whether a later connection lacked pieces of the first, which a neighbour may then have made.
+func (c *calls) twoClients() bool { return c.again && c.resumed < c.last }
 
 func (c *calls) add(s *model.Sighting) {
 	switch {
 	case c.FromMs == 0 || s.FromMs < c.FromMs:
+		if c.FromMs != 0 {
+			c.resume(c.first)
+		}
 		c.FromMs, c.first, c.last = s.FromMs, s.FirstBytes, s.LastBytes
 	case s.FromMs == c.FromMs:
 		c.first, c.last = max(c.first, s.FirstBytes), max(c.last, s.LastBytes)
+	default:
+		c.resume(s.FirstBytes)
 	}
 	if s.LastBytes > c.most || c.ToMs == 0 {
 		c.most, c.ToMs = s.LastBytes, max(c.ToMs, s.ToMs)
@@ -52,6 +69,8 @@ func (b *bothCalls) code(c *codec.Coder) {
 		codec.Int(c, &b[i].first)
 		codec.Int(c, &b[i].last)
 		codec.Near(c, &b[i].most, b[i].last)
+		codec.Bool(c, &b[i].again)
+		codec.Int(c, &b[i].resumed)
 	}
 }
 

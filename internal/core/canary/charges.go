@@ -138,7 +138,7 @@ func (r *record) pattern(size int64, policy *model.Policy) Pattern {
 		return Appeared
 	case admitted:
 		return Uncounted
-	case r.shared:
+	case r.hasNeighbour():
 		return SharedAddress
 	}
 	return Interrupted

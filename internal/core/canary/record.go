@@ -106,20 +106,22 @@ func (r *record) overdue(at Moment) bool {
 // by one on its first connections, and no left of its announces admits them.
 //
 // A recheck or a cross-seed shows its pieces in a bitfield. A web seed's come one by one, and may be missing from
-// downloaded, but they lower left. So a client must have had its say: it has stopped, or has announced after the
-// last piece, or has finished, which it would tell at once. A restart may lose pieces, and so proves nothing.
+// downloaded, but they lower left. So a client must have had its say: it has stopped, or has announced after the last piece.
+// Silence proves nothing, since announces can be lost or refused. Nor does a restart, which may lose pieces.
 func (r *record) denied(size int64, policy *model.Policy) int64 {
 	shown, gained := r.own.onFirst()
 	unadmitted := min(gained-r.reported, shown-(size-r.leastLeft))
 	switch {
-	case r.shared, r.restarted, unadmitted <= size/caseOneIn:
+	case r.hasNeighbour(), r.restarted, unadmitted <= size/caseOneIn:
 		return 0
 	case r.stopped, r.heardAtMs > r.gainedAtMs+policy.GraceMs():
 		return max(0, r.seenAtHome(size)-r.billed())
-	case shown == size:
-		return max(0, unadmitted-r.prepaid)
 	}
 	return 0
+}
+
+func (r *record) hasNeighbour() bool {
+	return r.shared || r.own[0].twoClients() || r.own[1].twoClients()
 }
 
 // unseen returns what a member that called no canary has lacked and not reported, if that is much.

@@ -59,11 +59,8 @@ func (p *Pool) answer(ctx context.Context, conn *wire.Conn) {
 		return
 	}
 	defer p.release(conn)
-	conn.Observe(max(2*p.machine.Interval(), leastPatience), func(bytes int64) bool {
-		if sighting.ToMs == 0 {
-			sighting.FirstBytes = bytes
-		}
-		sighting.LastBytes, sighting.ToMs = bytes, max(sighting.FromMs, p.machine.NowMs())
+	conn.Observe(max(2*p.machine.Interval(), leastPatience), func(firstBytes, bytes int64) bool {
+		sighting.FirstBytes, sighting.LastBytes, sighting.ToMs = firstBytes, bytes, max(sighting.FromMs, p.machine.NowMs())
 		return p.note(&sighting) && bytes < torrent.Size
 	})
 }

@@ -11,7 +11,7 @@
 //   - 8,192 calls at once, 512 from one host: More are hung up on.
 //   - 4,096 hosts that begin to use uTP within two minutes: The datagrams of more are dropped.
 //   - 65,536 sightings that wait for the cluster: Those of further calls are dropped.
-//   - 4 questions a second about unknown torrents, 32 at once: A call waits for up to three seconds.
+//   - 4 questions a second about unknown torrents, 32 at once: A call waits for up to nine seconds.
 //   - Two intervals without a new piece, and at least ten minutes: The call ends.
 package canaries
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"net"
 	"net/http"
 	"net/netip"
 	"slices"
@@ -31,7 +32,9 @@ type rig struct {
 
 	mu           sync.Mutex
 	placed, away bool
-	sightings    []model.Sighting
+	// fails makes the next question fail.
+	fails     bool
+	sightings []model.Sighting
 }
 
 func newRig(t *testing.T) *rig {
@@ -65,6 +68,9 @@ func (r *rig) answer(_ context.Context, method, _ string, request, reply any) er
 	defer r.mu.Unlock()
 	answer := map[string]any{"next": 1}
 	switch {
+	case method == http.MethodGet && r.fails:
+		r.fails = false
+		return errors.New("the node is restarting")
 	case method == http.MethodGet && r.placed:
 		answer["torrents"] = map[model.InfoHash]model.Shape{torrent.InfoHash: {Size: torrent.Size, PieceLength: torrent.PieceLength}}
 	case method == http.MethodPost && r.away:
@@ -148,4 +154,32 @@ func TestACanaryMakesWayForAnAudit(t *testing.T) {
 	r.pool.MakeWay(map[canaries.Audit]bool{{InfoHash: torrent.InfoHash, Host: r.endpoint.Addr()}: true})
 	r.awaitHangUp(messages)
 	r.awaitHangUp(r.call())
+}
+
+func TestACallOutlastsAFailedQuestion(t *testing.T) {
+	r := newRig(t)
+	r.set(&r.fails, true)
+	r.call(3)
+	r.awaitSighting(150)
+}
+
+// An rTorrent with no piece sends nothing after its handshake.
+func TestACallerThatSendsNoBitfieldIsSighted(t *testing.T) {
+	t.Parallel()
+	r := newRig(t)
+	r.set(&r.placed, true)
+	socket, err := net.Dial("tcp", r.endpoint.String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer func() { _ = socket.Close() }()
+	_, err = socket.Write(slices.Concat([]byte(pp.Protocol), make([]byte, 8), torrent.InfoHash[:], make([]byte, 20)))
+	for deadline := time.Now().Add(time.Minute); len(r.sightings) == 0; time.Sleep(50 * time.Millisecond) {
+		if err := errors.Join(err, r.pool.Report(t.Context())); err != nil || time.Now().After(deadline) {
+			t.Fatalf("no sighting, and error %v", err)
+		}
+	}
+	if s := r.sightings[0]; s.LastBytes != 0 || s.Check() != nil {
+		t.Errorf("got %+v", s)
+	}
 }

@@ -18,7 +18,8 @@ import (
 
 const (
 	questionsPerSec, questionsAtOnce = 4, 32
-	questionTimeout                  = 3 * time.Second
+	// questionTimeout is nearly all of a handshake's time, since rTorrent does not call again for ten minutes.
+	questionTimeout = 9 * time.Second
 )
 
 // torrents is those for which the machine's canaries may be called.
@@ -54,13 +55,13 @@ func (t *torrents) all(ctx context.Context) iter.Seq[*wire.Torrent] {
 // catchUp learns of all canaries that were placed before a time. Calls that wait together share one question.
 func (t *torrents) catchUp(ctx context.Context, through time.Time) error {
 	return t.inTurn(ctx, func(ctx context.Context) error {
-		if t.askedAt.After(through) {
-			return nil
+		for !t.askedAt.After(through) {
+			if err := t.questions.Wait(ctx); err != nil {
+				return err
+			}
+			_ = t.ask(ctx, t.sinceMs) // after a failure the next node is asked
 		}
-		if err := t.questions.Wait(ctx); err != nil {
-			return err
-		}
-		return t.ask(ctx, t.sinceMs)
+		return nil
 	})
 }
 

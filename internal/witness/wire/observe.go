@@ -25,18 +25,21 @@ func (p *Port) ServeAny(ctx context.Context, swarms iter.Seq[Identity], handle f
 	go serve(ctx, p.utp, all, handle)
 }
 
-// Observe shows the remote no piece and takes none. It calls shown with the size of the remote's pieces when it first
-// learns them, and whenever they grow. It returns once shown reports false, nothing has grown for patience, or the connection ends.
-func (c *Conn) Observe(patience time.Duration, shown func(bytes int64) (more bool)) {
+// Observe shows the remote no piece and takes none. It calls shown with the size of the pieces that the remote came with, and of those
+// that it has, at first and whenever they grow. It returns once shown reports false, nothing has grown for patience, or the connection ends.
+func (c *Conn) Observe(patience time.Duration, shown func(firstBytes, bytes int64) (more bool)) {
 	torrent := c.Self.Torrent
 	c.Allowance = NewAllowance(torrent, 0)
 	messages, remote := c.Open(bitset.New(torrent.Pieces())), newRemoteState(torrent)
 	ticks := time.NewTicker(nudgeEvery)
 	defer ticks.Stop()
-	for last, grewAt := int64(-1), time.Now(); c.Flush() == nil && time.Since(grewAt) < patience; {
+	for first, last, grewAt := int64(-1), int64(-1), time.Now(); c.Flush() == nil && time.Since(grewAt) < patience; {
 		select {
 		case <-ticks.C:
-			c.nudge(&remote)
+			// Without the Fast extension a client that has no piece says nothing. Its call must count, or a neighbour's would be the first.
+			if c.nudge(&remote); c.Fast() {
+				continue
+			}
 		case message, open := <-messages:
 			if !open {
 				return
@@ -44,30 +47,29 @@ func (c *Conn) Observe(patience time.Duration, shown func(bytes int64) (more boo
 			if !slices.Contains([]pp.MessageType{pp.Have, pp.HaveAll, pp.HaveNone, pp.Bitfield}, message.Type) {
 				continue
 			}
-			remote.handle(message)
-			if held := torrent.sizeOf(remote.has); held > last {
-				if last, grewAt = held, time.Now(); !shown(held) {
-					return
-				}
+			if remote.handle(message); first < 0 {
+				first = torrent.sizeOf(remote.has)
+			}
+		}
+		if held := torrent.sizeOf(remote.has); held > last {
+			if last, grewAt = held, time.Now(); !shown(max(0, first), held) {
+				return
 			}
 		}
 	}
 }
 
-// nudge makes us look busy to the clients that need it. The request is cancelled in the same write, so that nothing is sent.
+// nudge makes us look busy to the clients that need it. The request is cancelled in the same write, so that nothing
+// is sent. So it may name a piece that the client lacks, as it must until rTorrent has shown one.
 func (c *Conn) nudge(remote *remoteState) {
 	needed := slices.ContainsFunc(nudgedPrefixes, func(prefix string) bool { return bytes.HasPrefix(c.PeerID[:], []byte(prefix)) })
 	if !needed {
 		return
 	}
-	piece, has := remote.has.NextSet(0)
-	if !has { // a change of interest makes rTorrent choke or unchoke us, and send its first have messages with that
-		c.Send(pp.Message{Type: pp.NotInterested})
-	}
-	if c.Send(pp.Message{Type: pp.Interested}); has {
-		c.Send(pp.Message{Type: pp.Request, Index: pp.Integer(piece), Length: 1})
-		c.Send(pp.Message{Type: pp.Cancel, Index: pp.Integer(piece), Length: 1})
-	}
+	piece, _ := remote.has.NextSet(0)
+	c.Send(pp.Message{Type: pp.Interested})
+	c.Send(pp.Message{Type: pp.Request, Index: pp.Integer(piece), Length: 1})
+	c.Send(pp.Message{Type: pp.Cancel, Index: pp.Integer(piece), Length: 1})
 }
 
 func (t *Torrent) sizeOf(pieces *bitset.BitSet) int64 {
