@@ -66,7 +66,8 @@ func (b *Buffer) Contested(member model.MemberID, scene *Scene) bool {
 	if e := b.isolationOf(member); e != nil {
 		leechedAtMs, leeching = e.leechedAtMs, len(e.acquainted) > 0 && slices.ContainsFunc(scene.Leechers, e.knows)
 	}
-	return leeching || leechedAtMs > scene.AnnouncedAtMs || b.Watched()
+	witnessed := b.Watched() || b.finishedSince(member, scene.AnnouncedAtMs)
+	return leeching || leechedAtMs > scene.AnnouncedAtMs || witnessed
 }
 
 func (e *isolation) knows(member model.MemberID) bool { return slices.Contains(e.acquainted, member) }

@@ -52,6 +52,8 @@ type memberOutcomes struct {
 	// free is set from level 3 if a sealed claim of the member's had a free download.
 	free  bool
 	proof partProof
+	// finishedAtMs is when a witness last reported the member as a finisher.
+	finishedAtMs int64
 }
 
 func (o *memberOutcomes) Code(c *codec.Coder) {
@@ -63,9 +65,12 @@ func (o *memberOutcomes) Code(c *codec.Coder) {
 	o.member.Code(c)
 	codec.Int(c, &o.atMs)
 	if c.AtLevel(3) {
-		partial := o.proof.heldBytes != 0
-		if codec.Flags(c, &o.free, &partial); partial {
+		partial, finished := o.proof.heldBytes != 0, o.finishedAtMs != 0
+		if codec.Flags(c, &o.free, &partial, &finished); partial {
 			o.proof.Code(c)
+		}
+		if finished {
+			codec.Near(c, &o.finishedAtMs, o.atMs)
 		}
 	}
 }

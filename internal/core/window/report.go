@@ -60,8 +60,11 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 		b.markProofs(s, report, swarm, b.observations[first:])
 	}
 	for _, a := range b.audits {
-		if a.session == s.id {
-			a.observe(b.observations[first:], fromWitnesses)
+		if a.session != s.id {
+			continue
+		}
+		if a.observe(b.observations[first:], fromWitnesses); a.Kind == model.AuditStorage {
+			b.noteFinishers(a, b.observations[first:], clock.NowMs)
 		}
 	}
 	b.spendTake(s.id, b.observations[first:])
