@@ -286,6 +286,9 @@ func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *mo
 	if event.Trial.Final && b.waitedAtMs != clock.NowMs && b.waiting(clock, policy) {
 		b.waitedAtMs = clock.NowMs
 	}
+	if report := event.Trial; report.Dialled && report.Concealed && s.trial.unreported() {
+		s.countedAtMs = 0 // an answer by uTP takes seconds, so the next trial must not begin at an announce that may lack its end
+	}
 	s.trial.hearReport(event.Trial)
 	b.closeIfEnded(s, clock, policy)
 }

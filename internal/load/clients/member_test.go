@@ -51,6 +51,8 @@ type member struct {
 	mu sync.Mutex
 	// announced is the highest acknowledged upload for each info hash and peer id.
 	announced map[[2]string]int64
+	// rises has, for each torrent, what every acknowledged announce added to that.
+	rises map[model.InfoHash][]int64
 }
 
 // ports numbers the members of all sites, whose clients' control ports share one address.
@@ -59,7 +61,7 @@ var ports atomic.Uint32
 func (s *site) enrol(p program) *member {
 	m := &member{
 		program: p, site: s, id: model.MemberID(len(s.members) + 1), addr: netip.AddrPortFrom(newHost(s.t), uint16(20_000+ports.Add(1))),
-		dir: s.t.TempDir(), uplinkKiB: 4096, factor: 1, announced: map[[2]string]int64{},
+		dir: s.t.TempDir(), uplinkKiB: 4096, factor: 1, announced: map[[2]string]int64{}, rises: map[model.InfoHash][]int64{},
 	}
 	s.members = append(s.members, m)
 	must(s.t, swarm.Register(s.t.Context(), s.api, &swarm.Plan{Members: []*swarm.Member{{ID: m.id}}}, s.venue))
@@ -114,6 +116,9 @@ func (m *member) startRelay() {
 				m.mu.Lock()
 				defer m.mu.Unlock()
 				peer := [2]string{u.Query().Get("info_hash"), u.Query().Get("peer_id")}
+				var hash model.InfoHash
+				copy(hash[:], peer[0])
+				m.rises[hash] = append(m.rises[hash], max(0, uploaded(u)-m.announced[peer]))
 				m.announced[peer] = max(m.announced[peer], uploaded(u))
 			}
 			return nil

@@ -43,6 +43,8 @@ type site struct {
 	witnesses []netip.Addr
 	members   []*member
 	torrents  uint64
+	// torrentOf has the torrent of each closed audit that trials has returned, by member and number.
+	torrentOf map[[2]uint64]model.InfoHash
 }
 
 func newSite(t *testing.T, interval time.Duration, witnessHosts int) *site {
@@ -183,10 +185,12 @@ func (s *site) windows() iter.Seq[*evidence.Inputs] {
 // trials returns, by member, the finished audits to which a witness went.
 func (s *site) trials(kind model.AuditKind) map[model.MemberID][]evidence.Trial {
 	trials := map[model.MemberID][]evidence.Trial{}
+	s.torrentOf = map[[2]uint64]model.InfoHash{}
 	for in := range s.windows() {
 		for _, trial := range in.Trials {
 			if trial.Kind == kind && trial.End != evidence.TrialDiscarded {
 				trials[trial.Member] = append(trials[trial.Member], trial)
+				s.torrentOf[[2]uint64{uint64(trial.Member), trial.Number}] = in.InfoHash
 			}
 		}
 	}

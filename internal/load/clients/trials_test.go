@@ -39,6 +39,27 @@ func finished(trials []evidence.Trial) []evidence.Trial {
 	return slices.DeleteFunc(slices.Clone(trials), func(trial evidence.Trial) bool { return trial.End != evidence.TrialFinished })
 }
 
+// countedWhole reports whether a client has announced all of a request, to the byte. One by uTP takes up to
+// three seconds, so an announce can fall within it. The next ones must then add the rest, beside other audits' whole blocks.
+func (m *member) countedWhole(trial evidence.Trial) bool {
+	rest := trial.TakeBytes + m.overheadPerBlock - trial.Claimed
+	if rest <= 0 || !trial.Concealed {
+		return rest == 0
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	rises := m.rises[m.site.torrentOf[[2]uint64{uint64(m.id), trial.Number}]]
+	for i := range rises {
+		beyond := -rest
+		for next := i + 1; next < len(rises) && rises[i] == trial.Claimed; next++ {
+			if beyond += rises[next]; beyond >= 0 && beyond%(model.TrialBytesMax+m.overheadPerBlock) == 0 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 	const trialsLeast = 10
 	s := newSite(t, 10*time.Second, 3)
@@ -53,6 +74,11 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 			if count := len(finished(trials[m.id])); count < trialsLeast {
 				missing = append(missing, fmt.Sprintf("%s, which finished %d of %d trials", m.name, count, len(trials[m.id])))
 			}
+			for _, trial := range finished(trials[m.id]) {
+				if trial.Dialled && !m.countedWhole(trial) {
+					missing = append(missing, fmt.Sprintf("%s, which did not count the whole request: %+v", m.name, trial))
+				}
+			}
 		}
 		return missing
 	})
@@ -61,9 +87,6 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 		for _, trial := range finished(trials[m.id]) {
 			if !trial.Passed() || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
 				t.Errorf("%s: %+v", m.name, trial)
-			}
-			if trial.Dialled && trial.Claimed != trial.TakeBytes+m.overheadPerBlock {
-				t.Errorf("%s did not count the whole request: %+v", m.name, trial)
 			}
 			// A client that calls by uTP counts only what the witness's buffer lets out.
 			if m.overheadPerBlock > 0 && (trial.Spoiled || trial.TakeBytes <= 2048 && trial.Claimed < trial.TakeBytes) {
