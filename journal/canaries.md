@@ -63,3 +63,13 @@ The fall to 83.6% was not traced; the same seed with staff gave 92.9%. In the la
 
 With real witnesses and 32-piece downloads, canaries saw every piece of libtorrent, Transmission and aria2, and 27 to 31 of rTorrent's, which hangs up when it finishes.
 In a download of 68 intervals, new seeders too slow to send a witness a whole piece were suspect until staff charged the case.
+
+## What an independent tester found
+
+- **A neighbour had an honest rTorrent charged a whole torrent, unasked.** It read both endpoints from the client's sockets and showed the pieces itself, beside an inflater that sent nothing.
+  An rTorrent with no piece sends no bitfield, so its own call was no sighting, and the neighbour's was the first. aria2, which says that it has none, was safe. Such a call now counts.
+  A neighbour could also overtake the member's handshake, so a later call that lacks the first one's pieces marks the address as shared.
+- **Silence after the last piece was taken for a denial.** A web seed's user whose announces are lost or refused sends the same. Both are now a case for staff.
+- rTorrent's source shows that any request makes it send its have messages, and that it looks at the piece only when it serves it. So the nudge asks for piece 0 until one is shown.
+  Of six ghosts whose first piece came late, the first nudge saw none, and both later ones saw all. The change of interest went because rTorrent then chokes the canary for up to 30 s.
+- A canary hung up if its one question failed or took 3 s. It now asks again for up to 9 s.

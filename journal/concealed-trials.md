@@ -67,3 +67,9 @@ way to match them. But rTorrent's bitfield gives each socket's torrent away, and
 ## Testing the packet count
 
 Real clients' counts vary with load, so their test compares means. `TestEachStepBringsExactlyOnePacketWhateverTheLength` checks the witness's side without timers, and allows no spread at all.
+
+## An announce within the lockstep
+
+A block takes 2.4 s, and Transmission unchokes and announces on like timers. So at an interval of 10 s its announce often cut a request: it claimed 8,292 of 16,397 bytes, and the rest with its next announce.
+The next trial took the first of those announces for its opening, and an honest client then claimed 9,142 bytes for 1,024, which is a usable excess.
+A trial now opens only at an announce that came after the last one's report, if that one was dialled by uTP. Of 329 trials of six Transmissions, five were then cut, and none had an excess.

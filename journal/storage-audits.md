@@ -70,3 +70,9 @@ With 400 members at an interval of 2 s, a node used 30.2 and 29.6 s of processor
 The worst pairing is 1.5 ms a try, so five tries a second take under 1% of one core. The budget holds the bytes to 0.25% of downloads, and an honest member needed 0.8 to 1.5 pieces a day.
 
 Seven kills each of a node and a witness, and a split, in 130 s left 70 honest members at 99% or more and ten fake seeders at zero. None of 15,404 reads went backwards, and 488 draws replayed.
+
+## The seeder that finishes a piece
+
+A task leaves out the seeders that are under audit, but an audit can begin after that, and a serving audit reaches back to its member's last announce.
+A tester ran twelve accounts that sent one block and stalled, beside one honest libtorrent. Three of its 13 closed audits then held 0.5 to 2 MB of their pieces, and counted as undisturbed. It stayed `good`.
+To mark every audit beside a try would mark all those of a large swarm. So the witness's report marks only the audits of the seeders that sent it bytes, whenever it comes.
