@@ -22,8 +22,10 @@ type accounts struct {
 	changes []rowChange
 	// summaries holds those that listSummaries has made, until their accounts change. It is no part of a snapshot.
 	summaries map[model.MemberID]Summary
-	// coder is here because one on the stack would escape to the heap.
-	coder codec.Coder
+	sums      runningSums
+	// coder and decoded are here because they would escape from the stack to the heap.
+	coder   codec.Coder
+	decoded Account
 	// fetched only keeps the compiler from dropping the reads of prefetch.
 	fetched byte
 }
@@ -119,19 +121,17 @@ func (t *accounts) prefetch(i, n int, member func(i int) model.MemberID) {
 
 // get returns a member's account, which is empty if nothing has happened yet.
 func (t *accounts) get(member model.MemberID) Account {
-	var account Account
-	t.load(member, &account)
-	return account
+	t.load(member, &t.decoded)
+	return t.decoded
 }
 
 // at returns a row's account.
 func (t *accounts) at(r *row) Account {
-	var account Account
-	account.decode(&t.coder, t.encoded.Get(r.encoded))
-	return account
+	t.decoded.decode(&t.coder, t.encoded.Get(r.encoded))
+	return t.decoded
 }
 
-// load is get without the garbage. It reports whether the member has a row.
+// load is get without the copy. It reports whether the member has a row.
 func (t *accounts) load(member model.MemberID, account *Account) bool {
 	r := t.find(member)
 	if r == nil {
@@ -153,9 +153,16 @@ func (a *Account) decode(c *codec.Coder, encoded []byte) {
 // the record's totals alone, and returns the rest of the record still encoded. If it cannot, it
 // loads the whole account and returns nil.
 func (t *accounts) loadTotals(member model.MemberID, account *Account) (rest []byte) {
-	r := t.find(member)
-	if r == nil || r.recordEnd == 0 {
-		t.load(member, account)
+	if r := t.find(member); r != nil {
+		return t.totalsAt(r, account)
+	}
+	*account = Account{Member: member}
+	return nil
+}
+
+func (t *accounts) totalsAt(r *row, account *Account) (rest []byte) {
+	if r.recordEnd == 0 {
+		account.decode(&t.coder, t.encoded.Get(r.encoded))
 		return nil
 	}
 	encoded, c := t.encoded.Get(r.encoded), &t.coder
@@ -186,6 +193,11 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 	r := &t.rows[i]
 	if r.standing != judge.Good {
 		delete(t.summaries, r.member)
+	}
+	if int(i) < t.sums.rows {
+		t.totalsAt(r, &t.decoded)
+		t.sums.add(&t.decoded, -1)
+		t.sums.add(account, 1)
 	}
 	r.changed, r.judgedHeld, r.standing, r.recordEnd = position, account.JudgedHeld(), account.Standing, uint16(recordEnd)
 	if int(r.recordEnd) != recordEnd {
