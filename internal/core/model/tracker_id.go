@@ -2,6 +2,7 @@ package model
 
 import (
 	"encoding/base64"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
@@ -62,8 +63,11 @@ func ParseTrackerID(text []byte) (t TrackerID) {
 		return TrackerID{}
 	}
 	n, err := base64.RawURLEncoding.Decode(buffer[:], text)
-	c := codec.Decoder(buffer[:n])
-	if t.Code(&c); err != nil || c.Finish() != nil || t.Chain == 0 {
+	if err != nil || buffer[0] == 0 { // as in every Receipt
+		return TrackerID{}
+	}
+	c := codec.Decoder(slices.Clone(buffer[:n])) // which keeps the buffer off the heap for a Receipt
+	if t.Code(&c); c.Finish() != nil || t.Chain == 0 {
 		return TrackerID{}
 	}
 	return t
