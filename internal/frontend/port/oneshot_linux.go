@@ -160,6 +160,16 @@ func (s *Server) isOneShot(fd int, x *Exchange) bool {
 // acknowledgeNow is for a client that may be waiting for an acknowledgement to send the rest.
 func acknowledgeNow(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) }
 
+// finishNow is Finish for a caller that has the time to send a one-shot's reply.
+func (s *Server) finishNow(x *Exchange, status int) {
+	if x.finished != s.finished {
+		x.Finish(status)
+		return
+	}
+	x.status = status
+	s.sendOneShot(x)
+}
+
 func (s *Server) sendOneShot(x *Exchange) {
 	response := x.response()
 	if x.sealer != nil {

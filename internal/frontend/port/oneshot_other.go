@@ -45,6 +45,8 @@ func (s *Server) serveConn(conn net.Conn) {
 	c.serve()
 }
 
+func (*Server) finishNow(x *Exchange, status int) { x.Finish(status) }
+
 func (c *stream) closeWrite() {
 	if conn, ok := c.socket.(*net.TCPConn); ok {
 		_ = conn.CloseWrite() // the read fails too

@@ -15,6 +15,9 @@ const (
 	forwardEvery = 8 * time.Millisecond
 	// heartbeatEvery is the longest between two batches, which may be empty.
 	heartbeatEvery = 100 * time.Millisecond
+	// sentByReaderMax is how many replies of a batch its reader sends itself, which saves waking a writer.
+	// They take about a millisecond.
+	sentByReaderMax = 48
 )
 
 // Forwarder is the end of a relay that has the port.
@@ -54,9 +57,16 @@ func (f *Forwarder) Run(conn io.ReadWriter) error {
 					ended <- nil
 				}()
 			}
-			for more(c) {
+			for count := 0; more(c); count++ {
 				reply.Code(c)
-				f.answer(c, &reply)
+				switch x := f.fill(&reply); {
+				case x == nil:
+					c.Fail("a reply to no request")
+				case count < sentByReaderMax:
+					f.server.finishNow(x, reply.status)
+				default:
+					x.Finish(reply.status)
+				}
 			}
 		})
 	}()
@@ -64,6 +74,11 @@ func (f *Forwarder) Run(conn io.ReadWriter) error {
 }
 
 func (f *Forwarder) forward(to io.Writer) error {
+	timer, err := yield.NewTimer()
+	if err != nil {
+		return err
+	}
+	defer timer.Close()
 	w, heartbeat := batchWriter{to: to}, time.NewTimer(0)
 	var lastID uint64
 	for {
@@ -71,7 +86,7 @@ func (f *Forwarder) forward(to io.Writer) error {
 		select {
 		case x = <-f.requests:
 			if !w.full() {
-				time.Sleep(time.Until(time.Now().Truncate(forwardEvery).Add(forwardEvery)))
+				timer.Sleep(time.Until(time.Now().Truncate(forwardEvery).Add(forwardEvery)))
 			}
 		case <-heartbeat.C:
 		}
@@ -101,18 +116,18 @@ func (w *batchWriter) next(waiting <-chan *Exchange) *Exchange {
 	return <-waiting
 }
 
-func (f *Forwarder) answer(c *codec.Coder, reply *relayedReply) {
+// fill returns the exchange that a reply answers, ready to be finished, or nil.
+func (f *Forwarder) fill(reply *relayedReply) *Exchange {
 	f.mu.Lock()
 	x := f.unanswered[reply.id]
 	delete(f.unanswered, reply.id)
 	f.mu.Unlock()
 	if x == nil {
-		c.Fail("a reply to no request")
-		return
+		return nil
 	}
 	if reply.limited {
 		x.Limited()
 	}
 	x.Body, x.Location = append(x.Body, reply.body...), append(x.Location, reply.location...)
-	x.Finish(reply.status)
+	return x
 }

@@ -91,13 +91,13 @@ func (l *handshakeLoop) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		turnStart := time.Now()
 		turnEnd := turnStart.Add(sliceTime)
-		ready, err := unix.EpollWait(l.epoll, events, 0)
-		for _, event := range events[:max(ready, 0)] {
+		ready, errno := socket.Ready(l.epoll, events)
+		for _, event := range events[:ready] {
 			if element := l.suspended[event.Fd]; element != nil {
 				l.advance(element)
 			}
 		}
-		if err == nil && ready < len(events) {
+		if errno == 0 && ready < len(events) {
 			l.quietAt = turnStart
 		}
 		now := time.Now()

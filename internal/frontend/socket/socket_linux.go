@@ -20,6 +20,15 @@ func Accept(listener int) (fd int, remote netip.Addr, errno unix.Errno) {
 	return int(result), netip.AddrFrom16(addr.Addr), errno
 }
 
+// Ready fills events from an epoll set without waiting, and returns their number.
+func Ready(epoll int, events []unix.EpollEvent) (int, unix.Errno) {
+	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
 // Read returns 0 bytes both on an error and at the end of the stream.
 func Read(fd int, buf []byte) (int, unix.Errno) { return transfer(unix.SYS_RECVFROM, fd, buf, 0) }
 

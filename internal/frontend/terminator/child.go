@@ -51,7 +51,7 @@ func Run() error {
 	if err := unix.Dup2(unix.Stderr, unix.Stdout); err != nil {
 		return err
 	}
-	err = forwarder.Run(conn)
+	err = forwarder.Run(direct(conn))
 	if errors.Is(err, io.EOF) || errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
 		return nil // the node has ended
 	}

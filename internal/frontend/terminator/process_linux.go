@@ -1,11 +1,15 @@
 package terminator
 
 import (
+	"io"
+	"net"
 	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
 // followEvery is how often the child looks which cores the node may use.
@@ -13,6 +17,8 @@ const followEvery = time.Second
 
 // ownBinary is this very build, even after an upgrade has replaced its file.
 func ownBinary() string { return "/proc/self/exe" }
+
+func direct(conn net.Conn) io.ReadWriter { return socket.Direct(conn) }
 
 // followNode keeps the child on the node's cores when an operator moves the node to others.
 func followNode() {

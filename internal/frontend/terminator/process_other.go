@@ -2,7 +2,11 @@
 
 package terminator
 
-import "os"
+import (
+	"io"
+	"net"
+	"os"
+)
 
 func ownBinary() string {
 	path, _ := os.Executable() // starting it then fails
@@ -10,3 +14,5 @@ func ownBinary() string {
 }
 
 func followNode() {}
+
+func direct(conn net.Conn) io.ReadWriter { return conn }

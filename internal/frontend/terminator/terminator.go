@@ -141,7 +141,7 @@ func (c *child) serve(ctx context.Context) error {
 		c.relay.ClosePort()
 		_ = c.conn.SetDeadline(time.Now().Add(closeWaitMax)) // it may be closed by now
 	})()
-	err := c.relay.Run(c.conn)
+	err := c.relay.Run(direct(c.conn))
 	return errors.Join(err, c.end())
 }
 

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
+
+const describeVariable = "LANTERNHOLD_TEST_DESCRIBE_PROCESS"
+
+// This follows the product's init, since files are initialized in the order of their names.
+func init() {
+	if os.Getenv(describeVariable) == "" {
+		return
+	}
+	slacks := make(chan int)
+	go func() { // on another thread, since init holds the first
+		slack, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+		slacks <- slack
+	}()
+	name, _ := os.ReadFile(nameFile)
+	fmt.Printf("%d %q %q %q", <-slacks, name, os.Args[1:], os.Getenv(nameVariable))
+	os.Exit(0)
+}
+
+func TestANodeTakesTimerSlackAndKeepsItsNameAndArguments(t *testing.T) {
+	inherited, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	if err != nil {
+		t.Skip("this kernel has no timer slack:", err)
+	}
+	name, _ := os.ReadFile(nameFile)
+	for command, slack := range map[string]int{"node": max(inherited, int(timerSlack)), "bench": inherited} {
+		process := exec.Command(os.Args[0], command, "two words")
+		process.Env = append(os.Environ(), describeVariable+"=1")
+		got, err := process.Output()
+		if want := fmt.Sprintf("%d %q %q %q", slack, name, process.Args[1:], ""); err != nil || string(got) != want {
+			t.Errorf("got %s and %v, want %s", got, err, want)
+		}
+	}
+}
