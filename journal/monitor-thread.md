@@ -1,0 +1,32 @@
+# Go's monitor thread, and other wake-ups
+
+## Problem
+
+Over HTTPS a node is idle between batches, hundreds of times a second. Go's monitor thread sleeps while all processors do, and the next ordinary system call wakes it.
+It then naps for 20 µs, fifty times over, before it slows down. With Linux's timer slack of 50 µs, that is a context switch every 70 µs for most of the time.
+In a virtual machine each costs several microseconds.
+
+## Options
+
+Three nodes with two processors each ran on a busy Xeon (2.8 GHz). One took 1,800 full handshakes a second, with 6,000 peers. Each cell is three runs, taken in turn, in µs for each announce.
+
+| timer slack | TLS process | its node | the other two | context switches | verdict |
+| --- | --- | --- | --- | --- | --- |
+| 50 µs, as it was | 459, 457, 462 | 219, 222, 223 | 332, 314, 333 | 15.8, 16.2, 14.9 | |
+| **250 µs** | 417, 430, 431 | 181, 182, 178 | 274, 287, 283 | 12.1, 11.4, 11.6 | Chosen: 12% less |
+| 1 ms | 422, 389, 392 | 173, 160, 161 | 278, 248, 267 | 8.4, 9.6, 8.7 | No, though it is 18% less |
+
+The monitor takes a processor from a thread in `fdatasync` after two naps, and the scheduler naps before it steals a goroutine. At 1 ms, a node on one processor could spend most of its time behind
+the disk. That is an argument, since the machine was too busy to show tails. A first round beside a full test run showed no gain at all: threads that wait for a core do not nap often.
+
+Slack is inherited, and setting another thread's needs `CAP_SYS_NICE`. The monitor starts before any of our code, and `syscall.AllThreadsSyscall` refuses a program with cgo.
+`TimerSlackNSec` would serve only systemd. So `lanternhold node` sets the slack and executes itself again, which [was rejected before](tls-process.md) as worth 10 µs. That trial ran near saturation, where the gain is smallest.
+
+The TLS process now also avoids the calls that wake the monitor. It polls its handshakes and uses the relay with raw system calls, and gathers requests on a timer descriptor.
+The goroutine that reads a small batch of replies sends them itself.
+
+## Not done
+
+- **Removing the relay.** Apart from the wake-ups it is about 2% of the two processes, and [the reasons for a second process](tls-process.md) stand.
+- **Fewer calls on the plain port.** Of its seven, only the look at a request's age and the look for late bytes could go. Together they are under 2% of a node, and each guards a promise.
+  Accepting, sending and closing are 24%, nearly all of it TCP's own work.
