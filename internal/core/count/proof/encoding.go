@@ -30,7 +30,7 @@ func codeTime(c *codec.Coder, atMs *int64, present bool, near int64) {
 
 func (f *fact) code(c *codec.Coder, near *fact) {
 	echoed := f.echoMs != 0
-	codec.Flags(c, &f.stopped, &f.resets, &echoed, &f.inferred, &f.fell)
+	codec.Flags(c, &f.stopped, &f.resets, &echoed, &f.inferred, &f.fell, &f.unstopped)
 	codec.Near(c, &f.atMs, near.atMs)
 	codec.Near(c, &f.line, cmp.Or(near.line, f.atMs<<mintedBits))
 	codeTime(c, &f.echoMs, echoed, f.atMs)

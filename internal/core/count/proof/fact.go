@@ -42,6 +42,7 @@ type fact struct {
 	id                          uint32
 	opened                      bool
 	stopped, completed, refused bool
+	unstopped                   bool // it has no bytes, and no stopped had arrived under its peer id
 	fell                        bool // it is below a running counter, and has no tracker id
 	resets                      bool // the client has been seen to reset
 	inferred                    bool // its run's beginning rests on more than its tracker ids

@@ -14,6 +14,8 @@ import (
 // ends is what a record knows of Transmission's stoppeds, copies included.
 // Every one that has arrived after othersMs is of line, and the pause is shown by one of those.
 type ends struct {
+	// stoppedIDs has a byte for each of the last four peer ids under which a stopped has arrived.
+	stoppedIDs                uint32
 	line                      int64
 	lastMs, priorMs, othersMs int64 // priorMs is the arrival of the last but one
 	// The stoppeds from beforeMs to othersMs were of earlier, and the next came at firstMs.
@@ -51,6 +53,7 @@ func (e *ends) code(c *codec.Coder, nearMs int64, paid Pair) {
 	}
 	codec.Near(c, &e.line, nearMs<<mintedBits)
 	codec.Near(c, &e.lastMs, nearMs)
+	codec.Uint(c, &e.stoppedIDs)
 	codeTime(c, &e.priorMs, prior, e.lastMs)
 	if others {
 		codec.Near(c, &e.othersMs, e.lastMs)
@@ -118,11 +121,26 @@ func (e *ends) note(q *request) {
 		e.line, e.othersMs, e.pause = q.provenLine(), e.lastMs, pause{}
 	}
 	e.priorMs, e.lastMs = e.lastMs, q.atMs
+	if q.drawsIDs && !e.hasStopped(q.id) {
+		e.stoppedIDs = e.stoppedIDs<<8 | byteOf(q.id)
+	}
 	// Its own counters may have been read after the resume, and a tier that was added in the pause holds those bytes too.
 	first := e.pause.atMs <= q.echo.atMs && e.othersMs < q.echo.readAfterMs()
 	if q.pauses() && !q.refused && first {
 		e.pause = pause{q.echo.readAfterMs(), q.atMs, q.echo.total}
 	}
+}
+
+func byteOf(id uint32) uint32 { return 1 + id%255 }
+
+// hasStopped reports whether a stopped may have arrived under a peer id. A collision can only lose bytes.
+func (e *ends) hasStopped(id uint32) bool {
+	for ids := e.stoppedIDs; ids != 0; ids >>= 8 {
+		if ids&0xff == byteOf(id) {
+			return true
+		}
+	}
+	return false
 }
 
 // markOf returns a request of p's chain after which no other line has read the reply to a stopped.
@@ -196,7 +214,8 @@ func (r *Record) hasRestarted(q *request, readAfterMs int64) bool {
 	}
 	opener, _ := r.lastOf(q.opens)
 	// An echoed request without bytes may be a retry from within the pause, after the reset.
-	return opener != nil && r.ends.lastMs < readAfterMs && !q.echo.counter.none()
+	ran := !q.echo.counter.none() || q.echo.unstopped
+	return opener != nil && r.ends.lastMs < readAfterMs && ran
 }
 
 func (q *request) sharesEcho(p *fact) bool { return p.line == q.line && p.echoMs == q.echoMs }

@@ -102,6 +102,10 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	r.keeps = r.keeps || resumes && doubted && kept
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
 		q.noteChain(&a.PeerID, a.CountOnly)
+		// A record that began in mid-run may have missed one.
+		heardAll := r.ends.stoppedIDs != 0 || r.ends.lastMs == 0
+		unstopped := heardAll && !r.ends.hasStopped(q.id)
+		q.unstopped = q.drawsIDs && q.counter.none() && unstopped
 		r.ends.wasted = r.ends.wasted || a.Corrupt > 0
 	}
 	for i := range r.known() {
