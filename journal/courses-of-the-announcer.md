@@ -86,7 +86,7 @@ A reviewer found them among about 420,000. The model's usual histories had been 
 | 15 of 10 | The opening took an added tier's `started` for a resume. | A second URL name ends the opening. |
 
 Another 380,000, two thirds of them from the same seeds, showed none. That run had a slightly weaker form of the second fix. More may lie in longer campaigns.
-The history that is low again would need the peer id of the `stopped` before the echoed request, which a record forgets. Storing that is not tried.
+The history that is low again would need the peer id of the `stopped` before the echoed request, which a record forgets. Storing that was [tried later](turns-of-a-tier.md#the-last-two-ideas), and kept.
 
 ## Review of the twins and of equal `left`
 

@@ -30,9 +30,10 @@ The generators and 40,000 histories of the model found nothing too high.
 The oracle has no `paused`, so it was given the true events of 30,000 random histories, and the counter their `paused` forms. At first 167 were too high, and 6 of those still are. With the dating 15 were, and one of those was new.
 So the dating is not kept, and is on the branch `alternative/dating-partial-seeds`. One of the 15 has two tiers under one name.
 In the others, as we read them, a tier's request overtakes one whose reply that tier reads, which the model cannot do. If the oracle is narrowed to exclude that, and a second developer checks it, the dating can be kept.
+[That review](turns-of-a-tier.md) found some such worlds possible, and kept a narrower form.
 
 ## Which tier has which URL
 
 The truth gains nothing in faultless histories, which have one URL. So have those with losses, where it only removes the doubt of a second tier under one name.
 At a backup URL it gains 53 histories. But a search must count the least of all assignments, and the oracle, which is such a search, finds a twin for 58 of the 73 low ones.
-A search could therefore make at most 15 of 234 exact. It was not built.
+A search could therefore make at most 15 of 234 exact. It was [built later](turns-of-a-tier.md#the-last-two-ideas).

@@ -36,7 +36,7 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		seed    uint64
 		worst   int64
 	}{
-		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772}, {oneName, third, 360017418, 20499633627},
+		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
 		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 43206757486},
 		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294}, // a twin would need its left too
 	} {
@@ -47,6 +47,14 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		}
 		bound := knownbug.Bound[int64]{Right: want.uploaded + want.downloaded, Worst: c.worst}
 		knownbug.Expect(t, got.uploaded+got.downloaded, bound, "seed %d: counted %v of %v", c.seed, got, want)
+	}
+}
+
+// The echoed started has no bytes, but no stopped had come under its peer id, so it is no retry from within a pause.
+func TestANewPeerIDShowsAResetAfterAStartFromZero(t *testing.T) {
+	h := tierHabits{prefix: third, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}
+	if _, want, got := h.play(t, 360017418); got != want {
+		t.Errorf("counted %v of %v", got, want)
 	}
 }
 

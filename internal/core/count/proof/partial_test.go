@@ -99,3 +99,22 @@ func TestTheSlowerCopyOfAStartPartsNoRuns(t *testing.T) {
 		}
 	}
 }
+
+func TestAPausedWithZerosProvesNoMoreThanItsOwnTurn(t *testing.T) {
+	const started, stopped, paused = model.EventStarted, model.EventStopped, model.EventPaused
+	for name, requests := range map[string][]oracle.Request{
+		"the tier with a new passkey overtakes a retried stopped": {
+			{AtMs: 1200_000, Event: paused}, {AtMs: 1270_000, Event: stopped, Uploaded: 2}, {AtMs: 1470_000, Event: paused},
+			{AtMs: 1540_000, Event: stopped, Uploaded: 3, OldPasskey: true}, {AtMs: 1610_000, Event: stopped}, {AtMs: 1680_000, Event: paused},
+		},
+		"the torrent has not started under its peer id": {
+			{AtMs: 1070_000, Event: started}, {AtMs: 1270_000, Uploaded: 3},
+			{AtMs: 1271_000, Event: paused, URL: 1, ID: 1}, {AtMs: 1472_000, Uploaded: 3, ID: 1},
+		},
+	} {
+		for i := range requests {
+			requests[i].Echoes = -1
+		}
+		t.Run(name, func(t *testing.T) { requireAtMost(t, 3, &oracle.History{Prefix: "-TR3000-", Requests: requests}) })
+	}
+}
