@@ -4,19 +4,18 @@ package certs
 
 import (
 	"bytes"
-	"crypto"
-	"crypto/ecdsa"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"os"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
 const (
@@ -26,10 +25,6 @@ const (
 	// for as long again, which is many announce intervals.
 	ticketKeyLife = 24 * time.Hour
 )
-
-// keyExchanges leaves out P-384 and P-521, which cost 6 and 20 times as much as X25519. A client
-// that opens with one is asked for another. The post-quantum hybrid stays, since passkeys are long-lived.
-var keyExchanges = []tls.CurveID{tls.X25519MLKEM768, tls.X25519, tls.CurveP256}
 
 // Load reads a PEM certificate chain and its key. Handshakes pick up new files
 // within a few seconds; while those are unusable, expired or without their chain, the
@@ -94,32 +89,37 @@ type Source struct {
 	now               func() time.Time
 	roots             *x509.CertPool // nil for this machine's
 
-	mu             sync.Mutex
-	checked        time.Time
-	pair           Pair
-	modern, legacy *tls.Config
-	chain          chain
+	mu       sync.Mutex
+	checked  time.Time
+	pair     Pair
+	parsed   tls.Certificate
+	chain    chain
+	identity *tlsserver.Identity
+	epoch    int64 // of its ticket keys
 }
 
-func (s *Source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+// Identity returns what a handshake should be served now.
+func (s *Source) Identity() *tlsserver.Identity {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.recheck()
-	if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
-		return s.modern, nil
-	}
-	return s.legacy, nil
+	return s.identity
+}
+
+func (s *Source) configFor(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+	return s.Identity().ConfigFor(hello)
 }
 
 func (s *Source) recheck() {
 	if now := s.now(); now.Sub(s.checked) >= recheckEvery {
 		s.checked = now
-		if err := s.read(); err != nil {
+		err := s.read()
+		if s.epoch != s.currentEpoch() {
+			err = errors.Join(err, s.serve(s.pair, s.parsed))
+		}
+		if err != nil {
 			s.logger.Warn("keeping the old TLS certificate", "error", err)
 		}
-		epoch := now.Unix() / int64(ticketKeyLife.Seconds())
-		// The next epoch's key is for tickets from a node whose clock is ahead.
-		s.modern.SetSessionTicketKeys([][32]byte{s.ticketKey(epoch), s.ticketKey(epoch - 1), s.ticketKey(epoch + 1)})
 	}
 }
 
@@ -132,7 +132,7 @@ func (s *Source) read() error {
 	if err != nil {
 		return fmt.Errorf("TLS key: %w", err)
 	}
-	if s.modern != nil && bytes.Equal(certPEM, s.pair.CertPEM) && bytes.Equal(keyPEM, s.pair.KeyPEM) {
+	if s.identity != nil && bytes.Equal(certPEM, s.pair.CertPEM) && bytes.Equal(keyPEM, s.pair.KeyPEM) {
 		return nil
 	}
 	return s.use(Pair{certPEM, keyPEM})
@@ -156,26 +156,32 @@ func (s *Source) use(encoded Pair) error {
 		}
 		s.logger.Warn("clients will refuse the TLS certificate, and there is no better one", "error", err)
 	}
-	if key, ok := pair.PrivateKey.(*ecdsa.PrivateKey); ok {
-		pair.PrivateKey = deterministicSigner{key}
+	if err := s.serve(encoded, pair); err != nil {
+		return err
 	}
-	s.pair, s.chain = encoded, certificates
-	s.modern = &tls.Config{MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
-	s.legacy = &tls.Config{MinVersion: tls.VersionTLS12, Certificates: []tls.Certificate{pair}, CurvePreferences: keyExchanges}
+	s.chain = certificates
 	return nil
 }
 
-func (s *Source) ticketKey(epoch int64) [32]byte {
-	mac := hmac.New(sha256.New, bytes.TrimSpace(s.pair.KeyPEM))
-	_, _ = fmt.Fprintf(mac, "lanternhold session tickets %d", epoch) // a hash never fails
-	return [32]byte(mac.Sum(nil))
+// serve puts a pair to use, with this epoch's ticket keys.
+func (s *Source) serve(encoded Pair, parsed tls.Certificate) error {
+	epoch := s.currentEpoch()
+	identity, err := tlsserver.NewIdentity(parsed, encoded.ticketKeys(epoch))
+	if err != nil {
+		return fmt.Errorf("TLS certificate %s: %w", s.certFile, err)
+	}
+	s.pair, s.parsed, s.epoch, s.identity = encoded, parsed, epoch, identity
+	return nil
 }
 
-// deterministicSigner has the library derive its nonces as RFC 6979 does, which is quicker than its
-// default. That is weaker only where one message is signed twice, and all that a server signs in a
-// handshake includes its own fresh random number.
-type deterministicSigner struct{ *ecdsa.PrivateKey }
+func (s *Source) currentEpoch() int64 { return s.now().Unix() / int64(ticketKeyLife.Seconds()) }
 
-func (s deterministicSigner) Sign(_ io.Reader, digest []byte, options crypto.SignerOpts) ([]byte, error) {
-	return s.PrivateKey.Sign(nil, digest, options)
+func (p Pair) ticketKeys(epoch int64) (keys tlsserver.TicketKeys) {
+	// The next epoch's key is for tickets from a node whose clock is ahead.
+	for i, epoch := range [len(keys)]int64{epoch, epoch - 1, epoch + 1} {
+		mac := hmac.New(sha256.New, bytes.TrimSpace(p.KeyPEM))
+		_, _ = fmt.Fprintf(mac, "lanternhold session tickets %d", epoch) // a hash never fails
+		keys[i] = [32]byte(mac.Sum(nil))
+	}
+	return keys
 }

@@ -49,11 +49,11 @@ func (s *site) issue(serial int64) {
 }
 
 func (s *site) startNode() string {
-	config, err := load(s.certFile, s.keyFile, slog.New(slog.DiscardHandler), func() time.Time { return time.Now().Add(time.Duration(s.skew.Load())) })
+	source, err := open(s.certFile, s.keyFile, nil, slog.New(slog.DiscardHandler), func() time.Time { return time.Now().Add(time.Duration(s.skew.Load())) })
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	server, err := port.Listen(port.Config{Listen: "127.0.0.1:0", TLS: config}, func(x *port.Exchange) { x.Finish(http.StatusOK) })
+	server, err := port.Listen(port.Config{Listen: "127.0.0.1:0", TLS: source.Identity}, func(x *port.Exchange) { x.Finish(http.StatusOK) })
 	if err != nil {
 		s.t.Fatal(err)
 	}
@@ -83,6 +83,19 @@ func TestResumption(t *testing.T) {
 		first, again, elsewhere := s.visit(a, version, sessions), s.visit(a, version, sessions), s.visit(b, version, sessions)
 		if first.DidResume || !again.DidResume || elsewhere.DidResume != acrossNodes {
 			t.Errorf("%s resumed %v, %v and %v", tls.VersionName(version), first.DidResume, again.DidResume, elsewhere.DidResume)
+		}
+	}
+}
+
+func TestATicketOutlivesOneChangeOfKeysButNotTwo(t *testing.T) {
+	s := newSite(t)
+	s.skew.Store(int64(time.Until(time.Now().Truncate(ticketKeyLife).Add(ticketKeyLife / 2)))) // far from a change
+	node, sessions := s.startNode(), tls.NewLRUClientSessionCache(1)
+	s.visit(node, tls.VersionTLS13, sessions)
+	for _, changes := range []int64{1, 1, 2} {
+		s.skew.Add(changes * int64(ticketKeyLife))
+		if resumed := s.visit(node, tls.VersionTLS13, sessions).DidResume; resumed != (changes == 1) {
+			t.Errorf("after %d changes, resumed is %v", changes, resumed)
 		}
 	}
 }

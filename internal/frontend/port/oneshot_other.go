@@ -3,7 +3,6 @@
 package port
 
 import (
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -40,7 +39,7 @@ func (s *Server) serveConn(conn net.Conn) {
 	}
 	c := &stream{server: s, wire: conn, socket: conn, exchange: s.newExchange(remote)}
 	if s.config.TLS != nil {
-		c.wire = tls.Server(c.exchange.beneathTLS(conn), s.config.TLS)
+		c.wire = s.config.TLS().Server(c.exchange.beneathTLS(conn))
 	}
 	c.serve()
 }

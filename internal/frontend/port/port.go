@@ -17,7 +17,6 @@ package port
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"net"
 	"net/netip"
@@ -26,6 +25,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
+	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
 // The limits on one client.
@@ -46,7 +46,8 @@ const acceptRetryAfter = 10 * time.Millisecond
 // Config describes a port.
 type Config struct {
 	Listen string
-	TLS    *tls.Config // nil for plain HTTP
+	// TLS is called before each handshake. It is nil for plain HTTP.
+	TLS func() *tlsserver.Identity
 	// TrustedProxies are the only sources whose forwarding headers and PROXY headers are believed.
 	TrustedProxies []netip.Prefix
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to

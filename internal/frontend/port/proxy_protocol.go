@@ -115,7 +115,7 @@ func (x *Exchange) takeProxyHeader() error {
 	return nil
 }
 
-// beneathTLS returns the connection for crypto/tls to read, since a header comes before the handshake.
+// beneathTLS returns the connection for TLS to read, since a header comes before the handshake.
 func (x *Exchange) beneathTLS(conn net.Conn) net.Conn {
 	if !x.opening {
 		return conn

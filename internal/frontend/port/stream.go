@@ -2,11 +2,12 @@ package port
 
 import (
 	"container/list"
-	"crypto/tls"
 	"io"
 	"net/http"
 	"slices"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
 // More may follow a connection's last request: the rest of a refused one, or a stray line. Closing on unread
@@ -97,7 +98,7 @@ func (c *stream) write(data []byte) bool {
 }
 
 func (c *stream) linger() {
-	if encrypted, ok := c.wire.(*tls.Conn); ok {
+	if encrypted, ok := c.wire.(tlsserver.Conn); ok {
 		_ = encrypted.CloseWrite() // the read fails too
 	}
 	c.closeWrite()

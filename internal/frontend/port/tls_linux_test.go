@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
 // tlsPort is a port under test. Its clients trust its certificate.
@@ -30,10 +32,14 @@ func listenTLS(t *testing.T, config Config, handler Handler, onHello func()) tls
 	donor.Close()
 	roots := x509.NewCertPool()
 	roots.AddCert(donor.Certificate())
-	config.TLS = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	identity, err := tlsserver.NewIdentity(donor.TLS.Certificates[0], tlsserver.TicketKeys{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	config.TLS = func() *tlsserver.Identity {
 		onHello()
-		return &donor.TLS.Certificates[0], nil
-	}}
+		return identity
+	}
 	return tlsPort{listen(t, config, handler), roots}
 }
 

@@ -3,7 +3,6 @@ package port
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"iter"
 	"runtime"
@@ -27,7 +26,7 @@ const (
 	sparesMax = 128
 )
 
-// handshakeLoop takes connections from the queue through crypto/tls's handshake, up to their
+// handshakeLoop takes connections from the queue through the TLS handshake, up to their
 // first request. Each handshake is a coroutine that returns to the loop instead of blocking,
 // so no thread is woken for it, and at most one thread for each core ever competes with
 // replication. Each turn finishes what was begun before it begins more, so under overload no
@@ -223,8 +222,8 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		return resumed
 	}
 	x := s.newExchange(h.remote)
-	c.conn = tls.Server(x.beneathTLS(c), s.config.TLS)
 	helloAt := time.Now().Add(-unreadFor(h.fd))
+	c.conn = s.config.TLS().Server(x.beneathTLS(c))
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)
 		shaken := time.Now()
@@ -240,6 +239,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	c.await = nil
 	switch {
 	case len(x.in) == 0:
+		_ = c.conn.Close() // to memory
 		s.release(h.fd, x)
 	case s.isOneShot(h.fd, x):
 		x.socket, x.finished, x.sealer = h.fd, s.finished, c

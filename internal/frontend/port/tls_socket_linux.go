@@ -2,7 +2,6 @@ package port
 
 import (
 	"cmp"
-	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -12,14 +11,15 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
-// tlsSocket is the net.Conn beneath crypto/tls. While await is set it belongs to a
+// tlsSocket is the net.Conn beneath TLS. While await is set it belongs to a
 // handshake loop. After that it either seals one reply, or reads and writes a stream's file.
 type tlsSocket struct {
 	server *Server
 	fd     int
-	conn   *tls.Conn
+	conn   tlsserver.Conn
 
 	// await suspends the handshake until one of the epoll events. False means give up.
 	await func(events uint32) bool
@@ -37,7 +37,7 @@ type tlsSocket struct {
 func (c *tlsSocket) seal(out, reply []byte) []byte {
 	c.sealed = out
 	_, _ = c.conn.Write(reply) // to memory
-	_ = c.conn.CloseWrite()
+	_ = c.conn.Close()
 	return c.sealed
 }
 
@@ -110,6 +110,14 @@ func (c *tlsSocket) SetWriteDeadline(t time.Time) error {
 	return c.file.SetWriteDeadline(t)
 }
 
+// Close leaves a one-shot's descriptor to the server.
+func (c *tlsSocket) Close() error {
+	if c.file == nil {
+		return nil
+	}
+	return c.file.Close()
+}
+
 // Only a stream calls the rest.
 
 func (c *tlsSocket) SetDeadline(t time.Time) error {
@@ -122,6 +130,5 @@ func (c *tlsSocket) SetReadDeadline(t time.Time) error {
 	return nil
 }
 
-func (c *tlsSocket) Close() error         { return c.file.Close() }
 func (c *tlsSocket) LocalAddr() net.Addr  { return &net.TCPAddr{} }
 func (c *tlsSocket) RemoteAddr() net.Addr { return &net.TCPAddr{} }

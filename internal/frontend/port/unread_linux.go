@@ -1,10 +1,10 @@
 package port
 
 import (
-	"crypto/tls"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
 // shortestUnread is the least wait that counts, since the kernel's clock goes in ticks and may skip some.
@@ -35,7 +35,7 @@ func noticeable(wait time.Duration) time.Duration {
 
 func (c *stream) unreadFor() (wait time.Duration) {
 	c.control(func(fd int) {
-		if encrypted, ok := c.wire.(*tls.Conn); ok {
+		if encrypted, ok := c.wire.(tlsserver.Conn); ok {
 			beneath, _ := encrypted.NetConn().(*tlsSocket)
 			wait = requestUnreadFor(fd, beneath.emptyAt)
 		} else {

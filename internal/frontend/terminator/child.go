@@ -69,7 +69,7 @@ func listen() (*port.Forwarder, error) {
 		return nil, err
 	}
 	for deadline := time.Now().Add(portWaitMax); ; time.Sleep(portRetryEvery) {
-		forwarder, err := port.NewForwarder(port.Config{Listen: config.Listen, TLS: certificate.Config(), TrustedProxies: config.TrustedProxies})
+		forwarder, err := port.NewForwarder(port.Config{Listen: config.Listen, TLS: certificate.Identity, TrustedProxies: config.TrustedProxies})
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return forwarder, err
 		}
