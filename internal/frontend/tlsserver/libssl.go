@@ -1,7 +1,7 @@
 //go:build libssl
 
-// With AWS-LC this build halves the cost of a handshake. With OpenSSL it gains only for an RSA
-// certificate, whose handshake then costs a third. It is off by default, since it needs cgo and
+// With AWS-LC this build nearly halves the cost of a handshake. With OpenSSL it gains only for an RSA
+// certificate, whose handshake then costs 60% less. It is off by default, since it needs cgo and
 // has C read what strangers send. Turn it on when handshakes fill the cores. See journal/tls-libraries.md.
 
 package tlsserver
