@@ -73,3 +73,8 @@ A kill under load lost the last 0.6 s in one run, and 0.9 s in the other. With 1
 | And collecting at 30% of growth | 28 s | 5.1 GiB |
 
 In proportion, 25 million peers on four cores would serve after 50 to 90 s, depending on the age of the base, and need 13 GiB. That leaves out the download, and old history, which is read twice and imported one group at a time.
+
+## One run at full size
+
+One node of 4 cores on 0c111e8d held 25 million peers, took 14,000 plain announces a second, and was followed into a local folder. The kill lost 0.5 s. The restore took 41.9 s and 11 GiB, and the node served 17.6 s later. Restored totals were not compared.
+An announce cost 80 to 118 µs with the follower paused, and 79 to 105 with it following. The first base took about 100 s, during which p99 rose from 10-14 ms to 14-24.

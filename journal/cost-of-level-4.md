@@ -31,3 +31,15 @@ Importing 400,000 members took 3.1 to 4.6 s with the release and 3.4 to 4.0 s at
   An earlier build of level 3 held 1,700 MiB in a longer run with the old generator, so some of the gap may be a matter of timing.
 - Nothing was redirected. Timing redirects needs an interval of at least 5 minutes, and then no window finalizes in a short run.
 - In the cleanest turn, p99 over HTTPS was 7 to 13 ms higher at level 4, for 1 to 5% more CPU. No profile was taken, so the cause is unknown.
+
+## A minute of load is not the steady state
+
+One run of 160 s reached a p99 of 234 ms and 2.7 GiB, and we feared that level 4 decays under load. It had no control. So the release and 2c46449f took turns three times on a quiet machine, with
+`benchmarks/run.sh cluster --rate 60000 --warm-up 110s --duration 20s`. Both climb for a minute and then level off. No total was wrong.
+
+| | first 20 s: µs | after 60 s: µs | MiB | p99 of each 20 s after the first minute |
+| --- | --- | --- | --- | --- |
+| Release | 111, 102, 101 | 116 to 143 | 1,748 to 2,180 | 109, 37, 77, 126; 27, 40, 47, 41; 22, 29, 32, 40 |
+| Level 4 | 111, 109, 126 | 135 to 153 | 2,159 to 2,761 | 90, 86, 34, 118; 45, 130, 63, 64; 68, 60, 44, 36 |
+
+Level 4 costs about a tenth more there, and not a twentieth. Short runs flatter both builds.

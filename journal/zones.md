@@ -70,3 +70,14 @@ Wherever p99 was over 110, the generator was itself behind, and p99 was over 110
 
 The black-box check first judged a loss by the gap between acknowledgements on its probe torrents. At 300 announces a second each probe is asked every 2.1 s, at each node in turn. So four dead nodes made a "gap" of 10.7 s
 while none of 6,348 announces was refused. It now requires leaders and answers on the nodes that are left, and the benchmark does the timing.
+
+## One run at full size
+
+These are single runs of 0c111e8d on one machine of 32 cores, with 10 million peers and 19,000 full handshakes a second. No window finalized, and lost nodes were paused. Totals were exact.
+
+| p99 in ms | before | with the fault | after |
+| --- | --- | --- | --- |
+| One zone of three | 156 | 153 | 249, 216 |
+| Two nodes, with five replicas | 1,392 | 1,327 | 377, 753 |
+
+The first misses its target of 110. It also showed no wait at the fault, so the leaders had probably left that zone already, since no client asked it. The second was overloaded before the fault, with the generator on two nodes' cores, and judges nothing. Its replicas were rebuilt unasked.
