@@ -40,9 +40,13 @@ These are `outage-cheats` without audits on seeds 7100 to 7107, each change by i
 | No slack from other periods | 3.37% | 99.76% |
 | An unexcused gap enters the belief | 1.88% | 99.89% |
 | A member with a fortieth held is paid last | 2.44% | 99.74% |
-| **A member with a tenth held is paid last** | 2.42% | 99.81% |
+| A member with a tenth held is paid last | 2.42% | 99.81% |
 
 We had blamed the saved slack from one trace, and were wrong. The belief does best, but lets a fault count against a member, which two tests forbid. The bug stays open.
+
+The line is now **a fifth**. With a tenth, honest credit on the three seeds of the paired test was 0.21 points under level 3's, which that test forbids. Without the rule, the known bug's community passed its bound, with 45.7%.
+A fifth was the only other value tried, and passes both. On the new seeds 661000 to 661007 (400 members, two days), it took level 3's honest credit from 99.88 to 99.91%, and fake bytes from 9.6 to 6.6%.
+One of the test's communities still loses 0.6 points.
 
 ## A hundred communities
 

@@ -33,7 +33,7 @@ type Prior struct {
 	Unanswered bool
 	// Inflates is set from level 4 while audits show that it claims a multiple of what it sends.
 	Inflates bool
-	// MuchHeld is set from level 4 while over a tenth of its claims is held.
+	// MuchHeld is set from level 4 while over a fifth of its claims is held.
 	MuchHeld bool
 }
 

@@ -16,7 +16,7 @@ type (
 )
 
 // muchHeldOneIn is fitted in simulation.
-const muchHeldOneIn = 10
+const muchHeldOneIn = 5
 
 // Priors returns the members' priors, in the order asked. Below level 3 it leaves out those without a record.
 // From then on they have a newcomer's, so that a missing prior means that the record was unavailable.

@@ -29,7 +29,7 @@
 // across such a time is held, and is no evidence against anyone. A member's record would thus stay good however
 // often it lied in outages. So the allowance pays nothing in a period with a claim across an outage, unless excuses
 // cover the gap. It still does after a restore or a move, when another tracker gave new leechers their peers. A
-// claim across an outage also bears the gap first if over a tenth of its member's claims is held.
+// claim across an outage also bears the gap first if over a fifth of its member's claims is held.
 //
 // # Who bears a gap
 //
