@@ -119,9 +119,8 @@ func Small[T Integer](b *Bits, v *T, order int) {
 
 // Around codes a number that is usually within 2^(order-1) of another.
 func Around[T Integer](b *Bits, v *T, usual T, order int) {
-	distance := int64(*v) - int64(usual)
-	zigzag := b.golomb(uint64(distance<<1^distance>>63), order)
-	storeDecoded(b, v, usual+T(int64(zigzag>>1)^-int64(zigzag&1)))
+	distance := unzigzag(b.golomb(zigzag(int64(*v)-int64(usual)), order))
+	storeDecoded(b, v, usual+T(distance))
 }
 
 // Amount codes a number of which only the magnitude can be foreseen: it usually

@@ -15,6 +15,7 @@ package codec
 import (
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed marks bytes that are not an encoding of the expected type.
@@ -72,6 +73,21 @@ func (c *Coder) unread() int { return len(c.buf) - c.read }
 func (c *Coder) take(n int) []byte {
 	c.read += n
 	return c.buf[c.read-n : c.read : c.read]
+}
+
+// Reserve doubles an encoder's buffer if that lacks n bytes. Growing by a quarter, as append does, would
+// leave four times an encoding's length as garbage.
+func (c *Coder) Reserve(n int) {
+	if n > cap(c.buf)-len(c.buf) {
+		c.grow(n)
+	}
+}
+
+//go:noinline
+func (c *Coder) grow(n int) {
+	// These are chosen. The second bounds the memory that a large encoding leaves unused.
+	const bytesMin, bytesMax = 24, 4 << 20
+	c.buf = slices.Grow(c.buf, max(n, bytesMin, min(len(c.buf), bytesMax)))
 }
 
 // Err returns the first decoding error.

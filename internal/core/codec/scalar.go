@@ -1,19 +1,19 @@
 package codec
 
-import (
-	"encoding/binary"
-	"math/bits"
-	"net/netip"
-	"slices"
-)
+import "net/netip"
 
 // Uint codes an unsigned integer as a varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
 	if !c.decoding {
-		c.putUvarint(uint64(*v))
+		if x := uint64(*v); !c.putShort(x) {
+			c.putUvarint(x)
+		}
 		return
 	}
-	x, ok := c.uvarint()
+	x, ok := c.readShort()
+	if !ok {
+		x, ok = c.readUvarint()
+	}
 	if !ok || uint64(T(x)) != x {
 		c.Fail("bad unsigned integer")
 		x = 0
@@ -24,11 +24,16 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
 // Int codes a signed integer as a zigzag varint.
 func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Coder, v *T) {
 	if !c.decoding {
-		c.putUvarint(uint64(int64(*v)<<1 ^ int64(*v)>>63)) // zigzag, as in binary.AppendVarint
+		if x := zigzag(int64(*v)); !c.putShort(x) {
+			c.putUvarint(x)
+		}
 		return
 	}
-	zigzag, ok := c.uvarint()
-	x := int64(zigzag>>1) ^ -int64(zigzag&1)
+	coded, ok := c.readShort()
+	if !ok {
+		coded, ok = c.readUvarint()
+	}
+	x := unzigzag(coded)
 	if !ok || int64(T(x)) != x {
 		c.Fail("bad integer")
 		x = 0
@@ -38,9 +43,9 @@ func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Coder, v *T) {
 
 // Bool codes a boolean in one byte.
 func Bool(c *Coder, v *bool) {
-	var b uint8
-	if *v {
-		b = 1
+	b := bitOf(*v)
+	if !c.decoding && c.putShort(uint64(b)) {
+		return
 	}
 	Uint(c, &b)
 	if c.decoding {
@@ -51,10 +56,18 @@ func Bool(c *Coder, v *bool) {
 	}
 }
 
+// bitOf compiles to no branch.
+func bitOf(set bool) (bit uint8) {
+	if set {
+		bit = 1
+	}
+	return bit
+}
+
 // Fixed codes bytes whose length both sides know.
 func Fixed(c *Coder, v []byte) {
 	if !c.decoding {
-		c.reserve(len(v))
+		c.Reserve(len(v))
 		c.buf = append(c.buf, v...)
 		return
 	}
@@ -126,58 +139,33 @@ func AddrPort(c *Coder, v *netip.AddrPort) {
 // Near codes an amount as its distance from one that was coded before it and
 // that it usually equals.
 func Near(c *Coder, amount *int64, usual int64) {
-	distance := *amount - usual
-	Int(c, &distance)
-	if c.Decoding() {
-		*amount = usual + distance
+	if !c.decoding {
+		if x := zigzag(*amount - usual); !c.putShort(x) {
+			c.putUvarint(x)
+		}
+	} else if x, ok := c.readShort(); ok {
+		*amount = usual + unzigzag(x)
+	} else {
+		Int(c, amount)
+		*amount += usual
 	}
 }
 
 // Flags codes up to sixteen booleans, in one byte unless one past the seventh is set. A further bit is an error.
 func Flags(c *Coder, flags ...*bool) {
 	var set uint16
-	for i, flag := range flags {
-		if *flag {
-			set |= 1 << i
+	if !c.decoding {
+		for i, flag := range flags {
+			set |= uint16(bitOf(*flag)) << (i & 15)
 		}
+		Uint(c, &set)
+		return
 	}
-	Uint(c, &set)
-	if c.Decoding() && set>>len(flags) != 0 {
+	if Uint(c, &set); set>>len(flags) != 0 {
 		c.Fail("unknown flags %#x", set)
 		set = 0
 	}
-	for i := 0; c.Decoding() && i < len(flags); i++ {
-		*flags[i] = set&(1<<i) != 0
+	for i, rest := 0, set; i < len(flags); i, rest = i+1, rest>>1 {
+		*flags[i] = rest&1 != 0
 	}
-}
-
-// uvarint reads one. Most are a single byte.
-func (c *Coder) uvarint() (x uint64, ok bool) {
-	if c.read < len(c.buf) && c.buf[c.read] < 0x80 {
-		c.read++
-		return uint64(c.buf[c.read-1]), true
-	}
-	x, n := binary.Uvarint(c.Buffer())
-	c.read += max(0, n)
-	return x, n > 0
-}
-
-// reserve doubles a buffer that lacks n bytes. Growing by a quarter, as append does, would
-// leave four times an encoding's length as garbage.
-func (c *Coder) reserve(n int) {
-	if n > cap(c.buf)-len(c.buf) {
-		c.buf = slices.Grow(c.buf, max(n, min(len(c.buf), doublingBytesMax)))
-	}
-}
-
-// doublingBytesMax is chosen. It bounds the memory that a large encoding leaves unused.
-const doublingBytesMax = 4 << 20
-
-// putUvarint is binary.AppendUvarint in place.
-func (c *Coder) putUvarint(x uint64) {
-	c.reserve((bits.Len64(x|1) + 6) / 7)
-	for ; x >= 0x80; x >>= 7 {
-		c.buf = append(c.buf, byte(x)|0x80)
-	}
-	c.buf = append(c.buf, byte(x))
 }

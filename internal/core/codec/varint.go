@@ -1,0 +1,74 @@
+package codec
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// These are the varints of encoding/binary. An announce codes several hundred, so one of a single byte
+// takes no call, and one of up to eight is handled as a word, without a loop. See journal/cost-after-replication.md.
+
+// continuations has the top bit of each byte, which says that another follows.
+const continuations = 0x8080808080808080
+
+// readShort reads a varint if that is a single byte.
+func (c *Coder) readShort() (x uint64, ok bool) {
+	if at := c.read; uint(at) < uint(len(c.buf)) && c.buf[at] < 0x80 {
+		c.read++
+		return uint64(c.buf[at]), true
+	}
+	return 0, false
+}
+
+// readUvarint reads any varint.
+func (c *Coder) readUvarint() (x uint64, ok bool) {
+	rest := c.Buffer()
+	if len(rest) >= 8 {
+		x = binary.LittleEndian.Uint64(rest)
+		if ends := ^x & continuations; ends != 0 {
+			c.read += bits.TrailingZeros64(ends)>>3 + 1
+			x &= ends ^ (ends - 1)
+			x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+			x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+			return x&0x000000000fffffff | x&0x0fffffff00000000>>4, true
+		}
+	}
+	x, n := binary.Uvarint(rest)
+	c.read += max(0, n)
+	return x, n > 0
+}
+
+// putShort writes a varint if that is a single byte, and there is room.
+func (c *Coder) putShort(x uint64) (ok bool) {
+	if ok = x < 0x80 && len(c.buf) < cap(c.buf); ok {
+		c.buf = c.buf[:len(c.buf)+1]
+		c.buf[len(c.buf)-1] = byte(x)
+	}
+	return ok
+}
+
+// putUvarint writes any varint. Like append, it leaves the buffer's further capacity as it is.
+func (c *Coder) putUvarint(x uint64) {
+	at, n := len(c.buf), int(uint(bits.Len64(x|1)+6)/7)
+	c.Reserve(n)
+	c.buf = c.buf[:at+n]
+	into := c.buf[at:]
+	if n == 1 || n > 8 {
+		binary.PutUvarint(into, x)
+		return
+	}
+	x = x&0x000000000fffffff | x<<4&0x0fffffff00000000
+	x = x&0x00003fff00003fff | x<<2&0x3fff00003fff0000
+	x = x&0x007f007f007f007f | x<<1&0x7f007f007f007f00 | continuations>>(uint(72-8*n)&63)
+	if n < 4 { // the two writes may overlap
+		binary.LittleEndian.PutUint16(into, uint16(x))
+		binary.LittleEndian.PutUint16(into[n-2:], uint16(x>>(uint(8*n-16)&63)))
+	} else {
+		binary.LittleEndian.PutUint32(into, uint32(x))
+		binary.LittleEndian.PutUint32(into[n-4:], uint32(x>>(uint(8*n-32)&63)))
+	}
+}
+
+func zigzag(x int64) uint64 { return uint64(x<<1 ^ x>>63) }
+
+func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
