@@ -22,22 +22,7 @@ type queue struct {
 	// confirmed is renewed every SpillKeptMs.
 	confirmed confirmation
 
-	// positions holds the position of each waiting usage, counted like usageCut.
-	positions map[usageKey]uint64
-	// backlog is set once places has outgrown a batch, so that its memory is let go.
-	backlog bool
-}
-
-type usageKey struct {
-	member                 model.MemberID
-	infoHash               model.InfoHash
-	upPercent, downPercent model.Percent
-	siteID                 uint64
-	endpoint               bool
-}
-
-func (u *Usage) key() usageKey {
-	return usageKey{u.Member, u.InfoHash, u.UpPercent, u.DownPercent, u.SiteID, u.Endpoint.Address != 0}
+	index usageIndex
 }
 
 type queuedFinding struct {
@@ -64,19 +49,18 @@ func (q *queue) Code(c *codec.Coder) {
 		q.confirmed.Code(c)
 	}
 	if c.Decoding() {
-		q.positions = make(map[usageKey]uint64, len(q.usage))
-		for i := range q.usage {
-			q.positions[q.usage[i].key()] = q.usageCut + uint64(i)
-		}
+		q.index = usageIndex{}
 	}
 }
 
 func (q *queue) waiting() int { return len(q.usage) + len(q.findings) + len(q.outages) }
 
 func (q *queue) addUsage(u *Usage) {
-	key := u.key()
-	if position, ok := q.positions[key]; ok {
-		sum := &q.usage[position-q.usageCut]
+	if q.indexed() >= uint64(len(q.index.slots)/2) {
+		q.reindex(len(q.usage) + len(q.usage)/2)
+	}
+	sum, free := q.find(u)
+	if sum != nil {
 		sum.Uploaded = model.Add(sum.Uploaded, u.Uploaded)
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
 		sum.Recharged = model.Add(sum.Recharged, u.Recharged)
@@ -87,11 +71,8 @@ func (q *queue) addUsage(u *Usage) {
 		sum.Endpoint, sum.Moved = latest, sum.Moved || moved
 		return
 	}
-	if q.positions == nil {
-		q.positions = map[usageKey]uint64{}
-	}
-	q.positions[key] = q.usageCut + uint64(len(q.usage))
 	q.usage = append(q.usage, *u)
+	*free = uint32(q.indexed())
 }
 
 // seal takes the next batch from what is waiting.
@@ -103,17 +84,9 @@ func (q *queue) seal(source fsm.Group) Batch {
 	n := min(len(q.usage), BatchUsageMax)
 	batch.Usage, q.usage = q.usage[:n:n], q.usage[n:]
 	q.usageCut += uint64(n)
-	switch {
-	case len(q.usage) > 0:
-		q.backlog = true
-		for i := range batch.Usage {
-			delete(q.positions, batch.Usage[i].key())
-		}
-	case q.backlog:
-		q.usage, q.positions, q.backlog = nil, nil, false
-	case n > 0:
+	if n > 0 && len(q.usage) == 0 {
 		q.usage = make([]Usage, 0, n+n/4)
-		clear(q.positions)
+		q.reindex(n + n/4)
 	}
 	batch.Findings = q.takeFindings()
 	return batch
