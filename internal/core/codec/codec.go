@@ -83,11 +83,14 @@ func (c *Coder) Reserve(n int) {
 	}
 }
 
+// These are chosen. The second bounds the memory that a large encoding leaves unused.
+const growthBytesMin, growthBytesMax = 24, 4 << 20
+
+// grow stays a call, so that Reserve is small enough to be inlined.
+//
 //go:noinline
 func (c *Coder) grow(n int) {
-	// These are chosen. The second bounds the memory that a large encoding leaves unused.
-	const bytesMin, bytesMax = 24, 4 << 20
-	c.buf = slices.Grow(c.buf, max(n, bytesMin, min(len(c.buf), bytesMax)))
+	c.buf = slices.Grow(c.buf, max(n, growthBytesMin, min(len(c.buf), growthBytesMax)))
 }
 
 // Err returns the first decoding error.

@@ -32,8 +32,28 @@ func SliceOf[T any](c *Coder, v *[]T, code func(*Coder, *T)) {
 			*v = make([]T, n)
 		}
 	}
-	for i := 0; i < n && c.err == nil; i++ {
-		code(c, &(*v)[i])
+	codeItems(c, (*v)[:n], code)
+}
+
+// Refill is Slice, but decodes into the spare capacity of an empty slice if that is enough.
+func Refill[T any, P Pointer[T]](c *Coder, v *[]T) {
+	if !c.decoding || len(*v) > 0 || cap(*v) == 0 {
+		Slice[T, P](c, v)
+		return
+	}
+	*v = append(*v, make([]T, Len(c, 0))...)
+	codeItems(c, *v, func(c *Coder, item *T) { P(item).Code(c) })
+}
+
+// codeItems sizes an encoding by its first few items, which spares a long one most of its copies.
+func codeItems[T any](c *Coder, items []T, code func(*Coder, *T)) {
+	const sample = 16
+	for i, start := 0, len(c.buf); i < len(items) && c.err == nil; i++ {
+		if i == sample && !c.decoding {
+			const margin = 2 // items' worth
+			c.Reserve(min((len(c.buf)-start)*(len(items)-sample)/(sample-margin), growthBytesMax))
+		}
+		code(c, &items[i])
 	}
 }
 

@@ -22,6 +22,7 @@ type Op[M, Req, Resp any] struct {
 	level    model.Level // see Since
 	run      func(M, Stamp, *Req) (Resp, error)
 	begin    func(M, *Req) func() Resp // of a LongQuery
+	spare    func(M) Req               // see Reusing
 	request  func(*Req) codec.Value
 	response func(*Resp) codec.Value
 }
@@ -54,6 +55,13 @@ func LongQuery[M, Req, Resp any, PReq codec.Pointer[Req], PResp codec.Pointer[Re
 ) *Op[M, Req, Resp] {
 	op := Query[M, Req, Resp, PReq, PResp](code, func(m M, r *Req) (Resp, error) { return begin(m, r)(), nil })
 	op.begin = begin
+	return op
+}
+
+// Reusing has the machine decode each request into an empty one that spare returns, whose slices
+// may have capacity for codec.Refill.
+func (op *Op[M, Req, Resp]) Reusing(spare func(M) Req) *Op[M, Req, Resp] {
+	op.spare = spare
 	return op
 }
 
@@ -99,6 +107,9 @@ func (op *Op[M, Req, Resp]) key() (code byte, mutates bool) { return op.code, op
 
 func (op *Op[M, Req, Resp]) serve(m M, at Stamp, body []byte, wantReply bool) []byte {
 	var request Req
+	if op.spare != nil {
+		request = op.spare(m)
+	}
 	switch err := codec.Decode(body, op.request(&request)); {
 	case errors.Is(err, codec.ErrTooNew):
 		return unsupported(err)

@@ -23,7 +23,8 @@ func (s *Shard) recordActivity(atMs int64, account *Account, u *outbox.Usage) {
 		s.put(snatcherKey(u.InfoHash, u.Member, uint64(snatch.N)), &milliseconds{atMs})
 	}
 	if u.SeededMs > 0 && account.SeededMs < math.MaxInt64 {
-		s.put(stretchKey(u.Member, u.InfoHash, uint64(account.SeededMs)), &milliseconds{u.SeededMs})
+		s.key, s.stretch.ms = appendStretchKey(s.key[:0], u.Member, u.InfoHash, uint64(account.SeededMs)), u.SeededMs
+		s.put(s.key, &s.stretch)
 	}
 }
 
@@ -43,7 +44,11 @@ func snatcherKey(hash model.InfoHash, member model.MemberID, n uint64) []byte {
 }
 
 func stretchKey(member model.MemberID, hash model.InfoHash, throughMs uint64) []byte {
-	return fsm.AppendKey(append(fsm.Key(stretchPrefix, uint64(member)), hash[:]...), throughMs)
+	return appendStretchKey(nil, member, hash, throughMs)
+}
+
+func appendStretchKey(dst []byte, member model.MemberID, hash model.InfoHash, throughMs uint64) []byte {
+	return fsm.AppendKey(append(fsm.AppendKey(append(dst, stretchPrefix), uint64(member)), hash[:]...), throughMs)
 }
 
 // lastPart returns the number that ends a key, and the rest of the key.

@@ -34,7 +34,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 	if !s.hasFreeRows(batch) {
 		return cursor, errRowsNotLoaded
 	}
-	events := eventBlock{atMs: at.AtMs, outages: batch.Outages}
+	events := eventBlock{atMs: at.AtMs, activity: s.spareActivity, outages: batch.Outages}
 	for i := range batch.Usage {
 		s.accounts.prefetch(i, len(batch.Usage), func(i int) model.MemberID { return batch.Usage[i].Member })
 		s.netAhead(&batch.Usage[i])
@@ -57,6 +57,7 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 	}
 	s.endAhead(at.AtMs)
 	s.publish(&events)
+	s.spareActivity = events.activity[:0]
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
 	return cursor, nil
 }

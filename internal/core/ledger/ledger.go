@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -30,9 +31,13 @@ type Shard struct {
 	transfers transferBlock // of the command that is being applied
 
 	// The rest is memory that one step after another works in.
-	scratch, encodedRecord, pack []byte
-	account                      Account
-	before                       judge.Record
+	scratch, encodedRecord, pack, key []byte
+	coder                             codec.Coder
+	spareBatch                        outbox.Batch
+	spareActivity                     []Activity
+	stretch                           milliseconds
+	account                           Account
+	before                            judge.Record
 }
 
 type state struct {
@@ -238,7 +243,9 @@ const (
 )
 
 func (s *Shard) put(key []byte, value codec.Value) {
-	s.scratch = codec.Append(s.scratch[:0], value)
+	s.coder = codec.Encoder(s.scratch[:0])
+	value.Code(&s.coder)
+	s.scratch = s.coder.Buffer()
 	s.archive.Put(key, s.scratch)
 }
 

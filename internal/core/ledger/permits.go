@@ -66,6 +66,7 @@ func (r *Receipt) Code(c *codec.Coder) {
 
 // DeliverPermitted is Deliver that convicts nobody without a permit. Such a member's conviction stays pending.
 var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (receipt Receipt, err error) {
+	s.spareBatch = outbox.Batch{Usage: r.Batch.Usage[:0], Findings: r.Batch.Findings[:0]}
 	receipt.Cursor = outbox.Cursor{Destination: s.group, Seq: s.cursors[r.Batch.Source]}
 	isNext := r.Batch.Seq == receipt.Cursor.Seq+1 && s.hasTaken(r.Batch.After)
 	if !r.Asked && isNext && s.checkBatch(&r.Batch) == nil {
@@ -75,7 +76,7 @@ var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *Permitte
 	}
 	receipt.Cursor, err = s.deliverWith(at, &r.Batch, r.siteIDChangedMs, func(member model.MemberID) bool { return slices.Contains(r.Permitted, member) })
 	return receipt, err
-}).Since(model.Level3)
+}).Since(model.Level3).Reusing(func(s *Shard) PermittedBatch { return PermittedBatch{Batch: s.spareBatch} })
 
 // wouldConvict judges, on copies, the findings of suspects and of members with audits.
 func (s *Shard) wouldConvict(at fsm.Stamp, batch *outbox.Batch) (members MemberIDs) {

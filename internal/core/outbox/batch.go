@@ -35,8 +35,8 @@ func (b *Batch) Code(c *codec.Coder) {
 		b.Source = source &^ waitsFlag
 	}
 	codec.Uint(c, &b.Seq)
-	codec.Slice(c, &b.Usage)
-	codec.Slice(c, &b.Findings)
+	codec.Refill(c, &b.Usage)
+	codec.Refill(c, &b.Findings)
 	codec.Slice(c, &b.Outages)
 }
 

@@ -165,6 +165,11 @@ type encodedInputs [][]byte
 
 func (e *encodedInputs) Code(c *codec.Coder) {
 	codec.Len(c, len(*e))
+	size := 0
+	for _, inputs := range *e {
+		size += len(inputs)
+	}
+	c.Reserve(size)
 	for _, inputs := range *e {
 		codec.Fixed(c, inputs)
 	}

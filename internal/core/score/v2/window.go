@@ -179,7 +179,8 @@ func hostOf(f *evidence.Finding, host model.HostID) *evidence.HostObservation {
 }
 
 func (s *scorer) result() evidence.Result {
-	result := evidence.Result{ScorerState: codec.Encode(s.state)}
+	room := make([]byte, 0, len(s.in.ScorerState)*9/8)
+	result := evidence.Result{ScorerState: codec.Append(room, s.state)}
 	if s.baseline != (evidence.Baseline{}) {
 		result.BaselineBytesPerSec = exact.Amount(exact.Exp(s.baseline.LogRate.Float()))
 	}

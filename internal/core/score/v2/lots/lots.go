@@ -55,12 +55,16 @@ func (l *List) Code(c *codec.Coder) {
 func Sum(parts ...[]Lot) (sum List) {
 	all := slices.Concat(parts...)
 	slices.SortFunc(all, func(a, b Lot) int { return cmp.Compare(a.Member, b.Member) })
+	sum = all[:0]
 	for _, lot := range all {
 		if last := len(sum) - 1; last >= 0 && sum[last].Member == lot.Member {
 			sum[last].Charged, sum[last].Free = model.Add(sum[last].Charged, lot.Charged), model.Add(sum[last].Free, lot.Free)
 		} else if lot.Bytes() > 0 {
 			sum = append(sum, lot)
 		}
+	}
+	if len(sum) == 0 {
+		return nil
 	}
 	return sum
 }
@@ -83,8 +87,11 @@ func (l List) Of(member model.MemberID) Lot {
 
 // Map returns the parts that a function keeps of each lot.
 func (l List) Map(part func(Lot) Lot) (parts List) {
-	for _, lot := range l {
+	for i, lot := range l {
 		if kept := part(lot); kept.Bytes() > 0 {
+			if parts == nil {
+				parts = make(List, 0, len(l)-i)
+			}
 			parts = append(parts, kept)
 		}
 	}
