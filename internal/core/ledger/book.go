@@ -2,8 +2,6 @@ package ledger
 
 import (
 	"iter"
-	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -30,10 +28,9 @@ type book struct {
 	emptied int
 	sums    [portions]int64
 	// first has, for each portion, a position before which no hold has any.
-	first [portions]int
-	// The worth of all holds is a sum of 128 bits, since it can pass the largest amount.
-	worthHigh, worthLow uint64
-	byTorrent           map[model.InfoHash][]int // nil for a short list
+	first     [portions]int
+	weighted  wideSum                  // the worth of all holds
+	byTorrent map[model.InfoHash][]int // nil for a short list
 }
 
 func bookOf(list holdList) *book {
@@ -61,9 +58,7 @@ func (b *book) count(i int) {
 			b.first[p] = min(b.first[p], i)
 		}
 	}
-	var carry uint64
-	b.worthLow, carry = bits.Add64(b.worthLow, uint64(h.weighted), 0)
-	if b.worthHigh += carry; h.bytes == 0 {
+	if b.weighted.add(h.weighted); h.bytes == 0 {
 		b.emptied++
 	}
 }
@@ -74,21 +69,14 @@ func (b *book) edit(i int, change func(*hold)) {
 	for p := range portions {
 		b.sums[p] -= h.portion(p)
 	}
-	var borrow uint64
-	b.worthLow, borrow = bits.Sub64(b.worthLow, uint64(h.weighted), 0)
-	b.worthHigh -= borrow
+	b.weighted.add(-h.weighted)
 	change(h)
 	b.count(i)
 }
 
 func (b *book) bytes() int64 { return b.sums[anyBytes] }
 
-func (b *book) worth() int64 {
-	if b.worthHigh > 0 {
-		return math.MaxInt64
-	}
-	return int64(min(b.worthLow, math.MaxInt64))
-}
+func (b *book) worth() int64 { return b.weighted.amount() }
 
 // all yields the positions of the holds, oldest first.
 func (b *book) all() iter.Seq[int] {
