@@ -117,3 +117,22 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestRefillReusesOnlyAnEmptySliceAndLeavesNothingOfIt(t *testing.T) {
+	for _, kept := range []int{0, 1} {
+		for n := range 40 {
+			want := make(List[sample, *sample], n)
+			for i := range want {
+				want[i].Counts, want[i].Signed = map[string]int32{}, int64(i)
+			}
+			memory := []sample{*full(), *full(), *full()}
+			got, c := memory[:kept], Decoder(Encode(&want))
+			if Refill(&c, &got); c.Finish() != nil || len(got) != n || n > 0 && !reflect.DeepEqual(got, []sample(want)) {
+				t.Fatalf("%d items came back as %+v: %v", n, got, c.Err())
+			}
+			if fits := kept == 0 && n > 0 && n <= len(memory); fits != (n > 0 && &got[0] == &memory[0]) {
+				t.Errorf("%d items over %d: reused is not %v", n, kept, fits)
+			}
+		}
+	}
+}
