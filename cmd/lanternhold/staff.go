@@ -6,6 +6,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 )
 
 type casesCommand struct {
@@ -28,6 +29,10 @@ type witnessHostCommand struct {
 	List    api.None           `cmd:"" help:"Health, lag, spend and flags."`
 	Add     api.NewHost        `cmd:"" help:"Add a machine and print its token."`
 	Spend   api.SpendRequest   `cmd:"" help:"What witnesses took, by day and kind of task, and against their budget."`
+	Cap     api.HostCaps       `cmd:"" help:"Cap its traffic. The process's own caps hold too."`
+	Pause   api.HostRef        `cmd:"" help:"Give it no new tasks for now. It finishes those that it has."`
+	Drain   api.HostRef        `cmd:"" help:"Give it no new tasks. Stop its process once the list shows it as drained."`
+	Resume  api.HostRef        `cmd:"" help:"End its pause or drain."`
 	Rotate  api.HostRef        `cmd:"" help:"End its token and print a new one. Its evidence is kept."`
 	Retire  api.HostRef        `cmd:"" help:"End its token for good. Its evidence is kept."`
 	Preview api.HostRef        `cmd:"" help:"List the members whom revoking it would affect."`
@@ -35,7 +40,16 @@ type witnessHostCommand struct {
 }
 
 func (c *witnessHostCommand) Run(ctx context.Context, parsed *kong.Context) error {
+	caps, err := c.Cap.Change()
+	if err != nil {
+		return err
+	}
 	return c.run(ctx, parsed, actions{
+		"cap":    send(api.ControlHost, caps),
+		"pause":  send(api.ControlHost, &api.HostChange{HostRef: c.Pause, Mode: new(directory.HostPause)}),
+		"drain":  send(api.ControlHost, &api.HostChange{HostRef: c.Drain, Mode: new(directory.HostDrain)}),
+		"resume": send(api.ControlHost, &api.HostChange{HostRef: c.Resume, Mode: new(directory.HostRun)}),
+
 		"list": send(api.ListHosts, &c.List), "add": send(api.AddHost, &c.Add),
 		"spend": send(api.GetSpend, &c.Spend), "rotate": send(api.RotateHostToken, &c.Rotate), "retire": send(api.RetireHost, &c.Retire),
 		"preview": send(api.PreviewRevocation, &c.Preview), "revoke": send(api.RevokeHost, &c.Revoke),

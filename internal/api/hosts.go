@@ -74,23 +74,24 @@ func (s *Service) needLevel2() error {
 type Host struct {
 	ID             model.HostID `json:"id"`
 	Name           string       `json:"name"`
-	State          string       `json:"state" help:"live, capped, silent, new, retired or revoked."`
+	State          string       `json:"state" help:"live, paused, draining, drained, capped, silent, new, retired or revoked."`
 	Addrs          []netip.Addr `json:"addresses"`
 	Version        string       `json:"version" help:"Empty for a process of feature level 1."`
 	LastSeenMs     int64        `json:"last_seen_at"`
 	Witnesses      int          `json:"witnesses"`
-	BytesPerSec    int64        `json:"bytes_per_sec" help:"Its bandwidth budget."`
+	BytesPerSec    int64        `json:"bytes_per_sec" help:"Its bandwidth budget: the lower of its own and the cluster's."`
 	Reports        int64        `json:"reports"`
 	LagMs          int64        `json:"lag_ms" help:"How long after its period the latest report arrived."`
 	Received       int64        `json:"received" help:"Its spend: all payload downloaded."`
 	MonthBytes     int64        `json:"month_bytes" help:"Payload in this calendar month, by its own count."`
-	MonthBytesMax  int64        `json:"month_bytes_max" help:"Its monthly cap, or zero."`
+	MonthBytesMax  int64        `json:"month_bytes_max" help:"The lower of its own monthly cap and the cluster's, or zero."`
 	Verified       int64        `json:"verified"`
 	OpenSessions   int64        `json:"open_stays"`
 	SilentSessions int64        `json:"silent_stays" help:"Stays that ended without a final report."`
 	Compared       int64        `json:"compared" help:"Its reports on members whom other machines have also met."`
 	Contrary       int64        `json:"contrary" help:"Those that said the opposite of the other machines."`
 	Flag           string       `json:"flag" help:"Why staff should look at it, or why it was revoked."`
+	Control        HostControl  `json:"control" help:"What is set for it on the cluster."`
 	Problems       []Problem    `json:"problems" help:"What its operator should mend."`
 }
 
@@ -98,6 +99,12 @@ type Host struct {
 const (
 	HostLive   = "live"
 	HostSilent = "silent"
+)
+
+// The State of a machine that is drained, before and after its process may be stopped at no loss.
+const (
+	HostDraining = "draining"
+	HostDrained  = "drained"
 )
 
 // HostList is every witness host.
@@ -131,15 +138,20 @@ var ListHosts = operation("machines.list", "GET /v1/witness-machines", ScopeRevi
 // error, they lack the work of the shards that did not answer.
 func (s *Service) Hosts() (hosts []Host, _ error) {
 	policy, nowMs := s.Directory.Policy(), s.NowMs()
-	for _, m := range s.Directory.Hosts() {
+	known := s.Directory.Hosts()
+	fleet := fleetOf(known, &policy, nowMs)
+	for _, m := range known {
 		status := &m.Host.Status
 		hosts = append(hosts, Host{
 			ID: m.ID, Name: m.Name, State: stateOf(&m, &policy, nowMs), Addrs: m.Addrs(), Version: status.Version, LastSeenMs: m.LastSeenMs,
-			Witnesses: len(m.Witnesses), BytesPerSec: m.BytesPerSec, MonthBytes: status.MonthBytes, MonthBytesMax: status.MonthBytesMax,
-			Flag: m.Flag, Problems: problemsOf(&m, &policy, nowMs),
+			Witnesses: len(m.Witnesses), BytesPerSec: m.BytesPerSecMax(), MonthBytes: status.MonthBytes, MonthBytesMax: m.MonthBytesMax(),
+			Flag: m.Flag, Control: controlOf(&m), Problems: problemsOf(&m, &fleet, &policy, nowMs),
 		})
 	}
-	return hosts, s.addWork(hosts)
+	if err := s.addWork(hosts); err != nil {
+		return hosts, err
+	}
+	return hosts, s.markDrained(hosts, known, &policy, nowMs)
 }
 
 func (s *Service) addWork(hosts []Host) error {
@@ -165,9 +177,13 @@ func stateOf(m *directory.WitnessHost, policy *model.Policy, nowMs int64) string
 		return "retired"
 	case m.Live(policy, nowMs):
 		return HostLive
+	case m.Control.Mode == directory.HostDrain:
+		return HostDraining
 	case m.LastSeenMs == 0:
 		return "new"
-	case m.Host.Status.Capped() && m.SeenLately(policy, nowMs):
+	case m.Control.Mode == directory.HostPause && m.SeenLately(policy, nowMs):
+		return "paused"
+	case m.Capped() && m.SeenLately(policy, nowMs):
 		return "capped"
 	}
 	return HostSilent

@@ -36,7 +36,7 @@ func endpoints() []endpoint {
 		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
-		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, GetSpend,
+		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, ControlHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
 		offerCanaries, canaryTorrents, recordSightings, ListGhosts, HiddenDownloads, ChargeHiddenDownloads, DismissHiddenDownloads,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,

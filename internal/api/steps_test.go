@@ -252,6 +252,7 @@ func races() map[string]race {
 		"a machine":             undone(write{"POST /v1/witness-machines", `{"name":"second"}`}, write{"POST /v1/witness-machines/1/token", ""}),
 		"a machine's token":     undone(write{"POST /v1/witness-machines/1/token", ""}, write{"POST /v1/witness-machines/1/retirement", ""}),
 		"a retirement":          undone(write{"POST /v1/witness-machines/1/retirement", ""}, write{"POST /v1/witness-machines/1/revocation", pardon.body}),
+		"a machine's pause":     pair("PATCH /v1/witness-machines/1", `{"mode":"pause"}`, `{"mode":"run"}`),
 		"a revocation":          undone(write{"POST /v1/witness-machines/1/revocation", pardon.body}, write{"POST /v1/witness-machines", `{"name":"next"}`}),
 		"a drain":               undone(drain, admit),
 		"the end of a drain":    undone(admit, drain),

@@ -27,6 +27,7 @@ type taskReply struct {
 	TorrentShards int                            `json:"torrent_shards" help:"How many there are. Events that are sent apart for each do not wait for one that is away."`
 	Unanswered    []int                          `json:"unanswered_shards,omitempty" help:"The torrent shards that did not answer in time. Their tasks are left out, and are not over."`
 	Canaries      bool                           `json:"canaries,omitempty" help:"Asks the machine to offer ports for canaries."`
+	BytesPerSec   int64                          `json:"bytes_per_sec,omitempty" help:"The cluster's cap on the bandwidth of the tasks that the machine begins from now on."`
 }
 
 var witnessTasks = operation("witness.tasks", "POST /v1/witness/tasks", ScopeWitness,
@@ -76,7 +77,8 @@ func (c call) tasks(r *taskRequest) (taskReply, error) {
 		return task.Kind.NeedsLevel() > r.Status.Level || host.Host.MayHaveBegun(&task.Assignment)
 	})
 	reply.Shapes = c.shapesOf(reply.Assignments)
-	reply.Canaries = wantsCanaries(&policy) && !r.Status.Capped()
+	reply.Canaries = wantsCanaries(&policy) && !r.Status.Capped() && host.TakesWork()
+	reply.BytesPerSec = host.Control.BytesPerSec
 	return reply, err
 }
 

@@ -66,6 +66,8 @@ func New(service *api.Service) http.Handler {
 		"POST /console/decide":                     (*visit).decide,
 		"POST /console/members/{id}/addresses":     (*visit).address,
 		"POST /console/torrents/{info_hash}/watch": (*visit).watch,
+		"POST /console/witnesses/{id}/mode":        (*visit).setHostMode,
+		"POST /console/witnesses/{id}/caps":        (*visit).setHostCaps,
 		"POST /console/witnesses/{id}/revoke":      (*visit).revoke,
 		"POST /console/convictions":                (*visit).pause,
 		"POST /console/enforcement":                (*visit).enforce,

@@ -49,6 +49,8 @@ type cluster struct {
 	// aheadMs is how far the cluster's clock is from the machine's.
 	aheadMs    int64
 	intervalMs int64
+	// bytesPerSec is its cap on the machine's bandwidth.
+	bytesPerSec int64
 	// shards is how many torrent shards it says that it has, and unanswered those whose tasks it leaves out.
 	shards     int
 	unanswered []int
@@ -119,7 +121,7 @@ func (c *cluster) giveTasks(w http.ResponseWriter, r *http.Request) {
 	c.offer, c.status = request.Offer, request.Status
 	_ = json.NewEncoder(w).Encode(map[string]any{
 		"assignments": c.tasks, "interval_ms": c.intervalMs, "now_ms": time.Now().UnixMilli() + c.aheadMs,
-		"torrent_shards": c.shards, "unanswered_shards": c.unanswered,
+		"torrent_shards": c.shards, "unanswered_shards": c.unanswered, "bytes_per_sec": c.bytesPerSec,
 	})
 }
 

@@ -44,7 +44,6 @@ type Host struct {
 	listeners []*listener
 	addresses atomic.Pointer[addresses]
 	spool     *spool.Spool
-	budget    *rate.Limiter
 	meter     meter
 	turns     dialTurns
 	clock     clock
@@ -66,6 +65,8 @@ type Host struct {
 
 	mu    sync.Mutex
 	tasks map[taskKey]*task
+	// budget paces the tasks that begin from now on.
+	budget *rate.Limiter
 }
 
 // Open takes the machine's ports and its spool. Run releases them.
@@ -76,8 +77,6 @@ func Open(config Config) (_ *Host, err error) {
 	m := &Host{
 		config: config, log: config.Log, clock: clock{origin: time.Now()}, tasks: map[taskKey]*task{}, process: rand.Text(),
 		turns: dialTurns{busy: map[netip.AddrPort]*turn{}}, torrents: memo.New[*wire.Torrent](torrentBytesMax, torrentFetchesMax),
-		// A burst of a twentieth of a second covers the scheduler's delays.
-		budget: rate.NewLimiter(rate.Limit(config.BudgetBytesPerSec), max(wire.BlockBytes, int(config.BudgetBytesPerSec/20))),
 	}
 	m.clock.offsetMs.Store(m.clock.origin.UnixMilli())
 	if m.api, err = newNodes(config.APIURLs, config.Token); err != nil {
@@ -97,6 +96,16 @@ func Open(config Config) (_ *Host, err error) {
 	m.meter = meter{spool: m.spool, clock: &m.clock, monthBytesMax: config.MonthBytesMax}
 	m.log.Info("reports wait in the spool", "spool", config.SpoolDir, "spooled_bytes", m.spool.PendingBytes())
 	return m, nil
+}
+
+// followCap replaces the budget if the cluster's cap changes it. Tasks under way keep the
+// old one, since they were planned for it and would otherwise run out of time. The caller holds mu.
+func (m *Host) followCap(clusterBytesPerSec int64) {
+	bytesPerSec := model.LowerCap(m.config.BudgetBytesPerSec, max(0, clusterBytesPerSec))
+	if m.budget == nil || m.budget.Limit() != rate.Limit(bytesPerSec) {
+		// A burst of a twentieth of a second covers the scheduler's delays.
+		m.budget = rate.NewLimiter(rate.Limit(bytesPerSec), max(wire.BlockBytes, int(bytesPerSec/20)))
+	}
 }
 
 // openSpool uses a subfolder that names the format and that only its owner can

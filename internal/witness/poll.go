@@ -32,6 +32,8 @@ type taskReply struct {
 	TorrentShards int   `json:"torrent_shards"`
 	Unanswered    []int `json:"unanswered_shards"`
 	Canaries      bool  `json:"canaries"`
+	// BytesPerSec is the cluster's cap, or zero.
+	BytesPerSec int64 `json:"bytes_per_sec"`
 }
 
 // leavesOut reports whether the reply says nothing of a torrent's tasks.

@@ -152,7 +152,7 @@ func (s *session) run(ctx context.Context) error {
 	drain := min(length/8, drainMax)
 	err := s.join()
 	if err == nil {
-		s.probe.pay(ctx, s.host.budget, s.takeBytes, length-drain)
+		s.probe.pay(ctx, s.task.budget, s.takeBytes, length-drain)
 		err = s.watch(ctx, length-drain-time.Since(s.began))
 	}
 	s.beginNothing()

@@ -119,7 +119,7 @@ func (t *storageTry) begin(conn *wire.Conn) (*wire.StoredFetch, *tally) {
 	takenBytes, err := t.host.meter.tookFrom(tally.remote, t.self.Torrent, 0)
 	t.tallies, t.reached, t.failure = append(t.tallies, tally), true, errors.Join(t.failure, err)
 	return &wire.StoredFetch{
-		Piece: t.piece, Observer: tally, Budget: t.host.budget, Progress: wire.NewProgress(t.self.Torrent, takenBytes),
+		Piece: t.piece, Observer: tally, Budget: t.task.budget, Progress: wire.NewProgress(t.self.Torrent, takenBytes),
 		Accountable: own, Other: !own && !invited,
 	}, tally
 }

@@ -229,7 +229,7 @@ func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *ta
 	takenBytes, err := s.host.meter.tookFrom(tally.remote, s.self.Torrent, 0)
 	s.tallies, s.reached, s.failure = append(s.tallies, tally), true, errors.Join(s.failure, err)
 	options := wire.FetchOptions{
-		Needs: needs, Observer: tally, Budget: s.host.budget, InFlight: s.inFlight, RetryTimeout: timeout,
+		Needs: needs, Observer: tally, Budget: s.task.budget, InFlight: s.inFlight, RetryTimeout: timeout,
 		Progress: wire.NewProgress(s.self.Torrent, takenBytes),
 	}
 	options.Challenge, options.Holding = s.challengeFor(conn.Remote())

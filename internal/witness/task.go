@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -51,6 +52,7 @@ func taskKeyOf(a *model.Assignment) taskKey {
 type task struct {
 	model.Task
 	listener *listener
+	budget   *rate.Limiter
 	// invites is set if the listener is the task's own.
 	invites bool
 	// lists holds the latest copy, with its list of endpoints, until the session takes it.
@@ -64,6 +66,7 @@ type task struct {
 func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskReply) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.followCap(reply.BytesPerSec)
 	listed := map[uint64]bool{}
 	for _, sent := range reply.Tasks {
 		listed[sent.ID] = true
@@ -125,7 +128,7 @@ func (m *Host) wants(a *model.Assignment) (bool, error) {
 
 // start is called with mu held.
 func (m *Host) start(ctx context.Context, work *errgroup.Group, sent model.Task, shape model.Shape) {
-	e := &task{Task: sent, listener: m.listenerNamed(sent.Witness), lists: make(chan model.Task, 1)}
+	e := &task{Task: sent, listener: m.listenerNamed(sent.Witness), budget: m.budget, lists: make(chan model.Task, 1)}
 	ctx, e.abandon = context.WithCancel(ctx)
 	e.unlisted, e.unlist = context.WithCancel(ctx)
 	m.tasks[taskKeyOf(&e.Assignment)] = e

@@ -63,7 +63,7 @@ func (h *host) shownIn(shown []netip.Addr) int {
 // withinQuota allows a host what its bandwidth budget can fetch in an interval.
 func (h *host) withinQuota(policy *model.Policy) bool {
 	return h.sessions < sessionsPerWitnessMax*int64(len(h.Witnesses)) &&
-		(h.BytesPerSec <= 0 || h.reservedBytes < model.Scale(h.BytesPerSec, policy.IntervalMs, 1000))
+		(h.BytesPerSecMax() <= 0 || h.reservedBytes < model.Scale(h.BytesPerSecMax(), policy.IntervalMs, 1000))
 }
 
 // isUpgraded reports whether the host dials trials by uTP, and draws the piece that it asks for.

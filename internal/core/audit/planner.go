@@ -110,7 +110,7 @@ func (p *Planner) newRound(nowMs int64) (*round, error) {
 	}
 	r := &round{Planner: p, nowMs: nowMs, policy: &plan.Policy, assigned: map[witnessInSwarm]bool{}, untried: map[model.MemberID]bool{}}
 	for i := range plan.Hosts {
-		if m := &plan.Hosts[i]; m.Live(r.policy, nowMs) && !m.Host.Status.Capped() {
+		if m := &plan.Hosts[i]; m.Live(r.policy, nowMs) {
 			r.hosts = append(r.hosts, &host{WitnessHost: m})
 		}
 	}

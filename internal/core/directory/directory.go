@@ -87,7 +87,7 @@ var operations = fsm.NewTable[*Directory](
 	SetTrace.op.Since(model.Level4), AddBan.op.Since(model.Level4), LiftBan.op.Since(model.Level4),
 	SetPrivacy, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
-	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, CopyStanding.op,
+	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
 	PresentToken, LookUpOutcome,
 	ReadEdits, ReadPrices, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,

@@ -14,6 +14,7 @@ func TestAHostSurvivesASnapshotAndReachesThePlanner(t *testing.T) {
 	f := start(t)
 	f.must(AddHost.Do(f.Twins, f.act(), &Credential{Name: "rack", Hash: HashSecret("a")}))
 	f.must(RotateToken.Do(f.Twins, f.act(), &Credential{Host: 1, Hash: HashSecret("b")}))
+	f.must(ControlHost.Do(f.Twins, f.act(), &HostChange{Host: 1, Mode: new(HostDrain), BytesPerSec: new(int64(1e6)), MonthBytesMax: new(int64(5))}))
 	v4, v6 := netip.MustParseAddr("192.0.2.1"), netip.MustParseAddr("2001:db8::1")
 	for _, process := range []string{"holder", "rival"} {
 		_, err := RenewLease.Call(f.Twins, fsm.Directory, &LeaseRequest{Beat{Host: 1}, model.HostStatus{

@@ -90,6 +90,9 @@ func (p *Plan) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Hosts)
 	codec.Slice(c, &p.Orders)
 	codec.Uint(c, &p.Torrents)
+	if c.AtLevel(uint8(model.Level4)) {
+		codec.Sections(c, controlsOf(1, p.Hosts))
+	}
 }
 
 // Planning reads the Plan.

@@ -29,6 +29,8 @@ type WitnessHost struct {
 	Flag    string `json:"flag"`
 	Revoked bool   `json:"revoked"`
 	Host    Host   `json:"-"`
+	// Control is coded apart, by controlsOf.
+	Control HostControl `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -50,7 +52,12 @@ func HeartbeatMs(policy *model.Policy) int64 { return min(policy.IntervalMs/2, h
 
 // Live reports whether the machine can be given assignments.
 func (m *WitnessHost) Live(policy *model.Policy, nowMs int64) bool {
-	return !m.Revoked && !m.Host.Retired && len(m.Witnesses) > 0 && m.SeenLately(policy, nowMs)
+	return m.Running(policy, nowMs) && len(m.Witnesses) > 0 && m.TakesWork()
+}
+
+// Running reports whether the machine is in the fleet, and has been seen lately.
+func (m *WitnessHost) Running(policy *model.Policy, nowMs int64) bool {
+	return !m.Revoked && !m.Host.Retired && m.SeenLately(policy, nowMs)
 }
 
 // SeenLately reports whether the machine's process is taken to be running.

@@ -70,6 +70,9 @@ func (s *HostStatus) Code(c *codec.Coder) {
 // Capped reports whether the host has used up its month's traffic.
 func (s *HostStatus) Capped() bool { return s.MonthBytesMax > 0 && s.MonthBytes >= s.MonthBytesMax }
 
+// LowerCap returns the stricter of two caps, where zero is none.
+func LowerCap(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
 // Failures counts what has gone wrong since the last success of the same sort.
 type Failures struct {
 	// Tasks counts those that had somebody to meet and made no connection.

@@ -96,6 +96,9 @@ const (
 	// Canaries puts two witness endpoints in a leecher's peer list, and charges the downloads that it hides.
 	Canaries = Rule(Level4)
 
+	// FleetControl lets the cluster pause, drain and cap witness machines.
+	FleetControl = Rule(Level4)
+
 	// FencedRecovery lets a majority of the other voters end a restarted replica's doubt.
 	FencedRecovery = Rule(Level4)
 

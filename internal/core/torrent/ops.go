@@ -94,6 +94,6 @@ var table = fsm.NewTable[*Shard](
 	FindPeers, ListSightings,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn, SettleCharges,
 	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
-	TasksWithLeft, witnessLive,
+	TasksWithLeft, ReadHostLoads, witnessLive,
 	fsm.Command(sealWithEarlierCode, (*Shard).sealWithEarlier).Since(model.Level3),
 )

@@ -97,6 +97,17 @@ func (s *Shard) goneUnasked(sw *swarm) (members []model.MemberID) {
 	return slices.Compact(members)
 }
 
+// HostLoads is ReadHostLoads' reply.
+type HostLoads map[model.HostID]HostLoad
+
+// Code implements codec.Value.
+func (l *HostLoads) Code(c *codec.Coder) {
+	codec.Map(c, (*map[model.HostID]HostLoad)(l), codec.Uint[model.HostID], func(c *codec.Coder, load *HostLoad) { load.Code(c) })
+}
+
+// ReadHostLoads reads a survey's Loads alone, with no walk over the swarms.
+var ReadHostLoads = fsm.Query(96, func(s *Shard, _ *codec.Empty) (HostLoads, error) { return s.hostLoads(), nil }).Since(model.Level4)
+
 func (s *Shard) hostLoads() map[model.HostID]HostLoad {
 	loads := map[model.HostID]HostLoad{}
 	for _, h := range s.hosts {

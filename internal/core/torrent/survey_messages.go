@@ -69,7 +69,7 @@ type SurveyReply struct {
 // Code implements codec.Value.
 func (r *SurveyReply) Code(c *codec.Coder) {
 	r.SpendReply.Code(c)
-	codec.Map(c, &r.Loads, codec.Uint[model.HostID], func(c *codec.Coder, load *HostLoad) { load.Code(c) })
+	(*HostLoads)(&r.Loads).Code(c)
 	codec.Slice(c, &r.Promising)
 	codec.Slice(c, &r.Drawn)
 	codec.Slice(c, &r.Free)
