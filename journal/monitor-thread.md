@@ -23,7 +23,10 @@ Slack is inherited, and setting another thread's needs `CAP_SYS_NICE`. The monit
 `TimerSlackNSec` would serve only systemd. So `lanternhold node` sets the slack and executes itself again, which [was rejected before](tls-process.md) as worth 10 µs. That trial ran near saturation, where the gain is smallest.
 
 The TLS process now also avoids the calls that wake the monitor. It polls its handshakes and uses the relay with raw system calls, and gathers requests on a timer descriptor.
-The goroutine that reads a small batch of replies sends them itself.
+The goroutine that reads a small batch of replies sends them itself. These were not timed apart from the slack.
+
+Together, at 1,300 a second on cores that other work oversubscribed, an announce took 1,076, 1,126 and 1,269 µs against 1,245, 1,171 and 1,258, with a quarter fewer context switches.
+Two rounds at 1,800 a second, which those cores could not carry, were worse: 992 and 940 against 947 and 887.
 
 ## Not done
 

@@ -34,6 +34,9 @@ deadlines and renewals are thus written once, and their tests run on either buil
 | OpenSSL 4.0 | 385, 242, 232 | 318, 675, 307 | 528, 578, 529 |
 | AWS-LC 5.11 | 112, 108, 108 | 250, 240, 143 | 385, 594, 405 |
 
+In a cluster at 1,300 a second, on oversubscribed cores, the TLS process took 408, 411 and 405 µs with AWS-LC, against 453, 462 and 530. At 1,800 a second it took 343 and 326 against 501 and 450,
+and 594 and 626 with OpenSSL. What remains with AWS-LC is mostly the kernel's.
+
 OpenSSL writes its ticket after the client's Finished. Sent at once, that would be one more packet, and would hide how long a request had lain in the kernel. So it waits for the reply.
 
 We found no package of AWS-LC for Debian 12, so only OpenSSL can be tested in CI. The same tests passed on AWS-LC by hand, and curl, OpenSSL's client and libtorrent connected to both.

@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"syscall"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 
 const (
 	// timerSlack is how late the kernel may end a sleep in a node and its TLS process. Go's monitor thread naps
-	// for 20 µs at a time after each wake-up, which at Linux's usual slack of 50 µs is a sixth of a node's
+	// for 20 µs at a time after each wake-up, which at Linux's usual slack of 50 µs can take a sixth of a node's
 	// processor time. More slack saves a little more, but a processor then waits longer behind each write
 	// to the disk. See journal/monitor-thread.md.
 	timerSlack = 250 * time.Microsecond
@@ -33,7 +34,10 @@ func init() {
 func restartWithTimerSlack() {
 	if name, restarted := os.LookupEnv(nameVariable); restarted {
 		_ = os.Unsetenv(nameVariable)
-		_ = os.WriteFile(nameFile, []byte(name), 0) // or ps would call it "exe"
+		threads, _ := filepath.Glob("/proc/self/task/*/comm")
+		for _, thread := range threads {
+			_ = os.WriteFile(thread, []byte(name), 0) // or ps would call it "exe"
+		}
 		return
 	}
 	slack, err := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
