@@ -38,7 +38,10 @@ func (s *Shard) unlistMembers(at fsm.Stamp, unlistings *model.Unlistings) (model
 			s.lastUnlisting, leechersOnly[u.Member] = u.Number, u.LeechersOnly && (only || !known)
 		}
 	}
-	for _, sw := range s.sweepQueue {
+	if len(members) == 0 {
+		return s.lastUnlisting, nil
+	}
+	for sw := range s.swarmsWith(members...) {
 		if len(members) > len(sw.peers) {
 			for i := range sw.peers {
 				if only, wanted := leechersOnly[sw.peers[i].member]; wanted {

@@ -89,7 +89,7 @@ func (k *countersV1) count(p *peer, a *model.Announce, nowMs, graceMs int64) (ou
 func (s level3) convertCounters() {
 	old := s.counters.v1
 	s.counters = newCounters(&s.policy)
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		for i := range sw.peers {
 			p := &sw.peers[i]
 			export := old.memory.Export(old.at(p))

@@ -220,7 +220,7 @@ func (s level3) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 	if ageMs >= s.policy.DueAfterMs() {
 		return true // A record that was heard so long ago may have left its swarm.
 	}
-	sw := s.swarms[a.InfoHash]
+	sw := s.swarm(a.InfoHash)
 	if sw == nil {
 		return false
 	}

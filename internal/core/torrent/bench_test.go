@@ -90,18 +90,11 @@ func BenchmarkCollection(b *testing.B) {
 	r := newRig(b, 1800_000)
 	newCrowd(2_000_000, 150_000).load(r)
 	r.deliver()
-	for _, name := range []string{"loose", "packed"} {
-		heap := heapBytes()
-		b.Run(name, func(b *testing.B) {
-			for b.Loop() {
-				runtime.GC()
-			}
-			b.ReportMetric(heap/(1<<20), "heap-MiB")
-		})
-		for range 200 {
-			r.pass(1)
-		}
+	heap := heapBytes()
+	for b.Loop() {
+		runtime.GC()
 	}
+	b.ReportMetric(heap/(1<<20), "heap-MiB")
 }
 
 // longestPiece returns the longest that a snapshot holds up the shard.

@@ -135,7 +135,7 @@ func (s *Shard) canaryTorrents(r *CanaryTorrentsRequest) (CanaryTorrentList, err
 		if activeAtMs < sinceMs {
 			continue
 		}
-		if shape, expects := s.swarms[hash].buffer.Canaries.Expects(r.Host, sinceMs); expects {
+		if shape, expects := s.swarm(hash).buffer.Canaries.Expects(r.Host, sinceMs); expects {
 			list.Shapes[hash] = shape
 		}
 	}
@@ -144,7 +144,7 @@ func (s *Shard) canaryTorrents(r *CanaryTorrentsRequest) (CanaryTorrentList, err
 
 func (s *Shard) hiddenDownloads(member *model.MemberID) (cases HiddenDownloadList, _ error) {
 	for hash := range s.canaryIndex {
-		cases = s.swarms[hash].buffer.Canaries.AppendCases(cases, hash, *member, s.moment())
+		cases = s.swarm(hash).buffer.Canaries.AppendCases(cases, hash, *member, s.moment())
 	}
 	slices.SortFunc(cases, func(a, b canary.Case) int {
 		return cmp.Or(cmp.Compare(b.Open, a.Open), cmp.Compare(b.Charged, a.Charged), cmp.Compare(a.Member, b.Member), a.InfoHash.Compare(b.InfoHash))

@@ -1,8 +1,6 @@
 package torrent
 
 import (
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -126,8 +124,11 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 	present := presences{}
 	s.addTombstones(&page, endedSinceMs, present)
 
-	swarms := s.changedSwarms(next.sinceMs, next.hash, limit+1)
-	for n, sw := range swarms {
+	changed := func(r *row) bool {
+		return !r.unpacked && r.changedAtMs >= next.sinceMs || r.unpacked && s.unpacked[r.hash].changedAtMs >= next.sinceMs
+	}
+	for n, hash := range s.sweepQueue.firstByHash(next.hash, limit+1, changed) {
+		sw := s.swarm(hash)
 		if sw.hash != next.hash || next.unread <= 0 {
 			next.hash, next.unread = sw.hash, len(sw.peers)
 		}
@@ -161,7 +162,7 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 		if stone.Member == 0 || stone.changedAtMs < sinceMs {
 			continue
 		}
-		if sw := s.swarms[stone.InfoHash]; sw != nil {
+		if sw := s.swarm(stone.InfoHash); sw != nil {
 			present.fill(sw, &stone.PeerState)
 		} else {
 			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.dormant[stone.InfoHash].snatches}})
@@ -171,29 +172,6 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 	page.Next.tombstones = end
 }
 
-// changedSwarms returns, in order, the first most swarms from a hash on that changed since a time.
-func (s *Shard) changedSwarms(sinceMs int64, from model.InfoHash, most int) (found []*swarm) {
-	var last *swarm // nothing after it can be among the first
-	keepFirst := func() {
-		slices.SortFunc(found, func(a, b *swarm) int { return a.hash.Compare(b.hash) })
-		if len(found) >= most {
-			found, last = found[:most], found[most-1]
-		}
-	}
-	for _, sw := range s.sweepQueue {
-		if sw.changedAtMs < sinceMs || sw.hash.Compare(from) < 0 || last != nil && sw.hash.Compare(last.hash) > 0 {
-			continue
-		}
-		found = append(found, sw)
-		if len(found) == 2*most {
-			keepFirst()
-		}
-	}
-	keepFirst()
-	return found
-}
-
-// describe returns what the API shows of a record, but for its addresses.
 func (s *Shard) describe(sw *swarm, p *peer) Peer {
 	counted := s.counted(p)
 	uploaded, downloaded := counted.Marks()

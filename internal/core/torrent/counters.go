@@ -44,8 +44,6 @@ func (k *counters) code(c *codec.Coder, p *peer) {
 	case !c.Decoding() || len(bytes) == 0:
 	case !c.AtLevel(4):
 		k.set(p, bytes)
-	case new(account).decode(bytes) != nil:
-		c.Fail("the account of a peer is damaged")
 	default:
 		k.arena.Set(&p.counted, bytes)
 	}

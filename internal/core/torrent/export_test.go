@@ -8,7 +8,8 @@ import (
 
 // RecordsInSwarm returns how many records each announce of a member has to walk.
 func (s *Shard) RecordsInSwarm(hash model.InfoHash, member model.MemberID) int {
-	return s.swarms[hash].recordsOf(member)
+	defer s.settle(0)
+	return s.swarm(hash).recordsOf(member)
 }
 
 // ShareQuota gives the shard the quota of one among so many, although it holds every torrent.

@@ -31,7 +31,7 @@ func (s *Shard) Inventory() fsm.Inventory {
 	if s.policy.InputsKeptMs > 0 {
 		fromMs = max(fromMs, s.clock.NowMs+model.DayMs-s.policy.InputsKeptMs)
 	}
-	for _, sw := range s.sweepQueue {
+	for sw := range s.walk(func(r *row) bool { return r.unpacked || !r.plain }) {
 		if sw.buffer == nil {
 			continue
 		}

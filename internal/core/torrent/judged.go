@@ -38,7 +38,7 @@ func (s *Shard) NoteJudged(findings func(func(*evidence.Finding)) error) error {
 		return nil
 	}
 	err := findings(func(f *evidence.Finding) {
-		if sw := s.swarms[f.InfoHash]; sw != nil && sw.buffer != nil {
+		if sw := s.unpacked[f.InfoHash]; sw != nil && sw.buffer != nil {
 			if atMs, pending := sw.buffer.PendingAtMs(); pending && f.WindowStartMs+s.policy.WindowMs >= atMs {
 				s.judged = append(s.judged, judgmentOf(f))
 			}

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"fmt"
 	"hash/crc32"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -69,21 +68,21 @@ func (s *Shard) listPeers(r *PeerPageRequest) (page PeerListPage, _ error) {
 	add := func(sw *swarm, p *peer) { page.Peers = append(page.Peers, s.describeLive(sw, p)) }
 	if r.Member != 0 {
 		// A page ends between two swarms, since a member has few listed peers in each.
-		for _, sw := range s.swarmsOf(r.Member) {
-			if sw.hash.Compare(r.InfoHash) < 0 {
-				continue
-			}
-			if len(page.Peers) >= min(cmp.Or(r.Limit, PeersPageMax), PeersPageMax) {
-				page.Next = &PeerListing{Member: r.Member, InfoHash: sw.hash}
+		limit := min(cmp.Or(max(0, r.Limit), PeersPageMax), PeersPageMax)
+		for n, hash := range s.torrentsOf(r.Member, r.InfoHash, limit+1) {
+			if n == limit || len(page.Peers) >= limit {
+				page.Next = &PeerListing{Member: r.Member, InfoHash: hash}
 				break
 			}
+			s.settle(0)
+			sw := s.swarm(hash)
 			for p := range sw.listedPeers(r.Member) {
 				add(sw, p)
 			}
 		}
 		return page, nil
 	}
-	sw := s.swarms[r.InfoHash]
+	sw := s.swarm(r.InfoHash)
 	if sw == nil {
 		return page, nil
 	}
@@ -100,17 +99,6 @@ func (s *Shard) listPeers(r *PeerPageRequest) (page PeerListPage, _ error) {
 		page.Next = &PeerListing{InfoHash: r.InfoHash, Unread: unread}
 	}
 	return page, nil
-}
-
-// swarmsOf returns, by info hash, the swarms in which a member has a record.
-func (s *Shard) swarmsOf(member model.MemberID) (swarms []*swarm) {
-	for _, sw := range s.sweepQueue {
-		if sw.newestOf(member) != noPeer {
-			swarms = append(swarms, sw)
-		}
-	}
-	slices.SortFunc(swarms, func(a, b *swarm) int { return a.hash.Compare(b.hash) })
-	return swarms
 }
 
 // recordedPartBytes passes a link of 100 Mbit/s well within the time that a query has.

@@ -2,12 +2,16 @@ package torrent
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
 // recordsPerPiece keeps a piece of a swarm's snapshot to a fraction of a millisecond.
 const recordsPerPiece = 64
+
+// packedBytesPerPiece does the same for packed swarms.
+const packedBytesPerPiece = 8 << 10
 
 // LazySnapshot implements fsm.LazySnapshotter.
 //
@@ -19,18 +23,27 @@ const recordsPerPiece = 64
 // Two snapshots may be under way, as when a backup meets one. A third sets aside all that
 // the first still needs, so that one which was given up costs nothing for long.
 func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
+	q := s.sweepQueue
 	f := &shardSnapshot{
-		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewLazySnapshotter(), swarms: make([]swarmSnapshot, len(s.sweepQueue)),
+		counters: s.counters, level: uint8(s.policy.FeatureLevel()), out: codec.NewLazySnapshotter(),
+		swarms: make([]swarmSnapshot, 0, len(s.unpacked)), queue: q, next: q.first, end: q.end, changed: map[rowNumber][]byte{},
 	}
 	s.codeHead(&f.out.Coder)
-	codec.Len(&f.out.Coder, len(s.sweepQueue))
-	for i, sw := range s.sweepQueue {
+	codec.Len(&f.out.Coder, q.len())
+	for sw := range s.unpackedSwarms() {
 		if sw.snapshotted != nil {
 			release(&sw.snapshotted.earlier)
 		}
-		f.swarms[i] = swarmSnapshot{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.snapshotted}
-		sw.snapshotted = &f.swarms[i]
+		f.swarms = append(f.swarms, swarmSnapshot{shard: f, swarm: sw, row: sw.row, records: int32(len(sw.peers)), earlier: sw.snapshotted})
+		sw.snapshotted = &f.swarms[len(f.swarms)-1]
 	}
+	if len(q.snapshots) == 2 {
+		for n := range q.all() {
+			q.snapshots[0].preservePacked(n)
+		}
+		q.snapshots = slices.Delete(q.snapshots, 0, 1)
+	}
+	q.snapshots = append(q.snapshots, f)
 	return f.writePieces
 }
 
@@ -39,7 +52,11 @@ type shardSnapshot struct {
 	counters *counters // not a later one, if the shard is restored meanwhile
 	level    uint8
 	out      *codec.LazySnapshotter
-	swarms   []swarmSnapshot
+	swarms   []swarmSnapshot // those that were unpacked
+	// Of the packed swarms in the queue's rows from next up to end, changed has those that may no longer be as they were.
+	queue     *swarmQueue
+	next, end rowNumber
+	changed   map[rowNumber][]byte
 }
 
 // swarmSnapshot is the part of a swarm that a snapshot has yet to yield.
@@ -51,6 +68,7 @@ type swarmSnapshot struct {
 	// head is all but the records, once that was about to change.
 	head        *codec.LazySnapshotter
 	headYielded bool
+	row         rowNumber
 	// Of the records from next up to records, changed has those that are no longer as they were.
 	next, records int32
 	changed       map[int32][]byte
@@ -60,7 +78,8 @@ func (f *shardSnapshot) writePieces(yield func([]byte) bool) {
 	wanted := f.out.WritePieces(yield)
 	for i := range f.swarms {
 		snapshotted := &f.swarms[i]
-		wanted = wanted && snapshotted.writePieces(yield)
+		wanted = wanted && f.writePacked(snapshotted.row, yield) && snapshotted.writePieces(yield)
+		f.next = snapshotted.row + 1
 		for link := &snapshotted.swarm.snapshotted; *link != nil; link = &(*link).earlier {
 			if *link == snapshotted {
 				*link = snapshotted.earlier
@@ -68,6 +87,36 @@ func (f *shardSnapshot) writePieces(yield func([]byte) bool) {
 			}
 		}
 		*snapshotted = swarmSnapshot{}
+	}
+	if wanted {
+		f.writePacked(f.end, yield)
+	}
+	f.queue.snapshots = slices.DeleteFunc(f.queue.snapshots, func(other *shardSnapshot) bool { return other == f })
+}
+
+// writePacked yields the swarms up to a row.
+func (f *shardSnapshot) writePacked(until rowNumber, yield func([]byte) bool) bool {
+	for c := &f.out.Coder; f.next != until; {
+		if encoded, ok := f.changed[f.next]; ok {
+			codec.Fixed(c, encoded)
+		} else {
+			r := f.queue.row(f.next)
+			r.hash.Code(c)
+			codec.Fixed(c, f.queue.encoding(r))
+		}
+		f.next++
+		if full := len(c.Buffer()) >= packedBytesPerPiece; (full || f.next == until) && !f.out.WritePieces(yield) {
+			return false
+		}
+	}
+	return true
+}
+
+// preservePacked comes before a command unpacks a swarm.
+func (f *shardSnapshot) preservePacked(n rowNumber) {
+	awaited := n-f.next < f.end-f.next
+	if r := f.queue.row(n); awaited && !r.unpacked && f.changed[n] == nil {
+		f.changed[n] = slices.Concat(r.hash[:], f.queue.encoding(r))
 	}
 }
 

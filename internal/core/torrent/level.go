@@ -22,11 +22,11 @@ func (sw *swarm) codeLevel2(c *codec.Coder) {
 // raiseToLevel2 converts the state of level 1. The policy is already the new one.
 func (s *Shard) raiseToLevel2() {
 	s.sendKnownEndpoints()
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		sw.release()
 	}
 	level3{s}.convertCounters()
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		if sw.buffer != nil {
 			sw.buffer.GrantOpenSessions()
 		}
@@ -36,7 +36,7 @@ func (s *Shard) raiseToLevel2() {
 // noteEarlierSeeding comes when the shard reaches feature level 3. What an older seeder
 // has earned by the rule before must not be earned again by its member's newer ones.
 func (s *Shard) noteEarlierSeeding() {
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		for _, i := range sw.lists[roleSeeder] {
 			p := &sw.peers[i]
 			for j := p.older; j != noPeer; j = sw.peers[j].older {

@@ -51,7 +51,7 @@ func (s *Shard) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 	if ageMs >= s.policy.DueAfterMs() {
 		return true // A record that was heard so long ago may have left its swarm.
 	}
-	sw := s.swarms[a.InfoHash]
+	sw := s.swarm(a.InfoHash)
 	self := s.search(sw, a).self
 	if self == noPeer {
 		return sw != nil && sw.heardSince(a.Member, s.clock.NowMs-ageMs)

@@ -37,7 +37,7 @@ func (s *Shard) noteEndpoint(sw *swarm, p *peer, a *model.Announce) {
 // sendKnownEndpoints sends those of every peer record, when the shard reaches level 2.
 func (s *Shard) sendKnownEndpoints() {
 	var buffer [2]netip.AddrPort
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		for i := range sw.peers {
 			s.sendEndpoints(sw.peers[i].member, sw.appendAddrs(buffer[:0], &sw.peers[i])...)
 		}

@@ -17,6 +17,7 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 		hash   model.InfoHash
 		swarm  *swarm
 		peer   *peer
+		packed *row
 		number uint32 // in a storm, plus one
 	}
 	ahead := scratch[:0]
@@ -29,7 +30,23 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 		}
 	}
 	for i := range ahead {
-		ahead[i].swarm = s.swarms[ahead[i].hash]
+		ahead[i].swarm = s.unpacked[ahead[i].hash]
+	}
+	q := s.sweepQueue
+	for i := range ahead {
+		if a := &ahead[i]; a.swarm == nil && q.index != nil {
+			sum += int64(q.index[indexTag(&a.hash)&uint64(len(q.index)-1)])
+		}
+	}
+	for i := range ahead {
+		if a := &ahead[i]; a.swarm == nil {
+			if n, found := q.find(&a.hash); found {
+				a.packed = q.row(n)
+			}
+		}
+	}
+	for i := range ahead {
+		sum += q.touch(ahead[i].packed)
 	}
 	for i := range ahead {
 		if sw := ahead[i].swarm; sw != nil { // one field in each of its cache lines
@@ -60,6 +77,18 @@ func (s *Shard) Preview(commands [][]byte) (sum int64) {
 		if a := &ahead[i]; a.number != 0 {
 			sum += a.swarm.storm.Touch(a.number - 1)
 		}
+	}
+	return sum
+}
+
+// touch reads each cache line of the body of r, which may be nil.
+func (q *swarmQueue) touch(r *row) (sum int64) {
+	const lineBytes = 64
+	if r == nil {
+		return 0
+	}
+	for at, body := 0, q.bodies.Get(r.body); at < len(body); at += lineBytes {
+		sum += int64(body[at])
 	}
 	return sum
 }

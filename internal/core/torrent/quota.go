@@ -36,9 +36,6 @@ func (s *Shard) busyRecords() int { return s.quotaShare() / 8 }
 
 // addRecord appends an unlisted record to a swarm, and returns its index.
 func (s *Shard) addRecord(sw *swarm, p *peer) int32 {
-	if n := len(sw.peers); n == cap(sw.peers) && n < packedItemsMax {
-		s.packing.loose++
-	}
 	i := sw.add(p)
 	if sw.peers[i].older != noPeer {
 		s.spares[p.member]++

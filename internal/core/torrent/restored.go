@@ -22,7 +22,7 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 			percents[key] = percent
 		}
 	}
-	for _, sw := range s.sweepQueue {
+	for sw := range s.allSwarms() {
 		// A secret draw may have been shown after the backup was taken.
 		if sw.buffer != nil && sw.buffer.ForgetDraws(&s.clock, &s.policy) {
 			s.reschedule(sw)

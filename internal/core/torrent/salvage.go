@@ -33,7 +33,7 @@ func (s *Shard) Outbox() *outbox.Outbox { return &s.outbox }
 // records of clients that have ended, so that each one's next announce is a base and counts nothing.
 func (s *Shard) ForgetCounters(destination fsm.Group) {
 	forgotten := func(p *peer) bool { return s.layout.MemberGroup(p.member) == destination }
-	for _, sw := range s.sweepQueue {
+	for sw := range s.allSwarms() {
 		sw.release()
 		for i := range sw.peers {
 			if forgotten(&sw.peers[i]) && sw.peers[i].listed() {

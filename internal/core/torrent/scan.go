@@ -20,7 +20,7 @@ var (
 	ListSightings = fsm.Query(71, (*Shard).listSightings).Since(model.Level4)
 )
 
-// These bound the records of a page to about a millisecond, for which the shard's announces wait.
+// These bound the records of a page to about two milliseconds, for which the shard's announces wait.
 const (
 	searchedRecordsMax = 16384
 	sightedRecordsMax  = 4096
@@ -51,8 +51,8 @@ func (k *ScanCursor) Code(c *codec.Coder) {
 
 // resume returns the front of the queue if the cursor's swarm has left it, since all before it have too.
 func (s *Shard) resume(k *ScanCursor) (position, unread int) {
-	for i := min(k.position, len(s.sweepQueue)-1); i >= 0; i-- {
-		if sw := s.sweepQueue[i]; sw.hash == k.hash && sw.sweptAtMs == k.sweptAtMs {
+	for i := min(k.position, s.sweepQueue.len()-1); i >= 0; i-- {
+		if n := s.sweepQueue.first + rowNumber(i); s.sweepQueue.row(n).hash == k.hash && s.swarmAt(n).sweptAtMs == k.sweptAtMs {
 			return i, k.unread
 		}
 	}
@@ -61,8 +61,9 @@ func (s *Shard) resume(k *ScanCursor) (position, unread int) {
 
 // scan visits listed peers until it has read so many records or visit returns false. It returns nil after the last.
 func (s *Shard) scan(from *ScanCursor, records int, visit func(*swarm, *peer) bool) *ScanCursor {
-	for i, unread := s.resume(from); i < len(s.sweepQueue); i++ {
-		sw := s.sweepQueue[i]
+	for i, unread := s.resume(from); i < s.sweepQueue.len(); i++ {
+		s.settle(0)
+		sw := s.swarmAt(s.sweepQueue.first + rowNumber(i))
 		if unread <= 0 || unread > len(sw.peers) {
 			unread = len(sw.peers)
 		}

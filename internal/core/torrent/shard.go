@@ -78,7 +78,8 @@ type Shard struct {
 	// judged lists, in order, the findings that a member shard had before this shard was salvaged.
 	judged []judgment
 	// sweepQueue holds every swarm, the longest unswept first.
-	sweepQueue []*swarm
+	sweepQueue *swarmQueue
+	unpacked   map[model.InfoHash]*swarm // see packed.go
 	// dormant holds the torrents whose swarm has expired.
 	dormant    map[model.InfoHash]totals
 	pastStorms pastStorms
@@ -88,7 +89,6 @@ type Shard struct {
 	canaryFleet      canary.Fleet
 
 	// The rest follows from the above, and is no part of a snapshot.
-	swarms            map[model.InfoHash]*swarm
 	open, snapshotted schedule // swarms whose oldest window is unsealed, and sealed
 	watched           []*swarm // those with an open session or audit
 	trials            []listedTrial
@@ -96,9 +96,7 @@ type Shard struct {
 	downloads         map[model.MemberID]int32 // the torrents on which each has a listed leecher
 	canaryIndex       map[model.InfoHash]int64 // no earlier than the last placement or sighting in each book
 	listedPeers       int64
-	packing           packing
-	swarmPool         pool[swarm]
-	bufferPool        pool[window.Buffer]
+	packer            packer
 	scratch           scratch
 	earlier           level3Scratch
 	largePage         largePage
@@ -109,15 +107,21 @@ type Shard struct {
 // New returns an empty shard. policy is the cluster's founding one.
 func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Archive) *Shard {
 	return &Shard{
-		group: group, layout: layout, archive: archive, policy: policy,
+		group: group, layout: layout, archive: archive, policy: policy, sweepQueue: new(swarmQueue),
 		outbox: outbox.New(group, layout), history: window.NewHistory(archive), counters: newCounters(&policy),
-		dormant: map[model.InfoHash]totals{}, swarms: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
+		dormant: map[model.InfoHash]totals{}, unpacked: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
 		downloads: map[model.MemberID]int32{}, fences: map[subject]fence{}, spentTokens: map[subject]spentToken{},
 	}
 }
 
 // Apply implements fsm.StateMachine.
 func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
+	reply := s.applyCommand(at, command, wantReply)
+	s.settle(0)
+	return reply
+}
+
+func (s *Shard) applyCommand(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	if len(command) > 0 && command[0] == announceCode {
 		s.advance(at.AtMs, false)
 		return s.applyAnnounce(command[1:], 0, wantReply)
@@ -136,10 +140,23 @@ func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 func (s *Shard) AppliedLevel() model.Level { return s.policy.FeatureLevel() }
 
 // Query implements fsm.StateMachine.
-func (s *Shard) Query(query []byte) []byte { return table.Query(s, query) }
+func (s *Shard) Query(query []byte) []byte {
+	s.packer.reading = true
+	defer s.endQuery()
+	return table.Query(s, query)
+}
 
 // BeginQuery implements fsm.LongQuerier.
-func (s *Shard) BeginQuery(query []byte) func() []byte { return table.BeginQuery(s, query) }
+func (s *Shard) BeginQuery(query []byte) func() []byte {
+	s.packer.reading = true
+	defer s.endQuery()
+	return table.BeginQuery(s, query)
+}
+
+func (s *Shard) endQuery() {
+	s.settle(0)
+	s.packer.reading = false
+}
 
 func (s *Shard) advance(atMs int64, served bool) {
 	switch gapMs := atMs - s.clock.NowMs; {
@@ -176,7 +193,7 @@ func (s *Shard) setPolicy(_ fsm.Stamp, policy *model.Policy) (codec.Empty, error
 
 // changing returns the swarm of a torrent that is about to change, or nil.
 func (s *Shard) changing(hash model.InfoHash) *swarm {
-	sw := s.swarms[hash]
+	sw := s.swarm(hash)
 	if sw != nil {
 		sw.preserve()
 	}
@@ -187,14 +204,13 @@ func (s *Shard) changing(hash model.InfoHash) *swarm {
 func (s *Shard) swarmOf(hash model.InfoHash) *swarm {
 	sw := s.changing(hash)
 	if sw == nil {
-		sw = s.swarmPool.get()
+		sw = s.touch(s.packer.newSwarm())
 		sw.hash, sw.sweptAtMs, sw.firstAtMs = hash, s.clock.NowMs, s.clock.NowMs
 		if past, ok := s.dormant[hash]; ok {
 			sw.totals, sw.firstAtMs = past, 0 // it is anything but fresh
 			delete(s.dormant, hash)
 		}
-		s.swarms[hash] = sw
-		s.sweepQueue = append(s.sweepQueue, sw)
+		s.addSwarm(sw)
 	}
 	return sw
 }

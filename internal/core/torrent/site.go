@@ -36,7 +36,7 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 	// No row can tell readers of the end of a peer that has no id any more, so they are told of a gap.
 	forgottenAtMs := s.tombstones.erase(*member)
 	s.doubts = slices.DeleteFunc(s.doubts, func(d doubt) bool { return d.member == *member })
-	for _, sw := range s.sweepQueue {
+	for sw := range s.swarmsWith(*member) {
 		maps.DeleteFunc(sw.held, func(key peerKey, _ heldBytes) bool { return key.member == *member })
 		if _, found := sw.forgotten[*member]; found {
 			sw.preserve()
@@ -69,7 +69,7 @@ func (s *Shard) scrape(hashes *Hashes) (CountsList, error) {
 	list := make(CountsList, len(*hashes))
 	for i, hash := range *hashes {
 		list[i].Snatches = s.dormant[hash].snatches
-		if sw := s.swarms[hash]; sw != nil {
+		if sw := s.swarm(hash); sw != nil {
 			list[i] = sw.counts()
 			if sw.watched {
 				list[i].Leechers += int64(len(sw.buffer.Witnesses(0, s.clock.NowMs)))
@@ -81,19 +81,19 @@ func (s *Shard) scrape(hashes *Hashes) (CountsList, error) {
 
 func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 	var page PeersPage
-	var swarms []*swarm
+	var hashes []model.InfoHash
 	switch {
 	case request.InfoHash != nil:
 		past := s.dormant[*request.InfoHash]
 		page.Counts.Snatches, page.SeededMs = past.snatches, past.seededMs
-		if sw := s.swarms[*request.InfoHash]; sw != nil {
-			swarms, page.Counts, page.SeededMs = append(swarms, sw), sw.counts(), sw.seededMs
+		if sw := s.swarm(*request.InfoHash); sw != nil {
+			hashes, page.Counts, page.SeededMs = append(hashes, sw.hash), sw.counts(), sw.seededMs
 		}
 		if err := s.addArchivedSeeding(&page.SeededMs, *request.InfoHash); err != nil {
 			return PeersPage{}, err
 		}
 	case request.Member != 0:
-		swarms = s.swarmsOf(request.Member)
+		hashes = s.torrentsOf(request.Member, model.InfoHash{}, s.sweepQueue.len()+1)
 	default:
 		return PeersPage{}, fsm.Refuse(fsm.Invalid, "info_hash or member must be given")
 	}
@@ -101,7 +101,8 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 	if request.Limit > 0 {
 		limit = min(limit, request.Limit)
 	}
-	for _, sw := range swarms {
+	for _, hash := range hashes {
+		sw := s.swarm(hash)
 		for p := range sw.listedPeers(request.Member) {
 			skip--
 			if skip >= 0 {

@@ -38,7 +38,7 @@ func (l *Leeching) Code(c *codec.Coder) {
 }
 
 func (s *Shard) readLeeching(r *LeechingRequest) (Leeching, error) {
-	sw := s.swarms[r.InfoHash]
+	sw := s.swarm(r.InfoHash)
 	return Leeching{Torrents: int64(s.downloads[r.Member]), Already: sw != nil && sw.leecherOf(r.Member) != noPeer}, nil
 }
 

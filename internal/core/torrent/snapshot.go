@@ -18,30 +18,48 @@ func (s *Shard) Restore(snapshot []byte) error {
 		return fmt.Errorf("snapshot of %v: %w", s.group, err)
 	}
 	*s = *fresh
-	s.indexSwarms()
+	for sw := range s.unpackedSwarms() {
+		s.indexSwarm(sw)
+	}
 	return nil
 }
 
-// indexSwarms makes anew all that follows from the swarms, after a restore or a split.
+// indexSwarms makes anew all that follows from the swarms, after a split.
 func (s *Shard) indexSwarms() {
-	s.swarms, s.spares, s.downloads = make(map[model.InfoHash]*swarm, len(s.sweepQueue)), map[model.MemberID]int{}, map[model.MemberID]int32{}
-	s.open, s.snapshotted, s.watched, s.trials, s.listedPeers = nil, nil, nil, nil, 0
-	s.packing.loose, s.canaryIndex = len(s.sweepQueue), nil
-	for _, sw := range s.sweepQueue {
-		s.swarms[sw.hash], sw.schedule = sw, nil
-		s.listedPeers += sw.listed()
-		s.countSpares(sw, +1)
-		for _, i := range sw.lists[roleLeecher] {
-			if member := sw.peers[i].member; sw.leecherOf(member) == i {
-				s.countDownload(member, +1)
-			}
+	s.spares, s.downloads = map[model.MemberID]int{}, map[model.MemberID]int32{}
+	s.open, s.snapshotted, s.watched, s.trials, s.listedPeers, s.canaryIndex = nil, nil, nil, nil, 0, nil
+	for n, r := range s.sweepQueue.all() {
+		if !r.unpacked && r.plain {
+			s.listedPeers += int64(r.listed)
+			continue
 		}
-		s.reschedule(sw)
-		s.listTrials(sw)
-		s.indexCanaries(sw)
-		if sw.watched {
-			s.watched = append(s.watched, sw)
+		sw := s.swarmAt(n)
+		sw.row = n
+		s.countRecords(sw)
+		s.indexSwarm(sw)
+		s.settle(0)
+	}
+}
+
+// countRecords adds a swarm's to the shard's counts.
+func (s *Shard) countRecords(sw *swarm) {
+	s.listedPeers += sw.listed()
+	s.countSpares(sw, +1)
+	for _, i := range sw.lists[roleLeecher] {
+		if member := sw.peers[i].member; sw.leecherOf(member) == i {
+			s.countDownload(member, +1)
 		}
+	}
+}
+
+// indexSwarm lists a swarm for all that waits on it.
+func (s *Shard) indexSwarm(sw *swarm) {
+	sw.schedule = nil
+	s.reschedule(sw)
+	s.listTrials(sw)
+	s.indexCanaries(sw)
+	if sw.watched {
+		s.watched = append(s.watched, sw)
 	}
 }
 
@@ -54,22 +72,41 @@ func (s *Shard) Code(c *codec.Coder) {
 			c.Fail("the version does not fit the feature level")
 		}
 	}
-	codePeer := func(c *codec.Coder, p *peer) { p.code(c, s.counters) }
-	codec.SliceOf(c, &s.sweepQueue, func(c *codec.Coder, item **swarm) {
-		if c.Decoding() {
-			*item = s.swarmPool.get()
+	swarms := codec.Len(c, s.sweepQueue.len())
+	if c.Decoding() {
+		for ; swarms > 0 && c.Err() == nil; swarms-- {
+			s.decodeSwarm(c)
 		}
-		sw := *item
-		sw.codeHead(c)
-		if decoded := sw.buffer; c.Decoding() && decoded != nil {
-			sw.buffer = s.bufferPool.get()
-			*sw.buffer = *decoded
+		return
+	}
+	for _, r := range s.sweepQueue.all() {
+		if r.hash.Code(c); r.unpacked {
+			s.encodeSwarm(c, s.unpacked[r.hash])
+		} else {
+			codec.Fixed(c, s.sweepQueue.encoding(r))
 		}
-		codec.SliceOf(c, &sw.peers, codePeer)
-		if c.Decoding() && c.Err() == nil && (!sw.rebuild() || sw.watched && sw.buffer == nil) {
-			c.Fail("torrent %v is inconsistent", sw.hash)
+	}
+}
+
+func (s *Shard) decodeSwarm(c *codec.Coder) {
+	sw := s.packer.newSwarm()
+	sw.hash.Code(c)
+	unread := c.Buffer()
+	sw.codeFields(c)
+	s.decodeRecords(c, sw)
+	for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
+		if s.scratch.account.decode(s.counters.arena.Get(sw.peers[i].counted)) != nil {
+			c.Fail("the account of a peer is damaged")
 		}
-	})
+	}
+	if _, found := s.sweepQueue.find(&sw.hash); found {
+		c.Fail("torrent %v is there twice", sw.hash)
+	}
+	if c.Err() == nil {
+		s.addSwarm(sw)
+		s.countRecords(sw)
+		s.pack(sw, unread[:len(unread)-len(c.Buffer())])
+	}
 }
 
 // codeHead codes all but the swarms.
@@ -113,6 +150,10 @@ func (s *Shard) codeHead(c *codec.Coder) {
 // codeHead codes all but the records.
 func (sw *swarm) codeHead(c *codec.Coder) {
 	sw.hash.Code(c)
+	sw.codeFields(c)
+}
+
+func (sw *swarm) codeFields(c *codec.Coder) {
 	for _, n := range [...]*int64{&sw.size, &sw.pieceLength, &sw.firstAtMs, &sw.sweptAtMs, &sw.leechedAtMs, &sw.newLeechers, &sw.watches} {
 		codec.Int(c, n)
 	}

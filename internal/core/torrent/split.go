@@ -42,7 +42,7 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	_, group := s.layout.Sides(request.Number)
 	child := s.divide(group)
 	snapshot := child.Snapshot(make([]byte, 0, child.swarmBytes()))
-	for _, sw := range child.sweepQueue {
+	for sw := range child.unpackedSwarms() {
 		s.discard(sw)
 	}
 	s.indexSwarms()
@@ -54,7 +54,12 @@ func (s *Shard) swarmBytes() int {
 	const stride = 64
 	heads, records := codec.Encoder(nil), 0
 	heads.SetLevel(uint8(s.policy.FeatureLevel()))
-	for i, sw := range s.sweepQueue {
+	for i, r := range s.sweepQueue.all() {
+		if !r.unpacked {
+			records += int(r.records)
+			continue
+		}
+		sw := s.unpacked[r.hash]
 		if records += len(sw.peers); i%stride == 0 && len(sw.peers) < stride {
 			sw.codeHead(&heads)
 		}
@@ -78,7 +83,7 @@ func (s *Shard) divide(group fsm.Group) *Shard {
 // keepOwn drops what belongs to other shards' torrents. It changes nothing in place, since the other half shares that.
 func (s *Shard) keepOwn() {
 	ownsSubject := func(key subject) bool { return s.owns(key.hash) }
-	s.sweepQueue = keptItems(s.sweepQueue, func(sw *swarm) bool { return s.owns(sw.hash) })
+	s.sweepQueue = s.sweepQueue.only(s.owns)
 	s.judged = keptItems(s.judged, func(j judgment) bool { return s.owns(j.hash) })
 	s.dormant, s.pastStorms = keptKeys(s.dormant, s.owns), keptKeys(s.pastStorms, s.owns)
 	s.spentTokens, s.deferred = keptKeys(s.spentTokens, ownsSubject), keptKeys(s.deferred, ownsSubject)
@@ -101,18 +106,6 @@ func keptKeys[M ~map[K]V, K comparable, V any](all M, keep func(K) bool) M {
 	kept := maps.Clone(all)
 	maps.DeleteFunc(kept, func(key K, _ V) bool { return !keep(key) })
 	return kept
-}
-
-// discard frees a swarm that has left for another shard.
-func (s *Shard) discard(sw *swarm) {
-	sw.release()
-	for i := range sw.peers {
-		s.counters.release(&sw.peers[i])
-	}
-	if sw.buffer != nil {
-		s.bufferPool.put(sw.buffer)
-	}
-	s.swarmPool.put(sw)
 }
 
 // undividedQuota says among how many shards a member's records were shared before a split. The keys of

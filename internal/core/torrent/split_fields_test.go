@@ -12,16 +12,16 @@ import (
 // is kept by torrent or added up over the shards. So decide what a split does with it, do that in split.go, and list it here.
 var fieldsAtASplit = map[string]string{
 	"divided by torrent, in keepOwn": `
-		sweepQueue dormant pastStorms spentTokens deferred backedUpPercents judged tombstones`,
+		sweepQueue unpacked dormant pastStorms spentTokens deferred backedUpPercents judged tombstones`,
 	"begun anew in the child, in divide": `
 		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `
 		canaryFleet layout announces policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
 		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
-		swarms open snapshotted watched trials spares downloads listedPeers canaryIndex`,
+		open snapshotted watched trials spares downloads listedPeers canaryIndex`,
 	"holds nothing of its own between two commands of level 4": `
-		archive counters doubts packing swarmPool bufferPool scratch earlier largePage importing plainLists`,
+		archive counters doubts packer scratch earlier largePage importing plainLists`,
 }
 
 func TestASplitAccountsForEveryField(t *testing.T) {

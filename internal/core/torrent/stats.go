@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -75,11 +76,19 @@ func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
 func (s *Shard) stats(*codec.Empty) (Stats, error) {
 	gauges, err := s.gauges(nil)
 	stats := Stats{
-		Torrents: int64(len(s.swarms)), Announces: s.announces - s.parentsAnnounces, PeerRecords: int64(s.retired.Len()), OpenWindows: gauges.OpenWindows,
+		Torrents: int64(s.sweepQueue.len()), Announces: s.announces - s.parentsAnnounces, PeerRecords: int64(s.retired.Len()), OpenWindows: gauges.OpenWindows,
 		FinalizedWindows: s.history.Finalized, WitnessedWindows: s.traffic.witnessedWindows,
 		FinalizationLagMs: gauges.FinalizationLagMs, OutboxItems: gauges.OutboxItems, Audits: gauges.Audits,
 	}
-	for _, sw := range s.sweepQueue {
+	for n, r := range s.sweepQueue.all() {
+		if !r.unpacked && !r.mayBeHot(stats.Hot, s.clock.NowMs) {
+			stats.Seeders += int64(r.listed - r.partialSeeds)
+			stats.Leechers += int64(r.partialSeeds)
+			stats.PeerRecords += int64(r.records)
+			continue
+		}
+		s.settle(0)
+		sw := s.swarmAt(n)
 		counts := sw.counts()
 		stats.Seeders += counts.Seeders
 		stats.Leechers += counts.Leechers
@@ -99,6 +108,14 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 		}
 	}
 	return stats, err
+}
+
+// mayBeHot reports whether a packed swarm may have a place among the hottest so far.
+func (r *row) mayBeHot(hot []HotTorrent, nowMs int64) bool {
+	if r.announces == 0 || uint16(nowMs/minuteMs)-r.minute > 1 {
+		return false
+	}
+	return len(hot) < hotTorrentsMax || r.announces == math.MaxUint8 || int64(r.announces) > hot[len(hot)-1].AnnouncesPerMin
 }
 
 func (s *Shard) finalizationLagMs() (lagMs int64) {

@@ -28,7 +28,7 @@ type Seeders = codec.List[Seeder, *Seeder]
 // FindSeeders describes those that are listed with the whole torrent.
 var FindSeeders = fsm.Query(150, func(s *Shard, seeders *Seeders) (found Candidates, _ error) {
 	for _, seeder := range *seeders {
-		sw := s.swarms[seeder.InfoHash]
+		sw := s.swarm(seeder.InfoHash)
 		if sw == nil || !sw.hasWholeSeeder(seeder.Member) {
 			continue
 		}

@@ -157,7 +157,7 @@ func (s *Shard) surveyStorm(sw *swarm, probesMax int, reply *SurveyReply) {
 
 // surveyStorms is a survey of nothing else, which is cheap while there is none.
 func (s *Shard) surveyStorms(request *SurveyRequest) (reply SurveyReply, err error) {
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		if sw.storm != nil && sw.buffer != nil {
 			s.surveyStorm(sw, request.Witnesses, &reply)
 			reply.NeedProof = append(reply.NeedProof, sw.hash)

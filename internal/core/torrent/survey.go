@@ -31,9 +31,14 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 		Drawn: s.drawCandidates(request.Draw, &random), Crowds: s.crowds(request),
 	}
 	// The walk starts anywhere, so that the bounds cut off other swarms each time.
-	for i, first := 0, random.below(len(s.sweepQueue)); i < len(s.sweepQueue); i++ {
-		sw := s.sweepQueue[(first+i)%len(s.sweepQueue)]
-		if sw.buffer == nil {
+	q := s.sweepQueue
+	for i, first := 0, random.below(q.len()); i < q.len(); i++ {
+		r := q.row(q.first + rowNumber((first+i)%q.len()))
+		if !r.unpacked {
+			continue
+		}
+		sw := s.unpacked[r.hash]
+		if sw.buffer == nil || s.isIdle(sw) { // another replica may have packed it, and must draw the same
 			continue
 		}
 		if len(reply.Promising) < surveyPromisingMax {
@@ -126,7 +131,7 @@ func (s *Shard) hostLoads() map[model.HostID]HostLoad {
 
 func (s *Shard) crowds(request *SurveyRequest) []Crowd {
 	var crowds []Crowd
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		if sw.firstAtMs > request.FreshSinceMs && len(sw.lists[roleLeecher]) > 0 && sw.storm == nil &&
 			!slices.ContainsFunc(request.Ordered, func(o WatchOrder) bool { return o.InfoHash == sw.hash }) {
 			crowds = append(crowds, sw.crowd(s.clock.NowMs))
@@ -136,7 +141,7 @@ func (s *Shard) crowds(request *SurveyRequest) []Crowd {
 	crowds = crowds[:min(len(crowds), surveyCrowdsMax)]
 	for _, order := range request.Ordered {
 		crowd := Crowd{InfoHash: order.InfoHash}
-		if sw := s.swarms[order.InfoHash]; sw != nil {
+		if sw := s.swarm(order.InfoHash); sw != nil {
 			crowd = sw.crowd(order.SinceMs)
 		}
 		crowds = append(crowds, crowd)
@@ -182,7 +187,7 @@ func (s *Shard) findCandidates(request *CandidatesRequest) func() Candidates {
 			found = append(found, candidate)
 		}
 	}
-	for _, sw := range s.sweepQueue {
+	for sw := range s.swarmsWith(request.Members...) {
 		if len(sw.peers) > 4*len(request.Members) {
 			for member := range slices.Values(request.Members) {
 				look(sw, member)
@@ -231,8 +236,8 @@ func CompareCandidates(a, b *Candidate, freshSinceMs int64) int {
 // drawCandidates favours the peers of small swarms, which are the likeliest to be idle.
 func (s *Shard) drawCandidates(count int, random *draws) []Candidate {
 	var drawn []Candidate
-	for range min(count, surveyDrawnMax, len(s.sweepQueue)) {
-		sw := s.sweepQueue[random.below(len(s.sweepQueue))]
+	for range min(count, surveyDrawnMax, s.sweepQueue.len()) {
+		sw := s.swarmAt(s.sweepQueue.first + rowNumber(random.below(s.sweepQueue.len())))
 		if seeders := sw.lists[roleSeeder]; len(seeders) > 0 {
 			if candidate, ok := s.candidate(sw, sw.peers[seeders[random.below(len(seeders))]].member); ok {
 				drawn = append(drawn, candidate)

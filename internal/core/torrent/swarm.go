@@ -14,7 +14,7 @@ import (
 
 // indexedFrom is the number of records from which a swarm indexes them by
 // member. Most swarms are smaller, and a scan is both quicker and free.
-const indexedFrom = 8
+const indexedFrom = packedRecordsMax + 1
 
 // totals is all that outlasts a swarm's peers and windows.
 type totals struct {
@@ -27,8 +27,8 @@ func (t *totals) code(c *codec.Coder) {
 	codec.Int(c, &t.seededMs)
 }
 
-// swarm is one torrent's peers. Its arrays hold no pointers, so the collector's
-// work follows the number of torrents and not of peers.
+// swarm is one torrent's peers. Its arrays hold no pointers. Most swarms
+// exist in this form only during a call; see packed.go.
 type swarm struct {
 	hash              model.InfoHash
 	size, pieceLength int64
@@ -63,7 +63,10 @@ type swarm struct {
 	held        map[peerKey]heldBytes        // nil, but at feature level 3
 	watched     bool
 	hasCanaries bool
-	snapshotted *swarmSnapshot // while a snapshot still needs the swarm as it was
+	// touched says that it is in packer.touched, and staysUnpacked that it has outlasted a call, so that its row has no body.
+	touched, staysUnpacked bool
+	row                    rowNumber
+	snapshotted            *swarmSnapshot // while a snapshot still needs the swarm as it was
 	// The swarm's entry in one of the shard's schedules, if any.
 	schedule    *schedule
 	slot        int
@@ -157,13 +160,21 @@ func (sw *swarm) add(p *peer) int32 {
 // reindex chains each member's records. It leaves the index two fifths full, and
 // add rebuilds it at two thirds.
 func (sw *swarm) reindex() {
+	if len(sw.peers) < indexedFrom {
+		sw.index = nil
+		for i := range sw.peers {
+			older := i - 1
+			for older >= 0 && sw.peers[older].member != sw.peers[i].member {
+				older--
+			}
+			sw.peers[i].older = int32(older)
+		}
+		return
+	}
 	sw.index = slices.Repeat([]int32{noPeer}, len(sw.peers)*5/2)
 	for i := range sw.peers {
 		slot := sw.slotOf(sw.peers[i].member)
 		sw.peers[i].older, *slot = *slot, int32(i)
-	}
-	if len(sw.peers) < indexedFrom {
-		sw.index = nil
 	}
 }
 
@@ -223,7 +234,13 @@ func (sw *swarm) rebuild() bool {
 		sizes[sw.peers[i].role]++
 	}
 	for r := range sw.lists {
-		sw.lists[r] = slices.Repeat([]int32{noPeer}, sizes[r])
+		if list := sw.lists[r]; sizes[r] > cap(list) || cap(list) > packedRecordsMax {
+			sw.lists[r] = make([]int32, sizes[r])
+		}
+		sw.lists[r] = sw.lists[r][:sizes[r]]
+		for i := range sw.lists[r] {
+			sw.lists[r][i] = noPeer
+		}
 	}
 	sw.partialSeeds = 0
 	for i := range sw.peers {
@@ -247,7 +264,7 @@ func (sw *swarm) rebuild() bool {
 
 func (s *Shard) openBuffer(sw *swarm) *window.Buffer {
 	if sw.buffer == nil {
-		sw.buffer = s.bufferPool.get()
+		sw.buffer = new(window.Buffer)
 	}
 	return sw.buffer
 }

@@ -13,13 +13,13 @@ import (
 
 // raiseToLevel4 converts the state of level 3. The policy is already the new one.
 func (s *Shard) raiseToLevel4() {
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		sw.release()
 	}
 	old := s.counters
 	s.counters, s.doubts, s.switchedAtMs = newCounters(&s.policy), nil, s.clock.NowMs
 	var handles []arena.Handle
-	for _, sw := range s.sweepQueue {
+	for sw := range s.unpackedSwarms() {
 		handles = handles[:0]
 		for i := range sw.peers {
 			p := &sw.peers[i]

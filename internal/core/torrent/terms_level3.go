@@ -13,7 +13,7 @@ func (s level3) checkRulesRepeated(a *model.Announce) error {
 	if !a.Authorization.MovingIn || a.Event == model.EventStopped || a.CountOnly || a.Terms.DownPercent == 0 || !s.beforeRestore(s.clock.Ago(s.policy.IntervalMs/2)) {
 		return nil
 	}
-	if sw := s.swarms[a.InfoHash]; sw != nil && s.downloadsAcrossRestore(sw, a) {
+	if sw := s.swarm(a.InfoHash); sw != nil && s.downloadsAcrossRestore(sw, a) {
 		return fsm.ErrUnavailable
 	}
 	return nil

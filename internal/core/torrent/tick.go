@@ -9,8 +9,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-// sweepPeersMax bounds the records that one tick looks at, to about a
-// millisecond. The rest wait for the next.
+// sweepPeersMax bounds the records that one tick looks at, to a few
+// milliseconds. The rest wait for the next.
 const sweepPeersMax = 32768
 
 // sweepPagesMax is the same for the pages of the cold log.
@@ -36,7 +36,6 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	level3{s}.settleDoubts(request.Served)
 	s.canaryFleet.Expire(s.moment())
 	s.sweep(request.Served)
-	s.pack()
 	if s.policy.Follows(model.ServedTime) {
 		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)
 	}
@@ -81,14 +80,14 @@ func (s *Shard) sweep(unbounded bool) {
 	if !s.policy.Follows(model.CountByProof) {
 		expirePeers = level3{s}.expirePeers
 	}
-	for budget := sweepPeersMax; len(s.sweepQueue) > 0 && (budget > 0 || unbounded); {
-		sw := s.sweepQueue[0]
+	s.shrinkUnpacked()
+	for q, budget := s.sweepQueue, sweepPeersMax; q.len() > 0 && (budget > 0 || unbounded); {
+		s.settle(0)
+		sw := s.swarmAt(q.first)
 		if sw.sweptAtMs > s.clock.NowMs-listedMs/4 {
 			break
 		}
-		s.sweepQueue[0], s.sweepQueue = nil, s.sweepQueue[1:]
 		budget -= len(sw.peers) + 1
-		s.packing.leaveQueue(sw)
 		sw.preserve()
 		expirePeers(sw, listedSinceMs, horizonMs)
 		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
@@ -99,7 +98,6 @@ func (s *Shard) sweep(unbounded bool) {
 		}
 		s.sweepCanaries(sw)
 		if inUse := sw.watched || sw.hasCanaries; sw.buffer != nil && !inUse && sw.buffer.Expire(horizonMs, &s.policy) {
-			s.bufferPool.put(sw.buffer)
 			sw.buffer = nil
 		}
 		if len(sw.peers) == 0 && sw.buffer == nil && sw.forgotten == nil {
@@ -107,22 +105,23 @@ func (s *Shard) sweep(unbounded bool) {
 			continue
 		}
 		sw.sweptAtMs = s.clock.NowMs
-		s.sweepQueue = append(s.sweepQueue, sw)
+		sw.row = q.push(q.pop())
+		s.settle(0) // at once, since its body still names its former row
 	}
 }
 
-// dropSwarm takes an empty one that has left the sweep queue.
+// dropSwarm takes the first in the sweep queue, which is empty and the only one touched.
 func (s *Shard) dropSwarm(sw *swarm) {
 	s.keepTotals(sw)
-	delete(s.swarms, sw.hash)
+	s.sweepQueue.setBody(sw.row, nil)
+	s.sweepQueue.pop()
+	s.packer.touched = s.packer.touched[:0]
 	s.trials = slices.DeleteFunc(s.trials, func(t listedTrial) bool { return t.swarm == sw })
-	sw.release()
-	s.swarmPool.put(sw)
+	s.discard(sw)
 }
 
 // dropPeers forgets the unlisted records that drop selects, from a released swarm.
 func (s *Shard) dropPeers(sw *swarm, drop func(*peer) bool) {
-	s.packing.loose++
 	s.countSpares(sw, -1)
 	defer s.countSpares(sw, +1)
 	sw.compact(func(p *peer) bool {

@@ -54,7 +54,7 @@ var ReadProgress = fsm.Query(31, func(s *Shard, r *ProgressRequest) (progresses 
 		}
 	}
 	for _, hash := range r.Hashes {
-		add(s.swarms[hash], true)
+		add(s.swarm(hash), true)
 	}
 	if r.Member != 0 {
 		for _, scheduled := range []*schedule{&s.open, &s.snapshotted} {

@@ -39,7 +39,7 @@ var witnessLive = fsm.Command(32, func(s *Shard, _ fsm.Stamp, live *liveEvents) 
 
 func (s *Shard) hasEqualJoin(events WitnessEvents) bool {
 	for i := range events {
-		sw := s.swarms[events[i].InfoHash]
+		sw := s.swarm(events[i].InfoHash)
 		if buffered := sw != nil && sw.buffer != nil; buffered && events[i].Join != nil && sw.buffer.KindOfJoin(events, i, &s.policy) == window.EqualJoin {
 			return true
 		}

@@ -1,0 +1,249 @@
+package torrent
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/arena"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Most swarms are a few idle seeders. Between two calls such a swarm is packed: it is kept as the bytes that a snapshot
+// has for it, which take half the memory. A call that needs it unpacks it, and settle packs it again.
+// That is a restore of one swarm, so it never shows in the state, and replicas need not agree on it.
+
+// packedRecordsMax bounds what an announce unpacks and packs. See journal/packed-swarms.md.
+const packedRecordsMax = 16
+
+// Packing nearly doubles the cost of applying an announce. So a swarm with busyAnnounces in this minute and the last stays
+// unpacked, while the shard has fewer than busySwarmsMax that are. Both are chosen, and cost a shard about 10 MiB.
+const busyAnnounces, busySwarmsMax = 4, 16384
+
+// row is a swarm's place in the queue.
+type row struct {
+	hash model.InfoHash
+	// body holds each record's tag, and then the swarm's encoding without its hash.
+	// Between two calls it is zero exactly if the swarm is unpacked.
+	body     arena.Slot
+	unpacked bool
+
+	// The rest lets a walk pass over a packed swarm.
+	records, listed, partialSeeds uint8
+	// plain says that it has no buffer, and no member with two records.
+	plain bool
+	// announces is its rate's two counts together, up to the largest value, and minute the low bits of that rate's.
+	announces   uint8
+	minute      uint16
+	members     uint64 // a Bloom filter of memberBits
+	changedAtMs int64
+}
+
+func memberBits(member model.MemberID) uint64 {
+	x := model.Mix(uint64(member))
+	return 1<<(x%64) | 1<<(x>>6%64) | 1<<(x>>12%64) | 1<<(x>>18%64)
+}
+
+const tagBytes = 2
+
+// packer is a shard's working memory for that.
+type packer struct {
+	// touched lists the swarms that the present call has asked for. reading says that it is a query.
+	touched []*swarm
+	reading bool
+	// spare is a zero swarm or nil, and the arrays are for the next that is decoded.
+	spare   *swarm
+	peers   []peer
+	seeders []int32
+	coder   codec.Coder
+	body    []byte
+	// mostUnpacked is the most that Shard.unpacked has held.
+	mostUnpacked int
+}
+
+// swarm returns that of a torrent, or nil. It lasts until the call ends.
+func (s *Shard) swarm(hash model.InfoHash) *swarm {
+	if sw := s.unpacked[hash]; sw != nil {
+		return s.touch(sw)
+	}
+	if n, found := s.sweepQueue.find(&hash); found {
+		return s.swarmAt(n)
+	}
+	return nil
+}
+
+func (s *Shard) touch(sw *swarm) *swarm {
+	if !sw.touched {
+		sw.touched, s.packer.touched = true, append(s.packer.touched, sw)
+	}
+	return sw
+}
+
+// swarmAt is swarm for a row.
+func (s *Shard) swarmAt(n rowNumber) *swarm {
+	q, c := s.sweepQueue, &s.packer.coder
+	r := q.row(n)
+	if r.unpacked {
+		return s.touch(s.unpacked[r.hash])
+	}
+	for i := 0; i < len(q.snapshots) && !s.packer.reading; i++ {
+		q.snapshots[i].preservePacked(n)
+	}
+	sw := s.packer.newSwarm()
+	sw.hash, sw.row = r.hash, n
+	*c = codec.Decoder(q.encoding(r))
+	c.SetLevel(uint8(s.policy.FeatureLevel()))
+	sw.codeFields(c)
+	if s.decodeRecords(c, sw); c.Finish() != nil {
+		panic("torrent: a packed swarm is damaged: " + c.Err().Error())
+	}
+	r.unpacked, s.unpacked[sw.hash] = true, sw
+	return s.touch(sw)
+}
+
+// encoding returns what follows a packed swarm's hash in a snapshot.
+func (q *swarmQueue) encoding(r *row) []byte { return q.bodies.Get(r.body)[tagBytes*int(r.records):] }
+
+func (k *packer) newSwarm() (sw *swarm) {
+	if sw, k.spare = k.spare, nil; sw == nil {
+		sw = new(swarm)
+	}
+	return sw
+}
+
+// addSwarm puts a new swarm at the back of the queue.
+func (s *Shard) addSwarm(sw *swarm) {
+	sw.row, s.unpacked[sw.hash] = s.sweepQueue.push(row{hash: sw.hash, unpacked: true}), sw
+}
+
+func (s *Shard) decodeRecords(c *codec.Coder, sw *swarm) {
+	k, n := &s.packer, codec.Len(c, 0)
+	if n <= cap(k.peers) {
+		sw.peers, sw.lists[roleSeeder], k.peers, k.seeders = k.peers[:n], k.seeders, nil, nil
+		clear(sw.peers)
+	} else {
+		sw.peers = make([]peer, n)
+	}
+	for i := 0; i < n && c.Err() == nil; i++ {
+		sw.peers[i].code(c, s.counters)
+	}
+	if c.Err() == nil && (!sw.rebuild() || sw.watched && sw.buffer == nil) {
+		c.Fail("torrent %v is inconsistent", sw.hash)
+	}
+}
+
+// settle ends the use of the swarms that were asked for since so many had been, and packs the idle ones.
+func (s *Shard) settle(since int) {
+	k := &s.packer
+	for i, sw := range k.touched[since:] {
+		k.touched[since+i], sw.touched = nil, false
+		switch {
+		case sw.staysUnpacked && (k.reading || !s.isWorthPacking(sw)):
+		case k.reading:
+			s.putAway(sw)
+		default:
+			s.pack(sw, nil)
+		}
+	}
+	k.touched = k.touched[:since]
+}
+
+// isIdle reports whether sw may be packed. Nothing else in the shard then points to it.
+func (s *Shard) isIdle(sw *swarm) bool {
+	if len(sw.peers) > packedRecordsMax || len(sw.lists[roleLeecher]) > 0 {
+		return false
+	}
+	awaited := sw.schedule != nil || sw.watched || sw.hasCanaries
+	unusual := sw.storm != nil || len(sw.forgotten)+len(sw.held) > 0
+	if awaited || unusual {
+		return false
+	}
+	return (sw.buffer == nil || sw.buffer.AtRest()) && s.policy.Follows(model.CountByProof)
+}
+
+func (s *Shard) isWorthPacking(sw *swarm) bool {
+	lately := sw.rate.at(s.clock.NowMs)
+	return (lately.current+lately.previous < busyAnnounces || len(s.unpacked) > busySwarmsMax) && s.isIdle(sw)
+}
+
+// pack packs a swarm that may have changed, or leaves it unpacked. encoding is its own, or nil if that is not at hand.
+func (s *Shard) pack(sw *swarm, encoding []byte) {
+	if s.isWorthPacking(sw) {
+		if body := s.bodyOf(sw, encoding); len(body) <= arena.DenseBytesMax {
+			s.sweepQueue.setBody(sw.row, body)
+			s.sweepQueue.row(sw.row).describe(sw)
+			s.putAway(sw)
+			return
+		}
+	}
+	if !sw.staysUnpacked {
+		s.sweepQueue.setBody(sw.row, nil)
+		if sw.staysUnpacked = true; len(sw.peers) < packedRecordsMax && cap(sw.peers) > len(sw.peers)+1 {
+			s.packer.peers, sw.peers = sw.peers, slices.Clone(sw.peers)
+		}
+	}
+}
+
+func (s *Shard) bodyOf(sw *swarm, encoding []byte) []byte {
+	k := &s.packer
+	k.body = k.body[:0]
+	for i := range sw.peers {
+		k.body = binary.LittleEndian.AppendUint16(k.body, uint16(tag(sw.peers[i].member)))
+	}
+	if k.body = append(k.body, encoding...); encoding == nil {
+		k.coder = codec.Encoder(k.body)
+		k.coder.SetLevel(uint8(s.policy.FeatureLevel()))
+		s.encodeSwarm(&k.coder, sw)
+		k.body = k.coder.Buffer()
+	}
+	return k.body
+}
+
+// encodeSwarm encodes all but the hash.
+func (s *Shard) encodeSwarm(c *codec.Coder, sw *swarm) {
+	sw.codeFields(c)
+	for i := range codec.Len(c, len(sw.peers)) {
+		sw.peers[i].code(c, s.counters)
+	}
+}
+
+func (r *row) describe(sw *swarm) {
+	r.records, r.listed, r.partialSeeds = uint8(len(sw.peers)), uint8(sw.listed()), uint8(sw.partialSeeds)
+	r.announces, r.minute = uint8(min(sw.rate.current+sw.rate.previous, math.MaxUint8)), uint16(sw.rate.minute)
+	r.plain, r.members, r.changedAtMs = sw.buffer == nil, 0, sw.changedAtMs
+	for i := range sw.peers {
+		r.plain, r.members = r.plain && sw.peers[i].older == noPeer, r.members|memberBits(sw.peers[i].member)
+	}
+}
+
+// putAway frees a swarm whose row has all of it.
+func (s *Shard) putAway(sw *swarm) {
+	s.sweepQueue.row(sw.row).unpacked = false
+	s.discard(sw)
+}
+
+// discard frees a swarm that is packed, empty or another shard's.
+func (s *Shard) discard(sw *swarm) {
+	sw.release()
+	for i := range sw.peers {
+		s.counters.release(&sw.peers[i])
+	}
+	delete(s.unpacked, sw.hash)
+	k := &s.packer
+	if cap(sw.peers) > cap(k.peers) && cap(sw.peers) <= 2*packedRecordsMax {
+		k.peers, k.seeders = sw.peers, sw.lists[roleSeeder]
+	}
+	*sw, k.spare = swarm{}, sw
+}
+
+// shrinkUnpacked makes the map anew once most swarms have left it, since a map keeps its memory.
+func (s *Shard) shrinkUnpacked() {
+	k := &s.packer
+	if k.mostUnpacked = max(k.mostUnpacked, len(s.unpacked)); len(s.unpacked) < k.mostUnpacked/4 {
+		smaller := make(map[model.InfoHash]*swarm, len(s.unpacked))
+		maps.Copy(smaller, s.unpacked)
+		s.unpacked, k.mostUnpacked = smaller, len(smaller)
+	}
+}
