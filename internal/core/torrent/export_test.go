@@ -14,3 +14,9 @@ func (s *Shard) RecordsInSwarm(hash model.InfoHash, member model.MemberID) int {
 
 // ShareQuota gives the shard the quota of one among so many, although it holds every torrent.
 func (s *Shard) ShareQuota(shards int) { s.undivided = undividedQuota{shards, math.MaxInt64} }
+
+// NeverPack keeps every swarm unpacked.
+func (s *Shard) NeverPack() { s.packer.never = true }
+
+// PackedSwarms counts them.
+func (s *Shard) PackedSwarms() int { return s.sweepQueue.len() - len(s.unpacked) }

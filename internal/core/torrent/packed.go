@@ -61,6 +61,8 @@ type packer struct {
 	body    []byte
 	// mostUnpacked is the most that Shard.unpacked has held.
 	mostUnpacked int
+	// never is set only in the twin that tests compare a shard with.
+	never bool
 }
 
 // swarm returns that of a torrent, or nil. It lasts until the call ends.
@@ -165,7 +167,8 @@ func (s *Shard) isIdle(sw *swarm) bool {
 
 func (s *Shard) isWorthPacking(sw *swarm) bool {
 	lately := sw.rate.at(s.clock.NowMs)
-	return (lately.current+lately.previous < busyAnnounces || len(s.unpacked) > busySwarmsMax) && s.isIdle(sw)
+	busy := lately.current+lately.previous >= busyAnnounces && len(s.unpacked) <= busySwarmsMax
+	return !busy && !s.packer.never && s.isIdle(sw)
 }
 
 // pack packs a swarm that may have changed, or leaves it unpacked. encoding is its own, or nil if that is not at hand.
