@@ -42,6 +42,12 @@ func TestAPreviewReachesThePeersRecord(t *testing.T) {
 	previewOf := func(member int) int64 {
 		return r.shard.Preview([][]byte{torrent.AppendAnnounce(nil, seeder(1, member))})
 	}
+	if previewOf(7) == r.shard.Preview([][]byte{torrent.AppendAnnounce(nil, seeder(2, 7))}) {
+		t.Fatal("it read the same for a packed swarm as for none")
+	}
+	leecher := seeder(1, 9)
+	leecher.Left = 1
+	r.mustAnnounce(leecher) // which keeps the swarm unpacked
 	if previewOf(7) == previewOf(8) {
 		t.Fatal("it read the same for a peer as for a stranger")
 	}
