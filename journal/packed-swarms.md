@@ -34,6 +34,18 @@ That is one shard with 2.08 million idle seeders. The machine was overloaded, so
 | A restore | 3.9 s | 3.8 s |
 | Applying an announce | 7.0 µs | 13.6 µs |
 
+One node then took `bench --largest-site 0.2 --rate 10000,10000 --disturb none,reboot` once with each build. No total was wrong.
+The earlier build also lacks the budget's pacing of the collector, so only the live heap shows what packing gains by itself.
+
+| 5 million peers | before | after |
+| --- | --- | --- |
+| Live heap, MiB | 1,690 | 1,228 |
+| Resident at most, MiB | 3,686 | 2,085 |
+| CPU for an announce, µs | 117, 98 | 133, 113 |
+
+That suggests about 5.5 GiB live at 25 million peers, which was not run. So the target of 5 GiB resident is missed, and a node of 8 GiB would refuse new peers before that size.
+The tenth of the swarms that have a leecher stay unpacked, and take about 300 MiB of the 1,228.
+
 ## What it costs, and wrong guesses
 
 I guessed that an announce would cost 1.3 µs more, and it costs about 6, nearly all in coding five records' varints twice. On a site of 150,000 busy torrents that buys little.
