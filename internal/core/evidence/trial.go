@@ -48,7 +48,7 @@ type TrialResult struct {
 	BesideFounder bool
 	// Later and Trailing, from feature level 4, are the peer's further rises while it had nobody else to upload to. An enemy can
 	// have read the length from the first rise, so they never convict. Later came in announces that were not due, which an enemy
-	// cannot bring about. Trailing came on time, and is no part of any bet.
+	// cannot bring about. Trailing came on time or by another URL or address, and is no part of any bet.
 	Later, Trailing int64
 	// Hasty is set, from feature level 4, if the first rise came in under half of the interval that the peer was told.
 	// The witness may then have sent its request after it.

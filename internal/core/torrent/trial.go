@@ -159,7 +159,8 @@ func (s *Shard) hear(sw *swarm, self int32, a *model.Announce, heard window.Hear
 	}
 	p, addr := &sw.peers[self], unmapped(a.Addr)
 	reply = sw.buffer.HearTrial(&window.TrialAnnounce{
-		Heard: heard, Addr: addr, Seeds: p.role == roleSeeder, OldPasskey: a.OldPasskey, InStorm: sw.storm != nil, Peer: trialPeer{s, sw, p, addr},
+		Heard: heard, Addr: addr, URL: a.URL, Seeds: p.role == roleSeeder, OldPasskey: a.OldPasskey,
+		InStorm: sw.storm != nil, Peer: trialPeer{s, sw, p, addr},
 	}, &s.clock, &s.policy)
 	s.reschedule(sw)
 	return reply

@@ -35,6 +35,38 @@ func TestACheatThatSplitsItsClaimsPassesNoTrial(t *testing.T) {
 	}
 }
 
+// An enemy reads the first rise on the site, and downloads more before the client's other timer runs out.
+func TestAnAnnounceByAnotherURLOrAddressIsNotEarly(t *testing.T) {
+	for name, c := range map[string]struct {
+		second model.Announce
+		later  int64
+	}{
+		"the same timer": {model.Announce{URL: 1, Addr: tried}, 128},
+		"another URL":    {model.Announce{URL: 3, Addr: tried}, 0},
+		"IPv6":           {model.Announce{URL: 1, Addr: netip.MustParseAddrPort("[2001:db8::1]:6881")}, 0},
+	} {
+		for _, reportedFirst := range []bool{false, true} {
+			h := newHearing(t, 64)
+			send := func(a model.Announce, afterMs, rise int64) {
+				h.pass(afterMs)
+				h.restart()
+				h.uploaded += rise
+				a.Member, a.PeerID, a.Uploaded, a.Terms = 1, model.PeerID{1}, h.uploaded, terms
+				h.mustAnnounce(&a)
+			}
+			if h.says(0); reportedFirst {
+				h.dialled()
+			}
+			send(model.Announce{URL: 1, Addr: tried}, trialIntervalMs, 64)
+			send(c.second, trialIntervalMs/4, 128)
+			h.dialled()
+			if trials, _ := h.results(); len(trials) != 1 || trials[0].Later != c.later || trials[0].Trailing != 128-c.later {
+				t.Errorf("%s, reported first: %t: got %+v", name, reportedFirst, trials)
+			}
+		}
+	}
+}
+
 func TestATrialsTailTakesOnlyWhatNobodyElseCanHaveFetched(t *testing.T) {
 	serving := func(h *hearing) {
 		call(h.rig, torrent.Assign, torrent.Assignments{{

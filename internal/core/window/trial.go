@@ -55,6 +55,7 @@ func (t *trial) Code(c *codec.Coder) {
 		codec.Int(c, &t.later)
 		codec.Int(c, &t.trailing)
 		codec.Int(c, &t.earlyUntilMs)
+		codec.Uint(c, &t.timer)
 	}
 }
 

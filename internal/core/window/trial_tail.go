@@ -1,6 +1,7 @@
 package window
 
 import (
+	"hash/crc32"
 	"net/netip"
 	"slices"
 
@@ -28,6 +29,7 @@ func (t *tail) Code(c *codec.Coder) {
 	codec.Near(c, &t.openedAtMs, t.untilMs)
 	codec.Near(c, &t.earlyUntilMs, t.untilMs)
 	codec.Uint(c, &t.peer)
+	codec.Uint(c, &t.timer)
 	codec.SliceOf(c, &t.dial, codec.AddrPort)
 }
 
@@ -36,6 +38,14 @@ type triedPeer struct {
 	dial []netip.AddrPort
 	// peer is its TrialPeer.Tag. It is zero if the trial opened before feature level 3.
 	peer uint64
+	// timer is the TrialAnnounce.timer of its first rise, from feature level 4.
+	timer uint32
+}
+
+// timer tells a client's timers apart. It has one for each URL and each of its addresses, and they drift
+// apart, so an announce is early only after one by the same timer.
+func (a *TrialAnnounce) timer() uint32 {
+	return crc32.Update(a.URL, crc32.IEEETable, a.Addr.Addr().AsSlice())
 }
 
 // includes reports whether a peer's rise can hold the request. That is so of any peer with the tried one's id or endpoint.
@@ -56,7 +66,7 @@ func (s *subject) noteFirstRise(a *TrialAnnounce, policy *model.Policy) {
 	if s.hurried() {
 		toldMs /= hurriedOneIn
 	}
-	t.summing, t.earlyUntilMs = t.alone(a, t.openedAtMs), t.endedAtMs+toldMs/2
+	t.summing, t.earlyUntilMs, t.timer = t.alone(a, t.openedAtMs), t.endedAtMs+toldMs/2, a.timer()
 	t.hasty = t.summing && !a.Stopped && t.endedAtMs-t.openedAtMs < toldMs/2
 	t.persists = t.hasty && s.Hasty
 }
@@ -65,7 +75,7 @@ func (s *subject) noteFirstRise(a *TrialAnnounce, policy *model.Policy) {
 func (t *trial) addRise(a *TrialAnnounce, nowMs int64) {
 	switch t.summing = t.summing && t.alone(a, t.openedAtMs); {
 	case !t.summing:
-	case nowMs < t.earlyUntilMs:
+	case nowMs < t.earlyUntilMs && a.timer() == t.timer:
 		t.later = model.Add(t.later, a.Uploaded)
 	default:
 		t.trailing = model.Add(t.trailing, a.Uploaded)
@@ -112,7 +122,7 @@ func (b *Buffer) hearTail(s *subject, a *TrialAnnounce, nowMs int64, policy *mod
 	b.trials = slices.Clone(b.trials) // a preview may hold the list
 	result := &b.trials[i]
 	showed := showsExcess(result)
-	if nowMs < s.tail.earlyUntilMs {
+	if nowMs < s.tail.earlyUntilMs && a.timer() == s.tail.timer {
 		result.Later, s.Hasty = model.Add(result.Later, a.Uploaded), true
 	} else {
 		result.Trailing = model.Add(result.Trailing, a.Uploaded)

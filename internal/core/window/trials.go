@@ -216,6 +216,7 @@ type TrialReply struct {
 type TrialAnnounce struct {
 	Heard
 	Addr netip.AddrPort
+	URL  uint32 // as in model.Announce
 	// Seeds is set if the peer is listed as a seeder after the announce.
 	Seeds bool
 	// OldPasskey is set if it came with a replaced passkey. The trial may be booked to the new
