@@ -11,6 +11,9 @@ The first rise stays the only bet that convicts, so the bound needs no new proof
 **What may refer.** The first draft bet on all later rises, and referred any suspect that claimed upload while a witness got nothing. The second rule referred all ten honest victims of `besieged-new` and of `split-route`, and by reading the first would refer those of `stalked`.
 So the line is what an enemy can cause. It cannot make a client announce early, and only that refers. The rest are concerns, which those victims can get too.
 
+That overlooked that a client has a timer for each URL and address, and that they drift apart. A tester's enemy read each first rise of an honest Transmission with three or four URLs, and fetched thrice as much.
+The member was referred within 20 intervals. So only a rise by the first one's URL and address is early. A cheat that varies them is treated like one that waits for its next announce, which it could do anyway.
+
 | seeds 881000 and 881001, two days | before | now | fake bytes paid |
 | --- | --- | --- | --- |
 | `proxies-splitting` | no scenario | 13 of 16 referred | 0.6% |
@@ -19,7 +22,7 @@ So the line is what an enemy can cause. It cannot make a client announce early, 
 | `ring-dataless` | nearly all `good` | 80 of 80 with a concern | 0.00% |
 
 A fixed short tail for hasty trials could miss the claim. On seeds 5200 to 5204 it paid 5.3%, and 4 of 20 referrals had lapsed by the end. That tail now runs until the trial no longer passes.
-On `freeleech-site+blocklists`, 4 of 12 honest members with a blocklist got `unproved_circle`. It now also ends once a tenth of the claims is backed, which was not measured again.
+On `freeleech-site+blocklists`, 4 of 12 honest members with a blocklist got `unproved_circle`. It now also ends once a tenth of the claims is backed, and 6 of 36 such members had a concern on seeds 941000 to 941002.
 Real libtorrent and aria2 behind both kinds of proxy were all referred within 71 s, in two runs with six real witnesses.
 
 ## The slack
@@ -28,7 +31,7 @@ A faker that nobody reaches and a small honest seeder beside duplicate blocks se
 On one audited trace each of `hard`, `framed`, `ring-hiding` and `ring-everywhere`, the builds before and after credit the same to a hundredth of a point.
 
 With the planner in the loop, every change draws other audits. Over 20 scenarios of two seeds, honest credit moved by −0.14 points on average. Four fell by over 0.2: `framed` 2.1, `hard` 1.1, `ring-everywhere` 0.5 and `ring-hiding` 0.4. `crowd-proxies` rose by 1.0.
-The paired traces clear the scorer, but two seeds cannot show that the planner's wait for a tail costs nothing.
+That was noise. On seeds 940000 to 940039 with 200 members, `framed` moved by −0.2 ± 1.1 points and `hard` by −0.1 ± 0.6 (95% intervals), while single seeds moved by up to 12.
 
 ## Lies in outages
 
