@@ -24,6 +24,7 @@ The member was referred within 20 intervals. So only a rise by the first one's U
 A fixed short tail for hasty trials could miss the claim. On seeds 5200 to 5204 it paid 5.3%, and 4 of 20 referrals had lapsed by the end. That tail now runs until the trial no longer passes.
 On `freeleech-site+blocklists`, 4 of 12 honest members with a blocklist got `unproved_circle`. It now also ends once a tenth of the claims is backed, and 6 of 36 such members had a concern on seeds 941000 to 941002.
 Real libtorrent and aria2 behind both kinds of proxy were all referred within 71 s, in two runs with six real witnesses.
+In a third, a hasty aria2 stayed at six incidents: one trial without a later rise had cleared the mark, and so ended a swarm's trials. The mark now lasts while trials are hasty.
 
 ## The slack
 

@@ -139,3 +139,20 @@ func TestACheatThatKeepsAnnouncingEndsOnlyItsFirstTrial(t *testing.T) {
 		}
 	}
 }
+
+// Otherwise the swarm would be left alone after three trials, and a referral needs nine.
+func TestATrialThatEndsAtTheLastEarlyAnnounceKeepsTheMemberHasty(t *testing.T) {
+	h := newHearing(t, 64)
+	h.says(100)
+	h.adds(2, 1<<20)
+	h.report(model.TrialReport{Final: true})
+	for i := range 4 {
+		h.assign()
+		h.adds(2, 0)
+		h.adds(2, 1<<20)
+		if tasks := h.tasks(); len(tasks) != 1 || tasks[0].HasEnded() {
+			t.Fatalf("after %d such trials the witness is told %+v", i, tasks)
+		}
+		h.dialled()
+	}
+}

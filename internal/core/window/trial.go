@@ -232,7 +232,9 @@ func (h *TrialHistory) Promising() bool { return h.Usable > 0 && !h.Conclusive()
 func (h *TrialHistory) hurried() bool { return h.Promising() && !h.Hasty }
 
 func (h *TrialHistory) count(result *evidence.Trial) {
-	h.Retry, h.Hasty = 0, result.Later > 0 || result.Hasty && result.End == evidence.TrialDiscarded
+	// A trial can end at the last of a member's early announces, and then has no Later rise.
+	outran := result.Hasty && (h.Hasty || result.End == evidence.TrialDiscarded)
+	h.Retry, h.Hasty = 0, result.Later > 0 || outran
 	if result.End == evidence.TrialDiscarded && h.Usable > 0 && h.Fruitless == 0 {
 		h.Retry = result.Host
 	}
