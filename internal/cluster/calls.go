@@ -25,6 +25,22 @@ func (n *Node) SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, do
 	e.inbox.submit(request{group: group, kind: replica.Bulk, expiresAt: expiresAt.Sub(e.started), done: done}, command)
 }
 
+// routineBytesMax is the size from which a command is worth a sync of its own.
+const routineBytesMax = 32 << 10
+
+// Routine returns a caller whose small commands wait for a busy node's next beat, which
+// takes up to 16 ms and saves every replica a sync. It is not for long series of commands.
+func (n *Node) Routine() fsm.Caller { return routine{n} }
+
+type routine struct{ *Node }
+
+func (r routine) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if len(command) > routineBytesMax {
+		return r.Node.Propose(group, command)
+	}
+	return r.engine.Load().call(group, replica.Routine, command)
+}
+
 // Query implements fsm.Caller.
 func (n *Node) Query(group fsm.Group, query []byte) ([]byte, error) {
 	return n.engine.Load().call(group, replica.Query, query)

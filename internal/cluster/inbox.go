@@ -43,7 +43,7 @@ type inbox struct {
 
 	mu        sync.Mutex
 	batch     batch
-	gathering bool // the Host has a turn due, before which requests would wait anyway
+	gathering bool // the Host has a turn due, before which announces would wait anyway
 	closed    bool
 }
 
@@ -70,7 +70,7 @@ func (in *inbox) add(r request, body []byte) error {
 	m.bodies = append(m.bodies, body...)
 	r.end = len(m.bodies)
 	m.requests = append(m.requests, r)
-	if !in.gathering && len(m.requests) == 1 {
+	if waits := r.kind == replica.Bulk || r.kind == replica.Routine; !waits || !in.gathering && len(m.requests) == 1 {
 		signal(in.wake)
 	}
 	return nil

@@ -131,7 +131,7 @@ func (n *node) start() {
 	}
 	config := replica.Config{
 		Self: n.id, Layout: w.layout.AfterSplits(0), Level: p.store.Level(), InMemory: p.store.InMemory,
-		DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second,
+		DeadAfter: w.deadAfter, SnapshotAfterBytes: w.snapshotAfterBytes, CompareEvery: 5 * time.Second, AlwaysBeat: w.options.Beat,
 	}
 	for _, peer := range w.members() {
 		config.Peers = append(config.Peers, peer.id)

@@ -35,6 +35,13 @@ func TestSeeds(t *testing.T) {
 	sweep(t, Run, *seedCount, slices.Concat(onlyWithSplits, neverSimulated))
 }
 
+func TestSeedsOnABeat(t *testing.T) {
+	sweep(t, func(seed uint64, options Options) (map[string]uint64, error) {
+		options.Beat = true
+		return []func(uint64, Options) (map[string]uint64, error){RunZoned, Run, RunSplitting, Run}[seed%4](seed, options)
+	}, max(1, *seedCount/8), neverSimulated)
+}
+
 var onlyWithSplits = []string{"splits_applied", "splits_missed"}
 
 func TestSplittingSeeds(t *testing.T) { sweep(t, RunSplitting, max(1, *seedCount/4), neverSimulated) }

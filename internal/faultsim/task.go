@@ -82,6 +82,9 @@ func (t *task) via(n *node) caller { return caller{t, n.process} }
 func (t *task) anywhere() caller { return t.via(pick(t.world, t.members())) }
 
 func (c caller) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if c.task.options.Beat && c.task.chance(50) {
+		return c.request(group, replica.Routine, command)
+	}
 	return c.request(group, replica.Command, command)
 }
 

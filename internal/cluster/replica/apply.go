@@ -201,7 +201,9 @@ func (r *replica) apply(m *raftpb.Message) {
 		awaited = awaited || entry.GetType() != raftpb.EntryNormal || in.commands.beginsWithSplit()
 	}
 	run := r.host.env.Executor.RunAtLowPriority
-	if awaited {
+	if r.lead != nil && r.group.name.Kind() == fsm.KindTorrent {
+		run = r.host.runForCallers
+	} else if awaited {
 		run = r.host.env.Executor.Run
 	}
 	last, lead, handedAt := r.handed.Index, r.lead, r.host.awake

@@ -132,6 +132,8 @@ type Config struct {
 	SnapshotAfterBytes int
 	// CompareEvery is the time between two comparisons of a group's replicas.
 	CompareEvery time.Duration
+	// AlwaysBeat keeps the beat of a busy node at any load. It is for simulations, whose load is light.
+	AlwaysBeat bool
 
 	// Level is the feature level of the data directory, by default model.LevelMax. The Host
 	// writes and sends the formats of that level, so its Network must reach no node of a lower one.
@@ -159,8 +161,8 @@ type Time struct {
 type Wake struct {
 	// At is a value of Time.Elapsed.
 	At time.Duration
-	// Gathering is true if requests would wait until At anyway, so that a new
-	// one need not wake the Host.
+	// Gathering is true if Bulk and Routine requests would wait until At anyway, so
+	// that a new one need not wake the Host.
 	Gathering bool
 }
 
@@ -179,6 +181,8 @@ const (
 	// Barrier has no body and no reply. It ends once this node's own replica has
 	// applied everything that was acknowledged before the request.
 	Barrier
+	// Routine is a Command that can wait for a busy node's next beat, and then needs no sync of its own.
+	Routine
 	kindCount
 )
 

@@ -21,6 +21,7 @@ func (h *Host) finish(b *batch, replies packed, err error) {
 	if b.kind == Bulk {
 		h.readiness.noteAnnounces(len(dones), err != nil || h.now.Elapsed-(b.deadline-requestTimeout) > lateAnnounce)
 	}
+	h.router.pressing = h.router.pressing || !b.waitsForBeat()
 	h.router.keepSpareBody(b.body)
 	b.dones, b.body = nil, nil
 	b.group.route.queued[b.kind] -= len(dones)
@@ -35,7 +36,7 @@ func (h *Host) deliverEndings() {
 	if len(endings) == 0 {
 		return
 	}
-	h.router.endings = nil
+	h.router.endings, h.router.pressing = nil, false
 	h.env.Executor.Deliver(func() {
 		for _, e := range endings {
 			for reply := range e.replies.items() {

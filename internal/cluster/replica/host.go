@@ -48,6 +48,7 @@ type Host struct {
 
 	router         router
 	pacer          pacer
+	beat           beat
 	writer         writer
 	nodeHeartbeats nodeHeartbeats
 	health         *health.Monitor
@@ -157,24 +158,31 @@ func (h *Host) Flush() Wake {
 		h.nextTick = h.now.Elapsed + tickInterval
 		h.tick()
 	}
-	next := h.serveThrottled()
+	wake := Wake{At: h.serveThrottled()}
 	due := h.pacer.due(h.now.Elapsed)
-	h.dispatch(due)
-	if due {
+	h.dispatch(h.maybeBeginBeat())
+	if h.mayPropose(&wake) {
 		h.proposePacked()
 	}
 	h.confirmReads()
-	h.flushWrites()
-	h.flushFrames(due)
-	h.deliverEndings()
-	if h.pacer.due(h.now.Elapsed) {
-		return Wake{At: next}
+	if h.mayWrite(&wake) {
+		h.flushWrites()
 	}
-	return Wake{At: min(h.nextTick, h.pacer.next), Gathering: true}
+	replying := h.mayReply(&wake)
+	h.flushFrames(due && replying)
+	if replying || h.router.pressing {
+		h.deliverEndings()
+	}
+	if h.waitsForPacer() {
+		h.waitsUntil(h.pacer.next, &wake)
+	}
+	wake.Gathering = h.waitsUntil(h.beat.nextAt(), &wake)
+	return wake
 }
 
 func (h *Host) tick() {
 	h.pacer.adapt(len(h.peers))
+	h.tickBeat()
 	for _, g := range h.groups {
 		if g.replica != nil {
 			g.replica.tick()

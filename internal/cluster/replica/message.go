@@ -98,6 +98,9 @@ func (h *Host) receiveMessage(sender roster.NodeID, m *message) {
 		h.counters[messagesRejected]++
 		return
 	}
+	if len(m.GetEntries()) > 0 && m.Group.Kind() == fsm.KindTorrent {
+		h.peer(sender).beat.owesEntries = false
+	}
 	r := h.recipient(m.Group, ID(m.GetTo()))
 	if r == nil || !r.screen(m) {
 		return

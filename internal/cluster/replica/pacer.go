@@ -1,13 +1,15 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
-	// delayPerCommand sets the time between beats: this much for each command that
+	// delayPerCommand sets the time between rounds: this much for each command that
 	// the node handles in a tick. At 10,000 commands a second that makes 3 ms.
 	delayPerCommand = 6 * time.Microsecond
-	// An announce waits for up to three beats: to be forwarded, to be proposed and to
-	// be answered. So they are at most smallClusterDelayMax apart, unless there are
+	// Rounds are at most smallClusterDelayMax apart, unless there are
 	// so many peers that a frame to each in that time would cost more than it saves.
 	smallClusterDelayMax = 4 * time.Millisecond
 	delayPerPeer         = 500 * time.Microsecond
@@ -16,8 +18,8 @@ const (
 	shortestDelay = 250 * time.Microsecond
 )
 
-// pacer spaces out the beats: the turns in which a node forwards announces,
-// proposes entries and returns other nodes' replies. It is one for all groups, so
+// pacer spaces out the rounds between two beats: the turns in which a node proposes
+// what cannot wait or came late, and returns other nodes' replies. It is one for all groups, so
 // that they share each frame and each sync: those cost far more than the
 // commands in them.
 type pacer struct {
@@ -28,8 +30,13 @@ type pacer struct {
 
 func (p *pacer) due(now time.Duration) bool { return now >= p.next }
 
-// rest starts the wait after a beat that had work.
+// rest starts the wait after a round that had work.
 func (p *pacer) rest(now time.Duration) { p.next = now + p.delay }
+
+func (h *Host) waitsForPacer() bool {
+	return slices.ContainsFunc(h.peers, func(p *peer) bool { return len(p.frame.Buffer()) > 0 }) ||
+		slices.ContainsFunc(h.groups, (*group).hasPacked)
+}
 
 // adapt follows the load, once a tick.
 func (p *pacer) adapt(peers int) {

@@ -32,6 +32,7 @@ type peer struct {
 	// frameUnixMs is its wall clock when it began the frame that is being read.
 	frameUnixMs   int64
 	throttle      throttle
+	beat          peerBeat
 	window        lane.Window
 	budget        lane.Budget
 	nodeHeartbeat nodeHeartbeat

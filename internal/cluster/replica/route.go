@@ -94,6 +94,7 @@ type router struct {
 	queuedBytes [kindCount]int
 	rerouted    bool
 	endings     []ending // of this turn
+	pressing    bool     // one of the endings cannot wait for the others
 	spareBodies []packed
 	ownWindow   lane.Window // for the groups that this node leads
 }
@@ -129,6 +130,9 @@ func (h *Host) SubmitBy(name fsm.Group, kind Kind, body []byte, expiresAt time.D
 	g.route.queued[kind]++
 	h.router.queuedBytes[kind] += bytes
 	h.pacer.commands++
+	if kind == Bulk {
+		h.beat.announces++
+	}
 }
 
 func (h *Host) admit(g *group, kind Kind, bodyBytes int) error {
@@ -151,21 +155,22 @@ func (b *batch) full() bool {
 	return len(b.body) >= batchBytesMax || len(b.dones) >= batchCommandsMax || b.kind == Query && len(b.dones) >= batchQueriesMax
 }
 
-// dispatch sends the gathered batches. Announces go only when the pacer is due.
-func (h *Host) dispatch(due bool) {
+func (b *batch) waitsForBeat() bool { return b.kind == Bulk || b.kind == Routine }
+
+// dispatch sends the gathered batches.
+func (h *Host) dispatch(onBeat bool) {
 	router := &h.router
 	if router.rerouted {
 		h.reroute()
 	}
 	router.gathered = slices.DeleteFunc(router.gathered, func(b *batch) bool {
-		if b.kind == Bulk && !due {
+		if b.waitsForBeat() && !onBeat {
 			return false
 		}
 		route := &b.group.route
 		route.open[b.kind] = nil
 		if b.kind == Bulk {
 			route.lastCount[Bulk] = len(b.dones)
-			h.pacer.rest(h.now.Elapsed)
 		}
 		router.pending = append(router.pending, b)
 		h.attempt(b)
@@ -195,10 +200,16 @@ func (h *Host) attempt(b *batch) {
 	b.attempt, b.sentAt = h.router.attempts, h.now.Elapsed
 	h.router.sent[b.attempt] = b
 	out := request{Group: b.group.name, Kind: b.kind, Term: route.term, Attempt: b.attempt, Body: b.body}
+	if b.kind == Routine {
+		out.Kind = Command
+	}
 	if route.leader == h.config.Self {
-		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, kind: b.kind, count: len(b.dones)}, &out)
-	} else {
-		h.sendRequest(b, &out)
+		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, kind: out.Kind, count: len(b.dones)}, &out)
+		return
+	}
+	h.sendRequest(b, &out)
+	if b.kind == Bulk && b.group.replica != nil {
+		h.peer(route.leader).beat.owesEntries = true
 	}
 }
 

@@ -97,7 +97,7 @@ func (r *replica) stopLeading() {
 func (h *Host) receiveRequest(from *peer, boot uint64, in *request) {
 	c := caller{node: from.id, boot: boot, attempt: in.Attempt, kind: in.Kind, count: in.Body.count()}
 	switch {
-	case in.Kind >= kindCount || c.count < 0 || c.count == 0 && in.Kind != Barrier:
+	case in.Kind > Barrier || c.count < 0 || c.count == 0 && in.Kind != Barrier:
 		h.counters[messagesRejected]++
 	case slices.Contains(h.plan.Removed, from.id):
 		h.respond(c, response{Outcome: overloaded})
@@ -109,6 +109,9 @@ func (h *Host) receiveRequest(from *peer, boot uint64, in *request) {
 		h.enqueueThrottled(&from.throttle, c, in)
 	default:
 		h.pacer.commands += c.count
+		if in.Kind == Bulk {
+			h.noteForwarded(from, c.count)
+		}
 		h.serve(c, in)
 	}
 }
@@ -157,10 +160,14 @@ func (r *replica) pack(c caller, in *request) bool {
 	return true
 }
 
+func (g *group) hasPacked() bool {
+	return g.replica != nil && g.replica.lead != nil && len(g.replica.lead.callers) > 0
+}
+
 func (h *Host) proposePacked() {
 	for _, g := range h.groups {
-		if r := g.replica; r != nil && r.lead != nil && len(r.lead.callers) > 0 {
-			r.propose()
+		if g.hasPacked() {
+			g.replica.propose()
 			h.pacer.rest(h.now.Elapsed)
 		}
 	}

@@ -1,0 +1,150 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// All are chosen; journal/one-beat.md has the measurements.
+const (
+	// The period grows by periodPerAnnounce for each announce in a tick past idleAnnounces.
+	// So it starts at 700 announces a second on a node, and is longest from 2,100.
+	idleAnnounces     = 25
+	periodPerAnnounce = 200 * time.Microsecond
+	periodMin         = 2 * time.Millisecond
+	periodMax         = 16 * time.Millisecond
+	// A beat's own cost is small beside fullBeat announces, and more would wait long for each other.
+	// So the period shrinks again from 25,000 a second, as far as fullPeriod.
+	fullBeat   = 400
+	fullPeriod = 8 * time.Millisecond
+	// stepsPerBeat sets how long one step waits for a peer.
+	stepsPerBeat = 4
+	// applyWaitMax is how long replies wait for other groups' replies.
+	applyWaitMax = 2 * time.Millisecond
+)
+
+// beat makes busy nodes take the steps of replication together, since a sync, a frame
+// and an entry each cost far more than the announces in them. In one beat a node
+//
+//  1. forwards the announces that it has gathered,
+//  2. proposes one entry for each group, once its peers' announces have come too,
+//  3. writes one frame to its log, once its peers' entries have come too, and
+//  4. replies, once it has applied all its entries.
+//
+// No clock is shared. A peer's announces begin the next beat if half the period has passed, so
+// all follow the earliest node. A node waits only for near peers, and for each only one step.
+// Nothing but time depends on any of this.
+type beat struct {
+	period              time.Duration // zero while the node is nearly idle
+	beganAt, previousAt time.Duration
+	announces           int // since the last tick
+	// joining is set by a peer's announces in this turn.
+	joining bool
+	// proposing and writing are set from the start of a beat until that step.
+	proposing, writing bool
+	// applying counts the Executor's jobs that have callers, and has been above zero since applyingAt.
+	applying   int
+	applyingAt time.Duration
+}
+
+// peerBeat is what a beat knows of a peer.
+type peerBeat struct {
+	near        bool
+	forwardedAt time.Duration
+	// owesEntries is set if it was sent announces in this beat, for a group that has a replica here.
+	owesEntries bool
+}
+
+func (b *beat) step() time.Duration { return b.period / stepsPerBeat }
+
+func (b *beat) nextAt() time.Duration { return b.beganAt + b.period }
+
+func periodFor(announces int) time.Duration {
+	period := min(time.Duration(announces-idleAnnounces)*periodPerAnnounce, periodMax)
+	if period < periodMin {
+		return 0
+	}
+	return min(period, max(fullPeriod, tickInterval*fullBeat/time.Duration(announces)))
+}
+
+func (h *Host) tickBeat() {
+	b := &h.beat
+	wanted := periodFor(b.announces)
+	if h.config.AlwaysBeat {
+		wanted = periodMax
+	}
+	b.period, b.announces = min(wanted, (b.period+wanted)/2+periodMin), 0
+	for _, p := range h.peers {
+		p.beat.near = b.period > 0 && h.reachable(p.id) && h.health.Prompt(p.id) && h.health.Link(p.id).Trip < b.period/2
+	}
+}
+
+func (h *Host) noteForwarded(from *peer, announces int) {
+	from.beat.forwardedAt, h.beat.joining = h.now.Elapsed, true
+	h.beat.announces += announces
+}
+
+// maybeBeginBeat reports whether the requests that wait for a beat leave in this turn.
+func (h *Host) maybeBeginBeat() bool {
+	b, now := &h.beat, h.now.Elapsed
+	joins := b.joining && now >= b.beganAt+b.period/2
+	b.joining = false
+	if b.period == 0 {
+		return true
+	}
+	leads := now >= b.nextAt() && slices.ContainsFunc(h.router.gathered, (*batch).waitsForBeat)
+	if !joins && !leads {
+		return false
+	}
+	b.previousAt, b.beganAt, b.proposing, b.writing = b.beganAt, now, true, true
+	for _, p := range h.peers {
+		p.beat.owesEntries = false
+	}
+	return true
+}
+
+// mayPropose and the next two report whether a step is taken in this turn. If not, they set the time for another.
+func (h *Host) mayPropose(wake *Wake) bool {
+	b := &h.beat
+	if !b.proposing {
+		return h.pacer.due(h.now.Elapsed)
+	}
+	expected := func(p *peer) bool {
+		return p.beat.near && b.previousAt <= p.beat.forwardedAt && p.beat.forwardedAt < b.beganAt
+	}
+	b.proposing = slices.ContainsFunc(h.peers, expected) && h.waitsUntil(b.beganAt+b.step(), wake)
+	return !b.proposing
+}
+
+func (h *Host) mayWrite(wake *Wake) bool {
+	b := &h.beat
+	expected := b.proposing || slices.ContainsFunc(h.peers, func(p *peer) bool { return p.beat.near && p.beat.owesEntries })
+	b.writing = b.writing && expected && h.waitsUntil(b.beganAt+b.step()*3/2, wake)
+	return !b.writing
+}
+
+func (h *Host) mayReply(wake *Wake) bool {
+	b := &h.beat
+	return b.period == 0 || b.applying == 0 || !h.waitsUntil(b.applyingAt+applyWaitMax, wake)
+}
+
+func (h *Host) waitsUntil(deadline time.Duration, wake *Wake) bool {
+	if h.now.Elapsed >= deadline {
+		return false
+	}
+	wake.At = min(wake.At, deadline)
+	return true
+}
+
+// runForCallers is Executor.Run for entries whose replies leave together.
+func (h *Host) runForCallers(group fsm.Group, work, done func()) {
+	if h.beat.applying++; h.beat.applying == 1 {
+		h.beat.applyingAt = h.now.Elapsed
+	}
+	h.env.Executor.Run(group, work, func() {
+		h.beat.applying--
+		done()
+	})
+}
