@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"runtime"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -55,9 +54,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 		OnTime:  func() bool { return pace.onTime(time.Now()) },
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
-			if overdue() {
-				runtime.Gosched() // On starved cores each of Yield's rests would last many slices.
-			} else {
+			if !overdue() { // On starved cores each rest lasts many slices.
 				scoring.Yield()
 			}
 		},
