@@ -35,6 +35,8 @@ type Cluster interface {
 // Config is what a Service is built from.
 type Config struct {
 	Cluster Cluster
+	// Routine, if set, takes the place of Cluster for witnesses' reports, which no person waits for.
+	Routine fsm.Caller
 	// Directory is this node's copy.
 	Directory *directory.Directory
 	Layout    fsm.ShardMap

@@ -94,7 +94,11 @@ func (c call) recordInShard(shard fsm.Group, events torrent.WitnessEvents) error
 	if policy := c.Directory.Policy(); unassignedJoin && policy.Follows(model.GapsByLoggedTime) {
 		return torrent.WitnessWhileAwaited(c.Cluster, shard, events, c.awaited)
 	}
-	_, err := torrent.Witness.Call(c.Cluster, shard, &events)
+	var caller fsm.Caller = c.Cluster
+	if c.Routine != nil && len(events) < commandEventsMax { // more may wait behind a full command
+		caller = c.Routine
+	}
+	_, err := torrent.Witness.Call(caller, shard, &events)
 	return err
 }
 

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -26,13 +27,28 @@ func spacingAfter(batch *outbox.Batch) time.Duration {
 }
 
 func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
-	courier := &pipeline.Courier{Caller: n.cluster, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: together}
+	caller := &courierCaller{Caller: n.cluster, routine: n.cluster.Routine()}
+	courier := &pipeline.Courier{Caller: caller, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: together}
 	courier.BringPolicy(n.layout(), n.directory.Policy)
 	d := dispatcher{
-		courier: courier, destinations: n.layout().MemberShards, period: n.period,
+		courier: courier, destinations: n.layout().MemberShards, period: n.period, hurried: &caller.hurried,
 		report: func(step string, err error) { n.report(shard, step, err) },
 	}
 	d.run(ctx, queued)
+}
+
+// courierCaller waits for the beat only while there is no backlog.
+type courierCaller struct {
+	fsm.Caller
+	routine fsm.Caller
+	hurried atomic.Bool
+}
+
+func (c *courierCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if c.hurried.Load() {
+		return c.Caller.Propose(group, command)
+	}
+	return c.routine.Propose(group, command)
 }
 
 // dispatcher keeps at most one batch under way to each member shard, each on its
@@ -46,6 +62,8 @@ type dispatcher struct {
 	destinations int
 	period       func() time.Duration
 	report       func(step string, err error)
+	// hurried is set while the batches follow each other without waiting for a tick.
+	hurried *atomic.Bool
 }
 
 type delivered struct {
@@ -93,9 +111,11 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 		for len(outcomes) > 0 {
 			note(<-outcomes)
 		}
+		hurried := more != nil
 		if more = nil; len(busy) == d.destinations {
 			continue
 		}
+		d.hurried.Store(hurried || len(busy) > 0)
 		collectedAt := time.Now()
 		deliveries, err := d.courier.Collect()
 		d.report("collect", err)

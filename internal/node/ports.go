@@ -38,7 +38,7 @@ func (n *node) newService(token string) *api.Service {
 	consumers.WithLabelValues(api.StreamFeed).Set(0)
 	n.metrics.MustRegister(backedUp, consumers, n.backupLag())
 	return api.New(api.Config{
-		Cluster: n.cluster, Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
+		Cluster: n.cluster, Routine: n.cluster.Routine(), Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
 		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),

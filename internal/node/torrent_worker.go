@@ -30,7 +30,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	running.Go(func() {
 		var unlisted model.UnlistingNumber
 		n.whileLeading(ctx, shard, "tick", n.period, func() error {
-			work, err := pipeline.Tick(n.cluster, n.cluster.Barrier, shard)
+			work, err := pipeline.Tick(n.cluster.Routine(), n.cluster.Barrier, shard)
 			if err == nil {
 				err = n.spreadPolicy(shard, &work.PolicyRevision)
 			}
