@@ -45,8 +45,9 @@ func (m *tally) Restore(snapshot []byte) error {
 }
 
 type testCluster struct {
-	nodes []*testNode
-	now   time.Duration
+	nodes       []*testNode
+	now         time.Duration
+	longestWait time.Duration // see offer
 }
 
 type testNode struct {
@@ -58,6 +59,7 @@ type testNode struct {
 	stuck []func()
 	// unsynced holds the ends of its writes, unless it is nil.
 	unsynced []func()
+	syncs    int
 	// skewMs is how far its wall clock is ahead.
 	skewMs int64
 	// jams lists the nodes to which its links are congested.
@@ -138,7 +140,7 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 }
 
 func (n *testNode) Append(_ []Record, done func()) {
-	if n.unsynced != nil {
+	if n.syncs++; n.unsynced != nil {
 		n.unsynced = append(n.unsynced, done)
 	} else {
 		n.inputs = append(n.inputs, done)

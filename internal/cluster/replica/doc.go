@@ -26,9 +26,9 @@
 // well. No client waits for a follower of a shard, so that applies entries every 20 ms, or up to 0.3 s
 // late on a busy node.
 //
-// An idle node acts at once. Under load it forwards, proposes and replies on one beat for all groups,
-// at most 4 ms apart, or 7 ms with 15 nodes, since a frame costs more than the commands in it. Reads
-// and Raft's own messages do not wait for a beat.
+// An idle node acts at once. Under load announces wait up to 16 ms for a beat that all nodes share, since
+// a sync or a frame costs more than the commands in it. Other commands are proposed in rounds at
+// most 4 ms apart, or 7 ms with 15 nodes. Reads and Raft's own messages wait for neither.
 //
 // A batch is sent again when the leader changes or has been silent for 1.5 s, not counting the time
 // in a link's queue, and fails after 4 s. So a command can be applied twice, and every command is

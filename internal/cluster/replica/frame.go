@@ -112,7 +112,7 @@ func (h *Host) addToFrame(to roster.NodeID, out item) {
 }
 
 // hold adds an item to the next frame for a peer, which leaves with the pacer's
-// next beat at the latest.
+// next round at the latest.
 func (h *Host) hold(p *peer, out item) {
 	if len(p.frame.Buffer()) == 0 {
 		(&header{Boot: h.boot, UnixMs: h.now.UnixMs}).Code(&p.frame)

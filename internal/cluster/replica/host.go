@@ -161,8 +161,10 @@ func (h *Host) Flush() Wake {
 	wake := Wake{At: h.serveThrottled()}
 	due := h.pacer.due(h.now.Elapsed)
 	h.dispatch(h.maybeBeginBeat())
-	if h.mayPropose(&wake) {
-		h.proposePacked()
+	if onBeat := h.beat.proposing; h.mayPropose(&wake) {
+		if h.proposePacked(); onBeat {
+			h.pacer.next = h.now.Elapsed // so that the replies need not wait
+		}
 	}
 	h.confirmReads()
 	if h.mayWrite(&wake) {

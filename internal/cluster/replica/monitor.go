@@ -50,7 +50,7 @@ func (h *Host) Distance() time.Duration { return h.health.Distance() }
 // NearestTrip is health.Monitor's.
 func (h *Host) NearestTrip() time.Duration { return h.health.NearestTrip() }
 
-// probe asks for its own echo. Like announces both wait for the beat, so they add no frames to a busy node's.
+// probe asks for its own echo. Both wait for the pacer, so they add few frames to a busy node's.
 type probe struct {
 	Echo bool
 	// Boot and SentAt are the asker's.

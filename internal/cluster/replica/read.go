@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -27,6 +28,8 @@ type reads struct {
 	count, bytes                   int
 	// sent is the highest round that a heartbeat has carried.
 	sent uint64
+	// asker is the node that the first of confirming came from.
+	asker roster.NodeID
 }
 
 // queueRead takes a batch of queries or barriers, if there is room.
@@ -110,10 +113,27 @@ func (h *Host) confirmReads() {
 		// own. Raft waits for that too, except in a group with one voter.
 		if r.handed.Term == r.state.Term {
 			r.lead.reads.confirming, r.lead.reads.waiting = r.lead.reads.waiting, nil
+			skip := learnerHeartbeats
+			if r.lead.reads.asker = r.lead.reads.confirming[0].caller.node; r.askerCanConfirm() {
+				skip = bystanderHeartbeats
+			}
 			r.node.ReadIndex(nil)
-			r.drainSkipping(learnerHeartbeats)
+			r.drainSkipping(skip)
 		}
 	}
+}
+
+// askerCanConfirm reports whether one near node asked for all of a round's reads, and makes a majority with
+// this one. They wait for that node in any case. If it fails, the next regular heartbeat asks all voters.
+func (r *replica) askerCanConfirm() bool {
+	h, reads, members := r.host, &r.lead.reads, &r.handed.Members
+	if reads.asker == 0 || reads.asker == h.config.Self || !h.peer(reads.asker).beat.near {
+		return false
+	}
+	report := h.reportOf(reads.asker, r.group)
+	twoSuffice := len(members.Voters) <= 3 && !members.joint()
+	votes := report.Trust == Current && members.votes(report.ID)
+	return twoSuffice && votes && !slices.ContainsFunc(reads.confirming, func(other read) bool { return other.caller.node != reads.asker })
 }
 
 func (r *replica) readsConfirmed(index uint64) {
