@@ -13,7 +13,7 @@ const (
 	// So it starts at 700 announces a second on a node, and is longest from 2,100.
 	idleAnnounces     = 25
 	periodPerAnnounce = 200 * time.Microsecond
-	periodMin         = 2 * time.Millisecond
+	shortestPeriod    = 2 * time.Millisecond
 	periodMax         = 16 * time.Millisecond
 	// A beat's own cost is small beside fullBeat announces, and more would wait long for each other.
 	// So the period shrinks again from 25,000 a second, as far as fullPeriod.
@@ -63,7 +63,7 @@ func (b *beat) nextAt() time.Duration { return b.beganAt + b.period }
 
 func periodFor(announces int) time.Duration {
 	period := min(time.Duration(announces-idleAnnounces)*periodPerAnnounce, periodMax)
-	if period < periodMin {
+	if period < shortestPeriod {
 		return 0
 	}
 	return min(period, max(fullPeriod, tickInterval*fullBeat/time.Duration(announces)))
@@ -75,7 +75,7 @@ func (h *Host) tickBeat() {
 	if h.config.AlwaysBeat {
 		wanted = periodMax
 	}
-	b.period, b.announces = min(wanted, (b.period+wanted)/2+periodMin), 0
+	b.period, b.announces = min(wanted, (b.period+wanted)/2+shortestPeriod), 0
 	for _, p := range h.peers {
 		p.beat.near = b.period > 0 && h.reachable(p.id) && h.health.Prompt(p.id) && h.health.Link(p.id).Trip < b.period/2
 	}
