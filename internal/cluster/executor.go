@@ -87,7 +87,7 @@ func (e *engine) runJob(queues *groupQueues, j job) {
 		queues.awaited.Add(-1)
 	}
 	if j.done != nil {
-		e.inbox.enqueue(j.done)
+		e.inbox.post(j.done, !j.lowPriorityEnd.IsZero())
 	}
 }
 

@@ -78,11 +78,17 @@ func (in *inbox) add(r request, body []byte) error {
 
 // enqueue has the Host's goroutine run event, unless that has stopped. Whoever
 // posts bounds the number of its own events.
-func (in *inbox) enqueue(event func()) {
+func (in *inbox) enqueue(event func()) { in.post(event, false) }
+
+// post is enqueue for an event that may be able to wait for the beat.
+func (in *inbox) post(event func(), canWait bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if !in.closed {
-		in.batch.events = append(in.batch.events, event)
+	if in.closed {
+		return
+	}
+	in.batch.events = append(in.batch.events, event)
+	if !canWait || !in.gathering {
 		signal(in.wake)
 	}
 }
@@ -111,7 +117,7 @@ func (in *inbox) rest(gathering bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.gathering = gathering
-	if !gathering && len(in.batch.requests) > 0 {
+	if !gathering && len(in.batch.requests)+len(in.batch.events) > 0 {
 		signal(in.wake)
 	}
 }
