@@ -29,6 +29,8 @@ The cores were shared with compilers and simulations, which makes the old code b
 | Routine commands wait for it | 77 | 293 | 1,220 | 140,000 | 250 |
 | The asker confirms a read, and replies do not wait for the pacer | 69, 89 | 274, 337 | 1,213, 1,049 | 135,000, 144,000 | 231, 221 |
 
+A follower no longer wakes the loop for entries that it has applied. That was not measured by itself.
+
 The price is a mean wait of 8 ms for the beat. A client that sends one announce after another is slowed by as much, but only on a busy node.
 
 ## Wrong guesses

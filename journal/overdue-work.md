@@ -21,6 +21,12 @@ The second cause was found by reading: each small batch waited for the shard's n
 
 A batch with free copies takes two more in every case. Where a round trip takes a second, totals can therefore still be over 5 s old. Replies then say so.
 
+## Result
+
+**No gain was shown from end to end.** The old and the new code ran the spill test at the same time, each on two cores that compilers also used. Announces then took seconds, and both failed the same four checks.
+Verdicts were up to 79 s late in a run of 177 s before, and 105 s in one of 204 s after. There the limit is processor time, which fewer round trips do not give back.
+The machine's load never again matched that of the failures above, so the table rests on counting and on unit tests.
+
 ## Not built
 
 - **Reading spilled batches until the archive has no more.** A backup copies the archive after the queue, so a restored archive can hold batches of the lost history.
