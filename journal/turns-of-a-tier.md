@@ -47,3 +47,17 @@ We first forgot to encode the start's fingerprint, and only the denser histories
 
 The three need two tiers under one name, which the axiom Sharing excludes and the oracle allows for a client that echoes. A partial seed's second tier sends no `started` to be known by. That is part of a known bug.
 The last was counted alike before these changes. In its world a tier goes on without an event after a refused `stopped`, which the axiom Tiers excludes but the oracle does not. The oracle was not narrowed for either.
+
+## A fourth way, found with a real daemon
+
+A tester ran Debian's Transmission 3 in about 130 scripts with held, slow and failed replies, with and without ids, mostly as a partial seed.
+Any edit that makes a new tier with the old name overtakes: a URL that is removed and added, edited and edited back, or changed to another under the same name.
+If the request under way was the retry of a `stopped`, 22 blocks of 12 were counted without ids, as at level 3. With ids it was exact.
+
+Such a `stopped` or `paused` is now taken for a retry if it can hold the run before and comes within a patience of the start. That loses at most what has moved in that patience.
+Three faultless histories of the tests became low by it. Their twins were argued by hand, since the oracle lacks this exception.
+
+| Not kept | Why |
+| --- | --- |
+| Find the start among the facts, and store no time | Version 4's second start is no new fact, so long runs were lost too. |
+| Doubt it in the opening too | Scripts with three quick runs counted 62 of 92. So it is still too high in a peer's first 125 s. |

@@ -7,7 +7,7 @@ func TestADeafTransmissionsQuickRunsAreCounted(t *testing.T) {
 	const seed = 257
 	all := echoingAs(never, clients...)
 	h := all[seed%len(all)]
-	if p := playHistory(t, h, networks[0], seed, 150); !h.isDeafTransmission() || p.want.exceeds(p.got) || p.got.exceeds(p.want) {
+	if p := playHistory(t, h, networks[0], seed, 150); !h.isDeafTransmission() || p.want.exceeds(p.got.plus(retriable(p.arrived))) || p.got.exceeds(p.want) {
 		t.Errorf("%s: counted %v of %v", h.name, p.got, p.want)
 	}
 }

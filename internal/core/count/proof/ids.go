@@ -18,6 +18,8 @@ type ids struct {
 	sinceMs int64
 	fresh   bool
 	turns   turns // only from version 4 on
+	// resumedMs is the arrival of the last start that has set a resumedID, or zero.
+	resumedMs int64
 }
 
 func bitOf(id uint32) uint64 { return 1 << (id % 64) }
@@ -56,10 +58,11 @@ func (s *ids) readAfterMs(q *request) int64 {
 }
 
 func (s *ids) code(c *codec.Coder, nearMs int64) {
-	noted := s.turns != turns{}
-	if codec.Flags(c, &s.fresh, &noted); noted {
+	noted, resumed := s.turns != turns{}, s.resumedMs != 0
+	if codec.Flags(c, &s.fresh, &noted, &resumed); noted {
 		s.turns.code(c, nearMs)
 	}
+	codeTime(c, &s.resumedMs, resumed, nearMs)
 	codec.Uint(c, &s.heard)
 	codec.Uint(c, &s.last)
 	codec.Near(c, &s.sinceMs, nearMs)

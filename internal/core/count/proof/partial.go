@@ -20,5 +20,5 @@ func (r *Record) followsItsStart(q *request) bool {
 		settled := p.opened && p.id == q.id && p.atMs < q.settledMs
 		return p.line == q.line && (settled || p.resumedID == q.id)
 	})
-	return start != nil && !r.ids.turns.mayOvertake(q, q.settledMs)
+	return start != nil && !q.mayRetry && !r.ids.turns.mayOvertake(q, q.settledMs)
 }

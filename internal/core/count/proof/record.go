@@ -244,6 +244,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	r.noteSecondStart(a, q, heard)
 	if q.habit == tiered && !heard.foreign {
 		r.placeInTier(q, heard.novel)
+		q.mayRetry = r.mayBeOvertakenRetry(q)
 	}
 	r.placeInOpening(a, q, heard.novel)
 	sighted := r.sight(a, q, heard)
@@ -255,7 +256,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		sure.fell, prompt.fell = fell, true
 	}
 	if fresh := heard.novel || (r.repeats(q) || r.stopsAlongside(q)) && !heard.foreign; q.habit == tiered && q.ends() && fresh {
-		r.withhold(&prompt, q.settledMs)
+		r.withhold(&prompt, q)
 	}
 	if q.habit == tiered && !heard.novel {
 		sure.refused, q.refused = true, true // the original of a copy may have been

@@ -63,6 +63,8 @@ type request struct {
 	awaited   bool // assume that it does
 	// goesOn says that it is a paused which was read after the start of its tier.
 	goesOn bool
+	// mayRetry says that it may hold the run before, although a start has come since.
+	mayRetry bool
 	// echo is the fact in its tracker id, if echoed is set.
 	echo   fact
 	echoed bool

@@ -6,8 +6,8 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // not start while its stopped is unanswered. So if a started follows its redirect between two stoppeds, they are
 // of different runs, in whichever order they were read. This is for clients without tracker ids.
 //
-// The exception is a torrent that is removed and added again. Its started can overtake the last stopped,
-// and has a new peer id.
+// One exception is a torrent that is removed and added again. Its started can overtake the last stopped,
+// and has a new peer id. The other is a tier that is replaced by one with the same name.
 
 // starts reports whether q may be a started. A partial seed says paused instead.
 func (q *request) starts() bool {
@@ -58,7 +58,7 @@ func (r *Record) noteResume(ticket *fact, q *request) {
 		return
 	}
 	if end := r.lastEnd(ticket); end != nil && end.resumedID == 0 && !r.ids.turns.mayOvertakeStart(q, end, ticket.readAfterMs()) {
-		end.resumedID = q.id
+		end.resumedID, r.ids.resumedMs = q.id, max(r.ids.resumedMs, ticket.atMs)
 		r.paid = r.paid.higher(end.sum())
 	}
 }
@@ -75,7 +75,7 @@ func (r *Record) proveResume(q *request, f *fact, readAfterMs int64) {
 		}
 		total := q.follow(p, false)
 		// A refused retry may have been overtaken by the tier with the new passkey.
-		if again := q.ends() && q.counter != p.counter; again && p.resumedID == q.id && !q.keeps {
+		if again := q.ends() && !q.mayRetry && q.counter != p.counter; again && p.resumedID == q.id && !q.keeps {
 			total = p.total.plus(q.counter)
 		}
 		f.total = f.total.higher(total.plus(p.sum().over(p.total)))
@@ -96,17 +96,30 @@ func (r *Record) stopsAlongside(q *request) bool {
 }
 
 // withhold notes in the prompt fact of a stopped what the run before adds to it. It must be no old copy.
-func (r *Record) withhold(f *fact, settledMs int64) {
+func (r *Record) withhold(f *fact, q *request) {
 	end := r.lastEnd(f)
 	if end == nil || end.resumedID == 0 || end.counter == f.counter {
 		return
 	}
 	zero := f.zero()
 	for i := range r.known() {
-		if p := &r.facts[i]; p.line == f.line && p.resumedID != 0 && p.atMs < settledMs {
+		if p := &r.facts[i]; p.line == f.line && p.resumedID != 0 && p.atMs < q.settledMs {
 			zero = zero.higher(p.sum())
 		}
 	}
 	both := zero.lower(end.zero()).plus(end.sum().over(end.zero())).plus(f.counter)
+	if q.mayRetry {
+		both = both.over(end.counter)
+	}
 	f.withheld, f.parted = both.over(f.total), end.resumedID == f.id
+}
+
+// mayBeOvertakenRetry reports whether q can hold the last stopped's bytes, and may have been read before the start that has come since.
+// Its tier may then have been replaced by one with the same name, which starts without waiting for it.
+func (r *Record) mayBeOvertakenRetry(q *request) bool {
+	end := r.lastEnd(&q.fact)
+	if queued := q.stopped || q.completed; !queued || end == nil {
+		return false
+	}
+	return r.ids.resumedMs >= max(end.atMs, q.settledMs) && !end.counter.none() && q.counter.covers(end.counter)
 }
