@@ -32,7 +32,7 @@ type Options struct {
 	// Promise, unless zero, is the number of the only promise whose checker ends
 	// the run. One bug can break several, and the first would hide the rest.
 	Promise int
-	// Beat has the nodes keep the beat that a heavier load would give them.
+	// Beat has the nodes keep the beat that a heavier load would give them; see replica.Config.AlwaysBeat.
 	Beat bool
 }
 

@@ -132,7 +132,8 @@ type Config struct {
 	SnapshotAfterBytes int
 	// CompareEvery is the time between two comparisons of a group's replicas.
 	CompareEvery time.Duration
-	// AlwaysBeat keeps the beat of a busy node at any load. It is for simulations, whose load is light.
+	// AlwaysBeat keeps the beat of a busy node at any load. It lets simulations, whose load is light, cover the beat.
+	// It is off otherwise, since it would slow an idle cluster. See journal/one-beat.md.
 	AlwaysBeat bool
 
 	// Level is the feature level of the data directory, by default model.LevelMax. The Host
