@@ -13,3 +13,8 @@ The port now shuts its side down first, which sends the reply, and lingers if by
 A leecher on the same private network is then shown the public address.
 
 **A silent proxy was not logged.** No single request shows it, so each node takes a census of 64 members at a time. The thresholds are chosen: a seedbox provider may hold half of a site's members at one public address.
+
+## A burst of stalled handshakes on starved cores
+
+`TestStalledHandshakesLockNobodyOut` failed once in the libssl build, beside a dozen other steps of CI: its sound connection was closed. With twelve processes on two cores it failed 3 of 458 runs of the release, 2 of 450 of the pure Go build and 1 of 426 with libssl.
+We guessed that `connections.add` refuses past its hard limit without trying to evict. With that changed, 12 of 4,133 runs still failed, so that is not the whole cause, and the change is only on `next/evict-past-the-limit`. The fault is open. CI now runs the libssl tests by themselves.
