@@ -38,63 +38,63 @@ func ArrearsMs(policy *model.Policy) int64 {
 	return arrearsIntervals * max(policy.IntervalMs, policy.WindowMs)
 }
 
-func (b *Buffer) noteArrears(in *evidence.Inputs) {
-	b.arrears = slices.DeleteFunc(b.arrears, func(a arrears) bool { return a.lastMs < in.Window.ToMs-ArrearsMs(&in.Policy) })
+func (cov *coverage) noteArrears(in *evidence.Inputs) {
+	cov.arrears = slices.DeleteFunc(cov.arrears, func(a arrears) bool { return a.lastMs < in.Window.ToMs-ArrearsMs(&in.Policy) })
 	overdue := map[uint64]bool{}
 	for _, m := range in.Missing {
 		if m.OverlapMs(in.Window) == 0 {
 			continue // an earlier window has counted it
 		}
-		if b.isOnlyInDoubt(m.Session, in) {
+		if cov.isOnlyInDoubt(m.Session, in) {
 			continue
 		}
 		overdue[m.Session] = true
-		i := slices.IndexFunc(b.arrears, func(a arrears) bool { return a.host == m.Host })
+		i := slices.IndexFunc(cov.arrears, func(a arrears) bool { return a.host == m.Host })
 		if i < 0 {
-			i, b.arrears = len(b.arrears), append(b.arrears, arrears{host: m.Host})
+			i, cov.arrears = len(cov.arrears), append(cov.arrears, arrears{host: m.Host})
 		}
-		if a := &b.arrears[i]; a.lastMs < in.Window.ToMs {
+		if a := &cov.arrears[i]; a.lastMs < in.Window.ToMs {
 			a.windows, a.lastMs = a.windows+1, in.Window.ToMs
 		}
 	}
 	if len(overdue) == 0 || !in.Policy.Follows(model.NumberedReports) {
 		return
 	}
-	for _, s := range b.sessions {
+	for _, s := range cov.sessions {
 		if overdue[s.id] {
 			s.overdueWindows++
 		}
-		s.barred = !s.final && b.closedByArrears(s, in.SealedAtMs, &in.Policy)
+		s.barred = !s.final && cov.closedByArrears(s, in.SealedAtMs, &in.Policy)
 	}
 }
 
 // isOnlyInDoubt reports whether a session's gap reaches into a window only because its start is unknown.
-func (b *Buffer) isOnlyInDoubt(session uint64, in *evidence.Inputs) bool {
-	i, found := b.findSession(session)
-	return found && in.Policy.Follows(model.GapsByLoggedTime) && !b.sessions[i].likelyOwes(in.Window, &in.Policy)
+func (cov *coverage) isOnlyInDoubt(session uint64, in *evidence.Inputs) bool {
+	i, found := cov.findSession(session)
+	return found && in.Policy.Follows(model.GapsByLoggedTime) && !cov.sessions[i].likelyOwes(in.Window, &in.Policy)
 }
 
 // closedByArrears reports whether a session owes too much to go on. From feature level 3 that
 // takes as many overdue windows of its own as put a host in arrears, or many more of its host's.
-func (b *Buffer) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
-	windows := b.overdueWindows(s.host, nowMs, policy)
+func (cov *coverage) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
+	windows := cov.overdueWindows(s.host, nowMs, policy)
 	return s.barred || windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Follows(model.NumberedReports))
 }
 
 // isCutOff reports whether a session is closed and no report may reopen it.
-func (b *Buffer) isCutOff(s *session, nowMs int64, policy *model.Policy) bool {
-	return !s.final && s.closedAtMs != 0 && b.closedByArrears(s, nowMs, policy)
+func (cov *coverage) isCutOff(s *session, nowMs int64, policy *model.Policy) bool {
+	return !s.final && s.closedAtMs != 0 && cov.closedByArrears(s, nowMs, policy)
 }
 
 // InArrears reports whether a witness host keeps owing this torrent reports.
 // It must then be refused new sessions.
-func (b *Buffer) InArrears(host model.HostID, nowMs int64, policy *model.Policy) bool {
-	return b.overdueWindows(host, nowMs, policy) >= overdueWindowsMax
+func (cov *coverage) InArrears(host model.HostID, nowMs int64, policy *model.Policy) bool {
+	return cov.overdueWindows(host, nowMs, policy) >= overdueWindowsMax
 }
 
 // overdueWindows returns how many windows are held against a host.
-func (b *Buffer) overdueWindows(host model.HostID, nowMs int64, policy *model.Policy) int64 {
-	for _, a := range b.arrears {
+func (cov *coverage) overdueWindows(host model.HostID, nowMs int64, policy *model.Policy) int64 {
+	for _, a := range cov.arrears {
 		if a.host == host && a.lastMs >= nowMs-ArrearsMs(policy) {
 			return a.windows
 		}

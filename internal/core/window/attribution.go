@@ -63,9 +63,9 @@ func (s *session) placeStart(report *model.WitnessReport, first bool) {
 // numbersOn reports whether a report is a session's first, although it continues the numbers of its witness's last
 // session. It is if it begins at the very stamp where that ended. Nearness to the join shows it only in a
 // trace, which has one clock. A live witness gives first_seq instead.
-func (b *Buffer) numbersOn(s *session, event *model.WitnessEvent, nowMs int64, policy *model.Policy) bool {
+func (cov *coverage) numbersOn(s *session, event *model.WitnessEvent, nowMs int64, policy *model.Policy) bool {
 	report := event.Report
-	for before := range b.sessionsNamed(event.Witness) {
+	for before := range cov.sessionsNamed(event.Witness) {
 		if !before.final || before.lastSeq+1 != report.Seq || before.coveredToMs() > report.FromMs {
 			continue
 		}

@@ -9,6 +9,16 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// auditBook is a torrent's audits that have a session, and what it remembers of members from past ones.
+// A member has at most one audit, one isolation and one entry of outcomes.
+type auditBook struct {
+	audits     []*audit // in the order of their sessions
+	isolations []isolation
+	outcomes   []memberOutcomes // in order of member
+	watchTakes []watchTake
+	toured     map[model.MemberID][]*audit // see bookings; no part of a snapshot
+}
+
 // auditsMax bounds one torrent's open audits. Further assignments are declined.
 const auditsMax = 1024
 
@@ -53,12 +63,12 @@ func (a *audit) Code(c *codec.Coder) {
 	}
 }
 
-func (b *Buffer) sessionOf(a *audit) *session {
-	i, ok := b.findSession(a.session)
+func (cov *coverage) sessionOf(a *audit) *session {
+	i, ok := cov.findSession(a.session)
 	if !ok {
 		return nil
 	}
-	return b.sessions[i]
+	return cov.sessions[i]
 }
 
 // Scene is the swarm as an audit finds it.
@@ -72,8 +82,8 @@ type Scene struct {
 }
 
 // Holds reports whether the assignment with this ID is open.
-func (b *Buffer) Holds(id uint64) bool {
-	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.ID == id })
+func (book *auditBook) Holds(id uint64) bool {
+	return slices.ContainsFunc(book.audits, func(a *audit) bool { return a.ID == id })
 }
 
 // Assign records a new audit, and reports whether it did. It declines
@@ -106,7 +116,7 @@ func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock
 			b.grant(s.id, assignment)
 		}
 	}
-	if s := b.closed.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil {
+	if s := b.closedAudits.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil {
 		if s.endTail(); len(s.Shown) > 0 {
 			s.show(a.Addr.Addr())
 		}
@@ -119,13 +129,13 @@ func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock
 }
 
 // Audited reports whether an audit of member is open.
-func (b *Buffer) Audited(member model.MemberID) bool {
-	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.Member == member })
+func (book *auditBook) Audited(member model.MemberID) bool {
+	return slices.ContainsFunc(book.audits, func(a *audit) bool { return a.Member == member })
 }
 
 // Watched reports whether a witness that everyone is shown is in the swarm.
-func (b *Buffer) Watched() bool {
-	return slices.ContainsFunc(b.sessions, func(s *session) bool { return s.open() && s.public })
+func (cov *coverage) Watched() bool {
+	return slices.ContainsFunc(cov.sessions, func(s *session) bool { return s.open() && s.public })
 }
 
 // Hosts reports whether a witness is in the swarm, or is named by an open audit.
@@ -214,8 +224,8 @@ func (b *Buffer) hearLingering(a *audit, heard Heard, nowMs int64) {
 	}
 }
 
-func (b *Buffer) witnessLeft(a *audit) bool {
-	s := b.sessionOf(a)
+func (cov *coverage) witnessLeft(a *audit) bool {
+	s := cov.sessionOf(a)
 	return s != nil && s.final
 }
 

@@ -1,7 +1,6 @@
 package window
 
 import (
-	"math"
 	"slices"
 	"sort"
 
@@ -12,36 +11,18 @@ import (
 )
 
 // Buffer is all that one torrent has on the way to its verdicts. Its zero value is empty.
+//
+// None of its four parts knows of another. Buffer's own methods are those that join them, as when a report
+// becomes evidence or an audit ends with its witness's session.
 type Buffer struct {
 	// Canaries is nil for most torrents. The shard keeps and encodes it.
 	Canaries *canary.Book
 
-	claims       claimList // in order of first arrival
-	claimsTaken  ClaimID   // the last that was sealed
-	observations []evidence.Observation
-	trials       []evidence.Trial
-	// evidenceAtMs is the oldest time that observations and trials speak of.
-	evidenceAtMs int64
-	revisitAtMs  int64
-	waitedAtMs   int64 // when a report last came for a window that was waiting
-	lastEndMs    int64 // of the last window that was sealed
-	scorerState  []byte
-	sealed       *Sealed
-
-	sessions     []*session // oldest first, without those in the cold store
-	coldStore    coldStore
-	sessionsEver uint64
-	grants       []grant // in order of session
-	arrears      []arrears
-	audits       []*audit
-	isolations   []isolation
-	outcomes     []memberOutcomes // in order of member
-	closed       closedAudits
-	watchTakes   []watchTake
-	unauditable  bool                        // see NoteAuditable
-	undownloaded bool                        // see OpenForStorage
-	index        *index                      // or nil; no part of a snapshot
-	toured       map[model.MemberID][]*audit // see bookings; no part of a snapshot
+	windowQueue
+	coverage
+	auditBook
+	closedAudits
+	index *index // or nil; no part of a snapshot
 }
 
 // Code implements codec.Value.
@@ -64,7 +45,7 @@ func (b *Buffer) Code(c *codec.Coder) {
 	if c.AtLevel(2) {
 		codec.Slice(c, &b.grants)
 		codec.Slice(c, &b.arrears)
-		b.closed.Code(c)
+		b.closedAudits.Code(c)
 		codec.Slice(c, &b.watchTakes)
 	}
 	if c.AtLevel(3) {
@@ -86,94 +67,6 @@ func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, v *[]*T) {
 		}
 		P(*item).Code(c)
 	})
-}
-
-// ClaimID numbers a Buffer's claims. It wraps, and zero is none.
-type ClaimID uint32
-
-// unsealed returns the position of a claim, unless it has been sealed or is none.
-func (b *Buffer) unsealed(id ClaimID) (position int, found bool) {
-	i := id - b.claimsTaken - 1
-	return int(i), id != 0 && uint64(i) < uint64(b.claims.len())
-}
-
-// Claim returns a claim that has yet to be sealed.
-func (b *Buffer) Claim(id ClaimID) (claim evidence.Claim, found bool) {
-	i, found := b.unsealed(id)
-	if found {
-		claim = *b.claims.at(i)
-	}
-	return claim, found
-}
-
-// AddClaim books a claim, given the ID of the same peer's previous one.
-//
-// An impatient peer's claims are merged until they span most of an interval, so
-// a window's size follows the number of peers and not how often they announce.
-func (b *Buffer) AddClaim(claim *evidence.Claim, previous ClaimID, policy *model.Policy) ClaimID {
-	if i, found := b.unsealed(previous); found {
-		if mergeable(b.claims.at(i), claim, b.claims.len() >= floodClaims, policy) {
-			last := b.claims.edit(i)
-			last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
-			last.AfterReset = last.AfterReset || claim.AfterReset
-			last.Uploaded = model.Add(last.Uploaded, claim.Uploaded)
-			last.Downloaded = model.Add(last.Downloaded, claim.Downloaded)
-			last.Corrupt = model.Add(last.Corrupt, claim.Corrupt)
-			return previous
-		}
-	}
-	b.claims.add(claim)
-	return b.claimsTaken + ClaimID(b.claims.len())
-}
-
-// floodClaims is more than a storm leaves unsealed. Past it, claims in quick
-// succession are merged even across stops and restarts. Otherwise one peer could
-// swell a window without limit, in every replica's memory and then on its disk.
-const floodClaims = 400_000
-
-func mergeable(last, next *evidence.Claim, flooded bool, policy *model.Policy) bool {
-	switch {
-	case last.Member != next.Member || endOfWindow(last.ToMs, policy) != endOfWindow(next.ToMs, policy) ||
-		last.UpPercent != next.UpPercent || last.DownPercent != next.DownPercent:
-		return false
-	case flooded && next.ToMs-last.ToMs < policy.IntervalMs/8:
-		return next.Joined || !last.Joined // a first announce counts nothing
-	}
-	return next.ToMs-last.FromMs < policy.IntervalMs-policy.IntervalMs/8 &&
-		!last.Stopped && !last.Joined && !next.Joined && !next.AfterReset && next.LeftAfter <= last.LeftAfter
-}
-
-// endOfWindow returns the end of the window that contains atMs.
-func endOfWindow(atMs int64, policy *model.Policy) int64 {
-	return (atMs + policy.WindowMs - 1) / policy.WindowMs * policy.WindowMs
-}
-
-// noteEvidence makes sure that a window is scored for evidence about atMs. It
-// must be called before the evidence is added.
-func (b *Buffer) noteEvidence(atMs int64, clock *Clock, policy *model.Policy) {
-	// Older windows may be final already, and their IDs must not be used again.
-	atMs = min(max(atMs, clock.Ago(policy.DueAfterMs())), clock.NowMs)
-	if len(b.observations)+len(b.trials) == 0 || atMs < b.evidenceAtMs {
-		b.evidenceAtMs = atMs
-	}
-}
-
-// PendingAtMs returns a time inside the oldest window that is not final.
-func (b *Buffer) PendingAtMs() (atMs int64, ok bool) {
-	if b.sealed != nil {
-		return b.sealed.window.ToMs, true
-	}
-	atMs = math.MaxInt64
-	if b.claims.len() > 0 {
-		atMs = b.claims.at(0).ToMs
-	}
-	if len(b.observations)+len(b.trials) > 0 {
-		atMs = min(atMs, b.evidenceAtMs)
-	}
-	if b.revisitAtMs != 0 {
-		atMs = min(atMs, b.revisitAtMs)
-	}
-	return max(atMs, b.lastEndMs+1), atMs != math.MaxInt64
 }
 
 // DueThroughMs returns the end of the latest window that is due.
@@ -224,24 +117,6 @@ func (b *Buffer) waiting(clock *Clock, policy *model.Policy) bool {
 	return window.ToMs != 0 && !ready
 }
 
-// revisitMaxMs bounds how far ahead a result can ask for another look.
-const revisitMaxMs = 30 * model.DayMs
-
-// Accept reports whether chunk is the one that the sealed window expects next.
-// The last one finalizes the window into history.
-func (b *Buffer) Accept(chunk *Chunk, history *History) bool {
-	if b.sealed == nil || chunk.StartMs != b.sealed.window.FromMs || chunk.Index != b.sealed.chunks {
-		return false
-	}
-	b.sealed.chunks++
-	b.scorerState = append(b.scorerState, chunk.ScorerState...)
-	if chunk.Last {
-		history.put(chunk.ID, chunk.Digest, b.sealed.Inputs())
-		b.sealed, b.revisitAtMs = nil, min(chunk.RevisitAtMs, b.lastEndMs+revisitMaxMs)
-	}
-	return true
-}
-
 // scorerStateKeptMs is how long an idle torrent's scorer state lasts from level 2. The
 // scorer limits what a member's downloads back over as long.
 const scorerStateKeptMs = 30 * model.DayMs
@@ -265,5 +140,5 @@ func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	b.outcomes = shrink(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
 	b.watchTakes = shrink(slices.DeleteFunc(b.watchTakes, func(w watchTake) bool { return w.assignedAtMs < cutoffMs-watchTakesKeptMs }))
 	_, pending := b.PendingAtMs()
-	return !pending && len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.closed.subjects)+len(b.watchTakes) == 0 && b.lastEndMs < stateCutoffMs
+	return !pending && len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.closedAudits.subjects)+len(b.watchTakes) == 0 && b.lastEndMs < stateCutoffMs
 }

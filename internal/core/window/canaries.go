@@ -9,9 +9,9 @@ import (
 )
 
 // Revisit has the next window that falls due scored, even if nothing was claimed in it.
-func (b *Buffer) Revisit(clock *Clock, policy *model.Policy) {
+func (q *windowQueue) Revisit(clock *Clock, policy *model.Policy) {
 	atMs := DueThroughMs(clock, policy) + 1
-	b.revisitAtMs = min(atMs, cmp.Or(b.revisitAtMs, atMs))
+	q.revisitAtMs = min(atMs, cmp.Or(q.revisitAtMs, atMs))
 }
 
 // CanaryAt returns a canary as a peer list shows it.

@@ -50,32 +50,32 @@ func (d *drawn) meet(leecher Leecher) {
 	}
 }
 
-func (b *Buffer) drawnOf(member model.MemberID) *drawn {
-	if i := slices.IndexFunc(b.closed.drawn, func(d *drawn) bool { return d.Member == member }); i >= 0 {
-		return b.closed.drawn[i]
+func (ca *closedAudits) drawnOf(member model.MemberID) *drawn {
+	if i := slices.IndexFunc(ca.drawn, func(d *drawn) bool { return d.Member == member }); i >= 0 {
+		return ca.drawn[i]
 	}
 	return nil
 }
 
 // Draws reports whether a member has a series of drawn isolations here.
-func (b *Buffer) Draws(member model.MemberID) bool { return b.drawnOf(member) != nil }
+func (ca *closedAudits) Draws(member model.MemberID) bool { return ca.drawnOf(member) != nil }
 
 // AssignDrawn begins a series, and reports whether it stands.
 func (b *Buffer) AssignDrawn(a *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
 	if d := b.drawnOf(a.Member); d != nil {
 		return d.ID == a.ID
 	}
-	if a.ToMs <= clock.NowMs || len(b.closed.drawn) >= drawnMax || b.OnTrial(a.Member) || b.Audited(a.Member) {
+	if a.ToMs <= clock.NowMs || len(b.closedAudits.drawn) >= drawnMax || b.OnTrial(a.Member) || b.Audited(a.Member) {
 		return false
 	}
 	b.isolate(a, scene, policy)
-	b.closed.drawn = append(b.closed.drawn, &drawn{Assignment: *a})
+	b.closedAudits.drawn = append(b.closedAudits.drawn, &drawn{Assignment: *a})
 	return true
 }
 
 // MeetLeecher follows the announce of a leecher.
-func (b *Buffer) MeetLeecher(leecher Leecher) {
-	for _, d := range b.closed.drawn {
+func (ca *closedAudits) MeetLeecher(leecher Leecher) {
+	for _, d := range ca.drawn {
 		d.meet(leecher)
 	}
 }
@@ -105,7 +105,7 @@ func (b *Buffer) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy 
 		d.interval, d.crowded = evidence.Trial{}, false
 	}
 	if !scene.Seeds || clock.NowMs >= d.ToMs {
-		b.closed.drawn = slices.DeleteFunc(b.closed.drawn, func(other *drawn) bool { return other == d })
+		b.closedAudits.drawn = slices.DeleteFunc(b.closedAudits.drawn, func(other *drawn) bool { return other == d })
 		return
 	}
 	b.isolate(&d.Assignment, &scene.Scene, policy)

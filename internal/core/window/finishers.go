@@ -31,7 +31,7 @@ func (b *Buffer) noteFinisher(member model.MemberID, sinceMs, nowMs int64) {
 	if a := b.indexed().audits[member]; a != nil && overlaps(a.trial.ToMs) {
 		a.trial.Disturbed, b.index = true, nil
 	}
-	if s := b.closed.subject(member); s != nil && s.trial != nil && s.trial.endedAtMs >= sinceMs {
+	if s := b.closedAudits.subject(member); s != nil && s.trial != nil && s.trial.endedAtMs >= sinceMs {
 		s.trial.disturbed = true
 	}
 	b.trials = slices.Clone(b.trials) // a draft may be reading them
@@ -43,7 +43,7 @@ func (b *Buffer) noteFinisher(member model.MemberID, sinceMs, nowMs int64) {
 }
 
 // finishedSince reports whether a member may have been a finisher since a time.
-func (b *Buffer) finishedSince(member model.MemberID, sinceMs int64) bool {
-	at, found := b.findOutcomes(member)
-	return found && b.outcomes[at].finishedAtMs > max(0, sinceMs-1)
+func (book *auditBook) finishedSince(member model.MemberID, sinceMs int64) bool {
+	at, found := book.findOutcomes(member)
+	return found && book.outcomes[at].finishedAtMs > max(0, sinceMs-1)
 }

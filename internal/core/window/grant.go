@@ -55,10 +55,10 @@ func (g grant) mark(observations []evidence.Observation) {
 
 // spendTake cuts a report's marked observations down to what is left of its session's take. The
 // scorer counts that too, but goes by the report's own times in forgetting a session.
-func (b *Buffer) spendTake(session uint64, observations []evidence.Observation) {
-	at, found := b.findGrant(session)
+func (cov *coverage) spendTake(session uint64, observations []evidence.Observation) {
+	at, found := cov.findGrant(session)
 	for i := 0; i < len(observations) && found; i++ {
-		e, g := &observations[i], &b.grants[at]
+		e, g := &observations[i], &cov.grants[at]
 		if e.TakeBytes == 0 {
 			continue
 		}
@@ -92,45 +92,45 @@ func (b *Buffer) denyRevokedTakes(clock *Clock, policy *model.Policy) {
 	}
 }
 
-func (b *Buffer) findGrant(session uint64) (int, bool) {
-	return slices.BinarySearchFunc(b.grants, session, func(g grant, id uint64) int { return cmp.Compare(g.session, id) })
+func (cov *coverage) findGrant(session uint64) (int, bool) {
+	return slices.BinarySearchFunc(cov.grants, session, func(g grant, id uint64) int { return cmp.Compare(g.session, id) })
 }
 
 // grantOf returns the zero grant for a session that nobody assigned.
-func (b *Buffer) grantOf(session uint64) grant {
-	if i, found := b.findGrant(session); found {
-		return b.grants[i]
+func (cov *coverage) grantOf(session uint64) grant {
+	if i, found := cov.findGrant(session); found {
+		return cov.grants[i]
 	}
 	return grant{}
 }
 
 // grant records that the session numbered so serves an assignment.
-func (b *Buffer) grant(session uint64, a *model.Assignment) {
-	if i, found := b.findGrant(session); !found {
-		b.grants = slices.Insert(b.grants, i, grant{session: session, member: a.Member, takeBytes: a.TakeBytes, listedToMs: a.ToMs, tour: a.IsTour()})
+func (cov *coverage) grant(session uint64, a *model.Assignment) {
+	if i, found := cov.findGrant(session); !found {
+		cov.grants = slices.Insert(cov.grants, i, grant{session: session, member: a.Member, takeBytes: a.TakeBytes, listedToMs: a.ToMs, tour: a.IsTour()})
 	}
 }
 
 // AssumeAssigned returns an Admit that takes every new session for a watch that may
 // take so much. It is for traces, which may record witnesses without their assignments.
-func (b *Buffer) AssumeAssigned(takeBytes int64) Admit {
+func (cov *coverage) AssumeAssigned(takeBytes int64) Admit {
 	return func() error {
-		b.grant(b.sessionsEver+1, &model.Assignment{TakeBytes: takeBytes, Period: model.Period{ToMs: math.MaxInt64}})
+		cov.grant(cov.sessionsEver+1, &model.Assignment{TakeBytes: takeBytes, Period: model.Period{ToMs: math.MaxInt64}})
 		return nil
 	}
 }
 
 // listsAtOpening reports whether a new session that serves no audit is shown to everyone.
-func (b *Buffer) listsAtOpening(s *session, policy *model.Policy) bool {
-	_, assumed := b.findGrant(s.id)
+func (cov *coverage) listsAtOpening(s *session, policy *model.Policy) bool {
+	_, assumed := cov.findGrant(s.id)
 	return assumed || !policy.Follows(model.MachineConduct)
 }
 
 // dropGrants forgets those of sessions that are complete or gone.
-func (b *Buffer) dropGrants() {
-	b.grants = shrink(slices.DeleteFunc(b.grants, func(g grant) bool {
-		i, found := b.findSession(g.session)
-		return !found || b.sessions[i].complete()
+func (cov *coverage) dropGrants() {
+	cov.grants = shrink(slices.DeleteFunc(cov.grants, func(g grant) bool {
+		i, found := cov.findSession(g.session)
+		return !found || cov.sessions[i].complete()
 	}))
 }
 

@@ -11,7 +11,7 @@ func (h *History) KeptFromMs() int64 {
 }
 
 // LastKey returns the archive's key of a torrent's last window, if that is finalized and starts at or after fromMs.
-func (b *Buffer) LastKey(hash model.InfoHash, fromMs int64, policy *model.Policy) (key []byte, ok bool) {
-	startMs := b.lastEndMs - policy.WindowMs
-	return ID{hash, startMs}.key(), b.sealed == nil && b.lastEndMs > 0 && startMs >= fromMs
+func (q *windowQueue) LastKey(hash model.InfoHash, fromMs int64, policy *model.Policy) (key []byte, ok bool) {
+	startMs := q.lastEndMs - policy.WindowMs
+	return ID{hash, startMs}.key(), q.sealed == nil && q.lastEndMs > 0 && startMs >= fromMs
 }

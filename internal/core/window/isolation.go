@@ -34,10 +34,10 @@ func (e *isolation) Code(c *codec.Coder) {
 	codec.Int(c, &e.leechedAtMs)
 }
 
-func (b *Buffer) isolationOf(member model.MemberID) *isolation {
-	for i := range b.isolations {
-		if b.isolations[i].member == member {
-			return &b.isolations[i]
+func (book *auditBook) isolationOf(member model.MemberID) *isolation {
+	for i := range book.isolations {
+		if book.isolations[i].member == member {
+			return &book.isolations[i]
 		}
 	}
 	return nil
@@ -45,16 +45,16 @@ func (b *Buffer) isolationOf(member model.MemberID) *isolation {
 
 // Isolates reports whether member is to be left out of others' peer lists, and
 // shown none but its auditor.
-func (b *Buffer) Isolates(member model.MemberID) bool { return b.isolationOf(member) != nil }
+func (book *auditBook) Isolates(member model.MemberID) bool { return book.isolationOf(member) != nil }
 
 // IsolatesAnyone reports whether Encloses holds for some member.
-func (b *Buffer) IsolatesAnyone() bool { return len(b.isolations) > 0 }
+func (book *auditBook) IsolatesAnyone() bool { return len(book.isolations) > 0 }
 
-func (b *Buffer) isolate(a *model.Assignment, scene *Scene, policy *model.Policy) {
-	if !b.Isolates(a.Member) && len(scene.Leechers) <= IsolatedLeechersMax {
-		b.isolations = append(b.isolations, isolation{member: a.Member, acquainted: scene.Leechers, leechedAtMs: scene.LeechedAtMs})
+func (book *auditBook) isolate(a *model.Assignment, scene *Scene, policy *model.Policy) {
+	if !book.Isolates(a.Member) && len(scene.Leechers) <= IsolatedLeechersMax {
+		book.isolations = append(book.isolations, isolation{member: a.Member, acquainted: scene.Leechers, leechedAtMs: scene.LeechedAtMs})
 	}
-	if e := b.isolationOf(a.Member); e != nil {
+	if e := book.isolationOf(a.Member); e != nil {
 		e.untilMs = a.ToMs + isolationIntervals*policy.IntervalMs
 	}
 }

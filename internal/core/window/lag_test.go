@@ -11,7 +11,7 @@ import (
 // stand behind the one that waits for its reports until 158 s.
 func TestWaitingBehindAnEarlierWindowIsNoLag(t *testing.T) {
 	policy := model.DefaultPolicy(10_000, 30_000)
-	b := Buffer{sessions: []*session{{closedAtMs: 60_000}}}
+	b := Buffer{coverage: coverage{sessions: []*session{{closedAtMs: 60_000}}}}
 	for atMs := int64(55_000); atMs < 140_000; atMs += policy.WindowMs {
 		b.AddClaim(&evidence.Claim{Period: model.Period{FromMs: atMs - 1, ToMs: atMs}}, 0, &policy)
 	}

@@ -28,9 +28,9 @@ func (b *Buffer) missing(window model.Period, policy *model.Policy) iter.Seq2[*s
 }
 
 // claimedSinceMs returns the earliest time at which a window's claimed upload may have moved.
-func (b *Buffer) claimedSinceMs(window model.Period) int64 {
+func (q *windowQueue) claimedSinceMs(window model.Period) int64 {
 	sinceMs := window.FromMs
-	for claim := range b.claims.all() {
+	for claim := range q.claims.all() {
 		if claim.ToMs > window.ToMs {
 			break
 		}
@@ -54,9 +54,9 @@ func (b *Buffer) reportsMissing(window model.Period, policy *model.Policy) bool 
 
 // reportsMissingAtLevel1 looks back only an interval, and overlooks a session that was
 // given up before the window.
-func (b *Buffer) reportsMissingAtLevel1(window model.Period, policy *model.Policy) bool {
+func (cov *coverage) reportsMissingAtLevel1(window model.Period, policy *model.Policy) bool {
 	period := model.Period{FromMs: window.FromMs - policy.LongestIntervalMs(), ToMs: window.ToMs}
-	return slices.ContainsFunc(b.sessions, func(s *session) bool {
+	return slices.ContainsFunc(cov.sessions, func(s *session) bool {
 		return s.lacks(period) && (s.closedAtMs == 0 || s.closedAtMs > window.FromMs)
 	})
 }

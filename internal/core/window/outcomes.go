@@ -75,17 +75,17 @@ func (o *memberOutcomes) Code(c *codec.Coder) {
 	}
 }
 
-func (b *Buffer) findOutcomes(member model.MemberID) (int, bool) {
-	return slices.BinarySearchFunc(b.outcomes, member, func(o memberOutcomes, m model.MemberID) int { return cmp.Compare(o.member, m) })
+func (book *auditBook) findOutcomes(member model.MemberID) (int, bool) {
+	return slices.BinarySearchFunc(book.outcomes, member, func(o memberOutcomes, m model.MemberID) int { return cmp.Compare(o.member, m) })
 }
 
 // AuditHistory returns a member's. Once its proof has lapsed, the earlier requests for a piece do not count.
-func (b *Buffer) AuditHistory(member model.MemberID) AuditHistory {
-	i, ok := b.findOutcomes(member)
+func (book *auditBook) AuditHistory(member model.MemberID) AuditHistory {
+	i, ok := book.findOutcomes(member)
 	if !ok {
 		return AuditHistory{}
 	}
-	history, proof := b.outcomes[i].AuditHistory, &b.outcomes[i].proof
+	history, proof := book.outcomes[i].AuditHistory, &book.outcomes[i].proof
 	if proof.lapsed {
 		history.Sampled, history.Verified = proof.sampled, 0
 	}
@@ -100,16 +100,16 @@ func (b *Buffer) Invites(member model.MemberID) bool {
 	return audits.Verified == 0 && (asked%2 == 1 || asked == 0 && trials.Unreached())
 }
 
-func (b *Buffer) countOutcome(a *audit, policy *model.Policy) {
+func (book *auditBook) countOutcome(a *audit, policy *model.Policy) {
 	t, level2 := &a.trial, policy.Follows(model.ClosedAudits)
 	if !t.Shown || !level2 && (t.Kind != model.AuditClosed || t.Disturbed) {
 		return
 	}
-	i, ok := b.findOutcomes(t.Member)
+	i, ok := book.findOutcomes(t.Member)
 	if !ok {
-		b.outcomes = slices.Insert(b.outcomes, i, memberOutcomes{member: t.Member})
+		book.outcomes = slices.Insert(book.outcomes, i, memberOutcomes{member: t.Member})
 	}
-	o := &b.outcomes[i]
+	o := &book.outcomes[i]
 	o.atMs = t.ToMs
 	o.countProof(a)
 	if level2 {
@@ -135,7 +135,7 @@ func (w *watchTake) Code(c *codec.Coder) {
 }
 
 // endWatch remembers a watch's take. One that came and lacks a report may have taken it all.
-func (b *Buffer) endWatch(a *audit, s *session) {
+func (book *auditBook) endWatch(a *audit, s *session) {
 	bytes := min(a.trial.Received, a.TakeBytes)
 	if s != nil && s.joined && !s.complete() {
 		bytes = a.TakeBytes
@@ -143,11 +143,11 @@ func (b *Buffer) endWatch(a *audit, s *session) {
 	if bytes == 0 {
 		return
 	}
-	if len(b.watchTakes) == watchTakesMax {
-		b.watchTakes[1].bytes = model.Add(b.watchTakes[1].bytes, b.watchTakes[0].bytes)
-		b.watchTakes = slices.Delete(b.watchTakes, 0, 1)
+	if len(book.watchTakes) == watchTakesMax {
+		book.watchTakes[1].bytes = model.Add(book.watchTakes[1].bytes, book.watchTakes[0].bytes)
+		book.watchTakes = slices.Delete(book.watchTakes, 0, 1)
 	}
-	b.watchTakes = append(b.watchTakes, watchTake{a.FromMs, bytes})
+	book.watchTakes = append(book.watchTakes, watchTake{a.FromMs, bytes})
 }
 
 // Watches returns how many watchers are in the swarm, and what those that were assigned

@@ -54,17 +54,17 @@ func (b *Buffer) LeaveOutgrownTour(member model.MemberID, heldBytes, nowMs int64
 	}
 }
 
-func (b *Buffer) hasOutgrown(member model.MemberID, tour *audit) bool {
-	p := b.grantOf(tour.session).poolOf(member)
+func (cov *coverage) hasOutgrown(member model.MemberID, tour *audit) bool {
+	p := cov.grantOf(tour.session).poolOf(member)
 	return p != nil && p.outgrown
 }
 
-func (b *Buffer) narrowPool(session uint64, narrow pool) {
-	at, found := b.findGrant(session)
+func (cov *coverage) narrowPool(session uint64, narrow pool) {
+	at, found := cov.findGrant(session)
 	if !found {
 		return
 	}
-	g := &b.grants[at]
+	g := &cov.grants[at]
 	if p := g.poolOf(narrow.member); p != nil {
 		p.bytes = min(p.bytes, narrow.bytes)
 	} else {
@@ -80,8 +80,8 @@ func (g grant) poolOf(member model.MemberID) *pool {
 }
 
 // markProofs sets PartBytes in a report's marked observations.
-func (b *Buffer) markProofs(s *session, report *model.WitnessReport, swarm Swarm, observations []evidence.Observation) {
-	g := b.grantOf(s.id)
+func (cov *coverage) markProofs(s *session, report *model.WitnessReport, swarm Swarm, observations []evidence.Observation) {
+	g := cov.grantOf(s.id)
 	var drawn map[model.MemberID]bool
 	if g.tour {
 		drawn = s.sendersOfDrawnPieces(report, swarm)

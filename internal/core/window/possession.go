@@ -48,14 +48,14 @@ func (b *Buffer) FreeDownloaders(start int, policy *model.Policy) iter.Seq[model
 }
 
 // MayAskForPiece reports whether a member has neither shown a piece here nor used up its chances.
-func (b *Buffer) MayAskForPiece(member model.MemberID) bool {
-	h := b.AuditHistory(member)
+func (book *auditBook) MayAskForPiece(member model.MemberID) bool {
+	h := book.AuditHistory(member)
 	return h.Verified == 0 && h.Sampled < heldSamplesMax
 }
 
 // HasFreeDownloads reports whether an unsealed claim downloads at less than the full charge.
-func (b *Buffer) HasFreeDownloads() bool {
-	for claim := range b.claims.all() {
+func (q *windowQueue) HasFreeDownloads() bool {
+	for claim := range q.claims.all() {
 		if partlyFree(claim) {
 			return true
 		}
@@ -64,11 +64,11 @@ func (b *Buffer) HasFreeDownloads() bool {
 }
 
 // NoteAuditable records whether witnesses can check this torrent's pieces. An assignment also shows that they can.
-func (b *Buffer) NoteAuditable(auditable bool) { b.unauditable = !auditable }
+func (q *windowQueue) NoteAuditable(auditable bool) { q.unauditable = !auditable }
 
 // asked lists the members whose possession audits are open.
-func (b *Buffer) asked(policy *model.Policy) (members []model.MemberID) {
-	for _, a := range b.audits {
+func (book *auditBook) asked(policy *model.Policy) (members []model.MemberID) {
+	for _, a := range book.audits {
 		if a.Kind == model.AuditPossession && policy.Follows(model.ProofOfPossession) {
 			members = append(members, a.Member)
 		}

@@ -8,13 +8,13 @@ import (
 )
 
 // EndedAudits counts those that await their window. Advance only adds to them.
-func (b *Buffer) EndedAudits() int { return len(b.trials) }
+func (q *windowQueue) EndedAudits() int { return len(q.trials) }
 
 // EndedProbes yields the probes among the ended audits after the first so many.
-func (b *Buffer) EndedProbes(after int) iter.Seq[*evidence.Trial] {
+func (q *windowQueue) EndedProbes(after int) iter.Seq[*evidence.Trial] {
 	return func(yield func(*evidence.Trial) bool) {
-		for i := after; i < len(b.trials); i++ {
-			if t := &b.trials[i]; t.Kind == model.AuditProbe && !yield(t) {
+		for i := after; i < len(q.trials); i++ {
+			if t := &q.trials[i]; t.Kind == model.AuditProbe && !yield(t) {
 				return
 			}
 		}

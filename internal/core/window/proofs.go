@@ -27,9 +27,9 @@ func (p *partProof) Code(c *codec.Coder) {
 }
 
 // NoteAsked follows Assign for an audit whose member has announced heldBytes of a torrent. Its piece is drawn among at least those.
-func (b *Buffer) NoteAsked(heldBytes, size int64) {
+func (book *auditBook) NoteAsked(heldBytes, size int64) {
 	if heldBytes < size/provedGrowth {
-		b.audits[len(b.audits)-1].proof = partProof{heldBytes: max(1, heldBytes)}
+		book.audits[len(book.audits)-1].proof = partProof{heldBytes: max(1, heldBytes)}
 	}
 }
 
@@ -61,7 +61,7 @@ func (o *memberOutcomes) countProof(a *audit) {
 }
 
 // ProofLapsed reports whether a member has announced far more than its last piece proved.
-func (b *Buffer) ProofLapsed(member model.MemberID) bool {
-	i, found := b.findOutcomes(member)
-	return found && b.outcomes[i].proof.lapsed
+func (book *auditBook) ProofLapsed(member model.MemberID) bool {
+	i, found := book.findOutcomes(member)
+	return found && book.outcomes[i].proof.lapsed
 }

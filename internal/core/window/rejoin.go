@@ -35,16 +35,16 @@ func (j *equalJoins) add(more equalJoins) {
 }
 
 // sessionsOf returns those of an event's witness, oldest first, as sessionsNamed does.
-func (b *Buffer) sessionsOf(event *model.WitnessEvent) []*session {
-	return slices.DeleteFunc(slices.Collect(b.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
+func (cov *coverage) sessionsOf(event *model.WitnessEvent) []*session {
+	return slices.DeleteFunc(slices.Collect(cov.sessionsNamed(event.Witness)), func(s *session) bool { return s.host != event.Host })
 }
 
 // joinedAlike returns a session that nobody assigned, and whose join an event equals: the first without a final report, or else the last.
-func (b *Buffer) joinedAlike(event *model.WitnessEvent, policy *model.Policy) (found *session) {
+func (cov *coverage) joinedAlike(event *model.WitnessEvent, policy *model.Policy) (found *session) {
 	if !policy.Follows(model.GapsByLoggedTime) || event.Join.Assignment != 0 {
 		return nil
 	}
-	for _, s := range b.sessionsOf(event) {
+	for _, s := range cov.sessionsOf(event) {
 		alike := s.joined && !s.traced() && s.isRetriedBy(event.Join, policy)
 		if alike && (found == nil || found.final) {
 			found = s
@@ -66,12 +66,12 @@ const (
 )
 
 // KindOfJoin classifies the join events[i], where events are those of one request.
-func (b *Buffer) KindOfJoin(events []model.WitnessEvent, i int, policy *model.Policy) JoinKind {
+func (cov *coverage) KindOfJoin(events []model.WitnessEvent, i int, policy *model.Policy) JoinKind {
 	join := &events[i]
-	if b.joinedAlike(join, policy) == nil {
+	if cov.joinedAlike(join, policy) == nil {
 		return PlainJoin
 	}
-	own := b.sessionsOf(join)
+	own := cov.sessionsOf(join)
 	for _, step := range [...]int{1, -1} {
 		report := reportBeside(events, i, step)
 		if report == nil || step < 0 && report.Final {
@@ -198,8 +198,8 @@ func (b *Buffer) openNextStays(s *session, joins equalJoins, event *model.Witnes
 }
 
 // unjoined returns the witness's first session that reports have opened and no join has, unless it began after a time.
-func (b *Buffer) unjoined(event *model.WitnessEvent, byMs int64) *session {
-	for _, s := range b.sessionsOf(event) {
+func (cov *coverage) unjoined(event *model.WitnessEvent, byMs int64) *session {
+	for _, s := range cov.sessionsOf(event) {
 		if later := s.hasFirst() && s.startMs-s.aheadMs > byMs; !s.joined && s.join.Assignment == 0 && !later {
 			return s
 		}
@@ -234,16 +234,16 @@ func (s *session) endedAtMs(policy *model.Policy) int64 {
 }
 
 // changedPeerIDSince reports whether a session's witness has opened another under a different peer id since a time.
-func (b *Buffer) changedPeerIDSince(s *session, event *model.WitnessEvent, sinceMs int64) bool {
-	return slices.ContainsFunc(b.sessionsOf(event), func(other *session) bool {
+func (cov *coverage) changedPeerIDSince(s *session, event *model.WitnessEvent, sinceMs int64) bool {
+	return slices.ContainsFunc(cov.sessionsOf(event), func(other *session) bool {
 		return other.joined && other.join.PeerID != s.join.PeerID && other.owesFromMs() >= sinceMs
 	})
 }
 
 // dropRetries is called for a join. If it has a new peer id, its witness takes one for each stay, so
 // an equal join that may have come before its session's end was a retry after all.
-func (b *Buffer) dropRetries(event *model.WitnessEvent) {
-	b.sessions = slices.DeleteFunc(b.sessions, func(s *session) bool {
+func (cov *coverage) dropRetries(event *model.WitnessEvent) {
+	cov.sessions = slices.DeleteFunc(cov.sessions, func(s *session) bool {
 		unconfirmed := s.mayBeRetry && len(s.spans) == 0 && !s.shared
 		return unconfirmed && s.of(event.Host, event.Witness) && s.join.PeerID != event.Join.PeerID
 	})

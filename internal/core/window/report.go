@@ -73,7 +73,7 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 
 // appendObservations appends one observation for each member that the report saw,
 // after the one for strangers. It also returns what came from other witnesses.
-func (b *Buffer) appendObservations(
+func (cov *coverage) appendObservations(
 	dst []evidence.Observation, s *session, report *model.WitnessReport, swarm Swarm, policy *model.Policy,
 ) ([]evidence.Observation, int64) {
 	blank := evidence.Observation{
@@ -88,10 +88,10 @@ func (b *Buffer) appendObservations(
 	for i, member := range swarm.Match(report) {
 		seen := &report.Peers[i]
 		if policy.Follows(model.ProofOfPossession) && model.IsAnywhere(seen.Addr) {
-			member, seen = invitedCaller(b.grantOf(s.id).member, *seen)
+			member, seen = invitedCaller(cov.grantOf(s.id).member, *seen)
 		}
 		if member == 0 && witnesses == nil {
-			witnesses = b.witnessAddrs()
+			witnesses = cov.witnessAddrs()
 		}
 		if member == 0 && witnesses[seen.Addr] {
 			fromWitnesses = model.Add(fromWitnesses, seen.Received)
@@ -125,17 +125,17 @@ func invitedCaller(audited model.MemberID, seen model.PeerObservation) (model.Me
 
 // witnessAddrs returns the address of every session, with its port and with zero, which
 // is what a peer observation has when the port is unknown.
-func (b *Buffer) witnessAddrs() map[netip.AddrPort]bool {
+func (cov *coverage) witnessAddrs() map[netip.AddrPort]bool {
 	addrs := map[netip.AddrPort]bool{}
 	add := func(addr netip.AddrPort) {
 		if !addrs[addr] {
 			addrs[addr], addrs[netip.AddrPortFrom(addr.Addr(), 0)] = true, true
 		}
 	}
-	for _, s := range b.sessions {
+	for _, s := range cov.sessions {
 		add(s.join.Addr)
 	}
-	for e := range b.coldStore.all() {
+	for e := range cov.coldStore.all() {
 		var join model.WitnessJoin
 		e.head(&join)
 		add(join.Addr)

@@ -6,6 +6,6 @@ const restingStateBytesMax = 1024
 // AtRest reports whether the buffer is small, and only remembers: no window, witness or trial is waiting on it.
 func (b *Buffer) AtRest() bool {
 	_, pending := b.PendingAtMs()
-	witnessed := len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.closed.subjects)+len(b.closed.drawn) > 0
+	witnessed := len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.closedAudits.subjects)+len(b.closedAudits.drawn) > 0
 	return !pending && !witnessed && len(b.scorerState) <= restingStateBytesMax
 }

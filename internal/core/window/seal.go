@@ -186,4 +186,4 @@ func withCapacity[T any](left, before int) []T {
 }
 
 // Sealed returns the window that awaits a result, or nil.
-func (b *Buffer) Sealed() *Sealed { return b.sealed }
+func (q *windowQueue) Sealed() *Sealed { return q.sealed }

@@ -234,9 +234,9 @@ func (b *Buffer) openSession(host model.HostID, witness string, startMs, nowMs i
 }
 
 // OpenSessions yields the machine of each session from which more reports are expected.
-func (b *Buffer) OpenSessions() iter.Seq[model.HostID] {
+func (cov *coverage) OpenSessions() iter.Seq[model.HostID] {
 	return func(yield func(model.HostID) bool) {
-		for _, s := range b.sessions {
+		for _, s := range cov.sessions {
 			if s.open() && !yield(s.host) {
 				return
 			}
@@ -251,8 +251,8 @@ func (b *Buffer) WithinLimit(event *model.WitnessEvent) bool {
 
 // awaiting returns the session that a join belongs to, if an assignment or a report
 // that overtook the join has opened it, or if that session has joined already.
-func (b *Buffer) awaiting(event *model.WitnessEvent, policy *model.Policy) (awaited *session, repeat bool) {
-	for s := range b.sessionsNamed(event.Witness) {
+func (cov *coverage) awaiting(event *model.WitnessEvent, policy *model.Policy) (awaited *session, repeat bool) {
+	for s := range cov.sessionsNamed(event.Witness) {
 		switch {
 		case !s.of(event.Host, event.Witness):
 		case s.joined && s.isRetriedBy(event.Join, policy):
@@ -317,13 +317,13 @@ func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, poli
 
 // admitReport refuses a report that its session cannot take. The witness is told, since
 // windows are sealed without regard to it.
-func (b *Buffer) admitReport(s *session, report *model.WitnessReport, first bool, nowMs int64, policy *model.Policy) error {
+func (cov *coverage) admitReport(s *session, report *model.WitnessReport, first bool, nowMs int64, policy *model.Policy) error {
 	// A final report lets a session that was cut off list one last gap, which a host gets only so often.
 	owed := !report.Final && (report.FromMs+s.mostBehindMs(report, first, nowMs) < s.closedAtMs || s.fillsGap(report))
 	switch {
 	case !s.hasRoomFor(report):
 		return fsm.Refuse(fsm.Conflict, "this stay has %d gaps; send this report again after those that are missing", spansMax)
-	case b.isCutOff(s, nowMs, policy) && !owed && (!report.Final || b.overdueWindows(s.host, nowMs, policy) >= hostOverdueWindowsMax):
+	case cov.isCutOff(s, nowMs, policy) && !owed && (!report.Final || cov.overdueWindows(s.host, nowMs, policy) >= hostOverdueWindowsMax):
 		return fsm.Refuse(fsm.Conflict, "this stay kept owing reports, so it was ended at %d", s.closedAtMs)
 	}
 	return nil

@@ -12,10 +12,10 @@ import (
 // reporting returns the session that a report belongs to, or nil if there is none yet.
 // Reports name only their witness, which may have been here several times. before is the
 // ended session whose numbering the report continues, if any.
-func (b *Buffer) reporting(event *model.WitnessEvent, policy *model.Policy) (s, before *session, repeat bool) {
+func (cov *coverage) reporting(event *model.WitnessEvent, policy *model.Policy) (s, before *session, repeat bool) {
 	report := event.Report
 	var own []*session
-	for s := range b.sessionsNamed(event.Witness) {
+	for s := range cov.sessionsNamed(event.Witness) {
 		// A witness may have moved to another host since its last session.
 		if s.final && s.lastSeq+1 == report.Seq && s.coveredToMs() <= report.FromMs {
 			before = s
@@ -60,7 +60,7 @@ func fitByPeriod(sessions []*session, report *model.WitnessReport) *session {
 // session. So the number after that session's last fits both a first report and a later
 // one whose predecessors were lost. Level 1 believes the former. Level 2 does so only if
 // the report leaves no time for another: it begins where that session ended, or at the join.
-func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
+func (cov *coverage) isFirst(report *model.WitnessReport, s, before *session, nowMs int64, policy *model.Policy) bool {
 	switch {
 	case report.Seq <= 1:
 		return true
@@ -77,7 +77,7 @@ func (b *Buffer) isFirst(report *model.WitnessReport, s, before *session, nowMs 
 	// Whatever its clock says, a period began no later than its length before now. If that is by the join,
 	// from which an unassigned witness owes reports, no earlier one is owed. Any allowance for the time on
 	// the way would hide as short a report of a witness with a slow clock. A trace has one clock.
-	_, granted := b.findGrant(s.id)
+	_, granted := cov.findGrant(s.id)
 	if traced := granted && s.join.Assignment == 0; policy.Follows(model.NumberedReports) && !traced {
 		return report.FromMs == s.startMs || s.join.Assignment == 0 && len(s.spans) == 0 && nowMs-report.LengthMs() <= s.startMs
 	}

@@ -19,13 +19,13 @@ func (a *audit) markStorage(observations []evidence.Observation) {
 }
 
 // AuditsStorage reports whether a session is a storage audit's.
-func (b *Buffer) AuditsStorage(session uint64) bool {
-	return slices.ContainsFunc(b.audits, func(a *audit) bool { return a.session == session && a.Kind == model.AuditStorage })
+func (book *auditBook) AuditsStorage(session uint64) bool {
+	return slices.ContainsFunc(book.audits, func(a *audit) bool { return a.session == session && a.Kind == model.AuditStorage })
 }
 
 // storageIsOver reports whether the witness has left, and the member has announced what it took.
-func (b *Buffer) storageIsOver(a *audit, nowMs, voidBeforeMs int64) bool {
-	s := b.sessionOf(a)
+func (cov *coverage) storageIsOver(a *audit, nowMs, voidBeforeMs int64) bool {
+	s := cov.sessionOf(a)
 	if s == nil || a.ToMs < voidBeforeMs {
 		return true
 	}
@@ -39,12 +39,12 @@ func (b *Buffer) storageIsOver(a *audit, nowMs, voidBeforeMs int64) bool {
 
 // OpenForStorage is called on a new buffer that a storage audit needs. Such audits reach many idle swarms,
 // and the scorer has nothing to remember of one until somebody downloads there.
-func (b *Buffer) OpenForStorage() { b.undownloaded = true }
+func (q *windowQueue) OpenForStorage() { q.undownloaded = true }
 
 // noteDownloads is called with the number of claims that a seal takes.
-func (b *Buffer) noteDownloads(claims int) {
-	for i := 0; i < claims && b.undownloaded; i++ {
-		claim := b.claims.at(i)
-		b.undownloaded = claim.Downloaded|claim.LeftBefore|claim.LeftAfter == 0
+func (q *windowQueue) noteDownloads(claims int) {
+	for i := 0; i < claims && q.undownloaded; i++ {
+		claim := q.claims.at(i)
+		q.undownloaded = claim.Downloaded|claim.LeftBefore|claim.LeftAfter == 0
 	}
 }

@@ -25,8 +25,8 @@ func (a *audit) places(pieceLength, atMs int64) int64 {
 	return max(0, TourMembers(a.TakeBytes/max(1, pieceLength))-int64(len(a.booked)))
 }
 
-func (b *Buffer) touring(a *audit, nowMs int64) bool {
-	s := b.sessionOf(a)
+func (cov *coverage) touring(a *audit, nowMs int64) bool {
+	s := cov.sessionOf(a)
 	return nowMs < a.ToMs && s != nil && s.present()
 }
 

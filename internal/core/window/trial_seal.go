@@ -16,8 +16,8 @@ func (t *trial) missingReport(untilMs int64) evidence.MissingReport {
 }
 
 // lacksTrialWithin is a quick part of missingTrialReports. Every report asks, and a storm has thousands of trials.
-func (b *Buffer) lacksTrialWithin(window model.Period, policy *model.Policy) bool {
-	return slices.ContainsFunc(b.closed.open, func(s openSubject) bool {
+func (ca *closedAudits) lacksTrialWithin(window model.Period, policy *model.Policy) bool {
+	return slices.ContainsFunc(ca.open, func(s openSubject) bool {
 		t := s.trial
 		return t.unreported() && !policy.Revokes(t.Host) && window.OverlapMs(t.missingReport(cmp.Or(t.endedAtMs, window.ToMs)).Period) > 0
 	})
@@ -27,13 +27,13 @@ func (b *Buffer) lacksTrialWithin(window model.Period, policy *model.Policy) boo
 // span of one of its claims.
 func (b *Buffer) missingTrialReports(window model.Period, policy *model.Policy) []evidence.MissingReport {
 	var missing []evidence.MissingReport
-	for _, s := range b.closed.open {
+	for _, s := range b.closedAudits.open {
 		if t := s.trial; t.unreported() && t.openedAtMs < window.ToMs {
 			missing = append(missing, t.missingReport(cmp.Or(t.endedAtMs, window.ToMs)))
 		}
 	}
 	slices.SortFunc(missing, func(a, b evidence.MissingReport) int { return cmp.Compare(a.Member, b.Member) })
-	missing = append(missing, b.closed.unreported...)
+	missing = append(missing, b.closedAudits.unreported...)
 	if len(missing) == 0 {
 		return nil
 	}
@@ -43,21 +43,21 @@ func (b *Buffer) missingTrialReports(window model.Period, policy *model.Policy) 
 
 // splitTrials returns the results that a window is given, and the rest. A trial's goes
 // with the claim that ended it.
-func (b *Buffer) splitTrials(window model.Period) (own, later []evidence.Trial) {
+func (q *windowQueue) splitTrials(window model.Period) (own, later []evidence.Trial) {
 	isLater := func(t *evidence.Trial) bool { return t.Kind == model.AuditTrial && t.ToMs > window.ToMs }
 	laterCount := 0
-	for i := range b.trials {
-		if isLater(&b.trials[i]) {
+	for i := range q.trials {
+		if isLater(&q.trials[i]) {
 			laterCount++
 		}
 	}
 	if laterCount == 0 {
-		return b.trials, nil
+		return q.trials, nil
 	}
 	// A storm has tens of thousands, and growing the lists to that would hold up its shard.
-	own, later = slices.Grow(own, len(b.trials)-laterCount), slices.Grow(later, laterCount)
-	for i := range b.trials {
-		if t := &b.trials[i]; isLater(t) {
+	own, later = slices.Grow(own, len(q.trials)-laterCount), slices.Grow(later, laterCount)
+	for i := range q.trials {
+		if t := &q.trials[i]; isLater(t) {
 			later = append(later, *t)
 		} else {
 			own = append(own, *t)
@@ -67,11 +67,11 @@ func (b *Buffer) splitTrials(window model.Period) (own, later []evidence.Trial) 
 }
 
 // keepTrials puts back the results that a seal left for later windows.
-func (b *Buffer) keepTrials(later []evidence.Trial) {
+func (q *windowQueue) keepTrials(later []evidence.Trial) {
 	for i := range later {
-		if len(b.observations)+len(b.trials) == 0 || later[i].ToMs < b.evidenceAtMs {
-			b.evidenceAtMs = later[i].ToMs
+		if len(q.observations)+len(q.trials) == 0 || later[i].ToMs < q.evidenceAtMs {
+			q.evidenceAtMs = later[i].ToMs
 		}
-		b.trials = later[:i+1]
+		q.trials = later[:i+1]
 	}
 }

@@ -110,17 +110,17 @@ func (s *subject) endTail() { s.tail, s.QuietUntilMs = nil, 0 }
 func (s *subject) hasTail(nowMs int64) bool { return s.tail != nil && nowMs < s.tail.untilMs }
 
 // hearTail follows any announce of the subject.
-func (b *Buffer) hearTail(s *subject, a *TrialAnnounce, nowMs int64, policy *model.Policy) {
+func (q *windowQueue) hearTail(s *subject, a *TrialAnnounce, nowMs int64, policy *model.Policy) {
 	if !s.hasTail(nowMs) || a.Uploaded <= 0 || !s.tail.includes(a.Peer) {
 		return
 	}
-	i := slices.IndexFunc(b.trials, func(t evidence.Trial) bool { return t.Member == s.member && t.Number == s.tail.number })
-	if i < 0 || nowMs >= b.trials[i].ToMs+policy.DueAfterMs() || !s.tail.alone(a, s.tail.openedAtMs) {
+	i := slices.IndexFunc(q.trials, func(t evidence.Trial) bool { return t.Member == s.member && t.Number == s.tail.number })
+	if i < 0 || nowMs >= q.trials[i].ToMs+policy.DueAfterMs() || !s.tail.alone(a, s.tail.openedAtMs) {
 		s.endTail()
 		return
 	}
-	b.trials = slices.Clone(b.trials) // a preview may hold the list
-	result := &b.trials[i]
+	q.trials = slices.Clone(q.trials) // a preview may hold the list
+	result := &q.trials[i]
 	showed := showsExcess(result)
 	if nowMs < s.tail.earlyUntilMs && a.timer() == s.tail.timer {
 		result.Later, s.Hasty = model.Add(result.Later, a.Uploaded), true

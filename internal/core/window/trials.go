@@ -130,23 +130,23 @@ type PeerChoice struct {
 }
 
 // OnTrial reports whether a member has a trial here that is not closed.
-func (b *Buffer) OnTrial(member model.MemberID) bool {
-	s := b.closed.subject(member)
+func (ca *closedAudits) OnTrial(member model.MemberID) bool {
+	s := ca.subject(member)
 	return s != nil && s.trial != nil
 }
 
 // TrialHistory returns a member's. Its Shown is never changed.
-func (b *Buffer) TrialHistory(member model.MemberID) TrialHistory {
-	if s := b.closed.subject(member); s != nil {
+func (ca *closedAudits) TrialHistory(member model.MemberID) TrialHistory {
+	if s := ca.subject(member); s != nil {
 		return s.TrialHistory
 	}
 	return TrialHistory{}
 }
 
 // Promising yields the members whose TrialHistory is.
-func (b *Buffer) Promising() iter.Seq[model.MemberID] {
+func (ca *closedAudits) Promising() iter.Seq[model.MemberID] {
 	return func(yield func(model.MemberID) bool) {
-		for _, s := range b.closed.subjects {
+		for _, s := range ca.subjects {
 			if s.Promising() && !yield(s.member) {
 				return
 			}
@@ -158,26 +158,26 @@ func (b *Buffer) Promising() iter.Seq[model.MemberID] {
 // there is none or the trial cannot be run. Every number gets exactly one result, so a
 // declined trial is discarded at once. It reports whether the trial stands, and whether it is new.
 func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) (stands, added bool) {
-	i, known := b.closed.find(a.Member)
+	i, known := b.closedAudits.find(a.Member)
 	if !known {
-		b.closed.subjects = slices.Insert(b.closed.subjects, i, &subject{member: a.Member})
-		b.closed.members = slices.Insert(b.closed.members, i, a.Member)
+		b.closedAudits.subjects = slices.Insert(b.closedAudits.subjects, i, &subject{member: a.Member})
+		b.closedAudits.members = slices.Insert(b.closedAudits.members, i, a.Member)
 	}
-	s := b.closed.subjects[i]
+	s := b.closedAudits.subjects[i]
 	if a.Number <= s.Latest {
 		return s.trial != nil && s.trial.ID == a.ID, false
 	}
 	t := &trial{Assignment: *a, stale: s.Latest != a.Follows}
 	s.Latest, t.FromMs = a.Number, clock.NowMs
 	s.keptUntilMs = max(s.keptUntilMs, clock.NowMs+2*policy.TrialIntervalMs())
-	if peer == nil || s.trial != nil || len(b.closed.open) >= trialsMax || b.Audited(a.Member) || b.Draws(a.Member) || b.Watched() {
+	if peer == nil || s.trial != nil || len(b.closedAudits.open) >= trialsMax || b.Audited(a.Member) || b.Draws(a.Member) || b.Watched() {
 		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
 		return false, false
 	}
 	if a.Isolated {
 		b.isolate(a, scene, policy)
 	}
-	s.trial, b.closed.open = t, append(b.closed.open, openSubject{s, t.ID})
+	s.trial, b.closedAudits.open = t, append(b.closedAudits.open, openSubject{s, t.ID})
 	// The witness needs time before the next announce, which is at least 0.9 intervals after the last.
 	if s.countedAtMs == peer.HeardAtMs() && clock.NowMs-s.countedAtMs < policy.TrialIntervalMs()/2 {
 		b.openTrial(s, peer, clock, policy)
@@ -227,8 +227,8 @@ type TrialAnnounce struct {
 }
 
 // Tries reports whether a member's announces must go to HearTrial.
-func (b *Buffer) Tries(member model.MemberID, nowMs int64) bool {
-	s := b.closed.subject(member)
+func (ca *closedAudits) Tries(member model.MemberID, nowMs int64) bool {
+	s := ca.subject(member)
 	return s != nil && (s.counts(nowMs) || s.hasTail(nowMs))
 }
 
@@ -237,7 +237,7 @@ func (s *subject) counts(nowMs int64) bool { return s.trial != nil || nowMs < s.
 
 // HearTrial follows an announce of a member for which Tries holds.
 func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
-	s := b.closed.subject(a.Member)
+	s := b.closedAudits.subject(a.Member)
 	if b.hearTail(s, a, clock.NowMs, policy); !s.counts(clock.NowMs) {
 		return TrialReply{}
 	}
@@ -277,13 +277,13 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 // ReportTrial records what a witness says of a trial. A report of one that is closed, or
 // that was never this host's, changes nothing.
 func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
-	i := slices.IndexFunc(b.closed.open, func(s openSubject) bool {
+	i := slices.IndexFunc(b.closedAudits.open, func(s openSubject) bool {
 		return s.trialID == event.Trial.Assignment && s.trial.Host == event.Host
 	})
 	if i < 0 {
 		return
 	}
-	s := b.closed.open[i].subject
+	s := b.closedAudits.open[i].subject
 	if event.Trial.Final && b.waitedAtMs != clock.NowMs && b.waiting(clock, policy) {
 		b.waitedAtMs = clock.NowMs
 	}
@@ -304,7 +304,7 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 	result := s.trial.result(end, clock.NowMs, policy)
 	b.addTrial(&result, clock, policy)
 	if result.Unreported {
-		b.closed.unreported = append(b.closed.unreported, s.trial.missingReport(result.ToMs))
+		b.closedAudits.unreported = append(b.closedAudits.unreported, s.trial.missingReport(result.ToMs))
 	}
 	s.count(&result)
 	if result.Dialled && !s.dialled && policy.Follows(model.DialledTrials) {
@@ -324,13 +324,13 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 	}
 	s.beginTail(&result, policy)
 	s.trial = nil
-	i := slices.IndexFunc(b.closed.open, func(other openSubject) bool { return other.subject == s })
-	b.closed.open = slices.Delete(b.closed.open, i, i+1)
+	i := slices.IndexFunc(b.closedAudits.open, func(other openSubject) bool { return other.subject == s })
+	b.closedAudits.open = slices.Delete(b.closedAudits.open, i, i+1)
 }
 
-func (b *Buffer) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
-	b.noteEvidence(result.ToMs, clock, policy)
-	b.trials = append(b.trials, *result)
+func (q *windowQueue) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
+	q.noteEvidence(result.ToMs, clock, policy)
+	q.trials = append(q.trials, *result)
 }
 
 // OpenTrial names a trial that is not closed.
@@ -340,16 +340,16 @@ type OpenTrial struct {
 	Host   model.HostID
 }
 
-func (b *Buffer) trialOf(open OpenTrial) *trial {
-	if s := b.closed.subject(open.Member); s != nil && s.trial != nil && s.trial.ID == open.ID {
+func (ca *closedAudits) trialOf(open OpenTrial) *trial {
+	if s := ca.subject(open.Member); s != nil && s.trial != nil && s.trial.ID == open.ID {
 		return s.trial
 	}
 	return nil
 }
 
 // TrialDueAtMs returns a time before which a trial is not late, if it is still open.
-func (b *Buffer) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64, stillOpen bool) {
-	if t := b.trialOf(open); t != nil {
+func (ca *closedAudits) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64, stillOpen bool) {
+	if t := ca.trialOf(open); t != nil {
 		sinceMs, limitMs := t.limit(policy)
 		return sinceMs + limitMs, true
 	}
@@ -359,7 +359,7 @@ func (b *Buffer) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs int64,
 // CloseLateTrial closes a member's open trial if it is out of time, and reports whether it
 // then went missing for lack of its report.
 func (b *Buffer) CloseLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
-	s := b.closed.subject(member)
+	s := b.closedAudits.subject(member)
 	unreported = s.trial.unreported()
 	b.closeIfEnded(s, clock, policy)
 	return unreported && s.trial == nil
@@ -367,8 +367,7 @@ func (b *Buffer) CloseLateTrial(member model.MemberID, clock *Clock, policy *mod
 
 // ExpireTrials forgets the members that were last tried long ago, and the reports that were
 // missing before cutoffMs.
-func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
-	ca := &b.closed
+func (ca *closedAudits) ExpireTrials(nowMs, cutoffMs int64) {
 	ca.subjects = shrink(slices.DeleteFunc(ca.subjects, func(s *subject) bool { return s.trial == nil && s.keptUntilMs <= nowMs }))
 	for _, s := range ca.subjects {
 		if !s.hasTail(nowMs) {
@@ -382,8 +381,8 @@ func (b *Buffer) ExpireTrials(nowMs, cutoffMs int64) {
 }
 
 // ForgetEndpoints drops the addresses that a member's trial holds. The trial then cannot win.
-func (b *Buffer) ForgetEndpoints(member model.MemberID) {
-	s := b.closed.subject(member)
+func (ca *closedAudits) ForgetEndpoints(member model.MemberID) {
+	s := ca.subject(member)
 	if s == nil {
 		return
 	}
@@ -395,8 +394,8 @@ func (b *Buffer) ForgetEndpoints(member model.MemberID) {
 // ForgetDraws follows a restore, and reports whether anything changed. A trial that has not opened is
 // discarded. One whose claim is still to come is missing, and so a lost bet. Drawn isolations end.
 func (b *Buffer) ForgetDraws(clock *Clock, policy *model.Policy) (changed bool) {
-	changed = len(b.closed.open)+len(b.closed.drawn) > 0
-	for _, s := range b.closed.subjects {
+	changed = len(b.closedAudits.open)+len(b.closedAudits.drawn) > 0
+	for _, s := range b.closedAudits.subjects {
 		switch t := s.trial; {
 		case t == nil || t.endedAtMs != 0:
 		case t.openedAtMs == 0:
@@ -405,14 +404,14 @@ func (b *Buffer) ForgetDraws(clock *Clock, policy *model.Policy) (changed bool) 
 			b.closeTrial(s, evidence.TrialMissing, clock, policy)
 		}
 	}
-	b.closed.drawn = nil
+	b.closedAudits.drawn = nil
 	return changed
 }
 
 // OpenTrials yields the trials that are not closed, in no order.
-func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
+func (ca *closedAudits) OpenTrials() iter.Seq[OpenTrial] {
 	return func(yield func(OpenTrial) bool) {
-		for _, s := range b.closed.open {
+		for _, s := range ca.open {
 			if !yield(OpenTrial{s.member, s.trial.ID, s.trial.Host}) {
 				return
 			}
@@ -424,8 +423,8 @@ func (b *Buffer) OpenTrials() iter.Seq[OpenTrial] {
 //
 // From feature level 3 it is also told of one that has ended without its report, with no length and
 // nothing to dial. A member can end a trial before the witness has polled, which would then never report.
-func (b *Buffer) TrialTask(open OpenTrial, policy *model.Policy) (model.Task, bool) {
-	t := b.trialOf(open)
+func (ca *closedAudits) TrialTask(open OpenTrial, policy *model.Policy) (model.Task, bool) {
+	t := ca.trialOf(open)
 	if t == nil || !t.running() && (!t.unreported() || !policy.Follows(model.DialledTrials)) {
 		return model.Task{}, false
 	}

@@ -13,7 +13,7 @@ const (
 func Weight(in *evidence.Inputs) int64 { return weight(len(in.Claims)+len(in.Later), in.ScorerState) }
 
 // Weight is what the function of that name would say of the next window, if it were sealed now.
-func (b *Buffer) Weight() int64 { return weight(b.claims.len(), b.scorerState) }
+func (q *windowQueue) Weight() int64 { return weight(q.claims.len(), q.scorerState) }
 
 func weight(claims int, scorerState []byte) int64 {
 	return int64(windowWeight + claims + len(scorerState)/scorerStateBytesPerWeight)
