@@ -148,3 +148,20 @@ func TestLevelsAreNotComparedRaw(t *testing.T) {
 		})
 	}
 }
+
+// The rules of earlier feature levels are reached only through the package that chooses between them and today's.
+func TestFrozenCodeHasOneWayIn(t *testing.T) {
+	entrances := map[string]string{"count": "core/torrent/", "score": "core/score/", "judge": "core/judge/"}
+	for _, s := range sources(t, ".") {
+		for _, name := range s.imports {
+			inside, frozen := strings.CutPrefix(name, module+"core/frozen/")
+			if !frozen || strings.HasPrefix(s.path, "core/frozen/") {
+				continue
+			}
+			rules, _, _ := strings.Cut(inside, "/")
+			if entrance, known := entrances[rules]; !known || !strings.HasPrefix(s.path, entrance) {
+				t.Errorf("%s imports %s", s.path, name)
+			}
+		}
+	}
+}

@@ -33,7 +33,7 @@ func TestGoldenOnEveryKindOfCPU(t *testing.T) {
 		"arm64":             {[]string{"GOARCH=arm64"}, "qemu-aarch64"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			output := goCommand(t, c.environment, "test", "-count=1", "-v", "-run=^TestGolden$", "-exec="+c.runner, "./v1", "../score/v2")
+			output := goCommand(t, c.environment, "test", "-count=1", "-v", "-run=^TestGolden$", "-exec="+c.runner, "../frozen/judge/v1", "../score/v2")
 			if strings.Count(output, "--- PASS: TestGolden ") != 2 {
 				t.Errorf("the test did not run:\n%s", output)
 			}
@@ -44,7 +44,7 @@ func TestGoldenOnEveryKindOfCPU(t *testing.T) {
 // A golden run covers only the paths that it takes, and this covers the rest.
 func TestScorerHasNoFusedOrLibraryArithmetic(t *testing.T) {
 	forbidden := regexp.MustCompile(`(?m)^.*\t(FN?M(ADD|SUB)[DS]\t|CALL\tmath\.(?i:(arch)?(Exp|Log|Pow|Erf|Lgamma))).*$`)
-	for _, name := range []string{"exact", "robust", "score/v1/blame", "score/v1", "score/v2/...", "evidence", "judge/v1", "judge/ruling", "judge/v2", "judge/v2/conviction"} {
+	for _, name := range []string{"exact", "robust", "frozen/score/v1/blame", "frozen/score/v1", "score/v2/...", "evidence", "frozen/judge/v1", "judge/ruling", "judge/v2", "judge/v2/conviction"} {
 		assembly := goCommand(t, []string{"GOARCH=arm64"}, "build", "-gcflags=-S", "../"+name)
 		if !strings.Contains(assembly, "FMULD") {
 			t.Errorf("no arithmetic found in the assembly of %s", name)

@@ -3,8 +3,8 @@ package judge
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/judge/v1"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
-	v1 "github.com/lanternhold/lanternhold/internal/core/judge/v1"
 	v2 "github.com/lanternhold/lanternhold/internal/core/judge/v2"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"

@@ -88,3 +88,6 @@ func (p *Passkey) UnmarshalText(text []byte) error {
 	copy(p[:], text)
 	return nil
 }
+
+// IsTransmission reports whether the id is of that client.
+func (p *PeerID) IsTransmission() bool { return string(p[:3]) == "-TR" }

@@ -5,8 +5,8 @@ import (
 	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
 	v2 "github.com/lanternhold/lanternhold/internal/core/score/v2"
 )
 

@@ -146,14 +146,14 @@ func (k *account) decode(bytes []byte) error {
 }
 
 // load decodes p's account, which is valid until the next store.
-func (s *Shard) load(p *peer, k *account) {
+func (s *swarmStore) load(p *peer, k *account) {
 	if err := k.decode(s.counters.arena.Get(p.counted)); err != nil {
 		panic("torrent: a peer's account is damaged: " + err.Error())
 	}
 }
 
 // store ends the use of k's counter. p must come from edit.
-func (s *Shard) store(p *peer, k *account) {
+func (s *swarmStore) store(p *peer, k *account) {
 	c := codec.Encoder(s.counters.spare[:0])
 	k.code(&c)
 	s.counters.spare = c.Buffer()
@@ -161,7 +161,7 @@ func (s *Shard) store(p *peer, k *account) {
 }
 
 // keyOf returns the key of p's account without decoding the rest.
-func (s *Shard) keyOf(p *peer) uint32 {
+func (s *swarmStore) keyOf(p *peer) uint32 {
 	bytes := s.counters.arena.Get(p.counted)
 	if bits, n := binary.Uvarint(bytes); bits&accountKeyed != 0 && len(bytes) >= n+4 {
 		return binary.LittleEndian.Uint32(bytes[n:])
@@ -169,13 +169,13 @@ func (s *Shard) keyOf(p *peer) uint32 {
 	return 0
 }
 
-func (s *Shard) bitsOf(p *peer) uint64 {
+func (s *swarmStore) bitsOf(p *peer) uint64 {
 	bits, _ := binary.Uvarint(s.counters.arena.Get(p.counted))
 	return bits
 }
 
 // isInDoubt reports whether p's counter has begun, and has yet to go on from its heritage.
-func (s *Shard) isInDoubt(p *peer) bool {
+func (s *swarmStore) isInDoubt(p *peer) bool {
 	bits := s.bitsOf(p)
 	return bits&accountCounts != 0 && bits&accountInherits != 0
 }

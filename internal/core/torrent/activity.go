@@ -31,7 +31,7 @@ func (a *activity) code(c *codec.Coder) {
 
 func (p *peer) changedAtMs() int64 { return p.heardAtMs + 1000*int64(p.activity.unlistedSec) }
 
-func (s *Shard) beginRun(p *peer) { p.activity = activity{startedAtSec: uint32(s.clock.NowMs / 1000)} }
+func (f *frame) beginRun(p *peer) { p.activity = activity{startedAtSec: uint32(f.clock.NowMs / 1000)} }
 
 // noteAnnounce follows the setting of p.heardAtMs.
 func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, listDebt uint16) {

@@ -3,8 +3,8 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
-	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/count/v1"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )

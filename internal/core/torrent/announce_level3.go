@@ -3,7 +3,7 @@ package torrent
 import (
 	"cmp"
 
-	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -24,7 +24,7 @@ func (s level3) apply(a *model.Announce) (ack acknowledgement, err error) {
 	if err := s.checkRulesRepeated(a); err != nil {
 		return ack, err
 	}
-	s.dropSpentToken(a)
+	s.spentTokens.takeOutOf(a)
 	switch {
 	case a.CountOnly:
 		return ack, s.countOnly(a)

@@ -69,7 +69,7 @@ func (s *Shard) assign(_ fsm.Stamp, assignments *Assignments) (AssignmentIDs, er
 			if s.refusesHost(sw, a.Host) || !sw.buffer.Assign(a, s.scene(sw, a.Member), &s.clock, &s.policy) {
 				continue
 			}
-			s.noteAssigned(a.Host)
+			s.hosts.noteAssigned(&s.frame, a.Host)
 			sw.noteStormAudit(a)
 			s.noteHolding(sw, a.Member)
 			if asks := a.Kind == model.AuditServing || a.Kind == model.AuditPossession; asks && a.Member != 0 && s.policy.Follows(model.DrawnPieces) {
@@ -96,8 +96,8 @@ func (s *Shard) sessionless(kind model.AuditKind) func(*model.Assignment) bool {
 	return nil
 }
 
-func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
-	scene := &window.Scene{AnnouncedAtMs: s.clock.NowMs, LeechedAtMs: sw.leechedAtMs}
+func (f *frame) scene(sw *swarm, member model.MemberID) *window.Scene {
+	scene := &window.Scene{AnnouncedAtMs: f.clock.NowMs, LeechedAtMs: sw.leechedAtMs}
 	if member == 0 {
 		return scene
 	}
@@ -105,7 +105,7 @@ func (s *Shard) scene(sw *swarm, member model.MemberID) *window.Scene {
 		scene.AnnouncedAtMs = min(scene.AnnouncedAtMs, p.currentAtMs())
 	}
 	if sw.storm != nil {
-		s.stormScene(sw, member, scene)
+		f.stormScene(sw, member, scene)
 		return scene
 	}
 	for _, i := range sw.lists[roleLeecher] {

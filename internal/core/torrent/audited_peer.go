@@ -51,8 +51,8 @@ func tagOf(p *peer) uint64 {
 	return hash.Sum64() | 1
 }
 
-func (s *Shard) keepsAnnouncing(p *peer) bool {
-	return p.heardAtMs >= s.clock.Ago(s.policy.DueAfterMs())
+func (f *frame) keepsAnnouncing(p *peer) bool {
+	return p.heardAtMs >= f.clock.Ago(f.policy.DueAfterMs())
 }
 
 // auditRank is highest for a peer that is still there, that seeds, and that claims upload. The

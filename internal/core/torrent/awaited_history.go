@@ -34,6 +34,6 @@ func (u *UnreadHistory) has(hash model.InfoHash) bool {
 }
 
 // awaitsHistory reports whether a window is not to be sealed without the history that it may need.
-func (s *Shard) awaitsHistory(draft *window.Draft) bool {
-	return s.policy.Follows(model.RivalsHeard) && score.Converts(&draft.Inputs) && draft.Window.ToMs > s.clock.Ago(s.policy.HorizonMs())
+func (f *frame) awaitsHistory(draft *window.Draft) bool {
+	return f.policy.Follows(model.RivalsHeard) && score.Converts(&draft.Inputs) && draft.Window.ToMs > f.clock.Ago(f.policy.HorizonMs())
 }

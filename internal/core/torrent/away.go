@@ -47,12 +47,12 @@ func (w *awayRequest) code(c *codec.Coder) {
 }
 
 // homeAtMs returns k's for the counter. An outage is no silence of the client's, so it moves that time on.
-func (s *Shard) homeAtMs(k *account) int64 {
+func (f *frame) homeAtMs(k *account) int64 {
 	if k.homeAtMs == 0 {
 		return 0
 	}
-	spanMs := proof.AwayIntervals * s.policy.IntervalMs
-	return k.homeAtMs + s.clock.NowMs - spanMs - s.clock.Ago(spanMs)
+	spanMs := proof.AwayIntervals * f.policy.IntervalMs
+	return k.homeAtMs + f.clock.NowMs - spanMs - f.clock.Ago(spanMs)
 }
 
 // noteWhereabouts follows the count and the price of an announce.

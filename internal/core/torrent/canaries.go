@@ -19,8 +19,8 @@ import (
 // canariesFromWant is the shortest peer list that has room for canaries.
 const canariesFromWant = 4
 
-func (s *Shard) moment() canary.Moment {
-	return canary.Moment{NowMs: s.clock.NowMs, Policy: &s.policy, Clock: &s.clock}
+func (f *frame) moment() canary.Moment {
+	return canary.Moment{NowMs: f.clock.NowMs, Policy: &f.policy, Clock: &f.clock}
 }
 
 func (sw *swarm) codeCanaries(c *codec.Coder) {
@@ -129,11 +129,11 @@ func (s *Shard) listCanaries(sw *swarm, a *model.Announce, ack *acknowledgement,
 }
 
 // unreported is for the window that is being sealed.
-func (s *Shard) unreported(sw *swarm) []evidence.Unreported {
+func (f *frame) unreported(sw *swarm) []evidence.Unreported {
 	if !sw.hasCanaries {
 		return nil
 	}
-	if book := sw.buffer.Canaries; book.MayChargeUnasked(&s.policy) {
+	if book := sw.buffer.Canaries; book.MayChargeUnasked(&f.policy) {
 		var addrs [2]netip.AddrPort
 		for p := range sw.listedPeers(0) { // the book has not heard the idle ones
 			for _, addr := range sw.appendAddrs(addrs[:0], p) {
@@ -141,7 +141,7 @@ func (s *Shard) unreported(sw *swarm) []evidence.Unreported {
 			}
 		}
 	}
-	return sw.buffer.Canaries.Tell(s.moment())
+	return sw.buffer.Canaries.Tell(f.moment())
 }
 
 // settleUnreported sends the ledger what a window has charged, as download like any other.

@@ -3,7 +3,7 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 

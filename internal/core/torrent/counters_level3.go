@@ -4,8 +4,8 @@ import (
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 

@@ -13,6 +13,9 @@ import (
 // A download that ran across a restore may have been free under a rule which the backup lacks, and a charge
 // is never taken back. So it counts at once, and is charged when the site has repeated its rules.
 
+// deferredCharges holds bytes that the ledger has counted and not charged. Only SettleCharges removes one, so each is charged once.
+type deferredCharges map[subject]deferredCharge
+
 // deferredCharge is what one member owes for one torrent.
 type deferredCharge struct {
 	bytes int64
@@ -21,31 +24,31 @@ type deferredCharge struct {
 	siteID  uint64
 }
 
-func (s *Shard) codeDeferred(c *codec.Coder) {
-	codec.MapFunc(c, &s.deferred, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, func(c *codec.Coder, d *deferredCharge) {
+func (all *deferredCharges) Code(c *codec.Coder) {
+	codec.MapFunc(c, (*map[subject]deferredCharge)(all), subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, func(c *codec.Coder, d *deferredCharge) {
 		codec.Int(c, &d.bytes)
 		codec.Uint(c, &d.percent)
 		codec.Uint(c, &d.siteID)
 	})
 }
 
-// deferCharge takes the charge out of a usage.
-func (s *Shard) deferCharge(u *outbox.Usage) {
+// add takes the charge out of a usage.
+func (all *deferredCharges) add(u *outbox.Usage) {
 	key, charge := subject{u.Member, u.InfoHash}, deferredCharge{u.Downloaded, u.DownPercent, u.SiteID}
-	if earlier, found := s.deferred[key]; found {
+	if earlier, found := (*all)[key]; found {
 		charge.bytes, charge.percent = model.Add(charge.bytes, earlier.bytes), lowerOf(charge.percent, earlier.percent)
 	}
-	if s.deferred == nil {
-		s.deferred = map[subject]deferredCharge{}
+	if *all == nil {
+		*all = deferredCharges{}
 	}
-	s.deferred[key], u.DownPercent = charge, 0
+	(*all)[key], u.DownPercent = charge, 0
 }
 
-// lowerDeferred notes a multiplier that applies now. It may be of a token that ends before the move does.
-func (s *Shard) lowerDeferred(key subject, percent model.Percent) {
-	if charge, found := s.deferred[key]; found {
+// lower notes a multiplier that applies now. It may be of a token that ends before the move does.
+func (all *deferredCharges) lower(key subject, percent model.Percent) {
+	if charge, found := (*all)[key]; found {
 		charge.percent = lowerOf(charge.percent, percent)
-		s.deferred[key] = charge
+		(*all)[key] = charge
 	}
 }
 

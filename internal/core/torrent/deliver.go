@@ -26,7 +26,7 @@ func (s *Shard) expireLeases() {
 	s.leases = slices.DeleteFunc(s.leases, func(l lease) bool { return !s.isInForce(l) })
 }
 
-func (s *Shard) isInForce(l lease) bool { return l.renewedAtMs > s.clock.Ago(l.ForMs) }
+func (f *frame) isInForce(l lease) bool { return l.renewedAtMs > f.clock.Ago(l.ForMs) }
 
 func (s *Shard) cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 	s.expireLeases()

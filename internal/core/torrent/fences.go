@@ -44,9 +44,9 @@ func (f *fence) code(c *codec.Coder) {
 // staleBeforeMs returns the time before which a change of the directory is known to every announce
 // that can still be logged. One is logged within a grace of its arrival, and a copy of the directory
 // lags by seconds. The margin is chosen, far above that and above any skew of the clocks.
-func (s *Shard) staleBeforeMs() int64 {
+func (f *frame) staleBeforeMs() int64 {
 	const marginMs = 10 * 60 * 1000
-	return s.clock.NowMs - s.policy.GraceMs() - marginMs
+	return f.clock.NowMs - f.policy.GraceMs() - marginMs
 }
 
 // raiseFences comes before the shard applies unlistings.

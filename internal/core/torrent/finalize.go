@@ -103,14 +103,14 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in := sw.buffer.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
-		in.AllPriors, in.Audited, in.Elsewhere = priors, s.audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
-		in.WitnessesAwayMs, in.Earlier, in.Presence = s.witnessesLastAwayMs(), request.earlier[sw.hash], s.presence(sw, in)
+		in.AllPriors, in.Audited, in.Elsewhere = priors, s.hosts.audited(&s.frame), s.withTimeLostToRestores(s.timeBeforeImport(sw))
+		in.WitnessesAwayMs, in.Earlier, in.Presence = s.hosts.lastAwayMs(&s.frame), request.earlier[sw.hash], s.presence(sw, in)
 		if s.policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}
 		in.Unreported = s.unreported(sw)
 		if sw.storm != nil {
-			s.noteStormWindow(sw, period)
+			s.pastStorms.note(&s.frame, sw, period)
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)
 			if recorded := in.Storm != nil && !in.Storm.Pending(); recorded && s.policy.Follows(model.DrawnPieces) {
 				in.PastAudits = sw.storm.PastAudits(s.clock.NowMs)
@@ -129,11 +129,11 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 
 // timeBeforeImport returns the interval before the swarm's latest import, in
 // which leechers reported to another tracker. The first claim of an imported peer reaches into it.
-func (s *Shard) timeBeforeImport(sw *swarm) []model.Period {
-	if sw.importedAtMs == 0 || sw.importedAtMs < s.clock.Ago(2*s.policy.HorizonMs()) {
+func (f *frame) timeBeforeImport(sw *swarm) []model.Period {
+	if sw.importedAtMs == 0 || sw.importedAtMs < f.clock.Ago(2*f.policy.HorizonMs()) {
 		return nil
 	}
-	return []model.Period{{FromMs: sw.importedAtMs - s.policy.IntervalMs, ToMs: sw.importedAtMs + 1}}
+	return []model.Period{{FromMs: sw.importedAtMs - f.policy.IntervalMs, ToMs: sw.importedAtMs + 1}}
 }
 
 // silentLeechers lists the leechers whose counters were last known in period.
@@ -203,7 +203,7 @@ func (s *Shard) accept(_ fsm.Stamp, chunks *Chunks) (codec.Empty, error) {
 		if accepted := sw.buffer.Accept(chunk, &s.history); accepted {
 			s.settleUnreported(sw, chunk)
 			for j := range chunk.Findings {
-				if finding := &chunk.Findings[j]; !s.judgedBefore(finding) {
+				if finding := &chunk.Findings[j]; !s.judged.has(finding) {
 					s.outbox.AddFinding(finding)
 				}
 			}

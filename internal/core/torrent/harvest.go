@@ -21,12 +21,12 @@ const (
 )
 
 // chargeList returns a member's debt with the announce a. Whichever record was charged last holds it.
-func (s *Shard) chargeList(sw *swarm, a *model.Announce) uint16 {
+func (f *frame) chargeList(sw *swarm, a *model.Announce) uint16 {
 	var debt int64
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
 		p := &sw.peers[i]
-		if sinceMs := s.clock.NowMs - p.heardAtMs; sinceMs < s.policy.IntervalMs {
-			debt = max(debt, int64(p.activity.listDebt)-sinceMs*listsPerInterval*debtPerList/s.policy.AnnounceIntervalMs())
+		if sinceMs := f.clock.NowMs - p.heardAtMs; sinceMs < f.policy.IntervalMs {
+			debt = max(debt, int64(p.activity.listDebt)-sinceMs*listsPerInterval*debtPerList/f.policy.AnnounceIntervalMs())
 		}
 	}
 	if a.Event != model.EventStopped {

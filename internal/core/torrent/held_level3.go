@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 

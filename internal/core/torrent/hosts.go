@@ -21,6 +21,14 @@ const (
 	silentMin = 64
 )
 
+// hostBook is what a shard knows of the witnesses beyond any one swarm.
+type hostBook struct {
+	conduct      []hostConduct // in order of id; no entry is ever dropped
+	assignedAtMs int64         // when the shard last took an assignment
+	// From level 3, atWorkMs is the time of the last NoteWitnesses, and awayMs that of the last after a pause.
+	atWorkMs, awayMs int64
+}
+
 // hostConduct is what a shard remembers of one witness host's sessions. The counts
 // halve once in each window.ArrearsMs.
 type hostConduct struct {
@@ -39,13 +47,13 @@ func (h *hostConduct) Code(c *codec.Coder) {
 }
 
 // conductOf returns a host's entry, with its counts brought up to date.
-func (s *Shard) conductOf(host model.HostID) *hostConduct {
-	i, found := slices.BinarySearchFunc(s.hosts, host, func(h hostConduct, id model.HostID) int { return cmp.Compare(h.host, id) })
+func (b *hostBook) conductOf(f *frame, host model.HostID) *hostConduct {
+	i, found := slices.BinarySearchFunc(b.conduct, host, func(h hostConduct, id model.HostID) int { return cmp.Compare(h.host, id) })
 	if !found {
-		s.hosts = slices.Insert(s.hosts, i, hostConduct{host: host, halvedAtMs: s.clock.NowMs})
+		b.conduct = slices.Insert(b.conduct, i, hostConduct{host: host, halvedAtMs: f.clock.NowMs})
 	}
-	h, periodMs := &s.hosts[i], window.ArrearsMs(&s.policy)
-	halvings := max(0, s.clock.NowMs-h.halvedAtMs) / periodMs
+	h, periodMs := &b.conduct[i], window.ArrearsMs(&f.policy)
+	halvings := max(0, f.clock.NowMs-h.halvedAtMs) / periodMs
 	h.opened, h.unassigned, h.silent = h.opened>>halvings, h.unassigned>>halvings, h.silent>>halvings
 	h.halvedAtMs += halvings * periodMs
 	return h
@@ -55,7 +63,7 @@ func (s *Shard) conductOf(host model.HostID) *hostConduct {
 func (s *Shard) noteSilent(host model.HostID) {
 	s.traffic.countSilent(host)
 	if s.policy.Follows(model.MachineConduct) {
-		s.conductOf(host).silent++
+		s.hosts.conductOf(&s.frame, host).silent++
 	}
 }
 
@@ -65,8 +73,9 @@ func (s *Shard) refusesHost(sw *swarm, host model.HostID) bool {
 	if !s.policy.Follows(model.MachineConduct) {
 		return false
 	}
-	h := s.conductOf(host)
-	owing := h.silent >= silentMin && 2*h.silent > h.opened || sw.buffer != nil && sw.buffer.InArrears(host, s.clock.NowMs, &s.policy)
+	h := s.hosts.conductOf(&s.frame, host)
+	mostlySilent := h.silent >= silentMin && 2*h.silent > h.opened
+	owing := mostlySilent || sw.buffer != nil && sw.buffer.InArrears(host, s.clock.NowMs, &s.policy)
 	if owing {
 		h.refusedAtMs = s.clock.NowMs
 	}
@@ -74,16 +83,16 @@ func (s *Shard) refusesHost(sw *swarm, host model.HostID) bool {
 }
 
 // noteAssigned counts an assignment that the shard took.
-func (s *Shard) noteAssigned(host model.HostID) {
-	if s.policy.Follows(model.MachineConduct) {
-		s.conductOf(host).opened++
-		s.assignedAtMs = s.clock.NowMs
+func (b *hostBook) noteAssigned(f *frame, host model.HostID) {
+	if f.policy.Follows(model.MachineConduct) {
+		b.conductOf(f, host).opened++
+		b.assignedAtMs = f.clock.NowMs
 	}
 }
 
 // audited reports whether the shard has lately taken an assignment.
-func (s *Shard) audited() bool {
-	return s.assignedAtMs != 0 && s.assignedAtMs >= s.clock.Ago(window.ArrearsMs(&s.policy))
+func (b *hostBook) audited(f *frame) bool {
+	return b.assignedAtMs != 0 && b.assignedAtMs >= f.clock.Ago(window.ArrearsMs(&f.policy))
 }
 
 // openSessions counts each host's open sessions during one command. It walks them
@@ -103,7 +112,7 @@ func (s *Shard) admitUnassigned(sw *swarm, host model.HostID, open openSessions)
 			}
 		}
 	}
-	h := s.conductOf(host)
+	h := s.hosts.conductOf(&s.frame, host)
 	if open[host] >= OpenSessionsMax || h.unassigned >= unassignedMax {
 		h.refusedAtMs = s.clock.NowMs
 		return fsm.Refuse(fsm.Conflict, "this machine has too many stays that nobody assigned; a shard allows %d open and %d lately",
@@ -125,10 +134,19 @@ func (ids *HostIDs) Code(c *codec.Coder) {
 
 // RefusedHosts lists the witness hosts that were lately refused a session.
 var RefusedHosts = fsm.Query(30, func(s *Shard, _ *codec.Empty) (refused HostIDs, _ error) {
-	for _, h := range s.hosts {
+	for _, h := range s.hosts.conduct {
 		if h.refusedAtMs != 0 && h.refusedAtMs >= s.clock.NowMs-window.ArrearsMs(&s.policy) {
 			refused = append(refused, h.host)
 		}
 	}
 	return refused, nil
 }).Since(model.Level2)
+
+// lastAwayMs returns when the witnesses or their planner were last out of work, or zero.
+func (b *hostBook) lastAwayMs(f *frame) int64 {
+	const missedMsMin = 5000 // chosen: a shorter pause is a failover
+	if b.atWorkMs != 0 && f.clock.NowMs-b.atWorkMs > max(2*f.policy.IntervalMs, missedMsMin) {
+		return f.clock.NowMs
+	}
+	return b.awayMs
+}

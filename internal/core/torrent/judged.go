@@ -12,6 +12,9 @@ import (
 // A salvaged copy may have windows open whose findings a member shard has taken from a later
 // copy. Those windows are scored again, for the other members, and the findings are not sent twice.
 
+// judgments lists, in order, the findings that a member shard had before this shard was salvaged.
+type judgments []judgment
+
 // judgment names a finding.
 type judgment struct {
 	windowStartMs int64
@@ -48,13 +51,13 @@ func (s *Shard) NoteJudged(findings func(func(*evidence.Finding)) error) error {
 	return err
 }
 
-func (s *Shard) judgedBefore(f *evidence.Finding) bool {
-	_, found := slices.BinarySearchFunc(s.judged, judgmentOf(f), judgment.compare)
+func (all *judgments) has(f *evidence.Finding) bool {
+	_, found := slices.BinarySearchFunc(*all, judgmentOf(f), judgment.compare)
 	return found
 }
 
-func (s *Shard) forgetJudged(horizonMs int64) {
-	if n := len(s.judged); n > 0 && s.judged[n-1].windowStartMs+s.policy.WindowMs < horizonMs {
-		s.judged = nil
+func (all *judgments) expire(f *frame, horizonMs int64) {
+	if n := len(*all); n > 0 && (*all)[n-1].windowStartMs+f.policy.WindowMs < horizonMs {
+		*all = nil
 	}
 }

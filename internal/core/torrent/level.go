@@ -4,8 +4,8 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 
 // codeLevel2 codes the shard's fields that feature level 1 lacks.
 func (s *Shard) codeLevel2(c *codec.Coder) {
-	codec.Slice(c, &s.hosts)
-	codec.Int(c, &s.assignedAtMs)
+	codec.Slice(c, &s.hosts.conduct)
+	codec.Int(c, &s.hosts.assignedAtMs)
 	s.lastUnlisting.Code(c)
 	s.retired.Code(c)
 	s.agents.Code(c)

@@ -8,11 +8,11 @@ import (
 // A caller's shard map may be older than a split. So every command that can make state for a
 // torrent first asks whether the torrent is still this shard's. Queries need not: see fsm.Steady.
 
-func (s *Shard) owns(hash model.InfoHash) bool { return s.layout.TorrentGroup(hash) == s.group }
+func (f *frame) owns(hash model.InfoHash) bool { return f.layout.TorrentGroup(hash) == f.group }
 
 // checkOwner returns fsm.ErrMoved for a torrent of another shard.
-func (s *Shard) checkOwner(hash model.InfoHash) error {
-	if !s.owns(hash) && s.policy.Follows(model.SplitShards) {
+func (f *frame) checkOwner(hash model.InfoHash) error {
+	if !f.owns(hash) && f.policy.Follows(model.SplitShards) {
 		return fsm.ErrMoved
 	}
 	return nil

@@ -65,26 +65,8 @@ type packer struct {
 	never bool
 }
 
-// swarm returns that of a torrent, or nil. It lasts until the call ends.
-func (s *Shard) swarm(hash model.InfoHash) *swarm {
-	if sw := s.unpacked[hash]; sw != nil {
-		return s.touch(sw)
-	}
-	if n, found := s.sweepQueue.find(&hash); found {
-		return s.swarmAt(n)
-	}
-	return nil
-}
-
-func (s *Shard) touch(sw *swarm) *swarm {
-	if !sw.touched {
-		sw.touched, s.packer.touched = true, append(s.packer.touched, sw)
-	}
-	return sw
-}
-
 // swarmAt is swarm for a row.
-func (s *Shard) swarmAt(n rowNumber) *swarm {
+func (s *swarmStore) swarmAt(n rowNumber) *swarm {
 	q, c := s.sweepQueue, &s.packer.coder
 	r := q.row(n)
 	if r.unpacked {
@@ -115,12 +97,7 @@ func (k *packer) newSwarm() (sw *swarm) {
 	return sw
 }
 
-// addSwarm puts a new swarm at the back of the queue.
-func (s *Shard) addSwarm(sw *swarm) {
-	sw.row, s.unpacked[sw.hash] = s.sweepQueue.push(row{hash: sw.hash, unpacked: true}), sw
-}
-
-func (s *Shard) decodeRecords(c *codec.Coder, sw *swarm) {
+func (s *swarmStore) decodeRecords(c *codec.Coder, sw *swarm) {
 	k, n := &s.packer, codec.Len(c, 0)
 	if n <= cap(k.peers) {
 		sw.peers, sw.lists[roleSeeder], k.peers, k.seeders = k.peers[:n], k.seeders, nil, nil
@@ -137,7 +114,7 @@ func (s *Shard) decodeRecords(c *codec.Coder, sw *swarm) {
 }
 
 // settle ends the use of the swarms that were asked for since so many had been, and packs the idle ones.
-func (s *Shard) settle(since int) {
+func (s *swarmStore) settle(since int) {
 	k := &s.packer
 	for i, sw := range k.touched[since:] {
 		k.touched[since+i], sw.touched = nil, false
@@ -153,7 +130,7 @@ func (s *Shard) settle(since int) {
 }
 
 // isIdle reports whether sw may be packed. Nothing else in the shard then points to it.
-func (s *Shard) isIdle(sw *swarm) bool {
+func (f *frame) isIdle(sw *swarm) bool {
 	if len(sw.peers) > packedRecordsMax || len(sw.lists[roleLeecher]) > 0 {
 		return false
 	}
@@ -162,17 +139,17 @@ func (s *Shard) isIdle(sw *swarm) bool {
 	if awaited || unusual {
 		return false
 	}
-	return (sw.buffer == nil || sw.buffer.AtRest()) && s.policy.Follows(model.CountByProof)
+	return (sw.buffer == nil || sw.buffer.AtRest()) && f.policy.Follows(model.CountByProof)
 }
 
-func (s *Shard) isWorthPacking(sw *swarm) bool {
+func (s *swarmStore) isWorthPacking(sw *swarm) bool {
 	lately := sw.rate.at(s.clock.NowMs)
 	busy := lately.current+lately.previous >= busyAnnounces && len(s.unpacked) <= busySwarmsMax
 	return !busy && !s.packer.never && s.isIdle(sw)
 }
 
 // pack packs a swarm that may have changed, or leaves it unpacked. encoding is its own, or nil if that is not at hand.
-func (s *Shard) pack(sw *swarm, encoding []byte) {
+func (s *swarmStore) pack(sw *swarm, encoding []byte) {
 	if s.isWorthPacking(sw) {
 		if body := s.bodyOf(sw, encoding); len(body) <= arena.DenseBytesMax {
 			s.sweepQueue.setBody(sw.row, body)
@@ -189,7 +166,7 @@ func (s *Shard) pack(sw *swarm, encoding []byte) {
 	}
 }
 
-func (s *Shard) bodyOf(sw *swarm, encoding []byte) []byte {
+func (s *swarmStore) bodyOf(sw *swarm, encoding []byte) []byte {
 	k := &s.packer
 	k.body = k.body[:0]
 	for i := range sw.peers {
@@ -205,7 +182,7 @@ func (s *Shard) bodyOf(sw *swarm, encoding []byte) []byte {
 }
 
 // encodeSwarm encodes all but the hash.
-func (s *Shard) encodeSwarm(c *codec.Coder, sw *swarm) {
+func (s *swarmStore) encodeSwarm(c *codec.Coder, sw *swarm) {
 	sw.codeFields(c)
 	for i := range codec.Len(c, len(sw.peers)) {
 		sw.peers[i].code(c, s.counters)
@@ -222,13 +199,13 @@ func (r *row) describe(sw *swarm) {
 }
 
 // putAway frees a swarm whose row has all of it.
-func (s *Shard) putAway(sw *swarm) {
+func (s *swarmStore) putAway(sw *swarm) {
 	s.sweepQueue.row(sw.row).unpacked = false
 	s.discard(sw)
 }
 
 // discard frees a swarm that is packed, empty or another shard's.
-func (s *Shard) discard(sw *swarm) {
+func (s *swarmStore) discard(sw *swarm) {
 	sw.release()
 	for i := range sw.peers {
 		s.counters.release(&sw.peers[i])
@@ -242,7 +219,7 @@ func (s *Shard) discard(sw *swarm) {
 }
 
 // shrinkUnpacked makes the map anew once most swarms have left it, since a map keeps its memory.
-func (s *Shard) shrinkUnpacked() {
+func (s *swarmStore) shrinkUnpacked() {
 	k := &s.packer
 	if k.mostUnpacked = max(k.mostUnpacked, len(s.unpacked)); len(s.unpacked) < k.mostUnpacked/4 {
 		smaller := make(map[model.InfoHash]*swarm, len(s.unpacked))

@@ -16,19 +16,19 @@ func (p *pastStorms) Code(c *codec.Coder) {
 	codec.MapFunc(c, (*map[model.InfoHash]int64)(p), model.InfoHash.Compare, func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, codec.Int)
 }
 
-// noteStormWindow is called as a window of a storm is sealed.
-func (s *Shard) noteStormWindow(sw *swarm, window model.Period) {
-	if !s.policy.Follows(model.RivalsHeard) {
+// note is called as a window of a storm is sealed.
+func (p *pastStorms) note(f *frame, sw *swarm, window model.Period) {
+	if !f.policy.Follows(model.RivalsHeard) {
 		return
 	}
-	if s.pastStorms == nil {
-		s.pastStorms = pastStorms{}
+	if *p == nil {
+		*p = pastStorms{}
 	}
-	maps.DeleteFunc(s.pastStorms, func(hash model.InfoHash, _ int64) bool { return !s.afterStorm(hash) })
-	s.pastStorms[sw.hash] = window.ToMs
+	maps.DeleteFunc(*p, func(hash model.InfoHash, _ int64) bool { return !p.isRecent(f, hash) })
+	(*p)[sw.hash] = window.ToMs
 }
 
-func (s *Shard) afterStorm(hash model.InfoHash) bool {
-	endMs, had := s.pastStorms[hash]
-	return had && s.clock.NowMs-endMs < score.AwaitedMs(&s.policy)
+func (p *pastStorms) isRecent(f *frame, hash model.InfoHash) bool {
+	endMs, had := (*p)[hash]
+	return had && f.clock.NowMs-endMs < score.AwaitedMs(&f.policy)
 }

@@ -11,7 +11,7 @@ import (
 // An announce finds its swarm, reads it, and finds its record there. Each step misses
 // the cache and needs the one before, which is half the time of applying it. Here one
 // step is taken for all the announces before the next, so that their misses overlap.
-func (s *Shard) Preview(commands [][]byte) (sum int64) {
+func (s *swarmStore) Preview(commands [][]byte) (sum int64) {
 	var scratch [fsm.PreviewMax]struct {
 		member model.MemberID
 		hash   model.InfoHash

@@ -119,7 +119,7 @@ func sumOf(a, b proof.Pair) proof.Pair {
 
 // price alone decides the multipliers of counted bytes.
 func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill {
-	s.dropSpentToken(a)
+	s.spentTokens.takeOutOf(a)
 	p, today := &who.swarm.peers[who.self], multipliers{a.Terms.UpPercent, a.Terms.DownPercent}
 	reached := sumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
 	if !who.first && s.beforeRestore(p.currentAtMs()) {
@@ -144,7 +144,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 	if k.terms.cover.through <= reached.Down {
 		k.terms.cover = cover{}
 	}
-	s.lowerDeferred(subject{a.Member, a.InfoHash}, today.down)
+	s.deferred.lower(subject{a.Member, a.InfoHash}, today.down)
 	return b
 }
 

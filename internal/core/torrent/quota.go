@@ -70,11 +70,11 @@ func (s *Shard) quotaOf(member model.MemberID) quota {
 }
 
 // recordsMax is how many of a member's records fill its share of a swarm.
-func (s *Shard) recordsMax() int {
-	if s.policy.PeersPerMember == 0 {
+func (f *frame) recordsMax() int {
+	if f.policy.PeersPerMember == 0 {
 		return RecordsPerMemberMax
 	}
-	return int(min(s.policy.PeersPerMember+UnlistedPerMemberMax, RecordsPerMemberMax))
+	return int(min(f.policy.PeersPerMember+UnlistedPerMemberMax, RecordsPerMemberMax))
 }
 
 var errTooManyClients = fsm.Refuse(fsm.Forbidden, "this account runs too many clients at once")

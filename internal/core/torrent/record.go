@@ -105,20 +105,20 @@ func (s *Shard) update(who *sender, k *account, a *model.Announce, t *tally, b *
 }
 
 // claimFromMs returns when the bytes that a has counted may have begun to move.
-func (s *Shard) claimFromMs(p *peer, k *account, a *model.Announce, t *tally, b *bill) int64 {
-	nowMs, fromMs := s.clock.NowMs, min(p.currentAtMs(), b.fromMs)
+func (f *frame) claimFromMs(p *peer, k *account, a *model.Announce, t *tally, b *bill) int64 {
+	nowMs, fromMs := f.clock.NowMs, min(p.currentAtMs(), b.fromMs)
 	switch {
 	case !t.moved():
 		return fromMs
 	case t.Age != proof.Newest, a.Uploaded-t.before.Uploaded > model.Add(t.Uploaded, t.Pending.Up):
-		return min(fromMs, nowMs-s.policy.DueAfterMs()) // the announce that last vouched for p has overtaken a
+		return min(fromMs, nowMs-f.policy.DueAfterMs()) // the announce that last vouched for p has overtaken a
 	case !k.repeating:
 		return fromMs
 	}
 	// That announce was a repeat, and so perhaps a copy. Nobody reads the reply to a copy.
 	heardMs := cmp.Or(t.ReadAfterMs, nowMs)
-	if a.Event == model.EventNone && nowMs-p.currentAtMs() < s.policy.IntervalMs-s.policy.IntervalMs/8 {
-		heardMs = min(heardMs, nowMs-s.policy.LongestIntervalMs()) // a has come early after it for no reason
+	if a.Event == model.EventNone && nowMs-p.currentAtMs() < f.policy.IntervalMs-f.policy.IntervalMs/8 {
+		heardMs = min(heardMs, nowMs-f.policy.LongestIntervalMs()) // a has come early after it for no reason
 	}
 	return min(fromMs, max(t.before.ChangedAtMs, heardMs))
 }
@@ -174,7 +174,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 			Member: p.member, InfoHash: sw.hash, SiteID: sw.siteID, Uploaded: item.Up, Downloaded: item.Down, UpPercent: item.up, DownPercent: item.down,
 		}
 		if item.deferred {
-			s.deferCharge(&usage)
+			s.deferred.add(&usage)
 		}
 		last := i == b.itemCount-1
 		if last && s.seedingIsDue(p) {

@@ -66,8 +66,8 @@ func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent)
 }
 
 // beforeRestore reports whether a time is in the backup of the latest restore.
-func (s *Shard) beforeRestore(atMs int64) bool {
-	lost := s.clock.Restores(0)
+func (f *frame) beforeRestore(atMs int64) bool {
+	lost := f.clock.Restores(0)
 	return len(lost) > 0 && atMs <= lost[len(lost)-1].FromMs
 }
 

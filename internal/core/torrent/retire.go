@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/cold"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -141,7 +140,7 @@ func (s *Shard) recall(sw *swarm, a *model.Announce, r *retiredPeer) (int32, err
 		s.counters.arena.Set(&p.counted, r.counted)
 	default:
 		k := inheritedAccount(r.counted, &a.PeerID)
-		if count.IsTransmission(&a.PeerID) && a.Seq == 0 {
+		if a.PeerID.IsTransmission() && a.Seq == 0 {
 			k.heritage.doubt(s.clock.NowMs)
 		}
 		s.store(p, &k)

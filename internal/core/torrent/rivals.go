@@ -13,18 +13,18 @@ import (
 // nothing, so a swarm without windows pays nothing for it.
 
 // noteRun dates the run of a claim's peer.
-func (s *Shard) noteRun(claim *evidence.Claim, p *peer) {
-	if s.policy.Follows(model.RivalsHeard) {
+func (f *frame) noteRun(claim *evidence.Claim, p *peer) {
+	if f.policy.Follows(model.RivalsHeard) {
 		claim.RunFromSec = p.activity.startedAtSec
 	}
 }
 
 // presence is for the window that is being sealed.
-func (s *Shard) presence(sw *swarm, in *window.Draft) (presence evidence.Presence) {
-	if !s.policy.Follows(model.RivalsHeard) {
+func (f *frame) presence(sw *swarm, in *window.Draft) (presence evidence.Presence) {
+	if !f.policy.Follows(model.RivalsHeard) {
 		return presence
 	}
-	presence.Unheard = sw.lastHeardIn(model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: in.Window.ToMs})
+	presence.Unheard = sw.lastHeardIn(model.Period{FromMs: f.clock.Ago(window.ListedMs(&f.policy)), ToMs: in.Window.ToMs})
 	if first, joined := in.Leechers(); len(in.ScorerState) == 0 || joined >= sw.newLeechers {
 		presence.EarlySeeders, presence.ManyEarlySeeders = sw.cameBefore(first)
 	}

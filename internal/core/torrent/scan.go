@@ -50,7 +50,7 @@ func (k *ScanCursor) Code(c *codec.Coder) {
 }
 
 // resume returns the front of the queue if the cursor's swarm has left it, since all before it have too.
-func (s *Shard) resume(k *ScanCursor) (position, unread int) {
+func (s *swarmStore) resume(k *ScanCursor) (position, unread int) {
 	for i := min(k.position, s.sweepQueue.len()-1); i >= 0; i-- {
 		if n := s.sweepQueue.first + rowNumber(i); s.sweepQueue.row(n).hash == k.hash && s.swarmAt(n).sweptAtMs == k.sweptAtMs {
 			return i, k.unread
@@ -60,7 +60,7 @@ func (s *Shard) resume(k *ScanCursor) (position, unread int) {
 }
 
 // scan visits listed peers until it has read so many records or visit returns false. It returns nil after the last.
-func (s *Shard) scan(from *ScanCursor, records int, visit func(*swarm, *peer) bool) *ScanCursor {
+func (s *swarmStore) scan(from *ScanCursor, records int, visit func(*swarm, *peer) bool) *ScanCursor {
 	for i, unread := s.resume(from); i < s.sweepQueue.len(); i++ {
 		s.settle(0)
 		sw := s.swarmAt(s.sweepQueue.first + rowNumber(i))
@@ -162,13 +162,13 @@ func (s *Shard) listSightings(from *ScanCursor) (page Sightings, _ error) {
 }
 
 // rank numbers a member's running peers in a swarm, from one. It is zero for one that may have crashed.
-func (s *Shard) rank(sw *swarm, p *peer) (rank uint8) {
+func (f *frame) rank(sw *swarm, p *peer) (rank uint8) {
 	const recordsMax = 32 // which is ample for sharing.NetworksMin
-	if !s.seemsToRun(p) {
+	if !f.seemsToRun(p) {
 		return 0
 	}
 	for i, read := p.older, 0; i != noPeer && read < recordsMax; i, read = sw.peers[i].older, read+1 {
-		if s.seemsToRun(&sw.peers[i]) {
+		if f.seemsToRun(&sw.peers[i]) {
 			rank++
 		}
 	}
@@ -177,8 +177,8 @@ func (s *Shard) rank(sw *swarm, p *peer) (rank uint8) {
 
 // seemsToRun leaves out the listings that a client leaves behind when it keeps crashing. Fewer than
 // sharing.NetworksMin runs of half an interval fit into the life of a listing.
-func (s *Shard) seemsToRun(p *peer) bool {
+func (f *frame) seemsToRun(p *peer) bool {
 	const justHeardMs = 60_000
 	runMs := p.heardAtMs - 1000*int64(p.activity.startedAtSec)
-	return p.listed() && (runMs >= s.policy.IntervalMs/2 || p.heardAtMs >= s.clock.NowMs-justHeardMs)
+	return p.listed() && (runMs >= f.policy.IntervalMs/2 || p.heardAtMs >= f.clock.NowMs-justHeardMs)
 }

@@ -29,8 +29,8 @@ func scopeOf(ip netip.Addr) scope {
 }
 
 // scopeOf returns the narrowest scope whose peers are listed in the reply to a.
-func (s *Shard) scopeOf(a *model.Announce) scope {
-	if !s.policy.Follows(model.PeerActivity) {
+func (f *frame) scopeOf(a *model.Announce) scope {
+	if !f.policy.Follows(model.PeerActivity) {
 		return scopeHost
 	}
 	return scopeOf(a.Addr.Addr())

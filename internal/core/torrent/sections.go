@@ -5,7 +5,7 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 // codeSections codes the shard's fields from feature level 4 on.
 func (s *Shard) codeSections(c *codec.Coder) {
 	codec.Sections(c,
-		codec.Section{Number: 1, Empty: len(s.deferred) == 0, Code: s.codeDeferred},
+		codec.Section{Number: 1, Empty: len(s.deferred) == 0, Code: s.deferred.Code},
 		codec.Section{Number: 2, Empty: s.switchedAtMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.switchedAtMs) }},
 		codec.Section{Number: 12, Empty: s.canaryFleet.Empty(), Code: s.canaryFleet.Code},
 		codec.Section{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},

@@ -12,10 +12,10 @@ func (p *peer) seedsAll() bool { return p.role == roleSeeder && p.flags&flagPart
 
 // hasSeededUntilNow is for an announce of p that says that it lacks nothing, before that changes p.
 // A restore may have lost a stopped, unless the announce echoes a reply from before its backup.
-func (s *Shard) hasSeededUntilNow(p *peer, a *model.Announce, t *tally) bool {
-	sameRun := a.Event != model.EventStarted && t.ReadAfterMs != 0 && s.beforeRestore(t.ReadAfterMs)
-	unseenStop := s.beforeRestore(p.heardAtMs) && !sameRun
-	return p.seedsAll() && p.heardAtMs >= s.clock.Ago(window.ListedMs(&s.policy)) && !unseenStop
+func (f *frame) hasSeededUntilNow(p *peer, a *model.Announce, t *tally) bool {
+	sameRun := a.Event != model.EventStarted && t.ReadAfterMs != 0 && f.beforeRestore(t.ReadAfterMs)
+	unseenStop := f.beforeRestore(p.heardAtMs) && !sameRun
+	return p.seedsAll() && p.heardAtMs >= f.clock.Ago(window.ListedMs(&f.policy)) && !unseenStop
 }
 
 // Each stretch of seeding time that goes to the ledger is kept for good, so a peer gathers some first. That is
@@ -27,20 +27,20 @@ const (
 )
 
 // seedingIsDue reports whether the time that p has gathered goes to the ledger now.
-func (s *Shard) seedingIsDue(p *peer) bool {
-	ageMs := s.clock.NowMs - 1000*int64(p.activity.startedAtSec)
-	dueMs := max(seedingFlushHalfIntervalsMin*s.policy.IntervalMs/2, ageMs/seedingFlushOneIn)
-	return int64(p.seededMs) >= min(dueMs, seedingFlushIntervals*s.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
+func (f *frame) seedingIsDue(p *peer) bool {
+	ageMs := f.clock.NowMs - 1000*int64(p.activity.startedAtSec)
+	dueMs := max(seedingFlushHalfIntervalsMin*f.policy.IntervalMs/2, ageMs/seedingFlushOneIn)
+	return int64(p.seededMs) >= min(dueMs, seedingFlushIntervals*f.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
 }
 
 // earn gives p the time since it was last heard, less what its member has earned of that already.
 //
 // Each seeder's earnedMs says how much that is. All of the new time lies after the last announce of
 // a seeder that was heard before p, and none is left for one that was heard since.
-func (s *Shard) earn(sw *swarm, p *peer) {
-	newMs := s.clock.NowMs - p.heardAtMs - int64(p.earnedMs)
+func (f *frame) earn(sw *swarm, p *peer) {
+	newMs := f.clock.NowMs - p.heardAtMs - int64(p.earnedMs)
 	p.seededMs = clampMs(int64(p.seededMs) + newMs)
-	if !s.policy.Follows(model.EarnedSeedingTime) {
+	if !f.policy.Follows(model.EarnedSeedingTime) {
 		return
 	}
 	for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
@@ -49,17 +49,17 @@ func (s *Shard) earn(sw *swarm, p *peer) {
 		case other.heardAtMs < p.heardAtMs:
 			sw.edit(i).earnedMs = clampMs(int64(other.earnedMs) + newMs)
 		default:
-			sw.edit(i).earnedMs = clampMs(s.clock.NowMs - other.heardAtMs)
+			sw.edit(i).earnedMs = clampMs(f.clock.NowMs - other.heardAtMs)
 		}
 	}
 }
 
 // takeSeededMs returns the seeding time that p has gathered, for the outbox. From feature level 3 that of its
 // member's other peers goes with it, so that the ledger then has all that the member has earned on the torrent.
-func (s *Shard) takeSeededMs(sw *swarm, p *peer) int64 {
+func (f *frame) takeSeededMs(sw *swarm, p *peer) int64 {
 	seededMs := int64(p.seededMs)
 	p.seededMs = 0
-	if seededMs > 0 && s.policy.Follows(model.EarnedSeedingTime) {
+	if seededMs > 0 && f.policy.Follows(model.EarnedSeedingTime) {
 		for i := sw.newestOf(p.member); i != noPeer; i = sw.peers[i].older {
 			if sw.peers[i].seededMs > 0 {
 				other := sw.edit(i)

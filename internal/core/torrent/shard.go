@@ -39,54 +39,54 @@ import (
 const OutageGapMs = 5000
 
 // Shard is one torrent shard. It implements fsm.StateMachine.
+//
+// Each of its parts keeps its own invariants, and knows at most the frame. Shard's methods are the commands
+// and queries, which join them.
 type Shard struct {
-	group   fsm.Group
-	layout  fsm.Layout // as of the last split that divided or made it
-	archive fsm.Archive
+	swarmStore
+	archive   fsm.Archive
+	fragments fsm.Assembler
 
-	policy       model.Policy
-	clock        window.Clock
-	outbox       outbox.Outbox
-	leases       []lease
-	history      window.History
-	counters     *counters
-	traffic      traffic
-	announces    int64
-	fragments    fsm.Assembler
-	hosts        []hostConduct // in order of id
-	assignedAtMs int64         // when it last took an assignment
-	// From level 3, witnessesAtWorkMs is the time of the last NoteWitnesses, and witnessesAwayMs that of the last after a pause.
-	witnessesAtWorkMs, witnessesAwayMs int64
-	retired                            cold.Log
-	agents                             agentTable
-	tombstones                         tombstones
-	lastUnlisting                      model.UnlistingNumber
-	withdrawals                        model.Unlistings // the erasures and deletions of one horizon
-	imports                            fsm.Fence
-	fences                             map[subject]fence
-	spentTokens                        map[subject]spentToken
-	doubts                             []doubt       // oldest first
-	reservations                       []reservation // oldest first
-	slotCensus                         slotCensus
-	// backedUpPercents holds the multipliers that unfinished downloads had in a restored backup.
-	backedUpPercents map[subject]model.Percent
-	deferred         map[subject]deferredCharge
-	// movingInAtMs is when the cluster was last known to be moving in.
-	movingInAtMs int64
+	// What leaves for the ledger and the archive.
+	outbox  outbox.Outbox
+	leases  []lease
+	history window.History
+
+	// What outlasts a record or a swarm.
+	retired    cold.Log
+	agents     agentTable
+	tombstones tombstones
+	dormant    map[model.InfoHash]totals // the torrents whose swarm has expired
+	undivided  undividedQuota
+
+	// What puts announces and imports in order with the directory's writes.
+	lastUnlisting model.UnlistingNumber
+	withdrawals   model.Unlistings // the erasures and deletions of one horizon
+	imports       fsm.Fence
+	fences        map[subject]fence
+	spentTokens   spentTokens
+
+	// Download slots.
+	reservations []reservation // oldest first
+	slotCensus   slotCensus
+
+	// Witnesses.
+	hosts       hostBook
+	traffic     traffic
+	pastStorms  pastStorms
+	canaryFleet canary.Fleet
+
+	// What a restore or a salvage leaves.
+	backedUpPercents map[subject]model.Percent // of the downloads that were unfinished in the backup
+	deferred         deferredCharges
+	movingInAtMs     int64 // when the cluster was last known to be moving in
+	judged           judgments
+
+	// parentsAnnounces is the part of announces from before the shard was split off.
+	announces, parentsAnnounces int64
 	// switchedAtMs is when the shard reached feature level 4, or zero if it began there.
 	switchedAtMs int64
-	// judged lists, in order, the findings that a member shard had before this shard was salvaged.
-	judged []judgment
-	// sweepQueue holds every swarm, the longest unswept first.
-	sweepQueue *swarmQueue
-	unpacked   map[model.InfoHash]*swarm // see packed.go
-	// dormant holds the torrents whose swarm has expired.
-	dormant    map[model.InfoHash]totals
-	pastStorms pastStorms
-	undivided  undividedQuota
-	// parentsAnnounces is the part of announces from before it was split off.
-	parentsAnnounces int64
-	canaryFleet      canary.Fleet
+	doubts       []doubt // oldest first, at feature level 3
 
 	// The rest follows from the above, and is no part of a snapshot.
 	open, snapshotted schedule // swarms whose oldest window is unsealed, and sealed
@@ -96,7 +96,6 @@ type Shard struct {
 	downloads         map[model.MemberID]int32 // the torrents on which each has a listed leecher
 	canaryIndex       map[model.InfoHash]int64 // no earlier than the last placement or sighting in each book
 	listedPeers       int64
-	packer            packer
 	scratch           scratch
 	earlier           level3Scratch
 	largePage         largePage
@@ -104,13 +103,22 @@ type Shard struct {
 	plainLists        bool // see AssumePlainLists
 }
 
+// frame says which shard a command is applied to, when, and under which rules. Only a command's stamp,
+// SetPolicy and a split change it. Its methods are the rules that need no more than that and their arguments.
+type frame struct {
+	group  fsm.Group
+	layout fsm.Layout // as of the last split that divided or made the shard
+	policy model.Policy
+	clock  window.Clock
+}
+
 // New returns an empty shard. policy is the cluster's founding one.
 func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Archive) *Shard {
 	return &Shard{
-		group: group, layout: layout, archive: archive, policy: policy, sweepQueue: new(swarmQueue),
-		outbox: outbox.New(group, layout), history: window.NewHistory(archive), counters: newCounters(&policy),
-		dormant: map[model.InfoHash]totals{}, unpacked: map[model.InfoHash]*swarm{}, spares: map[model.MemberID]int{},
-		downloads: map[model.MemberID]int32{}, fences: map[subject]fence{}, spentTokens: map[subject]spentToken{},
+		swarmStore: newSwarmStore(&frame{group: group, layout: layout, policy: policy}), archive: archive,
+		outbox: outbox.New(group, layout), history: window.NewHistory(archive),
+		dormant: map[model.InfoHash]totals{}, spares: map[model.MemberID]int{},
+		downloads: map[model.MemberID]int32{}, fences: map[subject]fence{}, spentTokens: spentTokens{},
 	}
 }
 
@@ -153,7 +161,7 @@ func (s *Shard) BeginQuery(query []byte) func() []byte {
 	return table.BeginQuery(s, query)
 }
 
-func (s *Shard) endQuery() {
+func (s *swarmStore) endQuery() {
 	s.settle(0)
 	s.packer.reading = false
 }
@@ -189,15 +197,6 @@ func (s *Shard) setPolicy(_ fsm.Stamp, policy *model.Policy) (codec.Empty, error
 		s.raiseToLevel4()
 	}
 	return codec.Empty{}, nil
-}
-
-// changing returns the swarm of a torrent that is about to change, or nil.
-func (s *Shard) changing(hash model.InfoHash) *swarm {
-	sw := s.swarm(hash)
-	if sw != nil {
-		sw.preserve()
-	}
-	return sw
 }
 
 // swarmOf is changing, but creates the swarm if need be.

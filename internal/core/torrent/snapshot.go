@@ -133,14 +133,14 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		s.imports.Code(c)
 		codeSubject := func(c *codec.Coder, key *subject) { key.code(c) }
 		codec.MapFunc(c, &s.fences, subject.compare, codeSubject, func(c *codec.Coder, f *fence) { f.code(c) })
-		codec.MapFunc(c, &s.spentTokens, subject.compare, codeSubject, func(c *codec.Coder, t *spentToken) { t.code(c) })
+		codec.MapFunc(c, (*map[subject]spentToken)(&s.spentTokens), subject.compare, codeSubject, func(c *codec.Coder, t *spentToken) { t.code(c) })
 		codec.Slice(c, &s.doubts)
 		codec.Slice(c, &s.reservations)
 		s.codeBackedUpPercents(c)
-		codec.Slice(c, &s.judged)
+		codec.Slice(c, (*[]judgment)(&s.judged))
 		codec.Int(c, &s.movingInAtMs)
-		codec.Int(c, &s.witnessesAtWorkMs)
-		codec.Int(c, &s.witnessesAwayMs)
+		codec.Int(c, &s.hosts.atWorkMs)
+		codec.Int(c, &s.hosts.awayMs)
 	}
 	if c.AtLevel(4) {
 		s.codeSections(c)

@@ -50,7 +50,7 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 }
 
 // swarmBytes estimates, generously, what the swarms take in a snapshot. Growing its buffer would cost more than filling it.
-func (s *Shard) swarmBytes() int {
+func (s *swarmStore) swarmBytes() int {
 	const stride = 64
 	heads, records := codec.Encoder(nil), 0
 	heads.SetLevel(uint8(s.policy.FeatureLevel()))

@@ -16,7 +16,7 @@ var fieldsAtASplit = map[string]string{
 	"begun anew in the child, in divide": `
 		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `
-		canaryFleet layout announces policy clock fragments hosts assignedAtMs witnessesAtWorkMs witnessesAwayMs retired agents
+		canaryFleet layout announces policy clock fragments hosts retired agents
 		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		open snapshotted watched trials spares downloads listedPeers canaryIndex`,
@@ -26,8 +26,8 @@ var fieldsAtASplit = map[string]string{
 
 func TestASplitAccountsForEveryField(t *testing.T) {
 	listed := strings.Fields(strings.Join(slices.Collect(maps.Values(fieldsAtASplit)), " "))
-	for field := range reflect.TypeFor[Shard]().Fields() {
-		if !slices.Contains(listed, field.Name) {
+	for _, field := range reflect.VisibleFields(reflect.TypeFor[Shard]()) {
+		if !field.Anonymous && !slices.Contains(listed, field.Name) {
 			t.Errorf("fieldsAtASplit does not say what a split does with Shard.%s", field.Name)
 		}
 	}

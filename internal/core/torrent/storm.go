@@ -123,16 +123,16 @@ func (sw *swarm) shownTo(p *peer, i int32) int32 {
 
 // busyInStorm reports whether a member gets the short interval.
 func (s *Shard) busyInStorm(sw *swarm, member model.MemberID) bool {
-	return sw.storm != nil && (sw.storm.Busy(member, s.clock.NowMs, s.audited()) ||
+	return sw.storm != nil && (sw.storm.Busy(member, s.clock.NowMs, s.hosts.audited(&s.frame)) ||
 		sw.watched && (sw.buffer.UnderAudit(member) || sw.buffer.OnTrial(member) || s.policy.Follows(model.StormTours) && sw.storm.OwesPiece(member)))
 }
 
 // stormScene completes a scene in which a member has only its neighbours to upload to.
-func (s *Shard) stormScene(sw *swarm, member model.MemberID, scene *window.Scene) {
+func (f *frame) stormScene(sw *swarm, member model.MemberID, scene *window.Scene) {
 	scene.Leechers = slices.DeleteFunc(sw.storm.AppendListed(nil, member, true), func(other model.MemberID) bool {
 		return sw.latestPeer(other) == nil
 	})
-	scene.LeechedAtMs = sw.storm.LeechedAtMs(member, s.clock.NowMs)
+	scene.LeechedAtMs = sw.storm.LeechedAtMs(member, f.clock.NowMs)
 }
 
 // surveyStorm adds the members of a storm that await a probe or a closed audit.
@@ -169,14 +169,14 @@ func (s *Shard) surveyStorms(request *SurveyRequest) (reply SurveyReply, err err
 }
 
 // repeatProbes looks at those that have just ended. From level 3 one that speaks against its member is repeated too.
-func (s *Shard) repeatProbes(sw *swarm, endedBefore int) {
+func (f *frame) repeatProbes(sw *swarm, endedBefore int) {
 	for probe := range sw.buffer.EndedProbes(endedBefore) {
 		if probe.Received == 0 {
 			sw.storm.RepeatProbes([]model.MemberID{probe.Member})
-		} else if s.policy.Follows(model.StormTours) {
+		} else if f.policy.Follows(model.StormTours) {
 			sw.storm.DoubtProbe(probe.Member, probe.Received, probe.UnchokedMs)
 		}
-		if s.policy.Follows(model.SecondProbes) {
+		if f.policy.Follows(model.SecondProbes) {
 			sw.storm.DoubtLargeClaim(probe.Member)
 		}
 	}

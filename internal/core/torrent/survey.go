@@ -69,9 +69,9 @@ func (t *AuditableTorrents) Code(c *codec.Coder) {
 // NoteWitnesses tells a shard, in each of the planner's rounds, that witnesses are at work, and which of its
 // torrents they can audit. A shard with such a torrent then counts as audited, even if none was assigned to it.
 var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, torrents *AuditableTorrents) (codec.Empty, error) {
-	s.witnessesAwayMs, s.witnessesAtWorkMs = s.witnessesLastAwayMs(), s.clock.NowMs
+	s.hosts.awayMs, s.hosts.atWorkMs = s.hosts.lastAwayMs(&s.frame), s.clock.NowMs
 	if len(torrents.With)+len(torrents.Without) > 0 {
-		s.assignedAtMs = s.clock.NowMs
+		s.hosts.assignedAtMs = s.clock.NowMs
 	}
 	for i, hash := range slices.Concat(torrents.With, torrents.Without) {
 		if sw := s.changing(hash); sw != nil && sw.buffer != nil {
@@ -81,19 +81,10 @@ var NoteWitnesses = fsm.Command(160, func(s *Shard, _ fsm.Stamp, torrents *Audit
 	return codec.Empty{}, nil
 }).Since(model.Level3)
 
-// witnessesLastAwayMs returns when the witnesses or their planner were last out of work, or zero.
-func (s *Shard) witnessesLastAwayMs() int64 {
-	const missedMsMin = 5000 // chosen: a shorter pause is a failover
-	if s.witnessesAtWorkMs != 0 && s.clock.NowMs-s.witnessesAtWorkMs > max(2*s.policy.IntervalMs, missedMsMin) {
-		return s.clock.NowMs
-	}
-	return s.witnessesAwayMs
-}
-
 // goneUnasked lists the free downloaders that have left without showing a piece. The scorer
 // treats them like those whom an audit has not met.
-func (s *Shard) goneUnasked(sw *swarm) (members []model.MemberID) {
-	for member := range sw.buffer.FreeDownloaders(0, &s.policy) {
+func (f *frame) goneUnasked(sw *swarm) (members []model.MemberID) {
+	for member := range sw.buffer.FreeDownloaders(0, &f.policy) {
 		if sw.latestPeer(member) == nil {
 			members = append(members, member)
 		}
@@ -115,7 +106,7 @@ var ReadHostLoads = fsm.Query(96, func(s *Shard, _ *codec.Empty) (HostLoads, err
 
 func (s *Shard) hostLoads() map[model.HostID]HostLoad {
 	loads := map[model.HostID]HostLoad{}
-	for _, h := range s.hosts {
+	for _, h := range s.hosts.conduct {
 		halvings := max(0, s.clock.NowMs-h.halvedAtMs) / window.ArrearsMs(&s.policy)
 		loads[h.host] = HostLoad{Assigned: h.opened >> halvings, Silent: h.silent >> halvings}
 	}
@@ -274,7 +265,7 @@ func (s *Shard) candidate(sw *swarm, member model.MemberID) (Candidate, bool) {
 		Uploaded: uploaded, Left: counted.Left(), Seeds: audited.role == roleSeeder,
 		Swarm: sw.counts(), Contested: buffer.Contested(member, s.scene(sw, member)),
 		Audited: buffer.Audited(member) || buffer.OnTrial(member) || buffer.Draws(member), Isolated: buffer.Isolates(member),
-		Watched: buffer.Watched() || sw.watched && buffer.Toured(member), InStorm: sw.storm != nil, AfterStorm: s.afterStorm(sw.hash),
+		Watched: buffer.Watched() || sw.watched && buffer.Toured(member), InStorm: sw.storm != nil, AfterStorm: s.pastStorms.isRecent(&s.frame, sw.hash),
 		Trials: buffer.TrialHistory(member), Audits: buffer.AuditHistory(member), ProofLapsed: buffer.ProofLapsed(member),
 		Canaries: sw.canaryMachines(member),
 	}, true

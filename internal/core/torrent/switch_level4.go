@@ -3,8 +3,8 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 

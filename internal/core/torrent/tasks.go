@@ -102,13 +102,13 @@ func (sw *swarm) visited(a *model.Assignment, nowMs int64) (peers []*peer) {
 // in each address family that any of its peers has. So is one that has sent no piece, in every second audit. The others keep strangers out.
 // A storage audit always invites, since a neighbour that calls a witness's usual port would pass in the member's place.
 // A shared address is listed once more with port zero, which tells a witness that invites not to dial it, since the neighbour may answer.
-func (s *Shard) invitations(sw *swarm, a *model.Assignment, dial []netip.AddrPort) (addrs []netip.AddrPort) {
+func (f *frame) invitations(sw *swarm, a *model.Assignment, dial []netip.AddrPort) (addrs []netip.AddrPort) {
 	asksForAPiece := a.Kind == model.AuditServing || a.Kind == model.AuditPossession || a.Kind == model.AuditStorage
-	if !s.policy.Follows(model.ProofOfPossession) || a.Member == 0 || !asksForAPiece {
+	if !f.policy.Follows(model.ProofOfPossession) || a.Member == 0 || !asksForAPiece {
 		return nil
 	}
 	for i, addr := range dial {
-		if s.sharedByAnother(sw, a.Member, dial[i:i+1]) {
+		if f.sharedByAnother(sw, a.Member, dial[i:i+1]) {
 			addrs = append(addrs, netip.AddrPortFrom(addr.Addr(), 0))
 		}
 	}

@@ -45,7 +45,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 
 	work := Work{
 		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.snapshotted) > 0, Outbox: s.outbox.Items() > 0,
-		Open: len(s.open) + len(s.snapshotted), SpentTokens: s.expireSpentTokens(), DeferredCharges: len(s.deferred) > 0,
+		Open: len(s.open) + len(s.snapshotted), SpentTokens: s.spentTokens.expire(&s.frame), DeferredCharges: len(s.deferred) > 0,
 	}
 	if trying {
 		work.Open++
@@ -69,7 +69,7 @@ func (s *Shard) sweep(unbounded bool) {
 	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
 	s.forgetBackedUpPercents()
-	s.forgetJudged(horizonMs)
+	s.judged.expire(&s.frame, horizonMs)
 	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
 	if unbounded {
 		s.retired.Expire(horizonMs, math.MaxInt)

@@ -13,6 +13,9 @@ import (
 // From feature level 3 a token that ends at the snatch ends when a download finishes under it.
 // The directory hears of that later, so until then the shard takes the token out of each announce.
 
+// spentTokens holds each member's latest spent token on a torrent. Earlier grants are spent too.
+type spentTokens map[subject]spentToken
+
 // spentToken is kept until no copy of the directory can have the token.
 type spentToken struct {
 	grant model.TokenGrant
@@ -56,22 +59,22 @@ func (s *Shard) spendToken(a *model.Announce) {
 	}
 }
 
-// dropSpentToken gives a the terms that apply without its token, if that is spent.
-func (s *Shard) dropSpentToken(a *model.Announce) {
+// takeOutOf gives a the terms that apply without its token, if that is spent.
+func (tokens spentTokens) takeOutOf(a *model.Announce) {
 	if a.Authorization.Grant == 0 {
 		return
 	}
 	key := subject{a.Member, a.InfoHash}
-	if spent := s.spentTokens[key].grant; a.Authorization.Grant <= spent {
+	if spent := tokens[key].grant; a.Authorization.Grant <= spent {
 		a.Terms.DownPercent, a.Authorization.Grant = a.Authorization.DownPercent, 0
-		s.spentTokens[key] = spentToken{grant: spent} // the directory may have been restored with it
+		tokens[key] = spentToken{grant: spent} // the directory may have been restored with it
 	}
 }
 
-// expireSpentTokens reports whether the directory has yet to hear of any.
-func (s *Shard) expireSpentTokens() (waiting bool) {
-	beforeMs := s.staleBeforeMs()
-	maps.DeleteFunc(s.spentTokens, func(_ subject, t spentToken) bool {
+// expire reports whether the directory has yet to hear of any.
+func (tokens spentTokens) expire(f *frame) (waiting bool) {
+	beforeMs := f.staleBeforeMs()
+	maps.DeleteFunc(tokens, func(_ subject, t spentToken) bool {
 		waiting = waiting || t.endedAtMs == 0
 		return t.endedAtMs != 0 && t.endedAtMs < beforeMs
 	})

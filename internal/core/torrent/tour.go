@@ -21,12 +21,12 @@ func (sw *swarm) asksEarly() bool {
 }
 
 // describeStorm looks ahead by the time that another tour takes to arrive.
-func (s *Shard) describeStorm(sw *swarm) Storm {
-	soonMs, buffer := s.clock.NowMs+s.policy.IntervalMs/8, cmp.Or(sw.buffer, new(window.Buffer))
+func (f *frame) describeStorm(sw *swarm) Storm {
+	soonMs, buffer := f.clock.NowMs+f.policy.IntervalMs/8, cmp.Or(sw.buffer, new(window.Buffer))
 	owing, leechers, calm := sw.storm.PiecesOwed(func(member model.MemberID) bool {
 		_, booked := buffer.TourWitness(member, soonMs)
 		return booked
-	}, s.clock.NowMs)
+	}, f.clock.NowMs)
 	if !sw.asksEarly() {
 		leechers /= surplusOneIn
 	}
@@ -62,9 +62,9 @@ func (s *Shard) noteHolding(sw *swarm, member model.MemberID) {
 func (m matcher) InfoHash() model.InfoHash { return m.hash }
 
 // witnessesFor returns those that a member of a watched swarm is shown. Its own comes last.
-func (s *Shard) witnessesFor(sw *swarm, member model.MemberID) []window.Witness {
-	shown := sw.buffer.Witnesses(member, s.clock.NowMs)
-	if touring, booked := sw.buffer.TourWitness(member, s.clock.NowMs); booked && sw.awaitsTour(member) {
+func (f *frame) witnessesFor(sw *swarm, member model.MemberID) []window.Witness {
+	shown := sw.buffer.Witnesses(member, f.clock.NowMs)
+	if touring, booked := sw.buffer.TourWitness(member, f.clock.NowMs); booked && sw.awaitsTour(member) {
 		return append(slices.Clip(shown), touring)
 	}
 	return shown
@@ -87,8 +87,8 @@ func (sw *swarm) tourStops(a *model.Assignment) (stops []*peer) {
 }
 
 // notePieces tells a storm who has sent a witness a good piece.
-func (s *Shard) notePieces(sw *swarm, observations []evidence.Observation) {
-	for i := 0; i < len(observations) && sw.storm != nil && s.policy.Follows(model.StormTours); i++ {
+func (f *frame) notePieces(sw *swarm, observations []evidence.Observation) {
+	for i := 0; i < len(observations) && sw.storm != nil && f.policy.Follows(model.StormTours); i++ {
 		if e := &observations[i]; e.TakeBytes > 0 && e.Verified > 0 {
 			sw.storm.NotePiece(e.Member, e.PartBytes)
 		}

@@ -45,7 +45,7 @@ func (s *Shard) assignTrial(a *model.Assignment) bool {
 	}
 	stands, added := s.openBuffer(sw).AssignTrial(a, seeder, s.scene(sw, a.Member), &s.clock, &s.policy)
 	if added {
-		s.noteAssigned(a.Host)
+		s.hosts.noteAssigned(&s.frame, a.Host)
 		s.trials = append(s.trials, listedTrial{OpenTrial: window.OpenTrial{Member: a.Member, ID: a.ID, Host: a.Host}, swarm: sw})
 		sw.noteStormAudit(a)
 	}
@@ -76,8 +76,8 @@ func (s *Shard) listTrials(sw *swarm) {
 	}
 }
 
-func (s *Shard) trialDueAtMs(t *listedTrial) (atMs int64, stillOpen bool) {
-	return cmp.Or(t.swarm.buffer, &noBuffer).TrialDueAtMs(t.OpenTrial, &s.policy)
+func (f *frame) trialDueAtMs(t *listedTrial) (atMs int64, stillOpen bool) {
+	return cmp.Or(t.swarm.buffer, &noBuffer).TrialDueAtMs(t.OpenTrial, &f.policy)
 }
 
 // closeLateTrials also reports whether any trial is still open.
@@ -204,8 +204,8 @@ func (t trialPeer) Shares(endpoints []netip.AddrPort) bool {
 }
 
 // sharedByAnother reports whether another member has lately announced from one of a member's endpoints.
-func (s *Shard) sharedByAnother(sw *swarm, member model.MemberID, endpoints []netip.AddrPort) bool {
-	sinceMs := s.clock.Ago(2 * window.ListedMs(&s.policy))
+func (f *frame) sharedByAnother(sw *swarm, member model.MemberID, endpoints []netip.AddrPort) bool {
+	sinceMs := f.clock.Ago(2 * window.ListedMs(&f.policy))
 	var others [2]netip.AddrPort
 	for p := range sw.recordsNear(endpoints) {
 		if p.member == member || p.heardAtMs < sinceMs {

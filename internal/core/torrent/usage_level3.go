@@ -3,8 +3,8 @@ package torrent
 import (
 	"math"
 
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"

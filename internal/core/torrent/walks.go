@@ -11,7 +11,7 @@ import (
 // A walk over the swarms reads their rows, which lie in order, and unpacks only those that it wants.
 
 // walk yields the wanted swarms in the queue's order. Each lasts only until the next.
-func (s *Shard) walk(wanted func(*row) bool) iter.Seq[*swarm] {
+func (s *swarmStore) walk(wanted func(*row) bool) iter.Seq[*swarm] {
 	return func(yield func(*swarm) bool) {
 		for n, r := range s.sweepQueue.all() {
 			if !wanted(r) {
@@ -26,10 +26,10 @@ func (s *Shard) walk(wanted func(*row) bool) iter.Seq[*swarm] {
 	}
 }
 
-func (s *Shard) allSwarms() iter.Seq[*swarm] { return s.walk(func(*row) bool { return true }) }
+func (s *swarmStore) allSwarms() iter.Seq[*swarm] { return s.walk(func(*row) bool { return true }) }
 
 // unpackedSwarms yields at least those that are not idle, and packs none. Until the switch to feature level 4 that is all.
-func (s *Shard) unpackedSwarms() iter.Seq[*swarm] {
+func (s *swarmStore) unpackedSwarms() iter.Seq[*swarm] {
 	return func(yield func(*swarm) bool) {
 		for _, r := range s.sweepQueue.all() {
 			if r.unpacked && !yield(s.unpacked[r.hash]) {
@@ -40,7 +40,7 @@ func (s *Shard) unpackedSwarms() iter.Seq[*swarm] {
 }
 
 // swarmsWith yields the unpacked swarms, and at least those others in which one of the members has a record.
-func (s *Shard) swarmsWith(members ...model.MemberID) iter.Seq[*swarm] {
+func (s *swarmStore) swarmsWith(members ...model.MemberID) iter.Seq[*swarm] {
 	sieve := newMemberSieve(members)
 	return s.walk(func(r *row) bool { return r.unpacked || sieve.passes(s.sweepQueue, r) })
 }
@@ -101,7 +101,7 @@ func (q *swarmQueue) firstByHash(from model.InfoHash, most int, wanted func(*row
 }
 
 // torrentsOf is firstByHash for the swarms in which a member may have a record.
-func (s *Shard) torrentsOf(member model.MemberID, from model.InfoHash, most int) []model.InfoHash {
+func (s *swarmStore) torrentsOf(member model.MemberID, from model.InfoHash, most int) []model.InfoHash {
 	sieve := newMemberSieve([]model.MemberID{member})
 	return s.sweepQueue.firstByHash(from, most, func(r *row) bool {
 		if r.unpacked {

@@ -85,12 +85,12 @@ func (s *Shard) recordEvents(events WitnessEvents, awaitedAtMs int64, admitter f
 	return refusal
 }
 
-func (s *Shard) recordJoin(sw *swarm, events WitnessEvents, i int, awaitedAtMs int64, admit window.Admit) error {
-	switch kind := sw.buffer.KindOfJoin(events, i, &s.policy); {
+func (f *frame) recordJoin(sw *swarm, events WitnessEvents, i int, awaitedAtMs int64, admit window.Admit) error {
+	switch kind := sw.buffer.KindOfJoin(events, i, &f.policy); {
 	case kind == window.PlainJoin:
-		return sw.buffer.Join(&events[i], admit, &s.clock, &s.policy)
+		return sw.buffer.Join(&events[i], admit, &f.clock, &f.policy)
 	case kind == window.EqualJoin && awaitedAtMs != 0:
-		return sw.buffer.JoinAgain(&events[i], awaitedAtMs, admit, &s.clock, &s.policy)
+		return sw.buffer.JoinAgain(&events[i], awaitedAtMs, admit, &f.clock, &f.policy)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package backtest
 import (
 	"iter"
 
-	"github.com/lanternhold/lanternhold/internal/core/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
@@ -44,7 +43,7 @@ func withMachinesApart(lines iter.Seq2[*trace.Line, error], policy *model.Policy
 		for line, err := range lines {
 			var base *trace.Line
 			// Each tier of a Transmission has a counter of its own for the same bytes.
-			if err == nil && line.Type == trace.TypeAnnounce && line.Announce.Seq == 0 && !count.IsTransmission(&line.Announce.PeerID) {
+			if err == nil && line.Type == trace.TypeAnnounce && line.Announce.Seq == 0 && !line.Announce.PeerID.IsTransmission() {
 				base = m.follow(line)
 			}
 			if !yield(line, err) || base != nil && !yield(base, nil) {

@@ -2,8 +2,8 @@ package v2
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/judge/v1"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
-	v1 "github.com/lanternhold/lanternhold/internal/core/judge/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )

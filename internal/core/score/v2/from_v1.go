@@ -6,8 +6,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"

@@ -12,8 +12,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
 

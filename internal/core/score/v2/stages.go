@@ -3,8 +3,8 @@ package v2
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
 )
 
 // stages is the steps that feature level 4 replaced. A window chooses them once, by its policy,

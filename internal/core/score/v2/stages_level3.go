@@ -4,8 +4,8 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	v1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
 )

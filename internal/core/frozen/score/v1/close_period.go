@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // An accounting period closes once its timing error is this share of it, or after this many periods.

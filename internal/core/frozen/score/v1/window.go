@@ -13,8 +13,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // window is the work on one Inputs.

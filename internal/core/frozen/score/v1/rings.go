@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // noteGapSwarm counts a crowded swarm with a large gap once for each member in it,

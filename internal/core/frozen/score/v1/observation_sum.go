@@ -4,9 +4,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/robust"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // observationSum sums an accounting period's observations with one member, which count as one sample.

@@ -3,8 +3,8 @@ package v1
 import (
 	"math"
 
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // periodBalance is one accounting period's balance.

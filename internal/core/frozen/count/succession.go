@@ -1,7 +1,7 @@
 package count
 
 import (
-	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/count/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 

@@ -2,7 +2,7 @@ package count
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
-	v1 "github.com/lanternhold/lanternhold/internal/core/count/v1"
+	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/count/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 

@@ -3,8 +3,8 @@ package v1
 import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/robust"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // logRate returns the log of bytes a second. A short span counts as a longer one,

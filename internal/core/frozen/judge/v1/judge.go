@@ -3,9 +3,9 @@ package v1
 import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // Apply judges one finding, whose usage must have been passed to Claim before.

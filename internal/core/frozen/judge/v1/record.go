@@ -9,10 +9,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
+	scorev1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
+	"github.com/lanternhold/lanternhold/internal/core/frozen/score/v1/blame"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	scorev1 "github.com/lanternhold/lanternhold/internal/core/score/v1"
-	"github.com/lanternhold/lanternhold/internal/core/score/v1/blame"
 )
 
 // Record is one member's balance and state, as this version works on them.
