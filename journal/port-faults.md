@@ -17,4 +17,8 @@ A leecher on the same private network is then shown the public address.
 ## A burst of stalled handshakes on starved cores
 
 `TestStalledHandshakesLockNobodyOut` failed once in the libssl build, beside a dozen other steps of CI: its sound connection was closed. With twelve processes on two cores it failed 3 of 458 runs of the release, 2 of 450 of the pure Go build and 1 of 426 with libssl.
-We guessed that `connections.add` refuses past its hard limit without trying to evict. With that changed, 12 of 4,133 runs still failed, so that is not the whole cause, and the change is only on `next/evict-past-the-limit`. The fault is open. CI now runs the libssl tests by themselves.
+We guessed that `connections.add` refuses past its hard limit without trying to evict. With that changed, 12 of 4,133 runs still failed, so that is not the whole cause.
+
+The main cause was two orders that disagreed. The queue begins late connections newest first, and a full port ended the handshake that had begun first. After a stall of 20 ms, that was the newest connection of all.
+Handshakes now end in the order in which the kernel accepted them. The hard limit was the second cause: a port now takes a place before it accepts, so a connection that finds none waits in the kernel.
+Each cause has a test that fails every time without its fix. The unchanged test then passed 4,200 runs of 4,200, with twelve processes on two cores.

@@ -63,6 +63,19 @@ It was better on nine routes and worse on two, which lost 63 against 46 and 9,61
 - Putting up with 400 or 600 ms kept some trials going for the whole minute. Not lowering the rate while announces succeed lost up to 62,012 clients.
 - The model's results changed from run to run, because the gate seeds its hash at random. The model now has one announce for each bucket.
 
+## Jitter, over more seeds
+
+The known bug's test draws five seeds, of which one loses clients. We tried three more ways to end a trial, each on 100 seeds. A cell has the runs that lost a client, and the most that one lost.
+
+| rule | 740 a second, jitter to 600 ms | 3,000, to 600 ms | 3,000, to 300 ms |
+| --- | --- | --- | --- |
+| As it is | 7; 1,886 | 13; 41,167 | 32; 13,026 |
+| The shortest delay so far also counts while the port is only nearly closed | 6; 1,886 | 8; 41,167 | 32; 13,026 |
+| End it if the delay rises again by 100 ms while three quarters are refused and announces succeed | 5; 1,886 | 3; 5,397 | 32; 13,026 |
+| End it once three quarters have been refused for 4 s and announces succeed | 7; 1,886 | 6; 16,909 | 32; 13,026 |
+
+Each of the three passes the test's five seeds, and none mends the fault. None was taken, since earlier rules that ended a trial sooner cost real nodes their recovery from a lost leader, and these were not run on real links.
+
 ## Not done
 
 A route of 3 s or more is still tried once, since it gives the readings of the buffer that a stall leaves. The rig's full size and separate machines were not measured.

@@ -7,7 +7,7 @@ import (
 )
 
 // evictionsMax is how far the count may pass its limit while evicted connections
-// are still closing. Beyond it a new connection is closed unanswered.
+// are still closing. Beyond it new connections wait in the kernel.
 const evictionsMax = 256
 
 // connections bounds the open connections, so that idle and slow ones can neither
@@ -28,18 +28,23 @@ func (c *connections) count() int { return int(c.open.Load()) }
 
 func (c *connections) full() bool { return c.open.Load() > c.limit }
 
-// add makes room for one more connection, or reports that there is none.
-func (c *connections) add() bool {
-	open := c.open.Add(1)
-	if open > c.limit+evictionsMax {
+// reserve takes a place for a connection that is about to be accepted. If there is none it begins to make one,
+// and the caller tries again later. remove gives the place back.
+func (c *connections) reserve() bool {
+	if c.open.Add(1) > c.limit+evictionsMax {
 		c.open.Add(-1)
-		return false
-	}
-	if open > c.limit {
 		c.evict()
+		return false
 	}
 	c.all.Add(1)
 	return true
+}
+
+// admit makes up for a reserved place that a connection has taken.
+func (c *connections) admit() {
+	if c.full() {
+		c.evict()
+	}
 }
 
 func (c *connections) remove() {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"net/netip"
 	"os"
 	"runtime"
 	"slices"
@@ -96,11 +97,10 @@ func detach(listener net.Listener) (fd int, err error) {
 func (s *Server) accept(ctx context.Context, listener int) {
 	found := false
 	for ctx.Err() == nil {
-		fd, remote, errno := socket.Accept(listener)
+		fd, remote, errno := s.take(listener)
 		switch {
 		case errno == 0:
 			found = true
-			s.intake.noteAccepted(fd)
 			s.receive(fd, s.newExchange(remote))
 		case errno == unix.ECONNABORTED:
 		case errno != unix.EAGAIN:
@@ -114,16 +114,26 @@ func (s *Server) accept(ctx context.Context, listener int) {
 	}
 }
 
+// take accepts a connection only once it has a place for it, so none is closed for being the newest.
+func (s *Server) take(listener int) (fd int, remote netip.Addr, errno unix.Errno) {
+	if !s.connections.reserve() {
+		return 0, remote, unix.EMFILE
+	}
+	if fd, remote, errno = socket.Accept(listener); errno != 0 {
+		s.connections.remove()
+		return 0, remote, errno
+	}
+	s.connections.admit()
+	s.intake.noteAccepted(fd)
+	return fd, remote, 0
+}
+
 func awaitConnection(listener int) {
 	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, -1) // the next accept tells
 }
 
 // receive reads a new connection once. Unless that gave a one-shot request, it becomes a stream.
 func (s *Server) receive(fd int, x *Exchange) {
-	if !s.connections.add() {
-		socket.Close(fd)
-		return
-	}
 	x.readOnce(func(p []byte) int {
 		n, _ := socket.Read(fd, p) // a stream meets any error again
 		return n

@@ -22,9 +22,11 @@ func (s *Server) serve(listener net.Listener) error {
 				return
 			case err != nil:
 				time.Sleep(acceptRetryAfter)
-			case !s.connections.add():
-				_ = conn.Close()
 			default:
+				for !s.connections.reserve() {
+					time.Sleep(acceptRetryAfter)
+				}
+				s.connections.admit()
 				go s.serveConn(conn)
 			}
 		}

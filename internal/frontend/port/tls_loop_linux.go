@@ -1,7 +1,7 @@
 package port
 
 import (
-	"container/list"
+	"container/heap"
 	"context"
 	"fmt"
 	"iter"
@@ -34,19 +34,22 @@ const (
 //
 // There is a loop for each core. The first watches the listener. The others sleep until
 // some loop leaves a backlog, and stay awake while they find work.
+//
+// A full port closes a connection only in favour of ones that arrived after it, in whatever order they began.
 type handshakeLoop struct {
 	server   *Server
 	queue    *handshakeQueue
 	flooding *handshakeQueue // of addresses in floods; served when queue is empty
 	backlog  chan struct{}   // wakes a sleeping loop
+	arrivals *arrivals
 	listener int
 	watches  bool // this is the first loop
 	share    int  // how many handshakes it may hold while the port is full
 	epoll    int
 	timer    *yield.Timer
 
-	suspended map[int32]*list.Element // by descriptor
-	byAge     list.List               // of *handshake, oldest first
+	suspended map[int32]*handshake // by descriptor
+	byAge     byArrival
 	spares    []*handshake
 	// quietAt is a time at which no suspended handshake that is still waiting had anything to read.
 	quietAt time.Time
@@ -57,6 +60,7 @@ type handshake struct {
 	accepted
 	began     time.Time
 	abandoned bool
+	place     int // in byAge
 	resume    func() (finished, ok bool)
 	stop      func()
 }
@@ -64,7 +68,7 @@ type handshake struct {
 // serveTLS runs the loops until ctx ends.
 func (s *Server) serveTLS(ctx context.Context, listener int) error {
 	queue, flooding, backlog := s.newHandshakeQueue(), s.newHandshakeQueue(), make(chan struct{})
-	loops := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
+	loops, arrivals := min(runtime.GOMAXPROCS(0), runtime.NumCPU()), new(arrivals)
 	for i := range loops {
 		timer, err := yield.NewTimer()
 		if err != nil {
@@ -76,8 +80,8 @@ func (s *Server) serveTLS(ctx context.Context, listener int) error {
 			return fmt.Errorf("epoll: %w", err)
 		}
 		l := &handshakeLoop{
-			server: s, queue: queue, flooding: flooding, backlog: backlog, listener: listener, watches: i == 0, share: queue.lengthMax / loops,
-			epoll: epoll, timer: timer, suspended: map[int32]*list.Element{},
+			server: s, queue: queue, flooding: flooding, backlog: backlog, listener: listener, watches: i == 0, share: max(1, queue.lengthMax/loops),
+			arrivals: arrivals, epoll: epoll, timer: timer, suspended: map[int32]*handshake{},
 		}
 		s.acceptors.Go(func() { l.run(ctx) })
 	}
@@ -92,8 +96,8 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		turnEnd := turnStart.Add(sliceTime)
 		ready, errno := socket.Ready(l.epoll, events)
 		for _, event := range events[:ready] {
-			if element := l.suspended[event.Fd]; element != nil {
-				l.advance(element)
+			if h := l.suspended[event.Fd]; h != nil {
+				l.advance(h)
 			}
 		}
 		if errno == 0 && ready < len(events) {
@@ -126,8 +130,10 @@ func (l *handshakeLoop) run(ctx context.Context) {
 func (l *handshakeLoop) accept(now time.Time) {
 	l.queue.trim(now)
 	l.flooding.trim(now)
+	l.arrivals.Lock()
+	defer l.arrivals.Unlock()
 	for range acceptsMax {
-		fd, remote, errno := socket.Accept(l.listener)
+		fd, remote, errno := l.server.take(l.listener)
 		switch {
 		case errno == unix.EAGAIN:
 			return
@@ -135,17 +141,14 @@ func (l *handshakeLoop) accept(now time.Time) {
 		case errno != 0:
 			time.Sleep(acceptRetryAfter)
 			return
-		case l.server.connections.add():
-			l.server.intake.noteAccepted(fd)
+		default:
+			l.arrivals.count++
 			l.server.handshakes.Queued.Add(1)
 			queue := l.queue
 			if l.server.floods.has(remote, now) {
 				queue = l.flooding
 			}
-			queue.push(accepted{fd: fd, remote: remote, at: now})
-		default:
-			l.server.handshakes.Refused.Add(1)
-			socket.Close(fd)
+			queue.push(accepted{fd: fd, remote: remote, at: now, serial: l.arrivals.count})
 		}
 	}
 }
@@ -167,8 +170,9 @@ func (l *handshakeLoop) begin() (backlogged bool) {
 		}
 		h := l.spare()
 		h.accepted, h.began, h.abandoned = next, now, false
-		l.suspended[int32(next.fd)] = l.byAge.PushBack(h)
-		l.advance(l.byAge.Back())
+		l.suspended[int32(next.fd)] = h
+		heap.Push(&l.byAge, h)
+		l.advance(h)
 	}
 	return true
 }
@@ -188,14 +192,13 @@ func (l *handshakeLoop) spare() (h *handshake) {
 }
 
 // advance runs a handshake until it must wait or is over.
-func (l *handshakeLoop) advance(element *list.Element) {
-	h, _ := element.Value.(*handshake)
+func (l *handshakeLoop) advance(h *handshake) {
 	finished, _ := h.resume()
 	if !finished {
 		return
 	}
 	delete(l.suspended, int32(h.fd))
-	l.byAge.Remove(element)
+	heap.Remove(&l.byAge, h.place)
 	if len(l.spares) < sparesMax {
 		l.spares = append(l.spares, h)
 	} else {
@@ -250,16 +253,16 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	}
 }
 
-// abandon ends the handshakes that began before the cutoff. While the port is full it
+// abandon ends the oldest handshakes while they began before the cutoff. While the port is full it
 // also ends the oldest of those beyond this loop's share, so stalled ones lock nobody out.
 func (l *handshakeLoop) abandon(cutoff time.Time) {
 	for l.byAge.Len() > 0 {
-		h, _ := l.byAge.Front().Value.(*handshake)
+		h := l.byAge[0]
 		if h.began.After(cutoff) && (!l.server.connections.full() || l.byAge.Len() <= l.share) {
 			return
 		}
 		h.abandoned = true
-		l.advance(l.byAge.Front())
+		l.advance(h)
 	}
 }
 

@@ -23,6 +23,7 @@ type accepted struct {
 	fd     int
 	remote netip.Addr
 	at     time.Time
+	serial uint64 // counts the port's connections in the order of their arrival
 }
 
 // handshakeQueue holds the connections that wait for a handshake. Those that are not late are served
