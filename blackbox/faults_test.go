@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/blackbox/check"
 	"github.com/lanternhold/lanternhold/blackbox/record"
 	"github.com/lanternhold/lanternhold/blackbox/workload"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // nemesis breaks a cluster, and keeps the journal of faults.
@@ -138,6 +139,7 @@ func (n *nemesis) breakEveryWay() {
 }
 
 func TestPromisesHoldThroughFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := &nemesis{cluster: newCluster(t, build(t))}
 	n.serveHTTPS(1)
 	size := small

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/blackbox/record"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // The default outlasts the 10 s in which a request must be answered, and the clients' patience.
@@ -64,6 +65,7 @@ func (c *cluster) add() (node, pid int) {
 }
 
 func TestPromisesHoldThroughChangesOfMembership(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := &nemesis{cluster: newCluster(t, build(t), "--nodes", "5", "--torrent-shards", "4", "--member-shards", "2")}
 	n.serveHTTPS(1)
 	size := small

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/blackbox/check"
 	"github.com/lanternhold/lanternhold/blackbox/record"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var rebuilds = flag.Int("rebuilds", 0, "kill this many nodes during their rebuild, and time the gaps in acknowledgements")
@@ -20,6 +21,7 @@ const (
 )
 
 func TestTwoNodesServeWhileTheThirdDiesInItsRebuild(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := &nemesis{cluster: newCluster(t, build(t))}
 	size, rounds := small, *rebuilds
 	if rounds == 0 {

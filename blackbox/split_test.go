@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // split runs `cluster split`, and breakIt as soon as the first new shard is there.
@@ -28,6 +30,7 @@ func (n *nemesis) split(shards int, breakIt func()) {
 }
 
 func TestPromisesHoldThroughSplits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	n := &nemesis{cluster: newCluster(t, build(t), "--torrent-shards", "1", "--member-shards", "2")}
 	n.judge(small, func() {
 		n.split(4, func() { n.restart("kill", func() {}, 1) })

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -115,6 +116,7 @@ func (h *haunted) totals(id model.MemberID) api.Totals {
 
 // The seeder claims a copy in every row, so beside an honest leecher it is an inflater.
 func TestWhatCanariesChargeUnasked(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const all, half = hauntedBytes, hauntedBytes / 2
 	for _, row := range []struct {
 		name             string

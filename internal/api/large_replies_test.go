@@ -17,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
@@ -57,6 +58,7 @@ func startCrowded(t *testing.T) site {
 }
 
 func TestAPeerListHasEachSteadyPeerOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	s, gone := startCrowded(t), model.MemberID(0)
 	// Between two pages 600 peers leave from the start of the swarm, and the rest move up.

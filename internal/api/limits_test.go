@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // begin sends the start of a request, and returns a function that waits for its status.
@@ -36,6 +37,7 @@ func (s site) begin(route, header, body string) (status func() int) {
 func chunked(body string) string { return fmt.Sprintf("%x\r\n%s\r\n0\r\n\r\n", len(body), body) }
 
 func TestSlowAndOversizedRequestsAreCutOff(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	s := start(t)
 	const inChunks = "Transfer-Encoding: chunked"

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestSearchFindsNamesIdsAndShortHashes(t *testing.T) {
@@ -40,6 +41,7 @@ func TestSearchFindsNamesIdsAndShortHashes(t *testing.T) {
 }
 
 func TestHoldsByTorrentAddUpToTheTotals(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	site, members := apitest.StartWithCheats(t)
 	// The last announces are pending in their torrent shards before the ledger has them.

@@ -21,12 +21,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
 // The steps share one simulated community, and each leaves it changed for the next.
 func TestStaffWork(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	community, _ := apitest.StartWithCheats(t)
 	for _, step := range []struct {
@@ -200,6 +202,7 @@ func checkSpike(s site) {
 
 // Rounds are 10 s apart here, so only the poll between them can trip the switch in time.
 func TestASpikeIsSeenBetweenRounds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	community, _ := apitest.StartWithCheats(t)
 	call(site{community, t}, api.ChangePolicy, api.PolicyChange{SpikeConvictions: new(int64(2))})
@@ -231,6 +234,7 @@ func (c *lateSpike) Query(group fsm.Group, query []byte) ([]byte, error) {
 }
 
 func TestASpikeDuringARoundBansNobody(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	community, _ := apitest.StartWithCheats(t)
 	s := site{community, t}

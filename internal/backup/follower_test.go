@@ -18,6 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func (f *followed) decrypt(data []byte) []byte {
@@ -114,6 +115,7 @@ func (f *followed) damages(name string, data, neighbour []byte) map[string][]byt
 }
 
 func TestNoDamagedObjectGoesUnseenOrIsRestoredSilently(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	f := newFollowed(t, 1, 12*time.Second)
 	f.busy = true

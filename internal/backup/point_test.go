@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func contentsOf(t *testing.T, history fsm.Archive) map[string]string {
@@ -79,6 +80,7 @@ func (f *followed) breakSomething() {
 }
 
 func TestEveryMomentRestoresExactlyThroughFaults(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const skewMsMax = 1000
 	var heldBack, gaps, expired int

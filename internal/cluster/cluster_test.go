@@ -23,9 +23,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestKillingEachNodeLosesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()
@@ -41,6 +43,7 @@ func TestKillingEachNodeLosesNothing(t *testing.T) {
 
 // With one node gone for good, only their proofs can take the other two out of doubt.
 func TestRestartNeedsNoPeerWhenTheRestartMarkerSurvives(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()
@@ -55,6 +58,7 @@ func TestRestartNeedsNoPeerWhenTheRestartMarkerSurvives(t *testing.T) {
 }
 
 func TestPowerCutOfAllLosesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	var disks [3]*vfs.MemFS
@@ -85,6 +89,7 @@ func TestPowerCutOfAllLosesNothing(t *testing.T) {
 // A and B acknowledge while C is down. A returns with an old or empty disk, and
 // B is away. A and C must not serve, and everything is there once B is back.
 func TestOldOrEmptyDiskCannotMakeAMajority(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, name := range []string{"old", "empty"} {
 		t.Run(name, func(t *testing.T) {
@@ -122,6 +127,7 @@ func TestOldOrEmptyDiskCannotMakeAMajority(t *testing.T) {
 }
 
 func TestLaggingNodeCatchesUpBySnapshot(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()
@@ -147,6 +153,7 @@ func spoil(path string) error {
 }
 
 func TestScrubFindsDamageAndTheNodeCarriesOn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()
@@ -176,6 +183,7 @@ func TestCloseLeavesNoGoroutine(t *testing.T) {
 }
 
 func TestDamageIsRebuiltUnasked(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for pattern, harm := range map[string]func(string) error{
 		"identity": spoil, "log/*": spoil, "snapshots/*": spoil, "archive/*.sst": spoil, "archive/MANIFEST*": spoil,
@@ -204,6 +212,7 @@ func TestDamageIsRebuiltUnasked(t *testing.T) {
 }
 
 func TestNodeJoinsAndAnotherLeaves(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()

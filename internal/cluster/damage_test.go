@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // tables flushes a node's archive, and lists its files.
@@ -98,6 +99,7 @@ func (r *rig) forgetBlocks(i int) {
 func (e *engine) scrubSoon() { e.inbox.enqueue(func() { e.tasks.Go(e.scrub) }) }
 
 func TestScrubNoticesAnUnreadableSector(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	strike := r.badSector(2, 1)
@@ -115,6 +117,7 @@ func TestScrubNoticesAnUnreadableSector(t *testing.T) {
 }
 
 func TestAPassingReadErrorIsNoDamageAndTheScrubIsRecorded(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	strike := r.badSector(2, 1000)
@@ -133,6 +136,7 @@ func TestAPassingReadErrorIsNoDamageAndTheScrubIsRecorded(t *testing.T) {
 // A rebuild reads all of a leader's history, which is when old damage comes to light.
 // The damaged node's vote is then one of only two.
 func TestDamageFoundDuringARebuildCostsNoVote(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, prepare := range map[string]func(*rig) (strike func()){
 		"unreadable sector": func(r *rig) func() { return r.badSector(0, 1) },
@@ -173,6 +177,7 @@ func (m restoreWatcher) Restore(snapshot []byte) error {
 
 // A front end would otherwise accept a passkey that was revoked since the last snapshot.
 func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const lease = 2 * time.Second
 	var restoredAt atomic.Pointer[time.Time]
@@ -202,6 +207,7 @@ func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
 
 // The other node that runs can commit only with this one's vote.
 func TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	l := r.startLoad()
@@ -219,6 +225,7 @@ func TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad(t *testing.T) {
 }
 
 func TestALostLogCostsNoHistory(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	l := r.loadAndStop()

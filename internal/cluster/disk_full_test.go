@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // fillable is a disk on which writes to some files fail while it is full.
@@ -70,6 +71,7 @@ func forFilesNamed(t *testing.T, parts []string, cause error, showsSpace bool, t
 }
 
 func TestAFailedWriteStopsTheNodeUntilItIsMended(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	forEachKindOfFile(t, syscall.EROFS, false, func(t *testing.T, l *load, files *fillable) {
 		l.await("the node stop", func() bool { return l.node(0).Err() != nil })
@@ -83,6 +85,7 @@ func TestAFailedWriteStopsTheNodeUntilItIsMended(t *testing.T) {
 }
 
 func TestANodeWithAFullDiskPassesRequestsOnAndRecovers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	forEachKindOfFile(t, syscall.ENOSPC, false, func(_ *testing.T, l *load, files *fillable) {
 		l.awaitPassingOn()
@@ -128,6 +131,7 @@ func (l *load) makeSpace(files *fillable) {
 }
 
 func TestADiskThatShowsSpaceButTakesNoWriteStopsNoNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	forEachKindOfFile(t, syscall.ENOSPC, true, func(t *testing.T, l *load, files *fillable) {
 		l.awaitPassingOn()
@@ -141,6 +145,7 @@ func TestADiskThatShowsSpaceButTakesNoWriteStopsNoNode(t *testing.T) {
 }
 
 func TestANodeRestartsOnceItsFullDiskHasSpace(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	forEachKindOfFile(t, syscall.ENOSPC, false, func(_ *testing.T, l *load, files *fillable) {
 		l.awaitPassingOn()
@@ -152,6 +157,7 @@ func TestANodeRestartsOnceItsFullDiskHasSpace(t *testing.T) {
 }
 
 func TestANodeStartsOnAFullDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	forFilesNamed(t, []string{allFiles, "MANIFEST"}, syscall.ENOSPC, false, func(_ *testing.T, l *load, files *fillable) {
 		l.awaitPassingOn()

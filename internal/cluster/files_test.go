@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func halve(path string) error {
@@ -26,6 +27,7 @@ func halve(path string) error {
 
 // One node meets every fault in turn, which is much cheaper than a cluster for each.
 func TestEachKindOfFileIsMendedWhenCutShortOrRemoved(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, running := range []bool{false, true} {
 		for name, harm := range map[string]func(string) error{"cut short": halve, "removed": os.Remove} {
@@ -108,6 +110,7 @@ func (r *rig) spoilBesideALostDisk(path string, parts int) {
 
 // Node 1 finds damage in old history when node 3 has lost its disk and node 2 is behind.
 func TestTwoPartialHistoriesAreJoined(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const old, late = 2000, 3000
 	r, group := newRig(t), fsm.Directory

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // versioned is tally with a format version in front of its snapshot, as every real machine has.
@@ -36,6 +37,7 @@ func release(version uint8) fsm.Factory {
 }
 
 func TestAnOlderBuildLeavesNewerSnapshotsAlone(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	r.factory = release(2)

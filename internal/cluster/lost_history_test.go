@@ -8,11 +8,13 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Node 2 is down throughout, so the damaged block of node 1 is the last copy once node 3 has lost its disk.
 // Only a restore can bring that history back.
 func TestHistoryWithNoSoundCopyIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t).found()
 	r.kill(1)

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // logWatcher calls a function for each line that a node logs.
@@ -58,6 +59,7 @@ func (r *rig) awaitService(group fsm.Group) {
 }
 
 func TestTwoSoundNodesServeWhenTheThirdDiesDuringItsRebuild(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, step := range []string{"learners_promoted", "swaps_ended"} {
 		t.Run(step, func(t *testing.T) {
 			t.Parallel()
@@ -91,6 +93,7 @@ func TestTwoSoundNodesServeWhenTheThirdDiesDuringItsRebuild(t *testing.T) {
 
 // A dead machine is replaced from the same node-N folder. The old one may then boot again.
 func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	var linksLost atomic.Int64

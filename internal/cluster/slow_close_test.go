@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // holdOpen keeps an engine from closing until release. It stands in for Pebble's search for a flipped bit on starved cores.
@@ -34,6 +36,7 @@ func (r *rig) expectReplacement(i int, e *engine, release func()) {
 }
 
 func TestANodeThatIsSlowToCloseItsDamagedArchiveGoesOn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	r := newRig(t)
 	strike := r.badSector(2, 1)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // poisoned is a writer whose commands and queries a faulty build cannot handle.
@@ -44,6 +45,7 @@ func (r *rig) membersOf(i int, group fsm.Group) []replica.MemberStatus {
 }
 
 func TestACommandThatCannotBeAppliedStopsItsGroupAlone(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for reason, apply := range map[string]func(*tally) []byte{
 		"panic: a bad command": func(*tally) []byte { panic("a bad command") },
 		"of a later build":     func(m *tally) []byte { return m.Apply(fsm.Stamp{}, []byte{99}, false) },

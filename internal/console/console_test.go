@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // browser is enough of one to follow redirects and keep a cookie.
@@ -158,6 +159,7 @@ func TestTheClusterPageWorksWithoutAQuorum(t *testing.T) {
 }
 
 func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const hostile, pagesOfAKindMax = `<script>alert("x")</script>`, 12
 	site, _ := apitest.StartWithCheats(t)
@@ -199,6 +201,7 @@ func TestEveryLinkLeadsToAPageAndTextStaysText(t *testing.T) {
 }
 
 func TestBanningARingGivesAPlainAccountOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	site, _ := apitest.StartWithCheats(t)
 	b := newBrowser(t, site)

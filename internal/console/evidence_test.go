@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
@@ -88,6 +89,7 @@ func TestDrawnIsolationsAreShownAndConvictNobody(t *testing.T) {
 }
 
 func TestAStormsPagesAgreeWithTheAPI(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	site, _ := apitest.StartAfter(t, "storm", 1500, 12*apitest.IntervalMs)
 	b := newBrowser(t, site)

@@ -16,10 +16,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Both commands succeed, one after the other. The attempt that the first gave up on must not undo the second.
 func TestAnAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Cluster: quick})
 	s := newSite(t, &cluster.Description)
@@ -41,6 +43,7 @@ func TestAnAbandonedRequestDoesNotUndoALaterOne(t *testing.T) {
 
 // The load balancer's probe, the witnesses and the site share this port with whoever can reach it.
 func TestIdleConnectionsWithoutATokenDoNotCloseTheAPIPort(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	url := localtest.Start(t, local.Options{Cluster: quick, Nodes: 1}).Nodes[0].APIURL
 	for range 4096 {
 		conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
@@ -61,6 +64,7 @@ func TestIdleConnectionsWithoutATokenDoNotCloseTheAPIPort(t *testing.T) {
 }
 
 func TestATorrentOf166000FilesIsStoredAndServed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const files = 166_000
 	var info bytes.Buffer

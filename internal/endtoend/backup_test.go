@@ -8,9 +8,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestBackupUnderLoadRestoresExactly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const members, marker = 12, 13
 	lost := localtest.Start(t, local.Options{Cluster: quick})

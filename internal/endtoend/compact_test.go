@@ -7,10 +7,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // One member's history and one torrent's windows come to hold both formats.
 func TestTheFirstReleaseTurnsCompactHistoryOn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	dir := filepath.Join(t.TempDir(), "cluster")
 	unpack(t, filepath.Join(released, "v1", "cluster.zip"), dir)

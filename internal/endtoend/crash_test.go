@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // load is one seeder per member. Each repeats an announce, at one node after
@@ -67,6 +68,7 @@ func (l *load) awaitProgress(t *testing.T) {
 }
 
 func TestKilledNodesLoseAndRepeatNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const members = 12
 	cluster := localtest.Start(t, local.Options{Cluster: quick})

@@ -14,10 +14,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // The only machine is told each time while it has a stay open, so no other could make up for a task that it dropped.
 func TestAMachineIsPausedCappedAndDrainedAtNoLoss(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	s := newSite(t, &localtest.Start(t, local.Options{Cluster: quick, Nodes: 1}).Description)
 	content := &swarm.Content{Seed: 1, Size: 1 << 20}

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // followed is a continuous backup.
@@ -71,6 +72,7 @@ func failsWith(t *testing.T, want string, args ...string) {
 
 // Of four nodes each lacks some shards, so the follower's node also reads from the others.
 func TestAContinuousBackupOutlivesItsNodeAndThenAllOfThem(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	lost := localtest.Start(t, local.Options{Cluster: quick, Nodes: 4})
 	s := newSite(t, &local.Description{Token: lost.Token, Nodes: slices.Clone(lost.Nodes)})

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/backup/continuous"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // These histories go wrong for any tracker that has lost them. Each test shows that, and that a continuous backup has them.
@@ -50,6 +51,7 @@ func TestADownloadUnderARuleThatIsNeverRepeatedStaysFreeInAContinuousBackup(t *t
 }
 
 func TestUploadWhoseDownloadIsOnlyInAContinuousBackupIsPaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const total = 64 << 20
 	fromContinuous, fromFile := restoreBothWays(t, func(s *site) {
@@ -64,6 +66,7 @@ func TestUploadWhoseDownloadIsOnlyInAContinuousBackupIsPaid(t *testing.T) {
 
 // The only replica returns with an old disk, at a path that has no restart marker. To the node that is a power cut.
 func TestAContinuousBackupKeepsTheWritesThatOldDisksLack(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	dir, old := t.TempDir(), filepath.Join(t.TempDir(), "old")
 	cluster := localtest.Start(t, local.Options{Dir: dir, Cluster: quick, Nodes: 1})

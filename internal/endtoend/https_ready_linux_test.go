@@ -11,9 +11,11 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestANodeIsNotReadyWhileItsTLSProcessIsSilent(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	dir, donor := t.TempDir(), httptest.NewTLSServer(nil)
 	donor.Close()

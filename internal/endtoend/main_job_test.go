@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // background runs a program until stop, which returns how it exited, or until the test ends.
@@ -49,6 +50,7 @@ func up(t *testing.T, dir string, flags ...string) (s *site, stop func() error) 
 }
 
 func TestAnnouncesBecomeVerdictsAndCreditThatOutliveARestart(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const total = 64 << 20
 	dir := t.TempDir()

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // answers waits until a node gives a token the wanted status. Any other final one fails the test.
@@ -83,6 +84,7 @@ func withEntryOf(t *testing.T, backup, other, entry string) string {
 }
 
 func TestABackupWhoseHistoryEndsEarlyIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	oneOfEach := quick
 	oneOfEach.TorrentShards, oneOfEach.MemberShards = 1, 1

@@ -18,6 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Each folder in released holds what one release stored. They are never changed
@@ -63,6 +64,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestReleasedDataOpensAndReplays(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	releases, err := os.ReadDir(released)
 	if err != nil || len(releases) == 0 {

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var backupCount = flag.Int("backups", 4, "how many backups to take while nodes are killed")
@@ -141,6 +142,7 @@ func fetchBackup(s *site, node int, path string) error {
 // Of four nodes each lacks some shards, so a backup also reads from the others.
 // Two members begin at their limit of peer records, which the others reach in a long run.
 func TestEachBackupUnderKillsFailsOrRestoresExactly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Cluster: quick, Nodes: 4})
 	s := newSite(t, &local.Description{Token: cluster.Token, Nodes: slices.Clone(cluster.Nodes)})
@@ -175,6 +177,7 @@ func TestEachBackupUnderKillsFailsOrRestoresExactly(t *testing.T) {
 }
 
 func TestOneSurvivingDiskIsSalvaged(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	lost := localtest.Start(t, local.Options{Cluster: quick})
 	s := newSite(t, &local.Description{Token: lost.Token, Nodes: slices.Clone(lost.Nodes)})

@@ -19,9 +19,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestAWebhookLosesNothingWithItsSender(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const members = 20
 	arrived, answered, killed := make(chan webhook.Event, 1000), make(chan webhook.Event, 1000), make(chan struct{})

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // A full link delays every frame and loses none. The announce port's throttle drains a queue that
@@ -36,6 +37,7 @@ func TestANodeThatFallsSickDuringAnImportGivesUpItsShards(t *testing.T) {
 
 // The import may be what delays its sender, and would follow the directory to any other.
 func TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItFallsSick(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	leads := leadsAfterADelayInAnImport(t, true)
 	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // reportCPU has a node's kernel give the same account every second, for a while.
@@ -18,6 +19,7 @@ func (t *task) reportCPU(n *node, length time.Duration, cpu health.CPUTime) {
 }
 
 func TestANodesOwnWorkIsNoSickness(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const length = 12 * time.Second
 	for name, arrange := range map[string]func(*task){

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // playSharedPauses lets trouble take the first node out of service, and then expects it back although all keep pausing.
@@ -72,6 +73,7 @@ func TestLinksThatKeepBreakingProlongAWithdrawal(t *testing.T) {
 }
 
 func TestAChokedNodeStaysOutOfService(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, nodes := range []int{3, 5} {
 		for _, rate := range []int{300, 5_000} {

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 const scenario = "scenario"
@@ -85,6 +86,7 @@ func (n *node) status() replica.NodeStatus {
 
 // A and B acknowledge while C is down. A returns without that, and B is away.
 func TestOldDiskAndLaggingNodeMakeNoMajority(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	returns := map[string]func(a *node, copied *disk){
 		"empty":              func(a *node, _ *disk) { a.kill(); a.disk = newDisk() },
@@ -188,6 +190,7 @@ func TestAVouchDoesNotPassALogThatWasCutShort(t *testing.T) {
 }
 
 func TestAcknowledgementsResumeWithinTwoSeconds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, death := range []struct {
 		name  string
@@ -214,6 +217,7 @@ func TestAcknowledgementsResumeWithinTwoSeconds(t *testing.T) {
 }
 
 func TestOneSlowDiskDoesNotMoveLatency(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	play(t, 3, 3, func(s *task) {
 		before := s.offer(5*time.Second, s.nodes...)

@@ -12,6 +12,8 @@ import (
 	"testing"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var (
@@ -36,6 +38,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedsOnABeat(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	sweep(t, func(seed uint64, options Options) (map[string]uint64, error) {
 		options.Beat = true
 		return []func(uint64, Options) (map[string]uint64, error){RunZoned, Run, RunSplitting, Run}[seed%4](seed, options)
@@ -48,6 +51,7 @@ func TestSplittingSeeds(t *testing.T) { sweep(t, RunSplitting, max(1, *seedCount
 
 // These runs are larger, so there are fewer. None has feature level 3, which alone clears by a leader.
 func TestZonedSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, onlyWithSplits, neverSimulated))
 }
 
@@ -98,6 +102,7 @@ func flagOptions() Options {
 }
 
 func TestASeedRepeatsExactly(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(4) {
 		var first, second strings.Builder
 		firstCounts, _ := Run(seed, Options{Story: &first})

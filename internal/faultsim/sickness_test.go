@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var sickSeeds = flag.Uint64("sick-seeds", 1, "how many seeds to play each sickness with")
@@ -62,6 +63,7 @@ func (n *node) statusOf(other *node) replica.NodeStatus {
 }
 
 func TestASickNodeCostsTheOthersNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const episode = 30 * time.Second
 	for _, c := range ailments {
@@ -104,6 +106,7 @@ func (w *world) setDistances(roundTripsMs [3]int) {
 }
 
 func TestASickNodeIsFoundOnThreeSites(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, c := range ailments {
 		t.Run(c.name, func(t *testing.T) {
@@ -136,6 +139,7 @@ func missedOnThreeSites(t *testing.T, a ailment) (missed []string) {
 }
 
 func TestWhatAllShareIsNoSickness(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, arrange := range map[string]func(*task){
 		"three sites":      func(s *task) { s.setDistances([3]int{20, 50, 80}) },

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // keepDoing runs rounds on several tasks, for a time.
@@ -29,6 +30,7 @@ func (w *world) leaderOf(group fsm.Group) *node {
 // A front end needs barriers to answer at all. The slow node here leads the
 // directory at first, so the next leader has to find out where its log ends.
 func TestBarriersDoNotWaitForTheLocalDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, delay := range []time.Duration{450 * time.Millisecond, 2500 * time.Millisecond} {
 		var worst time.Duration
@@ -51,6 +53,7 @@ func TestBarriersDoNotWaitForTheLocalDisk(t *testing.T) {
 // Every read makes a round of heartbeats, and Raft answers each by sending a
 // follower that it is probing all that it has not acknowledged.
 func TestReadsDoNotFloodASlowFollower(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	play(t, 3, 3, func(s *task) {
 		group, member := s.layout.MemberGroup(1), s.anyMember()
@@ -86,6 +89,7 @@ func TestOneLongSyncMovesNoLeader(t *testing.T) {
 }
 
 func TestLeadersDoNotReturnToASlowDisk(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	play(t, 3, 3, func(s *task) {
 		slow := s.nodes[0]
@@ -100,6 +104,7 @@ func TestLeadersDoNotReturnToASlowDisk(t *testing.T) {
 }
 
 func TestBrokenLinkHoldsAnnouncesForUnderTwoSeconds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var worst time.Duration
 	play(t, 3, 10, func(s *task) {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // playSplitting is play for one torrent shard, under load. In the end every total must be exact.
@@ -42,6 +43,7 @@ func TestNoAnnounceWaitsLongForASplit(t *testing.T) {
 }
 
 func TestANodeThatMissedSplitsStillMakesAMajority(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	playSplitting(t, func(s *task) {
 		away := s.nodes[2]
@@ -101,6 +103,7 @@ func TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain(t *testing.T) {
 }
 
 func TestANodeThatItsParentHasDroppedStillVotesInTheChild(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	playSplitting(t, func(s *task) {
 		away := s.nodes[2]

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // awaitOutboxes waits as the API does before it reads a member shard.
@@ -33,6 +34,7 @@ func (t *task) awaitOutboxes(destination fsm.Group) {
 
 // Readiness asks only whether announces can be acknowledged. A read waits for what the outboxes held at a crash.
 func TestNodesAreReadyBeforeTheTotalsHaveCaughtUp(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const uploaded, seeds = 1000, 20
 	behind := 0

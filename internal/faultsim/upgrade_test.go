@@ -5,10 +5,12 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // A quarter of TestSeeds' runs go from level 1 to the newest. These are as many for each other switch.
 func TestSeedsThroughEachSwitchOfLevel(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, upgrades := range []levelSwitch{{model.Level2, model.Level4}, {model.Level3, model.Level4}} {
 		for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/4); seed++ {
 			t.Run(fmt.Sprintf("from %d to %d, seed %d", upgrades.from, upgrades.to, seed), func(t *testing.T) {

@@ -3,9 +3,12 @@ package faultsim
 import (
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestAWitnessThatKeepsOwingReportsIsRefused(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	play(t, 3, 1, func(s *task) {
 		s.startLoad()

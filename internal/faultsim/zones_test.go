@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // playZoned is play in three zones, under load. In the end every total must be exact.
@@ -59,6 +60,7 @@ func (t *task) expectService(after time.Duration) {
 }
 
 func TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, die := range []func(*node){func(n *node) { bury(n) }, func(n *node) { n.cutPower(); n.disk = newDisk() }} {
 		playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
@@ -108,6 +110,7 @@ func TestAPowerCutBesideTwoDeadMachinesOfFiveAsksForAVouch(t *testing.T) {
 }
 
 func TestAForgottenPromiseIsKept(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, forget := range map[string]fault{
 		"acknowledgements": forgetAcknowledgement, "votes": forgetVote, "late_votes": forgetLateVote, "commits": forgetCommit,

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var modelTerms = flag.Uint("model-terms", 2, "the last term with an election in the model of recovery")
@@ -333,6 +334,7 @@ func (m *recoveryModel) conclude(s modelState, q *inquiry) {
 }
 
 func TestNoOrderOfStepsBreaksRecovery(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for size := roster.VotersMin; size <= roster.VotersMax; size++ {
 		t.Run(fmt.Sprint(size, " voters"), func(t *testing.T) {
 			t.Parallel()
@@ -346,6 +348,7 @@ func TestNoOrderOfStepsBreaksRecovery(t *testing.T) {
 }
 
 func TestRecoveryNeedsEachPartOfItsRule(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, flaw := range []flaw{noFence, leadersWord, noSteps, noFloor, countingItself} {
 		t.Run(string(flaw), func(t *testing.T) {
 			t.Parallel()

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var histories = flag.Int("histories", 100, "how many random histories of a roster to compare with the oracle")
@@ -107,6 +108,7 @@ func (o *oracle) judge(before, after *roster.Plan, groups []fsm.Group) error {
 }
 
 func TestEveryPlanIsAsGoodAsTheOraclesBest(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	covered := map[[2]int]int{}
 	for seed := range *histories {
 		random := rand.New(rand.NewPCG(uint64(seed), 0))

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 const (
@@ -256,6 +257,7 @@ func TestAnOrderedWatcherTakesItsShareOnceAndStarvesNothing(t *testing.T) {
 
 // With no downloads at all the budget is its floor, of which random audits get 5%.
 func TestRandomAuditsReachEveryoneWithinTheirShare(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const days, shareBytesPerDay = 10, (2 << 30) / 20
 	s := newSite(t, 20, 30)
 	var takenBytes int64

@@ -7,9 +7,11 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestALogAgreesWithAMap(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	type record struct {
 		value []byte
 		atMs  int64

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // pair hosts a torrent shard and a member shard that can be down.
@@ -41,6 +42,7 @@ func (p *pair) Propose(group fsm.Group, command []byte) ([]byte, error) {
 }
 
 func TestFindingsForAShardThatIsDownLeaveMemoryAndAllArrive(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if row := spillAndDeliver(t).longestRow; row < outbox.SpillFindingsMin/outbox.BatchFindingsMax {
 		t.Errorf("at most %d spilled batches were delivered without a Cut between them", row)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // narrow hosts one torrent shard and, like a cluster, refuses a large command.
@@ -37,6 +38,7 @@ func (n *narrow) Propose(_ fsm.Group, command []byte) ([]byte, error) {
 }
 
 func TestAStormsScorerStateReachesItsNextWindow(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const members, periodMs = 80_000, 60_000
 	group := layout.TorrentGroup(model.InfoHash{})
 	n := &narrow{

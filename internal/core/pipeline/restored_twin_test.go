@@ -6,11 +6,13 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Nothing outside a snapshot may influence Apply. So a copy that is restored at random
 // moments must stay equal to one that never is, also while the policy changes under them.
 func TestACopyThatIsRestoredAtRandomStaysEqual(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const commandsPerRestore, commandsPerPolicy = 300, 1000
 	for name, recorded := range level2Logs {
 		t.Run(name, func(t *testing.T) {

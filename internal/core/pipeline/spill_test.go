@@ -8,9 +8,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func TestSpilledFindingsAreDeletedAWeekOrTwoAfterTheirDelivery(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	p, source := spillAndDeliver(t), layout.TorrentGroup(model.InfoHash{})
 	shard := p.shards[fsm.KindTorrent]

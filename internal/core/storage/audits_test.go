@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/storage"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var (
@@ -19,6 +20,7 @@ var (
 )
 
 func TestVerifiedTimeFollowsWhatIsHeld(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const days = 30
 	for name, test := range map[string]struct {
 		habit

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // This file runs the counter of feature level 3 beside today's. The campaign behind journal/counting-by-proof.md is
@@ -146,6 +147,7 @@ var tierGroups = map[string][]tierHabits{
 }
 
 func TestBothCountersOnTiers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, group := range tierGroups {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

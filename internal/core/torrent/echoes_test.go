@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // echoing is what a client does with the tracker ids of its replies.
@@ -30,14 +31,17 @@ func echoingAs(echo echoing, clients ...habits) []habits {
 }
 
 func TestGeneratedHistoriesWithTrackerIDs(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	checkHistories(t, echoingAs(latest, clients...), *histories)
 }
 
 func TestGeneratedHistoriesOfFurtherClientsWithTrackerIDs(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	checkHistories(t, echoingAs(latest, furtherClients...), *histories/4)
 }
 
 func TestGeneratedHistoriesWithOneTrackerID(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	// Transmission is known to take each.
 	others := slices.DeleteFunc(slices.Concat(clients, furtherClients), func(h habits) bool { return strings.HasPrefix(h.prefix, "-TR") })
 	checkHistories(t, echoingAs(firstOnly, others...), *histories/4)

@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var finalitySeeds = flag.Uint64("finality-seeds", 300, "how many histories each property test of finality draws")
@@ -301,6 +302,7 @@ func (h *finalityHistory) check(in *evidence.Inputs, claim model.Period) (owed b
 }
 
 func TestNoClaimIsSealedAsCompleteWhileAReportOnItIsMissing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	checkFinality(t, (*finalityHistory).planWitness)
 }
 

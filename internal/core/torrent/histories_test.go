@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var (
@@ -79,6 +80,7 @@ func (t totals) exceeds(o totals) bool { return t.uploaded > o.uploaded || t.dow
 func TestGeneratedHistories(t *testing.T) { checkHistories(t, clients, *histories) }
 
 func TestGeneratedHistoriesOfFurtherClients(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	checkHistories(t, furtherClients, *histories/4)
 }
 
@@ -108,6 +110,7 @@ func checkHistories(t *testing.T, clients []habits, count int) {
 
 // Each of these once counted wrongly, and is too rare for the plain run to meet.
 func TestRareHistories(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const replays, delays, losses = 1, 2, 3
 	for _, rare := range []struct {
 		network, longest int

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // everyChange returns a log that changes swarms and records in every way there is.
@@ -85,6 +86,7 @@ func everyChange(t *testing.T) (log []logged) {
 
 // A change that skipped preserve or edit would reach a snapshot from before it.
 func TestALazySnapshotIgnoresEachCommand(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	log := everyChange(t)
 	for _, piecesMax := range []int{0, 12} {
 		shard, random := newRig(t, shortIntervalMs).shard, rand.New(rand.NewPCG(2, 6))
@@ -160,6 +162,7 @@ func TestALazySnapshotIgnoresAnotherAndARestore(t *testing.T) {
 // A restore rebuilds all that a shard derives and keeps up to date, so a shard
 // that is restored before each command would show anything that went stale.
 func TestNothingDerivedGoesStale(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	steady, restored := newRig(t, shortIntervalMs), newRig(t, shortIntervalMs)
 	for i, entry := range everyChange(t) {
 		restored.restart()

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Up to feature level 3, peers past their member's quota take turns with one record.
@@ -79,6 +80,7 @@ func TestThousandsOfPeerIDsAreCountedOnce(t *testing.T) {
 
 // The longer runs overflow the histories of the records that the clients take turns with.
 func TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, c := range map[string]struct {
 		clients, ids, share int
 		seq                 uint64

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // newQuotaRig hosts one shard of so many that a member's share of the quota is small.
@@ -167,6 +168,7 @@ func TestLiveClientsPastTheQuotaAreRefusedAndTheOthersLoseNothing(t *testing.T) 
 
 // Each client restarts again and again, and any earlier request may be replayed.
 func TestRestartsFarPastTheQuotaCountOnce(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, c := range map[string]struct {
 		clients, ids, share int
 		echoes, numbers     bool
@@ -280,6 +282,7 @@ func TestAForgottenClientIsChargedForItsDownload(t *testing.T) {
 
 // Past its tags a swarm cannot tell a new client from a replay, so it counts only from a receipt.
 func TestPastTheSwarmsTagsNoReplayCounts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const ids = 66_000
 	r := newQuotaRig(t, 8)

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Feature level 1 refuses a member past its quota of records, and must go on doing so beside older nodes.
@@ -32,6 +33,7 @@ func TestAtFirstLevelOneMembersPeersAreBounded(t *testing.T) {
 }
 
 func TestAtFirstLevelOneMembersPeerIDsAreBoundedOverAllTorrents(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const idsEach = 100
 	r := newFirstLevelRig(t)
 	var refused *model.Announce

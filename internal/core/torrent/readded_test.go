@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // readded has 4,300 bytes. Transmission removes the torrent after 1,000 and adds it again, and its started overtakes its stopped.
@@ -36,6 +37,7 @@ func TestTheRemovedTorrentsStoppedLeavesItsSuccessorListed(t *testing.T) {
 }
 
 func TestGeneratedHistoriesOfTorrentsThatAreAddedAgain(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	var clients []tierHabits
 	for _, prefix := range []string{third, fourth} {
 		for _, h := range []tierHabits{

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var disturbances = flag.Int("disturbances", 6, "how often to disturb each replay of a recording")
@@ -227,6 +228,7 @@ func TestRecordedClientsAreCountedExactly(t *testing.T) {
 }
 
 func TestRecordedClientsAreCountedAcrossTheSwitchOfLevel(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, from := range []model.Level{model.Level2, model.Level3} {
 		t.Run(fmt.Sprint("from level ", from), func(t *testing.T) { checkRecordingsAcrossTheSwitch(t, from) })
 	}
@@ -259,6 +261,7 @@ func (p replay) disturbed(t *testing.T, r *recording, seed uint64) replayed {
 }
 
 func TestCopiesAndDelaysOfRecordedRequestsAddNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	eachReplay(t, func(r *recording, p replay, name string) {
 		for seed := *historyFirst; seed < *historyFirst+uint64(*disturbances); seed++ {
@@ -307,5 +310,6 @@ func TestARefusedResumeLooksLikeAStraggler(t *testing.T) {
 }
 
 func TestGeneratedHistoriesOfRecordedHabits(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	checkHistories(t, echoingAs(latest, recordedClients...), *histories/4)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // trade has two torrents' members claim more than was received, for a number of
@@ -54,6 +55,7 @@ func (r *rig) replay(request torrent.RecordedRequest, scored map[window.ID][]byt
 }
 
 func TestReplayRebuildsOmittedCarriesFromAnyWindow(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	r := newRig(t, model.DayMs/100)
 	scored := r.trade(130)
 	follow := 0

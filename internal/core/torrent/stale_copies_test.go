@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // insisting is a witness that keeps the manual's rule of a new peer id for each stay, and sends each event until it
@@ -170,6 +171,7 @@ func (w *insisting) play() (problem string) {
 }
 
 func TestStaleCopiesOfWitnessEventsChangeNoVerdict(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const timesAsMany = 10 // these histories are short
 	for seed := *finalityFirst; seed < *finalityFirst+timesAsMany*(*finalitySeeds); seed++ {

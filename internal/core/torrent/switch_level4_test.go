@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var switchedHistories = flag.Int("switched-histories", 6, "how many histories of each client to count across the switch to level 4")
@@ -66,6 +67,7 @@ func (s *switches) String() string {
 }
 
 func TestGeneratedHistoriesAcrossTheSwitchToLevel4(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, echo := range []echoing{latest, never} {
 		for _, n := range networks {
 			t.Run(fmt.Sprint(n.name, ", echoed: ", echo == latest), func(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // This file generates the announces of a Transmission with several tiers of URLs. Each tier has its
@@ -376,6 +377,7 @@ func TestACompletedWithoutItsStartIsASnatch(t *testing.T) {
 }
 
 func TestGeneratedHistoriesOfTiersWithTrackerIDs(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	clients := append(slices.Clone(tieredClients),
 		tierHabits{name: "version 4, one of two URLs fails", prefix: fourth, tiers: 2, fails: true},
 		tierHabits{name: "one URL in trouble", prefix: third, tiers: 1, trouble: 20},

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // strangers is a swarm in which no peer observation is a member.
@@ -84,6 +85,7 @@ func (b atLevel2) Code(c *codec.Coder) {
 }
 
 func TestTheColdStoreChangesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	policy := model.DefaultPolicy(coldStoreStepMs, coldStoreStepMs)
 	var takenBack, expired int
 	for seed := range uint64(20) {

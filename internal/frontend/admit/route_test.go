@@ -10,6 +10,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // route delays a node's packets and is never full. Its clients repeat a SYN as Linux does.
@@ -152,6 +154,7 @@ type hiccup struct {
 var hiccups = map[string]hiccup{"stall": {2500, 1, 4 * time.Second}, "surge": {600, 2, time.Second}, "both": {2500, 2, 4 * time.Second}}
 
 func TestALongerRouteIsPutUpWithAfterAStallOrInASurge(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, h := range hiccups {
 		t.Run(name, func(t *testing.T) {

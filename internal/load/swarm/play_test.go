@@ -12,12 +12,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
 )
 
 // Two machines play every role against a real cluster, which loses a node on the way.
 func TestTheTruthIsWhatTheClusterCounts(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const machines, interval = 2, config.Duration(2 * time.Second)
 	cluster := localtest.Start(t, local.Options{Cluster: config.Cluster{Window: interval, Interval: interval, TorrentShards: 2, MemberShards: 1}})
 	api, err := client.New(cluster.APIURLs(), cluster.Token)

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -105,6 +106,7 @@ func declared(t *testing.T, options Options, size func() int64) *Engine {
 
 // Each stage has hostile tests of its own. This one feeds each the others' output.
 func TestNonsenseLeavesTheTotalsSound(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -157,6 +159,7 @@ func snapshots(t *testing.T, e *Engine, restore bool) (all []byte) {
 }
 
 func TestRestartsChangeNothingAmidNonsense(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -184,6 +187,7 @@ func TestRestartsChangeNothingAmidNonsense(t *testing.T) {
 }
 
 func TestAFloodCannotSwellAWindow(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const announces, inputBytesMax = 2_000_000, 16 << 20
 	var largest int
 	options := Options{WindowMs: 1800_000, IntervalMs: 1800_000}

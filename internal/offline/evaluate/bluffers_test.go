@@ -4,11 +4,13 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
 // Answering a closed audit, or a probe with one block, once made an early account a first seeder.
 func TestAStormPaysNoSeederThatHasSentNoGoodPiece(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-bluffed")
 	if err != nil {
@@ -22,6 +24,7 @@ func TestAStormPaysNoSeederThatHasSentNoGoodPiece(t *testing.T) {
 }
 
 func TestAStormPaysNothingForABareFallInLeft(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-dataless")
 	if err != nil {
@@ -41,6 +44,7 @@ func TestAStormPaysNothingForABareFallInLeft(t *testing.T) {
 }
 
 func TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, members := range []int{250, 1000} { // the regression needs 300
 		scenario, err := simulate.Find("storm-dataless")
@@ -60,6 +64,7 @@ func TestAStormOfNewcomersPaysDatalessAccountsNoMoreThanTheyAreCharged(t *testin
 
 // With a limit on each member alone, two thirds of these claims were paid.
 func TestASurgeLimitsWhatDatalessAccountsGainTogether(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("surge-dataless")
 	if err != nil {
@@ -79,6 +84,7 @@ func TestASurgeLimitsWhatDatalessAccountsGainTogether(t *testing.T) {
 }
 
 func TestAStormsFirstSeederMustSendAGoodPiece(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-usurped")
 	if err != nil {
@@ -93,6 +99,7 @@ func TestAStormsFirstSeederMustSendAGoodPiece(t *testing.T) {
 
 // Fakers that share the crowd's prior cost it about three points.
 func TestFakersDoNotSpoilThePriorOfAStormWithoutWitnesses(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-unwatched")
 	if err != nil {
@@ -103,6 +110,7 @@ func TestFakersDoNotSpoilThePriorOfAStormWithoutWitnesses(t *testing.T) {
 }
 
 func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-revived")
 	if err != nil {
@@ -119,6 +127,7 @@ func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
 // Without witnesses nothing measures their lines, so they bear more than their share of a gap of a tenth.
 // TestALargeStormWithoutWitnessesShortsItsSeeders in package score/v2 shows why no rule can pay them all.
 func TestALargeStormWithoutWitnessesPaysItsSeedersMostOfTheirBytes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-revived")
 	if err != nil {

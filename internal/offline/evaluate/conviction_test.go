@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
@@ -63,6 +64,7 @@ var everyLiarConvictable = map[string]func(*Job){
 // An earlier design convicted most victims of each kind. The bar here is that of 200 members,
 // which is lower than any large site's.
 func TestEnemiesGetNobodyConvicted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for name, days := range map[string]int64{
 		"besieged+besieged-new+split-route+stalled+queued":                      2,
@@ -92,6 +94,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 }
 
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host", "triplers+ring-everywhere+flaky+silent-host"} {
 		for setting, change := range everyLiarConvictable {
@@ -126,6 +129,7 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 
 // A fifth of the trials go missing here, and each is a lost bet, so convictions take longer.
 func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for setting, change := range everyLiarConvictable {
 		t.Run(setting, func(t *testing.T) {

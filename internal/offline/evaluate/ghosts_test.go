@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
@@ -134,6 +135,7 @@ func sumHaunting(outcome *simulate.Outcome, results []backtest.Result, cases []c
 
 // A small community is seen less well in three days, since a ghost that poses as a seeder must first be suspected.
 func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	h := haunt(t, "ghost-leechers+canaries", 300, 3, 1, true)
 	if t.Log(h); float64(h.charged) < 0.7*float64(h.hidden) || h.paid() < 0.98 || h.overcharged > 0 {
@@ -142,6 +144,7 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 }
 
 func TestOtherSourcesBesideInflatersAreNotChargedUnasked(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	h := haunt(t, "other-sources+crashes+addresses+ring-everywhere+fakers+canaries", 200, 2, 1, false)
 	if t.Log(h); h.honestCharged > 0 || h.listed == 0 {

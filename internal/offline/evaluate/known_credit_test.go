@@ -6,12 +6,14 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
 // Each limit is what the design or a target allows, and the scorer is far from all of them. Any change to the
 // audits draws these communities anew, so each bound lies a little past the worst seed that was seen.
 func TestKnownBugCheatsArePaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, c := range []struct {
 		scenario   string

@@ -5,11 +5,13 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
 // Such a host once made one honest member in seventeen suspect.
 func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-lying-host")
 	if err != nil {

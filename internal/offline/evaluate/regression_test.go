@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
@@ -38,6 +39,7 @@ func (f floor) checkRun(t *testing.T, run *Run) {
 }
 
 func TestRecordedTraces(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for edit, limits := range map[string]floor{
 		"honest": {honestCredited: 97},
@@ -62,6 +64,7 @@ func TestRecordedTraces(t *testing.T) {
 }
 
 func TestScenarios(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, c := range []struct {
 		name   string

@@ -3,10 +3,13 @@ package evaluate
 import (
 	"strings"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // The limits leave room for the chance of one small run. With plain lists it credits about 91% and pays 20%.
 func TestFixedNeighboursTellAStormsCheatsFromItsFastMembers(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	jobs, err := StormJobs(2000, Seeds{First: 1, Count: 1})
 	if err != nil {

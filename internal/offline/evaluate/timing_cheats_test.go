@@ -5,11 +5,13 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
 // Each claims a hundredth of a release's traffic, which is less than the timing error of its periods.
 func TestFakersThatHideInTheTimingErrorAreNotPaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("gleaners")
 	if err != nil {
@@ -25,6 +27,7 @@ func TestFakersThatHideInTheTimingErrorAreNotPaid(t *testing.T) {
 // The limit holds in about one such community of four, and any change to the audits draws the community anew. So
 // this keeps level 3's rules, and the next test compares the newest with those. TestKnownBugCheatsArePaid has one of the others.
 func TestCheatsThatLieAroundOutagesAreSometimesUnpaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("outage-cheats")
 	if err != nil {
@@ -39,6 +42,7 @@ func TestCheatsThatLieAroundOutagesAreSometimesUnpaid(t *testing.T) {
 
 // This is the community of the test above, under the newest rules.
 func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("outage-cheats")
 	if err != nil {
@@ -52,6 +56,7 @@ func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
 
 // Without audits both levels judge the same announces, so the comparison has no noise.
 func TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for _, name := range []string{"outage-cheats", "ring-rotating"} {
 		t.Run(name, func(t *testing.T) {

@@ -3,10 +3,13 @@ package evaluate
 import (
 	"fmt"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // They are never convicted. At level 3 the others' convictions lowered the bar of payment for them, and one seed in three failed.
 func TestCheatsThatCannotBeDialledAreNotPaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := uint64(2); seed <= 20; seed++ {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/accesslog"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -67,6 +68,7 @@ func expectExact(t *testing.T, s simulate.Scenario, write func(*trace.Line), wri
 }
 
 func TestABacktestWithoutLostRequestsIsExactInEveryCommunity(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, s := range append(simulate.Scenarios(), scenario(t, "hard+flaky"), scenario(t, "twinned+crashes+flaky")) {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -42,6 +43,7 @@ func TestTheProductCountsWhatTheTruthSays(t *testing.T) {
 }
 
 func TestBacktestOfAnAuditedTraceEndsWhereTheLoopDid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	s := small(scenario(t, "fakers+ring+outage+addresses"))
 	engine, err := backtest.New(backtest.Options{WindowMs: s.IntervalMs, IntervalMs: s.IntervalMs})
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -45,6 +46,7 @@ func judgeOn(t *testing.T, intervalMs int64, written []byte, layout fsm.Layout, 
 // A member's findings of one moment are judged in the order in which their shards deliver them, and a cluster does not fix
 // that order. It can move a member's allowance between them, so this test fixes it.
 func TestTheNumberOfShardsChangesNoVerdict(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, name := range []string{"fakers+ring+addresses", "storm"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

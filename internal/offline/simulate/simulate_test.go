@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -60,6 +61,7 @@ func TestTheSeedDecidesTheTrace(t *testing.T) {
 }
 
 func TestEveryScenarioIsAValidTraceWithAConsistentTruth(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, s := range simulate.Scenarios() {
 		t.Run(s.Name, func(t *testing.T) {
 			t.Parallel()

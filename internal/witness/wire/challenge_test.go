@@ -8,6 +8,8 @@ import (
 	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 const challengePieces, challengePieceBytes = 64, 256
@@ -56,6 +58,7 @@ func (r *remote) serveOnlyPieceZero() (lacking []uint) {
 }
 
 func TestOneStoredPiecePassesOnlyIfItIsDrawn(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const seeds, rounds = 2 * challengePieces, 8
 	unchoke, everything := pp.Message{Type: pp.Unchoke}, pp.Message{Type: pp.HaveAll}
 	for name, play := range map[string]func(r *remote, lacking []uint){

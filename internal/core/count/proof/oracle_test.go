@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 var oracleHistories = flag.Int("oracle-histories", 3000, "how many random histories to check for each client")
@@ -81,6 +82,7 @@ func randomHistory(random *rand.Rand, prefix string) (h oracle.History, follows 
 const unmeasured = "-XX1000-"
 
 func TestNoWorldHasLessThanIsCounted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, prefix := range []string{"-qB4520-", "-lt0D80-", "A2-1-36-", unmeasured, "-TR3000-", "-TR4000-"} {
 		t.Run(prefix, func(t *testing.T) {
 			t.Parallel()

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // A completed that said paused behind a failed stopped once passed for a further run.
@@ -34,6 +35,7 @@ func TestAModelOfAPartialSeedIsNeverCountedTooHigh(t *testing.T) {
 
 // The oracle is given the true events, and the counter what a partial seed says in their place.
 func TestNoWorldOfAPartialSeedHasLessThanIsCounted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, prefix := range []string{"-TR3000-", "-TR4000-"} {
 		for name, deaf := range map[string]bool{"deaf": true, "echoing": false} {
 			t.Run(prefix+name, func(t *testing.T) {

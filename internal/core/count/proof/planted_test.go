@@ -7,10 +7,13 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Each error is planted in a copy of the source, and the oracle must find a world with less than is then counted.
 func TestTheOracleCatchesPlantedErrors(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	if testing.Short() {
 		t.Skip("compiles the package once for each error")
 	}

@@ -15,6 +15,7 @@ import (
 	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 const (
@@ -185,6 +186,7 @@ func (h *history) check(t *testing.T, seed uint64, minting bool) (backed int64) 
 }
 
 func TestNothingIsBackedBeyondDownloadsAndTakes(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for level := model.Level2; level <= model.LevelMax; level++ {
 		var backed int64
 		for seed := range uint64(400) {
@@ -200,6 +202,7 @@ func TestNothingIsBackedBeyondDownloadsAndTakes(t *testing.T) {
 }
 
 func TestAStateOfVersion1IsConverted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for level := model.Level2; level <= model.LevelMax; level++ {
 		var unswitched, switched float64
 		for seed := range uint64(100) {

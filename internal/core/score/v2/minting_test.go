@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // puppets has a cheat claim a copy for each of some accounts, in swarm after swarm.
@@ -120,6 +121,7 @@ func TestAMemberBacksTwoChargedCopiesInThirtyDays(t *testing.T) {
 }
 
 func TestFreeDownloadsBetweenTheSameMembersAreCapped(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, count := range map[string]int{"one": 1, "thirteen": 13, "forty": 40} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)

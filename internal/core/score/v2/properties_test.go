@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // honestPeer moves bytes minute by minute, and reports exactly what it has moved.
@@ -72,6 +73,7 @@ func (p *honestPeer) fetch(from *honestPeer) bool {
 }
 
 func TestHonestMembersWithExactBooksArePaidInFull(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const swarms = 150
 	// Odd seeds have peers that sleep for hours.
 	for _, seed := range []uint64{0, 1, 2, 3, 5, 9, 15} {
@@ -125,6 +127,7 @@ func (s *swarm) invent(random *rand.Rand, member model.MemberID, fromMs int64, d
 }
 
 func TestAccountsWithNoDataGainNoMoreThanTheDesignAllows(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const swarms = 200
 	for name, c := range map[string]struct {
 		freeleech, witnesses bool

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -37,6 +38,7 @@ func TestAnInflaterCanPassForTheOnlyFirstSeeder(t *testing.T) {
 
 // Two newcomers claim the only copy, one of them windows late. Until one sends a piece, nothing says which has the data.
 func TestAFakerWhoseClaimFitsTakesALateSeedersCopy(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, c := range map[string]struct{ early, late model.MemberID }{"the seeder is late": {cheat, seeder}, "the faker is late": {seeder, cheat}} {
 		for _, lateAt := range []int64{55, 67, 70, 95} {
 			for _, audited := range []bool{false, true} {

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // Transfers straddle every window's end, so each has a timing error beyond the slack.
@@ -91,6 +92,7 @@ func (s *site) lateSeeder(atMs, days int64) *swarm {
 
 // The books balance, because a claim counts in them only as far as anyone can have received it.
 func TestAFakerDoesNotGetTheCopyOfASeederThatReportsLate(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for _, copies := range []int64{2, 10} {
 		t.Run(fmt.Sprint(copies), func(t *testing.T) {
 			s := newSite(t)
@@ -110,6 +112,7 @@ func TestAnOutageOfTheWitnessesPaysNoClaimThatWaitsForAPiece(t *testing.T) {
 
 // Its claim fits the books exactly, and only its record speaks against it.
 func TestAKnownFakerGetsWhatOthersLeaveOnlyAfterAGoodPiece(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, servesLater := range map[string]bool{"no piece": false, "a piece days later": true} {
 		t.Run(name, func(t *testing.T) {
 			const idle = 6

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // client is how a generated peer names its announces.
@@ -78,6 +79,7 @@ func (n network) deliver(random *rand.Rand, sent []arrival) []arrival {
 }
 
 func TestGeneratedHistories(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const histories = 20_000
 	replays := network{copied: 20, replayed: 30}
 	delays := network{copied: 20, replayed: 30, delayed: 20}

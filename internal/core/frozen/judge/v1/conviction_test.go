@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // client says what a member sends to a witness that asks for take bytes, and what
@@ -127,6 +128,7 @@ func TestGuiltNeedsMoreThanEvidence(t *testing.T) {
 
 // The bound must hold for each honest member whatever it is like, and not just on average.
 func TestHonestMembersPassOneOverAlphaNoMoreOftenThanAlpha(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	const members, trials = 200, 80
 	var random *rand.Rand
 	for name, behave := range map[string]client{
