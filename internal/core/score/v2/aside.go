@@ -16,6 +16,7 @@ func (s *scorer) weighClaims(a *assessment) {
 	if !s.setAside(a) {
 		return
 	}
+	a.beforeAside = slices.Clone(a.Results)
 	s.gather(a) // the priors depend on whether a gap remains
 	rest := a.withoutAside()
 	for i, result := range posterior.Solve(rest.Claims, rest.Gap) {

@@ -44,6 +44,8 @@ type assessment struct {
 	// aside is each account's part of the gap that the others need not explain, or nil: see setAside.
 	aside    []float64
 	asideSum float64
+	// beforeAside is the results with the whole gap, if some of it is set aside.
+	beforeAside []posterior.Result
 	// pieceless is the unpaid upload that was claimed with no piece, by members with no other sign of the data.
 	pieceless float64
 	// dataless is all unpaid upload of such members.
@@ -231,7 +233,7 @@ func (s *scorer) pay(a *assessment) {
 		reserve = 0 // it would go to whoever made so large a gap
 	}
 	a.Budget = min(own+reserve, drawn+max(0, s.spendable))
-	for i, share := range a.shares() {
+	for i, share := range s.stages.shares(s, a) {
 		e := &a.entries[i]
 		more := max(0, min(exact.Amount(share.Backed), e.pooled())-e.drawn)
 		if share.Backed >= float64(e.pooled()) {

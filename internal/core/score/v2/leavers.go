@@ -71,9 +71,16 @@ func (s *scorer) findLeavers(a *assessment) (assured map[model.MemberID]float64)
 
 // believed returns how much of a claim would be paid if its member's proof were whole, and there were downloads enough.
 func (a *assessment) believed(i int) float64 {
+	if !a.entries[i].sendsGoodData() {
+		return 0
+	}
+	return a.believedIfProved(i)
+}
+
+// believedIfProved is the same for a member that may have sent no piece yet.
+func (a *assessment) believedIfProved(i int) float64 {
 	e := &a.entries[i]
 	switch {
-	case !e.sendsGoodData():
 	case a.storm.solved():
 		payee := a.storm.payees[i]
 		payee.Most = e.reached(a.period)

@@ -19,6 +19,8 @@ type partlyProved struct {
 	// left is set if those have left when the record ends. If wholeAt is set, they give a whole proof in that window.
 	left    bool
 	wholeAt int64
+	// noPiece is set if they give not even a partial proof at first.
+	noPiece bool
 }
 
 // play returns the copies that those members are paid, and those that the others are.
@@ -31,7 +33,9 @@ func (c partlyProved) play(t *testing.T) (theirs, others float64) {
 		if slices.Contains(c.partial, member) || member == onePieceFaker {
 			piece.PartBytes = c.partBytes
 		}
-		h.reports = append(h.reports, piece)
+		if !c.noPiece || !slices.Contains(c.partial, member) {
+			h.reports = append(h.reports, piece)
+		}
 	}
 	for i := 0; i < len(c.partial) && c.wholeAt != 0; i++ {
 		h.reports = append(h.reports, evidence.Observation{
@@ -39,7 +43,7 @@ func (c partlyProved) play(t *testing.T) (theirs, others float64) {
 		})
 	}
 	var result evidence.Result
-	for n := range int64(closedAgeMax) {
+	for n := range closedAgeMax + c.wholeAt {
 		in := h.inputs(n, result.ScorerState)
 		if in.Audited = true; n == 0 {
 			in.Storm = record

@@ -5,6 +5,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	v1 "github.com/lanternhold/lanternhold/internal/core/frozen/score/v1"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
 )
 
 // stages is the steps that feature level 4 replaced. A window chooses them once, by its policy,
@@ -20,6 +21,8 @@ type stages struct {
 	showedData func(s *scorer, a *assessment, e *entry) bool
 	// weigh sets a period's results.
 	weigh func(s *scorer, a *assessment)
+	// shares divides a period's budget.
+	shares func(s *scorer, a *assessment) []payment.Share
 	// afterRivals is told what an account has just drawn, and returns how much of all its draws is paid now.
 	afterRivals func(s *scorer, a *assessment, e *entry, drawn int64) int64
 	// unaskedMakeTheGap reports whether the gap is the claims of members that have shown no sign of the data.
@@ -42,7 +45,7 @@ func stagesOf(policy *model.Policy) stages {
 		convert: (*state).keepUnusedDownloads, notePresence: (*scorer).notePresence, notePieces: (*scorer).notePieces,
 		showedData: (*scorer).showedData, afterRivals: (*scorer).afterRivals, patientBar: true, piecesLapse: true,
 		overdue: (*scorer).overdue, displaced: (*scorer).displaced, weigh: (*scorer).weighWithLeavers,
-		unaskedMakeTheGap: unaskedMakeTheGap,
+		unaskedMakeTheGap: unaskedMakeTheGap, shares: (*scorer).sharesAfterReservations,
 	}
 }
 

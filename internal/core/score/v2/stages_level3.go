@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
 )
 
 // level3Stages replays the windows of feature levels 2 and 3.
@@ -23,6 +24,7 @@ func level3Stages() stages {
 		showedData:  func(_ *scorer, _ *assessment, e *entry) bool { return e.sendsGoodData() },
 		afterRivals: func(_ *scorer, _ *assessment, _ *entry, drawn int64) int64 { return drawn },
 		weigh:       (*scorer).weigh,
+		shares:      func(_ *scorer, a *assessment) []payment.Share { return a.shares() },
 		displaced:   func(*scorer, *assessment, *entry) int64 { return 0 },
 		overdue:     func(*scorer, *period) float64 { return 0 },
 
