@@ -36,7 +36,8 @@ func (f *frame) beginRun(p *peer) { p.activity = activity{startedAtSec: uint32(f
 // noteAnnounce follows the setting of p.heardAtMs.
 func (s *Shard) noteAnnounce(sw *swarm, p *peer, a *model.Announce, listDebt uint16) {
 	// The flag would let a replaced passkey speak from anywhere for a peer whose own is unknown.
-	if own := !a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown; own && a.CountOnly && !p.listed() {
+	own := !a.OldPasskey || p.passkeys.latest != model.PasskeyUnknown
+	if own && a.CountOnly && !p.listed() {
 		p.flags |= flagCutOff
 	}
 	run := &p.activity

@@ -111,7 +111,8 @@ func (sw *swarm) recordsNear(endpoints []netip.AddrPort) iter.Seq[*peer] {
 			key := keyOf(endpoint)
 			for link := *x.head(key); link != 0; link = x.entries[link-1].next {
 				e := &x.entries[link-1]
-				if e.hash == key.hash && (key.port == 0 || e.port == key.port) && !yield(&sw.peers[(link-1)/2]) {
+				fits := e.hash == key.hash && (key.port == 0 || e.port == key.port)
+				if fits && !yield(&sw.peers[(link-1)/2]) {
 					return
 				}
 			}

@@ -125,7 +125,10 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 	s.addTombstones(&page, endedSinceMs, present)
 
 	changed := func(r *row) bool {
-		return !r.unpacked && r.changedAtMs >= next.sinceMs || r.unpacked && s.unpacked[r.hash].changedAtMs >= next.sinceMs
+		if r.unpacked {
+			return s.unpacked[r.hash].changedAtMs >= next.sinceMs
+		}
+		return r.changedAtMs >= next.sinceMs
 	}
 	for n, hash := range s.sweepQueue.firstByHash(next.hash, limit+1, changed) {
 		sw := s.swarm(hash)
@@ -138,7 +141,8 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 		page.Swarms = append(page.Swarms, SwarmCounts{sw.hash, sw.counts()})
 		for next.unread = min(next.unread, len(sw.peers)); next.unread > 0; next.unread-- {
 			p := &sw.peers[next.unread-1]
-			if p.role == roleAlias || p.changedAtMs() < next.sinceMs || !p.listed() && p.changedAtMs() < endedSinceMs {
+			longEnded := !p.listed() && p.changedAtMs() < endedSinceMs
+			if p.role == roleAlias || p.changedAtMs() < next.sinceMs || longEnded {
 				continue
 			}
 			if len(page.Peers) >= limit {

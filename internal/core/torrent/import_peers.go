@@ -44,7 +44,8 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 // importedInactive reports whether p was no longer active when it was imported. Its client may have had later
 // runs at the other tracker, so p is a base for its own run, and says nothing of any other.
 func (p *peer) importedInactive() bool {
-	return p.onlyImported() && !p.listed() && p.activity.unlistedSec == 0 && p.flags&(flagCutOff|flagReplaced) == 0
+	takenOff := p.activity.unlistedSec != 0 || p.flags&(flagCutOff|flagReplaced) != 0
+	return p.onlyImported() && !p.listed() && !takenOff
 }
 
 // importPeer makes a the base of its peer. It replaces the base of an earlier import, since the other

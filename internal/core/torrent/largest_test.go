@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"flag"
 	"math/rand/v2"
 	"runtime"
 	"testing"
@@ -10,26 +11,43 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
+var largestPeers = flag.Int("largest-peers", 25_000_000/12, "the peers of BenchmarkLargestSite")
+
+// idleAnnounce returns the announce of a qBittorrent that has uploaded nothing.
+func idleAnnounce(peer, torrents, members int, event model.Event, echo *model.Receipt) *model.Announce {
+	drawn := model.Mix(uint64(peer))
+	a := seeder(int(drawn%uint64(torrents)), 1+peer%members)
+	a.Event, a.Echo, a.PeerID = event, *echo, model.PeerID([]byte("-qB5040-............"))
+	for i := range 12 {
+		a.PeerID[8+i] = '0' + byte(drawn>>(5*i)%64)
+	}
+	return a
+}
+
 // BenchmarkLargestSite holds one of twelve shards of 25 million idle seeders on 5 million torrents.
 func BenchmarkLargestSite(b *testing.B) {
-	const peers, members = 25_000_000 / 12, 50_000
+	peers, members := *largestPeers, 50_000
 	r, commands := newRig(b, 1800_000), make([][]byte, fsm.PreviewMax)
+	echoes, chosen := make([]model.Receipt, peers), make([]int, len(commands))
+	var reply model.AnnounceReply
 	announce := func(peerOf func(i int) int, event model.Event) {
 		for i := range commands {
-			peer := peerOf(i)
-			a := seeder(int(model.Mix(uint64(peer))%(peers/5)), 1+peer%members)
-			a.Event = event
-			commands[i] = torrent.AppendAnnounce(commands[i][:0], a)
+			chosen[i] = peerOf(i)
+			commands[i] = torrent.AppendAnnounce(commands[i][:0], idleAnnounce(chosen[i], peers/5, members, event, &echoes[chosen[i]]))
 		}
 		r.shard.Preview(commands)
-		for _, command := range commands {
-			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, false)
+		for i, command := range commands {
+			if err := torrent.DecodeAnnounceReply(r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, command, true), &reply); err != nil {
+				b.Fatal(err)
+			}
+			echoes[chosen[i]] = reply.Receipt
 		}
+		r.nowMs++
 	}
 	empty := heapBytes()
-	for _, event := range []model.Event{model.EventStarted, model.EventNone} {
+	for _, event := range []model.Event{model.EventStarted, model.EventNone, model.EventNone} {
 		for first := 0; first < peers; first += len(commands) {
-			announce(func(i int) int { return first + i }, event)
+			announce(func(i int) int { return (first + i) % peers }, event)
 		}
 		r.deliver()
 		r.pass(1800_000)
@@ -41,7 +59,7 @@ func BenchmarkLargestSite(b *testing.B) {
 			for b.Loop() {
 				step()
 			}
-			b.ReportMetric(loaded/peers, "heap-B/peer")
+			b.ReportMetric(loaded/float64(peers), "heap-B/peer")
 		})
 	}
 	timed("collection", runtime.GC)

@@ -27,7 +27,8 @@ func (s *Shard) replaceOthers(sw *swarm, self int32, a *model.Announce) {
 		}
 		other := sw.edit(i)
 		// Two clients behind one NAT can name one port and take turns here, and still seed.
-		if a.Event == model.EventNone && a.Left == 0 && other.seedsAll() && other.heardAtMs >= s.clock.Ago(s.policy.LongestIntervalMs()) {
+		bothSeed := a.Event == model.EventNone && a.Left == 0 && other.seedsAll()
+		if bothSeed && other.heardAtMs >= s.clock.Ago(s.policy.LongestIntervalMs()) {
 			s.earn(sw, other)
 		}
 		other.flags |= flagReplaced

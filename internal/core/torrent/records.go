@@ -24,7 +24,9 @@ func (sw *swarm) latestOf(member model.MemberID) int32 {
 func (sw *swarm) latestExcept(member model.MemberID, skip func(*peer) bool) int32 {
 	latest := int32(noPeer)
 	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
-		if p := &sw.peers[i]; p.role != roleAlias && !skip(p) && (latest == noPeer || p.heardAtMs > sw.peers[latest].heardAtMs) {
+		p := &sw.peers[i]
+		later := latest == noPeer || p.heardAtMs > sw.peers[latest].heardAtMs
+		if p.role != roleAlias && !skip(p) && later {
 			latest = i
 		}
 	}

@@ -44,8 +44,8 @@ func (s *Shard) bookTour(sw *swarm, p *peer, draw uint64) {
 	if owes {
 		sw.buffer.LeaveOutgrownTour(member, s.heldBytes(sw, member), s.clock.NowMs)
 	}
-	if (owes || sw.asksEarly() && sw.storm.Arriving(member)) &&
-		sw.buffer.Book(member, sw.appendAddrs(endpoints[:0], p), owes, draw, sw.pieceLength, s.clock.NowMs) {
+	wanted := owes || sw.asksEarly() && sw.storm.Arriving(member)
+	if wanted && sw.buffer.Book(member, sw.appendAddrs(endpoints[:0], p), owes, draw, sw.pieceLength, s.clock.NowMs) {
 		sw.storm.NoteTour(member)
 	}
 }

@@ -62,7 +62,9 @@ func (s *Shard) recordEvents(events WitnessEvents, awaitedAtMs int64, admitter f
 		if event.Trial != nil && !s.policy.Follows(model.ClosedAudits) {
 			return fsm.Refuse(fsm.Invalid, "trials need feature level 2")
 		}
-		if sw := s.swarm(event.InfoHash); !s.policy.Follows(model.ClosedAudits) && sw != nil && sw.buffer != nil && !sw.buffer.WithinLimit(event) {
+		sw := s.swarm(event.InfoHash)
+		buffered := sw != nil && sw.buffer != nil
+		if !s.policy.Follows(model.ClosedAudits) && buffered && !sw.buffer.WithinLimit(event) {
 			return fsm.Refuse(fsm.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.hash, window.SessionsMax)
 		}
 	}

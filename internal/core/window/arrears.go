@@ -78,7 +78,9 @@ func (cov *coverage) isOnlyInDoubt(session uint64, in *evidence.Inputs) bool {
 // takes as many overdue windows of its own as put a host in arrears, or many more of its host's.
 func (cov *coverage) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
 	windows := cov.overdueWindows(s.host, nowMs, policy)
-	return s.barred || windows >= hostOverdueWindowsMax || windows >= overdueWindowsMax && (s.overdueWindows >= overdueWindowsMax || !policy.Follows(model.NumberedReports))
+	owesItself := s.overdueWindows >= overdueWindowsMax || !policy.Follows(model.NumberedReports)
+overdue := windows >= overdueWindowsMax && owesItself
+return s.barred || windows >= hostOverdueWindowsMax || overdue
 }
 
 // isCutOff reports whether a session is closed and no report may reopen it.

@@ -69,7 +69,8 @@ func (cov *coverage) numbersOn(s *session, event *model.WitnessEvent, nowMs int6
 		if !before.final || before.lastSeq+1 != report.Seq || before.coveredToMs() > report.FromMs {
 			continue
 		}
-		if before.coveredToMs() == report.FromMs || s.traced() && s.joined && s.beginsAtJoin(report.Period, nowMs, policy) {
+		fromJoin := s.traced() && s.joined && s.beginsAtJoin(report.Period, nowMs, policy)
+if before.coveredToMs() == report.FromMs || fromJoin {
 			return true
 		}
 	}

@@ -164,7 +164,9 @@ func (b *Buffer) Assignments() iter.Seq2[*model.Assignment, int64] {
 func (b *Buffer) Tasks(nowMs int64) iter.Seq[*model.Assignment] {
 	return func(yield func(*model.Assignment) bool) {
 		for _, a := range b.audits {
-			if s := b.sessionOf(a); s != nil && s.open() && nowMs < a.ToMs && !yield(&a.Assignment) {
+			s := b.sessionOf(a)
+running := s != nil && s.open() && nowMs < a.ToMs
+if running && !yield(&a.Assignment) {
 				return
 			}
 		}
@@ -206,7 +208,8 @@ func (b *Buffer) Hear(heard Heard, nowMs int64) {
 		a.trial.Claimed = model.Add(a.trial.Claimed, heard.Uploaded)
 		a.counted = heard.Current && b.witnessLeft(a)
 	}
-	if heard.Current && (nowMs >= a.ToMs || a.Kind != model.AuditClosed && a.counted) {
+	over := nowMs >= a.ToMs || a.Kind != model.AuditClosed && a.counted
+if heard.Current && over {
 		a.trial.ToMs = nowMs
 	}
 }
@@ -219,7 +222,8 @@ func (b *Buffer) hearLingering(a *audit, heard Heard, nowMs int64) {
 	if a.lingersUntilMs == 0 && (b.witnessLeft(a) || nowMs >= a.ToMs) {
 		a.lingersUntilMs = nowMs + a.lingerMs
 	}
-	if a.lingersUntilMs != 0 && (nowMs >= a.lingersUntilMs || a.trial.Disturbed || heard.Stopped) {
+	ends := nowMs >= a.lingersUntilMs || a.trial.Disturbed || heard.Stopped
+if a.lingersUntilMs != 0 && ends {
 		a.trial.ToMs = nowMs
 	}
 }
@@ -270,7 +274,8 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 			return false // until then a repeated assignment must be recognized
 		}
 		s := b.sessionOf(a)
-		if s != nil && !s.joined && len(s.spans) == 0 && s.open() {
+		neverCame := s != nil && !s.joined && len(s.spans) == 0
+if neverCame && s.open() {
 			s.closedAtMs = clock.NowMs // the witness never came
 		}
 		if a.IsTour() {
@@ -288,7 +293,8 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 		if a.Kind == model.AuditWatch || a.strayed {
 			return true
 		}
-		if a.trial.ToMs == 0 || a.Shown && (s == nil || !s.complete()) {
+		unreported := a.Shown && (s == nil || !s.complete())
+if a.trial.ToMs == 0 || unreported {
 			return a.ToMs < voidBeforeMs
 		}
 		b.noteEvidence(a.trial.FromMs, clock, policy)

@@ -133,7 +133,8 @@ func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 		}
 	}
 	b.sessions = shrink(slices.DeleteFunc(b.sessions, func(s *session) bool {
-		return s.complete() && s.lastAtMs() < cutoffMs || !s.open() && s.lastAtMs() < gapsCutoffMs
+		gapsAreOld := !s.open() && s.lastAtMs() < gapsCutoffMs
+return gapsAreOld || s.complete() && s.lastAtMs() < cutoffMs
 	}))
 	b.coldStore.expire(cutoffMs)
 	b.dropGrants()

@@ -65,7 +65,8 @@ func (b *Buffer) AssignDrawn(a *model.Assignment, scene *Scene, clock *Clock, po
 	if d := b.drawnOf(a.Member); d != nil {
 		return d.ID == a.ID
 	}
-	if a.ToMs <= clock.NowMs || len(b.closedAudits.drawn) >= drawnMax || b.OnTrial(a.Member) || b.Audited(a.Member) {
+	occupied := b.OnTrial(a.Member) || b.Audited(a.Member)
+if a.ToMs <= clock.NowMs || len(b.closedAudits.drawn) >= drawnMax || occupied {
 		return false
 	}
 	b.isolate(a, scene, policy)

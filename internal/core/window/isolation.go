@@ -84,7 +84,8 @@ func (b *Buffer) disturb(leecher model.MemberID, nowMs int64) {
 	index := b.indexed()
 	index.undisturbed = slices.DeleteFunc(index.undisturbed, func(a *audit) bool {
 		e := b.isolationOf(a.Member)
-		a.trial.Disturbed = a.Member != leecher && a.trial.ToMs == 0 && (e == nil || e.knows(leecher))
+		exposed := a.Member != leecher && a.trial.ToMs == 0
+a.trial.Disturbed = exposed && (e == nil || e.knows(leecher))
 		return a.trial.Disturbed
 	})
 }

@@ -97,12 +97,14 @@ func (book *auditBook) AuditHistory(member model.MemberID) AuditHistory {
 func (b *Buffer) Invites(member model.MemberID) bool {
 	audits, trials := b.AuditHistory(member), b.TrialHistory(member)
 	asked := audits.Idle + audits.Busy + audits.Sampled
-	return audits.Verified == 0 && (asked%2 == 1 || asked == 0 && trials.Unreached())
+	inTurn := asked%2 == 1 || asked == 0 && trials.Unreached()
+return audits.Verified == 0 && inTurn
 }
 
 func (book *auditBook) countOutcome(a *audit, policy *model.Policy) {
 	t, level2 := &a.trial, policy.Follows(model.ClosedAudits)
-	if !t.Shown || !level2 && (t.Kind != model.AuditClosed || t.Disturbed) {
+	closed := t.Kind == model.AuditClosed && !t.Disturbed
+if !t.Shown || !level2 && !closed {
 		return
 	}
 	i, ok := book.findOutcomes(t.Member)

@@ -142,7 +142,8 @@ func (s *session) hasFirst() bool { return len(s.spans) > 0 && s.spans[0].FromMs
 
 // complete reports whether the session has ended and no report of it is missing.
 func (s *session) complete() bool {
-	return s.final && len(s.spans) == 1 && s.hasFirst() && !s.numbers.skipsAny()
+	wholeTime := s.final && len(s.spans) == 1 && s.hasFirst()
+return wholeTime && !s.numbers.skipsAny()
 }
 
 // lacks reports whether part of period lies in the session and in no report.
@@ -167,7 +168,8 @@ func (s *session) repeats(report *model.WitnessReport) bool {
 		return false // another session's, under the same number
 	}
 	if report.LengthMs() == 0 {
-		return report.Seq <= s.lastSeq && s.covers(report.Period) && (s.final || !report.Final)
+		endsIt := report.Final && !s.final
+return report.Seq <= s.lastSeq && s.covers(report.Period) && !endsIt
 	}
 	return s.covers(report.Period) || report.Seq <= s.lastSeq &&
 		slices.ContainsFunc(s.spans, func(span model.Period) bool { return span.OverlapMs(report.Period) > 0 })
@@ -225,7 +227,9 @@ func (s *session) cover(period model.Period, limit int) bool {
 
 func (b *Buffer) openSession(host model.HostID, witness string, startMs, nowMs int64) *session {
 	for _, a := range b.audits {
-		a.strayed = a.strayed || a.Shown && a.Host == host && a.Witness == witness
+		if a.Shown && a.Host == host && a.Witness == witness {
+a.strayed = true
+}
 	}
 	b.sessionsEver++
 	s := &session{id: b.sessionsEver, host: host, witness: witness, public: true, startMs: startMs, heardAtMs: nowMs}
@@ -273,7 +277,8 @@ func (s *session) isRetriedBy(join *model.WitnessJoin, policy *model.Policy) boo
 	if s.join.PeerID != join.PeerID {
 		return false
 	}
-	return !policy.Follows(model.NumberedReports) || s.join.Assignment == join.Assignment && (s.join.Addr == join.Addr || s.open() || s.isWidenedBy(join))
+	addressFits := s.join.Addr == join.Addr || s.open() || s.isWidenedBy(join)
+return !policy.Follows(model.NumberedReports) || s.join.Assignment == join.Assignment && addressFits
 }
 
 // isWidenedBy reports whether a join under the session's peer id and assignment is for its other address family.

@@ -40,7 +40,9 @@ func (b *Buffer) Book(member model.MemberID, endpoints []netip.AddrPort, urgent 
 	var chosen *audit
 	for i := range tours {
 		a := tours[(draw%uint64(len(tours))+uint64(i))%uint64(len(tours))]
-		if places := a.places(pieceLength, nowMs); (places > int64(len(a.booked))/2 || urgent && places > 0) && b.touring(a, nowMs) && !slices.Contains(a.booked, member) {
+		places := a.places(pieceLength, nowMs)
+hasRoom := places > int64(len(a.booked))/2 || urgent && places > 0
+if hasRoom && b.touring(a, nowMs) && !slices.Contains(a.booked, member) {
 			if chosen = cmp.Or(chosen, a); b.sessionOf(a).witnessShown().reaches(endpoints) {
 				chosen = a
 				break
@@ -71,7 +73,8 @@ func (b *Buffer) bookings() map[model.MemberID][]*audit {
 // up can come back, so there may be two, and their order differs after a restore.
 func (b *Buffer) tourOf(member model.MemberID, nowMs int64) (found *audit) {
 	for _, a := range b.bookings()[member] {
-		if b.touring(a, nowMs) && !b.hasOutgrown(member, a) && (found == nil || a.ID < found.ID) {
+		earlier := found == nil || a.ID < found.ID
+if earlier && b.touring(a, nowMs) && !b.hasOutgrown(member, a) {
 			found = a
 		}
 	}
