@@ -69,3 +69,11 @@ no new version, but cannot follow a frame that broke off in the middle.
 The test of damage during a rebuild failed about once in 40 runs on a starved machine, for two reasons. The test's own flush could start a compaction, which had read the tables before
 they were spoiled. And the scrub read through Pebble's cache, so it passed over a spoiled block that was cached, as each group's first is after a start.
 Mending the test alone left 4 failures in 87 runs, and the scrub alone 3 in 137. With both there was none in 189. The scrub now checks each table's file with a reader of its own.
+
+## The rule as built
+
+Data is *damaged* if it fails its checksum, is missing or cut short, or cannot be read in three tries. The node moves only that part to
+`damaged/` and rebuilds it. A running node checks its files' sizes every 5 s, and writes a damaged log again from memory. With a damaged history it goes on voting meanwhile, and needs room for a second copy.
+
+A node exits with the reason, and changes nothing, when a write or sync fails, when a sound file cannot be decoded, or when its data
+belongs to another cluster, node or feature level.

@@ -1,6 +1,6 @@
 # The run at full size, at feature level 2
 
-[Evaluation](../docs/evaluation.md#at-full-size) has the recipe and the result. [The earlier run](swarm-runs.md#at-full-size) was at level 1.
+[The summary](#summary-of-both-runs) has the recipe and the result. [The earlier run](swarm-runs.md#at-full-size) was at level 1.
 
 ## What changed in the method
 

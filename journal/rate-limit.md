@@ -93,3 +93,10 @@ The first version looked the marks up under the announce's key. A review showed 
 So a reassignment now notes the marks and the last `seq` under the peer id alone. The same review then found a delayed request of the run before, so a peer that has just restarted
 gets its record back only after the grace, and what it sent meanwhile is remembered. A run that ends within that grace is lost. `TestManyClientsThatTakeTurnsWithRecordsAreCountedOnce` is exact with 12 and 100 clients, with replays,
 with `seq`, with a spent quota, and after the histories have overflowed. An announce past the quota takes 5 to 21 µs.
+
+## The limits as built
+
+A member may send 500 announces a second, with a burst of 5,000. Beyond those it has a reserve for `stopped` and `completed`, and another for the rest.
+Each holds 200,000 and refills at 100 a second, and one torrent may use each 16 times in 5 minutes. Scrapes may name 500 torrents a second, with a burst of 100,000, 200 at a time.
+
+Counters are cumulative, so the next announce carries the bytes of a refused one. For 10 s after a refusal, the address gets TLS handshakes only when nobody else waits.

@@ -3,7 +3,7 @@
 ## Problem
 
 After a reboot a replica needed every other voter's answer, or a confirmed leader's ([doubt after a restart](doubt-after-restart.md)). With five replicas, a power cut beside one dead machine would so have needed an operator, and more often than with three.
-The rule is in [docs/recovery.md](../docs/recovery.md#the-rule), and its proof is [below](#the-proof).
+The rule is in [the package's comment](../internal/cluster/replica/doc.go), and its proof is [below](#the-proof).
 
 ## Options
 
@@ -57,7 +57,7 @@ The first fault stays as it was. A second holds those votes back for 4 s more, a
 
 ## The proof
 
-A is the rebooted replica, and the steps are those of [the rule](../docs/recovery.md#the-rule).
+A is the rebooted replica, and the steps are those of [the rule](../internal/cluster/replica/doc.go).
 Assume that A is the only replica that has forgotten anything since the group was last fully replicated. Any number of others may be silent or empty; an empty one has a new id, and its answer counts as none.
 A sound replica that reboots has forgotten nothing, so whatever it is told can only make it more careful.
 

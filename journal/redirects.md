@@ -58,3 +58,12 @@ The first run found one total that was too high, for Transmission without ids, w
 
 The black-box check first sent its replays through the same client as everything else, from the same address. Its imitation of aria2 was then counted 20 to 29% too high, since an old `stopped` got a redirect and its ticket came back.
 That breaks the axiom that only the sender acts on a reply, so its replays now follow nothing.
+
+## The form of a redirect
+
+- A redirect is no acknowledgement. The request that follows it gets one, or a refusal, and never a second redirect.
+- The redirect's body is the whole reply, peers included, and its request is counted as far as it can be without the ticket. A client that does not follow is then counted by the grace, and gets no more redirects after three.
+- A ticket counts only from the address that it was given to, so a program that replays URLs elsewhere adds nothing.
+- `Location` is relative, and names no scheme, host or folder. It is the query alone, which keeps the path that the client used, however a proxy has rewritten it.
+  libtorrent, aria2 and BiglyBT would drop the path's last segment then, so theirs repeats it. A proxy may change any part of the path but that one.
+- A request whose query has over 1,200 bytes is never redirected.

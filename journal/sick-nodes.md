@@ -55,3 +55,11 @@ and nothing for `/readyz`. Judging stays.
 
 A choked leader left a p99 of 2.2 s in one of two runs, mostly in the first seconds after the ten allowed. The generators shared a machine, and may have been working off their own backlog.
 The p99.9 at fifteen nodes was not traced, since the bare handler's own was 2 s on those hosts.
+
+## The rule as built
+
+A node is **sick** if a majority finds it far worse than the median node, in `delay`, packet `loss`, `starvation`
+of processor time or `stalls`. Its own work, such as an import, and its zone's distance do not count against it. It leads nothing until it has been well for a minute, or up to 16 after relapses. If its p99 is over
+200 ms, its `/readyz` fails while another node's passes.
+
+A leader whose link stays full for 3 s is sick too, unless another link was full at a similar rate in the last 2 minutes. The same load would then fill the next leader's link.

@@ -45,7 +45,7 @@ At these rates nodes use about two thirds of their cores. The slow seconds are m
 | | | 10.9 s in a storm with 10 s windows and reports 2 minutes late, not counting the [wait behind an earlier window](../docs/method.md#windows) | **miss** |
 | | no step in p99 | At 20,000/s it is within 0.3 ms of that with default windows, on 4 cores and on 2 with one node dead | met |
 | | | Near the highest rate p99 doubles or triples | **miss** |
-| A storm's window | scores in under 1 s | [Met alone](../docs/method.md#replay). Inside a busy node of 2 cores it has taken up to 1.1 s | at the limit |
+| A storm's window | scores in under 1 s | Met alone. Inside a busy node of 2 cores it has taken up to 1.1 s | at the limit |
 | Member reads at 20,000/s | p99 at or under 20 ms | 4 to 5 ms on 4 cores. 6 ms on 2 cores with one node dead, and in the storm | met |
 | Resident memory | 1 GiB | 832 to 949 MiB when newly loaded | met |
 | | | 1.2 GiB with 15 s windows, 1.6 GiB in the storm (2.1 with 10 s windows), and 1.5 to 1.6 GiB with three days of restarts | **miss** |

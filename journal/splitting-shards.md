@@ -57,3 +57,14 @@ A tester found that a cluster restored from a file could not split for five minu
 
 A restore can multiply both numbers of shards. Each new shard is then part of one old one, and keeps its cursors and feed positions, so the site's feed cursor stays exact.
 Lowering a number would have to merge clocks, tables of user agents and feed positions, and was not built.
+
+## The design as built
+
+Torrents are placed by linear hashing, so the number of splits is the whole **shard map**. Every message between nodes carries it, and a shard answers "moved" for a torrent that it no longer has.
+A read of several shards is made again if a split came to light meanwhile.
+
+One entry in a shard's log splits it. Each replica encodes half of the swarms as the first snapshot of a new group on the same nodes. The parent keeps its log until a majority has saved that,
+and a node that missed the split still has its vote in the child. The parent delivers all that it had queued, and a member shard takes the child's first batch only after that.
+
+The shards split one at a time while they serve, also with a node down. The command returns when all have. If you interrupt it, the cluster goes on, and `cluster status` shows how far it is.
+A split waits while `backup FILE` copies the shards, and while the next shard has no leader. The new shards then spread over the nodes by themselves.

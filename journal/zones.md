@@ -81,3 +81,15 @@ These are single runs of 0c111e8d on one machine of 32 cores, with 10 million pe
 | Two nodes, with five replicas | 1,392 | 1,327 | 377, 753 |
 
 The first misses its target of 110. It also showed no wait at the fault, so the leaders had probably left that zone already, since no client asked it. The second was overloaded before the fault, with the generator on two nodes' cores, and judges nothing. Its replicas were rebuilt unasked.
+
+## Placement as built
+
+The roster plans which nodes hold each group, by zones. Each leader moves its group toward that plan by joint consensus, and takes no step that gives a zone a majority.
+Traffic between two nodes has three lanes, so that on a full link announces give way to what a majority needs, and catching up gives way to announces. Snapshots have connections of their own, and do not give way.
+
+A zone holds at most one of a shard's three replicas, or two of five. That takes nodes in three zones, and for five replicas five nodes with at most two from each.
+With fewer, the replicas are spread as widely as they can be, and the status says that no zone can be lost. Once the nodes suffice, a drain, a removal or a change to five replicas that would end this is refused.
+Leaders avoid a zone from which announces would take a quarter longer, within about 20 s of a change in the round trips.
+
+A dead node's replicas are never rebuilt into a zone that has its share, since that zone could then acknowledge writes alone. So with one of three zones lost, the cluster serves and can lose nothing more.
+The same holds for five replicas if the nodes that are left lie three, one and one.

@@ -1,16 +1,3 @@
-// Package bridge makes a cluster the tracker of a site that was written for another one.
-// It uses only the public API and the site's MySQL or MariaDB database. What differs
-// between sites is behind the interface Site.
-//
-// Every bridge takes the site's calls (calls.go). One holds the lease (lease.go), and does these side by side:
-//
-//   - It makes the calls, its own and the standbys' (forward.go), which change the tracker at once.
-//   - The reconciler (reconcile.go) makes the tracker agree with the site's tables, since
-//     sites drop calls that fail. A recent call outranks the row that it is about (notes.go),
-//     because sites call before they commit.
-//   - The confirmer (addresses.go) tells the tracker which addresses are members' own.
-//   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
-//     written in one transaction with its cursor, so it takes effect exactly once, whatever is killed.
 package bridge
 
 import (

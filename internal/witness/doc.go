@@ -50,4 +50,38 @@
 // acknowledgements. Otherwise it uses the smallest receive buffer and reads nothing. That keeps a
 // client which calls by uTP from counting more than about 2 kB, and Transmission calls again after the
 // reset. Neither harms an honest member, but both make a cheat lose bets.
+//
+// By uTP it takes one packet every 200 ms, and makes the member send about 25 packets whatever the length. Their
+// sizes still show t in the byte counters of a machine that has no other traffic. On a round trip of over 200 ms the
+// longest request does not get through in time, and its bet is lost.
+//
+// Tools such as PeerBanHelper ban a peer that has taken more than the progress it shows. So on torrents of 50 MB or
+// more, a machine shows each peer as many pieces as it has taken from it, and takes less than one copy. The verdicts
+// assume that cheats still recognize its address.
+//
+// # The drawn piece
+//
+// A member that picks the piece needs to store only that one. So the witness draws one piece in secret, and reports
+// none of a peer's pieces as good until that one has come. A draw that falls on one of a few pieces that the peer
+// singles out is made again, once. It then stands through chokes, rejects and new connections. Each endpoint of a
+// task comes with its member's left.
+//
+// A seeder is asked for the piece even if it does not show it, which suits lazy bitfields and rTorrent's initial
+// seeding. A super-seeding libtorrent rejects that request, so it is told that the witness lacks only this piece, and
+// then offers it. Waiting counts against a peer only for pieces that it shows, and not while the witness declines
+// pieces that it allows fast.
+//
+// While a choke keeps the drawn piece from it, the witness repeats its interest four times a second, up to 120 times
+// on a connection. A busy aria2 then unchokes it sooner.
+//
+// # Failures
+//
+// The process exits if its token is refused or the spool cannot be written. An event that the cluster itself refuses
+// is logged and dropped. After any other failure, such as a proxy's refusal, the events go to another node or wait. A
+// torrent shard that is away holds up only its own tasks and reports. A process that finds its spool damaged logs an
+// error, delivers what lies before the damage, and leaves undone the tasks that it may have begun.
+//
+// Unless you give --spool, the spool is a folder under $STATE_DIRECTORY, $XDG_STATE_HOME/lanternhold or
+// ~/.local/state/lanternhold, or else in /var/tmp. It is named after the machine's first token, and only one process
+// can open it.
 package witness

@@ -104,7 +104,7 @@
 //     majority without itself. A node that has lost the voter's state cannot answer for it. If the
 //     leader has an acknowledgement that the log lacks, the replica is given up. Otherwise it moves
 //     them on to a new term, takes that with its vote spent, and takes the end of the longest voter's
-//     log as its floor. See inquiry, and docs/recovery.md.
+//     log as its floor. See inquiry, and "Recovery after a reboot" below.
 //   - The operator: A machine rebooted while too many replicas are missing or empty, and the node's status has
 //     needs_vouch; lanternhold cluster vouch, on that machine. If the disk was in fact restored, this
 //     can lose acknowledged writes.
@@ -138,4 +138,26 @@
 // the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
 // traffic. A leader keeps up to 64 MiB of older entries for a follower that it can still reach, and 16
 // for one that it cannot.
+//
+// # Recovery after a reboot
+//
+// Call the rebooted replica A. A majority here never includes A, so it is both other voters of three, or three of the
+// other four. During a change of membership it is a majority of the old voters and one of the new.
+//
+//  1. A asks every node for its term and the end of its log. Once a majority has answered, the fence is their highest
+//     term plus one.
+//  2. A waits up to 2 s for any voter that has not answered.
+//  3. A asks again, with the fence. Each replica moves on to that term, syncs it and answers. A leader that this
+//     deposes stands again at once, which costs about as much as a handover.
+//  4. Once a majority has answered from that term or a later one, A takes their highest term with its vote spent. It
+//     takes the end of their longest log as its floor.
+//  5. Until its log reaches the floor, A does not stand, and refuses candidates whose logs end below it. While there
+//     is no leader it repeats steps 2 and 3, and takes a lower floor if they give one.
+//
+// Terms also rise in steps. A voter grants a trial vote for term t only once it has t − 1 or a later term on disk,
+// and the grant counts for no later term.
+//
+// If no majority can store a fence, because there are only one or two voters or a disk is full, A takes the answers
+// of all the other voters without one. The proof, in journal/recovery-by-a-majority.md, then does not cover a silent
+// candidate that has just joined or left the group.
 package replica

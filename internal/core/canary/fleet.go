@@ -1,12 +1,3 @@
-// Package canary finds ghost leechers, which download and do not report it.
-//
-// A canary is a witness's endpoint in one member's peer list. It holds no data, and needs none, because a
-// client announces each new piece to all its peers. A member is told two, of different machines, and only
-// what both saw counts.
-//
-// The Fleet has the machines' endpoints. A torrent's Book has a record for each member that was told some:
-// what it announced, what it showed, and what it was charged. The Book tells each window what is unreported,
-// and the scorer answers with the gap that it overlaps and with what it has charged.
 package canary
 
 import (

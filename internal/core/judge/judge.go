@@ -1,12 +1,3 @@
-// Package judge is the second stage of scoring: pure functions from a member's
-// previous record and one finding to a verdict, a credit entry and the next record.
-//
-// It makes two decisions with different burdens of proof. Credit is an estimate, and
-// conviction is a test. Neither feeds the other, except that a conviction stops credit.
-//
-// This package only selects the version of those rules. A record is judged by version 1
-// until its first step under a policy of feature level 2, which converts it. Every step
-// records its policy, so replay takes the same way.
 package judge
 
 import (

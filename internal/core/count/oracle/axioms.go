@@ -1,8 +1,3 @@
-// Package oracle decides, slowly and plainly, how little a client can have uploaded. Only tests use it,
-// and it shares no code with the counter.
-//
-// A History is what the tracker has seen. A World is one account of what really happened. Allows checks
-// a world against each axiom of docs/counting.md, and Find searches the worlds.
 package oracle
 
 import (

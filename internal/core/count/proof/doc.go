@@ -3,7 +3,7 @@
 // A fact says that the client had moved at least a total when it read the counters of one request.
 // A fact follows from earlier ones only by the axioms below, and what is paid is the rise of the
 // highest total. So no copy, delay or loss makes the count too high, and nor does forgetting a fact.
-// docs/counting.md has each axiom in full, with its evidence, and package oracle has them as code.
+// Package oracle has each axiom in full, with its evidence, and as code.
 //
 //	Counters  A counter is what has moved since some earlier moment. Only downloaded can dip, by half at most.
 //	Echo      A request's counters are read after the reply that it echoes was issued, and before it arrives.
