@@ -147,7 +147,7 @@ func (k *account) decode(bytes []byte) error {
 
 // load decodes p's account, which is valid until the next store.
 func (s *swarmStore) load(p *peer, k *account) {
-	if err := k.decode(s.counters.arena.Get(p.counted)); err != nil {
+	if err := k.decode(s.counters.get(p)); err != nil {
 		panic("torrent: a peer's account is damaged: " + err.Error())
 	}
 }
@@ -157,12 +157,12 @@ func (s *swarmStore) store(p *peer, k *account) {
 	c := codec.Encoder(s.counters.spare[:0])
 	k.code(&c)
 	s.counters.spare = c.Buffer()
-	s.counters.arena.Set(&p.counted, s.counters.spare)
+	s.counters.put(p, s.counters.spare)
 }
 
 // keyOf returns the key of p's account without decoding the rest.
 func (s *swarmStore) keyOf(p *peer) uint32 {
-	bytes := s.counters.arena.Get(p.counted)
+	bytes := s.counters.get(p)
 	if bits, n := binary.Uvarint(bytes); bits&accountKeyed != 0 && len(bytes) >= n+4 {
 		return binary.LittleEndian.Uint32(bytes[n:])
 	}
@@ -170,7 +170,7 @@ func (s *swarmStore) keyOf(p *peer) uint32 {
 }
 
 func (s *swarmStore) bitsOf(p *peer) uint64 {
-	bits, _ := binary.Uvarint(s.counters.arena.Get(p.counted))
+	bits, _ := binary.Uvarint(s.counters.get(p))
 	return bits
 }
 

@@ -103,7 +103,7 @@ func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {
 func (s *Shard) buffer(sw *swarm, p *peer, claim *evidence.Claim) {
 	s.noteRun(claim, p)
 	p.claim = s.openBuffer(sw).AddClaim(claim, p.claim, &s.policy)
-	if sw.schedule == nil || claim.ToMs < sw.pendingAtMs {
+	if sw.stage == stageNone || claim.ToMs < sw.pendingAtMs {
 		s.reschedule(sw)
 	}
 }

@@ -24,6 +24,12 @@ func newCounters(policy *model.Policy) *counters {
 	return &counters{v1: new(countersV1)}
 }
 
+// get returns the encoding of p's account, which is valid until that is next put or released.
+func (k *counters) get(p *peer) []byte { return k.arena.Get(p.counted) }
+
+// put replaces it. p must come from edit.
+func (k *counters) put(p *peer, encoded []byte) { k.arena.Set(&p.counted, encoded) }
+
 func (k *counters) release(p *peer) {
 	if k.v1 != nil {
 		k.v1.release(p)

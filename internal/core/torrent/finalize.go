@@ -22,7 +22,8 @@ const (
 
 // eachSealable calls f for the windows that can be sealed, until it returns false.
 func (s *Shard) eachSealable(f func(*swarm, model.Period) bool) {
-	s.open.visit(window.DueThroughMs(&s.clock, &s.policy), func(sw *swarm) bool {
+	s.sweepQueue.at(stageOpen).visit(window.DueThroughMs(&s.clock, &s.policy), func(entry *scheduled) bool {
+		sw := s.swarmAt(entry.row)
 		period, ok := sw.buffer.Sealable(&s.clock, &s.policy)
 		return !ok || f(sw, period)
 	})
@@ -178,7 +179,8 @@ func (e *encodedInputs) Code(c *codec.Coder) {
 func (s *Shard) sealedEncoded(request *SealedRequest) func() encodedInputs {
 	var encoders []func() []byte
 	size := 0
-	s.snapshotted.visit(math.MaxInt64, func(sw *swarm) bool {
+	s.sweepQueue.at(stageSealed).visit(math.MaxInt64, func(entry *scheduled) bool {
+		sw := s.swarmAt(entry.row)
 		if slices.Contains(request.Skip, sw.hash) {
 			return true
 		}

@@ -68,7 +68,7 @@ func (s *Shard) forget(sw *swarm, p *peer, k *account) {
 	untouched := k.paid() == proof.Pair{} && !k.heritage.present && !snatched
 	tags := []uint64{identityTag(&p.id, k.key)}
 	if !k.latest().Stopped && !s.isInDoubt(p) && !awaitsKey(p, k) {
-		f.park(tags[0], p, s.counters.arena.Get(p.counted))
+		f.park(tags[0], p, s.counters.get(p))
 		sw.setForgotten(p.member, f)
 	}
 	if stillInDoubt := s.isInDoubt(p) && snatched == f.snatched && f.mayHold(tags[0]); untouched || stillInDoubt {

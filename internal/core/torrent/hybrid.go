@@ -109,7 +109,7 @@ func (s *Shard) handOver(_ fsm.Stamp, request *movedAccount) (moved movedAccount
 		s.store(p, &k)
 	}
 	return movedAccount{
-		turnAtMs: k.turn.atMs, account: s.counters.arena.Get(p.counted),
+		turnAtMs: k.turn.atMs, account: s.counters.get(p),
 		heardAtMs: p.heardAtMs, staleMs: p.staleMs, passkeys: p.passkeys, snatched: p.flags&flagSnatched != 0,
 	}, nil
 }

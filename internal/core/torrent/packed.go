@@ -28,6 +28,8 @@ type row struct {
 	// body holds each record's tag, and then the swarm's encoding without its hash.
 	// Between two calls it is zero exactly if the swarm is unpacked.
 	body     arena.Slot
+	slot     int32 // in the schedule of its stage
+	stage    stage
 	unpacked bool
 
 	// The rest lets a walk pass over a packed swarm.
@@ -134,7 +136,7 @@ func (f *frame) isIdle(sw *swarm) bool {
 	if len(sw.peers) > packedRecordsMax || len(sw.lists[roleLeecher]) > 0 {
 		return false
 	}
-	awaited := sw.schedule != nil || sw.watched || sw.hasCanaries
+	awaited := sw.stage != stageNone || sw.watched || sw.hasCanaries
 	unusual := sw.storm != nil || len(sw.forgotten)+len(sw.held) > 0
 	if awaited || unusual {
 		return false

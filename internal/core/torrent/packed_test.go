@@ -10,7 +10,7 @@ import (
 )
 
 func TestTheQueueAgreesWithAMapWhileItsRowNumbersWrap(t *testing.T) {
-	if size := unsafe.Sizeof(row{}); size != 48 {
+	if size := unsafe.Sizeof(row{}); size != 56 {
 		t.Errorf("a row takes %d bytes", size)
 	}
 	const nearTheEnd = 1<<32 - 4*pageRows

@@ -61,7 +61,7 @@ func (s *Shard) unpark(sw *swarm, a *model.Announce) (int32, error) {
 	if err != nil {
 		return noPeer, err
 	}
-	s.counters.arena.Set(&sw.edit(self).counted, r.counted)
+	s.counters.put(sw.edit(self), r.counted)
 	if f, at := sw.forgotten[a.Member], sw.findParked(a); at >= 0 { // making room may have moved it
 		f.parked = slices.Delete(f.parked, at, at+1)
 		sw.setForgotten(a.Member, f)

@@ -50,7 +50,7 @@ func (s *swarmStore) Preview(commands [][]byte) (sum int64) {
 	}
 	for i := range ahead {
 		if sw := ahead[i].swarm; sw != nil { // one field in each of its cache lines
-			sum += sw.size + sw.watches + int64(len(sw.peers)+len(sw.wide)+len(sw.index)+sw.slot)
+			sum += sw.size + sw.watches + int64(len(sw.peers)+len(sw.wide)+len(sw.index)) + sw.pendingAtMs
 		}
 	}
 	for i := range ahead {
@@ -63,7 +63,7 @@ func (s *swarmStore) Preview(commands [][]byte) (sum int64) {
 	}
 	for i := range ahead {
 		if p := ahead[i].peer; p != nil && s.counters.v1 == nil {
-			sum += int64(len(s.counters.arena.Get(p.counted)))
+			sum += int64(len(s.counters.get(p)))
 		}
 	}
 	for i := range ahead {

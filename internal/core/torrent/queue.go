@@ -15,8 +15,9 @@ type swarmQueue struct {
 	pages      [][]row
 	first, end rowNumber
 	// index is open-addressed, and at most three quarters full. An entry is a hash's indexTag above its row's number.
-	index  []uint64
-	bodies arena.Dense
+	index     []uint64
+	bodies    arena.Dense
+	schedules [stageSealed]schedule // see at
 	// snapshots are those that may still need a packed swarm as it was, oldest first.
 	snapshots []*shardSnapshot
 }
@@ -82,6 +83,9 @@ func (q *swarmQueue) push(r row) rowNumber {
 	}
 	q.pages[len(q.pages)-1] = append(q.pages[len(q.pages)-1], r)
 	q.index[q.probe(&r.hash)] = indexTag(&r.hash)<<32 | uint64(q.end)
+	if r.stage != stageNone {
+		q.entryOf(&r).row = q.end
+	}
 	q.end++
 	return q.end - 1
 }
@@ -99,7 +103,7 @@ func (q *swarmQueue) growIndex() {
 	}
 }
 
-// pop takes the first row away. Its body stays, so it must be pushed again, or have none.
+// pop takes the first row away. Its body and its entry in a schedule stay, so it must be pushed again, or have neither.
 func (q *swarmQueue) pop() row {
 	r, mask := *q.row(q.first), uint64(len(q.index)-1)
 	// Later entries move back into the hole, unless that is before where their search begins.
@@ -127,7 +131,7 @@ func (q *swarmQueue) setBody(n rowNumber, body []byte) {
 	}
 }
 
-// only returns a copy with some of the rows, and leaves q as it is for its snapshots.
+// only returns a copy with some of the rows and no schedule, and leaves q as it is for its snapshots.
 func (q *swarmQueue) only(keep func(model.InfoHash) bool) *swarmQueue {
 	kept := new(swarmQueue)
 	for _, r := range q.all() {
@@ -135,7 +139,7 @@ func (q *swarmQueue) only(keep func(model.InfoHash) bool) *swarmQueue {
 			continue
 		}
 		copied := *r
-		copied.body = 0
+		copied.body, copied.stage = 0, stageNone
 		if n := kept.push(copied); r.body != 0 {
 			kept.setBody(n, q.bodies.Get(r.body))
 		}

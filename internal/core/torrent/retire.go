@@ -67,7 +67,7 @@ func coldName(key uint32) (name model.PeerID) {
 // mayRetire reports whether the cold log has room for p, whose account is k, and whether its client would find it there.
 func (s *Shard) mayRetire(p *peer, k *account) bool {
 	// A record that is recalled and retired again is there twice, and uses the quota twice.
-	return !awaitsKey(p, k) && s.quotaOf(p.member) == ample && s.retired.HasCapacity(len(s.counters.arena.Get(p.counted))+retiredBytesMore)
+	return !awaitsKey(p, k) && s.quotaOf(p.member) == ample && s.retired.HasCapacity(len(s.counters.get(p))+retiredBytesMore)
 }
 
 // retire copies the unlisted record p to the cold log. Erasing a member does not reach the
@@ -75,7 +75,7 @@ func (s *Shard) mayRetire(p *peer, k *account) bool {
 func (s *Shard) retire(sw *swarm, p *peer) {
 	s.noteForgotten(sw, p)
 	r := retiredPeer{
-		flags: p.flags & (flagSnatched | flagCutOff), heardAtMs: p.heardAtMs, staleMs: p.staleMs, counted: s.counters.arena.Get(p.counted),
+		flags: p.flags & (flagSnatched | flagCutOff), heardAtMs: p.heardAtMs, staleMs: p.staleMs, counted: s.counters.get(p),
 		passkeys: p.passkeys, onlyImported: p.onlyImported(), account: true,
 	}
 	c := codec.Encoder(s.scratch.encoded[:0])
@@ -137,7 +137,7 @@ func (s *Shard) recall(sw *swarm, a *model.Announce, r *retiredPeer) (int32, err
 	case sw.mayHaveForgotten(a), r.flags&flagAliased != 0: // a later record may have counted more
 		s.beginInDoubt(sw, p)
 	case r.account:
-		s.counters.arena.Set(&p.counted, r.counted)
+		s.counters.put(p, r.counted)
 	default:
 		k := inheritedAccount(r.counted, &a.PeerID)
 		if a.PeerID.IsTransmission() && a.Seq == 0 {

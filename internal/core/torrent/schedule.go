@@ -2,65 +2,94 @@ package torrent
 
 import "container/heap"
 
-// schedule is a heap of swarms, the one with the oldest pending window first.
-// Idle swarms are in none, so finalization never looks at them.
-type schedule []*swarm
+// stage says how far a swarm's oldest window has come.
+type stage uint8
 
-func (q schedule) Len() int { return len(q) }
+const (
+	stageNone stage = iota // every window is final
+	stageOpen
+	stageSealed
+)
 
-func (q schedule) Less(i, j int) bool { return q[i].pendingAtMs < q[j].pendingAtMs }
-
-func (q schedule) Swap(i, j int) {
-	q[i], q[j] = q[j], q[i]
-	q[i].slot, q[j].slot = i, j
+// scheduled is a swarm's entry in a schedule.
+type scheduled struct {
+	pendingAtMs int64
+	row         rowNumber
 }
 
-func (q *schedule) Push(item any) {
+// schedule is the heap of a queue's swarms at one stage, the one with the oldest pending window first.
+// Each one's row has that stage, and the slot of its entry. Finalization never looks at the others.
+type schedule struct {
+	queue   *swarmQueue
+	entries []scheduled
+}
+
+func (q *swarmQueue) at(stage stage) *schedule {
+	d := &q.schedules[stage-1]
+	d.queue = q
+	return d
+}
+
+// pending counts the swarms with a window that is not final.
+func (q *swarmQueue) pending() int { return q.at(stageOpen).Len() + q.at(stageSealed).Len() }
+
+func (q *swarmQueue) entryOf(r *row) *scheduled { return &q.at(r.stage).entries[r.slot] }
+
+func (d *schedule) Len() int { return len(d.entries) }
+
+func (d *schedule) Less(i, j int) bool { return d.entries[i].pendingAtMs < d.entries[j].pendingAtMs }
+
+func (d *schedule) Swap(i, j int) {
+	e := d.entries
+	e[i], e[j] = e[j], e[i]
+	d.queue.row(e[i].row).slot, d.queue.row(e[j].row).slot = int32(i), int32(j)
+}
+
+func (d *schedule) Push(item any) {
 	sw, _ := item.(*swarm)
-	sw.schedule, sw.slot = q, len(*q)
-	*q = append(*q, sw)
+	d.queue.row(sw.row).slot = int32(len(d.entries))
+	d.entries = append(d.entries, scheduled{pendingAtMs: sw.pendingAtMs, row: sw.row})
 }
 
-func (q *schedule) Pop() any {
-	last := len(*q) - 1
-	sw := (*q)[last]
-	sw.schedule, (*q)[last] = nil, nil
-	*q = (*q)[:last]
-	return sw
+func (d *schedule) Pop() any {
+	d.entries = d.entries[:len(d.entries)-1]
+	return nil
 }
 
 // visit calls f, in no order and until it returns false, for the swarms that are
 // pending at or before atMs. It changes nothing, so that queries can use it.
-func (q schedule) visit(atMs int64, f func(*swarm) bool) {
+func (d *schedule) visit(atMs int64, f func(*scheduled) bool) {
 	var walk func(slot int) bool
 	walk = func(slot int) bool {
-		return slot >= len(q) || q[slot].pendingAtMs > atMs || f(q[slot]) && walk(2*slot+1) && walk(2*slot+2)
+		if slot >= len(d.entries) || d.entries[slot].pendingAtMs > atMs {
+			return true
+		}
+		return f(&d.entries[slot]) && walk(2*slot+1) && walk(2*slot+2)
 	}
 	walk(0)
 }
 
 // reschedule files a swarm after a change to its buffer.
-func (s *Shard) reschedule(sw *swarm) {
-	var to *schedule
+func (s *swarmStore) reschedule(sw *swarm) {
+	var to stage
 	var atMs int64
 	if sw.buffer != nil {
 		var pending bool
-		atMs, pending = sw.buffer.PendingAtMs()
-		if pending {
-			to = &s.open
+		if atMs, pending = sw.buffer.PendingAtMs(); pending {
+			to = stageOpen
 		}
 		if sw.buffer.Sealed() != nil {
-			to = &s.snapshotted
+			to = stageSealed
 		}
 	}
-	if to == sw.schedule && atMs == sw.pendingAtMs {
+	if to == sw.stage && atMs == sw.pendingAtMs {
 		return
 	}
-	if sw.schedule != nil {
-		heap.Remove(sw.schedule, sw.slot)
+	q, r := s.sweepQueue, s.sweepQueue.row(sw.row)
+	if r.stage != stageNone {
+		heap.Remove(q.at(r.stage), int(r.slot))
 	}
-	sw.pendingAtMs = atMs
-	if to != nil {
-		heap.Push(to, sw)
+	if r.stage, sw.stage, sw.pendingAtMs = to, to, atMs; to != stageNone {
+		heap.Push(q.at(to), sw)
 	}
 }

@@ -89,18 +89,17 @@ type Shard struct {
 	doubts       []doubt // oldest first, at feature level 3
 
 	// The rest follows from the above, and is no part of a snapshot.
-	open, snapshotted schedule // swarms whose oldest window is unsealed, and sealed
-	watched           []*swarm // those with an open session or audit
-	trials            []listedTrial
-	spares            map[model.MemberID]int   // towards SpareRecordsMax
-	downloads         map[model.MemberID]int32 // the torrents on which each has a listed leecher
-	canaryIndex       map[model.InfoHash]int64 // no earlier than the last placement or sighting in each book
-	listedPeers       int64
-	scratch           scratch
-	earlier           level3Scratch
-	largePage         largePage
-	importing         bool // while peers are being imported, from feature level 3
-	plainLists        bool // see AssumePlainLists
+	watched     []*swarm // those with an open session or audit
+	trials      []listedTrial
+	spares      map[model.MemberID]int   // towards SpareRecordsMax
+	downloads   map[model.MemberID]int32 // the torrents on which each has a listed leecher
+	canaryIndex map[model.InfoHash]int64 // no earlier than the last placement or sighting in each book
+	listedPeers int64
+	scratch     scratch
+	earlier     level3Scratch
+	largePage   largePage
+	importing   bool // while peers are being imported, from feature level 3
+	plainLists  bool // see AssumePlainLists
 }
 
 // frame says which shard a command is applied to, when, and under which rules. Only a command's stamp,

@@ -27,7 +27,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 // indexSwarms makes anew all that follows from the swarms, after a split.
 func (s *Shard) indexSwarms() {
 	s.spares, s.downloads = map[model.MemberID]int{}, map[model.MemberID]int32{}
-	s.open, s.snapshotted, s.watched, s.trials, s.listedPeers, s.canaryIndex = nil, nil, nil, nil, 0, nil
+	s.watched, s.trials, s.listedPeers, s.canaryIndex = nil, nil, 0, nil
 	for n, r := range s.sweepQueue.all() {
 		if !r.unpacked && r.plain {
 			s.listedPeers += int64(r.listed)
@@ -54,7 +54,7 @@ func (s *Shard) countRecords(sw *swarm) {
 
 // indexSwarm lists a swarm for all that waits on it.
 func (s *Shard) indexSwarm(sw *swarm) {
-	sw.schedule = nil
+	sw.stage = s.sweepQueue.row(sw.row).stage
 	s.reschedule(sw)
 	s.listTrials(sw)
 	s.indexCanaries(sw)
@@ -95,7 +95,7 @@ func (s *Shard) decodeSwarm(c *codec.Coder) {
 	sw.codeFields(c)
 	s.decodeRecords(c, sw)
 	for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
-		if s.scratch.account.decode(s.counters.arena.Get(sw.peers[i].counted)) != nil {
+		if s.scratch.account.decode(s.counters.get(&sw.peers[i])) != nil {
 			c.Fail("the account of a peer is damaged")
 		}
 	}

@@ -19,7 +19,7 @@ var fieldsAtASplit = map[string]string{
 		canaryFleet layout announces policy clock fragments hosts retired agents
 		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
-		open snapshotted watched trials spares downloads listedPeers canaryIndex`,
+		watched trials spares downloads listedPeers canaryIndex`,
 	"holds nothing of its own between two commands of level 4": `
 		archive counters doubts packer scratch earlier largePage importing plainLists`,
 }

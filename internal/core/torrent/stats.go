@@ -62,7 +62,7 @@ func (g *Gauges) Code(c *codec.Coder) {
 
 func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
 	gauges := Gauges{
-		Peers: s.listedPeers, OpenWindows: int64(len(s.open) + len(s.snapshotted)),
+		Peers: s.listedPeers, OpenWindows: int64(s.sweepQueue.pending()),
 		FinalizationLagMs: s.finalizationLagMs(), OutboxItems: int64(s.outbox.Items()),
 	}
 	for _, sw := range s.watched {
@@ -119,8 +119,9 @@ func (r *row) mayBeHot(hot []HotTorrent, nowMs int64) bool {
 }
 
 func (s *Shard) finalizationLagMs() (lagMs int64) {
-	for _, q := range []schedule{s.open, s.snapshotted} {
-		q.visit(window.DueThroughMs(&s.clock, &s.policy), func(sw *swarm) bool {
+	for _, stage := range []stage{stageOpen, stageSealed} {
+		s.sweepQueue.at(stage).visit(window.DueThroughMs(&s.clock, &s.policy), func(entry *scheduled) bool {
+			sw := s.swarmAt(entry.row)
 			lagMs = max(lagMs, sw.buffer.LagMs(&s.clock, &s.policy))
 			return true
 		})

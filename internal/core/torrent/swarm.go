@@ -67,9 +67,8 @@ type swarm struct {
 	touched, staysUnpacked bool
 	row                    rowNumber
 	snapshotted            *swarmSnapshot // while a snapshot still needs the swarm as it was
-	// The swarm's entry in one of the shard's schedules, if any.
-	schedule    *schedule
-	slot        int
+	// These repeat its entry in a schedule, which spares an announce reading that.
+	stage       stage
 	pendingAtMs int64
 }
 

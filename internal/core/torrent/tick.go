@@ -44,14 +44,14 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	}
 
 	work := Work{
-		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: len(s.snapshotted) > 0, Outbox: s.outbox.Items() > 0,
-		Open: len(s.open) + len(s.snapshotted), SpentTokens: s.spentTokens.expire(&s.frame), DeferredCharges: len(s.deferred) > 0,
+		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: s.sweepQueue.at(stageSealed).Len() > 0, Outbox: s.outbox.Items() > 0,
+		Open: s.sweepQueue.pending(), SpentTokens: s.spentTokens.expire(&s.frame), DeferredCharges: len(s.deferred) > 0,
 	}
 	if trying {
 		work.Open++
 	}
 	for _, sw := range s.watched {
-		if sw.schedule == nil {
+		if sw.stage == stageNone {
 			work.Open++
 		}
 	}

@@ -57,8 +57,9 @@ var ReadProgress = fsm.Query(31, func(s *Shard, r *ProgressRequest) (progresses 
 		add(s.swarm(hash), true)
 	}
 	if r.Member != 0 {
-		for _, scheduled := range []*schedule{&s.open, &s.snapshotted} {
-			scheduled.visit(math.MaxInt64, func(sw *swarm) bool {
+		for _, stage := range []stage{stageOpen, stageSealed} {
+			s.sweepQueue.at(stage).visit(math.MaxInt64, func(entry *scheduled) bool {
+				sw := s.swarmAt(entry.row)
 				add(sw, false)
 				return true
 			})
