@@ -11,19 +11,17 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
-	"github.com/lanternhold/lanternhold/internal/replay"
 )
 
 // triedPolicy is the part of the policy that bears on outcomes, under the API's names.
 type triedPolicy struct {
-	Enforcement      model.Enforcement `json:"enforcement"`
-	HeldExpiryMs     *int64            `json:"held_expiry_ms"`
-	AllowancePercent *int64            `json:"allowance_percent"`
-	AllowanceBytes   *int64            `json:"allowance_bytes"`
+	api.TriedPolicy
+	HeldExpiryMs *int64 `json:"held_expiry_ms"`
 }
 
 // readPolicy takes JSON, or the name of a file that holds it.
@@ -39,30 +37,21 @@ func readPolicy(given string) (p triedPolicy, err error) {
 	switch err := decoder.Decode(&p); {
 	case err != nil:
 		return p, fmt.Errorf("policy: must be a JSON object with some of the fields that --help names: %w", err)
-	case !slices.Contains([]model.Enforcement{"", model.EnforceObserve, model.EnforceHold, model.EnforceConvict}, p.Enforcement):
-		return p, errors.New("policy: enforcement must be observe, hold or convict")
 	case p.HeldExpiryMs != nil && (*p.HeldExpiryMs < 0 || *p.HeldExpiryMs > 100*365*model.DayMs):
 		return p, errors.New("policy: held_expiry_ms must be from 0 to 100 years")
 	}
-	if err := directory.CheckAllowance(p.AllowancePercent, p.AllowanceBytes); err != nil {
+	if err := p.Check(); err != nil {
 		return p, fmt.Errorf("policy: %w", err)
 	}
 	return p, nil
 }
 
 func (p *triedPolicy) change(policy model.Policy) model.Policy {
-	policy.Enforcement, policy.HeldExpiryMs = cmp.Or(p.Enforcement, policy.Enforcement), *cmp.Or(p.HeldExpiryMs, &policy.HeldExpiryMs)
-	policy.ChangeAllowance(p.AllowancePercent, p.AllowanceBytes)
-	return policy
+	policy.HeldExpiryMs = *cmp.Or(p.HeldExpiryMs, &policy.HeldExpiryMs)
+	return p.Change(policy)
 }
 
-// trialReport is what another policy would have changed.
-type trialReport struct {
-	Members int                     `json:"members"`
-	Changed []ledger.ChangedOutcome `json:"changed"`
-}
-
-func (c *replayCommand) tryPolicy(ctx context.Context, run *replay.Run) error {
+func (c *replayCommand) tryPolicy(ctx context.Context, cluster *client.Client) error {
 	policy, err := readPolicy(c.Policy)
 	switch {
 	case err != nil:
@@ -72,14 +61,22 @@ func (c *replayCommand) tryPolicy(ctx context.Context, run *replay.Run) error {
 	case policy.HeldExpiryMs != nil:
 		return errors.New("policy: only backtest can try held_expiry_ms, since history lacks the expiries that did not happen")
 	}
-	var report trialReport
-	if report.Members, report.Changed, err = run.TryPolicy(ctx, policy.change); err != nil {
-		return err
+	var report api.TrialReport
+	for request := (api.TrialRequest{TriedPolicy: policy.TriedPolicy}); ; {
+		page, err := api.TryPolicy.Call(ctx, cluster, &request)
+		if err != nil {
+			return err
+		}
+		report.Members, report.Changed = report.Members+page.Members, append(report.Changed, page.Changed...)
+		if request.After = page.Next; page.Next == 0 {
+			break
+		}
 	}
+	slices.SortFunc(report.Changed, func(a, b ledger.ChangedOutcome) int { return cmp.Compare(a.Member, b.Member) })
 	return c.report(&report, nil)
 }
 
-func (c *backtestCommand) tryPolicy(ctx context.Context) (report trialReport, _ error) {
+func (c *backtestCommand) tryPolicy(ctx context.Context) (report api.TrialReport, _ error) {
 	policy, err := readPolicy(c.Policy)
 	if err != nil {
 		return report, err

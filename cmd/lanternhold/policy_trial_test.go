@@ -34,7 +34,7 @@ func TestAReplayUnderAPolicyForetellsASiteThatHasIt(t *testing.T) {
 	}
 	observing := start("observe")
 	for enforcement, changed := range map[string]int{"observe": 0, "hold": 1, "convict": 2} {
-		var report trialReport
+		var report api.TrialReport
 		printed, twin := runAgainst(t, observing, `replay --all --json --policy {"enforcement":"`+enforcement+`"}`), start(enforcement)
 		if err := json.Unmarshal([]byte(printed), &report); err != nil || len(report.Changed) != changed {
 			t.Fatalf("%s: %s", enforcement, printed)
@@ -96,7 +96,7 @@ func TestAReplayUnderAnotherAllowanceForetellsASiteThatHasIt(t *testing.T) {
 		value, advanced int64
 	}{{"percent", 0, 0}, {"percent", 25, backed / 4}, {"bytes", 7 << 20, 7 << 20}} {
 		twin, credited := start(fmt.Sprintf("--allowance-%s %d", c.name, c.value))
-		var report trialReport
+		var report api.TrialReport
 		printed := runAgainst(t, usual, fmt.Sprintf(`replay --all --json --policy {"allowance_%s":%d}`, c.name, c.value))
 		if err := json.Unmarshal([]byte(printed), &report); err != nil || len(report.Changed) != 1 {
 			t.Fatalf("%v: %s", c, printed)

@@ -22,10 +22,10 @@ func (c *replayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	run := replay.Run{Client: cluster}
 	if c.Policy != "" {
-		return c.tryPolicy(ctx, &run)
+		return c.tryPolicy(ctx, cluster)
 	}
+	run := replay.Run{Client: cluster}
 	stop := showProgress(func() string {
 		r := run.Report()
 		return fmt.Sprintf("replay: %d windows, %d verdicts, %d differences", r.Windows, r.Verdicts, r.Differences)

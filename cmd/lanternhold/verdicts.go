@@ -1,12 +1,10 @@
 package main
 
 import (
-	"bufio"
-	"cmp"
 	"context"
 	"os"
 
-	"github.com/lanternhold/lanternhold/internal/replay"
+	"github.com/lanternhold/lanternhold/internal/api"
 )
 
 type verdictsCommand struct{ connection }
@@ -17,6 +15,5 @@ func (c *verdictsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cluster.Close()
-	out := bufio.NewWriter(os.Stdout)
-	return cmp.Or((&replay.Run{Client: cluster}).WriteVerdicts(ctx, out), out.Flush())
+	return api.CopyVerdicts(func(cursor *api.VerdictCursor) ([]byte, error) { return api.ExportVerdicts.Fetch(ctx, cluster, cursor) }, os.Stdout.Write)
 }

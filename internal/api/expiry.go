@@ -36,6 +36,9 @@ func (c call) putExpiring(field, lifetime string, credentials ...directory.Crede
 	return stored.ExpiresAtMs, err
 }
 
+// IsOperator reports whether the principal came with the operator's token.
+func (p *Principal) IsOperator() bool { return p.Name == operatorName }
+
 // Rotation asks for a new token for the operator.
 type Rotation struct {
 	Overlap string `json:"overlap,omitempty" placeholder:"24h" help:"How long every node accepts both tokens."`
@@ -46,7 +49,7 @@ var (
 	RotateOperatorToken = operation("operator_token.rotate", "POST /v1/operator-token/rotation", ScopeAdmin,
 		"Make a new token for the operator, who alone may ask. For a time every node accepts it and the one in this request, whichever its token_file holds.",
 		func(c call, r *Rotation) (issued Issued, err error) {
-			if c.who.Name != operatorName {
+			if !c.who.IsOperator() {
 				return issued, fsm.Refuse(fsm.Conflict, "send this with the operator's token, which is the one that it replaces")
 			}
 			issued = Issued{Name: operatorName, Token: c.newToken(directory.HolderOperator)}

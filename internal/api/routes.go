@@ -33,7 +33,7 @@ func endpoints() []endpoint {
 		MemberAnnounces, TraceMember, SearchPeers, ListNetworkBans, AddNetworkBan, LiftNetworkBan,
 		ListTorrents, GetTorrent, PutTorrent, ChangeTorrent, DeleteTorrent, TorrentPeers, Snatchers,
 		GetStorageAudits, RecordedDraws, witnessStorage,
-		GetRules, ChangeSettings, ChangePolicy, PauseConvictions,
+		GetRules, ChangeSettings, ChangePolicy, TryPolicy, ExportVerdicts, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, ControlHost, GetSpend,

@@ -393,7 +393,7 @@ func TestEveryWritingRouteIsRaced(t *testing.T) {
 		for method := range methods {
 			route := regexp.MustCompile("^" + strings.ToUpper(method) + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, `[\w.]+`) + "$")
 			// Witnesses number their writes, and a vouch or a metric is one node's own. A dry run writes nothing.
-			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path || path == api.PreviewImport.Path
+			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path || slices.Contains([]string{api.PreviewImport.Path, api.TryPolicy.Path}, path)
 			if method != "get" && !strings.HasPrefix(path, "/v1/witness/") && !own && !slices.ContainsFunc(raced, route.MatchString) {
 				t.Errorf("%s %s is in no race", method, path)
 			}

@@ -70,7 +70,7 @@ func New(service *api.Service) http.Handler {
 		"POST /console/witnesses/{id}/caps":        (*visit).setHostCaps,
 		"POST /console/witnesses/{id}/revoke":      (*visit).revoke,
 		"POST /console/convictions":                (*visit).pause,
-		"POST /console/enforcement":                (*visit).enforce,
+		"POST /console/enforcement":                (*visit).setPolicy,
 
 		"GET /console/members/{id}/hidden-downloads":  (*visit).hiddenDownloads,
 		"POST /console/members/{id}/hidden-downloads": (*visit).decideHidden,
@@ -89,7 +89,7 @@ func New(service *api.Service) http.Handler {
 	mux.HandleFunc("POST "+signInPath, c.signIn)
 	mux.Handle("GET /console/static/{file}", http.StripPrefix(home, http.FileServerFS(files)))
 
-	protected := http.MaxBytesHandler(http.NewCrossOriginProtection().Handler(mux), formBytesMax)
+	protected := limitBodies(http.NewCrossOriginProtection().Handler(mux))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", contentPolicy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")

@@ -173,8 +173,3 @@ func (v *visit) pause() error {
 	_, err := run(v, api.PauseConvictions, &api.Pause{Paused: v.r.PostFormValue("paused") != "false"})
 	return v.finish(rulesChanged, err)
 }
-
-func (v *visit) enforce() error {
-	_, err := run(v, api.ChangePolicy, &api.PolicyChange{Enforcement: new(model.Enforcement(v.r.PostFormValue("enforcement")))})
-	return v.finish(rulesChanged, err)
-}

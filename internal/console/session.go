@@ -89,6 +89,11 @@ func (v *visit) resume(offline bool) error {
 		return api.ErrUnknownToken
 	}
 	v.CSRF = v.seals.sign("form", cookie.Value)
+	if v.Path == importPath {
+		if err := v.admitUpload(); err != nil {
+			return err
+		}
+	}
 	if v.r.Method == http.MethodPost && !hmac.Equal([]byte(v.r.PostFormValue("csrf")), []byte(v.CSRF)) {
 		return fsm.Refuse(fsm.Forbidden, "This form is from another session. Reload the page and try again.")
 	}

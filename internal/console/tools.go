@@ -12,7 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// toolPages are those for undoing, correcting and webhooks.
+// toolPages are those for the policy, imports, undoing, correcting, webhooks and the operator's token.
 var toolPages = map[string]func(*visit) error{
 	"GET /console/changes/{change}":         func(v *visit) error { return showAnswer(v, "change", api.ListChanges) },
 	"POST /console/changes/{change}":        (*visit).undo,
@@ -22,6 +22,14 @@ var toolPages = map[string]func(*visit) error{
 	"POST /console/reprice":                 (*visit).reprice,
 	"GET /console/webhooks":                 func(v *visit) error { return v.webhooks(api.WebhookSecret{}) },
 	"POST /console/webhooks":                (*visit).changeWebhook,
+
+	"GET /console/policy":    (*visit).policy,
+	"POST /console/policy":   (*visit).setPolicy,
+	"GET /console/verdicts":  (*visit).exportVerdicts,
+	"GET " + importPath:      func(v *visit) error { return v.show("import", nil) },
+	"POST " + importPath:     (*visit).previewImport,
+	"GET /console/rotation":  func(v *visit) error { return v.show("rotation", nil) },
+	"POST /console/rotation": (*visit).rotate,
 }
 
 func (v *visit) field(name string) string { return strings.TrimSpace(v.r.FormValue(name)) }

@@ -28,6 +28,9 @@ func failedFormOf(r *http.Request) *failedForm {
 
 // isOwnForm reports whether the request is a form from one of its session's pages. That needs no quorum.
 func (v *visit) isOwnForm() bool {
+	if v.Path == importPath {
+		return false // a file cannot be offered again, so a refused one is not read
+	}
 	session, err := v.r.Cookie(cookieName)
 	return v.r.Method == http.MethodPost && err == nil && hmac.Equal([]byte(v.r.PostFormValue("csrf")), []byte(v.seals.sign("form", session.Value)))
 }

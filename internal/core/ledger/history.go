@@ -11,6 +11,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// AfterAll is the place after a member's whole history.
+const AfterAll Position = math.MaxUint64
+
 // HistoryRequest asks for a member's steps after a place.
 type HistoryRequest struct {
 	Member model.MemberID

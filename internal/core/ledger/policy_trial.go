@@ -23,27 +23,33 @@ type ChangedOutcome struct {
 }
 
 // PolicyTrial judges recorded history twice: as it was, and under a changed policy. Findings and staff's
-// decisions stay as they were. Give it the pages of History as for a Replayer, the empty last one too.
+// decisions stay as they were. Give it the pages of History as for a Replayer.
 type PolicyTrial struct {
-	Change  func(model.Policy) model.Policy
-	Members int
-	Changed []ChangedOutcome
+	Change func(model.Policy) model.Policy
+	// StepsMax is how many steps it judges before it stops at the end of a member.
+	StepsMax int
 
-	member      model.MemberID
-	is, wouldBe judge.Record
+	steps, members int
+	changed        []ChangedOutcome
+	member         model.MemberID
+	is, wouldBe    judge.Record
 }
 
-// Add judges a page.
-func (t *PolicyTrial) Add(page *HistoryPage) error {
+// Add judges a page. If it stops short, it returns the last member that it judged.
+func (t *PolicyTrial) Add(page *HistoryPage) (stoppedAfter model.MemberID, _ error) {
 	for i := range page.Steps {
 		step := page.Steps[i]
 		if step.Member != t.member {
+			if t.steps >= t.StepsMax {
+				return t.member, nil
+			}
 			t.endMember()
-			t.member, t.Members = step.Member, t.Members+1
+			t.member, t.members = step.Member, t.members+1
 		}
+		t.steps++
 		policy := policyAt(page.Policies, step.PolicyRevision)
 		if policy == nil {
-			return fmt.Errorf("member %d: policy revision %d is missing", step.Member, step.PolicyRevision)
+			return 0, fmt.Errorf("member %d: policy revision %d is missing", step.Member, step.PolicyRevision)
 		}
 		if step.PolicyRevision&unpermittedRevision != 0 {
 			policy = withConvictionsPaused(policy)
@@ -56,16 +62,19 @@ func (t *PolicyTrial) Add(page *HistoryPage) error {
 		take(&t.is, *policy)
 		take(&t.wouldBe, t.Change(*policy))
 	}
-	if len(page.Steps) == 0 {
-		t.endMember()
-	}
-	return nil
+	return 0, nil
+}
+
+// Finish returns how many members were judged, and those whose outcomes differ.
+func (t *PolicyTrial) Finish() (members int, _ []ChangedOutcome) {
+	t.endMember()
+	return t.members, t.changed
 }
 
 func (t *PolicyTrial) endMember() {
 	outcome := func(r *judge.Record) Outcome { return Outcome{r.Standing, r.Credited, r.Held(), r.Forfeited} }
 	if changed := (ChangedOutcome{t.member, outcome(&t.is), outcome(&t.wouldBe)}); changed.Is != changed.WouldBe {
-		t.Changed = append(t.Changed, changed)
+		t.changed = append(t.changed, changed)
 	}
 	t.is, t.wouldBe = judge.Record{}, judge.Record{}
 }

@@ -1,0 +1,155 @@
+package console
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const (
+	outcomesShown = 200
+	// trialWait is when a trial stops and offers to go on, well before a proxy would give up.
+	trialWait = 15 * time.Second
+	// exportStallMax is how long a browser may take over one page of an export.
+	exportStallMax = time.Minute
+)
+
+// policyPage is the form for the policy, and what a trial of it found.
+type policyPage struct {
+	Fields map[string]string
+	Trial  *trialSummary
+}
+
+// trialSummary counts all of a trial's outcomes, and keeps the largest.
+type trialSummary struct {
+	api.TrialPage
+	Count, Standings int
+	More, Less       int64 // credited bytes
+	IsLaterPart      bool
+}
+
+func (s *trialSummary) add(page *api.TrialPage) {
+	s.Members, s.Next, s.Count = s.Members+page.Members, page.Next, s.Count+len(page.Changed)
+	gain := func(c ledger.ChangedOutcome) int64 { return c.WouldBe.Credited - c.Is.Credited }
+	standings := func(c ledger.ChangedOutcome) int {
+		if c.Is.Standing == c.WouldBe.Standing {
+			return 0
+		}
+		return 1
+	}
+	for _, c := range page.Changed {
+		s.More, s.Less, s.Standings = model.Add(s.More, max(0, gain(c))), model.Add(s.Less, max(0, -gain(c))), s.Standings+standings(c)
+	}
+	s.Changed = append(s.Changed, page.Changed...)
+	slices.SortStableFunc(s.Changed, func(a, b ledger.ChangedOutcome) int {
+		return cmp.Or(standings(b)-standings(a), cmp.Compare(max(gain(b), -gain(b)), max(gain(a), -gain(a))))
+	})
+	s.Changed = s.Changed[:min(len(s.Changed), outcomesShown)]
+}
+
+// whole reads a field that holds an integer, or nothing.
+func (v *visit) whole(name string) (*int64, error) {
+	if v.field(name) == "" {
+		return nil, nil
+	}
+	n, err := strconv.ParseInt(v.field(name), 10, 64)
+	if err != nil {
+		return nil, fsm.Refuse(fsm.Invalid, "%s: must be a whole number", name)
+	}
+	return &n, nil
+}
+
+func (v *visit) triedPolicy() (policy api.TriedPolicy, err error) {
+	policy.Enforcement = model.Enforcement(v.field("enforcement"))
+	if v.field("allowance_bytes") != "" {
+		bytes, err := v.amount("allowance_bytes")
+		if err != nil {
+			return policy, err
+		}
+		policy.AllowanceBytes = &bytes
+	}
+	policy.AllowancePercent, err = v.whole("allowance_percent")
+	return policy, err
+}
+
+func (v *visit) policy() error {
+	page := policyPage{Fields: map[string]string{}}
+	given := false
+	for _, name := range []string{"enforcement", "allowance_percent", "allowance_bytes"} {
+		page.Fields[name] = v.field(name)
+		given = given || v.field(name) != ""
+	}
+	if given {
+		if trial, err := v.tryPolicy(); err != nil {
+			_, v.Alert = v.service.Explain(err)
+		} else {
+			page.Trial = &trial
+		}
+	}
+	return v.show("policy", page)
+}
+
+func (v *visit) tryPolicy() (summary trialSummary, _ error) {
+	policy, err := v.triedPolicy()
+	if err != nil {
+		return summary, err
+	}
+	after, err := strconv.ParseUint(cmp.Or(v.field("after"), "0"), 10, 64)
+	if err != nil {
+		return summary, fsm.Refuse(fsm.Invalid, "after: must be a member's id")
+	}
+	summary.Next, summary.IsLaterPart = model.MemberID(after), after != 0
+	for began := time.Now(); ; {
+		page, err := run(v, api.TryPolicy, &api.TrialRequest{TriedPolicy: policy, After: summary.Next})
+		summary.add(&page)
+		if err != nil || page.Next == 0 || time.Since(began) > trialWait {
+			return summary, err
+		}
+	}
+}
+
+func (v *visit) setPolicy() error {
+	tried, err := v.triedPolicy()
+	if err != nil {
+		return err
+	}
+	change := api.PolicyChange{AllowancePercent: tried.AllowancePercent, AllowanceBytes: tried.AllowanceBytes}
+	if tried.Enforcement != "" {
+		change.Enforcement = &tried.Enforcement
+	}
+	if change.WitnessBudgetPPM, err = v.whole("witness_budget_ppm"); err == nil {
+		_, err = run(v, api.ChangePolicy, &change)
+	}
+	return v.finish(rulesChanged, err)
+}
+
+func (v *visit) exportVerdicts() error {
+	began := false
+	write := func(lines []byte) (int, error) {
+		began = true
+		v.w.Header().Set("Content-Type", api.TypeLines)
+		v.w.Header().Set("Content-Disposition", `attachment; filename="verdicts.jsonl"`)
+		// Without support for deadlines the server's own still holds.
+		_ = http.NewResponseController(v.w).SetWriteDeadline(time.Now().Add(exportStallMax))
+		return v.w.Write(lines)
+	}
+	err := api.CopyVerdicts(func(cursor *api.VerdictCursor) ([]byte, error) {
+		reply, err := run(v, api.ExportVerdicts, cursor)
+		lines, _ := reply.(api.VerdictLines) // none comes with an error
+		return lines, err
+	}, write)
+	switch {
+	case err == nil:
+		_, _ = write(nil) // no verdicts make an empty file
+	case began:
+		panic(http.ErrAbortHandler) // or the browser would keep a part as if it were all
+	}
+	return err
+}
