@@ -15,6 +15,9 @@ func TestAStartThatFailsLeavesARunningClusterItsDescription(t *testing.T) {
 	options := local.Options{Dir: t.TempDir(), Cluster: quick, Nodes: 1, Executable: localtest.Binary(t)}
 	pid := localtest.Start(t, options).Nodes[0].PID
 	must(t, syscall.Kill(pid, syscall.SIGSTOP))
+	// The node's threads go on answering until one of them has taken the signal.
+	_, err := syscall.Wait4(pid, nil, syscall.WUNTRACED, nil)
+	must(t, err)
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
 	_, failure := local.Start(ctx, options)
