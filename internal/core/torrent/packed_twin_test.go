@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/netip"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -27,18 +28,29 @@ func idleSiteStep(r *rig, random *rand.Rand, step int) {
 		call(r, torrent.DeleteTorrent, a.InfoHash)
 	case n < 7:
 		r.pass(random.Int64N(r.policy.IntervalMs))
-		r.finalize()
+		if n < 5 { // or windows stay due
+			r.finalize()
+		}
 		r.deliver()
 	case n < 12:
 		a.Event = model.EventStopped
 	case n < 15:
-		a.Left = 1 << 20
+		a.Left, a.Downloaded = 1<<20, int64(step)
+		if n == 14 {
+			a.Terms.DownPercent = 0
+		}
 	case n < 20:
 		a.Uploaded = int64(step) << 20
 	case n < 30:
 		a.Addr = netip.MustParseAddrPort("[2001:db8::1]:6881")
 	}
 	_, _ = r.announce(a) // a refusal is as good
+}
+
+func progressOf(shard *torrent.Shard, member model.MemberID) torrent.ProgressList {
+	list, _ := torrent.ReadProgress.Call(&rig{shard: shard}, group, &torrent.ProgressRequest{Member: member})
+	slices.SortFunc(list, func(a, b torrent.WindowProgress) int { return a.InfoHash.Compare(b.InfoHash) })
+	return list
 }
 
 func TestPackingShowsInNoSnapshotAndNoAnswer(t *testing.T) {
@@ -60,6 +72,7 @@ func TestPackingShowsInNoSnapshotAndNoAnswer(t *testing.T) {
 		member, u := model.MemberID(1+random.IntN(60)), &underWay[step/50%len(underWay)]
 		for i, query := range [][]byte{
 			torrent.ReadStats.Encode(&codec.Empty{}), torrent.ReadGauges.Encode(&codec.Empty{}), torrent.ListSightings.Encode(&torrent.ScanCursor{}),
+			torrent.ReadBacklog.Encode(&codec.Empty{}), torrent.ReadLeeching.Encode(&torrent.LeechingRequest{Member: member}),
 			torrent.ReadChanges.Encode(&torrent.ChangesRequest{Limit: 70}), torrent.Survey.Encode(&torrent.SurveyRequest{Draw: 20, Seed: uint64(step)}),
 			torrent.ListPeers.Encode(&torrent.PeerPageRequest{PeerListing: torrent.PeerListing{Member: member}}),
 			torrent.FindCandidates.Encode(&torrent.CandidatesRequest{Members: []model.MemberID{1, 2, 3, 4, 5, 6, 7, 8, 9}[:1+step%9], Limit: 9}),
@@ -67,6 +80,9 @@ func TestPackingShowsInNoSnapshotAndNoAnswer(t *testing.T) {
 			if !bytes.Equal(r.shard.Query(query), twin.Query(query)) {
 				t.Fatalf("step %d: query %d has another answer", step, i)
 			}
+		}
+		if got, want := progressOf(r.shard, member), progressOf(twin, member); !slices.Equal(got, want) {
+			t.Fatalf("step %d: the progress is %v, and the twin's %v", step, got, want)
 		}
 		if u.pieces != nil {
 			var got []byte
