@@ -79,8 +79,8 @@ func (cov *coverage) isOnlyInDoubt(session uint64, in *evidence.Inputs) bool {
 func (cov *coverage) closedByArrears(s *session, nowMs int64, policy *model.Policy) bool {
 	windows := cov.overdueWindows(s.host, nowMs, policy)
 	owesItself := s.overdueWindows >= overdueWindowsMax || !policy.Follows(model.NumberedReports)
-overdue := windows >= overdueWindowsMax && owesItself
-return s.barred || windows >= hostOverdueWindowsMax || overdue
+	overdue := windows >= overdueWindowsMax && owesItself
+	return s.barred || windows >= hostOverdueWindowsMax || overdue
 }
 
 // isCutOff reports whether a session is closed and no report may reopen it.

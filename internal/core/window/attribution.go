@@ -70,7 +70,7 @@ func (cov *coverage) numbersOn(s *session, event *model.WitnessEvent, nowMs int6
 			continue
 		}
 		fromJoin := s.traced() && s.joined && s.beginsAtJoin(report.Period, nowMs, policy)
-if before.coveredToMs() == report.FromMs || fromJoin {
+		if before.coveredToMs() == report.FromMs || fromJoin {
 			return true
 		}
 	}

@@ -165,8 +165,8 @@ func (b *Buffer) Tasks(nowMs int64) iter.Seq[*model.Assignment] {
 	return func(yield func(*model.Assignment) bool) {
 		for _, a := range b.audits {
 			s := b.sessionOf(a)
-running := s != nil && s.open() && nowMs < a.ToMs
-if running && !yield(&a.Assignment) {
+			running := s != nil && s.open() && nowMs < a.ToMs
+			if running && !yield(&a.Assignment) {
 				return
 			}
 		}
@@ -209,7 +209,7 @@ func (b *Buffer) Hear(heard Heard, nowMs int64) {
 		a.counted = heard.Current && b.witnessLeft(a)
 	}
 	over := nowMs >= a.ToMs || a.Kind != model.AuditClosed && a.counted
-if heard.Current && over {
+	if heard.Current && over {
 		a.trial.ToMs = nowMs
 	}
 }
@@ -223,7 +223,7 @@ func (b *Buffer) hearLingering(a *audit, heard Heard, nowMs int64) {
 		a.lingersUntilMs = nowMs + a.lingerMs
 	}
 	ends := nowMs >= a.lingersUntilMs || a.trial.Disturbed || heard.Stopped
-if a.lingersUntilMs != 0 && ends {
+	if a.lingersUntilMs != 0 && ends {
 		a.trial.ToMs = nowMs
 	}
 }
@@ -275,7 +275,7 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 		}
 		s := b.sessionOf(a)
 		neverCame := s != nil && !s.joined && len(s.spans) == 0
-if neverCame && s.open() {
+		if neverCame && s.open() {
 			s.closedAtMs = clock.NowMs // the witness never came
 		}
 		if a.IsTour() {
@@ -294,7 +294,7 @@ if neverCame && s.open() {
 			return true
 		}
 		unreported := a.Shown && (s == nil || !s.complete())
-if a.trial.ToMs == 0 || unreported {
+		if a.trial.ToMs == 0 || unreported {
 			return a.ToMs < voidBeforeMs
 		}
 		b.noteEvidence(a.trial.FromMs, clock, policy)

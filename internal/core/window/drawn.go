@@ -66,7 +66,7 @@ func (b *Buffer) AssignDrawn(a *model.Assignment, scene *Scene, clock *Clock, po
 		return d.ID == a.ID
 	}
 	occupied := b.OnTrial(a.Member) || b.Audited(a.Member)
-if a.ToMs <= clock.NowMs || len(b.closedAudits.drawn) >= drawnMax || occupied {
+	if a.ToMs <= clock.NowMs || len(b.closedAudits.drawn) >= drawnMax || occupied {
 		return false
 	}
 	b.isolate(a, scene, policy)

@@ -85,7 +85,7 @@ func (b *Buffer) disturb(leecher model.MemberID, nowMs int64) {
 	index.undisturbed = slices.DeleteFunc(index.undisturbed, func(a *audit) bool {
 		e := b.isolationOf(a.Member)
 		exposed := a.Member != leecher && a.trial.ToMs == 0
-a.trial.Disturbed = exposed && (e == nil || e.knows(leecher))
+		a.trial.Disturbed = exposed && (e == nil || e.knows(leecher))
 		return a.trial.Disturbed
 	})
 }

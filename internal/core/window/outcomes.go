@@ -98,13 +98,13 @@ func (b *Buffer) Invites(member model.MemberID) bool {
 	audits, trials := b.AuditHistory(member), b.TrialHistory(member)
 	asked := audits.Idle + audits.Busy + audits.Sampled
 	inTurn := asked%2 == 1 || asked == 0 && trials.Unreached()
-return audits.Verified == 0 && inTurn
+	return audits.Verified == 0 && inTurn
 }
 
 func (book *auditBook) countOutcome(a *audit, policy *model.Policy) {
 	t, level2 := &a.trial, policy.Follows(model.ClosedAudits)
 	closed := t.Kind == model.AuditClosed && !t.Disturbed
-if !t.Shown || !level2 && !closed {
+	if !t.Shown || !level2 && !closed {
 		return
 	}
 	i, ok := book.findOutcomes(t.Member)

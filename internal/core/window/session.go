@@ -143,7 +143,7 @@ func (s *session) hasFirst() bool { return len(s.spans) > 0 && s.spans[0].FromMs
 // complete reports whether the session has ended and no report of it is missing.
 func (s *session) complete() bool {
 	wholeTime := s.final && len(s.spans) == 1 && s.hasFirst()
-return wholeTime && !s.numbers.skipsAny()
+	return wholeTime && !s.numbers.skipsAny()
 }
 
 // lacks reports whether part of period lies in the session and in no report.
@@ -169,7 +169,7 @@ func (s *session) repeats(report *model.WitnessReport) bool {
 	}
 	if report.LengthMs() == 0 {
 		endsIt := report.Final && !s.final
-return report.Seq <= s.lastSeq && s.covers(report.Period) && !endsIt
+		return report.Seq <= s.lastSeq && s.covers(report.Period) && !endsIt
 	}
 	return s.covers(report.Period) || report.Seq <= s.lastSeq &&
 		slices.ContainsFunc(s.spans, func(span model.Period) bool { return span.OverlapMs(report.Period) > 0 })
@@ -228,8 +228,8 @@ func (s *session) cover(period model.Period, limit int) bool {
 func (b *Buffer) openSession(host model.HostID, witness string, startMs, nowMs int64) *session {
 	for _, a := range b.audits {
 		if a.Shown && a.Host == host && a.Witness == witness {
-a.strayed = true
-}
+			a.strayed = true
+		}
 	}
 	b.sessionsEver++
 	s := &session{id: b.sessionsEver, host: host, witness: witness, public: true, startMs: startMs, heardAtMs: nowMs}
@@ -278,7 +278,7 @@ func (s *session) isRetriedBy(join *model.WitnessJoin, policy *model.Policy) boo
 		return false
 	}
 	addressFits := s.join.Addr == join.Addr || s.open() || s.isWidenedBy(join)
-return !policy.Follows(model.NumberedReports) || s.join.Assignment == join.Assignment && addressFits
+	return !policy.Follows(model.NumberedReports) || s.join.Assignment == join.Assignment && addressFits
 }
 
 // isWidenedBy reports whether a join under the session's peer id and assignment is for its other address family.

@@ -41,8 +41,8 @@ func (b *Buffer) Book(member model.MemberID, endpoints []netip.AddrPort, urgent 
 	for i := range tours {
 		a := tours[(draw%uint64(len(tours))+uint64(i))%uint64(len(tours))]
 		places := a.places(pieceLength, nowMs)
-hasRoom := places > int64(len(a.booked))/2 || urgent && places > 0
-if hasRoom && b.touring(a, nowMs) && !slices.Contains(a.booked, member) {
+		hasRoom := places > int64(len(a.booked))/2 || urgent && places > 0
+		if hasRoom && b.touring(a, nowMs) && !slices.Contains(a.booked, member) {
 			if chosen = cmp.Or(chosen, a); b.sessionOf(a).witnessShown().reaches(endpoints) {
 				chosen = a
 				break
@@ -74,7 +74,7 @@ func (b *Buffer) bookings() map[model.MemberID][]*audit {
 func (b *Buffer) tourOf(member model.MemberID, nowMs int64) (found *audit) {
 	for _, a := range b.bookings()[member] {
 		earlier := found == nil || a.ID < found.ID
-if earlier && b.touring(a, nowMs) && !b.hasOutgrown(member, a) {
+		if earlier && b.touring(a, nowMs) && !b.hasOutgrown(member, a) {
 			found = a
 		}
 	}

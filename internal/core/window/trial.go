@@ -74,7 +74,7 @@ func (t *trial) namesUntilMs(policy *model.Policy) int64 {
 // name returns the one-time port if the reply to an announce from addr is the one to name it.
 func (t *trial) name(addr netip.AddrPort, nowMs int64, policy *model.Policy) (netip.AddrPort, bool) {
 	tooLate := !t.running() || t.namedAtMs != 0 || nowMs > t.namesUntilMs(policy)
-if tooLate || !slices.Contains(t.dial, addr) {
+	if tooLate || !slices.Contains(t.dial, addr) {
 		return netip.AddrPort{}, false
 	}
 	i := slices.IndexFunc(t.ports, func(port netip.AddrPort) bool { return port.Addr().Is4() == addr.Addr().Is4() })
@@ -134,7 +134,7 @@ func (t *trial) reachedTheMember(policy *model.Policy) bool {
 	}
 	afterMs := t.report.ConnectedAtMs - t.namedAtMs
 	inTime := afterMs >= -model.TrialClockSlackMs && afterMs <= policy.TrialConnectMs()
-return t.namedAtMs != 0 && t.report.Connections == 1 && inTime
+	return t.namedAtMs != 0 && t.report.Connections == 1 && inTime
 }
 
 func (t *trial) result(end evidence.TrialEnd, nowMs int64, policy *model.Policy) evidence.Trial {
