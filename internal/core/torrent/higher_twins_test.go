@@ -24,6 +24,7 @@ type scriptedTransmission struct {
 }
 
 // play takes the steps "resume", "pause", "edit", "move BYTES", "fail TIER", which loses a request, and "SECOND TIER", which sends one.
+// "unheard TIER" loses the reply to the last stopped, and "replace" starts a further tier.
 func (c *scriptedTransmission) play(t *testing.T, steps string) {
 	number := func(text string) int64 {
 		n, err := strconv.ParseInt(text, 10, 64)
@@ -41,6 +42,12 @@ func (c *scriptedTransmission) play(t *testing.T, steps string) {
 			c.tell(model.EventStarted)
 		case "pause":
 			c.tell(model.EventStopped)
+		case "replace":
+			c.tiers = append(c.tiers, urlTier{queue: []model.Event{model.EventStarted}})
+		case "unheard":
+			k := &c.tiers[number(object)]
+			k.up = c.sent[len(c.sent)-1].Uploaded
+			k.push(model.EventStopped, 0)
 		case "edit":
 			c.edition++
 		case "move":
@@ -122,6 +129,26 @@ func TestASecondTierUnderOneNameLooksLikeAFurtherRun(t *testing.T) {
 				requireHigherTwin(t, two.sent, one.sent, two.moved, one.moved)
 			})
 		}
+	}
+}
+
+// What was paid for the late stopped is the twin's above. The first tier's announces then show that there was no pause.
+func TestNothingIsAddedToTheStoppedOfASecondTierUnderOneName(t *testing.T) {
+	two := scriptedTransmission{prefix: transmission, tiers: make([]urlTier, 2)}
+	two.play(t, "resume, 0 0, move 100, pause, 900 0, resume, 905 0, move 10, 1230 1, move 20, 2700 0")
+	if got := newRig(t, usualIntervalMs).play(two.sent, 4).uploaded; got != 210 {
+		t.Errorf("counted %d, where the twin of the first four requests has 210", got)
+	}
+}
+
+// The new tier's start overtakes the old one's retry, which breaks the axiom Opening. The twin has two runs and no fault.
+func TestAReplacedTierInTheOpeningLooksLikeAFurtherRun(t *testing.T) {
+	for _, prefix := range []string{transmission, transmission4} {
+		replaced := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
+		plain := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
+		replaced.play(t, "resume, 20 0, move 10, pause, 40 0, unheard 0, resume, move 2, replace, 60 1, 80 0")
+		plain.play(t, "resume, 20 0, move 10, pause, 40 0, resume, 60 0, move 12, pause, 80 0")
+		requireHigherTwin(t, replaced.sent, plain.sent, replaced.moved, plain.moved)
 	}
 }
 

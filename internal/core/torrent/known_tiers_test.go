@@ -79,17 +79,3 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	}
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
 }
-
-// The other tracker has answered a tier's requests, so its counter has begun where the axiom Origins allows none to.
-func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
-	moved, got := besideAnotherTracker(t, 8800972, 5)
-	knownbug.Expect(t, got.uploaded, knownbug.Bound[int64]{Right: moved.uploaded, Worst: moved.uploaded / 5 * 6}, "counted %v of %v", got, moved)
-}
-
-// The second tier is first heard by its late stopped. Up to that, one URL and two plain runs send the same, but the whole history has no twin.
-func TestKnownBugADeafTransmissionWithTwoTiersUnderOneNameCountsTooMuch(t *testing.T) {
-	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-		said{905, 2, start, 0, 0, 0}, said{1230, 2, stop, 110, 0, 0}, said{2700, 2, periodic, 30, 0, 0})
-	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 130, Worst: 240}, "counted %d of 130", got)
-}

@@ -108,7 +108,7 @@ func besideAnotherTracker(t *testing.T, seed uint64, url uint32) (moved, got tot
 }
 
 func TestATierThatAnotherTrackerHasResetIsNoAddedOne(t *testing.T) {
-	for seed, url := range map[uint64]uint32{8802314: 2, 8807086: 2, 1700001814: 12} {
+	for seed, url := range map[uint64]uint32{8800972: 5, 8802314: 2, 8807086: 2, 1700001814: 12} {
 		if moved, got := besideAnotherTracker(t, seed, url); got.exceeds(moved) {
 			t.Errorf("seed %d: counted %v of %v", seed, got, moved)
 		}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 var longHistories = flag.Bool("long-histories", false, "give the model 8 to 23 requests in place of 3 to 12, and more failures")
@@ -24,9 +25,11 @@ type daemon struct {
 	sent                   []*flight
 	// editsAmidReplies lets the URLs change while a reply is under way, which the oracle does not allow for.
 	editsAmidReplies bool
-	stepsPerFailure  int
-	history          oracle.History
-	awaited          []bool // for each request of the history
+	// sharesTiers gives a third of the URLs to another tracker.
+	sharesTiers     bool
+	stepsPerFailure int
+	history         oracle.History
+	awaited         []bool // for each request of the history
 }
 
 const timeOutMs = 120_000
@@ -102,6 +105,11 @@ func (d *daemon) edit() {
 	}
 }
 
+func (d *daemon) mayArrive(f *flight) bool {
+	foreign := d.sharesTiers && f.URL%3 == 1
+	return f.reading.Request < 0 && !foreign
+}
+
 func (d *daemon) arrive(f *flight) {
 	f.AtMs, f.reading.Request = d.nowMs, len(d.awaited)
 	d.history.Requests, d.awaited = append(d.history.Requests, f.Request), append(d.awaited, !f.givenUp && d.nowMs-f.sentAtMs <= timeOutMs)
@@ -123,7 +131,7 @@ func (d *daemon) advance(k *tier) {
 	case f == nil:
 	case d.random.IntN(d.stepsPerFailure) == 0:
 		k.fail()
-	case f.reading.Request < 0:
+	case d.mayArrive(f):
 		d.arrive(f)
 	default:
 		if d.ids[f.URL], k.flight = f.reading.Request, nil; f.Event == model.EventStopped {
@@ -152,7 +160,7 @@ func (d *daemon) step() {
 	case n == 6:
 		d.edit()
 	case n == 7 && len(d.sent) > 0:
-		if f := d.sent[d.random.IntN(len(d.sent))]; f.reading.Request < 0 {
+		if f := d.sent[d.random.IntN(len(d.sent))]; d.mayArrive(f) {
 			d.arrive(f)
 		}
 	case n < 10:
@@ -163,8 +171,13 @@ func (d *daemon) step() {
 }
 
 // runDaemon returns a daemon whose first requests have arrived, and what has really happened.
-func runDaemon(seed uint64, editsAmidReplies bool) (d *daemon, w oracle.World) {
-	d = &daemon{random: rand.New(rand.NewPCG(seed+*oracleSeed, 3)), nowMs: 1e6, ids: map[int]int{}, editsAmidReplies: editsAmidReplies}
+func runDaemon(seed uint64, editsAmidReplies bool) (*daemon, oracle.World) {
+	d := &daemon{editsAmidReplies: editsAmidReplies}
+	return d, d.run(seed)
+}
+
+func (d *daemon) run(seed uint64) (w oracle.World) {
+	d.random, d.nowMs, d.ids = rand.New(rand.NewPCG(seed+*oracleSeed, 3)), 1e6, map[int]int{}
 	d.history.Prefix = []string{"-TR3000-", "-TR4000-"}[seed%2]
 	for range 1 + d.random.IntN(2) {
 		d.addTier()
@@ -182,7 +195,7 @@ func runDaemon(seed uint64, editsAmidReplies bool) (d *daemon, w oracle.World) {
 			w = append(w, f.reading)
 		}
 	}
-	return d, w
+	return w
 }
 
 func TestAModelOfTransmissionIsNeverCountedTooHigh(t *testing.T) {
@@ -197,6 +210,20 @@ func TestAModelOfTransmissionIsNeverCountedTooHigh(t *testing.T) {
 			t.Errorf("seed %d: counted %d of %+v:\n%s", seed, counted, d.history.Requests, d.history.Tell(w))
 		}
 	}
+}
+
+// The other tracker has answered a tier's requests, so its counter has begun where the axiom Origins allows none to.
+func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
+	t.Parallel()
+	var high int
+	for seed := range uint64(5000) {
+		d := &daemon{editsAmidReplies: seed%4 < 2, sharesTiers: true}
+		w := d.run(seed)
+		if counted := play(t, &d.history, d.awaited); d.waitedForEachRead() && counted > w.Moved() {
+			high++
+		}
+	}
+	knownbug.Expect(t, high, knownbug.Bound[int]{Worst: 10}, "%d histories are too high", high)
 }
 
 // waitedForEachRead is false if play has followed a first redirect that the daemon would not have.

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // The reply to a stopped of 10 is lost, the torrent resumes, and the retry holds 12. While that is under way,
@@ -30,13 +29,4 @@ func TestATierThatReplacesItsNamesakePartsNoRuns(t *testing.T) {
 			}
 		}
 	}
-}
-
-// The axiom Opening takes the same requests for a script's two runs.
-func TestKnownBugAReplacedTierInTheOpeningCountsTooMuch(t *testing.T) {
-	p := peer{TB: t}
-	for i, step := range []scriptStep{{model.EventStarted, 0}, {model.EventStopped, 10}, {model.EventStarted, 0}, {model.EventStopped, 12}} {
-		p.observe(new(announceOf("-TR4000-", step.event, step.uploaded)), int64(1+i)*20_000)
-	}
-	knownbug.Expect(t, p.counted, knownbug.Bound[int64]{Right: 12, Worst: 22}, "counted %d of 12", p.counted)
 }

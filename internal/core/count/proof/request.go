@@ -65,6 +65,8 @@ type request struct {
 	goesOn bool
 	// mayRetry says that it may hold the run before, although a start has come since.
 	mayRetry bool
+	// hidden says that its tier may be none of those that the record knows.
+	hidden bool
 	// echo is the fact in its tracker id, if echoed is set.
 	echo   fact
 	echoed bool

@@ -19,6 +19,11 @@ func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 // prove returns q's fact, given that its counters were read after a time. Its total is the highest of
 // its own counter, what follows from each earlier reading of that counter, and every other earlier total.
 func (r *Record) prove(q *request, readAfterMs int64) fact {
+	if r.outlivesItsRun(q, readAfterMs) {
+		apart := *q
+		apart.line, apart.hidden = q.atMs<<mintedBits, true
+		q = &apart
+	}
 	f := q.fact
 	f.resets = q.habit == unmeasured && r.seenToReset(q, readAfterMs)
 	if q.echoed {
@@ -43,8 +48,10 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		}
 	}
 	if q.habit == tiered {
-		f.total = f.total.higher(r.leastOfTiers(q, readAfterMs))
-		r.proveOrigin(q, &f, readAfterMs)
+		if !q.hidden {
+			f.total = f.total.higher(r.leastOfTiers(q, readAfterMs))
+			r.proveOrigin(q, &f, readAfterMs)
+		}
 		r.proveResume(q, &f, readAfterMs)
 		f.total = f.total.higher(r.afterAnyOrder(q, &f, readAfterMs))
 	} else if r.runs.count > 0 && (f.resets || q.habit == plain) {

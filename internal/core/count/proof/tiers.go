@@ -15,6 +15,7 @@ import (
 func (r *Record) placeInTier(q *request, novel bool) {
 	other, _ := r.lastOf(func(p *fact) bool { return p.url != q.url && p.url != 0 })
 	r.named = r.named || other != nil
+	q.hidden = r.resumedElsewhere(q)
 	if q.stopped {
 		r.stoppedMs = q.atMs
 	}
@@ -41,10 +42,11 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	if opener, _ := r.lastOf(q.opens); opener != nil && refusal == nil && q.runs() {
 		q.opened = true
 	}
+	allHeard := r.unheardMs == 0 && !q.hidden
 	switch {
 	case atURL != nil && (r.named || oneTier):
 		q.line, q.guessed = atURL.line, !r.named
-	case alone && q.runs() && r.unheardMs == 0:
+	case alone && q.runs() && allHeard:
 		// It is the only tier's, at a backup URL. But another tracker may have answered the started of a second.
 		q.line, q.guessed = last.line, r.named
 	default:
