@@ -3,13 +3,18 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+	"time"
 
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/plain"
 )
+
+// fleetWait is short because the list of witness machines needs a majority, and the status must not.
+const fleetWait = 2 * time.Second
 
 type clusterCommand struct {
 	connection
@@ -50,5 +55,19 @@ func (c *clusterCommand) showStatus(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return plain.WriteStatus(os.Stdout, &status)
+	if err := plain.WriteStatus(os.Stdout, &status); err != nil || !status.Ready {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, fleetWait)
+	defer cancel()
+	fleet, err := api.ListHosts.Call(ctx, cluster, &api.None{})
+	if err != nil {
+		fmt.Println("\nThe witness machines could not be read just now.")
+	}
+	for _, machine := range fleet.Hosts {
+		for _, problem := range machine.Problems {
+			fmt.Printf("\nWitness machine %d has the problem %s. %s\n", machine.ID, problem.Kind, problem.Advice)
+		}
+	}
+	return nil
 }

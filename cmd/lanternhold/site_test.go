@@ -8,6 +8,7 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 )
 
@@ -125,6 +126,20 @@ func TestStatusPutsTheRepairFirst(t *testing.T) {
 	got := runAgainst(t, site, "cluster status")
 	head, tables, _ := strings.Cut(got, "node address state")
 	if !strings.Contains(head, "are NOT acknowledged") || !strings.Contains(head, "lanternhold cluster vouch") || !strings.Contains(tables, "directory none") {
+		t.Errorf("got %s", got)
+	}
+}
+
+func TestStatusWarnsOfMachinesThatShareAnAddress(t *testing.T) {
+	const poll = `{"witnesses":[{"name":"w","addr":"198.51.100.1:1"}],"bytes_per_sec":9,"status":{"process":"a"}}`
+	site := apitest.Start(t)
+	for _, name := range []string{"left", "right"} {
+		machine := site.ClientOf(t, apitest.Call(t, site, api.AddHost, api.NewHost{Name: name}).Token)
+		if _, err := machine.Do(t.Context(), "POST", "/v1/witness/tasks", "application/json", []byte(poll)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if got := runAgainst(t, site, "cluster status"); !strings.Contains(got, "Witness machine 2 has the problem shared_address") {
 		t.Errorf("got %s", got)
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
@@ -302,6 +303,7 @@ func atEveryStep(t *testing.T, w write, meanwhile func(*stage, string) (resumes 
 }
 
 func TestAStoppedWriteIsCompletedByItsRetryAndThenChangesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, r := range races() {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -325,6 +327,7 @@ func TestAStoppedWriteIsCompletedByItsRetryAndThenChangesNothing(t *testing.T) {
 }
 
 func TestAnOvertakenWriteUndoesNothing(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
 	for name, r := range races() {
 		for _, resumes := range []bool{true, false} {
 			t.Run(fmt.Sprintf("%s/resumes=%v", name, resumes), func(t *testing.T) {
