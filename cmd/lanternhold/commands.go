@@ -16,6 +16,8 @@ type commands struct {
 	Upgrade upgradeCommand `cmd:"" group:"Run" help:"Hold an upgrade, so that it can be undone, or finish it."`
 	Witness witnessCommand `cmd:"" group:"Run" help:"Run the witnesses of one machine."`
 
+	FrontEndNode frontEndNodeCommand `cmd:"" group:"Run" help:"Run a front-end node, which holds no data and passes announces on."`
+
 	TLSTerminator terminatorCommand `cmd:"" name:"tls-terminator" hidden:"" help:"Serve HTTPS for the node that starts this."`
 
 	apiCommands
@@ -37,7 +39,8 @@ type commands struct {
 
 // apiCommands do on the command line what the API does.
 type apiCommands struct {
-	Cluster clusterCommand `cmd:"" group:"Run" help:"Show the cluster's state, vouch for a disk, or add, drain and remove nodes."`
+	Cluster  clusterCommand  `cmd:"" group:"Run" help:"Show the cluster's state, vouch for a disk, or add, drain and remove nodes."`
+	FrontEnd frontEndCommand `cmd:"" group:"Run" help:"List, add or revoke front-end nodes."`
 
 	Bridge  bridgeCommand  `cmd:"" group:"Site" help:"Be the tracker of a Gazelle or UNIT3D site, with no PHP changed."`
 	Import  importCommand  `cmd:"" group:"Site" help:"Load members, torrents, opening balances, live peers and folders of torrent files."`

@@ -10,7 +10,7 @@ import (
 )
 
 // services are the commands that go on through a hangup, which tools send them to have certificates or logs opened again.
-var services = []string{"node", "witness", "bridge"}
+var services = []string{"node", "front-end-node", "witness", "bridge"}
 
 func isService(command string) bool {
 	name, _, _ := strings.Cut(command, " ")

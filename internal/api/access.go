@@ -105,6 +105,8 @@ func (s *Service) holderOf(token directory.SecretHash) *Principal {
 	}
 	who := &Principal{Name: string(credential.Holder) + ":" + credential.Name, Role: credential.Role, host: credential.Host}
 	switch credential.Holder {
+	case directory.HolderFrontEnd:
+		return nil
 	case directory.HolderOperator:
 	case directory.HolderStaff:
 		who.scopes = roles[credential.Role]

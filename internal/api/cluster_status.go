@@ -16,6 +16,7 @@ type ClusterStatus struct {
 	replica.Status
 	replica.Tolerance
 	fsm.Layout
+	FrontEndList
 	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one, unless a node holds the upgrade."`
 	Repairs      []Repair    `json:"repairs" help:"What an operator needs to do, most urgent first."`
 }
@@ -30,8 +31,9 @@ type Repair struct {
 var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "Nodes, shards, leaders and lag, as this node sees them.",
 	func(c call, _ *None) (ClusterStatus, error) {
 		status, err := c.Cluster.Status()
-		policy := c.Directory.Policy()
-		return ClusterStatus{status, status.Tolerance(), c.Layout(), policy.FeatureLevel(), c.repairsFor(&status)}, err
+		policy, frontEnds := c.Directory.Policy(), c.frontEnds()
+		repairs := append(c.repairsFor(&status), frontEnds.repairs()...)
+		return ClusterStatus{status, status.Tolerance(), c.Layout(), frontEnds, policy.FeatureLevel(), repairs}, err
 	}, offline)
 
 // RaiseLevel switches the cluster to a feature level. Every node must have it.

@@ -59,6 +59,10 @@ type Config struct {
 	Followers *Followers
 	// AskNodes puts a question to the announcelog.Log of every node, and reports whether all have answered.
 	AskNodes func(question []byte) (answers [][]byte, complete bool)
+	// AskFrontEnds gets every node's FrontEndLinks likewise, and AskToCatchUp has each make its copy of the directory current.
+	AskFrontEnds, AskToCatchUp func(question []byte) (answers [][]byte, complete bool)
+	// Pin is the key of the cluster's authority, for the tokens of front-end nodes.
+	Pin string
 	// Admission, if set, says whose announces the nodes that hold a group have memory for.
 	Admission func(fsm.Group) model.Admission
 	// NoteBackup, if set, is told that a backup has been stored.

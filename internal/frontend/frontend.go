@@ -85,8 +85,7 @@ type Server struct {
 	logger    *slog.Logger
 	admission func(fsm.Group) model.Admission // or nil
 
-	port        *port.Server           // or nil
-	tlsPort     *terminator.Terminator // or nil
+	ports
 	gate        *admit.Gate
 	scrapes     *admit.Gate
 	limits      *limit.Members
@@ -123,7 +122,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.pool.New = func() any { return newRequest(s) }
 	s.fresh.start(local.Policy())
 
-	if err := s.openPorts(&config); err != nil {
+	if err := s.openPorts(&config, s.serve, s.logger); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -131,7 +130,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.background.Go(func() { s.keepTime(ctx) })
 	s.background.Go(func() { s.keepCurrent(ctx) })
 	s.background.Go(func() { s.followDistance(ctx) })
-	s.background.Go(func() { s.throttlePorts(ctx) })
+	s.background.Go(func() { s.throttlePorts(ctx, s.pressure, s.logger) })
 	if config.Metrics != nil {
 		if err := s.register(config.Metrics); err != nil {
 			_ = s.Close()
@@ -139,44 +138,6 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		}
 	}
 	return s, nil
-}
-
-func (s *Server) openPorts(config *Config) (err error) {
-	if config.Listen != "" {
-		if s.port, err = port.Listen(port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies}, s.serve); err != nil {
-			return err
-		}
-	}
-	if config.TLS != nil {
-		if s.tlsPort, err = terminator.Start(*config.TLS, s.serve, s.logger); err != nil {
-			s.closePorts()
-		}
-	}
-	return err
-}
-
-func (s *Server) closePorts() {
-	var closing sync.WaitGroup
-	if s.port != nil {
-		closing.Go(s.port.Close)
-	}
-	if s.tlsPort != nil {
-		closing.Go(s.tlsPort.Close)
-	}
-	closing.Wait()
-}
-
-// portStatus describes both ports together.
-func (s *Server) portStatus() (status port.Status) {
-	if s.tlsPort != nil {
-		status = s.tlsPort.Status()
-	}
-	if s.port != nil {
-		plain := s.port.Status()
-		status.Connections, status.DroppedSYNs = status.Connections+plain.Connections, status.DroppedSYNs+plain.DroppedSYNs
-		status.Throttled = status.Throttled || plain.Throttled
-	}
-	return status
 }
 
 // keepTime does the front end's periodic work.
@@ -194,9 +155,6 @@ func (s *Server) keepTime(ctx context.Context) {
 		}
 	}
 }
-
-// Serving reports whether every announce port takes requests. The plain one lives as long as the node.
-func (s *Server) Serving() bool { return s.tlsPort == nil || s.tlsPort.Serving() }
 
 // Addr returns where the plain port listens.
 func (s *Server) Addr() net.Addr { return s.port.Addr() }

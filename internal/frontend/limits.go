@@ -20,27 +20,12 @@ func (s *Server) followDistance(ctx context.Context) {
 	}
 }
 
-// throttlePorts keeps new connections from filling the network link, and logs when it begins and ends.
-func (s *Server) throttlePorts(ctx context.Context) {
-	for throttled := false; sleep.For(ctx, admit.Every); {
-		pressure := admit.Pressure{NodeTrip: s.cluster.NearestTrip(), Yield: s.gate.Yield()}
-		if s.port != nil {
-			s.port.Throttle(pressure)
-		}
-		if s.tlsPort != nil {
-			s.tlsPort.CheckIdleEvery(time.Duration(s.fresh.grace.Load()) / idleChecksPerGrace)
-			s.tlsPort.Throttle(pressure)
-		}
-		if s.portStatus().Throttled == throttled {
-			continue
-		}
-		throttled = !throttled
-		if throttled {
-			s.logger.Warn("the network link is full, so the announce port takes fewer connections")
-		} else {
-			s.logger.Info("the announce port takes all connections again")
-		}
-	}
+func (s *Server) pressure() (_ admit.Pressure, idleCheckEvery time.Duration) {
+	return admit.Pressure{NodeTrip: s.cluster.NearestTrip(), Yield: s.gate.Yield()}, s.idleCheckEvery()
+}
+
+func (s *Server) idleCheckEvery() time.Duration {
+	return time.Duration(s.fresh.grace.Load()) / idleChecksPerGrace
 }
 
 // chargeScrape reports whether a scrape is within its member's limit. It comes before the

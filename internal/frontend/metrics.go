@@ -68,11 +68,11 @@ func newMetrics() *metrics {
 	return m
 }
 
-func (s *Server) register(registry prometheus.Registerer) error {
-	gauge := func(name, help string, read func() int) error {
-		return registry.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help},
-			func() float64 { return float64(read()) }))
-	}
+func registerGauge(registry prometheus.Registerer, name, help string, read func() int) error {
+	return registry.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(read()) }))
+}
+
+func (p *ports) registerPorts(registry prometheus.Registerer) error {
 	ended := func(outcome string, count func() int64) error {
 		return registry.Register(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "lanternhold_tls_handshakes_total", Help: "Connections to the HTTPS announce port, by how their handshake ended.",
@@ -80,18 +80,24 @@ func (s *Server) register(registry prometheus.Registerer) error {
 		}, func() float64 { return float64(count()) }))
 	}
 	return errors.Join(
-		ended("completed", func() int64 { return s.portStatus().Completed }),
-		ended("failed", func() int64 { return s.portStatus().Failed }),
-		ended("refused", func() int64 { return s.portStatus().Refused }),
-		gauge("lanternhold_tls_handshakes_queued", "Connections that wait for a handshake.", func() int { return int(s.portStatus().Queued) }),
+		ended("completed", func() int64 { return p.portStatus().Completed }),
+		ended("failed", func() int64 { return p.portStatus().Failed }),
+		ended("refused", func() int64 { return p.portStatus().Refused }),
+		registerGauge(registry, "lanternhold_tls_handshakes_queued", "Connections that wait for a handshake.", func() int { return int(p.portStatus().Queued) }),
 		registry.Register(prometheus.NewCounterFunc(prometheus.CounterOpts{
 			Name: "lanternhold_syns_dropped_total", Help: "Attempts to connect to the announce port that were ignored, since the network link was full.",
-		}, func() float64 { return float64(s.portStatus().DroppedSYNs) })),
+		}, func() float64 { return float64(p.portStatus().DroppedSYNs) })),
+		registerGauge(registry, "lanternhold_tracker_connections", "Open connections on the announce port.", func() int { return int(p.portStatus().Connections) }),
+	)
+}
+
+func (s *Server) register(registry prometheus.Registerer) error {
+	return errors.Join(
+		s.registerPorts(registry),
 		registry.Register(s.metrics.byLabel),
 		registry.Register(s.metrics.byCause),
 		registry.Register(s.metrics.latency),
 		registry.Register(s.metrics.proxyFaults),
-		gauge("lanternhold_announces_in_flight", "Announces that wait for their shard.", s.gate.InFlight),
-		gauge("lanternhold_tracker_connections", "Open connections on the announce port.", func() int { return int(s.portStatus().Connections) }),
+		registerGauge(registry, "lanternhold_announces_in_flight", "Announces that wait for their shard.", s.gate.InFlight),
 	)
 }

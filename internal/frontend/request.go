@@ -239,10 +239,12 @@ func (r *request) fail(why outcome, status int, reason string) {
 	r.finish(why, status)
 }
 
+const reasonUnavailable = "tracker is unavailable, try again"
+
 // tryAgain's reasons avoid the words that make members' tools delete a torrent,
 // such as "unregistered" and "not found".
 func (r *request) tryAgain(why outcome) {
-	reason := "tracker is unavailable, try again"
+	reason := reasonUnavailable
 	switch why {
 	case outcomeShed:
 		reason = "tracker is busy, try again"
@@ -262,8 +264,10 @@ func (r *request) unregistered(err error) {
 	r.conclude(outcomeRefused)
 }
 
+func randomRetrySec() int64 { return retrySecMin + rand.Int64N(retrySecMax-retrySecMin+1) }
+
 func (s *Server) retrySec() int64 {
-	return min(retrySecMin+rand.Int64N(retrySecMax-retrySecMin+1), s.fresh.intervalSec.Load())
+	return min(randomRetrySec(), s.fresh.intervalSec.Load())
 }
 
 func (r *request) finish(why outcome, status int) {

@@ -21,6 +21,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/pagefile"
+	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -28,6 +29,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/frontend"
+	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -38,12 +40,26 @@ const (
 	intervalsPerComparison = 10
 )
 
+// process is what a node and a front-end node both have.
+type process struct {
+	logLevel slog.Level
+	logger   *slog.Logger
+	metrics  *prometheus.Registry
+}
+
+func newProcess(level slog.Level) process {
+	p := process{level, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), prometheus.NewRegistry()}
+	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return p
+}
+
 // node is a running process's parts.
 type node struct {
+	process
 	settings  *config.Node
 	layout    fsm.ShardMap
-	logger    *slog.Logger
-	metrics   *prometheus.Registry
+	identity  *pki.Identity
+	peerPort  *uplink.Listener
 	cluster   *cluster.Node
 	directory *directory.Directory
 	service   *api.Service
@@ -80,11 +96,7 @@ func Found(settings *config.Node) error {
 
 // Run serves until ctx ends, or until the node has to stop itself.
 func Run(ctx context.Context, settings *config.Node) (err error) {
-	n := &node{
-		settings: settings, metrics: prometheus.NewRegistry(),
-		logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: settings.LogLevel})),
-	}
-	n.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n := &node{settings: settings, process: newProcess(settings.LogLevel)}
 	token, err := settings.Token()
 	if err != nil {
 		return err
@@ -135,11 +147,13 @@ func (n *node) join() error {
 	if err != nil {
 		return err
 	}
-	if c.Listener, err = net.Listen("tcp", n.settings.Peer.Listen); err != nil {
+	peers, err := net.Listen("tcp", n.settings.Peer.Listen)
+	if err != nil {
 		return fmt.Errorf("peer.listen: %w", err)
 	}
 	n.announces = announcelog.New()
-	c.Answer = n.announces.Answer
+	n.identity, n.peerPort = c.Identity, uplink.Share(peers)
+	c.Listener, c.Answer = n.peerPort, n.answer
 	c.UpgradeHold = holdFilesOf(n.settings).read
 	c.Logger, c.Metrics, c.DirectoryLease = n.logger, n.metrics, frontend.LeaseTime
 	newStateMachine := pipeline.StateMachines(c.Layout, n.settings.Cluster.Policy())

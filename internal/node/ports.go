@@ -16,9 +16,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/console"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/frontend/terminator"
+	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -42,27 +45,47 @@ func (n *node) newService(token string) *api.Service {
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
 		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),
-		AskNodes:     n.cluster.AskNodes,
+		AskNodes:     n.asker(topicAnnounces),
+		AskFrontEnds: n.asker(topicFrontEnds),
+		AskToCatchUp: n.asker(topicCatchUp),
+		Pin:          n.identity.Pin(),
 		Admission:    n.cluster.Admission,
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
 }
 
-// openPorts opens the announce port and the API port.
-func (n *node) openPorts() (closePorts func(), err error) {
-	secure, err := n.loadTLS("announce", n.settings.Announce.Port)
+// announcePorts returns the part of a front end's configuration that needs no cluster.
+func (p *process) announcePorts(settings *config.Announce) (frontend.Config, error) {
+	secure, err := p.loadTLS("announce", settings.Port)
 	if err != nil {
-		return nil, fmt.Errorf("announce: %w", err)
+		return frontend.Config{}, fmt.Errorf("announce: %w", err)
 	}
-	settings := &n.settings.Announce
-	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), Layout: n.layout, Logger: n.logger, Metrics: n.metrics}
-	ports.Latest, ports.Admission = n.announces, n.cluster.Admission
+	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), Logger: p.logger, Metrics: p.metrics}
 	if secure != nil {
 		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
 			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,
-			TrustedProxies: settings.Proxies(), LogLevel: n.settings.LogLevel,
+			TrustedProxies: settings.Proxies(), LogLevel: p.logLevel,
 		}
 	}
+	return ports, nil
+}
+
+// serveFrontEnds has announces answer what front-end nodes pass on.
+func (n *node) serveFrontEnds(announces *frontend.Server) *uplink.Hub {
+	return uplink.NewHub(n.peerPort, uplink.HubConfig{
+		Certificate: n.identity.TLS().Certificates[0], Credential: n.directory.Credential, Handler: announces.Handler(), Logger: n.logger,
+		Barrier: func() error { return n.cluster.Barrier(fsm.Directory) },
+		State:   func() port.NodeState { return announces.State(n.cluster.InService()) },
+	})
+}
+
+// openPorts opens the announce port and the API port, and lets front-end nodes in.
+func (n *node) openPorts() (closePorts func(), err error) {
+	ports, err := n.announcePorts(&n.settings.Announce)
+	if err != nil {
+		return nil, err
+	}
+	ports.Layout, ports.Latest, ports.Admission = n.layout, n.announces, n.cluster.Admission
 	announces, err := frontend.Start(ports, n.directory, n.cluster)
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
@@ -72,7 +95,9 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	if err != nil {
 		return nil, errors.Join(err, announces.Close())
 	}
+	frontEnds := n.serveFrontEnds(announces)
 	return func() {
+		frontEnds.Close()
 		ctx, cancel := context.WithTimeout(context.Background(), apiShutdownWait)
 		defer cancel()
 		if err := errors.Join(announces.Close(), server.Shutdown(ctx)); err != nil {
@@ -125,13 +150,13 @@ func (n *node) withOwnCertificate(public *tls.Config) (*tls.Config, error) {
 }
 
 // loadTLS returns nil for a plain port.
-func (n *node) loadTLS(name string, port config.Port) (secure *tls.Config, err error) {
+func (p *process) loadTLS(name string, port config.Port) (secure *tls.Config, err error) {
 	if port.TLSCertFile != "" {
-		if secure, err = certs.Load(port.TLSCertFile, port.TLSKeyFile, n.logger); err != nil {
+		if secure, err = certs.Load(port.TLSCertFile, port.TLSKeyFile, p.logger); err != nil {
 			return nil, err
 		}
 	}
-	return secure, n.metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+	return secure, p.metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "lanternhold_certificate_expiry_timestamp_seconds", Help: "When the certificate in use expires, or 0 on a plain port.",
 		ConstLabels: prometheus.Labels{"port": name},
 	}, func() float64 {

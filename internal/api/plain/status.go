@@ -39,6 +39,7 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 		fmt.Fprintf(out, "%d\t%s\t%s\t%d\t%d\t%s\t%s\t%s\t%s\n", node.ID, printable(node.Addr), state, node.Replicas, node.Leads, disk,
 			cmp.Or(printable(node.Version), "-"), either(node.Level > 0, fmt.Sprint(node.Level), "-"), cmp.Or(printable(node.Zone), "-"))
 	}
+	writeFrontEnds(out, status.FrontEnds)
 	fmt.Fprintf(out, "\nThe rules are those of feature level %d.\n", status.FeatureLevel)
 	heading := "\nshard\tleader\treplicas, by node\n"
 	for _, group := range status.Status.Groups {
@@ -53,6 +54,15 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 		heading = ""
 	}
 	return out.Flush()
+}
+
+func writeFrontEnds(out io.Writer, frontEnds []api.FrontEnd) {
+	if len(frontEnds) > 0 {
+		fmt.Fprintln(out, "\nfront-end node\taddress\tlinked to nodes")
+	}
+	for _, f := range frontEnds {
+		fmt.Fprintf(out, "%s\t%s\t%s\n", printable(f.Name), cmp.Or(printable(f.Address), "-"), cmp.Or(strings.Trim(fmt.Sprint(f.Nodes), "[]"), "none"))
+	}
 }
 
 func writeZones(out io.Writer, status *api.ClusterStatus) {

@@ -41,7 +41,12 @@ const (
 	HolderWitness Holder = "witness"
 	// HolderOperator has the old and the new token while the operator's is rotated.
 	HolderOperator Holder = "operator"
+	// HolderFrontEnd is a front-end node, whose token opens no route of the API.
+	HolderFrontEnd Holder = "frontend"
 )
+
+// FrontEndPinSeparator comes before the last part of a front-end node's token, by which that knows the cluster's nodes.
+const FrontEndPinSeparator = "."
 
 // Credential is a staff account, a site's token or a witness host's token.
 // The directory keeps roles and scopes, and the API gives them their meaning.

@@ -18,6 +18,9 @@ const (
 	// ContinuousBackup lets nodes ask each other for committed entries and spans of history.
 	ContinuousBackup = Rule(Level4)
 
+	// FrontEnds gives tokens to front-end nodes.
+	FrontEnds = Rule(Level4)
+
 	// Concerns opens cases that change no standing.
 	Concerns = Rule(Level4)
 

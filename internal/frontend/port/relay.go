@@ -90,16 +90,11 @@ func (r *Relay) receive(c *codec.Coder) {
 	sent = sent.Add(header.sentAt - systemClock())
 	r.noteBatch(sent, header.Status)
 	for more(c) {
-		x, _ := exchanges.Get().(*Exchange)
-		var age time.Duration
-		x.codeRequest(c, &age)
+		x, age := decodeRequest(c, r.finished)
 		if c.Err() != nil {
 			return
 		}
-		x.in = append(append(x.in[:0], x.Target...), x.UserAgent...)
-		x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]
-		x.Arrived, x.Body, x.finished, x.floods, x.limited = sent.Add(-age), x.Body[:0], r.finished, nil, false
-		x.Location = x.Location[:0]
+		x.Arrived = sent.Add(-age)
 		// What the Forwarder found on waking may have lain in the kernel all through its pause.
 		if x.Arrived.Add(-x.Delay).Before(r.resumedAt.Add(FlushTime)) {
 			x.Delay = max(x.Delay, x.Arrived.Sub(r.pausedAt))
@@ -128,7 +123,6 @@ func (r *Relay) noteBatch(sent time.Time, status Status) {
 
 func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {
 	w := batchWriter{to: to}
-	var reply relayedReply
 	for {
 		var x *Exchange
 		var header repliesHeader
@@ -145,9 +139,7 @@ func (r *Relay) reply(to io.Writer, ended <-chan struct{}) {
 		w.begin()
 		header.Code(&w.Coder)
 		for ; x != nil; x = w.next(r.finished) {
-			reply = relayedReply{id: x.relayID, status: x.status, limited: x.limited, body: x.Body, location: x.Location}
-			reply.Code(&w.Coder)
-			exchanges.Put(x)
+			w.addReply(x)
 		}
 		if err := w.send(); err != nil {
 			return // the next read fails too

@@ -125,9 +125,6 @@ func (f *Forwarder) fill(reply *relayedReply) *Exchange {
 	if x == nil {
 		return nil
 	}
-	if reply.limited {
-		x.Limited()
-	}
-	x.Body, x.Location = append(x.Body, reply.body...), append(x.Location, reply.location...)
+	reply.copyTo(x)
 	return x
 }

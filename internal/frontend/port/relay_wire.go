@@ -3,6 +3,7 @@ package port
 import (
 	"bufio"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"math"
 	"slices"
@@ -15,13 +16,15 @@ import (
 )
 
 // A port can be served by another process, which relays each request to the handler's over a
-// stream socket. Both run one binary, so the format has no version. Each way the stream is
+// stream socket. Requests and replies also cross machines: see RemoteVersion. Each way the stream is
 // batches: a length, a header, and then requests or replies up to the end.
 
 const (
 	batchLengthBytes = 4
 	// batchBytes ends a batch early, so that a backlog needs no large buffer.
 	batchBytes = 256 << 10
+	// batchBytesMax is the most that a reader accepts.
+	batchBytesMax = 4 << 20
 )
 
 // Status is what a port says of itself.
@@ -69,6 +72,16 @@ func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 	codec.Borrowed(c, &x.UserAgent)
 }
 
+// decodeRequest returns a batch's next request, which Finish sends to finished. The caller sets Arrived.
+func decodeRequest(c *codec.Coder, finished chan *Exchange) (x *Exchange, age time.Duration) {
+	x, _ = exchanges.Get().(*Exchange)
+	x.codeRequest(c, &age)
+	x.in = append(append(x.in[:0], x.Target...), x.UserAgent...)
+	x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]
+	x.Body, x.Location, x.finished, x.floods, x.limited = x.Body[:0], x.Location[:0], finished, nil, false
+	return x, age
+}
+
 // repliesHeader begins a batch of replies.
 type repliesHeader struct {
 	closing bool
@@ -106,6 +119,13 @@ func (r *relayedReply) Code(c *codec.Coder) {
 	codec.Borrowed(c, &r.location)
 }
 
+func (r *relayedReply) copyTo(x *Exchange) {
+	if r.limited {
+		x.Limited()
+	}
+	x.Body, x.Location = append(x.Body, r.body...), append(x.Location, r.location...)
+}
+
 // systemClock is a monotonic clock that, unlike Go's, two processes can compare.
 func systemClock() time.Duration {
 	var now unix.Timespec
@@ -121,6 +141,13 @@ type batchWriter struct {
 
 func (w *batchWriter) begin() {
 	w.Coder = codec.Encoder(append(w.Buffer()[:0], make([]byte, batchLengthBytes)...))
+}
+
+// addReply adds a finished exchange to the batch, and frees it.
+func (w *batchWriter) addReply(x *Exchange) {
+	reply := relayedReply{id: x.relayID, status: x.status, limited: x.limited, body: x.Body, location: x.Location}
+	reply.Code(&w.Coder)
+	exchanges.Put(x)
 }
 
 func (w *batchWriter) full() bool { return len(w.Buffer()) >= batchBytes }
@@ -143,6 +170,9 @@ func readBatches(from io.Reader, use func(*codec.Coder)) error {
 			return err
 		}
 		size := int(binary.BigEndian.Uint32(length[:]))
+		if size > batchBytesMax {
+			return fmt.Errorf("a batch of %d bytes", size)
+		}
 		batch = slices.Grow(batch[:0], size)[:size]
 		if _, err := io.ReadFull(buffered, batch); err != nil {
 			return err

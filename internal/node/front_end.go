@@ -1,0 +1,65 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
+	"github.com/lanternhold/lanternhold/internal/frontend"
+	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
+	"github.com/lanternhold/lanternhold/internal/node/config"
+)
+
+const monitorTimeout = 10 * time.Second
+
+// FrontEnd is the settings of a front-end node, which holds no shards and writes no files.
+type FrontEnd struct {
+	Nodes    []string
+	Token    string
+	Announce config.Announce
+	// Monitor is where /healthz, /readyz and /metrics are served.
+	Monitor string
+}
+
+// RunFrontEnd serves until ctx ends.
+func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
+	p := newProcess(slog.LevelInfo)
+	ports, err := p.announcePorts(&settings.Announce)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", settings.Monitor)
+	if err != nil {
+		return fmt.Errorf("monitor: %w", err)
+	}
+	announces, err := frontend.StartRemote(ports, uplink.PoolConfig{Nodes: settings.Nodes, Token: settings.Token, Logger: p.logger})
+	if err != nil {
+		return errors.Join(err, listener.Close())
+	}
+	defer announces.Close()
+
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
+	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
+	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !announces.Ready() {
+			http.Error(w, "this front-end node cannot get announces acknowledged; its log says why", http.StatusServiceUnavailable)
+		}
+	})
+	monitor := &http.Server{Handler: routes, ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
+	apiport.Limit(monitor, apiport.ConnectionsMax())
+	defer context.AfterFunc(ctx, func() { _ = monitor.Close() })()
+	p.logger.Info("serving", "announce", settings.Announce.Listen, "monitor", settings.Monitor)
+	if err := monitor.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("monitor: %w", err)
+	}
+	p.logger.Info("stopping")
+	return nil
+}

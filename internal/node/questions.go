@@ -1,0 +1,51 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// topic is the first byte of a question that one node puts to all.
+type topic byte
+
+const (
+	topicAnnounces topic = iota + 1
+	topicFrontEnds
+	topicCatchUp
+)
+
+func (n *node) asker(about topic) func(question []byte) (answers [][]byte, complete bool) {
+	return func(question []byte) ([][]byte, bool) {
+		return n.cluster.AskNodes(append([]byte{byte(about)}, question...))
+	}
+}
+
+// answer may be called before n.cluster is set, but not once there is a hub.
+func (n *node) answer(question []byte) ([]byte, error) {
+	if len(question) == 0 {
+		return nil, errors.New("the question is empty")
+	}
+	hub := n.peerPort.Hub()
+	switch topic(question[0]) {
+	case topicAnnounces:
+		return n.announces.Answer(question[1:])
+	case topicFrontEnds:
+		linked := api.FrontEndLinks{Hosts: map[string]string{}}
+		if hub != nil {
+			linked.Node, _ = n.cluster.Identity()
+			for _, link := range hub.Links() {
+				linked.Hosts[link.Name] = link.Host
+			}
+		}
+		return json.Marshal(linked)
+	case topicCatchUp:
+		if hub == nil {
+			return nil, nil // it will catch up before it takes a link
+		}
+		return nil, n.cluster.Barrier(fsm.Directory)
+	}
+	return nil, errors.New("the question's topic is unknown")
+}
