@@ -51,11 +51,7 @@ func TestAPlainPortBesideHTTPSCountsAlikeAndClosesWithIt(t *testing.T) {
 
 // serveTLS gives a port of the first node in dir the donor's certificate, and more settings.
 func serveTLS(t *testing.T, dir, port string, donor *httptest.Server, more string) (configFile, pairFile string) {
-	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
-	must(t, err)
-	pair := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw})
-	pairFile, configFile = filepath.Join(dir, "pair.pem"), filepath.Join(dir, "node-1", "node.toml")
-	must(t, os.WriteFile(pairFile, append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	pairFile, configFile = writePair(t, dir, donor), filepath.Join(dir, "node-1", "node.toml")
 	text, err := os.ReadFile(configFile)
 	must(t, err)
 	text = regexp.MustCompile(`(?m)^tls_.*\n`).ReplaceAll(text, nil)
@@ -63,4 +59,14 @@ func serveTLS(t *testing.T, dir, port string, donor *httptest.Server, more strin
 	settings := fmt.Sprintf("%s%stls_cert_file = '%s'\ntls_key_file = '%[3]s'\n", section, more, pairFile)
 	must(t, os.WriteFile(configFile, []byte(strings.Replace(string(text), section, settings, 1)), 0o600))
 	return configFile, pairFile
+}
+
+// writePair writes the donor's certificate and key to one file in dir.
+func writePair(t *testing.T, dir string, donor *httptest.Server) (pairFile string) {
+	key, err := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
+	must(t, err)
+	pair := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw})
+	pairFile = filepath.Join(dir, "pair.pem")
+	must(t, os.WriteFile(pairFile, append(pair, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
+	return pairFile
 }
