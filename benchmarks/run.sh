@@ -7,6 +7,7 @@
 #   benchmarks/run.sh degraded [BENCH FLAGS]   three nodes, one of them dead
 #   benchmarks/run.sh tls [BENCH FLAGS]        three nodes that serve announces over TLS
 #   benchmarks/run.sh tls-flood RATE FLOOD     the same at RATE a node, while the first is twice offered FLOOD
+#   benchmarks/run.sh front-ends COUNT [BENCH FLAGS]   three nodes behind front-end nodes of FRONT_CORES each, with full handshakes
 #   benchmarks/run.sh upkeep [BENCH FLAGS]     three nodes; then times replay, backup and a restart
 #   benchmarks/run.sh aged [BENCH FLAGS]       three nodes with 10 million records; a backup, restarts and an import beside the runs
 #   benchmarks/run.sh postgres [BENCH FLAGS]   a primary, a synchronous standby and a front end
@@ -225,6 +226,10 @@ aged)
 	# shellcheck source=benchmarks/aged.sh
 	. benchmarks/aged.sh
 	;;
+front-ends)
+	# shellcheck source=benchmarks/front-ends.sh
+	. benchmarks/front-ends.sh
+	;;
 postgres)
 	start_postgres
 	bench_baseline "$@"
@@ -239,7 +244,7 @@ fasthttp | nethttp | port)
 	bench_baseline "$@"
 	;;
 *)
-	sed -n '2,18s/^# \?//p' "$0" >&2
+	sed -n '2,19s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac
