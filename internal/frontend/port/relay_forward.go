@@ -97,8 +97,8 @@ func (f *Forwarder) forward(to io.Writer) error {
 		f.mu.Lock()
 		for ; x != nil; x = w.next(f.requests) {
 			lastID++
-			x.relayID, f.unanswered[lastID] = lastID, x
-			x.codeRequest(&w.Coder, new(now.Sub(x.Arrived)))
+			f.unanswered[lastID] = x
+			x.codeRequest(&w.Coder, &lastID, new(now.Sub(x.Arrived)))
 		}
 		f.mu.Unlock()
 		if err := w.send(); err != nil {

@@ -60,8 +60,8 @@ func (h *requestsHeader) Code(c *codec.Coder) {
 
 // codeRequest codes all that a handler reads but Arrived. age is how long before the batch that was.
 // The decoded byte strings point into the batch.
-func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
-	codec.Uint(c, &x.relayID)
+func (x *Exchange) codeRequest(c *codec.Coder, id *uint64, age *time.Duration) {
+	codec.Uint(c, id)
 	codec.Int(c, age)
 	codec.Int(c, &x.Delay)
 	codec.Addr(c, &x.From)
@@ -75,7 +75,7 @@ func (x *Exchange) codeRequest(c *codec.Coder, age *time.Duration) {
 // decodeRequest returns a batch's next request, which Finish sends to finished. The caller sets Arrived.
 func decodeRequest(c *codec.Coder, finished chan *Exchange) (x *Exchange, age time.Duration) {
 	x, _ = exchanges.Get().(*Exchange)
-	x.codeRequest(c, &age)
+	x.codeRequest(c, &x.relayID, &age)
 	x.in = append(append(x.in[:0], x.Target...), x.UserAgent...)
 	x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]
 	x.Body, x.Location, x.finished, x.floods, x.limited = x.Body[:0], x.Location[:0], finished, nil, false

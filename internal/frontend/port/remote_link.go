@@ -62,8 +62,8 @@ func (l *RemoteLink) Send(x *Exchange) (taken bool) {
 		return false
 	}
 	l.lastID++
-	x.relayID, l.unanswered[l.lastID] = l.lastID, x
-	x.codeRequest(&l.unsent, new(x.Arrived.Sub(l.origin)+l.nodeAhead))
+	l.unanswered[l.lastID] = x
+	x.codeRequest(&l.unsent, &l.lastID, new(x.Arrived.Sub(l.origin)+l.nodeAhead))
 	l.wakeWriter()
 	return true
 }

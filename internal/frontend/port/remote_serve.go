@@ -3,6 +3,7 @@ package port
 import (
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -34,12 +35,13 @@ func ServeRemote(conn net.Conn, handler Handler, state func() (NodeState, error)
 	// The port forgets a request that is overdue, so it may count fewer than this end does.
 	r := &remoteRelay{conn: conn, handler: handler, state: state, origin: time.Now(), finished: make(chan *Exchange, 2*remoteRequestsMax)}
 	ended, stop := make(chan error, 2), make(chan struct{})
-	go func() { ended <- r.reply(stop) }()
-	go func() { ended <- errors.Join(r.extendDeadline(), readBatches(conn, r.receive)) }()
+	var running sync.WaitGroup
+	running.Go(func() { ended <- r.reply(stop) })
+	running.Go(func() { ended <- errors.Join(r.extendDeadline(), readBatches(conn, r.receive)) })
 	err := <-ended
 	close(stop)
 	_ = conn.Close()
-	<-ended
+	running.Wait()
 	return err
 }
 

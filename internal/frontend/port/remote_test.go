@@ -145,7 +145,7 @@ func TestANodeEndsALinkThatBreaksItsBounds(t *testing.T) {
 			w.begin()
 			new(remoteRequestsHeader).Code(&w.Coder)
 			for range count {
-				x.codeRequest(&w.Coder, new(time.Duration))
+				x.codeRequest(&w.Coder, new(uint64), new(time.Duration))
 			}
 			return w.send()
 		}
@@ -168,7 +168,7 @@ func TestANodeEndsALinkThatBreaksItsBounds(t *testing.T) {
 func TestTheRemoteCodingChangesOnlyWithItsVersion(t *testing.T) {
 	c := codec.Encoder([]byte{RemoteVersion})
 	(&remoteRequestsHeader{1}).Code(&c)
-	remoteRequest().codeRequest(&c, new(time.Duration(2)))
+	remoteRequest().codeRequest(&c, new(uint64), new(time.Duration(2)))
 	(&remoteRepliesHeader{3, 4, NodeState{Ready, 0, 5}}).Code(&c)
 	(&relayedReply{6, http.StatusOK, true, []byte("b"), []byte("l")}).Code(&c)
 	if got := hex.EncodeToString(c.Buffer()); got != "0102000480d0acf30e04c000020107016601022f610175060802000a069003010162016c" {
