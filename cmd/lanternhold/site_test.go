@@ -96,6 +96,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"access rotate-operator-token", "lh_operator_"}, {"access end-rotation", "ok: true"},
 		{"change show 0123456789abcdef", "no changes under the id 0123456789abcdef"}, {"change undo 0123456789abcdef", "no changes"},
 		{"change reprice --from 2027-01-01T00:00:00Z --to 2027-01-02T00:00:00Z --dry-run", "members: 0"},
+		{"front-end add edge", "lh_frontend_"}, {"front-end list", "edge"}, {"front-end revoke edge", "everywhere:"}, {"front-end list", "front_ends: -"},
 		{"webhook add chat --url http://127.0.0.1:1/a --format slack", "secret: whsec_"}, {"webhook list", "chat 127.0.0.1:1 slack"},
 		{"webhook test chat", "ok: true"}, {"webhook remove chat", "ok: true"},
 		{"cluster status", "is fully replicated, and it can lose a node. It keeps 3 replicas of each shard, and can NOT lose a zone. The nodes have no zones. node address"}, {"cluster status --json", `"fully_replicated":true`},

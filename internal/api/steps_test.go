@@ -111,7 +111,10 @@ func newStage(t *testing.T) *stage {
 	s.handler = s.sound.Server(http.NotFoundHandler()).Handler
 	s.makeSuspect(2)
 	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
-	for _, w := range []write{{"POST /v1/witness-machines", `{"name":"first"}`}, {"PUT /v1/tokens/old", `{"scopes":["read"]}`}, {"PUT /v1/staff/old", `{"role":"viewer"}`}} {
+	for _, w := range []write{
+		{"POST /v1/witness-machines", `{"name":"first"}`}, {"PUT /v1/front-ends/old", ""},
+		{"PUT /v1/tokens/old", `{"scopes":["read"]}`}, {"PUT /v1/staff/old", `{"role":"viewer"}`},
+	} {
 		if got := w.sendTo(s.handler); got.status != http.StatusOK {
 			t.Fatal(got)
 		}
@@ -170,7 +173,7 @@ func (s *stage) state() string {
 	lines := []string{fmt.Sprint(s.roster.Plan().Nodes, s.roster.Plan().Voters()), fmt.Sprint(s.Engine.Directory().Knows(model.InfoHash{0xbb}))}
 	for _, path := range []string{
 		"members/1", "members/2", "members/3", "members/2/entries", "torrents/" + hash.String(), "torrents/" + hash.String() + "/peers",
-		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks", "bans",
+		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks", "bans", "front-ends",
 	} {
 		lines = append(lines, write{route: "GET /v1/" + path}.sendTo(s.handler).body)
 	}
@@ -223,6 +226,8 @@ func races() map[string]race {
 		"a site's token":        pair("PUT /v1/tokens/new", `{"scopes":["read"]}`, `{"scopes":["feed"]}`),
 		"a staff account":       pair("PUT /v1/staff/new", `{"role":"admin"}`, `{"role":"viewer"}`),
 		"a node's address":      pair(admit.route, admit.body, `{"peer_addr":"b:2"}`),
+		"a front-end node":      undone(write{"PUT /v1/front-ends/old", ""}, write{"DELETE /v1/front-ends/old", ""}),
+		"a front-end's end":     undone(write{"DELETE /v1/front-ends/old", ""}, write{"PUT /v1/front-ends/old", ""}),
 		"a token's end":         undone(write{"DELETE /v1/tokens/old", ""}, write{"PUT /v1/tokens/old", `{"scopes":["feed"]}`}),
 		"an account's end":      undone(write{"DELETE /v1/staff/old", ""}, write{"PUT /v1/staff/old", `{"role":"admin"}`}),
 		"a freeleech token":     undone(write{"PUT " + token, ""}, write{"DELETE " + token, ""}),
