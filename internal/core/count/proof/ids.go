@@ -20,8 +20,6 @@ type ids struct {
 	turns   turns // only from version 4 on
 	// resumedMs is the arrival of the last start that has set a resumedID, or zero.
 	resumedMs int64
-	// awaited is the counter of the last paused or completed since then that may be a retry and has followed its redirect.
-	awaited Pair
 }
 
 func bitOf(id uint32) uint64 { return 1 << (id % 64) }
@@ -60,14 +58,11 @@ func (s *ids) readAfterMs(q *request) int64 {
 }
 
 func (s *ids) code(c *codec.Coder, nearMs int64) {
-	noted, resumed, awaited := s.turns != turns{}, s.resumedMs != 0, !s.awaited.none()
-	if codec.Flags(c, &s.fresh, &noted, &resumed, &awaited); noted {
+	noted, resumed := s.turns != turns{}, s.resumedMs != 0
+	if codec.Flags(c, &s.fresh, &noted, &resumed); noted {
 		s.turns.code(c, nearMs)
 	}
 	codeTime(c, &s.resumedMs, resumed, nearMs)
-	if awaited {
-		s.awaited.code(c, Pair{})
-	}
 	codec.Uint(c, &s.heard)
 	codec.Uint(c, &s.last)
 	codec.Near(c, &s.sinceMs, nearMs)

@@ -40,9 +40,6 @@ func (r *Record) needsTicket(q *request, sure, prompt *fact) bool {
 	if q.habit != tiered {
 		return false
 	}
-	if q.mayRetry && q.completed {
-		return true
-	}
 	if prompt.total.plus(prompt.withheld) != sure.total || prompt.line != sure.line {
 		return !r.knows(prompt, tiered) || r.awaitsResume(q)
 	}
@@ -57,15 +54,12 @@ func (r *Record) awaitsResume(q *request) bool {
 
 // noteResume takes the ticket that q has brought back.
 func (r *Record) noteResume(ticket *fact, q *request) {
-	if q.completed && ticket.atMs > r.ids.resumedMs && r.mayBeOvertakenRetry(q) {
-		r.ids.awaited = q.counter
-	}
 	if q.habit != tiered || !q.starts() || r.keeps {
 		return
 	}
 	if end := r.lastEnd(ticket); end != nil && end.resumedID == 0 && !r.ids.turns.mayOvertakeStart(q, end, ticket.readAfterMs()) {
 		end.resumedID, r.ids.resumedMs = q.id, max(r.ids.resumedMs, ticket.atMs)
-		r.paid, r.ids.awaited = r.paid.higher(end.sum()), Pair{}
+		r.paid = r.paid.higher(end.sum())
 	}
 }
 
@@ -122,13 +116,9 @@ func (r *Record) withhold(f *fact, q *request) {
 
 // mayBeOvertakenRetry reports whether q can hold the last stopped's bytes, and may have been read before the start that has come since.
 // Its tier may then have been replaced by one with the same name, which starts without waiting for it.
-// But a replaced tier has only one request under way, so q is none if it repeats the counter of another that was awaited.
 func (r *Record) mayBeOvertakenRetry(q *request) bool {
 	end := r.lastEnd(&q.fact)
 	if queued := q.stopped || q.completed; !queued || end == nil {
-		return false
-	}
-	if q.counter == r.ids.awaited && !r.ids.turns.mayOvertake(q, q.settledMs) {
 		return false
 	}
 	return r.ids.resumedMs >= max(end.atMs, q.settledMs) && !end.counter.none() && q.counter.covers(end.counter)
