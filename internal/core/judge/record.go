@@ -200,6 +200,9 @@ func (r *Record) UnprovedCircle() (int64, []model.MemberID) { return r.second().
 // SeemsToHaveData reports whether the member has sent a good piece, or a fair part of its claims is backed.
 func (r *Record) SeemsToHaveData() bool { return r.second().SeemsToHaveData() }
 
+// UncheckedClaims returns the unexplained bytes of a suspect that answers no witness.
+func (r *Record) UncheckedClaims() int64 { return r.second().UncheckedClaims() }
+
 // LateClaims counts a suspect's closed audits whose excess came one announce late, if they are enough for staff.
 func (r *Record) LateClaims() int64 { return r.second().LateClaims() }
 

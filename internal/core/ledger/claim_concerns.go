@@ -9,8 +9,14 @@ import (
 
 // reviewClaims follows a finding. It shows staff the patterns that an honest member can have too, and that therefore change no standing.
 func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) {
-	telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0
-	if !telling || !s.policy().Follows(model.ClaimConcerns) {
+	if !s.policy().Follows(model.ClaimConcerns) {
+		return
+	}
+	unchecked := account.UncheckedClaims()
+	if unchecked == 0 {
+		s.concerns.withdraw(account.Member, ConcernUncheckedClaims)
+	}
+	if telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0 || unchecked > 0; !telling {
 		return
 	}
 	raise := func(kind ConcernKind, amount int64, others []model.MemberID) {
@@ -18,6 +24,7 @@ func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) 
 			s.raise(Concern{Member: account.Member, Kind: kind, Amount: amount, Others: others}, atMs)
 		}
 	}
+	raise(ConcernUncheckedClaims, unchecked, nil)
 	raise(ConcernLateClaims, account.LateClaims(), nil)
 	if account.SeemsToHaveData() {
 		s.concerns.withdraw(account.Member, ConcernUnprovedCircle)

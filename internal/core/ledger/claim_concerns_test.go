@@ -53,6 +53,38 @@ func TestARingWithoutDataIsShownToStaffUntilItSendsAPiece(t *testing.T) {
 	f.checkHistory()
 }
 
+// A fifth of its claims is backed, so it has data. Its twin is an honest member with a blocklist and outside peers.
+func TestASuspectThatAnswersNoWitnessIsShownToStaffUntilItIsCleared(t *testing.T) {
+	const claims = 30
+	for name, end := range map[string]func(*fixture){
+		"by a piece": (*fixture).sendGoodPiece,
+		"by downloads": func(f *fixture) {
+			finding := f.finding(1, 0, 0)
+			finding.Released = claims * 8 * mebibyte
+			f.deliverFinding(finding)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := start(t)
+			f.claim(1, 2*claims*mebibyte, 2*claims*mebibyte)
+			for range claims {
+				f.claim(1, 8*mebibyte, 0)
+			}
+			for _, host := range []model.HostID{1, 1, 2} {
+				f.wantConcerns()
+				finding := f.finding(1, 0, 0)
+				finding.Trials = []evidence.Trial{{Kind: model.AuditPossession, Member: 1, Host: host, Shown: true}}
+				f.deliverFinding(finding)
+			}
+			f.wantConcerns(ConcernUncheckedClaims)
+			f.wantCase(judge.Suspect, ruling.ReferralNone)
+			end(f)
+			f.wantConcerns()
+			f.checkHistory()
+		})
+	}
+}
+
 // tryAlike delivers trials that were dialled by uTP, from so many hosts in turn.
 func (f *fixture) tryAlike(hosts uint64, edit func(*evidence.Trial)) {
 	for range 60 {

@@ -33,6 +33,8 @@ const (
 	// ConcernLateClaims and ConcernNoData have the number of audits.
 	ConcernLateClaims
 	ConcernNoData
+	// ConcernUncheckedClaims has the bytes that nothing explains.
+	ConcernUncheckedClaims
 )
 
 var concernKinds = map[ConcernKind]struct {
@@ -43,7 +45,7 @@ var concernKinds = map[ConcernKind]struct {
 		return fmt.Sprintf("Different clients on at least %d networks used this account's passkey at once, so it has probably leaked or is shared.", c.Amount)
 	}},
 	ConcernHiddenDownload: {"hidden_download", func(c *Concern) string {
-		return fmt.Sprintf("Witnesses saw up to %s arrive, with this member's peer lists, that it did not report. Its hidden downloads show what was charged, and what staff can charge.", model.FormatBytes(c.Amount))
+		return fmt.Sprintf("Witnesses or this member's own announces showed up to %s arrive that it did not report as download. Its hidden downloads show what was charged, and what staff can charge.", model.FormatBytes(c.Amount))
 	}},
 	ConcernSharedAddress: {"shared_address", func(c *Concern) string {
 		return fmt.Sprintf("%d accounts announced through one client, or only from one address that looks like no seedbox or VPN. They may be one person's, or a household's.", c.Amount)
@@ -55,6 +57,10 @@ var concernKinds = map[ConcernKind]struct {
 	ConcernNoData: {"no_data", func(c *Concern) string {
 		return fmt.Sprintf("In %d checks this account claimed upload and sent nothing, and it has never been seen to hold any data. "+
 			"It may run a ratio faker, or be out of reach while it serves peers from another tracker.", c.Amount)
+	}},
+	ConcernUncheckedClaims: {"unchecked_claims", func(c *Concern) string {
+		return fmt.Sprintf("No download explains up to %s of this account's upload, and it has sent no witness a piece. "+
+			"It may inflate and block the witnesses, or use a blocklist while it serves peers from another tracker.", model.FormatBytes(c.Amount))
 	}},
 	ConcernLateClaims: {"late_claims", func(c *Concern) string {
 		return fmt.Sprintf("In %d checks this account claimed what was asked for, and then more in its next announce. "+

@@ -28,3 +28,12 @@ func (r *Record) UnprovedCircle() (bytes int64, takers []model.MemberID) {
 	}
 	return b.unproved, takers
 }
+
+// UncheckedClaims returns the unexplained bytes of a suspect that has never sent a good piece, although two hosts
+// have asked it for one. No audit can convict or clear such a member.
+func (r *Record) UncheckedClaims() int64 {
+	if !r.hosts.shunsWitnesses() || len(r.hosts.everVerified) > 0 || r.groundInClaims() == noGround {
+		return 0
+	}
+	return max(0, r.backing.unbacked-max(r.backing.innocent(), r.backing.dismissed))
+}
