@@ -156,7 +156,8 @@ func (r *storageRound) storageWitness(d *ledger.OpenDraw, seeder *torrent.Candid
 	}
 	hosts := slices.Concat(r.hosts[turn:], r.hosts[:turn])
 	if d.Silences%2 == 0 && d.Host == 0 {
-		slices.SortStableFunc(hosts, func(a, b *host) int { return a.shownIn(seeder.Trials.Shown) - b.shownIn(seeder.Trials.Shown) })
+		shown := seeder.Shown()
+		slices.SortStableFunc(hosts, func(a, b *host) int { return a.shownIn(shown) - b.shownIn(shown) })
 	}
 	for _, h := range hosts {
 		hasRoom := h.withinQuota(r.policy) && 2*h.sessions < sessionsPerWitnessMax*int64(len(h.Witnesses))
