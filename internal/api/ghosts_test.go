@@ -141,6 +141,8 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 		{"an honest download", "", half, 0, func(h *haunted) { h.show(0, half); h.ghost.Downloaded, h.ghost.Left = half, half }},
 		{"a web seed", canary.Uncounted, 0, all, func(h *haunted) { h.show(0, all); h.ghost.Left = 0 }},
 		{"a recheck", canary.Appeared, 0, all, func(h *haunted) { h.show(0, 0); h.show(all, all); h.ghost.Left = 0 }},
+		{"a blocklist, and left admits it", canary.Appeared, 0, all, func(h *haunted) { h.ghost.Left = 0 }},
+		{"a blocklist and an honest download", "", all, 0, func(h *haunted) { h.ghost.Downloaded, h.ghost.Left, h.seeder.Uploaded = all, 0, 2*all }},
 		{"a recheck and a lost tracker", canary.Interrupted, 0, all, func(h *haunted) { h.show(0, 0); h.show(all, all); h.silent = true }},
 		{"a web seed and a crash", canary.Interrupted, 0, half, func(h *haunted) { h.show(0, half); h.silent = true }},
 		{"a restart that lost pieces", canary.Interrupted, 0, half, func(h *haunted) { h.show(0, half); h.announce(h.ghost, model.EventStarted) }},

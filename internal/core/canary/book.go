@@ -136,6 +136,9 @@ func (b *Book) Hear(a *model.Announce, downloaded int64, stale bool, at Moment) 
 	if r == nil {
 		return 0
 	}
+	if a.Left < r.leastLeft && !r.own.called() {
+		r.gainedAtMs, r.lastPieceMs = at.NowMs, at.NowMs
+	}
 	prepaid = min(r.prepaid, downloaded)
 	r.reported, r.prepaid, r.leastLeft = model.Add(r.reported, downloaded), r.prepaid-prepaid, min(r.leastLeft, a.Left)
 	if a.Terms.DownPercent.Millionths() < r.percent.Millionths() {

@@ -85,7 +85,7 @@ type Case struct {
 	Leaked    int64   `json:"leaked" help:"The part of seen that callers from other addresses showed."`
 	Reported  int64   `json:"reported"`
 	Charged   int64   `json:"charged" help:"What has been added to the member's download, before its multiplier."`
-	Open      int64   `json:"open" help:"What staff can charge: the rest of seen, up to the swarm's gap."`
+	Open      int64   `json:"open" help:"What staff can charge: the rest of what was seen or left admits, up to the swarm's gap."`
 	Ordered   bool    `json:"ordered" help:"The torrent's next window charges it."`
 	Dismissed bool    `json:"dismissed"`
 }
@@ -134,7 +134,7 @@ func (r *record) pattern(size int64, policy *model.Policy) Pattern {
 		return Unseen
 	case r.caught, r.denied(size, policy) > 0:
 		return Denied
-	case admitted && 2*arrived < r.seenAtHome(size):
+	case admitted && 2*arrived < max(r.seenAtHome(size), r.admittedUnseen()):
 		return Appeared
 	case admitted:
 		return Uncounted

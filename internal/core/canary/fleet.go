@@ -21,6 +21,8 @@ type Fleet struct {
 	pools    []pool // in order of host, IPv4 first
 	secret   uint64
 	suspects []model.MemberID // in rising order
+	// spareFreeAtMs is when all spare canaries will be available again.
+	spareFreeAtMs int64
 }
 
 // pool is one machine's endpoints in one address family. It is never empty.
@@ -43,6 +45,7 @@ func (f *Fleet) Code(c *codec.Coder) {
 	codec.Slice(c, &f.pools)
 	codec.Uint(c, &f.secret)
 	codec.Slice(c, &f.suspects)
+	codec.Int(c, &f.spareFreeAtMs)
 }
 
 // SuspectsMax bounds the members that get canaries even as idle seeders.
@@ -59,6 +62,20 @@ func (f *Fleet) Suspect(members []model.MemberID) {
 func (f *Fleet) Suspects(member model.MemberID) bool {
 	_, found := slices.BinarySearch(f.suspects, member)
 	return found
+}
+
+// A seeder with no download on record may be a ghost, even where nobody admits to leeching. Such seeders share
+// sparesPerInterval pairs of canaries in each shard, in torrents of at least spareSizeMin. Both are chosen.
+const sparesPerInterval, spareSizeMin = 64, 256 << 20
+
+// HasSpare reports whether one of those is available for a torrent of a size.
+func (f *Fleet) HasSpare(size int64, at Moment) bool {
+	return size >= spareSizeMin && f.spareFreeAtMs < at.NowMs+at.Policy.IntervalMs
+}
+
+// TakeSpare uses it.
+func (f *Fleet) TakeSpare(at Moment) {
+	f.spareFreeAtMs = max(f.spareFreeAtMs, at.NowMs) + max(1, at.Policy.IntervalMs/sparesPerInterval)
 }
 
 // Empty reports whether no machine has ports.

@@ -87,14 +87,22 @@ func (r *record) seenAtHome(size int64) int64 {
 	return max(0, r.own.shown()-(size-r.lacked))
 }
 
+// admittedUnseen returns by how much left has fallen, if the member has not called its canaries.
+func (r *record) admittedUnseen() int64 {
+	if r.own.called() {
+		return 0
+	}
+	return r.lacked - r.leastLeft
+}
+
 func (r *record) billed() int64 { return model.Add(r.reported, r.prepaid) }
 
-// hidden returns the part of seen that has not been billed. A revoked machine's word is void.
+// hidden returns what was seen or admitted, and has not been billed. A revoked machine's word is void.
 func (r *record) hidden(size int64, policy *model.Policy) int64 {
 	if policy.Revokes(r.posts[0].host) || policy.Revokes(r.posts[1].host) {
 		return 0
 	}
-	return max(0, r.seen(size)-r.billed())
+	return max(0, max(r.seen(size), r.admittedUnseen())-r.billed())
 }
 
 // overdue reports whether an honest client would have reported all that was seen.
@@ -124,9 +132,9 @@ func (r *record) hasNeighbour() bool {
 	return r.shared || r.own[0].twoClients() || r.own[1].twoClients()
 }
 
-// unseen returns what a member that called no canary has lacked and not reported, if that is much.
+// unseen returns what a member that called no canary has lacked, and neither reported nor admitted, if that is much.
 func (r *record) unseen(size int64) int64 {
-	if bytes := r.lacked - r.billed(); bytes > size/4 && !r.own.called() {
+	if bytes := r.lacked - r.billed(); bytes > size/4 && !r.own.called() && r.admittedUnseen()-r.billed() <= size/caseOneIn {
 		return bytes
 	}
 	return 0

@@ -58,8 +58,14 @@ func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) 
 			b.items[i].Down, prepaid = b.items[i].Down-bytes, prepaid-bytes
 		}
 	}
-	if a.Authorization.Private && !s.canaryFleet.Empty() && s.mayBeginDownload(who, a) {
+	switch {
+	case !a.Authorization.Private || s.canaryFleet.Empty():
+	case s.mayBeginDownload(who, a):
 		s.placeCanaries(sw, a)
+	case s.canaryFleet.HasSpare(a.Terms.Size, s.moment()) && s.isNewSeeder(who, a) && len(sw.lists[roleSeeder]) > 1:
+		if s.placeCanaries(sw, a) {
+			s.canaryFleet.TakeSpare(s.moment())
+		}
 	}
 }
 
@@ -76,11 +82,21 @@ func (s *Shard) mayBeginDownload(who *sender, a *model.Announce) bool {
 	if !starts || roleOf(a) != roleSeeder {
 		return false
 	}
-	// A client starts in each address family, and the machines may lack the first.
-	startedAtMs := 1000 * int64(sw.peers[who.self].activity.startedAtSec)
-	unknown := who.first && !who.earlier.exists || !who.first && s.clock.NowMs-startedAtMs < s.policy.GraceMs()
-	mayFetch := unknown && len(sw.lists[roleLeecher]) > 0
+	mayFetch := s.isNewSeeder(who, a) && len(sw.lists[roleLeecher]) > 0
 	return s.canaryFleet.Suspects(a.Member) || mayFetch && sw.hasRoomForASeedersCanaries()
+}
+
+// isNewSeeder reports whether a starts a seeder of which the swarm has no record.
+func (s *Shard) isNewSeeder(who *sender, a *model.Announce) bool {
+	switch {
+	case roleOf(a) != roleSeeder:
+		return false
+	case who.first:
+		return !who.earlier.exists
+	}
+	// A client starts in each address family, and the machines may lack the first.
+	startedAtMs := 1000 * int64(who.swarm.peers[who.self].activity.startedAtSec)
+	return a.Event == model.EventStarted && s.clock.NowMs-startedAtMs < s.policy.GraceMs()
 }
 
 func (sw *swarm) hasRoomForASeedersCanaries() bool {
@@ -88,9 +104,9 @@ func (sw *swarm) hasRoomForASeedersCanaries() bool {
 }
 
 // placeCanaries leaves out storms, whose tours need the one connection that a client allows each machine.
-func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) {
+func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) (placed bool) {
 	if sw.storm != nil || min(a.Terms.Size, a.Terms.PieceLength) == 0 {
-		return
+		return false
 	}
 	book := new(canary.Book)
 	if sw.hasCanaries {
@@ -98,10 +114,11 @@ func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) {
 	}
 	ipv4, asker := a.Addr.Addr().Unmap().Is4(), s.scopeOf(a)
 	reaches := func(machine netip.Addr) bool { return machine.Is4() == ipv4 && scopeOf(machine) >= asker }
-	if book.Place(&s.canaryFleet, a, s.clock.NowMs, reaches) {
+	if placed = book.Place(&s.canaryFleet, a, s.clock.NowMs, reaches); placed {
 		s.openBuffer(sw).Canaries, sw.hasCanaries = book, true
 		s.indexCanaries(sw)
 	}
+	return placed
 }
 
 // listCanaries puts a member's canaries at random places among the picks, within want.

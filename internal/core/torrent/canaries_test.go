@@ -68,6 +68,29 @@ func TestWhoIsToldCanaries(t *testing.T) {
 	want("a leecher while only one machine offers", privatePeer(8, 1), 0)
 }
 
+func TestNewSeedersOfLargeTorrentsShareAFewCanaries(t *testing.T) {
+	r, member := newRig(t, usualIntervalMs), 0
+	told := func(seeders int, size int64) (count int) {
+		r.offerCanaries(3)
+		for range seeders {
+			member++
+			a := privatePeer(member, 0)
+			a.Terms.Size = size
+			count += len(r.canariesFor(a)) / 2
+		}
+		return count
+	}
+	if alone, small := told(1, 1<<30), told(5, 1<<20); alone != 0 || small != 0 {
+		t.Errorf("%d seeders with no source are told canaries, and %d of a small torrent", alone, small)
+	}
+	for range 2 {
+		if count := told(100, 1<<30); count < 64 || count > 65 {
+			t.Errorf("%d of 100 are told canaries in one interval, want 64", count)
+		}
+		r.pass(usualIntervalMs)
+	}
+}
+
 func TestNoTwoMembersOfASwarmHaveOnePairOfCanaries(t *testing.T) {
 	r, pairs := newRig(t, usualIntervalMs), map[[2]netip.AddrPort]bool{}
 	r.shard.AssumePlainLists(true)
