@@ -73,3 +73,17 @@ In a download of 68 intervals, new seeders too slow to send a witness a whole pi
 - rTorrent's source shows that any request makes it send its have messages, and that it looks at the piece only when it serves it. So the nudge asks for piece 0 until one is shown.
   Of six ghosts whose first piece came late, the first nudge saw none, and both later ones saw all. The change of interest went because rTorrent then chokes the canary for up to 30 s.
 - A canary hung up if its one question failed or took 3 s. It now asks again for up to 9 s.
+
+## Why the quick test missed its targets
+
+Listing each hidden download showed two causes. A ghost that posed as a seeder got no canaries in a swarm without leechers, and one large download that called none could be over a tenth of all hidden bytes.
+These are hidden bytes charged / honest bytes credited, with 300 members for three days. The four seeds were used for the choice, and each change draws the communities anew.
+
+| version | seed 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Before | 84.1/98.87 | 80.6/99.75 | 92.1/99.77 | 72.3/99.51 |
+| Each shard has 64 more pairs an interval for new seeders | 79.7/99.50 | 94.9/99.95 | 92.1/99.77 | 89.1/99.87 |
+| And staff can charge what `left` admits, though no canary was called | 92.6/99.82 | 93.9/99.79 | 93.4/99.76 | 85.8/99.54 |
+
+The floors are 90 and 99.8% again. The first change has a cost that was not measured: a firewalled Transmission that cross-seeds meets two machines as canaries, and is then slow to call them for a storage audit.
+So those audits now try the other machines first.

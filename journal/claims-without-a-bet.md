@@ -64,3 +64,8 @@ It needs the shard to know that a reply went by HTTPS, a memory of the ports sho
 
 We also doubt that the port stays secret on a shared seedbox (argued, not tried). A neighbour can use up the address's uTP allowance at the witness. The client then falls back to TCP, which shows the port in the socket table.
 If the neighbour also fills the port's handshake slots, its own call is the only one counted. A pool must therefore lose the bet on any TCP connection or dropped datagram from that address.
+
+## Rings that block every witness
+
+Of 60 members of `ring-hiding`, 33 ended suspect and only 19 had a concern, since `no_data` needs under a tenth of the claims backed. A member with a blocklist and outside peers is their twin, so none can be referred.
+Any suspect that two machines have asked in vain now has the concern `unchecked_claims`, until it sends a piece or is no longer suspect.

@@ -51,9 +51,23 @@ These are differences in points, with standard errors, on paired seeds from 8800
 The two rows of 64 got their second half because their first showed more fake bytes, by 0.55 and 0.64 points against level 3. Level 4 paid more in `storm-harsh` before this rule too, which I did not trace.
 The manual's single seed of `storm` fell from 98.5 to 97.0, which is why I ran the last row. Its twelve seeds ranged from 97.0 to 99.2 before the rule.
 
+A third sample of `storm-harsh`, 96 seeds from 4100001, gave +0.12 ± 0.19 points of fake bytes against level 3, and +0.29 ± 0.11 of honest credit. Another had given −0.15 ± 0.22.
+Together the three give +0.16 ± 0.11. So no rise is shown, and one of over 0.4 points is ruled out.
+
+## Reserving a held surplus
+
+A held surplus at first reserved no backing. In a storm of 200, an inflater was paid 30 copies that ten unproved members had sent, and they got 10 of their 40.
+
+| option | result |
+| --- | --- |
+| Set no partly proved surplus aside | Beside ten dataless accounts it held 2.9% of the honest bytes for good. Any wait without an end must, since the two histories are twins. |
+| Reserve it against what the others are paid now | The ten got 27 copies. Honest claims that had yet to reach the bar looked like room. |
+| **Reserve it against all that the others are likely due, and cut the most doubted first** | They get at least 39, also with no piece at first, and under the regression. |
+
+The wait ends at age 64 for claims that are likely true, so a later proof can still find its backing spent. The second option changed nothing in 56 harsh storms, where inflaters' unpaid upload leaves room. The third was not run on those.
+
 ## What is left
 
 - A cheat that sends one piece and leaves is the twin of a fast honest member, so any rule pays both alike. Among honest members it now gains nothing. Where inflaters' real upload goes unpaid, it is paid as before: in the twelve runs of `storm-informed`, being last cost the leavers nothing. Holding both costs the honest 1.5 points or more in the harsh storms.
 - No simulated cheat plays these tricks, so the gain is shown only by tests of the witness, the shard and the scorer.
-- A held surplus reserves no backing. In a storm of 200, an inflater was paid 30 copies that ten unproved members had sent, and their whole proofs, 40 windows later, released only 4. The hold for a member with no piece works the same way.
 - A member that relays the request to a real seeder still passes.

@@ -133,13 +133,13 @@ func sumHaunting(outcome *simulate.Outcome, results []backtest.Result, cases []c
 	return h
 }
 
-// A small community is seen less well in three days, since a ghost that poses as a seeder must first be suspected.
+// These are the targets. In so small a community, one large download that calls no canary misses them on some other seeds.
 func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	h := haunt(t, "ghost-leechers+canaries", 300, 3, 1, true)
-	if t.Log(h); float64(h.charged) < 0.7*float64(h.hidden) || h.paid() < 0.98 || h.overcharged > 0 {
-		t.Error("want 70% of hidden bytes charged, 98% of honest bytes credited, and nobody overcharged")
+	if t.Log(h); float64(h.charged) < 0.9*float64(h.hidden) || h.paid() < 0.998 || h.overcharged > 0 {
+		t.Error("want 90% of hidden bytes charged, 99.8% of honest bytes credited, and nobody overcharged")
 	}
 }
 
