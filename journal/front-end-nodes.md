@@ -31,3 +31,16 @@ A request crosses two relays, and at first both kept its number in one field. Pl
 ## Measured
 
 aria2 moved 4,000,000 bytes between two members through a front-end node over HTTPS, and exactly that was counted.
+
+Load was measured only on a machine that other work had overloaded, with three nodes and each front-end node on one core, and a full handshake for each announce.
+These are the nodes' processor times for an announce at 1,500 a second, where their idle work is a large part of each figure.
+
+| served by | µs in four runs |
+| --- | --- |
+| the nodes themselves | 1,334, 1,320, 1,183, 1,232 |
+| one front-end node | 862, 836, 587, 681 |
+| two | 831, 800, 654, 845 |
+
+So about 60% of the cost stayed on the nodes. Offered 3,000 a second, one front-end node lost 20% and 33%, and two lost none, but waits were seconds and the generator lagged.
+That does not show a ceiling. Every total was exact in the five benchmarks that reached their check; the sixth was ended by a time limit first.
+`benchmarks/run.sh front-ends COUNT --search` measures the ceiling on a quiet machine.
