@@ -379,8 +379,8 @@ func TestAWriteWhoseNodeDiesIsMadeAndLoggedOrNeither(t *testing.T) {
 						t.Fatal(err)
 					}
 				}
-				if s.state() != untouched {
-					s.wantState(when, made.state)
+				if got := s.state(); got != untouched && got != made.state {
+					t.Fatalf("%s: the state is\n%s\nand neither\n%s\nnor\n%s", when, got, untouched, made.state)
 				}
 			})
 		})
