@@ -85,5 +85,5 @@ These are hidden bytes charged / honest bytes credited, with 300 members for thr
 | Each shard has 64 more pairs an interval for new seeders | 79.7/99.50 | 94.9/99.95 | 92.1/99.77 | 89.1/99.87 |
 | And staff can charge what `left` admits, though no canary was called | 92.6/99.82 | 93.9/99.79 | 93.4/99.76 | 85.8/99.54 |
 
-The floors are 90 and 99.8% again. The first change has a cost that was not measured: a firewalled Transmission that cross-seeds meets two machines as canaries, and is then slow to call them for a storage audit.
+Eight new seeds from 4400001 then had 90.8% charged or in a case (79 to 95), and 99.80% credited (99.54 to 100). The floors are 90 and 99.8% again. The first change has a cost that was not measured: a firewalled Transmission that cross-seeds meets two machines as canaries, and is then slow to call them for a storage audit.
 So those audits now try the other machines first.

@@ -69,3 +69,4 @@ If the neighbour also fills the port's handshake slots, its own call is the only
 
 Of 60 members of `ring-hiding`, 33 ended suspect and only 19 had a concern, since `no_data` needs under a tenth of the claims backed. A member with a blocklist and outside peers is their twin, so none can be referred.
 Any suspect that two machines have asked in vain now has the concern `unchecked_claims`, until it sends a piece or is no longer suspect.
+The same 60 then had 35 concerns. The other 25 ended good. No member of `blocklists` had one, among 600.

@@ -64,7 +64,7 @@ A held surplus at first reserved no backing. In a storm of 200, an inflater was 
 | Reserve it against what the others are paid now | The ten got 27 copies. Honest claims that had yet to reach the bar looked like room. |
 | **Reserve it against all that the others are likely due, and cut the most doubted first** | They get at least 39, also with no piece at first, and under the regression. |
 
-The wait ends at age 64 for claims that are likely true, so a later proof can still find its backing spent. The second option changed nothing in 56 harsh storms, where inflaters' unpaid upload leaves room. The third was not run on those.
+The wait ends at age 64 for claims that are likely true, so a later proof can still find its backing spent. The second option changed nothing in 56 harsh storms, where inflaters' unpaid upload leaves room. Nor did the third in 16.
 
 ## What is left
 
