@@ -58,36 +58,79 @@ type CaseListing struct {
 
 // ListCases ranks the cases.
 var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open cases, by withheld bytes. A ring is one case.",
-	func(c call, r *CaseListing) (list CaseList, _ error) {
-		groups, delay, err := c.caseGroups()
-		list.Delay = delay
-		byID := make(map[model.MemberID][]*party, len(groups))
-		for _, group := range groups {
-			byID[group[0].Member] = group
-			summary, referred := caseOf(group), slices.ContainsFunc(group, waitsForStaff)
-			closed := summary.Banned == len(group) && !referred
-			if closed {
-				list.Closed++
-			} else {
-				list.Open++
-			}
-			if summary.Banned > 0 {
-				list.WithBans++
-			}
-			if referred {
-				list.Referred++
-			}
-			if (referred || !r.Referred) && (r.Banned && summary.Banned > 0 || !r.Banned && !closed) {
-				list.Cases = append(list.Cases, summary)
-			}
+	func(c call, r *CaseListing) (CaseList, error) {
+		type rankedCase struct {
+			undecided int64
+			group     []*party
 		}
-		slices.SortStableFunc(list.Cases, func(a, b Case) int { return cmp.Compare(b.Undecided, a.Undecided) })
+		var ranked []rankedCase
+		list, err := c.countCases(func(group []*party, state caseState) {
+			if r.selects(state) {
+				ranked = append(ranked, rankedCase{state.undecided, group})
+			}
+		})
 		if err != nil {
 			return list, err
 		}
-		list.Cases, err = each(pageAfter(list.Cases, r.After), func(listed Case) (Case, error) { return c.explainedCase(byID[listed.ID]) })
+		slices.SortFunc(ranked, func(a, b rankedCase) int {
+			return cmp.Or(cmp.Compare(b.undecided, a.undecided), cmp.Compare(a.group[0].Member, b.group[0].Member))
+		})
+		list.Cases, err = each(pageAfter(ranked, r.After), func(listed rankedCase) (Case, error) { return c.explainedCase(listed.group) })
 		return list, err
 	})
+
+// caseState is what cases are counted, chosen and ranked by.
+type caseState struct {
+	closed, referred bool
+	banned           int
+	undecided        int64
+}
+
+func caseStateOf(group []*party) (state caseState) {
+	for _, a := range group {
+		if a.Banned {
+			state.banned++
+		}
+		if !a.Banned || waitsForStaff(a) {
+			state.undecided = model.Add(state.undecided, a.Withheld)
+		}
+	}
+	state.referred = slices.ContainsFunc(group, waitsForStaff)
+	state.closed = state.banned == len(group) && !state.referred
+	return state
+}
+
+func (r *CaseListing) selects(state caseState) bool {
+	if r.Referred && !state.referred {
+		return false
+	}
+	if r.Banned {
+		return state.banned > 0
+	}
+	return !state.closed
+}
+
+// countCases visits every case, and returns the counts alone.
+func (s *Service) countCases(visit func([]*party, caseState)) (CaseList, error) {
+	groups, delay, err := s.caseGroups()
+	list := CaseList{Delay: delay}
+	for _, group := range groups {
+		state := caseStateOf(group)
+		if state.closed {
+			list.Closed++
+		} else {
+			list.Open++
+		}
+		if state.banned > 0 {
+			list.WithBans++
+		}
+		if state.referred {
+			list.Referred++
+		}
+		visit(group, state)
+	}
+	return list, err
+}
 
 func pageAfter[T any](items []T, after uint32) []T {
 	items = items[min(len(items), int(after)):]
@@ -100,16 +143,17 @@ func waitsForStaff(a *party) bool {
 	return a.Referral == ruling.ReferralEarlierConviction || asks && !a.Banned
 }
 
-// flagged returns each member shard's accounts that are not in good standing, as fromServing does.
+// flagged returns each member shard's accounts that are convicted, banned or referred, as fromServing does.
 func (s *Service) flagged() ([]*[]ledger.Summary, Delay, error) {
 	return fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.Summary, error) {
-		return ledger.Flagged(s.Cluster, group, new(s.Directory.Policy()).FeatureLevel())
+		return ledger.Ruled(s.Cluster, group, new(s.Directory.Policy()).FeatureLevel())
 	})
 }
 
 // parties returns those of a shard's members that are not in good standing, or have an open concern.
 func (s *Service) parties(shard fsm.Group) (parties []party, _ error) {
 	flagged, err := ledger.Flagged(s.Cluster, shard, new(s.Directory.Policy()).FeatureLevel())
+	parties = make([]party, 0, len(flagged))
 	for i := range flagged {
 		parties = append(parties, party{Summary: flagged[i]})
 	}
@@ -140,7 +184,7 @@ func (s *Service) withAccount(p *party) (*ledger.Party, error) {
 func (s *Service) caseGroups() ([][]*party, Delay, error) {
 	shards, delay, err := fromServing(s.Layout.MemberGroups(), s.parties)
 	all := slices.Concat(present(shards)...)
-	parties, links := map[model.MemberID]*party{}, map[model.MemberID][]model.MemberID{}
+	parties, links := make(map[model.MemberID]*party, len(all)), make(map[model.MemberID][]model.MemberID, len(all))
 	for i := range all {
 		parties[all[i].Member] = &all[i]
 	}
@@ -198,7 +242,8 @@ func membersCase(a *ledger.Party, policy *model.Policy) Case {
 }
 
 func caseOf(group []*party) Case {
-	summary := Case{ID: group[0].Member}
+	state := caseStateOf(group)
+	summary := Case{ID: group[0].Member, Banned: state.banned, Undecided: state.undecided}
 	for _, concern := range largestConcerns(group) {
 		summary.Concerns = append(summary.Concerns, concern.Kind)
 	}
@@ -208,12 +253,6 @@ func caseOf(group []*party) Case {
 		summary.Withheld, summary.Claimed = model.Add(summary.Withheld, a.Withheld), model.Add(summary.Claimed, a.Claimed)
 		if a.Standing == judge.Convicted {
 			summary.Convicted++
-		}
-		if a.Banned {
-			summary.Banned++
-		}
-		if !a.Banned || waitsForStaff(a) {
-			summary.Undecided = model.Add(summary.Undecided, a.Withheld)
 		}
 	}
 	return summary

@@ -126,7 +126,5 @@ func (s *Service) findRepairs(holding conditions, raised map[string]bool) (compl
 	return true
 }
 
-// Cases is ListCases for the node's own use.
-func (s *Service) Cases() (CaseList, error) {
-	return ListCases.Run(s, &Principal{scopes: []Scope{ScopeReview}}, &CaseListing{})
-}
+// Cases returns the counts of ListCases, for the node's own use.
+func (s *Service) Cases() (CaseList, error) { return s.countCases(func([]*party, caseState) {}) }

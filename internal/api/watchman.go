@@ -183,7 +183,7 @@ func (s *Service) flagHosts(tallies judge.Tallies) error {
 }
 
 // syncStandings makes the directory's bans and referrals, as read before the listing,
-// agree with the members who are not in good standing.
+// agree with the members who are convicted, banned or referred.
 func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, flagged []ledger.Summary) error {
 	var failures []error
 	for i := range flagged {
@@ -202,7 +202,7 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		}
 		failures = append(failures, err)
 	}
-	// These are back in good standing, by staff's decision or by voided evidence.
+	// These have no ban or referral any more, by staff's decision or by voided evidence.
 	for id, copied := range copies {
 		if err := s.refreshStanding(copied, id); err != nil {
 			return err

@@ -35,19 +35,35 @@ func (a *Account) Summary() Summary {
 	return Summary{a.Member, a.Standing, a.Referral(), a.Banned, a.ConvictedAtMs, a.Claimed, a.Withheld(), a.Partners()}
 }
 
-// A page of summaries has up to so many, of which up to PageRowsMax had to be made anew.
+// A page is chosen from up to so many summaries, of which up to PageRowsMax had to be made anew.
 const summariesPageMax = 8192
 
 type summaryPage = Page[Summary, *Summary]
 
+// hasRuling reports whether anything has come of the suspicion: a conviction, a ban or a referral.
+func (m *Summary) hasRuling() bool {
+	convicted := m.Standing == judge.Convicted || m.ConvictedAtMs != 0
+	return convicted || m.Banned || m.Referral != 0
+}
+
+type summariesRequest struct {
+	from      uint64
+	ruledOnly bool
+}
+
+func (r *summariesRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.from)
+	codec.Bool(c, &r.ruledOnly)
+}
+
 // listSummaries pages through the members that are not in good standing. It decodes only the accounts that have changed.
-var listSummaries = fsm.Query(190, func(s *Shard, from *Count) (page summaryPage, _ error) {
-	t, made := &s.accounts, 0
+var listSummaries = fsm.Query(190, func(s *Shard, request *summariesRequest) (page summaryPage, _ error) {
+	t, seen, made := &s.accounts, 0, 0
 	if t.summaries == nil {
 		t.summaries = map[model.MemberID]Summary{}
 	}
 	var account Account
-	page.fill(t.rows, uint64(*from), func(uint64) bool { return made == PageRowsMax || len(page.Items) == summariesPageMax }, func(r *row) {
+	page.fill(t.rows, request.from, func(uint64) bool { return made == PageRowsMax || seen == summariesPageMax }, func(r *row) {
 		if r.standing == judge.Good {
 			return
 		}
@@ -57,20 +73,33 @@ var listSummaries = fsm.Query(190, func(s *Shard, from *Count) (page summaryPage
 			summary, made = account.Summary(), made+1
 			t.summaries[r.member] = summary
 		}
-		page.Items = append(page.Items, summary)
+		if seen++; !request.ruledOnly || summary.hasRuling() {
+			page.Items = append(page.Items, summary)
+		}
 	})
 	return page, nil
 }).Since(model.Level4)
 
 // Flagged returns the members of a shard that are not in good standing. level is one that the cluster has reached.
 func Flagged(caller fsm.Caller, shard fsm.Group, level model.Level) ([]Summary, error) {
+	return readSummaries(caller, shard, level, false)
+}
+
+// Ruled is Flagged without the mere suspects, who may be many.
+func Ruled(caller fsm.Caller, shard fsm.Group, level model.Level) ([]Summary, error) {
+	return readSummaries(caller, shard, level, true)
+}
+
+func readSummaries(caller fsm.Caller, shard fsm.Group, level model.Level, ruledOnly bool) ([]Summary, error) {
 	return ReadPages(func(from uint64) (page summaryPage, _ error) {
 		if level.Follows(model.Summaries) {
-			return listSummaries.Call(caller, shard, new(Count(from)))
+			return listSummaries.Call(caller, shard, &summariesRequest{from, ruledOnly})
 		}
 		accounts, err := ListMembers.Call(caller, shard, &ListRequest{From: from, Flagged: true})
 		for i := range accounts.Items {
-			page.Items = append(page.Items, accounts.Items[i].Summary())
+			if summary := accounts.Items[i].Summary(); !ruledOnly || summary.hasRuling() {
+				page.Items = append(page.Items, summary)
+			}
 		}
 		page.Next = accounts.Next
 		return page, err
