@@ -16,10 +16,10 @@ type Slot uint32
 
 const (
 	// A slot holds its owner, the length and the string, in a multiple of denseStep bytes.
-	denseStep, denseClassBits = 32, 8
+	denseStep, denseClassBits = 16, 8
 	ownerBytes                = 4
 	// DenseBytesMax is the longest string.
-	DenseBytesMax = 4096 - ownerBytes - lengthBytes
+	DenseBytesMax = (1<<denseClassBits-1)*denseStep - ownerBytes - lengthBytes
 )
 
 func (s Slot) class() uint32 { return uint32(s) % (1 << denseClassBits) }

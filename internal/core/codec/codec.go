@@ -44,6 +44,10 @@ type Coder struct {
 	read     int // how much of the input is used up
 	decoding bool
 	level    uint8 // see SetLevel
+	// With sparse, the byte at maskAt has maskLeft bits for further calls of Near.
+	sparse   bool
+	maskLeft uint8
+	maskAt   int32
 	err      error
 	later    *[]deferred // set in a LazySnapshotter
 }

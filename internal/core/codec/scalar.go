@@ -139,6 +139,10 @@ func AddrPort(c *Coder, v *netip.AddrPort) {
 // Near codes an amount as its distance from one that was coded before it and
 // that it usually equals.
 func Near(c *Coder, amount *int64, usual int64) {
+	if c.sparse {
+		c.nearSparsely(amount, usual)
+		return
+	}
 	if !c.decoding {
 		if x := zigzag(*amount - usual); !c.putShort(x) {
 			c.putUvarint(x)

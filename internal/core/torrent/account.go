@@ -90,6 +90,7 @@ func bitIf(set bool, bit uint64) uint64 {
 }
 
 func (k *account) code(c *codec.Coder) {
+	c.SetSparse()
 	d := &k.download
 	bits := bitIf(k.counter.Begun(), accountCounts) | bitIf(k.key != 0, accountKeyed) | bitIf(k.repeating, accountRepeating) |
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |

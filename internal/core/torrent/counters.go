@@ -35,7 +35,9 @@ func (k *counters) release(p *peer) {
 		k.v1.release(p)
 	} else {
 		k.arena.Release(p.counted)
-		delete(k.indexes, p.counted)
+		if p.counted.Long() {
+			delete(k.indexes, p.counted)
+		}
 	}
 }
 

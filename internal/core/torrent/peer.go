@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -63,3 +64,64 @@ func (p *peer) listed() bool { return p.role < roleGone }
 func (p *peer) currentAtMs() int64 { return p.heardAtMs - int64(p.staleMs) }
 
 func clampMs(ms int64) uint32 { return uint32(min(max(0, ms), math.MaxUint32)) }
+
+// The bits above the role in the byte that follows a record's member.
+const (
+	recordRoleBits = 1<<2 - 1
+	// recordDashed says that the peer id is like "-qB5040-", whose dashes are left out.
+	recordDashed = 1 << 2
+	// recordUnusual says that codeUnusual follows.
+	recordUnusual = 1 << 3
+	recordBitsEnd = 1 << 4
+)
+
+func (p *peer) code(c *codec.Coder, counters *counters) {
+	if !c.AtLevel(4) {
+		p.codeAtLevel3(c, counters)
+		return
+	}
+	p.member.Code(c)
+	bits := uint64(p.role) | bitIf(p.id[0] == '-' && p.id[7] == '-', recordDashed) | bitIf(p.isUnusual(), recordUnusual)
+	if codec.Uint(c, &bits); bits >= recordBitsEnd {
+		c.FailTooNew("a peer's record has unknown parts")
+	}
+	if bits&recordDashed == 0 {
+		p.id.Code(c)
+	} else {
+		codec.Fixed(c, p.id[1:7])
+		codec.Fixed(c, p.id[8:])
+		p.id[0], p.id[7] = '-', '-'
+	}
+	codec.Fixed(c, p.address[:])
+	codec.Int(c, &p.position)
+	codec.Uint(c, &p.seededMs)
+	codec.Int(c, &p.heardAtMs)
+	ageSec := uint32(p.heardAtMs/1000) - p.activity.startedAtSec
+	codec.Uint(c, &ageSec)
+	p.role, p.activity.startedAtSec = role(bits&recordRoleBits), uint32(p.heardAtMs/1000)-ageSec
+	codec.Uint(c, &p.activity.listDebt)
+	codec.Uint(c, &p.activity.announces)
+	codec.Uint(c, &p.activity.agent)
+	codec.Uint(c, &p.passkeys.latest)
+	if bits&recordUnusual == 0 {
+		p.passkeys.former = model.PasskeyNone
+	} else {
+		p.codeUnusual(c)
+	}
+	counters.code(c, p)
+}
+
+// isUnusual reports whether a field of codeUnusual is not as an idle seeder has it.
+func (p *peer) isUnusual() bool {
+	set := uint32(p.flags) | p.staleMs | uint32(p.claim) | p.earnedMs | uint32(p.activity.unlistedSec)
+	return set != 0 || p.passkeys.former != model.PasskeyNone
+}
+
+func (p *peer) codeUnusual(c *codec.Coder) {
+	codec.Uint(c, &p.flags)
+	codec.Uint(c, &p.staleMs)
+	codec.Uint(c, &p.claim)
+	codec.Uint(c, &p.earnedMs)
+	codec.Uint(c, &p.activity.unlistedSec)
+	codec.Uint(c, &p.passkeys.former)
+}

@@ -174,24 +174,3 @@ func (sw *swarm) codeFields(c *codec.Coder) {
 		sw.codeSections(c)
 	}
 }
-
-func (p *peer) code(c *codec.Coder, counters *counters) {
-	p.member.Code(c)
-	p.id.Code(c)
-	codec.Fixed(c, p.address[:])
-	codec.Uint(c, &p.role)
-	codec.Uint(c, &p.flags)
-	codec.Int(c, &p.position)
-	codec.Uint(c, &p.staleMs)
-	codec.Uint(c, &p.seededMs)
-	codec.Uint(c, &p.claim)
-	codec.Int(c, &p.heardAtMs)
-	if c.AtLevel(2) {
-		p.activity.code(c)
-	}
-	if c.AtLevel(3) {
-		codec.Uint(c, &p.earnedMs)
-		p.passkeys.code(c)
-	}
-	counters.code(c, p)
-}
