@@ -31,8 +31,15 @@ func (s *Shard) eachSealable(f func(*swarm, model.Period) bool) {
 
 func (s *Shard) backlog(*codec.Empty) (Backlog, error) {
 	backlog := Backlog{LagMs: s.finalizationLagMs()}
-	s.eachSealable(func(sw *swarm, _ model.Period) bool {
-		backlog.Weight += sw.buffer.Weight()
+	s.sweepQueue.at(stageOpen).visit(window.DueThroughMs(&s.clock, &s.policy), func(entry *scheduled) bool {
+		if !s.sweepQueue.row(entry.row).unpacked {
+			backlog.Weight += int64(entry.weight)
+			return true
+		}
+		buffer := s.swarmAt(entry.row).buffer
+		if _, ok := buffer.Sealable(&s.clock, &s.policy); ok {
+			backlog.Weight += buffer.Weight()
+		}
 		return true
 	})
 	return backlog, nil

@@ -41,7 +41,8 @@ func (s *Shard) NoteJudged(findings func(func(*evidence.Finding)) error) error {
 		return nil
 	}
 	err := findings(func(f *evidence.Finding) {
-		if sw := s.unpacked[f.InfoHash]; sw != nil && sw.buffer != nil {
+		defer s.settle(0)
+		if sw := s.swarm(f.InfoHash); sw != nil && sw.buffer != nil {
 			if atMs, pending := sw.buffer.PendingAtMs(); pending && f.WindowStartMs+s.policy.WindowMs >= atMs {
 				s.judged = append(s.judged, judgmentOf(f))
 			}

@@ -11,7 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Most swarms are a few idle seeders. Between two calls such a swarm is packed: it is kept as the bytes that a snapshot
+// Most swarms are a few peers that no witness is with. Between two calls such a swarm is packed: it is kept as the bytes that a snapshot
 // has for it, which take half the memory. A call that needs it unpacks it, and settle packs it again.
 // That is a restore of one swarm, so it never shows in the state, and replicas need not agree on it.
 
@@ -20,7 +20,7 @@ const packedRecordsMax = 16
 
 // Packing nearly doubles the cost of applying an announce. So a swarm with busyAnnounces in this minute and the last stays
 // unpacked, while the shard has fewer than busySwarmsMax that are. Both are chosen, and cost a shard about 10 MiB.
-const busyAnnounces, busySwarmsMax = 4, 16384
+const busyAnnounces, busySwarmsMax = 8, 16384
 
 // row is a swarm's place in the queue.
 type row struct {
@@ -33,13 +33,15 @@ type row struct {
 	unpacked bool
 
 	// The rest lets a walk pass over a packed swarm.
-	records, listed, partialSeeds uint8
-	// plain says that it has no buffer, and no member with two records.
+	records, listed, leechers, partialSeeds uint8
+	// surveyed says that it has a buffer, and is not idle.
+	surveyed bool
+	// plain says that it has no buffer, no leecher and no member with two records.
 	plain bool
 	// announces is its rate's two counts together, up to the largest value, and minute the low bits of that rate's.
 	announces   uint8
 	minute      uint16
-	members     uint64 // a Bloom filter of memberBits
+	members     uint64 // a Bloom filter of memberBits, for its records and its unsealed claims
 	changedAtMs int64
 }
 
@@ -79,6 +81,9 @@ func (s *swarmStore) swarmAt(n rowNumber) *swarm {
 	}
 	sw := s.packer.newSwarm()
 	sw.hash, sw.row = r.hash, n
+	if sw.stage = r.stage; r.stage != stageNone {
+		sw.pendingAtMs = q.entryOf(r).pendingAtMs
+	}
 	*c = codec.Decoder(q.encoding(r))
 	c.SetLevel(uint8(s.policy.FeatureLevel()))
 	sw.codeFields(c)
@@ -115,7 +120,7 @@ func (s *swarmStore) decodeRecords(c *codec.Coder, sw *swarm) {
 	}
 }
 
-// settle ends the use of the swarms that were asked for since so many had been, and packs the idle ones.
+// settle ends the use of the swarms that were asked for since so many had been, and packs those that are worth it.
 func (s *swarmStore) settle(since int) {
 	k := &s.packer
 	for i, sw := range k.touched[since:] {
@@ -131,23 +136,33 @@ func (s *swarmStore) settle(since int) {
 	k.touched = k.touched[:since]
 }
 
-// isIdle reports whether sw may be packed. Nothing else in the shard then points to it.
-func (f *frame) isIdle(sw *swarm) bool {
-	if len(sw.peers) > packedRecordsMax || len(sw.lists[roleLeecher]) > 0 {
-		return false
-	}
-	awaited := sw.stage != stageNone || sw.watched || sw.hasCanaries
+func (f *frame) isSmallAndUsual(sw *swarm) bool {
+	awaited := sw.watched || sw.hasCanaries
 	unusual := sw.storm != nil || len(sw.forgotten)+len(sw.held) > 0
 	if awaited || unusual {
 		return false
 	}
-	return (sw.buffer == nil || sw.buffer.AtRest()) && f.policy.Follows(model.CountByProof)
+	return len(sw.peers) <= packedRecordsMax && f.policy.Follows(model.CountByProof)
+}
+
+// isIdle reports whether sw is a few seeders, with nothing to score or audit.
+func (f *frame) isIdle(sw *swarm) bool {
+	onlySeeds := len(sw.lists[roleLeecher]) == 0 && f.isSmallAndUsual(sw)
+	return onlySeeds && (sw.buffer == nil || sw.buffer.AtRest())
+}
+
+// mayPack reports whether nothing in the shard points to sw, and a walk can do with its row.
+func (f *frame) mayPack(sw *swarm) bool {
+	if !f.isSmallAndUsual(sw) {
+		return false
+	}
+	return sw.buffer == nil || sw.buffer.AtRest() || sw.buffer.OnlyAwaitsTime(&f.policy)
 }
 
 func (s *swarmStore) isWorthPacking(sw *swarm) bool {
 	lately := sw.rate.at(s.clock.NowMs)
 	busy := lately.current+lately.previous >= busyAnnounces && len(s.unpacked) <= busySwarmsMax
-	return !busy && !s.packer.never && s.isIdle(sw)
+	return !busy && !s.packer.never && s.mayPack(sw)
 }
 
 // pack packs a swarm that may have changed, or leaves it unpacked. encoding is its own, or nil if that is not at hand.
@@ -155,7 +170,7 @@ func (s *swarmStore) pack(sw *swarm, encoding []byte) {
 	if s.isWorthPacking(sw) {
 		if body := s.bodyOf(sw, encoding); len(body) <= arena.DenseBytesMax {
 			s.sweepQueue.setBody(sw.row, body)
-			s.sweepQueue.row(sw.row).describe(sw)
+			s.summarize(sw)
 			s.putAway(sw)
 			return
 		}
@@ -191,13 +206,29 @@ func (s *swarmStore) encodeSwarm(c *codec.Coder, sw *swarm) {
 	}
 }
 
-func (r *row) describe(sw *swarm) {
+// summarize fills in the row of a swarm that is being packed, and its entry in a schedule.
+func (s *swarmStore) summarize(sw *swarm) {
+	r := s.sweepQueue.row(sw.row)
 	r.records, r.listed, r.partialSeeds = uint8(len(sw.peers)), uint8(sw.listed()), uint8(sw.partialSeeds)
+	r.leechers, r.surveyed = uint8(len(sw.lists[roleLeecher])), sw.buffer != nil && !s.isIdle(sw)
 	r.announces, r.minute = uint8(min(sw.rate.current+sw.rate.previous, math.MaxUint8)), uint16(sw.rate.minute)
-	r.plain, r.members, r.changedAtMs = sw.buffer == nil, 0, sw.changedAtMs
+	r.plain, r.members, r.changedAtMs = sw.buffer == nil && r.leechers == 0, 0, sw.changedAtMs
 	for i := range sw.peers {
 		r.plain, r.members = r.plain && sw.peers[i].older == noPeer, r.members|memberBits(sw.peers[i].member)
 	}
+	if r.stage != stageNone {
+		s.sweepQueue.entryOf(r).weight = int32(sw.buffer.Weight())
+		for member := range sw.buffer.Claimants() {
+			r.members |= memberBits(member)
+		}
+	}
+}
+
+// peek returns a packed swarm with its hash and the fields of codeAges alone.
+func (q *swarmQueue) peek(r *row) swarm {
+	sw, c := swarm{hash: r.hash}, codec.Decoder(q.encoding(r))
+	sw.codeAges(&c)
+	return sw
 }
 
 // putAway frees a swarm whose row has all of it.

@@ -15,6 +15,7 @@ const (
 type scheduled struct {
 	pendingAtMs int64
 	row         rowNumber
+	weight      int32 // that of its buffer, while the swarm is packed
 }
 
 // schedule is the heap of a queue's swarms at one stage, the one with the oldest pending window first.

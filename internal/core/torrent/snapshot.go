@@ -105,6 +105,7 @@ func (s *Shard) decodeSwarm(c *codec.Coder) {
 	if c.Err() == nil {
 		s.addSwarm(sw)
 		s.countRecords(sw)
+		s.reschedule(sw)
 		s.pack(sw, unread[:len(unread)-len(c.Buffer())])
 	}
 }
@@ -153,10 +154,15 @@ func (sw *swarm) codeHead(c *codec.Coder) {
 	sw.codeFields(c)
 }
 
-func (sw *swarm) codeFields(c *codec.Coder) {
+// codeAges codes the first of codeFields.
+func (sw *swarm) codeAges(c *codec.Coder) {
 	for _, n := range [...]*int64{&sw.size, &sw.pieceLength, &sw.firstAtMs, &sw.sweptAtMs, &sw.leechedAtMs, &sw.newLeechers, &sw.watches} {
 		codec.Int(c, n)
 	}
+}
+
+func (sw *swarm) codeFields(c *codec.Coder) {
+	sw.codeAges(c)
 	sw.code(c)
 	sw.rate.Code(c)
 	codec.Bool(c, &sw.watched)

@@ -82,8 +82,8 @@ func (s *Shard) stats(*codec.Empty) (Stats, error) {
 	}
 	for n, r := range s.sweepQueue.all() {
 		if !r.unpacked && !r.mayBeHot(stats.Hot, s.clock.NowMs) {
-			stats.Seeders += int64(r.listed - r.partialSeeds)
-			stats.Leechers += int64(r.partialSeeds)
+			stats.Seeders += int64(r.listed - r.leechers - r.partialSeeds)
+			stats.Leechers += int64(r.leechers + r.partialSeeds)
 			stats.PeerRecords += int64(r.records)
 			continue
 		}
@@ -119,10 +119,16 @@ func (r *row) mayBeHot(hot []HotTorrent, nowMs int64) bool {
 }
 
 func (s *Shard) finalizationLagMs() (lagMs int64) {
+	oldestPackedMs := int64(math.MaxInt64) // no later packed swarm lags more
 	for _, stage := range []stage{stageOpen, stageSealed} {
 		s.sweepQueue.at(stage).visit(window.DueThroughMs(&s.clock, &s.policy), func(entry *scheduled) bool {
-			sw := s.swarmAt(entry.row)
-			lagMs = max(lagMs, sw.buffer.LagMs(&s.clock, &s.policy))
+			if !s.sweepQueue.row(entry.row).unpacked {
+				if entry.pendingAtMs >= oldestPackedMs {
+					return true
+				}
+				oldestPackedMs = entry.pendingAtMs
+			}
+			lagMs = max(lagMs, s.swarmAt(entry.row).buffer.LagMs(&s.clock, &s.policy))
 			return true
 		})
 	}

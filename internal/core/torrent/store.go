@@ -5,7 +5,7 @@ import "github.com/lanternhold/lanternhold/internal/core/model"
 // swarmStore holds a shard's swarms and their records, and hides which are packed (packed.go).
 //
 //   - Every swarm has one row in sweepQueue. That row says unpacked exactly if the swarm is in unpacked.
-//   - A *swarm lasts until the next settle, unless it is not idle.
+//   - A *swarm lasts until the next settle, or for as long as mayPack is false.
 //   - A swarm changes only after its preserve, and a record only through edit (lazy_snapshot.go).
 //   - What is packed differs between replicas, so it never shows in a result.
 type swarmStore struct {

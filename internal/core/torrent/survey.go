@@ -35,6 +35,9 @@ func (s *Shard) survey(request *SurveyRequest) (SurveyReply, error) {
 	for i, first := 0, random.below(q.len()); i < q.len(); i++ {
 		r := q.row(q.first + rowNumber((first+i)%q.len()))
 		if !r.unpacked {
+			if r.surveyed && len(reply.Free) < surveyFreeMax {
+				random.below(1 << 30) // as a replica does that has not packed it
+			}
 			continue
 		}
 		sw := s.unpacked[r.hash]
@@ -122,14 +125,25 @@ func (s *Shard) hostLoads() map[model.HostID]HostLoad {
 
 func (s *Shard) crowds(request *SurveyRequest) []Crowd {
 	var crowds []Crowd
-	for sw := range s.unpackedSwarms() {
-		if sw.firstAtMs > request.FreshSinceMs && len(sw.lists[roleLeecher]) > 0 && sw.storm == nil &&
-			!slices.ContainsFunc(request.Ordered, func(o WatchOrder) bool { return o.InfoHash == sw.hash }) {
-			crowds = append(crowds, sw.crowd(s.clock.NowMs))
+	add := func(sw *swarm) {
+		ordered := slices.ContainsFunc(request.Ordered, func(o WatchOrder) bool { return o.InfoHash == sw.hash })
+		if sw.firstAtMs > request.FreshSinceMs && sw.storm == nil && !ordered {
+			crowds = append(crowds, Crowd{InfoHash: sw.hash, Leechers: sw.newLeechers})
+		}
+	}
+	for _, r := range s.sweepQueue.all() {
+		if !r.unpacked && r.leechers > 0 {
+			head := s.sweepQueue.peek(r)
+			add(&head)
+		} else if r.unpacked && len(s.unpacked[r.hash].lists[roleLeecher]) > 0 {
+			add(s.unpacked[r.hash])
 		}
 	}
 	slices.SortStableFunc(crowds, func(a, b Crowd) int { return cmp.Compare(b.Leechers, a.Leechers) })
 	crowds = crowds[:min(len(crowds), surveyCrowdsMax)]
+	for i := range crowds {
+		crowds[i] = s.swarm(crowds[i].InfoHash).crowd(s.clock.NowMs)
+	}
 	for _, order := range request.Ordered {
 		crowd := Crowd{InfoHash: order.InfoHash}
 		if sw := s.swarm(order.InfoHash); sw != nil {

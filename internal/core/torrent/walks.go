@@ -28,7 +28,7 @@ func (s *swarmStore) walk(wanted func(*row) bool) iter.Seq[*swarm] {
 
 func (s *swarmStore) allSwarms() iter.Seq[*swarm] { return s.walk(func(*row) bool { return true }) }
 
-// unpackedSwarms yields at least those that are not idle, and packs none. Until the switch to feature level 4 that is all.
+// unpackedSwarms yields at least those for which mayPack is false, and packs none. Until the switch to feature level 4 that is all.
 func (s *swarmStore) unpackedSwarms() iter.Seq[*swarm] {
 	return func(yield func(*swarm) bool) {
 		for _, r := range s.sweepQueue.all() {

@@ -56,11 +56,12 @@ var ReadProgress = fsm.Query(31, func(s *Shard, r *ProgressRequest) (progresses 
 	for _, hash := range r.Hashes {
 		add(s.swarm(hash), true)
 	}
-	if r.Member != 0 {
+	if bits := memberBits(r.Member); r.Member != 0 {
 		for _, stage := range []stage{stageOpen, stageSealed} {
 			s.sweepQueue.at(stage).visit(math.MaxInt64, func(entry *scheduled) bool {
-				sw := s.swarmAt(entry.row)
-				add(sw, false)
+				if row := s.sweepQueue.row(entry.row); row.unpacked || row.members&bits == bits {
+					add(s.swarmAt(entry.row), false)
+				}
 				return true
 			})
 		}

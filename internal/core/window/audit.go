@@ -116,7 +116,7 @@ func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock
 			b.grant(s.id, assignment)
 		}
 	}
-	if s := b.closedAudits.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil {
+	if s := b.subject(a.Member); policy.Follows(model.DialledTrials) && s != nil {
 		if s.endTail(); len(s.Shown) > 0 {
 			s.show(a.Addr.Addr())
 		}

@@ -141,5 +141,5 @@ func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	b.outcomes = shrink(slices.DeleteFunc(b.outcomes, func(o memberOutcomes) bool { return o.atMs < cutoffMs }))
 	b.watchTakes = shrink(slices.DeleteFunc(b.watchTakes, func(w watchTake) bool { return w.assignedAtMs < cutoffMs-watchTakesKeptMs }))
 	_, pending := b.PendingAtMs()
-	return !pending && len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.closedAudits.subjects)+len(b.watchTakes) == 0 && b.lastEndMs < stateCutoffMs
+	return !pending && len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.subjects)+len(b.watchTakes) == 0 && b.lastEndMs < stateCutoffMs
 }

@@ -66,11 +66,11 @@ func (b *Buffer) AssignDrawn(a *model.Assignment, scene *Scene, clock *Clock, po
 		return d.ID == a.ID
 	}
 	occupied := b.OnTrial(a.Member) || b.Audited(a.Member)
-	if a.ToMs <= clock.NowMs || len(b.closedAudits.drawn) >= drawnMax || occupied {
+	if a.ToMs <= clock.NowMs || len(b.drawn) >= drawnMax || occupied {
 		return false
 	}
 	b.isolate(a, scene, policy)
-	b.closedAudits.drawn = append(b.closedAudits.drawn, &drawn{Assignment: *a})
+	b.drawn = append(b.drawn, &drawn{Assignment: *a})
 	return true
 }
 
@@ -106,7 +106,7 @@ func (b *Buffer) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy 
 		d.interval, d.crowded = evidence.Trial{}, false
 	}
 	if !scene.Seeds || clock.NowMs >= d.ToMs {
-		b.closedAudits.drawn = slices.DeleteFunc(b.closedAudits.drawn, func(other *drawn) bool { return other == d })
+		b.drawn = slices.DeleteFunc(b.drawn, func(other *drawn) bool { return other == d })
 		return
 	}
 	b.isolate(&d.Assignment, &scene.Scene, policy)

@@ -31,7 +31,7 @@ func (b *Buffer) noteFinisher(member model.MemberID, sinceMs, nowMs int64) {
 	if a := b.indexed().audits[member]; a != nil && overlaps(a.trial.ToMs) {
 		a.trial.Disturbed, b.index = true, nil
 	}
-	if s := b.closedAudits.subject(member); s != nil && s.trial != nil && s.trial.endedAtMs >= sinceMs {
+	if s := b.subject(member); s != nil && s.trial != nil && s.trial.endedAtMs >= sinceMs {
 		s.trial.disturbed = true
 	}
 	b.trials = slices.Clone(b.trials) // a draft may be reading them

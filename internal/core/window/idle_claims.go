@@ -39,8 +39,8 @@ func (b *Buffer) allGaps(policy *model.Policy) (gaps []model.Period) {
 			gaps = slices.AppendSeq(gaps, s.gaps(policy))
 		}
 	}
-	for i := range b.closedAudits.unreported {
-		if m := &b.closedAudits.unreported[i]; !policy.Revokes(m.Host) {
+	for i := range b.unreported {
+		if m := &b.unreported[i]; !policy.Revokes(m.Host) {
 			gaps = append(gaps, m.Period)
 		}
 	}

@@ -27,13 +27,13 @@ func (ca *closedAudits) lacksTrialWithin(window model.Period, policy *model.Poli
 // span of one of its claims.
 func (b *Buffer) missingTrialReports(window model.Period, policy *model.Policy) []evidence.MissingReport {
 	var missing []evidence.MissingReport
-	for _, s := range b.closedAudits.open {
+	for _, s := range b.open {
 		if t := s.trial; t.unreported() && t.openedAtMs < window.ToMs {
 			missing = append(missing, t.missingReport(cmp.Or(t.endedAtMs, window.ToMs)))
 		}
 	}
 	slices.SortFunc(missing, func(a, b evidence.MissingReport) int { return cmp.Compare(a.Member, b.Member) })
-	missing = append(missing, b.closedAudits.unreported...)
+	missing = append(missing, b.unreported...)
 	if len(missing) == 0 {
 		return nil
 	}

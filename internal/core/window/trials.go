@@ -158,26 +158,26 @@ func (ca *closedAudits) Promising() iter.Seq[model.MemberID] {
 // there is none or the trial cannot be run. Every number gets exactly one result, so a
 // declined trial is discarded at once. It reports whether the trial stands, and whether it is new.
 func (b *Buffer) AssignTrial(a *model.Assignment, peer TrialPeer, scene *Scene, clock *Clock, policy *model.Policy) (stands, added bool) {
-	i, known := b.closedAudits.find(a.Member)
+	i, known := b.find(a.Member)
 	if !known {
-		b.closedAudits.subjects = slices.Insert(b.closedAudits.subjects, i, &subject{member: a.Member})
-		b.closedAudits.members = slices.Insert(b.closedAudits.members, i, a.Member)
+		b.subjects = slices.Insert(b.subjects, i, &subject{member: a.Member})
+		b.members = slices.Insert(b.members, i, a.Member)
 	}
-	s := b.closedAudits.subjects[i]
+	s := b.subjects[i]
 	if a.Number <= s.Latest {
 		return s.trial != nil && s.trial.ID == a.ID, false
 	}
 	t := &trial{Assignment: *a, stale: s.Latest != a.Follows}
 	s.Latest, t.FromMs = a.Number, clock.NowMs
 	s.keptUntilMs = max(s.keptUntilMs, clock.NowMs+2*policy.TrialIntervalMs())
-	if peer == nil || s.trial != nil || len(b.closedAudits.open) >= trialsMax || b.Audited(a.Member) || b.Draws(a.Member) || b.Watched() {
+	if peer == nil || s.trial != nil || len(b.open) >= trialsMax || b.Audited(a.Member) || b.Draws(a.Member) || b.Watched() {
 		b.addTrial(new(t.result(evidence.TrialDiscarded, clock.NowMs, policy)), clock, policy)
 		return false, false
 	}
 	if a.Isolated {
 		b.isolate(a, scene, policy)
 	}
-	s.trial, b.closedAudits.open = t, append(b.closedAudits.open, openSubject{s, t.ID})
+	s.trial, b.open = t, append(b.open, openSubject{s, t.ID})
 	// The witness needs time before the next announce, which is at least 0.9 intervals after the last.
 	if s.countedAtMs == peer.HeardAtMs() && clock.NowMs-s.countedAtMs < policy.TrialIntervalMs()/2 {
 		b.openTrial(s, peer, clock, policy)
@@ -237,7 +237,7 @@ func (s *subject) counts(nowMs int64) bool { return s.trial != nil || nowMs < s.
 
 // HearTrial follows an announce of a member for which Tries holds.
 func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy) TrialReply {
-	s := b.closedAudits.subject(a.Member)
+	s := b.subject(a.Member)
 	if b.hearTail(s, a, clock.NowMs, policy); !s.counts(clock.NowMs) {
 		return TrialReply{}
 	}
@@ -277,13 +277,13 @@ func (b *Buffer) HearTrial(a *TrialAnnounce, clock *Clock, policy *model.Policy)
 // ReportTrial records what a witness says of a trial. A report of one that is closed, or
 // that was never this host's, changes nothing.
 func (b *Buffer) ReportTrial(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
-	i := slices.IndexFunc(b.closedAudits.open, func(s openSubject) bool {
+	i := slices.IndexFunc(b.open, func(s openSubject) bool {
 		return s.trialID == event.Trial.Assignment && s.trial.Host == event.Host
 	})
 	if i < 0 {
 		return
 	}
-	s := b.closedAudits.open[i].subject
+	s := b.open[i].subject
 	if event.Trial.Final && b.waitedAtMs != clock.NowMs && b.waiting(clock, policy) {
 		b.waitedAtMs = clock.NowMs
 	}
@@ -304,7 +304,7 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 	result := s.trial.result(end, clock.NowMs, policy)
 	b.addTrial(&result, clock, policy)
 	if result.Unreported {
-		b.closedAudits.unreported = append(b.closedAudits.unreported, s.trial.missingReport(result.ToMs))
+		b.unreported = append(b.unreported, s.trial.missingReport(result.ToMs))
 	}
 	s.count(&result)
 	if result.Dialled && !s.dialled && policy.Follows(model.DialledTrials) {
@@ -324,8 +324,8 @@ func (b *Buffer) closeTrial(s *subject, end evidence.TrialEnd, clock *Clock, pol
 	}
 	s.beginTail(&result, policy)
 	s.trial = nil
-	i := slices.IndexFunc(b.closedAudits.open, func(other openSubject) bool { return other.subject == s })
-	b.closedAudits.open = slices.Delete(b.closedAudits.open, i, i+1)
+	i := slices.IndexFunc(b.open, func(other openSubject) bool { return other.subject == s })
+	b.open = slices.Delete(b.open, i, i+1)
 }
 
 func (q *windowQueue) addTrial(result *evidence.Trial, clock *Clock, policy *model.Policy) {
@@ -359,7 +359,7 @@ func (ca *closedAudits) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs
 // CloseLateTrial closes a member's open trial if it is out of time, and reports whether it
 // then went missing for lack of its report.
 func (b *Buffer) CloseLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {
-	s := b.closedAudits.subject(member)
+	s := b.subject(member)
 	unreported = s.trial.unreported()
 	b.closeIfEnded(s, clock, policy)
 	return unreported && s.trial == nil
@@ -394,8 +394,8 @@ func (ca *closedAudits) ForgetEndpoints(member model.MemberID) {
 // ForgetDraws follows a restore, and reports whether anything changed. A trial that has not opened is
 // discarded. One whose claim is still to come is missing, and so a lost bet. Drawn isolations end.
 func (b *Buffer) ForgetDraws(clock *Clock, policy *model.Policy) (changed bool) {
-	changed = len(b.closedAudits.open)+len(b.closedAudits.drawn) > 0
-	for _, s := range b.closedAudits.subjects {
+	changed = len(b.open)+len(b.drawn) > 0
+	for _, s := range b.subjects {
 		switch t := s.trial; {
 		case t == nil || t.endedAtMs != 0:
 		case t.openedAtMs == 0:
@@ -404,7 +404,7 @@ func (b *Buffer) ForgetDraws(clock *Clock, policy *model.Policy) (changed bool) 
 			b.closeTrial(s, evidence.TrialMissing, clock, policy)
 		}
 	}
-	b.closedAudits.drawn = nil
+	b.drawn = nil
 	return changed
 }
 
