@@ -184,7 +184,7 @@ func restoredClaims(t *testing.T, data []byte) [members + 1]int64 {
 	restored := newBusy(t, 0)
 	restored.last.AtMs *= 2
 	for group := range restored.stateMachines {
-		restored.stateMachines[group], _, err = file.load(group)
+		restored.stateMachines[group], err = file.load(group)
 		must(t, err)
 	}
 	return restored.claims()

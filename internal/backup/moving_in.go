@@ -39,7 +39,7 @@ func (f *File) movingIn() (*movingIn, error) {
 		return nil, err
 	}
 	move, err := newMove(&f.Manifest, earlier, func(group fsm.Group) (fsm.StateMachine, error) {
-		m, _, err := f.load(group)
+		m, err := f.load(group)
 		return m, err
 	})
 	return &movingIn{f, move}, err

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -33,7 +34,7 @@ type Summary struct {
 	Lacks []string `json:"lacks,omitempty"`
 }
 
-// groupsAtOnceMax bounds the memory of a check, which loads each group whole.
+// groupsAtOnceMax bounds the memory of a check, which loads each member shard whole, and every group of a continuous backup.
 const groupsAtOnceMax = 4
 
 type byteCount int64
@@ -47,21 +48,17 @@ func (n *byteCount) Write(p []byte) (int, error) {
 var ErrIncomplete = errors.New("the backup is incomplete")
 
 // Verify reads the backup with the code that restores it: it checks every byte against
-// its checksum, loads every shard, parses all history and compares that with what the shard
+// its checksum, decodes every shard, parses all history and compares that with what the shard
 // has written. It calls checked after each sound one, one call at a time.
 //
 // With ErrIncomplete, the Summary is valid and says what is missing.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
-	if _, err := f.loadEarlier(); err != nil {
-		return new(Summary), err
-	}
-	return f.verify(checked, func(group fsm.Group) (groupContents, error) {
-		m, stateBytes, err := f.load(group)
-		if err != nil {
-			return groupContents{}, err
+	for _, name := range slices.Compact(slices.Sorted(maps.Values(f.Earlier))) {
+		if _, err := f.checkState(fsm.Directory, name); err != nil {
+			return new(Summary), err
 		}
-		return groupContents{m.(fsm.Inventoried).Inventory(), stateBytes, f.Shards[group.String()].Index}, nil
-	}, f.History)
+	}
+	return f.verify(checked, func(group fsm.Group) (groupContents, error) { return f.checkState(group, snapshotName(group)) }, f.History)
 }
 
 // groupContents is what a group's state says of its history.
@@ -108,31 +105,41 @@ func (m *Manifest) eachGroup(check func(fsm.Group) error) error {
 	return together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), groupsInOrder(m.Layout), check)
 }
 
-// load returns a group's machine without its history, and its snapshot's size.
-func (f *File) load(group fsm.Group) (fsm.StateMachine, int, error) {
+// load returns a group's machine without its history.
+func (f *File) load(group fsm.Group) (fsm.StateMachine, error) {
 	snapshot, err := f.Snapshot(group)
 	if err != nil {
-		return nil, 0, err
+		return nil, err
 	}
-	m, err := restoreMachine(f.Layout, group, snapshot, new(fsm.MemoryArchive))
-	return m, len(snapshot), err
+	return restoreMachine(f.Layout, group, snapshot, new(fsm.MemoryArchive))
 }
 
 func restoreMachine(layout fsm.Layout, group fsm.Group, snapshot []byte, history fsm.Archive) (fsm.StateMachine, error) {
-	// The snapshot replaces the policy that the machine is made with.
-	m := pipeline.StateMachines(layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, history)
+	m := emptyMachine(layout, group, history)
 	if err := m.Restore(snapshot); err != nil {
 		return nil, fmt.Errorf("%s: %w", snapshotName(group), err)
 	}
-	if split := fsm.LastSplit(m); split > layout.Splits {
-		return nil, disk.Damaged("%s is from after split %d, whose other half the backup lacks", snapshotName(group), split)
+	if err := checkSplit(layout, group, m); err != nil {
+		return nil, err
 	}
 	return m, nil
 }
 
+// emptyMachine is for a snapshot, which replaces its policy.
+func emptyMachine(layout fsm.Layout, group fsm.Group, history fsm.Archive) fsm.StateMachine {
+	return pipeline.StateMachines(layout, model.DefaultPolicy(model.DayMs, model.DayMs))(group, history)
+}
+
+func checkSplit(layout fsm.Layout, group fsm.Group, m fsm.StateMachine) error {
+	if split := fsm.LastSplit(m); split > layout.Splits {
+		return disk.Damaged("%s is from after split %d, whose other half the backup lacks", snapshotName(group), split)
+	}
+	return nil
+}
+
 // Policy returns the policy that was in force.
 func (f *File) Policy() (model.Policy, error) {
-	m, _, err := f.load(fsm.Directory)
+	m, err := f.load(fsm.Directory)
 	if err != nil {
 		return model.Policy{}, err
 	}

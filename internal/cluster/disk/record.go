@@ -25,19 +25,29 @@ func WriteRecord(w io.Writer, record []byte) error {
 	return err
 }
 
+// ReadRecordLength reads what WriteRecord wrote before the byte string. It uses buffer if that has room.
+func ReadRecordLength(r io.Reader, buffer []byte, bytesMax uint64) (int, error) {
+	buffer = slices.Grow(buffer[:0], 8)[:8]
+	if _, err := io.ReadFull(r, buffer); err != nil {
+		return 0, cutShort(err)
+	}
+	size := binary.LittleEndian.Uint64(buffer)
+	if size > bytesMax {
+		return 0, fmt.Errorf("a record of %d bytes is over the limit of %d", size, bytesMax)
+	}
+	return int(size), nil
+}
+
 // ReadRecord reads what WriteRecord wrote, into buffer if that has room.
 func ReadRecord(r io.Reader, buffer []byte, bytesMax uint64) ([]byte, error) {
-	record := slices.Grow(buffer[:0], 8)[:8]
-	if _, err := io.ReadFull(r, record); err != nil {
-		return nil, cutShort(err)
+	record := slices.Grow(buffer[:0], 8)
+	size, err := ReadRecordLength(r, record, bytesMax)
+	if err != nil {
+		return nil, err
 	}
-	size := binary.LittleEndian.Uint64(record)
-	if size > bytesMax {
-		return nil, fmt.Errorf("a record of %d bytes is over the limit of %d", size, bytesMax)
-	}
-	for record = record[:0]; len(record) < int(size); {
+	for record = record[:0]; len(record) < size; {
 		have := len(record)
-		more := min(int(size)-have, max(3*have, growBytes))
+		more := min(size-have, max(3*have, growBytes))
 		record = slices.Grow(record, more)[:have+more]
 		if _, err := io.ReadFull(r, record[have:]); err != nil {
 			return nil, cutShort(err)

@@ -50,6 +50,7 @@ type Coder struct {
 	maskAt   int32
 	err      error
 	later    *[]deferred // set in a LazySnapshotter
+	source   *source     // set in a StreamDecoder
 }
 
 // Encoder returns a Coder that appends to dst.
@@ -120,7 +121,7 @@ func (c *Coder) FailTooNew(format string, args ...any) {
 
 // Finish returns the first decoding error. Unread bytes are one.
 func (c *Coder) Finish() error {
-	if c.decoding && c.unread() > 0 {
+	if c.decoding && c.has(1) {
 		c.Fail("%d bytes after the end", c.unread())
 	}
 	return c.err

@@ -11,7 +11,7 @@ import (
 func Len(c *Coder, n int) int {
 	length := uint64(n)
 	Uint(c, &length)
-	if c.decoding && length > uint64(c.unread()) {
+	if c.decoding && !c.has(length) {
 		c.Fail("length %d is past the end", length)
 		return 0
 	}

@@ -71,7 +71,7 @@ func Fixed(c *Coder, v []byte) {
 		c.buf = append(c.buf, v...)
 		return
 	}
-	if c.unread() < len(v) {
+	if !c.has(uint64(len(v))) {
 		c.Fail("cut short")
 		clear(v)
 		return

@@ -51,7 +51,7 @@ func decodeSections(c *Coder, sections []Section) {
 			return
 		}
 		var length uint64
-		if Uint(c, &length); length > uint64(c.unread()) {
+		if Uint(c, &length); !c.has(length) {
 			c.Fail("section %d is cut short", number)
 			return
 		}

@@ -1,7 +1,7 @@
 package codec
 
 // SetSparse makes Near take a bit for an amount that is as usual, and a byte more for one that is zero.
-// Each eight such bits share a byte, which comes before the first of them. It is for encodings under 2 GiB.
+// Each eight such bits share a byte, which comes before the first of them. It is for encodings under 2 GiB, and not for a StreamDecoder.
 func (c *Coder) SetSparse() { c.sparse, c.maskLeft = true, 0 }
 
 func (c *Coder) nearSparsely(amount *int64, usual int64) {

@@ -4,7 +4,7 @@ package codec
 // They are written only if used, so that a message without them keeps its old encoding.
 func Tail(c *Coder, used bool) bool {
 	if c.decoding {
-		return c.unread() > 0
+		return c.has(1)
 	}
 	return used
 }

@@ -33,7 +33,8 @@ func (c *Coder) readUvarint() (x uint64, ok bool) {
 			return x&0x000000000fffffff | x&0x0fffffff00000000>>4, true
 		}
 	}
-	x, n := binary.Uvarint(rest)
+	c.refill(binary.MaxVarintLen64)
+	x, n := binary.Uvarint(c.Buffer())
 	c.read += max(0, n)
 	return x, n > 0
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -17,13 +18,30 @@ type inventory struct {
 
 // Inventory implements fsm.Inventoried, for the torrents' files, the audit log and old outcomes.
 func (d *Directory) Inventory() fsm.Inventory {
-	v := &inventory{files: map[uint64]bool{}, entries: d.log.length, outcomes: d.log.outcomes.archived}
-	for row := range uint32(d.torrents.rows) {
-		if torrent := d.torrents.at(row); torrent.HasPieces() {
-			v.files[torrent.File] = true
+	return d.inventoryOf(func(note func(*Torrent)) {
+		for row := range uint32(d.torrents.rows) {
+			note(d.torrents.at(row))
 		}
-	}
-	return v
+	})
+}
+
+// Check implements fsm.Checker. It keeps no torrent.
+func (d *Directory) Check(c *codec.Coder) fsm.Inventory {
+	return d.inventoryOf(func(note func(*Torrent)) {
+		d.state = state{}
+		d.torrents.skim = note
+		d.Code(c)
+	})
+}
+
+func (s *state) inventoryOf(torrents func(note func(*Torrent))) *inventory {
+	files := map[uint64]bool{}
+	torrents(func(torrent *Torrent) {
+		if torrent.HasPieces() {
+			files[torrent.File] = true
+		}
+	})
+	return &inventory{files: files, entries: s.log.length, outcomes: s.log.outcomes.archived}
 }
 
 func (v *inventory) Found(key []byte) {

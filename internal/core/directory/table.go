@@ -19,6 +19,8 @@ type table[T any, P codec.Pointer[T]] struct {
 	// writing is set while a command is applied. Every row that the command reaches
 	// is then taken to be written, so no caller can forget to say so.
 	writing bool
+	// skim, if set, is given each row that is decoded, and the table stays empty.
+	skim func(*T)
 }
 
 func (t *table[T, P]) at(row uint32) *T {
@@ -32,15 +34,13 @@ func (t *table[T, P]) at(row uint32) *T {
 // add returns the new row's number.
 func (t *table[T, P]) add(item T) uint32 {
 	if t.rows%pageRows == 0 {
-		t.pages, t.snapshotted = append(t.pages, nil), append(t.snapshotted, false)
+		// The first page grows, so that a small table stays small.
+		t.pages, t.snapshotted = append(t.pages, make([]T, 0, min(t.rows, pageRows))), append(t.snapshotted, false)
 	}
 	// A snapshot never reads past the length that its page had.
 	last := &t.pages[len(t.pages)-1]
 	*last = append(*last, item)
 	t.rows++
-	if len(*last) == pageRows {
-		*last = slices.Clone(*last) // without the spare capacity
-	}
 	return uint32(t.rows - 1)
 }
 
@@ -57,10 +57,15 @@ func (t *table[T, P]) list(page *Page) []T {
 // Code gives the bytes of codec.Slice. Like Apply, it overlaps only with readers.
 func (t *table[T, P]) Code(c *codec.Coder) {
 	if c.Decoding() {
-		*t = table[T, P]{}
-		for rows := codec.Len(c, 0); t.rows < rows && c.Err() == nil; {
-			var empty T
-			P(t.at(t.add(empty))).Code(c)
+		*t = table[T, P]{skim: t.skim}
+		var row, empty T
+		for rows := codec.Len(c, 0); rows > 0 && c.Err() == nil; rows-- {
+			row = empty
+			if P(&row).Code(c); t.skim == nil {
+				t.add(row)
+			} else {
+				t.skim(&row)
+			}
 		}
 		return
 	}

@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"fmt"
+	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -27,11 +28,35 @@ type inventory map[string]bool
 
 // Inventory implements fsm.Inventoried, for each torrent's last window and the findings that have spilled.
 func (s *Shard) Inventory() fsm.Inventory {
+	return s.inventoryOf(s.walk(func(r *row) bool { return r.unpacked || !r.plain }))
+}
+
+// Check implements fsm.Checker. Of each swarm it keeps a row, by which it finds one that is there twice.
+func (s *Shard) Check(c *codec.Coder) fsm.Inventory {
+	swarms := s.decodeHead(c)
+	return s.inventoryOf(func(yield func(*swarm) bool) {
+		for range swarms {
+			sw := s.decodeSwarm(c)
+			for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
+				if s.scratch.account.decode(s.counters.get(&sw.peers[i])) != nil {
+					c.Fail("the account of a peer is damaged")
+				}
+			}
+			if c.Err() != nil || !yield(sw) {
+				return
+			}
+			s.addSwarm(sw)
+			s.discard(sw)
+		}
+	})
+}
+
+func (s *Shard) inventoryOf(swarms iter.Seq[*swarm]) fsm.Inventory {
 	v, fromMs := inventory{}, max(s.history.KeptFromMs(), s.history.BeganAtMs)
 	if s.policy.InputsKeptMs > 0 {
 		fromMs = max(fromMs, s.clock.NowMs+model.DayMs-s.policy.InputsKeptMs)
 	}
-	for sw := range s.walk(func(r *row) bool { return r.unpacked || !r.plain }) {
+	for sw := range swarms {
 		if sw.buffer == nil {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -97,6 +98,10 @@ func TestPackingShowsInNoSnapshotAndNoAnswer(t *testing.T) {
 		u.pieces, u.want, mostPacked = r.shard.LazySnapshot(), twin.Snapshot(nil), max(mostPacked, r.shard.PackedSwarms())
 		if step%1000 == 0 {
 			r.restart()
+			c := codec.Decoder(u.want)
+			if got := torrent.New(group, layout, r.policy, nil).Check(&c); c.Finish() != nil || !reflect.DeepEqual(got, twin.Inventory()) {
+				t.Fatalf("step %d: a check gives another inventory, or fails: %v", step, c.Err())
+			}
 		}
 	}
 	if mostPacked < 100 || twin.PackedSwarms() != 0 {

@@ -65,20 +65,20 @@ func (s *Shard) indexSwarm(sw *swarm) {
 
 // Code implements codec.Value. Decode only through Restore.
 func (s *Shard) Code(c *codec.Coder) {
-	s.codeHead(c)
 	if c.Decoding() {
-		s.counters = newCounters(&s.policy)
-		if level := uint8(s.policy.FeatureLevel()); !c.AtLevel(level) || c.AtLevel(level+1) {
-			c.Fail("the version does not fit the feature level")
-		}
-	}
-	swarms := codec.Len(c, s.sweepQueue.len())
-	if c.Decoding() {
-		for ; swarms > 0 && c.Err() == nil; swarms-- {
-			s.decodeSwarm(c)
+		for swarms := s.decodeHead(c); swarms > 0 && c.Err() == nil; swarms-- {
+			unread := c.Buffer()
+			if sw := s.decodeSwarm(c); c.Err() == nil {
+				s.addSwarm(sw)
+				s.countRecords(sw)
+				s.reschedule(sw)
+				s.pack(sw, unread[len(sw.hash):len(unread)-len(c.Buffer())])
+			}
 		}
 		return
 	}
+	s.codeHead(c)
+	codec.Len(c, s.sweepQueue.len())
 	for _, r := range s.sweepQueue.all() {
 		if r.hash.Code(c); r.unpacked {
 			s.encodeSwarm(c, s.unpacked[r.hash])
@@ -88,26 +88,25 @@ func (s *Shard) Code(c *codec.Coder) {
 	}
 }
 
-func (s *Shard) decodeSwarm(c *codec.Coder) {
-	sw := s.packer.newSwarm()
-	sw.hash.Code(c)
-	unread := c.Buffer()
-	sw.codeFields(c)
-	s.decodeRecords(c, sw)
-	for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
-		if s.scratch.account.decode(s.counters.get(&sw.peers[i])) != nil {
-			c.Fail("the account of a peer is damaged")
-		}
+// decodeHead returns how many swarms follow.
+func (s *Shard) decodeHead(c *codec.Coder) int {
+	s.codeHead(c)
+	s.counters = newCounters(&s.policy)
+	if level := uint8(s.policy.FeatureLevel()); !c.AtLevel(level) || c.AtLevel(level+1) {
+		c.Fail("the version does not fit the feature level")
 	}
+	return codec.Len(c, 0)
+}
+
+// decodeSwarm leaves the accounts as they are. Decoding them too would double a restore, so only Check does.
+func (s *swarmStore) decodeSwarm(c *codec.Coder) *swarm {
+	sw := s.packer.newSwarm()
+	sw.codeHead(c)
+	s.decodeRecords(c, sw)
 	if _, found := s.sweepQueue.find(&sw.hash); found {
 		c.Fail("torrent %v is there twice", sw.hash)
 	}
-	if c.Err() == nil {
-		s.addSwarm(sw)
-		s.countRecords(sw)
-		s.reschedule(sw)
-		s.pack(sw, unread[:len(unread)-len(c.Buffer())])
-	}
+	return sw
 }
 
 // codeHead codes all but the swarms.
