@@ -53,3 +53,5 @@ So up to 16,384 swarms of a shard stay unpacked while they get four announces in
 
 I also expected restores to become a copy. They still decode every record and check every account, which is nearly all of their time.
 Keeping each row's summary in the snapshot would end that. Encoding only the records that changed would save about 2.5 µs, but then a change that misses `edit` would be lost, so it was left.
+
+[The run at full size](twenty-five-million-peers.md) came later.

@@ -68,11 +68,9 @@ func clampMs(ms int64) uint32 { return uint32(min(max(0, ms), math.MaxUint32)) }
 // The bits above the role in the byte that follows a record's member.
 const (
 	recordRoleBits = 1<<2 - 1
-	// recordDashed says that the peer id is like "-qB5040-", whose dashes are left out.
-	recordDashed = 1 << 2
 	// recordUnusual says that codeUnusual follows.
-	recordUnusual = 1 << 3
-	recordBitsEnd = 1 << 4
+	recordUnusual = 1 << 2
+	recordBitsEnd = 1 << 3
 )
 
 func (p *peer) code(c *codec.Coder, counters *counters) {
@@ -81,17 +79,11 @@ func (p *peer) code(c *codec.Coder, counters *counters) {
 		return
 	}
 	p.member.Code(c)
-	bits := uint64(p.role) | bitIf(p.id[0] == '-' && p.id[7] == '-', recordDashed) | bitIf(p.isUnusual(), recordUnusual)
+	bits := uint64(p.role) | bitIf(p.isUnusual(), recordUnusual)
 	if codec.Uint(c, &bits); bits >= recordBitsEnd {
 		c.FailTooNew("a peer's record has unknown parts")
 	}
-	if bits&recordDashed == 0 {
-		p.id.Code(c)
-	} else {
-		codec.Fixed(c, p.id[1:7])
-		codec.Fixed(c, p.id[8:])
-		p.id[0], p.id[7] = '-', '-'
-	}
+	p.id.Code(c)
 	codec.Fixed(c, p.address[:])
 	codec.Int(c, &p.position)
 	codec.Uint(c, &p.seededMs)

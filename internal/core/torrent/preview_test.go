@@ -45,9 +45,9 @@ func TestAPreviewReachesThePeersRecord(t *testing.T) {
 	if previewOf(7) == r.shard.Preview([][]byte{torrent.AppendAnnounce(nil, seeder(2, 7))}) {
 		t.Fatal("it read the same for a packed swarm as for none")
 	}
-	leecher := seeder(1, 9)
-	leecher.Left = 1
-	r.mustAnnounce(leecher) // which keeps the swarm unpacked
+	for member := 9; member < 25; member++ {
+		r.mustAnnounce(seeder(1, member)) // too many to be packed
+	}
 	if previewOf(7) == previewOf(8) {
 		t.Fatal("it read the same for a peer as for a stranger")
 	}

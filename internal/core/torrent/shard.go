@@ -20,7 +20,7 @@
 //   - record lists the peer, earns its seeding time, books its claims, queues its usage and tells the audits.
 //
 // A record holds no pointer. It has a fixed part for peer lists, and a string of bytes for counting and pricing. An
-// idle seeder's takes about 110 bytes of a snapshot, and a busy one's 135. The switch to feature level 4 converts
+// idle seeder's takes about 100 bytes of a snapshot. The switch to feature level 4 converts
 // each record once, and tracker ids from before it stay valid.
 package torrent
 
