@@ -37,3 +37,9 @@ A dump of the snapshot showed that two fifths of an account's bytes were zeros. 
 | Packing waiting swarms, and calling a swarm busy from 8 announces, not 4 | 165 |
 
 Both later rows still lacked the dashes, which add 2. That benchmark has only seeders, so its last step shows the second change alone. The machine was overloaded, so its times said nothing.
+
+A second run at full size was cut short at 15.25 million peers, so its totals were not checked. It had 3.06 GiB live and 4.06 GiB resident, where the first had 3.73 GiB live at 13.1 million.
+Its backup took 48.7 s and 290 MiB, and its restart 18.7 s. So only the backup's memory is within its target, at that size.
+
+That suggests 4.1 GiB live at 25 million, and 5.5 resident. Capping garbage at 512 MiB should bring that under 5, but was not tried.
+Two thirds of a backup's time is the copy, which a node of four cores makes one group at a time.
