@@ -28,6 +28,20 @@ The goroutine that reads a small batch of replies sends them itself. These were 
 Together, at 1,300 a second on cores that other work oversubscribed, an announce took 1,076, 1,126 and 1,269 µs against 1,245, 1,171 and 1,258, with a quarter fewer context switches.
 Two rounds at 1,800 a second, which those cores could not carry, were worse: 992 and 940 against 947 and 887.
 
+## The TLS process's stacks and slack
+
+A profile of the TLS process showed stacks being copied, although [we had thought](tls-libraries.md) that the coroutines kept theirs. Each collection shrank the idle ones.
+One node took all handshakes, with 5,000 peers, on a heavily oversubscribed machine. Each cell is three runs of 4 s, taken in turn, in µs of the TLS process for each announce.
+
+| | 1,500 a second | 800 a second | verdict |
+| --- | --- | --- | --- |
+| As it was | 486, 487, 477 | 581, 539, 539 | |
+| **`gcshrinkstackoff=1`** | | 536, 480, 504 | Chosen. It took 5 to 11% less in all six pairs, with the slack or without. |
+| A slack of 1 ms for that process alone | 484, 461, 471 | | No gain shown |
+| Both | 460, 409, 422 | 572, 512, 556 | On `alternative/tls-process-slack` |
+
+The profile gave copying only 3%, so the true gain may be nearer that. The tails were noise, from 0.1 to 3 s, and the worst at each rate had the slack.
+
 ## Not done
 
 - **Removing the relay.** Apart from the wake-ups it is about 2% of the two processes, and [the reasons for a second process](tls-process.md) stand.

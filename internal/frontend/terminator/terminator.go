@@ -166,7 +166,7 @@ func (t *Terminator) startChild() (*child, error) {
 	}
 	defer theirs.Close()
 	c := &child{conn: ours, relay: port.NewRelay(port.Config{}, t.handler), process: &exec.Cmd{
-		Path: ownBinary(), Args: []string{os.Args[0], Command},
+		Path: ownBinary(), Args: []string{os.Args[0], Command}, Env: childEnvironment(),
 		Stdin: bytes.NewReader(settings), Stderr: os.Stderr, ExtraFiles: []*os.File{theirs},
 	}}
 	output, err := c.process.StdoutPipe()
@@ -181,6 +181,12 @@ func (t *Terminator) startChild() (*child, error) {
 		return nil, errors.New(cmp.Or(string(said), fmt.Sprint("the TLS process: ", c.end())))
 	}
 	return c, nil
+}
+
+// childEnvironment keeps the collector from shrinking the stacks of idle handshakes, each of which would have
+// to grow again. The operator's own settings come later, and so prevail.
+func childEnvironment() []string {
+	return append(os.Environ(), "GODEBUG=gcshrinkstackoff=1,"+os.Getenv("GODEBUG"))
 }
 
 func socketPair() (ours net.Conn, theirs *os.File, err error) {
