@@ -1,6 +1,6 @@
 # What feature level 4 cost, before and after the speed work
 
-Level 4 replaced counting, scoring and admission, and none of them had been timed at full size. [Performance](../docs/performance.md#what-feature-level-4-costs) has the method and the current figures.
+Level 4 replaced counting, scoring and admission, and none of them had been timed at full size. [Performance](../docs/performance.md) has the method and the current figures.
 Both builds got the new generator, whose clients echo ids and pause. The old one echoed none, which understated [the cost of level 3](cost-of-level-3.md).
 
 Before any speed work, `2fedf30` took 4% more CPU than the release for a plain announce and 5% more over HTTPS, and held 53% and 10% more memory, by the medians. No total was wrong.
@@ -52,7 +52,7 @@ Level 4 costs about a tenth more there, and not a twentieth. Short runs flatter 
 
 ## After the speed work
 
-The release and `95eefe2` took turns with the commands that the performance page gives. Plain runs lasted 20 s, and runs over HTTPS 5 s. No total was wrong, and over HTTPS there was no election or refusal.
+The release and `95eefe2` took turns with the commands in [the earlier measurements](earlier-measurements.md#what-feature-level-4-costs). Plain runs lasted 20 s, and runs over HTTPS 5 s. No total was wrong, and over HTTPS there was no election or refusal.
 Under the plain load the processors waited for their host for 1,399, 276 and 2 s in the release's turns, and for 235, 2 and 2 s in level 4's, so only the third turn is a clean pair. Over HTTPS they waited under 7 s.
 
 | load | build | run | p99 | CPU each, µs | memory, MiB | told to try again |

@@ -18,7 +18,7 @@ total by 6%, mostly because an info hash repeats less often within a block.
 | Snatches, by member and by torrent | 0.7 million | 40 | 32 | 34 |
 | | | 2,219 | 2,099 | 896 |
 
-[Storage](../docs/performance.md#disk-and-memory) has today's figures from `benchmarks/disk`, which forces no compaction.
+[The earlier measurements](earlier-measurements.md#disk-and-memory) have the figures from `benchmarks/disk`, which forces no compaction.
 
 ## What was tried
 

@@ -32,7 +32,7 @@ There is no index of changed swarms. A read walks the shard's swarms, which need
 
 ## Measured
 
-The figures and their method are in `docs/performance.md`. Two clusters run side by side, with and without the change, used 304.3 and 303.5 µs of CPU
+The figures and their method are in [the earlier measurements](earlier-measurements.md). Two clusters run side by side, with and without the change, used 304.3 and 303.5 µs of CPU
 an announce. Taking turns was useless on a shared machine: runs of one build differed by a quarter, and simultaneous runs of the two by 2% at most.
 The shard's heap rose from 194 to 205 bytes a peer, and a node with 400,000 peers was about 30 MiB larger, of which the records explain only a part.
 

@@ -7,7 +7,7 @@ Throughput grew linearly from 3 to 15 nodes, but on 15 the p99 was 80 ms at 3,00
 
 Unless stated, figures are from 15 virtual machines of 4 cores (EPYC, family 26) with 20 million peers and 60 torrent shards, and 15
 generators of 3 cores. A rate is one node's. A p99 is the median generator's over one run of 8 to 30 s, so differences under 10 ms
-mean nothing. These trials ran without `compact_history`. [Performance](../docs/performance.md) has the final figures, which are over all generators.
+mean nothing. These trials ran without `compact_history`. [The earlier measurements](earlier-measurements.md) have the final figures, which are over all generators.
 
 ## The floor
 

@@ -3,7 +3,7 @@
 ## The problem
 
 With 200 ms of delay on the storm's leader, half of all announces were refused while the status showed nothing wrong. With 10% loss, p99 through
-the healthy nodes was 1.7 s. A build that was told which node was sick recovered, so the work was in telling. [Performance](../docs/performance.md#sick-nodes)
+the healthy nodes was 1.7 s. A build that was told which node was sick recovered, so the work was in telling. [The page of earlier measurements](earlier-measurements.md#sick-nodes)
 has the method and the results.
 
 ## Two designs

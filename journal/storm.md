@@ -89,7 +89,7 @@ save one more. It changes the protocol between nodes, and was not built.
 
 ## What is left
 
-[Performance](../docs/performance.md) has the figures of the target's own conditions. They need the cores to be the nodes' own: one run that
+[The earlier measurements](earlier-measurements.md) have the figures of the target's own conditions. They need the cores to be the nodes' own: one run that
 shared them with a batch job had 59 ms for the storm, where the next three had 27 to 32. Member reads still pass 20 ms while windows
 fall due every 15 s. In the traces most long waits for a processor came during collections. [Making followers wait](spare-processors.md) later brought the reads under 20 ms.
 

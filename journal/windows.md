@@ -59,4 +59,4 @@ threads of a busy shared AMD EPYC host, each step holds the shard for:
 | the slowest of 8 million announces | 34 to 62 |
 
 The leader encodes and scores the sealed inputs outside the shard. A follower encodes them when the last findings arrive, and falls
-behind for about a quarter of a second, which no announce waits for. [Performance](../docs/performance.md) has the latency that clients see.
+behind for about a quarter of a second, which no announce waits for. [The earlier measurements](earlier-measurements.md) have the latency that clients see.
