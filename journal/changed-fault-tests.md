@@ -218,3 +218,22 @@ Their tests were followed by name. A starred row's new bodies were not read agai
 | api/upgrade | **Lost** with its code. It served only beside nodes from before the last release |
 | endtoend/bridge_database | Moved. The page that counts once is now tested at a handover, with the same totals |
 | clients/site | **Lost:** the set-up, and two tests, for real clients' convictions at level 2 |
+
+## Since ad1883ec
+
+A tester, a model that wrote none of them, read every change to an existing test up to 37fd7353. It ran the tests of the first three rows.
+
+| test | change | verdict |
+| --- | --- | --- |
+| A replaced tier in the opening | A known bug became a twin test | **A true twin, and no fix.** Two plain runs send the same requests at the same times. It still counts 22 of 12 |
+| A deaf Transmission 3 with two tiers under one name | A known bug became an ordinary test | **Weaker: only the first four of five requests have a twin.** It now requires 210 of 130, where the bug allowed 240 and wanted 130. That is forced only if a `stopped` is paid at once and for good. Transmission 4's whole history has a true twin, and counts 240 |
+| Another tracker in a tier | Its seed is an ordinary case, and the known bug has 5,000 histories | As strict. Ten are too high, which is its bound |
+| The small community of ghosts | Its floors are 90 and 99.8% again | Stricter, but on one seed. Its comment says that some others miss them |
+| An inflater beside a held surplus | A known bug became eight ordinary cases | The floor of 39 stays, and the others' pay has one too. The shared set-up runs longer, by the late proof's delay, so it is looser on when they are paid |
+| A row's size | 48 bytes became 56 | Still exact, at the higher cost |
+| Packing | More queries and downloads, and windows that stay due | Stricter |
+| Every writing route is raced | Exempts the policy's dry run | Accepted, since that route only reads |
+| A write whose node dies; a split's fields; a preview; a second `up` | One read of the state; embedded fields; another way to stay unpacked; waits until the node has stopped | As strict |
+| `BenchmarkLargestSite` | Its peers echo, and get replies | No assertion, but its figures cannot be compared with earlier ones |
+| The rest | Added cases, names and paths | As strict |
+| Long tests | Skipped by a plain `go test ./...` | `.ci/run` exports `LANTERNHOLD_LONG_TESTS`, and runs `./...` and the race steps with it. None is lost |
