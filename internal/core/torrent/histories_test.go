@@ -93,6 +93,9 @@ func checkHistories(t *testing.T, clients []habits, count int) {
 			for seed := *historyFirst; seed < *historyFirst+uint64(count); seed++ {
 				i := seed % uint64(len(clients))
 				want, got, periodMs := checkHistory(t, clients[i], n, seed, *historyLongest)
+				if n.orderly() {
+					requireWithinBound(t, seed, got, want)
+				}
 				all.add(want, got)
 				byClient[i].add(want, got)
 				if periodMs == usualIntervalMs {
@@ -134,7 +137,7 @@ func TestRareHistories(t *testing.T) {
 		{losses, 120, []uint64{1024354, 1118595, 1138618, 668084, 675647, 886200, 116972, 134094, 152144, 210110, 348510, 359770}},
 	} {
 		for _, seed := range rare.seeds {
-			checkHistory(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
+			checkFromLevel2(t, clients[seed%uint64(len(clients))], networks[rare.network], seed, rare.longest)
 		}
 	}
 }
@@ -152,7 +155,7 @@ func TestRareHistoriesOnWorseNetworks(t *testing.T) {
 		},
 	} {
 		for _, seed := range seeds {
-			checkHistory(t, clients[seed%uint64(len(clients))], n, seed, 80)
+			checkFromLevel2(t, clients[seed%uint64(len(clients))], n, seed, 80)
 		}
 	}
 }
@@ -173,19 +176,19 @@ func TestKeptTotalsOnWorseNetworks(t *testing.T) {
 // A replay from an old address must not make a run's other keys look like keys that rotate.
 func TestAReplayFromElsewhereLeavesTwinKeysTrusted(t *testing.T) {
 	threeKeys := habits{idKept: true, keyPerRun: true, addresses: 2, keyPerURL: true}
-	checkHistory(t, threeKeys, networks[1], 5055066, 5000)
-	checkHistory(t, threeKeys, networks[1], 5065094, 5000)
+	checkFromLevel2(t, threeKeys, networks[1], 5055066, 5000)
+	checkFromLevel2(t, threeKeys, networks[1], 5065094, 5000)
 }
 
 // The replay makes the restart seem to come from elsewhere, so its new key only arms the counter.
 func TestANewKeyThatOnlyArmsIsStillCounted(t *testing.T) {
-	checkHistory(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
+	checkFromLevel2(t, habits{idKept: true, keyPerRun: true}, networks[1], 5093084, 5000)
 }
 
 // An idle partial seed's paused is copied just after its stopped, and passed for a second tier's start.
 func TestACopyBehindAnEmptyStoppedIsNoFurtherTier(t *testing.T) {
 	const replays, seed = 1, 910050780
-	checkHistory(t, clients[seed%len(clients)], networks[replays], seed, 150)
+	checkFromLevel2(t, clients[seed%len(clients)], networks[replays], seed, 150)
 }
 
 func TestAQuickRestartUnderANewKeyAndAddress(t *testing.T) {

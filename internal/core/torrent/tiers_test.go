@@ -410,6 +410,7 @@ func checkTieredHistories(t *testing.T, clients []tierHabits) {
 			for seed := *historyFirst; seed < *historyFirst+uint64(*histories/10); seed++ {
 				c, want, got := h.play(t, seed)
 				all.add(want, got)
+				requireWithinBound(t, seed, got, want)
 				const wrong = "%s seed %d, %d requests: counted %v, want %v"
 				switch finished := c.left == 0 && c.down > 0; {
 				case got.exceeds(want) || got.snatches > 1:
