@@ -134,7 +134,3 @@ func (d *Directory) TokenReplaced(hash SecretHash) bool {
 	defer d.mu.RUnlock()
 	return d.operatorTokens.replaced[hash]
 }
-
-// ForgetNodes drops which node has which operator's token, outside the log. It is for the state
-// from which every founder of a restored cluster starts, and never for a running replica.
-func (d *Directory) ForgetNodes() { d.operatorTokens.byNode, d.operatorTokens.leftBy = nil, nil }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -13,6 +14,13 @@ import (
 
 // StartMovingIn sets Settings.MovingIn.
 func (d *Directory) StartMovingIn() { d.settings.MovingIn = true }
+
+// ForgetNodes drops the credentials that belong to the old cluster's machines, and which a restore replaces: the
+// operator's tokens of a rotation, and the front-end nodes' tokens, which pin the old authority.
+func (d *Directory) ForgetNodes() {
+	d.operatorTokens.byNode, d.operatorTokens.leftBy = nil, nil
+	maps.DeleteFunc(d.credentials, func(_ SecretHash, c Credential) bool { return c.Holder == HolderOperator || c.Holder == HolderFrontEnd })
+}
 
 // NoteRestore sets Settings.RestoredToMs. It needs feature level 4.
 func (d *Directory) NoteRestore(takenAtMs int64) { d.settings.RestoredToMs = takenAtMs }
