@@ -15,9 +15,9 @@
 //   - -run Membership: Runs five nodes, adds a sixth, drains it while another is paused for 13 s, and removes it.
 //     With -run Membership -pause 45s the paused node's replicas must be rebuilt elsewhere.
 //   - -run Upgrade -previous OLD_BINARY: First upgrades from the last release, node by node and with one step back,
-//     or from an earlier one with all nodes stopped.
+//     or from an earlier one with all nodes stopped. From feature level 3, a convict must be referred and convicted anew.
 //   - -run LastRelease -previous OLD_BINARY: Holds an upgrade through snapshots, rebuilds and a backup, and goes
-//     back to the last release. It then switches, and a convict must be referred and convicted anew.
+//     back to the last release. It then switches, and a conviction must stand.
 //   - -run Bridged -tags debian: Kills nodes, two UNIT3D bridges and MariaDB. The site's totals must end equal to
 //     the ledger's.
 //   - -run Rebuild -rebuilds 100: Kills a wiped node during its rebuild, 100 times. No gap in acknowledgements may

@@ -114,13 +114,13 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 		}
 		execute(t, *previous, "replay", "--api", n.Nodes[0].APIURL, "--token", n.Token, "--all")
 
-		// The second attempt goes through.
-		n.workload.ExpectSwitch()
+		// The second attempt goes through, and a conviction outlasts it.
+		n.workload.AwaitCases()
 		execute(t, n.upgradeCommand("finish", 1)...)
 		n.run(n.binary, 0, 1, 2)
 		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 		time.Sleep(2 * heldStep)
-		n.workload.AwaitReopenedCases()
+		n.workload.AwaitBothCases()
 	})
 	dir := filepath.Join(t.TempDir(), "restored")
 	execute(t, *previous, "restore", "--dir", dir, n.backupFile)

@@ -35,7 +35,8 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		n.restart(kind, func() { n.Nodes[node].Command[0] = binary }, node)
 	}
 	size := small
-	size.Upgrades = true
+	reopensCases := before == workload.OwnersEvidenceLevel-1
+	size.Upgrades, size.Audits = true, reopensCases
 	n.judge(size, func() {
 		if before == newestLevel-1 {
 			install("upgrade", n.binary, 0)
@@ -48,6 +49,9 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		} else {
 			// Only the last release can serve beside this one.
 			time.Sleep(3 * stepLength)
+			if reopensCases {
+				n.workload.ExpectSwitch()
+			}
 			n.restart("upgrade", func() {
 				for i := range n.Nodes {
 					n.Nodes[i].Command[0] = n.binary
@@ -61,6 +65,9 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		n.restart("older release joins", func() { n.joinWithPrevious(2) }, 2)
 		n.breakEveryWay()
 		n.requireEqualReplicas()
+		if reopensCases {
+			n.workload.AwaitBothCases()
+		}
 	})
 }
 

@@ -113,8 +113,7 @@ func (m *audited) run(load context.Context) {
 			seeders.Go(func() { m.holdTrial(load, m.Member, i%reportings, false) })
 		}
 	}
-	// The switch reopens every case.
-	switched := func() bool { return m.level.Load() == NewestLevel }
+	switched := func() bool { return m.level.Load() >= OwnersEvidenceLevel }
 	switch m.Role {
 	case record.Inflates:
 		if !switched() {
@@ -134,8 +133,7 @@ func (m *audited) run(load context.Context) {
 
 // confirmAddress gives the site's word on the member's address, once the cluster takes it. A robbed member's thief is there too.
 func (m *audited) confirmAddress(seeding context.Context) {
-	const ownersEvidenceLevel = 4
-	if m.awaitLevel(seeding, ownersEvidenceLevel) {
+	if m.awaitLevel(seeding, OwnersEvidenceLevel) {
 		m.call(client.Call{Token: m.Token, Method: http.MethodPut, Path: fmt.Sprint("/v1/members/", m.Member, "/addresses/", addressTowards(m.Nodes[0]))})
 	}
 }

@@ -54,7 +54,9 @@ const (
 	// switchLag is the time that shards are given to follow the directory to a new feature level.
 	switchLag = 10 * time.Second
 	// NewestLevel is the feature level whose promises the manuals state.
-	NewestLevel = 4
+	NewestLevel = 5
+	// OwnersEvidenceLevel is the first that convicts only on evidence of the owner's. Reaching it reopens every case.
+	OwnersEvidenceLevel = 4
 )
 
 // Config sizes a run.
@@ -200,7 +202,7 @@ func (w *Workload) AwaitCases() {
 }
 
 // ExpectSwitch waits until closed audits have convicted a member, or for the time of Drain.
-// The cluster must switch to the newest feature level after that, and not before.
+// The cluster must reach OwnersEvidenceLevel after that, and not before.
 func (w *Workload) ExpectSwitch() {
 	waiting, done := context.WithTimeout(w.ctx, w.Drain)
 	defer done()
@@ -210,9 +212,9 @@ func (w *Workload) ExpectSwitch() {
 	w.switchFrom.Store(int64(record.Now()))
 }
 
-// AwaitReopenedCases waits until the audits since the switch have decided both kinds of case, or for twice the time of Drain.
+// AwaitBothCases waits until the audits from OwnersEvidenceLevel have decided both kinds of case, or for twice the time of Drain.
 // A case that is still open when the load ends uses up the time for the final reads.
-func (w *Workload) AwaitReopenedCases() {
+func (w *Workload) AwaitBothCases() {
 	waiting, done := context.WithTimeout(w.ctx, 2*w.Drain)
 	defer done()
 	for (!w.hasConvict.Load() || !w.hasReferral.Load()) && waiting.Err() == nil {

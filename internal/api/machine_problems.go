@@ -105,6 +105,6 @@ func problemsOf(m *directory.WitnessHost, f *fleet, policy *model.Policy, nowMs 
 		"Since yesterday %d of its tasks made a connection, where the other machines would have made %d. Members may be blocking its address.", reached, expected)
 	note(m.Host.RivalAtMs > 0 && nowMs-m.Host.RivalAtMs <= directory.LeaseMs(policy), "shared_token",
 		"A second process, at %v, uses its token and is kept idle. Give each host a token of its own.", m.Host.RivalAddr)
-	note(status.Level < policy.FeatureLevel(), "outdated", "It runs an earlier release, whose audits prove less and convict nobody. Upgrade it.")
+	note(status.Level < policy.FeatureLevel() && !status.Level.Follows(model.OwnersEvidence), "outdated", "It runs an earlier release, whose audits prove less and convict nobody. Upgrade it.")
 	return problems
 }

@@ -11,10 +11,11 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
 )
 
-var releasedBinary = flag.String("released-bridge", "", "the program of release 2b0a0042, from whose cluster and bridge a site is to be upgraded")
+var releasedBinary = flag.String("released-bridge", "", "the program of release 2b0a0042 or a later one, from whose cluster and bridge a site is to be upgraded")
 
 // The bridge of the first tables took a torrent's count from the peer changes, which are ahead of the feed.
 func TestTheBridgesUpgradeCountsItsLastSnatchesOnce(t *testing.T) {
@@ -139,16 +140,20 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 	must(t, stop())
 	b.site, stop = up(t, dir)
 	b.stopCluster = func() { must(t, stop()) }
-	b.awaitAPI("/v1/policy", `"feature_level":4`)
+	b.awaitAPI("/v1/policy", fmt.Sprint(`"feature_level":`, model.LevelMax))
 	step()
 	backups = append(backups, b.backUp())
 	step()
 
 	old := bridge
+	oldTables, err := b.rows("SELECT version FROM lanternhold_state")
+	must(t, err)
 	bridge = b.startBridge()
 	b.await("SELECT version FROM lanternhold_state", "3")
 	step()
-	old.awaitLog("no rows")
+	if oldTables != "3" { // otherwise the old bridge has kept the lease
+		old.awaitLog("no rows")
+	}
 	old.kill()
 	backups = append(backups, b.backUp())
 	step()

@@ -53,7 +53,7 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.String(c, &h.address)
 	codec.Uint(c, &h.purpose)
 	codec.Uint(c, &h.dial)
-	if h.level >= model.LevelMin { // an earlier release is read only far enough to be refused by name
+	if h.level.Follows(model.OriginDraws) { // an earlier release is read only far enough to be refused by name
 		codec.Map(c, &h.origin.Draws, codec.Uint[uint64], codec.Uint[uint32])
 	}
 }

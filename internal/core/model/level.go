@@ -16,11 +16,13 @@ const (
 	Level3 Level = 3
 	// Level4 counts by proof, and waits, refuses or marks where two histories look alike.
 	Level4 Level = 4
+	// Level5 keeps those mechanisms, and corrects the rules of theirs that were wrong.
+	Level5 Level = 5
 	// LevelMin is that of the last release, which is the earliest that can serve beside this build. A
 	// cluster below it only applies the rest of its logs by their own rules, and waits for the switch.
-	LevelMin = Level3
+	LevelMin = Level4
 	// LevelMax is this build's.
-	LevelMax = Level4
+	LevelMax = Level5
 )
 
 // FeatureLevel returns the level whose rules apply.
@@ -55,5 +57,12 @@ func SecondLevelPolicy(windowMs, intervalMs int64) Policy {
 func ThirdLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)
 	policy.Level = Level3
+	return policy
+}
+
+// FourthLevelPolicy returns the rules that the fifth release gave a new cluster.
+func FourthLevelPolicy(windowMs, intervalMs int64) Policy {
+	policy := DefaultPolicy(windowMs, intervalMs)
+	policy.Level = Level4
 	return policy
 }

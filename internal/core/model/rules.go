@@ -171,6 +171,9 @@ const (
 	// NumberedReports finds a witness's missing reports by their numbers.
 	NumberedReports = Rule(Level3)
 
+	// OriginDraws has a link's greeting name the founders' draws, which tell two foundings apart.
+	OriginDraws = Rule(Level3)
+
 	// ExactTransfers feeds sites each change of credit by torrent.
 	ExactTransfers = Rule(Level3)
 )
