@@ -40,6 +40,7 @@ func (c *restoreCommand) Validate() error {
 type restorable interface {
 	Policy() (model.Policy, error)
 	Verify(checked func(fsm.Group)) (*backup.Summary, error)
+	Rehearse() error
 	Restore(target cluster.Config) error
 }
 
@@ -90,8 +91,9 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 		Interval:      config.Duration(time.Duration(policy.IntervalMs) * time.Millisecond),
 		TorrentShards: c.TorrentShards, MemberShards: c.MemberShards,
 	}
+	layout := manifest.DefaultLayout()
 	if c.Dir != "" {
-		cluster = cluster.Or(config.Cluster{TorrentShards: manifest.Layout.Modulus(), MemberShards: manifest.Layout.MemberShards})
+		cluster = cluster.Or(config.Cluster{TorrentShards: layout.TorrentShards, MemberShards: layout.MemberShards})
 		if err := manifest.CheckLayout(cluster.Layout()); err != nil {
 			return err
 		}
@@ -99,7 +101,7 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 	restore := func(settings *config.Node) error {
 		if settings.Cluster != cluster.Or(settings.Cluster) || manifest.CheckLayout(settings.Cluster.Layout()) != nil {
 			return fmt.Errorf("the backup needs a cluster made with --window %v --interval %v --torrent-shards %d --member-shards %d",
-				cluster.Window, cluster.Interval, cmp.Or(c.TorrentShards, manifest.Layout.Modulus()), cmp.Or(c.MemberShards, manifest.Layout.MemberShards))
+				cluster.Window, cluster.Interval, cmp.Or(c.TorrentShards, layout.TorrentShards), cmp.Or(c.MemberShards, layout.MemberShards))
 		}
 		target, err := node.ClusterConfig(settings)
 		if err == nil {

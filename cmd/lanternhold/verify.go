@@ -32,12 +32,30 @@ func (c *verifyCommand) Run(ctx context.Context) error {
 	if isContinuous {
 		summary, err = c.verifyContinuous(ctx)
 	} else if err == nil {
-		summary, err = c.verify(ctx, c.Backup)
+		summary, err = c.verifyFile(ctx)
 	}
 	if err != nil {
 		return cmp.Or(ctx.Err(), err)
 	}
 	return (&connection{JSON: c.JSON}).report(summary, nil)
+}
+
+func (c *verifyCommand) verifyFile(ctx context.Context) (*backup.Summary, error) {
+	file, err := backup.Open(ctx, c.Backup)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return c.rehearse(file)
+}
+
+// rehearse checks a backup, and then restores it into nothing.
+func (c *verifyCommand) rehearse(source restorable) (*backup.Summary, error) {
+	summary, err := source.Verify(noteSound)
+	if err := c.judge(err); err != nil {
+		return summary, err
+	}
+	return summary, source.Rehearse()
 }
 
 // verifyContinuous checks every object, and then replays one moment as a restore would.
@@ -55,8 +73,8 @@ func (c *verifyCommand) verifyContinuous(ctx context.Context) (*continuousSummar
 		return nil, err
 	}
 	defer found.Close()
-	summary, err := found.Verify(noteSound)
-	return &continuousSummary{*summary, found.AuditEntries, objects, len(reader.Bases), reader.Periods()}, c.judge(err)
+	summary, err := c.rehearse(found.Point)
+	return &continuousSummary{*summary, found.AuditEntries, objects, len(reader.Bases), reader.Periods()}, err
 }
 
 func noteSound(group fsm.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) }

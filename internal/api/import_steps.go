@@ -48,14 +48,14 @@ func (c call) applyImport(in *intake) error {
 }
 
 // fillSwarms cuts the rows into parts before it drops any, so that every attempt has the same parts.
-// Another version of the shard map gives other parts, so its parts have other numbers.
+// It cuts them by the founding shards, since both halves of a split remember which parts they have had.
 func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
-	first, peers, snatches := uint64(layout.Splits)<<32, byGroup[model.Announce]{}, byGroup[torrent.SwarmCounts]{}
+	founding, peers, snatches := layout.AfterSplits(0), byGroup[model.Announce]{}, byGroup[torrent.SwarmCounts]{}
 	for _, peer := range in.peers {
-		peers.add(layout.TorrentGroup(peer.InfoHash), peer)
+		peers.add(founding.TorrentGroup(peer.InfoHash), peer)
 	}
 	for _, row := range in.snatches {
-		snatches.add(layout.TorrentGroup(row.InfoHash), row)
+		snatches.add(founding.TorrentGroup(row.InfoHash), row)
 	}
 	// An earlier deletion must not reach a shard after the rows of the torrent's second upload.
 	behind := map[fsm.Group]bool{}
@@ -67,20 +67,22 @@ func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
 	if _, err := each(slices.Sorted(maps.Keys(behind)), func(shard fsm.Group) (None, error) { return None{}, in.unlist(shard) }); err != nil {
 		return err
 	}
-	err := inParts(snatches, func(shard fsm.Group, number uint64, part []torrent.SwarmCounts) error {
-		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: first + 2*number, Snatches: in.servedSnatches(part)})
+	ownerOfRow := func(row *torrent.SwarmCounts) fsm.Group { return layout.TorrentGroup(row.InfoHash) }
+	err := inParts(snatches, shared(ownerOfRow, func(shard fsm.Group, number uint64, share []torrent.SwarmCounts) error {
+		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2 * number, Snatches: in.servedSnatches(share)})
 		return err
-	})
+	}))
 	if err != nil {
 		return err
 	}
-	return inParts(peers, func(shard fsm.Group, number uint64, part []model.Announce) error {
-		if err := in.expectDownloads(shard, part); err != nil {
+	ownerOfPeer := func(peer *model.Announce) fsm.Group { return layout.TorrentGroup(peer.InfoHash) }
+	return inParts(peers, shared(ownerOfPeer, func(shard fsm.Group, number uint64, share []model.Announce) error {
+		if err := in.expectDownloads(shard, share); err != nil {
 			return err
 		}
-		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: first + 2*number + 1, Peers: in.servedPeers(part)})
+		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2*number + 1, Peers: in.servedPeers(share)})
 		return err
-	})
+	}))
 }
 
 // expectDownloads tells the homes of limited members about their imported leechers.
@@ -129,8 +131,23 @@ type byGroup[T any] map[fsm.Group][]T
 
 func (b byGroup[T]) add(group fsm.Group, row T) { b[group] = append(b[group], row) }
 
+// partSender sends a shard the part with a number.
+type partSender[T any] func(group fsm.Group, number uint64, part []T) error
+
+// shared divides each part among the shards that own its rows now.
+func shared[T any](owner func(*T) fsm.Group, send partSender[T]) partSender[T] {
+	return func(_ fsm.Group, number uint64, part []T) error {
+		shares := byGroup[T]{}
+		for i := range part {
+			shares.add(owner(&part[i]), part[i])
+		}
+		_, err := each(slices.Sorted(maps.Keys(shares)), func(group fsm.Group) (None, error) { return None{}, send(group, number, shares[group]) })
+		return err
+	}
+}
+
 // inParts sends each shard its rows, in order, as parts that are numbered from zero.
-func inParts[T any](rows byGroup[T], send func(group fsm.Group, number uint64, part []T) error) error {
+func inParts[T any](rows byGroup[T], send partSender[T]) error {
 	_, err := each(slices.Sorted(maps.Keys(rows)), func(group fsm.Group) (None, error) {
 		for number, part := range slices.Collect(slices.Chunk(rows[group], commandRowsMax)) {
 			if err := send(group, uint64(number), part); err != nil {

@@ -53,12 +53,19 @@ var GetTorrent = operation("torrents.get", "GET /v1/torrents/{info_hash}", Scope
 	func(c call, r *TorrentRef) (CountedTorrent, error) { return c.countedTorrent(r.InfoHash) }, in(noRoom))
 
 func (s *Service) countedTorrent(hash model.InfoHash) (CountedTorrent, error) {
-	t, err := s.torrent(hash)
+	t, reason, err := s.Directory.Torrent(hash)
 	if err != nil {
 		return CountedTorrent{}, err
 	}
-	page, err := torrent.Peers.Call(s.Cluster, s.Layout.TorrentGroup(hash), &torrent.PeersRequest{InfoHash: &hash, Limit: 1})
-	return CountedTorrent{t, page.Counts, page.SeededMs}, err
+	return fsm.Steady(s.Layout, func() (CountedTorrent, error) {
+		var earlierMs int64
+		layout := s.Layout()
+		page, err := torrent.Peers.Call(s.Cluster, layout.TorrentGroup(hash), &torrent.PeersRequest{InfoHash: &hash, Limit: 1})
+		if err == nil && new(s.Directory.Policy()).Follows(model.SeedingOutlastsSplits) {
+			earlierMs, err = torrent.EarlierSeededMs(s.Cluster, layout, hash, t.RegisteredAtMs())
+		}
+		return CountedTorrent{s.describeTorrent(&t, reason), page.Counts, model.Add(page.SeededMs, earlierMs)}, err
+	})
 }
 
 // TorrentList is a page of torrents. The list ends with an empty page.

@@ -13,8 +13,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -37,10 +39,15 @@ func (m *Manifest) CheckLayout(target fsm.Layout) error {
 	return nil
 }
 
-// found writes a founder's data directory from the backup's groups, which it divides if the new cluster has more.
-func (m *Manifest) found(config cluster.Config, source cluster.Source) (err error) {
-	if config.Layout == m.Layout.AfterSplits(0) {
-		return cluster.Restore(config, source)
+// DefaultLayout is the one that a restore founds unless it is given another. It has the shards that the backup's splits were making.
+func (m *Manifest) DefaultLayout() fsm.Layout {
+	return fsm.Layout{TorrentShards: m.Layout.Modulus(), MemberShards: m.Layout.MemberShards}
+}
+
+// inLayout gives use the backup's groups, which it divides if the new cluster has more.
+func (m *Manifest) inLayout(target fsm.Layout, source cluster.Source, use func(cluster.Source) error) (err error) {
+	if target == m.Layout.AfterSplits(0) {
+		return use(source)
 	}
 	scratch, err := os.MkdirTemp("", "lanternhold-restore-")
 	if err != nil {
@@ -51,8 +58,32 @@ func (m *Manifest) found(config cluster.Config, source cluster.Source) (err erro
 	if err != nil {
 		return err
 	}
-	return errors.Join(cluster.Restore(config, newEnlarged(source, m.Layout, config.Layout, store)), store.Close())
+	return errors.Join(use(newEnlarged(source, m.Layout, target, store)), store.Close())
 }
+
+// found writes a founder's data directory.
+func (m *Manifest) found(config cluster.Config, source cluster.Source) error {
+	return m.inLayout(config.Layout, source, func(source cluster.Source) error { return cluster.Restore(config, source) })
+}
+
+// rehearse makes every group of the default restore, and keeps nothing.
+func (m *Manifest) rehearse(source cluster.Source) error {
+	return m.inLayout(m.DefaultLayout(), source, func(source cluster.Source) error {
+		for _, group := range groupsInOrder(m.DefaultLayout()) {
+			if _, err := source.State(group, nowhere{}); err != nil {
+				return fmt.Errorf("a restore would fail: %v: %w", group, err)
+			}
+		}
+		return nil
+	})
+}
+
+// nowhere is an archive that keeps nothing.
+type nowhere struct{}
+
+func (nowhere) Put(_, _ []byte)                                  {}
+func (nowhere) DeleteRange(_, _ []byte)                          {}
+func (nowhere) Scan(_, _ []byte, _ func(_, _ []byte) bool) error { return nil }
 
 // enlarged is a cluster.Source with a multiple of another's shards, so that each new shard is a part of one old one.
 type enlarged struct {
@@ -61,10 +92,12 @@ type enlarged struct {
 	// scratch holds the old shards' history, so that it can be read in order.
 	scratch *archive.Store
 	windows map[fsm.Group]*window.History
+	// directory is loaded only if a row needs it.
+	directory *directory.Directory
 }
 
 func newEnlarged(old cluster.Source, from, to fsm.Layout, scratch *archive.Store) *enlarged {
-	return &enlarged{old, from, to, scratch, map[fsm.Group]*window.History{}}
+	return &enlarged{old: old, from: from, to: to, scratch: scratch, windows: map[fsm.Group]*window.History{}}
 }
 
 // origin returns the old group that a new one is part of.
@@ -97,7 +130,7 @@ func (e *enlarged) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
 	if group == fsm.Directory {
 		return e.old.State(group, history)
 	}
-	origin, rows := e.origin(group), &rowCopier{scratch: e.scratch, into: history.(*archive.Group)}
+	origin, rows := e.origin(group), &rowCopier{scratch: e.scratch, into: history}
 	m, err := e.load(origin)
 	if err != nil {
 		return nil, err
@@ -116,13 +149,30 @@ func (e *enlarged) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
 		}
 		lineage = append(lineage, e.windows[source])
 	}
-	part := m.(*torrent.Shard).Part(group, e.to, lineage)
+	part := m.(*torrent.Shard).Part(group, e.to, lineage, e.registeredAtMs)
 	for _, source := range e.from.Lineage(origin) {
 		if err := rows.copy(source, func(key, value []byte) error { return part.KeepRow(source, key, value, history) }); err != nil {
 			return nil, err
 		}
 	}
 	return part.Snapshot(), nil
+}
+
+// registeredAtMs is a torrent.Registrations.
+func (e *enlarged) registeredAtMs(hash model.InfoHash) (int64, error) {
+	if e.directory == nil {
+		snapshot, err := e.old.State(fsm.Directory, nowhere{})
+		if err != nil {
+			return 0, err
+		}
+		m, err := restoreMachine(e.from, fsm.Directory, snapshot, nowhere{})
+		if err != nil {
+			return 0, err
+		}
+		e.directory = m.(*directory.Directory)
+	}
+	t, _, _ := e.directory.Torrent(hash) // one that a salvage has lost was never deleted
+	return t.RegisteredAtMs(), nil
 }
 
 // load returns an old shard as a restore into its own layout would begin. Its history is then in scratch.
@@ -149,7 +199,7 @@ func (e *enlarged) load(shard fsm.Group) (fsm.StateMachine, error) {
 // rowCopier fills one new shard's archive.
 type rowCopier struct {
 	scratch *archive.Store
-	into    *archive.Group
+	into    fsm.Archive
 }
 
 func (c *rowCopier) copy(source fsm.Group, keep func(key, value []byte) error) error {
@@ -158,10 +208,11 @@ func (c *rowCopier) copy(source fsm.Group, keep func(key, value []byte) error) e
 		return err
 	}
 	uncommitted := commitBytes
+	into, commits := c.into.(*archive.Group)
 	unread := history.Scan(nil, []byte{0xff}, func(key, value []byte) bool {
-		if uncommitted += len(key) + len(value); uncommitted > commitBytes {
+		if uncommitted += len(key) + len(value); commits && uncommitted > commitBytes {
 			uncommitted = 0
-			c.into.Enter(c.into.Commit() + 1)
+			into.Enter(into.Commit() + 1)
 		}
 		err = keep(key, value)
 		return err == nil

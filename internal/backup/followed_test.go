@@ -61,6 +61,8 @@ type loggedGroup struct {
 	archive *archive.Group
 	courier *pipeline.Courier
 	log     []replica.Entry // by index, from 0
+	// half is the first state of a shard that was split off.
+	half []byte
 	// counters has the members' after each entry.
 	counters [][members + 1]int64
 	skewMs   int64

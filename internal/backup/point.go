@@ -251,3 +251,6 @@ func (p *Point) Restore(config cluster.Config) error {
 	}
 	return p.found(config, p)
 }
+
+// Rehearse is File's.
+func (p *Point) Rehearse() error { return p.rehearse(p) }

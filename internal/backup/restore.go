@@ -159,6 +159,15 @@ func (f *File) Restore(config cluster.Config) error {
 	return f.found(config, backup)
 }
 
+// Rehearse runs the default restore into nothing. It follows Verify, which has read the history as a restore does.
+func (f *File) Rehearse() error {
+	backup, err := f.movingIn()
+	if err != nil {
+		return err
+	}
+	return f.rehearse(backup)
+}
+
 func (m *Manifest) checkTarget(config cluster.Config) error {
 	if err := m.CheckLayout(config.Layout); err != nil {
 		return err

@@ -24,10 +24,11 @@ import (
 type splitting struct {
 	*followed
 	layout fsm.Layout
+	idle   bool
 }
 
 func newSplitting(t *testing.T, seed uint64) *splitting {
-	s := &splitting{newFollowed(t, seed, 40*time.Second), layout}
+	s := &splitting{followed: newFollowed(t, seed, 40*time.Second), layout: layout}
 	s.follower.Source = s
 	for member := 1; member <= members; member++ {
 		s.upload(member, 0)
@@ -55,7 +56,7 @@ func (s *splitting) split() {
 	must(s.t, err)
 	first := fsm.Stamp{AtMs: s.groups[parent].last().AtMs, Index: replica.ChildStart().Index}
 	s.layout, s.groups[child] = s.layout.Including(child), &loggedGroup{
-		machine: newMachine(child, history), archive: history, courier: &pipeline.Courier{Caller: s, Shard: child},
+		machine: newMachine(child, history), archive: history, courier: &pipeline.Courier{Caller: s, Shard: child}, half: half,
 		log:      append(make([]replica.Entry, first.Index), replica.NewEntry(first, s.causal)),
 		counters: append(make([][members + 1]int64, first.Index), s.counters),
 	}
@@ -64,6 +65,7 @@ func (s *splitting) split() {
 
 func (s *splitting) work() {
 	switch kind := s.random.IntN(50); {
+	case s.idle:
 	case kind == 0:
 		s.split()
 	case kind < 15:
@@ -159,28 +161,37 @@ func TestEveryMomentOfASplitRestoresExactly(t *testing.T) {
 	}
 }
 
-func TestSalvageRecoversChildrenThatNoDiskHadSaved(t *testing.T) {
-	s := newSplitting(t, 1)
-	for s.layout.Splits == 0 {
-		s.work()
-	}
-	salvaged := &salvage{layout: layout, copies: map[fsm.Group]*groupCopy{}}
-	for _, group := range groupsInOrder(layout) {
+// salvageLogs loads a salvage from the whole logs of a layout's groups.
+func (s *splitting) salvageLogs(saved fsm.Layout) *salvage {
+	t, salvaged := s.t, &salvage{layout: layout, copies: map[fsm.Group]*groupCopy{}}
+	for _, group := range groupsInOrder(saved) {
 		g := s.groups[group]
 		log := &replica.Kept{Last: g.last(), Committed: g.last().Index}
-		for _, entry := range g.log[1:] {
+		if g.half != nil {
+			log.Snapshot = g.log[replica.ChildStart().Index].Stamp
+		}
+		for _, entry := range g.log[log.Snapshot.Index+1:] {
 			log.Entries = append(log.Entries, replica.KeptEntry{Stamp: entry.Stamp, Commands: slices.Collect(entry.Commands())})
 		}
-		salvaged.copies[group] = &groupCopy{group: group, log: log}
+		salvaged.copies[group] = &groupCopy{group: group, log: log, unsaved: g.half}
 	}
 	if must(t, salvaged.findSplits(newMachine)); salvaged.layout != s.layout {
 		t.Fatalf("it found %+v", salvaged.layout)
 	}
 	archives := newArchive(t)
-	defer archives.Close()
+	t.Cleanup(func() { must(t, archives.Close()) })
 	for _, c := range salvaged.copies {
 		must(t, c.load(newMachine, archives))
 	}
+	return salvaged
+}
+
+func TestSalvageRecoversChildrenThatNoDiskHadSaved(t *testing.T) {
+	s := newSplitting(t, 1)
+	for s.layout.Splits == 0 {
+		s.work()
+	}
+	salvaged := s.salvageLogs(layout)
 	if salvaged.checkSplits() == nil {
 		t.Error("a parent from before the split passes beside its child")
 	}

@@ -43,6 +43,8 @@ type Log struct {
 	// tailAtMs is when the tail was last written.
 	tailAtMs int64
 	shares   map[uint64]share
+	// inherited is how many of the oldest records another Log has too. It is kept from feature level 5.
+	inherited int
 
 	// The rest is no part of a snapshot.
 	first   uint16 // the number of pages[0]; it wraps
@@ -59,6 +61,12 @@ type page struct {
 
 // Len returns the number of records, hidden ones included.
 func (l *Log) Len() int { return l.index.used }
+
+// Inherit says that the Log is a copy of another, which goes on.
+func (l *Log) Inherit() { l.inherited = l.Len() }
+
+// Added is Len without the inherited records, so that it can be summed over Logs.
+func (l *Log) Added() int { return l.Len() - l.inherited }
 
 // Owned returns at least the number of an owner's records.
 func (l *Log) Owned(owner uint64) int {
@@ -151,6 +159,7 @@ func (l *Log) Expire(cutoffMs int64, pagesMost int) {
 	forget := func(entry []byte) {
 		l.owned[bucketOf(entry)]--
 		l.index.removeOldest(entry)
+		l.inherited = max(0, l.inherited-1)
 	}
 	for ; pagesMost > 0 && len(l.pages) > 0 && l.pages[0].writtenAtMs < cutoffMs; pagesMost-- {
 		entries(l.read(0), forget)
@@ -166,6 +175,9 @@ func (l *Log) Expire(cutoffMs int64, pagesMost int) {
 // Code implements codec.Value. Decoding needs an empty Log.
 func (l *Log) Code(c *codec.Coder) {
 	l.codeShares(c)
+	if c.AtLevel(5) {
+		codec.Int(c, &l.inherited)
+	}
 	if c.Decoding() {
 		l.decode(c)
 		return

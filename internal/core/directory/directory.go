@@ -41,10 +41,11 @@ type state struct {
 	byHash                    rowIndex
 	deletionReasons           map[model.InfoHash]string
 	formerIDs                 map[model.InfoHash][]FormerID
-	memberNames, torrentNames nameTable                         // by row
-	hybrids                   map[model.InfoHash]model.InfoHash // the v1 hash, by the v2 hash
-	secondHashes              map[model.InfoHash]model.InfoHash // the reverse
-	files                     uint64                            // how many info dictionaries were ever stored
+	memberNames, torrentNames nameTable                           // by row
+	hybrids                   map[model.InfoHash]model.InfoHash   // the v1 hash, by the v2 hash
+	secondHashes              map[model.InfoHash][]model.InfoHash // the reverse, and perhaps some that were paired anew since
+	revivals                  revivals
+	files                     uint64 // how many info dictionaries were ever stored
 	freeleechTokens           map[tokenKey]tokenTerms
 
 	credentials map[SecretHash]Credential

@@ -34,17 +34,20 @@ func (s *state) nameHybrids(hybrids Hybrids) {
 	}
 }
 
-func (s *state) pair(h Hybrid) { s.hybrids[h.V2], s.secondHashes[h.V1] = h.V1, h.V2 }
+// pair keeps any other second hash that the torrent was given. One of the two is a mistake, and the right one would count twice without its pair.
+func (s *state) pair(h Hybrid) {
+	if v1, paired := s.hybrids[h.V2]; !paired || v1 != h.V1 {
+		s.hybrids[h.V2], s.secondHashes[h.V1] = h.V1, append(s.secondHashes[h.V1], h.V2)
+	}
+}
 
 // yieldsToSecondHash reports whether hash is that of a deleted hybrid whose v2 hash is served in its place, or was until its own deletion.
 func (s *state) yieldsToSecondHash(hash model.InfoHash) bool {
-	v2, hybrid := s.secondHashes[hash]
-	if !hybrid || !s.deleted(hash) {
+	second := s.secondRow(hash)
+	if second == nil || !s.deleted(hash) {
 		return false
 	}
-	_, own := s.rowOfHash(v2)
-	outlived := !s.deleted(v2) || s.access.latest[tokenKey{hash: v2}] > s.access.latest[tokenKey{hash: hash}]
-	return own && outlived && v2 != hash && s.hybrids[v2] == hash
+	return !second.Deleted || s.access.latest[tokenKey{hash: second.InfoHash}] > s.access.latest[tokenKey{hash: hash}]
 }
 
 // tookOverAtMs returns when t began to count in place of a hybrid's other hash: at that one's deletion, or at its own second upload.
@@ -52,10 +55,8 @@ func (s *state) tookOverAtMs(t *Torrent) int64 {
 	if v1, second := s.hybrids[t.InfoHash]; second && s.yieldsToSecondHash(v1) {
 		return fsm.Ticket(s.access.latest[tokenKey{hash: v1}]).IssuedAtMs()
 	}
-	if v2, first := s.secondHashes[t.InfoHash]; first && s.access.latest[tokenKey{hash: t.InfoHash}] != 0 && !t.Deleted && v2 != t.InfoHash {
-		if _, own := s.rowOfHash(v2); own && !s.deleted(v2) {
-			return t.AddedAtMs
-		}
+	if second := s.secondRow(t.InfoHash); second != nil && !second.Deleted && !t.Deleted && s.access.latest[tokenKey{hash: t.InfoHash}] != 0 {
+		return s.servedSinceMs(t)
 	}
 	return 0
 }

@@ -3,6 +3,7 @@ package directory
 import (
 	"math"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -13,17 +14,42 @@ import (
 // turn it is first fetches its account from the other swarm, which hands it over. So a client that
 // knows only the first hash is counted there to its end, and one that knows both is counted without a gap.
 
-// secondRow returns the row of a hybrid's second hash, or nil.
-func (s *state) secondRow(v1 model.InfoHash) *Torrent {
-	v2, hybrid := s.secondHashes[v1]
-	if !hybrid || v2 == v1 || s.hybrids[v2] != v1 {
-		return nil
+// secondRow returns the row of a hybrid's second hash, or nil. If it was given several that
+// have rows, that is one of the hybrid's own size, and then the lowest.
+func (s *state) secondRow(v1 model.InfoHash) (best *Torrent) {
+	var bestFits bool
+	for _, v2 := range s.secondHashes[v1] {
+		row, own := s.rowOfHash(v2)
+		if !own || v2 == v1 || s.hybrids[v2] != v1 {
+			continue
+		}
+		first, _ := s.torrent(v1) // only a known torrent is paired
+		second := s.torrents.at(row)
+		if fits := second.Size == first.Size; best == nil || fits && !bestFits || fits == bestFits && v2.Compare(best.InfoHash) < 0 {
+			best, bestFits = second, fits
+		}
 	}
-	if row, own := s.rowOfHash(v2); own {
-		return s.torrents.at(row)
-	}
-	return nil
+	return best
 }
+
+// revivals says when an undo last brought each hybrid back. That is no new upload, so its row stays as it was.
+type revivals map[model.InfoHash]int64
+
+func (r *revivals) Code(c *codec.Coder) {
+	codec.MapFunc(c, (*map[model.InfoHash]int64)(r), model.InfoHash.Compare, codeValue[model.InfoHash], codec.Int[int64])
+}
+
+// revive undoes a deletion.
+func (s *state) revive(atMs int64, t *Torrent) {
+	t.Deleted = false
+	delete(s.deletionReasons, t.InfoHash)
+	if s.policy.Follows(model.UndoBeginsATurn) && s.secondRow(t.InfoHash) != nil {
+		put((*map[model.InfoHash]int64)(&s.revivals), t.InfoHash, atMs)
+	}
+}
+
+// servedSinceMs returns when the turn of a hybrid's first hash began.
+func (s *state) servedSinceMs(t *Torrent) int64 { return max(t.AddedAtMs, s.revivals[t.InfoHash]) }
 
 // handsOver reports whether the hybrid v1 was deleted within the horizon, and hands its clients over.
 // It does not after a deletion of an earlier level, since the second hash has counted them unnoticed.
@@ -44,7 +70,7 @@ func (s *state) takeTurn(announce *model.Announce, t *Torrent) {
 		// A client may keep a tracker id for each hash, so the second counts as another URL. All others are odd.
 		announce.URL = announce.URL&^1 | 2
 	} else if !t.Deleted && s.secondRow(t.InfoHash) != nil {
-		a.TurnAtMs = t.AddedAtMs
+		a.TurnAtMs = s.servedSinceMs(t)
 	}
 	if s.handsOver(t.InfoHash) {
 		a.TookOverAtMs = 0 // its records know whether the other hash has counted

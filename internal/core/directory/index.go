@@ -123,9 +123,9 @@ func (s *state) rowOfHash(hash model.InfoHash) (row uint32, known bool) {
 
 // index builds the lookup tables, which snapshots leave out.
 func (s *state) index() {
-	s.banned, s.secondHashes = map[model.MemberID]bool{}, map[model.InfoHash]model.InfoHash{}
+	s.banned, s.secondHashes = map[model.MemberID]bool{}, map[model.InfoHash][]model.InfoHash{}
 	for v2, v1 := range s.hybrids {
-		s.secondHashes[v1] = v2
+		s.secondHashes[v1] = append(s.secondHashes[v1], v2) // secondRow does not depend on their order
 	}
 	for row := range uint32(s.members.rows) {
 		member := s.members.at(row)

@@ -163,8 +163,7 @@ func (d *Directory) store(at fsm.Stamp, subject Subject, v *values) error {
 		if v.torrent.Deleted && !t.Deleted {
 			d.deleteTorrent(at, t, reasonUndone)
 		} else if !v.torrent.Deleted && d.deletionReasons[t.InfoHash] == reasonUndone {
-			t.Deleted = false
-			delete(d.deletionReasons, t.InfoHash)
+			d.revive(at.AtMs, t)
 		}
 	case subject.Member != 0:
 		defer d.watchAccess(subject.Member, at.AtMs)()

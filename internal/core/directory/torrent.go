@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"maps"
+	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -43,6 +44,14 @@ func (t *Torrent) Code(c *codec.Coder) {
 
 // HasPieces reports whether witnesses can fetch the torrent's piece hashes.
 func (t *Torrent) HasPieces() bool { return t.File != 0 }
+
+// RegisteredAtMs returns the time after which no deletion has ended the torrent. For a deleted one that is the end of time.
+func (t *Torrent) RegisteredAtMs() int64 {
+	if t.Deleted {
+		return math.MaxInt64
+	}
+	return t.AddedAtMs
+}
 
 // Torrent returns a torrent from the local copy and, if it was deleted, the reason.
 func (d *Directory) Torrent(hash model.InfoHash) (_ Torrent, deletionReason string, _ error) {

@@ -82,6 +82,9 @@ func (f *Fence) Unused() bool { return len(f.steps) == 0 && f.forgotten == 0 }
 // StepsSince counts the steps that it remembers of the writes that began at a time or later.
 func (f *Fence) StepsSince(atMs int64) int { return len(f.steps) - f.find(Ticket(0).Next(atMs)) }
 
+// Overtaken reports whether a later write than that with this ticket has had a step.
+func (f *Fence) Overtaken(ticket Ticket) bool { return f.find(ticket+1) < len(f.steps) }
+
 // Once runs a step, unless it has ended before or a later write has overtaken it. A refusal
 // is remembered too, so that all attempts end alike.
 func (f *Fence) Once(at Stamp, step Step, run func() error) error {

@@ -3,7 +3,6 @@ package ledger
 import (
 	"cmp"
 	"encoding/binary"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -46,51 +45,65 @@ func dropOthers[M ~map[model.MemberID]V, V any](s *Shard, byMember M) {
 
 // KeepRow puts a divided shard's part of a row of the old archive into the new one.
 func (s *Shard) KeepRow(key, value []byte, into fsm.Archive) error {
-	memberAt, rows := 1, new(uint64)
-	switch key[0] {
-	case eventsPrefix:
-		return s.keepEvents(key, value, into)
-	case transfersPrefix:
-		return s.keepTransfers(key, value, into)
-	case historyPrefix, snatchPrefix, stretchPrefix:
-	case snatcherPrefix:
-		memberAt += len(model.InfoHash{})
-	case pairPrefix:
-		if key[len(key)-1] == riseRow {
-			rows = &s.pairs.rises
-		}
-	case freePrefix:
-		rows = &s.free.rows
-	case drawEventPrefix:
-		rows = &s.draws.events
-	default:
-		return fmt.Errorf("rows of kind %q cannot be divided", key[0])
-	}
-	if s.owns(model.MemberID(binary.BigEndian.Uint64(key[memberAt:]))) {
-		into.Put(key, value)
-		*rows++
-	}
-	return nil
+	return rowKinds.Divide(s, fsm.Row{Key: key, Value: value}, into)
 }
 
-func (s *Shard) keepEvents(key, value []byte, into fsm.Archive) error {
+// rowKinds has all that a member shard puts in its archive.
+var rowKinds = fsm.RowKinds[*Shard]{
+	eventsPrefix:    dividedBy((*Shard).keepEvents),
+	transfersPrefix: dividedBy((*Shard).keepTransfers),
+	historyPrefix:   ofMemberAt(1, nil),
+	snatchPrefix:    ofMemberAt(1, nil),
+	stretchPrefix:   ofMemberAt(1, nil),
+	snatcherPrefix:  ofMemberAt(1+len(model.InfoHash{}), nil),
+	freePrefix:      ofMemberAt(1, func(s *Shard, _ []byte) { s.free.rows++ }),
+	drawEventPrefix: ofMemberAt(1, func(s *Shard, _ []byte) { s.draws.events++ }),
+	pairPrefix: ofMemberAt(1, func(s *Shard, key []byte) {
+		if key[len(key)-1] == riseRow {
+			s.pairs.rises++
+		}
+	}),
+}
+
+func dividedBy(divide func(*Shard, fsm.Row, fsm.Archive) error) fsm.RowKind[*Shard] {
+	return fsm.RowKind[*Shard]{
+		AtSplit:   "Member shards do not split.",
+		AtErasure: "It stays, since it knows a member only by its id.",
+		Divide:    divide,
+	}
+}
+
+// ofMemberAt declares rows whose keys have their member at an offset. count, unless nil, is told of each that is kept.
+func ofMemberAt(offset int, count func(s *Shard, key []byte)) fsm.RowKind[*Shard] {
+	return dividedBy(func(s *Shard, row fsm.Row, into fsm.Archive) error {
+		if !s.owns(model.MemberID(binary.BigEndian.Uint64(row.Key[offset:]))) {
+			return nil
+		}
+		if into.Put(row.Key, row.Value); count != nil {
+			count(s, row.Key)
+		}
+		return nil
+	})
+}
+
+func (s *Shard) keepEvents(row fsm.Row, into fsm.Archive) error {
 	var block eventBlock
-	err := codec.Decode(value, &block)
+	err := codec.Decode(row.Value, &block)
 	if s.group.Index() > 0 {
 		block.outages = nil
 	}
 	block.activity = slices.DeleteFunc(block.activity, func(a Activity) bool { return !s.owns(a.Member) })
 	if len(block.activity)+len(block.outages) > 0 {
-		into.Put(key, codec.Encode(&block))
+		into.Put(row.Key, codec.Encode(&block))
 	}
 	return err
 }
 
-func (s *Shard) keepTransfers(key, value []byte, into fsm.Archive) error {
+func (s *Shard) keepTransfers(row fsm.Row, into fsm.Archive) error {
 	var block transferBlock
-	err := codec.Decode(value, &block)
+	err := codec.Decode(row.Value, &block)
 	if block = slices.DeleteFunc(block, func(t Transfer) bool { return !s.owns(t.Member) }); len(block) > 0 {
-		into.Put(key, codec.Encode(&block))
+		into.Put(row.Key, codec.Encode(&block))
 	}
 	return err
 }

@@ -22,7 +22,9 @@ const (
 	// SpillKeptMs is the least time for which a delivered batch stays in the archive. The most is twice that.
 	SpillKeptMs = 7 * model.DayMs
 
-	spillPrefix  = 'o'
+	// SpillPrefix begins the key of each batch in the archive.
+	SpillPrefix = 'o'
+
 	spillVersion = 1
 )
 
@@ -37,7 +39,7 @@ func (b *spilledBatch) Code(c *codec.Coder) {
 }
 
 func spillKey(destination fsm.Group, seq uint64) []byte {
-	return fsm.Key(spillPrefix, uint64(destination), seq)
+	return fsm.Key(SpillPrefix, uint64(destination), seq)
 }
 
 // Spill moves a destination's waiting findings to the archive if they are many,

@@ -52,16 +52,13 @@ func (o *Outbox) Multiply(layout fsm.Layout) {
 	o.layout, o.queues = layout, slices.Repeat(o.queues, layout.MemberShards/len(o.queues))
 }
 
-// MultiplySpilled does the same for a row of the archive, and reports whether that is a spilled batch.
-func MultiplySpilled(key []byte, from, to fsm.Layout) (keys [][]byte, spilled bool) {
-	if key[0] != spillPrefix {
-		return nil, false
-	}
+// MultiplySpilled does the same for the key of a spilled batch.
+func MultiplySpilled(key []byte, from, to fsm.Layout) (keys [][]byte) {
 	destination, seq := fsm.Group(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
 	for i := destination.Index(); i < to.MemberShards; i += from.MemberShards {
 		keys = append(keys, spillKey(fsm.NewGroup(fsm.KindMember, i), seq))
 	}
-	return keys, true
+	return keys
 }
 
 // CodeOrigin codes what Code leaves out: the batches that its first ones wait for.

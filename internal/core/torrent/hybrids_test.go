@@ -25,6 +25,13 @@ func newHybridRig(t *testing.T) *hybridRig {
 	return &hybridRig{newSiteRig(t), hashOf(1), hashOf(2), map[model.InfoHash]model.Receipt{}, false, false}
 }
 
+func (r *hybridRig) Query(group fsm.Group, query []byte) ([]byte, error) {
+	if group == fsm.Directory {
+		return r.directory.Query(query), nil
+	}
+	return r.siteRig.Query(group, query)
+}
+
 func (r *hybridRig) pair() {
 	_, err := directory.NameHybrids.Call(r, fsm.Directory, &directory.Hybrids{{V1: r.first, V2: r.second}})
 	r.must(err)
@@ -215,5 +222,50 @@ func TestAHybridsClientsAreCountedExactlyThroughAnyTurns(t *testing.T) {
 		if got := r.totals().uploaded; got != total {
 			t.Errorf("seed %d: counted %d of %d", seed, got, total)
 		}
+	}
+}
+
+func TestAWrongSecondHashChangesNoCountInAnyOrderOrAfterASnapshot(t *testing.T) {
+	for wrongOnesBefore := range 20 {
+		r := newHybridRig(t)
+		for i := range 20 {
+			if i == wrongOnesBefore {
+				r.pair()
+			}
+			_, err := directory.NameHybrids.Call(r, fsm.Directory, &directory.Hybrids{{V1: r.first, V2: hashOf(1000 + i)}})
+			r.must(err)
+		}
+		if wrongOnesBefore%2 == 0 {
+			r.must(r.directory.Restore(r.directory.Snapshot(nil)))
+		}
+		r.report(0, r.first, r.second)
+		r.report(100, r.first, r.second)
+		r.delete(r.first)
+		for _, uploaded := range []int64{200, 300, 400} {
+			r.report(uploaded, r.first, r.second)
+		}
+		r.expect(400)
+	}
+}
+
+func TestUndoingAnUndoGivesAHybridItsTurnBack(t *testing.T) {
+	r := newHybridRig(t)
+	r.first, r.lags = hashOf(1000), true
+	r.pass(1000)
+	_, err := directory.ImportWhole(r, directory.Act{ID: 1 << 20}, &directory.Rows{
+		Torrents: []directory.TorrentRow{{InfoHash: r.first, V2Hash: &r.second, Size: 1000, PieceLength: 10}},
+	}, false)
+	r.must(err)
+	r.report(0, r.first, r.second)
+	for undone := uint64(1); undone <= 4; undone++ {
+		r.pass(1000)
+		r.must(directory.Undo(r, directory.Act{ID: (undone + 1) << 20}, directory.ActID(undone<<20)))
+		r.unlist()
+		r.must(r.directory.Restore(r.directory.Snapshot(nil)))
+		if served := r.directory.Serves(r.first) == nil; served != (undone%2 == 0) {
+			t.Fatalf("after undo %d, the first hash is served: %v", undone, served)
+		}
+		r.report(100*int64(undone), r.first, r.second)
+		r.expect(100)
 	}
 }

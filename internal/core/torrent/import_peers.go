@@ -102,3 +102,19 @@ func (s *Shard) recordToImport(sw *swarm, a *model.Announce, inactive bool) send
 	}
 	return who
 }
+
+// wouldLowerBase reports whether a's peer was imported with higher counters, which the other tracker has paid.
+func (s *Shard) wouldLowerBase(a *model.Announce) bool {
+	if !s.owns(a.InfoHash) {
+		return false
+	}
+	var k account
+	sw := s.swarmOf(a.InfoHash)
+	switch found := s.search(sw, a); {
+	case found.self != noPeer:
+		s.load(&sw.peers[found.self], &k)
+	case !found.cold || !found.retired.account || k.decode(found.retired.counted) != nil:
+		return false
+	}
+	return k.heritage.present && (a.Uploaded < k.heritage.Paid.Up || a.Downloaded < k.heritage.Paid.Down)
+}

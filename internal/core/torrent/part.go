@@ -1,9 +1,8 @@
 package torrent
 
 import (
-	"fmt"
-
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -12,14 +11,20 @@ import (
 type Part struct {
 	shard *Shard
 	from  fsm.Layout
+	// origin is the old shard that held its torrents last.
+	origin     fsm.Group
+	registered Registrations
 }
+
+// Registrations returns directory.Torrent.RegisteredAtMs.
+type Registrations func(model.InfoHash) (atMs int64, _ error)
 
 // History describes the shard's recorded windows.
 func (s *Shard) History() *window.History { return new(s.history) }
 
 // Part uses a backup's shard up. lineage has the History of each shard that has held its torrents.
-func (s *Shard) Part(group fsm.Group, layout fsm.Layout, lineage []*window.History) *Part {
-	part := &Part{s, s.layout}
+func (s *Shard) Part(group fsm.Group, layout fsm.Layout, lineage []*window.History, registered Registrations) *Part {
+	part := &Part{s, s.layout, s.group, registered}
 	s.keepQuota()
 	s.layout, s.reservations = layout, nil
 	s.outbox.Multiply(layout)
@@ -34,13 +39,34 @@ func (s *Shard) Part(group fsm.Group, layout fsm.Layout, lineage []*window.Histo
 
 // KeepRow puts the part's share of a row of a source's archive into its own.
 func (p *Part) KeepRow(source fsm.Group, key, value []byte, into fsm.Archive) error {
-	keys, spilled := outbox.MultiplySpilled(key, p.from, p.shard.layout)
-	if !spilled && !p.shard.history.KeepRow(key, value, p.shard.owns, into) {
-		return fmt.Errorf("rows of kind %q cannot be divided", key[0])
+	return rowKinds.Divide(p, fsm.Row{Source: source, Key: key, Value: value}, into)
+}
+
+func (p *Part) keepWindow(row fsm.Row, into fsm.Archive) error {
+	p.shard.history.KeepRow(row.Key, row.Value, p.shard.owns, into)
+	return nil
+}
+
+func (p *Part) keepSpilled(row fsm.Row, into fsm.Archive) error {
+	if row.Source == p.shard.group {
+		for _, key := range outbox.MultiplySpilled(row.Key, p.from, p.shard.layout) {
+			into.Put(key, row.Value)
+		}
 	}
-	for i := 0; i < len(keys) && source == p.shard.group; i++ {
-		into.Put(keys[i], value)
+	return nil
+}
+
+func (p *Part) keepSeeding(row fsm.Row, into fsm.Archive) error {
+	hash, expiredAtMs := parseSeededKey(row.Key)
+	if !p.shard.owns(hash) {
+		return nil
 	}
+	if row.Source != p.origin {
+		if atMs, err := p.registered(hash); err != nil || expiredAtMs <= atMs {
+			return err
+		}
+	}
+	into.Put(row.Key, row.Value)
 	return nil
 }
 

@@ -113,6 +113,7 @@ type frame struct {
 
 // New returns an empty shard. policy is the cluster's founding one.
 func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Archive) *Shard {
+	archive = rowKinds.Guard(archive)
 	return &Shard{
 		swarmStore: newSwarmStore(&frame{group: group, layout: layout, policy: policy}), archive: archive,
 		outbox: outbox.New(group, layout), history: window.NewHistory(archive),

@@ -76,7 +76,7 @@ func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
 func (s *Shard) stats(*codec.Empty) (Stats, error) {
 	gauges, err := s.gauges(nil)
 	stats := Stats{
-		Torrents: int64(s.sweepQueue.len()), Announces: s.announces - s.parentsAnnounces, PeerRecords: int64(s.retired.Len()), OpenWindows: gauges.OpenWindows,
+		Torrents: int64(s.sweepQueue.len()), Announces: s.announces - s.parentsAnnounces, PeerRecords: int64(s.retired.Added()), OpenWindows: gauges.OpenWindows,
 		FinalizedWindows: s.history.Finalized, WitnessedWindows: s.traffic.witnessedWindows,
 		FinalizationLagMs: gauges.FinalizationLagMs, OutboxItems: gauges.OutboxItems, Audits: gauges.Audits,
 	}

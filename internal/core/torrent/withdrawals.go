@@ -60,7 +60,7 @@ func (p *ImportPart) Code(c *codec.Coder) {
 }
 
 // ImportOnce is ImportSnatches and ImportPeers, once for each part. It passes over the
-// members and torrents that were withdrawn after the import began.
+// members and torrents that were withdrawn after the import began, and over rows that a later import has left behind.
 var ImportOnce = fsm.Command(180, (*Shard).importOnce).Since(model.Level3)
 
 func (s *Shard) importOnce(at fsm.Stamp, part *ImportPart) (none codec.Empty, _ error) {
@@ -68,6 +68,9 @@ func (s *Shard) importOnce(at fsm.Stamp, part *ImportPart) (none codec.Empty, _ 
 		erased, deleted := s.withdrawnSince(part.Ticket)
 		part.Peers = slices.DeleteFunc(part.Peers, func(a model.Announce) bool { return erased[a.Member] || deleted[a.InfoHash] })
 		part.Snatches = slices.DeleteFunc(part.Snatches, func(row SwarmCounts) bool { return deleted[row.InfoHash] })
+		if s.policy.Follows(model.LateImportsLowerNothing) && s.imports.Overtaken(part.Ticket) {
+			part.Peers = slices.DeleteFunc(part.Peers, func(a model.Announce) bool { return s.wouldLowerBase(&a) })
+		}
 		if _, err := s.importPeers(at, &part.Peers); err != nil {
 			return err
 		}

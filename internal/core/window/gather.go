@@ -27,15 +27,10 @@ func Gather(sources []*History, owns func(model.InfoHash) bool) (h History) {
 	return h
 }
 
-// KeepRow copies a row of a source's archive if its torrent is this shard's. It reports whether the row is a window.
-func (h *History) KeepRow(key, value []byte, owns func(model.InfoHash) bool, into fsm.Archive) bool {
-	day := dayKey(0)
-	if len(key) != keyBytes || key[0] != day[0] {
-		return false
-	}
-	if owns(model.InfoHash(key[len(day):])) {
+// KeepRow copies a window of a source's archive if its torrent is this shard's.
+func (h *History) KeepRow(key, value []byte, owns func(model.InfoHash) bool, into fsm.Archive) {
+	if owns(model.InfoHash(key[len(dayKey(0)):])) {
 		into.Put(key, value)
 		h.Finalized++
 	}
-	return true
 }

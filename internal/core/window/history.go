@@ -47,12 +47,15 @@ func (h *History) Code(c *codec.Coder) {
 	codec.Bulk(c, &h.pinned)
 }
 
+// RowPrefix begins the key of each window.
+const RowPrefix = 'w'
+
 const keyBytes = 1 + 4 + len(model.InfoHash{}) + 4
 
 func dayOf(atMs int64) int64 { return max(0, atMs) / model.DayMs }
 
 func dayKey(day int64) []byte {
-	return binary.BigEndian.AppendUint32(append(make([]byte, 0, keyBytes), 'w'), uint32(day))
+	return binary.BigEndian.AppendUint32(append(make([]byte, 0, keyBytes), RowPrefix), uint32(day))
 }
 
 func (id ID) key() []byte {
