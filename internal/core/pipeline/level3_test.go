@@ -79,11 +79,15 @@ func (l *groupLog) digests(t *testing.T) (lines []string) {
 // Until a cluster switches to level 4, replicas of the fourth release apply the same log as
 // this build, and must reach the same bytes. Windows that were sealed until then must score the same for good.
 func TestLevel3AppliesALogAsTheFourthReleaseDid(t *testing.T) {
-	for _, name := range level3Logs {
+	requireRecordedDigests(t, "testdata/level3/", level3Logs)
+}
+
+func requireRecordedDigests(t *testing.T, folder string, logs []string) {
+	for _, name := range logs {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var lines []string
-			c := codec.Decoder(readCompressed(t, "testdata/level3/"+name+".log.gz"))
+			c := codec.Decoder(readCompressed(t, folder+name+".log.gz"))
 			for len(c.Buffer()) > 0 {
 				var log groupLog
 				if log.Code(&c); c.Err() != nil {
@@ -91,7 +95,7 @@ func TestLevel3AppliesALogAsTheFourthReleaseDid(t *testing.T) {
 				}
 				lines = append(lines, log.digests(t)...)
 			}
-			requireDigests(t, "testdata/level3/"+name+".digests", lines)
+			requireDigests(t, folder+name+".digests", lines)
 		})
 	}
 }
