@@ -11,9 +11,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// Vouch acts on the answering node alone.
-var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin, "Vouch that this node's disk was not restored from a copy.",
+// Vouch acts on the answering node alone. Every token but the one in its file is known only from the disk
+// in question, which may be older than that token's removal.
+var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin,
+	"Vouch that this node's disk was not restored from a copy. Only the token in its token_file may.",
 	func(c call, _ *None) (Done, error) {
+		if c.who.token != c.operator {
+			return done(fsm.Refuse(fsm.Forbidden, "only the token in this node's token_file may vouch; run \"lanternhold cluster vouch --config FILE\" on its machine"))
+		}
 		if c.repeated() {
 			return done(nil) // the operator spoke of the disk as it was then
 		}
