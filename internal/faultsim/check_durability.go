@@ -61,7 +61,14 @@ func (c *durabilityCheck) noteAcknowledged(member model.MemberID, rise totals) {
 
 func (c *durabilityCheck) noteSynced(node roster.NodeID, records []replica.Record) {
 	for _, record := range records {
-		c.noteVote(&record)
+		c.noteSavedVote(&record)
+	}
+	c.noteWritten(node, records)
+}
+
+// noteWritten takes records that a crash may have lost. A vote among them binds only once it is sent, or found at a start.
+func (c *durabilityCheck) noteWritten(node roster.NodeID, records []replica.Record) {
+	for _, record := range records {
 		for _, entry := range record.Entries {
 			name := entryName{record.Group, entry.GetIndex()}
 			if c.holders[name] == nil {
@@ -72,14 +79,26 @@ func (c *durabilityCheck) noteSynced(node roster.NodeID, records []replica.Recor
 	}
 }
 
-func (c *durabilityCheck) noteVote(record *replica.Record) {
+// noteFound takes what a node finds in its log when it starts.
+func (c *durabilityCheck) noteFound(saved map[fsm.Group]*replica.Saved) {
+	for _, group := range slices.Sorted(maps.Keys(saved)) {
+		c.noteSavedVote(&replica.Record{Group: group, State: saved[group].State})
+	}
+}
+
+func (c *durabilityCheck) noteSavedVote(record *replica.Record) {
 	voter, term, candidate, err := record.Vote()
 	c.world.must(err)
+	c.noteVote(record.Group, voter, term, candidate)
+}
+
+// noteVote takes a vote that binds, since it was synced, found at a start, or sent.
+func (c *durabilityCheck) noteVote(group fsm.Group, voter replica.ID, term uint64, candidate replica.ID) {
 	if candidate == 0 || candidate == voter {
 		return // A vote for itself may only be a spent one.
 	}
 	if earlier := c.votes[ballot{voter, term}]; earlier != 0 && earlier != candidate {
-		c.world.fail(durability, "node %d votes for nodes %d and %d in term %d of %v", voter.Node(), earlier.Node(), candidate.Node(), term, record.Group)
+		c.world.fail(durability, "node %d votes for nodes %d and %d in term %d of %v", voter.Node(), earlier.Node(), candidate.Node(), term, group)
 	}
 	c.votes[ballot{voter, term}] = candidate
 }

@@ -151,6 +151,6 @@ func (p *process) tearWrite() {
 	}
 	p.disk.tear = nil
 	if percent > 0 {
-		w.checks.durability.noteSynced(p.id, recordsOf(p.writes)) // It may turn out whole.
+		w.checks.durability.noteWritten(p.id, recordsOf(p.writes)) // It may turn out whole.
 	}
 }

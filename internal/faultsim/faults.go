@@ -22,7 +22,7 @@ var faults = []fault{
 }
 
 // injectFaults returns once the last of them has been undone.
-func (t *task) injectFaults(length time.Duration) {
+func (t *task) injectFaults(length time.Duration, extra []fault) {
 	kinds := faults
 	if t.zones > 0 {
 		kinds = slices.Concat(faults, zoneFaults)
@@ -36,6 +36,7 @@ func (t *task) injectFaults(length time.Duration) {
 	if t.splitsUpTo > 0 {
 		mix = append(mix, slices.Repeat(splitFaults, 1+len(mix)/8)...)
 	}
+	mix = append(mix, slices.Repeat(extra, 1+len(mix)/16)...)
 	active, gapMax := 0, t.between(time.Second, 8*time.Second)
 	for end := t.now + length; t.now < end; t.sleep(t.between(0, gapMax)) {
 		t.copyDisk(pick(t.world, t.members()))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // These faults roll a disk back while the one node that counts on it is silent. They need five voters,
@@ -13,17 +14,17 @@ import (
 // cast returns the five voters of the first torrent shard, its leader first, if they all run.
 func (t *task) cast() (voters []*node, ok bool) {
 	shard := t.layout.TorrentGroups()[0]
-	leader := slices.IndexFunc(t.nodes, func(n *node) bool { return n.process != nil && n.process.host.Leads(shard) })
-	if leader < 0 {
+	leader := t.leaderOf(shard)
+	if leader == nil {
 		return nil, false
 	}
-	for _, member := range t.nodes[leader].process.host.Status().Groups[slices.Index(t.layout.Groups(), shard)].Replicas {
-		if n := t.nodes[member.Node-1]; member.Voter && n.process != nil && n != t.nodes[leader] {
+	for _, member := range leader.process.host.Status().Groups[slices.Index(t.layout.Groups(), shard)].Replicas {
+		if n := t.nodes[member.Node-1]; member.Voter && n.process != nil && n != leader {
 			voters = append(voters, n)
 		}
 	}
 	t.random.Shuffle(len(voters), func(i, j int) { voters[i], voters[j] = voters[j], voters[i] })
-	return append([]*node{t.nodes[leader]}, voters...), len(voters) == roster.VotersMax-1
+	return append([]*node{leader}, voters...), len(voters) == roster.VotersMax-1
 }
 
 // freeze pauses a node, if it runs, and returns what ends that.
@@ -121,4 +122,12 @@ func forgetCommit(t *task, _ *node) {
 	t.sever(false, a, lagging...)
 	t.sleep(6 * time.Second)
 	t.healNetwork()
+}
+
+// leaderOf returns a running node that leads a group, or nil.
+func (w *world) leaderOf(group fsm.Group) *node {
+	if i := slices.IndexFunc(w.nodes, func(n *node) bool { return n.process != nil && n.process.host.Leads(group) }); i >= 0 {
+		return w.nodes[i]
+	}
+	return nil
 }

@@ -138,7 +138,8 @@ func (n *node) start() {
 	}
 	binary.LittleEndian.PutUint64(config.Seed[:], w.random.Uint64())
 	env := replica.Env{Log: p, Snapshots: snapshots{p}, Network: p, RestartMarker: p.store, Executor: p, NewStateMachine: p.newStateMachine, Logger: w.logger(n.id)}
-	env.OnSplit = p.noteSplit
+	env.OnSplit, env.OnVote = p.noteSplit, w.checks.durability.noteVote
+	w.checks.durability.noteFound(p.store.Boot.Saved)
 	if p.host, err = replica.NewHost(config, env, p.store.Boot, p.time()); err != nil {
 		w.must(err)
 		return

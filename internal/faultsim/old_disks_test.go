@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A and B return rebooted while C is down, with copies of their disks. If nothing was acknowledged after the copies, that is a power cut,
@@ -44,4 +45,26 @@ func returnWithTwoCopies(t *testing.T, afterCopies func(*task)) error {
 		t.Fatal(err)
 	}
 	return err
+}
+
+func TestAnOldDiskIsNotClearedByALeaderThatNeverSynced(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		levels levelSwitch
+		full   bool
+	}{
+		"room": {}, "full": {full: true}, "full_at_level_4": {levelSwitch{model.Level4, model.Level4}, true},
+		"level_3": {levels: levelSwitch{model.Level3, model.Level3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSmall(t, c.levels, 3, func(s *task) {
+				s.startLoad()
+				s.sleep(time.Second)
+				s.forgetUnsyncedCommit(c.full)
+				s.expect(s.counts["unsynced_commits_forgotten"] == 1, "nothing was forgotten")
+				s.heal()
+				s.conclude()
+			})
+		})
+	}
 }

@@ -106,6 +106,10 @@ var zonedBugs = map[string][]bug{
 		"a child that is always in doubt", progress, "cluster/replica/split.go",
 		"first.ID.spell() == h.spell", "false",
 	}},
+	"TestStallingSeeds": {{
+		"one answer from each voter without a fence", durability, "cluster/replica/inquiry.go",
+		"without(members.voting(), q.answeredBefore...)", "[]ID{}",
+	}},
 	"TestZonedSeeds": {{
 		"a placement that ignores zones", durability, "cluster/roster/zones.go",
 		"return node.Zone", "return node.Addr",
@@ -121,6 +125,13 @@ var zonedBugs = map[string][]bug{
 	"TestAForgottenPromiseIsKept/late_votes": {{
 		"a trial vote counted for the next term", durability, "cluster/replica/message.go",
 		"m.GetReject() || m.GetTerm() > r.state.Term", "true",
+	}},
+	"TestAVoterThatIsKilledInMidVoteVotesOnce": {{
+		"a vote that is sent before its sync", durability, "cluster/replica/ready.go",
+		"r.host.afterSync(func() { r.send(response) })", "r.send(response)",
+	}, {
+		"a vote that a restart forgets", durability, "cluster/replica/replica.go",
+		"r := h.newReplica(g, found)", "found.Vote = 0\n\tr := h.newReplica(g, found)",
 	}},
 	"TestAForgottenPromiseIsKept/commits": {{
 		"a majority that includes the asker", durability, "cluster/replica/membership.go",

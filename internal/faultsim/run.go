@@ -62,7 +62,7 @@ func drawShape(random *rand.Rand, upgrades levelSwitch) shape {
 	return drawn
 }
 
-func runShape(random *rand.Rand, drawn shape, options Options) (counts map[string]uint64, err error) {
+func runShape(random *rand.Rand, drawn shape, options Options, extra ...fault) (counts map[string]uint64, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("panic: %v\n%s", cause, debug.Stack())
@@ -76,7 +76,7 @@ func runShape(random *rand.Rand, drawn shape, options Options) (counts map[strin
 		if t.splitsUpTo > 0 {
 			t.spawn((*task).splitNowAndThen)
 		}
-		t.injectFaults(faultPhase)
+		t.injectFaults(faultPhase, extra)
 		t.heal()
 		t.conclude()
 	})

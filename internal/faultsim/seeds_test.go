@@ -55,6 +55,15 @@ func TestZonedSeeds(t *testing.T) {
 	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, onlyWithSplits, neverSimulated))
 }
 
+func TestStallingSeeds(t *testing.T) {
+	sweep(t, RunStalling, max(1, *seedCount/4), slices.Concat(onlyWithSplits, neverSimulated))
+}
+
+func TestCombinedSeeds(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	sweep(t, RunCombined, max(1, *seedCount/8), slices.Concat([]string{"cleared_by_leader"}, neverSimulated))
+}
+
 func sweep(t *testing.T, run func(uint64, Options) (map[string]uint64, error), seeds uint64, unreachable []string) {
 	var mu sync.Mutex
 	total, failures, caught := map[string]uint64{}, 0, false

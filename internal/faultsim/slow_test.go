@@ -1,7 +1,6 @@
 package faultsim
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -21,10 +20,6 @@ func (t *task) keepDoing(tasks int, length time.Duration, round func(*task)) {
 			}
 		})
 	}
-}
-
-func (w *world) leaderOf(group fsm.Group) *node {
-	return w.nodes[slices.IndexFunc(w.nodes, func(n *node) bool { return n.process.host.Leads(group) })]
 }
 
 // A front end needs barriers to answer at all. The slow node here leads the

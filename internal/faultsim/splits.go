@@ -13,8 +13,12 @@ import (
 func RunSplitting(seed uint64, options Options) (counts map[string]uint64, err error) {
 	random := rand.New(rand.NewPCG(seed, 4))
 	drawn := drawShape(random, levelSwitch{})
-	drawn.layout.TorrentShards, drawn.splitsUpTo = 1+random.IntN(2), 4<<random.IntN(2)
+	drawn.addSplits(random)
 	return runShape(random, drawn, options)
+}
+
+func (s *shape) addSplits(random *rand.Rand) {
+	s.layout.TorrentShards, s.splitsUpTo = 1+random.IntN(2), 4<<random.IntN(2)
 }
 
 // splitFaults join the others in such a run.

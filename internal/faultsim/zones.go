@@ -13,9 +13,13 @@ import (
 func RunZoned(seed uint64, options Options) (counts map[string]uint64, err error) {
 	random := rand.New(rand.NewPCG(seed, 2))
 	drawn := drawShape(random, levelSwitch{})
-	drawn.nodes, drawn.zones, drawn.upgrades = 5+random.IntN(3), 3, levelSwitch{}
-	drawn.replicas = []roster.Replicas{roster.VotersMin, roster.VotersMax, roster.VotersMax, roster.VotersMax}[random.IntN(4)]
+	drawn.addZones(random)
 	return runShape(random, drawn, options)
+}
+
+func (s *shape) addZones(random *rand.Rand) {
+	s.nodes, s.zones, s.upgrades = 5+random.IntN(3), 3, levelSwitch{}
+	s.replicas = []roster.Replicas{roster.VotersMin, roster.VotersMax, roster.VotersMax, roster.VotersMax}[random.IntN(4)]
 }
 
 // zoneFaults join the others in a run with zones.

@@ -30,6 +30,7 @@ const (
 	splitsApplied
 	stubsStarted
 	fencesSent
+	askedTwice
 	floorsSet
 	floorsLowered
 	votesRefusedByFloor
@@ -75,6 +76,7 @@ var counterNames = [counterCount]string{
 	clearedByPeers:         "cleared_by_peers",
 	clearedByLeader:        "cleared_by_leader",
 	clearedByMajority:      "cleared_by_majority",
+	askedTwice:             "asked_twice",
 	fencesSent:             "fences_sent",
 	clearedByVouch:         "cleared_by_vouch",
 	splitsApplied:          "splits_applied",

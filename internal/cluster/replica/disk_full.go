@@ -50,8 +50,9 @@ func (h *Host) recallShelved(g *group, saved *Saved) {
 
 // answerFromFullDisk waits for no sync. If it tells of an entry that was never synced, the
 // floor is too high, which is safe, and the next leader's first entry is above it.
+// It is silent while it leads, since it can then still commit entries past the shelved ones.
 func (h *Host) answerFromFullDisk(g *group, out answer) {
-	if g.shelved.From != 0 {
+	if g.shelved.From != 0 && !h.Leads(g.name) {
 		out.knowledge, out.Members = g.shelved, g.members
 		h.addToFrame(out.Asker.Node(), &out)
 	}

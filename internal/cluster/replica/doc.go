@@ -158,6 +158,6 @@
 // and the grant counts for no later term.
 //
 // If no majority can store a fence, because there are only one or two voters or a disk is full, A takes the answers
-// of all the other voters without one. The proof, in journal/recovery-by-a-majority.md, then does not cover a silent
+// of all the other voters without one, and then asks them all again. The proof, in journal/recovery-by-a-majority.md, then does not cover a silent
 // candidate that has just joined or left the group.
 package replica

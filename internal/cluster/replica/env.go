@@ -28,7 +28,9 @@ type Env struct {
 	NewStateMachine func(fsm.Group) fsm.StateMachine
 	// OnSplit, if set, is given each later version of the layout, before any answer that follows it.
 	OnSplit func(fsm.Layout)
-	Logger  *slog.Logger
+	// OnVote, if set, is told of each vote as it leaves this node.
+	OnVote func(group fsm.Group, voter ID, term uint64, candidate ID)
+	Logger *slog.Logger
 }
 
 // Log is the write-ahead log that all of a node's groups share.

@@ -18,6 +18,9 @@ type inquiry struct {
 	// fence is a term in which nobody had been elected before the restart. It is
 	// zero until a majority has answered, and then never changes.
 	fence uint64
+	// round counts how often all were asked again for lack of a fence, and answeredBefore lists the voters of the last time.
+	round          uint64
+	answeredBefore []ID
 }
 
 func (q *inquiry) add(from roster.NodeID, in *answer, members *membership) {
@@ -62,13 +65,31 @@ func (q *inquiry) allAnswered(members *membership, asker ID) bool {
 }
 
 // settled reports whether the answers suffice without a leader's. Where no majority
-// can be fenced, it takes those of all the other voters, so that none is silent.
+// can be fenced, it takes the second answers of all the other voters.
 func (q *inquiry) settled(members *membership, asker ID) bool {
 	if q.canFence(members) {
 		return q.fence != 0 && q.reached(members, q.fence)
 	}
-	return q.allAnswered(members, asker)
+	return q.allAnswered(members, asker) && q.allAnsweredBefore(members, asker)
 }
+
+func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {
+	return !slices.ContainsFunc(without(members.voting(), q.answeredBefore...), func(id ID) bool { return id.Node() != asker.Node() })
+}
+
+// maybeBeginRound discards the first answers once all are in, if no fence follows. Until the last of them, a leader could
+// commit an entry with a forgotten acknowledgement and that of a voter which had answered, and then lose its own copy in a crash.
+func (q *inquiry) maybeBeginRound(members *membership, asker ID) bool {
+	if q.confirmed() || q.canFence(members) || !q.allAnswered(members, asker) || q.allAnsweredBefore(members, asker) {
+		return false
+	}
+	q.answers, q.answeredBefore = nil, members.voting()
+	q.round++
+	return true
+}
+
+// alias is the id under which this round asks. Every feature level's answer repeats that, so a late one of an earlier round shows.
+func (q *inquiry) alias(asker ID) ID { return asker ^ ID(q.round<<nodeBits) }
 
 func (q *inquiry) highestTerm() (term uint64) {
 	for _, in := range q.answers {

@@ -145,6 +145,9 @@ func (r *replica) send(m *raftpb.Message) {
 		r.sendSnapshot(m)
 		return
 	}
+	if onVote := r.host.env.OnVote; onVote != nil && m.GetType() == raftpb.MsgVoteResp && !m.GetReject() {
+		onVote(r.group.name, r.state.ID, m.GetTerm(), ID(m.GetTo()))
+	}
 	out := message{Message: m, Group: r.group.name}
 	if m.GetType() == raftpb.MsgHeartbeat && r.lead != nil {
 		r.lead.reads.sent = max(r.lead.reads.sent, out.readPosition())

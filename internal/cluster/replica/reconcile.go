@@ -36,10 +36,14 @@ func (r *replica) proposeChange(change raftpb.ConfChangeI, subject ID, event cou
 		return false
 	}
 	r.lead.configurableAt = r.log.last().Index + 1
-	r.host.counters[event]++
-	r.host.env.Logger.Info("changing members", "shard", r.group.name.String(), "change", counterNames[event], "node", subject.Node())
+	r.noteChange(subject, event)
 	r.drain()
 	return true
+}
+
+func (r *replica) noteChange(subject ID, event counter) {
+	r.host.counters[event]++
+	r.host.env.Logger.Info("changing members", "shard", r.group.name.String(), "change", counterNames[event], "node", subject.Node())
 }
 
 // behind lists the members that lack what was committed about a second ago.
@@ -97,11 +101,17 @@ func (r *replica) maybeChangeVoters() bool {
 	for _, id := range change.dropped {
 		steps = append(steps, &raftpb.ConfChangeSingle{Type: r.removalOf(id).Enum(), NodeId: new(uint64(id))})
 	}
-	event := map[raftpb.ConfChangeType]counter{
+	events := map[raftpb.ConfChangeType]counter{
 		raftpb.ConfChangeAddNode: learnersPromoted, raftpb.ConfChangeAddLearnerNode: votersDemoted, raftpb.ConfChangeRemoveNode: votersRemoved,
-	}[steps[0].GetType()]
+	}
 	joint := &raftpb.ConfChangeV2{Transition: raftpb.ConfChangeTransitionJointExplicit.Enum(), Changes: steps}
-	return r.proposeChange(joint, ID(steps[0].GetNodeId()), event)
+	if !r.proposeChange(joint, ID(steps[0].GetNodeId()), events[steps[0].GetType()]) {
+		return false
+	}
+	for _, step := range steps[1:] {
+		r.noteChange(ID(step.GetNodeId()), events[step.GetType()])
+	}
+	return true
 }
 
 // maybeEndSwap leaves a joint configuration. A leader that would lose its vote by

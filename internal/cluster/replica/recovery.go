@@ -56,8 +56,11 @@ func (r *replica) ask() {
 		return
 	}
 	doubt.askAt = h.awake + askInterval
-	for _, p := range h.peers {
-		h.addToFrame(p.id, &out)
+	// Only under its own id does a leader tell what it has acknowledged.
+	for _, out.Asker = range slices.Compact([]ID{r.state.ID, doubt.alias(r.state.ID)}) {
+		for _, p := range h.peers {
+			h.addToFrame(p.id, &out)
+		}
 	}
 	r.maybeClear()
 }
@@ -82,17 +85,21 @@ func (d *recovery) forgetAnswers() { d.answers, d.waitUntil = nil, 0 }
 
 func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	g := h.groupByName[in.Group]
-	if g == nil || g.replica == nil || g.replica.state.ID != in.Asker || in.Boot != h.boot {
+	if g == nil || g.replica == nil || in.Boot != h.boot {
 		return
 	}
 	r := g.replica
 	g.hearMembers(in.Members)
 	switch trust := r.trust(); {
 	case trust != Recovering && trust != BelowFloor:
-	case in.Term >= r.state.Term && r.lacks(in.Match):
+	case in.Asker == r.state.ID && in.Term >= r.state.Term && r.lacks(in.Match):
 		r.giveUp(oldByMatch, "its log lacks entries that it acknowledged")
-	default:
+	case in.Confirmed && in.Asker == r.state.ID, !in.Confirmed && in.Asker == r.recovery.alias(r.state.ID):
 		r.recovery.add(from, in, &g.members)
+		if r.recovery.maybeBeginRound(&g.members, r.state.ID) {
+			h.counters[askedTwice]++
+			r.recovery.askAt = h.awake
+		}
 		if r.recovery.waitUntil == 0 && r.recovery.canFence(&g.members) {
 			r.recovery.waitUntil = h.awake + answerWait
 		}
