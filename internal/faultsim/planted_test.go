@@ -110,6 +110,10 @@ var zonedBugs = map[string][]bug{
 		"one answer from each voter without a fence", durability, "cluster/replica/inquiry.go",
 		"without(members.voting(), q.answeredBefore...)", "[]ID{}",
 	}},
+	"TestAMoveAndAReturnLoseNothingWithFiveReplicas": {{
+		"an earlier incarnation that is heard", durability, "cluster/replica/incarnation.go",
+		"return i.Spell != 0 &&", "return false &&",
+	}},
 	"TestZonedSeeds": {{
 		"a placement that ignores zones", durability, "cluster/roster/zones.go",
 		"return node.Zone", "return node.Addr",

@@ -64,6 +64,28 @@ func TestCombinedSeeds(t *testing.T) {
 	sweep(t, RunCombined, max(1, *seedCount/8), slices.Concat([]string{"cleared_by_leader"}, neverSimulated))
 }
 
+// A change of the product shifts what a seed draws, so each of their causes has a scripted test too.
+func TestSeedsThatOnceFailed(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	for name, c := range map[string]struct {
+		run   func(uint64, Options) (map[string]uint64, error)
+		seeds []uint64
+	}{
+		"plain":     {Run, []uint64{1529, 1630, 5575, 7018}},
+		"splitting": {RunSplitting, []uint64{271, 287, 295, 100475, 100588, 200832}},
+		"stalling":  {RunStalling, []uint64{24, 65, 66, 113, 117}},
+	} {
+		for _, seed := range c.seeds {
+			t.Run(fmt.Sprint(name, "_", seed), func(t *testing.T) {
+				t.Parallel()
+				if _, err := c.run(seed, flagOptions()); err != nil {
+					t.Error(err)
+				}
+			})
+		}
+	}
+}
+
 func sweep(t *testing.T, run func(uint64, Options) (map[string]uint64, error), seeds uint64, unreachable []string) {
 	var mu sync.Mutex
 	total, failures, caught := map[string]uint64{}, 0, false

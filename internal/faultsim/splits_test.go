@@ -71,6 +71,40 @@ func TestEveryProcessMayDieBeforeAChildIsSaved(t *testing.T) {
 	})
 }
 
+// No machine reboots, so the two that are left must serve the child without a vouch.
+func TestASplitPutsNoNodeInDoubtThatKeptItsDisk(t *testing.T) {
+	t.Parallel()
+	for name, sideline := range map[string]func(s *task, away *node){
+		"full_disk": func(_ *task, away *node) {
+			away.diskFull = true
+			away.start()
+		},
+		"restarted_leader": func(s *task, away *node) {
+			for _, n := range s.except(away) {
+				n.kill()
+				n.start()
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playSplitting(t, func(s *task) {
+				away := s.nodes[2]
+				away.kill()
+				sideline(s, away)
+				s.sleep(2 * time.Second)
+				s.wantShards(2)
+				s.require("the shard has split", func() bool { return s.layout.Splits == 1 })
+				s.sleep(2 * time.Second)
+				bury(s.nodes[0])
+				away.kill()
+				away.diskFull = false
+				away.start()
+				s.expectService(4 * time.Second)
+			})
+		})
+	}
+}
+
 // A and B acknowledge in the child while C is down. A returns from before the split, makes the child again, and then B is away.
 func TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain(t *testing.T) {
 	t.Parallel()

@@ -22,7 +22,7 @@ func RunCombined(seed uint64, options Options) (counts map[string]uint64, err er
 	return runShape(random, drawn, options, stallFaults...)
 }
 
-var stallFaults = []fault{stallDisk, stallDisk, forgetBesideAStall}
+var stallFaults = []fault{stallDisk, stallDisk, forgetBesideAStall, moveAndReturn}
 
 // stallDisk outlasts elections and timeouts. The node may be killed before its write ends.
 func stallDisk(t *task, n *node) {

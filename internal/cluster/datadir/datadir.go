@@ -4,6 +4,7 @@
 //	LOCK
 //	store/identity     whose store this is, and its feature level
 //	store/membership   which restore it belongs to, and the nodes that were removed
+//	store/incarnations each node's latest; see replica.Incarnation
 //	store/log/         package wal
 //	store/snapshots/
 //	store/archive/     package archive
@@ -161,7 +162,7 @@ func (d *Dir) Open() (*Store, error) {
 	}
 	store, err := d.openStore(d.path("store"), id)
 	if err == nil {
-		store.checkRestartMarker()
+		store.checkRestartMarker(store)
 	}
 	return store, err
 }

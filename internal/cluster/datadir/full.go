@@ -7,9 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/cluster/wal"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -38,7 +35,7 @@ func (d *Dir) HasSpace() bool {
 }
 
 // OpenInMemory returns an empty store that stands in for one on a full disk, under that
-// one's id. It keeps no history, and changes neither the disk nor the restart marker.
+// one's id. It keeps no history, and changes neither the disk nor what the restart marker says of that.
 func (d *Dir) OpenInMemory() (*Store, error) {
 	id, err := d.readIdentity()
 	if errors.Is(err, disk.ErrDamaged) { // or missing
@@ -53,7 +50,8 @@ func (d *Dir) OpenInMemory() (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("a store in memory: %w", err)
 	}
-	store.InMemory, store.Boot.Shelved = true, d.readShelved(id)
+	store.InMemory = true
+	store.standInFor(d.newStore(d.path("store"), id))
 	for _, group := range d.Layout.Groups() {
 		history, err := store.Archive.Group(group)
 		if err == nil {
@@ -66,18 +64,12 @@ func (d *Dir) OpenInMemory() (*Store, error) {
 	return store, nil
 }
 
-// readShelved returns what the log on a full disk holds, or nil if that is unreadable or known to be an older copy.
-func (d *Dir) readShelved(id *identity) map[fsm.Group]*replica.Saved {
-	s := d.newStore(d.path("store"), id)
-	if s.readLog() != nil {
-		return nil
+// standInFor takes what a full disk holds, unless its log is unreadable or known to be an older copy.
+func (s *Store) standInFor(onDisk *Store) {
+	if onDisk.readLog() != nil {
+		return
 	}
-	marker, record, err := d.OpenRestartMarker()
-	if err != nil || marker.Close() != nil {
-		return nil
+	if s.checkRestartMarker(onDisk); s.marker.file != nil && !s.Boot.Old {
+		s.Boot.Shelved = onDisk.Boot.Saved
 	}
-	if _, age := s.compareRestartMarker(record); age == wal.Older {
-		return nil
-	}
-	return s.Boot.Saved
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/wal"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -37,25 +36,7 @@ type Store struct {
 	snapshotsMu sync.Mutex
 	snapshots   map[fsm.Group]savedSnapshot
 
-	mu            sync.Mutex
-	restartMarker RestartMarker // nil if this machine cannot keep one
-	proved        restartMarkerRecord
-	buffer        []byte
-}
-
-// restartMarkerRecord says how far a store was written, and which replicas were current.
-type restartMarkerRecord struct {
-	store    uint64
-	position wal.Position
-	cleared  []replica.ID
-}
-
-func (r *restartMarkerRecord) Code(c *codec.Coder) {
-	codec.Version(c, "proof", 1)
-	codec.Uint(c, &r.store)
-	codec.Uint(c, &r.position.Counter)
-	codec.Uint(c, &r.position.Checksum)
-	codec.SliceOf(c, &r.cleared, codec.Uint[replica.ID])
+	marker marker
 }
 
 func (d *Dir) createStore(root string, id *identity) (*Store, error) {
@@ -122,34 +103,6 @@ func (s *Store) openArchive(mode archive.Mode) (err error) {
 	return nil
 }
 
-// checkRestartMarker fills in what the clean-restart marker says of the disk, and starts keeping it.
-func (s *Store) checkRestartMarker() {
-	file, record, err := s.dir.OpenRestartMarker()
-	if err != nil {
-		s.dir.Logger.Warn("cannot keep a proof in memory, so every restart will wait for the other nodes", "error", err)
-		return
-	}
-	s.restartMarker, s.proved = file, restartMarkerRecord{store: s.ID, position: s.Log.Position()}
-	switch found, age := s.compareRestartMarker(record); age {
-	case wal.Current:
-		s.Boot.Cleared = found.cleared
-	case wal.Older:
-		// The evidence stays until the first Append, which gives the replicas up.
-		s.Boot.Old, s.proved.position = true, found.position
-		s.dir.Logger.Warn("this disk is an older copy, so this node will copy its state from the others")
-	case wal.Unknown:
-	}
-	s.SetCleared(s.Boot.Cleared)
-}
-
-// compareRestartMarker says how the log stands to a marker's record, which may be another store's.
-func (s *Store) compareRestartMarker(record []byte) (found restartMarkerRecord, _ wal.Age) {
-	if codec.Decode(record, &found) != nil || found.store != s.ID {
-		return found, wal.Unknown
-	}
-	return found, s.Log.Compare(found.position)
-}
-
 // Found writes the first snapshots and records of a founder's replicas.
 func (s *Store) Found(foundings []replica.Founding) error {
 	var records []replica.Record
@@ -170,6 +123,9 @@ func (s *Store) Append(records []replica.Record) error {
 	if s.logFailure != nil {
 		return s.logFailure
 	}
+	if err := s.saveIncarnations(); err != nil {
+		return s.wroteLog(err)
+	}
 	return s.wroteLog(s.Log.Write(records))
 }
 
@@ -185,33 +141,15 @@ func (s *Store) wroteLog(err error) error {
 	if s.logFailure = err; err != nil {
 		return err
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.proved.position = s.Log.Position()
-	s.storeRestartMarker()
+	s.prove(func(r *restartMarkerRecord) { r.position = s.Log.Position() })
 	return nil
-}
-
-// SetCleared implements replica.RestartMarker.
-func (s *Store) SetCleared(replicas []replica.ID) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.proved.cleared = append(s.proved.cleared[:0], replicas...)
-	s.storeRestartMarker()
-}
-
-func (s *Store) storeRestartMarker() {
-	if s.restartMarker != nil {
-		s.buffer = codec.Append(s.buffer[:0], &s.proved)
-		s.restartMarker.Store(s.buffer)
-	}
 }
 
 // Close releases the store. Nothing may be using it.
 func (s *Store) Close() error {
 	err := errors.Join(s.Log.Close(), s.Archive.Close())
-	if s.restartMarker != nil {
-		err = errors.Join(err, s.restartMarker.Close())
+	if s.marker.file != nil {
+		err = errors.Join(err, s.marker.file.Close())
 	}
 	return err
 }

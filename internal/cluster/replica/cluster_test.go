@@ -147,6 +147,7 @@ func (n *testNode) Append(_ []Record, done func()) {
 	}
 }
 
+func (*testNode) SetIncarnations(Incarnations)                          {}
 func (*testNode) SetCleared([]ID)                                       {}
 func (*testNode) Meet(*roster.Plan)                                     {}
 func (n *testNode) RunAtLowPriority(group fsm.Group, work, done func()) { n.Run(group, work, done) }

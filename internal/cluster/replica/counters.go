@@ -31,6 +31,7 @@ const (
 	stubsStarted
 	fencesSent
 	askedTwice
+	incarnationsSuperseded
 	floorsSet
 	floorsLowered
 	votesRefusedByFloor
@@ -77,6 +78,7 @@ var counterNames = [counterCount]string{
 	clearedByLeader:        "cleared_by_leader",
 	clearedByMajority:      "cleared_by_majority",
 	askedTwice:             "asked_twice",
+	incarnationsSuperseded: "incarnations_superseded",
 	fencesSent:             "fences_sent",
 	clearedByVouch:         "cleared_by_vouch",
 	splitsApplied:          "splits_applied",

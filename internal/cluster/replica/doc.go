@@ -99,7 +99,8 @@
 //
 //   - The clean-restart marker: The process restarted and the machine did not; A file in memory, outside the data
 //     directory, holds the log's last position and the replicas that were current. If the disk ends
-//     there, they still are. If it is behind, all its replicas are given up.
+//     there, they still are. If it is behind, all its replicas are given up. They fall back into doubt if
+//     another node knows of a later Incarnation.
 //   - Its peers: After a reboot, or a power cut of the whole cluster; It asks every node, and needs a
 //     majority without itself. A node that has lost the voter's state cannot answer for it. If the
 //     leader has an acknowledgement that the log lacks, the replica is given up. Otherwise it moves

@@ -86,6 +86,8 @@ type Network interface {
 type RestartMarker interface {
 	// SetCleared replaces the set of replicas that are known to be current.
 	SetCleared(replicas []ID)
+	// SetIncarnations replaces those that are known. The disk too has them before any later Log.Append ends.
+	SetIncarnations(known Incarnations)
 }
 
 // LowPriorityMax ends well before a replica would count as lagging.
@@ -114,6 +116,8 @@ type Boot struct {
 	Saved map[fsm.Group]*Saved
 	// Cleared is the Proof's set, if the Proof survived and matches the disk.
 	Cleared []ID
+	// Incarnations are those that the RestartMarker and the disk have kept.
+	Incarnations Incarnations
 	// Old is true if the Proof survived and shows that the disk is an older copy.
 	Old bool
 	// Shelved is the content of the Log on a full disk, for a Host that runs in memory.

@@ -45,6 +45,8 @@ const (
 	tagFencingAnswer
 	tagCausalTime
 	tagSplitCount
+	tagIncarnations
+	tagSpell
 )
 
 type item interface {
@@ -117,6 +119,7 @@ func (h *Host) hold(p *peer, out item) {
 	if len(p.frame.Buffer()) == 0 {
 		(&header{Boot: h.boot, UnixMs: h.now.UnixMs}).Code(&p.frame)
 		p.frameCausal, p.frameSplits = 0, 0 // the last frame may be lost
+		h.addIncarnations(p)
 	}
 	if p.frameCausal < h.causal && h.keepsCausalTime() {
 		p.frameCausal = h.causal
@@ -174,9 +177,7 @@ func (h *Host) Receive(from roster.NodeID, frame []byte) error {
 	if c.Err() == nil {
 		p := h.peer(from)
 		h.hear(p, &head)
-		for len(c.Buffer()) > 0 {
-			h.receiveItem(p, &c)
-		}
+		h.receiveItems(p, &c)
 	}
 	if c.Err() != nil {
 		h.counters[messagesRejected]++
@@ -185,9 +186,29 @@ func (h *Host) Receive(from roster.NodeID, frame []byte) error {
 	return nil
 }
 
-func (h *Host) receiveItem(from *peer, c *codec.Coder) {
-	var kind tag
-	switch codec.Uint(c, &kind); kind {
+// receiveItems takes from an earlier incarnation only what it knows of others.
+func (h *Host) receiveItems(from *peer, c *codec.Coder) {
+	var sender spell
+	for len(c.Buffer()) > 0 {
+		var kind tag
+		switch codec.Uint(c, &kind); {
+		case kind == tagIncarnations:
+			var in Incarnations
+			if in.Code(c); c.Err() == nil {
+				h.receiveIncarnations(in)
+			}
+		case kind == tagSpell:
+			sender.Code(c)
+		case h.superseded(from.id, sender):
+			return
+		default:
+			h.receiveItem(from, kind, c)
+		}
+	}
+}
+
+func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
+	switch kind {
 	case tagMessage:
 		var in message
 		in.Code(c)

@@ -39,12 +39,14 @@ type Host struct {
 	awake    time.Duration
 	nextTick time.Duration
 
-	spell       spell
-	layout      fsm.Layout
-	groups      []*group // in the layout's order
-	groupByName map[fsm.Group]*group
-	peers       []*peer // ordered by id
-	plan        *roster.Plan
+	spell              spell
+	incarnations       Incarnations
+	incarnationsDigest uint32
+	layout             fsm.Layout
+	groups             []*group // in the layout's order
+	groupByName        map[fsm.Group]*group
+	peers              []*peer // ordered by id
+	plan               *roster.Plan
 
 	router         router
 	pacer          pacer
@@ -110,7 +112,8 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
-	h.layout, h.spell = config.Layout, spellAt(h.boot, boot.Cleared)
+	h.layout = config.Layout
+	h.resumeIncarnation(&boot)
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {
 			h.peer(id)

@@ -36,6 +36,8 @@ type nodeInfo struct {
 	UpgradeHold UpgradeHold
 	Spell       spell
 	Memory      Memory
+	// IncarnationsDigest is zero, and not sent, until the cluster has feature level 5.
+	IncarnationsDigest uint32
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -99,6 +101,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	if n.Level.Follows(model.MemoryBudget) {
 		n.Memory.code(c)
 	}
+	if n.Level.Follows(model.Incarnations) && codec.Tail(c, n.IncarnationsDigest != 0) {
+		codec.Uint(c, &n.IncarnationsDigest)
+	}
 }
 
 func (h *Host) describeSelf(sequence uint64) nodeInfo {
@@ -106,7 +111,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
-		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
+		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory, IncarnationsDigest: h.incarnationsDigest,
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold
@@ -134,4 +139,7 @@ func (p *peer) receiveInfo(in *nodeInfo) {
 
 // SetLevel raises the feature level that the Host acts on. By then its Network must
 // reach no node whose data directory has a lower one. See Config.Level.
-func (h *Host) SetLevel(level model.Level) { h.config.Level = max(h.config.Level, level) }
+func (h *Host) SetLevel(level model.Level) {
+	h.config.Level = max(h.config.Level, level)
+	h.publishIncarnations()
+}

@@ -19,7 +19,7 @@ import (
 func frameOf(from *testNode, items ...item) []byte {
 	c := codec.Encoder(nil)
 	(&header{Boot: from.boot, UnixMs: from.now.UnixMs}).Code(&c)
-	for _, out := range items {
+	for _, out := range append([]item{&from.spell}, items...) {
 		kind := out.tag()
 		codec.Uint(&c, &kind)
 		out.Code(&c)

@@ -11,7 +11,7 @@ import (
 // step gives Raft a message and deals with all that follows from it. So between
 // steps the replica's own fields agree with Raft's, and checks can rely on them.
 func (r *replica) step(m *raftpb.Message) {
-	if r.retired {
+	if r.retired || r.node == nil {
 		return
 	}
 	skip := r.needlessAppends(m)
@@ -138,7 +138,7 @@ func (r *replica) save(record Record) {
 }
 
 func (r *replica) send(m *raftpb.Message) {
-	if r.retired {
+	if r.retired || r.node == nil {
 		return
 	}
 	if m.GetType() == raftpb.MsgSnap {

@@ -91,7 +91,7 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	r := g.replica
 	g.hearMembers(in.Members)
 	switch trust := r.trust(); {
-	case trust != Recovering && trust != BelowFloor:
+	case trust != Recovering && trust != BelowFloor, r.recovery.askAt == Never:
 	case in.Asker == r.state.ID && in.Term >= r.state.Term && r.lacks(in.Match):
 		r.giveUp(oldByMatch, "its log lacks entries that it acknowledged")
 	case in.Confirmed && in.Asker == r.state.ID, !in.Confirmed && in.Asker == r.recovery.alias(r.state.ID):
@@ -181,8 +181,9 @@ func (r *replica) clear(why counter) {
 	h.env.Logger.Debug("out of doubt", "shard", r.group.name.String(), "how", counterNames[why], "term", r.state.Term, "floor", r.state.Floor)
 	r.recovery.forgetAnswers()
 	r.save(Record{})
+	spell := h.spell
 	h.afterSync(func() {
-		r.recovery.durable = true
+		r.recovery.durable = spell == h.spell
 		h.publishCleared()
 	})
 	if r.node == nil {

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -33,8 +34,8 @@ const (
 // ChildStart stands for a child's first stamp, for a reader of its log that does not know the time of the split.
 func ChildStart() fsm.Stamp { return fsm.Stamp{Index: firstIndex} }
 
-// A spell names a time in which a node's disk has never gone back. It is drawn at each start, unless the restart marker
-// vouches for the disk, which then holds it as an id of no node. A split's entry names each node's spell. If that is still
+// A spell names a time in which a node's disk has never gone back. It is drawn for each Incarnation, and the restart marker
+// holds it as an id of no node. A split's entry names each node's spell. If that is still
 // the node's own and its log has no child, it has never had one. Otherwise the child starts in doubt.
 type spell uint32
 
@@ -45,13 +46,6 @@ const (
 )
 
 func (s spell) id() ID { return newID(0, uint64(s)) }
-
-func spellAt(boot uint64, cleared []ID) spell {
-	if i := slices.IndexFunc(cleared, func(id ID) bool { return id.Node() == 0 }); i >= 0 {
-		return cleared[i].spell()
-	}
-	return spell(boot%spellMask) + 1
-}
 
 func (id ID) spell() spell { return spell(id>>nodeBits) & spellMask }
 
@@ -112,7 +106,7 @@ func (r *replica) maybeProposeSplit() {
 	}
 	named := spells{}
 	for _, id := range r.handed.Members.all() {
-		named[id.Node()] = h.nodeHeartbeatOf(id.Node()).info.Spell
+		named[id.Node()] = cmp.Or(h.incarnations[id.Node()].Spell, h.nodeHeartbeatOf(id.Node()).info.Spell)
 	}
 	if len(lead.callers) > 0 {
 		r.propose() // so that the split begins its entry
