@@ -62,6 +62,14 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 		return Repair{Problem: fmt.Sprintf("runs, and is refused: it and node %d were founded with different nodes, or from different backups or restores. "+
 			"Stop the one that differs from the rest, and move its data directory aside. If the rest have served, start it with an empty one. "+
 			"Otherwise prepare it as they were.", status.Self)}
+	case node.Refused != nil && node.Refused.OtherSettings:
+		return Repair{Problem: fmt.Sprintf("runs, and is refused: it and node %d have different shard counts or founding policies in their configuration files. "+
+			"Every node needs those that the cluster was founded with, also after a split. Correct the file, and start that node with an empty data directory.", status.Self)}
+	case node.Refused != nil && node.Refused.Waiting:
+		return Repair{Problem: "runs with an empty disk, and joins once a second node has told it which nodes were removed. Start the nodes that do not answer."}
+	case node.Refused != nil && node.Refused.Elsewhere != "":
+		return Repair{fmt.Sprintf("does not answer, and a machine with its certificate is refused at %s. If that one was replaced, stop it and start its successor. "+
+			"If it is the replacement, admit it.", node.Refused.Elsewhere), fmt.Sprintf("lanternhold cluster add %d %s", node.ID, shellWord(node.Refused.Elsewhere))}
 	case node.NeedsVouch:
 		return Repair{"restarted while another replica was away or empty, and cannot prove that its disk is current. " +
 			"Bring the missing node back with its disk or, if this disk was not restored from a copy, vouch for it on that machine.",
@@ -145,7 +153,11 @@ func (s *Service) configFileOf(node, self roster.NodeID) string {
 	default:
 		return "ITS_CONFIGURATION_FILE"
 	}
-	return "'" + strings.ReplaceAll(file, "'", `'\''`) + "'"
+	return shellWord(file)
+}
+
+func shellWord(text string) string {
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
 
 // shardRepairs reports the replicas of a shard that have stopped, and those that differ.

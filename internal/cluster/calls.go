@@ -75,7 +75,10 @@ func (n *Node) Status() (replica.Status, error) {
 	})
 	for i, node := range status.Nodes {
 		if refusal, refused := e.mesh.Refused(uint64(node.ID)); refused {
-			status.Nodes[i].Refused = &replica.Refused{Addr: refusal.Host, Outdated: refusal.Outdated, Foreign: refusal.Foreign}
+			status.Nodes[i].Refused = &replica.Refused{
+				Addr: refusal.Host, Outdated: refusal.Outdated, Foreign: refusal.Foreign,
+				OtherSettings: refusal.OtherSettings, Waiting: refusal.Waiting, Elsewhere: refusal.Elsewhere,
+			}
 		}
 	}
 	return status, err

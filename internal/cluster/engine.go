@@ -178,6 +178,9 @@ func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
 	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
+	if e.host.PlanIsCurrent() {
+		e.mesh.NoteCurrent()
+	}
 	for _, group := range e.host.Layout().Groups() {
 		e.groups[group].leads.Store(running && e.host.Leads(group))
 	}

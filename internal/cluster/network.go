@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/link"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -39,6 +40,7 @@ func newNetwork(e *engine) *network {
 		Origin:  link.Origin{Founding: e.store.Origin, Draws: known.Draws},
 		Learned: func(origin link.Origin) { e.noteWrite(e.store.NoteOrigin(origin.Founding, origin.Draws)) },
 		Address: e.node.self.Addr, Level: e.store.Level(), Overtaken: e.raiseLevel, Handler: n, Logger: e.logger,
+		Referees: e.referees(),
 	})
 	for _, id := range n.removed {
 		e.mesh.Revoke(id)
@@ -48,6 +50,17 @@ func newNetwork(e *engine) *network {
 		n.addresses = append(n.addresses, roster.Node{ID: idOf(link.Peer{Node: id}), Addr: address})
 	}
 	return n
+}
+
+// referees returns the configured nodes if the store has no roster.
+func (e *engine) referees() (nodes []uint64) {
+	if boot := &e.store.Boot; boot.Saved[fsm.Roster] != nil || boot.Shelved[fsm.Roster] != nil {
+		return nil
+	}
+	for _, peer := range e.node.config.Peers {
+		nodes = append(nodes, uint64(peer.ID))
+	}
+	return nodes
 }
 
 // recallRemoved adds the removed nodes that are noted outside the store, and notes there those that only the store has.

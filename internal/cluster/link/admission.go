@@ -29,14 +29,18 @@ type claims struct {
 	unlinkedAt time.Time
 
 	refusal                    Refusal
+	refusedBoot                uint64
 	refusedSince, refusedUntil time.Time
 }
 
 // Refusal describes a process that is not let in.
 type Refusal struct {
 	Host string
-	// Outdated is true if it lacks this Mesh's feature level, and Foreign if it has another Origin. Otherwise it is a duplicate.
-	Outdated, Foreign bool
+	// Outdated is true if it lacks this Mesh's feature level, Foreign if it has another Origin, OtherSettings if it has another
+	// Genesis, and Waiting if this node has yet to be introduced to it. Otherwise it is a duplicate.
+	Outdated, Foreign, OtherSettings, Waiting bool
+	// Elsewhere is where a duplicate with a new store listens, if that is not the node's address.
+	Elsewhere string
 }
 
 // claimsOf needs mu.
@@ -53,25 +57,43 @@ func (m *Mesh) Pin(node uint64, address string, store uint64, former []uint64) {
 	defer m.mu.Unlock()
 	known := m.claimsOf(node)
 	known.address, known.pinned, known.former = address, store, former
-	if p := m.pipe(node); p != nil && known.replaced(p.connection) && p.peer.Address != address {
-		p.close() // It was let in before this node knew better.
+	m.evictReplaced(node)
+}
+
+// evictReplaced ends a link that was let in before this node knew better. It needs mu.
+func (m *Mesh) evictReplaced(node uint64) {
+	known := m.claimsOf(node)
+	if p := m.pipe(node); p != nil && known.replaced(p.connection, m.isCurrent()) && p.peer.Address != known.address {
+		p.close()
 	}
 }
 
 // replaced reports whether c leads to a machine that has been replaced. A former store at the node's own
 // address is none: it is a disk that was put back, or the machine that the operator has named again.
-func (k *claims) replaced(c *connection) bool {
-	return slices.Contains(k.former, c.peer.Store) && c.reachedAt != k.address
+// A new store at another address is one only by a current roster. An older may lack the successor's address.
+func (k *claims) replaced(c *connection, current bool) bool {
+	return (slices.Contains(k.former, c.peer.Store) || current && k.newElsewhere(c)) && c.reachedAt != k.address
+}
+
+func (k *claims) newElsewhere(c *connection) bool {
+	return k.pinned != 0 && c.peer.Store != k.pinned && !slices.Contains(k.former, c.peer.Store) && c.peer.Address != k.address
+}
+
+func (k *claims) whyRefused(c *connection) Refusal {
+	if k.newElsewhere(c) {
+		return Refusal{Elsewhere: c.peer.Address}
+	}
+	return Refusal{}
 }
 
 // admits reports whether c should be the node's link in place of old, which may be nil. The machine at the
 // roster's address comes first, and then the pinned store. Otherwise a new process replaces the last, which
 // may have died unnoticed, but never gets replaced by it in turn.
-func (k *claims) admits(c *connection, old *pipe) bool {
+func (k *claims) admits(c *connection, old *pipe, current bool) bool {
 	former := slices.Contains(k.former, c.peer.Store)
 	switch {
 	case old == nil:
-		return !former || !k.replaced(c) && time.Since(k.unlinkedAt) > formerStoreWait
+		return !k.replaced(c, current) && (!former || time.Since(k.unlinkedAt) > formerStoreWait)
 	case c.boot == old.boot:
 		return c.supersedes(old.connection)
 	case (c.peer.Address == k.address) != (old.peer.Address == k.address):
@@ -88,7 +110,7 @@ func (k *claims) noteRefusal(c *connection, why Refusal) {
 	if now.Sub(k.refusedUntil) > lastingRefusal {
 		k.refusedSince = now
 	}
-	k.refusal, k.refusedUntil = why, now
+	k.refusal, k.refusedBoot, k.refusedUntil = why, c.boot, now
 }
 
 // refuse notes why a greeting has failed.
@@ -122,6 +144,7 @@ func (m *Mesh) RaiseLevel(level model.Level) {
 		return
 	}
 	m.level = level
+	clear(m.references)
 	for _, p := range *m.pipes.Load() {
 		p.close()
 	}

@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	helloBytesMax = 1 << 10
+	helloBytesMax = 256 << 10 // room for every id to have been removed
 	// A fresh dial finds a healed network sooner than TCP's own backoff would.
 	dialTimeout      = 1500 * time.Millisecond
 	handshakeTimeout = 5 * time.Second
@@ -41,6 +41,9 @@ type hello struct {
 	address              string
 	purpose              purpose // from the dialling side only
 	dial                 uint64  // likewise: how many dials it has made
+	reference            reference
+	// waiting is set if the sender will not link until the receiver has been introduced.
+	waiting bool
 }
 
 func (h *hello) Code(c *codec.Coder) {
@@ -55,6 +58,12 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.Uint(c, &h.dial)
 	if h.level.Follows(model.OriginDraws) { // an earlier release is read only far enough to be refused by name
 		codec.Map(c, &h.origin.Draws, codec.Uint[uint64], codec.Uint[uint32])
+	}
+	if h.level.Follows(model.Introductions) {
+		h.reference.Code(c)
+		codec.Bool(c, &h.waiting)
+	} else if c.Decoding() {
+		h.reference.current = true // If a second node has no later level either, there is no more to learn.
 	}
 }
 
@@ -105,24 +114,19 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 	keep := context.AfterFunc(ctx, c.close)
 	ours := hello{
 		level: c.level, store: m.config.Store, boot: m.boot, genesis: m.config.Genesis, origin: m.Origin(),
-		address: m.config.Address, purpose: why,
+		address: m.config.Address, purpose: why, reference: m.ownReference(),
 	}
 	if why == 0 {
 		c.Conn = tls.Server(c.socket, m.tls)
 	} else {
 		c.Conn, ours.dial = tls.Client(c.socket, m.tls), m.dials.Add(1)
 	}
-	theirs, err := c.exchange(&ours)
+	theirs, err := m.exchange(ctx, c, &ours)
 	if !keep() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())
 	}
 	if err == nil {
-		if err = m.matchOrigin(c.peer.Node, theirs.origin); err != nil {
-			m.refuse(c, Refusal{Foreign: true})
-		}
-	}
-	if err == nil {
-		err = m.compareLevels(c, ours.level, theirs.level)
+		err = m.compareHellos(c, &ours, theirs)
 	}
 	if err != nil {
 		c.close()
@@ -138,7 +142,14 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 	return c, nil
 }
 
-func (c *connection) exchange(ours *hello) (*hello, error) {
+func (m *Mesh) exchange(ctx context.Context, c *connection, ours *hello) (_ *hello, err error) {
+	if err := c.HandshakeContext(ctx); err != nil {
+		return nil, err
+	}
+	if c.peer.Node, err = pki.PeerNode(c.ConnectionState()); err != nil {
+		return nil, err
+	}
+	ours.waiting = !m.introduced(c.peer.Node)
 	if err := disk.WriteRecord(c, codec.Encode(ours)); err != nil {
 		return nil, err
 	}
@@ -146,17 +157,36 @@ func (c *connection) exchange(ours *hello) (*hello, error) {
 	if err != nil {
 		return nil, fmt.Errorf("no greeting: %v", err) //nolint:errorlint // a broken connection is not stored damage
 	}
-	if c.peer.Node, err = pki.PeerNode(c.ConnectionState()); err != nil {
-		return nil, err
-	}
 	theirs := new(hello)
 	if err := codec.Decode(record, theirs); err != nil {
 		return nil, fmt.Errorf("node %d: %w", c.peer.Node, err)
 	}
-	if theirs.genesis != ours.genesis {
-		return nil, fmt.Errorf("node %d has other shard counts or another founding policy than this node", c.peer.Node)
-	}
 	return theirs, nil
+}
+
+// compareHellos says why two nodes cannot link, and notes that for the status.
+func (m *Mesh) compareHellos(c *connection, ours, theirs *hello) error {
+	node := c.peer.Node
+	if theirs.genesis != ours.genesis {
+		m.refuse(c, Refusal{OtherSettings: true})
+		return fmt.Errorf("node %d has other shard counts or another founding policy than this node", node)
+	}
+	if err := m.matchOrigin(node, theirs.origin); err != nil {
+		m.refuse(c, Refusal{Foreign: true})
+		return err
+	}
+	if err := m.compareLevels(c, ours.level, theirs.level); err != nil {
+		return err
+	}
+	m.noteReference(node, theirs.reference)
+	if theirs.waiting {
+		m.refuse(c, Refusal{Waiting: true})
+		return fmt.Errorf("node %d has no roster, and waits for another node to confirm that this one was not removed", node)
+	}
+	if ours.waiting {
+		return fmt.Errorf("this node has no roster, and waits for another node to confirm that node %d was not removed", node)
+	}
+	return nil
 }
 
 // socket lies under TLS, which would otherwise make a system call for each

@@ -5,7 +5,7 @@
 // kept for a peer that is down. Bulk transfers open connections of their own.
 //
 // Both ends of a connection have the same feature level, and a node has a link to at most
-// one of the processes that claim to be another. See admission.go.
+// one of the processes that claim to be another. See admission.go, and introduction.go for a node without a roster.
 //
 // # Limits
 //

@@ -265,13 +265,13 @@ func TestANodeThatBeganEmptyKeepsTheOriginThatItMet(t *testing.T) {
 func TestAFormerStoreIsAdmittedOnlyAtItsNodesAddress(t *testing.T) {
 	known := claims{pinned: 2, former: []uint64{1}, address: "new:1", unlinkedAt: time.Now().Add(-time.Hour)}
 	for reachedAt, want := range map[string]bool{"": false, "old:1": false, "new:1": true} {
-		if got := known.admits(&connection{peer: Peer{Store: 1, Address: "new:1"}, reachedAt: reachedAt}, nil); got != want {
+		if got := known.admits(&connection{peer: Peer{Store: 1, Address: "new:1"}, reachedAt: reachedAt}, nil, true); got != want {
 			t.Errorf("reached at %q, it is admitted: %t", reachedAt, got)
 		}
 	}
 	wiped := &pipe{connection: &connection{peer: Peer{Store: 3, Address: "old:1"}, boot: 1}}
 	known.pinned, known.former = 3, []uint64{2, 1}
-	if !known.admits(&connection{peer: Peer{Store: 2, Address: "new:1"}, boot: 2}, wiped) {
+	if !known.admits(&connection{peer: Peer{Store: 2, Address: "new:1"}, boot: 2}, wiped, true) {
 		t.Error("a replaced machine with an empty disk keeps its replacement out")
 	}
 }

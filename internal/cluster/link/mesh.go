@@ -52,6 +52,8 @@ type Config struct {
 	// Learned hears of more of the Origin, before any message of the peer that knew it. It should store that.
 	Learned func(Origin)
 	Address string
+	// Referees is set only on a node without a roster, and lists the nodes that it knows of. See introduction.go.
+	Referees []uint64
 	// Level is the store's feature level, by default model.LevelMax.
 	Level model.Level
 	// Overtaken hears of a peer with a higher level that this build has. It should
@@ -86,12 +88,18 @@ type Mesh struct {
 	revoked map[uint64]bool
 	claims  map[uint64]*claims
 	level   model.Level
+	// references is nil unless this node is a newcomer.
+	references map[uint64]reference
+	currentAt  time.Time
 }
 
 // New returns a Mesh with no links.
 func New(config Config) *Mesh {
 	m := &Mesh{config: config, tls: config.Identity.TLS(), boot: rand.Uint64(), dialers: map[string]context.CancelFunc{}, revoked: map[uint64]bool{}}
 	m.claims, m.level = map[uint64]*claims{}, cmp.Or(config.Level, model.LevelMax)
+	if len(config.Referees) > 0 {
+		m.references = map[uint64]reference{}
+	}
 	m.tls.VerifyConnection = m.refuseRevoked
 	m.ctx, m.stop = context.WithCancel(context.Background())
 	m.pipes.Store(&map[uint64]*pipe{})
@@ -209,7 +217,7 @@ func (m *Mesh) displaced(c *connection) bool {
 	if p := m.pipe(c.peer.Node); p != nil {
 		return p.boot != c.boot
 	}
-	return m.claimsOf(c.peer.Node).replaced(c)
+	return m.claimsOf(c.peer.Node).replaced(c, m.isCurrent())
 }
 
 // adopt makes c the link to its peer, unless there is a better one.
@@ -223,14 +231,14 @@ func (m *Mesh) adopt(c *connection) {
 		return
 	}
 	known, rival := m.claimsOf(node), old == nil || old.boot != c.boot
-	if !known.admits(c, old) {
+	if !known.admits(c, old, m.isCurrent()) {
 		if rival {
-			known.noteRefusal(c, Refusal{})
+			known.noteRefusal(c, known.whyRefused(c))
 		}
 		c.close()
 		return
 	}
-	if known.refusal.Foreign || known.refusal.Outdated {
+	if why := known.refusal; why.Foreign || why.Outdated || why.OtherSettings || why.Waiting || known.refusedBoot == c.boot {
 		known.refusal, known.refusedUntil = Refusal{}, time.Time{} // it has been mended, or will be refused again
 	}
 	if rival && old != nil {

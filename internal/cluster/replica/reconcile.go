@@ -72,14 +72,14 @@ func (r *replica) voterChoice() *voterChoice {
 	h, members, behind := r.host, &r.handed.Members, r.behind()
 	keepsUp := func(id ID) bool { return h.keepsUp(r.group, id, behind) }
 	return &voterChoice{
-		plan: h.plan, planned: h.plan.Placement[r.group.name], voters: members.Voters, mayBeStale: !h.planIsCurrent(),
+		plan: h.plan, planned: h.plan.Placement[r.group.name], voters: members.Voters, mayBeStale: !h.PlanIsCurrent(),
 		ready:  slices.DeleteFunc(slices.Clone(members.Learners), func(id ID) bool { return !r.planned(id) || !keepsUp(id) }),
 		absent: slices.DeleteFunc(slices.Clone(members.Voters), keepsUp),
 	}
 }
 
-// planIsCurrent reports whether this node has applied all that the roster's leader last said it had.
-func (h *Host) planIsCurrent() bool {
+// PlanIsCurrent reports whether this node has applied all that the roster's leader last said it had.
+func (h *Host) PlanIsCurrent() bool {
 	g := h.groupByName[fsm.Roster]
 	if g.replica == nil || g.replica.trust() != Current || !h.served(g) {
 		return false

@@ -123,7 +123,8 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			if member.Voter || !roster.KeptEverywhere(group.Group) {
 				status.Replicas++
 			}
-			if stuck && member.Voter && (member.Trust == Recovering || member.Trust == BelowFloor) {
+			// A replica below its floor votes, so an election may still end its wait.
+			if stuck && member.Voter && (member.Trust == Recovering || member.Trust == BelowFloor && h.leaderless(h.groupByName[group.Group])) {
 				status.NeedsVouch = true
 			}
 		}

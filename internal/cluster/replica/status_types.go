@@ -107,9 +107,15 @@ type Refused struct {
 	// Addr is the address that it connects from or was reached at.
 	Addr string `json:"addr"`
 	// Outdated is true if its build lacks the cluster's feature level, and Foreign if it was founded with other nodes, or from
-	// another backup or restore. Otherwise it is a duplicate: another process, or another data directory, has the node's place.
+	// another backup or restore. Without any of these reasons it is a duplicate: another process, or another data directory, has the node's place.
 	Outdated bool `json:"outdated"`
 	Foreign  bool `json:"foreign"`
+	// OtherSettings is true if its configuration has other shard counts or another founding policy.
+	OtherSettings bool `json:"other_settings"`
+	// Waiting is true if it has no roster, and waits for a second node to confirm that this one was not removed.
+	Waiting bool `json:"waiting"`
+	// Elsewhere is the peer address of a duplicate with a new data directory, if that is not the node's.
+	Elsewhere string `json:"elsewhere,omitempty"`
 }
 
 // DiskSpace describes the file system of a node's data directory.
