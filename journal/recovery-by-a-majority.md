@@ -77,7 +77,7 @@ A later one is logged only with the news that the one after is committed, which 
 
 **Progress.** With one of five voters dead, each of the other four is answered by three. Floors sink to the longest log among them, and its holder can be elected.
 
-Feature level 3 has no fence. There A takes the answers of all the other voters, or of a leader that both have since followed.
+Feature level 3 has no fence. There A takes the [second answers](bugs/N01-old-disk-cleared-without-a-fence.md) of all the other voters, or the answer of a leader that both have since followed.
 
 ## The checks
 
