@@ -104,7 +104,7 @@ func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
 	})
 	l := r.found().startLoad()
 	l.advance(20)
-	r.awaitPin(2)
+	r.awaitPins()
 	r.kill(2)
 	old, oldPort := r.configs[2], r.ports[2]
 	r.ports[2] = newPort(t)
@@ -115,7 +115,7 @@ func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
 	r.awaitWhole()
 	l.advance(20)
 	l.stop()
-	r.awaitPin(2)
+	r.awaitPins()
 
 	linksLost.Store(0)
 	old.Listener, old.Logger = &tenancy{oldPort, make(chan struct{})}, old.Logger.With("old", true)
@@ -138,11 +138,13 @@ func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
 	l.check(0, 1, 2)
 }
 
-func (r *rig) awaitPin(i int) {
-	r.await("the store to be pinned", func() bool {
-		plan, err := roster.SetDead.Call(r.node(0), fsm.Roster, &roster.Node{}) // It changes nothing.
-		return err == nil && plan.Stores[roster.NodeID(i+1)].Current == r.node(i).engine.Load().store.ID
-	})
+func (r *rig) awaitPins() {
+	for i := range r.configs {
+		r.await("the store to be pinned", func() bool {
+			plan, err := roster.SetDead.Call(r.node(0), fsm.Roster, &roster.Node{}) // It changes nothing.
+			return err == nil && plan.Stores[roster.NodeID(i+1)].Current == r.node(i).engine.Load().store.ID
+		})
+	}
 }
 
 func TestTheLevelRisesOnlyWhenEveryNodeInTheRosterHasIt(t *testing.T) {

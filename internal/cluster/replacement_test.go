@@ -62,7 +62,7 @@ func TestANewMachineLinksWithNoRemovedNode(t *testing.T) {
 func TestAReplacedMachineWithAnEmptyDiskStaysRefused(t *testing.T) {
 	t.Parallel()
 	r := newRig(t).found()
-	r.awaitPin(2)
+	r.awaitPins()
 	r.kill(2)
 	old, oldPort := r.configs[2], r.ports[2]
 	r.ports[2] = newPort(t)
@@ -70,7 +70,7 @@ func TestAReplacedMachineWithAnEmptyDiskStaysRefused(t *testing.T) {
 	r.configs[2].DataDir, r.configs[2].Peers = filepath.Join(t.TempDir(), "data"), append(slices.Clone(old.Peers[:2]), moved)
 	r.start(2)
 	r.changeRoster(roster.Add, moved)
-	r.awaitPin(2)
+	r.awaitPins()
 	r.awaitWhole()
 	r.kill(2)
 
