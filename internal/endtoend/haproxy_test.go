@@ -48,7 +48,7 @@ func TestHAProxyNamesTheClientWithAndWithoutTLS(t *testing.T) {
 	must(t, err)
 	ports := map[string]string{"https": strings.TrimPrefix(first.Nodes[0].AnnounceURL, "http://"), "http": free[0]}
 	file, _ := serveTLS(t, dir, "announce", donor, fmt.Sprintf("plain_listen = '%s'\n", free[0]))
-	edit(t, file, file, "trusted_proxies = []", `trusted_proxies = ["127.0.0.1"]`)
+	edit(t, file, file, "trusted_proxies = []", "trusted_proxies = ['127.0.0.1']\nproxy_header = 'PROXY'")
 	s := newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
 	s.register(4, id20(1))
 

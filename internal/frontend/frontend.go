@@ -66,8 +66,9 @@ type Config struct {
 	Listen string
 	// TLS describes the HTTPS port, if any.
 	TLS *terminator.Config
-	// TrustedProxies are the only sources whose forwarding headers the plain port believes.
+	// TrustedProxies alone may name the client to the plain port, and must do so in ProxyHeader.
 	TrustedProxies []netip.Prefix
+	ProxyHeader    port.AddressSource
 	Layout         fsm.ShardMap
 	// Admission, if set, says whose announces a shard has memory for. It must not block.
 	Admission func(fsm.Group) model.Admission

@@ -20,7 +20,8 @@ type ports struct {
 
 func (p *ports) openPorts(config *Config, handler port.Handler, logger *slog.Logger) (err error) {
 	if config.Listen != "" {
-		if p.port, err = port.Listen(port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies}, handler); err != nil {
+		plain := port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader}
+		if p.port, err = port.Listen(plain, handler); err != nil {
 			return err
 		}
 	}

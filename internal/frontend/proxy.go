@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"errors"
 	"net/netip"
 	"slices"
 	"sync"
@@ -15,12 +16,13 @@ const proxyWarningEvery = 10 * time.Minute
 // proxyUnnamed is the fault of a proxy that nothing in a single request gives away.
 const proxyUnnamed port.ProxyFault = "many members announce from this one address, as behind a proxy or a published port that names no client"
 
+var errNoAddress = errors.New("address: the tracker's proxy did not pass it on; tell the staff")
+
 // reportProxyFault tells the operator of an announce whose address is probably a proxy's.
-// It is still counted, since a refusal would cost the member its bytes.
 func (s *Server) reportProxyFault(fault port.ProxyFault, from netip.Addr) {
 	s.metrics.proxyFaults.Inc()
 	s.proxyWarning.Do(func() {
-		s.logger.Warn("peers may be getting a proxy's address; see \"TLS and proxies\" in docs/install.md",
+		s.logger.Warn("peers may be refused, or get a proxy's address; see \"TLS and proxies\" in docs/install.md",
 			"cause", string(fault), "address", from.String())
 	})
 }

@@ -107,6 +107,9 @@ func (r *Remote) Close() {
 // Handler answers the requests that front-end nodes pass on. It must not be called after Close.
 func (s *Server) Handler() port.Handler { return s.serve }
 
+// Leased reports whether this node's copy of the directory was current within the last LeaseTime.
+func (s *Server) Leased() bool { return s.fresh.leased(time.Now()) }
+
 // State is what front-end nodes are told of this one.
 func (s *Server) State(inService bool) port.NodeState {
 	state := port.NodeState{Health: port.Ready, Yield: s.gate.Yield(), IdleCheckEvery: s.idleCheckEvery()}

@@ -93,6 +93,9 @@ func (s *Server) serve(x *port.Exchange) {
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
+	case x.ProxyFault == port.ProxySilent:
+		r.shown = errNoAddress
+		r.fail(outcomeMalformed, http.StatusBadRequest, errNoAddress.Error())
 	case x.Arrived.Add(-x.Delay).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)
 	case s.fresh.leased(x.Arrived) && r.known():

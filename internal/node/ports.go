@@ -60,11 +60,11 @@ func (p *process) announcePorts(settings *config.Announce) (frontend.Config, err
 	if err != nil {
 		return frontend.Config{}, fmt.Errorf("announce: %w", err)
 	}
-	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), Logger: p.logger, Metrics: p.metrics}
+	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), ProxyHeader: settings.ProxyHeader, Logger: p.logger, Metrics: p.metrics}
 	if secure != nil {
 		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
 			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,
-			TrustedProxies: settings.Proxies(), LogLevel: p.logLevel,
+			TrustedProxies: settings.Proxies(), ProxyHeader: settings.ProxyHeader, LogLevel: p.logLevel,
 		}
 	}
 	return ports, nil
@@ -75,7 +75,8 @@ func (n *node) serveFrontEnds(announces *frontend.Server) *uplink.Hub {
 	return uplink.NewHub(n.peerPort, uplink.HubConfig{
 		Certificate: n.identity.TLS().Certificates[0], Credential: n.directory.Credential, Handler: announces.Handler(), Logger: n.logger,
 		Barrier: func() error { return n.cluster.Barrier(fsm.Directory) },
-		State:   func() port.NodeState { return announces.State(n.cluster.InService()) },
+		Leased:  announces.Leased, Lease: frontend.LeaseTime,
+		State: func() port.NodeState { return announces.State(n.cluster.InService()) },
 	})
 }
 

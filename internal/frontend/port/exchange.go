@@ -34,7 +34,9 @@ type Exchange struct {
 	ProxyFault ProxyFault
 
 	remote    netip.Addr
-	opening   bool    // a header of the PROXY protocol may be next
+	opening   bool // a header of the PROXY protocol may be next
+	preface   preface
+	source    AddressSource
 	floods    *floods // nil if the port is in another process, which is told of limited
 	limited   bool
 	relayID   uint64
@@ -63,7 +65,7 @@ func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
 	x.Delay, x.floods, x.Location = 0, s.floods, x.Location[:0]
-	x.opening = s.trusts(x.remote)
+	x.opening, x.preface, x.source = s.trusts(x.remote), noPreface, s.config.ProxyHeader
 	return x
 }
 

@@ -9,18 +9,17 @@ import (
 // ProxyFault is a sign that the proxies in front of the port are set up wrongly.
 type ProxyFault string
 
-// The signs. A client can also cause the last two, by sending such a header itself.
+// The signs. A request with ProxySilent has no address, and must be refused. A client can also cause the last two, by sending such a header itself.
 const (
 	NoProxyFault   ProxyFault = ""
-	ProxySilent    ProxyFault = "a trusted proxy sent no address in X-Forwarded-For, X-Real-IP or a PROXY header"
+	ProxySilent    ProxyFault = "a trusted proxy did not name the client in the way that proxy_header says"
 	ProxyUntrusted ProxyFault = "the address forwarded a request, and is not in trusted_proxies"
 	ProxyDisagrees ProxyFault = "another header names a different client than the one that was believed"
 )
 
 // forwarding is what the headers of one request say about its client.
 type forwarding struct {
-	server  *Server
-	proxied bool // the connection is from a trusted proxy
+	server *Server
 
 	// listed is the last address in X-Forwarded-For that is not a trusted proxy's, or else
 	// the first. Whatever stands before that one was written by it.
@@ -53,26 +52,38 @@ func (f *forwarding) parseHeader(name, value []byte) {
 }
 
 // client returns the peer's address, or the proxy's if that names none.
-func (f *forwarding) client(remote netip.Addr) (netip.Addr, ProxyFault) {
-	addr := f.realIP
-	if f.hasList {
-		addr = f.listed
+func (f *forwarding) client(x *Exchange) (netip.Addr, ProxyFault) {
+	source, proxied := f.server.config.ProxyHeader, f.server.trusts(x.remote)
+	switch {
+	case x.preface == noPreface && !proxied:
+		return f.direct(x.remote)
+	case x.preface == namelessPreface, source.usesProxyProtocol() != (x.preface == namingPreface):
+		return x.remote, ProxySilent
+	case source == ProxyProtocol || !proxied:
+		return f.direct(x.remote)
 	}
-	named := f.hasList || f.hasRealIP
+	addr, other := f.listed, f.realIP
+	if source == RealIP {
+		addr, other = f.realIP, netip.Addr{} // home proxies write X-Forwarded-For
+	}
 	differs := func(other netip.Addr) bool { return other.IsValid() && other != addr && !f.server.trusts(other) }
 	switch {
-	case !f.proxied && (named || f.hint.IsValid()):
-		return remote, ProxyUntrusted
-	case !f.proxied:
-		return remote, NoProxyFault
 	case !addr.IsValid():
-		return remote, ProxySilent
-	case f.relayed:
+		return x.remote, ProxySilent
+	case f.relayed && source != RealIP:
 		return addr, ProxyUntrusted
-	case differs(f.realIP) || differs(f.hint):
+	case differs(other) || differs(f.hint):
 		return addr, ProxyDisagrees
 	}
 	return addr, NoProxyFault
+}
+
+// direct is client for a request whose headers are the client's own.
+func (f *forwarding) direct(remote netip.Addr) (netip.Addr, ProxyFault) {
+	if f.hasList || f.hasRealIP || f.hint.IsValid() {
+		return remote, ProxyUntrusted
+	}
+	return remote, NoProxyFault
 }
 
 func parseAddr(item []byte) netip.Addr {

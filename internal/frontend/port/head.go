@@ -37,7 +37,7 @@ func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 	if x.opening {
 		return false, nil
 	}
-	h := head{forwarding: forwarding{server: s, proxied: s.trusts(x.remote)}}
+	h := head{forwarding: forwarding{server: s}}
 	// RFC 9112 section 2.2 lets empty lines precede a request.
 	line, rest, found := cutLine(bytes.TrimLeft(x.in, "\r\n"))
 	if found {
@@ -62,7 +62,7 @@ func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 }
 
 func (h *head) finish(x *Exchange) *headError {
-	x.From, x.ProxyFault = h.client(x.remote)
+	x.From, x.ProxyFault = h.client(x)
 	if h.hosts > 1 || h.needsHost && h.hosts == 0 {
 		return errHost
 	}

@@ -48,8 +48,9 @@ type Config struct {
 	Listen string
 	// TLS is called before each handshake. It is nil for plain HTTP.
 	TLS func() *tlsserver.Identity
-	// TrustedProxies are the only sources whose forwarding headers and PROXY headers are believed.
+	// TrustedProxies alone may name the client, and must do so in ProxyHeader.
 	TrustedProxies []netip.Prefix
+	ProxyHeader    AddressSource
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.
 	ConnectionsMax int

@@ -155,7 +155,7 @@ func TestOnlyTrustedProxiesNameTheClient(t *testing.T) {
 
 	proxied := listen(t, Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("10.0.0.0/8")}}, echo)
 	for headers, want := range map[string]string{
-		"X-Real-IP: 192.0.2.1":                                     "192.0.2.1 /",
+		"X-Real-IP: 192.0.2.1":                                     "127.0.0.1 /",
 		"x-forwarded-for: 192.0.2.1":                               "192.0.2.1 /",
 		"X-Forwarded-For: forged, 192.0.2.9, 192.0.2.1, 10.0.0.2":  "192.0.2.1 /",
 		"X-Forwarded-For: 192.0.2.9\r\nX-Forwarded-For: 192.0.2.1": "192.0.2.1 /",

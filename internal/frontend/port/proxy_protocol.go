@@ -11,11 +11,17 @@ import (
 )
 
 // A connection from a trusted proxy may begin with one header of the PROXY protocol, in version 1 or 2 of
-// HAProxy's doc/proxy-protocol.txt. The connection then counts as coming from the address in that header, so
-// forwarding headers on it are believed only if that address is a trusted proxy too.
-//
-// The specification forbids guessing whether a header is there, because a stranger could then send one.
-// Here only a source that can already name any client is looked at. See journal/proxy-protocol.md.
+// HAProxy's doc/proxy-protocol.txt. It is believed only if the AddressSource says so, and is then required.
+// Otherwise it is still read, so that the refusal can name its cause. See journal/proxy-protocol.md.
+
+// preface is what a connection began with.
+type preface uint8
+
+const (
+	noPreface       preface = iota
+	namelessPreface         // a header that names nobody, or is not believed
+	namingPreface
+)
 
 const (
 	textSignature   = "PROXY "
@@ -108,8 +114,10 @@ func (x *Exchange) takeProxyHeader() error {
 	if err != nil || header.partial {
 		return err
 	}
-	if header.client.IsValid() {
-		x.remote = header.client.Unmap().WithZone("")
+	if header.client.IsValid() && x.source.usesProxyProtocol() {
+		x.remote, x.preface = header.client.Unmap().WithZone(""), namingPreface
+	} else if header.size > 0 {
+		x.preface = namelessPreface
 	}
 	x.in, x.opening = slices.Delete(x.in, 0, header.size), false
 	return nil

@@ -12,7 +12,10 @@ import (
 
 const forgedRequest = "GET /a HTTP/1.1\r\nHost: h\r\nX-Forwarded-For: 198.51.100.9\r\n\r\n"
 
-var behindProxy = Config{TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("10.0.0.0/8")}}
+var behindProxy = Config{
+	ProxyHeader:    ProxyProtocolThenForwardedFor,
+	TrustedProxies: []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32"), netip.MustParsePrefix("10.0.0.0/8")},
+}
 
 func binaryHeader(command, family byte, rest string) string {
 	return binarySignature + string([]byte{command, family, byte(len(rest) >> 8), byte(len(rest))}) + rest
@@ -26,9 +29,9 @@ var proxyHeaders = map[string]string{
 	"PROXY TCP6 2001:db8::1 ::1 1 2\r\n":      "2001:db8::1",
 	"PROXY TCP6 ::ffff:192.0.2.1 ::1 1 2\r\n": "192.0.2.1",
 	"PROXY TCP4 10.0.0.7 127.0.0.1 1 2\r\n":   "198.51.100.9",
-	"PROXY UNKNOWN\r\n":                       "198.51.100.9",
-	"":                                        "198.51.100.9",
-	binaryHeader(0x20, 0x11, ipv4Addresses):   "198.51.100.9",
+	"PROXY UNKNOWN\r\n":                       "127.0.0.1",
+	"":                                        "127.0.0.1",
+	binaryHeader(0x20, 0x11, ipv4Addresses):   "127.0.0.1",
 	binaryHeader(0x21, 0x11, ipv4Addresses):   "192.0.2.1",
 	binaryHeader(0x21, 0x11, ipv4Addresses+strings.Repeat("\x04\x00\x00", 1000)): "192.0.2.1",
 	binaryHeader(0x21, 0x21, "\x20\x01\x0d\xb8"+strings.Repeat("\x00", 32)):      "2001:db8::",

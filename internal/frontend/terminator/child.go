@@ -69,7 +69,9 @@ func listen() (*port.Forwarder, error) {
 		return nil, err
 	}
 	for deadline := time.Now().Add(portWaitMax); ; time.Sleep(portRetryEvery) {
-		forwarder, err := port.NewForwarder(port.Config{Listen: config.Listen, TLS: certificate.Identity, TrustedProxies: config.TrustedProxies})
+		forwarder, err := port.NewForwarder(port.Config{
+			Listen: config.Listen, TLS: certificate.Identity, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader,
+		})
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return forwarder, err
 		}

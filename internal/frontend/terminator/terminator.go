@@ -53,6 +53,7 @@ type Config struct {
 	Listen            string
 	CertFile, KeyFile string
 	TrustedProxies    []netip.Prefix
+	ProxyHeader       port.AddressSource
 	LogLevel          slog.Level
 }
 

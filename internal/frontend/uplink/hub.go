@@ -23,7 +23,10 @@ const (
 	linksPerNameMax = 8
 )
 
-var errUnknownToken = errors.New("the token is wrong or was revoked")
+var (
+	errUnknownToken = errors.New("the token is wrong or was revoked")
+	errCannotCheck  = errors.New("this node cannot check a token now")
+)
 
 // HubConfig describes a node to front-end nodes.
 type HubConfig struct {
@@ -32,9 +35,12 @@ type HubConfig struct {
 	// Credential looks a token up in the node's copy of the directory, and Barrier makes that current.
 	Credential func(directory.SecretHash) (directory.Credential, bool)
 	Barrier    func() error
-	Handler    port.Handler
-	State      func() port.NodeState
-	Logger     *slog.Logger
+	// Leased reports whether a barrier that began within the last Lease has succeeded. Links end when none has.
+	Leased  func() bool
+	Lease   time.Duration
+	Handler port.Handler
+	State   func() port.NodeState
+	Logger  *slog.Logger
 }
 
 // Link is an open connection from a front-end node.
@@ -98,6 +104,7 @@ func (h *Hub) accept(raw net.Conn) (taken bool) {
 func (h *Hub) serve(conn abrupt) {
 	defer conn.Close()
 	defer context.AfterFunc(h.ctx, func() { _ = conn.Close() })()
+	leasedUntil := time.Now().Add(h.config.Lease) // by the greeting's own barrier
 	link, err := h.identify(conn)
 	if err = h.endGreeting(conn, link, err); err != nil {
 		h.config.Logger.Debug("refused a front-end node", "from", conn.RemoteAddr(), "error", errors.Join(err, greet(conn, err.Error())))
@@ -106,6 +113,9 @@ func (h *Hub) serve(conn abrupt) {
 	if err = greet(conn, ""); err == nil {
 		err = port.ServeRemote(conn, h.config.Handler, func() (port.NodeState, error) {
 			_, err := h.nameOf(link.token)
+			if err == nil && !h.config.Leased() && time.Now().After(leasedUntil) {
+				err = errCannotCheck
+			}
 			return h.config.State(), err
 		})
 	}
@@ -127,7 +137,7 @@ func (h *Hub) identify(conn abrupt) (link Link, err error) {
 		return link, err
 	}
 	if h.config.Barrier() != nil {
-		return link, errors.New("this node cannot check a token now")
+		return link, errCannotCheck
 	}
 	link.token = directory.HashSecret(token)
 	link.Host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // it is a TCP address

@@ -22,6 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
 // byteOrderMark is what some editors put at the start of a file.
@@ -99,7 +100,8 @@ type Announce struct {
 	PlainListen string `toml:"plain_listen,omitempty" comment:"A second address that serves plain HTTP, where listen serves TLS."`
 	// TrustedProxies gives members behind a proxy their own addresses, a gain that was not measured. It is empty because
 	// anyone can send such a header. List the site's own proxies, if it has any. See journal/moving-in-rules.md.
-	TrustedProxies []Network `toml:"trusted_proxies" comment:"Addresses or networks, such as \"10.0.0.5\" or \"10.0.0.0/24\", whose connections may name the client in X-Forwarded-For or by the PROXY protocol."`
+	TrustedProxies []Network          `toml:"trusted_proxies" comment:"Addresses or networks, such as \"10.0.0.5\" or \"10.0.0.0/24\", that are proxies. They must name the client in proxy_header."`
+	ProxyHeader    port.AddressSource `toml:"proxy_header,commented" comment:"X-Forwarded-For, X-Real-IP, PROXY for the PROXY protocol, or PROXY+X-Forwarded-For for that behind a CDN."`
 }
 
 // Duration is a time.Duration written as in "30m".
@@ -176,8 +178,8 @@ func (n *Node) check() error {
 	if (zoned || n.Peer.Replicas != 0) && !n.Cluster.Level.Follows(model.Zones) {
 		return errors.New("peer: this cluster was founded without zones or founding_replicas; use lanternhold cluster add and lanternhold cluster replicas")
 	}
-	for name, port := range map[string]Port{"announce": n.Announce.Port, "api": n.API} {
-		if (port.TLSCertFile == "") != (port.TLSKeyFile == "") {
+	for name, public := range map[string]Port{"announce": n.Announce.Port, "api": n.API} {
+		if (public.TLSCertFile == "") != (public.TLSKeyFile == "") {
 			return fmt.Errorf("%[1]s.tls_cert_file and %[1]s.tls_key_file go together", name)
 		}
 	}
