@@ -93,7 +93,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"access add-token site --scopes read,feed", "lh_site_"}, {"access tokens", "site feed, read"}, {"access remove-token site", "ok: true"},
 		{"access log --last 1", "tokens.delete"},
 		{"access add-token brief --scopes read --expires-in 2d", "expires_at: 2027-01-17"},
-		{"access rotate-operator-token", "lh_operator_"}, {"access end-rotation", "ok: true"},
+		{"access rotate-operator-token", "lh_operator_"}, {"access end-rotation --abandon", "ok: true"},
 		{"change show 0123456789abcdef", "no changes under the id 0123456789abcdef"}, {"change undo 0123456789abcdef", "no changes"},
 		{"change reprice --from 2027-01-01T00:00:00Z --to 2027-01-02T00:00:00Z --dry-run", "members: 0"},
 		{"front-end add edge", "lh_frontend_"}, {"front-end list", "edge"}, {"front-end revoke edge", "everywhere:"}, {"front-end list", "front_ends: -"},

@@ -66,8 +66,8 @@ type accessCommand struct {
 	RemoveToken api.NameRef      `cmd:"" help:"End a site token."`
 	Log         api.LogListing   `cmd:"" help:"One page of the audit log."`
 
-	RotateOperatorToken api.Rotation `cmd:"" help:"Print a new token for the operator. For a day every node accepts it and the present one."`
-	EndRotation         api.None     `cmd:"" help:"End that overlap, once every node has restarted with the new token."`
+	RotateOperatorToken api.Rotation    `cmd:"" help:"Print a new token for the operator. For a day every node accepts it and the present one."`
+	EndRotation         api.RotationEnd `cmd:"" help:"End the old token now. Every node must have restarted with the new one."`
 }
 
 func (c *accessCommand) Run(ctx context.Context, parsed *kong.Context) error {

@@ -69,8 +69,8 @@ func (p *Principal) Can(scope Scope) bool {
 // the operations that are needed to repair a cluster.
 func (s *Service) Authenticate(token directory.SecretHash, offline bool) (*Principal, error) {
 	who, err := s.findHolder(token, offline)
-	if err == nil && token == s.operator && s.AdmitOperator != nil {
-		if err := s.AdmitOperator(offline); err != nil {
+	if err == nil && token == s.operator {
+		if err := s.CheckOwnToken(offline); err != nil {
 			return nil, err
 		}
 	}

@@ -32,7 +32,7 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 	func(c call, _ *None) (ClusterStatus, error) {
 		status, err := c.Cluster.Status()
 		policy, frontEnds := c.Directory.Policy(), c.frontEnds()
-		repairs := append(c.repairsFor(&status), frontEnds.repairs()...)
+		repairs := slices.Concat(c.repairsFor(&status), frontEnds.repairs(), c.rotationRepairs(&status))
 		return ClusterStatus{status, status.Tolerance(), c.Layout(), frontEnds, policy.FeatureLevel(), repairs}, err
 	}, offline)
 

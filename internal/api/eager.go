@@ -34,8 +34,8 @@ func (h *handler) serveEagerly(w http.ResponseWriter, r *http.Request, e endpoin
 		err = behind
 	} else if h.Directory.Changes() != changes {
 		return false
-	} else if token == h.operator && h.AdmitOperator != nil {
-		err = cmp.Or(h.AdmitOperator(false), err)
+	} else if token == h.operator {
+		err = cmp.Or(h.CheckOwnToken(false), err)
 	}
 	h.reply(w, r, response, err)
 	return true

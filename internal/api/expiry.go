@@ -1,13 +1,10 @@
 package api
 
 import (
-	"cmp"
 	"strings"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -35,38 +32,6 @@ func (c call) putExpiring(field, lifetime string, credentials ...directory.Crede
 	stored, _ := c.Directory.Credential(credentials[0].Hash) // it may have been replaced already
 	return stored.ExpiresAtMs, err
 }
-
-// IsOperator reports whether the principal came with the operator's token.
-func (p *Principal) IsOperator() bool { return p.Name == operatorName }
-
-// Rotation asks for a new token for the operator.
-type Rotation struct {
-	Overlap string `json:"overlap,omitempty" placeholder:"24h" help:"How long every node accepts both tokens."`
-}
-
-// The operations on the operator's token.
-var (
-	RotateOperatorToken = operation("operator_token.rotate", "POST /v1/operator-token/rotation", ScopeAdmin,
-		"Make a new token for the operator, who alone may ask. For a time every node accepts it and the one in this request, whichever its token_file holds.",
-		func(c call, r *Rotation) (issued Issued, err error) {
-			if !c.who.IsOperator() {
-				return issued, fsm.Refuse(fsm.Conflict, "send this with the operator's token, which is the one that it replaces")
-			}
-			issued = Issued{Name: operatorName, Token: c.newToken(directory.HolderOperator)}
-			issued.ExpiresAtMs, err = c.putExpiring("overlap", cmp.Or(r.Overlap, "24h"),
-				directory.Credential{Holder: directory.HolderOperator, Name: "new", Hash: directory.HashSecret(issued.Token)},
-				directory.Credential{Holder: directory.HolderOperator, Name: "old", Hash: c.who.token})
-			return issued, err
-		})
-	EndRotation = operation("operator_token.end_rotation", "DELETE /v1/operator-token/rotation", ScopeAdmin,
-		"End that time now. Each node then accepts only the token that it read from its token_file.",
-		func(c call, _ *None) (Done, error) {
-			if err := c.needRule(model.OperatorsTools); err != nil {
-				return done(err)
-			}
-			return done(do(c, directory.EndRotation, &codec.Empty{}))
-		})
-)
 
 func (s *Service) hasExpired(credential *directory.Credential) bool {
 	return credential.ExpiresAtMs != 0 && s.NowMs() >= credential.ExpiresAtMs

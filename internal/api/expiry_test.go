@@ -35,9 +35,14 @@ func TestOnlyTheOperatorRotatesItsToken(t *testing.T) {
 	s.wantAs(admin.Token, "POST /v1/operator-token/rotation", "", 409, "operator's token")
 	next := call(s, api.RotateOperatorToken, api.Rotation{Overlap: "1h"})
 	s.wantAs(next.Token, "GET /v1/staff", "", 200, "ada")
+	s.wantAs(next.Token, "DELETE /v1/operator-token/rotation", "", 409, "node 1")
 	s.wait(2)
 	s.wantAs(next.Token, "GET /v1/staff", "", 401, "expired")
-	s.want("GET /v1/staff", "", 200, "ada")
+	for _, route := range []string{"GET /v1/staff", "GET /v1/members/1", "POST /v1/cluster/vouch"} {
+		s.want(route, "", 401, "must restart with the operator's new token")
+	}
+	s.wantAs(admin.Token, "DELETE /v1/operator-token/rotation?abandon", "", 409, "ended for good")
+	s.wantAs(admin.Token, "GET /v1/cluster", "", 200, "Restart node 1")
 }
 
 func TestAReplacedOperatorTokenReadsNoMember(t *testing.T) {

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -133,7 +134,12 @@ func (h *handler) identify(r *http.Request, route *spec) (*Principal, error) {
 	if !given {
 		return nil, ErrUnknownToken
 	}
-	who, err := h.Authenticate(token, route.offline)
+	// An old copy of the directory still has removed admins, and a false vouch loses writes.
+	needsProof := route.offline && route.needs == ScopeAdmin && token != h.operator
+	who, err := h.Authenticate(token, route.offline && !needsProof)
+	if needsProof && errors.Is(err, fsm.ErrUnavailable) {
+		return nil, fmt.Errorf("%w: without a majority, this takes the token in this node's token_file", err)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	// AdmitOperator, if set, fails unless the cluster lets this node honour that token. With
 	// offline set it needs no quorum, and otherwise it is called after a barrier on the directory.
 	AdmitOperator func(offline bool) error
+	// SharesToken, if set, reports whether another node last started with that token too.
+	SharesToken func(node uint64) bool
 	// ConfigFile is this node's, for the repair commands that status shows.
 	ConfigFile string
 	// These serve GET /metrics, /v1/backup and /debug/pprof/.

@@ -20,7 +20,7 @@ func withToolRaces(races map[string]race) map[string]race {
 	// A change's id follows from its request and its key. This is the second of setUpTools.
 	undo := write{"POST /v1/changes/ab064bd0acf728b5/undo", ""}
 	correction, hook := write{"POST /v1/members/1/corrections", `{"upload":5,"reason":"r"}`}, write{"PUT /v1/webhooks/old", `{"url":"http://127.0.0.1:2"}`}
-	rotation, ending, noHook := write{"POST /v1/operator-token/rotation", ""}, write{"DELETE /v1/operator-token/rotation", ""}, write{"DELETE /v1/webhooks/old", ""}
+	rotation, ending, noHook := write{"POST /v1/operator-token/rotation", ""}, write{"DELETE /v1/operator-token/rotation?abandon", ""}, write{"DELETE /v1/webhooks/old", ""}
 	maps.Copy(races, map[string]race{
 		"an undo":          {first: undo, later: []write{{undo.route, `{"reason":"again"}`}, {"PATCH /v1/members/1", `{"up_percent":100,"name":"a"}`}}},
 		"a correction":     {first: correction, later: []write{{correction.route, `{"upload":-5,"reason":"r"}`}}},

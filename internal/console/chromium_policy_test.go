@@ -89,7 +89,8 @@ func TestAnImportIsTriedAndTheTokenRotatedInChromium(t *testing.T) {
 	if _, err := api.GetRules.Call(t.Context(), renewed, &api.None{}); err != nil {
 		t.Errorf("the new token is refused: %v", err)
 	}
-	c.visit("rotation-ended", "The rotation has ended", click("#end"))
+	c.visit("rotation-refused", "must first restart", click("#end"))
+	c.visit("rotation-ended", "The rotation is abandoned", click("#abandon"))
 	if _, err := api.GetRules.Call(t.Context(), renewed, &api.None{}); err == nil {
 		t.Error("a token that no node was given outlasts the rotation")
 	}

@@ -60,10 +60,17 @@ func (v *visit) previewImport() error {
 	return v.show("import", preview)
 }
 
+// RotationEndsAtMs is zero unless a rotation has yet to be ended.
+func (v *visit) RotationEndsAtMs() int64 { return v.service.RotationEndsAtMs() }
+
 func (v *visit) rotate() error {
-	if v.field("action") == "end" {
-		_, err := run(v, api.EndRotation, &api.None{})
-		return v.finish("The rotation has ended. Each node accepts only the token in its token_file.", err)
+	switch v.field("action") {
+	case "end":
+		_, err := run(v, api.EndRotation, &api.RotationEnd{})
+		return v.finish("The rotation has ended, and no node accepts the old token.", err)
+	case "abandon":
+		_, err := run(v, api.EndRotation, &api.RotationEnd{Abandon: true})
+		return v.finish("The rotation is abandoned. The old token stays, and no node accepts the new one.", err)
 	}
 	issued, err := run(v, api.RotateOperatorToken, &api.Rotation{Overlap: v.field("overlap")})
 	if err != nil {

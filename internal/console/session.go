@@ -85,6 +85,11 @@ func (v *visit) resume(offline bool) error {
 	if v.Who, err = v.service.Authenticate(session.Token, offline); err != nil {
 		return err
 	}
+	// Whoever has a withdrawn operator's token can make this node's seals.
+	if err := v.service.CheckOwnToken(offline); err != nil {
+		v.Who = nil
+		return err
+	}
 	if session.SignOuts < v.signOuts(v.Who) {
 		return api.ErrUnknownToken
 	}
@@ -142,6 +147,8 @@ func (v *visit) admit(token directory.SecretHash, link *pass) {
 	// With a quorum, a sign-out just made on another node must be known here first.
 	who, err := v.service.Authenticate(token, !v.service.Cluster.Ready())
 	switch {
+	case err == nil && errors.Is(v.service.CheckOwnToken(true), api.ErrUnknownToken):
+		v.askForToken(http.StatusServiceUnavailable, "This node takes no sign-ins until it has restarted with the operator's current token.")
 	case err == nil && link != nil && link.SignOuts < v.signOuts(who):
 		v.askForToken(http.StatusUnauthorized, linkExpired)
 	case err == nil && who.Role != "":

@@ -112,7 +112,7 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	})
 	n.token = n.newOperatorToken(token)
 	n.service = n.newService(token)
-	n.service.AdmitOperator = n.token.admit
+	n.service.AdmitOperator, n.service.SharesToken = n.token.admit, n.token.sharedWith
 	// Closing the cluster fails the workers' calls, so they end at once after it.
 	var workers sync.WaitGroup
 	defer workers.Wait()

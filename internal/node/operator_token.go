@@ -14,8 +14,7 @@ import (
 
 var errStaleToken = fmt.Errorf("this node's token_file holds a token that was replaced, or that the other nodes do not have: %w", api.ErrUnknownToken)
 
-// operatorToken is the token in this node's file. Once the cluster has admitted it, it is
-// honoured until the process ends, so that the nodes can change theirs one by one.
+// operatorToken is the token in this node's file. It is honoured from when the cluster admits it until it is replaced.
 type operatorToken struct {
 	node              *node
 	hash              directory.SecretHash
@@ -31,10 +30,12 @@ func (n *node) newOperatorToken(token string) *operatorToken {
 func (t *operatorToken) admit(offline bool) error {
 	n := t.node
 	switch {
-	case t.admitted.Load() || !new(n.directory.Policy()).Follows(model.OperatorTokens):
+	case !new(n.directory.Policy()).Follows(model.OperatorTokens):
 		return nil
 	case n.directory.TokenReplaced(t.hash):
 		return t.refuse()
+	case t.admitted.Load():
+		return nil
 	case !offline || n.cluster.Ready():
 		if err := t.present(); err != nil && !offline {
 			return err
@@ -50,7 +51,14 @@ func (t *operatorToken) admit(offline bool) error {
 func (t *operatorToken) present() error {
 	n := t.node
 	node, store := n.cluster.Identity()
-	answer, err := directory.PresentToken.Call(n.cluster, fsm.Directory, &directory.NodeToken{Node: node, Store: store, Hash: t.hash})
+	if err := n.cluster.Barrier(fsm.Directory); err != nil {
+		return err
+	}
+	present := directory.PresentToken
+	if n.service.HasIncomingToken() && new(n.directory.Policy()).Follows(model.RotatedTokens) {
+		present = directory.PresentRotatedToken
+	}
+	answer, err := present.Call(n.cluster, fsm.Directory, &directory.NodeToken{Node: node, Store: store, Hash: t.hash})
 	switch {
 	case err != nil:
 	case answer.Admitted:
@@ -69,10 +77,17 @@ func (t *operatorToken) refuse() error {
 	return errStaleToken
 }
 
-// presentSoon tells the cluster of the token even if nobody uses it here, since a change replaces the last one.
+// sharedWith implements api.Config.SharesToken.
+func (t *operatorToken) sharedWith(node uint64) bool { return t.node.directory.TokenOf(node) == t.hash }
+
+// presentOnce tells the cluster of the token even if nobody uses it here, since a change replaces the last one.
+func (t *operatorToken) presentOnce() (done bool) {
+	return t.admitted.Load() || new(t.node.directory.Policy()).Follows(model.OperatorTokens) && t.present() == nil
+}
+
 func (t *operatorToken) presentSoon(ctx context.Context) {
-	for sleep.For(ctx, t.node.period()) && !t.admitted.Load() {
-		if t.node.cluster.Ready() && new(t.node.directory.Policy()).Follows(model.OperatorTokens) && t.present() == nil {
+	for sleep.For(ctx, t.node.period()) {
+		if t.node.cluster.Ready() && t.presentOnce() {
 			return
 		}
 	}

@@ -45,7 +45,11 @@ func (n *node) answer(question []byte) ([]byte, error) {
 		if hub == nil {
 			return nil, nil // it will catch up before it takes a link
 		}
-		return nil, n.cluster.Barrier(fsm.Directory)
+		err := n.cluster.Barrier(fsm.Directory)
+		if err == nil {
+			n.token.presentOnce()
+		}
+		return nil, err
 	}
 	return nil, errors.New("the question's topic is unknown")
 }

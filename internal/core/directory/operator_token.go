@@ -71,6 +71,21 @@ var PresentToken = fsm.Command(170, func(d *Directory, at fsm.Stamp, token *Node
 	return d.operatorTokens.present(at.AtMs, *token), nil
 }).Since(model.Level3)
 
+// PresentRotatedToken is PresentToken for the token that a rotation has made, which a new data directory may bring in too.
+var PresentRotatedToken = fsm.Command(231, func(d *Directory, _ fsm.Stamp, token *NodeToken) (Admission, error) {
+	t := &d.operatorTokens
+	if t.replaced[token.Hash] {
+		return Admission{}, nil
+	}
+	last, known := t.byNode[token.Node]
+	delete(t.byNode, token.Node)
+	if known && last.Hash != token.Hash {
+		t.leave(last.NodeToken)
+	}
+	put(&t.byNode, token.Node, presentedToken{NodeToken: *token, Admission: Admission{true}})
+	return Admission{true}, nil
+}).Since(model.Level5)
+
 func (t *operatorTokens) present(atMs int64, token NodeToken) Admission {
 	if t.replaced[token.Hash] {
 		return Admission{}
@@ -133,4 +148,11 @@ func (d *Directory) TokenReplaced(hash SecretHash) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.operatorTokens.replaced[hash]
+}
+
+// TokenOf returns the token that a node last presented, unless that was replaced by then.
+func (d *Directory) TokenOf(node uint64) SecretHash {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.operatorTokens.byNode[node].Hash
 }
