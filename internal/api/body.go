@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -11,44 +12,96 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
 const (
 	// A body may be silent for bodyTimeout, and may fall that far behind bodyBytesPerSecMin.
 	bodyTimeout        = 10 * time.Second
 	bodyBytesPerSecMin = 256 << 10
-	// bodyBytesHeldMax bounds the large bodies that are in memory at once. A
-	// request past it is told to try again.
-	bodyBytesHeldMax = 256 << 20
+	// A body of up to freeBodyBytes is part of what its connection may cost.
+	freeBodyBytes = 4 << 10
+
+	// Working on a body takes up to about so much memory for each of its bytes and JSON values.
+	workPerByte, workPerValue = 3, 400
+	// workBytesMax is the most that one request counts for. Package trace bounds its parsers by itself.
+	workBytesMax = 224 << 20
+	// workWait is how long a body waits for memory to be worked on in. Clients wait 15 s for a reply.
+	workWait = 8 * time.Second
 )
 
-func (h *handler) readBody(w http.ResponseWriter, r *http.Request, bytesMax int64) (body []byte, release func(), err error) {
+// bodyClass is the memory for one class of bodies. held is for their bytes, which senders can keep waiting,
+// and work is for what is made of them, which is taken only once a body is whole.
+type bodyClass struct{ held, work *shares }
+
+// bodyClasses keeps imports from crowding reports out, and witness machines from crowding the site out.
+type bodyClasses struct{ small, large, largeOfWitnesses bodyClass }
+
+func newBodyClasses(budgetBytes int64) *bodyClasses {
+	work := newShares(max(512<<20, budgetBytes/8))
+	return &bodyClasses{
+		small: bodyClass{newShares(128 << 20), newShares(max(256<<20, budgetBytes/16))},
+		large: bodyClass{newShares(256 << 20), work}, largeOfWitnesses: bodyClass{newShares(128 << 20), work},
+	}
+}
+
+var errTooManyBodies = fmt.Errorf("%w: too many large requests at once", fsm.ErrUnavailable)
+
+// WithBody reads a request's body and passes it to use, within the principal's share of this node's memory.
+func (s *Service) WithBody(w http.ResponseWriter, r *http.Request, who *Principal, bytesMax int64, use func(body []byte) error) error {
 	size := r.ContentLength
 	switch coding := r.Header.Get("Content-Encoding"); {
 	case size == 0:
-		return nil, func() {}, nil
+		return use(nil)
 	case size > bytesMax:
-		return nil, nil, bodyError(&http.MaxBytesError{Limit: bytesMax})
+		return bodyError(&http.MaxBytesError{Limit: bytesMax})
 	case coding != "" && coding != "identity":
-		return nil, nil, &statusError{http.StatusUnsupportedMediaType, "Content-Encoding: send the body uncompressed"}
+		return &statusError{http.StatusUnsupportedMediaType, "Content-Encoding: send the body uncompressed"}
 	case size < 0:
 		size = bytesMax
 	}
 	source := &pacedBody{body: http.MaxBytesReader(w, r.Body, bytesMax), control: http.NewResponseController(w), dueAt: time.Now()}
-	// A body that proves small is free, whatever its header said, so that imports
-	// cannot crowd witness reports out.
-	if body, err = io.ReadAll(io.LimitReader(source, jsonBodyBytesMax+1)); err != nil || len(body) <= jsonBodyBytesMax {
-		return body, func() {}, bodyError(err)
+	body, err := readOn(nil, source, min(size, freeBodyBytes))
+	if err != nil {
+		return err
 	}
-	if !h.bodies.TryAcquire(size) {
-		return nil, nil, fmt.Errorf("%w: too many large requests at once", fsm.ErrUnavailable)
+	if len(body) <= freeBodyBytes {
+		return use(body)
 	}
-	buffer := bytes.NewBuffer(slices.Grow(body, int(max(0, r.ContentLength))))
-	if _, err = buffer.ReadFrom(source); err != nil {
-		h.bodies.Release(size)
-		return nil, nil, bodyError(err)
+	// A body that proves small counts as that, whatever its header said.
+	class, classBytesMax := s.bodies.small, min(size, jsonBodyBytesMax)
+	for {
+		release := class.held.tryTake(who.Name, classBytesMax)
+		if release == nil {
+			return errTooManyBodies
+		}
+		defer release()
+		if body, err = readOn(body, source, classBytesMax); err != nil {
+			return err
+		}
+		if int64(len(body)) <= classBytesMax {
+			break
+		}
+		if class, classBytesMax = s.bodies.large, size; who.host != 0 {
+			class = s.bodies.largeOfWitnesses
+		}
 	}
-	return buffer.Bytes(), func() { h.bodies.Release(size) }, nil
+	waiting, cancel := context.WithTimeout(r.Context(), workWait)
+	defer cancel()
+	release := class.work.take(waiting, who.Name, min(workBytesMax, workPerByte*int64(len(body))+workPerValue*int64(trace.ValuesAtMost(body))))
+	if release == nil {
+		return errTooManyBodies
+	}
+	defer release()
+	return use(body)
+}
+
+// readOn appends to body until the source ends, or body has one byte more than bytesMax.
+func readOn(body []byte, source io.Reader, bytesMax int64) ([]byte, error) {
+	rest := bytesMax + 1 - int64(len(body))
+	buffer := bytes.NewBuffer(slices.Grow(body, int(rest)+bytes.MinRead))
+	_, err := buffer.ReadFrom(io.LimitReader(source, rest))
+	return buffer.Bytes(), bodyError(err)
 }
 
 // pacedBody fails once its sender is silent or too slow, whatever length it declared.

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -17,6 +18,8 @@ const (
 	LinesMax = 100_000
 	// LinesBytesMax limits their size.
 	LinesBytesMax = 64 << 20
+	// These limit the JSON values of a line and of a request.
+	lineValuesMax, valuesMax = 500_000, 4_000_000
 )
 
 // Lines is a body of trace lines.
@@ -26,6 +29,9 @@ type Lines struct {
 
 // read passes each line to take, which must not keep it.
 func (l *Lines) read(job interface{ Yield() }, take func(*trace.Line) error) error {
+	if err := l.checkValues(); err != nil {
+		return err
+	}
 	count := 0
 	for line, err := range trace.Lines(bytes.NewReader(l.Body)) {
 		job.Yield()
@@ -38,6 +44,21 @@ func (l *Lines) read(job interface{ Yield() }, take func(*trace.Line) error) err
 		}
 		if err := take(line); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkValues comes before any parsing, which takes hundreds of bytes for each value.
+func (l *Lines) checkValues() error {
+	if trace.ValuesAtMost(l.Body) <= lineValuesMax {
+		return nil
+	}
+	var number, total int
+	for line := range bytes.Lines(l.Body) {
+		values := trace.ValuesAtMost(line)
+		if number, total = number+1, total+values; values > lineValuesMax || total > valuesMax {
+			return &trace.Error{Line: number, Problem: fmt.Sprintf("a line may have at most %d JSON values, and a request %d", lineValuesMax, valuesMax)}
 		}
 	}
 	return nil

@@ -77,3 +77,63 @@ func TestLargeBodiesDoNotCrowdSmallOnesOut(t *testing.T) {
 		t.Errorf("a small import got %d", got)
 	}
 }
+
+// stall sends the start of a request, and passes the first line of any answer on.
+func (s site) stall(start string, answers chan<- string) {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.Cleanup(func() { _ = conn.Close() })
+	go func() {
+		_, _ = fmt.Fprint(conn, start) // a failure shows in the answer
+		line, _ := bufio.NewReader(conn).ReadString('\n')
+		answers <- line
+	}()
+}
+
+func TestOneTokensStalledBodiesKeepNoOthersOut(t *testing.T) {
+	s := start(t)
+	machine, err := s.Client.AddWitnessHost(t.Context(), "w")
+	if err != nil {
+		t.Fatal(err)
+	}
+	site := call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"manage"}}).Token
+	for path, token := range map[string]string{"/v1/witness/events": machine, "/v1/import": site} {
+		answers := make(chan string, 9)
+		for range cap(answers) {
+			s.stall(fmt.Sprintf("POST %s HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%300000s", path, token, 32<<20, ""), answers)
+		}
+		if first := <-answers; !strings.Contains(first, "503") {
+			t.Fatalf("%s past its token's share got %q", path, first)
+		}
+		s.want("POST /v1/import", strings.Repeat(memberLine(3), 9000), 200, "")
+	}
+}
+
+func TestTooManyValuesAreRefusedBeforeTheyAreParsed(t *testing.T) {
+	s := start(t)
+	with := func(values int) string {
+		return strings.Replace(memberLine(3), "{", `{"more":[`+strings.Repeat("0,", values)+"0],", 1)
+	}
+	s.want("POST /v1/import", with(100_000), 200, "")
+	s.want("POST /v1/import", "\n"+with(500_000), 400, "line 2: a line may have at most 500000 JSON values")
+	s.want("POST /v1/import", strings.Repeat(with(100_000), 41), 400, "line 40")
+}
+
+func TestAStrangerCanMakeANodeHoldLittle(t *testing.T) {
+	s, answers := start(t), make(chan string)
+	const form = "POST /console/sign-in HTTP/1.1\r\nHost: node\r\nConnection: close\r\nContent-Type: application/x-www-form-urlencoded\r\nContent-Length: %d\r\n\r\n%s"
+	padded := "token=" + apitest.Token + "&padding=" + strings.Repeat("x", 20<<10)
+	for request, want := range map[string]string{
+		fmt.Sprintf(form, len(padded), padded):                                                                                "401",
+		fmt.Sprintf(form, 1000, padded[:1000]):                                                                                "303",
+		"GET /healthz HTTP/1.1\r\nHost: node\r\n" + strings.Repeat("a:\n", 2000) + "\r\n":                                     "400",
+		"GET /healthz HTTP/1.1\r\nHost: node\r\n" + strings.Repeat("Padding: "+strings.Repeat("x", 100)+"\r\n", 100) + "\r\n": "200",
+	} {
+		s.stall(request, answers)
+		if got := <-answers; !strings.Contains(got, want) {
+			t.Errorf("%.150q got %q, and not %s", request, got, want)
+		}
+	}
+}

@@ -106,7 +106,7 @@ type call struct {
 
 // newCall returns a call, which must leave once its reply is sent.
 func (s *Service) newCall(who *Principal) call {
-	return call{Service: s, who: who, awaited: func() bool { return true }, stay: &stay{rooms: s.rooms}}
+	return call{Service: s, who: who, awaited: func() bool { return true }, stay: &stay{rooms: s.rooms, holder: who.Name}}
 }
 
 // Run runs the operation on this node for a principal from Service.Authenticate.

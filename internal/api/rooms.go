@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"sync/atomic"
@@ -25,19 +26,16 @@ const (
 // roomWait is how long a read waits for a place.
 const roomWait = 2 * time.Second
 
-type room struct {
-	places     chan struct{}
-	waiting    atomic.Int32
-	waitingMax int32
-}
+// room's places and those of its queue are both shared out, so that one token's stalled readers keep no other's out.
+type room struct{ places, queue *shares }
 
 type rooms [roomKinds]room
 
 func newRooms() *rooms {
 	all := new(rooms)
-	// Those that wait for the bulk room hold a page meanwhile, so they are fewer than the pages.
-	for kind, size := range map[roomKind]struct{ places, waiting int32 }{rowsRoom: {256, 2048}, pagesRoom: {32, 1024}, streamRoom: {8, 64}, bulkRoom: {2, 12}} {
-		all[kind].places, all[kind].waitingMax = make(chan struct{}, size.places), size.waiting
+	// These are what one token can have, which is half. Those that wait for the bulk room hold a page meanwhile, so they are fewer than the pages.
+	for kind, size := range map[roomKind]struct{ places, waiting int64 }{rowsRoom: {256, 2048}, pagesRoom: {24, 1024}, streamRoom: {8, 64}, bulkRoom: {2, 12}} {
+		all[kind] = room{newShares(2 * size.places), newShares(2 * size.waiting)}
 	}
 	return all
 }
@@ -57,35 +55,38 @@ var errCrowded = fmt.Errorf("%w: too many large replies are being made at once",
 
 // stay is the places that one read holds.
 type stay struct {
-	rooms *rooms
-	held  [roomKinds]atomic.Bool
+	rooms  *rooms
+	holder string
+	held   [roomKinds]atomic.Pointer[func()] // what gives each back
 }
 
 // enter takes a place in a room, unless the read has one. Any of the read's goroutines may call it.
 func (s *stay) enter(kind roomKind) error {
 	r := &s.rooms[kind]
-	if kind == noRoom || s.held[kind].Load() {
+	if kind == noRoom || s.held[kind].Load() != nil {
 		return nil
 	}
-	defer r.waiting.Add(-1)
-	if r.waiting.Add(1) > r.waitingMax {
+	leaveQueue := r.queue.tryTake(s.holder, 1)
+	if leaveQueue == nil {
 		return errCrowded
 	}
-	select {
-	case r.places <- struct{}{}:
-	case <-time.After(roomWait):
+	defer leaveQueue()
+	waiting, cancel := context.WithTimeout(context.Background(), roomWait)
+	defer cancel()
+	release := r.places.take(waiting, s.holder, 1)
+	if release == nil {
 		return errCrowded
 	}
-	if s.held[kind].Swap(true) {
-		<-r.places
+	if !s.held[kind].CompareAndSwap(nil, &release) {
+		release()
 	}
 	return nil
 }
 
 func (s *stay) leave() {
 	for kind := range s.held {
-		if s.held[kind].Swap(false) {
-			<-s.rooms[kind].places
+		if release := s.held[kind].Swap(nil); release != nil {
+			(*release)()
 		}
 	}
 }

@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -26,7 +24,7 @@ const (
 // Server returns the server of the API port. The console answers under
 // /console/, with its own sign-in.
 func (s *Service) Server(console http.Handler) *http.Server {
-	h := &handler{Service: s, bodies: semaphore.NewWeighted(bodyBytesHeldMax)}
+	h := &handler{s}
 	mux := http.NewServeMux()
 	methods := map[string][]string{}
 	for _, e := range endpoints() {
@@ -44,7 +42,7 @@ func (s *Service) Server(console http.Handler) *http.Server {
 		Handler: mux, ReadHeaderTimeout: headerTimeout, ReadTimeout: headerTimeout + bodyTimeout, WriteTimeout: writeTimeout,
 		IdleTimeout: idleTimeout, MaxHeaderBytes: headerBytesMax, ErrorLog: slog.NewLogLogger(s.Logger.Handler(), slog.LevelDebug),
 	}
-	apiport.Limit(server, apiport.ConnectionsMax())
+	apiport.Limit(server, apiport.ConnectionsWithin(s.BudgetBytes))
 	return server
 }
 
@@ -89,10 +87,7 @@ func CheckAwaited(r *http.Request) error {
 	return nil
 }
 
-type handler struct {
-	*Service
-	bodies *semaphore.Weighted
-}
+type handler struct{ *Service }
 
 func (h *handler) serve(w http.ResponseWriter, r *http.Request, e endpoint) {
 	route := e.describe()
@@ -104,15 +99,13 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request, e endpoint) {
 		h.fail(w, r, err)
 		return
 	}
-	body, release, err := h.readBody(w, r, route.bodyBytesMax)
-	if err != nil {
-		h.fail(w, r, err)
-		return
-	}
-	defer release()
 	c := h.newCall(who)
 	defer c.leave()
-	response, err := e.answer(c, r, body)
+	var response any
+	err = h.WithBody(w, r, who, route.bodyBytesMax, func(body []byte) (err error) {
+		response, err = e.answer(c, r, body)
+		return err
+	})
 	h.reply(w, r, response, err)
 }
 

@@ -71,6 +71,8 @@ type Config struct {
 	NoteBackup func()
 	// Outboxes, if set, has reads of totals wait for the announces that are on their way.
 	Outboxes *OutboxWatch
+	// BudgetBytes is this node's memory budget, or zero if it has none.
+	BudgetBytes int64
 	// NowMs tells the time. The default is the system clock.
 	NowMs func() int64
 }
@@ -80,6 +82,7 @@ type Service struct {
 	Config
 	operator   directory.SecretHash
 	rooms      *rooms
+	bodies     *bodyClasses
 	down       *sync.Map                         // see reader
 	lastCounts []atomic.Pointer[convictionCount] // by member shard
 	files      witnessFiles
@@ -101,7 +104,7 @@ func New(config Config) *Service {
 	}
 	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
 		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
-		erasedThrough: new(atomic.Uint64), repairs: new(repairWatch)}
+		erasedThrough: new(atomic.Uint64), repairs: new(repairWatch), bodies: newBodyClasses(config.BudgetBytes)}
 }
 
 // fanOutMax bounds the calls that one request has in flight.

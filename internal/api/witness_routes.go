@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -136,11 +134,11 @@ const (
 // witnessFiles is how a node hands out torrent files.
 type witnessFiles struct {
 	kept   *memo.Cache[[]byte]
-	served *semaphore.Weighted
+	served *shares
 }
 
 func newWitnessFiles() witnessFiles {
-	return witnessFiles{memo.New[[]byte](fileBytesKeptMax, fileReadsMax), semaphore.NewWeighted(fileBytesServedMax)}
+	return witnessFiles{memo.New[[]byte](fileBytesKeptMax, fileReadsMax), newShares(fileBytesServedMax)}
 }
 
 var witnessTorrent = operation("witness.torrent", "GET /v1/witness/torrents/{info_hash}", ScopeWitness, "A torrent's bencoded info dictionary.",
@@ -156,11 +154,12 @@ var witnessTorrent = operation("witness.torrent", "GET /v1/witness/torrents/{inf
 		if err != nil {
 			return nil, err
 		}
-		if !c.files.served.TryAcquire(int64(len(info))) {
+		release := c.files.served.tryTake(c.who.Name, int64(len(info)))
+		if release == nil {
 			return nil, fmt.Errorf("%w: too many torrent files are being sent", fsm.ErrUnavailable)
 		}
 		return http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-			defer c.files.served.Release(int64(len(info)))
+			defer release()
 			writeBody(w, http.StatusOK, typeBinary, info)
 		}), nil
 	}, replies(typeBinary))

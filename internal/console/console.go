@@ -85,11 +85,11 @@ func New(service *api.Service) http.Handler {
 	// These work without a quorum, which is when the cluster page is needed most.
 	mux.Handle("GET /console/cluster", c.signedIn((*visit).cluster, true))
 	mux.Handle("POST /console/sign-out", c.signedIn((*visit).signOut, true))
-	mux.HandleFunc("GET "+signInPath, c.signInPage)
-	mux.HandleFunc("POST "+signInPath, c.signIn)
+	mux.Handle("GET "+signInPath, http.MaxBytesHandler(http.HandlerFunc(c.signInPage), 0))
+	mux.Handle("POST "+signInPath, http.MaxBytesHandler(http.HandlerFunc(c.signIn), signInBytesMax))
 	mux.Handle("GET /console/static/{file}", http.StripPrefix(home, http.FileServerFS(files)))
 
-	protected := limitBodies(http.NewCrossOriginProtection().Handler(mux))
+	protected := http.NewCrossOriginProtection().Handler(mux)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Content-Security-Policy", contentPolicy)
 		w.Header().Set("X-Content-Type-Options", "nosniff")
@@ -133,16 +133,19 @@ type visit struct {
 
 func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.takeNotice(w, r), Failed: failedFormOf(r)}
 		if r.Method == http.MethodGet {
 			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages}
 		}
 		err := v.resume(offline)
 		if err == nil {
-			v.Rules, err = run(v, api.GetRules, &api.None{})
-		}
-		if err == nil {
-			err = handle(v)
+			err = v.withForm(func() (err error) {
+				if v.Rules, err = run(v, api.GetRules, &api.None{}); err != nil {
+					return err
+				}
+				return handle(v)
+			})
 		}
 		switch {
 		case errors.Is(err, api.ErrUnknownToken):

@@ -1,9 +1,10 @@
 package console
 
 import (
+	"bytes"
+	"crypto/hmac"
 	"io"
 	"net/http"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -13,18 +14,26 @@ const (
 	importPath = "/console/import"
 	// importBytesMax is under the 32 MiB past which net/http would put the passkeys in a temporary file.
 	importBytesMax = 24 << 20
-	importTimeMax  = 2 * time.Minute
+	// signInBytesMax is all that a stranger can make the console hold. It has room for the longest token, escaped.
+	signInBytesMax = 16 << 10
 )
 
-// limitBodies bounds every form. Only an import's is large, and that is read only for a session that may import.
-func limitBodies(pages http.Handler) http.Handler {
-	small, large := http.MaxBytesHandler(pages, formBytesMax), http.MaxBytesHandler(pages, importBytesMax)
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.URL.Path == importPath {
-			large.ServeHTTP(w, r)
-		} else {
-			small.ServeHTTP(w, r)
+// withForm reads a signed-in visitor's form within its share of the node's memory, and calls handle if the form is that session's.
+func (v *visit) withForm(handle func() error) error {
+	if v.r.Method != http.MethodPost {
+		v.r.Body = http.NoBody
+		return handle()
+	}
+	bytesMax := int64(formBytesMax)
+	if v.Path == importPath {
+		bytesMax = importBytesMax
+	}
+	return v.service.WithBody(v.w, v.r, v.Who, bytesMax, func(body []byte) error {
+		v.r.Body = io.NopCloser(bytes.NewReader(body))
+		if !hmac.Equal([]byte(v.r.PostFormValue("csrf")), []byte(v.CSRF)) {
+			return fsm.Refuse(fsm.Forbidden, "This form is from another session. Reload the page and try again.")
 		}
+		return handle()
 	})
 }
 
@@ -36,8 +45,6 @@ func (v *visit) admitUpload() error {
 	if v.r.ContentLength > importBytesMax {
 		return fsm.Refuse(fsm.Invalid, "This page takes %d MiB. Use lanternhold import --dry-run for a larger file.", importBytesMax>>20)
 	}
-	// Without support for deadlines the server's own still holds.
-	_ = http.NewResponseController(v.w).SetReadDeadline(time.Now().Add(importTimeMax))
 	return nil
 }
 

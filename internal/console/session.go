@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 const (
@@ -71,8 +71,7 @@ func SignInURL(apiURL, operatorToken string) string {
 	return strings.TrimRight(apiURL, "/") + signInPath + "?ticket=" + ticket
 }
 
-// resume finds who the visit's cookie belongs to and, for a form, checks that it
-// came from one of that session's pages.
+// resume finds who the visit's cookie belongs to.
 func (v *visit) resume(offline bool) error {
 	cookie, err := v.r.Cookie(cookieName)
 	if err != nil {
@@ -95,12 +94,7 @@ func (v *visit) resume(offline bool) error {
 	}
 	v.CSRF = v.seals.sign("form", cookie.Value)
 	if v.Path == importPath {
-		if err := v.admitUpload(); err != nil {
-			return err
-		}
-	}
-	if v.r.Method == http.MethodPost && !hmac.Equal([]byte(v.r.PostFormValue("csrf")), []byte(v.CSRF)) {
-		return fsm.Refuse(fsm.Forbidden, "This form is from another session. Reload the page and try again.")
+		return v.admitUpload()
 	}
 	return nil
 }
@@ -183,6 +177,6 @@ func (v *visit) setCookie(value string, seconds int) {
 	http.SetCookie(v.w, &http.Cookie{
 		Name: cookieName, Value: value, Path: home, MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteLaxMode,
 		// Anyone may send these headers, but all that they can do is tighten the cookie.
-		Secure: v.r.TLS != nil || v.r.Header.Get("X-Forwarded-Proto") == "https" || strings.HasPrefix(v.r.Header.Get("Origin"), "https://"),
+		Secure: apiport.UsesTLS(v.r) || v.r.Header.Get("X-Forwarded-Proto") == "https" || strings.HasPrefix(v.r.Header.Get("Origin"), "https://"),
 	})
 }

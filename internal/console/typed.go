@@ -31,6 +31,7 @@ func (v *visit) isOwnForm() bool {
 	if v.Path == importPath {
 		return false // a file cannot be offered again, so a refused one is not read
 	}
+	v.r.Body = http.MaxBytesReader(v.w, v.r.Body, signInBytesMax) // if it is still unread, nobody is known to have sent it
 	session, err := v.r.Cookie(cookieName)
 	return v.r.Method == http.MethodPost && err == nil && hmac.Equal([]byte(v.r.PostFormValue("csrf")), []byte(v.seals.sign("form", session.Value)))
 }

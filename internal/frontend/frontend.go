@@ -69,7 +69,9 @@ type Config struct {
 	// TrustedProxies alone may name the client to the plain port, and must do so in ProxyHeader.
 	TrustedProxies []netip.Prefix
 	ProxyHeader    port.AddressSource
-	Layout         fsm.ShardMap
+	// BudgetBytes is port.Config's.
+	BudgetBytes int64
+	Layout      fsm.ShardMap
 	// Admission, if set, says whose announces a shard has memory for. It must not block.
 	Admission func(fsm.Group) model.Admission
 	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.

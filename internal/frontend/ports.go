@@ -20,7 +20,7 @@ type ports struct {
 
 func (p *ports) openPorts(config *Config, handler port.Handler, logger *slog.Logger) (err error) {
 	if config.Listen != "" {
-		plain := port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader}
+		plain := port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader, BudgetBytes: config.BudgetBytes}
 		if p.port, err = port.Listen(plain, handler); err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -14,10 +15,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
+	"github.com/lanternhold/lanternhold/internal/node/budget"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
-const monitorTimeout = 10 * time.Second
+const (
+	monitorTimeout        = 10 * time.Second
+	monitorHeaderBytesMax = 16 << 10
+)
 
 // FrontEnd is the settings of a front-end node, which holds no shards and writes no files.
 type FrontEnd struct {
@@ -31,6 +36,7 @@ type FrontEnd struct {
 // RunFrontEnd serves until ctx ends.
 func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
 	p := newProcess(slog.LevelInfo)
+	p.budgetBytes = int64(budget.Find(os.DirFS("/"), 0))
 	ports, err := p.announcePorts(&settings.Announce)
 	if err != nil {
 		return err
@@ -53,11 +59,11 @@ func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
 			http.Error(w, "this front-end node cannot get announces acknowledged; its log says why", http.StatusServiceUnavailable)
 		}
 	})
-	monitor := &http.Server{Handler: routes, ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout}
-	apiport.Limit(monitor, apiport.ConnectionsMax())
+	monitor := &http.Server{Handler: routes, ReadTimeout: monitorTimeout, WriteTimeout: monitorTimeout, MaxHeaderBytes: monitorHeaderBytesMax}
+	apiport.Limit(monitor, apiport.ConnectionsWithin(p.budgetBytes))
 	defer context.AfterFunc(ctx, func() { _ = monitor.Close() })()
 	p.logger.Info("serving", "announce", settings.Announce.Listen, "monitor", settings.Monitor)
-	if err := monitor.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	if err := monitor.Serve(apiport.Listener{Listener: listener}); !errors.Is(err, http.ErrServerClosed) {
 		return fmt.Errorf("monitor: %w", err)
 	}
 	p.logger.Info("stopping")

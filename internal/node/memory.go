@@ -24,6 +24,7 @@ func (n *node) keepBudget() (stop func()) {
 	if bytes == budget.None {
 		bytes = 0
 	}
+	n.budgetBytes = int64(bytes)
 	n.memory = func() replica.Memory {
 		reading := keeper.Reading()
 		return replica.Memory{MemoryNeededBytes: reading.NeededBytes, MemoryBudgetBytes: bytes, Admits: reading.Admits}

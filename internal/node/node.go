@@ -45,10 +45,12 @@ type process struct {
 	logLevel slog.Level
 	logger   *slog.Logger
 	metrics  *prometheus.Registry
+	// budgetBytes is zero if the system tells no limit.
+	budgetBytes int64
 }
 
 func newProcess(level slog.Level) process {
-	p := process{level, slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), prometheus.NewRegistry()}
+	p := process{logLevel: level, logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), metrics: prometheus.NewRegistry()}
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return p
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -48,6 +49,7 @@ func (n *node) newService(token string) *api.Service {
 		AskNodes:     n.asker(topicAnnounces),
 		AskFrontEnds: n.asker(topicFrontEnds),
 		AskToCatchUp: n.asker(topicCatchUp),
+		BudgetBytes:  n.budgetBytes,
 		Pin:          n.identity.Pin(),
 		Admission:    n.cluster.Admission,
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
@@ -60,11 +62,14 @@ func (p *process) announcePorts(settings *config.Announce) (frontend.Config, err
 	if err != nil {
 		return frontend.Config{}, fmt.Errorf("announce: %w", err)
 	}
-	ports := frontend.Config{Listen: settings.Listen, TrustedProxies: settings.Proxies(), ProxyHeader: settings.ProxyHeader, Logger: p.logger, Metrics: p.metrics}
+	ports := frontend.Config{
+		Listen: settings.Listen, TrustedProxies: settings.Proxies(), ProxyHeader: settings.ProxyHeader,
+		BudgetBytes: p.budgetBytes, Logger: p.logger, Metrics: p.metrics,
+	}
 	if secure != nil {
 		ports.Listen, ports.TLS = settings.PlainListen, &terminator.Config{
 			Listen: settings.Listen, CertFile: settings.TLSCertFile, KeyFile: settings.TLSKeyFile,
-			TrustedProxies: settings.Proxies(), ProxyHeader: settings.ProxyHeader, LogLevel: p.logLevel,
+			TrustedProxies: settings.Proxies(), ProxyHeader: settings.ProxyHeader, BudgetBytes: p.budgetBytes, LogLevel: p.logLevel,
 		}
 	}
 	return ports, nil
@@ -126,7 +131,7 @@ func (n *node) serveAPI() (*http.Server, error) {
 	}
 	server := n.service.Server(console.New(n.service))
 	go func() {
-		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := server.Serve(apiport.Listener{Listener: listener}); !errors.Is(err, http.ErrServerClosed) {
 			n.logger.Error("the API port closed", "error", err)
 		}
 	}()

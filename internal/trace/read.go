@@ -60,7 +60,6 @@ type block struct {
 	text    []byte
 	lines   []Line
 	err     error // what follows the last of lines
-	parser  parser
 	parsing sync.WaitGroup
 }
 
@@ -116,6 +115,8 @@ func (b *block) fill(r *bufio.Reader, number int) (next int, more bool) {
 
 func (b *block) parse(first int) {
 	b.lines = b.lines[:0]
+	p, _ := parserPool.Get().(*parser)
+	defer parserPool.Put(p)
 	number := first - 1
 	for text := range bytes.Lines(b.text) {
 		number++
@@ -125,7 +126,7 @@ func (b *block) parse(first int) {
 		}
 		last := len(b.lines)
 		b.lines = append(b.lines, Line{Number: number})
-		if err := b.parser.parse(text, &b.lines[last]); err != nil {
+		if err := p.parseWithinBounds(text, &b.lines[last]); err != nil {
 			b.lines, b.err = b.lines[:last], err
 			return
 		}

@@ -24,6 +24,17 @@ import (
 // descriptors, and a node that cannot open a file ends, so this takes half of the rest at most.
 func ConnectionsMax() int { return min(4096, descriptorLimit()/8) }
 
+// budgetPerConnection is six times the most that a stranger can make a connection of a Listener hold.
+const budgetPerConnection = 768 << 10
+
+// ConnectionsWithin is ConnectionsMax for a process with a memory budget, which is zero for none.
+func ConnectionsWithin(budgetBytes int64) int {
+	if budgetBytes == 0 {
+		return ConnectionsMax()
+	}
+	return int(min(int64(ConnectionsMax()), max(256, budgetBytes/budgetPerConnection)))
+}
+
 // ipv6SiteBits is the prefix that one holder of IPv6 addresses has at least.
 const ipv6SiteBits = 64
 
@@ -87,10 +98,14 @@ func ClientHasLeft(r *http.Request) bool {
 
 // socket lies beneath any TLS, so that closing it never waits.
 func (c *connection) socket() net.Conn {
-	if secure, ok := c.conn.(*tls.Conn); ok {
+	conn := c.conn
+	if counted, ok := conn.(*headCounter); ok {
+		conn = counted.Conn
+	}
+	if secure, ok := conn.(*tls.Conn); ok {
 		return secure.NetConn()
 	}
-	return c.conn
+	return conn
 }
 
 func (l *limiter) add(conn net.Conn) *connection {
@@ -129,6 +144,9 @@ func (l *limiter) evict() bool {
 }
 
 func (l *limiter) follow(conn net.Conn, state http.ConnState) {
+	if counted, ok := conn.(*headCounter); ok {
+		counted.follow(state)
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	switch c := l.open[conn]; {

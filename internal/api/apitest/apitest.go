@@ -13,6 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/announcelog"
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -117,6 +118,7 @@ func start(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy)
 	})
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = s.Service.Server(console.New(s.Service))
+	server.Listener = apiport.Listener{Listener: server.Listener}
 	server.Start()
 	t.Cleanup(server.Close)
 	s.URL = server.URL

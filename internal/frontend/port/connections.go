@@ -13,16 +13,19 @@ const evictionsMax = 256
 // connections bounds the open connections, so that idle and slow ones can neither
 // lock others out nor take the descriptors that the node's storage needs.
 type connections struct {
-	limit int32
-	open  atomic.Int32
-	all   sync.WaitGroup
+	limit      int32
+	waitingMax int
+	open       atomic.Int32
+	all        sync.WaitGroup
 
 	mu       sync.Mutex
 	waiting  list.List // the streams that wait for their client, longest first
 	draining bool
 }
 
-func newConnections(limit int) *connections { return &connections{limit: int32(limit)} }
+func newConnections(limit int) *connections {
+	return &connections{limit: int32(limit), waitingMax: limit + evictionsMax}
+}
 
 func (c *connections) count() int { return int(c.open.Load()) }
 
@@ -69,11 +72,16 @@ func (c *connections) evict() bool {
 // startWaiting makes a stream evictable. It returns false when the server is closing.
 func (c *connections) startWaiting(s *stream) bool {
 	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.draining {
+	open := !c.draining
+	if open {
 		s.waiting = c.waiting.PushBack(s)
 	}
-	return !c.draining
+	crowded := c.waiting.Len() > c.waitingMax
+	c.mu.Unlock()
+	if crowded {
+		c.evict()
+	}
+	return open
 }
 
 func (c *connections) stopWaiting(s *stream) {

@@ -54,6 +54,22 @@ type Config struct {
 	// ConnectionsMax defaults to three quarters of the descriptor limit, up to
 	// 65,536. When full, the connection that has kept us waiting longest is closed.
 	ConnectionsMax int
+	// BudgetBytes is the node's memory budget, or zero for none. Connections that wait for their
+	// clients may hold an eighth of it, and TLS handshakes another. Past that, the oldest is closed.
+	BudgetBytes int64
+}
+
+// waitingMax returns how many connections fit into such an eighth, if each holds as much as a stranger can make it.
+func (c *Config) waitingMax() int {
+	const least = 512
+	bytesEach := int64(24 << 10)
+	if c.TLS != nil {
+		bytesEach = 64 << 10
+	}
+	if c.BudgetBytes == 0 {
+		return c.openMax()
+	}
+	return int(min(int64(c.openMax()), max(least, c.BudgetBytes/8/bytesEach)))
 }
 
 func (c *Config) connectionsMax() int { return cmp.Or(c.ConnectionsMax, DefaultConnectionsMax()) }
@@ -73,7 +89,9 @@ type Server struct {
 	connections *connections
 	floods      *floods
 	handshakes  handshakeCounts
-	intake      intake
+	// begun counts the handshakes that have begun and not ended.
+	begun  atomic.Int64
+	intake intake
 	// idleCheckEvery is a time.Duration; see CheckIdleEvery.
 	idleCheckEvery atomic.Int64
 
@@ -107,6 +125,7 @@ func Listen(config Config, handler Handler) (*Server, error) {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}
 	s := &Server{config: config, handler: handler, addr: listener.Addr(), floods: newFloods(), connections: newConnections(config.ConnectionsMax)}
+	s.connections.waitingMax = config.waitingMax()
 	if err := s.serve(listener); err != nil {
 		return nil, fmt.Errorf("announce port: %w", err)
 	}

@@ -80,7 +80,8 @@ func (s *Server) serveTLS(ctx context.Context, listener int) error {
 			return fmt.Errorf("epoll: %w", err)
 		}
 		l := &handshakeLoop{
-			server: s, queue: queue, flooding: flooding, backlog: backlog, listener: listener, watches: i == 0, share: max(1, queue.lengthMax/loops),
+			server: s, queue: queue, flooding: flooding, backlog: backlog, listener: listener, watches: i == 0,
+			share:    max(1, min(queue.lengthMax, s.connections.waitingMax)/loops),
 			arrivals: arrivals, epoll: epoll, timer: timer, suspended: map[int32]*handshake{},
 		}
 		s.acceptors.Go(func() { l.run(ctx) })
@@ -172,6 +173,7 @@ func (l *handshakeLoop) begin() (backlogged bool) {
 		h.accepted, h.began, h.abandoned = next, now, false
 		l.suspended[int32(next.fd)] = h
 		heap.Push(&l.byAge, h)
+		l.server.begun.Add(1)
 		l.advance(h)
 	}
 	return true
@@ -199,6 +201,7 @@ func (l *handshakeLoop) advance(h *handshake) {
 	}
 	delete(l.suspended, int32(h.fd))
 	heap.Remove(&l.byAge, h.place)
+	l.server.begun.Add(-1)
 	if len(l.spares) < sparesMax {
 		l.spares = append(l.spares, h)
 	} else {
@@ -229,6 +232,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	c.conn = s.config.TLS().Server(x.beneathTLS(c))
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)
+		c.shaken = true
 		shaken := time.Now()
 		x.readOnce(func(p []byte) int {
 			n, _ := c.conn.Read(p) // a stream meets any error again
@@ -258,7 +262,8 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 func (l *handshakeLoop) abandon(cutoff time.Time) {
 	for l.byAge.Len() > 0 {
 		h := l.byAge[0]
-		if h.began.After(cutoff) && (!l.server.connections.full() || l.byAge.Len() <= l.share) {
+		full := l.server.connections.full() || l.server.begun.Load() > int64(l.server.connections.waitingMax)
+		if h.began.After(cutoff) && (!full || l.byAge.Len() <= l.share) {
 			return
 		}
 		h.abandoned = true

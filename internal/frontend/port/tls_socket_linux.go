@@ -14,6 +14,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
+// handshakeBytesMax bounds what a client may send in a handshake, where crypto/tls would hold 64 KiB. Real ones send under 5 KiB.
+const handshakeBytesMax = 16 << 10
+
 // tlsSocket is the net.Conn beneath TLS. While await is set it belongs to a
 // handshake loop. After that it either seals one reply, or reads and writes a stream's file.
 type tlsSocket struct {
@@ -27,6 +30,9 @@ type tlsSocket struct {
 	wrote  bool
 	file   *os.File
 	sealed []byte
+
+	received int // while await is set
+	shaken   bool
 
 	// emptyAt is a time before which no unread byte came.
 	emptyAt      time.Time
@@ -49,6 +55,9 @@ func (c *tlsSocket) Read(p []byte) (int, error) {
 		c.wrote = false
 		n, errno := socket.Read(c.fd, p)
 		if n > 0 {
+			if c.received += n; c.received > handshakeBytesMax && !c.shaken {
+				break
+			}
 			return n, nil
 		}
 		if errno != unix.EAGAIN {

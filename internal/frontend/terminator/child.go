@@ -70,7 +70,7 @@ func listen() (*port.Forwarder, error) {
 	}
 	for deadline := time.Now().Add(portWaitMax); ; time.Sleep(portRetryEvery) {
 		forwarder, err := port.NewForwarder(port.Config{
-			Listen: config.Listen, TLS: certificate.Identity, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader,
+			Listen: config.Listen, TLS: certificate.Identity, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader, BudgetBytes: config.BudgetBytes,
 		})
 		if !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
 			return forwarder, err

@@ -54,6 +54,7 @@ type Config struct {
 	CertFile, KeyFile string
 	TrustedProxies    []netip.Prefix
 	ProxyHeader       port.AddressSource
+	BudgetBytes       int64
 	LogLevel          slog.Level
 }
 
