@@ -24,6 +24,8 @@ const (
 	retryPauseLeast, retryPauseMax = time.Second, 30 * time.Second
 	// retryAfterMax bounds a pause that the receiver asks for.
 	retryAfterMax = 10 * time.Minute
+	// refusedEventsMax bounds the requests of one attempt at a receiver that refuses everything.
+	refusedEventsMax = 20
 )
 
 // events names the actions that are sent.
@@ -62,10 +64,14 @@ func (s *Service) keepDelivering(ctx context.Context, name string) {
 		if err == nil {
 			return
 		}
-		if refusal, refused := errors.AsType[*webhook.Refusal](err); refused {
-			pause = max(pause, min(refusal.RetryAfter, retryAfterMax))
+		if now, _ := s.webhook(name); now.Delivered > tried.Delivered {
+			pause = retryPauseLeast
 		}
-		for until := time.Now().Add(pause); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
+		wait := pause
+		if refusal, refused := errors.AsType[*webhook.Refusal](err); refused && refusal.RetryAfter > 0 {
+			wait = min(refusal.RetryAfter, retryAfterMax)
+		}
+		for until := time.Now().Add(wait); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
 			if now, _ := s.webhook(name); now.Secret != tried.Secret {
 				return // it was replaced or removed
 			}
@@ -74,22 +80,37 @@ func (s *Service) keepDelivering(ctx context.Context, name string) {
 }
 
 // DeliverWebhook sends a webhook the events in its next page of the log, up to the first that fails.
+// If the receiver keeps refusing some for what they hold, it tries the next, and gives those up once that is taken.
 func (s *Service) DeliverWebhook(ctx context.Context, name string) error {
 	hook, known := s.webhook(name)
 	if !known {
 		return nil
 	}
 	page, err := directory.ReadBriefLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: hook.Delivered, Limit: directory.LogPageMax})
+	var refused []*webhook.Event
+	var refusal error
+	retrying := hook.Failure != ""
 	for i := 0; i < len(page.Entries) && err == nil; i++ {
 		if now, _ := s.webhook(name); now.Secret != hook.Secret || !s.Cluster.Leads(fsm.Directory) {
 			break
 		}
 		progress, event := directory.Progress{Delivered: page.Entries[i].N}, s.eventOf(&page.Entries[i], name)
 		if event != nil {
-			err = webhook.Send(ctx, &hook, event)
-		} else if i < len(page.Entries)-1 {
+			err = sendEvent(ctx, &hook, event, retrying)
+		} else if i < len(page.Entries)-1 || refused != nil {
 			continue
 		}
+		if retrying && webhook.MayBlameEvent(err) && len(refused) < refusedEventsMax {
+			refused, refusal, err = append(refused, event), err, nil
+			continue
+		}
+		if retrying = false; err == nil {
+			err = s.sendOrGiveUp(ctx, &hook, refused)
+		}
+		if err != nil && refused != nil {
+			return err
+		}
+		refused, refusal = nil, nil
 		if err != nil {
 			s.Logger.Warn("a webhook failed, and is tried again", "webhook", name, "error", err)
 			progress = directory.Progress{Delivered: progress.Delivered - 1, Failure: fmt.Sprintf("%.200s", err)}
@@ -99,7 +120,30 @@ func (s *Service) DeliverWebhook(ctx context.Context, name string) error {
 			err = cmp.Or(err, unstored)
 		}
 	}
-	return err
+	return cmp.Or(err, refusal)
+}
+
+// sendEvent leaves an event's free text out if the receiver has failed before, and now refuses that.
+func sendEvent(ctx context.Context, hook *directory.Webhook, event *webhook.Event, retrying bool) error {
+	err := webhook.Send(ctx, hook, event)
+	if !retrying || !webhook.MayBlameEvent(err) {
+		return err
+	}
+	bare := *event
+	bare.Text = event.BareText
+	return webhook.Send(ctx, hook, &bare)
+}
+
+// sendOrGiveUp is the last attempt at events that were refused, by a receiver that has since taken another.
+func (s *Service) sendOrGiveUp(ctx context.Context, hook *directory.Webhook, refused []*webhook.Event) error {
+	for _, event := range refused {
+		if err := sendEvent(ctx, hook, event, true); webhook.MayBlameEvent(err) {
+			s.Logger.Error("a webhook refuses one event and takes others, so that one is given up", "webhook", hook.Name, "event", event.Event, "id", event.ID, "error", err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // eventOf returns nil for an entry that the named webhook is not told of.
@@ -120,12 +164,15 @@ func (s *Service) eventOf(entry *directory.LogEntry, name string) *webhook.Event
 		event.Event = "convictions_resumed"
 	}
 	event.Text = strings.ToUpper(event.Event[:1]) + strings.ReplaceAll(event.Event[1:], "_", " ")
+	event.BareText = event.Text
 	if entry.Actor != directory.SystemActor {
 		event.Text += " by " + entry.Actor
 	}
 	if _, err := fmt.Sscanf(entry.Target, "/v1/members/%d", &event.Member); err == nil {
 		event.Text += ": " + strings.TrimSpace(fmt.Sprintf("%.100s #%d", s.Directory.MemberName(event.Member), event.Member))
+		event.BareText += fmt.Sprintf(": #%d", event.Member)
 	}
+	event.BareText += ". The audit log has the rest."
 	event.Text = strings.TrimSpace(event.Text + ". " + detail.Reason)
 	return &event
 }

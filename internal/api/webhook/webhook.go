@@ -10,9 +10,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"net"
 	"net/http"
 	"net/url"
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -46,6 +48,8 @@ type Event struct {
 	Actor  string         `json:"actor"`
 	Member model.MemberID `json:"member,omitempty"`
 	Text   string         `json:"text"`
+	// BareText is Text without anything that a member or staff wrote.
+	BareText string `json:"-"`
 }
 
 // NewSecret makes a secret from random text.
@@ -87,8 +91,43 @@ func (r *Refusal) Error() string {
 	return fmt.Sprintf("the receiver answered with status %d", r.Status)
 }
 
-// A redirect is a refusal, since following it would turn the POST into a GET, or send the event to another host.
-var client = http.Client{Timeout: timeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+// MayBlameEvent reports whether a receiver may have refused an event for what it holds, and so may take others.
+func MayBlameEvent(err error) bool {
+	refusal, refused := errors.AsType[*Refusal](err)
+	return refused && slices.Contains([]int{
+		http.StatusBadRequest, http.StatusForbidden, http.StatusNotAcceptable, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity,
+	}, refusal.Status)
+}
+
+var client = http.Client{
+	Timeout: timeout,
+	// Each attempt has a connection of its own, so that one which has gone silent costs only that attempt.
+	Transport: &http.Transport{
+		Proxy: http.ProxyFromEnvironment, DisableKeepAlives: true, DialContext: (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSHandshakeTimeout: timeout, MaxResponseHeaderBytes: replyBytesMax,
+	},
+	// A redirect is a refusal, since following it would turn the POST into a GET, or send the event to another host.
+	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+var discordRoute = regexp.MustCompile(`^/api(/v[0-9])?/webhooks/`)
+
+// adaptToDiscord asks it to answer only once the message is saved, and by a version of its API whose Retry-After is in seconds.
+func adaptToDiscord(target *url.URL) {
+	target.Path = discordRoute.ReplaceAllString(target.Path, "/api/v10/webhooks/")
+	query := target.Query()
+	query.Set("wait", "true")
+	target.RawQuery = query.Encode()
+}
+
+// retryAfter returns zero if a reply asks for no pause.
+func retryAfter(header string) time.Duration {
+	if at, err := http.ParseTime(header); err == nil {
+		return max(0, time.Until(at))
+	}
+	pause, _ := time.ParseDuration(header + "s")
+	return max(0, pause)
+}
 
 // Send makes one attempt. Its error leaves the URL out, because a chat's is a secret.
 func Send(ctx context.Context, hook *directory.Webhook, event *Event) error {
@@ -106,6 +145,9 @@ func send(ctx context.Context, hook *directory.Webhook, event *Event) error {
 	if err := errors.Join(err, badSecret, badURL); err != nil {
 		return err
 	}
+	if hook.Format == Discord {
+		adaptToDiscord(request.URL)
+	}
 	timestamp, mac := strconv.FormatInt(time.Now().Unix(), 10), hmac.New(sha256.New, key)
 	_, _ = fmt.Fprintf(mac, "%s.%s.%s", event.ID, timestamp, body) // a hash never fails
 	request.Header.Set("Content-Type", "application/json")
@@ -118,10 +160,8 @@ func send(ctx context.Context, hook *directory.Webhook, event *Event) error {
 		return err
 	}
 	defer response.Body.Close()
-	_, _ = io.CopyN(io.Discard, response.Body, replyBytesMax) // so that the connection can be used again
 	if response.StatusCode/100 != 2 {
-		seconds, _ := strconv.ParseUint(response.Header.Get("Retry-After"), 10, 16) // zero if there is none
-		return &Refusal{response.StatusCode, time.Duration(seconds) * time.Second}
+		return &Refusal{response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
 	}
 	return nil
 }

@@ -59,7 +59,12 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	bill := s.price(&who, k, a, &tally)
 	s.tellCanaries(&who, a, &tally, &bill)
 	k.noteWhereabouts(a, &tally, s.clock.NowMs)
-	return s.record(&who, k, a, &tally, &bill), nil
+	charge := s.listChargeOf(&who, &tally)
+	ack := s.record(&who, k, a, &tally, &bill)
+	if s.policy.Follows(model.SettledLists) {
+		s.settleList(&ack, charge)
+	}
+	return ack, nil
 }
 
 // acknowledgement is what an announce that has been applied leaves for its reply.

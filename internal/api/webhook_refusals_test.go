@@ -1,0 +1,119 @@
+package api_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+)
+
+// chat adds a Discord webhook, and returns the messages to which answer gave status 200.
+func (s site) chat(answer func(w http.ResponseWriter, r *http.Request, body string) (status int)) <-chan string {
+	taken := make(chan string, 100)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		status := answer(w, r, string(body))
+		if status == http.StatusOK {
+			taken <- string(body)
+		}
+		w.WriteHeader(status)
+	}))
+	s.Cleanup(server.Close)
+	call(s, api.PutWebhook, api.NewWebhook{NameRef: api.NameRef{Name: "chat"}, URL: server.URL + "/api/webhooks/1/secret?thread_id=2", Format: "discord"})
+	return taken
+}
+
+func TestDiscordIsAskedToConfirmByAVersionThatCountsSeconds(t *testing.T) {
+	s, from := start(t), make(chan string, 2)
+	taken := s.chat(func(_ http.ResponseWriter, r *http.Request, _ string) int {
+		if from <- r.RemoteAddr; r.RequestURI != "/api/v10/webhooks/1/secret?thread_id=2&wait=true" {
+			return http.StatusNotFound
+		}
+		return http.StatusOK
+	})
+	s.want("POST /v1/webhooks/chat/test", "", 200, "")
+	s.want("POST /v1/webhooks/chat/test", "", 200, "")
+	if err := s.Service.DeliverWebhook(t.Context(), "chat"); err != nil || len(taken) != 2 {
+		t.Fatalf("%d were taken: %v", len(taken), err)
+	}
+	if first := <-from; first == <-from {
+		t.Error("a connection was used again, which may have gone silent")
+	}
+}
+
+func TestARefusedEventHoldsNoOthersBack(t *testing.T) {
+	for refuses, want := range map[string][]string{
+		"phishing":      {"Member pardoned: #1. The audit log", "Test by"},
+		"pardoned":      {"Test by"},
+		"pardoned|Test": nil,
+	} {
+		s := start(t)
+		var mended atomic.Bool
+		taken := s.chat(func(_ http.ResponseWriter, _ *http.Request, body string) int {
+			if !mended.Load() && regexp.MustCompile(refuses).MatchString(body) {
+				return http.StatusBadRequest
+			}
+			return http.StatusOK
+		})
+		expect := func(want []string) {
+			for range 3 {
+				_ = s.Service.DeliverWebhook(t.Context(), "chat") // what is taken shows how it went
+			}
+			var got []string
+			for len(taken) > 0 {
+				got = append(got, <-taken)
+			}
+			if !slices.EqualFunc(got, want, strings.Contains) {
+				t.Errorf("a chat that refuses %q got %q, and not %q", refuses, got, want)
+			}
+		}
+		s.want("POST /v1/members/1/pardon", `{"reason":"phishing"}`, 200, "")
+		s.want("POST /v1/webhooks/chat/test", "", 200, "")
+		expect(want)
+		if want == nil {
+			s.want("GET /v1/webhooks", "", 200, "status 400")
+			mended.Store(true)
+			expect([]string{"phishing", "Test by"})
+		}
+		s.want("GET /v1/webhooks", "", 200, `"behind":0,"failure":""`)
+	}
+}
+
+// Pauses that doubled would take these over ten minutes.
+func TestABurstWaitsOnlyAsLongAsTheChatAsks(t *testing.T) {
+	t.Parallel()
+	const events = 30
+	s := start(t)
+	var requests atomic.Int32
+	taken := s.chat(func(w http.ResponseWriter, _ *http.Request, _ string) int {
+		if requests.Add(1)%2 == 0 {
+			return http.StatusOK
+		}
+		w.Header().Set("Retry-After", "0.01")
+		return http.StatusTooManyRequests
+	})
+	for range events {
+		s.want("POST /v1/webhooks/chat/test", "", 200, "")
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	running.Go(func() { s.Service.Run(ctx) })
+	for i := range events {
+		select {
+		case <-taken:
+		case <-ctx.Done():
+			t.Fatalf("%d of %d events came", i, events)
+		}
+	}
+}
