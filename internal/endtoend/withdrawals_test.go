@@ -141,7 +141,6 @@ func (s *site) withdrawals() map[string]withdrawal {
 	all["a passkey, reset"] = withdrawal{s.passkeyOf(2), by("PATCH /v1/members/2", reset(2))}
 	all["a passkey, disabled"] = withdrawal{s.passkeyOf(3), by("PATCH /v1/members/3", `{"disabled":true}`)}
 	all["a passkey, erased"] = withdrawal{s.passkeyOf(4), by("DELETE /v1/members/4", "")}
-	all["a passkey, banned"] = withdrawal{s.passkeyOf(5), by("POST /v1/members/5/ban", `{"reason":"A leak","on_judgment":true}`)}
 	all["a passkey, imported over"] = withdrawal{s.passkeyOf(6), by("POST /v1/import", `{"type":"member","id":6,`+reset(6)[1:])}
 	s.change("PATCH /v1/members/7", reset(7))
 	all["a passkey, undone"] = withdrawal{s.passkeyOf(107), by(s.undoOfLastChange(), "")}

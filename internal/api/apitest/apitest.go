@@ -165,6 +165,9 @@ func (n node) Barrier(group fsm.Group) error {
 	if catchUp := n.Lag.Swap(nil); catchUp != nil {
 		(*catchUp)()
 	}
+	if group == fsm.Roster && !n.CutOff.Load() {
+		return nil // the status is always current
+	}
 	return n.reach(group)
 }
 

@@ -102,10 +102,10 @@ func (t *scratch) pickShort(sw *swarm, p *peer, want int, keys draws) {
 		}
 		// A run of places from one that moves only to a newcomer.
 		n := (jumpHash(draws(model.Mix(uint64(keys)+uint64(turn%2))), size) + turn/2) % size
-		if n < len(list) {
-			t.picks = append(t.picks, list[n])
-		} else {
+		if n >= len(list) {
 			t.picks = append(t.picks, ^int32(n-len(list)))
+		} else if sw.peers[list[n]].member != p.member {
+			t.picks = append(t.picks, list[n])
 		}
 	}
 }
