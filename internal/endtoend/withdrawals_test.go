@@ -26,20 +26,20 @@ import (
 type opens func(node local.Node) (bool, error)
 
 // ask sends one request, and follows no redirect.
-func (s *site) ask(method, target, body string, header http.Header) (*http.Response, string, error) {
+func (s *site) ask(method, target, body string, header http.Header) (http.Response, string, error) {
 	request, err := http.NewRequestWithContext(s.t.Context(), method, target, strings.NewReader(body))
 	must(s.t, err)
 	request.Header = header
 	response, err := http.DefaultTransport.RoundTrip(request)
 	if err != nil {
-		return new(http.Response), "", err
+		return http.Response{}, "", err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(response.Body)
 	if response.StatusCode == http.StatusServiceUnavailable {
 		err = errors.New(string(text))
 	}
-	return response, string(text), err
+	return *response, string(text), err
 }
 
 // change makes a write, and returns any token in its reply.
@@ -68,7 +68,7 @@ func (s *site) passkeyOf(member int) opens {
 // consoleSession signs in at the first node.
 func (s *site) consoleSession(token string) (_ opens, signOut func()) {
 	header := http.Header{"Content-Type": {"application/x-www-form-urlencoded"}}
-	visit := func(method, path, form string) (response *http.Response, page string) {
+	visit := func(method, path, form string) (response http.Response, page string) {
 		eventually(s.t, func() (err error) {
 			response, page, err = s.ask(method, s.Nodes[0].APIURL+"/console/"+path, form, header)
 			return err

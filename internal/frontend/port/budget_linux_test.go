@@ -18,7 +18,7 @@ func TestStalledConnectionsStayWithinTheMemoryBudget(t *testing.T) {
 		}
 		// Connections are accepted in order, so all have been once this one is over.
 		last := dial(t, server, "GET /a HTTP/1.0\r\n\r\n")
-		_, _ = last.Conn.Read(make([]byte, 1))
+		_, _ = last.Read(make([]byte, 1))
 		awaitStatus(t, server, func(s Status) bool { return s.Connections <= int64(config.waitingMax()) })
 		if left := server.Connections(); left < config.waitingMax()-surplus || time.Since(began) >= HeadTimeout {
 			t.Errorf("%d connections are left after %v, so they only timed out", left, time.Since(began))
