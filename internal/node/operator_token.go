@@ -14,7 +14,8 @@ import (
 
 var errStaleToken = fmt.Errorf("this node's token_file holds a token that was replaced, or that the other nodes do not have: %w", api.ErrUnknownToken)
 
-// operatorToken is the token in this node's file. It is honoured from when the cluster admits it until it is replaced.
+// operatorToken is the token in this node's file. Once the cluster has admitted it, it is honoured
+// until the process or a rotation ends it, so that the nodes can change theirs one by one.
 type operatorToken struct {
 	node              *node
 	hash              directory.SecretHash
@@ -30,12 +31,10 @@ func (n *node) newOperatorToken(token string) *operatorToken {
 func (t *operatorToken) admit(offline bool) error {
 	n := t.node
 	switch {
-	case !new(n.directory.Policy()).Follows(model.OperatorTokens):
+	case t.admitted.Load() || !new(n.directory.Policy()).Follows(model.OperatorTokens):
 		return nil
 	case n.directory.TokenReplaced(t.hash):
 		return t.refuse()
-	case t.admitted.Load():
-		return nil
 	case !offline || n.cluster.Ready():
 		if err := t.present(); err != nil && !offline {
 			return err
