@@ -35,6 +35,7 @@ require (
 require (
 	filippo.io/age v1.4.0
 	github.com/minio/minio-go/v7 v7.4.1
+	golang.org/x/text v0.44.0
 )
 
 require (
@@ -150,7 +151,6 @@ require (
 	golang.org/x/crypto v0.59.0 // indirect
 	golang.org/x/exp v0.0.0-20240823005443-9b4947da3948 // indirect
 	golang.org/x/image v0.30.0 // indirect
-	golang.org/x/text v0.44.0 // indirect
 	gopkg.in/ini.v1 v1.67.3 // indirect
 	lukechampine.com/blake3 v1.1.6 // indirect
 	modernc.org/libc v1.22.3 // indirect

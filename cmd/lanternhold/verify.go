@@ -65,7 +65,14 @@ func (c *verifyCommand) verifyContinuous(ctx context.Context) (*continuousSummar
 		return nil, err
 	}
 	objects, faults, err := reader.Check(ctx)
-	if err := cmp.Or(err, c.judge(damage(slices.Concat(reader.Faults, faults)))); err != nil {
+	if err != nil {
+		return nil, err
+	}
+	damaged := damage(slices.Concat(reader.Faults, faults))
+	if damaged != nil {
+		fmt.Fprintf(os.Stderr, "With this damage, %s can be restored.\n", reader.Coverage())
+	}
+	if err := c.judge(damaged); err != nil {
 		return nil, err
 	}
 	found, err := backup.Find(ctx, reader, c.moment())

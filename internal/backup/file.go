@@ -68,6 +68,7 @@ type File struct {
 	Manifest
 	zip      *zip.ReadCloser
 	keepOpen func() bool
+	lost     lostParts
 }
 
 // Open reads a backup's manifest. Once ctx ends, all reading fails.
@@ -165,5 +166,15 @@ func readState(r io.Reader, stamped bool) (snapshot []byte, _ error) {
 
 // History implements cluster.Source.
 func (f *File) History(group fsm.Group, read func(io.Reader) error) error {
-	return f.read(historyName(group), func(packed io.Reader) error { return disk.Unpack(packed, read) })
+	return f.lost.history(f.historyParts(group), read)
+}
+
+func (f *File) historyParts(group fsm.Group) []historyPart {
+	return []historyPart{{
+		name: historyName(group),
+		read: func(read func(io.Reader) error) error {
+			return f.read(historyName(group), func(packed io.Reader) error { return disk.Unpack(packed, read) })
+		},
+		isDamage: func(err error) bool { return !errors.Is(err, fs.ErrClosed) },
+	}}
 }

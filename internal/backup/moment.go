@@ -46,19 +46,61 @@ func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found 
 	if err != nil {
 		return found, err
 	}
-	for _, base := range bases {
-		found.Point, err = replayFrom(ctx, reader, base, limit)
-		if err == nil && moment == (Moment{}) && reader.Bases[len(reader.Bases)-1].End.MomentMs < reader.Head.MomentMs {
-			found.MayLack = append(found.MayLack, fmt.Sprintf("The cluster ran until %s or longer, but the follower had fallen behind, and did not complete a new base.",
-				continuous.FormatMoment(reader.Head.MomentMs)))
-		}
-		_, ofObject := errors.AsType[*continuous.ObjectError](err)
-		if _, ofLog := errors.AsType[logError](err); !ofObject || ofLog || ctx.Err() != nil {
-			return found, err
-		}
-		found.Faults = append(found.Faults, err)
+	if err := found.replay(ctx, reader, bases, limit); err != nil {
+		return found, err
 	}
-	return found, found.Faults[0]
+	if moment == (Moment{}) && reader.Bases[len(reader.Bases)-1].End.MomentMs < reader.Head.MomentMs {
+		found.MayLack = append(found.MayLack, fmt.Sprintf("The cluster ran until %s or longer, but the follower had fallen behind, and did not complete a new base.",
+			continuous.FormatMoment(reader.Head.MomentMs)))
+	}
+	return found, nil
+}
+
+// replay uses the first base whose objects are all sound, or else the first that lacks only history.
+func (f *Found) replay(ctx context.Context, reader *continuous.Reader, bases []*continuous.Base, limit replica.CausalTime) (err error) {
+	var lacking *continuous.Base
+	var faultsBefore int
+	for len(bases) > 0 {
+		base := bases[0]
+		f.Point, err = replayFrom(ctx, reader, base, limit)
+		if _, ofLog := errors.AsType[logError](err); ofLog && lacking != nil {
+			break
+		} else if ofLog || err != nil && !continuous.IsFault(err) {
+			return err
+		}
+		faults := []error{err}
+		if err == nil {
+			if faults = f.lost.faults(); len(faults) == 0 {
+				return nil
+			} else if lacking == nil {
+				lacking, faultsBefore = base, len(f.Faults)
+			}
+		}
+		if bases = withoutFaults(bases[1:], faults); len(bases) == 0 && lacking == base {
+			return nil
+		}
+		// Only one Point is held at a time, since each has every shard in memory.
+		if f.Faults = append(f.Faults, faults...); err == nil {
+			if err := f.Close(); err != nil {
+				return err
+			}
+		}
+	}
+	if lacking == nil {
+		return f.Faults[0]
+	}
+	f.Faults = f.Faults[:faultsBefore]
+	f.Point, err = replayFrom(ctx, reader, lacking, limit)
+	return err
+}
+
+// withoutFaults drops the bases that need a damaged object.
+func withoutFaults(bases []*continuous.Base, faults []error) []*continuous.Base {
+	for _, fault := range faults {
+		object, _ := errors.AsType[*continuous.ObjectError](fault)
+		bases = slices.DeleteFunc(bases, func(base *continuous.Base) bool { return base.Uses(object.Name) })
+	}
+	return bases
 }
 
 // entrySearch replays the directory alone, until its audit log has an entry.

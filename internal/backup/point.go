@@ -41,6 +41,7 @@ type Point struct {
 	summary *Summary
 	whole   []fsm.Group
 	lacks   error
+	lost    lostParts
 }
 
 // pointGroup has a machine until it is settled, and the last two fields from then on.
@@ -136,9 +137,13 @@ func (e logError) Unwrap() error { return e.error }
 func replaySegments(ctx context.Context, reader *continuous.Reader, base *continuous.Base, replay *cut.Replay) error {
 	var soundToMs int64
 	for segment, err := range reader.Segments(ctx, base.FirstSegment, base.End.Segment) {
-		if err != nil && soundToMs >= base.FromMs {
+		switch {
+		case err == nil:
+		case !continuous.IsFault(err):
+			return err
+		case soundToMs >= base.FromMs:
 			return logError{fmt.Errorf("%w; --until %s restores the last moment before it", err, continuous.FormatMoment(soundToMs))}
-		} else if err != nil {
+		default:
 			return logError{fmt.Errorf("%w; only a moment of another base can be restored, with --until", err)}
 		}
 		done, err := replay.Add(segment.Head.ClosedMs, segment.Excerpts)
@@ -200,12 +205,18 @@ func (p *Point) Policy() (model.Policy, error) { return p.policy, nil }
 
 // History implements cluster.Source.
 func (p *Point) History(group fsm.Group, read func(io.Reader) error) error {
+	return p.lost.history(p.historyParts(group), read)
+}
+
+func (p *Point) historyParts(group fsm.Group) (parts []historyPart) {
 	g := p.groups[group]
 	for _, part := range g.stored.History {
-		if err := p.read(part.Ref, read); err != nil {
-			return err
-		}
+		parts = append(parts, historyPart{part.Name, func(read func(io.Reader) error) error { return p.read(part.Ref, read) }, continuous.IsFault})
 	}
+	return append(parts, historyPart{read: g.readRecent, isDamage: continuous.IsFault})
+}
+
+func (g *pointGroup) readRecent(read func(io.Reader) error) error {
 	recent, w := io.Pipe()
 	exported := make(chan struct{})
 	go func() {
@@ -222,13 +233,13 @@ func (p *Point) State(group fsm.Group, _ fsm.Archive) ([]byte, error) {
 	return p.groups[group].snapshot, nil
 }
 
-// checkHistory fails if the history cannot be read, so that another base can be tried. Verify reports what it lacks.
+// checkHistory finds the lost parts, so that another base can be tried. Verify reports what it lacks.
 func (p *Point) checkHistory() (err error) {
 	noteWhole := func(group fsm.Group) { p.whole = append(p.whole, group) }
 	p.summary, err = p.verify(noteWhole, func(group fsm.Group) (groupContents, error) {
 		g := p.groups[group]
 		return groupContents{g.inventory, len(g.snapshot), p.stamp(group).Index}, nil
-	}, p.History)
+	}, p.historyParts, &p.lost)
 	if errors.Is(err, ErrIncomplete) {
 		p.lacks, err = err, nil
 	}

@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"runtime"
 	"slices"
@@ -12,7 +11,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
-	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -44,21 +42,21 @@ func (n *byteCount) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// ErrIncomplete marks a backup that can be restored, but whose history ends before its state does.
+// ErrIncomplete marks a backup that can be restored, but whose history is damaged or ends before its state does.
 var ErrIncomplete = errors.New("the backup is incomplete")
 
 // Verify reads the backup with the code that restores it: it checks every byte against
 // its checksum, decodes every shard, parses all history and compares that with what the shard
 // has written. It calls checked after each sound one, one call at a time.
 //
-// With ErrIncomplete, the Summary is valid and says what is missing.
+// With ErrIncomplete, the Summary is valid and says what is missing, and Restore then leaves that out.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
 	for _, name := range slices.Compact(slices.Sorted(maps.Values(f.Earlier))) {
 		if _, err := f.checkState(fsm.Directory, name); err != nil {
 			return new(Summary), err
 		}
 	}
-	return f.verify(checked, func(group fsm.Group) (groupContents, error) { return f.checkState(group, snapshotName(group)) }, f.History)
+	return f.verify(checked, func(group fsm.Group) (groupContents, error) { return f.checkState(group, snapshotName(group)) }, f.historyParts, &f.lost)
 }
 
 // groupContents is what a group's state says of its history.
@@ -69,7 +67,7 @@ type groupContents struct {
 }
 
 func (m *Manifest) verify(
-	checked func(fsm.Group), load func(fsm.Group) (groupContents, error), history func(fsm.Group, func(io.Reader) error) error,
+	checked func(fsm.Group), load func(fsm.Group) (groupContents, error), history func(fsm.Group) []historyPart, lost *lostParts,
 ) (*Summary, error) {
 	summary := &Summary{Cluster: m.Cluster, TakenAt: m.TakenAt, Layout: m.Layout, MayLack: m.MayLack}
 	var summing sync.Mutex
@@ -78,18 +76,19 @@ func (m *Manifest) verify(
 		if err != nil {
 			return err
 		}
-		var historyBytes byteCount
-		if err := history(group, func(r io.Reader) error {
-			return archive.Check(io.TeeReader(r, &historyBytes), group, contents.lastIndex, contents.inventory.Found)
-		}); err != nil {
+		historyBytes, damage, err := lost.check(group, history(group), &contents)
+		if err != nil {
 			return err
 		}
 		summing.Lock()
 		defer summing.Unlock()
-		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(contents.stateBytes), summary.HistoryBytes+int64(historyBytes)
+		summary.StateBytes, summary.HistoryBytes = summary.StateBytes+int64(contents.stateBytes), summary.HistoryBytes+historyBytes
+		for _, fault := range damage {
+			summary.Lacks = append(summary.Lacks, fmt.Sprintf("%v lacks a part of its history (%v)", group, fault))
+		}
 		if lacks := contents.inventory.Lacks(); lacks != nil {
 			summary.Lacks = append(summary.Lacks, fmt.Sprintf("%v lacks %v", group, lacks))
-		} else {
+		} else if len(damage) == 0 {
 			checked(group)
 		}
 		return nil

@@ -21,8 +21,9 @@ const (
 	groupsAtOnce = 2
 	// objectAttemptsMax is how often an object is begun, a segment's time apart, before its base is given up.
 	objectAttemptsMax = 8
-	// wholeHistoryEvery is the least time between two copies of a whole history. Such a copy drops what the cluster has deleted.
-	wholeHistoryEvery = 7 * 24 * time.Hour
+	// A whole history is copied again after half the retention, or after wholeHistoryEvery if that is longer. Such a copy
+	// drops what the cluster has deleted. It also keeps every object that is needed younger than twice the retention, or two days.
+	wholeHistoryEvery = 12 * time.Hour
 )
 
 // baseCopy is one attempt at a base.
@@ -68,21 +69,36 @@ func (b *baseCopy) run(ctx context.Context) error {
 	for _, c := range b.Groups {
 		b.SnapshotBytes += c.Snapshot.Bytes
 	}
-	return nil
+	// A share may have been away while one was written.
+	sizes, err := b.storedSizes(ctx)
+	if err == nil && slices.ContainsFunc(b.refs(), func(ref Ref) bool { return sizes[ref.Name] != ref.Bytes }) {
+		return errors.New("the store lacks an object that it has taken")
+	}
+	return err
+}
+
+func (b *baseCopy) storedSizes(ctx context.Context) (map[string]int64, error) {
+	sizes := map[string]int64{}
+	for object, err := range b.follower.Store.List(ctx, basesFolder) {
+		if err != nil {
+			return nil, err
+		}
+		sizes[object.Name] = object.Bytes
+	}
+	return sizes, nil
 }
 
 // deleteAttempts deletes what this follower and earlier ones have stored of this base. A later follower's names sort higher.
 func (b *baseCopy) deleteAttempts(ctx context.Context) {
 	from := fmt.Sprintf("%s/%08d-", basesFolder, b.Number)
 	to := from + b.head.writer() + "."
+	var attempts []string
 	for object, err := range b.follower.Store.List(ctx, basesFolder) {
-		if from < object.Name && object.Name < to {
-			err = b.follower.Store.Delete(ctx, object.Name)
-		}
-		if err != nil {
-			return // the next complete base deletes the rest
+		if err == nil && from < object.Name && object.Name < to {
+			attempts = append(attempts, object.Name)
 		}
 	}
+	_ = b.follower.deleteListed(ctx, b.head, attempts) // the next complete base deletes the rest
 }
 
 // reusableHistory returns the last base's parts, as far as the store still has them.
@@ -93,14 +109,11 @@ func (b *baseCopy) reusableHistory(ctx context.Context) (map[fsm.Group][]History
 	if len(bases) == 0 || b.head.Base.End != nil {
 		return reusable, nil
 	}
-	sizes := map[string]int64{}
-	for object, err := range f.Store.List(ctx, basesFolder) {
-		if err != nil {
-			return nil, err
-		}
-		sizes[object.Name] = object.Bytes
+	sizes, err := b.storedSizes(ctx)
+	if err != nil {
+		return nil, err
 	}
-	oldMs := b.head.MomentMs - max(wholeHistoryEvery, f.Retention).Milliseconds()
+	oldMs := b.head.MomentMs - max(wholeHistoryEvery, f.Retention/2).Milliseconds()
 	for _, c := range bases[len(bases)-1].Groups {
 		parts := c.History
 		if i := slices.IndexFunc(parts, func(p HistoryPart) bool { return sizes[p.Name] != p.Bytes || p.CopiedAtMs < oldMs }); i >= 0 {

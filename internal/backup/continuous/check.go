@@ -1,9 +1,8 @@
 package continuous
 
 import (
+	"cmp"
 	"context"
-	"errors"
-	"io"
 	"runtime"
 	"slices"
 	"strings"
@@ -13,7 +12,7 @@ import (
 )
 
 // Check reads and decrypts every object that the backup refers to, and returns their number and a fault for each that is not sound.
-// Those that a running follower expires meanwhile are no faults.
+// Those that a running follower expires meanwhile are no faults. It fails if the store does.
 func (r *Reader) Check(ctx context.Context) (count int, faults []error, _ error) {
 	// lastUser has the newest base that needs each object.
 	lastUser, found := map[Ref]uint64{}, map[error]uint64{}
@@ -22,25 +21,29 @@ func (r *Reader) Check(ctx context.Context) (count int, faults []error, _ error)
 			lastUser[ref] = base.Number
 		}
 	}
+	r.damage = damage{objects: map[Ref]bool{}}
 	var noting sync.Mutex
 	checks, checking := errgroup.WithContext(ctx)
 	checks.SetLimit(2 * runtime.GOMAXPROCS(0))
 	for ref, base := range lastUser {
 		checks.Go(func() error {
-			err := r.Read(checking, ref, func(r io.Reader) error { _, err := io.Copy(io.Discard, r); return err })
-			if err == nil || errors.Is(err, ErrWrongIdentity) {
+			err := r.Read(checking, ref, discard)
+			if !IsFault(err) {
 				return err
 			}
 			noting.Lock()
 			defer noting.Unlock()
-			found[err] = base
+			found[err], r.damage.objects[ref] = base, true
 			return nil
 		})
 	}
 	if err := checks.Wait(); err != nil {
 		return 0, nil, err
 	}
-	count = 1 + len(r.Bases) + len(lastUser) + r.checkSegments(ctx, found)
+	segments, err := r.checkSegments(ctx, found)
+	if err := cmp.Or(ctx.Err(), err); err != nil {
+		return 0, nil, err
+	}
 	firstBase := r.Head.FirstBase
 	if now, err := readHead(ctx, r.store); err == nil {
 		firstBase = now.FirstBase
@@ -51,23 +54,29 @@ func (r *Reader) Check(ctx context.Context) (count int, faults []error, _ error)
 		}
 	}
 	slices.SortFunc(faults, func(a, b error) int { return strings.Compare(a.Error(), b.Error()) })
-	return count, faults, ctx.Err()
+	return 1 + len(r.Bases) + len(lastUser) + segments, faults, ctx.Err()
 }
 
 // checkSegments reads each with the newest base that needs it.
-func (r *Reader) checkSegments(ctx context.Context, found map[error]uint64) (count int) {
+func (r *Reader) checkSegments(ctx context.Context, found map[error]uint64) (count int, _ error) {
+	var soundToMs int64
 	for i, base := range r.Bases {
 		through := base.End.Segment
 		if i+1 < len(r.Bases) {
 			through = min(through, r.Bases[i+1].FirstSegment-1)
 		}
-		for _, err := range r.Segments(ctx, base.FirstSegment, through) {
-			if count++; ctx.Err() != nil {
-				return count
-			} else if err != nil {
-				found[err] = base.Number
+		number := base.FirstSegment
+		for segment, err := range r.Segments(ctx, number, through) {
+			switch {
+			case err == nil:
+				soundToMs = min(segment.Head.confirmedMs(), segment.Head.ClosedMs)
+			case IsFault(err):
+				found[err], r.damage.breaks = base.Number, append(r.damage.breaks, Mark{number, soundToMs})
+			default:
+				return 0, err
 			}
+			count, number = count+1, number+1
 		}
 	}
-	return count
+	return count, nil
 }

@@ -55,6 +55,8 @@ type Follower struct {
 	// unsent is a segment that the store has yet to take. A write that has failed may still arrive, so the same bytes are sent again.
 	unsent *sealedSegment
 	upkeep upkeep
+	// headsToPruning counts down to the next dropOldHeads.
+	headsToPruning int
 }
 
 type sealedSegment struct {
@@ -108,8 +110,12 @@ func (f *Follower) Run(ctx context.Context) error {
 // Resume reads the store's head. It comes before the first Round, and changes nothing.
 func (f *Follower) Resume(ctx context.Context) error {
 	head, err := readCurrentHead(ctx, f.Store)
-	if errors.Is(err, fs.ErrNotExist) && isEmpty(ctx, f.Store) {
-		head, err = &Head{Version: formatVersion, Recipients: f.Recipients.hash}, nil
+	if errors.Is(err, fs.ErrNotExist) {
+		if empty, unlisted := isEmpty(ctx, f.Store); unlisted != nil {
+			return unlisted
+		} else if empty {
+			head, err = &Head{Version: formatVersion, Recipients: f.Recipients.hash}, nil
+		}
 	}
 	switch damaged := errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAltered) || errors.Is(err, errOldHead); {
 	case damaged:
@@ -133,14 +139,15 @@ func (f *Follower) hasTakenOver() bool {
 	return f.head.Segment >= f.head.Writers[len(f.head.Writers)-1].FromSegment
 }
 
-// isEmpty reports whether a store is known to hold no base.
-func isEmpty(ctx context.Context, store objects.Store) bool {
-	empty := true
-	store.List(ctx, basesFolder)(func(objects.Object, error) bool {
-		empty = false
-		return false
-	})
-	return empty
+// isEmpty reports whether a store holds no base.
+func isEmpty(ctx context.Context, store objects.Store) (bool, error) {
+	for _, err := range store.List(ctx, basesFolder) {
+		if err != nil {
+			return false, fmt.Errorf("listing %s: %w", basesFolder, err)
+		}
+		return false, nil
+	}
+	return true, nil
 }
 
 // Round stores one segment, and starts any upkeep that is due.
@@ -254,50 +261,5 @@ func (f *Follower) beginRun(head *Head, logs *cluster.Logs) error {
 		f.Logger.Error("the cluster has gone back to old disks, and lacks acknowledged writes that this backup has", "restore_until", FormatMoment(ended.End.MomentMs))
 	}
 	head.Base = &ended
-	return nil
-}
-
-// send stores the unsent segment, if there is one. A store that keeps refusing it may be full.
-func (f *Follower) send(ctx context.Context) error {
-	if f.unsent == nil {
-		return nil
-	}
-	unsent := f.unsent
-	err := f.storeUnsent(ctx)
-	if err == nil {
-		return nil
-	}
-	if unsent.failures++; unsent.failures%failuresPerDeletion == 0 {
-		err = errors.Join(err, f.makeRoom(ctx))
-	}
-	return err
-}
-
-// storeUnsent stores the segment, and then its head.
-func (f *Follower) storeUnsent(ctx context.Context) error {
-	head := &f.unsent.head
-	if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
-		return err
-	}
-	switch stored, err := readHead(ctx, f.Store); {
-	case errors.Is(err, fs.ErrNotExist) && f.head.Base != nil && isEmpty(ctx, f.Store):
-		return finalError{errors.New("the backup is gone from its place; is its disk mounted?")}
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, errAltered): // which this write mends
-	case err != nil:
-		return err
-	case stored.writer() == head.writer():
-	case !f.hasTakenOver() && stored.SHA256 != f.head.SHA256:
-		f.unsent = nil
-		return errors.New("another follower is still writing")
-	case stored.writer() > head.writer():
-		return finalError{ErrTakenOver}
-	}
-	if err := writeHead(ctx, f.Store, head); err != nil {
-		return err
-	}
-	if head.Base != nil && head.Base.FromMs == head.MomentMs {
-		f.Logger.Info("a base is complete", "number", head.Base.Number, "restorable_from", FormatMoment(head.MomentMs), "snapshot_bytes", head.Base.SnapshotBytes)
-	}
-	f.head, f.unsent = new(*head), nil
 	return nil
 }

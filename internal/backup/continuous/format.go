@@ -136,6 +136,11 @@ func (b *Base) Copy(group fsm.Group) *GroupCopy {
 	return nil
 }
 
+// Uses reports whether the base refers to an object.
+func (b *Base) Uses(name string) bool {
+	return slices.ContainsFunc(b.refs(), func(ref Ref) bool { return ref.Name == name })
+}
+
 func (b *Base) refs() (refs []Ref) {
 	for _, c := range b.Groups {
 		refs = append(refs, c.Snapshot)
@@ -147,6 +152,10 @@ func (b *Base) refs() (refs []Ref) {
 }
 
 func (h *Head) writer() string { return h.Writers[len(h.Writers)-1].Name }
+
+func (h *Head) hasWriter(name string) bool {
+	return slices.ContainsFunc(h.Writers, func(w Writer) bool { return w.Name == name })
+}
 
 func (h *Head) segmentName(number uint64) string {
 	var writer string

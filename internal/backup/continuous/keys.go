@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"filippo.io/age"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
 )
 
 // Recipients are the public keys to which a backup is encrypted.
@@ -29,16 +31,27 @@ func ParseRecipients(texts []string) (Recipients, error) {
 	return Recipients{keys, hashOf([]byte(lines))}, nil
 }
 
-// ReadIdentities reads a file of private keys.
-func ReadIdentities(path string) ([]age.Identity, error) {
-	file, err := os.Open(path)
+// ReadIdentities reads a file of private keys, as an editor or a password manager may have left it. Its error repeats no line.
+func ReadIdentities(path string) (identities []age.Identity, _ error) {
+	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	identities, err := age.ParseIdentities(file)
-	if err != nil {
-		return nil, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it", path)
+	if text, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	for i, line := range strings.Split(string(text), "\n") {
+		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "#") {
+			continue
+		}
+		parsed, err := age.ParseIdentities(strings.NewReader(line))
+		if err != nil {
+			return nil, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it: line %d is neither a comment nor a whole AGE-SECRET-KEY", path, i+1)
+		}
+		identities = append(identities, parsed...)
+	}
+	if len(identities) == 0 {
+		return nil, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it: it has no AGE-SECRET-KEY", path)
 	}
 	return identities, nil
 }

@@ -1,7 +1,6 @@
 package continuous
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -11,14 +10,22 @@ import (
 	"hash"
 	"io"
 	"io/fs"
+	"time"
 
 	"filippo.io/age"
 
 	"github.com/lanternhold/lanternhold/internal/backup/objects"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
-const jsonBytesMax = 64 << 20
+const (
+	jsonBytesMax = 64 << 20
+	// A store that fails is asked for an object so many times, with pauses that double, unless that takes over readsWaitMax.
+	readsMax       = 6
+	readPauseFirst = 100 * time.Millisecond
+	readsWaitMax   = time.Minute
+)
 
 var (
 	errAltered = errors.New("it is cut short or altered")
@@ -26,7 +33,7 @@ var (
 	ErrWrongIdentity = errors.New("this identity is not among the backup's recipients")
 )
 
-// ObjectError says that an object cannot be used.
+// ObjectError says that an object cannot be used. It has been read at least twice, and the store as a whole is not at fault.
 type ObjectError struct {
 	Name string
 	Err  error
@@ -77,32 +84,98 @@ func encrypt(w io.Writer, recipients []age.Recipient, write func(io.Writer) erro
 	return plain.Close()
 }
 
-// get reads an object to its end, also if read fails, and returns what it was. That is zero if the store failed.
+// get passes an object to read, and returns what it was. That is zero unless it was read to its end.
+// After a failure it starts again, so read must be ready for another call.
 func get(ctx context.Context, store objects.Store, name string, read func(io.Reader) error) (Ref, error) {
-	body, err := store.Get(ctx, name)
-	if err != nil {
-		return Ref{}, &ObjectError{name, err}
-	}
-	defer body.Close()
-	defer context.AfterFunc(ctx, func() { _ = body.Close() })() // which fails the next read
-	seen := newDigest()
-	err = read(io.TeeReader(body, seen))
-	if _, unread := io.Copy(seen, body); unread != nil {
-		return Ref{}, &ObjectError{name, cmp.Or(ctx.Err(), unread)}
-	}
-	if err != nil {
-		err = &ObjectError{name, err}
-	}
-	return seen.ref(name), err
+	return getIf(ctx, store, name, func(Ref) bool { return true }, read)
 }
 
 // getChecked is get for an object whose hash is known. What read saw can be trusted only once it has returned nil.
 func getChecked(ctx context.Context, store objects.Store, ref Ref, read func(io.Reader) error) error {
-	found, err := get(ctx, store, ref.Name, read)
-	if found != ref && found != (Ref{}) {
-		return &ObjectError{ref.Name, errAltered}
-	}
+	_, err := getIf(ctx, store, ref.Name, func(found Ref) bool { return found == ref }, read)
 	return err
+}
+
+func getIf(ctx context.Context, store objects.Store, name string, sound func(Ref) bool, read func(io.Reader) error) (Ref, error) {
+	faulty := map[Ref]bool{} // in which the zero Ref stands for a missing object
+	var failingSince time.Time
+	for reads := 1; ; reads++ {
+		found, err := getOnce(ctx, store, name, read)
+		if found != (Ref{}) && !sound(found) {
+			err = errAltered
+		}
+		switch conclusive := found != (Ref{}) || errors.Is(err, fs.ErrNotExist); {
+		case err == nil:
+			return found, nil
+		case conclusive && faulty[found]:
+			return found, &ObjectError{name, err}
+		case reads == readsMax || reads > 1 && time.Since(failingSince) > readsWaitMax:
+			return Ref{}, blame(ctx, store, name, err, conclusive)
+		case conclusive:
+			faulty[found] = true
+		case !sleep.For(ctx, readPauseFirst<<(reads-1)):
+			return Ref{}, ctx.Err()
+		}
+		if reads == 1 {
+			failingSince = time.Now()
+		}
+	}
+}
+
+// blame returns an ObjectError for an object that could not be read, if the store refuses it and yet serves the head.
+func blame(ctx context.Context, store objects.Store, name string, err error, varies bool) error {
+	switch {
+	case varies:
+		err = errors.New("the store gave no answer twice")
+	case errors.Is(err, objects.ErrNoAnswer) || ctx.Err() != nil:
+	case name == headName:
+		return &ObjectError{name, err}
+	default:
+		if _, down := getOnce(ctx, store, headName, discard); down == nil {
+			return &ObjectError{name, fmt.Errorf("it cannot be read: %w", err)}
+		}
+	}
+	return fmt.Errorf("reading %s: %w; that shows no damage, so try again", name, err)
+}
+
+// getOnce reads an object to its end, also if read fails. The Ref is zero if the store failed.
+func getOnce(ctx context.Context, store objects.Store, name string, read func(io.Reader) error) (Ref, error) {
+	body, err := store.Get(ctx, name)
+	if err != nil {
+		return Ref{}, err
+	}
+	defer body.Close()
+	seen := newDigest()
+	source := &stickyReader{Reader: io.TeeReader(body, seen)}
+	err = read(source)
+	if unread := discard(source); unread != nil {
+		return Ref{}, unread
+	}
+	return seen.ref(name), err
+}
+
+// stickyReader repeats its first error. After one, an HTTP body may look as if it had ended.
+type stickyReader struct {
+	io.Reader
+	err error
+}
+
+func (r *stickyReader) Read(p []byte) (n int, _ error) {
+	if r.err == nil {
+		n, r.err = r.Reader.Read(p)
+	}
+	return n, r.err
+}
+
+func discard(r io.Reader) error {
+	_, err := io.Copy(io.Discard, r)
+	return err
+}
+
+// IsFault reports whether an error is an ObjectError, and so a fault of the backup itself.
+func IsFault(err error) bool {
+	_, is := errors.AsType[*ObjectError](err)
+	return is
 }
 
 // decrypting turns a reader of an object's contents into one of the object.
@@ -118,8 +191,11 @@ func decrypting(identities []age.Identity, read func(io.Reader) error) func(io.R
 	}
 }
 
-func decodingJSON(value any) func(io.Reader) error {
-	return func(r io.Reader) error { return json.NewDecoder(io.LimitReader(r, jsonBytesMax)).Decode(value) }
+func decodingJSON[T any](value *T) func(io.Reader) error {
+	return func(r io.Reader) error {
+		*value = *new(T)
+		return json.NewDecoder(io.LimitReader(r, jsonBytesMax)).Decode(value)
+	}
 }
 
 // wrapHead puts an encoded head beside its hash.
@@ -127,12 +203,12 @@ func wrapHead(head []byte) []byte {
 	return fmt.Appendf(nil, "{\"sha256\":%q,\"head\":%s}\n", hashOf(head), head)
 }
 
-func writeHead(ctx context.Context, store objects.Store, head *Head) error {
-	text, err := json.Marshal(head)
-	if err != nil {
-		return err
+func (h *Head) write(w io.Writer) error {
+	text, err := json.Marshal(h)
+	if err == nil {
+		_, err = w.Write(wrapHead(text))
 	}
-	return objects.PutBytes(ctx, store, headName, wrapHead(text))
+	return err
 }
 
 func readHead(ctx context.Context, store objects.Store) (*Head, error) {
@@ -154,6 +230,7 @@ func readHead(ctx context.Context, store objects.Store) (*Head, error) {
 }
 
 func (h *Head) decode(text []byte) error {
+	*h = Head{}
 	switch err := json.Unmarshal(text, h); {
 	case h.Version != 0 && h.Version != formatVersion:
 		return fmt.Errorf("the backup has format version %d, and this build reads version %d", h.Version, formatVersion)

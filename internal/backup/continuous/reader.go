@@ -31,6 +31,7 @@ type Reader struct {
 
 	store      objects.Store
 	identities []age.Identity
+	damage     damage
 }
 
 // Open reads the head and the manifests. If the head is lost, it takes the copy in the newest segment, and notes a fault.
@@ -38,16 +39,24 @@ func Open(ctx context.Context, store objects.Store, identities []age.Identity) (
 	r := &Reader{store: store, identities: identities}
 	var fault error
 	if r.Head, fault = readCurrentHead(ctx, store); fault != nil {
+		if !IsFault(fault) {
+			return nil, fault
+		}
 		r.Faults = append(r.Faults, fault)
-		if err := r.recoverHead(ctx); errors.Is(err, ErrNoBackup) && errors.Is(fault, fs.ErrNotExist) {
+		if err := r.recoverHead(ctx); err != nil && !IsFault(err) && errors.Is(fault, fs.ErrNotExist) {
 			return nil, err
 		} else if err != nil {
 			return nil, fault
 		}
 	}
 	if r.Bases, fault = (catalog{}).read(ctx, store, r.Head); fault != nil {
+		if !IsFault(fault) {
+			return nil, fault
+		}
 		r.Faults = append(r.Faults, fault)
-		r.recoverBases(ctx)
+		if err := r.recoverBases(ctx); err != nil {
+			return nil, err
+		}
 	}
 	if len(r.Bases) == 0 {
 		return nil, cmp.Or(fault, errors.New("the backup has no restore point yet, since its first base is not complete"))
@@ -95,12 +104,14 @@ func (r *Reader) recoverHead(ctx context.Context) error {
 }
 
 // recoverBases adds the bases behind a lost manifest. The last segment from before that base links to them too.
-func (r *Reader) recoverBases(ctx context.Context) {
+func (r *Reader) recoverBases(ctx context.Context) error {
 	lost := r.Head.Base.Number - uint64(len(r.Bases))
 	var before *Head
 	for low, high := uint64(1), r.Head.Segment; low <= high; {
 		middle := (low + high) / 2
 		switch f := r.fetchSegment(ctx, r.Head.segmentName(middle)); {
+		case f.err != nil && !IsFault(f.err):
+			return f.err
 		case f.err != nil || f.Head.Base == nil: // as one that has expired
 			low = middle + 1
 		case f.Head.Base.Number < lost:
@@ -110,7 +121,7 @@ func (r *Reader) recoverBases(ctx context.Context) {
 		}
 	}
 	if before == nil {
-		return
+		return nil
 	}
 	// Unless their run had ended, it is the lost base's.
 	link, end := r.Head.Base, r.Head.Mark
@@ -119,34 +130,20 @@ func (r *Reader) recoverBases(ctx context.Context) {
 	}
 	before.Mark, before.FirstBase = *cmp.Or(link.End, &end), r.Head.FirstBase
 	earlier, fault := catalog{}.read(ctx, r.store, before)
-	if r.Bases = append(earlier, r.Bases...); fault != nil {
-		r.Faults = append(r.Faults, fault)
+	if r.Bases = append(earlier, r.Bases...); !IsFault(fault) {
+		return fault
 	}
+	r.Faults = append(r.Faults, fault)
+	return nil
 }
 
-// Read passes an object's contents to read. What that saw can be trusted only once Read has returned nil.
+// Read passes an object's contents to read, again from the start if the store fails. What that saw can be trusted only once Read has returned nil.
 func (r *Reader) Read(ctx context.Context, ref Ref, read func(io.Reader) error) error {
 	err := getChecked(ctx, r.store, ref, decrypting(r.identities, read))
 	if errors.Is(err, ErrWrongIdentity) {
 		return ErrWrongIdentity
 	}
 	return err
-}
-
-// Period is a time of which every moment can be restored.
-type Period struct {
-	From string `json:"from"`
-	To   string `json:"to"`
-}
-
-// Periods has one for each run.
-func (r *Reader) Periods() (periods []Period) {
-	for i, base := range r.Bases {
-		if i == 0 || r.Bases[i-1].End != base.End {
-			periods = append(periods, Period{FormatMoment(base.FromMs), FormatMoment(base.End.MomentMs)})
-		}
-	}
-	return periods
 }
 
 // BasesFor returns those that restore a moment, newest first.
@@ -173,15 +170,6 @@ func (r *Reader) LastMomentMs() int64 {
 		return min(wholeMs, base.End.MomentMs)
 	}
 	return base.End.MomentMs
-}
-
-// Lacks returns an error that says which moments the backup does have.
-func (r *Reader) Lacks(what string) error {
-	var periods []string
-	for _, p := range r.Periods() {
-		periods = append(periods, "from "+p.From+" to "+p.To)
-	}
-	return fmt.Errorf("the backup does not cover %s; it has every moment %s", what, strings.Join(periods, ", and "))
 }
 
 // catalog keeps the manifests that have been read.

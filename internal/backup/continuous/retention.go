@@ -82,23 +82,24 @@ func (f *Follower) deleteUnused(ctx context.Context, head *Head, manifests catal
 			used[ref.Name] = used[ref.Name] || base.Number >= first.Number
 		}
 	}
+	var unused []string
 	for object, err := range f.Store.List(ctx, basesFolder) {
-		if number, ours := baseNumber(object.Name); ours && number <= head.Base.Number && !used[object.Name] {
-			err = f.Store.Delete(ctx, object.Name)
-		}
 		if err != nil {
 			return err
+		}
+		if number, ours := baseNumber(object.Name); ours && number <= head.Base.Number && !used[object.Name] {
+			unused = append(unused, object.Name)
 		}
 	}
 	for object, err := range f.Store.List(ctx, logFolder) {
-		if number, ours := segmentNumber(object.Name); ours && number >= first.FirstSegment {
-			break
-		} else if ours {
-			err = f.Store.Delete(ctx, object.Name)
-		}
 		if err != nil {
 			return err
 		}
+		if number, ours := segmentNumber(object.Name); ours && number >= first.FirstSegment {
+			break
+		} else if ours {
+			unused = append(unused, object.Name)
+		}
 	}
-	return nil
+	return f.deleteListed(ctx, head, unused)
 }

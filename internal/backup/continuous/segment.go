@@ -41,6 +41,7 @@ func (s *Segment) seal(to Recipients) ([]byte, error) {
 }
 
 func (s *Segment) read(r io.Reader) error {
+	*s = Segment{}
 	head, err := disk.ReadRecord(r, nil, jsonBytesMax)
 	if err != nil {
 		return err

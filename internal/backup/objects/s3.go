@@ -1,7 +1,6 @@
 package objects
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"iter"
 	"net/url"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -17,13 +17,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
-const (
-	// partBytes is held in memory for each large object. S3 allows 10,000 parts, so an object has at most 312 GiB.
-	partBytes = 32 << 20
-	// replyWaitMax gives up a server that has taken a request and says nothing.
-	replyWaitMax = 20 * time.Second
-	attemptsMax  = 4
-)
+const attemptsMax = 4
 
 // S3Access says how to reach a bucket. Nothing else is consulted, such as a cloud's metadata service.
 type S3Access struct {
@@ -34,11 +28,12 @@ type S3Access struct {
 }
 
 type bucket struct {
-	client       minio.Core
-	name, prefix string
+	client        minio.Core
+	name, prefix  string
+	keepsVersions atomic.Bool
 }
 
-func openBucket(path string, access S3Access) (Store, error) {
+func openBucket(path string, access S3Access, silence time.Duration) (Store, error) {
 	name, prefix, _ := strings.Cut(path, "/")
 	if err := s3utils.CheckValidBucketName(name); err != nil {
 		return nil, fmt.Errorf("s3://%s: %w", path, err)
@@ -58,7 +53,7 @@ func openBucket(path string, access S3Access) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.ResponseHeaderTimeout = replyWaitMax
+	watchConns(transport, silence)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(access.KeyID, access.SecretKey, access.SessionToken),
 		Secure: secure, Region: access.Region, Transport: transport, MaxRetries: attemptsMax,
@@ -66,7 +61,7 @@ func openBucket(path string, access S3Access) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &bucket{*client, name, prefix}, nil
+	return &bucket{client: *client, name: name, prefix: prefix}, nil
 }
 
 func isServer(u *url.URL) bool {
@@ -74,56 +69,41 @@ func isServer(u *url.URL) bool {
 	return web && u.Host != "" && strings.Trim(u.Path, "/") == ""
 }
 
-// Put sends a small object in one request, and a large one in parts.
-func (b *bucket) Put(ctx context.Context, name string, write func(io.Writer) error) error {
-	rest, w := io.Pipe()
-	written := make(chan struct{})
-	go func() {
-		defer close(written)
-		w.CloseWithError(write(w))
-	}()
-	err := b.upload(ctx, name, rest)
-	rest.CloseWithError(err)
-	<-written
-	return err
-}
-
-func (b *bucket) upload(ctx context.Context, name string, data io.Reader) error {
-	first, err := io.ReadAll(io.LimitReader(data, partBytes))
-	if err != nil {
+// answered adds ErrNoAnswer to any error but the server's own.
+func answered(err error) error {
+	if _, refused := errors.AsType[minio.ErrorResponse](err); err == nil || refused {
 		return err
 	}
-	body, size := io.Reader(bytes.NewReader(first)), int64(len(first))
-	if size == partBytes {
-		body, size = io.MultiReader(body, plainlyFailing{data}), -1
-	}
-	_, err = b.client.Client.PutObject(ctx, b.name, b.prefix+name, body, size, minio.PutObjectOptions{PartSize: partBytes, SendContentMd5: true})
-	return err
-}
-
-// plainlyFailing hides io.ErrUnexpectedEOF, which the library takes for the end of an object's last part.
-type plainlyFailing struct{ io.Reader }
-
-func (r plainlyFailing) Read(p []byte) (int, error) {
-	n, err := r.Reader.Read(p)
-	if errors.Is(err, io.ErrUnexpectedEOF) {
-		err = errors.New(err.Error())
-	}
-	return n, err
+	return fmt.Errorf("%w: %s", ErrNoAnswer, err.Error())
 }
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
-	body, _, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
+	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
 		return nil, fs.ErrNotExist
+	} else if err != nil {
+		return nil, answered(err)
 	}
-	return body, err
+	if info.VersionID != "" && info.VersionID != "null" {
+		b.keepsVersions.Store(true)
+	}
+	return download{body}, nil
+}
+
+type download struct{ io.ReadCloser }
+
+func (d download) Read(p []byte) (int, error) {
+	n, err := d.ReadCloser.Read(p)
+	if !errors.Is(err, io.EOF) {
+		err = answered(err)
+	}
+	return n, err
 }
 
 func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[Object, error] {
 	return func(yield func(Object, error) bool) {
 		for info := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + folder + "/", Recursive: true}) {
-			if !yield(Object{strings.TrimPrefix(info.Key, b.prefix), info.Size}, info.Err) || info.Err != nil {
+			if !yield(Object{strings.TrimPrefix(info.Key, b.prefix), info.Size}, answered(info.Err)) || info.Err != nil {
 				return
 			}
 		}
@@ -134,5 +114,5 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[Object, erro
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
-	return b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{})
+	return answered(b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
 }

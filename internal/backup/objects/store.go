@@ -3,13 +3,21 @@ package objects
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
 	"strings"
+	"time"
 )
 
-// Store is safe for concurrent use. Names are paths with slashes.
+// ErrNoAnswer marks a call that stalled or broke off. It says nothing about the object.
+var ErrNoAnswer = errors.New("the store did not answer")
+
+// silenceMax gives up a call that makes no progress. It is chosen to leave time for another before the alert at a minute.
+const silenceMax = 20 * time.Second
+
+// Store is safe for concurrent use. Names are paths with slashes. A call may take any time while it makes progress, and fails once it stalls.
 type Store interface {
 	// Put makes an object durable, in place of any with that name. It appears whole or not at all.
 	Put(ctx context.Context, name string, write func(io.Writer) error) error
@@ -34,7 +42,7 @@ func Open(place string, access S3Access) (Store, error) {
 	case !isURL:
 		return Folder(place), nil
 	case scheme == "s3":
-		return openBucket(rest, access)
+		return openBucket(rest, access, silenceMax)
 	}
 	return nil, fmt.Errorf("%s is neither a folder nor s3://BUCKET/PREFIX", place)
 }

@@ -4,6 +4,7 @@ package s3test
 import (
 	"flag"
 	"os/exec"
+	"strings"
 	"testing"
 	"time"
 
@@ -40,10 +41,7 @@ func Start(t *testing.T) objects.S3Access {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = server.Wait() }) // the context has killed it
-	client, err := minio.New(addrs[0], &minio.Options{Creds: credentials.NewStaticV4(access.KeyID, access.SecretKey, ""), MaxRetries: 1})
-	if err != nil {
-		t.Fatal(err)
-	}
+	client := Client(t, access)
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		if err := client.MakeBucket(t.Context(), Bucket, minio.MakeBucketOptions{}); err == nil {
 			return access
@@ -51,4 +49,15 @@ func Start(t *testing.T) objects.S3Access {
 			t.Fatal(err)
 		}
 	}
+}
+
+// Client reaches a server that Start has begun.
+func Client(t *testing.T, access objects.S3Access) *minio.Client {
+	t.Helper()
+	options := &minio.Options{Creds: credentials.NewStaticV4(access.KeyID, access.SecretKey, ""), MaxRetries: 1}
+	client, err := minio.New(strings.TrimPrefix(access.Endpoint, "http://"), options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return client
 }

@@ -1,0 +1,139 @@
+package continuous
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+
+	"github.com/lanternhold/lanternhold/internal/backup/objects"
+)
+
+// The store can change under a follower: another may take over, and a share may be unmounted, or come back
+// over a backup that was begun on its mount point. So nothing is replaced or deleted without a look at the head.
+
+var (
+	errGone         = errors.New("the backup is gone from its place; mount its disk, or restart the follower to begin a new one")
+	errOtherBackup  = errors.New("the place now holds another backup, or an older copy of this one")
+	errStillWriting = errors.New("another follower is still writing")
+)
+
+const (
+	// The head's old versions are dropped after so many attempts to write it, and after far more if the store has refused that.
+	headsPerPruning = 8
+	headsPerRefusal = 600
+)
+
+// send stores the unsent segment, if there is one. A store that keeps refusing it may be full.
+func (f *Follower) send(ctx context.Context) error {
+	if f.unsent == nil {
+		return nil
+	}
+	defer f.dropOldHeads(ctx)
+	head := &f.unsent.head
+	err := f.storeUnsent(ctx)
+	switch {
+	case err == nil:
+		if head.Base != nil && head.Base.FromMs == head.MomentMs {
+			f.Logger.Info("a base is complete", "number", head.Base.Number, "restorable_from", FormatMoment(head.MomentMs), "snapshot_bytes", head.Base.SnapshotBytes)
+		}
+		f.head, f.unsent = new(*head), nil
+		return nil
+	case errors.Is(err, errGone) || errors.Is(err, errOtherBackup) || errors.Is(err, errStillWriting):
+		return errors.Join(err, f.withdraw(ctx, errors.Is(err, errGone)))
+	}
+	if f.unsent.failures++; f.unsent.failures%failuresPerDeletion == 0 {
+		err = errors.Join(err, f.makeRoom(ctx))
+	}
+	return err
+}
+
+// storeUnsent stores the segment, and then its head. It does all within the head's Put, which
+// a folder fails if its disk changes meanwhile. So both go to the disk whose head was checked.
+func (f *Follower) storeUnsent(ctx context.Context) error {
+	head := &f.unsent.head
+	return f.Store.Put(ctx, headName, func(w io.Writer) error {
+		if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
+			return err
+		}
+		if err := f.mayReplaceHead(ctx); err != nil {
+			return err
+		}
+		return head.write(w)
+	})
+}
+
+// mayReplaceHead allows that for this follower's own, and for one that is damaged or that an earlier follower has written late.
+func (f *Follower) mayReplaceHead(ctx context.Context) error {
+	stored, err := readHead(ctx, f.Store)
+	missing := errors.Is(err, fs.ErrNotExist)
+	later := err == nil && stored.writer() > f.head.writer()
+	switch {
+	case err != nil && !missing && !errors.Is(err, errAltered):
+		return err
+	case err == nil && (stored.SHA256 == f.head.SHA256 || stored.SHA256 == f.unsent.head.SHA256), err != nil && f.head.Segment == 0:
+		return nil
+	case err == nil && !f.hasTakenOver():
+		return errStillWriting
+	case later && stored.hasWriter(f.head.writer()):
+		return finalError{ErrTakenOver}
+	}
+	// Only the backup that it has been writing has its last segment.
+	_, err = get(ctx, f.Store, f.head.segmentName(f.head.Segment), discard)
+	switch elsewhere := errors.Is(err, fs.ErrNotExist); {
+	case elsewhere && missing:
+		return errGone
+	case elsewhere:
+		return errOtherBackup
+	case err == nil && later:
+		return finalError{ErrTakenOver}
+	}
+	return err
+}
+
+// withdraw takes the unsent segment out of a store where it does not belong.
+// The follower then waits for its backup to return, or else goes on with the one that is there.
+func (f *Follower) withdraw(ctx context.Context, waits bool) error {
+	f.upkeep.abandon()
+	if err := f.Store.Delete(ctx, f.unsent.head.segmentName(f.unsent.head.Segment)); err != nil || waits {
+		return err
+	}
+	if err := f.Resume(ctx); err != nil {
+		return err
+	}
+	f.unsent = nil
+	return nil
+}
+
+// deleteListed deletes objects that were chosen for a stored head, unless the store has become another since.
+func (f *Follower) deleteListed(ctx context.Context, head *Head, names []string) error {
+	for i, name := range names {
+		if i%deletionsPerLook == 0 {
+			if stored, err := readHead(ctx, f.Store); err != nil {
+				return err
+			} else if !stored.hasWriter(head.writer()) || stored.Segment < head.Segment {
+				return errOtherBackup
+			}
+		}
+		if err := f.Store.Delete(ctx, name); err != nil {
+			return fmt.Errorf("deleting %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+const deletionsPerLook = 100
+
+// dropOldHeads keeps a bucket from gathering a version of the head each second. Every segment has a copy of its own.
+func (f *Follower) dropOldHeads(ctx context.Context) {
+	store, versioned := f.Store.(objects.Versioned)
+	if f.headsToPruning--; !versioned || f.headsToPruning > 0 {
+		return
+	}
+	f.headsToPruning = headsPerPruning
+	if err := store.DropOldVersions(ctx, headName); err != nil && !errors.Is(err, objects.ErrNoAnswer) {
+		f.headsToPruning = headsPerRefusal
+		f.Logger.Warn("the bucket keeps a version of head.json each second, which may stop the backup; let the follower list and delete versions", "error", err)
+	}
+}
