@@ -68,6 +68,8 @@ func (c call) changedRules(err error) (ChangedRules, error) {
 type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
 	Loading  *bool `json:"loading" help:"Set with moving_in, it has every announce told to try again. It ends with the move."`
+	// EarlierTotalsApplied is off because a site that starts to read the feed pays all that it finds. See journal/bugs/R18-move-into-a-used-cluster.md.
+	EarlierTotalsApplied *bool `json:"earlier_totals_applied,omitempty" help:"Allows loading in a cluster that has counted bytes. The site must not add those totals again."`
 	Percentages
 	Clients            *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
 	PeersPerMember     *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
@@ -111,6 +113,11 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		}
 		if r.Loading != nil && !new(c.Directory.Policy()).Follows(model.MovingIn) {
 			return ChangedRules{}, fsm.Refuse(fsm.Conflict, "loading: needs feature level 3, which the cluster has once every node is upgraded")
+		}
+		if r.Loading != nil && *r.Loading && (r.EarlierTotalsApplied == nil || !*r.EarlierTotalsApplied) {
+			if err := c.checkUnused(); err != nil {
+				return ChangedRules{}, err
+			}
 		}
 		err := do(c, directory.ChangeRules, &directory.RulesChange{
 			MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/http"
 	"net/netip"
 	"slices"
 	"time"
@@ -68,7 +69,13 @@ func (b *Bridge) setMoving(ctx context.Context, moving bool) error {
 	if moving {
 		change["loading"] = true
 	}
-	return b.Patch(ctx, SettingsPath, change)
+	err := b.Patch(ctx, SettingsPath, change)
+	// skipEarlierCredit sees to a used cluster. Nodes that do not refuse one do not know this field either.
+	if moving && client.StatusOf(err) == http.StatusConflict {
+		change["earlier_totals_applied"] = true
+		err = b.Patch(ctx, SettingsPath, change)
+	}
+	return err
 }
 
 func (b *Bridge) load(ctx context.Context, firstTry bool) error {
