@@ -65,8 +65,8 @@ type Host struct {
 
 	mu    sync.Mutex
 	tasks map[taskKey]*task
-	// budget paces the tasks that begin from now on.
-	budget *rate.Limiter
+	// budget paces the tasks that begin from now on. Its first rate is the machine's own limit, which all tasks share.
+	budget wire.Budget
 }
 
 // Open takes the machine's ports and its spool. Run releases them.
@@ -102,9 +102,13 @@ func Open(config Config) (_ *Host, err error) {
 // old one, since they were planned for it and would otherwise run out of time. The caller holds mu.
 func (m *Host) followCap(clusterBytesPerSec int64) {
 	bytesPerSec := model.LowerCap(m.config.BudgetBytesPerSec, max(0, clusterBytesPerSec))
-	if m.budget == nil || m.budget.Limit() != rate.Limit(bytesPerSec) {
-		// A burst of a twentieth of a second covers the scheduler's delays.
-		m.budget = rate.NewLimiter(rate.Limit(bytesPerSec), max(wire.BlockBytes, int(bytesPerSec/20)))
+	if m.budget == nil {
+		m.budget = wire.Budget{wire.NewLimiter(m.config.BudgetBytesPerSec)}
+	}
+	if bytesPerSec == m.config.BudgetBytesPerSec {
+		m.budget = m.budget[:1]
+	} else if m.budget[len(m.budget)-1].Limit() != rate.Limit(bytesPerSec) {
+		m.budget = wire.Budget{m.budget[0], wire.NewLimiter(bytesPerSec)}
 	}
 }
 

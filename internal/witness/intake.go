@@ -79,7 +79,7 @@ func (s *session) admitPayload(bytes int) bool {
 	defer s.mu.Unlock()
 	total := s.payloadBytes + int64(bytes)
 	if total > s.paidBytes {
-		more, err := s.host.meter.reserve(total - s.paidBytes)
+		more, err := s.host.meter.reserve(total-s.paidBytes, 0)
 		s.paidBytes, s.reservedBytes, s.failure = s.paidBytes+more, s.reservedBytes+more, errors.Join(s.failure, err)
 	}
 	if total > s.paidBytes {

@@ -81,12 +81,16 @@ func (m *meter) countMonth(bytes int64) (int64, error) {
 }
 
 // reserve returns as much of a take as the month has room for, and holds that until release.
-func (m *meter) reserve(takeBytes int64) (int64, error) {
+// Room for less than leastBytes, such as a piece, is none.
+func (m *meter) reserve(takeBytes, leastBytes int64) (int64, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	monthBytes, err := m.countMonth(0)
 	if m.monthBytesMax > 0 {
 		takeBytes = max(0, min(takeBytes, m.monthBytesMax-monthBytes-m.reservedBytes))
+	}
+	if takeBytes < leastBytes {
+		takeBytes = 0
 	}
 	m.reservedBytes += takeBytes
 	return takeBytes, err

@@ -5,7 +5,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -40,17 +40,14 @@ func newProbe() *probe { return &probe{timeUp: make(chan struct{})} }
 
 // pay takes the whole take from the machine's budget beforehand. Pacing the
 // requests would measure the budget, and not the member.
-func (p *probe) pay(ctx context.Context, budget *rate.Limiter, takeBytes int64, timeout time.Duration) {
+func (p *probe) pay(ctx context.Context, budget wire.Budget, takeBytes int64, timeout time.Duration) {
 	if p == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	for burst := int64(budget.Burst()); takeBytes > 0; takeBytes -= burst {
-		if budget.WaitN(ctx, int(min(takeBytes, burst))) != nil {
-			<-ctx.Done() // the session's time is then up, and it takes nothing
-			return
-		}
+	if budget.Prepay(ctx, takeBytes) != nil {
+		<-ctx.Done() // the session's time is then up, and it takes nothing
 	}
 }
 

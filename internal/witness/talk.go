@@ -9,7 +9,6 @@ import (
 	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
-	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
@@ -234,7 +233,7 @@ func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *ta
 	}
 	options.Challenge, options.Holding = s.challengeFor(conn.Remote())
 	if s.probe != nil {
-		options.Budget, options.Deep = rate.NewLimiter(rate.Inf, 0), true
+		options.Budget, options.Deep = nil, true
 	}
 	return wire.NewFetch(conn, options), tally
 }

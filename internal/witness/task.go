@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -52,7 +51,7 @@ func taskKeyOf(a *model.Assignment) taskKey {
 type task struct {
 	model.Task
 	listener *listener
-	budget   *rate.Limiter
+	budget   wire.Budget
 	// invites is set if the listener is the task's own.
 	invites bool
 	// lists holds the latest copy, with its list of endpoints, until the session takes it.
@@ -177,7 +176,7 @@ func (m *Host) carryOut(ctx context.Context, e *task, shape model.Shape) error {
 	if e.Kind == model.AuditTrial {
 		return newTrial(m, e, torrent).run(ctx)
 	}
-	takeBytes, err := m.meter.reserve(wire.Quota(torrent, e.TakeBytes))
+	takeBytes, err := m.meter.reserve(wire.Quota(torrent, e.TakeBytes), wire.Quota(torrent, 1))
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func sendsDrawnPiece(t *testing.T, m *member, content *swarm.Content, from netip
 	defer time.AfterFunc(time.Minute, conn.Close).Stop()
 	var verified verifiedPieces
 	fetch := wire.NewFetch(conn, wire.FetchOptions{
-		Needs: wire.NewNeeds(self.Torrent, 1, 0), Observer: &verified, Budget: rate.NewLimiter(rate.Inf, 0), RetryTimeout: time.Minute,
+		Needs: wire.NewNeeds(self.Torrent, 1, 0), Observer: &verified, Budget: wire.Budget{rate.NewLimiter(rate.Inf, 0)}, RetryTimeout: time.Minute,
 		Challenge: challenge, Holding: wire.Announced(leftBytes),
 	})
 	for messages := conn.Open(fetch.Progress.Shown()); verified == 0; {

@@ -40,7 +40,7 @@ type link struct {
 
 func (l *link) run(messages <-chan *pp.Message) {
 	p := l.peer
-	fetch := wire.NewFetch(l.conn, wire.FetchOptions{Needs: p.needs, Observer: p, Budget: unlimited, RetryTimeout: timeout})
+	fetch := wire.NewFetch(l.conn, wire.FetchOptions{Needs: p.needs, Observer: p, Budget: wire.Budget{unlimited}, RetryTimeout: timeout})
 	defer fetch.End()
 	defer l.giveUpSlot()
 	l.payloadAt = time.Now()

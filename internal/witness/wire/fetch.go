@@ -8,7 +8,6 @@ import (
 	pp "github.com/anacrolix/torrent/peer_protocol"
 	"github.com/bits-and-blooms/bitset"
 	"golang.org/x/sync/semaphore"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -52,7 +51,7 @@ type FetchOptions struct {
 	Needs    *Needs
 	Observer Observer
 	// Budget paces requests, in bytes. Its burst must cover a block.
-	Budget *rate.Limiter
+	Budget Budget
 	// InFlight, if set, has a unit for each block that the fetches sharing it may
 	// have outstanding. Blocks outstanding when a connection ends keep theirs, so it
 	// also bounds, for good, what remotes can have sent and we never got.
@@ -285,8 +284,7 @@ func (f *Fetch) request(now time.Time) (delay time.Duration, heldBack bool) {
 			break
 		}
 		if f.paidAt.IsZero() {
-			// The limiter is shared, and a stale time would earn its tokens twice.
-			f.paidAt = now.Add(f.Budget.ReserveN(time.Now(), BlockBytes).Delay())
+			f.paidAt = now.Add(f.Budget.ReserveBlock())
 		}
 		if now.Before(f.paidAt) {
 			return min(f.paidAt.Sub(now), recheckEvery), true

@@ -57,7 +57,7 @@ func newRemote(t testing.TB, size, pieceBytes int, fast bool) *remote {
 	r.conn = &Conn{Self: Identity{Torrent: torrent}}
 	r.conn.bits.SetBit(pp.ExtensionBitFast, fast)
 	r.fetch = NewFetch(r.conn, FetchOptions{
-		Needs: NewNeeds(torrent, torrent.Size, 1), Observer: r, Budget: rate.NewLimiter(rate.Inf, 0), RetryTimeout: testTimeout,
+		Needs: NewNeeds(torrent, torrent.Size, 1), Observer: r, RetryTimeout: testTimeout,
 	})
 	r.send(pp.Message{Type: pp.HaveAll})
 	return r
@@ -163,7 +163,7 @@ func TestAWithheldBlockTiesUpLittle(t *testing.T) {
 
 func TestOurOwnBudgetIsNotTheRemotesDelay(t *testing.T) {
 	r := newRemote(t, 1<<20, 1<<16, true)
-	r.fetch.Budget = rate.NewLimiter(1, BlockBytes)
+	r.fetch.Budget = Budget{rate.NewLimiter(1, BlockBytes)}
 	if waiting := r.send(pp.Message{Type: pp.Unchoke}); waiting != WaitData || len(r.requests) != 1 {
 		t.Fatalf("waiting %d for %d requests", waiting, len(r.requests))
 	}

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	pp "github.com/anacrolix/torrent/peer_protocol"
-	"golang.org/x/time/rate"
 )
 
 const (
@@ -107,7 +106,7 @@ func (s *StoredPiece) State() StoredState {
 type StoredFetch struct {
 	Piece    *StoredPiece
 	Observer Observer
-	Budget   *rate.Limiter
+	Budget   Budget
 	Progress *Progress
 	// Accountable is set if the remote can only be the audited member, and Other if it is another seeder.
 	Accountable, Other bool
@@ -276,6 +275,6 @@ func (f *StoredFetch) request() {
 		}
 		f.requested[block], s.state.Asked = true, true
 		f.conn.Send(p.message(pp.Request, block))
-		f.askAt = now.Add(f.Budget.ReserveN(time.Now(), BlockBytes).Delay())
+		f.askAt = now.Add(f.Budget.ReserveBlock())
 	}
 }
