@@ -106,3 +106,24 @@ func TestDoubleClicksAndAPardonAmongVerdictsInChromium(t *testing.T) {
 		}
 	}
 }
+
+func TestTheSecondClickOfADoubleClickMissesTheNextPagesButtonInChromium(t *testing.T) {
+	_, site := startSignedIn(t, 1)
+	for _, name := range []string{"a", "b"} {
+		apitest.Call(t, site, api.PutWebhook, api.NewWebhook{NameRef: api.NameRef{Name: name}, URL: site.URL})
+	}
+	c := startChromium(t)
+	do(c, chromedp.EmulateViewport(1280, 1600))
+	c.visit("hooks-sign-in", "Your staff token", chromedp.Navigate(site.URL+"/console/webhooks"))
+	c.visit("hooks", "Deliveries", enter("#token", apitest.Token+"\r"))
+	c.visit("hook-removed", "The webhook is removed", click(`button[value="remove"]`))
+	// Putting the page's content back starts its time again.
+	const reachable = `{ const main = document.querySelector("main"), b = main.querySelector('button[value="remove"]');
+		if (%t) main.parentNode.insertBefore(main, main.nextSibling);
+		const at = b.getBoundingClientRect(); document.elementFromPoint(at.x + at.width/2, at.y + at.height/2) == b }`
+	for _, justShown := range []bool{false, true} {
+		if do(c, chromedp.Evaluate[bool](fmt.Sprintf(reachable, justShown))) == justShown {
+			t.Errorf("just shown: %t, and a click reaches the next webhook's button: %[1]t", justShown)
+		}
+	}
+}

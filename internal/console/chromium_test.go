@@ -55,6 +55,9 @@ func (c chromium) visit(name, text string, actions ...step) {
 	if _, err := chromedp.RunResponse(c.ctx, actions...); err != nil {
 		c.Fatalf("%s: %v", name, err)
 	}
+	for do(c, chromedp.Evaluate[bool](`document.getAnimations().length > 0`)) { // buttons ignore a second click meanwhile
+		time.Sleep(20 * time.Millisecond)
+	}
 	shown := do(c, chromedp.Text(chromedp.CSS("main")))
 	styled := do(c, chromedp.Evaluate[bool](`getComputedStyle(document.querySelector("header")).display == "flex"`))
 	fits := do(c, chromedp.Evaluate[bool](`document.documentElement.scrollWidth <= innerWidth`))

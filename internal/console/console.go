@@ -29,11 +29,12 @@ type console struct {
 	seals     sealer
 	templates map[string]*template.Template
 	pages     http.Handler
+	sendings  *sendings
 }
 
 // New returns the handler of everything under /console/.
 func New(service *api.Service) http.Handler {
-	c := &console{service: service, seals: newSealer(service.OperatorToken)}
+	c := &console{service: service, seals: newSealer(service.OperatorToken), sendings: new(sendings)}
 	c.templates = c.parsePages()
 	mux := http.NewServeMux()
 	c.pages = mux
@@ -116,8 +117,9 @@ func (c *console) parsePages() map[string]*template.Template {
 // visit is one request. Its exported fields are for the templates.
 type visit struct {
 	*console
-	w http.ResponseWriter
-	r *http.Request
+	w       http.ResponseWriter
+	r       *http.Request
+	sending *sending // nil unless r is a form
 
 	Who    *api.Principal // nil before sign-in
 	CSRF   string
@@ -136,7 +138,7 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.takeNotice(w, r), Failed: failedFormOf(r)}
 		if r.Method == http.MethodGet {
-			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages}
+			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages, c.sendings}
 		}
 		err := v.resume(offline)
 		if err == nil {
@@ -144,7 +146,7 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 				if v.Rules, err = run(v, api.GetRules, &api.None{}); err != nil {
 					return err
 				}
-				return handle(v)
+				return v.handleOnce(handle)
 			})
 		}
 		switch {
@@ -163,7 +165,6 @@ func run[Req, Resp any](v *visit, op *api.Operation[Req, Resp], request *Req) (r
 		if err := api.CheckAwaited(v.r); err != nil {
 			return response, err
 		}
-		// A double click sends a form twice, and the browser shows only the second answer.
 		if key := v.r.PostFormValue("once"); key != "" {
 			return op.RunOnce(v.service, v.Who, v.CSRF+key, request)
 		}

@@ -34,6 +34,9 @@ func (v *visit) finish(notice string, err error) error {
 	if err != nil {
 		return err
 	}
+	if v.sending != nil {
+		v.sending.notice = strings.Clone(notice[:min(len(notice), noticeBytesMax+1)])
+	}
 	if len(notice) > noticeBytesMax {
 		notice = strings.ToValidUTF8(notice[:noticeBytesMax], "") + "… The audit log has the rest."
 	}

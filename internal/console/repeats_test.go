@@ -92,3 +92,28 @@ func TestStaffGiveAndTakeBackTheSitesWord(t *testing.T) {
 		t.Errorf("the log of staff's acts: %s", text)
 	}
 }
+
+func TestAFormWithoutAReasonActsOnceToo(t *testing.T) {
+	b, site := startSignedIn(t, 1)
+	pause := b.form("/console/", "")
+	b.want(b.open("/console/convictions", pause), 200, "The rules are changed")
+	apitest.Call(t, site, api.PauseConvictions, api.Pause{})
+	b.want(b.open("/console/convictions", pause), 200, "The rules are changed")
+	if apitest.Call(t, site, api.GetRules, api.None{}).ConvictionsPaused {
+		t.Error("the repeat paused convictions again")
+	}
+}
+
+func TestARepeatedRepricingShowsItsFirstResult(t *testing.T) {
+	b, site := startSignedIn(t, 1)
+	for _, percent := range []string{"1000", "100"} {
+		if _, err := site.Client.Do(t.Context(), "PATCH", "/v1/members/1", "application/json", []byte(`{"up_percent":`+percent+`}`)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: model.InfoHash{9}, WindowStartMs: site.Engine.NowMs(), Claimed: 1000, Backed: 1000, Weighted: 10_000})
+	form := b.form("/console/reprice?from=2027-01-15T00:00&to=2027-01-16T00:00", "")
+	for range 2 {
+		b.want(b.open("/console/reprice", form), 200, "Members corrected: 1.")
+	}
+}
