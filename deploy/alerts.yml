@@ -9,6 +9,11 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations: {summary: 'More than 1% of announces get "try again".'}
+      - alert: LanternholdFrontEndRefusing
+        expr: rate(lanternhold_front_end_unanswered_total[2m]) / rate(lanternhold_front_end_requests_total[2m]) > 0.01
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: 'Front-end node {{ $labels.instance }} tells more than 1% of requests to try again, since no node answers.'}
 
       - alert: LanternholdRefusalsSurge
         # Final refusals, as after a bad import or client list. A site always has some, so this compares with the last day.

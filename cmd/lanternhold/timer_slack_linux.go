@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/reexec"
 )
 
 const (
@@ -48,5 +50,6 @@ func restartWithTimerSlack() {
 	if err != nil || unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0) != nil {
 		return
 	}
-	_ = syscall.Exec("/proc/self/exe", os.Args, append(os.Environ(), nameVariable+"="+string(bytes.TrimSpace(name))))
+	path, argv := reexec.Command(os.Args[1:]...)
+	_ = syscall.Exec(path, argv, append(os.Environ(), nameVariable+"="+string(bytes.TrimSpace(name))))
 }

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"debug/elf"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -39,5 +41,26 @@ func TestANodeTakesTimerSlackAndKeepsItsNameAndArguments(t *testing.T) {
 		if want := fmt.Sprintf("%d %q %q %q", slack, name, process.Args[1:], ""); err != nil || string(got) != want {
 			t.Errorf("got %s and %v, want %s", got, err, want)
 		}
+	}
+}
+
+func TestANodeStartsThroughTheLoader(t *testing.T) {
+	binary, err := elf.Open(os.Args[0])
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer binary.Close()
+	interpreter := binary.Section(".interp")
+	if interpreter == nil {
+		t.Skip("this build is static")
+	}
+	loader, err := interpreter.Data()
+	if err != nil {
+		t.Fatal(err)
+	}
+	process := exec.Command(strings.TrimRight(string(loader), "\x00"), os.Args[0], "node", "", "two words")
+	process.Env = append(os.Environ(), describeVariable+"=1")
+	if got, err := process.Output(); err != nil || !strings.Contains(string(got), `["node" "" "two words"]`) {
+		t.Errorf("got %s and %v", got, err)
 	}
 }

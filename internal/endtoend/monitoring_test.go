@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -21,9 +22,13 @@ func TestTheExampleAlertsNameRealMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Nodes: 1})
 	s := newSite(t, &cluster.Description)
+	donor := httptest.NewTLSServer(nil)
+	donor.Close()
+	f := s.startFrontEnd(s.addFrontEnd("edge"), donor)
 	eventually(t, func() error {
+		_, ofFrontEnd := get(t.Context(), f.monitor+"/metrics")
 		metrics, err := s.api.Do(t.Context(), http.MethodGet, "/metrics", "", nil)
-		return cmp.Or(err, checkMonitored(string(metrics), false))
+		return cmp.Or(err, checkMonitored(string(metrics)+ofFrontEnd, false))
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"net/http"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/frontend/query"
 )
 
 // noteReturned keeps what the announce says of earlier replies, which a copy of the directory from before CountByProof takes out.
@@ -13,7 +14,7 @@ func (r *request) noteReturned() {
 		// Its client reads another tracker's replies, so any receipt is that tracker's.
 		r.returned = model.Returned{Unread: true}
 	} else {
-		r.returned.NoRedirect = !r.returned.Ticket.Empty() || !r.target.MayRedirect()
+		r.returned.NoRedirect = !r.returned.Ticket.Empty() || !r.target.MayRedirect() || !query.FollowsRedirects(&r.announce.PeerID)
 	}
 }
 

@@ -89,6 +89,12 @@ func TestSomeRequestsAreNeverRedirected(t *testing.T) {
 	if status != http.StatusOK || told != (model.Returned{NoRedirect: true}) {
 		t.Errorf("a long request got %d, and the shard %+v", status, told)
 	}
+	before, id, _ := strings.Cut(announce, "peer_id=")
+	for client, follows := range map[string]bool{"-WW0109-": false, "-WD0024-": false, "-WW0204-": true} {
+		if status, _, _, told = f.ask(shard, before+"peer_id="+client+id[len(client):], ""); (status == http.StatusFound) != follows || told.NoRedirect == follows {
+			t.Errorf("%s got %d, and the shard %+v", client, status, told)
+		}
+	}
 }
 
 func TestARefusedClientIsRedirectedToItsRefusal(t *testing.T) {

@@ -139,7 +139,9 @@ func (s *Source) read() error {
 }
 
 func (s *Source) use(encoded Pair) error {
-	pair, err := tls.X509KeyPair(encoded.CertPEM, encoded.KeyPEM)
+	// Package pem passes over a block behind a byte order mark, and files that are joined keep theirs.
+	mark := []byte("\uFEFF")
+	pair, err := tls.X509KeyPair(bytes.ReplaceAll(encoded.CertPEM, mark, nil), bytes.ReplaceAll(encoded.KeyPEM, mark, nil))
 	if err != nil {
 		return fmt.Errorf("TLS certificate %s with key %s: %w", s.certFile, s.keyFile, err)
 	}

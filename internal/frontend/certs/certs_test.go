@@ -121,3 +121,16 @@ func TestRenewal(t *testing.T) {
 	s.issue(2)
 	expect(2)
 }
+
+func TestFilesWithAByteOrderMarkAreRead(t *testing.T) {
+	s := newSite(t)
+	for _, file := range []string{s.certFile, s.keyFile} {
+		text, err := os.ReadFile(file)
+		if err := errors.Join(err, os.WriteFile(file, append([]byte("\uFEFF"), text...), 0o600)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if _, err := Load(s.certFile, s.keyFile, slog.New(slog.DiscardHandler)); err != nil {
+		t.Error(err)
+	}
+}

@@ -20,6 +20,12 @@ const redirectQueryMax = 1200
 // MayRedirect reports whether t is short enough for AppendLocation.
 func (t *Target) MayRedirect() bool { return len(t.Query) <= redirectQueryMax }
 
+// FollowsRedirects reports whether a client can follow such a Location. WebTorrent before version 2, and
+// WebTorrent Desktop, send it unresolved as their request's target.
+func FollowsRedirects(id *model.PeerID) bool {
+	return string(id[:5]) != "-WW00" && string(id[:5]) != "-WW01" && string(id[:3]) != "-WD"
+}
+
 // AppendLocation appends where the client that sent t is to repeat it with a ticket.
 func (t *Target) AppendLocation(dst []byte, peerID *model.PeerID, ticket *model.Receipt) []byte {
 	spelled := dropsLastSegment(peerID) && t.lastSegment != nil

@@ -15,9 +15,6 @@ import (
 // followEvery is how often the child looks which cores the node may use.
 const followEvery = time.Second
 
-// ownBinary is this very build, even after an upgrade has replaced its file.
-func ownBinary() string { return "/proc/self/exe" }
-
 func direct(conn net.Conn) io.ReadWriter { return socket.Direct(conn) }
 
 // followNode keeps the child on the node's cores when an operator moves the node to others.

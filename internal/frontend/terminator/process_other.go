@@ -5,13 +5,7 @@ package terminator
 import (
 	"io"
 	"net"
-	"os"
 )
-
-func ownBinary() string {
-	path, _ := os.Executable() // starting it then fails
-	return path
-}
 
 func followNode() {}
 

@@ -30,6 +30,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/reexec"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -167,8 +168,9 @@ func (t *Terminator) startChild() (*child, error) {
 		return nil, err
 	}
 	defer theirs.Close()
+	path, argv := reexec.Command(Command)
 	c := &child{conn: ours, relay: port.NewRelay(port.Config{}, t.handler), process: &exec.Cmd{
-		Path: ownBinary(), Args: []string{os.Args[0], Command}, Env: childEnvironment(),
+		Path: path, Args: argv, Env: childEnvironment(),
 		Stdin: bytes.NewReader(settings), Stderr: os.Stderr, ExtraFiles: []*os.File{theirs},
 	}}
 	output, err := c.process.StdoutPipe()

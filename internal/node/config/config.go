@@ -129,11 +129,11 @@ func Load(path string) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	node := new(Node)
-	if err := toml.NewDecoder(bytes.NewReader(bytes.TrimPrefix(text, []byte(byteOrderMark)))).DisallowUnknownFields().Decode(node); err != nil {
+	node, text := new(Node), bytes.TrimPrefix(text, []byte(byteOrderMark))
+	if err := toml.NewDecoder(bytes.NewReader(text)).DisallowUnknownFields().Decode(node); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, explain(err))
 	}
-	if err := node.check(); err != nil {
+	if err := cmp.Or(checkUnits(text), node.check()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if node.Path, err = filepath.Abs(path); err != nil {
@@ -148,6 +148,23 @@ func Load(path string) (*Node, error) {
 		}
 	}
 	return node, nil
+}
+
+// checkUnits refuses a bare number where a unit is needed. The library would take it for bytes or nanoseconds.
+func checkUnits(text []byte) error {
+	var given struct {
+		MemoryBudget any `toml:"memory_budget"`
+		Cluster      struct{ Window, Interval any }
+	}
+	err := toml.Unmarshal(text, &given)
+	isBare := func(value any) bool { _, bare := value.(int64); return bare }
+	switch {
+	case isBare(given.MemoryBudget):
+		return fmt.Errorf("memory_budget %w", errMemoryBudget)
+	case isBare(given.Cluster.Window), isBare(given.Cluster.Interval):
+		return errors.New("window and interval must be times such as '30m'")
+	}
+	return err
 }
 
 // explain swaps the library's short message for the one that shows the line.

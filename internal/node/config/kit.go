@@ -1,6 +1,7 @@
 package config
 
 import (
+	"bytes"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -113,7 +114,7 @@ func readPEM[T any](path string, parse func([]byte) (*T, error)) (*T, error) {
 	if err != nil {
 		return nil, err
 	}
-	parsed, err := parse(text)
+	parsed, err := parse(bytes.TrimPrefix(text, []byte(byteOrderMark)))
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}

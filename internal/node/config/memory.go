@@ -13,6 +13,8 @@ type MemoryBudget uint64
 // These only catch a slip of the pen. Even an empty node needs more than the least.
 const memoryBudgetMin, memoryBudgetMax = 16 << 20, 1 << 46
 
+var errMemoryBudget = errors.New("must be a size such as '6GiB' or '1500MiB', from 16MiB to 65536GiB")
+
 // MarshalText implements encoding.TextMarshaler.
 func (b MemoryBudget) MarshalText() ([]byte, error) { return fmt.Appendf(nil, "%dMiB", b>>20), nil }
 
@@ -26,5 +28,5 @@ func (b *MemoryBudget) UnmarshalText(text []byte) error {
 			return nil
 		}
 	}
-	return errors.New("must be a size such as '6GiB' or '1500MiB', from 16MiB to 65536GiB")
+	return errMemoryBudget
 }
