@@ -88,7 +88,7 @@ func leechOnce(ctx context.Context, self wire.Identity, seeder netip.AddrPort) {
 	}
 	defer conn.Close()
 	fetch := wire.NewFetch(conn, wire.FetchOptions{
-		Needs: wire.NewNeeds(self.Torrent, self.Torrent.Size, 0), Observer: new(verifiedPieces), Budget: rate.NewLimiter(rate.Inf, 0), RetryTimeout: time.Minute,
+		Needs: wire.NewNeeds(self.Torrent, self.Torrent.Size, 0), Observer: new(verifiedPieces), Budget: wire.Budget{rate.NewLimiter(rate.Inf, 0)}, RetryTimeout: time.Minute,
 	})
 	for messages := conn.Open(fetch.Progress.Shown()); ctx.Err() == nil; {
 		_, delay := fetch.Pump(time.Now())
