@@ -113,6 +113,8 @@ func TestARepeatedRepricingShowsItsFirstResult(t *testing.T) {
 	}
 	site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: model.InfoHash{9}, WindowStartMs: site.Engine.NowMs(), Claimed: 1000, Backed: 1000, Weighted: 10_000})
 	form := b.form("/console/reprice?from=2027-01-15T00:00&to=2027-01-16T00:00", "")
+	form.Set("from", "2027-01-15T00:00")
+	form.Set("to", "2027-01-16T00:00")
 	for range 2 {
 		b.want(b.open("/console/reprice", form), 200, "Members corrected: 1.")
 	}
