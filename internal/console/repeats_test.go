@@ -112,6 +112,9 @@ func TestARepeatedRepricingShowsItsFirstResult(t *testing.T) {
 		}
 	}
 	site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: model.InfoHash{9}, WindowStartMs: site.Engine.NowMs(), Claimed: 1000, Backed: 1000, Weighted: 10_000})
+	if err := site.Service.Round(); err != nil {
+		t.Fatal(err)
+	}
 	form := b.form("/console/reprice?from=2027-01-15T00:00&to=2027-01-16T00:00", "")
 	form.Set("from", "2027-01-15T00:00")
 	form.Set("to", "2027-01-16T00:00")

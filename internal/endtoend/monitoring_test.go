@@ -24,7 +24,7 @@ func TestTheExampleAlertsNameRealMetrics(t *testing.T) {
 	s := newSite(t, &cluster.Description)
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
-	f := s.startFrontEnd(s.addFrontEnd("edge"), donor)
+	f := s.startFrontEnd(s.addFrontEnd("monitored"), donor)
 	eventually(t, func() error {
 		_, ofFrontEnd := get(t.Context(), f.monitor+"/metrics")
 		metrics, err := s.api.Do(t.Context(), http.MethodGet, "/metrics", "", nil)
