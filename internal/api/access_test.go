@@ -76,7 +76,7 @@ func TestWithoutAQuorumOnlyRepairsWork(t *testing.T) {
 	viewer := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "ada"}, Role: "viewer"}).Token
 	admin := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "bo"}, Role: "admin"}).Token
 	s.CutOff.Store(true)
-	s.wantAs(admin, "POST /v1/cluster/vouch", "", 503, "token_file")
+	s.wantAs(admin, "GET /debug/pprof/heap", "", 503, "token_file")
 	for _, route := range []string{"GET /v1/members/1", "GET /v1/members/3", "GET /v1/members/1/verdicts", "GET /v1/policy", "GET /readyz"} {
 		s.want(route, "", 503, "try again")
 	}

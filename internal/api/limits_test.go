@@ -119,6 +119,7 @@ func TestTooManyValuesAreRefusedBeforeTheyAreParsed(t *testing.T) {
 	s.want("POST /v1/import", with(100_000), 200, "")
 	s.want("POST /v1/import", "\n"+with(500_000), 400, "line 2: a line may have at most 500000 JSON values")
 	s.want("POST /v1/import", strings.Repeat(with(100_000), 41), 400, "line 40")
+	s.want("POST /v1/freeleech-tokens", `{"tokens":[`+strings.Repeat("{},", 100_000)+"{}]}", 400, "at most 200000 JSON values")
 }
 
 func TestAStrangerCanMakeANodeHoldLittle(t *testing.T) {

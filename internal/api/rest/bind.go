@@ -12,7 +12,12 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"github.com/lanternhold/lanternhold/internal/trace"
 )
+
+// valuesMax bounds the memory that decoding a body takes. The longest list that a route takes has under half as many.
+const valuesMax = 200_000
 
 // Bind fills the struct that request points to. Its error is a *FieldError.
 // An unknown query parameter or JSON member is one, since it is most likely a
@@ -61,6 +66,9 @@ func Bind(r *http.Request, body []byte, request any) error {
 func bindJSON(body []byte, target reflect.Value, members []field) error {
 	given := map[string]json.RawMessage{}
 	body = bytes.TrimSpace(bytes.TrimPrefix(body, []byte("\uFEFF")))
+	if trace.ValuesAtMost(body) > valuesMax {
+		return &FieldError{"body", fmt.Sprintf("may have at most %d JSON values", valuesMax)}
+	}
 	if len(body) > 0 {
 		if !utf8.Valid(body) || json.Unmarshal(body, &given) != nil {
 			return &FieldError{"body", "must be one JSON object, in UTF-8" + expected(members)}
