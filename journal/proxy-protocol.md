@@ -23,3 +23,8 @@ in `X-Forwarded-For`, so looking for its header gives nobody a new power.
 - Over TLS the header comes before the handshake, often in one packet with it. A small `net.Conn` beneath `crypto/tls` takes it, and only a trusted proxy's connections get one.
 - Without trusted proxies the cost is one look at an empty list for each connection, and two tests of a flag for each request. No system call or allocation is added, and it was not timed.
 - The queue for handshakes sees only the balancer's address, so behind one a flooding client does not wait behind the others. Its announces are still limited.
+
+## The header became a setting
+
+The guess that looking for a header gives nobody a new power was wrong. A proxy passes on whatever it does not set itself, so with several sources a client could fill in the one that its proxy left alone.
+`proxy_header` now names one, which is the first option above: see [N75](bugs/N75-a-client-chooses-its-address.md). Refusing to start without the setting was weighed, and would have stopped every site behind nginx for no gain. So its default is `X-Forwarded-For`.

@@ -22,6 +22,9 @@ func TestTheExampleAlertsNameRealMetrics(t *testing.T) {
 	t.Parallel()
 	cluster := localtest.Start(t, local.Options{Nodes: 1})
 	s := newSite(t, &cluster.Description)
+	if alerts, err := os.ReadFile("../../deploy/alerts.yml"); !strings.Contains(string(alerts), "lanternhold_front_end_unanswered_total") {
+		t.Errorf("no alert watches a front-end node's refusals (%v)", err)
+	}
 	donor := httptest.NewTLSServer(nil)
 	donor.Close()
 	f := s.startFrontEnd(s.addFrontEnd("monitored"), donor)
