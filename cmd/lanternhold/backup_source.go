@@ -57,7 +57,7 @@ func (s *backupSource) openContinuous(ctx context.Context) (*continuous.Reader, 
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(replayGCPercent)
 	}
-	identities, err := continuous.ReadIdentities(s.Identity)
+	keys, err := continuous.ReadKeys(s.Identity)
 	if err != nil {
 		return nil, err
 	}
@@ -65,9 +65,12 @@ func (s *backupSource) openContinuous(ctx context.Context) (*continuous.Reader, 
 	if err != nil {
 		return nil, err
 	}
-	reader, err := continuous.Open(ctx, store, identities)
+	reader, err := continuous.Open(ctx, store, keys)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Backup, err)
+	}
+	if reader.Head.Signed() && len(keys.Signing) == 0 {
+		fmt.Fprintf(os.Stderr, "The backup's signature was not checked, since %s lacks the line %q.\n", s.Identity, continuous.SigningKeyComment)
 	}
 	return reader, nil
 }

@@ -13,6 +13,8 @@ import (
 )
 
 const (
+	signingKeyVariable = "LANTERNHOLD_SIGNING_KEY"
+
 	segmentEvery     = time.Second
 	retentionDefault = 7 * 24 * time.Hour
 )
@@ -31,7 +33,7 @@ func (f *bucketFlags) open(place string) (objects.Store, error) {
 }
 
 type followFlags struct {
-	Follow    bool           `help:"Copy the cluster continuously and encrypted, to a folder or s3://BUCKET/PREFIX, until signalled."`
+	Follow    bool           `help:"Copy the cluster continuously and encrypted, to a folder or s3://BUCKET/PREFIX, until signalled. It signs with LANTERNHOLD_SIGNING_KEY, if that is set."`
 	Recipient []string       `placeholder:"KEY" help:"With --follow, a public key from keygen. Repeat it for each that may restore."`
 	Retention *time.Duration `placeholder:"168h" help:"With --follow, for how long each moment can be restored."`
 	bucketFlags
@@ -58,6 +60,12 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var signingKey continuous.SigningKey
+	if text := os.Getenv(signingKeyVariable); text != "" {
+		if signingKey, err = continuous.ParseSigningKey(text); err != nil {
+			return fmt.Errorf("%s: %w", signingKeyVariable, err)
+		}
+	}
 	store, err := c.open(c.Dest)
 	if err != nil {
 		return err
@@ -69,7 +77,7 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	defer cluster.Close()
 	cluster.RetryTimeout = 0
 	follower := continuous.Follower{
-		Source: continuous.API{Client: cluster}, Store: store, Recipients: recipients,
+		Source: continuous.API{Client: cluster}, Store: store, Recipients: recipients, SigningKey: signingKey,
 		Every: segmentEvery, Retention: retentionDefault, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if c.Retention != nil {

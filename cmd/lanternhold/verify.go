@@ -24,6 +24,8 @@ type continuousSummary struct {
 	Objects      int                 `json:"objects"`
 	Bases        int                 `json:"bases"`
 	Restorable   []continuous.Period `json:"restorable"`
+	// Authentic says that its signatures were checked.
+	Authentic bool `json:"authentic"`
 }
 
 func (c *verifyCommand) Run(ctx context.Context) error {
@@ -81,7 +83,7 @@ func (c *verifyCommand) verifyContinuous(ctx context.Context) (*continuousSummar
 	}
 	defer found.Close()
 	summary, err := c.rehearse(found.Point)
-	return &continuousSummary{*summary, found.AuditEntries, objects, len(reader.Bases), reader.Periods()}, err
+	return &continuousSummary{*summary, found.AuditEntries, objects, len(reader.Bases), reader.Periods(), reader.Authentic()}, err
 }
 
 func noteSound(group fsm.Group) { fmt.Fprintf(os.Stderr, "%v is sound\n", group) }

@@ -84,13 +84,23 @@ func (f *feedCursor) readThroughMs(unread []shardPage, nowMs int64) (atMs int64)
 	return atMs
 }
 
+// merge leaves one position, which is the earliest of all.
+func (f *feedCursor) merge() {
+	earliest := slices.MinFunc(f.shards, func(a, b ledger.FeedCursor) int { return cmp.Compare(a.Events, b.Events) })
+	f.shards, f.transfers = []ledger.FeedCursor{earliest}, []ledger.TransferCursor{slices.Min(f.transfers)}
+}
+
 func (s *Service) openCursor(text string) (cursor feedCursor, restored bool, _ error) {
 	cursor = feedCursor{s.Cluster.Epoch(), make([]ledger.FeedCursor, s.Layout().MemberShards), make([]ledger.TransferCursor, s.Layout().MemberShards)}
 	if text == "" {
 		return cursor, false, nil
 	}
 	damage, shards := decodeCursor(text, &cursor), s.Layout().MemberShards
-	if had := len(cursor.shards); had > 0 && cursor.epoch != s.Cluster.Epoch() {
+	if had := len(cursor.shards); had > 0 && had == len(cursor.transfers) && cursor.epoch != s.Cluster.Epoch() {
+		if shards%had != 0 {
+			cursor.merge() // it is of shards that an earlier restore made, and this one has not
+			had = 1
+		}
 		// The restore may have divided each member shard, whose parts go on from its position.
 		cursor.shards, cursor.transfers = slices.Repeat(cursor.shards, shards/had), slices.Repeat(cursor.transfers, shards/had)
 	}

@@ -75,3 +75,17 @@ func TestAnImportThatIsSentAgainNeverUndoesALaterOne(t *testing.T) {
 		}
 	}
 }
+
+func TestAFeedCursorOutlivesARestoreBackIntoFewerMemberShards(t *testing.T) {
+	for _, shards := range []int{2, 3} {
+		s := start(t)
+		s.trade()
+		cursor := call(s, api.Feed, api.FeedRequest{}).Next
+		s.Service.Layout = fsm.Layout{TorrentShards: 4, MemberShards: shards}.Fixed()
+		s.Restores.Add(1)
+		got, all := call(s, api.Feed, api.FeedRequest{After: cursor}), call(s, api.Feed, api.FeedRequest{})
+		if !got.Restored || len(got.Members) != len(all.Members) || len(all.Members) == 0 {
+			t.Errorf("with %d shards, the old cursor gets %+v", shards, got)
+		}
+	}
+}

@@ -282,3 +282,23 @@ func TestARehearsalFailsIfTheDefaultRestoreWould(t *testing.T) {
 		t.Error("a row that cannot be divided has passed")
 	}
 }
+
+func TestDeliveriesGoOnPastSpilledBatchesThatABackupHasLost(t *testing.T) {
+	t.Parallel()
+	a, shard := newAged(t, 0), layout.TorrentGroup(agedHash(0))
+	want := readAll(t, a.machines(), layout)["totals of member 1"].([4]int64)[0]
+	for _, uploaded := range []int64{0, 1 << 30} {
+		a.send(0, model.Announce{Member: 1, PeerID: model.PeerID{4}, Uploaded: uploaded})
+	}
+	must(t, a.follow(4))
+	reader := a.sound()
+	must(t, a.store.Delete(t.Context(), reader.Bases[0].Copy(shard).History[0].Name))
+	point, err := Find(t.Context(), reader, Moment{})
+	must(t, err)
+	defer point.Close()
+	for _, to := range []fsm.Layout{layout, {TorrentShards: 6, MemberShards: 4}} {
+		if got := readAll(t, a.founded(&point.Manifest, point, to), to)["totals of member 1"].([4]int64)[0]; got != want+1<<30 {
+			t.Errorf("with %+v, %d bytes are claimed in place of %d", to, got, want+1<<30)
+		}
+	}
+}

@@ -118,6 +118,8 @@ func (e *enlarged) Stamps() map[fsm.Group]fsm.Stamp {
 	return stamps
 }
 
+func (e *enlarged) MomentMs() int64 { return e.old.MomentMs() }
+
 // History leaves a shard's to State.
 func (e *enlarged) History(group fsm.Group, read func(io.Reader) error) error {
 	if group == fsm.Directory {

@@ -35,6 +35,8 @@ func (p played) Stamps() map[fsm.Group]fsm.Stamp {
 	return stamps
 }
 
+func (p played) MomentMs() int64 { return p.NowMs() }
+
 func (played) History(fsm.Group, func(io.Reader) error) error { return nil }
 
 func (p played) State(group fsm.Group, history fsm.Archive) ([]byte, error) {

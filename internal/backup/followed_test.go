@@ -51,9 +51,10 @@ type followed struct {
 	busy     bool
 	counters [members + 1]int64
 
-	store    *memoryStore
-	identity *age.HybridIdentity
-	follower *continuous.Follower
+	store      *memoryStore
+	identity   *age.HybridIdentity
+	signingKey continuous.SigningKey
+	follower   *continuous.Follower
 }
 
 type loggedGroup struct {
@@ -101,7 +102,7 @@ func newFollowed(t *testing.T, seed uint64, retention time.Duration) *followed {
 func (f *followed) newFollower(retention time.Duration) *continuous.Follower {
 	recipients, err := continuous.ParseRecipients([]string{f.identity.Recipient().String()})
 	must(f.t, err)
-	follower := &continuous.Follower{Source: f, Store: f.store, Recipients: recipients, Retention: retention, Logger: slog.New(slog.DiscardHandler)}
+	follower := &continuous.Follower{Source: f, Store: f.store, Recipients: recipients, SigningKey: f.signingKey, Retention: retention, Logger: slog.New(slog.DiscardHandler)}
 	must(f.t, follower.Resume(f.t.Context()))
 	return follower
 }
@@ -116,8 +117,12 @@ func (f *followed) follow(seconds int) (err error) {
 	return err
 }
 
+func (f *followed) keys() continuous.Keys {
+	return continuous.Keys{Identities: []age.Identity{f.identity}, Signing: f.signingKey}
+}
+
 func (f *followed) open() (*continuous.Reader, error) {
-	return continuous.Open(f.t.Context(), f.store, []age.Identity{f.identity})
+	return continuous.Open(f.t.Context(), f.store, f.keys())
 }
 
 // sound returns a reader of a backup in which no fault is found.

@@ -86,6 +86,9 @@ func (m *Manifest) Stamps() map[fsm.Group]fsm.Stamp {
 	return stamps
 }
 
+// MomentMs implements cluster.Source.
+func (m *Manifest) MomentMs() int64 { return m.TakenAt.UnixMilli() }
+
 // stamp gives the restore an entry of its own, at the time of the group's last.
 func (m *Manifest) stamp(group fsm.Group) fsm.Stamp {
 	last := m.Shards[group.String()]
@@ -122,7 +125,7 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 	case *ledger.Shard:
 		shard.NoteRestore()
 	case *directory.Directory:
-		shard.NoteRestore(b.manifest.TakenAt.UnixMilli())
+		shard.NoteRestore(b.manifest.MomentMs())
 	}
 	return nil
 }

@@ -130,7 +130,7 @@ func TestABadDownloadIsNotTakenForDamage(t *testing.T) {
 	for name := range f.store.all() {
 		for _, spoil := range []func([]byte) io.Reader{brokenOff, func(data []byte) io.Reader { return bytes.NewReader(data[:len(data)/2]) }} {
 			store := &unreliable{Store: f.store, name: name, times: 1, spoil: spoil}
-			reader, err := continuous.Open(t.Context(), store, []age.Identity{f.identity})
+			reader, err := continuous.Open(t.Context(), store, f.keys())
 			must(t, err)
 			_, faults, err := reader.Check(t.Context())
 			must(t, errors.Join(slices.Concat(faults, reader.Faults, []error{err})...))
@@ -148,7 +148,7 @@ func TestDownloadsThatKeepBreakingOffFailWithoutAWordOfDamage(t *testing.T) {
 	must(t, f.follow(4))
 	names := slices.Sorted(maps.Keys(f.store.all()))
 	for _, name := range []string{f.sound().Bases[0].Copy(fsm.Directory).History[0].Name, names[len(names)-2]} {
-		reader, err := continuous.Open(t.Context(), &unreliable{Store: f.store, name: name, times: -1, spoil: brokenOff}, []age.Identity{f.identity})
+		reader, err := continuous.Open(t.Context(), &unreliable{Store: f.store, name: name, times: -1, spoil: brokenOff}, f.keys())
 		must(t, err)
 		for command, run := range map[string]func(context.Context) error{
 			"verify":  func(ctx context.Context) error { _, _, err := reader.Check(ctx); return err },
@@ -167,7 +167,7 @@ func TestDownloadsThatKeepBreakingOffFailWithoutAWordOfDamage(t *testing.T) {
 func TestARefusedListingIsShownAsSuch(t *testing.T) {
 	f, denied := newFollowed(t, 1, time.Hour), errors.New("access denied")
 	f.follower.Store = &unreliable{Store: f.store, unlisted: denied}
-	_, unopened := continuous.Open(t.Context(), f.follower.Store, nil)
+	_, unopened := continuous.Open(t.Context(), f.follower.Store, f.keys())
 	if err := f.follower.Resume(t.Context()); !errors.Is(err, denied) || !errors.Is(unopened, denied) {
 		t.Errorf("the follower got %v, and a reader %v", err, unopened)
 	}
@@ -271,8 +271,8 @@ func TestAKeyIsReadAsItWasPasted(t *testing.T) {
 		"# public key\n" + key[:40]:                                        "line 2", "# public key\n": "no AGE-SECRET-KEY",
 	} {
 		must(t, os.WriteFile(path, []byte(text), 0o600))
-		got, err := continuous.ReadIdentities(path)
-		if refusal == "" && len(got) != 1 || refusal != "" && (err == nil || !strings.Contains(err.Error(), refusal) || strings.Contains(err.Error(), key[20:40])) {
+		got, err := continuous.ReadKeys(path)
+		if refusal == "" && len(got.Identities) != 1 || refusal != "" && (err == nil || !strings.Contains(err.Error(), refusal) || strings.Contains(err.Error(), key[20:40])) {
 			t.Errorf("%q gives %v", text, err)
 		}
 	}

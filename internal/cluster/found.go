@@ -20,6 +20,8 @@ import (
 // but the roster, at this build's feature level.
 type Source interface {
 	Stamps() map[fsm.Group]fsm.Stamp
+	// MomentMs is the time that is restored. The state holds it, and two moments can have the same Stamps.
+	MomentMs() int64
 	// History calls read for each export that the history is made of, oldest first.
 	History(group fsm.Group, read func(io.Reader) error) error
 	// State is given the archive that holds that History, and may add to it under the group's stamp.
@@ -40,8 +42,9 @@ func Restore(config Config, source Source) (err error) {
 	}
 	var stamps map[fsm.Group]fsm.Stamp
 	var level model.Level
+	var momentMs int64
 	if source != nil {
-		stamps, level = source.Stamps(), model.LevelMax
+		stamps, level, momentMs = source.Stamps(), model.LevelMax, source.MomentMs()
 	}
 	foundings, err := replica.Found(self.ID, config.Peers, config.Replicas, config.Layout, stamps)
 	if err != nil {
@@ -52,7 +55,7 @@ func Restore(config Config, source Source) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, dir.Unlock()) }()
-	return dir.Create(originOf(config.Peers, config.Replicas, stamps), func(store *datadir.Store) error {
+	return dir.Create(originOf(config.Peers, config.Replicas, stamps, momentMs), func(store *datadir.Store) error {
 		if err := errors.Join(store.RaiseLevel(level), removedDir(config.RemovedDir).clear()); err != nil {
 			return err
 		}
@@ -90,16 +93,17 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 
 // restoreRevision rises whenever a release makes another state of the same backup, so
 // that founders which different releases restored refuse each other.
-const restoreRevision uint8 = 4
+const restoreRevision uint8 = 5
 
 // originOf digests all that the founders must agree on.
-func originOf(founders []roster.Node, replicas roster.Replicas, stamps map[fsm.Group]fsm.Stamp) uint64 {
+func originOf(founders []roster.Node, replicas roster.Replicas, stamps map[fsm.Group]fsm.Stamp, momentMs int64) uint64 {
 	founders = slices.SortedFunc(slices.Values(founders), func(a, b roster.Node) int { return cmp.Compare(a.ID, b.ID) })
 	c := codec.Encoder(nil)
 	codec.Slice(&c, &founders)
 	codec.Map(&c, &stamps, codec.Uint[fsm.Group], codeStamp)
 	if stamps != nil {
 		codec.Uint(&c, new(restoreRevision))
+		codec.Int(&c, &momentMs)
 	}
 	if replicas > roster.VotersMin {
 		replicas.Code(&c)

@@ -238,6 +238,7 @@ func greetsRemovedNode(t *testing.T, lost string) bool {
 type emptyBackup struct{}
 
 func (emptyBackup) Stamps() map[fsm.Group]fsm.Stamp              { return map[fsm.Group]fsm.Stamp{} }
+func (emptyBackup) MomentMs() int64                              { return 0 }
 func (emptyBackup) State(fsm.Group, fsm.Archive) ([]byte, error) { return nil, nil }
 func (emptyBackup) History(fsm.Group, func(io.Reader) error) error {
 	return nil

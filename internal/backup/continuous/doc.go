@@ -19,5 +19,6 @@
 // Only the head is ever replaced, and it is written last, so a crash leaves at most some objects that nothing refers to.
 // The head has its own hash, and those of the newest segment and manifest. Each segment has that of the one before, and each manifest
 // those of its objects and of the manifest before. So nothing can be missing, cut, altered or swapped unnoticed.
-// That is no signature: whoever has the public key and can write to the store can make a whole other backup.
+// With a SigningKey, the head and each segment also bear an HMAC. Without one, whoever has the public key and can write to the store
+// can make a whole other backup.
 package continuous

@@ -47,6 +47,7 @@ type Follower struct {
 	Source     Source
 	Store      objects.Store
 	Recipients Recipients
+	SigningKey SigningKey
 	// Every is the time between two segments, and Retention how long each moment stays restorable.
 	Every, Retention time.Duration
 	Logger           *slog.Logger
@@ -124,6 +125,8 @@ func (f *Follower) Resume(ctx context.Context) error {
 		return err
 	case head.Recipients != f.Recipients.hash:
 		return errors.New("this backup is encrypted to other recipients; follow to a new place to change them")
+	case head.Segment > 0 && (!f.SigningKey.accepts(head, nil) || head.Signed() && len(f.SigningKey) == 0):
+		return errors.New("this backup and this follower do not have the same signing key; give it the backup's, or follow to a new place")
 	}
 	var generation uint64
 	if len(head.Writers) > 0 {
@@ -176,7 +179,7 @@ func (f *Follower) Round(ctx context.Context) error {
 	if err := f.noteUpkeep(ctx, &segment.Head); err != nil {
 		return err
 	}
-	sealed, err := segment.seal(f.Recipients)
+	sealed, err := segment.seal(f.Recipients, f.SigningKey)
 	if err != nil {
 		return err
 	}

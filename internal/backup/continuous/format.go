@@ -40,6 +40,9 @@ type Head struct {
 	FirstBase uint64 `json:"first_base"`
 	// LoggedBytes is the size of the segments since Base.
 	LoggedBytes int64 `json:"logged_bytes"`
+
+	// text is what it was decoded from.
+	text []byte
 }
 
 // Mark is a segment and its moment, which is when the cluster was asked for it. Moments rise, and none is

@@ -31,27 +31,44 @@ func ParseRecipients(texts []string) (Recipients, error) {
 	return Recipients{keys, hashOf([]byte(lines))}, nil
 }
 
-// ReadIdentities reads a file of private keys, as an editor or a password manager may have left it. Its error repeats no line.
-func ReadIdentities(path string) (identities []age.Identity, _ error) {
+// Keys open a backup.
+type Keys struct {
+	Identities []age.Identity
+	// Signing, unless empty, must have signed the head and every segment. They have the hashes of all else.
+	Signing SigningKey
+}
+
+// ReadKeys reads a file of private keys, as an editor or a password manager may have left it. Its error repeats no line.
+func ReadKeys(path string) (keys Keys, _ error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
-		return nil, err
+		return keys, err
 	}
 	if text, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), text); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return keys, fmt.Errorf("%s: %w", path, err)
 	}
 	for i, line := range strings.Split(string(text), "\n") {
-		if line = strings.TrimSpace(line); line == "" || strings.HasPrefix(line, "#") {
-			continue
+		if err := keys.add(strings.TrimSpace(line)); err != nil {
+			return Keys{}, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it: line %d: %w", path, i+1, err)
 		}
-		parsed, err := age.ParseIdentities(strings.NewReader(line))
-		if err != nil {
-			return nil, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it: line %d is neither a comment nor a whole AGE-SECRET-KEY", path, i+1)
-		}
-		identities = append(identities, parsed...)
 	}
-	if len(identities) == 0 {
-		return nil, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it: it has no AGE-SECRET-KEY", path)
+	if len(keys.Identities) == 0 {
+		return Keys{}, fmt.Errorf("%s is not an identity as `lanternhold keygen` writes it: it has no AGE-SECRET-KEY", path)
 	}
-	return identities, nil
+	return keys, nil
+}
+
+func (k *Keys) add(line string) (err error) {
+	if signing, is := strings.CutPrefix(line, SigningKeyComment); is {
+		k.Signing, err = ParseSigningKey(signing)
+	}
+	if line == "" || strings.HasPrefix(line, "#") {
+		return err
+	}
+	parsed, err := age.ParseIdentities(strings.NewReader(line))
+	if err != nil {
+		return errors.New("it is neither a comment nor a whole AGE-SECRET-KEY")
+	}
+	k.Identities = append(k.Identities, parsed...)
+	return nil
 }

@@ -203,8 +203,8 @@ func wrapHead(head []byte) []byte {
 	return fmt.Appendf(nil, "{\"sha256\":%q,\"head\":%s}\n", hashOf(head), head)
 }
 
-func (h *Head) write(w io.Writer) error {
-	text, err := json.Marshal(h)
+func (h *Head) write(w io.Writer, key SigningKey) error {
+	text, err := key.encode(h, nil)
 	if err == nil {
 		_, err = w.Write(wrapHead(text))
 	}
@@ -230,7 +230,7 @@ func readHead(ctx context.Context, store objects.Store) (*Head, error) {
 }
 
 func (h *Head) decode(text []byte) error {
-	*h = Head{}
+	*h = Head{text: text}
 	switch err := json.Unmarshal(text, h); {
 	case h.Version != 0 && h.Version != formatVersion:
 		return fmt.Errorf("the backup has format version %d, and this build reads version %d", h.Version, formatVersion)

@@ -11,8 +11,6 @@ import (
 	"slices"
 	"strings"
 
-	"filippo.io/age"
-
 	"github.com/lanternhold/lanternhold/internal/backup/objects"
 )
 
@@ -29,14 +27,14 @@ type Reader struct {
 	// Faults are those of the head and the manifests.
 	Faults []error
 
-	store      objects.Store
-	identities []age.Identity
-	damage     damage
+	store  objects.Store
+	keys   Keys
+	damage damage
 }
 
 // Open reads the head and the manifests. If the head is lost, it takes the copy in the newest segment, and notes a fault.
-func Open(ctx context.Context, store objects.Store, identities []age.Identity) (*Reader, error) {
-	r := &Reader{store: store, identities: identities}
+func Open(ctx context.Context, store objects.Store, keys Keys) (*Reader, error) {
+	r := &Reader{store: store, keys: keys}
 	var fault error
 	if r.Head, fault = readCurrentHead(ctx, store); fault != nil {
 		if !IsFault(fault) {
@@ -48,6 +46,8 @@ func Open(ctx context.Context, store objects.Store, identities []age.Identity) (
 		} else if err != nil {
 			return nil, fault
 		}
+	} else if !keys.Signing.accepts(r.Head, nil) {
+		return nil, fmt.Errorf("%s: %w", headName, ErrNotSigned)
 	}
 	if r.Bases, fault = (catalog{}).read(ctx, store, r.Head); fault != nil {
 		if !IsFault(fault) {
@@ -63,6 +63,9 @@ func Open(ctx context.Context, store objects.Store, identities []age.Identity) (
 	}
 	return r, nil
 }
+
+// Authentic reports whether the Reader accepts only what was signed.
+func (r *Reader) Authentic() bool { return len(r.keys.Signing) > 0 }
 
 // readCurrentHead refuses an old head that was put back. A follower is never more than one segment ahead of its head.
 func readCurrentHead(ctx context.Context, store objects.Store) (*Head, error) {
@@ -139,7 +142,7 @@ func (r *Reader) recoverBases(ctx context.Context) error {
 
 // Read passes an object's contents to read, again from the start if the store fails. What that saw can be trusted only once Read has returned nil.
 func (r *Reader) Read(ctx context.Context, ref Ref, read func(io.Reader) error) error {
-	err := getChecked(ctx, r.store, ref, decrypting(r.identities, read))
+	err := getChecked(ctx, r.store, ref, decrypting(r.keys.Identities, read))
 	if errors.Is(err, ErrWrongIdentity) {
 		return ErrWrongIdentity
 	}

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -26,28 +25,35 @@ type Segment struct {
 	Excerpts codec.List[replica.Excerpt, *replica.Excerpt]
 }
 
-func (s *Segment) seal(to Recipients) ([]byte, error) {
-	head, err := json.Marshal(&s.Head)
+func (s *Segment) seal(to Recipients, key SigningKey) ([]byte, error) {
+	excerpts := codec.Encode(&s.Excerpts)
+	head, err := key.encode(&s.Head, excerpts)
 	if err != nil {
 		return nil, err
 	}
 	var sealed bytes.Buffer
 	err = encrypt(&sealed, to.keys, func(w io.Writer) error {
 		return disk.Pack(w, func(w io.Writer) error {
-			return errors.Join(disk.WriteRecord(w, head), disk.WriteRecord(w, codec.Encode(&s.Excerpts)))
+			return errors.Join(disk.WriteRecord(w, head), disk.WriteRecord(w, excerpts))
 		})
 	})
 	return sealed.Bytes(), err
 }
 
-func (s *Segment) read(r io.Reader) error {
+func (s *Segment) read(r io.Reader, key SigningKey) error {
 	*s = Segment{}
 	head, err := disk.ReadRecord(r, nil, jsonBytesMax)
 	if err != nil {
 		return err
 	}
 	excerpts, err := disk.ReadRecord(r, nil, cluster.LogsBytesMax)
-	return cmp.Or(err, s.Head.decode(head), codec.Decode(excerpts, &s.Excerpts))
+	if err := cmp.Or(err, s.Head.decode(head)); err != nil {
+		return err
+	}
+	if !key.accepts(&s.Head, excerpts) {
+		return ErrNotSigned
+	}
+	return codec.Decode(excerpts, &s.Excerpts)
 }
 
 // fetched is a segment whose hash has not been compared yet.
@@ -59,7 +65,7 @@ type fetched struct {
 
 func (r *Reader) fetchSegment(ctx context.Context, name string) fetched {
 	f := fetched{Segment: new(Segment)}
-	f.ref, f.err = get(ctx, r.store, name, decrypting(r.identities, f.read))
+	f.ref, f.err = get(ctx, r.store, name, decrypting(r.keys.Identities, func(plain io.Reader) error { return f.read(plain, r.keys.Signing) }))
 	number, _ := segmentNumber(name)
 	switch wasRead := f.ref != (Ref{}); {
 	case f.err != nil && wasRead:

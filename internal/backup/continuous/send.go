@@ -60,7 +60,7 @@ func (f *Follower) storeUnsent(ctx context.Context) error {
 		if err := f.mayReplaceHead(ctx); err != nil {
 			return err
 		}
-		return head.write(w)
+		return head.write(w, f.SigningKey)
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -92,15 +93,40 @@ func (o *Outbox) TrimSpilled(nowMs int64, archive fsm.Archive) {
 	}
 }
 
+// restoredKey is that of a row which says that a restore found a destination's batches up to last spilled.
+// Such rows follow all batches, and the latest comes first.
+func restoredKey(destination fsm.Group, last uint64) []byte {
+	return spillKey(destination, math.MaxUint64-last)
+}
+
+// NoteRestore lets deliveries get past the spilled batches that a backup lacks. Every later batch would wait for them for good.
+func (o *Outbox) NoteRestore(archive fsm.Archive) {
+	for i := range o.queues {
+		if q := &o.queues[i]; slices.ContainsFunc(q.sealed, func(b Batch) bool { return b.Spilled() }) {
+			archive.Put(restoredKey(fsm.NewGroup(fsm.KindMember, i), q.seq), codec.Encode(&spilledBatch{Batch{Source: o.source, Seq: q.seq}}))
+		}
+	}
+}
+
 // Unspill returns the first spilled batch past a cursor. If the cursor is out of
 // date that may be an old one, and the destination's answer to it corrects the cursor.
+// An empty batch stands in for one that a restore has lost.
 func Unspill(archive fsm.Archive, cursor *Cursor) (Batch, error) {
-	var found Batch
-	after, through := spillKey(cursor.Destination, cursor.Seq), spillKey(cursor.Destination, math.MaxUint64)
-	err := fsm.Scan(archive, after, through, func(_ []byte, batch *spilledBatch) bool {
-		found = batch.Batch
-		return false
-	})
+	firstAfter := func(seq uint64) (found Batch, err error) {
+		err = fsm.Scan(archive, spillKey(cursor.Destination, seq), spillKey(cursor.Destination, math.MaxUint64), func(_ []byte, batch *spilledBatch) bool {
+			found = batch.Batch
+			return false
+		})
+		return found, err
+	}
+	found, err := firstAfter(cursor.Seq)
+	if err != nil || found.Seq == cursor.Seq+1 {
+		return found, err
+	}
+	restored, err := firstAfter(math.MaxInt64)
+	if cursor.Seq < restored.Seq {
+		return Batch{Source: restored.Source, Seq: cursor.Seq + 1}, err
+	}
 	if found.Spilled() {
 		err = cmp.Or(err, fmt.Errorf("the archive has no batch for %v after %d", cursor.Destination, cursor.Seq))
 	}

@@ -46,6 +46,7 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 	}
 	s.backedUpPercents, s.leases, s.slotCensus = percents, nil, nil
 	s.clock.MarkRestore()
+	s.outbox.NoteRestore(s.archive)
 }
 
 func (s *Shard) codeBackedUpPercents(c *codec.Coder) {

@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"github.com/lanternhold/lanternhold/internal/backup/continuous"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+)
+
+func TestABackupOfWhoeverLacksTheSigningKeyIsRefused(t *testing.T) {
+	t.Parallel()
+	for _, forgersKey := range []string{"", "guessed"} {
+		f := newFollowed(t, 1, time.Hour)
+		f.signingKey = continuous.SigningKey(forgersKey)
+		f.follower = f.newFollower(time.Hour)
+		must(t, f.follow(4))
+		f.signingKey = continuous.SigningKey("secret")
+		if _, err := f.open(); !errors.Is(err, continuous.ErrNotSigned) {
+			t.Errorf("signed with %q, it opens with %v", forgersKey, err)
+		}
+		if f.follower.SigningKey = f.signingKey; f.follower.Resume(t.Context()) == nil {
+			t.Errorf("signed with %q, the real follower would go on and sign it", forgersKey)
+		}
+		delete(f.store.objects, "head.json")
+		if _, err := f.open(); err == nil {
+			t.Errorf("signed with %q, it opens without its head", forgersKey)
+		}
+	}
+}
+
+func TestASignedBackupRestoresButNoForgedSegmentOfIt(t *testing.T) {
+	t.Parallel()
+	f := newFollowed(t, 1, time.Hour)
+	f.busy, f.signingKey = true, continuous.SigningKey("secret")
+	for range 2 {
+		f.follower = f.newFollower(time.Hour)
+		must(t, f.follow(4))
+	}
+	if f.follower.SigningKey = nil; f.follower.Resume(t.Context()) == nil {
+		t.Error("a follower without the key would go on")
+	}
+	f.restoreExactly(f.sound(), Moment{})
+
+	// Without the head, no hash vouches for the last segment.
+	delete(f.store.objects, "head.json")
+	_, err := f.open()
+	must(t, err)
+	last, forged := slices.Max(slices.Collect(maps.Keys(f.store.objects))), new(bytes.Buffer)
+	sealed, err := age.Encrypt(forged, f.identity.Recipient())
+	must(t, err)
+	must(t, disk.Unpack(bytes.NewReader(f.decrypt(f.store.objects[last])), func(r io.Reader) error {
+		head, err := disk.ReadRecord(r, nil, 1<<20)
+		_, unread := io.Copy(io.Discard, r)
+		withoutEntries := func(w io.Writer) error { return errors.Join(disk.WriteRecord(w, head), disk.WriteRecord(w, []byte{0})) }
+		return errors.Join(err, unread, disk.Pack(sealed, withoutEntries), sealed.Close())
+	}))
+	f.store.objects[last] = forged.Bytes()
+	if _, err := f.open(); err == nil {
+		t.Error("a segment with other entries is accepted")
+	}
+	f.signingKey = nil
+	_, err = f.open()
+	must(t, err)
+}
