@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/backup/objects"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -67,6 +68,25 @@ func TestAnErasedMemberLeavesTheBackupAfterTheRetention(t *testing.T) {
 	must(t, f.follow(retention/4+5))
 	if f.restoreExactly(f.sound(), Moment{UntilMs: f.nowMs - retention*1000}); f.reveals(passkey[:16]) || f.reveals(peerID[:]) {
 		t.Error("after the retention, the backup still has the member")
+	}
+}
+
+func TestAnErasedMembersEditsLeaveTheBackupThoughTheHistoryIsLarge(t *testing.T) {
+	t.Parallel()
+	const retention = 20
+	f, passkey := newFollowed(t, 1, retention*time.Second), model.Passkey([]byte("secretpasskeyofthemembertobegone"))
+	for range 1000 {
+		must(t, directory.Note.Do(f, f.act(), new(codec.Empty)))
+	}
+	f.register(passkey)
+	must(t, directory.ChangeMember.Do(f, f.act(), &directory.MemberChange{ID: token.Member, Passkey: new(model.Passkey(bytes.Repeat([]byte{'a'}, 32)))}))
+	if must(t, f.follow(2*retention)); !f.reveals(passkey[:]) {
+		t.Fatal("the history lacks the former passkey")
+	}
+	must(t, directory.EraseMember.Do(f, f.act(), &token.Member))
+	must(t, f.follow(retention+retention/4+5))
+	if f.restoreExactly(f.sound(), Moment{}); f.reveals(passkey[:]) {
+		t.Error("after the retention, the backup still has it")
 	}
 }
 

@@ -201,6 +201,57 @@ func TestAShareThatReturnsKeepsItsBackupAndGetsTheRest(t *testing.T) {
 	}
 }
 
+func TestWritesThatAStoreHasLostAreMadeAgain(t *testing.T) {
+	t.Parallel()
+	for _, keepsLastSegment := range []bool{false, true} {
+		f := newFollowed(t, 1, time.Hour)
+		f.busy = true
+		must(t, f.follow(5))
+		copied := f.store.all()
+		if must(t, f.follow(5)); keepsLastSegment {
+			last := slices.Max(slices.Collect(maps.Keys(f.store.objects)))
+			copied[last] = f.store.objects[last]
+		}
+		f.store.objects = copied
+		must(t, f.follow(7))
+		if f.restoreExactly(f.sound(), Moment{}); f.sound().LastMomentMs() < f.nowMs-2000 {
+			t.Error("the backup has not gone on")
+		}
+	}
+}
+
+func TestAFollowerGoesOnAfterAHeadThatArrivedLate(t *testing.T) {
+	t.Parallel()
+	for restartsBetween := range 3 {
+		f := newFollowed(t, 1, 20*time.Second)
+		f.busy = true
+		must(t, f.follow(5))
+		late := f.store.objects["head.json"]
+		must(t, f.follow(8))
+		for range restartsBetween {
+			f.follower = f.newFollower(time.Hour)
+			must(t, f.follow(2))
+		}
+		f.store.objects["head.json"] = late
+		for range 2 {
+			f.follower = f.newFollower(time.Hour)
+			must(t, f.follow(1))
+			if f.restoreExactly(f.sound(), Moment{}); len(f.sound().Periods()) != 1 || f.sound().LastMomentMs() < f.nowMs-2000 {
+				t.Errorf("the backup has %v", f.sound().Periods())
+			}
+		}
+	}
+}
+
+func TestAFollowerLeavesABackupAloneWhoseHeadIsFarTooOld(t *testing.T) {
+	f := newFollowed(t, 1, time.Hour)
+	must(t, f.follow(5))
+	f.store.objects["log/000000/0000005000-00000002-00000000.age"] = nil
+	if err := f.follower.Resume(t.Context()); err == nil || !strings.Contains(err.Error(), "older than the segments") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // returning is a share that comes back just before its bases are listed.
 type returning struct {
 	*memoryStore

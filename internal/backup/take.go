@@ -57,7 +57,8 @@ func groupsInOrder(layout fsm.Layout) []fsm.Group {
 // Take writes a backup that holds everything acknowledged before the call.
 // What it has written is of no use if it fails.
 func Take(cluster Cluster, w io.Writer) error {
-	t := taker{cluster: cluster, writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), time.Now())}
+	began := time.Now()
+	t := taker{cluster: cluster, began: began, writer: newWriter(w, cluster.ClusterID(), cluster.Layout(), began)}
 	t.manifest.Lease = rand.Uint64()
 	if err := t.writeShardSnapshots(); err != nil {
 		return err
@@ -78,6 +79,7 @@ func Take(cluster Cluster, w io.Writer) error {
 			return err
 		}
 	}
+	t.manifest.TakenAt = time.UnixMilli(t.beganAtMs).UTC().Truncate(time.Second)
 	return t.finish()
 }
 
@@ -99,6 +101,16 @@ func retry(w io.Writer, step func(io.Writer) error) error {
 type taker struct {
 	*writer
 	cluster Cluster
+	// began is by this node's clock, which may be wrong. beganAtMs is the same by the logs, or a little earlier.
+	began     time.Time
+	beganAtMs int64
+}
+
+// noteTime takes an entry that has been logged by now.
+func (t *taker) noteTime(last fsm.Stamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.beganAtMs = max(t.beganAtMs, last.AtMs-time.Since(t.began).Milliseconds())
 }
 
 func (t *taker) writeShardSnapshots() (err error) {
@@ -168,6 +180,7 @@ func (t *taker) cut(group fsm.Group) (packed *disk.Gathered, err error) {
 	err = retry(io.Discard, func(io.Writer) error {
 		packed = new(disk.Gathered)
 		last, err := t.cluster.State(group, packed)
+		t.noteTime(last)
 		t.notePosition(group, last)
 		return err
 	})

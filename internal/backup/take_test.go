@@ -65,3 +65,12 @@ func TestABackupRidesThroughAnElectionAtEveryStep(t *testing.T) {
 		t.Errorf("the ledgers hold\n%v, and the torrent shards had counted\n%v", got, b.copied)
 	}
 }
+
+func TestABackupIsDatedByTheLogsAndNotByItsNodesClock(t *testing.T) {
+	b := newBusy(t, 1)
+	beganMs := b.last.AtMs
+	file, err := open(t, b.take())
+	if must(t, err); file.MomentMs() > b.last.AtMs || file.MomentMs() < beganMs-holdMs {
+		t.Errorf("it began at %d, and is dated %d", beganMs, file.MomentMs())
+	}
+}

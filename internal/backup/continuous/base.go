@@ -7,11 +7,15 @@ import (
 	"io"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -155,9 +159,31 @@ func (b *baseCopy) copyGroup(ctx context.Context, followed Position, history []H
 	if after == c.Index {
 		return c, nil
 	}
+	if group == fsm.Directory && after > 0 {
+		if erased, err := b.hasErasure(ctx, after, c.Index); err != nil {
+			return c, err
+		} else if erased {
+			after, c.History = 0, nil
+		}
+	}
 	ref, err := b.store(ctx, followed.Name+".history", func(w io.Writer) error { return source.History(ctx, b.head.Epoch, group, after, c.Index, w) })
 	c.History = append(c.History, HistoryPart{ref, c.Index, b.head.MomentMs})
 	return c, err
+}
+
+// hasErasure reports whether some of the directory's entries erase a member. Earlier parts of its history then must expire with their bases.
+func (b *baseCopy) hasErasure(ctx context.Context, after, through uint64) (erased bool, _ error) {
+	packed, w := io.Pipe()
+	var sending sync.WaitGroup
+	sending.Go(func() {
+		w.CloseWithError(b.follower.Source.History(ctx, b.head.Epoch, fsm.Directory, after, through, w))
+	})
+	err := disk.Unpack(packed, func(r io.Reader) error {
+		return archive.Deletions(r, fsm.Directory, func(from []byte) { erased = erased || directory.IsErasure(from) })
+	})
+	packed.CloseWithError(err)
+	sending.Wait()
+	return erased, err
 }
 
 // store encrypts an object as it comes, so none of it reaches this machine's disk in the clear.

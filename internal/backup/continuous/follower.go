@@ -22,6 +22,9 @@ const (
 	lastRoundMax = 5 * time.Second
 	// complainEvery spaces the warnings of one outage.
 	complainEvery = 30 * time.Second
+	// A write of the head that has failed may still arrive, over later ones. The segments since are then copied again.
+	// S3 refuses a request after 15 minutes, so an older head was put back, and going on from it would give up too much.
+	lateSegmentsMax = 900
 )
 
 // Source is a cluster. Its methods are those of a cluster.Node, and fail if it has another epoch.
@@ -110,7 +113,10 @@ func (f *Follower) Run(ctx context.Context) error {
 
 // Resume reads the store's head. It comes before the first Round, and changes nothing.
 func (f *Follower) Resume(ctx context.Context) error {
-	head, err := readCurrentHead(ctx, f.Store)
+	head, beyond, err := readCurrentHead(ctx, f.Store)
+	if errors.Is(err, errOldHead) && beyond.FromSegment-head.Segment <= lateSegmentsMax {
+		err = nil
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		if empty, unlisted := isEmpty(ctx, f.Store); unlisted != nil {
 			return unlisted
@@ -130,7 +136,7 @@ func (f *Follower) Resume(ctx context.Context) error {
 	}
 	var generation uint64
 	if len(head.Writers) > 0 {
-		_, _ = fmt.Sscanf(head.writer(), "%d-", &generation) // the head's hash has vouched for it
+		_, _ = fmt.Sscanf(max(head.writer(), beyond.Name), "%d-", &generation) // a follower has made that name
 	}
 	head.Writers = append(head.Writers, Writer{fmt.Sprintf("%08d-%08x", generation+1, rand.Uint32()), head.Segment + 1})
 	f.head, f.upkeep = head, upkeep{ended: make(chan func(), 1), catalog: catalog{}}

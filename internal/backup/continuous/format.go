@@ -3,6 +3,7 @@ package continuous
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -173,6 +174,12 @@ func (h *Head) segmentName(number uint64) string {
 func segmentNumber(name string) (number uint64, isSegment bool) {
 	_, err := fmt.Sscanf(name, logFolder+"/%d/%d-", new(uint64), &number)
 	return number, err == nil
+}
+
+func segmentWriter(name string) string {
+	_, writer, _ := strings.Cut(name, "-")
+	writer, _, _ = strings.Cut(writer, ".")
+	return writer
 }
 
 func baseNumber(name string) (number uint64, isOfBase bool) {

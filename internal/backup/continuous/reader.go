@@ -36,7 +36,7 @@ type Reader struct {
 func Open(ctx context.Context, store objects.Store, keys Keys) (*Reader, error) {
 	r := &Reader{store: store, keys: keys}
 	var fault error
-	if r.Head, fault = readCurrentHead(ctx, store); fault != nil {
+	if r.Head, _, fault = readCurrentHead(ctx, store); fault != nil {
 		if !IsFault(fault) {
 			return nil, fault
 		}
@@ -67,24 +67,38 @@ func Open(ctx context.Context, store objects.Store, keys Keys) (*Reader, error) 
 // Authentic reports whether the Reader accepts only what was signed.
 func (r *Reader) Authentic() bool { return len(r.keys.Signing) > 0 }
 
-// readCurrentHead refuses an old head that was put back. A follower is never more than one segment ahead of its head.
-func readCurrentHead(ctx context.Context, store objects.Store) (*Head, error) {
+// readCurrentHead returns a head with errOldHead if it was put back, or arrived late. A follower is never
+// more than one segment ahead of its head. beyond has the highest number and writer among such segments.
+func readCurrentHead(ctx context.Context, store objects.Store) (_ *Head, beyond Writer, _ error) {
 	head, err := readHead(ctx, store)
 	if err != nil {
-		return nil, err
+		return nil, beyond, err
 	}
-	var newest uint64
-	for object, err := range store.List(ctx, fmt.Sprintf("%s/%06d", logFolder, (head.Segment+2)/segmentsPerFolder)) {
-		if err != nil {
-			return nil, err
+	var later []Writer
+	for next := head.Segment + 2; ; {
+		folder := next / segmentsPerFolder
+		for object, err := range store.List(ctx, fmt.Sprintf("%s/%06d", logFolder, folder)) {
+			if err != nil {
+				return nil, beyond, err
+			}
+			if number, _ := segmentNumber(object.Name); number > head.Segment {
+				later, next = append(later, Writer{segmentWriter(object.Name), number}), max(next, number+1)
+			}
 		}
-		number, _ := segmentNumber(object.Name)
-		newest = max(newest, number)
+		if next/segmentsPerFolder == folder {
+			break
+		}
 	}
-	if head, err = readHead(ctx, store); err == nil && newest > head.Segment+1 {
-		err = &ObjectError{headName, errOldHead}
+	if head, err = readHead(ctx, store); err != nil {
+		return nil, beyond, err
 	}
-	return head, err
+	for _, w := range later {
+		// The head's own writer has replaced those of earlier ones.
+		if w.FromSegment > head.Segment+1 && w.Name >= head.writer() {
+			beyond, err = Writer{max(beyond.Name, w.Name), max(beyond.FromSegment, w.FromSegment)}, &ObjectError{headName, errOldHead}
+		}
+	}
+	return head, beyond, err
 }
 
 func (r *Reader) recoverHead(ctx context.Context) error {

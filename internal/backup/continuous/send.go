@@ -79,8 +79,11 @@ func (f *Follower) mayReplaceHead(ctx context.Context) error {
 	case later && stored.hasWriter(f.head.writer()):
 		return finalError{ErrTakenOver}
 	}
-	// Only the backup that it has been writing has its last segment.
+	// Only the backup that it has been writing has its last segment, and a store that has lost no write has all since that head.
 	_, err = get(ctx, f.Store, f.head.segmentName(f.head.Segment), discard)
+	for number := stored.Segment + 1; err == nil && stored.Segment > 0 && number < f.head.Segment; number++ {
+		_, err = get(ctx, f.Store, f.head.segmentName(number), discard)
+	}
 	switch elsewhere := errors.Is(err, fs.ErrNotExist); {
 	case elsewhere && missing:
 		return errGone

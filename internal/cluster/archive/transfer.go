@@ -209,6 +209,19 @@ func Check(r io.Reader, group fsm.Group, through uint64, found func(key []byte))
 	return err
 }
 
+// Deletions reads an export, and passes on the first key of each range that its entries have deleted.
+func Deletions(r io.Reader, group fsm.Group, deleted func(from []byte)) error {
+	export := exportReader{from: r, keys: keyspace(group)}
+	return export.eachPage(func(records []record) error {
+		for i := range records {
+			if records[i].section() == sectionJournal {
+				deleted(records[i].deleted.from)
+			}
+		}
+		return nil
+	})
+}
+
 // Import applies an Export that was made after this archive's mark, from.
 //
 // The mark moves only at the end. An Import that breaks off has applied some of

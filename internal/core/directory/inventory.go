@@ -66,3 +66,6 @@ func (v *inventory) Lacks() error {
 	}
 	return fmt.Errorf("%d torrent files and %d entries of the audit log", len(v.files), v.entries-min(v.found, v.entries))
 }
+
+// IsErasure reports whether a deletion from the archive that begins at a key is that of an erased member's names and passkeys.
+func IsErasure(from []byte) bool { return len(from) > 0 && from[0] == editsPrefix }
