@@ -25,3 +25,7 @@ Level 3 copies nothing. The scorer and the judge branch on the level of the reco
 
 `TestLevel3AppliesALogAsTheFourthReleaseDid` has five logs, recorded by a copy of 2b0a0042 and digested by the unchanged release. Four are of the kinds above. The fifth is new: 3,892 short logs, sampled from all that the release's own tests gave to any state machine.
 It takes 0.9 MB, and with it the logs reach 95% of the old counter's statements, 82% of the windows' and 76% of the core's. A whole simulated community took 16 MB, so only the first half of one torrent shard is kept. The test takes 3 s.
+
+## Level 4
+
+`TestLevel4AppliesALogAsTheFifthReleaseDid` has the same five kinds, recorded by a copy of fcb8111c and digested by the unchanged release. Its 2,461 short logs come from that release's tests of the core and the API. Of the four long runs, it keeps the start of the largest group of each kind. Together they take 5.3 MB and 2 s.

@@ -121,17 +121,30 @@ type Listing struct {
 	After uint64 `query:"after" help:"How many rows to skip: the previous page's next."`
 }
 
+// ListedMember is what a site needs to tell whether the tracker has its row.
+type ListedMember struct {
+	directory.Member
+	PasskeyTag model.PasskeyTag `json:"passkey_tag,omitempty" help:"The first four bytes of the passkey's SHA-256, as a big-endian number."`
+	Name       string           `json:"name,omitempty"`
+}
+
 // MemberList is a page of members. The list ends with an empty page.
 type MemberList struct {
-	Members []directory.Member `json:"members"`
-	Next    uint64             `json:"next"`
+	Members []ListedMember `json:"members"`
+	Next    uint64         `json:"next"`
 }
 
 // ListMembers lists members, for a site to compare with its own.
 var ListMembers = operation("members.list", "GET /v1/members", ScopeRead, "Members in order of arrival, without totals.",
 	func(c call, r *Listing) (MemberList, error) {
 		page, err := directory.ListMembers.Call(c.Cluster, fsm.Directory, &directory.Page{After: r.After, Limit: directory.PageRowsMax})
-		return MemberList{page, r.After + uint64(len(page))}, err
+		listed := make([]ListedMember, len(page))
+		for i, m := range page {
+			if listed[i].Member = m; !m.Erased {
+				listed[i].PasskeyTag, listed[i].Name = m.Passkey.Tag(), c.Directory.MemberName(m.ID)
+			}
+		}
+		return MemberList{listed, r.After + uint64(len(page))}, err
 	})
 
 // Percentages changes multipliers.

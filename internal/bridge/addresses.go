@@ -52,7 +52,7 @@ func (r *reconciler) offerAddressRound() {
 		r.lostAddresses = r.lostAddresses || waiting.afresh
 	default:
 	}
-	r.addressRounds <- addressRound{slices.Sorted(maps.Keys(r.sent)), r.lostAddresses}
+	r.addressRounds <- addressRound{slices.Sorted(maps.Keys(r.taken)), r.lostAddresses}
 	r.lostAddresses = false
 }
 

@@ -99,13 +99,12 @@ func (p *pass) sendMembers(ctx context.Context, calls recentCalls, members []Mem
 	for i := range members {
 		calls.overlay(MemberPath(members[i].ID), &members[i])
 		lines = append(lines, members[i].line()...)
-		delete(p.sent, members[i].ID) // a request that fails may still take effect
 	}
 	if err := p.API.Import(ctx, lines); err != nil {
 		return err
 	}
 	for _, m := range members {
-		p.sent[m.ID] = m
+		p.taken[m.ID] = true
 	}
 	return nil
 }

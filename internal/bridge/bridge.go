@@ -17,7 +17,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
-	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // DefaultReconcileEvery is how often the reconciler reads the site's tables.
@@ -51,13 +50,14 @@ type Bridge struct {
 	started         time.Time
 	// serving is closed once the site has moved in.
 	serving chan struct{}
-	// lease is nil on a standby. lastTerm is this bridge's latest.
-	lease    atomic.Pointer[lease]
-	lastTerm int64
+	// lease is nil on a standby.
+	lease atomic.Pointer[lease]
 	// turn keeps the writing of notes out of the reconciler's turns.
 	turn *semaphore.Weighted
 	// unansweredSince is when the exporter's first request began that the cluster has not answered.
 	unansweredSince atomic.Pointer[time.Time]
+	// failingSince is when the exporter first failed since it last succeeded.
+	failingSince atomic.Pointer[time.Time]
 	// restored is set when the feed says that the cluster was restored from a backup, and so may lack what it was sent.
 	restored atomic.Bool
 	// feedReadAt is when the last round of the exporter began that wrote the feed to its end.
@@ -77,7 +77,7 @@ func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite fu
 	b.started, b.serving, b.turn = time.Now(), make(chan struct{}), semaphore.NewWeighted(wholeTurn)
 	b.addressRounds = make(chan addressRound, 1)
 	b.site, b.Announces.Since = newSite(b), b.started
-	b.reconcile = reconciler{Bridge: b, sent: map[uint64]Member{}}
+	b.reconcile = reconciler{Bridge: b}
 	return b, nil
 }
 
@@ -106,15 +106,7 @@ func (b *Bridge) work(ctx context.Context) {
 	defer jobs.Wait()
 	jobs.Go(func() { b.serveStandbys(ctx) })
 	jobs.Go(func() { b.confirmAddresses(ctx) })
-	jobs.Go(func() {
-		for ctx.Err() == nil {
-			more, err := b.export(ctx)
-			b.warn(ctx, "the site's tables could not be written; trying again", err)
-			if !more || err != nil {
-				sleep.For(ctx, exportEvery)
-			}
-		}
-	})
+	jobs.Go(func() { b.keepExporting(ctx) })
 	for ctx.Err() == nil {
 		pause := b.ReconcileEvery
 		if err := b.catchUp(ctx); passing(err) {
@@ -139,7 +131,7 @@ func (b *Bridge) msAt(t time.Time) int64 {
 	return b.started.UnixMilli() + t.Sub(b.started).Milliseconds()
 }
 
-// catchUp reconciles. A cluster that was restored is moving in. It is sent every member again,
+// catchUp reconciles. A cluster that was restored is moving in,
 // and the move ends with the first whole pass that began during it.
 func (b *Bridge) catchUp(ctx context.Context) error {
 	rules, err := b.Rules(ctx)
@@ -147,7 +139,6 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 		return err
 	}
 	if b.restored.Swap(false) || rules.MovingIn && !b.reconcile.movingIn {
-		clear(b.reconcile.sent)
 		b.reconcile.lostAddresses = true
 	}
 	b.reconcile.movingIn, b.reconcile.restoredToMs = rules.MovingIn, rules.RestoredToMs
@@ -173,7 +164,8 @@ func passing(err error) bool {
 
 var (
 	passingErrors = []error{
-		client.ErrUnavailable, mysql.ErrInvalidConn, driver.ErrBadConn, context.Canceled, context.DeadlineExceeded, sql.ErrTxDone, errDeposed, errCutOff,
+		client.ErrUnavailable, mysql.ErrInvalidConn, driver.ErrBadConn, context.Canceled, context.DeadlineExceeded, sql.ErrTxDone,
+		errDeposed, errCutOff, errNoProgress,
 	}
 	passingNumbers = []uint16{errTooManyConnections, errShuttingDown, errLockWaitTimeout, errDeadlock, errInterrupted, errConnectionKilled, errIdleTooLong}
 )

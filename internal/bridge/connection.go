@@ -1,7 +1,9 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"database/sql"
 	"database/sql/driver"
 	"errors"
@@ -43,21 +45,28 @@ func InSiteZone(moment string) string { return "CONVERT_TZ(" + moment + ", '+00:
 // FromSiteZone is the inverse of InSiteZone. A time that the site's zone skips becomes the end of that gap.
 func FromSiteZone(moment string) string { return "CONVERT_TZ(" + moment + ", @site_zone, '+00:00')" }
 
-// connector gives each connection the sessionSettings.
-type connector struct{ driver.Connector }
+// connector gives each connection a watchdog and the sessionSettings.
+type connector struct {
+	driver.Connector
+	probes *sql.DB
+}
 
 func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
-	conn, err := c.Connector.Connect(ctx)
+	socket := &watchedConn{probes: c.probes, lock: "lanternhold connection " + rand.Text()}
+	conn, err := c.Connector.Connect(context.WithValue(ctx, watchedConnKey{}, socket))
 	if err != nil {
 		return nil, err
 	}
-	for _, statement := range sessionSettings {
+	for _, statement := range append([]string{"DO GET_LOCK('" + socket.lock + "', 0)"}, sessionSettings...) {
 		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil && errorNumber(err) != errUnknownVariable {
 			return nil, errors.Join(fmt.Errorf("setting the database session up: %w", err), conn.Close())
 		}
 	}
 	return conn, nil
 }
+
+// Close is called when the database is closed.
+func (c connector) Close() error { return c.probes.Close() }
 
 func openDatabase(dsn string) (*sql.DB, error) {
 	config, err := parseDSN(dsn)
@@ -66,12 +75,17 @@ func openDatabase(dsn string) (*sql.DB, error) {
 	}
 	// The driver escapes values itself, which saves a round trip for each statement.
 	config.InterpolateParams, config.ParseTime = true, false
+	config.DialFunc = dialWatched
+	config.Timeout, config.WriteTimeout = cmp.Or(config.Timeout, silenceMax), cmp.Or(config.WriteTimeout, silenceMax)
 	plain, err := mysql.NewConnector(config)
 	if err != nil {
 		return nil, err
 	}
-	db := sql.OpenDB(connector{plain})
-	db.SetMaxOpenConns(connectionsMax)
+	probes := sql.OpenDB(plain)
+	probes.SetMaxOpenConns(1)
+	probes.SetMaxIdleConns(0)
+	db := sql.OpenDB(connector{plain, probes})
+	db.SetMaxOpenConns(connectionsMax - 1)
 	db.SetMaxIdleConns(connectionsMax)
 	db.SetConnMaxLifetime(time.Minute)
 	db.SetConnMaxIdleTime(silenceMax / 3)

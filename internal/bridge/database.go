@@ -9,68 +9,63 @@ import (
 	"strings"
 
 	"github.com/go-sql-driver/mysql"
+
+	"github.com/lanternhold/lanternhold/internal/bridge/sqltx"
 )
 
-// Tx is a transaction that remembers its first error, and then does nothing more.
+// Tx is a transaction in the site's database.
 type Tx struct {
-	ctx context.Context
-	tx  *sql.Tx
-	err error
+	*sqltx.Tx
 	// nowMs is Bridge.nowMs when it began.
 	nowMs int64
 }
 
 // unfenced commits what write does, unless any of it failed. It asks for no lease.
 func (b *Bridge) unfenced(ctx context.Context, write func(*Tx)) error {
-	begun, err := b.DB.BeginTx(ctx, nil)
-	if err != nil {
-		return err
-	}
-	tx := &Tx{ctx: ctx, tx: begun, nowMs: b.nowMs()}
-	write(tx)
-	if tx.err != nil {
-		_ = begun.Rollback() // the first error says more
-		return tx.err
-	}
-	return begun.Commit()
+	return sqltx.Run(ctx, b.DB, func(tx *sqltx.Tx) { write(&Tx{tx, b.nowMs()}) })
+}
+
+// attempt is sqltx.Tx.Attempt.
+func (tx *Tx) attempt(expected func(error) bool, write func(*Tx)) (refusal error) {
+	return tx.Attempt(expected, func(part *sqltx.Tx) { write(&Tx{part, tx.nowMs}) })
 }
 
 // Exec runs a statement.
 func (tx *Tx) Exec(statement string, values ...any) {
-	if tx.err != nil {
-		return
-	}
-	_, err := tx.tx.ExecContext(tx.ctx, statement, values...)
-	if errorNumber(err) == errNoDefault {
-		err = tx.execWithZeroes(statement, values)
-	}
-	if err != nil {
-		tx.err = fmt.Errorf("%.60s: %w", strings.Join(strings.Fields(statement), " "), err)
-	}
+	tx.Do(func(ctx context.Context, db *sql.Tx) error {
+		_, err := db.ExecContext(ctx, statement, values...)
+		if errorNumber(err) == errNoDefault {
+			err = execWithZeroes(ctx, db, statement, values)
+		}
+		if err != nil {
+			return fmt.Errorf("%.60s: %w", strings.Join(strings.Fields(statement), " "), err)
+		}
+		return nil
+	})
 }
 
 // execWithZeroes repeats an insert into a table to which the site has added a column without a default.
 // That gets its type's zero value, as from the old tracker. A value that does not fit is still an error.
-func (tx *Tx) execWithZeroes(statement string, values []any) error {
-	if _, err := tx.tx.ExecContext(tx.ctx, "SET sql_mode = 'NO_ENGINE_SUBSTITUTION'"); err != nil {
+func execWithZeroes(ctx context.Context, db *sql.Tx, statement string, values []any) error {
+	if _, err := db.ExecContext(ctx, "SET sql_mode = 'NO_ENGINE_SUBSTITUTION'"); err != nil {
 		return err
 	}
-	_, err := tx.tx.ExecContext(tx.ctx, statement, values...)
+	_, err := db.ExecContext(ctx, statement, values...)
 	if err == nil {
-		err = tx.otherWarning()
+		err = otherWarning(ctx, db)
 	}
-	_, unset := tx.tx.ExecContext(tx.ctx, "SET sql_mode = "+strictMode)
+	_, unset := db.ExecContext(ctx, "SET sql_mode = "+strictMode)
 	return errors.Join(err, unset)
 }
 
 // otherWarning returns as an error any warning of the last statement but that of a missing default.
-func (tx *Tx) otherWarning() error {
+func otherWarning(ctx context.Context, db *sql.Tx) error {
 	var unseen int
-	if err := tx.tx.QueryRowContext(tx.ctx, "SHOW COUNT(*) WARNINGS").Scan(&unseen); err != nil {
+	if err := db.QueryRowContext(ctx, "SHOW COUNT(*) WARNINGS").Scan(&unseen); err != nil {
 		return err
 	}
 	warning := &mysql.MySQLError{SQLState: [5]byte([]byte("01000"))}
-	err := Each(tx.ctx, tx.tx, "SHOW WARNINGS", func(rows *sql.Rows) error {
+	err := Each(ctx, db, "SHOW WARNINGS", func(rows *sql.Rows) error {
 		var level string
 		unseen--
 		if err := rows.Scan(&level, &warning.Number, &warning.Message); err != nil || level == "Note" || warning.Number == errNoDefault {
@@ -88,23 +83,13 @@ func (tx *Tx) otherWarning() error {
 // awaitTables waits for any lock on whole tables now, while the transaction holds no row that the site may want.
 func (tx *Tx) awaitTables(tables []string) {
 	for _, table := range tables {
-		if tx.Exec("SELECT 1 FROM " + table + " LIMIT 0 FOR UPDATE"); refusesAll(tx.err) {
-			tx.err = nil // whatever needs that table is set aside
-		}
+		// Whatever needs a table that is refused is set aside.
+		_ = tx.attempt(refusesAll, func(tx *Tx) { tx.Exec("SELECT 1 FROM " + table + " LIMIT 0 FOR UPDATE") })
 	}
 }
 
 func (tx *Tx) each(query string, scan func(*sql.Rows) error, values ...any) {
-	if tx.err == nil {
-		tx.err = Each(tx.ctx, tx.tx, query, scan, values...)
-	}
-}
-
-// fail ends the transaction with err, unless that is nil.
-func (tx *Tx) fail(err error) {
-	if tx.err == nil {
-		tx.err = err
-	}
+	tx.Do(func(ctx context.Context, db *sql.Tx) error { return Each(ctx, db, query, scan, values...) })
 }
 
 // mark reads a number that outlasts the process, with a locking clause if one is given.

@@ -19,7 +19,8 @@
 //
 // Figures for a torrent that the site's table lacks wait in lanternhold_refused, until a pass has found the tables in
 // order. A column that you have added without a default gets its type's zero. The bridge waits at most 10 s for a
-// lock, and the database frees the locks of one that has been silent for 15 s.
+// lock, and the database frees the locks of one that has been silent for 15 s. The bridge gives up a connection
+// that the database has been silent on for as long, unless its statement still runs (watchdog.go).
 //
 // After a restore, clients report again what they downloaded after the backup. So Gazelle's tokens that were spent
 // since then are granted again, until that report or for three days.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // exportEvery is the pause once the site's tables have caught up.
@@ -28,6 +29,22 @@ func afterCursor(cursor string) string {
 		return ""
 	}
 	return "?after=" + url.QueryEscape(cursor)
+}
+
+// keepExporting is the exporter.
+func (b *Bridge) keepExporting(ctx context.Context) {
+	for ctx.Err() == nil {
+		more, err := b.export(ctx)
+		b.warn(ctx, "the site's tables could not be written; trying again", err)
+		if err == nil {
+			b.failingSince.Store(nil)
+		} else {
+			b.failingSince.CompareAndSwap(nil, new(time.Now()))
+		}
+		if !more || err != nil {
+			sleep.For(ctx, exportEvery)
+		}
+	}
 }
 
 // export writes one page of peers and one of the feed. The peers go first, so that a
@@ -103,7 +120,7 @@ func (b *Bridge) exportPage(ctx context.Context, column string, next *string, fe
 		tx.awaitTables(b.site.Written())
 		var stored string
 		tx.each(query+" FOR UPDATE", func(rows *sql.Rows) error { return rows.Scan(&stored) })
-		if tx.err == nil && stored == after {
+		if !tx.Failed() && stored == after {
 			write(tx)
 			tx.Exec("UPDATE lanternhold_cursors SET "+column+" = ?", *next)
 		}

@@ -28,11 +28,14 @@ const (
 	renewEvery   = time.Second
 	// leaseMax is how long the holder goes on without the database's answer. It ends before the lock does.
 	leaseMax = silenceMax - 3*time.Second
+	// failingMax is how long the holder goes on after a failed export without a good one. It outlasts an election, and several waits for a lock.
+	failingMax = 45 * time.Second
 )
 
 var (
-	errDeposed = errors.New("this bridge does not hold the lease")
-	errCutOff  = errors.New("the cluster does not answer this bridge, so another may try")
+	errDeposed    = errors.New("this bridge does not hold the lease")
+	errCutOff     = errors.New("the cluster does not answer this bridge, so another may try")
+	errNoProgress = errors.New("this bridge cannot write the site's tables, so another may try")
 )
 
 // lease is one term of this bridge's.
@@ -109,6 +112,9 @@ func (b *Bridge) renew(ctx context.Context, conn *sql.Conn, lock string) error {
 		if since := b.unansweredSince.Load(); since != nil && time.Since(*since) > silenceMax {
 			return errCutOff
 		}
+		if since := b.failingSince.Load(); since != nil && time.Since(*since) > failingMax {
+			return errNoProgress
+		}
 	}
 	return nil
 }
@@ -119,6 +125,7 @@ func (b *Bridge) lead(ctx context.Context) error {
 	defer end(nil)
 	defer b.lease.Store(nil)
 	defer b.unansweredSince.Store(nil)
+	defer b.failingSince.Store(nil)
 	version, err := b.makeTables(ctx)
 	if err == nil {
 		err = b.beginTerm(ctx, end)
@@ -152,10 +159,6 @@ func (b *Bridge) beginTerm(ctx context.Context, end context.CancelCauseFunc) err
 	if err != nil {
 		return err
 	}
-	if term != b.lastTerm+1 {
-		clear(b.reconcile.sent) // another bridge has had a term
-	}
-	b.lastTerm = term
 	b.lease.Store(&lease{term, end})
 	b.Log.Info("this bridge holds the lease", "term", term)
 	return nil
@@ -170,8 +173,8 @@ func (b *Bridge) transact(ctx context.Context, write func(*Tx)) error {
 	return b.unfenced(ctx, func(tx *Tx) {
 		write(tx)
 		// The next holder cannot raise the mark between this reading and the commit.
-		if term := tx.mark(leaseTerm, "LOCK IN SHARE MODE"); tx.err == nil && term != held.term {
-			tx.fail(errDeposed)
+		if term := tx.mark(leaseTerm, "LOCK IN SHARE MODE"); !tx.Failed() && term != held.term {
+			tx.Fail(errDeposed)
 			held.end(errDeposed)
 		}
 	})

@@ -130,14 +130,12 @@ func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
 	earlier := slices.Collect(maps.Values(latest))
 	return b.transact(ctx, func(tx *Tx) {
 		noteTotals(tx, earlier)
-		if tx.err != nil {
-			return
-		}
-		tx.Exec("UPDATE lanternhold_members m STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
-		if errorNumber(tx.err) == errNoSuchTable {
-			tx.err = nil
+		noConsumer := tx.attempt(func(err error) bool { return errorNumber(err) == errNoSuchTable }, func(tx *Tx) {
+			tx.Exec("UPDATE lanternhold_members m STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
+		})
+		if noConsumer != nil {
 			if slices.ContainsFunc(earlier, func(m memberTotals) bool { return m.Pending > 0 || m.Held > 0 }) {
-				tx.fail(errUnsettled)
+				tx.Fail(errUnsettled)
 			}
 			tx.Exec("UPDATE lanternhold_totals SET awarded = ledger_awarded, charged = ledger_charged")
 		}

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"sync"
 	"time"
-
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A site calls before or after it commits, so a row that the reconciler has read may be older
@@ -25,8 +23,6 @@ import (
 const (
 	// callGraceMs is how long a call outranks a row that has not changed, whose commit may follow it.
 	callGraceMs = 2 * 60 * 1000
-	// notesKeptMs is how much longer a note tells the reconciler which members a call has changed.
-	notesKeptMs = model.DayMs
 	// DatabaseWaitMax is how long a call waits for the database.
 	DatabaseWaitMax = 5 * time.Second
 	// wholeTurn is the weight with which a turn holds Bridge.turn. Writing a note takes 1.
@@ -82,6 +78,12 @@ func (u *unwrittenNotes) take() (notes []note) {
 	defer u.mu.Unlock()
 	notes, u.notes = u.notes, nil
 	return notes
+}
+
+func (u *unwrittenNotes) concern(subject, field string) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return slices.ContainsFunc(u.notes, func(n note) bool { return n.subject == subject && n.said[field] != nil })
 }
 
 // called notes what a call sets of the subject at an API path, and then makes the change.
@@ -174,15 +176,12 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 	defer b.turn.Release(wholeTurn)
 	ctx, cancel := context.WithTimeout(ctx, turnMax)
 	defer cancel()
-	calls := recentCalls{}
+	var calls recentCalls
 	err := b.transact(ctx, func(tx *Tx) {
-		tx.each("SELECT subject, field, said, was, at >= ? FROM lanternhold_notes WHERE at > ?", func(rows *sql.Rows) error {
-			var subject string
-			var f notedField
-			err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.newer)
-			calls[subject] = append(calls[subject], f)
+		tx.Do(func(ctx context.Context, db *sql.Tx) (err error) {
+			calls, err = b.readNotes(ctx, db, readAtMs, "%")
 			return err
-		}, readAtMs, readAtMs-b.graceMs())
+		})
 	})
 	if err != nil {
 		return err
@@ -190,27 +189,33 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 	return send(ctx, calls)
 }
 
-// beginPass sets lastPassMs. It forgets having sent each member that a call may
-// have changed since the last pass, because the site may never save what that call said.
+// readNotes returns the calls that rows read since readAtMs may lack, for the subjects that match a pattern of LIKE.
+func (b *Bridge) readNotes(ctx context.Context, db Querier, readAtMs int64, subjects string) (recentCalls, error) {
+	calls := recentCalls{}
+	return calls, Each(ctx, db, "SELECT subject, field, said, was, at >= ? FROM lanternhold_notes WHERE at > ? AND subject LIKE ?", func(rows *sql.Rows) error {
+		var subject string
+		var f notedField
+		err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.newer)
+		calls[subject] = append(calls[subject], f)
+		return err
+	}, readAtMs, readAtMs-b.graceMs(), subjects)
+}
+
+// beginPass sets lastPassMs, and deletes the notes that can no longer outrank a row.
 func (r *reconciler) beginPass(ctx context.Context) error {
 	if err := r.writeNotes(ctx, r.unwritten.take()...); err != nil {
 		return err
 	}
-	atMs := r.nowMs()
-	subjects, err := Strings(ctx, r.DB, "SELECT subject FROM lanternhold_notes WHERE at > ?", r.lastPassMs-r.graceMs())
-	if err != nil {
-		return err
-	}
-	for _, subject := range subjects {
-		if id, isMember := memberAt(subject); isMember {
-			delete(r.sent, id)
-		}
-	}
-	if atMs-r.lastPassMs > notesKeptMs {
-		clear(r.sent)
-	}
-	r.lastPassMs = atMs
-	return r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", atMs-r.graceMs()-notesKeptMs) })
+	r.lastPassMs = r.nowMs()
+	return r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", r.lastPassMs-r.graceMs()) })
+}
+
+// PasskeyStands reports whether the passkey of a member's row, which was read after a time, is outranked by no call.
+func (b *Bridge) PasskeyStands(ctx context.Context, id uint64, passkey string, readAfter time.Time) bool {
+	calls, err := b.readNotes(ctx, b.DB, b.msAt(readAfter), MemberPath(id))
+	row := Member{ID: id, Passkey: passkey}
+	calls.overlay(MemberPath(id), &row)
+	return err == nil && row.Passkey == passkey && !b.unwritten.concern(MemberPath(id), "passkey")
 }
 
 // Edit runs a call that reads a value of the tracker's and writes it back, while no other such call runs.

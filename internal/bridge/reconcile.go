@@ -22,22 +22,20 @@ const tokenLapseMs = 3 * model.DayMs
 
 // Plan is what it takes to make the tracker agree with the site.
 type Plan struct {
-	// Members are new or changed. The tracker shows no passkey or name in its list, so a
-	// bridge's first pass sends every member. Unchanged counts those that seem to agree.
-	Members   []Member
-	Unchanged int
-	Disable   []uint64
-	Torrents  []Torrent
-	Files     []Torrent
-	Delete    []model.InfoHash
-	Tokens    []Token
-	Settings  *Settings
+	// Members and Torrents are new or changed.
+	Members  []Member
+	Disable  []uint64
+	Torrents []Torrent
+	Files    []Torrent
+	Delete   []model.InfoHash
+	Tokens   []Token
+	Settings *Settings
 
 	// enabled and listed hold the site's members and torrents.
 	enabled map[uint64]bool
 	listed  map[model.InfoHash]bool
-	// tracked holds the members that the tracker has, or is about to.
-	tracked map[uint64]bool
+	// tracked holds the members that the tracker has, or is about to, and taken those of the site's that it has.
+	tracked, taken map[uint64]bool
 	// served and trackedTokens are what the tracker has before the plan.
 	served        served
 	trackedTokens int
@@ -52,10 +50,10 @@ type Plan struct {
 
 // String says what the plan would change.
 func (p *Plan) String() string {
-	text := fmt.Sprintf("members to add or change: %d\nmembers whose passkey and name are sent again: %d\nmembers to disable, since the site lacks them: %d\n"+
+	text := fmt.Sprintf("members to add or change: %d\nmembers to disable, since the site lacks them: %d\n"+
 		"torrents to add or change: %d\ntorrent files to upload: %d\ntorrents to delete, since the site lacks them: %d\n"+
 		"freeleech tokens to grant or end: %d\nclient lists and multiplier rule change: %v\n",
-		len(p.Members)-p.Unchanged, p.Unchanged, len(p.Disable), len(p.Torrents), len(p.Files), len(p.Delete), len(p.Tokens), p.Settings != nil)
+		len(p.Members), len(p.Disable), len(p.Torrents), len(p.Files), len(p.Delete), len(p.Tokens), p.Settings != nil)
 	for _, table := range p.guarded() {
 		if table.isLarge() {
 			text += "this will wait for approval: " + table.request().What + "\n"
@@ -69,8 +67,8 @@ func (b *Bridge) DryRun(ctx context.Context) (*Plan, error) { return b.reconcile
 
 type reconciler struct {
 	*Bridge
-	// sent is each member as this process last sent it.
-	sent map[uint64]Member
+	// taken is that of the last plan, with the members that have been sent since.
+	taken map[uint64]bool
 	// lastPassMs is when the last pass began, and movingIn whether the cluster then was.
 	lastPassMs int64
 	movingIn   bool
@@ -113,7 +111,7 @@ func (r *reconciler) read(ctx context.Context) (*Plan, error) {
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
-	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
+	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, taken: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
 	plan.served = served{map[uint64]bool{}, map[model.InfoHash]bool{}}
 	// Tokens are read first, so that one which went with its torrent or member is seen to have.
 	if err := r.planTokens(ctx, &plan); err != nil {
@@ -125,7 +123,7 @@ func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	}
 	err := group.Wait()
 	if err == nil {
-		r.freeMembers, r.freeTorrents = plan.freeMembers, plan.freeTorrents
+		r.taken, r.freeMembers, r.freeTorrents = plan.taken, plan.freeMembers, plan.freeTorrents
 	}
 	plan.letTokensLapse()
 	// The tracker would skip these, and be sent them again in each pass.
@@ -153,8 +151,10 @@ func (p *Plan) letTokensLapse() {
 
 func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 	type row struct {
-		ID     uint64 `json:"id"`
-		Erased bool   `json:"erased"`
+		ID      uint64           `json:"id"`
+		Erased  bool             `json:"erased"`
+		Passkey model.PasskeyTag `json:"passkey_tag"`
+		Name    string           `json:"name"`
 		MemberRules
 	}
 	listed, err := list[row](ctx, r.Bridge, membersPath, "members")
@@ -188,15 +188,16 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		if isKnown && !known.Erased || m.FreeByRow {
 			plan.freeMembers.follow(&r.freeMembers, m.ID, m.FreeByRow, known.Percentages, m.Percentages)
 		}
-		agrees := isKnown && known.MemberRules == m.MemberRules
+		if isKnown && !known.Erased {
+			plan.taken[m.ID] = true
+		}
+		agrees := isKnown && known.MemberRules == m.MemberRules && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag() &&
+			known.Name == cmp.Or(oneLine(m.Name), known.Name)
 		// A member that is disabled and unknown needs no row.
-		if known.Erased || !isKnown && m.Disabled || agrees && r.sent[m.ID] == m {
+		if known.Erased || !isKnown && m.Disabled || agrees {
 			continue
 		}
 		plan.Members, plan.tracked[m.ID] = append(plan.Members, m), true
-		if agrees {
-			plan.Unchanged++
-		}
 	}
 	for id, m := range tracked {
 		if !m.Disabled && !m.Erased {

@@ -41,15 +41,10 @@ func writeWhatFits[T any](tx *Tx, rows []T, write func(*Tx, []T), setAside func(
 	halvings := 0
 	var try func([]T)
 	try = func(rows []T) {
-		if tx.Exec("SAVEPOINT part"); tx.err != nil {
+		cause := tx.attempt(func(err error) bool { return refusesARow(err) || refusesAll(err) }, func(tx *Tx) { write(tx, rows) })
+		if cause == nil {
 			return
 		}
-		if write(tx, rows); !refusesARow(tx.err) && !refusesAll(tx.err) {
-			return
-		}
-		cause := tx.err
-		tx.err = nil
-		tx.Exec("ROLLBACK TO SAVEPOINT part")
 		if len(rows) == 1 || halvings == halvingsMax || refusesAll(cause) {
 			setAside(rows, cause)
 			return

@@ -52,7 +52,7 @@ func requireApproval(tx *Tx, doubt error) {
 	restore := max(1, tx.mark(restores, ""))
 	if tx.approval(restoreKind).approved.Int64 != restore {
 		what := fmt.Sprintf("the restored backup cannot be reconciled with the site: %v. Figures by torrent may come out wrong, though members' totals will not", doubt)
-		tx.fail(&unreconciledError{Request{restoreKind, restore, what}})
+		tx.Fail(&unreconciledError{Request{restoreKind, restore, what}})
 	}
 }
 

@@ -29,15 +29,16 @@ func (b *Bridge) writeTransfers(tx *Tx, transfers []Transfer) {
 func (b *Bridge) findOrphans(tx *Tx, transfers []Transfer) (ready, orphans []Transfer) {
 	Stage(tx, "lanternhold_parents", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED", transfers, func(t *Transfer) []any { return []any{t.Member, t.SiteID} })
 	settled, waits := tx.mark(settledPasses, ""), map[int]bool{}
-	tx.each("SELECT n FROM lanternhold_parents x WHERE NOT "+b.site.Parents(), func(rows *sql.Rows) error {
-		var n int
-		err := rows.Scan(&n)
-		transfers[n].OrphanedUntil = cmp.Or(transfers[n].OrphanedUntil, settled+2) // one pass may be under way
-		waits[n] = settled < transfers[n].OrphanedUntil
-		return err
+	unreadable := tx.attempt(refusesAll, func(tx *Tx) {
+		tx.each("SELECT n FROM lanternhold_parents x WHERE NOT "+b.site.Parents(), func(rows *sql.Rows) error {
+			var n int
+			err := rows.Scan(&n)
+			transfers[n].OrphanedUntil = cmp.Or(transfers[n].OrphanedUntil, settled+2) // one pass may be under way
+			waits[n] = settled < transfers[n].OrphanedUntil
+			return err
+		})
 	})
-	if refusesAll(tx.err) {
-		tx.err = nil
+	if unreadable != nil {
 		return nil, transfers
 	}
 	for n, t := range transfers {

@@ -74,16 +74,21 @@ var updates = map[string]func(*call) error{
 	"groups": (*call).readTables, "blacklisted-agents": (*call).readTables, "config/reload": (*call).readTables,
 }
 
-// readTables does so again a little later, since the site may call before it commits.
 func (c *call) readTables() error {
-	for _, after := range []time.Duration{0, 2 * time.Second, 15 * time.Second} {
-		time.AfterFunc(after, c.ReconcileSoon)
-	}
+	c.readTablesSoon()
 	return nil
 }
 
+// readTablesSoon does so again a little later, since the site may call before it commits.
+func (c *call) readTablesSoon() {
+	for _, after := range []time.Duration{0, 2 * time.Second, 15 * time.Second} {
+		time.AfterFunc(after, c.ReconcileSoon)
+	}
+}
+
 // putUser believes the call's passkey only for a new member or in a reset. The site's jobs call with
-// rows that they read long before, and so may a call that comes late.
+// rows that they read long before, and so may a call that comes late. Older sites reset a passkey
+// without naming it as new, so any call also brings the tracker up to the committed row's.
 func (c *call) putUser() error {
 	f := &c.fields
 	if f.ID == 0 {
@@ -92,6 +97,7 @@ func (c *call) putUser() error {
 	if !c.put {
 		return c.Change(c.ctx, bridge.MemberPath(f.ID), map[string]bool{"disabled": true})
 	}
+	readAfter := time.Now()
 	users, err := c.users(c.ctx, f.ID)
 	if err != nil {
 		return err
@@ -103,6 +109,10 @@ func (c *call) putUser() error {
 	u := &users[0]
 	if f.NewPasskey != "" && (u.Passkey == f.Passkey || u.Passkey == f.NewPasskey || !c.replaced(f.Passkey)) {
 		u.Passkey, named = f.NewPasskey, append(named, "passkey")
+	} else if c.replaced(u.Passkey) && c.PasskeyStands(c.ctx, u.ID, u.Passkey, readAfter) { // in this order, since a reset is noted before it is made
+		named = append(named, "passkey")
+	} else if u.Passkey != f.Passkey {
+		c.readTablesSoon()
 	}
 	u.GroupID, u.CanDownload, u.deleted = f.GroupID, f.CanDownload, false
 	members, err := c.members(c.ctx, users)
