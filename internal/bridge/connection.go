@@ -8,6 +8,7 @@ import (
 	"database/sql/driver"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
@@ -57,7 +58,8 @@ func (c connector) Connect(ctx context.Context) (driver.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, statement := range append([]string{"DO GET_LOCK('" + socket.lock + "', 0)"}, sessionSettings...) {
+	// The lock comes last, since it shows work only once the server ends idle connections.
+	for _, statement := range append(slices.Clip(sessionSettings), "DO GET_LOCK('"+socket.lock+"', 0)") {
 		if _, err := conn.(driver.ExecerContext).ExecContext(ctx, statement, nil); err != nil && errorNumber(err) != errUnknownVariable {
 			return nil, errors.Join(fmt.Errorf("setting the database session up: %w", err), conn.Close())
 		}

@@ -201,12 +201,15 @@ func (b *Bridge) readNotes(ctx context.Context, db Querier, readAtMs int64, subj
 	}, readAtMs, readAtMs-b.graceMs(), subjects)
 }
 
-// beginPass sets lastPassMs, and deletes the notes that can no longer outrank a row.
-func (r *reconciler) beginPass(ctx context.Context) error {
+// beginPass sets lastPassMs and noted, and deletes the notes that can no longer outrank a row.
+func (r *reconciler) beginPass(ctx context.Context) (err error) {
 	if err := r.writeNotes(ctx, r.unwritten.take()...); err != nil {
 		return err
 	}
 	r.lastPassMs = r.nowMs()
+	if r.noted, err = r.readNotes(ctx, r.DB, r.lastPassMs, "%"); err != nil {
+		return err
+	}
 	return r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", r.lastPassMs-r.graceMs()) })
 }
 

@@ -69,6 +69,10 @@ type reconciler struct {
 	*Bridge
 	// taken is that of the last plan, with the members that have been sent since.
 	taken map[uint64]bool
+	// noted holds the recent calls as the last pass began. Their rows are sent even if they agree, since a turn may have crossed the call.
+	noted recentCalls
+	// lacked says since when the site's table has lacked each of the tracker's torrents.
+	lacked map[model.InfoHash]time.Time
 	// lastPassMs is when the last pass began, and movingIn whether the cluster then was.
 	lastPassMs int64
 	movingIn   bool
@@ -194,7 +198,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		agrees := isKnown && known.MemberRules == m.MemberRules && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag() &&
 			known.Name == cmp.Or(oneLine(m.Name), known.Name)
 		// A member that is disabled and unknown needs no row.
-		if known.Erased || !isKnown && m.Disabled || agrees {
+		if known.Erased || !isKnown && m.Disabled || agrees && r.noted[MemberPath(m.ID)] == nil {
 			continue
 		}
 		plan.Members, plan.tracked[m.ID] = append(plan.Members, m), true
