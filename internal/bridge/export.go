@@ -76,6 +76,9 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 		if len(feed.Members) > 0 {
 			requireApproval(tx, findOlderThanLog(tx))
 		}
+		if !feed.More && !feed.Delayed {
+			dropUnconfirmedCorrections(tx)
+		}
 		b.pay(tx, verdictDelayMs(&rules))
 		b.writeTransfers(tx, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))
 	})

@@ -41,8 +41,8 @@ type Plan struct {
 	trackedTokens int
 	// granted holds the paths of the site's tokens.
 	granted map[string]bool
-	// refilling holds the kinds of removal whose table has just regained a row.
-	refilling map[string]bool
+	// refilling holds the kinds of removal whose table has just regained a row, and approved those that the operator has allowed.
+	refilling, approved map[string]bool
 	// freeMembers and freeTorrents follow the rows that make a member's or a torrent's downloads free.
 	freeMembers  freeRows[uint64]
 	freeTorrents freeRows[model.InfoHash]
@@ -97,9 +97,13 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	r.noteLacked(plan)
 	cleared, held, err := r.holdRemovals(ctx, plan)
 	if err != nil {
 		return nil, err
+	}
+	if exporting && !plan.approved[torrentsKind] {
+		held = r.spareLatelyLacked(plan) || held
 	}
 	if err = (&pass{r, r.lastPassMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
 		return nil, err
@@ -115,7 +119,7 @@ func (r *reconciler) read(ctx context.Context) (*Plan, error) {
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
-	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, taken: map[uint64]bool{}, listed: map[model.InfoHash]bool{}}
+	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, taken: map[uint64]bool{}, approved: map[string]bool{}, listed: map[model.InfoHash]bool{}}
 	plan.served = served{map[uint64]bool{}, map[model.InfoHash]bool{}}
 	// Tokens are read first, so that one which went with its torrent or member is seen to have.
 	if err := r.planTokens(ctx, &plan); err != nil {

@@ -126,7 +126,7 @@ func (r *reconciler) holdRemovals(ctx context.Context, plan *Plan) (cleared []st
 		for _, table := range plan.guarded() {
 			last := tx.approval(table.kind)
 			if refilling := table.rows > 0 && plan.refilling[table.kind]; !refilling && !table.waits(last) {
-				cleared = append(cleared, table.kind)
+				cleared, plan.approved[table.kind] = append(cleared, table.kind), last.approved.Valid
 				continue
 			}
 			request := table.request()

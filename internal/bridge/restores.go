@@ -42,6 +42,7 @@ func noteRestore(tx *Tx) {
 	tx.Exec("INSERT IGNORE INTO lanternhold_rewinding SELECT id FROM lanternhold_transferred")
 	// The members that the backup has are sent again.
 	tx.Exec("UPDATE lanternhold_totals SET held = 0, pending = 0 WHERE held > 0 OR pending > 0")
+	tx.Exec("INSERT IGNORE INTO lanternhold_unconfirmed SELECT id FROM lanternhold_corrections")
 }
 
 // requireApproval fails the page for a doubt about the restored backup, unless the operator has accepted that restore.

@@ -25,7 +25,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_deferred (id BIGINT UNSIGNED PRIMARY KEY, later VARBINARY(1000) NOT NULL) ENGINE=InnoDB`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_doubted (
 		member_id BIGINT UNSIGNED, torrent_id BIGINT UNSIGNED, bytes BIGINT NOT NULL, PRIMARY KEY (member_id, torrent_id)) ENGINE=InnoDB`,
-	correctionsTable,
+	correctionsTable, unconfirmedTable,
 	// See notes.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_notes (subject VARBINARY(100), field VARBINARY(20), said MEDIUMBLOB NOT NULL, was BLOB, at BIGINT NOT NULL,
 		PRIMARY KEY (subject, field), KEY (at)) ENGINE=InnoDB`,

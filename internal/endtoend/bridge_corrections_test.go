@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 func TestCorrectionsReachTheSiteOnce(t *testing.T) {
@@ -37,6 +38,22 @@ func TestCorrectionsReachTheSiteOnce(t *testing.T) {
 		correct(7, 0)
 		b.await(figures, "9507 30")
 	})
+}
+
+func TestALostCorrectionOfAMemberWithoutTotalsIsTakenBack(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	bridge := b.moveIn()
+	correct := func(member model.MemberID) {
+		_, err := api.Correct.Call(t.Context(), b.api, &api.CorrectionRequest{MemberRef: api.MemberRef{ID: member}, Upload: 1000, Reason: "r"})
+		must(t, err)
+	}
+	correct(1)
+	backup := b.backUp()
+	correct(2)
+	b.await(b.totals, "1 1000 0, 2 1000 0")
+	b.restore(backup, bridge)
+	b.await(b.totals, "1 1000 0, 2 0 0")
 }
 
 func TestABridgeReportsItsHealth(t *testing.T) {

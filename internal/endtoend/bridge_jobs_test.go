@@ -141,3 +141,15 @@ func (b *bridged) checkJobs() error {
 	}
 	return nil
 }
+
+func TestADonorsRowsAreImmuneToWarnings(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 2)
+	b.exec(`UPDATE users SET is_donor = 1 WHERE id = 1;
+		INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, immune) VALUES (1, 1, '', 0, 0, 0, 1)`)
+	b.moveIn()
+	b.snatch(1, 1)
+	b.snatch(1, 2)
+	b.snatch(2, 1)
+	b.await("SELECT user_id, immune FROM history WHERE seeder AND completed_at IS NOT NULL ORDER BY user_id", "1 1, 1 1, 2 0")
+}

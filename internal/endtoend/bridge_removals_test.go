@@ -61,6 +61,24 @@ func TestATableThatIsBeingLoadedAgainRemovesNothing(t *testing.T) {
 	}
 }
 
+func TestASmallTableThatIsEmptyForSeveralPassesUnregistersNothing(t *testing.T) {
+	forBothSites(t, func(t *testing.T, f family) {
+		b := newSmallSite(t, f, 3)
+		b.bridgeOption = []string{"--reconcile-every", "3s"}
+		b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+			if r.Method == http.MethodDelete && !strings.HasSuffix(r.URL.Path, fmt.Sprintf("%x", id20(3))) {
+				t.Errorf("the bridge sent DELETE %s", r.URL.Path)
+			}
+			return false
+		})
+		b.moveIn()
+		b.exec("CREATE TABLE saved AS SELECT * FROM torrents; SET foreign_key_checks = 0; DELETE FROM torrents")
+		b.awaitPass()
+		b.exec("INSERT INTO torrents SELECT * FROM saved WHERE id < 3")
+		b.awaitAPI("/v1/torrents", `"deleted":true`) // the third is gone for good
+	})
+}
+
 func TestALoadThatIsFirstMetNearItsEndRemovesNothing(t *testing.T) {
 	t.Parallel()
 	const rows, lacking = 20, 5
@@ -99,6 +117,7 @@ func TestALargeRemovalWaitsForTheOperatorAndTheRestGoesOn(t *testing.T) {
 
 	b.exec("UPDATE users_main SET Enabled = '2' WHERE ID <= 250; DELETE FROM torrents WHERE ID = 1")
 	b.awaitPass()
+	b.awaitAPI("/v1/torrents", `"deleted":true`)
 	b.requireCount("/v1/members", disabled, 100)
 	b.requireCount("/v1/torrents", `"deleted":true`, 1)
 	if list, err := b.approve(); err != nil || !strings.Contains(list, "lanternhold bridge approve members 150") {

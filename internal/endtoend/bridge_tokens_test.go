@@ -126,3 +126,15 @@ func TestADownloadUnderATokenThatARestoreLacksStaysFree(t *testing.T) {
 	b.awaitPass()
 	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
 }
+
+func TestALateSnatchSparesATokenThatWasBoughtSince(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	bridge := b.moveIn()
+	bridge.kill()
+	b.snatch(1, 1)
+	b.snatch(2, 1)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW() - INTERVAL 1 HOUR), (2, 1, NOW() + INTERVAL 1 MINUTE)")
+	bridge.start()
+	b.await("SELECT UserID, Expired FROM users_freeleeches JOIN xbt_snatched ON uid = UserID ORDER BY uid", "1 1, 2 0")
+}

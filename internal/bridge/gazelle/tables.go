@@ -198,7 +198,8 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	tx.Exec(`UPDATE ` + bridge.Balances + ` b STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = b.torrent
 		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
-		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `, f.Expired = x.snatched_at IS NOT NULL WHERE NOT f.Expired`)
+		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `,
+			f.Expired = (f.Time <= ` + bridge.InSiteZone("FROM_UNIXTIME(x.snatched_at)") + `) IS TRUE WHERE NOT f.Expired`)
 	// A peer that was refused before the bridge saw it seed has left no other sign.
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = x.torrent
 		SET t.last_action = ` + bridge.InSiteZone("FROM_UNIXTIME(x.seeded_at)") + ` WHERE x.seeded_ms > 0 AND t.last_action IS NULL`)

@@ -33,6 +33,9 @@ func now() string { return timestamp(strconv.FormatInt(time.Now().Unix(), 10)) }
 const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id " +
 	"STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = x.torrent LEFT JOIN `groups` g FORCE INDEX (PRIMARY) ON g.id = u.group_id"
 
+// immune is whether the site's own announce would spare that member hit-and-run warnings.
+const immune = "(u.is_donor OR COALESCE(g.is_immune, 0))"
+
 // lockRows takes at once the locks that the counts and the history will need. With the shared ones that the joins and
 // foreign keys take, a write of the site that came in between would end in a deadlock. Members come first, as in a page of credit.
 func lockRows(tx *bridge.Tx, staged string) {
@@ -67,7 +70,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	// The times are compared as they are stored, since all of an hour that the site's zone skips becomes its end.
 	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(history.updated_at > " + at + " AND history.updated_at <= " + now() + ", 0))"
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
-		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, COALESCE(g.is_immune, 0), ` + at + ", " + at + `
+		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, ` + immune + ", " + at + ", " + at + `
 		FROM lanternhold_peers x` + known + seededOf + announced + `
 		ON DUPLICATE KEY UPDATE
 			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.announces > 1 AND x.at > s.through AND ` + gap + ` BETWEEN 1 AND ? - 1, ` + gap + `, 0),
@@ -75,7 +78,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			history.client_downloaded = IF(` + overtaken + `, history.client_downloaded, x.down),
 			history.seeder = x.any_seeding OR IF(` + overtaken + `, history.seeder AND NOT x.any_live, x.lacking = 0),
 			history.agent = IF(x.client = '' OR ` + overtaken + `, history.agent, x.client),
-			history.active = x.any_live, history.immune = history.immune AND COALESCE(g.is_immune, 0),
+			history.active = x.any_live, history.immune = history.immune AND ` + immune + `,
 			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
 	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
 	// These are refused, or were imported and lapsed without announcing here.
@@ -103,7 +106,7 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	lockRows(tx, "lanternhold_transfers")
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
-		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, COALESCE(g.is_immune, 0), ` + timestamp("x.at") + ", " + timestamp("x.at") + `,
+		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, ` + immune + ", " + timestamp("x.at") + ", " + timestamp("x.at") + `,
 			x.awarded, x.claimed, x.charged, x.downloaded, ` + utc("x.snatched_at") + " FROM lanternhold_transfers x" + known + `
 		ON DUPLICATE KEY UPDATE history.uploaded = ` + bridge.Sum("history.uploaded", "x.awarded") + `,
 			history.actual_uploaded = ` + bridge.Sum("history.actual_uploaded", "x.claimed") + `,
