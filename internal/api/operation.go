@@ -97,8 +97,9 @@ type call struct {
 	*Service
 	who *Principal
 	// act is how the audit log shows this call, if it changes anything.
-	act directory.Act
-	key requestKey
+	act    directory.Act
+	key    requestKey
+	writer directory.WriterID
 	// awaited reports whether the client still waits for the answer.
 	awaited func() bool
 	*stay
@@ -149,7 +150,7 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 		return response, err
 	}
 	c.act = newAct(c.who.Name, op.Name, message.Target, string(message.Body))
-	c.act.Routine = op.needs == ScopeManage
+	c.act.Routine, c.act.Writer = op.needs == ScopeManage, c.writer
 	if c.key != nil {
 		c.act.ID = c.key.actID()
 		// An offline operation is how a directory that cannot be asked is brought back.

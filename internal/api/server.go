@@ -74,6 +74,9 @@ func (op *Operation[Req, Resp]) answer(c call, r *http.Request, body []byte) (an
 		if c.key, err = keyOf(r, body); err != nil {
 			return nil, err
 		}
+		if c.writer, err = c.writerOf(r); err != nil {
+			return nil, err
+		}
 	}
 	response, err := op.attempt(c, &request)
 	return &response, err

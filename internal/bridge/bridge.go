@@ -45,6 +45,8 @@ type Bridge struct {
 	warned        sync.Map
 	wrongKeys     wrongKeys
 	editing       sync.Mutex
+	writer        writer
+	subjects      *subjectQueues
 	// refusalLoggedAt is the exporter's.
 	refusalLoggedAt time.Time
 	started         time.Time
@@ -75,6 +77,7 @@ func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite fu
 	}
 	b := &Bridge{API: api, DB: db, Log: log, Torrents: torrents, ReconcileEvery: DefaultReconcileEvery, wake: make(chan struct{}, 1)}
 	b.started, b.serving, b.turn = time.Now(), make(chan struct{}), semaphore.NewWeighted(wholeTurn)
+	b.writer.setting, b.subjects = semaphore.NewWeighted(1), newSubjectQueues()
 	b.addressRounds = make(chan addressRound, 1)
 	b.site, b.Announces.Since = newSite(b), b.started
 	b.reconcile = reconciler{Bridge: b}
@@ -165,7 +168,7 @@ func passing(err error) bool {
 var (
 	passingErrors = []error{
 		client.ErrUnavailable, mysql.ErrInvalidConn, driver.ErrBadConn, context.Canceled, context.DeadlineExceeded, sql.ErrTxDone,
-		errDeposed, errCutOff, errNoProgress,
+		errDeposed, errCutOff, errNoProgress, errSuperseded,
 	}
 	passingNumbers = []uint16{errTooManyConnections, errShuttingDown, errLockWaitTimeout, errDeadlock, errInterrupted, errConnectionKilled, errIdleTooLong}
 )

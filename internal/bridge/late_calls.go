@@ -51,7 +51,7 @@ var errGivenUp = errors.New("the site gave the call up while it waited, so its t
 type givenUpKey struct{}
 
 // awaitedUntil returns the context of a call that has just arrived. hasLeft is asked only once the call is
-// delayed, since a site may shut its sending side, and only until a part of the call has been made.
+// delayed, since a site may shut its sending side.
 func awaitedUntil(ctx context.Context, hasLeft func() bool) context.Context {
 	return context.WithValue(ctx, givenUpKey{}, &waitingSite{since: time.Now(), hasLeft: hasLeft})
 }
@@ -62,21 +62,30 @@ type waitingSite struct {
 	begun   atomic.Bool
 }
 
-// givenUp reports whether the site has stopped waiting for the call of a context.
-func givenUp(ctx context.Context) bool {
-	site, ok := ctx.Value(givenUpKey{}).(*waitingSite)
-	delayed := ok && !site.begun.Load() && time.Since(site.since) > delayedAfter
-	return delayed && site.hasLeft()
+// siteOf returns a site that never leaves for the context of no call.
+func siteOf(ctx context.Context) *waitingSite {
+	if site, ok := ctx.Value(givenUpKey{}).(*waitingSite); ok {
+		return site
+	}
+	return &waitingSite{since: time.Now(), hasLeft: func() bool { return false }}
 }
 
-// begin reports whether the call of a context may be made. If so, all of it is.
-func begin(ctx context.Context) bool {
-	if givenUp(ctx) {
+func (s *waitingSite) isGone() bool { return time.Since(s.since) > delayedAfter && s.hasLeft() }
+
+// givenUp reports whether the site has stopped waiting for the call of a context.
+func givenUp(ctx context.Context) bool {
+	site := siteOf(ctx)
+	return !site.begun.Load() && site.isGone()
+}
+
+// begin reports whether a part of the call of a context may be made. Once one has been,
+// so is every other that no later call may have overtaken.
+func begin(ctx context.Context, overtaken bool) bool {
+	site := siteOf(ctx)
+	if (overtaken || !site.begun.Load()) && site.isGone() {
 		return false
 	}
-	if site, ok := ctx.Value(givenUpKey{}).(*waitingSite); ok {
-		site.begun.Store(true)
-	}
+	site.begun.Store(true)
 	return true
 }
 

@@ -159,6 +159,7 @@ func (b *Bridge) beginTerm(ctx context.Context, end context.CancelCauseFunc) err
 	if err != nil {
 		return err
 	}
+	b.writer.id.Store(0)
 	b.lease.Store(&lease{term, end})
 	b.Log.Info("this bridge holds the lease", "term", term)
 	return nil

@@ -69,13 +69,15 @@ func (b *Bridge) setMoving(ctx context.Context, moving bool) error {
 	if moving {
 		change["loading"] = true
 	}
-	err := b.Patch(ctx, SettingsPath, change)
-	// skipEarlierCredit sees to a used cluster. Nodes that do not refuse one do not know this field either.
-	if moving && client.StatusOf(err) == http.StatusConflict {
-		change["earlier_totals_applied"] = true
-		err = b.Patch(ctx, SettingsPath, change)
-	}
-	return err
+	return b.asHolder(ctx, func(ctx context.Context) error {
+		err := b.Patch(ctx, SettingsPath, change)
+		// skipEarlierCredit sees to a used cluster. Nodes that do not refuse one do not know this field either.
+		if moving && client.StatusOf(err) == http.StatusConflict {
+			change["earlier_totals_applied"] = true
+			err = b.Patch(ctx, SettingsPath, change)
+		}
+		return err
+	})
 }
 
 func (b *Bridge) load(ctx context.Context, firstTry bool) error {
@@ -99,14 +101,16 @@ func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 	if err != nil {
 		return err
 	}
-	if err := b.setMoving(ctx, false); err != nil {
-		return err
-	}
-	b.Log.Info("the site has moved in", "members", len(plan.Members), "torrents", len(plan.Torrents), "peers", peers, "took", time.Since(began).Round(time.Second))
-	return b.transact(ctx, func(tx *Tx) {
+	// The cluster stays closed until the move is noted, since a second load would undo what members have done meanwhile.
+	err = b.transact(ctx, func(tx *Tx) {
 		b.site.ForgetCounts(tx)
 		tx.Exec("UPDATE lanternhold_state SET moved_in = 1")
 	})
+	if err != nil {
+		return err
+	}
+	b.Log.Info("the site has moved in", "members", len(plan.Members), "torrents", len(plan.Torrents), "peers", peers, "took", time.Since(began).Round(time.Second))
+	return b.setMoving(ctx, false) // or catchUp does
 }
 
 var errUnsettled = errors.New("the cluster holds earlier upload that is pending or held, which the old tracker has paid and the bridge " +

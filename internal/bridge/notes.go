@@ -88,16 +88,39 @@ func (u *unwrittenNotes) concern(subject, field string) bool {
 
 // called notes what a call sets of the subject at an API path, and then makes the change.
 // The change is made even if the database is away.
-func (b *Bridge) called(ctx context.Context, subject string, said fields, change func() error) error {
+func (b *Bridge) called(ctx context.Context, subject string, said fields, change func(context.Context) error) error {
+	queue, arrived := b.subjects.of(subject), siteOf(ctx).since
+	if err := queue.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer queue.Release(1)
+	overtaken := queue.latest.After(arrived)
+	if !overtaken {
+		queue.latest = arrived
+	}
+	for {
+		err := b.asWriter(ctx, func(ctx context.Context) error {
+			if err := b.noteCall(ctx, note{subject: subject, said: said}, overtaken); err != nil {
+				return err
+			}
+			return change(ctx)
+		})
+		if !errors.Is(err, errSuperseded) {
+			return err
+		}
+		overtaken = true // perhaps at another bridge
+	}
+}
+
+func (b *Bridge) noteCall(ctx context.Context, n note, overtaken bool) error {
 	noting, cancel := context.WithTimeout(ctx, DatabaseWaitMax)
 	defer cancel()
-	n := note{subject: subject, said: said}
-	if id, isMember := memberAt(subject); isMember {
+	if id, isMember := memberAt(n.subject); isMember {
 		if rows, _ := b.site.Members(noting, id); len(rows) == 1 { // without it the call counts for its whole grace
 			n.was = fieldsOf(rows[0])
 		}
 	}
-	if !begin(ctx) {
+	if !begin(ctx, overtaken) {
 		return errGivenUp // the row that was just read may be later than the call
 	}
 	n.made = time.Now()
@@ -109,7 +132,7 @@ func (b *Bridge) called(ctx context.Context, subject string, said fields, change
 		b.warn(ctx, "a call is made before it could be noted", err)
 		defer b.ReconcileSoon() // a turn may have crossed it
 	}
-	return change()
+	return nil
 }
 
 // writeNotes waits for the turn that is under way. It keeps the notes for later if it fails.
@@ -176,17 +199,19 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 	defer b.turn.Release(wholeTurn)
 	ctx, cancel := context.WithTimeout(ctx, turnMax)
 	defer cancel()
-	var calls recentCalls
-	err := b.transact(ctx, func(tx *Tx) {
-		tx.Do(func(ctx context.Context, db *sql.Tx) (err error) {
-			calls, err = b.readNotes(ctx, db, readAtMs, "%")
-			return err
+	return b.asWriter(ctx, func(ctx context.Context) error {
+		var calls recentCalls
+		err := b.transact(ctx, func(tx *Tx) {
+			tx.Do(func(ctx context.Context, db *sql.Tx) (err error) {
+				calls, err = b.readNotes(ctx, db, readAtMs, "%")
+				return err
+			})
 		})
+		if err != nil {
+			return err
+		}
+		return send(ctx, calls)
 	})
-	if err != nil {
-		return err
-	}
-	return send(ctx, calls)
 }
 
 // readNotes returns the calls that rows read since readAtMs may lack, for the subjects that match a pattern of LIKE.

@@ -100,7 +100,9 @@ func importWhatFits[T any](b *Bridge, rows []T, lineOf func(T) []byte, send func
 
 // importLines sends up to importLinesMax lines.
 func (b *Bridge) importLines(ctx context.Context, lines [][]byte) error {
-	return importWhatFits(b, lines, bytes.Clone, func(lines [][]byte) error { return b.API.Import(ctx, bytes.Join(lines, nil)) })
+	return importWhatFits(b, lines, bytes.Clone, func(lines [][]byte) error {
+		return b.asHolder(ctx, func(ctx context.Context) error { return b.API.Import(ctx, bytes.Join(lines, nil)) })
+	})
 }
 
 // oneLine makes a site's name for something into one that the tracker takes.
@@ -122,7 +124,7 @@ func (t Torrent) line() []byte {
 // PutMember adds or changes a member for a call of the site, which vouches for the named fields.
 func (b *Bridge) PutMember(ctx context.Context, m *Member, named ...string) error {
 	said := fieldsOf(m).only(named...)
-	return b.called(ctx, MemberPath(m.ID), said, func() error {
+	return b.called(ctx, MemberPath(m.ID), said, func(ctx context.Context) error {
 		if said["passkey"] == nil { // a line would bring back one that is being replaced
 			if err := b.Patch(ctx, MemberPath(m.ID), said); !HasStatus(err, http.StatusNotFound) {
 				return err
@@ -136,7 +138,7 @@ func (b *Bridge) PutMember(ctx context.Context, m *Member, named ...string) erro
 func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent, named ...string) error {
 	said := fieldsOf(t).only(named...)
 	maps.Copy(said, fieldsOf(presence{Deleted: false}))
-	return b.called(ctx, TorrentPath(t.InfoHash), said, func() error {
+	return b.called(ctx, TorrentPath(t.InfoHash), said, func(ctx context.Context) error {
 		if err := b.API.Import(ctx, t.line()); err != nil {
 			return err
 		}
@@ -148,12 +150,12 @@ func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent, named ...string) er
 // Change sets some fields of a member, a torrent or the settings for a call of the site.
 // Like the sites' own trackers it passes over one that is unknown.
 func (b *Bridge) Change(ctx context.Context, path string, change any) error {
-	return ignoreUnknown(b.called(ctx, path, fieldsOf(change), func() error { return b.Patch(ctx, path, change) }))
+	return ignoreUnknown(b.called(ctx, path, fieldsOf(change), func(ctx context.Context) error { return b.Patch(ctx, path, change) }))
 }
 
 // DeleteTorrent unregisters a torrent for a call of the site.
 func (b *Bridge) DeleteTorrent(ctx context.Context, hash model.InfoHash, reason string) error {
-	return b.called(ctx, TorrentPath(hash), fieldsOf(presence{Deleted: true}), func() error { return b.deleteTorrent(ctx, hash, reason) })
+	return b.called(ctx, TorrentPath(hash), fieldsOf(presence{Deleted: true}), func(ctx context.Context) error { return b.deleteTorrent(ctx, hash, reason) })
 }
 
 func (b *Bridge) deleteTorrent(ctx context.Context, hash model.InfoHash, reason string) error {
@@ -162,7 +164,7 @@ func (b *Bridge) deleteTorrent(ctx context.Context, hash model.InfoHash, reason 
 
 // PutToken grants or removes a token for a call of the site.
 func (b *Bridge) PutToken(ctx context.Context, token Token) error {
-	return b.called(ctx, token.Path(), fieldsOf(map[string]bool{"remove": token.Remove}), func() error { return b.putTokens(ctx, []Token{token}) })
+	return b.called(ctx, token.Path(), fieldsOf(map[string]bool{"remove": token.Remove}), func(ctx context.Context) error { return b.putTokens(ctx, []Token{token}) })
 }
 
 func (b *Bridge) putTokens(ctx context.Context, tokens []Token) error {

@@ -41,6 +41,9 @@ const (
 // IdempotencyHeader carries one random key in all the attempts at a write.
 const IdempotencyHeader = "Idempotency-Key"
 
+// WriterHeader carries a write's fencing token.
+const WriterHeader = "Lanternhold-Writer"
+
 // ErrUnavailable is wrapped by the error of a request that no node could serve.
 // The request may still have taken effect.
 var ErrUnavailable = errors.New("no node could serve the request")
@@ -178,6 +181,9 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 	}
 	if method != http.MethodGet {
 		header.Set(IdempotencyHeader, rand.Text())
+		if writer, fenced := ctx.Value(writerKey{}).(uint64); fenced {
+			header.Set(WriterHeader, fmt.Sprint(writer))
+		}
 	}
 	for pause := retryPauseFirst; ; pause = min(2*pause, retryPauseMax) {
 		failures := make(nodeFailures, len(c.urls))
@@ -202,6 +208,13 @@ func (c *Client) Stream(ctx context.Context, method, path, contentType string, b
 			return fmt.Errorf("%w: %w, after: %w", ErrUnavailable, ctx.Err(), failures)
 		}
 	}
+}
+
+type writerKey struct{}
+
+// AsWriter returns the context of writes that are taken only while the cluster has that writer.
+func AsWriter(ctx context.Context, writer uint64) context.Context {
+	return context.WithValue(ctx, writerKey{}, writer)
 }
 
 type waitKey struct{}

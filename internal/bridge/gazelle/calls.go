@@ -74,7 +74,7 @@ var updates = map[string]func(*call) error{
 		if err != nil {
 			return err
 		}
-		return c.Patch(c.ctx, bridge.SettingsPath, fields{"announce_interval_ms": seconds * 1000})
+		return c.Change(c.ctx, bridge.SettingsPath, fields{"announce_interval_ms": seconds * 1000})
 	},
 	// These steer Ocelot's own log and jitter. The tracker's jitter is always a tenth either way.
 	"update_announce_jitter": (*call).passOver, "info_torrent": (*call).passOver,
@@ -147,7 +147,7 @@ func (c *call) traceUser() error {
 		return nil
 	}
 	return c.withUser(c.Get("passkey"), func(id uint64) error {
-		return c.Patch(c.ctx, bridge.MemberPath(id)+"/announces", fields{"traced": c.Get("trace") != "0"})
+		return c.Change(c.ctx, bridge.MemberPath(id)+"/announces", fields{"traced": c.Get("trace") != "0"})
 	})
 }
 

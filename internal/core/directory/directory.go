@@ -90,7 +90,7 @@ var operations = fsm.NewTable[*Directory](
 	SetPrivacy, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
-	PresentToken, PresentRotatedToken, LookUpOutcome,
+	PresentToken, PresentRotatedToken, LookUpOutcome, SetWriter.op,
 	ReadEdits, ReadPrices, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )

@@ -28,6 +28,8 @@ type Act struct {
 	Routine bool `json:"-"`
 	// LookedUp is from the LookUpOutcome that found no earlier attempt. It is zero for an act without a client's key.
 	LookedUp OutcomeNumber `json:"-"`
+	// Writer, unless it is zero, must still be the directory's.
+	Writer WriterID `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -37,9 +39,12 @@ func (a *Act) Code(c *codec.Coder) {
 	codec.String(c, &a.Action)
 	codec.String(c, &a.Target)
 	codec.String(c, &a.Detail)
-	lookedUp := a.LookedUp != 0
-	if codec.Flags(c, &a.Routine, &lookedUp); lookedUp {
+	lookedUp, fenced := a.LookedUp != 0, a.Writer != 0
+	if codec.Flags(c, &a.Routine, &lookedUp, &fenced); lookedUp {
 		codec.Uint(c, &a.LookedUp)
+	}
+	if fenced {
+		a.Writer.Code(c)
 	}
 }
 
@@ -108,6 +113,7 @@ type actLog struct {
 	lastTicket          fsm.Ticket
 	intents             []Intent // oldest first
 	edits               editCounter
+	writer              WriterID
 	// editsFromMs is when the cluster began to keep edits, or zero if it always has.
 	editsFromMs int64
 }
@@ -129,7 +135,7 @@ func (d *Directory) record(at fsm.Stamp, act Act) {
 	if act.ID == 0 {
 		return
 	}
-	act.LookedUp = 0
+	act.LookedUp, act.Writer = 0, 0
 	write := func(prefix byte, length *uint64) {
 		*length++
 		d.archive.Put(fsm.Key(prefix, *length), codec.Encode(&LogEntry{N: *length, AtMs: at.AtMs, Act: act}))

@@ -104,5 +104,8 @@ func (s *state) outcomeOf(act *Act) (ended bool, _ error) {
 	if !ended && act.LookedUp != 0 && act.LookedUp <= s.log.outcomes.archived {
 		return true, errLookupTooOld
 	}
+	if !ended && act.Writer != 0 && act.Writer != s.log.writer {
+		return true, ErrSuperseded
+	}
 	return ended, refusal
 }

@@ -15,6 +15,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 71, Empty: len(s.webhooks.byName) == 0, Code: s.webhooks.Code},
 		s.expiries(72),
 		codec.Section{Number: 73, Empty: s.log.editsFromMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.log.editsFromMs) }},
+		codec.Section{Number: 74, Empty: s.log.writer == 0, Code: s.log.writer.Code},
 		controlsOf(90, s.hosts),
 	)
 }

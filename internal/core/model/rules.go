@@ -10,6 +10,12 @@ func (p *Policy) Follows(rule Rule) bool { return p.FeatureLevel().Follows(rule)
 // Follows reports whether a rule applies at l.
 func (l Level) Follows(rule Rule) bool { return l >= Level(rule) }
 
+// The rules of level 5.
+const (
+	// FencedWriters refuses the writes that name an earlier writer.
+	FencedWriters = Rule(Level5)
+)
+
 // The rules of level 4.
 const (
 	// Zones lets the operator give nodes zones, and groups five voters.
