@@ -39,6 +39,7 @@ func TestACallOutlastsAPassThatReadItsRowBefore(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
 	b.moveIn().kill()
+	b.exec("UPDATE users_main SET Username = 'renamed'") // so that the next pass sends the row
 	sending, release := make(chan struct{}), make(chan struct{})
 	var held atomic.Bool
 	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
