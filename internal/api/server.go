@@ -131,7 +131,7 @@ func (h *handler) identify(r *http.Request, route *spec) (*Principal, error) {
 		return nil, ErrUnknownToken
 	}
 	// An old copy of the directory still has removed admins, and a false vouch loses writes.
-	needsProof := route.offline && route.needs == ScopeAdmin && token != h.operator
+	needsProof := route.offline && route.needs == ScopeAdmin && token != h.operator && r.Method == http.MethodGet
 	who, err := h.Authenticate(token, route.offline && !needsProof)
 	if needsProof && errors.Is(err, fsm.ErrUnavailable) {
 		return nil, fmt.Errorf("%w: without a majority, this takes the token in this node's token_file", err)

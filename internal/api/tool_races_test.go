@@ -25,6 +25,7 @@ func withToolRaces(races map[string]race) map[string]race {
 		"an undo":          {first: undo, later: []write{{undo.route, `{"reason":"again"}`}, {"PATCH /v1/members/1", `{"up_percent":100,"name":"a"}`}}},
 		"a correction":     {first: correction, later: []write{{correction.route, `{"upload":-5,"reason":"r"}`}}},
 		"a repricing":      {write{"POST /v1/reprice", `{"from":"2027-01-15T00:00:00Z","to":"2027-01-16T00:00:00Z","reason":"r"}`}, []write{correction}, true},
+		"a writer":         {first: write{"PUT /v1/writer", `{"id":1}`}, later: []write{{"PUT /v1/writer", `{"id":2}`}}},
 		"a webhook":        {first: hook, later: []write{noHook}},
 		"a webhook's end":  {first: noHook, later: []write{hook}},
 		"a webhook's test": {first: write{"POST /v1/webhooks/old/test", ""}, later: []write{noHook}},
