@@ -18,7 +18,7 @@ import (
 
 const (
 	// aheadHorizons is how long a pair stays ahead. After one horizon a client's counters only make a
-	// new base, and the second is for outages, in which the horizon does not run.
+	// new base, and the second is for what was reported in time and is counted late.
 	aheadHorizons = 2
 	// aheadEndedMax bounds the pairs that one delivery ends.
 	aheadEndedMax = 256
@@ -90,7 +90,7 @@ func (s *Shard) TakeAhead(at fsm.Stamp, batch *outbox.Batch, forgotten bool) err
 	if err := s.checkBatch(batch); err != nil {
 		return err
 	}
-	if s.ahead.sinceMs = 0; s.ahead.pairs == nil {
+	if s.ahead.sinceMs, s.aheadWait = 0, (aheadWait{}); s.ahead.pairs == nil {
 		s.ahead.pairs = map[Pair]surplus{}
 	}
 	events := eventBlock{atMs: at.AtMs}
@@ -122,18 +122,25 @@ func (s *Shard) netAhead(u *outbox.Usage) {
 	}
 }
 
-// endAhead holds the upload of the pairs that no client can report again any more.
+// endAhead follows a delivery. Only feature level 4 ends pairs here, by logged time.
 func (s *Shard) endAhead(atMs int64) {
 	if len(s.ahead.pairs) == 0 {
-		s.ahead = aheadTable{}
+		s.ahead, s.aheadWait = aheadTable{}, aheadWait{}
+		return
+	}
+	if s.waitsAhead() {
 		return
 	}
 	if s.ahead.sinceMs == 0 {
 		s.ahead.sinceMs = atMs
 	}
-	if atMs-s.ahead.sinceMs < aheadHorizons*s.policy().HorizonMs() {
-		return
+	if atMs-s.ahead.sinceMs >= aheadHorizons*s.policy().HorizonMs() {
+		s.holdAhead(atMs)
 	}
+}
+
+// holdAhead holds the upload of some pairs, once no client can report it again any more.
+func (s *Shard) holdAhead(atMs int64) {
 	pairs := slices.SortedFunc(maps.Keys(s.ahead.pairs), Pair.Compare)
 	for _, pair := range pairs[:min(len(pairs), aheadEndedMax)] {
 		ahead, account := s.ahead.pairs[pair], s.accounts.get(pair.Member)

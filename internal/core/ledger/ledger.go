@@ -59,12 +59,13 @@ type state struct {
 	decided, balanced fsm.Fence
 	passkeyUse        passkeyUseTable
 	// served knows, from level 3, the outages during which held bytes could expire.
-	served window.Clock
-	holds  map[model.MemberID]holds
-	pairs  pairTable
-	free   freeTable
-	ahead  aheadTable
-	draws  drawTable
+	served    window.Clock
+	holds     map[model.MemberID]holds
+	pairs     pairTable
+	free      freeTable
+	ahead     aheadTable
+	aheadWait aheadWait
+	draws     drawTable
 
 	concerns concernTable
 	unbans   unbans
@@ -87,7 +88,7 @@ var operations = fsm.NewTable[*Shard](
 	CorrectOnce, Reprice, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
-	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage,
+	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 	ReadPairs, ListPairs, WriteSubtotals, ReadCursors, readFreeRows, loadFreeRows,

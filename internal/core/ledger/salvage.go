@@ -16,7 +16,7 @@ func (s *Shard) Cursor(source fsm.Group) uint64 { return s.cursors[source] }
 // NoteRestore is for the state from which every founder of a restored cluster starts. While expiry is off
 // no housekeeping sees the time that the restore has lost, so it is marked for SetPolicy.
 func (s *Shard) NoteRestore() {
-	s.ahead.sinceMs = 0 // the lost time counts toward no horizon
+	s.ahead.sinceMs, s.aheadWait = 0, aheadWait{} // the lost time counts toward no horizon
 	if s.policy().HeldExpiryMs == 0 {
 		s.served.NowMs = max(s.served.NowMs, 1)
 		s.served.MarkRestore()

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -19,6 +20,8 @@ type TorrentShards interface {
 	Keep([]window.ID) bool
 	// Serve reports whether they can all take announces.
 	Serve() bool
+	// HaveServed reports whether each has served for forMs since a time, and which batches complete what they have for a member shard.
+	HaveServed(sinceMs, forMs int64, destination fsm.Group) ([]outbox.BatchID, bool)
 }
 
 // Tend does a bounded share of a shard's housekeeping, and reports whether more
@@ -37,6 +40,9 @@ func Tend(caller fsm.Caller, group fsm.Group, torrents TorrentShards) (more bool
 		command = housekeepInOutage
 	}
 	left, err := command.Call(caller, group, &todo.round)
+	if err == nil && todo.waitsAhead {
+		err = tendAhead(caller, group, torrents, todo.ahead, todo.horizonMs)
+	}
 	return bool(left), err
 }
 
@@ -87,17 +93,28 @@ type choreList struct {
 	round
 	// countsServedTime is set, from level 3, while held bytes can expire.
 	countsServedTime bool
+	// waitsAhead is set, from level 5, while a salvage's surplus lasts.
+	waitsAhead bool
+	ahead      aheadWait
+	horizonMs  int64
 }
 
 func (l *choreList) Code(c *codec.Coder) {
-	codec.Flags(c, &l.any, &l.countsServedTime)
+	codec.Flags(c, &l.any, &l.countsServedTime, &l.waitsAhead)
 	codec.Slice(c, &l.windows)
 	l.round.Code(c)
+	if l.waitsAhead {
+		l.ahead.Code(c)
+		codec.Int(c, &l.horizonMs)
+	}
 }
 
 var chores = fsm.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
 	list := choreList{any: s.busy() || s.policy().HeldExpiryMs != 0 || s.feed.needsTrim(), round: round{number: s.rounds + 1}}
 	list.countsServedTime = s.countsServedTime()
+	if s.waitsAhead() {
+		list.any, list.waitsAhead, list.ahead, list.horizonMs = true, true, s.aheadWait, s.policy().HorizonMs()
+	}
 	budget := PageRowsMax
 	for _, member := range slices.Sorted(maps.Keys(s.unpinned)) {
 		pending := s.unpinned[member]

@@ -3,9 +3,11 @@ package pipeline
 import (
 	"errors"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -81,4 +83,26 @@ func (t *torrentShards) Serve() bool {
 		_, err := torrent.ReadServedTime.Call(t.Caller, shard, new(model.Period))
 		return err
 	})
+}
+
+// HaveServed stops at the first shard that has not, so until then it costs one read.
+func (t *torrentShards) HaveServed(sinceMs, forMs int64, destination fsm.Group) (last []outbox.BatchID, _ bool) {
+	if t.failure != nil {
+		return nil, false
+	}
+	last, t.failure = fsm.Steady(t.Layout, func() (last []outbox.BatchID, _ error) {
+		for _, shard := range t.Layout.TorrentGroups() {
+			served, err := torrent.ReadServedTime.Call(t.Caller, shard, &model.Period{FromMs: sinceMs})
+			if err != nil || served.ServedMs < forMs {
+				return nil, err
+			}
+			marks, err := torrent.ReadMarks.Call(t.Caller, shard, &codec.Empty{})
+			if err != nil {
+				return nil, err
+			}
+			last = append(last, outbox.BatchID{Source: shard, Seq: marks[destination.Index()]})
+		}
+		return last, nil
+	})
+	return last, len(last) > 0
 }
