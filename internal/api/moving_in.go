@@ -27,3 +27,9 @@ func (s *Service) checkUnused() error {
 	}
 	return nil
 }
+
+// voidEarlierPeers waits until every torrent shard knows that a load has begun, so that none learns it after the new peers.
+func (s *Service) voidEarlierPeers() error {
+	_, err := eachTorrentShard(s, func(shard fsm.Group) (None, error) { return None{}, s.unlist(shard) })
+	return err
+}

@@ -67,7 +67,7 @@ func (c call) changedRules(err error) (ChangedRules, error) {
 // SettingsChange sets the fields that are given.
 type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
-	Loading  *bool `json:"loading" help:"Set with moving_in, it has every announce told to try again. It ends with the move."`
+	Loading  *bool `json:"loading" help:"Set with moving_in, it has every announce told to try again, and drops the imported peers that have not announced. It ends with the move."`
 	// EarlierTotalsApplied is off because a site that starts to read the feed pays all that it finds. See journal/bugs/R18-move-into-a-used-cluster.md.
 	EarlierTotalsApplied *bool `json:"earlier_totals_applied,omitempty" help:"Allows loading in a cluster that has counted bytes. The site must not add those totals again."`
 	Percentages
@@ -123,6 +123,9 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 			MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
 			PeersPerMember: r.PeersPerMember, Level2Rules: later,
 		})
+		if err == nil && r.Loading != nil && *r.Loading {
+			err = c.voidEarlierPeers()
+		}
 		if err == nil && r.TransferFeed != nil {
 			err = c.tellLedgers() // or the first transfers would be missed
 		}

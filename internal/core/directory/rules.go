@@ -223,6 +223,9 @@ func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
 	change(&d.settings.MovingIn, r.MovingIn)
 	change(&d.settings.Loading, r.Loading)
 	d.settings.Loading = d.settings.Loading && d.settings.MovingIn
+	if r.Loading != nil && *r.Loading && d.policy.Follows(model.LoadsStartAfresh) {
+		d.unlist(model.Unlisting{Loading: true, AtMs: at.AtMs})
+	}
 	r.applyTo(&d.settings.Multipliers)
 	change(&d.settings.Clients, r.Clients)
 	change(&d.settings.DeniedClients, r.DeniedClients)

@@ -85,6 +85,14 @@ func (f *Fence) StepsSince(atMs int64) int { return len(f.steps) - f.find(Ticket
 // Overtaken reports whether a later write than that with this ticket has had a step.
 func (f *Fence) Overtaken(ticket Ticket) bool { return f.find(ticket+1) < len(f.steps) }
 
+// Close refuses all further steps of the writes up to a ticket.
+func (f *Fence) Close(ticket Ticket) {
+	f.steps, f.forgotten = f.steps[f.find(ticket+1):], max(f.forgotten, ticket)
+}
+
+// Closed returns the highest ticket whose further steps are refused.
+func (f *Fence) Closed() Ticket { return f.forgotten }
+
 // Once runs a step, unless it has ended before or a later write has overtaken it. A refusal
 // is remembered too, so that all attempts end alike.
 func (f *Fence) Once(at Stamp, step Step, run func() error) error {

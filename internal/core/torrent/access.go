@@ -21,6 +21,9 @@ func (s *Shard) unlistMembers(at fsm.Stamp, unlistings *model.Unlistings) (model
 	if !s.policy.Follows(model.OrderedAccess) && slices.ContainsFunc(*unlistings, model.Unlisting.Withdraws) {
 		return 0, errors.New("this shard has not reached feature level 3 yet")
 	}
+	if !s.policy.Follows(model.LoadsStartAfresh) && slices.ContainsFunc(*unlistings, func(u model.Unlisting) bool { return u.Loading }) {
+		return 0, fsm.ErrUnavailable // the shard follows the directory within moments
+	}
 	if s.policy.Follows(model.OrderedAccess) {
 		s.raiseFences(*unlistings)
 	}

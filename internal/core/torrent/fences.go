@@ -54,7 +54,7 @@ func (s *Shard) raiseFences(unlistings model.Unlistings) {
 	beforeMs := s.staleBeforeMs()
 	maps.DeleteFunc(s.fences, func(_ subject, f fence) bool { return f.atMs < beforeMs })
 	for _, u := range unlistings {
-		if u.Number <= s.lastUnlisting || u.Deleted && s.layout.TorrentGroup(u.InfoHash) != s.group {
+		if u.Number <= s.lastUnlisting || u.Loading || u.Deleted && s.layout.TorrentGroup(u.InfoHash) != s.group {
 			continue
 		}
 		key := subject{u.Member, u.InfoHash}

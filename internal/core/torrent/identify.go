@@ -113,6 +113,7 @@ func (s *Shard) search(sw *swarm, a *model.Announce) (found whereabouts) {
 	}
 	if found.self == noPeer {
 		found.retired, found.cold = s.findEnded(sw, a)
+		found.cold = found.cold && !s.isVoid(&found.retired)
 	}
 	return found
 }
@@ -139,7 +140,7 @@ func (s *Shard) findHeir(sw *swarm, a *model.Announce) int32 {
 	if sw == nil {
 		return noPeer
 	}
-	heir := int32(noPeer)
+	heir, ownFirst := int32(noPeer), s.policy.Follows(model.OwnRowsFirst)
 	var furthest heritage
 	var k account
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
@@ -148,12 +149,15 @@ func (s *Shard) findHeir(sw *swarm, a *model.Announce) int32 {
 			continue
 		}
 		h, tag := &k.heritage, count.KeyTag(a.Key, &p.id)
-		if p.id != a.PeerID && tag != h.keyTags[0] && tag != h.keyTags[1] && !sw.importedAs(p, a) {
+		if p.id != a.PeerID && tag != h.keyTags[0] && tag != h.keyTags[1] && (ownFirst || !sw.importedAs(p, a)) {
 			continue
 		}
 		if heir == noPeer || h.follows(&furthest) {
 			heir, furthest = i, *h
 		}
+	}
+	if heir == noPeer && ownFirst && !s.importing {
+		return s.findRow(sw, a)
 	}
 	return heir
 }
@@ -172,7 +176,7 @@ func (h *heritage) follows(other *heritage) bool {
 }
 
 // importedAs reports whether p may be the Transmission that sends a under its next peer id. Sites do not
-// store the key that would tell, so the endpoint has to, unless the site hid it.
+// store the key that would tell, so the endpoint has to, unless the site hid it. It is feature level 4's findRow.
 func (sw *swarm) importedAs(p *peer, a *model.Announce) bool {
 	there := sw.listensAt(p, a.Addr) || sw.endpointsOf(p) == endpoints{}
 	return p.onlyImported() && there && (!p.importedInactive() || sw.mayEndLastLaunch(p, a))
@@ -182,14 +186,14 @@ func (sw *swarm) importedAs(p *peer, a *model.Announce) bool {
 func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
 	e.interrupted = noPeer
 	latest := sw.latestExcept(a.Member, (*peer).importedInactive)
-	if latest == noPeer {
+	if e.exists = latest != noPeer; !e.exists || s.finishedElsewhere(sw, &sw.peers[latest]) {
 		return e
 	}
 	var k account
 	p := &sw.peers[latest]
 	s.load(p, &k)
 	reading := k.latest()
-	e.exists, e.snatched, e.left = true, p.flags&flagSnatched != 0, reading.Left
+	e.snatched, e.left = p.flags&flagSnatched != 0, reading.Left
 	unfinished := k.download.fetched && reading.Left > 0 && !reading.Stopped
 	if !unfinished || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
 		return e

@@ -12,6 +12,7 @@ import (
 // again with each, until one brings a receipt back or no replay can come any more.
 // A record that has left its swarm keeps no address, and takes none from a replay, so it begins again after one too.
 func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen bool) {
+	s.skipPaidRows(sw, p, k, a)
 	h := &k.heritage
 	if !h.present {
 		return

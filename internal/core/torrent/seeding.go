@@ -12,9 +12,13 @@ func (p *peer) seedsAll() bool { return p.role == roleSeeder && p.flags&flagPart
 
 // hasSeededUntilNow is for an announce of p that says that it lacks nothing, before that changes p.
 // A restore may have lost a stopped, unless the announce echoes a reply from before its backup.
+// An outage may have lost one too, so it does not prolong the time that a started can earn.
 func (f *frame) hasSeededUntilNow(p *peer, a *model.Announce, t *tally) bool {
 	sameRun := a.Event != model.EventStarted && t.ReadAfterMs != 0 && f.beforeRestore(t.ReadAfterMs)
 	unseenStop := f.beforeRestore(p.heardAtMs) && !sameRun
+	if a.Event == model.EventStarted && f.policy.Follows(model.NoSeedingThroughLostStops) {
+		unseenStop = unseenStop || f.clock.NowMs-p.heardAtMs > window.ListedMs(&f.policy)
+	}
 	return p.seedsAll() && p.heardAtMs >= f.clock.Ago(window.ListedMs(&f.policy)) && !unseenStop
 }
 

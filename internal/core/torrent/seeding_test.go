@@ -122,3 +122,18 @@ func TestSeedingTimeReachesTheLedgerInStretchesThatGrow(t *testing.T) {
 		t.Errorf("the ledger has %d stretches", stretches)
 	}
 }
+
+func TestALongOutageCountsOnlyForASeederThatDoesNotStartAgain(t *testing.T) {
+	const outageMs = 12 * usualIntervalMs
+	for event, wantMs := range map[model.Event]int64{model.EventStarted: 0, model.EventNone: outageMs} {
+		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		r.mustAnnounce(a)
+		r.nowMs += outageMs
+		for _, a.Event = range []model.Event{event, model.EventStopped} {
+			r.mustAnnounce(a)
+		}
+		if gotMs := r.seededMs(); gotMs != wantMs {
+			t.Errorf("event %v: it has earned %d ms, want %d", event, gotMs, wantMs)
+		}
+	}
+}

@@ -13,6 +13,9 @@ import (
 
 func (s *Shard) withdraw(at fsm.Stamp, u *model.Unlisting) {
 	switch {
+	case u.Loading:
+		s.dropImportedPeers(fsm.Ticket(u.Number))
+		return
 	case u.Erased:
 		_, _ = s.eraseMember(at, &u.Member) // it never fails
 	case s.layout.TorrentGroup(u.InfoHash) == s.group:
