@@ -116,7 +116,11 @@ func (a *Assembler) addFragment(at Stamp, encoded []byte) (whole []byte, _ error
 	p := &a.pending[i]
 	p.lastAtMs = at.AtMs
 	if f.offset == uint64(len(p.bytes)) { // otherwise it is a repeat
-		p.bytes = append(slices.Grow(p.bytes, int(p.total)-len(p.bytes)), f.bytes...)
+		if uint64(cap(p.bytes)) < p.total {
+			// slices.Grow would write all of it without yielding, and a collection that begins meanwhile stops every goroutine.
+			p.bytes = append(make([]byte, 0, p.total), p.bytes...)
+		}
+		p.bytes = append(p.bytes, f.bytes...)
 	}
 	if uint64(len(p.bytes)) == p.total {
 		whole = p.bytes
