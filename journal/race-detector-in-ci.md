@@ -15,6 +15,6 @@ The first guess was a busy host, and it was wrong. On a quiet machine `TestLaggi
 So about a hundred nodes were syncing to one file system, and the detector's own work added to that: the kernel's calls between processors led the profile. CI takes the last row. No test's limits or workload changed, and `go test ./...` still runs them all on the disk.
 
 That row made one mistake. It also ran the two tests that do not call `t.Parallel` beside the others, and `TestALargeCommandDoesNotStopOtherShards` once saw a wait of 1.6 s against its limit of 1 s.
-On a busy machine, 20 runs each gave 0.14 to 0.98 s before the shared beat and 0.16 to 1.07 s after it. So those two run by themselves.
+On a busy machine, 20 runs each gave 0.14 to 0.98 s before the shared beat and 0.16 to 1.07 s after it. So those two run by themselves. [The causes](bugs/R69-cluster-tests-that-failed-now-and-then.md) were found later.
 
 `TestAWaitingGoroutineGetsTheProcessor` failed once beside them. A rest of 1 ms can pass while the kernel has the thread off its core, and the other goroutine then gets no turn. It now runs in `synctest`, and still fails if the job does not rest.

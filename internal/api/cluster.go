@@ -68,7 +68,7 @@ var (
 		}, ofRoster)
 	RemoveNode = operation("cluster.remove", "DELETE /v1/cluster/nodes/{id}", ScopeAdmin, "Forget a drained or dead node, once it holds no replicas.",
 		func(c call, r *NodeRef) (NodeList, error) {
-			if err := c.checkHoldsNothing(r.ID); err != nil && !c.repeated() {
+			if err := c.checkRemovable(r.ID); err != nil && !c.repeated() {
 				return NodeList{}, err
 			}
 			return c.changeRoster(roster.RemoveOnce, roster.Remove, roster.Node{ID: r.ID})
@@ -83,8 +83,8 @@ func (s *Service) currentStatus() (replica.Status, error) {
 	return status, cmp.Or(err, behind)
 }
 
-// checkHoldsNothing refuses a node that has replicas, or might have.
-func (s *Service) checkHoldsNothing(id roster.NodeID) error {
+// checkRemovable refuses a node that has replicas or might have, and this one.
+func (s *Service) checkRemovable(id roster.NodeID) error {
 	status, err := s.currentStatus()
 	if err != nil {
 		return err
@@ -98,6 +98,9 @@ func (s *Service) checkHoldsNothing(id roster.NodeID) error {
 		if group := &status.Groups[i]; group.Unheard() {
 			return fmt.Errorf("%w: no replica of %s has answered, so node %d may hold one", fsm.ErrUnavailable, group.Name, id)
 		}
+	}
+	if id == status.Self {
+		return fsm.Refuse(fsm.Conflict, "node %d cannot remove itself, since the others would drop it before it had their answer; ask another node", id)
 	}
 	return nil
 }

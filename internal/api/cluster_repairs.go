@@ -16,6 +16,10 @@ import (
 const installedConfigFile = "/etc/lanternhold/node.toml"
 
 func (s *Service) repairsFor(status *replica.Status) []Repair {
+	if hasLeft(status) {
+		return []Repair{{Problem: fmt.Sprintf("Node %d is drained, and no other node answers it, as after its removal. "+
+			"If another node's status no longer lists it, stop it for good.", status.Self)}}
+	}
 	var urgent, others []Repair
 	if lost := lostShards(status); len(lost) > 0 {
 		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
@@ -33,10 +37,22 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 			}
 		}
 		add(&urgent, s.outageOf(status, node))
+		add(&urgent, brokenLinks(node))
+		add(&urgent, expiredCertificates(node))
 		add(&urgent, lackOfMemory(node))
 		add(&others, s.upkeepOf(status, node))
 	}
 	return append(urgent, others...)
+}
+
+// hasLeft reports whether the answering node is drained and alone. The others may drop it before it learns of its removal.
+func hasLeft(status *replica.Status) bool {
+	return status.Replicas > 0 && !slices.ContainsFunc(status.Nodes, func(node replica.NodeStatus) bool {
+		if node.ID == status.Self {
+			return node.Replicas > 0 || !node.Draining && node.Addr != ""
+		}
+		return node.Reachable
+	})
 }
 
 // nameOf leaves the address out if it is unknown, as it is to a node without a roster.
@@ -76,6 +92,8 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 			"lanternhold cluster vouch --config " + file}
 	case node.DiskFull:
 		return Repair{Problem: "has a full disk, so it stores nothing and passes announces on to the others. Make room, but keep its data directory; it then recovers by itself."}
+	case node.DiskStalled:
+		return Repair{Problem: "has a disk that has stopped answering, so it counts toward no majority. Mend the disk or restart the machine, and keep its data."}
 	case node.Sickness != nil && node.Sickness.Symptom != "":
 		return Repair{Problem: describeSickness(node.Sickness)}
 	case node.HeardByOthers:
@@ -87,6 +105,28 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 			"since it may hold acknowledged writes that no running node has.", start}
 	}
 	return Repair{"does not answer. Start it on its machine; if its disk is lost, it recovers from the others.", start}
+}
+
+// brokenLinks names each link once, at its lower end.
+func brokenLinks(node *replica.NodeStatus) Repair {
+	var others []string
+	for _, other := range node.LinksDown {
+		if other > node.ID {
+			others = append(others, fmt.Sprint(other))
+		}
+	}
+	if len(others) == 0 {
+		return Repair{}
+	}
+	return Repair{Problem: fmt.Sprintf("runs, but its link with node %s is down. Check the network and firewalls between them.", strings.Join(others, " and node "))}
+}
+
+func expiredCertificates(node *replica.NodeStatus) Repair {
+	if len(node.ExpiredCertificates) == 0 {
+		return Repair{}
+	}
+	return Repair{Problem: fmt.Sprintf("serves an expired certificate on its %s port, so clients refuse to connect. Renew the files; the node reads them within seconds.",
+		strings.Join(node.ExpiredCertificates, " port and its "))}
 }
 
 func lackOfMemory(node *replica.NodeStatus) Repair {
@@ -117,6 +157,8 @@ func (s *Service) upkeepOf(status *replica.Status, node *replica.NodeStatus) Rep
 		newest = max(newest, other.Level)
 	}
 	switch {
+	case node.Draining && node.Replicas == 0 && node.ID == status.Self:
+		return Repair{"is drained. Remove it on another node, and then stop it.", fmt.Sprintf("lanternhold cluster remove %d", node.ID)}
 	case node.Draining && node.Replicas == 0:
 		return Repair{"is drained. Remove it, and then stop it.", fmt.Sprintf("lanternhold cluster remove %d", node.ID)}
 	case !node.Reachable:

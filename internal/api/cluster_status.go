@@ -21,6 +21,19 @@ type ClusterStatus struct {
 	Repairs      []Repair    `json:"repairs" help:"What an operator needs to do, most urgent first."`
 }
 
+// PartialRefusal says where announces fail although the node is ready, if they do anywhere.
+func (s ClusterStatus) PartialRefusal() string {
+	expired := func(node replica.NodeStatus) bool { return slices.Contains(node.ExpiredCertificates, "announce") }
+	switch {
+	case !s.Ready:
+	case s.ShardsDown > 0:
+		return fmt.Sprintf("on %d of %d torrent shards", s.ShardsDown, s.TorrentShards)
+	case slices.ContainsFunc(s.Nodes, expired):
+		return "where the certificate has expired"
+	}
+	return ""
+}
+
 // Repair is a problem and, where one helps, the command for it.
 type Repair struct {
 	Problem string `json:"problem"`

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -29,7 +30,7 @@ func TestAStartingNodeRemovesNoNodeThatMayHoldReplicas(t *testing.T) {
 		return (&Service{Config: Config{Cluster: &startingNode{learns: replica.Status{
 			Nodes:  []replica.NodeStatus{{Node: roster.Node{ID: 5}, Replicas: replicas}},
 			Groups: []replica.GroupStatus{{Replicas: members}},
-		}}}}).checkHoldsNothing(5)
+		}}}}).checkRemovable(5)
 	}
 	heard := replica.MemberStatus{Node: 1, Trust: replica.Current}
 	if _, refused := errors.AsType[*fsm.Refusal](check(1, heard, replica.MemberStatus{Node: 5})); !refused {
@@ -40,5 +41,19 @@ func TestAStartingNodeRemovesNoNodeThatMayHoldReplicas(t *testing.T) {
 	}
 	if err := check(0, heard); err != nil {
 		t.Errorf("a drained node gave %v", err)
+	}
+}
+
+func TestANodeDoesNotRemoveItself(t *testing.T) {
+	status := replica.Status{
+		Self: 4, Replicas: roster.VotersMin, Nodes: []replica.NodeStatus{{Node: roster.Node{ID: 1}}, {Node: roster.Node{ID: 4, Draining: true}, Reachable: true}},
+		Groups: []replica.GroupStatus{{Replicas: []replica.MemberStatus{{Node: 1, Trust: replica.Current}}}},
+	}
+	s := &Service{Config: Config{Cluster: &startingNode{learns: status}}}
+	if _, refused := errors.AsType[*fsm.Refusal](s.checkRemovable(4)); !refused {
+		t.Error("its own removal is not refused")
+	}
+	if repairs := s.repairsFor(&status); len(repairs) != 1 || !strings.Contains(repairs[0].Problem, "after its removal") {
+		t.Errorf("once the others have dropped it, it advises %+v", repairs)
 	}
 }

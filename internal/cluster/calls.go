@@ -65,6 +65,19 @@ func (n *Node) Ready() bool { return n.engine.Load().ready.Load() }
 // InService reports whether this node should be sent announces.
 func (n *Node) InService() bool { return n.engine.Load().inService.Load() }
 
+type clockReading struct {
+	takenAt time.Time
+	unixMs  int64
+}
+
+// NowMs returns the cluster's time, which is this machine's unless that is far from the other nodes'. It does not block.
+func (n *Node) NowMs() int64 {
+	if last := n.clock.Load(); last != nil {
+		return last.unixMs + time.Since(last.takenAt).Milliseconds()
+	}
+	return time.Now().UnixMilli()
+}
+
 // Status describes the cluster. It fails only if this node has stopped.
 func (n *Node) Status() (replica.Status, error) {
 	e := n.engine.Load()

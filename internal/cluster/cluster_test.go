@@ -193,7 +193,7 @@ func TestDamageIsRebuiltUnasked(t *testing.T) {
 			t.Parallel()
 			r := newRig(t).found()
 			l := r.startLoad()
-			r.await("snapshots of all shards", func() bool { return r.counter(2, "snapshots_taken") >= 8 })
+			r.awaitCount("snapshots of all shards", 8, func() uint64 { return r.counter(2, "snapshots_taken") })
 			r.kill(2)
 			paths, _ := filepath.Glob(filepath.Join(r.configs[2].DataDir, "store", pattern))
 			for _, path := range paths {

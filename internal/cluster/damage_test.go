@@ -268,8 +268,14 @@ func TestHistoryFailsWhenItsHolderSendsNothing(t *testing.T) {
 	}
 	r.await("a copy", func() bool { return r.node(asker).History(group, 1<<40, io.Discard) == nil })
 
+	// The lead may move while a node stops, so the one to be spared is chosen once.
+	leader := -1
+	r.await("a leader", func() bool {
+		leader = slices.IndexFunc([]int{0, 1, 2, 3}, func(i int) bool { return r.node(i).Leads(group) })
+		return leader >= 0
+	})
 	for _, m := range holders(asker) {
-		if i := int(m.Node) - 1; !r.node(i).Leads(group) {
+		if i := int(m.Node) - 1; i != leader {
 			r.kill(i) // so the holder's barrier fails
 		}
 	}

@@ -29,7 +29,7 @@ const (
 	// resignWaitMax bounds the handover of leaderships. When the whole cluster
 	// stops at once there is nobody to take them.
 	resignWaitMax = time.Second
-	// stopWaitMax bounds the wait for a write on a disk that has stopped answering.
+	// stopWaitMax is how long a store that is closing may go without finishing a sync.
 	stopWaitMax = 10 * time.Second
 	// replaceWaitMax takes its place when the node will go on. Closing waits for work that cannot be
 	// interrupted, such as Pebble's search of a bad block for a flipped bit, and starved cores prolong that.
@@ -154,6 +154,7 @@ func (e *engine) loop() {
 		if now.Elapsed-publishedAt >= publishEvery {
 			publishedAt = now.Elapsed
 			e.publish()
+			e.node.clock.Store(&clockReading{e.started.Add(now.Elapsed), e.host.NowMs()})
 		}
 	}
 }
@@ -227,10 +228,15 @@ func (e *engine) close() error {
 		case <-e.node.closing.Done():
 		}
 	}
-	select {
-	case err := <-closed:
-		return err
-	case <-time.After(stopWaitMax):
-		return errStuck
+	for {
+		syncs := e.node.files.Syncs.Load()
+		select {
+		case err := <-closed:
+			return err
+		case <-time.After(stopWaitMax):
+			if e.node.files.Syncs.Load() == syncs {
+				return errStuck
+			}
+		}
 	}
 }

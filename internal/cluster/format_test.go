@@ -43,7 +43,7 @@ func TestAnOlderBuildLeavesNewerSnapshotsAlone(t *testing.T) {
 	r.factory = release(2)
 	l := r.found().startLoad()
 	for i := range 3 {
-		r.await("snapshots", func() bool { return r.counter(i, "snapshots_taken") >= 12 })
+		r.awaitCount("snapshots", 12, func() uint64 { return r.counter(i, "snapshots_taken") })
 	}
 	l.stop()
 	for i := range 3 {

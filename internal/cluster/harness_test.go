@@ -219,7 +219,20 @@ func (r *rig) kill(i int) {
 
 func (r *rig) await(what string, done func() bool) {
 	r.t.Helper()
-	for deadline := time.Now().Add(timeout); !done(); time.Sleep(10 * time.Millisecond) {
+	r.awaitWithin(timeout, what, done)
+}
+
+// awaitCount fails if a count stands still before its goal. How fast it rises depends on the machine.
+func (r *rig) awaitCount(what string, goal uint64, count func() uint64) {
+	r.t.Helper()
+	for last := count(); last < goal; last = count() {
+		r.awaitWithin(timeout/2, what, func() bool { return count() > last })
+	}
+}
+
+func (r *rig) awaitWithin(limit time.Duration, what string, done func() bool) {
+	r.t.Helper()
+	for deadline := time.Now().Add(limit); !done(); time.Sleep(10 * time.Millisecond) {
 		if time.Now().After(deadline) {
 			status, _ := r.node(0).Status()
 			r.t.Fatalf("never saw %s; node 1 sees %+v", what, status)
@@ -296,7 +309,7 @@ func (l *load) advance(more uint64) {
 		goals[writer] = l.acknowledged[writer].Load() + more
 	}
 	for writer, goal := range goals {
-		l.await("progress", func() bool { return l.acknowledged[writer].Load() >= goal })
+		l.awaitCount("progress", goal, l.acknowledged[writer].Load)
 	}
 }
 

@@ -42,6 +42,7 @@ type Node struct {
 	config    Config
 	self      roster.Node
 	dir       *datadir.Dir
+	files     disk.Watched
 	factory   fsm.Factory
 	directory *hosted
 	metrics   *metrics
@@ -52,7 +53,9 @@ type Node struct {
 	// snapshotAsked is set by SnapshotDirectorySoon, and outlasts an engine.
 	snapshotAsked atomic.Bool
 	followedToMs  atomic.Int64
-	admissions    atomic.Pointer[replica.Admissions]
+	// clock is the Host's time when it was last published.
+	clock      atomic.Pointer[clockReading]
+	admissions atomic.Pointer[replica.Admissions]
 
 	// emptyDirectory is the snapshot of the directory before its first entry.
 	emptyDirectory []byte
@@ -95,7 +98,9 @@ func (n *Node) open() (err error) {
 	if n.self, err = n.config.self(); err != nil {
 		return err
 	}
-	if n.dir, err = n.config.lockDir(); err != nil {
+	options := n.config.DirOptions()
+	n.files.FS, options.Files = options.Files, &n.files
+	if n.dir, err = datadir.Lock(options); err != nil {
 		return err
 	}
 	if err = n.startEngine(); err != nil {

@@ -3,11 +3,13 @@ package cluster
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/lanternhold/lanternhold/internal/longtest"
 )
@@ -71,4 +73,26 @@ func TestANodeThatWaitsForItsStoreCanBeStopped(t *testing.T) {
 	if err := r.node(2).Err(); !errors.Is(err, errStuck) {
 		t.Errorf("the node stopped with %v", err)
 	}
+}
+
+// The four writes stand in for those of a snapshot that is under way.
+func TestANodeWithASlowDiskStopsWithoutAnError(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	r := newRig(t)
+	r.configs[2].files = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, "membership") {
+			time.Sleep(stopWaitMax / 3)
+		}
+		return nil
+	}))
+	e := r.found().node(2).engine.Load()
+	release := holdOpen(t, e)
+	go func() {
+		defer release()
+		for range 4 {
+			e.noteWrite(e.store.NoteRemoved())
+		}
+	}()
+	must(t, r.node(2).Close())
 }

@@ -110,3 +110,19 @@ func TestBrokenLinkHoldsAnnouncesForUnderTwoSeconds(t *testing.T) {
 	})
 	t.Logf("the slowest announce took %v of simulated time", worst)
 }
+
+// A candidate that stands again before its votes are synced makes them void.
+func TestElectionsAllowForSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, sync := range []time.Duration{300 * time.Millisecond, 500 * time.Millisecond, time.Second} {
+		play(t, 4, 4, func(s *task) {
+			for _, n := range s.nodes {
+				n.syncDelay = sync
+			}
+			s.rebootAll()
+			began := s.now
+			s.require("the cluster is whole", s.whole)
+			s.expect(s.now-began < 20*sync, "with syncs of %v it took %v", sync, s.now-began)
+		})
+	}
+}

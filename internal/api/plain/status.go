@@ -17,8 +17,8 @@ import (
 // what to do, the nodes, and only the shards that are not well.
 func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 	out := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintf(out, "As node %d sees it, announces %s acknowledged, the cluster %s fully replicated, and it %s lose %s.\n", status.Self,
-		either(status.Ready, "are", "are NOT"), either(status.FullyReplicated, "is", "is NOT"), either(status.CanLoseANode, "can", "can NOT"),
+	fmt.Fprintf(out, "As node %d sees it, announces %s, the cluster %s fully replicated, and it %s lose %s.\n", status.Self,
+		describeAnnounces(status), either(status.FullyReplicated, "is", "is NOT"), either(status.CanLoseANode, "can", "can NOT"),
 		either(status.CanLoseNodes > 1, "any two nodes", "a node"))
 	writeZones(out, status)
 	if status.WantedShards > status.TorrentShards {
@@ -54,6 +54,13 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 		heading = ""
 	}
 	return out.Flush()
+}
+
+func describeAnnounces(status *api.ClusterStatus) string {
+	if refusal := status.PartialRefusal(); refusal != "" {
+		return "are NOT acknowledged " + refusal
+	}
+	return either(status.Ready, "are acknowledged", "are NOT acknowledged")
 }
 
 func writeFrontEnds(out io.Writer, frontEnds []api.FrontEnd) {

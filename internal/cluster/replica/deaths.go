@@ -50,11 +50,12 @@ func (h *Host) watchTheDead() {
 }
 
 func (h *Host) goneFor(id roster.NodeID, length time.Duration) bool {
-	return h.nodeHeartbeatOf(id).info.DiskFull || id != h.config.Self && h.awake-h.peer(id).heardAt > length
+	info := &h.nodeHeartbeatOf(id).info
+	return info.DiskFull || info.DiskStall > length || id != h.config.Self && h.awake-h.peer(id).heardAt > length
 }
 
 func (h *Host) isBack(id roster.NodeID) bool {
-	return h.reachable(id) && !h.nodeHeartbeatOf(id).info.DiskFull
+	return h.reachable(id) && !h.nodeHeartbeatOf(id).info.DiskFull && !h.diskStalledOn(id)
 }
 
 // alikeInZone lists the nodes that share a node's zone and its mark, and pass a test.

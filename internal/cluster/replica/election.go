@@ -24,6 +24,8 @@ const (
 	// campaignDoublingsMax times, since a vote takes two syncs of any slowness.
 	campaignRetry        = 250 * time.Millisecond
 	campaignDoublingsMax = 4
+	// writesPerElection covers the candidate's and a voter's, with one to spare.
+	writesPerElection = 3
 	// A new leader is ticked at most ticksPerFirstTrip times in the round trip before its first answers,
 	// since Raft makes it step down after leaderSilenceMax of ticks without them.
 	ticksPerFirstTrip = 12
@@ -37,6 +39,7 @@ type electionTimer struct {
 	campaignAt time.Duration
 	// askedAt is when this replica last asked for votes, or saw a new term.
 	askedAt  time.Duration
+	termAt   time.Duration // when it saw the present one, or gave its leader up
 	deposeAt time.Duration // zero unless the leader is sick
 	// eager is set on the heir of a parent's leader. It campaigns at each tick, since the others start a moment later.
 	eager     bool
@@ -55,7 +58,7 @@ func (r *replica) hearLeader(m *raftpb.Message) {
 func (r *replica) noteNewTerm() {
 	wait := campaignRetry << min(r.timer.fruitless, campaignDoublingsMax)
 	r.timer.fruitless++
-	r.timer.askedAt = r.host.awake
+	r.timer.askedAt, r.timer.termAt = r.host.awake, r.host.awake
 	if r.host.health.Distrusted(r.host.config.Self) {
 		wait += time.Duration(r.host.plan.Voters()-1) * campaignStagger // It often has the longest log.
 	}
@@ -67,17 +70,23 @@ func (r *replica) scheduleCampaign(wait time.Duration) {
 	r.timer.campaignAt = r.host.awake + wait + r.campaignDelay() + r.host.jitter(tickInterval)
 }
 
-// campaignDelay lets the voters that would make better leaders go first.
-func (r *replica) campaignDelay() (wait time.Duration) {
+// place counts the voters that would make better leaders.
+func (r *replica) place() (better int) {
 	h := r.host
 	for _, node := range h.plan.Placement[r.group.name] {
 		if node == h.config.Self {
 			break
 		}
 		if node != r.timer.leader.Node() && h.reachable(node) && !h.health.Distrusted(node) {
-			wait += campaignStagger
+			better++
 		}
 	}
+	return better
+}
+
+// campaignDelay lets those go first.
+func (r *replica) campaignDelay() time.Duration {
+	h, wait := r.host, time.Duration(r.place())*campaignStagger
 	if h.slowDisk() || h.health.Distrusted(h.config.Self) || !slices.Contains(h.plan.Placement[r.group.name], h.config.Self) {
 		wait += time.Duration(h.plan.Voters()-1) * campaignStagger
 	}
@@ -97,6 +106,7 @@ func (r *replica) tickFollower() {
 		}
 		// The other follower refuses to vote until its own timer has run out too.
 		r.scheduleCampaign(tickInterval)
+		timer.termAt = h.awake
 		_ = r.node.ForgetLeader() // It cannot fail.
 		r.drain()
 		return
@@ -105,7 +115,7 @@ func (r *replica) tickFollower() {
 		return
 	}
 	due := h.awake >= timer.campaignAt || timer.eager && r.state.Term == 1
-	if due && r.mayLead() && !r.awaitsVotes() {
+	if due && r.mayLead() && !r.awaitsVotes() && !r.awaitsSyncs() {
 		r.campaign()
 	}
 }
@@ -131,6 +141,16 @@ func (r *replica) quorumTrip() time.Duration {
 func (r *replica) awaitsVotes() bool {
 	trip := r.quorumTrip()
 	return r.host.awake < r.timer.askedAt+trip*3/2+trip*time.Duration(int64(r.campaignDelay()/campaignStagger))
+}
+
+// awaitsSyncs reports whether slow disks may still hold the last election back, or that of a better voter. Standing
+// meanwhile would make its votes void, or split them.
+func (r *replica) awaitsSyncs() bool {
+	writes := 2 * r.place()
+	if r.timer.fruitless > 0 {
+		writes += writesPerElection
+	}
+	return r.host.awake < r.timer.termAt+r.host.slowWriteTime()*time.Duration(writes)
 }
 
 // tickIsDue slows Raft's clock while a new leader's first answers are on their way.
@@ -171,6 +191,7 @@ func (r *replica) tickLeader() {
 		r.host.counters[quorumsLost]++
 		return
 	}
+	r.watchCommits()
 	if r.applied >= r.lead.configurableAt && !r.reconcile() {
 		r.maybeHandOver()
 	}

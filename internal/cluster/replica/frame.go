@@ -257,6 +257,7 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		in.Code(c)
 		if c.Err() == nil {
 			from.receiveInfo(&in)
+			h.holdover.hear(in.HoldoverMs, h.now)
 		}
 	case tagSplitCount:
 		var in splitCount

@@ -32,8 +32,9 @@ type Host struct {
 	// boot tells this run's requests and questions from an earlier run's.
 	boot uint64
 
-	now    Time
-	causal CausalTime
+	now      Time
+	causal   CausalTime
+	holdover holdover
 	// awake is the time for which this node has really been running. Silence is
 	// measured in it, so that a node that was starved or paused blames nobody else.
 	awake    time.Duration
@@ -59,14 +60,15 @@ type Host struct {
 	counters       counters
 	tail           tail
 
-	snapshotting bool
-	sending      int           // snapshots being streamed
-	markAt       time.Duration // when the next command of its own may go to the roster
-	space        DiskSpace
-	memory       Memory
-	resigned     bool
-	diskFull     bool
-	diskFullAt   time.Duration
+	snapshotting        bool
+	sending             int           // snapshots being streamed
+	markAt              time.Duration // when the next command of its own may go to the roster
+	space               DiskSpace
+	memory              Memory
+	expiredCertificates []string
+	resigned            bool
+	diskFull            bool
+	diskFullAt          time.Duration
 }
 
 // group is what a node knows of one group, whether or not it has a replica.
@@ -187,6 +189,7 @@ func (h *Host) Flush() Wake {
 
 func (h *Host) tick() {
 	h.pacer.adapt(len(h.peers))
+	h.tickClock()
 	h.tickBeat()
 	for _, g := range h.groups {
 		if g.replica != nil {

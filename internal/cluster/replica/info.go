@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -36,8 +37,18 @@ type nodeInfo struct {
 	UpgradeHold UpgradeHold
 	Spell       spell
 	Memory      Memory
-	// IncarnationsDigest is zero, and not sent, until the cluster has feature level 5.
+
+	// extended is set if the rest is sent, which takes a cluster at feature level 5.
+	extended           bool
 	IncarnationsDigest uint32
+	// HoldoverMs is the time by its holdover, or zero.
+	HoldoverMs int64
+	// DiskStall is how long its oldest write has been under way, or zero if that is less than requestTimeout.
+	DiskStall time.Duration
+	// Stalled lists the groups that it leads and cannot commit in.
+	Stalled []fsm.Group
+	// ExpiredCertificates names the ports that serve one.
+	ExpiredCertificates []string
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -101,8 +112,12 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	if n.Level.Follows(model.MemoryBudget) {
 		n.Memory.code(c)
 	}
-	if n.Level.Follows(model.Incarnations) && codec.Tail(c, n.IncarnationsDigest != 0) {
+	if n.Level.Follows(model.Incarnations) && codec.Tail(c, n.extended) {
 		codec.Uint(c, &n.IncarnationsDigest)
+		codec.Int(c, &n.HoldoverMs)
+		codec.Int(c, &n.DiskStall)
+		codec.SliceOf(c, &n.Stalled, codec.Uint[fsm.Group])
+		codec.SliceOf(c, &n.ExpiredCertificates, codec.String[string])
 	}
 }
 
@@ -111,7 +126,9 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Sequence: sequence, Level: model.LevelMax, Version: h.config.Version, Store: h.config.Store,
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
-		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory, IncarnationsDigest: h.incarnationsDigest,
+		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
+		extended: h.keepsIncarnations(), IncarnationsDigest: h.incarnationsDigest, HoldoverMs: h.holdover.at(h.now),
+		DiskStall: h.diskStall(), ExpiredCertificates: h.expiredCertificates,
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold
@@ -120,6 +137,9 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 	for _, g := range h.groups {
 		if g.stopped != "" {
 			info.Stopped[g.name] = g.stopped
+		}
+		if h.Leads(g.name) && g.replica.cannotCommit() {
+			info.Stalled = append(info.Stalled, g.name)
 		}
 		if g.replica != nil && h.awake < g.replica.appliesLateUntil {
 			info.AppliesLate = append(info.AppliesLate, g.name)

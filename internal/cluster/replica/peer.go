@@ -10,14 +10,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-const (
-	// clockToleranceMs is how far a clock may be from the median and still stamp.
-	clockToleranceMs = 2000
-	// clockMemory is how long a reading of a peer's clock is used.
-	clockMemory = 5 * time.Second
-	// bootsMax is how many of a peer's runs are remembered for late requests.
-	bootsMax = 4
-)
+// bootsMax is how many of a peer's runs are remembered for late requests.
+const bootsMax = 4
 
 // peer is another node, as this one sees it.
 type peer struct {
@@ -29,6 +23,8 @@ type peer struct {
 	// clockBaseMs is its wall clock less this node's elapsed time. A jump of this
 	// node's own wall clock shows against it at once.
 	clockBaseMs int64
+	// clockShownUntil is how long that counts toward the median. It is zero if the last frame did not bear it out.
+	clockShownUntil time.Duration
 	// frameUnixMs is its wall clock when it began the frame that is being read.
 	frameUnixMs   int64
 	throttle      throttle
@@ -76,16 +72,6 @@ func (h *Host) hear(p *peer, head *header) {
 	p.heardAt, p.lost = h.awake, false
 }
 
-// readClock takes the time from a frame. One that was delayed looks like a clock that went
-// back, so only an echo can show that: see receiveProbe.
-func (h *Host) readClock(p *peer, unixMs int64, first bool) {
-	p.frameUnixMs = unixMs
-	baseMs := unixMs - h.now.Elapsed.Milliseconds()
-	if first || baseMs > p.clockBaseMs {
-		p.clockBaseMs = baseMs
-	}
-}
-
 // PeerLost says that a node's connection has broken. It is only a hint, which
 // shortens the wait for a leader whose process has died.
 func (h *Host) PeerLost(node roster.NodeID) {
@@ -119,25 +105,4 @@ func (p *peer) takeAttempt(boot, attempt uint64) bool {
 	fresh := attempt > p.attempts[i].attempt
 	p.attempts[i].attempt = max(p.attempts[i].attempt, attempt)
 	return fresh
-}
-
-func (h *Host) clockOf(p *peer) int64 { return p.clockBaseMs + h.now.Elapsed.Milliseconds() }
-
-// trustedClock returns the time to stamp entries with, and whether there was
-// another clock to compare. That is this node's own unless it is far from the
-// median of all, and then the median. Of two it takes the earlier: a stamp that
-// is late delays a deadline, but one that is early expires them all for good.
-func (h *Host) trustedClock() (unixMs int64, compared bool) {
-	clocks := append(make([]int64, 0, roster.NodesMax), h.now.UnixMs)
-	for _, p := range h.peers {
-		if p.boot != 0 && h.awake-p.heardAt < clockMemory {
-			clocks = append(clocks, h.clockOf(p))
-		}
-	}
-	slices.Sort(clocks)
-	median := clocks[(len(clocks)-1)/2]
-	if median < h.now.UnixMs-clockToleranceMs || median > h.now.UnixMs+clockToleranceMs {
-		return median, true
-	}
-	return h.now.UnixMs, len(clocks) > 1
 }

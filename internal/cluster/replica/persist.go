@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+)
 
 const (
 	// unsyncedBytesMax bounds what waits for the disk. Past it, leaders refuse
@@ -31,6 +35,7 @@ type writer struct {
 	slowSyncs     int
 	countedAt     time.Duration // when the last of them ended
 	slowUntil     time.Duration
+	lastTook      [2]time.Duration
 }
 
 func (h *Host) write(record Record) {
@@ -76,6 +81,7 @@ func (h *Host) synced() {
 	done := w.underWay[0]
 	w.underWay[0], w.underWay = nil, w.underWay[1:]
 	w.unsyncedBytes -= done.bytes
+	w.lastTook = [2]time.Duration{w.lastTook[1], h.awake - done.startedAt}
 	w.judgeDisk(done.startedAt, h.awake)
 	done.release()
 }
@@ -103,4 +109,24 @@ func (w *write) release() {
 func (h *Host) slowDisk() bool {
 	w := &h.writer
 	return !h.diskFull && (h.awake < w.slowUntil || len(w.underWay) > 0 && h.awake-w.underWay[0].startedAt > stuckSync)
+}
+
+// slowWriteTime estimates how long a write takes on a disk that is slow, and is zero on any other.
+func (h *Host) slowWriteTime() time.Duration {
+	if took := min(h.writer.lastTook[0], h.writer.lastTook[1], requestTimeout); took >= slowSync {
+		return took
+	}
+	return 0
+}
+
+// diskStall returns how long the oldest write has been under way, once no request could wait for it.
+func (h *Host) diskStall() time.Duration {
+	if w := &h.writer; !h.diskFull && len(w.underWay) > 0 && h.awake-w.underWay[0].startedAt > requestTimeout {
+		return h.awake - w.underWay[0].startedAt
+	}
+	return 0
+}
+
+func (h *Host) diskStalledOn(node roster.NodeID) bool {
+	return h.nodeHeartbeatOf(node).info.DiskStall > 0
 }

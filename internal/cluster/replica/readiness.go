@@ -73,13 +73,16 @@ func (h *Host) Ready() bool {
 		case g.name.Kind() != fsm.KindTorrent:
 		case h.acknowledges(g):
 			servesAny = true
-		case g.beginning && !h.leaderless(g):
+		case h.begins(g):
 		case !h.downEverywhere(g):
 			return false
 		}
 	}
 	return servesAny
 }
+
+// begins reports whether a shard has only just been split off, so that its announces wait.
+func (h *Host) begins(g *group) bool { return g.beginning && !h.leaderless(g) }
 
 // authorizes reports whether this node has a current copy of the directory, and reaches its leader.
 func (h *Host) authorizes() bool {
@@ -90,12 +93,30 @@ func (h *Host) authorizes() bool {
 	return h.served(g) && !g.replica.lagging() && !h.directoryIsStale()
 }
 
-func (h *Host) acknowledges(g *group) bool { return h.served(g) && !h.halted(g) }
+func (h *Host) acknowledges(g *group) bool { return h.served(g) && !h.halted(g) && !h.stalled(g) }
 
-// downEverywhere reports whether a shard has stopped, or has gone unserved for longer than an election, here and on all nodes within reach.
+// stalled reports whether a group's leader cannot commit. Followers whose disks hang still answer its heartbeats.
+func (h *Host) stalled(g *group) bool {
+	return g.route.leader != 0 && slices.Contains(h.nodeHeartbeatOf(g.route.leader).info.Stalled, g.name)
+}
+
+func (r *replica) watchCommits() {
+	if r.state.Commit >= r.lead.owed {
+		r.lead.owed, r.lead.owedAt = r.log.last().Index, r.host.awake
+	}
+}
+
+// cannotCommit reports whether a leader's entry has waited longer than any request, or the next one would.
+func (r *replica) cannotCommit() bool {
+	h := r.host
+	return r.state.Commit < r.lead.owed && h.awake-r.lead.owedAt > requestTimeout ||
+		!r.handed.Members.majority(func(id ID) bool { return !h.diskStalledOn(id.Node()) })
+}
+
+// downEverywhere reports whether a shard has stopped or stalled, or has gone unserved for longer than an election, here and on all nodes within reach.
 func (h *Host) downEverywhere(g *group) bool {
 	servedBy := func(p *peer) bool { return h.reachable(p.id) && p.nodeHeartbeat.info.serves(g.name) }
-	return h.halted(g) || h.leaderless(g) && !slices.ContainsFunc(h.peers, servedBy)
+	return h.halted(g) || h.stalled(g) || h.leaderless(g) && !slices.ContainsFunc(h.peers, servedBy)
 }
 
 // unserved lists the torrent shards on which this node cannot get announces acknowledged.

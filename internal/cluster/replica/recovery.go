@@ -150,14 +150,6 @@ func (r *replica) maybeClear() {
 	}
 }
 
-// canClear reports whether enough of a group's other voters are there to end a node's doubt.
-func (h *Host) canClear(g *group, node roster.NodeID) bool {
-	answers := func(id ID) bool {
-		return id.Node() != node && h.reportOf(id.Node(), g).ID == id && h.stoppedOn(id.Node(), g) == ""
-	}
-	return h.config.Level.Follows(model.FencedRecovery) && g.members.majority(answers)
-}
-
 // maybeLowerFloor takes a fresh set of answers. The entry at the floor may never
 // have been committed, and its only copy may since have been replaced or lost.
 func (r *replica) maybeLowerFloor() {

@@ -47,6 +47,9 @@ type leadership struct {
 	proposals    []proposal // in log order, until they commit
 	backlogBytes int
 	reads        reads
+	// owed is the end that the log had at owedAt, which follows whenever that is committed.
+	owed   uint64
+	owedAt time.Duration
 	// configurableAt is the index that must be applied before the membership may change.
 	configurableAt uint64
 	handover       handover

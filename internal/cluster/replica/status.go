@@ -4,11 +4,26 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // SetDiskSpace gives the figures that every node's Status shows for this one.
 func (h *Host) SetDiskSpace(freeBytes, totalBytes uint64) {
 	h.space = DiskSpace{DiskFreeBytes: freeBytes, DiskTotalBytes: totalBytes}
+}
+
+// CheckCertificate notes whether the certificate on one of this node's ports has expired.
+func (h *Host) CheckCertificate(port string, expiresAtMs int64) {
+	expired := slices.DeleteFunc(slices.Clone(h.expiredCertificates), func(name string) bool { return name == port })
+	if nowMs, _ := h.trustedClock(); nowMs > expiresAtMs {
+		expired = append(expired, port)
+	}
+	if len(expired) > len(h.expiredCertificates) {
+		h.env.Logger.Error("the TLS certificate has expired, so clients refuse to connect", "port", port)
+	}
+	slices.Sort(expired)
+	h.expiredCertificates = expired
 }
 
 // Status describes the cluster.
@@ -20,10 +35,14 @@ func (h *Host) Status() Status {
 	status.WantedShards = max(h.layout.TorrentShards, int(h.plan.WantedShards))
 	for _, g := range h.groups {
 		status.Groups = append(status.Groups, h.groupStatus(g))
-		status.FullyReplicated = status.FullyReplicated && h.whole(g) && h.copiesKept(g)
+		status.FullyReplicated = status.FullyReplicated && h.whole(g) && h.copiesKept(g) && !h.stalled(g)
+		if g.name.Kind() == fsm.KindTorrent && !h.acknowledges(g) && !h.begins(g) {
+			status.ShardsDown++
+		}
 	}
 	for _, node := range h.knownNodes() {
-		status.Nodes = append(status.Nodes, h.nodeStatus(node, status.Groups))
+		next := h.nodeStatus(node, status.Groups)
+		status.Nodes, status.FullyReplicated = append(status.Nodes, next), status.FullyReplicated && len(next.LinksDown) == 0
 	}
 	markHolders(status.Nodes)
 	return status
@@ -66,7 +85,7 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 		if report := h.reportOf(id.Node(), g); report.ID == id {
 			member.Trust, member.Applied, member.Damaged = report.Trust, report.Applied, report.Damaged
 		}
-		member.KeepsUp = leader.Leads && h.keepsUp(g, id, leader.Behind)
+		member.KeepsUp = leader.Leads && !h.stalled(g) && h.keepsUp(g, id, leader.Behind)
 		if member.Voter && g.members.joint() {
 			member.Joining, member.Leaving = !slices.Contains(g.members.Outgoing, id), !slices.Contains(g.members.Voters, id)
 		}
@@ -94,6 +113,8 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space
 		status.InService, status.CatchingUp, status.DiskFull = !nodeHeartbeat.info.OutOfService, nodeHeartbeat.info.CatchingUp, nodeHeartbeat.info.DiskFull
+		status.DiskStalled, status.LinksDown = h.diskStalledOn(node.ID), h.linksDown(node.ID)
+		status.ExpiredCertificates = nodeHeartbeat.info.ExpiredCertificates
 		clock := h.now.UnixMs
 		if node.ID != h.config.Self {
 			clock = h.clockOf(h.peer(node.ID))
@@ -110,8 +131,6 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		if group.Leader == node.ID {
 			status.Leads++
 		}
-		absent := func(r MemberStatus) bool { return r.Voter && (r.Trust == Missing || r.Trust == Stopped) }
-		stuck := group.Leader == 0 && slices.ContainsFunc(group.Replicas, absent) && !h.canClear(h.groupByName[group.Group], node.ID)
 		listed := slices.ContainsFunc(group.Replicas, func(r MemberStatus) bool { return r.Node == node.ID })
 		if !status.Reachable && !listed && group.Unheard() {
 			status.Replicas++
@@ -123,11 +142,36 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			if member.Voter || !roster.KeptEverywhere(group.Group) {
 				status.Replicas++
 			}
-			// A replica below its floor votes, so an election may still end its wait.
-			if stuck && member.Voter && (member.Trust == Recovering || member.Trust == BelowFloor && h.leaderless(h.groupByName[group.Group])) {
-				status.NeedsVouch = true
-			}
+			status.NeedsVouch = status.NeedsVouch || h.needsVouch(h.groupByName[group.Group], member)
 		}
 	}
 	return status
+}
+
+// needsVouch reports whether a group is down while a voter waits for answers that cannot come.
+func (h *Host) needsVouch(g *group, member MemberStatus) bool {
+	// A replica below its floor votes, so an election may still end its wait.
+	waits := member.Trust == Recovering && g.route.leader == 0 || member.Trust == BelowFloor && h.leaderless(g)
+	if !member.Voter || !waits && (member.Trust != Recovering || !h.stalled(g)) {
+		return false
+	}
+	answers := func(id ID) bool {
+		node := id.Node()
+		return h.reportOf(node, g).ID == id && h.stoppedOn(node, g) == "" && !h.diskStalledOn(node)
+	}
+	others := func(id ID) bool { return id.Node() != member.Node && answers(id) }
+	canClear := h.config.Level.Follows(model.FencedRecovery) && g.members.majority(others)
+	return !canClear && slices.ContainsFunc(g.members.voting(), func(id ID) bool { return !answers(id) })
+}
+
+// linksDown lists the nodes that this one reaches, and that have no link with another which it reaches.
+func (h *Host) linksDown(node roster.NodeID) (others []roster.NodeID) {
+	hears := func(a, b roster.NodeID) bool { return slices.Contains(h.nodeHeartbeatOf(a).Hears, b) }
+	for _, other := range h.plan.Nodes {
+		between := node != h.config.Self && other.ID != h.config.Self && other.ID != node
+		if between && h.reachable(other.ID) && (!hears(node, other.ID) || !hears(other.ID, node)) {
+			others = append(others, other.ID)
+		}
+	}
+	return others
 }

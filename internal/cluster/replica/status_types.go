@@ -49,10 +49,11 @@ func (t *Trust) UnmarshalText(text []byte) error {
 // Status is the cluster as one node sees it, at most a second ago.
 type Status struct {
 	Self roster.NodeID `json:"self"`
-	// Ready is true if this node can get announces acknowledged.
-	Ready bool `json:"ready"`
+	// Ready is true if this node can get announces acknowledged, on all torrent shards that any node can.
+	Ready      bool `json:"ready"`
+	ShardsDown int  `json:"torrent_shards_down" help:"How many torrent shards cannot acknowledge this node's announces."`
 	// FullyReplicated is true if every group has a leader and the replicas that
-	// the roster plans for it, all current and caught up.
+	// the roster plans for it, all current and caught up, and no link is down.
 	FullyReplicated bool          `json:"fully_replicated"`
 	Nodes           []NodeStatus  `json:"nodes"`
 	Groups          []GroupStatus `json:"shards"`
@@ -85,8 +86,11 @@ type NodeStatus struct {
 	// ClockOffsetMs is how far its clock is ahead of this node's or, if that is bad, of the median.
 	ClockOffsetMs int64 `json:"clock_offset_ms"`
 	// BadClock and SlowDisk are its reasons, if any, for not leading.
-	BadClock bool `json:"bad_clock"`
-	SlowDisk bool `json:"slow_disk"`
+	BadClock            bool            `json:"bad_clock"`
+	SlowDisk            bool            `json:"slow_disk"`
+	DiskStalled         bool            `json:"disk_stalled" help:"Whether a write has been under way for over 4 s."`
+	LinksDown           []roster.NodeID `json:"links_down,omitempty" help:"The nodes with which it has no link, although the answering node reaches both."`
+	ExpiredCertificates []string        `json:"expired_certificates,omitempty" help:"The ports, announce or api, on which it serves an expired certificate."`
 	// DiskFull is true while it stores nothing, and only passes requests on.
 	DiskFull bool `json:"disk_full"`
 	DiskSpace

@@ -29,7 +29,7 @@ type ZoneStatus struct {
 func (s *Status) Tolerance() Tolerance {
 	t := Tolerance{Zones: []ZoneStatus{}, WhyNot: []string{}}
 	for i := range s.Groups {
-		if spare := max(0, s.Groups[i].spareWithout(nil)); i == 0 || spare < t.CanLoseNodes {
+		if spare := max(0, s.spareNodes(&s.Groups[i], nil)); i == 0 || spare < t.CanLoseNodes {
 			t.CanLoseNodes = spare
 		}
 	}
@@ -43,13 +43,14 @@ func (s *Status) Tolerance() Tolerance {
 	unzoned := s.nodesThat(func(n *NodeStatus) bool { return n.Zone == "" && n.Replicas > 0 })
 	t.CanLoseAZone = len(zones) > 0 && len(unzoned) == 0
 	for _, name := range slices.Sorted(maps.Keys(zones)) {
-		needed := slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return g.spareWithout(zones[name]) < 0 })
+		needed := slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !s.survives(&g, zones[name]) })
 		t.Zones = append(t.Zones, ZoneStatus{Name: name, Nodes: zones[name], CanBeLost: !needed})
 		t.CanLoseAZone = t.CanLoseAZone && !needed
 	}
 	var reasons []string
 	if t.CanLoseNodes < (s.Replicas-1)/2 {
-		reasons = append(reasons, s.whyFewVoters(), s.whyAbsent(), s.whyNotRebuilt())
+		reasons = append(reasons, s.whyFewVoters(), s.whyAbsent(), s.whyNotRebuilt(),
+			aboutNodes("Links between %s are down.", s.nodesThat(func(n *NodeStatus) bool { return len(n.LinksDown) > 0 })))
 	}
 	if !t.CanLoseAZone {
 		reasons = append(reasons, s.whyCrowded(t.Zones, unzoned))
@@ -81,8 +82,37 @@ func (g *GroupStatus) spare(counts func(MemberStatus) bool) int {
 	return least
 }
 
-func (g *GroupStatus) spareWithout(lost []roster.NodeID) int {
-	return g.spare(func(m MemberStatus) bool { return m.KeepsUp && !slices.Contains(lost, m.Node) })
+// survives reports whether a group keeps a majority that has caught up, and in which each has a link with every other. One that
+// hangs together through a single node does not do, since the longest log may be another's.
+func (s *Status) survives(g *GroupStatus, lost []roster.NodeID) bool {
+	counts := func(m MemberStatus) bool { return m.Voter && m.KeepsUp && !slices.Contains(lost, m.Node) }
+	if g.spare(counts) < 0 {
+		return false
+	}
+	isLeft := func(node roster.NodeID) bool {
+		return slices.ContainsFunc(g.Replicas, func(m MemberStatus) bool { return m.Node == node && counts(m) })
+	}
+	for i := range s.Nodes {
+		node := &s.Nodes[i]
+		if j := slices.IndexFunc(node.LinksDown, isLeft); j >= 0 && isLeft(node.ID) {
+			return s.survives(g, append(slices.Clip(lost), node.ID)) || s.survives(g, append(slices.Clip(lost), node.LinksDown[j]))
+		}
+	}
+	return true
+}
+
+// spareNodes returns how many more nodes a group can lose, whichever they are, or -1 if it has lost too many.
+func (s *Status) spareNodes(g *GroupStatus, lost []roster.NodeID) int {
+	if !s.survives(g, lost) {
+		return -1
+	}
+	least := len(g.Replicas)
+	for _, member := range g.Replicas {
+		if member.Voter && !slices.Contains(lost, member.Node) {
+			least = min(least, 1+s.spareNodes(g, append(slices.Clip(lost), member.Node)))
+		}
+	}
+	return least
 }
 
 func (s *Status) nodesThat(fit func(*NodeStatus) bool) (ids []roster.NodeID) {

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+)
+
+const (
+	// clockToleranceMs is how far a clock may be from the median and still stamp.
+	clockToleranceMs = 2000
+	// clockMemory is how long after the last frame from any peer a node may stamp.
+	clockMemory = 5 * time.Second
+)
+
+func agree(aMs, bMs int64) bool { return aMs >= bMs-clockToleranceMs && aMs <= bMs+clockToleranceMs }
+
+// holdover continues the last time that the clocks agreed on, by this node's monotonic clock. It decides
+// between clocks of which no majority agrees.
+type holdover struct {
+	baseMs int64
+	known  bool
+}
+
+// at returns zero if there has been no such time.
+func (o *holdover) at(now Time) (unixMs int64) {
+	if !o.known {
+		return 0
+	}
+	return o.baseMs + now.Elapsed.Milliseconds()
+}
+
+func (o *holdover) set(unixMs int64, now Time) {
+	*o = holdover{baseMs: unixMs - now.Elapsed.Milliseconds(), known: true}
+}
+
+// hear takes a peer's holdover, which may be zero. A delay or a suspended machine only makes one too early.
+func (o *holdover) hear(unixMs int64, now Time) {
+	if unixMs > o.at(now)+clockToleranceMs {
+		o.set(unixMs, now)
+	}
+}
+
+// readClock takes the time from a frame. One that was delayed looks like a clock that went back, so only
+// an echo can show that: see receiveProbe. Until then the reading has no say.
+func (h *Host) readClock(p *peer, unixMs int64, first bool) {
+	p.frameUnixMs, p.clockShownUntil = unixMs, 0
+	baseMs := unixMs - h.now.Elapsed.Milliseconds()
+	if first || baseMs > p.clockBaseMs {
+		p.clockBaseMs = baseMs
+	}
+	if agree(baseMs, p.clockBaseMs) {
+		p.clockShownUntil = h.now.Elapsed + leaderSilenceMax
+	}
+}
+
+func (h *Host) clockOf(p *peer) int64 { return p.clockBaseMs + h.now.Elapsed.Milliseconds() }
+
+// appendClocks appends this node's, and those that frames have just shown, the earliest first.
+func (h *Host) appendClocks(clocks []int64) []int64 {
+	clocks = append(clocks, h.now.UnixMs)
+	for _, p := range h.peers {
+		if !p.lost && h.now.Elapsed < p.clockShownUntil {
+			clocks = append(clocks, h.clockOf(p))
+		}
+	}
+	slices.Sort(clocks)
+	return clocks
+}
+
+// chooseClock returns the best of the clocks, and whether anything else bears it out. If nothing does, it prefers
+// the earlier: a stamp that is late delays a deadline, but one that is early expires them all for good.
+func (h *Host) chooseClock(clocks []int64) (unixMs int64, confirmed bool) {
+	median, agreeing := clocks[(len(clocks)-1)/2], 0
+	for _, clock := range clocks {
+		if agree(clock, median) {
+			agreeing++
+		}
+	}
+	if agreeing > max(1, len(clocks)/2) {
+		return median, true
+	}
+	if heldMs := h.holdover.at(h.now); h.holdover.known {
+		if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, heldMs) }); i >= 0 {
+			return clocks[i], true
+		}
+		return heldMs, false
+	}
+	// A clock that is behind the logs is the wrong one.
+	possible := slices.IndexFunc(clocks, func(clock int64) bool { return clock >= h.causal.UnixMs()-2*clockToleranceMs })
+	if possible >= 0 && !agree(clocks[possible], median) && clocks[possible] > median {
+		return clocks[possible], true
+	}
+	return median, false
+}
+
+func (h *Host) tickClock() {
+	if unixMs, confirmed := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); confirmed {
+		h.holdover.set(unixMs, h.now)
+	}
+}
+
+// NowMs returns the time that this node would stamp an entry with.
+func (h *Host) NowMs() int64 {
+	unixMs, _ := h.trustedClock()
+	return unixMs
+}
+
+// trustedClock returns the time to stamp entries with, and whether this node could compare its own
+// clock. That is its own, unless it is far from the best.
+func (h *Host) trustedClock() (unixMs int64, compared bool) {
+	clocks := h.appendClocks(make([]int64, 0, roster.NodesMax))
+	if unixMs, _ = h.chooseClock(clocks); agree(unixMs, h.now.UnixMs) {
+		unixMs = h.now.UnixMs
+	}
+	heard := func(p *peer) bool { return p.boot != 0 && h.awake-p.heardAt < clockMemory }
+	return unixMs, len(clocks) > 1 || h.holdover.known && slices.ContainsFunc(h.peers, heard)
+}
