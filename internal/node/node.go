@@ -47,6 +47,8 @@ type process struct {
 	metrics  *prometheus.Registry
 	// budgetBytes is zero if the system tells no limit.
 	budgetBytes int64
+	// watchCertificate is nil on a front-end node, which is in no status.
+	watchCertificate func(port string, expiry func() time.Time)
 }
 
 func newProcess(level slog.Level) process {

@@ -87,6 +87,7 @@ func (n *node) serveFrontEnds(announces *frontend.Server) *uplink.Hub {
 
 // openPorts opens the announce port and the API port, and lets front-end nodes in.
 func (n *node) openPorts() (closePorts func(), err error) {
+	n.watchCertificate = n.cluster.WatchCertificate
 	ports, err := n.announcePorts(&n.settings.Announce)
 	if err != nil {
 		return nil, err
@@ -160,6 +161,9 @@ func (p *process) loadTLS(name string, port config.Port) (secure *tls.Config, er
 	if port.TLSCertFile != "" {
 		if secure, err = certs.Load(port.TLSCertFile, port.TLSKeyFile, p.logger); err != nil {
 			return nil, err
+		}
+		if p.watchCertificate != nil {
+			p.watchCertificate(name, func() time.Time { return certs.Expiry(secure) })
 		}
 	}
 	return secure, p.metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
