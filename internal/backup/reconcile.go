@@ -32,6 +32,8 @@ type offered struct {
 	// The batches in (dropped, last] can be offered again. Those up to committed are surely
 	// the ones that the old cluster delivered under these numbers.
 	dropped, committed, last uint64
+	// confirmed is the last that the member shard is known to have taken.
+	confirmed uint64
 	// skippedAtMs is when the member shard took the last batch after committed, and
 	// ahead the last of those whose usage it keeps, or zero.
 	skippedAtMs int64
@@ -50,7 +52,7 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		"moments if these nodes ran to the end, and otherwise all since they stopped or fell behind. " +
 		"It may hold announces and changes that were answered with an error. " +
 		"Its members, passkeys, torrents, tokens and settings are those of " + s.copies[fsm.Directory].endsAt() + "."}
-	routes := map[route]*offered{}
+	routes, lacksDeliveries := map[route]*offered{}, map[fsm.Group]bool{}
 	for _, source := range s.layout.TorrentGroups() {
 		if err := s.replayTorrentShard(s.copies[source], routes); err != nil {
 			return nil, err
@@ -65,6 +67,9 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		}
 		for _, source := range s.layout.TorrentGroups() {
 			r := route{source, destination}
+			if s.copies[destination].stateMachine.(*ledger.Shard).Cursor(source) < routes[r].confirmed {
+				lacksDeliveries[destination] = true
+			}
 			if sentence := s.reconcile(r, routes[r]); sentence != "" {
 				mayLack = append(mayLack, sentence)
 			}
@@ -83,7 +88,30 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		mayLack = append(mayLack, fmt.Sprintf("The copy of %v ends at %s, before changes that the shards had seen. It is given their policy and revoked machines. "+
 			"Repeat all other changes since then, such as bans, new passkeys, deleted tokens and multipliers.", c.group, c.endsAt()))
 	}
-	return mayLack, nil
+	return append(mayLack, s.lateCopies(lacksDeliveries)...), nil
+}
+
+// lateCopies names each copy that is far behind the newest. Only a torrent shard logs all the time. Another
+// group may just be quiet, unless its whole disk has stopped or it is known to lack deliveries.
+func (s *salvage) lateCopies(lacksDeliveries map[fsm.Group]bool) (sentences []string) {
+	recentMs := s.lastMs() - momentMs
+	for _, group := range groupsInOrder(s.layout) {
+		c := s.copies[group]
+		if c.log.Last.AtMs >= recentMs {
+			continue
+		}
+		lacks := "Repeat all changes of members, torrents, tokens and settings since then."
+		switch stopped := c.diskEndMs != 0 && c.diskEndMs < recentMs; {
+		case group.Kind() == fsm.KindTorrent:
+			lacks = "It lacks the announces on its torrents since then."
+		case !stopped && !lacksDeliveries[group]:
+			continue
+		case group.Kind() == fsm.KindMember:
+			lacks = "Repeat its members' corrections, pardons, dismissals and confirmed addresses since then, which the audit log shows."
+		}
+		sentences = append(sentences, fmt.Sprintf("The copy of %v is far behind the newest, and reaches only %s. %s", group, c.endsAt(), lacks))
+	}
+	return sentences
 }
 
 // replayMemberShard applies a member shard's log, as far as the torrent shards' copies allow.
@@ -115,7 +143,7 @@ func (o *offered) leftOut() string {
 			"Clients that still run report their upload again."
 	}
 	return "Those members keep their upload and download on those torrents, but the credit and verdicts since then are left out. " +
-		"Upload that running clients report again is judged anew. The rest is held after six days, and a pardon pays it."
+		"Upload that running clients report again is judged anew. The rest is held after six days of service, and a pardon pays it."
 }
 
 // lostDecisions names the members of whom the directory knows more than their shards' copies do.
@@ -214,7 +242,9 @@ func (o *offered) observe(box *outbox.Outbox, destination fsm.Group, committed b
 			o.batches = append(o.batches, batch)
 		}
 	}
-	o.last = last
+	if o.last, o.confirmed = last, last; len(sealed) > 0 {
+		o.confirmed = sealed[0].Seq - 1
+	}
 	if committed {
 		o.committed = last
 	}

@@ -232,3 +232,32 @@ func TestSalvageNamesAQuietMemberShardOnlyIfBalancesWereImportedSince(t *testing
 		}
 	}
 }
+
+func TestSalvageNamesEveryCopyThatIsFarBehind(t *testing.T) {
+	members, torrents := layout.MemberGroups(), layout.TorrentGroups()
+	for name, c := range map[string]struct {
+		behind      []fsm.Group
+		diskStopped bool
+	}{
+		"both ends of the routes":         {append([]fsm.Group{torrents[0]}, members...), true},
+		"all shards":                      {slices.Concat(torrents, members), true},
+		"the directory":                   {[]fsm.Group{fsm.Directory}, true},
+		"a member shard on a disk in use": {members[:1], false},
+	} {
+		s, _, _ := unevenDisk(t, 1, between(0, 0), between(10, 10))
+		for _, group := range c.behind {
+			log := s.copies[group].log
+			log.Entries, log.Committed = nil, log.Snapshot.Index
+			if log.Last.AtMs -= time.Minute.Milliseconds(); c.diskStopped {
+				s.copies[group].diskEndMs = log.Last.AtMs
+			}
+		}
+		mayLack, err := s.replay()
+		must(t, err)
+		for _, group := range groupsInOrder(layout) {
+			if strings.Contains(strings.Join(mayLack, " "), "The copy of "+group.String()) != slices.Contains(c.behind, group) {
+				t.Errorf("%s: it is wrong about %v: %q", name, group, mayLack)
+			}
+		}
+	}
+}

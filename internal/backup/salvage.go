@@ -87,13 +87,23 @@ type salvage struct {
 
 // consider takes each of a store's replicas that is the best so far.
 func (s *salvage) consider(survivor *datadir.Survivor) error {
+	var endMs int64
 	for group, saved := range survivor.Boot.Saved {
 		log, err := saved.Kept()
 		if err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
-		if best := s.copies[group]; log != nil && (best == nil || best.log.Before(log)) {
+		if log == nil {
+			continue
+		}
+		endMs = max(endMs, log.Last.AtMs)
+		if best := s.copies[group]; best == nil || best.log.Before(log) {
 			s.copies[group] = &groupCopy{group: group, survivor: survivor, log: log}
+		}
+	}
+	for _, c := range s.copies {
+		if c.survivor == survivor {
+			c.diskEndMs = endMs
 		}
 	}
 	return nil
@@ -104,6 +114,7 @@ func (s *salvage) consider(survivor *datadir.Survivor) error {
 type groupCopy struct {
 	group          fsm.Group
 	survivor       *datadir.Survivor
+	diskEndMs      int64  // when the survivor's newest log ends
 	unsaved        []byte // the first snapshot of a child that no survivor has
 	log            *replica.Kept
 	stateMachine   fsm.StateMachine
