@@ -28,7 +28,7 @@ func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
 
 func (c call) applyImport(in *intake) error {
 	unlisted := c.unlistedBefore()
-	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun)
+	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun, new(c.Directory.Policy()))
 	if err := c.catchUpAfter(err); err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ func TestNoStepOfAnEntryOfTheAuditLogIsRestored(t *testing.T) {
 	member, shard := token.Member, layout.TorrentGroup(token.InfoHash)
 	accounts := layout.MemberGroup(member)
 	ticketOfImport := func(f *followed) fsm.Ticket {
-		ticket, err := directory.ImportWhole(f, f.act(), &directory.Rows{Members: []directory.MemberRow{{ID: member, Passkey: model.Passkey{'a'}}}}, false)
+		ticket, err := directory.ImportWhole(f, f.act(), &directory.Rows{Members: []directory.MemberRow{{ID: member, Passkey: model.Passkey{'a'}}}}, false, new(model.Policy))
 		must(t, err)
 		return ticket
 	}

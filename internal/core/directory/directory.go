@@ -59,6 +59,7 @@ type state struct {
 	log       actLog
 	webhooks  webhooks
 	access    accessLog
+	imports   openImports
 	fragments fsm.Assembler
 
 	operatorTokens operatorTokens

@@ -114,6 +114,7 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 			list.subjects, listed[subject] = append(list.subjects, subject), true
 		}
 		if len(list.subjects) > 0 {
+			d.noteWritten(at.AtMs, list.subjects...)
 			d.log.edits.last++
 			d.archive.Put(fsm.Key(subjectsPrefix, uint64(act)), codec.Encode(&list))
 		}

@@ -12,7 +12,7 @@ import (
 // ImportWhole is Import from level 3 on. Each row takes effect in one step with its name
 // and its second hash. It returns the ticket for the import's steps in the shards, which is
 // zero if the import began below level 3. begun says that an earlier attempt passed the checks.
-func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool) (ticket fsm.Ticket, _ error) {
+func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool, policy *model.Policy) (ticket fsm.Ticket, _ error) {
 	chunks := rows.chunks()
 	if !begun {
 		if err := rows.checkChunks(caller, chunks); err != nil {
@@ -20,7 +20,11 @@ func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool) (ticket fsm
 		}
 	}
 	for i := range chunks {
-		given, err := importWhole.Call(caller, fsm.Directory, &wholeChunk{chunkOf(act, chunks, i)})
+		chunk := wholeChunk{importChunk: chunkOf(act, chunks, i)}
+		if policy.Follows(model.ImportsInOrder) {
+			chunk.ticket, chunk.more = ticket, i < len(chunks)-1
+		}
+		given, err := importWhole.Call(caller, fsm.Directory, &chunk)
 		if err != nil {
 			return 0, err
 		}
@@ -29,7 +33,12 @@ func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool) (ticket fsm
 	return ticket, nil
 }
 
-type wholeChunk struct{ importChunk }
+type wholeChunk struct {
+	importChunk
+	// From level 5 a later chunk has the ticket that the first was given, and each says whether more follow.
+	ticket fsm.Ticket
+	more   bool
+}
 
 func (r *wholeChunk) Code(c *codec.Coder) {
 	r.act.Code(c)
@@ -44,6 +53,10 @@ func (r *wholeChunk) Code(c *codec.Coder) {
 		codec.String(c, &r.rows.Torrents[i].Name)
 		codec.Optional(c, &r.rows.Torrents[i].V2Hash)
 	}
+	if codec.Tail(c, r.ticket != 0 || r.more) {
+		r.ticket.Code(c)
+		codec.Bool(c, &r.more)
+	}
 }
 
 var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChunk) (fsm.Ticket, error) {
@@ -57,8 +70,27 @@ var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChun
 			return err == nil && member.Erased
 		})
 	}
+	given, err := d.applyWhole(at, r)
+	if err == nil { // its rows are as old as its ticket, also those that changed nothing
+		d.imports.note(at.AtMs, cmp.Or(given, r.ticket), r.rows.subjects()...)
+	}
+	switch {
+	case given != 0 && r.more:
+		d.imports.tickets = append(d.imports.tickets, given)
+	case r.ticket != 0 && (err != nil || !r.more):
+		d.imports.close(r.ticket)
+	}
+	return given, err
+}).Since(model.Level3)
+
+func (d *Directory) applyWhole(at fsm.Stamp, r *wholeChunk) (_ fsm.Ticket, err error) {
 	defer d.watchEdits(at, ActID(r.act.ID), 0, r.rows.subjects())()
-	err := d.carry(at, &r.act, d.ridersOf(&r.rows), func() error { return d.importChunk(at, &r.importChunk) })
+	if r.ticket != 0 {
+		err = d.checkNotOvertaken(r.ticket, &r.rows)
+	}
+	if err == nil {
+		err = d.carry(at, &r.act, d.ridersOf(&r.rows), func() error { return d.importChunk(at, &r.importChunk) })
+	}
 	switch {
 	case err == nil && r.first:
 		return d.giveTicket(at, r.act.ID), nil
@@ -70,7 +102,7 @@ var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChun
 		return 0, refusal
 	}
 	return 0, err
-}).Since(model.Level3)
+}
 
 // ridersOf leaves out those of the rows that are passed over, since their torrents stay deleted.
 func (s *state) ridersOf(rows *Rows) *Riders {

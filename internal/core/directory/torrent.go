@@ -199,5 +199,6 @@ func (d *Directory) deleteTorrent(at fsm.Stamp, torrent *Torrent, reason string)
 	}
 	torrent.File, torrent.Deleted, torrent.Privacy = 0, true, PrivacyUnknown
 	d.deletionReasons[torrent.InfoHash] = reason
+	d.noteWritten(at.AtMs, TorrentSubject(torrent.InfoHash))
 	d.unlist(model.Unlisting{InfoHash: torrent.InfoHash, Deleted: true, AtMs: at.AtMs})
 }

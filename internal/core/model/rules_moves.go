@@ -8,6 +8,9 @@ const (
 	// LoadsStartAfresh drops the peers of earlier imports when a site begins to load.
 	LoadsStartAfresh = Rule(Level5)
 
+	// ImportsInOrder refuses the rest of an import whose rows a later write has changed.
+	ImportsInOrder = Rule(Level5)
+
 	// SurplusByServedTime keeps a salvage's surplus until the torrent shards have dropped the counters behind it.
 	SurplusByServedTime = Rule(Level5)
 

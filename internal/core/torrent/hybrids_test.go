@@ -254,7 +254,7 @@ func TestUndoingAnUndoGivesAHybridItsTurnBack(t *testing.T) {
 	r.pass(1000)
 	_, err := directory.ImportWhole(r, directory.Act{ID: 1 << 20}, &directory.Rows{
 		Torrents: []directory.TorrentRow{{InfoHash: r.first, V2Hash: &r.second, Size: 1000, PieceLength: 10}},
-	}, false)
+	}, false, &r.policy)
 	r.must(err)
 	r.report(0, r.first, r.second)
 	for undone := uint64(1); undone <= 4; undone++ {
