@@ -60,6 +60,9 @@ type OutboxWatch struct {
 	policy  func() model.Policy
 	started time.Time
 
+	// NowMs tells the time that replies state. The default is the system clock.
+	NowMs func() int64
+
 	mu         sync.Mutex
 	watermarks *pipeline.Watermarks // on the scale of sinceStartMs
 	probes     map[fsm.Group]*probe
@@ -91,7 +94,7 @@ func (p *probe) silent() bool {
 func NewOutboxWatch(caller fsm.Caller, layout fsm.ShardMap, policy func() model.Policy) *OutboxWatch {
 	return &OutboxWatch{
 		caller: caller, layout: layout, policy: policy, started: time.Now(), readAt: time.Now(),
-		watermarks: pipeline.NewWatermarks(layout()), probes: map[fsm.Group]*probe{},
+		watermarks: pipeline.NewWatermarks(layout()), probes: map[fsm.Group]*probe{}, NowMs: func() int64 { return time.Now().UnixMilli() },
 	}
 }
 
@@ -224,6 +227,7 @@ func (l lag) late() bool { return l.behind || l.sourceDown }
 func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	unixMs := w.NowMs()
 	w.readAt = time.Now()
 	nowMs := w.sinceStartMs(w.readAt)
 	neededMs, throughMs := max(1, w.sinceStartMs(began.Add(-totalsAgeMax))), nowMs
@@ -245,7 +249,7 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 		l.destinationDown = w.probe(destination).silent()
 	}
 	if throughMs > 0 {
-		l.throughMs = w.readAt.UnixMilli() - (nowMs - throughMs) - 1
+		l.throughMs = unixMs - (nowMs - throughMs) - 1
 	}
 	return l
 }

@@ -190,3 +190,16 @@ func TestAnIdleWatchAsksLittleAndNothingBelowItsLevel(t *testing.T) {
 		})
 	}
 }
+
+func TestTheStatedTimeIsTheTrustedClocks(t *testing.T) {
+	watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+		watch.NowMs = func() int64 { return time.Now().Add(-time.Hour).UnixMilli() }
+		time.Sleep(10 * time.Second)
+		shards.set(func() { shards.down = watchedLayout.TorrentGroups()[0] })
+		downMs := watch.NowMs()
+		time.Sleep(time.Minute)
+		if got, _, err := timedRead(watch); err != nil || got.ThroughMs > downMs || got.ThroughMs < downMs-1500 {
+			t.Errorf("got %+v, %v; the shard went down at %d", got, err, downMs)
+		}
+	})
+}

@@ -74,6 +74,8 @@ type Config struct {
 	Layout      fsm.ShardMap
 	// Admission, if set, says whose announces a shard has memory for. It must not block.
 	Admission func(fsm.Group) model.Admission
+	// NowMs tells the time to compare with the logs' stamps. The default is the system clock.
+	NowMs func() int64
 	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.
 	Latest  *announcelog.Log
 	Logger  *slog.Logger          // nil for the default
@@ -86,6 +88,7 @@ type Server struct {
 	cluster   Cluster
 	layout    fsm.ShardMap
 	logger    *slog.Logger
+	nowMs     func() int64
 	admission func(fsm.Group) model.Admission // or nil
 
 	ports
@@ -118,6 +121,9 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	}
 	if s.latest = config.Latest; s.latest == nil {
 		s.latest = announcelog.New()
+	}
+	if s.nowMs = config.NowMs; s.nowMs == nil {
+		s.nowMs = func() int64 { return time.Now().UnixMilli() }
 	}
 	if s.logger == nil {
 		s.logger = slog.Default()

@@ -178,7 +178,7 @@ func (r *request) proceed() {
 	if r.announce.Admission = model.AdmitEveryone; s.admission != nil && s.fresh.takesAdmission.Load() {
 		r.announce.Admission = s.admission(group)
 	}
-	if former := s.directory.HandOver(&r.announce, r.exchange.Arrived.UnixMilli()); former != nil {
+	if former := s.directory.HandOver(&r.announce, s.nowMs()); former != nil {
 		go r.moveAndSubmit(former, group)
 		return
 	}

@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -58,7 +57,7 @@ func (c shardCollector) Collect(metrics chan<- prometheus.Metric) {
 		paused = 1
 	}
 	for _, m := range c.directory.Hosts() {
-		if m.Live(&policy, time.Now().UnixMilli()) {
+		if m.Live(&policy, c.cluster.NowMs()) {
 			live++
 		}
 	}

@@ -51,7 +51,7 @@ func (c *staffCollector) Collect(metrics chan<- prometheus.Metric) {
 	metrics <- prometheus.MustNewConstMetric(webhooksDescription, prometheus.GaugeValue, float64(len(failing)))
 	var nextMs int64
 	for _, token := range c.directory.Credentials(directory.HolderSite) {
-		if token.ExpiresAtMs > time.Now().UnixMilli() && (nextMs == 0 || token.ExpiresAtMs < nextMs) {
+		if token.ExpiresAtMs > c.cluster.NowMs() && (nextMs == 0 || token.ExpiresAtMs < nextMs) {
 			nextMs = token.ExpiresAtMs
 		}
 	}

@@ -74,7 +74,7 @@ func (n *node) planAudits(
 	period := func() time.Duration { return time.Duration(periodMs(new(n.directory.Policy()))) * time.Millisecond }
 	n.whileLeading(ctx, fsm.Directory, name, period, func() error {
 		planner.Layout = n.layout()
-		_, err := run(&planner, time.Now().UnixMilli())
+		_, err := run(&planner, n.cluster.NowMs())
 		return err
 	})
 }
