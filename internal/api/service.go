@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -73,7 +72,7 @@ type Config struct {
 	Outboxes *OutboxWatch
 	// BudgetBytes is this node's memory budget, or zero if it has none.
 	BudgetBytes int64
-	// NowMs tells the time. The default is the system clock.
+	// NowMs tells the time by which the logs are stamped. It has no default, since this machine's clock may be wrong.
 	NowMs func() int64
 }
 
@@ -96,9 +95,6 @@ type Service struct {
 
 // New returns a Service. Call Run too.
 func New(config Config) *Service {
-	if config.NowMs == nil {
-		config.NowMs = func() int64 { return time.Now().UnixMilli() }
-	}
 	if config.NoteConsumer == nil {
 		config.NoteConsumer = func(string, int64) {}
 	}

@@ -41,11 +41,14 @@ func (n *node) newService(token string) *api.Service {
 	}, []string{"stream"})
 	consumers.WithLabelValues(api.StreamFeed).Set(0)
 	n.metrics.MustRegister(backedUp, consumers, n.backupLag())
+	outboxes := api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy)
+	outboxes.NowMs = n.cluster.NowMs
 	return api.New(api.Config{
 		Cluster: n.cluster, Routine: n.cluster.Routine(), Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
 		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
 		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
-		Outboxes:     api.NewOutboxWatch(n.cluster, n.layout, n.directory.Policy),
+		Outboxes:     outboxes,
+		NowMs:        n.cluster.NowMs,
 		AskNodes:     n.asker(topicAnnounces),
 		AskFrontEnds: n.asker(topicFrontEnds),
 		AskToCatchUp: n.asker(topicCatchUp),
@@ -92,7 +95,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	if err != nil {
 		return nil, err
 	}
-	ports.Layout, ports.Latest, ports.Admission = n.layout, n.announces, n.cluster.Admission
+	ports.Layout, ports.Latest, ports.Admission, ports.NowMs = n.layout, n.announces, n.cluster.Admission, n.cluster.NowMs
 	announces, err := frontend.Start(ports, n.directory, n.cluster)
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)

@@ -8,6 +8,6 @@
 
 **Fix.** The API, the console, the audit planner, the hand-over of hybrids and the metrics use the trusted clock, with which entries are stamped.
 
-**Test.** `TestOnlyTheTrustedClockTellsANodeTheTime`. It reads the source, since a test cannot set one process's clock. The tester's script shows the behaviour.
+**Test.** No test sets one process's clock. So the API's clock has no default, and `TestAWithdrawnSecretOpensNothingAgain` fails if a node gives it none. The tester's script, which preloads a clock, shows the behaviour.
 
 **Cost.** One more reading of the clock for each announce.
