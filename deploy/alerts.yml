@@ -44,6 +44,13 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'The continuous backup is over a minute behind. Check the follower and its folder or bucket.'}
 
+      # With several followers, a sound one keeps the alert above quiet. A place that was given up fires this for a day.
+      - alert: LanternholdBackupPlaceBehind
+        expr: min by (place) (lanternhold_backup_place_lag_seconds) > 60
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: 'The continuous backup at {{ $labels.place }} is behind. Check its follower.'}
+
       - alert: LanternholdCertificateExpiring
         expr: (lanternhold_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
         for: 1h

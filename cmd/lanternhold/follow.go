@@ -77,7 +77,7 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	defer cluster.Close()
 	cluster.RetryTimeout = 0
 	follower := continuous.Follower{
-		Source: continuous.API{Client: cluster}, Store: store, Recipients: recipients, SigningKey: signingKey,
+		Source: &continuous.API{Client: cluster, Place: c.Dest}, Store: store, Recipients: recipients, SigningKey: signingKey,
 		Every: segmentEvery, Retention: retentionDefault, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if c.Retention != nil {

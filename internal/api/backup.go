@@ -26,6 +26,7 @@ const (
 // Followed is the part of a cluster.Node that a continuous backup reads.
 type Followed interface {
 	Logs(request *cluster.LogRequest) (*cluster.Logs, error)
+	TrustsDirectoryForLogs() bool
 	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
 	HistoryBetween(group fsm.Group, after, through uint64, packed io.Writer) error
 }
@@ -34,15 +35,17 @@ type Followed interface {
 type Followers struct {
 	cluster     Followed
 	logs, parts chan struct{}
+	places      places
 }
 
 // NewFollowers returns the Followers of a node.
 func NewFollowers(cluster Followed) *Followers {
-	return &Followers{cluster, make(chan struct{}, followerRepliesMax), make(chan struct{}, followerRepliesMax)}
+	return &Followers{cluster: cluster, logs: make(chan struct{}, followerRepliesMax), parts: make(chan struct{}, followerRepliesMax)}
 }
 
 type logRequest struct {
 	After string `query:"after" required:"" help:"Where the follower is in each group's log."`
+	Place string `query:"place" help:"Its folder or bucket, for the metrics."`
 }
 
 // GroupRequest names a group of the cluster that a backup follows.
@@ -64,14 +67,15 @@ var (
 			if encoded, err := base64.RawURLEncoding.DecodeString(r.After); err != nil || codec.Decode(encoded, &request) != nil {
 				return nil, invalid("after", "is not a follower's position")
 			}
-			return c.streamed(c.Followers.logs, func(w io.Writer) error {
+			return c.whileLeased(c.streamed(c.Followers.logs, func(w io.Writer) error {
+				c.Followers.places.note(r.Place, request.StoredMs, c.NowMs())
 				logs, err := c.Followers.cluster.Logs(&request)
 				if err != nil {
 					return err
 				}
 				return disk.WriteRecord(w, codec.Encode(logs))
-			}), nil
-		}, replies(typeBinary))
+			})), nil
+		}, offline, replies(typeBinary))
 
 	backupSnapshot = operation("backup.snapshot", "GET /v1/backup/snapshot", ScopeBackup, "For backup --follow: one group's state.",
 		func(c call, r *GroupRequest) (http.Handler, error) {
@@ -93,6 +97,19 @@ var (
 			return c.streamedPart(func(w io.Writer) error { return c.Followers.cluster.HistoryBetween(group, r.After, r.Through, w) }, err)
 		}, replies(typeBinary))
 )
+
+// whileLeased limits an offline route to the time for which the directory's copy is trusted. After that its token is checked with a quorum.
+func (s *Service) whileLeased(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if token, _ := bearerOf(r); !s.Followers.cluster.TrustsDirectoryForLogs() {
+			if _, err := s.Authenticate(token, false); err != nil {
+				(&handler{Service: s}).fail(w, r, err)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
 
 func (s *Service) followedGroup(r *GroupRequest) (fsm.Group, error) {
 	groups := s.Layout().Groups()

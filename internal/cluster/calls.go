@@ -49,7 +49,11 @@ func (n *Node) Query(group fsm.Group, query []byte) ([]byte, error) {
 // Barrier returns once this node's copy of a group holds everything that was
 // committed before the call. Every node has the roster and the directory.
 func (n *Node) Barrier(group fsm.Group) error {
+	began := time.Now()
 	_, err := n.engine.Load().call(group, replica.Barrier, nil)
+	if err == nil && group == fsm.Directory {
+		n.directoryReadAt.Store(new(began))
+	}
 	return err
 }
 

@@ -90,6 +90,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e.tasks.Go(e.loop)
 	e.tasks.Go(e.awaitUpgrade)
 	e.tasks.Go(e.settleEpoch)
+	e.tasks.Go(e.refillTail)
 	e.tasks.Go(e.tendDisk)
 	e.tasks.Go(e.watchCPU)
 	if store.InMemory {

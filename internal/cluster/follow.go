@@ -73,22 +73,38 @@ func (l *Logs) Code(c *codec.Coder) {
 type tailRequest struct {
 	LogRequest
 	closedMs int64
+	// earlier asks for the entries up to those of After instead. It needs TailsOutlastRestarts.
+	earlier bool
 }
 
 func (r *tailRequest) Code(c *codec.Coder) {
 	r.LogRequest.Code(c)
 	codec.Int(c, &r.closedMs)
+	if codec.Tail(c, r.earlier) {
+		codec.Bool(c, &r.earlier)
+	}
 }
 
 // forNoGroup returns a copy to which groups can be added.
 func (r *tailRequest) forNoGroup() *tailRequest {
-	return &tailRequest{LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: r.StoredMs}, r.closedMs}
+	return &tailRequest{LogRequest: LogRequest{After: map[fsm.Group]fsm.Stamp{}, StoredMs: r.StoredMs}, closedMs: r.closedMs}
 }
 
 type excerpts = codec.List[replica.Excerpt, *replica.Excerpt]
 
 // FollowedToMs returns the last StoredMs that any node has passed on to this one, or zero.
 func (n *Node) FollowedToMs() int64 { return n.followedToMs.Load() }
+
+// followLeaseMore is how much longer than an announce a follower is served by an old copy of the directory. It is
+// chosen to cover one request that waits for the directory in vain, and a round after that.
+const followLeaseMore = 6 * time.Second
+
+// TrustsDirectoryForLogs reports whether this node's copy of the directory is recent enough to admit a follower
+// by itself. Announces are acknowledged for a while without the directory, and those must reach the backup.
+func (n *Node) TrustsDirectoryForLogs() bool {
+	at := n.directoryReadAt.Load()
+	return at != nil && time.Since(*at) < n.config.DirectoryLease+followLeaseMore
+}
 
 func (n *Node) checkFollowable() error {
 	if level := n.Level(); !level.Follows(model.ContinuousBackup) {
@@ -115,7 +131,7 @@ func (n *Node) gatherLogs(request *LogRequest) (*Logs, error) {
 	if err != nil {
 		return nil, err
 	}
-	logs.Excerpts = e.searchTails(&tailRequest{*request, logs.ClosedMs}, &status)
+	logs.Excerpts = e.searchTails(&tailRequest{LogRequest: *request, closedMs: logs.ClosedMs}, &status)
 	e.observe(logs.Reached())
 	if !e.knowsEpoch() || !slices.ContainsFunc(logs.Excerpts, func(x replica.Excerpt) bool { return x.Confirmed }) {
 		return nil, fmt.Errorf("%w: this node reaches no leader", fsm.ErrUnavailable)
@@ -233,9 +249,16 @@ func (e *engine) readTailsOf(holder roster.NodeID, request *tailRequest) excerpt
 	if holder == e.node.self.ID {
 		return e.readTails(request)
 	}
+	found, _ := e.fetchTails(holder, request)
+	return found
+}
+
+// fetchTails also reports whether the other node answered.
+func (e *engine) fetchTails(holder roster.NodeID, request *tailRequest) (excerpts, bool) {
 	answer := make(chan excerpts, 1)
 	var heard noticing
 	go func() {
+		defer close(answer)
 		var found excerpts
 		if e.transferWith(holder, transfer.Request{Purpose: transfer.Tails, Group: fsm.Directory, Note: codec.Encode(request)}, func(conn *transfer.Conn) error {
 			record, err := disk.ReadRecord(io.TeeReader(conn, &heard), nil, LogsBytesMax)
@@ -246,18 +269,17 @@ func (e *engine) readTailsOf(holder roster.NodeID, request *tailRequest) excerpt
 				return err
 			}
 			return codec.Decode(record, &found)
-		}) != nil {
-			found = nil
+		}) == nil {
+			answer <- found
 		}
-		answer <- found
 	}()
 	for {
 		select {
-		case found := <-answer:
-			return found
+		case found, ok := <-answer:
+			return found, ok
 		case <-time.After(holderSilenceMax):
 			if !heard.Swap(false) {
-				return nil
+				return nil, false
 			}
 		}
 	}
@@ -282,6 +304,10 @@ func (e *engine) writeTails(note []byte, w io.Writer) error {
 
 // readTails reads this node's own tail, for the groups that the request names.
 func (e *engine) readTails(wanted *tailRequest) excerpts {
+	if wanted.earlier {
+		found, _ := ask(e, func(h *replica.Host) excerpts { return h.ReadTailThrough(wanted.After) }) // a node that has stopped has nothing
+		return found
+	}
 	if wanted.StoredMs != 0 {
 		e.node.followedToMs.Store(wanted.StoredMs)
 	}

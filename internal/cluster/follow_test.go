@@ -28,8 +28,12 @@ func TestAReaderOfTheLogsGoesOnThroughANodeThatWasRebuilt(t *testing.T) {
 	r := newRig(t).found()
 	l, after := r.startLoad(), map[fsm.Group]fsm.Stamp{}
 	l.advance(50)
-	for _, x := range r.confirmedLogs(0, nil) {
-		after[x.Group] = x.Last()
+	// No reader is known yet, so the rebuilt node will not refill its tail.
+	for _, group := range testLayout.Groups()[1:] {
+		r.await("a barrier", func() bool { return r.node(0).Barrier(group) == nil })
+		x, err := ask(r.node(0).engine.Load(), func(h *replica.Host) replica.Excerpt { return h.ReadTail(group, fsm.Stamp{}) })
+		must(t, err)
+		after[group] = x.Last()
 	}
 	l.advance(50)
 	r.kill(2)
@@ -53,6 +57,35 @@ func TestAReaderOfTheLogsGoesOnThroughANodeThatWasRebuilt(t *testing.T) {
 		excerpts := r.confirmedLogs(0, map[fsm.Group]fsm.Stamp{group: stamp})
 		if got := excerpts[slices.IndexFunc(excerpts, func(x replica.Excerpt) bool { return x.Group == group })].Finding; got != want {
 			t.Errorf("after %+v it finds %v in place of %v", stamp, got, want)
+		}
+	}
+}
+
+func TestAReaderOfTheLogsGoesOnAfterARollingRestartInItsAbsence(t *testing.T) {
+	t.Parallel()
+	r := newRig(t).found()
+	after := map[fsm.Group]fsm.Stamp{}
+	for i := range 3 {
+		for _, x := range r.confirmedLogs(i, nil) {
+			after[x.Group] = x.Last()
+		}
+	}
+	l := r.startLoad()
+	l.advance(50)
+	l.stop()
+	for i := range 3 {
+		// An empty disk makes sure of a snapshot after the reader's place.
+		r.kill(i)
+		r.wipeAndStart(i)
+		r.awaitWhole()
+		r.await("the node's own tail", func() bool {
+			own := r.node(i).engine.Load().readTails(&tailRequest{LogRequest: LogRequest{After: after}})
+			return !slices.ContainsFunc(own, func(x replica.Excerpt) bool { return x.Finding != replica.Continued })
+		})
+	}
+	for _, x := range r.confirmedLogs(0, after) {
+		if x.Finding != replica.Continued || x.After != after[x.Group] || x.Last().Index != x.After.Index+uint64(len(x.Entries)) {
+			t.Errorf("%v: it finds %v, with %d entries from %v to %v", x.Group, x.Finding, len(x.Entries), x.After, x.Last())
 		}
 	}
 }

@@ -50,6 +50,8 @@ type Node struct {
 	engine    atomic.Pointer[engine] // replaced when a damaged archive is, and after a full disk
 	// diskRetries counts the recent returns to a disk that had been full.
 	diskRetries atomic.Int32
+	// directoryReadAt is when the last Barrier on the directory began that has passed.
+	directoryReadAt atomic.Pointer[time.Time]
 	// snapshotAsked is set by SnapshotDirectorySoon, and outlasts an engine.
 	snapshotAsked atomic.Bool
 	followedToMs  atomic.Int64

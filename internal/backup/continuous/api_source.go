@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"strings"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -26,11 +28,21 @@ const (
 )
 
 // API is the Source that a cluster's API port offers. Its client should have no RetryTimeout, since the follower retries.
-type API struct{ *client.Client }
+type API struct {
+	*client.Client
+	// Place names the backup in the cluster's metrics.
+	Place string
+
+	// level is that of the last Logs.
+	level model.Level
+}
 
 // Logs implements Source.
-func (a API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *cluster.Logs, err error) {
+func (a *API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *cluster.Logs, err error) {
 	query := "?after=" + base64.RawURLEncoding.EncodeToString(codec.Encode(request))
+	if a.level.Follows(model.LagByPlace) {
+		query += "&place=" + url.QueryEscape(a.Place)
+	}
 	err = a.Stream(client.Hurried(ctx, logsSilenceMax), http.MethodGet, "/v1/backup/log"+query, "", nil, func(r io.Reader) error {
 		record, err := disk.ReadRecord(r, nil, cluster.LogsBytesMax)
 		logs = new(cluster.Logs)
@@ -41,12 +53,14 @@ func (a API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *clust
 		err = finalError{err}
 	} else if err != nil {
 		err = errors.New(strings.ReplaceAll(err.Error(), query, "")) // it is long, and tells a reader nothing
+	} else {
+		a.level = logs.Level
 	}
 	return logs, err
 }
 
 // State implements Source.
-func (a API) State(ctx context.Context, epoch uint64, group fsm.Group, packed io.Writer) (last fsm.Stamp, err error) {
+func (a *API) State(ctx context.Context, epoch uint64, group fsm.Group, packed io.Writer) (last fsm.Stamp, err error) {
 	err = a.copyPart(ctx, fmt.Sprintf("/v1/backup/snapshot?epoch=%x&group=%v", epoch, group), packed, func(r io.Reader) (err error) {
 		last, err = cluster.ReadStamp(r)
 		return err
@@ -55,13 +69,13 @@ func (a API) State(ctx context.Context, epoch uint64, group fsm.Group, packed io
 }
 
 // History implements Source.
-func (a API) History(ctx context.Context, epoch uint64, group fsm.Group, after, through uint64, packed io.Writer) error {
+func (a *API) History(ctx context.Context, epoch uint64, group fsm.Group, after, through uint64, packed io.Writer) error {
 	path := fmt.Sprintf("/v1/backup/history?epoch=%x&group=%v&after=%d&through=%d", epoch, group, after, through)
 	return a.copyPart(ctx, path, packed, func(io.Reader) error { return nil })
 }
 
 // copyPart passes a reply on, and checks it against its checksum on the way. Once a node has begun, no other is tried.
-func (a API) copyPart(ctx context.Context, path string, packed io.Writer, readStart func(io.Reader) error) error {
+func (a *API) copyPart(ctx context.Context, path string, packed io.Writer, readStart func(io.Reader) error) error {
 	var broken error
 	err := a.Stream(client.Waiting(ctx, partWaitMax), http.MethodGet, path, "", nil, func(body io.Reader) error {
 		broken = disk.Unpack(io.TeeReader(body, packed), func(r io.Reader) error {

@@ -168,10 +168,7 @@ func (h *Host) ReadTail(group fsm.Group, after fsm.Stamp) Excerpt {
 	if h.layout.SplitOf(group) > 0 {
 		after = cmp.Or(after, ChildStart()) // the reader has not heard of it yet
 	}
-	last, kept := g.replica.handedStamp(), h.tail.groups[group]
-	if kept == nil || kept.last() != last {
-		kept = &groupTail{base: last}
-	}
+	last, kept := g.replica.handedStamp(), h.keptOf(g.replica)
 	skipped := int(after.Index - kept.base.Index)
 	x := Excerpt{Group: group, After: last, Reached: g.replica.handed.Causal}
 	switch {

@@ -1,0 +1,51 @@
+package api_test
+
+import (
+	"encoding/base64"
+	"maps"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// emptyLogs is a node whose shards have their leaders.
+type emptyLogs struct {
+	api.Followed
+	leaseEnded atomic.Bool
+}
+
+func (*emptyLogs) Logs(*cluster.LogRequest) (*cluster.Logs, error) { return new(cluster.Logs), nil }
+func (e *emptyLogs) TrustsDirectoryForLogs() bool                  { return !e.leaseEnded.Load() }
+
+func logsRoute(storedMs int64) string {
+	return "GET /v1/backup/log?after=" + base64.RawURLEncoding.EncodeToString(codec.Encode(&cluster.LogRequest{StoredMs: storedMs}))
+}
+
+func TestAFollowerIsServedWithoutTheDirectoryOnlyUntilTheLeaseEnds(t *testing.T) {
+	s, node := start(t), new(emptyLogs)
+	s.Service.Followers = api.NewFollowers(node)
+	s.CutOff.Store(true)
+	s.want(logsRoute(0), "", http.StatusOK, "")
+	s.wantAs("unknown", logsRoute(0), "", http.StatusServiceUnavailable, "")
+	node.leaseEnded.Store(true)
+	s.want(logsRoute(0), "", http.StatusServiceUnavailable, "")
+	s.CutOff.Store(false)
+	s.want(logsRoute(0), "", http.StatusOK, "")
+}
+
+func TestEachPlaceOfABackupHasItsOwnLag(t *testing.T) {
+	s := start(t)
+	followers, nowMs := api.NewFollowers(new(emptyLogs)), s.Engine.NowMs()
+	s.Service.Followers = followers
+	for _, route := range []string{logsRoute(5) + "&place=a", logsRoute(7) + "&place=b", logsRoute(0) + "&place=a", logsRoute(0) + "&place=new", logsRoute(9)} {
+		s.want(route, "", http.StatusOK, "")
+	}
+	if got := followers.StoredMs(nowMs); !maps.Equal(got, map[string]int64{"a": 5, "b": 7, "new": nowMs}) || len(followers.StoredMs(nowMs+2*model.DayMs)) > 0 {
+		t.Errorf("got %v", got)
+	}
+}
