@@ -149,6 +149,8 @@ type Trial struct {
 	Member, Torrent int32
 	// Joined ends before the claim was sent.
 	Joined Span
+	// JoinRetried is set if a join was sent more than once, which a silent stay under a reused peer id does too.
+	JoinRetried bool
 	// Claimed covers the claim and the download that backs it. In a swarm with other claims it begins with the session.
 	Claimed Span
 	// Reported covers the reports that complete the witness's session, from their first sending until their acknowledgement.

@@ -97,7 +97,7 @@ func (f *fleet) session(ctx context.Context, host int, t task, swarm *auditedSwa
 	middle := step()
 	step()
 	trial := record.Trial{Member: swarm.owner.Member, Torrent: swarm.torrent, Witness: assignedLate, Shared: true}
-	trial.Joined, _ = f.postJoin(host, swarm.torrent, assigned)
+	trial.Joined = f.postJoin(host, swarm.torrent, assigned)
 	report(2, middle, step(), true)
 	swarm.send(outsideBytes)
 	claimed, ok := swarm.claim()

@@ -126,8 +126,13 @@ func (t *trial) open() bool {
 }
 
 func (t *trial) join() (joined bool) {
-	t.Joined, joined = t.postJoin(t.machine, t.Torrent, "")
-	t.began = t.Joined.From
+	call, attempts := t.eventCall(t.machine, t.Torrent, "witness_join", t.joinFields(t.machine)), 0
+	t.began = record.Now()
+	_, joined = t.insist(func(node int) record.Attempt {
+		attempts++
+		return t.client.API(node, call)
+	})
+	t.Joined, t.JoinRetried = record.Span{From: t.began, To: record.Now()}, t.JoinRetried || attempts > 1
 	return joined
 }
 
@@ -201,17 +206,24 @@ func (t *trial) postReport(seq int, from, to record.Time, final bool) {
 		client.Hex(client.PeerID(t.seeder.Peer)), t.ip, t.seeder.Port, received, wantedMs, unchokedMs))
 }
 
-func (w *Workload) postEvent(machine int, torrent int32, kind, fields string) bool {
+func (w *Workload) eventCall(machine int, torrent int32, kind, fields string) client.Call {
 	line := fmt.Appendf(nil, `{"type":%q,"witness":"w%d","info_hash":%q,%s}`+"\n", kind, machine, client.Hex(client.InfoHash(torrent)), fields)
-	_, ok := w.call(client.Call{Token: w.witnesses[machine], Path: "/v1/witness/events", Body: line})
+	return client.Call{Token: w.witnesses[machine], Path: "/v1/witness/events", Body: line}
+}
+
+func (w *Workload) postEvent(machine int, torrent int32, kind, fields string) bool {
+	_, ok := w.call(w.eventCall(machine, torrent, kind, fields))
 	return ok
 }
 
-func (w *Workload) postJoin(machine int, torrent int32, moreFields string) (record.Span, bool) {
+func (w *Workload) joinFields(machine int) string {
+	return fmt.Sprintf(`"peer_id":%q,"ip":"192.0.2.%d","port":6881`, client.Hex(client.PeerID(w.lastPeer.Add(1))), 1+machine)
+}
+
+func (w *Workload) postJoin(machine int, torrent int32, moreFields string) record.Span {
 	from := record.Now()
-	ok := w.postEvent(machine, torrent, "witness_join", fmt.Sprintf(`"peer_id":%q,"ip":"192.0.2.%d","port":6881%s`,
-		client.Hex(client.PeerID(w.lastPeer.Add(1))), 1+machine, moreFields))
-	return record.Span{From: from, To: record.Now()}, ok
+	w.postEvent(machine, torrent, "witness_join", w.joinFields(machine)+moreFields)
+	return record.Span{From: from, To: record.Now()}
 }
 
 // awaitVerdict waits for one on the torrent whose window began after a time.

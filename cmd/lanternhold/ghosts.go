@@ -24,17 +24,17 @@ func (c *ghostsCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	})
 }
 
-// decideHidden names the torrents if the user has not, so that a late attempt cannot reach a later case.
+// decideHidden names the torrents and their amounts if the user has not, so that a late attempt cannot reach a later case.
 func decideHidden(op *api.Operation[api.HiddenDecision, api.HiddenDownloadList], decision *api.HiddenDecision) action {
 	return func(ctx context.Context, c *client.Client) ([]byte, error) {
-		if len(decision.Torrents) == 0 {
+		if len(decision.Torrents)+len(decision.UpTo) == 0 {
 			list, err := api.HiddenDownloads.Call(ctx, c, &decision.MemberRef)
 			if err != nil {
 				return nil, err
 			}
 			for _, k := range list.Downloads {
 				if k.Undecided() {
-					decision.Torrents = append(decision.Torrents, k.InfoHash)
+					decision.Torrents, decision.UpTo = append(decision.Torrents, k.InfoHash), append(decision.UpTo, k.Total())
 				}
 			}
 		}

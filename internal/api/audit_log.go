@@ -81,7 +81,7 @@ func (s *Service) withChanges(log directory.LogPage) (LogPage, error) {
 }
 
 // needRule refuses a request until the cluster follows a rule.
-func (s *Service) needRule(rule model.Rule) error { //nolint:unparam // different rules have one level
+func (s *Service) needRule(rule model.Rule) error {
 	if new(s.Directory.Policy()).Follows(rule) {
 		return nil
 	}

@@ -237,7 +237,7 @@ func ringsCase(group []*party) Case {
 func membersCase(a *ledger.Party, policy *model.Policy) Case {
 	group := []*party{partyOf(a)}
 	summary := caseOf(group)
-	summary.Reason, summary.Seen = withConcerns([]string{a.Reason(policy)}, group), seenOf(a)
+	summary.Reason, summary.Seen = withConcerns([]string{a.Reason(policy)}, group), seenOf(a, policy)
 	return summary
 }
 
@@ -312,11 +312,15 @@ type Dossier struct {
 }
 
 func dossierOf(a *ledger.Party, policy *model.Policy) Dossier {
-	return Dossier{totalsOf(&a.Account), a.Withheld(), membersCase(a, policy).Reason, a.Evidence(policy), a.Partners(), seenOf(a), a.Concerns}
+	return Dossier{totalsOf(&a.Account), a.Withheld(), membersCase(a, policy).Reason, a.Evidence(policy), a.Partners(), seenOf(a, policy), a.Concerns}
 }
 
-func seenOf(a *ledger.Party) string {
-	return encodeCursor(new(ledger.SeenOf(&a.Account, a.Concerns...)))
+func seenOf(a *ledger.Party, policy *model.Policy) string {
+	seen := ledger.SeenOf(&a.Account, a.Concerns...)
+	if !policy.Follows(model.NamedReleases) {
+		seen.Judged = 0
+	}
+	return encodeCursor(&seen)
 }
 
 // SharedSwarm is a torrent in which members of a case had bytes held.

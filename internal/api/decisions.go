@@ -61,7 +61,10 @@ var (
 func (c call) staffDecide(r *Decision, kind ledger.StepKind) (DecidedMember, error) {
 	var seen *ledger.Seen
 	if r.Seen != "" {
-		if seen = new(ledger.Seen); decodeCursor(r.Seen, seen) != nil || seen.Concerns != 0 && !c.keepsConcerns() {
+		seen = new(ledger.Seen)
+		malformed := decodeCursor(r.Seen, seen) != nil
+		tooNew := seen.Concerns != 0 && !c.keepsConcerns() || seen.Judged != 0 && c.needRule(model.NamedReleases) != nil
+		if malformed || tooNew {
 			return DecidedMember{}, invalid("seen", "is not from a member's evidence")
 		}
 	}

@@ -110,7 +110,7 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 			}
 			if step.Kind == ledger.StepPardon {
 				settle()
-				for i := export.pardon(step.Unpaid); i < len(withheldThrough); i++ {
+				for i := export.pardon(step.Unpaid.Bytes); i < len(withheldThrough); i++ {
 					withheldThrough[i] = math.MaxInt64 // only another pardon pays it
 				}
 				clear(withheld)

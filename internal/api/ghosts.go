@@ -2,8 +2,10 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -34,6 +36,7 @@ type HiddenDownloadList struct {
 type HiddenDecision struct {
 	MemberRef
 	Torrents []model.InfoHash `json:"torrents" help:"The info hashes to decide on. The command line takes all that are open if you give none."`
+	UpTo     []int64          `json:"up_to,omitempty" help:"For each of torrents, the sum of the charged and open bytes that you read. A charge then takes no more, even if the case has grown."`
 	Reason   string           `json:"reason" required:"" help:"Why. It goes into the audit log."`
 }
 
@@ -78,34 +81,81 @@ func (c call) hiddenDownloadsOf(member model.MemberID) (HiddenDownloadList, erro
 	return c.hiddenDownloads(member)
 }
 
+func (r *HiddenDecision) check() error {
+	switch {
+	case len(r.Torrents) == 0:
+		return invalid("torrents", "must name at least one open hidden download")
+	case len(r.Torrents) > torrent.HiddenDownloadsMax:
+		return invalid("torrents", "may name at most %d", torrent.HiddenDownloadsMax)
+	case len(r.UpTo) > 0 && (len(r.UpTo) != len(r.Torrents) || slices.Min(r.UpTo) < 0):
+		return invalid("up_to", "must have one number of bytes for each of torrents")
+	}
+	return nil
+}
+
+// plan returns the bound of each torrent's charge, and what those add in all. It reports whether any of the cases can be decided.
+func (r *HiddenDecision) plan(cases []canary.Case, charge bool) (upTo []int64, bytes int64, open bool) {
+	byHash := map[model.InfoHash]canary.Case{}
+	for _, k := range cases {
+		byHash[k.InfoHash] = k
+	}
+	for i, hash := range r.Torrents {
+		k := byHash[hash]
+		delete(byHash, hash)
+		if upTo = append(upTo, k.Total()); len(r.UpTo) > 0 {
+			upTo[i] = min(upTo[i], r.UpTo[i])
+		}
+		more := max(0, upTo[i]-k.Charged)
+		bytes, open = model.Add(bytes, more), open || more > 0 || !charge && k.Undecided()
+	}
+	return upTo, bytes, open
+}
+
 // decideHidden logs the decision before any shard has it, so that no charge goes unlogged.
 func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, error) {
 	list, err := c.hiddenDownloadsOf(r.ID)
-	if err := cmp.Or(err, directory.CheckText("reason", r.Reason, 1, directory.ReasonBytesMax), list.failure()); err != nil {
+	if err := cmp.Or(err, directory.CheckText("reason", r.Reason, 1, directory.ReasonBytesMax), list.failure(), r.check()); err != nil {
 		return list, err
 	}
-	if len(r.Torrents) == 0 {
-		return list, invalid("torrents", "must name at least one open hidden download")
-	}
-	open := byGroup[model.InfoHash]{}
-	for _, k := range list.Downloads {
-		chosen := slices.Contains(r.Torrents, k.InfoHash)
-		dismissible := !charge && k.Undecided()
-		if chosen && (k.Open > 0 || dismissible) {
-			open.add(c.Layout().TorrentGroup(k.InfoHash), k.InfoHash)
-		}
-	}
-	if len(open) == 0 && !c.repeated() {
+	upTo, bytes, open := r.plan(list.Downloads, charge)
+	if !open && !c.repeated() {
 		return list, fsm.Refuse(fsm.Conflict, "member %d has no such open hidden download", r.ID)
 	}
-	if err := c.note(); err != nil {
-		return list, err
+	if charge {
+		c.act.Detail = fmt.Sprintf(`{"bytes":%d,%s`, bytes, strings.TrimPrefix(c.act.Detail, "{"))
 	}
-	_, err = each(slices.Sorted(maps.Keys(open)), func(shard fsm.Group) (any, error) {
-		return torrent.DecideHiddenDownloads.Call(c.Cluster, shard, &torrent.HiddenDecision{Member: r.ID, Torrents: open[shard], Charge: charge})
-	})
+	ticket, err := c.noteHidden(r.ID)
 	if err != nil {
 		return list, err
 	}
+	// Every torrent gets the ticket, so that no later attempt reaches a case that has opened since.
+	places := byGroup[int]{}
+	for i, hash := range r.Torrents {
+		places.add(c.Layout().TorrentGroup(hash), i)
+	}
+	_, err = each(slices.Sorted(maps.Keys(places)), func(shard fsm.Group) (any, error) {
+		decision := torrent.HiddenDecision{Member: r.ID, Charge: charge, Ticket: ticket}
+		for _, i := range places[shard] {
+			decision.Torrents, decision.UpTo = append(decision.Torrents, r.Torrents[i]), append(decision.UpTo, upTo[i])
+		}
+		return torrent.DecideHiddenDownloads.Call(c.Cluster, shard, &decision)
+	})
+	if err != nil || !c.who.Can(ScopeRead) && !c.who.Can(ScopeReview) {
+		return HiddenDownloadList{}, err
+	}
 	return c.hiddenDownloads(r.ID)
+}
+
+// noteHidden logs a decision, and returns the ticket that all its attempts share. That is zero below feature level 5.
+func (c call) noteHidden(member model.MemberID) (ticket fsm.Ticket, err error) {
+	if !new(c.Directory.Policy()).Follows(model.ChargesByStaff) {
+		return 0, c.note()
+	}
+	err = c.delegate(c.Layout().MemberGroup(member), func(issued fsm.Ticket) error {
+		if ticket = issued; ticket == 0 {
+			return errBegunEarlier
+		}
+		return nil
+	})
+	return ticket, err
 }

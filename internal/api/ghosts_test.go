@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -110,27 +111,29 @@ func (h *haunted) settle() (k canary.Case, downloaded int64) {
 	return k, h.totals(hauntedGhost).Downloaded
 }
 
+// charge lets the windows pass, and then has staff charge what is open.
+func (h *haunted) charge(upTo ...int64) {
+	h.settle()
+	apitest.Call(h, h.site, api.ChargeHiddenDownloads, api.HiddenDecision{MemberRef: api.MemberRef{ID: hauntedGhost}, Torrents: []model.InfoHash{hauntedHash}, UpTo: upTo, Reason: "r"})
+}
+
 func (h *haunted) totals(id model.MemberID) api.Totals {
 	return apitest.Call(h, h.site, api.GetMember, api.MemberRef{ID: id}).Totals
 }
 
 // The seeder claims a copy in every row, so beside an honest leecher it is an inflater.
-func TestWhatCanariesChargeUnasked(t *testing.T) {
+// These announces echo no tracker id, so none is proven to follow a piece, and none denies one.
+func TestWhatCanariesShowStaff(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	const all, half = hauntedBytes, hauntedBytes / 2
-	for _, row := range []struct {
-		name             string
-		pattern          canary.Pattern
-		downloaded, open int64
-		play             func(h *haunted)
-	}{
-		{"frozen left", canary.Denied, all, 0, func(h *haunted) { h.show(0, all) }},
-		{"frozen left and a second connection", canary.Denied, all, 0, func(h *haunted) { h.show(0, half); h.show(half, all) }},
+	wantCases(t, []hauntedCase{
+		{"frozen left", canary.Interrupted, 0, all, func(h *haunted) { h.show(0, all) }},
+		{"frozen left and a second connection", canary.Interrupted, 0, all, func(h *haunted) { h.show(0, half); h.show(half, all) }},
 		{"a web seed and a lost tracker", canary.Interrupted, 0, all, func(h *haunted) { h.show(0, all); h.silent = true }},
-		{"an early stopped", canary.Denied, half, 0, func(h *haunted) { h.announce(h.ghost, model.EventStopped); h.show(0, half); h.silent = true }},
-		{"a smaller gap", canary.Denied, half, 0, func(h *haunted) { h.show(0, all); h.seeder.Uploaded = half }},
-		{"one machine sees more", canary.Denied, half, 0, func(h *haunted) { h.show(0, half); h.call("10.0.0.2", half, all, h.canaries[0]) }},
-		{"a split of the shard", canary.Denied, all, 0, func(h *haunted) {
+		{"an early stopped", canary.Interrupted, 0, half, func(h *haunted) { h.announce(h.ghost, model.EventStopped); h.show(0, half); h.silent = true }},
+		{"a smaller gap", canary.Interrupted, 0, half, func(h *haunted) { h.show(0, all); h.seeder.Uploaded = half }},
+		{"one machine sees more", canary.Interrupted, 0, half, func(h *haunted) { h.show(0, half); h.call("10.0.0.2", half, all, h.canaries[0]) }},
+		{"a split of the shard", canary.Interrupted, 0, all, func(h *haunted) {
 			for before := h.site.Engine.Layout().TorrentGroup(h.ghost.InfoHash); h.site.Engine.Layout().TorrentGroup(h.ghost.InfoHash) == before; {
 				h.check(h.site.Engine.Split())
 			}
@@ -158,7 +161,7 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 		{"an idle seeder at the address", canary.SharedAddress, 0, all, func(h *haunted) { h.seeder.Addr = netip.MustParseAddrPort("10.0.0.2:2"); h.show(0, all) }},
 		{"a leaked list", canary.Leaked, 0, all, func(h *haunted) { h.call("10.9.9.9", 0, all, h.canaries...) }},
 		{"a stranger that tried the ports", canary.Unseen, 0, 0, func(h *haunted) { h.call("10.9.9.9", 0, all, append(h.canaries, h.wrongPort())...) }},
-		{"a tracker that only observes", canary.Denied, 0, all, func(h *haunted) {
+		{"a tracker that only observes", canary.Interrupted, 0, all, func(h *haunted) {
 			apitest.Call(h, h.site, api.ChangePolicy, api.PolicyChange{Enforcement: new(model.EnforceObserve)})
 			h.show(0, all)
 		}},
@@ -166,7 +169,41 @@ func TestWhatCanariesChargeUnasked(t *testing.T) {
 			h.show(0, all)
 			apitest.Call(h, h.site, api.RevokeHost, api.HostRevocation{HostRef: api.HostRef{ID: model.HostID(h.canaries[0].Addr().As4()[3])}, Reason: "lies"})
 		}},
-	} {
+	})
+}
+
+func TestAPieceIsSeenOnceFromAnyAddress(t *testing.T) {
+	const all, half = hauntedBytes, hauntedBytes / 2
+	wantCases(t, []hauntedCase{
+		{"a move and a return", "", all, 0, func(h *haunted) {
+			h.show(0, half/2)
+			h.call("10.9.9.9", half/2, half, h.canaries...)
+			h.show(half, all)
+			h.ghost.Downloaded, h.ghost.Left, h.seeder.Uploaded = all, 0, 2*all
+		}},
+		{"moves between two other addresses", "", all, 0, func(h *haunted) {
+			h.call("10.9.9.9", 0, half/2, h.canaries...)
+			h.call("10.9.9.8", half/2, half, h.canaries...)
+			h.call("10.9.9.9", half, all, h.canaries...)
+			h.ghost.Downloaded, h.ghost.Left, h.seeder.Uploaded = all, 0, 2*all
+		}},
+		{"a leaked list beside an honest download", canary.Leaked, all, all, func(h *haunted) {
+			h.show(0, all)
+			h.call("10.9.9.9", 0, all, h.canaries...)
+			h.ghost.Downloaded, h.ghost.Left, h.seeder.Uploaded = all, 0, 3*all
+		}},
+	})
+}
+
+type hauntedCase struct {
+	name             string
+	pattern          canary.Pattern
+	downloaded, open int64
+	play             func(h *haunted)
+}
+
+func wantCases(t *testing.T, rows []hauntedCase) {
+	for _, row := range rows {
 		t.Run(row.name, func(t *testing.T) {
 			t.Parallel()
 			h := haunt(t)
@@ -187,6 +224,7 @@ func TestAChargedDownloadThatIsReportedLaterCountsOnce(t *testing.T) {
 	h := haunt(t)
 	h.show(0, hauntedBytes)
 	h.seeder.Uploaded = 2 * hauntedBytes
+	h.charge()
 	if _, downloaded := h.settle(); downloaded != hauntedBytes {
 		t.Fatalf("charged %d", downloaded)
 	}
@@ -201,6 +239,7 @@ func TestAHiddenFreeleechDownloadCostsNothing(t *testing.T) {
 	h.feed(trace.Line{Type: trace.TypeTorrent, Torrent: trace.Torrent{InfoHash: hauntedHash, Size: hauntedBytes, PieceLength: 1 << 20, Freeleech: true}})
 	h.announce(h.ghost, model.EventNone)
 	h.show(0, hauntedBytes)
+	h.charge()
 	if _, downloaded := h.settle(); downloaded != hauntedBytes || h.totals(hauntedGhost).Charged != 0 {
 		t.Errorf("the leecher has %+v", h.totals(hauntedGhost))
 	}
@@ -275,6 +314,61 @@ func TestAChargeWhoseNodeDiesIsMadeAndLoggedOnceByItsRetry(t *testing.T) {
 			if log := apitest.Call(t, h.site, api.AuditLog, api.LogListing{}); got.status != http.StatusOK || downloaded != hauntedBytes/2 || log.Length != 3+1 {
 				t.Fatalf("stopped after %d calls: %+v, charged %d, logged %+v", before, got, downloaded, log)
 			}
+		}
+	}
+}
+
+func TestAChargeTakesNoMoreThanStaffWereShown(t *testing.T) {
+	const shown = hauntedBytes / 4
+	h := haunt(t)
+	h.show(0, hauntedBytes)
+	h.charge(shown)
+	k, downloaded := h.settle()
+	log := apitest.Call(t, h.site, api.AuditLog, api.LogListing{})
+	if downloaded != shown || k.Open != hauntedBytes-shown || k.Ordered || !strings.Contains(log.Entries[len(log.Entries)-1].Detail, `"bytes":268435456`) {
+		t.Errorf("charged %d with %+v, and logged %+v", downloaded, k, log.Entries)
+	}
+}
+
+func TestALateAttemptAtAChargeLeavesAGrownCaseAlone(t *testing.T) {
+	h, charge := haunt(t), write{"POST /v1/members/2/hidden-downloads/charge", `{"reason":"r","torrents":["` + hauntedHash.String() + `"]}`}
+	for _, seen := range []int64{hauntedBytes / 2, hauntedBytes} {
+		h.show(seen-hauntedBytes/2, seen)
+		h.settle()
+		got := charge.sendTo(h.site.Service.Server(http.NotFoundHandler()).Handler)
+		if k, downloaded := h.settle(); got.status != http.StatusOK || downloaded != hauntedBytes/2 || k.Total() != seen {
+			t.Fatalf("with %d seen: %+v, and %d charged with %+v", seen, got, downloaded, k)
+		}
+	}
+}
+
+// The member reports the ordered bytes before the window charges them, and crashes later.
+func TestAnOrderChargesNoLaterDownload(t *testing.T) {
+	h := haunt(t)
+	h.show(0, hauntedBytes/2)
+	h.charge()
+	h.ghost.Downloaded, h.ghost.Left = hauntedBytes/2, hauntedBytes/2
+	h.announce(h.ghost, model.EventNone)
+	h.show(hauntedBytes/2, hauntedBytes)
+	if k, downloaded := h.settle(); downloaded != hauntedBytes/2 {
+		t.Errorf("billed %d with %+v", downloaded, k)
+	}
+}
+
+func TestAChargeLeavesTheNextRunsDownloadAlone(t *testing.T) {
+	const half = hauntedBytes / 2
+	for _, lacks := range []int64{half, hauntedBytes} { // the crash has kept the pieces, or lost them
+		h := haunt(t)
+		h.show(0, half)
+		h.seeder.Uploaded, h.silent = half, true
+		h.charge()
+		h.settle()
+		h.ghost.PeerID[1], h.ghost.Left = 1, lacks
+		h.announce(h.ghost, model.EventStarted)
+		h.pass(60_000)
+		h.ghost.Downloaded, h.ghost.Left, h.seeder.Uploaded, h.silent = lacks, 0, half+lacks, false
+		if k, downloaded := h.settle(); downloaded != half+lacks || k.Open != 0 {
+			t.Errorf("after a second run of %d bytes, %d are billed with %+v", lacks, downloaded, k)
 		}
 	}
 }

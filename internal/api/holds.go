@@ -112,7 +112,7 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 		forfeited := min(later.Forfeited, row.Recovering)
 		row.Recovering, row.Forfeited, later.Forfeited = row.Recovering-forfeited, row.Forfeited+forfeited, later.Forfeited-forfeited
 	}
-	for i := 0; step.Kind == ledger.StepPardon && step.Unpaid == 0 && i < len(b.rows); i++ {
+	for i := 0; step.Kind == ledger.StepPardon && step.Unpaid.Bytes == 0 && i < len(b.rows); i++ {
 		b.rows[i].Compensated = b.rows[i].Forfeited
 	}
 }

@@ -1,7 +1,9 @@
 package console
 
 import (
+	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -41,7 +43,7 @@ func (v *visit) hiddenDownloads() error {
 	}{list, ref.ID, slices.ContainsFunc(list.Downloads, func(k canary.Case) bool { return k.Undecided() })})
 }
 
-// decideHidden acts on exactly the torrents that are ticked.
+// decideHidden acts on exactly the torrents that are ticked, and on the amounts that their rows showed.
 func (v *visit) decideHidden() error {
 	decision := api.HiddenDecision{Reason: strings.TrimSpace(v.r.PostFormValue("reason"))}
 	if err := v.bind(&decision.MemberRef); err != nil {
@@ -52,16 +54,32 @@ func (v *visit) decideHidden() error {
 		if decision.Torrents[i].UnmarshalText([]byte(text)) != nil {
 			return fsm.Refuse(fsm.Invalid, "torrent: must be an info hash")
 		}
+		shown, err := strconv.ParseInt(v.r.PostFormValue("up_to_"+text), 10, 64)
+		if err != nil {
+			return fsm.Refuse(fsm.Invalid, "The form lacks the amount that it showed. Load the page again.")
+		}
+		decision.UpTo = append(decision.UpTo, shown)
 	}
 	switch action := v.r.PostFormValue("action"); {
 	case len(decision.Torrents) == 0:
 		return fsm.Refuse(fsm.Invalid, "Choose at least one torrent.")
 	case action == "charge":
-		_, err := run(v, api.ChargeHiddenDownloads, &decision)
-		return v.finish("The charge is ordered. Each torrent's next window makes it, and the one after pays the seeders.", err)
+		list, err := run(v, api.ChargeHiddenDownloads, &decision)
+		return v.finish(chargeNotice(&decision, list.Downloads), err)
 	case action == "dismiss":
-		_, err := run(v, api.DismissHiddenDownloads, &decision)
-		return v.finish("Those downloads are dismissed, and will not be charged.", err)
+		list, err := run(v, api.DismissHiddenDownloads, &decision)
+		dismissed := slices.DeleteFunc(list.Downloads, func(k canary.Case) bool { return !k.Dismissed || !slices.Contains(decision.Torrents, k.InfoHash) })
+		return v.finish(fmt.Sprintf("Dismissed %d of %d. What had been charged already stays charged.", len(dismissed), len(decision.Torrents)), err)
 	}
 	return fsm.Refuse(fsm.Invalid, "Choose an action.")
+}
+
+func chargeNotice(decision *api.HiddenDecision, cases []canary.Case) string {
+	var bytes int64
+	for _, k := range cases {
+		if i := slices.Index(decision.Torrents, k.InfoHash); i >= 0 {
+			bytes = model.Add(bytes, min(k.Total(), decision.UpTo[i]))
+		}
+	}
+	return "The charge is ordered, for up to " + model.FormatBytes(bytes) + " in all before multipliers. Each torrent's next window makes it, as far as its seeders still lack backing."
 }

@@ -23,13 +23,15 @@ func TestStaffChargeAGhostLeecherInTheConsole(t *testing.T) {
 	path, csrf := member+"/hidden-downloads", b.signIn(addStaff(t, site, "moderator"))
 	b.want(b.open("/console/ghosts", nil), 200, path)
 	b.want(b.open(member, nil), 200, path)
-	boxes := regexp.MustCompile(`name="torrent" value="(\w+)"`).FindStringSubmatch(b.open(path, nil).text)
+	boxes := regexp.MustCompile(`name="up_to_(\w+)" value="(\d+)"`).FindStringSubmatch(b.open(path, nil).text)
 	if boxes == nil {
 		t.Fatal("there is nothing to tick")
 	}
 	form := url.Values{"csrf": {csrf}, "next": {path}, "action": {"charge"}, "reason": {"no web seed"}}
 	b.want(b.open(path, form), 400, "at least one torrent")
 	form.Set("torrent", boxes[1])
+	b.want(b.open(path, form), 400, "lacks the amount")
+	form.Set("up_to_"+boxes[1], boxes[2])
 	b.want(b.open(path, form), 200, "pill ordered")
 	form.Set("csrf", b.signIn(addStaff(t, site, "viewer")))
 	b.want(b.open(path, form), 403, "may not")

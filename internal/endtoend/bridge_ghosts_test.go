@@ -50,7 +50,21 @@ func TestAGhostLeechersChargeReachesTheSite(t *testing.T) {
 		playing, leave := context.WithCancel(t.Context())
 		var peers sync.WaitGroup
 		peers.Go(func() { _, err = swarm.Play(playing, plan, venue) })
-		b.awaitMember(2, func(m api.Member) bool { return m.Charged > 0 })
+		b.awaitMember(2, func(m api.Member) bool {
+			decision := api.HiddenDecision{MemberRef: api.MemberRef{ID: ghost.ID}, Reason: "It reports nothing."}
+			hidden, err := api.HiddenDownloads.Call(t.Context(), cluster, &decision.MemberRef)
+			must(t, err)
+			for _, k := range hidden.Downloads {
+				if k.Open > 0 && !k.Ordered {
+					decision.Torrents = append(decision.Torrents, k.InfoHash)
+				}
+			}
+			if len(decision.Torrents) > 0 {
+				_, err = api.ChargeHiddenDownloads.Call(t.Context(), cluster, &decision)
+				must(t, err)
+			}
+			return m.Charged > 0
+		})
 		leave()
 		peers.Wait()
 		must(t, err)

@@ -55,7 +55,8 @@ func (b *Book) find(member model.MemberID) *record {
 
 // Place draws canaries for the member that sends a, unless it has some, and reports whether it did.
 // reaches says which machines' addresses the member can dial.
-func (b *Book) Place(fleet *Fleet, a *model.Announce, nowMs int64, reaches func(netip.Addr) bool) bool {
+func (b *Book) Place(fleet *Fleet, a *model.Announce, at Moment, reaches func(netip.Addr) bool) bool {
+	nowMs := at.NowMs
 	i, found := b.position(a.Member)
 	if found || len(b.records) >= RecordsMax {
 		return false
@@ -72,6 +73,9 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, nowMs int64, reaches func(
 	placed := &record{
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
+	}
+	if at.byStaff() {
+		placed.run = run{client: clientOf(a), goal: left}
 	}
 	placed.shared = b.NoteNeighbour(a.Member, a.Addr.Addr())
 	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed
@@ -128,9 +132,17 @@ func (b *Book) ownerOf(posts *[2]post) model.MemberID {
 	return 0
 }
 
-// Hear notes an announce, and the download that it counts. It returns how much of that has been charged already.
-// stale says that a later announce has overtaken it.
-func (b *Book) Hear(a *model.Announce, downloaded int64, stale bool, at Moment) (prepaid int64) {
+// Heard is what the counter has made of an announce.
+type Heard struct {
+	Downloaded int64
+	// Stale says that a later announce has overtaken it, and Repeated that it may be a copy.
+	Stale, Repeated bool
+	// MadeAfterMs is a time after which its client is proven to have made it, or zero. Its arrival proves none.
+	MadeAfterMs int64
+}
+
+// Hear notes an announce. It returns how much of its download has been charged already.
+func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 	b.NoteNeighbour(a.Member, a.Addr.Addr())
 	r := b.find(a.Member)
 	if r == nil {
@@ -139,12 +151,18 @@ func (b *Book) Hear(a *model.Announce, downloaded int64, stale bool, at Moment) 
 	if a.Left < r.leastLeft && !r.own.called() {
 		r.gainedAtMs, r.lastPieceMs = at.NowMs, at.NowMs
 	}
-	prepaid = min(r.prepaid, downloaded)
-	r.reported, r.prepaid, r.leastLeft = model.Add(r.reported, downloaded), r.prepaid-prepaid, min(r.leastLeft, a.Left)
+	if prepaid = min(r.prepaid, heard.Downloaded); at.byStaff() {
+		if !heard.Stale {
+			r.follow(a, heard, b.shape.Size)
+		}
+		prepaid = min(prepaid, max(0, model.Add(r.billed(), heard.Downloaded)-r.fetched(b.shape.Size)))
+		r.ordered = max(r.charged, r.ordered-r.covers(heard.Downloaded-prepaid, b.shape.Size))
+	}
+	r.reported, r.prepaid, r.leastLeft = model.Add(r.reported, heard.Downloaded), r.prepaid-prepaid, min(r.leastLeft, a.Left)
 	if a.Terms.DownPercent.Millionths() < r.percent.Millionths() {
 		r.percent = a.Terms.DownPercent
 	}
-	if !stale {
+	if !heard.Stale {
 		again := r.stopped || at.NowMs > r.placedAtMs+at.Policy.GraceMs()
 		r.restarted = r.restarted || again && a.Event == model.EventStarted
 		r.heardAtMs, r.stopped, r.seenWhenHeard = at.NowMs, a.Event == model.EventStopped, r.seen(b.shape.Size)
@@ -182,7 +200,7 @@ func (b *Book) Expects(host model.HostID, sinceMs int64) (model.Shape, bool) {
 }
 
 // Sight takes a machine's word of a caller.
-func (b *Book) Sight(s model.Sighting, nowMs int64) {
+func (b *Book) Sight(s model.Sighting, at Moment) {
 	s.FirstBytes, s.LastBytes = min(s.FirstBytes, b.shape.Size), min(s.LastBytes, b.shape.Size)
 	caller, called, known := tagOf(s.Caller, b.salt), post{s.Host, s.Endpoint}, false
 	for _, r := range b.records {
@@ -197,11 +215,14 @@ func (b *Book) Sight(s model.Sighting, nowMs int64) {
 		}
 		before := r.own[i].most
 		if r.own[i].add(&s); r.own[i].most > before {
-			r.noteGain(&s, nowMs)
+			r.noteGain(&s, at.NowMs)
+		}
+		if at.byStaff() {
+			b.recountLeaked(r)
 		}
 	}
 	if !known {
-		b.sightStranger(caller, called, &s, nowMs)
+		b.sightStranger(caller, called, &s, at)
 	}
 }
 
@@ -210,7 +231,7 @@ func (r *record) noteGain(s *model.Sighting, nowMs int64) {
 }
 
 // sightStranger traces a caller to the member whose two endpoints it has called, if it has called no others.
-func (b *Book) sightStranger(caller hostTag, called post, sighting *model.Sighting, nowMs int64) {
+func (b *Book) sightStranger(caller hostTag, called post, sighting *model.Sighting, at Moment) {
 	i := slices.IndexFunc(b.strangers, func(s stranger) bool { return s.host == caller })
 	if i < 0 {
 		if i = len(b.strangers); i >= strangersMax {
@@ -221,16 +242,21 @@ func (b *Book) sightStranger(caller hostTag, called post, sighting *model.Sighti
 	s := &b.strangers[i]
 	before, paired := s.calls.gained(), s.calls.called()
 	s.add(called, sighting)
-	if s.calledAtMs = nowMs; !paired && s.calls.called() {
+	if s.calledAtMs = at.NowMs; !paired && s.calls.called() {
 		s.owner = b.ownerOf(&s.posts)
 	}
-	switch r := b.find(s.owner); {
+	r := b.find(s.owner)
+	switch {
 	case r == nil || !samePair(&r.posts, &s.posts):
+		return
 	case s.scans:
 		r.leaked, s.owner = r.leaked-before, 0
 	case s.calls.gained() > before:
 		r.leaked = model.Add(r.leaked, s.calls.gained()-before)
-		r.noteGain(sighting, nowMs)
+		r.noteGain(sighting, at.NowMs)
+	}
+	if at.byStaff() {
+		b.recountLeaked(r)
 	}
 }
 

@@ -18,9 +18,12 @@ func (b *Book) HasNews(at Moment) bool {
 	return false
 }
 
-// MayChargeUnasked reports whether any record would be charged without staff.
-func (b *Book) MayChargeUnasked(policy *model.Policy) bool {
-	return slices.ContainsFunc(b.records, func(r *record) bool { return r.denied(b.shape.Size, policy) > 0 })
+// BlamesAnAddress reports whether a neighbour at a member's address would change its pattern.
+func (b *Book) BlamesAnAddress(policy *model.Policy) bool {
+	return slices.ContainsFunc(b.records, func(r *record) bool {
+		interrupted := policy.Follows(model.ChargesByStaff) && r.hidden(b.shape.Size, policy) > 0 && r.pattern(b.shape.Size, policy) == Interrupted
+		return interrupted || r.denied(b.shape.Size, policy) > 0
+	})
 }
 
 // Tell returns the unreported downloads for a window that is being sealed, in order of member.
@@ -37,8 +40,12 @@ func (b *Book) Tell(at Moment) (all []evidence.Unreported) {
 // Settle takes that window's answer, and calls charge for each download that the ledger is to be sent.
 // What a member has reported since the seal is not charged again.
 func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(member model.MemberID, bytes int64, percent model.Percent)) {
+	byStaff := policy.Follows(model.ChargesByStaff)
 	for _, r := range b.records {
-		r.gap = 0
+		// An order lapses with the window that was told of it, or its rest would charge a later download that staff have not seen.
+		if r.gap = 0; byStaff {
+			r.ordered = max(r.charged, r.ordered-r.told[1])
+		}
 	}
 	for _, match := range matches {
 		r := b.find(match.Member)
@@ -49,6 +56,9 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 		if r.gap = match.Gap; bytes > 0 {
 			r.caught = r.caught || r.denied(b.shape.Size, policy) > 0
 			r.charged, r.prepaid = model.Add(r.charged, bytes), model.Add(r.prepaid, bytes)
+			if byStaff {
+				r.ordered = model.Add(r.ordered, bytes)
+			}
 			charge(r.member, bytes, r.percent)
 		}
 	}
@@ -57,9 +67,9 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 // Pattern says how a download differs from its announces.
 type Pattern string
 
-// The patterns. Only Denied is charged unasked.
+// The patterns. Feature level 4 charged Denied without staff.
 const (
-	// Denied is pieces that came one by one, and that the member's announces never admitted.
+	// Denied is pieces that came one by one, and that a later announce of the member's only client did not admit.
 	Denied Pattern = "denied"
 	// Leaked is a caller from another address that knew the member's canaries.
 	Leaked Pattern = "leaked"
@@ -102,6 +112,9 @@ func (k *Case) Code(c *codec.Coder) {
 	codec.Flags(c, &k.Ordered, &k.Dismissed)
 }
 
+// Total returns what Charged will be once all that is open has been charged.
+func (k *Case) Total() int64 { return model.Add(k.Charged, k.Open) }
+
 // Undecided reports whether staff can still dismiss the case.
 func (k *Case) Undecided() bool { return k.Open > 0 || k.Pattern == Unseen && !k.Dismissed }
 
@@ -142,18 +155,4 @@ func (r *record) pattern(size int64, policy *model.Policy) Pattern {
 		return SharedAddress
 	}
 	return Interrupted
-}
-
-// Order has the next window charge a member's open case. A repeat changes nothing.
-func (b *Book) Order(member model.MemberID, at Moment) {
-	if r := b.find(member); r != nil {
-		r.ordered = max(r.ordered, r.charged+r.open(b.shape.Size, at))
-	}
-}
-
-// Dismiss closes a member's open case for good.
-func (b *Book) Dismiss(member model.MemberID, at Moment) {
-	if r := b.find(member); r != nil && (r.open(b.shape.Size, at) > 0 || min(r.gap, r.unseen(b.shape.Size)) > 0) {
-		r.dismissed = true
-	}
 }

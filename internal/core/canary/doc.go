@@ -14,10 +14,14 @@
 // A caller belongs to a member if it has the address of that member's announce, or if it called the member's two
 // endpoints and no other. The second rule traces a leaked peer list.
 //
+// Every charge waits for staff, since a thief of the passkey, a neighbour or two lying machines can stage any pattern.
+// An order takes effect once, for no more than staff were shown, and lapses with the next window.
+//
 // A charge is what was seen and not reported, up to the swarm's gap during the download and the six intervals after
 // it. It is added to the member's downloaded, at the lowest multiplier of its announces, and so reaches the feed and
-// the bridges like any download. The next window pays the seeders. If the client reports those bytes later, they are
-// not counted again. Less than a 32nd of the torrent is ignored, and no charge changes a standing.
+// the bridges like any download. The next window pays the seeders. A later report is set against the charge
+// only where the two together exceed what the member has fetched. Less than a 32nd of the torrent is ignored, and no
+// charge changes a standing.
 //
 // While a case is open, its bytes stay held and count as explained. So they make no seeder suspect that has a record
 // or has sent a witness a good piece.

@@ -152,6 +152,8 @@ type Moment struct {
 // AnsweredSinceMs returns the time before which an idle canary no longer takes calls.
 func (m Moment) AnsweredSinceMs() int64 { return m.intervalsAgo(openIntervals) }
 
+func (m Moment) byStaff() bool { return m.Policy.Follows(model.ChargesByStaff) }
+
 func (m Moment) intervalsAgo(intervals int64) int64 {
 	return m.Clock.Ago(intervals * m.Policy.IntervalMs)
 }

@@ -14,7 +14,7 @@ const unseenMin = 3
 // Ghost sums up one member's hidden downloads.
 type Ghost struct {
 	Member  model.MemberID `json:"member"`
-	Denied  int            `json:"denied" help:"Torrents in which it did what no stock client does."`
+	Denied  int            `json:"denied" help:"Torrents in which a later announce did not admit what canaries saw."`
 	Leaked  int            `json:"leaked" help:"Torrents in which another address downloaded with its peer list."`
 	Doubted int            `json:"doubted" help:"Other torrents in which canaries saw more than it reported."`
 	Unseen  int            `json:"unseen" help:"Torrents in which it called no canary, and what it did not report fits a gap."`

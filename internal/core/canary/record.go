@@ -3,6 +3,7 @@ package canary
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -19,7 +20,7 @@ const (
 // driftIntervals is how long after a download its gap may show, since a period that lacks backing borrows from the next. Chosen.
 const driftIntervals = 6
 
-// caseOneIn is chosen. A smaller share of the torrent is no case, and is not charged unasked.
+// caseOneIn is chosen. A smaller share of the torrent is no case.
 const caseOneIn = 32
 
 // record is one member's download of one torrent, from the announce that was given canaries.
@@ -59,6 +60,10 @@ type record struct {
 	told [2]int64
 	// ordered is what staff want charged in all. prepaid is the part of charged that the member has not reported since.
 	ordered, charged, prepaid int64
+
+	// These are kept from feature level 5. decided is the ticket of the latest decision.
+	run     run
+	decided fsm.Ticket
 }
 
 func (r *record) Code(c *codec.Coder) {
@@ -73,7 +78,11 @@ func (r *record) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &r.percent)
-	codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught)
+	level5 := r.run != run{} || r.decided != 0
+	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5); level5 {
+		r.run.Code(c)
+		r.decided.Code(c)
+	}
 }
 
 // seen returns what both canaries saw the member's callers gain.
@@ -114,7 +123,7 @@ func (r *record) overdue(at Moment) bool {
 // by one on its first connections, and no left of its announces admits them.
 //
 // A recheck or a cross-seed shows its pieces in a bitfield. A web seed's come one by one, and may be missing from
-// downloaded, but they lower left. So a client must have had its say: it has stopped, or has announced after the last piece.
+// downloaded, but they lower left. So a client must have had its say, in an announce that it made after the last piece.
 // Silence proves nothing, since announces can be lost or refused. Nor does a restart, which may lose pieces.
 func (r *record) denied(size int64, policy *model.Policy) int64 {
 	shown, gained := r.own.onFirst()
@@ -122,10 +131,17 @@ func (r *record) denied(size int64, policy *model.Policy) int64 {
 	switch {
 	case r.hasNeighbour(), r.restarted, unadmitted <= size/caseOneIn:
 		return 0
-	case r.stopped, r.heardAtMs > r.gainedAtMs+policy.GraceMs():
+	case r.hadItsSay(policy):
 		return max(0, r.seenAtHome(size)-r.billed())
 	}
 	return 0
+}
+
+func (r *record) hadItsSay(policy *model.Policy) bool {
+	if !policy.Follows(model.ChargesByStaff) {
+		return r.stopped || r.heardAtMs > r.gainedAtMs+policy.GraceMs()
+	}
+	return r.run.currentAtMs > r.gainedAtMs
 }
 
 func (r *record) hasNeighbour() bool {
@@ -153,7 +169,7 @@ func (r *record) unreported(size int64, at Moment) (u evidence.Unreported, tells
 	}
 	u.ToMs += driftIntervals * at.Policy.IntervalMs
 	var unasked int64
-	if overdue && at.Policy.Enforcement != model.EnforceObserve {
+	if overdue && !at.byStaff() && at.Policy.Enforcement != model.EnforceObserve {
 		unasked = r.denied(size, at.Policy)
 	}
 	if !r.dismissed {

@@ -35,6 +35,8 @@ type Prior struct {
 	Inflates bool
 	// MuchHeld is set from level 4 while over a fifth of its claims is held.
 	MuchHeld bool
+	// PardonIsNamed is set from level 5 if the ledger knows which bytes the pardon paid. The scorer then releases all that is backed.
+	PardonIsNamed bool
 }
 
 // Possession says whether a member has lately been seen to hold what it downloads.
@@ -57,7 +59,7 @@ func (p *Prior) Code(c *codec.Coder) {
 	codec.Int(c, &p.ForgivenMs)
 	if p.Version >= Version2 {
 		codec.Int(c, &p.TotalLogRate)
-		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered, &p.Inflates, &p.MuchHeld)
+		codec.Flags(c, &p.EverVerified, &p.FailedPiece, &p.Unanswered, &p.Inflates, &p.MuchHeld, &p.PardonIsNamed)
 	}
 }
 
@@ -70,6 +72,8 @@ type Finding struct {
 	InfoHash       model.InfoHash
 	WindowStartMs  int64
 	ReportsMissing bool
+	// ReportsInDoubt is Inputs.MayLackReports. Pack leaves it out.
+	ReportsInDoubt bool
 
 	Claimed int64
 	// Weighted is Claimed with its multipliers.
@@ -126,7 +130,7 @@ func (f *Finding) Code(c *codec.Coder) {
 	codeVersionAndMember(c, "a finding", &f.Version, &f.Member)
 	f.InfoHash.Code(c)
 	codec.Int(c, &f.WindowStartMs)
-	codec.Bool(c, &f.ReportsMissing)
+	codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt)
 	codec.Int(c, &f.Claimed)
 	codec.Near(c, &f.Weighted, f.Claimed)
 	codec.Near(c, &f.Backed, f.Claimed)

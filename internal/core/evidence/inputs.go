@@ -20,6 +20,8 @@ type Inputs struct {
 	SealedAtMs  int64
 	// ReportsMissing is set when an expected witness report did not cover the window.
 	ReportsMissing bool
+	// Doubted, from feature level 5, is when a witness may have had a stay that passed for the retry of a join.
+	Doubted []model.Period
 	// Missing lists those reports, and the ones in the span of any claim. Version 1 lacks it.
 	Missing []MissingReport
 	// IdleInGaps lists, from feature level 4 and in rising order, the members whose claims lack a report on their IdleMs.

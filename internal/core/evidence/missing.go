@@ -43,3 +43,8 @@ func (in *Inputs) WasIdleInAGap(member model.MemberID) bool {
 	_, found := slices.BinarySearch(in.IdleInGaps, member)
 	return found
 }
+
+// MayLackReports is LacksReports for the times in doubt. The verdict on such a claim must not be "guilty".
+func (in *Inputs) MayLackReports(span model.Period) bool {
+	return slices.ContainsFunc(in.Doubted, func(p model.Period) bool { return p.OverlapMs(span) > 0 || p.OverlapMs(in.Window) > 0 })
+}

@@ -76,17 +76,19 @@ func (r *Record) Attribute(owned bool, policy *model.Policy) { r.second().Attrib
 // Apply judges one finding, whose usage must have been passed to Claim before. custody
 // matters only if it has trials. The outcome and the new record depend only on the arguments.
 func (r *Record) Apply(f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) Outcome {
-	return r.ApplyAfter(nil, f, passkeyUse, policy, nowMs)
+	return r.ApplyAfter(nil, nil, f, passkeyUse, policy, nowMs)
 }
 
 // ApplyAfter is Apply for a finding whose downloaders have backed free copies before. usedPPM
-// says how many millionths of one, for each of its Free parts. It matters from feature level 4.
-func (r *Record) ApplyAfter(usedPPM []int64, f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64) Outcome {
+// says how many millionths of one, for each of its Free parts. It matters from feature level 4. cover may be nil.
+func (r *Record) ApplyAfter(
+	usedPPM []int64, cover *ruling.Cover, f *evidence.Finding, passkeyUse conviction.PasskeyUse, policy *model.Policy, nowMs int64,
+) Outcome {
 	if !r.converted {
 		return r.first().Apply(f, policy, nowMs)
 	}
 	r.second().ObserveTrials(f, passkeyUse, policy, nowMs)
-	return r.second().Apply(f, usedPPM, policy, nowMs)
+	return r.second().Apply(f, usedPPM, cover, policy, nowMs)
 }
 
 // Tally counts a finding's reports for their witness hosts. Call it before Apply.
@@ -111,12 +113,17 @@ func (r *Record) Inflates() bool { return r.converted && r.second().Inflates() }
 
 // Pardon resets standing and evidence, credits doubted bytes, and awards
 // compensation for forfeited ones.
-func (r *Record) Pardon(nowMs int64) Entry { return r.PardonAllBut(0, nowMs) }
+func (r *Record) Pardon(nowMs int64) Entry {
+	return r.PardonAllBut(ruling.Rest{}, new(model.Policy), nowMs)
+}
 
-// PardonAllBut is Pardon that leaves so many bytes withheld. Version 1 leaves none.
-func (r *Record) PardonAllBut(unpaid, nowMs int64) Entry {
-	if r.converted {
-		return r.second().Pardon(unpaid, nowMs)
+// PardonAllBut is Pardon that leaves some bytes withheld. Version 1 leaves none.
+func (r *Record) PardonAllBut(rest ruling.Rest, policy *model.Policy, nowMs int64) Entry {
+	switch {
+	case r.converted && policy.Follows(model.NamedReleases):
+		return r.second().PardonOldest(rest, nowMs)
+	case r.converted:
+		return r.second().Pardon(rest.Bytes, nowMs)
 	}
 	return r.first().Pardon()
 }
@@ -217,3 +224,9 @@ func Explain(v *Verdict) string {
 	}
 	return v1.Explain(v)
 }
+
+// Unbacked returns the bytes since the last pardon that nothing backs, whatever was paid for them.
+func (r *Record) Unbacked() int64 { return r.v2.Unbacked() }
+
+// Advanced returns the part of those that the allowance has paid.
+func (r *Record) Advanced() int64 { return r.v2.Advanced() }

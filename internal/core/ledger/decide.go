@@ -6,6 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -71,7 +72,10 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, seen *Seen, account *Account) 
 	}
 	step := Step{Kind: d.Kind, AtMs: at.AtMs, Actor: d.Actor, Reason: d.Reason}
 	if d.Kind == StepPardon && seen != nil && s.policy().Follows(model.PardonsAsShown) {
-		step.Unpaid = s.unpaidWithin(account, seen.PardonPays)
+		step.Unpaid.Bytes = s.unpaidWithin(account, seen.PardonPays)
+		if h := s.holds[d.Member]; seen.Judged > 0 {
+			step.Unpaid.Bytes = max(step.Unpaid.Bytes, h.held.judgedSince(seen.Judged)+h.lost.judgedSince(seen.Judged))
+		}
 	}
 	if d.Kind.closesConcerns() {
 		s.concerns.close(d.Member)
@@ -86,7 +90,7 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, seen *Seen, account *Account) 
 func (s *Shard) unpaidWithin(account *Account, shown int64) int64 {
 	fits := func(unpaid int64) bool {
 		pardoned := *account
-		return s.previewAward(&account.Record, &pardoned, pardoned.PardonAllBut(unpaid, 0)) <= shown
+		return s.previewAward(&account.Record, &pardoned, pardoned.PardonAllBut(ruling.Rest{Bytes: unpaid}, s.policy(), 0)) <= shown
 	}
 	if fits(0) {
 		return 0

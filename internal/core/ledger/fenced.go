@@ -18,6 +18,8 @@ type Seen struct {
 	PardonPays int64
 	// Concerns is the fingerprint of the open ones, and so zero before feature level 4.
 	Concerns uint64
+	// Judged is the account's, from feature level 5. A pardon touches no claim that was judged since.
+	Judged int64
 }
 
 // Code implements codec.Value.
@@ -26,14 +28,17 @@ func (s *Seen) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Referral)
 	codec.Bool(c, &s.Banned)
 	codec.Int(c, &s.PardonPays)
-	if codec.Tail(c, s.Concerns != 0) {
+	if codec.Tail(c, s.Concerns != 0 || s.Judged != 0) {
 		codec.Uint(c, &s.Concerns)
+	}
+	if codec.Tail(c, s.Judged != 0) {
+		codec.Int(c, &s.Judged)
 	}
 }
 
 // SeenOf returns what staff are shown of an account and its open concerns.
 func SeenOf(account *Account, open ...Concern) Seen {
-	return Seen{account.Standing, account.Referral(), account.Banned, new(*account).Pardon(0).Awarded, fingerprint(open)} // the time changes no amount
+	return Seen{account.Standing, account.Referral(), account.Banned, new(*account).Pardon(0).Awarded, fingerprint(open), account.Judged} // the time changes no amount
 }
 
 // Check refuses a decision if the account is no longer as it was seen. A nil Seen refuses nothing.

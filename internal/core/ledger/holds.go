@@ -17,6 +17,8 @@ type hold struct {
 	// From feature level 4, backed is the part of bytes that waits only because
 	// credit is stopped, and excused the part that the allowance may pay.
 	backed, excused int64
+	// judgedBefore is, from feature level 5, what the member had had judged before these bytes.
+	judgedBefore int64
 }
 
 // hold returns so many bytes of the step's own claim.
@@ -32,12 +34,18 @@ func (s *Step) hold(bytes int64) hold {
 func (h *hold) percent() int64 { return (model.Scale(h.weighted, 200, h.bytes) + 1) / 2 }
 
 func (h *hold) Code(c *codec.Coder) {
+	if h.code(c, c.AtLevel(4)); c.AtLevel(5) {
+		codec.Int(c, &h.judgedBefore)
+	}
+}
+
+func (h *hold) code(c *codec.Coder, withPortions bool) {
 	h.hash.Code(c)
 	codec.Int(c, &h.windowMs)
 	codec.Int(c, &h.bytes)
 	codec.Near(c, &h.weighted, h.bytes)
 	codec.Int(c, &h.siteIDChangedMs)
-	if c.AtLevel(4) {
+	if withPortions {
 		codec.Int(c, &h.backed)
 		codec.Int(c, &h.excused)
 	}
@@ -66,6 +74,16 @@ func (l holdList) bytes() (sum int64) {
 	return sum
 }
 
+// judgedSince sums the bytes that were judged after the member's total had reached so many.
+func (l holdList) judgedSince(judged int64) (sum int64) {
+	for i := range l {
+		if l[i].judgedBefore >= judged {
+			sum += l[i].bytes
+		}
+	}
+	return sum
+}
+
 func (l holdList) worth() (sum int64) {
 	for i := range l {
 		sum = model.Add(sum, l[i].weighted)
@@ -80,7 +98,19 @@ type holds struct {
 	owed holdList
 	// These are the books of long lists, whose emptied holds no snapshot has.
 	heldBook, lostBook *book
+	// departed is nil until the first step of feature level 5 that moves any.
+	departed *departures
 }
+
+// clone copies the lists as a snapshot has them, without the departures.
+func (h *holds) clone() holds {
+	live := func(list holdList) holdList { return (&book{list: slices.Clone(list)}).live() }
+	return holds{held: live(h.held), lost: live(h.lost), owed: h.owed}
+}
+
+func (h *holds) count() int { return len(h.held) + len(h.lost) + len(h.owed) }
+
+func (h *holds) empty() bool { return h.count() == 0 && h.departed.empty() }
 
 func (h *holds) code(c *codec.Coder) {
 	for _, list := range [...]*holdList{&h.held, &h.lost} {
@@ -90,10 +120,13 @@ func (h *holds) code(c *codec.Coder) {
 		codec.Slice(c, (*[]hold)(list))
 	}
 	codec.Slice(c, (*[]hold)(&h.owed))
+	if c.AtLevel(5) {
+		codec.Optional(c, &h.departed)
+	}
 }
 
 func (s *Shard) keepHolds(member model.MemberID, h holds) {
-	if len(h.held)+len(h.lost)+len(h.owed) == 0 {
+	if h.empty() {
 		delete(s.holds, member)
 	} else {
 		s.holds[member] = h

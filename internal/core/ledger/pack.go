@@ -79,7 +79,7 @@ func appendToPack(dst, encoded []byte, step *Step, judgeVersion uint8, before To
 // unpack appends the steps of an archived value, or of an account's latest pack,
 // whose last step is at the given place.
 func unpack(steps []StoredStep, encoded []byte, member model.MemberID, last Position, periods *model.Policy) ([]StoredStep, error) {
-	if len(encoded) > 0 && (encoded[0] == stepVersion || encoded[0] == stepVersionWithRows) {
+	if len(encoded) > 0 && (encoded[0] == stepVersion || encoded[0] >= stepVersionWithRows) {
 		steps = append(steps, StoredStep{Member: member, Position: last})
 		return steps, codec.Decode(encoded, &steps[len(steps)-1].Step)
 	}
@@ -107,7 +107,7 @@ func unpack(steps []StoredStep, encoded []byte, member model.MemberID, last Posi
 // codeStep packs a finding's step that is in line with its pack, and spells any other out.
 func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Totals, periods *model.Policy) {
 	b := &codec.Bits{Coder: c}
-	plainFinding := s.Kind == StepFinding && !s.hasRows() && s.Finding.WindowStartMs%periods.WindowMs == 0
+	plainFinding := s.Kind == StepFinding && !s.hasRows() && !s.Finding.ReportsInDoubt && s.Finding.WindowStartMs%periods.WindowMs == 0
 	if !b.Is(plainFinding && judgeVersion == p.judge && s.After == s.totalsFrom(before, s.After.Claimed)) {
 		s.Code(c)
 		return

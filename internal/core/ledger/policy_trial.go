@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -54,7 +55,10 @@ func (t *PolicyTrial) Add(page *HistoryPage) (stoppedAfter model.MemberID, _ err
 		if step.PolicyRevision&unpermittedRevision != 0 {
 			policy = withConvictionsPaused(policy)
 		}
-		step.Price = nil // it fits only the recorded holds, and no Outcome depends on it
+		step.Price = nil       // it fits only the recorded holds, and no Outcome depends on it
+		if step.Cover != nil { // of which only the pardons are the same under any policy
+			step.Cover = &ruling.Cover{Pardoned: step.Cover.Pardoned, Pooled: true}
+		}
 		take := func(record *judge.Record, policy model.Policy) {
 			record.Claim(max(0, step.After.Claimed-record.Claimed))
 			step.judge(record, &policy)

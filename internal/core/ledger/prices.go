@@ -16,16 +16,24 @@ import (
 // Invariant: after a step that moves any, the lists have exactly the record's held and lost bytes, and their worth.
 // No hold is ever forgotten.
 
-// priceStep follows a step that the judge has just taken, and corrects its award. It
-// returns the transfers of what the step moved apart from its verdict.
-func (s *Shard) priceStep(account *Account, before *judge.Record, step *Step) []Transfer {
-	if before.Withheld() == 0 && account.Withheld() == 0 && step.Outcome.Later.Empty() {
-		return nil
+// priceStep has a step judged, and corrects its award. It returns the transfers of what the step
+// moved apart from its verdict, and whether replay needs the step to follow the holds.
+func (s *Shard) priceStep(account *Account, before *judge.Record, step *Step, judged func()) (transfers []Transfer, needed bool) {
+	if s.policy().Follows(model.NamedReleases) {
+		h := s.holds[account.Member]
+		if transfers, needed = h.judgeNamed(before, &account.Record, step, s.policy(), judged); needed {
+			s.keepHolds(account.Member, h)
+		}
+		return transfers, needed
+	}
+	judged()
+	if !s.policy().Follows(model.TotalsByTorrent) || before.Withheld() == 0 && account.Withheld() == 0 && step.Outcome.Later.Empty() {
+		return nil, false
 	}
 	h := s.holds[account.Member]
-	transfers := h.price(before, &account.Record, step)
+	transfers = h.priceAtLevel4(before, &account.Record, step)
 	s.keepHolds(account.Member, h)
-	return transfers
+	return transfers, false
 }
 
 // move is what one step does to a member's holds.
@@ -33,23 +41,39 @@ type move struct {
 	held, lost                       *book
 	f                                *evidence.Finding
 	credited, compensated, forfeited holdList
+	// repaid is the advanced bytes that the finding backs.
+	repaid int64
 }
 
-func (h *holds) price(before, after *judge.Record, step *Step) []Transfer {
-	credit, later := &step.Outcome.Credit, &step.Outcome.Later
-	own := step.hold(after.Judged - before.Judged)
-	own.split(credit.Credited)
-	compensated := before.Lost() + later.Forfeited + credit.Forfeited - after.Lost()
-	backed := after.Owed() - before.Owed()
-	movesBytes := own.bytes > 0 || !later.Empty() || compensated > 0
-	if !movesBytes && backed <= 0 && step.Finding.Excused == 0 {
+// compensated returns the forfeited bytes that a step has made up for.
+func (s *Step) compensated(before, after *judge.Record) int64 {
+	return before.Lost() + s.Outcome.Later.Forfeited + s.Outcome.Credit.Forfeited - after.Lost()
+}
+
+func (s *Step) movesHolds(before, after *judge.Record) bool {
+	movesBytes := after.Judged-before.Judged > s.Outcome.Credit.Credited || !s.Outcome.Later.Empty() || s.compensated(before, after) > 0
+	return movesBytes || after.Owed() > before.Owed() || s.Finding.Excused != 0
+}
+
+// priceAtLevel4 does not know which bytes the allowance or a pardon has paid.
+func (h *holds) priceAtLevel4(before, after *judge.Record, step *Step) []Transfer {
+	if !step.movesHolds(before, after) {
 		return nil
 	}
+	later, own, backed := &step.Outcome.Later, step.hold(after.Judged-before.Judged), after.Owed()-before.Owed()
+	own.split(step.Outcome.Credit.Credited)
 	m := h.open(before, &step.Finding)
 	m.credited = m.held.take(nil, min(later.Credited, -backed), backedBytes)
 	m.release(later.Credited - m.credited.bytes())
 	m.classify(&own, backed, step)
-	lostAtOnce := own.split(credit.Forfeited)
+	m.settle(own, step.compensated(before, after), step)
+	return h.close(&m, after, step)
+}
+
+// settle holds the step's own claim, and takes all else that the judge has moved. It returns the part of that claim which is forfeited.
+func (m *move) settle(own hold, compensated int64, step *Step) (lostAtOnce hold) {
+	later := &step.Outcome.Later
+	lostAtOnce = own.split(step.Outcome.Credit.Forfeited)
 	m.held.add(own)
 	m.credited = m.held.take(m.credited, later.Credited-m.credited.bytes(), excusedBytes)
 	m.credited = m.held.take(m.credited, later.Credited-m.credited.bytes(), anyBytes)
@@ -60,6 +84,12 @@ func (h *holds) price(before, after *judge.Record, step *Step) []Transfer {
 	m.lost.add(lostAtOnce)
 	m.compensated = m.lost.take(nil, compensated, backedBytes)
 	m.compensated = m.lost.take(m.compensated, compensated-m.compensated.bytes(), anyBytes)
+	return lostAtOnce
+}
+
+// close replaces the judge's price with that of the move, and stores the lists.
+func (h *holds) close(m *move, after *judge.Record, step *Step) []Transfer {
+	later := &step.Outcome.Later
 	if len(m.credited)+len(m.compensated) > 0 {
 		m.compensated, h.owed = append(m.compensated, h.owed...), nil
 	}
@@ -155,7 +185,7 @@ func (m *move) classify(own *hold, backed int64, step *Step) {
 		m.lost.back(m.lost.all(), m.held.back(m.held.all(), backed))
 	}
 	// A release of excused bytes has taken their excuse with it.
-	excused := m.f.Excused
+	excused := m.f.Excused + m.repaid
 	for i := range m.credited {
 		excused += m.credited[i].excused
 	}
@@ -219,10 +249,14 @@ func (m *move) transfers(awarded int64) (transfers []Transfer) {
 // previewAward returns what a step on a copy of an account has awarded, at the price of its holds.
 func (s *Shard) previewAward(before *judge.Record, account *Account, later judge.Entry) int64 {
 	step := Step{Outcome: judge.Outcome{Later: later}}
-	if s.policy().Follows(model.TotalsByTorrent) {
-		h := s.holds[account.Member]
-		h = holds{held: slices.Clone(h.held), lost: slices.Clone(h.lost), owed: h.owed}
-		h.price(before, &account.Record, &step)
+	switch h := new(s.holds[account.Member]).clone(); {
+	case later.Cause == ruling.CausePardon && s.policy().Follows(model.NamedReleases):
+		step.Kind = StepPardon
+		h.priceNamed(before, &account.Record, &step, nil)
+	case s.policy().Follows(model.NamedReleases):
+		h.priceNamed(before, &account.Record, &step, nil)
+	case s.policy().Follows(model.TotalsByTorrent):
+		h.priceAtLevel4(before, &account.Record, &step)
 	}
 	return step.Outcome.Later.Awarded
 }

@@ -22,7 +22,9 @@ type Replayer struct {
 	position Position
 	record   judge.Record
 	// lost is set after a difference, until the next checkpoint gives a record to go on from.
-	lost    bool
+	lost bool
+	// holds is the member's, from which the steps of feature level 5 are priced anew. While it is nil, their recorded prices are taken.
+	holds   *holds
 	scratch []byte
 }
 
@@ -33,13 +35,13 @@ func (r *Replayer) Check(page *HistoryPage) []error {
 		step := &page.Steps[i]
 		if step.Member != r.member {
 			r.member, r.position, r.record, r.lost = step.Member, 0, judge.Record{}, r.Midway
-			if r.Midway {
-				r.position = step.Position - 1
+			if r.holds = new(holds); r.Midway {
+				r.position, r.holds = step.Position-1, nil
 			}
 		}
 		if err := r.checkStep(step, page.Policies); err != nil {
 			differences = append(differences, fmt.Errorf("member %d, step %d: %w", step.Member, step.Position.Steps(), err))
-			r.lost = true
+			r.lost, r.holds = true, nil
 		}
 		r.position = step.Position
 	}
@@ -66,7 +68,7 @@ func (r *Replayer) checkStep(step *StoredStep, policies []model.Policy) error {
 	if step.PolicyRevision&unpermittedRevision != 0 {
 		policy = withConvictionsPaused(policy)
 	}
-	outcome := step.judge(&r.record, policy)
+	outcome := r.judge(&step.Step, policy)
 	r.scratch = codec.Append(r.scratch[:0], &r.record)
 	digest := digestOf(r.scratch, policy)
 	if outcome.HasVerdict {
@@ -76,4 +78,23 @@ func (r *Replayer) checkStep(step *StoredStep, policies []model.Policy) error {
 		return fmt.Errorf("recorded %+v with state %x, recomputed %+v with state %x", step.Outcome, step.Digest, outcome, digest)
 	}
 	return nil
+}
+
+// judge runs a step. Where the holds are known, it uses nothing that the ledger took from them.
+func (r *Replayer) judge(recorded *Step, policy *model.Policy) judge.Outcome {
+	if recorded.opening != nil {
+		if r.holds = new(recorded.opening.clone()); r.holds.empty() {
+			r.holds = nil
+		}
+	}
+	if r.holds == nil || !policy.Follows(model.NamedReleases) {
+		return recorded.judge(&r.record, policy)
+	}
+	step, before := *recorded, r.record
+	step.Cover, step.Price = nil, nil
+	r.holds.judgeNamed(&before, &r.record, &step, policy, func() { step.Outcome = step.judge(&r.record, policy) })
+	if r.holds.empty() {
+		*r.holds = holds{}
+	}
+	return step.Outcome
 }

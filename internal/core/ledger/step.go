@@ -17,6 +17,8 @@ const (
 	stepVersion = 1
 	// stepVersionWithRows marks a step with UsedPPM or a Price. It leaves room for the formats of packs.
 	stepVersionWithRows = 16
+	// stepVersionWithNames marks one with what feature level 5 adds to those.
+	stepVersionWithNames = 17
 	// checkpointSteps is how often a step holds the member's whole previous record.
 	// The steps between get theirs by replay from there, checked by a digest.
 	checkpointSteps, firstCheckpointSteps = 128, 32 // with model.Policy.CompactHistory, and without
@@ -117,13 +119,18 @@ type Step struct {
 	UsedPPM []int64
 	Price   *ruling.Price
 	// Unpaid is the bytes that a pardon leaves withheld, since staff were not shown them.
-	Unpaid int64
+	Unpaid ruling.Rest
+	// From feature level 5, Cover is what had become of the bytes that the Finding releases, if the member had any that were not held.
+	Cover   *ruling.Cover
+	opening *opening
 
 	Outcome judge.Outcome
 	After   Totals
 	Digest  uint32 // of the record after the step
 
-	siteIDChangedMs int64 // as in hold, and no part of the history
+	siteIDChangedMs int64 // as in hold
+	// named is set if the history has siteIDChangedMs and the other fields of feature level 5.
+	named bool
 }
 
 // Code implements codec.Value.
@@ -132,10 +139,17 @@ func (s *Step) Code(c *codec.Coder) {
 	if s.hasRows() {
 		version = stepVersionWithRows
 	}
-	if codec.VersionUpTo(c, "history step", version, stepVersionWithRows) == stepVersionWithRows {
+	if s.named {
+		version = stepVersionWithNames
+	}
+	version = codec.VersionUpTo(c, "history step", version, stepVersionWithNames)
+	if version == stepVersionWithNames {
+		s.codeNames(c)
+	}
+	if version >= stepVersionWithRows {
 		codec.SliceOf(c, &s.UsedPPM, codec.Int[int64])
 		codec.Optional(c, &s.Price)
-		codec.Int(c, &s.Unpaid)
+		codec.Int(c, &s.Unpaid.Bytes)
 	}
 	codec.Uint(c, &s.Kind)
 	codec.Int(c, &s.AtMs)
@@ -162,7 +176,20 @@ func (s *Step) Code(c *codec.Coder) {
 	codec.Uint(c, &s.Digest)
 }
 
-func (s *Step) hasRows() bool { return len(s.UsedPPM) > 0 || s.Price != nil || s.Unpaid != 0 }
+func (s *Step) codeNames(c *codec.Coder) {
+	if c.Decoding() {
+		s.named = true
+	}
+	codec.Optional(c, &s.Cover)
+	codec.Optional(c, &s.opening)
+	codec.Int(c, &s.Unpaid.BackedHeld)
+	codec.Int(c, &s.Unpaid.BackedLost)
+	codec.Int(c, &s.siteIDChangedMs)
+}
+
+func (s *Step) hasRows() bool {
+	return len(s.UsedPPM) > 0 || s.Price != nil || s.Unpaid.Bytes != 0 || s.named
+}
 
 func (s *Step) codePasskeyUse(c *codec.Coder) {
 	if len(s.Finding.Trials) > 0 {
@@ -179,11 +206,11 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 	var outcome judge.Outcome
 	switch s.Kind {
 	case StepFinding:
-		outcome = record.ApplyAfter(s.UsedPPM, &s.Finding, s.PasskeyUse, policy, s.AtMs)
+		outcome = record.ApplyAfter(s.UsedPPM, s.Cover, &s.Finding, s.PasskeyUse, policy, s.AtMs)
 	case StepSalvaged:
 		record.HoldPending(s.Finding.Claimed, s.Finding.Weighted, policy, s.AtMs)
 	case StepPardon:
-		outcome.Later = record.PardonAllBut(s.Unpaid, s.AtMs)
+		outcome.Later = record.PardonAllBut(s.Unpaid, policy, s.AtMs)
 	case StepDismissal:
 		record.Dismiss()
 	case StepVoid:
@@ -212,17 +239,16 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 	before, revision := &s.before, s.policy().Revision
 	*before = account.Record
 	s.takeFreeCopies(account, step)
-	step.Outcome = step.judge(&account.Record, s.policy())
-	if !mayConvict && account.Standing == judge.Convicted && before.Standing != judge.Convicted {
-		account.Record, revision = *before, revision|unpermittedRevision
-		step.Outcome = step.judge(&account.Record, withConvictionsPaused(s.policy()))
-	}
-	var later []Transfer
-	if s.policy().Follows(model.TotalsByTorrent) {
-		later = s.priceStep(account, before, step)
-	}
+	later, needed := s.priceStep(account, before, step, func() {
+		step.Outcome = step.judge(&account.Record, s.policy())
+		if !mayConvict && account.Standing == judge.Convicted && before.Standing != judge.Convicted {
+			account.Record, revision = *before, revision|unpermittedRevision
+			step.Outcome = step.judge(&account.Record, withConvictionsPaused(s.policy()))
+		}
+	})
+	step.named = needed && (step.Cover != nil || step.opening != nil || step.Unpaid.Bytes != 0 || step.siteIDChangedMs != 0)
 	s.encodeRecord(&account.Record)
-	if !step.Outcome.HasVerdict && step.Actor == "" {
+	if !step.Outcome.HasVerdict && step.Actor == "" && !needed {
 		s.scratch = codec.Append(s.scratch[:0], before)
 		if bytes.Equal(s.scratch, s.encodedRecord) {
 			return false

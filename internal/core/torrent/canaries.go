@@ -52,7 +52,11 @@ func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) 
 	}
 	sw := who.swarm
 	if sw.hasCanaries {
-		prepaid := sw.buffer.Canaries.Hear(a, t.Downloaded, t.Age == proof.Stale, s.moment())
+		heard := canary.Heard{Downloaded: t.Downloaded, Stale: t.Age == proof.Stale, Repeated: t.Age == proof.Repeated && !who.first, MadeAfterMs: t.ReadAfterMs}
+		if t.Returned {
+			heard.MadeAfterMs = 0 // a redirect repeats the counters of its first request
+		}
+		prepaid := sw.buffer.Canaries.Hear(a, heard, s.moment())
 		for i := 0; i < b.itemCount && prepaid > 0; i++ {
 			bytes := min(prepaid, b.items[i].Down)
 			b.items[i].Down, prepaid = b.items[i].Down-bytes, prepaid-bytes
@@ -114,7 +118,7 @@ func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) (placed bool) {
 	}
 	ipv4, asker := a.Addr.Addr().Unmap().Is4(), s.scopeOf(a)
 	reaches := func(machine netip.Addr) bool { return machine.Is4() == ipv4 && scopeOf(machine) >= asker }
-	if placed = book.Place(&s.canaryFleet, a, s.clock.NowMs, reaches); placed {
+	if placed = book.Place(&s.canaryFleet, a, s.moment(), reaches); placed {
 		s.openBuffer(sw).Canaries, sw.hasCanaries = book, true
 		s.indexCanaries(sw)
 	}
@@ -150,7 +154,7 @@ func (f *frame) unreported(sw *swarm) []evidence.Unreported {
 	if !sw.hasCanaries {
 		return nil
 	}
-	if book := sw.buffer.Canaries; book.MayChargeUnasked(&f.policy) {
+	if book := sw.buffer.Canaries; book.BlamesAnAddress(&f.policy) {
 		var addrs [2]netip.AddrPort
 		for p := range sw.listedPeers(0) { // the book has not heard the idle ones
 			for _, addr := range sw.appendAddrs(addrs[:0], p) {

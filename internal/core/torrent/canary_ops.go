@@ -2,6 +2,7 @@ package torrent
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/canary"
@@ -62,7 +63,7 @@ func (s *Shard) recordSightings(_ fsm.Stamp, sightings *CanarySightings) (codec.
 	}
 	for _, sighting := range *sightings {
 		if sw := s.changing(sighting.InfoHash); sw != nil && sw.hasCanaries {
-			sw.buffer.Canaries.Sight(sighting, s.clock.NowMs)
+			sw.buffer.Canaries.Sight(sighting, s.moment())
 			s.indexCanaries(sw)
 		}
 	}
@@ -74,6 +75,9 @@ type HiddenDecision struct {
 	Member   model.MemberID
 	Torrents []model.InfoHash
 	Charge   bool
+	// From feature level 5, a decision has its Ticket, and a charge has each torrent's canary.Decision.UpTo.
+	Ticket fsm.Ticket
+	UpTo   []int64
 }
 
 // Code implements codec.Value.
@@ -81,20 +85,30 @@ func (d *HiddenDecision) Code(c *codec.Coder) {
 	d.Member.Code(c)
 	codec.Slice(c, &d.Torrents)
 	codec.Bool(c, &d.Charge)
+	if codec.Tail(c, d.Ticket != 0) {
+		d.Ticket.Code(c)
+		codec.SliceOf(c, &d.UpTo, codec.Int[int64])
+	}
 }
 
 func (s *Shard) decideHiddenDownloads(_ fsm.Stamp, d *HiddenDecision) (codec.Empty, error) {
 	if err := checkOwners(s, d.Torrents, func(hash *model.InfoHash) model.InfoHash { return *hash }); err != nil {
 		return codec.Empty{}, err
 	}
-	for _, hash := range d.Torrents {
-		switch sw := s.changing(hash); {
-		case sw == nil || !sw.hasCanaries:
-		case d.Charge:
-			sw.buffer.Canaries.Order(d.Member, s.moment())
+	if d.Ticket != 0 && !s.policy.Follows(model.ChargesByStaff) {
+		return codec.Empty{}, fsm.ErrUnavailable // the shard follows the directory within moments
+	}
+	for i, hash := range d.Torrents {
+		sw := s.changing(hash)
+		if sw == nil || !sw.hasCanaries {
+			continue
+		}
+		decision := canary.Decision{Ticket: d.Ticket, Charge: d.Charge, UpTo: math.MaxInt64}
+		if i < len(d.UpTo) {
+			decision.UpTo = max(0, d.UpTo[i])
+		}
+		if sw.buffer.Canaries.Decide(d.Member, decision, s.moment()); d.Charge {
 			s.sweepCanaries(sw)
-		default:
-			sw.buffer.Canaries.Dismiss(d.Member, s.moment())
 		}
 	}
 	return codec.Empty{}, nil

@@ -1,8 +1,10 @@
 package torrent_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -57,6 +59,32 @@ func TestAJoinAfterAStaysEndIsWaitedForThoughItsFinalReportIsLater(t *testing.T)
 		w.report(1, beganMs, beganMs+20_000, true)
 		if w.wait(600); w.lacksReports(atMs) != joinsAgain {
 			t.Errorf("the join comes again: %t; the claim lacks a report: %t", joinsAgain, !joinsAgain)
+		}
+	}
+}
+
+// In each row a silent stay and a second one under its peer id send what a retried join does.
+func TestAJoinThatPassesForARetryLeavesItsTimeInDoubt(t *testing.T) {
+	for _, row := range []struct {
+		apartSec, aheadMs int64
+		joinsAgain        bool
+	}{{0, 0, true}, {5, 3_600_000, true}, {5, -3_600_000, true}, {5, 3_600_000, false}} {
+		w := newWitnessed(t)
+		w.joinUnderOneID()
+		w.wait(1)
+		atMs := w.claim()
+		if w.wait(int(row.apartSec)); row.joinsAgain {
+			w.joinUnderOneID()
+		}
+		w.wait(20)
+		w.report(1, w.nowMs-20_000+row.aheadMs, w.nowMs+row.aheadMs, true)
+		w.restart()
+		w.wait(600)
+		doubted := slices.ContainsFunc(w.windows, func(in evidence.Inputs) bool {
+			return in.Window.FromMs < atMs && atMs <= in.Window.ToMs && in.MayLackReports(model.Period{})
+		})
+		if doubted != row.joinsAgain {
+			t.Errorf("%+v: the claim's reports are in doubt: %t", row, doubted)
 		}
 	}
 }

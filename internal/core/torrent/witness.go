@@ -91,6 +91,8 @@ func (f *frame) recordJoin(sw *swarm, events WitnessEvents, i int, awaitedAtMs i
 	switch kind := sw.buffer.KindOfJoin(events, i, &f.policy); {
 	case kind == window.PlainJoin:
 		return sw.buffer.Join(&events[i], admit, &f.clock, &f.policy)
+	case kind == window.ResentJoin:
+		sw.buffer.JoinResent(&events[i], &f.clock, &f.policy)
 	case kind == window.EqualJoin && awaitedAtMs != 0:
 		return sw.buffer.JoinAgain(&events[i], awaitedAtMs, admit, &f.clock, &f.policy)
 	}

@@ -134,7 +134,7 @@ func (b *Buffer) Expire(cutoffMs int64, policy *model.Policy) (empty bool) {
 	}
 	b.sessions = shrink(slices.DeleteFunc(b.sessions, func(s *session) bool {
 		gapsAreOld := !s.open() && s.lastAtMs() < gapsCutoffMs
-		return gapsAreOld || s.complete() && s.lastAtMs() < cutoffMs
+		return gapsAreOld || s.complete() && s.doubted.ToMs == 0 && s.lastAtMs() < cutoffMs
 	}))
 	b.coldStore.expire(cutoffMs)
 	b.dropGrants()

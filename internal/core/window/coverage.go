@@ -11,7 +11,7 @@ import (
 // coverage is a torrent's witness sessions, and so the reports that its windows expect.
 //
 //   - A session is in the list or in the cold store, never in both. The methods of this file hide which.
-//   - Only a complete session is in the cold store, so the list has every gap.
+//   - Only a complete session that is in no doubt is in the cold store, so the list has every gap.
 //   - A later session has a higher id, and none is above sessionsEver.
 type coverage struct {
 	sessions     []*session // oldest first
@@ -29,7 +29,7 @@ func (b *Buffer) moveToColdStore() {
 		for len(audits) > 0 && audits[0].session < s.id {
 			audits = audits[1:]
 		}
-		if !s.complete() || len(audits) > 0 && audits[0].session == s.id {
+		if !s.complete() || s.doubted.ToMs != 0 || len(audits) > 0 && audits[0].session == s.id {
 			return false
 		}
 		done = append(done, s)

@@ -1,6 +1,10 @@
 package window
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"cmp"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // Events name their witness, but need not name their session. Where they could be of either of
 // two sessions, the buffer waits for what would be owed under both readings.
@@ -41,4 +45,33 @@ func (s *session) mayHaveSent(report *model.WitnessReport, best *session) bool {
 	// Otherwise one session that never reported would leave every later one of its witness in doubt.
 	stampedAtJoin := len(best.spans) == 0 && best.distanceMs(report) <= clockErrorMs
 	return s.closedAtMs == 0 || !stampedAtJoin
+}
+
+// An equal join that passes for a retry may still be another stay's, which has not reported. No rule can tell
+// the two apart. A retry must cost no member its credit, and a silent stay must make none guilty. So the time
+// of such a stay is in doubt: its claims are paid as usual, and get no guilty verdict.
+
+// doubtAround notes a join that equals the session's own. The other stay began with either, and would be given up by a deadline.
+func (b *Buffer) doubtAround(s *session, nowMs int64, policy *model.Policy) {
+	if policy.Follows(model.DoubtfulJoins) && !model.NamesAStay(s.witness) {
+		b.takeFromColdStore(s)
+		s.doubted = model.Period{FromMs: cmp.Or(s.doubted.FromMs, min(s.owesFromMs(), nowMs)), ToMs: nowMs + policy.DeadlineAfterMs()}
+	}
+}
+
+// JoinResent records a ResentJoin. If the session that it equals has not reported, the report beside it may be a second stay's.
+func (b *Buffer) JoinResent(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
+	if s := b.joinedAlike(event, policy); len(s.spans) == 0 {
+		b.doubtAround(s, clock.NowMs, policy)
+	}
+}
+
+// doubtedTimes lists those that overlap a period.
+func (cov *coverage) doubtedTimes(period model.Period, policy *model.Policy) (times []model.Period) {
+	for _, s := range cov.sessions {
+		if s.doubted.OverlapMs(period) > 0 && !policy.Revokes(s.host) {
+			times = append(times, s.doubted)
+		}
+	}
+	return times
 }

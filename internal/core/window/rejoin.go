@@ -59,7 +59,7 @@ type JoinKind int
 const (
 	// PlainJoin is for Buffer.Join.
 	PlainJoin JoinKind = iota
-	// ResentJoin came with a report of the session whose join it equals. It changes nothing.
+	// ResentJoin came with a report of the session whose join it equals. It is for Buffer.JoinResent.
 	ResentJoin
 	// EqualJoin is for Buffer.JoinAgain, if its sender still waits for the answer.
 	EqualJoin
@@ -108,6 +108,7 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 	if model.NamesAStay(s.witness) {
 		return nil
 	}
+	b.doubtAround(s, clock.NowMs, policy)
 	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs}
 	if s.final {
 		return b.openNextStays(s, join, event, admit, clock.NowMs, policy)

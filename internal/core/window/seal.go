@@ -38,7 +38,7 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 	return &Draft{claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy), IdleInGaps: b.membersIdleInGaps(window, policy),
-		Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
+		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
 	}}
 }

@@ -66,6 +66,8 @@ type session struct {
 	equalJoins equalJoins
 	// mayBeRetry is set if an equal join opened it, which may have come before the end of the session that it equals.
 	mayBeRetry bool
+	// doubted, from feature level 5, is when another stay with an equal join may have gone unreported.
+	doubted model.Period
 }
 
 // codeHead codes the start of a session. A decoder stops before the join if that is nil.
@@ -84,9 +86,12 @@ func (s *session) Code(c *codec.Coder) {
 	if c.Decoding() {
 		s.witness = string(witness)
 	}
-	timed, rejoined := s.openedAtMs != 0, s.equalJoins.count > 0
-	if codec.Flags(c, &s.joined, &timed, &s.shared, &s.mayBeRetry, &rejoined); timed {
+	timed, rejoined, doubted := s.openedAtMs != 0, s.equalJoins.count > 0, s.doubted.ToMs != 0
+	if codec.Flags(c, &s.joined, &timed, &s.shared, &s.mayBeRetry, &rejoined, &doubted); timed {
 		codec.Int(c, &s.openedAtMs)
+	}
+	if doubted {
+		s.doubted.Code(c)
 	}
 	if rejoined {
 		s.equalJoins.Code(c)

@@ -102,11 +102,8 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 	})
 	for i, ghost := range ghosts {
 		k := ghost.hidden()
-		if i%2 == 0 {
-			continue
-		}
-		if k.Pattern == canary.Denied || k.Charged > 0 {
-			t.Errorf("%s looks like a web seed's user, and has %+v", ghost.name, k)
+		if likeAWebSeed := i%2 == 1; likeAWebSeed && k.Pattern == canary.Denied || k.Charged > 0 {
+			t.Errorf("before staff have decided, %s has %+v", ghost.name, k)
 		}
 		_, err := api.ChargeHiddenDownloads.Call(t.Context(), s.api, &api.HiddenDecision{MemberRef: api.MemberRef{ID: ghost.id}, Torrents: []model.InfoHash{k.InfoHash}, Reason: "test"})
 		must(t, err)

@@ -148,7 +148,7 @@ func (d *demo) show(ctx context.Context) error {
 	d.say("The site has confirmed each member's address, as a bridge does, so the others are convicted without a new passkey.")
 	d.say("One more is a faker that serves nothing. No test can prove that, so it should end suspect and unpaid.")
 	d.say("Another is a fake seeder, which has no client and wants only seeding time. None of that should be verified.")
-	d.say("Another is a ghost leecher, which reports none of its downloads. Canaries should see them, and have them charged.")
+	d.say("Another is a ghost leecher, which reports none of its downloads. Canaries should see them, so that staff can charge them.")
 	d.say("The tracker is not told who they are.\n")
 
 	playing, sendHome := context.WithCancel(ctx)

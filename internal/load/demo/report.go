@@ -78,6 +78,9 @@ func (d *demo) follow(ctx context.Context, plan *swarm.Plan, venue *swarm.Venue)
 				honest.add(totals)
 			}
 		}
+		if err := d.chargeGhosts(ctx); err != nil && ctx.Err() == nil {
+			return err
+		}
 		d.say("%5s  honest: %s | ring: %s", time.Since(start).Round(time.Second), honest, ring)
 		if ring.convicted+ring.referred == ring.members && time.Since(start) >= shortestPlay {
 			return nil

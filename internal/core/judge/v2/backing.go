@@ -3,6 +3,7 @@ package v2
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -67,12 +68,19 @@ type grant struct {
 	releasedWeighted, unheldWeighted int64
 	// overCap and overSpeed are the bytes that are past the limits.
 	overCap, overSpeed int64
+	// cover is nil if the fate of the released bytes has to be inferred from the sums.
+	cover *ruling.Cover
 }
 
 // grant bounds a finding by the record, since no finding may back more than was claimed.
-func (b *backing) grant(f *evidence.Finding, pending int64) grant {
-	claimed := within(f.Claimed, pending)
-	return grant{claimed: claimed, backed: within(f.Backed, claimed), released: within(f.Released, b.unbacked-b.overCap-b.overSpeed)}
+func (b *backing) grant(f *evidence.Finding, cover *ruling.Cover, pending int64) grant {
+	claimed, released := within(f.Claimed, pending), f.Released
+	if cover != nil {
+		if released -= cover.Pardoned; cover.Pooled {
+			cover = nil
+		}
+	}
+	return grant{claimed: claimed, backed: within(f.Backed, claimed), released: within(released, b.unbacked-b.overCap-b.overSpeed), cover: cover}
 }
 
 // add books a grant. It returns how many of the released bytes the allowance had
@@ -92,6 +100,9 @@ func (b *backing) add(f *evidence.Finding, g *grant, policy *model.Policy) (repa
 	if policy.Follows(model.NamedBacking) {
 		// This finding's own claim may be excused too, and nothing was advanced for that yet.
 		repaid = max(repaid, within(b.advanced-earlier, g.released))
+	}
+	if g.cover != nil {
+		repaid = min(g.cover.Advanced, g.released, b.advanced)
 	}
 	b.advanced -= repaid
 	return repaid
@@ -123,3 +134,9 @@ func shifted(amount, change int64) int64 {
 
 // Owed returns the backed bytes that wait because credit is stopped.
 func (s *State) Owed() int64 { return s.backing.owed }
+
+// Unbacked returns the bytes that nothing backs.
+func (s *State) Unbacked() int64 { return s.backing.unbacked }
+
+// Advanced returns the part of those that the allowance has paid.
+func (s *State) Advanced() int64 { return s.backing.advanced }

@@ -13,10 +13,14 @@ import (
 
 // Apply judges one finding of either version of the scorer. One of version 1 moves credit
 // and belief, and its samples are ignored. usedPPM is limitByPair's.
-func (r *Record) Apply(f *evidence.Finding, usedPPM []int64, policy *model.Policy, nowMs int64) ruling.Outcome {
+func (r *Record) Apply(f *evidence.Finding, usedPPM []int64, cover *ruling.Cover, policy *model.Policy, nowMs int64) ruling.Outcome {
 	r.learn(f, policy)
-	g := r.back(f, usedPPM, policy, nowMs)
+	g := r.back(f, usedPPM, cover, policy, nowMs)
 
+	if f.ReportsInDoubt && (r.Standing == ruling.Convicted || r.proven()) {
+		f = new(*f)
+		f.ReportsMissing = true
+	}
 	// A conviction always comes with a verdict, and never with one that lacks a report.
 	// Proof stays meanwhile, so silence only delays it.
 	mayConvict := f.Claimed > 0 && !f.ReportsMissing && policy.Enforcement == model.EnforceConvict
@@ -89,8 +93,8 @@ func restsOnRevokedHost(f *evidence.Finding, policy *model.Policy) bool {
 }
 
 // back applies the limits to a finding, and records what is left as backed.
-func (r *Record) back(f *evidence.Finding, usedPPM []int64, policy *model.Policy, nowMs int64) grant {
-	g := r.backing.grant(f, r.Pending())
+func (r *Record) back(f *evidence.Finding, usedPPM []int64, cover *ruling.Cover, policy *model.Policy, nowMs int64) grant {
+	g := r.backing.grant(f, cover, r.Pending())
 	r.speed.limit(f, &g, policy)
 	if policy.Follows(model.FreeCopiesByPair) {
 		limitByPair(f, &g, usedPPM)
@@ -130,7 +134,11 @@ func (r *Record) pay(out *ruling.Outcome, f *evidence.Finding, g *grant, policy 
 		r.ReleaseAt(&out.Later, g.released, g.releasedWeighted)
 	}
 	r.Judged += g.claimed
-	advanced := r.advance(g.claimed-g.backed, policy, nowMs)
+	unbacked := g.claimed - g.backed
+	if policy.Follows(model.NamedReleases) { // another torrent's excuse pays that torrent's bytes
+		unbacked = min(unbacked, model.Add(shifted(max(0, f.Released), f.Excused), g.overCap))
+	}
+	advanced := r.advance(unbacked, policy, nowMs)
 	believed := g.backed + advanced
 	credited := believed
 	if policy.Enforcement == model.EnforceObserve {

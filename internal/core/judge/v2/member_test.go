@@ -72,7 +72,7 @@ func (m *member) judge(f *evidence.Finding) {
 		m.usedPPM[part.Member] += judge.CopyPPM(f, &f.Free[i])
 	}
 	m.step(func() []judge.Entry {
-		out = m.ApplyAfter(usedPPM, f, m.passkeyUse, &m.policy, m.nowMs)
+		out = m.ApplyAfter(usedPPM, nil, f, m.passkeyUse, &m.policy, m.nowMs)
 		return []judge.Entry{out.Credit, out.Later}
 	})
 	if !out.HasVerdict {

@@ -43,6 +43,8 @@ type State struct {
 	guilt     conviction.Record
 	// forgivenMs is the start of the last window that was judged before a pardon.
 	forgivenMs int64
+	// pardonIsNamed is as in evidence.Prior.
+	pardonIsNamed bool
 
 	backing    backing
 	unheld     unheld
@@ -69,7 +71,7 @@ func (r *Record) Code(c *codec.Coder) {
 	r.allowance.code(c, r.Judged)
 	r.guilt.Code(c)
 	r.isolations.Code(c)
-	codec.Int(c, &r.forgivenMs)
+	r.codePardon(c)
 	r.backing.code(c, r.Judged)
 	r.unheld.Code(c)
 	r.streak.Code(c)
@@ -81,9 +83,20 @@ func (r *Record) Code(c *codec.Coder) {
 	r.codeReferral(c)
 }
 
+func (s *State) codePardon(c *codec.Coder) {
+	forgivenMs := s.forgivenMs
+	if s.pardonIsNamed {
+		forgivenMs = -forgivenMs // no window starts before zero, so the sign is free
+	}
+	if codec.Int(c, &forgivenMs); c.Decoding() {
+		s.forgivenMs, s.pardonIsNamed = max(forgivenMs, -forgivenMs), forgivenMs < 0
+	}
+}
+
 // Prior returns what the scorer may know of this member from other swarms.
 func (r *Record) Prior(member model.MemberID) evidence.Prior {
 	prior := evidence.Prior{Version: evidence.Version2, Member: member, Convicted: r.Standing == ruling.Convicted, ForgivenMs: r.forgivenMs}
+	prior.PardonIsNamed = r.pardonIsNamed
 	r.speed.fill(&prior)
 	r.hosts.fill(&prior)
 	r.belief.Fill(&prior)

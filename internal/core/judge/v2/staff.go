@@ -36,6 +36,21 @@ func (r *Record) Pardon(unpaid, nowMs int64) ruling.Entry {
 	return entry
 }
 
+// PardonOldest is Pardon under model.NamedReleases. What it leaves can be backed later like any other claim.
+func (r *Record) PardonOldest(rest ruling.Rest, nowMs int64) ruling.Entry {
+	var compensation ruling.Entry
+	lost := within(r.Withheld()-rest.Bytes, r.Lost())
+	r.Compensate(&compensation, lost, r.AverageWorth(lost))
+	entry := r.Pardon(rest.Bytes, nowMs)
+	entry.Awarded += compensation.Awarded
+
+	backed := rest.BackedHeld + rest.BackedLost
+	r.backing = backing{judged: rest.Bytes, unbacked: rest.Bytes - backed, dismissed: rest.Bytes - backed}
+	r.backing.owe(backed, r.AverageWorth(backed))
+	r.unheld.owed, r.pardonIsNamed = rest.BackedLost, r.forgivenMs > 0
+	return entry
+}
+
 // Dismiss closes a suspect's case until new claims go unbacked. Held bytes stay held.
 func (r *Record) Dismiss() {
 	r.backing.dismissed, r.streak, r.referral = r.backing.unbacked, streak{}, ruling.ReferralNone

@@ -12,7 +12,7 @@ import (
 // that, and may still back them. A member's held bytes are one pool, so such backing must
 // be kept from paying the others.
 //
-// Where it is not known which bytes left the pool, they are taken to be those that could
+// From level 5 a ruling.Cover says which backing that is. Where it is not known which bytes left the pool, they are taken to be those that could
 // still be paid. That errs toward holding, which a pardon can undo.
 type unheld struct {
 	// windows covers the starts of the windows that judged them.
@@ -77,7 +77,9 @@ func (r *Record) divideRelease(f *evidence.Finding, g *grant, unheldBytes int64)
 			old, oldWeighted = old-within(part.Bytes, old), oldWeighted-within(part.Weighted, oldWeighted)
 		}
 	}
-	g.unheld = min(old, unheldBytes, g.released)
+	if g.unheld = min(old, unheldBytes, g.released); g.cover != nil {
+		g.unheld, old, oldWeighted = min(g.cover.Unheld+g.cover.Advanced-g.repaid, g.released), released, weighted
+	}
 	g.unheldWeighted = model.Scale(oldWeighted, g.unheld, old)
 	g.released -= g.unheld
 	g.releasedWeighted = model.Scale(weighted-g.unheldWeighted, g.released, released-g.unheld)

@@ -97,6 +97,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	a.backing = float64(max(0, 1+a.sources.charged-a.sources.suspected-a.sources.refuted) * gap.Received)
 	a.Level3, a.Patient, a.Unlikely = s.level3, s.stages.patientBar, float64(a.sources.charged*gap.Received)
 	gap.Bytes, gap.Received, gap.Excuse = gap.Bytes+suspected+refuted, max(0, gap.Received-suspected-refuted), gap.Excuse+suspected
+	gap.Excuse = max(gap.Excuse, s.pardonedIn(p))
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
 	a.overdue = s.stages.overdue(s, p) + s.sighted(p)
@@ -184,7 +185,7 @@ func (s *scorer) notePardon(p *period, a *account) {
 	prior, _ := s.prior(a.Member)
 	covered := a.forgivenMs < prior.ForgivenMs && p.FromMs <= prior.ForgivenMs
 	if s.level3 {
-		a.forgive(prior.ForgivenMs)
+		a.forgive(prior)
 		covered = covered && a.firstMs <= prior.ForgivenMs
 	} else if covered {
 		a.prepaid = a.claimed - a.paid
@@ -235,6 +236,7 @@ func (s *scorer) pay(a *assessment) {
 	a.Budget = min(own+reserve, drawn+max(0, s.spendable))
 	for i, share := range s.stages.shares(s, a) {
 		e := &a.entries[i]
+		share.Backed = max(share.Backed, a.vouchedShare(e))
 		more := max(0, min(exact.Amount(share.Backed), e.pooled())-e.drawn)
 		if share.Backed >= float64(e.pooled()) {
 			more = max(0, e.pooled()-e.drawn) // exactly, however large
@@ -296,7 +298,7 @@ func (s *scorer) credit(p *period, e *entry, open bool) {
 	more = s.releaseOverdue(p, e, more)
 	more, e.prepaid = max(0, more-e.prepaid), max(0, e.prepaid-more)
 	if windowMs := s.in.Window.FromMs; s.level3 {
-		e.settle(f, now, more, windowMs)
+		e.settle(f, e.prior, now, more, windowMs)
 	} else {
 		release(f, evidence.Release{AgeMs: windowMs - e.heldSinceMs, Bytes: more, Weighted: model.Scale(more, e.weighted, e.claimed)})
 	}
@@ -304,7 +306,7 @@ func (s *scorer) credit(p *period, e *entry, open bool) {
 
 // excuse reports the changes in the unpaid bytes that are believed, and that have an innocent cause.
 func (s *scorer) excuse(a *assessment, e *entry, share payment.Share) {
-	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid), max(0, e.pooled()-e.drawn)
+	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid-e.pardonedBytes(e.prior.ForgivenMs)), max(0, e.pooled()-e.drawn)
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
 	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard)+a.overdue)/max(1, a.short))
 	if a.storm.solved() {

@@ -120,7 +120,7 @@ func (s *scorer) enter(b *windowEvents, span model.Period, lot lots.Lot) {
 		}
 		for i := range s.closed {
 			// A period's claims reach back before its first window.
-			if p := &s.closed[i]; t.FromMs < p.ToMs && t.ToMs > p.FromMs-dueMs && (t.Member == 0 || t.ToMs > p.ToMs+p.dueWithin(dueMs)) {
+			if p := &s.closed[i]; t.FromMs < s.takesToMs(p) && t.ToMs > p.FromMs-dueMs && (t.Member == 0 || t.ToMs > p.ToMs+p.dueWithin(dueMs)) {
 				p.late = model.Add(p.late, exact.Amount(t.Bytes))
 				if s.level3 {
 					lot = s.backfillLot(p, lot, t.FromMs)
@@ -243,6 +243,7 @@ func (s *scorer) sumUploads() []upload {
 		}
 		f.Claimed, f.Weighted = model.Add(f.Claimed, claim.Uploaded), model.Add(f.Weighted, claim.UpPercent.Of(claim.Uploaded))
 		f.ReportsMissing = f.ReportsMissing || s.in.LacksReports(claim.Period) || s.in.WasIdleInAGap(claim.Member)
+		f.ReportsInDoubt = f.ReportsInDoubt || s.in.MayLackReports(claim.Period)
 	}
 	return uploads
 }
@@ -289,6 +290,9 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 	}
 	a.claimed, a.weighted, a.activeMs = model.Add(a.claimed, f.Claimed), model.Add(a.weighted, f.Weighted), model.Add(a.activeMs, u.activeMs)
 	f.LogRate = exact.Fix(s.uploadOf(f.Claimed, u.activeMs).LogRate())
+	if s.in.Policy.Follows(model.NamedReleases) {
+		s.open.endedMs = max(s.open.endedMs, u.ToMs)
+	}
 	if s.open.reachesMs == 0 || fromMs < s.open.reachesMs {
 		s.open.reachesMs = fromMs
 	}

@@ -5,7 +5,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 )
 
 // heldClaim is what is unpaid of one window's claim. From level 3 an account lists them, oldest
@@ -56,10 +59,80 @@ func (a *account) hold(later ...heldClaim) {
 	}
 }
 
-// forgive notes which held claims a pardon has paid.
-func (a *account) forgive(forgivenMs int64) {
+// precedes reports whether a pardon has probably paid the claim. Only the ledger knows.
+func (h *heldClaim) precedes(forgivenMs int64) bool {
+	return h.forgivenMs < forgivenMs && h.windowMs <= forgivenMs
+}
+
+// pardonedBytes sums the held claims that precede a pardon. They need no excuse.
+func (a *account) pardonedBytes(forgivenMs int64) (sum int64) {
+	for i := range a.held {
+		if a.held[i].precedes(forgivenMs) {
+			sum = model.Add(sum, a.held[i].bytes)
+		}
+	}
+	return sum
+}
+
+// pardonedIn returns a period's unbacked bytes for which staff have vouched. Their gap counts against no other claim.
+func (s *scorer) pardonedIn(p *period) (sum float64) {
+	for i := 0; i < len(p.accounts) && s.in.Policy.Follows(model.NamedReleases); i++ {
+		if prior, _ := s.prior(p.accounts[i].Member); prior.PardonIsNamed {
+			sum += float64(p.accounts[i].pardonedBytes(prior.ForgivenMs))
+		}
+	}
+	return sum
+}
+
+// vouchedShare returns the least that an account is backed. Its pardoned bytes lower the share that is believed of its
+// other claims, so it draws as many from the downloads that no other member claims.
+func (a *assessment) vouchedShare(e *entry) float64 {
+	pardoned := e.pardonedBytes(e.prior.ForgivenMs)
+	if !e.prior.PardonIsNamed || e.claimed-e.paid-e.prepaid <= pardoned {
+		return 0
+	}
+	others := a.period.pooled() - float64(e.pooled())
+	return min(float64(pardoned), a.backing-others)
+}
+
+// takesToMs returns the time from which a download that begins goes to no claim of a closed period. The rest of its
+// last window is allowed for timing errors, but not where pardoned bytes would use the download up and pay nobody.
+func (s *scorer) takesToMs(p *period) int64 {
+	if p.endedMs != 0 && p.endedMs < p.ToMs && p.hasPardon {
+		return p.endedMs
+	}
+	return p.ToMs
+}
+
+// notePardons comes before a window's downloads are entered.
+func (s *scorer) notePardons() {
+	for i := range s.closed {
+		p := &s.closed[i]
+		p.hasPardon = s.pardonedIn(p) > 0 || slices.ContainsFunc(p.accounts, func(a account) bool { return a.pardoned() })
+		if p.hasPardon && p.endedMs != 0 {
+			s.passOnBacking(p)
+		}
+	}
+}
+
+// passOnBacking returns to the stock the lots of a closed period that only pardoned bytes could still use, as far as their members claim anew.
+func (s *scorer) passOnBacking(p *period) {
+	var claimed int64
+	for i := range s.in.Claims {
+		if prior, _ := s.prior(s.in.Claims[i].Member); prior.PardonIsNamed && bymember.Find(p.accounts, prior.Member) != nil {
+			claimed = model.Add(claimed, max(0, s.in.Claims[i].Uploaded))
+		}
+	}
+	needed := max(exact.Amount(p.pooled()-s.pardonedIn(p)), model.Add(p.drawn(), p.overdue.bytes))
+	if spare := p.lots.Share(min(claimed, p.lots.Bytes()-needed)); len(spare) > 0 {
+		p.lots, p.received, s.stock.fresh = p.lots.Minus(spare), p.received-spare.Bytes(), lots.Sum(s.stock.fresh, spare)
+	}
+}
+
+// forgive drops the held claims that a pardon of before level 5 has paid.
+func (a *account) forgive(prior *evidence.Prior) {
 	a.held = slices.DeleteFunc(a.held, func(h heldClaim) bool {
-		paid := h.forgivenMs < forgivenMs && h.windowMs <= forgivenMs
+		paid := !prior.PardonIsNamed && h.precedes(prior.ForgivenMs)
 		if paid {
 			a.prepaid = model.Add(a.prepaid, h.bytes)
 		}
@@ -104,15 +177,19 @@ func (s *scorer) releaseOverdue(p *period, e *entry, rise int64) int64 {
 	return rise
 }
 
-// settle takes a finding's backed bytes out of the newest held claim, and releases so many of the oldest.
-func (a *account) settle(f *evidence.Finding, backed, released, windowMs int64) {
+// settle takes a finding's backed bytes out of the newest held claim, and releases so many of the oldest, the pardoned last.
+func (a *account) settle(f *evidence.Finding, prior *evidence.Prior, backed, released, windowMs int64) {
 	if last := len(a.held) - 1; last >= 0 {
 		a.held[last].take(backed)
 	}
-	for i := 0; i < len(a.held) && released > 0; i++ {
-		bytes, weighted := a.held[i].take(released)
-		release(f, evidence.Release{AgeMs: windowMs - a.held[i].windowMs, Bytes: bytes, Weighted: weighted})
-		released -= bytes
+	for _, pardoned := range [...]bool{false, true} {
+		for i := 0; i < len(a.held) && released > 0; i++ {
+			if h := &a.held[i]; pardoned == (prior.PardonIsNamed && h.precedes(prior.ForgivenMs)) {
+				bytes, weighted := h.take(released)
+				release(f, evidence.Release{AgeMs: windowMs - h.windowMs, Bytes: bytes, Weighted: weighted})
+				released -= bytes
+			}
+		}
 	}
 	a.held = slices.DeleteFunc(a.held, func(h heldClaim) bool { return h.bytes == 0 })
 }

@@ -124,7 +124,10 @@ type period struct {
 	rivalry rivalry
 	// pieces is set for a storm that began at level 4.
 	pieces *pieces
+	// endedMs is, from level 5, the latest time at which its claims may have been sent, or zero.
+	endedMs int64
 
+	hasPardon bool       // as of this window
 	arriving  []lots.Lot // the window's late downloads, until they are added to lots
 	pooledSum float64    // caches pooled in a closed period, since every late download asks
 }
@@ -204,6 +207,7 @@ func (p *period) absorb(next *period) {
 	p.received, p.late, p.excuse = model.Add(p.received, next.received), model.Add(p.late, next.late), model.Add(p.excuse, next.excuse)
 	p.dueMs, p.pooledSum = p.dueWithin(cmp.Or(next.dueMs, p.dueMs)), 0
 	p.overdue.add(next.overdue)
+	p.endedMs = max(p.endedMs, next.endedMs)
 	p.unheard = model.Add(p.unheard, next.unheard)
 	p.rivalry.absorb(next.rivalry)
 	p.accounts = bymember.Insert(p.accounts, next.members(nil))

@@ -113,11 +113,20 @@ func (s *scorer) offerTo(b *windowEvents, sent, drawn float64, spareFromMs int64
 	all := max(sent, min(sent+drawn, claimed))
 	sent = min(all, sent+float64(had.Bytes()-p.lots.Bytes()))
 	o.fresh = find(s.stock.fresh, sent)
-	o.foreseen = find(downloadLots(b.Foreseen, s.in.Window.ToMs+s.in.Policy.GraceMs()).Minus(s.stock.borrowed), sent)
+	o.foreseen = find(downloadLots(b.Foreseen, s.borrowsToMs()).Minus(s.stock.borrowed), sent)
 	for i := len(s.history) - 1; i >= 0 && s.history[i].ToMs > spareFromMs; i-- {
 		o.spare[i] = find(s.history[i].Spares.Minus(o.oldest[i]), min(all, claimed))
 	}
 	return o
+}
+
+// borrowsToMs returns the time from which a download that begins is not lent to the open period. Among several uploaders
+// such loans even out the errors of timing. A lone one's would only be missing from its own next claim.
+func (s *scorer) borrowsToMs() int64 {
+	if len(s.open.accounts) == 1 && s.open.endedMs != 0 {
+		return s.open.endedMs
+	}
+	return s.in.Window.ToMs + s.in.Policy.GraceMs()
 }
 
 // take gives the open period lots of an offer until it has so many bytes, first those that back uploads.

@@ -69,6 +69,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	s := newScorer(in, st)
 	due := st.due(in.Window)
 
+	s.notePardons()
 	windowEvents := s.enterEvents()
 	s.reported = windowEvents.Output
 	s.stages.notePieces(s)

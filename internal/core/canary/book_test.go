@@ -1,0 +1,59 @@
+package canary
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+const size, minuteMs = 1 << 30, 60_000
+
+// download is one member's, whose client has shown its canaries half of the torrent in the tenth minute.
+type download struct {
+	Book
+	at       Moment
+	announce model.Announce
+}
+
+func halfDownload() *download {
+	d := &download{at: Moment{NowMs: 1, Policy: new(model.DefaultPolicy(30*minuteMs, 30*minuteMs))}}
+	d.announce = model.Announce{Member: 1, PeerID: model.PeerID{1}, Addr: netip.MustParseAddrPort("10.0.0.1:1"), Left: size}
+	d.announce.Terms.Size = size
+	var fleet Fleet
+	for host := range byte(2) {
+		endpoint := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, host}), 1)
+		fleet.Offer(&model.CanaryPorts{Host: model.HostID(host + 1), Endpoints: []netip.AddrPort{endpoint}}, 1)
+	}
+	d.Place(&fleet, &d.announce, d.at, func(netip.Addr) bool { return true })
+	d.at.NowMs = 10 * minuteMs
+	for _, p := range d.find(1).posts {
+		d.Sight(model.Sighting{Host: p.host, Endpoint: p.endpoint, Caller: d.announce.Addr.Addr(), Period: model.Period{FromMs: 1, ToMs: d.at.NowMs}, LastBytes: size / 2}, d.at)
+	}
+	d.at.NowMs = 60 * minuteMs
+	return d
+}
+
+func TestOnlyALaterAnnounceOfTheSameClientDenies(t *testing.T) {
+	for _, row := range []struct {
+		name   string
+		client byte
+		event  model.Event
+		heard  Heard
+		want   Pattern
+	}{
+		{"an announce that is proven later", 1, model.EventNone, Heard{MadeAfterMs: 30 * minuteMs}, Denied},
+		{"a copy", 1, model.EventNone, Heard{Repeated: true, MadeAfterMs: 1}, Interrupted},
+		{"a late request", 1, model.EventNone, Heard{MadeAfterMs: 1}, Interrupted},
+		{"a stop that may precede the pieces", 1, model.EventStopped, Heard{MadeAfterMs: 1}, Interrupted},
+		{"a second machine that idles", 2, model.EventNone, Heard{MadeAfterMs: 30 * minuteMs}, Interrupted},
+		{"a second machine that stops", 2, model.EventStopped, Heard{MadeAfterMs: 30 * minuteMs}, Interrupted},
+	} {
+		d := halfDownload()
+		d.announce.PeerID[0], d.announce.Event = row.client, row.event
+		d.Hear(&d.announce, row.heard, d.at)
+		if got := d.find(1).pattern(size, d.at.Policy); got != row.want {
+			t.Errorf("after %s the case is %s, want %s", row.name, got, row.want)
+		}
+	}
+}

@@ -1,0 +1,35 @@
+package canary
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Decision is staff's word on a case.
+type Decision struct {
+	// Ticket is that of its request, or zero below feature level 5.
+	Ticket fsm.Ticket
+	// Charge has the next window charge what is open, until the case's Charged reaches UpTo. Otherwise the case is closed for good.
+	Charge bool
+	UpTo   int64
+}
+
+// admits lets a decision take effect once, and never after a later one or on a download that began after it.
+func (r *record) admits(ticket fsm.Ticket) bool {
+	return ticket == 0 && r.decided == 0 || ticket > r.decided && ticket.IssuedAtMs() >= r.placedAtMs
+}
+
+// Decide applies a decision to a member's case, if that is open.
+func (b *Book) Decide(member model.MemberID, d Decision, at Moment) {
+	r := b.find(member)
+	if r == nil || !r.admits(d.Ticket) {
+		return
+	}
+	r.decided = d.Ticket
+	switch open := r.open(b.shape.Size, at); {
+	case d.Charge:
+		r.ordered = max(r.ordered, r.charged+min(open, max(0, d.UpTo-r.prepaid)))
+	case open > 0 || min(r.gap, r.unseen(b.shape.Size)) > 0:
+		r.dismissed = true
+	}
+}

@@ -1,0 +1,142 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file moves a member's holds under model.NamedReleases. The ledger and replay both go through judgeNamed.
+
+// judgeNamed gives a step what the holds know, has it judged, and prices it. It reports whether the holds may have changed.
+func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *model.Policy, judged func()) (transfers []Transfer, moved bool) {
+	var found *match
+	switch step.Kind {
+	case StepFinding:
+		if found = h.matchRelease(&step.Finding); found != nil {
+			step.Cover = &found.cover
+		}
+	case StepPardon:
+		step.Unpaid = h.newest(step.Unpaid.Bytes, before)
+	default:
+	}
+	judged()
+	quiet := before.Withheld() == 0 && after.Withheld() == 0 && step.Outcome.Later.Empty() || !step.movesHolds(before, after)
+	if quiet && found == nil && step.Kind != StepPardon && step.Outcome.Credit.Credited <= step.Finding.Backed {
+		return nil, false
+	}
+	if h.departed == nil {
+		h.begin(before, step)
+	}
+	transfers = h.priceNamed(before, after, step, found)
+	h.departed.sweep(step.AtMs, policy)
+	return transfers, true
+}
+
+// opening is the holds that a member had from earlier levels. It is empty if they were more than openingMax.
+type opening struct{ holds }
+
+const openingMax = 1024
+
+func (o *opening) Code(c *codec.Coder) {
+	for _, list := range [...]*holdList{&o.held, &o.lost, &o.owed} {
+		codec.SliceOf(c, (*[]hold)(list), func(c *codec.Coder, h *hold) { h.code(c, true) })
+	}
+}
+
+// begin starts a member's departures. The step records any holds of earlier levels, so that replay can go on from them.
+func (h *holds) begin(before *judge.Record, step *Step) {
+	if earlier := h.clone(); earlier.count() > openingMax {
+		step.opening = new(opening)
+	} else if earlier.count() > 0 {
+		step.opening = &opening{earlier}
+	}
+	h.departed = &departures{byTorrent: map[model.InfoHash][]lot{}, sweptAtMs: step.AtMs}
+	if before.Withheld() > 0 || before.Unbacked() > 0 {
+		h.departed.pooledToMs = step.AtMs
+	}
+}
+
+// newest describes the last so many of the withheld bytes. The forfeited ones are older than any that are held.
+func (h *holds) newest(bytes int64, record *judge.Record) ruling.Rest {
+	backed := func(list holdList, bytes int64) (sum int64) {
+		for i := len(list) - 1; i >= 0 && bytes > 0; i-- {
+			sum += max(0, min(bytes, list[i].bytes)-(list[i].bytes-list[i].backed)) // a split takes the backed bytes first
+			bytes -= list[i].bytes
+		}
+		return sum
+	}
+	return ruling.Rest{Bytes: bytes, BackedHeld: backed(h.held, bytes), BackedLost: backed(h.lost, bytes-record.JudgedHeld())}
+}
+
+func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match) []Transfer {
+	m, later := h.open(before, &step.Finding), &step.Outcome.Later
+	if step.Kind == StepPardon {
+		m.credited, m.compensated = m.held.take(nil, later.Credited, anyBytes), m.lost.take(nil, before.Lost()-after.Lost(), anyBytes)
+		for i := range m.held.all() {
+			m.held.edit(i, func(rest *hold) { rest.excused = 0 })
+		}
+		if h.departed != nil {
+			h.departed.pardon()
+			h.departed.add(pardoned, m.credited...)
+		}
+		return h.close(&m, after, step)
+	}
+	backed, surplus := after.Owed()-before.Owed(), advanced
+	m.credited = m.held.take(nil, min(later.Credited, -backed), backedBytes)
+	if found != nil {
+		h.departed.set(m.f.InfoHash, found.lots)
+		backed -= m.releaseFound(found, later.Credited-m.credited.bytes(), backed-max(0, m.f.Backed))
+		m.repaid = found.cover.Advanced
+	}
+	if found == nil || found.cover.Pooled {
+		m.release(later.Credited - m.credited.bytes())
+	}
+	if step.Kind == StepVoid || found != nil && found.believed > 0 {
+		surplus = believed
+	}
+	own := step.hold(after.Judged - before.Judged)
+	own.judgedBefore = before.Judged
+	unbacked := own.split(step.Outcome.Credit.Credited)
+	unbacked.split(max(0, min(m.f.Backed, unbacked.bytes)))
+	h.departed.add(advanced, unbacked.split(max(0, min(after.Advanced()-before.Advanced()+m.repaid, unbacked.bytes))))
+	h.departed.add(unheld, unbacked)
+
+	m.classify(&own, backed, step)
+	released := len(m.credited)
+	lostAtOnce := m.settle(own, step.compensated(before, after), step)
+	h.departed.add(surplus, m.credited[released:]...)
+	for _, lost := range append(slices.Clip(m.forfeited), lostAtOnce) {
+		lost.split(lost.backed)
+		h.departed.add(unheld, lost)
+	}
+	return h.close(&m, after, step)
+}
+
+// releaseFound credits up to so many of the held bytes that a match has found. If credit is stopped, it marks up to owed of
+// them as backed instead, and then forfeited ones of the windows that the finding names. It returns how many it has marked.
+func (m *move) releaseFound(found *match, credited, owed int64) (marked int64) {
+	ofWindow := func(b *book, windowMs int64) []int {
+		return slices.DeleteFunc(b.of(m.f.InfoHash), func(i int) bool { return b.list[i].windowMs != windowMs })
+	}
+	mark := func(b *book, l lot) {
+		if bytes := min(l.bytes, owed-marked); bytes > 0 {
+			marked += bytes - b.back(slices.Values(ofWindow(b, l.windowMs)), bytes)
+		}
+	}
+	for _, l := range found.held {
+		mark(m.held, l)
+		for _, i := range ofWindow(m.held, l.windowMs) {
+			if bytes := min(credited, l.bytes, m.held.list[i].bytes); bytes > 0 {
+				m.credited, credited, l.bytes = append(m.credited, m.held.split(i, bytes)), credited-bytes, l.bytes-bytes
+			}
+		}
+	}
+	for _, l := range releasesOf(m.f) {
+		mark(m.lost, l)
+	}
+	return marked
+}
