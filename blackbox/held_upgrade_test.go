@@ -120,7 +120,6 @@ func TestPromisesHoldOnTheWayBackToTheLastRelease(t *testing.T) {
 		n.run(n.binary, 0, 1, 2)
 		n.await("the switch", func() bool { return n.status(0).FeatureLevel == newestLevel })
 		time.Sleep(2 * heldStep)
-		n.workload.AwaitBothCases()
 	})
 	dir := filepath.Join(t.TempDir(), "restored")
 	execute(t, *previous, "restore", "--dir", dir, n.backupFile)

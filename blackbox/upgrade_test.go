@@ -65,9 +65,6 @@ func TestPromisesHoldThroughAnUpgrade(t *testing.T) {
 		n.restart("older release joins", func() { n.joinWithPrevious(2) }, 2)
 		n.breakEveryWay()
 		n.requireEqualReplicas()
-		if reopensCases {
-			n.workload.AwaitBothCases()
-		}
 	})
 }
 

@@ -190,13 +190,27 @@ func (w *Workload) Run(load context.Context) *record.Record {
 	return w.collect()
 }
 
-// AwaitCases waits until a credit entry has been read and any closed audits have convicted a member,
-// or for the time of Drain. The load must go on meanwhile.
+// AwaitCases waits until a credit entry has been read, or for the time of Drain. It then waits until any closed
+// audits have decided both kinds of case, since an open one would use up the time for the final reads.
+// The load must go on meanwhile.
 func (w *Workload) AwaitCases() {
-	waiting, done := context.WithTimeout(w.ctx, w.Drain)
-	defer done()
 	hasEntries := func(s record.Statement) bool { return len(s.Digests) > 0 }
-	for (!slices.ContainsFunc(w.statements.All(), hasEntries) || w.Audits && !w.hasConvict.Load()) && waiting.Err() == nil {
+	w.await(w.Drain, func() bool { return slices.ContainsFunc(w.statements.All(), hasEntries) })
+	w.await(w.lostTrialWait()+w.Drain, func() bool { return !w.Audits || w.hasConvict.Load() && w.hasReferral.Load() })
+}
+
+// lostTrialWait is how long a member's trials wait for one whose planner died between numbering and assigning it.
+// The evidence then begins anew.
+func (w *Workload) lostTrialWait() time.Duration {
+	const trialIntervalMin = 15 * time.Second
+	interval, window := w.record.Interval, w.record.Window
+	return 3*max(interval*11/10, trialIntervalMin) + interval*16/10 + window + 2*max(window, interval)
+}
+
+func (w *Workload) await(limit time.Duration, done func() bool) {
+	waiting, cancel := context.WithTimeout(w.ctx, limit)
+	defer cancel()
+	for !done() && waiting.Err() == nil {
 		sleep(waiting, drainPause)
 	}
 }
@@ -204,22 +218,8 @@ func (w *Workload) AwaitCases() {
 // ExpectSwitch waits until closed audits have convicted a member, or for the time of Drain.
 // The cluster must reach OwnersEvidenceLevel after that, and not before.
 func (w *Workload) ExpectSwitch() {
-	waiting, done := context.WithTimeout(w.ctx, w.Drain)
-	defer done()
-	for len(w.convicts.All()) == 0 && waiting.Err() == nil {
-		sleep(waiting, drainPause)
-	}
+	w.await(w.Drain, func() bool { return len(w.convicts.All()) > 0 })
 	w.switchFrom.Store(int64(record.Now()))
-}
-
-// AwaitBothCases waits until the audits from OwnersEvidenceLevel have decided both kinds of case, or for twice the time of Drain.
-// A case that is still open when the load ends uses up the time for the final reads.
-func (w *Workload) AwaitBothCases() {
-	waiting, done := context.WithTimeout(w.ctx, 2*w.Drain)
-	defer done()
-	for (!w.hasConvict.Load() || !w.hasReferral.Load()) && waiting.Err() == nil {
-		sleep(waiting, drainPause)
-	}
 }
 
 // Inspect reads every member of another cluster, which was restored from a backup
