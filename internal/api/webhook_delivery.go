@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -24,8 +25,8 @@ const (
 	retryPauseLeast, retryPauseMax = time.Second, 30 * time.Second
 	// retryAfterMax bounds a pause that the receiver asks for.
 	retryAfterMax = 10 * time.Minute
-	// refusedEventsMax bounds the requests of one attempt at a receiver that refuses everything.
-	refusedEventsMax = 20
+	// An event that has failed so often in a row may be blocking its webhook.
+	blockedAfter = 4
 )
 
 // events names the actions that are sent.
@@ -58,15 +59,21 @@ func (s *Service) deliverWebhooks(ctx context.Context) {
 
 // keepDelivering tries until a page of the log is through, or the job is no longer this node's.
 func (s *Service) keepDelivering(ctx context.Context, name string) {
+	failures := 0 // of the next event
 	for pause := retryPauseLeast; ctx.Err() == nil && s.Cluster.Leads(fsm.Directory); pause = min(2*pause, retryPauseMax) {
 		tried, _ := s.webhook(name)
-		err := s.DeliverWebhook(ctx, name)
+		deliver := s.DeliverWebhook
+		if failures >= blockedAfter {
+			deliver = s.UnblockWebhook
+		}
+		err := deliver(ctx, name)
 		if err == nil {
 			return
 		}
 		if now, _ := s.webhook(name); now.Delivered > tried.Delivered {
-			pause = retryPauseLeast
+			pause, failures = retryPauseLeast, 0
 		}
+		failures++
 		wait := pause
 		if refusal, refused := errors.AsType[*webhook.Refusal](err); refused && refusal.RetryAfter > 0 {
 			wait = min(refusal.RetryAfter, retryAfterMax)
@@ -80,37 +87,35 @@ func (s *Service) keepDelivering(ctx context.Context, name string) {
 }
 
 // DeliverWebhook sends a webhook the events in its next page of the log, up to the first that fails.
-// If the receiver keeps refusing some for what they hold, it tries the next, and gives those up once that is taken.
 func (s *Service) DeliverWebhook(ctx context.Context, name string) error {
+	return s.deliverBy(ctx, name, webhook.Send)
+}
+
+// UnblockWebhook is DeliverWebhook for a webhook whose next event has been refused again and again.
+func (s *Service) UnblockWebhook(ctx context.Context, name string) error {
+	send := s.sendOrGiveUp
+	return s.deliverBy(ctx, name, func(ctx context.Context, hook *directory.Webhook, event *webhook.Event) error {
+		defer func() { send = webhook.Send }()
+		return send(ctx, hook, event)
+	})
+}
+
+func (s *Service) deliverBy(ctx context.Context, name string, send func(context.Context, *directory.Webhook, *webhook.Event) error) error {
 	hook, known := s.webhook(name)
 	if !known {
 		return nil
 	}
 	page, err := directory.ReadBriefLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: hook.Delivered, Limit: directory.LogPageMax})
-	var refused []*webhook.Event
-	var refusal error
-	retrying := hook.Failure != ""
 	for i := 0; i < len(page.Entries) && err == nil; i++ {
 		if now, _ := s.webhook(name); now.Secret != hook.Secret || !s.Cluster.Leads(fsm.Directory) {
 			break
 		}
 		progress, event := directory.Progress{Delivered: page.Entries[i].N}, s.eventOf(&page.Entries[i], name)
 		if event != nil {
-			err = sendEvent(ctx, &hook, event, retrying)
-		} else if i < len(page.Entries)-1 || refused != nil {
+			err = send(ctx, &hook, event)
+		} else if i < len(page.Entries)-1 {
 			continue
 		}
-		if retrying && webhook.MayBlameEvent(err) && len(refused) < refusedEventsMax {
-			refused, refusal, err = append(refused, event), err, nil
-			continue
-		}
-		if retrying = false; err == nil {
-			err = s.sendOrGiveUp(ctx, &hook, refused)
-		}
-		if err != nil && refused != nil {
-			return err
-		}
-		refused, refusal = nil, nil
 		if err != nil {
 			s.Logger.Warn("a webhook failed, and is tried again", "webhook", name, "error", err)
 			progress = directory.Progress{Delivered: progress.Delivered - 1, Failure: fmt.Sprintf("%.200s", err)}
@@ -120,29 +125,31 @@ func (s *Service) DeliverWebhook(ctx context.Context, name string) error {
 			err = cmp.Or(err, unstored)
 		}
 	}
-	return cmp.Or(err, refusal)
+	return err
 }
 
-// sendEvent leaves an event's free text out if the receiver has failed before, and now refuses that.
-func sendEvent(ctx context.Context, hook *directory.Webhook, event *webhook.Event, retrying bool) error {
-	err := webhook.Send(ctx, hook, event)
-	if !retrying || !webhook.MayBlameEvent(err) {
+// sendOrGiveUp tells a receiver that refuses one event from one that refuses all, by sending it tests. If it takes
+// those, the event is tried without its free text, and then given up.
+func (s *Service) sendOrGiveUp(ctx context.Context, hook *directory.Webhook, event *webhook.Event) error {
+	test := func() error {
+		return webhook.Send(ctx, hook, &webhook.Event{
+			ID: directory.ActID(rand.Uint64()).String(), Event: events[TryWebhook.Name], AtMs: s.NowMs(), Actor: directory.SystemActor,
+			Text: "Test, because an event was refused. The audit log has that event.",
+		})
+	}
+	if err := webhook.Send(ctx, hook, event); !webhook.MayBlameEvent(err) || test() != nil {
 		return err
 	}
 	bare := *event
 	bare.Text = event.BareText
-	return webhook.Send(ctx, hook, &bare)
-}
-
-// sendOrGiveUp is the last attempt at events that were refused, by a receiver that has since taken another.
-func (s *Service) sendOrGiveUp(ctx context.Context, hook *directory.Webhook, refused []*webhook.Event) error {
-	for _, event := range refused {
-		if err := sendEvent(ctx, hook, event, true); webhook.MayBlameEvent(err) {
-			s.Logger.Error("a webhook refuses one event and takes others, so that one is given up", "webhook", hook.Name, "event", event.Event, "id", event.ID, "error", err)
-		} else if err != nil {
-			return err
-		}
+	err := webhook.Send(ctx, hook, event)
+	if webhook.MayBlameEvent(err) {
+		err = webhook.Send(ctx, hook, &bare)
 	}
+	if !webhook.MayBlameEvent(err) || test() != nil {
+		return err
+	}
+	s.Logger.Error("a webhook refuses one event and takes others, so that one is given up", "webhook", hook.Name, "event", event.Event, "id", event.ID, "error", err)
 	return nil
 }
 

@@ -52,8 +52,8 @@ func TestDiscordIsAskedToConfirmByAVersionThatCountsSeconds(t *testing.T) {
 
 func TestARefusedEventHoldsNoOthersBack(t *testing.T) {
 	for refuses, want := range map[string][]string{
-		"phishing":      {"Member pardoned: #1. The audit log", "Test by"},
-		"pardoned":      {"Test by"},
+		"phishing":      {"was refused", "Member pardoned: #1. The audit log", "Test by"},
+		"pardoned":      {"was refused", "was refused", "Test by"},
 		"pardoned|Test": nil,
 	} {
 		s := start(t)
@@ -66,7 +66,7 @@ func TestARefusedEventHoldsNoOthersBack(t *testing.T) {
 		})
 		expect := func(want []string) {
 			for range 3 {
-				_ = s.Service.DeliverWebhook(t.Context(), "chat") // what is taken shows how it went
+				_ = s.Service.UnblockWebhook(t.Context(), "chat") // what is taken shows how it went
 			}
 			var got []string
 			for len(taken) > 0 {
@@ -85,6 +85,36 @@ func TestARefusedEventHoldsNoOthersBack(t *testing.T) {
 			expect([]string{"phishing", "Test by"})
 		}
 		s.want("GET /v1/webhooks", "", 200, `"behind":0,"failure":""`)
+	}
+}
+
+func TestAReceiverThatRefusesEverythingForAWhileGetsEveryEventWholeAndInOrder(t *testing.T) {
+	for refusals := range int32(8) {
+		s := start(t)
+		var requests atomic.Int32
+		taken := s.chat(func(http.ResponseWriter, *http.Request, string) int {
+			if (requests.Add(1)-1)%(refusals+2) < refusals {
+				return http.StatusForbidden
+			}
+			return http.StatusOK
+		})
+		want := []string{"first", "second", "third"}
+		for _, reason := range want {
+			s.want("POST /v1/members/1/pardon", `{"reason":"`+reason+`"}`, 200, "")
+		}
+		for range 30 {
+			_ = s.Service.DeliverWebhook(t.Context(), "chat") // what is taken shows how it went
+			_ = s.Service.UnblockWebhook(t.Context(), "chat")
+		}
+		var got []string
+		for len(taken) > 0 {
+			if body := <-taken; !strings.Contains(body, "was refused") {
+				got = append(got, body)
+			}
+		}
+		if !slices.EqualFunc(got, want, strings.Contains) {
+			t.Errorf("with %d refusals in a row it got %q", refusals, got)
+		}
 	}
 }
 

@@ -8,6 +8,8 @@
 
 **Fix.** From level 5 every announce is charged in one place, and each redirect pays for one return. An announce that does not renew its record gets the short list. That list is placed by a jump consistent hash.
 
-**Test.** `TestNoKindOfRepeatHarvestsASwarm`.
+**What failed.** The new short list at first showed isolated seeders, as the tester of the fixes found.
+
+**Test.** `TestNoKindOfRepeatHarvestsASwarm` and `TestAShortListHidesAnIsolatedSeeder`.
 
 **Cost.** A superseded announce gets 10 peers in a large swarm. R92 remains: asking once for each of many torrents is what a seedbox does, and the manual no longer says that this is prevented.

@@ -6,8 +6,10 @@
 
 **Cause.** Every refusal was retried unchanged, in order.
 
-**Fix.** On a retry, an event that is refused with a status that can blame its content is sent without its free text. If that is refused too, later events are tried. It is given up only if the receiver takes one of those and then refuses it again. So a receiver that refuses everything loses nothing.
+**Fix.** After five failures, with a status that can blame the content, the node sends a `test`. If that is taken, the event is tried again, and then without its free text. It is given up only if a second `test` is taken too.
 
-**Test.** `TestARefusedEventHoldsNoOthersBack`.
+**What failed.** The first fix used later events as the tests, from the first retry on. The tester of the fixes put the receiver behind a rate limit that answers 403, and events were lost or came out of order.
 
-**Cost.** Such an event can come without its text, late, or never. Over 20 in a row, or one that always gets a 5xx, still block the webhook.
+**Test.** `TestARefusedEventHoldsNoOthersBack` and `TestAReceiverThatRefusesEverythingForAWhileGetsEveryEventWholeAndInOrder`.
+
+**Cost.** Such an event can come without its text, or never, and brings one or two tests with it. One that always gets a 5xx still blocks the webhook, and so does any if the receiver refuses tests.

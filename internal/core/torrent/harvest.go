@@ -104,7 +104,7 @@ func (t *scratch) pickShort(sw *swarm, p *peer, want int, keys draws) {
 		n := (jumpHash(draws(model.Mix(uint64(keys)+uint64(turn%2))), size) + turn/2) % size
 		if n >= len(list) {
 			t.picks = append(t.picks, ^int32(n-len(list)))
-		} else if sw.peers[list[n]].member != p.member {
+		} else if member := sw.peers[list[n]].member; member != p.member && !sw.isolates(member) {
 			t.picks = append(t.picks, list[n])
 		}
 	}
