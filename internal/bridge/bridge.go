@@ -150,6 +150,9 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 			return err
 		}
 	}
+	if err := b.repeatMultipliers(ctx, &rules); err != nil {
+		return err
+	}
 	_, err = b.reconcile.run(ctx, true)
 	b.reconcile.offerAddressRound()
 	if err != nil || !rules.MovingIn || b.restored.Load() {

@@ -71,6 +71,7 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 		if feed.Restored {
 			noteRestore(tx)
 		}
+		noteMultipliers(tx, &rules)
 		noteTotals(tx, feed.Members)
 		noteSeeding(tx, feed.Members)
 		if len(feed.Members) > 0 {

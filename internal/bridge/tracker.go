@@ -208,6 +208,10 @@ type Rules struct {
 	MovingIn           bool  `json:"moving_in"`
 	TransferFeed       bool  `json:"transfer_feed"`
 	RestoredToMs       int64 `json:"restored_to"`
+	UpPercent          int64 `json:"up_percent"`
+	DownPercent        int64 `json:"down_percent"`
+	UpFromBackup       bool  `json:"up_percent_from_backup"`
+	DownFromBackup     bool  `json:"down_percent_from_backup"`
 	WindowMs           int64 `json:"window_ms"`
 	IntervalMs         int64 `json:"interval_ms"`
 	AnnounceIntervalMs int64 `json:"announce_interval_ms"`

@@ -67,3 +67,24 @@ func TestABridgePaysNothingTwiceAfterARestoreToAnEarlierMoment(t *testing.T) {
 		b.await(totals[site.name], fmt.Sprint(7*step, 7*step))
 	})
 }
+
+func TestABridgeRepeatsASitewideFreeleechThatARestoreLacks(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 2)
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	file := b.backUp()
+	b.command("policy", "site", "--down-percent", "0", "--up-percent", "200")
+	b.download(1, 1, 5000)
+	b.await("SELECT downloaded, actual_downloaded FROM history WHERE torrent_id = 1", "0 5000")
+	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent'", "0")
+	bridge.kill()
+	b.restoreCluster(file)
+	b.command("policy", "site", "--up-percent", "150")
+	b.download(1, 1, 5000)
+	b.moveIn()
+	b.awaitAPI("/v1/policy", `"moving_in":false`)
+	b.requireAPI("/v1/policy", `"up_percent":150,"down_percent":0`)
+	b.download(1, 1, 5007)
+	b.await("SELECT downloaded, actual_downloaded FROM history WHERE torrent_id = 1", "0 5007")
+}

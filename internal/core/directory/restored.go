@@ -22,8 +22,10 @@ func (d *Directory) ForgetNodes() {
 	maps.DeleteFunc(d.credentials, func(_ SecretHash, c Credential) bool { return c.Holder == HolderOperator || c.Holder == HolderFrontEnd })
 }
 
-// NoteRestore sets Settings.RestoredToMs. It needs feature level 4.
-func (d *Directory) NoteRestore(takenAtMs int64) { d.settings.RestoredToMs = takenAtMs }
+// NoteRestore sets Settings.RestoredToMs, and marks the multipliers as the backup's. It needs feature level 5.
+func (d *Directory) NoteRestore(takenAtMs int64) {
+	d.settings.RestoredToMs, d.settings.UpFromBackup, d.settings.DownFromBackup = takenAtMs, true, true
+}
 
 // LogLength returns the number of the audit log's last entry.
 func (d *Directory) LogLength() uint64 { return d.log.length }

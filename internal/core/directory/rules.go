@@ -46,6 +46,9 @@ type Settings struct {
 	Loading bool `json:"loading"`
 	// RestoredToMs is when the backup began from which the cluster was last restored, or zero.
 	RestoredToMs int64 `json:"restored_to,omitempty" help:"When the backup began from which the cluster was last restored."`
+	// These last until the move after a restore ends. They exist from feature level 5.
+	UpFromBackup   bool `json:"up_percent_from_backup,omitempty" help:"The cluster is moving in after a restore, and nobody has set up_percent since."`
+	DownFromBackup bool `json:"down_percent_from_backup,omitempty" help:"Likewise for down_percent."`
 }
 
 func defaultSettings() Settings {
@@ -227,6 +230,8 @@ func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
 		d.unlist(model.Unlisting{Loading: true, AtMs: at.AtMs})
 	}
 	r.applyTo(&d.settings.Multipliers)
+	d.settings.UpFromBackup = d.settings.UpFromBackup && d.settings.MovingIn && r.UpPercent == nil
+	d.settings.DownFromBackup = d.settings.DownFromBackup && d.settings.MovingIn && r.DownPercent == nil
 	change(&d.settings.Clients, r.Clients)
 	change(&d.settings.DeniedClients, r.DeniedClients)
 	change(&d.settings.BestMultiplier, r.BestMultiplier)
