@@ -8,8 +8,8 @@ import (
 // checkUnused refuses to begin a move into a cluster that has counted bytes, as behind a mirror.
 // A site adds the feed's totals to its own from zero, so it would pay for those a second time.
 func (s *Service) checkUnused() error {
-	if settings := s.Directory.Settings(); settings.Loading || settings.MovingIn && settings.RestoredToMs != 0 {
-		return nil // this move has begun, or follows a restore
+	if s.Directory.Settings().Loading {
+		return nil // this move has begun
 	}
 	for _, shard := range s.Layout.MemberGroups() {
 		for page := (ledger.FeedPage{More: true}); page.More; {

@@ -16,6 +16,9 @@ func TestAMoveIntoAClusterThatHasCountedBytesIsRefused(t *testing.T) {
 	s.trade()
 	s.want(route, begin, http.StatusConflict, "move into a new cluster")
 	s.want("GET /v1/policy", "", http.StatusOK, `"moving_in":false`)
+	s.Engine.Directory().StartMovingIn()
+	s.Engine.Directory().NoteRestore(1)
+	s.want(route, begin, http.StatusConflict, "move into a new cluster")
 	s.want(route, `{"moving_in":true,"loading":true,"earlier_totals_applied":true}`, http.StatusOK, `"loading":true`)
 	s.want(route, begin, http.StatusOK, `"loading":true`)
 }

@@ -62,7 +62,7 @@ func (s *Service) countedTorrent(hash model.InfoHash) (CountedTorrent, error) {
 		layout := s.Layout()
 		page, err := torrent.Peers.Call(s.Cluster, layout.TorrentGroup(hash), &torrent.PeersRequest{InfoHash: &hash, Limit: 1})
 		if err == nil && new(s.Directory.Policy()).Follows(model.SeedingOutlastsSplits) {
-			earlierMs, err = torrent.EarlierSeededMs(s.Cluster, layout, hash, t.RegisteredAtMs())
+			earlierMs, err = torrent.EarlierSeededMs(s.Cluster, layout, hash, s.Directory.RegisteredAtMs(hash))
 		}
 		return CountedTorrent{s.describeTorrent(&t, reason), page.Counts, model.Add(page.SeededMs, earlierMs)}, err
 	})

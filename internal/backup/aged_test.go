@@ -183,7 +183,7 @@ func readAll(t *testing.T, m machines, l fsm.Layout) map[string]any {
 		must(t, err)
 		page, err := torrent.Peers.Call(m, l.TorrentGroup(row.InfoHash), &torrent.PeersRequest{InfoHash: &row.InfoHash, Limit: 1})
 		must(t, err)
-		earlierMs, err := torrent.EarlierSeededMs(m, l, row.InfoHash, row.RegisteredAtMs())
+		earlierMs, err := torrent.EarlierSeededMs(m, l, row.InfoHash, d.RegisteredAtMs(row.InfoHash))
 		must(t, err)
 		reads[fmt.Sprint("counts of torrent ", n)], reads[fmt.Sprint("seeding of torrent ", n)] = page.Counts, page.SeededMs+earlierMs
 	}

@@ -173,8 +173,7 @@ func (e *enlarged) registeredAtMs(hash model.InfoHash) (int64, error) {
 		}
 		e.directory = m.(*directory.Directory)
 	}
-	t, _, _ := e.directory.Torrent(hash) // one that a salvage has lost was never deleted
-	return t.RegisteredAtMs(), nil
+	return e.directory.RegisteredAtMs(hash), nil
 }
 
 // load returns an old shard as a restore into its own layout would begin. Its history is then in scratch.

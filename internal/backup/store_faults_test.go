@@ -164,6 +164,44 @@ func TestDownloadsThatKeepBreakingOffFailWithoutAWordOfDamage(t *testing.T) {
 	}
 }
 
+func TestAStoreThatRefusesOneObjectForAWhileShowsNoDamage(t *testing.T) {
+	t.Parallel()
+	f, throttled := newFollowed(t, 1, time.Hour), errors.New("please reduce your request rate")
+	f.busy = true
+	must(t, f.follow(4))
+	store := &unreliable{Store: f.store, name: f.sound().Bases[0].Copy(fsm.Directory).History[0].Name, times: -1}
+	store.spoil = func([]byte) io.Reader { return iotest.ErrReader(throttled) }
+	reader, err := continuous.Open(t.Context(), store, f.keys())
+	must(t, err)
+	if _, err := Find(t.Context(), reader, Moment{}); !errors.Is(err, throttled) || continuous.IsFault(err) {
+		t.Errorf("got %v", err)
+	}
+}
+
+type mountable struct {
+	objects.Store
+	mounts int
+}
+
+func (m *mountable) Mounts(context.Context) int { return m.mounts }
+
+func TestAFollowerNeverLeavesAnUnmountedShareForAStrayBackup(t *testing.T) {
+	t.Parallel()
+	f := newFollowed(t, 1, time.Hour)
+	must(t, f.follow(4))
+	stray, share, place := f.store.objects, map[string][]byte{}, &mountable{f.store, 2}
+	f.store.objects = share
+	f.follower = f.newFollower(time.Hour)
+	f.follower.Store = place
+	must(t, f.follow(4))
+	if f.store.objects, place.mounts = stray, 1; f.follow(4) == nil {
+		t.Error("the follower has gone on without its share")
+	}
+	f.store.objects, place.mounts = share, 2
+	must(t, f.follow(2))
+	f.restoreExactly(f.sound(), Moment{})
+}
+
 func TestARefusedListingIsShownAsSuch(t *testing.T) {
 	f, denied := newFollowed(t, 1, time.Hour), errors.New("access denied")
 	f.follower.Store = &unreliable{Store: f.store, unlisted: denied}
@@ -239,6 +277,12 @@ func TestAFollowerGoesOnAfterAHeadThatArrivedLate(t *testing.T) {
 			if f.restoreExactly(f.sound(), Moment{}); len(f.sound().Periods()) != 1 || f.sound().LastMomentMs() < f.nowMs-2000 {
 				t.Errorf("the backup has %v", f.sound().Periods())
 			}
+		}
+		want := f.sound().Head.Mark
+		delete(f.store.objects, "head.json")
+		reader, err := f.open()
+		if must(t, err); reader.Head.Mark != want {
+			t.Errorf("the lost head is recovered as %+v in place of %+v", reader.Head.Mark, want)
 		}
 	}
 }

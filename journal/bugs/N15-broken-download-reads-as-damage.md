@@ -6,7 +6,7 @@
 
 **Cause.** An object was read once, and every failure was the object's.
 
-**Fix.** An object is damaged only if two reads give the same wrong bytes, or both find it missing. A failed read is repeated up to six times. If none is answered the command fails and says that this shows no damage. Only an object that the store keeps refusing, while it serves the head, counts as unreadable, so that `--allow-gaps` gets past a bad sector.
+**Fix.** An object is damaged only if two reads give the same wrong bytes, or both find it missing. A failed read is repeated up to six times. If none is answered the command fails and says that this shows no damage.
 
 **Test.** `TestABadDownloadIsNotTakenForDamage`, `TestDownloadsThatKeepBreakingOffFailWithoutAWordOfDamage`.
 

@@ -10,4 +10,4 @@
 
 **Test.** `TestUndoingAnUndoGivesAHybridItsTurnBack`.
 
-**Cost.** One entry in the directory for each such hybrid. One that was locked out below level 5 needs the two undos again.
+**Cost.** One entry in the directory for each torrent that an undo brings back. At first only hybrids had one, and a tester found that other torrents then kept the seeding time of earlier shards. One that was locked out below level 5 needs the two undos again.

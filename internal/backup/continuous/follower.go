@@ -59,6 +59,8 @@ type Follower struct {
 	// unsent is a segment that the store has yet to take. A write that has failed may still arrive, so the same bytes are sent again.
 	unsent *sealedSegment
 	upkeep upkeep
+	// mounts is the store's, as of this follower's first head there.
+	mounts int
 	// headsToPruning counts down to the next dropOldHeads.
 	headsToPruning int
 }

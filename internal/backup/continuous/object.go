@@ -33,7 +33,7 @@ var (
 	ErrWrongIdentity = errors.New("this identity is not among the backup's recipients")
 )
 
-// ObjectError says that an object cannot be used. It has been read at least twice, and the store as a whole is not at fault.
+// ObjectError says that an object cannot be used. Two reads have given the same wrong bytes, or have found it missing.
 type ObjectError struct {
 	Name string
 	Err  error
@@ -110,7 +110,10 @@ func getIf(ctx context.Context, store objects.Store, name string, sound func(Ref
 		case conclusive && faulty[found]:
 			return found, &ObjectError{name, err}
 		case reads == readsMax || reads > 1 && time.Since(failingSince) > readsWaitMax:
-			return Ref{}, blame(ctx, store, name, err, conclusive)
+			if conclusive {
+				err = errors.New("the store gave no answer twice")
+			}
+			return Ref{}, fmt.Errorf("reading %s: %w; that shows no damage, so try again", name, err)
 		case conclusive:
 			faulty[found] = true
 		case !sleep.For(ctx, readPauseFirst<<(reads-1)):
@@ -120,22 +123,6 @@ func getIf(ctx context.Context, store objects.Store, name string, sound func(Ref
 			failingSince = time.Now()
 		}
 	}
-}
-
-// blame returns an ObjectError for an object that could not be read, if the store refuses it and yet serves the head.
-func blame(ctx context.Context, store objects.Store, name string, err error, varies bool) error {
-	switch {
-	case varies:
-		err = errors.New("the store gave no answer twice")
-	case errors.Is(err, objects.ErrNoAnswer) || ctx.Err() != nil:
-	case name == headName:
-		return &ObjectError{name, err}
-	default:
-		if _, down := getOnce(ctx, store, headName, discard); down == nil {
-			return &ObjectError{name, fmt.Errorf("it cannot be read: %w", err)}
-		}
-	}
-	return fmt.Errorf("reading %s: %w; that shows no damage, so try again", name, err)
 }
 
 // getOnce reads an object to its end, also if read fails. The Ref is zero if the store failed.

@@ -101,23 +101,37 @@ func readCurrentHead(ctx context.Context, store objects.Store) (_ *Head, beyond 
 	return head, beyond, err
 }
 
+// recoverHead takes the latest among the writers' last segments. After a late head, an earlier writer's numbers may be the higher.
 func (r *Reader) recoverHead(ctx context.Context) error {
-	var newest string
+	var highest string
+	lastOf := map[string]string{}
 	for object, err := range r.store.List(ctx, logFolder) {
 		if err != nil {
 			return err
 		}
 		if _, isSegment := segmentNumber(object.Name); isSegment && strings.HasSuffix(object.Name, ".age") {
-			newest = object.Name
+			highest, lastOf[segmentWriter(object.Name)] = object.Name, object.Name
 		}
 	}
-	if newest == "" {
+	if highest == "" {
 		return ErrNoBackup
 	}
-	last := r.fetchSegment(ctx, newest)
-	r.Head = &last.Head
-	r.Head.SHA256 = last.ref.SHA256
-	return last.err
+	var latest fetched
+	for _, writer := range slices.Sorted(maps.Keys(lastOf)) {
+		if writer < segmentWriter(highest) {
+			continue
+		}
+		last := r.fetchSegment(ctx, lastOf[writer])
+		if last.err != nil {
+			return last.err
+		}
+		if latest.Segment == nil || last.Head.MomentMs >= latest.Head.MomentMs {
+			latest = last
+		}
+	}
+	r.Head = &latest.Head
+	r.Head.SHA256 = latest.ref.SHA256
+	return nil
 }
 
 // recoverBases adds the bases behind a lost manifest. The last segment from before that base links to them too.

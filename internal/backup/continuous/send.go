@@ -38,6 +38,9 @@ func (f *Follower) send(ctx context.Context) error {
 		if head.Base != nil && head.Base.FromMs == head.MomentMs {
 			f.Logger.Info("a base is complete", "number", head.Base.Number, "restorable_from", FormatMoment(head.MomentMs), "snapshot_bytes", head.Base.SnapshotBytes)
 		}
+		if !f.hasTakenOver() {
+			f.mounts = f.countMounts(ctx)
+		}
 		f.head, f.unsent = new(*head), nil
 		return nil
 	case errors.Is(err, errGone) || errors.Is(err, errOtherBackup) || errors.Is(err, errStillWriting):
@@ -85,7 +88,7 @@ func (f *Follower) mayReplaceHead(ctx context.Context) error {
 		_, err = get(ctx, f.Store, f.head.segmentName(number), discard)
 	}
 	switch elsewhere := errors.Is(err, fs.ErrNotExist); {
-	case elsewhere && missing:
+	case elsewhere && (missing || f.countMounts(ctx) < f.mounts): // a bare mount point may have a stray backup
 		return errGone
 	case elsewhere:
 		return errOtherBackup
@@ -93,6 +96,13 @@ func (f *Follower) mayReplaceHead(ctx context.Context) error {
 		return finalError{ErrTakenOver}
 	}
 	return err
+}
+
+func (f *Follower) countMounts(ctx context.Context) int {
+	if store, is := f.Store.(objects.Mounted); is {
+		return store.Mounts(ctx)
+	}
+	return 0
 }
 
 // withdraw takes the unsent segment out of a store where it does not belong.

@@ -32,7 +32,7 @@ func (s *state) secondRow(v1 model.InfoHash) (best *Torrent) {
 	return best
 }
 
-// revivals says when an undo last brought each hybrid back. That is no new upload, so its row stays as it was.
+// revivals says when an undo last brought each torrent back. That is no new upload, so its row stays as it was.
 type revivals map[model.InfoHash]int64
 
 func (r *revivals) Code(c *codec.Coder) {
@@ -43,12 +43,12 @@ func (r *revivals) Code(c *codec.Coder) {
 func (s *state) revive(atMs int64, t *Torrent) {
 	t.Deleted = false
 	delete(s.deletionReasons, t.InfoHash)
-	if s.policy.Follows(model.UndoBeginsATurn) && s.secondRow(t.InfoHash) != nil {
+	if s.policy.Follows(model.UndoBeginsATurn) {
 		put((*map[model.InfoHash]int64)(&s.revivals), t.InfoHash, atMs)
 	}
 }
 
-// servedSinceMs returns when the turn of a hybrid's first hash began.
+// servedSinceMs returns when a torrent was last registered or revived. For a hybrid's first hash, its turn began then.
 func (s *state) servedSinceMs(t *Torrent) int64 { return max(t.AddedAtMs, s.revivals[t.InfoHash]) }
 
 // handsOver reports whether the hybrid v1 was deleted within the horizon, and hands its clients over.

@@ -46,11 +46,18 @@ func (t *Torrent) Code(c *codec.Coder) {
 func (t *Torrent) HasPieces() bool { return t.File != 0 }
 
 // RegisteredAtMs returns the time after which no deletion has ended the torrent. For a deleted one that is the end of time.
-func (t *Torrent) RegisteredAtMs() int64 {
+func (d *Directory) RegisteredAtMs(hash model.InfoHash) int64 {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	row, known := d.rowOfHash(hash)
+	if !known {
+		return 0
+	}
+	t := d.torrents.at(row)
 	if t.Deleted {
 		return math.MaxInt64
 	}
-	return t.AddedAtMs
+	return d.servedSinceMs(t)
 }
 
 // Torrent returns a torrent from the local copy and, if it was deleted, the reason.

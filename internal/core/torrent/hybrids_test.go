@@ -269,3 +269,16 @@ func TestUndoingAnUndoGivesAHybridItsTurnBack(t *testing.T) {
 		r.expect(100)
 	}
 }
+
+func TestUndoingAnUndoRegistersAnyTorrentAnew(t *testing.T) {
+	r, hash := newHybridRig(t), hashOf(1000)
+	_, err := directory.ImportWhole(r, directory.Act{ID: 1 << 20}, &directory.Rows{Torrents: []directory.TorrentRow{{InfoHash: hash, Size: 1000, PieceLength: 10}}}, false, &r.policy)
+	r.must(err)
+	for undone := uint64(1); undone <= 2; undone++ {
+		r.pass(1000)
+		r.must(directory.Undo(r, directory.Act{ID: (undone + 1) << 20}, directory.ActID(undone<<20)))
+	}
+	if got := r.directory.RegisteredAtMs(hash); got != r.nowMs {
+		t.Errorf("at %d, it is registered since %d", r.nowMs, got)
+	}
+}

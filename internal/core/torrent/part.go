@@ -16,7 +16,7 @@ type Part struct {
 	registered Registrations
 }
 
-// Registrations returns directory.Torrent.RegisteredAtMs.
+// Registrations returns directory.Directory.RegisteredAtMs.
 type Registrations func(model.InfoHash) (atMs int64, _ error)
 
 // History describes the shard's recorded windows.
