@@ -177,14 +177,24 @@ func (s *stage) state() string {
 	} {
 		lines = append(lines, write{route: "GET /v1/" + path}.sendTo(s.handler).body)
 	}
-	lines = append(lines, fmt.Sprint(call(s.site, api.GetEvidence, api.MemberRef{ID: 1}).Addresses, call(s.site, api.GetEvidence, api.MemberRef{ID: 2}).Addresses))
+	lines = append(lines, fmt.Sprint(readStage[api.Evidence](s, "members/1/evidence").Addresses, readStage[api.Evidence](s, "members/2/evidence").Addresses))
 	lines = append(lines, fmt.Sprint(s.Engine.Directory().Credentials(directory.HolderOperator)))
 	var logged []string
-	for _, entry := range call(s.site, api.AuditLog, api.LogListing{}).Entries {
+	for _, entry := range readStage[directory.LogPage](s, "audit-log").Entries {
 		logged = append(logged, entry.Action+" "+entry.Target)
 	}
 	slices.Sort(logged)
 	return strings.Join(append(lines, logged...), "\n")
+}
+
+// readStage needs no socket, whose dial would time out if the race detector stopped the process for seconds.
+func readStage[T any](s *stage, path string) (reply T) {
+	s.Helper()
+	got := write{route: "GET /v1/" + path}.sendTo(s.handler)
+	if err := json.Unmarshal([]byte(got.body), &reply); err != nil || got.status != http.StatusOK {
+		s.Fatalf("%s: %+v (%v)", path, got, err)
+	}
+	return reply
 }
 
 // race is a write, and later ones that it would undo.
