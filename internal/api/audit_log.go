@@ -108,10 +108,11 @@ type ChangeListing struct {
 
 // ChangeList is a page of an entry's changes.
 type ChangeList struct {
-	Change  directory.ActID  `json:"change"`
-	Changed uint64           `json:"changed" help:"How many members and torrents it changed. The settings count as one."`
-	Next    uint64           `json:"next"`
-	Changes []directory.Edit `json:"changes"`
+	Change       directory.ActID  `json:"change"`
+	Changed      uint64           `json:"changed" help:"How many members and torrents it changed. The settings count as one."`
+	Next         uint64           `json:"next"`
+	Changes      []directory.Edit `json:"changes"`
+	ChangedSince []directory.Edit `json:"changed_since,omitempty" help:"Those of them that were undone or changed again, which an undo leaves alone."`
 }
 
 // ListChanges pages through what an entry changed.
@@ -122,7 +123,9 @@ var ListChanges = operation("changes.list", "GET /v1/changes/{change}", ScopeAdm
 		if err == nil && page.Subjects == 0 {
 			err = r.Change.Unknown()
 		}
-		return ChangeList{r.Change, page.Subjects, min(page.Subjects, min(page.Subjects, r.After)+directory.SubjectsPageMax), shownEdits(page.Edits)}, err
+		next := min(page.Subjects, min(page.Subjects, r.After)+directory.SubjectsPageMax)
+		overtaken := slices.DeleteFunc(slices.Clone(page.Edits), func(edit directory.PastEdit) bool { return !edit.Overtaken })
+		return ChangeList{r.Change, page.Subjects, next, shownEdits(page.Edits), shownEdits(overtaken)}, err
 	})
 
 func (s *Service) edits(act directory.ActID, page directory.Page) (directory.EditPage, error) {

@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"net/http"
 	"strings"
+	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 )
@@ -25,16 +26,17 @@ const (
 )
 
 type console struct {
-	service   *api.Service
-	seals     sealer
-	templates map[string]*template.Template
-	pages     http.Handler
-	sendings  *sendings
+	service    *api.Service
+	seals      sealer
+	templates  map[string]*template.Template
+	pages      http.Handler
+	sendings   *sendings
+	previewing *sync.Mutex
 }
 
 // New returns the handler of everything under /console/.
 func New(service *api.Service) http.Handler {
-	c := &console{service: service, seals: newSealer(service.OperatorToken), sendings: new(sendings)}
+	c := &console{service: service, seals: newSealer(service.OperatorToken), sendings: new(sendings), previewing: new(sync.Mutex)}
 	c.templates = c.parsePages()
 	mux := http.NewServeMux()
 	c.pages = mux
@@ -138,7 +140,7 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.takeNotice(w, r), Failed: failedFormOf(r)}
 		if r.Method == http.MethodGet {
-			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages, c.sendings}
+			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages, c.sendings, c.previewing}
 		}
 		err := v.resume(offline)
 		if err == nil {

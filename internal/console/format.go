@@ -34,6 +34,7 @@ var formats = template.FuncMap{
 	"residual": residual,
 
 	"corrections": corrections,
+	"paid":        paid,
 	// tens turns a natural log into factors of ten, the unit of a verdict's score.
 	"tens": func(logE float64) string { return fmt.Sprintf("%.1f", max(0, logE)/math.Ln10) },
 	// once tells one showing of a form from another.

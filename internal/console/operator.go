@@ -2,9 +2,12 @@ package console
 
 import (
 	"bytes"
+	"compress/gzip"
 	"crypto/hmac"
+	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -49,14 +52,17 @@ func (v *visit) admitUpload() error {
 }
 
 func (v *visit) previewImport() error {
-	file, _, err := v.r.FormFile("lines")
+	// A compressed file's size says nothing of the memory that it takes, so files take turns.
+	v.previewing.Lock()
+	defer v.previewing.Unlock()
+	file, header, err := v.r.FormFile("lines")
 	if err != nil {
 		return fsm.Refuse(fsm.Invalid, "Choose a file.")
 	}
 	defer file.Close()
-	lines, err := io.ReadAll(file)
+	lines, err := unpack(file, header.Filename)
 	if err != nil {
-		return err
+		return fsm.Refuse(fsm.Invalid, "The file cannot be read: %v.", err)
 	}
 	preview, err := run(v, api.PreviewImport, &api.Lines{Body: lines})
 	if err != nil {
@@ -65,6 +71,19 @@ func (v *visit) previewImport() error {
 		return v.render(status, "import", nil)
 	}
 	return v.show("import", preview)
+}
+
+// unpack reads a file of lines, which is compressed if its name says so.
+func unpack(file io.Reader, name string) (lines []byte, err error) {
+	if strings.HasSuffix(strings.ToLower(name), ".gz") {
+		if file, err = gzip.NewReader(file); err != nil {
+			return nil, err
+		}
+	}
+	if lines, err = io.ReadAll(io.LimitReader(file, importBytesMax+1)); len(lines) > importBytesMax {
+		return nil, fmt.Errorf("it holds more than the %d MiB that this page takes", importBytesMax>>20)
+	}
+	return lines, err
 }
 
 // RotationEndsAtMs is zero unless a rotation has yet to be ended.

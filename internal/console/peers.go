@@ -108,7 +108,7 @@ func (v *visit) torrentPeers() error {
 }
 
 func (v *visit) findPeers() error {
-	found, err := ask(v, api.SearchPeers)
+	found, err := run(v, api.SearchPeers, &api.PeerSearch{Text: withoutPort(v.Searched())})
 	if err != nil {
 		return err
 	}

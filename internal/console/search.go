@@ -3,6 +3,8 @@ package console
 import (
 	"fmt"
 	"net/http"
+	"net/netip"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,7 +14,7 @@ import (
 // both a member's id and a torrent's on the site.
 func (v *visit) find() error {
 	found, err := ask(v, api.Search)
-	_, isRange := model.ParseRange(v.Searched())
+	_, isRange := model.ParseRange(withoutPort(v.Searched()))
 	switch {
 	case err != nil:
 		return err
@@ -26,4 +28,12 @@ func (v *visit) find() error {
 		http.Redirect(v.w, v.r, "/console/torrents/"+found.Torrents[0].InfoHash.String(), http.StatusSeeOther)
 	}
 	return nil
+}
+
+// withoutPort turns an endpoint, as lists of peers print it, into its address. It leaves other text as it is.
+func withoutPort(text string) string {
+	if endpoint, err := netip.ParseAddrPort(strings.TrimSpace(text)); err == nil {
+		return endpoint.Addr().String()
+	}
+	return text
 }

@@ -39,8 +39,22 @@ func (v *visit) undo() error {
 	if err := v.bind(&request.ChangeRef); err != nil {
 		return err
 	}
+	before, err := run(v, api.ListChanges, &api.ChangeListing{ChangeRef: request.ChangeRef})
+	if err != nil {
+		return err
+	}
+	var kept []string
+	for _, edit := range before.ChangedSince {
+		of := "the site"
+		if edit.Member != 0 {
+			of = fmt.Sprint("#", edit.Member)
+		} else if edit.IsTorrent() {
+			of = v.torrentLabel(edit.InfoHash)
+		}
+		kept = append(kept, fmt.Sprintf(" It left %s of %s.", words(edit.Field), of))
+	}
 	undone, err := run(v, api.Undo, &request)
-	return v.finish(fmt.Sprintf("The undo set %d back, and left %d alone because they had changed since.", undone.Restored, undone.LeftAlone), err)
+	return v.finish(fmt.Sprintf("The undo set %d back, and left %d alone because they had changed since.", undone.Restored, undone.LeftAlone)+strings.Join(kept, ""), err)
 }
 
 var amountPattern = regexp.MustCompile(`(?i)^([-+]?\d{1,19}(?:\.\d{1,12})?) *(?:([kmgt])(i?))?b$`)
@@ -50,7 +64,7 @@ func (v *visit) amount(name string) (int64, error) {
 	if v.field(name) == "" {
 		return 0, nil
 	}
-	if parts := amountPattern.FindStringSubmatch(v.field(name)); parts != nil {
+	if parts := amountPattern.FindStringSubmatch(strings.Replace(v.field(name), "−", "-", 1)); parts != nil {
 		bytes, _ := new(big.Rat).SetString(parts[1]) // the pattern has only decimals
 		step := big.NewRat(1000, 1)
 		if parts[3] != "" {
@@ -80,7 +94,20 @@ func (v *visit) correct() (err error) {
 	_, err = run(v, api.Correct, &request)
 	var made ledger.Corrected
 	made.Add(&ledger.Correction{Upload: request.Upload, Download: request.Download})
-	return v.finish(fmt.Sprintf("The correction is made: %s.", corrections(made)), err)
+	return v.finish(fmt.Sprintf("The correction is made: %s.", corrections(made))+v.overdraft(&request), err)
+}
+
+// paid and charged are what the site has been told of a member in all.
+func paid(t api.Totals) int64    { return model.Add(t.Awarded, t.UploadAdded) - t.UploadRemoved }
+func charged(t api.Totals) int64 { return model.Add(t.Charged, t.DownloadAdded) - t.DownloadRemoved }
+
+// overdraft warns of a correction that has taken more than the tracker knows the member to have. The site may know of more.
+func (v *visit) overdraft(made *api.CorrectionRequest) string {
+	m, err := run(v, api.GetMember, &made.MemberRef)
+	if err == nil && (made.Upload < 0 && paid(m.Totals) < -m.OpeningUploaded || made.Download < 0 && charged(m.Totals) < -m.OpeningDownloaded) {
+		return " That takes more than the member has by the tracker's figures. If it was a slip, reverse it with another."
+	}
+	return ""
 }
 
 // corrections spells out those of the sums that are not zero.
@@ -95,14 +122,15 @@ func corrections(sums ledger.Corrected) string {
 }
 
 // period reads two datetime-local fields, whose seconds a browser leaves out if they are zero.
+// The audit log shows whole seconds, so the period takes in all of its last.
 func (v *visit) period() *api.RepricingRequest {
 	utc := func(text string) string {
 		if len(text) == len("2006-01-02T15:04") {
 			text += ":00"
 		}
-		return text + "Z"
+		return text
 	}
-	return &api.RepricingRequest{From: utc(v.field("from")), To: utc(v.field("to")), Reason: v.field("reason")}
+	return &api.RepricingRequest{From: utc(v.field("from")) + "Z", To: utc(v.field("to")) + ".999Z", Reason: v.field("reason")}
 }
 
 func (v *visit) previewRepricing() error {

@@ -51,6 +51,9 @@ func (v *visit) failForm(cause error) {
 	v.pages.ServeHTTP(v.w, again)
 }
 
+// AsksForChange reports whether the visit is a form's, or follows one that failed.
+func (v *visit) AsksForChange() bool { return v.r.Method == http.MethodPost || v.Failed != nil }
+
 // Page is the address of this page, for its forms to come back to.
 func (v *visit) Page() string {
 	query := v.r.URL.Query()

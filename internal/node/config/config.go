@@ -170,7 +170,7 @@ func checkUnits(text []byte) error {
 // explain swaps the library's short message for the one that shows the line.
 func explain(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return fmt.Errorf("unknown setting:\n%s", unknown.String())
+		return fmt.Errorf("unknown setting, or one in the wrong section (memory_budget goes before the first, and plain_listen under [announce]):\n%s", unknown.String())
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		return fmt.Errorf("%w\n%s", err, bad.String())
