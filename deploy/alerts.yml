@@ -44,9 +44,9 @@ groups:
         labels: {severity: page}
         annotations: {summary: 'The continuous backup is over a minute behind. Check the follower and its folder or bucket.'}
 
-      # With several followers, a sound one keeps the alert above quiet. A place that was given up fires this for a day.
+      # With several followers, a sound one keeps the alert above quiet. A place that was given up fires this for up to two days.
       - alert: LanternholdBackupPlaceBehind
-        expr: min by (place) (lanternhold_backup_place_lag_seconds) > 60
+        expr: count by (place) (min_over_time(lanternhold_backup_place_lag_seconds[1d]) >= 0) unless count by (place) (lanternhold_backup_place_lag_seconds < 60)
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: 'The continuous backup at {{ $labels.place }} is behind. Check its follower.'}

@@ -77,7 +77,7 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	defer cluster.Close()
 	cluster.RetryTimeout = 0
 	follower := continuous.Follower{
-		Source: &continuous.API{Client: cluster, Place: c.Dest}, Store: store, Recipients: recipients, SigningKey: signingKey,
+		Source: &continuous.API{Client: cluster, Place: placeName(c.Dest)}, Store: store, Recipients: recipients, SigningKey: signingKey,
 		Every: segmentEvery, Retention: retentionDefault, Logger: slog.New(slog.NewJSONHandler(os.Stderr, nil)),
 	}
 	if c.Retention != nil {
@@ -90,6 +90,14 @@ func (c *backupCommand) follow(ctx context.Context) error {
 		return takenOverError{err}
 	}
 	return err
+}
+
+// placeName tells apart folders that have one path on different machines.
+func placeName(dest string) string {
+	if host, err := os.Hostname(); err == nil && !isURL(dest) {
+		return host + ":" + dest
+	}
+	return dest
 }
 
 // takenOverError has the status after which deploy/lanternhold-backup.service does not restart.

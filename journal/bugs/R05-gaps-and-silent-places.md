@@ -12,4 +12,4 @@
 
 **Test.** `TestEachPlaceOfABackupHasItsOwnLag`.
 
-**Cost.** A place that is given up raises its alert for a day. A node forgets its places when it restarts.
+**Cost.** A place that is given up raises its alert for up to two days.
