@@ -82,7 +82,7 @@ func hostTest(seen *evidence.HostObservation) Test {
 		test.Result = fmt.Sprintf("Sent pieces that failed their hash check: %d.", seen.Failed)
 	case seen.Verified > 0:
 		test.Adverse, test.Result = false, fmt.Sprintf("Sent %s of good data.", model.FormatBytes(seen.Verified))
-	case seen.Denied > 0:
+	case seen.Denied > 0 && !seen.Unreported:
 		test.Result = "Claimed upload while this witness got no good data."
 	}
 	return test

@@ -183,3 +183,75 @@ func TestRepricingLeavesAPromotionFromBeforeTheSwitchOfLevel(t *testing.T) {
 		t.Errorf("got %d and %q, want %d", got, notes, want)
 	}
 }
+
+// slip has member 1 send a MiB to member 2 at ten times its price, and then lets more happen before that is set back.
+func (s site) slip(more func()) api.RepricingRequest {
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	s.pass(60_000)
+	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.want("PATCH /v1/settings", `{"up_percent":1000}`, 200, "")
+	s.move(1)
+	more()
+	s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
+	s.pass(1000)
+	period.To = s.clock()
+	return period
+}
+
+func (s site) move(totalMiB int64) {
+	s.announce(model.Announce{Member: 1, Uploaded: totalMiB << 20})
+	s.announce(model.Announce{Member: 2, Downloaded: totalMiB << 20, Left: torrentBytes - totalMiB<<20})
+}
+
+// wantRepriced checks what member 1 has beyond its credited bytes. The slack may have paid a little more at any price.
+func (s site) wantRepriced(period api.RepricingRequest, surplus int64) {
+	s.Helper()
+	s.wait(8)
+	call(s, api.Reprice, period)
+	if off := s.siteFigures()[0][0] - call(s, api.GetMember, api.MemberRef{ID: 1}).Credited - surplus; max(off, -off) > 1<<15 {
+		s.Errorf("the repricing left %d bytes too many", off)
+	}
+}
+
+func TestARepeatedRepricingIgnoresHoldsThatHaveMerged(t *testing.T) {
+	s := start(t)
+	s.ClaimUnbacked(t, 1, 130)
+	period := s.slip(func() {})
+	for i := range int64(6) {
+		s.wait(1)
+		if s.announce(model.Announce{Member: 1, Uploaded: (3 + i) << 20}); i == 0 {
+			s.wantRepriced(period, 0)
+		}
+	}
+	s.wantRepriced(period, 0)
+}
+
+func TestAnAbsurdClaimLeavesARepricingRight(t *testing.T) {
+	s := start(t)
+	s.wantRepriced(s.slip(func() {
+		s.wait(4)
+		s.announce(model.Announce{Member: 1, Uploaded: 1 << 62})
+	}), 0)
+}
+
+func TestRepricingLeavesAPromotionThatBeginsInItsLastWindow(t *testing.T) {
+	s := start(t)
+	period, policy := s.slip(func() {}), s.Engine.Directory().Policy()
+	s.pass(policy.WindowMs + policy.DueAfterMs() + 60_000)
+	s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
+	s.move(21)
+	s.wantRepriced(period, 20<<20)
+}
+
+func TestAMultiplierThatCameWithANewMemberIsRepriced(t *testing.T) {
+	s := site{apitest.Start(t), t}
+	s.want("PUT /v1/torrents/"+hash.String(), torrentFile, 200, "")
+	s.want("POST /v1/import", memberLine(2), 200, "")
+	s.wait(4)
+	from := s.clock()
+	s.want("POST /v1/import", strings.Replace(memberLine(1), "{", `{"up_percent":300,`, 1), 200, "")
+	period := s.slip(func() { s.want("PATCH /v1/members/1", `{"up_percent":100}`, 200, "") })
+	period.From = from
+	s.wantRepriced(period, 0)
+}

@@ -10,10 +10,7 @@ import (
 )
 
 const (
-	// failedTasksMax tasks in a row without a connection are a problem. Derived: if half of
-	// all tasks meet nobody, chance gives such a run once in a million.
-	failedTasksMax = 20
-	// failedAddrsMax is the same for addresses, which may be mostly firewalled. Derived:
+	// failedAddrsMax addresses in a row without a connection are a problem. Derived:
 	// with four in five unconnectable, chance gives such a run once in 70,000.
 	failedAddrsMax = 50
 	// A machine seems blocked if it reaches under half of the members that the others would have, and those are at least
@@ -90,7 +87,7 @@ func problemsOf(m *directory.WitnessHost, f *fleet, policy *model.Policy, nowMs 
 		}
 	}
 	status, failed := &m.Host.Status, m.Host.Status.Failures
-	note(failed.Tasks >= failedTasksMax, ProblemReachesNobody, "Its last %d tasks reached nobody. Check its firewall, routes and address families.", failed.Tasks)
+	note(status.ReachesNobody(), ProblemReachesNobody, "Its last %d tasks reached nobody. Check its firewall, routes and address families.", failed.Tasks)
 	note(failed.DialsV4 >= failedAddrsMax, "no_ipv4_answers", "It could not dial any of the last %d IPv4 addresses.", failed.DialsV4)
 	note(failed.DialsV6 >= failedAddrsMax, "no_ipv6_answers", "It could not dial any of the last %d IPv6 addresses.", failed.DialsV6)
 	note(failed.Calls >= failedAddrsMax, "no_calls", "None of the last %d members that were given a port called it. Open its whole port range.", failed.Calls)

@@ -60,7 +60,7 @@ var Reprice = operation("reprice", "POST /v1/reprice", ScopeAdmin,
 var errCorrectedMeanwhile = fmt.Errorf("%w: some members had another correction meanwhile", fsm.ErrUnavailable)
 
 func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
-	job := repricing{call: c, request: r}
+	job := repricing{call: c, request: r, windowMs: c.Directory.Policy().WindowMs}
 	if err := job.check(); err != nil {
 		return Repriced{}, err
 	}
@@ -83,6 +83,7 @@ type repricing struct {
 	request *RepricingRequest
 	// around is from directory.ReadAround.
 	blunder, around model.Period
+	windowMs        int64
 	corrections     []ledger.MemberCorrection
 	// withheld is the upload with a mistaken price that has not been paid.
 	withheld int64
@@ -133,9 +134,11 @@ func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
 	return right - p.Worth
 }
 
-func (r *repricing) prices(pairs []directory.Pair) (all []directory.Prices, _ error) {
+// prices is for bytes that were priced by a time.
+func (r *repricing) prices(pairs []directory.Pair, byMs int64) (all []directory.Prices, _ error) {
+	around := model.Period{FromMs: r.around.FromMs, ToMs: byMs}
 	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
-		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.blunder, Around: r.around, Pairs: page})
+		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.blunder, Around: around, Pairs: page})
 		if err != nil {
 			return nil, err
 		}
@@ -168,7 +171,7 @@ func (r *repricing) refunds(shard fsm.Group) (map[model.MemberID]int64, error) {
 				charges = append(charges, ledger.Priced{Bytes: t.Downloaded, Worth: t.Charged})
 			}
 		}
-		prices, err := r.prices(pairs)
+		prices, err := r.prices(pairs, r.around.ToMs)
 		if err != nil {
 			return nil, err
 		}
@@ -192,28 +195,45 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 	if err != nil {
 		return plan, err
 	}
-	var pairs []directory.Pair
-	for hash := range judged {
-		pairs = append(pairs, directory.Pair{Member: member.Member, InfoHash: hash})
-	}
-	prices, err := r.prices(pairs)
-	if err != nil {
-		return plan, err
-	}
-	withheld, due := byTorrent{}, ledger.Corrected{}
-	for _, part := range member.Withheld {
-		withheld.add(part)
-	}
-	for i, pair := range pairs {
-		all, unpaid := judged[pair.InfoHash], withheld[pair.InfoHash]
-		due.Add(&ledger.Correction{Upload: shortfall(ledger.Priced{Bytes: max(0, all.Bytes-unpaid.Bytes), Worth: max(0, all.Worth-unpaid.Worth)}, prices[i].Up)})
-		if shortfall(unpaid, prices[i].Up) != 0 {
-			plan.withheld = model.Add(plan.withheld, unpaid.Bytes)
+	judged.boundByHolds(member.Withheld)
+	// The last window goes on after the period around the blunder, so a later multiplier may have priced it, and no other.
+	var due ledger.Corrected
+	lastMs := r.around.ToMs - r.around.ToMs%r.windowMs
+	for _, windows := range []model.Period{{FromMs: r.around.FromMs, ToMs: lastMs}, {FromMs: lastMs, ToMs: lastMs + r.windowMs}} {
+		withheld, err := r.correctWindows(member.Member, judged, windows, &due)
+		if err != nil {
+			return plan, err
 		}
+		plan.withheld = model.Add(plan.withheld, withheld)
 	}
 	plan.MemberCorrection = ledger.MemberCorrection{Member: member.Member, Actor: r.act.Actor, Reason: r.request.Reason, After: member.Corrected}
 	plan.Correction = ledger.Correction{Upload: due.UploadAdded - due.UploadRemoved - earlier.Upload, Download: min(0, -refund-earlier.Download), Repriced: r.blunder}
 	return plan, nil
+}
+
+// correctWindows adds to due the corrections for the claims of some windows. It returns their unpaid bytes with a mistaken price.
+func (r *repricing) correctWindows(member model.MemberID, judged repricedClaims, windows model.Period, due *ledger.Corrected) (withheld int64, _ error) {
+	paid, unpaid := byTorrent{}, byTorrent{}
+	var pairs []directory.Pair
+	for hash, claims := range judged {
+		for _, c := range claims {
+			if c.windowMs >= windows.FromMs && c.windowMs < windows.ToMs {
+				paid.add(c.part(c.Bytes - c.unpaid))
+				unpaid.add(c.part(c.unpaid))
+			}
+		}
+		if _, claimed := paid[hash]; claimed {
+			pairs = append(pairs, directory.Pair{Member: member, InfoHash: hash})
+		}
+	}
+	prices, err := r.prices(pairs, windows.ToMs)
+	for i, price := range prices {
+		hash := pairs[i].InfoHash
+		if due.Add(&ledger.Correction{Upload: shortfall(paid[hash], price.Up)}); shortfall(unpaid[hash], price.Up) != 0 {
+			withheld = model.Add(withheld, unpaid[hash].Bytes)
+		}
+	}
+	return withheld, err
 }
 
 type byTorrent map[model.InfoHash]ledger.Priced
@@ -223,15 +243,15 @@ func (b byTorrent) add(p ledger.Priced) {
 }
 
 // readHistory returns the member's judged upload around the blunder, and the sum of the earlier repricings within it.
-func (r *repricing) readHistory(member *ledger.Active) (judged byTorrent, earlier ledger.Correction, conflict error) {
-	judged = byTorrent{}
+func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, earlier ledger.Correction, conflict error) {
+	judged = repricedClaims{}
 	marginMs := r.around.ToMs - r.blunder.ToMs
 	err := r.walk(member.Member, member.Since, func(step *ledger.StoredStep) bool {
-		switch f, other := &step.Finding, step.Correction.Repriced; {
-		case step.Position > member.Last:
+		if step.Position > member.Last {
 			return false
-		case step.Kind == ledger.StepFinding && f.WindowStartMs >= r.around.FromMs && f.WindowStartMs <= r.around.ToMs:
-			judged.add(ledger.Priced{InfoHash: f.InfoHash, Bytes: f.Claimed, Worth: f.Weighted})
+		}
+		judged.follow(step, r.around)
+		switch other := step.Correction.Repriced; {
 		case other == model.Period{}:
 		case other.FromMs >= r.blunder.FromMs && other.ToMs <= r.blunder.ToMs:
 			earlier.Upload, earlier.Download = earlier.Upload+step.Correction.Upload, earlier.Download+step.Correction.Download

@@ -162,3 +162,27 @@ func TestAnUndoDeletesOnlyTheAddedTorrentsThatNobodyHasTouched(t *testing.T) {
 		}
 	}
 }
+
+func TestAnUndoSetsBackARowThatTheImportNamedTwice(t *testing.T) {
+	s := start(t)
+	priced := func(id, percent int) string {
+		return strings.Replace(memberLine(id), "{", fmt.Sprintf(`{"up_percent":%d,`, percent), 1)
+	}
+	lines := []string{priced(1, 150), priced(2, 150)}
+	for id := 3; id <= 3000; id++ {
+		lines = append(lines, memberLine(id))
+	}
+	s.want("POST /v1/import", strings.Join(lines, "")+priced(1, 1000)+priced(2, 100)+priced(3, 1000), 200, "")
+	s.undo(s.lastEntry().Change)
+	s.want("GET /v1/members/1", "", 200, `"up_percent":100,`)
+	s.want("GET /v1/members/2", "", 200, `"up_percent":100,`)
+	s.want("GET /v1/members/3", "", 200, `"disabled":true`)
+}
+
+func TestAnErasedMembersChangeIsNotShownAsItsAddition(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/members/1", `{"up_percent":1000}`, 200, "")
+	change := s.lastEntry().Change
+	s.want("DELETE /v1/members/1", "", 200, "")
+	s.want(fmt.Sprint("GET /v1/changes/", change), "", 200, `"field":"erased_values"`)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
@@ -191,11 +192,14 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		copied := copies[account.Member]
 		delete(copies, account.Member)
 		var err error
-		if account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically() {
+		switch {
+		case account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically():
 			c := s.unasked(Ban.Name, fmt.Sprintf("/v1/members/%d/ban", account.Member), "automatic bans are on")
 			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.", nil)
-		} else if copied.Banned != account.Banned || copied.Referral != account.Referral {
+		case copied.Banned != account.Banned || copied.Referral != account.Referral:
 			err = s.refreshStanding(copied, account.Member)
+		case account.Referral == ruling.ReferralNewPasskey:
+			err = s.noteNewPasskey(account.Member)
 		}
 		if errors.Is(err, fsm.ErrUnavailable) {
 			return err
@@ -209,6 +213,23 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		}
 	}
 	return errors.Join(failures...)
+}
+
+// noteNewPasskey tells a member's shard if the passkey under which its credit was stopped has been replaced.
+func (s *Service) noteNewPasskey(id model.MemberID) error {
+	if !new(s.Directory.Policy()).Follows(model.NewPasskeys) {
+		return nil
+	}
+	account, err := askLedger(s, id, ledger.GetMember, &id)
+	if err != nil {
+		return err
+	}
+	stopped := ledger.ReplacedPasskey{Member: id, Passkey: account.Conviction().StoppedPasskey()}
+	member, err := s.Directory.Member(id)
+	if err == nil && !member.Erased && member.Passkey.Tag() != stopped.Passkey {
+		_, err = askLedger(s, id, ledger.NoteNewPasskey, &stopped)
+	}
+	return err
 }
 
 // bansAutomatically is asked for each member, so that a pause stops a round's bans midway.

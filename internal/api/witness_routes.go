@@ -88,6 +88,13 @@ func (c call) recordEvents(byShard byGroup[model.WitnessEvent]) error {
 }
 
 func (c call) recordInShard(shard fsm.Group, events torrent.WitnessEvents) error {
+	if policy := c.Directory.Policy(); !policy.Follows(model.OwnFaults) {
+		for _, event := range events {
+			if event.Report != nil {
+				event.Report.Hindered = false
+			}
+		}
+	}
 	unassignedJoin := slices.ContainsFunc(events, func(e model.WitnessEvent) bool { return e.Join != nil && e.Join.Assignment == 0 })
 	if policy := c.Directory.Policy(); unassignedJoin && policy.Follows(model.GapsByLoggedTime) {
 		return torrent.WitnessWhileAwaited(c.Cluster, shard, events, c.awaited)

@@ -42,7 +42,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	overdue := func() bool { return time.Since(pace.began) >= spread }
 	var scoring yield.Job
 	finalizer := pipeline.Finalizer{
-		Caller: n.cluster, Layout: n.layout(), Shard: shard, Together: together,
+		Caller: n.cluster, Layout: n.layout(), Shard: shard, Together: together, Unauditable: n.directory.Unauditable,
 		Scoring: func(long bool, work func()) {
 			if long {
 				aside(work)

@@ -160,6 +160,7 @@ func (o *object) witness(event *model.WitnessEvent) {
 	o.integer("from", report.FromMs)
 	o.integer("to", report.ToMs)
 	o.flag("final", report.Final)
+	o.flag("hindered", report.Hindered)
 	o.list("peers", len(report.Peers), func(i int) { o.peerObservation(&report.Peers[i]) })
 }
 

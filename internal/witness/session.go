@@ -76,6 +76,8 @@ type session struct {
 	beganMs    int64
 	seq        uint64
 	reportedMs int64
+	// hindered is set at its end, by wasHindered.
+	hindered bool
 }
 
 func newIdentity(torrent *wire.Torrent) wire.Identity {
@@ -163,7 +165,8 @@ func (s *session) run(ctx context.Context) error {
 		drain = probeDrain
 	}
 	err = errors.Join(err, s.leaveDrafting(drain))
-	s.host.meter.ended(s.task.Kind, len(s.task.Dial) > 0 && ctx.Err() == nil, s.reached)
+	s.hindered = s.wasHindered(ctx.Err() != nil)
+	s.host.meter.ended(s.task.Kind, len(s.task.Dial) > 0 && !s.hindered, s.reached)
 	if err != nil {
 		return err
 	}
@@ -274,7 +277,7 @@ func (s *session) collect(final bool) (report *model.WitnessReport, newBytes int
 		s.host.meter.release(used)
 		s.reservedBytes -= used
 	}
-	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Peers: s.seen.over(period.LengthMs())}
+	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Hindered: s.hindered, Peers: s.seen.over(period.LengthMs())}
 	s.probe.time(report)
 	return report, newBytes, err
 }

@@ -35,7 +35,7 @@ type storageTry struct {
 	offered []netip.AddrPort
 }
 
-// tryStorage is run for a storage audit. The silence of a try that this machine cuts short is not reported, and the cluster makes another.
+// tryStorage is run for a storage audit. The silence of a try that was hindered is not reported, and the cluster makes another.
 func (s *session) tryStorage(ctx context.Context) error {
 	t := s.storage
 	steering, stop := context.WithCancel(ctx)
@@ -48,7 +48,7 @@ func (s *session) tryStorage(ctx context.Context) error {
 	stop()
 	<-steered
 	report := t.result()
-	cutShort := ctx.Err() != nil || s.takeBytes == 0 || !s.task.invites
+	cutShort := s.hindered || !s.task.invites
 	silent := report.Result.IsSilence() && (report.Partial == "" || report.Partial == s.task.Partial)
 	if err != nil || cutShort && silent {
 		return err

@@ -181,3 +181,17 @@ func TestAMachineThatStopsReportsNoSilence(t *testing.T) {
 		}
 	})
 }
+
+func TestATryThatSpansAnOutageReportsNoSilence(t *testing.T) {
+	t.Parallel()
+	a := auditStorage(t, func(task *model.Task) { task.ToMs -= 45_000 }, notAPeer(t))
+	a.await("a join", func() bool { return len(a.events) > 0 })
+	a.with(func() { a.tasks, a.shards, a.unanswered = nil, 1, []int{0} })
+	a.finished(a.task)
+	a.stop()
+	a.with(func() {
+		if last := a.events[len(a.events)-1].Report; len(a.reports) > 0 || !last.Hindered {
+			t.Errorf("it reported %+v and %+v", a.reports, last)
+		}
+	})
+}

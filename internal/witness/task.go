@@ -54,6 +54,7 @@ type task struct {
 	budget   wire.Budget
 	// invites is set if the listener is the task's own.
 	invites bool
+	contact contact
 	// lists holds the latest copy, with its list of endpoints, until the session takes it.
 	lists chan model.Task
 	// unlisted ends once the cluster no longer lists the task, and abandon ends the task itself.
@@ -82,7 +83,10 @@ func (m *Host) takeUp(ctx context.Context, work *errgroup.Group, reply *taskRepl
 		}
 	}
 	for _, e := range m.tasks {
-		if !listed[e.ID] && !reply.leavesOut(e.InfoHash) {
+		if reply.leavesOut(e.InfoHash) {
+			continue
+		}
+		if e.contact.note(m.pollEvery()); !listed[e.ID] {
 			e.unlist()
 		}
 	}

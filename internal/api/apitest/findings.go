@@ -53,7 +53,8 @@ var Home = netip.MustParseAddrPort("198.51.100.7:6881")
 // reaches the bar. It convicts if the member's passkey has had one endpoint, which the site then confirms, and otherwise asks for a new one.
 func (s *Site) Inflate(t testing.TB, member model.MemberID, oneEndpoint bool) {
 	t.Helper()
-	s.inflate(t, member, oneEndpoint, evidence.TrialResult{Passkey: 1, Dialled: true, Concealed: true})
+	row, _ := s.Engine.Directory().Member(member) // an unknown member has no passkey
+	s.inflate(t, member, oneEndpoint, evidence.TrialResult{Passkey: row.Passkey.Tag(), Dialled: true, Concealed: true})
 }
 
 // InflateUndialled is Inflate for a member that called the witnesses, under one passkey.

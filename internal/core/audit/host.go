@@ -22,6 +22,8 @@ type host struct {
 	// assigned counts its recent tasks, and silent those of them that it never reported.
 	assigned, silent int64
 	unreliable       bool
+	// broken is set if it reaches nobody, while another host does.
+	broken bool
 }
 
 // A host is unreliable if it has left silentMin tasks unreported, and one in silentOneIn more than the
@@ -46,8 +48,21 @@ func markUnreliable(hosts []*host) {
 	}
 }
 
+// markBroken marks none if all reach nobody, since the members may then be the cause.
+func markBroken(hosts []*host) {
+	if slices.ContainsFunc(hosts, func(h *host) bool { return !h.Host.Status.ReachesNobody() }) {
+		for _, h := range hosts {
+			h.broken = h.Host.Status.ReachesNobody()
+		}
+	}
+}
+
 // runs reports whether the host knows a kind of task, and can reach one of some endpoints, if any are given.
 func (h *host) runs(kind model.AuditKind, endpoints []netip.AddrPort) bool {
+	// Its silence would count against the member. Trials and watches blame nobody for that, and show when it is mended.
+	if h.broken && kind != model.AuditTrial && kind != model.AuditWatch {
+		return false
+	}
 	return h.Runs(kind) && (len(endpoints) == 0 || slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return h.Reaches(e.Addr()) }))
 }
 

@@ -114,6 +114,7 @@ func (p *Planner) newRound(nowMs int64) (*round, error) {
 			r.hosts = append(r.hosts, &host{WitnessHost: m})
 		}
 	}
+	markBroken(r.hosts)
 	r.orders = slices.DeleteFunc(plan.Orders, func(o directory.Order) bool { return o.ToMs <= nowMs })
 	return r, nil
 }

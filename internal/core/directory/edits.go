@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -68,7 +69,7 @@ func (l *subjectList) Code(c *codec.Coder) {
 	codec.Slice(c, &l.subjects)
 }
 
-// editRow is what one command did to one subject. An addition has none, since a site moves in with millions.
+// editRow is what one command did to one subject. A site moves in with millions of additions, so only one with a price of its own has a row.
 type editRow struct {
 	act, undoes ActID
 	atMs        int64
@@ -110,6 +111,8 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 				}
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
 				d.log.edits.note(recentEdit{list.number, subject})
+			} else if d.policy.Follows(model.PricedAdditions) && now.hasOwnPrice(subject) {
+				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, editsBetween(subject, before[i], now)}))
 			}
 			list.subjects, listed[subject] = append(list.subjects, subject), true
 		}
@@ -176,6 +179,9 @@ func (r *EditsRequest) Code(c *codec.Coder) {
 	r.Page.Code(c)
 }
 
+// fieldErased stands for all that an act did to a member who has since been erased.
+const fieldErased = "erased_values"
+
 // PastEdit is an edit, and what has become of it.
 type PastEdit struct {
 	Edit
@@ -240,22 +246,32 @@ func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) 
 	for _, list := range lists {
 		for i := 0; i < len(list.subjects) && err == nil; i++ {
 			var edits []PastEdit
-			edits, err = d.pastEdits(list.subjects[i], &list)
+			edits, err = d.pastEdits(list.subjects[i], &list, lists)
 			page.Edits = append(page.Edits, edits...)
 		}
 	}
 	return page, err
 }
 
-func (d *Directory) pastEdits(subject Subject, of *subjectList) (past []PastEdit, _ error) {
+// pastEdits returns what one of an act's parts did to a subject. A field that several parts changed
+// has the act's first old value and its last new one in each.
+func (d *Directory) pastEdits(subject Subject, of *subjectList, parts []subjectList) (past []PastEdit, _ error) {
 	edits := []Edit{{Subject: subject, Field: FieldAdded}}
+	if subject.Member != 0 && !d.valuesOf(subject).exists {
+		edits[0].Field = fieldErased
+	}
+	folded := map[string]Edit{}
 	later := map[string][]ActID{} // by field, the acts whose changes stand
-	err := d.scanEdits(subject, of.number, func(number uint64, row *editRow) {
+	err := d.scanEdits(subject, min(parts[0].number, of.number), func(number uint64, row *editRow) {
 		if number == of.number {
 			edits = slices.Clone(row.edits)
+		}
+		if slices.ContainsFunc(parts, func(part subjectList) bool { return part.number == number }) {
+			fold(folded, row.edits)
 			return
 		}
-		for _, edit := range row.edits {
+		for i := 0; i < len(row.edits) && number > of.number; i++ {
+			edit := &row.edits[i]
 			acts := later[edit.Field]
 			if i := slices.IndexFunc(acts, func(act ActID) bool { return row.undoes != 0 && act-row.undoes < actPartsMax }); i < 0 {
 				later[edit.Field] = append(acts, row.act)
@@ -265,7 +281,16 @@ func (d *Directory) pastEdits(subject Subject, of *subjectList) (past []PastEdit
 		}
 	})
 	for _, edit := range edits {
-		past = append(past, PastEdit{edit, of.atMs, later[edit.Field] != nil || edit.Field == FieldAdded && len(later) > 0})
+		past = append(past, PastEdit{cmp.Or(folded[edit.Field], edit), of.atMs, later[edit.Field] != nil || edit.Field == FieldAdded && len(later) > 0})
 	}
 	return past, err
+}
+
+func fold(byField map[string]Edit, later []Edit) {
+	for _, edit := range later {
+		if first, changed := byField[edit.Field]; changed {
+			edit.Old = first.Old
+		}
+		byField[edit.Field] = edit
+	}
 }

@@ -107,7 +107,16 @@ var ReadPrices = fsm.Query(61, func(d *Directory, r *PriceRequest) (list codec.L
 // pastValues is the different prices that a subject has had.
 type pastValues struct{ all, meant []values }
 
-var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier"}
+var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier", FieldAdded}
+
+// hasOwnPrice reports whether a member or a torrent has other than plain multipliers.
+func (v *values) hasOwnPrice(subject Subject) bool {
+	plain := Multipliers{100, 100}
+	if subject.isTorrent {
+		return v.torrent.Multipliers != plain || v.torrent.Freeleech || v.torrent.Neutral
+	}
+	return v.exists && v.member.Multipliers != plain
+}
 
 // pastValues goes back from a subject's present values through its edits.
 func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValues, _ error) {
@@ -136,6 +145,9 @@ func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValue
 			add(&past.meant)
 		}
 		for _, edit := range row.edits {
+			if edit.Field == FieldAdded {
+				return past, err
+			}
 			then[edit.Field] = edit.Old
 		}
 		untilMs = row.atMs

@@ -72,7 +72,7 @@ type Finding struct {
 	InfoHash       model.InfoHash
 	WindowStartMs  int64
 	ReportsMissing bool
-	// ReportsInDoubt is Inputs.MayLackReports. Pack leaves it out.
+	// ReportsInDoubt is Inputs.MayLackReports.
 	ReportsInDoubt bool
 
 	Claimed int64

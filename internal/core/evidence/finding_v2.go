@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
@@ -65,6 +66,8 @@ type HostObservation struct {
 	Denied int64
 	// Refuted is set when the member delivered nothing good in a possession audit.
 	Refuted bool
+	// Unreported is set, from feature level 5, if the host had not sent all its reports. Denied then says nothing of the member or the host.
+	Unreported bool
 }
 
 // Code implements codec.Value.
@@ -73,7 +76,7 @@ func (h *HostObservation) Code(c *codec.Coder) {
 	codec.Int(c, &h.Verified)
 	codec.Int(c, &h.Failed)
 	codec.Int(c, &h.Denied)
-	codec.Bool(c, &h.Refuted)
+	codec.Flags(c, &h.Refuted, &h.Unreported)
 }
 
 func (h *HostObservation) pack(b *codec.Bits) {
@@ -100,6 +103,11 @@ func (r *Release) Code(c *codec.Coder) {
 	codec.Int(c, &r.AgeMs)
 	codec.Int(c, &r.Bytes)
 	codec.Near(c, &r.Weighted, r.Bytes)
+}
+
+// Packable reports whether Pack keeps all of the finding.
+func (f *Finding) Packable() bool {
+	return !f.ReportsInDoubt && !slices.ContainsFunc(f.Hosts, func(h HostObservation) bool { return h.Unreported })
 }
 
 func (f *Finding) codeV2(c *codec.Coder) {

@@ -44,7 +44,11 @@ func TestPackedFindingsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[Finding]().Draw(t, "finding")
 		want.Member, want.Version = max(1, want.Member), want.Version&Version2
-		got := Finding{Version: want.Version, Member: want.Member, InfoHash: want.InfoHash, WindowStartMs: want.WindowStartMs, ReportsInDoubt: want.ReportsInDoubt}
+		want.ReportsInDoubt = false // Packable rules these out
+		for i := range want.Hosts {
+			want.Hosts[i].Unreported = false
+		}
+		got := Finding{Version: want.Version, Member: want.Member, InfoHash: want.InfoHash, WindowStartMs: want.WindowStartMs}
 		err := codec.Decode(codec.Encode(packedFinding{&want}), packedFinding{&got})
 		if err != nil || !bytes.Equal(codec.Encode(&got), codec.Encode(&want)) {
 			t.Fatalf("got %+v, %v", got, err)

@@ -70,6 +70,9 @@ func (r *Record) Upgrade(policy *model.Policy) {
 // Resume pays for the backed bytes that were withheld under a stop of credit which Upgrade has lifted.
 func (r *Record) Resume(policy *model.Policy) Entry { return r.second().Resume(policy) }
 
+// NoteNewPasskey begins the retest of a member at the bar, and pays for the backed bytes that were withheld.
+func (r *Record) NoteNewPasskey(policy *model.Policy) Entry { return r.second().NoteNewPasskey(policy) }
+
 // Attribute says whether the bets are known to be the owner's, as in conviction.PasskeyUse.
 func (r *Record) Attribute(owned bool, policy *model.Policy) { r.second().Attribute(owned, policy) }
 

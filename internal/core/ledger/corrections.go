@@ -136,7 +136,7 @@ type Active struct {
 	// The steps from the start of the period on lie after Since, through Last.
 	Since, Last Position
 	Corrected   Corrected
-	// Withheld is the upload in the period's windows that was judged, and has not been paid.
+	// Withheld is the upload that was judged, and has not been paid. It is of any window, since a long list merges them.
 	Withheld []Priced
 }
 
@@ -163,7 +163,7 @@ var ListActive = fsm.Query(60, func(s *Shard, r *ActiveRequest) (page codec.List
 		account := s.accounts.at(&s.accounts.rows[i])
 		active, withheld := Active{Row: uint32(i + 1), Member: account.Member, Last: account.Last, Corrected: account.Corrected}, s.holds[account.Member]
 		for _, h := range slices.Concat(withheld.held, withheld.lost) {
-			if h.windowMs >= r.Period.FromMs && h.windowMs <= r.Period.ToMs {
+			if h.bytes > 0 {
 				active.Withheld = append(active.Withheld, Priced{h.hash, h.bytes, h.weighted})
 			}
 		}

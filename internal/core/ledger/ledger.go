@@ -84,7 +84,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
-	SetAddresses, EraseAddresses, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
+	SetAddresses, EraseAddresses, NoteNewPasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
 	CorrectOnce, Reprice, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,

@@ -107,7 +107,7 @@ func unpack(steps []StoredStep, encoded []byte, member model.MemberID, last Posi
 // codeStep packs a finding's step that is in line with its pack, and spells any other out.
 func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Totals, periods *model.Policy) {
 	b := &codec.Bits{Coder: c}
-	plainFinding := s.Kind == StepFinding && !s.hasRows() && !s.Finding.ReportsInDoubt && s.Finding.WindowStartMs%periods.WindowMs == 0
+	plainFinding := s.Kind == StepFinding && !s.hasRows() && s.Finding.Packable() && s.Finding.WindowStartMs%periods.WindowMs == 0
 	if !b.Is(plainFinding && judgeVersion == p.judge && s.After == s.totalsFrom(before, s.After.Claimed)) {
 		s.Code(c)
 		return

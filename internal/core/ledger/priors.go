@@ -29,7 +29,7 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 			prior := s.account.Prior(member)
 			prior.Inflates = s.policy().Follows(model.InflatersPaidLast) && s.account.Inflates()
 			prior.MuchHeld = s.policy().Follows(model.InflatersPaidLast) && s.account.JudgedHeld() > s.account.Judged/muchHeldOneIn
-			unreached := s.policy().Follows(model.EarnedSlack) && !prior.EverVerified && s.account.Storage.ShowedNothing()
+			unreached := s.policy().Follows(model.EarnedSlack) && !prior.EverVerified && s.account.Storage.ShowedNothing(s.policy())
 			prior.Unanswered = prior.Unanswered || unreached
 			priors = append(priors, prior)
 		} else if s.policy().Follows(model.ProofOfPossession) {

@@ -72,12 +72,14 @@ const (
 	StepSalvaged
 	// StepCorrection changes only Account.Corrected.
 	StepCorrection
+	// StepNewPasskey says that the passkey under which credit was stopped has been replaced.
+	StepNewPasskey
 )
 
 func (k StepKind) String() string {
 	names := [...]string{
 		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
-		"salvaged", "correction",
+		"salvaged", "correction", "new_passkey",
 	}
 	if int(k) >= len(names) {
 		return "unknown"
@@ -221,6 +223,8 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 		record.Ban(s.Kind == StepBanOnJudgment)
 	case StepNewRules:
 		outcome.Later = record.Resume(policy)
+	case StepNewPasskey:
+		outcome.Later = record.NoteNewPasskey(policy)
 	case StepOwned, StepNotOwned:
 		record.Attribute(s.Kind == StepOwned, policy)
 	}

@@ -73,6 +73,12 @@ func (s *HostStatus) Capped() bool { return s.MonthBytesMax > 0 && s.MonthBytes 
 // LowerCap returns the stricter of two caps, where zero is none.
 func LowerCap(a, b int64) int64 { return min(cmp.Or(a, b), cmp.Or(b, a)) }
 
+// failedTasksMax is derived: if half of all tasks meet nobody, chance gives such a run once in a million.
+const failedTasksMax = 20
+
+// ReachesNobody reports whether the machine's recent tasks have made no connection.
+func (s *HostStatus) ReachesNobody() bool { return s.Failures.Tasks >= failedTasksMax }
+
 // Failures counts what has gone wrong since the last success of the same sort.
 type Failures struct {
 	// Tasks counts those that had somebody to meet and made no connection.

@@ -10,4 +10,13 @@ const (
 
 	// NamedReleases applies late backing to the very bytes that it backs, even if the allowance or a pardon has paid them.
 	NamedReleases = Rule(Level5)
+
+	// OwnFaults holds nothing against a member that the tracker or its witnesses have caused.
+	OwnFaults = Rule(Level5)
+
+	// NewPasskeys lets credit go on as soon as a passkey is replaced, and not at the next trial.
+	NewPasskeys = Rule(Level5)
+
+	// PricedAdditions records when a member or a torrent was added with multipliers, so that those can be repriced.
+	PricedAdditions = Rule(Level5)
 )

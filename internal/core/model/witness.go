@@ -74,14 +74,16 @@ type WitnessReport struct {
 	Seq uint64 // counts a stay's reports from 1; a retry repeats it
 	Period
 	Final bool
-	Peers []PeerObservation
+	// Hindered, from feature level 5, says that a fault of the witness or the cluster may have kept members from answering.
+	Hindered bool
+	Peers    []PeerObservation
 }
 
 // Code implements codec.Value.
 func (r *WitnessReport) Code(c *codec.Coder) {
 	codec.Uint(c, &r.Seq)
 	r.Period.Code(c)
-	codec.Bool(c, &r.Final)
+	codec.Flags(c, &r.Final, &r.Hindered)
 	codec.Slice(c, &r.Peers)
 }
 

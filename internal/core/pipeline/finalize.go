@@ -24,6 +24,8 @@ type Finalizer struct {
 	Caller fsm.Caller
 	Layout fsm.Layout
 	Shard  fsm.Group
+	// Unauditable, if set, is directory.Directory's method of that name.
+	Unauditable func(model.InfoHash) bool
 	// OnScored, if set, sees each window before its findings are proposed.
 	OnScored func(*evidence.Inputs, *evidence.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
@@ -124,7 +126,11 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unre
 	}
 	var request torrent.SealRequest
 	var members []model.MemberID
+	var unauditable []model.InfoHash
 	for _, w := range due {
+		if f.Unauditable != nil && f.Unauditable(w.InfoHash) {
+			unauditable = append(unauditable, w.InfoHash)
+		}
 		request.Windows = append(request.Windows, w.ID)
 		members = append(members, w.Members...)
 	}
@@ -135,6 +141,9 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unre
 	}
 	switch request.Priors, err = priors.read(members, model.Mix(uint64(due[0].StartMs))); {
 	case err != nil:
+	case len(unauditable) > 0:
+		rest := torrent.SealWithEarlierRequest{Earlier: earlier, SealRequest: request}
+		_, err = torrent.SealUnauditable.Call(f.Caller, f.Shard, &torrent.SealUnauditableRequest{Unauditable: unauditable, SealWithEarlierRequest: rest})
 	case len(earlier) > 0:
 		_, err = torrent.SealWithEarlier.Call(f.Caller, f.Shard, &torrent.SealWithEarlierRequest{Earlier: earlier, SealRequest: request})
 	default:

@@ -261,3 +261,35 @@ func TestAPassCallsForNoAuditOfUploadAndOtherUploadStillDoes(t *testing.T) {
 		}
 	}
 }
+
+func TestDrawsThatNobodyTriedShowNothingAgainstAMember(t *testing.T) {
+	t.Parallel()
+	c := newCommunity(t, 6)
+	c.withoutFiles = true
+	m := c.enrol(habit{}, 2)
+	c.run(3)
+	if tally := c.account(m).Storage; tally.Draws < 4 || tally.ShowedNothing(new(model.DefaultPolicy(1000, 1000))) {
+		t.Errorf("got %+v", tally)
+	}
+}
+
+func TestAMachineThatAloneReachesNobodyGetsNoTries(t *testing.T) {
+	t.Parallel()
+	for _, others := range []int64{0, 20} {
+		c, tries := newCommunity(t, 7), 0
+		c.failedTasks = [4]int64{1: 20, 2: others, 3: others}
+		for range 20 {
+			c.enrol(habit{}, 1)
+		}
+		for range 40 {
+			for _, a := range c.step() {
+				if a.Host == 1 {
+					tries++
+				}
+			}
+		}
+		if (tries > 0) != (others > 0) {
+			t.Errorf("it got %d tries, while the others had failed %d tasks", tries, others)
+		}
+	}
+}

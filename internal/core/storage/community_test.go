@@ -76,6 +76,8 @@ type community struct {
 	torrents int
 	// away is set while the witnesses send no heartbeats, and mute while they report nothing.
 	away, mute bool
+	// failedTasks is, by machine, how many in a row have reached nobody.
+	failedTasks [4]int64
 	// withoutFiles has new torrents registered without their piece hashes.
 	withoutFiles      bool
 	tries, takenBytes int64
@@ -189,7 +191,8 @@ func (c *community) heartbeats() {
 			addr := netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, byte(id)}), 7000+i)
 			beat.Offer.Witnesses = append(beat.Offer.Witnesses, model.Endpoint{Name: fmt.Sprint("w", i), Addr: addr})
 		}
-		_, err := directory.RenewLease.Call(c, fsm.Directory, &directory.LeaseRequest{Beat: beat, Status: model.HostStatus{Process: "p", Level: model.LevelMax}})
+		status := model.HostStatus{Process: "p", Level: model.LevelMax, Failures: model.Failures{Tasks: c.failedTasks[id]}}
+		_, err := directory.RenewLease.Call(c, fsm.Directory, &directory.LeaseRequest{Beat: beat, Status: status})
 		c.must(err)
 	}
 }

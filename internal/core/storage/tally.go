@@ -127,7 +127,13 @@ func (t *Tally) Status() Status {
 
 // ShowedNothing reports whether the member has had so many draws, and no pass, that it must be out of the witnesses' reach.
 // Open draws count, since one that no witness can try stays open for days.
-func (t *Tally) ShowedNothing() bool { return t.Draws >= unprovenFailures && t.earnedMs == 0 }
+func (t *Tally) ShowedNothing(policy *model.Policy) bool {
+	draws := t.Draws
+	if policy.Follows(model.OwnFaults) {
+		draws = uint64(t.failures + t.open) // and none that has lapsed
+	}
+	return draws >= unprovenFailures && t.earnedMs == 0
+}
 
 // Seed adds seeding time on a torrent. That becomes the sample with the chance of its share in
 // the next stake so far, which is reservoir sampling. random must be secret.

@@ -72,9 +72,10 @@ func (s *Shard) dueExcept(unread *UnreadHistory) func() DueWindows {
 // encodedSeal is a SealRequest whose priors are left as they came, since a storm's take
 // longer to decode than announces should wait.
 type encodedSeal struct {
-	windows []window.ID
-	priors  []byte
-	earlier EarlierDownloads
+	windows     []window.ID
+	priors      []byte
+	earlier     EarlierDownloads
+	unauditable []model.InfoHash
 }
 
 func (r *encodedSeal) Code(c *codec.Coder) {
@@ -97,9 +98,25 @@ func (s *Shard) sealWithEarlier(at fsm.Stamp, request *encodedSealWithEarlier) (
 	return s.seal(at, &request.encodedSeal)
 }
 
+// encodedSealUnauditable is the same for a SealUnauditableRequest.
+type encodedSealUnauditable struct{ encodedSealWithEarlier }
+
+func (r *encodedSealUnauditable) Code(c *codec.Coder) {
+	codec.Slice(c, &r.unauditable)
+	r.encodedSealWithEarlier.Code(c)
+}
+
+func (s *Shard) sealUnauditable(at fsm.Stamp, request *encodedSealUnauditable) (codec.Empty, error) {
+	return s.seal(at, &request.encodedSeal)
+}
+
 func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 	priors := window.SortedPriors(request.priors)
 	for _, id := range request.windows {
+		unauditable := len(request.unauditable) > 0 && request.unauditable[0] == id.InfoHash
+		if unauditable {
+			request.unauditable = request.unauditable[1:]
+		}
 		sw := s.changing(id.InfoHash)
 		if sw == nil || sw.buffer == nil {
 			continue
@@ -110,6 +127,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		}
 		in := sw.buffer.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
+		in.Unauditable = in.Unauditable || unauditable
 		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
 		in.AllPriors, in.Audited, in.Elsewhere = priors, s.hosts.audited(&s.frame), s.withTimeLostToRestores(s.timeBeforeImport(sw))
 		in.WitnessesAwayMs, in.Earlier, in.Presence = s.hosts.lastAwayMs(&s.frame), request.earlier[sw.hash], s.presence(sw, in)

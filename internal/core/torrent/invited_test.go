@@ -14,6 +14,10 @@ var anywhere = model.Anywhere(addrOf(1).Addr())
 
 // askForPiece plays a whole audit of a seeder, and returns its task's endpoints and its result.
 func (r *rig) askForPiece(member *model.Announce, id uint64, seen ...model.PeerObservation) (dial []netip.AddrPort, result evidence.Trial) {
+	return r.askAndReport(member, id, model.WitnessReport{Peers: seen})
+}
+
+func (r *rig) askAndReport(member *model.Announce, id uint64, only model.WitnessReport) (dial []netip.AddrPort, result evidence.Trial) {
 	r.mustAnnounce(member)
 	a := model.Assignment{
 		ID: id, Kind: model.AuditServing, InfoHash: member.InfoHash, Member: member.Member, Host: 1, Witness: "w", Addr: addrOf(5000),
@@ -26,7 +30,7 @@ func (r *rig) askForPiece(member *model.Announce, id uint64, seen ...model.PeerO
 	join.Join = &model.WitnessJoin{Addr: addrOf(5001), Assignment: id}
 	call(r, torrent.Witness, torrent.WitnessEvents{join})
 	r.pass(usualIntervalMs / 2)
-	report.Report = &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: a.FromMs, ToMs: r.nowMs}, Final: true, Peers: seen}
+	only.Seq, only.Period, only.Final, report.Report = 1, model.Period{FromMs: a.FromMs, ToMs: r.nowMs}, true, &only
 	call(r, torrent.Witness, torrent.WitnessEvents{report})
 	for range 6 {
 		r.pass(usualIntervalMs)
@@ -143,5 +147,14 @@ func TestTheFirstDialledTrialForgetsTheHostsThatWereShown(t *testing.T) {
 		if (first == 0) != (level == model.Level3) || h.shown() != 1 {
 			t.Errorf("at level %d trials pass over %d hosts, and then %d", level, first, h.shown())
 		}
+	}
+}
+
+func TestAHinderedAuditCountsOnlyIfItGotAPiece(t *testing.T) {
+	r, member := newRig(t, usualIntervalMs), seeder(1, 1)
+	_, silent := r.askAndReport(member, 1, model.WitnessReport{Hindered: true})
+	_, served := r.askAndReport(member, 2, model.WitnessReport{Hindered: true, Peers: []model.PeerObservation{pieceFrom(member.Addr)}})
+	if silent.Member != 0 || served.Verified == 0 {
+		t.Errorf("got %+v and %+v", silent, served)
 	}
 }

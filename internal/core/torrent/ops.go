@@ -15,6 +15,7 @@ const (
 	recordedCode = 5
 
 	sealWithEarlierCode = 230
+	sealUnauditableCode = 189
 )
 
 // The commands. Each is idempotent.
@@ -29,6 +30,8 @@ var (
 	Seal = fsm.Command[*Shard, SealRequest, codec.Empty](sealCode, nil)
 	// SealWithEarlier is Seal for windows of which some convert a scorer state of version 1.
 	SealWithEarlier = fsm.Command[*Shard, SealWithEarlierRequest, codec.Empty](sealWithEarlierCode, nil).Since(model.Level3)
+	// SealUnauditable is SealWithEarlier for windows of which some can have no audit.
+	SealUnauditable = fsm.Command[*Shard, SealUnauditableRequest, codec.Empty](sealUnauditableCode, nil).Since(model.Level5)
 	// Accept takes findings. A chunk that is not the next of a sealed window is ignored.
 	Accept = fsm.Command(5, (*Shard).accept)
 	// Cut returns the next batch for each member shard that has one.
@@ -96,4 +99,5 @@ var table = fsm.NewTable[*Shard](
 	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
 	TasksWithLeft, ReadHostLoads, witnessLive,
 	fsm.Command(sealWithEarlierCode, (*Shard).sealWithEarlier).Since(model.Level3),
+	fsm.Command(sealUnauditableCode, (*Shard).sealUnauditable).Since(model.Level5),
 )

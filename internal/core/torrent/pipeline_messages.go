@@ -193,3 +193,16 @@ type TasksRequest struct {
 
 // Code implements codec.Value.
 func (r *TasksRequest) Code(c *codec.Coder) { codec.Uint(c, &r.Host) }
+
+// SealUnauditableRequest is SealUnauditable's request.
+type SealUnauditableRequest struct {
+	// Unauditable is in the order of the windows.
+	Unauditable []model.InfoHash
+	SealWithEarlierRequest
+}
+
+// Code implements codec.Value.
+func (r *SealUnauditableRequest) Code(c *codec.Coder) {
+	codec.Slice(c, &r.Unauditable)
+	r.SealWithEarlierRequest.Code(c)
+}

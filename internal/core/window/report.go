@@ -66,6 +66,9 @@ func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clo
 		if a.observe(b.observations[first:], fromWitnesses); a.Kind == model.AuditStorage {
 			b.noteFinishers(a, b.observations[first:], clock.NowMs)
 		}
+		if report.Hindered && a.trial.Unanswered() && a.trial.Failed == 0 {
+			a.strayed = true // which makes it void
+		}
 	}
 	b.spendTake(s.id, b.observations[first:])
 	return b.observations[first:], nil

@@ -122,7 +122,7 @@ func (e *Engine) addTorrentShard(group fsm.Group) *torrent.Shard {
 	e.host.add(group, shard)
 	e.shards = append(e.shards, shard)
 	e.sources = append(e.sources, source{
-		finalizer: pipeline.Finalizer{Caller: &e.host, Layout: e.layout, Shard: group, OnScored: e.options.OnWindow},
+		finalizer: pipeline.Finalizer{Caller: &e.host, Layout: e.layout, Shard: group, OnScored: e.options.OnWindow, Unauditable: e.unauditable},
 		courier:   pipeline.Courier{Caller: &e.host, Shard: group},
 	})
 	return shard
@@ -183,4 +183,9 @@ func (e *Engine) sync() error {
 		}
 	}
 	return nil
+}
+
+// unauditable is false in a trace with assignments, whose torrents had their files though the trace lacks them.
+func (e *Engine) unauditable(hash model.InfoHash) bool {
+	return !e.witnesses.assigned && e.directory.Unauditable(hash)
 }

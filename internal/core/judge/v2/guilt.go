@@ -21,6 +21,15 @@ func (r *Record) ObserveTrials(f *evidence.Finding, passkeyUse conviction.Passke
 	}
 }
 
+// NoteNewPasskey does what the first trial under a new passkey would.
+func (r *Record) NoteNewPasskey(policy *model.Policy) ruling.Entry {
+	if r.guilt.Retest(); r.guilt.Status() == conviction.Retesting && r.referral == ruling.ReferralNone {
+		r.referral = ruling.ReferralRetesting
+	}
+	r.reviewStanding()
+	return r.Resume(policy)
+}
+
 // UpgradeBets brings the bets to the policy's rules. A case that no longer stands under them goes to staff.
 func (r *Record) UpgradeBets(policy *model.Policy) {
 	wasProven, wasAtBar := r.proven(), r.atBar()

@@ -208,7 +208,7 @@ func (r *Record) Tally(t *ruling.Tallies, f *evidence.Finding) {
 	for _, seen := range f.Hosts {
 		serves := r.Standing == ruling.Good && (r.hasRecord() || r.hosts.everVerified.anyBut(seen.Host))
 		empty := len(r.hosts.refuted) >= hostsToAgree
-		if !serves && !empty {
+		if !serves && !empty || seen.Unreported && seen.Verified == 0 {
 			continue
 		}
 		tally := ruling.Tally{Host: seen.Host, Samples: 1}

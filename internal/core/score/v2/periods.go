@@ -295,6 +295,7 @@ func (s *scorer) noteDenials(b *windowEvents) {
 			if denied := min(session.Unused, f.Claimed-f.Backed); denied > 0 {
 				host := hostOf(f, session.Host)
 				host.Denied, session.Unused = min(f.Claimed-f.Backed, model.Add(host.Denied, denied)), session.Unused-denied
+				host.Unreported = host.Unreported || !session.Complete() && s.in.Policy.Follows(model.OwnFaults)
 			}
 		}
 	}

@@ -42,7 +42,10 @@ func (s *scorer) trustIn(member model.MemberID) trust {
 		return trustCapped
 	}
 	trusted, overlooked := fakerChance(prior) < trustedBelow, audit == nil || audit.Overlooked()
+	refuted := audit != nil && audit.Failed() || prior.Possession == evidence.PossessionRefuted
 	switch {
+	case s.in.Unauditable && !refuted && s.in.Policy.Follows(model.OwnFaults):
+		return trustCapped // no witness can ask it any more
 	case trusted && audit == nil:
 		return trustCapped // it downloaded while no witness could ask
 	case trusted && !overlooked:

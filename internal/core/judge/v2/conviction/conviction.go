@@ -182,6 +182,9 @@ func (r *Record) Status() Status { return r.status }
 // StoppedPasskey returns the passkey that must be replaced while the status is AtBar.
 func (r *Record) StoppedPasskey() model.PasskeyTag { return r.stopped }
 
+// Retest says that the stopped passkey has been replaced.
+func (r *Record) Retest() { r.notePasskey(^r.stopped) }
+
 // Passed returns how many trials have finished with no excess.
 func (r *Record) Passed() int64 { return r.passed }
 

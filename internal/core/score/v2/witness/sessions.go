@@ -46,6 +46,9 @@ func (s *Session) Code(c *codec.Coder) {
 	codec.Flags(c, &s.Final, &s.Missing, &s.Audit)
 }
 
+// Complete reports whether all its reports have come in time.
+func (s *Session) Complete() bool { return s.Final && !s.Missing }
+
 // State is what a swarm remembers of its witnesses.
 type State struct {
 	Sessions    []Session // in order of ID

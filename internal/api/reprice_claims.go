@@ -1,0 +1,67 @@
+package api
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// repricedClaim is one verdict's upload in the windows around a blunder.
+type repricedClaim struct {
+	ledger.Priced
+	windowMs, unpaid int64
+}
+
+// part returns so many of the claim's bytes, at its price.
+func (c *repricedClaim) part(bytes int64) ledger.Priced {
+	return ledger.Priced{InfoHash: c.InfoHash, Bytes: bytes, Worth: model.Scale(c.Worth, bytes, c.Bytes)}
+}
+
+// repricedClaims is one member's, by torrent and oldest first.
+//
+// Neither the history nor the holds alone say what is unpaid of each. An advance names no window in the history, and
+// a long list of holds merges windows. Each gives an upper bound, so the lower of the two is taken.
+type repricedClaims map[model.InfoHash][]repricedClaim
+
+// follow takes the next step of the history.
+func (all repricedClaims) follow(step *ledger.StoredStep, windows model.Period) {
+	f := &step.Finding
+	switch {
+	case step.Kind == ledger.StepPardon && step.Unpaid.Bytes == 0:
+		for _, claims := range all {
+			for i := range claims {
+				claims[i].unpaid = 0
+			}
+		}
+	case step.Kind == ledger.StepFinding && step.Outcome.Later.Credited >= f.Released:
+		claims := all[f.InfoHash]
+		for _, r := range f.Releases {
+			if i := slices.IndexFunc(claims, func(c repricedClaim) bool { return c.windowMs == f.WindowStartMs-r.AgeMs }); i >= 0 {
+				claims[i].unpaid = max(0, claims[i].unpaid-r.Bytes)
+			}
+		}
+	}
+	if around := f.WindowStartMs >= windows.FromMs && f.WindowStartMs <= windows.ToMs; around && step.Kind == ledger.StepFinding && f.Claimed > 0 {
+		priced := ledger.Priced{InfoHash: f.InfoHash, Bytes: f.Claimed, Worth: max(0, f.Weighted)}
+		all[f.InfoHash] = append(all[f.InfoHash], repricedClaim{priced, f.WindowStartMs, f.Claimed - step.Outcome.Credit.Credited})
+	}
+}
+
+// boundByHolds leaves no more unpaid than is withheld at the same torrent and price. The oldest bytes were paid first.
+func (all repricedClaims) boundByHolds(holds []ledger.Priced) {
+	priceOf := func(p ledger.Priced) ledger.Priced {
+		return ledger.Priced{InfoHash: p.InfoHash, Bytes: 100, Worth: (model.Scale(p.Worth, 200, p.Bytes) + 1) / 2}
+	}
+	withheld := map[ledger.Priced]int64{}
+	for _, h := range holds {
+		withheld[priceOf(h)] += h.Bytes
+	}
+	for _, claims := range all {
+		for i := range slices.Backward(claims) {
+			c := &claims[i]
+			c.unpaid = min(c.unpaid, withheld[priceOf(c.Priced)])
+			withheld[priceOf(c.Priced)] -= c.unpaid
+		}
+	}
+}
