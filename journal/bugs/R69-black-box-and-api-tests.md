@@ -24,4 +24,4 @@
 
 ## `TestPromisesHoldThroughChangesOfMembership`
 
-It passed 24 of 24 runs on four cores beside the bridges' tests, and 3 of 3 with 40 ms added to every sync. It had failed under the workload from before c396ddf3, and that workload still gave wrong totals at level 4. So the likely cause is a real miscount of deaf clients that restart, which the easier workload then hid.
+It passed 20 of 20 runs on four cores beside the bridges' tests, and 3 of 3 with 40 ms added to every sync. It had failed under the workload from before c396ddf3, and that workload still gave wrong totals at level 4. So the likely cause is a real miscount of deaf clients that restart, which the easier workload then hid.
