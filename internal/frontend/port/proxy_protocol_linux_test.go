@@ -79,6 +79,20 @@ func TestAProxyHeaderNamesTheClientOfTheWholeConnection(t *testing.T) {
 	}
 }
 
+func TestAProxyKeepsItsTLSConnectionForLaterRequests(t *testing.T) {
+	secure := listenTLS(t, behindProxy, echo, func() {})
+	conn, err := secure.afterHeader(t, "", "PROXY TCP4 192.0.2.1 127.0.0.1 1 2\r\n")
+	if err != nil {
+		t.Fatal(err)
+	}
+	conn.expect(t, 200, "192.0.2.1 /a")
+	conn.expect(t, 200, "192.0.2.1 /a")
+	if _, err := io.WriteString(conn, forgedRequest); err != nil {
+		t.Fatal(err)
+	}
+	conn.expect(t, 200, "192.0.2.1 /a")
+}
+
 func TestABadOrUntrustedProxyHeaderIsRefused(t *testing.T) {
 	for config, headers := range map[*Config][]string{
 		&behindProxy: badProxyHeaders,

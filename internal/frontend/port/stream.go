@@ -27,7 +27,8 @@ type wire interface {
 type stream struct {
 	server   *Server
 	wire     wire
-	socket   io.Closer // beneath any TLS, so that closing it never waits
+	socket   io.Closer  // beneath any TLS, so that closing it never waits
+	emptyAt  *time.Time // that of its tlsSocket, if it has one
 	exchange *Exchange
 	waiting  *list.Element // guarded by connections.mu
 }

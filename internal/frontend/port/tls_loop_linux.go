@@ -253,7 +253,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		s.handler(x)
 	default:
 		c.file = socketFile(h.fd)
-		go (&stream{server: s, wire: c.conn, socket: c.file, exchange: x}).serve()
+		go (&stream{server: s, wire: c.conn, socket: c.file, emptyAt: &c.emptyAt, exchange: x}).serve()
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
-	"github.com/lanternhold/lanternhold/internal/frontend/tlsserver"
 )
 
 // shortestUnread is the least wait that counts, since the kernel's clock goes in ticks and may skip some.
@@ -35,9 +34,8 @@ func noticeable(wait time.Duration) time.Duration {
 
 func (c *stream) unreadFor() (wait time.Duration) {
 	c.control(func(fd int) {
-		if encrypted, ok := c.wire.(tlsserver.Conn); ok {
-			beneath, _ := encrypted.NetConn().(*tlsSocket)
-			wait = requestUnreadFor(fd, beneath.emptyAt)
+		if c.emptyAt != nil {
+			wait = requestUnreadFor(fd, *c.emptyAt)
 		} else {
 			wait = unreadFor(fd)
 		}
