@@ -43,7 +43,7 @@ A request from another address and without an id may be a second machine, a repl
 Making it a new base was considered, but a replayed `started` would then open a run. It is now left out, and gets no id, until the client's own address has been silent for two intervals.
 The second machine counts 0 of its 8,000 bytes, and 120 histories with a scanner are exact. A client that has moved catches up later. We first let it lose its last rise if it ended before that,
 but the release's own test forbids that, so the highest such request now waits in the record and a sweep counts it.
-A second machine or a scanner that outlasts the client by two intervals still counts.
+A second machine or a scanner that outlasts the client by two intervals still counted, until [level 5](bugs/R16-imported-peer-heard-only-elsewhere.md).
 
 ## Backtests
 

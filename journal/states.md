@@ -111,7 +111,7 @@ K73 to K85 are gaps in the tests. Those that were not reached break no promise t
 | [F86](bugs/F86-a-failed-call-registers-a-bare-torrent.md) | fixed | `TestATorrentWhoseCallFailedIsLoadedWithItsRules` | |
 | [F87](bugs/F87-second-import-keeps-the-old-base.md) | fixed | `TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced` | |
 | [F88](bugs/F88-the-move-serves-too-early.md) | fixed | `TestNobodyIsServedUntilThePeersAreLoaded` | |
-| [F89](bugs/F89-moved-peer-loses-its-first-rise.md) | fixed | `TestAPeerThatMovesAndSoonEndsLosesNoBytes` | |
+| [F89](bugs/F89-moved-peer-loses-its-first-rise.md) | fixed | `TestAPeerThatMovesAndSoonEndsLosesNoBytesAfterItsFirstAnnounce` | From level 5 an imported peer at a new address loses its first rise again, for [R16](bugs/R16-imported-peer-heard-only-elsewhere.md). |
 | [F90](bugs/F90-an-unsaved-passkey-stays.md) | fixed | `TestAPasskeyThatWasNeverSavedIsUndoneThoughNoPassSawItsCall` | |
 | [F91](bugs/F91-a-long-prefix-stops-the-bridge.md) | fixed | `TestUnusableRowsHoldUpNoOthers` | |
 | [F92](bugs/F92-ghost-seeders.md) | fixed | `TestPeersThatARestoreLacksEndOnTheSite` | |

@@ -10,4 +10,6 @@
 
 **Cost.** An entry in a queue for about an interval.
 
-**Test.** `TestAPeerThatMovesAndSoonEndsLosesNoBytes`, and `TestASecondClientUnderAnImportedIdAddsNothingOfItsPast` for the other side.
+**Test.** `TestAPeerThatMovesAndSoonEndsLosesNoBytesAfterItsFirstAnnounce`, and `TestASecondClientUnderAnImportedIdAddsNothingOfItsPast` for the other side.
+
+**Later.** From level 5 an imported peer at a new address loses its first rise again, which is the price of [R16](R16-imported-peer-heard-only-elsewhere.md). Hidden members do not.

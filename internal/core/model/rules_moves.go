@@ -5,6 +5,9 @@ const (
 	// OwnRowsFirst counts an imported Transmission from the row of its peer id, or else from the highest that may be its own.
 	OwnRowsFirst = Rule(Level5)
 
+	// RowsStayAtHome makes the first request from another address than an imported row's a base of its own.
+	RowsStayAtHome = Rule(Level5)
+
 	// LoadsStartAfresh drops the peers of earlier imports when a site begins to load.
 	LoadsStartAfresh = Rule(Level5)
 

@@ -29,8 +29,8 @@ func TestASecondMachineUnderAnImportedPeerIDAddsNothingOfItsPast(t *testing.T) {
 	}
 }
 
-// A second machine sends the same, until the row's endpoint has been silent for two intervals.
-func TestAnImportedClientThatHasMovedGoesOnFromItsRow(t *testing.T) {
+// A client that has moved sends the same as a second machine, whose first 9,000 bytes the other tracker has paid.
+func TestAnImportedPeerThatIsHeardOnlyElsewhereCountsFromItsFirstAnnounce(t *testing.T) {
 	for _, client := range importedClients {
 		r, row := newSiteRig(t), peerOf(1, 1)
 		copy(row.PeerID[:], client)
@@ -43,9 +43,10 @@ func TestAnImportedClientThatHasMovedGoesOnFromItsRow(t *testing.T) {
 				t.Errorf("%s is not listed", client)
 			}
 			r.pass(usualIntervalMs)
+			a.Uploaded += 10
 		}
-		if got := r.totals().uploaded; got != 8000 {
-			t.Errorf("%s: %d bytes of 8000 count", client, got)
+		if got := r.totals().uploaded; got != 20 {
+			t.Errorf("%s: %d bytes of 20 count", client, got)
 		}
 	}
 }

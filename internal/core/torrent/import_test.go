@@ -64,7 +64,8 @@ func TestAnImportLeavesAPeerThatHasAnnouncedAtTheSameEndpointListed(t *testing.T
 	}
 }
 
-func TestAPeerThatMovesAndSoonEndsLosesNoBytes(t *testing.T) {
+// Its first announce is a base, since a second machine would send the same.
+func TestAPeerThatMovesAndSoonEndsLosesNoBytesAfterItsFirstAnnounce(t *testing.T) {
 	for _, last := range []model.Event{model.EventStopped, model.EventNone} {
 		r, a := newSiteRig(t), peerOf(1, 1)
 		r.importPeers(saying(a, 0, 1000, 0, 0))
@@ -83,8 +84,8 @@ func TestAPeerThatMovesAndSoonEndsLosesNoBytes(t *testing.T) {
 			}
 		}
 		r.send(saying(a, last, 2000, 0, 0), 0)
-		if got := r.totals(); got.uploaded != 1000 || claimed != 1000 {
-			t.Errorf("ending with %q, %d bytes of 1000 count, and %d were claimed by then", last, got.uploaded, claimed)
+		if got := r.totals(); got.uploaded != 100 || claimed != 100 {
+			t.Errorf("ending with %q, %d bytes of 100 count, and %d were claimed by then", last, got.uploaded, claimed)
 		}
 	}
 }

@@ -98,3 +98,19 @@ func TestASecondLoadVoidsThePeersOfTheFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAnImportedTransmissionThatRestartsDuringTheMoveLosesNothing(t *testing.T) {
+	for _, stored := range siteEndpoints() {
+		r, row := newSiteRig(t), underID('a', model.EventNone, 5000)
+		row.Key, row.Addr = 0, stored
+		r.importPeers(row)
+		r.pass(1000)
+		a := r.admit(underID('b', model.EventStarted, 0), 0)
+		r.echo(a)
+		r.pass(9000)
+		a.Event, a.Uploaded = model.EventStopped, 700
+		if r.echo(a); r.totals().uploaded != 700 {
+			t.Errorf("imported at %v, its run does not count", stored)
+		}
+	}
+}

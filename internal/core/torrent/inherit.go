@@ -6,6 +6,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// rowAgeMs dates a row before any start that is heard here. It is above a client's patience, and
+// no client waits for one reply while a tracker is stopped, its rows are imported and the move is ended.
+const rowAgeMs = 3 * 60 * 1000
+
 // inherit begins k's counter from its heritage, if it has one. seen says that an earlier level has heard a.
 //
 // Any request of a client whose record was forgotten may be a replay. Its counter begins
@@ -13,6 +17,7 @@ import (
 // A record that has left its swarm keeps no address, and takes none from a replay, so it begins again after one too.
 func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen bool) {
 	s.skipPaidRows(sw, p, k, a)
+	k.heardAtHome = k.heardAtHome || k.homeAtMs != 0 && s.policy.Follows(model.RowsStayAtHome) // by the other tracker
 	h := &k.heritage
 	if !h.present {
 		return
@@ -34,6 +39,10 @@ func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen 
 	}
 	// Lower counters of a Transmission may be another tier's, and then show no reset.
 	h.Apart = h.Apart || k.key != 0 && lower
+	startsAnew := k.key != 0 && a.Event == model.EventStarted && a.Uploaded|a.Downloaded == 0
+	if startsAnew && p.activity.announces == 0 && h.Name == 0 && s.policy.Follows(model.OwnRowsFirst) {
+		h.AtMs = max(1, h.AtMs-rowAgeMs)
+	}
 	k.counter.Inherit(&h.Heritage, a)
 	k.inheritNumbers()
 	h.present = h.Blank && !expired || homeless && seen && !k.counter.Issued(a, s.clock.NowMs)
