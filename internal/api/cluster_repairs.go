@@ -153,8 +153,12 @@ func describeSickness(s *health.Sickness) string {
 // upkeepOf says what a node needs that can wait.
 func (s *Service) upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 	var newest model.Level
+	var others []roster.NodeID
 	for _, other := range status.Nodes {
 		newest = max(newest, other.Level)
+		if other.Reachable && other.ID != node.ID {
+			others = append(others, other.ID)
+		}
 	}
 	switch {
 	case node.Draining && node.Replicas == 0 && node.ID == status.Self:
@@ -164,6 +168,9 @@ func (s *Service) upkeepOf(status *replica.Status, node *replica.NodeStatus) Rep
 	case !node.Reachable:
 	case hasDamagedReplica(status, node.ID):
 		return Repair{Problem: "has found damaged data, and is fetching it again while it goes on voting. Check its disk, and keep the other nodes' until that is done."}
+	case node.BadClock && len(others) == 1:
+		return Repair{fmt.Sprintf("has a clock that is %d ms off node %d's, so it leads no shard. No third node runs, so check both clocks.", node.ClockOffsetMs, others[0]),
+			"timedatectl set-ntp true"}
 	case node.BadClock:
 		return Repair{fmt.Sprintf("has a clock that is %d ms off, so it leads no shard. Set it on that machine.", node.ClockOffsetMs), "timedatectl set-ntp true"}
 	case node.SlowDisk:

@@ -6,8 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // A and B return rebooted while C is down, with copies of their disks. If nothing was acknowledged after the copies, that is a power cut,
@@ -67,4 +69,51 @@ func TestAnOldDiskIsNotClearedByALeaderThatNeverSynced(t *testing.T) {
 			})
 		})
 	}
+}
+
+// forgetInPairs has the leader, A and B commit while the other two are down. A and B return without that while the leader is cut off.
+func (t *task) forgetInPairs(end func(*node)) (voters []*node) {
+	voters, _ = t.cast()
+	copies := []*disk{voters[1].disk.synced(), voters[2].disk.synced()}
+	end(voters[3])
+	end(voters[4])
+	t.sleep(2 * time.Second)
+	t.cutOff(voters[0], true, true)
+	for i, copied := range copies {
+		voters[1+i].restoreCopy(copied, true)
+	}
+	for _, n := range voters {
+		n.start()
+	}
+	return voters
+}
+
+func TestTwoOldDisksOfFiveWaitForAVoterThatIsSilent(t *testing.T) {
+	t.Parallel()
+	playZoned(t, 5, roster.VotersMax, 3, func(s *task) {
+		voters := s.forgetInPairs((*node).kill)
+		stream := s.offer(8*time.Second, voters[1:]...)
+		s.expect(stream.refused == len(stream.latencies), "announces were acknowledged without the last sound copy")
+		s.expect(voters[1].status().NeedsVouch, "the status does not say what the shards wait for")
+		s.heal()
+	})
+}
+
+// The four rebooted nodes see what they would after a power cut that the fifth did not survive, when they must serve.
+func TestKnownBugTwoOldDisksOfFivePassForAPowerCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(rand.New(rand.NewPCG(0, 3)), shape{
+		nodes: 5, replicas: roster.VotersMax, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
+	}, Options{Promise: 1})
+	err := w.direct(func(s *task) {
+		s.require("the cluster has started", s.whole)
+		s.startLoad()
+		s.sleep(4 * time.Second)
+		s.forgetInPairs((*node).cutPower)
+		s.sleep(8 * time.Second)
+	})
+	if err != nil && !strings.Contains(err.Error(), durability) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectUnsized(t, err == nil, "%v", err)
 }

@@ -108,7 +108,7 @@ func (w *world) describe() string {
 
 // heal requires that the cluster becomes whole by itself. The operator vouches
 // only in the one case that may need it: a machine has rebooted while another has lost its data,
-// or with five replicas two others.
+// or with five replicas two others. Five also need it if two have rebooted beside one that never answers again.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -117,8 +117,12 @@ func (t *task) heal() {
 	}
 	healedAt := t.now
 	t.require("the cluster is whole", func() bool {
-		if t.mayNeedVouch() && t.now > healedAt+newsDelay {
-			t.vouchWhereAsked(append([]*node{t.harmed}, t.companions...)...)
+		switch {
+		case t.now <= healedAt+newsDelay:
+		case t.mayNeedVouch():
+			t.vouchWhereAsked(1, append([]*node{t.harmed}, t.companions...)...)
+		case t.harmed != nil && t.harmed.gone:
+			t.vouchWhereAsked(2, t.harmed)
 		}
 		grown := t.upgraded() && t.layout.TorrentShards >= t.wantedShards
 		return t.harmed == nil && t.whole() && grown
@@ -133,19 +137,21 @@ func (w *world) mayNeedVouch() bool {
 }
 
 // vouchWhereAsked vouches for each sound node that has rebooted and whose own status asks for it,
-// if it waits in a leaderless group that has lost its voter on a harmed one.
-func (t *task) vouchWhereAsked(harmed ...*node) {
+// if it is one of at least so many that wait in a leaderless group which has lost its voter on a harmed one.
+func (t *task) vouchWhereAsked(waiting int, harmed ...*node) {
+	proven := func(r replica.MemberStatus) bool {
+		return r.Trust != replica.Recovering && r.Trust != replica.BelowFloor
+	}
 	lost := func(r replica.MemberStatus) bool {
 		return slices.Contains(harmed, t.nodes[r.Node-1]) && r.Voter && r.Trust == replica.Missing
 	}
 	for _, n := range t.members() {
 		status := n.process.host.Status()
 		asks := slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch })
-		waits := func(r replica.MemberStatus) bool {
-			return r.Node == n.id && (r.Trust == replica.Recovering || r.Trust == replica.BelowFloor)
-		}
+		waits := func(r replica.MemberStatus) bool { return r.Node == n.id && !proven(r) }
 		stuck := slices.ContainsFunc(status.Groups, func(g replica.GroupStatus) bool {
-			return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) && slices.ContainsFunc(g.Replicas, waits)
+			return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) && slices.ContainsFunc(g.Replicas, waits) &&
+				len(slices.DeleteFunc(g.Replicas, proven)) >= waiting
 		})
 		if rebooted := !n.settled && !slices.Contains(harmed, n); rebooted && asks && stuck {
 			t.note("vouches_needed")

@@ -73,6 +73,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	}{
 		"plain":     {Run, []uint64{1529, 1630, 5575, 7018}},
 		"splitting": {RunSplitting, []uint64{271, 287, 295, 100475, 100588, 200832}},
+		"zoned":     {RunZoned, []uint64{34}},
 		"stalling":  {RunStalling, []uint64{24, 65, 66, 113, 117}},
 	} {
 		for _, seed := range c.seeds {

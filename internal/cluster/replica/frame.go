@@ -47,6 +47,7 @@ const (
 	tagSplitCount
 	tagIncarnations
 	tagSpell
+	tagDoubtfulAnswer
 )
 
 type item interface {
@@ -251,6 +252,11 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		in.Code(c)
 		if c.Err() == nil {
 			h.receiveAnswer(from.id, &in)
+		}
+	case tagDoubtfulAnswer:
+		in := doubtfulAnswer{question: question{fencing: true}}
+		if in.Code(c); c.Err() == nil {
+			h.receiveAnswer(from.id, (*answer)(&in))
 		}
 	case tagNodeInfo:
 		var in nodeInfo

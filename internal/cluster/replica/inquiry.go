@@ -68,9 +68,22 @@ func (q *inquiry) allAnswered(members *membership, asker ID) bool {
 // can be fenced, it takes the second answers of all the other voters.
 func (q *inquiry) settled(members *membership, asker ID) bool {
 	if q.canFence(members) {
-		return q.fence != 0 && q.reached(members, q.fence)
+		return q.fence != 0 && q.reached(members, q.fence) && !q.fearsSecondOldDisk(members, asker)
 	}
 	return q.allAnswered(members, asker) && q.allAnsweredBefore(members, asker)
+}
+
+// fearsSecondOldDisk reports whether a silent voter may hold the only copy of what it committed with the asker and another unproven
+// one. Five voters must survive the loss of any two. They must also come back from a power cut that one does not survive, so
+// this is false if all the answers are from rebooted machines.
+func (q *inquiry) fearsSecondOldDisk(members *membership, asker ID) bool {
+	var silent, survivor bool
+	for _, id := range members.voting() {
+		silent = silent || id.Node() != asker.Node() && q.answers[id.Node()] == nil
+		survivor = survivor || q.of(id) != nil && !q.of(id).Rebooted
+	}
+	proven := func(id ID) bool { return q.of(id) != nil && !q.of(id).Unproven }
+	return len(members.Voters) >= roster.VotersMax && silent && survivor && !members.majority(proven)
 }
 
 func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // question is the side call by which a replica in doubt asks what a node knows.
@@ -62,6 +63,20 @@ type answer struct {
 	// came. The asker was not among them, since it takes no part while in doubt. Only
 	// feature level 3 has it, where that majority is all the other voters.
 	Confirmed bool
+	// Unproven is set by a replica that is in doubt or below its floor, and Rebooted by one that has known no
+	// leader since it was in doubt. Only a doubtfulAnswer carries them.
+	Unproven, Rebooted bool
+}
+
+// doubtfulAnswer is a fencing answer with Unproven or Rebooted set, from feature level 5.
+type doubtfulAnswer answer
+
+func (*doubtfulAnswer) tag() tag { return tagDoubtfulAnswer }
+
+func (a *doubtfulAnswer) Code(c *codec.Coder) {
+	(*answer)(a).Code(c)
+	codec.Bool(c, &a.Unproven)
+	codec.Bool(c, &a.Rebooted)
 }
 
 func (a *answer) tag() tag {
@@ -120,9 +135,14 @@ func (h *Host) answer(g *group, out answer) {
 		out.knowledge = r.knowledge()
 		match := r.match(out.Asker)
 		out.Match = position{r.log.term(match), match}
+		out.Unproven, out.Rebooted = r.trust() != Current, r.trust() == Recovering || r.recovery.awaitsLeader
 	}
 	out.Members = g.members
-	h.afterSync(func() { h.addToFrame(out.Asker.Node(), &out) })
+	var form item = &out
+	if (out.Unproven || out.Rebooted) && out.fencing && h.config.Level.Follows(model.DoubtfulAnswers) {
+		form = (*doubtfulAnswer)(&out)
+	}
+	h.afterSync(func() { h.addToFrame(out.Asker.Node(), form) })
 }
 
 // match returns the last entry that a member has acknowledged to this leader, or zero.

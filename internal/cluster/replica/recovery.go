@@ -13,7 +13,7 @@ import (
 const (
 	askInterval = 200 * time.Millisecond
 	// answerWait is how long a replica that a majority has answered waits for the last voter.
-	// That one's answer keeps the group safe even beside a second old disk.
+	// After a power cut, that one's answer keeps the group safe even beside a second old disk.
 	answerWait = 2 * time.Second
 )
 
@@ -31,6 +31,8 @@ type recovery struct {
 	fenceSent bool
 	// durable is set once what cleared the replica is durable.
 	durable bool
+	// awaitsLeader is set from the end of the doubt until the replica knows a leader.
+	awaitsLeader bool
 }
 
 // recallMembers brings the group's membership up to the last committed change in
@@ -172,6 +174,7 @@ func (r *replica) clear(why counter) {
 	h.counters[why]++
 	h.env.Logger.Debug("out of doubt", "shard", r.group.name.String(), "how", counterNames[why], "term", r.state.Term, "floor", r.state.Floor)
 	r.recovery.forgetAnswers()
+	r.recovery.awaitsLeader = true
 	r.save(Record{})
 	spell := h.spell
 	h.afterSync(func() {

@@ -159,7 +159,11 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 		node := id.Node()
 		return h.reportOf(node, g).ID == id && h.stoppedOn(node, g) == "" && !h.diskStalledOn(node)
 	}
-	others := func(id ID) bool { return id.Node() != member.Node && answers(id) }
+	// If the answers of unproven voters were enough, as after a power cut, the wait would have ended by now.
+	overdue := len(g.members.Voters) >= roster.VotersMax && h.awake-g.route.servedAt > answerWait+leaderlessMax
+	others := func(id ID) bool {
+		return id.Node() != member.Node && answers(id) && (!overdue || h.reportOf(id.Node(), g).Trust == Current)
+	}
 	canClear := h.config.Level.Follows(model.FencedRecovery) && g.members.majority(others)
 	return !canClear && slices.ContainsFunc(g.members.voting(), func(id ID) bool { return !answers(id) })
 }
