@@ -222,11 +222,12 @@ func (r *rig) await(what string, done func() bool) {
 	r.awaitWithin(timeout, what, done)
 }
 
-// awaitCount fails if a count stands still before its goal. How fast it rises depends on the machine.
+// awaitCount is await for a count to reach its goal. It fails sooner if the count stands still.
 func (r *rig) awaitCount(what string, goal uint64, count func() uint64) {
 	r.t.Helper()
+	deadline := time.Now().Add(timeout)
 	for last := count(); last < goal; last = count() {
-		r.awaitWithin(timeout/2, what, func() bool { return count() > last })
+		r.awaitWithin(min(timeout/2, time.Until(deadline)), what, func() bool { return count() > last })
 	}
 }
 

@@ -47,6 +47,9 @@ func (p *process) runTorrentPipeline(group fsm.Group) {
 	})
 	courier := pipeline.Courier{Shard: group}
 	p.everyRound(group, func(c caller) error {
+		if group == p.world.lateCourier {
+			return nil
+		}
 		courier.Caller = repeater{c}
 		return courier.Drain()
 	})

@@ -91,10 +91,11 @@ var bugs = []bug{
 
 // zonedBugs need zones, five voters or splits. Each is listed under the test that must catch it.
 var zonedBugs = map[string][]bug{
-	"TestSplittingSeeds": {{
+	"TestAChildWaitsForItsParentsDeliveries": {{
 		"a child's findings ahead of its parent's usage", replay, "core/ledger/deliver.go",
 		"s.cursors[id.Source] >= id.Seq", "true",
-	}, {
+	}},
+	"TestSplittingSeeds": {{
 		"a parent that serves its child's torrents", durability, "core/torrent/announce.go",
 		"s.checkOwner(a.InfoHash), ", "",
 	}},
@@ -112,7 +113,7 @@ var zonedBugs = map[string][]bug{
 	}},
 	"TestAMoveAndAReturnLoseNothingWithFiveReplicas": {{
 		"an earlier incarnation that is heard", durability, "cluster/replica/incarnation.go",
-		"return i.Spell != 0 &&", "return false &&",
+		"return h.config.Level.Follows(", "return !h.config.Level.Follows(",
 	}},
 	"TestZonedSeeds": {{
 		"a placement that ignores zones", durability, "cluster/roster/zones.go",
@@ -141,7 +142,7 @@ var zonedBugs = map[string][]bug{
 		"a majority that includes the asker", durability, "cluster/replica/membership.go",
 		"return passed > len(ids)/2", "return passed+1 > len(ids)/2",
 	}},
-	"TestTwoOldDisksOfFiveWaitForAVoterThatIsSlow": {{
+	"TestAPowerCutWithTwoOldDisksWaitsForAVoterThatIsSlow": {{
 		"no wait for the last voter", durability, "cluster/replica/recovery.go",
 		"answerWait = 2 * time.Second", "answerWait = 0",
 	}},

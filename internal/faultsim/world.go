@@ -34,9 +34,11 @@ type shape struct {
 // world is one run.
 type world struct {
 	shape
-	policy  model.Policy
-	random  *rand.Rand
-	options Options
+	// lateCourier is the shard, if any, whose deliveries are held back.
+	lateCourier fsm.Group
+	policy      model.Policy
+	random      *rand.Rand
+	options     Options
 
 	now       time.Duration
 	events    eventQueue

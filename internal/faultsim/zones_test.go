@@ -129,19 +129,7 @@ func TestAForgottenPromiseIsKept(t *testing.T) {
 func TestTwoOldDisksOfFiveWaitForAVoterThatIsSlow(t *testing.T) {
 	t.Parallel()
 	playZoned(t, 5, roster.VotersMax, max(1, *seedCount/20), func(s *task) {
-		voters, _ := s.cast()
-		copies := []*disk{voters[1].disk.synced(), voters[2].disk.synced()}
-		for _, n := range voters[3:] {
-			n.kill()
-		}
-		s.sleep(2 * time.Second)
-		for i, copied := range copies {
-			voters[1+i].restoreCopy(copied, true)
-		}
-		s.cutOff(voters[0], true, true)
-		for _, n := range voters {
-			n.start()
-		}
+		s.forgetInPairs((*node).kill)
 		s.sleep(1500 * time.Millisecond)
 		s.healNetwork()
 		s.require("the cluster is whole", s.whole)
