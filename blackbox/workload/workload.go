@@ -202,9 +202,9 @@ func (w *Workload) AwaitCases() {
 // lostTrialWait is how long a member's trials wait for one whose planner died between numbering and assigning it.
 // The evidence then begins anew.
 func (w *Workload) lostTrialWait() time.Duration {
-	const trialIntervalMin = 15 * time.Second
+	const trialIntervalFloor = 15 * time.Second
 	interval, window := w.record.Interval, w.record.Window
-	return 3*max(interval*11/10, trialIntervalMin) + interval*16/10 + window + 2*max(window, interval)
+	return 3*max(interval*11/10, trialIntervalFloor) + interval*16/10 + window + 2*max(window, interval)
 }
 
 func (w *Workload) await(limit time.Duration, done func() bool) {

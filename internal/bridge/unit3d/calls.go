@@ -107,11 +107,12 @@ func (c *call) putUser() error {
 		users, named = []user{{ID: f.ID, Passkey: f.Passkey}}, append(named, "passkey")
 	}
 	u := &users[0]
-	if f.NewPasskey != "" && (u.Passkey == f.Passkey || u.Passkey == f.NewPasskey || !c.replaced(f.Passkey)) {
+	switch {
+	case f.NewPasskey != "" && (u.Passkey == f.Passkey || u.Passkey == f.NewPasskey || !c.replaced(f.Passkey)):
 		u.Passkey, named = f.NewPasskey, append(named, "passkey")
-	} else if c.replaced(u.Passkey) && c.PasskeyStands(c.ctx, u.ID, u.Passkey, readAfter) { // in this order, since a reset is noted before it is made
+	case c.replaced(u.Passkey) && c.PasskeyStands(c.ctx, u.ID, u.Passkey, readAfter): // in this order, since a reset is noted before it is made
 		named = append(named, "passkey")
-	} else if u.Passkey != f.Passkey {
+	case u.Passkey != f.Passkey:
 		c.readTablesSoon()
 	}
 	u.GroupID, u.CanDownload, u.deleted = f.GroupID, f.CanDownload, false
