@@ -82,7 +82,10 @@ func (s *Service) WithBody(w http.ResponseWriter, r *http.Request, who *Principa
 		if int64(len(body)) <= classBytesMax {
 			break
 		}
-		if class, classBytesMax = s.bodies.large, size; who.host != 0 {
+		if classBytesMax = min(size, 2*classBytesMax); r.ContentLength > 0 {
+			classBytesMax = size // one without a length takes its room as it comes
+		}
+		if class = s.bodies.large; who.host != 0 {
 			class = s.bodies.largeOfWitnesses
 		}
 	}

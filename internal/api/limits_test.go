@@ -3,8 +3,10 @@ package api_test
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 
@@ -135,6 +137,31 @@ func TestAStrangerCanMakeANodeHoldLittle(t *testing.T) {
 		s.stall(request, answers)
 		if got := <-answers; !strings.Contains(got, want) {
 			t.Errorf("%.150q got %q, and not %s", request, got, want)
+		}
+	}
+}
+
+func TestChunkedBodiesTakeOnlyTheRoomThatTheyNeed(t *testing.T) {
+	s, body := start(t), []byte(strings.Repeat(memberLine(3), 9000))
+	handler, statuses := s.Service.Server(http.NotFoundHandler()).Handler, make(chan int, 8)
+	var senders []*io.PipeWriter
+	for range cap(statuses) {
+		source, sender := io.Pipe()
+		request := httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/v1/import", source)
+		request.Header.Set("Authorization", "Bearer "+apitest.Token)
+		go func() {
+			defer source.Close()
+			reply := httptest.NewRecorder()
+			handler.ServeHTTP(reply, request)
+			statuses <- reply.Code
+		}()
+		_, _ = sender.Write(body) // a refusal shows in the status
+		senders = append(senders, sender)
+	}
+	for _, sender := range senders {
+		_ = sender.Close()
+		if status := <-statuses; status != http.StatusOK {
+			t.Errorf("one of %d uploads at once got %d", len(senders), status)
 		}
 	}
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -141,6 +142,17 @@ func (s *site) withdrawals() map[string]withdrawal {
 	all["a passkey, reset"] = withdrawal{s.passkeyOf(2), by("PATCH /v1/members/2", reset(2))}
 	all["a passkey, disabled"] = withdrawal{s.passkeyOf(3), by("PATCH /v1/members/3", `{"disabled":true}`)}
 	all["a passkey, erased"] = withdrawal{s.passkeyOf(4), by("DELETE /v1/members/4", "")}
+	var unbacked int64 // only a suspect can be banned
+	eventually(s.t, func() error {
+		unbacked += 1 << 30
+		s.announce(peer{member: 5, hash: id20(1), run: 1, uploaded: unbacked})
+		m, err := api.GetMember.Call(s.t.Context(), s.api, &api.MemberRef{ID: 5})
+		if err == nil && m.Standing != judge.Suspect {
+			err = errors.New("member 5 is no suspect")
+		}
+		return err
+	})
+	all["a passkey, banned"] = withdrawal{s.passkeyOf(5), by("POST /v1/members/5/ban", `{"reason":"A leak","on_judgment":true}`)}
 	all["a passkey, imported over"] = withdrawal{s.passkeyOf(6), by("POST /v1/import", `{"type":"member","id":6,`+reset(6)[1:])}
 	s.change("PATCH /v1/members/7", reset(7))
 	all["a passkey, undone"] = withdrawal{s.passkeyOf(107), by(s.undoOfLastChange(), "")}

@@ -8,6 +8,8 @@
 
 **Fix.** All use one rule: a token gets more only while it has less than would be left. Witnesses' large bodies have room apart from the site's.
 
-**Test.** `TestOneTokensStalledBodiesKeepNoOthersOut` and `TestOneTokensStalledReadersKeepNoOthersOut`.
+**What failed.** A body without a length counted as 64 MiB, so a token's third small chunked upload got 503. It now takes its room as it comes.
+
+**Test.** `TestChunkedBodiesTakeOnlyTheRoomThatTheyNeed`, `TestOneTokensStalledBodiesKeepNoOthersOut` and `TestOneTokensStalledReadersKeepNoOthersOut`.
 
 **Cost.** One token can send two bodies of 64 MiB at once, and not four, and make 24 large pages, and not 32. Several tokens together can make up to twice as many large replies as before.
