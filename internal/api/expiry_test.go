@@ -50,3 +50,15 @@ func TestAReplacedOperatorTokenReadsNoMember(t *testing.T) {
 	s.Service.AdmitOperator = func(bool) error { return api.ErrUnknownToken }
 	s.want("GET /v1/members/1", "", 401, "token")
 }
+
+func TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing(t *testing.T) {
+	s := start(t)
+	if err := directory.PutExpiring.Do(s.Service.Cluster, directory.Act{ID: 1}, &directory.Expiring{LifetimeMs: 1000, Credentials: []directory.Credential{
+		{Holder: directory.HolderOperator, Name: "new", Hash: directory.HashSecret("forgotten")},
+		{Holder: directory.HolderOperator, Name: "old", Hash: directory.HashSecret(s.Service.OperatorToken)},
+	}}); err != nil {
+		t.Fatal(err)
+	}
+	s.wait(1)
+	s.want("GET /v1/cluster", "", 200, `"repairs":[]`)
+}

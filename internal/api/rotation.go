@@ -64,13 +64,19 @@ var (
 // RotationEndsAtMs returns when the overlap of a rotation that has not been ended runs out or ran out, or zero.
 func (s *Service) RotationEndsAtMs() int64 { return s.incomingToken().ExpiresAtMs }
 
-func (s *Service) incomingToken() directory.Credential {
+// incomingToken passes over a rotation that lapsed under an earlier release, which has ended no token.
+func (s *Service) incomingToken() (incoming directory.Credential) {
+	var endsOld bool
 	for _, credential := range s.Directory.Credentials(directory.HolderOperator) {
 		if credential.Name == incomingName {
-			return credential
+			incoming = credential
 		}
+		endsOld = endsOld || strings.HasPrefix(credential.Name, outgoingPrefix)
 	}
-	return directory.Credential{}
+	if !endsOld && s.hasExpired(&incoming) {
+		return directory.Credential{}
+	}
+	return incoming
 }
 
 // HasIncomingToken reports whether this node has started with the token that a rotation made.
