@@ -71,7 +71,7 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 		if feed.Restored {
 			noteRestore(tx)
 		}
-		noteMultipliers(tx, &rules)
+		noteMultipliers(tx, &rules, began.UnixMilli())
 		noteTotals(tx, feed.Members)
 		noteSeeding(tx, feed.Members)
 		if len(feed.Members) > 0 {

@@ -11,35 +11,37 @@ const (
 	downPercent = "down_percent"
 )
 
-// unseenPercent is such a mark's first value.
-const unseenPercent = "-1"
+// seenAt follows such a name in that of the mark for when it was last seen.
+const seenAt = "_seen"
 
-func noteMultipliers(tx *Tx, rules *Rules) {
-	if !rules.UpFromBackup {
-		tx.setMark(upPercent, rules.UpPercent)
+func noteMultipliers(tx *Tx, rules *Rules, readAtMs int64) {
+	note := func(name string, percent int64, fromBackup bool) {
+		if !fromBackup {
+			tx.setMark(name, percent)
+			tx.setMark(name+seenAt, readAtMs)
+		}
 	}
-	if !rules.DownFromBackup {
-		tx.setMark(downPercent, rules.DownPercent)
-	}
+	note(upPercent, rules.UpPercent, rules.UpFromBackup)
+	note(downPercent, rules.DownPercent, rules.DownFromBackup)
 }
 
-// repeatMultipliers leaves alone one that staff have set since the restore.
+// repeatMultipliers leaves alone one that staff have set since the restore, or that was last seen before the backup.
 func (b *Bridge) repeatMultipliers(ctx context.Context, rules *Rules) error {
 	change := map[string]int64{}
 	for name, fromBackup := range map[string]bool{upPercent: rules.UpFromBackup, downPercent: rules.DownFromBackup} {
 		if !fromBackup {
 			continue
 		}
-		var percent int64
-		if err := b.DB.QueryRowContext(ctx, "SELECT value FROM lanternhold_marks WHERE name = ?", name).Scan(&percent); err != nil {
+		var percent, seenAtMs int64
+		if err := b.transact(ctx, func(tx *Tx) { percent, seenAtMs = tx.mark(name, ""), tx.mark(name+seenAt, "") }); err != nil {
 			return err
 		}
-		if percent >= 0 {
+		if seenAtMs > rules.RestoredToMs {
 			change[name] = percent
 		}
 	}
 	if len(change) == 0 {
 		return nil
 	}
-	return b.Patch(ctx, SettingsPath, change)
+	return b.asHolder(ctx, func(ctx context.Context) error { return b.Patch(ctx, SettingsPath, change) })
 }

@@ -88,3 +88,14 @@ func TestABridgeRepeatsASitewideFreeleechThatARestoreLacks(t *testing.T) {
 	b.download(1, 1, 5007)
 	b.await("SELECT downloaded, actual_downloaded FROM history WHERE torrent_id = 1", "0 5007")
 }
+
+func TestABridgeThatWasAwayLeavesABackupsNewerMultipliers(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	bridge := b.moveIn()
+	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent'", "100")
+	bridge.kill()
+	b.command("policy", "site", "--down-percent", "0", "--up-percent", "200")
+	b.restore(b.backUp(), bridge)
+	b.requireAPI("/v1/policy", `"up_percent":200,"down_percent":0`)
+}
