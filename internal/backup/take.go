@@ -79,7 +79,7 @@ func Take(cluster Cluster, w io.Writer) error {
 			return err
 		}
 	}
-	t.manifest.TakenAt = time.UnixMilli(t.beganAtMs).UTC().Truncate(time.Second)
+	t.manifest.TakenAt = time.UnixMilli(t.beganAtMs).UTC()
 	return t.finish()
 }
 

@@ -95,6 +95,7 @@ func TestABridgeThatWasAwayLeavesABackupsNewerMultipliers(t *testing.T) {
 	bridge := b.moveIn()
 	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent'", "100")
 	bridge.kill()
+	b.exec("UPDATE lanternhold_marks SET value = value - 60000 WHERE name LIKE '%%_seen'") // it has been away for a minute
 	b.command("policy", "site", "--down-percent", "0", "--up-percent", "200")
 	b.restore(b.backUp(), bridge)
 	b.requireAPI("/v1/policy", `"up_percent":200,"down_percent":0`)

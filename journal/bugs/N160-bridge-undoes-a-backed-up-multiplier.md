@@ -6,6 +6,6 @@
 
 **Cause.** The fix of N120 repeated the multipliers that the bridge had last seen, however long ago.
 
-**Fix.** The bridge also stores when it saw each, and repeats only those that it saw after the backup's moment. That time is by its own clock, so one that is ahead by more than its absence could still do this.
+**Fix.** The bridge also stores when it saw each, and repeats only those that it saw after the backup's moment. A backup file now keeps the milliseconds of that moment. The first time is by the bridge's own clock, so one that is ahead by more than its absence could still do this.
 
 **Test.** `TestABridgeThatWasAwayLeavesABackupsNewerMultipliers`.
