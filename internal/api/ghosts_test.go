@@ -372,3 +372,15 @@ func TestAChargeLeavesTheNextRunsDownloadAlone(t *testing.T) {
 		}
 	}
 }
+
+// A web seed brings the other half, which lowers left and is missing from downloaded.
+func TestARunThatReportsItsChargedBytesBesideAWebSeedPaysOnce(t *testing.T) {
+	h := haunt(t)
+	h.show(0, hauntedBytes/2)
+	h.charge()
+	h.settle()
+	h.ghost.Downloaded, h.ghost.Left = hauntedBytes/2, 0
+	if k, downloaded := h.settle(); downloaded != hauntedBytes/2 {
+		t.Errorf("billed %d with %+v", downloaded, k)
+	}
+}

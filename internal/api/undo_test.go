@@ -168,15 +168,17 @@ func TestAnUndoSetsBackARowThatTheImportNamedTwice(t *testing.T) {
 	priced := func(id, percent int) string {
 		return strings.Replace(memberLine(id), "{", fmt.Sprintf(`{"up_percent":%d,`, percent), 1)
 	}
+	disabled := strings.Replace(memberLine(4), "{", `{"disabled":true,`, 1)
 	lines := []string{priced(1, 150), priced(2, 150)}
 	for id := 3; id <= 3000; id++ {
 		lines = append(lines, memberLine(id))
 	}
-	s.want("POST /v1/import", strings.Join(lines, "")+priced(1, 1000)+priced(2, 100)+priced(3, 1000), 200, "")
+	s.want("POST /v1/import", strings.Join(lines, "")+priced(1, 1000)+priced(2, 100)+priced(3, 1000)+disabled, 200, "")
 	s.undo(s.lastEntry().Change)
 	s.want("GET /v1/members/1", "", 200, `"up_percent":100,`)
 	s.want("GET /v1/members/2", "", 200, `"up_percent":100,`)
 	s.want("GET /v1/members/3", "", 200, `"disabled":true`)
+	s.want("GET /v1/members/4", "", 200, `"disabled":true`)
 }
 
 func TestAnErasedMembersChangeIsNotShownAsItsAddition(t *testing.T) {

@@ -155,7 +155,7 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 		if !heard.Stale {
 			r.follow(a, heard, b.shape.Size)
 		}
-		prepaid = min(prepaid, max(0, model.Add(r.billed(), heard.Downloaded)-r.fetched(b.shape.Size)))
+		prepaid = r.chargedOf(a, heard.Downloaded, b.shape.Size)
 		r.ordered = max(r.charged, r.ordered-r.covers(heard.Downloaded-prepaid, b.shape.Size))
 	}
 	r.reported, r.prepaid, r.leastLeft = model.Add(r.reported, heard.Downloaded), r.prepaid-prepaid, min(r.leastLeft, a.Left)

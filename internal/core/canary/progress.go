@@ -17,6 +17,8 @@ type run struct {
 	client uint32
 	// goal is what the member will have fetched in all once that client lacks nothing, and fetched how far it has come.
 	goal, fetched int64
+	// earlier is what the runs before it had fetched and not reported when it started.
+	earlier int64
 	// currentAtMs is a time after which the client is proven to have made an announce.
 	currentAtMs int64
 }
@@ -25,6 +27,7 @@ func (r *run) Code(c *codec.Coder) {
 	codec.Uint(c, &r.client)
 	codec.Int(c, &r.goal)
 	codec.Int(c, &r.fetched)
+	codec.Int(c, &r.earlier)
 	codec.Int(c, &r.currentAtMs)
 }
 
@@ -33,6 +36,16 @@ func clientOf(a *model.Announce) uint32 { return crc32.ChecksumIEEE(a.PeerID[:])
 // fetched returns the least that the member has gained, by its canaries or by its announces.
 func (r *record) fetched(size int64) int64 {
 	return max(r.seen(size), r.admittedUnseen(), r.run.fetched)
+}
+
+// chargedOf returns how much of a download that a client reports has been charged already. A run's counter is a sum, so it
+// reports that run's charged bytes before any others. It has an earlier run's only if the member would pay for more than it fetched.
+func (r *record) chargedOf(a *model.Announce, downloaded, size int64) int64 {
+	charged := r.prepaid
+	if clientOf(a) == r.run.client {
+		charged = max(0, r.prepaid-r.run.earlier, model.Add(r.billed(), downloaded)-r.fetched(size))
+	}
+	return min(charged, r.prepaid, downloaded)
 }
 
 // covers returns how much of what staff have ordered charged a further report of so many bytes accounts for.
@@ -44,12 +57,14 @@ func (r *record) covers(reported, size int64) int64 {
 // follow takes an announce that no later one has overtaken.
 func (r *record) follow(a *model.Announce, heard Heard, size int64) {
 	client, left := clientOf(a), min(a.Left, size)
+	// Canaries cannot tell which of a member's clients called them, so neither's announces deny anything.
+	r.restarted = r.restarted || client != r.run.client
+	if starts := a.Event == model.EventStarted && !heard.Repeated; starts && (client != r.run.client || a.Downloaded == 0 && left < r.leastLeft) {
+		fetched := r.fetched(size)
+		r.run.client, r.run.goal, r.run.earlier = client, model.Add(fetched, left), max(0, fetched-r.reported)
+	}
 	if client != r.run.client {
-		// Canaries cannot tell which of a member's clients called them, so neither's announces deny anything.
-		if r.restarted = true; a.Event != model.EventStarted || heard.Repeated {
-			return
-		}
-		r.run.client, r.run.goal = client, model.Add(r.fetched(size), left)
+		return
 	}
 	r.run.fetched, r.run.currentAtMs = max(r.run.fetched, r.run.goal-left), max(r.run.currentAtMs, heard.MadeAfterMs)
 }

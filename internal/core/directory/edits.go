@@ -186,7 +186,7 @@ const fieldErased = "erased_values"
 type PastEdit struct {
 	Edit
 	AtMs int64
-	// Overtaken says that a later act has changed the value, and has not been undone.
+	// Overtaken says that a later act has changed the value, and has not been undone, or that the same act added the row.
 	Overtaken bool
 }
 
@@ -229,6 +229,7 @@ var ReadEdits = fsm.Query(60, func(d *Directory, r *EditsRequest) (pages codec.L
 func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) {
 	page.asOf = d.log.edits.last
 	var lists []subjectList
+	firstPart := map[Subject]uint64{}
 	err := fsm.Scan(d.archive, fsm.Key(subjectsPrefix, max(act, 1)-1), fsm.Key(subjectsPrefix, min(act, math.MaxUint64-actPartsMax)+actPartsMax),
 		func(_ []byte, list *subjectList) bool {
 			if list.number > d.log.edits.last {
@@ -236,6 +237,9 @@ func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) 
 			}
 			part := subjectList{number: list.number, atMs: list.atMs}
 			for _, subject := range list.subjects {
+				if page.Subjects < wanted.After+uint64(wanted.Limit) && firstPart[subject] == 0 {
+					firstPart[subject] = list.number
+				}
 				if page.Subjects++; page.Subjects > wanted.After && page.Subjects-wanted.After <= uint64(wanted.Limit) {
 					part.subjects = append(part.subjects, subject)
 				}
@@ -246,7 +250,7 @@ func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) 
 	for _, list := range lists {
 		for i := 0; i < len(list.subjects) && err == nil; i++ {
 			var edits []PastEdit
-			edits, err = d.pastEdits(list.subjects[i], &list, lists)
+			edits, err = d.pastEdits(list.subjects[i], &list, lists, firstPart[list.subjects[i]])
 			page.Edits = append(page.Edits, edits...)
 		}
 	}
@@ -254,15 +258,18 @@ func (d *Directory) readEdits(act uint64, wanted Page) (page EditPage, _ error) 
 }
 
 // pastEdits returns what one of an act's parts did to a subject. A field that several parts changed
-// has the act's first old value and its last new one in each.
-func (d *Directory) pastEdits(subject Subject, of *subjectList, parts []subjectList) (past []PastEdit, _ error) {
+// has the act's first old value and its last new one in each. first is the number of the first part that names the subject.
+func (d *Directory) pastEdits(subject Subject, of *subjectList, parts []subjectList, first uint64) (past []PastEdit, _ error) {
 	edits := []Edit{{Subject: subject, Field: FieldAdded}}
 	if subject.Member != 0 && !d.valuesOf(subject).exists {
 		edits[0].Field = fieldErased
 	}
-	folded := map[string]Edit{}
+	folded, addedEarlier := map[string]Edit{}, first < of.number
 	later := map[string][]ActID{} // by field, the acts whose changes stand
-	err := d.scanEdits(subject, min(parts[0].number, of.number), func(number uint64, row *editRow) {
+	err := d.scanEdits(subject, min(first, of.number), func(number uint64, row *editRow) {
+		if number == first && !slices.Contains(row.edits, Edit{Subject: subject, Field: FieldAdded}) {
+			addedEarlier = false
+		}
 		if number == of.number {
 			edits = slices.Clone(row.edits)
 		}
@@ -281,7 +288,8 @@ func (d *Directory) pastEdits(subject Subject, of *subjectList, parts []subjectL
 		}
 	})
 	for _, edit := range edits {
-		past = append(past, PastEdit{cmp.Or(folded[edit.Field], edit), of.atMs, later[edit.Field] != nil || edit.Field == FieldAdded && len(later) > 0})
+		overtaken := addedEarlier || later[edit.Field] != nil || edit.Field == FieldAdded && len(later) > 0
+		past = append(past, PastEdit{cmp.Or(folded[edit.Field], edit), of.atMs, overtaken})
 	}
 	return past, err
 }

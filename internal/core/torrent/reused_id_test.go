@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func (w *witnessed) joinUnderOneID() {
@@ -87,4 +88,23 @@ func TestAJoinThatPassesForARetryLeavesItsTimeInDoubt(t *testing.T) {
 			t.Errorf("%+v: the claim's reports are in doubt: %t", row, doubted)
 		}
 	}
+}
+
+// The first of two stays under one peer id never reports. The second begins within two seconds, or has a wrong clock.
+func TestKnownBugASilentStayUnderAReusedPeerIDIsNotWaitedFor(t *testing.T) {
+	unmarked := 0
+	for apartSec, aheadMs := range map[int]int64{0: 0, 5: 3_600_000} {
+		w := newWitnessed(t)
+		w.joinUnderOneID()
+		w.wait(1)
+		atMs := w.claim()
+		w.wait(apartSec)
+		w.joinUnderOneID()
+		w.wait(20)
+		w.report(1, w.nowMs-20_000+aheadMs, w.nowMs+aheadMs, true)
+		if w.wait(600); !w.lacksReports(atMs) {
+			unmarked++
+		}
+	}
+	knownbug.Expect(t, unmarked, knownbug.Bound[int]{Right: 0, Worst: 2}, "%d claims in a silent stay are sealed as complete", unmarked)
 }
