@@ -47,7 +47,7 @@ func (x *run) convictsWaitToo(result *Result) {
 // convictsAreGuilty is the control of convictsWaitToo: but for the missing report, those verdicts would be guilty.
 func (x *run) convictsAreGuilty(result *Result) {
 	x.reported(x.ofConvicts(func(trial record.Trial, verdict peerObservation) {
-		if !x.lapseOf(trial.Member).covers(verdict) && !trial.JoinRetried {
+		if !x.lapseOf(trial.Member).covers(verdict) {
 			result.expect(verdict.Kind == record.Guilty, func() string { return describeTrial(trial, verdict) })
 		}
 	}))

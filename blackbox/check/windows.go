@@ -69,7 +69,7 @@ func (x *run) insufficientWithoutReports(result *Result) {
 func (x *run) reported(visit func(trial record.Trial, verdict peerObservation)) {
 	x.trialVerdicts(func(trial record.Trial, verdict peerObservation) {
 		inTime := trial.Reported.To != 0 && trial.Reported.To.Add(x.clockSlack) < verdict.WindowStart.Add(x.Due()+x.Deadline())
-		uncovered := trial.BelowLevel3 && trial.ClockError > 2*time.Second
+		uncovered := trial.BelowLevel3 && trial.ClockError > 2*time.Second || trial.JoinRetried
 		if !trial.Level1 && !trial.Shared && !uncovered && inTime && x.inWindow(trial.Claimed, verdict) {
 			visit(trial, verdict)
 		}

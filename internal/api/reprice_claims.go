@@ -26,7 +26,10 @@ type repricedClaims map[model.InfoHash][]repricedClaim
 
 // follow takes the next step of the history.
 func (all repricedClaims) follow(step *ledger.StoredStep, windows model.Period) {
-	f := &step.Finding
+	f, paid := &step.Finding, step.Outcome.Later.Credited
+	if step.Cover != nil {
+		paid += step.Cover.Advanced + step.Cover.Pardoned
+	}
 	switch {
 	case step.Kind == ledger.StepPardon && step.Unpaid.Bytes == 0:
 		for _, claims := range all {
@@ -34,7 +37,7 @@ func (all repricedClaims) follow(step *ledger.StoredStep, windows model.Period) 
 				claims[i].unpaid = 0
 			}
 		}
-	case step.Kind == ledger.StepFinding && step.Outcome.Later.Credited >= f.Released:
+	case step.Kind == ledger.StepFinding && paid >= f.Released:
 		claims := all[f.InfoHash]
 		for _, r := range f.Releases {
 			if i := slices.IndexFunc(claims, func(c repricedClaim) bool { return c.windowMs == f.WindowStartMs-r.AgeMs }); i >= 0 {

@@ -8,7 +8,7 @@
 
 **Fix.** Such a session's time is now in doubt, from its opening until a deadline after the last equal join. A claim in that time convicts nobody, and a convict's reads `insufficient_evidence`.
 
-Two other remedies were weighed, and not built. Refusing joins without `stay` breaks documented use. Marking every verdict and waiting for the deadline makes each lost answer to a join cost honest members a verdict, although a retry is promised to be harmless, and no later event can end that wait. Only `guilty` is unsafe in one of the two histories, so only that is withheld.
+Two other remedies were weighed, and not built. Refusing joins without `stay` breaks documented use. Marking every verdict and waiting for the deadline makes each lost answer to a join cost honest members a verdict, although a retry is promised to be harmless, and no later event can end that wait. Only `guilty` is unsafe in one of the two histories, so at first only that was withheld. That was too little: see [N151](N151-silent-stay-reads-plausible.md).
 
 **Test.** `TestAJoinThatPassesForARetryLeavesItsTimeInDoubt` and `TestAReportInDoubtCostsNoCreditAndMakesNobodyGuilty`.
 

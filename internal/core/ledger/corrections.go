@@ -136,7 +136,7 @@ type Active struct {
 	// The steps from the start of the period on lie after Since, through Last.
 	Since, Last Position
 	Corrected   Corrected
-	// Withheld is the upload that was judged, and has not been paid. It is of any window, since a long list merges them.
+	// Withheld is the upload in the period's windows that was judged, and has not been paid. A long list merges windows, and is given whole.
 	Withheld []Priced
 }
 
@@ -162,8 +162,9 @@ var ListActive = fsm.Query(60, func(s *Shard, r *ActiveRequest) (page codec.List
 		}
 		account := s.accounts.at(&s.accounts.rows[i])
 		active, withheld := Active{Row: uint32(i + 1), Member: account.Member, Last: account.Last, Corrected: account.Corrected}, s.holds[account.Member]
+		mayHaveMerged := withheld.count() >= holdsMax/2
 		for _, h := range slices.Concat(withheld.held, withheld.lost) {
-			if h.bytes > 0 {
+			if h.bytes > 0 && (mayHaveMerged || h.windowMs >= r.Period.FromMs && h.windowMs <= r.Period.ToMs) {
 				active.Withheld = append(active.Withheld, Priced{h.hash, h.bytes, h.weighted})
 			}
 		}

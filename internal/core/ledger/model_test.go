@@ -176,3 +176,13 @@ func TestHoldsAndAdvancesOfLevel4ArePaidInFullAtLevel5(t *testing.T) {
 		b.wantReplay()
 	}
 }
+
+func TestARepricingIsGivenOnlyItsOwnWindowsOfAShortList(t *testing.T) {
+	f := start(t)
+	period := model.Period{FromMs: f.NowMs, ToMs: f.NowMs}
+	f.claim(1, mebibyte, 0)
+	f.claim(1, 2*mebibyte, 0)
+	if withheld := call(f, ListActive, ActiveRequest{Period: period})[0].Withheld; len(withheld) != 1 || withheld[0].Bytes != mebibyte {
+		t.Errorf("got %+v", withheld)
+	}
+}

@@ -90,7 +90,7 @@ func (r *retrier) planStay(beganMs int64) (endMs int64) {
 	nearTheEnd := retried && r.offsetMs != 0 && endMs-ackedMs <= unsureMs
 	beginsAtRetry := retried && r.offsetMs > r.policy.GraceMs() && r.offsetMs <= ackedMs-beganMs+2000
 	overtakes := r.reusesID && len(earlier) > 0
-	s.doubtful = !r.names && (nearTheEnd || r.latePct > 0 && (beginsAtRetry || overtakes))
+	s.doubtful = !r.names && (retried && (r.offsetMs != 0 || overtakes) || nearTheEnd || r.latePct > 0 && (beginsAtRetry || overtakes))
 	r.at(ackedMs, func() { // and it cannot show whose a report is while two stays owe one
 		overlaps := slices.ContainsFunc(earlier, func(before *trueStay) bool { return !before.isComplete(beganMs) })
 		s.doubtful = s.doubtful || overlaps && !r.names && r.offsetMs != 0

@@ -6,7 +6,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func (w *witnessed) joinUnderOneID() {
@@ -29,7 +28,7 @@ func TestABriefSilentStayBeforeAReusedPeerIDIsWaitedFor(t *testing.T) {
 }
 
 // The witness's clock is an hour ahead, and its report is ten seconds late. Or its first stay was silent, and it reused the
-// peer id for a second, by a clock that is ten seconds less ahead. A retry is promised to be harmless, so it is taken for one.
+// peer id for a second, by a clock that is ten seconds less ahead. Only a wait is safe in both.
 func TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes(t *testing.T) {
 	w := newWitnessed(t)
 	w.joinUnderOneID()
@@ -40,8 +39,8 @@ func TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes(t *testing.T) {
 	w.joinUnderOneID()
 	w.wait(60)
 	w.report(1, stampMs, stampMs+60_000, true)
-	if w.wait(600); w.lacksReports(atMs) {
-		t.Error("a retried join costs a verdict")
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("a stay may be unreported, and the claim is sealed as complete")
 	}
 }
 
@@ -91,7 +90,7 @@ func TestAJoinThatPassesForARetryLeavesItsTimeInDoubt(t *testing.T) {
 }
 
 // The first of two stays under one peer id never reports. The second begins within two seconds, or has a wrong clock.
-func TestKnownBugASilentStayUnderAReusedPeerIDIsNotWaitedFor(t *testing.T) {
+func TestASilentStayUnderAReusedPeerIDIsWaitedFor(t *testing.T) {
 	unmarked := 0
 	for apartSec, aheadMs := range map[int]int64{0: 0, 5: 3_600_000} {
 		w := newWitnessed(t)
@@ -106,5 +105,7 @@ func TestKnownBugASilentStayUnderAReusedPeerIDIsNotWaitedFor(t *testing.T) {
 			unmarked++
 		}
 	}
-	knownbug.Expect(t, unmarked, knownbug.Bound[int]{Right: 0, Worst: 2}, "%d claims in a silent stay are sealed as complete", unmarked)
+	if unmarked > 0 {
+		t.Errorf("%d claims in a silent stay are sealed as complete", unmarked)
+	}
 }

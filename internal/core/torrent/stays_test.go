@@ -177,26 +177,32 @@ func TestEachEqualJoinIsWaitedForUntilItsOwnDeadline(t *testing.T) {
 }
 
 // The first stay ends just after its join is acknowledged, and the second begins when its own is. Both joins lose an answer in an outage.
+// Without its name the second would send what a silent stay and a later one under its peer id do.
 func TestJoinsThatAreRetriedInAnOutageLeaveNoDebt(t *testing.T) {
 	for _, clockMs := range []int64{0, 200, -8000, 3_600_000, -3_600_000} {
 		for _, outage := range []int{0, 1, 40, 125} {
 			w := newWitnessed(t)
+			var name string
+			report := func(seq uint64, fromMs, toMs int64, final bool) {
+				w.must(w.send(model.WitnessEvent{Host: 1, Witness: name, Report: &model.WitnessReport{Seq: seq, Period: model.Period{FromMs: fromMs, ToMs: toMs}, Final: final}}))
+			}
 			join := func(id int) {
-				event := model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{PeerID: model.PeerID(hashOf(id)), Addr: addrOf(1000)}}
+				name = model.NameOfStay("w", string(rune('0'+id)))
+				event := model.WitnessEvent{Host: 1, Witness: name, Join: &model.WitnessJoin{PeerID: model.PeerID(hashOf(id)), Addr: addrOf(1000)}}
 				w.must(w.send(event))
 				w.wait(outage)
 				w.must(w.send(event))
 			}
 			beganMs := w.nowMs + clockMs
 			join(1)
-			w.report(1, beganMs, w.nowMs+clockMs+1, true)
+			report(1, beganMs, w.nowMs+clockMs+1, true)
 			w.wait(3)
 			join(2)
 			beganMs = w.nowMs + clockMs
 			w.wait(30)
 			atMs := w.claim()
-			w.report(2, beganMs+15_000, beganMs+30_000, true)
-			w.report(1, beganMs, beganMs+15_000, false)
+			report(2, beganMs+15_000, beganMs+30_000, true)
+			report(1, beganMs, beganMs+15_000, false)
 			if w.wait(300); w.lacksReports(atMs) {
 				t.Errorf("with a clock off by %d ms and outages of %d s, the claim lacks a report", clockMs, outage)
 			}

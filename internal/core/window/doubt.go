@@ -2,6 +2,7 @@ package window
 
 import (
 	"cmp"
+	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -47,15 +48,19 @@ func (s *session) mayHaveSent(report *model.WitnessReport, best *session) bool {
 	return s.closedAtMs == 0 || !stampedAtJoin
 }
 
-// An equal join that passes for a retry may still be another stay's, which has not reported. No rule can tell
-// the two apart. A retry must cost no member its credit, and a silent stay must make none guilty. So the time
-// of such a stay is in doubt: its claims are paid as usual, and get no guilty verdict.
+// An equal join that passes for a retry may still be another stay's, which has not reported. It is told from
+// one only by reports that cover both joins, by a clock that seems right. Otherwise that stay's reports are missing.
+// A clock can be wrong unseen, so even then the time is in doubt, and has no guilty verdict.
 
 // doubtAround notes a join that equals the session's own. The other stay began with either, and would be given up by a deadline.
-func (b *Buffer) doubtAround(s *session, nowMs int64, policy *model.Policy) {
+func (b *Buffer) doubtAround(s *session, joinedAtMs int64, policy *model.Policy) {
 	if policy.Follows(model.DoubtfulJoins) && !model.NamesAStay(s.witness) {
 		b.takeFromColdStore(s)
-		s.doubted = model.Period{FromMs: cmp.Or(s.doubted.FromMs, min(s.owesFromMs(), nowMs)), ToMs: nowMs + policy.DeadlineAfterMs()}
+		openedAtMs := s.owesFromMs()
+		if s.shared { // it owes from another's opening
+			openedAtMs = max(openedAtMs, s.startMs-s.aheadMs)
+		}
+		s.doubted = model.Period{FromMs: cmp.Or(s.doubted.FromMs, min(openedAtMs, joinedAtMs)), ToMs: max(s.doubted.ToMs, joinedAtMs+policy.DeadlineAfterMs())}
 	}
 }
 
@@ -74,4 +79,26 @@ func (cov *coverage) doubtedTimes(period model.Period, policy *model.Policy) (ti
 		}
 	}
 	return times
+}
+
+// silentStay returns the time of the other stay that a session's reports leave possible, or an empty period.
+func (s *session) silentStay(policy *model.Policy) model.Period {
+	if s.doubted.ToMs == 0 || len(s.spans) == 0 {
+		return model.Period{}
+	}
+	beganMs, lastJoinMs := s.spans[0].FromMs, s.doubted.ToMs-policy.DeadlineAfterMs()
+	wrongClock := s.aheadMs > clockErrorMs || s.hasFirst() && beganMs < s.doubted.FromMs-policy.GraceMs()
+	if wrongClock {
+		return s.doubted
+	}
+	return model.Period{FromMs: s.doubted.FromMs, ToMs: max(s.doubted.FromMs, min(beganMs, lastJoinMs))}
+}
+
+// owed yields the session's gaps, and its silentStay.
+func (s *session) owed(policy *model.Policy) iter.Seq[model.Period] {
+	return func(yield func(model.Period) bool) {
+		if stay := s.silentStay(policy); stay.LengthMs() == 0 || yield(stay) {
+			s.gaps(policy)(yield)
+		}
+	}
 }

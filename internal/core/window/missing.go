@@ -14,7 +14,7 @@ func (b *Buffer) missing(window model.Period, policy *model.Policy) iter.Seq2[*s
 	return func(yield func(*session, model.Period) bool) {
 		sinceMs, claimsRead := window.FromMs, false
 		for _, s := range b.sessions {
-			for gap := range s.gaps(policy) {
+			for gap := range s.owed(policy) {
 				if gap.ToMs <= sinceMs && !claimsRead {
 					sinceMs, claimsRead = b.claimedSinceMs(window), true
 				}

@@ -108,7 +108,7 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 	if model.NamesAStay(s.witness) {
 		return nil
 	}
-	b.doubtAround(s, clock.NowMs, policy)
+	b.doubtAround(s, awaitedAtMs, policy)
 	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs}
 	if s.final {
 		return b.openNextStays(s, join, event, admit, clock.NowMs, policy)
@@ -131,7 +131,8 @@ func (b *Buffer) decideEqualJoins(s *session, event *model.WitnessEvent, admit A
 	unsure := s.shared && newIDs
 	// A witness that was cut off delivers its backlog in order: the join that had no answer, and then the overdue reports.
 	backlog := s.equalJoins.lastMs-s.endedAtMs(policy) > policy.GraceMs() && nowMs-s.equalJoins.lastMs <= policy.GraceMs()
-	if !unsure && !backlog {
+	// So does one whose second stay is silent, which level 5 waits for.
+	if !unsure && (!backlog || policy.Follows(model.DoubtfulJoins)) {
 		_ = b.openNextStays(s, s.equalJoins, event, admit, nowMs, policy)
 	}
 }
