@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -82,6 +83,8 @@ func (r *Reader) fetchSegment(ctx context.Context, name string) fetched {
 // A damaged one comes as an error, and vouches for nothing. The one before it then has only age's own check.
 func (r *Reader) Segments(ctx context.Context, from, through uint64) iter.Seq2[*Segment, error] {
 	return func(yield func(*Segment, error) bool) {
+		var fetching sync.WaitGroup
+		defer fetching.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var coming []chan fetched
@@ -89,7 +92,7 @@ func (r *Reader) Segments(ctx context.Context, from, through uint64) iter.Seq2[*
 		next := func() fetched {
 			for ; unasked <= last && len(coming) < segmentsAhead; unasked++ {
 				result, name := make(chan fetched, 1), r.Head.segmentName(unasked)
-				go func() { result <- r.fetchSegment(ctx, name) }()
+				fetching.Go(func() { result <- r.fetchSegment(ctx, name) })
 				coming = append(coming, result)
 			}
 			if len(coming) == 0 {
