@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // expectTrueStamps requires that announces through a node are acknowledged, and logged with the true time.
@@ -53,4 +54,21 @@ func TestOneWrongClockOfTwoLeavesTheLoggedTimeRight(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The two nodes read what they would after a shorter outage, with the other clock ahead.
+func TestKnownBugTwoRestartedNodesTakeASlowClock(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		for _, n := range s.nodes {
+			n.kill()
+		}
+		s.sleep(time.Minute)
+		s.nodes[1].clockOffsetMs = -30_000
+		s.nodes[0].start()
+		s.nodes[1].start()
+		s.offer(4*time.Second, s.nodes[0])
+		behindMs := s.unixMs() - s.nodes[0].process.stateMachines[s.layout.TorrentGroups()[0]].last.AtMs
+		knownbug.Expect(t, behindMs, knownbug.Bound[int64]{Right: stampLeadMsMax, Worst: 30_000 + stampLeadMsMax}, "logged time is %d ms behind", behindMs)
+	})
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // A and B return rebooted while C is down, with copies of their disks. If nothing was acknowledged after the copies, that is a power cut,
@@ -109,4 +110,23 @@ func TestAPowerCutWithTwoOldDisksWaitsForAVoterThatIsSlow(t *testing.T) {
 		s.vouchWhereAsked(1, voters[1:3]...)
 		s.require("the cluster is whole", s.whole)
 	})
+}
+
+// The four rebooted nodes see what they would after a power cut that the fifth did not survive, when they must serve.
+func TestKnownBugTwoOldDisksOfFivePassForAPowerCut(t *testing.T) {
+	t.Parallel()
+	w := newWorld(rand.New(rand.NewPCG(0, 3)), shape{
+		nodes: 5, replicas: roster.VotersMax, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
+	}, Options{Promise: 1})
+	err := w.direct(func(s *task) {
+		s.require("the cluster has started", s.whole)
+		s.startLoad()
+		s.sleep(4 * time.Second)
+		s.forgetInPairs((*node).cutPower)
+		s.sleep(8 * time.Second)
+	})
+	if err != nil && !strings.Contains(err.Error(), durability) {
+		t.Fatal(err)
+	}
+	knownbug.ExpectUnsized(t, err == nil, "%v", err)
 }

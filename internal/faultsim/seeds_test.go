@@ -34,7 +34,7 @@ const coverageSeedsMin = 2000
 var neverSimulated = []string{"messages_rejected", "batches_shed"}
 
 func TestSeeds(t *testing.T) {
-	sweep(t, Run, *seedCount, slices.Concat(onlyWithSplits, neverSimulated))
+	sweep(t, Run, *seedCount, slices.Concat(onlyWithMoves, onlyWithSplits, neverSimulated))
 }
 
 func TestSeedsOnABeat(t *testing.T) {
@@ -45,14 +45,18 @@ func TestSeedsOnABeat(t *testing.T) {
 	}, max(1, *seedCount/8), neverSimulated)
 }
 
+var onlyWithMoves = []string{"incarnations_superseded"}
+
 var onlyWithSplits = []string{"splits_applied", "splits_missed"}
 
-func TestSplittingSeeds(t *testing.T) { sweep(t, RunSplitting, max(1, *seedCount/4), neverSimulated) }
+func TestSplittingSeeds(t *testing.T) {
+	sweep(t, RunSplitting, max(1, *seedCount/4), slices.Concat(onlyWithMoves, neverSimulated))
+}
 
 // These runs are larger, so there are fewer. None has feature level 3, which alone clears by a leader.
 func TestZonedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, onlyWithSplits, neverSimulated))
+	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, onlyWithMoves, onlyWithSplits, neverSimulated))
 }
 
 func TestStallingSeeds(t *testing.T) {
