@@ -12,7 +12,7 @@ import (
 // A full link delays every frame and loses none. The announce port's throttle drains a queue that
 // new connections cause. This one stays, as it would under other traffic. Only a leader's own announces,
 // which are a third, can then be acknowledged in time: a forwarded one takes two round trips.
-func TestAQueueOfSecondsKeepsItsLeaders(t *testing.T) {
+func TestKnownBugAQueueOfSecondsRefusesForwardedAnnounces(t *testing.T) {
 	t.Parallel()
 	var stream *traffic
 	play(t, 3, 1, func(s *task) {
@@ -22,9 +22,8 @@ func TestAQueueOfSecondsKeepsItsLeaders(t *testing.T) {
 		s.sleep(10 * time.Second)
 		stream = s.offer(5*time.Second, s.nodes...)
 	})
-	if stream.refused > len(stream.latencies)*4/5 {
-		t.Errorf("%d of %d announces were refused", stream.refused, len(stream.latencies))
-	}
+	bound := knownbug.Bound[int]{Right: 0, Worst: len(stream.latencies) * 4 / 5}
+	knownbug.Expect(t, stream.refused, bound, "%d of %d announces were refused", stream.refused, len(stream.latencies))
 }
 
 // An import causes delay too, but on all links alike.

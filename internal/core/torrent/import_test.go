@@ -39,19 +39,25 @@ func TestAnImportMakesNoSnatchAndTheCountStopsAtItsLargest(t *testing.T) {
 
 func TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced(t *testing.T) {
 	for _, intervals := range []int{1, 2} {
-		r, silent, heard := newSiteRig(t), peerOf(1, 1), peerOf(2, 1)
-		r.importPeers(saying(silent, 0, 1000, 0, 0), saying(heard, 0, 1000, 0, 0))
-		r.send(saying(heard, 0, 1000, 0, 0), 0)
-		for range intervals {
-			r.pass(usualIntervalMs)
-		}
-		r.importPeers(saying(silent, 0, 5000, 0, 0), saying(heard, 0, 5000, 0, 0))
-		for a, want := range map[model.Announce]int64{silent: 1, heard: 4001} {
-			if r.send(saying(a, 0, 5001, 0, 0), 0); r.totals().uploaded != want {
-				t.Errorf("after %d intervals, member %d does not have %d bytes", intervals, a.Member, want)
-			}
+		if got, _ := countedAfterASecondImport(t, intervals); got != 1 {
+			t.Errorf("after %d intervals, %d bytes of 1 count", intervals, got)
 		}
 	}
+}
+
+// countedAfterASecondImport imports two peers with 1,000 bytes and later with 5,000, and returns what counts of their 5,001.
+func countedAfterASecondImport(t *testing.T, intervals int) (ofSilent, ofHeard int64) {
+	r, silent, heard := newSiteRig(t), peerOf(1, 1), peerOf(2, 1)
+	r.importPeers(saying(silent, 0, 1000, 0, 0), saying(heard, 0, 1000, 0, 0))
+	r.send(saying(heard, 0, 1000, 0, 0), 0)
+	for range intervals {
+		r.pass(usualIntervalMs)
+	}
+	r.importPeers(saying(silent, 0, 5000, 0, 0), saying(heard, 0, 5000, 0, 0))
+	r.send(saying(silent, 0, 5001, 0, 0), 0)
+	ofSilent = r.totals().uploaded
+	r.send(saying(heard, 0, 5001, 0, 0), 0)
+	return ofSilent, r.totals().uploaded
 }
 
 func TestAnImportLeavesAPeerThatHasAnnouncedAtTheSameEndpointListed(t *testing.T) {

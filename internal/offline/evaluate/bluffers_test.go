@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
@@ -125,8 +126,7 @@ func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
 }
 
 // Without witnesses nothing measures their lines, so they bear more than their share of a gap of a tenth.
-// TestALargeStormWithoutWitnessesShortsItsSeeders in package score/v2 shows why no rule can pay them all.
-func TestALargeStormWithoutWitnessesPaysItsSeedersMostOfTheirBytes(t *testing.T) {
+func TestKnownBugALargeStormWithoutWitnessesShortsItsSeeders(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-revived")
@@ -142,7 +142,8 @@ func TestALargeStormWithoutWitnessesPaysItsSeedersMostOfTheirBytes(t *testing.T)
 	if seeders.members == 0 {
 		t.Fatal("the storm has no old seeder")
 	}
-	if seeders.real.percent() < 66 || seeders.convicted > 0 {
-		t.Errorf("the seeders have %v of their bytes, and %d are convicted", seeders.real, seeders.convicted)
+	if seeders.convicted > 0 {
+		t.Errorf("%d seeders are convicted", seeders.convicted)
 	}
+	knownbug.Expect(t, seeders.real.percent(), knownbug.Bound[float64]{Right: 90, Worst: 66}, "the seeders have %v of their bytes", seeders.real)
 }

@@ -5,12 +5,13 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
-// Such a host once made one honest member in seventeen suspect.
-func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
+// Only the floor on each storm's honest credit is expected to fail. Their mean must meet it, and nobody honest may turn suspect.
+func TestKnownBugOneLyingHostShortsAStormsMembers(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-lying-host")
@@ -27,10 +28,11 @@ func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	least := 100.0
 	for _, run := range runs {
 		own := limits
 		if run.founding == nil {
-			own.honestCredited = 0 // that is 90 to 96% by the seed, so the newest level's seeds meet it together
+			own.honestCredited, least = 0, min(least, honestOf([]*Run{run}).real.percent())
 		}
 		own.checkRun(t, run)
 		if suspect := honestOf([]*Run{run}).suspect; suspect > 0 {
@@ -40,4 +42,5 @@ func TestOneLyingHostMakesNoStormMemberSuspect(t *testing.T) {
 	if credited := honestOf(runs[1:]).real; !(credited.percent() >= limits.honestCredited) {
 		t.Errorf("%v of the honest bytes are credited", credited)
 	}
+	knownbug.Expect(t, least, knownbug.Bound[float64]{Right: limits.honestCredited, Worst: 89}, "the worst storm credits %.1f%% of the honest bytes", least)
 }

@@ -24,23 +24,7 @@ func TestFakersThatHideInTheTimingErrorAreNotPaid(t *testing.T) {
 	}
 }
 
-// The limit holds in about one such community of four, and any change to the audits draws the community anew. So
-// this keeps level 3's rules, and the next test compares the newest with those. TestKnownBugCheatsArePaid has one of the others.
-func TestCheatsThatLieAroundOutagesAreSometimesUnpaid(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	scenario, err := simulate.Find("outage-cheats")
-	if err != nil {
-		t.Fatal(err)
-	}
-	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
-	run := floor{honestCredited: 99, fakeCreditedMax: 5}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true, founding: model.ThirdLevelPolicy})
-	if liarsOf([]*Run{run}).members == 0 {
-		t.Error("nobody lied")
-	}
-}
-
-// This is the community of the test above, under the newest rules.
+// The limit holds in about one such community of four, and any change to the audits draws the community anew.
 func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

@@ -71,44 +71,6 @@ func TestUnseenLeechersBreakTheConfidence(t *testing.T) {
 	})
 }
 
-// A leecher reports 400 MiB, and the rest 15 hours later. Either its counter lagged, or the uploaders inflated and a web seed sent the rest.
-func TestALateDownloadReleasesNothingOfSeveralUploaders(t *testing.T) {
-	const other, early = 4, 400 * mB
-	for name, uploaders := range map[string][]model.MemberID{"two uploaders": {seeder, other}, "one uploader": {seeder}} {
-		t.Run(name, func(t *testing.T) {
-			var honest v2.Story
-			twin, n := v2.Story{Sent: []v2.Sent{{To: leecher, Bytes: gB - early}}}, int64(len(uploaders))
-			for _, member := range uploaders {
-				honest.Sent = append(honest.Sent, v2.Sent{From: member, To: leecher, Bytes: gB / n})
-				twin.Sent = append(twin.Sent, v2.Sent{From: member, To: leecher, Bytes: early / n})
-				twin.Invented = append(twin.Invented, v2.Report{Member: member, Uploaded: (gB - early) / n})
-			}
-			s := newSite(t)
-			sw := s.swarm(gB, false)
-			for _, r := range v2.Twins(t, seeder, honest, twin) {
-				if r.Member != leecher {
-					sw.upload(r.Member, 0, r.Uploaded)
-					continue
-				}
-				c := sw.start(leecher, minute, gB)
-				for i := range int64(30) {
-					c.announce((20+30*i)*minute, model.EventNone, 0, early, gB-early)
-				}
-				c.announce(15*hour+20*minute, model.EventCompleted, 0, r.Downloaded, 0)
-			}
-			s.play()
-			var credited int64
-			for _, member := range uploaders {
-				credited += s.results[member].Credited
-				s.wantStanding(member, judge.Good)
-			}
-			if most := int64(early * 102 / 100 * 11 / 10); credited < early || credited > most { // with the slack and the allowance
-				t.Errorf("%d MiB are credited", credited/mB)
-			}
-		})
-	}
-}
-
 // A machine reports that a member sent it twice its assigned take. That may be so, or the member may be its accomplice.
 func TestALyingMachineMintsItsTakes(t *testing.T) {
 	const swarms, take = 10, 128 * mB

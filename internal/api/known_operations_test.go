@@ -1,0 +1,69 @@
+package api_test
+
+import (
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+// A removal after the cut would not reach this node, so the test need not make one.
+func TestKnownBugACutOffNodeShowsARemovedTokenItsStatus(t *testing.T) {
+	s := start(t)
+	token := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "ada"}, Role: "viewer"}).Token
+	s.CutOff.Store(true)
+	err := s.ClientOf(t, token).JSON(t.Context(), http.MethodGet, "/v1/cluster", nil, nil)
+	knownbug.ExpectUnsized(t, err != nil, "a token that the node cannot confirm gets the error %v", err)
+}
+
+func TestKnownBugAnEventThatAlwaysGetsA5xxBlocksItsWebhook(t *testing.T) {
+	s := start(t)
+	taken := s.chat(func(_ http.ResponseWriter, _ *http.Request, body string) int {
+		if strings.Contains(body, "pardoned") {
+			return http.StatusInternalServerError
+		}
+		return http.StatusOK
+	})
+	s.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
+	s.want("POST /v1/webhooks/chat/test", "", 200, "")
+	var err error
+	for range 10 {
+		err = s.Service.UnblockWebhook(t.Context(), "chat")
+	}
+	var arrived bool
+	for len(taken) > 0 {
+		arrived = strings.Contains(<-taken, "Test by") || arrived
+	}
+	knownbug.ExpectUnsized(t, arrived, "the tenth attempt to reach the next event gives %v", err)
+}
+
+func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {
+	s := start(t)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	cursor := call(s, api.PeerChanges, api.PeerChangesRequest{}).Next
+	s.wait(1)
+	s.announce(model.Announce{Member: 1, Event: model.EventStopped})
+	for range 5 {
+		s.wait(intervalsPerDay)
+		s.announce(model.Announce{Member: 2})
+	}
+	page := call(s, api.PeerChanges, api.PeerChangesRequest{After: cursor})
+	ended := slices.ContainsFunc(page.Peers, func(p api.PeerChange) bool { return p.Member == 1 && !p.Active })
+	knownbug.ExpectUnsized(t, ended, "the page has %d peers, and gap is %v", len(page.Peers), page.Gap)
+}
+
+func TestKnownBugSeedingTimeLags(t *testing.T) {
+	s := start(t)
+	var most int64
+	for intervals := range int64(3 * intervalsPerDay) {
+		s.announce(model.Announce{Member: 1})
+		s.wait(1)
+		most = max(most, intervals-call(s, api.GetMember, api.MemberRef{ID: 1}).SeededMs/apitest.IntervalMs)
+	}
+	knownbug.Expect(t, most, knownbug.Bound[int64]{Right: 1, Worst: intervalsPerDay}, "seeded_ms is up to %d intervals behind", most)
+}

@@ -1,0 +1,25 @@
+package torrent_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+// A member that moves no bytes should learn no more addresses from many swarms than it may from one.
+func TestKnownBugAskingOnceForEachTorrentHarvestsAddresses(t *testing.T) {
+	const torrents, seeders = 40, 50
+	r, seen := newRig(t, usualIntervalMs), map[netip.AddrPort]bool{}
+	for n := range torrents {
+		for member := 1; member <= seeders; member++ {
+			r.mustAnnounce(seeder(1+n, n*seeders+member))
+		}
+		a := seeder(1+n, 5000)
+		a.Left = 1
+		for _, addr := range listed(new(r.mustAnnounce(a))) {
+			seen[addr] = true
+		}
+	}
+	knownbug.Expect(t, len(seen), knownbug.Bound[int]{Right: 8*50 + 10, Worst: torrents * seeders}, "one member has seen %d peers at once", len(seen))
+}

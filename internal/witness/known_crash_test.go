@@ -1,0 +1,41 @@
+//go:build unix
+
+package witness_test
+
+import (
+	"syscall"
+	"testing"
+	"time"
+
+	pp "github.com/anacrolix/torrent/peer_protocol"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/load/swarm"
+	"github.com/lanternhold/lanternhold/internal/witness/wire"
+)
+
+// The witness is stopped before the block is sent, so that the crash always comes before its next draft.
+func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
+	t.Parallel()
+	c, content, stateDir := newCluster(t), &swarm.Content{Seed: 58, Size: 32 * mebibyte}, t.TempDir()
+	listener, addr := listen(t, swarm.Loopback(1))
+	child, kill := spawn(t, c, stateDir)
+	task := c.assign(model.AuditServing, content, content.Size, time.Hour, addr)
+	member := answer(t, listener, content)
+	request := member.takeRequest()
+	if err := child.Process.Signal(syscall.SIGSTOP); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil); err != nil {
+		t.Fatal(err)
+	}
+	member.send(pp.Message{Type: pp.Piece, Index: request.Index, Begin: request.Begin, Piece: make([]byte, request.Length)})
+	kill()
+	c.with(func() { c.offer = model.Offer{} })
+	spawn(t, c, stateDir)
+	other := &swarm.Content{Seed: 59, Size: mebibyte}
+	c.finished(c.assign(model.AuditServing, other, 1, time.Hour, seed(t, other, other).addr)) // by now it has delivered its spool
+	session := c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
+	knownbug.ExpectUnsized(t, session.peers[addr].Received == wire.BlockBytes, "the member sent a block, and the stay shows as %+v", session)
+}
