@@ -41,23 +41,35 @@ func haunt(t *testing.T) *haunted {
 	for id := range byte(3) {
 		h.feed(trace.Line{Type: trace.TypeMember, Member: trace.Member{ID: model.MemberID(id + 1)}})
 		apitest.Call(t, h.site, api.AddHost, api.NewHost{Name: "machine"})
+	}
+	h.offerPorts()
+	h.seeder = model.Announce{Member: hauntedSeeder, InfoHash: hash, PeerID: model.PeerID{1}, Addr: netip.MustParseAddrPort("10.0.0.1:1"), NumWant: 50}
+	h.ghost = model.Announce{Member: hauntedGhost, InfoHash: hash, PeerID: model.PeerID{2}, Addr: netip.MustParseAddrPort("10.0.0.2:1"), NumWant: 50, Left: hauntedBytes}
+	h.announce(h.seeder, model.EventStarted)
+	h.canaries = h.start(h.ghost)
+	h.calledAtMs, h.seeder.Uploaded = h.site.Engine.NowMs(), hauntedBytes
+	h.pass(10 * 60_000)
+	return h
+}
+
+func (h *haunted) offerPorts() {
+	for id := range byte(3) {
 		ports := model.CanaryPorts{Host: model.HostID(id + 1)}
 		for port := range uint16(8) {
 			ports.Endpoints = append(ports.Endpoints, netip.AddrPortFrom(netip.AddrFrom4([4]byte{198, 18, 0, id + 1}), 7000+port))
 		}
 		h.feed(trace.Line{Type: trace.TypeCanaryPorts, CanaryPorts: &ports})
 	}
-	h.seeder = model.Announce{Member: hauntedSeeder, InfoHash: hash, PeerID: model.PeerID{1}, Addr: netip.MustParseAddrPort("10.0.0.1:1"), NumWant: 50}
-	h.ghost = model.Announce{Member: hauntedGhost, InfoHash: hash, PeerID: model.PeerID{2}, Addr: netip.MustParseAddrPort("10.0.0.2:1"), NumWant: 50, Left: hauntedBytes}
-	h.announce(h.seeder, model.EventStarted)
-	for entry := range slices.Chunk(h.announce(h.ghost, model.EventStarted).Peers4, 6) {
+}
+
+// start returns the canaries that a new leecher is told.
+func (h *haunted) start(leecher model.Announce) (canaries []netip.AddrPort) {
+	for entry := range slices.Chunk(h.announce(leecher, model.EventStarted).Peers4, 6) {
 		if entry[0] == 198 {
-			h.canaries = append(h.canaries, netip.AddrPortFrom(netip.AddrFrom4([4]byte(entry)), uint16(entry[4])<<8|uint16(entry[5])))
+			canaries = append(canaries, netip.AddrPortFrom(netip.AddrFrom4([4]byte(entry)), uint16(entry[4])<<8|uint16(entry[5])))
 		}
 	}
-	h.calledAtMs, h.seeder.Uploaded = h.site.Engine.NowMs(), hauntedBytes
-	h.pass(10 * 60_000)
-	return h
+	return canaries
 }
 
 func (h *haunted) check(err error) {

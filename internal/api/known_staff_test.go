@@ -1,9 +1,7 @@
 package api_test
 
 import (
-	"encoding/binary"
 	"net/netip"
-	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -52,13 +50,8 @@ func TestKnownBugTwoGhostsAreEachShownTheWholeGap(t *testing.T) {
 	h := haunt(t)
 	second := h.ghost
 	second.Member, second.PeerID, second.Addr = 3, model.PeerID{3}, netip.MustParseAddrPort("10.0.0.3:1")
-	var canaries []netip.AddrPort
-	for entry := range slices.Chunk(h.announce(second, model.EventStarted).Peers4, 6) {
-		if entry[0] == 198 {
-			canaries = append(canaries, netip.AddrPortFrom(netip.AddrFrom4([4]byte(entry)), binary.BigEndian.Uint16(entry[4:])))
-		}
-	}
-	t.Log("DBG", canaries)
+	h.offerPorts()
+	canaries := h.start(second)
 	h.calledAtMs = h.site.Engine.NowMs()
 	h.pass(60_000)
 	h.show(0, hauntedBytes)
@@ -68,7 +61,6 @@ func TestKnownBugTwoGhostsAreEachShownTheWholeGap(t *testing.T) {
 	for _, id := range []model.MemberID{hauntedGhost, second.Member} {
 		ref := api.MemberRef{ID: id}
 		for _, k := range apitest.Call(t, h.site, api.HiddenDownloads, ref).Downloads {
-			t.Logf("DBG %+v", k)
 			decision := api.HiddenDecision{MemberRef: ref, Torrents: []model.InfoHash{hauntedHash}, Reason: "no web seed"}
 			if _, err := api.ChargeHiddenDownloads.Call(t.Context(), h.site.Client, &decision); err == nil {
 				ordered += k.Open
