@@ -107,7 +107,7 @@ func TestAPowerCutWithTwoOldDisksWaitsForAVoterThatIsSlow(t *testing.T) {
 		s.sleep(1500 * time.Millisecond)
 		s.healNetwork()
 		s.sleep(newsDelay)
-		s.vouchWhereAsked(1, voters[1:3]...)
+		s.vouchWhereAsked(anyGroup, voters[1:3]...)
 		s.require("the cluster is whole", s.whole)
 	})
 }

@@ -108,7 +108,7 @@ func (w *world) describe() string {
 
 // heal requires that the cluster becomes whole by itself. The operator vouches
 // only in the one case that may need it: a machine has rebooted while another has lost its data,
-// or with five replicas two others. Five also need it if two have rebooted beside one that never answers again.
+// or with five replicas two others. Five also need it if some, and not all, have rebooted beside one that never answers again.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -120,9 +120,9 @@ func (t *task) heal() {
 		switch {
 		case t.now <= healedAt+newsDelay:
 		case t.mayNeedVouch():
-			t.vouchWhereAsked(1, append([]*node{t.harmed}, t.companions...)...)
+			t.vouchWhereAsked(anyGroup, append([]*node{t.harmed}, t.companions...)...)
 		case t.harmed != nil && t.harmed.gone:
-			t.vouchWhereAsked(2, t.harmed)
+			t.vouchWhereAsked(t.partlyRebooted, t.harmed)
 		}
 		grown := t.upgraded() && t.layout.TorrentShards >= t.wantedShards
 		return t.harmed == nil && t.whole() && grown
@@ -136,22 +136,41 @@ func (w *world) mayNeedVouch() bool {
 	return w.fewestVoters < roster.VotersMax || len(w.companions) > 0
 }
 
-// vouchWhereAsked vouches for each sound node that has rebooted and whose own status asks for it,
-// if it is one of at least so many that wait in a leaderless group which has lost its voter on a harmed one.
-func (t *task) vouchWhereAsked(waiting int, harmed ...*node) {
-	proven := func(r replica.MemberStatus) bool {
-		return r.Trust != replica.Recovering && r.Trust != replica.BelowFloor
+func anyGroup(*replica.GroupStatus) bool { return true }
+
+func unproven(r replica.MemberStatus) bool {
+	return r.Trust == replica.Recovering || r.Trust == replica.BelowFloor
+}
+
+// partlyRebooted reports whether two of a group's voters wait, while another has not rebooted since it knew a leader.
+func (w *world) partlyRebooted(g *replica.GroupStatus) bool {
+	waiting, stayed := 0, false
+	for _, r := range g.Replicas {
+		switch n := w.nodes[r.Node-1]; {
+		case !r.Voter:
+		case unproven(r):
+			waiting++
+		case r.Trust == replica.Current && n.process != nil:
+			knewLeader := func(own replica.GroupStatus) bool { return own.Group == g.Group && own.Term > 0 }
+			stayed = stayed || n.settled || slices.ContainsFunc(n.process.host.Status().Groups, knewLeader)
+		}
 	}
+	return waiting >= 2 && stayed
+}
+
+// vouchWhereAsked vouches for each sound node that has rebooted and whose own status asks for it,
+// if it waits in a leaderless group that passes a test, and has lost its voter on a harmed one.
+func (t *task) vouchWhereAsked(excused func(*replica.GroupStatus) bool, harmed ...*node) {
 	lost := func(r replica.MemberStatus) bool {
 		return slices.Contains(harmed, t.nodes[r.Node-1]) && r.Voter && r.Trust == replica.Missing
 	}
 	for _, n := range t.members() {
 		status := n.process.host.Status()
 		asks := slices.ContainsFunc(status.Nodes, func(s replica.NodeStatus) bool { return s.ID == n.id && s.NeedsVouch })
-		waits := func(r replica.MemberStatus) bool { return r.Node == n.id && !proven(r) }
+		waits := func(r replica.MemberStatus) bool { return r.Node == n.id && unproven(r) }
 		stuck := slices.ContainsFunc(status.Groups, func(g replica.GroupStatus) bool {
 			return g.Leader == 0 && slices.ContainsFunc(g.Replicas, lost) && slices.ContainsFunc(g.Replicas, waits) &&
-				len(slices.DeleteFunc(g.Replicas, proven)) >= waiting
+				excused(&g)
 		})
 		if rebooted := !n.settled && !slices.Contains(harmed, n); rebooted && asks && stuck {
 			t.note("vouches_needed")

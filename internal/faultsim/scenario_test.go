@@ -129,7 +129,7 @@ func (t *task) loseAcknowledgedDisk(comeBack func(*node, *disk), leave func(*nod
 	t.sleep(newsDelay)
 	t.require("the cluster is whole", func() bool {
 		if rebooted { // An A that has given its replicas up cannot clear B.
-			t.vouchWhereAsked(1, a)
+			t.vouchWhereAsked(anyGroup, a)
 		}
 		return t.whole()
 	})

@@ -12,4 +12,4 @@
 
 **Test.** `TestTwoOldDisksOfFiveWaitForAVoterThatIsSilent` and `TestKnownBugTwoOldDisksOfFivePassForAPowerCut` in `internal/faultsim`.
 
-**Cost.** Two or three of five machines that reboot together while another is dead now need a vouch, which the status asks for. The simulator had required that they do without, and zoned seed 34, one of 80, failed on that. Its operator now vouches in that one case: a destroyed voter, and at least two replicas of its group waiting.
+**Cost.** Two or three of five machines that reboot together while another is dead now need a vouch, which the status asks for. The simulator had required that they do without, and zoned seed 34, one of 80, failed on that. Its operator now vouches in that one case: a destroyed voter, at least two voters of its group waiting, and one that did not reboot with them. That loosens the simulator's check. Its reviewer asked for the last condition.
