@@ -18,6 +18,7 @@ type ClusterStatus struct {
 	fsm.Layout
 	FrontEndList
 	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one, unless a node holds the upgrade."`
+	Loading      bool        `json:"loading" help:"Whether the setting of that name has every announce told to try again."`
 	Repairs      []Repair    `json:"repairs" help:"What an operator needs to do, most urgent first."`
 }
 
@@ -26,6 +27,8 @@ func (s ClusterStatus) PartialRefusal() string {
 	expired := func(node replica.NodeStatus) bool { return slices.Contains(node.ExpiredCertificates, "announce") }
 	switch {
 	case !s.Ready:
+	case s.Loading:
+		return "while a site is being loaded"
 	case s.ShardsDown > 0:
 		return fmt.Sprintf("on %d of %d torrent shards", s.ShardsDown, s.TorrentShards)
 	case slices.ContainsFunc(s.Nodes, expired):
@@ -46,7 +49,11 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 		status, err := c.Cluster.Status()
 		policy, frontEnds := c.Directory.Policy(), c.frontEnds()
 		repairs := slices.Concat(c.repairsFor(&status), frontEnds.repairs(), c.rotationRepairs(&status))
-		return ClusterStatus{status, status.Tolerance(), c.Layout(), frontEnds, policy.FeatureLevel(), repairs}, err
+		loading := c.Directory.Settings().Loading
+		if loading {
+			repairs = append(repairs, Repair{Problem: "The setting loading is on, so every announce is told to try again. If no move is running, finish the one that was begun (docs/site.md)."})
+		}
+		return ClusterStatus{status, status.Tolerance(), c.Layout(), frontEnds, policy.FeatureLevel(), loading, repairs}, err
 	}, offline)
 
 // RaiseLevel switches the cluster to a feature level. Every node must have it.

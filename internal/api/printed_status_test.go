@@ -35,3 +35,13 @@ func TestThePrintedStatusNamesEachFault(t *testing.T) {
 		}
 	}
 }
+
+func TestThePrintedStatusSaysThatALoadRefusesAnnounces(t *testing.T) {
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"moving_in":true,"loading":true,"earlier_totals_applied":true}`, 200, "")
+	var text strings.Builder
+	err := plain.WriteStatus(&text, new(call(s, api.GetCluster, api.None{})))
+	if err != nil || !strings.Contains(text.String(), "announces are NOT acknowledged") || !strings.Contains(text.String(), "The setting loading is on") {
+		t.Errorf("the status is (error: %v):\n%s", err, &text)
+	}
+}

@@ -73,10 +73,14 @@ func (s *Source) InUse() Pair {
 	return s.pair
 }
 
-// Expiry returns when the certificate that a configuration from Load now serves expires.
+// Expiry returns when the certificate that a configuration from Load now serves expires, or its intermediate.
 func Expiry(loaded *tls.Config) time.Time {
 	serving, _ := loaded.GetConfigForClient(new(tls.ClientHelloInfo)) // configFor never fails
-	return serving.Certificates[0].Leaf.NotAfter
+	served, err := parseChain(serving.Certificates[0].Certificate)
+	if err != nil {
+		return serving.Certificates[0].Leaf.NotAfter
+	}
+	return served.expiry()
 }
 
 // Pair is a certificate chain and its key.

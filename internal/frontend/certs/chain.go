@@ -68,6 +68,21 @@ func (c chain) path(now time.Time) chain {
 	}
 }
 
+// expiry returns when the server's certificate ends, or the last intermediate that signed it. Those further up
+// do not count, since a client that trusts their keys ignores them.
+func (c chain) expiry() time.Time {
+	var ends []time.Time
+	for _, issuer := range c[1:] {
+		if !isRoot(issuer) && c[0].CheckSignatureFrom(issuer) == nil {
+			ends = append(ends, issuer.NotAfter)
+		}
+	}
+	if len(ends) == 0 || slices.ContainsFunc(ends, c[0].NotAfter.Before) {
+		return c[0].NotAfter
+	}
+	return slices.MaxFunc(ends, time.Time.Compare)
+}
+
 func (c chain) top() *x509.Certificate { return c[len(c)-1] }
 
 // stopsShortOf reports whether a path lacks an intermediate, to judge by an earlier one: it ends below one of
