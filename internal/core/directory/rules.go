@@ -199,6 +199,17 @@ func (r *RulesChange) check(policy *model.Policy) error {
 var ChangeRules = action(8, (*Directory).changeRules)
 
 func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
+	if err := d.setRules(at, r); err != nil {
+		return err
+	}
+	if r.Loading != nil && *r.Loading && d.policy.Follows(model.LoadsStartAfresh) {
+		d.unlist(model.Unlisting{Loading: true, AtMs: at.AtMs})
+	}
+	return nil
+}
+
+// setRules begins no load, so an undo, which sets Loading with all the rest, drops no peers.
+func (d *Directory) setRules(at fsm.Stamp, r *RulesChange) error {
 	if err := r.check(&d.policy); err != nil {
 		return err
 	}
@@ -226,9 +237,6 @@ func (d *Directory) changeRules(at fsm.Stamp, r *RulesChange) error {
 	change(&d.settings.MovingIn, r.MovingIn)
 	change(&d.settings.Loading, r.Loading)
 	d.settings.Loading = d.settings.Loading && d.settings.MovingIn
-	if r.Loading != nil && *r.Loading && d.policy.Follows(model.LoadsStartAfresh) {
-		d.unlist(model.Unlisting{Loading: true, AtMs: at.AtMs})
-	}
 	r.applyTo(&d.settings.Multipliers)
 	d.settings.UpFromBackup = d.settings.UpFromBackup && d.settings.MovingIn && r.UpPercent == nil
 	d.settings.DownFromBackup = d.settings.DownFromBackup && d.settings.MovingIn && r.DownPercent == nil

@@ -175,7 +175,14 @@ func (d *Directory) store(at fsm.Stamp, subject Subject, v *values) error {
 		}
 	default:
 		*v.rules.Loading = *v.rules.Loading && *v.rules.MovingIn
-		return d.changeRules(at, &v.rules)
+		// A multiplier that stays as it is may still be the backup's.
+		if *v.rules.UpPercent == d.settings.UpPercent {
+			v.rules.UpPercent = nil
+		}
+		if *v.rules.DownPercent == d.settings.DownPercent {
+			v.rules.DownPercent = nil
+		}
+		return d.setRules(at, &v.rules)
 	}
 	d.setNames(Names{{subject.Member, subject.InfoHash, v.name}})
 	return nil
