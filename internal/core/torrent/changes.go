@@ -167,6 +167,9 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 			continue
 		}
 		if sw := s.swarm(stone.InfoHash); sw != nil {
+			if stone.Announces == 0 && sw.listsAgain(&stone.Peer) {
+				continue // sites leave an imported peer's row as it is, so they would not undo its end
+			}
 			present.fill(sw, &stone.PeerState)
 		} else {
 			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.dormant[stone.InfoHash].snatches}})
@@ -174,6 +177,16 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 		page.Peers = append(page.Peers, stone.PeerState)
 	}
 	page.Next.tombstones = end
+}
+
+// listsAgain reports whether a peer that has ended is back, as after a second load.
+func (sw *swarm) listsAgain(ended *Peer) bool {
+	for p := range sw.listedPeers(ended.Member) {
+		if p.id == ended.PeerID {
+			return true
+		}
+	}
+	return false
 }
 
 func (s *Shard) describe(sw *swarm, p *peer) Peer {

@@ -114,3 +114,18 @@ func TestAnImportedTransmissionThatRestartsDuringTheMoveLosesNothing(t *testing.
 		}
 	}
 }
+
+func TestASecondLoadReportsTheEndOnlyOfPeersThatItLacks(t *testing.T) {
+	r, stayer, leaver := newSiteRig(t), underID('a', 0, 0), underID('b', 0, 0)
+	stayer.Key, leaver.Key, leaver.Addr = 0, 0, addrOf(7)
+	r.importPeers(stayer, leaver)
+	r.pass(1000)
+	r.must(directory.ChangeRules.Do(r, directory.Act{}, &directory.RulesChange{MovingIn: new(true), Loading: new(true)}))
+	call(r.rig, torrent.Unlist, r.directory.Unlistings(0))
+	r.pass(1000)
+	r.importPeers(stayer)
+	rows := newMirror().readPage(r.rig, 10).Peers
+	if len(rows) != 2 || slices.ContainsFunc(rows, func(p torrent.PeerState) bool { return p.Active != (p.PeerID == stayer.PeerID) }) {
+		t.Errorf("want the end of one peer, and the other as active: %+v", rows)
+	}
+}
