@@ -226,7 +226,7 @@ func (b *Bridge) readNotes(ctx context.Context, db Querier, readAtMs int64, subj
 	}, readAtMs, readAtMs-b.graceMs(), subjects)
 }
 
-// beginPass sets lastPassMs and noted, and deletes the notes that can no longer outrank a row.
+// beginPass sets lastPassMs and noted, and deletes the notes that are no longer needed.
 func (r *reconciler) beginPass(ctx context.Context) (err error) {
 	if err := r.writeNotes(ctx, r.unwritten.take()...); err != nil {
 		return err
@@ -235,7 +235,9 @@ func (r *reconciler) beginPass(ctx context.Context) (err error) {
 	if r.noted, err = r.readNotes(ctx, r.DB, r.lastPassMs, "%"); err != nil {
 		return err
 	}
-	return r.transact(ctx, func(tx *Tx) { tx.Exec("DELETE FROM lanternhold_notes WHERE at < ?", r.lastPassMs-r.graceMs()) })
+	return r.transact(ctx, func(tx *Tx) {
+		tx.Exec("DELETE FROM lanternhold_notes WHERE at < ? AND NOT "+isDeletion+" OR at < ?", r.lastPassMs-r.graceMs(), r.lastPassMs-deletionKeptMs)
+	})
 }
 
 // PasskeyStands reports whether the passkey of a member's row, which was read after a time, is outranked by no call.

@@ -98,12 +98,16 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 		return nil, err
 	}
 	r.noteLacked(plan)
+	called, err := r.calledDeletions(ctx, plan)
+	if err != nil {
+		return nil, err
+	}
 	cleared, held, err := r.holdRemovals(ctx, plan)
 	if err != nil {
 		return nil, err
 	}
 	if exporting && !plan.approved[torrentsKind] {
-		held = r.spareLatelyLacked(plan) || held
+		held = r.spareLatelyLacked(plan, called) || held
 	}
 	if err = (&pass{r, r.lastPassMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
 		return nil, err
