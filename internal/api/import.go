@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -24,7 +25,9 @@ const (
 
 // Lines is a body of trace lines.
 type Lines struct {
-	Body []byte `body:"application/x-ndjson"`
+	Body   []byte `body:"application/x-ndjson"`
+	More   bool   `query:"more" help:"Another request of the same import follows."`
+	Series uint64 `query:"series" help:"The series from the reply to the import's previous request. A member or torrent that was written since the first is refused."`
 }
 
 // read passes each line to take, which must not keep it.
@@ -66,16 +69,17 @@ func (l *Lines) checkValues() error {
 
 // Imported counts the lines of an import.
 type Imported struct {
-	Members     int `json:"members"`
-	Torrents    int `json:"torrents"`
-	Balances    int `json:"balances"`
-	Peers       int `json:"peers"`
-	LeftDeleted int `json:"left_deleted,omitempty" help:"The torrent and peer lines that were passed over because their torrent is deleted."`
+	Members     int    `json:"members"`
+	Torrents    int    `json:"torrents"`
+	Balances    int    `json:"balances"`
+	Peers       int    `json:"peers"`
+	LeftDeleted int    `json:"left_deleted,omitempty" help:"The torrent and peer lines that were passed over because their torrent is deleted."`
+	Series      uint64 `json:"series,omitempty" help:"With more, what the import's next request gives as series."`
 }
 
 // Add counts more lines.
 func (i *Imported) Add(n Imported) {
-	*i = Imported{i.Members + n.Members, i.Torrents + n.Torrents, i.Balances + n.Balances, i.Peers + n.Peers, i.LeftDeleted + n.LeftDeleted}
+	*i = Imported{i.Members + n.Members, i.Torrents + n.Torrents, i.Balances + n.Balances, i.Peers + n.Peers, i.LeftDeleted + n.LeftDeleted, 0}
 }
 
 // Import loads members, torrents, opening balances and live peers.
@@ -91,7 +95,8 @@ var Import = operation(directory.ImportAction, "POST /v1/import", ScopeManage,
 		}
 		n := in.counts
 		c.act.Detail = directory.ImportDetail(n.Members, n.Torrents, n.Balances, n.Peers)
-		return n, c.applyImport(in)
+		err = c.applyImport(in)
+		return in.counts, err
 	}, bodyUpTo(LinesBytesMax))
 
 func (c call) readImport(r *Lines) (*intake, error) {
@@ -99,6 +104,7 @@ func (c call) readImport(r *Lines) (*intake, error) {
 		Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
 		opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{},
 		named: map[model.InfoHash]bool{}, begun: c.repeated(),
+		rows: directory.Rows{Series: directory.Series{First: fsm.Ticket(r.Series), More: r.More}},
 	}
 	return in, r.read(&in.job, in.take)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -27,10 +28,13 @@ func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
 }
 
 func (c call) applyImport(in *intake) error {
-	unlisted := c.unlistedBefore()
-	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun, new(c.Directory.Policy()))
+	unlisted, policy := c.unlistedBefore(), c.Directory.Policy()
+	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun, &policy)
 	if err := c.catchUpAfter(err); err != nil {
 		return err
+	}
+	if series := in.rows.Series; series.More && policy.Follows(model.ImportsInOrder) {
+		in.counts.Series = uint64(cmp.Or(series.First, ticket))
 	}
 	c.unlistSince(unlisted)
 	if ticket == 0 && len(in.balances)+len(in.peers)+len(in.snatches) > 0 {

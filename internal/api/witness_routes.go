@@ -25,16 +25,20 @@ const (
 	commandEventsMax = 64
 )
 
+type eventLines struct {
+	Body []byte `body:"application/x-ndjson"`
+}
+
 type accepted struct {
 	Events int `json:"events"`
 }
 
 var witnessEvents = operation("witness.events", "POST /v1/witness/events", ScopeWitness,
 	"Record witness_join, witness_report and trial_report lines. Durable and idempotent. A bad line changes nothing.",
-	func(c call, r *Lines) (reply accepted, err error) {
+	func(c call, r *eventLines) (reply accepted, err error) {
 		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
 		policy := c.Directory.Policy()
-		err = r.read(new(yield.Job), func(line *trace.Line) error {
+		err = (&Lines{Body: r.Body}).read(new(yield.Job), func(line *trace.Line) error {
 			switch line.Type {
 			case trace.TypeWitnessJoin, trace.TypeWitnessReport:
 			case trace.TypeTrialReport:

@@ -29,9 +29,9 @@ func NewDryRun() *DryRun {
 	return &DryRun{ImportPreview: api.ImportPreview{Fields: map[string]int{}}, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{}}
 }
 
-func (l *Loader) sendLines(ctx context.Context, body []byte) (api.Imported, error) {
+func (l *Loader) sendLines(ctx context.Context, body []byte, more bool) (api.Imported, error) {
 	if l.DryRun == nil {
-		return api.Import.Call(ctx, l.Client, &api.Lines{Body: body})
+		return l.importLines(ctx, body, more)
 	}
 	preview, err := api.PreviewImport.Call(ctx, l.Client, &api.Lines{Body: l.DryRun.withoutDependents(body)})
 	l.DryRun.Add(&preview)

@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -57,6 +58,9 @@ type Loader struct {
 	// DryRun, if set, is told what would be loaded, and nothing is.
 	DryRun *DryRun
 
+	// series ties the next request of lines to the earlier ones.
+	series uint64
+
 	mu     sync.Mutex
 	report Report
 }
@@ -77,11 +81,12 @@ func (l *Loader) record(update func(*Report)) {
 // LoadAll loads the files of lines first, and then the torrent files.
 func (l *Loader) LoadAll(ctx context.Context, paths []string) error {
 	for _, torrents := range []bool{false, true} {
-		for _, path := range paths {
+		for i, path := range paths {
 			if holdsTorrents(path) != torrents {
 				continue
 			}
-			if err := l.Load(ctx, path); err != nil {
+			moreLines := !torrents && slices.ContainsFunc(paths[i+1:], func(later string) bool { return !holdsTorrents(later) })
+			if err := l.load(ctx, path, moreLines); err != nil {
 				return err
 			}
 		}
@@ -96,9 +101,11 @@ func holdsTorrents(path string) bool {
 
 // Load loads a folder of torrent files, one such file, or a file of lines, which
 // is standard input if path is "-".
-func (l *Loader) Load(ctx context.Context, path string) error {
+func (l *Loader) Load(ctx context.Context, path string) error { return l.load(ctx, path, false) }
+
+func (l *Loader) load(ctx context.Context, path string, moreLines bool) error {
 	if path == "-" {
-		return l.lines(ctx, path)
+		return l.lines(ctx, path, moreLines)
 	}
 	info, err := os.Stat(path)
 	switch {
@@ -111,7 +118,7 @@ func (l *Loader) Load(ctx context.Context, path string) error {
 		err = checkLines(path)
 	}
 	if err == nil {
-		err = l.lines(ctx, path)
+		err = l.lines(ctx, path, moreLines)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -138,7 +145,7 @@ func checkLines(path string) error {
 	return nil
 }
 
-func (l *Loader) lines(ctx context.Context, path string) error {
+func (l *Loader) lines(ctx context.Context, path string, moreLines bool) error {
 	file, err := trace.Open(path)
 	if err != nil {
 		return err
@@ -163,7 +170,7 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 		if count == 0 {
 			return errors.New("is empty; did the export fail?")
 		}
-		n, err := l.sendLines(ctx, body.Bytes())
+		n, err := l.sendLines(ctx, body.Bytes(), moreLines || count == requestLines || body.Len() >= requestBytes)
 		if refusal, ok := errors.AsType[*client.Error](err); ok && l.DryRun != nil {
 			return errors.New(renumber(refusal.Message, sent))
 		} else if ok && sent > 0 {
@@ -174,6 +181,16 @@ func (l *Loader) lines(ctx context.Context, path string) error {
 		sent += count
 		l.record(func(r *Report) { r.Add(n) })
 	}
+}
+
+// importLines sends one request of the import, and says whether more may follow.
+func (l *Loader) importLines(ctx context.Context, body []byte, more bool) (api.Imported, error) {
+	n, err := api.Import.Call(ctx, l.Client, &api.Lines{Body: body, More: more, Series: l.series})
+	if refusal, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(refusal.Message, "more: is not a parameter") {
+		n, err = api.Import.Call(ctx, l.Client, &api.Lines{Body: body}) // the node is from before feature level 5
+	}
+	l.series = n.Series
+	return n, err
 }
 
 // reviving returns a torrent's line with "deleted":false, and any other as it is.

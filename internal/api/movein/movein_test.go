@@ -3,9 +3,11 @@ package movein
 import (
 	"crypto/sha1"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -149,5 +151,35 @@ func checkReviveWithLines(t *testing.T, more string) {
 	}
 	if revived, _, _ := site.Engine.Directory().Torrent(hashes[0]); !revived.Freeleech || revived.SiteID != 7 || !revived.HasPieces() {
 		t.Errorf("the listed torrent is %+v", revived)
+	}
+}
+
+func TestALaterRequestOfAnImportUndoesNoChangeSinceItsFirst(t *testing.T) {
+	const line, last = `{"type":"member","id":%d,"passkey":"%032[1]d"}` + "\n", requestLines + 1
+	site, dir := apitest.Start(t), t.TempDir()
+	var lines strings.Builder
+	for id := 1; id <= last; id++ {
+		fmt.Fprintf(&lines, line, id)
+	}
+	paths, ended := []string{write(t, filepath.Join(dir, "long"), lines.String()), filepath.Join(dir, "pipe")}, make(chan error, 1)
+	if err := syscall.Mkfifo(paths[1], 0o600); err != nil {
+		t.Fatal(err)
+	}
+	go func() { ended <- (&Loader{Client: site.Client}).LoadAll(t.Context(), paths) }()
+	pipe, err := os.OpenFile(paths[1], os.O_WRONLY, 0) // it opens once the first file is imported
+	if err != nil {
+		t.Fatal(err)
+	}
+	reset := strings.Repeat("f", 32)
+	if err := site.Client.JSON(t.Context(), http.MethodPatch, "/v1/members/7", map[string]string{"passkey": reset}, nil); err != nil {
+		t.Error(err)
+	}
+	fmt.Fprint(pipe, fmt.Sprintf(line, last), fmt.Sprintf(line, 7)) // the import's own write is no later one
+	pipe.Close()
+	if err := <-ended; !strings.Contains(fmt.Sprint(err), "line 2: a later request has written member 7") {
+		t.Errorf("the import says %v", err)
+	}
+	if _, err := site.Client.Do(t.Context(), http.MethodGet, "/v1/passkeys/"+reset, "", nil); err != nil {
+		t.Errorf("the new passkey: %v", err)
 	}
 }

@@ -91,6 +91,8 @@ func (r *TorrentRow) Code(c *codec.Coder) {
 type Rows struct {
 	Members  []MemberRow
 	Torrents []TorrentRow
+	// Series is not coded with them. ImportWhole gives it to each chunk.
+	Series Series
 }
 
 // Code implements codec.Value.

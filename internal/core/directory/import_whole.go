@@ -22,7 +22,7 @@ func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool, policy *mod
 	for i := range chunks {
 		chunk := wholeChunk{importChunk: chunkOf(act, chunks, i)}
 		if policy.Follows(model.ImportsInOrder) {
-			chunk.ticket, chunk.more = ticket, i < len(chunks)-1
+			chunk.ticket, chunk.more = cmp.Or(rows.Series.First, ticket), rows.Series.More || i < len(chunks)-1
 		}
 		given, err := importWhole.Call(caller, fsm.Directory, &chunk)
 		if err != nil {
@@ -72,10 +72,10 @@ var importWhole = fsm.Command(185, func(d *Directory, at fsm.Stamp, r *wholeChun
 	}
 	given, err := d.applyWhole(at, r)
 	if err == nil { // its rows are as old as its ticket, also those that changed nothing
-		d.imports.note(at.AtMs, cmp.Or(given, r.ticket), r.rows.subjects()...)
+		d.imports.note(at.AtMs, cmp.Or(r.ticket, given), r.rows.subjects()...)
 	}
 	switch {
-	case given != 0 && r.more:
+	case given != 0 && r.ticket == 0 && r.more:
 		d.imports.tickets = append(d.imports.tickets, given)
 	case r.ticket != 0 && (err != nil || !r.more):
 		d.imports.close(r.ticket)

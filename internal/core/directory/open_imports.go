@@ -19,6 +19,14 @@ const (
 	writtenMax = 500_000
 )
 
+// Series makes one import of several requests.
+type Series struct {
+	// First is the ticket of the first request, and zero in that one.
+	First fsm.Ticket
+	// More says that another request follows.
+	More bool
+}
+
 // openImports are those whose first chunk has come, and whose last has not.
 type openImports struct {
 	tickets fsm.Tickets // in order
@@ -52,7 +60,9 @@ func (o *openImports) note(atMs int64, ticket fsm.Ticket, subjects ...Subject) {
 		o.written = map[Subject]fsm.Ticket{}
 	}
 	for _, subject := range subjects {
-		if subject != (Subject{}) {
+		if ticket <= o.tickets[0] {
+			delete(o.written, subject) // the oldest import overtakes none, and may have any number of rows
+		} else if subject != (Subject{}) {
 			o.written[subject] = ticket
 		}
 	}
@@ -65,7 +75,7 @@ func (s *state) noteWritten(atMs int64, subjects ...Subject) {
 
 // checkNotOvertaken is for a later chunk of the import with a ticket.
 func (s *state) checkNotOvertaken(ticket fsm.Ticket, rows *Rows) error {
-	if !slices.Contains(s.imports.tickets, ticket) {
+	if !slices.Contains(s.imports.tickets, ticket) && len(rows.Members)+len(rows.Torrents) > 0 {
 		return fsm.Refuse(fsm.Conflict, "the import has stalled for too long to know which rows were written since")
 	}
 	for i := range rows.Members {

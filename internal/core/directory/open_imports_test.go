@@ -27,6 +27,18 @@ func (f *fixture) importWhole(caller fsm.Caller, rows []MemberRow) error {
 	return err
 }
 
+func TestASeriesOfRequestsKeepsNoNoteOfItsOwnRows(t *testing.T) {
+	f := start(t)
+	first, err := ImportWhole(f.Twins, f.act(), &Rows{Members: memberRows(3, 4), Series: Series{More: true}}, false, new(f.Policy()))
+	f.must(err)
+	for _, open := range []int{1, 0} {
+		_, err := ImportWhole(f.Twins, f.act(), &Rows{Members: memberRows(4, 5), Series: Series{first, open == 1}}, false, new(f.Policy()))
+		if err != nil || len(f.imports.tickets) != open || len(f.imports.written) != 0 {
+			t.Errorf("want %d open imports and no rows, got %+v, %v", open, f.imports, err)
+		}
+	}
+}
+
 func TestAStalledImportUndoesNoLaterWrite(t *testing.T) {
 	const last = chunkRows + 1
 	later := passkey(2 * last)
