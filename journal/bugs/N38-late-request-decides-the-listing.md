@@ -1,0 +1,11 @@
+# N38: late request decides the listing
+
+**Found by.** The tester of real clients, and the tester who checked clients' records.
+
+**How it showed.** Late or copied requests unlisted a seeder or made it a leecher, and a second `stopped` was ignored. The test leaves out a replay from another address.
+
+**Cause.** The order that is cautious about bytes also decides who is present, and a repeat may speak for a replaced record.
+
+**Fix.** None. It is open.
+
+**Test.** `TestKnownBugALateOrRepeatedRequestDecidesTheListing`.
