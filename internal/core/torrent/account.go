@@ -33,10 +33,8 @@ type account struct {
 	corrupt int64
 	// repeating says that the last announce which vouched for the counters was a repeat, and so perhaps a copy.
 	repeating bool
-	// waits says that the counter has bytes for a sweep to settle.
-	waits bool
-	terms keptTerms
-	turn  turn
+	terms     keptTerms
+	turn      turn
 }
 
 // heritage is what is known of a client from before its counter began: from an earlier feature level,
@@ -81,7 +79,6 @@ const (
 	accountImported
 	accountAway
 	accountHeardAtHome
-	accountWaits
 	accountBitsEnd
 )
 
@@ -99,13 +96,12 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
 		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
-		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
-		bitIf(k.waits, accountWaits)
+		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
 	k.repeating, k.heritage.present = bits&accountRepeating != 0, bits&accountInherits != 0
-	k.heardAtHome, k.waits = bits&accountHeardAtHome != 0, bits&accountWaits != 0
+	k.heardAtHome = bits&accountHeardAtHome != 0
 	*d = download{lacks: bits&accountLacks != 0, fetched: bits&accountFetched != 0, addedAgain: bits&accountAddedAgain != 0}
 	if bits&accountKeyed != 0 {
 		var raw [4]byte

@@ -90,7 +90,7 @@ func (s *Shard) settleAway(sw *swarm, i int32) {
 	}
 	p, w, left := sw.edit(i), k.away, k.latest().Left
 	home := model.Announce{Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addr: sw.endpointLike(p, netip.AddrPort{})}
-	at := s.arrival()
+	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, Scratch: &s.scratch.counting}
 	if k.heardAtHome {
 		k.firstAway.observe(&k, &home, at)
 	}

@@ -35,13 +35,13 @@ type comparison struct {
 func (c *comparison) add(t *testing.T, requests []request, keepsFirst bool, want, most totals) (got totals) {
 	c.histories, c.requests = c.histories+1, c.requests+len(requests)
 	c.want[0], c.want[1] = c.want[0]+float64(want.uploaded), c.want[1]+float64(want.downloaded)
-	for i, level := range []model.Level{model.Level3, model.Level(*historyLevel)} {
+	for i, level := range []model.Level{model.Level3, model.Level4} {
 		if *comparedAlone && level == model.Level3 {
 			continue
 		}
 		r := newRigAt(t, level, usualIntervalMs)
 		r.keepsFirstTrackerID = keepsFirst
-		if got = r.playToTheEnd(slices.Clone(requests), -1); got.exceeds(most) {
+		if got = r.play(slices.Clone(requests), -1); got.exceeds(most) {
 			c.high[i]++
 		} else if want.exceeds(got) {
 			c.low[i]++
@@ -70,7 +70,7 @@ func (c *comparison) String() string {
 	text := fmt.Sprintf("%6d", c.histories)
 	for i := range 2 {
 		text += fmt.Sprintf(" | level %d: %d high by %.1f%%, %d low by %.2f/%.2f%%",
-			[]int{3, *historyLevel}[i], c.high[i], c.percent(c.excess[i], 0), c.low[i], c.percent(c.lost[i][0], 0), c.percent(c.lost[i][1], 1))
+			3+i, c.high[i], c.percent(c.excess[i], 0), c.low[i], c.percent(c.lost[i][0], 0), c.percent(c.lost[i][1], 1))
 	}
 	return text + fmt.Sprintf(" | %.2f%% redirected", 100*float64(c.followUps)/float64(max(1, c.requests)))
 }

@@ -31,32 +31,24 @@ func (t *tally) provenCurrentMs() int64 {
 
 var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows whether this number was counted")
 
-func (s *Shard) arrival() proof.Arrival {
-	return proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, SilentMs: s.clock.Ago(s.policy.DueAfterMs()), Scratch: &s.scratch.counting}
-}
-
 // count changes only k. heldMs is how long a node has held a, if that was longer than the grace.
 func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) (t tally, err error) {
 	p := &who.swarm.peers[who.self]
-	at := s.arrival()
-	at.HeldMs, at.HomeAtMs = heldMs, s.homeAtMs(k)
+	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, HomeAtMs: s.homeAtMs(k), Scratch: &s.scratch.counting}
 	at.Seen, at.AfterMs = s.placeAtLevel3(who, k, a)
 	s.inherit(who.swarm, p, k, a, at.Seen)
 	t.before = k.latest()
 	at.Restored = !who.first && s.beforeRestore(t.before.ChangedAtMs)
 	rebased := k.rebaseForHybrid(p, a)
-	at.Newcomer = who.first && k.turn == turn{}
 	k.rebaseAway(a, at)
 	t.from = k.paid()
 	t.Outcome = k.counter.Observe(a, at)
 	if t.Forgotten {
 		return tally{}, errSeqForgotten
 	}
-	k.waits = s.policy.Follows(model.ShownResets) && k.counter.Waits(at)
 	if rebased && !who.first {
 		t.from = k.paid()
 	}
-	t.from = proof.Pair{Up: t.from.Up - t.Base.Up, Down: t.from.Down - t.Base.Down}
 	if k.heritage.present {
 		t.Uploaded, t.Downloaded = 0, 0 // its client is still in doubt, so it is a new base
 	}

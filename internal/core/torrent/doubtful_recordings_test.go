@@ -18,8 +18,6 @@ var (
 		`\w+-seeder-stop-shed/stripped`, `(aria2-seeder|rtorrent-leecher)-short-runs/stripped-slowly`, `.*/stripped-within-a-grace`,
 	)
 	losesWithoutATwin = anyOf(`transmission-(leecher-new-passkey|seeder-removed-url)/stripped-within-a-grace`)
-	// losesWithoutTickets has a deaf Transmission whose first URL is removed, and which gets no redirect.
-	losesWithoutTickets = anyOf(`transmission-\w+-removed-url/stripped`)
 )
 
 func TestAResumeWhoseRequestsFailLosesBytes(t *testing.T) {
@@ -34,9 +32,6 @@ func TestAResumeWhoseRequestsFailLosesBytes(t *testing.T) {
 func TestStockClientsWithoutTheirTrackerIDsLoseRuns(t *testing.T) {
 	for _, r := range slices.Concat(readRecordings(t, "*-outage"), readRecordings(t, "*-stop-shed"), readRecordings(t, "transmission-seeder-*-url"), readRecordings(t, "transmission-seeder-new-passkey")) {
 		for _, p := range replays[3:5] {
-			if losesWithoutTickets.MatchString(r.name + "/" + p.name) {
-				continue
-			}
 			got := p.play(t, p.paced(&r))
 			t.Log(r.name, p.name)
 			got.rig.requireExactOrTwin(got.totals, r.told)

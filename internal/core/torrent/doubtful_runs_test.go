@@ -31,11 +31,9 @@ func TestARunThatEndsWhileItIsHeldBackIsLost(t *testing.T) {
 	}
 }
 
-func TestASweepCountsAnAnnounceThatIsHeldBack(t *testing.T) {
-	requests := requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0})
-	if got := newRig(t, usualIntervalMs).playToTheEnd(requests, 3).uploaded; got != 110 {
-		t.Errorf("counted %d of 110", got)
-	}
+func TestClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {
+	requireTwin(t, 110, 100, requestsOf(libtorrent,
+		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}))
 }
 
 func twoDeafMachines() []request {

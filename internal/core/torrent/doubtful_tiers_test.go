@@ -77,6 +77,11 @@ func TestABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
 	requireTwin(t, 280, 180, requests)
 }
 
+// A URL returns in a later run, and is measured from its own old id.
+func TestFailoversUnderOneNameCanLoseARun(t *testing.T) {
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}.requireExact(t, 610002109, 610004610)
+}
+
 // The second URL is added when 100 bytes have moved, of which 60 are announced. Had it been added at 70, the requests would be the same.
 func TestRemovingTransmissionsFirstURLLosesBytes(t *testing.T) {
 	requireTwin(t, 200, 170, aRemovedFirstURL())

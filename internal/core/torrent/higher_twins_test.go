@@ -141,17 +141,38 @@ func TestNothingIsAddedToTheStoppedOfASecondTierUnderOneName(t *testing.T) {
 	}
 }
 
-// The new tier's start overtakes the old one's retry.
-func TestATierThatIsReplacedInItsFirstMinutesCountsOnce(t *testing.T) {
+// The new tier's start overtakes the old one's retry, which breaks the axiom Opening. The twin has two runs and no fault.
+func TestAReplacedTierInTheOpeningLooksLikeAFurtherRun(t *testing.T) {
 	for _, prefix := range []string{transmission, transmission4} {
 		replaced := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
+		plain := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
 		replaced.play(t, "resume, 20 0, move 10, pause, 40 0, unheard 0, resume, move 2, replace, 60 1, 80 0")
-		requireCount(t, replaced.moved, replaced.sent)
+		plain.play(t, "resume, 20 0, move 10, pause, 40 0, resume, 60 0, move 12, pause, 80 0")
+		requireHigherTwin(t, replaced.sent, plain.sent, replaced.moved, plain.moved)
 	}
 }
 
-// A client keeps its totals. Its first start is copied after its stopped, a straggler follows, and its resume is late.
-func TestAKeptTotalIsNoResetInDisturbedFirstMinutes(t *testing.T) {
-	const losses = 3
-	checkHistory(t, habits{keepsTotals: true}, networks[losses], 1520016536, 14)
+// A client keeps its totals. Its first start is copied after its stopped, a straggler follows, and its resume is late,
+// which breaks the axiom Opening. The twin resets, and sends each request of the opening just when it arrives.
+func TestAKeptTotalInADisturbedOpeningLooksLikeAScriptThatResets(t *testing.T) {
+	const losses, openingMs = 3, 125_000
+	p := playHistory(t, habits{keepsTotals: true}, networks[losses], 1520016536, 14)
+	var twin []request
+	var ended, counter int64
+	for _, q := range p.arrived {
+		if q.atMs > openingMs {
+			break
+		}
+		if q.Uploaded < counter || q.Event == model.EventStarted && q.Uploaded != 0 {
+			t.Fatalf("no client that resets says %q with %d after %d", q.Event, q.Uploaded, counter)
+		}
+		if counter = q.Uploaded; q.Event == model.EventStopped {
+			ended, counter = ended+counter, 0
+		}
+		twin = append(twin, request{Announce: q.Announce, atMs: q.atMs, sentAtMs: q.atMs, serial: len(twin)})
+	}
+	r := newRig(t, usualIntervalMs)
+	if got := r.play(twin, -1).uploaded; got != ended+counter || p.got.uploaded != got || r.followUps != 0 {
+		t.Errorf("counted %v of %v, and of the twin %d of %d, with %d redirects", p.got, p.want, got, ended+counter, r.followUps)
+	}
 }

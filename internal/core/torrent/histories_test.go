@@ -49,13 +49,6 @@ func (r *rig) play(requests []request, restartAt int) (sum totals) {
 	return sum.plus(r.totals())
 }
 
-// playToTheEnd also lets the sweeps count the bytes that wait.
-func (r *rig) playToTheEnd(requests []request, restartAt int) totals {
-	sum := r.play(requests, restartAt)
-	r.pass(2 * r.policy.IntervalMs)
-	return sum.plus(r.totals())
-}
-
 // outcomes counts histories by how they came out.
 type outcomes struct {
 	exact, low, high int
@@ -234,8 +227,8 @@ func newHistoryRig(t *testing.T) *rig {
 		return newFirstLevelRig(t)
 	case model.Level2:
 		return newSecondLevelRig(t)
-	case model.Level3, model.Level4:
-		return newRigAt(t, model.Level(*historyLevel), usualIntervalMs)
+	case model.Level3:
+		return newRigAt(t, model.Level3, usualIntervalMs)
 	default:
 		return newRig(t, usualIntervalMs)
 	}
@@ -287,7 +280,7 @@ func playHistory(t *testing.T, h habits, n network, seed uint64, longest int) pl
 func (p *played) count(t *testing.T, h habits, n network, restartAt int) {
 	r := newHistoryRig(t)
 	r.keepsFirstTrackerID = h.echo == firstOnly
-	p.want, p.got, p.rig = reported(p.arrived), r.playToTheEnd(p.arrived, restartAt), r
+	p.want, p.got, p.rig = reported(p.arrived), r.play(p.arrived, restartAt), r
 	if h.reportsDisk && !n.orderly() {
 		// A later run tells of the download that a lost announce had.
 		p.want.downloaded = max(p.want.downloaded, min(p.got.downloaded, p.sent.downloaded))

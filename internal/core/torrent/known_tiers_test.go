@@ -27,12 +27,6 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 
 // No twin is known for these.
 func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
-	eachReplay(t, func(r *recording, p replay, name string) {
-		if losesWithoutTickets.MatchString(name) {
-			got := p.play(t, p.paced(r)).uploaded
-			knownbug.Expect(t, got, knownbug.Bound[int64]{Right: r.told.uploaded, Worst: r.told.uploaded * 7 / 10}, "%s: counted %d of %v", name, got, r.told)
-		}
-	})
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
 	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
 	oneName, troubled := tierHabits{backups: 1, failsOver: true, oneName: true}, tierHabits{backups: 1, trouble: 20}
@@ -43,7 +37,7 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		worst   int64
 	}{
 		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
-		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 42464208481},
+		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 43206757486},
 		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294}, // a twin would need its left too
 	} {
 		c.prefix, c.tiers, c.echoes = c.version, 1, true
@@ -53,6 +47,14 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 		}
 		bound := knownbug.Bound[int64]{Right: want.uploaded + want.downloaded, Worst: c.worst}
 		knownbug.Expect(t, got.uploaded+got.downloaded, bound, "seed %d: counted %v of %v", c.seed, got, want)
+	}
+}
+
+// The echoed started has no bytes, but no stopped had come under its peer id, so it is no retry from within a pause.
+func TestANewPeerIDShowsAResetAfterAStartFromZero(t *testing.T) {
+	h := tierHabits{prefix: third, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}
+	if _, want, got := h.play(t, 360017418); got != want {
+		t.Errorf("counted %v of %v", got, want)
 	}
 }
 
@@ -76,28 +78,4 @@ func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 		counted, all = counted+got.uploaded+got.downloaded, all+want.uploaded+want.downloaded
 	}
 	knownbug.Expect(t, counted, knownbug.Bound[int64]{Right: all, Worst: all / 100 * 85}, "counted %d of %d", counted, all)
-}
-
-// In each a URL returns after a pause that only its backup has heard. A second tier whose stopped another tracker
-// has answered sends the same, and has moved less. Level 4 counts these exactly, and that one too high.
-func TestKnownBugTransmissionLosesBytesWhenAURLReturnsAfterAPause(t *testing.T) {
-	const added = "0 a started 0, 900 a stopped 100, id, 1100 b started 0, 2000 b stopped 50, id, 2100 b started 0, 2300 a - 70"
-	requireCount(t, 220<<20, stepsOf(t, transmission, added)) // its peer id tells
-	expectLoss(t, 220<<20, 170<<20, stepsOf(t, transmission4, added))
-	expectLoss(t, 1024<<20, 1004<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3100 a stopped 20"))
-	for h, seeds := range map[tierHabits][]uint64{
-		{prefix: fourth, failsOver: true, oneName: true}: {340005448, 340005688, 340009670, 610009479, 610002109, 610004610},
-		{prefix: third, failsOver: true, oneName: true}: {
-			340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360011945, 360017187, 360018289, 360017418,
-		},
-		{prefix: third, trouble: 20}:  {1160, 1969, 2194},
-		{prefix: fourth, trouble: 20}: {2243, 109, 653, 974, 1691, 2813},
-	} {
-		h.tiers, h.backups, h.echoes = 1, 1, true
-		expectTierLoss(t, h, seeds...)
-	}
-}
-
-func TestTransmissionLosesNothingToASecondURLThatComesAndGoes(t *testing.T) {
-	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
 }

@@ -10,6 +10,21 @@ import (
 
 // This file is about where a counter of Transmission's can have begun.
 
+// The first URL's stopped has less than its announce before, so its tier has read the reply to the other's.
+func TestAFallenCounterShowsWhoseStoppedWasAnswered(t *testing.T) {
+	requireCount(t, 1024<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3100 a stopped 20"))
+}
+
+func TestTransmissionLosesNothingAroundTheseChangesOfURLs(t *testing.T) {
+	oneName := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
+	oneName.requireExact(t, 340005448, 340005688, 340009670, 610009479)
+	oneName.prefix = third
+	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360011945, 360017187, 360018289)
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1160, 1969)
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243)
+	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
+}
+
 // A URL keeps its chain of ids if a tier is added while its reply is under way. Here that happens at every change.
 func TestAChangeOfURLsThatLeavesAnIDCountsNothingTwice(t *testing.T) {
 	t.Parallel()
@@ -34,6 +49,8 @@ func TestATierAddedDuringAReplyIsNoBackupURL(t *testing.T) {
 		for _, queued := range []string{"stopped", "completed", "paused"} {
 			requireCount(t, 170<<20, stepsOf(t, prefix, steps+queued+" 70"))
 		}
+		// Only a tier whose stopped has been answered sends no event.
+		requireCount(t, 220<<20, stepsOf(t, prefix, steps+"- 70"))
 	}
 }
 

@@ -102,9 +102,7 @@ func TestALateCopyListsNoPeerThatHasStopped(t *testing.T) {
 	} {
 		r := newHistoryRig(t)
 		r.play(requestsOf("", c.before...), -1)
-		late := requestsOf("", c.late...)
-		late[0].again = name == "a copy of the start" // so nobody follows its redirect
-		r.play(late, 0)
+		r.play(requestsOf("", c.late...), 0)
 		if peers := r.listedPeersOf(hashOf(1)).Peers; len(peers) != c.listed {
 			t.Errorf("%s: %d peers are listed, want %d", name, len(peers), c.listed)
 		}

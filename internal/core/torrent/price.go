@@ -211,14 +211,6 @@ func (k *keptTerms) dropUnreadOffers(t *tally) {
 	}
 }
 
-// lastOffered returns the multipliers of the newest bytes that wait.
-func (k *keptTerms) lastOffered() multipliers {
-	if k.offerCount == 0 {
-		return multipliers{100, 100}
-	}
-	return k.offers[k.offerCount-1].multipliers
-}
-
 func (k *keptTerms) offer(o offer) {
 	if n := k.offerCount; n > 0 {
 		last := &k.offers[n-1]

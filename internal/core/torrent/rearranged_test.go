@@ -99,6 +99,12 @@ func TestAStoppedAtTheURLOfTheResumeWaitsForNoStart(t *testing.T) {
 	requireCount(t, 210, requests)
 }
 
+// The backup URL's last reply was lost in an earlier run, and it takes a stopped.
+func TestAURLThatReturnsAfterALostReplyBecomesTheHead(t *testing.T) {
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 109, 653, 974, 1691, 2813)
+	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2194)
+}
+
 func TestADeafClientsAddedURLCountsOnceInItsFirstRun(t *testing.T) {
 	r := readRecording(t, "transmission-seeder-added-url")
 	if got := replays[4].disturbed(t, &r, 1031); r.excess(&got) != "" {

@@ -24,9 +24,7 @@ func (s *Shard) record(who *sender, k *account, a *model.Announce, t *tally, b *
 		s.announces++
 		sw.rate.count(s.clock.NowMs)
 	}
-	if sw.learn(a); k.waits {
-		s.waits.note(sw.hash, s.clock.NowMs)
-	}
+	sw.learn(a)
 	was := sw.peers[who.self].role
 	if who.first {
 		s.store(sw.edit(who.self), k)

@@ -217,7 +217,7 @@ func TestRecordedClientsAreCountedExactly(t *testing.T) {
 	eachReplay(t, func(r *recording, p replay, name string) {
 		got := p.play(t, p.paced(r))
 		switch wrong := cmp.Or(r.excess(&got), r.shortfall(&got)); {
-		case wrong == "" || r.excess(&got) == "" && (losesWithoutATwin.MatchString(name) || losesWithoutTickets.MatchString(name)):
+		case wrong == "" || r.excess(&got) == "" && losesWithoutATwin.MatchString(name):
 		case wrong == tooFewBytes && losesLikeItsTwin.MatchString(name):
 			t.Log(name)
 			got.rig.requireExactOrTwin(got.totals, r.told)

@@ -188,5 +188,5 @@ func (s *Shard) hasEnded(sw *swarm, p *peer, unmatchedAtMs int64) bool {
 	var k account
 	s.load(p, &k)
 	needed := !replaced && k.latest().Left > 0 && sw.peers[sw.latestOf(p.member)].heardAtMs <= p.heardAtMs
-	return !needed && !k.waits && s.mayRetire(p, &k)
+	return !needed && s.mayRetire(p, &k)
 }

@@ -65,7 +65,6 @@ type Shard struct {
 	imports       fsm.Fence
 	fences        map[subject]fence
 	spentTokens   spentTokens
-	waits         waits
 
 	// Download slots.
 	reservations []reservation // oldest first

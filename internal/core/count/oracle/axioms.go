@@ -48,8 +48,6 @@ func (h *History) is(prefixes ...string) bool {
 	return slices.ContainsFunc(prefixes, func(p string) bool { return strings.HasPrefix(h.Prefix, p) })
 }
 
-func (h *History) measured() bool { return h.is("-LT", "-qB", "-DE", "-lt", "A2-", "-TR") }
-
 func (h *History) tiered() bool { return h.is("-TR") }
 
 func (h *History) patienceMs() int64 {
@@ -96,7 +94,7 @@ func (h *History) Allows(w World) bool {
 
 // allowsNext reports whether r can follow the readings of w.
 func (h *History) allowsNext(w World, r Reading) bool {
-	if !h.inTime(w, r.Request) || !h.keepsPauses(w, r) {
+	if !h.inTime(w, r.Request) || !h.keepsOpening(w, r) {
 		return false
 	}
 	if !h.counters(w, r) || !h.sharing(w, r) || !h.resume(w, r) {
@@ -197,11 +195,11 @@ func (h *History) resume(w World, r Reading) bool {
 			return ended && (answered || goesOn) && h.zero(r) < p.Moved
 		})
 	}
-	if !h.measured() && h.zero(r) == h.zero(all[0]) {
+	if !h.is("-LT", "-qB", "-DE", "-lt", "A2-") && h.zero(r) == h.zero(all[0]) {
 		return true
 	}
-	if p, found := previous(w, r); found && h.stopped(p) && r.Moved != p.Moved && h.zero(r) < p.Moved && h.restsBetween(p.Request, r.Request) {
-		return false
+	if p, found := previous(w, r); found && h.is("-LT", "-qB", "-DE", "-lt") && h.stopped(p) && r.Moved != p.Moved && h.zero(r) < p.Moved {
+		return false // nothing moves in a pause
 	}
 	// aria2 drops its tracker id only at a pause.
 	if h.is("A2-") && q.Echoes < 0 && slices.ContainsFunc(w, func(p Reading) bool { return h.of(p).Echoes >= 0 && h.zero(r) < p.Moved }) {
@@ -219,15 +217,6 @@ func (h *History) resume(w World, r Reading) bool {
 		}
 	}
 	return true
-}
-
-// restsBetween is the second sentence of the axiom Stop: two requests are not one run's stoppeds with different counters.
-func (h *History) restsBetween(i, j int) bool {
-	first, second := &h.Requests[min(i, j)], &h.Requests[max(i, j)]
-	restarted := slices.ContainsFunc(h.Requests[min(i, j)+1:max(i, j)], func(o Request) bool {
-		return (o.Event == model.EventStarted || o.Uploaded == 0) && (o.URL == second.URL || h.earliestMs(&Request{AtMs: second.AtMs, Echoes: -1}) != 0)
-	})
-	return h.is("-LT", "-qB", "-DE", "-lt") && (restarted || first.URL == second.URL && first.Endpoint != second.Endpoint)
 }
 
 // endTwoRuns is the axiom Stop: a client that has started again waits for no further stopped of the run before, with other counters.

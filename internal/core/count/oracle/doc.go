@@ -17,29 +17,33 @@
 //     observed time-out is 120 s, and the longest wait in a queue 196 s.)
 //   - Sharing: An identity has one counter. Transmission has one for each tier of its URLs, and no two tiers have a
 //     URL with the same host and path. (Observed, but the names are assumed.)
-//   - Resume: A stopped, then a start from zero, and then further announces are a reset, unless the client has been seen
-//     to keep its totals. Once it has been seen to reset, it does so at each resume. Transmission resets a tier when its
-//     stopped is acknowledged. aria2 sends no tracker id at all only after a pause. A deaf client that follows no redirect
-//     needs no stopped, if its counter falls after the start and none of its requests is missing. (Observed in the
-//     measured clients, and assumed of others.)
-//   - Stop: Once a client that resets has started again at a URL, it waits there for no further stopped of the run before
-//     with other counters. libtorrent and rTorrent send none. (Observed in the measured clients, and assumed of others.)
+//   - Resume: A measured client resets between a stopped and its next event, and moves nothing in a pause.
+//     Transmission resets a tier when its stopped is acknowledged. aria2 has one id for all URLs, and drops it only
+//     at a pause. Another client resets at each resume once it has been seen to. (Observed, but for the last
+//     sentence.)
+//   - Stop: Once a client that resets has started again at a URL, it waits for no further stopped of the run before
+//     with other counters. (Observed in the measured clients, and assumed of others.)
 //   - Left: If a run has downloaded exactly what left fell by, a started from zero that lacks no more begins a later
-//     run. Transmission downloads nothing between two requests that lack the same bytes, unless it reports corrupt or
-//     rechecks. (Assumed. The first part is not used once a run has started with more left than the one before.)
+//     run. (Assumed. It is not used once a run has started with more left than the one before.)
 //   - Keys: A started from zero under a fresh key begins a run, as long as every key of that URL and address has come
 //     in this way and none has returned. (Assumed, once a third key or a followed redirect with lower counters has
 //     shown it.)
-//   - Tiers: A pause is that of all Transmission's tiers, and each starts or runs again only once some tracker has
-//     answered its stopped. A change of URLs clears all its ids, unless a reply is under way. Its peer id never returns,
-//     and a started has no bytes from before its peer id. (Observed.)
+//   - Tiers: Transmission announces without an event only once this tracker has answered that tier since the last
+//     pause. A change of URLs clears all its ids, unless a reply is under way. Its peer id never returns, and a
+//     started has no bytes from before its peer id. (Observed.)
 //   - Turns: A tier of Transmission's sends nothing while it waits for a reply, unless the torrent is removed, or an
 //     edit replaces the tier by one with the same host and path. Version 4 sends a copy over each address family, and
 //     goes on at the first reply. Two such copies that come within 2 s are of one request. (Observed in version 3 and
 //     read in the source of version 4, but the last sentence is assumed.)
+//   - Origins: A tier's counter begins when the tier is added, or when this tracker answers its stopped. A paused
+//     tier does not start before that. Nothing is downloaded between a stopped and a started that lack the same
+//     bytes, or between two such requests under one peer id unless corrupt is reported. (Observed in version 3. It is
+//     assumed that no other tracker shares the tier.)
 //   - Identity: Different identities move different bytes, and no copy of a request outlasts its record. A new
 //     passkey is younger than the last reply under the old one. (Assumed.)
-//
-// No axiom bounds how late a request is. The search leaves out the worlds in which another tracker shares one of
-// Transmission's tiers, so package proof tests those on a model of its announcer.
+//   - Grace: A request first arrives within the grace, and no copy of it comes at the client's own pace or after 512
+//     other requests. (Assumed, and only for deaf clients that follow no redirect, are behind a mirror or in a
+//     backtest, or have an interval under 5 minutes.)
+//   - Opening: In its first 125 s a deaf client has one counter and resets it at each resume, as long as its requests
+//     come from one address and port and each run starts at zero, rises and stops. (Assumed, for scripts.)
 package oracle

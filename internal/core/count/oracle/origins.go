@@ -6,7 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// KeepsOrigins reports whether the axiom Tiers lets r follow the readings of w, if no other tracker shares a tier.
+// KeepsOrigins reports whether the axiom Origins lets r follow the readings of w.
 func (h *History) KeepsOrigins(w World, r Reading) bool {
 	pauses := h.stopsFirst(w, r) && h.pausesAll(w.with(r))
 	return pauses && h.origins(w.with(r)) && h.parts(w, r)

@@ -9,15 +9,19 @@
 //	Echo      A request's counters are read after the reply that it echoes was issued, and before it arrives.
 //	Patience  Only the sender reads a reply, and only to a request that it read at most a patience before its arrival.
 //	Sharing   An identity has one counter. Transmission has one for each tier, and each URL is in one tier.
-//	Resume    A stopped, a start from zero and further announces are a reset, unless the client has been seen to keep
-//	          its totals. Transmission resets when it reads the reply to its stopped.
-//	Tiers     A paused tier goes on only once some tracker has answered its stopped. A change of URLs clears every tracker id.
+//	Resume    A measured client resets between a stopped and any other event, and Transmission when it reads
+//	          the reply. Another client does so once it has been seen to.
+//	Tiers     A tier announces without an event only once this tracker has answered its started or stopped,
+//	          since the last pause. A change of URLs clears every tracker id.
+//	Origins   A tier's counter begins when it is added, or when this tracker answers its stopped. Until then
+//	          a tier that was paused sends no started.
 //	Identity  Different identities move different bytes, and no copy outlasts its record.
+//	Grace     Only for a client that can bring back neither a tracker id nor a ticket: a request first arrives
+//	          within the grace, and its copies do not keep the client's pace.
+//	Opening   Without tracker ids, a client whose first patience has the order of one that resets does so, and has one
+//	          counter. A request that may be a straggler is still taken for one.
 //
 // Each request is proven twice. The sure fact counts at once. The prompt one assumes that the sender
 // still waits for the reply. It goes into a receipt, and counts when that comes back as a tracker id
-// or as a redirect's ticket. A client that brings back neither is counted by its starts (series.go).
-//
-// Feature level 4 also assumes that such a client's requests arrive within a grace (hearing.go), that its first
-// ones arrive in order (opening.go), and that no other tracker shares a tier (origins.go).
+// or as a redirect's ticket.
 package proof

@@ -79,11 +79,10 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps || r.inherited, r.numbers != nil
 	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
-	tiered, deaf, started := r.ends != ends{}, r.series.count > 0, r.restart.atMs != 0
-	based := !r.base.none()
+	tiered := r.ends != ends{}
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
-	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered, &deaf, &started, &based)
+	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered)
 	r.paid.code(c, r.origin())
 	codec.Int(c, &r.currentMs)
 	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
@@ -98,10 +97,6 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.pausedMs, paused, r.stoppedMs)
 	codeTime(c, &r.unheardMs, unheard, r.currentMs)
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
-	if started {
-		codec.Near(c, &r.restart.atMs, r.currentMs)
-		codec.Uint(c, &r.restart.url)
-	}
 	if tiered {
 		r.ends.code(c, r.currentMs, r.paid)
 	}
@@ -123,12 +118,6 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	if summed {
 		r.runs.code(c, r.currentMs)
-	}
-	if based {
-		r.base.code(c, r.currentMs)
-	}
-	if deaf {
-		r.series.code(c, r.currentMs, &r.latest)
 	}
 	if numbered {
 		// The copies keep the coder off the heap in the usual case.

@@ -59,8 +59,6 @@ type hearsay struct {
 	// readAfterMs is a time after which it was read by the axiom of the grace, or zero.
 	readAfterMs int64
 	novel       bool // it is no copy
-	unheard     bool // nothing like it has been seen, from anywhere
-	late        bool // it is taken for a late request, even if its reply is read
 	paced       bool // it repeats the last at the client's pace
 	foreign     bool // it looks like a copy, and is left out
 	overtaken   bool // a later tracker id of its line has come back
@@ -79,9 +77,8 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		return h
 	}
 	h.novel, h.paced = r.see(a, q.atMs, at)
-	h.unheard = h.novel && !at.Seen
 	if excused := h.novel && r.mayHaveMissedAResume(at); r.strays(q) && !excused {
-		return hearsay{foreign: true, unheard: h.unheard}
+		return hearsay{foreign: true}
 	}
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
 	atHome := q.endpoint == r.home
@@ -100,9 +97,6 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	h.novel, h.paced = h.novel && !at.Seen && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
 	r.united = r.united || !atHome && !q.counter.none() && r.repeats(q) && q.atMs-r.latest.ChangedAtMs < atOnceMs
 	r.bare = r.bare || !q.echoed && q.event != model.EventStarted
-	if q.strict {
-		return h
-	}
 	ticketless := !h.redirects || r.ignores
 	// A start that follows a measured client's stopped may be a copy, but whatever comes next is of a new run too.
 	resumes := q.habit != unmeasured && q.event == model.EventStarted && r.latest.Stopped && atHome
@@ -111,25 +105,6 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}
 	return h
-}
-
-// isLate reports whether q has fallen, and nothing from its client shows a reset. A client may send an old request again
-// unchanged and read the reply, so a receipt would not prove it fresh.
-func (r *Record) isLate(q *request, heard hearsay) bool {
-	if !q.runs() && q.event != model.EventCompleted || q.forgot {
-		return false
-	}
-	if later, _ := r.lastOf(func(p *fact) bool { return p.line == q.line && p.echoMs > q.echoMs }); later != nil && heard.overtaken {
-		return true
-	}
-	last, _ := r.lastOf(func(*fact) bool { return true })
-	if last == nil || !q.sameWay(last) || last.id != q.id || !q.counter.below(last.counter) {
-		return false
-	}
-	if s := &r.series; r.runs.resumed() || s.count > 1 && q.counter.covers(s.current().counter) {
-		return false
-	}
-	return !last.stopped || !r.echoes && !r.resets && q.habit != tiered
 }
 
 // noteSecondStart sets doubled.
@@ -237,21 +212,15 @@ func (r *Record) asks(a *model.Announce, q *request, prompt *fact, heard hearsay
 	// One that has been counted by the grace may yet show that it follows.
 	graced := heard.readAfterMs != 0 && prompt.total != prompt.counter
 	idle := out.Pending.none() && !heard.partsRuns
-	needless := r.knows(prompt, q.habit) && !graced && idle && !heard.late
-	if !heard.redirects || heard.foreign || heard.late && (!prompt.fell || !heard.novel) || !trusted || needless {
+	needless := r.knows(prompt, q.habit) && !graced && idle
+	if !heard.redirects || heard.foreign || !trusted || needless {
 		return false
 	}
 	// A client that echoes proves as much with its next announce, unless this reply is a refusal.
 	if idle && (r.echoes || q.habit != unmeasured && !r.bare) && !a.CountOnly {
 		return false
 	}
-	if s := &r.series; s.count > 0 && (heard.novel || s.current().beganMs == q.atMs) {
-		s.asked = true
-	}
-	if heard.novel || !q.strict { // nobody reads the reply to a copy
-		r.ignores = !r.follows
-	}
-	if heard.novel {
+	if r.ignores = !r.follows; heard.novel {
 		r.unanswered = min(r.unanswered+1, unansweredMax)
 	}
 	return true

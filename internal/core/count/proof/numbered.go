@@ -46,7 +46,6 @@ func (r *Record) observeNumbered(a *model.Announce, q *request, at Arrival, out 
 	r.paid, out.Inferred = r.paid.plus(Pair{rise.Uploaded, rise.Downloaded}), rise.Opened && a.Event != model.EventStarted
 	// Should the client go on without seq, it does so from here.
 	if out.Age == Newest {
-		r.series = series{}
 		r.factCount, r.facts[0] = 1, q.fact
 		r.facts[0].total = r.paid.higher(q.counter)
 	}

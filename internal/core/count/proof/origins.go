@@ -174,34 +174,12 @@ func (r *Record) rename(line, to int64) {
 	}
 }
 
-// proveOrigin raises q's fact f by where its counter can have begun.
+// proveOrigin raises q's fact f by where its counter can have begun, and joins it to the line of its tier.
 func (r *Record) proveOrigin(q *request, f *fact, readAfterMs int64) {
 	e := &r.ends
-	if e.pause.precedes(q, readAfterMs) {
+	if e.pause.atMs != 0 && e.pause.atMs < readAfterMs && (q.runs() || q.event == model.EventStarted) {
 		// Its tier has sent that stopped, or was added after it.
 		f.total = f.total.higher(e.pause.total.plus(q.counter))
-	}
-	if !q.strict {
-		r.joinByOrigin(q, f, readAfterMs)
-	}
-	for i := range r.known() {
-		if o := &r.facts[i]; o.atMs < readAfterMs && o.line != q.line {
-			if !q.strict {
-				r.proveYounger(q, f, o, readAfterMs)
-			}
-			r.proveByLeft(q, f, o)
-		}
-	}
-}
-
-func (p *pause) precedes(q *request, readAfterMs int64) bool {
-	return p.atMs != 0 && p.atMs < readAfterMs && (q.runs() || q.event == model.EventStarted)
-}
-
-// joinByOrigin joins f to the line of its tier. That fails if another tracker shares a tier, so only level 4 does it.
-func (r *Record) joinByOrigin(q *request, f *fact, readAfterMs int64) {
-	e := &r.ends
-	if e.pause.precedes(q, readAfterMs) {
 		if q.answeredMs() < e.pause.afterMs {
 			r.join(q, f, e.pause.afterMs, readAfterMs)
 		} else if last, _ := r.lastOf(func(p *fact) bool { return p.line == e.line }); last != nil && last.echoMs <= e.pause.atMs && last.rootMs < e.pause.atMs {
@@ -213,6 +191,12 @@ func (r *Record) joinByOrigin(q *request, f *fact, readAfterMs int64) {
 	}
 	if e.tie.holdsBy(q, readAfterMs) && !r.rivalsTie(q) {
 		r.joinLine(q, f, e.tie.line, readAfterMs)
+	}
+	for i := range r.known() {
+		if o := &r.facts[i]; o.atMs < readAfterMs && o.line != q.line {
+			r.proveYounger(q, f, o, readAfterMs)
+			r.proveByLeft(q, f, o)
+		}
 	}
 }
 

@@ -31,7 +31,6 @@ type Record struct {
 	echoedMs int64
 	// rekeyedMs is a time after which the member's passkey was replaced, or zero.
 	rekeyedMs int64
-	restart   restart
 	// runUp is the uploaded total at which the last run that added bytes began.
 	runUp int64
 
@@ -45,8 +44,6 @@ type Record struct {
 	hearing
 	opening opening
 	runs    runs
-	series  series
-	base    base
 	numbers *sequence.Numbers // only with seq
 }
 
@@ -96,8 +93,6 @@ type Arrival struct {
 	Policy *model.Policy
 	// HeldMs is how long a node has held the announce beyond what the grace allows for.
 	HeldMs int64
-	// SilentMs is a time such that a client which was last heard before it has missed an announce. Outages do not count.
-	SilentMs int64
 	// Seen says that the counter which the record has inherited from had heard this request.
 	Seen bool
 	// AfterMs, unless it is zero, is a time after which that counter shows this request to have been read.
@@ -105,8 +100,6 @@ type Arrival struct {
 	// HomeAtMs is for a record that goes on from another tracker's row, and so has not heard that tracker's
 	// requests. It is when a request last came from its own endpoint.
 	HomeAtMs int64
-	// Newcomer says that no record has counted any bytes of its client.
-	Newcomer bool
 	// Restored says that the latest announce is in a backup, from which another cluster may have gone on.
 	Restored bool
 	// Scratch, if it is given, saves allocations. The record must be encoded before that is used again.
@@ -123,15 +116,13 @@ type Scratch struct {
 type Outcome struct {
 	Uploaded, Downloaded int64
 	Age                  Age
-	// Base is the part of those bytes that lies below where the count began.
-	Base Pair
 	// Inferred marks the first bytes of a run whose beginning no chain of tracker ids shows.
 	Inferred bool
 	// ReadAfterMs is a time after which the client is proven to have been running, or zero.
 	ReadAfterMs int64
 	// SinceMs is when the count last held all that the client had reported. The bytes have moved since.
 	SinceMs int64
-	// Pending is what the receipt will add if it comes back, or what waits for Settle.
+	// Pending is what the receipt will add if it comes back.
 	Pending Pair
 	// Withheld is all the download that waits for the client to show a reset, if this announce has added to it.
 	Withheld int64
@@ -151,18 +142,12 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if at.Scratch == nil {
 		at.Scratch = new(Scratch)
 	}
-	q, first := r.newRequest(a, at), !r.Begun()
+	q, first := r.newRequest(a, at.NowMs), !r.Begun()
 	if first {
 		r.begin(a, &q)
 	}
-	if first && q.strict && at.Newcomer && a.Seq == 0 && !q.counter.none() {
-		r.base = base{Pair: q.counter, left: q.left, atMs: q.atMs, key: keyOf(a)}
-	}
-	if r.lifted && q.habit == tiered && (first || q.strict && r.isFirstTier(&q)) {
+	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
-	}
-	if q.strict {
-		r.opening, r.series.pace.intervalMs = opening{}, at.Policy.IntervalMs
 	}
 	before, withheld := r.paid, r.withheld()
 	out := Outcome{SinceMs: r.currentMs, ReadAfterMs: q.echo.atMs}
@@ -174,10 +159,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	case r.awaitsHome(&q, at):
 		out.Age, out.Away = r.ageAwayFromHome(&q), true
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && r.hasBytes():
-		if r.see(a, q.atMs, at); r.series.count > 0 {
-			r.series.pace.lastMs = q.atMs
-			r.series.retract(&report{request: &q})
-		}
+		r.see(a, q.atMs, at)
 		out.Age = Ambiguous // some clients send zeros between events
 		r.echoedMs = max(r.echoedMs, q.echo.atMs)
 	default:
@@ -186,15 +168,12 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if now := r.withheld(); now > withheld {
 		out.Withheld = now
 	}
-	if q.strict {
-		out.Pending = out.Pending.higher(r.waiting())
-	}
 	out.ReadAfterMs = min(out.ReadAfterMs, at.NowMs)
 	if q.habit == tiered && !out.Returned {
 		r.ends.note(&q)
 		r.noteID(&q, first, at.Restored)
 	}
-	counted := r.paid.over(before).plus(out.Base)
+	counted := r.paid.over(before)
 	if out.Uploaded, out.Downloaded = counted.Up, counted.Down; first {
 		out.Age = Newest
 	}
@@ -205,12 +184,6 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		r.numbers = numbersAfter(r.numbers.Last(), &r.latest) // the count has moved without them
 	}
 	return out
-}
-
-// isFirstTier reports whether q has the URL and the peer id of every request so far.
-func (r *Record) isFirstTier(q *request) bool {
-	other, _ := r.lastOf(func(p *fact) bool { return p.url != q.url || p.id != q.id })
-	return other == nil && !r.named && !r.inherited
 }
 
 func (l *Reading) counter() Pair { return Pair{l.Uploaded, l.Downloaded} }
@@ -273,15 +246,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.placeInTier(q, heard.novel)
 		q.mayRetry = r.mayBeOvertakenRetry(q)
 	}
-	var reported report
-	var inSeries Pair
-	var leads bool
-	if q.strict {
-		reported, inSeries, leads = r.placeInSeries(a, q, heard, at)
-		heard.late = !at.Restored && r.isLate(q, heard)
-	} else {
-		r.placeInOpening(a, q, heard.novel)
-	}
+	r.placeInOpening(a, q, heard.novel)
 	sighted := r.sight(a, q, heard)
 	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
@@ -299,18 +264,8 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	r.noteFall(q, &sure)
 	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
 	promised = promised.higher(r.ticketInEitherOrder(q, &prompt))
-	if r.countsWithoutTicket(heard) {
-		summed = summed.higher(inSeries)
-	} else {
-		promised, leads = promised.higher(inSeries), false
-		_, claimed := r.series.total()
-		helps = helps || heard.novel && !r.paid.higher(sure.total).covers(claimed)
-	}
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(summed)
 	out.Pending, out.Age = prompt.total.higher(promised).over(reached), r.ageOf(q, sure.raisedTo(summed, r.paid), heard)
-	if leads && heard.unheard && !r.repeats(q) {
-		out.Age = Newest
-	}
 	out.Receipt = r.receiptOf(&prompt, at.Scratch)
 	// A copy proves nothing new, but a further tier's start looks like one.
 	current := heard.novel || heard.readAfterMs != 0 || reached != r.paid
@@ -319,15 +274,11 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	if current || mayBeNew || mayBeTier {
 		r.accept(&sure, q)
 	}
-	if reported.request != nil && r.series.count == 0 {
-		r.beginSeries(&reported)
-	}
 	r.reach(reached, q)
 	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
 	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)
 	r.reachInAnyOrder(q, out)
-	out.Base = r.followBase(a, q, heard.novel || heard.unheard, at)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)
 }
 
@@ -336,7 +287,7 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 	before := r.paid
 	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket, scratch)
 	r.accept(ticket, q)
-	summed := r.redeemRuns(a, ticket, q).higher(r.ticketInEitherOrder(q, ticket)).higher(r.redeemSeries(q))
+	summed := r.redeemRuns(a, ticket, q).higher(r.ticketInEitherOrder(q, ticket))
 	r.reach(summed, q)
 	raised := ticket.raisedTo(summed, before)
 	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && raised.total.Up >= before.Up {

@@ -49,31 +49,18 @@ func IdentityOf(a *model.Announce) Identity {
 	return Identity{PeerID: a.PeerID}
 }
 
-// restart is the last start after the first of a measured client with one counter. The zero value is none.
-type restart struct {
-	atMs int64
-	url  uint16
-}
-
 // request is an announce, with a fact that has nothing proven yet but its own counter.
 type request struct {
 	fact
 	event model.Event
 	habit habit
-	// strict says that model.ShownResets applies.
-	strict bool
 	// settledMs is the time after which it was read, if its client waits for the reply.
 	settledMs int64
 	// rekeyedMs is a time after which its passkey was issued, or zero.
 	rekeyedMs int64
 	// resumedMs is a time after which its run began from zero, or zero.
 	resumedMs int64
-	// orderlyMs is its resumedMs if its ticket comes back.
-	orderlyMs int64
-	// restart is its record's. skipsStart says that its client does not repeat a start that has failed, as rTorrent.
-	restart    restart
-	skipsStart bool
-	awaited    bool // assume that it does
+	awaited   bool // assume that it does
 	// goesOn says that it is a paused which was read after the start of its tier.
 	goesOn bool
 	// mayRetry says that it may hold the run before, although a start has come since.
@@ -93,8 +80,7 @@ type request struct {
 	drawsIDs  bool // at each resume, as Transmission did before version 4
 }
 
-func (r *Record) newRequest(a *model.Announce, at Arrival) request {
-	nowMs := at.NowMs
+func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	h, waitsMs := habitOf(&a.PeerID)
 	echo, echoed := r.echoOf(a, nowMs)
 	r.stampMs = max(nowMs, r.stampMs+1, echo.atMs+1)
@@ -102,12 +88,8 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 		atMs: r.stampMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
 		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: a.Event == model.EventStopped,
 	}}
-	q.total, q.strict = q.counter, at.Policy.Follows(model.ShownResets)
-	q.forgets, q.skipsStart = string(a.PeerID[:3]) == "A2-", string(a.PeerID[:3]) == "-lt"
-	if q.strict && h == plain && (a.Event == model.EventStarted || r.latest.Stopped && q.counter.none()) && r.Begun() && a.Ticket.Empty() {
-		r.restart = restart{q.atMs, q.url}
-	}
-	q.restart = r.restart
+	q.total = q.counter
+	q.forgets = string(a.PeerID[:3]) == "A2-"
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
 	if q.forgot && r.echoes {
 		q.settledMs = q.atMs // it gives up a request before it sends the next
@@ -119,7 +101,7 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	}
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
-	doubted := h == unmeasured || !r.echoes && !q.echoed || q.strict && h == plain && q.echo.atMs >= r.echoedMs
+	doubted := h == unmeasured || !r.echoes && !q.echoed
 	kept := q.counter == r.latest.counter() && (q.counter.Up > 0 || h != unmeasured && q.counter.Down > 0) // another's downloaded may be its disk's
 	r.keeps = r.keeps || resumes && doubted && kept
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {

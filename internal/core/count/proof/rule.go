@@ -7,18 +7,13 @@ func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 	q.awaited = heard.readAfterMs != 0
 	heard.readAfterMs = max(heard.readAfterMs, q.rekeyedMs, q.resumedMs)
 	sure = r.prove(q, heard.readAfterMs)
-	if heard.late {
-		prompt = sure
-		prompt.fell = r.prove(q, q.settledMs).fell // two machines at one endpoint show themselves so
-		return sure, prompt
-	}
-	q.awaited, q.resumedMs = true, max(q.resumedMs, q.orderlyMs)
+	q.awaited = true
 	if r.followsItsStart(q) {
 		awaited := *q
 		awaited.opened, awaited.goesOn = true, true
 		q = &awaited
 	}
-	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs, q.resumedMs, r.ids.readAfterMs(q)))
+	return sure, r.prove(q, max(heard.readAfterMs, q.settledMs, r.ids.readAfterMs(q)))
 }
 
 // prove returns q's fact, given that its counters were read after a time. Its total is the highest of
@@ -30,7 +25,7 @@ func (r *Record) prove(q *request, readAfterMs int64) fact {
 		q = &apart
 	}
 	f := q.fact
-	f.resets = (q.habit == unmeasured || q.strict && q.habit == plain) && r.seenToReset(q, readAfterMs)
+	f.resets = q.habit == unmeasured && r.seenToReset(q, readAfterMs)
 	if q.echoed {
 		readAfterMs = max(readAfterMs, q.echo.atMs)
 		f.total = f.total.higher(q.follow(&q.echo, f.resets))
@@ -122,7 +117,7 @@ func (r *Record) inEitherOrder(q *request, f *fact) (total Pair) {
 		if p.atMs < q.echo.atMs || !q.shares(p) || q.stranger && p.line != q.line {
 			continue
 		}
-		other := request{fact: *p, habit: q.habit, strict: q.strict, skipsStart: q.skipsStart, restart: q.restart, rekeyedMs: q.rekeyedMs, forgets: q.forgets, keeps: q.keeps}
+		other := request{fact: *p, habit: q.habit, forgets: q.forgets, keeps: q.keeps}
 		if p.completed {
 			other.event = model.EventCompleted
 		}
@@ -172,19 +167,6 @@ func (q *request) follow(p *fact, resets bool) Pair {
 	return zero.plus(q.counter)
 }
 
-// showsResume is resumes for a client with one counter. Blocks under way still move in a pause, and a script may
-// keep its totals under a measured client's name, so it takes a start.
-func (q *request) showsResume(p *fact, resets bool) bool {
-	started := min(p.atMs, q.atMs) < q.restart.atMs
-	if q.stopped {
-		there := q.url == q.restart.url || p.url == q.restart.url && p.atMs > q.atMs || q.rekeyedMs != 0
-		// libtorrent sends one stopped from all its addresses at once, so different ones are two machines'.
-		beside := q.url == p.url && q.endpoint != p.endpoint
-		return (started && there || beside) && q.habit == plain && !q.forgets && q.counter.Up != p.counter.Up
-	}
-	return resets || q.habit == plain && (started || q.skipsStart || q.event == model.EventStarted)
-}
-
 // resumes reports whether q's counter has been reset since p, which is a stopped.
 func (q *request) resumes(p *fact, resets bool) bool {
 	if q.keeps {
@@ -192,9 +174,6 @@ func (q *request) resumes(p *fact, resets bool) bool {
 	}
 	if p.atMs == q.resumedMs-1 {
 		return true
-	}
-	if q.habit != tiered && q.strict {
-		return q.showsResume(p, resets)
 	}
 	if q.habit != tiered {
 		// Nothing moves in a pause, so a further stopped has the same counters.

@@ -85,7 +85,7 @@ func (s *runs) apart(p *run, v sighting) bool {
 		return p.atMs < v.readAfterMs && v.counter.Up < p.counter.Up
 	case v.counter.Up == p.counter.Up:
 		return false
-	case v.rests(), v.strict && v.showsResume(&fact{atMs: p.atMs, counter: p.counter, url: p.url, endpoint: p.endpoint}, false), p.overMs != 0 && p.overMs < v.readAfterMs:
+	case v.rests(), p.overMs != 0 && p.overMs < v.readAfterMs:
 		return true
 	}
 	// Another client may send one run's stopped with fresh counters, as a retry or to its next URL.
@@ -194,7 +194,7 @@ func (s *runs) noteSequel(p *run, v sighting) {
 }
 
 // rests reports whether q's client is known to move nothing in a pause. aria2 sends its tiers their stoppeds in turn.
-func (q *request) rests() bool { return q.habit == plain && !q.forgets && !q.strict }
+func (q *request) rests() bool { return q.habit == plain && !q.forgets }
 
 // stoppedAt reports whether the last run has stopped at an endpoint.
 func (s *runs) stoppedAt(endpoint uint16) bool {

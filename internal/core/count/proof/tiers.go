@@ -20,10 +20,6 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		r.stoppedMs = q.atMs
 	}
 	if q.echoed {
-		refusal, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.refused })
-		if opener, _ := r.lastOf(q.opens); q.strict && q.drawsIDs && q.runs() && opener != nil && refusal == nil && !r.ends.hasStopped(q.id) {
-			q.opened = true // some tracker has answered its tier since the pause
-		}
 		// A started does not date its pause, since the stopped that it echoes may have waited in the queue.
 		if pausedMs := q.echo.atMs - patienceMs; q.pauses() && pausedMs > r.pausedMs {
 			r.pausedMs, r.stoppedMs = pausedMs, q.atMs
@@ -46,7 +42,7 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	if opener, _ := r.lastOf(q.opens); opener != nil && refusal == nil && q.runs() {
 		q.opened = true
 	}
-	allHeard := r.unheardMs == 0 && !q.hidden && !q.strict
+	allHeard := r.unheardMs == 0 && !q.hidden
 	switch {
 	case atURL != nil && (r.named || oneTier):
 		q.line, q.guessed = atURL.line, !r.named
@@ -145,7 +141,7 @@ func (r *Record) leastOfTiers(q *request, readAfterMs int64) Pair {
 	if r.stoppedMs >= readAfterMs || !q.runs() {
 		sinceMs = 0
 	}
-	if q.runs() && q.strict || !q.runs() && !q.namesakes || r.unheardMs != 0 && r.unheardMs >= sinceMs {
+	if !q.runs() && !q.namesakes || r.unheardMs != 0 && r.unheardMs >= sinceMs {
 		return Pair{}
 	}
 	opener, _ := r.lastOf(q.opens)

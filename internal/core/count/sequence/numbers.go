@@ -121,36 +121,7 @@ func (n *Numbers) Observe(s Step, nowMs, waitMs int64) Rise {
 	} else if nowMs-n.highestAtMs > waitMs {
 		n.lapsed, n.highest, n.highestAtMs = n.highest, n.Last(), nowMs
 	}
-	return n.count(runs)
-}
-
-// Waiting returns what will count if no missing number comes.
-func (n *Numbers) Waiting() (uploaded, downloaded int64) {
-	if len(n.gaps.steps) == 0 || n.lapsed >= n.Last() {
-		return 0, 0
-	}
-	lapsed := *n
-	lapsed.lapsed = n.Last()
-	rise := lapsed.count(0)
-	return rise.Uploaded, rise.Downloaded
-}
-
-// Lapse ends the wait for the numbers that were missing before a time. The peer was last heard at heardMs.
-func (n *Numbers) Lapse(beforeMs, heardMs int64) Rise {
-	runs := n.tally().Runs
-	switch {
-	case len(n.gaps.steps) == 0:
-	case heardMs < beforeMs:
-		n.lapsed, n.highest = n.Last(), n.Last()
-	case n.highestAtMs < beforeMs:
-		n.lapsed, n.highest, n.highestAtMs = n.highest, n.Last(), heardMs
-	}
-	return n.count(runs)
-}
-
-// count returns what has arrived and not been counted. runs is the tally's from before.
-func (n *Numbers) count(runs uint8) Rise {
-	g, t := &n.gaps, n.tally()
+	t := n.tally()
 	rise := Rise{max(0, t.sumUp-g.countedUp), max(0, t.sumDown-g.countedDown), t.Runs != runs}
 	g.countedUp, g.countedDown = g.countedUp+rise.Uploaded, g.countedDown+rise.Downloaded
 	return rise

@@ -6,9 +6,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// orderly returns how many of the first requests have come from one endpoint, without a chain of
+const openingMs = 125_000
+
+// opening returns how many of the first requests have come quickly, from one endpoint, without
 // tracker ids, and in the order of a client that resets.
-func (h *History) orderly() int {
+func (h *History) opening() int {
 	first, last := &h.Requests[0], Request{Event: model.EventStopped}
 	for i, q := range h.Requests {
 		starts := q.Event == model.EventStarted && q.Uploaded == 0
@@ -17,9 +19,9 @@ func (h *History) orderly() int {
 			follows = starts
 		}
 		retried := i > 0 && q.Uploaded == last.Uploaded && (q.Event == model.EventStopped) == (last.Event == model.EventStopped)
-		near := q.Endpoint == first.Endpoint && q.URL == first.URL
-		chained := q.Echoes >= 0 && (h.measured() || h.Requests[q.Echoes].Echoes >= 0)
-		if !near || chained || !follows && !retried {
+		near := q.AtMs-first.AtMs <= openingMs && q.Endpoint == first.Endpoint
+		apart := q.Echoes >= 0 || h.tiered() && q.URL != first.URL
+		if !near || apart || !follows && !retried {
 			return i
 		}
 		last = q
@@ -27,10 +29,10 @@ func (h *History) orderly() int {
 	return len(h.Requests)
 }
 
-// keepsPauses is the first sentence of the axiom Resume: those requests were read in the order of their arrival.
-func (h *History) keepsPauses(w World, r Reading) bool {
-	size := h.orderly()
-	if h.Real || h.tiered() || r.Request >= size {
+// keepsOpening is the axiom Opening: those requests were read in the order of their arrival, from one counter.
+func (h *History) keepsOpening(w World, r Reading) bool {
+	size := h.opening()
+	if h.Real || r.Request >= size {
 		return true
 	}
 	return !slices.ContainsFunc(w, func(p Reading) bool { return p.Request < size && (p.Request > r.Request || p.Tier != r.Tier) })
