@@ -12,6 +12,75 @@ func (l Level) Follows(rule Rule) bool { return l >= Level(rule) }
 
 // The rules of level 5.
 const (
+	// SeedingOutlastsSplits reads a torrent's seeding time from every shard that has held it.
+	SeedingOutlastsSplits = Rule(Level5)
+
+	// EndedRecordsCountOnce has the child of a split leave the ended records that it inherits out of its statistics.
+	EndedRecordsCountOnce = Rule(Level5)
+
+	// LateImportsLowerNothing keeps an import that a later one has overtaken from lowering a peer's base.
+	LateImportsLowerNothing = Rule(Level5)
+
+	// TailsOutlastRestarts lets a restarted node fetch from the others the entries that a continuous backup may lack.
+	TailsOutlastRestarts = Rule(Level5)
+
+	// LagByPlace lets a follower name its place, so that each has a metric.
+	LagByPlace = Rule(Level5)
+
+	// UndoBeginsATurn gives a hybrid's first hash a new turn when an undo brings it back.
+	UndoBeginsATurn = Rule(Level5)
+
+	// Incarnations has the nodes remember each other's latest incarnation, and ignore an earlier one.
+	Incarnations = Rule(Level5)
+
+	// DoubtfulAnswers has a replica say in its answer to a rebooted one whether it may be an older copy too.
+	DoubtfulAnswers = Rule(Level5)
+
+	// Introductions has a greeting name the removed nodes, for a node that has no roster.
+	Introductions = Rule(Level5)
+
+	// ChargesByStaff charges a hidden download only on staff's fenced order, and counts each of its pieces once.
+	ChargesByStaff = Rule(Level5)
+
+	// DoubtfulJoins gives no guilty verdict where a join that passed for a retry may have been a silent stay's.
+	DoubtfulJoins = Rule(Level5)
+
+	// NamedReleases applies late backing to the very bytes that it backs, even if the allowance or a pardon has paid them.
+	NamedReleases = Rule(Level5)
+
+	// OwnFaults holds nothing against a member that the tracker or its witnesses have caused.
+	OwnFaults = Rule(Level5)
+
+	// NewPasskeys lets credit go on as soon as a passkey is replaced, and not at the next trial.
+	NewPasskeys = Rule(Level5)
+
+	// PricedAdditions records when a member or a torrent was added with multipliers, so that those can be repriced.
+	PricedAdditions = Rule(Level5)
+
+	// RotatedTokens has the directory admit the operator's token that a rotation made, also from a node with a new disk.
+	RotatedTokens = Rule(Level5)
+
+	// SettledLists charges a member for every fresh peer list, and keeps its short list from moving with what it asks.
+	SettledLists = Rule(Level5)
+
+	// OwnRowsFirst counts an imported Transmission from the row of its peer id, or else from the highest that may be its own.
+	OwnRowsFirst = Rule(Level5)
+
+	// RowsStayAtHome makes the first request from another address than an imported row's a base of its own.
+	RowsStayAtHome = Rule(Level5)
+
+	// LoadsStartAfresh drops the peers of earlier imports when a site begins to load.
+	LoadsStartAfresh = Rule(Level5)
+
+	// ImportsInOrder refuses the rest of an import whose rows a later write has changed.
+	ImportsInOrder = Rule(Level5)
+
+	// SurplusByServedTime keeps a salvage's surplus until the torrent shards have dropped the counters behind it.
+	SurplusByServedTime = Rule(Level5)
+
+	// NoSeedingThroughLostStops keeps a seeder that starts after a long outage from earning that time.
+	NoSeedingThroughLostStops = Rule(Level5)
+
 	// FencedWriters refuses the writes that name an earlier writer.
 	FencedWriters = Rule(Level5)
 )
