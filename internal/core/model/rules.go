@@ -81,6 +81,9 @@ const (
 	// NoSeedingThroughLostStops keeps a seeder that starts after a long outage from earning that time.
 	NoSeedingThroughLostStops = Rule(Level5)
 
+	// ShownResets takes a counter that has fallen for a late request, until its client has shown a reset.
+	ShownResets = Rule(Level5)
+
 	// FencedWriters refuses the writes that name an earlier writer.
 	FencedWriters = Rule(Level5)
 )

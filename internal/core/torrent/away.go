@@ -13,8 +13,8 @@ import (
 // The counter leaves out an imported client's requests from elsewhere while it may still be at home. If it has
 // moved and then ends, no later request makes up for them. So the highest waits in the account, and counts in a sweep.
 //
-// The row is the base of the first endpoint that goes on from it. What takes over from that one may be a second
-// machine or a replay, whose past the other tracker has paid, so its first request is a base of its own.
+// Another endpoint than the row's may be a second machine or a replay, whose past the other tracker has paid, so its
+// first request is a base of its own. Below feature level 5, the row is the base of the first endpoint that goes on from it.
 
 // awayRequest is such a request. The zero value is none.
 type awayRequest struct {

@@ -101,8 +101,9 @@ func (r *Record) Code(c *codec.Coder) {
 		r.ends.code(c, r.currentMs, r.paid)
 	}
 	if sees {
-		opens, dated := r.opening.sinceMs != 0, r.ids.heard != 0
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated)
+		opens, dated, started := r.opening.sinceMs != 0, r.ids.heard != 0, r.startedMs != 0
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated, &started, &r.notesStarts)
+		codeTime(c, &r.startedMs, started, r.currentMs)
 		if dated {
 			r.ids.code(c, r.currentMs)
 		}

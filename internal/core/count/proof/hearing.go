@@ -35,6 +35,10 @@ type hearing struct {
 	ended Pair
 	// doubled says that one run has started twice at one name and endpoint, so two URLs may have that name.
 	doubled bool
+	// startedMs is when the last request after the first arrived that can begin a run, or zero.
+	startedMs int64
+	// notesStarts is false while a start since the latest announce may have come under an earlier feature level.
+	notesStarts bool
 }
 
 const (
@@ -100,7 +104,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	ticketless := !h.redirects || r.ignores
 	// A start that follows a measured client's stopped may be a copy, but whatever comes next is of a new run too.
 	resumes := q.habit != unmeasured && q.event == model.EventStarted && r.latest.Stopped && atHome
-	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) {
+	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) && !r.isLate(q, at) {
 		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}

@@ -149,6 +149,9 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
 	}
+	if !first && a.Seq == 0 {
+		r.noteStart(&q, at)
+	}
 	before, withheld := r.paid, r.withheld()
 	out := Outcome{SinceMs: r.currentMs, ReadAfterMs: q.echo.atMs}
 	switch ticket, returned := r.ticketOf(a, &q); {
@@ -179,6 +182,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	}
 	if out.Age == Newest {
 		r.noteNewest(&q, at.NowMs, out.Pending.none())
+		r.notesStarts = !r.echoes && at.Policy.Follows(model.ShownResets)
 	}
 	if a.Seq == 0 && r.numbers != nil {
 		r.numbers = numbersAfter(r.numbers.Last(), &r.latest) // the count has moved without them
