@@ -28,6 +28,9 @@ func ReceiptOf(b []byte) (r Receipt) {
 	return r
 }
 
+// ForeignReceipt stands for a tracker id that another tracker has issued. It proves nothing, but is not none.
+var ForeignReceipt = ReceiptOf([]byte{0})
+
 // Bytes points into r.
 func (r *Receipt) Bytes() []byte { return r.bytes[:r.size] }
 

@@ -81,13 +81,13 @@ func TestKnownBugALateRequestAroundAStartCountsTooMuch(t *testing.T) {
 }
 
 // Blocks that were under way still move, and the backup URL gets a second stopped.
-func TestKnownBugAGracefulPauseCountsARunTwice(t *testing.T) {
-	expectExcess(t, usualIntervalMs, 700<<20, 1340<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))
+func TestAGracefulPauseCountsARunOnce(t *testing.T) {
+	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))
 }
 
-// aria2 returns from the torrent's other tracker without this one's id.
-func TestKnownBugAria2BesideASecondTrackerCountsARunTwice(t *testing.T) {
+// aria2 returns from the torrent's other tracker with that one's id.
+func TestAria2BesideASecondTrackerCountsARunOnce(t *testing.T) {
 	requests := stepsOf(t, "A2-1-36-", "0 a started 0, 1800 a - 800, 5400 a - 900")
-	requests[2].line = 0
-	expectExcess(t, usualIntervalMs, 900<<20, 1700<<20, requests)
+	requests[2].line, requests[2].Echo = 0, model.ForeignReceipt
+	requireCount(t, 900<<20, requests)
 }

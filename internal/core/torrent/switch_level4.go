@@ -129,7 +129,8 @@ func (s *Shard) placeAtLevel3(who *sender, k *account, a *model.Announce) (seen 
 		k.level3 = nil
 		return false, 0
 	}
-	if !a.Echo.Empty() || a.Seq != 0 {
+	foreign := a.Echo == model.ForeignReceipt && s.policy.Follows(model.ShownResets)
+	if !a.Echo.Empty() && !foreign || a.Seq != 0 {
 		return false, 0
 	}
 	if len(k.level3) > 0 {

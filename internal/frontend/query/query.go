@@ -134,6 +134,9 @@ func Announce(raw []byte, from netip.Addr, a *model.Announce) (compact bool, err
 	a.Event = model.ParseEvent(event)
 	if trackerID, _ := unescape(&buf, v[fieldTrackerID]); len(trackerID) > 0 {
 		a.TrackerID, a.Echo = model.ParseTrackerID(trackerID), model.ParseReceipt(trackerID)
+		if a.TrackerID.Chain == 0 && a.Echo.Empty() {
+			a.Echo = model.ForeignReceipt
+		}
 	}
 	a.Ticket = v.receipt(fieldTicket)
 	a.NumWant = uint16(min(decimalOr(v[fieldNumWant], NumWantDefault), model.NumWantMax))

@@ -142,7 +142,7 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if at.Scratch == nil {
 		at.Scratch = new(Scratch)
 	}
-	q, first := r.newRequest(a, at.NowMs), !r.Begun()
+	q, first := r.newRequest(a, at), !r.Begun()
 	if first {
 		r.begin(a, &q)
 	}

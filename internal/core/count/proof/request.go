@@ -72,6 +72,8 @@ type request struct {
 	echoed bool
 	// stranger says that no fact is from its endpoint.
 	stranger bool
+	// mayFailOver says that it is a stopped which soon follows one at another URL. Blocks that were under way may have moved in between.
+	mayFailOver bool
 	// aria2 forgets its tracker id at a pause, and only then.
 	forgets, forgot        bool
 	united, crowded, keeps bool // its record's
@@ -80,7 +82,8 @@ type request struct {
 	drawsIDs  bool // at each resume, as Transmission did before version 4
 }
 
-func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
+func (r *Record) newRequest(a *model.Announce, at Arrival) request {
+	nowMs := at.NowMs
 	h, waitsMs := habitOf(&a.PeerID)
 	echo, echoed := r.echoOf(a, nowMs)
 	r.stampMs = max(nowMs, r.stampMs+1, echo.atMs+1)
@@ -91,6 +94,10 @@ func (r *Record) newRequest(a *model.Announce, nowMs int64) request {
 	q.total = q.counter
 	q.forgets = string(a.PeerID[:3]) == "A2-"
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
+	last, _ := r.lastOf(func(p *fact) bool { return p.endpoint != 0 })
+	if q.stopped && last != nil && last.stopped && at.Policy.Follows(model.ShownResets) {
+		q.mayFailOver = last.url != q.url && q.atMs-last.atMs <= waitsMs && q.counter.covers(last.counter)
+	}
 	if q.forgot && r.echoes {
 		q.settledMs = q.atMs // it gives up a request before it sends the next
 	}

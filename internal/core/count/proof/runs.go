@@ -194,7 +194,7 @@ func (s *runs) noteSequel(p *run, v sighting) {
 }
 
 // rests reports whether q's client is known to move nothing in a pause. aria2 sends its tiers their stoppeds in turn.
-func (q *request) rests() bool { return q.habit == plain && !q.forgets }
+func (q *request) rests() bool { return q.habit == plain && !q.forgets && !q.mayFailOver }
 
 // stoppedAt reports whether the last run has stopped at an endpoint.
 func (s *runs) stoppedAt(endpoint uint16) bool {
