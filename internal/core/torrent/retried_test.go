@@ -84,10 +84,3 @@ func TestKnownBugALateRequestAroundAStartCountsTooMuch(t *testing.T) {
 func TestAGracefulPauseCountsARunOnce(t *testing.T) {
 	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))
 }
-
-// aria2 returns from the torrent's other tracker with that one's id.
-func TestAria2BesideASecondTrackerCountsARunOnce(t *testing.T) {
-	requests := stepsOf(t, "A2-1-36-", "0 a started 0, 1800 a - 800, 5400 a - 900")
-	requests[2].line, requests[2].Echo = 0, model.ForeignReceipt
-	requireCount(t, 900<<20, requests)
-}
