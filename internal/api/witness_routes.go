@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 
@@ -101,6 +102,9 @@ func (c call) recordInShard(shard fsm.Group, events torrent.WitnessEvents) error
 	}
 	unassignedJoin := slices.ContainsFunc(events, func(e model.WitnessEvent) bool { return e.Join != nil && e.Join.Assignment == 0 })
 	if policy := c.Directory.Policy(); unassignedJoin && policy.Follows(model.GapsByLoggedTime) {
+		if policy.Follows(model.DoubtfulJoins) {
+			return torrent.WitnessOnce(c.Cluster, shard, rand.Uint64()|1, events, c.awaited)
+		}
 		return torrent.WitnessWhileAwaited(c.Cluster, shard, events, c.awaited)
 	}
 	var caller fsm.Caller = c.Cluster

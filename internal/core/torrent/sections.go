@@ -7,6 +7,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 1, Empty: len(s.deferred) == 0, Code: s.deferred.Code},
 		codec.Section{Number: 2, Empty: s.switchedAtMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.switchedAtMs) }},
+		codec.Section{Number: 3, Empty: len(s.liveRequests) == 0, Code: s.liveRequests.Code},
 		codec.Section{Number: 12, Empty: s.canaryFleet.Empty(), Code: s.canaryFleet.Code},
 		codec.Section{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
 		codec.Section{Number: 26, Empty: s.undivided.shards == 0, Code: s.codeSplit},

@@ -84,6 +84,8 @@ type Shard struct {
 
 	// parentsAnnounces is the part of announces from before the shard was split off.
 	announces, parentsAnnounces int64
+	// liveRequests has the latest of WitnessOnce.
+	liveRequests fsm.RecentIDs
 	// switchedAtMs is when the shard reached feature level 4, or zero if it began there.
 	switchedAtMs int64
 	doubts       []doubt // oldest first, at feature level 3

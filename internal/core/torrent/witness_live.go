@@ -13,12 +13,17 @@ type liveEvents struct {
 	// checked is set once the node has looked for its sender. If that was still there, awaitedAtMs is a logged time before it looked.
 	checked     bool
 	awaitedAtMs int64
+	// request, from feature level 5, is the same in each copy that a node sends when the leader changes.
+	request uint64
 }
 
 func (l *liveEvents) Code(c *codec.Coder) {
 	l.events.Code(c)
 	codec.Bool(c, &l.checked)
 	codec.Int(c, &l.awaitedAtMs)
+	if codec.Tail(c, l.request != 0) {
+		codec.Uint(c, &l.request)
+	}
 }
 
 // senderCheck asks the node to look for its sender. Nothing was recorded, unless atMs is zero.
@@ -27,8 +32,14 @@ type senderCheck struct{ atMs int64 }
 func (k *senderCheck) Code(c *codec.Coder) { codec.Int(c, &k.atMs) }
 
 var witnessLive = fsm.Command(32, func(s *Shard, _ fsm.Stamp, live *liveEvents) (senderCheck, error) {
+	if s.liveRequests.Has(live.request) {
+		return senderCheck{}, s.recordLiveEvents(live.events, 0) // the witness has not joined again
+	}
 	if !live.checked && s.hasEqualJoin(live.events) {
 		return senderCheck{s.clock.NowMs}, nil
+	}
+	if live.request != 0 && s.policy.Follows(model.DoubtfulJoins) {
+		s.liveRequests.Add(live.request)
 	}
 	awaitedAtMs := s.clock.NowMs
 	if live.checked {
@@ -51,7 +62,12 @@ func (s *Shard) hasEqualJoin(events WitnessEvents) bool {
 // A join that equals an earlier one can open a stay only if awaited, which is called after the shard has seen that join,
 // reports that the sender still waits for the answer.
 func WitnessWhileAwaited(caller fsm.Caller, shard fsm.Group, events WitnessEvents, awaited func() bool) error {
-	live := liveEvents{events: events}
+	return WitnessOnce(caller, shard, 0, events, awaited)
+}
+
+// WitnessOnce is WitnessWhileAwaited from feature level 5. By the request's random id, a shard tells the node's own repeat from the witness's.
+func WitnessOnce(caller fsm.Caller, shard fsm.Group, request uint64, events WitnessEvents, awaited func() bool) error {
+	live := liveEvents{events: events, request: request}
 	check, err := witnessLive.Call(caller, shard, &live)
 	if err != nil || check.atMs == 0 {
 		return err

@@ -1,0 +1,14 @@
+# What the fixes of level 5 cost
+
+The fifth release and 40ace650 took turns three times on a separate machine with 32 cores. No total was wrong.
+
+    benchmarks/run.sh cluster --rate 60000 --warm-up 50s --duration 15s
+
+| | fcb8111c | 40ace650 |
+| --- | --- | --- |
+| p99, ms | 242, 151, 297 | 65, 298, 173 |
+| Told to try again, of 900,000 | 392, 0, 4,690 | 0, 2,692, 0 |
+| CPU for each announce, µs | 140, 140, 137 | 124, 134, 125 |
+| Memory, MiB | 2,007, 1,900, 2,195 | 1,975, 2,159, 2,072 |
+
+No cost shows. The host was more contended in the release's runs, so the lower CPU is no gain that we can claim.
