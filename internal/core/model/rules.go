@@ -84,6 +84,15 @@ const (
 	// ShownResets takes a counter that has fallen for a late request, until its client has shown a reset.
 	ShownResets = Rule(Level5)
 
+	// WaitsEnd counts the bytes behind a missing seq when their wait is over, at the terms of the announce that reported them.
+	WaitsEnd = Rule(Level5)
+
+	// TermsOfFirstReport prices a byte as of the request that first reported it, and keeps a spent token to its own download.
+	TermsOfFirstReport = Rule(Level5)
+
+	// PresenceApart decides apart from the bytes which announce tells of its client's present.
+	PresenceApart = Rule(Level5)
+
 	// FencedWriters refuses the writes that name an earlier writer.
 	FencedWriters = Rule(Level5)
 )

@@ -45,18 +45,6 @@ func fromALog(all []request) {
 	}
 }
 
-func TestKnownBugAnAnnounceBehindAMissingSeqIsNeverCounted(t *testing.T) {
-	r := newRig(t, usualIntervalMs)
-	requests := numbered(said{0, 1, start, 0, 0, 0}, said{1, 1, periodic, 100, 0, 0}, said{2, 1, periodic, 30, 0, 0})
-	requests[2].Seq = 5
-	got := r.play(requests, -1)
-	for range 20 {
-		r.pass(usualIntervalMs)
-		r.finalize()
-	}
-	expectWrong(t, "upload", got.plus(r.totals()).uploaded, 130, 100)
-}
-
 // The stopped of a verify bears the next peer id.
 func TestKnownBugATransmissionThatIsAddedAgainAndVerifiedLosesARun(t *testing.T) {
 	expectLoss(t, 200, 100, after(echoed(third, said{0, 1, start, 0, 0, 0}, said{15, 1, stop, 100, 0, 0},
@@ -142,10 +130,8 @@ func TestKnownBugALateCopyMakesAChargedDownloadFree(t *testing.T) {
 // The resume's started is lost, and its 100 bytes are first reported under a freeleech.
 func TestKnownBugBytesThatWaitToBeCountedTakeLaterTerms(t *testing.T) {
 	first, free, last := said{0, 1, start, 0, 0, 800}, said{4, 1, periodic, 1, 100, 400}, said{6, 1, stop, 1, 100, 400}
-	withSeq := numbered(first, said{1, 1, periodic, 3, 300, 500}, free, last)
-	withSeq[2].Seq, withSeq[3].Seq = 5, 6
 	deaf := requestsOf("-qB4520-", first, said{1, 1, periodic, 2, 200, 600}, said{2, 1, stop, 3, 300, 500}, free, last)
-	for name, requests := range map[string][]request{"with seq": withSeq, "without tracker ids": deaf} {
+	for name, requests := range map[string][]request{"without tracker ids": deaf} {
 		r := newRig(t, usualIntervalMs)
 		requests[len(requests)-2].Terms.DownPercent = 0
 		for _, q := range requests {

@@ -12,6 +12,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 25, Empty: len(s.pastStorms) == 0, Code: s.pastStorms.Code},
 		codec.Section{Number: 26, Empty: s.undivided.shards == 0, Code: s.codeSplit},
 		codec.Section{Number: 27, Empty: len(s.slotCensus) == 0, Code: s.slotCensus.Code},
+		codec.Section{Number: 31, Empty: len(s.waits) == 0, Code: s.waits.Code},
 	)
 }
 

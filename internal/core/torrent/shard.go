@@ -65,6 +65,7 @@ type Shard struct {
 	imports       fsm.Fence
 	fences        map[subject]fence
 	spentTokens   spentTokens
+	waits         waits
 
 	// Download slots.
 	reservations []reservation // oldest first

@@ -90,7 +90,7 @@ func (s *Shard) keepOwn() {
 	s.judged = keptItems(s.judged, func(j judgment) bool { return s.owns(j.hash) })
 	s.dormant, s.pastStorms = keptKeys(s.dormant, s.owns), keptKeys(s.pastStorms, s.owns)
 	s.spentTokens, s.deferred = keptKeys(s.spentTokens, ownsSubject), keptKeys(s.deferred, ownsSubject)
-	s.backedUpPercents = keptKeys(s.backedUpPercents, ownsSubject)
+	s.backedUpPercents, s.waits = keptKeys(s.backedUpPercents, ownsSubject), keptKeys(s.waits, ownsSubject)
 
 	// Readers' cursors count tombstones, so each keeps its place.
 	s.tombstones.kept = slices.Clone(s.tombstones.kept)

@@ -35,6 +35,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.traffic.fade(s.clock.NowMs, &s.policy)
 	level3{s}.settleDoubts(request.Served)
 	s.canaryFleet.Expire(s.moment())
+	s.endWaits(request.Served)
 	s.sweep(request.Served)
 	if s.policy.Follows(model.ServedTime) {
 		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)
@@ -47,7 +48,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: s.sweepQueue.at(stageSealed).Len() > 0, Outbox: s.outbox.Items() > 0,
 		Open: s.sweepQueue.pending(), SpentTokens: s.spentTokens.expire(&s.frame), DeferredCharges: len(s.deferred) > 0,
 	}
-	if trying {
+	if trying || len(s.waits) > 0 {
 		work.Open++
 	}
 	for _, sw := range s.watched {

@@ -63,6 +63,7 @@ type hearsay struct {
 	// readAfterMs is a time after which it was read by the axiom of the grace, or zero.
 	readAfterMs int64
 	novel       bool // it is no copy
+	again       bool // a request like it has been seen
 	paced       bool // it repeats the last at the client's pace
 	foreign     bool // it looks like a copy, and is left out
 	overtaken   bool // a later tracker id of its line has come back
@@ -81,6 +82,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 		return h
 	}
 	h.novel, h.paced = r.see(a, q.atMs, at)
+	h.again = !h.novel || at.Seen
 	if excused := h.novel && r.mayHaveMissedAResume(at); r.strays(q) && !excused {
 		return hearsay{foreign: true}
 	}

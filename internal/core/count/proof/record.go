@@ -133,6 +133,12 @@ type Outcome struct {
 	Returned bool
 	// Away says that it has been left out, since its imported client may still be elsewhere.
 	Away bool
+	// Copy says that it may repeat an earlier request, and Overtaken that a later tracker id than its own has come back.
+	Copy, Overtaken bool
+	// Foreign says that it comes from another endpoint than its client's, and may be a replay.
+	Foreign bool
+	// MayAsk says that its client can be redirected.
+	MayAsk bool
 	// Forgotten says that its seq is too old to tell whether it was counted. It must be refused.
 	Forgotten bool
 }
@@ -245,6 +251,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		q.rekeyedMs = max(q.rekeyedMs, at.AfterMs)
 	}
 	heard := r.hear(a, q, at)
+	out.Copy, out.Overtaken, out.Foreign, out.MayAsk = heard.again, heard.overtaken, heard.foreign, heard.redirects
 	r.noteSecondStart(a, q, heard)
 	if q.habit == tiered && !heard.foreign {
 		r.placeInTier(q, heard.novel)

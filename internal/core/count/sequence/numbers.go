@@ -121,7 +121,35 @@ func (n *Numbers) Observe(s Step, nowMs, waitMs int64) Rise {
 	} else if nowMs-n.highestAtMs > waitMs {
 		n.lapsed, n.highest, n.highestAtMs = n.highest, n.Last(), nowMs
 	}
-	t := n.tally()
+	return n.count(runs)
+}
+
+// Waiting returns what will count if no missing number comes.
+func (n *Numbers) Waiting() Rise {
+	if len(n.gaps.steps) == 0 || n.lapsed >= n.Last() {
+		return Rise{}
+	}
+	lapsed := *n
+	lapsed.lapsed = n.Last()
+	return lapsed.count(n.tally().Runs)
+}
+
+// Lapse ends the wait for the numbers that were missing before a time. The peer was last heard at heardMs.
+func (n *Numbers) Lapse(beforeMs, heardMs int64) Rise {
+	runs := n.tally().Runs
+	switch {
+	case len(n.gaps.steps) == 0:
+	case heardMs < beforeMs:
+		n.lapsed, n.highest = n.Last(), n.Last()
+	case n.highestAtMs < beforeMs:
+		n.lapsed, n.highest, n.highestAtMs = n.highest, n.Last(), heardMs
+	}
+	return n.count(runs)
+}
+
+// count takes what has arrived and has not been counted. runs is the tally's from before.
+func (n *Numbers) count(runs uint8) Rise {
+	g, t := &n.gaps, n.tally()
 	rise := Rise{max(0, t.sumUp-g.countedUp), max(0, t.sumDown-g.countedDown), t.Runs != runs}
 	g.countedUp, g.countedDown = g.countedUp+rise.Uploaded, g.countedDown+rise.Downloaded
 	return rise

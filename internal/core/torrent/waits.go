@@ -1,0 +1,82 @@
+package torrent
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Bytes behind a missing seq wait for it. Their client may never be heard again, so a tick ends that wait.
+
+// waits has the members and torrents with such bytes, and since when. Their accounts have the rest.
+type waits map[subject]int64
+
+// Code implements codec.Value.
+func (w *waits) Code(c *codec.Coder) {
+	codec.MapFunc(c, (*map[subject]int64)(w), subject.compare,
+		func(c *codec.Coder, who *subject) { who.code(c) }, func(c *codec.Coder, sinceMs *int64) { codec.Int(c, sinceMs) })
+}
+
+// waitsPerTickMax keeps a tick to a few milliseconds, and looksPerWait is how often a wait that has not ended is looked at again.
+const waitsPerTickMax, looksPerWait = 2048, 8
+
+func (s *Shard) noteWait(who subject, k *account, sinceMs int64) {
+	if k.counter.Waiting() == (proof.Pair{}) {
+		return
+	}
+	if s.waits == nil {
+		s.waits = waits{}
+	}
+	if _, noted := s.waits[who]; !noted {
+		s.waits[who] = sinceMs
+	}
+}
+
+func (s *Shard) endWaits(unbounded bool) {
+	waitMs := proof.NumberWaitMs(&s.policy)
+	beforeMs := s.clock.Ago(waitMs)
+	var due []subject
+	for who, sinceMs := range s.waits {
+		if sinceMs < beforeMs {
+			due = append(due, who)
+		}
+	}
+	if slices.SortFunc(due, subject.compare); !unbounded {
+		due = due[:min(len(due), waitsPerTickMax)]
+	}
+	var k account
+	for _, who := range due {
+		delete(s.waits, who)
+		sw := s.changing(who.hash)
+		if sw == nil {
+			continue
+		}
+		for i := sw.newestOf(who.member); i != noPeer; i = sw.peers[i].older {
+			// A frozen account's bytes count in its hybrid's other swarm.
+			if s.load(&sw.peers[i], &k); !k.turn.others && !k.heritage.present && k.terms.offerCount > 0 {
+				from := k.paid()
+				k.counter.Lapse(beforeMs)
+				s.noteWait(who, &k, s.clock.Ago(waitMs-waitMs/looksPerWait))
+				s.recordLapse(sw, sw.edit(i), &k, from)
+			}
+		}
+	}
+}
+
+// recordLapse stores k, and books what it has counted since it stood at from.
+func (s *Shard) recordLapse(sw *swarm, p *peer, k *account, from proof.Pair) {
+	to, left := k.paid(), k.latest().Left
+	b := k.terms.bill(from, to, k.terms.offers[k.terms.offerCount-1].multipliers, false)
+	if s.store(p, k); to == from {
+		return
+	}
+	sw.changedAtMs = s.clock.NowMs
+	s.book(sw, p, evidence.Claim{
+		Member: p.member, Period: model.Period{FromMs: min(p.currentAtMs(), b.fromMs), ToMs: s.clock.NowMs},
+		LeftBefore: left, LeftAfter: left, AfterReset: true, Stopped: !p.listed(),
+	}, &b)
+	s.queueUsage(sw, p, &b, false)
+}
