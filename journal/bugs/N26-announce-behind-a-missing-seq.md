@@ -6,6 +6,8 @@
 
 **Cause.** Only a further number ends the wait for a missing one, and the sweep does not.
 
-**Fix.** None. It is open.
+**Fix.** Under the rule `WaitsEnd`, a shard notes each member and torrent whose bytes wait, and the first tick after the wait counts them. The sweep alone was too slow: it visits a swarm every 165 s at best, and every 18 minutes at the usual interval. A hybrid's frozen account is left to the swarm that has taken it over.
 
-**Test.** `TestKnownBugAnAnnounceBehindAMissingSeqIsNeverCounted`.
+**Cost.** A new section in a shard's snapshot. Bytes that began to wait below level 5 have no terms on record, and still need a further request.
+
+**Test.** `TestAnAnnounceBehindAMissingSeqCountsOnceWhenItsWaitEnds`.
