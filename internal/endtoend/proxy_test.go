@@ -1,6 +1,7 @@
 package endtoend_test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -11,15 +12,44 @@ import (
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
-func TestAListedProxyThatNamesNoClientIsRefused(t *testing.T) {
-	t.Parallel()
+// behindAProxy starts a node that takes the test for its proxy.
+func behindAProxy(t *testing.T) *site {
 	dir := t.TempDir()
 	localtest.Start(t, local.Options{Dir: dir, Cluster: quick, Nodes: 1}).Stop()
 	file := filepath.Join(dir, "node-1", "node.toml")
 	text, err := os.ReadFile(file)
 	must(t, err)
 	must(t, os.WriteFile(file, []byte(strings.Replace(string(text), "trusted_proxies = []", "trusted_proxies = ['127.0.0.1']", 1)), 0o600))
-	s := newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
+	return newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
+}
+
+func TestAClientOfASilentProxyCannotChooseItsAddress(t *testing.T) {
+	t.Parallel()
+	s := behindAProxy(t)
+	s.register(3, id20(1))
+	expect := func(p peer, header string, want int) error {
+		response, body, err := s.ask(http.MethodGet, s.Nodes[0].AnnounceURL+p.target(), "", http.Header{header: {"192.0.2.1"}})
+		if response.StatusCode == 0 {
+			return err
+		}
+		if response.StatusCode != want {
+			return fmt.Errorf("member %d got %d %q, and not %d", p.member, response.StatusCode, body, want)
+		}
+		return nil
+	}
+	forger := peer{member: 3, hash: id20(1)}
+	eventually(t, func() error { return expect(forger, "X-Forwarded-For", http.StatusOK) })
+	must(t, expect(peer{member: 1, hash: id20(1)}, "Accept", http.StatusBadRequest))
+	must(t, expect(peer{member: 2, hash: id20(1)}, "Accept", http.StatusBadRequest))
+	for range 5 {
+		must(t, expect(forger, "X-Forwarded-For", http.StatusServiceUnavailable))
+	}
+	eventually(t, func() error { return expect(peer{member: 1, hash: id20(1)}, "X-Forwarded-For", http.StatusOK) })
+}
+
+func TestAListedProxyThatNamesNoClientIsRefused(t *testing.T) {
+	t.Parallel()
+	s := behindAProxy(t)
 	s.register(1, id20(1))
 	for header, want := range map[string]int{"X-Real-IP": http.StatusBadRequest, "Accept": http.StatusBadRequest, "X-Forwarded-For": http.StatusOK} {
 		eventually(t, func() error {

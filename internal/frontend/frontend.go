@@ -106,6 +106,7 @@ type Server struct {
 
 	proxyWarning rate.Sometimes
 	census       census
+	proxies      silentProxies
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

@@ -86,6 +86,7 @@ func (s *Server) serve(x *port.Exchange) {
 	if x.ProxyFault != port.NoProxyFault && err == nil && r.target.Action == query.ActionAnnounce {
 		s.reportProxyFault(x.ProxyFault, x.From)
 	}
+	distrusted := err == nil && r.target.Action != query.ActionNone && r.distrustsProxy()
 	switch {
 	case err != nil:
 		r.noteUse(false, nil)
@@ -96,6 +97,9 @@ func (s *Server) serve(x *port.Exchange) {
 	case x.ProxyFault == port.ProxySilent:
 		r.shown = errNoAddress
 		r.fail(outcomeMalformed, http.StatusBadRequest, errNoAddress.Error())
+	case distrusted:
+		s.reportProxyFault(proxyDistrusted, x.Via)
+		r.tryAgain(outcomeUnavailable)
 	case x.Arrived.Add(-x.Delay).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)
 	case s.fresh.leased(x.Arrived) && r.known():

@@ -6,8 +6,14 @@
 
 **Cause.** Three sources were believed, whichever came. A proxy passes on those that it does not set.
 
-**Fix.** `proxy_header` names the one source, and a listed proxy's request without it gets 400. A proxy that does not send the configured source still lets a client forge it, which no port can tell. But it now has every honest client refused, and so cannot go unnoticed.
+**Fix.** `proxy_header` names the one source, and a listed proxy's request without it gets 400.
 
-**Test.** `TestOnlyTheConfiguredSourceNamesTheClient` and `TestAListedProxyThatNamesNoClientIsRefused`.
+A proxy that does not send the configured source passes a forged one on, and no single request shows that. So each node keeps the latest 32 members that came through a proxy in 10 minutes, and believes nothing from it while most of them were not named.
 
-**Cost.** Sites with `X-Real-IP` or the PROXY protocol must add the setting as they upgrade each node. One port cannot serve both kinds of proxy.
+**What was rejected.** Distrusting a proxy after one nameless request would let a health check, or one member who gets the header stripped, stop the tracker. Counting requests would let a forger outvote the others. A tie counts for the proxy, so that one member cannot shut out another.
+
+**Left.** Until two members have come nameless through such a proxy to a node, a forger there is believed: a sound proxy would send the same bytes. A front-end node's link does not name its proxies, so they are judged together.
+
+**Test.** `TestOnlyTheConfiguredSourceNamesTheClient`, `TestAListedProxyThatNamesNoClientIsRefused`, `TestAClientOfASilentProxyCannotChooseItsAddress` and `TestAProxyIsJudgedByMostOfItsMembers`.
+
+**Cost.** Sites with `X-Real-IP` or the PROXY protocol must add the setting as they upgrade each node. One port cannot serve both kinds of proxy. After a proxy is mended, each node tells up to 15 members to try again.

@@ -3,6 +3,7 @@ package port
 import (
 	"errors"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,9 @@ const (
 
 // remoteRelay is the node's end of a link. unanswered never exceeds the capacity of finished, so Finish never blocks.
 type remoteRelay struct {
-	conn       net.Conn
+	conn net.Conn
+	// via stands for all of the port's proxies, since the link does not name them.
+	via        netip.Addr
 	handler    Handler
 	state      func() (NodeState, error)
 	origin     time.Time
@@ -34,6 +37,7 @@ type remoteRelay struct {
 func ServeRemote(conn net.Conn, handler Handler, state func() (NodeState, error)) error {
 	// The port forgets a request that is overdue, so it may count fewer than this end does.
 	r := &remoteRelay{conn: conn, handler: handler, state: state, origin: time.Now(), finished: make(chan *Exchange, 2*remoteRequestsMax)}
+	r.via = parseAddr([]byte(conn.RemoteAddr().String()))
 	ended, stop := make(chan error, 2), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() { ended <- r.reply(stop) })
@@ -71,6 +75,7 @@ func (r *remoteRelay) receive(c *codec.Coder) {
 		default:
 			// The way here counts toward the request's age, but not toward the waits by which this node sheds.
 			x.From, x.Arrived, x.Delay = x.From.Unmap(), now, boundDelay(x.Delay)+boundDelay(clock-arrived)
+			x.Via = r.via
 			r.handler(x)
 		}
 	}

@@ -1,0 +1,40 @@
+package frontend
+
+import (
+	"net/netip"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func TestAProxyIsJudgedByMostOfItsMembers(t *testing.T) {
+	var p silentProxies
+	now, sound, broken := time.Unix(1, 0), netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
+	expect := func(why string, proxy netip.Addr, member model.MemberID, want bool) {
+		t.Helper()
+		if got := p.distrusts(proxy, passage{member, false, now}); got != want {
+			t.Fatalf("%s: distrusted is %t", why, got)
+		}
+	}
+	for range 100 {
+		p.distrusts(sound, passage{1, true, now})
+		p.distrusts(sound, passage{0, true, now})
+		expect("one member and strangers have the header stripped", sound, 2, false)
+	}
+	for member := range model.MemberID(1000) {
+		p.distrusts(broken, passage{10 + member, true, now})
+	}
+	for range 100 {
+		expect("one member writes the header itself", broken, 3, true)
+		expect("so does a passkey that this node has yet to learn", broken, 0, true)
+	}
+	expect("another proxy", sound, 2, false)
+	for member := range model.MemberID(sampleMembers) {
+		expect("the proxy was mended", broken, 3+member, member+1 < sampleMembers/2)
+	}
+	now = now.Add(sampleLifetime + time.Second)
+	if expect("much later", broken, 3, false); p.any.Load() {
+		t.Errorf("these are still kept: %v", p.samples)
+	}
+}
