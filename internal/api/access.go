@@ -3,6 +3,7 @@ package api
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -45,6 +46,9 @@ var roles = map[string][]Scope{
 // ErrUnknownToken means that a token is missing, wrong, expired or revoked.
 var ErrUnknownToken = errors.New("the token is missing or wrong; send it as \"Authorization: Bearer TOKEN\"")
 
+// ErrUnconfirmedToken means that a node cannot learn whether a token still holds.
+var ErrUnconfirmedToken = fmt.Errorf("%w: without a majority, this node takes only the token in its token_file", fsm.ErrUnavailable)
+
 // Principal is who makes a request.
 type Principal struct {
 	// Name is as the audit log shows it, such as "staff:ada".
@@ -65,8 +69,7 @@ func (p *Principal) Can(scope Scope) bool {
 // the directory up to date, so a new token works and a revoked one fails on
 // every node at once, and operations can then read that copy.
 //
-// With offline set, a known token is accepted also without a quorum. That is for
-// the operations that are needed to repair a cluster.
+// With offline set, a known token is accepted also without a quorum. It may have been removed.
 func (s *Service) Authenticate(token directory.SecretHash, offline bool) (*Principal, error) {
 	who, err := s.findHolder(token, offline)
 	if err == nil && token == s.operator {
@@ -75,6 +78,22 @@ func (s *Service) Authenticate(token directory.SecretHash, offline bool) (*Princ
 		}
 	}
 	return who, err
+}
+
+// AuthenticateForRepair is Authenticate for what this node can answer alone. An old copy of the directory still has
+// removed tokens, so without a quorum only the node's own is accepted.
+func (s *Service) AuthenticateForRepair(token directory.SecretHash) (*Principal, error) {
+	who, err := s.Authenticate(token, token == s.operator)
+	if errors.Is(err, fsm.ErrUnavailable) {
+		return nil, ErrUnconfirmedToken
+	}
+	return who, err
+}
+
+// isScraper reports whether the local copy has a token that opens nothing but the metrics.
+func (s *Service) isScraper(token directory.SecretHash) bool {
+	who := s.holderOf(token)
+	return who != nil && slices.Equal(who.scopes, []Scope{ScopeMetrics})
 }
 
 func (s *Service) findHolder(token directory.SecretHash, offline bool) (*Principal, error) {

@@ -75,6 +75,7 @@ func TestWithoutAQuorumOnlyRepairsWork(t *testing.T) {
 	s := start(t)
 	viewer := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "ada"}, Role: "viewer"}).Token
 	admin := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "bo"}, Role: "admin"}).Token
+	scraper := call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "prometheus"}, Scopes: []string{"metrics"}}).Token
 	s.CutOff.Store(true)
 	s.wantAs(admin, "GET /debug/pprof/heap", "", 503, "token_file")
 	for _, route := range []string{"GET /v1/members/1", "GET /v1/members/3", "GET /v1/members/1/verdicts", "GET /v1/policy", "GET /readyz"} {
@@ -82,7 +83,11 @@ func TestWithoutAQuorumOnlyRepairsWork(t *testing.T) {
 	}
 	s.wantAs("perhaps-a-new-token", "GET /v1/cluster", "", 503, "")
 	s.wantAs("", "GET /healthz?probe=1", "", 200, "")
-	s.wantAs(viewer, "GET /v1/cluster", "", 200, `"can_lose_a_node":false`)
+	s.wantAs(viewer, "GET /v1/cluster", "", 503, "token_file")
+	s.wantAs(viewer, "GET /openapi.json", "", 503, "token_file")
+	s.wantAs(admin, "GET /metrics", "", 503, "token_file")
+	s.wantAs(scraper, "GET /metrics", "", 200, "")
+	s.want("GET /v1/cluster", "", 200, `"can_lose_a_node":false`)
 	s.want("GET /v1/cluster", "", 200, "lanternhold cluster vouch --config '/etc/lanternhold/node.toml'")
 	s.want("POST /v1/cluster/vouch", "", 200, "")
 	s.want("GET /v1/cluster", "", 200, `"can_lose_a_node":true`)

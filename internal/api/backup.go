@@ -75,7 +75,7 @@ var (
 				}
 				return disk.WriteRecord(w, codec.Encode(logs))
 			})), nil
-		}, offline, replies(typeBinary))
+		}, offline, checksToken, replies(typeBinary))
 
 	backupSnapshot = operation("backup.snapshot", "GET /v1/backup/snapshot", ScopeBackup, "For backup --follow: one group's state.",
 		func(c call, r *GroupRequest) (http.Handler, error) {

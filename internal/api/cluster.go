@@ -31,7 +31,7 @@ var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin,
 		}
 		c.Logger.Warn("vouched for this node's disk", "actor", c.who.Name, "in_audit_log", c.note() == nil)
 		return done(nil)
-	}, offline)
+	}, offline, checksToken)
 
 // NodeRef names a node.
 type NodeRef struct {

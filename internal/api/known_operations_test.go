@@ -13,12 +13,12 @@ import (
 )
 
 // A removal after the cut would not reach this node, so the test need not make one.
-func TestKnownBugACutOffNodeShowsARemovedTokenItsStatus(t *testing.T) {
+func TestKnownBugACutOffNodeShowsARemovedScraperItsMetrics(t *testing.T) {
 	s := start(t)
-	token := call(s, api.PutStaff, api.StaffAccount{NameRef: api.NameRef{Name: "ada"}, Role: "viewer"}).Token
+	token := call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "prometheus"}, Scopes: []string{"metrics"}}).Token
 	s.CutOff.Store(true)
-	err := s.ClientOf(t, token).JSON(t.Context(), http.MethodGet, "/v1/cluster", nil, nil)
-	knownbug.ExpectUnsized(t, err != nil, "a token that the node cannot confirm gets the error %v", err)
+	status, _ := s.send(token, "GET /metrics", "")
+	knownbug.ExpectUnsized(t, status != http.StatusOK, "a token that the node cannot confirm gets status %d", status)
 }
 
 func TestKnownBugAnEventThatAlwaysGetsA5xxBlocksItsWebhook(t *testing.T) {

@@ -35,6 +35,8 @@ type spec struct {
 	or Scope
 	// offline operations answer from this node alone, also without a quorum.
 	offline bool
+	// checksToken marks an offline operation that itself refuses a token which may have been removed.
+	checksToken bool
 	// ofRoster operations change the nodes, which must be possible at any feature level.
 	ofRoster bool
 	eager    bool
@@ -49,6 +51,8 @@ type spec struct {
 type option func(*spec)
 
 func offline(s *spec) { s.offline, s.room = true, noRoom }
+
+func checksToken(s *spec) { s.checksToken = true }
 
 func orScope(scope Scope) option {
 	return func(s *spec) { s.or, s.Access = scope, fmt.Sprintf("Needs the scope %s or %s.", s.needs, scope) }

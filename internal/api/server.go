@@ -1,7 +1,6 @@
 package api
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -130,17 +129,23 @@ func (h *handler) identify(r *http.Request, route *spec) (*Principal, error) {
 	if !given {
 		return nil, ErrUnknownToken
 	}
-	// An old copy of the directory still has removed admins, and a false vouch loses writes.
-	needsProof := route.offline && route.needs == ScopeAdmin && token != h.operator && r.Method == http.MethodGet
-	who, err := h.Authenticate(token, route.offline && !needsProof)
-	if needsProof && errors.Is(err, fsm.ErrUnavailable) {
-		return nil, fmt.Errorf("%w: without a majority, this takes the token in this node's token_file", err)
-	}
+	who, err := h.authenticateFor(route, token)
 	if err != nil {
 		return nil, err
 	}
 	apiport.Authenticated(r, string(token[:]))
 	return who, route.admit(who)
+}
+
+func (h *handler) authenticateFor(route *spec, token directory.SecretHash) (*Principal, error) {
+	switch {
+	case !route.offline:
+		return h.Authenticate(token, false)
+	// The alerts must go on through an outage.
+	case route.checksToken, route.needs == ScopeMetrics && h.isScraper(token):
+		return h.Authenticate(token, true)
+	}
+	return h.AuthenticateForRepair(token)
 }
 
 func bearerOf(r *http.Request) (token directory.SecretHash, given bool) {

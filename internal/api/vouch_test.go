@@ -14,7 +14,7 @@ func TestOnlyTheTokenInTheNodesFileVouches(t *testing.T) {
 	s.CutOff.Store(true)
 	for _, token := range []string{admin, rotated} {
 		s.wantAs(token, "POST /v1/cluster/vouch", "", 403, "token_file")
-		s.wantAs(token, "GET /v1/cluster", "", 200, `"needs_vouch":true`)
+		s.want("GET /v1/cluster", "", 200, `"needs_vouch":true`)
 	}
 	s.want("POST /v1/cluster/vouch", "", 200, "")
 }

@@ -116,7 +116,8 @@ func TestAnAppealInChromium(t *testing.T) {
 	c.visit("log", "members: pardon", click(`nav a[href="/console/log"]`))
 	c.visit("cluster", "Hot torrents", click(`nav a[href="/console/cluster"]`))
 	site.CutOff.Store(true)
-	c.visit("cut-off", "lanternhold cluster vouch", chromedp.Reload())
+	c.visit("unconfirmed", "cannot check a staff account", chromedp.Reload())
+	c.visit("cut-off", "lanternhold cluster vouch", enter("#token", apitest.Token+"\r"))
 	site.CutOff.Store(false)
 
 	do(c, chromedp.EmulateViewport(400, 800))

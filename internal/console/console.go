@@ -80,14 +80,14 @@ func New(service *api.Service) http.Handler {
 
 		"/console/": (*visit).notFound,
 	} {
-		mux.Handle(pattern, c.signedIn(handle, false))
+		mux.Handle(pattern, c.signedIn(handle, servesNobody))
 	}
 	for pattern, handle := range toolPages {
-		mux.Handle(pattern, c.signedIn(handle, false))
+		mux.Handle(pattern, c.signedIn(handle, servesNobody))
 	}
 	// These work without a quorum, which is when the cluster page is needed most.
-	mux.Handle("GET /console/cluster", c.signedIn((*visit).cluster, true))
-	mux.Handle("POST /console/sign-out", c.signedIn((*visit).signOut, true))
+	mux.Handle("GET /console/cluster", c.signedIn((*visit).cluster, servesOperator))
+	mux.Handle("POST /console/sign-out", c.signedIn((*visit).signOut, servesAnySession))
 	mux.Handle("GET "+signInPath, http.MaxBytesHandler(http.HandlerFunc(c.signInPage), 0))
 	mux.Handle("POST "+signInPath, http.MaxBytesHandler(http.HandlerFunc(c.signIn), signInBytesMax))
 	mux.Handle("GET /console/static/{file}", http.StripPrefix(home, http.FileServerFS(files)))
@@ -135,14 +135,14 @@ type visit struct {
 	Data  any
 }
 
-func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler {
+func (c *console) signedIn(handle func(*visit) error, rule outageRule) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = r.WithContext(r.Context()) // a copy, whose body may be replaced
 		v := &visit{console: c, w: w, r: r, Path: r.URL.Path, Notice: c.takeNotice(w, r), Failed: failedFormOf(r)}
 		if r.Method == http.MethodGet {
 			v.console = &console{c.service.ReadingFor(r), c.seals, c.templates, c.pages, c.sendings, c.previewing}
 		}
-		err := v.resume(offline)
+		err := v.resume(rule)
 		if err == nil {
 			err = v.withForm(func() (err error) {
 				if v.Rules, err = run(v, api.GetRules, &api.None{}); err != nil {
@@ -154,6 +154,8 @@ func (c *console) signedIn(handle func(*visit) error, offline bool) http.Handler
 		switch {
 		case errors.Is(err, api.ErrUnknownToken):
 			http.Redirect(w, r, signInFor(r), http.StatusSeeOther)
+		case errors.Is(err, api.ErrUnconfirmedToken):
+			v.askForToken(http.StatusServiceUnavailable, operatorOnly)
 		case err != nil && v.isOwnForm():
 			v.failForm(err)
 		case err != nil:

@@ -153,8 +153,11 @@ func TestSigningOutEndsEverySessionOfTheAccount(t *testing.T) {
 func TestTheClusterPageWorksWithoutAQuorum(t *testing.T) {
 	site := apitest.Start(t)
 	token, b := addStaff(t, site, "viewer"), newBrowser(t, site)
+	b.signIn(token)
 	site.CutOff.Store(true)
-	b.want(b.open("/console/sign-in", url.Values{"token": {token}}), 200, "<pre>lanternhold cluster vouch --config")
+	b.want(b.open("/console/cluster", nil), 503, "cannot check a staff account")
+	b.want(b.open("/console/sign-in", url.Values{"token": {token}}), 503, "cannot check a staff account")
+	b.want(b.open("/console/sign-in", url.Values{"token": {apitest.Token}}), 200, "<pre>lanternhold cluster vouch --config")
 	b.want(b.open("/console/", nil), 503, "cannot answer just now")
 }
 

@@ -22,6 +22,7 @@ const (
 	sessionLifetime = 12 * time.Hour
 	ticketLifetime  = time.Hour
 	linkExpired     = "This link has expired. Sign in with a token."
+	operatorOnly    = "This node has no majority, so it cannot check a staff account. Try another node, or sign in with the operator's token."
 )
 
 // sealer signs sessions with a key that every node derives from the operator's
@@ -71,8 +72,24 @@ func SignInURL(apiURL, operatorToken string) string {
 	return strings.TrimRight(apiURL, "/") + signInPath + "?ticket=" + ticket
 }
 
+// outageRule says whom a page serves while its node has no quorum.
+type outageRule int
+
+const (
+	servesNobody outageRule = iota
+	servesOperator
+	servesAnySession
+)
+
+func (c *console) authenticate(token directory.SecretHash, rule outageRule) (*api.Principal, error) {
+	if rule == servesOperator {
+		return c.service.AuthenticateForRepair(token)
+	}
+	return c.service.Authenticate(token, rule == servesAnySession)
+}
+
 // resume finds who the visit's cookie belongs to.
-func (v *visit) resume(offline bool) error {
+func (v *visit) resume(rule outageRule) error {
 	cookie, err := v.r.Cookie(cookieName)
 	if err != nil {
 		return api.ErrUnknownToken
@@ -81,11 +98,11 @@ func (v *visit) resume(offline bool) error {
 	if !ok {
 		return api.ErrUnknownToken
 	}
-	if v.Who, err = v.service.Authenticate(session.Token, offline); err != nil {
+	if v.Who, err = v.authenticate(session.Token, rule); err != nil {
 		return err
 	}
 	// Whoever has a withdrawn operator's token can make this node's seals.
-	if err := v.service.CheckOwnToken(offline); err != nil {
+	if err := v.service.CheckOwnToken(rule != servesNobody); err != nil {
 		v.Who = nil
 		return err
 	}
@@ -139,8 +156,14 @@ func (v *visit) askForToken(status int, message string) {
 // admit begins a session for a token, which was typed in or came in a link.
 func (v *visit) admit(token directory.SecretHash, link *pass) {
 	// With a quorum, a sign-out just made on another node must be known here first.
-	who, err := v.service.Authenticate(token, !v.service.Cluster.Ready())
+	rule := servesNobody
+	if !v.service.Cluster.Ready() {
+		rule = servesOperator
+	}
+	who, err := v.authenticate(token, rule)
 	switch {
+	case errors.Is(err, api.ErrUnconfirmedToken):
+		v.askForToken(http.StatusServiceUnavailable, operatorOnly)
 	case err == nil && errors.Is(v.service.CheckOwnToken(true), api.ErrUnknownToken):
 		v.askForToken(http.StatusServiceUnavailable, "This node takes no sign-ins until it has restarted with the operator's current token.")
 	case err == nil && link != nil && link.SignOuts < v.signOuts(who):
