@@ -79,6 +79,9 @@ const (
 	accountImported
 	accountAway
 	accountHeardAtHome
+	accountUnplaced
+	accountSpent
+	accountPays
 	accountBitsEnd
 )
 
@@ -96,12 +99,13 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(d.lacks, accountLacks) | bitIf(d.fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
 		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
-		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome)
+		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
+		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
 	k.repeating, k.heritage.present = bits&accountRepeating != 0, bits&accountInherits != 0
-	k.heardAtHome = bits&accountHeardAtHome != 0
+	k.heardAtHome, k.terms.pays = bits&accountHeardAtHome != 0, bits&accountPays != 0
 	*d = download{lacks: bits&accountLacks != 0, fetched: bits&accountFetched != 0, addedAgain: bits&accountAddedAgain != 0}
 	if bits&accountKeyed != 0 {
 		var raw [4]byte
@@ -120,6 +124,12 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountKeepsTerms != 0 {
 		k.terms.code(c)
+	}
+	if bits&accountUnplaced != 0 {
+		k.terms.unplaced.code(c)
+	}
+	if bits&accountSpent != 0 {
+		codec.Int(c, &k.terms.cover.spentAtMs)
 	}
 	if bits&accountTakesTurns != 0 {
 		k.turn.code(c)

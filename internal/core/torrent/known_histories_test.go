@@ -1,7 +1,6 @@
 package torrent_test
 
 import (
-	"math"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,16 +11,6 @@ import (
 func expectWrong(t *testing.T, what string, got, right, worst int64) {
 	t.Helper()
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: right, Worst: worst}, "%s: %d, and %d is right", what, got, right)
-}
-
-// chargedDownload empties the outbox, and sums the download in it that was not free.
-func (r *rig) chargedDownload() (sum int64) {
-	for _, batch := range r.deliver() {
-		for _, usage := range batch.Usage {
-			sum += usage.Downloaded * usage.DownPercent.Millionths() / model.Million
-		}
-	}
-	return sum
 }
 
 // rolesAfter counts the peers that the requests leave listed.
@@ -82,64 +71,6 @@ func TestKnownBugOneCopyLosesADeafClientsNextRun(t *testing.T) {
 
 func TestKnownBugANewPeerIDUnderTheSameKeyLosesARise(t *testing.T) {
 	expectLoss(t, 200, 100, requestsOf("-qB4520-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 100, 0, 0}, said{3600, 2, stop, 200, 0, 0}))
-}
-
-// Transmission's left is huge until it has a magnet link's metadata.
-func TestKnownBugAMagnetLinkKeepsASpentTokensDownloadsFree(t *testing.T) {
-	r, a := newSiteRig(t), peerOf(1, 1)
-	copy(a.PeerID[:], third)
-	r.grantToken()
-	for _, left := range []int64{math.MaxInt64, 1000} {
-		a.PeerID[19]++
-		r.sendEchoing(saying(a, start, 0, 0, left), saying(a, completed, 0, 1000, 0), saying(a, stop, 0, 1000, 0))
-		if r.tokens() != 0 {
-			t.Fatal("the token has outlived its snatch")
-		}
-	}
-	expectWrong(t, "charged", r.chargedDownload(), 1000, 0)
-}
-
-// sendEchoing sends one launch's announces a second apart, each with the last reply's tracker id, and returns the last as it was sent.
-func (r *siteRig) sendEchoing(announces ...model.Announce) (last model.Announce) {
-	var reply model.AnnounceReply
-	for _, last = range announces {
-		r.pass(1000)
-		last.Echo = reply.Receipt
-		reply = r.follow(r.admit(last, 0))
-	}
-	return last
-}
-
-func TestKnownBugALateCopyMakesAChargedDownloadFree(t *testing.T) {
-	r, first, second := newSiteRig(t), peerOf(1, 1), peerOf(1, 1)
-	second.PeerID[19], second.Key = 'x', 2
-	r.grantToken()
-	copied := r.sendEchoing(saying(first, start, 0, 0, 8000), saying(first, periodic, 0, 1000, 7000), saying(first, completed, 0, 8000, 0))
-	r.tokens()
-	second = saying(second, start, 0, 0, 8000)
-	for _, next := range []model.Announce{second, saying(second, periodic, 0, 1000, 7000), saying(second, completed, 0, 8000, 0)} {
-		if r.pass(1000); next.Event == completed {
-			r.send(copied, 0)
-		}
-		next.Echo = second.Echo
-		second.Echo = r.follow(r.admit(next, 0)).Receipt
-	}
-	expectWrong(t, "charged", r.chargedDownload(), 8000, 1000)
-}
-
-// The resume's started is lost, and its 100 bytes are first reported under a freeleech.
-func TestKnownBugBytesThatWaitToBeCountedTakeLaterTerms(t *testing.T) {
-	first, free, last := said{0, 1, start, 0, 0, 800}, said{4, 1, periodic, 1, 100, 400}, said{6, 1, stop, 1, 100, 400}
-	deaf := requestsOf("-qB4520-", first, said{1, 1, periodic, 2, 200, 600}, said{2, 1, stop, 3, 300, 500}, free, last)
-	for name, requests := range map[string][]request{"without tracker ids": deaf} {
-		r := newRig(t, usualIntervalMs)
-		requests[len(requests)-2].Terms.DownPercent = 0
-		for _, q := range requests {
-			r.nowMs = epochMs + q.atMs
-			r.follow(&q.Announce)
-		}
-		expectWrong(t, "charged "+name, r.chargedDownload(), 300, 400)
-	}
 }
 
 func TestKnownBugADownloadThatBeginsAgainIsNotListed(t *testing.T) {

@@ -34,6 +34,9 @@ type keptTerms struct {
 	cover      cover
 	// tokenThrough is where the download will end that lacked what it did when its present token first applied, or zero.
 	tokenThrough int64
+	// pays says that the client has gone on downloading since its member's token was spent.
+	pays     bool
+	unplaced unplaced
 }
 
 // offer is bytes that were announced, and count once they are proven. They keep that announce's multipliers.
@@ -50,22 +53,30 @@ type cover struct {
 	percent model.Percent
 	// restored says that the bytes ran across a restore, so that the site may know of a rule which the backup lacks.
 	restored bool
+	// spentAtMs is when this client's download spent the token, or zero.
+	spentAtMs int64
 }
 
 func (k *keptTerms) empty() bool { return k.offerCount == 0 && k.cover.through|k.tokenThrough == 0 }
 
-func (k *keptTerms) code(c *codec.Coder) {
-	if k.offerCount = codec.Len(c, k.offerCount); k.offerCount > offersMax {
-		c.Fail("a peer has %d offers", k.offerCount)
-		k.offerCount = 0
+// codeOffers codes the first count of some offers, and returns how many those are.
+func codeOffers(c *codec.Coder, offers *[offersMax]offer, count int) int {
+	if count = codec.Len(c, count); count > offersMax {
+		c.Fail("a peer has %d offers", count)
+		return 0
 	}
-	for i := range k.offers[:k.offerCount] {
-		o := &k.offers[i]
+	for i := range offers[:count] {
+		o := &offers[i]
 		codePair(c, &o.through, proof.Pair{})
 		codec.Uint(c, &o.up)
 		codec.Uint(c, &o.down)
 		o.span.Code(c)
 	}
+	return count
+}
+
+func (k *keptTerms) code(c *codec.Coder) {
+	k.offerCount = codeOffers(c, &k.offers, k.offerCount)
 	codec.Int(c, &k.tokenThrough)
 	if codec.Int(c, &k.cover.through); k.cover.through != 0 {
 		codec.Uint(c, &k.cover.percent)
@@ -122,15 +133,23 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 	s.spentTokens.takeOutOf(a)
 	p, today := &who.swarm.peers[who.self], multipliers{a.Terms.UpPercent, a.Terms.DownPercent}
 	reached := sumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
+	spared := s.spareCover(k, a, t)
 	if !who.first && s.beforeRestore(p.currentAtMs()) {
 		percent := s.downPercentSince(p.currentAtMs(), subject{a.Member, a.InfoHash}, today.down)
-		through := max(model.Add(reached.Down, t.Pending.Down), coverFor(t, t.before.Left-a.Left))
-		k.terms.cover.extend(cover{through, percent, true})
+		through := max(model.Add(reached.Down, t.Pending.Down), coverFor(t, s.lacked(who.swarm, t.before.Left)-a.Left))
+		k.terms.cover.extend(cover{through: through, percent: percent, restored: true})
 	}
-	if s.isLateForItsToken(who, a, t) {
-		k.terms.cover.extend(cover{through: coverFor(t, max(t.before.Left, t.Downloaded))})
+	if !k.terms.pays && s.isLateForItsToken(who, a, t) {
+		k.terms.cover.extend(cover{through: coverFor(t, max(s.lacked(who.swarm, t.before.Left), t.Downloaded))})
 	}
 	k.terms.dropUnreadOffers(t)
+	if s.policy.Follows(model.TermsOfFirstReport) {
+		s.notePayer(who, k, a)
+		if !who.first && !t.Away && !k.heritage.present && a.Seq == 0 {
+			k.terms.unplaced.expire(s.clock.NowMs - s.policy.HorizonMs())
+			k.terms.place(a, t, offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
+		}
+	}
 	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)
 	if t.Pending != (proof.Pair{}) {
 		k.terms.offer(offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
@@ -142,10 +161,43 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 		k.terms.cover.extend(cover{through: model.Add(reached.Down, t.Withheld), percent: today.down})
 	}
 	if k.terms.cover.through <= reached.Down {
-		k.terms.cover = cover{}
+		k.terms.cover = spared
 	}
 	s.deferred.lower(subject{a.Member, a.InfoHash}, today.down)
 	return b
+}
+
+// spareCover takes what is left of a spent token's cover out of k, if a is of a later download.
+// If requests are ordered, it returns that cover beyond a's bytes, where it still serves the late requests of its own download.
+func (s *Shard) spareCover(k *account, a *model.Announce, t *tally) (spared cover) {
+	spentAtMs, starts := k.terms.cover.spentAtMs, a.Event == model.EventStarted
+	if downloads := a.Left|t.before.Left > 0 || a.Event == model.EventCompleted; spentAtMs == 0 || !downloads || t.Age != proof.Newest {
+		return cover{}
+	}
+	underWay := t.before.Left > 0 && s.clock.NowMs-spentAtMs > s.policy.GraceMs()
+	switch {
+	case a.Seq != 0, t.ReadAfterMs >= spentAtMs && !t.Returned:
+		spared, k.terms.cover = k.terms.cover, cover{}
+		spared.through = model.Add(spared.through, t.Downloaded)
+	case underWay, starts && t.Returned, k.download.addedAgain, t.snatch:
+		k.terms.cover = cover{} // nothing would tell this download's requests from late ones
+	}
+	return spared
+}
+
+// leftMax is above the size of any torrent. Transmission says that it lacks more until it has a magnet link's metadata.
+const leftMax = 1 << 50
+
+// lacked returns how much of one copy an announce's left shows to be missing.
+func (f *frame) lacked(sw *swarm, left int64) int64 {
+	switch {
+	case !f.policy.Follows(model.TermsOfFirstReport):
+	case sw.size > 0:
+		return min(left, sw.size)
+	case left > leftMax:
+		return 0
+	}
+	return left
 }
 
 // wasteOneIn is chosen, far above the share of duplicate and corrupt blocks in real downloads.
@@ -160,26 +212,30 @@ func coverFor(t *tally, lacked int64) int64 {
 // followToken notes what a download lacks when a token first applies, and spends the token when that download ends.
 // Bytes of it that have not been counted by then may have been overtaken, and stay free.
 func (s *Shard) followToken(who *sender, k *account, a *model.Announce, t *tally) {
-	terms := &k.terms
+	terms, sw := &k.terms, who.swarm
+	lacks, lacked, lacksNow := s.lacked(sw, a.Left), s.lacked(sw, t.before.Left), s.lacked(sw, t.after.Left)
 	switch {
 	case a.Authorization.Grant == 0:
 		terms.tokenThrough = 0
 		return
-	case terms.tokenThrough == 0 && who.first && a.Left > 0:
-		terms.tokenThrough = model.Add(model.Add(t.from.Down, t.Downloaded), a.Left)
-	case terms.tokenThrough == 0 && t.before.Left|t.after.Left > 0:
-		terms.tokenThrough = model.Add(t.from.Down, max(t.before.Left, t.after.Left))
+	case terms.tokenThrough == 0 && who.first && lacks > 0:
+		terms.tokenThrough = model.Add(model.Add(t.from.Down, t.Downloaded), lacks)
+	case terms.tokenThrough == 0 && lacked|lacksNow > 0:
+		terms.tokenThrough = model.Add(t.from.Down, max(lacked, lacksNow))
 	}
 	if !t.finished {
 		return
 	}
 	s.spendToken(a)
-	terms.cover.extend(cover{through: coverFor(t, max(t.before.Left, terms.tokenThrough-t.from.Down))})
+	terms.cover.extend(cover{through: coverFor(t, max(lacked, terms.tokenThrough-t.from.Down))})
+	if terms.cover.through != 0 && s.policy.Follows(model.TermsOfFirstReport) {
+		terms.cover.spentAtMs = s.clock.NowMs
+	}
 	if terms.tokenThrough = 0; who.first && who.earlier.interrupted != noPeer {
 		var earlier account
 		p := who.swarm.edit(who.earlier.interrupted)
 		s.load(p, &earlier)
-		earlier.terms.cover.extend(cover{through: coverFor(&tally{from: earlier.paid()}, earlier.latest().Left)})
+		earlier.terms.cover.extend(cover{through: coverFor(&tally{from: earlier.paid()}, s.lacked(sw, earlier.latest().Left))})
 		s.store(p, &earlier)
 	}
 }
@@ -197,9 +253,19 @@ func (s *Shard) isLateForItsToken(who *sender, a *model.Announce, t *tally) bool
 	return !p.listed() && p.flags&(flagReplaced|flagRecalled) != 0 && p.flags&flagSnatched == 0
 }
 
+// notePayer marks a client that begins to download, or is heard as a listed leecher, once its member's token is spent.
+// It is no earlier life of the client that spent it, whatever replaces it later.
+func (s *Shard) notePayer(who *sender, k *account, a *model.Announce) {
+	if a.Authorization.Grant != 0 {
+		k.terms.pays = false
+	} else if a.Left > 0 && (who.swarm.peers[who.self].listed() || who.first && a.Event == model.EventStarted) {
+		_, k.terms.pays = s.spentTokens[subject{a.Member, a.InfoHash}]
+	}
+}
+
 func (c *cover) extend(by cover) {
 	if c.through != 0 {
-		by = cover{max(c.through, by.through), lowerOf(c.percent, by.percent), c.restored || by.restored}
+		by = cover{max(c.through, by.through), lowerOf(c.percent, by.percent), c.restored || by.restored, c.spentAtMs}
 	}
 	*c = by
 }

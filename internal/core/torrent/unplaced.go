@@ -1,0 +1,91 @@
+package torrent
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/count/sequence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// A request can report bytes that have no place in the count yet, since it may as well be a late one. Their amount is kept
+// with its terms. When a later request proves more than it has itself added to the client's counter, the rest is those bytes.
+
+// unplaced holds such reports, oldest first. The through of each is an amount, and no position.
+type unplaced struct {
+	reports [offersMax]offer
+	count   int
+	// last is the counter of the last request, and stopped says that this ended a run.
+	last    proof.Pair
+	stopped bool
+}
+
+func (u *unplaced) code(c *codec.Coder) {
+	u.count = codeOffers(c, &u.reports, u.count)
+	codePair(c, &u.last, proof.Pair{})
+	codec.Bool(c, &u.stopped)
+}
+
+func excessOf(a, b proof.Pair) proof.Pair {
+	return proof.Pair{Up: max(0, a.Up-b.Up), Down: max(0, a.Down-b.Down)}
+}
+
+// place turns the reports that a has proven into offers, and keeps what it reports in vain. own reaches as far as a proves.
+func (k *keptTerms) place(a *model.Announce, t *tally, own offer) {
+	u, priced := &k.unplaced, t.from
+	if k.offerCount > 0 {
+		priced = sumOf(priced, excessOf(k.offers[k.offerCount-1].through, priced))
+	}
+	proven := excessOf(own.through, priced)
+	if proven == (proof.Pair{}) && (t.Copy || t.Returned || t.Overtaken || t.Foreign) {
+		return
+	}
+	told := u.hear(a, &t.before)
+	var taken [offersMax]proof.Pair
+	for i, earlier := u.count-1, excessOf(proven, told); i >= 0; i-- {
+		rest := excessOf(earlier, u.reports[i].through)
+		taken[i], earlier = excessOf(earlier, rest), rest
+	}
+	reports := u.reports[:u.count]
+	u.count = 0
+	for i, report := range reports {
+		if priced = sumOf(priced, taken[i]); taken[i] != (proof.Pair{}) {
+			k.offer(offer{priced, report.multipliers, report.span})
+		}
+		report.through = excessOf(report.through, taken[i])
+		u.add(report)
+	}
+	own.through = excessOf(told, proven)
+	u.add(own)
+}
+
+// hear returns the most that a can be the first to report.
+func (u *unplaced) hear(a *model.Announce, latest *proof.Reading) proof.Pair {
+	if u.count == 0 {
+		u.last, u.stopped = proof.Pair{Up: latest.Uploaded, Down: latest.Downloaded}, latest.Stopped
+	}
+	last, ended := u.last, u.stopped
+	u.last, u.stopped = proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Event == model.EventStopped
+	if ended && u.last != last || sequence.Fell(a.Uploaded, a.Downloaded, last.Up, last.Down) {
+		return u.last
+	}
+	return excessOf(u.last, last)
+}
+
+func (u *unplaced) add(report offer) {
+	switch n := u.count; {
+	case report.through == proof.Pair{}:
+	case n > 0 && u.reports[n-1].multipliers == report.multipliers:
+		u.reports[n-1] = offer{sumOf(u.reports[n-1].through, report.through), report.multipliers, report.span}
+	case n == offersMax:
+		u.reports[copy(u.reports[:], u.reports[1:])] = report
+	default:
+		u.reports[n], u.count = report, n+1
+	}
+}
+
+// expire forgets the reports from before a time. Most are of requests that were in fact late.
+func (u *unplaced) expire(beforeMs int64) {
+	for u.count > 0 && u.reports[0].span.ToMs < beforeMs {
+		u.count = copy(u.reports[:], u.reports[1:u.count])
+	}
+}
