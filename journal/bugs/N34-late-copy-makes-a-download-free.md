@@ -6,6 +6,6 @@
 
 **Cause.** Any replaced record is taken for an earlier life, even one that began after the token was spent.
 
-**Fix.** None. It is open.
+**Fix.** Under the rule `TermsOfFirstReport`, an account notes that its client began or went on downloading after the token was spent. Such a client is never taken for an earlier life. That also covers a second download that the client's next launch replaces, which needs no copy.
 
-**Test.** `TestKnownBugALateCopyMakesAChargedDownloadFree`.
+**Test.** `TestADownloadAfterASpentTokenIsChargedWhateverReplacesItsPeer`.
