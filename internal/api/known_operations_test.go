@@ -3,7 +3,6 @@ package api_test
 import (
 	"net/http"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -19,27 +18,6 @@ func TestKnownBugACutOffNodeShowsARemovedScraperItsMetrics(t *testing.T) {
 	s.CutOff.Store(true)
 	status, _ := s.send(token, "GET /metrics", "")
 	knownbug.ExpectUnsized(t, status != http.StatusOK, "a token that the node cannot confirm gets status %d", status)
-}
-
-func TestKnownBugAnEventThatAlwaysGetsA5xxBlocksItsWebhook(t *testing.T) {
-	s := start(t)
-	taken := s.chat(func(_ http.ResponseWriter, _ *http.Request, body string) int {
-		if strings.Contains(body, "pardoned") {
-			return http.StatusInternalServerError
-		}
-		return http.StatusOK
-	})
-	s.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
-	s.want("POST /v1/webhooks/chat/test", "", 200, "")
-	var err error
-	for range 10 {
-		err = s.Service.UnblockWebhook(t.Context(), "chat")
-	}
-	var arrived bool
-	for len(taken) > 0 {
-		arrived = strings.Contains(<-taken, "Test by") || arrived
-	}
-	knownbug.ExpectUnsized(t, arrived, "the tenth attempt to reach the next event gives %v", err)
 }
 
 func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {

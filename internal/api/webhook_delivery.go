@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"sync"
 	"time"
@@ -36,22 +35,27 @@ var events = map[string]string{
 	"rules.pause": "convictions_paused", "machines.flag": "witness_flagged", "webhooks.test": "test",
 }
 
-// deliverWebhooks runs one sender for each webhook while this node leads the directory, until ctx ends.
+// deliverWebhooks runs each webhook's senders while this node leads the directory, until ctx ends.
 func (s *Service) deliverWebhooks(ctx context.Context) {
 	var senders sync.WaitGroup
 	defer senders.Wait()
-	var busy sync.Map
+	var delivering, retrying sync.Map
+	start := func(busy *sync.Map, name string, job func(context.Context, string)) {
+		if _, running := busy.LoadOrStore(name, true); !running {
+			senders.Go(func() {
+				defer busy.Delete(name)
+				job(ctx, name)
+			})
+		}
+	}
 	for sleep.For(ctx, deliveryPoll) {
 		hooks, logged := s.Directory.Webhooks()
 		for _, hook := range hooks {
-			if hook.Delivered >= logged || !s.Cluster.Leads(fsm.Directory) {
-				continue
+			if hook.Delivered < logged && s.Cluster.Leads(fsm.Directory) {
+				start(&delivering, hook.Name, s.keepDelivering)
 			}
-			if _, running := busy.LoadOrStore(hook.Name, true); !running {
-				senders.Go(func() {
-					defer busy.Delete(hook.Name)
-					s.keepDelivering(ctx, hook.Name)
-				})
+			if len(s.Directory.DeferredEvents(hook.Name)) > 0 {
+				start(&retrying, hook.Name, s.keepRetrying)
 			}
 		}
 	}
@@ -74,16 +78,31 @@ func (s *Service) keepDelivering(ctx context.Context, name string) {
 			pause, failures = retryPauseLeast, 0
 		}
 		failures++
-		wait := pause
-		if refusal, refused := errors.AsType[*webhook.Refusal](err); refused && refusal.RetryAfter > 0 {
-			wait = min(refusal.RetryAfter, retryAfterMax)
-		}
-		for until := time.Now().Add(wait); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
-			if now, _ := s.webhook(name); now.Secret != tried.Secret {
-				return // it was replaced or removed
-			}
+		if replaced := s.pauseWebhook(ctx, &tried, pause, err); replaced {
+			return
 		}
 	}
+}
+
+// pauseWebhook waits after a failure, for as long as the receiver asks or else for pause. It ends early if the webhook is replaced or removed.
+func (s *Service) pauseWebhook(ctx context.Context, tried *directory.Webhook, pause time.Duration, failure error) (replaced bool) {
+	if refusal, refused := errors.AsType[*webhook.Refusal](failure); refused && refusal.RetryAfter > 0 {
+		pause = min(refusal.RetryAfter, retryAfterMax)
+	}
+	for until := time.Now().Add(pause); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
+		if now, _ := s.webhook(tried.Name); now.Secret != tried.Secret {
+			return true
+		}
+	}
+	return false
+}
+
+var errMayBeRehearsal = errors.New("a restored cluster's own events wait until it has stopped moving in")
+
+// mayBeRehearsal reports whether an event is of a restored cluster that has not taken the old one's place.
+func (s *Service) mayBeRehearsal(entry *directory.LogEntry) bool {
+	site := s.Directory.Settings()
+	return site.MovingIn && site.RestoredToMs != 0 && entry.AtMs > site.RestoredToMs && entry.Action != TryWebhook.Name
 }
 
 // DeliverWebhook sends a webhook the events in its next page of the log, up to the first that fails.
@@ -93,7 +112,7 @@ func (s *Service) DeliverWebhook(ctx context.Context, name string) error {
 
 // UnblockWebhook is DeliverWebhook for a webhook whose next event has been refused again and again.
 func (s *Service) UnblockWebhook(ctx context.Context, name string) error {
-	send := s.sendOrGiveUp
+	send := s.sendOrDefer
 	return s.deliverBy(ctx, name, func(ctx context.Context, hook *directory.Webhook, event *webhook.Event) error {
 		defer func() { send = webhook.Send }()
 		return send(ctx, hook, event)
@@ -111,9 +130,12 @@ func (s *Service) deliverBy(ctx context.Context, name string, send func(context.
 			break
 		}
 		progress, event := directory.Progress{Delivered: page.Entries[i].N}, s.eventOf(&page.Entries[i], name)
-		if event != nil {
+		switch {
+		case event != nil && s.mayBeRehearsal(&page.Entries[i]):
+			err = errMayBeRehearsal
+		case event != nil:
 			err = send(ctx, &hook, event)
-		} else if i < len(page.Entries)-1 {
+		case i < len(page.Entries)-1:
 			continue
 		}
 		if err != nil {
@@ -128,34 +150,9 @@ func (s *Service) deliverBy(ctx context.Context, name string, send func(context.
 	return err
 }
 
-// sendOrGiveUp tells a receiver that refuses one event from one that refuses all, by sending it tests. If it takes
-// those, the event is tried without its free text, and then given up.
-func (s *Service) sendOrGiveUp(ctx context.Context, hook *directory.Webhook, event *webhook.Event) error {
-	test := func() error {
-		return webhook.Send(ctx, hook, &webhook.Event{
-			ID: directory.ActID(rand.Uint64()).String(), Event: events[TryWebhook.Name], AtMs: s.NowMs(), Actor: directory.SystemActor,
-			Text: "Test, because an event was refused. The audit log has that event.",
-		})
-	}
-	if err := webhook.Send(ctx, hook, event); !webhook.MayBlameEvent(err) || test() != nil {
-		return err
-	}
-	bare := *event
-	bare.Text = event.BareText
-	err := webhook.Send(ctx, hook, event)
-	if webhook.MayBlameEvent(err) {
-		err = webhook.Send(ctx, hook, &bare)
-	}
-	if !webhook.MayBlameEvent(err) || test() != nil {
-		return err
-	}
-	s.Logger.Error("a webhook refuses one event and takes others, so that one is given up", "webhook", hook.Name, "event", event.Event, "id", event.ID, "error", err)
-	return nil
-}
-
 // eventOf returns nil for an entry that the named webhook is not told of.
 func (s *Service) eventOf(entry *directory.LogEntry, name string) *webhook.Event {
-	event := webhook.Event{ID: directory.ActID(entry.ID).String(), Event: events[entry.Action], AtMs: entry.AtMs, Actor: entry.Actor}
+	event := webhook.Event{ID: directory.ActID(entry.ID).String(), Event: events[entry.Action], AtMs: entry.AtMs, Actor: entry.Actor, Entry: entry.N}
 	if event.Event == "" || entry.Action == TryWebhook.Name && entry.Detail != name {
 		return nil
 	}

@@ -147,3 +147,66 @@ func TestABurstWaitsOnlyAsLongAsTheChatAsks(t *testing.T) {
 		}
 	}
 }
+
+func TestAnEventThatBreaksItsReceiverIsDeferredAndNotLost(t *testing.T) {
+	for _, status := range []int{http.StatusInternalServerError, http.StatusBadGateway, http.StatusNotFound, http.StatusBadRequest, 0} {
+		s := start(t)
+		var mended atomic.Bool
+		taken := s.chat(func(_ http.ResponseWriter, _ *http.Request, body string) int {
+			switch {
+			case mended.Load() || !strings.Contains(body, "pardoned"):
+				return http.StatusOK
+			case status == 0:
+				panic(http.ErrAbortHandler)
+			}
+			return status
+		})
+		s.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
+		s.want("POST /v1/webhooks/chat/test", "", 200, "")
+		if err := s.Service.UnblockWebhook(t.Context(), "chat"); err != nil {
+			t.Fatalf("status %d blocks the next event: %v", status, err)
+		}
+		s.want("GET /v1/webhooks", "", 200, `"behind":0,"failure":"","deferred":1`)
+		if err := s.Service.Directory.Restore(s.Service.Directory.Snapshot(nil)); err != nil {
+			t.Fatal(err)
+		}
+		if s.Service.RetryEvent(t.Context(), "chat", s.Service.Directory.DeferredEvents("chat")[0]) == nil {
+			t.Fatalf("status %d passes for a delivery", status)
+		}
+
+		mended.Store(true)
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		var running sync.WaitGroup
+		running.Go(func() { s.Service.Run(ctx) })
+		for len(s.Service.Directory.DeferredEvents("chat")) > 0 && ctx.Err() == nil {
+			time.Sleep(10 * time.Millisecond)
+		}
+		stop()
+		running.Wait()
+		var got []string
+		for len(taken) > 0 {
+			got = append(got, <-taken)
+		}
+		if !slices.EqualFunc(got, []string{"was refused", "was refused", "Test by", "appeal"}, strings.Contains) {
+			t.Errorf("with status %d the chat got %q", status, got)
+		}
+	}
+}
+
+func TestARehearsedRestorePostsNothingOfItsOwn(t *testing.T) {
+	s := start(t)
+	taken := s.chat(func(http.ResponseWriter, *http.Request, string) int { return http.StatusOK })
+	s.want("POST /v1/members/1/pardon", `{"reason":"before"}`, 200, "")
+	s.Service.Directory.StartMovingIn()
+	s.Service.Directory.NoteRestore(s.Engine.NowMs())
+	s.wait(1)
+	s.want("POST /v1/members/1/pardon", `{"reason":"after"}`, 200, "")
+	if s.Service.UnblockWebhook(t.Context(), "chat") == nil || len(taken) != 1 || !strings.Contains(<-taken, "before") {
+		t.Fatal("it should send only the old cluster's event")
+	}
+	s.want("GET /v1/webhooks", "", 200, "stopped moving in")
+	s.want("PATCH /v1/settings", `{"moving_in":false}`, 200, "")
+	if err := s.Service.DeliverWebhook(t.Context(), "chat"); err != nil || len(taken) != 1 {
+		t.Errorf("%d came once it had moved in: %v", len(taken), err)
+	}
+}

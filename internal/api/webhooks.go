@@ -28,11 +28,12 @@ type WebhookSecret struct {
 
 // WebhookStatus is a webhook without its secrets.
 type WebhookStatus struct {
-	Name    string `json:"name"`
-	Host    string `json:"host" help:"Its URL's. The rest may be a secret."`
-	Format  string `json:"format"`
-	Behind  uint64 `json:"behind" help:"The entries of the brief audit log that it has yet to go through."`
-	Failure string `json:"failure" help:"Why the last attempt failed, if it did."`
+	Name     string `json:"name"`
+	Host     string `json:"host" help:"Its URL's. The rest may be a secret."`
+	Format   string `json:"format"`
+	Behind   uint64 `json:"behind" help:"The entries of the brief audit log that it has yet to go through."`
+	Failure  string `json:"failure" help:"Why the last attempt failed, if it did."`
+	Deferred int    `json:"deferred" help:"The events that its receiver refuses while it takes others. They are tried again."`
 }
 
 // WebhookList is all webhooks.
@@ -46,7 +47,9 @@ var (
 		func(c call, _ *None) (list WebhookList, _ error) {
 			hooks, logged := c.Directory.Webhooks()
 			for _, hook := range hooks {
-				list.Webhooks = append(list.Webhooks, WebhookStatus{hook.Name, hostOfURL(hook.URL), hook.Format, logged - min(logged, hook.Delivered), hook.Failure})
+				list.Webhooks = append(list.Webhooks, WebhookStatus{
+					hook.Name, hostOfURL(hook.URL), hook.Format, logged - min(logged, hook.Delivered), hook.Failure, len(c.Directory.DeferredEvents(hook.Name)),
+				})
 			}
 			return list, nil
 		})

@@ -25,7 +25,7 @@ var (
 		"Upload that is pending its verdict, or doubted after it.", []string{"shard", "state"}, nil)
 	awardedDescription  = prometheus.NewDesc("lanternhold_awarded_bytes_total", "Credit with multipliers, and compensation.", []string{"shard"}, nil)
 	chargedDescription  = prometheus.NewDesc("lanternhold_charged_bytes_total", "Download with multipliers.", []string{"shard"}, nil)
-	webhooksDescription = prometheus.NewDesc("lanternhold_webhooks_failing", "Webhooks whose last delivery failed.", nil, nil)
+	webhooksDescription = prometheus.NewDesc("lanternhold_webhooks_failing", "Webhooks whose last delivery failed, or that have deferred events.", nil, nil)
 	expiryDescription   = prometheus.NewDesc("lanternhold_token_expiry_timestamp_seconds", "When the next site token expires, or 0.", nil, nil)
 )
 
@@ -47,7 +47,9 @@ func (*staffCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (c *staffCollector) Collect(metrics chan<- prometheus.Metric) {
 	hooks, _ := c.directory.Webhooks()
-	failing := slices.DeleteFunc(hooks, func(hook directory.Webhook) bool { return hook.Failure == "" })
+	failing := slices.DeleteFunc(hooks, func(hook directory.Webhook) bool {
+		return hook.Failure == "" && len(c.directory.DeferredEvents(hook.Name)) == 0
+	})
 	metrics <- prometheus.MustNewConstMetric(webhooksDescription, prometheus.GaugeValue, float64(len(failing)))
 	var nextMs int64
 	for _, token := range c.directory.Credentials(directory.HolderSite) {

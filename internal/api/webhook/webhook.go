@@ -50,6 +50,8 @@ type Event struct {
 	Text   string         `json:"text"`
 	// BareText is Text without anything that a member or staff wrote.
 	BareText string `json:"-"`
+	// Entry is its number in the brief audit log.
+	Entry uint64 `json:"-"`
 }
 
 // NewSecret makes a secret from random text.
@@ -91,8 +93,14 @@ func (r *Refusal) Error() string {
 	return fmt.Sprintf("the receiver answered with status %d", r.Status)
 }
 
-// MayBlameEvent reports whether a receiver may have refused an event for what it holds, and so may take others.
-func MayBlameEvent(err error) bool {
+// AsksToWait reports whether a receiver has asked for fewer requests.
+func AsksToWait(err error) bool {
+	refusal, refused := errors.AsType[*Refusal](err)
+	return refused && (refusal.Status == http.StatusTooManyRequests || refusal.RetryAfter > 0)
+}
+
+// MayBlameText reports whether a receiver may have refused an event for its text.
+func MayBlameText(err error) bool {
 	refusal, refused := errors.AsType[*Refusal](err)
 	return refused && slices.Contains([]int{
 		http.StatusBadRequest, http.StatusForbidden, http.StatusNotAcceptable, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity,

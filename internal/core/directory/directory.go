@@ -93,6 +93,7 @@ var operations = fsm.NewTable[*Directory](
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
 	PresentToken, PresentRotatedToken, LookUpOutcome, SetWriter.op,
 	ReadEdits, ReadPrices, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
+	DeferEvent, SettleEvent,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 

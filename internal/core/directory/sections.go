@@ -20,6 +20,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		s.expiries(72),
 		codec.Section{Number: 73, Empty: s.log.editsFromMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.log.editsFromMs) }},
 		codec.Section{Number: 74, Empty: s.log.writer == 0, Code: s.log.writer.Code},
+		codec.Section{Number: 75, Empty: len(s.webhooks.deferred) == 0, Code: s.webhooks.deferred.Code},
 		controlsOf(90, s.hosts),
 	)
 }

@@ -22,7 +22,7 @@ type Webhook struct {
 
 // Progress is how far a webhook has come.
 type Progress struct {
-	// Delivered is the last entry of the brief log that needs no more sending.
+	// Delivered is the last entry of the brief log that was sent or deferred.
 	Delivered uint64
 	// Failure says why the next one could not be sent, or is empty.
 	Failure string
@@ -40,6 +40,8 @@ type webhooks struct {
 	byName map[string]Webhook
 	// raised holds the keys of the conditions that are in the audit log and still hold. It is empty without a webhook.
 	raised map[string]bool
+	// deferred has a section of its own in a snapshot.
+	deferred deferredEvents
 }
 
 func (w *webhooks) Code(c *codec.Coder) {
@@ -82,6 +84,7 @@ var DeleteWebhook = action(62, func(d *Directory, _ fsm.Stamp, w *Webhook) error
 	if _, known := d.webhooks.byName[w.Name]; !known {
 		return fsm.Refuse(fsm.NotFound, "no webhook is named %q", w.Name)
 	}
+	delete(d.webhooks.deferred, w.Name)
 	if delete(d.webhooks.byName, w.Name); len(d.webhooks.byName) == 0 {
 		d.webhooks = webhooks{}
 	}

@@ -57,6 +57,9 @@ const (
 	// PricedAdditions records when a member or a torrent was added with multipliers, so that those can be repriced.
 	PricedAdditions = Rule(Level5)
 
+	// DeferredEvents lets a webhook go on past an event that its receiver refuses, and keeps that one due.
+	DeferredEvents = Rule(Level5)
+
 	// RotatedTokens has the directory admit the operator's token that a rotation made, also from a node with a new disk.
 	RotatedTokens = Rule(Level5)
 
