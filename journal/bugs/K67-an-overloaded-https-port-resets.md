@@ -22,4 +22,4 @@ and no stock client would do anything else for it. A `stopped` cannot be told fr
 **A later attempt (R74).** The port was made to stop accepting while its queue is full, so that the kernel holds a burst. With a queue of 20 and handshakes of 30 ms on two cores, the unanswered fell from 79 of 100 to none, and from 377 of 400 to 32.
 It was not kept. The real queue has 16,384 places, so what resets there is nearly always the wait of 3 s, which this leaves. It also puts a flood's connections before the others in the kernel's queue.
 
-**Test.** `TestKnownBugAnOverloadedHTTPSPortResetsInPlaceOfAnswering` in `internal/frontend/port` stays.
+**It was [fixed later](R74-overloaded-https-port-resets.md),** by waiting in place of either answer.

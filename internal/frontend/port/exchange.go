@@ -13,9 +13,9 @@ import (
 // bufferBytes holds a usual announce or its reply. Buffers grow for rarer ones.
 const bufferBytes = 1024
 
-// queueWaitMax is how long a connection may wait for its TLS handshake. It is under the 5 s that
-// libtorrent gives a `stopped`, which it never resends.
-const queueWaitMax = 3 * time.Second
+// countedDelayMax is how much of a request's time its TLS handshake can use up, so that one which has
+// waited long for that is still tried.
+const countedDelayMax = 3 * time.Second
 
 // Exchange is one request and its reply. It is reused after Finish.
 type Exchange struct {
@@ -115,6 +115,5 @@ func (x *Exchange) response() []byte {
 	return out
 }
 
-// WaitingSince returns from when the client may have been waiting for this node. What a
-// handshake takes beyond the longest wait in the queue is the client's own time.
-func (x *Exchange) WaitingSince() time.Time { return x.Arrived.Add(-min(x.Delay, queueWaitMax)) }
+// WaitingSince returns from when the client may have been waiting for this node.
+func (x *Exchange) WaitingSince() time.Time { return x.Arrived.Add(-min(x.Delay, countedDelayMax)) }

@@ -30,6 +30,8 @@ type intake struct {
 	// dropShare is the throttle's last answer, and switching is set while keepSwitching runs.
 	dropShare float64
 	switching bool
+	// The listener ignores SYNs while it is the throttle's turn to, or the queue for handshakes is full.
+	throttlesNow, queueFull bool
 
 	throttling
 }
@@ -114,6 +116,15 @@ func (in *intake) setIgnoring(ignoring bool) (dropShare float64) {
 		return 0
 	}
 	in.switching = in.dropShare > 0
-	socket.IgnorePackets(in.listener, ignoring && in.switching)
+	in.throttlesNow = ignoring && in.switching
+	socket.IgnorePackets(in.listener, in.throttlesNow || in.queueFull)
 	return in.dropShare
+}
+
+func (in *intake) setQueueFull(full bool) {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	if in.queueFull = full; in.open {
+		socket.IgnorePackets(in.listener, in.throttlesNow || in.queueFull)
+	}
 }

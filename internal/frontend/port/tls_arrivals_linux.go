@@ -6,6 +6,9 @@ import "sync"
 type arrivals struct {
 	sync.Mutex
 	count uint64
+	// queueFull says that the listener ignores packets for that reason. Connections inherit that,
+	// so mayIgnore stays set until the kernel has none left from that time.
+	queueFull, mayIgnore bool
 }
 
 // byArrival is a heap.Interface with the handshake whose connection arrived first on top.

@@ -93,65 +93,6 @@ func TestStalledHandshakesLockNobodyOut(t *testing.T) {
 	p.send(t, tls.VersionTLS13, "GET /a HTTP/1.0\r\n\r\n").expect(t, http.StatusOK, "/a")
 }
 
-func TestOverloadIsRefusedBeforeAnyCryptography(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
-	const clients = 100
-	var hellos, running, tooMany atomic.Int64
-	p := listenTLS(t, Config{ConnectionsMax: 80}, echo, func() {
-		hellos.Add(1)
-		if running.Add(1) > 2 {
-			tooMany.Add(1)
-		}
-		time.Sleep(30 * time.Millisecond) // a costly signature
-		running.Add(-1)
-	})
-	var conns []*tls.Conn
-	for range clients {
-		conns = append(conns, p.connect(t, tls.VersionTLS13))
-	}
-	replies := make(chan bool)
-	for _, conn := range conns {
-		go func() {
-			_, _ = io.WriteString(conn, "GET /a HTTP/1.0\r\n\r\n") // the read fails too
-			reply, _ := io.ReadAll(conn)
-			replies <- strings.HasSuffix(string(reply), "/a")
-		}()
-	}
-	var answered int64
-	for range clients {
-		if <-replies {
-			answered++
-		}
-	}
-	if answered == 0 || answered == clients || hellos.Load() != answered || tooMany.Load() > 0 {
-		t.Errorf("%d of %d were answered after %d handshakes, %d of them beyond one for each core", answered, clients, hellos.Load(), tooMany.Load())
-	}
-	if refused := p.Status().Refused; refused != clients-answered {
-		t.Errorf("%d counted as refused, want %d", refused, clients-answered)
-	}
-}
-
-func TestTheQueueServesTheNewestFirstOnlyWhenItIsBehind(t *testing.T) {
-	var served, refused []int
-	q := &handshakeQueue{lengthMax: 5, refuse: func(c accepted) { refused = append(refused, c.fd) }}
-	start := time.Now()
-	for fd := range 6 {
-		q.push(accepted{fd: fd, at: start})
-	}
-	for _, waited := range []time.Duration{0, newestFirstAfter - 1, newestFirstAfter} {
-		c, _ := q.pop(start.Add(waited))
-		served = append(served, c.fd)
-	}
-	q.trim(start.Add(queueWaitMax - 1))
-	if !slices.Equal(served, []int{1, 2, 5}) || !slices.Equal(refused, []int{0}) {
-		t.Fatalf("served %v and refused %v", served, refused)
-	}
-	q.trim(start.Add(queueWaitMax))
-	if _, found := q.pop(start); found || !slices.Equal(refused, []int{0, 3, 4}) {
-		t.Errorf("after the longest wait, refused %v", refused)
-	}
-}
-
 func TestALimitedAddressWaitsBehindOthers(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	const flood = 20

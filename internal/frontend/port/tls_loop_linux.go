@@ -68,6 +68,7 @@ type handshake struct {
 // serveTLS runs the loops until ctx ends.
 func (s *Server) serveTLS(ctx context.Context, listener int) error {
 	queue, flooding, backlog := s.newHandshakeQueue(), s.newHandshakeQueue(), make(chan struct{})
+	flooding.overflows = true // so that a flood cannot close the listener
 	loops, arrivals := min(runtime.GOMAXPROCS(0), runtime.NumCPU()), new(arrivals)
 	for i := range loops {
 		timer, err := yield.NewTimer()
@@ -108,6 +109,7 @@ func (l *handshakeLoop) run(ctx context.Context) {
 		l.abandon(now.Add(-HeadTimeout))
 		l.accept(now)
 		backlogged := l.begin()
+		l.followQueue()
 		switch {
 		case backlogged:
 			select {
@@ -128,21 +130,26 @@ func (l *handshakeLoop) run(ctx context.Context) {
 	}
 }
 
+// accept empties the kernel's queue, which would make every connection late, since it serves the oldest first.
 func (l *handshakeLoop) accept(now time.Time) {
-	l.queue.trim(now)
-	l.flooding.trim(now)
+	l.queue.sweep(now)
+	l.flooding.sweep(now)
 	l.arrivals.Lock()
 	defer l.arrivals.Unlock()
 	for range acceptsMax {
 		fd, remote, errno := l.server.take(l.listener)
 		switch {
 		case errno == unix.EAGAIN:
+			l.arrivals.mayIgnore = l.arrivals.queueFull
 			return
 		case errno == unix.ECONNABORTED:
 		case errno != 0:
 			time.Sleep(acceptRetryAfter)
 			return
 		default:
+			if l.arrivals.mayIgnore {
+				socket.IgnorePackets(fd, false)
+			}
 			l.arrivals.count++
 			l.server.handshakes.Queued.Add(1)
 			queue := l.queue
@@ -151,6 +158,16 @@ func (l *handshakeLoop) accept(now time.Time) {
 			}
 			queue.push(accepted{fd: fd, remote: remote, at: now, serial: l.arrivals.count})
 		}
+	}
+}
+
+// followQueue has the listener ignore SYNs while the queue is full. Clients' kernels send them again.
+func (l *handshakeLoop) followQueue() {
+	l.arrivals.Lock()
+	defer l.arrivals.Unlock()
+	if a, full := l.arrivals, l.queue.full(); full != a.queueFull {
+		a.queueFull, a.mayIgnore = full, true
+		l.server.intake.setQueueFull(full)
 	}
 }
 
@@ -164,6 +181,10 @@ func (l *handshakeLoop) begin() (backlogged bool) {
 		}
 		if !found {
 			return false
+		}
+		if now.Sub(next.at) >= newestFirstAfter && socket.SilenceOf(next.fd).HungUp {
+			l.queue.refuse(next)
+			continue
 		}
 		l.server.handshakes.Queued.Add(-1)
 		if now.Sub(next.at) >= delayedAfter {
@@ -273,10 +294,13 @@ func (l *handshakeLoop) abandon(cutoff time.Time) {
 
 // close refuses every connection whose request is unread.
 func (l *handshakeLoop) close() {
-	afterAll := time.Now().Add(queueWaitMax)
-	l.queue.trim(afterAll)
-	l.flooding.trim(afterAll)
-	l.abandon(afterAll)
+	now := time.Now()
+	for _, queue := range []*handshakeQueue{l.queue, l.flooding} {
+		for c, found := queue.pop(now); found; c, found = queue.pop(now) {
+			queue.refuse(c)
+		}
+	}
+	l.abandon(now)
 	for _, h := range l.spares {
 		h.stop()
 	}

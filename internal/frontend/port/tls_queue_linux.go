@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
@@ -16,6 +18,8 @@ const (
 	// queueShare is the divisor of the port's connections that may wait in one queue. As
 	// many may be in a handshake once the port is full.
 	queueShare = 4
+	// sweepEvery is chosen. A look at each connection of a full queue takes a few milliseconds.
+	sweepEvery = 250 * time.Millisecond
 )
 
 // accepted is a connection on which no cryptography has been spent.
@@ -28,14 +32,18 @@ type accepted struct {
 
 // handshakeQueue holds the connections that wait for a handshake. Those that are not late are served
 // in order, and then the late ones, newest first, which is a form of adaptive LIFO (Maurer, "Fail at
-// Scale", 2015). A burst waits whole. Under overload the oldest are reset.
+// Scale", 2015). A connection keeps its place for as long as its client waits, because it may carry
+// a `stopped`, which most clients never send again.
 type handshakeQueue struct {
 	lengthMax int
+	// overflows says that the oldest are reset to keep to lengthMax. Otherwise the listener keeps to it.
+	overflows bool
 	refuse    func(accepted)
 
 	mu sync.Mutex
 	// Both are oldest first.
 	late, timely []accepted
+	sweptAt      time.Time
 }
 
 func (s *Server) newHandshakeQueue() *handshakeQueue {
@@ -49,29 +57,46 @@ func (s *Server) newHandshakeQueue() *handshakeQueue {
 
 func (q *handshakeQueue) push(c accepted) {
 	q.mu.Lock()
+	defer q.mu.Unlock()
 	q.timely = append(q.timely, c)
-	q.mu.Unlock()
-	q.trim(c.at)
-}
-
-// trim refuses the connections that have waited too long, and those for which there is no room.
-func (q *handshakeQueue) trim(now time.Time) {
-	for {
-		q.mu.Lock()
-		q.age(now)
+	if q.overflows && len(q.late)+len(q.timely) > q.lengthMax {
 		oldest := &q.late
 		if len(q.late) == 0 {
 			oldest = &q.timely
 		}
-		if len(*oldest) == 0 || len(q.late)+len(q.timely) <= q.lengthMax && now.Sub((*oldest)[0].at) < queueWaitMax {
-			q.mu.Unlock()
-			return
-		}
-		refused := (*oldest)[0]
+		q.refuse((*oldest)[0])
 		*oldest = (*oldest)[1:]
-		q.mu.Unlock()
-		q.refuse(refused)
 	}
+}
+
+func (q *handshakeQueue) full() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.late)+len(q.timely) >= q.lengthMax
+}
+
+// sweep frees the places of clients that have hung up, or have waited longer than any does.
+func (q *handshakeQueue) sweep(now time.Time) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if q.age(now); len(q.late) == 0 || now.Sub(q.sweptAt) < sweepEvery {
+		return
+	}
+	q.sweptAt = now
+	hangUps := make([]unix.PollFd, len(q.late))
+	for i, c := range q.late {
+		hangUps[i] = unix.PollFd{Fd: int32(c.fd), Events: unix.POLLRDHUP}
+	}
+	_, _ = unix.Poll(hangUps, 0) // the next sweep finds what this one misses
+	waiting := q.late[:0]
+	for i, c := range q.late {
+		if hangUps[i].Revents != 0 || now.Sub(c.at) >= IdleTimeout {
+			q.refuse(c)
+		} else {
+			waiting = append(waiting, c)
+		}
+	}
+	q.late = waiting
 }
 
 func (q *handshakeQueue) pop(now time.Time) (c accepted, found bool) {
