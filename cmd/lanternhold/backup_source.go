@@ -22,10 +22,11 @@ const replayGCPercent = 30
 // backupSource is the arguments of the commands that read a backup.
 type backupSource struct {
 	gapsFlag
-	Backup      string     `arg:"" place:"" help:"A backup's file, or a continuous backup's folder or s3://BUCKET/PREFIX."`
-	Identity    string     `type:"existingfile" placeholder:"FILE" help:"The private key of a continuous backup, from keygen."`
-	Until       *time.Time `xor:"moment" placeholder:"TIME" help:"The moment of a continuous backup, in RFC 3339. The default is its last."`
-	BeforeEntry *uint64    `xor:"moment" placeholder:"N" help:"Or the moment just before this entry of the whole audit log."`
+	Backup        string     `arg:"" place:"" help:"A backup's file, or a continuous backup's folder or s3://BUCKET/PREFIX."`
+	Identity      string     `type:"existingfile" placeholder:"FILE" help:"The private key of a continuous backup, from keygen."`
+	Until         *time.Time `xor:"moment" placeholder:"TIME" help:"The moment of a continuous backup, in RFC 3339. The default is its last."`
+	BeforeEntry   *uint64    `xor:"moment" placeholder:"N" help:"Or the moment just before this entry of the whole audit log."`
+	AllowUnsigned bool       `help:"Check no signature of a continuous backup. Whoever could write to its store may then have made it."`
 	bucketFlags
 }
 
@@ -65,11 +66,17 @@ func (s *backupSource) openContinuous(ctx context.Context) (*continuous.Reader, 
 	if err != nil {
 		return nil, err
 	}
+	if s.AllowUnsigned {
+		keys.Signing = nil
+	}
 	reader, err := continuous.Open(ctx, store, keys)
-	if err != nil {
+	if errors.Is(err, continuous.ErrNotSigned) {
+		return nil, fmt.Errorf("%s: %w; if your follower lacked %s, which is the signing key in %s, --allow-unsigned reads the backup",
+			s.Backup, err, signingKeyVariable, s.Identity)
+	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.Backup, err)
 	}
-	if reader.Head.Signed() && len(keys.Signing) == 0 {
+	if reader.Head.Signed() && len(keys.Signing) == 0 && !s.AllowUnsigned {
 		fmt.Fprintf(os.Stderr, "The backup's signature was not checked, since %s lacks the line %q.\n", s.Identity, continuous.SigningKeyComment)
 	}
 	return reader, nil

@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	signingKeyVariable = "LANTERNHOLD_SIGNING_KEY"
-
 	segmentEvery     = time.Second
 	retentionDefault = 7 * 24 * time.Hour
 )
@@ -33,7 +31,7 @@ func (f *bucketFlags) open(place string) (objects.Store, error) {
 }
 
 type followFlags struct {
-	Follow    bool           `help:"Copy the cluster continuously and encrypted, to a folder or s3://BUCKET/PREFIX, until signalled. It signs with LANTERNHOLD_SIGNING_KEY, if that is set."`
+	Follow    bool           `help:"Copy the cluster continuously and encrypted, to a folder or s3://BUCKET/PREFIX, until signalled. It signs with LANTERNHOLD_SIGNING_KEY, or else with the key that keygen kept for this user."`
 	Recipient []string       `placeholder:"KEY" help:"With --follow, a public key from keygen. Repeat it for each that may restore."`
 	Retention *time.Duration `placeholder:"168h" help:"With --follow, for how long each moment can be restored."`
 	bucketFlags
@@ -60,11 +58,9 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	var signingKey continuous.SigningKey
-	if text := os.Getenv(signingKeyVariable); text != "" {
-		if signingKey, err = continuous.ParseSigningKey(text); err != nil {
-			return fmt.Errorf("%s: %w", signingKeyVariable, err)
-		}
+	signingKey, err := followersSigningKey(c.Recipient)
+	if err != nil {
+		return err
 	}
 	store, err := c.open(c.Dest)
 	if err != nil {
@@ -82,6 +78,9 @@ func (c *backupCommand) follow(ctx context.Context) error {
 	}
 	if c.Retention != nil {
 		follower.Retention = *c.Retention
+	}
+	if signingKey == nil {
+		follower.Logger.Warn("the backup is not signed, so whoever can write to its store could forge it", "missing", signingKeyVariable)
 	}
 	if err = follower.Run(ctx); err != nil {
 		err = fmt.Errorf("%s: %w", c.Dest, err)

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"os"
 
@@ -12,9 +11,8 @@ import (
 )
 
 type keygenCommand struct {
-	File string `arg:"" type:"path" help:"The file to write, which must be new. Keep it away from the cluster and the follower."`
-	// SigningKey lets a restore tell a forged backup. It is no default, because the follower must be given it. See journal/bugs/R86-forged-backup.md.
-	SigningKey string `type:"path" placeholder:"FILE" help:"Also write a key for the follower's LANTERNHOLD_SIGNING_KEY. Only backups that it has signed are then restored."`
+	File       string `arg:"" type:"path" help:"The file to write, which must be new. Keep it away from the cluster and the follower."`
+	SigningKey string `type:"path" placeholder:"FILE" help:"The key with which the follower must sign, made if it is missing. The default is ~/.config/lanternhold/signing.key."`
 }
 
 func (c *keygenCommand) Run() error {
@@ -23,17 +21,19 @@ func (c *keygenCommand) Run() error {
 		return err
 	}
 	text := fmt.Sprintf("# public key: %v\n%v\n", identity.Recipient(), identity)
+	var key continuous.SigningKey
 	if c.SigningKey != "" {
-		key := continuous.NewSigningKey()
-		if err := createText(c.SigningKey, key+"\n"); err != nil {
-			return err
-		}
-		text += fmt.Sprintln(continuous.SigningKeyComment, key)
+		key, err = signingKeyIn(c.SigningKey)
+	} else {
+		key, err = newDefaultSigningKey(identity.Recipient().String())
+	}
+	if err != nil {
+		return err
+	}
+	if key != nil {
+		text += fmt.Sprintf("%s %x\n", continuous.SigningKeyComment, key)
 	}
 	if err := createText(c.File, text); err != nil {
-		if c.SigningKey != "" {
-			err = errors.Join(err, os.Remove(c.SigningKey))
-		}
 		return err
 	}
 	_, err = fmt.Println(identity.Recipient())

@@ -149,3 +149,23 @@ func TestAContinuousBackupsCommandsRefuseWhatCannotWork(t *testing.T) {
 	}
 	run(t, append(restore, "--identity", f.identity, "--allow-gaps")...)
 }
+
+func TestByDefaultOnlyTheOwnersFollowerMakesABackupThatRestores(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, &localtest.Start(t, local.Options{Cluster: quick, Nodes: 1}).Description)
+	secondKey := filepath.Join(t.TempDir(), "key")
+	f := s.follow(t.TempDir(), "--recipient", run(t, "keygen", secondKey))
+	must(t, f.stop())
+	for _, key := range []string{f.identity, secondKey} {
+		if shown := run(t, "verify", f.dest, "--identity", key); !regexp.MustCompile(`(?i)authentic\W+(true|yes)`).MatchString(shown) {
+			t.Errorf("the owner's backup is not checked:\n%s", shown)
+		}
+	}
+
+	forged := followed{dest: t.TempDir(), recipient: f.recipient}
+	background(t, "env", append([]string{"XDG_CONFIG_HOME=" + t.TempDir(), "HOME=" + t.TempDir(), localtest.Binary(t)}, forged.command(s)...)...)
+	eventually(t, func() error {
+		return exec.CommandContext(t.Context(), localtest.Binary(t), "verify", forged.dest, "--identity", f.identity, "--allow-unsigned").Run()
+	})
+	failsWith(t, "was not signed", "restore", forged.dest, "--identity", f.identity, "--dir", filepath.Join(t.TempDir(), "restored"))
+}

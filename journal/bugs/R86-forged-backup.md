@@ -6,10 +6,14 @@
 
 **Cause.** age encrypts, and says nothing of the writer.
 
-**Fix.** `keygen --signing-key` makes a secret for the follower, and puts it in the key file too. The head and each segment bear an HMAC, and have the hashes of all else. A key file with that line accepts nothing unsigned, so a forger cannot just leave the signature out. A follower checks the head before it goes on, or it would sign a forgery.
+**Fix.** `keygen` makes a secret for the follower, and puts it in the key file too. The head and each segment bear an HMAC, and have the hashes of all else. A key file with that line accepts nothing unsigned, so a forger cannot just leave the signature out. A follower checks the head before it goes on, or it would sign a forgery.
 
-The key cannot be a default: a follower that is set up as before holds no secret that a restore also has. Treating the public key as that secret was rejected, since it is in the process list. So the installation now makes the key, **existing backups stay unsigned**, and `verify` prints `authentic`. Deleting the newest objects still passes for a backup that ended earlier.
+At first the key was an option, since a follower that is set up as before holds no secret that a restore also has. That left the default unsafe. Now a plain `keygen` keeps the key in the user's configuration folder, where that user's follower finds it. A follower elsewhere that is not given it still copies, since no backup is worse than an unsigned one. `verify` then fails, and names `--allow-unsigned`.
 
-**Test.** `TestABackupOfWhoeverLacksTheSigningKeyIsRefused`, `TestASignedBackupRestoresButNoForgedSegmentOfIt`.
+**What was rejected.** The public key cannot be the secret, since it is in the process list. A signing key for each key file would have made a backup with two recipients unreadable to one.
+
+**Left.** A key file of an earlier release holds nothing that a forger lacks, and its backups must still open. So it is with the key of a user without a home folder who names no `--signing-key`. Deleting the newest objects still passes for a backup that ended earlier.
+
+**Test.** `TestABackupOfWhoeverLacksTheSigningKeyIsRefused`, `TestASignedBackupRestoresButNoForgedSegmentOfIt`, `TestByDefaultOnlyTheOwnersFollowerMakesABackupThatRestores`.
 
 **Cost.** One more secret for the follower, and one more hash of each segment.
