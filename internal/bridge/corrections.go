@@ -19,9 +19,6 @@ const correctionsTable = `CREATE TABLE IF NOT EXISTS lanternhold_corrections (id
 	upload_added BIGINT NOT NULL, upload_removed BIGINT NOT NULL, download_added BIGINT NOT NULL, download_removed BIGINT NOT NULL,
 	upload_given BIGINT NOT NULL, download_given BIGINT NOT NULL) ENGINE=InnoDB`
 
-// unconfirmedTable lists the corrected members that the feed has not named since a restore.
-const unconfirmedTable = `CREATE TABLE IF NOT EXISTS lanternhold_unconfirmed (id BIGINT UNSIGNED PRIMARY KEY) ENGINE=InnoDB`
-
 // What a row c of correctionsTable has yet to give.
 const (
 	uploadDue     = "(c.upload_added - c.upload_removed - c.upload_given)"
@@ -44,17 +41,6 @@ func noteCorrections(tx *Tx, members []memberTotals) {
 	})
 	tx.Exec(`INSERT INTO lanternhold_corrections SELECT f.id, f.ua, f.ur, f.da, f.dr, 0, 0 FROM lanternhold_corrected f ORDER BY n
 		ON DUPLICATE KEY UPDATE upload_added = f.ua, upload_removed = f.ur, download_added = f.da, download_removed = f.dr`)
-}
-
-// dropUnconfirmedCorrections comes at the feed's end. A restored feed names only the members that have totals in the backup.
-func dropUnconfirmedCorrections(tx *Tx) {
-	if !hasRows(tx, "SELECT 1 FROM lanternhold_unconfirmed") {
-		return
-	}
-	tx.Exec(`UPDATE lanternhold_unconfirmed u STRAIGHT_JOIN lanternhold_corrections c FORCE INDEX (PRIMARY) ON c.id = u.id
-		STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) ON t.id = u.id
-		SET upload_added = 0, upload_removed = 0, download_added = 0, download_removed = 0, settle_at = 0`)
-	tx.Exec("DELETE FROM lanternhold_unconfirmed")
 }
 
 // writeCorrections follows the payments in lanternhold_payments. It takes no figure below zero, and what

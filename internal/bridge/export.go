@@ -78,7 +78,7 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 			requireApproval(tx, findOlderThanLog(tx))
 		}
 		if !feed.More && !feed.Delayed {
-			dropUnconfirmedCorrections(tx)
+			resetUnconfirmed(tx)
 		}
 		b.pay(tx, verdictDelayMs(&rules))
 		b.writeTransfers(tx, attribute(tx, unrepeated(tx, b.site, feed.Transfers)))

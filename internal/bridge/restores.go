@@ -43,6 +43,22 @@ func noteRestore(tx *Tx) {
 	// The members that the backup has are sent again.
 	tx.Exec("UPDATE lanternhold_totals SET held = 0, pending = 0 WHERE held > 0 OR pending > 0")
 	tx.Exec("INSERT IGNORE INTO lanternhold_unconfirmed SELECT id FROM lanternhold_corrections")
+	tx.Exec("INSERT IGNORE INTO lanternhold_unconfirmed SELECT id FROM lanternhold_totals WHERE banned OR standing <> 'good'")
+}
+
+// unconfirmedTable lists the members with a correction, a ban or a doubtful standing that the feed has not named since a restore.
+const unconfirmedTable = `CREATE TABLE IF NOT EXISTS lanternhold_unconfirmed (id BIGINT UNSIGNED PRIMARY KEY) ENGINE=InnoDB`
+
+// resetUnconfirmed comes at the feed's end. A restored feed names only the members that have totals in the backup.
+func resetUnconfirmed(tx *Tx) {
+	if !hasRows(tx, "SELECT 1 FROM lanternhold_unconfirmed") {
+		return
+	}
+	tx.Exec(`UPDATE lanternhold_unconfirmed u STRAIGHT_JOIN lanternhold_corrections c FORCE INDEX (PRIMARY) ON c.id = u.id
+		SET upload_added = 0, upload_removed = 0, download_added = 0, download_removed = 0`)
+	tx.Exec(`UPDATE lanternhold_unconfirmed u STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) ON t.id = u.id
+		SET standing = 'good', banned = FALSE, settle_at = 0`)
+	tx.Exec("DELETE FROM lanternhold_unconfirmed")
 }
 
 // requireApproval fails the page for a doubt about the restored backup, unless the operator has accepted that restore.
