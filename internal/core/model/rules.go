@@ -60,6 +60,9 @@ const (
 	// DeferredEvents lets a webhook go on past an event that its receiver refuses, and keeps that one due.
 	DeferredEvents = Rule(Level5)
 
+	// RememberedPorts has each node tell the directory which settings for TLS and proxies it uses.
+	RememberedPorts = Rule(Level5)
+
 	// RotatedTokens has the directory admit the operator's token that a rotation made, also from a node with a new disk.
 	RotatedTokens = Rule(Level5)
 
