@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
@@ -39,6 +41,7 @@ func (c *restoreCommand) Validate() error {
 // restorable is a backup's file, or a continuous backup at one moment.
 type restorable interface {
 	Policy() (model.Policy, error)
+	PortSettings() (directory.PortsByNode, error)
 	Verify(checked func(fsm.Group)) (*backup.Summary, error)
 	Rehearse() error
 	Restore(target cluster.Config) error
@@ -104,6 +107,9 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 				cluster.Window, cluster.Interval, cmp.Or(c.TorrentShards, layout.TorrentShards), cmp.Or(c.MemberShards, layout.MemberShards))
 		}
 		target, err := node.ClusterConfig(settings)
+		if err == nil && c.Dir == "" {
+			err = warnOfLostSettings(file, settings)
+		}
 		if err == nil {
 			err = file.Restore(target)
 		}
@@ -124,6 +130,18 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 	}
 	fmt.Println(`The cluster starts as moving in, so unknown passkeys and torrents get "try again". Once the site has added
 its newer ones again, run: lanternhold policy site --moving-in=false`)
+	return nil
+}
+
+func warnOfLostSettings(file restorable, settings *config.Node) error {
+	earlier, err := file.PortSettings()
+	identity, noIdentity := settings.Identity()
+	if err := errors.Join(err, noIdentity); err != nil {
+		return err
+	}
+	if lacked := earlier.Lacks(identity.Node(), settings.PortSettings()); len(lacked) > 0 {
+		fmt.Printf("Warning: the old cluster used %s. Add that to %s before you start this node.\n", strings.Join(lacked, ", "), settings.Path)
+	}
 	return nil
 }
 

@@ -47,6 +47,8 @@ type Config struct {
 	AdmitOperator func(offline bool) error
 	// SharesToken, if set, reports whether another node last started with that token too.
 	SharesToken func(node uint64) bool
+	// PortSettings, if set, returns this node's.
+	PortSettings func() directory.PortSettings
 	// ConfigFile is this node's, for the repair commands that status shows.
 	ConfigFile string
 	// These serve GET /metrics, /v1/backup and /debug/pprof/.

@@ -33,9 +33,10 @@ const (
 // this node leads the directory and until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	s = s.reading(func() bool { return ctx.Err() != nil })
-	var deliveries sync.WaitGroup
-	defer deliveries.Wait()
-	deliveries.Go(func() { s.deliverWebhooks(ctx) })
+	var beside sync.WaitGroup
+	defer beside.Wait()
+	beside.Go(func() { s.deliverWebhooks(ctx) })
+	beside.Go(func() { s.notePortSettings(ctx) })
 	interval := time.Duration(s.Directory.Policy().IntervalMs) * time.Millisecond
 	rounds, polls := time.Tick(min(max(interval/10, roundPauseLeast), roundPauseMax)), time.Tick(spikePoll)
 	var convictions ledger.Count

@@ -33,6 +33,7 @@ type Point struct {
 	AuditEntries uint64
 
 	policy model.Policy
+	ports  directory.PortsByNode
 	groups map[fsm.Group]*pointGroup
 	recent *archive.Store
 	read   func(continuous.Ref, func(io.Reader) error) error
@@ -177,7 +178,7 @@ func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
 // settle tells each machine of the restore, and replaces it with its snapshot.
 func (p *Point) settle() error {
 	d := p.groups[fsm.Directory].Machine.(*directory.Directory)
-	p.policy, p.AuditEntries = d.Policy(), d.LogLength()
+	p.policy, p.ports, p.AuditEntries = d.Policy(), d.PortSettings(), d.LogLength()
 	move, err := newMove(&p.Manifest, nil, func(group fsm.Group) (fsm.StateMachine, error) { return p.groups[group].Machine, nil })
 	if err != nil {
 		return err
@@ -202,6 +203,9 @@ func (p *Point) Close() error { return p.recent.Close() }
 
 // Policy returns the policy that was in force.
 func (p *Point) Policy() (model.Policy, error) { return p.policy, nil }
+
+// PortSettings returns those of the cluster's nodes.
+func (p *Point) PortSettings() (directory.PortsByNode, error) { return p.ports, nil }
 
 // History implements cluster.Source.
 func (p *Point) History(group fsm.Group, read func(io.Reader) error) error {

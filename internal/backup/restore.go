@@ -145,6 +145,15 @@ func (f *File) Policy() (model.Policy, error) {
 	return m.(*directory.Directory).Policy(), nil
 }
 
+// PortSettings returns those of the cluster's nodes.
+func (f *File) PortSettings() (directory.PortsByNode, error) {
+	m, err := f.load(fsm.Directory)
+	if err != nil {
+		return nil, err
+	}
+	return m.(*directory.Directory).PortSettings(), nil
+}
+
 // Restore writes the data directory of one founder of a new cluster. If it
 // fails, it has written no store.
 func (f *File) Restore(config cluster.Config) error {

@@ -46,3 +46,17 @@ func TestABanAndAPardonReachTheSite(t *testing.T) {
 		b.announce(peer{member: 1, hash: id20(2), uploaded: unbacked})
 	})
 }
+
+func TestALostBanOfAMemberWithoutTotalsIsTakenBack(t *testing.T) {
+	t.Parallel()
+	const flagged = "SELECT COUNT(*) FROM lanternhold_totals WHERE banned OR standing <> 'good'"
+	b := newSmallSite(t, gazelleSite, 2)
+	bridge := b.moveIn()
+	backup := b.backUp()
+	b.leakPasskey()
+	_, err := api.Ban.Call(t.Context(), b.api, &api.BanDecision{Decision: api.Decision{MemberRef: api.MemberRef{ID: 1}, Reason: "r"}, OnJudgment: true})
+	must(t, err)
+	b.await(flagged, "1")
+	b.restore(backup, bridge)
+	b.await(flagged, "0")
+}

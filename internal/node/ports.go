@@ -17,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/backup"
 	"github.com/lanternhold/lanternhold/internal/console"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/certs"
@@ -55,8 +56,14 @@ func (n *node) newService(token string) *api.Service {
 		BudgetBytes:  n.budgetBytes,
 		Pin:          n.identity.Pin(),
 		Admission:    n.cluster.Admission,
+		PortSettings: n.portSettings,
 		NoteConsumer: func(stream string, atMs int64) { consumers.WithLabelValues(stream).Set(float64(atMs) / 1000) },
 	})
+}
+
+func (n *node) portSettings() directory.PortSettings {
+	id, store := n.cluster.Identity()
+	return directory.PortSettings{Node: id, Store: store, Names: n.settings.PortSettings()}
 }
 
 // announcePorts returns the part of a front end's configuration that needs no cluster.

@@ -58,6 +58,7 @@ type state struct {
 	bans      banList
 	log       actLog
 	webhooks  webhooks
+	ports     PortsByNode
 	access    accessLog
 	imports   openImports
 	fragments fsm.Assembler
@@ -93,7 +94,7 @@ var operations = fsm.NewTable[*Directory](
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
 	PresentToken, PresentRotatedToken, LookUpOutcome, SetWriter.op,
 	ReadEdits, ReadPrices, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
-	DeferEvent, SettleEvent,
+	DeferEvent, SettleEvent, NotePortSettings,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 
