@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
@@ -157,6 +158,7 @@ func (b *busy) deliver(shard fsm.Group) {
 			cursor, err := courier.Deliver(&deliveries[i])
 			must(b.t, err)
 			courier.Confirm(cursor)
+			must(b.t, (&pipeline.Sequencer{Caller: b, Shard: cursor.Destination}).Run(math.MaxInt64))
 		}
 	}
 }

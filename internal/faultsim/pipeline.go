@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -20,7 +21,23 @@ func (w *world) runPipeline(p *process) {
 	}
 	for _, group := range w.layout.MemberGroups() {
 		p.everyRound(group, func(c caller) error { return pipeline.Tend(c, w.layout, group) })
+		if w.options.Sequenced {
+			p.runSequencer(group)
+		}
 	}
+}
+
+func (p *process) runSequencer(group fsm.Group) {
+	p.everyRound(group, func(c caller) error {
+		if !p.ordersFindings() {
+			return nil
+		}
+		return (&pipeline.Sequencer{Caller: repeater{c}, Layout: p.host.Layout, Shard: group, NoPermits: true}).Run(p.host.NowMs())
+	})
+}
+
+func (p *process) ordersFindings() bool {
+	return p.world.options.Sequenced && new(p.directory.Policy()).Follows(model.OrderedFindings)
 }
 
 func (p *process) everyRound(group fsm.Group, step func(caller) error) {
@@ -50,7 +67,7 @@ func (p *process) runTorrentPipeline(group fsm.Group) {
 		if group == p.world.lateCourier {
 			return nil
 		}
-		courier.Caller = repeater{c}
+		courier.Caller, courier.Enqueues = repeater{c}, p.ordersFindings()
 		return courier.Drain()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -35,6 +36,19 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 		report: func(step string, err error) { n.report(shard, step, err) },
 	}
 	d.run(ctx, queued)
+}
+
+// sequenceEvery is the most that looking for a window's last findings adds to the delay of its verdicts.
+const sequenceEvery = 250 * time.Millisecond
+
+func (n *node) sequence(ctx context.Context, shard fsm.Group) {
+	sequencer := pipeline.Sequencer{Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together}
+	n.whileLeading(ctx, shard, "judge", func() time.Duration { return min(n.period(), sequenceEvery) }, func() error {
+		if !n.cluster.Level().Follows(model.OrderedFindings) {
+			return nil
+		}
+		return sequencer.Run(n.cluster.NowMs())
+	})
 }
 
 // courierCaller waits for the beat only while there is no backlog.

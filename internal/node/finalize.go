@@ -19,8 +19,8 @@ import (
 
 const (
 	// spreadMax is the time from falling due over which windows are finalized. It
-	// leaves some of the promised 10 s for a bad estimate or a change of leader.
-	spreadMax = 7500 * time.Millisecond
+	// leaves some of the promised 10 s for judging, a bad estimate or a change of leader.
+	spreadMax = 6500 * time.Millisecond
 	// lateMax is chosen to be longer than a collection.
 	lateMax = 400 * time.Millisecond
 	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing.

@@ -41,6 +41,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 				return housekeeper.Tend(group)
 			})
 		})
+		running.Go(func() { n.sequence(ctx, group) })
 	}
 	running.Go(func() { n.planAudits(ctx, "audit", audit.PeriodMs, (*audit.Planner).Run) })
 	running.Go(func() { n.planAudits(ctx, "storm audit", audit.StormPeriodMs, (*audit.Planner).RunStorms) })

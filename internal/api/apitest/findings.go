@@ -1,6 +1,7 @@
 package apitest
 
 import (
+	"math"
 	"net/netip"
 	"testing"
 
@@ -32,6 +33,10 @@ func (s *Site) Deliver(t testing.TB, usage outbox.Usage, findings ...evidence.Fi
 		courier.BringPolicy(backtest.Layout, s.Engine.Directory().Policy)
 	}
 	if _, err := courier.Deliver(&outbox.Delivery{Destination: shard, Batch: batch}); err != nil {
+		t.Fatal(err)
+	}
+	sequencer := pipeline.Sequencer{Caller: s.Engine.Caller(), Layout: s.Engine.Layout, Shard: shard}
+	if err := sequencer.Run(math.MaxInt64); err != nil {
 		t.Fatal(err)
 	}
 }

@@ -21,6 +21,16 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 }
 
 func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs map[model.InfoHash]int64, mayConvict func(model.MemberID) bool) (outbox.Cursor, error) {
+	return s.takeBatch(at, batch, func(f *evidence.Finding) {
+		if len(s.inbox.waiting) > 0 { // its courier has yet to hear of feature level 5
+			s.enqueue(at, f, siteIDChangedMs[f.InfoHash])
+		} else {
+			s.judgeFinding(at, f, siteIDChangedMs[f.InfoHash], mayConvict(f.Member))
+		}
+	})
+}
+
+func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(*evidence.Finding)) (outbox.Cursor, error) {
 	cursor := outbox.Cursor{Destination: s.group, Seq: s.cursors[batch.Source]}
 	if batch.Seq != cursor.Seq+1 {
 		return cursor, nil
@@ -40,26 +50,28 @@ func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs m
 		s.netAhead(&batch.Usage[i])
 		s.use(&batch.Usage[i], &events)
 	}
-	var step Step // one for all, since it lives on the heap
 	for i := range batch.Findings {
 		s.accounts.prefetch(i, len(batch.Findings), func(i int) model.MemberID { return batch.Findings[i].Member })
-		finding := &batch.Findings[i]
-		account := &s.account
-		s.accounts.load(finding.Member, account)
-		account.Tally(&s.tallies, finding)
-		step = s.stepOf(at, finding)
-		step.siteIDChangedMs = siteIDChangedMs[finding.InfoHash]
-		if taken := s.takeWith(account, &step, mayConvict(finding.Member)); taken {
-			s.reviewClaims(account, finding, at.AtMs)
-			s.saveEncoded(at.AtMs, account)
-		}
-		s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)
+		takeFinding(&batch.Findings[i])
 	}
 	s.endAhead(at.AtMs)
 	s.publish(&events)
 	s.spareActivity = events.activity[:0]
 	cursor.Seq, s.cursors[batch.Source] = batch.Seq, batch.Seq
 	return cursor, nil
+}
+
+func (s *Shard) judgeFinding(at fsm.Stamp, finding *evidence.Finding, siteIDChangedMs int64, mayConvict bool) {
+	account, step := &s.account, &s.step
+	s.accounts.load(finding.Member, account)
+	account.Tally(&s.tallies, finding)
+	*step = s.stepOf(at, finding)
+	step.siteIDChangedMs = siteIDChangedMs
+	if taken := s.takeWith(account, step, mayConvict); taken {
+		s.reviewClaims(account, finding, at.AtMs)
+		s.saveEncoded(at.AtMs, account)
+	}
+	s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)
 }
 
 func (s *Shard) hasTaken(id outbox.BatchID) bool { return s.cursors[id.Source] >= id.Seq }
@@ -141,7 +153,9 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 }
 
 // ReadCursors returns this shard's cursor for each torrent shard. Only builds with feature level 4 know it.
-var ReadCursors = fsm.Query(127, func(s *Shard, _ *codec.Empty) (cursors outbox.Seqs, _ error) {
+var ReadCursors = fsm.Query(127, func(s *Shard, _ *codec.Empty) (outbox.Seqs, error) { return s.allCursors(), nil })
+
+func (s *Shard) allCursors() (cursors outbox.Seqs) {
 	layout := s.layout
 	for _, source := range slices.Sorted(maps.Keys(s.cursors)) {
 		layout = layout.Including(source)
@@ -149,5 +163,5 @@ var ReadCursors = fsm.Query(127, func(s *Shard, _ *codec.Empty) (cursors outbox.
 	for _, source := range layout.TorrentGroups() {
 		cursors = append(cursors, s.cursors[source])
 	}
-	return cursors, nil
-})
+	return cursors
+}

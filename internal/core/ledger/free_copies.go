@@ -102,6 +102,14 @@ func (t *freeTable) sweep(atMs int64) {
 	})
 }
 
+// touch keeps the cached rows of a finding from being swept as of an earlier time.
+func (t *freeTable) touch(f *evidence.Finding, atMs int64) {
+	for _, part := range f.Free {
+		pair := freePair{f.Member, part.Member}
+		t.cache[pair] = cachedRow{t.cache[pair].freeRow, atMs}
+	}
+}
+
 func freePairsOf(findings []evidence.Finding) (pairs []freePair) {
 	for i := range findings {
 		for _, part := range findings[i].Free {
@@ -239,7 +247,7 @@ var loadFreeRows = fsm.Command(126, func(s *Shard, at fsm.Stamp, read *freeRows)
 		}
 		s.free.cache[pair] = cachedRow{row.freeRow, at.AtMs}
 	}
-	s.free.sweep(at.AtMs)
+	s.free.sweep(min(at.AtMs, s.inbox.earliest().atMs)) // waiting findings need their rows
 	return codec.Empty{}, nil
 }).Since(model.Level4)
 

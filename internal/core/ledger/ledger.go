@@ -37,6 +37,7 @@ type Shard struct {
 	spareActivity                     []Activity
 	stretch                           milliseconds
 	account                           Account
+	step                              Step
 	before                            judge.Record
 }
 
@@ -45,6 +46,7 @@ type state struct {
 	cursors  map[fsm.Group]uint64
 	// dividedFrom is the number of member shards before a restore first raised it, or zero.
 	dividedFrom int
+	inbox       inbox
 	accounts    accounts
 	feed        feedState
 	tallies     judge.Tallies
@@ -87,7 +89,7 @@ var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NoteNewPasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
 	CorrectOnce, Reprice, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
-	DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
+	Enqueue, NextTurn, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,

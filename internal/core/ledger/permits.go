@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -11,7 +12,7 @@ import (
 )
 
 // The limit on convictions is the whole cluster's, so the directory counts them, by issuing a permit
-// for each. A shard asks for permits before it takes a batch, so that no conviction comes a verdict late.
+// for each. A shard asks for permits before it judges, so that no conviction comes a verdict late.
 
 // unpermittedRevision marks the PolicyRevision of a step that would have convicted without a permit.
 // It was judged under that revision with convictions paused.
@@ -70,7 +71,7 @@ var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *Permitte
 	receipt.Cursor = outbox.Cursor{Destination: s.group, Seq: s.cursors[r.Batch.Source]}
 	isNext := r.Batch.Seq == receipt.Cursor.Seq+1 && s.hasTaken(r.Batch.After)
 	if !r.Asked && isNext && s.checkBatch(&r.Batch) == nil {
-		if receipt.Wanted = s.wouldConvict(at, &r.Batch); len(receipt.Wanted) > 0 {
+		if receipt.Wanted = s.wouldConvict(at, r.Batch.Findings); len(receipt.Wanted) > 0 {
 			return receipt, nil
 		}
 	}
@@ -79,10 +80,10 @@ var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *Permitte
 }).Since(model.Level3).Reusing(func(s *Shard) PermittedBatch { return PermittedBatch{Batch: s.spareBatch} })
 
 // wouldConvict judges, on copies, the findings of suspects and of members with audits.
-func (s *Shard) wouldConvict(at fsm.Stamp, batch *outbox.Batch) (members MemberIDs) {
+func (s *Shard) wouldConvict(at fsm.Stamp, findings []evidence.Finding) (members MemberIDs) {
 	copies := map[model.MemberID]*Account{}
-	for i := range batch.Findings {
-		finding := &batch.Findings[i]
+	for i := range findings {
+		finding := &findings[i]
 		account := copies[finding.Member]
 		if account == nil {
 			if row := s.accounts.find(finding.Member); len(finding.Trials) == 0 && (row == nil || row.standing != judge.Suspect) {

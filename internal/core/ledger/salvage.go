@@ -31,6 +31,9 @@ func DeliveryIn(command []byte) (batch outbox.Batch, _ bool) {
 	if permitted, is := DeliverPermitted.Request(command); is {
 		return permitted.Batch, true
 	}
+	if queued, is := Enqueue.Request(command); is {
+		return queued.Batch, true
+	}
 	if plain, is := Deliver.Request(command); is {
 		return *plain, true
 	}
@@ -45,6 +48,9 @@ func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = se
 
 // EachFinding visits all that it has taken, given an archive that has its whole history. It is for an offline backup too.
 func (s *Shard) EachFinding(history fsm.Archive, visit func(*evidence.Finding)) error {
+	for i := range s.inbox.waiting {
+		visit(new(s.inbox.waiting[i].finding()))
+	}
 	reader := Shard{archive: history, state: s.state}
 	return reader.scanHistory(&HistoryRequest{Onward: true}, func(step *StoredStep) bool {
 		if step.Kind == StepFinding {

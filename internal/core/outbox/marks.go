@@ -1,7 +1,10 @@
 package outbox
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 )
 
 // Seqs holds one batch number for each shard of a kind, by the shard's index.
@@ -19,4 +22,17 @@ func (o *Outbox) Marks() Seqs {
 		marks[i] = q.seq + uint64((len(q.usage)+BatchUsageMax-1)/BatchUsageMax)
 	}
 	return marks
+}
+
+// HasFindings reports whether a finding may follow a cursor whose window began by throughStartMs.
+func (o *Outbox) HasFindings(after Cursor, throughStartMs int64) bool {
+	if after.Destination.Index() >= len(o.queues) {
+		return false
+	}
+	q := &o.queues[after.Destination.Index()]
+	early := func(f evidence.Finding) bool { return f.WindowStartMs <= throughStartMs }
+	return slices.ContainsFunc(q.findings, func(f queuedFinding) bool { return early(*f.Finding) }) ||
+		slices.ContainsFunc(q.sealed, func(b Batch) bool {
+			return b.Seq > after.Seq && (b.Spilled() || slices.ContainsFunc(b.Findings, early))
+		})
 }

@@ -22,6 +22,8 @@ type Courier struct {
 	SiteIDChangedMs func(model.InfoHash) int64
 	// Together is as for a Finalizer.
 	Together func(calls []func())
+	// Enqueues leaves the findings to a Sequencer. A Courier that brings the policy goes by that instead.
+	Enqueues bool
 
 	cursors torrent.Cursors
 	policy  func() model.Policy
@@ -61,6 +63,9 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		if err := ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, false); err != nil {
 			return outbox.Cursor{}, err
 		}
+		if c.Enqueues {
+			return ledger.Enqueue.Call(c.Caller, delivery.Destination, &ledger.PermittedBatch{Batch: delivery.Batch})
+		}
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 	}
 	policy := c.policy()
@@ -81,6 +86,9 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 	request := ledger.PermittedBatch{Batch: delivery.Batch}
 	if policy.TransferFeed && c.SiteIDChangedMs != nil {
 		request.NoteSiteIDs(c.SiteIDChangedMs)
+	}
+	if policy.Follows(model.OrderedFindings) {
+		return ledger.Enqueue.Call(c.Caller, delivery.Destination, &request)
 	}
 	receipt, err := ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
 	if err != nil || len(receipt.Wanted) == 0 {

@@ -1,6 +1,8 @@
 package pipeline_test
 
 import (
+	"errors"
+	"math"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -33,6 +35,7 @@ func TestABacklogDoesNotOvertakeThePolicy(t *testing.T) {
 		Source: courier.Shard, Seq: 1, Usage: []outbox.Usage{{Member: 1, Uploaded: 1 << 30}},
 		Findings: []evidence.Finding{{Version: evidence.Version2, Member: 1, Claimed: 1 << 30, Weighted: 1 << 30}},
 	}})
+	err = errors.Join(err, (&pipeline.Sequencer{Caller: shard, Shard: group}).Run(math.MaxInt64))
 	account, _ := ledger.GetMember.Call(shard, group, new(model.MemberID(1)))
 	if err != nil || account.JudgedHeld() != 1<<30 {
 		t.Errorf("of an invented GiB, %d bytes are credited and %d held (%v)", account.Credited, account.JudgedHeld(), err)

@@ -90,7 +90,7 @@ var (
 var table = fsm.NewTable[*Shard](
 	Witness, Tick, fsm.Command(sealCode, (*Shard).seal), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	TakeCensus, ReadHomeTime, NoteCensus, ExpectDownloads, ShardsWithoutDownloads,
-	Split, AnnounceOverdue, handOver, takeOver, readSeeding, Spill, Unspill, ReadMarks, ReadGauges, ReadRetention,
+	Split, AnnounceOverdue, handOver, takeOver, readSeeding, Spill, Unspill, ReadMarks, OwesFindings, ReadGauges, ReadRetention,
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, FindSeeders, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,

@@ -23,7 +23,7 @@ type judged struct {
 func judgeOn(t *testing.T, intervalMs int64, written []byte, layout fsm.Layout, splits int) judged {
 	t.Helper()
 	j := judged{verdicts: map[string]string{}}
-	options := backtest.Options{WindowMs: intervalMs, IntervalMs: intervalMs, Layout: layout, ByTorrent: true, OnStep: func(step *ledger.StoredStep) {
+	options := backtest.Options{WindowMs: intervalMs, IntervalMs: intervalMs, Layout: layout, OnStep: func(step *ledger.StoredStep) {
 		if f := &step.Finding; step.Kind == ledger.StepFinding {
 			j.verdicts[fmt.Sprint(step.Member, f.InfoHash, f.WindowStartMs)] = fmt.Sprint(step.Position, step.Outcome.Verdict)
 		}
@@ -43,8 +43,6 @@ func judgeOn(t *testing.T, intervalMs int64, written []byte, layout fsm.Layout, 
 	return j
 }
 
-// A member's findings of one moment are judged in the order in which their shards deliver them, and a cluster does not fix
-// that order. It can move a member's allowance between them, so this test fixes it.
 func TestTheNumberOfShardsChangesNoVerdict(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for _, name := range []string{"fakers+ring+addresses", "storm"} {

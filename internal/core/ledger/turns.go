@@ -1,0 +1,138 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// A member's findings share its allowance, its limits and its standing, so their order decides verdicts and pay. Torrent
+// shards deliver in any order. From feature level 5 a delivery therefore only puts its findings in the inbox. They are
+// judged by window and then by torrent, once pipeline.Sequencer has seen that no shard owes an earlier one.
+
+const (
+	// judgedAtOnceMax keeps a command to about 10 ms, and a large site's window to a few round trips.
+	judgedAtOnceMax = 4 * outbox.BatchFindingsMax
+	// inboxFindingsMax is about 50 MiB. From there on, findings wait for no shard.
+	inboxFindingsMax = 1 << 18
+)
+
+// Enqueue is Deliver that leaves the findings to Judge. It takes no permits.
+var Enqueue = fsm.Command(215, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (outbox.Cursor, error) {
+	s.spareBatch = outbox.Batch{Usage: r.Batch.Usage[:0], Findings: r.Batch.Findings[:0]}
+	return s.takeBatch(at, &r.Batch, func(f *evidence.Finding) { s.enqueue(at, f, r.siteIDChangedMs[f.InfoHash]) })
+}).Since(model.Level(model.OrderedFindings)).Reusing(func(s *Shard) PermittedBatch { return PermittedBatch{Batch: s.spareBatch} })
+
+func (s *Shard) enqueue(at fsm.Stamp, f *evidence.Finding, siteIDChangedMs int64) {
+	s.free.touch(f, at.AtMs)
+	s.inbox.add(f, at.AtMs, siteIDChangedMs)
+}
+
+// Turn describes the findings that are to be judged next.
+type Turn struct {
+	// Waiting is false if there are none, and Full is true if too many wait.
+	Waiting, Full bool
+	// SinceMs is when the first of them arrived.
+	SinceMs int64
+	// The turn is for the windows that began by ThroughStartMs. They were all due at DueMs.
+	ThroughStartMs, DueMs int64
+	// Cursors is as from ReadCursors.
+	Cursors outbox.Seqs
+	page    uint64
+}
+
+// Code implements codec.Value.
+func (t *Turn) Code(c *codec.Coder) {
+	codec.Flags(c, &t.Waiting, &t.Full)
+	codec.Int(c, &t.SinceMs)
+	codec.Int(c, &t.ThroughStartMs)
+	codec.Int(c, &t.DueMs)
+	t.Cursors.Code(c)
+	codec.Uint(c, &t.page)
+}
+
+// NextTurn reads the inbox. Only builds with feature level 5 know it.
+var NextTurn = fsm.Query(215, func(s *Shard, _ *codec.Empty) (Turn, error) {
+	if len(s.inbox.waiting) == 0 {
+		return Turn{}, nil
+	}
+	first, dueAfterStartMs := s.inbox.earliest(), s.policy().WindowMs+s.policy().DueAfterMs()
+	dueMs := max(first.atMs, first.startMs+dueAfterStartMs)
+	return Turn{
+		Waiting: true, Full: len(s.inbox.waiting) >= inboxFindingsMax, SinceMs: first.atMs,
+		ThroughStartMs: dueMs - dueAfterStartMs, DueMs: dueMs, Cursors: s.allCursors(), page: s.inbox.pages + 1,
+	}, nil
+})
+
+// Judge judges a turn's findings. permit returns which of some members may be convicted.
+func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error)) error {
+	request := pageRequest{number: turn.page, throughStartMs: turn.ThroughStartMs}
+	for {
+		reply, err := judgePage.Call(caller, shard, &request)
+		switch {
+		case err != nil:
+			return err
+		case len(reply.wanted) > 0:
+			request.asked = true
+			if request.permitted, err = permit(reply.wanted); err != nil {
+				return err
+			}
+		case reply.more:
+			request = pageRequest{number: request.number + 1, throughStartMs: turn.ThroughStartMs}
+		default:
+			return nil
+		}
+	}
+}
+
+// pageRequest and pageReply exchange permits as PermittedBatch and Receipt do.
+type pageRequest struct {
+	number         uint64
+	throughStartMs int64
+	asked          bool
+	permitted      MemberIDs
+}
+
+func (r *pageRequest) Code(c *codec.Coder) {
+	codec.Uint(c, &r.number)
+	codec.Int(c, &r.throughStartMs)
+	codec.Bool(c, &r.asked)
+	r.permitted.Code(c)
+}
+
+type pageReply struct {
+	more   bool
+	wanted MemberIDs
+}
+
+func (r *pageReply) Code(c *codec.Coder) {
+	codec.Bool(c, &r.more)
+	r.wanted.Code(c)
+}
+
+var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (pageReply, error) {
+	if r.number != s.inbox.pages+1 {
+		return pageReply{}, nil
+	}
+	page := s.inbox.takeThrough(r.throughStartMs, judgedAtOnceMax)
+	findings := make([]evidence.Finding, len(page))
+	for i := range page {
+		findings[i] = page[i].finding()
+	}
+	if !r.asked {
+		if wanted := s.wouldConvict(at, findings); len(wanted) > 0 {
+			s.inbox.putBack(page)
+			return pageReply{wanted: wanted}, nil
+		}
+	}
+	s.inbox.pages++
+	for i := range findings {
+		s.accounts.prefetch(i, len(page), func(i int) model.MemberID { return page[i].member })
+		s.judgeFinding(at, &findings[i], page[i].siteIDChangedMs, slices.Contains(r.permitted, page[i].member))
+	}
+	return pageReply{more: s.inbox.hasThrough(r.throughStartMs)}, nil
+}).Since(model.Level(model.OrderedFindings))

@@ -1,0 +1,4 @@
+package model
+
+// OrderedFindings judges a window's findings in order of torrent, whichever shard delivers first.
+const OrderedFindings = Rule(Level5)

@@ -1,0 +1,94 @@
+package pipeline
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+// One torrent shard must not stop the verdicts of all others, so findings wait for it only so long.
+const (
+	// silentShardWaitMs is derived: a longer silence is an outage, which puts that shard's windows off anyway.
+	silentShardWaitMs = torrent.OutageGapMs
+	// slowShardWaitMs is chosen: three times the 10 s in which a shard should finalize its windows.
+	slowShardWaitMs = 30_000
+)
+
+// Sequencer has a member shard judge its findings once every torrent shard has delivered those of the same windows.
+// So their order is the same in any cluster, and no window is sealed with priors that another torrent's findings
+// of that window have moved.
+type Sequencer struct {
+	Caller fsm.Caller
+	Layout fsm.ShardMap
+	Shard  fsm.Group
+	// Together is as for a Finalizer.
+	Together func(calls []func())
+	// NoPermits convicts without asking the directory, as a Courier does that brings no policy.
+	NoPermits bool
+
+	awaited []fsm.Group // the first shard that owed findings when all were last asked
+}
+
+// Run judges the findings that need wait no longer.
+func (q *Sequencer) Run(nowMs int64) error {
+	for {
+		turn, err := ledger.NextTurn.Call(q.Caller, q.Shard, &codec.Empty{})
+		if err != nil || !turn.Waiting {
+			return err
+		}
+		if waits, err := q.waits(&turn, nowMs-turn.SinceMs); waits {
+			return err
+		}
+		if err := ledger.Judge(q.Caller, q.Shard, &turn, q.permit); err != nil {
+			return err
+		}
+	}
+}
+
+func (q *Sequencer) permit(wanted ledger.MemberIDs) (ledger.MemberIDs, error) {
+	if q.NoPermits {
+		return wanted, nil
+	}
+	return directory.PermitConvictions.Call(q.Caller, fsm.Directory, &wanted)
+}
+
+func (q *Sequencer) waits(turn *ledger.Turn, waitedMs int64) (_ bool, err error) {
+	if turn.Full || waitedMs >= slowShardWaitMs {
+		return false, nil
+	}
+	if q.awaited, _ = q.firstOwing(turn, q.awaited); len(q.awaited) > 0 { // a failure comes again below
+		return true, nil
+	}
+	layout := q.Layout()
+	if q.awaited, err = q.firstOwing(turn, layout.TorrentGroups()); len(q.awaited) > 0 || q.Layout() != layout {
+		return true, nil
+	}
+	return err != nil && waitedMs < silentShardWaitMs, err
+}
+
+// firstOwing asks the shards side by side, and returns at most one.
+func (q *Sequencer) firstOwing(turn *ledger.Turn, shards []fsm.Group) ([]fsm.Group, error) {
+	owes, failures, calls := make([]torrent.Owing, len(shards)), make([]error, len(shards)), make([]func(), len(shards))
+	for i, shard := range shards {
+		request := torrent.OwedRequest{Cursor: outbox.Cursor{Destination: q.Shard}, ThroughStartMs: turn.ThroughStartMs, AtMs: turn.DueMs}
+		if shard.Index() < len(turn.Cursors) {
+			request.Cursor.Seq = turn.Cursors[shard.Index()]
+		}
+		calls[i] = func() { owes[i], failures[i] = torrent.OwesFindings.Call(q.Caller, shard, &request) }
+	}
+	if q.Together != nil {
+		q.Together(calls)
+	} else {
+		inTurn(calls)
+	}
+	if i := slices.Index(owes, true); i >= 0 {
+		return shards[i : i+1], nil
+	}
+	return nil, errors.Join(failures...)
+}

@@ -1,0 +1,20 @@
+# Judging findings in a fixed order
+
+Equal clusters paid differently, because torrent shards deliver in any order ([N59](bugs/N59-verdicts-depend-on-delivery-order.md)).
+
+| option | why |
+| --- | --- |
+| Judge each claim against the allowance as it was before the window | A member with many torrents could spend it many times over. |
+| Give each claim only what its own backed bytes earn | The limit for 30 days is still shared, and the tester's case reaches it. |
+| Keep the allowance out of verdicts, and pay it later | Every claim with duplicate blocks would read `insufficient_evidence`. |
+| Queue only the findings that want the allowance | This was the plan, and it is too little. The order also decides which claims a conviction forfeits, which meet the limits on speed and free copies, and which priors a slower shard reads. |
+| Send a watermark in each batch | Idle shards would have to log and deliver a batch to every member shard in every window. |
+| Queue all findings, and ask the torrent shards whether they owe any | Chosen. It costs only queries, and those only while something waits. |
+
+The wait has two ends. Waiting for windows that lack a report would delay the whole site by two windows whenever one witness is silent, so those come later. Waiting for a shard that is down would let it stop all credit.
+An outage puts that shard's windows off anyway, so it is an input like a late report, and two clusters with different faults can still differ. Such a backlog also still escapes the limit on summed speed once it is three windows old.
+
+A torrent that catches up after a missing report seals several windows in a row. Whether the second reads priors that the first has moved still depends on timing. Both are recorded, so replay is identical.
+
+The fault simulator runs the sequencer in `TestSequencedSeeds` only. Running it everywhere shifted every seed's draws, and two scripted tests of replication then failed. Without this change they also fail on other seeds:
+`TestStarvedNodesHoldNoElection` three times in 14, and `TestAReplicaThatItsLeaderContradictsStops` once in 60.
