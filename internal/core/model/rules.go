@@ -69,6 +69,9 @@ const (
 	// SettledLists charges a member for every fresh peer list, and keeps its short list from moving with what it asks.
 	SettledLists = Rule(Level5)
 
+	// UnheardTiers allows for tiers of Transmission's that another tracker answers, or that have another's name.
+	UnheardTiers = Rule(Level5)
+
 	// OwnRowsFirst counts an imported Transmission from the row of its peer id, or else from the highest that may be its own.
 	OwnRowsFirst = Rule(Level5)
 

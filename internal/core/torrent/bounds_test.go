@@ -16,6 +16,22 @@ import (
 //go:embed testdata/history-bounds.txt
 var historyBounds string
 
+// historyTwins has such lines for the losses that have a twin. Searching those again takes minutes, and needs -twins.
+//
+//go:embed testdata/history-twins.txt
+var historyTwins string
+
+var searchesTwins = flag.Bool("twins", false, "search a twin for each history of tiers that is too low")
+
+func requireListedIfTwin(t *testing.T, seed uint64, hasTwin bool) {
+	t.Helper()
+	if key := boundKey(t, seed); hasTwin != strings.Contains(historyTwins, key) {
+		t.Errorf("history-twins.txt is wrong about %sit has a twin: %t", key, hasTwin)
+	}
+}
+
+func boundKey(t *testing.T, seed uint64) string { return fmt.Sprintf("%s %d: ", t.Name(), seed) }
+
 // requireWithinBound requires that higher exceeds lower by no more than the seed's line allows, or not at all if it has none.
 func requireWithinBound(t *testing.T, seed uint64, lower, higher totals) {
 	t.Helper()
@@ -23,8 +39,8 @@ func requireWithinBound(t *testing.T, seed uint64, lower, higher totals) {
 		return
 	}
 	var bound totals
-	key := fmt.Sprintf("%s %d: ", t.Name(), seed)
-	if _, rest, found := strings.Cut(historyBounds, key); found {
+	key := boundKey(t, seed)
+	if _, rest, found := strings.Cut(historyBounds+historyTwins, key); found {
 		if _, err := fmt.Sscan(rest, &bound.uploaded, &bound.downloaded); err != nil {
 			t.Fatal(err)
 		}

@@ -2,9 +2,11 @@ package torrent_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // The twins in this file are courses of Transmission's announcer, which -v prints step by step.
@@ -15,14 +17,68 @@ func requireLeastCourse(t *testing.T, uploaded int64, requests []request) (got t
 	t.Helper()
 	r := newRig(t, usualIntervalMs)
 	got = r.play(requests, len(requests)/2)
-	h, stage := r.heard.histories(false)[0], oracle.Stage{Most: uploaded - 1, LateMs: usualGraceMs, Tiers: 2}
+	h, stage := r.stageOf(requests, false, uploaded-1)
+	requireLeast(t, h, stage, got.uploaded)
+	return got
+}
+
+// stageOf is for the requests that r has heard. With both, a counter is the sum of its upload and its download.
+func (r *rig) stageOf(requests []request, both bool, most int64) (*oracle.History, oracle.Stage) {
+	h, stage := r.heard.histories(both)[0], oracle.Stage{Most: most, LateMs: usualGraceMs, Tiers: 2}
 	for i := range requests {
 		if h.Requests[i].URL = requests[i].line % 1000; requests[i].replyLost {
 			stage.Lost = append(stage.Lost, i)
 		}
 	}
-	requireLeast(t, h, stage, got.uploaded)
-	return got
+	return h, stage
+}
+
+// requireSharedTwin requires a course, with another tracker in its tiers, that sends the same requests and has moved no more
+// than is counted. Level 4 must count more than that.
+func requireSharedTwin(t *testing.T, requests []request) {
+	t.Helper()
+	r := newRig(t, usualIntervalMs)
+	got, before := r.play(slices.Clone(requests), -1), newRigAt(t, model.Level4, usualIntervalMs).play(slices.Clone(requests), -1)
+	counted := got.uploaded + got.downloaded
+	h, stage := r.stageOf(requests, true, counted)
+	stage.Shared = true
+	least, steps, found := h.Enact(stage)
+	if t.Log(steps); !found || !before.exceeds(got) {
+		t.Errorf("counted %v, and %v at level 4; a twin was found: %t, with %d", got, before, found, least)
+	}
+}
+
+func TestTheseFailoversLookLikeTiersThatAnotherTrackerAnswers(t *testing.T) {
+	t.Parallel()
+	// The backup's stopped is a second tier's retry, and the first tier was reset at the pause.
+	requireSharedTwin(t, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3100 a stopped 20"))
+	for h, seeds := range map[tierHabits][]uint64{
+		{prefix: fourth, failsOver: true, oneName: true}: {340009670, 610002109},
+		{prefix: third, failsOver: true, oneName: true}:  {360011945},
+		{prefix: third, trouble: 20}:                     {1160, 1969},
+		{prefix: fourth, trouble: 20}:                    {1691},
+	} {
+		for _, seed := range seeds {
+			h.tiers, h.backups, h.echoes = 1, 1, true
+			requireSharedTwin(t, h.history(rand.New(rand.NewPCG(seed, 27))).sent)
+		}
+	}
+}
+
+// hasTwin reports whether a seeder that echoes sends the requests of a course which has uploaded no more than is counted.
+// The search knows no left, so it shows no twin of a download.
+func (c *tieredClient) hasTwin(t *testing.T) bool {
+	if !c.echoes || c.sent[0].Left != 0 {
+		return false
+	}
+	r := newRig(t, usualIntervalMs)
+	h, stage := r.stageOf(c.sent, false, r.play(slices.Clone(c.sent), -1).uploaded)
+	if _, _, found := h.Enact(stage); found {
+		return true
+	}
+	stage.Shared = true
+	_, _, found := h.Enact(stage)
+	return found
 }
 
 func requireLeast(t *testing.T, h *oracle.History, stage oracle.Stage, counted int64) {

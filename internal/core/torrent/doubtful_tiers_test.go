@@ -79,7 +79,7 @@ func TestABackupURLThatMayBeASecondTierLosesBytes(t *testing.T) {
 
 // A URL returns in a later run, and is measured from its own old id.
 func TestFailoversUnderOneNameCanLoseARun(t *testing.T) {
-	tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}.requireExact(t, 610002109, 610004610)
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}.requireExact(t, 610004610)
 }
 
 // The second URL is added when 100 bytes have moved, of which 60 are announced. Had it been added at 70, the requests would be the same.

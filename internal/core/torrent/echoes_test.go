@@ -144,7 +144,7 @@ func TestTrackerIDsTellHistoriesApart(t *testing.T) {
 		"an old start takes the place of a resume with totals": {echoed("",
 			said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 50, 0, 0}, said{1000, 1, start, 0, 0, 0}, said{2800, 1, periodic, 80, 0, 0}), []mishap{copyOf(0, 2)}, 80},
 		"a stopped overtakes its run": {echoed(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
-			said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), []mishap{sentAt(3, 950), sentAt(4, 980)}, 50},
+			said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), []mishap{sentAt(3, 950), sentAt(4, 980)}, 70},
 		"a request is later than the grace": {echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0}, said{800, 1, stop, 120, 0, 0},
 			said{1200, 1, start, 0, 0, 0}, said{1600, 1, periodic, 10, 0, 0}, said{2000, 1, periodic, 100, 0, 0}, said{2400, 1, stop, 20, 0, 0}), []mishap{sentAt(5, 700)}, 140},
 		"a straggler is replayed regularly": {echoed("", regularReplaysOf(300)...), regularCopies, 1010},

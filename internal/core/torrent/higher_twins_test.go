@@ -111,7 +111,6 @@ func TestASecondTierUnderOneNameLooksLikeAFurtherRun(t *testing.T) {
 		twoTiers, oneURL string
 	}{
 		"its late stopped": {both, false, "move 10, 1230 1", "move 110, pause, 1230 0"},
-		"with tracker ids": {both, true, "move 10, 1230 1", "move 110, edit, pause, 1230 0"},
 		"the first tier goes on": {
 			both[1:], false, "move 10, 1230 1, move 20, 2700 0", "move 100, pause, resume, fail 0, move 10, 1230 0, move 30, 2700 0",
 		},
@@ -128,6 +127,17 @@ func TestASecondTierUnderOneNameLooksLikeAFurtherRun(t *testing.T) {
 				one.play(t, firstRun+c.oneURL)
 				requireHigherTwin(t, two.sent, one.sent, two.moved, one.moved)
 			})
+		}
+	}
+}
+
+// A single URL that has lost its id in an edit sends the same, and so loses its second run.
+func TestTheLateStoppedOfASecondTierUnderOneNameCountsOnce(t *testing.T) {
+	for _, prefix := range []string{transmission, transmission4} {
+		for _, since := range []string{"0", "10"} {
+			two := scriptedTransmission{prefix: prefix, echoes: true, tiers: make([]urlTier, 2)}
+			two.play(t, "resume, 0 0, move 100, pause, 900 0, resume, 1000 0, move "+since+", 1900 1")
+			requireCount(t, two.moved, two.sent)
 		}
 	}
 }

@@ -25,6 +25,12 @@ func TestKnownBugSeveralRunsWithinTwoMinutesLoseBytesWithoutTrackerIDs(t *testin
 	expectLoss(t, 143, 87, addedAgainWhileRefused())
 }
 
+// The pause comes at 80 bytes, while a request of the first tier hangs. So its stopped holds 20 of the next run,
+// and its start follows from zero. Another tracker has reset the second tier at the pause, and has then failed.
+func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
+	expectLoss(t, 150<<20, 170<<20, stepsOf(t, transmission4, "0 a started 0, 1900 a stopped 100, 1901 a started 0, 3000 b - 70"))
+}
+
 // No twin is known for these.
 func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)

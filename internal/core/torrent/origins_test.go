@@ -12,15 +12,14 @@ import (
 
 // The first URL's stopped has less than its announce before, so its tier has read the reply to the other's.
 func TestAFallenCounterShowsWhoseStoppedWasAnswered(t *testing.T) {
-	requireCount(t, 1024<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3100 a stopped 20"))
+	requireCount(t, 1024<<20, stepsOf(t, transmission4, "0 a started 0, 1800 a - 600, 3010 b stopped 1004, 3020 b started 0, 3300 a stopped 20"))
 }
 
 func TestTransmissionLosesNothingAroundTheseChangesOfURLs(t *testing.T) {
 	oneName := tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true}
-	oneName.requireExact(t, 340005448, 340005688, 340009670, 610009479)
+	oneName.requireExact(t, 340005448, 340005688, 610009479)
 	oneName.prefix = third
-	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360011945, 360017187, 360018289)
-	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 1160, 1969)
+	oneName.requireExact(t, 340002783, 340005264, 340006133, 340006294, 340007942, 360011257, 360017187, 360018289)
 	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2243)
 	tierHabits{prefix: third, tiers: 1, togglesSecond: true}.requireExact(t, 360006570)
 }

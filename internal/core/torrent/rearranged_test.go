@@ -101,7 +101,7 @@ func TestAStoppedAtTheURLOfTheResumeWaitsForNoStart(t *testing.T) {
 
 // The backup URL's last reply was lost in an earlier run, and it takes a stopped.
 func TestAURLThatReturnsAfterALostReplyBecomesTheHead(t *testing.T) {
-	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 109, 653, 974, 1691, 2813)
+	tierHabits{prefix: fourth, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 109, 653, 974, 2813)
 	tierHabits{prefix: third, tiers: 1, backups: 1, trouble: 20}.requireExact(t, 2194)
 }
 
@@ -113,10 +113,11 @@ func TestADeafClientsAddedURLCountsOnceInItsFirstRun(t *testing.T) {
 }
 
 // The first stopped had an id, so one without is no copy of it. After another without one, it may be.
+// A second name rules out a namesake whose stopped is late.
 func TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt(t *testing.T) {
-	const first = "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 100"
+	const first = "0 a started 0, 1 b started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 100"
 	requireCount(t, 200<<20, stepsOf(t, transmission4, first))
 	requests := stepsOf(t, transmission4, first+", 2000 a started 0, 2900 a stopped 100")
-	copyOf(3, 5)(requests)
+	copyOf(4, 6)(requests)
 	requireCount(t, 200<<20, requests)
 }

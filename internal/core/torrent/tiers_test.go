@@ -411,6 +411,9 @@ func checkTieredHistories(t *testing.T, clients []tierHabits) {
 				c, want, got := h.play(t, seed)
 				all.add(want, got)
 				requireWithinBound(t, seed, got, want)
+				if *searchesTwins && want.exceeds(got) {
+					requireListedIfTwin(t, seed, c.hasTwin(t))
+				}
 				const wrong = "%s seed %d, %d requests: counted %v, want %v"
 				switch finished := c.left == 0 && c.down > 0; {
 				case got.exceeds(want) || got.snatches > 1:

@@ -185,13 +185,22 @@ func (s *enactment) finish(c *course, slot int) {
 	} else if !s.Deaf {
 		next.ids[q.URL] = unused
 	}
-	k := &next.tiers[slot]
-	if k.busy, k.request = false, 0; q.Event == model.EventStopped {
-		next.reset(slot)
+	s.take(next.answer(slot, q.Event))
+}
+
+func (c *course) answer(slot int, event model.Event) *course {
+	k := &c.tiers[slot]
+	if k.busy, k.request = false, 0; event == model.EventStopped {
+		c.reset(slot)
 	} else if k.queue == "" {
 		k.push(model.EventNone)
 	}
-	s.take(next)
+	return c
+}
+
+func (c *course) answerElsewhere(slot int) *course {
+	next := c.then("another tracker answers tier %d", slot)
+	return next.answer(slot, next.tiers[slot].pop())
 }
 
 // stepTier takes each step that one slot allows.
@@ -211,7 +220,9 @@ func (s *enactment) stepTier(c *course, slot int) {
 		}
 		lost := c.then("a request of tier %d is lost", slot)
 		lost.tiers[slot].fail(lost.tiers[slot].pop())
-		s.take(lost)
+		if s.take(lost); s.Shared {
+			s.take(c.answerElsewhere(slot))
+		}
 		for request := c.arrived; request < min(c.arrived+slots, len(s.Requests)); request++ {
 			s.send(c, slot, request)
 		}

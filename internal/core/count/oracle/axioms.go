@@ -163,7 +163,8 @@ func (h *History) counters(w World, r Reading) bool {
 }
 
 // sharing: only Transmission has several counters, and each of its URLs and ids stays in one tier.
-// If all of its URLs have one name, a tier that sends tracker ids is told from another by its started.
+// If all of its URLs have one name, a tier that sends tracker ids is told from another by its started,
+// or by any event once an id has come back.
 func (h *History) sharing(w World, r Reading) bool {
 	if !h.tiered() {
 		return r.Tier == 0
@@ -180,7 +181,8 @@ func (h *History) sharing(w World, r Reading) bool {
 		return !slices.ContainsFunc(w, func(p Reading) bool { return h.of(p).URL == q.URL && p.Tier != r.Tier })
 	}
 	heard := slices.ContainsFunc(w, func(p Reading) bool { return p.Tier == r.Tier && p.Request < r.Request })
-	return heard || r.Request == 0 || q.Event == model.EventStarted
+	echoed := slices.ContainsFunc(h.Requests[:r.Request], func(o Request) bool { return o.Echoes >= 0 })
+	return heard || r.Request == 0 || q.Event == model.EventStarted || echoed && q.Event != model.EventNone
 }
 
 // resume: a client resets between a stopped and any other event. An unmeasured one does so always or never.

@@ -16,7 +16,8 @@
 //     for libtorrent, whose requests wait in a queue. aria2 gives up a request before it sends the next. (The longest
 //     observed time-out is 120 s, and the longest wait in a queue 196 s.)
 //   - Sharing: An identity has one counter. Transmission has one for each tier of its URLs, and no two tiers have a
-//     URL with the same host and path. (Observed, but the names are assumed.)
+//     URL with the same host and path. (Observed, but the names are assumed. If all have one name, tracker ids tell
+//     the tiers apart.)
 //   - Resume: A measured client resets between a stopped and its next event, and moves nothing in a pause.
 //     Transmission resets a tier when its stopped is acknowledged. aria2 has one id for all URLs, and drops it only
 //     at a pause. Another client resets at each resume once it has been seen to. (Observed, but for the last
@@ -37,8 +38,9 @@
 //     read in the source of version 4, but the last sentence is assumed.)
 //   - Origins: A tier's counter begins when the tier is added, or when this tracker answers its stopped. A paused
 //     tier does not start before that. Nothing is downloaded between a stopped and a started that lack the same
-//     bytes, or between two such requests under one peer id unless corrupt is reported. (Observed in version 3. It is
-//     assumed that no other tracker shares the tier.)
+//     bytes, or between two such requests under one peer id unless corrupt is reported. (Observed in version 3. Another
+//     tracker may share the tier and answer in this one's place. So from level 5 on, Tiers and Origins join two URLs
+//     only after a stopped and a started from zero, and only if no second tier has been heard.)
 //   - Identity: Different identities move different bytes, and no copy of a request outlasts its record. A new
 //     passkey is younger than the last reply under the old one. (Assumed.)
 //   - Grace: A request first arrives within the grace, and no copy of it comes at the client's own pace or after 512

@@ -8,6 +8,8 @@ import (
 
 // Stage says which courses Enact may try.
 type Stage struct {
+	// Shared says that each tier may hold another tracker too.
+	Shared bool
 	// Most is the highest total, Tiers the most tiers at once (up to 3), and LateMs the longest delay of a request that was given up.
 	Most, LateMs int64
 	Tiers        int

@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/count/oracle"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 var longHistories = flag.Bool("long-histories", false, "give the model 8 to 23 requests in place of 3 to 12, and more failures")
@@ -205,25 +204,42 @@ func TestAModelOfTransmissionIsNeverCountedTooHigh(t *testing.T) {
 		for i := 0; seed%3 == 0 && i < len(w); i++ { // it downloads instead
 			d.history.Requests[w[i].Request].Left = 1e6 - w[i].Moved
 		}
-		counted := play(t, &d.history, d.awaited)
-		if d.waitedForEachRead() && counted > w.Moved() {
-			t.Errorf("seed %d: counted %d of %+v:\n%s", seed, counted, d.history.Requests, d.history.Tell(w))
-		}
+		d.requireNoExcess(t, seed, w)
 	}
 }
 
-// The other tracker has answered a tier's requests, so its counter has begun where the axiom Origins allows none to.
-func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.T) {
+func TestATransmissionWithAnotherTrackerInATierIsNotCountedTooHigh(t *testing.T) {
 	t.Parallel()
-	var high int
-	for seed := range uint64(5000) {
+	for seed := range uint64(10 * *oracleHistories) {
 		d := &daemon{editsAmidReplies: seed%4 < 2, sharesTiers: true}
-		w := d.run(seed)
-		if counted := play(t, &d.history, d.awaited); d.waitedForEachRead() && counted > w.Moved() {
-			high++
-		}
+		d.requireNoExcess(t, seed, d.run(seed))
 	}
-	knownbug.Expect(t, high, knownbug.Bound[int]{Worst: 10}, "%d histories are too high", high)
+}
+
+func TestTiersUnderOneNameAreNotCountedTooHighOnceAnIDHasComeBack(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(10 * *oracleHistories) {
+		d, w := runDaemon(seed, seed%4 < 2)
+		requests := d.history.Requests
+		first := slices.IndexFunc(requests, func(q oracle.Request) bool { return q.Echoes >= 0 || q.Uploaded > 0 })
+		if first < 0 || requests[first].Echoes < 0 {
+			continue
+		}
+		for i := range requests {
+			requests[i].URL = 0
+			if partialSeed := seed%3 == 0; partialSeed && requests[i].Event != model.EventStopped {
+				requests[i].Event = model.EventPaused
+			}
+		}
+		d.requireNoExcess(t, seed, w)
+	}
+}
+
+func (d *daemon) requireNoExcess(t *testing.T, seed uint64, w oracle.World) {
+	t.Helper()
+	if counted := play(t, &d.history, d.awaited); d.waitedForEachRead() && counted > w.Moved() {
+		t.Errorf("seed %d: counted %d of %+v:\n%s", seed, counted, d.history.Requests, d.history.Tell(w))
+	}
 }
 
 // waitedForEachRead is false if play has followed a first redirect that the daemon would not have.

@@ -1,8 +1,39 @@
 package proof
 
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
 // The axioms Sharing and Origins assume that this tracker can see each of Transmission's tiers for what it is.
 // A tier is hidden if it has another's name, or if another tracker answers it. Where a request gives such a tier away,
 // nothing is added to the stopped before it.
+
+// heardAll reports whether q's tier can be taken to have been answered here. That needs a plain resume, which is
+// a stopped and then a start from zero, and a client that has never shown a second tier.
+func (e *ends) heardAll(q *request) bool {
+	return !q.wary || e.lastMs != 0 && e.started && !e.midRun && !e.parallel
+}
+
+// noteDoubts takes q before e has noted its event.
+func (e *ends) noteDoubts(q *request) {
+	switch {
+	case q.stopped:
+		e.midRun, e.parallel = false, e.parallel || !e.started && q.provenLine() != e.line
+	case q.starts():
+		e.midRun = (e.midRun || !e.started) && !q.counter.none()
+		e.parallel = e.parallel || e.started && q.event == model.EventStarted && !q.echoed
+	}
+}
+
+// sinceResume returns the total at q, which runs, if its counter has begun at a plain resume.
+func (r *Record) sinceResume(q *request, readAfterMs int64) Pair {
+	last, _ := r.lastOf(func(p *fact) bool { return p.atMs >= r.ends.lastMs && p.atMs < readAfterMs })
+	switch {
+	case last == nil || !r.ends.heardAll(q):
+		return Pair{}
+	case last.stopped:
+		return last.total.plus(q.counter)
+	}
+	return last.zero().plus(q.counter)
+}
 
 // resumedElsewhere reports whether q runs at another URL than the last stopped's, though no tier has resumed here since.
 // Another tracker may have answered its stopped and its started.

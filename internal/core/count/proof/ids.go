@@ -51,7 +51,7 @@ func (s *ids) settle(ticket *fact) {
 
 // readAfterMs returns a time after which q was read if its client waits for the reply, or zero.
 func (s *ids) readAfterMs(q *request) int64 {
-	if answered := q.runs() && q.opened || q.goesOn; answered && s.fresh && q.id == s.last {
+	if answered := q.runs() && q.opened || q.goesOn; answered && !q.unanswered && s.fresh && q.id == s.last {
 		return s.sinceMs + 1
 	}
 	return 0

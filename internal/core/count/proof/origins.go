@@ -21,6 +21,8 @@ type ends struct {
 	// The stoppeds from beforeMs to othersMs were of earlier, and the next came at firstMs.
 	earlier, beforeMs, firstMs int64
 	started                    bool // a started has come since the last
+	midRun                     bool // none of those was from zero
+	parallel                   bool // a run has started twice, or two lines have stopped at one pause
 	wasted                     bool // some request has reported a corrupt piece
 	tie                        tie
 	pause                      pause
@@ -47,7 +49,7 @@ type tie struct {
 func (e *ends) code(c *codec.Coder, nearMs int64, paid Pair) {
 	prior, others, paused, marked := e.priorMs != 0, e.othersMs != 0, e.pause != pause{}, e.mark != mark{}
 	tied, heard := e.tie != tie{}, e.lastMs != 0
-	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.started, &heard, &e.wasted)
+	codec.Flags(c, &prior, &others, &paused, &marked, &tied, &e.started, &heard, &e.wasted, &e.midRun, &e.parallel)
 	if !heard && !marked && !tied {
 		return
 	}
@@ -110,6 +112,9 @@ func (f *fact) provenLine() int64 {
 func (e *ends) note(q *request) {
 	if _, found := e.markOf(&q.echo); !found && q.echo.rootMs != 0 {
 		e.mark = mark{q.echo.line, q.echo.rootMs, q.echo.readAfterMs(), q.echo.spanned}
+	}
+	if q.wary {
+		e.noteDoubts(q)
 	}
 	if e.started = !q.stopped && (e.started || q.starts()); !q.stopped {
 		return
@@ -189,7 +194,7 @@ func (r *Record) proveOrigin(q *request, f *fact, readAfterMs int64) {
 	if ran := q.echoed && !q.echo.stopped; ran && (r.hasFallen(q, readAfterMs) || r.hasRestarted(q, readAfterMs)) {
 		r.join(q, f, q.echo.atMs, readAfterMs)
 	}
-	if e.tie.holdsBy(q, readAfterMs) && !r.rivalsTie(q) {
+	if e.heardAll(q) && e.tie.holdsBy(q, readAfterMs) && !r.rivalsTie(q) {
 		r.joinLine(q, f, e.tie.line, readAfterMs)
 	}
 	for i := range r.known() {
@@ -294,10 +299,10 @@ func (r *Record) runsBeside(q *request, o *fact) bool {
 func (r *Record) join(q *request, f *fact, afterMs, readAfterMs int64) {
 	e := &r.ends
 	othersMs := e.othersMs
-	if e.earlier == q.line && afterMs >= q.echo.atMs && r.hasOneURL(q) {
+	if !q.wary && e.earlier == q.line && afterMs >= q.echo.atMs && r.hasOneURL(q) {
 		othersMs = e.beforeMs // the reply to one of its own would have replaced its tracker id
 	}
-	if othersMs >= afterMs || e.lastMs < afterMs {
+	if othersMs >= afterMs || e.lastMs < afterMs || !e.heardAll(q) {
 		return
 	}
 	endsEchoedRun := q.echoed && !q.echo.stopped && q.echo.atMs <= afterMs
@@ -320,6 +325,9 @@ func (r *Record) hasOneURL(q *request) bool {
 }
 
 func (r *Record) joinLine(q *request, f *fact, line, readAfterMs int64) {
+	if q.wary && r.ends.lastMs >= readAfterMs {
+		return
+	}
 	if f.total = f.total.higher(r.totalInLine(line, q, readAfterMs)); q.line != line {
 		f.line, f.kin, f.kinRootMs = line, q.line, 0
 	}

@@ -24,7 +24,7 @@ func TestTheOracleCatchesPlantedErrors(t *testing.T) {
 		"every client resets at a resume":      {"rule.go", "(resets || q.habit == plain)", "true"},
 		"Transmission has one counter":         {"rule.go", "case q.habit == tiered || p.endpoint == 0:", "case p.endpoint == 0:"},
 		"the higher of two orders counts":      {"rule.go", "reached = reached.lower(", "reached = reached.higher("},
-		"a backup URL follows the higher tier": {"tiers.go", "least, found = least.lower(r.totalInLine(p.line, q, readAfterMs)), true", "least, found = r.totalInLine(p.line, q, readAfterMs), true"},
+		"a backup URL follows the higher tier": {"tiers.go", "least, found = least.lower(r.totalInLine(p.line, q, readAfterMs)), true", "return r.totalInLine(r.facts[r.factCount-1].line, q, readAfterMs)"},
 		"any start without an id is an edit":   {"tiers.go", "return false // the URLs", "return p.echoMs != 0 && !r.runsBeside(q, p) // the URLs"},
 	} {
 		t.Run(name, func(t *testing.T) {

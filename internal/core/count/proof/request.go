@@ -67,6 +67,10 @@ type request struct {
 	mayRetry bool
 	// hidden says that its tier may be none of those that the record knows.
 	hidden bool
+	// wary says that it is counted by the rule model.UnheardTiers.
+	wary bool
+	// unanswered says that only another tracker may have answered its tier under its peer id.
+	unanswered bool
 	// echo is the fact in its tracker id, if echoed is set.
 	echo   fact
 	echoed bool
@@ -112,6 +116,7 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	kept := q.counter == r.latest.counter() && (q.counter.Up > 0 || h != unmeasured && q.counter.Down > 0) // another's downloaded may be its disk's
 	r.keeps = r.keeps || resumes && doubted && kept
 	if q.united, q.crowded, q.keeps = r.united, r.crowded, r.keeps; h == tiered {
+		q.wary = at.Policy.Follows(model.UnheardTiers)
 		q.noteChain(&a.PeerID, a.CountOnly)
 		// A record that began in mid-run may have missed one.
 		heardAll := r.ends.stoppedIDs != 0 || r.ends.lastMs == 0

@@ -19,7 +19,10 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	if q.stopped {
 		r.stoppedMs = q.atMs
 	}
+	here, _ := r.lastOf(func(p *fact) bool { return p.url == q.url && p.id == q.id })
+	q.unanswered = q.wary && here == nil
 	if q.echoed {
+		q.opened = q.opened || q.wary && r.runsUnderOpenedID(q)
 		// A started does not date its pause, since the stopped that it echoes may have waited in the queue.
 		if pausedMs := q.echo.atMs - patienceMs; q.pauses() && pausedMs > r.pausedMs {
 			r.pausedMs, r.stoppedMs = pausedMs, q.atMs
@@ -38,11 +41,8 @@ func (r *Record) placeInTier(q *request, novel bool) {
 		r.noteFurtherTier(q, last, deaf, novel)
 	}
 	oneTier := deaf && !r.crowded && (!r.several || q.runs() || q.starts())
-	refusal, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.refused && p.id == q.id })
-	if opener, _ := r.lastOf(q.opens); opener != nil && refusal == nil && q.runs() {
-		q.opened = true
-	}
-	allHeard := r.unheardMs == 0 && !q.hidden
+	q.opened = q.opened || r.runsUnderOpenedID(q)
+	allHeard := r.unheardMs == 0 && !q.hidden && !q.wary
 	switch {
 	case atURL != nil && (r.named || oneTier):
 		q.line, q.guessed = atURL.line, !r.named
@@ -56,8 +56,19 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	}
 }
 
-// mayBeUnheardTier reports whether q is a further stopped of one pause, and large enough to hold all earlier runs.
+// runsUnderOpenedID reports whether q runs under a peer id under which the torrent has started. Its tier has been reset since the pause.
+func (r *Record) runsUnderOpenedID(q *request) bool {
+	refusal, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.refused && p.id == q.id })
+	opener, _ := r.lastOf(q.opens)
+	return opener != nil && refusal == nil && q.runs()
+}
+
+// mayBeUnheardTier reports whether q, which has no tracker id, may be the first request of a namesake that has missed a pause.
+// Level 4 allows for that only in a further stopped of one pause that is large enough to hold all earlier runs.
 func (r *Record) mayBeUnheardTier(q *request) bool {
+	if q.wary {
+		return r.echoes && (q.stopped || q.completed)
+	}
 	further := q.stopped && r.latest.Stopped
 	return further && r.echoes && q.counter.covers(r.paid)
 }
@@ -155,6 +166,9 @@ func (r *Record) leastOfTiers(q *request, readAfterMs int64) Pair {
 	}
 	if !found {
 		return Pair{}
+	}
+	if q.wary && !q.namesakes {
+		return least.lower(r.sinceResume(q, readAfterMs))
 	}
 	return least
 }
