@@ -35,6 +35,7 @@ type account struct {
 	repeating bool
 	terms     keptTerms
 	turn      turn
+	word      word
 }
 
 // heritage is what is known of a client from before its counter began: from an earlier feature level,
@@ -82,6 +83,7 @@ const (
 	accountUnplaced
 	accountSpent
 	accountPays
+	accountWord
 	accountBitsEnd
 )
 
@@ -100,7 +102,8 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(k.corrupt != 0, accountCorrupt) | bitIf(k.heritage.present, accountInherits) | bitIf(!k.terms.empty(), accountKeepsTerms) |
 		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
 		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
-		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays)
+		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays) |
+		bitIf(k.word.atMs != 0, accountWord)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -130,6 +133,9 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountSpent != 0 {
 		codec.Int(c, &k.terms.cover.spentAtMs)
+	}
+	if bits&accountWord != 0 {
+		k.word.code(c)
 	}
 	if bits&accountTakesTurns != 0 {
 		k.turn.code(c)
@@ -228,5 +234,7 @@ func (s *Shard) counted(p *peer) reading {
 	}
 	var k account
 	s.load(p, &k)
-	return reading{k.latest()}
+	latest := k.latest()
+	latest.Left = k.lacks()
+	return reading{latest}
 }

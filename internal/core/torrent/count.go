@@ -17,6 +17,11 @@ type tally struct {
 	corrupt int64
 	// finished says that the announce ends a download, and snatch that this is the peer's first.
 	finished, snatch bool
+	tense            tense
+	// askedMs is when the redirect that the announce follows was given.
+	askedMs int64
+	// challenged says that its own redirect only asks whether the client is there, and newID that its peer id is not its record's.
+	challenged, newID bool
 }
 
 func (t *tally) moved() bool { return t.Uploaded|t.Downloaded != 0 }
@@ -34,6 +39,9 @@ var errSeqForgotten = fsm.Refuse(fsm.Invalid, "seq: the tracker no longer knows 
 // count changes only k. heldMs is how long a node has held a, if that was longer than the grace.
 func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) (t tally, err error) {
 	p := &who.swarm.peers[who.self]
+	if t, answers := s.countAnswer(who, k, a); answers {
+		return t, nil
+	}
 	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, HomeAtMs: s.homeAtMs(k), Scratch: &s.scratch.counting}
 	at.Seen, at.AfterMs = s.placeAtLevel3(who, k, a)
 	s.inherit(who.swarm, p, k, a, at.Seen)
@@ -52,8 +60,16 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	if k.heritage.present {
 		t.Uploaded, t.Downloaded = 0, 0 // its client is still in doubt, so it is a new base
 	}
-	if t.after = k.counter.Latest(); s.mayPrecedeItsStopped(a, &t) {
-		t.Age = proof.Stale
+	switch t.after = k.counter.Latest(); {
+	case !s.policy.Follows(model.PresenceApart):
+		if s.mayPrecedeItsStopped(a, &t) {
+			t.Age = proof.Stale
+		}
+	case !who.first:
+		if t.newID = p.id != a.PeerID; t.Returned {
+			t.askedMs = k.counter.AskedAtMs(a.Ticket, a, s.clock.NowMs)
+		}
+		s.placeInTime(who, k, a, &t)
 	}
 	if who.first {
 		k.corrupt, k.download = a.Corrupt, download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0}
@@ -62,12 +78,33 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 		return t, nil
 	}
 	t.corrupt = k.countCorrupt(a, &t)
-	t.finished, t.snatch = k.download.follow(a, &t, p, who.swarm.size)
+	if t.tense != present && k.lacks() == 0 {
+		t.snatch = k.download.followLate(a, &t, p)
+		t.finished = t.snatch
+	} else {
+		t.finished, t.snatch = k.download.follow(a, &t, p, who.swarm.size)
+	}
 	return t, nil
 }
 
+// countAnswer takes a if it follows a proof.Challenge. Its bytes have been counted before the redirect.
+func (s *Shard) countAnswer(who *sender, k *account, a *model.Announce) (t tally, answers bool) {
+	if a.Ticket.Empty() || a.Seq != 0 || !s.policy.Follows(model.PresenceApart) {
+		return t, false
+	}
+	t.Receipt = proof.Challenge(a.Ticket)
+	if t.askedMs = k.counter.AskedAtMs(t.Receipt, a, s.clock.NowMs); t.askedMs == 0 {
+		return t, false
+	}
+	p := &who.swarm.peers[who.self]
+	t.Returned, t.from, t.before, t.after = true, k.paid(), k.latest(), k.latest()
+	s.placeInTime(who, k, a, &t)
+	t.finished, t.snatch = k.download.follow(a, &t, p, who.swarm.size)
+	return t, true
+}
+
 // mayPrecedeItsStopped reports whether a comes just after its peer's stopped, and looks like a request of the
-// run which that has ended. It would put a peer that has left back on the lists.
+// run which that has ended. It would put a peer that has left back on the lists. It is feature level 4's placeInTime.
 func (s *Shard) mayPrecedeItsStopped(a *model.Announce, t *tally) bool {
 	if !t.before.Stopped || s.clock.NowMs-t.before.ChangedAtMs > s.policy.GraceMs() || t.Age == proof.Newest && t.moved() {
 		return false
@@ -124,6 +161,18 @@ func (d *download) follow(a *model.Announce, t *tally, p *peer, size int64) (fin
 		*d = download{}
 	}
 	return finished, snatch
+}
+
+// followLate takes a late announce of a peer that lacks nothing by now, and reports whether it shows the peer's first snatch.
+func (d *download) followLate(a *model.Announce, t *tally, p *peer) (snatch bool) {
+	if p.flags&flagSnatched != 0 || a.Seq == 0 && t.Downloaded == 0 {
+		return false
+	}
+	d.lacks, d.fetched = d.lacks || a.Left > 0 || a.Event == model.EventCompleted, d.fetched || t.Downloaded > 0
+	if snatch = d.lacks && d.fetched; snatch {
+		*d = download{}
+	}
+	return snatch
 }
 
 // finishesAtFirst reports whether a peer's first announce finishes a download. Its client may

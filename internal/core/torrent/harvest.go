@@ -47,30 +47,36 @@ func (f *frame) listDebtOf(sw *swarm, member model.MemberID) uint16 {
 }
 
 // listCharge is what a record is to hold after an announce.
-type listCharge struct{ debt, returns uint16 }
+type listCharge struct {
+	debt, returns uint16
+	// past says that the announce does not renew its record.
+	past bool
+}
 
 // listChargeOf counts a redirect and one request that follows it as one announce.
 func (f *frame) listChargeOf(who *sender, t *tally) listCharge {
-	p := &who.swarm.peers[who.self]
+	p, isPast := &who.swarm.peers[who.self], t.tense >= past
 	switch returns := p.activity.listDebt & returnsMask; {
 	case t.Ask:
-		return listCharge{who.listDebt, min(returns+1, returnsMask)}
+		return listCharge{who.listDebt, min(returns+1, returnsMask), isPast}
 	case t.Returned && returns > 0:
-		return listCharge{f.listDebtOf(who.swarm, p.member), returns - 1}
+		return listCharge{f.listDebtOf(who.swarm, p.member), returns - 1, isPast}
 	default:
-		return listCharge{who.listDebt, returns}
+		return listCharge{who.listDebt, returns, isPast}
 	}
 }
 
 // settleList stores a charge once its announce is recorded. A debt drains from when its record was
-// last heard, so an announce that has not renewed the record cannot be charged, and gets the short list.
+// last heard, and for an interval at most. An announce that cannot be charged gets the short list.
 func (f *frame) settleList(ack *acknowledgement, charge listCharge) {
-	if ack.swarm.peers[ack.self].heardAtMs != f.clock.NowMs {
+	sinceMs := f.clock.NowMs - ack.swarm.peers[ack.self].heardAtMs
+	if sinceMs != 0 && (!charge.past || sinceMs >= min(f.policy.IntervalMs, f.policy.AnnounceIntervalMs())/2) {
 		ack.listDebt = (listsAtOnce + 1) * debtPerList
 		return
 	}
 	ack.listDebt = (charge.debt + returnsMask) &^ returnsMask
-	ack.swarm.edit(ack.self).activity.listDebt = ack.listDebt | charge.returns
+	drained := uint16(sinceMs*listsPerInterval*debtPerList/f.policy.AnnounceIntervalMs()+returnsMask) &^ returnsMask
+	ack.swarm.edit(ack.self).activity.listDebt = (ack.listDebt + drained) | charge.returns
 }
 
 // rationed reports whether an announce with that debt gets the short list. A storm's lists

@@ -194,8 +194,11 @@ func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
 	s.load(p, &k)
 	reading := k.latest()
 	e.snatched, e.left = p.flags&flagSnatched != 0, reading.Left
-	unfinished := k.download.fetched && reading.Left > 0 && !reading.Stopped
-	if !unfinished || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
+	unfinished, there := k.download.fetched && reading.Left > 0 && !reading.Stopped, sw.listensAt(p, a.Addr)
+	if s.policy.Follows(model.PresenceApart) && a.Downloaded > 0 && a.Left == 0 && k.lacks() > 0 && (there || a.Event == model.EventCompleted && !p.listed()) {
+		unfinished, there = true, true // the new peer has fetched the rest, and its started was lost
+	}
+	if !unfinished || p.flags&(flagRecalled|flagReplaced) != 0 || !there {
 		return e
 	}
 	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {

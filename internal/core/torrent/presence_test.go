@@ -94,6 +94,7 @@ func TestALateCopyListsNoPeerThatHasStopped(t *testing.T) {
 		"a first copy":               {[]said{first, last}, []said{{63, 1, periodic, 0, 50, 950}}, 0},
 		"an earlier announce":        {[]said{first, last}, []said{{63, 1, periodic, 0, 20, 980}}, 0},
 		"a copy of the start":        {[]said{first, last}, []said{{63, 1, start, 0, 0, 1000}}, 0},
+		"it is added again":          {[]said{first, last}, []said{{63, 1, start, 0, 0, 1000}}, 1},
 		"an idle seeder's":           {idle, []said{{1803, 1, periodic, 0, 0, 0}}, 0},
 		"a resume":                   {[]said{first, last}, []said{{63, 1, start, 0, 0, 950}}, 1},
 		"an idle seeder's resume":    {idle, []said{{1803, 1, start, 0, 0, 0}}, 1},
@@ -102,7 +103,9 @@ func TestALateCopyListsNoPeerThatHasStopped(t *testing.T) {
 	} {
 		r := newHistoryRig(t)
 		r.play(requestsOf("", c.before...), -1)
-		r.play(requestsOf("", c.late...), 0)
+		late := requestsOf("", c.late...)
+		late[0].replyLost = name == "a copy of the start" // only that tells it from the next case
+		r.play(late, 0)
 		if peers := r.listedPeersOf(hashOf(1)).Peers; len(peers) != c.listed {
 			t.Errorf("%s: %d peers are listed, want %d", name, len(peers), c.listed)
 		}

@@ -17,7 +17,9 @@ func (s *Shard) record(who *sender, k *account, a *model.Announce, t *tally, b *
 	sw := who.swarm
 	ack := acknowledgement{swarm: sw, self: who.self, listDebt: who.listDebt, receipt: t.Receipt}
 	ack.counted = model.Counted{Uploaded: t.Uploaded, Cause: t.cause(who, k, a)}
-	if t.Ask {
+	if t.challenged {
+		ack.ticket = proof.Challenge(t.Receipt)
+	} else if t.Ask {
 		ack.ticket = t.Receipt
 	}
 	if !t.Returned {
@@ -91,7 +93,7 @@ func (s *Shard) update(who *sender, k *account, a *model.Announce, t *tally, b *
 	was := p.role
 	if s.superseded(p, a) {
 		claim.Stopped = claim.Stopped && !p.listed()
-	} else {
+	} else if t.tense < past {
 		s.renew(who, k, a, t)
 	}
 	s.store(p, k)
@@ -141,7 +143,7 @@ func (s *Shard) book(sw *swarm, p *peer, whole evidence.Claim, b *bill) {
 func (s *Shard) renew(who *sender, k *account, a *model.Announce, t *tally) {
 	sw, p := who.swarm, who.swarm.edit(who.self)
 	sinceMs, speaks := s.clock.NowMs-p.heardAtMs, t.Age != proof.Stale
-	if complete := t.after.Left == 0 || speaks && a.Left == 0; complete && s.hasSeededUntilNow(p, a, t) {
+	if complete := t.after.Left == 0 || k.lacks() == 0 || speaks && a.Left == 0; complete && s.hasSeededUntilNow(p, a, t) {
 		s.earn(sw, p)
 	}
 	if speaks && p.id != a.PeerID {
