@@ -150,9 +150,11 @@ func (h *hearing) tenseOfStop() tense {
 	switch {
 	case h.now.left < h.last.left && h.t.moved():
 	case h.last.resumes && !h.last.unstopped && h.echoesEarlier() && h.answers,
-		h.copied && ends && !h.t.moved() && (h.answers || !idle && h.inGrace):
+		h.copied && ends && idle && h.answers && h.now.counter == proof.Pair{}:
 		return unconfirmed
 	case ends && idle:
+	case h.copied && h.inGrace && !h.t.moved():
+		return past
 	case h.t.Age == proof.Stale && (h.copied || h.t.newID), !ends && (h.copied || h.t.Foreign || h.t.Away):
 		return past
 	case h.inGrace && h.last.unstopped:
