@@ -18,6 +18,8 @@ type tally struct {
 	// finished says that the announce ends a download, and snatch that this is the peer's first.
 	finished, snatch bool
 	tense            tense
+	// lacked says that the client lacked something by its word before.
+	lacked bool
 	// askedMs is when the redirect that the announce follows was given.
 	askedMs int64
 	// challenged says that its own redirect only asks whether the client is there, and newID that its peer id is not its record's.

@@ -67,14 +67,15 @@ type hearing struct {
 	awaited, copied bool
 	// inGrace says that it comes just after the word, and early that it comes before the next regular announce is due.
 	inGrace, early bool
-	// answers says that its client can be expected to follow a redirect.
-	answers bool
+	// answers says that its client can be expected to follow a redirect, and echoes that it brings back tracker ids.
+	answers, echoes bool
 }
 
 // placeInTime follows the count of an announce of a known client. It sets the tally's tense, and makes its Age agree.
 func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally) {
 	p, nowMs := &who.swarm.peers[who.self], s.clock.NowMs
-	h := hearing{a: a, t: t, last: k.word, listed: p.listed(), copied: t.Copy, answers: t.MayAsk && k.counter.ReadsReplies()}
+	echoes, follows := k.counter.Returns()
+	h := hearing{a: a, t: t, last: k.word, listed: p.listed(), copied: t.Copy, answers: t.MayAsk && (echoes || follows), echoes: echoes}
 	h.now = word{counter: proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, left: a.Left, stopped: a.Event == model.EventStopped, atMs: nowMs}
 	if h.last.atMs == 0 {
 		h.last = wordOf(&t.before, p.heardAtMs)
@@ -86,6 +87,7 @@ func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally
 	} else if h.echoesEarlier() && h.now.repeats(&h.last) {
 		h.copied = true // the counter remembers no request that had a new tracker id
 	}
+	t.lacked = h.last.left > 0
 	sinceMs := nowMs - h.last.atMs
 	h.inGrace, h.early = sinceMs <= s.policy.GraceMs(), sinceMs < s.policy.IntervalMs-s.policy.IntervalMs/8
 	if t.tense = h.tense(); t.tense == present && !h.listed && !h.now.stopped {
@@ -132,7 +134,7 @@ func (h *hearing) tense() tense {
 		return past
 	case !t.Returned && !h.copied && t.ReadAfterMs >= h.last.atMs:
 		return present
-	case (h.copied || h.echoesEarlier() && !h.starts() && !h.awaited) && h.answers && !h.listed && !h.now.stopped && !t.moved():
+	case (h.copied || h.echoesEarlier() && !h.starts() && !h.awaited) && h.answers && h.echoes && !h.listed && !h.now.stopped && !t.moved():
 		return unconfirmed
 	case h.now.repeats(&h.last):
 		return present

@@ -171,10 +171,10 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 // If requests are ordered, it returns that cover beyond a's bytes, where it still serves the late requests of its own download.
 func (s *Shard) spareCover(k *account, a *model.Announce, t *tally) (spared cover) {
 	spentAtMs, starts := k.terms.cover.spentAtMs, a.Event == model.EventStarted
-	if downloads := a.Left|t.before.Left > 0 || a.Event == model.EventCompleted; spentAtMs == 0 || !downloads || t.Age != proof.Newest {
+	if downloads := a.Left > 0 || t.lacked || a.Event == model.EventCompleted; spentAtMs == 0 || !downloads || t.Age != proof.Newest {
 		return cover{}
 	}
-	underWay := t.before.Left > 0 && s.clock.NowMs-spentAtMs > s.policy.GraceMs()
+	underWay := t.lacked && s.clock.NowMs-spentAtMs > s.policy.GraceMs()
 	switch {
 	case a.Seq != 0, t.ReadAfterMs >= spentAtMs && !t.Returned:
 		spared, k.terms.cover = k.terms.cover, cover{}

@@ -36,10 +36,12 @@ func (k *keptTerms) place(a *model.Announce, t *tally, own offer) {
 		priced = sumOf(priced, excessOf(k.offers[k.offerCount-1].through, priced))
 	}
 	proven := excessOf(own.through, priced)
-	if proven == (proof.Pair{}) && (t.Copy || t.Returned || t.Overtaken || t.Foreign) {
-		return
+	var told proof.Pair
+	switch {
+	case t.Returned, t.Copy && t.tense != present:
+	case proven != proof.Pair{}, !t.Copy && !t.Overtaken && !t.Foreign:
+		told = u.hear(a, &t.before)
 	}
-	told := u.hear(a, &t.before)
 	var taken [offersMax]proof.Pair
 	for i, earlier := u.count-1, excessOf(proven, told); i >= 0; i-- {
 		rest := excessOf(earlier, u.reports[i].through)

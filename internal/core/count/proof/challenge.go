@@ -19,5 +19,5 @@ func (r *Record) AskedAtMs(ticket model.Receipt, a *model.Announce, nowMs int64)
 	return 0
 }
 
-// ReadsReplies reports whether r's client has brought back a ticket or a tracker id.
-func (r *Record) ReadsReplies() bool { return r.follows || r.echoes }
+// Returns reports whether r's client has brought back tracker ids, and a ticket.
+func (r *Record) Returns() (echoes, follows bool) { return r.echoes, r.follows }
