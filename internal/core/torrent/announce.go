@@ -59,7 +59,9 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	bill := s.price(&who, k, a, &tally)
 	s.tellCanaries(&who, a, &tally, &bill)
 	k.noteWhereabouts(a, &tally, s.clock.NowMs)
-	s.noteWait(subject{a.Member, a.InfoHash}, k, s.clock.NowMs)
+	if s.policy.Follows(model.WaitsEnd) {
+		s.noteWait(subject{a.Member, a.InfoHash}, k, s.clock.NowMs)
+	}
 	charge := s.listChargeOf(&who, &tally)
 	ack := s.record(&who, k, a, &tally, &bill)
 	if s.policy.Follows(model.SettledLists) {

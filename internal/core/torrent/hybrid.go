@@ -138,7 +138,9 @@ func (s *Shard) takeOver(_ fsm.Stamp, moved *movedAccount) (none codec.Empty, er
 		return none, nil
 	}
 	k.turn = turn{atMs: moved.turnAtMs}
-	s.noteWait(subject{a.Member, a.InfoHash}, &k, s.clock.NowMs)
+	if s.policy.Follows(model.WaitsEnd) {
+		s.noteWait(subject{a.Member, a.InfoHash}, &k, s.clock.NowMs)
+	}
 	s.store(p, &k)
 	p.heardAtMs, p.staleMs, p.passkeys = min(moved.heardAtMs, s.clock.NowMs), moved.staleMs, moved.passkeys
 	if moved.snatched {

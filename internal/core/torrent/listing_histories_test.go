@@ -45,7 +45,9 @@ func (m *mislistings) play(r *rig, arrived []request) {
 }
 
 func TestListingsOfGeneratedHistories(t *testing.T) {
-	oneMachine := func(all []habits) []habits { return slices.DeleteFunc(all, func(h habits) bool { return h.copies > 0 }) }
+	oneMachine := func(all []habits) []habits {
+		return slices.DeleteFunc(all, func(h habits) bool { return h.copies > 0 })
+	}
 	for name, group := range map[string][]habits{
 		"stock": oneMachine(echoingAs(latest, stockClients()...)), "echoing": oneMachine(echoingAs(latest, everyClient()...)), "deaf": oneMachine(everyClient()),
 	} {

@@ -134,7 +134,7 @@ func (h *hearing) tense() tense {
 		return past
 	case !t.Returned && !h.copied && t.ReadAfterMs >= h.last.atMs:
 		return present
-	case (h.copied || h.echoesEarlier() && !h.starts() && !h.awaited) && h.answers && h.echoes && !h.listed && !h.now.stopped && !t.moved():
+	case h.echoes && h.answers && h.mayReviveWrongly():
 		return unconfirmed
 	case h.now.repeats(&h.last):
 		return present
@@ -144,6 +144,17 @@ func (h *hearing) tense() tense {
 		return h.tenseOfStart()
 	}
 	return h.tenseInRun()
+}
+
+// mayReviveWrongly reports whether the announce would list an unlisted peer, and may be an old one.
+func (h *hearing) mayReviveWrongly() bool {
+	switch {
+	case h.listed, h.now.stopped, h.t.moved():
+		return false
+	case h.starts():
+		return h.copied && (h.t.newID || !h.a.PeerID.IsTransmission()) // each edit of Transmission's URLs repeats its first start
+	}
+	return h.copied || h.echoesEarlier() && !h.awaited
 }
 
 // tenseOfStop takes a stopped that can end the word's run, even if one like it has come before.
@@ -184,7 +195,7 @@ func (h *hearing) tenseOfStart() tense {
 func (h *hearing) tenseInRun() tense {
 	stale, earlier := h.t.Age == proof.Stale, h.now.mayLeadTo(&h.last) && !h.last.mayLeadTo(&h.now)
 	switch {
-	case h.t.Age == proof.Newest && h.t.moved() && !earlier, h.awaited && !h.listed && !(h.last.stopped && h.inGrace):
+	case h.t.Age == proof.Newest && h.t.moved() && !earlier, h.awaited && !h.listed && (!h.last.stopped || !h.inGrace):
 		return present
 	case h.last.stopped && h.inGrace && !h.t.moved() && (h.a.Event == model.EventNone || h.now.mayLeadTo(&h.last)):
 		return past
