@@ -6,6 +6,6 @@
 
 **Cause.** A `started` that lacks more than the last `stopped` is taken for a late copy.
 
-**Fix.** None. It is open.
+**Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). A `started` that is new, or has a new peer id, is believed. One that repeats the first is redirected, and is believed once its client follows.
 
-**Test.** `TestKnownBugADownloadThatBeginsAgainIsNotListed`.
+**Test.** `TestADownloadThatBeginsAgainIsListed` and `TestOnlyItsOwnClientListsAStoppedPeerAgain`.

@@ -6,6 +6,6 @@
 
 **Cause.** The peer id of the removal's late `stopped` is taken for the newer one.
 
-**Fix.** None. It is open.
+**Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). A request that echoes the reply to the last believed one is newer, whatever the counter makes of its peer id.
 
-**Test.** `TestKnownBugATransmissionThatIsAddedAgainStaysListedAfterItsStopped`.
+**Test.** `TestATransmissionThatIsAddedAgainLeavesWithItsStopped`.

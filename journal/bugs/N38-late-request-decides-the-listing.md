@@ -6,6 +6,6 @@
 
 **Cause.** The order that is cautious about bytes also decides who is present, and a repeat may speak for a replaced record.
 
-**Fix.** None. It is open.
+**Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). All five cases are mended. Of the wider kind, a copied `started` still lists a deaf client that has stopped, which `TestKnownBugACopiedStartListsADeafClientThatHasStopped` shows.
 
-**Test.** `TestKnownBugALateOrRepeatedRequestDecidesTheListing`.
+**Test.** `TestALateOrRepeatedRequestLeavesTheListing`, `TestAReplayFromElsewhereLeavesASeederWhereItIs` and `TestListingsOfGeneratedHistories`.

@@ -6,6 +6,8 @@
 
 **Cause.** Stale requests earn seeding time too.
 
-**Fix.** None. It is open.
+**Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). A number that is not the highest so far, or an id that a later echo has overtaken, renews nothing unless it brings new bytes.
 
-**Test.** `TestKnownBugWithSeqACopyEarnsSeedingTime`.
+**Cost.** A script that repeats one `seq` for ever now lapses from the lists.
+
+**Test.** `TestWithSeqACopyEarnsNoSeedingTime`.
