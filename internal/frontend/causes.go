@@ -71,4 +71,7 @@ func (r *request) noteEnd(why outcome) {
 	if member != 0 && entry.Cause != 0 { // a shard below feature level 4 gives none
 		s.latest.Add(member, &entry)
 	}
+	if why == outcomeShed || why == outcomeUnavailable || why == outcomeTooOld || why == outcomeNoMemory {
+		r.noteRefusal()
+	}
 }

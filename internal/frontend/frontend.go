@@ -99,6 +99,7 @@ type Server struct {
 	misses      chan *request
 	slotTurns   slotTurns
 	passkeyUses *passkeyUses
+	overloads   [fsm.ShardsMax]overload
 	metrics     *metrics
 	latest      *announcelog.Log
 	pool        sync.Pool
@@ -140,6 +141,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.background.Go(func() { s.keepTime(ctx) })
 	s.background.Go(func() { s.keepCurrent(ctx) })
 	s.background.Go(func() { s.followDistance(ctx) })
+	s.background.Go(func() { s.reportOverloads(ctx) })
 	s.background.Go(func() { s.throttlePorts(ctx, s.pressure, s.logger) })
 	if config.Metrics != nil {
 		if err := s.register(config.Metrics); err != nil {

@@ -188,6 +188,7 @@ const (
 	HoldStorm           // the swarm is a storm, whose evidence is not yet in
 	HoldUnverified      // witnesses asked for the bytes, which made no piece that they could check
 	HoldTiming          // from level 3: the claim waits a while for a good piece, since the totals cannot confirm it
+	HoldOverload        // from level 5: the tracker may have refused the announces that would back it
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

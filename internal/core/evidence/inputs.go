@@ -58,6 +58,8 @@ type Inputs struct {
 	Outages []model.Period
 	// Elsewhere lists, from level 3, those in which another tracker served: a cluster that a restore replaced, or the one that the site left.
 	Elsewhere []model.Period
+	// Overloads lists, from level 5, those in which some clients may not have been heard, since nodes kept refusing announces.
+	Overloads []model.Period
 	// Earlier may be set, from level 3, if ScorerState is of version 1.
 	Earlier *EarlierDownloads
 	// Priors is in order of member. A member without one is neutral.

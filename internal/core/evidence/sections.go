@@ -21,5 +21,6 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 		codec.Section{Number: 27, Empty: !in.hasPartialProofs(), Code: in.codeProofs},
 		codec.Section{Number: 28, Empty: len(in.PastAudits) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.PastAudits) }},
 		codec.Section{Number: 29, Empty: len(in.Doubted) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.Doubted) }},
+		codec.Section{Number: 30, Empty: len(in.Overloads) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.Overloads) }},
 	)
 }

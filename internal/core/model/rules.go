@@ -51,6 +51,9 @@ const (
 	// OwnFaults holds nothing against a member that the tracker or its witnesses have caused.
 	OwnFaults = Rule(Level5)
 
+	// NotedOverloads has nodes tell a shard when they keep refusing its announces, so that claims from then blame nobody.
+	NotedOverloads = Rule(Level5)
+
 	// NewPasskeys lets credit go on as soon as a passkey is replaced, and not at the next trial.
 	NewPasskeys = Rule(Level5)
 

@@ -22,7 +22,7 @@
 //     has entered it. A late claim is also explained up to its member's own download, since earlier claims may have
 //     taken the downloads that would back it.
 //
-// # Outages, restores and moves
+// # Outages, overloads, restores and moves
 //
 // A leecher can come and go unrecorded in an outage of a sixth of an interval or more, from a restored backup until
 // clients have been heard again, and just before a peer was imported. What is unbacked in a period with a claim
@@ -30,6 +30,8 @@
 // often it lied in outages. So the allowance pays nothing in a period with a claim across an outage, unless excuses
 // cover the gap. It still does after a restore or a move, when another tracker gave new leechers their peers. A
 // claim across an outage also bears the gap first if over a fifth of its member's claims is held.
+//
+// An overload, in which a node keeps refusing announces for as long, counts like a restore, since some leechers still get peers.
 //
 // # Who bears a gap
 //

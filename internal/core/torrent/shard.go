@@ -76,6 +76,7 @@ type Shard struct {
 	traffic     traffic
 	pastStorms  pastStorms
 	canaryFleet canary.Fleet
+	overloads   overloads
 
 	// What a restore or a salvage leaves.
 	backedUpPercents map[subject]model.Percent // of the downloads that were unfinished in the backup

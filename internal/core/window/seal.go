@@ -17,6 +17,8 @@ import (
 type Draft struct {
 	// Inputs lacks its claims, observations and priors. Silent may be in any order.
 	evidence.Inputs
+	// SinceMs is when the earliest of the window's claims began, or else the window.
+	SinceMs int64
 	// AllPriors, if set, returns priors in order of member, perhaps more than the window needs.
 	AllPriors    func() []evidence.Prior
 	claims       claimList
@@ -35,7 +37,7 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 		own, sinceMs = own+1, min(sinceMs, claim.FromMs)
 	}
 	trials, laterTrials := b.splitTrials(window)
-	return &Draft{claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
+	return &Draft{SinceMs: sinceMs, claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy), IdleInGaps: b.membersIdleInGaps(window, policy),
 		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,

@@ -184,6 +184,12 @@ func (g *Gate) Leave(t Ticket) {
 	g.unanswered[t.shard].Store(0)
 }
 
+// Floods reports whether a member holds over a quarter of the places that are taken.
+func (g *Gate) Floods(member model.MemberID) bool {
+	bucket := maphash.Comparable(g.seed, member) % buckets
+	return 4*int(g.usual.members[bucket].Load()+g.failover.members[bucket].Load()) > g.InFlight()
+}
+
 // InFlight returns the number of places taken.
 func (g *Gate) InFlight() int { return int(g.usual.total.Load() + g.failover.total.Load()) }
 

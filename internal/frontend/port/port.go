@@ -104,7 +104,10 @@ type Server struct {
 }
 
 // handshakeCounts has the live values of a Status.
-type handshakeCounts struct{ Queued, Completed, Failed, Refused, Delayed atomic.Int64 }
+type handshakeCounts struct {
+	Queued, Completed, Failed, Refused, Delayed atomic.Int64
+	Backlogged                                  atomic.Bool
+}
 
 // throttling has those that describe the throttle.
 type throttling struct {
@@ -143,7 +146,7 @@ func (s *Server) Status() Status {
 	h := &s.handshakes
 	return Status{
 		Connections: int64(s.Connections()), Queued: h.Queued.Load(), Completed: h.Completed.Load(),
-		Failed: h.Failed.Load(), Refused: h.Refused.Load(), Delayed: h.Delayed.Load(),
+		Failed: h.Failed.Load(), Refused: h.Refused.Load(), Delayed: h.Delayed.Load(), Backlogged: h.Backlogged.Load(),
 		Throttled: s.intake.engaged.Load(), DroppedSYNs: s.intake.dropped.Load(),
 	}
 }

@@ -35,11 +35,13 @@ type Status struct {
 	// Throttled is set while the network link is full. DroppedSYNs counts the attempts to connect that were ignored for that.
 	Throttled   bool
 	DroppedSYNs int64
+	// Backlogged is set while clients may be giving up on a TLS port, for lack of a handshake.
+	Backlogged bool
 	// The rest count a TLS port's connections, on Linux.
 	Queued    int64 // now waiting for a handshake
 	Completed int64
 	Failed    int64 // begun, and then broken off or too slow
-	Refused   int64 // reset under overload, before any cryptography
+	Refused   int64 // gone or reset before any cryptography
 	Delayed   int64 // had to wait long for a processor
 }
 
@@ -52,7 +54,7 @@ type requestsHeader struct {
 func (h *requestsHeader) Code(c *codec.Coder) {
 	codec.Int(c, &h.sentAt)
 	codec.Int(c, &h.CPU)
-	codec.Bool(c, &h.Throttled)
+	codec.Flags(c, &h.Throttled, &h.Backlogged)
 	for _, count := range [...]*int64{&h.Connections, &h.DroppedSYNs, &h.Queued, &h.Completed, &h.Failed, &h.Refused, &h.Delayed} {
 		codec.Int(c, count)
 	}

@@ -165,7 +165,9 @@ func (l *handshakeLoop) accept(now time.Time) {
 func (l *handshakeLoop) followQueue() {
 	l.arrivals.Lock()
 	defer l.arrivals.Unlock()
-	if a, full := l.arrivals, l.queue.full(); full != a.queueFull {
+	full, wait := l.queue.state()
+	l.server.handshakes.Backlogged.Store(full || wait >= shortestPatience)
+	if a := l.arrivals; full != a.queueFull {
 		a.queueFull, a.mayIgnore = full, true
 		l.server.intake.setQueueFull(full)
 	}

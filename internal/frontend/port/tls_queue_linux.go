@@ -18,6 +18,8 @@ const (
 	// queueShare is the divisor of the port's connections that may wait in one queue. As
 	// many may be in a handshake once the port is full.
 	queueShare = 4
+	// shortestPatience is how long libtorrent waits for the answer to a `stopped`.
+	shortestPatience = 5 * time.Second
 	// sweepEvery is chosen. A look at each connection of a full queue takes a few milliseconds.
 	sweepEvery = 250 * time.Millisecond
 )
@@ -69,10 +71,14 @@ func (q *handshakeQueue) push(c accepted) {
 	}
 }
 
-func (q *handshakeQueue) full() bool {
+// state says whether the queue is full, and how long its oldest late connection has waited.
+func (q *handshakeQueue) state() (full bool, wait time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.late)+len(q.timely) >= q.lengthMax
+	if len(q.late) > 0 {
+		wait = time.Since(q.late[0].at)
+	}
+	return len(q.late)+len(q.timely) >= q.lengthMax, wait
 }
 
 // sweep frees the places of clients that have hung up, or have waited longer than any does.

@@ -107,6 +107,8 @@ func (r *Record) back(f *evidence.Finding, usedPPM []int64, cover *ruling.Cover,
 	case evidence.HoldStorm: // which befalls everyone in the storm
 	case evidence.HoldUnproved, evidence.HoldUnverified, evidence.HoldTiming: // which nobody has without audits
 		r.streak.release(g.released)
+	case evidence.HoldOverload: // which is the tracker's fault
+		r.streak.release(g.released)
 	default:
 		r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)
 	}

@@ -34,6 +34,8 @@ func holdReason(hold evidence.Hold) string {
 		return "no download accounts for it, and this account has not yet been seen to send a whole good piece"
 	case evidence.HoldTiming:
 		return "the swarm's totals cannot confirm this claim, so it waits a while for this account to be seen sending a good piece"
+	case evidence.HoldOverload:
+		return "the tracker was overloaded, and may have refused the announces that would back it"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

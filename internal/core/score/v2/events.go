@@ -57,6 +57,8 @@ type upload struct {
 	runFromMs int64
 	// unrecorded and unserved are as in an account.
 	unrecorded, unserved bool
+	// overloaded is set if a claim spans one of the Overloads.
+	overloaded bool
 }
 
 // enterEvents enters the window's downloads, reports and uploads.
@@ -231,7 +233,8 @@ func (s *scorer) sumUploads() []upload {
 			u.ended, u.runFromMs = true, runFromMs
 		}
 		outage, elsewhere := s.spans(claim, s.in.Outages), s.spans(claim, s.in.Elsewhere)
-		u.unrecorded, u.unserved = u.unrecorded || outage || elsewhere, u.unserved || outage && !elsewhere
+		u.overloaded = u.overloaded || s.spans(claim, s.in.Overloads)
+		u.unrecorded, u.unserved = u.unrecorded || outage || elsewhere || u.overloaded, u.unserved || outage && !elsewhere
 		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
 		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
 			u.impossible = true

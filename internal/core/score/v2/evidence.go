@@ -204,9 +204,16 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		}
 		f.Takers = shareAmong(takers, e.Member, shared, s.level3)
 		if f.Backed < f.Claimed {
-			f.Hold = a.hold(i, b, receivable)
+			if f.Hold = a.hold(i, b, receivable); b.uploads[i].overloaded && lacksDownloads(f.Hold) {
+				f.Hold = evidence.HoldOverload
+			}
 		}
 	}
+}
+
+// lacksDownloads reports whether a download that was not heard of can be the cause of a hold.
+func lacksDownloads(hold evidence.Hold) bool {
+	return hold == evidence.HoldUnreceived || hold == evidence.HoldBlamed || hold == evidence.HoldGap || hold == evidence.HoldWaiting
 }
 
 // hold says why some of a claim is not backed.

@@ -1,0 +1,62 @@
+package torrent
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// overloadsMax bounds the overloads that a shard remembers. Past it the two oldest become one.
+const overloadsMax = 256
+
+// NoteOverload gives a period in which a node kept telling this shard's clients to try again. Their
+// uploaders may have been heard meanwhile, so a claim across it can lack its download through nobody's fault.
+var NoteOverload = fsm.Command(162, func(s *Shard, at fsm.Stamp, period *model.Period) (codec.Empty, error) {
+	if noted := (model.Period{FromMs: max(0, period.FromMs), ToMs: min(period.ToMs, at.AtMs)}); noted.FromMs < noted.ToMs {
+		s.overloads = s.overloads.after(s.clock.Ago(2 * s.policy.HorizonMs())).with(noted)
+	}
+	return codec.Empty{}, nil
+}).Since(model.Level(model.NotedOverloads))
+
+// overloads are disjoint, and oldest first. The list is never changed in place.
+type overloads []model.Period
+
+func (o *overloads) Code(c *codec.Coder) { codec.Slice(c, (*[]model.Period)(o)) }
+
+// after returns those that ended after a time.
+func (o overloads) after(atMs int64) overloads {
+	first := len(o)
+	for first > 0 && o[first-1].ToMs > atMs {
+		first--
+	}
+	return o[first:]
+}
+
+func (o overloads) with(added model.Period) (merged overloads) {
+	for _, known := range o {
+		if known.ToMs < added.FromMs || known.FromMs > added.ToMs {
+			merged = append(merged, known)
+		} else {
+			added = model.Period{FromMs: min(known.FromMs, added.FromMs), ToMs: max(known.ToMs, added.ToMs)}
+		}
+	}
+	merged = append(merged, added)
+	slices.SortFunc(merged, func(a, b model.Period) int { return cmp.Compare(a.FromMs, b.FromMs) })
+	if len(merged) > overloadsMax {
+		merged[1].FromMs = merged[0].FromMs
+		return merged[1:]
+	}
+	return merged
+}
+
+// overloadsSince returns a window's Overloads. Each lasts until all refused clients are due again, since a
+// download that began meanwhile counts only from then.
+func (s *Shard) overloadsSince(sinceMs int64) (times []model.Period) {
+	for _, overload := range s.overloads.after(sinceMs - s.policy.DueAfterMs()) {
+		times = append(times, model.Period{FromMs: overload.FromMs, ToMs: s.clock.After(overload.ToMs, s.policy.DueAfterMs())})
+	}
+	return times
+}
