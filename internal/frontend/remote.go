@@ -90,7 +90,7 @@ func (r *Remote) register(registry prometheus.Registerer) error {
 	return errors.Join(
 		r.registerPorts(registry), registry.Register(r.requests), registry.Register(r.unanswered),
 		registry.Register(prometheus.NewCounterFunc(prometheus.CounterOpts{
-			Name: "lanternhold_front_end_resent_total", Help: "Requests that went to another node, since a link was lost.",
+			Name: "lanternhold_front_end_resent_total", Help: "Requests that went to another node, since theirs had failed or was cut off.",
 		}, func() float64 { return float64(r.nodes.Resent.Load()) })),
 		registerGauge(registry, "lanternhold_front_end_nodes_ready", "Linked nodes that can get announces acknowledged.", r.readyNodes),
 	)

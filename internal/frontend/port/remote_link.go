@@ -3,6 +3,7 @@ package port
 import (
 	"errors"
 	"net"
+	"net/http"
 	"sync"
 	"time"
 
@@ -20,9 +21,12 @@ const (
 
 // RemoteLink is the port's end of a link to a node.
 //
-// Each request that Send takes is either finished or handed to lost, once. nodeAhead is never more than the
+// Each request that Send takes is finished, rerouted or handed to lost, once. nodeAhead is never more than the
 // node's clock is ahead of this one, so a request never seems younger there than it is, however long it travels.
 type RemoteLink struct {
+	// Reroute, if set before Run, is offered each request that the node has refused while it was unready. It must not block.
+	Reroute func(*Exchange) (taken bool)
+
 	conn   net.Conn
 	lost   func(*Exchange)
 	origin time.Time
@@ -162,7 +166,8 @@ func (l *RemoteLink) receive(c *codec.Coder) {
 		x := l.unanswered[reply.id]
 		delete(l.unanswered, reply.id)
 		l.mu.Unlock()
-		if x != nil {
+		cutOff := reply.status == http.StatusServiceUnavailable && header.Health == Unready && !reply.limited
+		if x != nil && (!cutOff || l.Reroute == nil || !l.Reroute(x)) {
 			reply.copyTo(x)
 			x.Finish(reply.status)
 		}

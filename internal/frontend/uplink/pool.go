@@ -29,7 +29,8 @@ const (
 	// The pause between dials doubles from the first to the last.
 	redialFirst, redialMax = 20 * time.Millisecond, time.Second
 	// resendWithin is how long a request may have waited and still go to another node, which then has time to answer it.
-	resendWithin = 3 * time.Second
+	// A node that is cut off gives up after 4 s, and one call to the cluster takes as long.
+	resendWithin = 5 * time.Second
 )
 
 // PoolConfig says how a front-end node reaches the cluster.
@@ -42,7 +43,7 @@ type PoolConfig struct {
 
 // Pool is a front-end node's links.
 type Pool struct {
-	// Resent counts the requests that went to another node since a link was lost.
+	// Resent counts the requests that went to another node since theirs had failed.
 	Resent atomic.Int64
 
 	config  PoolConfig
@@ -107,23 +108,28 @@ func (p *Pool) hash(text []byte) uint64 {
 
 // Serve is the ports' handler.
 func (p *Pool) Serve(x *port.Exchange) {
-	if !p.send(x) {
+	if !p.send(x, port.Unready) {
 		p.refuse(x)
 	}
 }
 
 // resend is to the cluster what a client's own retry is, except that the request keeps its age.
-func (p *Pool) resend(x *port.Exchange) {
-	if time.Since(x.WaitingSince()) < resendWithin && p.send(x) {
+func (p *Pool) resend(x *port.Exchange, least port.Health) (taken bool) {
+	if taken = time.Since(x.WaitingSince()) < resendWithin && p.send(x, least); taken {
 		p.Resent.Add(1)
-	} else {
+	}
+	return taken
+}
+
+func (p *Pool) resendOrRefuse(x *port.Exchange) {
+	if !p.resend(x, port.Unready) {
 		p.refuse(x)
 	}
 }
 
 // send chooses among the healthiest nodes by rendezvous hashing of the passkey. So a member's requests
 // stay in order, and meet one node's rate limit however many front-end nodes there are.
-func (p *Pool) send(x *port.Exchange) (taken bool) {
+func (p *Pool) send(x *port.Exchange, least port.Health) (taken bool) {
 	type choice struct {
 		link   *port.RemoteLink
 		health port.Health
@@ -133,7 +139,7 @@ func (p *Pool) send(x *port.Exchange) (taken bool) {
 	member := p.hash(target.Passkey[:])
 	choices := make([]choice, 0, 16)
 	for _, n := range p.nodes {
-		if state, _ := n.state(); state.Health != port.Unlinked {
+		if state, _ := n.state(); state.Health >= least {
 			choices = append(choices, choice{n.link.Load(), state.Health, rand.NewPCG(n.seed, member).Uint64()})
 		}
 	}
@@ -190,7 +196,8 @@ func (p *Pool) link(ctx context.Context, n *node) (linked bool, err error) {
 		return false, err
 	}
 	p.config.Logger.Info("linked to a node", "address", n.address)
-	link := port.NewRemoteLink(conn, p.resend)
+	link := port.NewRemoteLink(conn, p.resendOrRefuse)
+	link.Reroute = func(x *port.Exchange) bool { return p.resend(x, port.Ready) }
 	n.link.Store(link)
 	return true, link.Run()
 }

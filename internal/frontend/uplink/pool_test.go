@@ -1,0 +1,98 @@
+package uplink
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/pki"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// startNode returns the address of a node that is in service until a request finds it cut off.
+func startNode(t *testing.T, identity *pki.Identity, answer func() (status int, cutOff bool)) string {
+	peers, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	var unready atomic.Bool
+	hub := NewHub(Share(peers), HubConfig{
+		Certificate: identity.TLS().Certificates[0], Logger: slog.New(slog.DiscardHandler),
+		Credential: func(directory.SecretHash) (directory.Credential, bool) {
+			return directory.Credential{Holder: directory.HolderFrontEnd, Name: "edge"}, true
+		},
+		Barrier: func() error { return nil }, Leased: func() bool { return true },
+		Handler: func(x *port.Exchange) {
+			status, cutOff := answer()
+			unready.Store(cutOff)
+			x.Finish(status)
+		},
+		State: func() port.NodeState {
+			if unready.Load() {
+				return port.NodeState{Health: port.Unready}
+			}
+			return port.NodeState{Health: port.InService}
+		},
+	})
+	t.Cleanup(func() {
+		hub.Close()
+		must(t, peers.Close())
+	})
+	return peers.Addr().String()
+}
+
+func TestOnlyACutOffNodesRefusalGoesToAnotherNode(t *testing.T) {
+	for name, c := range map[string]struct {
+		refusals, wantAttempts int64
+		cutOff                 bool
+		wantStatus             int
+	}{
+		"one is cut off":   {1, 2, true, http.StatusOK},
+		"both are cut off": {2, 2, true, http.StatusServiceUnavailable},
+		"one is busy":      {1, 1, false, http.StatusServiceUnavailable},
+	} {
+		t.Run(name, func(t *testing.T) {
+			authority, err := pki.NewAuthority()
+			must(t, err)
+			identity, err := authority.Issue(1)
+			must(t, err)
+			var attempts atomic.Int64
+			answer := func() (int, bool) {
+				if attempts.Add(1) <= c.refusals {
+					return http.StatusServiceUnavailable, c.cutOff
+				}
+				return http.StatusOK, false
+			}
+			pool, err := NewPool(PoolConfig{
+				Nodes: []string{startNode(t, identity, answer), startNode(t, identity, answer)},
+				Token: "secret" + directory.FrontEndPinSeparator + identity.Pin(), Logger: slog.New(slog.DiscardHandler),
+			}, func(x *port.Exchange) { x.Finish(http.StatusBadGateway) })
+			must(t, err)
+			defer pool.Close()
+			for ready, deadline := 0, time.Now().Add(time.Minute); ready < 2; ready, _, _ = pool.Nearest() {
+				if time.Sleep(time.Millisecond); time.Now().After(deadline) {
+					t.Fatal("the nodes were not linked")
+				}
+			}
+			server, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, pool.Serve)
+			must(t, err)
+			defer server.Close()
+			reply, err := http.Get(fmt.Sprintf("http://%v/a", server.Addr()))
+			must(t, err)
+			defer reply.Body.Close()
+			if reply.StatusCode != c.wantStatus || attempts.Load() != c.wantAttempts {
+				t.Errorf("got %d after %d attempts", reply.StatusCode, attempts.Load())
+			}
+		})
+	}
+}
