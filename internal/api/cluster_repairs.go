@@ -40,7 +40,6 @@ func (s *Service) repairsFor(status *replica.Status) []Repair {
 		add(&urgent, brokenLinks(node))
 		add(&urgent, expiredCertificates(node))
 		add(&urgent, lackOfMemory(node))
-		add(&urgent, s.lostPortSettings(node))
 		add(&others, s.upkeepOf(status, node))
 	}
 	return append(urgent, others...)

@@ -30,11 +30,13 @@ func (s *Service) notePortSettings(ctx context.Context) {
 	}
 }
 
-func (s *Service) lostPortSettings(node *replica.NodeStatus) Repair {
-	lost := s.Directory.PortSettings().Lost(uint64(node.ID))
-	if len(lost) == 0 {
-		return Repair{}
+func (s *Service) lostPortSettings(status *replica.Status) (repairs []Repair) {
+	ports := s.Directory.PortSettings()
+	for i := range status.Nodes {
+		if lost := ports.Lost(uint64(status.Nodes[i].ID)); len(lost) > 0 {
+			repairs = append(repairs, Repair{Problem: fmt.Sprintf("%s was set up without %s, which the cluster has used so far. Add that to its node.toml "+
+				"and restart it. If the change is meant, restart it as it is.", nameOf(&status.Nodes[i]), strings.Join(lost, ", "))})
+		}
 	}
-	return Repair{Problem: fmt.Sprintf("was set up without %s, which the cluster has used so far. Add that to its node.toml and restart it. "+
-		"If the change is meant, restart it as it is.", strings.Join(lost, ", "))}
+	return repairs
 }
