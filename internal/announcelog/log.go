@@ -21,7 +21,7 @@ type Entry struct {
 	Uploaded, Counted int64
 	Cause             model.Cause
 	Redirected        bool
-	// Detail is what the client was told, where the cause does not say it. It must never quote the request.
+	// Detail is what the cause does not say: what the client was told, or the ban or the client's name. It must quote no more of the request.
 	Detail string
 	Traced bool
 }
@@ -120,7 +120,7 @@ func (l *Log) Add(member model.MemberID, e *Entry) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.batch = append(l.batch, waiting{l.tableOf(e.class(), member), member, slot{
-		stamp: stampOf(e), uploaded: e.Uploaded, counted: e.Counted, hash: e.InfoHash, cause: e.Cause, detail: l.intern(e.Detail),
+		stamp: stampOf(e), uploaded: e.Uploaded, counted: e.Counted, hash: e.InfoHash, cause: e.Cause, detail: l.intern(e),
 	}})
 	if len(l.batch) == batchMax {
 		l.flush()
@@ -147,10 +147,13 @@ func (l *Log) flush() {
 }
 
 // intern leaves a detail out once there are too many different ones.
-func (l *Log) intern(detail string) uint8 {
-	i := slices.Index(l.details, detail)
-	if i < 0 && len(l.details) <= math.MaxUint8 {
-		i, l.details = len(l.details), append(l.details, detail)
+func (l *Log) intern(e *Entry) uint8 {
+	i, room := slices.Index(l.details, e.Detail), math.MaxUint8
+	if e.NamesClient() {
+		room /= 2 // members can invent these, and must not crowd the others out
+	}
+	if i < 0 && len(l.details) <= room {
+		i, l.details = len(l.details), append(l.details, e.Detail)
 	}
 	return uint8(max(0, i))
 }
@@ -191,4 +194,9 @@ func Latest(entries Entries) (latest Entries) {
 		}
 	}
 	return latest
+}
+
+// NamesClient reports whether the Detail is the start of a peer id.
+func (e *Entry) NamesClient() bool {
+	return e.Cause == model.CauseClientNotAllowed || e.Cause == model.CauseClientDenied || e.Cause == model.CauseAgentContradicts
 }

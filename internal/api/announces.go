@@ -61,7 +61,13 @@ func announceOf(e *announcelog.Entry) Announce {
 		AtMs: e.AtMicros / 1000, InfoHash: e.InfoHash, Event: e.Event.String(), Outcome: "refused",
 		Uploaded: e.Uploaded, Counted: e.Counted, Cause: e.Cause.String(), Reason: e.Cause.Reason(),
 	}
-	if e.Detail != "" {
+	switch {
+	case e.Detail == "":
+	case e.NamesClient():
+		a.Reason += fmt.Sprintf(" Its peer id begins with %s.", e.Detail)
+	case e.Cause == model.CauseAddressBanned || e.Cause == model.CausePortBanned:
+		a.Reason += fmt.Sprintf(" That is %s.", e.Detail)
+	default:
 		a.Reason += fmt.Sprintf(" The client was told %q.", e.Detail)
 	}
 	switch {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 )
 
@@ -61,8 +62,12 @@ var GetEvidence = operation("members.evidence", "GET /v1/members/{id}/evidence",
 		for _, m := range moments {
 			e.Timeline = append(e.Timeline, Moment{m.AtMs, m.Claimed, m.Credited, m.Forfeited})
 		}
-		e.Timeline = append(e.Timeline, Moment{c.NowMs(), account.Claimed, account.Credited, account.Forfeited})
-		return e, e.readHistory(c.Service, &account)
+		err = e.readHistory(c.Service, &account)
+		slices.SortFunc(e.Timeline, func(a, b Moment) int {
+			return cmp.Or(cmp.Compare(a.AtMs, b.AtMs), cmp.Compare(a.Claimed, b.Claimed), cmp.Compare(a.Forfeited, b.Forfeited), cmp.Compare(a.Credited, b.Credited))
+		})
+		e.Timeline = append(slices.Compact(e.Timeline), Moment{c.NowMs(), account.Claimed, account.Credited, account.Forfeited})
+		return e, err
 	})
 
 // readHistory reads the latest steps and, if a conviction lies further back, those up to it.
@@ -97,6 +102,12 @@ func (e *Evidence) add(s *Service, step *ledger.StoredStep, deciding, recent boo
 	}
 	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 		e.Claims = append(e.Claims, VerdictOf(step))
+	}
+	// The ledger's samples would spread a forfeit or a pardon over the time between two of them.
+	if moved, after := step.Outcome.Later, step.After; !moved.Empty() && (moved.Cause == ruling.CauseConviction || step.Kind != ledger.StepFinding) {
+		e.Timeline = append(e.Timeline,
+			Moment{step.AtMs, after.Claimed, after.Credited - moved.Credited, after.Forfeited - moved.Forfeited},
+			Moment{step.AtMs, after.Claimed, after.Credited, after.Forfeited})
 	}
 	if deciding {
 		e.Tests = append(e.Tests, testsOf(&step.Finding)...)

@@ -39,26 +39,29 @@ type ExportedClaim struct {
 // ExportedEntry is a change of a member's standing, or an expiry.
 type ExportedEntry struct {
 	AtMs      int64  `json:"at" help:"The start of its day, in UTC."`
-	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment or new_rules. A conviction gives no amounts."`
+	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment, correction, charge_order or new_rules. A conviction gives no amounts."`
 	Credited  int64  `json:"credited"`
 	Forfeited int64  `json:"forfeited"`
 	Awarded   int64  `json:"awarded"`
+	Ordered   int64  `json:"ordered,omitempty" help:"For a charge_order, the most hidden download that it charges, before multipliers."`
+	ledger.Corrected
 }
 
 // Export is a member's record as the member may see it.
 type Export struct {
-	Member           model.MemberID  `json:"member"`
-	Standing         judge.Standing  `json:"standing" help:"good, suspect or convicted."`
-	Banned           bool            `json:"banned"`
-	Reason           string          `json:"reason"`
-	Claimed          int64           `json:"claimed" help:"Upload as announced: credited + held + forfeited."`
-	Credited         int64           `json:"credited"`
-	Held             int64           `json:"held"`
-	Forfeited        int64           `json:"forfeited"`
-	Compensated      int64           `json:"compensated" help:"The part of forfeited that was made up for."`
-	Awarded          int64           `json:"awarded"`
-	Downloaded       int64           `json:"downloaded"`
-	Charged          int64           `json:"charged"`
+	Member      model.MemberID `json:"member"`
+	Standing    judge.Standing `json:"standing" help:"good, suspect or convicted."`
+	Banned      bool           `json:"banned"`
+	Reason      string         `json:"reason"`
+	Claimed     int64          `json:"claimed" help:"Upload as announced: credited + held + forfeited."`
+	Credited    int64          `json:"credited"`
+	Held        int64          `json:"held"`
+	Forfeited   int64          `json:"forfeited"`
+	Compensated int64          `json:"compensated" help:"The part of forfeited that was made up for."`
+	Awarded     int64          `json:"awarded"`
+	Downloaded  int64          `json:"downloaded"`
+	Charged     int64          `json:"charged"`
+	ledger.Corrected
 	Snatches         int64           `json:"snatches"`
 	SeededMs         int64           `json:"seeded_ms"`
 	VerifiedSeededMs int64           `json:"verified_seeded_ms"`
@@ -79,7 +82,7 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 		export := Export{
 			Member: r.ID, Standing: t.Standing, Banned: t.Banned, Reason: account.Reason(new(c.Directory.Policy())),
 			Claimed: t.Claimed, Credited: t.Credited, Held: t.Held, Forfeited: t.Forfeited, Compensated: t.Compensated, Awarded: t.Awarded,
-			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs, VerifiedSeededMs: t.VerifiedSeededMs,
+			Downloaded: t.Downloaded, Charged: t.Charged, Snatches: t.Snatches, SeededMs: t.SeededMs, VerifiedSeededMs: t.VerifiedSeededMs, Corrected: t.Corrected,
 		}
 		// The whole history is read for each page, since later steps decide what became of its claims.
 		holds, withheld := holdTable{positions: map[model.InfoHash]int{}}, map[model.InfoHash]int64{}
@@ -138,7 +141,7 @@ func (e *Export) add(step *ledger.StoredStep, convicted bool) {
 	// A release may be a witness's take or follow its visit, and a voiding says that one came.
 	hidden := []string{ruling.CauseVerdict.String(), ruling.CauseRelease.String(), ledger.StepVoid.String()}
 	for _, entry := range entriesOf(step, false) {
-		exported := ExportedEntry{AtMs: entry.AtMs - entry.AtMs%model.DayMs, Cause: entry.Cause}
+		exported := ExportedEntry{AtMs: entry.AtMs - entry.AtMs%model.DayMs, Cause: entry.Cause, Ordered: entry.Ordered, Corrected: entry.Corrected}
 		switch {
 		case slices.Contains(hidden, entry.Cause):
 		case entry.Cause != ruling.CauseConviction.String():

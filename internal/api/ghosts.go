@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -106,7 +107,9 @@ func (r *HiddenDecision) plan(cases []canary.Case, charge bool) (upTo []int64, b
 			upTo[i] = min(upTo[i], r.UpTo[i])
 		}
 		more := max(0, upTo[i]-k.Charged)
-		bytes, open = model.Add(bytes, more), open || more > 0 || !charge && k.Undecided()
+		if open = open || more > 0 || !charge && k.Undecided(); !k.WhollyOrdered {
+			bytes = model.Add(bytes, more)
+		}
 	}
 	return upTo, bytes, open
 }
@@ -121,10 +124,12 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 	if !open && !c.repeated() {
 		return list, fsm.Refuse(fsm.Conflict, "member %d has no such open hidden download", r.ID)
 	}
+	order := ledger.MemberCorrection{Member: r.ID, Actor: c.act.Actor, Reason: r.Reason}
 	if charge {
+		order.Download = bytes
 		c.act.Detail = fmt.Sprintf(`{"bytes":%d,%s`, bytes, strings.TrimPrefix(c.act.Detail, "{"))
 	}
-	ticket, err := c.noteHidden(r.ID)
+	ticket, err := c.noteHidden(&order)
 	if err != nil {
 		return list, err
 	}
@@ -146,16 +151,21 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 	return c.hiddenDownloads(r.ID)
 }
 
-// noteHidden logs a decision, and returns the ticket that all its attempts share. That is zero below feature level 5.
-func (c call) noteHidden(member model.MemberID) (ticket fsm.Ticket, err error) {
+// noteHidden logs a decision, adds any charge to the member's history, and returns the ticket that all attempts share.
+// That is zero below feature level 5.
+func (c call) noteHidden(order *ledger.MemberCorrection) (ticket fsm.Ticket, err error) {
 	if !new(c.Directory.Policy()).Follows(model.ChargesByStaff) {
 		return 0, c.note()
 	}
-	err = c.delegate(c.Layout().MemberGroup(member), func(issued fsm.Ticket) error {
+	err = c.delegate(c.Layout().MemberGroup(order.Member), func(issued fsm.Ticket) error {
 		if ticket = issued; ticket == 0 {
 			return errBegunEarlier
 		}
-		return nil
+		if order.Download == 0 {
+			return nil
+		}
+		_, err := askLedger(c.Service, order.Member, ledger.NoteChargeOrder, &ledger.FencedCorrection{Ticket: ticket, Request: *order})
+		return err
 	})
 	return ticket, err
 }

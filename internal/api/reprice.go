@@ -15,6 +15,7 @@ import (
 
 // A repricing compares what bytes were paid or charged with what the multipliers around the blunder allow, and corrects
 // the difference, less what earlier repricings of the period corrected. So it can be run any number of times.
+// An earlier repricing of a longer period around this one is first reversed, by a correction that names that period.
 // See journal/corrections.md.
 
 const (
@@ -42,8 +43,9 @@ type RepricedMember struct {
 type Repriced struct {
 	Members int `json:"members"`
 	ledger.Corrected
-	Notes   []string         `json:"notes" help:"What is left to do."`
-	Largest []RepricedMember `json:"largest" help:"The 200 largest corrections."`
+	Notes     []string              `json:"notes" help:"What is left to do."`
+	Largest   []RepricedMember      `json:"largest" help:"The 200 largest corrections."`
+	Cancelled []CancelledMultiplier `json:"cancelled" help:"About 200 at most of the multipliers that count as mistaken."`
 }
 
 // Reprice corrects every member for a period's mistaken multipliers.
@@ -67,6 +69,9 @@ func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
 	if job.around, err = directory.ReadAround.Call(c.Cluster, fsm.Directory, &job.blunder); err != nil {
 		return Repriced{}, err
 	}
+	if job.cancelled, job.allNamed, err = c.cancelledMultipliers(job.blunder); err != nil {
+		return Repriced{}, err
+	}
 	for _, shard := range c.Layout().MemberGroups() {
 		if err := job.plan(shard); err != nil {
 			return Repriced{}, err
@@ -84,7 +89,10 @@ type repricing struct {
 	// around is from directory.ReadAround.
 	blunder, around model.Period
 	windowMs        int64
-	corrections     []ledger.MemberCorrection
+	// corrections has those of one member together, and in order.
+	corrections []ledger.MemberCorrection
+	cancelled   []CancelledMultiplier
+	allNamed    bool
 	// withheld is the upload with a mistaken price that has not been paid.
 	withheld int64
 }
@@ -117,6 +125,7 @@ func (r *repricing) plan(shard fsm.Group) error {
 		var plans []memberPlan
 		plans, err = each(page, func(member ledger.Active) (memberPlan, error) { return r.planMember(&member, refunds[member.Member]) })
 		for _, plan := range plans {
+			r.corrections = append(r.corrections, plan.reversals...)
 			if r.withheld = model.Add(r.withheld, plan.withheld); plan.Upload != 0 || plan.Download != 0 {
 				r.corrections = append(r.corrections, plan.MemberCorrection)
 			}
@@ -183,6 +192,7 @@ func (r *repricing) refunds(shard fsm.Group) (map[model.MemberID]int64, error) {
 }
 
 type memberPlan struct {
+	reversals []ledger.MemberCorrection
 	ledger.MemberCorrection
 	withheld int64
 }
@@ -191,7 +201,12 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 	if row, err := r.Directory.Member(member.Member); err == nil && row.Erased {
 		return plan, nil // its old multipliers are gone
 	}
-	judged, earlier, err := r.readHistory(member)
+	judged, repricings, err := r.readHistory(member)
+	if err != nil {
+		return plan, err
+	}
+	plan.MemberCorrection = ledger.MemberCorrection{Member: member.Member, Actor: r.act.Actor, Reason: r.request.Reason, After: member.Corrected}
+	earlier, err := r.accountFor(repricings, &plan)
 	if err != nil {
 		return plan, err
 	}
@@ -206,7 +221,6 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 		}
 		plan.withheld = model.Add(plan.withheld, withheld)
 	}
-	plan.MemberCorrection = ledger.MemberCorrection{Member: member.Member, Actor: r.act.Actor, Reason: r.request.Reason, After: member.Corrected}
 	plan.Correction = ledger.Correction{Upload: due.UploadAdded - due.UploadRemoved - earlier.Upload, Download: min(0, -refund-earlier.Download), Repriced: r.blunder}
 	return plan, nil
 }
@@ -242,26 +256,45 @@ func (b byTorrent) add(p ledger.Priced) {
 	b[p.InfoHash] = ledger.Priced{Bytes: model.Add(b[p.InfoHash].Bytes, p.Bytes), Worth: model.Add(b[p.InfoHash].Worth, max(0, p.Worth))}
 }
 
-// readHistory returns the member's judged upload around the blunder, and the sum of the earlier repricings within it.
-func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, earlier ledger.Correction, conflict error) {
+// readHistory returns the member's judged upload around the blunder, and the sum of its repricings of each period.
+func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, repricings []ledger.Correction, _ error) {
 	judged = repricedClaims{}
-	marginMs := r.around.ToMs - r.blunder.ToMs
 	err := r.walk(member.Member, member.Since, func(step *ledger.StoredStep) bool {
 		if step.Position > member.Last {
 			return false
 		}
 		judged.follow(step, r.around)
-		switch other := step.Correction.Repriced; {
-		case other == model.Period{}:
-		case other.FromMs >= r.blunder.FromMs && other.ToMs <= r.blunder.ToMs:
-			earlier.Upload, earlier.Download = earlier.Upload+step.Correction.Upload, earlier.Download+step.Correction.Download
-		case other.FromMs-marginMs <= r.around.ToMs && other.ToMs+marginMs >= r.around.FromMs:
-			conflict = fsm.Refuse(fsm.Conflict, "an earlier repricing shares windows with this one; give a period that covers both, from %s to %s",
-				formatMs(min(other.FromMs, r.blunder.FromMs)), formatMs(max(other.ToMs, r.blunder.ToMs)))
+		made := step.Correction
+		if i := slices.IndexFunc(repricings, func(sum ledger.Correction) bool { return sum.Repriced == made.Repriced }); i >= 0 {
+			repricings[i].Upload += made.Upload
+			repricings[i].Download += made.Download
+		} else if made.Repriced != (model.Period{}) {
+			repricings = append(repricings, made)
 		}
 		return true
 	})
-	return judged, earlier, cmp.Or(err, conflict)
+	return judged, repricings, err
+}
+
+// accountFor returns the sum of the repricings within the blunder, and has the plan reverse those around it.
+func (r *repricing) accountFor(repricings []ledger.Correction, plan *memberPlan) (within ledger.Correction, _ error) {
+	marginMs := r.around.ToMs - r.blunder.ToMs
+	for _, sum := range repricings {
+		switch other := sum.Repriced; {
+		case sum.Upload == 0 && sum.Download == 0:
+		case other.FromMs >= r.blunder.FromMs && other.ToMs <= r.blunder.ToMs:
+			within.Upload, within.Download = within.Upload+sum.Upload, within.Download+sum.Download
+		case other.FromMs <= r.blunder.FromMs && other.ToMs >= r.blunder.ToMs && (len(r.cancelled) > 0 || !r.allNamed):
+			reversal := plan.MemberCorrection
+			reversal.Correction = ledger.Correction{Upload: -sum.Upload, Download: -sum.Download, Repriced: other}
+			plan.reversals = append(plan.reversals, reversal)
+			plan.After.Add(&reversal.Correction)
+		case other.FromMs-marginMs <= r.around.ToMs && other.ToMs+marginMs >= r.around.FromMs:
+			return within, fsm.Refuse(fsm.Conflict, "an earlier repricing shares windows with this one; give a period that covers both, from %s to %s",
+				formatMs(min(other.FromMs, r.blunder.FromMs)), formatMs(max(other.ToMs, r.blunder.ToMs)))
+		}
+	}
+	return within, nil
 }
 
 func (r *repricing) apply() error {
@@ -282,10 +315,21 @@ func (r *repricing) apply() error {
 }
 
 func (r *repricing) report() Repriced {
-	report, policy := Repriced{Members: len(r.corrections)}, r.Directory.Policy()
-	for _, correction := range r.corrections {
-		report.Add(&correction.Correction)
-		report.Largest = append(report.Largest, RepricedMember{correction.Member, correction.Upload, correction.Download})
+	report, policy := Repriced{Cancelled: r.cancelled}, r.Directory.Policy()
+	var reversed model.Period
+	for i, correction := range r.corrections {
+		if i == 0 || correction.Member != r.corrections[i-1].Member {
+			report.Largest = append(report.Largest, RepricedMember{Member: correction.Member})
+		}
+		net := &report.Largest[len(report.Largest)-1]
+		net.Upload, net.Download = net.Upload+correction.Upload, net.Download+correction.Download
+		if correction.Repriced != r.blunder {
+			reversed = correction.Repriced
+		}
+	}
+	report.Members = len(report.Largest)
+	for _, net := range report.Largest {
+		report.Add(&ledger.Correction{Upload: net.Upload, Download: net.Download})
 	}
 	size := func(m RepricedMember) int64 { return max(m.Upload, -m.Upload, -m.Download) }
 	slices.SortStableFunc(report.Largest, func(a, b RepricedMember) int { return cmp.Compare(size(b), size(a)) })
@@ -297,6 +341,8 @@ func (r *repricing) report() Repriced {
 	}
 	settledMs := r.around.ToMs + policy.WindowMs + policy.DueAfterMs() + policy.DeadlineAfterMs()
 	note(report.Members == 0, "Nothing is to be corrected now. Only multipliers that were both set and replaced within the period count as mistaken.")
+	note(reversed != model.Period{}, "This takes back the repricing from %s to %s. Reprice any other blunder of that period again.", formatMs(reversed.FromMs), formatMs(reversed.ToMs))
+	note(!r.allNamed, "The period has more changes than can be listed. The audit log has them all.")
 	note(r.NowMs() < settledMs, "Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
 	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. Run this again if it is released or pardoned.", model.FormatBytes(r.withheld))
 	note(r.blunder.FromMs-r.around.FromMs < r.around.ToMs-r.blunder.ToMs && r.around.FromMs > 0,

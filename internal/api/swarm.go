@@ -41,6 +41,7 @@ type SwarmMember struct {
 	Uploaded   int64          `json:"uploaded"`
 	Backed     int64          `json:"backed"`
 	Downloaded int64          `json:"downloaded"`
+	Hidden     int64          `json:"hidden,omitempty" help:"Download that it did not report, and that staff have charged."`
 	// BytesPerSec and BaselineBytesPerSec are those of the window with its largest claim.
 	BytesPerSec         int64 `json:"bytes_per_sec"`
 	BaselineBytesPerSec int64 `json:"baseline_bytes_per_sec"`
@@ -111,6 +112,12 @@ func balanceOf(in *evidence.Inputs, result *evidence.Result, members map[model.M
 		members[m.Member], sums.Downloaded = m, model.Add(sums.Downloaded, claim.Downloaded)
 		if span := spans[m.Member]; claim.Uploaded > 0 {
 			spans[m.Member] = model.Period{FromMs: min(cmp.Or(span.FromMs, claim.FromMs), claim.FromMs), ToMs: max(span.ToMs, claim.ToMs)}
+		}
+	}
+	for _, match := range result.Matches {
+		if m := members[match.Member]; match.Charged > 0 {
+			m.Member, m.Hidden = match.Member, model.Add(m.Hidden, match.Charged)
+			members[m.Member] = m
 		}
 	}
 	for i := range in.Observations {

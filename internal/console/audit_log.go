@@ -8,6 +8,8 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -50,4 +52,16 @@ func detailOf(detail string) string {
 		parts = append(parts, fmt.Sprintf("%s: %v", words(name), fields[name]))
 	}
 	return strings.Join(parts, "; ")
+}
+
+// isEveryday reports whether an entry is unlikely to be a blunder. A site adds rows and changes single ones all day.
+func isEveryday(entry api.LogEntry) bool {
+	added := map[directory.Subject]bool{}
+	for _, edit := range entry.Changes {
+		added[edit.Subject] = added[edit.Subject] || edit.Field == directory.FieldAdded
+	}
+	bySite := strings.HasPrefix(entry.Actor, string(directory.HolderSite)+":")
+	return !slices.ContainsFunc(entry.Changes, func(edit directory.Edit) bool {
+		return !bySite || !added[edit.Subject] && (edit.SetsPrice() || entry.Changed > 1 || edit.Subject == directory.Subject{})
+	})
 }

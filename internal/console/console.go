@@ -55,6 +55,7 @@ func New(service *api.Service) http.Handler {
 		"GET /console/witnesses/{id}":       (*visit).revocation,
 		"GET /console/log":                  (*visit).auditLog,
 		"GET /console/log/all":              (*visit).auditLog,
+		"GET /console/log/changes":          (*visit).auditLog,
 		"GET /console/find":                 (*visit).find,
 
 		"GET /console/members/{id}/announces":     (*visit).announces,
@@ -98,6 +99,9 @@ func New(service *api.Service) http.Handler {
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Referrer-Policy", "same-origin")
 		w.Header().Set("Cache-Control", "no-store")
+		if r.Method == http.MethodPost { // a browser cannot ask for that page again when its user goes back
+			w.Header().Set("Cache-Control", "private, no-cache")
+		}
 		protected.ServeHTTP(w, r)
 	})
 }

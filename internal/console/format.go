@@ -35,6 +35,7 @@ var formats = template.FuncMap{
 
 	"corrections": corrections,
 	"paid":        paid,
+	"charged":     charged,
 	// tens turns a natural log into factors of ten, the unit of a verdict's score.
 	"tens": func(logE float64) string { return fmt.Sprintf("%.1f", max(0, logE)/math.Ln10) },
 	// once tells one showing of a form from another.

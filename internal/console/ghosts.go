@@ -64,14 +64,23 @@ func (v *visit) decideHidden() error {
 	case len(decision.Torrents) == 0:
 		return fsm.Refuse(fsm.Invalid, "Choose at least one torrent.")
 	case action == "charge":
-		list, err := run(v, api.ChargeHiddenDownloads, &decision)
-		return v.finish(chargeNotice(&decision, list.Downloads), err)
+		return v.charge(&decision)
 	case action == "dismiss":
 		list, err := run(v, api.DismissHiddenDownloads, &decision)
 		dismissed := slices.DeleteFunc(list.Downloads, func(k canary.Case) bool { return !k.Dismissed || !slices.Contains(decision.Torrents, k.InfoHash) })
 		return v.finish(fmt.Sprintf("Dismissed %d of %d. What had been charged already stays charged.", len(dismissed), len(decision.Torrents)), err)
 	}
 	return fsm.Refuse(fsm.Invalid, "Choose an action.")
+}
+
+func (v *visit) charge(decision *api.HiddenDecision) error {
+	list, err := run(v, api.HiddenDownloads, &decision.MemberRef)
+	ordered := slices.DeleteFunc(list.Downloads, func(k canary.Case) bool { return !k.WhollyOrdered || !slices.Contains(decision.Torrents, k.InfoHash) })
+	if err != nil || len(ordered) == len(decision.Torrents) && v.Who.Can(api.ScopeModerate) {
+		return v.finish("That charge is ordered already, and is made only once.", err)
+	}
+	list, err = run(v, api.ChargeHiddenDownloads, decision)
+	return v.finish(chargeNotice(decision, list.Downloads), err)
 }
 
 func chargeNotice(decision *api.HiddenDecision, cases []canary.Case) string {

@@ -98,9 +98,12 @@ func (v *visit) rotate() error {
 		_, err := run(v, api.EndRotation, &api.RotationEnd{Abandon: true})
 		return v.finish("The rotation is abandoned. The old token stays, and no node accepts the new one.", err)
 	}
-	issued, err := run(v, api.RotateOperatorToken, &api.Rotation{Overlap: v.field("overlap")})
-	if err != nil {
-		return err
+	return v.finishWithSecret(run(v, api.RotateOperatorToken, &api.Rotation{Overlap: v.field("overlap")}))
+}
+
+func (v *visit) rotation() error {
+	if issued := new(api.Issued); v.takeSecret(issued) {
+		return v.show("rotation", issued)
 	}
-	return v.show("rotation", issued) // a notice would put the token in a URL
+	return v.show("rotation", nil)
 }

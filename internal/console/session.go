@@ -186,6 +186,7 @@ func (v *visit) admit(token directory.SecretHash, link *pass) {
 
 func (v *visit) signOut() error {
 	v.setCookie("", -1)
+	v.w.Header().Set("Clear-Site-Data", `"cache"`)
 	if v.service.SignOut(v.Who) != nil {
 		v.Who = nil
 		v.askForToken(http.StatusServiceUnavailable,
@@ -199,7 +200,11 @@ func (v *visit) signOut() error {
 func (v *visit) setCookie(value string, seconds int) {
 	http.SetCookie(v.w, &http.Cookie{
 		Name: cookieName, Value: value, Path: home, MaxAge: seconds, HttpOnly: true, SameSite: http.SameSiteLaxMode,
-		// Anyone may send these headers, but all that they can do is tighten the cookie.
-		Secure: apiport.UsesTLS(v.r) || v.r.Header.Get("X-Forwarded-Proto") == "https" || strings.HasPrefix(v.r.Header.Get("Origin"), "https://"),
+		Secure: v.isSecure(),
 	})
+}
+
+// isSecure believes headers that anyone may send, since all that they can do is tighten a cookie.
+func (v *visit) isSecure() bool {
+	return apiport.UsesTLS(v.r) || v.r.Header.Get("X-Forwarded-Proto") == "https" || strings.HasPrefix(v.r.Header.Get("Origin"), "https://")
 }

@@ -20,7 +20,7 @@ var toolPages = map[string]func(*visit) error{
 	"POST /console/members/{id}/correction": (*visit).correct,
 	"GET /console/reprice":                  (*visit).previewRepricing,
 	"POST /console/reprice":                 (*visit).reprice,
-	"GET /console/webhooks":                 func(v *visit) error { return v.webhooks(api.WebhookSecret{}) },
+	"GET /console/webhooks":                 (*visit).webhooks,
 	"POST /console/webhooks":                (*visit).changeWebhook,
 
 	"GET /console/policy":    (*visit).policy,
@@ -28,7 +28,7 @@ var toolPages = map[string]func(*visit) error{
 	"GET /console/verdicts":  (*visit).exportVerdicts,
 	"GET " + importPath:      func(v *visit) error { return v.show("import", nil) },
 	"POST " + importPath:     (*visit).previewImport,
-	"GET /console/rotation":  func(v *visit) error { return v.show("rotation", nil) },
+	"GET /console/rotation":  (*visit).rotation,
 	"POST /console/rotation": (*visit).rotate,
 }
 
@@ -154,11 +154,13 @@ func (v *visit) reprice() error {
 	return v.finish(fmt.Sprintf("The period is repriced. Members corrected: %d. %s", done.Members, strings.Join(done.Notes, " ")), err)
 }
 
-func (v *visit) webhooks(added api.WebhookSecret) error {
+func (v *visit) webhooks() error {
 	list, err := run(v, api.ListWebhooks, &api.None{})
 	if err != nil {
 		return err
 	}
+	var added api.WebhookSecret
+	v.takeSecret(&added)
 	return v.show("webhooks", struct {
 		api.WebhookList
 		Added api.WebhookSecret
@@ -168,11 +170,7 @@ func (v *visit) webhooks(added api.WebhookSecret) error {
 func (v *visit) changeWebhook() error {
 	switch hook := (api.NameRef{Name: v.field("name")}); v.field("action") {
 	case "add":
-		added, err := run(v, api.PutWebhook, &api.NewWebhook{NameRef: hook, URL: v.field("url"), Format: v.field("format")})
-		if err != nil {
-			return err
-		}
-		return v.webhooks(added) // a notice would put the secret in a URL
+		return v.finishWithSecret(run(v, api.PutWebhook, &api.NewWebhook{NameRef: hook, URL: v.field("url"), Format: v.field("format")}))
 	case "test":
 		_, err := run(v, api.TryWebhook, &hook)
 		return v.finish("A test is queued. Reload this page to see whether it failed.", err)

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/console/plot"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -278,15 +279,22 @@ func (v *visit) auditLog() (err error) {
 		return err
 	}
 	request.Brief = v.Path == "/console/log"
+	span, sifted := logEntriesShown, v.Path == "/console/log/changes"
+	if sifted {
+		span = directory.LogPageMax
+	}
 	if !v.r.URL.Query().Has("after") {
-		request.Last = logEntriesShown
+		request.Last = uint16(span)
 	}
 	if page.LogPage, err = run(v, api.AuditLog, &request); err != nil {
 		return err
 	}
-	page.Entries = page.Entries[:min(len(page.Entries), logEntriesShown)]
+	page.Entries = page.Entries[:min(len(page.Entries), span)]
 	if len(page.Entries) > 0 {
-		page.Older, page.Newer = neighbours(page.Entries[0].N-1, logEntriesShown, page.Length)
+		page.Older, page.Newer = neighbours(page.Entries[0].N-1, uint64(span), page.Length)
+	}
+	if sifted {
+		page.Entries = slices.DeleteFunc(page.Entries, isEveryday)
 	}
 	slices.Reverse(page.Entries)
 	if page.Staff, err = run(v, api.ListStaff, &api.None{}); err != nil {

@@ -98,6 +98,8 @@ type Case struct {
 	Open      int64   `json:"open" help:"What staff can charge: the rest of what was seen or left admits, up to the swarm's gap."`
 	Ordered   bool    `json:"ordered" help:"The torrent's next window charges it."`
 	Dismissed bool    `json:"dismissed"`
+	// WhollyOrdered says, from feature level 5, that a further order would add nothing.
+	WhollyOrdered bool `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -109,7 +111,7 @@ func (k *Case) Code(c *codec.Coder) {
 	for _, n := range [...]*int64{&k.Seen, &k.Leaked, &k.Reported, &k.Charged, &k.Open} {
 		codec.Int(c, n)
 	}
-	codec.Flags(c, &k.Ordered, &k.Dismissed)
+	codec.Flags(c, &k.Ordered, &k.Dismissed, &k.WhollyOrdered)
 }
 
 // Total returns what Charged will be once all that is open has been charged.
@@ -127,9 +129,10 @@ func (b *Book) AppendCases(cases []Case, hash model.InfoHash, member model.Membe
 		}
 		k := Case{
 			Member: r.member, InfoHash: hash, Period: r.period(), Pattern: r.pattern(size, at.Policy),
-			Seen: r.seen(size), Leaked: r.leaked, Reported: r.reported, Charged: r.prepaid, Open: r.open(size, at), Dismissed: r.dismissed,
+			Seen: r.seen(size), Leaked: r.leaked, Reported: r.reported, Charged: r.prepaid, Open: b.open(r, at), Dismissed: r.dismissed,
 		}
 		k.Ordered = k.Open > 0 && r.ordered > r.charged
+		k.WhollyOrdered = k.Ordered && at.byStaff() && r.ordered-r.charged >= k.Open
 		if fitsGap := k.Pattern == Unseen && 2*r.gap >= r.unseen(size); fitsGap || k.Charged|k.Open != 0 || k.Dismissed {
 			cases = append(cases, k)
 		}

@@ -26,10 +26,26 @@ func (b *Book) Decide(member model.MemberID, d Decision, at Moment) {
 		return
 	}
 	r.decided = d.Ticket
-	switch open := r.open(b.shape.Size, at); {
+	switch open := b.open(r, at); {
 	case d.Charge:
 		r.ordered = max(r.ordered, r.charged+min(open, max(0, d.UpTo-r.prepaid)))
 	case open > 0 || min(r.gap, r.unseen(b.shape.Size)) > 0:
 		r.dismissed = true
 	}
+}
+
+// open returns what staff can charge of a record. Downloads of one time share a gap, so what is ordered for others is left out.
+func (b *Book) open(r *record, at Moment) int64 {
+	open, gap := r.open(b.shape.Size, at), r.gap
+	if open == 0 || !at.byStaff() {
+		return open
+	}
+	near := r.period()
+	near.FromMs, near.ToMs = near.FromMs-driftIntervals*at.Policy.IntervalMs, near.ToMs+driftIntervals*at.Policy.IntervalMs
+	for _, other := range b.records {
+		if other != r && other.ordered > other.charged && !other.dismissed && near.OverlapMs(other.period()) > 0 {
+			gap -= other.ordered - other.charged
+		}
+	}
+	return min(open, max(0, gap, r.ordered-r.charged))
 }

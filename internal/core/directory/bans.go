@@ -161,6 +161,20 @@ func (l *banList) check(endpoint netip.AddrPort) error {
 	return nil
 }
 
+// BanOf returns the oldest ban in the local copy that covers an endpoint's address, or else its port.
+func (d *Directory) BanOf(endpoint netip.AddrPort) (ban Ban, found bool) {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	for i := range d.bans.bans {
+		if b := &d.bans.bans[i]; b.Target.Range.Contains(endpoint.Addr().Unmap()) {
+			return *b, true
+		} else if !found && b.Target.FirstPort != 0 && b.Target.FirstPort <= endpoint.Port() && endpoint.Port() <= b.Target.LastPort {
+			ban, found = *b, true
+		}
+	}
+	return ban, found
+}
+
 // AddBan adds a ban, and gives it its id and time.
 var AddBan = action(71, func(d *Directory, at fsm.Stamp, ban *Ban) error {
 	l := &d.bans

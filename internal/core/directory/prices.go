@@ -109,6 +109,11 @@ type pastValues struct{ all, meant []values }
 
 var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier", FieldAdded}
 
+// SetsPrice reports whether the edit is of a multiplier.
+func (e *Edit) SetsPrice() bool {
+	return e.Field != FieldAdded && slices.Contains(priceFields, e.Field)
+}
+
 // hasOwnPrice reports whether a member or a torrent has other than plain multipliers.
 func (v *values) hasOwnPrice(subject Subject) bool {
 	plain := Multipliers{100, 100}

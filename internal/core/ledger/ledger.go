@@ -87,7 +87,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NoteNewPasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
-	CorrectOnce, Reprice, ListActive, addUp, listSummaries,
+	CorrectOnce, NoteChargeOrder, Reprice, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,

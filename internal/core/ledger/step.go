@@ -74,12 +74,14 @@ const (
 	StepCorrection
 	// StepNewPasskey says that the passkey under which credit was stopped has been replaced.
 	StepNewPasskey
+	// StepChargeOrder records staff's order to charge hidden downloads. It changes nothing, since those come as usage.
+	StepChargeOrder
 )
 
 func (k StepKind) String() string {
 	names := [...]string{
 		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
-		"salvaged", "correction", "new_passkey",
+		"salvaged", "correction", "new_passkey", "charge_order",
 	}
 	if int(k) >= len(names) {
 		return "unknown"
@@ -115,6 +117,7 @@ type Step struct {
 	Host           model.HostID          // for StepVoid
 	Actor, Reason  string                // for staff's decisions
 	Correction     Correction            // for StepCorrection
+	OrderedBytes   int64                 // for StepChargeOrder
 
 	// From feature level 4, these are what the step took from the ledger's tables: the free copies that the
 	// Finding's downloaders had used, and the worth of the holds. Each is left out where it changes nothing.
@@ -167,6 +170,9 @@ func (s *Step) Code(c *codec.Coder) {
 	}
 	if s.Kind == StepCorrection {
 		s.Correction.Code(c)
+	}
+	if s.Kind == StepChargeOrder {
+		codec.Int(c, &s.OrderedBytes)
 	}
 	codec.Bool(c, &s.Outcome.HasVerdict)
 	if s.Outcome.HasVerdict {

@@ -66,8 +66,10 @@ func (s *Shard) gauges(*codec.Empty) (Gauges, error) {
 		FinalizationLagMs: s.finalizationLagMs(), OutboxItems: int64(s.outbox.Items()),
 	}
 	for _, sw := range s.watched {
-		for range sw.buffer.Assignments() {
-			gauges.Audits++
+		for assignment := range sw.buffer.Assignments() {
+			if assignment.ToMs > s.clock.NowMs { // one that is over can wait for hours for its member's announce
+				gauges.Audits++
+			}
 		}
 	}
 	return gauges, nil

@@ -1,0 +1,70 @@
+package api
+
+import (
+	"cmp"
+	"sort"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// cancelledPagesMax bounds how much of the audit log a repricing reads to name its multipliers.
+const cancelledPagesMax = 20
+
+// CancelledMultiplier is a value that was both set and replaced within a repriced period.
+type CancelledMultiplier struct {
+	directory.Subject
+	Field string `json:"field"`
+	Value string `json:"value"`
+	model.Period
+}
+
+// cancelledMultipliers lists those that the audit log's entries show by themselves, and reports whether that is all.
+func (s *Service) cancelledMultipliers(period model.Period) (cancelled []CancelledMultiplier, whole bool, _ error) {
+	after, err := s.loggedBefore(period.FromMs)
+	if err != nil {
+		return nil, false, err
+	}
+	set, whole := map[directory.Edit]CancelledMultiplier{}, true
+	for range cancelledPagesMax {
+		log, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: after, Limit: directory.LogPageMax})
+		page, unread := s.withChanges(log)
+		if err := cmp.Or(err, unread); err != nil {
+			return nil, false, err
+		}
+		for _, entry := range page.Entries {
+			if entry.AtMs > period.ToMs || len(cancelled) >= repricedListedMax {
+				return cancelled, whole && entry.AtMs > period.ToMs, nil
+			}
+			whole = whole && entry.Changed <= subjectsInEntry
+			for _, edit := range entry.Changes {
+				key := directory.Edit{Subject: edit.Subject, Field: edit.Field}
+				if earlier, known := set[key]; known {
+					earlier.ToMs = entry.AtMs
+					cancelled = append(cancelled, earlier)
+				}
+				if edit.SetsPrice() {
+					set[key] = CancelledMultiplier{edit.Subject, edit.Field, edit.New, model.Period{FromMs: entry.AtMs}}
+				}
+			}
+		}
+		if after += directory.LogPageMax; after >= log.Length {
+			return cancelled, whole, nil
+		}
+	}
+	return cancelled, false, nil
+}
+
+// loggedBefore returns how many entries of the audit log are from before a time.
+func (s *Service) loggedBefore(atMs int64) (uint64, error) {
+	end, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{})
+	count := sort.Search(int(end.Length), func(i int) bool {
+		var page directory.LogPage
+		if err == nil {
+			page, err = directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: uint64(i), Limit: 1})
+		}
+		return len(page.Entries) == 0 || page.Entries[0].AtMs >= atMs
+	})
+	return uint64(count), err
+}
