@@ -22,7 +22,7 @@ const (
 	witnessEventsBytesMax = 32 << 20
 	// reportPeersMax is ten times what a witness sends. It is checked here alone, since logs may hold longer reports.
 	reportPeersMax = 10_000
-	// commandEventsMax bounds one command, since each of its reports may have a whole swarm to look through.
+	// commandEventsMax bounds one command, since each of its reports may have a whole swarm to look through. Joins' reports come on top.
 	commandEventsMax = 64
 )
 
@@ -80,7 +80,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 // recordEvents goes on past an event that is refused for a quota, and then returns that refusal.
 func (c call) recordEvents(byShard byGroup[model.WitnessEvent]) error {
 	refusals, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (refusal error, _ error) {
-		for events := range slices.Chunk(torrent.WitnessEvents(byShard[shard]), commandEventsMax) {
+		for _, events := range commandsOf(byShard[shard]) {
 			err := c.recordInShard(shard, events)
 			if _, refused := errors.AsType[*fsm.Refusal](err); err != nil && !refused {
 				return nil, err
@@ -90,6 +90,30 @@ func (c call) recordEvents(byShard byGroup[model.WitnessEvent]) error {
 		return refusal, nil
 	})
 	return cmp.Or(err, cmp.Or(refusals...))
+}
+
+// commandsOf divides one shard's events. A join stays with the report that follows it, by which the shard knows a resent one.
+func commandsOf(events torrent.WitnessEvents) (commands []torrent.WitnessEvents) {
+	type stay struct {
+		hash    model.InfoHash
+		witness string
+	}
+	joinedIn := map[stay]int{} // the command of each stay whose latest event is a join
+	for _, event := range events {
+		key := stay{event.InfoHash, event.Witness}
+		i, followsJoin := joinedIn[key]
+		if !followsJoin || event.Report == nil {
+			if len(commands) == 0 || len(commands[len(commands)-1]) >= commandEventsMax {
+				commands = append(commands, nil)
+			}
+			i = len(commands) - 1
+		}
+		commands[i] = append(commands[i], event)
+		if delete(joinedIn, key); event.Join != nil && event.Join.Assignment == 0 {
+			joinedIn[key] = i
+		}
+	}
+	return commands
 }
 
 func (c call) recordInShard(shard fsm.Group, events torrent.WitnessEvents) error {

@@ -109,3 +109,65 @@ func TestASilentStayUnderAReusedPeerIDIsWaitedFor(t *testing.T) {
 		t.Errorf("%d claims in a silent stay are sealed as complete", unmarked)
 	}
 }
+
+// The witness crashes before it has noted a report's answer. It returns with that report, and a new stay's join.
+func TestAJoinBehindAResentReportIsWaitedFor(t *testing.T) {
+	w := newWitnessed(t)
+	w.joinUnderOneID()
+	w.wait(20)
+	report := model.WitnessEvent{InfoHash: hashOf(1), Host: 1, Witness: "w", Report: &model.WitnessReport{Seq: 1, Period: model.Period{FromMs: w.nowMs - 20_000, ToMs: w.nowMs}}}
+	w.must(w.send(report))
+	w.wait(600)
+	w.must(w.postEvents(report, model.WitnessEvent{InfoHash: hashOf(1), Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}}))
+	w.claim()
+	w.wait(70)
+	atMs := w.claim()
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the second stay never reported, and the claim made in it is sealed as complete")
+	}
+}
+
+// The witness takes a peer id for each process. It crashes in its second stay, whose join has overtaken the first one's final report.
+func TestANewPeerIDErasesNoSilentStay(t *testing.T) {
+	w := newWitnessed(t)
+	w.joinUnderOneID()
+	beganMs := w.nowMs
+	w.wait(21)
+	w.joinUnderOneID()
+	w.report(1, beganMs, beganMs+20_000, true)
+	w.wait(5)
+	atMs := w.claim()
+	w.wait(5)
+	w.must(w.send(model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000), PeerID: model.PeerID{2}}}))
+	w.wait(5)
+	w.report(1, w.nowMs-5000, w.nowMs, true)
+	if w.wait(600); !w.lacksReports(atMs) {
+		t.Error("the second stay never reported, and the claim made in it is sealed as complete")
+	}
+}
+
+func TestTheJoinsOfAMachineInArrearsPutNothingInDoubt(t *testing.T) {
+	for _, final := range []bool{true, false} {
+		w := newWitnessed(t)
+		w.joinUnderOneID()
+		w.wait(20)
+		w.report(1, w.nowMs-20_000, w.nowMs, final)
+		var atMs int64
+		var refusal error
+		for minute := range 40 {
+			if final {
+				_ = w.send(model.WitnessEvent{Host: 1, Witness: "silent", Join: &model.WitnessJoin{Addr: addrOf(1001), PeerID: model.PeerID{byte(minute)}}})
+			}
+			if !final || minute >= 25 {
+				refusal = w.send(model.WitnessEvent{Host: 1, Witness: "w", Join: &model.WitnessJoin{Addr: addrOf(1000)}})
+			}
+			atMs = w.claim()
+			w.wait(60)
+		}
+		w.wait(600)
+		i := slices.IndexFunc(w.windows, func(in evidence.Inputs) bool { return in.Window.FromMs < atMs && atMs <= in.Window.ToMs })
+		if doubted := w.windows[i].MayLackReports(model.Period{}); doubted || refusal == nil {
+			t.Errorf("the stay has a final report: %t; its last join gets %v, and the last claim is in doubt: %t", final, refusal, doubted)
+		}
+	}
+}

@@ -74,7 +74,8 @@ func (cov *coverage) KindOfJoin(events []model.WitnessEvent, i int, policy *mode
 	own := cov.sessionsOf(join)
 	for _, step := range [...]int{1, -1} {
 		report := reportBeside(events, i, step)
-		if report == nil || step < 0 && report.Final {
+		// A new stay's join can follow any report, as after a crash.
+		if report == nil || step < 0 && (report.Final || policy.Follows(model.DoubtfulJoins)) {
 			continue
 		}
 		s := bestFit(own, report)
@@ -108,12 +109,18 @@ func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit A
 	if model.NamesAStay(s.witness) {
 		return nil
 	}
-	b.doubtAround(s, awaitedAtMs, policy)
 	join := equalJoins{count: 1, firstMs: awaitedAtMs, lastMs: awaitedAtMs}
-	if s.final {
-		return b.openNextStays(s, join, event, admit, clock.NowMs, policy)
+	switch {
+	case s.final:
+		if err := b.openNextStays(s, join, event, admit, clock.NowMs, policy); err != nil {
+			return err
+		}
+	case policy.Follows(model.DoubtfulJoins) && b.isCutOff(s, clock.NowMs, policy) && b.InArrears(s.host, clock.NowMs, policy):
+		return admit() // which refuses it
+	default:
+		s.equalJoins.add(join)
 	}
-	s.equalJoins.add(join)
+	b.doubtAround(s, awaitedAtMs, policy) // a refused join must not shield a cheat
 	return nil
 }
 
@@ -176,7 +183,11 @@ func (b *Buffer) openNextStays(s *session, joins equalJoins, event *model.Witnes
 		joins.firstMs = max(joins.firstMs, endMs)
 		next := b.unjoined(event, joins.firstMs+policy.GraceMs()+clockErrorMs)
 		if next == nil {
-			inTime := joins.lastMs <= min(s.heardAtMs, s.owesFromMs()+s.lengthMs()+clockErrorMs)
+			lastedToMs := s.owesFromMs() + s.lengthMs()
+			if !policy.Follows(model.DoubtfulJoins) {
+				lastedToMs += clockErrorMs // which takes a prompt second stay for a retry
+			}
+			inTime := joins.lastMs <= min(s.heardAtMs, lastedToMs)
 			mayBeRetry := inTime && (event.Report != nil || joins.lastMs < s.heardAtMs)
 			if mayBeRetry && b.changedPeerIDSince(s, event, joins.lastMs) {
 				return nil // dropRetries has come and gone
