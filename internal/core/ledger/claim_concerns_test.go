@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/storage"
 )
 
 func (f *fixture) wantConcerns(want ...ConcernKind) {
@@ -159,7 +160,11 @@ func TestAMemberThatStorageAuditsNeverReachCountsAsAskedInVain(t *testing.T) {
 			t.Fatalf("it does after %d intervals", i)
 		}
 		f.NowMs += windowMs / 2
-		call(f, PlanDraws, DrawPlan{Key: [2]uint64{1, 1 + i}, Witnessed: true})
+		plan := DrawPlan{Key: [2]uint64{1, 1 + i}, Witnessed: true}
+		for _, d := range call(f, ReadDueDraws, DueDrawsRequest{NowMs: f.NowMs, Limit: 8}).Draws {
+			plan.Tries = append(plan.Tries, PlannedTry{ID: d.ID, DueAtMs: d.DueAtMs, Obstacle: storage.NoWitness})
+		}
+		call(f, PlanDraws, plan)
 		f.NowMs -= windowMs / 2
 		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, InfoHash: model.InfoHash{1}, SeededMs: windowMs}}})
 	}

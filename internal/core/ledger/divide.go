@@ -27,7 +27,7 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 
 	s.accounts.rows = slices.DeleteFunc(s.accounts.rows, func(r row) bool { return !s.owns(r.member) })
 	s.passkeyUse.rows = slices.DeleteFunc(s.passkeyUse.rows, func(r passkeyUseRow) bool { return !s.owns(r.member) })
-	s.draws.open = slices.DeleteFunc(s.draws.open, func(d OpenDraw) bool { return !s.owns(d.Member) })
+	s.draws.drop(func(member model.MemberID) bool { return !s.owns(member) })
 	s.concerns = slices.DeleteFunc(s.concerns, func(c Concern) bool { return !s.owns(c.Member) })
 	maps.DeleteFunc(s.free.cache, func(p freePair, _ cachedRow) bool { return !s.owns(p.uploader) })
 	maps.DeleteFunc(s.ahead.pairs, func(p Pair, _ surplus) bool { return !s.owns(p.Member) })

@@ -63,6 +63,7 @@ type drawTable struct {
 	// open is in order of ID. During a command, one that has ended has no member.
 	open   []OpenDraw
 	lastID uint64
+	missed misses // in a section of its own
 	// events counts the archive's.
 	events uint64
 	// spentBytes is what tries have taken or may take, as of fadedAtMs. It fades like a torrent shard's sums.
@@ -108,7 +109,17 @@ func (t *drawTable) find(id uint64) *OpenDraw {
 }
 
 func (t *drawTable) dropEnded() {
-	t.open = slices.DeleteFunc(t.open, func(d OpenDraw) bool { return d.Member == 0 })
+	t.drop(func(member model.MemberID) bool { return member == 0 })
+}
+
+func (t *drawTable) drop(selects func(model.MemberID) bool) {
+	t.open = slices.DeleteFunc(t.open, func(d OpenDraw) bool {
+		dropped := selects(d.Member)
+		if dropped {
+			delete(t.missed, d.ID)
+		}
+		return dropped
+	})
 }
 
 // noteSeeding gives the storage audits a rise of a member's seeding time. The caller saves the account.
@@ -143,6 +154,9 @@ func (s *Shard) recordDrawEvent(account *Account, event storage.Event) {
 func (s *Shard) endTry(atMs int64, d *OpenDraw, try storage.Try, dialled []storage.Port) {
 	intervalMs, takeBytes := s.policy().IntervalMs, d.TakeBytes
 	d.DrawTry = DrawTry{}
+	if s.policy().Follows(model.OwnFaults) && !s.draws.missed.note(d, try) {
+		dialled = nil
+	}
 	if waits := d.Wait(try.Result, atMs, intervalMs); waits {
 		return
 	}
@@ -161,6 +175,17 @@ func (s *Shard) endTry(atMs int64, d *OpenDraw, try storage.Try, dialled []stora
 		d.Retry(&d.Draw, atMs, intervalMs, s.draws.random())
 	} else {
 		d.Member = 0
+	}
+}
+
+// passWaiting lets a pass stand for the draws of its torrent that have queued behind it, as it does for later ones.
+// A draw that has had a try keeps its own piece, or a member with part of the torrent could wait for one that it has.
+func (s *Shard) passWaiting(atMs int64, member model.MemberID, hash model.InfoHash) {
+	for i := range s.draws.open {
+		d := &s.draws.open[i]
+		if d.Member == member && d.InfoHash == hash && d.Silences|d.Resumes == 0 && d.Assignment == 0 {
+			s.endTry(atMs, d, storage.Try{Result: storage.PassedLately}, nil)
+		}
 	}
 }
 
@@ -305,7 +330,11 @@ var ReportDraws = fsm.Command(151, func(s *Shard, at fsm.Stamp, r *DrawReports) 
 				continue
 			}
 		}
+		member := d.Member
 		s.endTry(at.AtMs, d, storage.Try{Result: report.Result, Host: r.Host, Piece: report.Piece}, report.Ports)
+		if report.Result == storage.GoodPiece && s.policy().Follows(model.SharedPasses) {
+			s.passWaiting(at.AtMs, member, d.InfoHash)
+		}
 	}
 	t.dropEnded()
 	return codec.Empty{}, nil

@@ -22,6 +22,7 @@ const muchHeldOneIn = 5
 // From then on they have a newcomer's, so that a missing prior means that the record was unavailable.
 var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) {
 	priors := make(PriorList, 0, len(*members))
+	var untried map[model.MemberID]uint8
 	for i, member := range *members {
 		s.accounts.prefetch(i, len(*members), func(i int) model.MemberID { return (*members)[i] })
 		if known := s.accounts.load(member, &s.account); known {
@@ -29,8 +30,12 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 			prior := s.account.Prior(member)
 			prior.Inflates = s.policy().Follows(model.InflatersPaidLast) && s.account.Inflates()
 			prior.MuchHeld = s.policy().Follows(model.InflatersPaidLast) && s.account.JudgedHeld() > s.account.Judged/muchHeldOneIn
-			unreached := s.policy().Follows(model.EarnedSlack) && !prior.EverVerified && s.account.Storage.ShowedNothing(s.policy())
-			prior.Unanswered = prior.Unanswered || unreached
+			if s.policy().Follows(model.EarnedSlack) && !prior.EverVerified && s.account.Storage.ShowedNothing(s.policy(), 0) {
+				if untried == nil {
+					untried = s.draws.untried()
+				}
+				prior.Unanswered = prior.Unanswered || s.account.Storage.ShowedNothing(s.policy(), untried[member])
+			}
 			priors = append(priors, prior)
 		} else if s.policy().Follows(model.ProofOfPossession) {
 			priors = append(priors, evidence.Prior{Version: evidence.Version2, Member: member})

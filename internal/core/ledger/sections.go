@@ -14,5 +14,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 50, Empty: !s.draws.begun(), Code: s.draws.Code},
 		codec.Section{Number: 60, Empty: s.aheadWait.sinceMs == 0, Code: s.aheadWait.Code},
 		codec.Section{Number: 65, Empty: s.inbox.pages == 0 && len(s.inbox.waiting) == 0, Code: s.inbox.Code},
+		codec.Section{Number: 66, Empty: len(s.draws.missed) == 0, Code: s.draws.missed.Code},
 	)
 }

@@ -194,8 +194,8 @@ func TestOnlyTheAssignedHostsFirstReportCounts(t *testing.T) {
 		c.report(a, a.Host, storage.NoAnswer)
 	}
 	c.report(a, a.Host, storage.GoodPiece)
-	if tally := c.account(m).Storage; tally.Events != 2 || tally.VerifiedMs != 0 || tally.Ports != (storage.Ports{{Port: 6881}}) {
-		t.Errorf("want a draw and one silence, got %+v", tally)
+	if tally := c.account(m).Storage; tally.Events != 2 || tally.VerifiedMs != 0 || tally.Ports != (storage.Ports{}) {
+		t.Errorf("want a draw and one silence, which says nothing of the port yet, got %+v", tally)
 	}
 }
 
@@ -268,7 +268,7 @@ func TestDrawsThatNobodyTriedShowNothingAgainstAMember(t *testing.T) {
 	c.withoutFiles = true
 	m := c.enrol(habit{}, 2)
 	c.run(3)
-	if tally := c.account(m).Storage; tally.Draws < 4 || tally.ShowedNothing(new(model.DefaultPolicy(1000, 1000))) {
+	if tally := c.account(m).Storage; tally.Draws < 4 || tally.ShowedNothing(new(model.DefaultPolicy(1000, 1000)), 0) {
 		t.Errorf("got %+v", tally)
 	}
 }

@@ -126,11 +126,11 @@ func (t *Tally) Status() Status {
 }
 
 // ShowedNothing reports whether the member has had so many draws, and no pass, that it must be out of the witnesses' reach.
-// Open draws count, since one that no witness can try stays open for days.
-func (t *Tally) ShowedNothing(policy *model.Policy) bool {
+// Open draws count, since one that no witness can try stays open for days. Those that are merely untried do not.
+func (t *Tally) ShowedNothing(policy *model.Policy, untried uint8) bool {
 	draws := t.Draws
 	if policy.Follows(model.OwnFaults) {
-		draws = uint64(t.failures + t.open) // and none that has lapsed
+		draws = uint64(t.failures + t.open - untried) // and none that has lapsed
 	}
 	return draws >= unprovenFailures && t.earnedMs == 0
 }
