@@ -21,6 +21,8 @@ type Options struct {
 	WindowMs, IntervalMs int64
 	// Layout, if set, stands in for the package's.
 	Layout fsm.Layout
+	// ByTorrent delivers findings in the order in which feature level 5 judges them, so that an earlier level can be compared with that.
+	ByTorrent bool
 	// BarMembers sets the bar for conviction as on a site of that many members, if the trace has fewer.
 	BarMembers int64
 	// Parallel works on the shards side by side, with the same result. The hooks
@@ -51,6 +53,7 @@ type Engine struct {
 	declared       directory.Rows    // not yet imported
 	hybrids        directory.Hybrids // among those
 	policyRevision uint64
+	mergedBatches  uint64     // see Options.ByTorrent
 	addressTicket  fsm.Ticket // of the last address line
 	witnesses      witnesses
 	hasCanaries    bool // from the first offer on, when every torrent is taken to be private

@@ -8,9 +8,11 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -46,6 +48,9 @@ func (e *Engine) round(atMs int64, served bool) error {
 func (s source) due() bool { return s.work.Due || s.work.Sealed }
 
 func (e *Engine) deliver() error {
+	if e.options.ByTorrent {
+		return e.deliverByTorrent()
+	}
 	enqueues := new(e.directory.Policy()).Follows(model.OrderedFindings)
 	for {
 		err := e.each(len(e.sources), func(i int) (err error) {
@@ -77,6 +82,39 @@ func (e *Engine) judge(index int) error {
 	turn.ThroughStartMs = math.MaxInt64
 	permitAll := func(wanted ledger.MemberIDs) (ledger.MemberIDs, error) { return wanted, nil }
 	return cmp.Or(ledger.Judge(&e.host, group, &turn, permitAll), e.showSteps(group))
+}
+
+// deliverByTorrent empties all outboxes, and gives each member shard one batch, as if from the first torrent shard.
+func (e *Engine) deliverByTorrent() error {
+	merged := make([]outbox.Batch, e.layout.MemberShards)
+	for i := 0; i < len(e.sources); {
+		deliveries, err := e.sources[i].courier.Collect()
+		if err != nil {
+			return err
+		}
+		for _, d := range deliveries {
+			all := &merged[d.Destination.Index()]
+			all.Usage, all.Findings = append(all.Usage, d.Batch.Usage...), append(all.Findings, d.Batch.Findings...)
+			e.sources[i].courier.Confirm(outbox.Cursor{Destination: d.Destination, Seq: d.Batch.Seq})
+		}
+		if len(deliveries) == 0 {
+			i++
+		}
+	}
+	e.mergedBatches++
+	for i, group := range e.layout.MemberGroups() {
+		batch := &merged[i]
+		batch.Source, batch.Seq = e.sources[0].courier.Shard, e.mergedBatches
+		slices.SortStableFunc(batch.Findings, func(a, b evidence.Finding) int {
+			return cmp.Or(cmp.Compare(a.WindowStartMs, b.WindowStartMs), a.InfoHash.Compare(b.InfoHash))
+		})
+		unprepared := ledger.Prepare(&e.host, group, batch, false)
+		_, err := ledger.Deliver.Call(&e.host, group, batch)
+		if err := cmp.Or(unprepared, err, e.showSteps(group)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // deliverTo gives one member shard its batches, in order of source.

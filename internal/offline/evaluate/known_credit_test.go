@@ -20,12 +20,12 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 		members    int
 		durationMs int64
 		percent    knownbug.Bound[float64]
-		seed       uint64
+		seeds      Seeds
 	}{
-		{"storm-throttled", 1000, model.DayMs / 4, knownbug.Bound[float64]{Right: 40, Worst: 98}, 1},
-		{"ring-leeching", 400, model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 40}, 1},
-		{"outage-cheats", 400, 3 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 45}, 183003},
-		{"fakers-excused-known", 400, 2 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 95}, 1},
+		{"storm-throttled", 1000, model.DayMs / 4, knownbug.Bound[float64]{Right: 40, Worst: 98}, Seeds{First: 1, Count: 1}},
+		{"ring-leeching", 400, model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 40}, Seeds{First: 1, Count: 1}},
+		{"outage-cheats", 400, 3 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 45}, Seeds{First: 183003, Count: 1}},
+		{"fakers-excused-known", 400, 2 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 95}, Seeds{First: 1, Count: 10}}, // half of single seeds pay all
 	} {
 		t.Run(c.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -34,11 +34,15 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 				t.Fatal(err)
 			}
 			scenario.Members, scenario.DurationMs = c.members, c.durationMs
-			run, err := (&Job{Scenario: scenario, Seed: c.seed, Audits: true}).Do(t.Context(), func(float64) {})
-			if err != nil {
-				t.Fatal(err)
+			var runs []*Run
+			for _, job := range c.seeds.Jobs(Job{Scenario: scenario, Audits: true}) {
+				run, err := job.Do(t.Context(), func(float64) {})
+				if err != nil {
+					t.Fatal(err)
+				}
+				runs = append(runs, run)
 			}
-			cheats := tallyOf([]*Run{run}, Product, (*Member).lied)
+			cheats := tallyOf(runs, Product, (*Member).lied)
 			if cheats.members == 0 {
 				t.Fatal("nobody lied")
 			}

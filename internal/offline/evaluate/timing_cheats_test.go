@@ -38,7 +38,7 @@ func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
 	knownbug.Expect(t, fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 45}, "%v of the fake bytes are paid", fake)
 }
 
-// Without audits both levels judge the same announces, so the comparison has no noise.
+// Without audits both levels judge the same announces in the same order, so the comparison has no noise.
 func TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
@@ -54,7 +54,7 @@ func TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore(t *testing.T) {
 			for _, job := range (Seeds{First: 1, Count: 3}).Jobs(Job{Scenario: scenario}) {
 				anything := floor{fakeCreditedMax: 100}
 				now = append(now, anything.check(t, job))
-				job.founding = model.ThirdLevelPolicy
+				job.founding, job.byTorrent = model.ThirdLevelPolicy, true
 				before = append(before, anything.check(t, job))
 			}
 			if was, is := honestOf(before).real, honestOf(now).real; is.percent() < was.percent()-0.2 {
