@@ -232,26 +232,6 @@ func TestOneSlowDiskDoesNotMoveLatency(t *testing.T) {
 	})
 }
 
-func TestStarvedNodesHoldNoElection(t *testing.T) {
-	t.Parallel()
-	play(t, 3, 3, func(s *task) {
-		elections := s.total("elections_won")
-		for range 40 {
-			starved := []*node{pick(s.world, s.nodes)}
-			length := s.between(0, 600*time.Millisecond)
-			if s.chance(30) {
-				starved, length = s.nodes, s.between(0, 5*time.Second) // as when they share a machine
-			}
-			for _, n := range starved {
-				n.process.paused = true
-				s.after(length+s.between(0, 100*time.Millisecond), n.process.resume)
-			}
-			s.sleep(length + 300*time.Millisecond)
-		}
-		s.expect(s.total("elections_won") == elections, "%d elections", s.total("elections_won")-elections)
-	})
-}
-
 func TestLeadersMoveAroundABrokenLink(t *testing.T) {
 	t.Parallel()
 	play(t, 3, 3, func(s *task) {

@@ -18,6 +18,8 @@
 // Delay is measured from the shortest round trip between the two nodes' zones, so a distant zone is not sick.
 // A leader also has it if announces keep its link full for 3 s, unless another link was lately full at a similar rate.
 //
+// A pause that the judge has shared does not make a peer's stalls last.
+//
 // A node's own work does not count against it. The seconds in which it sends an import, catches up or moves a
 // snapshot are left out. While it uses half its cores it does not starve, and stalls only if it was paused.
 //

@@ -25,6 +25,8 @@ const (
 	// should be acknowledged, and the 200 ms at which a node should get none.
 	stallExcess  = 40 * time.Millisecond
 	severeExcess = 150 * time.Millisecond
+	// wakingTime is how long after a pause of its own a node expects late frames. It is chosen.
+	wakingTime = 4 * Tick
 )
 
 // sample is one second's measurements of a link. An echo counts in the second in which
@@ -34,7 +36,9 @@ type sample struct {
 	// late counts the round trips that would be stalls on a short link.
 	late int
 	// pauses counts the peer's own probes that it sent stallExcess late.
-	pauses           int
+	pauses int
+	// stalledAlone is set if the peer stalled or paused while this node ran.
+	stalledAlone     bool
 	fastest, slowest time.Duration
 	segments, resent uint64
 	// bulkWork is set if either end did some, and peersWork if that was the peer's own. saturated is set if the peer was. See ownWork.
@@ -74,24 +78,42 @@ func (h *Monitor) ProbesDue() bool {
 
 // NoteProbe takes a probe that a peer sent at a time of its own clock.
 func (h *Monitor) NoteProbe(from roster.NodeID, sentAt time.Duration) {
-	h.peer(from).meter.noteAsked(sentAt, h.probeInterval())
+	if m := &h.peer(from).meter; m.noteAsked(sentAt, h.probeInterval()) {
+		h.blameStall(m)
+	}
 }
 
 // NoteEcho takes the answer to a probe that this node sent.
 func (h *Monitor) NoteEcho(from roster.NodeID, sentAt time.Duration) {
-	h.peer(from).meter.add(sentAt, h.now()-sentAt)
+	if m := &h.peer(from).meter; m.add(sentAt, h.now()-sentAt) {
+		h.blameStall(m)
+	}
+}
+
+// blameStall holds a stall against the peer, unless this node has just been paused too.
+func (h *Monitor) blameStall(m *meter) {
+	if h.noteOwnPause(); h.awake() >= h.wakingUntil {
+		m.samples[0].stalledAlone = true
+	}
+}
+
+func (h *Monitor) noteOwnPause() {
+	if asleep := h.now() - h.awake(); asleep > h.asleep {
+		h.asleep, h.wakingUntil = asleep, h.awake()+wakingTime
+	}
 }
 
 // noteAsked finds stalls by the gaps between a peer's own probes. No link has a part in those, so
 // they show the stalls that a long round trip hides.
-func (m *meter) noteAsked(sentAt, interval time.Duration) {
-	if m.askedAt != 0 && sentAt-m.askedAt > interval+stallExcess {
+func (m *meter) noteAsked(sentAt, interval time.Duration) (paused bool) {
+	if paused = m.askedAt != 0 && sentAt-m.askedAt > interval+stallExcess; paused {
 		m.samples[0].pauses++
 	}
 	m.askedAt = max(m.askedAt, sentAt)
+	return paused
 }
 
-func (m *meter) add(sentAt, trip time.Duration) {
+func (m *meter) add(sentAt, trip time.Duration) (stalled bool) {
 	s := &m.samples[0]
 	if s.echoes == 0 || trip < s.fastest {
 		s.fastest = trip
@@ -107,12 +129,13 @@ func (m *meter) add(sentAt, trip time.Duration) {
 		s.late++
 	}
 	// TCP takes one more round trip for a burst that its window cannot hold.
-	if excess > stallExcess+base {
+	if stalled = excess > stallExcess+base; stalled {
 		s.stalls++
 	}
 	if excess > severeExcess {
 		s.severe++
 	}
+	return stalled
 }
 
 // fastest returns the shortest round trip of the last seconds that had any, or else zero.
@@ -142,6 +165,7 @@ func (h *Monitor) closeSample(p *peer) {
 	if waited := h.now() - m.answeredAt; s.echoes == 0 && h.cluster.Contact(p.id).Heard && m.answeredAt > 0 {
 		missed := int(time.Second / h.probeInterval())
 		s.echoes, s.late, s.stalls, s.severe, s.fastest, s.slowest = missed, missed, missed, missed, waited, waited
+		h.blameStall(m)
 	}
 	s.stalls = max(s.stalls, s.pauses)
 	segments, resent := h.cluster.Segments(p.id)
@@ -183,7 +207,7 @@ func (m *meter) total() (sum sample, measured, lossy int) {
 func (m *meter) keepsStalling(paused bool) bool {
 	var ages []int
 	for age, s := range m.samples {
-		if s.stalls > 0 && (paused || !s.saturated) {
+		if s.stalledAlone && (paused || !s.saturated) {
 			ages = append(ages, age)
 		}
 	}

@@ -68,6 +68,9 @@ type Monitor struct {
 	probeAt, judgeAt time.Duration
 	// promptAt is when any link was last prompt.
 	promptAt time.Duration
+	// asleep is how long this node has been paused in all, and wakingUntil follows the last pause by wakingTime.
+	asleep, wakingUntil time.Duration
+
 	findings map[roster.NodeID]Finding
 	ownWork  ownWork
 	// ownTraffic is that of the shards which this node leads.
@@ -103,6 +106,7 @@ func (h *Monitor) peer(id roster.NodeID) *peer {
 
 // Tick does what is due. It reports whether that ended a second of measurements, and whether the others must hear of a finding at once.
 func (h *Monitor) Tick() (judged, urgent bool) {
+	h.noteOwnPause()
 	h.markOwnWork()
 	h.measureTraffic()
 	if judged = h.now() >= h.judgeAt; judged {
