@@ -134,26 +134,31 @@ func (w *world) running() []*node {
 	return slices.DeleteFunc(w.members(), func(n *node) bool { return n.process == nil })
 }
 
-// A false vouch loses what A and B acknowledged. B still has it, and must not pass for a replica that is catching up.
+// A false vouch loses what A and B acknowledged. B still has it. It must not pass for a replica that is catching up, nor be overwritten.
 func TestAReplicaThatItsLeaderContradictsStops(t *testing.T) {
 	t.Parallel()
-	playSmall(t, levelSwitch{}, 1, func(s *task) {
-		s.options.Promise = 1 + slices.Index(promises, refusal) // The others are broken on purpose.
-		a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
-		c.kill()
-		copied := a.disk.synced()
-		s.livePeer()
-		b.kill()
-		a.restoreCopy(copied, true)
-		a.start()
-		c.start()
-		vouch(s, a)
-		s.offer(3*time.Second, a)
-		s.livePeer()
-		b.start()
-		s.sleep(5 * time.Second)
-		if !strings.Contains(s.describe(), "acknowledged writes that its leader lacks") {
-			t.Errorf("the status is\n%s", s.describe())
-		}
-	})
+	for name, away := range map[string]time.Duration{"by_entries": 0, "by_either": 3 * time.Second, "by_a_snapshot": 12 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			playSmall(t, levelSwitch{}, 1, func(s *task) {
+				s.options.Promise = 1 + slices.Index(promises, refusal) // The others are broken on purpose.
+				a, b, c := s.nodes[0], s.nodes[1], s.nodes[2]
+				c.kill()
+				copied := a.disk.synced()
+				s.livePeer()
+				b.kill()
+				a.restoreCopy(copied, true)
+				a.start()
+				c.start()
+				vouch(s, a)
+				s.offer(away, a)
+				s.livePeer()
+				b.start()
+				s.sleep(5 * time.Second)
+				stopped := func(line string) bool {
+					return strings.HasPrefix(line, "torrent-0") && strings.Contains(line, "acknowledged writes that its leader lacks")
+				}
+				s.expect(slices.ContainsFunc(strings.Split(s.describe(), "\n"), stopped), "the status is\n%s", s.describe())
+			})
+		})
+	}
 }

@@ -181,6 +181,7 @@ func (r *replica) apply(m *raftpb.Message) {
 	tasks := make([]task, len(m.GetEntries()))
 	for i, entry := range m.GetEntries() {
 		in, previous := openEntry(entry), r.handedStamp()
+		r.noteTermStart(positionOf(entry))
 		r.handed.position = positionOf(entry)
 		r.handed.AtMs = max(r.handed.AtMs, in.atMs)
 		r.handed.Causal = max(r.handed.Causal, in.causal)

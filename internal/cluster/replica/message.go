@@ -2,8 +2,6 @@ package replica
 
 import (
 	"encoding/binary"
-	"errors"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -116,16 +114,6 @@ func (h *Host) receiveMessage(sender roster.NodeID, m *message) {
 	if kind := m.GetType(); kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat {
 		r.hearLeader(m.Message)
 	}
-}
-
-var errForked = errors.New("it has acknowledged writes that its leader lacks, as after a vouch for an older disk; keep this disk")
-
-// contradictsCommitted reports whether a leader has another entry where this replica has a committed one. Raft would leave
-// such a replica behind for good, and say nothing.
-func (r *replica) contradictsCommitted(m *raftpb.Message) bool {
-	differs := func(theirs position) bool { return theirs.Index <= r.state.Commit && r.lacks(theirs) }
-	return m.GetType() == raftpb.MsgApp && m.GetTerm() >= r.state.Term && (differs(position{m.GetLogTerm(), m.GetIndex()}) ||
-		slices.ContainsFunc(m.GetEntries(), func(entry *raftpb.Entry) bool { return differs(positionOf(entry)) }))
 }
 
 // skipCommitted cuts the entries that are committed here off the front of an

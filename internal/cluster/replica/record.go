@@ -123,6 +123,7 @@ type checkpoint struct {
 	AtMs    int64
 	Members membership
 	Causal  CausalTime
+	Terms   termStarts
 }
 
 // Code must come last in its message.
@@ -130,8 +131,11 @@ func (p *checkpoint) Code(c *codec.Coder) {
 	p.position.Code(c)
 	codec.Int(c, &p.AtMs)
 	p.Members.Code(c)
-	if codec.Tail(c, p.Causal != 0) {
+	if codec.Tail(c, p.Causal != 0 || len(p.Terms) > 0) {
 		p.Causal.Code(c)
+	}
+	if codec.Tail(c, len(p.Terms) > 0) {
+		codec.Slice(c, (*[]position)(&p.Terms))
 	}
 }
 

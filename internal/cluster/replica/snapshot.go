@@ -102,7 +102,7 @@ func (h *Host) maybeSnapshot() {
 }
 
 func (r *replica) maySnapshot() bool {
-	return !r.checks.hashing && !r.guardsChild() && r.handed.Index > r.state.Snapshot.Index
+	return r.trust() != Recovering && !r.checks.hashing && !r.guardsChild() && r.handed.Index > r.state.Snapshot.Index
 }
 
 // rested reports whether snapshotGap has passed since the node's last snapshot.
@@ -301,6 +301,10 @@ func (h *Host) ReceiveSnapshot(from roster.NodeID, encoded []byte) error {
 			g.leftover = true
 		}
 		return fmt.Errorf("snapshot from node %d is for a replica that is not here", from)
+	}
+	if r.contradictedBy(&in) {
+		r.fail(errForked)
+		return fmt.Errorf("snapshot from node %d: %w", from, errForked)
 	}
 	m := &raftpb.Message{
 		Type: raftpb.MsgSnap.Enum(), From: new(uint64(in.From)), To: new(uint64(in.To)), Term: new(in.Term),

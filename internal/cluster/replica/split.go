@@ -166,7 +166,7 @@ func (r *replica) branch(made *offshoot, at checkpoint) {
 		}
 		return heirs
 	}
-	at.position = position{Term: 1, Index: firstIndex}
+	at.position, at.Terms = position{Term: 1, Index: firstIndex}, nil
 	at.Members = membership{at.position, heirs(at.Members.Voters), heirs(at.Members.Learners), heirs(at.Members.Outgoing)}
 	g.hearMembers(at.Members)
 	r.children = append(r.children, g)
