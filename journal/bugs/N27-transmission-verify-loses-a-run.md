@@ -6,6 +6,8 @@
 
 **Cause.** The verify's `stopped` bears the next peer id, and only runs whose id was a patience old are then added.
 
-**Fix.** None. It is open.
+**Fix.** A `started` from zero whose reply was read follows each `stopped` that had come to its URL under another peer id, since a tier waits for one reply at a time. So its run counts on top of those.
 
-**Test.** `TestKnownBugATransmissionThatIsAddedAgainAndVerifiedLosesARun`.
+**Test.** `TestATransmissionThatIsAddedAgainAndVerifiedKeepsBothRuns`.
+
+**Cost.** None was measured.

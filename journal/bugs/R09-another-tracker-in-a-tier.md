@@ -19,7 +19,9 @@ An announce at a new URL no longer enters the other URL's line. To make up for s
 
 The losses are of 150 histories each, in which the URL fails at every second chance. We had guessed that a `stopped` which a `started` follows holds no bytes from after the resume. It can, if an earlier request of its tier hung through the pause.
 
-**What is left.** That hang, beside a tier that has never been heard, still counts the bytes of the hang twice. Only dropping all joins ends it. `TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch` has it.
+**What is left.** Fresh seeds and longer histories still had 30 of 450,000 too high. Taking two URLs that alternate within a run for two tiers made that 18, on the same seeds.
+Adding nothing for an announce at a new URL made it 10, but loses a whole run in a plain failover, and was not kept.
+Each of the rest that we read needs a second tier that has not given itself away, and a `stopped` that was held up past the resume. Only dropping all joins ends it. `TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch` has it.
 
 **Test.** `TestATransmissionWithAnotherTrackerInATierIsNotCountedTooHigh`.
 

@@ -18,12 +18,6 @@ func fromALog(all []request) {
 	}
 }
 
-// The stopped of a verify bears the next peer id.
-func TestKnownBugATransmissionThatIsAddedAgainAndVerifiedLosesARun(t *testing.T) {
-	expectLoss(t, 200, 100, after(echoed(third, said{0, 1, start, 0, 0, 0}, said{15, 1, stop, 100, 0, 0},
-		said{18, 2, start, 0, 0, 0}, said{33, 3, stop, 100, 0, 0}, said{36, 3, start, 0, 0, 0}, said{170, 3, stop, 0, 0, 0}), forgetsID(2)))
-}
-
 func TestKnownBugAPauseOrACrashLosesARunWithoutRedirects(t *testing.T) {
 	expectLoss(t, 250, 150, after(requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 80, 0, 0},
 		said{3000, 1, stop, 100, 0, 0}, said{6600, 1, start, 0, 0, 0}, said{8400, 1, periodic, 150, 0, 0}), fromALog))

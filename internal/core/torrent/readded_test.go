@@ -21,6 +21,12 @@ func readded(prefix string, url uint32) []request {
 	return requests
 }
 
+// The stopped of a verify bears the next peer id.
+func TestATransmissionThatIsAddedAgainAndVerifiedKeepsBothRuns(t *testing.T) {
+	requireCount(t, 200, after(echoed(third, said{0, 1, start, 0, 0, 0}, said{15, 1, stop, 100, 0, 0},
+		said{18, 2, start, 0, 0, 0}, said{33, 3, stop, 100, 0, 0}, said{36, 3, start, 0, 0, 0}, said{170, 3, stop, 0, 0, 0}), forgetsID(2)))
+}
+
 func TestARunThatFollowsARemovalAtOnceIsCounted(t *testing.T) {
 	for _, prefix := range []string{third, fourth} {
 		requireCount(t, 4300, readded(prefix, 1))

@@ -23,11 +23,18 @@ func (e *ends) noteDoubts(q *request) {
 	}
 }
 
-// sinceResume returns the total at q, which runs, if its counter has begun at a plain resume.
+// noteReturn looks for a line that returns within a run, after another has been heard. Two tiers take turns like that.
+func (r *Record) noteReturn(q *request) {
+	other, _ := r.lastOf(func(p *fact) bool { return p.line != q.line && p.atMs > q.echo.atMs })
+	r.ends.parallel = r.ends.parallel || q.wary && other != nil && q.echo.atMs > r.ends.lastMs
+}
+
+// sinceResume returns the total at q, which runs, if its counter has begun at a plain resume within one line.
 func (r *Record) sinceResume(q *request, readAfterMs int64) Pair {
 	last, _ := r.lastOf(func(p *fact) bool { return p.atMs >= r.ends.lastMs && p.atMs < readAfterMs })
+	third, _ := r.lastOf(func(p *fact) bool { return p.atMs > r.ends.lastMs && p.line != r.ends.line && p.line != q.line })
 	switch {
-	case last == nil || !r.ends.heardAll(q):
+	case last == nil || third != nil || !r.ends.heardAll(q):
 		return Pair{}
 	case last.stopped:
 		return last.total.plus(q.counter)

@@ -325,7 +325,9 @@ func (r *Record) hasOneURL(q *request) bool {
 }
 
 func (r *Record) joinLine(q *request, f *fact, line, readAfterMs int64) {
-	if q.wary && r.ends.lastMs >= readAfterMs {
+	// A tier's counter does not fall within a run.
+	ahead, _ := r.lastOf(func(p *fact) bool { return p.line == line && p.atMs > r.ends.lastMs && p.counter.Up > q.counter.Up })
+	if q.wary && (r.ends.lastMs >= readAfterMs || ahead != nil) {
 		return
 	}
 	if f.total = f.total.higher(r.totalInLine(line, q, readAfterMs)); q.line != line {

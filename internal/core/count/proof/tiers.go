@@ -23,6 +23,7 @@ func (r *Record) placeInTier(q *request, novel bool) {
 	q.unanswered = q.wary && here == nil
 	if q.echoed {
 		q.opened = q.opened || q.wary && r.runsUnderOpenedID(q)
+		r.noteReturn(q)
 		// A started does not date its pause, since the stopped that it echoes may have waited in the queue.
 		if pausedMs := q.echo.atMs - patienceMs; q.pauses() && pausedMs > r.pausedMs {
 			r.pausedMs, r.stoppedMs = pausedMs, q.atMs
@@ -200,7 +201,7 @@ func (r *Record) hasEnded(p *fact, q *request, readAfterMs int64) bool {
 // beginsAfter reports whether q's counter began after p was read, by their peer ids or by a change of URLs.
 func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 	switch {
-	case q.opened && r.hasEnded(p, q, readAfterMs):
+	case q.opened && r.hasEnded(p, q, readAfterMs), q.wary && q.echo.replaces(p) && p.id != q.id:
 		return true
 	case q.echoed && q.echo.stopped && q.echo.id == q.id && q.resumes(&q.echo, false):
 		return r.hasEnded(p, q, readAfterMs)
@@ -222,6 +223,13 @@ func (r *Record) beginsAfter(p *fact, q *request, readAfterMs int64) bool {
 		return sameChain && o.atMs < readAfterMs && !q.counter.covers(o.counter.lower(o.spanned))
 	})
 	return lacked != nil && !r.runsBeside(q, p)
+}
+
+// replaces reports whether f, whose reply was read, is the start of a torrent that was added again after p had stopped it.
+// Had f been read before p, its tier would have sent p while it waited for that reply.
+func (f *fact) replaces(p *fact) bool {
+	starts := f.opened && f.echoMs == 0 && !f.completed && f.counter.none()
+	return starts && p.stopped && p.url == f.url && p.atMs < f.atMs && p.id != f.id && p.id != 0
 }
 
 // outlasts reports whether q has lost the tracker id that its URL had from before it was read until p.

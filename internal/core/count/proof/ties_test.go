@@ -54,6 +54,32 @@ func TestASecondURLEndsTheOpening(t *testing.T) {
 	requireAtMost(t, 10, &h)
 }
 
+// The reply to the stopped is slow, and a tier is added meanwhile. The first tier is behind it for the rest of the run.
+func TestATierThatIsBehindAnotherIsNotJoinedToIt(t *testing.T) {
+	const started, stopped = model.EventStarted, model.EventStopped
+	requireAtMost(t, 3, &oracle.History{Prefix: "-TR4000-", Requests: []oracle.Request{
+		{AtMs: 2800_000, Event: started, URL: 1, Echoes: -1},
+		{AtMs: 4600_000, Event: stopped, URL: 1, Echoes: 0},
+		{AtMs: 4670_000, Event: started, Echoes: -1},
+		{AtMs: 4671_000, Uploaded: 2, Echoes: 2},
+		{AtMs: 6471_000, Uploaded: 1, URL: 1, Echoes: 1},
+		{AtMs: 6541_000, Event: stopped, Uploaded: 2, URL: 1, Echoes: 4},
+	}})
+}
+
+// Another tracker has answered the second tier's start and its stopped.
+func TestTwoURLsThatTakeTurnsAreNotJoined(t *testing.T) {
+	const started, stopped = model.EventStarted, model.EventStopped
+	requireAtMost(t, 40, &oracle.History{Prefix: "-TR4000-", Requests: []oracle.Request{
+		{AtMs: 1000_000, Event: started, Echoes: -1},
+		{AtMs: 2800_000, Uploaded: 19, URL: 1, Echoes: -1},
+		{AtMs: 2801_000, Uploaded: 27, Echoes: 0},
+		{AtMs: 4700_000, Event: stopped, Uploaded: 35, Echoes: 2},
+		{AtMs: 4701_000, Event: started, Echoes: 3},
+		{AtMs: 6400_000, Uploaded: 10, URL: 1, Echoes: 1},
+	}})
+}
+
 // requireAtMost is for a client that follows every redirect.
 func requireAtMost(t *testing.T, moved int64, h *oracle.History) {
 	t.Helper()
