@@ -61,4 +61,6 @@ func TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing(t *testing.T) {
 	}
 	s.wait(1)
 	s.want("GET /v1/cluster", "", 200, `"repairs":[]`)
+	s.want("DELETE /v1/operator-token/rotation", "", 409, "the old token still works")
+	s.want("DELETE /v1/operator-token/rotation?abandon", "", 200, "")
 }

@@ -64,8 +64,16 @@ var (
 // RotationEndsAtMs returns when the overlap of a rotation that has not been ended runs out or ran out, or zero.
 func (s *Service) RotationEndsAtMs() int64 { return s.incomingToken().ExpiresAtMs }
 
-// incomingToken passes over a rotation that lapsed under an earlier release, which has ended no token.
-func (s *Service) incomingToken() (incoming directory.Credential) {
+// incomingToken passes over a lapsed rotation.
+func (s *Service) incomingToken() directory.Credential {
+	if incoming, lapsed := s.lastRotation(); !lapsed {
+		return incoming
+	}
+	return directory.Credential{}
+}
+
+// lastRotation returns its new token. One that an earlier release began lapses with its overlap, and ends no token.
+func (s *Service) lastRotation() (incoming directory.Credential, lapsed bool) {
 	var endsOld bool
 	for _, credential := range s.Directory.Credentials(directory.HolderOperator) {
 		if credential.Name == incomingName {
@@ -73,10 +81,7 @@ func (s *Service) incomingToken() (incoming directory.Credential) {
 		}
 		endsOld = endsOld || strings.HasPrefix(credential.Name, outgoingPrefix)
 	}
-	if !endsOld && s.hasExpired(&incoming) {
-		return directory.Credential{}
-	}
-	return incoming
+	return incoming, !endsOld && s.hasExpired(&incoming)
 }
 
 // HasIncomingToken reports whether this node has started with the token that a rotation made.
@@ -90,7 +95,10 @@ func (s *Service) checkRotationEnds(abandon bool) error {
 		return err
 	}
 	same, others := s.nodesByToken(&status)
+	last, lapsed := s.lastRotation()
 	switch incoming := s.HasIncomingToken(); {
+	case !abandon && lapsed && last.Hash != s.operator:
+		return fsm.Refuse(fsm.Conflict, "the old token still works, because the rotation lapsed before %s had the new one. Rotate again, or abandon the rotation", same)
 	case abandon && incoming:
 		return fsm.Refuse(fsm.Conflict, "the new token is in use on %s, so finish the rotation", same)
 	case abandon && s.CheckOwnToken(false) != nil:
