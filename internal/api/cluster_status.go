@@ -31,7 +31,7 @@ func (s ClusterStatus) PartialRefusal() string {
 		return "while a site is being loaded"
 	case s.ShardsDown > 0:
 		return fmt.Sprintf("on %d of %d torrent shards", s.ShardsDown, s.TorrentShards)
-	case slices.ContainsFunc(s.Nodes, expired):
+	case slices.ContainsFunc(s.Nodes, expired), slices.ContainsFunc(s.FrontEnds, func(f FrontEnd) bool { return f.CertificateExpired }):
 		return "where the certificate has expired"
 	}
 	return ""

@@ -14,14 +14,17 @@ type FrontEndLinks struct {
 	Node uint64 `json:"node"`
 	// Hosts has the address of each front-end node that is linked to it, by name.
 	Hosts map[string]string `json:"hosts"`
+	// Expired names those whose certificate has.
+	Expired []string `json:"expired,omitempty"`
 }
 
 // FrontEnd is a front-end node that has a token.
 type FrontEnd struct {
-	Name        string   `json:"name"`
-	CreatedAtMs int64    `json:"created_at"`
-	Address     string   `json:"address" help:"Where its links come from, or empty if it has none."`
-	Nodes       []uint64 `json:"nodes" help:"The nodes that it is linked to, among those that answered."`
+	Name               string   `json:"name"`
+	CreatedAtMs        int64    `json:"created_at"`
+	Address            string   `json:"address" help:"Where its links come from, or empty if it has none."`
+	Nodes              []uint64 `json:"nodes" help:"The nodes that it is linked to, among those that answered."`
+	CertificateExpired bool     `json:"certificate_expired,omitempty"`
 }
 
 // FrontEndList is every front-end node.
@@ -86,6 +89,7 @@ func (s *Service) frontEnds() (list FrontEndList) {
 			if f := &list.FrontEnds[i]; links.Hosts[f.Name] != "" {
 				f.Address, f.Nodes = links.Hosts[f.Name], append(f.Nodes, links.Node)
 				slices.Sort(f.Nodes)
+				f.CertificateExpired = f.CertificateExpired || slices.Contains(links.Expired, f.Name)
 			}
 		}
 	}
@@ -94,6 +98,10 @@ func (s *Service) frontEnds() (list FrontEndList) {
 
 func (l FrontEndList) repairs() (repairs []Repair) {
 	for _, f := range l.FrontEnds {
+		if f.CertificateExpired {
+			repairs = append(repairs, Repair{Problem: fmt.Sprintf(
+				"Front-end node %s serves an expired certificate, so clients refuse to connect. Renew the files; it reads them within seconds.", f.Name)})
+		}
 		if len(f.Nodes) == 0 {
 			repairs = append(repairs, Repair{Problem: fmt.Sprintf(
 				"Front-end node %s is linked to no node that answers. Start it and read its log, or revoke it if it is gone for good.", f.Name)})

@@ -37,6 +37,8 @@ type FrontEnd struct {
 func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
 	p := newProcess(slog.LevelInfo)
 	p.budgetBytes = int64(budget.Find(os.DirFS("/"), 0))
+	cluster := uplink.PoolConfig{Nodes: settings.Nodes, Token: settings.Token, Logger: p.logger}
+	p.watchCertificate = func(_ string, expiry func() time.Time) { cluster.CertificateExpiry = expiry }
 	ports, err := p.announcePorts(&settings.Announce)
 	if err != nil {
 		return err
@@ -45,7 +47,7 @@ func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
 	if err != nil {
 		return fmt.Errorf("monitor: %w", err)
 	}
-	announces, err := frontend.StartRemote(ports, uplink.PoolConfig{Nodes: settings.Nodes, Token: settings.Token, Logger: p.logger})
+	announces, err := frontend.StartRemote(ports, cluster)
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}

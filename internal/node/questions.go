@@ -37,7 +37,9 @@ func (n *node) answer(question []byte) ([]byte, error) {
 		if hub != nil {
 			linked.Node, _ = n.cluster.Identity()
 			for _, link := range hub.Links() {
-				linked.Hosts[link.Name] = link.Host
+				if linked.Hosts[link.Name] = link.Host; link.Expired {
+					linked.Expired = append(linked.Expired, link.Name)
+				}
 			}
 		}
 		return json.Marshal(linked)

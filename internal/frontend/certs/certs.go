@@ -80,7 +80,7 @@ func Expiry(loaded *tls.Config) time.Time {
 	if err != nil {
 		return serving.Certificates[0].Leaf.NotAfter
 	}
-	return served.expiry()
+	return served.expiry(nil)
 }
 
 // Pair is a certificate chain and its key.
@@ -157,7 +157,7 @@ func (s *Source) use(encoded Pair) error {
 	}
 	if err != nil {
 		err = fmt.Errorf("TLS certificate %s: %w", s.certFile, err)
-		if s.chain != nil && s.now().Before(s.chain[0].NotAfter) {
+		if s.chain != nil && s.now().Before(s.chain.expiry(s.roots)) {
 			return err
 		}
 		s.logger.Warn("clients will refuse the TLS certificate, and there is no better one", "error", err)

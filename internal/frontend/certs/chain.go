@@ -68,9 +68,20 @@ func (c chain) path(now time.Time) chain {
 	}
 }
 
-// expiry returns when the server's certificate ends, or the last intermediate that signed it. Those further up
+// expiry returns when the last path to one of the roots ends. A chain that never had one goes by its lowerExpiry.
+func (c chain) expiry(roots *x509.CertPool) time.Time {
+	end := c.lowerExpiry()
+	for _, issuer := range c[1:] {
+		if at := issuer.NotAfter; at.Before(end) && c.trusted(roots, at) && !c.trusted(roots, at.Add(time.Second)) {
+			end = at
+		}
+	}
+	return end
+}
+
+// lowerExpiry returns when the server's certificate ends, or the last intermediate that signed it. Those further up
 // do not count, since a client that trusts their keys ignores them.
-func (c chain) expiry() time.Time {
+func (c chain) lowerExpiry() time.Time {
 	var ends []time.Time
 	for _, issuer := range c[1:] {
 		if !isRoot(issuer) && c[0].CheckSignatureFrom(issuer) == nil {

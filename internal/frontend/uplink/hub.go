@@ -46,7 +46,9 @@ type HubConfig struct {
 // Link is an open connection from a front-end node.
 type Link struct {
 	Name, Host string
-	token      directory.SecretHash
+	// Expired says that its announce port has an expired certificate.
+	Expired bool
+	token   directory.SecretHash
 }
 
 // Hub is a node's end of the links of all front-end nodes.
@@ -66,6 +68,7 @@ type Hub struct {
 func NewHub(listener *Listener, config HubConfig) *Hub {
 	h := &Hub{config: config, links: map[net.Conn]Link{}, tls: &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{config.Certificate}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+		NextProtos: []string{expiredProtocol},
 	}}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	listener.hub.Store(h)
@@ -139,7 +142,7 @@ func (h *Hub) identify(conn abrupt) (link Link, err error) {
 	if h.config.Barrier() != nil {
 		return link, errCannotCheck
 	}
-	link.token = directory.HashSecret(token)
+	link.token, link.Expired = directory.HashSecret(token), conn.ConnectionState().NegotiatedProtocol == expiredProtocol
 	link.Host, _, _ = net.SplitHostPort(conn.RemoteAddr().String()) // it is a TCP address
 	link.Name, err = h.nameOf(link.token)
 	return link, err

@@ -39,6 +39,8 @@ type PoolConfig struct {
 	Nodes  []string
 	Token  string
 	Logger *slog.Logger
+	// CertificateExpiry, if set, says when the certificate of the announce port ends.
+	CertificateExpiry func() time.Time
 }
 
 // Pool is a front-end node's links.
@@ -189,7 +191,9 @@ func (p *Pool) link(ctx context.Context, n *node) (linked bool, err error) {
 	if err != nil {
 		return false, err
 	}
-	conn := abrupt{tls.Client(raw, p.tls)}
+	ctx, end := context.WithCancel(ctx)
+	defer end()
+	conn := abrupt{tls.Client(raw, p.linkTLS(ctx, end))}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
 	if err := p.showToken(conn); err != nil {
