@@ -206,3 +206,11 @@ func TestARefusalNamesItsBanOrClientInChromium(t *testing.T) {
 	d.open("members/1/announces", "That is ban 2, of port 6881.")
 	d.open("members/1/announces", "Its peer id begins with -XL0012-.")
 }
+
+func TestARefusedCapIsNamedAsThePageNamesItInChromium(t *testing.T) {
+	d := startDesk(t)
+	apitest.Call(t, d.site, api.AddHost, api.NewHost{Name: "w"})
+	d.open("witnesses", "Coverage")
+	const send = `{ const field = document.querySelector("[name=mbit]"); field.value = "0.5"; field.form.submit() }`
+	d.visit("small-cap", "The cap in Mbit/s must be from 1", chromedp.Evaluate[chromedp.Void](send))
+}

@@ -40,9 +40,10 @@ func (v *visit) setHostCaps() error {
 		return err
 	}
 	change, err := caps.Change()
-	if err == nil {
-		_, err = run(v, api.ControlHost, change)
+	if err != nil { // it names the command's flags
+		return fsm.Refuse(fsm.Invalid, "%s.", strings.NewReplacer("budget-mbit:", "The cap in Mbit/s", "monthly-gb:", "The monthly cap in GB").Replace(err.Error()))
 	}
+	_, err = run(v, api.ControlHost, change)
 	return v.finish("The machine's caps are set.", err)
 }
 

@@ -2,6 +2,8 @@ package frontend
 
 import (
 	"errors"
+	"fmt"
+	"regexp"
 
 	"github.com/lanternhold/lanternhold/internal/announcelog"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -65,8 +67,8 @@ func (r *request) noteEnd(why outcome) {
 		s.metrics.refusals[entry.Cause].Inc()
 		member, entry.Traced = s.directory.Owner(r.target.Passkey)
 	}
-	if r.shown != nil && (entry.Cause == model.CauseMalformed || entry.Cause == model.CauseRecordLimit) {
-		entry.Detail = r.shown.Error()
+	if r.shown != nil && member != 0 {
+		entry.Detail = r.detailOf(entry.Cause)
 	}
 	if member != 0 && entry.Cause != 0 { // a shard below feature level 4 gives none
 		s.latest.Add(member, &entry)
@@ -74,4 +76,25 @@ func (r *request) noteEnd(why outcome) {
 	if why == outcomeShed || why == outcomeUnavailable || why == outcomeTooOld || why == outcomeNoMemory {
 		r.noteRefusal()
 	}
+}
+
+// clientName is the start of most peer ids. Nothing else of a request is kept.
+var clientName = regexp.MustCompile(`^-[A-Za-z0-9]{6}-`)
+
+// detailOf returns what a refusal's cause does not say. It names no address, since readers without the scope peers see it.
+func (r *request) detailOf(cause model.Cause) string {
+	switch cause {
+	case model.CauseMalformed, model.CauseRecordLimit:
+		return r.shown.Error()
+	case model.CauseClientNotAllowed, model.CauseClientDenied, model.CauseAgentContradicts:
+		return string(clientName.Find(r.announce.PeerID[:]))
+	case model.CauseAddressBanned, model.CausePortBanned:
+		if ban, found := r.server.directory.BanOf(r.announce.Addr); found && ban.Target.Range.IsValid() {
+			return fmt.Sprintf("ban %d", ban.ID)
+		} else if found {
+			return fmt.Sprintf("ban %d, of port %v", ban.ID, ban.Target)
+		}
+	default:
+	}
+	return ""
 }

@@ -15,7 +15,7 @@
 | 16 to 18 | Hidden downloads had no link, a table and an estimate lacked their basis, and a bar on downloads was not shown. An endpoint found nothing, and a long name widened a phone's page. | Each is mended on its page. |
 | 5 | A repricing hid which multipliers it cancels, and one that was too wide could not be narrowed. | It lists them from the audit log. A period within an earlier one first reverses that, by a correction that names the earlier period. One net correction was rejected: where it is zero it leaves no step, and a third run would take the wide one back twice. |
 | 7 | A blunder lay among the site's routine entries. | The log can be sifted for changes by staff, of multipliers and of many rows. The API's brief log stays as documented. |
-| 10 | A reload showed a secret again, and going back gave `ERR_CACHE_MISS`, since those pages answered a form. Audits that were over counted as under way. | A secret crosses a redirect in a cookie. Other answers to forms may stay in the browser's cache until sign-out. The count leaves out audits past their end. |
+| 10 | A reload showed a secret again, and going back gave `ERR_CACHE_MISS`, since those pages answered a form. Audits that were over counted as under way. A refused cap was named by its flag. | A secret crosses a redirect in a cookie. Other answers to forms may stay in the browser's cache until sign-out. The count leaves out audits past their end. A cap has the page's name. |
 | 12 | Two ghosts' charges were both confirmed against one gap, and an ordered row was logged again. | What is ordered for one member is not open for others of that time. The console says that a row is ordered already, and the API logs 0 bytes. |
 | 14 | A charge reached the ledger as plain usage, and the export had no fields for corrections. | The order is a step of the member's history. The export, the member's page and the swarm's page show charges and refunds. |
 | 17 | The chart's samples missed the moment of a forfeit, and bets were unexplained. | Each forfeit and pardon adds its own moments, and the page says what a bet is. |
@@ -25,4 +25,4 @@
 
 **Cost.** Dry runs in one node's console take turns. A charge needs the member's shard. Two ghosts of one time whose gaps differ may have to be charged a window apart. Repeating an old, narrow repricing takes a later, wider one back, as its preview says.
 
-**Left.** Of 10, no error of the console was found that names a flag without its command. The stuck count of audits was not reproduced, so its cause is by reading.
+**Left.** The tester's count of audits that stuck at 8 was not reproduced on a real cluster, so its cause is by reading.
