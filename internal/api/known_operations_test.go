@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -44,4 +45,19 @@ func TestKnownBugSeedingTimeLags(t *testing.T) {
 		most = max(most, intervals-call(s, api.GetMember, api.MemberRef{ID: 1}).SeededMs/apitest.IntervalMs)
 	}
 	knownbug.Expect(t, most, knownbug.Bound[int64]{Right: 1, Worst: intervalsPerDay}, "seeded_ms is up to %d intervals behind", most)
+}
+
+// The planner read its plan before the drain, and stalled for longer than a lease.
+func TestKnownBugAStalledPlannerGivesADrainedMachineATask(t *testing.T) {
+	s := start(t)
+	call(s, api.AddHost, api.NewHost{Name: "w"})
+	planned := model.Assignment{
+		ID: 1, Kind: model.AuditServing, InfoHash: hash, Member: 1, Host: 1, Witness: "w", Shown: true,
+		Period: model.Period{FromMs: s.Engine.NowMs(), ToMs: s.Engine.NowMs() + 2*apitest.IntervalMs},
+	}
+	s.want("PATCH /v1/witness-machines/1", `{"mode":"drain"}`, 200, "")
+	s.wait(1)
+	s.want("GET /v1/witness-machines", "", 200, `"drained"`)
+	held, err := torrent.Assign.Call(s.Service.Cluster, s.Engine.Layout().TorrentGroup(hash), &torrent.Assignments{planned})
+	knownbug.ExpectUnsized(t, len(held) == 0, "the shard holds the tasks %v, with the error %v", held, err)
 }

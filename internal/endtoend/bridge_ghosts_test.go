@@ -68,11 +68,14 @@ func TestAGhostLeechersChargeReachesTheSite(t *testing.T) {
 		leave()
 		peers.Wait()
 		must(t, err)
+		const refund = 1000
+		_, err = api.Correct.Call(t.Context(), cluster, &api.CorrectionRequest{MemberRef: api.MemberRef{ID: ghost.ID}, Download: -refund, Reason: "A web seed."})
+		must(t, err)
 		eventually(t, func() error {
 			m, err := api.GetMember.Call(t.Context(), cluster, &api.MemberRef{ID: ghost.ID})
 			must(t, err)
-			if site, err := b.rows(fmt.Sprintf("SELECT downloaded FROM (%s) t WHERE id = 2", b.totals)); err != nil || site != fmt.Sprint(m.Charged) {
-				return fmt.Errorf("the site has %s of %d: %w", site, m.Charged, err)
+			if site, err := b.rows(fmt.Sprintf("SELECT downloaded FROM (%s) t WHERE id = 2", b.totals)); err != nil || site != fmt.Sprint(m.Charged-refund) {
+				return fmt.Errorf("the site has %s of %d: %w", site, m.Charged-refund, err)
 			}
 			return nil
 		})

@@ -11,3 +11,5 @@
 **Cost.** A torrent whose deletion the site did not call about is served for ten minutes, and no longer for one. A load that stalls for over ten minutes within its last 5% still unregisters the rest.
 
 **Test.** `TestASmallTableThatIsEmptyForSeveralPassesUnregistersNothing`. Two tests that deleted a row without a call now wait for the deletion.
+
+**Left.** A table that lacks a row for ten minutes looks the same whether its load has stalled or the site deleted the row without a call. The remedy left is to ask for approval of every such deletion, which would serve deleted torrents until an operator acts. `TestKnownBugAReloadThatStallsForTenMinutesUnregistersTorrents` shows it.
