@@ -73,6 +73,9 @@ func action[T any, P codec.Pointer[T]](code byte, run func(*Directory, fsm.Stamp
 		if err == nil {
 			d.remember(at, r.act.ID)
 			d.record(at, r.act)
+			if edit, is := any(&r.change).(editing); is {
+				d.noteWritten(at.AtMs, edit.subject()) // also if it has changed nothing
+			}
 		}
 		return err
 	}

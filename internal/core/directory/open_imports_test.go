@@ -39,6 +39,17 @@ func TestASeriesOfRequestsKeepsNoNoteOfItsOwnRows(t *testing.T) {
 	}
 }
 
+func TestAStalledImportUndoesNoWriteThatChangedNothing(t *testing.T) {
+	const last = chunkRows + 1
+	f, later := start(t), passkey(2*last)
+	f.must(f.importWhole(f.Twins, []MemberRow{{ID: last, Passkey: later}}))
+	confirm := func() { f.must(ChangeMember.Do(f.Twins, f.act(), &MemberChange{ID: last, Passkey: &later})) }
+	err := f.importWhole(&stalling{Caller: f.Twins, meanwhile: confirm}, memberRows(1, last))
+	if member, _ := f.Member(last); err == nil || member.Passkey != later {
+		t.Errorf("the member has the passkey %s, and the import says %v", member.Passkey[:], err)
+	}
+}
+
 func TestAStalledImportUndoesNoLaterWrite(t *testing.T) {
 	const last = chunkRows + 1
 	later := passkey(2 * last)

@@ -28,6 +28,8 @@ type account struct {
 	heardAtHome bool
 	// firstAway and away are the first and the highest of the requests that wait.
 	firstAway, away awayRequest
+	firstRise       firstRise
+	elsewhere       paidElsewhere
 	download        download
 	// corrupt is the highest of this run.
 	corrupt int64
@@ -84,6 +86,8 @@ const (
 	accountSpent
 	accountPays
 	accountWord
+	accountPaidElsewhere
+	accountFirstRise
 	accountBitsEnd
 )
 
@@ -103,7 +107,8 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(k.turn != turn{}, accountTakesTurns) | bitIf(k.homeAtMs != 0, accountImported) |
 		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
 		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays) |
-		bitIf(k.word.atMs != 0, accountWord)
+		bitIf(k.word.atMs != 0, accountWord) | bitIf(k.elsewhere != paidElsewhere{}, accountPaidElsewhere) |
+		bitIf(k.firstRise.bytes != proof.Pair{}, accountFirstRise)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -136,6 +141,12 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountWord != 0 {
 		k.word.code(c)
+	}
+	if bits&accountPaidElsewhere != 0 {
+		k.elsewhere.code(c)
+	}
+	if bits&accountFirstRise != 0 {
+		k.firstRise.code(c)
 	}
 	if bits&accountTakesTurns != 0 {
 		k.turn.code(c)

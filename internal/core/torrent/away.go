@@ -69,13 +69,18 @@ func (k *account) noteWhereabouts(a *model.Announce, t *tally, nowMs int64) {
 	}
 }
 
+// rebasesAway reports whether the first request from another endpoint is a base.
+func (k *account) rebasesAway(policy *model.Policy) bool {
+	return k.heardAtHome || k.homeAtMs != 0 && policy.Follows(model.RowsStayAtHome)
+}
+
 // rebaseAway comes before a is counted. What it adds to the counter is not paid.
 func (k *account) rebaseAway(a *model.Announce, at proof.Arrival) {
-	if !k.heardAtHome || !k.counter.TakesOver(a, at) {
+	if !k.rebasesAway(at.Policy) || !k.counter.TakesOver(a, at) {
 		return
 	}
 	if base := cmp.Or(k.firstAway, awayRequestOf(a)); base.counter != (proof.Pair{}) {
-		base.observe(k, a, at)
+		k.rebase(base, a, at)
 	}
 }
 
@@ -91,8 +96,8 @@ func (s *Shard) settleAway(sw *swarm, i int32) {
 	p, w, left := sw.edit(i), k.away, k.latest().Left
 	home := model.Announce{Member: p.member, InfoHash: sw.hash, PeerID: p.id, Addr: sw.endpointLike(p, netip.AddrPort{})}
 	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, Scratch: &s.scratch.counting}
-	if k.heardAtHome {
-		k.firstAway.observe(&k, &home, at)
+	if k.rebasesAway(&s.policy) {
+		k.rebase(k.firstAway, &home, at)
 	}
 	from := k.paid()
 	out := w.observe(&k, &home, at)

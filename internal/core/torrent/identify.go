@@ -30,6 +30,8 @@ type earlierPeer struct {
 	left             int64
 	// interrupted is the record of a download that ended without a word at the new peer's endpoint, or noPeer.
 	interrupted int32
+	// mayHaveStopped says that a restore may have lost that word, so that the member may as well have got the rest elsewhere.
+	mayHaveStopped bool
 }
 
 // keyTag returns the account.key of a's client. A client that sends seq numbers each peer id by itself.
@@ -207,6 +209,7 @@ func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
 		}
 	}
 	e.interrupted = latest
+	e.mayHaveStopped = a.Downloaded == 0 && s.beforeRestore(p.heardAtMs) && s.policy.Follows(model.PresenceApart)
 	return e
 }
 

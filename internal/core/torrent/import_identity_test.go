@@ -40,7 +40,7 @@ func TestASecondImportMovesTheBaseOfAPeerInTheColdLog(t *testing.T) {
 		t.Fatal("the record has not retired")
 	}
 	r.importPeers(saying(silent, 0, 5000, 0, 0), saying(heard, 0, 5000, 0, 0))
-	for a, want := range map[model.Announce]int64{silent: 1, heard: 4001} {
+	for a, want := range map[model.Announce]int64{silent: 1, heard: 1} {
 		if r.send(saying(a, 0, 5001, 0, 0), 0); r.totals().uploaded != want {
 			t.Errorf("member %d does not have %d bytes", a.Member, want)
 		}

@@ -60,6 +60,9 @@ func (s *Shard) importPeer(a *model.Announce) {
 	sw := s.swarmOf(a.InfoHash)
 	who := s.recordToImport(sw, a, inactive)
 	if who.self == noPeer {
+		if s.policy.Follows(model.LoadsStartAfresh) {
+			s.noteLaterRow(sw, a)
+		}
 		return
 	}
 	p, counter := sw.edit(who.self), proof.Pair{Up: a.Uploaded, Down: a.Downloaded}

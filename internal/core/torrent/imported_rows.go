@@ -80,6 +80,10 @@ func (s *Shard) skipPaidRows(sw *swarm, p *peer, k *account, a *model.Announce) 
 		if g := s.guessRow(sw, a); g.near != noPeer {
 			k.heritage = g.highest
 		}
+	case p.flags&flagRecalled != 0 && p.activity.announces == 0: // an import finds no record that has retired under its key
+		if g := s.guessRow(sw, a); g.near != noPeer && sw.peers[g.near].heardAtMs > p.heardAtMs {
+			k.elsewhere.row = g.highest.Counter
+		}
 	case p.id != a.PeerID:
 		for _, row := range sw.unclaimedRows(a) {
 			if row.id == a.PeerID {

@@ -3,6 +3,7 @@ package torrent
 import (
 	"net/netip"
 
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -17,7 +18,6 @@ const rowAgeMs = 3 * 60 * 1000
 // A record that has left its swarm keeps no address, and takes none from a replay, so it begins again after one too.
 func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen bool) {
 	s.skipPaidRows(sw, p, k, a)
-	k.heardAtHome = k.heardAtHome || k.homeAtMs != 0 && s.policy.Follows(model.RowsStayAtHome) // by the other tracker
 	h := &k.heritage
 	if !h.present {
 		return
@@ -36,6 +36,11 @@ func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen 
 	rowsHost := k.homeAtMs != 0 && h.Addr.Addr() == a.Addr.Addr().Unmap()
 	if rowsHost || homeless && !lower && !seen {
 		h.Addr = a.Addr
+	}
+	// A row without an address fits a second machine too, if its client may keep one peer id for good.
+	if p.onlyImported() && !h.Addr.IsValid() && a.Seq == 0 && !proof.IsMeasured(&a.PeerID) && s.policy.Follows(model.RowsStayAtHome) {
+		said := proof.Pair{Up: a.Uploaded, Down: a.Downloaded}
+		h.raiseTo(&heritage{Heritage: proof.Heritage{Paid: said, Counter: said, Left: h.Left}})
 	}
 	// Lower counters of a Transmission may be another tier's, and then show no reset.
 	h.Apart = h.Apart || k.key != 0 && lower

@@ -20,20 +20,12 @@ func countedElsewhere(t *testing.T, stored netip.AddrPort) int64 {
 	return r.totals().uploaded
 }
 
-func TestKnownBugAnImportedClientAtANewAddressLosesItsFirstRise(t *testing.T) {
+func TestKnownBugADeafImportedClientAtANewAddressLosesItsFirstRise(t *testing.T) {
 	got := countedElsewhere(t, peerOf(1, 1).Addr)
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 8000, Worst: 0}, "%d bytes of 8000 count", got)
 }
 
-func TestKnownBugASecondMachineCountsFromAHiddenMembersImportedRow(t *testing.T) {
+func TestKnownBugAReplayCountsFromAHiddenMembersImportedRow(t *testing.T) {
 	got := countedElsewhere(t, netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 0, Worst: 8000}, "%d bytes count that the old tracker has paid", got)
-}
-
-// The old tracker served the peer between the two imports, and paid those 4,000 bytes.
-func TestKnownBugAPeerThatWentBackToTheOldTrackerCountsTwice(t *testing.T) {
-	for _, intervals := range []int{1, 2} {
-		_, got := countedAfterASecondImport(t, intervals)
-		knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 1, Worst: 4001}, "after %d intervals, %d bytes of 1 count", intervals, got)
-	}
 }

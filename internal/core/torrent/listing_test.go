@@ -107,6 +107,21 @@ func TestAReplayFromElsewhereLeavesASeederWhereItIs(t *testing.T) {
 	}
 }
 
+// The lost cluster heard the leecher stop, and the member then put the file in place.
+func TestASeederThatStartsAfterARestoreMakesNoSnatch(t *testing.T) {
+	r := newSiteRig(t)
+	r.grantToken()
+	leecher := r.launch("-qB4520-", 1)
+	leecher.say(start, 0, 1000)
+	leecher.say(periodic, 400, 600)
+	r.restore(100, 60_000)
+	r.launch("-qB4520-", 2).say(start, 0, 0)
+	expectNumber(t, "snatches", r.totals().snatches, 0)
+	if r.tokens() != 0 {
+		t.Error("the token outlives a download that may have finished")
+	}
+}
+
 func TestWithSeqAnyOrderMakesOneSnatch(t *testing.T) {
 	sent := numbered(said{0, 1, start, 0, 0, 1000}, said{0, 1, periodic, 0, 400, 600}, said{0, 1, completed, 0, 1000, 0},
 		said{0, 1, stop, 5, 1000, 0}, said{0, 1, start, 0, 0, 0}, said{0, 1, periodic, 7, 0, 0})

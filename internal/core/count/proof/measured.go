@@ -1,0 +1,9 @@
+package proof
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// IsMeasured reports whether id is a measured client's. Those draw a new one at each launch.
+func IsMeasured(id *model.PeerID) bool {
+	h, _ := habitOf(id)
+	return h != unmeasured
+}

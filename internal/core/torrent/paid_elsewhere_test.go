@@ -1,0 +1,80 @@
+package torrent_test
+
+import (
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Each client has reported 2,000 bytes here when a further import comes.
+func TestAnImportKeepsAClientThatWentBackFromCountingTwice(t *testing.T) {
+	for name, c := range map[string]struct{ row, next, want int64 }{
+		"it went on at the other tracker":     {5000, 5100, 110},
+		"it resumed at the other tracker":     {300, 400, 110},
+		"the row is of an earlier moment":     {1000, 2100, 110},
+		"the row is of an earlier, large run": {9000, 2100, 110},
+	} {
+		for _, client := range importedClients {
+			for _, intervals := range []int{1, 10} {
+				r, a := newSiteRig(t), peerOf(1, 1)
+				copy(a.PeerID[:], client)
+				row := a
+				row.Key = 0
+				r.importPeers(saying(row, 0, 1000, 0, 0))
+				r.follow(r.admit(saying(a, 0, 2000, 0, 0), 0))
+				for range intervals {
+					r.pass(usualIntervalMs)
+				}
+				r.totals()
+				r.importPeers(saying(row, 0, c.row, 0, 0))
+				r.restart()
+				for _, uploaded := range []int64{c.next, c.next + 10} {
+					r.pass(usualIntervalMs / 2)
+					r.follow(r.admit(saying(a, 0, uploaded, 0, 0), 0))
+				}
+				// A Transmission's lower counter may be another tier's, and need not count.
+				mayBeLow := a.PeerID.IsTransmission() && c.next < 2000
+				if got := r.totals().uploaded; got > c.want || got < c.want && !mayBeLow {
+					t.Errorf("%s, %s, after %d intervals: %d bytes of %d count", name, client, intervals, got, c.want)
+				}
+			}
+		}
+	}
+}
+
+func TestAMeasuredClientAtANewAddressCountsFromItsRowOnceItEchoes(t *testing.T) {
+	for _, client := range importedClients {
+		r, row := newSiteRig(t), peerOf(1, 1)
+		copy(row.PeerID[:], client)
+		r.importPeers(saying(row, 0, 1000, 100, 900))
+		a := r.admit(saying(row, 0, 9000, 800, 200), 0)
+		a.Addr, a.Terms.DownPercent = addrOf(7), 50
+		for range 6 {
+			r.echo(a)
+			r.restart()
+			r.pass(usualIntervalMs)
+			a.Uploaded, a.Terms.DownPercent = a.Uploaded+10, 100
+		}
+		want := totals{uploaded: 8050, downloaded: 350}
+		if client == "-XX1000-" { // two machines may share its peer id
+			want = totals{uploaded: 50}
+		}
+		if got := r.priced(); got != want {
+			t.Errorf("%s: priced at %v, want %v", client, got, want)
+		}
+	}
+}
+
+func TestASecondMachineAddsNothingToAHiddenMembersImportedRow(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	copy(a.PeerID[:], "-XX1000-")
+	a.Addr = netip.AddrPortFrom(netip.IPv4Unspecified(), 0)
+	r.importPeers(saying(a, 0, 1000, 0, 0))
+	a.Addr = addrOf(7)
+	for _, uploaded := range []int64{9000, 9010} {
+		r.pass(usualIntervalMs)
+		r.send(saying(a, model.EventNone, uploaded, 0, 0), 0)
+	}
+	expectNumber(t, "upload", r.totals().uploaded, 10)
+}
