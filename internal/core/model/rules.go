@@ -105,6 +105,9 @@ const (
 	// PresenceApart decides apart from the bytes which announce tells of its client's present.
 	PresenceApart = Rule(Level5)
 
+	// CensusOutlastsStops has a census name the members whose last download in a shard has only just ended.
+	CensusOutlastsStops = Rule(Level5)
+
 	// FencedWriters refuses the writes that name an earlier writer.
 	FencedWriters = Rule(Level5)
 )

@@ -197,8 +197,8 @@ func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
 	reading := k.latest()
 	e.snatched, e.left = p.flags&flagSnatched != 0, reading.Left
 	unfinished, there := k.download.fetched && reading.Left > 0 && !reading.Stopped, sw.listensAt(p, a.Addr)
-	if s.policy.Follows(model.PresenceApart) && a.Downloaded > 0 && a.Left == 0 && k.lacks() > 0 && (there || a.Event == model.EventCompleted && !p.listed()) {
-		unfinished, there = true, true // the new peer has fetched the rest, and its started was lost
+	if s.fetchesTheRest(a, &k) && (there || a.Event == model.EventCompleted && !p.listed()) {
+		unfinished, there = true, true
 	}
 	if !unfinished || p.flags&(flagRecalled|flagReplaced) != 0 || !there {
 		return e
@@ -211,6 +211,11 @@ func (s *Shard) earlierPeer(sw *swarm, a *model.Announce) (e earlierPeer) {
 	e.interrupted = latest
 	e.mayHaveStopped = a.Downloaded == 0 && s.beforeRestore(p.heardAtMs) && s.policy.Follows(model.PresenceApart)
 	return e
+}
+
+// fetchesTheRest reports whether a new peer, whose started was lost, may have finished the download of the account k.
+func (f *frame) fetchesTheRest(a *model.Announce, k *account) bool {
+	return a.Downloaded > 0 && a.Left == 0 && k.lacks() > 0 && f.policy.Follows(model.PresenceApart)
 }
 
 // mayEndLastLaunch reports whether a is a stopped, and p its member's only Transmission in the swarm. A later launch

@@ -60,6 +60,7 @@ func (s *Shard) setRole(sw *swarm, i int32, to role) {
 	s.listedPeers += sw.listed()
 	if leeched && sw.leecherOf(member) == noPeer {
 		s.countDownload(member, -1)
+		s.noteEndedDownload(member)
 	}
 }
 

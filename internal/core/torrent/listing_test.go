@@ -69,7 +69,9 @@ func TestAFinishedDownloadMakesASnatch(t *testing.T) {
 	restarted := after(echoed("-LT2080-", said{0, 1, start, 0, 0, 1000}, said{10, 1, stop, 0, 500, 500},
 		said{20, 2, completed, 0, 500, 0}, said{23, 2, periodic, 0, 500, 0}), forgetsID(2))
 	restarted[2].Key, restarted[3].Key = 2, 2
-	for name, requests := range map[string][]request{"numbers 3, 1 and 2": {sent[2], sent[0], sent[1]}, "a lost started": restarted} {
+	for name, requests := range map[string][]request{
+		"numbers 3, 1 and 2": {sent[2], sent[0], sent[1]}, "a lost started": restarted, "a lost stopped and started": {restarted[0], restarted[2]},
+	} {
 		expectNumber(t, "snatches after "+name, newRig(t, usualIntervalMs).play(requests, -1).snatches, 1)
 	}
 }

@@ -126,8 +126,8 @@ func (s *Shard) earlierLife(sw *swarm, a *model.Announce, quota quota) int32 {
 		}
 		s.load(p, &k)
 		// The last report of an interrupted download may still come, and bears on a's snatch.
-		interrupted := k.download.fetched && a.Left == 0
-		retires := quota == ample && !interrupted && s.mayRetire(p, &k)
+		interrupted := (k.download.fetched || s.fetchesTheRest(a, &k)) && a.Left == 0
+		retires := quota == ample && !interrupted && !s.awaitsTick(&k) && s.mayRetire(p, &k)
 		if retires || quota != ample && a.Event == model.EventStarted {
 			return i
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/cold"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -175,6 +176,11 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 	s.expireForgotten(sw, horizonMs)
 }
 
+// awaitsTick reports whether k has bytes that a tick is to count. That would not find them in the cold log.
+func (f *frame) awaitsTick(k *account) bool {
+	return k.terms.offerCount > 0 && f.policy.Follows(model.WaitsEnd) && k.counter.Waiting() != proof.Pair{}
+}
+
 // hasEnded reports whether a sweep retires the unlisted record p. Its address serves witnesses' reports
 // until unmatchedAtMs, and an unfinished download is the start of the member's next.
 func (s *Shard) hasEnded(sw *swarm, p *peer, unmatchedAtMs int64) bool {
@@ -188,5 +194,5 @@ func (s *Shard) hasEnded(sw *swarm, p *peer, unmatchedAtMs int64) bool {
 	var k account
 	s.load(p, &k)
 	needed := !replaced && k.latest().Left > 0 && sw.peers[sw.latestOf(p.member)].heardAtMs <= p.heardAtMs
-	return !needed && s.mayRetire(p, &k)
+	return !needed && !s.awaitsTick(&k) && s.mayRetire(p, &k)
 }

@@ -14,6 +14,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 27, Empty: len(s.slotCensus) == 0, Code: s.slotCensus.Code},
 		codec.Section{Number: 31, Empty: len(s.waits) == 0, Code: s.waits.Code},
 		codec.Section{Number: 32, Empty: len(s.overloads) == 0, Code: s.overloads.Code},
+		codec.Section{Number: 33, Empty: len(s.endedDownloads) == 0, Code: s.endedDownloads.Code},
 	)
 }
 

@@ -68,8 +68,9 @@ type Shard struct {
 	waits         waits
 
 	// Download slots.
-	reservations []reservation // oldest first
-	slotCensus   slotCensus
+	endedDownloads endedDownloads
+	reservations   []reservation // oldest first
+	slotCensus     slotCensus
 
 	// Witnesses.
 	hosts       hostBook

@@ -74,11 +74,36 @@ func (k *slotCensus) set(shard fsm.Group, d shardDownloads) {
 	(*k)[shard] = d
 }
 
-// TakeCensus lists every member with a download.
+// endedDownloads says when members' last downloads in a shard have lately ended. A node tells a home nothing of a
+// member that it has just seen listed, so an announce that is under way may still list it again.
+type endedDownloads map[model.MemberID]int64
+
+// Code implements codec.Value.
+func (e *endedDownloads) Code(c *codec.Coder) {
+	codec.Map(c, (*map[model.MemberID]int64)(e), codec.Uint[model.MemberID], codec.Int[int64])
+}
+
+func (s *Shard) noteEndedDownload(member model.MemberID) {
+	if s.downloads[member] > 0 || !s.policy.Follows(model.CensusOutlastsStops) {
+		return
+	}
+	if s.endedDownloads == nil {
+		s.endedDownloads = endedDownloads{}
+	}
+	s.endedDownloads[member] = s.clock.NowMs
+}
+
+func (s *Shard) forgetEndedDownloads() {
+	maps.DeleteFunc(s.endedDownloads, func(_ model.MemberID, atMs int64) bool { return atMs < s.clock.NowMs-ReservationMs })
+}
+
+// TakeCensus lists every member that has a download, or has just had one.
 var TakeCensus = fsm.LongQuery(223, func(s *Shard, _ *codec.Empty) func() Census {
 	census := Census{Shard: s.group, AtMs: s.clock.NowMs, Members: slices.Collect(maps.Keys(s.downloads))}
+	census.Members = slices.AppendSeq(census.Members, maps.Keys(s.endedDownloads))
 	return func() Census {
 		slices.Sort(census.Members)
+		census.Members = slices.Compact(census.Members)
 		return census
 	}
 }).Since(model.Level4)

@@ -36,6 +36,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	level3{s}.settleDoubts(request.Served)
 	s.canaryFleet.Expire(s.moment())
 	s.endWaits(request.Served)
+	s.forgetEndedDownloads()
 	s.sweep(request.Served)
 	if s.policy.Follows(model.ServedTime) {
 		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)

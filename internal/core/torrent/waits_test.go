@@ -37,6 +37,17 @@ func TestAnAnnounceBehindAMissingSeqCountsOnceWhenItsWaitEnds(t *testing.T) {
 	}
 }
 
+func TestBytesBehindAMissingSeqOutlastTheirClientsNextLaunch(t *testing.T) {
+	for _, intervalMs := range []int64{10_000, usualIntervalMs} {
+		r := newRig(t, intervalMs)
+		got := r.play(append(behindAGap(), numbered(said{3, 2, start, 0, 0, 400})...), -1)
+		r.pass(usualIntervalMs)
+		if got = got.plus(r.totals()); got.uploaded != 130 {
+			t.Errorf("at an interval of %d ms, %d bytes of 130 count", intervalMs, got.uploaded)
+		}
+	}
+}
+
 func TestBytesBehindAMissingSeqKeepTheirTerms(t *testing.T) {
 	for _, stops := range []bool{false, true} {
 		r, requests := newRig(t, usualIntervalMs), behindAGap()

@@ -11,12 +11,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // A leecher restarts. A node sees it still listed, and so tells its home nothing, and the old stop arrives 5 s before the new start.
 // Each round moves those seconds against the census, which comes once a minute.
-func TestKnownBugACensusMissesALeecherThatIsListedAgain(t *testing.T) {
+func TestACensusKeepsALeecherThatIsListedAgain(t *testing.T) {
 	check := func(err error) {
 		if t.Helper(); err != nil {
 			t.Fatal(err)
@@ -68,5 +67,7 @@ func TestKnownBugACensusMissesALeecherThatIsListedAgain(t *testing.T) {
 		}
 		announce(model.EventNone, 120)
 	}
-	knownbug.Expect(t, missed, knownbug.Bound[int]{Right: 0, Worst: 1}, "in %d of 12 rounds the download takes no slot", missed)
+	if missed > 0 {
+		t.Errorf("in %d of 12 rounds the download takes no slot", missed)
+	}
 }
