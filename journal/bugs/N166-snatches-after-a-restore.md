@@ -4,6 +4,12 @@
 
 **How it showed.** The site kept peers active that had stopped, and had a few snatches that no client made. The fifth release fails the same comparisons on seed 7162.
 
-**Cause.** It is not traced. The likely one is a `stopped` that the restore lost.
+**Cause.** The restore lost a leecher's `stopped`. Its member later started as a seeder, which looks like a client that finished and restarted without a word.
 
-**State.** It is open, and has no test yet.
+**Fix.** If the leecher was last heard before a restore, and the new peer has downloaded nothing, there is no snatch. A token still ends, since the download may have finished.
+
+A peer whose `stopped` only the lost cluster heard is like one that has crashed, and stays active until it lapses. That is part of what a restore loses, and was not changed.
+
+**Test.** `TestASeederThatStartsAfterARestoreMakesNoSnatch`.
+
+**Cost.** A client that did finish and restart between the backup and the restore makes no snatch in the restored cluster.
