@@ -18,9 +18,8 @@ import (
 
 const (
 	helloBytesMax = 256 << 10 // room for every id to have been removed
-	// A fresh dial finds a healed network sooner than TCP's own backoff would.
-	dialTimeout      = 1500 * time.Millisecond
-	handshakeTimeout = 5 * time.Second
+	// A handshake takes two round trips.
+	handshakeTimeout = 2 * roundTripMax
 	socketBufferSize = 128 << 10
 )
 
@@ -79,6 +78,8 @@ type connection struct {
 	lowerDialled bool
 	// reachedAt is the address that this node dialled, if it did.
 	reachedAt string
+	// greetedIn is how long the handshake took.
+	greetedIn time.Duration
 }
 
 // supersedes picks one of two connections to a process, the same one at both ends
@@ -94,7 +95,7 @@ func (c *connection) supersedes(old *connection) bool {
 func (c *connection) close() { _ = c.socket.Close() }
 
 func (m *Mesh) dial(ctx context.Context, address string, why purpose) (*connection, error) {
-	raw, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	raw, err := dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
 	if err != nil {
 		return nil, err
 	}
@@ -121,7 +122,9 @@ func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connectio
 	} else {
 		c.Conn, ours.dial = tls.Client(c.socket, m.tls), m.dials.Add(1)
 	}
+	began := time.Now()
 	theirs, err := m.exchange(ctx, c, &ours)
+	c.greetedIn = time.Since(began)
 	if !keep() {
 		err = fmt.Errorf("handshake: %w", ctx.Err())
 	}

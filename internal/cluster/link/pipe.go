@@ -96,8 +96,9 @@ func (p *pipe) run() {
 func (p *pipe) watch(ctx context.Context) error {
 	ticker := time.NewTicker(pulse)
 	defer ticker.Stop()
-	var seen uint64
-	for silent := 0; silent < silentPulsesMax; silent++ {
+	// The far end may finish its handshake a round trip later, and sends nothing until then.
+	seen := p.socket.reads.Load()
+	for silent := -int(p.greetedIn / pulse); silent < silentPulsesMax; silent++ {
 		select {
 		case <-ticker.C:
 		case <-ctx.Done():
