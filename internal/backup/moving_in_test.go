@@ -44,11 +44,10 @@ func TestAResumeAfterABackupOfAnyLevelCounts(t *testing.T) {
 		b.last.AtMs += 600_000
 		b.counters[member] = 0
 		b.announce(member, 1<<20)
-		before := b.claims()[member]
 		b.last.AtMs += 60_000
 		b.announce(member, 5<<20)
-		if got := b.claims()[member] - before; got != 5<<20 {
-			t.Errorf("from level %d, a rise of %d counts %d", policy.FeatureLevel(), 5<<20, got)
+		if got := b.claims()[member] - b.copied[member]; got != 6<<20 {
+			t.Errorf("from level %d, a run of %d counts %d", policy.FeatureLevel(), 6<<20, got)
 		}
 	}
 }

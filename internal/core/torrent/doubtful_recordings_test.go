@@ -16,6 +16,7 @@ var (
 	losesLikeItsTwin = anyOf(
 		`(libtorrent|rtorrent)-\w+-outage/.*`, `aria2-seeder-outage/stripped.*`, `rtorrent-seeder-added-passkey/.*`, `transmission-seeder-removed-url/.*`,
 		`\w+-seeder-stop-shed/stripped`, `(aria2-seeder|rtorrent-leecher)-short-runs/stripped-slowly`, `.*/stripped-within-a-grace`,
+		`transmission-\w+-(edited-url|removed-url|new-passkey)/stripped`,
 	)
 	losesWithoutATwin = anyOf(`transmission-(leecher-new-passkey|seeder-removed-url)/stripped-within-a-grace`)
 )

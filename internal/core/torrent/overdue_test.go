@@ -76,7 +76,7 @@ func TestAStragglerThatIsHeldThroughAnElectionCountsOnce(t *testing.T) {
 	err := r.overdue(qBittorrent(model.EventNone, 200))
 	r.pass(briefIntervalMs)
 	r.mustAnnounce(qBittorrent(model.EventStopped, 400))
-	if sum := r.totals(); !errors.Is(err, fsm.ErrUnavailable) || sum.uploaded != 400 {
+	if sum := r.totals(); err != nil || sum.uploaded != 400 {
 		t.Errorf("%v, and %d bytes of 400", err, sum.uploaded)
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // retriedRun is one run of a deaf client. After its start, a third of its requests are late by up to ten intervals, and some come twice.
@@ -65,22 +64,82 @@ func TestADeafClientThatResumesJustBeforeTheSwitchToLevel5LosesNothing(t *testin
 	}
 }
 
-func expectExcess(t *testing.T, intervalMs, uploaded, worst int64, requests []request) {
-	t.Helper()
-	got := newRig(t, intervalMs).play(requests, -1).uploaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
+// fromALog follows no redirect, as in a backtest.
+func fromALog(all []request) {
+	for i := range all {
+		all[i].Unread = true
+	}
 }
 
-func TestKnownBugALateRequestAroundAStartCountsTooMuch(t *testing.T) {
-	// The first run's only announce comes in the second run.
-	expectExcess(t, 10_000, 298, 533, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{20, 1, stop, 270, 0, 0},
-		said{25, 1, start, 0, 0, 0}, said{30, 1, periodic, 263, 0, 0}, said{35, 1, periodic, 20, 0, 0}, said{45, 1, periodic, 28, 0, 0}))
-	// The only start comes late.
-	expectExcess(t, 10_000, 300, 400, requestsOf(libtorrent,
-		said{10, 1, periodic, 100, 0, 0}, said{20, 1, periodic, 200, 0, 0}, said{25, 1, start, 0, 0, 0}, said{30, 1, periodic, 300, 0, 0}))
+func TestAPauseOrACrashLosesNoRunWithoutRedirects(t *testing.T) {
+	requireCount(t, 250, after(requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 80, 0, 0},
+		said{3000, 1, stop, 100, 0, 0}, said{6600, 1, start, 0, 0, 0}, said{8400, 1, periodic, 150, 0, 0}), fromALog))
+	crash := requestsOf(transmission4, said{0, 1, start, 0, 0, 900}, said{420, 1, completed, 100, 900, 0},
+		said{2700, 1, start, 0, 0, 0}, said{4500, 1, periodic, 150, 0, 0})
+	crash[2].Key, crash[3].Key = 2, 2
+	requireCount(t, 250, after(crash, fromALog))
+}
+
+func TestAResumeAtANewAddressLosesNoRunWithoutRedirects(t *testing.T) {
+	requests := after(requestsOf("-UT355W-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 80, 0, 0}, said{3000, 1, stop, 100, 0, 0},
+		said{6600, 1, start, 0, 0, 0}, said{8400, 1, periodic, 30, 0, 0}, said{10200, 1, periodic, 60, 0, 0}, said{12000, 1, stop, 150, 0, 0}), fromALog)
+	if got := newRig(t, usualIntervalMs).play(requests, -1).uploaded; got != 250 {
+		t.Errorf("counted %d of 250 at one address", got)
+	}
+	for i := 3; i < len(requests); i++ {
+		requests[i].Addr = addrOf(2)
+	}
+	requireCount(t, 250, requests)
+}
+
+func TestACopyDoesNotCostADeafClientItsNextRun(t *testing.T) {
+	requests := requestsOf("", said{0, 1, start, 0, 0, 0}, said{1, 1, periodic, 5, 0, 0}, said{2, 1, periodic, 10, 0, 0},
+		said{130, 1, periodic, 45, 0, 0}, said{131, 1, periodic, 5, 0, 0}, said{132, 1, periodic, 80, 0, 0},
+		said{186, 1, stop, 100, 0, 0}, said{187, 1, start, 0, 0, 0}, said{190, 1, stop, 20, 0, 0})
+	requests[4].followUpLost = true
+	if got := newRig(t, 300_000).play(after(requests, sentAt(4, 1), copyOf(1, 4)), -1).uploaded; got != 120 {
+		t.Errorf("counted %d of 120", got)
+	}
+}
+
+func TestALateRequestAroundAStartCountsOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		want    int64
+		history []said
+	}{
+		"the first run's only announce comes in the second": {298, []said{
+			{0, 1, start, 0, 0, 0}, {20, 1, stop, 270, 0, 0}, {25, 1, start, 0, 0, 0}, {30, 1, periodic, 263, 0, 0},
+			{35, 1, periodic, 20, 0, 0}, {45, 1, periodic, 28, 0, 0},
+		}},
+		"it comes after one of the second": {140, []said{
+			{0, 1, start, 0, 0, 0}, {3, 1, periodic, 50, 0, 0}, {6, 1, stop, 120, 0, 0}, {9, 1, start, 0, 0, 0},
+			{12, 1, periodic, 10, 0, 0}, {15, 1, periodic, 100, 0, 0}, {18, 1, stop, 20, 0, 0},
+		}},
+		"a stopped comes in the next run": {170, []said{
+			{0, 1, start, 0, 0, 0}, {10, 1, periodic, 100, 0, 0}, {15, 1, start, 0, 0, 0}, {25, 1, periodic, 20, 0, 0}, {27, 1, stop, 150, 0, 0},
+		}},
+		"the only start comes after the base": {200, []said{
+			{10, 1, periodic, 100, 0, 0}, {20, 1, periodic, 200, 0, 0}, {25, 1, start, 0, 0, 0}, {30, 1, periodic, 300, 0, 0},
+		}},
+		"a partial seed's is late": {400, []said{
+			{0, 1, paused, 0, 0, 9}, {20, 1, paused, 200, 0, 9}, {24, 1, paused, 100, 0, 9}, {30, 1, paused, 300, 0, 9}, {40, 1, paused, 400, 0, 9},
+		}},
+		"left has risen since": {400, []said{
+			{0, 1, start, 0, 0, 90}, {20, 1, periodic, 200, 40, 70}, {24, 1, periodic, 100, 41, 49}, {30, 1, periodic, 400, 60, 50},
+		}},
+	} {
+		if got := newRig(t, 10_000).playToTheEnd(requestsOf(libtorrent, c.history...), 3).uploaded; got != c.want {
+			t.Errorf("%s: counted %d of %d", name, got, c.want)
+		}
+	}
 }
 
 // Blocks that were under way still move, and the backup URL gets a second stopped.
 func TestAGracefulPauseCountsARunOnce(t *testing.T) {
 	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))
+	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2005 b stopped 700, 2010 a stopped 640 @2000"))
+}
+
+func TestARunAtAnEditedURLIsNoFailOver(t *testing.T) {
+	requireCount(t, 100<<20, stepsOf(t, libtorrent, "0 a started 0, 20 a stopped 30, edit, 30 b started 0, 50 b stopped 70"))
 }

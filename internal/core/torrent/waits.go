@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Bytes behind a missing seq wait for it. Their client may never be heard again, so a tick ends that wait.
+// Bytes may wait for a missing seq, or for their client's next announce. Their client may never be heard again, so a tick ends that wait.
 
 // waits has the members and torrents with such bytes, and since when. Their accounts have the rest.
 type waits map[subject]int64
@@ -36,7 +36,7 @@ func (s *Shard) noteWait(who subject, k *account, sinceMs int64) {
 }
 
 func (s *Shard) endWaits(unbounded bool) {
-	waitMs := proof.NumberWaitMs(&s.policy)
+	waitMs := proof.ShortestWaitMs(&s.policy)
 	beforeMs := s.clock.Ago(waitMs)
 	var due []subject
 	for who, sinceMs := range s.waits {
@@ -58,7 +58,7 @@ func (s *Shard) endWaits(unbounded bool) {
 			// A frozen account's bytes count in its hybrid's other swarm.
 			if s.load(&sw.peers[i], &k); !k.turn.others && !k.heritage.present && k.terms.offerCount > 0 {
 				from := k.paid()
-				k.counter.Lapse(beforeMs)
+				k.counter.Lapse(&s.policy, s.clock.Ago)
 				s.noteWait(who, &k, s.clock.Ago(waitMs-waitMs/looksPerWait))
 				s.recordLapse(sw, sw.edit(i), &k, from)
 			}

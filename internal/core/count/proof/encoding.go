@@ -101,9 +101,11 @@ func (r *Record) Code(c *codec.Coder) {
 		r.ends.code(c, r.currentMs, r.paid)
 	}
 	if sees {
-		opens, dated, started := r.opening.sinceMs != 0, r.ids.heard != 0, r.startedMs != 0
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated, &started, &r.notesStarts)
-		codeTime(c, &r.startedMs, started, r.currentMs)
+		opens, dated, sorted := r.opening.sinceMs != 0, r.ids.heard != 0, r.series.count != 0
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated, &sorted)
+		if sorted {
+			r.series.code(c, r.currentMs)
+		}
 		if dated {
 			r.ids.code(c, r.currentMs)
 		}

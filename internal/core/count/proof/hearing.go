@@ -35,10 +35,6 @@ type hearing struct {
 	ended Pair
 	// doubled says that one run has started twice at one name and endpoint, so two URLs may have that name.
 	doubled bool
-	// startedMs is when the last request after the first arrived that can begin a run, or zero.
-	startedMs int64
-	// notesStarts is false while a start since the latest announce may have come under an earlier feature level.
-	notesStarts bool
 }
 
 const (
@@ -66,6 +62,8 @@ type hearsay struct {
 	again       bool // a request like it has been seen
 	paced       bool // it repeats the last at the client's pace
 	foreign     bool // it looks like a copy, and is left out
+	stray       bool // it is foreign, although it is new
+	unasked     bool // no redirect can test it
 	overtaken   bool // a later tracker id of its line has come back
 	partsRuns   bool // its ticket would
 	redirects   bool // its client may be redirected
@@ -76,6 +74,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	ignoresTickets := !r.follows && r.unanswered >= unansweredMax
 	slow := at.Policy.IntervalMs >= redirectIntervalMinMs
 	h.redirects = !a.Unread && !a.NoRedirect && !ignoresTickets && (slow || r.echoes)
+	h.unasked = !h.redirects
 	if q.echoed && q.echo.atMs > r.echoedMs && r.echoes && !at.Seen {
 		r.seen, r.idled, r.idledMs = r.seen[len(r.seen)-min(len(r.seen), printBytes*echoersSeenMax):], 0, 0
 		h.novel = true
@@ -84,7 +83,7 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	h.novel, h.paced = r.see(a, q.atMs, at)
 	h.again = !h.novel || at.Seen
 	if excused := h.novel && r.mayHaveMissedAResume(at); r.strays(q) && !excused {
-		return hearsay{foreign: true}
+		return hearsay{foreign: true, stray: h.novel, unasked: h.unasked}
 	}
 	// Of a client that echoes, too few requests are remembered to know a replay from elsewhere.
 	atHome := q.endpoint == r.home
@@ -106,7 +105,8 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	ticketless := !h.redirects || r.ignores
 	// A start that follows a measured client's stopped may be a copy, but whatever comes next is of a new run too.
 	resumes := q.habit != unmeasured && q.event == model.EventStarted && r.latest.Stopped && atHome
-	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) && !r.isLate(q, at) {
+	graced := !at.Policy.Follows(model.ShownResets)
+	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) && graced {
 		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)
 		q.settledMs = max(q.settledMs, h.readAfterMs)
 	}

@@ -29,29 +29,9 @@ func stepOf(a *model.Announce, h habit) sequence.Step {
 	return step
 }
 
-// NumberWaitMs is how long lower counters wait for a missing seq.
-func NumberWaitMs(policy *model.Policy) int64 { return max(patienceMs, policy.IntervalMs/2) }
-
-// Waiting returns the bytes that will count if no further request comes.
-func (r *Record) Waiting() Pair {
-	if r.numbers == nil {
-		return Pair{}
-	}
-	rise := r.numbers.Waiting()
-	return Pair{rise.Uploaded, rise.Downloaded}
-}
-
-// Lapse counts those of the Waiting bytes that were reported before a time.
-func (r *Record) Lapse(beforeMs int64) {
-	if r.numbers != nil {
-		rise := r.numbers.Lapse(beforeMs, r.stampMs)
-		r.paid = r.paid.plus(Pair{rise.Uploaded, rise.Downloaded})
-		r.facts[0].total = r.paid.higher(r.facts[0].total)
-	}
-}
-
 // observeNumbered counts an announce with seq, which needs no receipt.
 func (r *Record) observeNumbered(a *model.Announce, q *request, at Arrival, out *Outcome) {
+	r.series = series{}
 	if r.numbers == nil && r.latest.ChangedAtMs == 0 {
 		r.numbers = sequence.Unheard()
 	} else if r.numbers == nil {
@@ -63,7 +43,7 @@ func (r *Record) observeNumbered(a *model.Announce, q *request, at Arrival, out 
 	if a.Seq > r.numbers.Last() {
 		out.Age = Newest
 	}
-	rise := r.numbers.Observe(stepOf(a, q.habit), at.NowMs, NumberWaitMs(at.Policy))
+	rise := r.numbers.Observe(stepOf(a, q.habit), at.NowMs, numberWaitMs(at.Policy))
 	r.paid, out.Inferred = r.paid.plus(Pair{rise.Uploaded, rise.Downloaded}), rise.Opened && a.Event != model.EventStarted
 	if at.Policy.Follows(model.WaitsEnd) {
 		out.Pending = r.Waiting()

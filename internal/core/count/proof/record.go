@@ -44,6 +44,7 @@ type Record struct {
 	hearing
 	opening opening
 	runs    runs
+	series  series
 	numbers *sequence.Numbers // only with seq
 }
 
@@ -155,9 +156,6 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
 	}
-	if !first && a.Seq == 0 {
-		r.noteStart(&q, at)
-	}
 	before, withheld := r.paid, r.withheld()
 	out := Outcome{SinceMs: r.currentMs, ReadAfterMs: q.echo.atMs}
 	switch ticket, returned := r.ticketOf(a, &q); {
@@ -169,6 +167,9 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 		out.Age, out.Away = r.ageAwayFromHome(&q), true
 	case q.habit == unmeasured && a.Event == model.EventNone && q.counter.none() && r.hasBytes():
 		r.see(a, q.atMs, at)
+		if r.series.count > 0 {
+			r.series.take(entryOf(a, &q, false, at))
+		}
 		out.Age = Ambiguous // some clients send zeros between events
 		r.echoedMs = max(r.echoedMs, q.echo.atMs)
 	default:
@@ -188,7 +189,6 @@ func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
 	}
 	if out.Age == Newest {
 		r.noteNewest(&q, at.NowMs, out.Pending.none())
-		r.notesStarts = !r.echoes && at.Policy.Follows(model.ShownResets)
 	}
 	if a.Seq == 0 && r.numbers != nil {
 		r.numbers = numbersAfter(r.numbers.Last(), &r.latest) // the count has moved without them
@@ -257,7 +257,11 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.placeInTier(q, heard.novel)
 		q.mayRetry = r.mayBeOvertakenRetry(q)
 	}
-	r.placeInOpening(a, q, heard.novel)
+	if heard.unasked && at.Policy.Follows(model.ShownResets) {
+		r.opening = opening{}
+	} else {
+		r.placeInOpening(a, q, heard.novel)
+	}
 	sighted := r.sight(a, q, heard)
 	sure, prompt := r.proveTwice(q, heard)
 	if r.crowds(q, &prompt) {
@@ -274,6 +278,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	}
 	r.noteFall(q, &sure)
 	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
+	summed = summed.higher(r.sumOfLegs(a, q, heard, at))
 	promised = promised.higher(r.ticketInEitherOrder(q, &prompt))
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(summed)
 	out.Pending, out.Age = prompt.total.higher(promised).over(reached), r.ageOf(q, sure.raisedTo(summed, r.paid), heard)
@@ -288,6 +293,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	r.reach(reached, q)
 	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
+	out.Pending = out.Pending.higher(r.series.claimed().over(reached))
 	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)
 	r.reachInAnyOrder(q, out)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)

@@ -76,7 +76,7 @@ type request struct {
 	echoed bool
 	// stranger says that no fact is from its endpoint.
 	stranger bool
-	// mayFailOver says that it is a stopped which soon follows one at another URL. Blocks that were under way may have moved in between.
+	// mayFailOver says that it may be one run's second stopped, at another URL. Blocks that were under way may have moved in between.
 	mayFailOver bool
 	// aria2 forgets its tracker id at a pause, and only then.
 	forgets, forgot        bool
@@ -98,10 +98,6 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	q.total = q.counter
 	q.forgets = string(a.PeerID[:3]) == "A2-"
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
-	last, _ := r.lastOf(func(p *fact) bool { return p.endpoint != 0 })
-	if q.stopped && last != nil && last.stopped && at.Policy.Follows(model.ShownResets) {
-		q.mayFailOver = last.url != q.url && q.atMs-last.atMs <= waitsMs && q.counter.covers(last.counter)
-	}
 	if q.forgot && r.echoes {
 		q.settledMs = q.atMs // it gives up a request before it sends the next
 	}
@@ -110,6 +106,7 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	} else {
 		q.line = q.atMs << mintedBits
 	}
+	q.mayFailOver = at.Policy.Follows(model.ShownResets) && r.mayFailOver(&q)
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
 	doubted := h == unmeasured || !r.echoes && !q.echoed
@@ -128,6 +125,13 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 		q.stranger = q.stranger && r.facts[i].endpoint != q.endpoint
 	}
 	return q
+}
+
+// mayFailOver reports whether q is a stopped that may end the same run as a recent one at another URL, in either order.
+// It does not if it echoes the reply to a start that came after that one.
+func (r *Record) mayFailOver(q *request) bool {
+	other, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.url != q.url && p.atMs >= q.settledMs })
+	return q.stopped && other != nil && (q.echo.atMs < other.atMs || !q.echo.counter.none())
 }
 
 // hashEndpoint is too short to identify anybody.

@@ -117,7 +117,7 @@ func (r *Record) inEitherOrder(q *request, f *fact) (total Pair) {
 		if p.atMs < q.echo.atMs || !q.shares(p) || q.stranger && p.line != q.line {
 			continue
 		}
-		other := request{fact: *p, habit: q.habit, forgets: q.forgets, keeps: q.keeps}
+		other := request{fact: *p, habit: q.habit, forgets: q.forgets, keeps: q.keeps, mayFailOver: q.mayFailOver}
 		if p.completed {
 			other.event = model.EventCompleted
 		}

@@ -63,7 +63,9 @@ func (r *Record) sumOfRuns(v sighting, sure, prompt *fact) (now, then Pair, help
 }
 
 // withheld returns the download that will count if the client shows a reset.
-func (r *Record) withheld() int64 { return r.runs.total(true).over(r.paid).Down }
+func (r *Record) withheld() int64 {
+	return r.runs.total(true).higher(r.series.claimed()).over(r.paid).Down
+}
 
 // redeemRuns takes the request of a ticket, and returns the total of the runs.
 func (r *Record) redeemRuns(a *model.Announce, ticket *fact, q *request) Pair {

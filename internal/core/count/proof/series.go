@@ -1,0 +1,158 @@
+package proof
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// series counts a client whose requests nothing dates, since it brings back neither tracker ids nor tickets.
+//
+// It sorts readings into legs, and adds up the highest of each. A counter that has fallen begins no leg, however late
+// it comes: only a start does, or a reading that no known leg can have sent. The zero value has heard nothing.
+type series struct {
+	legs  [legsMax + 3]leg
+	count int
+	// past is the total of the legs before those. None of them has uploaded more than pastUp.
+	past   sum
+	pastUp int64
+	// keys has the last different keys, newest first.
+	keys [4]uint32
+	// rekeys says that the client takes a fresh key for each run, and resets that it has been seen to reset.
+	rekeys, resets bool
+	// unasked says that its client cannot be redirected, and counts that it cannot or follows no redirect.
+	unasked, counts bool
+	// carries says that a stopped of Transmission's may hold the run before as well.
+	carries bool
+	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.
+	startedUp int64
+	pace      pace
+}
+
+// legsMax bounds legs.
+const legsMax = 5
+
+// leg is what has been heard from one start to the next. It is a run of its own if it is apart, and may else go on with the one before.
+type leg struct {
+	top  Pair // its highest counters
+	left int64
+	// beganMs and atMs are the arrivals of its first and last request.
+	beganMs, atMs int64
+	key           uint32
+	url           uint16
+	// places has a bit for each endpoint that it has been heard from, or for each URL of Transmission's.
+	places                  uint32
+	started, stopped, apart bool
+	fresh                   bool // it has begun under a key that no earlier leg has had
+	gapped                  bool // a request of an earlier leg may be missing
+	claim                   claim
+}
+
+// entry is a request as a series takes it.
+type entry struct {
+	*request
+	key, place          uint32
+	novel               bool
+	intervalMs, graceMs int64
+}
+
+func entryOf(a *model.Announce, q *request, novel bool, at Arrival) entry {
+	e := entry{request: q, novel: novel, intervalMs: at.Policy.IntervalMs, graceMs: at.HeldMs + max(at.Policy.GraceMs(), 1000), place: q.place(q.habit)}
+	e.key = uint32(model.Mix(model.Mix(a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:]))) | 1
+	return e
+}
+
+func (f *fact) place(h habit) uint32 {
+	if h == tiered {
+		return 1 << (model.Mix(uint64(f.url)) % 32)
+	}
+	return 1 << (f.endpoint % 32)
+}
+
+// sumOfLegs takes q into the record's series, and returns its total.
+func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arrival) Pair {
+	s := &r.series
+	if !at.Policy.Follows(model.ShownResets) || r.echoes && !a.Unread || r.keeps {
+		*s = series{}
+		return Pair{}
+	}
+	if s.count == 0 {
+		r.beginSeries(q)
+	}
+	s.resets, s.unasked = s.resets || r.resets || q.habit != unmeasured, heard.unasked
+	s.counts = heard.unasked || r.ignores && (s.counts || heard.novel)
+	e := entryOf(a, q, heard.novel || heard.stray && !r.inherited, at)
+	if last := &s.legs[s.count-1]; e.novel && at.Restored && !e.passes(last) && q.habit != tiered {
+		s.add(e, leg{started: true, apart: last.stopped})
+	}
+	// A tier whose stopped was refused does not reset, and a second one with the first one's name may have missed a pause.
+	s.carries = s.carries || q.habit == tiered && (r.doubled || a.CountOnly)
+	if !heard.foreign || e.novel || e.begins() {
+		s.take(e)
+	}
+	return s.total()
+}
+
+// beginSeries goes on from the record's facts, if it has any.
+func (r *Record) beginSeries(q *request) {
+	s := &r.series
+	s.count, s.legs[0] = 1, leg{top: q.counter, left: q.left, atMs: q.atMs, url: q.url, places: q.place(q.habit), started: q.starts() && q.counter.Up == 0, apart: true}
+	s.past = sum{Pair: r.paid.over(q.counter), measured: q.habit != unmeasured}
+	if r.factCount == 0 {
+		return
+	}
+	// Without a fact of the latest reading, its run may have begun at any total.
+	l := &r.latest
+	s.past.Pair, s.legs[0] = Pair{}, leg{top: l.counter(), left: l.Left, atMs: max(l.ChangedAtMs, r.currentMs), url: q.url, stopped: l.Stopped, apart: true}
+	if p, _ := r.lastOf(func(p *fact) bool { return p.counter == l.counter() && p.stopped == l.Stopped }); p != nil {
+		s.past.Pair, s.legs[0].url, s.legs[0].places = p.zero(), p.url, p.place(q.habit)
+	}
+	s.pastUp, s.legs[0].started = s.past.over(r.origin()).Up, true
+	if p, _ := r.lastOf(func(p *fact) bool { return p.atMs > l.ChangedAtMs && p.counter.none() }); p != nil || l.Stopped {
+		s.count, s.legs[1] = 2, leg{left: l.Left, atMs: q.atMs, url: s.legs[0].url, places: s.legs[0].places, started: true, apart: p != nil && l.Stopped}
+	}
+}
+
+func (s *series) known() []leg { return s.legs[:s.count] }
+
+// total returns what the client has moved.
+func (s *series) total() Pair {
+	// A start whose redirect nobody has followed may well be a copy, so it takes a fall to show the first reset.
+	if !s.counts || !s.unasked && !s.resets {
+		return Pair{}
+	}
+	all, run := s.past, leg{}
+	for i := range s.known() {
+		if l := &s.legs[i]; s.isApart(l) {
+			all.addLeg(&run)
+			run = *l
+		} else if !run.top.covers(l.top) {
+			run.top, run.left = run.top.higher(l.top), l.left
+		}
+	}
+	all.addLeg(&run)
+	return all.Pair
+}
+
+func (s *sum) addLeg(l *leg) {
+	if l.fresh && l.started {
+		s.size = 0 // its download has begun at zero
+	}
+	s.add(l.top, l.left)
+}
+
+func (s *series) isApart(l *leg) bool { return l.apart || l.fresh && l.started && s.rekeys }
+
+// fold moves the oldest leg into past, or into the next if that may go on with it.
+func (s *series) fold() {
+	oldest, next := &s.legs[0], &s.legs[1]
+	if s.isApart(next) {
+		s.past.addLeg(oldest)
+		s.pastUp = max(s.pastUp, oldest.top.Up)
+	} else if next.fresh = false; !next.top.covers(oldest.top) {
+		next.top, next.left = next.top.higher(oldest.top), oldest.left
+	}
+	next.apart = true
+	s.count = len(slices.Delete(s.known(), 0, 1))
+}

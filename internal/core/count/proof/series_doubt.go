@@ -1,0 +1,147 @@
+package proof
+
+import (
+	"cmp"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// An announce that follows a start may be a late one of an earlier run, if that run has passed through its counters.
+// Nothing in the request tells which. So it waits as a claim until the next announce bears it out, and gives way to a lower one.
+
+// claim is a leg's last reading, if that has yet to count.
+type claim struct {
+	Pair
+	left int64
+	// sinceMs is its arrival, and gapMs the time from the request before.
+	sinceMs, gapMs int64
+	// rises counts the announces in a row that have not fallen, and beats those of them in a row that have kept the client's pace.
+	rises, beats uint8
+	// early says that it has come just after the start, when late requests are common. It then bears nothing out.
+	early bool
+}
+
+// risesMin announces in a row that do not fall are taken for a run's at any pace.
+const risesMin = 5
+
+// pace is what the times of a client's announces show of others that may still be under way.
+// It decides only how long a claim waits, and never begins a run.
+type pace struct {
+	// periodMs is the last gap between announces that has come twice in a row, or zero.
+	periodMs, lastMs, shortestMs, longestMs int64
+	// disordered says that a request has come late.
+	disordered bool
+}
+
+func alike(aMs, bMs int64) bool { return max(aMs, bMs)-min(aMs, bMs) <= min(aMs, bMs)/5 && aMs >= 1000 }
+
+// note takes the time from one request of a leg to the next, and reports whether that keeps the pace.
+func (p *pace) note(e entry, gapMs int64, sure bool) (kept bool) {
+	if periodic := e.runs() || e.event == model.EventPaused; !periodic {
+		p.longestMs = max(p.longestMs, gapMs*3/2) // an event may follow an announce at once
+		return false
+	}
+	if sure && alike(gapMs, p.lastMs) {
+		p.periodMs = gapMs
+	}
+	if sure && gapMs >= 1000 {
+		p.shortestMs = min(cmp.Or(p.shortestMs, gapMs), gapMs)
+	}
+	p.lastMs, p.longestMs = gapMs, max(p.longestMs, gapMs)
+	return p.keeps(e, gapMs)
+}
+
+func (p *pace) keeps(e entry, gapMs int64) bool {
+	return e.punctual(gapMs) || alike(gapMs, p.periodMs) || alike(gapMs, min(cmp.Or(p.periodMs, e.intervalMs), e.intervalMs))
+}
+
+// punctual reports whether a gap is just the interval. A late request so seldom hits that, that it counts as two beats.
+func (e entry) punctual(gapMs int64) bool {
+	return gapMs >= e.intervalMs-e.intervalMs/100 && gapMs <= e.intervalMs+e.intervalMs/50
+}
+
+// gapped reports whether a gap has been long enough to hide an announce.
+func (p *pace) gapped(intervalMs int64) bool {
+	return p.longestMs > min(cmp.Or(p.shortestMs, intervalMs), max(p.periodMs, intervalMs))*3/2
+}
+
+// beatsMin returns how many announces of l must keep the pace before its claim counts.
+func (s *series) beatsMin(l *leg) uint8 {
+	switch {
+	case s.pace.disordered, l.gapped && !l.apart:
+		return 2
+	case l.gapped:
+		return 1
+	}
+	return 0
+}
+
+// doubt takes a request that is of leg i unless it is late.
+func (s *series) doubt(i int, e entry) {
+	l := &s.legs[i]
+	last, gapMs := l.claim, e.atMs-l.atMs
+	if !e.passes(&leg{top: last.Pair, left: last.left}) {
+		// Either may be the late one. If it is the claim, e follows the request before that.
+		gapMs += last.gapMs
+		s.pace.disordered, last = true, claim{}
+	}
+	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{e.counter, e.left, e.atMs, gapMs, min(last.rises+1, 2*risesMin), 0, e.atMs-l.beganMs <= e.graceMs}
+	if kept := s.pace.note(e, gapMs, last.rises > 0); kept && e.punctual(gapMs) {
+		l.claim.beats = min(last.beats+2, risesMin)
+	} else if kept {
+		l.claim.beats = min(last.beats+1, risesMin)
+	}
+	// A client that has kept the tracker's interval throughout has no announce under way.
+	onTime := l.claim.beats > 0 && gapMs >= e.intervalMs*9/10
+	if (onTime || l.top.none() && (l.apart || l.fresh) && last.rises == 0) && s.beatsMin(l) == 0 || e.punctual(gapMs) && last.rises > 0 && s.believes(l) {
+		last = l.claim
+	}
+	if (s.believes(l) || l.claim.rises >= risesMin && l.claim.beats+last.beats > 0 || l.claim.rises >= 2*risesMin) && !l.claim.early {
+		s.grant(i, last)
+	}
+}
+
+func (s *series) believes(l *leg) bool {
+	return l.claim.beats >= s.beatsMin(l)
+}
+
+func (s *series) grant(i int, c claim) {
+	if l := &s.legs[i]; c.rises > 0 && (l.top.none() || !l.top.covers(c.Pair)) {
+		fell := i > 0 && c.Up < s.legs[i-1].top.Up
+		s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && l.fresh
+		l.top, l.left, l.apart = l.top.higher(c.Pair), c.left, l.apart || l.top.none()
+	}
+}
+
+// repeat takes a copy, or an idle client's announce.
+func (s *series) repeat(l *leg, e entry) {
+	last := l.top
+	if l.claim.rises > 0 {
+		last = l.claim.Pair
+	}
+	if gapMs := e.atMs - l.atMs; !l.stopped && e.counter == last {
+		l.places |= e.place
+		if s.pace.keeps(e, gapMs) {
+			l.atMs, l.claim.beats = e.atMs, min(l.claim.beats+1, risesMin)
+		}
+	}
+}
+
+// lapse counts the claims of clients that were last heard before a time.
+func (s *series) lapse(beforeMs int64) Pair {
+	for i := range s.known() {
+		if l := &s.legs[i]; l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked || !l.claim.early) {
+			s.grant(i, l.claim)
+		}
+	}
+	return s.total()
+}
+
+// claimed returns the total with every claim.
+func (s *series) claimed() Pair {
+	all := *s
+	for i := range all.known() {
+		all.grant(i, all.legs[i].claim)
+	}
+	return all.total()
+}

@@ -1,0 +1,47 @@
+package proof
+
+import "github.com/lanternhold/lanternhold/internal/core/codec"
+
+func (s *series) code(c *codec.Coder, nearMs int64) {
+	if s.count = codec.Len(c, s.count); s.count > legsMax {
+		c.Fail("a series has too many legs")
+		s.count = 0
+	}
+	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.past.measured, &s.pace.disordered)
+	var signs int64
+	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.pace.periodMs, &s.pace.lastMs, &s.pace.shortestMs, &s.pace.longestMs} {
+		codec.Int(c, n)
+		signs |= *n
+	}
+	for i := range s.keys {
+		codec.Uint(c, &s.keys[i])
+	}
+	for i := range s.known() {
+		l := &s.legs[i]
+		l.code(c, nearMs, s.keys[0])
+		signs |= l.top.Up | l.top.Down | l.left | l.claim.Up | l.claim.Down | l.claim.left
+	}
+	if signs < 0 || s.count > 0 && !s.legs[0].apart {
+		c.Fail("a series is impossible")
+	}
+}
+
+func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
+	claims := l.claim != claim{}
+	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.gapped, &claims, &l.claim.early)
+	l.top.code(c, Pair{})
+	codec.Int(c, &l.left)
+	codec.Near(c, &l.atMs, nearMs)
+	codec.Near(c, &l.beganMs, l.atMs)
+	codeHash(c, &l.key, nearKey)
+	codec.Uint(c, &l.url)
+	codec.Uint(c, &l.places)
+	if claims {
+		l.claim.code(c, l.top)
+		codec.Near(c, &l.claim.left, l.left)
+		codec.Near(c, &l.claim.sinceMs, l.atMs)
+		codec.Int(c, &l.claim.gapMs)
+		codec.Uint(c, &l.claim.rises)
+		codec.Uint(c, &l.claim.beats)
+	}
+}

@@ -1,0 +1,254 @@
+package proof
+
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// This file finds the leg of a request.
+
+// begins reports whether e may be the first request of a run. A partial seed starts with paused.
+func (e entry) begins() bool {
+	return e.counter.Up == 0 && (e.event == model.EventStarted || e.event == model.EventPaused && e.counter.none())
+}
+
+func (s *series) take(e entry) {
+	fresh := !slices.Contains(s.keys[:], e.key)
+	if fresh {
+		copy(s.keys[1:], s.keys[:])
+		s.keys[0], fresh = e.key, e.novel && s.keys[1] != 0
+	}
+	i := s.legOf(e)
+	if i < 0 || s.mayCarry(i, e) {
+		return
+	}
+	// Some clients resume with a stopped from zero, and Transmission without an event once a retried stopped is answered.
+	l := &s.legs[i]
+	resumes := l.stopped && e.counter.none() && (e.stopped || e.habit == tiered)
+	if resumes || e.starts() && !e.passes(l) && (s.resets || e.begins()) || e.begins() && (l.stopped || l.top.none()) {
+		i = s.start(i, e, fresh)
+	}
+	if e.event == model.EventStarted && e.counter.Up > 0 {
+		s.startedUp = max(s.startedUp, e.counter.Up)
+	}
+	if !e.counter.none() || s.legs[i].top.none() && e.runs() {
+		s.read(i, e, fresh)
+	}
+	for s.count > legsMax {
+		s.fold()
+	}
+}
+
+// mayCarry reports whether e, which seems to be of leg i, may hold an earlier leg's bytes.
+func (s *series) mayCarry(i int, e entry) bool {
+	holds := func(l *leg) bool { return !l.top.none() && e.counter.covers(l.top) }
+	return s.carries && (e.stopped || e.completed) && s.lastLeg(i, holds) >= 0
+}
+
+// legOf returns the last leg that e may go on with, or -1 if it may be of a counter that later legs overlap.
+func (s *series) legOf(e entry) int {
+	last := s.count - 1
+	l := &s.legs[last]
+	if i := s.lastLeg(last, func(o *leg) bool { return o.key == e.key }); i >= 0 && l.fresh && l.key != e.key {
+		if e.begins() || e.counter.none() || e.habit == tiered && s.legs[i].places&e.place == 0 {
+			return -1
+		}
+		return i
+	}
+	if e.begins() || l.places&e.place != 0 || last == 0 && (e.habit != tiered || s.past.none()) {
+		return last
+	}
+	if e.habit == tiered { // another tier has begun again at the last pause if it runs, and may else have missed that
+		if last > 0 && e.runs() && s.legs[last-1].stopped {
+			return last
+		}
+		return -1
+	}
+	if s.lastLeg(last, func(o *leg) bool { return o.places&e.place != 0 && !o.stopped }) >= 0 {
+		return -1 // it may be a second machine's
+	}
+	return last
+}
+
+func (s *series) lastLeg(before int, fits func(*leg) bool) int {
+	for i := before - 1; i >= 0; i-- {
+		if fits(&s.legs[i]) {
+			return i
+		}
+	}
+	return -1
+}
+
+// start takes a request that may begin a run after leg i, and returns its leg.
+func (s *series) start(i int, e entry, fresh bool) int {
+	l := &s.legs[i]
+	// A key may be that of a second URL or address.
+	fresh = fresh && e.counter.none() && (l.stopped || e.habit == tiered || l.url == e.url && l.places&e.place != 0)
+	switch {
+	case l.top.none() && l.claim.rises == 0:
+		l.atMs, l.stopped, l.apart = e.atMs, false, l.apart || s.legs[i-1].stopped && e.counter.Up == 0
+		if l.key == 0 || fresh && !l.fresh {
+			l.key, l.fresh = e.key, fresh
+		}
+		fallthrough
+	case i > 0 && !l.started && !l.stopped && !fresh, l.top.none():
+		l.started, l.places = true, l.places|e.place
+		return i
+	}
+	if fresh && l.fresh {
+		s.grant(i, l.claim)
+	}
+	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh || e.habit == tiered)
+	return s.add(e, leg{started: true, fresh: fresh, apart: l.stopped && e.counter.Up == 0})
+}
+
+func (s *series) add(e entry, l leg) int {
+	l.left, l.atMs, l.key, l.url, l.places = e.left, e.atMs, e.key, e.url, e.place
+	l.beganMs, l.gapped = e.atMs, !l.fresh && (s.pace.gapped(e.intervalMs) || !s.legs[0].started)
+	s.legs[s.count] = l
+	s.count++
+	return s.count - 1
+}
+
+// read takes a request that is of leg i, or else late.
+func (s *series) read(i int, e entry, fresh bool) {
+	l := &s.legs[i]
+	keyed := l.fresh && l.key == e.key
+	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
+	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs; !isNew {
+		s.repeat(l, e)
+		return
+	}
+	// Transmission 3 may stop under its next peer id, and a key may have been replaced for its age just before.
+	source := s.lastLeg(i, func(o *leg) bool {
+		return s.mayHaveSent(o, e) && (!keyed || !o.stopped && (!s.rekeys || e.stopped && e.drawsIDs))
+	})
+	mayBeLate := source >= 0 || !keyed && s.pastMayHaveSent(e)
+	if keyed && i > 0 && !s.legs[i-1].fresh && e.habit == unmeasured && e.atMs-l.beganMs <= e.graceMs { // its first fresh key may be a second URL's
+		mayBeLate = mayBeLate || !e.stopped && s.mayHaveSent(&s.legs[i-1], e)
+	}
+	switch {
+	case l.stopped && s.mayHaveSent(l, e) && !fresh, !l.stopped && !e.stopped && !e.passes(l):
+		s.pace.disordered = s.pace.disordered || e.counter != l.top
+	case l.stopped:
+		s.readUnstarted(i, e, fresh, source)
+	case !e.passes(l):
+		s.readLateStopped(i, e, source)
+	case !s.isApart(l) && l.started && l.top.none():
+		s.readAfterBareStart(i, e, source)
+	case e.stopped && source >= 0 && s.legs[source].stopped:
+	case e.stopped && source >= 0:
+		// Either leg may have ended with it. The lower top is right for the other in both cases.
+		other := &s.legs[source]
+		other.top, other.left, other.claim = other.top.lower(l.top), min(other.left, l.left), claim{}
+		l.top = Pair{}
+		s.raise(i, e)
+	case !s.resets && l.top.none() && i > 0 && e.counter == s.legs[i-1].top && !e.stopped: // it has kept its totals
+	case mayBeLate:
+		s.doubt(i, e)
+	default:
+		s.raise(i, e)
+	}
+}
+
+// readUnstarted takes a request that the stopped leg i cannot have sent, although no start has come since.
+func (s *series) readUnstarted(i int, e entry, fresh bool, source int) {
+	l := &s.legs[i]
+	// A further stopped may be a retry with fresh counters.
+	ended := s.resets && (!e.stopped && !e.completed || e.rests()) || fresh && !e.passes(l)
+	switch {
+	case source >= 0 && !s.legs[source].stopped && e.stopped:
+		s.raise(source, e)
+	case i < s.count-1:
+	case source >= 0 && !s.legs[source].stopped && e.passes(&s.legs[source]):
+		s.legs[source].top = Pair{} // that run may go on in the new leg
+		s.raise(s.add(e, leg{apart: ended}), e)
+	case source < 0 && !s.mayHaveSent(l, e) && !s.pastMayHaveSent(e):
+		s.raise(s.add(e, leg{apart: ended}), e)
+	case fresh && ended && !e.stopped:
+		s.doubt(s.add(e, leg{apart: true}), e)
+	}
+}
+
+// readLateStopped takes a stopped that has less than leg i, and so is of another run.
+func (s *series) readLateStopped(i int, e entry, source int) {
+	if source >= 0 && !s.legs[source].stopped {
+		s.pace.disordered = true
+		s.raise(source, e)
+	} else if l := s.legs[i]; source < 0 && e.rests() && s.isApart(&l) {
+		s.count = len(slices.Insert(s.known(), i, leg{top: e.counter, left: e.left, atMs: e.atMs, url: e.url, stopped: true, apart: true}))
+		s.pace.disordered = true
+	}
+}
+
+// readAfterBareStart takes the first bytes after a start that followed no stopped, and so may be late or a copy.
+func (s *series) readAfterBareStart(i int, e entry, source int) {
+	switch l, before := &s.legs[i], &s.legs[i-1]; {
+	case e.stopped && s.keptFor(e):
+	case e.habit == tiered && l.url != before.url && !l.fresh:
+		// An added tier runs only once its start is answered, so that was read within a patience of its arrival.
+		l.apart = e.runs() && e.url == l.url && (e.counter.none() || l.beganMs-before.atMs > patienceMs)
+		s.raise(i, e)
+	case !e.passes(before) && source < 0 && !s.pastMayHaveSent(e):
+		l.apart = true
+		s.raise(i, e)
+	case !e.passes(before) && e.stopped:
+	case !e.passes(before):
+		s.doubt(i, e)
+	case before.stopped && source >= 0 && !e.stopped:
+		s.doubt(i, e)
+	case before.stopped && source >= 0:
+	case l.fresh && l.key == e.key || before.stopped:
+		l.apart = before.stopped && s.resets && !e.stopped
+		s.raise(i, e)
+	default:
+		if s.pace.disordered = s.pace.disordered || l.claim.rises > 0; !e.stopped {
+			s.count = len(slices.Delete(s.known(), i, i+1))
+		} else {
+			l.claim, l.gapped = claim{}, l.gapped || e.atMs-before.atMs > e.intervalMs || e.atMs-l.beganMs > e.graceMs
+		}
+		s.read(i-1, e, false)
+	}
+}
+
+// raise counts e in leg i.
+func (s *series) raise(i int, e entry) {
+	l := &s.legs[i]
+	s.pace.note(e, e.atMs-l.atMs, true)
+	s.resets = s.resets || i > 0 && s.isApart(l) && e.counter.Up < s.legs[i-1].top.Up
+	l.top, l.left, l.atMs, l.stopped, l.claim = l.top.higher(e.counter), e.left, e.atMs, e.stopped, claim{}
+	if l.places, l.url = l.places|e.place, e.url; !l.fresh {
+		l.key = e.key
+	}
+}
+
+// passes reports whether e has no less than l's top, but for a dip.
+func (e entry) passes(l *leg) bool {
+	return e.counter.Up >= l.top.Up && (e.counter.Down >= l.top.Down || e.dip(&fact{counter: l.top, left: l.left}) > 0)
+}
+
+// keptFor reports whether e is a stopped after which its client may have started with the same totals.
+func (s *series) keptFor(e entry) bool {
+	return e.habit == unmeasured && !s.resets && e.counter.Up <= s.startedUp && s.startedUp > 0
+}
+
+// mayHaveSent reports whether e may be a late request of l.
+func (s *series) mayHaveSent(l *leg, e entry) bool {
+	// Within a run, downloaded rises about as left falls.
+	fetched, rise := l.left-e.left, e.counter.Down-l.top.Down
+	switch {
+	case l.top.none(), fetched-rise > l.top.Down/2 && l.top.Down > 0:
+		return false
+	case !l.stopped:
+		return !e.stopped || e.passes(l)
+	case e.stopped:
+		failsOver := e.habit != unmeasured && e.url != l.url && e.passes(l)
+		return e.counter.Up == l.top.Up && fetched == 0 || failsOver || s.keptFor(e)
+	}
+	return e.counter.Up <= l.top.Up && rise <= l.top.Down && (fetched <= e.counter.Down/2 || e.counter.Down == 0)
+}
+
+func (s *series) pastMayHaveSent(e entry) bool {
+	return !e.stopped && s.pastUp > 0 && e.counter.Up <= s.pastUp
+}
