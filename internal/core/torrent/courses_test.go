@@ -33,6 +33,22 @@ func (r *rig) stageOf(requests []request, both bool, most int64) (*oracle.Histor
 	return h, stage
 }
 
+// requireCourse requires a course of up to three tiers that sends the requests which r has heard, and uploads what was counted.
+func (r *rig) requireCourse(requests []request, counted int64) {
+	r.Helper()
+	h, stage := r.stageOf(requests, false, counted)
+	for i := range requests {
+		h.Requests[i].URL = int(requests[i].URL)
+	}
+	for ; stage.Tiers <= 3; stage.Tiers, stage.Shared = stage.Tiers+1, true {
+		if least, steps, found := h.Enact(stage); found && least == counted {
+			r.Log(steps)
+			return
+		}
+	}
+	r.Errorf("no course has just the %d bytes that were counted", counted)
+}
+
 // requireSharedTwin requires a course, with another tracker in its tiers, that sends the same requests and has moved no more
 // than is counted. Level 4 must count more than that.
 func requireSharedTwin(t *testing.T, requests []request) {

@@ -1,6 +1,9 @@
 package torrent_test
 
-import "testing"
+import (
+	"slices"
+	"testing"
+)
 
 // Each history here was once miscounted, and each test is named after what went wrong.
 
@@ -43,13 +46,14 @@ func TestTransmissionsResumeLooksLikeASecondURLAfterARestore(t *testing.T) {
 	if got := afterARestore(t, transmission4, after(secondURL, deafAtSecondURL(0, 2))); got != 1300 {
 		t.Errorf("counted %d of 1300 with a second URL", got)
 	}
-	for _, prefix := range []string{libtorrent, transmission4} {
-		resumed := requestsOf(prefix, said{9000, 1, periodic, 20, 0, 0}, said{10800, 1, periodic, 1100, 0, 0}, said{12600, 1, periodic, 1200, 0, 0}, said{14400, 1, stop, 1300, 0, 0})
-		// Transmission's twin has 1,300 bytes: a second tier with the same name sends the 20, and the first the rest.
-		if got, want := afterARestore(t, prefix, after(resumed, deafAtSecondURL())), map[string]int64{libtorrent: 2300, transmission4: 1300}[prefix]; got != want {
-			t.Errorf("%s: counted %d, want %d", prefix, got, want)
-		}
+	if got := afterALostResume(t, libtorrent); got != 2300 {
+		t.Errorf("counted %d of libtorrent's 2300", got)
 	}
+}
+
+func afterALostResume(t *testing.T, prefix string) int64 {
+	resumed := requestsOf(prefix, said{9000, 1, periodic, 20, 0, 0}, said{10800, 1, periodic, 1100, 0, 0}, said{12600, 1, periodic, 1200, 0, 0}, said{14400, 1, stop, 1300, 0, 0})
+	return afterARestore(t, prefix, after(resumed, deafAtSecondURL()))
 }
 
 // A tier is added while the first one's stopped or start still fails, so it passes for that one's backup URL.
@@ -133,11 +137,17 @@ func TestAStoppedAfterAChangeOfURLsCanPassForTheOneBefore(t *testing.T) {
 // Each request has a name of its own, so it has no id either. The second run's start has come back with one.
 func TestAProxyThatChangesHostAndDropsIDsLosesBytes(t *testing.T) {
 	requests := stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 180, edit, 2000 a started 0, edit, 2900 a stopped 300")
-	requireTwin(t, 580<<20, 300<<20, requests)
-	for i := range requests {
-		requests[i].URL = uint32(i + 1)
+	// In the twin two further tiers have been down since the launch, and the proxy hides their names.
+	twin := slices.Clone(requests)
+	twin[3].URL, twin[4].URL, twin[5].URL = 2, 2, 3
+	for range 2 {
+		r := newRig(t, usualIntervalMs)
+		r.requireTwin(r.play(requests, len(requests)-1), totals{uploaded: 580 << 20}, 300<<20)
+		r.requireCourse(twin, 300<<20)
+		for i := range requests {
+			requests[i].URL = uint32(i + 1)
+		}
 	}
-	requireTwin(t, 580<<20, 300<<20, requests)
 }
 
 // The new peer id's first announce with bytes goes to a backup URL, and so has no tracker id.

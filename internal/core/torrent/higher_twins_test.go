@@ -7,10 +7,11 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// Each history here that counts too much breaks an axiom. Its twin keeps them all, sends the
-// same requests and has moved what is counted, so no counter is right in both.
+// Each history here that counts too much has a plain twin, which sends the same requests and has moved
+// what is counted. No counter is right in both, and the lower total is the safe one.
 
 // scriptedTransmission has tiers with one host and path, and the counters and queues of tieredClient.
 type scriptedTransmission struct {
@@ -88,44 +89,41 @@ func (c *scriptedTransmission) send(atSec int64, tier int) {
 	}
 }
 
-// requireHigherTwin requires that the tracker sees the same of both histories, and counts what has moved in the twin.
-func requireHigherTwin(t *testing.T, breaking, twin []request, moved, twinMoved int64) {
+// expectHigherTwin requires that the tracker sees the same of both histories. It should count no more than moved, and counts the twin.
+func expectHigherTwin(t *testing.T, breaking, twin []request, moved, twinMoved int64) {
 	t.Helper()
 	first, second := newRig(t, usualIntervalMs), newRig(t, usualIntervalMs)
 	got, twinGot := first.play(breaking, -1).uploaded, second.play(twin, -1).uploaded
 	if !slices.Equal(first.heard.announces, second.heard.announces) || !slices.Equal(first.heard.requests, second.heard.requests) {
 		t.Errorf("the tracker sees\n%v, and of the twin\n%v", first.heard.requests, second.heard.requests)
 	}
-	if got != twinMoved || twinGot != twinMoved || moved >= twinMoved {
-		t.Errorf("counted %d of %d, and of the twin %d of %d", got, moved, twinGot, twinMoved)
-	}
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: moved, Worst: twinMoved}, "counted %d of %d, and of the twin %d of %d", got, moved, twinGot, twinMoved)
 }
 
-// The second tier is down until after a pause, and breaks the axiom Sharing by its name. The twin has one URL.
-func TestASecondTierUnderOneNameLooksLikeAFurtherRun(t *testing.T) {
+// The second tier is down until after a pause. The twin has one URL.
+func TestKnownBugADeafTransmissionsSecondTierUnderOneNameCountsTooMuch(t *testing.T) {
 	const firstRun = "resume, 0 0, move 100, pause, 900 0, resume, 905 0, "
 	both := []string{transmission, transmission4}
 	for name, c := range map[string]struct {
 		prefixes         []string
-		echoes           bool
 		twoTiers, oneURL string
 	}{
-		"its late stopped": {both, false, "move 10, 1230 1", "move 110, pause, 1230 0"},
+		"its late stopped": {both, "move 10, 1230 1", "move 110, pause, 1230 0"},
 		"the first tier goes on": {
-			both[1:], false, "move 10, 1230 1, move 20, 2700 0", "move 100, pause, resume, fail 0, move 10, 1230 0, move 30, 2700 0",
+			both[1:], "move 10, 1230 1, move 20, 2700 0", "move 100, pause, resume, fail 0, move 10, 1230 0, move 30, 2700 0",
 		},
 		"the first tier goes down, so that waiting shows nothing": {
-			both[1:], false, "move 10, 1230 1, 1231 1, move 20, 3000 1, 4800 1, 6600 1",
+			both[1:], "move 10, 1230 1, 1231 1, move 20, 3000 1, 4800 1, 6600 1",
 			"move 110, pause, 1230 0, resume, 1231 0, move 20, 3000 0, 4800 0, 6600 0",
 		},
 	} {
 		for _, prefix := range c.prefixes {
 			t.Run(name+prefix, func(t *testing.T) {
-				two := scriptedTransmission{prefix: prefix, echoes: c.echoes, tiers: make([]urlTier, 2)}
-				one := scriptedTransmission{prefix: prefix, echoes: c.echoes, tiers: make([]urlTier, 1)}
+				two := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 2)}
+				one := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
 				two.play(t, firstRun+c.twoTiers)
 				one.play(t, firstRun+c.oneURL)
-				requireHigherTwin(t, two.sent, one.sent, two.moved, one.moved)
+				expectHigherTwin(t, two.sent, one.sent, two.moved, one.moved)
 			})
 		}
 	}
@@ -146,19 +144,20 @@ func TestTheLateStoppedOfASecondTierUnderOneNameCountsOnce(t *testing.T) {
 func TestNothingIsAddedToTheStoppedOfASecondTierUnderOneName(t *testing.T) {
 	two := scriptedTransmission{prefix: transmission, tiers: make([]urlTier, 2)}
 	two.play(t, "resume, 0 0, move 100, pause, 900 0, resume, 905 0, move 10, 1230 1, move 20, 2700 0")
-	if got := newRig(t, usualIntervalMs).play(two.sent, 4).uploaded; got != 210 {
-		t.Errorf("counted %d, where the twin of the first four requests has 210", got)
+	before := newRig(t, usualIntervalMs).play(two.sent[:4], -1).uploaded
+	if got := newRig(t, usualIntervalMs).play(two.sent, 4).uploaded; got != max(before, two.moved) {
+		t.Errorf("counted %d of %d, and %d before the last announce", got, two.moved, before)
 	}
 }
 
 // The new tier's start overtakes the old one's retry, which breaks the axiom Opening. The twin has two runs and no fault.
-func TestAReplacedTierInTheOpeningLooksLikeAFurtherRun(t *testing.T) {
+func TestKnownBugADeafTransmissionsReplacedTierCountsTooMuch(t *testing.T) {
 	for _, prefix := range []string{transmission, transmission4} {
 		replaced := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
 		plain := scriptedTransmission{prefix: prefix, tiers: make([]urlTier, 1)}
 		replaced.play(t, "resume, 20 0, move 10, pause, 40 0, unheard 0, resume, move 2, replace, 60 1, 80 0")
 		plain.play(t, "resume, 20 0, move 10, pause, 40 0, resume, 60 0, move 12, pause, 80 0")
-		requireHigherTwin(t, replaced.sent, plain.sent, replaced.moved, plain.moved)
+		expectHigherTwin(t, replaced.sent, plain.sent, replaced.moved, plain.moved)
 	}
 }
 

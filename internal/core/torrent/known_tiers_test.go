@@ -72,6 +72,32 @@ func TestKnownBugAResumedTransmissionLosesARiseAtTheSwitch(t *testing.T) {
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 150, Worst: 120}, "counted %d of 150", got)
 }
 
+// The fall is taken for a second tier's with the same name, although no such tier is heard again.
+func TestKnownBugADeafTransmissionLosesARunAcrossARestore(t *testing.T) {
+	got := afterALostResume(t, transmission4)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 2300, Worst: 1300}, "counted %d of 2300", got)
+}
+
+// A partial seed says paused for every event but stopped. The recordings' runs are seconds apart.
+func TestKnownBugADeafPartialSeedLosesQuickRuns(t *testing.T) {
+	var low int
+	for _, r := range readRecordings(t, "transmission-*") {
+		lines := replays[5].paced(&r)
+		for i := range lines {
+			if a := &lines[i].announce; a.Event != model.EventStopped {
+				a.Event = model.EventPaused
+			}
+		}
+		if got := replays[5].play(t, lines); got.exceeds(r.moved) {
+			t.Errorf("%s: counted %v of %v", r.name, got.totals, r.moved)
+		} else if r.told.exceeds(got.totals) {
+			low++
+		}
+	}
+	const lowAtLevel3 = 7
+	knownbug.Expect(t, low, knownbug.Bound[int]{Right: lowAtLevel3, Worst: 27}, "%d recordings are too low", low)
+}
+
 // expectTierLoss is for the sum of some seeds' histories. None may count too much.
 func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	t.Helper()

@@ -88,10 +88,14 @@ func (r *rig) twin(got, want totals) (text string, found bool) {
 }
 
 // requireTwin requires that a history in which so many bytes were uploaded counts fewer, and has a twin with those.
+// Transmission's must be a course of its announcer.
 func requireTwin(t *testing.T, uploaded, counted int64, requests []request) {
 	t.Helper()
 	r := newRig(t, usualIntervalMs)
 	r.requireTwin(r.play(requests, len(requests)-1), totals{uploaded: uploaded}, counted)
+	if requests[0].PeerID.IsTransmission() {
+		r.requireCourse(requests, counted)
+	}
 }
 
 // requireTotal requires want, or a twin if the case is named among those that count less.

@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 var ticket = model.ReceiptOf([]byte("\xfb\xff a ticket"))
@@ -69,6 +70,16 @@ func TestALocationKeepsThePathThatAProxyHasRewritten(t *testing.T) {
 	if err != nil || followed.Scheme != asked.Scheme || followed.Host != asked.Host || followed.Path != asked.Path {
 		t.Errorf("%v leads to %v: %v", asked, followed, err)
 	}
+}
+
+// No relative reference keeps the last segment for a client that drops it, and the node does not know that segment.
+func TestKnownBugARedirectLeadsNowhereBehindAProxyThatRenamesTheLastSegment(t *testing.T) {
+	asked, _ := url.Parse("https://tracker.example/" + passkey + "/go?" + plain)
+	followed, err := asked.Parse(location(t, "/"+passkey+"/announce?"+plain, "-qB"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	knownbug.ExpectUnsized(t, followed.Path == asked.Path, "%s leads to %s", asked.Path, followed.Path)
 }
 
 func TestNoByteOfARequestEscapesItsLocation(t *testing.T) {

@@ -241,7 +241,9 @@ func (s *enactment) step(c *course) {
 		next.nowMs = untilMs
 		s.take(next)
 	}
-	s.take(s.toggle(c))
+	if s.take(s.toggle(c)); s.Shared {
+		s.take(c.edit("another tracker is added to tier %d", 0, c.tiers[0]))
+	}
 	completes := slices.ContainsFunc(s.Requests[c.arrived:], func(q Request) bool { return q.Event == model.EventCompleted })
 	if completes && c.running && !c.complete {
 		next := c.then("the download is finished", none)
