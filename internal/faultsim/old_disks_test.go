@@ -9,7 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // A and B return rebooted while C is down, with copies of their disks. If nothing was acknowledged after the copies, that is a power cut,
@@ -90,43 +89,32 @@ func (t *task) forgetInPairs(end func(*node)) (voters []*node) {
 
 func TestTwoOldDisksOfFiveWaitForAVoterThatIsSilent(t *testing.T) {
 	t.Parallel()
-	playZoned(t, 5, roster.VotersMax, 3, func(s *task) {
-		voters := s.forgetInPairs((*node).kill)
-		stream := s.offer(8*time.Second, voters[1:]...)
-		s.expect(stream.refused == len(stream.latencies), "announces were acknowledged without the last sound copy")
-		s.expect(voters[1].status().NeedsVouch, "the status does not say what the shards wait for")
-		s.heal()
-	})
+	for _, end := range []func(*node){(*node).kill, (*node).cutPower} {
+		playZoned(t, 5, roster.VotersMax, 3, func(s *task) {
+			voters := s.forgetInPairs(end)
+			stream := s.offer(8*time.Second, voters[1:]...)
+			s.expect(stream.refused == len(stream.latencies), "announces were acknowledged without the last sound copy")
+			s.expect(voters[1].status().NeedsVouch, "the status does not say what the shards wait for")
+			s.healBesideTwoOldDisks(voters)
+		})
+	}
 }
 
-// The leader may show both old disks up. The other two have then rebooted beside two lost replicas, and need a vouch.
+// The leader may show both old disks up. If the other two have rebooted too, that was beside two lost replicas, and they need a vouch.
+func (t *task) healBesideTwoOldDisks(voters []*node) {
+	t.healNetwork()
+	t.sleep(newsDelay)
+	t.vouchWhereAsked(anyGroup, voters[1:3]...)
+	t.require("the cluster is whole", t.whole)
+}
+
 func TestAPowerCutWithTwoOldDisksWaitsForAVoterThatIsSlow(t *testing.T) {
 	t.Parallel()
-	playZoned(t, 5, roster.VotersMax, max(1, *seedCount/20), func(s *task) {
-		voters := s.forgetInPairs((*node).cutPower)
-		s.sleep(1500 * time.Millisecond)
-		s.healNetwork()
-		s.sleep(newsDelay)
-		s.vouchWhereAsked(anyGroup, voters[1:3]...)
-		s.require("the cluster is whole", s.whole)
-	})
-}
-
-// The four rebooted nodes see what they would after a power cut that the fifth did not survive, when they must serve.
-func TestKnownBugTwoOldDisksOfFivePassForAPowerCut(t *testing.T) {
-	t.Parallel()
-	w := newWorld(rand.New(rand.NewPCG(0, 3)), shape{
-		nodes: 5, replicas: roster.VotersMax, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
-	}, Options{Promise: 1})
-	err := w.direct(func(s *task) {
-		s.require("the cluster has started", s.whole)
-		s.startLoad()
-		s.sleep(4 * time.Second)
-		s.forgetInPairs((*node).cutPower)
-		s.sleep(8 * time.Second)
-	})
-	if err != nil && !strings.Contains(err.Error(), durability) {
-		t.Fatal(err)
+	for _, levels := range []levelSwitch{{model.Level4, model.Level4}, {}} {
+		playZonedAt(t, levels, 5, roster.VotersMax, max(1, *seedCount/20), func(s *task) {
+			voters := s.forgetInPairs((*node).cutPower)
+			s.sleep(1500 * time.Millisecond)
+			s.healBesideTwoOldDisks(voters)
+		})
 	}
-	knownbug.ExpectUnsized(t, err == nil, "%v", err)
 }

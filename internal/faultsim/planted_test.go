@@ -146,7 +146,7 @@ var zonedBugs = map[string][]bug{
 		"no wait for the last voter", durability, "cluster/replica/recovery.go",
 		"answerWait = 2 * time.Second", "answerWait = 0",
 	}},
-	"TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator": {{
+	"TestOneRebootBesideOneDeadMachineOfFiveNeedsNoOperator": {{
 		"a wait for every voter", scenario, "cluster/replica/recovery.go",
 		"answerWait = 2 * time.Second", "answerWait = time.Hour",
 	}},

@@ -110,7 +110,7 @@ func (w *world) describe() string {
 
 // heal requires that the cluster becomes whole by itself. The operator vouches
 // only in the one case that may need it: a machine has rebooted while another has lost its data,
-// or with five replicas two others. Five also need it if some, and not all, have rebooted beside one that never answers again.
+// or with five replicas two others. Five also need it if two have rebooted beside one that never answers again.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -124,7 +124,7 @@ func (t *task) heal() {
 		case t.mayNeedVouch():
 			t.vouchWhereAsked(anyGroup, append([]*node{t.harmed}, t.companions...)...)
 		case t.harmed != nil && t.harmed.gone:
-			t.vouchWhereAsked(t.partlyRebooted, t.harmed)
+			t.vouchWhereAsked(twoVotersWait, t.harmed)
 		}
 		grown := t.upgraded() && t.layout.TorrentShards >= t.wantedShards
 		return t.harmed == nil && t.whole() && grown
@@ -144,20 +144,15 @@ func unproven(r replica.MemberStatus) bool {
 	return r.Trust == replica.Recovering || r.Trust == replica.BelowFloor
 }
 
-// partlyRebooted reports whether two of a group's voters wait, while another has not rebooted since it knew a leader.
-func (w *world) partlyRebooted(g *replica.GroupStatus) bool {
-	waiting, stayed := 0, false
+// twoVotersWait reports whether a group may have two old disks.
+func twoVotersWait(g *replica.GroupStatus) bool {
+	waiting := 0
 	for _, r := range g.Replicas {
-		switch n := w.nodes[r.Node-1]; {
-		case !r.Voter:
-		case unproven(r):
+		if r.Voter && unproven(r) {
 			waiting++
-		case r.Trust == replica.Current && n.process != nil:
-			knewLeader := func(own replica.GroupStatus) bool { return own.Group == g.Group && own.Term > 0 }
-			stayed = stayed || n.settled || slices.ContainsFunc(n.process.host.Status().Groups, knewLeader)
 		}
 	}
-	return waiting >= 2 && stayed
+	return waiting >= 2
 }
 
 // vouchWhereAsked vouches for each sound node that has rebooted and whose own status asks for it,

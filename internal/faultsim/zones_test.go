@@ -14,9 +14,14 @@ import (
 // playZoned is play in three zones, under load. In the end every total must be exact.
 func playZoned(t *testing.T, nodes int, replicas roster.Replicas, seeds uint64, script func(*task)) {
 	t.Helper()
+	playZonedAt(t, levelSwitch{}, nodes, replicas, seeds, script)
+}
+
+func playZonedAt(t *testing.T, levels levelSwitch, nodes int, replicas roster.Replicas, seeds uint64, script func(*task)) {
+	t.Helper()
 	for seed := range seeds {
 		w := newWorld(rand.New(rand.NewPCG(seed, 3)), shape{
-			nodes: nodes, zones: 3, replicas: replicas,
+			nodes: nodes, zones: 3, replicas: replicas, upgrades: levels,
 			layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
 		}, flagOptions())
 		err := w.direct(func(s *task) {
@@ -59,19 +64,67 @@ func (t *task) expectService(after time.Duration) {
 		"%d announces were refused, and the slowest took %v\n%s", stream.refused, stream.percentile(100), t.describe())
 }
 
-func TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator(t *testing.T) {
+// replaceMachine sets up an empty machine in a node's place.
+func (n *node) replaceMachine() {
+	n.cutPower()
+	n.disk, n.gone = newDisk(), false
+	n.start()
+}
+
+// cutPowerBeside reboots all, once the leader has been lost. It returns that node.
+func (t *task) cutPowerBeside(lose func(*node), oldDisk bool) *node {
+	voters, _ := t.cast()
+	copied := voters[1].disk.synced()
+	t.sleep(time.Second)
+	lose(voters[0])
+	if oldDisk {
+		voters[1].restoreCopy(copied, true)
+	}
+	t.rebootAll()
+	return voters[0]
+}
+
+func TestAPowerCutBesideOneEmptyMachineOfFiveNeedsNoOperator(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	for _, die := range []func(*node){func(n *node) { bury(n) }, func(n *node) { n.cutPower(); n.disk = newDisk() }} {
+	playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
+		s.cutPowerBeside((*node).replaceMachine, s.chance(50))
+		s.expectService(4 * time.Second)
+	})
+}
+
+func TestOneRebootBesideOneDeadMachineOfFiveNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
+		voters, _ := s.cast()
+		bury(voters[0])
+		voters[1].cutPower()
+		voters[1].start()
+		s.expectService(4 * time.Second)
+		bury(voters[2]) // so that the rebooted one is needed
+		s.expectService(3 * time.Second)
+	})
+}
+
+// The fifth may only be cut off, and two of the four may be old. That looks the same.
+func TestAPowerCutBesideOneDeadMachineOfFiveWaitsForVouchesOrAReplacement(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for _, replaced := range []bool{false, true} {
 		playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
-			voters, _ := s.cast()
-			copied := voters[1].disk.synced()
-			s.sleep(time.Second)
-			die(voters[0])
-			if s.chance(50) {
-				voters[1].restoreCopy(copied, true)
+			dead := s.cutPowerBeside(func(n *node) { bury(n) }, replaced)
+			stream := s.offer(8*time.Second, s.members()...)
+			s.expect(stream.refused == len(stream.latencies), "announces were acknowledged")
+			for _, n := range s.members() {
+				s.expect(n.status().NeedsVouch, "node %d asks for no vouch", n.id)
 			}
-			s.rebootAll()
+			if replaced {
+				dead.replaceMachine()
+			} else {
+				for _, n := range s.members()[:3] {
+					vouch(s, n)
+				}
+			}
 			s.expectService(4 * time.Second)
 		})
 	}
@@ -87,7 +140,7 @@ func TestAFloorSinksWhenItsOnlyHolderDies(t *testing.T) {
 		s.healNetwork()
 		s.rebootAll()
 		s.sleep(100 * time.Millisecond)
-		bury(voters[0])
+		voters[0].replaceMachine()
 		s.expectService(4 * time.Second)
 		s.expect(s.total("floors_lowered") > 0, "no floor sank")
 	})

@@ -6,10 +6,14 @@
 
 **Cause.** The rule of recovery assumed that only the asker had forgotten anything, so it counted the answer of a replica that was in doubt itself.
 
-**Fix.** From feature level 5 an answer says whether its replica is unproven, and whether it has known a leader since its reboot. While a voter of five is silent, the asker needs three proven answers.
+**Fix.** From feature level 5 an answer says whether its replica is unproven. While a voter of five is silent, the asker needs three proven answers.
 
-**What is left.** If all four have rebooted, their answers still suffice. That is what they see after a power cut which one machine does not survive, and five replicas are promised to come back from that by themselves. Dropping the exception is one condition in `fearsSecondOldDisk`, and would make every such power cut need a vouch. Two old disks of three are a lost majority, and look like any power cut.
+**A first fix that was too narrow.** It made an exception if all four had rebooted, so that five replicas would still come back by themselves from a power cut that one machine did not survive. Two old disks look exactly like that, so the loss remained for them. Nor did the exception hold its own promise. In seeds 1000210, 1000378 and 2000293 of the combined faults, three of about 800, a voter that did not know of a leader counted as a survivor or the reverse, and a shard waited for a vouch that the simulator's operator would not give.
 
-**Test.** `TestTwoOldDisksOfFiveWaitForAVoterThatIsSilent` and `TestKnownBugTwoOldDisksOfFivePassForAPowerCut` in `internal/faultsim`.
+We also considered keeping the exception only if the four logs end within seconds of each other. Copies that are made while the cluster is stopped pass that test, and are the likeliest kind.
 
-**Cost.** Two or three of five machines that reboot together while another is dead now need a vouch, which the status asks for. The simulator had required that they do without, and zoned seed 34, one of 80, failed on that. Its operator now vouches in that one case: a destroyed voter, at least two voters of its group waiting, and one that did not reboot with them. That loosens the simulator's check. Its reviewer asked for the last condition.
+**What has no fix.** Two old disks of three, or three of five, are a lost majority. No disk has the writes any more, and the nodes see what they would after any power cut, as `TestTwoOldDisksPassForAPowerCut` plays.
+
+**Test.** `TestTwoOldDisksOfFiveWaitForAVoterThatIsSilent` and `TestAPowerCutBesideOneDeadMachineOfFiveWaitsForVouchesOrAReplacement` in `internal/faultsim`.
+
+**Cost.** Availability. If two or more of five machines reboot together while another is dead, as in a power cut, their shards wait. That ends when the dead one returns, when an empty machine takes its place, or with vouches, which the status asks for. The last release served again after 4 s. The simulator's operator now vouches in that case: a voter is destroyed, and at least two others of its group wait.

@@ -148,7 +148,7 @@
 //  1. A asks every node for its term and the end of its log. Once a majority has answered, the fence is their highest
 //     term plus one.
 //  2. A waits up to 2 s for any voter that has not answered. With five voters it goes on waiting before step 4 if its
-//     majority needs another unproven replica, unless they have all rebooted. That one may be an older copy too.
+//     majority needs another unproven replica. That one may be an older copy too.
 //  3. A asks again, with the fence. Each replica moves on to that term, syncs it and answers. A leader that this
 //     deposes stands again at once, which costs about as much as a handover.
 //  4. Once a majority has answered from that term or a later one, A takes their highest term with its vote spent. It

@@ -74,16 +74,11 @@ func (q *inquiry) settled(members *membership, asker ID) bool {
 }
 
 // fearsSecondOldDisk reports whether a silent voter may hold the only copy of what it committed with the asker and another unproven
-// one. Five voters must survive the loss of any two. They must also come back from a power cut that one does not survive, so
-// this is false if all the answers are from rebooted machines.
+// one. Five voters must survive the loss of any two.
 func (q *inquiry) fearsSecondOldDisk(members *membership, asker ID) bool {
-	var silent, survivor bool
-	for _, id := range members.voting() {
-		silent = silent || id.Node() != asker.Node() && q.answers[id.Node()] == nil
-		survivor = survivor || q.of(id) != nil && !q.of(id).Rebooted
-	}
+	silent := func(id ID) bool { return id.Node() != asker.Node() && q.answers[id.Node()] == nil }
 	proven := func(id ID) bool { return q.of(id) != nil && !q.of(id).Unproven }
-	return len(members.Voters) >= roster.VotersMax && silent && survivor && !members.majority(proven)
+	return len(members.Voters) >= roster.VotersMax && slices.ContainsFunc(members.voting(), silent) && !members.majority(proven)
 }
 
 func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {

@@ -63,12 +63,11 @@ type answer struct {
 	// came. The asker was not among them, since it takes no part while in doubt. Only
 	// feature level 3 has it, where that majority is all the other voters.
 	Confirmed bool
-	// Unproven is set by a replica that is in doubt or below its floor, and Rebooted by one that has known no
-	// leader since it was in doubt. Only a doubtfulAnswer carries them.
-	Unproven, Rebooted bool
+	// Unproven is set by a replica that is in doubt or below its floor. Only a doubtfulAnswer carries it.
+	Unproven bool
 }
 
-// doubtfulAnswer is a fencing answer with Unproven or Rebooted set, from feature level 5.
+// doubtfulAnswer is a fencing answer with Unproven set, from feature level 5.
 type doubtfulAnswer answer
 
 func (*doubtfulAnswer) tag() tag { return tagDoubtfulAnswer }
@@ -76,7 +75,6 @@ func (*doubtfulAnswer) tag() tag { return tagDoubtfulAnswer }
 func (a *doubtfulAnswer) Code(c *codec.Coder) {
 	(*answer)(a).Code(c)
 	codec.Bool(c, &a.Unproven)
-	codec.Bool(c, &a.Rebooted)
 }
 
 func (a *answer) tag() tag {
@@ -135,11 +133,11 @@ func (h *Host) answer(g *group, out answer) {
 		out.knowledge = r.knowledge()
 		match := r.match(out.Asker)
 		out.Match = position{r.log.term(match), match}
-		out.Unproven, out.Rebooted = r.trust() != Current, r.trust() == Recovering || r.recovery.awaitsLeader
+		out.Unproven = r.trust() != Current
 	}
 	out.Members = g.members
 	var form item = &out
-	if (out.Unproven || out.Rebooted) && out.fencing && h.config.Level.Follows(model.DoubtfulAnswers) {
+	if out.Unproven && out.fencing && h.config.Level.Follows(model.DoubtfulAnswers) {
 		form = (*doubtfulAnswer)(&out)
 	}
 	h.afterSync(func() { h.addToFrame(out.Asker.Node(), form) })

@@ -161,7 +161,6 @@ func (r *replica) noteRole(soft *raft.SoftState) {
 		return
 	}
 	r.timer.leader = ID(soft.Lead)
-	r.recovery.awaitsLeader = r.recovery.awaitsLeader && r.timer.leader == 0
 	switch {
 	case soft.RaftState != raft.StateLeader:
 		r.stopLeading()

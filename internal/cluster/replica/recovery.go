@@ -31,8 +31,6 @@ type recovery struct {
 	fenceSent bool
 	// durable is set once what cleared the replica is durable.
 	durable bool
-	// awaitsLeader is set from the end of the doubt until the replica knows a leader.
-	awaitsLeader bool
 }
 
 // recallMembers brings the group's membership up to the last committed change in
@@ -174,7 +172,6 @@ func (r *replica) clear(why counter) {
 	h.counters[why]++
 	h.env.Logger.Debug("out of doubt", "shard", r.group.name.String(), "how", counterNames[why], "term", r.state.Term, "floor", r.state.Floor)
 	r.recovery.forgetAnswers()
-	r.recovery.awaitsLeader = true
 	r.save(Record{})
 	spell := h.spell
 	h.afterSync(func() {

@@ -102,7 +102,7 @@ func (h *Host) maybeSnapshot() {
 }
 
 func (r *replica) maySnapshot() bool {
-	return r.trust() != Recovering && !r.checks.hashing && !r.guardsChild() && r.handed.Index > r.state.Snapshot.Index
+	return !r.checks.hashing && !r.guardsChild() && r.handed.Index > r.state.Snapshot.Index
 }
 
 // rested reports whether snapshotGap has passed since the node's last snapshot.

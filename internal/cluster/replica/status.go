@@ -159,7 +159,7 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 		node := id.Node()
 		return h.reportOf(node, g).ID == id && h.stoppedOn(node, g) == "" && !h.diskStalledOn(node)
 	}
-	// If the answers of unproven voters were enough, as after a power cut, the wait would have ended by now.
+	// If the answers of unproven voters were enough, as beside an empty one, the wait would have ended by now.
 	overdue := len(g.members.Voters) >= roster.VotersMax && h.awake-g.route.servedAt > answerWait+leaderlessMax
 	others := func(id ID) bool {
 		return id.Node() != member.Node && answers(id) && (!overdue || h.reportOf(id.Node(), g).Trust == Current)
