@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -109,7 +110,7 @@ func (e *engine) hostConfig() replica.Config {
 	config := replica.Config{
 		Self: e.node.self.ID, Layout: e.node.Layout(), SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
 		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
-		UpgradeHold: e.upgradeHold(false),
+		UpgradeHold: e.upgradeHold(false), Uptime: uptime() - time.Since(e.started),
 	}
 	for _, peer := range c.Peers {
 		if peer.ID != config.Self {
@@ -118,6 +119,13 @@ func (e *engine) hostConfig() replica.Config {
 	}
 	_, _ = rand.Read(config.Seed[:]) // never fails
 	return config
+}
+
+// uptime reads the machine's monotonic clock, of which package time gives only differences.
+func uptime() time.Duration {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Every system has this clock.
+	return time.Duration(now.Nano())
 }
 
 func (e *engine) now() replica.Time {

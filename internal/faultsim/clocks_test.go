@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // expectTrueStamps requires that announces through a node are acknowledged, and logged with the true time.
@@ -56,19 +55,45 @@ func TestOneWrongClockOfTwoLeavesTheLoggedTimeRight(t *testing.T) {
 	}
 }
 
-// The two nodes read what they would after a shorter outage, with the other clock ahead.
-func TestKnownBugTwoRestartedNodesTakeASlowClock(t *testing.T) {
+// restartTwo stops all three nodes for a time, and starts the first two with clocks that are wrong by so much.
+func (t *task) restartTwo(stop func(*node), outage time.Duration, offsetsMs ...int64) {
+	for _, n := range t.nodes {
+		stop(n)
+	}
+	t.sleep(outage)
+	for i, offsetMs := range offsetsMs {
+		t.nodes[i].clockOffsetMs = offsetMs
+		t.nodes[i].start()
+	}
+}
+
+func TestAClockThatGoesWrongDuringAnOutageHasNoSayInTheTime(t *testing.T) {
 	t.Parallel()
-	play(t, 3, 1, func(s *task) {
-		for _, n := range s.nodes {
-			n.kill()
-		}
-		s.sleep(time.Minute)
-		s.nodes[1].clockOffsetMs = -30_000
-		s.nodes[0].start()
-		s.nodes[1].start()
-		s.offer(4*time.Second, s.nodes[0])
-		behindMs := s.unixMs() - s.nodes[0].process.stateMachines[s.layout.TorrentGroups()[0]].last.AtMs
-		knownbug.Expect(t, behindMs, knownbug.Bound[int64]{Right: stampLeadMsMax, Worst: 30_000 + stampLeadMsMax}, "logged time is %d ms behind", behindMs)
-	})
+	for _, offsetsMs := range [][]int64{{0, -30_000}, {-30_000, 0}, {0, 30_000}, {-3000, 0}} {
+		play(t, 3, 1, func(s *task) {
+			s.restartTwo((*node).kill, time.Minute, offsetsMs...)
+			s.sleep(3 * time.Second)
+			s.expectTrueStamps(s.nodes[0])
+		})
+	}
+}
+
+// No monotonic clock spans a reboot. In both histories the wall clocks then read 60 s and 30 s past the power cut.
+func TestTwoRebootedNodesTakeTheEarlierClock(t *testing.T) {
+	t.Parallel()
+	var stampsMs []int64
+	for outage, offsetsMs := range map[time.Duration][]int64{time.Minute: {0, -30_000}, 30 * time.Second: {30_000, 0}} {
+		play(t, 3, 1, func(s *task) {
+			s.restartTwo((*node).cutPower, outage, offsetsMs...)
+			vouch(s, s.nodes[0])
+			vouch(s, s.nodes[1])
+			s.offer(4*time.Second, s.nodes[0])
+			stampMs := s.nodes[0].process.stateMachines[s.layout.TorrentGroups()[0]].last.AtMs
+			s.expect(s.unixMs()+offsetsMs[1]-stampMs < stampLeadMsMax, "logged time is behind both clocks")
+			stampsMs = append(stampsMs, stampMs)
+		})
+	}
+	if stampsMs[0] != stampsMs[1] {
+		t.Errorf("the two histories gave the stamps %d", stampsMs)
+	}
 }

@@ -14,12 +14,13 @@ const (
 	incarnationsBytesMax = 1 << 20
 )
 
-// restartMarkerRecord says how far a store was written, which replicas were current, and which incarnations were known.
+// restartMarkerRecord says how far a store was written, which replicas were current, which incarnations were known, and when the machine booted.
 type restartMarkerRecord struct {
 	store        uint64
 	position     wal.Position
 	cleared      []replica.ID
 	incarnations replica.Incarnations
+	bootTimeMs   int64
 }
 
 func (r *restartMarkerRecord) Code(c *codec.Coder) {
@@ -28,8 +29,11 @@ func (r *restartMarkerRecord) Code(c *codec.Coder) {
 	codec.Uint(c, &r.position.Counter)
 	codec.Uint(c, &r.position.Checksum)
 	codec.SliceOf(c, &r.cleared, codec.Uint[replica.ID])
-	if codec.Tail(c, len(r.incarnations) > 0) {
+	if codec.Tail(c, len(r.incarnations) > 0 || r.bootTimeMs != 0) {
 		r.incarnations.Code(c)
+	}
+	if codec.Tail(c, r.bootTimeMs != 0) {
+		codec.Int(c, &r.bootTimeMs)
 	}
 }
 
@@ -82,9 +86,9 @@ func (s *Store) checkRestartMarker(onDisk *Store) {
 	for node, incarnation := range found.incarnations {
 		s.Boot.Incarnations.Add(node, incarnation)
 	}
-	s.marker.file = file
+	s.marker.file, s.Boot.BootTimeMs = file, found.bootTimeMs
 	s.marker.change(func(r *restartMarkerRecord) {
-		*r = restartMarkerRecord{store: s.ID, position: position, cleared: s.Boot.Cleared, incarnations: s.Boot.Incarnations}
+		*r = restartMarkerRecord{store: s.ID, position: position, cleared: s.Boot.Cleared, incarnations: s.Boot.Incarnations, bootTimeMs: found.bootTimeMs}
 	})
 }
 
@@ -111,6 +115,11 @@ func (s *Store) SetCleared(replicas []replica.ID) {
 // SetIncarnations implements replica.RestartMarker.
 func (s *Store) SetIncarnations(known replica.Incarnations) {
 	s.marker.change(func(r *restartMarkerRecord) { r.incarnations, s.marker.unsaved = known, known })
+}
+
+// SetBootTime implements replica.RestartMarker.
+func (s *Store) SetBootTime(unixMs int64) {
+	s.marker.change(func(r *restartMarkerRecord) { r.bootTimeMs = unixMs })
 }
 
 func (s *Store) saveIncarnations() error {

@@ -12,6 +12,8 @@ const (
 	clockToleranceMs = 2000
 	// clockMemory is how long after the last frame from any peer a node may stamp.
 	clockMemory = 5 * time.Second
+	// bootTimeStepMs is the least change that is written to the restart marker.
+	bootTimeStepMs = clockToleranceMs / 20
 )
 
 func agree(aMs, bMs int64) bool { return aMs >= bMs-clockToleranceMs && aMs <= bMs+clockToleranceMs }
@@ -87,6 +89,10 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, confirmed bool) {
 		}
 		return heldMs, false
 	}
+	// An earlier run's holdover may only bear a clock out, since a container can have an uptime of its own.
+	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, h.bootTimeMs+h.uptimeMs()) }); i >= 0 && h.bootTimeMs != 0 {
+		return clocks[i], true
+	}
 	// A clock that is behind the logs is the wrong one.
 	possible := slices.IndexFunc(clocks, func(clock int64) bool { return clock >= h.causal.UnixMs()-2*clockToleranceMs })
 	if possible >= 0 && !agree(clocks[possible], median) && clocks[possible] > median {
@@ -98,6 +104,16 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, confirmed bool) {
 func (h *Host) tickClock() {
 	if unixMs, confirmed := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); confirmed {
 		h.holdover.set(unixMs, h.now)
+		h.keepBootTime(unixMs - h.uptimeMs())
+	}
+}
+
+func (h *Host) uptimeMs() int64 { return (h.config.Uptime + h.now.Elapsed).Milliseconds() }
+
+func (h *Host) keepBootTime(unixMs int64) {
+	if h.keepsIncarnations() && max(unixMs-h.bootTimeMs, h.bootTimeMs-unixMs) > bootTimeStepMs {
+		h.bootTimeMs = unixMs
+		h.env.RestartMarker.SetBootTime(unixMs)
 	}
 }
 

@@ -88,6 +88,8 @@ type RestartMarker interface {
 	SetCleared(replicas []ID)
 	// SetIncarnations replaces those that are known. The disk too has them before any later Log.Append ends.
 	SetIncarnations(known Incarnations)
+	// SetBootTime records when the machine's uptime began, by the time that the nodes agree on.
+	SetBootTime(unixMs int64)
 }
 
 // LowPriorityMax ends well before a replica would count as lagging.
@@ -118,6 +120,8 @@ type Boot struct {
 	Cleared []ID
 	// Incarnations are those that the RestartMarker and the disk have kept.
 	Incarnations Incarnations
+	// BootTimeMs is what the RestartMarker has kept of SetBootTime, or zero.
+	BootTimeMs int64
 	// Old is true if the Proof survived and shows that the disk is an older copy.
 	Old bool
 	// Shelved is the content of the Log on a full disk, for a Host that runs in memory.
@@ -130,6 +134,8 @@ type Config struct {
 	Layout fsm.Layout
 	// Peers are the nodes to greet until a copy of the roster names them all.
 	Peers []roster.NodeID
+	// Uptime is the machine's monotonic clock when Time.Elapsed was zero.
+	Uptime time.Duration
 	// Seed must be drawn afresh at every start, since new replica ids come from it.
 	Seed [32]byte
 	// DeadAfter is how long a node is silent before its replicas are rebuilt elsewhere.

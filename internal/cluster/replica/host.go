@@ -35,6 +35,8 @@ type Host struct {
 	now      Time
 	causal   CausalTime
 	holdover holdover
+	// bootTimeMs is the restart marker's, by which a holdover outlasts the process.
+	bootTimeMs int64
 	// awake is the time for which this node has really been running. Silence is
 	// measured in it, so that a node that was starved or paused blames nobody else.
 	awake    time.Duration
@@ -114,7 +116,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
-	h.layout = config.Layout
+	h.layout, h.bootTimeMs = config.Layout, boot.BootTimeMs
 	h.resumeIncarnation(&boot)
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {
