@@ -16,6 +16,7 @@
 
 - The first version mended the testers' cases, and still had 152 wrong listings of stock clients under replays. Most were copies of a `started` after the client had stopped, which no report had named.
 - The first copy of an echoing client's request passed for new, since the counter keeps no fingerprint of a request with a fresh id.
+- A second URL's late `stopped` was challenged. Its client was still waiting, followed, and was unlisted in its next run. The word now keeps the last run's counter, and knows that request without a redirect.
 - Challenging every copied start and stop took deaf clients to 198 under replays. But it left more live peers unlisted where follow-ups were lost (51, against 43 at level 4 and 35 now). It also gave two of Transmission's histories evidence that the counter ignored, so their low totals no longer had a twin. A real ticket at those requests might count those bytes, and was not tried.
 
 **Still wrong.** A copied `started` lists a deaf client or a Transmission that has stopped, until it lapses. A `stopped` that a resume has overtaken can still unlist a client until its next announce, if nothing orders the two.

@@ -124,6 +124,11 @@ func TestASeederThatStartsAfterARestoreMakesNoSnatch(t *testing.T) {
 	}
 }
 
+func TestASecondURLsLateStoppedLeavesAResumedClientListed(t *testing.T) {
+	seeders, _ := rolesAfter(t, stepsOf(t, third, "0 a started 0, .1 b started 0, 27 a stopped 100, id, 30 a started 0, 30.1 b stopped 100"))
+	expectNumber(t, "seeders", seeders, 1)
+}
+
 func TestWithSeqAnyOrderMakesOneSnatch(t *testing.T) {
 	sent := numbered(said{0, 1, start, 0, 0, 1000}, said{0, 1, periodic, 0, 400, 600}, said{0, 1, completed, 0, 1000, 0},
 		said{0, 1, stop, 5, 1000, 0}, said{0, 1, start, 0, 0, 0}, said{0, 1, periodic, 7, 0, 0})

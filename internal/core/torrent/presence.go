@@ -34,14 +34,18 @@ type word struct {
 	stopped bool
 	// resumes says that it began a further run, and unstopped that the stopped of the one before had not come.
 	resumes, unstopped bool
-	atMs               int64
+	// ended is then the last counter of the run before.
+	ended proof.Pair
+	atMs  int64
 }
 
 func (w *word) code(c *codec.Coder) {
 	codePair(c, &w.counter, proof.Pair{})
 	codec.Int(c, &w.left)
 	codec.Flags(c, &w.stopped, &w.resumes, &w.unstopped)
-	codec.Int(c, &w.atMs)
+	if codec.Int(c, &w.atMs); w.resumes {
+		codePair(c, &w.ended, proof.Pair{})
+	}
 }
 
 func wordOf(r *proof.Reading, atMs int64) word {
@@ -114,7 +118,9 @@ func (h *hearing) nextWord() word {
 	}
 	next := h.now
 	next.resumes = h.a.Seq == 0 && h.starts() && (h.last.stopped || !h.last.mayLeadTo(&next))
-	next.unstopped = next.resumes && !h.last.stopped
+	if next.resumes {
+		next.unstopped, next.ended = !h.last.stopped, h.last.counter
+	}
 	return next
 }
 
@@ -162,6 +168,8 @@ func (h *hearing) tenseOfStop() tense {
 	ends, idle := h.last.mayLeadTo(&h.now), h.now.counter == h.last.counter
 	switch {
 	case h.now.left < h.last.left && h.t.moved():
+	case h.last.resumes && h.echoesEarlier() && !idle && h.now.counter == h.last.ended:
+		return past // it is the last run's, by another URL or address
 	case h.last.resumes && !h.last.unstopped && h.echoesEarlier() && h.answers,
 		h.copied && ends && idle && h.answers && h.now.counter == proof.Pair{}:
 		return unconfirmed
