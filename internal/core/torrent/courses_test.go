@@ -71,8 +71,7 @@ func TestTheseFailoversLookLikeTiersThatAnotherTrackerAnswers(t *testing.T) {
 	for h, seeds := range map[tierHabits][]uint64{
 		{prefix: fourth, failsOver: true, oneName: true}: {340009670, 610002109},
 		{prefix: third, failsOver: true, oneName: true}:  {360011945},
-		{prefix: third, trouble: 20}:                     {1160, 1969},
-		{prefix: fourth, trouble: 20}:                    {1691},
+		{prefix: third, trouble: 20}:                     {1160},
 	} {
 		for _, seed := range seeds {
 			h.tiers, h.backups, h.echoes = 1, 1, true

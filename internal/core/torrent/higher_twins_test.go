@@ -89,14 +89,21 @@ func (c *scriptedTransmission) send(atSec int64, tier int) {
 	}
 }
 
-// expectHigherTwin requires that the tracker sees the same of both histories. It should count no more than moved, and counts the twin.
-func expectHigherTwin(t *testing.T, breaking, twin []request, moved, twinMoved int64) {
+// countTwins requires that the tracker sees the same of both histories.
+func countTwins(t *testing.T, breaking, twin []request) (got, twinGot int64) {
 	t.Helper()
 	first, second := newRig(t, usualIntervalMs), newRig(t, usualIntervalMs)
-	got, twinGot := first.play(breaking, -1).uploaded, second.play(twin, -1).uploaded
+	got, twinGot = first.play(breaking, -1).uploaded, second.play(twin, -1).uploaded
 	if !slices.Equal(first.heard.announces, second.heard.announces) || !slices.Equal(first.heard.requests, second.heard.requests) {
 		t.Errorf("the tracker sees\n%v, and of the twin\n%v", first.heard.requests, second.heard.requests)
 	}
+	return got, twinGot
+}
+
+// expectHigherTwin is for a history that should count no more than moved, and counts what its twin has.
+func expectHigherTwin(t *testing.T, breaking, twin []request, moved, twinMoved int64) {
+	t.Helper()
+	got, twinGot := countTwins(t, breaking, twin)
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: moved, Worst: twinMoved}, "counted %d of %d, and of the twin %d of %d", got, moved, twinGot, twinMoved)
 }
 
@@ -132,10 +139,15 @@ func TestKnownBugADeafTransmissionsSecondTierUnderOneNameCountsTooMuch(t *testin
 // A single URL that has lost its id in an edit sends the same, and so loses its second run.
 func TestTheLateStoppedOfASecondTierUnderOneNameCountsOnce(t *testing.T) {
 	for _, prefix := range []string{transmission, transmission4} {
-		for _, since := range []string{"0", "10"} {
+		for since, secondRun := range map[string]string{"0": "100", "10": "110"} {
 			two := scriptedTransmission{prefix: prefix, echoes: true, tiers: make([]urlTier, 2)}
-			two.play(t, "resume, 0 0, move 100, pause, 900 0, resume, 1000 0, move "+since+", 1900 1")
-			requireCount(t, two.moved, two.sent)
+			one := scriptedTransmission{prefix: prefix, echoes: true, tiers: make([]urlTier, 1)}
+			const firstRun = "resume, 0 0, move 100, pause, 900 0, resume, 1000 0, move "
+			two.play(t, firstRun+since+", 1900 1")
+			one.play(t, firstRun+secondRun+", edit, pause, 1900 0")
+			if got, twinGot := countTwins(t, two.sent, one.sent); got != two.moved || twinGot != two.moved {
+				t.Errorf("counted %d of %d, and of the twin %d of %d", got, two.moved, twinGot, one.moved)
+			}
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -33,6 +34,8 @@ func TestKnownBugATransmissionWithAnotherTrackerInATierCountsTooMuch(t *testing.
 
 // No twin is known for these.
 func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
+	low := strings.Count(historyBounds, "OfTiers") + strings.Count(historyBounds, "AddedAgain")
+	knownbug.Expect(t, low, knownbug.Bound[int]{Worst: 408}, "%d generated histories are low, and have no known twin", low)
 	expectTierLoss(t, tierHabits{prefix: fourth, tiers: 1, backups: 1, failsOver: true, oneName: true, echoes: true}, 360005099)
 	expectTierLoss(t, tierHabits{prefix: third, tiers: 1, rearranges: true, echoes: true}, 76, 104)
 	oneName, troubled := tierHabits{backups: 1, failsOver: true, oneName: true}, tierHabits{backups: 1, trouble: 20}
@@ -44,6 +47,7 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 	}{
 		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
 		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 43206757486},
+		{troubled, third, 1969, 35349056098}, {troubled, fourth, 1691, 46902572706},
 		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294}, // a twin would need its left too
 	} {
 		c.prefix, c.tiers, c.echoes = c.version, 1, true

@@ -129,7 +129,7 @@ func (h *History) parts(w World, r Reading) bool {
 	return !h.stopped(r) || !slices.ContainsFunc(w, func(p Reading) bool {
 		first, second := min(p.Request, r.Request), max(p.Request, r.Request)
 		q := &h.Requests[second]
-		atURL := func(o *Request) bool { return o.URL == q.URL && o.Echoes < 0 && !h.isSecondCopy(o) }
+		atURL := func(o *Request) bool { return o.URL == q.URL && o.Echoes < 0 && !h.isSecondCopy(o, len(h.Requests)) }
 		sameRun := h.stopped(p) && p.Tier == r.Tier && h.zero(r) < p.Moved
 		underID := started(first, len(h.Requests), func(o *Request) bool { return atURL(o) && o.ID == q.ID })
 		t := h.echoed(w, r)

@@ -8,8 +8,8 @@ func (h *History) KeepsTurns(w World, r Reading) bool {
 	tier := slices.DeleteFunc(w.with(r), func(p Reading) bool { return p.Tier != r.Tier })
 	for i, p := range tier {
 		q, later := h.of(p), tier[i+1:]
-		overtaken := q.Read && slices.ContainsFunc(later, func(s Reading) bool { return s.Request < p.Request })
-		if !overtaken || h.isSecondCopy(q) {
+		overtakes := func(s Reading) bool { return s.Request < p.Request && !h.isSecondCopy(q, s.Request+1) }
+		if !q.Read || !slices.ContainsFunc(later, overtakes) {
 			continue
 		}
 		edited := q.OldPasskey && h.zero(later[0]) >= p.Moved
@@ -21,9 +21,9 @@ func (h *History) KeepsTurns(w World, r Reading) bool {
 }
 
 // isSecondCopy reports whether q may be the slower of the two that version 4 sends, one for each address family.
-// The tier goes on at the first reply, and the other still follows redirects.
-func (h *History) isSecondCopy(q *Request) bool {
-	for i := 0; !h.is("-TR3") && i < len(h.Requests); i++ {
+// The tier goes on at the first reply, and the other still follows redirects. The faster is among the first count requests.
+func (h *History) isSecondCopy(q *Request, count int) bool {
+	for i := 0; !h.is("-TR3") && i < count; i++ {
 		o := &h.Requests[i]
 		faster := o.AtMs < q.AtMs && o.pairsWith(*q, h.patienceMs())
 		// Two that come at once are taken for one request's.

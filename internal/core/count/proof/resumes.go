@@ -77,6 +77,9 @@ func (r *Record) proveResume(q *request, f *fact, readAfterMs int64) {
 		// A refused retry may have been overtaken by the tier with the new passkey.
 		if again := q.ends() && !q.mayRetry && q.counter != p.counter; again && p.resumedID == q.id && !q.keeps {
 			total = p.total.plus(q.counter)
+		} else if q.wary && !q.resumes(p, false) {
+			f.total = f.total.higher(total).higher(p.sum()) // it may go on from the stopped before p, if that was read later
+			continue
 		}
 		f.total = f.total.higher(total.plus(p.sum().over(p.total)))
 	}

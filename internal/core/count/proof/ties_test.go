@@ -80,6 +80,18 @@ func TestTwoURLsThatTakeTurnsAreNotJoined(t *testing.T) {
 	}})
 }
 
+// The two stoppeds are of different runs, but the completed may go on from either.
+func TestACompletedAfterTwoUnorderedStoppedsFollowsNeither(t *testing.T) {
+	const started, stopped = model.EventStarted, model.EventStopped
+	requireAtMost(t, 3, &oracle.History{Prefix: "-TR4000-", Requests: []oracle.Request{
+		{AtMs: 1070_000, Event: started, Uploaded: 1, Echoes: -1},
+		{AtMs: 1270_000, Event: stopped, Uploaded: 2, Echoes: -1},
+		{AtMs: 1271_000, Event: started, Echoes: -1},
+		{AtMs: 1341_000, Event: stopped, Uploaded: 1, Echoes: -1},
+		{AtMs: 3141_000, Event: model.EventCompleted, Uploaded: 2, Echoes: -1},
+	}})
+}
+
 // requireAtMost is for a client that follows every redirect.
 func requireAtMost(t *testing.T, moved int64, h *oracle.History) {
 	t.Helper()
