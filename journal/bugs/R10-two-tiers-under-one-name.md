@@ -12,3 +12,9 @@ Of 40,000 modelled histories under one name, 13 of those that echo before their 
 **Test.** `TestTiersUnderOneNameAreNotCountedTooHighOnceAnIDHasComeBack` and `TestTheLateStoppedOfASecondTierUnderOneNameCountsOnce`.
 
 **Cost.** A client with one URL of ours, whose trackers are edited in a later run just before its `stopped`, sends the same. It loses up to its last rise.
+
+**What is left.** A client that has echoed no id yet is still counted too high: 2,058 of 60,000 modelled deaf histories under one name are, and 222 of as many that echo.
+Its commonest history is a `stopped` of 100, a `started` from zero and a `stopped` of 110, which is also two plain runs.
+We tried adding nothing for a `stopped` that can hold all earlier runs. Of 300 faultless deaf histories with one URL, 53 were then low in place of 1, by 0.6 to 1.2% of upload.
+That contradicts the assumption that a `stopped`, a `started` from zero and a further announce are a reset, so it was not kept. Holding those bytes until the next `started` would lose less, and was not built.
+`TestKnownBugADeafTransmissionsSecondTierUnderOneNameCountsTooMuch` shows it.
