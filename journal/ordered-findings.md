@@ -25,7 +25,7 @@ A member's belief is updated with bounds and moving averages, so any other order
 
 | test | its seed, before and after | on more seeds, before and after | what was done |
 | --- | --- | --- | --- |
-| `ring-rotating`, against level 3 | 6.2% and 8.6% on one of three | a mean of 15.2% and 15.1% over ten | Level 3 is given the same order. The limits and seeds stand. |
+| `ring-rotating`, against level 3 | 6.2% and 8.6% on one of three | a mean of 15.2% and 15.1% over ten | Level 3 is given the same order, which left [a real loss](bugs/a-cheat-keeps-a-withdrawn-advance.md). The limits and seeds stand. |
 | `fakers-excused-known`, at most 95% | 93.8% and 100% | a mean of 92.0% and 91.7% over ten, of which five and six paid all | The same limit applies to those ten together. |
 | Cheats that cannot be dialled, at most 5% on each of 19 seeds | seed 16 now has 6.8% | over 5% on 2 of 29 new seeds, and on 1 of 27 | The limit never held for every seed. Seeds 16 and 35 are now a known bug, and seed 21 is added. |
 

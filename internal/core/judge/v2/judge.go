@@ -181,6 +181,10 @@ func worth(f *evidence.Finding, bytes int64) int64 {
 
 // advance returns how many excused bytes the allowance pays now, up to most, and records them.
 func (r *Record) advance(most int64, policy *model.Policy, nowMs int64) int64 {
+	// No other claim's backing repays an advance whose excuse proves false, so a likely cheat's waits until its record recovers.
+	if most > 0 && r.advanceable() > 0 && policy.Follows(model.NamedReleases) && r.belief.Honest() < 0.5 {
+		return 0
+	}
 	bytes := r.allowance.spend(min(most, r.advanceable()), policy.Allowance(), nowMs)
 	r.backing.advanced += bytes
 	return bytes
