@@ -75,7 +75,7 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, at Moment, reaches func(ne
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
 	}
 	if at.byStaff() {
-		placed.run = run{client: clientOf(a), goal: left}
+		placed.run = run{client: clientOf(a), lacked: left, goal: left}
 	}
 	placed.shared = b.NoteNeighbour(a.Member, a.Addr.Addr())
 	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed
@@ -155,7 +155,7 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 		if !heard.Stale {
 			r.follow(a, heard, b.shape.Size)
 		}
-		prepaid = r.chargedOf(a, heard.Downloaded, b.shape.Size)
+		prepaid = r.takeReport(a, heard.Downloaded, b.shape.Size)
 		r.ordered = max(r.charged, r.ordered-r.covers(heard.Downloaded-prepaid, b.shape.Size))
 	}
 	r.reported, r.prepaid, r.leastLeft = model.Add(r.reported, heard.Downloaded), r.prepaid-prepaid, min(r.leastLeft, a.Left)
@@ -267,6 +267,11 @@ func (b *Book) Expire(at Moment) (empty bool) {
 		return b.find(s.owner) == nil && s.calledAtMs < at.intervalsAgo(settledIntervals)
 	})
 	return len(b.records) == 0
+}
+
+// NoteRestore forgets the downloads that were under way at a backup, and were no case yet. Their members may have reported the rest to the lost cluster.
+func (b *Book) NoteRestore() {
+	b.drop(func(r *record) bool { return r.charged == 0 && min(r.gap, r.told[0]) == 0 })
 }
 
 // Erase forgets a member.

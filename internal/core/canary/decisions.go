@@ -29,6 +29,9 @@ func (b *Book) Decide(member model.MemberID, d Decision, at Moment) {
 	switch open := b.open(r, at); {
 	case d.Charge:
 		r.ordered = max(r.ordered, r.charged+min(open, max(0, d.UpTo-r.prepaid)))
+		if at.byStaff() {
+			r.run.overdue = max(0, r.fetched(b.shape.Size)-r.reported-r.run.earlier)
+		}
 	case open > 0 || min(r.gap, r.unseen(b.shape.Size)) > 0:
 		r.dismissed = true
 	}

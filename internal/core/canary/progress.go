@@ -15,19 +15,25 @@ import (
 type run struct {
 	// client stands for its peer id. It is zero if the record was placed below feature level 5.
 	client uint32
+	// lacked is its left when it started.
+	lacked int64
 	// goal is what the member will have fetched in all once that client lacks nothing, and fetched how far it has come.
 	goal, fetched int64
 	// earlier is what the runs before it had fetched and not reported when it started.
 	earlier int64
+	// overdue is what this run had fetched when staff last ordered a charge, and has not reported.
+	overdue int64
 	// currentAtMs is a time after which the client is proven to have made an announce.
 	currentAtMs int64
 }
 
 func (r *run) Code(c *codec.Coder) {
 	codec.Uint(c, &r.client)
+	codec.Int(c, &r.lacked)
 	codec.Int(c, &r.goal)
 	codec.Int(c, &r.fetched)
 	codec.Int(c, &r.earlier)
+	codec.Int(c, &r.overdue)
 	codec.Int(c, &r.currentAtMs)
 }
 
@@ -38,12 +44,13 @@ func (r *record) fetched(size int64) int64 {
 	return max(r.seen(size), r.admittedUnseen(), r.run.fetched)
 }
 
-// chargedOf returns how much of a download that a client reports has been charged already. A run's counter is a sum, so it
+// takeReport returns how much of a download that a client reports has been charged already. A run's counter is a sum, so it
 // reports that run's charged bytes before any others. It has an earlier run's only if the member would pay for more than it fetched.
-func (r *record) chargedOf(a *model.Announce, downloaded, size int64) int64 {
+func (r *record) takeReport(a *model.Announce, downloaded, size int64) int64 {
 	charged := r.prepaid
 	if clientOf(a) == r.run.client {
-		charged = max(0, r.prepaid-r.run.earlier, model.Add(r.billed(), downloaded)-r.fetched(size))
+		charged = max(r.run.overdue, r.prepaid-r.run.earlier, model.Add(r.billed(), downloaded)-r.fetched(size))
+		r.run.overdue = max(0, r.run.overdue-downloaded)
 	}
 	return min(charged, r.prepaid, downloaded)
 }
@@ -59,14 +66,21 @@ func (r *record) follow(a *model.Announce, heard Heard, size int64) {
 	client, left := clientOf(a), min(a.Left, size)
 	// Canaries cannot tell which of a member's clients called them, so neither's announces deny anything.
 	r.restarted = r.restarted || client != r.run.client
-	if starts := a.Event == model.EventStarted && !heard.Repeated; starts && (client != r.run.client || a.Downloaded == 0 && left < r.leastLeft) {
+	newClient, resumed := client != r.run.client && !heard.Repeated, client == r.run.client && a.Downloaded == 0 && r.resumes(left, heard)
+	if a.Event == model.EventStarted && (newClient || resumed) {
 		fetched := r.fetched(size)
-		r.run.client, r.run.goal, r.run.earlier = client, model.Add(fetched, left), max(0, fetched-r.reported)
+		r.run.client, r.run.lacked, r.run.goal = client, left, model.Add(fetched, left)
+		r.run.earlier, r.run.overdue = max(0, fetched-r.reported), 0
 	}
 	if client != r.run.client {
 		return
 	}
 	r.run.fetched, r.run.currentAtMs = max(r.run.fetched, r.run.goal-left), max(r.run.currentAtMs, heard.MadeAfterMs)
+}
+
+// resumes tells a further run under one peer id from another start of the same run, as for a second URL.
+func (r *record) resumes(left int64, heard Heard) bool {
+	return r.stopped && !heard.Repeated || left <= r.leastLeft && left < r.run.lacked
 }
 
 // progress is how much a caller held at first, and at most.

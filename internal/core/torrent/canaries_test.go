@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
@@ -127,13 +128,17 @@ func haunt(r *rig) {
 		source.Event, source.Uploaded = model.EventNone, source.Uploaded+terms.Size/4
 		call(r, torrent.DecideHiddenDownloads, torrent.HiddenDecision{Member: ghost.Member, Torrents: []model.InfoHash{ghost.InfoHash}, Charge: step%3 > 0})
 		r.pass(r.policy.IntervalMs / 2)
-		for _, in := range r.sealDue() {
-			result, err := score.Window(&in)
-			if err != nil {
-				r.Fatal(err)
-			}
-			call(r, torrent.Accept, window.Chunks(&in, &result))
+		r.scoreDue()
+	}
+}
+
+func (r *rig) scoreDue() {
+	for _, in := range r.sealDue() {
+		result, err := score.Window(&in)
+		if err != nil {
+			r.Fatal(err)
 		}
+		call(r, torrent.Accept, window.Chunks(&in, &result))
 	}
 }
 
@@ -156,6 +161,32 @@ func TestCanariesSurviveARestoreBeforeEachCommandAndExpire(t *testing.T) {
 	r.pass(4 * model.DayMs)
 	if left := call(r, torrent.HiddenDownloads, 0); len(left) > 0 {
 		t.Errorf("%d cases never expire", len(left))
+	}
+}
+
+// The leecher reports half of the torrent to a cluster that is then lost, and starts again in the restored one.
+func TestADownloadThatALostClusterWasToldOfIsNoCase(t *testing.T) {
+	for _, restored := range []bool{false, true} {
+		r, source, leecher := newRig(t, shortIntervalMs), privatePeer(1, 0), privatePeer(2, terms.Size)
+		r.offerCanaries(3)
+		r.mustAnnounce(source)
+		if r.mustAnnounce(leecher); restored {
+			r.shard.NoteRestore(r.nowMs+1, chargedAt(100))
+		}
+		r.pass(r.policy.IntervalMs / 2)
+		source.Event, source.Uploaded, leecher.Left = model.EventNone, terms.Size/2, terms.Size/2
+		leecher.PeerID[10]++
+		for range 12 {
+			r.mustAnnounce(source)
+			r.mustAnnounce(leecher)
+			leecher.Event = model.EventNone
+			r.pass(r.policy.IntervalMs)
+			r.scoreDue()
+		}
+		open := slices.ContainsFunc(call(r, torrent.HiddenDownloads, 0), func(k canary.Case) bool { return k.Open > 0 })
+		if open == restored {
+			t.Errorf("the cluster was restored: %t; staff can charge the leecher: %t", restored, open)
+		}
 	}
 }
 

@@ -27,6 +27,9 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 		if sw.buffer != nil && sw.buffer.ForgetDraws(&s.clock, &s.policy) {
 			s.reschedule(sw)
 		}
+		if sw.hasCanaries && s.policy.Follows(model.OwnFaults) {
+			sw.buffer.Canaries.NoteRestore()
+		}
 		for i := range sw.peers {
 			p := &sw.peers[i]
 			if p.role == roleAlias || s.counted(p).Left() == 0 {
