@@ -85,3 +85,46 @@ func TestANewPasskeyResumesCreditWithoutATrial(t *testing.T) {
 		s.want("PATCH /v1/members/1", fmt.Sprintf(`{"passkey":"new%029d"}`, 1), 200, "")
 	}
 }
+
+// setPasskey gives member 1 a passkey, and returns its totals once its shard has heard of that.
+func (s site) setPasskey(t *testing.T, passkey string) api.Totals {
+	t.Helper()
+	s.want("PATCH /v1/members/1", fmt.Sprintf(`{"passkey":%q}`, passkey), 200, "")
+	for range 3 {
+		if err := s.Service.Round(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return call(s, api.GetMember, api.MemberRef{ID: 1}).Totals
+}
+
+func TestAStoppedPasskeyThatComesBackStopsCreditAgain(t *testing.T) {
+	s, old := start(t), fmt.Sprintf("old%029d", 1)
+	s.setPasskey(t, old)
+	s.Inflate(t, 1, false)
+	before := s.setPasskey(t, fmt.Sprintf("new%029d", 1))
+	s.setPasskey(t, old)
+	s.trade()
+	got := call(s, api.GetMember, api.MemberRef{ID: 1}).Totals
+	if before.Referral != ruling.ReferralRetesting || got.Referral != ruling.ReferralNewPasskey || got.Credited != before.Credited || got.Claimed == before.Claimed {
+		t.Errorf("under a new passkey: %+v\nunder the old one again: %+v", before, got)
+	}
+}
+
+func TestRevokingEveryMachineEndsARetest(t *testing.T) {
+	s := start(t)
+	for range 4 {
+		s.addHost()
+	}
+	s.Inflate(t, 1, false)
+	if got := s.setPasskey(t, fmt.Sprintf("new%029d", 1)); got.Referral != ruling.ReferralRetesting {
+		t.Fatalf("under a new passkey: %+v", got)
+	}
+	for id := range 4 {
+		s.want(fmt.Sprintf("POST /v1/witness-machines/%d/revocation", 1+id), `{"reason":"stolen"}`, 200, "")
+	}
+	s.VoidRevoked(t)
+	if got := call(s, api.GetMember, api.MemberRef{ID: 1}).Totals; got.Referral != ruling.ReferralNone || got.Standing != ruling.Good {
+		t.Errorf("with no evidence left: %+v", got)
+	}
+}

@@ -199,8 +199,8 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.", nil)
 		case copied.Banned != account.Banned || copied.Referral != account.Referral:
 			err = s.refreshStanding(copied, account.Member)
-		case account.Referral == ruling.ReferralNewPasskey:
-			err = s.noteNewPasskey(account.Member)
+		case account.Referral == ruling.ReferralNewPasskey, account.Referral == ruling.ReferralRetesting:
+			err = s.notePasskey(account.Member)
 		}
 		if errors.Is(err, fsm.ErrUnavailable) {
 			return err
@@ -216,8 +216,8 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 	return errors.Join(failures...)
 }
 
-// noteNewPasskey tells a member's shard if the passkey under which its credit was stopped has been replaced.
-func (s *Service) noteNewPasskey(id model.MemberID) error {
+// notePasskey tells a member's shard if the passkey under which its credit was stopped has been replaced, or is back.
+func (s *Service) notePasskey(id model.MemberID) error {
 	if !new(s.Directory.Policy()).Follows(model.NewPasskeys) {
 		return nil
 	}
@@ -225,10 +225,9 @@ func (s *Service) noteNewPasskey(id model.MemberID) error {
 	if err != nil {
 		return err
 	}
-	stopped := ledger.ReplacedPasskey{Member: id, Passkey: account.Conviction().StoppedPasskey()}
 	member, err := s.Directory.Member(id)
-	if err == nil && !member.Erased && member.Passkey.Tag() != stopped.Passkey {
-		_, err = askLedger(s, id, ledger.NoteNewPasskey, &stopped)
+	if _, needed := account.PasskeyStep(member.Passkey.Tag()); err == nil && !member.Erased && needed {
+		_, err = askLedger(s, id, ledger.NotePasskey, &ledger.CurrentPasskey{Member: id, Passkey: member.Passkey.Tag()})
 	}
 	return err
 }

@@ -73,6 +73,9 @@ func (r *Record) Resume(policy *model.Policy) Entry { return r.second().Resume(p
 // NoteNewPasskey begins the retest of a member at the bar, and pays for the backed bytes that were withheld.
 func (r *Record) NoteNewPasskey(policy *model.Policy) Entry { return r.second().NoteNewPasskey(policy) }
 
+// NoteOldPasskey stops credit again, since the replaced passkey is back.
+func (r *Record) NoteOldPasskey() { r.second().NoteOldPasskey() }
+
 // Attribute says whether the bets are known to be the owner's, as in conviction.PasskeyUse.
 func (r *Record) Attribute(owned bool, policy *model.Policy) { r.second().Attribute(owned, policy) }
 

@@ -86,7 +86,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
-	SetAddresses, EraseAddresses, NoteNewPasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
+	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
 	CorrectOnce, NoteChargeOrder, Reprice, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,

@@ -4,26 +4,36 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// ReplacedPasskey is one that a member no longer has.
-type ReplacedPasskey struct {
+// CurrentPasskey is the one that the directory has for a member.
+type CurrentPasskey struct {
 	Member  model.MemberID
 	Passkey model.PasskeyTag
 }
 
 // Code implements codec.Value.
-func (r *ReplacedPasskey) Code(c *codec.Coder) {
+func (r *CurrentPasskey) Code(c *codec.Coder) {
 	r.Member.Code(c)
 	codec.Uint(c, &r.Passkey)
 }
 
-// NoteNewPasskey lets a member's credit go on, if it was stopped under that passkey. A repeat changes nothing.
-var NoteNewPasskey = fsm.Command(92, func(s *Shard, at fsm.Stamp, r *ReplacedPasskey) (codec.Empty, error) {
+// PasskeyStep returns the step that a member's current passkey calls for, if any. Credit that
+// was stopped under a passkey goes on only while the member has another.
+func (a *Account) PasskeyStep(current model.PasskeyTag) (_ StepKind, needed bool) {
+	bets := a.Conviction()
+	if current == bets.StoppedPasskey() {
+		return StepOldPasskey, bets.Status() == conviction.Retesting
+	}
+	return StepNewPasskey, a.Referral() == ruling.ReferralNewPasskey
+}
+
+// NotePasskey takes that step. A repeat changes nothing.
+var NotePasskey = fsm.Command(92, func(s *Shard, at fsm.Stamp, r *CurrentPasskey) (codec.Empty, error) {
 	account := s.accounts.get(r.Member)
-	stopped := account.Referral() == ruling.ReferralNewPasskey && account.Conviction().StoppedPasskey() == r.Passkey
-	if stopped && s.take(&account, &Step{Kind: StepNewPasskey, AtMs: at.AtMs}) {
+	if kind, needed := account.PasskeyStep(r.Passkey); needed && s.take(&account, &Step{Kind: kind, AtMs: at.AtMs}) {
 		s.save(at.AtMs, &account)
 	}
 	return codec.Empty{}, nil

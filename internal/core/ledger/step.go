@@ -76,12 +76,14 @@ const (
 	StepNewPasskey
 	// StepChargeOrder records staff's order to charge hidden downloads. It changes nothing, since those come as usage.
 	StepChargeOrder
+	// StepOldPasskey undoes StepNewPasskey, since the member has that passkey again.
+	StepOldPasskey
 )
 
 func (k StepKind) String() string {
 	names := [...]string{
 		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
-		"salvaged", "correction", "new_passkey", "charge_order",
+		"salvaged", "correction", "new_passkey", "charge_order", "old_passkey",
 	}
 	if int(k) >= len(names) {
 		return "unknown"
@@ -231,6 +233,8 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 		outcome.Later = record.Resume(policy)
 	case StepNewPasskey:
 		outcome.Later = record.NoteNewPasskey(policy)
+	case StepOldPasskey:
+		record.NoteOldPasskey()
 	case StepOwned, StepNotOwned:
 		record.Attribute(s.Kind == StepOwned, policy)
 	}

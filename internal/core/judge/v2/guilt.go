@@ -30,6 +30,12 @@ func (r *Record) NoteNewPasskey(policy *model.Policy) ruling.Entry {
 	return r.Resume(policy)
 }
 
+// NoteOldPasskey does what a further trial under the stopped passkey would.
+func (r *Record) NoteOldPasskey() {
+	r.guilt.EndRetest()
+	r.reviewStanding()
+}
+
 // UpgradeBets brings the bets to the policy's rules. A case that no longer stands under them goes to staff.
 func (r *Record) UpgradeBets(policy *model.Policy) {
 	wasProven, wasAtBar := r.proven(), r.atBar()

@@ -3,6 +3,7 @@ package v2
 import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
+	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -83,6 +84,9 @@ func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bo
 	}
 	if r.Standing == ruling.Convicted && !r.proven() {
 		r.Standing, r.ConvictedAtMs = ruling.Suspect, 0
+	}
+	if r.referral == ruling.ReferralRetesting && r.guilt.Status() == conviction.Below && policy.Follows(model.NewPasskeys) {
+		r.referral = ruling.ReferralNone
 	}
 	r.believe(&entry, denied, policy)
 	r.reviewStanding()

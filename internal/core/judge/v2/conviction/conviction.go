@@ -185,6 +185,9 @@ func (r *Record) StoppedPasskey() model.PasskeyTag { return r.stopped }
 // Retest says that the stopped passkey has been replaced.
 func (r *Record) Retest() { r.notePasskey(^r.stopped) }
 
+// EndRetest says that it is back.
+func (r *Record) EndRetest() { r.notePasskey(r.stopped) }
+
 // Passed returns how many trials have finished with no excess.
 func (r *Record) Passed() int64 { return r.passed }
 
