@@ -31,7 +31,7 @@ On three real nodes, 40 members announced up to ten times a second each through 
 
 ## What it does not do
 
-Withheld bytes keep their wrong price, and a second run corrects them once they are paid. Correcting them at once would take from a member what it was never given.
+Withheld bytes keep their wrong price, and a second run corrects them once they are paid. From feature level 5 that run [is automatic](bugs/R63-withheld-upload-keeps-a-mistaken-price.md). Correcting them at once would take from a member what it was never given.
 Changing the holds' worth would have put repricing inside the judge's replay. The reply names the amount instead.
 
 A repricing subtracts the earlier ones, and each correction carries the sums that it was worked out from. So repeats and races need no ticket for each member.

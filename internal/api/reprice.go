@@ -62,7 +62,7 @@ var Reprice = operation("reprice", "POST /v1/reprice", ScopeAdmin,
 var errCorrectedMeanwhile = fmt.Errorf("%w: some members had another correction meanwhile", fsm.ErrUnavailable)
 
 func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
-	job := repricing{call: c, request: r, windowMs: c.Directory.Policy().WindowMs}
+	job := repricing{call: c, request: r, unfinished: byGroup[ledger.Unfinished]{}, windowMs: c.Directory.Policy().WindowMs}
 	if err := job.check(); err != nil {
 		return Repriced{}, err
 	}
@@ -94,7 +94,8 @@ type repricing struct {
 	cancelled   []CancelledMultiplier
 	allNamed    bool
 	// withheld is the upload with a mistaken price that has not been paid.
-	withheld int64
+	withheld   int64
+	unfinished byGroup[ledger.Unfinished]
 }
 
 func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time.RFC3339Nano) }
@@ -124,7 +125,12 @@ func (r *repricing) plan(shard fsm.Group) error {
 		request.After = page[len(page)-1].Row
 		var plans []memberPlan
 		plans, err = each(page, func(member ledger.Active) (memberPlan, error) { return r.planMember(&member, refunds[member.Member]) })
-		for _, plan := range plans {
+		for i, plan := range plans {
+			if plan.withheld > 0 {
+				r.unfinished.add(shard, ledger.Unfinished{
+					Member: plan.Member, Repriced: r.blunder, Around: r.around, Actor: plan.Actor, Reason: plan.Reason, Withheld: page[i].WithheldBytes(),
+				})
+			}
 			r.corrections = append(r.corrections, plan.reversals...)
 			if r.withheld = model.Add(r.withheld, plan.withheld); plan.Upload != 0 || plan.Download != 0 {
 				r.corrections = append(r.corrections, plan.MemberCorrection)
@@ -301,6 +307,13 @@ func (r *repricing) apply() error {
 	if err := r.note(); err != nil {
 		return err
 	}
+	if err := r.leaveUnfinished(); err != nil {
+		return err
+	}
+	return r.correct()
+}
+
+func (r *repricing) correct() error {
 	rows := byGroup[ledger.MemberCorrection]{}
 	for _, correction := range r.corrections {
 		rows.add(r.Layout().MemberGroup(correction.Member), correction)
@@ -344,7 +357,11 @@ func (r *repricing) report() Repriced {
 	note(reversed != model.Period{}, "This takes back the repricing from %s to %s. Reprice any other blunder of that period again.", formatMs(reversed.FromMs), formatMs(reversed.ToMs))
 	note(!r.allNamed, "The period has more changes than can be listed. The audit log has them all.")
 	note(r.NowMs() < settledMs, "Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
-	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. Run this again if it is released or pardoned.", model.FormatBytes(r.withheld))
+	later := "Run this again"
+	if r.finishesRepricings() {
+		later = "It will be repriced automatically"
+	}
+	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. %s if it is released or pardoned.", model.FormatBytes(r.withheld), later)
 	note(r.blunder.FromMs-r.around.FromMs < r.around.ToMs-r.blunder.ToMs && r.around.FromMs > 0,
 		"Windows that began before %s are not repriced, since multipliers are recorded only from feature level 4.", formatMs(r.around.FromMs))
 	note(!r.hasTransfers(), "Download is not repriced. That needs the setting transfer_feed, and a period within the last 7 days.")

@@ -76,7 +76,7 @@ func (s *Service) watchConvictions(seen *ledger.Count) error {
 
 // Round does what nobody asks for: it pauses convictions on a spike, flags
 // witness hosts, keeps bans and referrals in step, logs or erases what a stopped node left,
-// logs new cases and repairs, and expires tokens and orders. Each part
+// logs new cases and repairs, expires tokens and orders, and finishes repricings. Each part
 // compares states, so a round that is cut short or runs twice does no harm.
 func (s *Service) Round() error {
 	if err := s.Cluster.Barrier(fsm.Directory); err != nil {
@@ -87,7 +87,7 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
-	return errors.Join(s.concludeIntents(), s.finishErasures(), s.noteConditions(), s.watchMembers())
+	return errors.Join(s.concludeIntents(), s.finishErasures(), s.noteConditions(), s.watchMembers(), s.finishRepricings())
 }
 
 func (s *Service) watchMembers() error {

@@ -154,25 +154,44 @@ func (a *Active) Code(c *codec.Coder) {
 	})
 }
 
+// WithheldBytes sums Withheld.
+func (a *Active) WithheldBytes() (sum int64) {
+	for _, p := range a.Withheld {
+		sum = model.Add(sum, p.Bytes)
+	}
+	return sum
+}
+
 // ListActive returns a page of them. The list ends with an empty page.
 var ListActive = fsm.Query(60, func(s *Shard, r *ActiveRequest) (page codec.List[Active, *Active], err error) {
 	for i := int(r.After); i < len(s.accounts.rows) && len(page) < activePageMax && err == nil; i++ {
 		if s.accounts.rows[i].changed < uint64(TransfersFrom(r.Period.FromMs)) {
 			continue
 		}
-		account := s.accounts.at(&s.accounts.rows[i])
-		active, withheld := Active{Row: uint32(i + 1), Member: account.Member, Last: account.Last, Corrected: account.Corrected}, s.holds[account.Member]
-		mayHaveMerged := withheld.count() >= holdsMax/2
-		for _, h := range slices.Concat(withheld.held, withheld.lost) {
-			if h.bytes > 0 && (mayHaveMerged || h.windowMs >= r.Period.FromMs && h.windowMs <= r.Period.ToMs) {
-				active.Withheld = append(active.Withheld, Priced{h.hash, h.bytes, h.weighted})
-			}
-		}
-		active.Since, err = s.placeBefore(&account, r.Period.FromMs)
+		var active Active
+		active, err = s.activeIn(new(s.accounts.at(&s.accounts.rows[i])), r.Period)
+		active.Row = uint32(i + 1)
 		page = append(page, active)
 	}
 	return page, err
 }).Since(model.Level4)
+
+func (s *Shard) activeIn(account *Account, period model.Period) (active Active, err error) {
+	active = Active{Member: account.Member, Last: account.Last, Corrected: account.Corrected, Withheld: s.withheldIn(account.Member, period)}
+	active.Since, err = s.placeBefore(account, period.FromMs)
+	return active, err
+}
+
+func (s *Shard) withheldIn(member model.MemberID, period model.Period) (list []Priced) {
+	withheld := s.holds[member]
+	mayHaveMerged := withheld.count() >= holdsMax/2
+	for _, h := range slices.Concat(withheld.held, withheld.lost) {
+		if h.bytes > 0 && (mayHaveMerged || h.windowMs >= period.FromMs && h.windowMs <= period.ToMs) {
+			list = append(list, Priced{h.hash, h.bytes, h.weighted})
+		}
+	}
+	return list
+}
 
 // placeBefore returns a place shortly before a member's first step at or after a time.
 func (s *Shard) placeBefore(account *Account, atMs int64) (_ Position, err error) {

@@ -69,8 +69,9 @@ type state struct {
 	aheadWait aheadWait
 	draws     drawTable
 
-	concerns concernTable
-	unbans   unbans
+	unfinished UnfinishedList
+	concerns   concernTable
+	unbans     unbans
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -87,7 +88,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
-	CorrectOnce, NoteChargeOrder, Reprice, ListActive, addUp, listSummaries,
+	CorrectOnce, NoteChargeOrder, Reprice, DropUnfinished, AddUnfinished, UpdateUnfinished, ListDueRepricings, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,

@@ -54,6 +54,15 @@ const (
 	// NotedOverloads has nodes tell a shard when they keep refusing its announces, so that claims from then blame nobody.
 	NotedOverloads = Rule(Level5)
 
+	// OrderedFindings judges a window's findings in order of torrent, whichever shard delivers first.
+	OrderedFindings = Rule(Level5)
+
+	// SharedPasses lets a storage audit's pass stand for the draws of its torrent that wait behind it.
+	SharedPasses = Rule(Level5)
+
+	// StandingRepricings remembers a repricing until the upload that it found withheld has been paid.
+	StandingRepricings = Rule(Level5)
+
 	// NewPasskeys lets credit go on as soon as a passkey is replaced, and not at the next trial.
 	NewPasskeys = Rule(Level5)
 

@@ -1,0 +1,74 @@
+package api
+
+import (
+	"errors"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// From feature level 5, a repricing is run again for a member whenever upload that it found withheld may have been paid.
+
+func (s *Service) finishesRepricings() bool {
+	return new(s.Directory.Policy()).Follows(model.StandingRepricings)
+}
+
+// leaveUnfinished comes before the corrections, so that no repricing which they reverse is made again.
+func (r *repricing) leaveUnfinished() error {
+	if !r.finishesRepricings() || len(r.cancelled)+len(r.unfinished) == 0 && r.allNamed {
+		return nil
+	}
+	if _, err := each(r.Layout().MemberGroups(), func(shard fsm.Group) (codec.Empty, error) {
+		return ledger.DropUnfinished.Call(r.Cluster, shard, new(r.blunder))
+	}); err != nil {
+		return err
+	}
+	return inParts(r.unfinished, func(shard fsm.Group, _ uint64, part []ledger.Unfinished) error {
+		_, err := ledger.AddUnfinished.Call(r.Cluster, shard, new(ledger.UnfinishedList(part)))
+		return err
+	})
+}
+
+func (s *Service) finishRepricings() error {
+	if !s.finishesRepricings() {
+		return nil
+	}
+	_, _, err := fromServing(s.Layout.MemberGroups(), func(shard fsm.Group) (none codec.Empty, _ error) {
+		due, err := ledger.ListDueRepricings.Call(s.Cluster, shard, &codec.Empty{})
+		if err != nil || len(due) == 0 {
+			return none, err
+		}
+		left, err := each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return s.repriceAgain(&d) })
+		if err != nil {
+			return none, err
+		}
+		return ledger.UpdateUnfinished.Call(s.Cluster, shard, new(ledger.UnfinishedList(left)))
+	})
+	return err
+}
+
+// repriceAgain corrects one member in the name of whoever ordered the repricing, and returns what is left of that.
+func (s *Service) repriceAgain(due *ledger.DueRepricing) (ledger.Unfinished, error) {
+	job := repricing{
+		call: call{Service: s, act: directory.Act{Actor: due.Actor}}, request: &RepricingRequest{Reason: due.Reason},
+		blunder: due.Repriced, around: due.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true,
+	}
+	left := due.Unfinished
+	left.Withheld = 0
+	plan, err := job.planMember(&due.Active, 0)
+	if refusal, refused := errors.AsType[*fsm.Refusal](err); refused && refusal.Kind == fsm.Conflict {
+		s.Logger.Warn("a member's late upload cannot be repriced", "member", due.Member, "error", err)
+		return left, nil
+	}
+	if plan.withheld > 0 {
+		left.Withheld = due.Active.WithheldBytes()
+	}
+	if err != nil || plan.Upload == 0 {
+		return left, err
+	}
+	job.corrections = append(job.corrections, plan.MemberCorrection)
+	return left, job.correct()
+}

@@ -1,0 +1,82 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/offline/backtest"
+)
+
+// uploadAfterRounds returns what a site shows for member 1 once the automatic actions are done.
+func (s site) uploadAfterRounds() int64 {
+	for range 2 {
+		if err := s.Service.Round(); err != nil {
+			s.Fatal(err)
+		}
+	}
+	return s.siteFigures()[0][0]
+}
+
+func (s site) pardonFirstMember() {
+	s.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
+}
+
+// dueAfterARestart counts the repricings that are due in a copy of member 1's shard.
+func (s site) dueAfterARestart() int {
+	group := backtest.Layout.MemberGroup(1)
+	shard := ledger.New(group, backtest.Layout, s.Engine.Directory().Policy(), new(fsm.MemoryArchive))
+	if err := shard.Restore(s.Engine.Snapshot(group)); err != nil {
+		s.Fatal(err)
+	}
+	due, err := ledger.ListDueRepricings.Decode(shard.Query(ledger.ListDueRepricings.Encode(&codec.Empty{})))
+	if err != nil {
+		s.Fatal(err)
+	}
+	return len(due)
+}
+
+func TestUploadThatARepricingFoundWithheldIsRepricedWhenItIsPaid(t *testing.T) {
+	twin := start(t)
+	twin.tradeThrough(1000, "", "")
+	twin.pardonFirstMember()
+	for _, blunder := range []string{`{"up_percent":1000}`, `{"up_percent":0}`} {
+		s := start(t)
+		call(s, api.Reprice, s.tradeThrough(1000, "PATCH /v1/settings", blunder))
+		before := s.dueAfterARestart()
+		s.pardonFirstMember()
+		paid := s.dueAfterARestart()
+		if extra := s.uploadAfterRounds() - twin.uploadAfterRounds(); max(extra, -extra) > 16 {
+			t.Errorf("after %s, the pardon pays %d bytes too much", blunder, extra)
+		}
+		if after := s.dueAfterARestart(); before != 0 || paid != 1 || after != 0 {
+			t.Errorf("%d repricings are due before the pardon, %d after it, and %d in the end", before, paid, after)
+		}
+	}
+}
+
+func TestARepricingThatWasNarrowedDoesNotComeBackWithLateUpload(t *testing.T) {
+	var figures []int64
+	for _, route := range []string{"", "PATCH /v1/torrents/" + hash.String()} {
+		s := start(t)
+		s.wait(1)
+		wide := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+		s.wait(1)
+		s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
+		narrow := s.tradeThrough(1000, route, `{"up_percent":1000}`)
+		s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
+		s.wait(1)
+		wide.To = s.clock()
+		if s.wait(8); route != "" {
+			call(s, api.Reprice, wide)
+			call(s, api.Reprice, narrow)
+		}
+		s.pardonFirstMember()
+		figures = append(figures, s.uploadAfterRounds())
+	}
+	if extra := figures[1] - figures[0]; max(extra, -extra) > 16 {
+		t.Errorf("the site shows %d bytes more than one without the blunder", extra)
+	}
+}

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Unfinished is one member's repricing, while some of its upload with the mistaken price is withheld.
+// Those bytes may never be paid, so they are corrected only once they are.
+type Unfinished struct {
+	Member model.MemberID
+	// Around is the ActiveRequest's period.
+	Repriced, Around model.Period
+	Actor, Reason    string
+	// Withheld is the Active.WithheldBytes that the repricing last went by, or zero to end it.
+	Withheld int64
+}
+
+// Code implements codec.Value.
+func (u *Unfinished) Code(c *codec.Coder) {
+	u.Member.Code(c)
+	u.Repriced.Code(c)
+	u.Around.Code(c)
+	codec.String(c, &u.Actor)
+	codec.String(c, &u.Reason)
+	codec.Int(c, &u.Withheld)
+}
+
+func compareUnfinished(a, b Unfinished) int {
+	return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.Repriced.FromMs, b.Repriced.FromMs), cmp.Compare(a.Repriced.ToMs, b.Repriced.ToMs))
+}
+
+// UnfinishedList is a list of them. A shard's is in order of member and period.
+type UnfinishedList = codec.List[Unfinished, *Unfinished]
+
+var (
+	// DropUnfinished forgets those that overlap a period, since staff have repriced that anew.
+	DropUnfinished = fsm.Command(217, func(s *Shard, _ fsm.Stamp, period *model.Period) (codec.Empty, error) {
+		s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return u.Repriced != *period && u.Repriced.OverlapMs(*period) > 0 })
+		return codec.Empty{}, nil
+	}).Since(model.Level(model.StandingRepricings))
+
+	// AddUnfinished adds those that the shard lacks.
+	AddUnfinished = fsm.Command(218, func(s *Shard, _ fsm.Stamp, list *UnfinishedList) (codec.Empty, error) {
+		s.unfinished = append(s.unfinished, *list...)
+		slices.SortStableFunc(s.unfinished, compareUnfinished)
+		s.unfinished = slices.CompactFunc(s.unfinished, func(a, b Unfinished) bool { return compareUnfinished(a, b) == 0 })
+		return codec.Empty{}, nil
+	}).Since(model.Level(model.StandingRepricings))
+
+	// UpdateUnfinished changes or ends those that it has, and brings back none that was dropped.
+	UpdateUnfinished = fsm.Command(219, func(s *Shard, _ fsm.Stamp, list *UnfinishedList) (codec.Empty, error) {
+		for _, u := range *list {
+			if i, found := slices.BinarySearchFunc(s.unfinished, u, compareUnfinished); found {
+				s.unfinished[i] = u
+			}
+		}
+		s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return u.Withheld == 0 })
+		return codec.Empty{}, nil
+	}).Since(model.Level(model.StandingRepricings))
+)
+
+// DueRepricing is an unfinished one whose withheld bytes have changed, and its member as it is now.
+type DueRepricing struct {
+	Unfinished
+	Active Active
+}
+
+// Code implements codec.Value.
+func (d *DueRepricing) Code(c *codec.Coder) {
+	d.Unfinished.Code(c)
+	d.Active.Code(c)
+}
+
+// ListDueRepricings returns the first page of them.
+var ListDueRepricings = fsm.Query(217, func(s *Shard, _ *codec.Empty) (page codec.List[DueRepricing, *DueRepricing], err error) {
+	for i := 0; i < len(s.unfinished) && len(page) < activePageMax && err == nil; i++ {
+		due := DueRepricing{Unfinished: s.unfinished[i]}
+		if due.Active.Withheld = s.withheldIn(due.Member, due.Around); due.Active.WithheldBytes() != due.Withheld {
+			due.Active, err = s.activeIn(new(s.accounts.get(due.Member)), due.Around)
+			page = append(page, due)
+		}
+	}
+	return page, err
+}).Since(model.Level(model.StandingRepricings))
