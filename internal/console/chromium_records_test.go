@@ -182,9 +182,15 @@ func (d desk) feed(text string) {
 func TestAForfeitIsChartedWhenItHappensInChromium(t *testing.T) {
 	d := startDesk(t)
 	d.site.ClaimUnbacked(t, 1, 10)
-	d.pass(4 * apitest.IntervalMs)
+	trickle := func() { // so that the samples are further apart than all the audits
+		for range 4000 {
+			d.pass(4000)
+			d.site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: model.InfoHash{9}, WindowStartMs: d.site.Engine.NowMs(), Claimed: 1, Backed: 1, Weighted: 1})
+		}
+	}
+	trickle()
 	d.site.Inflate(t, 1, true)
-	d.pass(4 * apitest.IntervalMs)
+	trickle()
 	d.open("members/1", "Not every closed audit is a bet")
 	// The outline of the forfeited bytes has only level and upright edges.
 	points := do(d.chromium, chromedp.Evaluate[[][2]float64](`Array.from(document.querySelector("polygon.forfeited").points, p => [p.x, p.y])`))
