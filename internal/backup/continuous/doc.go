@@ -8,6 +8,7 @@
 // # Objects
 //
 //	head.json                             the newest segment and base, and each group's last entry
+//	heads/WRITER/NUMBER.json              later heads, if head.json says so
 //	log/NNNNNN/SEGMENT-WRITER.age         a segment
 //	bases/BASE-ATTEMPT/manifest.json      a base's groups, by name, and their objects
 //	bases/BASE-ATTEMPT/GROUP.snapshot-N.age

@@ -63,6 +63,8 @@ type Follower struct {
 	mounts int
 	// headsToPruning counts down to the next dropOldHeads.
 	headsToPruning int
+	// mustRotate is set once the store has refused that, and rotating while head.json leads to this follower's rotated heads.
+	mustRotate, rotating bool
 }
 
 type sealedSegment struct {
@@ -141,7 +143,7 @@ func (f *Follower) Resume(ctx context.Context) error {
 		_, _ = fmt.Sscanf(max(head.writer(), beyond.Name), "%d-", &generation) // a follower has made that name
 	}
 	head.Writers = append(head.Writers, Writer{fmt.Sprintf("%08d-%08x", generation+1, rand.Uint32()), head.Segment + 1})
-	f.head, f.upkeep = head, upkeep{ended: make(chan func(), 1), catalog: catalog{}}
+	f.head, f.rotating, f.upkeep = head, false, upkeep{ended: make(chan func(), 1), catalog: catalog{}}
 	return nil
 }
 
@@ -209,6 +211,7 @@ func (f *Follower) segmentOf(logs *cluster.Logs) (*Segment, error) {
 	s := &Segment{Head: *f.head}
 	head := &s.Head
 	head.Cluster, head.Epoch, head.Groups = logs.Cluster, logs.Epoch, slices.Clone(head.Groups)
+	head.Rotates = f.mustRotate
 	head.Mark = Mark{head.Segment + 1, max(logs.ClosedMs, head.MomentMs+1, head.ReachedMs)}
 	head.ClosedMs, head.ReachedMs = logs.ClosedMs, max(head.ReachedMs, logs.Reached().UnixMs())
 	if len(logs.Excerpts) < len(head.Groups) {

@@ -13,6 +13,7 @@ import (
 const (
 	formatVersion = 2
 	headName      = "head.json"
+	headsFolder   = "heads"
 	logFolder     = "log"
 	basesFolder   = "bases"
 	// segmentsPerFolder keeps a local directory small.
@@ -41,6 +42,8 @@ type Head struct {
 	FirstBase uint64 `json:"first_base"`
 	// LoggedBytes is the size of the segments since Base.
 	LoggedBytes int64 `json:"logged_bytes"`
+	// Rotates says that its writer's later heads are under rotatedName.
+	Rotates bool `json:"rotates,omitempty"`
 
 	// text is what it was decoded from.
 	text []byte

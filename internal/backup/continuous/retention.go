@@ -82,7 +82,10 @@ func (f *Follower) deleteUnused(ctx context.Context, head *Head, manifests catal
 			used[ref.Name] = used[ref.Name] || base.Number >= first.Number
 		}
 	}
-	var unused []string
+	unused, err := listOldHeads(ctx, f.Store, head)
+	if err != nil {
+		return err
+	}
 	for object, err := range f.Store.List(ctx, basesFolder) {
 		if err != nil {
 			return err

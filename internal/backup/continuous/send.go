@@ -19,12 +19,6 @@ var (
 	errStillWriting = errors.New("another follower is still writing")
 )
 
-const (
-	// The head's old versions are dropped after so many attempts to write it, and after far more if the store has refused that.
-	headsPerPruning = 8
-	headsPerRefusal = 600
-)
-
 // send stores the unsent segment, if there is one. A store that keeps refusing it may be full.
 func (f *Follower) send(ctx context.Context) error {
 	if f.unsent == nil {
@@ -56,7 +50,7 @@ func (f *Follower) send(ctx context.Context) error {
 // a folder fails if its disk changes meanwhile. So both go to the disk whose head was checked.
 func (f *Follower) storeUnsent(ctx context.Context) error {
 	head := &f.unsent.head
-	return f.Store.Put(ctx, headName, func(w io.Writer) error {
+	return f.Store.Put(ctx, f.nameFor(head), func(w io.Writer) error {
 		if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
 			return err
 		}
@@ -69,7 +63,7 @@ func (f *Follower) storeUnsent(ctx context.Context) error {
 
 // mayReplaceHead allows that for this follower's own, and for one that is damaged or that an earlier follower has written late.
 func (f *Follower) mayReplaceHead(ctx context.Context) error {
-	stored, err := readHead(ctx, f.Store)
+	stored, err := f.lookAtHead(ctx)
 	missing := errors.Is(err, fs.ErrNotExist)
 	later := err == nil && stored.writer() > f.head.writer()
 	switch {
@@ -137,16 +131,3 @@ func (f *Follower) deleteListed(ctx context.Context, head *Head, names []string)
 }
 
 const deletionsPerLook = 100
-
-// dropOldHeads keeps a bucket from gathering a version of the head each second. Every segment has a copy of its own.
-func (f *Follower) dropOldHeads(ctx context.Context) {
-	store, versioned := f.Store.(objects.Versioned)
-	if f.headsToPruning--; !versioned || f.headsToPruning > 0 {
-		return
-	}
-	f.headsToPruning = headsPerPruning
-	if err := store.DropOldVersions(ctx, headName); err != nil && !errors.Is(err, objects.ErrNoAnswer) {
-		f.headsToPruning = headsPerRefusal
-		f.Logger.Warn("the bucket keeps a version of head.json each second, which may stop the backup; let the follower list and delete versions", "error", err)
-	}
-}
