@@ -72,7 +72,11 @@ func (c *salvageCommand) Run(ctx context.Context) error {
 	var summary *backup.Summary
 	if err := backup.Create(c.File, func(file *os.File) error {
 		defer context.AfterFunc(ctx, func() { _ = file.Close() })() // which fails the next write
-		return backup.Salvage(cluster, settings.Cluster.Policy(), c.DataDir, file)
+		err := backup.Salvage(ctx, cluster, settings.Cluster.Policy(), c.DataDir, c.AllowGaps, file)
+		if errors.Is(err, backup.ErrLostHistory) {
+			return fmt.Errorf("%w; if no other disk has it, add --allow-gaps", err)
+		}
+		return err
 	}, func(path string) error {
 		summary, err = c.verify(ctx, path)
 		return err

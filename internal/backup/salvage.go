@@ -3,10 +3,12 @@ package backup
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,10 +23,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
+// ErrLostHistory marks a failure of Salvage that allowGaps passes over.
+var ErrLostHistory = datadir.ErrLostHistory
+
 // Salvage writes a backup from the data directories of stopped nodes, and changes nothing
 // in them. Each group is its best copy's snapshot and whole log. Entries that are not known
 // to be committed are applied too, since they may have been acknowledged.
-func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w io.Writer) (err error) {
+// With allowGaps it leaves out history that is missing or damaged, and says so.
+func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, dataDirs []string, allowGaps bool, w io.Writer) (err error) {
 	recent, err := archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving)
 	if err != nil {
 		return err
@@ -33,11 +39,11 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 	s := salvage{layout: config.Layout, copies: map[fsm.Group]*groupCopy{}}
 	level := model.Level1
 	for _, config.DataDir = range dataDirs {
-		survivor, err := datadir.OpenSurvivor(config.DirOptions())
+		survivor, release, err := openSurvivor(ctx, config.DirOptions(), allowGaps)
 		if err != nil {
 			return err
 		}
-		defer survivor.Close()
+		defer release()
 		if err := s.consider(survivor); err != nil {
 			return fmt.Errorf("%s: %w", config.DataDir, err)
 		}
@@ -64,7 +70,38 @@ func Salvage(config cluster.Config, founding model.Policy, dataDirs []string, w 
 	if err := s.checkSplits(); err != nil {
 		return err
 	}
+	out.manifest.MayLack = append(out.manifest.MayLack, s.lostHistory()...)
 	return s.write(out)
+}
+
+func openSurvivor(ctx context.Context, options datadir.Options, allowGaps bool) (survivor *datadir.Survivor, release func(), err error) {
+	if !allowGaps {
+		survivor, err = datadir.OpenSurvivor(options)
+		return survivor, func() { _ = survivor.Close() }, err
+	}
+	scratch, err := os.MkdirTemp("", "lanternhold-salvage-")
+	if err != nil {
+		return nil, nil, err
+	}
+	if survivor, err = datadir.OpenSurvivorWithGaps(ctx, options, scratch); err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(scratch))
+	}
+	return survivor, func() { _, _ = survivor.Close(), os.RemoveAll(scratch) }, nil
+}
+
+func (s *salvage) lostHistory() (sentences []string) {
+	for _, group := range groupsInOrder(s.layout) {
+		c := s.copies[group]
+		if c.survivor == nil || c.survivor.Lacks(group) == nil {
+			continue
+		}
+		sentence := fmt.Sprintf("The copy of %v lacks some of its history (%v).", group, c.survivor.Lacks(group))
+		if group.Kind() == fsm.KindMember {
+			sentence += " If a torrent shard's copy is said to end before it, a window that was open then may be judged twice."
+		}
+		sentences = append(sentences, sentence)
+	}
+	return sentences
 }
 
 func (s *salvage) write(out *writer) error {
@@ -166,7 +203,9 @@ func (c *groupCopy) write(out *writer) error {
 		return err
 	}
 	return disk.Pack(entry, func(w io.Writer) error {
-		if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); err != nil {
+		if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
+			return fmt.Errorf("%w: %w", ErrLostHistory, err)
+		} else if err != nil {
 			return err
 		}
 		return c.recent.Export(w, archive.Since(0))

@@ -8,8 +8,8 @@
 
 **Fix.** Each place has `lanternhold_backup_place_lag_seconds` and an alert, which also fires for a place whose first base never completes.
 
-**The gap stays.** Any bound on what the nodes keep leaves one, and no bound would fill their disks with addresses. Nothing that was acknowledged is lost by it, since the next base has it all.
+**The gap stays.** Any bound on what the nodes keep leaves one, and no bound would fill their disks with addresses. Nothing that was acknowledged is lost by it, since the next base has it all. Reusing the last base's history would shorten the gap. We rejected that, since the cluster may have gone back to old disks meanwhile, and the follower can no longer compare its last entry.
 
-**Test.** `TestEachPlaceOfABackupHasItsOwnLag`.
+**Test.** `TestEachPlaceOfABackupHasItsOwnLag`, and `TestKnownBugAFollowersLongAbsenceLeavesAGap`.
 
 **Cost.** A place that is given up raises its alert for up to two days.

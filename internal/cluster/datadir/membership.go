@@ -20,6 +20,7 @@ type Membership struct {
 	// Removed lists the nodes that are refused for good.
 	Removed []uint64
 	// Addresses gives the node for each address that the roster has named and the configuration did not.
+	// It is zero, which is never removed, for one that several nodes have had.
 	Addresses map[string]uint64
 }
 
@@ -60,6 +61,9 @@ func (s *Store) NoteAddress(node uint64, address string) error {
 	return s.changeMembership(func(m *Membership) {
 		if m.Addresses == nil {
 			m.Addresses = map[string]uint64{}
+		}
+		if other, known := m.Addresses[address]; known && other != node {
+			node = 0 // An old snapshot of the roster may name the earlier one last.
 		}
 		m.Addresses[address] = node
 	})

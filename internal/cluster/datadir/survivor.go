@@ -15,11 +15,19 @@ import (
 const anyNode = 0
 
 // Survivor is the store of a node that is not running, which is only read.
-type Survivor struct{ *Store }
+type Survivor struct {
+	*Store
+	// lacking says why a group has only a part of its history. It is nil unless that is accepted.
+	lacking map[fsm.Group]error
+}
 
 // OpenSurvivor locks the data directory of any node of the owner's cluster. Unlike Open
 // it mends nothing, since this may be the last copy.
-func OpenSurvivor(options Options) (_ *Survivor, err error) {
+func OpenSurvivor(options Options) (*Survivor, error) {
+	return openSurvivor(options, func(s *Survivor) error { return markLost(s.openArchive(archive.Salvage)) })
+}
+
+func openSurvivor(options Options, openHistory func(*Survivor) error) (_ *Survivor, err error) {
 	if _, err := options.Files.Stat(options.Files.PathJoin(options.Path, "store")); err != nil {
 		return nil, fmt.Errorf("%s holds no node's data: %w", options.Path, err)
 	}
@@ -37,7 +45,7 @@ func OpenSurvivor(options Options) (_ *Survivor, err error) {
 	if err != nil {
 		return nil, err
 	}
-	s := d.newStore(d.path("store"), id)
+	s := &Survivor{Store: d.newStore(d.path("store"), id)}
 	if err := s.readLog(); err != nil {
 		return nil, err
 	}
@@ -48,10 +56,10 @@ func OpenSurvivor(options Options) (_ *Survivor, err error) {
 	if _, age := s.compareRestartMarker(record); age == wal.Older {
 		return nil, disk.Damaged("the log in %s ends before what this machine last synced there: it has lost its end, or is an older copy", d.Path)
 	}
-	if err := s.openArchive(archive.Salvage); err != nil {
+	if err := openHistory(s); err != nil {
 		return nil, errors.Join(err, s.Log.Close())
 	}
-	return &Survivor{s}, nil
+	return s, nil
 }
 
 // readLog is openLog that changes no file, and keeps none open.
@@ -62,15 +70,18 @@ func (s *Store) readLog() (err error) {
 	return err
 }
 
-// Load returns a snapshot, and a history that is complete at least up to it.
+// Load returns a snapshot, and a history that is complete at least up to it, unless Lacks then says otherwise.
 func (s *Survivor) Load(group fsm.Group, index uint64) ([]byte, *archive.Group, error) {
 	snapshot, archiveMark, err := s.readSnapshot(group, index)
 	if err != nil {
 		return nil, nil, err
 	}
+	if archiveMark == 0 {
+		delete(s.lacking, group) // its log has it all
+	}
 	history, err := s.Archive.Group(group)
 	if err == nil && (history.Mark() < archiveMark || !history.Complete()) {
-		err = disk.Damaged("%s lacks some of the history", s.dir.Path)
+		err = s.noteLacking(group, disk.Damaged("the archive in %s does not reach the snapshot", s.dir.Path))
 	}
 	return snapshot, history, err
 }

@@ -1,0 +1,17 @@
+# R3 and R7: history with no sound copy left no way to keep the totals
+
+**Found by** the developers, who documented both as limits.
+
+**How it showed.** One node lost its disk while the last other copy of a block of history was damaged. The shard went on counting, but no backup could be taken, and the manual said to restore. `salvage` failed on that disk too, even with `--allow-gaps`. So a site without a continuous backup had to give up every total since its last backup file.
+
+**Cause.** The flag only reached the check of the finished file. Reading the disk still required every group's whole history, and one bad block failed the archive for all groups.
+
+**Fix.** With the flag, `salvage` checks each group's history by itself. If any is lacking, it copies what follows each group's last damage to a temporary archive, and names the groups. Without the flag, its error advises it.
+
+**What has no fix.** The damaged block is on no disk, and neither is what the lost nodes acknowledged without the survivor. Nor can a survivor tell whether its last entries were acknowledged, so it keeps them. `TestKnownBugASalvageLacksWhatItsDiskHasMissed` shows the loss.
+
+**What is left to try.** The running cluster could give the history up in place, with no restore. It must not do so unasked, since a node that is away may still have that part, so this needs a new command. A salvage could also take one group's history from another disk, and keep the sound blocks before the damage. A damaged snapshot or log still fails it.
+
+**Test.** `TestLostHistoryCostsASalvageNoTotal` in `internal/endtoend`.
+
+**Cost.** With the flag, history is read once more, and a damaged one needs room in `$TMPDIR`. A member shard's history says which windows were judged. Without it, a torrent shard whose copy is older may have one judged twice, which `salvage` says.
