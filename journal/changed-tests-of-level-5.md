@@ -1,0 +1,58 @@
+# Tests that changed between fcb8111c and level 5
+
+A model that wrote none of these changes read the diff of each existing test, bound, seed list, workload and CI step. Where a workload had changed to keep a total, it also ran some of the old ones. Changes that only follow a new signature are left out.
+
+A twin is agreed only if a test plays two realistic histories with identical input, both within the stated assumptions, and the tracker gives the safe answer.
+
+## Weaker
+
+The most weakened come first.
+
+| test | change | judgment |
+| --- | --- | --- |
+| Three tests of the ledger's switch to level 2 | A new test was written over their file. | An accident. They are back, and pass. |
+| `history-bounds.txt`, and seven exact histories of Transmission's tiers | 30 new bounds and a raised one have no twin. 11 new ones have, and 112 moved to `history-twins.txt`. | The cost of R9 and R10. After the review a known bug counts those lines, and CI searches the twins. |
+| The simulator's `heal`, `TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator`, `TestAFloorSinksWhenItsOnlyHolderDies` | The operator vouches if a voter of five is destroyed and two wait. The two tests get an empty machine in place of a dead one. | The cost of R2, and no wider than the new rule. No check of safety changed, and one reboot must still need no operator. |
+| The simulator's pipeline | Only `TestSequencedSeeds` judges findings as the server does at level 5, since two tests failed with that. | Objected to. No run has the sequencer beside zones. |
+| Two known bugs of runs lost without redirects | They became ordinary tests, with requests marked as a log's. | Right for backtests. With the old input, a live uTorrent that follows no redirect, both still count 150 of 250. Objected to. |
+| The black box's two controls with complete reports | They skip a trial whose join was retried. | The cost of N151. The checks of missing reports are whole. Objected to, since no trial names its stay. |
+| `TestJoinsThatAreRetriedInAnOutageLeaveNoDebt`, `TestRetriedJoinsAndReusedPeerIDsAreToldApart`, the scenario `witness_reports` | Stays are named, more retries may mark a verdict, and the repeated join comes earlier. | The cost of N151, by which R51 has grown. Objected to, since no test shows that. |
+| Seven rows of `TestWhatCanariesShowStaff`, and the ghosts of real clients | `denied` became `interrupted`, and staff charge. | The amounts are as strict, and the charge is R52's fix. Objected to, since nothing shows that an echoed id leads to `denied`. |
+| Two tests of an imported client that has moved | 8,000 bytes became 20, and 1,000 became 100. | The old ones were not wrong. A known bug requires the 8,000, and a measured client that echoes gets them again. |
+| `TestWhatOnlyTheWholeLogShows` | One total went from 1,000 to 900. | Objected to, since its twin is only a comment. |
+| Recordings of Transmission without ids whose URL or passkey changes; the scenario `windows` | They may be low if the oracle has a twin. The scenario's restart got a new `key`. | The cost of dropping the axiom Grace. |
+| `TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt` | Its history got a second URL. | The old one counts 100 of 200. After the review it is played as a twin. |
+| `TestKnownBugCheatsArePaid`, `TestCheatsThatCannotBeDialledAreNotPaid` | After failures, one bound moved to a mean of ten seeds, and seed 16 became a known bug. | Weaker, though [more seeds](ordered-findings.md) show no real change. |
+| The black box's `AwaitCases` | It waits longer for a conviction. | Accepted. No time is promised, [the wait was traced](bugs/R69-black-box-and-api-tests.md), and it now needs both cases. |
+| `TestOnlyTheAssignedHostsFirstReportCounts`, `TestPackedFindingsLoseNothing`, the bridge's removals | One silence closes no port, two flags are cleared, and a deletion is awaited. | Accepted. Each follows a new rule that has its own test. |
+
+## As strict, or stricter
+
+| tests | why |
+| --- | --- |
+| Those that became known bugs: history with no sound copy, a queue of seconds, a late download, a storm without witnesses, a lying host, and two of a deaf Transmission's high totals | Each requires the right value, and keeps its old limit as the bound. The copy of the outage cheats that was pinned to level 3 is rightly gone. |
+| Known bugs that became ordinary: the HTTPS port, the census, a peer that went back, a late request around a start, one copy | They require the right value. |
+| `TestOverloadIsRefusedBeforeAnyCryptography`, and the queue's expiry | They required R74's resets. Their successors keep the limit on handshakes. |
+| `TestStarvedNodesHoldNoElection` | It was wrong, since its draws could make a node truly sick. It excuses handovers after such a finding, and a new test with even pauses allows none. |
+| The simulator's check of votes | A torn write's vote binds once it is found or sent. Two new planted bugs show that it still catches a double vote. |
+| Four planted bugs with another test or line | Each must still be caught. |
+| `TestAReusedPeerIDWithAWrongClockSendsWhatARetryDoes` | It required the unsafe answer. |
+| `TestALateCopyListsNoPeerThatHasStopped` | A copy follows no redirect, and the case that does is added. |
+| Upgrades in CI, the black box and the simulator | The last release is now fcb8111c. The reopened cases of level 3 moved to the test of a stopped upgrade. CI runs more seeds. |
+| `TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore`, `TestTheNumberOfShardsChangesNoVerdict` | The first gives both levels one order, with the same limits. The second no longer fixes the order. |
+| Proxies, rotations, and tokens without a majority | They require the new refusals. |
+| `awaitCount`, `awaitPins`, the spared leader, the rebuilt node's reader, reads without a socket, the wait for animations | The limits and assertions stand. |
+| A resume after a backup, a straggler through an election, a second import, a `stopped` that overtakes its run | They require a total that is nearer the truth, or an acknowledgement. |
+
+## Twins
+
+| twin | agreed |
+| --- | --- |
+| A retried join, or a silent stay under the same peer id | Yes. One input serves both, and the wait is safe. |
+| A copied start that follows its redirect, or a torrent that is added again | Yes. |
+| Two rebooted nodes, of which either clock is wrong | Yes. The earlier time only makes windows wait. |
+| A second tier's late `stopped`, or one URL that lost its id | Yes, now that the test plays both. |
+| Failovers, or tiers that another tracker answers | For five seeders, as identical input, though the courses that the search finds are unlikely ones. Not for seeds 1969 and 1691, which download while the search ignores `left`. Those are now a known bug. The 123 lines of `history-twins.txt` were not read one by one. |
+| A deaf Transmission's high totals | No, since the answer is the unsafe one. They are now known bugs. |
+| An imported client at a new address, or a second machine | No. Copies of one session break the axiom Sharing. It stays a known bug. |
+| A resume at two ports, or a late start | No. The second history is not played. |
