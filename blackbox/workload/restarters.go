@@ -19,8 +19,8 @@ const (
 // when it is paused and resumed. It does only what the manuals promise to count exactly.
 type restarter struct {
 	*Workload
-	echoes, hasStopped bool
-	last               client.Announce
+	echoes bool
+	last   client.Announce
 	// rise is what the last announce with bytes added.
 	rise int64
 	past []client.Announce
@@ -54,12 +54,7 @@ func (r *restarter) run() bool {
 	if r.echoes && rand.IntN(2) == 0 {
 		return ok
 	}
-	last := 1 + rand.Int64N(riseBytesMax)
-	if !r.echoes && !r.hasStopped {
-		last += riseBytesMax // only a fall shows that a deaf client of an unknown make resets its counters
-	}
-	r.hasStopped = true
-	return ok && r.step("stopped", last)
+	return ok && r.step("stopped", 1+rand.Int64N(riseBytesMax))
 }
 
 func (r *restarter) step(event string, rise int64) bool {

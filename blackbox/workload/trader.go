@@ -111,10 +111,6 @@ func (t *trader) begin(newPeer func() int64) {
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
 func (t *trader) acknowledge(at record.Time, trackerID string) bool {
-	// Without it, the start of a run within the grace cannot be told from a late start under a further key.
-	if trackerID != "" && !t.deaf && (t.style == freshKeys || t.style >= manyRuns) {
-		t.last.TrackerID = trackerID
-	}
 	if len(t.acknowledged) < rememberedMax {
 		t.acknowledged = append(t.acknowledged, t.unacknowledged[0])
 	} else if slot := rand.IntN(rememberedMax); slot != 1 || !t.churns {
