@@ -19,8 +19,8 @@ const (
 // when it is paused and resumed. It does only what the manuals promise to count exactly.
 type restarter struct {
 	*Workload
-	echoes bool
-	last   client.Announce
+	echoes, hasStopped bool
+	last               client.Announce
 	// rise is what the last announce with bytes added.
 	rise int64
 	past []client.Announce
@@ -54,7 +54,12 @@ func (r *restarter) run() bool {
 	if r.echoes && rand.IntN(2) == 0 {
 		return ok
 	}
-	return ok && r.step("stopped", 1+rand.Int64N(riseBytesMax))
+	last := 1 + rand.Int64N(riseBytesMax)
+	if r.Upgrades && !r.echoes && !r.hasStopped {
+		last += riseBytesMax // feature level 4 needs a fall to see that such a client resets
+	}
+	r.hasStopped = true
+	return ok && r.step("stopped", last)
 }
 
 func (r *restarter) step(event string, rise int64) bool {

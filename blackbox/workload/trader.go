@@ -13,9 +13,9 @@ type style int
 const (
 	inOrder   style = iota // sends seq
 	shuffled               // sends seq, and each run after its first in any order
-	freshKeys              // sends no seq, echoes tracker ids, and draws a key for each run
+	freshKeys              // sends no seq, and draws a key for each run
 	endless                // sends no seq, and never restarts
-	// The long-lived styles send no seq, echo tracker ids, and keep one peer id through any number of runs.
+	// The long-lived styles send no seq, and keep one peer id through any number of runs.
 	manyRuns    // draws a key for each run, and ends half of them by a crash
 	severalKeys // does too, and sends each announce again under further keys
 	oneKey      // keeps one key too, and so is only played deaf
@@ -39,6 +39,8 @@ type trader struct {
 	style style
 	// churns draws a peer id for each run, and keeps one announce for very late replays.
 	churns bool
+	// echoes is for the feature levels before 5, which lose quick runs without tracker ids.
+	echoes bool
 	// deaf echoes no tracker id. Its restarts are quicker than the grace, so only its first run is sure to count.
 	deaf bool
 	// last is the newest announce that was made up, which need not have been sent.
@@ -111,6 +113,9 @@ func (t *trader) begin(newPeer func() int64) {
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
 func (t *trader) acknowledge(at record.Time, trackerID string) bool {
+	if trackerID != "" && t.echoes && (t.style == freshKeys || t.style >= manyRuns) {
+		t.last.TrackerID = trackerID
+	}
 	if len(t.acknowledged) < rememberedMax {
 		t.acknowledged = append(t.acknowledged, t.unacknowledged[0])
 	} else if slot := rand.IntN(rememberedMax); slot != 1 || !t.churns {

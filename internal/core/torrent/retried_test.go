@@ -124,6 +124,14 @@ func TestALateRequestAroundAStartCountsOnce(t *testing.T) {
 		"a partial seed's is late": {400, []said{
 			{0, 1, paused, 0, 0, 9}, {20, 1, paused, 200, 0, 9}, {24, 1, paused, 100, 0, 9}, {30, 1, paused, 300, 0, 9}, {40, 1, paused, 400, 0, 9},
 		}},
+		"a start is copied, and the first stopped is late": {395, []said{
+			{0, 1, start, 0, 0, 0}, {10, 1, periodic, 81, 0, 0}, {13, 1, start, 0, 0, 0}, {23, 1, periodic, 66, 0, 0},
+			{24, 1, start, 0, 0, 0}, {25, 1, stop, 127, 0, 0}, {34, 1, periodic, 268, 0, 0},
+		}},
+		"a start with bytes comes after its stopped": {50, []said{{0, 1, start, 0, 0, 600}, {7, 1, stop, 50, 100, 500}, {9, 1, start, 10, 40, 560}}},
+		"a completed comes after the next start": {280, []said{
+			{0, 1, start, 0, 0, 600}, {9, 1, stop, 250, 600, 0}, {10, 1, start, 0, 0, 0}, {15, 1, completed, 100, 600, 0}, {20, 1, periodic, 30, 0, 0},
+		}},
 		"left has risen since": {400, []said{
 			{0, 1, start, 0, 0, 90}, {20, 1, periodic, 200, 40, 70}, {24, 1, periodic, 100, 41, 49}, {30, 1, periodic, 400, 60, 50},
 		}},
@@ -131,6 +139,13 @@ func TestALateRequestAroundAStartCountsOnce(t *testing.T) {
 		if got := newRig(t, 10_000).playToTheEnd(requestsOf(libtorrent, c.history...), 3).uploaded; got != c.want {
 			t.Errorf("%s: counted %d of %d", name, got, c.want)
 		}
+	}
+}
+
+func TestALeecherThatKeepsItsTotalsAndUploadsNothingCountsOnce(t *testing.T) {
+	requests := requestsOf("", said{0, 1, start, 0, 0, 600}, said{9, 1, stop, 0, 100, 500}, said{10, 1, start, 0, 100, 500}, said{20, 1, periodic, 0, 305, 300})
+	if got := newRig(t, 10_000).playToTheEnd(requests, -1).downloaded; got != 305 {
+		t.Errorf("counted %d of 305", got)
 	}
 }
 

@@ -23,6 +23,8 @@ type series struct {
 	rekeys, resets bool
 	// unasked says that its client cannot be redirected, and counts that it cannot or follows no redirect.
 	unasked, counts bool
+	// roams says that one key has been heard at two URLs, so a further key is no further URL's.
+	roams bool
 	// carries says that a stopped of Transmission's may hold the run before as well.
 	carries bool
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.
@@ -40,14 +42,20 @@ type leg struct {
 	// beganMs and atMs are the arrivals of its first and last request.
 	beganMs, atMs int64
 	key           uint32
-	url           uint16
+	lastKey       uint32
+	// startLeft is what it lacked when it began.
+	startLeft int64
+	url       uint16
 	// places has a bit for each endpoint that it has been heard from, or for each URL of Transmission's.
 	places                  uint32
 	started, stopped, apart bool
 	fresh                   bool // it has begun under a key that no earlier leg has had
+	aside                   bool // that key may be a further URL's
 	gapped                  bool // a request of an earlier leg may be missing
 	claim                   claim
 }
+
+func (l *leg) has(key uint32) bool { return key == l.key || key == l.lastKey }
 
 // entry is a request as a series takes it.
 type entry struct {
@@ -84,7 +92,7 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 	s.counts = heard.unasked || r.ignores && (s.counts || heard.novel)
 	e := entryOf(a, q, heard.novel || heard.stray && !r.inherited, at)
 	if last := &s.legs[s.count-1]; e.novel && at.Restored && !e.passes(last) && q.habit != tiered {
-		s.add(e, leg{started: true, apart: last.stopped})
+		s.add(e, leg{started: true, gapped: true})
 	}
 	// A tier whose stopped was refused does not reset, and a second one with the first one's name may have missed a pause.
 	s.carries = s.carries || q.habit == tiered && (r.doubled || a.CountOnly)
@@ -109,8 +117,10 @@ func (r *Record) beginSeries(q *request) {
 		s.past.Pair, s.legs[0].url, s.legs[0].places = p.zero(), p.url, p.place(q.habit)
 	}
 	s.pastUp, s.legs[0].started = s.past.over(r.origin()).Up, true
-	if p, _ := r.lastOf(func(p *fact) bool { return p.atMs > l.ChangedAtMs && p.counter.none() }); p != nil || l.Stopped {
-		s.count, s.legs[1] = 2, leg{left: l.Left, atMs: q.atMs, url: s.legs[0].url, places: s.legs[0].places, started: true, apart: p != nil && l.Stopped}
+	// A start that looked like a copy may have left no trace.
+	start, _ := r.lastOf(func(p *fact) bool { return p.atMs > l.ChangedAtMs && p.counter.none() })
+	if resumed := start != nil || l.Stopped && r.runs.resumed(); resumed || l.Stopped {
+		s.count, s.legs[1] = 2, leg{left: l.Left, atMs: q.atMs, url: s.legs[0].url, places: s.legs[0].places, started: true, gapped: !resumed, apart: resumed && l.Stopped, startLeft: l.Left}
 	}
 }
 
@@ -142,7 +152,9 @@ func (s *sum) addLeg(l *leg) {
 	s.add(l.top, l.left)
 }
 
-func (s *series) isApart(l *leg) bool { return l.apart || l.fresh && l.started && s.rekeys }
+func (s *series) isApart(l *leg) bool { return l.apart || s.isFresh(l) && l.started && s.rekeys }
+
+func (s *series) isFresh(l *leg) bool { return l.fresh && (!l.aside || s.roams) }
 
 // fold moves the oldest leg into past, or into the next if that may go on with it.
 func (s *series) fold() {

@@ -44,8 +44,8 @@ func (p *pace) note(e entry, gapMs int64, sure bool) (kept bool) {
 	if sure && alike(gapMs, p.lastMs) {
 		p.periodMs = gapMs
 	}
-	if sure && gapMs >= 1000 {
-		p.shortestMs = min(cmp.Or(p.shortestMs, gapMs), gapMs)
+	if twiceMs := max(gapMs, p.lastMs); sure && twiceMs >= 1000 && p.lastMs > 0 { // one short gap is a forced announce
+		p.shortestMs = min(cmp.Or(p.shortestMs, twiceMs), twiceMs)
 	}
 	p.lastMs, p.longestMs = gapMs, max(p.longestMs, gapMs)
 	return p.keeps(e, gapMs)
@@ -93,7 +93,7 @@ func (s *series) doubt(i int, e entry) {
 	}
 	// A client that has kept the tracker's interval throughout has no announce under way.
 	onTime := l.claim.beats > 0 && gapMs >= e.intervalMs*9/10
-	if (onTime || l.top.none() && (l.apart || l.fresh) && last.rises == 0) && s.beatsMin(l) == 0 || e.punctual(gapMs) && last.rises > 0 && s.believes(l) {
+	if (onTime || l.top.none() && (l.apart || s.isFresh(l)) && last.rises == 0) && s.beatsMin(l) == 0 || e.punctual(gapMs) && last.rises > 0 && s.believes(l) {
 		last = l.claim
 	}
 	if (s.believes(l) || l.claim.rises >= risesMin && l.claim.beats+last.beats > 0 || l.claim.rises >= 2*risesMin) && !l.claim.early {
@@ -107,8 +107,8 @@ func (s *series) believes(l *leg) bool {
 
 func (s *series) grant(i int, c claim) {
 	if l := &s.legs[i]; c.rises > 0 && (l.top.none() || !l.top.covers(c.Pair)) {
-		fell := i > 0 && c.Up < s.legs[i-1].top.Up
-		s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && l.fresh
+		fell := i > 0 && (c.Up < s.legs[i-1].top.Up || c.Down < s.legs[i-1].top.Down/2)
+		s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
 		l.top, l.left, l.apart = l.top.higher(c.Pair), c.left, l.apart || l.top.none()
 	}
 }

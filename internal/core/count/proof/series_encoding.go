@@ -7,7 +7,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		c.Fail("a series has too many legs")
 		s.count = 0
 	}
-	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.past.measured, &s.pace.disordered)
+	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.roams, &s.past.measured, &s.pace.disordered)
 	var signs int64
 	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.pace.periodMs, &s.pace.lastMs, &s.pace.shortestMs, &s.pace.longestMs} {
 		codec.Int(c, n)
@@ -28,12 +28,14 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 
 func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
 	claims := l.claim != claim{}
-	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.gapped, &claims, &l.claim.early)
+	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early)
 	l.top.code(c, Pair{})
 	codec.Int(c, &l.left)
 	codec.Near(c, &l.atMs, nearMs)
 	codec.Near(c, &l.beganMs, l.atMs)
 	codeHash(c, &l.key, nearKey)
+	codeHash(c, &l.lastKey, l.key)
+	codec.Near(c, &l.startLeft, l.left)
 	codec.Uint(c, &l.url)
 	codec.Uint(c, &l.places)
 	if claims {

@@ -26,7 +26,8 @@ func (s *series) take(e entry) {
 	// Some clients resume with a stopped from zero, and Transmission without an event once a retried stopped is answered.
 	l := &s.legs[i]
 	resumes := l.stopped && e.counter.none() && (e.stopped || e.habit == tiered)
-	if resumes || e.starts() && !e.passes(l) && (s.resets || e.begins()) || e.begins() && (l.stopped || l.top.none()) {
+	if resumes || e.starts() && !e.passes(l) && (e.begins() || s.resets && (l.stopped && e.left <= l.left || !s.mayHaveSent(l, e))) ||
+		e.begins() && (l.stopped && e.counter.none() || l.top.none()) {
 		i = s.start(i, e, fresh)
 	}
 	if e.event == model.EventStarted && e.counter.Up > 0 {
@@ -50,7 +51,7 @@ func (s *series) mayCarry(i int, e entry) bool {
 func (s *series) legOf(e entry) int {
 	last := s.count - 1
 	l := &s.legs[last]
-	if i := s.lastLeg(last, func(o *leg) bool { return o.key == e.key }); i >= 0 && l.fresh && l.key != e.key {
+	if i := s.lastLeg(last, func(o *leg) bool { return o.has(e.key) }); i >= 0 && l.fresh && !l.has(e.key) {
 		if e.begins() || e.counter.none() || e.habit == tiered && s.legs[i].places&e.place == 0 {
 			return -1
 		}
@@ -84,28 +85,33 @@ func (s *series) lastLeg(before int, fits func(*leg) bool) int {
 func (s *series) start(i int, e entry, fresh bool) int {
 	l := &s.legs[i]
 	// A key may be that of a second URL or address.
-	fresh = fresh && e.counter.none() && (l.stopped || e.habit == tiered || l.url == e.url && l.places&e.place != 0)
+	paused := l.stopped || l.top.none() && i > 0 && s.legs[i-1].stopped
+	fresh = fresh && e.counter.none() && (paused || e.habit == tiered || l.places&e.place != 0)
+	if fresh && s.isFresh(l) {
+		s.grant(i, l.claim)
+	}
 	switch {
 	case l.top.none() && l.claim.rises == 0:
 		l.atMs, l.stopped, l.apart = e.atMs, false, l.apart || s.legs[i-1].stopped && e.counter.Up == 0
 		if l.key == 0 || fresh && !l.fresh {
 			l.key, l.fresh = e.key, fresh
 		}
+		if e.novel {
+			l.lastKey, l.startLeft, s.rekeys = e.key, model.Add(e.left, e.counter.Down), s.rekeys || fresh && (paused || i > 0 && s.isFresh(&s.legs[i-1]) && l.key == e.key)
+		}
 		fallthrough
 	case i > 0 && !l.started && !l.stopped && !fresh, l.top.none():
 		l.started, l.places = true, l.places|e.place
 		return i
 	}
-	if fresh && l.fresh {
-		s.grant(i, l.claim)
-	}
-	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh || e.habit == tiered)
-	return s.add(e, leg{started: true, fresh: fresh, apart: l.stopped && e.counter.Up == 0})
+	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh && (l.url == e.url || s.roams) || e.habit == tiered)
+	return s.add(e, leg{started: true, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
 }
 
 func (s *series) add(e entry, l leg) int {
 	l.left, l.atMs, l.key, l.url, l.places = e.left, e.atMs, e.key, e.url, e.place
-	l.beganMs, l.gapped = e.atMs, !l.fresh && (s.pace.gapped(e.intervalMs) || !s.legs[0].started)
+	l.lastKey, l.startLeft = e.key, model.Add(e.left, e.counter.Down)
+	l.beganMs, l.gapped = e.atMs, l.gapped || !s.isFresh(&l) && (s.pace.gapped(e.intervalMs) || !s.legs[0].started)
 	s.legs[s.count] = l
 	s.count++
 	return s.count - 1
@@ -114,10 +120,13 @@ func (s *series) add(e entry, l leg) int {
 // read takes a request that is of leg i, or else late.
 func (s *series) read(i int, e entry, fresh bool) {
 	l := &s.legs[i]
-	keyed := l.fresh && l.key == e.key
+	s.roams = s.roams || l.has(e.key) && l.key == l.lastKey && l.url != e.url
+	keyed := s.isFresh(l) && l.has(e.key)
 	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
 	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs; !isNew {
-		s.repeat(l, e)
+		if s.repeat(l, e); i > 0 && !s.isApart(l) && e.counter == s.legs[i-1].top {
+			l.claim = claim{} // the run before goes on
+		}
 		return
 	}
 	// Transmission 3 may stop under its next peer id, and a key may have been replaced for its age just before.
@@ -131,12 +140,16 @@ func (s *series) read(i int, e entry, fresh bool) {
 	switch {
 	case l.stopped && s.mayHaveSent(l, e) && !fresh, !l.stopped && !e.stopped && !e.passes(l):
 		s.pace.disordered = s.pace.disordered || e.counter != l.top
+	case source >= 0 && !l.stopped && !e.stopped && model.Add(e.left, e.counter.Down/2) > l.startLeft && l.started && e.counter.Down > 0:
+		s.pace.disordered = true // it has fetched more than this leg lacked
 	case l.stopped:
 		s.readUnstarted(i, e, fresh, source)
 	case !e.passes(l):
 		s.readLateStopped(i, e, source)
 	case !s.isApart(l) && l.started && l.top.none():
 		s.readAfterBareStart(i, e, source)
+	case l.fresh && l.has(e.key) && !s.isApart(l) && source == i-1:
+		s.raise(i, e)
 	case e.stopped && source >= 0 && s.legs[source].stopped:
 	case e.stopped && source >= 0:
 		// Either leg may have ended with it. The lower top is right for the other in both cases.
@@ -197,9 +210,12 @@ func (s *series) readAfterBareStart(i int, e entry, source int) {
 	case !e.passes(before):
 		s.doubt(i, e)
 	case before.stopped && source >= 0 && !e.stopped:
+		if other := &s.legs[source]; !other.stopped && e.passes(other) {
+			other.top = Pair{} // that run may go on in this leg
+		}
 		s.doubt(i, e)
 	case before.stopped && source >= 0:
-	case l.fresh && l.key == e.key || before.stopped:
+	case l.fresh && l.has(e.key) || before.stopped:
 		l.apart = before.stopped && s.resets && !e.stopped
 		s.raise(i, e)
 	default:
@@ -216,10 +232,11 @@ func (s *series) readAfterBareStart(i int, e entry, source int) {
 func (s *series) raise(i int, e entry) {
 	l := &s.legs[i]
 	s.pace.note(e, e.atMs-l.atMs, true)
-	s.resets = s.resets || i > 0 && s.isApart(l) && e.counter.Up < s.legs[i-1].top.Up
+	fell := i > 0 && s.isApart(l) && !e.passes(&s.legs[i-1])
+	s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
 	l.top, l.left, l.atMs, l.stopped, l.claim = l.top.higher(e.counter), e.left, e.atMs, e.stopped, claim{}
 	if l.places, l.url = l.places|e.place, e.url; !l.fresh {
-		l.key = e.key
+		l.key, l.lastKey = e.key, e.key
 	}
 }
 

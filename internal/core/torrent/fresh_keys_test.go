@@ -1,0 +1,43 @@
+package torrent_test
+
+import (
+	"math/rand/v2"
+	"testing"
+)
+
+// runsUnderFreshKeys are a script's, which downloads anew in each, sends to any node, and has old requests replayed.
+func runsUnderFreshKeys(random *rand.Rand, crashes bool) (arrived []request) {
+	var nowMs int64
+	paceMs := []int64{5, 300, 3000}[random.IntN(3)]
+	for run, runs := 1, 3+random.IntN(12); run <= runs; run++ {
+		var up, down int64
+		for i, last := 0, 1+random.IntN(4); i <= last; i++ {
+			event := start
+			if i > 0 {
+				event, up, down = periodic, up+1+random.Int64N(8<<20), down+1+random.Int64N(8<<20)
+			}
+			if i == last && (!crashes || random.IntN(2) == 0) {
+				event = stop
+			}
+			nowMs += 1 + random.Int64N(paceMs)
+			q := said{0, 1, event, up, down, terms.Size - down}.request("")
+			q.atMs, q.sentAtMs, q.run, q.up, q.down, q.Key, q.URL = nowMs, nowMs, run, up, down, uint64(run), 1+random.Uint32N(3)
+			if arrived = append(arrived, q); random.IntN(4) == 0 {
+				q = arrived[random.IntN(len(arrived))]
+				q.atMs, q.again, q.URL = nowMs, true, 1+random.Uint32N(3)
+				arrived = append(arrived, q)
+			}
+		}
+	}
+	return arrived
+}
+
+func TestRunsUnderFreshKeysAreExactBesideReplays(t *testing.T) {
+	t.Parallel()
+	for seed := *historyFirst; seed < *historyFirst+uint64(*retriedHistories); seed++ {
+		arrived := runsUnderFreshKeys(rand.New(rand.NewPCG(seed, 50)), seed%2 == 0)
+		if got, want := newRig(t, 2000).playToTheEnd(arrived, len(arrived)/2), reported(arrived); got != want {
+			t.Errorf("seed %d: counted %v of %v", seed, got, want)
+		}
+	}
+}
