@@ -272,6 +272,9 @@ func (c *cover) extend(by cover) {
 
 // dropUnreadOffers forgets those whose replies the client has not read. They may have answered replays.
 func (k *keptTerms) dropUnreadOffers(t *tally) {
+	if t.Refutes {
+		k.offerCount = 0
+	}
 	for t.Age == proof.Newest && t.ReadAfterMs != 0 && k.offerCount > 0 && k.offers[k.offerCount-1].span.ToMs > t.ReadAfterMs {
 		k.offerCount--
 	}

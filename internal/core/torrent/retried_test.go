@@ -149,6 +149,20 @@ func TestALeecherThatKeepsItsTotalsAndUploadsNothingCountsOnce(t *testing.T) {
 	}
 }
 
+func TestALateAnnounceLeavesNoTermsForLaterBytes(t *testing.T) {
+	r, requests := newRig(t, 10_000), requestsOf(libtorrent, said{0, 1, start, 0, 0, 900}, said{20, 1, periodic, 30, 300, 600},
+		said{21, 1, start, 0, 0, 900}, said{24, 1, periodic, 10, 100, 800}, said{30, 1, periodic, 50, 500, 400})
+	requests[4].Terms.DownPercent = 0
+	for _, q := range requests {
+		r.pass(epochMs + q.atMs - r.nowMs)
+		r.mustAnnounce(&q.Announce)
+	}
+	var got replayed
+	if got.add(r.deliver()); got.charged != 300 {
+		t.Errorf("charged %d of 300", got.charged)
+	}
+}
+
 // Blocks that were under way still move, and the backup URL gets a second stopped.
 func TestAGracefulPauseCountsARunOnce(t *testing.T) {
 	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))

@@ -140,6 +140,8 @@ type Outcome struct {
 	Foreign bool
 	// MayAsk says that its client can be redirected.
 	MayAsk bool
+	// Refutes says that what was Pending is a late request's, and will not count.
+	Refutes bool
 	// Forgotten says that its seq is too old to tell whether it was counted. It must be refused.
 	Forgotten bool
 }
@@ -293,7 +295,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	r.reach(reached, q)
 	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt)
 	out.Ask = r.asks(a, q, &prompt, heard, out)
-	out.Pending = out.Pending.higher(r.series.claimed().over(reached))
+	out.Pending, out.Refutes = out.Pending.higher(r.series.claimed().over(reached)), r.series.withdrawn
 	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)
 	r.reachInAnyOrder(q, out)
 	r.echoedMs = max(r.echoedMs, q.echo.atMs)

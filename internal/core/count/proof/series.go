@@ -25,6 +25,8 @@ type series struct {
 	unasked, counts bool
 	// roams says that one key has been heard at two URLs, so a further key is no further URL's.
 	roams bool
+	// withdrawn says that this request has refuted a claim. It is not stored.
+	withdrawn bool
 	// carries says that a stopped of Transmission's may hold the run before as well.
 	carries bool
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.

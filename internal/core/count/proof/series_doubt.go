@@ -83,7 +83,8 @@ func (s *series) doubt(i int, e entry) {
 	if !e.passes(&leg{top: last.Pair, left: last.left}) {
 		// Either may be the late one. If it is the claim, e follows the request before that.
 		gapMs += last.gapMs
-		s.pace.disordered, last = true, claim{}
+		s.withdraw(l)
+		last = claim{}
 	}
 	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{e.counter, e.left, e.atMs, gapMs, min(last.rises+1, 2*risesMin), 0, e.atMs-l.beganMs <= e.graceMs}
 	if kept := s.pace.note(e, gapMs, last.rises > 0); kept && e.punctual(gapMs) {
@@ -103,6 +104,13 @@ func (s *series) doubt(i int, e entry) {
 
 func (s *series) believes(l *leg) bool {
 	return l.claim.beats >= s.beatsMin(l)
+}
+
+// withdraw drops l's claim, which has turned out to be late.
+func (s *series) withdraw(l *leg) {
+	if l.claim.rises > 0 {
+		l.claim, s.pace.disordered, s.withdrawn = claim{}, true, true
+	}
 }
 
 func (s *series) grant(i int, c claim) {

@@ -9,9 +9,12 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 	}
 	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.roams, &s.past.measured, &s.pace.disordered)
 	var signs int64
-	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.pace.periodMs, &s.pace.lastMs, &s.pace.shortestMs, &s.pace.longestMs} {
+	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.pace.lastMs} {
 		codec.Int(c, n)
 		signs |= *n
+	}
+	for _, ms := range [...]*int64{&s.pace.periodMs, &s.pace.shortestMs, &s.pace.longestMs} {
+		codec.Near(c, ms, s.pace.lastMs)
 	}
 	for i := range s.keys {
 		codec.Uint(c, &s.keys[i])

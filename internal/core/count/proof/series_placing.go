@@ -123,9 +123,9 @@ func (s *series) read(i int, e entry, fresh bool) {
 	s.roams = s.roams || l.has(e.key) && l.key == l.lastKey && l.url != e.url
 	keyed := s.isFresh(l) && l.has(e.key)
 	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
-	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs; !isNew {
+	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs && e.counter.covers(l.claim.Pair); !isNew {
 		if s.repeat(l, e); i > 0 && !s.isApart(l) && e.counter == s.legs[i-1].top {
-			l.claim = claim{} // the run before goes on
+			s.withdraw(l) // the run before goes on
 		}
 		return
 	}
@@ -219,10 +219,10 @@ func (s *series) readAfterBareStart(i int, e entry, source int) {
 		l.apart = before.stopped && s.resets && !e.stopped
 		s.raise(i, e)
 	default:
-		if s.pace.disordered = s.pace.disordered || l.claim.rises > 0; !e.stopped {
+		if s.withdraw(l); !e.stopped {
 			s.count = len(slices.Delete(s.known(), i, i+1))
 		} else {
-			l.claim, l.gapped = claim{}, l.gapped || e.atMs-before.atMs > e.intervalMs || e.atMs-l.beganMs > e.graceMs
+			l.gapped = l.gapped || e.atMs-before.atMs > e.intervalMs || e.atMs-l.beganMs > e.graceMs
 		}
 		s.read(i-1, e, false)
 	}
