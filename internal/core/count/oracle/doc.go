@@ -20,8 +20,9 @@
 //     the tiers apart.)
 //   - Resume: A measured client resets between a stopped and its next event, and moves nothing in a pause.
 //     Transmission resets a tier when its stopped is acknowledged. aria2 has one id for all URLs, and drops it only
-//     at a pause. Another client resets at each resume once it has been seen to. (Observed, but for the last
-//     sentence.)
+//     at a pause. (Observed.) Another client resets at each resume once it has been seen to. Where nothing can date
+//     its requests, which is in a deaf client's first 125 s and wherever no redirect is followed, a stopped, a started
+//     from zero and further announces are a reset, unless the client has kept its totals before. (Assumed.)
 //   - Stop: Once a client that resets has started again at a URL, it waits for no further stopped of the run before
 //     with other counters. (Observed in the measured clients, and assumed of others.)
 //   - Left: If a run has downloaded exactly what left fell by, a started from zero that lacks no more begins a later
@@ -43,9 +44,4 @@
 //     only after a stopped and a started from zero, and only if no second tier has been heard.)
 //   - Identity: Different identities move different bytes, and no copy of a request outlasts its record. A new
 //     passkey is younger than the last reply under the old one. (Assumed.)
-//   - Grace: A request first arrives within the grace, and no copy of it comes at the client's own pace or after 512
-//     other requests. (Assumed, and only for deaf clients that follow no redirect, are behind a mirror or in a
-//     backtest, or have an interval under 5 minutes.)
-//   - Opening: In its first 125 s a deaf client has one counter and resets it at each resume, as long as its requests
-//     come from one address and port and each run starts at zero, rises and stops. (Assumed, for scripts.)
 package oracle

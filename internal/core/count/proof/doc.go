@@ -10,18 +10,14 @@
 //	Patience  Only the sender reads a reply, and only to a request that it read at most a patience before its arrival.
 //	Sharing   An identity has one counter. Transmission has one for each tier, and each URL is in one tier.
 //	Resume    A measured client resets between a stopped and any other event, and Transmission when it reads
-//	          the reply. Another client does so once it has been seen to.
+//	          the reply. Of any client, a stopped, a started from zero and further announces are a reset.
 //	Tiers     A tier announces without an event only once this tracker has answered its started or stopped,
 //	          since the last pause. A change of URLs clears every tracker id.
 //	Origins   A tier's counter begins when it is added, or when this tracker answers its stopped. Until then
 //	          a tier that was paused sends no started.
 //	Identity  Different identities move different bytes, and no copy outlasts its record.
-//	Grace     Only for a client that can bring back neither a tracker id nor a ticket: a request first arrives
-//	          within the grace, and its copies do not keep the client's pace.
-//	Opening   Without tracker ids, a client whose first patience has the order of one that resets does so, and has one
-//	          counter. A request that may be a straggler is still taken for one.
 //
 // Each request is proven twice. The sure fact counts at once. The prompt one assumes that the sender
 // still waits for the reply. It goes into a receipt, and counts when that comes back as a tracker id
-// or as a redirect's ticket.
+// or as a redirect's ticket. A client that brings back neither is counted by its series.
 package proof
