@@ -29,20 +29,29 @@ func TestKnownBugAQueueOfSecondsRefusesForwardedAnnounces(t *testing.T) {
 // An import causes delay too, but on all links alike.
 func TestANodeThatFallsSickDuringAnImportGivesUpItsShards(t *testing.T) {
 	t.Parallel()
-	if leads := leadsAfterADelayInAnImport(t, false); leads > 0 {
+	if leads := leadsAfterADelayInAnImport(t, false, 2*time.Second); leads > 0 {
+		t.Errorf("20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	}
+}
+
+// Its link had carried that import without a queue.
+func TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	if leads := leadsAfterADelayInAnImport(t, true, 2*time.Second); leads > 0 {
 		t.Errorf("20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 	}
 }
 
 // The import may be what delays its sender, and would follow the directory to any other.
-func TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItFallsSick(t *testing.T) {
+func TestKnownBugANodeThatFallsSickAsItsImportBeginsKeepsItsShards(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	leads := leadsAfterADelayInAnImport(t, true)
+	leads := leadsAfterADelayInAnImport(t, true, 0)
 	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 }
 
-func leadsAfterADelayInAnImport(t *testing.T, ofSender bool) (leads int) {
+func leadsAfterADelayInAnImport(t *testing.T, ofSender bool, after time.Duration) (leads int) {
 	play(t, 3, 1, func(s *task) {
 		leader := s.leaderOf(fsm.Directory)
 		sick := s.nodes[int(leader.id)%len(s.nodes)]
@@ -55,7 +64,7 @@ func leadsAfterADelayInAnImport(t *testing.T, ofSender bool) (leads int) {
 			t.spawn(func(t *task) { _, _ = t.via(leader).Propose(fsm.Directory, filler) })
 			t.sleep(250 * time.Millisecond)
 		})
-		s.sleep(2 * time.Second)
+		s.sleep(after)
 		sick.sickness.delay = 200 * time.Millisecond
 		s.offer(2*diagnosisMax, s.nodes...)
 		leads = sick.status().Leads

@@ -61,6 +61,8 @@ type meter struct {
 	lateAt time.Duration
 	// importUntil is when the peer no longer counts as sending an import.
 	importUntil time.Duration
+	// importCarried is the most bytes of that import that came in a second without any queue.
+	importCarried int
 }
 
 func (h *Monitor) probeInterval() time.Duration {
@@ -173,6 +175,9 @@ func (h *Monitor) closeSample(p *peer) {
 		s.segments, s.resent = segments-m.segments, resent-m.resent
 	}
 	m.segments, m.resent = segments, resent
+	if h.importFits(m) {
+		s.peersWork = false
+	}
 	if s.bulkWork && !h.findings[p.id].Distrusted {
 		s.excuse()
 	}

@@ -110,8 +110,9 @@ func (h *Monitor) Tick() (judged, urgent bool) {
 	h.markOwnWork()
 	h.measureTraffic()
 	if judged = h.now() >= h.judgeAt; judged {
-		h.judgeAt, h.ownWork.directoryBytes = h.now()+time.Second, 0
+		h.judgeAt = h.now() + time.Second
 		h.judge()
+		h.ownWork.directoryBytes = 0
 	}
 	return judged, h.findBacklogs()
 }

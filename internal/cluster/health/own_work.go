@@ -78,6 +78,19 @@ func (h *Monitor) markOwnWork() {
 	}
 }
 
+// importFits ends a second of a peer's import. It reports whether the link has carried about as much of
+// it without a queue, so that it does not explain a delay now.
+func (h *Monitor) importFits(m *meter) bool {
+	s, bytes := &m.samples[0], h.ownWork.directoryBytes
+	switch {
+	case h.awake() >= m.importUntil:
+		m.importCarried = 0
+	case s.echoes > 0 && max(s.slowest, h.now()-m.answeredAt-h.probeInterval()) <= 2*m.least+stallExcess:
+		m.importCarried = max(m.importCarried, bytes)
+	}
+	return bytes >= importBytesMin && bytes <= m.importCarried*3/2
+}
+
 // busy reports whether a node's threads may be waiting for each other.
 func (n *Report) busy() bool { return n.Saturated && !n.Paused || n.BulkWork }
 

@@ -1,0 +1,41 @@
+# R70, R71, R72 and R76: further attempts at the throttle (open)
+
+**Found by** the testers of earlier throttles. [The deep buffer](a-deep-buffer-drains-slowly.md) and [the design](../shape-and-yield.md) say how they show, and why. None of these attempts was kept.
+
+## R71: a route of over 3 s
+
+A route delivers every handshake, so we tried a delay of 3 s only if under half of the usual ones came through. The modelled clients that were lost fell from 3,869 to none, and **every other test of the throttle passed.**
+
+Real nodes refuted it. Three took 1,200 announces a second from impatient peers, and their links stalled for 10 s. Each cell is one run, and gives the seconds after the stall until five sixths were acknowledged again.
+
+| packets a second, and buffer | during the stall | as it is | with the change |
+| --- | --- | --- | --- |
+| 6,000 and 28,000 | a 500th | 45 | 50 |
+| 7,500 and 35,000 | a 500th | 40 | 35 |
+| 6,500 and a million | a tenth | 20 | 20 |
+| 9,000 and a million | a 500th | 30 | nothing was acknowledged in the 60 s that were left |
+
+The last buffer loses nothing, so it delivers handshakes as a route does, and two ports engaged only 30 and 39 s later than before. The models have no such link. Shutting a healthy port for 20 s is the smaller harm.
+
+## R72: jitter in a surge
+
+A cell has the runs of 100 that lost a client, and the most that one lost. The first row is from the earlier measurement.
+
+| rule | 740 a second, jitter to 600 ms | 3,000, to 600 ms | 3,000, to 300 ms |
+| --- | --- | --- | --- |
+| As it is | 7; 1,886 | 13; 41,167 | 32; 13,026 |
+| Open the port for 1 s in every 4 while the delay is short | 5; 465 | 6; 5,109 | 27; 3,649 |
+
+That passes the known bug's five seeds, but a full link then does not recover: the deep buffer's model served 22 a second of 3,000.
+Never taking fewer than at the start of the trial, for as long as announces succeed, lost 26,060 clients in place of 505.
+
+## R70: a deep buffer
+
+Taking half of the usual rate as soon as a queue is draining and under 2 s served 2,163 a second, against 2,214. Earlier, a rule that knew the true queue gained only a second.
+What would help is fewer SYNs, which takes a reset in place of silence. That would lose each `stopped` that now gets through late.
+The real runs above, on busy cores, also show that a buffer of 4.7 s can take 45 s.
+
+## R76: collapse in a storm
+
+With the throttle as it is, all four real runs above ended their collapse. Over HTTPS, [the port no longer resets](R74-overloaded-https-port-resets.md) clients that wait, and a full queue drops SYNs as a full link does.
+Behind a proxy on the same site, the node's clients are the proxy, so only the round trip to the other nodes could show a queue. Going by that alone would let a lost node shut the port, which `TestOnlyAQueueOnBothPathsEngages` forbids. That was not built, and separate machines were not measured.

@@ -1,0 +1,18 @@
+# R73: a node that fell sick while it sent an import kept its shards
+
+**Found by** the fault simulator.
+
+**How it showed.** The directory's leader gained 200 ms of delay 2 s into an import, and still led three shards 20 s later.
+
+**Cause.** An import can fill its sender's link, so the others left out every second in which a peer sent one, whether or not it did.
+
+**Fix.** Each follower remembers the most bytes of this import that came in a second without a queue. While the import is at most half as fast again, it explains no delay, and the sender's fastest round trip counts.
+
+We first ended the excuse after 10 s. That also moved the shards. But a minute's import through narrow links then had two healthy nodes found sick, where the chosen rule has none at 2 to 24 MiB a second.
+
+**What is left.** A node that falls sick just as its import begins looks like one whose link the import fills. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
+A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.
+
+**Cost.** None was seen.
+
+**Tests.** `TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick` and `TestKnownBugANodeThatFallsSickAsItsImportBeginsKeepsItsShards` in `internal/faultsim`.
