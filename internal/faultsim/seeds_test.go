@@ -49,8 +49,8 @@ func TestSequencedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	sweep(t, func(seed uint64, options Options) (map[string]uint64, error) {
 		options.Sequenced = true
-		return []func(uint64, Options) (map[string]uint64, error){Run, RunSplitting}[seed%2](seed, options)
-	}, max(1, *seedCount/4), slices.Concat(onlyWithMoves, neverSimulated))
+		return []func(uint64, Options) (map[string]uint64, error){Run, RunSplitting, RunZoned, RunStalling, RunCombined}[seed%5](seed, options)
+	}, max(1, *seedCount/4), neverSimulated)
 }
 
 var onlyWithMoves = []string{"incarnations_superseded"}

@@ -190,6 +190,33 @@ func TestADownloadThatALostClusterWasToldOfIsNoCase(t *testing.T) {
 	}
 }
 
+func TestOnlyAGhostThatEchoesItsTrackerIDDeniesItsPieces(t *testing.T) {
+	for echoes, want := range map[bool]canary.Pattern{true: canary.Denied, false: canary.Interrupted} {
+		r, source, ghost := newRig(t, shortIntervalMs), privatePeer(1, 0), privatePeer(2, terms.Size)
+		r.offerCanaries(3)
+		r.mustAnnounce(source)
+		for _, endpoint := range r.canariesFor(ghost) {
+			call(r, torrent.RecordSightings, torrent.CanarySightings{{
+				Host: model.HostID(endpoint.Addr().As4()[3]), InfoHash: ghost.InfoHash, Endpoint: endpoint, Caller: ghost.Addr.Addr(),
+				Period: model.Period{FromMs: r.nowMs, ToMs: r.nowMs}, LastBytes: terms.Size,
+			}})
+		}
+		source.Event, ghost.Event, source.Uploaded = model.EventNone, model.EventNone, terms.Size
+		var id trackerID
+		for range 12 {
+			r.pass(r.policy.IntervalMs)
+			r.mustAnnounce(source)
+			if id = id.after(r.mustAnnounce(ghost)); echoes {
+				id.echoIn(ghost)
+			}
+			r.scoreDue()
+		}
+		if cases := call(r, torrent.HiddenDownloads, ghost.Member); len(cases) != 1 || cases[0].Pattern != want {
+			t.Errorf("it echoes: %t; its cases are %+v, want one that is %s", echoes, cases, want)
+		}
+	}
+}
+
 // BenchmarkCanaries gives the same announces to two shards in turn. In one of them every leecher has canaries.
 // One announce in fifty is a leecher's.
 func BenchmarkCanaries(b *testing.B) {
