@@ -20,7 +20,7 @@ func (c *keygenCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	text := fmt.Sprintf("# public key: %v\n%v\n", identity.Recipient(), identity)
+	text := fmt.Sprintf("# public key: %v\n", identity.Recipient())
 	var key continuous.SigningKey
 	if c.SigningKey != "" {
 		key, err = signingKeyIn(c.SigningKey)
@@ -33,7 +33,8 @@ func (c *keygenCommand) Run() error {
 	if key != nil {
 		text += fmt.Sprintf("%s %x\n", continuous.SigningKeyComment, key)
 	}
-	if err := createText(c.File, text); err != nil {
+	// As in age's own files, the private key is the last line.
+	if err := createText(c.File, fmt.Sprintln(text+identity.String())); err != nil {
 		return err
 	}
 	_, err = fmt.Println(identity.Recipient())

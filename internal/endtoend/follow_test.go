@@ -162,6 +162,10 @@ func TestByDefaultOnlyTheOwnersFollowerMakesABackupThatRestores(t *testing.T) {
 		}
 	}
 
+	if text, err := os.ReadFile(f.identity); err != nil || !regexp.MustCompile(`\nAGE-SECRET-KEY\S+\n$`).Match(text) {
+		t.Errorf("the key file does not end with the private key: %v", err)
+	}
+
 	forged := followed{dest: t.TempDir(), recipient: f.recipient}
 	background(t, "env", append([]string{"XDG_CONFIG_HOME=" + t.TempDir(), "HOME=" + t.TempDir(), localtest.Binary(t)}, forged.command(s)...)...)
 	eventually(t, func() error {

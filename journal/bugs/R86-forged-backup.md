@@ -10,6 +10,8 @@
 
 At first the key was an option, since a follower that is set up as before holds no secret that a restore also has. That left the default unsafe. Now a plain `keygen` keeps the key in the user's configuration folder, where that user's follower finds it. A follower elsewhere that is not given it still copies, since no backup is worse than an unsigned one. `verify` then fails, and names `--allow-unsigned`.
 
+**What failed.** The signing key was at first the file's last line, where people look for the private key. The script of N97 showed that.
+
 **What was rejected.** The public key cannot be the secret, since it is in the process list. A signing key for each key file would have made a backup with two recipients unreadable to one.
 
 **Left.** A key file of an earlier release holds nothing that a forger lacks, and its backups must still open. So it is with the key of a user without a home folder who names no `--signing-key`. Deleting the newest objects still passes for a backup that ended earlier.
