@@ -35,7 +35,7 @@ type comparison struct {
 func (c *comparison) add(t *testing.T, requests []request, keepsFirst bool, want, most totals) (got totals) {
 	c.histories, c.requests = c.histories+1, c.requests+len(requests)
 	c.want[0], c.want[1] = c.want[0]+float64(want.uploaded), c.want[1]+float64(want.downloaded)
-	for i, level := range []model.Level{model.Level3, model.Level4} {
+	for i, level := range []model.Level{model.Level3, model.LevelMax} {
 		if *comparedAlone && level == model.Level3 {
 			continue
 		}
@@ -70,7 +70,7 @@ func (c *comparison) String() string {
 	text := fmt.Sprintf("%6d", c.histories)
 	for i := range 2 {
 		text += fmt.Sprintf(" | level %d: %d high by %.1f%%, %d low by %.2f/%.2f%%",
-			3+i, c.high[i], c.percent(c.excess[i], 0), c.low[i], c.percent(c.lost[i][0], 0), c.percent(c.lost[i][1], 1))
+			[]model.Level{model.Level3, model.LevelMax}[i], c.high[i], c.percent(c.excess[i], 0), c.low[i], c.percent(c.lost[i][0], 0), c.percent(c.lost[i][1], 1))
 	}
 	return text + fmt.Sprintf(" | %.2f%% redirected", 100*float64(c.followUps)/float64(max(1, c.requests)))
 }

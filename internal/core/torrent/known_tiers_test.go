@@ -47,7 +47,7 @@ func TestKnownBugTransmissionLosesBytesAroundAChangeOfURLs(t *testing.T) {
 	}{
 		{oneName, fourth, 340008681, 5060115882}, {oneName, fourth, 360015561, 7249402772},
 		{troubled, third, 423, 30261792788}, {troubled, fourth, 340007932, 43206757486},
-		{troubled, third, 1969, 35349056098}, {troubled, fourth, 1691, 46902572706},
+		{troubled, third, 1969, 35349056098}, {troubled, fourth, 1691, 46350780178},
 		{tierHabits{editsBack: true}, fourth, 340006075, 33517454294}, // a twin would need its left too
 	} {
 		c.prefix, c.tiers, c.echoes = c.version, 1, true

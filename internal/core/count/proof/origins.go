@@ -309,8 +309,9 @@ func (r *Record) join(q *request, f *fact, afterMs, readAfterMs int64) {
 	if afterMs == q.echo.atMs {
 		afterMs = q.echo.readAfterMs() // a stopped may have overtaken the echoed request
 	}
-	// That run's earlier bytes were not known to be the stopped's when it came.
-	if only, _ := r.lastOf(func(p *fact) bool { return p.atMs == e.lastMs && p.ends() }); only != nil && e.priorMs < afterMs && endsEchoedRun {
+	// That run's earlier bytes were not known to be the stopped's when it came. One of q's own chain of ids has its run already.
+	ended := func(p *fact) bool { return p.atMs == e.lastMs && p.ends() && (!q.wary || p.rootMs != q.rootMs) }
+	if only, _ := r.lastOf(ended); only != nil && e.priorMs < afterMs && endsEchoedRun {
 		f.total = f.total.higher(q.echo.zero().plus(only.counter).plus(q.counter))
 	}
 	if e.priorMs < afterMs && r.named && q.line != e.line {

@@ -92,6 +92,20 @@ func TestACompletedAfterTwoUnorderedStoppedsFollowsNeither(t *testing.T) {
 	}})
 }
 
+// The first run's stopped is never heard. So the one that is heard has not ended the run that the copied start echoes.
+func TestACopiedStartDoesNotFollowItsOwnRunsStopped(t *testing.T) {
+	const started, stopped = model.EventStarted, model.EventStopped
+	requireAtMost(t, 145, &oracle.History{Prefix: "-TR3000-", Requests: []oracle.Request{
+		{AtMs: 1000, Event: started, Echoes: -1},
+		{AtMs: 20_000, Uploaded: 25, Echoes: 0},
+		{AtMs: 38_000, Uploaded: 48, Echoes: 1},
+		{AtMs: 44_000, Event: started, ID: 1, Echoes: 1},
+		{AtMs: 54_000, Event: stopped, Uploaded: 97, ID: 2, Echoes: 3},
+		{AtMs: 55_000, Event: started, ID: 2, Echoes: 4},
+		{AtMs: 64_000, Event: started, ID: 1, Echoes: 1},
+	}})
+}
+
 // requireAtMost is for a client that follows every redirect.
 func requireAtMost(t *testing.T, moved int64, h *oracle.History) {
 	t.Helper()
