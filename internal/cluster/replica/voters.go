@@ -22,7 +22,7 @@ type voterChoice struct {
 	ready []ID
 	// absent lists the voters that do not keep up.
 	absent []ID
-	// mayBeStale is set unless the plan is known to be the roster's latest. An old one of three voters must not cost a group two of its five.
+	// mayBeStale is set unless the plan is known to be the roster's latest.
 	mayBeStale bool
 }
 
@@ -31,7 +31,7 @@ type voterChoice struct {
 func (c *voterChoice) next(kept ID) (_ voterChange, found bool) {
 	lacking := min(c.plan.Voters(), len(c.plan.Nodes)) - len(c.voters)
 	sizes := [][2]int{{1, 1}}
-	if lacking > 0 || lacking < 0 && !c.mayBeStale {
+	if lacking != 0 {
 		sizes = [][2]int{{max(lacking, 0), max(-lacking, 0)}, {1, 1}}
 	}
 	for _, size := range sizes {
@@ -63,9 +63,20 @@ func (c *voterChoice) allows(change voterChange) bool {
 	if slices.ContainsFunc(change.promoted, func(id ID) bool { return slices.Contains(nodesOf(staying), id.Node()) }) {
 		return false // No node gets two votes.
 	}
+	if c.distrustsPlan() && !slices.Equal(nodesOf(change.promoted), nodesOf(change.dropped)) {
+		return false
+	}
 	next := slices.Concat(staying, change.promoted)
 	return len(without(next, c.absent...)) > len(next)/2 &&
 		c.plan.Excess(nodesOf(next)) <= max(c.plan.Excess(nodesOf(c.voters)), c.plan.LeastExcess())
+}
+
+// distrustsPlan reports whether votes must stay on their nodes. An old plan may have fewer voters, or not know a voter's zone.
+func (c *voterChoice) distrustsPlan() bool {
+	return c.mayBeStale || slices.ContainsFunc(c.voters, func(id ID) bool {
+		_, listed := c.plan.Node(id.Node())
+		return !listed && !slices.Contains(c.plan.Removed, id.Node())
+	})
 }
 
 func nodesOf(ids []ID) (nodes []roster.NodeID) {

@@ -97,3 +97,20 @@ func TestAFourthVoterOfLevel1IsDroppedButNotByItself(t *testing.T) {
 		t.Errorf("as the leader it takes the step %+v", change)
 	}
 }
+
+// Node 6 is in zone A by now. A second vote for that zone would give it the majority.
+func TestAnOldPlanGivesNoZoneAMajority(t *testing.T) {
+	for name, c := range map[string]voterChoice{
+		"without node 6":       {plan: zonedPlan(t, "ABCAB", 3)},
+		"with its former zone": {plan: zonedPlan(t, "ABCABD", 3), mayBeStale: true},
+	} {
+		c.planned, c.voters, c.ready = []roster.NodeID{1, 3, 5}, []ID{newID(2, 1), newID(3, 1), newID(6, 1)}, []ID{newID(1, 1)}
+		if change, found := c.next(0); found {
+			t.Errorf("a plan %s promotes %v and drops %v", name, nodesOf(change.promoted), nodesOf(change.dropped))
+		}
+		c.ready, c.absent = append(c.ready, newID(3, 2)), []ID{newID(3, 1)}
+		if change, _ := c.next(0); !slices.Equal(change.promoted, c.ready[1:]) || !slices.Equal(change.dropped, c.absent) {
+			t.Errorf("a plan %s replaces no lost disk: %+v", name, change)
+		}
+	}
+}
