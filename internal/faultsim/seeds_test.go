@@ -87,7 +87,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		"splitting": {RunSplitting, []uint64{271, 287, 295, 100475, 100588, 200832}},
 		"zoned":     {RunZoned, []uint64{34}},
 		"stalling":  {RunStalling, []uint64{24, 65, 66, 113, 117}},
-		"combined":  {RunCombined, []uint64{1000210, 1000378, 2000293}},
+		"combined":  {RunCombined, []uint64{1000210, 1000378, 2000293, 2001134}},
 	} {
 		for _, seed := range c.seeds {
 			t.Run(fmt.Sprint(name, "_", seed), func(t *testing.T) {
