@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"cmp"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -94,8 +96,8 @@ func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally
 	t.lacked = h.last.left > 0
 	sinceMs := nowMs - h.last.atMs
 	h.inGrace, h.early = sinceMs <= s.policy.GraceMs(), sinceMs < s.policy.IntervalMs-s.policy.IntervalMs/8
-	if t.tense = h.tense(); t.tense == present && !h.listed && !h.now.stopped {
-		t.tense = s.tenseBesideSuccessor(who, &h)
+	if t.tense = h.tense(); (t.tense == present || t.tense == unconfirmed) && !h.listed && !h.now.stopped {
+		t.tense = cmp.Or(s.tenseBesideSuccessor(who, &h), t.tense)
 	}
 	if t.tense == unconfirmed && t.MayAsk && !t.Ask && !a.CountOnly && !t.Receipt.Empty() {
 		t.Ask, t.challenged = true, true
