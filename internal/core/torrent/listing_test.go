@@ -129,6 +129,27 @@ func TestASecondURLsLateStoppedLeavesAResumedClientListed(t *testing.T) {
 	expectNumber(t, "seeders", seeders, 1)
 }
 
+func TestACopyFromAReplacedLaunchIsNotRedirected(t *testing.T) {
+	r := newSiteRig(t)
+	first := r.launch("-qB4520-", 1)
+	first.say(start, 0, 800)
+	old := first.say(completed, 800, 0)
+	r.launch("-qB4520-", 2).say(start, 0, 800)
+	if reply := r.mustAnnounce(r.admit(old, 0)); !reply.Ticket.Empty() || reply.Leechers != 1 {
+		t.Errorf("the reply is %+v", reply)
+	}
+}
+
+func TestBehindAMirrorAStartThatLacksMoreIsBelieved(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	requests := requestsOf("", said{0, 1, start, 0, 0, 800}, said{900, 1, completed, 0, 800, 0}, said{1000, 1, start, 0, 0, 800})
+	for i := range requests {
+		requests[i].Unread = true
+	}
+	r.play(requests, -1)
+	expectNumber(t, "downloads", call(r, torrent.ReadLeeching, torrent.LeechingRequest{Member: 1}).Torrents, 1)
+}
+
 func TestWithSeqAnyOrderMakesOneSnatch(t *testing.T) {
 	sent := numbered(said{0, 1, start, 0, 0, 1000}, said{0, 1, periodic, 0, 400, 600}, said{0, 1, completed, 0, 1000, 0},
 		said{0, 1, stop, 5, 1000, 0}, said{0, 1, start, 0, 0, 0}, said{0, 1, periodic, 7, 0, 0})

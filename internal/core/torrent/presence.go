@@ -79,6 +79,12 @@ type hearing struct {
 
 // placeInTime follows the count of an announce of a known client. It sets the tally's tense, and makes its Age agree.
 func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally) {
+	if a.Unread && a.Seq == 0 { // no echo or redirect could settle a doubt, so the counter's order stands
+		if k.word, t.lacked = (word{}), t.before.Left > 0; s.mayPrecedeItsStopped(a, t) {
+			t.Age = proof.Stale
+		}
+		return
+	}
 	p, nowMs := &who.swarm.peers[who.self], s.clock.NowMs
 	echoes, follows := k.counter.Returns()
 	h := hearing{a: a, t: t, last: k.word, listed: p.listed(), copied: t.Copy, answers: t.MayAsk && (echoes || follows), echoes: echoes}
