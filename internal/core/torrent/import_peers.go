@@ -14,9 +14,9 @@ import (
 func (p *peer) onlyImported() bool { return p.activity.announces == 0 && p.activity.startedAtSec != 0 }
 
 // announcedFrom reports whether a listed peer of a's member has announced here from a's endpoint.
-func (sw *swarm) announcedFrom(a *model.Announce) bool {
+func (s *Shard) announcedFrom(sw *swarm, a *model.Announce) bool {
 	for p := range sw.listedPeers(a.Member) {
-		if !p.onlyImported() && a.Addr.Port() != 0 && sw.listensAt(p, a.Addr) {
+		if !p.onlyImported() && (!s.precedesLoad(p) || p.id.IsTransmission()) && a.Addr.Port() != 0 && sw.listensAt(p, a.Addr) {
 			return true
 		}
 	}
@@ -59,10 +59,11 @@ func (s *Shard) importPeer(a *model.Announce) {
 	}
 	sw := s.swarmOf(a.InfoHash)
 	who := s.recordToImport(sw, a, inactive)
+	remembers := s.policy.Follows(model.LoadsStartAfresh)
+	if who.self == noPeer && remembers {
+		who.self, who.earlier.exists = s.takeLaterRow(sw, a), true
+	}
 	if who.self == noPeer {
-		if s.policy.Follows(model.LoadsStartAfresh) {
-			s.noteLaterRow(sw, a)
-		}
 		return
 	}
 	p, counter := sw.edit(who.self), proof.Pair{Up: a.Uploaded, Down: a.Downloaded}
@@ -70,8 +71,13 @@ func (s *Shard) importPeer(a *model.Announce) {
 	if inactive { // whatever its client sends next was read later
 		readAtMs = max(1, readAtMs-model.DayMs)
 	}
+	var elsewhere paidElsewhere
+	if remembers {
+		elsewhere.imported = printOf(counter)
+	}
 	s.store(p, &account{
-		homeAtMs: readAtMs, corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
+		elsewhere: elsewhere,
+		homeAtMs:  readAtMs, corrupt: a.Corrupt, download: download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0},
 		heritage: heritage{present: true, Heritage: proof.Heritage{
 			Paid: counter, Counter: counter, Left: a.Left, AtMs: readAtMs, Seq: a.Seq, Whole: true,
 		}},
@@ -89,7 +95,7 @@ func (s *Shard) importPeer(a *model.Announce) {
 // recordToImport returns no record for a row of a peer that has announced here, or that is past its member's quota.
 func (s *Shard) recordToImport(sw *swarm, a *model.Announce, inactive bool) sender {
 	who := sender{swarm: sw, self: noPeer}
-	if sw.announcedFrom(a) {
+	if s.announcedFrom(sw, a) {
 		return who // the row is of an earlier life of that client
 	}
 	found, records := s.search(sw, a), sw.recordsOf(a.Member)

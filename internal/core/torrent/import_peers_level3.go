@@ -45,7 +45,7 @@ func (s level3) importedInactive(p *peer) bool {
 // level 3 it replaces the base of an earlier import, since the other tracker has paid the bytes between.
 func (s level3) importPeer(sw *swarm, a *model.Announce) int32 {
 	movesIn := s.policy.Follows(model.MovingIn)
-	if movesIn && sw.announcedFrom(a) {
+	if movesIn && s.announcedFrom(sw, a) {
 		return noPeer // the row is of an earlier life of that client
 	}
 	if self := sw.find(a.Member, &a.PeerID); self != noPeer {

@@ -81,8 +81,8 @@ func (s *Shard) skipPaidRows(sw *swarm, p *peer, k *account, a *model.Announce) 
 			k.heritage = g.highest
 		}
 	case p.flags&flagRecalled != 0 && p.activity.announces == 0: // an import finds no record that has retired under its key
-		if g := s.guessRow(sw, a); g.near != noPeer && sw.peers[g.near].heardAtMs > p.heardAtMs {
-			k.elsewhere.row = g.highest.Counter
+		if g := s.guessRow(sw, a); g.near != noPeer && sw.peers[g.near].heardAtMs > p.heardAtMs && printOf(g.highest.Counter) != k.elsewhere.imported {
+			k.elsewhere.imported, k.elsewhere.row = printOf(g.highest.Counter), g.highest.Counter
 		}
 	case p.id != a.PeerID:
 		for _, row := range sw.unclaimedRows(a) {

@@ -7,32 +7,40 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A client that has announced here may have gone back to the other tracker, as when a move was given up. An import then brings
-// a row that is newer than its record. A row has no date, and may as well be older. In both cases the client's
-// next announce counts only as far as it is above that row, which costs nothing if the row is an earlier moment of its run.
+// A client that has announced here may have gone back to the other tracker, as when a move was given up. Its row has then changed
+// since the last import. If the site has begun to load again since the client was heard, the row is the newer, and becomes its base.
+// Otherwise the row may as well be older, and the client's next announce counts only as far as it is above it.
 
 // paidElsewhere is what the other tracker may have paid of a client's next bytes.
 type paidElsewhere struct {
-	// row is the imported counter, until the client is heard. bytes is then what is to be left out of the count.
+	// imported is the printOf the client's last row, or zero.
+	imported uint32
+	// row is that row's counter, until the client is heard. bytes is then what is to be left out of the count.
 	row, bytes proof.Pair
 }
 
 func (e *paidElsewhere) code(c *codec.Coder) {
+	codec.Uint(c, &e.imported)
 	codePair(c, &e.row, proof.Pair{})
 	codePair(c, &e.bytes, proof.Pair{})
 }
 
-// noteLaterRow takes a row that has no record of its own.
-func (s *Shard) noteLaterRow(sw *swarm, a *model.Announce) {
+func printOf(row proof.Pair) uint32 {
+	return uint32(model.Mix(uint64(row.Up)+model.Mix(uint64(row.Down)))) | 1
+}
+
+// precedesLoad reports whether p was last heard before the site's latest load began.
+func (s *Shard) precedesLoad(p *peer) bool {
+	return s.policy.Follows(model.LoadsStartAfresh) && p.heardAtMs < s.imports.Closed().IssuedAtMs()
+}
+
+// takeLaterRow is for a row that has no record of its own. It returns the record that the row is to replace, or noPeer.
+func (s *Shard) takeLaterRow(sw *swarm, a *model.Announce) int32 {
 	row, found := proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, s.search(sw, a)
-	if row == (proof.Pair{}) {
-		return
-	}
-	var k account
 	if found.self == noPeer && found.cold && !found.retired.onlyImported {
 		var err error
 		if found.self, err = s.recall(sw, a, &found.retired); err != nil {
-			return
+			return noPeer
 		}
 	}
 	for i := sw.newestOf(a.Member); i != noPeer && found.self == noPeer && a.PeerID.IsTransmission(); i = sw.peers[i].older {
@@ -41,14 +49,20 @@ func (s *Shard) noteLaterRow(sw *swarm, a *model.Announce) {
 		}
 	}
 	if found.self == noPeer || sw.peers[found.self].onlyImported() {
-		return
+		return noPeer
 	}
+	var k account
 	p := sw.edit(found.self)
 	s.load(p, &k)
-	if latest := k.latest(); latest.Uploaded != row.Up || latest.Downloaded != row.Down {
-		k.elsewhere.row = row
+	switch latest := k.latest(); {
+	case k.elsewhere.imported == printOf(row), latest.Uploaded == row.Up && latest.Downloaded == row.Down:
+	case s.precedesLoad(p) && p.id == a.PeerID:
+		return found.self
+	case k.homeAtMs == 0 || k.elsewhere.imported != 0: // or an earlier feature level may have imported this very row
+		k.elsewhere.imported, k.elsewhere.row = printOf(row), row
 		s.store(p, &k)
 	}
+	return noPeer
 }
 
 // deduct follows the count of a.

@@ -4,7 +4,9 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // Each client has reported 2,000 bytes here when a further import comes.
@@ -39,6 +41,48 @@ func TestAnImportKeepsAClientThatWentBackFromCountingTwice(t *testing.T) {
 					t.Errorf("%s, %s, after %d intervals: %d bytes of %d count", name, client, intervals, got, c.want)
 				}
 			}
+		}
+	}
+}
+
+func TestARepeatedImportTakesNothingFromALaterRun(t *testing.T) {
+	r, row := newSiteRig(t), saying(peerOf(1, 1), 0, 100, 0, 0)
+	r.importPeers(row)
+	a := r.admit(row, 0)
+	for _, next := range []said{{0, 0, periodic, 110, 0, 0}, {0, 0, stop, 120, 0, 0}, {0, 0, start, 0, 0, 0}, {0, 0, periodic, 5, 0, 0}, {0, 0, periodic, 300, 0, 0}} {
+		r.pass(usualIntervalMs / 2)
+		q := next.request("")
+		a.Event, a.Uploaded = q.Event, q.Uploaded
+		r.echo(a)
+		r.importPeers(row)
+	}
+	expectNumber(t, "upload", r.totals().uploaded, 320)
+}
+
+func TestASecondMoveCountsFromItsOwnRows(t *testing.T) {
+	for name, change := range map[string]func(*model.Announce){
+		"the same client": func(*model.Announce) {},
+		"a new address":   func(a *model.Announce) { a.Addr = addrOf(7) },
+		"a new launch":    func(a *model.Announce) { a.PeerID[19] = 'x' },
+	} {
+		r, first := newSiteRig(t), saying(peerOf(1, 1), 0, 100, 100, 900)
+		r.importPeers(first)
+		r.send(first, 0)
+		r.pass(usualIntervalMs)
+		r.must(directory.ChangeRules.Do(r, directory.Act{}, &directory.RulesChange{MovingIn: new(true), Loading: new(true)}))
+		call(r.rig, torrent.Unlist, r.directory.Unlistings(0))
+		r.pass(1000)
+		a := saying(first, 0, 400, 1000, 0)
+		change(&a)
+		r.importPeers(a)
+		r.must(directory.ChangeRules.Do(r, directory.Act{}, &directory.RulesChange{MovingIn: new(false)}))
+		r.send(first, 0) // a copy
+		for _, a.Uploaded = range []int64{460, 800} {
+			r.pass(usualIntervalMs / 2)
+			r.send(a, 0)
+		}
+		if got := r.totals(); got != (totals{uploaded: 400}) {
+			t.Errorf("%s: counted %v, want 400 bytes of upload", name, got)
 		}
 	}
 }
