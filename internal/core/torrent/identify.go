@@ -20,6 +20,9 @@ type sender struct {
 	// first says that the record is new. earlier is then the member's record that was heard last.
 	first   bool
 	earlier earlierPeer
+	// renamed says that the new record goes on with an earlier one's run, which has risen by so much since.
+	renamed bool
+	rise    proof.Pair
 	// listDebt is the member's with this announce. The record that held it may have given way to self.
 	listDebt uint16
 }
@@ -64,6 +67,7 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 		who.self, err = s.recall(sw, a, &found.retired)
 	default:
 		who.first, who.earlier = true, s.earlierPeer(sw, a)
+		s.followRename(&who, a)
 		if who.self, err = s.enrol(sw, a); who.earlier.interrupted == who.self {
 			who.earlier.interrupted = noPeer
 		}
@@ -81,6 +85,23 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 		return sender{swarm: sw, self: noPeer}, err
 	}
 	return who, nil
+}
+
+// followRename looks for the record whose run a goes on with under a new peer id.
+func (s *Shard) followRename(who *sender, a *model.Announce) {
+	sw := who.swarm
+	// A recalled record may have been followed by one that has left the swarm.
+	i := sw.latestOf(a.Member)
+	if i == noPeer || s.importing || a.Event == model.EventStarted || sw.peers[i].flags&(flagRecalled|flagReplaced) != 0 {
+		return
+	}
+	var k account
+	if s.load(&sw.peers[i], &k); k.turn.others || k.heritage.present {
+		return
+	}
+	if who.rise, who.renamed = k.counter.HandOn(a, &sw.peers[i].id); who.renamed {
+		s.store(sw.edit(i), &k)
+	}
 }
 
 // whereabouts says where a client's record is, if anywhere.

@@ -1,7 +1,58 @@
 package torrent_test
 
-import "testing"
+import (
+	"testing"
 
-func TestKnownBugANewPeerIDUnderTheSameKeyLosesARise(t *testing.T) {
-	expectLoss(t, 200, 100, requestsOf("-qB4520-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 100, 0, 0}, said{3600, 2, stop, 200, 0, 0}))
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+func expectUpload(t *testing.T, intervalMs, uploaded, worst int64, requests []request) {
+	t.Helper()
+	got := newRig(t, intervalMs).playToTheEnd(requests, -1).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
+}
+
+func followsNoRedirect(all []request) {
+	for i := range all {
+		all[i].followUpLost = true
+	}
+}
+
+func TestKnownBugAFirstResumeThatIgnoresItsRedirectLosesARun(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 250, 150, after(requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 80, 0, 0},
+		said{3000, 1, stop, 100, 0, 0}, said{6600, 1, start, 0, 0, 0}, said{8400, 1, periodic, 150, 0, 0}), followsNoRedirect))
+}
+
+func TestKnownBugARestartWithoutAStoppedCanLoseARun(t *testing.T) {
+	requests := after(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 60, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
+		said{2400, 1, start, 0, 0, 0}, said{3600, 1, start, 500, 0, 0}, said{4200, 1, periodic, 900, 0, 0}), fromALog)
+	for _, i := range []int{3, 5} {
+		requests[i].Addr, requests[i].Key = addrOf(2), 2
+	}
+	expectUpload(t, usualIntervalMs, 1000, 900, requests)
+}
+
+func TestKnownBugBytesBeforeTheFirstAnnounceAreLost(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 200, 100, echoed(libtorrent, said{60, 1, start, 100, 0, 0}, said{1860, 1, stop, 200, 0, 0}))
+}
+
+func TestKnownBugLostRepliesAroundAPauseCostTheNextRun(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 12<<20, 8<<20, stepsOf(t, libtorrent,
+		"0 a started 0, 10 a stopped 4 lost, 12 a started 0 lost, 25 a started 6 lost, 35 a started 0, 45 a stopped 2, 47 a started 0"))
+}
+
+func TestKnownBugAnOldRequestThatFollowsItsRedirectCountsAgain(t *testing.T) {
+	expectUpload(t, 300_000, 768, 1428, requestsOf("-lt0D80-",
+		said{0, 1, start, 0, 0, 0}, said{2, 1, periodic, 385, 0, 0}, said{6, 1, stop, 768, 0, 0}, said{137, 1, periodic, 660, 0, 0}))
+}
+
+// Its own resume, which has the totals, is lost.
+func TestKnownBugACopiedStartMakesAClientThatKeepsItsTotalsSeemToReset(t *testing.T) {
+	expectUpload(t, 30_000, 80, 130, after(requestsOf("",
+		said{0, 1, start, 0, 0, 0}, said{15, 1, stop, 50, 0, 0}, said{17, 1, start, 0, 0, 0}, said{47, 1, periodic, 80, 0, 0}), copyOf(0, 2)))
+}
+
+func TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 340, 530, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, start, 0, 0, 0},
+		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
 }

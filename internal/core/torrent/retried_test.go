@@ -163,6 +163,13 @@ func TestALateAnnounceLeavesNoTermsForLaterBytes(t *testing.T) {
 	}
 }
 
+func TestANewPeerIDUnderTheSameKeyLosesNoRise(t *testing.T) {
+	history := []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 100, 0, 0}, {3600, 2, periodic, 200, 0, 0}, {5400, 3, stop, 300, 0, 0}}
+	requireCount(t, 300, requestsOf("-qB4520-", history...))
+	late := slices.Insert(history, 3, said{3700, 1, periodic, 150, 0, 0}, said{3800, 2, periodic, 210, 0, 0})
+	requireCount(t, 300, after(requestsOf("-qB4520-", late...), sentAt(3, 2700)))
+}
+
 // Blocks that were under way still move, and the backup URL gets a second stopped.
 func TestAGracefulPauseCountsARunOnce(t *testing.T) {
 	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))

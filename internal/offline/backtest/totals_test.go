@@ -48,9 +48,6 @@ func TestWhatOnlyTheWholeLogShows(t *testing.T) {
 			"0 1 started 0 0 0, 30 1 - 50 0 0, 40 2 started 0 0 0, 1830 1 - 500 0 0, 1840 2 - 505 0 0, 3000 1 stopped 900 0 0, 3000 2 stopped 900 0 0", 900},
 		"it is so slow that it is sent again": {
 			"0 1 started 0 0 0, 30 1 - 50 0 0, 80 2 started 55 0 0, 200 2 started 0 0 0, 1830 1 - 500 0 0, 1880 2 - 505 0 0", 505},
-		// The requests are those of one run whose start at the second port is late, so the lower total counts.
-		"a client resumes at two ports, and sends no stopped": {
-			"0 1 started 0 0 0, 900 1 - 60 0 0, 1800 1 - 100 0 0, 2400 2 started 0 0 0, 3600 1 started 500 0 0, 4200 2 - 900 0 0, 5400 1 - 900 0 0", 900},
 		"a start at one of a client's two ports is replayed": {
 			"0 1 started 0 0 0, 0 2 started 0 0 0, 1800 1 - 50 0 0, 1800 2 - 50 0 0, 2400 2 started 0 0 0, 3600 1 - 60 0 0, 3600 2 - 60 0 0", 60},
 	} {

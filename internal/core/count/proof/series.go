@@ -27,6 +27,8 @@ type series struct {
 	roams bool
 	// withdrawn says that this request has refuted a claim. It is not stored.
 	withdrawn bool
+	// handedOn says that its last leg has gone on in another record.
+	handedOn bool
 	// carries says that a stopped of Transmission's may hold the run before as well.
 	carries bool
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.
@@ -69,8 +71,12 @@ type entry struct {
 
 func entryOf(a *model.Announce, q *request, novel bool, at Arrival) entry {
 	e := entry{request: q, novel: novel, intervalMs: at.Policy.IntervalMs, graceMs: at.HeldMs + max(at.Policy.GraceMs(), 1000), place: q.place(q.habit)}
-	e.key = uint32(model.Mix(model.Mix(a.Key)+binary.LittleEndian.Uint64(a.PeerID[12:]))) | 1
+	e.key = legKey(a.Key, &a.PeerID)
 	return e
+}
+
+func legKey(key uint64, id *model.PeerID) uint32 {
+	return uint32(model.Mix(model.Mix(key)+binary.LittleEndian.Uint64(id[12:]))) | 1
 }
 
 func (f *fact) place(h habit) uint32 {

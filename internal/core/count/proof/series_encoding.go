@@ -7,7 +7,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		c.Fail("a series has too many legs")
 		s.count = 0
 	}
-	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.roams, &s.past.measured, &s.pace.disordered)
+	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.roams, &s.handedOn, &s.past.measured, &s.pace.disordered)
 	var signs int64
 	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.pace.lastMs} {
 		codec.Int(c, n)
