@@ -1,11 +1,13 @@
-# N28: backtest loses a run
+# N28: a plain pause, or a crash and a new key, loses a run in a backtest
 
-**Found by.** The comparison of plain histories with an earlier release.
+**Found by.** The tester of plain histories.
 
-**How it showed.** A backtest counted 150 MB of 250 after uTorrent's pause, and after Transmission's crash and new key.
+**How it showed.** uTorrent stopped with 100 MB, started from zero and reported 150, and 150 of 250 were counted. So it was for a Transmission under a new key.
 
-**Cause.** Not traced. No line of a log has a tracker id or follows a redirect.
+**Cause.** An unmeasured client had to be seen to fall before any reset was believed, and a new key showed nothing.
 
-**Fix.** None. It is open.
+**Fix.** In [the series](../counting-by-series.md), a `stopped`, a `started` from zero and an announce are a reset, and so is a start under a fresh key. A live client that ignores the redirect of its first resume still needs a fall, since a copied start looks the same.
 
-**Test.** `TestKnownBugAPauseOrACrashLosesARunWithoutRedirects`.
+**Test.** `TestAPauseOrACrashLosesNoRunWithoutRedirects`. The rest is `TestKnownBugAFirstResumeThatIgnoresItsRedirectLosesARun`.
+
+**Cost.** Where no redirect is possible, [R15](R15-kept-totals-seem-to-reset.md) now reaches unmeasured clients too.

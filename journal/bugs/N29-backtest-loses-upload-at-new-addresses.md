@@ -1,11 +1,13 @@
-# N29: backtest loses upload at new addresses
+# N29: a backtest loses upload where addresses change
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The tester who played a sysop.
 
-**How it showed.** A backtest counted 89.64% of uTorrent's upload behind a CDN, and 87.32% with a new address at each resume.
+**How it showed.** A tenth of uTorrent's upload was lost in a log in which each resume came from a new address.
 
-**Cause.** Not traced. A repeated `started` from another address is probably taken for a replay.
+**Cause.** A lower counter from a new address was left out as a replay.
 
-**Fix.** None. It is open.
+**Fix.** In [the series](../counting-by-series.md) a start from any address begins a leg, and a new address joins the last one.
 
-**Test.** `TestKnownBugAResumeAtANewAddressLosesARunWithoutRedirects`.
+**Test.** `TestAResumeAtANewAddressLosesNoRunWithoutRedirects`.
+
+**Cost.** None of its own.

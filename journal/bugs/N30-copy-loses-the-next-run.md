@@ -1,11 +1,13 @@
-# N30: copy loses the next run
+# N30: one copy loses a deaf client's next run
 
-**Found by.** The tester who checked clients' records against the promises.
+**Found by.** The tester who checked a record against the promises.
 
-**How it showed.** At an interval of 5 minutes, a client without tracker ids had 100 MiB of 120 after one copy.
+**How it showed.** 100 of 120 MiB were counted.
 
-**Cause.** The copy's unfollowed redirect marks the client as ignoring redirects, so facts that a later ticket needs are dropped.
+**Cause.** The copy ended the client's opening, and its unanswered redirect left the client to the grace, within which the next run lay.
 
-**Fix.** None. It is open.
+**Fix.** In [the series](../counting-by-series.md) a `stopped` after a start counts however soon it comes.
 
-**Test.** `TestKnownBugOneCopyLosesADeafClientsNextRun`.
+**Test.** `TestACopyDoesNotCostADeafClientItsNextRun`.
+
+**Cost.** None of its own.

@@ -1,11 +1,13 @@
-# N31: new peer id loses a rise
+# N31 (R28): a new peer id under the same key loses a rise
 
-**Found by.** The comparison of plain histories with an earlier release.
+**Found by.** The tester of plain histories.
 
-**How it showed.** A `stopped` with a new peer id and the same key left 100 MB of 200 counted. It is also R28.
+**How it showed.** 100 of 200 MB were counted.
 
-**Cause.** The two peer ids are not joined as one counter.
+**Cause.** Each peer id has a record, whose first announce is a base.
 
-**Fix.** None. It is open.
+**Fix.** If that announce is no start, and has the key and endpoint of a running record and no less than it, that record counts the rise once (`proof/renames.go`). One record for both ids was rejected, since a copy of the old id's start would then open a second.
 
-**Test.** `TestKnownBugANewPeerIDUnderTheSameKeyLosesARise`.
+**Test.** `TestANewPeerIDUnderTheSameKeyLosesNoRise`.
+
+**Cost.** One more record is decoded for a first announce that is no start.

@@ -170,6 +170,51 @@ func TestANewPeerIDUnderTheSameKeyLosesNoRise(t *testing.T) {
 	requireCount(t, 300, after(requestsOf("-qB4520-", late...), sentAt(3, 2700)))
 }
 
+func TestTheSeriesCountsTheseExactly(t *testing.T) {
+	fetched := []said{{0, 1, start, 0, 0, 600}, {10, 1, periodic, 200, 600, 0}}
+	lateCompleted := []said{{19, 1, stop, 250, 600, 0}, {21, 1, completed, 100, 600, 0}}
+	for name, c := range map[string]struct {
+		history []said
+		keys    []uint64
+		// event comes before the last request.
+		event    string
+		up, down int64
+	}{
+		"a forced announce": {up: 400, history: []said{
+			{0, 1, start, 0, 0, 0}, {10, 1, periodic, 100, 0, 0}, {13, 1, periodic, 120, 0, 0}, {23, 1, periodic, 200, 0, 0},
+			{25, 1, stop, 250, 0, 0}, {27, 1, start, 0, 0, 0}, {32, 1, periodic, 150, 0, 0},
+		}},
+		"an empty run between two keys": {up: 430, keys: []uint64{1, 1, 2, 2, 3, 3, 3, 4, 3}, history: []said{
+			{0, 1, start, 0, 0, 0}, {5, 1, stop, 100, 0, 0}, {6, 1, start, 0, 0, 0}, {7, 1, stop, 0, 0, 0}, {8, 1, start, 0, 0, 0},
+			{18, 1, periodic, 200, 0, 0}, {27, 1, stop, 330, 0, 0}, {28, 1, start, 0, 0, 0}, {33, 1, periodic, 249, 0, 0},
+		}},
+		"idle repeats after a copied start": {up: 200, down: 600, history: slices.Concat(fetched, []said{
+			{11, 1, start, 0, 0, 600}, {14, 1, completed, 100, 600, 0}, {20, 1, periodic, 200, 600, 0},
+		})},
+		"a late completed after the switch": {up: 250, down: 600, event: "switch", history: slices.Concat(fetched, lateCompleted)},
+		"a late completed after a restore":  {up: 250, down: 600, event: "restore", history: slices.Concat(fetched, lateCompleted)},
+	} {
+		r, requests, last := newRig(t, 10_000), requestsOf(libtorrent, c.history...), len(c.history)-1
+		for i, key := range c.keys {
+			requests[i].Key = key
+		}
+		if c.event == "switch" {
+			r = newRigAt(t, model.Level4, 10_000)
+		}
+		got := r.play(requests[:last], -1)
+		switch c.event {
+		case "switch":
+			r.policy.Raise(model.Level5)
+			r.raiseToLevel4() // it sends the policy
+		case "restore":
+			r.isDownUntil(c.history[last].atSec, true)
+		}
+		if got = got.plus(r.playToTheEnd(requests[last:], -1)); got.uploaded != c.up || got.downloaded != c.down {
+			t.Errorf("%s: counted %v of %d and %d", name, got, c.up, c.down)
+		}
+	}
+}
+
 // Blocks that were under way still move, and the backup URL gets a second stopped.
 func TestAGracefulPauseCountsARunOnce(t *testing.T) {
 	requireCount(t, 700<<20, stepsOf(t, libtorrent, "0 b started 0, 1800 a started 100, 2000 a stopped 640, 2030 b stopped 700"))
