@@ -38,4 +38,6 @@ The real runs above, on busy cores, also show that a buffer of 4.7 s can take 45
 ## R76: collapse in a storm
 
 With the throttle as it is, all four real runs above ended their collapse. Over HTTPS, [the port no longer resets](R74-overloaded-https-port-resets.md) clients that wait, and a full queue drops SYNs as a full link does.
-Behind a proxy on the same site, the node's clients are the proxy, so only the round trip to the other nodes could show a queue. Going by that alone would let a lost node shut the port, which `TestOnlyAQueueOnBothPathsEngages` forbids. That was not built, and separate machines were not measured.
+Behind a proxy on the same site we found nothing to try. The proxy has taken a client's connection across the link before the node hears of it, so only the proxy can spare the link. Separate machines were not measured.
+
+**Tests.** The known bugs in `internal/frontend/admit`, of which `TestKnownBugAFullLinkBehindAProxyStaysFull` is new.

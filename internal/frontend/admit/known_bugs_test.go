@@ -46,3 +46,15 @@ func TestKnownBugARouteOfOverThreeSecondsLosesItsFirstClients(t *testing.T) {
 	swelled.run(time.Minute, 3000, 3000, 3000)
 	knownbug.Expect(t, r.lost+swelled.lost, knownbug.Bound[int]{Right: 0, Worst: 3900}, "%d clients gave up after a jump, and %d after a slow rise in a surge", r.lost, swelled.lost)
 }
+
+// The port's only client is then on its own side of the link.
+func TestKnownBugAFullLinkBehindAProxyStaysFull(t *testing.T) {
+	l := link{packets: packetsPerSec * 1.25, proxied: true}
+	l.run(20 * time.Second)
+	l.packets /= 10
+	l.run(10 * time.Second)
+	l.packets *= 10
+	l.run(10 * time.Second)
+	served, _ := l.run(10 * time.Second)
+	knownbug.ExpectUnsized(t, served > usualRate*0.9, "10 s after the link had widened, it served %.0f a second of %d", served, usualRate)
+}

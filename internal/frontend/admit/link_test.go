@@ -21,6 +21,8 @@ type link struct {
 	throttle    Throttle
 	unthrottled bool
 	node        *node
+	// proxied hides the queue from the port's handshakes.
+	proxied bool
 	// packets is what it carries in a second. distance is added to every round trip, and is no queue.
 	packets  float64
 	distance time.Duration
@@ -57,9 +59,13 @@ func (l *link) run(length time.Duration) (servedPerSec, dropped float64) {
 		}
 		l.waiting += fresh - served
 		servedPerSec, dropped = servedPerSec+served/length.Seconds(), dropped+syns-passed
+		clientTrip := trip
+		if l.proxied {
+			clientTrip = 0
+		}
 		if !l.unthrottled {
 			l.dropShare = l.throttle.Update(Reading{
-				Elapsed: Every, Accepted: int64(served), Dropped: int64((syns - passed) * carried), ClientTrip: trip + time.Millisecond,
+				Elapsed: Every, Accepted: int64(served), Dropped: int64((syns - passed) * carried), ClientTrip: clientTrip + time.Millisecond,
 				Pressure: Pressure{NodeTrip: 2*trip + time.Millisecond, Yield: l.node.serve(int(served), 2*waits)},
 			})
 		}
