@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func (r *siteRig) setMovingIn(moving bool) {
@@ -20,6 +21,18 @@ func (r *siteRig) settle() int64 {
 		r.must(pipeline.SettleCharges(r, r.directory, group))
 	}
 	return r.charged()
+}
+
+// The freeleech began after the backup and ended before the restore, so the site has no rule to repeat.
+func TestKnownBugAFreeleechThatARestoreLostIsCharged(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+	r.restore(100, usualIntervalMs)
+	r.setMovingIn(true)
+	r.send(saying(a, model.EventNone, 0, 600, 400), 0)
+	r.setMovingIn(false)
+	charged := r.settle()
+	knownbug.Expect(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 600}, "%d free bytes are charged", charged)
 }
 
 // The site repeats its rules long after the client has reported, and even stopped.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
@@ -60,6 +61,16 @@ func TestAFakerWhoseClaimFitsTakesALateSeedersCopy(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestKnownBugAFakersEqualClaimHoldsALateSeedersCopy(t *testing.T) {
+	s := newSite(t)
+	sw := s.spareCopy(0, 1)
+	sw.upload(cheat, 0, gB)
+	sw.start(seeder, 0, 0).announce(70*minute, model.EventStopped, gB, 0, 0)
+	s.play()
+	s.wantCredit(cheat, 0, 0)
+	knownbug.ExpectUnsized(t, s.results[seeder].Credited == gB, "the seeder is paid %d MiB of 1,024", s.results[seeder].Credited/mB)
 }
 
 // Totals that balance only because the real senders are late must not give the faker a record that ends its wait.

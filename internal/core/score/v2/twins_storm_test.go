@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // Each test here has two stories that no tracker can tell apart, and checks that the answer is safe in both.
@@ -84,7 +85,7 @@ func TestFakeSeedersHoldHonestUploadInASmallStormWithFewAudits(t *testing.T) {
 }
 
 // Member 2 neither takes a witness's call nor makes one. Either its leechers vanished like some others', or it has no data.
-func TestAStormHoldsTheSurplusOfMembersThatNoWitnessReaches(t *testing.T) {
+func TestKnownBugAStormHoldsTheSurplusOfMembersThatNoWitnessReaches(t *testing.T) {
 	const unreached = 2
 	honest := Story{Sent: fanOut(200, 4)}
 	for from := model.MemberID(50); from < 70; from++ {
@@ -100,7 +101,9 @@ func TestAStormHoldsTheSurplusOfMembersThatNoWitnessReaches(t *testing.T) {
 		}
 	}
 	claims := claimsOf(Twins(t, unreached, honest, twin))
-	if paid := playStorm(t, claims, func(member model.MemberID) bool { return member != unreached })[unreached]; paid != twinSize {
+	paid := playStorm(t, claims, func(member model.MemberID) bool { return member != unreached })[unreached]
+	knownbug.ExpectUnsized(t, paid > 3*twinSize, "the honest member is paid %d MiB of 4,096", paid>>20)
+	if paid != twinSize {
 		t.Errorf("it is paid %d MiB, and was charged 1,024", paid>>20)
 	}
 	if paid := playStorm(t, claims, func(model.MemberID) bool { return true })[unreached]; paid <= 3*twinSize {
@@ -147,7 +150,7 @@ func TestUploadWhoseDownloadWasLostStaysHeld(t *testing.T) {
 }
 
 // Staff revoked a watch's machine before the window was final. Seventeen seeders served it, or it vouched for seventeen fakers.
-func TestARevokedWatchInACrowdPaysNobody(t *testing.T) {
+func TestKnownBugARevokedWatchInACrowdPaysNobody(t *testing.T) {
 	const seeders, each = evidence.TakersMax + 1, 8 << 20
 	var honest, twin Story
 	h := &history{size: twinSize}
@@ -159,8 +162,10 @@ func TestARevokedWatchInACrowdPaysNobody(t *testing.T) {
 	}
 	h.claims = claimsOf(Twins(t, 1, honest, twin))
 	findings := h.follow(t, 1, func(_ int64, in *evidence.Inputs) { in.Policy.RevokedHosts = []model.HostID{7} })
+	credited, _ := paid(findings)
+	knownbug.ExpectUnsized(t, credited > 0, "an honest seeder is paid %d bytes", credited)
 	owed := slices.ContainsFunc(findings[0].Hosts, func(host evidence.HostObservation) bool { return host.Denied > 0 })
-	if bytes, _ := paid(findings); bytes != 0 || owed || findings[0].Explained != each {
+	if credited != 0 || owed || findings[0].Explained != each {
 		t.Errorf("the first has %+v", findings[0])
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	v2 "github.com/lanternhold/lanternhold/internal/core/score/v2"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // Each test here has two stories that no tracker can tell apart, and checks that the answer is safe in both.
@@ -34,10 +35,11 @@ func unseenLeechers(t *testing.T, swarms int64) *site {
 	return s
 }
 
-func TestUnseenLeechersMakeAnHonestSeederSuspect(t *testing.T) {
+func TestKnownBugUnseenLeechersMakeAnHonestSeederSuspect(t *testing.T) {
 	s := unseenLeechers(t, 20)
 	s.wantCredit(seeder, 50, 51)
-	s.wantStanding(seeder, judge.Suspect)
+	standing := s.results[seeder].Standing
+	knownbug.Expect(t, standing, knownbug.Bound[judge.Standing]{Right: judge.Good, Worst: judge.Suspect}, "the honest seeder is %v", standing)
 	if r := s.results[seeder]; r.Forfeited != 0 || r.GuiltyVerdicts != 0 {
 		t.Errorf("it has %+v", r)
 	}
@@ -72,7 +74,7 @@ func TestUnseenLeechersBreakTheConfidence(t *testing.T) {
 }
 
 // A machine reports that a member sent it twice its assigned take. That may be so, or the member may be its accomplice.
-func TestALyingMachineMintsItsTakes(t *testing.T) {
+func TestKnownBugALyingMachineMintsItsTakes(t *testing.T) {
 	const swarms, take = 10, 128 * mB
 	s := newSite(t)
 	for i := range int64(swarms) {
@@ -86,10 +88,11 @@ func TestALyingMachineMintsItsTakes(t *testing.T) {
 	s.play()
 	s.wantCredit(cheat, 50, 55)
 	s.wantNothingMinted(swarms * take)
+	knownbug.ExpectUnsized(t, s.results[cheat].Credited == 0, "the accomplice is paid %d MiB", s.results[cheat].Credited/mB)
 }
 
 // Witnesses ask two members in vain. One sent the copy beside a faker, or is the faker beside the other and a web seed.
-func TestASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
+func TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 	for name, piece := range map[string]bool{"without a piece": false, "after a piece": true} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
@@ -112,6 +115,7 @@ func TestASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 				s.wantCredit(seeder, 100*2/3.0, 100)
 			} else {
 				s.wantCredit(seeder, 0, 0)
+				knownbug.ExpectUnsized(t, s.results[seeder].Credited == gB, "the honest seeder is paid %d MiB", s.results[seeder].Credited/mB)
 			}
 		})
 	}

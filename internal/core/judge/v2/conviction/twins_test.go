@@ -7,10 +7,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge/v2/conviction"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // Outside the two assumptions of the bound, an honest member's trials are those of a cheat, and no tracker can tell them apart.
-func TestBeyondTheAssumptionsAnHonestMemberHasACheatsTwin(t *testing.T) {
+func TestKnownBugBeyondTheAssumptionsAnHonestMemberIsConvicted(t *testing.T) {
 	for name, c := range map[string]struct {
 		hosts         uint64
 		framed, cheat client
@@ -39,5 +40,6 @@ func TestBeyondTheAssumptionsAnHonestMemberHasACheatsTwin(t *testing.T) {
 		if cheat.Status() != conviction.Proven || victim.Status() != cheat.Status() {
 			t.Errorf("%s: the cheat has status %d, and its twin %d", name, cheat.Status(), victim.Status())
 		}
+		knownbug.ExpectUnsized(t, victim.Status() == conviction.Below, "%s, and the honest member has status %d", name, victim.Status())
 	}
 }

@@ -1,0 +1,29 @@
+# R35 to R56: what the tracker's evidence cannot settle (open)
+
+**Found by** the developers of the scorer and of the audits, mostly in simulation.
+
+**No new remedy was tried.** Tests that used to require the wrong result now mark it as an expected failure, and still check what the cheat's side of each case is paid.
+
+| bug | why it remains | test, after `TestKnownBug` |
+| --- | --- | --- |
+| R35: an honest member is convicted | With three lying machines, or an enemy who learns each length, its trials equal a cheat's byte for byte. | `BeyondTheAssumptionsAnHonestMemberIsConvicted` |
+| R38: unannounced leechers | An inflater sends the same announces. | `UnseenLeechersMakeAnHonestSeederSuspect` |
+| R39: a late download | [Two fixes paid fakers](F58-late-download-releases-nothing.md), and were undone. | `ALateDownloadReleasesNothingOfItsUploaders` |
+| R40: a member that no witness reaches | A member without the data sends the same. | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches` |
+| R42: a faker beside a late seeder | Either can be the faker until one sends a piece. | `AFakersEqualClaimHoldsALateSeedersCopy` |
+| R43: a lying witness machine | Only its word says what it took. | `ALyingMachineMintsItsTakes`, `ARevokedWatchInACrowdPaysNobody` |
+| R56: a freeleech that a restore lost | Neither the backup nor the site has the rule. | `AFreeleechThatARestoreLostIsCharged` |
+
+R36, R37, R46, R48, R49 and R53 have no such test.
+
+## Detection against the release 2b0a0042
+
+The two versions' tables suggested that detection had become worse. Both were run with audits on 20 new seeds of 400 members, from 5107001. These are means with their standard errors, and "now" is commit e4a026cd.
+
+| percent | 2b0a0042 | now |
+| --- | --- | --- |
+| `proxies-late`, fake bytes paid | 5.3 ± 2.3 | 6.5 ± 2.4 |
+| `outage-cheats`, fake bytes paid | 11.9 ± 2.5 | 6.3 ± 1.3 |
+| `hard`, honest members paid in time | 81.6 ± 1.0 | 81.3 ± 0.9 |
+
+So the tables had shown single draws of wide distributions: `proxies-late` reached 46% and 48% on one seed each. Six seeds of 1,000 members agree. Honest credit in `hard` was 0.11 points lower, and 0.38 at that size, which was not traced.
