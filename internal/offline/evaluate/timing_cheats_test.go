@@ -33,9 +33,12 @@ func TestKnownBugCheatsThatLieAroundOutagesArePaid(t *testing.T) {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
-	run := floor{honestCredited: 99, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
-	fake := liarsOf([]*Run{run}).fake
-	knownbug.Expect(t, fake.percent(), knownbug.Bound[float64]{Right: 5, Worst: 45}, "%v of the fake bytes are paid", fake)
+	var worst float64
+	for _, seed := range []uint64{1, 183003} {
+		run := floor{honestCredited: 99, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: seed, Audits: true})
+		worst = max(worst, liarsOf([]*Run{run}).fake.percent())
+	}
+	knownbug.Expect(t, worst, knownbug.Bound[float64]{Right: 5, Worst: 45}, "up to %.2f%% of the fake bytes are paid", worst)
 }
 
 // Without audits both levels judge the same announces in the same order, so the comparison has no noise.
