@@ -140,7 +140,7 @@ func (s *series) read(i int, e entry, fresh bool) {
 	switch {
 	case l.stopped && s.mayHaveSent(l, e) && !fresh, !l.stopped && !e.stopped && !e.passes(l):
 		s.pace.disordered = s.pace.disordered || e.counter != l.top
-	case source >= 0 && !l.stopped && !e.stopped && model.Add(e.left, e.counter.Down/2) > l.startLeft && l.started && e.counter.Down > 0:
+	case source >= 0 && !l.stopped && !e.stopped && model.Add(e.left, e.counter.Down/2) > l.startLeft && e.counter.Down > 0:
 		s.pace.disordered = true // it has fetched more than this leg lacked
 	case l.stopped:
 		s.readUnstarted(i, e, fresh, source)
