@@ -2,7 +2,6 @@ package evaluate
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/knownbug"
@@ -15,7 +14,7 @@ func undialledPercentPaid(t *testing.T, seed uint64) float64 {
 }
 
 // In about one such community of twenty, a ring's fast member is paid for its first swarm, before it has any record.
-var paidNewcomerSeeds = []uint64{16, 35}
+var paidNewcomerSeeds = []uint64{35, 73}
 
 func TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
@@ -32,9 +31,6 @@ func TestCheatsThatCannotBeDialledAreNotPaid(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	for seed := uint64(2); seed <= 21; seed++ {
-		if slices.Contains(paidNewcomerSeeds, seed) {
-			continue
-		}
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			if paid := undialledPercentPaid(t, seed); !(paid <= 5) {
