@@ -16,3 +16,5 @@ All 1,200 were then counted, in 13 s, and also with a queue of 375 places.
 
 **Tests.** `TestAnOverloadedHTTPSPortAnswersEveryClientThatWaits`, `TestAFullQueueClosesTheListenerAndThoseWhoLeaveCostNoCryptography` and `TestAConnectionKeepsItsPlaceUntilItsClientHasGone`.
 They replace `TestOverloadIsRefusedBeforeAnyCryptography`, which required the resets.
+
+`TestKnownBugALastingOverloadLeavesHTTPSClientsUnanswered` shows what is left.
