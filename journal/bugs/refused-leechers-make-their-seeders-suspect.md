@@ -10,7 +10,7 @@ A leecher that was never heard explains nothing. And a member without a record t
 
 **Fix.** From level 5 a node tells a shard when it has kept refusing its announces for a sixth of an interval, or its port has kept turning connections away. A window's inputs list those times, each until the refused clients are due again.
 A claim across one is no evidence, as after a restore, and adds nothing to the member's run of held claims. Its verdict names the overload. Nothing more is paid.
-A member's own flood, its rate limit and requests that the directory refuses do not count, so a cheat cannot buy this without overloading the tracker for others.
+A member's own flood, its rate limit and requests that the directory refuses do not count.
 
 | other option | why not |
 | --- | --- |
@@ -21,5 +21,8 @@ A member's own flood, its rate limit and requests that the directory refuses do 
 **Cost.** A cheat is not suspected for what it claims during an overload, though those bytes stay held. An overloaded node logs one small command a second for each shard.
 
 **What is left.** The tracker does not learn of connections that a proxy, or a front-end node's own port, turns away. A node that is cut off notes nothing either, since its clients are meant to go to the others.
+
+**N286, which this fix brought.** Its tester showed that once a node is past its memory budget, a faker's own refused peer on another torrent excuses the whole shard. Its 14 GB stayed held, but it stayed good.
+We kept the fix, since suspecting honest members is worse. Naming the torrents of refusals for memory would mend it, and was not built. `TestKnownBugARefusalOnOneTorrentExcusesTheWholeShard` in `internal/core/torrent` shows it.
 
 **Tests.** `TestASeederWhoseLeecherIsRefusedStaysGood` in `internal/endtoend`, `TestClaimsBlameNobodyUntilAnOverloadsClientsAreDueAgain` in `internal/core/torrent`, and `TestOnlyLastingRefusalsAreAnOverloadAndItIsKeptUntilItIsNoted` in `internal/frontend`.
