@@ -73,6 +73,9 @@ func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
 		return Repriced{}, err
 	}
 	for _, shard := range c.Layout().MemberGroups() {
+		if err := job.checkUnfinished(shard); err != nil {
+			return Repriced{}, err
+		}
 		if err := job.plan(shard); err != nil {
 			return Repriced{}, err
 		}
@@ -296,11 +299,15 @@ func (r *repricing) accountFor(repricings []ledger.Correction, plan *memberPlan)
 			plan.reversals = append(plan.reversals, reversal)
 			plan.After.Add(&reversal.Correction)
 		case other.FromMs-marginMs <= r.around.ToMs && other.ToMs+marginMs >= r.around.FromMs:
-			return within, fsm.Refuse(fsm.Conflict, "an earlier repricing shares windows with this one; give a period that covers both, from %s to %s",
-				formatMs(min(other.FromMs, r.blunder.FromMs)), formatMs(max(other.ToMs, r.blunder.ToMs)))
+			return within, r.errSharesWindows(other)
 		}
 	}
 	return within, nil
+}
+
+func (r *repricing) errSharesWindows(other model.Period) error {
+	return fsm.Refuse(fsm.Conflict, "an earlier repricing shares windows with this one; give a period that covers both, from %s to %s",
+		formatMs(min(other.FromMs, r.blunder.FromMs)), formatMs(max(other.ToMs, r.blunder.ToMs)))
 }
 
 func (r *repricing) apply() error {

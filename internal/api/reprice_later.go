@@ -16,6 +16,22 @@ func (s *Service) finishesRepricings() bool {
 	return new(s.Directory.Policy()).Follows(model.StandingRepricings)
 }
 
+// checkUnfinished refuses what accountFor would, had the unfinished repricings made their corrections already.
+func (r *repricing) checkUnfinished(shard fsm.Group) error {
+	if !r.finishesRepricings() {
+		return nil
+	}
+	covers := func(outer, inner model.Period) bool { return outer.FromMs <= inner.FromMs && outer.ToMs >= inner.ToMs }
+	list, err := ledger.ListUnfinished.Call(r.Cluster, shard, &codec.Empty{})
+	for _, other := range list {
+		near := other.Around.FromMs <= r.around.ToMs && other.Around.ToMs >= r.around.FromMs
+		if near && !covers(other.Repriced, r.blunder) && !covers(r.blunder, other.Repriced) {
+			return r.errSharesWindows(other.Repriced)
+		}
+	}
+	return err
+}
+
 // leaveUnfinished comes before the corrections, so that no repricing which they reverse is made again.
 func (r *repricing) leaveUnfinished() error {
 	if !r.finishesRepricings() || len(r.cancelled)+len(r.unfinished) == 0 && r.allNamed {

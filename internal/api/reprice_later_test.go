@@ -1,12 +1,15 @@
 package api_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
@@ -78,5 +81,50 @@ func TestARepricingThatWasNarrowedDoesNotComeBackWithLateUpload(t *testing.T) {
 	}
 	if extra := figures[1] - figures[0]; max(extra, -extra) > 16 {
 		t.Errorf("the site shows %d bytes more than one without the blunder", extra)
+	}
+}
+
+// twoUnpaidBlunders has member 1 claim a GiB in each, which nobody has received.
+func (s site) twoUnpaidBlunders(apartMs int64, percents ...int) (periods []api.RepricingRequest) {
+	s.wait(2)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	for i, percent := range percents {
+		s.pass(apartMs)
+		period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+		s.want("PATCH /v1/settings", fmt.Sprintf(`{"up_percent":%d}`, percent), 200, "")
+		s.announce(model.Announce{Member: 1, Uploaded: int64(1+i) << 30})
+		s.pass(21_000)
+		s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
+		s.pass(1000)
+		period.To = s.clock()
+		periods = append(periods, period)
+	}
+	s.wait(8)
+	return periods
+}
+
+func TestTwoEqualCorrectionsOfLateUploadAreBothMade(t *testing.T) {
+	s := start(t)
+	for _, period := range s.twoUnpaidBlunders(model.DayMs/4, 1000, 1000) {
+		call(s, api.Reprice, period)
+	}
+	if s.pardonFirstMember(); s.uploadAfterRounds() != 2<<30 {
+		t.Errorf("the site shows %v for 2 GiB", s.siteFigures())
+	}
+}
+
+func TestARepricingThatHasCorrectedNothingYetStillRefusesOneBesideIt(t *testing.T) {
+	s := start(t)
+	periods := s.twoUnpaidBlunders(600_000, 1000, 200)
+	if members := call(s, api.Reprice, periods[0]).Members; members != 0 {
+		t.Fatalf("%d members are corrected, although nothing was paid", members)
+	}
+	if _, err := api.Reprice.Call(t.Context(), s.Client, &periods[1]); err == nil || !strings.Contains(err.Error(), "covers both") {
+		t.Errorf("the second period got %v", err)
+	}
+	periods[1].From = periods[0].From
+	call(s, api.Reprice, periods[1])
+	if s.pardonFirstMember(); s.uploadAfterRounds() != 2<<30 {
+		t.Errorf("the site shows %v for 2 GiB", s.siteFigures())
 	}
 }

@@ -64,6 +64,16 @@ var (
 	}).Since(model.Level(model.StandingRepricings))
 )
 
+// ListUnfinished returns one for each period, of any member.
+var ListUnfinished = fsm.Query(218, func(s *Shard, _ *codec.Empty) (list UnfinishedList, _ error) {
+	for _, u := range s.unfinished {
+		if !slices.ContainsFunc(list, func(other Unfinished) bool { return other.Repriced == u.Repriced }) {
+			list = append(list, u)
+		}
+	}
+	return list, nil
+}).Since(model.Level(model.StandingRepricings))
+
 // DueRepricing is an unfinished one whose withheld bytes have changed, and its member as it is now.
 type DueRepricing struct {
 	Unfinished
@@ -80,6 +90,9 @@ func (d *DueRepricing) Code(c *codec.Coder) {
 var ListDueRepricings = fsm.Query(217, func(s *Shard, _ *codec.Empty) (page codec.List[DueRepricing, *DueRepricing], err error) {
 	for i := 0; i < len(s.unfinished) && len(page) < activePageMax && err == nil; i++ {
 		due := DueRepricing{Unfinished: s.unfinished[i]}
+		if len(page) > 0 && page[len(page)-1].Member == due.Member {
+			continue // an equal correction from the same sums would pass for a repeat
+		}
 		if due.Active.Withheld = s.withheldIn(due.Member, due.Around); due.Active.WithheldBytes() != due.Withheld {
 			due.Active, err = s.activeIn(new(s.accounts.get(due.Member)), due.Around)
 			page = append(page, due)
