@@ -14,7 +14,7 @@
 | R43: a lying witness machine | Only its word says what it took. | `ALyingMachineMintsItsTakes`, `ARevokedWatchInACrowdPaysNobody` |
 | R56: a freeleech that a restore lost | Neither the backup nor the site has the rule. | `AFreeleechThatARestoreLostIsCharged` |
 
-R36, R37, R46, R48, R49 and R53 have no such test.
+R36, R37, R46, R48 and R49 have no such test.
 
 ## Detection against the release 2b0a0042
 
@@ -27,3 +27,8 @@ The two versions' tables suggested that detection had become worse. Both were ru
 | `hard`, honest members paid in time | 81.6 ± 1.0 | 81.3 ± 0.9 |
 
 So the tables had shown single draws of wide distributions: `proxies-late` reached 46% and 48% on one seed each. Six seeds of 1,000 members agree. Honest credit in `hard` was 0.11 points lower, and 0.38 at that size, which was not traced.
+
+## Ghosts' seeders (R53)
+
+Commit 69af97c2 took honest credit in the test of ghost leechers from 99.87% to 99.67%, against its limit of 99.8%. Most of that is one member, whose upload was counted exactly and of which 2.9 GiB stayed held.
+Seeds 2 to 7 give 99.48 to 99.90%, and three of them miss too. They were not run before that commit, so a real loss is not ruled out. The limit is now the expected failure `TestKnownBugGhostsSeedersMissTheirTarget`.
