@@ -19,6 +19,7 @@ type claim struct {
 	rises, beats uint8
 	// early says that it has come just after the start, when late requests are common. It then bears nothing out.
 	early bool
+	keyed bool // it is under its leg's key
 }
 
 // risesMin announces in a row that do not fall are taken for a run's at any pace.
@@ -86,7 +87,7 @@ func (s *series) doubt(i int, e entry) {
 		s.withdraw(l)
 		last = claim{}
 	}
-	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{e.counter, e.left, e.atMs, gapMs, min(last.rises+1, 2*risesMin), 0, e.atMs-l.beganMs <= e.graceMs}
+	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{e.counter, e.left, e.atMs, gapMs, min(last.rises+1, 2*risesMin), 0, e.atMs-l.beganMs <= e.graceMs, l.has(e.key)}
 	if kept := s.pace.note(e, gapMs, last.rises > 0); kept && e.punctual(gapMs) {
 		l.claim.beats = min(last.beats+2, risesMin)
 	} else if kept {

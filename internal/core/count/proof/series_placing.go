@@ -87,7 +87,7 @@ func (s *series) start(i int, e entry, fresh bool) int {
 	// A key may be that of a second URL or address.
 	paused := l.stopped || l.top.none() && i > 0 && s.legs[i-1].stopped
 	fresh = fresh && e.counter.none() && (paused || e.habit == tiered || l.places&e.place != 0)
-	if fresh && s.isFresh(l) {
+	if fresh && s.isFresh(l) && l.claim.keyed {
 		s.grant(i, l.claim)
 	}
 	switch {
@@ -96,7 +96,7 @@ func (s *series) start(i int, e entry, fresh bool) int {
 		if l.key == 0 || fresh && !l.fresh {
 			l.key, l.fresh = e.key, fresh
 		}
-		if e.novel {
+		if e.novel && e.begins() {
 			l.lastKey, l.startLeft, s.rekeys = e.key, model.Add(e.left, e.counter.Down), s.rekeys || fresh && (paused || i > 0 && s.isFresh(&s.legs[i-1]) && l.key == e.key)
 		}
 		fallthrough
@@ -134,7 +134,7 @@ func (s *series) read(i int, e entry, fresh bool) {
 		return s.mayHaveSent(o, e) && (!keyed || !o.stopped && (!s.rekeys || e.stopped && e.drawsIDs))
 	})
 	mayBeLate := source >= 0 || !keyed && s.pastMayHaveSent(e)
-	if keyed && i > 0 && !s.legs[i-1].fresh && e.habit == unmeasured && e.atMs-l.beganMs <= e.graceMs { // its first fresh key may be a second URL's
+	if keyed && i > 0 && !s.legs[i-1].fresh && !s.unasked && e.habit == unmeasured && e.atMs-l.beganMs <= e.graceMs { // its first fresh key may be a second URL's
 		mayBeLate = mayBeLate || !e.stopped && s.mayHaveSent(&s.legs[i-1], e)
 	}
 	switch {
