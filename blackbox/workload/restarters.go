@@ -24,6 +24,9 @@ type restarter struct {
 	// rise is what the last announce with bytes added.
 	rise int64
 	past []client.Announce
+	// open has the claims that are not due yet, and highest is the most that any run has reported.
+	open    []record.Claim
+	highest int64
 }
 
 func (w *Workload) restartClients(load context.Context) {
@@ -64,7 +67,18 @@ func (r *restarter) run() bool {
 
 func (r *restarter) step(event string, rise int64) bool {
 	r.last.Event, r.last.Uploaded = event, r.last.Uploaded+rise
-	_, ok := r.claimRise(r.last, rise, 0, r.sendAndEcho)
+	r.open = append(r.open, record.Claim{Span: record.Span{From: record.Now()}, Member: r.last.Member, Torrent: r.last.Torrent, Uploaded: rise})
+	attempt, ok := r.sendAndEcho(r.last)
+	// A deaf client's announce that an earlier run may have sent needs a later one as proof.
+	if waits := !r.echoes && event == "" && r.last.Uploaded <= r.highest; !waits || !ok {
+		for _, claim := range r.open {
+			if ok {
+				claim.To = attempt.To
+			}
+			r.claims.Add(claim)
+		}
+		r.open, r.highest = nil, max(r.highest, r.last.Uploaded)
+	}
 	if !r.echoes {
 		// Bytes that come within the grace of a restart may be held back.
 		return ok && sleep(r.ctx, max(time.Second, r.record.Interval/6)+restartPause)

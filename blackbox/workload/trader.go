@@ -109,6 +109,8 @@ func (t *trader) begin(newPeer func() int64) {
 		}
 	}
 	t.unacknowledged, t.claim.Unproven = run, t.deaf && t.runs > 1
+	// After a crash, a second key may be a second URL's until there is a third.
+	t.claim.Waits = t.style >= manyRuns && !t.echoes && t.runs == 2
 }
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
