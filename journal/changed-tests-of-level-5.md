@@ -13,16 +13,17 @@ The most weakened come first.
 | Three tests of the ledger's switch to level 2 | A new test was written over their file. | An accident. They are back, and pass. |
 | `history-bounds.txt`, and seven exact histories of Transmission's tiers | 30 new bounds and a raised one have no twin. 11 new ones have, and 112 moved to `history-twins.txt`. | The cost of R9 and R10. After the review a known bug counts those lines, and CI searches the twins. |
 | The simulator's `heal`, `TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator`, `TestAFloorSinksWhenItsOnlyHolderDies` | The operator vouches if a voter of five is destroyed and two wait. The two tests get an empty machine in place of a dead one. | The cost of R2, and no wider than the new rule. No check of safety changed, and one reboot must still need no operator. |
-| The simulator's pipeline | Only `TestSequencedSeeds` judges findings as the server does at level 5, since two tests failed with that. | Objected to. No run has the sequencer beside zones. |
-| Two known bugs of runs lost without redirects | They became ordinary tests, with requests marked as a log's. | Right for backtests. With the old input, a live uTorrent that follows no redirect, both still count 150 of 250. Objected to. |
-| The black box's two controls with complete reports | They skip a trial whose join was retried. | The cost of N151. The checks of missing reports are whole. Objected to, since no trial names its stay. |
-| `TestJoinsThatAreRetriedInAnOutageLeaveNoDebt`, `TestRetriedJoinsAndReusedPeerIDsAreToldApart`, the scenario `witness_reports` | Stays are named, more retries may mark a verdict, and the repeated join comes earlier. | The cost of N151, by which R51 has grown. Objected to, since no test shows that. |
-| Seven rows of `TestWhatCanariesShowStaff`, and the ghosts of real clients | `denied` became `interrupted`, and staff charge. | The amounts are as strict, and the charge is R52's fix. Objected to, since nothing shows that an echoed id leads to `denied`. |
+| The simulator's pipeline | Only `TestSequencedSeeds` judges findings as the server does at level 5, since two tests failed with that. | Objected to. That test now has every kind of run, but the scripted tests and planted bugs still take the old path. |
+| Two known bugs of runs lost without redirects | They became ordinary tests, with requests marked as a log's. | Right for backtests. With the old input, a live uTorrent that follows no redirect, both still count 150 of 250. The first is now a known bug again. |
+| The black box's two controls with complete reports | They skip a trial whose join was retried. | The cost of N151. The checks of missing reports are whole. Objected to, since no trial names its stay. **That is not mended.** |
+| `TestJoinsThatAreRetriedInAnOutageLeaveNoDebt`, `TestRetriedJoinsAndReusedPeerIDsAreToldApart`, the scenario `witness_reports` | Stays are named, more retries may mark a verdict, and the repeated join comes earlier. | The cost of N151, by which R51 has grown. A known bug now shows that. |
+| Seven rows of `TestWhatCanariesShowStaff`, and the ghosts of real clients | `denied` became `interrupted`, and staff charge. | The amounts are as strict, and the charge is R52's fix. Nothing showed that an echoed id leads to `denied`, and a new test does. |
 | Two tests of an imported client that has moved | 8,000 bytes became 20, and 1,000 became 100. | The old ones were not wrong. A known bug requires the 8,000, and a measured client that echoes gets them again. |
-| `TestWhatOnlyTheWholeLogShows` | One total went from 1,000 to 900. | Objected to, since its twin is only a comment. |
-| Recordings of Transmission without ids whose URL or passkey changes; the scenario `windows` | They may be low if the oracle has a twin. The scenario's restart got a new `key`. | The cost of dropping the axiom Grace. |
+| `TestWhatOnlyTheWholeLogShows` | One total went from 1,000 to 900. | Its twin was only a comment. It is now a known bug that requires 1,000. |
+| Recordings of Transmission without ids whose URL or passkey changes; the scenario `windows` | They may be low if the oracle has a twin. The scenario's restart got a new `key`. | The cost of dropping the axiom Grace. The axiom Resume now assumes more in its place, and a known bug shows what breaks that. |
 | `TestAStoppedThatHasLostItsIDIsNoCopyOfOneThatHadIt` | Its history got a second URL. | The old one counts 100 of 200. After the review it is played as a twin. |
-| `TestKnownBugCheatsArePaid`, `TestCheatsThatCannotBeDialledAreNotPaid` | After failures, one bound moved to a mean of ten seeds, and seed 16 became a known bug. | Weaker, though [more seeds](ordered-findings.md) show no real change. |
+| `TestKnownBugCheatsArePaid`, `TestCheatsThatCannotBeDialledAreNotPaid` | After failures, one bound moved to a mean of ten seeds, and seed 16 became a known bug. | Weaker, though [more seeds](ordered-findings.md) show no real change. Seed 16 has since passed, and is back. |
+| The known bugs of a ring's newcomer, of outage cheats and of seed 1691 | Two have other seeds that show the bug, and the third a lower bound. | Accepted. The limits of the first two stand, and the third's new bound is what the review had measured. |
 | The black box's `AwaitCases` | It waits longer for a conviction. | Accepted. No time is promised, [the wait was traced](bugs/R69-black-box-and-api-tests.md), and it now needs both cases. |
 | `TestOnlyTheAssignedHostsFirstReportCounts`, `TestPackedFindingsLoseNothing`, the bridge's removals | One silence closes no port, two flags are cleared, and a deletion is awaited. | Accepted. Each follows a new rule that has its own test. |
 
@@ -30,8 +31,8 @@ The most weakened come first.
 
 | tests | why |
 | --- | --- |
-| Those that became known bugs: history with no sound copy, a queue of seconds, a late download, a storm without witnesses, a lying host, and two of a deaf Transmission's high totals | Each requires the right value, and keeps its old limit as the bound. The copy of the outage cheats that was pinned to level 3 is rightly gone. |
-| Known bugs that became ordinary: the HTTPS port, the census, a peer that went back, a late request around a start, one copy | They require the right value. |
+| Those that became known bugs: history with no sound copy, a queue of seconds, a late download, a storm without witnesses, a lying host, six twins of credit and conviction, and two of a deaf Transmission's high totals | Each requires the right value, and keeps its old limit as the bound. The copy of the outage cheats that was pinned to level 3 is rightly gone. |
+| Known bugs that became ordinary: the HTTPS port, the census, a peer that went back, a late request around a start, one copy, a new peer id, a repricing, a locked bucket, the sender of an import | They require the right value. |
 | `TestOverloadIsRefusedBeforeAnyCryptography`, and the queue's expiry | They required R74's resets. Their successors keep the limit on handshakes. |
 | `TestStarvedNodesHoldNoElection` | It was wrong, since its draws could make a node truly sick. It excuses handovers after such a finding, and a new test with even pauses allows none. |
 | The simulator's check of votes | A torn write's vote binds once it is found or sent. Two new planted bugs show that it still catches a double vote. |
@@ -40,6 +41,8 @@ The most weakened come first.
 | `TestALateCopyListsNoPeerThatHasStopped` | A copy follows no redirect, and the case that does is added. |
 | Upgrades in CI, the black box and the simulator | The last release is now fcb8111c. The reopened cases of level 3 moved to the test of a stopped upgrade. CI runs more seeds. |
 | `TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore`, `TestTheNumberOfShardsChangesNoVerdict` | The first gives both levels one order, with the same limits. The second no longer fixes the order. |
+| The black box's traders | The eased workload is undone, except in upgrades. |
+| The comparison of both counters | It had stayed at level 4, where the manual's own command counted five histories of Transmission 3 too high. At level 5 none of those 20,000 is. CI still runs too few for its limit of 2%. |
 | Proxies, rotations, and tokens without a majority | They require the new refusals. |
 | `awaitCount`, `awaitPins`, the spared leader, the rebuilt node's reader, reads without a socket, the wait for animations | The limits and assertions stand. |
 | A resume after a backup, a straggler through an election, a second import, a `stopped` that overtakes its run | They require a total that is nearer the truth, or an acknowledgement. |
@@ -51,6 +54,7 @@ The most weakened come first.
 | A retried join, or a silent stay under the same peer id | Yes. One input serves both, and the wait is safe. |
 | A copied start that follows its redirect, or a torrent that is added again | Yes. |
 | Two rebooted nodes, of which either clock is wrong | Yes. The earlier time only makes windows wait. |
+| Rebooted nodes beside a silent voter, with current disks or old ones | Yes. The disks are equal byte for byte, and the wait is safe. |
 | A second tier's late `stopped`, or one URL that lost its id | Yes, now that the test plays both. |
 | Failovers, or tiers that another tracker answers | For five seeders, as identical input, though the courses that the search finds are unlikely ones. Not for seeds 1969 and 1691, which download while the search ignores `left`. Those are now a known bug. The 123 lines of `history-twins.txt` were not read one by one. |
 | A deaf Transmission's high totals | No, since the answer is the unsafe one. They are now known bugs. |

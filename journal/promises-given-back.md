@@ -78,8 +78,8 @@ These 15 stay, as bugs or stated assumptions.
 | C15, P9 | Promise 1 names the numbers that are given up, which are a known issue. |
 | A31, C18 | The API's page excepts bytes that wait for proof. |
 | C8, P2 | A reply usually has a tracker id. |
-| O27, D2; K1, K5; V36; U3 | These had been mended already. R58 still has no test. |
-| V8 | The figures are of different runs, and the known issues give both. |
+| O27, D2; K1, K5; V36; U3 | These had been mended already. |
+| V8 | The figures are of different runs, and the known issues no longer repeat Transmission's. Those of the outage cheats were left. |
 | V45, G10 | A concern changes nothing by itself. |
 | W33, G6 | The budgets add up to 1.15%. The most that was measured is 0.61%. |
 | A10 | Verdicts need only `read`, and show that a witness was there. |
@@ -93,6 +93,7 @@ These 15 stay, as bugs or stated assumptions.
 | Two old disks of five | Stronger: the exception is gone. |
 | Five replicas wait if two reboot beside a silent one, also after a power cut | **Weaker** (R80). It is the price of the line above. |
 | A repeated join without a name is waited for | Safer, since nobody is `guilty` meanwhile. **Weaker** for a retry, which had been harmless (R51). |
+| A deep buffer drains in up to 45 s, and not 35; five replicas serve 3 s after loading, and not 4 s after starting | **Weaker** (R70, R68). |
 | The time when two nodes disagree | Stronger. |
 | Replay recomputes prices, except those from before level 5 | Stronger, since none was recomputed before. |
 | The order of delivery decides nothing, unless a shard is late | Stronger. The exception is what is left of R55. |
