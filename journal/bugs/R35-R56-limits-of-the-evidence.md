@@ -31,4 +31,4 @@ So the tables had shown single draws of wide distributions: `proxies-late` reach
 ## Ghosts' seeders (R53)
 
 Commit 69af97c2 took honest credit in the test of ghost leechers from 99.87% to 99.67%, against its limit of 99.8%. Most of that is one member, whose upload was counted exactly and of which 2.9 GiB stayed held.
-Seeds 2 to 7 give 99.48 to 99.90%, and three of them miss too. They were not run before that commit, so a real loss is not ruled out. The limit is now the expected failure `TestKnownBugGhostsSeedersMissTheirTarget`.
+Seeds 2 to 7 give 99.48 to 99.90%, and three of them miss too. Before that commit three missed as well, and the mean was 99.77% against 99.73% now. The limit is now the expected failure `TestKnownBugGhostsSeedersMissTheirTarget`.
