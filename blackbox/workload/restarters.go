@@ -69,8 +69,8 @@ func (r *restarter) step(event string, rise int64) bool {
 	r.last.Event, r.last.Uploaded = event, r.last.Uploaded+rise
 	r.open = append(r.open, record.Claim{Span: record.Span{From: record.Now()}, Member: r.last.Member, Torrent: r.last.Torrent, Uploaded: rise})
 	attempt, ok := r.sendAndEcho(r.last)
-	// A deaf client's announce that an earlier run may have sent needs a later one as proof.
-	if waits := !r.echoes && event == "" && r.last.Uploaded <= r.highest; !waits || !ok {
+	// A deaf client's announce that an earlier run may have sent needs a later one as proof. An earlier level keeps no run's size.
+	if waits := !r.echoes && event == "" && (r.Upgrades || r.last.Uploaded <= r.highest); !waits || !ok {
 		for _, claim := range r.open {
 			if ok {
 				claim.To = attempt.To
