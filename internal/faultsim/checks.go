@@ -3,6 +3,7 @@ package faultsim
 import (
 	"hash/crc64"
 	"iter"
+	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -133,7 +134,11 @@ func (w *world) checkStatus(status *replica.Status) {
 				w.fail(replay, "the checksum of %s on node %d differs", group.Name, member.Node)
 			}
 			if member.Trust == replica.Stopped {
-				w.fail(progress, "%s has stopped on node %d: %s", group.Name, member.Node, member.StopReason)
+				broken := progress
+				if strings.Contains(member.StopReason, "acknowledged writes that its leader lacks") {
+					broken = durability
+				}
+				w.fail(broken, "%s has stopped on node %d: %s", group.Name, member.Node, member.StopReason)
 			}
 		}
 	}
