@@ -79,7 +79,7 @@ These 15 stay, as bugs or stated assumptions.
 | A31, C18 | The API's page excepts bytes that wait for proof. |
 | C8, P2 | A reply usually has a tracker id. |
 | O27, D2; K1, K5; V36; U3 | These had been mended already. |
-| V8 | The figures are of different runs, and the known issues no longer repeat Transmission's. Those of the outage cheats were left. |
+| V8 | Transmission's losses have one figure now. Those of the outage cheats are of different runs, and were left. |
 | V45, G10 | A concern changes nothing by itself. |
 | W33, G6 | The budgets add up to 1.15%. The most that was measured is 0.61%. |
 | A10 | Verdicts need only `read`, and show that a witness was there. |
