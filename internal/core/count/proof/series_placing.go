@@ -14,6 +14,12 @@ func (e entry) begins() bool {
 }
 
 func (s *series) take(e entry) {
+	for s.place(e); s.count > legsMax; {
+		s.fold()
+	}
+}
+
+func (s *series) place(e entry) {
 	fresh := !slices.Contains(s.keys[:], e.key)
 	if fresh {
 		copy(s.keys[1:], s.keys[:])
@@ -35,9 +41,6 @@ func (s *series) take(e entry) {
 	}
 	if !e.counter.none() || s.legs[i].top.none() && e.runs() {
 		s.read(i, e, fresh)
-	}
-	for s.count > legsMax {
-		s.fold()
 	}
 }
 
