@@ -74,7 +74,7 @@ func (r *request) noteEnd(why outcome) {
 		s.latest.Add(member, &entry)
 	}
 	if why == outcomeShed || why == outcomeUnavailable || why == outcomeTooOld || why == outcomeNoMemory {
-		r.noteRefusal()
+		r.noteRefusal(why)
 	}
 }
 

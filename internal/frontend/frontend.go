@@ -100,6 +100,7 @@ type Server struct {
 	slotTurns   slotTurns
 	passkeyUses *passkeyUses
 	overloads   [fsm.ShardsMax]overload
+	shortages   [fsm.ShardsMax]shortage
 	metrics     *metrics
 	latest      *announcelog.Log
 	pool        sync.Pool

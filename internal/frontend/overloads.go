@@ -2,9 +2,13 @@ package frontend
 
 import (
 	"context"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/sleep"
@@ -36,12 +40,56 @@ func (o *overload) look(refused bool, nowMs, longMs int64) (_ model.Period, due 
 	return o.spell, isDue()
 }
 
+// shortage is an overload of refusals for lack of memory, with their torrents.
+type shortage struct {
+	overload overload
+	mu       sync.Mutex
+	fresh    map[torrent.Bucket]bool  // since the last look, under mu
+	unnoted  map[torrent.Bucket]int64 // with the look that last saw each
+}
+
+func (s *shortage) add(hash model.InfoHash) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.fresh == nil {
+		s.fresh = map[torrent.Bucket]bool{}
+	}
+	s.fresh[torrent.BucketOf(hash)] = true
+}
+
+// look returns what the shard has yet to be told.
+func (s *shortage) look(inService bool, nowMs, longMs int64) (note torrent.Shortage, due bool) {
+	s.mu.Lock()
+	fresh := s.fresh
+	s.fresh = nil
+	s.mu.Unlock()
+	if !inService {
+		fresh = nil
+	}
+	if s.unnoted == nil {
+		s.unnoted = map[torrent.Bucket]int64{}
+	}
+	for bucket := range fresh {
+		s.unnoted[bucket] = nowMs
+	}
+	note.Period, due = s.overload.look(len(fresh) > 0, nowMs, longMs)
+	doneMs := max(note.Period.FromMs, s.overload.notedMs.Load())
+	if maps.DeleteFunc(s.unnoted, func(_ torrent.Bucket, atMs int64) bool { return atMs <= doneMs }); due {
+		note.Refused = slices.Sorted(maps.Keys(s.unnoted))
+	}
+	return note, due
+}
+
 // noteRefusal is for an announce that was told to try again. A member must not be able to bring
 // about an overload by itself, so its own flood does not count, and nor does a request that the directory refuses.
-func (r *request) noteRefusal() {
+func (r *request) noteRefusal(why outcome) {
 	s := r.server
-	o := &s.overloads[s.layout.TorrentGroup(r.announce.InfoHash).Index()]
-	if !o.refused.Load() && r.known() && !s.gate.Floods(r.announce.Member) {
+	shard := s.layout.TorrentGroup(r.announce.InfoHash).Index()
+	switch o := &s.overloads[shard]; {
+	case why != outcomeNoMemory && o.refused.Load(), !r.known(), s.gate.Floods(r.announce.Member):
+	case why == outcomeNoMemory:
+		s.shortages[shard].add(r.announce.InfoHash)
+	default:
 		o.refused.Store(true)
 	}
 }
@@ -54,17 +102,28 @@ func (s *Server) reportOverloads(ctx context.Context) {
 		}
 		// A node that is not ready is out of service, so its clients go to the others.
 		inService, turnsAway := s.cluster.Ready(), ports.Throttled || ports.Backlogged
+		longMs := max(policy.GraceMs(), torrent.OutageGapMs)
 		for _, shard := range s.layout.TorrentGroups() {
-			o := &s.overloads[shard.Index()]
+			o, short := &s.overloads[shard.Index()], &s.shortages[shard.Index()]
 			refused := (o.refused.Swap(false) || turnsAway) && inService
-			if spell, due := o.look(refused, nowMs, max(policy.GraceMs(), torrent.OutageGapMs)); due && o.noting.CompareAndSwap(false, true) {
-				s.cluster.Submit(shard, torrent.NoteOverload.Encode(&spell), func(_ []byte, err error) {
-					if err == nil {
-						o.notedMs.Store(spell.ToMs)
-					}
-					o.noting.Store(false)
-				})
+			if spell, due := o.look(refused, nowMs, longMs); due {
+				s.sendNote(shard, o, torrent.NoteOverload.Encode(&spell))
+			}
+			if note, due := short.look(inService, nowMs, longMs); due {
+				s.sendNote(shard, &short.overload, torrent.NoteShortage.Encode(&note))
 			}
 		}
+	}
+}
+
+// sendNote tells a shard of o's spell, unless an earlier note is on its way.
+func (s *Server) sendNote(shard fsm.Group, o *overload, note []byte) {
+	if toMs := o.spell.ToMs; o.noting.CompareAndSwap(false, true) {
+		s.cluster.Submit(shard, note, func(_ []byte, err error) {
+			if err == nil {
+				o.notedMs.Store(toMs)
+			}
+			o.noting.Store(false)
+		})
 	}
 }

@@ -1,6 +1,40 @@
 package frontend
 
-import "testing"
+import (
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
+
+func TestAShortageNamesEachTorrentOfItsSpellUntilThatIsNoted(t *testing.T) {
+	var s shortage
+	for _, step := range []struct {
+		atSec, notedSec int64
+		refused         byte
+		want            []byte
+	}{
+		{50, 0, 1, nil}, // which does not last
+		{100, 0, 2, nil},
+		{105, 0, 3, nil},
+		{110, 0, 3, []byte{2, 3}},
+		{111, 0, 4, []byte{2, 3, 4}},
+		{112, 110, 5, []byte{4, 5}},
+		{113, 112, 2, []byte{2}},
+	} {
+		s.overload.notedMs.Store(1000 * step.notedSec)
+		s.add(model.InfoHash{step.refused})
+		var want []torrent.Bucket
+		for _, n := range step.want {
+			want = append(want, torrent.BucketOf(model.InfoHash{n}))
+		}
+		slices.Sort(want)
+		if note, due := s.look(true, 1000*step.atSec, 10_000); due != (want != nil) || !slices.Equal(note.Refused, want) {
+			t.Errorf("%+v: got %+v and %v, want %v", step, note, due, want)
+		}
+	}
+}
 
 func TestOnlyLastingRefusalsAreAnOverloadAndItIsKeptUntilItIsNoted(t *testing.T) {
 	var o overload

@@ -4,19 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// A node that is past its budget sends this note even if it has refused only one peer, on another torrent.
-func TestKnownBugARefusalOnOneTorrentExcusesTheWholeShard(t *testing.T) {
-	r, faker := newRig(t, usualIntervalMs), seeder(1, 1)
-	r.mustAnnounce(faker)
-	fromMs := r.nowMs
-	r.pass(usualIntervalMs / 2)
-	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.NoteOverload.Encode(&model.Period{FromMs: fromMs, ToMs: r.nowMs}), false)
-	explained := r.claimUnbacked(t, faker, 8, 0)
+// The note does not say whose peer was refused, so that can be the faker's own second one.
+func TestKnownBugAFakersOwnRefusedPeerExcusesItOnThatTorrent(t *testing.T) {
+	explained := claimsAfterAShortage(t, seeder(1, 1).InfoHash)
 	knownbug.ExpectUnsized(t, !slices.Contains(explained, true), "of the faker's held claims these are explained: %v", explained)
 }

@@ -15,11 +15,19 @@ const overloadsMax = 256
 // NoteOverload gives a period in which a node kept telling this shard's clients to try again. Their
 // uploaders may have been heard meanwhile, so a claim across it can lack its download through nobody's fault.
 var NoteOverload = fsm.Command(162, func(s *Shard, at fsm.Stamp, period *model.Period) (codec.Empty, error) {
-	if noted := (model.Period{FromMs: max(0, period.FromMs), ToMs: min(period.ToMs, at.AtMs)}); noted.FromMs < noted.ToMs {
-		s.overloads = s.overloads.after(s.clock.Ago(2 * s.policy.HorizonMs())).with(noted)
+	if noted := pastPart(*period, at); noted.FromMs < noted.ToMs {
+		s.overloads = s.recent(s.overloads).with(noted)
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level(model.NotedOverloads))
+
+// pastPart allows for a node whose clock is wrong.
+func pastPart(p model.Period, at fsm.Stamp) model.Period {
+	return model.Period{FromMs: max(0, p.FromMs), ToMs: min(p.ToMs, at.AtMs)}
+}
+
+// recent returns those that a claim can still span.
+func (s *Shard) recent(o overloads) overloads { return o.after(s.clock.Ago(2 * s.policy.HorizonMs())) }
 
 // overloads are disjoint, and oldest first. The list is never changed in place.
 type overloads []model.Period
@@ -54,8 +62,13 @@ func (o overloads) with(added model.Period) (merged overloads) {
 
 // overloadsSince returns a window's Overloads. Each lasts until all refused clients are due again, since a
 // download that began meanwhile counts only from then.
-func (s *Shard) overloadsSince(sinceMs int64) (times []model.Period) {
-	for _, overload := range s.overloads.after(sinceMs - s.policy.DueAfterMs()) {
+func (s *Shard) overloadsSince(hash model.InfoHash, sinceMs int64) (times []model.Period) {
+	sinceMs -= s.policy.DueAfterMs()
+	all := s.overloads.after(sinceMs)
+	for _, shortage := range s.shortages.of(hash).after(sinceMs) {
+		all = all.with(shortage)
+	}
+	for _, overload := range all {
 		times = append(times, model.Period{FromMs: overload.FromMs, ToMs: s.clock.After(overload.ToMs, s.policy.DueAfterMs())})
 	}
 	return times

@@ -15,6 +15,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 31, Empty: len(s.waits) == 0, Code: s.waits.Code},
 		codec.Section{Number: 32, Empty: len(s.overloads) == 0, Code: s.overloads.Code},
 		codec.Section{Number: 33, Empty: len(s.endedDownloads) == 0, Code: s.endedDownloads.Code},
+		codec.Section{Number: 34, Empty: len(s.shortages.periods) == 0, Code: s.shortages.Code},
 	)
 }
 

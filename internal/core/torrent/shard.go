@@ -78,6 +78,7 @@ type Shard struct {
 	pastStorms  pastStorms
 	canaryFleet canary.Fleet
 	overloads   overloads
+	shortages   shortages
 
 	// What a restore or a salvage leaves.
 	backedUpPercents map[subject]model.Percent // of the downloads that were unfinished in the backup
