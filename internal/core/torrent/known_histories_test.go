@@ -3,6 +3,7 @@ package torrent_test
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -55,4 +56,26 @@ func TestKnownBugACopiedStartMakesAClientThatKeepsItsTotalsSeemToReset(t *testin
 func TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch(t *testing.T) {
 	expectUpload(t, usualIntervalMs, 340, 530, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, start, 0, 0, 0},
 		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
+}
+
+// Both have the same peer id and key, and each echoes the tracker ids that it gets.
+func TestKnownBugTwoMachinesWithCopiesOfOneSessionLoseBytes(t *testing.T) {
+	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0},
+		said{3600, 1, periodic, 310, 0, 0}, said{4500, 1, periodic, 60, 0, 0}, said{5400, 1, periodic, 400, 0, 0})
+	for _, i := range []int{2, 4} {
+		requests[i].Addr, requests[i].line = addrOf(2), 2
+	}
+	expectUpload(t, usualIntervalMs, 460, 400, requests)
+}
+
+// Level 4 takes the second started for a copy of the first, and keeps no note of it.
+func TestKnownBugADeafClientThatCrashesJustBeforeTheSwitchLosesARun(t *testing.T) {
+	requests := after(requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{6, 1, periodic, 100, 0, 0}, said{11, 1, start, 0, 0, 0},
+		said{17, 1, periodic, 30, 0, 0}, said{23, 1, periodic, 50, 0, 0}), followsNoRedirect)
+	r := newRigAt(t, model.Level4, 6000)
+	got := r.play(requests[:3], -1).uploaded
+	r.policy.Raise(model.Level5)
+	r.raiseToLevel4() // it sends the policy
+	got += r.playToTheEnd(requests[3:], -1).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 150, Worst: 100}, "counted %d of 150", got)
 }

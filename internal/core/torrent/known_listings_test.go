@@ -11,3 +11,36 @@ func TestKnownBugACopiedStartListsADeafClientThatHasStopped(t *testing.T) {
 	seeders, _ := rolesAfter(t, after(requests, copyOf(0, 2)))
 	knownbug.Expect(t, seeders, knownbug.Bound[int64]{Right: 0, Worst: 1}, "%d seeders are listed", seeders)
 }
+
+func TestKnownBugACopiedStartAtAnotherURLListsAClientThatHasStopped(t *testing.T) {
+	requests := echoed("-qB4520-", said{0, 1, start, 0, 0, 800}, said{1700, 1, completed, 9, 800, 0}, said{3400, 1, stop, 20, 800, 0},
+		said{5100, 1, start, 0, 0, 0}, said{6800, 1, stop, 5, 0, 0})
+	copied := requests[3]
+	copied.atMs, copied.again = requests[4].atMs+10, true
+	requests = append(requests, copied)
+	seeders, _ := rolesAfter(t, requests)
+	expectNumber(t, "seeders after a copy to the same URL", seeders, 0)
+	requests[5].URL++
+	seeders, _ = rolesAfter(t, requests)
+	knownbug.Expect(t, seeders, knownbug.Bound[int64]{Right: 0, Worst: 1}, "%d seeders are listed", seeders)
+}
+
+// Only the lost cluster heard its completed, and its client has restarted since.
+func TestKnownBugADownloadThatFinishedJustAfterABackupMakesNoSnatch(t *testing.T) {
+	r := newSiteRig(t)
+	leecher := r.launch("-qB4520-", 1)
+	leecher.say(start, 0, 1000)
+	leecher.say(periodic, 999, 1)
+	r.restore(100, 60_000)
+	r.launch("-qB4520-", 2).say(start, 0, 0)
+	got := r.totals().snatches
+	knownbug.ExpectUnsized(t, got == 1, "%d snatches count", got)
+}
+
+func TestKnownBugAPeerThatStoppedAfterABackupIsListedAgain(t *testing.T) {
+	r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+	r.mustAnnounce(a)
+	r.restore(100, 60_000) // which loses the minute in which it stopped
+	listed := len(r.listedPeersOf(a.InfoHash).Peers)
+	knownbug.Expect(t, listed, knownbug.Bound[int]{Right: 0, Worst: 1}, "%d peers are listed", listed)
+}

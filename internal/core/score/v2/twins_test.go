@@ -120,3 +120,17 @@ func TestKnownBugASeederThatNoWitnessReachesIsUnpaidBesideAFaker(t *testing.T) {
 		})
 	}
 }
+
+// A member claims one copy, and another reports that download. It may have been sent, or the two may have agreed on it.
+func TestKnownBugARingThatLeavesNoGapIsPaid(t *testing.T) {
+	const swarms = 10
+	s := newSite(t)
+	for i := range int64(swarms) {
+		s.swarm(gB, false).tell(i*hour, v2.Twins(t, cheat,
+			v2.Story{Sent: []v2.Sent{{From: cheat, To: leecher, Bytes: gB}}},
+			v2.Story{Invented: []v2.Report{{Member: cheat, Uploaded: gB}, {Member: leecher, Downloaded: gB}}}))
+	}
+	s.play()
+	paid := s.results[cheat].Credited
+	knownbug.Expect(t, paid, knownbug.Bound[int64]{Right: 0, Worst: swarms * gB}, "the ring is paid %d MiB", paid/mB)
+}
