@@ -13,3 +13,5 @@ A peer whose `stopped` only the lost cluster heard is like one that has crashed,
 **Test.** `TestASeederThatStartsAfterARestoreMakesNoSnatch`.
 
 **Cost.** A client that did finish and restart between the backup and the restore makes no snatch in the restored cluster.
+
+**Open.** `TestKnownBugADownloadThatFinishedJustAfterABackupMakesNoSnatch` shows that cost, and `TestKnownBugAPeerThatStoppedAfterABackupIsListedAgain` the listing.

@@ -24,3 +24,5 @@
 **Test.** `TestALateRequestAroundAStartCountsOnce` (N261, N263, N268), `TestALeecherThatKeepsItsTotalsAndUploadsNothingCountsOnce`, `TestALateAnnounceLeavesNoTermsForLaterBytes` and `TestTheSeriesCountsTheseExactly`.
 
 **Cost.** About 10 more bytes for each leg.
+
+**Open.** Level 4 takes the `started` after a crash for a copy, and keeps no note of it, so that case of N269 counts 100 of 150. No remedy was tried. `TestKnownBugADeafClientThatCrashesJustBeforeTheSwitchLosesARun` shows it.

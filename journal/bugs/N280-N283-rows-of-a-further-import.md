@@ -11,3 +11,5 @@
 **Test.** `TestARepeatedImportTakesNothingFromALaterRun` and `TestASecondMoveCountsFromItsOwnRows`.
 
 **Cost.** About 8 bytes for each imported peer. A Transmission that has changed its peer id or left its swarm still has its row deducted, with the faults of N281 to N283.
+
+**Open.** `TestKnownBugACopyUsesUpATransmissionsRowOfASecondMove` shows N281 for such a Transmission, with 700 bytes counted of 400. No further remedy was tried.

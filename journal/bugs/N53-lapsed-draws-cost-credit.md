@@ -11,3 +11,5 @@
 **Test.** `TestDrawsThatNobodyTriedShowNothingAgainstAMember` and `TestOpenDrawsCountAgainstAMemberOnlyOnceItHasMissedThem`.
 
 **Cost.** A faker on a torrent without its file is treated as on a site without witnesses. Four open draws still count if no machine can dial the member's address, since a faker in an address family that no machine has would otherwise keep the slack.
+
+**Open.** `TestKnownBugDrawsThatNoMachineCanDialCountAgainstAMember` shows that last case.

@@ -23,6 +23,6 @@ A member's own flood, its rate limit and requests that the directory refuses do 
 **What is left.** The tracker does not learn of connections that a proxy, or a front-end node's own port, turns away. A node that is cut off notes nothing either, since its clients are meant to go to the others.
 
 **N286, which this fix brought.** Its tester showed that once a node is past its memory budget, a faker's own refused peer on another torrent excuses the whole shard. Its 14 GB stayed held, but it stayed good.
-We kept the fix, since suspecting honest members is worse. Naming the torrents of refusals for memory would mend it, and was not built. `TestKnownBugARefusalOnOneTorrentExcusesTheWholeShard` in `internal/core/torrent` shows it.
+Refusals for memory now [name their torrents](N286-one-refused-peer-excuses-a-shard.md).
 
 **Tests.** `TestASeederWhoseLeecherIsRefusedStaysGood` in `internal/endtoend`, `TestClaimsBlameNobodyUntilAnOverloadsClientsAreDueAgain` in `internal/core/torrent`, and `TestOnlyLastingRefusalsAreAnOverloadAndItIsKeptUntilItIsNoted` in `internal/frontend`.
