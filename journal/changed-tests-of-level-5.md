@@ -13,6 +13,8 @@ The most weakened come first.
 | Three tests of the ledger's switch to level 2 | A new test was written over their file. | An accident. They are back, and pass. |
 | `history-bounds.txt`, and seven exact histories of Transmission's tiers | 30 new bounds and a raised one have no twin. 11 new ones have, and 112 moved to `history-twins.txt`. | The cost of R9 and R10. After the review a known bug counts those lines, and CI searches the twins. |
 | The simulator's `heal`, `TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator`, `TestAFloorSinksWhenItsOnlyHolderDies` | The operator vouches if a voter of five is destroyed and two wait. The two tests get an empty machine in place of a dead one. | The cost of R2, and no wider than the new rule. No check of safety changed, and one reboot must still need no operator. |
+| The black box's checks of totals within 5 s, and of restored totals | After a failure, a deaf restarter's doubtful announce is due only at a later one. A long-lived trader's second run is left out of both checks. | **Objected to.** Final totals must still be exact, but the promise allows only for the next announce as proof. That run is not owed even once a third has proven it, and no known bug shows the wait. |
+| `TestGhostLeechersAreChargedAndTheirSeedersPaid` | After a failure, its floor of 99.8% became a known bug with a bound of 99.6%. | Weaker, and listed as open. Three other seeds had missed it before. |
 | The simulator's pipeline | Only `TestSequencedSeeds` judges findings as the server does at level 5, since two tests failed with that. | Objected to. That test now has every kind of run, but the scripted tests and planted bugs still take the old path. |
 | Two known bugs of runs lost without redirects | They became ordinary tests, with requests marked as a log's. | Right for backtests. With the old input, a live uTorrent that follows no redirect, both still count 150 of 250. The first is now a known bug again. |
 | The black box's two controls with complete reports | They skip a trial whose join was retried. | The cost of N151. The checks of missing reports are whole. Objected to, since no trial names its stay. **That is not mended.** |

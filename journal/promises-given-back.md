@@ -93,7 +93,8 @@ These 15 stay, as bugs or stated assumptions.
 | Two old disks of five | Stronger: the exception is gone. |
 | Five replicas wait if two reboot beside a silent one, also after a power cut | **Weaker** (R80). It is the price of the line above. |
 | A repeated join without a name is waited for | Safer, since nobody is `guilty` meanwhile. **Weaker** for a retry, which had been harmless (R51). |
-| A deep buffer drains in up to 45 s, and not 35; five replicas serve 3 s after loading, and not 4 s after starting | **Weaker** (R70, R68). |
+| A deep buffer drains in up to 45 s, and not 35; five replicas serve 3 s after loading, and not 4 s after starting | **Weaker** (R70, R68), so the old words are back. Both are in the README's known issues, and only R70 has a test. |
+| The sender of an import stays only if that may be filling its link | Stronger. |
 | The time when two nodes disagree | Stronger. |
 | Replay recomputes prices, except those from before level 5 | Stronger, since none was recomputed before. |
 | The order of delivery decides nothing, unless a shard is late | Stronger. The exception is what is left of R55. |
