@@ -100,7 +100,7 @@ func (x *run) fresh(result *Result) {
 	for member, reads := range x.reads {
 		var owed amount
 		sweep(x.claims[member], func(c record.Claim) record.Time { return c.To }, func(c record.Claim) {
-			if c.To != 0 && !c.Unproven && !c.Waits {
+			if c.To != 0 && !c.Unproven {
 				owed.add(c)
 			}
 		}, reads, x.promisedThrough, func(read record.Read) {

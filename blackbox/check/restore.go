@@ -35,7 +35,7 @@ func (b backedUp) totalsHeld(restored *run, result *Result) {
 	for member := range restored.reads {
 		var least, most amount
 		for _, claim := range b.original.claims[member] {
-			if claim.To != 0 && claim.To < b.span.From && !claim.Unproven && !claim.Waits {
+			if claim.To != 0 && claim.To < b.span.From && !claim.Unproven {
 				least.add(claim)
 			}
 			if claim.From < b.span.To {

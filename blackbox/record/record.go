@@ -69,8 +69,6 @@ type Claim struct {
 	Uploaded, Downloaded int64
 	// Unproven marks one that the manuals allow to count in part, or not at all.
 	Unproven bool
-	// Waits marks one that must count in the end, but may need a later run as proof.
-	Waits bool
 }
 
 // Totals are a member's running totals.

@@ -138,7 +138,7 @@ func (w *Workload) trade(t *trader, due record.Time) {
 		beside.Go(func() { w.client.Announce(w.anyNode(), a, due) })
 	}
 	if id, attempt := w.client.AnnounceForID(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To, id) {
-		w.claims.Add(t.claim)
+		w.addClaims(t.due(false))
 	}
 }
 
@@ -146,12 +146,19 @@ func (w *Workload) finish(t *trader) {
 	for len(t.unacknowledged) > 0 {
 		attempt, ok := w.send(t.unacknowledged[0])
 		if !ok || t.acknowledge(attempt.To, "") {
-			w.claims.Add(t.claim)
+			w.addClaims(t.due(true))
 			return
 		}
 	}
+	w.addClaims(t.waiting)
 }
 
 func (w *Workload) send(a client.Announce) (record.Attempt, bool) {
 	return w.insist(func(node int) record.Attempt { return w.client.Announce(node, a, record.Now()) })
+}
+
+func (w *Workload) addClaims(claims []record.Claim) {
+	for _, claim := range claims {
+		w.claims.Add(claim)
+	}
 }

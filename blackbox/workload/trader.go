@@ -53,6 +53,8 @@ type trader struct {
 	unacknowledged []client.Announce
 	claim          record.Claim
 	acknowledged   []client.Announce
+	// waiting has the claims that are not due yet.
+	waiting []record.Claim
 }
 
 // next makes up the announce that follows last, and adds its rise to the claim.
@@ -109,8 +111,6 @@ func (t *trader) begin(newPeer func() int64) {
 		}
 	}
 	t.unacknowledged, t.claim.Unproven = run, t.deaf && t.runs > 1
-	// After a crash, a second key may be a second URL's until there is a third.
-	t.claim.Waits = t.style >= manyRuns && !t.echoes && t.runs == 2
 }
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
@@ -129,4 +129,17 @@ func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	}
 	t.claim.To = at
 	return true
+}
+
+// due ends the claim, and returns those that must count from now on. After a crash, a deaf client's
+// second key may be a second URL's until it starts under a third.
+func (t *trader) due(final bool) (claims []record.Claim) {
+	if t.waiting = append(t.waiting, t.claim); t.style >= manyRuns && !t.echoes && !t.deaf && t.runs == 2 && !final {
+		return nil
+	}
+	claims, t.waiting = t.waiting, nil
+	for i := range claims {
+		claims[i].To = t.claim.To
+	}
+	return claims
 }

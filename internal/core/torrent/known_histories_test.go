@@ -79,3 +79,9 @@ func TestKnownBugADeafClientThatCrashesJustBeforeTheSwitchLosesARun(t *testing.T
 	got += r.playToTheEnd(requests[3:], -1).uploaded
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 150, Worst: 100}, "counted %d of 150", got)
 }
+
+// The long gap may hide an announce of the first run.
+func TestKnownBugClaimedLagsAfterADeafClientsResume(t *testing.T) {
+	expectUpload(t, 10_000, 150, 100, requestsOf("", said{0, 1, start, 0, 0, 0}, said{40, 1, stop, 100, 0, 0},
+		said{41, 1, start, 0, 0, 0}, said{44, 1, periodic, 20, 0, 0}, said{50, 1, periodic, 50, 0, 0}))
+}
