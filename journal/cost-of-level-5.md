@@ -12,3 +12,7 @@ The fifth release and 40ace650 took turns three times on a separate machine with
 | Memory, MiB | 2,007, 1,900, 2,195 | 1,975, 2,159, 2,072 |
 
 No cost shows. The host was more contended in the release's runs, so the lower CPU is no gain that we can claim.
+
+## With the series
+
+`BenchmarkAnnounce/leader` ran a million announces at 067a0985 and at fcb8111c, in turn, on a quiet machine. It took 14.8, 11.8 and 11.6 µs against 12.9, 11.3 and 10.6, which is 4 to 15% more in each pair. A peer takes 241 bytes against 207.

@@ -138,6 +138,7 @@ func (w *Workload) trade(t *trader, due record.Time) {
 		beside.Go(func() { w.client.Announce(w.anyNode(), a, due) })
 	}
 	if id, attempt := w.client.AnnounceForID(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To, id) {
+		t.waiting = append(t.waiting, t.claim)
 		w.addClaims(t.due(false))
 	}
 }
@@ -146,11 +147,11 @@ func (w *Workload) finish(t *trader) {
 	for len(t.unacknowledged) > 0 {
 		attempt, ok := w.send(t.unacknowledged[0])
 		if !ok || t.acknowledge(attempt.To, "") {
-			w.addClaims(t.due(true))
-			return
+			t.waiting = append(t.waiting, t.claim)
+			break
 		}
 	}
-	w.addClaims(t.waiting)
+	w.addClaims(t.due(true))
 }
 
 func (w *Workload) send(a client.Announce) (record.Attempt, bool) {

@@ -53,6 +53,9 @@ type trader struct {
 	unacknowledged []client.Announce
 	claim          record.Claim
 	acknowledged   []client.Announce
+	// crashedWith is the upload of a first run without a stopped, and hidden says that the second's first report has no less.
+	crashedWith int64
+	hidden      bool
 	// waiting has the claims that are not due yet.
 	waiting []record.Claim
 }
@@ -64,6 +67,9 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		if t.runs == 0 || t.churns || t.runs%runsMax == 0 && t.style < manyRuns {
 			a.Peer, a.Seq, a.TrackerID = newPeer(), 0, ""
 		}
+		if t.runs == 1 && a.Event != "stopped" {
+			t.crashedWith = a.Uploaded
+		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
 		if t.style == freshKeys || t.style == manyRuns || t.style == severalKeys {
@@ -71,6 +77,9 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		}
 	} else {
 		up, down := 1+rand.Int64N(riseBytesMax), 1+rand.Int64N(riseBytesMax)
+		if t.runs == 2 && a.Uploaded == 0 {
+			t.hidden = t.crashedWith > 0 && up >= t.crashedWith
+		}
 		a.Event, a.Uploaded, a.Downloaded = "", a.Uploaded+up, a.Downloaded+down
 		t.claim.Uploaded += up
 		t.claim.Downloaded += down
@@ -131,15 +140,16 @@ func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	return true
 }
 
-// due ends the claim, and returns those that must count from now on. After a crash, a deaf client's
-// second key may be a second URL's until it starts under a third.
+// due returns the claims that must count from now on. After a crash, a deaf client's second key may be
+// a second URL's until it starts under a third. If it never does, only a fall of its counter shows the restart.
 func (t *trader) due(final bool) (claims []record.Claim) {
-	if t.waiting = append(t.waiting, t.claim); t.style >= manyRuns && !t.echoes && !t.deaf && t.runs == 2 && !final {
+	doubtful := t.crashedWith > 0 && !t.echoes && !t.deaf && t.runs == 2
+	if doubtful && !final {
 		return nil
 	}
 	claims, t.waiting = t.waiting, nil
 	for i := range claims {
-		claims[i].To = t.claim.To
+		claims[i].To, claims[i].Unproven = t.claim.To, claims[i].Unproven || doubtful && t.hidden
 	}
 	return claims
 }

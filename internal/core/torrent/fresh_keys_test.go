@@ -2,15 +2,17 @@ package torrent_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 )
 
 // runsUnderFreshKeys are a script's, which downloads anew in each, sends to any node, and has old requests replayed.
-func runsUnderFreshKeys(random *rand.Rand, crashes bool) (arrived []request) {
+func runsUnderFreshKeys(random *rand.Rand, crashes, severalKeys bool) (arrived []request) {
 	var nowMs int64
 	paceMs := []int64{5, 300, 3000}[random.IntN(3)]
-	for run, runs := 1, 3+random.IntN(12); run <= runs; run++ {
+	for run, runs := 1, 2+random.IntN(8); run <= runs; run++ {
 		var up, down int64
+		var used [2]bool
 		for i, last := 0, 1+random.IntN(4); i <= last; i++ {
 			event := start
 			if i > 0 {
@@ -22,7 +24,16 @@ func runsUnderFreshKeys(random *rand.Rand, crashes bool) (arrived []request) {
 			nowMs += 1 + random.Int64N(paceMs)
 			q := said{0, 1, event, up, down, terms.Size - down}.request("")
 			q.atMs, q.sentAtMs, q.run, q.up, q.down, q.Key, q.URL = nowMs, nowMs, run, up, down, uint64(run), 1+random.Uint32N(3)
-			if arrived = append(arrived, q); random.IntN(4) == 0 {
+			arrived = append(arrived, q)
+			for k := 0; severalKeys && k < len(used); k++ {
+				if further := q; used[k] || random.IntN(2) == 0 {
+					if further.Key += uint64(100 * (k + 1)); !used[k] && event == periodic {
+						further.Event = start
+					}
+					arrived, used[k] = append(arrived, further), true
+				}
+			}
+			if random.IntN(4) == 0 {
 				q = arrived[random.IntN(len(arrived))]
 				q.atMs, q.again, q.URL = nowMs, true, 1+random.Uint32N(3)
 				arrived = append(arrived, q)
@@ -32,11 +43,18 @@ func runsUnderFreshKeys(random *rand.Rand, crashes bool) (arrived []request) {
 	return arrived
 }
 
+// looksLikeOneRun reports whether the only restart has no stopped and no fall of upload, as a second URL's late start has none.
+func looksLikeOneRun(arrived []request) bool {
+	first := slices.IndexFunc(arrived, func(q request) bool { return q.run == 2 && q.up > 0 })
+	shown := slices.ContainsFunc(arrived, func(q request) bool { return q.run == 1 && q.Event == stop || q.run > 2 })
+	return !shown && arrived[first].up >= reportedByRun(arrived)[1].uploaded
+}
+
 func TestRunsUnderFreshKeysAreExactBesideReplays(t *testing.T) {
 	t.Parallel()
 	for seed := *historyFirst; seed < *historyFirst+uint64(*retriedHistories); seed++ {
-		arrived := runsUnderFreshKeys(rand.New(rand.NewPCG(seed, 50)), seed%2 == 0)
-		if got, want := newRig(t, 2000).playToTheEnd(arrived, len(arrived)/2), reported(arrived); got != want {
+		arrived := runsUnderFreshKeys(rand.New(rand.NewPCG(seed, 50)), seed%2 == 0, seed%4 < 2)
+		if got, want := newRig(t, 2000).playToTheEnd(arrived, len(arrived)/2), reported(arrived); got.exceeds(want) || got != want && !looksLikeOneRun(arrived) {
 			t.Errorf("seed %d: counted %v of %v", seed, got, want)
 		}
 	}

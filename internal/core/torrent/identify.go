@@ -96,10 +96,10 @@ func (s *Shard) followRename(who *sender, a *model.Announce) {
 		return
 	}
 	var k account
-	if s.load(&sw.peers[i], &k); k.turn.others || k.heritage.present {
+	if s.load(&sw.peers[i], &k); k.turn.others || k.heritage.present || k.elsewhere != (paidElsewhere{}) {
 		return
 	}
-	if who.rise, who.renamed = k.counter.HandOn(a, &sw.peers[i].id); who.renamed {
+	if who.rise, who.renamed = k.counter.HandOn(a, &sw.peers[i].id, proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy}); who.renamed {
 		s.store(sw.edit(i), &k)
 	}
 }

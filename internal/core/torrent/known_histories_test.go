@@ -85,3 +85,8 @@ func TestKnownBugClaimedLagsAfterADeafClientsResume(t *testing.T) {
 	expectUpload(t, 10_000, 150, 100, requestsOf("", said{0, 1, start, 0, 0, 0}, said{40, 1, stop, 100, 0, 0},
 		said{41, 1, start, 0, 0, 0}, said{44, 1, periodic, 20, 0, 0}, said{50, 1, periodic, 50, 0, 0}))
 }
+
+func TestKnownBugANewPeerIDJustAfterAResumeLosesARise(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 400, 200, after(requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
+		said{1000, 1, start, 0, 0, 0}, said{2800, 2, periodic, 200, 0, 0}, said{4600, 2, periodic, 300, 0, 0}), fromALog))
+}

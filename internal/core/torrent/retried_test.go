@@ -168,6 +168,13 @@ func TestANewPeerIDUnderTheSameKeyLosesNoRise(t *testing.T) {
 	requireCount(t, 300, requestsOf("-qB4520-", history...))
 	late := slices.Insert(history, 3, said{3700, 1, periodic, 150, 0, 0}, said{3800, 2, periodic, 210, 0, 0})
 	requireCount(t, 300, after(requestsOf("-qB4520-", late...), sentAt(3, 2700)))
+	copiedStart := slices.Insert(history, 3, said{3700, 1, start, 0, 0, 0}, said{3800, 1, periodic, 50, 0, 0})
+	skippedID := slices.Concat(history[:2], []said{{7200, 3, periodic, 300, 0, 0}, {7300, 2, periodic, 150, 0, 0}, {7400, 2, periodic, 250, 0, 0}})
+	for _, history := range [][]said{copiedStart, skippedID} {
+		if got := newRig(t, usualIntervalMs).playToTheEnd(after(requestsOf("", history...), fromALog), -1).uploaded; got > 300 {
+			t.Errorf("counted %d of 300 in %v", got, history)
+		}
+	}
 }
 
 func TestTheSeriesCountsTheseExactly(t *testing.T) {

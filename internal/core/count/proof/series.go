@@ -93,6 +93,9 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 		*s = series{}
 		return Pair{}
 	}
+	if s.handedOn {
+		return Pair{} // whatever still comes under this peer id is late
+	}
 	if s.count == 0 {
 		r.beginSeries(q)
 	}

@@ -90,7 +90,7 @@ func (s *series) start(i int, e entry, fresh bool) int {
 	// A key may be that of a second URL or address.
 	paused := l.stopped || l.top.none() && i > 0 && s.legs[i-1].stopped
 	fresh = fresh && e.counter.none() && (paused || e.habit == tiered || l.places&e.place != 0)
-	if fresh && s.isFresh(l) && l.claim.keyed {
+	if fresh && (s.isFresh(l) || l.fresh && s.unasked) && l.claim.keyed {
 		s.grant(i, l.claim)
 	}
 	switch {
@@ -123,11 +123,13 @@ func (s *series) add(e entry, l leg) int {
 // read takes a request that is of leg i, or else late.
 func (s *series) read(i int, e entry, fresh bool) {
 	l := &s.legs[i]
-	s.roams = s.roams || l.has(e.key) && l.key == l.lastKey && l.url != e.url
+	s.roams = s.roams || l.key == e.key && l.url != e.url
 	keyed := s.isFresh(l) && l.has(e.key)
 	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
-	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs && e.counter.covers(l.claim.Pair); !isNew {
-		if s.repeat(l, e); i > 0 && !s.isApart(l) && e.counter == s.legs[i-1].top {
+	// A further URL or address starts with the counters of the moment.
+	joins := e.event == model.EventStarted && !l.stopped && (e.counter == l.top || e.counter == l.claim.Pair)
+	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs && e.counter.covers(l.claim.Pair); !isNew || joins {
+		if s.repeat(l, e); i > 0 && !s.isApart(l) && !l.fresh && e.counter == s.legs[i-1].top {
 			s.withdraw(l) // the run before goes on
 		}
 		return
@@ -201,6 +203,9 @@ func (s *series) readLateStopped(i int, e entry, source int) {
 // readAfterBareStart takes the first bytes after a start that followed no stopped, and so may be late or a copy.
 func (s *series) readAfterBareStart(i int, e entry, source int) {
 	switch l, before := &s.legs[i], &s.legs[i-1]; {
+	case s.isFresh(l) && l.has(e.key) && s.unasked && !e.passes(before) && e.habit != tiered:
+		l.apart = true // a fall under a fresh key
+		s.raise(i, e)
 	case e.stopped && s.keptFor(e):
 	case e.habit == tiered && l.url != before.url && !l.fresh:
 		// An added tier runs only once its start is answered, so that was read within a patience of its arrival.
@@ -218,6 +223,9 @@ func (s *series) readAfterBareStart(i int, e entry, source int) {
 		}
 		s.doubt(i, e)
 	case before.stopped && source >= 0:
+	case s.isFresh(l) && l.has(e.key) && l.claim.keyed && s.unasked:
+		s.grant(i, l.claim)
+		s.raise(i, e)
 	case l.fresh && l.has(e.key) || before.stopped:
 		l.apart = before.stopped && s.resets && !e.stopped
 		s.raise(i, e)
@@ -238,8 +246,11 @@ func (s *series) raise(i int, e entry) {
 	fell := i > 0 && s.isApart(l) && !e.passes(&s.legs[i-1])
 	s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
 	l.top, l.left, l.atMs, l.stopped, l.claim = l.top.higher(e.counter), e.left, e.atMs, e.stopped, claim{}
-	if l.places, l.url = l.places|e.place, e.url; !l.fresh {
+	if l.places |= e.place; !l.fresh {
 		l.key, l.lastKey = e.key, e.key
+	}
+	if l.key == e.key || e.habit == tiered {
+		l.url = e.url
 	}
 }
 
@@ -250,7 +261,7 @@ func (e entry) passes(l *leg) bool {
 
 // keptFor reports whether e is a stopped after which its client may have started with the same totals.
 func (s *series) keptFor(e entry) bool {
-	return e.habit == unmeasured && !s.resets && e.counter.Up <= s.startedUp && s.startedUp > 0
+	return e.habit == unmeasured && !s.resets && !s.rekeys && e.counter.Up <= s.startedUp && s.startedUp > 0
 }
 
 // mayHaveSent reports whether e may be a late request of l.
