@@ -98,7 +98,7 @@ func (s *Server) serve(x *port.Exchange) {
 		r.shown = errNoAddress
 		r.fail(outcomeMalformed, http.StatusBadRequest, errNoAddress.Error())
 	case distrusted:
-		s.reportProxyFault(proxyDistrusted, x.Via)
+		s.reportProxyFault(proxyDistrusted, x.Via.Addr)
 		r.tryAgain(outcomeUnavailable)
 	case x.Arrived.Add(-x.Delay).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)

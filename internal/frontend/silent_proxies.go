@@ -2,7 +2,6 @@ package frontend
 
 import (
 	"maps"
-	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -28,7 +27,7 @@ type silentProxies struct {
 	// any spares the lock while every proxy is set up rightly.
 	any     atomic.Bool
 	mu      sync.Mutex
-	samples map[netip.Addr][]passage // oldest first; only of proxies with a silent passage
+	samples map[port.Proxy][]passage // oldest first; only of proxies with a silent passage
 	sweptAt time.Time
 }
 
@@ -43,7 +42,7 @@ type passage struct {
 func (r *request) distrustsProxy() bool {
 	s, x := r.server, r.exchange
 	silent := x.ProxyFault == port.ProxySilent
-	if !x.Via.IsValid() || !silent && !s.proxies.any.Load() {
+	if !x.Via.Addr.IsValid() || !silent && !s.proxies.any.Load() {
 		return false
 	}
 	member, err := s.directory.MemberOf(r.target.Passkey)
@@ -54,12 +53,12 @@ func (r *request) distrustsProxy() bool {
 }
 
 // distrusts adds a passage, unless it is a stranger's, and reports whether most in the proxy's sample are silent.
-func (p *silentProxies) distrusts(proxy netip.Addr, latest passage) bool {
+func (p *silentProxies) distrusts(proxy port.Proxy, latest passage) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	expired := func(old passage) bool { return latest.at.Sub(old.at) > sampleLifetime }
 	if expired(passage{at: p.sweptAt}) {
-		maps.DeleteFunc(p.samples, func(_ netip.Addr, sample []passage) bool { return expired(sample[len(sample)-1]) })
+		maps.DeleteFunc(p.samples, func(_ port.Proxy, sample []passage) bool { return expired(sample[len(sample)-1]) })
 		p.sweptAt = latest.at
 	}
 	sample := slices.DeleteFunc(p.samples[proxy], func(old passage) bool { return old.member == latest.member || expired(old) })
@@ -74,7 +73,7 @@ func (p *silentProxies) distrusts(proxy netip.Addr, latest passage) bool {
 	}
 	if delete(p.samples, proxy); silent > 0 && len(p.samples) < samplesMax {
 		if p.samples == nil {
-			p.samples = map[netip.Addr][]passage{}
+			p.samples = map[port.Proxy][]passage{}
 		}
 		p.samples[proxy] = sample
 	}

@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
 func TestAProxyIsJudgedByMostOfItsMembers(t *testing.T) {
 	var p silentProxies
-	now, sound, broken := time.Unix(1, 0), netip.MustParseAddr("10.0.0.1"), netip.MustParseAddr("10.0.0.2")
-	expect := func(why string, proxy netip.Addr, member model.MemberID, want bool) {
+	now, sound, broken := time.Unix(1, 0), port.Proxy{Addr: netip.MustParseAddr("10.0.0.1")}, port.Proxy{Addr: netip.MustParseAddr("10.0.0.2")}
+	expect := func(why string, proxy port.Proxy, member model.MemberID, want bool) {
 		t.Helper()
 		if got := p.distrusts(proxy, passage{member, false, now}); got != want {
 			t.Fatalf("%s: distrusted is %t", why, got)
@@ -30,6 +31,7 @@ func TestAProxyIsJudgedByMostOfItsMembers(t *testing.T) {
 		expect("so does a passkey that this node has yet to learn", broken, 0, true)
 	}
 	expect("another proxy", sound, 2, false)
+	expect("the same address at a front-end node", port.Proxy{Addr: broken.Addr, FrontEnd: "edge"}, 2, false)
 	for member := range model.MemberID(sampleMembers) {
 		expect("the proxy was mended", broken, 3+member, member+1 < sampleMembers/2)
 	}

@@ -32,8 +32,8 @@ type Exchange struct {
 	Delay time.Duration
 	// ProxyFault says why From may be a proxy's address and not the client's.
 	ProxyFault ProxyFault
-	// Via is the trusted proxy or the front-end node that passed the request on, if any.
-	Via netip.Addr
+	// Via is the trusted proxy that passed the request on, if any.
+	Via Proxy
 
 	remote    netip.Addr
 	opening   bool // a header of the PROXY protocol may be next
@@ -68,8 +68,8 @@ func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
 	x.Delay, x.floods, x.Location = 0, s.floods, x.Location[:0]
 	x.opening, x.preface, x.source = s.trusts(x.remote), noPreface, s.config.ProxyHeader
-	if x.Via = (netip.Addr{}); x.opening {
-		x.Via = x.remote
+	if x.Via = (Proxy{}); x.opening {
+		x.Via.Addr = x.remote
 	}
 	return x
 }

@@ -6,6 +6,13 @@ import (
 	"slices"
 )
 
+// Proxy identifies a trusted proxy. One address, such as 127.0.0.1, may be another proxy's at each front-end node.
+type Proxy struct {
+	Addr netip.Addr
+	// FrontEnd is empty at a node's own port.
+	FrontEnd string
+}
+
 // ProxyFault is a sign that the proxies in front of the port are set up wrongly.
 type ProxyFault string
 

@@ -91,7 +91,7 @@ func (r *Relay) receive(c *codec.Coder) {
 	r.noteBatch(sent, header.Status)
 	for more(c) {
 		x, age := decodeRequest(c, r.finished)
-		if codec.Addr(c, &x.Via); c.Err() != nil {
+		if codec.Addr(c, &x.Via.Addr); c.Err() != nil {
 			return
 		}
 		x.Arrived = sent.Add(-age)

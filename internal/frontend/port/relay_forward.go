@@ -99,7 +99,7 @@ func (f *Forwarder) forward(to io.Writer) error {
 			lastID++
 			f.unanswered[lastID] = x
 			x.codeRequest(&w.Coder, &lastID, new(now.Sub(x.Arrived)))
-			codec.Addr(&w.Coder, &x.Via)
+			codec.Addr(&w.Coder, &x.Via.Addr)
 		}
 		f.mu.Unlock()
 		if err := w.send(); err != nil {

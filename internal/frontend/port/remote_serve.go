@@ -3,7 +3,6 @@ package port
 import (
 	"errors"
 	"net"
-	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,9 +19,8 @@ const (
 
 // remoteRelay is the node's end of a link. unanswered never exceeds the capacity of finished, so Finish never blocks.
 type remoteRelay struct {
-	conn net.Conn
-	// via stands for all of the port's proxies, since the link does not name them.
-	via        netip.Addr
+	conn       net.Conn
+	options    RemoteOptions
 	handler    Handler
 	state      func() (NodeState, error)
 	origin     time.Time
@@ -34,10 +32,9 @@ type remoteRelay struct {
 
 // ServeRemote handles the requests of a RemoteLink until conn ends, and closes that. It calls state before
 // it acts on a batch and before it sends one, and an error from there ends the link.
-func ServeRemote(conn net.Conn, handler Handler, state func() (NodeState, error)) error {
+func ServeRemote(conn net.Conn, options RemoteOptions, handler Handler, state func() (NodeState, error)) error {
 	// The port forgets a request that is overdue, so it may count fewer than this end does.
-	r := &remoteRelay{conn: conn, handler: handler, state: state, origin: time.Now(), finished: make(chan *Exchange, 2*remoteRequestsMax)}
-	r.via = parseAddr([]byte(conn.RemoteAddr().String()))
+	r := &remoteRelay{conn: conn, options: options, handler: handler, state: state, origin: time.Now(), finished: make(chan *Exchange, 2*remoteRequestsMax)}
 	ended, stop := make(chan error, 2), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() { ended <- r.reply(stop) })
@@ -66,6 +63,9 @@ func (r *remoteRelay) receive(c *codec.Coder) {
 	r.portAhead.Store(new(header.sentAt - clock))
 	for more(c) {
 		x, arrived := decodeRequest(c, r.finished)
+		if x.Via.FrontEnd = r.options.FrontEnd; r.options.NamesProxies {
+			codec.Addr(c, &x.Via.Addr)
+		}
 		switch {
 		case c.Err() != nil:
 		case !x.From.IsValid() || max(len(x.in), len(x.ProxyFault)) > HeadBytesMax:
@@ -75,7 +75,6 @@ func (r *remoteRelay) receive(c *codec.Coder) {
 		default:
 			// The way here counts toward the request's age, but not toward the waits by which this node sheds.
 			x.From, x.Arrived, x.Delay = x.From.Unmap(), now, boundDelay(x.Delay)+boundDelay(clock-arrived)
-			x.Via = r.via
 			r.handler(x)
 		}
 	}

@@ -49,3 +49,9 @@ func readGreeting(from io.Reader) (text string, err error) {
 type abrupt struct{ *tls.Conn }
 
 func (a abrupt) Close() error { return a.NetConn().Close() }
+
+// proxiesProtocol is offered in the TLS handshake by a front-end node that can name each request's proxy. expiredProtocol implies it.
+const proxiesProtocol = "lanternhold-proxies"
+
+// namesProxies is false if either end is of an earlier release, since those negotiate no protocol.
+func namesProxies(conn abrupt) bool { return conn.ConnectionState().NegotiatedProtocol != "" }

@@ -68,7 +68,7 @@ type Hub struct {
 func NewHub(listener *Listener, config HubConfig) *Hub {
 	h := &Hub{config: config, links: map[net.Conn]Link{}, tls: &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{config.Certificate}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
-		NextProtos: []string{expiredProtocol},
+		NextProtos: []string{expiredProtocol, proxiesProtocol},
 	}}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	listener.hub.Store(h)
@@ -114,7 +114,8 @@ func (h *Hub) serve(conn abrupt) {
 		return
 	}
 	if err = greet(conn, ""); err == nil {
-		err = port.ServeRemote(conn, h.config.Handler, func() (port.NodeState, error) {
+		options := port.RemoteOptions{NamesProxies: namesProxies(conn), FrontEnd: link.Name + "@" + link.Host}
+		err = port.ServeRemote(conn, options, h.config.Handler, func() (port.NodeState, error) {
 			_, err := h.nameOf(link.token)
 			if err == nil && !h.config.Leased() && time.Now().After(leasedUntil) {
 				err = errCannotCheck

@@ -77,6 +77,7 @@ func NewPool(config PoolConfig, refuse port.Handler) (*Pool, error) {
 	if err != nil {
 		return nil, errors.New("token: it is not one that `lanternhold front-end add` printed")
 	}
+	secure.NextProtos = []string{proxiesProtocol}
 	p := &Pool{config: config, tls: secure, hashKey: sha256.Sum256([]byte(pin)), refuse: refuse}
 	for i, address := range config.Nodes {
 		if host, _, err := net.SplitHostPort(address); err != nil || host == "" || strings.Contains(address, "/") {
@@ -200,7 +201,7 @@ func (p *Pool) link(ctx context.Context, n *node) (linked bool, err error) {
 		return false, err
 	}
 	p.config.Logger.Info("linked to a node", "address", n.address)
-	link := port.NewRemoteLink(conn, p.resendOrRefuse)
+	link := port.NewRemoteLink(conn, port.RemoteOptions{NamesProxies: namesProxies(conn)}, p.resendOrRefuse)
 	link.Reroute = func(x *port.Exchange) bool { return p.resend(x, port.Ready) }
 	n.link.Store(link)
 	return true, link.Run()
