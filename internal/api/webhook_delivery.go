@@ -102,7 +102,7 @@ var errMayBeRehearsal = errors.New("a restored cluster's own events wait until i
 // mayBeRehearsal reports whether an event is of a restored cluster that has not taken the old one's place.
 func (s *Service) mayBeRehearsal(entry *directory.LogEntry) bool {
 	site := s.Directory.Settings()
-	return site.MovingIn && site.RestoredToMs != 0 && entry.AtMs > site.RestoredToMs && entry.Action != TryWebhook.Name
+	return site.AfterRestore && entry.AtMs > site.RestoredToMs && entry.Action != TryWebhook.Name
 }
 
 // DeliverWebhook sends a webhook the events in its next page of the log, up to the first that fails.

@@ -209,4 +209,9 @@ func TestARehearsedRestorePostsNothingOfItsOwn(t *testing.T) {
 	if err := s.Service.DeliverWebhook(t.Context(), "chat"); err != nil || len(taken) != 1 {
 		t.Errorf("%d came once it had moved in: %v", len(taken), err)
 	}
+	s.want("PATCH /v1/settings", `{"moving_in":true}`, 200, "")
+	s.want("POST /v1/members/1/pardon", `{"reason":"in a later move"}`, 200, "")
+	if err := s.Service.DeliverWebhook(t.Context(), "chat"); err != nil || len(taken) != 2 {
+		t.Errorf("a later move holds its event back: %v", err)
+	}
 }

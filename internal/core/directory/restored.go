@@ -22,9 +22,10 @@ func (d *Directory) ForgetNodes() {
 	maps.DeleteFunc(d.credentials, func(_ SecretHash, c Credential) bool { return c.Holder == HolderOperator || c.Holder == HolderFrontEnd })
 }
 
-// NoteRestore sets Settings.RestoredToMs, and marks the multipliers as the backup's. It needs feature level 5.
+// NoteRestore sets Settings.RestoredToMs and AfterRestore, and marks the multipliers as the backup's. It needs feature level 5.
 func (d *Directory) NoteRestore(takenAtMs int64) {
-	d.settings.RestoredToMs, d.settings.UpFromBackup, d.settings.DownFromBackup = takenAtMs, true, true
+	d.settings.RestoredToMs, d.settings.AfterRestore = takenAtMs, true
+	d.settings.UpFromBackup, d.settings.DownFromBackup = true, true
 }
 
 // LogLength returns the number of the audit log's last entry.

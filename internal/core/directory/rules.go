@@ -49,6 +49,8 @@ type Settings struct {
 	// These last until the move after a restore ends. They exist from feature level 5.
 	UpFromBackup   bool `json:"up_percent_from_backup,omitempty" help:"The cluster is moving in after a restore, and nobody has set up_percent since."`
 	DownFromBackup bool `json:"down_percent_from_backup,omitempty" help:"Likewise for down_percent."`
+	// AfterRestore tells the move that a restore began from any later one.
+	AfterRestore bool `json:"-"`
 }
 
 func defaultSettings() Settings {
@@ -237,6 +239,7 @@ func (d *Directory) setRules(at fsm.Stamp, r *RulesChange) error {
 	change(&d.settings.MovingIn, r.MovingIn)
 	change(&d.settings.Loading, r.Loading)
 	d.settings.Loading = d.settings.Loading && d.settings.MovingIn
+	d.settings.AfterRestore = d.settings.AfterRestore && d.settings.MovingIn
 	r.applyTo(&d.settings.Multipliers)
 	d.settings.UpFromBackup = d.settings.UpFromBackup && d.settings.MovingIn && r.UpPercent == nil
 	d.settings.DownFromBackup = d.settings.DownFromBackup && d.settings.MovingIn && r.DownPercent == nil

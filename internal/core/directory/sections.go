@@ -12,8 +12,8 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 49, Code: func(c *codec.Coder) { codec.Int(c, &s.settings.RestoredToMs) }},
 		codec.Section{Number: 50, Empty: len(s.revivals) == 0, Code: s.revivals.Code},
 		codec.Section{Number: 60, Empty: len(s.imports.tickets) == 0, Code: s.imports.Code},
-		codec.Section{Number: 61, Empty: !s.settings.UpFromBackup && !s.settings.DownFromBackup, Code: func(c *codec.Coder) {
-			codec.Flags(c, &s.settings.UpFromBackup, &s.settings.DownFromBackup)
+		codec.Section{Number: 61, Empty: !s.settings.UpFromBackup && !s.settings.DownFromBackup && !s.settings.AfterRestore, Code: func(c *codec.Coder) {
+			codec.Flags(c, &s.settings.UpFromBackup, &s.settings.DownFromBackup, &s.settings.AfterRestore)
 		}},
 		codec.Section{Number: 70, Empty: s.log.edits.last == 0, Code: s.log.edits.Code},
 		codec.Section{Number: 71, Empty: len(s.webhooks.byName) == 0, Code: s.webhooks.Code},
