@@ -70,3 +70,19 @@ func TestASignedBackupRestoresButNoForgedSegmentOfIt(t *testing.T) {
 	_, err = f.open()
 	must(t, err)
 }
+
+// A follower that knows no signatures goes on only if the head's recipients are those that an unsigned backup has.
+func TestASignedBackupIsClosedToAnEarlierReleasesFollower(t *testing.T) {
+	t.Parallel()
+	f := newFollowed(t, 1, time.Hour)
+	recipients := func(key string) string {
+		clear(f.store.objects)
+		f.signingKey = continuous.SigningKey(key)
+		f.follower = f.newFollower(time.Hour)
+		must(t, f.follow(4))
+		return f.sound().Head.Recipients
+	}
+	if recipients("") == recipients("secret") {
+		t.Error("that follower would replace the head with an unsigned one")
+	}
+}

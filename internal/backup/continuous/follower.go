@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup/objects"
@@ -133,10 +134,13 @@ func (f *Follower) Resume(ctx context.Context) error {
 		return fmt.Errorf("%w; keep this backup as it is, and follow to a new place", err)
 	case err != nil:
 		return err
-	case head.Recipients != f.Recipients.hash:
+	case strings.TrimSuffix(head.Recipients, signedSuffix) != f.Recipients.hash:
 		return errors.New("this backup is encrypted to other recipients; follow to a new place to change them")
 	case head.Segment > 0 && (!f.SigningKey.accepts(head, nil) || head.Signed() && len(f.SigningKey) == 0):
 		return errors.New("this backup and this follower do not have the same signing key; give it the backup's, or follow to a new place")
+	}
+	if head.Recipients = f.Recipients.hash; len(f.SigningKey) > 0 {
+		head.Recipients += signedSuffix
 	}
 	var generation uint64
 	if len(head.Writers) > 0 {

@@ -25,7 +25,7 @@ type Head struct {
 	Version int    `json:"version"`
 	Cluster uint64 `json:"cluster,string"`
 	Epoch   uint64 `json:"epoch,string"`
-	// Recipients is a hash of the public keys.
+	// Recipients is a hash of the public keys, with signedSuffix if the backup is signed.
 	Recipients string `json:"recipients"`
 	// Writers has each process that has followed, oldest first. Their names rise.
 	Writers []Writer `json:"writers"`

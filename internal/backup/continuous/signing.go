@@ -17,6 +17,10 @@ const SigningKeyComment = "# signing key:"
 
 const signatureField = `,"signature":"`
 
+// signedSuffix makes an earlier release's follower refuse a signed backup, whose head it would replace with an
+// unsigned one. That release can still restore it, which a new format version would prevent.
+const signedSuffix = "+signed"
+
 // ErrNotSigned means that no holder of the signing key wrote an object.
 var ErrNotSigned = errors.New("it was not signed with this signing key, so anyone who can write to the store may have made it")
 
