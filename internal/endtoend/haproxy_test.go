@@ -10,9 +10,11 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
@@ -78,4 +80,28 @@ func TestHAProxyNamesTheClientWithAndWithoutTLS(t *testing.T) {
 			transport.CloseIdleConnections()
 		}
 	}
+}
+
+// A port whose queue is full ignores SYNs. By its own defaults, HAProxy would give up after 8 s.
+func TestHAProxyWaitsForAFullQueue(t *testing.T) {
+	t.Parallel()
+	ok := http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})
+	announces, health := httptest.NewServer(ok), httptest.NewServer(ok)
+	t.Cleanup(announces.Close)
+	t.Cleanup(health.Close)
+	url := "http://" + startHAProxy(t, "no-send-proxy-v2", announces.Listener.Addr().String(), health.URL)
+	get := func() error {
+		if status, body := getWith(t.Context(), &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, url); status != http.StatusOK {
+			return fmt.Errorf("got %d %q", status, body)
+		}
+		return nil
+	}
+	eventually(t, get)
+	listener, _ := announces.Listener.(*net.TCPListener)
+	raw, err := listener.SyscallConn()
+	must(t, err)
+	setFull := func(full bool) error { return raw.Control(func(fd uintptr) { socket.IgnorePackets(int(fd), full) }) }
+	must(t, setFull(true))
+	defer time.AfterFunc(10*time.Second, func() { _ = setFull(false) }).Stop()
+	must(t, get())
 }
