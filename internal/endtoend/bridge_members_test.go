@@ -45,13 +45,15 @@ func TestANegativeLimitOnSlotsIsNoLimit(t *testing.T) {
 
 func TestARowOfOcelotWithoutCountersIsNoBase(t *testing.T) {
 	t.Parallel()
+	const measured = "-qB4520-" // another client's peer id may be a second machine's too
 	b := newSmallSite(t, gazelleSite, 2)
 	b.exec(`INSERT INTO xbt_files_users (fid, uid, peer_id, active, announced, mtime, useragent)
-		VALUES (1, 1, '%s', 1, 9, UNIX_TIMESTAMP(), ''), (1, 2, '%s', 1, 9, UNIX_TIMESTAMP(), 'hidden')`, id20(1), id20(2))
+		VALUES (1, 1, '%s', 1, 9, UNIX_TIMESTAMP(), ''), (1, 2, '%s', 1, 9, UNIX_TIMESTAMP(), 'hidden')`, id20(1), measured+id20(2)[len(measured):])
 	b.moveIn()
 	for member := 1; member <= 2; member++ {
-		b.announce(peer{member: member, hash: id20(1), downloaded: 1000})
-		b.announce(peer{member: member, hash: id20(1), downloaded: 1007, event: "stopped"})
+		prefix := map[int]string{2: measured}[member]
+		b.announce(peer{member: member, prefix: prefix, hash: id20(1), downloaded: 1000})
+		b.announce(peer{member: member, prefix: prefix, hash: id20(1), downloaded: 1007, event: "stopped"})
 	}
 	b.await(b.totals+" ORDER BY id", "1 0 7, 2 0 1007")
 }

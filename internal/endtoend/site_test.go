@@ -75,13 +75,15 @@ type peer struct {
 	uploaded, downloaded, left int64
 	event                      string
 	run, seq                   int
+	// prefix begins its peer id.
+	prefix string
 }
 
 func escapeHash(raw string) string { return strings.ReplaceAll(url.QueryEscape(raw), "+", "%20") }
 
 func (p peer) target() string {
 	target := fmt.Sprintf("/%s/announce?info_hash=%s&peer_id=%s&port=%d&uploaded=%d&downloaded=%d&left=%d&event=%s",
-		passkey(p.member), escapeHash(p.hash), id20(p.member+1000*p.run), 1000+p.member, p.uploaded, p.downloaded, p.left, p.event)
+		passkey(p.member), escapeHash(p.hash), p.prefix+id20(p.member + 1000*p.run)[len(p.prefix):], 1000+p.member, p.uploaded, p.downloaded, p.left, p.event)
 	if p.seq > 0 {
 		target += fmt.Sprint("&seq=", p.seq)
 	}
