@@ -231,3 +231,35 @@ func TestAGracefulPauseCountsARunOnce(t *testing.T) {
 func TestARunAtAnEditedURLIsNoFailOver(t *testing.T) {
 	requireCount(t, 100<<20, stepsOf(t, libtorrent, "0 a started 0, 20 a stopped 30, edit, 30 b started 0, 50 b stopped 70"))
 }
+
+func TestADeafClientsPausesAreExactAcrossTheSwitch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*retriedHistories) {
+		random := rand.New(rand.NewPCG(seed, 52))
+		var requests []request
+		var nowMs int64
+		for run := 1; run <= 6; run++ {
+			var up int64
+			for i, last := 0, 2+random.IntN(2); i <= last; i++ {
+				event := map[int]model.Event{0: start, last: stop}[i]
+				if i > 0 {
+					up += 1 + random.Int64N(8<<20)
+				}
+				if event == stop && run == 1 {
+					up += 8 << 20 // so that level 4 sees a fall
+				}
+				nowMs += 1200 + random.Int64N(30) + 3000*(random.Int64N(6)/5)
+				q := said{0, 1, event, up, 0, 0}.request("")
+				q.atMs, q.sentAtMs, q.run, q.up, q.URL = nowMs, nowMs, run, up, 1+random.Uint32N(3)
+				requests = append(requests, q)
+			}
+		}
+		r, at := newRigAt(t, model.Level3+model.Level(seed%2), 2000), 1+random.IntN(len(requests)-4)
+		got := r.play(requests[:at], -1)
+		r.policy.Raise(model.Level5)
+		r.raiseToLevel4() // it sends the policy
+		if got, want := got.plus(r.play(requests[at:], -1)), reported(requests); got != want {
+			t.Errorf("seed %d, switched before %v %v of run %d: counted %v of %v", seed, requests[at-1].Event, requests[at].Event, requests[at].run, got, want)
+		}
+	}
+}

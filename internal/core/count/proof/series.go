@@ -121,11 +121,13 @@ func (r *Record) beginSeries(q *request) {
 	if r.factCount == 0 {
 		return
 	}
-	// Without a fact of the latest reading, its run may have begun at any total.
+	// Without a fact of the latest reading, only what rises above it and q is new.
 	l := &r.latest
 	s.past.Pair, s.legs[0] = Pair{}, leg{top: l.counter(), left: l.Left, atMs: max(l.ChangedAtMs, r.currentMs), url: q.url, stopped: l.Stopped, apart: true}
 	if p, _ := r.lastOf(func(p *fact) bool { return p.counter == l.counter() && p.stopped == l.Stopped }); p != nil {
 		s.past.Pair, s.legs[0].url, s.legs[0].places = p.zero(), p.url, p.place(q.habit)
+	} else {
+		s.past.Pair = r.paid.over(l.counter().higher(q.counter))
 	}
 	s.pastUp, s.legs[0].started = s.past.over(r.origin()).Up, true
 	// A start that looked like a copy may have left no trace.

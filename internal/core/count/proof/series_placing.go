@@ -227,7 +227,7 @@ func (s *series) readAfterBareStart(i int, e entry, source int) {
 		s.grant(i, l.claim)
 		s.raise(i, e)
 	case l.fresh && l.has(e.key) || before.stopped:
-		l.apart = before.stopped && s.resets && !e.stopped
+		l.apart = before.stopped && s.resets && (!e.stopped || e.habit == unmeasured || e.rests())
 		s.raise(i, e)
 	default:
 		if s.withdraw(l); !e.stopped {
