@@ -14,7 +14,7 @@
 | N265, N266 | A late `completed` after the switch, or a restore | 1,200 of 600 | The start that is supposed there now needs the client's pace. |
 | N267 | A copied start, a late `completed`, and idle repeats | 1,200 of 600 | A repeat of the old top now refutes the claim. |
 | N268 | A copied start and a late `stopped` | 461 of 395 | An open leg went on in a new one, and both counted. |
-| N269 | A resume just before the switch | 300 of 550 | Level 4's note of a resume is now used. A start that left none is still lost. |
+| N269 | A resume just before the switch | 300 of 550 | Open: such a start leaves no trace at level 4. |
 | N270 | A refuted claim, and then a freeleech | 400 charged of 300 | Its terms stayed behind. |
 
 **Cause.** See the table.

@@ -132,6 +132,9 @@ func TestALateRequestAroundAStartCountsOnce(t *testing.T) {
 		"a completed comes after the next start": {280, []said{
 			{0, 1, start, 0, 0, 600}, {9, 1, stop, 250, 600, 0}, {10, 1, start, 0, 0, 0}, {15, 1, completed, 100, 600, 0}, {20, 1, periodic, 30, 0, 0},
 		}},
+		"more files were chosen before the stopped": {100, []said{
+			{0, 1, start, 0, 0, 100}, {20, 1, stop, 100, 100, 500}, {24, 1, periodic, 90, 100, 0},
+		}},
 		"left has risen since": {400, []said{
 			{0, 1, start, 0, 0, 90}, {20, 1, periodic, 200, 40, 70}, {24, 1, periodic, 100, 41, 49}, {30, 1, periodic, 400, 60, 50},
 		}},
@@ -254,7 +257,8 @@ func TestADeafClientsPausesAreExactAcrossTheSwitch(t *testing.T) {
 				requests = append(requests, q)
 			}
 		}
-		r, at := newRigAt(t, model.Level3+model.Level(seed%2), 2000), 1+random.IntN(len(requests)-4)
+		const twoRuns = 8 // by then the client has been seen to reset
+		r, at := newRigAt(t, model.Level3+model.Level(seed%2), 2000), twoRuns+random.IntN(len(requests)-twoRuns-3)
 		got := r.play(requests[:at], -1)
 		r.policy.Raise(model.Level5)
 		r.raiseToLevel4() // it sends the policy

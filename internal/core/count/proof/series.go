@@ -117,6 +117,7 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 func (r *Record) beginSeries(q *request) {
 	s := &r.series
 	s.count, s.legs[0] = 1, leg{top: q.counter, left: q.left, atMs: q.atMs, url: q.url, places: q.place(q.habit), started: q.starts() && q.counter.Up == 0, apart: true}
+	s.legs[0].startLeft = model.Add(q.left, q.counter.Down)
 	s.past = sum{Pair: r.paid.over(q.counter), measured: q.habit != unmeasured}
 	if r.factCount == 0 {
 		return
@@ -129,6 +130,7 @@ func (r *Record) beginSeries(q *request) {
 	} else {
 		s.past.Pair = r.paid.over(l.counter().higher(q.counter))
 	}
+	s.legs[0].startLeft = model.Add(l.Left, l.Downloaded)
 	s.pastUp, s.legs[0].started = s.past.over(r.origin()).Up, true
 	// A start that looked like a copy may have left no trace.
 	start, _ := r.lastOf(func(p *fact) bool { return p.atMs > l.ChangedAtMs && p.counter.none() })

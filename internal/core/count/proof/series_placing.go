@@ -125,6 +125,7 @@ func (s *series) read(i int, e entry, fresh bool) {
 	l := &s.legs[i]
 	s.roams = s.roams || l.key == e.key && l.url != e.url
 	keyed := s.isFresh(l) && l.has(e.key)
+	s.rekeys = s.rekeys || keyed && l.apart
 	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
 	// A further URL or address starts with the counters of the moment.
 	joins := e.event == model.EventStarted && !l.stopped && (e.counter == l.top || e.counter == l.claim.Pair)
@@ -195,7 +196,7 @@ func (s *series) readLateStopped(i int, e entry, source int) {
 		s.pace.disordered = true
 		s.raise(source, e)
 	} else if l := s.legs[i]; source < 0 && e.rests() && s.isApart(&l) {
-		s.count = len(slices.Insert(s.known(), i, leg{top: e.counter, left: e.left, atMs: e.atMs, url: e.url, stopped: true, apart: true}))
+		s.count = len(slices.Insert(s.known(), i, leg{top: e.counter, left: e.left, startLeft: model.Add(e.left, e.counter.Down), atMs: e.atMs, url: e.url, stopped: true, apart: true}))
 		s.pace.disordered = true
 	}
 }
@@ -268,6 +269,9 @@ func (s *series) keptFor(e entry) bool {
 func (s *series) mayHaveSent(l *leg, e entry) bool {
 	// Within a run, downloaded rises about as left falls.
 	fetched, rise := l.left-e.left, e.counter.Down-l.top.Down
+	if model.Add(l.left, l.top.Down-l.top.Down/8) > l.startLeft {
+		fetched = min(0, rise) // it has come to lack more, so left shows nothing
+	}
 	switch {
 	case l.top.none(), fetched-rise > l.top.Down/2 && l.top.Down > 0:
 		return false
