@@ -61,3 +61,5 @@ What one run loses is its base, when the `started` is overtaken.
 **The black box** plays its restarting clients without tracker ids again, except in upgrades, where earlier levels would lose their bytes. Its check of 5 s failed, since claims wait, and was eased: a doubtful announce is due at its run's `stopped`, and a crashed trader's second run at its third start. Final totals must be exact, but for a trader whose only restart is a crash with no fall. That workload also showed that a replay of the old run's top refuted a claim under a fresh key (`fresh_keys_test.go`).
 
 **What is left.** Histories that are too high are not gone: a late announce can keep the pace by chance, or be the last that is heard. Never counting a doubtful announce would end that, and lose every last run that is lower than an earlier one and has no `stopped`. Deaf clients that follow redirects still lose three times what level 3 did. A remedy to try is to let tickets grant the series' claims.
+
+One of 14 runs of the changes of membership broke the check of 5 s for a client that echoes, with exact final totals. In a model, only aria2's start with bytes does that, when it is logged twice, and at level 4 just as often. That start is now due at the next announce. The cause was not confirmed in the failing run.

@@ -70,7 +70,9 @@ func (r *restarter) step(event string, rise int64) bool {
 	r.open = append(r.open, record.Claim{Span: record.Span{From: record.Now()}, Member: r.last.Member, Torrent: r.last.Torrent, Uploaded: rise})
 	attempt, ok := r.sendAndEcho(r.last)
 	// A deaf client's announce that an earlier run may have sent needs a later one as proof. An earlier level keeps no run's size.
-	if waits := !r.echoes && event == "" && (r.Upgrades || r.last.Uploaded <= r.highest); !waits || !ok {
+	waits := !r.echoes && event == "" && (r.Upgrades || r.last.Uploaded <= r.highest)
+	// So does aria2's start with bytes, if a failover has logged it twice.
+	if waits = waits || event == "started" && rise > 0; !waits || !ok {
 		for _, claim := range r.open {
 			if ok {
 				claim.To = attempt.To
