@@ -62,3 +62,7 @@ The most weakened come first.
 | A deaf Transmission's high totals | No, since the answer is the unsafe one. They are now known bugs. |
 | An imported client at a new address, or a second machine | No. Copies of one session break the axiom Sharing. It stays a known bug. |
 | A resume at two ports, or a late start | No. The second history is not played. |
+
+## A second reader, on the black box's last changes
+
+Two objections stand. A crashed trader's second run is due only at its third start, even where a fall shows the restart. A deaf restarter's announces are due at its `stopped`, although the promise excepts only the next announce. The wait for aria2's start, the measured client in the test of Ocelot's rows, and the excuse for a single crash with no fall were found weaker but justified. That excuse should still require its twin's total.

@@ -48,12 +48,11 @@ func TestARowOfOcelotWithoutCountersIsNoBase(t *testing.T) {
 	const measured = "-qB4520-" // another client's peer id may be a second machine's too
 	b := newSmallSite(t, gazelleSite, 2)
 	b.exec(`INSERT INTO xbt_files_users (fid, uid, peer_id, active, announced, mtime, useragent)
-		VALUES (1, 1, '%s', 1, 9, UNIX_TIMESTAMP(), ''), (1, 2, '%s', 1, 9, UNIX_TIMESTAMP(), 'hidden')`, id20(1), measured+id20(2)[len(measured):])
+		VALUES (1, 1, '%s', 1, 9, UNIX_TIMESTAMP(), ''), (1, 2, '%s', 1, 9, UNIX_TIMESTAMP(), 'hidden')`, measured+id20(1)[len(measured):], measured+id20(2)[len(measured):])
 	b.moveIn()
 	for member := 1; member <= 2; member++ {
-		prefix := map[int]string{2: measured}[member]
-		b.announce(peer{member: member, prefix: prefix, hash: id20(1), downloaded: 1000})
-		b.announce(peer{member: member, prefix: prefix, hash: id20(1), downloaded: 1007, event: "stopped"})
+		b.announce(peer{member: member, prefix: measured, hash: id20(1), downloaded: 1000})
+		b.announce(peer{member: member, prefix: measured, hash: id20(1), downloaded: 1007, event: "stopped"})
 	}
 	b.await(b.totals+" ORDER BY id", "1 0 7, 2 0 1007")
 }

@@ -10,7 +10,7 @@ import (
 func runsUnderFreshKeys(random *rand.Rand, crashes, severalKeys bool) (arrived []request) {
 	var nowMs int64
 	paceMs := []int64{5, 300, 3000}[random.IntN(3)]
-	for run, runs := 1, 2+random.IntN(8); run <= runs; run++ {
+	for run, runs := 1, 2+random.IntN(13); run <= runs; run++ {
 		var up, down int64
 		var used [2]bool
 		for i, last := 0, 1+random.IntN(4); i <= last; i++ {
