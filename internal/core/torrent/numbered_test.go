@@ -4,6 +4,9 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 func numbered(history ...said) []request {
@@ -64,5 +67,23 @@ func TestAMissingNumberCountsHoweverManyRunsFollowIt(t *testing.T) {
 	sent := numbered(history...)
 	if got := newHistoryRig(t).play(slices.Concat(sent[:1], sent[2:], sent[1:9]), runs).uploaded; got != 1000+10*runs {
 		t.Errorf("counted %d, want %d", got, 1000+10*runs)
+	}
+}
+
+// The second run's start is missing, so its first announce adds only its rise of download. Its stopped then shows the run.
+func TestARunBehindAMissingStartCountsItsDownloadOnce(t *testing.T) {
+	sent := numbered(said{0, 1, start, 0, 0, 900}, said{0, 1, stop, 100, 20, 880},
+		said{0, 1, start, 0, 0, 880}, said{0, 1, periodic, 30, 45, 835}, said{0, 1, periodic, 35, 70, 810}, said{0, 1, stop, 40, 100, 780})
+	want := totals{uploaded: 140, downloaded: 120}
+	for _, arrived := range [][]request{slices.Concat(sent[:2], sent[3:]), slices.Concat(sent[:2], sent[3:4], sent[5:])} {
+		for from := model.Level1; from <= model.Level5; from++ {
+			r, last := newRigAt(t, from, usualIntervalMs), len(arrived)-1
+			got := r.play(arrived[:last], 3)
+			r.policy.Raise(model.Level5)
+			call(r, torrent.SetPolicy, r.policy)
+			if got = got.plus(r.play(arrived[last:], 0)); got != want {
+				t.Errorf("%d requests from level %d: counted %v, want %v", len(arrived), from, got, want)
+			}
+		}
 	}
 }

@@ -43,7 +43,7 @@ func (r *Record) observeNumbered(a *model.Announce, q *request, at Arrival, out 
 	if a.Seq > r.numbers.Last() {
 		out.Age = Newest
 	}
-	rise := r.numbers.Observe(stepOf(a, q.habit), at.NowMs, numberWaitMs(at.Policy))
+	rise := r.numbers.Observe(stepOf(a, q.habit), at.NowMs, numberWaitMs(at.Policy), at.Policy)
 	r.paid, out.Inferred = r.paid.plus(Pair{rise.Uploaded, rise.Downloaded}), rise.Opened && a.Event != model.EventStarted
 	if at.Policy.Follows(model.WaitsEnd) {
 		out.Pending = r.Waiting()

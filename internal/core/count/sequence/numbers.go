@@ -23,6 +23,8 @@ type Numbers struct {
 	// Numbers below lapsed have been missing for long enough. Those below highest have been since highestAtMs.
 	lapsed, highest uint64
 	highestAtMs     int64
+	// level4 keeps that level's tally, in which a run that opens late may count some download twice. It is not stored.
+	level4 bool
 }
 
 // After returns the Numbers of a peer whose announces have all been counted, up to last.
@@ -95,7 +97,8 @@ type Rise struct {
 }
 
 // Observe reads an announce. A number that has been seen adds nothing. waitMs is how long a missing one is waited for.
-func (n *Numbers) Observe(s Step, nowMs, waitMs int64) Rise {
+func (n *Numbers) Observe(s Step, nowMs, waitMs int64, policy *model.Policy) Rise {
+	n.level4 = !policy.Follows(model.WaitsEnd)
 	g, runs := &n.gaps, n.tally().Runs
 	i, missing := n.find(s.First)
 	switch {
@@ -158,9 +161,21 @@ func (n *Numbers) count(runs uint8) Rise {
 // tally reads all that has arrived.
 func (n *Numbers) tally() Tally {
 	t := n.gaps.contiguous
-	for _, s := range n.gaps.steps {
+	// While lower counters go on without a start, beforeFall is where the tally stood before them.
+	beforeFall, fallen := t, false
+	for i, s := range n.gaps.steps {
+		fallen = fallen && s.Uploaded < t.Uploaded && !Fell(s.Uploaded, s.Downloaded, n.gaps.steps[i-1].Uploaded, n.gaps.steps[i-1].Downloaded)
 		awaited := s.First != t.Seq+1 && s.First > n.lapsed
-		if awaited && s.Kind&MayStart == 0 && Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded) {
+		switch {
+		case s.Kind&MayStart != 0:
+			if fallen && !n.level4 {
+				t = beforeFall // the run that s opens holds their bytes
+			}
+			fallen = false
+		case awaited && Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded):
+			if !fallen {
+				beforeFall, fallen = t, s.Uploaded < t.Uploaded
+			}
 			t.Seq, t.Stopped = s.First-1, false // the missing one may be an ordinary announce
 		}
 		t.read(s)
