@@ -74,7 +74,7 @@ func (c *Client) abandon(node int, a Announce) (shed bool, err error) {
 		config.ServerName, _, _ = net.SplitHostPort(port.Addr) // it has been dialled
 		conn = tls.Client(conn, config)
 	}
-	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", a.uri(), port.Addr); err != nil {
+	if _, err := fmt.Fprintf(conn, "GET %s HTTP/1.1\r\nHost: %s\r\n\r\n", a.URI(), port.Addr); err != nil {
 		return port.IsTLS && failure(err) == record.Broken && socket.shed(), err
 	}
 	if rand.IntN(2) == 0 {

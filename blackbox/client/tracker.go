@@ -29,7 +29,8 @@ type Announce struct {
 	replayed bool
 }
 
-func (a Announce) uri() []byte {
+// URI is the path and query that carry a.
+func (a Announce) URI() []byte {
 	uri := fmt.Appendf(make([]byte, 0, 256), "/%s/announce?info_hash=%s&peer_id=%s&port=%d&uploaded=%d&downloaded=%d&left=%d",
 		Passkey(a.Member), strings.ReplaceAll(url.QueryEscape(InfoHash(a.Torrent)), "+", "%20"), a.Make+PeerID(a.Peer)[len(a.Make):], a.Port, a.Uploaded, a.Downloaded, a.Left)
 	if a.Event != "" {
@@ -87,7 +88,7 @@ var ticketLocation = regexp.MustCompile(`^(announce)?\?([^/:#]*&ticket=[\w-]+)$`
 // announceAndJudge follows one redirect, whose body must be a proper answer too. The record has that as served, since
 // the node must not send it unless it could acknowledge. The caller gets only the last attempt, so a redirect acknowledges nothing.
 func (c *Client) announceAndJudge(node int, a Announce, due record.Time, judge func(status int, body []byte) record.Outcome) record.Attempt {
-	uri, follow := a.uri(), false
+	uri, follow := a.URI(), false
 	e := exchange{node: node, torrent: a.Torrent, from: due, judge: judge,
 		prepare: func(request *fasthttp.Request) {
 			request.SetRequestURIBytes(uri)

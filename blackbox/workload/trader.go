@@ -36,7 +36,8 @@ const (
 // announce would hide the loss of an earlier one. Most traders therefore stop
 // every few announces, with bytes that nothing later mentions, and start from zero.
 type trader struct {
-	style style
+	random *rand.Rand
+	style  style
 	// churns draws a peer id for each run, and keeps one announce for very late replays.
 	churns bool
 	// echoes is for the feature levels before 5, which lose quick runs without tracker ids.
@@ -60,6 +61,9 @@ type trader struct {
 	waiting []record.Claim
 }
 
+// unseeded returns a client's own draws. The tests' model of the cluster gives it seeded ones.
+func unseeded() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
 // next makes up the announce that follows last, and adds its rise to the claim.
 func (t *trader) next(newPeer func() int64) client.Announce {
 	a := &t.last
@@ -76,7 +80,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 			a.Key += keysMax
 		}
 	} else {
-		up, down := 1+rand.Int64N(riseBytesMax), 1+rand.Int64N(riseBytesMax)
+		up, down := 1+t.random.Int64N(riseBytesMax), 1+t.random.Int64N(riseBytesMax)
 		if t.runs == 2 && a.Uploaded == 0 {
 			t.hidden = t.crashedWith > 0 && up >= t.crashedWith
 		}
@@ -84,11 +88,11 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		t.claim.Uploaded += up
 		t.claim.Downloaded += down
 		if t.style >= manyRuns {
-			t.ended = rand.IntN(longRun) == 0
+			t.ended = t.random.IntN(longRun) == 0
 		} else {
-			t.ended = t.style != endless && rand.IntN(3) > 0
+			t.ended = t.style != endless && t.random.IntN(3) > 0
 		}
-		if t.ended && (t.style < manyRuns || rand.IntN(2) == 0) {
+		if t.ended && (t.style < manyRuns || t.random.IntN(2) == 0) {
 			a.Event = "stopped"
 		}
 	}
@@ -107,10 +111,10 @@ func (t *trader) begin(newPeer func() int64) {
 	for t.style == shuffled && t.runs%runsMax != 1 && t.last.Event != "stopped" {
 		run = append(run, t.next(newPeer))
 	}
-	rand.Shuffle(len(run), func(i, j int) { run[i], run[j] = run[j], run[i] })
+	t.random.Shuffle(len(run), func(i, j int) { run[i], run[j] = run[j], run[i] })
 	for i := 1; t.style == severalKeys && i < keysMax; i++ {
 		// A further key may come into use late, and then starts with the counters of that time.
-		if t.keysUsed[i] || rand.IntN(2) == 0 {
+		if t.keysUsed[i] || t.random.IntN(2) == 0 {
 			again := t.last
 			again.Key += i
 			if !t.keysUsed[i] && again.Event == "" {
@@ -129,7 +133,7 @@ func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	}
 	if len(t.acknowledged) < rememberedMax {
 		t.acknowledged = append(t.acknowledged, t.unacknowledged[0])
-	} else if slot := rand.IntN(rememberedMax); slot != 1 || !t.churns {
+	} else if slot := t.random.IntN(rememberedMax); slot != 1 || !t.churns {
 		t.acknowledged[slot] = t.unacknowledged[0]
 	}
 	t.unacknowledged = t.unacknowledged[1:]

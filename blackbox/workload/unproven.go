@@ -2,7 +2,6 @@ package workload
 
 import (
 	"context"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -25,11 +24,13 @@ func (w *Workload) testProofs(load context.Context) {
 			switch {
 			case !w.importLines(memberLine(nil, first.Member)):
 			case i < deafTraders:
-				t := &trader{style: []style{freshKeys, manyRuns, severalKeys, oneKey}[i%4], deaf: true, last: first}
+				t := &trader{random: unseeded(), style: []style{freshKeys, manyRuns, severalKeys, oneKey}[i%4], deaf: true, last: first}
 				every(load, deafPause, func() { w.trade(t, record.Now()) })
 				w.finish(t)
 			default:
-				w.forgetAtEachPause(load, first)
+				first.Peer = w.lastPeer.Add(1)
+				r := &restarter{line: w, random: unseeded(), echoes: true, last: first}
+				r.forgetAtEachPause(func() bool { return load.Err() == nil })
 			}
 		})
 	}
@@ -38,11 +39,10 @@ func (w *Workload) testProofs(load context.Context) {
 
 // forgetAtEachPause plays aria2, which loses its tracker id at a pause, and may have moved bytes before
 // its `started`. It follows redirects, and is counted exactly.
-func (w *Workload) forgetAtEachPause(load context.Context, first client.Announce) {
-	r := &restarter{Workload: w, echoes: true, last: first}
-	r.last.Peer, r.last.Make = w.lastPeer.Add(1), "A2-1-36-"
-	rise := func() int64 { return 1 + rand.Int64N(riseBytesMax) }
-	for ok := r.step("started", 0); ok && load.Err() == nil; {
+func (r *restarter) forgetAtEachPause(goesOn func() bool) {
+	r.last.Make = "A2-1-36-"
+	rise := func() int64 { return 1 + r.random.Int64N(riseBytesMax) }
+	for ok := r.step("started", 0); ok && goesOn(); {
 		ok = r.step("", rise()) && r.step("stopped", rise())
 		r.last.TrackerID, r.last.Uploaded = "", 0
 		ok = ok && r.step("started", rise())
