@@ -63,6 +63,12 @@ const (
 	// StandingRepricings remembers a repricing until the upload that it found withheld has been paid.
 	StandingRepricings = Rule(Level5)
 
+	// OpeningDoubts begins the totals by torrent with the bytes that are held.
+	OpeningDoubts = Rule(Level5)
+
+	// RepeatedDiscounts charges a download across a restore at the lowest multiplier that has been set since.
+	RepeatedDiscounts = Rule(Level5)
+
 	// NewPasskeys lets credit go on as soon as a passkey is replaced, and not at the next trial.
 	NewPasskeys = Rule(Level5)
 
