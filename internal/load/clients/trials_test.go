@@ -20,6 +20,9 @@ import (
 // trialTorrents is how many idle torrents each member seeds, and so how many trials it can have at once.
 const trialTorrents = 16
 
+// onePacketRequestBytes is the longest request whose answer is one uTP packet, which no announce can cut.
+const onePacketRequestBytes = 1024
+
 // seedIdly starts a client on torrents of its own, and has staff order audits of it.
 func (s *site) seedIdly(p program, factor int64, connectable bool) {
 	s.seedSoMany(trialTorrents, p, factor, connectable)
@@ -60,6 +63,12 @@ func (m *member) countedWhole(trial evidence.Trial) bool {
 	return false
 }
 
+// mustCountWhole reports whether all of a request can leave the client. One that calls by uTP counts only what
+// the witness's buffer lets out, which for Transmission is two packets.
+func (m *member) mustCountWhole(trial evidence.Trial) bool {
+	return trial.Dialled || m.overheadPerBlock > 0 && trial.TakeBytes <= 2*onePacketRequestBytes
+}
+
 func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 	const trialsLeast = 10
 	s := newSite(t, 10*time.Second, 3)
@@ -75,7 +84,7 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 				missing = append(missing, fmt.Sprintf("%s, which finished %d of %d trials", m.name, count, len(trials[m.id])))
 			}
 			for _, trial := range finished(trials[m.id]) {
-				if trial.Dialled && !m.countedWhole(trial) {
+				if m.mustCountWhole(trial) && !m.countedWhole(trial) {
 					missing = append(missing, fmt.Sprintf("%s, which did not count the whole request: %+v", m.name, trial))
 				}
 			}
@@ -88,9 +97,8 @@ func TestEachClientPassesClosedAuditsConnectableOrNot(t *testing.T) {
 			if !trial.Passed() || trial.Claimed > trial.TakeBytes+m.overheadPerBlock {
 				t.Errorf("%s: %+v", m.name, trial)
 			}
-			// A client that calls by uTP counts only what the witness's buffer lets out.
-			if m.overheadPerBlock > 0 && (trial.Spoiled || trial.TakeBytes <= 2048 && trial.Claimed < trial.TakeBytes) {
-				t.Errorf("%s could not win a bet on %+v", m.name, trial)
+			if m.overheadPerBlock > 0 && (trial.Spoiled || trial.Claimed < min(trial.TakeBytes, onePacketRequestBytes)) {
+				t.Errorf("had %s cheated, this could not have shown it: %+v", m.name, trial)
 			}
 			if trial.Claimed == trial.TakeBytes+m.overheadPerBlock {
 				exact++
