@@ -23,13 +23,14 @@ func (x *run) identicalReplay(result *Result) {
 
 func (x *run) verdictsAddUp(result *Result) {
 	for member, claims := range x.claims {
-		unjudged := map[int32]int64{}
+		unjudged, sent := map[int32]int64{}, int64(0)
 		for _, claim := range claims {
 			unjudged[claim.Torrent] += claim.Uploaded
+			sent += claim.Uploaded
 		}
-		if slices.ContainsFunc(claims, func(c record.Claim) bool { return c.Unproven }) {
+		if i := slices.IndexFunc(claims, func(c record.Claim) bool { return c.Unproven }); i >= 0 {
 			read, _ := x.lastRead(member, record.Final)
-			unjudged[claims[0].Torrent] = read.Claimed // such a member has one torrent
+			unjudged[claims[i].Torrent] -= sent - read.Claimed // a member's unproven claims are on one torrent
 		}
 		for _, verdict := range x.history[member] {
 			unjudged[verdict.Torrent] -= verdict.Claimed

@@ -149,7 +149,7 @@ type Trial struct {
 	Member, Torrent int32
 	// Joined ends before the claim was sent.
 	Joined Span
-	// JoinRetried is set if a join was sent more than once, which a silent stay under a reused peer id does too.
+	// JoinRetried is set if an unnamed join was sent more than once, which a silent stay under a reused peer id does too.
 	JoinRetried bool
 	// Claimed covers the claim and the download that backs it. In a swarm with other claims it begins with the session.
 	Claimed Span

@@ -30,6 +30,7 @@ func (m *miniature) playTrader(t trader, pace time.Duration, turns int) {
 			continue
 		}
 		if len(t.unacknowledged) == 0 {
+			t.outgrow(m.heldTo())
 			t.begin(func() int64 { peers++; return peers })
 			t.claim.From = m.now()
 		}
@@ -46,32 +47,31 @@ func (m *miniature) playTrader(t trader, pace time.Duration, turns int) {
 			m.try(a)
 		}
 		if ok && t.acknowledge(m.now(), id) {
-			t.waiting = append(t.waiting, t.claim)
-			m.addClaims(t.due(false))
+			m.addClaims(t.due())
 		}
 	}
-	m.addClaims(t.due(true))
+	m.addClaims(t.dueAtTheEnd())
 }
 
 // A kind is a client of the workload, which plays from some feature level on.
 type kind struct {
 	name string
 	from model.Level
-	play func(m *miniature, upgrades bool)
+	play func(m *miniature)
 }
 
-func trades(t trader, pace time.Duration, turns int) func(*miniature, bool) {
-	return func(m *miniature, upgrades bool) {
+func trades(t trader, pace time.Duration, turns int) func(*miniature) {
+	return func(m *miniature) {
 		t := t
-		t.echoes = upgrades && !t.deaf
+		t.echoes = m.heldTo() < NewestLevel && !t.deaf
 		m.playTrader(t, pace, turns)
 	}
 }
 
-func restarts(echoes, forgets bool) func(*miniature, bool) {
-	return func(m *miniature, upgrades bool) {
-		r := restarter{line: m, random: m.random, upgrades: upgrades, echoes: echoes, last: firstAnnounce}
-		m.switchMs = m.nowMs + m.random.Int64N(20_000)
+func restarts(echoes, forgets bool) func(*miniature) {
+	return func(m *miniature) {
+		r := restarter{line: m, random: m.random, echoes: echoes, last: firstAnnounce}
+		m.switchMs = m.nowMs + 20_000 + m.random.Int64N(20_000)
 		goesOn := func() bool { return len(r.past) < 100 }
 		if forgets {
 			r.forgetAtEachPause(goesOn)
@@ -112,7 +112,7 @@ func TestEachKindOfClientIsCountedAsTheBlackBoxRequires(t *testing.T) {
 				failed := map[string][]uint64{}
 				for seed := *modelFirst; seed < *modelFirst+*modelSeeds; seed++ {
 					m := newMiniature(t, seed, level)
-					k.play(m, level < NewestLevel)
+					k.play(m)
 					if broken := m.judge(); broken != "" {
 						failed[broken] = append(failed[broken], seed)
 					}

@@ -10,6 +10,8 @@ import (
 // A line leads from a restarter to the cluster, or to the tests' model of it.
 type line interface {
 	now() record.Time
+	// heldTo is the feature level whose rules the cluster must keep by now.
+	heldTo() int32
 	// grace is the time after a restart in which the tracker may hold bytes back.
 	grace() time.Duration
 	// pause reports whether the run goes on.
@@ -21,6 +23,8 @@ type line interface {
 }
 
 func (w *Workload) now() record.Time { return record.Now() }
+
+func (w *Workload) heldTo() int32 { return w.level.Load() }
 
 func (w *Workload) grace() time.Duration { return max(time.Second, w.record.Interval/6) }
 

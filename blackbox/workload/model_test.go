@@ -100,6 +100,8 @@ func (m *miniature) show(format string, args ...any) {
 
 func (m *miniature) now() record.Time { return record.Time(m.nowMs * 1000) }
 
+func (m *miniature) heldTo() int32 { return int32(m.policy.Level) }
+
 func (m *miniature) grace() time.Duration { return time.Second }
 
 func (m *miniature) pause(d time.Duration) bool {
@@ -234,6 +236,7 @@ func (m *miniature) addClaims(claims []record.Claim) {
 // judge says in a word which check of promise 1 the black box would fail, if any.
 func (m *miniature) judge() string {
 	m.pause(10 * time.Second)
+	slices.SortFunc(m.claims, func(a, b record.Claim) int { return int(a.From - b.From) })
 	var sent amounts
 	for _, total := range m.totals {
 		for ; len(m.claims) > 0 && m.claims[0].From <= total.To; m.claims = m.claims[1:] {

@@ -128,6 +128,7 @@ func (w *Workload) trade(t *trader, due record.Time) {
 		return
 	}
 	if len(t.unacknowledged) == 0 {
+		t.outgrow(w.heldTo())
 		t.begin(func() int64 { return w.lastPeer.Add(1) })
 	}
 	a := t.unacknowledged[0]
@@ -138,8 +139,7 @@ func (w *Workload) trade(t *trader, due record.Time) {
 		beside.Go(func() { w.client.Announce(w.anyNode(), a, due) })
 	}
 	if id, attempt := w.client.AnnounceForID(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To, id) {
-		t.waiting = append(t.waiting, t.claim)
-		w.addClaims(t.due(false))
+		w.addClaims(t.due())
 	}
 }
 
@@ -147,11 +147,11 @@ func (w *Workload) finish(t *trader) {
 	for len(t.unacknowledged) > 0 {
 		attempt, ok := w.send(t.unacknowledged[0])
 		if !ok || t.acknowledge(attempt.To, "") {
-			t.waiting = append(t.waiting, t.claim)
+			w.addClaims(t.due())
 			break
 		}
 	}
-	w.addClaims(t.due(true))
+	w.addClaims(t.dueAtTheEnd())
 }
 
 func (w *Workload) send(a client.Announce) (record.Attempt, bool) {

@@ -40,7 +40,7 @@ type trader struct {
 	style  style
 	// churns draws a peer id for each run, and keeps one announce for very late replays.
 	churns bool
-	// echoes is for the feature levels before 5, which lose quick runs without tracker ids.
+	// echoes is for a peer that begins before feature level 5. Level 4, and the switch, lose quick runs without tracker ids.
 	echoes bool
 	// deaf echoes no tracker id. Its restarts are quicker than the grace, so only its first run is sure to count.
 	deaf bool
@@ -54,9 +54,9 @@ type trader struct {
 	unacknowledged []client.Announce
 	claim          record.Claim
 	acknowledged   []client.Announce
-	// crashedWith is the upload of a first run without a stopped, and hidden says that the second's first report has no less.
-	crashedWith int64
-	hidden      bool
+	// crashed is the end of a first run without a stopped, and hidden says that the second's first report has no less upload.
+	crashed client.Announce
+	hidden  bool
 	// waiting has the claims that are not due yet.
 	waiting []record.Claim
 }
@@ -72,7 +72,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 			a.Peer, a.Seq, a.TrackerID = newPeer(), 0, ""
 		}
 		if t.runs == 1 && a.Event != "stopped" {
-			t.crashedWith = a.Uploaded
+			t.crashed = *a
 		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
@@ -82,7 +82,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 	} else {
 		up, down := 1+t.random.Int64N(riseBytesMax), 1+t.random.Int64N(riseBytesMax)
 		if t.runs == 2 && a.Uploaded == 0 {
-			t.hidden = t.crashedWith > 0 && up >= t.crashedWith
+			t.hidden = up >= t.crashed.Uploaded
 		}
 		a.Event, a.Uploaded, a.Downloaded = "", a.Uploaded+up, a.Downloaded+down
 		t.claim.Uploaded += up
@@ -101,6 +101,13 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		a.Seq++
 	}
 	return *a
+}
+
+// outgrow makes a trader that has echoed a new, deaf one between two runs, once the cluster has the newest feature level.
+func (t *trader) outgrow(level int32) {
+	if t.echoes && t.ended && level == NewestLevel {
+		t.echoes, t.runs, t.crashed = false, 0, client.Announce{}
+	}
 }
 
 // begin opens the next claim: one announce, or a whole run out of order.
@@ -144,16 +151,28 @@ func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	return true
 }
 
-// due returns the claims that must count from now on. After a crash, a deaf client's second key may be
-// a second URL's until it starts under a third. If it never does, only a fall of its counter shows the restart.
-func (t *trader) due(final bool) (claims []record.Claim) {
-	doubtful := t.crashedWith > 0 && !t.echoes && !t.deaf && t.runs == 2
-	if doubtful && !final {
-		return nil
+// due follows the end of a claim, and returns what must count from now on. After a crash, a deaf client's second key
+// may be a second URL's. Only what it has beyond the first run is then sure, and the rest waits for proof of the
+// restart. That is the next announce if its upload has fallen, and otherwise its start under a third key.
+func (t *trader) due() []record.Claim {
+	sure, rest := t.claim, t.claim
+	if a := &t.last; t.runs == 2 && t.crashed.Uploaded > 0 && !t.echoes && !t.deaf && (t.hidden || a.Uploaded == t.claim.Uploaded) {
+		sure.Uploaded = min(sure.Uploaded, max(0, a.Uploaded-t.crashed.Uploaded))
+		sure.Downloaded = min(sure.Downloaded, max(0, a.Downloaded-t.crashed.Downloaded))
+		rest.Uploaded, rest.Downloaded = rest.Uploaded-sure.Uploaded, rest.Downloaded-sure.Downloaded
+		t.waiting = append(t.waiting, rest)
+		return []record.Claim{sure}
 	}
+	return append(t.release(false), sure)
+}
+
+// dueAtTheEnd returns the claims that still wait. Without a fall they are those of the twin, which has one run.
+func (t *trader) dueAtTheEnd() []record.Claim { return t.release(t.hidden) }
+
+func (t *trader) release(unproven bool) (claims []record.Claim) {
 	claims, t.waiting = t.waiting, nil
 	for i := range claims {
-		claims[i].To, claims[i].Unproven = t.claim.To, claims[i].Unproven || doubtful && t.hidden
+		claims[i].To, claims[i].Unproven = t.claim.To, unproven
 	}
 	return claims
 }

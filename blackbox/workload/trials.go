@@ -72,6 +72,9 @@ type trial struct {
 	seeder, leecher client.Announce
 	// began is when the session that the trial is about began, by the witness's account.
 	began record.Time
+	// named says that the witness names its stays, and stays counts them.
+	named bool
+	stays int
 }
 
 func (w *Workload) holdTrials(load context.Context) {
@@ -98,6 +101,7 @@ func (w *Workload) holdTrial(load context.Context, cheat int32, way reporting, l
 	if !t.Level1 {
 		t.Witness = habits[rand.IntN(len(habits))]
 	}
+	t.named = level == NewestLevel && rand.IntN(2) == 0
 	t.ClockError = map[string]time.Duration{clockAhead: time.Hour, clockBehind: -time.Hour,
 		rejoinsBehind: -w.record.Interval / 7, rejoinsAhead: 200 * time.Millisecond}[t.Witness]
 	if t.open() && t.play(load, way, longSpan && !t.Level1) {
@@ -126,14 +130,22 @@ func (t *trial) open() bool {
 }
 
 func (t *trial) join() (joined bool) {
-	call, attempts := t.eventCall(t.machine, t.Torrent, "witness_join", t.joinFields(t.machine)), 0
+	t.stays++
+	call, attempts := t.eventCall(t.machine, t.Torrent, "witness_join", t.stayField()+t.joinFields(t.machine)), 0
 	t.began = record.Now()
 	_, joined = t.insist(func(node int) record.Attempt {
 		attempts++
 		return t.client.API(node, call)
 	})
-	t.Joined, t.JoinRetried = record.Span{From: t.began, To: record.Now()}, t.JoinRetried || attempts > 1
+	t.Joined, t.JoinRetried = record.Span{From: t.began, To: record.Now()}, t.JoinRetried || attempts > 1 && !t.named
 	return joined
+}
+
+func (t *trial) stayField() string {
+	if !t.named {
+		return ""
+	}
+	return fmt.Sprintf(`"stay":"%d-%d",`, t.Torrent, t.stays)
 }
 
 // claim ends the seeder and the leecher. The seeder's claim spans all of the witness's time so far.
@@ -200,7 +212,7 @@ func (t *trial) postReport(seq int, from, to record.Time, final bool) {
 	if t.Cheat {
 		received, unchokedMs = 0, 0
 	}
-	t.postEvent(t.machine, t.Torrent, "witness_report", fmt.Sprintf(`"seq":%d,"from":%d,"to":%d,"final":%t,`+
+	t.postEvent(t.machine, t.Torrent, "witness_report", t.stayField()+fmt.Sprintf(`"seq":%d,"from":%d,"to":%d,"final":%t,`+
 		`"peers":[{"peer_id":%q,"ip":%q,"port":%d,"received":%d,"wanted_ms":%d,"unchoked_ms":%d}]`,
 		seq, from.Add(t.ClockError).Millis(), to.Add(t.ClockError).Millis(), final,
 		client.Hex(client.PeerID(t.seeder.Peer)), t.ip, t.seeder.Port, received, wantedMs, unchokedMs))

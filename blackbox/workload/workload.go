@@ -19,8 +19,8 @@
 //   - Readers poll totals, verdicts, credit entries, the feed, scrapes and /readyz through every
 //     node.
 //   - Four witnesses a second join a new swarm, and report promptly, late, with a hole or never.
-//     Some rejoin and number from 1, or have a clock that is a little or an hour off. A third of the
-//     claims come long after the session. Half are unbacked, and once there are convicts, theirs.
+//     Half name their stays. Some rejoin and number from 1, or have a clock that is a little or an hour off.
+//     A third of the claims come long after the session. Half are unbacked, and once there are convicts, theirs.
 //   - Eight more witness machines take tasks, and lose some reports. Their closed audits meet members
 //     that are honest, triple their upload, are framed by two machines, or have a stolen passkey.
 //   - Staff ban, pardon, disable and enable members who keep announcing to every node. Each write
