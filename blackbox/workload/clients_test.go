@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/blackbox/client"
+	"github.com/lanternhold/lanternhold/blackbox/record"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -21,7 +22,7 @@ var firstAnnounce = client.Announce{Member: 1, Torrent: 1, Port: seederPort, Key
 // playTrader gives t its turns as Workload.trade does.
 func (m *miniature) playTrader(t trader, pace time.Duration, turns int) {
 	var peers int64
-	t.random, t.last = m.random, firstAnnounce
+	t.random, t.last, turns = m.random, firstAnnounce, 1+turns>>m.random.IntN(4) // most doubts are about the first runs
 	m.switchMs = m.nowMs + m.random.Int64N(int64(turns)*pace.Milliseconds())
 	for turn := 0; turn < turns || len(t.unacknowledged) > 0; turn++ {
 		m.pause(pace)
@@ -43,14 +44,15 @@ func (m *miniature) playTrader(t trader, pace time.Duration, turns int) {
 			m.try(a)
 		}
 		id, ok := m.try(a)
+		node := m.node
 		if twin == 1 {
 			m.try(a)
 		}
-		if ok && t.acknowledge(m.now(), id) {
-			m.addClaims(t.due())
+		if ok && t.acknowledge(record.Attempt{Span: record.Span{To: m.now()}, Node: node}, id) {
+			m.addClaims(t.doubt.due(t.claim, &t.last))
 		}
 	}
-	m.addClaims(t.dueAtTheEnd())
+	m.addClaims(t.doubt.end(t.claim.To))
 }
 
 // A kind is a client of the workload, which plays from some feature level on.

@@ -31,6 +31,8 @@ type miniature struct {
 	// One request in faultOdds meets a fault.
 	faultOdds int
 	underWay  []lateRequest
+	// node has served the last request.
+	node uint8
 
 	counted, owed amounts
 	claims        []record.Claim
@@ -143,8 +145,8 @@ func (m *miniature) serve(a client.Announce, read bool, note string) string {
 	_, err = query.Announce(target.Query, netip.MustParseAddr("127.0.0.1"), &parsed)
 	m.must(err)
 	parsed.Member, parsed.Terms = 1, model.Terms{Size: torrentBytes, PieceLength: 1 << 20, UpPercent: 100, DownPercent: 100}
-	if m.policy.Has(model.Level3) {
-		parsed.URL = 1 + m.random.Uint32N(3)
+	if m.node = uint8(m.random.IntN(3)); m.policy.Has(model.Level3) {
+		parsed.URL = 1 + uint32(m.node)
 	}
 	reply := m.apply(&parsed, note)
 	if read && !reply.Ticket.Empty() {

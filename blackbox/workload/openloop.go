@@ -138,20 +138,20 @@ func (w *Workload) trade(t *trader, due record.Time) {
 	if rand.IntN(twinOdds) == 0 {
 		beside.Go(func() { w.client.Announce(w.anyNode(), a, due) })
 	}
-	if id, attempt := w.client.AnnounceForID(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt.To, id) {
-		w.addClaims(t.due())
+	if id, attempt := w.client.AnnounceForID(w.anyNode(), a, due); attempt.Outcome == record.Served && t.acknowledge(attempt, id) {
+		w.addClaims(t.doubt.due(t.claim, &t.last))
 	}
 }
 
 func (w *Workload) finish(t *trader) {
 	for len(t.unacknowledged) > 0 {
 		attempt, ok := w.send(t.unacknowledged[0])
-		if !ok || t.acknowledge(attempt.To, "") {
-			w.addClaims(t.due())
+		if !ok || t.acknowledge(attempt, "") {
+			w.addClaims(t.doubt.due(t.claim, &t.last))
 			break
 		}
 	}
-	w.addClaims(t.dueAtTheEnd())
+	w.addClaims(t.doubt.end(t.claim.To))
 }
 
 func (w *Workload) send(a client.Announce) (record.Attempt, bool) {

@@ -54,11 +54,7 @@ type trader struct {
 	unacknowledged []client.Announce
 	claim          record.Claim
 	acknowledged   []client.Announce
-	// crashed is the end of a first run without a stopped, and hidden says that the second's first report has no less upload.
-	crashed client.Announce
-	hidden  bool
-	// waiting has the claims that are not due yet.
-	waiting []record.Claim
+	doubt          doubt
 }
 
 // unseeded returns a client's own draws. The tests' model of the cluster gives it seeded ones.
@@ -71,8 +67,8 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		if t.runs == 0 || t.churns || t.runs%runsMax == 0 && t.style < manyRuns {
 			a.Peer, a.Seq, a.TrackerID = newPeer(), 0, ""
 		}
-		if t.runs == 1 && a.Event != "stopped" {
-			t.crashed = *a
+		if t.runs > 0 && !t.echoes && !t.deaf {
+			t.doubt.restart(a)
 		}
 		t.runs, t.ended, t.keysUsed = t.runs+1, false, [keysMax]bool{}
 		a.Event, a.Uploaded, a.Downloaded = "started", 0, 0
@@ -81,9 +77,6 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 		}
 	} else {
 		up, down := 1+t.random.Int64N(riseBytesMax), 1+t.random.Int64N(riseBytesMax)
-		if t.runs == 2 && a.Uploaded == 0 {
-			t.hidden = up >= t.crashed.Uploaded
-		}
 		a.Event, a.Uploaded, a.Downloaded = "", a.Uploaded+up, a.Downloaded+down
 		t.claim.Uploaded += up
 		t.claim.Downloaded += down
@@ -106,7 +99,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 // outgrow makes a trader that has echoed a new, deaf one between two runs, once the cluster has the newest feature level.
 func (t *trader) outgrow(level int32) {
 	if t.echoes && t.ended && level == NewestLevel {
-		t.echoes, t.runs, t.crashed = false, 0, client.Announce{}
+		t.echoes, t.runs, t.doubt = false, 0, doubt{}
 	}
 }
 
@@ -134,7 +127,10 @@ func (t *trader) begin(newPeer func() int64) {
 }
 
 // acknowledge notes that the first waiting announce was acknowledged, and reports whether that ends the claim.
-func (t *trader) acknowledge(at record.Time, trackerID string) bool {
+func (t *trader) acknowledge(attempt record.Attempt, trackerID string) bool {
+	if a := t.unacknowledged[0]; a.Key == t.last.Key && a.Uploaded > 0 {
+		t.doubt.noteNode(a.Key, attempt.Node)
+	}
 	if trackerID != "" && t.echoes && (t.style == freshKeys || t.style >= manyRuns) {
 		t.last.TrackerID = trackerID
 	}
@@ -147,32 +143,6 @@ func (t *trader) acknowledge(at record.Time, trackerID string) bool {
 	if len(t.unacknowledged) > 0 {
 		return false
 	}
-	t.claim.To = at
+	t.claim.To = attempt.To
 	return true
-}
-
-// due follows the end of a claim, and returns what must count from now on. After a crash, a deaf client's second key
-// may be a second URL's. Only what it has beyond the first run is then sure, and the rest waits for proof of the
-// restart. That is the next announce if its upload has fallen, and otherwise its start under a third key.
-func (t *trader) due() []record.Claim {
-	sure, rest := t.claim, t.claim
-	if a := &t.last; t.runs == 2 && t.crashed.Uploaded > 0 && !t.echoes && !t.deaf && (t.hidden || a.Uploaded == t.claim.Uploaded) {
-		sure.Uploaded = min(sure.Uploaded, max(0, a.Uploaded-t.crashed.Uploaded))
-		sure.Downloaded = min(sure.Downloaded, max(0, a.Downloaded-t.crashed.Downloaded))
-		rest.Uploaded, rest.Downloaded = rest.Uploaded-sure.Uploaded, rest.Downloaded-sure.Downloaded
-		t.waiting = append(t.waiting, rest)
-		return []record.Claim{sure}
-	}
-	return append(t.release(false), sure)
-}
-
-// dueAtTheEnd returns the claims that still wait. Without a fall they are those of the twin, which has one run.
-func (t *trader) dueAtTheEnd() []record.Claim { return t.release(t.hidden) }
-
-func (t *trader) release(unproven bool) (claims []record.Claim) {
-	claims, t.waiting = t.waiting, nil
-	for i := range claims {
-		claims[i].To, claims[i].Unproven = t.claim.To, unproven
-	}
-	return claims
 }
