@@ -85,6 +85,7 @@ func (n *nemesis) forget(kind string, a, b, c int, disk string) {
 
 // backUp takes a backup, which judge restores.
 func (n *nemesis) backUp() {
+	n.workload.AwaitVerdict()
 	n.backupFile, n.backup.From = filepath.Join(n.t.TempDir(), "backup.zip"), record.Now()
 	execute(n.t, n.binary, "backup", "--api", n.Nodes[0].APIURL, "--token", n.Token, n.backupFile)
 	n.backup.To = record.Now()

@@ -71,6 +71,7 @@ func TestRestoresToRandomMomentsUnderFaults(t *testing.T) {
 	n := &nemesis{cluster: newCluster(t, build(t))}
 	var f *follower
 	w, r := n.record(small, func() {
+		n.workload.AwaitVerdict()
 		f = n.follow()
 		n.restart("kill", f.crash, 1)
 		n.pause(0, func() { time.Sleep(5 * time.Second) })

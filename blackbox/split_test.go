@@ -51,7 +51,8 @@ func TestRestoresToRandomMomentsOfSplits(t *testing.T) {
 	size := small
 	size.Audits = true
 	w, r := n.record(size, func() {
-		n.forget("empty disk of A", 2, 0, 1, t.TempDir()) // which also gives the first moment some verdicts
+		n.forget("empty disk of A", 2, 0, 1, t.TempDir())
+		n.workload.AwaitVerdict()
 		f = n.follow()
 		n.split(12, f.crash)
 		if f.awaitPresent(); len(f.periods()) != 1 {

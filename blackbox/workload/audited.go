@@ -108,9 +108,13 @@ func (m *audited) run(load context.Context) {
 	convict := func() {
 		m.awaitStanding(func(s standing) bool { return s.Standing == "convicted" })
 		m.convicts.Add(m.Member)
-		// These give the checks of a convicted member's verdicts their cases, however short the load is.
+		// These give the checks of a convicted member's verdicts their cases, however short the load is. They are spread over
+		// a window, since claims on both sides of its end make no case.
 		for i := range 3 * reportings {
-			seeders.Go(func() { m.holdTrial(load, m.Member, i%reportings, false) })
+			seeders.Go(func() {
+				sleep(m.ctx, time.Duration(i/reportings)*m.record.Window/4)
+				m.holdTrial(load, m.Member, i%reportings, false)
+			})
 		}
 	}
 	switched := func() bool { return m.level.Load() >= OwnersEvidenceLevel }

@@ -199,6 +199,13 @@ func (w *Workload) AwaitCases() {
 	w.await(w.lostTrialWait()+w.Drain, func() bool { return !w.Audits || w.hasConvict.Load() && w.hasReferral.Load() })
 }
 
+// AwaitVerdict waits until a verdict has been read, or for the time of Drain. A later backup then has one to keep.
+func (w *Workload) AwaitVerdict() {
+	w.await(w.Drain, func() bool {
+		return slices.ContainsFunc(w.pages.All(), func(p record.Page) bool { return len(p.Verdicts) > 0 })
+	})
+}
+
 // lostTrialWait is how long a member's trials wait for one whose planner died between numbering and assigning it.
 // The evidence then begins anew.
 func (w *Workload) lostTrialWait() time.Duration {
