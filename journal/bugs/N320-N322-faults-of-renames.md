@@ -8,6 +8,6 @@
 
 **Fix.** A series that has handed on counts nothing more. Nothing is handed on across a missing announce, or from a record with an imported row. N321 is open.
 
-**Test.** `TestANewPeerIDUnderTheSameKeyLosesNoRise` for N320, and `TestKnownBugANewPeerIDJustAfterAResumeLosesARise`. N322 has only its tester's script.
+**Test.** `TestANewPeerIDUnderTheSameKeyLosesNoRise` for N320, and `TestKnownBugANewPeerIDJustAfterAResumeLosesARise`. `TestANewPeerIDTakesOverNoRiseThatAnotherTrackerHasPaid` for N322 counts 500 without its fix.
 
 **Cost.** Those clients lose the rise, as in the fifth release.

@@ -122,3 +122,23 @@ func TestASecondMachineAddsNothingToAHiddenMembersImportedRow(t *testing.T) {
 	}
 	expectNumber(t, "upload", r.totals().uploaded, 10)
 }
+
+// The client uploads 200 bytes here, and 300 more at the other tracker. It comes back with its key and a new peer id.
+func TestANewPeerIDTakesOverNoRiseThatAnotherTrackerHasPaid(t *testing.T) {
+	for wentBack, want := range map[bool]int64{false: 500, true: 200} {
+		r, a := newSiteRig(t), peerOf(1, 1)
+		a.Key = 7
+		r.send(started(a), 0)
+		r.pass(usualIntervalMs)
+		r.send(saying(a, 0, 200, 0, 0), 0)
+		r.pass(usualIntervalMs / 2)
+		if row := saying(a, 0, 500, 0, 0); wentBack {
+			row.Key = 0
+			r.importPeers(row)
+		}
+		r.pass(usualIntervalMs / 2)
+		a.PeerID[19]++
+		r.send(saying(a, 0, 500, 0, 0), 0)
+		expectNumber(t, "upload", r.totals().uploaded, want)
+	}
+}
