@@ -21,9 +21,7 @@ func (w *world) runPipeline(p *process) {
 	}
 	for _, group := range w.layout.MemberGroups() {
 		p.everyRound(group, func(c caller) error { return pipeline.Tend(c, w.layout, group) })
-		if w.options.Sequenced {
-			p.runSequencer(group)
-		}
+		p.runSequencer(group)
 	}
 }
 
@@ -37,7 +35,7 @@ func (p *process) runSequencer(group fsm.Group) {
 }
 
 func (p *process) ordersFindings() bool {
-	return p.world.options.Sequenced && new(p.directory.Policy()).Follows(model.OrderedFindings)
+	return new(p.directory.Policy()).Follows(model.OrderedFindings)
 }
 
 func (p *process) everyRound(group fsm.Group, step func(caller) error) {

@@ -34,8 +34,6 @@ type Options struct {
 	Promise int
 	// Beat has the nodes keep the beat that a heavier load would give them; see replica.Config.AlwaysBeat.
 	Beat bool
-	// Sequenced has findings wait for a pipeline.Sequencer at feature level 5, as in the server. Otherwise they are judged on delivery, as at level 4.
-	Sequenced bool
 }
 
 // Run plays the run of one seed. It returns how often each event happened, and

@@ -45,14 +45,6 @@ func TestSeedsOnABeat(t *testing.T) {
 	}, max(1, *seedCount/8), neverSimulated)
 }
 
-func TestSequencedSeeds(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	sweep(t, func(seed uint64, options Options) (map[string]uint64, error) {
-		options.Sequenced = true
-		return []func(uint64, Options) (map[string]uint64, error){Run, RunSplitting, RunZoned, RunStalling, RunCombined}[seed%5](seed, options)
-	}, max(1, *seedCount/4), neverSimulated)
-}
-
 var onlyWithMoves = []string{"incarnations_superseded"}
 
 var onlyWithSplits = []string{"splits_applied", "splits_missed"}
