@@ -19,6 +19,6 @@
 - A second URL's late `stopped` was challenged. Its client was still waiting, followed, and was unlisted in its next run. The word now keeps the last run's counter, and knows that request without a redirect.
 - Challenging every copied start and stop took deaf clients to 198 under replays. But it left more live peers unlisted where follow-ups were lost (51, against 43 at level 4 and 35 now). It also gave two of Transmission's histories evidence that the counter ignored, so their low totals no longer had a twin. A real ticket at those requests might count those bytes, and was not tried.
 
-**Where no reply is read,** as behind a mirror, in a backtest and in the simulator, the counter's order still sets the listing. The new order changed the peer lists of simulated storms, and two tests of old seeders' credit failed at their seed. On fresh seeds those seeders got 94.6% with it and 95.9% without over 60 small storms (standard error 1.0; another 40 gave 93.4% and 95.5%), and 83.4% and 81.9% over 24 large ones. All honest bytes were equal within 0.1 point. So a small cost to old seeders is not ruled out, and the simulator does not measure it.
+**Where no reply is read,** as behind a mirror, in a backtest and in the simulator, the counter's order still sets the listing. The new order changed the peer lists of simulated storms, and two tests of old seeders' credit failed at their seed. On fresh seeds those seeders got 94.6% with it and 95.9% without over 60 small storms (standard error 1.0; another 40 gave 93.4% and 95.5%), and 83.4% and 81.9% over 24 large ones. All honest bytes were equal within 0.1 point. So a small cost to old seeders is not ruled out. `TestKnownBugSomeSmallStormsWithoutWitnessesShortTheirSeeders` plays the small storm with a live cluster's listing, on the seed that failed and fifteen more. The seeders get 81.8% on that seed and 92.5% on average, against a floor of 90%. The large storm's get 64.8% on its seed, and 80.6% with a log's listing. Other simulations keep a log's, so that a backtest of their trace ends where they do.
 
 **Still wrong.** A copied `started` lists a deaf client or a Transmission that has stopped, until it lapses. A `stopped` that a resume has overtaken can still unlist a client until its next announce, if nothing orders the two.

@@ -23,6 +23,8 @@ type Options struct {
 	Layout fsm.Layout
 	// ByTorrent delivers findings in the order in which feature level 5 judges them, so that an earlier level can be compared with that.
 	ByTorrent bool
+	// Live counts and lists peers as a cluster does those that read its replies, and not as those of a log. It gives no redirects.
+	Live bool
 	// BarMembers sets the bar for conviction as on a site of that many members, if the trace has fewer.
 	BarMembers int64
 	// Parallel works on the shards side by side, with the same result. The hooks

@@ -115,7 +115,7 @@ func (e *Engine) Announce(line *trace.Line, reply *model.AnnounceReply) (err err
 	}
 	e.directory.TakeTurn(&announce)
 	announce.Authorization.Private = e.hasCanaries && announce.Authorization.TurnAtMs == 0
-	announce.Returned = model.Returned{Unread: true} // a trace holds nothing that a reply has caused
+	announce.Returned = model.Returned{Unread: !e.options.Live, NoRedirect: e.options.Live} // a trace holds nothing that a reply has caused
 	if former := e.directory.HandOver(&announce, line.AtMs); former != nil {
 		if err := torrent.MoveAccount(&e.host, e.layout, former, new(announce)); err != nil {
 			return blame(line, err)

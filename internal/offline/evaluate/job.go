@@ -34,8 +34,8 @@ type Job struct {
 	plainLists bool
 	// paired is simulate.Config.Paired.
 	paired bool
-	// byTorrent is backtest.Options.ByTorrent.
-	byTorrent bool
+	// byTorrent and live are as in backtest.Options.
+	byTorrent, live bool
 	// founding, if set, gives the rules of an earlier feature level.
 	founding func(windowMs, intervalMs int64) model.Policy
 }
@@ -65,7 +65,7 @@ func (j *Job) Do(ctx context.Context, progress func(float64)) (*Run, error) {
 		truths:  newTrueClaims(j.Scenario.IntervalMs),
 	}
 	options := backtest.Options{
-		WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, BarMembers: j.BarMembers, Founding: j.founding, ByTorrent: j.byTorrent,
+		WindowMs: j.WindowMs, IntervalMs: j.IntervalMs, BarMembers: j.BarMembers, Founding: j.founding, ByTorrent: j.byTorrent, Live: j.live,
 		OnWindow: c.window, OnStep: c.step,
 	}
 	play := c.readFile
