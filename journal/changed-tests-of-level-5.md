@@ -15,7 +15,7 @@ The most weakened come first.
 | The simulator's `heal`, `TestAPowerCutBesideOneDeadMachineOfFiveNeedsNoOperator`, `TestAFloorSinksWhenItsOnlyHolderDies` | The operator vouches if a voter of five is destroyed and two wait. The two tests get an empty machine in place of a dead one. | The cost of R2, and no wider than the new rule. No check of safety changed, and one reboot must still need no operator. |
 | The black box's checks of totals within 5 s, and of restored totals | After a failure, a deaf restarter's doubtful announce is due only at a later one. A long-lived trader's second run is left out of both checks. | **Objected to.** Final totals must still be exact, but the promise allows only for the next announce as proof. That run is not owed even once a third has proven it, and no known bug shows the wait. |
 | `TestGhostLeechersAreChargedAndTheirSeedersPaid` | After a failure, its floor of 99.8% became a known bug with a bound of 99.6%. | Weaker, and listed as open. Three other seeds had missed it before. |
-| The simulator's pipeline | Only `TestSequencedSeeds` judges findings as the server does at level 5, since two tests failed with that. | Objected to. That test now has every kind of run, but the scripted tests and planted bugs still take the old path. |
+| The simulator's pipeline | Only `TestSequencedSeeds` judges findings as the server does at level 5, since two tests failed with that. | Objected to, and undone. Every run now has the sequencer. |
 | Two known bugs of runs lost without redirects | They became ordinary tests, with requests marked as a log's. | Right for backtests. With the old input, a live uTorrent that follows no redirect, both still count 150 of 250. The first is now a known bug again. |
 | The black box's two controls with complete reports | They skip a trial whose join was retried. | The cost of N151. The checks of missing reports are whole. Objected to, since no trial names its stay. **That is not mended.** |
 | `TestJoinsThatAreRetriedInAnOutageLeaveNoDebt`, `TestRetriedJoinsAndReusedPeerIDsAreToldApart`, the scenario `witness_reports` | Stays are named, more retries may mark a verdict, and the repeated join comes earlier. | The cost of N151, by which R51 has grown. A known bug now shows that. |
@@ -44,7 +44,7 @@ The most weakened come first.
 | Upgrades in CI, the black box and the simulator | The last release is now fcb8111c. The reopened cases of level 3 moved to the test of a stopped upgrade. CI runs more seeds. |
 | `TestTheNewestLevelPaysHonestMembersNoLessAndCheatsNoMore`, `TestTheNumberOfShardsChangesNoVerdict` | The first gives both levels one order, with the same limits. The second no longer fixes the order. |
 | The black box's traders | The eased workload is undone, except in upgrades. |
-| The comparison of both counters | It had stayed at level 4, where the manual's own command counted five histories of Transmission 3 too high. At level 5 none of those 20,000 is. CI still runs too few for its limit of 2%. |
+| The comparison of both counters | It had stayed at level 4, where the manual's own command counted five histories of Transmission 3 too high. At level 5 none of those 20,000 is. The limit of 2% applies from 2,000 histories again, and CI runs that many. Histories of up to 60 announces miss it, which is a known bug. |
 | Proxies, rotations, and tokens without a majority | They require the new refusals. |
 | `awaitCount`, `awaitPins`, the spared leader, the rebuilt node's reader, reads without a socket, the wait for animations | The limits and assertions stand. |
 | A resume after a backup, a straggler through an election, a second import, a `stopped` that overtakes its run | They require a total that is nearer the truth, or an acknowledgement. |

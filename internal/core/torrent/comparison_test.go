@@ -90,9 +90,9 @@ func allButTransmission() []habits {
 
 // compare plays a history for each seed, and returns the sums of all and of the single machines that keep the interval.
 // spoil may change each history. Unless it does, no total may be too high.
-func compare(t *testing.T, group []habits, n network, spoil func(*generated)) (all, patient comparison) {
+func compare(t *testing.T, histories int, group []habits, n network, spoil func(*generated)) (all, patient comparison) {
 	each := make([]comparison, len(group))
-	for seed := *historyFirst; seed < *historyFirst+uint64(*compared); seed++ {
+	for seed := *historyFirst; seed < *historyFirst+uint64(histories); seed++ {
 		i := seed % uint64(len(group))
 		g := generate(group[i], n, seed, *historyLongest)
 		if spoil != nil {
@@ -124,15 +124,32 @@ func TestBothCountersOnGeneratedHistories(t *testing.T) {
 		for _, n := range networks {
 			t.Run(name+"/"+n.name, func(t *testing.T) {
 				t.Parallel()
-				all, patient := compare(t, group, n, nil)
-				// These are the targets, which were set on 20,000 histories. A smaller sample can miss them by chance.
-				if enough := *compared >= 20_000; enough && name == "stock" && all.percent(all.lost[1][0], 0) > 2 {
-					t.Errorf("stock clients lose over 2%%: %v", &all)
-				} else if enough && name == "deaf" && n.orderly() && patient.percent(patient.lost[1][0], 0) > 1 {
-					t.Errorf("deaf clients that keep the interval lose over 1%%: %v", &patient)
-				}
+				compare(t, *compared, group, n, nil)
 			})
 		}
+	}
+}
+
+func TestBothCountersAgainstTheTargetsForLostUpload(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	histories := max(*compared, 2000) // a smaller sample can miss them by chance
+	for _, n := range networks {
+		t.Run("stock/"+n.name, func(t *testing.T) {
+			t.Parallel()
+			if all, _ := compare(t, histories, echoingAs(latest, stockClients()...), n, nil); all.percent(all.lost[1][0], 0) > 2 {
+				t.Errorf("stock clients lose over 2%%: %v", &all)
+			}
+		})
+		if !n.orderly() {
+			continue
+		}
+		t.Run("deaf/"+n.name, func(t *testing.T) {
+			t.Parallel()
+			if _, patient := compare(t, histories, allButTransmission(), n, nil); patient.percent(patient.lost[1][0], 0) > 1 {
+				t.Errorf("deaf clients that keep the interval lose over 1%%: %v", &patient)
+			}
+		})
 	}
 }
 
@@ -181,7 +198,7 @@ func TestBothCountersOnTwoMachinesAtOneEndpoint(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			all, _ := compare(t, []habits{h}, networks[0], func(g *generated) {
+			all, _ := compare(t, *compared, []habits{h}, networks[0], func(g *generated) {
 				for i := range g.arrived {
 					g.arrived[i].Addr = addrOf(1)
 				}
@@ -200,7 +217,7 @@ func TestBothCountersBesideAScanner(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			group = slices.DeleteFunc(group, func(h habits) bool { return h.copiesID })
-			all, _ := compare(t, group, networks[1], func(g *generated) {
+			all, _ := compare(t, *compared, group, networks[1], func(g *generated) {
 				for i := range g.arrived {
 					if q := &g.arrived[i]; q.again {
 						q.Addr, q.scanned = addrOf(7), true

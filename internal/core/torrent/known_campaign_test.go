@@ -1,0 +1,40 @@
+package torrent_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/longtest"
+)
+
+func (c *comparison) addSeed(t *testing.T, group []habits, n network, seed uint64, longest int) {
+	h := group[seed%uint64(len(group))]
+	g := generate(h, n, seed, longest)
+	c.add(t, g.arrived, h.echo == firstOnly, g.want, g.most)
+}
+
+// These are the seeds below 20,000 on which TestBothCountersOnGeneratedHistories fails for stock or deaf clients.
+func TestKnownBugAFewGeneratedHistoriesWithLateRequestsCountTooMuch(t *testing.T) {
+	var all comparison
+	delays, losses := networks[2], networks[3]
+	all.addSeed(t, echoingAs(latest, stockClients()...), delays, 16852, *historyLongest)
+	for _, seed := range []uint64{8963, 9400, 13347, 15203} {
+		all.addSeed(t, allButTransmission(), delays, seed, *historyLongest)
+	}
+	for _, seed := range []uint64{5402, 5912, 14448, 14598} {
+		all.addSeed(t, allButTransmission(), losses, seed, *historyLongest)
+	}
+	knownbug.Expect(t, all.high[1], knownbug.Bound[int]{Right: 0, Worst: all.histories}, "%v", &all)
+}
+
+func TestKnownBugShortHistoriesWithLostRequestsMissTheirTarget(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const announcesMax = 60
+	var all comparison
+	stock, losses := echoingAs(latest, stockClients()...), networks[3]
+	for seed := range uint64(2000) {
+		all.addSeed(t, stock, losses, seed, announcesMax)
+	}
+	knownbug.Expect(t, all.percent(all.lost[1][0], 0), knownbug.Bound[float64]{Right: 2, Worst: 2.7}, "%v", &all)
+}
