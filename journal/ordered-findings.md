@@ -17,7 +17,7 @@ An outage puts that shard's windows off anyway, so it is an input like a late re
 A torrent that catches up after a missing report seals several windows in a row. Whether the second reads priors that the first has moved still depends on timing. Both are recorded, so replay is identical.
 
 At first the fault simulator ran the sequencer in one sweep only. Running it everywhere shifted every seed's draws, and two scripted tests of replication then failed. Without this change they also fail on other seeds:
-`TestStarvedNodesHoldNoElection` three times in 14, and `TestAReplicaThatItsLeaderContradictsStops` once in 60. The first of those was wrong, and has been replaced. Every run now has the sequencer, with the same seeds and limits, so that sweep is gone.
+`TestStarvedNodesHoldNoElection` three times in 14, and `TestAReplicaThatItsLeaderContradictsStops` once in 60. The first of those was wrong, and has been replaced. Every run now has the sequencer, with the same seeds and limits, so that sweep is gone. Three planted bugs then escaped their scripts, which were made stricter: a parent is also late for a minute, the final reads have a deadline, and one failed seed no longer hides the others.
 
 ## What the new order did to the evaluation
 

@@ -176,6 +176,13 @@ func (t *task) vouchWhereAsked(excused func(*replica.GroupStatus) bool, harmed .
 
 // conclude stops the load, waits for every verdict, and checks the whole record.
 func (t *task) conclude() {
+	concluded := false
+	defer func() { concluded = true }()
+	t.after((memberCount+2)*recoveryMax, func() {
+		if !concluded {
+			t.fail(progress, "the final reads are still unanswered\n%s", t.describe())
+		}
+	})
 	t.load.stopping = true
 	t.require("every client is answered", func() bool { return t.load.running == 0 })
 	var accounts [memberCount + 1]ledger.Account

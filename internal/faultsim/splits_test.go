@@ -71,18 +71,21 @@ func TestEveryProcessMayDieBeforeAChildIsSaved(t *testing.T) {
 	})
 }
 
+// The longer delay outlasts the wait for the slowest shard, which would hold the child's findings back anyway.
 func TestAChildWaitsForItsParentsDeliveries(t *testing.T) {
 	t.Parallel()
-	playSmall(t, levelSwitch{}, 3, func(s *task) {
-		s.lateCourier = s.layout.TorrentGroups()[0]
-		s.startLoad()
-		s.sleep(5 * time.Second)
-		s.load.stopping = true
-		s.wantShards(2)
-		s.sleep(20 * time.Second)
-		s.lateCourier = 0
-		s.conclude()
-	})
+	for _, delay := range []time.Duration{20 * time.Second, time.Minute} {
+		playSmall(t, levelSwitch{}, 3, func(s *task) {
+			s.lateCourier = s.layout.TorrentGroups()[0]
+			s.startLoad()
+			s.sleep(5 * time.Second)
+			s.load.stopping = true
+			s.wantShards(2)
+			s.sleep(delay)
+			s.lateCourier = 0
+			s.conclude()
+		})
+	}
 }
 
 // No machine reboots, so the two that are left must serve the child without a vouch.

@@ -32,7 +32,7 @@ func playZonedAt(t *testing.T, levels levelSwitch, nodes int, replicas roster.Re
 			s.conclude()
 		})
 		if err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
+			t.Errorf("seed %d: %v", seed, err)
 		}
 	}
 }
