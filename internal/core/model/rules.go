@@ -81,6 +81,12 @@ const (
 	// RememberedPorts has each node tell the directory which settings for TLS and proxies it uses.
 	RememberedPorts = Rule(Level5)
 
+	// PromptLapses sweeps a swarm by the announce interval, also where a listing lasts longer.
+	PromptLapses = Rule(Level5)
+
+	// TimelyTasks has a shard refuse the tasks of a plan that is older than a witness machine's lease.
+	TimelyTasks = Rule(Level5)
+
 	// RotatedTokens has the directory admit the operator's token that a rotation made, also from a node with a new disk.
 	RotatedTokens = Rule(Level5)
 

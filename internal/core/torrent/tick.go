@@ -64,11 +64,11 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	return work, nil
 }
 
-// sweep expires what is old in the swarms whose turn it is. Each has one about
+// sweep expires what is old in the swarms whose turn it is. Each has one at least
 // four times in the life of a listing.
 func (s *Shard) sweep(unbounded bool) {
-	listedMs := window.ListedMs(&s.policy)
-	listedSinceMs, horizonMs := s.clock.Ago(listedMs), s.clock.Ago(s.policy.HorizonMs())
+	dueAtMs := s.clock.NowMs - window.SweepEveryMs(&s.policy)
+	listedSinceMs, horizonMs := s.clock.Ago(window.ListedMs(&s.policy)), s.clock.Ago(s.policy.HorizonMs())
 	s.clock.Forget(horizonMs)
 	s.forgetBackedUpPercents()
 	s.judged.expire(&s.frame, horizonMs)
@@ -86,7 +86,7 @@ func (s *Shard) sweep(unbounded bool) {
 	for q, budget := s.sweepQueue, sweepPeersMax; q.len() > 0 && (budget > 0 || unbounded); {
 		s.settle(0)
 		sw := s.swarmAt(q.first)
-		if sw.sweptAtMs > s.clock.NowMs-listedMs/4 {
+		if sw.sweptAtMs > dueAtMs {
 			break
 		}
 		budget -= len(sw.peers) + 1

@@ -313,5 +313,17 @@ const listedMsMin = 11 * 60 * 1000
 
 // ListedMs is how long a silent peer stays in peer lists: it may miss one announce.
 func ListedMs(policy *model.Policy) int64 {
-	return max(2*policy.LongestIntervalMs()+policy.GraceMs(), listedMsMin)
+	return max(silenceMs(policy), listedMsMin)
+}
+
+func silenceMs(policy *model.Policy) int64 { return 2*policy.LongestIntervalMs() + policy.GraceMs() }
+
+// SweepEveryMs is how much later than ListedMs a silent peer may leave them.
+func SweepEveryMs(policy *model.Policy) int64 {
+	// This is chosen, so that a trial cluster's idle swarms are not unpacked all the time.
+	const sweepEveryMsMin = 30_000
+	if !policy.Follows(model.PromptLapses) {
+		return ListedMs(policy) / 4
+	}
+	return max(silenceMs(policy)/4, sweepEveryMsMin)
 }
