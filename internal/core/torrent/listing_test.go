@@ -119,8 +119,8 @@ func TestASeederThatStartsAfterARestoreMakesNoSnatch(t *testing.T) {
 	r.restore(100, 60_000)
 	r.launch("-qB4520-", 2).say(start, 0, 0)
 	expectNumber(t, "snatches", r.totals().snatches, 0)
-	if r.tokens() != 0 {
-		t.Error("the token outlives a download that may have finished")
+	if r.tokens() != 1 {
+		t.Error("the token has ended without a snatch")
 	}
 }
 
