@@ -3,9 +3,11 @@ package audit_test
 import (
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -35,5 +37,34 @@ func TestPausedAndDrainedHostsGetNoTasksAndCostNoTrialItsNumber(t *testing.T) {
 	}
 	if len(numbers) == 0 || slices.Max(numbers) != uint64(len(numbers)) {
 		t.Errorf("the trials are numbered %v", numbers)
+	}
+}
+
+// stalling runs stall before the first command to a torrent shard.
+type stalling struct {
+	*site
+	stall func()
+}
+
+func (s stalling) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	if group.Kind() == fsm.KindTorrent {
+		s.stall()
+	}
+	return s.site.Propose(group, command)
+}
+
+func TestAStalledPlannerGivesTasksOnlyToMachinesThatStillWork(t *testing.T) {
+	s := newSite(t, 12, 5)
+	s.rounds(2)
+	for id := range s.members {
+		s.order(directory.Order{Member: model.MemberID(id + 1)})
+	}
+	s.planner.Caller = stalling{s, sync.OnceFunc(func() {
+		s.must(directory.ControlHost.Do(s, directory.Act{}, &directory.HostChange{Host: 1, Mode: new(directory.HostDrain)}))
+		s.nowMs += directory.LeaseMs(&s.policy) + 1
+	})}
+	sent, err := s.round()
+	if err != nil || len(sent) == 0 || slices.ContainsFunc(sent, func(a model.Assignment) bool { return a.Host == 1 }) {
+		t.Errorf("it sent %+v, with the error %v", sent, err)
 	}
 }

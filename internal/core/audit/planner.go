@@ -282,16 +282,17 @@ func (r *round) send() (sent []model.Assignment, missed error) {
 		i := r.Layout.TorrentGroup(a.InfoHash).Index()
 		byShard[i] = append(byShard[i], a)
 	}
+	fleet := workingFleet{r.Caller, r.policy, r.nowMs, nil}
 	for i, group := range r.Layout.TorrentGroups() {
 		for page := range slices.Chunk(byShard[i], pageItems) {
-			held, err := torrent.Assign.Call(r.Caller, group, &page)
+			held, err := fleet.assign(group, page)
 			if err != nil {
 				missed = cmp.Or(missed, err)
 				break
 			}
 			slices.Sort(held)
 			for _, a := range page {
-				if _, ok := slices.BinarySearch(held, a.ID); ok || a.Kind == model.AuditTrial {
+				if _, ok := slices.BinarySearch(held, a.ID); ok || a.Kind == model.AuditTrial && !slices.Contains(fleet.idle, a.Host) {
 					sent = append(sent, a)
 				}
 			}
