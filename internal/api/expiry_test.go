@@ -51,7 +51,7 @@ func TestAReplacedOperatorTokenReadsNoMember(t *testing.T) {
 	s.want("GET /v1/members/1", "", 401, "token")
 }
 
-func TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing(t *testing.T) {
+func startInAnEarlierReleasesRotation(t *testing.T) site {
 	s := start(t)
 	if err := directory.PutExpiring.Do(s.Service.Cluster, directory.Act{ID: 1}, &directory.Expiring{LifetimeMs: 1000, Credentials: []directory.Credential{
 		{Holder: directory.HolderOperator, Name: "new", Hash: directory.HashSecret("forgotten")},
@@ -59,6 +59,21 @@ func TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing(t *testing.T) {
 	}}); err != nil {
 		t.Fatal(err)
 	}
+	return s
+}
+
+func TestARotationThatOutlastsAnUpgradeEndsTheOldToken(t *testing.T) {
+	s := startInAnEarlierReleasesRotation(t)
+	if err := s.Service.Round(); err != nil {
+		t.Fatal(err)
+	}
+	s.want("GET /v1/members/1", "", 200, "")
+	s.wait(1)
+	s.want("GET /v1/members/1", "", 401, "must restart with the operator's new token")
+}
+
+func TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing(t *testing.T) {
+	s := startInAnEarlierReleasesRotation(t)
 	s.wait(1)
 	s.want("GET /v1/cluster", "", 200, `"repairs":[]`)
 	s.want("DELETE /v1/operator-token/rotation", "", 409, "the old token still works")

@@ -19,7 +19,13 @@ const (
 	incomingName = "new"
 	// outgoingPrefix comes before a part of the hash, so that a second rotation keeps the first one's record.
 	outgoingPrefix = "outgoing-"
+	// formerOutgoingName is the record that releases up to feature level 4 wrote, which refuses nothing.
+	formerOutgoingName = "old"
 )
+
+func outgoing(token directory.SecretHash) directory.Credential {
+	return directory.Credential{Holder: directory.HolderOperator, Name: fmt.Sprintf("%s%x", outgoingPrefix, token[:8]), Hash: token}
+}
 
 // IsOperator reports whether the principal came with the operator's token.
 func (p *Principal) IsOperator() bool { return p.Name == operatorName }
@@ -45,7 +51,7 @@ var (
 			issued = Issued{Name: operatorName, Token: c.newToken(directory.HolderOperator)}
 			issued.ExpiresAtMs, err = c.putExpiring("overlap", cmp.Or(r.Overlap, "24h"),
 				directory.Credential{Holder: directory.HolderOperator, Name: incomingName, Hash: directory.HashSecret(issued.Token)},
-				directory.Credential{Holder: directory.HolderOperator, Name: fmt.Sprintf("%s%x", outgoingPrefix, c.who.token[:8]), Hash: c.who.token})
+				outgoing(c.who.token))
 			return issued, err
 		})
 	EndRotation = operation("operator_token.end_rotation", "DELETE /v1/operator-token/rotation", ScopeAdmin,
@@ -72,7 +78,18 @@ func (s *Service) incomingToken() directory.Credential {
 	return directory.Credential{}
 }
 
-// lastRotation returns its new token. One that an earlier release began lapses with its overlap, and ends no token.
+// adoptRotation makes a rotation that an earlier release began, and whose overlap still runs, end its old token too.
+func (s *Service) adoptRotation() error {
+	for _, old := range s.Directory.Credentials(directory.HolderOperator) {
+		if leftMs := old.ExpiresAtMs - s.NowMs(); old.Name == formerOutgoingName && leftMs > 0 {
+			act := newAct(directory.SystemActor, "operator_token.rotate", "/v1/operator-token/rotation", "The old token ends with the overlap.")
+			return directory.PutExpiring.Do(s.Cluster, act, &directory.Expiring{Credentials: []directory.Credential{outgoing(old.Hash)}, LifetimeMs: leftMs})
+		}
+	}
+	return nil
+}
+
+// lastRotation returns its new token. One whose overlap ran out under an earlier release has lapsed, and ends no token.
 func (s *Service) lastRotation() (incoming directory.Credential, lapsed bool) {
 	var endsOld bool
 	for _, credential := range s.Directory.Credentials(directory.HolderOperator) {
