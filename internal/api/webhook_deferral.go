@@ -64,6 +64,9 @@ func (s *Service) RetryEvent(ctx context.Context, name string, entry uint64) err
 		return err
 	}
 	if len(page.Entries) > 0 && page.Entries[0].N == entry { // a restore with gaps may lack it
+		if s.mayBeRehearsal(&page.Entries[0]) {
+			return errMayBeRehearsal
+		}
 		if event := s.eventOf(&page.Entries[0], name); event != nil {
 			err = webhook.Send(ctx, &hook, event)
 		}

@@ -97,12 +97,12 @@ func (s *Service) pauseWebhook(ctx context.Context, tried *directory.Webhook, pa
 	return false
 }
 
-var errMayBeRehearsal = errors.New("a restored cluster's own events wait until it has stopped moving in")
+var errMayBeRehearsal = errors.New("a restored cluster's events wait until it has stopped moving in")
 
-// mayBeRehearsal reports whether an event is of a restored cluster that has not taken the old one's place.
+// mayBeRehearsal reports whether an event waits until this cluster has taken the old one's place. Only its own tests do not.
 func (s *Service) mayBeRehearsal(entry *directory.LogEntry) bool {
 	site := s.Directory.Settings()
-	return site.AfterRestore && entry.AtMs > site.RestoredToMs && entry.Action != TryWebhook.Name
+	return site.AfterRestore && (entry.AtMs <= site.RestoredToMs || entry.Action != TryWebhook.Name)
 }
 
 // DeliverWebhook sends a webhook the events in its next page of the log, up to the first that fails.

@@ -193,7 +193,7 @@ func TestAnEventThatBreaksItsReceiverIsDeferredAndNotLost(t *testing.T) {
 	}
 }
 
-func TestARehearsedRestorePostsNothingOfItsOwn(t *testing.T) {
+func TestARehearsedRestorePostsNothing(t *testing.T) {
 	s := start(t)
 	taken := s.chat(func(http.ResponseWriter, *http.Request, string) int { return http.StatusOK })
 	s.want("POST /v1/members/1/pardon", `{"reason":"before"}`, 200, "")
@@ -201,12 +201,17 @@ func TestARehearsedRestorePostsNothingOfItsOwn(t *testing.T) {
 	s.Service.Directory.NoteRestore(s.Engine.NowMs())
 	s.wait(1)
 	s.want("POST /v1/members/1/pardon", `{"reason":"after"}`, 200, "")
-	if s.Service.UnblockWebhook(t.Context(), "chat") == nil || len(taken) != 1 || !strings.Contains(<-taken, "before") {
-		t.Fatal("it should send only the old cluster's event")
+	if s.Service.UnblockWebhook(t.Context(), "chat") == nil || len(taken) != 0 {
+		t.Fatal("it should send no event, not even the old cluster's")
+	}
+	for entry := range s.Service.Directory.LogLength() {
+		if _ = s.Service.RetryEvent(t.Context(), "chat", entry+1); len(taken) != 0 {
+			t.Fatal("it sends a deferred event")
+		}
 	}
 	s.want("GET /v1/webhooks", "", 200, "stopped moving in")
 	s.want("PATCH /v1/settings", `{"moving_in":false}`, 200, "")
-	if err := s.Service.DeliverWebhook(t.Context(), "chat"); err != nil || len(taken) != 1 {
+	if err := s.Service.DeliverWebhook(t.Context(), "chat"); err != nil || len(taken) != 2 || !strings.Contains(<-taken, "before") {
 		t.Errorf("%d came once it had moved in: %v", len(taken), err)
 	}
 	s.want("PATCH /v1/settings", `{"moving_in":true}`, 200, "")
