@@ -118,7 +118,11 @@ func (f *followed) follow(seconds int) (err error) {
 }
 
 func (f *followed) keys() continuous.Keys {
-	return continuous.Keys{Identities: []age.Identity{f.identity}, Signing: f.signingKey}
+	keys := continuous.Keys{Identities: []age.Identity{f.identity}}
+	if len(f.signingKey) > 0 {
+		keys.Signing = continuous.SigningKeys{f.signingKey}
+	}
+	return keys
 }
 
 func (f *followed) open() (*continuous.Reader, error) {

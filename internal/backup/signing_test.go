@@ -3,8 +3,11 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -84,5 +87,21 @@ func TestASignedBackupIsClosedToAnEarlierReleasesFollower(t *testing.T) {
 	}
 	if recipients("") == recipients("secret") {
 		t.Error("that follower would replace the head with an unsigned one")
+	}
+}
+
+func TestAKeyFileWithAnOldAndANewSigningKeyOpensTheBackupsOfBoth(t *testing.T) {
+	t.Parallel()
+	old, current, strangers := continuous.NewSigningKey(), continuous.NewSigningKey(), continuous.NewSigningKey()
+	for signer, want := range map[string]error{old: nil, current: nil, strangers: continuous.ErrNotSigned} {
+		f, path := newFollowed(t, 1, time.Hour), filepath.Join(t.TempDir(), "backup.key")
+		f.follower.SigningKey, _ = continuous.ParseSigningKey(signer)
+		must(t, f.follow(4))
+		must(t, os.WriteFile(path, fmt.Appendf(nil, "%[1]s %[2]s\n%[1]s %[3]s\n%[4]v\n", continuous.SigningKeyComment, old, current, f.identity), 0o600))
+		keys, err := continuous.ReadKeys(path)
+		must(t, err)
+		if _, err := continuous.Open(t.Context(), f.store, keys); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
 	}
 }

@@ -34,8 +34,8 @@ func ParseRecipients(texts []string) (Recipients, error) {
 // Keys open a backup.
 type Keys struct {
 	Identities []age.Identity
-	// Signing, unless empty, must have signed the head and every segment. They have the hashes of all else.
-	Signing SigningKey
+	// One of Signing, if there are any, must have signed the head and every segment. They have the hashes of all else.
+	Signing SigningKeys
 }
 
 // ReadKeys reads a file of private keys, as an editor or a password manager may have left it. Its error repeats no line.
@@ -58,12 +58,14 @@ func ReadKeys(path string) (keys Keys, _ error) {
 	return keys, nil
 }
 
-func (k *Keys) add(line string) (err error) {
+func (k *Keys) add(line string) error {
 	if signing, is := strings.CutPrefix(line, SigningKeyComment); is {
-		k.Signing, err = ParseSigningKey(signing)
+		key, err := ParseSigningKey(signing)
+		k.Signing = append(k.Signing, key)
+		return err
 	}
 	if line == "" || strings.HasPrefix(line, "#") {
-		return err
+		return nil
 	}
 	parsed, err := age.ParseIdentities(strings.NewReader(line))
 	if err != nil {

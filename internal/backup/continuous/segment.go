@@ -41,7 +41,7 @@ func (s *Segment) seal(to Recipients, key SigningKey) ([]byte, error) {
 	return sealed.Bytes(), err
 }
 
-func (s *Segment) read(r io.Reader, key SigningKey) error {
+func (s *Segment) read(r io.Reader, key SigningKeys) error {
 	*s = Segment{}
 	head, err := disk.ReadRecord(r, nil, jsonBytesMax)
 	if err != nil {
