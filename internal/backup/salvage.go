@@ -29,7 +29,7 @@ var ErrLostHistory = datadir.ErrLostHistory
 // Salvage writes a backup from the data directories of stopped nodes, and changes nothing
 // in them. Each group is its best copy's snapshot and whole log. Entries that are not known
 // to be committed are applied too, since they may have been acknowledged.
-// With allowGaps it leaves out history that is missing or damaged, and says so.
+// With allowGaps it takes history that is missing or damaged from another directory, or else leaves it out and says so.
 func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, dataDirs []string, allowGaps bool, w io.Writer) (err error) {
 	recent, err := archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving)
 	if err != nil {
@@ -61,6 +61,7 @@ func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, 
 		if err := c.load(factory, recent); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
+		c.complement(s.survivors)
 	}
 	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(s.lastMs()))
 	out.manifest.setLevel(level)
@@ -92,7 +93,7 @@ func openSurvivor(ctx context.Context, options datadir.Options, allowGaps bool) 
 func (s *salvage) lostHistory() (sentences []string) {
 	for _, group := range groupsInOrder(s.layout) {
 		c := s.copies[group]
-		if c.survivor == nil || c.survivor.Lacks(group) == nil {
+		if !c.lacksHistory() {
 			continue
 		}
 		sentence := fmt.Sprintf("The copy of %v lacks some of its history (%v).", group, c.survivor.Lacks(group))
@@ -117,13 +118,15 @@ func (s *salvage) write(out *writer) error {
 }
 
 type salvage struct {
-	layout  fsm.Layout
-	copies  map[fsm.Group]*groupCopy
-	earlier []earlierCopy
+	layout    fsm.Layout
+	copies    map[fsm.Group]*groupCopy
+	earlier   []earlierCopy
+	survivors []*datadir.Survivor
 }
 
 // consider takes each of a store's replicas that is the best so far.
 func (s *salvage) consider(survivor *datadir.Survivor) error {
+	s.survivors = append(s.survivors, survivor)
 	var endMs int64
 	for group, saved := range survivor.Boot.Saved {
 		log, err := saved.Kept()
@@ -156,6 +159,21 @@ type groupCopy struct {
 	log            *replica.Kept
 	stateMachine   fsm.StateMachine
 	stored, recent *archive.Group
+	// borrowed is another disk's history, if that stands in for a span which this one lacks.
+	borrowed *archive.Group
+	lacked   archive.Span
+}
+
+func (c *groupCopy) lacksHistory() bool {
+	return c.survivor != nil && c.survivor.Lacks(c.group) != nil && c.borrowed == nil
+}
+
+func (c *groupCopy) complement(survivors []*datadir.Survivor) {
+	for i := 0; i < len(survivors) && c.lacksHistory(); i++ {
+		if history, span, found := survivors[i].Complement(c.survivor, c.group); found {
+			c.borrowed, c.lacked = history, span
+		}
+	}
 }
 
 func (c *groupCopy) load(factory fsm.Factory, recent *archive.Store) (err error) {
@@ -203,7 +221,12 @@ func (c *groupCopy) write(out *writer) error {
 		return err
 	}
 	return disk.Pack(entry, func(w io.Writer) error {
-		if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
+		if c.borrowed != nil {
+			if err := c.borrowed.ExportPart(w, c.lacked); err != nil {
+				return err
+			}
+		}
+		if err := c.stored.ExportPart(w, archive.Span{After: c.lacked.Through, Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
 			return fmt.Errorf("%w: %w", ErrLostHistory, err)
 		} else if err != nil {
 			return err

@@ -19,6 +19,8 @@ type Survivor struct {
 	*Store
 	// lacking says why a group has only a part of its history. It is nil unless that is accepted.
 	lacking map[fsm.Group]error
+	// lostThrough is the entry after which such a group's history is whole.
+	lostThrough map[fsm.Group]uint64
 }
 
 // OpenSurvivor locks the data directory of any node of the owner's cluster. Unlike Open
@@ -81,7 +83,9 @@ func (s *Survivor) Load(group fsm.Group, index uint64) ([]byte, *archive.Group, 
 	}
 	history, err := s.Archive.Group(group)
 	if err == nil && (history.Mark() < archiveMark || !history.Complete()) {
-		err = s.noteLacking(group, disk.Damaged("the archive in %s does not reach the snapshot", s.dir.Path))
+		if err = s.noteLacking(group, disk.Damaged("the archive in %s does not reach the snapshot", s.dir.Path)); err == nil {
+			s.lostThrough[group] = archiveMark
+		}
 	}
 	return snapshot, history, err
 }

@@ -27,7 +27,7 @@ func markLost(err error) error {
 // history after its last damage or gap is copied to a new archive in the folder scratch.
 func OpenSurvivorWithGaps(ctx context.Context, options Options, scratch string) (*Survivor, error) {
 	return openSurvivor(options, func(s *Survivor) (err error) {
-		s.lacking = map[fsm.Group]error{}
+		s.lacking, s.lostThrough = map[fsm.Group]error{}, map[fsm.Group]uint64{}
 		for group := range s.Boot.Saved {
 			if err := s.checkHistory(ctx, group, 0); err != nil {
 				s.lacking[group] = err
@@ -62,6 +62,7 @@ func (s *Survivor) copySoundHistory(ctx context.Context, group fsm.Group) error 
 	after := uint64(sort.Search(int(log.Snapshot.Index), func(after int) bool {
 		return s.lacking[group] == nil || s.checkHistory(ctx, group, uint64(after)) == nil
 	}))
+	s.lostThrough[group] = after
 	copied, err := s.Archive.Group(group)
 	if err != nil || after == log.Snapshot.Index {
 		return err
@@ -80,3 +81,11 @@ func (s *Survivor) noteLacking(group fsm.Group, cause error) error {
 
 // Lacks says why the history that Load has returned is not whole, if it is not.
 func (s *Survivor) Lacks(group fsm.Group) error { return s.lacking[group] }
+
+// Complement returns this disk's history of a group if that has all which another's Load has lacked, and the span of that.
+// A part of it would not do, since it might bring back what an erasure in the rest has deleted.
+func (s *Survivor) Complement(damaged *Survivor, group fsm.Group) (_ *archive.Group, _ archive.Span, found bool) {
+	lost := archive.Span{Through: damaged.lostThrough[group]}
+	history, err := s.Archive.Group(group)
+	return history, lost, err == nil && lost.Through > 0 && s.lacking[group] == nil && history.Complete() && history.Mark() >= lost.Through
+}
