@@ -20,3 +20,23 @@ func TestARestoreBringsBackNoTorrentThatACallHasDeleted(t *testing.T) {
 	b.restore(backup, bridge)
 	b.requireAPI(torrent, `"deleted":true`)
 }
+
+func TestACallAboutOneOfTwoRowsWithAnInfoHashLeavesTheOtherServed(t *testing.T) {
+	t.Parallel()
+	b, hash := newSmallSite(t, unit3dSite, 1), fmt.Sprintf("%x", id20(1))
+	b.moveIn()
+	call := func(request string, id, status, served int) {
+		t.Helper()
+		body := fmt.Sprintf(`{"id":%d,"torrent_id":%[1]d,"info_hash":%q,"status":%d,"upload_factor":100,"download_factor":100}`, id, hash, status)
+		b.makeCalls("/announce/"+siteKey+"/", []siteCall{{request, body, "", "", ""}})
+		for _, want := range []string{fmt.Sprint(`"site_id":`, served), `"status":"approved"`, `"deleted":false`, `"down_percent":100`} {
+			b.requireAPI("/v1/torrents/"+hash, want)
+		}
+	}
+	b.exec(b.addTorrent, 2, hash, int64(torrentBytes))
+	call("PUT torrents", 2, 1, 1)
+	call("PUT torrents", 2, 2, 1)
+	call("PUT featured-torrents", 2, 1, 1)
+	call("DELETE torrents", 2, 1, 1)
+	call("DELETE torrents", 1, 1, 2)
+}

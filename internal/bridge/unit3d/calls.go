@@ -163,7 +163,7 @@ func (c *call) putTorrent() error {
 		return bridge.BadCall("info_hash: is missing")
 	}
 	if !c.put || f.IsDeleted {
-		return c.deleteTorrent()
+		return c.settleTorrent(nil)
 	}
 	t, err := c.torrentByID(f.ID)
 	if err != nil && !errors.Is(err, bridge.ErrNotFound) {
@@ -171,26 +171,57 @@ func (c *call) putTorrent() error {
 	}
 	t.SiteID, t.InfoHash, t.status, t.Snatches = f.ID, f.InfoHash, f.Status, f.TimesCompleted
 	t.Percentages = bridge.Percentages{UpPercent: f.UploadFactor, DownPercent: f.DownloadFactor}
-	return c.PutTorrent(c.ctx, new(t.tracked()), "site_id", "status", "up_percent", "down_percent")
+	return c.settleTorrent(&t)
 }
 
-// deleteTorrent spares a torrent that is served under another row with the same info hash.
-func (c *call) deleteTorrent() error {
-	var tracked bridge.Torrent
-	err := c.Get(c.ctx, bridge.TorrentPath(c.fields.InfoHash), &tracked)
-	if bridge.HasStatus(err, http.StatusNotFound) || err == nil && tracked.SiteID != c.fields.ID {
-		return nil
+// trackedRow is the site's row that the tracker has for an info hash.
+type trackedRow struct {
+	SiteID  uint64 `json:"site_id"`
+	Deleted bool   `json:"deleted"`
+}
+
+func (c *call) trackedRow(hash model.InfoHash) (row trackedRow, known bool, _ error) {
+	err := c.Get(c.ctx, bridge.TorrentPath(hash), &row)
+	if bridge.HasStatus(err, http.StatusNotFound) {
+		return row, false, nil
 	}
+	return row, err == nil, err
+}
+
+// settleTorrent gives the tracker the best of the rows with the call's info hash. called is nil if the call deletes its row.
+func (c *call) settleTorrent(called *torrent) error {
+	id, hash := c.fields.ID, c.fields.InfoHash
+	put := func(t *torrent) error {
+		return c.PutTorrent(c.ctx, new(t.tracked()), "site_id", "status", "up_percent", "down_percent")
+	}
+	others, err := c.torrentsWhere(c.ctx, "info_hash = ? AND id <> ?", hash[:], id)
 	if err != nil {
 		return err
 	}
-	return c.DeleteTorrent(c.ctx, c.fields.InfoHash, "")
+	if called != nil && (len(others) == 0 || called.outranks(&others[0])) {
+		return put(called)
+	}
+	tracked, known, err := c.trackedRow(hash)
+	switch {
+	case err != nil:
+		return err
+	case called != nil && tracked.Deleted: // the other row's deletion is not committed yet
+		return put(called)
+	case known && tracked.SiteID != id, !known && called == nil:
+		return nil
+	case len(others) > 0:
+		return put(&others[0])
+	}
+	return c.DeleteTorrent(c.ctx, hash, "")
 }
 
 func (c *call) feature() error {
 	t, err := c.torrentByID(c.fields.TorrentID)
 	if err != nil {
 		return passOverUnknown(err)
+	}
+	if tracked, known, err := c.trackedRow(t.InfoHash); err != nil || known && tracked.SiteID != t.SiteID {
+		return err
 	}
 	t.featured = c.put
 	return c.Change(c.ctx, bridge.TorrentPath(t.InfoHash), t.tracked().Percentages)

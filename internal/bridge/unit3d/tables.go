@@ -107,17 +107,27 @@ func (t *torrent) tracked() bridge.Torrent {
 	return tracked
 }
 
-// torrents puts an approved row before others with its info hash, which is not unique.
+// outranks reports whether t stands for an info hash that both have. The site does not keep those unique.
+func (t *torrent) outranks(other *torrent) bool {
+	approved, otherApproved := statusOf(t.status) == bridge.Approved, statusOf(other.status) == bridge.Approved
+	return approved && !otherApproved || approved == otherApproved && t.SiteID < other.SiteID
+}
+
 func (s *Site) torrents(ctx context.Context, id uint64) ([]torrent, error) {
+	return s.torrentsWhere(ctx, "(? = 0 OR id = ?)", id, id)
+}
+
+// torrentsWhere puts each row before those that it outranks.
+func (s *Site) torrentsWhere(ctx context.Context, condition string, args ...any) ([]torrent, error) {
 	name, err := s.ColumnOrEmpty(ctx, "torrents", "name")
 	if err != nil {
 		return nil, err
 	}
 	return bridge.All(ctx, s.DB, `SELECT id, info_hash, CAST(size AS SIGNED), file_name, status, IF(doubleup, 200, 100),
 		LEAST(GREATEST(100 - CAST(free AS SIGNED), 0), 100), times_completed, id IN (SELECT torrent_id FROM featured_torrents), `+name+`
-		FROM torrents WHERE deleted_at IS NULL AND (? = 0 OR id = ?) ORDER BY status <> 1, id`, func(t *torrent) []any {
+		FROM torrents WHERE deleted_at IS NULL AND `+condition+` ORDER BY status <> 1, id`, func(t *torrent) []any {
 		return []any{&t.SiteID, bridge.Binary(t.InfoHash[:]), &t.Size, &t.File, &t.status, &t.UpPercent, &t.DownPercent, &t.Snatches, &t.featured, &t.Name}
-	}, id, id)
+	}, args...)
 }
 
 // Torrents implements bridge.Site.
