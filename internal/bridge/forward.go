@@ -16,7 +16,10 @@ import (
 // A standby hands the site's changes to the holder of the lease through the table lanternhold_calls,
 // so bridges need no way to reach each other. A row is sent, then taken by the holder, then answered.
 // Either the holder takes a row or its sender withdraws it, never both. A new holder deletes all rows.
-// The sender also deletes the row of a call that the site gives up, which the holder then does not begin.
+// A row does not show that its sender still waits, since a stalled database can run its INSERT late or lose its DELETE.
+// So the holder asks, by setting its status to statusAsked, and goes on only once the sender has set that back.
+
+const statusAsked = -1
 
 // forwardPollEvery is how often the holder looks for rows, and a standby for its answer.
 const forwardPollEvery = 40 * time.Millisecond
@@ -70,22 +73,24 @@ func (b *Bridge) forward(ctx context.Context, m *message) (reply Reply, _ error)
 	if _, err := b.execSoon(ctx, "INSERT INTO lanternhold_calls (id, content) VALUES (?, ?)", id, content); err != nil {
 		return reply, err
 	}
-	defer func() { // or the next holder deletes it
-		_, _ = b.execSoon(context.WithoutCancel(ctx), "DELETE FROM lanternhold_calls WHERE id = ?", id)
-	}()
+	defer b.deleteMessage(ctx, id)
 	for sleep.For(ctx, forwardPollEvery/2) {
 		asking, cancel := context.WithTimeout(ctx, DatabaseWaitMax)
 		err := b.DB.QueryRowContext(asking, "SELECT status, reply FROM lanternhold_calls WHERE id = ?", id).Scan(&reply.Status, &reply.Body)
 		if cancel(); errors.Is(err, sql.ErrNoRows) {
 			return reply, errDeposed
 		}
-		if err != nil || reply.Status != 0 {
+		if err != nil || reply.Status > 0 {
 			return reply, err
 		}
 		if givenUp(ctx) {
 			return reply, errGivenUp
 		}
-		if time.Since(began) > DatabaseWaitMax {
+		if reply.Status == statusAsked {
+			if _, err := b.execSoon(ctx, "UPDATE lanternhold_calls SET status = 0 WHERE id = ? AND status = ?", id, statusAsked); err != nil {
+				return reply, err
+			}
+		} else if time.Since(began) > DatabaseWaitMax {
 			if withdrawn, err := b.execSoon(ctx, "DELETE FROM lanternhold_calls WHERE id = ? AND NOT taken", id); withdrawn > 0 || err != nil {
 				return reply, errors.Join(errNotTaken, err)
 			}
@@ -161,24 +166,45 @@ func (b *Bridge) takeMessages(ctx context.Context) (map[string]*message, error) 
 	return messages, nil
 }
 
-// isWithdrawn reports whether a standby has deleted its row. A call stands if the database does not say so.
+// isWithdrawn asks a row's sender. It deletes a row that gets no answer, so that a sender which was only slow sends it again.
 func (b *Bridge) isWithdrawn(ctx context.Context, id string) bool {
-	ctx, cancel := context.WithTimeout(ctx, DatabaseWaitMax)
+	asking, cancel := context.WithTimeout(ctx, DatabaseWaitMax)
 	defer cancel()
-	ids, err := Strings(ctx, b.DB, "SELECT id FROM lanternhold_calls WHERE id = ?", id)
-	return err == nil && len(ids) == 0
+	status := statusAsked
+	_, err := b.execSoon(asking, "UPDATE lanternhold_calls SET status = ? WHERE id = ?", status, id)
+	for err == nil && status == statusAsked && sleep.For(asking, forwardPollEvery/2) {
+		err = b.DB.QueryRowContext(asking, "SELECT status FROM lanternhold_calls WHERE id = ?", id).Scan(&status)
+	}
+	if status == statusAsked {
+		b.deleteMessage(ctx, id)
+	}
+	return status == statusAsked
+}
+
+// deleteMessage may fail, and the next holder then deletes the row.
+func (b *Bridge) deleteMessage(ctx context.Context, id string) {
+	_, _ = b.execSoon(context.WithoutCancel(ctx), "DELETE FROM lanternhold_calls WHERE id = ?", id)
 }
 
 func (b *Bridge) serveMessage(ctx context.Context, id string, m *message) {
+	making, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var asking sync.Mutex // the parts of one call run side by side
+	awaited := awaitedUntil(making, func() bool {
+		asking.Lock()
+		defer asking.Unlock()
+		return b.isWithdrawn(making, id)
+	})
+	if siteOf(awaited).hasLeft() {
+		return
+	}
 	reply := Reply{Status: http.StatusOK}
 	for _, n := range m.Notes {
 		b.unwritten.add(note{n.Subject, n.Said, n.Was, time.Now().Add(-n.Age)})
 		b.ReconcileSoon() // a turn may have crossed that call
 	}
 	if m.Call != nil {
-		making, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		answer, err := b.site.Answer(awaitedUntil(making, func() bool { return b.isWithdrawn(making, id) }), m.Call)
+		answer, err := b.site.Answer(awaited, m.Call)
 		if errors.Is(err, errDeposed) || ctx.Err() != nil {
 			return // the standby sends it to the next holder
 		}

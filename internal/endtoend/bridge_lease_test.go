@@ -4,6 +4,7 @@ package endtoend_test
 
 import (
 	"crypto/md5"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net"
@@ -14,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/bridge"
 )
 
 const (
@@ -175,4 +177,16 @@ func TestACallThatWaitsAtAStandbyOutranksNoLaterRow(t *testing.T) {
 	b.awaitPass() // by now the standby would have handed over a note
 	must(t, b.shows("/v1/passkeys/"+passkey(12), `"id":1`))
 	b.await("SELECT COUNT(*) FROM lanternhold_notes", "0")
+}
+
+// The row is what a stalled database leaves of an INSERT that a standby has given up on.
+func TestACallThatNoStandbyWaitsForIsNotMade(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.moveIn()
+	content, err := json.Marshal(map[string]bridge.Call{"call": {Method: http.MethodDelete, Resource: "users", Body: []byte(`{"id":1}`)}})
+	must(t, err)
+	b.exec("INSERT INTO lanternhold_calls (id, content) VALUES ('late', x'%x')", content)
+	b.await("SELECT COUNT(*) FROM lanternhold_calls WHERE status <= 0", "0")
+	b.requireAPI("/v1/members/1", `"disabled":false`)
 }
