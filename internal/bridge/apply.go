@@ -70,6 +70,7 @@ func (p *pass) apply(ctx context.Context, plan *Plan) error {
 		inTurns(p, settings, 1, p.sendSettings),
 		inTurns(p, plan.Disable, requestsAtOnce, p.disableMembers),
 		inTurns(p, plan.Delete, requestsAtOnce, p.deleteTorrents),
+		inTurns(p, plan.withhold, requestsAtOnce, p.withholdTorrents),
 		func(ctx context.Context) error {
 			return Together(plan.Files, func(t Torrent) error { return p.upload(ctx, &t) })
 		},
@@ -169,6 +170,15 @@ func (p *pass) deleteTorrents(ctx context.Context, calls recentCalls, hashes []m
 			return nil
 		}
 		return p.deleteTorrent(ctx, hash, "")
+	})
+}
+
+func (p *pass) withholdTorrents(ctx context.Context, calls recentCalls, hashes []model.InfoHash) error {
+	return Together(hashes, func(hash model.InfoHash) error {
+		if !calls.deleted(hash, false) {
+			return nil
+		}
+		return p.Patch(ctx, TorrentPath(hash), map[string]string{"status": withheldStatus})
 	})
 }
 

@@ -3,8 +3,8 @@ package bridge
 import (
 	"context"
 	"database/sql"
+	"fmt"
 	"path"
-	"slices"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,8 +12,14 @@ import (
 
 // Members' tools delete their files when a torrent is unregistered, and a table that is being loaded
 // can lack a few rows for as long as a dump stalls. So a torrent that the site has made no call
-// about is served until its table has lacked it for lackedPeriods of the reconciler's.
-const lackedPeriods = 10
+// about is served until its table has lacked it for lackedPeriods of the reconciler's. It is then withheld,
+// which refuses its clients in words that those tools pass over, and deleted once the operator approves.
+const (
+	lackedPeriods  = 10
+	withheldStatus = "pending"
+	// deletionsKind is the request to delete the withheld torrents.
+	deletionsKind = "deletions"
+)
 
 const (
 	// isDeletion selects the notes of calls that deleted a torrent.
@@ -57,11 +63,40 @@ func (r *reconciler) noteLacked(plan *Plan) {
 	}
 }
 
-// spareLatelyLacked reports whether it has taken any deletion out of the plan.
-func (r *reconciler) spareLatelyLacked(plan *Plan, called map[string]bool) bool {
-	planned := len(plan.Delete)
-	plan.Delete = slices.DeleteFunc(plan.Delete, func(hash model.InfoHash) bool {
-		return !called[TorrentPath(hash)] && time.Since(r.lacked[hash]) < lackedPeriods*r.ReconcileEvery
+// spareUncalled takes the deletions that no call has asked for out of the plan. It reports whether there were any.
+func (r *reconciler) spareUncalled(plan *Plan, called map[string]bool) bool {
+	lacked := plan.Delete
+	plan.Delete = nil
+	for _, hash := range lacked {
+		switch {
+		case called[TorrentPath(hash)]:
+			plan.Delete = append(plan.Delete, hash)
+		case time.Since(r.lacked[hash]) >= lackedPeriods*r.ReconcileEvery:
+			plan.withhold = append(plan.withhold, hash)
+		}
+	}
+	return len(plan.Delete) < len(lacked)
+}
+
+// deleteWithheld plans the deletions that a call or the operator has allowed, and asks for the others.
+func (r *reconciler) deleteWithheld(ctx context.Context, plan *Plan, called map[string]bool) (asked bool, _ error) {
+	var uncalled []model.InfoHash
+	for _, hash := range plan.withheld {
+		if called[TorrentPath(hash)] {
+			plan.Delete = append(plan.Delete, hash)
+		} else if r.noted[TorrentPath(hash)] == nil { // a new torrent's call comes before its row
+			uncalled = append(uncalled, hash)
+		}
+	}
+	rows := int64(len(uncalled))
+	err := r.transact(ctx, func(tx *Tx) {
+		last := tx.approval(deletionsKind)
+		if asked = rows > last.approved.Int64; asked {
+			tx.ask(&Request{deletionsKind, rows, fmt.Sprintf("%d torrents are not served, since the site's table lacks them, and could be unregistered", rows)}, last)
+		} else if last.asked.Valid {
+			plan.Delete = append(plan.Delete, uncalled...)
+			tx.stopAsking(deletionsKind)
+		}
 	})
-	return len(plan.Delete) < planned
+	return asked, err
 }

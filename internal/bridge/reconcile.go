@@ -31,6 +31,8 @@ type Plan struct {
 	Tokens   []Token
 	Settings *Settings
 
+	// withheld has the torrents that the site lacks and the tracker does not serve, and withhold those that are to join them.
+	withheld, withhold []model.InfoHash
 	// enabled and listed hold the site's members and torrents.
 	enabled map[uint64]bool
 	listed  map[model.InfoHash]bool
@@ -107,12 +109,16 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 		return nil, err
 	}
 	if exporting && !plan.approved[torrentsKind] {
-		held = r.spareLatelyLacked(plan, called) || held
+		held = r.spareUncalled(plan, called) || held
+	}
+	asked, err := r.deleteWithheld(ctx, plan, called)
+	if err != nil {
+		return nil, err
 	}
 	if err = (&pass{r, r.lastPassMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
 		return nil, err
 	}
-	return plan, errors.Join(err, r.closeRequests(ctx, cleared, held))
+	return plan, errors.Join(err, r.closeRequests(ctx, cleared, held || asked))
 }
 
 func (r *reconciler) read(ctx context.Context) (*Plan, error) {
@@ -259,8 +265,12 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		}
 	}
 	for _, t := range listed {
-		if !t.Deleted && !seen[t.InfoHash] {
+		switch {
+		case t.Deleted || seen[t.InfoHash]:
+		case plan.served.torrents[t.InfoHash]:
 			plan.Delete = append(plan.Delete, t.InfoHash)
+		default:
+			plan.withheld = append(plan.withheld, t.InfoHash)
 		}
 	}
 	return nil

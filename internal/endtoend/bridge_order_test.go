@@ -145,7 +145,7 @@ func TestATokenOutlastsItsTorrentAndItsMembersAccount(t *testing.T) {
 	}
 	download(0)
 	b.exec("DELETE FROM torrents WHERE ID = 1; UPDATE users_main SET Enabled = '2' WHERE ID = 2; DELETE FROM users_freeleeches WHERE UserID <> 2")
-	b.awaitAPI("/v1/torrents", `"deleted":true`)
+	b.approveADeletion()
 	b.awaitPass()
 	download(1000)
 	for member, charged := range map[int]string{1: `"charged":0`, 2: `"charged":0`, 3: `"charged":1000`} {

@@ -75,8 +75,32 @@ func TestASmallTableThatIsEmptyForSeveralPassesUnregistersNothing(t *testing.T) 
 		b.exec("CREATE TABLE saved AS SELECT * FROM torrents; SET foreign_key_checks = 0; DELETE FROM torrents")
 		b.awaitPass()
 		b.exec("INSERT INTO torrents SELECT * FROM saved WHERE id < 3")
-		b.awaitAPI("/v1/torrents", `"deleted":true`) // the third is gone for good
+		b.approveADeletion() // the third is gone for good
 	})
+}
+
+// approveADeletion waits for the one torrent that has left its table without a call.
+func (b *bridged) approveADeletion() {
+	b.t.Helper()
+	b.await("SELECT COUNT(*) FROM lanternhold_approvals WHERE kind = 'deletions'", "1")
+	if output, err := b.approve("deletions", "1"); err != nil {
+		b.t.Fatal(output, err)
+	}
+	b.awaitAPI("/v1/torrents", `"deleted":true`)
+}
+
+func TestAReloadThatStallsForLongUnregistersNothing(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 3)
+	b.moveIn()
+	b.exec("CREATE TABLE saved AS SELECT * FROM torrents WHERE ID = 1; SET foreign_key_checks = 0; DELETE FROM torrents WHERE ID = 1")
+	b.await("SELECT COUNT(*) FROM lanternhold_approvals WHERE kind = 'deletions'", "1")
+	b.awaitPass()
+	b.requireCount("/v1/torrents", `"deleted":true`, 0)
+	b.requireCount("/v1/torrents", `"status":"pending"`, 1)
+	b.exec("INSERT INTO torrents SELECT * FROM saved")
+	b.await("SELECT COUNT(*) FROM lanternhold_approvals", "0")
+	b.awaitAPI(fmt.Sprintf("/v1/torrents/%x", id20(1)), `"status":"approved"`)
 }
 
 func TestALoadThatIsFirstMetNearItsEndRemovesNothing(t *testing.T) {
@@ -117,7 +141,7 @@ func TestALargeRemovalWaitsForTheOperatorAndTheRestGoesOn(t *testing.T) {
 
 	b.exec("UPDATE users_main SET Enabled = '2' WHERE ID <= 250; DELETE FROM torrents WHERE ID = 1")
 	b.awaitPass()
-	b.awaitAPI("/v1/torrents", `"deleted":true`)
+	b.approveADeletion()
 	b.requireCount("/v1/members", disabled, 100)
 	b.requireCount("/v1/torrents", `"deleted":true`, 1)
 	if list, err := b.approve(); err != nil || !strings.Contains(list, "lanternhold bridge approve members 150") {
