@@ -108,7 +108,7 @@ func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) err
 		}
 		target, err := node.ClusterConfig(settings)
 		if err == nil && c.Dir == "" {
-			err = warnOfLostSettings(file, settings)
+			err = checkPortSettings(file, settings)
 		}
 		if err == nil {
 			err = file.Restore(target)
@@ -133,14 +133,15 @@ its newer ones again, run: lanternhold policy site --moving-in=false`)
 	return nil
 }
 
-func warnOfLostSettings(file restorable, settings *config.Node) error {
+func checkPortSettings(file restorable, settings *config.Node) error {
 	earlier, err := file.PortSettings()
 	identity, noIdentity := settings.Identity()
 	if err := errors.Join(err, noIdentity); err != nil {
 		return err
 	}
-	if lacked := earlier.Lacks(identity.Node(), settings.PortSettings()); len(lacked) > 0 {
-		fmt.Printf("Warning: the old cluster used %s. Add that to %s before you start this node.\n", strings.Join(lacked, ", "), settings.Path)
+	own := directory.PortSettings{Node: identity.Node(), Names: settings.PortSettings(), Dropped: settings.DroppedSettings}
+	if lacked := earlier.Lacks(&own); len(lacked) > 0 {
+		return fmt.Errorf("the old cluster used %s; add that to %s, or name it in dropped_settings at the top", strings.Join(lacked, ", "), settings.Path)
 	}
 	return nil
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"strings"
 	"time"
 
@@ -18,24 +17,41 @@ const portSettingsPoll = 250 * time.Millisecond
 
 // notePortSettings tells the cluster of this node's, as soon as it can.
 func (s *Service) notePortSettings(ctx context.Context) {
-	for start := rand.Uint64(); s.PortSettings != nil && sleep.For(ctx, portSettingsPoll); {
+	for s.PortSettings != nil && sleep.For(ctx, portSettingsPoll) {
 		if s.needRule(model.RememberedPorts) != nil || !s.Cluster.Ready() {
 			continue
 		}
+		status, err := s.currentStatus()
+		if err != nil {
+			continue
+		}
 		own := s.PortSettings()
-		own.Start = start
+		for i := range status.Nodes {
+			own.Newest = max(own.Newest, uint64(status.Nodes[i].ID))
+		}
 		if _, err := directory.NotePortSettings.Call(s.Cluster, fsm.Directory, &own); err == nil {
 			return
 		}
 	}
 }
 
+// CheckPortSettings fails if this node must not serve announces, by its copy of the directory.
+func (s *Service) CheckPortSettings() error {
+	if s.PortSettings == nil {
+		return nil
+	}
+	if lost := s.Directory.PortSettings().LostBy(new(s.PortSettings())); len(lost) > 0 {
+		return fmt.Errorf("%w: this node was set up without %s", fsm.ErrUnavailable, strings.Join(lost, ", "))
+	}
+	return nil
+}
+
 func (s *Service) lostPortSettings(status *replica.Status) (repairs []Repair) {
 	ports := s.Directory.PortSettings()
 	for i := range status.Nodes {
 		if lost := ports.Lost(uint64(status.Nodes[i].ID)); len(lost) > 0 {
-			repairs = append(repairs, Repair{Problem: fmt.Sprintf("%s was set up without %s, which the cluster has used so far. Add that to its node.toml "+
-				"and restart it. If the change is meant, restart it as it is.", nameOf(&status.Nodes[i]), strings.Join(lost, ", "))})
+			repairs = append(repairs, Repair{Problem: fmt.Sprintf("%s was set up without %s, which the cluster has used so far, and so serves no announces. "+
+				"Add that to its node.toml, or name it in dropped_settings at the top, and restart it.", nameOf(&status.Nodes[i]), strings.Join(lost, ", "))})
 		}
 	}
 	return repairs

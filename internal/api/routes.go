@@ -59,7 +59,9 @@ func endpoints() []endpoint {
 			func(call, *None) (Done, error) { return done(nil) }),
 		operation("health.ready", "GET /readyz", scopePublic, "Succeed if this node should be sent announces.",
 			func(c call, _ *None) (Done, error) {
-				switch {
+				switch lost := c.CheckPortSettings(); {
+				case lost != nil:
+					return done(lost)
 				case c.Serving != nil && !c.Serving():
 					return done(fmt.Errorf("%w: this node's HTTPS announce port is not served", fsm.ErrUnavailable))
 				case c.Cluster.InService():

@@ -4,6 +4,7 @@ package endtoend_test
 
 import (
 	"fmt"
+	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -151,9 +152,21 @@ func TestTheManualInstallsReplacesAndRestoresAsPrinted(t *testing.T) {
 
 	nodes[2].powerOff()
 	setUp(2, "")
-	awaitStatus(1)
-	nodes[2].powerOff()
-	nodes[2].run(trust + "systemctl enable --now lanternhold")
+	announce := "http://10.0.0.3:7001" + peer{member: 1, hash: id20(1)}.target()
+	for _, edit := range []string{"", trust} {
+		awaitStatus(1)
+		eventually(t, func() error {
+			if _, body := get(t.Context(), "http://10.0.0.3:7002/readyz"); !strings.Contains(body, lost) {
+				return fmt.Errorf("/readyz says %q", body)
+			}
+			return nil
+		})
+		if status, body := get(t.Context(), announce); status != http.StatusServiceUnavailable {
+			t.Errorf("a node without the settings answers %d %s", status, body)
+		}
+		nodes[2].powerOff()
+		nodes[2].run(edit + "systemctl enable --now lanternhold")
+	}
 	awaitStatus(0)
 
 	// No window of the default length ends during the test, so the replay can only reach the rehearsed cluster and say so.
@@ -167,12 +180,13 @@ func TestTheManualInstallsReplacesAndRestoresAsPrinted(t *testing.T) {
 	}
 	own.run("mv kit old-kit\n" + makeKit)
 	restore := "cp " + own.root + "/backup.key .\n" + toStore(printed(t, "backups.md", "Restoring")[0])
-	for i, before := range []string{trust, "", ""} {
-		if output := setUp(i, before+restore); strings.Contains(output, "the old cluster used announce.trusted_proxies") != (before == "") {
+	const drop = `sed -i "1i dropped_settings = ['announce.trusted_proxies']" /etc/lanternhold/node.toml` + "\n"
+	for i, before := range []string{"if (" + restore + ") 2>&1; then exit 1; fi\n" + trust, trust, drop} {
+		if output := setUp(i, before+restore); strings.Contains(output, "the old cluster used announce.trusted_proxies") != (i == 0) {
 			t.Errorf("restoring node %d printed:\n%s", i+1, output)
 		}
 	}
-	awaitStatus(2)
+	awaitStatus(0)
 }
 
 func TestTheManualBacktestsAnAccessLogAsPrinted(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/backup"
+	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -63,7 +64,22 @@ func (n *node) newService(token string) *api.Service {
 
 func (n *node) portSettings() directory.PortSettings {
 	id, store := n.cluster.Identity()
-	return directory.PortSettings{Node: id, Store: store, Names: n.settings.PortSettings()}
+	return directory.PortSettings{Node: id, Store: store, Names: n.settings.PortSettings(), Dropped: n.settings.DroppedSettings}
+}
+
+// settledCluster is unavailable to an announce port that has lost its settings, which would list peers at a proxy's address or serve plain text.
+type settledCluster struct {
+	*cluster.Node
+	check func() error
+}
+
+func (c settledCluster) Ready() bool { return c.Node.Ready() && c.check() == nil }
+
+func (c settledCluster) Barrier(group fsm.Group) error {
+	if err := c.Node.Barrier(group); err != nil {
+		return err
+	}
+	return c.check()
 }
 
 // announcePorts returns the part of a front end's configuration that needs no cluster.
@@ -103,7 +119,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 		return nil, err
 	}
 	ports.Layout, ports.Latest, ports.Admission, ports.NowMs = n.layout, n.announces, n.cluster.Admission, n.cluster.NowMs
-	announces, err := frontend.Start(ports, n.directory, n.cluster)
+	announces, err := frontend.Start(ports, n.directory, settledCluster{n.cluster, n.service.CheckPortSettings})
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
 	}

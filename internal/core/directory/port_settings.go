@@ -12,20 +12,28 @@ import (
 // PortSettings names the settings for TLS and proxies that a node has started with. A new machine is set up
 // from a file without them, so the cluster and its backups remember them.
 type PortSettings struct {
-	// Store tells the node's data directories apart, and Start its processes.
-	Node, Store, Start uint64
-	Names              []string
-	// lost is what the node's predecessor had, and this start lacks.
+	// Store tells the node's data directories apart.
+	Node, Store uint64
+	// Newest is the highest number of any node at that start.
+	Newest uint64
+	// Names are in use, and Dropped are those that the operator has chosen to do without.
+	Names, Dropped []string
+	// lost is what the node's predecessor had, and is among neither.
 	lost []string
 }
 
 // Code implements codec.Value.
 func (p *PortSettings) Code(c *codec.Coder) {
-	for _, id := range []*uint64{&p.Node, &p.Store, &p.Start} {
+	for _, id := range []*uint64{&p.Node, &p.Store, &p.Newest} {
 		codec.Uint(c, id)
 	}
-	codec.SliceOf(c, &p.Names, codec.String[string])
-	codec.SliceOf(c, &p.lost, codec.String[string])
+	for _, names := range []*[]string{&p.Names, &p.Dropped, &p.lost} {
+		codec.SliceOf(c, names, codec.String[string])
+	}
+}
+
+func (p *PortSettings) accountsFor(name string) bool {
+	return slices.Contains(p.Names, name) || slices.Contains(p.Dropped, name)
 }
 
 // PortsByNode has each node's last start.
@@ -36,15 +44,15 @@ func (p *PortsByNode) Code(c *codec.Coder) {
 	codec.Map(c, (*map[uint64]PortSettings)(p), codec.Uint[uint64], codeValue[PortSettings])
 }
 
-// Lacks returns the settings that a node had, or that all had if it is new, and that are not among names.
-func (p PortsByNode) Lacks(node uint64, names []string) (lacked []string) {
-	if own, known := p[node]; known {
-		p = PortsByNode{node: own}
+// Lacks returns the settings that a node had, or that all had if it is new, and that it neither uses nor has dropped.
+func (p PortsByNode) Lacks(now *PortSettings) (lacked []string) {
+	if own, known := p[now.Node]; known {
+		p = PortsByNode{now.Node: own}
 	}
 	holders := map[string]int{}
 	for _, earlier := range p {
 		for _, name := range slices.Concat(earlier.Names, earlier.lost) {
-			if holders[name]++; holders[name] == len(p) && !slices.Contains(names, name) {
+			if holders[name]++; holders[name] == len(p) && !now.accountsFor(name) {
 				lacked = append(lacked, name)
 			}
 		}
@@ -53,7 +61,22 @@ func (p PortsByNode) Lacks(node uint64, names []string) (lacked []string) {
 	return lacked
 }
 
-// Lost returns what a node lacked when it began on a new disk, until it starts again.
+// LostBy is Lacks for a running cluster. A change on the same disk is deliberate, and
+// a node that was there when the others started has never had their settings.
+func (p PortsByNode) LostBy(now *PortSettings) []string {
+	last, known := p[now.Node]
+	if known && last.Store == now.Store {
+		return slices.DeleteFunc(slices.Clone(last.lost), now.accountsFor)
+	}
+	for _, other := range p {
+		if known || other.Newest < now.Node {
+			return p.Lacks(now)
+		}
+	}
+	return nil
+}
+
+// Lost returns LostBy for a node's last start.
 func (p PortsByNode) Lost(node uint64) []string { return p[node].lost }
 
 // PortSettings returns those of the local copy.
@@ -63,12 +86,9 @@ func (d *Directory) PortSettings() PortsByNode {
 	return maps.Clone(d.ports)
 }
 
-// NotePortSettings stores a node's. A change on the same disk is taken to be deliberate.
+// NotePortSettings stores a node's.
 var NotePortSettings = fsm.Command(69, func(d *Directory, _ fsm.Stamp, now *PortSettings) (codec.Empty, error) {
-	last, known := d.ports[now.Node]
-	if now.lost = nil; !known || last.Store != now.Store || last.Start == now.Start {
-		now.lost = d.ports.Lacks(now.Node, now.Names)
-	}
+	now.lost = d.ports.LostBy(now)
 	put((*map[uint64]PortSettings)(&d.ports), now.Node, *now)
 	return codec.Empty{}, nil
 }).Since(model.Level(model.RememberedPorts))

@@ -16,9 +16,9 @@ import (
 func (d *Directory) StartMovingIn() { d.settings.MovingIn = true }
 
 // ForgetNodes drops the credentials that belong to the old cluster's machines, and which a restore replaces: the
-// operator's tokens of a rotation, and the front-end nodes' tokens, which pin the old authority.
+// operator's tokens of a rotation, and the front-end nodes' tokens, which pin the old authority. Their PortSettings go too.
 func (d *Directory) ForgetNodes() {
-	d.operatorTokens.byNode, d.operatorTokens.leftBy = nil, nil
+	d.operatorTokens.byNode, d.operatorTokens.leftBy, d.ports = nil, nil, nil
 	maps.DeleteFunc(d.credentials, func(_ SecretHash, c Credential) bool { return c.Holder == HolderOperator || c.Holder == HolderFrontEnd })
 }
 

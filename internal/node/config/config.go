@@ -43,6 +43,8 @@ type Node struct {
 	LogLevel     slog.Level `toml:"log_level" comment:"DEBUG, INFO, WARN or ERROR."`
 	// MemoryBudget is zero for nine tenths of what the cgroup or the machine has.
 	MemoryBudget MemoryBudget `toml:"memory_budget,omitempty"`
+	// DroppedSettings names those of PortSettings that this node's predecessor had, and that it is meant to do without.
+	DroppedSettings []string `toml:"dropped_settings,omitempty"`
 
 	Cluster  Cluster  `toml:"cluster" comment:"Fixed when the cluster is created, and the same on every node."`
 	Peer     Peer     `toml:"peer" comment:"Traffic between nodes, always over mutual TLS."`
@@ -170,7 +172,7 @@ func checkUnits(text []byte) error {
 // explain swaps the library's short message for the one that shows the line.
 func explain(err error) error {
 	if unknown, ok := errors.AsType[*toml.StrictMissingError](err); ok {
-		return fmt.Errorf("unknown setting, or one in the wrong section (memory_budget goes before the first, and plain_listen under [announce]):\n%s", unknown.String())
+		return fmt.Errorf("unknown setting, or one in the wrong section (memory_budget and dropped_settings go before the first, and plain_listen under [announce]):\n%s", unknown.String())
 	}
 	if bad, ok := errors.AsType[*toml.DecodeError](err); ok {
 		return fmt.Errorf("%w\n%s", err, bad.String())
