@@ -15,7 +15,8 @@ import (
 // installedConfigFile is where the installation guide puts every node's configuration.
 const installedConfigFile = "/etc/lanternhold/node.toml"
 
-func (s *Service) repairsFor(status *replica.Status) []Repair {
+// RepairsFor returns what the nodes and shards of a status need, the most urgent first.
+func (s *Service) RepairsFor(status *replica.Status) []Repair {
 	if hasLeft(status) {
 		return []Repair{{Problem: fmt.Sprintf("Node %d is drained, and no other node answers it, as after its removal. "+
 			"If another node's status no longer lists it, stop it for good.", status.Self)}}

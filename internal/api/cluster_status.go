@@ -48,7 +48,7 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 	func(c call, _ *None) (ClusterStatus, error) {
 		status, err := c.Cluster.Status()
 		policy, frontEnds := c.Directory.Policy(), c.frontEnds()
-		repairs := slices.Concat(c.repairsFor(&status), c.lostPortSettings(&status), frontEnds.repairs(), c.rotationRepairs(&status))
+		repairs := slices.Concat(c.RepairsFor(&status), c.lostPortSettings(&status), frontEnds.repairs(), c.rotationRepairs(&status))
 		loading := c.Directory.Settings().Loading
 		if loading {
 			repairs = append(repairs, Repair{Problem: "The setting loading is on, so every announce is told to try again. If no move is running, finish the one that was begun (docs/site.md)."})

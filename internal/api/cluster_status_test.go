@@ -41,7 +41,7 @@ func TestOnlyALostMajorityIsToldToRestore(t *testing.T) {
 		"one wiped":           {leaderless(replica.Current, replica.Recovering, replica.Missing), false},
 		"one wiped, one away": {oneAway, false},
 	} {
-		repairs := new(Service).repairsFor(&c.status)
+		repairs := new(Service).RepairsFor(&c.status)
 		if got := len(repairs) > 0 && strings.Contains(repairs[0].Problem, "restore a backup"); got != c.want {
 			t.Errorf("%s: %+v", name, repairs)
 		}
@@ -61,7 +61,7 @@ func TestADiskIsCalledSpareOnlyIfTheOthersCanRebuildIt(t *testing.T) {
 		"one away during a rebuild": {leaderless(replica.Current, replica.Empty, replica.Missing), "keep its disk"},
 	} {
 		c.status.Nodes[2].Reachable = false
-		repairs := (&Service{Config: Config{ConfigFile: "/tmp/trial/node-1/node.toml"}}).repairsFor(&c.status)
+		repairs := (&Service{Config: Config{ConfigFile: "/tmp/trial/node-1/node.toml"}}).RepairsFor(&c.status)
 		last := repairs[len(repairs)-1]
 		if !strings.Contains(last.Problem, c.want) || last.Command != "lanternhold node --config '/tmp/trial/node-3/node.toml'" {
 			t.Errorf("%s: %+v", name, repairs)
@@ -90,7 +90,7 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 	} {
 		status := leaderless(replica.Current, replica.Current, replica.Current)
 		spoil(&status)
-		if repairs := new(Service).repairsFor(&status); len(repairs) != 1 || !strings.Contains(repairs[0].Problem, want) {
+		if repairs := new(Service).RepairsFor(&status); len(repairs) != 1 || !strings.Contains(repairs[0].Problem, want) {
 			t.Errorf("want %q, got %+v", want, repairs)
 		}
 	}

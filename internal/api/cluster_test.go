@@ -53,7 +53,7 @@ func TestANodeDoesNotRemoveItself(t *testing.T) {
 	if _, refused := errors.AsType[*fsm.Refusal](s.checkRemovable(4)); !refused {
 		t.Error("its own removal is not refused")
 	}
-	if repairs := s.repairsFor(&status); len(repairs) != 1 || !strings.Contains(repairs[0].Problem, "after its removal") {
+	if repairs := s.RepairsFor(&status); len(repairs) != 1 || !strings.Contains(repairs[0].Problem, "after its removal") {
 		t.Errorf("once the others have dropped it, it advises %+v", repairs)
 	}
 }

@@ -112,7 +112,7 @@ func (s *Service) findRepairs(holding conditions, raised map[string]bool) (compl
 	s.repairs.mu.Lock()
 	defer s.repairs.mu.Unlock()
 	nowMs, sinceMs := s.NowMs(), map[string]int64{}
-	for _, repair := range append(s.repairsFor(&status), s.lostPortSettings(&status)...) {
+	for _, repair := range append(s.RepairsFor(&status), s.lostPortSettings(&status)...) {
 		problem := figures.ReplaceAllString(repair.Problem, "$1")
 		first, seen := s.repairs.sinceMs[problem]
 		if !seen {
