@@ -118,3 +118,12 @@ func TestPagesTakeWhatStaffHaveAtHandInChromium(t *testing.T) {
 		t.Errorf("a failed read says %s", shown)
 	}
 }
+
+func TestAHoldsReasonIsShownAsItsVerdictsInChromium(t *testing.T) {
+	d := startDesk(t)
+	d.site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{
+		InfoHash: model.InfoHash{9}, WindowStartMs: d.site.Engine.NowMs(), Claimed: 60e6, Weighted: 60e6, Excused: 60e6, Explained: 60e6, Hold: evidence.HoldWaiting,
+	})
+	d.open("members/1", "Its latest verdict that held bytes read: ")
+	d.open("members/1", "When it was given, this verdict read: ")
+}
