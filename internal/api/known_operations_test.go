@@ -7,8 +7,8 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -47,17 +47,27 @@ func TestKnownBugSeedingTimeLags(t *testing.T) {
 	knownbug.Expect(t, most, knownbug.Bound[int64]{Right: 1, Worst: intervalsPerDay}, "seeded_ms is up to %d intervals behind", most)
 }
 
-// The planner read its plan before the drain, and stalled for longer than a lease.
-func TestKnownBugAStalledPlannerGivesADrainedMachineATask(t *testing.T) {
+// A machine that was restored whole has the former token in its file, and a directory from before the rotation.
+func TestKnownBugARestoredMachineTakesItsFormerTokensVouch(t *testing.T) {
 	s := start(t)
-	call(s, api.AddHost, api.NewHost{Name: "w"})
-	planned := model.Assignment{
-		ID: 1, Kind: model.AuditServing, InfoHash: hash, Member: 1, Host: 1, Witness: "w", Shown: true,
-		Period: model.Period{FromMs: s.Engine.NowMs(), ToMs: s.Engine.NowMs() + 2*apitest.IntervalMs},
-	}
-	s.want("PATCH /v1/witness-machines/1", `{"mode":"drain"}`, 200, "")
+	image := s.Service.Directory.Snapshot(nil)
+	call(s, api.RotateOperatorToken, api.Rotation{Overlap: "1s"})
 	s.wait(1)
-	s.want("GET /v1/witness-machines", "", 200, `"drained"`)
-	held, err := torrent.Assign.Call(s.Service.Cluster, s.Engine.Layout().TorrentGroup(hash), &torrent.Assignments{planned})
-	knownbug.ExpectUnsized(t, len(held) == 0, "the shard holds the tasks %v, with the error %v", held, err)
+	s.CutOff.Store(true)
+	s.want("POST /v1/cluster/vouch", "", http.StatusUnauthorized, "")
+	if err := s.Service.Directory.Restore(image); err != nil {
+		t.Fatal(err)
+	}
+	status, _ := s.send(apitest.Token, "POST /v1/cluster/vouch", "")
+	knownbug.ExpectUnsized(t, status != http.StatusOK, "the token that has ended gets status %d", status)
+}
+
+func TestKnownBugAShortRepairSendsNoWebhook(t *testing.T) {
+	s := start(t)
+	r, events := s.receive("json"), 0
+	for _, bad := range []bool{true, false} {
+		s.EditStatus.Store(new(func(status *replica.Status) { status.Nodes[1].BadClock = bad }))
+		events += len(r.next())
+	}
+	knownbug.ExpectUnsized(t, events > 0, "%d events were sent", events)
 }

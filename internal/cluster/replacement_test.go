@@ -9,6 +9,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 func (r *rig) changeRoster(op *fsm.Op[*roster.StateMachine, roster.Node, roster.Plan], node roster.Node) {
@@ -27,8 +29,7 @@ func (r *rig) viewOf(viewer, i int) (view replica.NodeStatus) {
 }
 
 // Node 4 was removed while it was down. It and node 2's new machine then run before any other node.
-func TestANewMachineLinksWithNoRemovedNode(t *testing.T) {
-	t.Parallel()
+func withAFourthNode(t *testing.T) (*rig, roster.Node) {
 	r := newRig(t)
 	removed := r.describeNode()
 	for i := range r.configs {
@@ -37,6 +38,30 @@ func TestANewMachineLinksWithNoRemovedNode(t *testing.T) {
 		r.start(i)
 	}
 	r.awaitWhole()
+	return r, removed
+}
+
+func TestKnownBugANodeThatMissedARemovalLinksWithTheRemovedNode(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	r, removed := withAFourthNode(t)
+	r.changeRoster(roster.Drain, removed)
+	r.await("the drain", func() bool { return r.viewOf(0, 3).Replicas == 0 })
+	r.awaitWhole()
+	r.kill(3)
+	r.kill(1)
+	r.changeRoster(roster.Remove, removed)
+	r.kill(0)
+	r.kill(2)
+	r.start(1)
+	r.start(3)
+	r.await("a link or a lasting refusal", func() bool { return r.viewOf(3, 1).Reachable || r.viewOf(3, 1).Refused != nil })
+	knownbug.ExpectUnsized(t, r.viewOf(3, 1).Refused != nil, "the removed node is not refused")
+}
+
+func TestANewMachineLinksWithNoRemovedNode(t *testing.T) {
+	t.Parallel()
+	r, removed := withAFourthNode(t)
 	r.kill(3)
 	r.changeRoster(roster.Drain, removed)
 	r.await("the drain", func() bool { return r.viewOf(0, 3).Replicas == 0 })
