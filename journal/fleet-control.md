@@ -17,7 +17,7 @@ These were weighed by reading the code. Only the chosen ones were built, and not
 | When is a machine drained? | When every torrent shard answers that it has no open stay or trial, at least a lease after it last could be given one. | The process's own count. It is not told of a trial until the member's next announce opens it. |
 
 The wait of one lease covers a round of the planner that read its plan before the drain. A planner that stalls for longer
-in mid-round can still assign a task to a machine that was shown as drained.
+in mid-round is [refused by the shard](bugs/R67-false-or-missing-signs.md).
 
 The first version read open trials with the planner's survey. That walks every swarm, and the list of machines is read
 by the console's alarms and by every scrape, so `ReadHostLoads` reads them alone.

@@ -8,7 +8,7 @@
 
 **Fix.** From feature level 5 each start without a marker begins an [incarnation](../incarnations.md). The nodes remember each other's latest, ignore an earlier one and tell it so. It then puts its replicas in doubt.
 
-**What is left.** A copy that was vouched for, and so never met the absent node, is unknown to that node. The promises already exclude a vouch for a copy. Below level 5 the fault remains.
+**What is left.** A copy that was vouched for, and so never met the absent node, is unknown to that node. The promises already exclude a vouch for a copy, and `TestKnownBugAReturnFromACopyThatWasVouchedForLosesWrites` shows it. Below level 5 the fault remains.
 
 **Test.** `TestAFormerMachinesMarkerClearsNoOldDisk` in `internal/faultsim` has a clock that is behind, a third node with a full disk, and one that reboots and is vouched for. `TestAMoveAndAReturnLoseNothingWithFiveReplicas` has five replicas, and the fault is among those of `TestStallingSeeds`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Only the token in the node's own `token_file` may vouch. That also excludes an operator's token that the old copy knows from a rotation. `cluster vouch --config` already used that file.
 
-**What is left.** A machine that is restored together with an older `token_file` honours the token in it until it reaches a majority.
+**What is left.** A machine that is restored together with an older `token_file` honours the token in it until it reaches a majority, as `TestKnownBugARestoredMachineTakesItsFormerTokensVouch` shows.
 
 **Test.** `TestOnlyTheTokenInTheNodesFileVouches` in `internal/api`.
 

@@ -6,8 +6,10 @@
 
 **Cause.** Such a rotation ends no token. It was hidden from the status on purpose, and so from this check too.
 
-**Fix.** The command refuses, and says to rotate again or abandon it. The status stays quiet, since the rotation may be years old.
+**Fix.** The directory's leader adopts such a rotation while its overlap runs, so the old token ends with it. The first fix only made the command refuse.
 
-**Test.** `TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing`.
+A rotation whose overlap ran out under the old release has lost its new token, and may be years old. Ending the old one at the upgrade would lock the operator out. There the command refuses, and says to rotate again.
 
-**Cost.** None.
+**Test.** `TestARotationThatOutlastsAnUpgradeEndsTheOldToken` and `TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing`.
+
+**Cost.** An operator who upgrades during an overlap must finish or abandon the rotation in time.

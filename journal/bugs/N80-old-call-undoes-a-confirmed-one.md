@@ -13,3 +13,5 @@
 **Cost.** One more write at each term and after each lost answer. Writes that are under way then are refused once, and sent again. Members' addresses and torrents' files are not fenced.
 
 **Test.** `TestAWriteThatWasGivenUpUndoesNoLaterCall`.
+
+**The rest of R61,** by reading. Neither unfenced write has an order: a file is named by its hash and revives nothing, and addresses are only added. A holder that pauses before its commit keeps its successor out until `wait_timeout`, which is the 15 s of any silent holder. A successor whose clock is ahead can still shorten a wait.

@@ -6,10 +6,10 @@
 
 **Cause.** A removal that was too small to need approval waited only 5 s for a second look.
 
-**Fix.** A torrent that the site has made no call about is served until the table has lacked it for ten of the reconciler's periods. Every such wait begins anew when a lacked row comes back. A call, or the operator's approval, still deletes at once.
+**Fix.** A torrent that the site has made no call about is served until the table has lacked it for ten of the reconciler's periods. Every such wait begins anew when a lacked row comes back. It is then withheld, which refuses its clients as not approved, and is served again if its row returns. Only a call or the operator's approval deletes it.
 
-**Cost.** A torrent whose deletion the site did not call about is served for ten minutes, and no longer for one. A load that stalls for over ten minutes within its last 5% still unregisters the rest.
+**Cost.** A torrent whose deletion the site did not call about is served for ten minutes, and no longer for one. It then raises `BridgeWaits` until the operator approves its deletion, and figures for missing rows are kept until then.
 
-**Test.** `TestASmallTableThatIsEmptyForSeveralPassesUnregistersNothing`. Two tests that deleted a row without a call now wait for the deletion.
+**Test.** `TestASmallTableThatIsEmptyForSeveralPassesUnregistersNothing` and `TestAReloadThatStallsForLongUnregistersNothing`. Three tests that delete a row without a call now approve the deletion.
 
-**Left.** A table that lacks a row for ten minutes looks the same whether its load has stalled or the site deleted the row without a call. The remedy left is to ask for approval of every such deletion, which would serve deleted torrents until an operator acts. `TestKnownBugAReloadThatStallsForTenMinutesUnregistersTorrents` shows it.
+**What failed.** The first fix deleted after the ten minutes, so a load that stalled for longer still unregistered its last rows. No wait can tell that from a deletion without a call. Asking for approval alone would have gone on paying for deleted torrents. Withholding is right in both histories.

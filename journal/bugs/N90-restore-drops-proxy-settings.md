@@ -8,10 +8,12 @@
 
 **Fix.** The steps were wrong, and were changed. Installing now has each edit made in the kit too, and restoring and replacing name the settings to carry over.
 
-From level 5 each node also tells the directory which of these settings it uses. One that begins on a new disk is compared with its predecessor, or with all nodes if its number is new. The status, and so the webhooks, name what it lacks until its next start, and `restore --config` prints the same.
+From level 5 each node also tells the directory which of these settings it uses. One that begins on a new disk is compared with its predecessor, or with all nodes if its number is new. While it lacks one, its announce port gets no lease and so says "try again", `/readyz` fails, and the status names the setting. `restore --config` refuses likewise. `dropped_settings` says that a change is meant.
 
-**What was rejected.** The cluster cannot supply the settings, since keys and proxies differ by machine. Refusing to start or restore would stop an emergency's restore on machines that rightly have no proxy.
+**What failed.** The first fix only warned, and forgot the warning at the second start. It also compared a slow founder with the quicker ones, which would now have shut it out. Each record therefore has the highest node number of its time, and only later nodes are compared with all.
 
-**Test.** `TestTheManualInstallsReplacesAndRestoresAsPrinted` takes its commands from the manual. It has stand-ins for `useradd`, `runuser` and systemd, and a folder for the bucket.
+**What was rejected.** The cluster cannot supply the settings, since keys and proxies differ by machine. A node that exited would rebuild no replica.
 
-**Cost.** One entry in the directory for each start. Only the names of settings are compared, and a backup from before level 5 has none.
+**Test.** `TestTheManualInstallsReplacesAndRestoresAsPrinted` takes its commands from the manual. It has stand-ins for `useradd`, `runuser` and systemd, and a folder for the bucket. `TestWhichStartHasLostItsPortSettings` has the rule.
+
+**Cost.** One entry in the directory for each start, and one more line in `node.toml` for a new machine that rightly has no proxy. Only the names of settings are compared, and a backup from before level 5 has none.

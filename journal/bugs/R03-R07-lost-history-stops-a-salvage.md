@@ -6,11 +6,11 @@
 
 **Cause.** The flag only reached the check of the finished file. Reading the disk still required every group's whole history, and one bad block failed the archive for all groups.
 
-**Fix.** With the flag, `salvage` checks each group's history by itself. If any is lacking, it copies what follows each group's last damage to a temporary archive, and names the groups. Without the flag, its error advises it.
+**Fix.** With the flag, `salvage` checks each group's history by itself. If any is lacking, it copies what follows each group's last damage to a temporary archive, and names the groups. Without the flag, its error advises it. If another `--data-dir` has all that a group lacks, that part is taken from there, even if its log is older.
 
-**What has no fix.** The damaged block is on no disk, and neither is what the lost nodes acknowledged without the survivor. Nor can a survivor tell whether its last entries were acknowledged, so it keeps them. `TestKnownBugASalvageLacksWhatItsDiskHasMissed` shows the loss.
+**What has no fix.** The damaged block is on no disk, and neither is what the lost nodes acknowledged without the survivor. Nor can a survivor tell whether its last entries were acknowledged, so it keeps them. `TestKnownBugASalvageLacksWhatItsDiskHasMissed` shows the loss, and `TestASurvivingDiskIsTheSameWhateverWasAcknowledgedWithoutIt` the twin.
 
-**What is left to try.** The running cluster could give the history up in place, with no restore. It must not do so unasked, since a node that is away may still have that part, so this needs a new command. A salvage could also take one group's history from another disk, and keep the sound blocks before the damage. A damaged snapshot or log still fails it.
+**What is left to try.** The running cluster could give the history up in place, with no restore. It must not do so unasked, since a node that is away may still have that part, so this needs a new command. That would bring backups back, but no history. Keeping the sound blocks before the damage was rejected, since the damaged part may hold an erasure of them. A damaged snapshot or log still fails it.
 
 **Test.** `TestLostHistoryCostsASalvageNoTotal` in `internal/endtoend`.
 

@@ -11,4 +11,4 @@
 | A node's part of the latest announces, at its restart | They are an aid in memory. |
 | A case or repair that lasts under 15 s | That wait keeps every restart from alarming staff. |
 
-A second `restored` [repeats nothing](epoch-changes-with-a-late-founder.md) for a reader that follows the rule for restores. The first two rows keep their expected-fail tests.
+A second `restored` [repeats nothing](epoch-changes-with-a-late-founder.md) for a reader that follows the rule for restores. All rows but the third have an expected-fail test.

@@ -2,10 +2,14 @@
 
 **Found by** the developers, who documented it.
 
-**One promise is broken, and stays open.** The manual says that a machine which is listed as drained can be stopped at no cost. A planner that stalls in mid-round for longer than a lease can still give it a task, whose reports then go missing. That convicts nobody.
+**One promise was broken.** The manual says that a machine which is listed as drained can be stopped at no cost. A planner that stalls in mid-round for longer than a lease could still give it a task, whose reports then went missing.
 
-**Attempt.** These were weighed by reading, and none was built. A last look at the plan before sending leaves the same gap after that look. The remedy that is left is for the shard to decline, from level 5, a task that was planned over a lease ago. A closed audit has its number by then, so it must be discarded there, and traces with old assignments must still replay.
+**Fix.** From level 5 the planner sends a deadline with its tasks, a lease after it read the machines' modes. A shard takes nothing later, and answers with its time. The planner then reads the modes again, and sends what is left with a new deadline.
 
-**Test.** `TestKnownBugAStalledPlannerGivesADrainedMachineATask`.
+A last look before sending leaves the same gap after that look. Declining every late task would stop all audits while a shard that is down makes each round slow. Traces keep the old command.
+
+**Cost.** A slow round makes two more calls. A trial of a machine that was drained during it loses its number, as when a planner dies.
+
+**Test.** `TestAStalledPlannerGivesTasksOnlyToMachinesThatStillWork`.
 
 **The rest breaks none.** `shared_address` and `shared_passkey` follow their stated rules, change neither standing nor credit, and the manual names a household as an innocent cause. A thief who is never online with the owner sends what a travelling member does. `seems_blocked` compares machines, so it cannot see a list that has them all.

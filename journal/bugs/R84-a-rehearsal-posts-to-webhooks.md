@@ -6,10 +6,10 @@
 
 **Cause.** Nothing told a rehearsal from a restore.
 
-**Fix.** A real restore ends by leaving "moving in", and a rehearsal does not. Until then a restored cluster keeps its own events, other than tests. The old cluster's undelivered events are true, and are sent.
+**Fix.** A real restore ends by leaving "moving in", and a rehearsal does not. Until then a restored cluster keeps its own events, other than tests, and [the old cluster's](N381-a-rehearsal-posts-old-events.md).
 
-**Test.** `TestARehearsedRestorePostsNothingOfItsOwn`.
+**Test.** `TestARehearsedRestorePostsNothing`.
 
 **Cost.** After a real restore, events wait for that step, and `WebhookFailing` may fire meanwhile. A later move into a cluster that was once restored holds them too.
 
-**The rest of R84.** The event that held up others is [N93](N93-one-event-blocks-a-webhook.md). A backup in one file that meets a leaderless shard or a stalled reader fails with an error, as the manual says, and breaks no promise.
+**The rest of R84.** The event that held up others is [N93](N93-one-event-blocks-a-webhook.md). A backup in one file that meets a leaderless shard or a stalled reader fails with an error, as the manual says, and breaks no promise. `TestKnownBugAShardWithoutALeaderForTenSecondsFailsABackupFile` shows the first.
