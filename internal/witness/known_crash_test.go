@@ -15,9 +15,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/witness/wire"
 )
 
-// The witness is stopped before the block is sent, so that the crash always comes before its next draft.
-func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
-	t.Parallel()
+// crashAwaitingABlock stops the witness before the block may be sent, so that the crash always comes before its next draft.
+// It returns what the tracker is told.
+func crashAwaitingABlock(t *testing.T, sent bool) (received int64, final bool) {
 	c, content, stateDir := newCluster(t), &swarm.Content{Seed: 58, Size: 32 * mebibyte}, t.TempDir()
 	listener, addr := listen(t, swarm.Loopback(1))
 	child, kill := spawn(t, c, stateDir)
@@ -30,12 +30,29 @@ func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
 	if _, err := syscall.Wait4(child.Process.Pid, nil, syscall.WUNTRACED, nil); err != nil {
 		t.Fatal(err)
 	}
-	member.send(pp.Message{Type: pp.Piece, Index: request.Index, Begin: request.Begin, Piece: make([]byte, request.Length)})
+	if sent {
+		member.send(pp.Message{Type: pp.Piece, Index: request.Index, Begin: request.Begin, Piece: make([]byte, request.Length)})
+	}
 	kill()
 	c.with(func() { c.offer = model.Offer{} })
 	spawn(t, c, stateDir)
 	other := &swarm.Content{Seed: 59, Size: mebibyte}
 	c.finished(c.assign(model.AuditServing, other, 1, time.Hour, seed(t, other, other).addr)) // by now it has delivered its spool
 	session := c.awaitSession(task, "the join", func(s seen) bool { return s.joins > 0 })
-	knownbug.ExpectUnsized(t, session.peers[addr].Received == wire.BlockBytes, "the member sent a block, and the stay shows as %+v", session)
+	return session.peers[addr].Received, session.final
+}
+
+func TestKnownBugACrashLosesTheLastBytesOfASession(t *testing.T) {
+	t.Parallel()
+	received, _ := crashAwaitingABlock(t, true)
+	knownbug.ExpectUnsized(t, received == wire.BlockBytes, "the member sent a block, and the stay shows %d bytes", received)
+}
+
+func TestABlockThatACrashLosesLooksLikeOneThatWasNotSent(t *testing.T) {
+	t.Parallel()
+	for _, sent := range []bool{true, false} {
+		if received, final := crashAwaitingABlock(t, sent); received != 0 || final {
+			t.Errorf("sent: %t; the stay shows %d bytes, and is complete: %t", sent, received, final)
+		}
+	}
 }

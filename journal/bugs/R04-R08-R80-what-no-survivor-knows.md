@@ -16,4 +16,4 @@ Staff's writes are few, and could wait for the store by themselves. That was not
 
 ## R8: a witness that crashes loses its last quarter second
 
-In `TestKnownBugACrashLosesTheLastBytesOfASession` the block reaches the witness's kernel and never its process, so the spool is the same as if it had not been sent. A sync for each block would shorten the quarter second, but not end it, and would change no verdict. The rest of the stay counts as missing either way, so nobody is convicted by the loss.
+In `TestKnownBugACrashLosesTheLastBytesOfASession` the block reaches the witness's kernel and never its process, so the spool is the same as if it had not been sent. `TestABlockThatACrashLosesLooksLikeOneThatWasNotSent` plays both. A sync for each block would shorten the quarter second, but not end it, and would change no verdict. The rest of the stay counts as missing either way, so nobody is convicted by the loss.
