@@ -152,18 +152,9 @@ func TestTheManualInstallsReplacesAndRestoresAsPrinted(t *testing.T) {
 
 	nodes[2].powerOff()
 	setUp(2, "")
-	announce := "http://10.0.0.3:7001" + peer{member: 1, hash: id20(1)}.target()
 	for _, edit := range []string{"", trust} {
 		awaitStatus(1)
-		eventually(t, func() error {
-			if _, body := get(t.Context(), "http://10.0.0.3:7002/readyz"); !strings.Contains(body, lost) {
-				return fmt.Errorf("/readyz says %q", body)
-			}
-			return nil
-		})
-		if status, body := get(t.Context(), announce); status != http.StatusServiceUnavailable {
-			t.Errorf("a node without the settings answers %d %s", status, body)
-		}
+		requireNoAnnounces(t, "10.0.0.3", lost)
 		nodes[2].powerOff()
 		nodes[2].run(edit + "systemctl enable --now lanternhold")
 	}
@@ -207,5 +198,18 @@ func TestTheManualBacktestsAnAccessLogAsPrinted(t *testing.T) {
 	must(t, os.WriteFile(filepath.Join(own.root, "access.log"), []byte(log), 0o600))
 	if output := own.run(printed(t, "trying.md", "Backtest an access log")[0]); !regexp.MustCompile(`1 +good +8000000 +8000000 `).MatchString(output) {
 		t.Errorf("the backtest printed:\n%s", output)
+	}
+}
+
+func requireNoAnnounces(t *testing.T, host, reason string) {
+	t.Helper()
+	eventually(t, func() error {
+		if _, body := get(t.Context(), "http://"+host+":7002/readyz"); !strings.Contains(body, reason) {
+			return fmt.Errorf("/readyz says %q", body)
+		}
+		return nil
+	})
+	if status, body := get(t.Context(), "http://"+host+":7001"+peer{member: 1, hash: id20(1)}.target()); status != http.StatusServiceUnavailable {
+		t.Errorf("a node without the settings answers %d %s", status, body)
 	}
 }

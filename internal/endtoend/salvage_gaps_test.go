@@ -43,7 +43,7 @@ func TestLostHistoryCostsASalvageNoTotal(t *testing.T) {
 			// Of two equal logs the first is taken, which is the harmed disk's.
 			sound, whole := filepath.Join(t.TempDir(), "sound"), filepath.Join(t.TempDir(), "whole.zip")
 			unpack(t, filepath.Join(folder, "cluster.zip"), sound)
-			both := append(salvage[:3:3], whole, "--allow-gaps", "--data-dir", filepath.Join(dir, "1"), "--data-dir", filepath.Join(sound, "1"))
+			both := []string{"salvage", "--config", salvage[2], whole, "--allow-gaps", "--data-dir", filepath.Join(dir, "1"), "--data-dir", filepath.Join(sound, "1")}
 			if said := run(t, both...); strings.Contains(said, "lacks some of its history") {
 				t.Errorf("it does not take the history from the other disk:\n%s", said)
 			}

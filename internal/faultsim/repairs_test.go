@@ -2,7 +2,6 @@ package faultsim
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -80,21 +79,22 @@ func (t *task) breakForGood(n *node) {
 
 // repair makes the first repair that any node's status names, and returns its words.
 func (t *task) repair() (words string) {
-	for _, asked := range t.running() {
-		for _, repair := range new(api.Service).RepairsFor(new(asked.process.host.Status())) {
-			i := slices.IndexFunc(remedies, func(r remedy) bool { return strings.Contains(repair.Problem, r.words) })
-			var id int
-			_, err := fmt.Sscanf(repair.Problem, "Node %d", &id)
-			t.expect(i >= 0 && err == nil, "node %d says: %s\n%s", asked.id, repair.Problem, t.describe())
-			if i < 0 || err != nil {
-				return ""
-			}
-			n := t.nodes[id-1]
-			_, rest, _ := strings.Cut(repair.Problem, remedies[i].words)
-			t.expect(remedies[i].make(t, n, rest), "node %d wrongly says: %s", asked.id, repair.Problem)
-			return remedies[i].words
+	var named []api.Repair
+	for _, n := range t.running() {
+		named = append(named, new(api.Service).RepairsFor(new(n.process.host.Status()))...)
+	}
+	if len(named) == 0 {
+		return ""
+	}
+	problem, id := named[0].Problem, 0
+	_, err := fmt.Sscanf(problem, "Node %d", &id)
+	for _, r := range remedies {
+		if _, rest, said := strings.Cut(problem, r.words); said && err == nil {
+			t.expect(r.make(t, t.nodes[id-1], rest), "the status wrongly says: %s", problem)
+			return r.words
 		}
 	}
+	t.fail(scenario, "no fault calls for this: %s\n%s", problem, t.describe())
 	return ""
 }
 
