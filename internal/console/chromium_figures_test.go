@@ -50,8 +50,9 @@ func (d desk) send(route, body string) {
 	}
 }
 
-func TestTheAuditLogsOwnTimesSelectABlunderInChromium(t *testing.T) {
-	d, hash := startDesk(t), model.InfoHash{9}
+// blunder has member 1 claim 1,000 bytes on torrent 9 at a mistaken price. It returns the page that reprices them.
+func (d desk) blunder(backed int64) string {
+	t, hash := d.T, model.InfoHash{9}
 	d.send("POST /v1/import", fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1048576,"piece_length":16384}`, hash))
 	var shown []string
 	for _, percent := range []string{"1000", "100"} {
@@ -61,8 +62,13 @@ func TestTheAuditLogsOwnTimesSelectABlunderInChromium(t *testing.T) {
 		d.send("PATCH /v1/members/1", `{"up_percent":`+percent+`}`)
 		shown = append(shown, time.UnixMilli(d.site.Engine.NowMs()).UTC().Format("2006-01-02T15:04:05"))
 	}
-	d.site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: d.site.Engine.NowMs() - 2600, Claimed: 1000, Backed: 1000, Weighted: 10_000})
-	d.open("reprice?from="+shown[0]+"&to="+shown[1], "Members to correct: 1")
+	d.site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: d.site.Engine.NowMs() - 2600, Claimed: 1000, Backed: backed, Weighted: 10_000})
+	return "reprice?from=" + shown[0] + "&to=" + shown[1]
+}
+
+func TestTheAuditLogsOwnTimesSelectABlunderInChromium(t *testing.T) {
+	d, hash := startDesk(t), model.InfoHash{9}
+	d.open(d.blunder(1000), "Members to correct: 1")
 	d.open("torrents/"+hash.String(), "in the 0 windows above")
 }
 
@@ -126,4 +132,11 @@ func TestAHoldsReasonIsShownAsItsVerdictsInChromium(t *testing.T) {
 	})
 	d.open("members/1", "Its latest verdict that held bytes read: ")
 	d.open("members/1", "When it was given, this verdict read: ")
+}
+
+func TestABlunderWhoseUploadIsAllHeldCanBeRepricedInChromium(t *testing.T) {
+	d := startDesk(t)
+	d.open(d.blunder(0), "repriced automatically")
+	do(d.chromium, enter(`input[name="reason"]`, "A slip"))
+	d.visit("repriced", "The period is repriced.", click("#reprice"))
 }
