@@ -12,7 +12,7 @@ import (
 )
 
 var (
-	modelSeeds = flag.Uint64("seeds", 20, "how many times to play each kind of client from each feature level")
+	modelSeeds = flag.Uint64("seeds", 8, "how many times to play each kind of client from each feature level")
 	modelFirst = flag.Uint64("seed", 0, "the first seed")
 	modelShown = flag.Bool("show", false, "log each request")
 )
@@ -74,7 +74,7 @@ func restarts(echoes, forgets bool) func(*miniature) {
 	return func(m *miniature) {
 		r := restarter{line: m, random: m.random, echoes: echoes, last: firstAnnounce}
 		m.switchMs = m.nowMs + 20_000 + m.random.Int64N(20_000)
-		goesOn := func() bool { return len(r.past) < 100 }
+		goesOn := func() bool { return len(r.past) < 200 }
 		if forgets {
 			r.forgetAtEachPause(goesOn)
 		}
@@ -87,18 +87,18 @@ func restarts(echoes, forgets bool) func(*miniature) {
 const slow, quick = 500 * time.Millisecond, 60 * time.Millisecond
 
 var kinds = []kind{
-	{"in order", 1, trades(trader{style: inOrder}, slow, 150)},
-	{"shuffled", 1, trades(trader{style: shuffled}, slow, 150)},
-	{"fresh keys", 1, trades(trader{style: freshKeys}, slow, 150)},
-	{"endless", 1, trades(trader{style: endless}, slow, 150)},
-	{"many runs", 2, trades(trader{style: manyRuns}, quick, 200)},
-	{"several keys", 2, trades(trader{style: severalKeys}, quick, 400)},
-	{"churns in order", 2, trades(trader{style: inOrder, churns: true}, quick, 300)},
-	{"churns with keys", 2, trades(trader{style: freshKeys, churns: true}, quick, 300)},
-	{"deaf, fresh keys", 4, trades(trader{style: freshKeys, deaf: true}, quick, 150)},
-	{"deaf, many runs", 4, trades(trader{style: manyRuns, deaf: true}, quick, 200)},
-	{"deaf, several keys", 4, trades(trader{style: severalKeys, deaf: true}, quick, 400)},
-	{"deaf, one key", 4, trades(trader{style: oneKey, deaf: true}, quick, 200)},
+	{"in order", 1, trades(trader{style: inOrder}, slow, 300)},
+	{"shuffled", 1, trades(trader{style: shuffled}, slow, 300)},
+	{"fresh keys", 1, trades(trader{style: freshKeys}, slow, 300)},
+	{"endless", 1, trades(trader{style: endless}, slow, 300)},
+	{"many runs", 2, trades(trader{style: manyRuns}, quick, 2000)},
+	{"several keys", 2, trades(trader{style: severalKeys}, quick, 2000)},
+	{"churns in order", 2, trades(trader{style: inOrder, churns: true}, quick, 2000)},
+	{"churns with keys", 2, trades(trader{style: freshKeys, churns: true}, quick, 2000)},
+	{"deaf, fresh keys", 4, trades(trader{style: freshKeys, deaf: true}, quick, 2000)},
+	{"deaf, many runs", 4, trades(trader{style: manyRuns, deaf: true}, quick, 2000)},
+	{"deaf, several keys", 4, trades(trader{style: severalKeys, deaf: true}, quick, 2000)},
+	{"deaf, one key", 4, trades(trader{style: oneKey, deaf: true}, quick, 2000)},
 	{"echoing restarter", 3, restarts(true, false)},
 	{"deaf restarter", 3, restarts(false, false)},
 	{"aria2", 4, restarts(true, true)},
