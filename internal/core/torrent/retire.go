@@ -140,7 +140,7 @@ func (s *Shard) recall(sw *swarm, a *model.Announce, r *retiredPeer) (int32, err
 	case r.account:
 		s.counters.put(p, r.counted)
 	default:
-		k := inheritedAccount(r.counted, &a.PeerID)
+		k := s.inheritedAccount(r.counted, &a.PeerID)
 		if a.PeerID.IsTransmission() && a.Seq == 0 {
 			k.heritage.doubt(s.clock.NowMs)
 		}

@@ -28,7 +28,7 @@ func (s *Shard) raiseToLevel4() {
 				p.role, p.flags, p.position = roleGone, sw.peers[p.position].flags&flagSnatched, 0
 			}
 			handles = append(handles, p.counted)
-			k := inheritedAccount(old.arena.Get(p.counted), &p.id)
+			k := s.inheritedAccount(old.arena.Get(p.counted), &p.id)
 			k.heritage.AtMs = min(k.heritage.AtMs, s.switchedAtMs-1) // before any request of level 4
 			if p.onlyImported() {
 				k.homeAtMs = p.heardAtMs
@@ -48,10 +48,13 @@ func (s *Shard) raiseToLevel4() {
 }
 
 // inheritedAccount converts the encoded count.Record of the peer named id.
-func inheritedAccount(bytes []byte, id *model.PeerID) account {
+func (f *frame) inheritedAccount(bytes []byte, id *model.PeerID) account {
 	var r count.Record
 	r.Decode(bytes)
 	l := r.Legacy(id)
+	if f.policy.Follows(model.ShownResets) {
+		l.AtMs = max(l.AtMs, l.RoseAtMs) // or a request that is paid would seem to follow it
+	}
 	k := accountOf(&l)
 	k.repeating = r.Summary().Repeating()
 	if l.Seq == 0 || r.MissingNumbers() != nil {

@@ -3,9 +3,11 @@ package torrent_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // keyedRuns returns the requests of a client that draws a key for each run, like the black-box test's traders.
@@ -70,5 +72,28 @@ func TestKeyedRunsCountExactlyAcrossTheSwitchToLevel4(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// Two runs have the same counters, so level 3 has last seen those change in the first.
+func TestAReplayAfterTheSwitchAddsNothingToTwoEqualRuns(t *testing.T) {
+	r, a := newRigAt(t, model.Level3, 2000), seeder(1, 1)
+	var sent []model.Announce
+	for range 2 {
+		for i, event := range []model.Event{start, periodic, periodic} {
+			a.Event, a.Uploaded = event, 100*int64(i)
+			sent = append(sent, *a)
+			r.pass(200)
+			r.echo(a)
+		}
+	}
+	r.pass(200)
+	r.policy.Raise(model.Level5)
+	call(r, torrent.SetPolicy, r.policy)
+	for _, replay := range slices.Backward(sent[:5]) {
+		r.mustAnnounce(&replay)
+	}
+	if got := r.totals().uploaded; got != 400 {
+		t.Errorf("counted %d of 400", got)
 	}
 }

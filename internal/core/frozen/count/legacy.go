@@ -17,6 +17,8 @@ type Legacy struct {
 	// Uploaded and Downloaded are the highest counters of the last run. They had been read by AtMs.
 	Uploaded, Downloaded, Left, Corrupt int64
 	AtMs                                int64
+	// RoseAtMs is when its tracker ids last added bytes. That is after AtMs if a run has repeated the counters of the one before.
+	RoseAtMs int64
 	// Apart says that no count can go on from them, since they may not be where the count stands.
 	Apart bool
 	Seq   uint64
@@ -57,7 +59,7 @@ func (r *Record) Legacy(id *model.PeerID) Legacy {
 		paid, whole = r.chain.mark, whole && r.chain.mark.covers(paid)
 	}
 	l := Legacy{
-		Chain: chain, PaidUp: paid.up, PaidDown: paid.down, Whole: whole && r.seq == 0,
+		Chain: chain, RoseAtMs: r.chain.roseAtMs, PaidUp: paid.up, PaidDown: paid.down, Whole: whole && r.seq == 0,
 		Uploaded: marks.up, Downloaded: marks.down, Left: r.left(), Corrupt: r.corrupt, AtMs: c.changedAtMs, Seq: r.seq,
 		Stopped: c.is(stopped) && (r.seq != 0 || r.history.has(&report{amounts: marks, left: c.left}, model.EventStopped)),
 		Resets:  !c.is(keepsTotals) && (hasReset || c.is(stopped) && c.is(over)), Echoes: r.chain.echoedAtMs != 0,
