@@ -257,7 +257,7 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 			plan.freeTorrents.follow(&r.freeTorrents, t.InfoHash, t.FreeByRow, known.Percentages, t.Percentages)
 		}
 		t.Name = cmp.Or(oneLine(t.Name), known.Name)
-		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(1, t.Size) {
+		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size) {
 			plan.Torrents = append(plan.Torrents, t)
 		}
 		if !known.HasFile || known.Deleted {

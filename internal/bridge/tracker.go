@@ -24,8 +24,6 @@ const (
 	importLinesMax = 50_000
 	// tokensMax keeps a request inside the limit on a JSON body.
 	tokensMax = 2000
-	// unknownPieceLength stands in a torrent's line until its file, which outranks it, is uploaded.
-	unknownPieceLength = 1 << 20
 )
 
 // Get reads a route of the API.
@@ -117,8 +115,8 @@ func (m Member) line() []byte {
 }
 
 func (t Torrent) line() []byte {
-	t.Name, t.Size = oneLine(t.Name), max(1, t.Size)
-	return line("torrent", t, fmt.Sprintf(`,"piece_length":%d,"deleted":false`, unknownPieceLength))
+	t.Name, t.Size = oneLine(t.Name), max(model.UnknownShape.Size, t.Size)
+	return line("torrent", t, fmt.Sprintf(`,"piece_length":%d,"deleted":false`, model.UnknownShape.PieceLength))
 }
 
 // PutMember adds or changes a member for a call of the site, which vouches for the named fields.

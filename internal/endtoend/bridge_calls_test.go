@@ -176,3 +176,17 @@ func TestAnEmptyPrefixInGazellesClientListAdmitsEveryClient(t *testing.T) {
 		{"GET update?action=add_whitelist&peer_id=", "", "success", "/v1/policy", `"clients":[]`},
 	})
 }
+
+func TestAnUploaderIsPaidForATorrentWhoseSizeIsNotKnownYet(t *testing.T) {
+	t.Parallel()
+	b, hash := newSmallSite(t, unit3dSite, 2), id20(9)
+	b.bridgeOption = []string{"--reconcile-every", "1m"}
+	b.moveIn()
+	body := fmt.Sprintf(`{"id":9,"info_hash":"%x","status":1,"upload_factor":100,"download_factor":100}`, hash)
+	b.makeCalls("/announce/"+siteKey+"/", []siteCall{{"PUT torrents", body, "", "", ""}})
+	b.announce(peer{member: 1, hash: hash, event: "started"})
+	b.announce(peer{member: 2, hash: hash, event: "started", left: torrentBytes})
+	b.announce(peer{member: 2, hash: hash, event: "stopped", downloaded: torrentBytes})
+	b.announce(peer{member: 1, hash: hash, event: "stopped", uploaded: torrentBytes})
+	b.awaitAPI("/v1/members/1", fmt.Sprint(`"credited":`, int64(torrentBytes)))
+}

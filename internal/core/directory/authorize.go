@@ -230,6 +230,9 @@ func (s *state) terms(member *Member, torrent *Torrent) model.Terms {
 
 func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms {
 	terms := model.Terms{Size: torrent.Size, PieceLength: torrent.PieceLength}
+	if !torrent.HasPieces() && (model.Shape{Size: terms.Size, PieceLength: terms.PieceLength}) == model.UnknownShape {
+		terms = model.Terms{}
+	}
 	if torrent.Neutral {
 		return terms
 	}

@@ -144,3 +144,6 @@ func (w Work) Since(earlier Work) Work {
 	}
 	return added
 }
+
+// UnknownShape stands in a torrent's line, which needs a size, until its real one is known.
+var UnknownShape = Shape{Size: 1, PieceLength: 1 << 20}
