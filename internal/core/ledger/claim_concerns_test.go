@@ -151,7 +151,6 @@ func TestClaimsThatEvadeTheBetsGoToStaffAndConvictNobody(t *testing.T) {
 	}
 }
 
-// No witness can try its draws, as when it announces from an address family that none has.
 func TestAMemberThatStorageAuditsNeverReachCountsAsAskedInVain(t *testing.T) {
 	f := start(t)
 	unanswered := func() bool { return call(f, Priors, MemberIDs{1})[0].Unanswered }
@@ -161,10 +160,13 @@ func TestAMemberThatStorageAuditsNeverReachCountsAsAskedInVain(t *testing.T) {
 		}
 		f.NowMs += windowMs / 2
 		plan := DrawPlan{Key: [2]uint64{1, 1 + i}, Witnessed: true}
+		silences := DrawReports{Host: 1}
 		for _, d := range call(f, ReadDueDraws, DueDrawsRequest{NowMs: f.NowMs, Limit: 8}).Draws {
-			plan.Tries = append(plan.Tries, PlannedTry{ID: d.ID, DueAtMs: d.DueAtMs, Obstacle: storage.NoWitness})
+			plan.Tries = append(plan.Tries, PlannedTry{ID: d.ID, DueAtMs: d.DueAtMs, DrawTry: DrawTry{Assignment: 1 + i, Host: 1}})
+			silences.Reports = append(silences.Reports, storage.Report{Member: 1, Draw: d.ID, Assignment: 1 + i, Result: storage.NoAnswer})
 		}
 		call(f, PlanDraws, plan)
+		call(f, ReportDraws, silences)
 		f.NowMs -= windowMs / 2
 		f.deliver(outbox.Batch{Usage: []outbox.Usage{{Member: 1, InfoHash: model.InfoHash{1}, SeededMs: windowMs}}})
 	}

@@ -8,8 +8,7 @@ import (
 
 // This file decides what a draw that is still open says against its member, under model.OwnFaults.
 
-// misses has the open draws whose member could not be reached: by the machine that first dialled in vain, or
-// zero if no machine could dial its address.
+// misses has the open draws whose member could not be reached, with the machine that first dialled in vain.
 type misses map[uint64]model.HostID
 
 func (m *misses) Code(c *codec.Coder) {
@@ -20,7 +19,7 @@ func (m *misses) Code(c *codec.Coder) {
 // that shows, so a port is closed only if a second machine says so too, or the only one keeps saying it.
 func (m *misses) note(d *OpenDraw, try storage.Try) (portsCount bool) {
 	const silencesOfOneMachine = 2
-	if try.Result != storage.NoAnswer && try.Result != storage.NoWitness {
+	if try.Result != storage.NoAnswer {
 		return true
 	}
 	if *m == nil {

@@ -126,7 +126,7 @@ func (t *Tally) Status() Status {
 }
 
 // ShowedNothing reports whether the member has had so many draws, and no pass, that it must be out of the witnesses' reach.
-// Open draws count, since one that no witness can try stays open for days. Those that are merely untried do not.
+// Open draws count, since one that it has missed stays open for days. Those that are untried do not.
 func (t *Tally) ShowedNothing(policy *model.Policy, untried uint8) bool {
 	draws := t.Draws
 	if policy.Follows(model.OwnFaults) {

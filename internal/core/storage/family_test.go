@@ -7,11 +7,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // The machines have only IPv4. An unanswered member gets no slack.
-func TestKnownBugDrawsThatNoMachineCanDialCountAgainstAMember(t *testing.T) {
+func TestDrawsThatNoMachineCanDialShowNothingAgainstAMember(t *testing.T) {
 	t.Parallel()
 	c := newCommunity(t, 7)
 	m := c.enrol(habit{offHours: 24}, 4) // so that it announces only as below
@@ -29,5 +28,7 @@ func TestKnownBugDrawsThatNoMachineCanDialCountAgainstAMember(t *testing.T) {
 	if c.must(err); c.tries != 0 {
 		t.Fatalf("witnesses have tried it %d times", c.tries)
 	}
-	knownbug.ExpectUnsized(t, !priors[0].Unanswered, "nobody has tried it, and it counts as unanswered: %t", priors[0].Unanswered)
+	if priors[0].Unanswered {
+		t.Error("nobody has tried it, and it counts as unanswered")
+	}
 }
