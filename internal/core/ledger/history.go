@@ -58,14 +58,21 @@ func (p *HistoryPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Policies)
 }
 
+// pageHoldsMax ends a page of many members early, at a few megabytes. One member has at most one opening.
+const pageHoldsMax = 100_000
+
 // History pages through recorded steps, by member and then oldest first.
 var History = fsm.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error) {
 	var page HistoryPage
 	var revisions []uint64
+	var holds int
 	err := s.scanHistory(r, func(step *StoredStep) bool {
 		page.Steps = append(page.Steps, *step)
 		revisions = append(revisions, step.PolicyRevision&^unpermittedRevision)
-		return len(page.Steps) < pageSize(r.Limit)
+		if step.opening != nil {
+			holds += step.opening.count()
+		}
+		return len(page.Steps) < pageSize(r.Limit) && (!r.Onward || holds < pageHoldsMax)
 	})
 	slices.Sort(revisions)
 	for _, revision := range slices.Compact(revisions) {

@@ -36,10 +36,8 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 	return transfers, true
 }
 
-// opening is the holds that a member had from earlier levels. It is empty if they were more than openingMax.
+// opening is the holds that a member had from earlier levels.
 type opening struct{ holds }
-
-const openingMax = 1024
 
 func (o *opening) Code(c *codec.Coder) {
 	for _, list := range [...]*holdList{&o.held, &o.lost, &o.owed} {
@@ -49,9 +47,7 @@ func (o *opening) Code(c *codec.Coder) {
 
 // begin starts a member's departures. The step records any holds of earlier levels, so that replay can go on from them.
 func (h *holds) begin(before *judge.Record, step *Step) {
-	if earlier := h.clone(); earlier.count() > openingMax {
-		step.opening = new(opening)
-	} else if earlier.count() > 0 {
+	if earlier := h.clone(); earlier.count() > 0 {
 		step.opening = &opening{earlier}
 	}
 	h.departed = &departures{byTorrent: map[model.InfoHash][]lot{}, sweptAtMs: step.AtMs}

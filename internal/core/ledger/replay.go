@@ -83,9 +83,7 @@ func (r *Replayer) checkStep(step *StoredStep, policies []model.Policy) error {
 // judge runs a step. Where the holds are known, it uses nothing that the ledger took from them.
 func (r *Replayer) judge(recorded *Step, policy *model.Policy) judge.Outcome {
 	if recorded.opening != nil {
-		if r.holds = new(recorded.opening.clone()); r.holds.empty() {
-			r.holds = nil
-		}
+		r.holds = new(recorded.opening.clone())
 	}
 	if r.holds == nil || !policy.Follows(model.NamedReleases) {
 		return recorded.judge(&r.record, policy)

@@ -322,7 +322,7 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 	}
 	s.scratch = appendToPack(s.scratch[:0], account.latest, step, account.Version(), before, s.periods())
 	account.latest = nil
-	if account.Last.endsPack() {
+	if account.Last.endsPack() || step.opening != nil { // which can be too long to wait in the account
 		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
 	} else {
 		s.pack, s.scratch = s.scratch, s.pack
