@@ -12,8 +12,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A pair is a member and a torrent. Its totals are the sum of its transfers, and lie in the archive
-// alone, since a large site has tens of millions of pairs.
+// A pair is a member and a torrent. Its totals are the sum of its transfers and of what was held when they began. They lie
+// in the archive alone, since a large site has tens of millions of pairs.
 //
 // A command cannot read the archive, so it writes what a pair's totals rose by, under the feed
 // position of its transfers. A read adds those rows up, newest first, until it meets a subtotal.
@@ -67,7 +67,7 @@ func parsePairKey(key []byte) (hash model.InfoHash, position uint64, kind byte) 
 type PairTotals struct {
 	Amounts
 	Snatches   int64 `json:"snatches"`
-	JudgedHeld int64 `json:"doubted" help:"The change in the bytes that verdicts have left held. It is the only total that can fall, and is negative once more have been released than were held after since."`
+	JudgedHeld int64 `json:"doubted" help:"The bytes that verdicts have left held, which is the only total that can fall. Totals that began below feature level 5 leave out those from before since, and so can be negative."`
 }
 
 // Code implements codec.Value.
@@ -125,10 +125,33 @@ func keepsPairs(policy *model.Policy) bool {
 	return policy.TransferFeed && policy.Follows(model.TotalsByTorrent)
 }
 
-// notePairPolicy starts all totals from zero if the next policy begins to keep them.
+// notePairPolicy starts the totals anew if the next policy begins to keep them.
 func (s *Shard) notePairPolicy(next *model.Policy, atMs int64) {
 	if keepsPairs(next) && !keepsPairs(s.policy()) {
 		s.pairs.since, s.pairs.sinceMs = s.feed.position, atMs
+		if next.Follows(model.OpeningDoubts) {
+			s.openPairs(atMs)
+		}
+	}
+}
+
+// openPairs gives each pair the bytes that are held already, since later transfers take those away. It publishes no transfer.
+func (s *Shard) openPairs(atMs int64) {
+	var opening []Transfer
+	for i := range s.accounts.rows {
+		account := s.accounts.at(&s.accounts.rows[i])
+		unnamed := account.JudgedHeld()
+		for _, h := range s.holds[account.Member].held {
+			if unnamed -= h.bytes; h.bytes > 0 {
+				opening = append(opening, Transfer{Member: account.Member, InfoHash: h.hash, JudgedHeld: h.bytes})
+			}
+		}
+		if unnamed > 0 {
+			opening = append(opening, Transfer{Member: account.Member, JudgedHeld: unnamed})
+		}
+	}
+	if len(opening) > 0 {
+		s.writeRises(opening, s.feed.advance(atMs))
 	}
 }
 
