@@ -99,6 +99,8 @@ type repricing struct {
 	// withheld is the upload with a mistaken price that has not been paid.
 	withheld   int64
 	unfinished byGroup[ledger.Unfinished]
+	// unjudged has the member shards that await verdicts of the period.
+	unjudged []fsm.Group
 }
 
 func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time.RFC3339Nano) }
@@ -363,7 +365,9 @@ func (r *repricing) report() Repriced {
 	note(report.Members == 0, "Nothing is to be corrected now. Only multipliers that were both set and replaced within the period count as mistaken.")
 	note(reversed != model.Period{}, "This takes back the repricing from %s to %s. Reprice any other blunder of that period again.", formatMs(reversed.FromMs), formatMs(reversed.ToMs))
 	note(!r.allNamed, "The period has more changes than can be listed. The audit log has them all.")
-	note(r.NowMs() < settledMs, "Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
+	note(len(r.unjudged) > 0 && (len(r.cancelled) > 0 || !r.allNamed), "Some of the period's verdicts are still to come. Their upload will be repriced automatically.")
+	note(!r.finishesRepricings() && r.NowMs() < settledMs,
+		"Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
 	later := "Run this again"
 	if r.finishesRepricings() {
 		later = "It will be repriced automatically"

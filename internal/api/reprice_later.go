@@ -16,10 +16,17 @@ func (s *Service) finishesRepricings() bool {
 	return new(s.Directory.Policy()).Follows(model.StandingRepricings)
 }
 
-// checkUnfinished refuses what accountFor would, had the unfinished repricings made their corrections already.
+// checkUnfinished notes whether the shard awaits verdicts. It refuses what accountFor would, had the unfinished repricings made their corrections already.
 func (r *repricing) checkUnfinished(shard fsm.Group) error {
 	if !r.finishesRepricings() {
 		return nil
+	}
+	judged, err := r.hasJudged(shard, r.around.ToMs)
+	if err != nil {
+		return err
+	}
+	if !judged {
+		r.unjudged = append(r.unjudged, shard)
 	}
 	covers := func(outer, inner model.Period) bool { return outer.FromMs <= inner.FromMs && outer.ToMs >= inner.ToMs }
 	list, err := ledger.ListUnfinished.Call(r.Cluster, shard, &codec.Empty{})
@@ -42,6 +49,15 @@ func (r *repricing) leaveUnfinished() error {
 	}); err != nil {
 		return err
 	}
+	for _, shard := range r.unjudged {
+		r.unfinished.add(shard, ledger.Unfinished{
+			Member: ledger.WholeShard, Repriced: r.blunder, Around: r.around, Actor: r.act.Actor, Reason: r.request.Reason, Withheld: ledger.UnknownBytes,
+		})
+	}
+	return r.addUnfinished()
+}
+
+func (r *repricing) addUnfinished() error {
 	return inParts(r.unfinished, func(shard fsm.Group, _ uint64, part []ledger.Unfinished) error {
 		_, err := ledger.AddUnfinished.Call(r.Cluster, shard, new(ledger.UnfinishedList(part)))
 		return err
@@ -53,6 +69,9 @@ func (s *Service) finishRepricings() error {
 		return nil
 	}
 	_, _, err := fromServing(s.Layout.MemberGroups(), func(shard fsm.Group) (none codec.Empty, _ error) {
+		if err := s.repriceJudged(shard); err != nil {
+			return none, err
+		}
 		due, err := ledger.ListDueRepricings.Call(s.Cluster, shard, &codec.Empty{})
 		if err != nil || len(due) == 0 {
 			return none, err
@@ -66,12 +85,17 @@ func (s *Service) finishRepricings() error {
 	return err
 }
 
-// repriceAgain corrects one member in the name of whoever ordered the repricing, and returns what is left of that.
-func (s *Service) repriceAgain(due *ledger.DueRepricing) (ledger.Unfinished, error) {
-	job := repricing{
-		call: call{Service: s, act: directory.Act{Actor: due.Actor}}, request: &RepricingRequest{Reason: due.Reason},
-		blunder: due.Repriced, around: due.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true,
+// resume returns a job that acts in the name of whoever ordered the repricing.
+func (s *Service) resume(order *ledger.Unfinished) *repricing {
+	return &repricing{
+		call: call{Service: s, act: directory.Act{Actor: order.Actor}}, request: &RepricingRequest{Reason: order.Reason}, unfinished: byGroup[ledger.Unfinished]{},
+		blunder: order.Repriced, around: order.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true,
 	}
+}
+
+// repriceAgain corrects one member, and returns what is left of its repricing.
+func (s *Service) repriceAgain(due *ledger.DueRepricing) (ledger.Unfinished, error) {
+	job := s.resume(&due.Unfinished)
 	left := due.Unfinished
 	left.Withheld = 0
 	plan, err := job.planMember(&due.Active, 0)

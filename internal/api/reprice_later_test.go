@@ -128,3 +128,34 @@ func TestARepricingThatHasCorrectedNothingYetStillRefusesOneBesideIt(t *testing.
 		t.Errorf("the site shows %v for 2 GiB", s.siteFigures())
 	}
 }
+
+func TestARepricingRunsAgainOnceItsPeriodHasAllItsVerdicts(t *testing.T) {
+	const bytes = 8 << 20
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.wait(4)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	s.pass(60_000)
+	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.want("PATCH /v1/settings", `{"up_percent":1000,"down_percent":300}`, 200, "")
+	s.announce(model.Announce{Member: 1, Uploaded: bytes})
+	s.announce(model.Announce{Member: 2, Downloaded: bytes, Left: torrentBytes - bytes})
+	s.pass(21_000)
+	s.want("PATCH /v1/settings", `{"up_percent":100,"down_percent":100}`, 200, "")
+	s.pass(1000)
+	period.To = s.clock()
+	call(s, api.Reprice, period)
+	for range 12 {
+		s.uploadAfterRounds()
+		s.wait(1)
+	}
+	if figures := s.siteFigures(); figures != [2][2]int64{{bytes, 0}, {0, bytes}} {
+		t.Errorf("the site shows %v for %d bytes", figures, bytes)
+	}
+	for _, shard := range backtest.Layout.MemberGroups() {
+		if left, err := ledger.ListUnfinished.Call(s.Service.Cluster, shard, &codec.Empty{}); err != nil || len(left) > 0 {
+			t.Errorf("%v still has %v, or fails with %v", shard, left, err)
+		}
+	}
+}

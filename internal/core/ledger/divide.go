@@ -31,7 +31,7 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 	s.concerns = slices.DeleteFunc(s.concerns, func(c Concern) bool { return !s.owns(c.Member) })
 	maps.DeleteFunc(s.free.cache, func(p freePair, _ cachedRow) bool { return !s.owns(p.uploader) })
 	maps.DeleteFunc(s.ahead.pairs, func(p Pair, _ surplus) bool { return !s.owns(p.Member) })
-	s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return !s.owns(u.Member) })
+	s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return u.Member != WholeShard && !s.owns(u.Member) })
 	s.inbox.keepOnly(s.owns)
 	dropOthers(s, s.unpinned)
 	dropOthers(s, s.holds)

@@ -90,7 +90,7 @@ var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
 	CorrectOnce, NoteChargeOrder, Reprice, DropUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListDueRepricings, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
-	Enqueue, NextTurn, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
+	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
 	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,

@@ -68,6 +68,24 @@ var NextTurn = fsm.Query(215, func(s *Shard, _ *codec.Empty) (Turn, error) {
 	}, nil
 })
 
+// Judged says how far a shard has come with some windows.
+type Judged struct {
+	// Waiting is set if the inbox has findings of them. Cursors is as from ReadCursors.
+	Waiting bool
+	Cursors outbox.Seqs
+}
+
+// Code implements codec.Value.
+func (j *Judged) Code(c *codec.Coder) {
+	codec.Bool(c, &j.Waiting)
+	j.Cursors.Code(c)
+}
+
+// ReadJudged is for the windows that began by a period's end. Only builds with feature level 5 know it.
+var ReadJudged = fsm.Query(219, func(s *Shard, period *model.Period) (Judged, error) {
+	return Judged{s.inbox.hasThrough(period.ToMs), s.allCursors()}, nil
+})
+
 // Judge judges a turn's findings. permit returns which of some members may be convicted.
 func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error)) error {
 	request := pageRequest{number: turn.page, throughStartMs: turn.ThroughStartMs}

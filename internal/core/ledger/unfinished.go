@@ -20,6 +20,12 @@ type Unfinished struct {
 	Withheld int64
 }
 
+// WholeShard is the Member of a repricing that waits for its period's last verdicts, and UnknownBytes is its Withheld.
+const (
+	WholeShard   model.MemberID = 0
+	UnknownBytes int64          = -1
+)
+
 // Code implements codec.Value.
 func (u *Unfinished) Code(c *codec.Coder) {
 	u.Member.Code(c)
@@ -64,7 +70,7 @@ var (
 	}).Since(model.Level(model.StandingRepricings))
 )
 
-// ListUnfinished returns one for each period, of any member.
+// ListUnfinished returns one for each period, which is that of WholeShard if there is one.
 var ListUnfinished = fsm.Query(218, func(s *Shard, _ *codec.Empty) (list UnfinishedList, _ error) {
 	for _, u := range s.unfinished {
 		if !slices.ContainsFunc(list, func(other Unfinished) bool { return other.Repriced == u.Repriced }) {
@@ -90,6 +96,9 @@ func (d *DueRepricing) Code(c *codec.Coder) {
 var ListDueRepricings = fsm.Query(217, func(s *Shard, _ *codec.Empty) (page codec.List[DueRepricing, *DueRepricing], err error) {
 	for i := 0; i < len(s.unfinished) && len(page) < activePageMax && err == nil; i++ {
 		due := DueRepricing{Unfinished: s.unfinished[i]}
+		if due.Member == WholeShard {
+			continue
+		}
 		if len(page) > 0 && page[len(page)-1].Member == due.Member {
 			continue // an equal correction from the same sums would pass for a repeat
 		}
