@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -77,20 +78,15 @@ func (p *Prices) Code(c *codec.Coder) {
 }
 
 // ReadPrices returns the Prices of each pair.
-var ReadPrices = fsm.Query(61, func(d *Directory, r *PriceRequest) (list codec.List[Prices, *Prices], err error) {
+var ReadPrices = fsm.Query(61, func(d *Directory, r *PriceRequest) (list codec.List[Prices, *Prices], _ error) {
 	if len(r.Pairs) > SubjectsPageMax {
 		return nil, fsm.Refuse(fsm.Invalid, "more than %d pairs are asked for", SubjectsPageMax)
 	}
 	known := map[Subject]pastValues{}
 	for _, pair := range r.Pairs {
-		var all, meant [3][]values
-		for i, subject := range []Subject{{}, {Member: pair.Member}, TorrentSubject(pair.InfoHash)} {
-			if _, found := known[subject]; !found {
-				if known[subject], err = d.pastValues(subject, r); err != nil {
-					return nil, err
-				}
-			}
-			all[i], meant[i] = known[subject].all, known[subject].meant
+		all, meant, err := d.pastOfPair(pair, r, known)
+		if err != nil {
+			return nil, err
 		}
 		given, prices := d.pricesOf(all), d.pricesOf(meant)
 		if given.Up == prices.Up {
@@ -103,6 +99,42 @@ var ReadPrices = fsm.Query(61, func(d *Directory, r *PriceRequest) (list codec.L
 	}
 	return list, nil
 }).Since(model.Level4)
+
+// Percents is a list of multipliers.
+type Percents []model.Percent
+
+// Code implements codec.Value.
+func (p *Percents) Code(c *codec.Coder) {
+	codec.SliceOf(c, (*[]model.Percent)(p), codec.Uint[model.Percent])
+}
+
+// ReadLowestCharges returns each pair's lowest multiplier of download in the request's Around. Only builds with feature level 5 know it.
+var ReadLowestCharges = fsm.Query(63, func(d *Directory, r *PriceRequest) (lowest Percents, _ error) {
+	if len(r.Pairs) > SubjectsPageMax {
+		return nil, fsm.Refuse(fsm.Invalid, "more than %d pairs are asked for", SubjectsPageMax)
+	}
+	known := map[Subject]pastValues{}
+	for _, pair := range r.Pairs {
+		all, _, err := d.pastOfPair(pair, r, known)
+		if err != nil {
+			return nil, err
+		}
+		byCharge := func(a, b model.Terms) int { return cmp.Compare(a.DownPercent.Millionths(), b.DownPercent.Millionths()) }
+		lowest = append(lowest, slices.MinFunc(d.combinedTerms(all), byCharge).DownPercent)
+	}
+	return lowest, nil
+})
+
+// pastOfPair returns the site's, the member's and the torrent's pastValues. known remembers them.
+func (d *Directory) pastOfPair(pair Pair, r *PriceRequest, known map[Subject]pastValues) (all, meant [3][]values, err error) {
+	for i, subject := range []Subject{{}, {Member: pair.Member}, TorrentSubject(pair.InfoHash)} {
+		if _, found := known[subject]; !found && err == nil {
+			known[subject], err = d.pastValues(subject, r)
+		}
+		all[i], meant[i] = known[subject].all, known[subject].meant
+	}
+	return all, meant, err
+}
 
 // pastValues is the different prices that a subject has had.
 type pastValues struct{ all, meant []values }
@@ -160,18 +192,25 @@ func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValue
 	return past, err
 }
 
-// pricesOf tries every combination of the site's, the member's and the torrent's values.
 func (d *Directory) pricesOf(past [3][]values) Prices {
-	prices, then := Prices{PriceRange{Least: math.MaxInt64}, PriceRange{Least: math.MaxInt64}}, state{policy: d.policy}
+	prices := Prices{PriceRange{Least: math.MaxInt64}, PriceRange{Least: math.MaxInt64}}
+	for _, terms := range d.combinedTerms(past) {
+		prices.Up.include(terms.UpPercent)
+		prices.Down.include(terms.DownPercent)
+	}
+	return prices
+}
+
+// combinedTerms tries every combination of the site's, the member's and the torrent's values.
+func (d *Directory) combinedTerms(past [3][]values) (all []model.Terms) {
+	then := state{policy: d.policy}
 	for _, site := range past[0] {
 		then.settings = Settings{Multipliers: Multipliers{*site.rules.UpPercent, *site.rules.DownPercent}, BestMultiplier: *site.rules.BestMultiplier}
 		for i := range past[1] {
 			for j := range past[2] {
-				terms := then.termsWithoutToken(&past[1][i].member, &past[2][j].torrent)
-				prices.Up.include(terms.UpPercent)
-				prices.Down.include(terms.DownPercent)
+				all = append(all, then.termsWithoutToken(&past[1][i].member, &past[2][j].torrent))
 			}
 		}
 	}
-	return prices
+	return all
 }

@@ -6,13 +6,41 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func (r *siteRig) setMovingIn(moving bool) {
 	decree(r, directory.ChangeRules, directory.RulesChange{MovingIn: &moving})
+}
+
+func (r *siteRig) Query(to fsm.Group, query []byte) ([]byte, error) {
+	if to != fsm.Directory {
+		return r.rig.Query(to, query)
+	}
+	return r.directory.Query(query), nil
+}
+
+// loggedAct has an id, so the directory keeps the values that it replaces.
+func (r *siteRig) loggedAct() directory.Act {
+	r.pass(1)
+	return directory.Act{ID: uint64(r.nowMs), Actor: "staff"}
+}
+
+func (r *siteRig) freeleechBriefly() {
+	for _, percent := range []uint16{0, 100} {
+		change := directory.TorrentChange{InfoHash: hashOf(1), MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}
+		r.must(directory.ChangeTorrent.Do(r, r.loggedAct(), &change))
+	}
+}
+
+// chargedOnceSettled is for a site that has repeated no rule.
+func (r *rig) chargedOnceSettled() int64 {
+	call(r, torrent.SettleCharges, call(r, torrent.SettleCharges, nil))
+	return r.charged()
 }
 
 // settle lets the shard's leader do its work, and returns what is charged.
@@ -35,6 +63,22 @@ func TestKnownBugAFreeleechThatARestoreLostIsCharged(t *testing.T) {
 	knownbug.Expect(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 600}, "%d free bytes are charged", charged)
 }
 
+func TestARepeatedFreeleechCoversAClientThatIsHeardOnlyAfterTheMove(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+	r.directory.NoteRestore(r.nowMs)
+	r.restore(100, usualIntervalMs)
+	r.setMovingIn(true)
+	r.freeleechBriefly()
+	r.setMovingIn(false)
+	r.send(saying(a, model.EventNone, 0, 600, 400), 0)
+	across := r.settle()
+	r.send(saying(a, model.EventNone, 0, 700, 300), 0)
+	if later := r.settle(); across != 0 || later != 100 {
+		t.Errorf("%d bytes from across the restore are charged, and %d of 100 later ones", across, later)
+	}
+}
+
 // The site repeats its rules long after the client has reported, and even stopped.
 func TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats(t *testing.T) {
 	for name, c := range map[string]struct {
@@ -46,6 +90,19 @@ func TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats(t *testing.
 		"half":            {func(r *siteRig, _ model.Announce) { r.setDownPercent(50) }, 300},
 		"a higher charge": {func(r *siteRig, _ model.Announce) { r.setDownPercent(200) }, 600},
 		"a token":         {func(r *siteRig, _ model.Announce) { r.grantToken() }, 0},
+		"a freeleech that has ended again": {func(r *siteRig, _ model.Announce) {
+			r.freeleechBriefly()
+		}, 0},
+		"a sitewide discount that has ended again": {func(r *siteRig, _ model.Announce) {
+			for _, percent := range []uint16{50, 100} {
+				r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}))
+			}
+		}, 300},
+		"a directory that lacks the torrent": {func(r *siteRig, _ model.Announce) {
+			r.directory = directory.New(r.policy, new(fsm.MemoryArchive))
+			r.directory.NoteRestore(r.nowMs)
+			r.setMovingIn(true)
+		}, 600},
 		"a token that is spent before the move ends": {func(r *siteRig, a model.Announce) {
 			r.grantToken()
 			r.send(saying(a, model.EventCompleted, 0, 1000, 0), 0)
@@ -54,7 +111,10 @@ func TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats(t *testing.
 	} {
 		for _, event := range []model.Event{model.EventNone, model.EventStopped} {
 			r, a := newSiteRig(t), peerOf(1, 1)
+			r.freeleechBriefly() // which the backup knows to have ended
+			r.pass(1000)
 			r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+			r.directory.NoteRestore(r.nowMs)
 			r.restore(100, usualIntervalMs)
 			r.setMovingIn(true)
 			r.send(saying(a, event, 0, 600, 400), 0)
