@@ -26,19 +26,27 @@ func passOn(from net.Conn, seeder netip.AddrPort) {
 	_, _ = io.Copy(from, to)
 }
 
-func TestKnownBugAMemberThatRelaysToASeederPassesAStorageAudit(t *testing.T) {
-	t.Parallel()
-	holder := seed(t, storedContent, storedContent)
+// auditThroughARelay has a member pass a witness's connection on to a seeder.
+func auditThroughARelay(t *testing.T, seeder netip.AddrPort) (result storage.Result) {
 	listener, member := listen(t, swarm.Loopback(2))
 	go func() {
 		for conn, err := listener.Accept(); err == nil; conn, err = listener.Accept() {
-			go passOn(conn, holder.addr)
+			go passOn(conn, seeder)
 		}
 	}()
 	a := auditStorage(t, func(*model.Task) {}, member)
 	a.await("a result", func() bool { return len(a.reports) > 0 })
-	a.with(func() {
-		got := a.reports[0].Result
-		knownbug.ExpectUnsized(t, got != storage.GoodPiece, "a member without the data gets %s", got)
-	})
+	a.with(func() { result = a.reports[0].Result })
+	return result
+}
+
+// An honest member forwards a port to its own client, as through a tunnel. Its twin forwards one to someone else's.
+func TestKnownBugAMemberThatRelaysToASeederPassesAStorageAudit(t *testing.T) {
+	t.Parallel()
+	own, foreign := seed(t, storedContent, storedContent), seed(t, storedContent, storedContent)
+	honest, relayed := auditThroughARelay(t, own.addr), auditThroughARelay(t, foreign.addr)
+	if honest != storage.GoodPiece {
+		t.Errorf("a member behind a forwarded port gets %s", honest)
+	}
+	knownbug.ExpectUnsized(t, relayed != honest, "a member without the data gets %s", relayed)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	v2 "github.com/lanternhold/lanternhold/internal/core/score/v2"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/trace"
@@ -65,9 +66,14 @@ func TestAFakerWhoseClaimFitsTakesALateSeedersCopy(t *testing.T) {
 
 func TestKnownBugAFakersEqualClaimHoldsALateSeedersCopy(t *testing.T) {
 	s := newSite(t)
-	sw := s.spareCopy(0, 1)
-	sw.upload(cheat, 0, gB)
-	sw.start(seeder, 0, 0).announce(70*minute, model.EventStopped, gB, 0, 0)
+	sw, claimed := s.spareCopy(0, 1), map[model.MemberID]int64{}
+	for _, report := range v2.Twins(t, seeder,
+		v2.Story{Sent: []v2.Sent{{From: seeder, To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: cheat, Uploaded: gB}}},
+		v2.Story{Sent: []v2.Sent{{From: cheat, To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: seeder, Uploaded: gB}}}) {
+		claimed[report.Member] = report.Uploaded
+	}
+	sw.upload(cheat, 0, claimed[cheat])
+	sw.start(seeder, 0, 0).announce(70*minute, model.EventStopped, claimed[seeder], 0, 0)
 	s.play()
 	s.wantCredit(cheat, 0, 0)
 	knownbug.ExpectUnsized(t, s.results[seeder].Credited == gB, "the seeder is paid %d MiB of 1,024", s.results[seeder].Credited/mB)

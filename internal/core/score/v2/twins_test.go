@@ -134,3 +134,41 @@ func TestKnownBugARingThatLeavesNoGapIsPaid(t *testing.T) {
 	paid := s.results[cheat].Credited
 	knownbug.Expect(t, paid, knownbug.Bound[int64]{Right: 0, Worst: swarms * gB}, "the ring is paid %d MiB", paid/mB)
 }
+
+// No witness can ask either seeder for a piece. The small one's blocks came twice, as they do at a download's end. Or it has no data.
+func TestASmallFakerThatNobodyAuditsSendsWhatASmallSeederDoes(t *testing.T) {
+	s, copied := newSite(t), v2.Sent{From: seeder, To: leecher, Bytes: gB}
+	s.swarm(gB, false).tell(0, v2.Twins(t, cheat,
+		v2.Story{Sent: []v2.Sent{copied, {From: cheat, Bytes: 8 * mB}}},
+		v2.Story{Sent: []v2.Sent{copied}, Invented: []v2.Report{{Member: cheat, Uploaded: 8 * mB}}}))
+	s.play()
+	s.wantCredit(seeder, 100, 100)
+	s.wantStanding(cheat, judge.Good)
+}
+
+// A leecher blocks the witnesses, and keeps saying that it lacks everything. Either it hides the copy that the seeder
+// sent, or it has a blocklist and got nothing, since the seeder is a faker.
+func TestAGhostThatBlocksWitnessesSendsWhatAStalledLeecherDoes(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.tell(0, v2.Twins(t, seeder,
+		v2.Story{Sent: []v2.Sent{{From: seeder, To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: leecher, Downloaded: -gB}}},
+		v2.Story{Invented: []v2.Report{{Member: seeder, Uploaded: gB}, {Member: leecher}}})[:1])
+	sw.start(leecher, minute, gB).announce(31*minute, model.EventStopped, 0, 0, gB)
+	s.play()
+	s.wantCredit(seeder, 0, 0)
+	s.wantStanding(leecher, judge.Good)
+}
+
+// One member claims the only copy, and another seeder is never heard again. That one was idle, or it sent the copy and crashed.
+func TestAFakerBesideASeederThatCrashedSendsWhatAnHonestSeederDoes(t *testing.T) {
+	s := newSite(t)
+	sw := s.swarm(gB, false)
+	sw.start(seeder, 0, 0)
+	sw.tell(0, v2.Twins(t, cheat,
+		v2.Story{Sent: []v2.Sent{{From: cheat, To: leecher, Bytes: gB}}},
+		v2.Story{Sent: []v2.Sent{{To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: cheat, Uploaded: gB}}}))
+	s.play()
+	s.wantNothingMinted(0)
+	s.wantStanding(cheat, judge.Good)
+}

@@ -1,0 +1,40 @@
+package ledger
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
+)
+
+// The allowance has paid a claim whose download then comes. Level 4 spends that backing on another torrent's unbacked claim.
+func TestKnownBugWhatAnEarlierLevelPaidWronglyStaysPaid(t *testing.T) {
+	const bytes = 100 * mebibyte
+	awarded := func(founding model.Policy) int64 {
+		f := startWith(t, founding)
+		f.claim(1, 10*bytes, 10*bytes)
+		f.excuseOn(1, bytes, 1)
+		f.holdOn(3, bytes, 3)
+		f.releaseOn(1, bytes, 1)
+		f.revise(func(p *model.Policy) { p.Level = model.LevelMax })
+		f.tend()
+		return call(f, GetMember, 1).Awarded
+	}
+	excess := awarded(model.FourthLevelPolicy(windowMs, windowMs)) - awarded(model.DefaultPolicy(windowMs, windowMs))
+	knownbug.Expect(t, excess, knownbug.Bound[int64]{Right: 0, Worst: 3 * bytes}, "after the switch, the member keeps %d bytes too many", excess)
+}
+
+func TestKnownBugReplayBelievesThePricesOfLevel4(t *testing.T) {
+	f := startWith(t, model.FourthLevelPolicy(windowMs, windowMs))
+	f.holdOn(1, 100*mebibyte, 1)
+	knownbug.ExpectUnsized(t, f.replayFindsAWrongPrice(), "replay finds no difference")
+}
+
+func TestKnownBugBytesThatLevel3HeldAreReleasedWithoutATorrent(t *testing.T) {
+	f := startWith(t, model.ThirdLevelPolicy(windowMs, windowMs))
+	f.holdOn(1, 1000, 1)
+	f.revise(func(p *model.Policy) { p.Level, p.TransferFeed = model.LevelMax, true })
+	f.pardon()
+	credited := f.listPairs(1)[Pair{1, model.InfoHash{1}}].Credited
+	knownbug.Expect(t, credited, knownbug.Bound[int64]{Right: 1000, Worst: 0}, "the torrent is credited %d of the 1,000 bytes", credited)
+}
