@@ -150,7 +150,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 			k.terms.place(a, t, offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
 		}
 	}
-	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn || s.policy.Follows(model.RepeatedDiscounts))
+	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)
 	if t.Pending != (proof.Pair{}) {
 		k.terms.offer(offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
 	} else if t.Age == proof.Newest {
@@ -295,13 +295,13 @@ func (k *keptTerms) offer(o offer) {
 }
 
 // bill prices the bytes between two positions, and forgets the offers that they use up.
-func (k *keptTerms) bill(from, to proof.Pair, today multipliers, defers bool) bill {
+func (k *keptTerms) bill(from, to proof.Pair, today multipliers, movingIn bool) bill {
 	b := bill{fromMs: math.MaxInt64}
 	take := func(through proof.Pair, terms multipliers) (took bool) {
 		bytes := proof.Pair{Up: max(0, min(through.Up, to.Up)-from.Up), Down: max(0, min(through.Down, to.Down)-from.Down)}
 		covered := billed{proof.Pair{Down: min(bytes.Down, max(0, k.cover.through-from.Down))}, terms, false}
 		covered.down = lowerOf(terms.down, k.cover.percent)
-		covered.deferred = k.cover.restored && defers && covered.down != 0
+		covered.deferred = k.cover.restored && movingIn && covered.down != 0
 		if covered.Down > 0 && covered.Down == bytes.Down {
 			covered.Up = bytes.Up
 		}

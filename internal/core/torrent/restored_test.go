@@ -131,7 +131,7 @@ func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *
 		for _, want := range []model.Percent{c.want, c.today} {
 			a.Downloaded, a.Left = a.Downloaded+100, a.Left-100
 			r.mustAnnounce(a)
-			if got := r.chargedOnceSettled(); got != want.Of(100) {
+			if got := r.charged(); got != want.Of(100) {
 				t.Errorf("%+v: 100 bytes cost %d, want %d", c, got, want.Of(100))
 			}
 			r.pass(usualIntervalMs)

@@ -26,7 +26,7 @@ func TestADownloadUnderARuleThatNoBackupHasIsChargedLikeItsTwin(t *testing.T) {
 		}
 		r.restore(100, usualIntervalMs)
 		r.mustAnnounce(&report)
-		if charged := r.chargedOnceSettled(); charged != 1000 {
+		if charged := r.charged(); charged != 1000 {
 			t.Errorf("at %v, the restored cluster charges %d bytes", lostRule, charged)
 		}
 	}
