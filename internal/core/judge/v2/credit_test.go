@@ -121,6 +121,21 @@ func TestSpeedIsLimitedOverAllTorrents(t *testing.T) {
 	minter.wantStanding(judge.Suspect, "no line has")
 }
 
+func TestSpeedIsLimitedInTheBacklogOfAShardThatWasDown(t *testing.T) {
+	minter := newMember(t)
+	for range 10 {
+		minter.nowMs += windowMs
+		minter.claimAlso(backed(giB))
+	}
+	minter.nowMs -= 8 * windowMs
+	for torrent := range byte(100) {
+		f := backed(1000 * giB)
+		f.InfoHash[0] = torrent
+		minter.claimAlso(f)
+	}
+	minter.wantAwarded(10_010 * giB)
+}
+
 func TestPossessionNeedsVerifiedPiecesFromTwoHosts(t *testing.T) {
 	m := newMember(t)
 	want := func(after string, possession evidence.Possession) {

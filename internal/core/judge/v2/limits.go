@@ -50,7 +50,7 @@ func (s *speed) limit(f *evidence.Finding, g *grant, policy *model.Policy) {
 		// One window's claims can span a window and an interval, and one claim more than that.
 		spanSec := float64(max(1, policy.WindowMs+policy.IntervalMs)) / 1000
 		rate := exact.Amount(min(exact.Exp(f.LogRate.Float()), float64(g.claimed)/spanSec))
-		w := s.window(f.WindowStartMs)
+		w := s.window(f.WindowStartMs, policy)
 		total := model.Add(w.bytesPerSec, rate)
 		if float64(total) > uplinkBytesPerSecMax+burstBytes/spanSec {
 			g.backed, g.overSpeed = 0, g.claimed
@@ -63,8 +63,9 @@ func (s *speed) limit(f *evidence.Finding, g *grant, policy *model.Policy) {
 	}
 }
 
-// window returns the sum for a window. One older than all that are kept starts from nothing.
-func (s *speed) window(startMs int64) *windowUpload {
+// window returns the sum for a window. One older than all that are kept starts from nothing. From feature
+// level 5 it takes the place of the oldest, so that the claims of a shard's backlog add up.
+func (s *speed) window(startMs int64, policy *model.Policy) *windowUpload {
 	for i := range s.windows {
 		if startMs > s.windows[i].startMs {
 			copy(s.windows[i+1:], s.windows[i:])
@@ -74,7 +75,11 @@ func (s *speed) window(startMs int64) *windowUpload {
 			return &s.windows[i]
 		}
 	}
-	return &windowUpload{}
+	if !policy.Follows(model.OrderedFindings) {
+		return &windowUpload{}
+	}
+	s.windows[speedWindows-1] = windowUpload{startMs: startMs}
+	return &s.windows[speedWindows-1]
 }
 
 // fill rounds the rates, so that priors compress well.
