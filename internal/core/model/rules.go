@@ -69,6 +69,12 @@ const (
 	// RepeatedDiscounts charges a download across a restore at the lowest multiplier that has been set since.
 	RepeatedDiscounts = Rule(Level5)
 
+	// SharedStormGaps spreads a storm's modest gap with an innocent cause over all claims that are believed.
+	SharedStormGaps = Rule(Level5)
+
+	// ResizedStorms has a storm's record follow a change of its torrent's size.
+	ResizedStorms = Rule(Level5)
+
 	// NewPasskeys lets credit go on as soon as a passkey is replaced, and not at the next trial.
 	NewPasskeys = Rule(Level5)
 

@@ -4,7 +4,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
@@ -125,8 +124,8 @@ func TestAStormWithoutWitnessesPaysEverySeeder(t *testing.T) {
 	}
 }
 
-// Without witnesses nothing measures their lines, so they bear more than their share of a gap of a tenth.
-func TestKnownBugALargeStormWithoutWitnessesShortsItsSeeders(t *testing.T) {
+// Without witnesses nothing measures their lines, so the order of the odds would put a gap of a tenth on them.
+func TestALargeStormWithoutWitnessesPaysItsSeedersTheirShare(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-revived")
@@ -145,5 +144,7 @@ func TestKnownBugALargeStormWithoutWitnessesShortsItsSeeders(t *testing.T) {
 	if seeders.convicted > 0 {
 		t.Errorf("%d seeders are convicted", seeders.convicted)
 	}
-	knownbug.Expect(t, seeders.real.percent(), knownbug.Bound[float64]{Right: 90, Worst: 66}, "the seeders have %v of their bytes", seeders.real)
+	if !(seeders.real.percent() >= 90) {
+		t.Errorf("the seeders have %v of their bytes", seeders.real)
+	}
 }

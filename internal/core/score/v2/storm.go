@@ -68,6 +68,8 @@ type stormAssessment struct {
 	bar    float64
 	// waits is set while more evidence is expected.
 	waits bool
+	// sharesGap is set if the odds are too poor a guide to who should bear a gap that may be innocent.
+	sharesGap bool
 }
 
 // assessStorm sets a.Results and a.storm, unless the period is to be assessed like any other.
@@ -144,6 +146,8 @@ func (s *scorer) solveStorm(a *assessment) {
 		a.storm.bar = earlyBar
 	} else if storm.Witnessed(claims) {
 		a.storm.bar = auditedBar
+	} else {
+		a.storm.sharesGap = a.SharesGap() && s.in.Policy.Follows(model.SharedStormGaps)
 	}
 	a.Results = make([]posterior.Result, len(claims))
 	var unproved []storm.Unproved
@@ -179,7 +183,11 @@ func (a *assessment) shares() []payment.Share {
 		return payment.Pay(a.withoutAside())
 	}
 	shares := make([]payment.Share, len(a.Claims))
-	backed, believed := storm.Pay(a.storm.payees, a.storm.bar, a.Budget)
+	pay := storm.Pay
+	if a.storm.sharesGap {
+		pay = storm.PayAlike
+	}
+	backed, believed := pay(a.storm.payees, a.storm.bar, a.Budget)
 	for i := range backed {
 		shares[i] = payment.Share{Backed: backed[i], Believed: believed[i]}
 	}

@@ -26,8 +26,7 @@ const (
 // An accomplice can feign that cause, and help a faker to a record. So where witnesses know
 // most of the senders, one that has never sent them a good piece gets only what the others leave.
 func (in *Input) rank() func(i int, l *layers) {
-	gap, small := in.Gap, in.smallClaim()
-	shared := gap.Bytes <= min(gap.Excuse+gap.Tolerance()+gap.Timing, sharedGapMax*gap.Received)
+	shared, small := in.SharesGap(), in.smallClaim()
 	return func(i int, l *layers) {
 		c, odds := &in.Claims[i], l[belief.Honest].odds
 		isReal := in.Payees[i].HoldsData || !in.Witnessed && odds >= trustedOdds
@@ -39,6 +38,12 @@ func (in *Input) rank() func(i int, l *layers) {
 			}
 		}
 	}
+}
+
+// SharesGap reports whether the gap is modest, and has an innocent cause.
+func (in *Input) SharesGap() bool {
+	gap := in.Gap
+	return gap.Bytes <= min(gap.Excuse+gap.Tolerance()+gap.Timing, sharedGapMax*gap.Received)
 }
 
 // smallClaim returns the size up to which all claims together are within smallShare.

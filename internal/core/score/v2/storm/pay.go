@@ -74,3 +74,20 @@ func Pay(payees []Payee, bar, budget float64) (backed, believed []float64) {
 	}
 	return backed, believed
 }
+
+// PayAlike is Pay that keeps the bar, and cuts the same share from all that is believed and unpaid.
+func PayAlike(payees []Payee, bar, budget float64) (backed, believed []float64) {
+	backed, believed = Pay(payees, bar, math.Inf(1))
+	var paid, unpaid float64
+	for i := range payees {
+		if !payees[i].Convicted {
+			paid, unpaid = paid+payees[i].Paid, unpaid+(backed[i]-payees[i].Paid)
+		}
+	}
+	if left := max(0, budget-paid); left < unpaid {
+		for i := range payees {
+			backed[i] = payees[i].Paid + float64((backed[i]-payees[i].Paid)*(left/unpaid))
+		}
+	}
+	return backed, believed
+}
