@@ -3,25 +3,34 @@ package ledger
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// The allowance has paid a claim whose download then comes. Level 4 spends that backing on another torrent's unbacked claim.
+// Level 4 gives the allowance to the claim that is delivered first. Replicas of the last release must get the same from the same log.
 func TestKnownBugWhatAnEarlierLevelPaidWronglyStaysPaid(t *testing.T) {
 	const bytes = 100 * mebibyte
 	awarded := func(founding model.Policy) int64 {
 		f := startWith(t, founding)
 		f.claim(1, 10*bytes, 10*bytes)
-		f.excuseOn(1, bytes, 1)
-		f.holdOn(3, bytes, 3)
-		f.releaseOn(1, bytes, 1)
+		findings := []evidence.Finding{f.finding(1, bytes, 0), f.finding(1, bytes, 0)}
+		for i, multiplier := range []int64{3, 1} {
+			findings[i].InfoHash, findings[i].Weighted, findings[i].Excused = model.InfoHash{byte(multiplier)}, multiplier*bytes, bytes
+		}
+		if founding.Follows(model.OrderedFindings) {
+			f.enqueue(findings...)
+			f.judgeTurn()
+		} else {
+			f.deliverFinding(findings[0])
+			f.deliverFinding(findings[1])
+		}
 		f.revise(func(p *model.Policy) { p.Level = model.LevelMax })
 		f.tend()
 		return call(f, GetMember, 1).Awarded
 	}
 	excess := awarded(model.FourthLevelPolicy(windowMs, windowMs)) - awarded(model.DefaultPolicy(windowMs, windowMs))
-	knownbug.Expect(t, excess, knownbug.Bound[int64]{Right: 0, Worst: 3 * bytes}, "after the switch, the member keeps %d bytes too many", excess)
+	knownbug.Expect(t, excess, knownbug.Bound[int64]{Right: 0, Worst: 2 * bytes}, "after the switch, the member keeps %d bytes too many", excess)
 }
 
 func TestKnownBugReplayBelievesThePricesOfLevel4(t *testing.T) {
