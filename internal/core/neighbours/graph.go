@@ -47,7 +47,7 @@ type Graph struct {
 	record   evidence.Storm
 	pairs    list[evidence.Pair, *evidence.Pair]
 	progress list[evidence.Progress, *evidence.Progress]
-	// size and intervalMs are the torrent's and the policy's at the start.
+	// size is the torrent's, and intervalMs the policy's at the start.
 	size, intervalMs int64
 	nodes            []node // in the order of record.Members
 	traffic          traffic
@@ -205,6 +205,20 @@ func (g *Graph) Hear(a *Announce, nowMs int64, seed uint64) {
 }
 
 // sinceStart saturates after 49 days, which is longer than a graph lasts at any interval.
+// Resize takes the torrent's present size, which must be positive. Each member keeps the share that it had.
+func (g *Graph) Resize(size int64) {
+	if size == g.size {
+		return
+	}
+	for i := range g.nodes {
+		n := &g.nodes[i]
+		for _, bytes := range [...]*int64{&n.left, &n.lacks, &n.checkedLeft, &n.downloaded} {
+			*bytes = model.Scale(*bytes, size, g.size)
+		}
+	}
+	g.size = size
+}
+
 func (g *Graph) sinceStart(nowMs int64) uint32 {
 	return uint32(min(max(0, nowMs-g.record.StartMs), 1<<32-1))
 }

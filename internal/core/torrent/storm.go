@@ -45,6 +45,9 @@ func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 		if s.policy.Follows(model.StormTours) {
 			heard.Charged = news.Charged
 		}
+		if s.policy.Follows(model.ResizedStorms) && sw.size > 0 {
+			sw.storm.Resize(sw.size)
+		}
 		sw.storm.Hear(&heard, s.clock.NowMs, seed)
 		s.bookTour(sw, p, seed)
 		return

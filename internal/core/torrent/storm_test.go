@@ -213,3 +213,29 @@ func TestPeerIDsOfAFewMembersMakeNoStorm(t *testing.T) {
 		t.Errorf("a leecher is shown %d of %d seeders", len(shown), seeders)
 	}
 }
+
+// A bridge registers a size of one byte until it can read the torrent's row.
+func TestAStormFollowsACorrectedSize(t *testing.T) {
+	var records [2][]evidence.Progress
+	for i, firstSize := range []int64{terms.Size, 1} {
+		s := storm{newRig(t, stormIntervalMs)}
+		for member := 1; member <= stormMembers; member++ {
+			a := seeder(1, member)
+			a.Left, a.Terms.Size = terms.Size, firstSize
+			s.mustAnnounce(a)
+		}
+		s.finish()
+		for range 6 {
+			s.pass(stormIntervalMs)
+			s.says(1, 0, s.nowMs)
+			for _, in := range s.finalize() {
+				if in.Storm != nil {
+					records[i] = append(records[i], in.Storm.Progress...)
+				}
+			}
+		}
+	}
+	if len(records[0]) == 0 || !slices.Equal(records[0], records[1]) {
+		t.Errorf("the records of %d and %d samples differ", len(records[0]), len(records[1]))
+	}
+}
