@@ -4,13 +4,12 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
 
 // This is TestAStormWithoutWitnessesPaysEverySeeder on more seeds, and with the peer lists of a live cluster.
-func TestKnownBugSomeSmallStormsWithoutWitnessesShortTheirSeeders(t *testing.T) {
+func TestSmallStormsWithoutWitnessesPayTheirSeedersOnEverySeed(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	scenario, err := simulate.Find("storm-revived")
@@ -28,5 +27,7 @@ func TestKnownBugSomeSmallStormsWithoutWitnessesShortTheirSeeders(t *testing.T) 
 	if mean < targetPercent {
 		t.Errorf("on average the seeders have %.1f%% of their bytes", mean)
 	}
-	knownbug.Expect(t, least, knownbug.Bound[float64]{Right: targetPercent, Worst: 66}, "in one storm the seeders have %.1f%% of their bytes, and on average %.1f%%", least, mean)
+	if least < targetPercent {
+		t.Errorf("in one storm the seeders have %.1f%% of their bytes", least)
+	}
 }
