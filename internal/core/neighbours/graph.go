@@ -204,7 +204,6 @@ func (g *Graph) Hear(a *Announce, nowMs int64, seed uint64) {
 	}
 }
 
-// sinceStart saturates after 49 days, which is longer than a graph lasts at any interval.
 // Resize takes the torrent's present size, which must be positive. Each member keeps the share that it had.
 func (g *Graph) Resize(size int64) {
 	if size == g.size {
@@ -219,6 +218,7 @@ func (g *Graph) Resize(size int64) {
 	g.size = size
 }
 
+// sinceStart saturates after 49 days, which is longer than a graph lasts at any interval.
 func (g *Graph) sinceStart(nowMs int64) uint32 {
 	return uint32(min(max(0, nowMs-g.record.StartMs), 1<<32-1))
 }

@@ -142,11 +142,12 @@ func (s *scorer) solveStorm(a *assessment) {
 		return
 	}
 	a.storm = &stormAssessment{payees: make([]storm.Payee, len(claims)), bar: unauditedBar, waits: s.in.Audited && a.Age < stormAuditedAge}
-	if a.storm.waits {
+	switch {
+	case a.storm.waits:
 		a.storm.bar = earlyBar
-	} else if storm.Witnessed(claims) {
+	case storm.Witnessed(claims):
 		a.storm.bar = auditedBar
-	} else {
+	default:
 		a.storm.sharesGap = a.SharesGap() && s.in.Policy.Follows(model.SharedStormGaps)
 	}
 	a.Results = make([]posterior.Result, len(claims))
