@@ -189,6 +189,7 @@ const (
 	HoldUnverified      // witnesses asked for the bytes, which made no piece that they could check
 	HoldTiming          // from level 3: the claim waits a while for a good piece, since the totals cannot confirm it
 	HoldOverload        // from level 5: the tracker may have refused the announces that would back it
+	HoldUnassigned      // from level 5: what no download backs went to a witness that nobody assigned
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

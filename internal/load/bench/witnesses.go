@@ -35,6 +35,8 @@ type witness struct {
 	seq       uint64
 	coveredMs int64
 	unsent    []*model.WitnessReport // oldest first
+	// ended is the tracker's refusal of the stay. A piece that the witness took after it would be claimed and never reported.
+	ended error
 }
 
 // newWitnesses puts witnesses into swarms by their size. A storm draws three in four.
@@ -101,6 +103,9 @@ func (b *bench) reportNext(ctx context.Context) error {
 	w := b.witnesses[int(b.reports.Add(1))%len(b.witnesses)]
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if w.ended != nil {
+		return w.ended
+	}
 	now := time.Now()
 	if now.UnixMilli() > w.coveredMs {
 		w.unsent = append(w.unsent, b.observe(w, now.UnixMilli()))
@@ -110,6 +115,9 @@ func (b *bench) reportNext(ctx context.Context) error {
 		event := w.event
 		event.Report, w.unsent = w.unsent[0], w.unsent[1:]
 		if err := w.post(ctx, event); err != nil {
+			if client.StatusOf(err) == http.StatusConflict {
+				w.ended = err
+			}
 			return err
 		}
 	}

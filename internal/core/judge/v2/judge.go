@@ -107,7 +107,7 @@ func (r *Record) back(f *evidence.Finding, usedPPM []int64, cover *ruling.Cover,
 	case evidence.HoldStorm: // which befalls everyone in the storm
 	case evidence.HoldUnproved, evidence.HoldUnverified, evidence.HoldTiming: // which nobody has without audits
 		r.streak.release(g.released)
-	case evidence.HoldOverload: // which is the tracker's fault
+	case evidence.HoldOverload, evidence.HoldUnassigned: // which the tracker or a witness has caused
 		r.streak.release(g.released)
 	default:
 		r.streak.add(f.WindowStartMs, &g, r.backing.innocent()-innocentBefore)

@@ -36,6 +36,8 @@ func holdReason(hold evidence.Hold) string {
 		return "the swarm's totals cannot confirm this claim, so it waits a while for this account to be seen sending a good piece"
 	case evidence.HoldOverload:
 		return "the tracker was overloaded, and may have refused the announces that would back it"
+	case evidence.HoldUnassigned:
+		return "some of this swarm's upload went to a peer whose downloads the tracker does not count"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

@@ -34,6 +34,24 @@ func TestAnUnassignedSessionPassesNobodysBackingToAnother(t *testing.T) {
 	s.wantCredit(cheat, 0, 1)
 }
 
+func TestAnUnassignedSessionClearsOnlyTheClaimsThatItGot(t *testing.T) {
+	s := newSite(t)
+	s.swarm(gB, false).assign(2, 0, 0, mB).report(true)
+	for atMs := int64(hour); atMs <= 10*hour; atMs += hour {
+		claim := func(member model.MemberID, got int64) {
+			sw := s.swarm(gB, false)
+			sw.upload(member, atMs, 8*mB)
+			sw.assign(1, 0, atMs+minute, 0).report(true, vouched(member, got))
+		}
+		claim(seeder, 8*mB)
+		claim(cheat, mB)
+	}
+	s.play()
+	s.wantStanding(seeder, judge.Good)
+	s.wantStanding(cheat, judge.Suspect)
+	s.wantCredit(seeder, 0, 0)
+}
+
 // backdate sends a final report on a millisecond of the past.
 func (v *visit) backdate(atMs, pastMs int64, peers ...model.PeerObservation) {
 	v.seq++

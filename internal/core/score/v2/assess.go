@@ -54,6 +54,8 @@ type assessment struct {
 	fakers float64
 	// overdue is the stage of that name.
 	overdue float64
+	// unassigned caches the scorer's method of that name.
+	unassigned float64
 	// leavers has the most that each of them may be paid.
 	leavers map[model.MemberID]int64
 	// wasWaiting is the period's rivalry.waits before this window.
@@ -100,7 +102,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	gap.Excuse = max(gap.Excuse, s.pardonedIn(p))
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
-	a.overdue = s.stages.overdue(s, p) + s.sighted(p)
+	a.overdue, a.unassigned = s.stages.overdue(s, p)+s.sighted(p), s.unassigned(p)
 	s.gather(a)
 	for i := range a.entries {
 		a.pieceless += s.piecelessOf(a, &a.entries[i])
@@ -308,7 +310,7 @@ func (s *scorer) credit(p *period, e *entry, open bool) {
 func (s *scorer) excuse(a *assessment, e *entry, share payment.Share) {
 	unpaid, undrawn := max(0, e.claimed-e.paid-e.prepaid-e.pardonedBytes(e.prior.ForgivenMs)), max(0, e.pooled()-e.drawn)
 	excused := min(unpaid, undrawn, exact.Amount(share.Believed-float64(e.drawn)+0.5))
-	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard)+a.overdue)/max(1, a.short))
+	innocent := min(1, (a.Gap.Excuse+a.Gap.Tolerance()+float64(a.period.unheard)+a.overdue+a.unassigned)/max(1, a.short))
 	if a.storm.solved() {
 		innocent = 0
 	}

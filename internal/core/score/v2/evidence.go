@@ -37,7 +37,7 @@ func (s *scorer) updateBeliefs(a *assessment) {
 		for level, value := range update {
 			update[level] = min(value, exact.Fix(value.Float()*share))
 		}
-		if a.unrecorded && !e.overbooked {
+		if (a.unrecorded || a.gapIsUnassigned()) && !e.overbooked {
 			for level, value := range update {
 				update[level] = min(value, 0) // its bytes wait, and say nothing against it
 			}
@@ -103,7 +103,7 @@ const crowdMin = 6
 
 // largeGap reports whether a crowd claimed half as much again as it received.
 func (a *assessment) largeGap() bool {
-	return len(a.entries) >= crowdMin && a.Gap.Bytes-a.Gap.Excuse-float64(2*a.Gap.Timing) >= a.Gap.Received/2
+	return len(a.entries) >= crowdMin && a.Gap.Bytes-a.Gap.Excuse-a.unassigned-float64(2*a.Gap.Timing) >= a.Gap.Received/2
 }
 
 // weighAttendance gives the members of a crowd with a large gap a new opinion on how often they are in one.
@@ -128,7 +128,7 @@ func (s *scorer) weighAttendance(a *assessment) {
 // who turn up in any busy swarm, are linked only to fakers.
 func linkPartners(a *assessment) {
 	const partnersMax, blamedBelow = 3, 0.25 // fitted
-	if a.excused() || a.unrecorded {
+	if a.excused() || a.unrecorded || a.gapIsUnassigned() {
 		return
 	}
 	groups := map[bool][]*entry{}
@@ -204,8 +204,12 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		}
 		f.Takers = shareAmong(takers, e.Member, shared, s.level3)
 		if f.Backed < f.Claimed {
-			if f.Hold = a.hold(i, b, receivable); b.uploads[i].overloaded && lacksDownloads(f.Hold) {
+			switch f.Hold = a.hold(i, b, receivable); {
+			case !lacksDownloads(f.Hold):
+			case b.uploads[i].overloaded:
 				f.Hold = evidence.HoldOverload
+			case s.heldForUnassigned(a, e):
+				f.Hold = evidence.HoldUnassigned
 			}
 		}
 	}
