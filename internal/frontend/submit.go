@@ -9,7 +9,7 @@ import (
 )
 
 // Where the grace is shorter than an election, an announce that outlives it is submitted again as
-// an overdue one. That states its greatest age, so the shard can tell whether it has been overtaken.
+// an overdue one. That states its greatest age, so the shard can allow for the wait.
 const (
 	// holdMax is how long an announce is held in that way. It outlasts an election, and is within slotHeldMax.
 	holdMax = 3 * time.Second

@@ -7,12 +7,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Counting a client that brings nothing back assumes that its announces arrive within a grace, which at short
-// intervals is less than an election. Lateness can mislead it only through an announce that has overtaken the
-// late one. If there is none, the history is that of a client that sent the same announce later.
+// Before feature level 5, counting a client that brings nothing back assumes that its announces arrive within a grace,
+// which at short intervals is less than an election. Lateness can mislead it only through an announce that has
+// overtaken the late one. If there is none, the history is that of a client that sent the same announce later.
 
-// AnnounceOverdue applies an announce that a node has held for longer than the grace, unless its place
-// among its client's others is in doubt. Its reply is an announce's.
+// AnnounceOverdue applies an announce that a node has held for longer than the grace. Its reply is an announce's.
+// Before level 5 it refuses one whose place among its client's others is in doubt.
 var AnnounceOverdue = fsm.Command(190, (*Shard).announceOverdue).Since(model.Level3)
 
 // OverdueAnnounce is an announce that is at most AgeMs old when it is stamped.
@@ -35,7 +35,7 @@ func (s *Shard) announceOverdue(_ fsm.Stamp, o *OverdueAnnounce) (reply model.An
 	if !s.policy.Follows(model.CountByProof) {
 		mayBeOvertaken = level3{s}.mayBeOvertaken
 	}
-	if mayBeOvertaken(&o.Announce, o.AgeMs) {
+	if !s.policy.Follows(model.ShownResets) && mayBeOvertaken(&o.Announce, o.AgeMs) {
 		return reply, fsm.ErrUnavailable
 	}
 	err := DecodeAnnounceReply(s.applyAnnounce(codec.Encode(&o.Announce), o.AgeMs, true), &reply)

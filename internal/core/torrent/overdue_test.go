@@ -28,8 +28,9 @@ func (r *rig) overdue(a *model.Announce) error {
 	return err
 }
 
-func newBriefRig(t *testing.T) *rig {
-	r := newRig(t, briefIntervalMs)
+func newBriefRig(t *testing.T) *rig { return withBriefRun(newRig(t, briefIntervalMs)) }
+
+func withBriefRun(r *rig) *rig {
 	r.mustAnnounce(qBittorrent(model.EventStarted, 0))
 	r.pass(briefIntervalMs)
 	r.mustAnnounce(qBittorrent(model.EventNone, 100))
@@ -51,9 +52,37 @@ func TestAnOverdueAnnounceCountsOnce(t *testing.T) {
 }
 
 // The client has stopped and resumed through another node, while its regular announce was held.
-func TestAnOvertakenOverdueAnnounceIsRefused(t *testing.T) {
+func TestAnOvertakenOverdueAnnounceCountsOnce(t *testing.T) {
 	for _, newID := range []bool{false, true} {
-		r, resumed := newBriefRig(t), qBittorrent(model.EventStarted, 0)
+		r, next := newBriefRig(t), qBittorrent(model.EventStarted, 0)
+		if newID {
+			next.PeerID[19]++
+		}
+		r.mustAnnounce(qBittorrent(model.EventStopped, 300))
+		r.mustAnnounce(next)
+		err := r.overdue(qBittorrent(model.EventNone, 250))
+		for _, next.Event = range []model.Event{model.EventNone, model.EventStopped} {
+			r.pass(briefIntervalMs - electionMs)
+			next.Uploaded += 20
+			r.mustAnnounce(next)
+		}
+		if sum := r.totals(); err != nil || sum.uploaded != 340 {
+			t.Errorf("under a new id: %t: %v, and %d bytes of 340", newID, err, sum.uploaded)
+		}
+	}
+}
+
+func TestAnAnnounceThatIsHeldForOverAnIntervalCounts(t *testing.T) {
+	r := newRig(t, electionMs/2)
+	r.mustAnnounce(qBittorrent(model.EventStarted, 0))
+	if err, sum := r.overdue(qBittorrent(model.EventStopped, 300)), r.totals(); err != nil || sum.uploaded != 300 {
+		t.Errorf("%v, and %d bytes of 300", err, sum.uploaded)
+	}
+}
+
+func TestAnOvertakenOverdueAnnounceIsRefusedAtLevel4(t *testing.T) {
+	for _, newID := range []bool{false, true} {
+		r, resumed := withBriefRun(newRigAt(t, model.Level4, briefIntervalMs)), qBittorrent(model.EventStarted, 0)
 		if newID {
 			resumed.PeerID[19]++
 		} else {
