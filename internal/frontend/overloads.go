@@ -3,7 +3,6 @@ package frontend
 import (
 	"context"
 	"maps"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -44,17 +43,21 @@ func (o *overload) look(refused bool, nowMs, longMs int64) (_ model.Period, due 
 type shortage struct {
 	overload overload
 	mu       sync.Mutex
-	fresh    map[torrent.Bucket]bool  // since the last look, under mu
-	unnoted  map[torrent.Bucket]int64 // with the look that last saw each
+	fresh    map[torrent.Bucket]model.MemberID   // since the last look, as in a note; under mu
+	unnoted  map[torrent.Bucket]torrent.Refusals // timed by the looks
 }
 
-func (s *shortage) add(hash model.InfoHash) {
+func (s *shortage) add(hash model.InfoHash, member model.MemberID) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.fresh == nil {
-		s.fresh = map[torrent.Bucket]bool{}
+		s.fresh = map[torrent.Bucket]model.MemberID{}
 	}
-	s.fresh[torrent.BucketOf(hash)] = true
+	bucket := torrent.BucketOf(hash)
+	if earlier, found := s.fresh[bucket]; found && earlier != member {
+		member = 0
+	}
+	s.fresh[bucket] = member
 }
 
 // look returns what the shard has yet to be told.
@@ -67,15 +70,18 @@ func (s *shortage) look(inService bool, nowMs, longMs int64) (note torrent.Short
 		fresh = nil
 	}
 	if s.unnoted == nil {
-		s.unnoted = map[torrent.Bucket]int64{}
+		s.unnoted = map[torrent.Bucket]torrent.Refusals{}
 	}
-	for bucket := range fresh {
-		s.unnoted[bucket] = nowMs
+	for bucket, member := range fresh {
+		s.unnoted[bucket] = s.unnoted[bucket].With(member, nowMs)
 	}
 	note.Period, due = s.overload.look(len(fresh) > 0, nowMs, longMs)
 	doneMs := max(note.Period.FromMs, s.overload.notedMs.Load())
-	if maps.DeleteFunc(s.unnoted, func(_ torrent.Bucket, atMs int64) bool { return atMs <= doneMs }); due {
-		note.Refused = slices.Sorted(maps.Keys(s.unnoted))
+	if maps.DeleteFunc(s.unnoted, func(_ torrent.Bucket, r torrent.Refusals) bool { return r.LatestMs <= doneMs }); due {
+		note.Refused = make(map[torrent.Bucket]model.MemberID, len(s.unnoted))
+		for bucket, refusals := range s.unnoted {
+			note.Refused[bucket] = refusals.Only
+		}
 	}
 	return note, due
 }
@@ -88,7 +94,7 @@ func (r *request) noteRefusal(why outcome) {
 	switch o := &s.overloads[shard]; {
 	case why != outcomeNoMemory && o.refused.Load(), !r.known(), s.gate.Floods(r.announce.Member):
 	case why == outcomeNoMemory:
-		s.shortages[shard].add(r.announce.InfoHash)
+		s.shortages[shard].add(r.announce.InfoHash, r.announce.Member)
 	default:
 		o.refused.Store(true)
 	}

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -24,15 +25,31 @@ func TestAShortageNamesEachTorrentOfItsSpellUntilThatIsNoted(t *testing.T) {
 		{113, 112, 2, []byte{2}},
 	} {
 		s.overload.notedMs.Store(1000 * step.notedSec)
-		s.add(model.InfoHash{step.refused})
+		s.add(model.InfoHash{step.refused}, 1)
 		var want []torrent.Bucket
 		for _, n := range step.want {
 			want = append(want, torrent.BucketOf(model.InfoHash{n}))
 		}
 		slices.Sort(want)
-		if note, due := s.look(true, 1000*step.atSec, 10_000); due != (want != nil) || !slices.Equal(note.Refused, want) {
+		if note, due := s.look(true, 1000*step.atSec, 10_000); due != (want != nil) || !slices.Equal(slices.Sorted(maps.Keys(note.Refused)), want) {
 			t.Errorf("%+v: got %+v and %v, want %v", step, note, due, want)
 		}
+	}
+}
+
+func TestAShortageNamesATorrentsOnlyRefusedMember(t *testing.T) {
+	var s shortage
+	one, together, inTurn := model.InfoHash{1}, model.InfoHash{2}, model.InfoHash{3}
+	s.add(one, 7)
+	s.add(inTurn, 8)
+	s.look(true, 100_000, 2000)
+	s.add(together, 8)
+	for _, hash := range []model.InfoHash{one, together, together, inTurn} {
+		s.add(hash, 7)
+	}
+	want := map[torrent.Bucket]model.MemberID{torrent.BucketOf(one): 7, torrent.BucketOf(together): 0, torrent.BucketOf(inTurn): 0}
+	if note, _ := s.look(true, 101_000, 2000); !maps.Equal(note.Refused, want) {
+		t.Errorf("got %v, want %v", note.Refused, want)
 	}
 }
 

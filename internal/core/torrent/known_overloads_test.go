@@ -7,8 +7,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// The note does not say whose peer was refused, so that can be the faker's own second one.
-func TestKnownBugAFakersOwnRefusedPeerExcusesItOnThatTorrent(t *testing.T) {
-	explained := claimsAfterAShortage(t, seeder(1, 1).InfoHash)
+// An honest seeder's refused leecher sends the same, as in TestAShortageOfMemoryExcusesOnlyTheRefusedTorrents.
+func TestKnownBugAnAccomplicesRefusedPeerExcusesAFaker(t *testing.T) {
+	explained := claimsAfterAShortage(t, seeder(1, 1).InfoHash, 2)
 	knownbug.ExpectUnsized(t, !slices.Contains(explained, true), "of the faker's held claims these are explained: %v", explained)
 }

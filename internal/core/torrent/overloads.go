@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // overloadsMax bounds the overloads that a shard remembers. Past it the two oldest become one.
@@ -60,12 +61,12 @@ func (o overloads) with(added model.Period) (merged overloads) {
 	return merged
 }
 
-// overloadsSince returns a window's Overloads. Each lasts until all refused clients are due again, since a
+// overloadsOf returns a window's Overloads. Each lasts until all refused clients are due again, since a
 // download that began meanwhile counts only from then.
-func (s *Shard) overloadsSince(hash model.InfoHash, sinceMs int64) (times []model.Period) {
-	sinceMs -= s.policy.DueAfterMs()
+func (s *Shard) overloadsOf(in *window.Draft) (times []model.Period) {
+	sinceMs := in.SinceMs - s.policy.DueAfterMs()
 	all := s.overloads.after(sinceMs)
-	for _, shortage := range s.shortages.of(hash).after(sinceMs) {
+	for _, shortage := range s.shortages.of(in).after(sinceMs) {
 		all = all.with(shortage)
 	}
 	for _, overload := range all {

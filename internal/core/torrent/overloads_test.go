@@ -9,18 +9,25 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// claimsAfterAShortage says which of a faker's held claims on the first torrent are explained, after a peer of some torrent was refused.
-func claimsAfterAShortage(t *testing.T, refused model.InfoHash) (explained []bool) {
+// claimsAfterAShortage says which of a faker's held claims on the first torrent are explained, after some members' peers of a torrent were refused.
+func claimsAfterAShortage(t *testing.T, refused model.InfoHash, members ...model.MemberID) (explained []bool) {
 	t.Helper()
 	r, faker := newRig(t, usualIntervalMs), seeder(1, 1)
 	r.mustAnnounce(faker)
 	fromMs := r.nowMs
-	for _, hash := range []model.InfoHash{refused, seeder(3, 1).InfoHash} {
-		r.pass(usualIntervalMs / 4)
-		note := torrent.Shortage{Period: model.Period{FromMs: fromMs, ToMs: r.nowMs}, Refused: []torrent.Bucket{torrent.BucketOf(hash)}}
-		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.NoteShortage.Encode(&note), false)
+	note := func(hash model.InfoHash, member model.MemberID) {
+		shortage := torrent.Shortage{
+			Period: model.Period{FromMs: fromMs, ToMs: r.nowMs}, Refused: map[torrent.Bucket]model.MemberID{torrent.BucketOf(hash): member},
+		}
+		r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.NoteShortage.Encode(&shortage), false)
 		r.restart()
 	}
+	r.pass(usualIntervalMs / 4)
+	for _, member := range members {
+		note(refused, member)
+	}
+	r.pass(usualIntervalMs / 4)
+	note(seeder(3, 1).InfoHash, 2)
 	faker.Uploaded += 1 << 30
 	r.mustAnnounce(faker)
 	return r.claimUnbacked(t, faker, 8, 0)
@@ -28,9 +35,18 @@ func claimsAfterAShortage(t *testing.T, refused model.InfoHash) (explained []boo
 
 func TestAShortageOfMemoryExcusesOnlyTheRefusedTorrents(t *testing.T) {
 	for refused, want := range map[model.InfoHash]int{seeder(1, 1).InfoHash: 3, seeder(2, 1).InfoHash: 0} {
-		if explained := claimsAfterAShortage(t, refused); slices.Index(explained, false) != want || slices.Contains(explained[want:], true) {
+		if explained := claimsAfterAShortage(t, refused, 2); slices.Index(explained, false) != want || slices.Contains(explained[want:], true) {
 			t.Errorf("of its held claims these are explained: %v, want the first %d", explained, want)
 		}
+	}
+}
+
+func TestAFakersOwnRefusedPeerDoesNotExcuseIt(t *testing.T) {
+	if explained := claimsAfterAShortage(t, hashOf(1), 1, 1); len(explained) == 0 || slices.Contains(explained, true) {
+		t.Errorf("of its held claims these are explained: %v", explained)
+	}
+	if explained := claimsAfterAShortage(t, hashOf(1), 1, 2, 1); slices.Index(explained, false) != 3 {
+		t.Errorf("with another member refused too, these are explained: %v, want the first 3", explained)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // Bucket stands for all torrents with one short hash. That bounds what is kept about refusals, which come when memory is short.
@@ -15,17 +16,37 @@ type Bucket uint16
 // BucketOf returns a torrent's Bucket.
 func BucketOf(hash model.InfoHash) Bucket { return Bucket(crc32.ChecksumIEEE(hash[:])) }
 
+// Refusals sums up those of one Bucket.
+type Refusals struct {
+	// Only is the member whose peers they all were, or zero if there were several.
+	Only     model.MemberID
+	LatestMs int64
+}
+
+func codeRefusals(c *codec.Coder, r *Refusals) {
+	r.Only.Code(c)
+	codec.Int(c, &r.LatestMs)
+}
+
+// With adds refusals of one member, or of several if that is zero.
+func (r Refusals) With(member model.MemberID, atMs int64) Refusals {
+	if r.LatestMs != 0 && r.Only != member {
+		member = 0
+	}
+	return Refusals{Only: member, LatestMs: max(r.LatestMs, atMs)}
+}
+
 // Shortage is a period in which a node kept refusing new peers for lack of memory.
 type Shortage struct {
 	Period model.Period
-	// Refused has their torrents. It may leave out those of the same period's earlier notes.
-	Refused []Bucket
+	// Refused has their torrents, each with its Refusals.Only. It may leave out those of the same period's earlier notes.
+	Refused map[Bucket]model.MemberID
 }
 
 // Code implements codec.Value.
 func (n *Shortage) Code(c *codec.Coder) {
 	n.Period.Code(c)
-	codec.SliceOf(c, &n.Refused, codec.Uint)
+	codec.Map(c, &n.Refused, codec.Uint, codec.Uint)
 }
 
 // NoteShortage is NoteOverload for the refused torrents alone. Any member can have a new peer refused, and must not so excuse the whole shard.
@@ -36,29 +57,33 @@ var NoteShortage = fsm.Command(163, func(s *Shard, at fsm.Stamp, note *Shortage)
 	}
 	known := &s.shortages
 	if known.periods = s.recent(known.periods); len(known.periods) == 0 {
-		known.refusedAtMs = map[Bucket]int64{}
+		known.refused = map[Bucket]Refusals{}
 	}
 	known.periods = known.periods.with(noted)
-	for _, bucket := range note.Refused {
-		known.refusedAtMs[bucket] = max(known.refusedAtMs[bucket], noted.ToMs)
+	for bucket, member := range note.Refused {
+		known.refused[bucket] = known.refused[bucket].With(member, noted.ToMs)
 	}
 	return codec.Empty{}, nil
 }).Since(model.Level(model.NotedOverloads))
 
 type shortages struct {
-	periods     overloads
-	refusedAtMs map[Bucket]int64 // most recently
+	periods overloads
+	refused map[Bucket]Refusals
 }
 
 func (s *shortages) Code(c *codec.Coder) {
 	s.periods.Code(c)
-	codec.Map(c, &s.refusedAtMs, codec.Uint, codec.Int)
+	codec.Map(c, &s.refused, codec.Uint, codeRefusals)
 }
 
 // of returns the periods up to the last in which a torrent was refused. All of that one counts, since refused clients back off.
-func (s *shortages) of(hash model.InfoHash) overloads {
-	atMs := s.refusedAtMs[BucketOf(hash)]
-	if later := slices.IndexFunc(s.periods, func(p model.Period) bool { return p.FromMs >= atMs }); later >= 0 {
+// There are none if the window's only uploader is the only refused member, since nobody's download backs its own upload.
+func (s *shortages) of(in *window.Draft) overloads {
+	refused := s.refused[BucketOf(in.InfoHash)]
+	if refused.Only != 0 && !in.HasUploaderBesides(refused.Only) {
+		return nil
+	}
+	if later := slices.IndexFunc(s.periods, func(p model.Period) bool { return p.FromMs >= refused.LatestMs }); later >= 0 {
 		return s.periods[:later]
 	}
 	return s.periods

@@ -45,6 +45,16 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 	}}
 }
 
+// HasUploaderBesides reports whether another member claims upload in the window, or has since.
+func (d *Draft) HasUploaderBesides(member model.MemberID) bool {
+	for claim := range d.claims.all() {
+		if claim.Uploaded > 0 && claim.Member != member {
+			return true
+		}
+	}
+	return false
+}
+
 // SortedPriors returns an AllPriors that decodes and sorts a list of priors at its first call.
 // A list that cannot be decoded leaves every member neutral.
 func SortedPriors(encoded []byte) func() []evidence.Prior {
