@@ -43,12 +43,13 @@ func TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick(t *testing.T) {
 	}
 }
 
-// The import may be what delays its sender, and would follow the directory to any other.
-func TestKnownBugANodeThatFallsSickAsItsImportBeginsKeepsItsShards(t *testing.T) {
+// Its delay is even, and an import's is not.
+func TestANodeThatFallsSickAsItsImportBeginsGivesUpItsShards(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	leads := leadsAfterADelayInAnImport(t, true, 0)
-	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	if leads := leadsAfterADelayInAnImport(t, true, 0); leads > 0 {
+		t.Errorf("20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+	}
 }
 
 func leadsAfterADelayInAnImport(t *testing.T, ofSender bool, after time.Duration) (leads int) {

@@ -14,6 +14,8 @@ import (
 const (
 	// importBytesMin a second in the directory's log is an import. One torrent file is far less.
 	importBytesMin = 1 << 20
+	// evenEchoesMin round trips in a second can show that a delay is even.
+	evenEchoesMin = 10
 	// ownWorkMemory covers the queues and the garbage that such work leaves behind.
 	ownWorkMemory = 2 * time.Second
 )
@@ -78,8 +80,8 @@ func (h *Monitor) markOwnWork() {
 	}
 }
 
-// importFits ends a second of a peer's import. It reports whether the link has carried about as much of
-// it without a queue, so that it does not explain a delay now.
+// importFits ends a second of a peer's import. It reports whether that does not explain a delay now: the link has
+// carried about as much of it without a queue, or the delay is even. An import's queue rises and falls with each step.
 func (h *Monitor) importFits(m *meter) bool {
 	s, bytes := &m.samples[0], h.ownWork.directoryBytes
 	switch {
@@ -88,7 +90,8 @@ func (h *Monitor) importFits(m *meter) bool {
 	case s.echoes > 0 && max(s.slowest, h.now()-m.answeredAt-h.probeInterval()) <= 2*m.least+stallExcess:
 		m.importCarried = max(m.importCarried, bytes)
 	}
-	return bytes >= importBytesMin && bytes <= m.importCarried*3/2
+	even := s.echoes >= evenEchoesMin && s.slowest > s.fastest && s.slowest-s.fastest <= stallExcess/2 // they are equal if none came
+	return bytes >= importBytesMin && (even || bytes <= m.importCarried*3/2)
 }
 
 // busy reports whether a node's threads may be waiting for each other.
