@@ -13,4 +13,8 @@ A named torrent is excused for the whole spell. A spell for each torrent would m
 
 **Cost.** A command and a snapshot section at level 5. A torrent that shares a refused one's short hash is excused too.
 
-**Open.** A faker that has a second client refused on each torrent that it claims on is still excused there. `TestKnownBugAFakersOwnRefusedPeerExcusesItOnThatTorrent` shows it. Noting the refused member would leave that only to fakers with a second account, and was not built.
+**The faker's own second client.** That still excused it on each torrent where it was refused. A note now names the member if only one was refused, and a window in which nobody else uploads is then not excused, since nobody's download backs its own upload.
+That costs a member's id for each noted torrent. The tests are `TestAFakersOwnRefusedPeerDoesNotExcuseIt` and `TestAShortageNamesATorrentsOnlyRefusedMember`.
+
+**Open.** An accomplice's refused peer excuses the faker, since an honest seeder's refused leecher sends the same: see `TestKnownBugAnAccomplicesRefusedPeerExcusesAFaker`.
+So does its own beside other uploaders. They may have served that peer, and excusing all but the refused member would put their gap on it.

@@ -11,3 +11,5 @@
 **Left to try.** A sequence of its own for usage would let totals pass the findings. It needs a second cursor in every member shard, backup and split.
 
 **Test.** `TestKnownBugTotalsWaitBehindAnOutagesVerdicts` in `internal/core/outbox`.
+
+**Cost.** None, since nothing was changed.

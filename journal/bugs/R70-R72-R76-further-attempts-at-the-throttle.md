@@ -41,3 +41,5 @@ With the throttle as it is, all four real runs above ended their collapse. Over 
 Behind a proxy on the same site we found nothing to try. The proxy has taken a client's connection across the link before the node hears of it, so only the proxy can spare the link. Separate machines were not measured.
 
 **Tests.** The known bugs in `internal/frontend/admit`, of which `TestKnownBugAFullLinkBehindAProxyStaysFull` is new.
+
+**Cost.** None, since nothing was changed.

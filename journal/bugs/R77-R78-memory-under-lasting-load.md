@@ -16,11 +16,12 @@ Its live heap, every 60 windows, was 127, 118, 117, 106, 118 and 137 MB. The las
 
 **Result.** Nothing was seen to grow without bound while finalization keeps up. The early rise fits open windows and scorer states filling. Nothing was tuned.
 
-**A lead that was not traced.** The hour ended with 846 of 400,000 members suspect, on a build from before [overloads were noted](refused-leechers-make-their-seeders-suspect.md).
-The small run had that fix and no overload, and still ended with 8 of 2,400. So refusals are not the only cause. Four runs of at most 33 windows had no suspect, and the members' records were not kept.
-The generator's witnesses may be the cause, since a short run left 1.5% of upload uncredited with them and none without.
+**Suspects.** The hour ended with 846 of 400,000 members suspect, on a build from before [overloads were noted](refused-leechers-make-their-seeders-suspect.md).
+The small run had that fix and no overload, and still ended with 8 of 2,400. Those came from the generator's witnesses: see [N370](N370-unassigned-witnesses-make-members-suspect.md).
 
 **What stays (R78).** If finalization never catches up, claims gather in memory, and so do findings for a member shard that is slow but answers. The budget refuses only new peers. Refusing known ones would lose their bytes.
 Spilling findings for a slow shard would bound those, but would make totals wait behind them. Neither was built.
 
-**Test.** `TestKnownBugClaimsGrowPastTheBudgetWhileWindowsWait` in `internal/core/torrent`.
+**Cost.** None, since nothing was changed.
+
+**Tests.** `TestTheShardsStateStopsGrowingUnderSteadyTraffic` in `internal/load/bench` guards the result for R77. Its state was 43 kB after 300 windows, and 55 to 56 kB from 600 to 2,400. For R78 there is `TestKnownBugClaimsGrowPastTheBudgetWhileWindowsWait` in `internal/core/torrent`.

@@ -10,3 +10,5 @@
 - No rate is promised for the feed's scattered pairs, and no time for a pardon.
 
 Verdicts are kept for good too, the manual asks for about 1 GB of disk a day, and `DiskFilling` warns before it runs out.
+
+**Cost.** None, since nothing was changed.

@@ -7,3 +7,5 @@
 The manual says that both are unencrypted, and that erased data stays until logs, snapshots and backups are replaced. Only a continuous backup is promised to be encrypted, and it is. The installation gives the data directory mode 700, and a backup's file is made with mode 600.
 
 A node must restart unattended, so its key would lie beside its data. The disk's own encryption does that job.
+
+**Cost.** None, since nothing was changed.
