@@ -10,9 +10,12 @@
 
 We first ended the excuse after 10 s. That also moved the shards. But a minute's import through narrow links then had two healthy nodes found sick, where the chosen rule has none at 2 to 24 MiB a second.
 
-**What is left.** A node that falls sick just as its import begins looks like one whose link the import fills. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
+A node that fell sick just as its import began had no such second. But an import's queue rises and falls with each step, so a second whose round trips are within 20 ms of each other now counts too.
+With 1, 2 and 8 senders on simulated links of 2 to 24 MiB a second, no healthy node was found sick.
+
+**What is left.** An uneven delay that begins with the import looks like the import's own queue. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
 A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.
 
 **Cost.** None was seen.
 
-**Tests.** `TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick` and `TestKnownBugANodeThatFallsSickAsItsImportBeginsKeepsItsShards` in `internal/faultsim`.
+**Tests.** `TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick` and `TestANodeThatFallsSickAsItsImportBeginsGivesUpItsShards` in `internal/faultsim`.

@@ -33,4 +33,6 @@ within the log's last gap and that ended less than a grace ago: whatever overtoo
 An election shuffles all that waited for it, which the way to a node seldom does. The attempt trades a refusal that the client can repeat for wrong totals that it cannot see.
 It would also miss the announces whose overstated age reaches back before the gap.
 
+[Level 5 refuses none of these](R83-refusals-by-a-healthy-node.md).
+
 **Tests.** `overdue_test.go` in `internal/core/torrent`, and `TestAnAnnounceIsHeldThroughAnElectionThatOutlastsTheGrace` in `internal/frontend`.
