@@ -52,7 +52,19 @@ func TestANodeThatFallsSickAsItsImportBeginsGivesUpItsShards(t *testing.T) {
 	}
 }
 
-func leadsAfterADelayInAnImport(t *testing.T, ofSender bool, after time.Duration) (leads int) {
+// The import may be what stalls its sender, and would follow the directory to any other.
+func TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItStalls(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	leads := leadsAfterAnAilmentInAnImport(t, ailment{pause: 300 * time.Millisecond, pauseEvery: time.Second}, true, 0)
+	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it began to stall, the node leads %d shards", leads)
+}
+
+func leadsAfterADelayInAnImport(t *testing.T, ofSender bool, after time.Duration) int {
+	return leadsAfterAnAilmentInAnImport(t, ailment{delay: 200 * time.Millisecond}, ofSender, after)
+}
+
+func leadsAfterAnAilmentInAnImport(t *testing.T, how ailment, ofSender bool, after time.Duration) (leads int) {
 	play(t, 3, 1, func(s *task) {
 		leader := s.leaderOf(fsm.Directory)
 		sick := s.nodes[int(leader.id)%len(s.nodes)]
@@ -66,7 +78,7 @@ func leadsAfterADelayInAnImport(t *testing.T, ofSender bool, after time.Duration
 			t.sleep(250 * time.Millisecond)
 		})
 		s.sleep(after)
-		sick.sickness.delay = 200 * time.Millisecond
+		s.spawn(func(t *task) { t.afflict(sick, how, 3*diagnosisMax) })
 		s.offer(2*diagnosisMax, s.nodes...)
 		leads = sick.status().Leads
 	})

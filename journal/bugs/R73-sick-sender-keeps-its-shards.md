@@ -13,7 +13,7 @@ We first ended the excuse after 10 s. That also moved the shards. But a minute's
 A node that fell sick just as its import began had no such second. But an import's queue rises and falls with each step, so a second whose round trips are within 20 ms of each other now counts too.
 With 1, 2 and 8 senders on simulated links of 2 to 24 MiB a second, no healthy node was found sick.
 
-**What is left.** An uneven delay that begins with the import looks like the import's own queue. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
+**What is left.** Stalls that begin with the import look like its own queue, as `TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItStalls` shows. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
 A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.
 
 **Cost.** None was seen.
