@@ -41,7 +41,7 @@
 | C18 | Late totals (R58) |
 | C22 | The quota of peer ids (R30) |
 | D2; D7 | Old disks (R2), and the wait after a reboot (R80) |
-| D10, D11; D12 | Refusals in a failover (R68, R83), and a sick node that keeps its shards (R73) |
+| D10, D11; D12 | Refusals in a failover by a node that is behind (R68), and a sick node that keeps its shards (R73) |
 | W5, W6 | Reports that are missed, or awaited in vain (R50, R51) |
 | B8, V20; V36 | Cheats that are never convicted (R48) |
 | V23 | A fourth way to learn a trial's length (R35) |

@@ -17,7 +17,7 @@
 
 Most swarms are small, so a list that is long enough to download from hides little. It was not kept.
 
-**What is left.** Only empty lists would bound the harvest, with a budget that download earns back. But a member who adds 250 torrents at once sends the same requests, and would get no peers with which to earn any. `TestAHarvesterStartsAsACollectorDoes` plays both on 500 torrents with one seeder each, and the shard is the same byte for byte once all lists are out. The bug is open, as `TestKnownBugAskingOnceForEachTorrentHarvestsAddresses`.
+**What is left.** Only empty lists would bound the harvest, with a budget that download earns back. But a member who adds 250 torrents at once sends the same requests, and would get no peers with which to earn any. That is no twin, as a reviewer showed: the two differ after one interval, and a budget would only slow the honest one. It needs a count for each member across all shards, and was not built. The bug is open, as `TestKnownBugAskingOnceForEachTorrentHarvestsAddresses`.
 
 **The rest of R92.** A flood within the rate limit, or behind a TCP balancer, costs others time. No answer is wrong, and no promise is broken.
 A flood over 200,000 torrents [sends what a seedbox's restart does](../rate-limit.md). Ordering handshakes by the address in a PROXY header would be speed work, and was not tried.
