@@ -2,12 +2,12 @@
 
 **Found by.** The developer who brought the check of 2% lost upload back into CI.
 
-**How it showed.** `TestBothCountersOnGeneratedHistories` with `-compared 20000` failed on nine seeds, all with late requests. One is of a Transmission 4 that echoes, and is 0.2% too high. Eight are of deaf clients, and one of those counts double. The counter of level 3 is too high on none of them, and the fifth release passes its own test on those seeds.
+**How it showed.** `TestBothCountersOnGeneratedHistories` with `-compared 20000` failed on nine seeds, all with late requests. One was of a Transmission 4 that echoes. Eight were of deaf clients, and one of those counted double. The counters of levels 3 and 4 are too high on none of them.
 
-**Cause.** Not traced. CI ran 120 histories for each row, and the whole campaign had not been run at level 5.
+**Cause.** CI ran 120 histories for each row, and the whole campaign had not been run at level 5. A client whose late requests leave three redirects unanswered is counted by [its series](../counting-by-series.md), which took late announces for a further run's.
 
-**Fix.** None. CI now runs 2,000 histories for the rows that have a target.
+**Fix.** The third attempt there, and [N324](N324-a-resumed-peer-passes-for-a-row.md), mend six of the nine. Three are open and not traced: a client that keeps its totals, a WebTorrent, and a key that rotates.
 
-**Test.** `TestKnownBugAFewGeneratedHistoriesWithLateRequestsCountTooMuch`.
+**Test.** `TestTheseGeneratedHistoriesWithLateRequestsAreNotTooHigh`, and `TestKnownBugAFewGeneratedHistoriesWithLateRequestsCountTooMuch`. CI now runs 2,000 histories for the rows that have a target.
 
 **Cost.** CI takes about a minute more of one core.

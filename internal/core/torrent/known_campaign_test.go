@@ -13,16 +13,24 @@ func (c *comparison) addSeed(t *testing.T, group []habits, n network, seed uint6
 	c.add(t, g.arrived, h.echo == firstOnly, g.want, g.most)
 }
 
-// These are the seeds below 20,000 on which TestBothCountersOnGeneratedHistories fails for stock or deaf clients.
-func TestKnownBugAFewGeneratedHistoriesWithLateRequestsCountTooMuch(t *testing.T) {
+func TestTheseGeneratedHistoriesWithLateRequestsAreNotTooHigh(t *testing.T) {
 	var all comparison
 	delays, losses := networks[2], networks[3]
 	all.addSeed(t, echoingAs(latest, stockClients()...), delays, 16852, *historyLongest)
-	for _, seed := range []uint64{8963, 9400, 13347, 15203} {
-		all.addSeed(t, allButTransmission(), delays, seed, *historyLongest)
+	for seed, n := range map[uint64]network{8963: delays, 15203: delays, 5912: losses, 14448: losses, 14598: losses} {
+		all.addSeed(t, allButTransmission(), n, seed, *historyLongest)
 	}
-	for _, seed := range []uint64{5402, 5912, 14448, 14598} {
-		all.addSeed(t, allButTransmission(), losses, seed, *historyLongest)
+	if all.high[1] > 0 {
+		t.Error(&all)
+	}
+}
+
+// TestBothCountersOnGeneratedHistories fails on these seeds.
+func TestKnownBugAFewGeneratedHistoriesWithLateRequestsCountTooMuch(t *testing.T) {
+	var all comparison
+	delays, losses := networks[2], networks[3]
+	for seed, n := range map[uint64]network{9400: delays, 13347: delays, 5402: losses} {
+		all.addSeed(t, allButTransmission(), n, seed, *historyLongest)
 	}
 	knownbug.Expect(t, all.high[1], knownbug.Bound[int]{Right: 0, Worst: all.histories}, "%v", &all)
 }

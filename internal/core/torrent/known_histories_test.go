@@ -37,14 +37,10 @@ func TestKnownBugBytesBeforeTheFirstAnnounceAreLost(t *testing.T) {
 	expectUpload(t, usualIntervalMs, 200, 100, echoed(libtorrent, said{60, 1, start, 100, 0, 0}, said{1860, 1, stop, 200, 0, 0}))
 }
 
-func TestKnownBugLostRepliesAroundAPauseCostTheNextRun(t *testing.T) {
-	expectUpload(t, usualIntervalMs, 12<<20, 8<<20, stepsOf(t, libtorrent,
-		"0 a started 0, 10 a stopped 4 lost, 12 a started 0 lost, 25 a started 6 lost, 35 a started 0, 45 a stopped 2, 47 a started 0"))
-}
-
-func TestKnownBugAnOldRequestThatFollowsItsRedirectCountsAgain(t *testing.T) {
-	expectUpload(t, 300_000, 768, 1428, requestsOf("-lt0D80-",
-		said{0, 1, start, 0, 0, 0}, said{2, 1, periodic, 385, 0, 0}, said{6, 1, stop, 768, 0, 0}, said{137, 1, periodic, 660, 0, 0}))
+// Its first start comes again, as does that of a client that has crashed.
+func TestKnownBugAnOldStartThatFollowsItsRedirectCountsARunAgain(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 450, 750, requestsOf("-lt0D80-",
+		said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 300, 0, 0}, said{2400, 1, start, 0, 0, 0}, said{3600, 1, periodic, 450, 0, 0}))
 }
 
 // Its own resume, which has the totals, is lost.
@@ -53,9 +49,10 @@ func TestKnownBugACopiedStartMakesAClientThatKeepsItsTotalsSeemToReset(t *testin
 		said{0, 1, start, 0, 0, 0}, said{15, 1, stop, 50, 0, 0}, said{17, 1, start, 0, 0, 0}, said{47, 1, periodic, 80, 0, 0}), copyOf(0, 2)))
 }
 
+// The second starts after the first has uploaded.
 func TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch(t *testing.T) {
-	expectUpload(t, usualIntervalMs, 340, 530, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, start, 0, 0, 0},
-		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
+	expectUpload(t, usualIntervalMs, 310, 510, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0},
+		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, start, 0, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
 }
 
 // Both have the same peer id and key, and each echoes the tracker ids that it gets.

@@ -12,19 +12,6 @@ func TestKnownBugACopiedStartListsADeafClientThatHasStopped(t *testing.T) {
 	knownbug.Expect(t, seeders, knownbug.Bound[int64]{Right: 0, Worst: 1}, "%d seeders are listed", seeders)
 }
 
-func TestKnownBugACopiedStartAtAnotherURLListsAClientThatHasStopped(t *testing.T) {
-	requests := echoed("-qB4520-", said{0, 1, start, 0, 0, 800}, said{1700, 1, completed, 9, 800, 0}, said{3400, 1, stop, 20, 800, 0},
-		said{5100, 1, start, 0, 0, 0}, said{6800, 1, stop, 5, 0, 0})
-	copied := requests[3]
-	copied.atMs, copied.again = requests[4].atMs+10, true
-	requests = append(requests, copied)
-	seeders, _ := rolesAfter(t, requests)
-	expectNumber(t, "seeders after a copy to the same URL", seeders, 0)
-	requests[5].URL++
-	seeders, _ = rolesAfter(t, requests)
-	knownbug.Expect(t, seeders, knownbug.Bound[int64]{Right: 0, Worst: 1}, "%d seeders are listed", seeders)
-}
-
 // Only the lost cluster heard its completed, and its client has restarted since.
 func TestKnownBugADownloadThatFinishedJustAfterABackupMakesNoSnatch(t *testing.T) {
 	r := newSiteRig(t)

@@ -166,3 +166,33 @@ func TestWithSeqAnyOrderMakesOneSnatch(t *testing.T) {
 		}
 	}
 }
+
+func TestACopiedStartListsNoEchoingClientThatHasStopped(t *testing.T) {
+	for url := range uint32(2) {
+		requests := echoed("-qB4520-", said{0, 1, start, 0, 0, 800}, said{1700, 1, completed, 9, 800, 0}, said{3400, 1, stop, 20, 800, 0},
+			said{5100, 1, start, 0, 0, 0}, said{6800, 1, stop, 5, 0, 0})
+		copied := requests[3]
+		copied.atMs, copied.again, copied.URL = requests[4].atMs+10, true, copied.URL+url
+		seeders, _ := rolesAfter(t, append(requests, copied))
+		expectNumber(t, "seeders", seeders, 0)
+	}
+}
+
+// aria2 forgets its tracker id at a pause, so its resume is redirected, and its stopped echoes the id of that.
+func TestARunAsLargeAsTheLastEndsWithItsStopped(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	for _, fromSec := range []int64{0, 100} {
+		var id trackerID
+		for _, q := range requestsOf("A2-1-36-", said{fromSec, 1, start, 0, 0, 0}, said{fromSec + 50, 1, stop, 700, 0, 0}) {
+			r.pass(epochMs + q.atMs - r.nowMs)
+			id.echoIn(&q.Announce)
+			reply := r.mustAnnounce(&q.Announce)
+			if q.Ticket = reply.Ticket; !q.Ticket.Empty() {
+				r.pass(20)
+				reply = r.mustAnnounce(&q.Announce)
+			}
+			id = id.after(reply)
+		}
+	}
+	expectNumber(t, "listed peers", int64(len(r.listedPeersOf(hashOf(1)).Peers)), 0)
+}

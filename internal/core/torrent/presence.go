@@ -95,7 +95,9 @@ func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally
 	}
 	if t.Returned {
 		h.awaited = t.askedMs >= h.last.atMs && nowMs-t.askedMs < s.policy.IntervalMs
-		h.copied = !h.awaited
+		if h.copied = !h.awaited; h.awaited {
+			h.now.atMs = t.askedMs // which its tracker id names
+		}
 	} else if h.echoesEarlier() && h.now.repeats(&h.last) {
 		h.copied = true // the counter remembers no request that had a new tracker id
 	}
@@ -165,8 +167,8 @@ func (h *hearing) mayReviveWrongly() bool {
 	switch {
 	case h.listed, h.now.stopped, h.t.moved():
 		return false
-	case h.starts():
-		return h.copied && (h.t.newID || !h.a.PeerID.IsTransmission()) // each edit of Transmission's URLs repeats its first start
+	case h.starts() && h.a.PeerID.IsTransmission() && !h.t.newID:
+		return false // each edit of its URLs repeats its first start
 	}
 	return h.copied || h.echoesEarlier() && !h.awaited
 }

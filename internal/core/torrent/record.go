@@ -158,7 +158,8 @@ func (s *Shard) renew(who *sender, k *account, a *model.Announce, t *tally) {
 	if (t.Age == proof.Newest || expected) && t.Pending == (proof.Pair{}) {
 		p.staleMs, k.repeating = 0, expected
 	}
-	if !t.Returned {
+	// A run that a redirect has confirmed has had no announce yet.
+	if !t.Returned || p.activity.announces == 0 && s.policy.Follows(model.PresenceApart) {
 		s.noteAnnounce(sw, p, a, who.listDebt)
 	}
 	sw.changedAtMs = s.clock.NowMs

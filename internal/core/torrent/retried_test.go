@@ -135,6 +135,24 @@ func TestALateRequestAroundAStartCountsOnce(t *testing.T) {
 		"more files were chosen before the stopped": {100, []said{
 			{0, 1, start, 0, 0, 100}, {20, 1, stop, 100, 100, 500}, {24, 1, periodic, 90, 100, 0},
 		}},
+		"an announce just before the stopped comes off the pace": {3161, []said{
+			{0, 1, start, 0, 0, 0}, {10, 1, periodic, 103, 0, 0}, {20, 1, periodic, 211, 0, 0}, {26, 1, stop, 3107, 0, 0}, {33, 1, start, 0, 0, 0},
+			{37, 1, periodic, 3001, 0, 0}, {43, 1, periodic, 10, 0, 0}, {53, 1, periodic, 21, 0, 0}, {57, 1, stop, 54, 0, 0},
+		}},
+		"an announce comes long after a copied start": {713, []said{
+			{0, 1, start, 0, 0, 0}, {10, 1, periodic, 331, 0, 0}, {14, 1, stop, 713, 0, 0}, {20, 1, start, 0, 0, 0}, {85, 1, periodic, 458, 0, 0},
+		}},
+		"an announce comes after an empty run": {21, []said{
+			{0, 1, start, 0, 0, 0}, {3, 1, stop, 21, 0, 0}, {4, 1, start, 0, 0, 0}, {6, 1, stop, 0, 0, 0}, {9, 1, periodic, 20, 0, 0},
+		}},
+		"left shows that an announce is the first run's": {960, []said{
+			{0, 1, start, 0, 0, 9000}, {9, 1, stop, 800, 6000, 3000}, {10, 1, start, 0, 0, 3000}, {20, 1, periodic, 40, 600, 2400},
+			{22, 1, start, 0, 0, 2000}, {26, 1, stop, 120, 200, 1800}, {29, 1, periodic, 500, 1800, 7200},
+		}},
+		"a later run makes up for a late announce that was believed": {1500, []said{
+			{0, 1, start, 0, 0, 0}, {9, 1, stop, 800, 0, 0}, {10, 1, start, 0, 0, 0}, {20, 1, periodic, 500, 0, 0}, {24, 1, stop, 100, 0, 0},
+			{25, 1, start, 0, 0, 0}, {29, 1, stop, 600, 0, 0},
+		}},
 		"left has risen since": {400, []said{
 			{0, 1, start, 0, 0, 90}, {20, 1, periodic, 200, 40, 70}, {24, 1, periodic, 100, 41, 49}, {30, 1, periodic, 400, 60, 50},
 		}},

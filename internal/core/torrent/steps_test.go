@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -71,4 +72,14 @@ func TestAShortRunAfterLostRepliesCounts(t *testing.T) {
 
 func TestTheURLWhoseFirstReplyWasLostTakesALaterRunsStopped(t *testing.T) {
 	requireTwin(t, 280<<20, 180<<20, stepsOf(t, transmission, "0 a started 0 lost, 1 b started 0, 20 b stopped 100, id, 25 b started 0, 60 a stopped 180"))
+}
+
+func TestALateStoppedOrLostRepliesCostNoRun(t *testing.T) {
+	requireCount(t, 12<<20, stepsOf(t, libtorrent,
+		"0 a started 0, 10 a stopped 4 lost, 12 a started 0 lost, 25 a started 6 lost, 35 a started 0, 45 a stopped 2, 47 a started 0"))
+	steps := strings.Split("0 a started 0, 6 a - 103, 10 a started 0, 16 a - 2000, 20 a stopped 2100, 22 a started 0, 28 a - 3000, 34 a - 3100, 44 a stopped 3300", ", ")
+	for i, second := range []int{13, 18, 21, 25, 31, 37, 50} {
+		late := slices.Insert(slices.Clone(steps), 3+i, strconv.Itoa(second)+" a stopped 1107 @9")
+		requireCount(t, 6507<<20, stepsOf(t, libtorrent, strings.Join(late, ", ")))
+	}
 }

@@ -102,7 +102,7 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	if sees {
 		opens, dated, sorted := r.opening.sinceMs != 0, r.ids.heard != 0, r.series.count != 0
-		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated, &sorted)
+		codec.Flags(c, &r.united, &r.several, &r.keeps, &r.resumedBare, &r.inherited, &opens, &r.doubled, &dated, &sorted, &r.wide)
 		if sorted {
 			r.series.code(c, r.currentMs)
 		}
@@ -132,7 +132,7 @@ func (r *Record) Code(c *codec.Coder) {
 }
 
 func (r *Record) codeFacts(c *codec.Coder) {
-	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%printBytes != 0 || r.paid.Up|r.paid.Down|r.ended.Up|r.ended.Down < 0 {
+	if r.factCount = codec.Len(c, r.factCount); r.factCount > factsMax || len(r.seen)%r.printBytes() != 0 || r.paid.Up|r.paid.Down|r.ended.Up|r.ended.Down < 0 {
 		c.Fail("a record is impossible")
 		r.factCount = 0
 	}

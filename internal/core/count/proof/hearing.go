@@ -1,6 +1,7 @@
 package proof
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -18,6 +19,8 @@ type hearing struct {
 	unanswered uint8
 	// seen has a fingerprint of each different request that no new tracker id has vouched for, oldest first.
 	seen []byte
+	// wide gives each a further byte. It is for a client that may be deaf and have hundreds, unless level 4 has begun them.
+	wide bool
 	// idled counts how often the last of those has come again at the client's pace, last at idledMs.
 	idled   uint8
 	idledMs int64
@@ -38,8 +41,8 @@ type hearing struct {
 }
 
 const (
-	// printBytes is the size of a fingerprint. A collision can only lose bytes.
-	printBytes = 3
+	// printBytesMax is the size of a wide fingerprint. A collision can only lose bytes.
+	printBytesMax = 4
 	// seenMax bounds seen, and echoersSeenMax does so for a client that echoes.
 	seenMax, echoersSeenMax = 512, 32
 	// unansweredMax redirects that are not followed show a client that follows none.
@@ -71,12 +74,12 @@ type hearsay struct {
 
 // hear notes q among the requests that have been seen.
 func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
-	ignoresTickets := !r.follows && r.unanswered >= unansweredMax
+	ignoresTickets := !r.follows && r.unanswered >= unansweredMax || r.series.resends
 	slow := at.Policy.IntervalMs >= redirectIntervalMinMs
 	h.redirects = !a.Unread && !a.NoRedirect && !ignoresTickets && (slow || r.echoes)
 	h.unasked = !h.redirects
 	if q.echoed && q.echo.atMs > r.echoedMs && r.echoes && !at.Seen {
-		r.seen, r.idled, r.idledMs = r.seen[len(r.seen)-min(len(r.seen), printBytes*echoersSeenMax):], 0, 0
+		r.seen, r.idled, r.idledMs = r.seen[len(r.seen)-min(len(r.seen), r.printBytes()*echoersSeenMax):], 0, 0
 		h.novel = true
 		return h
 	}
@@ -174,9 +177,11 @@ func (r *Record) see(a *model.Announce, atMs int64, at Arrival) (novel, paced bo
 	if a.Event == model.EventStopped && a.Uploaded > 0 {
 		h = model.Mix(uint64(a.Uploaded)) // nothing is uploaded in a pause
 	}
-	fingerprint := [printBytes]byte{byte(h), byte(h >> 8), byte(h >> 16)}
+	r.wide = r.wide || len(r.seen) == 0 && (a.Unread || !IsMeasured(&a.PeerID)) && at.Policy.Follows(model.ShownResets)
+	printBytes := r.printBytes()
+	fingerprint := []byte{byte(h), byte(h >> 8), byte(h >> 16), byte(h >> 24)}[:printBytes]
 	for i := len(r.seen) - printBytes; i >= 0; i -= printBytes {
-		if [printBytes]byte(r.seen[i:]) != fingerprint {
+		if r.seen[i] != fingerprint[0] || !bytes.HasPrefix(r.seen[i:], fingerprint) {
 			continue
 		}
 		if i == len(r.seen)-printBytes && a.Event == model.EventNone && atMs-r.idledMs >= at.Policy.IntervalMs/2 {
@@ -186,17 +191,24 @@ func (r *Record) see(a *model.Announce, atMs int64, at Arrival) (novel, paced bo
 		return false, false
 	}
 	kept := append(at.Scratch.seen[:0], r.seen[len(r.seen)-min(len(r.seen), printBytes*(seenMax-1)):]...)
-	kept = append(kept, fingerprint[:]...)
+	kept = append(kept, fingerprint...)
 	r.seen, r.idled, r.idledMs = kept, 0, atMs
 	r.watched = max(1, r.watched) - 1
 	return true, false
 }
 
-func (h *hearing) deaf() bool {
-	return !h.echoes && (h.resumedBare || len(h.seen) >= printBytes*deafMin)
+func (h *hearing) printBytes() int {
+	if h.wide {
+		return printBytesMax
+	}
+	return printBytesMax - 1
 }
 
-func (h *hearing) remembersAll() bool { return len(h.seen) < printBytes*seenMax && !h.echoes }
+func (h *hearing) deaf() bool {
+	return !h.echoes && (h.resumedBare || len(h.seen) >= h.printBytes()*deafMin)
+}
+
+func (h *hearing) remembersAll() bool { return len(h.seen) < h.printBytes()*seenMax && !h.echoes }
 
 // crowds reports whether q, whose fact is f, is the second sign of two machines. It tells of no new run, and yet has fallen.
 func (h *hearing) crowds(q *request, f *fact) bool {

@@ -110,7 +110,7 @@ type Arrival struct {
 // Scratch is memory in which one announce after another is counted.
 type Scratch struct {
 	receipt [2 * model.ReceiptBytesMax]byte
-	seen    [printBytes * seenMax]byte
+	seen    [printBytesMax * seenMax]byte
 }
 
 // Outcome is what one announce adds.
@@ -282,6 +282,10 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
 	summed = summed.higher(r.sumOfLegs(a, q, heard, at))
 	promised = promised.higher(r.ticketInEitherOrder(q, &prompt))
+	if heard.novel && heard.redirects && r.series.awaits(q, q.settledMs) && r.isOnlyAt(q.endpoint) {
+		later := r.series
+		promised = promised.higher(later.redeem(q, q.settledMs))
+	}
 	reached := r.paid.higher(sure.total).higher(r.inEitherOrder(q, &sure)).higher(summed)
 	out.Pending, out.Age = prompt.total.higher(promised).over(reached), r.ageOf(q, sure.raisedTo(summed, r.paid), heard)
 	out.Receipt = r.receiptOf(&prompt, at.Scratch)
@@ -305,8 +309,16 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Scratch, out *Outcome) {
 	before := r.paid
 	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket, scratch)
+	r.follows, r.ignores, r.unanswered = true, false, 0
+	alone := r.isOnlyAt(q.endpoint)
+	if alone && r.series.distrusts(q, ticket.atMs == r.idledMs) {
+		return
+	}
 	r.accept(ticket, q)
 	summed := r.redeemRuns(a, ticket, q).higher(r.ticketInEitherOrder(q, ticket))
+	if alone {
+		summed = summed.higher(r.series.redeem(q, q.settledMs-(q.atMs-ticket.atMs)))
+	}
 	r.reach(summed, q)
 	raised := ticket.raisedTo(summed, before)
 	if ticket.atMs >= q.settledMs-patienceMs && ticket.atMs >= r.latest.ChangedAtMs && raised.total.Up >= before.Up {
@@ -317,7 +329,6 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 	r.noteResume(ticket, q)
 	r.ids.settle(ticket)
 	r.noteFall(q, ticket)
-	r.follows, r.ignores, r.unanswered = true, false, 0
 	out.Inferred = r.noteRise(raised, before)
 	r.reachInAnyOrder(q, out)
 }

@@ -75,7 +75,7 @@ func TestARecordStaysSmall(t *testing.T) {
 		"idle":              {"-qB4520-", 0, true, 60},
 		"idle Transmission": {"-TR4060-", 0, true, 70},
 		"busy":              {"-qB4520-", 50 << 20, true, 100},
-		"busy and deaf":     {unmeasured, 50 << 20, false, 1700},
+		"busy and deaf":     {unmeasured, 50 << 20, false, 2212},
 	} {
 		p, a := peer{TB: t}, announceOf(c.prefix, model.EventStarted, 0)
 		for i := range int64(1000) {

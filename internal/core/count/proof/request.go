@@ -69,6 +69,8 @@ type request struct {
 	hidden bool
 	// wary says that it is counted by the rule model.UnheardTiers.
 	wary bool
+	// sumsPauses says that it is counted by the rule model.ShownResets.
+	sumsPauses bool
 	// unanswered says that only another tracker may have answered its tier under its peer id.
 	unanswered bool
 	// echo is the fact in its tracker id, if echoed is set.
@@ -106,7 +108,8 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	} else {
 		q.line = q.atMs << mintedBits
 	}
-	q.mayFailOver = at.Policy.Follows(model.ShownResets) && r.mayFailOver(&q)
+	q.sumsPauses = at.Policy.Follows(model.ShownResets)
+	q.mayFailOver = q.sumsPauses && r.mayFailOver(&q)
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
 	doubted := h == unmeasured || !r.echoes && !q.echoed

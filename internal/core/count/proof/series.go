@@ -17,14 +17,21 @@ type series struct {
 	// past is the total of the legs before those. None of them has uploaded more than pastUp.
 	past   sum
 	pastUp int64
-	// keys has the last different keys, newest first.
-	keys [4]uint32
+	// keys has the last different keys, newest first, and keyURLs where each was first heard.
+	keys    [4]uint32
+	keyURLs [4]uint16
 	// rekeys says that the client takes a fresh key for each run, and resets that it has been seen to reset.
 	rekeys, resets bool
-	// unasked says that its client cannot be redirected, and counts that it cannot or follows no redirect.
-	unasked, counts bool
+	// unasked says that its client cannot be redirected, and undated that it cannot or follows no redirect.
+	unasked, undated bool
 	// roams says that one key has been heard at two URLs, so a further key is no further URL's.
 	roams bool
+	// resends says that it has followed the redirect of an old request, so its tickets date nothing.
+	resends bool
+	// overlaps says that two machines or tiers may be heard at once.
+	overlaps bool
+	// size is what downloaded and left have always come to, as with a client that reports its disk, or zero. It then has no more than onDisk.
+	size, onDisk int64
 	// withdrawn says that this request has refuted a claim. It is not stored.
 	withdrawn bool
 	// handedOn says that its last leg has gone on in another record.
@@ -34,7 +41,11 @@ type series struct {
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.
 	startedUp int64
 	pace      pace
+	fall      fall
 }
+
+// unknownKey is no request's.
+const unknownKey = 2
 
 // legsMax bounds legs.
 const legsMax = 5
@@ -56,6 +67,8 @@ type leg struct {
 	fresh                   bool // it has begun under a key that no earlier leg has had
 	aside                   bool // that key may be a further URL's
 	gapped                  bool // a request of an earlier leg may be missing
+	dated                   bool // a ticket has shown it to run
+	doubted                 bool // its top is a claim that was granted
 	claim                   claim
 }
 
@@ -64,14 +77,16 @@ func (l *leg) has(key uint32) bool { return key == l.key || key == l.lastKey }
 // entry is a request as a series takes it.
 type entry struct {
 	*request
-	key, place          uint32
-	novel               bool
-	intervalMs, graceMs int64
+	key, place                  uint32
+	novel                       bool
+	intervalMs, graceMs, heldMs int64
+	// placed says that an earlier feature level's counter shows it to be of no run before the inherited one.
+	placed bool
 }
 
 func entryOf(a *model.Announce, q *request, novel bool, at Arrival) entry {
 	e := entry{request: q, novel: novel, intervalMs: at.Policy.IntervalMs, graceMs: at.HeldMs + max(at.Policy.GraceMs(), 1000), place: q.place(q.habit)}
-	e.key = legKey(a.Key, &a.PeerID)
+	e.key, e.placed, e.heldMs = legKey(a.Key, &a.PeerID), at.AfterMs != 0, at.HeldMs
 	return e
 }
 
@@ -97,16 +112,27 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 		return Pair{} // whatever still comes under this peer id is late
 	}
 	if s.count == 0 {
-		r.beginSeries(q)
+		if r.beginSeries(q); at.AfterMs != 0 && q.counter.none() && !r.latest.counter().none() {
+			s.keys[0] = unknownKey // the earlier level shows that q's is fresh
+		}
 	}
 	s.resets, s.unasked = s.resets || r.resets || q.habit != unmeasured, heard.unasked
-	s.counts = heard.unasked || r.ignores && (s.counts || heard.novel)
+	s.undated = heard.unasked || r.ignores && (s.undated || heard.novel)
+	s.overlaps = q.habit != tiered && r.crowded || q.habit == tiered && (r.named || r.doubled)
+	stoppedSo := func(l *leg) bool { return l.stopped && l.top == q.counter }
+	if q.habit == unmeasured && q.event == model.EventStarted && q.counter.Up > 0 && !r.resets && s.lastLeg(s.count, stoppedSo) >= 0 {
+		r.keeps, *s = true, series{}
+		return Pair{}
+	}
 	e := entryOf(a, q, heard.novel || heard.stray && !r.inherited, at)
 	if last := &s.legs[s.count-1]; e.novel && at.Restored && !e.passes(last) && q.habit != tiered {
 		s.add(e, leg{started: true, gapped: true})
 	}
 	// A tier whose stopped was refused does not reset, and a second one with the first one's name may have missed a pause.
 	s.carries = s.carries || q.habit == tiered && (r.doubled || a.CountOnly)
+	if s.onDisk = max(s.onDisk, q.counter.Down); q.habit != unmeasured || model.Add(q.left, q.counter.Down) != s.size || e.novel && e.begins() && s.onDisk > 0 && q.counter.none() {
+		s.size, s.onDisk = 0, 0
+	}
 	if !heard.foreign || e.novel || e.begins() {
 		s.take(e)
 	}
@@ -120,6 +146,7 @@ func (r *Record) beginSeries(q *request) {
 	s.legs[0].startLeft = model.Add(q.left, q.counter.Down)
 	s.past = sum{Pair: r.paid.over(q.counter), measured: q.habit != unmeasured}
 	if r.factCount == 0 {
+		s.size = s.legs[0].startLeft
 		return
 	}
 	// Without a fact of the latest reading, only what rises above it and q is new.
@@ -144,19 +171,21 @@ func (s *series) known() []leg { return s.legs[:s.count] }
 // total returns what the client has moved.
 func (s *series) total() Pair {
 	// A start whose redirect nobody has followed may well be a copy, so it takes a fall to show the first reset.
-	if !s.counts || !s.unasked && !s.resets {
+	if !s.undated && s.overlaps || !s.unasked && !s.resets {
 		return Pair{}
 	}
 	all, run := s.past, leg{}
 	for i := range s.known() {
-		if l := &s.legs[i]; s.isApart(l) {
+		if l := &s.legs[i]; s.addsUp(l) {
 			all.addLeg(&run)
 			run = *l
 		} else if !run.top.covers(l.top) {
 			run.top, run.left = run.top.higher(l.top), l.left
 		}
 	}
-	all.addLeg(&run)
+	if all.addLeg(&run); s.size > 0 {
+		all.Down = min(all.Down, s.onDisk)
+	}
 	return all.Pair
 }
 
@@ -167,6 +196,9 @@ func (s *sum) addLeg(l *leg) {
 	s.add(l.top, l.left)
 }
 
+// addsUp reports whether l counts as a run of its own. A client that follows redirects has to show that.
+func (s *series) addsUp(l *leg) bool { return s.isApart(l) && (s.undated || l.dated) }
+
 func (s *series) isApart(l *leg) bool { return l.apart || s.isFresh(l) && l.started && s.rekeys }
 
 func (s *series) isFresh(l *leg) bool { return l.fresh && (!l.aside || s.roams) }
@@ -174,7 +206,7 @@ func (s *series) isFresh(l *leg) bool { return l.fresh && (!l.aside || s.roams) 
 // fold moves the oldest leg into past, or into the next if that may go on with it.
 func (s *series) fold() {
 	oldest, next := &s.legs[0], &s.legs[1]
-	if s.isApart(next) {
+	if s.addsUp(next) {
 		s.past.addLeg(oldest)
 		s.pastUp = max(s.pastUp, oldest.top.Up)
 	} else if next.fresh = false; !next.top.covers(oldest.top) {

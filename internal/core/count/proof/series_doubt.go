@@ -30,8 +30,8 @@ const risesMin = 5
 type pace struct {
 	// periodMs is the last gap between announces that has come twice in a row, or zero.
 	periodMs, lastMs, shortestMs, longestMs int64
-	// disordered says that a request has come late.
-	disordered bool
+	// disordered says that a request has come late, and steady that an announce has kept the interval.
+	disordered, steady bool
 }
 
 func alike(aMs, bMs int64) bool { return max(aMs, bMs)-min(aMs, bMs) <= min(aMs, bMs)/5 && aMs >= 1000 }
@@ -48,7 +48,7 @@ func (p *pace) note(e entry, gapMs int64, sure bool) (kept bool) {
 	if twiceMs := max(gapMs, p.lastMs); sure && twiceMs >= 1000 && p.lastMs > 0 { // one short gap is a forced announce
 		p.shortestMs = min(cmp.Or(p.shortestMs, twiceMs), twiceMs)
 	}
-	p.lastMs, p.longestMs = gapMs, max(p.longestMs, gapMs)
+	p.lastMs, p.longestMs, p.steady = gapMs, max(p.longestMs, gapMs), p.steady || sure && alike(gapMs, e.intervalMs)
 	return p.keeps(e, gapMs)
 }
 
@@ -59,6 +59,12 @@ func (p *pace) keeps(e entry, gapMs int64) bool {
 // punctual reports whether a gap is just the interval. A late request so seldom hits that, that it counts as two beats.
 func (e entry) punctual(gapMs int64) bool {
 	return gapMs >= e.intervalMs-e.intervalMs/100 && gapMs <= e.intervalMs+e.intervalMs/50
+}
+
+// overdue reports whether a gap is off the pace, and longer than the client has been seen to wait.
+func (p *pace) overdue(e entry, gapMs int64) bool {
+	const scriptsMs = 60_000 // a script keeps no pace
+	return gapMs-e.heldMs > min(max(p.longestMs, scriptsMs), e.intervalMs*3/2) && !p.keeps(e, gapMs)
 }
 
 // gapped reports whether a gap has been long enough to hide an announce.
@@ -87,6 +93,7 @@ func (s *series) doubt(i int, e entry) {
 		s.withdraw(l)
 		last = claim{}
 	}
+	l.gapped = l.gapped || s.pace.overdue(e, gapMs)
 	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{e.counter, e.left, e.atMs, gapMs, min(last.rises+1, 2*risesMin), 0, e.atMs-l.beganMs <= e.graceMs, l.has(e.key)}
 	if kept := s.pace.note(e, gapMs, last.rises > 0); kept && e.punctual(gapMs) {
 		l.claim.beats = min(last.beats+2, risesMin)
@@ -95,10 +102,10 @@ func (s *series) doubt(i int, e entry) {
 	}
 	// A client that has kept the tracker's interval throughout has no announce under way.
 	onTime := l.claim.beats > 0 && gapMs >= e.intervalMs*9/10
-	if (onTime || l.top.none() && (l.apart || s.isFresh(l)) && last.rises == 0) && s.beatsMin(l) == 0 || e.punctual(gapMs) && last.rises > 0 && s.believes(l) {
+	if (onTime || l.top.none() && (l.apart || s.isFresh(l)) && last.rises == 0 && (!s.pace.steady || l.claim.beats > 0 || s.pace.keeps(e, gapMs-e.heldMs))) && s.beatsMin(l) == 0 || e.punctual(gapMs) && last.rises > 0 && !s.pace.disordered {
 		last = l.claim
 	}
-	if (s.believes(l) || l.claim.rises >= risesMin && l.claim.beats+last.beats > 0 || l.claim.rises >= 2*risesMin) && !l.claim.early {
+	if (s.believes(l) || l.claim.rises >= risesMin && l.claim.beats+last.beats > 0 || l.claim.rises >= 2*risesMin) && !l.claim.early && s.undated {
 		s.grant(i, last)
 	}
 }
@@ -118,7 +125,7 @@ func (s *series) grant(i int, c claim) {
 	if l := &s.legs[i]; c.rises > 0 && (l.top.none() || !l.top.covers(c.Pair)) {
 		fell := i > 0 && (c.Up < s.legs[i-1].top.Up || c.Down < s.legs[i-1].top.Down/2)
 		s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
-		l.top, l.left, l.apart = l.top.higher(c.Pair), c.left, l.apart || l.top.none()
+		l.top, l.left, l.apart, l.doubted = l.top.higher(c.Pair), c.left, l.apart || l.top.none(), true
 	}
 }
 
@@ -139,7 +146,7 @@ func (s *series) repeat(l *leg, e entry) {
 // lapse counts the claims of clients that were last heard before a time.
 func (s *series) lapse(beforeMs int64) Pair {
 	for i := range s.known() {
-		if l := &s.legs[i]; l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked || !l.claim.early) {
+		if l := &s.legs[i]; s.undated && l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked || !l.claim.early) {
 			s.grant(i, l.claim)
 		}
 	}

@@ -7,9 +7,10 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		c.Fail("a series has too many legs")
 		s.count = 0
 	}
-	codec.Flags(c, &s.rekeys, &s.resets, &s.unasked, &s.counts, &s.carries, &s.roams, &s.handedOn, &s.past.measured, &s.pace.disordered)
+	falls := s.fall.sinceMs != 0
+	codec.Flags(c, &falls, &s.rekeys, &s.resets, &s.unasked, &s.undated, &s.overlaps, &s.resends, &s.carries, &s.roams, &s.handedOn, &s.past.measured, &s.pace.disordered, &s.pace.steady)
 	var signs int64
-	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.pace.lastMs} {
+	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.size, &s.onDisk, &s.pace.lastMs} {
 		codec.Int(c, n)
 		signs |= *n
 	}
@@ -17,7 +18,13 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		codec.Near(c, ms, s.pace.lastMs)
 	}
 	for i := range s.keys {
-		codec.Uint(c, &s.keys[i])
+		if codec.Uint(c, &s.keys[i]); s.keys[i] != 0 && !s.roams {
+			codec.Uint(c, &s.keyURLs[i])
+		}
+	}
+	if falls {
+		s.fall.code(c, Pair{})
+		codec.Near(c, &s.fall.sinceMs, nearMs)
 	}
 	for i := range s.known() {
 		l := &s.legs[i]
@@ -31,7 +38,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 
 func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
 	claims := l.claim != claim{}
-	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed)
+	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated)
 	l.top.code(c, Pair{})
 	codec.Int(c, &l.left)
 	codec.Near(c, &l.atMs, nearMs)

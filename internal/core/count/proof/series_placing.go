@@ -13,20 +13,29 @@ func (e entry) begins() bool {
 	return e.counter.Up == 0 && (e.event == model.EventStarted || e.event == model.EventPaused && e.counter.none())
 }
 
+// namesItsRun reports whether e has the key and peer id of its own run. Transmission 3 may stop under its next peer id.
+func (e entry) namesItsRun() bool { return !e.stopped || !e.drawsIDs }
+
 func (s *series) take(e entry) {
+	if e.starts() {
+		s.fall = fall{e.counter, e.atMs}
+	}
 	for s.place(e); s.count > legsMax; {
 		s.fold()
 	}
 }
 
 func (s *series) place(e entry) {
-	fresh := !slices.Contains(s.keys[:], e.key)
+	fresh := !slices.Contains(s.keys[:], e.key) && e.namesItsRun()
 	if fresh {
 		copy(s.keys[1:], s.keys[:])
-		s.keys[0], fresh = e.key, e.novel && s.keys[1] != 0
+		copy(s.keyURLs[1:], s.keyURLs[:])
+		s.keys[0], s.keyURLs[0], fresh = e.key, e.url, e.novel && s.keys[1] != 0
+	} else if k := slices.Index(s.keys[:], e.key); k >= 0 && s.keyURLs[k] != e.url {
+		s.roams = true
 	}
 	i := s.legOf(e)
-	if i < 0 || s.mayCarry(i, e) {
+	if i < 0 || s.mayCarry(e) {
 		return
 	}
 	// Some clients resume with a stopped from zero, and Transmission without an event once a retried stopped is answered.
@@ -35,6 +44,9 @@ func (s *series) place(e entry) {
 	if resumes || e.starts() && !e.passes(l) && (e.begins() || s.resets && (l.stopped && e.left <= l.left || !s.mayHaveSent(l, e))) ||
 		e.begins() && (l.stopped && e.counter.none() || l.top.none()) {
 		i = s.start(i, e, fresh)
+	} else if e.stopped && e.counter.none() && l.top.none() {
+		s.withdraw(l)
+		l.gapped = true // its run may have moved nothing
 	}
 	if e.event == model.EventStarted && e.counter.Up > 0 {
 		s.startedUp = max(s.startedUp, e.counter.Up)
@@ -44,10 +56,10 @@ func (s *series) place(e entry) {
 	}
 }
 
-// mayCarry reports whether e, which seems to be of leg i, may hold an earlier leg's bytes.
-func (s *series) mayCarry(i int, e entry) bool {
+// mayCarry reports whether e may hold the bytes of a leg before the last.
+func (s *series) mayCarry(e entry) bool {
 	holds := func(l *leg) bool { return !l.top.none() && e.counter.covers(l.top) }
-	return s.carries && (e.stopped || e.completed) && s.lastLeg(i, holds) >= 0
+	return s.carries && (e.stopped || e.completed) && s.lastLeg(s.count-1, holds) >= 0
 }
 
 // legOf returns the last leg that e may go on with, or -1 if it may be of a counter that later legs overlap.
@@ -58,6 +70,9 @@ func (s *series) legOf(e entry) int {
 		if e.begins() || e.counter.none() || e.habit == tiered && s.legs[i].places&e.place == 0 {
 			return -1
 		}
+		return i
+	}
+	if i := s.legByLeft(e); i >= 0 && l.places&s.legs[i].places&e.place != 0 && (e.habit != tiered || s.legs[i].stopped || i < last-1) {
 		return i
 	}
 	if e.begins() || l.places&e.place != 0 || last == 0 && (e.habit != tiered || s.past.none()) {
@@ -73,6 +88,27 @@ func (s *series) legOf(e entry) int {
 		return -1 // it may be a second machine's
 	}
 	return last
+}
+
+// legByLeft returns the earlier leg that has lacked what e has fetched and still lacks, if the last leg has lacked less. It is otherwise -1.
+func (s *series) legByLeft(e entry) int {
+	lacked, last := model.Add(e.left, e.counter.Down), s.count-1
+	excess := lacked - s.legs[last].startLeft
+	if e.counter.Down == 0 || excess <= 0 {
+		return -1
+	}
+	return s.lastLeg(last, func(o *leg) bool { return max(lacked-o.startLeft, o.startLeft-lacked) < excess/8 })
+}
+
+// sourceOf returns the leg before another that may have sent e, or -1. A stopped goes where it adds least.
+func (s *series) sourceOf(before int, e entry, fits func(*leg) bool) int {
+	source := s.lastLeg(before, func(o *leg) bool { return fits(o) && s.mayHaveSent(o, e) })
+	for i := source - 1; i >= 0 && e.stopped; i-- {
+		if o := &s.legs[i]; fits(o) && s.mayHaveSent(o, e) && o.top.Up > s.legs[source].top.Up {
+			source = i
+		}
+	}
+	return source
 }
 
 func (s *series) lastLeg(before int, fits func(*leg) bool) int {
@@ -108,7 +144,8 @@ func (s *series) start(i int, e entry, fresh bool) int {
 		return i
 	}
 	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh && (l.url == e.url || s.roams) || e.habit == tiered)
-	return s.add(e, leg{started: true, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
+	unclear := !e.begins() || e.left == l.startLeft && e.left > l.left
+	return s.add(e, leg{gapped: unclear && !fresh, started: true, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
 }
 
 func (s *series) add(e entry, l leg) int {
@@ -123,7 +160,6 @@ func (s *series) add(e entry, l leg) int {
 // read takes a request that is of leg i, or else late.
 func (s *series) read(i int, e entry, fresh bool) {
 	l := &s.legs[i]
-	s.roams = s.roams || l.key == e.key && l.url != e.url
 	keyed := s.isFresh(l) && l.has(e.key)
 	s.rekeys = s.rekeys || keyed && l.apart
 	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
@@ -136,8 +172,8 @@ func (s *series) read(i int, e entry, fresh bool) {
 		return
 	}
 	// Transmission 3 may stop under its next peer id, and a key may have been replaced for its age just before.
-	source := s.lastLeg(i, func(o *leg) bool {
-		return s.mayHaveSent(o, e) && (!keyed || !o.stopped && (!s.rekeys || e.stopped && e.drawsIDs))
+	source := s.sourceOf(i, e, func(o *leg) bool {
+		return !keyed || o.has(e.key) || !o.stopped && (!s.rekeys || !e.namesItsRun())
 	})
 	mayBeLate := source >= 0 || !keyed && s.pastMayHaveSent(e)
 	if keyed && i > 0 && !s.legs[i-1].fresh && !s.unasked && e.habit == unmeasured && e.atMs-l.beganMs <= e.graceMs { // its first fresh key may be a second URL's
@@ -195,7 +231,10 @@ func (s *series) readLateStopped(i int, e entry, source int) {
 	if source >= 0 && !s.legs[source].stopped {
 		s.pace.disordered = true
 		s.raise(source, e)
-	} else if l := s.legs[i]; source < 0 && e.rests() && s.isApart(&l) {
+	} else if l := &s.legs[i]; l.doubted && source < 0 {
+		l.top, s.pace.disordered = Pair{}, true // its claim was late after all, so further bytes make up for it
+		s.raise(i, e)
+	} else if source < 0 && e.rests() && s.isApart(l) {
 		s.count = len(slices.Insert(s.known(), i, leg{top: e.counter, left: e.left, startLeft: model.Add(e.left, e.counter.Down), atMs: e.atMs, url: e.url, stopped: true, apart: true}))
 		s.pace.disordered = true
 	}
@@ -246,8 +285,10 @@ func (s *series) raise(i int, e entry) {
 	s.pace.note(e, e.atMs-l.atMs, true)
 	fell := i > 0 && s.isApart(l) && !e.passes(&s.legs[i-1])
 	s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
-	l.top, l.left, l.atMs, l.stopped, l.claim = l.top.higher(e.counter), e.left, e.atMs, e.stopped, claim{}
-	if l.places |= e.place; !l.fresh {
+	l.top, l.left, l.atMs, l.stopped, l.claim, l.doubted = l.top.higher(e.counter), e.left, e.atMs, e.stopped, claim{}, false
+	if l.places |= e.place; !e.namesItsRun() {
+		l.lastKey = e.key
+	} else if !l.fresh {
 		l.key, l.lastKey = e.key, e.key
 	}
 	if l.key == e.key || e.habit == tiered {
@@ -285,5 +326,5 @@ func (s *series) mayHaveSent(l *leg, e entry) bool {
 }
 
 func (s *series) pastMayHaveSent(e entry) bool {
-	return !e.stopped && s.pastUp > 0 && e.counter.Up <= s.pastUp
+	return !e.stopped && (!e.placed || s.count > 1) && s.pastUp > 0 && e.counter.Up <= s.pastUp
 }

@@ -26,6 +26,9 @@ func (r *Record) keepsRuns(q *request) bool {
 	case q.habit == unmeasured:
 		return true
 	}
+	if q.sumsPauses && !q.forgets && (q.stopped || slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.stopped })) {
+		return true // a stopped that comes late adds to a run that the chain has left
+	}
 	return !r.echoes || q.forgets && slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.line != 0 })
 }
 
@@ -40,7 +43,7 @@ func (r *Record) sight(a *model.Announce, q *request, heard hearsay) sighting {
 	rekeyed := heard.novel && r.runs.noteKey(a, q, r.echoes)
 	restarted := heard.novel && r.runs.noteStart(q, r.latest.ChangedAtMs == 0)
 	r.resets = r.resets || q.habit == unmeasured && (rekeyed || restarted)
-	forgotten := r.echoes && len(r.seen) >= printBytes*echoersSeenMax
+	forgotten := r.echoes && len(r.seen) >= r.printBytes()*echoersSeenMax
 	return sighting{
 		request: q, readAfterMs: max(heard.readAfterMs, q.echo.atMs, q.rekeyedMs, q.resumedMs),
 		answered: r.opening.sinceMs != 0 && (q.stopped || q.counter.none()),

@@ -1,0 +1,65 @@
+package proof
+
+import "github.com/lanternhold/lanternhold/internal/core/model"
+
+// This file is what a series makes of the tickets that come back.
+
+// fall is the last of some readings that have risen below the last leg's top. Each was a start, or has followed its redirect.
+type fall struct {
+	Pair
+	sinceMs int64 // of the first
+}
+
+// distrusts reports whether q, which has followed its redirect, may be an old request that was sent again unchanged.
+// A run whose start was lost sends the same, and shows itself by going on.
+func (s *series) distrusts(q *request, novel bool) bool {
+	if s.count == 0 || !s.legs[0].started || q.stopped || q.habit == tiered && s.overlaps {
+		return false
+	}
+	l := &s.legs[s.count-1]
+	if q.starts() && l.top.none() && s.count > 1 {
+		l = &s.legs[s.count-2] // the last is q's own
+	}
+	switch {
+	case l.top.none() || q.left < l.left:
+		return false
+	case q.counter.Up > l.top.Up || !l.stopped && (entry{request: q}).passes(l):
+		return false
+	case q.starts():
+		return !l.stopped && q.left > l.left && model.Add(q.left, q.counter.Down) == l.startLeft
+	case !novel && q.counter != s.fall.Pair && !q.counter.none():
+		s.resends = true
+		return true
+	}
+	last := s.fall
+	if last.sinceMs <= l.atMs || !q.counter.covers(last.Pair) {
+		last = fall{q.counter, q.atMs}
+	}
+	s.fall = fall{q.counter, last.sinceMs}
+	return q.counter == last.Pair || q.atMs-last.sinceMs <= patienceMs
+}
+
+// awaits reports whether q, if it was read after a time, shows that the last leg runs after a plain pause.
+func (s *series) awaits(q *request, readAfterMs int64) bool {
+	if s.count < 2 || !q.runs() || !s.legs[s.count-2].stopped {
+		return false
+	}
+	l := &s.legs[s.count-1]
+	return l.started && l.beganMs < readAfterMs && !q.counter.none() && (q.counter == l.claim.Pair || q.counter == l.top)
+}
+
+// redeem takes a request whose ticket shows it to have been read after a time, and returns the total.
+func (s *series) redeem(q *request, readAfterMs int64) Pair {
+	if s.awaits(q, readAfterMs) {
+		l := &s.legs[s.count-1]
+		s.grant(s.count-1, l.claim)
+		l.dated, l.doubted = s.isApart(l), false
+	}
+	return s.total()
+}
+
+// isOnlyAt reports whether every fact is from one endpoint, so that no second machine is known.
+func (r *Record) isOnlyAt(endpoint uint16) bool {
+	elsewhere, _ := r.lastOf(func(p *fact) bool { return p.endpoint != endpoint })
+	return elsewhere == nil
+}

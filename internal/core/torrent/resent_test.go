@@ -1,0 +1,48 @@
+package torrent_test
+
+import "testing"
+
+// In these histories a deaf client follows redirects.
+
+func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
+	for name, c := range map[string]struct {
+		want    int64
+		history []said
+	}{
+		"after the stopped": {768, []said{{0, 1, start, 0, 0, 0}, {2, 1, periodic, 385, 0, 0}, {6, 1, stop, 768, 0, 0}, {137, 1, periodic, 660, 0, 0}}},
+		"a queue of them": {900, []said{
+			{0, 1, start, 0, 0, 0}, {5400, 1, periodic, 700, 0, 0}, {6000, 1, periodic, 200, 0, 0}, {6001, 1, periodic, 400, 0, 0}, {7200, 1, periodic, 900, 0, 0},
+		}},
+		"a copy shows the habit": {900, []said{
+			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 200, 0, 0}, {3600, 1, periodic, 700, 0, 0}, {4000, 1, periodic, 200, 0, 0},
+			{4500, 1, start, 0, 0, 0}, {5400, 1, periodic, 900, 0, 0},
+		}},
+		"a leecher's start": {450, []said{{0, 1, start, 0, 0, 900}, {1800, 1, periodic, 300, 400, 500}, {2400, 1, start, 0, 0, 900}, {3600, 1, periodic, 450, 600, 300}}},
+		"a second machine at the endpoint": {310, []said{
+			{0, 1, start, 0, 0, 0}, {900, 1, start, 0, 0, 0}, {1800, 1, periodic, 200, 0, 0}, {2700, 1, periodic, 30, 0, 0}, {3600, 1, periodic, 310, 0, 0},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) { requireCount(t, c.want, requestsOf("-lt0D80-", c.history...)) })
+	}
+}
+
+func TestARunWhoseStartWasLostCountsOnceItGoesOn(t *testing.T) {
+	requireCount(t, 1068, requestsOf("-lt0D80-",
+		said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 768, 0, 0}, said{3000, 1, periodic, 100, 0, 0}, said{4800, 1, periodic, 300, 0, 0}))
+}
+
+func TestALateStoppedAddsToTheRunThatATicketHasShown(t *testing.T) {
+	requireCount(t, 583, after(requestsOf(transmission4, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 168, 0, 0}, said{2500, 1, stop, 465, 0, 0},
+		said{4000, 1, start, 0, 0, 0}, said{5800, 1, periodic, 45, 0, 0}, said{8000, 1, stop, 118, 0, 0}), sentAt(5, 6000)))
+}
+
+// The record of a run whose only request was redirected must not pass for an imported row.
+func TestATransmissionThatIsLaunchedJustAfterAResumeHasItsOwnRecord(t *testing.T) {
+	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 900}, said{600, 1, periodic, 4, 20, 880}, said{1400, 1, stop, 237, 130, 770},
+		said{1500, 2, start, 0, 0, 770}, said{2400, 3, start, 0, 0, 770}, said{3000, 3, periodic, 472, 110, 660}, said{3150, 4, stop, 2319, 140, 630})
+	for i := 4; i < len(requests); i++ {
+		requests[i].Key = 2
+	}
+	requireCount(t, 237+2319, requests)
+	checkHistory(t, clients[4], networks[0], 770014605, 24)
+}
