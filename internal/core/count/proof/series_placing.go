@@ -23,6 +23,9 @@ func (s *series) take(e entry) {
 	for s.place(e); s.count > legsMax; {
 		s.fold()
 	}
+	if s.fall.sinceMs <= s.legs[s.count-1].atMs {
+		s.fall = fall{} // the leg goes on, or has just begun
+	}
 }
 
 func (s *series) place(e entry) {

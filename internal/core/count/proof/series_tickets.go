@@ -32,7 +32,7 @@ func (s *series) distrusts(q *request, novel bool) bool {
 		return true
 	}
 	last := s.fall
-	if last.sinceMs <= l.atMs || !q.counter.covers(last.Pair) {
+	if last.sinceMs == 0 || !q.counter.covers(last.Pair) {
 		last = fall{q.counter, q.atMs}
 	}
 	s.fall = fall{q.counter, last.sinceMs}
