@@ -66,13 +66,14 @@ func trades(t trader, pace time.Duration, turns int) func(*miniature) {
 	return func(m *miniature) {
 		t := t
 		t.echoes = m.heldTo() < NewestLevel && !t.deaf
+		t.outgrows = m.random.IntN(2) == 0
 		m.playTrader(t, pace, turns)
 	}
 }
 
 func restarts(echoes, forgets bool) func(*miniature) {
 	return func(m *miniature) {
-		r := restarter{line: m, random: m.random, echoes: echoes, last: firstAnnounce}
+		r := restarter{line: m, random: m.random, echoes: echoes, outgrows: !echoes && m.random.IntN(2) == 0, last: firstAnnounce}
 		m.switchMs = m.nowMs + 20_000 + m.random.Int64N(20_000)
 		goesOn := func() bool { return len(r.past) < 200 }
 		if forgets {

@@ -43,7 +43,7 @@ func (w *Workload) workers() int { return max(workersMin, w.AnnouncesPerSec/rate
 func (w *Workload) openLoop(load context.Context) {
 	traders := make(chan *trader, w.Peers/peersPerTrader)
 	for i := range cap(traders) {
-		t := &trader{random: unseeded(), style: style(i) % manyRuns, echoes: w.Upgrades, last: w.seeder(w.Peers + i)}
+		t := &trader{random: unseeded(), style: style(i) % manyRuns, echoes: w.Upgrades, outgrows: 2*i < cap(traders), last: w.seeder(w.Peers + i)}
 		if i/int(manyRuns)%tradersPerStormer == 0 {
 			t.last.Torrent = w.stormTorrent()
 		}
@@ -53,10 +53,10 @@ func (w *Workload) openLoop(load context.Context) {
 	keepers := max(2, w.AnnouncesPerSec*longLivedShare/mixPeriod/longLivedRate)
 	longLived := make(chan *trader, keepers+churners(keepers))
 	for i := range keepers {
-		longLived <- &trader{random: unseeded(), style: manyRuns + style(i%2), echoes: w.Upgrades, last: w.seeder(w.Peers + cap(traders) + i)}
+		longLived <- &trader{random: unseeded(), style: manyRuns + style(i%2), echoes: w.Upgrades, outgrows: i%4 >= 2, last: w.seeder(w.Peers + cap(traders) + i)}
 	}
 	for i := range churners(keepers) {
-		t := &trader{random: unseeded(), style: style(i%2) * freshKeys, churns: true, echoes: w.Upgrades, last: w.seeder(w.Peers + cap(traders) + keepers)}
+		t := &trader{random: unseeded(), style: style(i%2) * freshKeys, churns: true, echoes: w.Upgrades, outgrows: true, last: w.seeder(w.Peers + cap(traders) + keepers)}
 		t.last.Port += i
 		longLived <- t
 	}

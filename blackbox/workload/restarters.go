@@ -16,8 +16,6 @@ const (
 	restartPause = 200 * time.Millisecond
 	// paceSlack is how long a request may take without changing its client's pace.
 	paceSlack = 50 * time.Millisecond
-	// runsPastTheSwitch is the mean number of runs after an upgrade until a restarter becomes a new peer.
-	runsPastTheSwitch = 4
 )
 
 // restarter is a seeder without seq that keeps one peer id and one key through all its runs, as a stock client does
@@ -27,8 +25,9 @@ type restarter struct {
 	random *rand.Rand
 	echoes bool
 	last   client.Announce
-	// level is the feature level at which its peer began.
-	level int32
+	// level is the feature level at which its peer began. outgrows has it become a new peer after an upgrade.
+	level    int32
+	outgrows bool
 	// rise is what the last announce with bytes added.
 	rise int64
 	past []client.Announce
@@ -43,7 +42,7 @@ type restarter struct {
 func (w *Workload) restartClients(load context.Context) {
 	var all sync.WaitGroup
 	for i := range restarters {
-		r := &restarter{line: w, random: unseeded(), echoes: i%2 == 0, last: client.Announce{
+		r := &restarter{line: w, random: unseeded(), echoes: i%2 == 0, outgrows: i%4 == 1, last: client.Announce{
 			Member: w.lastMember.Add(1), Torrent: int32(probes + i), Peer: w.lastPeer.Add(1), Port: seederPort, Key: 1}}
 		all.Go(func() {
 			for ok := w.importLines(memberLine(nil, r.last.Member)); ok && load.Err() == nil; {
@@ -57,7 +56,7 @@ func (w *Workload) restartClients(load context.Context) {
 // run goes from one start to the next. Without the tracker id, a run that lacks its `stopped` or has
 // an earlier one's counters could not be told from a replay.
 func (r *restarter) run() bool {
-	if level := r.heldTo(); level != r.level && (r.level == 0 || r.random.IntN(runsPastTheSwitch) == 0) {
+	if level := r.heldTo(); level != r.level && (r.level == 0 || r.outgrows) {
 		r.last.Make = fmt.Sprintf("-BB000%d-", level) // which makes a new peer
 		r.level, r.highest, r.heldUp, r.last.TrackerID = level, 0, false, ""
 	}

@@ -42,6 +42,8 @@ type trader struct {
 	churns bool
 	// echoes is for a peer that begins before feature level 5. Level 4, and the switch, lose quick runs without tracker ids.
 	echoes bool
+	// outgrows is set for half of those. The others keep the peer that the newest level has inherited.
+	outgrows bool
 	// deaf echoes no tracker id. Its restarts are quicker than the grace, so only its first run is sure to count.
 	deaf bool
 	// last is the newest announce that was made up, which need not have been sent.
@@ -98,7 +100,7 @@ func (t *trader) next(newPeer func() int64) client.Announce {
 
 // outgrow makes a trader that has echoed a new, deaf one between two runs, once the cluster has the newest feature level.
 func (t *trader) outgrow(level int32) {
-	if t.echoes && t.ended && level == NewestLevel {
+	if t.outgrows && t.echoes && t.ended && level == NewestLevel {
 		t.echoes, t.runs, t.doubt = false, 0, doubt{}
 	}
 }
