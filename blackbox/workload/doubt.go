@@ -51,7 +51,8 @@ func (d *doubt) due(claim record.Claim, a *client.Announce) []record.Claim {
 	return []record.Claim{claim}
 }
 
-// end returns the claims that still wait when the trader falls silent.
+// end returns the claims that still wait when the trader falls silent. Until a key has roamed, they can be lost even
+// after a fall, which is the known bug ACrashBetweenTwoURLsLosesARunUnderFreshKeys.
 func (d *doubt) end(at record.Time) []record.Claim { return d.release(at, !d.roamed || !d.fell) }
 
 func (d *doubt) release(at record.Time, unproven bool) (claims []record.Claim) {

@@ -34,7 +34,7 @@ type restarter struct {
 	// open has the claims that are not due yet, and highest is the most that any stopped has reported.
 	open    []record.Claim
 	highest int64
-	// answered is the time of the last reply, and heldUp says that some reply has come later than the client's pace.
+	// answered is the time of the last reply, and heldUp says that one of this run has come later than the client's pace.
 	answered record.Time
 	heldUp   bool
 }
@@ -111,7 +111,7 @@ func (r *restarter) settle(at record.Time) {
 	}
 	r.addClaims(due)
 	if r.open = r.open[len(due):]; r.last.Event == "stopped" {
-		r.highest = max(r.highest, r.last.Uploaded)
+		r.highest, r.heldUp = max(r.highest, r.last.Uploaded), false
 	}
 }
 

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // runsUnderFreshKeys are a script's, which downloads anew in each, sends to any node, and has old requests replayed.
@@ -58,4 +60,14 @@ func TestRunsUnderFreshKeysAreExactBesideReplays(t *testing.T) {
 			t.Errorf("seed %d: counted %v of %v", seed, got, want)
 		}
 	}
+}
+
+// In each, the first run crashes at one URL and the second begins at another. Only later is a key heard at two.
+func TestKnownBugACrashBetweenTwoURLsLosesARunUnderFreshKeys(t *testing.T) {
+	var lost int64
+	for _, seed := range []uint64{4164, 5144, 15932} {
+		arrived := runsUnderFreshKeys(rand.New(rand.NewPCG(seed, 50)), true, true)
+		lost += reported(arrived).uploaded - newRig(t, 2000).playToTheEnd(arrived, len(arrived)/2).uploaded
+	}
+	knownbug.Expect(t, lost, knownbug.Bound[int64]{Right: 0, Worst: 20_921_513}, "lost %d bytes", lost)
 }
