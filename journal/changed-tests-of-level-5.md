@@ -66,3 +66,5 @@ The most weakened come first.
 ## A second reader, on the black box's last changes
 
 Two objections stand. A crashed trader's second run is due only at its third start, even where a fall shows the restart. A deaf restarter's announces are due at its `stopped`, although the promise excepts only the next announce. The wait for aria2's start, the measured client in the test of Ocelot's rows, and the excuse for a single crash with no fall were found weaker but justified. That excuse should still require its twin's total.
+
+[A model of the black box](a-model-of-the-black-box.md#the-eased-checks) says what has become of each objection.
