@@ -12,7 +12,7 @@ These are single runs on five or six cores of a shared machine.
 | Each upgrade under load | 103 to 191 s | about one core |
 | Each other step of the black box | 72 to 187 s | |
 
-So the stage has about 1,900 s of steps, of which the longest takes 300 s. Five at a time, with the longest first, should take about 380 s. The real clients and the spill moved into that stage, and the databases come last. Two cores run two at a time.
+So the stage has about 1,900 s of steps, of which the longest takes 300 s. Five at a time, with the longest first, should take about 380 s. The real clients and the spill moved into that stage, and the databases come last. The spill had not failed in that run. It moved because it checks a promise of 5 s, which busy cores are [known to break](../docs/known-issues.md#overload). Two cores run two at a time.
 
 Waiting for a low load average was not tried, since it lags by a minute and never comes on a shared host.
 

@@ -65,7 +65,7 @@ func TestStallingSeeds(t *testing.T) {
 
 func TestCombinedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	sweep(t, RunCombined, max(1, *seedCount/8), slices.Concat([]string{"cleared_by_leader"}, neverSimulated))
+	sweep(t, RunCombined, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, neverSimulated))
 }
 
 // A change of the product shifts what a seed draws, so each of their causes has a scripted test too.
