@@ -128,7 +128,7 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 		} else if call, admitted := b.site.Admit(request); admitted {
 			b.tallies.calls.Add(1)
 			call.Method, call.Query, call.Body = request.Method, []byte(request.URL.RawQuery), body
-			reply, err = b.answer(awaitedUntil(ctx, func() bool { return isClosed(conn) }), &call)
+			reply, err = b.answer(b.awaitedUntil(ctx, func() bool { return isClosed(conn) }), &call)
 		} else {
 			b.wrongKeys.note(b.Log, conn.RemoteAddr())
 			err = ErrNotFound

@@ -190,12 +190,12 @@ func (b *Bridge) serveMessage(ctx context.Context, id string, m *message) {
 	making, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var asking sync.Mutex // the parts of one call run side by side
-	awaited := awaitedUntil(making, func() bool {
+	awaited := b.awaitedUntil(making, func() bool {
 		asking.Lock()
 		defer asking.Unlock()
 		return b.isWithdrawn(making, id)
 	})
-	if siteOf(awaited).hasLeft() {
+	if b.isWithdrawn(making, id) {
 		return
 	}
 	reply := Reply{Status: http.StatusOK}

@@ -25,6 +25,8 @@ const (
 type backlog struct {
 	mu             sync.Mutex
 	awake, resumed time.Time
+	// absentUntil is the end of the last pause that was long enough for another bridge to make calls itself.
+	absentUntil time.Time
 }
 
 func (q *backlog) possible() bool {
@@ -34,8 +36,18 @@ func (q *backlog) possible() bool {
 	if now.Sub(q.awake) > pausedAfter {
 		q.resumed = now
 	}
+	if now.Sub(q.awake) > DatabaseWaitMax {
+		q.absentUntil = now
+	}
 	q.awake = now
 	return now.Sub(q.resumed) < backlogTime
+}
+
+func (q *backlog) absentSince(then time.Time) bool {
+	q.possible()
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.absentUntil.After(then)
 }
 
 func (q *backlog) watch(ctx context.Context) {
@@ -44,16 +56,18 @@ func (q *backlog) watch(ctx context.Context) {
 	}
 }
 
-// errGivenUp answers a call that the site has stopped waiting for. It may since have changed the same row,
-// or made later calls at another bridge, which this one must not undo.
-var errGivenUp = errors.New("the site gave the call up while it waited, so its tables count instead")
+// errGivenUp answers a call that the site has stopped waiting for, or that has outlasted a long pause or its bridge's term.
+// The site may since have changed the same row, or made later calls at another bridge, which this one must not undo.
+var errGivenUp = errors.New("the site gave the call up or may have overtaken it while it waited, so its tables count instead")
 
 type givenUpKey struct{}
 
 // awaitedUntil returns the context of a call that has just arrived. hasLeft is asked only once the call is
 // delayed, since a site may shut its sending side.
-func awaitedUntil(ctx context.Context, hasLeft func() bool) context.Context {
-	return context.WithValue(ctx, givenUpKey{}, &waitingSite{since: time.Now(), hasLeft: hasLeft})
+func (b *Bridge) awaitedUntil(ctx context.Context, hasLeft func() bool) context.Context {
+	b.backlog.possible() // which dates any earlier pause
+	since := time.Now()
+	return context.WithValue(ctx, givenUpKey{}, &waitingSite{since: since, hasLeft: func() bool { return b.backlog.absentSince(since) || hasLeft() }})
 }
 
 type waitingSite struct {

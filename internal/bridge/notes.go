@@ -98,7 +98,7 @@ func (b *Bridge) called(ctx context.Context, subject string, said fields, change
 	if !overtaken {
 		queue.latest = arrived
 	}
-	for {
+	for term := b.lease.Load(); ; {
 		err := b.asWriter(ctx, func(ctx context.Context) error {
 			if err := b.noteCall(ctx, note{subject: subject, said: said}, overtaken); err != nil {
 				return err
@@ -107,6 +107,9 @@ func (b *Bridge) called(ctx context.Context, subject string, said fields, change
 		})
 		if !errors.Is(err, errSuperseded) {
 			return err
+		}
+		if term != nil && b.lease.Load() != term && time.Since(arrived) > DatabaseWaitMax {
+			return errGivenUp
 		}
 		overtaken = true // perhaps at another bridge
 	}
