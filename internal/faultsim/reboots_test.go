@@ -40,7 +40,7 @@ type rebootOutcome struct {
 
 // rebootBesideASilentVoter starts all but the first node from copies of their disks. A bare
 // majority, the silent node among it, may have acknowledged announces since those were made.
-func rebootBesideASilentVoter(voters int, wroteSince bool) (outcome rebootOutcome) {
+func rebootBesideASilentVoter(voters int, allReboot, wroteSince bool) (outcome rebootOutcome) {
 	w := newWorld(rand.New(rand.NewPCG(0, 1)), shape{
 		nodes: voters, replicas: roster.Replicas(voters), layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: time.Hour,
 	}, Options{Promise: 1})
@@ -48,7 +48,9 @@ func rebootBesideASilentVoter(voters int, wroteSince bool) (outcome rebootOutcom
 		s.require("the cluster has started", s.whole)
 		var copies []*disk
 		for i, n := range s.nodes[1:] {
-			if copies = append(copies, n.disk.synced()); i < voters/2 || !wroteSince {
+			if copies = append(copies, n.disk.synced()); i < voters/2 && !allReboot {
+				s.cutOff(n, true, true)
+			} else if i < voters/2 || !wroteSince {
 				n.halt()
 			}
 		}
@@ -57,9 +59,12 @@ func rebootBesideASilentVoter(voters int, wroteSince bool) (outcome rebootOutcom
 		}
 		s.sleep(time.Minute - s.now)
 		bury(s.nodes[0])
+		s.healNetwork()
 		hash := sha256.New()
 		for i, n := range s.nodes[1:] {
-			n.restoreCopy(copies[i], true)
+			if allReboot || i >= voters/2 {
+				n.restoreCopy(copies[i], true)
+			}
 			n.disk.dump(s.world, dataPath, hash)
 			n.start()
 		}
@@ -76,8 +81,9 @@ func rebootBesideASilentVoter(voters int, wroteSince bool) (outcome rebootOutcom
 // The nodes have the same disks and clocks in both histories, and hear nobody else. To serve in the one is to lose writes in the other.
 func TestNodesThatRebootBesideASilentVoterCannotKnowTheirDisksToBeCurrent(t *testing.T) {
 	t.Parallel()
-	for _, voters := range []int{roster.VotersMin, roster.VotersMax} {
-		current, old := rebootBesideASilentVoter(voters, false), rebootBesideASilentVoter(voters, true)
+	for i, voters := range []int{roster.VotersMin, roster.VotersMax, roster.VotersMin, roster.VotersMax} {
+		allReboot := i < 2 // or those that missed the writes were only cut off
+		current, old := rebootBesideASilentVoter(voters, allReboot, false), rebootBesideASilentVoter(voters, allReboot, true)
 		if current.disks == "" || current.disks != old.disks || old.served {
 			t.Errorf("%d voters: the disks are alike: %t, and the old ones served: %t", voters, current.disks == old.disks, old.served)
 		}
@@ -90,7 +96,8 @@ func TestNodesThatRebootBesideASilentVoterCannotKnowTheirDisksToBeCurrent(t *tes
 func TestKnownBugARebootBesideAMissingReplicaStopsTheShard(t *testing.T) {
 	t.Parallel()
 	for _, voters := range []int{roster.VotersMin, roster.VotersMax} {
-		knownbug.ExpectUnsized(t, rebootBesideASilentVoter(voters, false).served, "%d of %d voters run with current disks", voters-1, voters)
+		served := rebootBesideASilentVoter(voters, false, false).served || rebootBesideASilentVoter(voters, true, false).served
+		knownbug.ExpectUnsized(t, served, "%d of %d voters run with current disks", voters-1, voters)
 	}
 }
 
