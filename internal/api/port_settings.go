@@ -35,6 +35,27 @@ func (s *Service) notePortSettings(ctx context.Context) {
 	}
 }
 
+// forgetRemovedPortSettings keeps a retired node from counting among those that a new one is compared with.
+func (s *Service) forgetRemovedPortSettings() error {
+	removed := s.Directory.PortSettings() // before the roster, which then has every node that was added
+	if len(removed) == 0 {
+		return nil
+	}
+	status, err := s.currentStatus()
+	if err != nil {
+		return err
+	}
+	for i := range status.Nodes {
+		delete(removed, uint64(status.Nodes[i].ID))
+	}
+	for node := range removed {
+		if _, err := directory.NotePortSettings.Call(s.Cluster, fsm.Directory, &directory.PortSettings{Node: node, Removed: true}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // CheckPortSettings fails if this node must not serve announces, by its copy of the directory.
 func (s *Service) CheckPortSettings() error {
 	if s.PortSettings == nil {

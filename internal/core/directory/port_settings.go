@@ -18,6 +18,8 @@ type PortSettings struct {
 	Newest uint64
 	// Names are in use, and Dropped are those that the operator has chosen to do without.
 	Names, Dropped []string
+	// Removed asks for the node's record to be dropped.
+	Removed bool
 	// lost is what the node's predecessor had, and is among neither.
 	lost []string
 }
@@ -27,6 +29,7 @@ func (p *PortSettings) Code(c *codec.Coder) {
 	for _, id := range []*uint64{&p.Node, &p.Store, &p.Newest} {
 		codec.Uint(c, id)
 	}
+	codec.Bool(c, &p.Removed)
 	for _, names := range []*[]string{&p.Names, &p.Dropped, &p.lost} {
 		codec.SliceOf(c, names, codec.String[string])
 	}
@@ -88,6 +91,10 @@ func (d *Directory) PortSettings() PortsByNode {
 
 // NotePortSettings stores a node's.
 var NotePortSettings = fsm.Command(69, func(d *Directory, _ fsm.Stamp, now *PortSettings) (codec.Empty, error) {
+	if now.Removed {
+		delete(d.ports, now.Node)
+		return codec.Empty{}, nil
+	}
 	now.lost = d.ports.LostBy(now)
 	put((*map[uint64]PortSettings)(&d.ports), now.Node, *now)
 	return codec.Empty{}, nil
