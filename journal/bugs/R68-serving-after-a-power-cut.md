@@ -18,4 +18,9 @@
 **Attempt.** A replica replays its log only once its doubt has ended. We had it apply its committed entries during the wait. The loaded runs then took 3.9 to 4.1 s in five runs, and those with all five nodes gained nothing.
 It can never save more than the 2 s, and it adds a second way into the state machines, so it was not kept.
 
-**Not fixed.** The manual now names the loading. A time has no test.
+**Today.** Five replicas no longer serve beside a silent voter, so the promise is for an empty one, which spares the 2 s. After the same load, five such power cuts on three busy cores took 3.2 to 3.6 s until 40 torrents had acknowledged.
+A larger state still takes longer to load. [A front-end node tries another node](a-front-end-passes-on-a-cut-off-nodes-refusals.md) when one is cut off.
+
+**Test.** `TestAPowerCutBesideOneEmptyMachineOfFiveNeedsNoOperator` in `internal/faultsim` holds recovery to 4 s of simulated time. Loading has no test.
+
+**Cost.** None, since nothing was changed for this bug.

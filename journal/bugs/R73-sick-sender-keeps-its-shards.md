@@ -11,7 +11,7 @@
 We first ended the excuse after 10 s. That also moved the shards. But a minute's import through narrow links then had two healthy nodes found sick, where the chosen rule has none at 2 to 24 MiB a second.
 
 A node that fell sick just as its import began had no such second. But an import's queue rises and falls with each step, so a second whose round trips are within 20 ms of each other now counts too.
-With 1, 2 and 8 senders on simulated links of 2 to 24 MiB a second, no healthy node was found sick.
+With 1, 2 and 8 senders on simulated links of 2 to 24 MiB a second, no healthy node was found sick. Nor was a real one whose link of 24, 48 or 100 Mbit/s torrent files filled for 20 s. The sick case has run only in the simulator.
 
 **What is left.** Stalls that begin with the import look like its own queue, as `TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItStalls` shows. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
 A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.

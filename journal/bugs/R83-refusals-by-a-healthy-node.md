@@ -19,6 +19,9 @@ We compared both rules on a shard, with four kinds of client, with and without `
 | 16,000 hasty | refuse | 13,980 | 0 | 10,334 | 6,186 |
 | | take | 0 | 0 | 3,683 | 3,683 |
 
+Three real nodes went through three failovers under 150 clients at an interval of 1 s. Before, 8 of 5,669 requests got a 503, and now none of 5,727. At 6 s neither had any. Every client that echoed had an exact total.
+Of the 75 others, 51 and 55 were too low, and 56 with no fault. None was when each kept to one node, so that is a matter of counting, which was not traced.
+
 **Tests.** `TestAnOvertakenOverdueAnnounceCountsOnce` and `TestAnAnnounceThatIsHeldForOverAnIntervalCounts` in `internal/core/torrent`. The test of the refusal now runs at level 4.
 
 **Cost.** A hasty client's shuffled runs can still lose bytes, and it is no longer told to try again. For those that echo and keep their peer id, fewer totals are too low, 1,259 of 4,000 against 1,962, but more are below what was acknowledged, where there were 934.

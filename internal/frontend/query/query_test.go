@@ -5,6 +5,7 @@ import (
 	"math"
 	"net/netip"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 	"testing"
@@ -120,8 +121,10 @@ func TestParseTarget(t *testing.T) {
 	}
 }
 
-// FuzzAnnounce compares every accepted query with net/url's reading of it.
+// FuzzAnnounce compares every accepted query with net/url's reading of it. By the manual, a '?' outside a binary value is an '&'.
 func FuzzAnnounce(f *testing.F) {
+	pair := regexp.MustCompile(`(info_hash|peer_id|key)=[^&]*|[^&?]+`)
+	f.Add("info_hash=0000000000?000000000&peer_id=00000000000000000000&port=0&uploaded=0?downloaded=0")
 	f.Add(plain + "&key=%DDA&event=started&seq=3")
 	f.Add(plain + "&uploaded=%31%30&left")
 	f.Fuzz(func(t *testing.T, raw string) {
@@ -134,7 +137,7 @@ func FuzzAnnounce(f *testing.F) {
 		if a.Uploaded < 0 || a.Downloaded < 0 || a.Left < 0 || a.Corrupt < 0 || a.NumWant > model.NumWantMax {
 			t.Fatalf("out of range: %+v", a)
 		}
-		twin, err := url.ParseQuery(strings.ReplaceAll(raw, "+", "%2B"))
+		twin, err := url.ParseQuery(strings.ReplaceAll(strings.Join(pair.FindAllString(raw, -1), "&"), "+", "%2B"))
 		if err != nil {
 			return // net/url is stricter about the parameters that we ignore
 		}
