@@ -22,7 +22,7 @@ func (s *Service) notePortSettings(ctx context.Context) {
 			continue
 		}
 		status, err := s.currentStatus()
-		if err != nil {
+		if err != nil || s.forgetRemovedPortSettings() != nil {
 			continue
 		}
 		own := s.PortSettings()

@@ -6,7 +6,7 @@
 
 **Cause.** A new node needs what all others have, and the retired one's record still counted.
 
-**Fix.** The directory's leader drops the records of nodes that the roster lacks.
+**Fix.** The directory's leader drops the records of nodes that the roster lacks, and so does each node before it notes its own. The leader alone was too slow for the tester's case, since its rounds are 10 s apart.
 
 **Test.** `TestARetiredNodeHidesNoSettingThatANewOneLacks`.
 
