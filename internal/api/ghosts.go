@@ -142,6 +142,7 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 		decision := torrent.HiddenDecision{Member: r.ID, Charge: charge, Ticket: ticket}
 		for _, i := range places[shard] {
 			decision.Torrents, decision.UpTo = append(decision.Torrents, r.Torrents[i]), append(decision.UpTo, upTo[i])
+			decision.PercentsMax = append(decision.PercentsMax, c.chargePercentMax(r.ID, r.Torrents[i]))
 		}
 		return torrent.DecideHiddenDownloads.Call(c.Cluster, shard, &decision)
 	})
@@ -149,6 +150,14 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 		return HiddenDownloadList{}, err
 	}
 	return c.hiddenDownloads(r.ID)
+}
+
+// chargePercentMax keeps a surcharge that has ended out of a charge. It may have been a blunder, and no repricing reaches so late a charge.
+func (s *Service) chargePercentMax(member model.MemberID, hash model.InfoHash) model.Percent {
+	if today, err := s.Directory.Terms(member, hash); err == nil && today.DownPercent.Millionths() > model.Million {
+		return today.DownPercent
+	}
+	return 100
 }
 
 // noteHidden logs a decision, adds any charge to the member's history, and returns the ticket that all attempts share.

@@ -35,8 +35,10 @@ type haunted struct {
 	silent bool
 }
 
-func haunt(t *testing.T) *haunted {
-	h, hash := &haunted{T: t, site: apitest.Start(t)}, hauntedHash
+func haunt(t *testing.T) *haunted { return hauntSite(t, apitest.Start(t)) }
+
+func hauntSite(t *testing.T, site *apitest.Site) *haunted {
+	h, hash := &haunted{T: t, site: site}, hauntedHash
 	h.feed(trace.Line{Type: trace.TypeTorrent, Torrent: trace.Torrent{InfoHash: hash, Size: hauntedBytes, PieceLength: 1 << 20}})
 	for id := range byte(3) {
 		h.feed(trace.Line{Type: trace.TypeMember, Member: trace.Member{ID: model.MemberID(id + 1)}})

@@ -27,6 +27,7 @@ func (s *Service) cancelledMultipliers(period model.Period) (cancelled []Cancell
 		return nil, false, err
 	}
 	set, whole := map[directory.Edit]CancelledMultiplier{}, true
+	added := map[directory.Subject]int64{} // when, since a row can come with other than plain multipliers
 	for range cancelledPagesMax {
 		log, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: after, Limit: directory.LogPageMax})
 		page, unread := s.withChanges(log)
@@ -43,6 +44,11 @@ func (s *Service) cancelledMultipliers(period model.Period) (cancelled []Cancell
 				if earlier, known := set[key]; known {
 					earlier.ToMs = entry.AtMs
 					cancelled = append(cancelled, earlier)
+				} else if addedAtMs := added[edit.Subject]; addedAtMs != 0 && edit.SetsPrice() && edit.Old != "100" && edit.Old != "false" {
+					cancelled = append(cancelled, CancelledMultiplier{edit.Subject, edit.Field, edit.Old, model.Period{FromMs: addedAtMs, ToMs: entry.AtMs}})
+				}
+				if edit.Field == directory.FieldAdded {
+					added[edit.Subject] = entry.AtMs
 				}
 				if edit.SetsPrice() {
 					set[key] = CancelledMultiplier{edit.Subject, edit.Field, edit.New, model.Period{FromMs: entry.AtMs}}

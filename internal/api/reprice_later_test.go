@@ -159,3 +159,16 @@ func TestARepricingRunsAgainOnceItsPeriodHasAllItsVerdicts(t *testing.T) {
 		}
 	}
 }
+
+func TestAMultiplierThatCameWithANewRowIsListedAsMistaken(t *testing.T) {
+	s := start(t)
+	s.wait(4)
+	period := api.RepricingRequest{From: s.clock(), DryRun: true}
+	s.want("POST /v1/import", strings.Replace(memberLine(77), "{", `{"up_percent":300,`, 1), 200, "")
+	s.want("PATCH /v1/members/77", `{"up_percent":100,"down_percent":50}`, 200, "")
+	s.pass(1000)
+	period.To = s.clock()
+	if listed := call(s, api.Reprice, period).Cancelled; len(listed) != 1 || listed[0].Value != "300" {
+		t.Errorf("the reply lists %+v", listed)
+	}
+}

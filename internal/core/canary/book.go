@@ -271,7 +271,10 @@ func (b *Book) Expire(at Moment) (empty bool) {
 
 // NoteRestore forgets the downloads that were under way at a backup, and were no case yet. Their members may have reported the rest to the lost cluster.
 func (b *Book) NoteRestore() {
-	b.drop(func(r *record) bool { return r.charged == 0 && min(r.gap, r.told[0]) == 0 })
+	for _, r := range b.records {
+		r.restored = r.restored || r.charged|r.told[0] == 0 && min(r.gap, r.unseen(b.shape.Size)) > 0
+	}
+	b.drop(func(r *record) bool { return r.charged == 0 && min(r.gap, r.told[0]) == 0 && !r.restored })
 }
 
 // Erase forgets a member.

@@ -7,6 +7,8 @@ import (
 
 // Decision is staff's word on a case.
 type Decision struct {
+	// PercentMax, unless zero, limits the multiplier of a charge.
+	PercentMax model.Percent
 	// Ticket is that of its request, or zero below feature level 5.
 	Ticket fsm.Ticket
 	// Charge has the next window charge what is open, until the case's Charged reaches UpTo. Otherwise the case is closed for good.
@@ -28,6 +30,9 @@ func (b *Book) Decide(member model.MemberID, d Decision, at Moment) {
 	r.decided = d.Ticket
 	switch open := b.open(r, at); {
 	case d.Charge:
+		if d.PercentMax != 0 && d.PercentMax.Millionths() < r.percent.Millionths() {
+			r.percent = d.PercentMax
+		}
 		r.ordered = max(r.ordered, r.charged+min(open, max(0, d.UpTo-r.prepaid)))
 		if at.byStaff() {
 			r.run.overdue = max(0, r.fetched(b.shape.Size)-r.reported-r.run.earlier)

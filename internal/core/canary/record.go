@@ -54,6 +54,8 @@ type record struct {
 	dismissed bool
 	// caught is set once a charge has been made while some bytes were denied.
 	caught bool
+	// restored is set if it was an Unseen case at a restore. The lost cluster may have been told of what shows later, so none of that is hidden.
+	restored bool
 
 	// gap is the latest Match.Gap, and told the Seen and Chargeable of the latest window.
 	gap  int64
@@ -79,7 +81,7 @@ func (r *record) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &r.percent)
 	level5 := r.run != run{} || r.decided != 0
-	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5); level5 {
+	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored); level5 {
 		r.run.Code(c)
 		r.decided.Code(c)
 	}
@@ -108,7 +110,7 @@ func (r *record) billed() int64 { return model.Add(r.reported, r.prepaid) }
 
 // hidden returns what was seen or admitted, and has not been billed. A revoked machine's word is void.
 func (r *record) hidden(size int64, policy *model.Policy) int64 {
-	if policy.Revokes(r.posts[0].host) || policy.Revokes(r.posts[1].host) {
+	if r.restored || policy.Revokes(r.posts[0].host) || policy.Revokes(r.posts[1].host) {
 		return 0
 	}
 	return max(0, max(r.seen(size), r.admittedUnseen())-r.billed())

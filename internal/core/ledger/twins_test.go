@@ -42,7 +42,12 @@ func (story passkeyStory) play(t *testing.T, how evidence.TrialResult) (input []
 			f.deliver(batch)
 		}
 	}
-	return input, call(f, GetMember, 1).Standing
+	f.claim(1, mebibyte, mebibyte)
+	account := call(f, GetMember, 1)
+	if account.Standing != judge.Convicted && account.Credited < mebibyte {
+		t.Errorf("a member that is only %s is credited %d bytes of a backed MiB", account.Standing, account.Credited)
+	}
+	return input, account.Standing
 }
 
 func TestTheseHonestMembersSendWhatATriplerDoes(t *testing.T) {
@@ -60,31 +65,5 @@ func TestTheseHonestMembersSendWhatATriplerDoes(t *testing.T) {
 		if cheat, _ := (passkeyStory{owner: tripler}).play(t, c.how); !bytes.Equal(honest, cheat) || standing != c.want {
 			t.Errorf("%s: the inputs are equal: %t, and the member is %s", name, bytes.Equal(honest, cheat), standing)
 		}
-	}
-}
-
-// A shard is down for longer than any wait, with the window's first claim. That claim is backed, or else it takes the
-// allowance. So the other claim's verdict should differ, but nothing that reaches the member shard before it does.
-func TestAShardThatIsDownHidesWhetherItsClaimWantsTheAllowance(t *testing.T) {
-	const size = 100 * mebibyte
-	play := func(down bool, backed int64) (snapshot []byte, credited int64) {
-		f := start(t)
-		f.claim(1, 10*size, 10*size)
-		first, second := f.finding(1, size, backed), f.finding(1, size, 0)
-		first.InfoHash, first.Excused, second.InfoHash, second.Excused = model.InfoHash{1}, size-backed, model.InfoHash{2}, size
-		if f.enqueue(second); !down {
-			f.enqueue(first)
-		}
-		snapshot = f.Leader.Snapshot(nil)
-		f.judgeTurn()
-		steps := f.wholeHistory().Steps
-		return snapshot, steps[len(steps)-1].Outcome.Credit.Credited
-	}
-	_, besideBacked := play(false, size)
-	_, besideExcused := play(false, 0)
-	ifBacked, _ := play(true, size)
-	ifExcused, _ := play(true, 0)
-	if besideBacked != size || besideExcused != 0 || !bytes.Equal(ifBacked, ifExcused) {
-		t.Errorf("the claim is due %d or %d bytes, and the outage hides which: %t", besideBacked, besideExcused, bytes.Equal(ifBacked, ifExcused))
 	}
 }

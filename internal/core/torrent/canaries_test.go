@@ -253,3 +253,30 @@ func BenchmarkCanaries(b *testing.B) {
 	}
 	b.ReportMetric((heaps[1]-heaps[0])/(peers/10), "B/leecher")
 }
+
+func TestARestoreKeepsAnUnseenCaseAndNeverOpensIt(t *testing.T) {
+	r, source, leecher := newRig(t, shortIntervalMs), privatePeer(1, 0), privatePeer(2, terms.Size)
+	r.offerCanaries(3)
+	r.mustAnnounce(source)
+	source.Event, source.Uploaded = model.EventNone, terms.Size
+	cases := func() torrent.HiddenDownloadList {
+		for range 12 {
+			r.mustAnnounce(leecher)
+			leecher.Event = model.EventNone
+			r.pass(r.policy.IntervalMs)
+			r.mustAnnounce(source)
+			r.scoreDue()
+		}
+		return call(r, torrent.HiddenDownloads, 0)
+	}
+	before := cases()
+	r.restore(100, 1000)
+	if after := call(r, torrent.HiddenDownloads, 0); len(before) != 1 || before[0].Pattern != canary.Unseen || !slices.Equal(before, after) {
+		t.Errorf("the backup has %+v, and the restored shard %+v", before, after)
+	}
+	leecher.Event, leecher.Left = model.EventStarted, terms.Size/2
+	leecher.PeerID[10]++
+	if later := cases(); slices.ContainsFunc(later, func(k canary.Case) bool { return k.Open > 0 }) {
+		t.Errorf("staff can charge what the lost cluster may have been told of: %+v", later)
+	}
+}

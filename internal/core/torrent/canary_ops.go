@@ -78,6 +78,8 @@ type HiddenDecision struct {
 	// From feature level 5, a decision has its Ticket, and a charge has each torrent's canary.Decision.UpTo.
 	Ticket fsm.Ticket
 	UpTo   []int64
+	// PercentsMax has the same of canary.Decision.PercentMax.
+	PercentsMax []model.Percent
 }
 
 // Code implements codec.Value.
@@ -88,6 +90,7 @@ func (d *HiddenDecision) Code(c *codec.Coder) {
 	if codec.Tail(c, d.Ticket != 0) {
 		d.Ticket.Code(c)
 		codec.SliceOf(c, &d.UpTo, codec.Int[int64])
+		codec.SliceOf(c, &d.PercentsMax, codec.Uint[model.Percent])
 	}
 }
 
@@ -106,6 +109,9 @@ func (s *Shard) decideHiddenDownloads(_ fsm.Stamp, d *HiddenDecision) (codec.Emp
 		decision := canary.Decision{Ticket: d.Ticket, Charge: d.Charge, UpTo: math.MaxInt64}
 		if i < len(d.UpTo) {
 			decision.UpTo = max(0, d.UpTo[i])
+		}
+		if i < len(d.PercentsMax) {
+			decision.PercentMax = d.PercentsMax[i]
 		}
 		if sw.buffer.Canaries.Decide(d.Member, decision, s.moment()); d.Charge {
 			s.sweepCanaries(sw)

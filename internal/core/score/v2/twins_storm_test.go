@@ -129,7 +129,7 @@ func TestALargeStormWithoutWitnessesShortsItsSeeders(t *testing.T) {
 			toSeeders += bytes
 		}
 	}
-	if all > members*twinSize*102/100 || all-toSeeders < members*twinSize*9/10 || toSeeders >= members/10*twinSize {
+	if all > members*twinSize*102/100 || all-toSeeders < members*twinSize*9/10 || toSeeders > members/50*twinSize {
 		t.Errorf("%d copies are paid for %d, and %d of them to the seeders", all/twinSize, members, toSeeders/twinSize)
 	}
 }

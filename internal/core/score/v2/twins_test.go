@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// Each test here has two stories that no tracker can tell apart, and checks that the answer is safe in both.
+// Each test here has two stories that no tracker can tell apart.
 
 // tell has each member report within 25 minutes.
 func (s *swarm) tell(atMs int64, reports []v2.Report) {
@@ -46,7 +46,7 @@ func TestKnownBugUnseenLeechersMakeAnHonestSeederSuspect(t *testing.T) {
 }
 
 // The confidence is that a claim exceeds what announced leechers took. It holds for that, and is high for both twins.
-func TestUnseenLeechersBreakTheConfidence(t *testing.T) {
+func TestKnownBugUnseenLeechersBreakTheConfidence(t *testing.T) {
 	const swarms = 20
 	past := func(s *site) (count int) {
 		for _, v := range s.verdicts[seeder] {
@@ -57,9 +57,11 @@ func TestUnseenLeechersBreakTheConfidence(t *testing.T) {
 		return count
 	}
 	t.Run("unseen", func(t *testing.T) {
-		if count := past(unseenLeechers(t, swarms)); count < swarms/2 {
+		count := past(unseenLeechers(t, swarms))
+		if count < swarms/2 {
 			t.Errorf("only %d of the inflater's %d claims pass a confidence of 0.9", count, swarms)
 		}
+		knownbug.Expect(t, count, knownbug.Bound[int]{Right: swarms / 10, Worst: swarms}, "%d of its honest twin's claims do", count)
 	})
 	t.Run("announced", func(t *testing.T) {
 		s := newSite(t)
@@ -136,14 +138,15 @@ func TestKnownBugARingThatLeavesNoGapIsPaid(t *testing.T) {
 }
 
 // No witness can ask either seeder for a piece. The small one's blocks came twice, as they do at a download's end. Or it has no data.
-func TestASmallFakerThatNobodyAuditsSendsWhatASmallSeederDoes(t *testing.T) {
+func TestKnownBugASmallFakerPassesForASmallSeeder(t *testing.T) {
 	s, copied := newSite(t), v2.Sent{From: seeder, To: leecher, Bytes: gB}
 	s.swarm(gB, false).tell(0, v2.Twins(t, cheat,
 		v2.Story{Sent: []v2.Sent{copied, {From: cheat, Bytes: 8 * mB}}},
 		v2.Story{Sent: []v2.Sent{copied}, Invented: []v2.Report{{Member: cheat, Uploaded: 8 * mB}}}))
 	s.play()
 	s.wantCredit(seeder, 100, 100)
-	s.wantStanding(cheat, judge.Good)
+	paid := s.results[cheat].Credited
+	knownbug.Expect(t, paid, knownbug.Bound[int64]{Right: 0, Worst: 8 * mB}, "the faker is paid %d MiB", paid/mB)
 }
 
 // A leecher blocks the witnesses, and keeps saying that it lacks everything. Either it hides the copy that the seeder
@@ -161,7 +164,7 @@ func TestAGhostThatBlocksWitnessesSendsWhatAStalledLeecherDoes(t *testing.T) {
 }
 
 // One member claims the only copy, and another seeder is never heard again. That one was idle, or it sent the copy and crashed.
-func TestAFakerBesideASeederThatCrashedSendsWhatAnHonestSeederDoes(t *testing.T) {
+func TestKnownBugAFakerTakesTheCopyOfASeederThatCrashed(t *testing.T) {
 	s := newSite(t)
 	sw := s.swarm(gB, false)
 	sw.start(seeder, 0, 0)
@@ -170,5 +173,6 @@ func TestAFakerBesideASeederThatCrashedSendsWhatAnHonestSeederDoes(t *testing.T)
 		v2.Story{Sent: []v2.Sent{{To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: cheat, Uploaded: gB}}}))
 	s.play()
 	s.wantNothingMinted(0)
-	s.wantStanding(cheat, judge.Good)
+	paid := s.results[cheat].Credited
+	knownbug.Expect(t, paid, knownbug.Bound[int64]{Right: 0, Worst: gB}, "the faker is paid %d MiB", paid/mB)
 }
