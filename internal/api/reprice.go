@@ -365,7 +365,9 @@ func (r *repricing) report() Repriced {
 	note(report.Members == 0, "Nothing is to be corrected now. Only multipliers that were both set and replaced within the period count as mistaken.")
 	note(reversed != model.Period{}, "This takes back the repricing from %s to %s. Reprice any other blunder of that period again.", formatMs(reversed.FromMs), formatMs(reversed.ToMs))
 	note(!r.allNamed, "The period has more changes than can be listed. The audit log has them all.")
-	note(len(r.unjudged) > 0 && (len(r.cancelled) > 0 || !r.allNamed), "Some of the period's verdicts are still to come. Their upload will be repriced automatically.")
+	note(len(r.unjudged) > 0 && (len(r.cancelled) > 0 || !r.allNamed),
+		"Some of the period's verdicts are still to come, and will be repriced automatically. Run this again after %s, to see whether that is done.",
+		formatMs(max(settledMs, r.NowMs()+policy.WindowMs)))
 	note(!r.finishesRepricings() && r.NowMs() < settledMs,
 		"Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
 	later := "Run this again"
