@@ -10,6 +10,7 @@
 
 **Test.** `TestDrawsThatNobodyTriedShowNothingAgainstAMember` and `TestOpenDrawsCountAgainstAMemberOnlyOnceItHasMissedThem`.
 
-**Cost.** A faker on a torrent without its file is treated as on a site without witnesses. Four open draws still count if no machine can dial the member's address, since a faker in an address family that no machine has would otherwise keep the slack.
+**Cost.** A faker on a torrent without its file is treated as on a site without witnesses.
 
-**Open.** `TestKnownBugDrawsThatNoMachineCanDialCountAgainstAMember` shows that last case.
+**Later.** Draws that no machine could dial at first still counted, and now do not (`TestDrawsThatNoMachineCanDialShowNothingAgainstAMember`). So a faker in an address family that no machine has keeps the slack beside other waste, though not where the books are exact without it.
+`TestAMemberThatStorageAuditsNeverReachCountsAsAskedInVain` had required the bug. Its draws are now dialled in vain, and its checks are the same.

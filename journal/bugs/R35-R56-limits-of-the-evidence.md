@@ -2,22 +2,7 @@
 
 **Found by** the developers of the scorer and of the audits, mostly in simulation.
 
-**No new remedy was tried.** Tests that used to require the wrong result now mark it as an expected failure, and still check what the cheat's side of each case is paid.
-
-| bug | why it remains | test, after `TestKnownBug` |
-| --- | --- | --- |
-| R35: an honest member is convicted | With three lying machines, or an enemy who learns each length, its trials equal a cheat's byte for byte. | `BeyondTheAssumptionsAnHonestMemberIsConvicted` |
-| R36: a thief passes for the owner | The site confirms the only address that the passkey has had. | `AThiefAtTheOwnersAddressGetsTheOwnerConvicted` |
-| R37: a neighbour gets a member referred | A cheat without uTP has the same trials. | `ANeighbourGetsAMemberWithoutUTPReferred` |
-| R38: unannounced leechers | An inflater sends the same announces. | `UnseenLeechersMakeAnHonestSeederSuspect` |
-| R39: a late download | [Two fixes paid fakers](F58-late-download-releases-nothing.md), and were undone. | `ALateDownloadReleasesNothingOfItsUploaders` |
-| R40: a member that no witness reaches | A member without the data sends the same. | `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches` |
-| R42: a faker beside a late seeder | Either can be the faker until one sends a piece. | `AFakersEqualClaimHoldsALateSeedersCopy` |
-| R43: a lying witness machine | Only its word says what it took. | `ALyingMachineMintsItsTakes`, `ARevokedWatchInACrowdPaysNobody` |
-| R46: cheats that leave no gap | An honest trade sends the same announces. | `ARingThatLeavesNoGapIsPaid` |
-| R48: cheats that are never convicted | A neighbour can win trials that were not dialled by uTP. The test plays only a cheat that cannot be dialled. | `ACheatThatCannotBeDialledIsNeverConvicted` |
-| R49: faked possession | A relayed piece has the right hash. | `AMemberThatRelaysToASeederPassesAStorageAudit` |
-| R56: a freeleech that a restore lost | Neither the backup nor the site has the rule. | `AFreeleechThatARestoreLostIsCharged` |
+Each now has a file of its own. This one keeps two measurements.
 
 ## Detection against the release 2b0a0042
 

@@ -11,4 +11,6 @@
 **Test.** `TestUploadThatARepricingFoundWithheldIsRepricedWhenItIsPaid` and `TestARepricingThatWasNarrowedDoesNotComeBackWithLateUpload`.
 
 **Cost.** Each round reads every member shard once more. The site shows the wrong price until the next round, which is up to 10 s, and takes 100 members of each shard. A row stays for as long as its bytes are unpaid.
-Upload that has no verdict yet still needs the second run that the reply asks for.
+Upload that has no verdict yet is [repriced automatically too](N440-no-repeat-after-an-outage.md).
+
+**Open.** Nothing but its transfers says when a download was charged, so it is not refunded without them (`TestKnownBugARepricingRefundsNoDownloadWithoutItsTransfers`). Nothing was tried for the other limits in [the manual](../../docs/blunders.md).

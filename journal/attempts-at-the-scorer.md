@@ -1,0 +1,28 @@
+# Further attempts at the scorer
+
+**Problem.** R41, R44, R45 and R47 are misses of the scorer's targets. Each change below was built by itself, and run beside the unchanged scorer on paired seeds from 5101000 and 5102000. The samples are small.
+
+| change | community | honest bytes credited | fake bytes paid | taken |
+| --- | --- | --- | --- | --- |
+| A short budget cuts a storm's claims alike | `storm-revived`, 2,000 members, 2 seeds | 92.1 to 100 | | only there: no witness, and an innocent gap |
+| | `storm-unwatched` | 96.3 to 97.6 | 16.5 to 17.7 | no |
+| | `storm-throttled` | 91.4 to 95.8 | 82.4 to 87.7 | no |
+| A storm's bar is four times as high | `storm-small` | 98.2 to 94.6 | 59.9 to 46.2 | no |
+| | `storm-harsh` | 98.2 to 92.8 | 5.5 to 2.0 | no |
+| A good record earns no slack without a piece | `fakers-excused-known`, 400 members, 3 seeds | the same | 99.2 to 93.2 | no |
+| No gap is shared | the same, and `hard` | 97.3 to 96.2 in `hard` | 99.2 to 99.6 | no |
+| Unaudited swarms deny the slack too | `real-c-phantom`, and `hard` | 98.1 to 97.9 in `hard` | 46.3 to 0.7 | no |
+| Small claims are not favoured | the same | the same | the same | no |
+| The bar is 100 until age 16 beside a large gap | a ring and four tools, 200 members, 30 seeds | +0.37 ± 0.29 | the ring's 3.3 to 2.3 | no |
+| The totals raise no odds beside a large gap | the same | -0.32 ± 0.19 | 3.3 to 2.8 | no |
+
+We had taken the old seeders' loss for a limit of the evidence, because it has a twin. The twin shows only that someone must bear the gap, and not who.
+
+The higher bar has now gained about a point twice, here and [before](patient-bar.md), and still misses both targets. It draws the long tests' communities anew.
+
+## Honest credit against the last release
+
+On seed 5100001, 58 scenarios with audits gave honest members 0.15 points more on average than fcb8111c. Eleven rose by over 0.2, and nine fell by as much, by up to 5.3. Any change draws other audits, so single runs say little.
+Those nine were run again at levels 4 and 5 of one build, on 16 paired seeds from 5103000, with 200 members for two days. These are the changes, with their standard errors.
+
+PAIRED
