@@ -12,4 +12,4 @@
 
 **Cost.** One step of about 40 bytes for each hold, once.
 
-**Open.** Prices of level 4 are believed (`TestKnownBugReplayBelievesThePricesOfLevel4`). Its history lacks the times at which site ids changed, and any step that moved only holds, so recomputing could report differences in a sound history.
+**Open.** Prices of level 4 are believed (`TestKnownBugReplayBelievesThePricesOfLevel4`). Its history lacks the times at which site ids changed, and any step that moved only holds, so recomputing could report differences in a sound history. One simulated community had no such step, so that may be rare. The recomputation was not built.

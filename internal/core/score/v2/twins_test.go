@@ -145,6 +145,7 @@ func TestKnownBugASmallFakerPassesForASmallSeeder(t *testing.T) {
 		v2.Story{Sent: []v2.Sent{copied}, Invented: []v2.Report{{Member: cheat, Uploaded: 8 * mB}}}))
 	s.play()
 	s.wantCredit(seeder, 100, 100)
+	s.wantStanding(cheat, judge.Good)
 	paid := s.results[cheat].Credited
 	knownbug.Expect(t, paid, knownbug.Bound[int64]{Right: 0, Worst: 8 * mB}, "the faker is paid %d MiB", paid/mB)
 }
@@ -173,6 +174,7 @@ func TestKnownBugAFakerTakesTheCopyOfASeederThatCrashed(t *testing.T) {
 		v2.Story{Sent: []v2.Sent{{To: leecher, Bytes: gB}}, Invented: []v2.Report{{Member: cheat, Uploaded: gB}}}))
 	s.play()
 	s.wantNothingMinted(0)
+	s.wantStanding(cheat, judge.Good)
 	paid := s.results[cheat].Credited
 	knownbug.Expect(t, paid, knownbug.Bound[int64]{Right: 0, Worst: gB}, "the faker is paid %d MiB", paid/mB)
 }
