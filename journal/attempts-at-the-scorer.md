@@ -23,6 +23,16 @@ The higher bar has now gained about a point twice, here and [before](patient-bar
 ## Honest credit against the last release
 
 On seed 5100001, 58 scenarios with audits gave honest members 0.15 points more on average than fcb8111c. Eleven rose by over 0.2, and nine fell by as much, by up to 5.3. Any change draws other audits, so single runs say little.
-Those nine were run again at levels 4 and 5 of one build, on 16 paired seeds from 5103000, with 200 members for two days. These are the changes, with their standard errors.
+Those nine were run again at levels 4 and 5 of one build, on paired seeds from 5103000, with 200 members for two days. These are the changes, with their standard errors.
 
-PAIRED
+| scenario | seeds | points of honest credit |
+| --- | --- | --- |
+| `framed` | 16 | 0.12 ± 0.09 |
+| `ring-everywhere` | 16 | 0.04 ± 0.03 |
+| `ring-informed` | 16 | -0.26 ± 0.18 |
+| `ring-leeching` | 16 | -0.01 ± 0.07 |
+| `slandered-2` | 16 | -0.11 ± 0.04 |
+| `stalked` | 16 | -0.11 ± 0.06 |
+| `stalled` | 16 | 0.23 ± 0.13 |
+| `stolen` | 16 | 0.12 ± 0.16 |
+| `stolen-neighbour` | 16 | -0.06 ± 0.07 |

@@ -1,10 +1,10 @@
-# N423: a storm kept a size that was corrected after it began
+# N423: a storm kept a size that was corrected after it began (open)
 
 **Found by** the tester of clients and connectors, on real processes.
 
 **How it showed.** A bridge registered a size of one byte until it could read the row. A faker in the storm was paid 60 copies, and honest members 85%.
 
-**Cause.** The storm's graph took the size once.
+**Cause.** One is that the storm's graph took the size once.
 
 **Fix.** From feature level 5 it follows the size, and each member keeps the share that it had.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Samples from before the correction stay as they were.
 
-**Open.** A window that is sealed while the size is one byte can still make its uploader suspect. That has no test.
+**Open.** With that fix the tester's script still pays the faker 60 copies, and the honest 88%, so there is a second cause. A window that is sealed while the size is one byte can still make its uploader suspect. Neither has a test.
