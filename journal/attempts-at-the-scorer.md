@@ -18,7 +18,7 @@
 
 We had taken the old seeders' loss for a limit of the evidence, because it has a twin. The twin shows only that someone must bear the gap, and not who.
 
-The higher bar has now gained about a point twice, here and [before](patient-bar.md), and still misses both targets. It draws the long tests' communities anew.
+The higher bar has now gained about a point twice, here and [before](patient-bar.md), and still misses both targets. With it, the cheats of `TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm` keep only 0.2%, and the twenty seeds beside that test pass. So it is worth taking at level 5, once the other long tests have been run with it.
 
 ## Honest credit against the last release
 
@@ -29,7 +29,7 @@ Those nine were run again at levels 4 and 5 of one build, on paired seeds from 5
 | --- | --- | --- |
 | `framed` | 16 | 0.12 ± 0.09 |
 | `ring-everywhere` | 16 | 0.04 ± 0.03 |
-| `ring-informed` | 16 | -0.26 ± 0.18 |
+| `ring-informed` | 29 | -0.09 ± 0.13 |
 | `ring-leeching` | 16 | -0.01 ± 0.07 |
 | `slandered-2` | 16 | -0.11 ± 0.04 |
 | `stalked` | 16 | -0.11 ± 0.06 |
