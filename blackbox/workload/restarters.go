@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,6 +80,9 @@ func (r *restarter) run() bool {
 }
 
 func (r *restarter) step(event string, rise int64) bool {
+	for !r.echoes && rise > 0 && slices.ContainsFunc(r.past, func(a client.Announce) bool { return a.Uploaded == r.last.Uploaded+rise }) {
+		rise++ // by chance it would be a replay
+	}
 	r.last.Event, r.last.Uploaded = event, r.last.Uploaded+rise
 	r.open = append(r.open, record.Claim{Span: record.Span{From: r.now()}, Member: r.last.Member, Torrent: r.last.Torrent, Uploaded: rise})
 	r.past = append(r.past, r.last)

@@ -11,8 +11,8 @@
 
 **Fix.** From level 5, such a run opens from where the tally stood before the lower counters.
 
-**Test.** `TestARunBehindAMissingStartCountsItsDownloadOnce`, from each level.
+**Test.** `TestARunBehindAMissingStartCountsItsDownloadOnce`, from each level, and `TestARunBehindAMissingStartCountsItsUploadOnce`.
 
 **Cost.** None. Level 4 keeps its rule.
 
-**Wrong guesses.** Reading suggested that announces in order of number could never count too much, so the ledger's charges and the feed were suspected first. 300 seeds of the model showed nothing.
+**Wrong guesses.** Reading suggested that announces in order of number could never count too much, so the ledger's charges and the feed were suspected first. 300 seeds of the model showed nothing. The first fix covered only a fall of upload. New seeds then showed upload too high after a fall of download, in 5 of 6,000 upgrades from level 2. None of 20,000 from either level fails now.

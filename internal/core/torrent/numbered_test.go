@@ -87,3 +87,16 @@ func TestARunBehindAMissingStartCountsItsDownloadOnce(t *testing.T) {
 		}
 	}
 }
+
+// Level 2 has counted the second run's stopped. The announce before it has more upload than the first run, and less download.
+func TestARunBehindAMissingStartCountsItsUploadOnce(t *testing.T) {
+	sent := numbered(said{0, 1, start, 0, 0, 900}, said{0, 1, stop, 30, 200, 700},
+		said{0, 1, start, 0, 0, 700}, said{0, 1, periodic, 35, 20, 680}, said{0, 1, stop, 40, 60, 640})
+	r := newRigAt(t, model.Level2, usualIntervalMs)
+	got := r.play(slices.Concat(sent[:2], sent[4:]), -1)
+	r.policy.Raise(model.Level5)
+	call(r, torrent.SetPolicy, r.policy)
+	if got, want := got.plus(r.play(sent[3:4], 0)), (totals{uploaded: 70, downloaded: 260}); got != want {
+		t.Errorf("counted %v, want %v", got, want)
+	}
+}

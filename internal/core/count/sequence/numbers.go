@@ -164,7 +164,8 @@ func (n *Numbers) tally() Tally {
 	// While lower counters go on without a start, beforeFall is where the tally stood before them.
 	beforeFall, fallen := t, false
 	for i, s := range n.gaps.steps {
-		fallen = fallen && s.Uploaded < t.Uploaded && !Fell(s.Uploaded, s.Downloaded, n.gaps.steps[i-1].Uploaded, n.gaps.steps[i-1].Downloaded)
+		lower := Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded)
+		fallen = fallen && lower && !Fell(s.Uploaded, s.Downloaded, n.gaps.steps[i-1].Uploaded, n.gaps.steps[i-1].Downloaded)
 		awaited := s.First != t.Seq+1 && s.First > n.lapsed
 		switch {
 		case s.Kind&MayStart != 0:
@@ -172,9 +173,9 @@ func (n *Numbers) tally() Tally {
 				t = beforeFall // the run that s opens holds their bytes
 			}
 			fallen = false
-		case awaited && Fell(s.Uploaded, s.Downloaded, t.Uploaded, t.Downloaded):
+		case awaited && lower:
 			if !fallen {
-				beforeFall, fallen = t, s.Uploaded < t.Uploaded
+				beforeFall, fallen = t, true
 			}
 			t.Seq, t.Stopped = s.First-1, false // the missing one may be an ordinary announce
 		}
