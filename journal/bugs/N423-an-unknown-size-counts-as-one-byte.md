@@ -11,3 +11,5 @@
 **Test.** `TestAnUploaderIsPaidForATorrentWhoseSizeIsNotKnownYet`.
 
 **Cost.** Until the size is known, a charged download can back more than two copies.
+
+**Open.** No storm begins without a size, as `TestKnownBugNoStormBeginsWhileASizeIsUnknown` shows. Beginning it with the stand-in took the faker from 60 copies to none on real processes, but failed `TestPeerListsAreFairAndIntervalsJittered`.
