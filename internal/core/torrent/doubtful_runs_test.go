@@ -24,11 +24,8 @@ func TestARestartUnderTheSameNameCanLookLikeAReplay(t *testing.T) {
 		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 50, 0, 0}, said{800, 1, start, 0, 0, 0}, said{1200, 1, stop, 50, 0, 0}))
 }
 
-func TestARunThatEndsWhileItIsHeldBackIsLost(t *testing.T) {
-	r, requests := newRig(t, usualIntervalMs), after(requestsOf("", aShortRunAfterAStraggler...), sentAt(2, 400))
-	if got := r.play(requests, -1); got.uploaded != 100 || r.keptTotalsTwin(requests).uploaded != 100 {
-		t.Errorf("counted %v of 170, and its twin has %v", got, r.keptTotalsTwin(requests))
-	}
+func TestARunThatEndsWhileItIsHeldBackCounts(t *testing.T) {
+	requireCount(t, 170, after(requestsOf("", aShortRunAfterAStraggler...), sentAt(2, 400)))
 }
 
 func TestClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {

@@ -165,10 +165,9 @@ func withoutTrackerIDs(requests []request) []request {
 	return requests
 }
 
-// The second run could be a kept total, until the third shows that this client resets.
-func TestARunFromBeforeTheFirstProvenResetCountsLater(t *testing.T) {
+func TestASecondRunThatPassesTheFirstCountsAtOnce(t *testing.T) {
 	const twoRuns = "0 a started 0, 1800 a stopped 100, 1802 a started 0, 3600 a - 130, 3700 a stopped 150"
-	requireCount(t, 150<<20, withoutTrackerIDs(stepsOf(t, "-XX1000-", twoRuns)))
+	requireCount(t, 250<<20, withoutTrackerIDs(stepsOf(t, "-XX1000-", twoRuns)))
 	requireCount(t, 257<<20, withoutTrackerIDs(stepsOf(t, "-XX1000-", twoRuns+", 5000 a started 0, 6800 a - 7")))
 }
 

@@ -1,6 +1,10 @@
 package torrent_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // In these histories a deaf client follows redirects.
 
@@ -23,6 +27,13 @@ func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) { requireCount(t, c.want, requestsOf("-lt0D80-", c.history...)) })
+	}
+}
+
+func TestAQuickPauseOfAnUnmeasuredClientLosesNoRun(t *testing.T) {
+	for _, event := range []model.Event{periodic, stop} {
+		requireCount(t, 125, requestsOf("-UT3550-",
+			said{0, 1, start, 0, 0, 0}, said{1200, 1, stop, 16, 0, 0}, said{1202, 1, start, 0, 0, 0}, said{3000, 1, event, 109, 0, 0}))
 	}
 }
 

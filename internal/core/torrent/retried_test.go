@@ -149,9 +149,9 @@ func TestALateRequestAroundAStartCountsOnce(t *testing.T) {
 			{0, 1, start, 0, 0, 9000}, {9, 1, stop, 800, 6000, 3000}, {10, 1, start, 0, 0, 3000}, {20, 1, periodic, 40, 600, 2400},
 			{22, 1, start, 0, 0, 2000}, {26, 1, stop, 120, 200, 1800}, {29, 1, periodic, 500, 1800, 7200},
 		}},
-		"a later run makes up for a late announce that was believed": {1500, []said{
+		"a later run makes up for late announces that were believed": {1800, []said{
 			{0, 1, start, 0, 0, 0}, {9, 1, stop, 800, 0, 0}, {10, 1, start, 0, 0, 0}, {20, 1, periodic, 500, 0, 0}, {24, 1, stop, 100, 0, 0},
-			{25, 1, start, 0, 0, 0}, {29, 1, stop, 600, 0, 0},
+			{25, 1, start, 0, 0, 0}, {29, 1, stop, 200, 0, 0}, {30, 1, start, 0, 0, 0}, {39, 1, stop, 700, 0, 0},
 		}},
 		"left has risen since": {400, []said{
 			{0, 1, start, 0, 0, 90}, {20, 1, periodic, 200, 40, 70}, {24, 1, periodic, 100, 41, 49}, {30, 1, periodic, 400, 60, 50},

@@ -316,8 +316,9 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 	}
 	r.accept(ticket, q)
 	summed := r.redeemRuns(a, ticket, q).higher(r.ticketInEitherOrder(q, ticket))
-	if alone {
-		summed = summed.higher(r.series.redeem(q, q.settledMs-(q.atMs-ticket.atMs)))
+	readAfterMs := q.settledMs - (q.atMs - ticket.atMs)
+	if r.resets = r.resets || q.habit == unmeasured && r.series.resumesFromZero(q, readAfterMs); alone {
+		summed = summed.higher(r.series.redeem(q, readAfterMs))
 	}
 	r.reach(summed, q)
 	raised := ticket.raisedTo(summed, before)

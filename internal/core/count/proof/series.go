@@ -142,7 +142,7 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 // beginSeries goes on from the record's facts, if it has any.
 func (r *Record) beginSeries(q *request) {
 	s := &r.series
-	s.count, s.legs[0] = 1, leg{top: q.counter, left: q.left, atMs: q.atMs, url: q.url, places: q.place(q.habit), started: q.starts() && q.counter.Up == 0, apart: true}
+	s.count, s.legs[0] = 1, leg{top: q.counter, left: q.left, beganMs: q.atMs, atMs: q.atMs, url: q.url, places: q.place(q.habit), started: q.starts() && q.counter.Up == 0, apart: true}
 	s.legs[0].startLeft = model.Add(q.left, q.counter.Down)
 	s.past = sum{Pair: r.paid.over(q.counter), measured: q.habit != unmeasured}
 	if r.factCount == 0 {

@@ -39,6 +39,15 @@ func (s *series) distrusts(q *request, novel bool) bool {
 	return q.counter == last.Pair || q.atMs-last.sinceMs <= patienceMs
 }
 
+// resumesFromZero reports whether q, which was read after a time, follows the stopped of a run that had begun by then and has uploaded.
+func (s *series) resumesFromZero(q *request, readAfterMs int64) bool {
+	if s.count < 2 || !(entry{request: q}).begins() || !s.legs[s.count-1].apart {
+		return false
+	}
+	before := &s.legs[s.count-2]
+	return before.started && before.stopped && before.top.Up > 0 && before.beganMs < readAfterMs
+}
+
 // awaits reports whether q, if it was read after a time, shows that the last leg runs after a plain pause.
 func (s *series) awaits(q *request, readAfterMs int64) bool {
 	if s.count < 2 || !q.runs() || !s.legs[s.count-2].stopped {
