@@ -13,3 +13,5 @@ comes after the next run has reported. It may be that run's own with a lost repl
 the two rises there, so the ids lose some histories that it had: with delays, 176 of 6,900 came out lower and 215 higher. Bytes lost fell from 1.18% to 0.94%.
 
 **Tests.** `TestDisturbedRunsWithoutTrackerIDs`, `TestTrackerIDsTellHistoriesApart`, and the known bugs `ARunThatEndsWhileItIsHeldBackIsLost` and `AStoppedThatComesAfterTheNextRunLosesBytes`.
+
+At level 5 the first of those runs counts if its start follows its redirect (`TestARunThatEndsWhileItIsHeldBackCounts`), by the fix of [N28](N28-backtest-loses-a-run.md). Its twin broke the axiom Resume.

@@ -63,6 +63,10 @@ func TestKnownBugTwoMachinesWithCopiesOfOneSessionLoseBytes(t *testing.T) {
 		requests[i].Addr, requests[i].line = addrOf(2), 2
 	}
 	expectUpload(t, usualIntervalMs, 460, 400, requests)
+	t.Run("deaf, at one endpoint", func(t *testing.T) {
+		expectUpload(t, usualIntervalMs, 340, 310, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, start, 0, 0, 0},
+			said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
+	})
 }
 
 // Level 4 takes the second started for a copy of the first, and keeps no note of it.

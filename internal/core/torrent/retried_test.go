@@ -253,6 +253,23 @@ func TestARunAtAnEditedURLIsNoFailOver(t *testing.T) {
 	requireCount(t, 100<<20, stepsOf(t, libtorrent, "0 a started 0, 20 a stopped 30, edit, 30 b started 0, 50 b stopped 70"))
 }
 
+func TestADeafClientThatNamesAnyNodeLosesNoRun(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(*retriedHistories) {
+		random, c := rand.New(rand.NewPCG(seed, 325)), lateClient{intervalMs: 6000}
+		sent := c.sends(random, 5)
+		for i := range sent {
+			sent[i].URL = 1 + random.Uint32N(3)
+		}
+		if sent[0].PeerID.IsTransmission() {
+			continue // each URL may be a tier
+		}
+		if got, want := newRig(t, c.intervalMs).playToTheEnd(sent, -1), reported(sent); got.exceeds(want) || want.exceeds(got) {
+			t.Errorf("seed %d: counted %v of %v", seed, got, want)
+		}
+	}
+}
+
 func TestADeafClientsPausesAreExactAcrossTheSwitch(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(*retriedHistories) {

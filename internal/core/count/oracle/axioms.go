@@ -197,7 +197,7 @@ func (h *History) resume(w World, r Reading) bool {
 			return ended && (answered || goesOn) && h.zero(r) < p.Moved
 		})
 	}
-	if !h.is("-LT", "-qB", "-DE", "-lt", "A2-") && h.zero(r) == h.zero(all[0]) {
+	if !h.is("-LT", "-qB", "-DE", "-lt", "A2-") && h.zero(r) == h.zero(all[0]) && !h.showsAPause() {
 		return true
 	}
 	if p, found := previous(w, r); found && h.is("-LT", "-qB", "-DE", "-lt") && h.stopped(p) && r.Moved != p.Moved && h.zero(r) < p.Moved {
@@ -219,6 +219,14 @@ func (h *History) resume(w World, r Reading) bool {
 		}
 	}
 	return true
+}
+
+// showsAPause reports whether a started from zero has followed a stopped with bytes, and was read after the first request had arrived.
+func (h *History) showsAPause() bool {
+	ended := slices.IndexFunc(h.Requests, func(q Request) bool { return q.Event == model.EventStopped && q.Uploaded > 0 })
+	return ended >= 0 && slices.ContainsFunc(h.Requests[ended:], func(q Request) bool {
+		return q.Event == model.EventStarted && q.Uploaded == 0 && q.Read && q.AtMs-h.patienceMs() > h.Requests[0].AtMs
+	})
 }
 
 // endTwoRuns is the axiom Stop: a client that has started again waits for no further stopped of the run before, with other counters.

@@ -20,9 +20,9 @@
 //     the tiers apart.)
 //   - Resume: A measured client resets between a stopped and its next event, and moves nothing in a pause.
 //     Transmission resets a tier when its stopped is acknowledged. aria2 has one id for all URLs, and drops it only
-//     at a pause. (Observed.) Another client resets at each resume once it has been seen to. Where nothing can date
-//     its requests, which is in a deaf client's first 125 s and wherever no redirect is followed, a stopped, a started
-//     from zero and further announces are a reset, unless the client has kept its totals before. (Assumed.)
+//     at a pause. (Observed.) Another client resets at each resume once it has been seen to. A stopped, a started from
+//     zero and further announces are a reset, unless the client has kept its totals before. Where a redirect can date that
+//     started, it must follow that. (Assumed.)
 //   - Stop: Once a client that resets has started again at a URL, it waits for no further stopped of the run before
 //     with other counters. (Observed in the measured clients, and assumed of others.)
 //   - Left: If a run has downloaded exactly what left fell by, a started from zero that lacks no more begins a later

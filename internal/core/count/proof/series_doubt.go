@@ -53,7 +53,8 @@ func (p *pace) note(e entry, gapMs int64, sure bool) (kept bool) {
 }
 
 func (p *pace) keeps(e entry, gapMs int64) bool {
-	return e.punctual(gapMs) || alike(gapMs, p.periodMs) || alike(gapMs, min(cmp.Or(p.periodMs, e.intervalMs), e.intervalMs))
+	impatient := p.periodMs != 0 && p.periodMs < e.intervalMs && !alike(p.periodMs, e.intervalMs)
+	return e.punctual(gapMs) || alike(gapMs, p.periodMs) || !impatient && alike(gapMs, e.intervalMs)
 }
 
 // punctual reports whether a gap is just the interval. A late request so seldom hits that, that it counts as two beats.

@@ -322,10 +322,16 @@ func (s *series) mayHaveSent(l *leg, e entry) bool {
 	case !l.stopped:
 		return !e.stopped || e.passes(l)
 	case e.stopped:
-		failsOver := e.habit != unmeasured && e.url != l.url && e.passes(l)
+		failsOver := e.habit != unmeasured && e.url != l.url && e.passes(l) && (e.habit == tiered || !s.resumedAfter(l))
 		return e.counter.Up == l.top.Up && fetched == 0 || failsOver || s.keptFor(e)
 	}
 	return e.counter.Up <= l.top.Up && rise <= l.top.Down && (fetched <= e.counter.Down/2 || e.counter.Down == 0)
+}
+
+// resumedAfter reports whether a start has followed the stopped of l, and its run has yet to stop.
+func (s *series) resumedAfter(l *leg) bool {
+	last := &s.legs[s.count-1]
+	return last != l && last.started && last.apart && !last.stopped
 }
 
 func (s *series) pastMayHaveSent(e entry) bool {
