@@ -127,3 +127,12 @@ func TestEachKindOfClientIsCountedAsTheBlackBoxRequires(t *testing.T) {
 		}
 	}
 }
+
+// Level 4 has paid a part of this client's last run, and still takes the stopped before it for the latest announce.
+func TestARunThatLevel4HasPaidInPartCountsOnce(t *testing.T) {
+	m := newMiniature(t, 103122, model.Level4)
+	trades(trader{style: oneKey, deaf: true}, quick, 300)(m)
+	if broken := m.judge(); broken != "" {
+		t.Errorf("its total is %s", broken)
+	}
+}

@@ -156,6 +156,9 @@ func (r *Record) beginSeries(q *request) {
 		s.past.Pair, s.legs[0].url, s.legs[0].places = p.zero(), p.url, p.place(q.habit)
 	} else {
 		s.past.Pair = r.paid.over(l.counter().higher(q.counter))
+		if last := &r.facts[r.factCount-1]; l.Stopped && last.atMs > l.ChangedAtMs {
+			s.past.Pair = s.past.over(last.counter) // a later run may be paid in part
+		}
 	}
 	s.legs[0].startLeft = model.Add(l.Left, l.Downloaded)
 	s.pastUp, s.legs[0].started = s.past.over(r.origin()).Up, true
