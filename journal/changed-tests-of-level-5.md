@@ -68,3 +68,49 @@ The most weakened come first.
 Two objections stand. A crashed trader's second run is due only at its third start, even where a fall shows the restart. A deaf restarter's announces are due at its `stopped`, although the promise excepts only the next announce. The wait for aria2's start, the measured client in the test of Ocelot's rows, and the excuse for a single crash with no fall were found weaker but justified. That excuse should still require its twin's total.
 
 [A model of the black box](a-model-of-the-black-box.md#the-eased-checks) says what has become of each objection.
+
+## A third reader, on the changes since d656ff7a
+
+This reader wrote none of them, and read each diff. [The twins](reviewed-twins.md) have their own entry.
+
+### What became of the weaker tests above
+
+| row | now |
+| --- | --- |
+| The simulator's pipeline | Undone. Every run has the sequencer. |
+| The black box's checks of totals within 5 s and of restored totals, and the second reader's objections | Mostly undone. The twin's total is due at once, and the rest one announce after a fall, if a key has been heard at two URLs. A deaf restarter waits for its `stopped` only in a run with a late reply, or if its peer is from an earlier level. |
+| The black box's two controls with complete reports | Undone for the half of level 5's trials that name their stays. |
+| All other rows | They are as the table says. In particular `history-bounds.txt`, `heal`, the ghosts' 99.6% and the cheats' mean of ten seeds are still weaker. |
+
+### Weaker
+
+| file and test | change | judgment |
+| --- | --- | --- |
+| `blackbox/workload/doubt.go` | Until one of its keys has been heard at two URLs, a crashed trader owes only its twin's total, even after a fall or a third start. | **Weaker, and the old check was right.** N345 is the open bug, and has had a test since the review. The excuse also covers keys that were all heard at one node. |
+| `torrent/resent_test.go`, "a second machine at the endpoint" | This history was a known bug that counted 530 of 340. An ordinary test now requires 310. | **Weaker.** The total is no longer too high, but nothing shows that 30 bytes are lost. |
+| `proof/record_test.go`, `TestARecordStaysSmall` | A busy deaf client's record may have 2,212 bytes, up from 1,700. | The cost of N341, which is one byte for each of 512 fingerprints. |
+| `endtoend/bridge_removals_test.go` and `bridge_order_test.go`, three tests | The operator approves a deletion that used to follow by itself. | The cost of sparing a stalled reload. A new test requires that the torrent is withheld meanwhile. |
+| `.ci/run` | The real-time steps run a few at a time, and the real clients and the spill no longer run beside Debian's servers. | No step, flag or limit is lost, but they meet less load, after [a failed run](load-in-ci.md). Accepted, since both of its failures were traced and mended apart from this. |
+
+### Eased, and mended after the review
+
+| file and test | change | now |
+| --- | --- | --- |
+| `faultsim/seeds_test.go` | Five combined seeds went with `TestSequencedSeeds`. | They pass, and `TestCombinedSeeds` runs twice as many. |
+| `blackbox/workload/trader.go` and `restarters.go` | Every peer was replaced soon after an upgrade, so few inherited ones restarted. | Half of the traders and three quarters of the restarters keep theirs. The rest are held to level 5's stricter rules. |
+
+### As strict, or stricter
+
+| file and test | why |
+| --- | --- |
+| `clients/trials_test.go`, `TestEachClientPassesClosedAuditsConnectableOrNot` (N350) | It was wrong. The failed trial had 1,382 bytes and then 679, which are the request and its framing, and a client may announce at any time. The sum must be exact, now also where Transmission calls. |
+| `torrent/listing_test.go`, `TestASeederThatStartsAfterARestoreMakesNoSnatch` | It was wrong, since it required a spent token without a snatch. It requires the opposite as exactly. |
+| `ledger/claim_concerns_test.go`, `TestAMemberThatStorageAuditsNeverReachCountsAsAskedInVain` | It was wrong, since it required N53. Its draws are now tried and unanswered, and untried ones have their own test. |
+| `api/webhook_refusals_test.go`, `TestARehearsedRestorePostsNothing`; `endtoend/manual_test.go`, `TestTheManualInstallsReplacesAndRestoresAsPrinted` | They require the new refusals, and the events that were held back must still come. |
+| `torrent/overdue_test.go`, `TestAnOvertakenOverdueAnnounceIsRefused` | It stands for level 4, and level 5 must count exactly. |
+| `torrent/comparison_test.go` | Its targets apply from 2,000 histories, so CI checks them. |
+| `torrent/known_histories_test.go`, two known bugs of high totals | They have new histories, since the old ones are no longer too high. The reader ran both new ones on d656ff7a, with the same totals. |
+| Known bugs that became ordinary: a stalled planner, a stalled reload, draws that no machine can dial, storms without witnesses, a faker's own refused peer, an import's delayed sender, lost replies around a pause, an old request that follows its redirect, a copied start at another URL, and six generated histories | They require the right value. The first two now go through the planner and the bridge, where the fixes are. |
+| `faultsim/run.go`, `splits_test.go` and `zones_test.go` | They gain a deadline and a longer delay, and report every failed seed. |
+| The black box's `AwaitVerdict`, its convicts' spread trials, and `verdictsAddUp` | The waits give checks their cases, and no limit moved. The sum now allows a member several torrents, and is the same for one. |
+| `torrent/price_test.go`, `overloads_test.go`, `bench/honest_test.go`, `endtoend/salvage_gaps_test.go`, and helpers in the tests of the API, backups, cluster, console, front end, scorer and witness | They gain cases or follow a signature. Their assertions stand. |
