@@ -87,7 +87,8 @@ This reader wrote none of them, and read each diff. [The twins](reviewed-twins.m
 | file and test | change | judgment |
 | --- | --- | --- |
 | `blackbox/workload/doubt.go` | Until one of its keys has been heard at two URLs, a crashed trader owes only its twin's total, even after a fall or a third start. | **Weaker, and the old check was right.** N345 is the open bug, and has had a test since the review. The excuse also covers keys that were all heard at one node. |
-| `torrent/resent_test.go`, "a second machine at the endpoint" | This history was a known bug that counted 530 of 340. An ordinary test now requires 310. | **Weaker.** The total is no longer too high, but nothing shows that 30 bytes are lost. |
+| `oracle/axioms.go`, `showsAPause` | An unmeasured client is taken to reset once a `started` from zero has followed its `stopped` and been read. | Accepted, since the manual's axiom Resume already said so. It is stricter on low totals, and **weaker on high ones**. `TestARunThatEndsWhileItIsHeldBackCounts` now requires 170, and has dropped its twin that keeps its totals and moves 100. That twin breaks the axiom, and no known bug plays that history. |
+| `blackbox/workload/restarters.go`, `step` | After a failed seed, a deaf restarter never draws a counter that it has sent before. | Accepted. That request equals a replay, and the workload's comment had always ruled it out. |
 | `proof/record_test.go`, `TestARecordStaysSmall` | A busy deaf client's record may have 2,212 bytes, up from 1,700. | The cost of N341, which is one byte for each of 512 fingerprints. |
 | `endtoend/bridge_removals_test.go` and `bridge_order_test.go`, three tests | The operator approves a deletion that used to follow by itself. | The cost of sparing a stalled reload. A new test requires that the torrent is withheld meanwhile. |
 | `.ci/run` | The real-time steps run a few at a time, and the real clients and the spill no longer run beside Debian's servers. | No step, flag or limit is lost, but they meet less load, after [a failed run](load-in-ci.md). Accepted, since both of its failures were traced and mended apart from this. |
@@ -98,6 +99,8 @@ This reader wrote none of them, and read each diff. [The twins](reviewed-twins.m
 | --- | --- | --- |
 | `faultsim/seeds_test.go` | Five combined seeds went with `TestSequencedSeeds`. | They pass, and `TestCombinedSeeds` runs twice as many. |
 | `blackbox/workload/trader.go` and `restarters.go` | Every peer was replaced soon after an upgrade, so few inherited ones restarted. | Half of the traders and three quarters of the restarters keep theirs. The rest are held to level 5's stricter rules. |
+| `torrent/resent_test.go`, "a second machine at the endpoint" | A known bug that counted 530 of 340 became an ordinary test that requires 310. | A known bug requires the 340 again. |
+| `score/v2/twins_test.go`, the small faker and the seeder that crashed | As they became known bugs, they lost their check of standing. | It is back. |
 
 ### As strict, or stricter
 
@@ -111,6 +114,10 @@ This reader wrote none of them, and read each diff. [The twins](reviewed-twins.m
 | `torrent/comparison_test.go` | Its targets apply from 2,000 histories, so CI checks them. |
 | `torrent/known_histories_test.go`, two known bugs of high totals | They have new histories, since the old ones are no longer too high. The reader ran both new ones on d656ff7a, with the same totals. |
 | Known bugs that became ordinary: a stalled planner, a stalled reload, draws that no machine can dial, storms without witnesses, a faker's own refused peer, an import's delayed sender, lost replies around a pause, an old request that follows its redirect, a copied start at another URL, and six generated histories | They require the right value. The first two now go through the planner and the bridge, where the fixes are. |
+| `torrent/orders_test.go`, `TestASecondRunThatPassesTheFirstCountsAtOnce` | It requires the true 250 in place of 150. |
+| `torrent/retried_test.go`, a later run that makes up for late announces | Its history has one more run. The earlier one still passes. |
+| `query/query_test.go`, `FuzzAnnounce` | It was wrong, since the manual reads a second `?` as `&`. Its comparisons stand. |
+| `score/v2/twins_test.go` and `twins_storm_test.go`, `ledger/twins_test.go`, `faultsim/reboots_test.go`, `torrent/restore_twins_test.go` | Three refused twins became known bugs, and four agreed ones gained a case or a tighter bound. |
 | `faultsim/run.go`, `splits_test.go` and `zones_test.go` | They gain a deadline and a longer delay, and report every failed seed. |
 | The black box's `AwaitVerdict`, its convicts' spread trials, and `verdictsAddUp` | The waits give checks their cases, and no limit moved. The sum now allows a member several torrents, and is the same for one. |
 | `torrent/price_test.go`, `overloads_test.go`, `bench/honest_test.go`, `endtoend/salvage_gaps_test.go`, and helpers in the tests of the API, backups, cluster, console, front end, scorer and witness | They gain cases or follow a signature. Their assertions stand. |
