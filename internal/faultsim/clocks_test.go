@@ -55,6 +55,51 @@ func TestOneWrongClockOfTwoLeavesTheLoggedTimeRight(t *testing.T) {
 	}
 }
 
+// drift puts a clock wrong in 20 steps.
+func (t *task) drift(n *node, stepMs int64) {
+	for range 20 {
+		n.clockOffsetMs += stepMs
+		t.sleep(250 * time.Millisecond)
+	}
+}
+
+func TestAClockThatDriftsAheadWhileCutOffHasNoSayInTheTime(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		s.cutOff(s.nodes[0], true, true)
+		s.sleep(3 * time.Second)
+		s.drift(s.nodes[0], 1000)
+		bury(s.nodes[2])
+		s.healNetwork()
+		s.sleep(6 * time.Second)
+		s.expectTrueStamps(s.nodes[1])
+	})
+}
+
+func TestOneDriftingClockOfTwoLeavesTheLoggedTimeRight(t *testing.T) {
+	t.Parallel()
+	for _, stepMs := range []int64{-1000, -400, -190, 190, 400, 1000} {
+		play(t, 3, 1, func(s *task) {
+			bury(s.nodes[2])
+			s.sleep(3 * time.Second)
+			s.drift(s.nodes[0], stepMs)
+			s.sleep(3 * time.Second)
+			s.expectTrueStamps(s.nodes[1])
+		})
+	}
+}
+
+func TestAClockThatDriftsBetweenRestartsHasNoSayInTheTime(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		for step := range int64(6) {
+			s.restartTwo((*node).kill, 5*time.Second, 1500*(step+1), 0)
+			s.sleep(3 * time.Second)
+		}
+		s.expectTrueStamps(s.nodes[0])
+	})
+}
+
 // restartTwo stops all three nodes for a time, and starts the first two with clocks that are wrong by so much.
 func (t *task) restartTwo(stop func(*node), outage time.Duration, offsetsMs ...int64) {
 	for _, n := range t.nodes {

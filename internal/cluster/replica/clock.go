@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -71,38 +72,43 @@ func (h *Host) appendClocks(clocks []int64) []int64 {
 	return clocks
 }
 
-// chooseClock returns the best of the clocks, and whether anything else bears it out. If nothing does, it prefers
-// the earlier: a stamp that is late delays a deadline, but one that is early expires them all for good.
-func (h *Host) chooseClock(clocks []int64) (unixMs int64, confirmed bool) {
-	median, agreeing := clocks[(len(clocks)-1)/2], 0
+// chooseClock returns the best of the clocks, and what the holdover should read, or zero if nothing bears that clock out.
+// It then prefers the earlier: a stamp that is late delays a deadline, but one that is early expires them all for good.
+//
+// The holdover moves only as far as every clock of a majority demands. If it followed any one clock,
+// that could go wrong in small steps and drag it along.
+func (h *Host) chooseClock(clocks []int64) (unixMs, holdoverMs int64) {
+	median, heldMs := clocks[(len(clocks)-1)/2], h.holdover.at(h.now)
+	agreeing, earliest, latest := 0, median, median
 	for _, clock := range clocks {
 		if agree(clock, median) {
-			agreeing++
+			agreeing, earliest, latest = agreeing+1, min(earliest, clock), max(latest, clock)
 		}
 	}
 	if agreeing > max(1, len(clocks)/2) {
-		return median, true
+		return median, min(max(cmp.Or(heldMs, median), earliest), latest)
 	}
-	if heldMs := h.holdover.at(h.now); h.holdover.known {
+	if h.holdover.known {
 		if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, heldMs) }); i >= 0 {
-			return clocks[i], true
+			return clocks[i], heldMs
 		}
-		return heldMs, false
+		return heldMs, 0
 	}
 	// An earlier run's holdover may only bear a clock out, since a container can have an uptime of its own.
-	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, h.bootTimeMs+h.uptimeMs()) }); i >= 0 && h.bootTimeMs != 0 {
-		return clocks[i], true
+	keptMs := h.bootTimeMs + h.uptimeMs()
+	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, keptMs) }); i >= 0 && h.bootTimeMs != 0 {
+		return clocks[i], keptMs
 	}
 	// A clock that is behind the logs is the wrong one.
 	possible := slices.IndexFunc(clocks, func(clock int64) bool { return clock >= h.causal.UnixMs()-2*clockToleranceMs })
 	if possible >= 0 && !agree(clocks[possible], median) && clocks[possible] > median {
-		return clocks[possible], true
+		return clocks[possible], clocks[possible]
 	}
-	return median, false
+	return median, 0
 }
 
 func (h *Host) tickClock() {
-	if unixMs, confirmed := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); confirmed {
+	if _, unixMs := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); unixMs != 0 {
 		h.holdover.set(unixMs, h.now)
 		h.keepBootTime(unixMs - h.uptimeMs())
 	}
