@@ -117,6 +117,9 @@ const (
 	// SurplusByServedTime keeps a salvage's surplus until the torrent shards have dropped the counters behind it.
 	SurplusByServedTime = Rule(Level5)
 
+	// HorizonByServedTime leaves outages out of the age of a witness's report, and of the terms of bytes that wait.
+	HorizonByServedTime = Rule(Level5)
+
 	// NoSeedingThroughLostStops keeps a seeder that starts after a long outage from earning that time.
 	NoSeedingThroughLostStops = Rule(Level5)
 

@@ -146,7 +146,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 	if s.policy.Follows(model.TermsOfFirstReport) {
 		s.notePayer(who, k, a)
 		if !who.first && !t.Away && !k.heritage.present && a.Seq == 0 {
-			k.terms.unplaced.expire(s.clock.NowMs - s.policy.HorizonMs())
+			k.terms.unplaced.expire(s.clock.Ago(s.policy.HorizonMs()))
 			k.terms.place(a, t, offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
 		}
 	}

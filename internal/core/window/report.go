@@ -23,7 +23,11 @@ type Swarm interface {
 // last until the next call. A repeat has none, and changes nothing.
 func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock *Clock, policy *model.Policy) ([]evidence.Observation, error) {
 	report := event.Report
-	if report.ToMs < clock.NowMs-policy.HorizonMs() {
+	horizonAtMs := clock.NowMs - policy.HorizonMs()
+	if policy.Follows(model.HorizonByServedTime) {
+		horizonAtMs = clock.Ago(policy.HorizonMs())
+	}
+	if report.ToMs < horizonAtMs {
 		return nil, nil // its session may be forgotten, so it cannot be told from a repeat
 	}
 	waiting := b.waitedAtMs != clock.NowMs && b.waiting(clock, policy)
