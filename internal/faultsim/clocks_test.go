@@ -93,9 +93,11 @@ func TestAClockThatDriftsBetweenRestartsHasNoSayInTheTime(t *testing.T) {
 	t.Parallel()
 	play(t, 3, 1, func(s *task) {
 		for step := range int64(6) {
-			s.restartTwo((*node).kill, 5*time.Second, 1500*(step+1), 0)
+			s.restartTwo((*node).kill, 5*time.Second, 1500*(step+1))
 			s.sleep(3 * time.Second)
 		}
+		s.nodes[1].start()
+		s.sleep(6 * time.Second)
 		s.expectTrueStamps(s.nodes[0])
 	})
 }
