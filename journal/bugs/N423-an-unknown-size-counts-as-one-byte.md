@@ -8,7 +8,9 @@
 
 **Fix.** Announces carry no size for a torrent without a file whose line has that stand-in, and the scorer already allows for that. Letting a line say 0 was rejected, since earlier releases refuse it and their bridges would still send 1.
 
-**Test.** `TestAnUploaderIsPaidForATorrentWhoseSizeIsNotKnownYet`.
+A storm that began meanwhile kept the wrong size, and paid a faker 60 copies. It now begins with the stand-in and follows the real size. The two halves of this fix first cancelled each other, since no storm began without a size.
+
+**Test.** `TestAStormFollowsACorrectedSize` and `TestAnUploaderIsPaidForATorrentWhoseSizeIsNotKnownYet`.
 
 **Cost.** Until the size is known, a charged download can back more than two copies.
 

@@ -231,7 +231,7 @@ func (s *state) terms(member *Member, torrent *Torrent) model.Terms {
 func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms {
 	terms := model.Terms{Size: torrent.Size, PieceLength: torrent.PieceLength}
 	if !torrent.HasPieces() && (model.Shape{Size: terms.Size, PieceLength: terms.PieceLength}) == model.UnknownShape {
-		terms = model.Terms{}
+		terms.Size = 0
 	}
 	if torrent.Neutral {
 		return terms

@@ -27,8 +27,9 @@ func (s *Shard) AssumePlainLists(plain bool) { s.plainLists = plain }
 // followStorm gives an announce to the swarm's neighbours, and starts them if it makes a storm.
 func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 	leechers, seeders := len(sw.lists[roleLeecher]), len(sw.lists[roleSeeder])
+	awaitsSize := sw.pieceLength == model.UnknownShape.PieceLength && s.policy.Follows(model.ResizedStorms)
 	starts := sw.storm == nil && leechers >= stormLeechers && seeders <= leechers && leechers+seeders <= foundersMax &&
-		sw.size > 0 && s.policy.Follows(model.StormNeighbours) && !s.plainLists
+		(sw.size > 0 || awaitsSize) && s.policy.Follows(model.StormNeighbours) && !s.plainLists
 	if starts && s.policy.Follows(model.StormTours) {
 		leechers, seeders = sw.countMembers(roleLeecher), sw.countMembers(roleSeeder)
 		starts = leechers >= stormLeechers && seeders <= leechers
@@ -56,7 +57,7 @@ func (s *Shard) followStorm(sw *swarm, self int32, news *window.Heard) {
 	for p := range sw.listedPeers(0) {
 		founders = append(founders, s.standing(p))
 	}
-	sw.storm = neighbours.New(founders, sw.size, s.policy.IntervalMs, s.clock.NowMs, seed)
+	sw.storm = neighbours.New(founders, max(sw.size, model.UnknownShape.Size), s.policy.IntervalMs, s.clock.NowMs, seed)
 	if s.policy.Follows(model.StormTours) {
 		sw.storm.NoteToursFromStart()
 	}

@@ -214,14 +214,14 @@ func TestPeerIDsOfAFewMembersMakeNoStorm(t *testing.T) {
 	}
 }
 
-// A bridge registers a size of one byte until it can read the torrent's row.
+// A bridge registers no size until it can read the torrent's row.
 func TestAStormFollowsACorrectedSize(t *testing.T) {
-	var records [2][]evidence.Progress
-	for i, firstSize := range []int64{terms.Size, 1} {
+	var records [3][]evidence.Progress
+	for i, firstSize := range []int64{terms.Size, 1, 0} {
 		s := storm{newRig(t, stormIntervalMs)}
 		for member := 1; member <= stormMembers; member++ {
 			a := seeder(1, member)
-			a.Left, a.Terms.Size = terms.Size, firstSize
+			a.Left, a.Terms.Size, a.Terms.PieceLength = terms.Size, firstSize, model.UnknownShape.PieceLength
 			s.mustAnnounce(a)
 		}
 		s.finish()
@@ -235,7 +235,7 @@ func TestAStormFollowsACorrectedSize(t *testing.T) {
 			}
 		}
 	}
-	if len(records[0]) == 0 || !slices.Equal(records[0], records[1]) {
-		t.Errorf("the records of %d and %d samples differ", len(records[0]), len(records[1]))
+	if len(records[0]) == 0 || !slices.Equal(records[0], records[1]) || !slices.Equal(records[0], records[2]) {
+		t.Errorf("the records of %d, %d and %d samples differ", len(records[0]), len(records[1]), len(records[2]))
 	}
 }
