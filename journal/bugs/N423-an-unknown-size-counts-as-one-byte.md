@@ -13,5 +13,3 @@ A storm that began meanwhile kept the wrong size, and paid a faker 60 copies. It
 **Test.** `TestAStormFollowsACorrectedSize` and `TestAnUploaderIsPaidForATorrentWhoseSizeIsNotKnownYet`.
 
 **Cost.** Until the size is known, a charged download can back more than two copies.
-
-**Open.** No storm begins without a size, as `TestKnownBugNoStormBeginsWhileASizeIsUnknown` shows. Beginning it with the stand-in took the faker from 60 copies to none on real processes, but failed `TestPeerListsAreFairAndIntervalsJittered`.
