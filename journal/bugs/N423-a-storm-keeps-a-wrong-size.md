@@ -1,4 +1,4 @@
-# N423: a storm kept a size that was corrected after it began (open)
+# N423: a storm kept a size that was corrected after it began
 
 **Found by** the tester of clients and connectors, on real processes.
 
@@ -12,4 +12,4 @@
 
 **Cost.** Samples from before the correction stay as they were.
 
-**Open.** With that fix the tester's script still pays the faker 60 copies, and the honest 88%, so there is a second cause. A window that is sealed while the size is one byte can still make its uploader suspect. Neither has a test.
+That alone did not mend the tester's script, which also needed [the other half](N423-an-unknown-size-counts-as-one-byte.md).

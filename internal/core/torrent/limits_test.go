@@ -19,7 +19,7 @@ func TestPeerListsAreFairAndIntervalsJittered(t *testing.T) {
 	var a *model.Announce
 	for member := 1; member <= leechers; member++ {
 		a = seeder(1, member)
-		a.Left, a.Terms.Size = 1, 0 // a torrent of unknown size keeps plain lists
+		a.Left, a.Terms.Size, a.Terms.PieceLength = 1, 0, 0 // a torrent without a shape keeps plain lists
 		r.mustAnnounce(a)
 	}
 	shown := map[netip.AddrPort]int{}
