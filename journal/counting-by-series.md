@@ -60,6 +60,42 @@ What one run loses is its base, when the `started` is overtaken.
 
 **The black box** plays its restarting clients without tracker ids again, except in upgrades, where earlier levels would lose their bytes. Its check of 5 s failed, since claims wait, and was eased: a doubtful announce is due at its run's `stopped`, and a crashed trader's second run at its third start. Final totals must be exact, but for a trader whose only restart is a crash with no fall. That workload also showed that a replay of the old run's top refuted a claim under a fresh key (`fresh_keys_test.go`).
 
-**What is left.** Histories that are too high are not gone: a late announce can keep the pace by chance, or be the last that is heard. Never counting a doubtful announce would end that, and lose every last run that is lower than an earlier one and has no `stopped`. Deaf clients that follow redirects still lose three times what level 3 did. A remedy to try is to let tickets grant the series' claims.
+**What is left.** Histories that are too high are not gone: a late announce can keep the pace by chance, or be the last that is heard. Never counting a doubtful announce would end that, and lose every last run that is lower than an earlier one and has no `stopped`.
 
 One of 14 runs of the changes of membership broke the check of 5 s for a client that echoes, with exact final totals. In a model, only aria2's start with bytes does that, when it is logged twice, and at level 4 just as often. That start is now due at the next announce. The cause was not confirmed in the failing run.
+
+## The third attempt
+
+New seeds, and the generated habits behind a mirror, showed totals that the tuned seeds had not. Of 2,000 such histories with delays, 17 were too high, and 14 of Transmission's. These remedies took that to 5 and 3:
+
+- A request goes to the leg whose `left` it fits, and a late `stopped` to the leg where it adds least.
+- A claim must keep the pace if it comes later than the client has ever waited, after an empty `stopped`, or after a start that is not plainly one.
+- A `stopped` below a granted claim replaces it, so further bytes make up for the excess. No test of its own shows this one.
+- Transmission 3's `stopped` no longer names its run, since it can bear the next peer id.
+
+**Clients that follow redirects.** Counting their whole series took their loss from 11.6 to 4.0%, but made real Transmissions with two tiers too high. Counting every leg that a ticket had dated gave 4.5%, and 8 of 4,000 too high. So only a leg after a plain pause counts, once a running announce's ticket has dated it (`proof/series_tickets.go`).
+
+**A million new histories.** No rule was tuned on these seeds, which begin at 900,000,000. A cell is the histories of 10,000 that are too high, and the upload lost. The first eight rows have 25,000 histories each of `torrent/lateness_test.go`. The others have 40,000 of `torrent/clients_test.go` for each network, with up to 40 announces, of which level 3 played the first 5,000.
+
+| client and network | level 3 | level 5 |
+| --- | --- | --- |
+| One run, echoing | 365, 2.0% | 0, 2.2% |
+| One run, deaf | 394, 1.9% | 6, 2.3% |
+| One run, mirrored | 394, 1.9% | 8, 2.1% |
+| One run, with `seq` | 0, 0% | 0, 0% |
+| Several runs, echoing | 955, 1.7% | 0, 1.0% |
+| Several runs, deaf | 2,618, 3.8% | 2, 7.0% |
+| Several runs, mirrored | 2,618, 3.8% | 22, 5.6% |
+| Several runs, with `seq`, read before its wait ends | 0, 0.1% | 0, 1.7% |
+| Echoing: perfect, replays | 0, 0.07%; 0, 0.07% | 0, 0.29%; 0, 0.29% |
+| Echoing: delays, losses | 0, 1.1%; 2, 3.1% | 0.3, 1.3%; 0, 3.1% |
+| Deaf: perfect, replays | 0, 0.4%; 0, 0.4% | 0, 1.0%; 0, 1.1% |
+| Deaf: delays, losses | 2, 1.4%; 4, 3.6% | 0.8, 2.3%; 0.8, 4.5% |
+| Mirrored: perfect, replays | as deaf | 2, 1.6%; 1, 1.6% |
+| Mirrored: delays, losses | as deaf | 21, 2.6%; 17, 4.7% |
+| Deaf Transmission: perfect, replays | 0, 0%; 0, 0% | 0, 0.3%; 0, 0.7% |
+| Deaf Transmission: delays, losses | 4, 1.2%; 2, 3.5% | 1, 2.9%; 0.3, 5.6% |
+| Mirrored Transmission: perfect, replays | as deaf | 0, 0%; 0, 0.4% |
+| Mirrored Transmission: delays, losses | as deaf | 14, 1.8%; 14, 3.7% |
+
+**Both targets are missed.** 380 of the million are too high, and most classes lose more than at level 3. Where delays stay within level 3's grace, mirrored histories are too high more often than they were, nine in ten of them of clients that announce faster than the interval.
