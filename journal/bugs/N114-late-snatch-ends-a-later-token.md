@@ -9,3 +9,5 @@
 **Fix.** It does now.
 
 **Test.** `TestALateSnatchSparesATokenThatWasBoughtSince`.
+
+**Cost.** None is known.

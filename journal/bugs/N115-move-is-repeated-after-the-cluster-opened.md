@@ -9,3 +9,5 @@
 **Fix.** It notes the move first. If it stops between the two steps, the next pass opens the cluster, as after a restore.
 
 **Test.** `TestTheClusterOpensOnlyOnceTheMoveIsNoted`.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **Fix.** From level 5 the command has a random id, and the shard remembers the latest ids.
 
 **Test.** `TestANodesOwnRepeatOfAJoinIsNoSecondStay`.
+
+**Cost.** Each join carries an id, and a shard stores the latest ones.

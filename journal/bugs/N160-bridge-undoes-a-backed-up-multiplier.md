@@ -9,3 +9,5 @@
 **Fix.** The bridge also stores when it saw each, and repeats only those that it saw after the backup's moment. A backup file now keeps the milliseconds of that moment. The first time is by the bridge's own clock, so one that is ahead by more than its absence could still do this.
 
 **Test.** `TestABridgeThatWasAwayLeavesABackupsNewerMultipliers`.
+
+**Cost.** The bridge stores a time with each multiplier.

@@ -11,3 +11,5 @@
 **What failed.** Without the limits on time and size, rTorrent at a backup URL and clients with new passkeys lost whole runs in two tests.
 
 **Test.** `TestAGracefulPauseCountsARunOnce`.
+
+**Cost.** A further run that ends at another URL within a patience of the last, and whose start was not heard, is lost.

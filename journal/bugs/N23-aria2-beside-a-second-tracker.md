@@ -11,3 +11,5 @@
 **What failed.** Asking for a `started` beside the missing id lost bytes of an aria2 whose start was refused.
 
 **Test.** `TestAria2WithAnotherTrackersIDHasNotPaused`.
+
+**Cost.** None is known.

@@ -9,3 +9,5 @@
 **Fix.** Under the rule `TermsOfFirstReport`, an account notes that its client began or went on downloading after the token was spent. Such a client is never taken for an earlier life. That also covers a second download that the client's next launch replaces, which needs no copy.
 
 **Test.** `TestADownloadAfterASpentTokenIsChargedWhateverReplacesItsPeer`.
+
+**Cost.** An account has one more flag.

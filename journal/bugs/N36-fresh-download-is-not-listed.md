@@ -9,3 +9,5 @@
 **Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). A `started` that is new, or has a new peer id, is believed. One that repeats the first is redirected, and is believed once its client follows.
 
 **Test.** `TestADownloadThatBeginsAgainIsListed` and `TestOnlyItsOwnClientListsAStoppedPeerAgain`.
+
+**Cost.** A repeated `started` takes a redirect.

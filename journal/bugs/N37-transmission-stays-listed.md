@@ -9,3 +9,5 @@
 **Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). A request that echoes the reply to the last believed one is newer, whatever the counter makes of its peer id.
 
 **Test.** `TestATransmissionThatIsAddedAgainLeavesWithItsStopped`.
+
+**Cost.** None is known.

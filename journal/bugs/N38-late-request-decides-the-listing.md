@@ -9,3 +9,5 @@
 **Fix.** Under the rule `PresenceApart`, [the listing has an order of its own](../presence.md). All five cases are mended. Of the wider kind, a copied `started` still lists a deaf client that has stopped, which `TestKnownBugACopiedStartListsADeafClientThatHasStopped` shows.
 
 **Test.** `TestALateOrRepeatedRequestLeavesTheListing`, `TestAReplayFromElsewhereLeavesASeederWhereItIs` and `TestListingsOfGeneratedHistories`.
+
+**Cost.** An account holds its client's last word while that differs from the counter's, and a doubtful start or stop takes a redirect.

@@ -9,3 +9,5 @@
 **Fix.** A late request that shows the download of a peer which is complete by now makes its snatch. A new peer id whose first announce has downloaded something and lacks nothing finishes its member's unfinished download, if it is at that endpoint, or says `completed` once the other has left.
 
 **Test.** `TestAFinishedDownloadMakesASnatch` and `TestWithSeqAnyOrderMakesOneSnatch`.
+
+**Cost.** None is known.

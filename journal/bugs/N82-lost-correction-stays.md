@@ -9,3 +9,5 @@
 **Fix.** A restore lists the corrected members in `lanternhold_unconfirmed`. Those that the feed has not named by its end lose their corrections.
 
 **Test.** `TestALostCorrectionOfAMemberWithoutTotalsIsTakenBack`.
+
+**Cost.** The bridge has one more table.

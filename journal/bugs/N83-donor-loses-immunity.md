@@ -9,3 +9,5 @@
 **Fix.** It asks both, in one expression for all three statements.
 
 **Test.** `TestADonorsRowsAreImmuneToWarnings`.
+
+**Cost.** None is known.

@@ -14,3 +14,5 @@ A tester then found 6 too high among 40,000 generated histories with delays or l
 The reply to that would have replaced its tracker id, so level 5 no longer does so. The comparison of both counters had also stayed at level 4, and now runs the newest level.
 
 **Test.** `TestACopiedStartDoesNotFollowItsOwnRunsStopped`, `TestATierThatIsBehindAnotherIsNotJoinedToIt` and `TestACompletedAfterTwoUnorderedStoppedsFollowsNeither`.
+
+**Cost.** No generated history lost bytes by the second change. The others were not measured alone.

@@ -47,6 +47,7 @@ func TestKnownBugAnOldStartThatFollowsItsRedirectCountsARunAgain(t *testing.T) {
 func TestKnownBugACopiedStartMakesAClientThatKeepsItsTotalsSeemToReset(t *testing.T) {
 	expectUpload(t, 30_000, 80, 130, after(requestsOf("",
 		said{0, 1, start, 0, 0, 0}, said{15, 1, stop, 50, 0, 0}, said{17, 1, start, 0, 0, 0}, said{47, 1, periodic, 80, 0, 0}), copyOf(0, 2)))
+	// Here its first start and an earlier stopped were overtaken. A plain pause sends the same.
 	t.Run("it follows the redirect", func(t *testing.T) {
 		expectUpload(t, usualIntervalMs, 100, 170, after(requestsOf("", aShortRunAfterAStraggler...), sentAt(2, 400)))
 	})
