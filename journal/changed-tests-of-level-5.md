@@ -121,3 +121,5 @@ This reader wrote none of them, and read each diff. [The twins](reviewed-twins.m
 | `faultsim/run.go`, `splits_test.go` and `zones_test.go` | They gain a deadline and a longer delay, and report every failed seed. |
 | The black box's `AwaitVerdict`, its convicts' spread trials, and `verdictsAddUp` | The waits give checks their cases, and no limit moved. The sum now allows a member several torrents, and is the same for one. |
 | `torrent/price_test.go`, `overloads_test.go`, `bench/honest_test.go`, `endtoend/salvage_gaps_test.go`, and helpers in the tests of the API, backups, cluster, console, front end, scorer and witness | They gain cases or follow a signature. Their assertions stand. |
+
+The tester of the fixes of credit read two further changes, and found both as strict as before. `TestPeerListsAreFairAndIntervalsJittered` has only a new fixture. The test of a member that storage audits never reach now has draws that were tried, and `family_test.go` has those that were not.

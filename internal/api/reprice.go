@@ -368,7 +368,7 @@ func (r *repricing) report() Repriced {
 	note(len(r.unjudged) > 0 && (len(r.cancelled) > 0 || !r.allNamed),
 		"Some of the period's verdicts are still to come, and will be repriced automatically. Run this again after %s, to see whether that is done.",
 		formatMs(max(settledMs, r.NowMs()+policy.WindowMs)))
-	note(!r.finishesRepricings() && r.NowMs() < settledMs,
+	note((!r.finishesRepricings() || !r.isOver()) && r.NowMs() < settledMs,
 		"Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
 	later := "Run this again"
 	if r.finishesRepricings() {

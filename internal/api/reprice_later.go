@@ -25,7 +25,7 @@ func (r *repricing) checkUnfinished(shard fsm.Group) error {
 	if err != nil {
 		return err
 	}
-	if !judged {
+	if !judged && r.isOver() {
 		r.unjudged = append(r.unjudged, shard)
 	}
 	covers := func(outer, inner model.Period) bool { return outer.FromMs <= inner.FromMs && outer.ToMs >= inner.ToMs }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -170,5 +171,30 @@ func TestAMultiplierThatCameWithANewRowIsListedAsMistaken(t *testing.T) {
 	period.To = s.clock()
 	if listed := call(s, api.Reprice, period).Cancelled; len(listed) != 1 || listed[0].Value != "300" {
 		t.Errorf("the reply lists %+v", listed)
+	}
+}
+
+func TestARepricingLeavesAPromotionThatIsSetAfterIt(t *testing.T) {
+	const bytes = 8 << 20
+	s := start(t)
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	s.wait(4)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	s.pass(60_000)
+	soon := time.UnixMilli(s.Service.NowMs() + 30_000).UTC().Format(time.RFC3339Nano)
+	call(s, api.Reprice, api.RepricingRequest{From: s.clock(), To: soon, Reason: "rounded up"})
+	s.pass(1000)
+	s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
+	s.announce(model.Announce{Member: 1, Uploaded: bytes})
+	s.announce(model.Announce{Member: 2, Downloaded: bytes, Left: torrentBytes - bytes})
+	s.pass(21_000)
+	s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
+	for range 12 {
+		s.uploadAfterRounds()
+		s.wait(1)
+	}
+	if figures := s.siteFigures(); figures != [2][2]int64{{2 * bytes, 0}, {0, bytes}} {
+		t.Errorf("the site shows %v for %d bytes", figures, bytes)
 	}
 }

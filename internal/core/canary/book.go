@@ -148,6 +148,9 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 	if r == nil {
 		return 0
 	}
+	if afresh := a.Event == model.EventStarted && !heard.Stale && min(a.Left, r.leastLeft) >= b.shape.Size; afresh && r.seen(b.shape.Size) == 0 {
+		r.restored = false // whatever shows from now on was fetched since
+	}
 	if a.Left < r.leastLeft && !r.own.called() {
 		r.gainedAtMs, r.lastPieceMs = at.NowMs, at.NowMs
 	}

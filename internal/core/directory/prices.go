@@ -115,19 +115,40 @@ var ReadLowestCharges = fsm.Query(63, func(d *Directory, r *PriceRequest) (lowes
 	}
 	known := map[Subject]pastValues{}
 	for _, pair := range r.Pairs {
-		all, _, err := d.pastOfPair(pair, r, known)
-		if err != nil {
+		if _, _, err := d.pastOfPair(pair, r, known); err != nil {
 			return nil, err
 		}
 		byCharge := func(a, b model.Terms) int { return cmp.Compare(a.DownPercent.Millionths(), b.DownPercent.Millionths()) }
-		lowest = append(lowest, slices.MinFunc(d.combinedTerms(all), byCharge).DownPercent)
+		lowest = append(lowest, slices.MinFunc(d.offeredTerms(pair, known), byCharge).DownPercent)
 	}
 	return lowest, nil
 })
 
+func (p Pair) subjects() [3]Subject {
+	return [3]Subject{{}, {Member: p.Member}, TorrentSubject(p.InfoHash)}
+}
+
+// offeredTerms returns a pair's terms just before each change of them, and today.
+func (d *Directory) offeredTerms(pair Pair, known map[Subject]pastValues) (offered []model.Terms) {
+	for _, changed := range pair.subjects() {
+		for _, moment := range known[changed].spans {
+			var then [3][]values
+			for i, subject := range pair.subjects() {
+				for _, s := range known[subject].spans {
+					if s.untilMs >= moment.untilMs {
+						then[i] = []values{s.values}
+					}
+				}
+			}
+			offered = append(offered, d.combinedTerms(then)...)
+		}
+	}
+	return offered
+}
+
 // pastOfPair returns the site's, the member's and the torrent's pastValues. known remembers them.
 func (d *Directory) pastOfPair(pair Pair, r *PriceRequest, known map[Subject]pastValues) (all, meant [3][]values, err error) {
-	for i, subject := range []Subject{{}, {Member: pair.Member}, TorrentSubject(pair.InfoHash)} {
+	for i, subject := range pair.subjects() {
 		if _, found := known[subject]; !found && err == nil {
 			known[subject], err = d.pastValues(subject, r)
 		}
@@ -137,7 +158,16 @@ func (d *Directory) pastOfPair(pair Pair, r *PriceRequest, known map[Subject]pas
 }
 
 // pastValues is the different prices that a subject has had.
-type pastValues struct{ all, meant []values }
+type pastValues struct {
+	all, meant []values
+	spans      []span // newest first
+}
+
+// span is the values that a subject has had until a time.
+type span struct {
+	values  values
+	untilMs int64
+}
 
 var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier", FieldAdded}
 
@@ -172,6 +202,7 @@ func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValue
 				f.set(text)
 			}
 		}
+		past.spans = append(past.spans, span{v, untilMs})
 		add := func(list *[]values) {
 			same := func(other values) bool { return len(editsBetween(subject, v, other)) == 0 }
 			if row.atMs <= r.Around.ToMs && !slices.ContainsFunc(*list, same) {

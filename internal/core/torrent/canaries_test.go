@@ -254,7 +254,11 @@ func BenchmarkCanaries(b *testing.B) {
 	b.ReportMetric((heaps[1]-heaps[0])/(peers/10), "B/leecher")
 }
 
-func TestARestoreKeepsAnUnseenCaseAndNeverOpensIt(t *testing.T) {
+func TestARestoreKeepsAnUnseenCaseAndNeverOpensIt(t *testing.T) { restoreAnUnseenCase(t, false) }
+
+func TestADownloadThatBeginsAfterARestoreOpensItsCase(t *testing.T) { restoreAnUnseenCase(t, true) }
+
+func restoreAnUnseenCase(t *testing.T, beginsAfresh bool) {
 	r, source, leecher := newRig(t, shortIntervalMs), privatePeer(1, 0), privatePeer(2, terms.Size)
 	r.offerCanaries(3)
 	r.mustAnnounce(source)
@@ -274,9 +278,15 @@ func TestARestoreKeepsAnUnseenCaseAndNeverOpensIt(t *testing.T) {
 	if after := call(r, torrent.HiddenDownloads, 0); len(before) != 1 || before[0].Pattern != canary.Unseen || !slices.Equal(before, after) {
 		t.Errorf("the backup has %+v, and the restored shard %+v", before, after)
 	}
+	if beginsAfresh {
+		leecher.Event = model.EventStarted
+		leecher.PeerID[10]++
+		source.Uploaded += terms.Size
+		cases()
+	}
 	leecher.Event, leecher.Left = model.EventStarted, terms.Size/2
 	leecher.PeerID[10]++
-	if later := cases(); slices.ContainsFunc(later, func(k canary.Case) bool { return k.Open > 0 }) {
-		t.Errorf("staff can charge what the lost cluster may have been told of: %+v", later)
+	if later := cases(); slices.ContainsFunc(later, func(k canary.Case) bool { return k.Open > 0 }) != beginsAfresh {
+		t.Errorf("staff may charge just what the lost cluster cannot have been told of, and see %+v", later)
 	}
 }

@@ -88,6 +88,13 @@ func TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats(t *testing.
 				r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}))
 			}
 		}, 300},
+		"two discounts, one after the other": {func(r *siteRig, _ model.Announce) {
+			for _, percent := range []uint16{50, 100} {
+				r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}))
+			}
+			half := directory.TorrentChange{InfoHash: hashOf(1), MultiplierChange: directory.MultiplierChange{DownPercent: new(uint16(50))}}
+			r.must(directory.ChangeTorrent.Do(r, r.loggedAct(), &half))
+		}, 300},
 		"a directory that lacks the torrent": {func(r *siteRig, _ model.Announce) {
 			r.directory = directory.New(r.policy, new(fsm.MemoryArchive))
 			r.directory.NoteRestore(r.nowMs)

@@ -216,6 +216,14 @@ func TestTheSeriesCountsTheseExactly(t *testing.T) {
 			{0, 1, start, 0, 0, 0}, {5, 1, stop, 100, 0, 0}, {6, 1, start, 0, 0, 0}, {7, 1, stop, 0, 0, 0}, {8, 1, start, 0, 0, 0},
 			{18, 1, periodic, 200, 0, 0}, {27, 1, stop, 330, 0, 0}, {28, 1, start, 0, 0, 0}, {33, 1, periodic, 249, 0, 0},
 		}},
+		"files are left out, and chosen again after a crash": {up: 1300, down: 980, history: []said{
+			{0, 1, start, 0, 0, 8192}, {10, 1, periodic, 50, 40, 1152}, {20, 1, periodic, 100, 80, 1112}, {30, 1, start, 0, 0, 1112},
+			{40, 1, periodic, 20, 30, 1082}, {50, 1, periodic, 900, 600, 512}, {60, 1, periodic, 1000, 700, 7412}, {65, 1, stop, 1200, 900, 7212},
+		}},
+		"a run wastes as much as the last has fetched": {up: 1300, down: 1000, history: []said{
+			{0, 1, start, 0, 0, 8192}, {10, 1, periodic, 100, 50, 8142}, {20, 1, start, 0, 0, 8142},
+			{30, 1, periodic, 20, 10, 8132}, {40, 1, periodic, 900, 600, 7542}, {50, 1, periodic, 1000, 750, 7442}, {55, 1, stop, 1200, 950, 7242},
+		}},
 		"idle repeats after a copied start": {up: 200, down: 600, history: slices.Concat(fetched, []said{
 			{11, 1, start, 0, 0, 600}, {14, 1, completed, 100, 600, 0}, {20, 1, periodic, 200, 600, 0},
 		})},

@@ -96,11 +96,14 @@ func (s *series) legOf(e entry) int {
 // legByLeft returns the earlier leg that has lacked what e has fetched and still lacks, if the last leg has lacked less. It is otherwise -1.
 func (s *series) legByLeft(e entry) int {
 	lacked, last := model.Add(e.left, e.counter.Down), s.count-1
-	excess := lacked - s.legs[last].startLeft
-	if e.counter.Down == 0 || excess <= 0 {
+	l := &s.legs[last]
+	// Wasted bytes and further files raise that sum too, so a request that goes on with a running leg stays there.
+	goesOn := !l.stopped && (!l.top.none() || l.claim.rises > 0) && e.counter.covers(l.top.higher(l.claim.Pair))
+	excess := lacked - l.startLeft
+	if e.counter.Down == 0 || excess <= 0 || goesOn {
 		return -1
 	}
-	return s.lastLeg(last, func(o *leg) bool { return max(lacked-o.startLeft, o.startLeft-lacked) < excess/8 })
+	return s.lastLeg(last, func(o *leg) bool { return max(lacked-o.startLeft, o.startLeft-lacked) < min(excess, o.top.Down)/8 })
 }
 
 // sourceOf returns the leg before another that may have sent e, or -1. A stopped goes where it adds least.

@@ -1,0 +1,13 @@
+# N490: a repricing took back a promotion that was set after it
+
+**Found by** the tester of the fix of [R63](R63-withheld-upload-keeps-a-mistaken-price.md), which brought it, on real processes.
+
+**How it showed.** Staff repriced a period whose end was still to come, and then ran a double-upload event. Its seeder fell from 200 to 100 MiB.
+
+**Cause.** The automatic second run covered the whole period, with multipliers that no reply had listed.
+
+**Fix.** A period that has not ended gets no such run, and the reply says when to repeat the command. Refusing it would break what the fifth release allows.
+
+**Test.** `TestARepricingLeavesAPromotionThatIsSetAfterIt`.
+
+**Cost.** Staff who round the end up have to run the command again.
