@@ -6,7 +6,7 @@
 
 **Cause.** Its `downloaded` and `left` came to just what the earlier run had lacked, and that outweighed all else.
 
-**Fix.** A request that goes on with the running leg stays there. The tolerance is also bounded by what the earlier run has fetched.
+**Fix.** A request that goes on with the running leg stays there. The earlier run must also be able to have sent it, and the tolerance is bounded by what that has fetched.
 
 **Test.** `TestTheSeriesCountsTheseExactly`.
 

@@ -95,3 +95,10 @@ func TestKnownBugANewPeerIDJustAfterAResumeLosesARise(t *testing.T) {
 	expectUpload(t, usualIntervalMs, 400, 200, after(requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
 		said{1000, 1, start, 0, 0, 0}, said{2800, 2, periodic, 200, 0, 0}, said{4600, 2, periodic, 300, 0, 0}), fromALog))
 }
+
+// Its second run ends with downloaded and left at just the first one's sum, as if it reported its disk.
+func TestKnownBugWasteCanMakeAClientSeemToReportItsDisk(t *testing.T) {
+	got := newRig(t, 10_000).playToTheEnd(requestsOf("-UT3550-", said{0, 1, start, 0, 0, 8192}, said{9, 1, stop, 100, 20, 8172},
+		said{12, 1, start, 0, 0, 8172}, said{22, 1, periodic, 20, 10, 8162}, said{27, 1, stop, 1200, 920, 7272}), -1).downloaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 940, Worst: 920}, "counted %d of 940", got)
+}

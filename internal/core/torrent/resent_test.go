@@ -57,3 +57,15 @@ func TestATransmissionThatIsLaunchedJustAfterAResumeHasItsOwnRecord(t *testing.T
 	requireCount(t, 237+2319, requests)
 	checkHistory(t, clients[4], networks[0], 770014605, 24)
 }
+
+func TestADipBesideAChangeOfFilesIsNoReset(t *testing.T) {
+	history := []said{
+		{0, 1, start, 0, 0, 8000}, {1100, 1, stop, 6, 0, 1000}, {2500, 1, start, 0, 0, 1000}, {4300, 1, periodic, 7, 800, 200},
+		{6100, 1, periodic, 32, 784, 7200}, {7900, 1, periodic, 32, 784, 700}, {8200, 1, stop, 57, 768, 700},
+	}
+	for _, requests := range [][]request{echoed("-qB4520-", history...), requestsOf("-UT3550-", history...)} {
+		if got := newRig(t, usualIntervalMs).playToTheEnd(requests, -1); got.downloaded != 800 {
+			t.Errorf("counted %d of 800", got.downloaded)
+		}
+	}
+}

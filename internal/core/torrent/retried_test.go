@@ -224,6 +224,9 @@ func TestTheSeriesCountsTheseExactly(t *testing.T) {
 			{0, 1, start, 0, 0, 8192}, {10, 1, periodic, 100, 50, 8142}, {20, 1, start, 0, 0, 8142},
 			{30, 1, periodic, 20, 10, 8132}, {40, 1, periodic, 900, 600, 7542}, {50, 1, periodic, 1000, 750, 7442}, {55, 1, stop, 1200, 950, 7242},
 		}},
+		"a stopped with waste fits the run before": {up: 320, down: 200, history: []said{
+			{0, 1, start, 0, 0, 8000}, {3, 1, stop, 200, 20, 7980}, {6, 1, start, 0, 0, 7980}, {9, 1, stop, 120, 180, 7820},
+		}},
 		"idle repeats after a copied start": {up: 200, down: 600, history: slices.Concat(fetched, []said{
 			{11, 1, start, 0, 0, 600}, {14, 1, completed, 100, 600, 0}, {20, 1, periodic, 200, 600, 0},
 		})},

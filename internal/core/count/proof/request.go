@@ -69,8 +69,10 @@ type request struct {
 	hidden bool
 	// wary says that it is counted by the rule model.UnheardTiers.
 	wary bool
-	// sumsPauses says that it is counted by the rule model.ShownResets.
-	sumsPauses bool
+	// showsResets says that it is counted by the rule model.ShownResets.
+	showsResets bool
+	// restored says that a lost cluster may have heard the requests before it.
+	restored bool
 	// unanswered says that only another tracker may have answered its tier under its peer id.
 	unanswered bool
 	// echo is the fact in its tracker id, if echoed is set.
@@ -108,8 +110,8 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	} else {
 		q.line = q.atMs << mintedBits
 	}
-	q.sumsPauses = at.Policy.Follows(model.ShownResets)
-	q.mayFailOver = q.sumsPauses && r.mayFailOver(&q)
+	q.showsResets, q.restored = at.Policy.Follows(model.ShownResets), at.Restored
+	q.mayFailOver = q.showsResets && r.mayFailOver(&q)
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
 	doubted := h == unmeasured || !r.echoes && !q.echoed

@@ -143,9 +143,12 @@ func (r *Record) ticketInEitherOrder(q *request, prompt *fact) Pair {
 	return r.inEitherOrder(&asked, prompt)
 }
 
-// dip returns a fall of downloaded that wasted bytes can explain. They cannot if left has fallen by all of it.
+// dip returns a fall of downloaded that wasted bytes can explain. They cannot if left has fallen by all of it,
+// unless files may have been left out.
 func (q *request) dip(p *fact) int64 {
-	if fall := p.counter.Down - q.counter.Down; fall > 0 && fall <= q.counter.Down && p.left-q.left < q.counter.Down {
+	fetched := p.left - q.left
+	fewerFiles := q.showsResets && !q.restored && fetched > q.counter.Down && !p.stopped && !q.starts() && q.counter.Up >= p.counter.Up && q.habit != tiered
+	if fall := p.counter.Down - q.counter.Down; fall > 0 && fall <= q.counter.Down && (fetched < q.counter.Down || fewerFiles) {
 		return fall
 	}
 	return 0

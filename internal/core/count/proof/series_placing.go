@@ -103,7 +103,9 @@ func (s *series) legByLeft(e entry) int {
 	if e.counter.Down == 0 || excess <= 0 || goesOn {
 		return -1
 	}
-	return s.lastLeg(last, func(o *leg) bool { return max(lacked-o.startLeft, o.startLeft-lacked) < min(excess, o.top.Down)/8 })
+	return s.lastLeg(last, func(o *leg) bool {
+		return max(lacked-o.startLeft, o.startLeft-lacked) < min(excess, o.top.Down)/8 && s.mayHaveSent(o, e)
+	})
 }
 
 // sourceOf returns the leg before another that may have sent e, or -1. A stopped goes where it adds least.
@@ -304,7 +306,7 @@ func (s *series) raise(i int, e entry) {
 
 // passes reports whether e has no less than l's top, but for a dip.
 func (e entry) passes(l *leg) bool {
-	return e.counter.Up >= l.top.Up && (e.counter.Down >= l.top.Down || e.dip(&fact{counter: l.top, left: l.left}) > 0)
+	return e.counter.Up >= l.top.Up && (e.counter.Down >= l.top.Down || e.dip(&fact{counter: l.top, left: l.left, stopped: l.stopped}) > 0)
 }
 
 // keptFor reports whether e is a stopped after which its client may have started with the same totals.

@@ -26,7 +26,7 @@ func (r *Record) keepsRuns(q *request) bool {
 	case q.habit == unmeasured:
 		return true
 	}
-	if q.sumsPauses && !q.forgets && (q.stopped || slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.stopped })) {
+	if q.showsResets && !q.forgets && (q.stopped || slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.stopped })) {
 		return true // a stopped that comes late adds to a run that the chain has left
 	}
 	return !r.echoes || q.forgets && slices.ContainsFunc(r.runs.known(), func(p run) bool { return p.line != 0 })
