@@ -1,8 +1,12 @@
 package api_test
 
 import (
+	"bufio"
+	"fmt"
+	"net"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -70,4 +74,21 @@ func TestKnownBugAShortRepairSendsNoWebhook(t *testing.T) {
 		events += len(r.next())
 	}
 	knownbug.ExpectUnsized(t, events > 0, "%d events were sent", events)
+}
+
+// The node cannot tell this client from one that has given up, whose write must not land.
+func TestKnownBugAHalfClosedWriteIsRefused(t *testing.T) {
+	s := start(t)
+	conn, err := net.Dial("tcp", strings.TrimPrefix(s.URL, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	resume := make(chan struct{})
+	s.Lag.Store(new(func() { <-resume }))
+	fmt.Fprintf(conn, "DELETE /v1/members/1 HTTP/1.0\r\nAuthorization: Bearer %s\r\n\r\n", apitest.Token)
+	_ = conn.(*net.TCPConn).CloseWrite()
+	close(resume)
+	status, _ := bufio.NewReader(conn).ReadString('\n')
+	knownbug.ExpectUnsized(t, strings.Contains(status, " 200 "), "got %q", status)
 }

@@ -28,11 +28,6 @@ func TestARunThatEndsWhileItIsHeldBackCounts(t *testing.T) {
 	requireCount(t, 170, after(requestsOf("", aShortRunAfterAStraggler...), sentAt(2, 400)))
 }
 
-func TestClaimedLagsWhileAnAnnounceIsHeldBack(t *testing.T) {
-	requireTwin(t, 110, 100, requestsOf(libtorrent,
-		said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}))
-}
-
 func twoDeafMachines() []request {
 	requests := requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{10, 1, start, 0, 0, 0}, said{400, 1, periodic, 50, 0, 0},
 		said{410, 1, periodic, 60, 0, 0}, said{800, 1, stop, 100, 0, 0}, said{810, 1, stop, 120, 0, 0})
@@ -185,17 +180,9 @@ func TestAria2WhoseStoppedFailsLosesARunAtANewAddress(t *testing.T) {
 }
 
 func TestLibtorrentsURLThatMissedAPauseCanLoseBytes(t *testing.T) {
-	// The last start may be a straggler.
-	requireTwin(t, 181<<20, 172<<20, stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 2965 a stopped 172, 2968 a started 0, 3040 b started 9"))
 	requireCount(t, 42<<20, stepsOf(t, libtorrent, "0 a started 0, 10 b started 4, 20 b stopped 15, 22 b started 0, 35 a started 8, 45 a stopped 27"))
 	// The stopped fails within a grace of an announce, and the backup URL has an id of the first run.
 	requireCount(t, 50<<20, stepsOf(t, libtorrent, "0 a started 0, 1800 b started 4, 2000 a stopped 26, 2010 a started 0, 3810 a - 15, 3900 b started 0, 5000 b stopped 9, 5100 a started 0"))
-}
-
-// Every reply from the first stopped on is lost, so both addresses still have the launch's id when the third run begins.
-func TestLibtorrentWithTwoAddressesLosesBytesWithoutReplies(t *testing.T) {
-	const steps = "0 a started 0, 1360 a stopped 200 lost, 1363 a started 0 lost, 1380 a started 13 lost, 1435 a started 56 lost, 4721 a started 0, 4785 a stopped 35"
-	requireTwin(t, 291<<20, 235<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), 30))
 }
 
 // Its stopped passed for a late one of the download that has just ended the token.

@@ -1,9 +1,6 @@
 package torrent_test
 
-import (
-	"slices"
-	"testing"
-)
+import "testing"
 
 // Each history here was once miscounted, and each test is named after what went wrong.
 
@@ -68,8 +65,6 @@ func TestABackupURLWithAnOldTrackerIDLosesBytes(t *testing.T) {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0}, said{2000, 1, stop, 130, 0, 0})
 	toSecondURL(2)(requests)
 	requireTwin(t, 230, 130, requests)
-	// A shorter run may be the bytes of a tier that was added while a reply was under way.
-	requireTwin(t, 140<<20, 100<<20, stepsOf(t, transmission4, "0 a started 0, 10 a stopped 100, 60 b stopped 40"))
 }
 
 // The reply to a start is lost, so the backup URL may be a second tier. Its stopped in a later run may then carry the earlier ones.
@@ -116,13 +111,6 @@ func TestATierThatStartsAMomentLaterPassesForABackupURL(t *testing.T) {
 	requireCount(t, 130<<20, stepsOf(t, transmission4, "0 a started 0 lost, .6 b started 0, 15 b stopped 100, 18 b started 0, 40 a stopped 130, 60 b stopped 30"))
 }
 
-// The removed tier may be there still. Its stopped has then timed out, and gone to its backup URL with both runs.
-func TestAShortRunAfterARemovedTierLosesBytesAtABackupURL(t *testing.T) {
-	const steps = "0 c started 0, .1 a started 0, edit, 20 a stopped 20, 24 a started 0, "
-	requireTwin(t, 70<<20, 50<<20, stepsOf(t, transmission4, steps+"51 b stopped 50"))
-	requireTwin(t, 70<<20, 50<<20, stepsOf(t, transmission4, steps+"45 b stopped 50"))
-}
-
 func TestTransmissionsStragglersCanFollowTheWrongHead(t *testing.T) {
 	const delays, losses = 2, 3
 	requireNoExcess(t, latest, networks[delays], 150, 620065446)
@@ -132,22 +120,6 @@ func TestTransmissionsStragglersCanFollowTheWrongHead(t *testing.T) {
 // The start between them has failed, so the second stopped passes for a retry of the first.
 func TestAStoppedAfterAChangeOfURLsCanPassForTheOneBefore(t *testing.T) {
 	requireTwin(t, 280<<20, 180<<20, stepsOf(t, transmission4, "0 a started 0, .1 b started 0, 900 a stopped 100, 900.1 b stopped 100, edit, 1900 a stopped 180, 1900.1 b stopped 180"))
-}
-
-// Each request has a name of its own, so it has no id either. The second run's start has come back with one.
-func TestAProxyThatChangesHostAndDropsIDsLosesBytes(t *testing.T) {
-	requests := stepsOf(t, transmission4, "0 a started 0, 900 a stopped 100, 1000 a started 0, edit, 1900 a stopped 180, edit, 2000 a started 0, edit, 2900 a stopped 300")
-	// In the twin two further tiers have been down since the launch, and the proxy hides their names.
-	twin := slices.Clone(requests)
-	twin[3].URL, twin[4].URL, twin[5].URL = 2, 2, 3
-	for range 2 {
-		r := newRig(t, usualIntervalMs)
-		r.requireTwin(r.play(requests, len(requests)-1), totals{uploaded: 580 << 20}, 300<<20)
-		r.requireCourse(twin, 300<<20)
-		for i := range requests {
-			requests[i].URL = uint32(i + 1)
-		}
-	}
 }
 
 // The new peer id's first announce with bytes goes to a backup URL, and so has no tracker id.

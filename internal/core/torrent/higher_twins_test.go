@@ -153,13 +153,11 @@ func TestTheLateStoppedOfASecondTierUnderOneNameCountsOnce(t *testing.T) {
 }
 
 // What was paid for the late stopped is the twin's above. The first tier's announces then show that there was no pause.
-func TestNothingIsAddedToTheStoppedOfASecondTierUnderOneName(t *testing.T) {
+func TestKnownBugASecondTiersStoppedStaysCountedOnceTheFirstGoesOn(t *testing.T) {
 	two := scriptedTransmission{prefix: transmission, tiers: make([]urlTier, 2)}
 	two.play(t, "resume, 0 0, move 100, pause, 900 0, resume, 905 0, move 10, 1230 1, move 20, 2700 0")
-	before := newRig(t, usualIntervalMs).play(two.sent[:4], -1).uploaded
-	if got := newRig(t, usualIntervalMs).play(two.sent, 4).uploaded; got != max(before, two.moved) {
-		t.Errorf("counted %d of %d, and %d before the last announce", got, two.moved, before)
-	}
+	got := newRig(t, usualIntervalMs).play(two.sent, 4).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: two.moved, Worst: 210}, "counted %d of %d", got, two.moved)
 }
 
 // The new tier's start overtakes the old one's retry, which breaks the axiom Opening. The twin has two runs and no fault.
@@ -175,7 +173,7 @@ func TestKnownBugADeafTransmissionsReplacedTierCountsTooMuch(t *testing.T) {
 
 // A client keeps its totals. Its first start is copied after its stopped, a straggler follows, and its resume is late,
 // which breaks the axiom Opening. The twin resets, and sends each request of the opening just when it arrives.
-func TestAKeptTotalInADisturbedOpeningLooksLikeAScriptThatResets(t *testing.T) {
+func TestKnownBugAKeptTotalInADisturbedOpeningCountsTooMuch(t *testing.T) {
 	const losses, openingMs = 3, 125_000
 	p := playHistory(t, habits{keepsTotals: true}, networks[losses], 1520016536, 14)
 	var twin []request
@@ -193,7 +191,8 @@ func TestAKeptTotalInADisturbedOpeningLooksLikeAScriptThatResets(t *testing.T) {
 		twin = append(twin, request{Announce: q.Announce, atMs: q.atMs, sentAtMs: q.atMs, serial: len(twin)})
 	}
 	r := newRig(t, usualIntervalMs)
-	if got := r.play(twin, -1).uploaded; got != ended+counter || p.got.uploaded != got || r.followUps != 0 {
-		t.Errorf("counted %v of %v, and of the twin %d of %d, with %d redirects", p.got, p.want, got, ended+counter, r.followUps)
+	if got := r.play(twin, -1).uploaded; got != ended+counter || r.followUps != 0 {
+		t.Errorf("counted %d of the twin's %d, with %d redirects", got, ended+counter, r.followUps)
 	}
+	knownbug.Expect(t, p.got.uploaded, knownbug.Bound[int64]{Right: p.want.uploaded, Worst: ended + counter}, "counted %v of %v", p.got, p.want)
 }

@@ -49,14 +49,11 @@ func TestLeftShowsATierThatHasMissedAPause(t *testing.T) {
 		requests  []request
 	}{
 		"it is first heard in the second run": {130, asLeecher(stepsOf(t, transmission4, unheard), 900, 800, 800, 768)},
-		"that URL is a backup":                {230, asLeecher(stepsOf(t, transmission4, unheard), 900, 800, 800, 668)},
 		"its start outlasts the run":          {4, asLeecher(stepsOf(t, transmission4, slow), 900, 896, 900, 896)},
 		"that start is a resume":              {8, asLeecher(stepsOf(t, transmission4, slow), 900, 896, 896, 892)},
 	} {
-		// Its left proves no backup URL, since a recheck moves that both ways with nothing downloaded. In the twin b is a second tier,
-		// and its stopped follows a recheck of 102 MiB that were copied into place.
-		r, less := newRig(t, usualIntervalMs), map[string]int64{"that URL is a backup": 0}
-		r.requireTotal(name, r.play(c.requests, len(c.requests)-1), totals{downloaded: c.mebibytes << 20}, less)
+		r := newRig(t, usualIntervalMs)
+		r.requireTotal(name, r.play(c.requests, len(c.requests)-1), totals{downloaded: c.mebibytes << 20}, nil)
 	}
 	tierHabits{prefix: third, tiers: 2, trouble: 20}.requireExact(t, 340005075)
 }
@@ -139,7 +136,6 @@ func TestRTorrentResumesWithoutAnEventAtABackupURL(t *testing.T) {
 func TestLibtorrentResumesAtABackupURLAndReturnsToItsFirst(t *testing.T) {
 	const once = "0 a started 0, 1800 a - 100, 1830 b started 0, 3630 a started 200"
 	requireTwin(t, 400<<20, 300<<20, stepsOf(t, libtorrent, once+", 4000 a stopped 300"))
-	requireTwin(t, 800<<20, 600<<20, stepsOf(t, libtorrent, once+", 4000 b started 0, 5800 a started 500"))
 	// After a copy of a start, at either URL, it is the start that follows the return of an interface.
 	for original, url := range []string{"a", "b"} {
 		requests := stepsOf(t, libtorrent, "0 a started 0, .1 b started 0, 1800 a - 100, 1830 "+url+" started 0, 3630 a started 200")

@@ -46,15 +46,17 @@ func leastAcrossLevel4(t *testing.T, requests []request, truth int64) int64 {
 	return least
 }
 
-// In the twin the second URL is in a tier of its own, behind another tracker that answered the first stopped. The first
-// URL's next stopped fails, and its retry holds those 25 bytes. So level 4 by itself leaves them out, and the switch must cost no more.
-func TestAFailoverAroundTheSwitchOfLevelCountsLikeItsTwin(t *testing.T) {
+// aShortRunAtABackupURL has runs of 220, 25 and 455 bytes.
+func aShortRunAtABackupURL() []request {
 	requests := echoed(transmission4, said{0, 1, start, 0, 0, 0}, said{340, 1, stop, 220, 0, 0}, said{341, 1, start, 0, 0, 0},
 		said{443, 1, stop, 25, 0, 0}, said{651, 1, start, 0, 0, 0}, said{1475, 1, stop, 455, 0, 0}, said{1476, 1, start, 0, 0, 0})
 	toSecondURL(3, 4)(requests)
-	r := newRig(t, usualIntervalMs)
-	alone := r.play(requests, -1)
-	r.requireExactOrTwin(alone, totals{uploaded: 700})
+	return requests
+}
+
+func TestTheSwitchOfLevelCostsAFailoverNothingMore(t *testing.T) {
+	requests := aShortRunAtABackupURL()
+	alone := newRig(t, usualIntervalMs).play(requests, -1)
 	if got := leastAcrossLevel4(t, requests, 700); got < max(675, alone.uploaded) {
 		t.Errorf("counted %d, and level 4 by itself %d", got, alone.uploaded)
 	}

@@ -8,27 +8,33 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// An earlier release copied the directory only last, and the download's latest announce came before the backup.
-// So its file is the same if the token was spent during the backup, or was gone before it.
-func TestATokenThatNoCopyOfTheDirectoryHasIsLostLikeOneThatWasRemoved(t *testing.T) {
-	for name, endToken := range map[string]func(*busy){
-		"spent": func(b *busy) { b.spendTokenAfterItsShardsCopy(func() {}) },
-		"removed": func(b *busy) {
-			_, err := directory.EndTokenAtSnatch.Call(b, fsm.Directory, &token)
-			must(t, err)
-		},
-	} {
-		b := newBusy(t, 1)
-		b.beginDownloadUnderToken()
-		endToken(b)
-		file := b.takeOnASlowNode()
-		file.Earlier, file.Lease = nil, 0
-		if charged := chargedAfterRestore(t, file); charged != downloadBytes {
-			t.Errorf("with the token %s, %d bytes are charged", name, charged)
-		}
+// chargedFromAnEarlierBackup has the token end. An earlier release copied the directory only last.
+func chargedFromAnEarlierBackup(t *testing.T, endToken func(*busy)) int64 {
+	b := newBusy(t, 1)
+	b.beginDownloadUnderToken()
+	endToken(b)
+	file := b.takeOnASlowNode()
+	file.Earlier, file.Lease = nil, 0
+	return chargedAfterRestore(t, file)
+}
+
+func TestATokenThatWasRemovedBeforeAnEarlierReleasesBackupFreesNothing(t *testing.T) {
+	charged := chargedFromAnEarlierBackup(t, func(b *busy) {
+		_, err := directory.EndTokenAtSnatch.Call(b, fsm.Directory, &token)
+		must(t, err)
+	})
+	if charged != downloadBytes {
+		t.Errorf("%d bytes are charged", charged)
 	}
+}
+
+// The download's latest announce came before the backup, so no part of the file knows of the token.
+func TestKnownBugATokenThatWasSpentDuringAnEarlierReleasesBackupIsLost(t *testing.T) {
+	charged := chargedFromAnEarlierBackup(t, func(b *busy) { b.spendTokenAfterItsShardsCopy(func() {}) })
+	knownbug.Expect(t, charged, knownbug.Bound[int64]{Worst: downloadBytes}, "%d free bytes are charged", charged)
 }
 
 // The directory's clock is behind, so it drops the token before the download ends.
