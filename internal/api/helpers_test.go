@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"cmp"
 	"crypto/sha1"
 	"fmt"
 	"io"
@@ -88,7 +89,7 @@ func (s site) wait(intervals int64) {
 
 func (s site) announce(a model.Announce) {
 	s.Helper()
-	a.InfoHash, a.PeerID = hash, model.PeerID{byte(a.Member), byte(a.Key)}
+	a.InfoHash, a.PeerID = cmp.Or(a.InfoHash, hash), model.PeerID{byte(a.Member), byte(a.Key)}
 	a.Addr = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(a.Member)}), 6881)
 	if err := s.Engine.Feed(&trace.Line{Type: trace.TypeAnnounce, AtMs: s.Engine.NowMs(), Announce: a}); err != nil {
 		s.Fatal(err)

@@ -66,10 +66,13 @@ func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
 	if err := job.check(); err != nil {
 		return Repriced{}, err
 	}
-	if job.around, err = directory.ReadAround.Call(c.Cluster, fsm.Directory, &job.blunder); err != nil {
+	if job.mistaken, err = c.pastPart(job.blunder); err != nil {
 		return Repriced{}, err
 	}
-	if job.cancelled, job.allNamed, err = c.cancelledMultipliers(job.blunder); err != nil {
+	if job.around, err = directory.ReadAround.Call(c.Cluster, fsm.Directory, &job.mistaken); err != nil {
+		return Repriced{}, err
+	}
+	if job.cancelled, job.allNamed, err = c.cancelledMultipliers(job.mistaken); err != nil {
 		return Repriced{}, err
 	}
 	for _, shard := range c.Layout().MemberGroups() {
@@ -89,9 +92,10 @@ func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
 type repricing struct {
 	call
 	request *RepricingRequest
-	// around is from directory.ReadAround.
-	blunder, around model.Period
-	windowMs        int64
+	// blunder is the period that staff gave, which names the repricing. Only its part that had passed by then, mistaken,
+	// says which multipliers are cancelled, however late the job runs. around is from directory.ReadAround.
+	blunder, mistaken, around model.Period
+	windowMs                  int64
 	// corrections has those of one member together, and in order.
 	corrections []ledger.MemberCorrection
 	cancelled   []CancelledMultiplier
@@ -132,9 +136,7 @@ func (r *repricing) plan(shard fsm.Group) error {
 		plans, err = each(page, func(member ledger.Active) (memberPlan, error) { return r.planMember(&member, refunds[member.Member]) })
 		for i, plan := range plans {
 			if plan.withheld > 0 {
-				r.unfinished.add(shard, ledger.Unfinished{
-					Member: plan.Member, Repriced: r.blunder, Around: r.around, Actor: plan.Actor, Reason: plan.Reason, Withheld: page[i].WithheldBytes(),
-				})
+				r.unfinished.add(shard, r.order(plan.Member, page[i].WithheldBytes()))
 			}
 			r.corrections = append(r.corrections, plan.reversals...)
 			if r.withheld = model.Add(r.withheld, plan.withheld); plan.Upload != 0 || plan.Download != 0 {
@@ -158,7 +160,7 @@ func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
 func (r *repricing) prices(pairs []directory.Pair, byMs int64) (all []directory.Prices, _ error) {
 	around := model.Period{FromMs: r.around.FromMs, ToMs: byMs}
 	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
-		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.blunder, Around: around, Pairs: page})
+		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
 		if err != nil {
 			return nil, err
 		}
@@ -289,7 +291,7 @@ func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, r
 
 // accountFor returns the sum of the repricings within the blunder, and has the plan reverse those around it.
 func (r *repricing) accountFor(repricings []ledger.Correction, plan *memberPlan) (within ledger.Correction, _ error) {
-	marginMs := r.around.ToMs - r.blunder.ToMs
+	marginMs := r.around.ToMs - r.mistaken.ToMs
 	for _, sum := range repricings {
 		switch other := sum.Repriced; {
 		case sum.Upload == 0 && sum.Download == 0:
@@ -364,18 +366,19 @@ func (r *repricing) report() Repriced {
 	settledMs := r.around.ToMs + policy.WindowMs + policy.DueAfterMs() + policy.DeadlineAfterMs()
 	note(report.Members == 0, "Nothing is to be corrected now. Only multipliers that were both set and replaced within the period count as mistaken.")
 	note(reversed != model.Period{}, "This takes back the repricing from %s to %s. Reprice any other blunder of that period again.", formatMs(reversed.FromMs), formatMs(reversed.ToMs))
+	note(r.mistaken != r.blunder, "The period has not ended. Multipliers that are replaced from now on count as mistaken only if you run this again.")
 	note(!r.allNamed, "The period has more changes than can be listed. The audit log has them all.")
 	note(len(r.unjudged) > 0 && (len(r.cancelled) > 0 || !r.allNamed),
 		"Some of the period's verdicts are still to come, and will be repriced automatically. Run this again after %s, to see whether that is done.",
 		formatMs(max(settledMs, r.NowMs()+policy.WindowMs)))
-	note((!r.finishesRepricings() || !r.isOver()) && r.NowMs() < settledMs,
+	note(!r.finishesRepricings() && r.NowMs() < settledMs,
 		"Upload is repriced only once it is paid. Run this again after %s, when the period's last verdicts are due.", formatMs(settledMs))
 	later := "Run this again"
 	if r.finishesRepricings() {
 		later = "It will be repriced automatically"
 	}
 	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. %s if it is released or pardoned.", model.FormatBytes(r.withheld), later)
-	note(r.blunder.FromMs-r.around.FromMs < r.around.ToMs-r.blunder.ToMs && r.around.FromMs > 0,
+	note(r.blunder.FromMs-r.around.FromMs < r.around.ToMs-r.mistaken.ToMs && r.around.FromMs > 0,
 		"Windows that began before %s are not repriced, since multipliers are recorded only from feature level 4.", formatMs(r.around.FromMs))
 	note(!r.hasTransfers(), "Download is not repriced. That needs the setting transfer_feed, and a period within the last 7 days.")
 	return report

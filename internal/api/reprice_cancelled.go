@@ -62,6 +62,19 @@ func (s *Service) cancelledMultipliers(period model.Period) (cancelled []Cancell
 	return cancelled, false, nil
 }
 
+// pastPart cuts a period off at the present. The directory's clock, which dates the multipliers, may be ahead of this node's.
+func (s *Service) pastPart(period model.Period) (model.Period, error) {
+	nowMs := max(s.NowMs(), period.FromMs)
+	log, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{})
+	if err == nil && log.Length > 0 {
+		log, err = directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: log.Length - 1, Limit: 1})
+	}
+	for _, latest := range log.Entries {
+		nowMs = max(nowMs, latest.AtMs)
+	}
+	return model.Period{FromMs: period.FromMs, ToMs: min(period.ToMs, nowMs)}, err
+}
+
 // loggedBefore returns how many entries of the audit log are from before a time.
 func (s *Service) loggedBefore(atMs int64) (uint64, error) {
 	end, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{})

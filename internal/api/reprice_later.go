@@ -25,13 +25,13 @@ func (r *repricing) checkUnfinished(shard fsm.Group) error {
 	if err != nil {
 		return err
 	}
-	if !judged && r.isOver() {
+	if !judged {
 		r.unjudged = append(r.unjudged, shard)
 	}
 	covers := func(outer, inner model.Period) bool { return outer.FromMs <= inner.FromMs && outer.ToMs >= inner.ToMs }
 	list, err := ledger.ListUnfinished.Call(r.Cluster, shard, &codec.Empty{})
 	for _, other := range list {
-		near := other.Around.FromMs <= r.around.ToMs && other.Around.ToMs >= r.around.FromMs
+		near := other.Around.FromMs <= r.around.ToMs && other.Around.ToMs >= r.around.FromMs || other.Repriced.OverlapMs(r.blunder) > 0
 		if near && !covers(other.Repriced, r.blunder) && !covers(r.blunder, other.Repriced) {
 			return r.errSharesWindows(other.Repriced)
 		}
@@ -44,15 +44,14 @@ func (r *repricing) leaveUnfinished() error {
 	if !r.finishesRepricings() || len(r.cancelled)+len(r.unfinished) == 0 && r.allNamed {
 		return nil
 	}
+	whole := r.order(ledger.WholeShard, ledger.UnknownBytes)
 	if _, err := each(r.Layout().MemberGroups(), func(shard fsm.Group) (codec.Empty, error) {
-		return ledger.DropUnfinished.Call(r.Cluster, shard, new(r.blunder))
+		return ledger.SupersedeUnfinished.Call(r.Cluster, shard, &whole)
 	}); err != nil {
 		return err
 	}
 	for _, shard := range r.unjudged {
-		r.unfinished.add(shard, ledger.Unfinished{
-			Member: ledger.WholeShard, Repriced: r.blunder, Around: r.around, Actor: r.act.Actor, Reason: r.request.Reason, Withheld: ledger.UnknownBytes,
-		})
+		r.unfinished.add(shard, whole)
 	}
 	return r.addUnfinished()
 }
@@ -85,11 +84,18 @@ func (s *Service) finishRepricings() error {
 	return err
 }
 
+// order returns what resume needs.
+func (r *repricing) order(member model.MemberID, withheld int64) ledger.Unfinished {
+	return ledger.Unfinished{
+		Member: member, Repriced: r.blunder, Mistaken: r.mistaken, Around: r.around, Actor: r.act.Actor, Reason: r.request.Reason, Withheld: withheld,
+	}
+}
+
 // resume returns a job that acts in the name of whoever ordered the repricing.
 func (s *Service) resume(order *ledger.Unfinished) *repricing {
 	return &repricing{
 		call: call{Service: s, act: directory.Act{Actor: order.Actor}}, request: &RepricingRequest{Reason: order.Reason}, unfinished: byGroup[ledger.Unfinished]{},
-		blunder: order.Repriced, around: order.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true,
+		blunder: order.Repriced, mistaken: order.Mistaken, around: order.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true,
 	}
 }
 

@@ -202,3 +202,40 @@ func TestARepricingLeavesAPromotionThatIsSetAfterIt(t *testing.T) {
 		t.Errorf("the site shows %v for %d bytes", figures, bytes)
 	}
 }
+
+// Member 1 uploads one share in a blunder, which stays withheld if nobody has received it, and one in a promotion on another torrent.
+func TestALateRunOfARepricingCancelsOnlyWhatStaffWereShown(t *testing.T) {
+	const bytes = 1 << 30
+	for _, c := range []struct {
+		name             string
+		judged, repeated bool
+		shares           int64
+	}{{"withheld", true, false, 3}, {"unjudged", false, false, 3}, {"withheld and repeated", true, true, 2}, {"unjudged and repeated", false, true, 2}} {
+		s := start(t)
+		s.wait(4)
+		other := model.InfoHash{7}
+		s.want("POST /v1/import", fmt.Sprintf(`{"type":"torrent","info_hash":%q,"size":%d,"piece_length":16384}`, other, torrentBytes), 200, "")
+		uploadAt := func(torrent model.InfoHash, percent int) {
+			s.want("PATCH /v1/torrents/"+torrent.String(), fmt.Sprintf(`{"up_percent":%d}`, percent), 200, "")
+			s.announce(model.Announce{Member: 1, InfoHash: torrent, Event: model.EventStarted})
+			s.pass(60_000)
+			s.announce(model.Announce{Member: 1, InfoHash: torrent, Uploaded: bytes})
+			s.pass(1000)
+			s.want("PATCH /v1/torrents/"+torrent.String(), `{"up_percent":100}`, 200, "")
+			s.pass(1000)
+		}
+		period := api.RepricingRequest{From: s.clock(), To: time.UnixMilli(s.Service.NowMs() + model.DayMs).UTC().Format(time.RFC3339Nano), Reason: "rounded up"}
+		if uploadAt(hash, 1000); c.judged {
+			s.wait(8)
+		}
+		call(s, api.Reprice, period)
+		if uploadAt(other, 200); c.repeated {
+			call(s, api.Reprice, period)
+		}
+		s.wait(8)
+		s.uploadAfterRounds()
+		if s.pardonFirstMember(); s.uploadAfterRounds() != c.shares*bytes {
+			t.Errorf("%s: the site shows %v for %d GiB", c.name, s.siteFigures(), c.shares)
+		}
+	}
+}

@@ -77,6 +77,3 @@ func (r *repricing) applyUnlessReplaced(shard fsm.Group, order *ledger.Unfinishe
 	}
 	return r.correct()
 }
-
-// isOver reports whether the period has ended. One that has not may yet get multipliers that nobody has called mistaken.
-func (r *repricing) isOver() bool { return r.blunder.ToMs <= r.NowMs() }

@@ -6,8 +6,8 @@
 
 **Cause.** The automatic second run covered the whole period, with multipliers that no reply had listed.
 
-**Fix.** A period that has not ended gets no such run, and the reply says when to repeat the command. Refusing it would break what the fifth release allows.
+**Fix.** At first a period that had not ended got no such run. That missed the run for withheld upload, so [N501's fix](N501-a-late-run-takes-back-a-later-promotion.md) replaced it. Refusing such a period would break what the fifth release allows.
 
 **Test.** `TestARepricingLeavesAPromotionThatIsSetAfterIt`.
 
-**Cost.** Staff who round the end up have to run the command again.
+**Cost.** It is N501's.

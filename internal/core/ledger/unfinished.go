@@ -13,9 +13,9 @@ import (
 // Those bytes may never be paid, so they are corrected only once they are.
 type Unfinished struct {
 	Member model.MemberID
-	// Around is the ActiveRequest's period.
-	Repriced, Around model.Period
-	Actor, Reason    string
+	// Mistaken is the part of Repriced that had passed when staff last gave it. Around is the ActiveRequest's period.
+	Repriced, Mistaken, Around model.Period
+	Actor, Reason              string
 	// Withheld is the Active.WithheldBytes that the repricing last went by, or zero to end it.
 	Withheld int64
 }
@@ -30,6 +30,7 @@ const (
 func (u *Unfinished) Code(c *codec.Coder) {
 	u.Member.Code(c)
 	u.Repriced.Code(c)
+	u.Mistaken.Code(c)
 	u.Around.Code(c)
 	codec.String(c, &u.Actor)
 	codec.String(c, &u.Reason)
@@ -44,9 +45,16 @@ func compareUnfinished(a, b Unfinished) int {
 type UnfinishedList = codec.List[Unfinished, *Unfinished]
 
 var (
-	// DropUnfinished forgets those that overlap a period, since staff have repriced that anew.
-	DropUnfinished = fsm.Command(217, func(s *Shard, _ fsm.Stamp, period *model.Period) (codec.Empty, error) {
-		s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return u.Repriced != *period && u.Repriced.OverlapMs(*period) > 0 })
+	// SupersedeUnfinished follows a new order of staff's. It brings those of its period up to date, and forgets those that overlap it.
+	SupersedeUnfinished = fsm.Command(217, func(s *Shard, _ fsm.Stamp, order *Unfinished) (codec.Empty, error) {
+		s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool {
+			return u.Repriced != order.Repriced && u.Repriced.OverlapMs(order.Repriced) > 0
+		})
+		for i := range s.unfinished {
+			if u := &s.unfinished[i]; u.Repriced == order.Repriced && u.Mistaken.ToMs < order.Mistaken.ToMs {
+				u.Mistaken, u.Around = order.Mistaken, order.Around
+			}
+		}
 		return codec.Empty{}, nil
 	}).Since(model.Level(model.StandingRepricings))
 
@@ -58,11 +66,11 @@ var (
 		return codec.Empty{}, nil
 	}).Since(model.Level(model.StandingRepricings))
 
-	// UpdateUnfinished changes or ends those that it has, and brings back none that was dropped.
+	// UpdateUnfinished sets the Withheld of those that it has, and brings back none that was dropped. It leaves one that was superseded since.
 	UpdateUnfinished = fsm.Command(219, func(s *Shard, _ fsm.Stamp, list *UnfinishedList) (codec.Empty, error) {
 		for _, u := range *list {
-			if i, found := slices.BinarySearchFunc(s.unfinished, u, compareUnfinished); found {
-				s.unfinished[i] = u
+			if i, found := slices.BinarySearchFunc(s.unfinished, u, compareUnfinished); found && s.unfinished[i].Mistaken == u.Mistaken {
+				s.unfinished[i].Withheld = u.Withheld
 			}
 		}
 		s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return u.Withheld == 0 })
