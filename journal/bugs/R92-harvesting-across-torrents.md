@@ -1,25 +1,34 @@
-# R92: a member harvests addresses by asking once for each torrent
+# R92: a member harvested addresses by asking once for each torrent
 
 **Found by** the developers, who documented it.
 
-**How it shows.** A member that starts each torrent as a leecher, and moves nothing, gets a full list from each. The last release's manual said that a member cannot harvest.
+**How it showed.** A member that started each torrent as a leecher, and moved nothing, got a full list from each. The last release's manual said that a member cannot harvest.
 
-**Cause.** Lists are limited for each torrent, and not for each member.
+**Cause.** Lists were limited for each torrent, and not for each member.
 
-**Attempt.** The remedy that harms no download is a short list once a member has begun 8. It was tried on a torrent shard, by lowering `numwant` as the announce port would. The modelled site had 250 swarms of lognormal size with a median of 5, and 842 seeding members, of whom a few seed much. There was one seed.
+**What failed.** A short list once a member has begun 8 harms no download. It was tried on a modelled site with 250 swarms of lognormal size with a median of 5, and 842 seeding members, of whom a few seed much. There was one seed.
 
 | peers in a list after the first 8 | members seen in one pass |
 | --- | --- |
-| 50, as today | 828 |
+| 50 | 828 |
 | 10 | 656 |
 | 3 | 372 |
 | 1 | 177 |
 
-Most swarms are small, so a list that is long enough to download from hides little. It was not kept.
+Most swarms are small, so a list that is long enough to download from hides little.
 
-**What is left.** Only empty lists would bound the harvest, with a budget that download earns back. But a member who adds 250 torrents at once sends the same requests, and would get no peers with which to earn any. That is no twin, as a reviewer showed: the two differ after one interval, and a budget would only slow the honest one. It needs a count for each member across all shards, and was not built. The bug is open, as `TestKnownBugAskingOnceForEachTorrentHarvestsAddresses`.
+**Fix.** From level 5 each member has a budget of 100,000 seeders, which refills in four days. A leecher's first list costs its swarm's seeders, up to 200. With nothing left, a new leecher is shown only leechers.
+One pass over a site of 2 million peers so shows at most a twentieth of them. A site with fewer seeders than the budget gains nothing, since an honest member may add as many torrents.
+
+The budget is in the shards' state, divided equally. One in the announce port would have multiplied by the nodes, and filled at each restart.
+Charging every list would have drained members with many partial downloads, which announce as leechers for months. So only a record's first list is charged, and the limit for each torrent bounds the later ones.
+
+**What is left.** Whoever claims to seed a torrent is shown its leechers, and whoever is listed is dialled by others. A seedbox of 50,000 torrents sends the same requests as one who only claims them, and has a third of the site.
+So a budget that spares the seedbox would not bind. `TestKnownBugPosingAsASeederShowsEachTorrentsLeechers` shows it.
 
 **The rest of R92.** A flood within the rate limit, or behind a TCP balancer, costs others time. No answer is wrong, and no promise is broken.
-A flood over 200,000 torrents [sends what a seedbox's restart does](../rate-limit.md). Ordering handshakes by the address in a PROXY header would be speed work, and was not tried.
+A flood over 200,000 torrents [sends what a seedbox's restart does](../rate-limit.md).
 
-**Cost.** None, since nothing was changed.
+**Tests.** `TestAskingOnceForEachTorrentShowsNoMoreSeedersThanTheBudget`, `TestASpentBudgetOfSeedersHarmsNoDownload` and `TestASeedboxThatRestartsSpendsNoBudget`.
+
+**Cost.** A member that begins over 500 of the largest swarms at once waits for seeders to dial it, or for its budget. Each shard keeps a time for the members that have lately begun a download, in a new section of its snapshot.

@@ -54,6 +54,9 @@ const (
 	// NotedOverloads has nodes tell a shard when they keep refusing its announces, so that claims from then blame nobody.
 	NotedOverloads = Rule(Level5)
 
+	// ListBudgets limits how many seeders a member is shown over all torrents.
+	ListBudgets = Rule(Level5)
+
 	// OrderedFindings judges a window's findings in order of torrent, whichever shard delivers first.
 	OrderedFindings = Rule(Level5)
 

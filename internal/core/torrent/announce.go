@@ -67,6 +67,7 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	if s.policy.Follows(model.SettledLists) {
 		s.settleList(&ack, charge)
 	}
+	ack.hidesSeeders = s.policy.Follows(model.ListBudgets) && !s.payForSeeders(a, ack.swarm, ack.self)
 	return ack, nil
 }
 
@@ -75,6 +76,7 @@ type acknowledgement struct {
 	swarm           *swarm
 	self            int32
 	listDebt        uint16
+	hidesSeeders    bool
 	trial           window.TrialReply
 	receipt, ticket model.Receipt
 	counted         model.Counted

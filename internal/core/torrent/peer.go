@@ -55,6 +55,9 @@ const (
 	flagReassigned           // has held other peer ids, at feature levels 2 and 3
 	flagRecalled             // has come back from the cold log
 	flagAliased              // has an alias, at feature levels 2 and 3
+
+	// flagShownSeeders says that its member has paid for its lists, from feature level 5.
+	flagShownSeeders = flagReassigned
 )
 
 const noPeer = -1

@@ -53,14 +53,18 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 	if a.Event != model.EventStopped {
 		sw.readyContacts(self)
 		want, sample := min(int(a.NumWant), model.NumWantMax), &random
+		asker := sw.peers[self]
+		if ack.hidesSeeders {
+			asker.role = roleSeeder
+		}
 		rationed := sw.rationed(a.Member, ack.listDebt)
 		if rationed {
 			want, sample = min(want, rationedPeers), new(draws(model.Mix(uint64(a.Member)+model.Mix(uint64(s.clock.NowMs/s.policy.IntervalMs)))))
 		}
 		if rationed && s.policy.Follows(model.SettledLists) {
-			t.pickShort(sw, &sw.peers[self], want, *sample)
+			t.pickShort(sw, &asker, want, *sample)
 		} else {
-			t.pick(sw, &sw.peers[self], want, sample)
+			t.pick(sw, &asker, want, sample)
 		}
 		// The member's own records are looked up, since reading those of the picks would be slow.
 		for own := sw.newestOf(a.Member); own != noPeer; own = sw.peers[own].older {

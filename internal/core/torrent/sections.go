@@ -16,6 +16,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 32, Empty: len(s.overloads) == 0, Code: s.overloads.Code},
 		codec.Section{Number: 33, Empty: len(s.endedDownloads) == 0, Code: s.endedDownloads.Code},
 		codec.Section{Number: 34, Empty: len(s.shortages.periods) == 0, Code: s.shortages.Code},
+		codec.Section{Number: 57, Empty: len(s.listBudgets) == 0, Code: s.listBudgets.Code},
 	)
 }
 

@@ -53,11 +53,12 @@ type Shard struct {
 	history window.History
 
 	// What outlasts a record or a swarm.
-	retired    cold.Log
-	agents     agentTable
-	tombstones tombstones
-	dormant    map[model.InfoHash]totals // the torrents whose swarm has expired
-	undivided  undividedQuota
+	retired     cold.Log
+	agents      agentTable
+	tombstones  tombstones
+	dormant     map[model.InfoHash]totals // the torrents whose swarm has expired
+	undivided   undividedQuota
+	listBudgets listBudgets
 
 	// What puts announces and imports in order with the directory's writes.
 	lastUnlisting model.UnlistingNumber

@@ -75,7 +75,7 @@ func (s *Shard) divide(group fsm.Group) *Shard {
 	child.history = window.History{BeganAtMs: s.clock.NowMs}
 	child.parentsAnnounces, child.traffic = s.announces, traffic{fadedAtMs: s.traffic.fadedAtMs} // readers add these up
 	child.reservations, child.slotCensus = nil, nil                                              // only founding shards are homes
-	child.shortages.refused = maps.Clone(s.shortages.refused)
+	child.shortages.refused, child.listBudgets = maps.Clone(s.shortages.refused), maps.Clone(s.listBudgets)
 	if s.policy.Follows(model.EndedRecordsCountOnce) {
 		child.retired.Inherit()
 	}

@@ -37,6 +37,7 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.canaryFleet.Expire(s.moment())
 	s.endWaits(request.Served)
 	s.forgetEndedDownloads()
+	s.listBudgets.expire(s.clock.NowMs)
 	s.sweep(request.Served)
 	if s.policy.Follows(model.ServedTime) {
 		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)
