@@ -38,6 +38,7 @@ type node struct {
 	diskFull bool
 
 	clockOffsetMs int64
+	monotonicLead time.Duration
 	syncDelay     time.Duration
 	applyDelay    time.Duration
 	sickness      sickness
@@ -201,7 +202,7 @@ func (n *node) halt() {
 }
 
 func (p *process) time() replica.Time {
-	return replica.Time{Elapsed: p.world.now, UnixMs: p.world.unixMs() + p.clockOffsetMs}
+	return replica.Time{Elapsed: p.world.now + p.monotonicLead, UnixMs: p.world.unixMs() + p.clockOffsetMs}
 }
 
 // enqueue gives the Host an input in its next turn. Inputs that come close together share one.

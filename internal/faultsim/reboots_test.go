@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
+	"github.com/lanternhold/lanternhold/internal/longtest"
 )
 
 // dump writes the names and contents of all below a path.
@@ -98,6 +99,27 @@ func TestKnownBugARebootBesideAMissingReplicaStopsTheShard(t *testing.T) {
 	for _, voters := range []int{roster.VotersMin, roster.VotersMax} {
 		served := rebootBesideASilentVoter(voters, false, false).served || rebootBesideASilentVoter(voters, true, false).served
 		knownbug.ExpectUnsized(t, served, "%d of %d voters run with current disks", voters-1, voters)
+	}
+}
+
+// The other tests of five replicas give the dead machine's place to an empty one, or let heal vouch.
+func TestKnownBugAPowerCutBesideOneDeadMachineOfFiveNeedsAnOperator(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for name, cutPower := range map[string]func(*task){
+		"after its death": func(s *task) { s.cutPowerBeside(func(n *node) { bury(n) }, false) },
+		"just before it, when it alone holds a floor": func(s *task) { bury(s.cutPowerBesideALoneFloor()) },
+	} {
+		playZoned(t, 5, roster.VotersMax, 1, func(s *task) {
+			cutPower(s)
+			s.sleep(4 * time.Second)
+			stream := s.offer(2*time.Second, s.members()...)
+			knownbug.ExpectUnsized(t, stream.refused == 0, "%s: %d of %d announces are refused", name, stream.refused, len(stream.latencies))
+			for _, n := range s.members() {
+				vouch(s, n)
+			}
+			s.expectService(4 * time.Second)
+		})
 	}
 }
 

@@ -17,15 +17,18 @@ import (
 
 const scenario = "scenario"
 
+func scriptedWorld(nodes int, seed uint64) *world {
+	return newWorld(rand.New(rand.NewPCG(seed, 1)), shape{
+		nodes: nodes, layout: fsm.Layout{TorrentShards: 6, MemberShards: 2}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
+	}, Options{})
+}
+
 // play runs a script on a cluster that has settled, once for each of a few seeds.
 // All the checkers watch it too.
 func play(t *testing.T, nodes int, seeds uint64, script func(*task)) {
 	t.Helper()
 	for seed := range seeds {
-		w := newWorld(rand.New(rand.NewPCG(seed, 1)), shape{
-			nodes: nodes, layout: fsm.Layout{TorrentShards: 6, MemberShards: 2}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
-		}, Options{})
-		err := w.direct(func(s *task) {
+		err := scriptedWorld(nodes, seed).direct(func(s *task) {
 			s.require("the cluster has started", s.whole)
 			s.sleep(s.between(3*time.Second, 4*time.Second))
 			script(s)

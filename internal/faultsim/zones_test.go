@@ -130,17 +130,22 @@ func TestAPowerCutBesideOneDeadMachineOfFiveWaitsForVouchesOrAReplacement(t *tes
 	}
 }
 
+// cutPowerBesideALoneFloor reboots all, when only the leader has its last entries. It returns that node.
+func (t *task) cutPowerBesideALoneFloor() *node {
+	voters, _ := t.cast()
+	t.cutOff(voters[0], true, true)
+	t.spawn(func(t *task) { t.offer(100*time.Millisecond, voters[0]) })
+	t.sleep(500 * time.Millisecond)
+	t.healNetwork()
+	t.rebootAll()
+	t.sleep(100 * time.Millisecond)
+	return voters[0]
+}
+
 func TestAFloorSinksWhenItsOnlyHolderDies(t *testing.T) {
 	t.Parallel()
 	playZoned(t, 5, roster.VotersMax, 2, func(s *task) {
-		voters, _ := s.cast()
-		s.cutOff(voters[0], true, true)
-		s.spawn(func(t *task) { t.offer(100*time.Millisecond, voters[0]) })
-		s.sleep(500 * time.Millisecond)
-		s.healNetwork()
-		s.rebootAll()
-		s.sleep(100 * time.Millisecond)
-		voters[0].replaceMachine()
+		s.cutPowerBesideALoneFloor().replaceMachine()
 		s.expectService(4 * time.Second)
 		s.expect(s.total("floors_lowered") > 0, "no floor sank")
 	})

@@ -77,12 +77,24 @@ func TestKnownBugTwoMachinesWithCopiesOfOneSessionLoseBytes(t *testing.T) {
 func TestKnownBugADeafClientThatCrashesJustBeforeTheSwitchLosesARun(t *testing.T) {
 	requests := after(requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{6, 1, periodic, 100, 0, 0}, said{11, 1, start, 0, 0, 0},
 		said{17, 1, periodic, 30, 0, 0}, said{23, 1, periodic, 50, 0, 0}), followsNoRedirect)
-	r := newRigAt(t, model.Level4, 6000)
-	got := r.play(requests[:3], -1).uploaded
+	got := uploadAcrossLevel5(t, model.Level4, requests[:3], requests[3:])
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 150, Worst: 100}, "counted %d of 150", got)
+}
+
+// Level 3 keeps no note of the resume, and the second run passes the first.
+func TestKnownBugADeafClientsFirstResumeJustBeforeTheSwitchLosesARun(t *testing.T) {
+	requests := requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{6, 1, periodic, 80, 0, 0}, said{12, 1, stop, 100, 0, 0},
+		said{18, 1, start, 0, 0, 0}, said{24, 1, periodic, 60, 0, 0}, said{30, 1, stop, 130, 0, 0})
+	got := uploadAcrossLevel5(t, model.Level3, requests[:4], requests[4:])
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 230, Worst: 130}, "counted %d of 230", got)
+}
+
+func uploadAcrossLevel5(t *testing.T, from model.Level, before, after []request) int64 {
+	r := newRigAt(t, from, 6000)
+	got := r.play(before, -1).uploaded
 	r.policy.Raise(model.Level5)
 	r.raiseToLevel4() // it sends the policy
-	got += r.playToTheEnd(requests[3:], -1).uploaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 150, Worst: 100}, "counted %d of 150", got)
+	return got + r.playToTheEnd(after, -1).uploaded
 }
 
 // The long gap may hide an announce of the first run.

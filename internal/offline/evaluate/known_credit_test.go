@@ -47,6 +47,13 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 				t.Fatal("nobody lied")
 			}
 			knownbug.Expect(t, cheats.fake.percent(), c.percent, "%v of the fake bytes are paid", cheats.fake)
+			if len(runs) > 1 { // The bound on their mean should hold for each.
+				var worst float64
+				for i := range runs {
+					worst = max(worst, tallyOf(runs[i:i+1], Product, (*Member).lied).fake.percent())
+				}
+				knownbug.ExpectUnsized(t, worst <= c.percent.Worst, "the worst community pays %.1f%%", worst)
+			}
 		})
 	}
 }
