@@ -2,9 +2,11 @@ package backup
 
 import (
 	"errors"
+	"maps"
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/backup/continuous"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -15,4 +17,16 @@ func TestKnownBugAnUnsignedBackupCanBeForged(t *testing.T) {
 	f.store.objects = forger.store.objects
 	_, err := f.open()
 	knownbug.ExpectUnsized(t, err != nil, "opening the forgery gives %v", err)
+}
+
+func TestKnownBugWhoeverWritesToTheStoreCanTakeASignedBackupBack(t *testing.T) {
+	f := newFollowed(t, 1, time.Hour)
+	f.busy, f.signingKey = true, continuous.SigningKey("secret")
+	f.follower = f.newFollower(time.Hour)
+	must(t, f.follow(4))
+	earlier := maps.Clone(f.store.objects)
+	must(t, f.follow(4))
+	f.store.objects = earlier
+	_, err := f.open()
+	knownbug.ExpectUnsized(t, err != nil, "opening the earlier objects gives %v", err)
 }
