@@ -24,7 +24,7 @@ Its faults are far more frequent than a real run's.
 | Fresh keys and deaf, from levels 1 to 3 | A third | [N343](bugs/N343-first-keyed-run-after-an-upgrade.md) | None of 10,000 is low, and 3 wait for an announce. |
 | Echoing restarter, from level 3 | 1 of 8,000 | [N344](bugs/N344-a-replay-after-two-equal-runs.md) | 0 of 60,000 |
 | Deaf restarter | 1 of 6,000 | It drew the same counter in two runs, which is a replay byte for byte. The workload meant to avoid that, and now does. | That seed passes. |
-| Deaf restarter, from level 3 | 3 of 14,000 | The switch falls just after its first resume, and the second run passes the first. That is among the known losses at the switch. A real run has made several resumes by then. | Not fixed |
+| Deaf restarter, from level 3 | 3 of 14,000 | The switch falls just after its first resume, and the second run passes the first. That is among the known losses at the switch. A real run has made several resumes by then. | Not fixed. `TestKnownBugADeafClientsFirstResumeJustBeforeTheSwitchLosesARun` shows it. |
 | Deaf with one key, from level 4 | 1 of 6,000 | [N347](bugs/N347-a-run-that-level-4-has-paid-in-part.md) | That seed passes. |
 | aria2, if its start were due at once | 120 of 300 | A start that is logged twice gets no second redirect, and counts with the next announce. The promise allows that. | 0 of 2,500 with that wait |
 

@@ -123,3 +123,35 @@ This reader wrote none of them, and read each diff. [The twins](reviewed-twins.m
 | `torrent/price_test.go`, `overloads_test.go`, `bench/honest_test.go`, `endtoend/salvage_gaps_test.go`, and helpers in the tests of the API, backups, cluster, console, front end, scorer and witness | They gain cases or follow a signature. Their assertions stand. |
 
 The tester of the fixes of credit read two further changes, and found both as strict as before. `TestPeerListsAreFairAndIntervalsJittered` has only a new fixture. The test of a member that storage audits never reach now has draws that were tried, and `family_test.go` has those that were not.
+
+## A fourth reader, on the strict forms and the changes since b871b8e7
+
+This reader wrote none of the tests above. It wrote the strict forms below, and [judged the older twins](reviewed-twins.md#the-tests-that-asserted-a-wrong-value-at-fcb8111c).
+
+### The strict form of each weaker test
+
+A run of the black box has no seed, so a check that fails for one client in hundreds cannot return to it. Its seeded model has the strict form: each announce counts once the next is answered, and nothing is excused as unproven.
+
+| weaker test | its strict form | what that sees |
+| --- | --- | --- |
+| The black box's totals within 5 s, its restored totals and `doubt.go` | `TheOtherKindsOfClientNeedNoExcuseAtTheNewestLevel` | Eleven of the 15 kinds of client pass, as each did on 60 seeds. Two of those are deaf traders, whose later runs the black box does not require. |
+| | `KnownBugTheBlackBoxsDeafClientsCountLaterThanTheirNextAnnounce` | Of 60 seeds, 17 deaf restarters and 2 long-lived traders count late. None ends low. The rarer loss of N345 has its own test. |
+| | `KnownBugTheBlackBoxsDeafTraderWithOneKeyLosesRuns` | All 60 end low. |
+| Traders that echo across an upgrade | `KnownBugTheBlackBoxsTradersLoseRunsAtLevel4WithoutTrackerIDs` | From level 4, 59 of 60 end low. |
+| `heal`, and the two tests with an empty machine for a dead one | `KnownBugAPowerCutBesideOneDeadMachineOfFiveNeedsAnOperator` | The release's two scripts, with no vouch. Every announce is refused. |
+| The cheats' mean of ten seeds | `KnownBugCheatsArePaid` also holds each seed to the old 95%. | The worst pays 100%. |
+| The ghosts' 99.6% | `KnownBugGhostsSeedersMissTheirTarget` already requires the 99.8%. | |
+| The controls with a retried join, and `showsAPause` | `KnownBugARetriedJoinWithoutANameMarksVerdicts` and a case of `KnownBugACopiedStartMakesAClientThatKeepsItsTotalsSeemToReset` already had them. | |
+
+The larger record, the approved deletions and CI's lighter load are recorded costs, and have no strict form.
+
+### The last changes
+
+| change | judgment |
+| --- | --- |
+| `.ci/run` keeps each status in a file (N326) | No step or limit is lost, but it was **weaker**: a step that was terminated passed. That is [N590](bugs/N590-a-terminated-ci-step-passes.md), and is mended. |
+| The tests of N480, N481 and N490 to N492 | They only add cases. With the two commits' fixes taken out, each of their five tests fails. The case "a stopped with waste fits the run before" passes either way. |
+| `TestARepricingLeavesAPromotionThatIsSetAfterIt` got a blunder and a longer period | As strict. It requires the same figures, and fails without the fix. |
+| `TestARestoreKeepsAnUnseenCaseAndNeverOpensIt` shares a helper | As strict. |
+| `TestAClockThatDriftsBetweenRestartsHasNoSayInTheTime` restarts one node alone | Another history, with the same check. |
+| `TestPeerListsAreFairAndIntervalsJittered`, `TestAStormFollowsACorrectedSize`, and the known bug of a storm without a size | A fixture follows the new rule, and the known bug became a third case that requires the right value. |

@@ -29,7 +29,8 @@
 | C12, C17 | | The promises and the announce page say what a client sees. |
 | D13, D20, D21; W11, W21, W23, W26 to W32; V12, V14 to V19; X8, X9, X11 to X13 | | They are in package comments. |
 | V25, V28 | | The method already says that withheld bytes are paid. Silent leechers are a bug (R39). |
-| W25, W33; S3, S8, S11; S15, S16; O6; X1, X5; X6 | | Details that were not checked again. Imports, tokens and proxies have newer text. |
+| W25, W33; S3, S8, S11; S15, S16; O6; X1, X5; X6 | A probe's share, that held upload delays no download, an import's check of syntax, `pid_file`, the address that is taken from `X-Forwarded-For`, and TLS 1.3 between nodes | The other constants. Imports and tokens have newer text. |
+| C17; D2 | The horizon leaves outages out, and partitions may be one-way | A replaced passkey still ages in an outage, which is a known bug. |
 | A13; A16; C10, D1; V24 | | Changed on purpose: readiness, a feed that pays nothing twice, redirects, and a stricter rule for conviction. |
 | S13; X18; D26 | | Timings that were not measured again. CI does not run D26's `-rebuilds`. |
 
@@ -79,7 +80,7 @@ These 15 stay, as bugs or stated assumptions.
 | A31, C18 | The API's page excepts bytes that wait for proof. |
 | C8, P2 | A reply usually has a tracker id. |
 | O27, D2; K1, K5; V36; U3 | These had been mended already. |
-| V8 | Transmission's losses have one figure now. Those of the outage cheats are of different runs, and were left. |
+| V8 | Transmission's losses have one figure now. For the outage cheats, the known issues give the worst that their tests see, and point to the evaluation for the usual figure. |
 | V45, G10 | A concern changes nothing by itself. |
 | W33, G6 | The budgets add up to 1.15%. The most that was measured is 0.61%. |
 | A10 | Verdicts need only `read`, and show that a witness was there. |

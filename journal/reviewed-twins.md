@@ -50,3 +50,55 @@ These bugs are open. None has been shown to have no fix.
 | R44's puppets and cheats around outages | The twins of R39 pay nothing, while the bug is that these cheats are paid. |
 | R48's cheats that split claims, serve nothing or know the witnesses | The twins of R38 and R40 play no trials. |
 | The cost of N53 | The twin of R45 has no storage draw. |
+
+## The tests that asserted a wrong value at fcb8111c
+
+Of the 123 known bugs of 2b0a0042, a review counted 41 that had become tests of the wrong value, or had got other input. It did not list them. A second reviewer, who wrote none of them, traced all 123 and read each twin that the oracle prints.
+
+A printed twin was taken as realistic if it needs only what the measured clients have been seen to do, with a lost request or reply, an outage, or a delay within the client's time-out. It was refused if it needs a much longer delay, or several coincidences. That is a judgment, and no client was run for it.
+
+### Counting
+
+| test | counts | verdict |
+| --- | --- | --- |
+| `AResumeWhoseRequestsFailLosesBytes` | a run less | Agreed. Three twins are single runs, whose like has been recorded from real clients. The fourth is a straggler of 12 s. |
+| `StockClientsWithoutTheirTrackerIDsLoseRuns` | a run less | Agreed. Each is one run with an outage or a late start, or a tier that was added earlier. |
+| `AResumeAtABackupURLSoonAfterAStartLosesBytes` | 80 of 130 | Agreed. A second URL's start takes 20 s. |
+| `EditingTransmissionsURLsSoonAfterAStartLosesBytes`, `AnEditedURLWhoseStartFailsLosesBytes` | 80 of 130, 100 of 200 | Agreed. A second tier's start takes up to 40 s, and the first tier then fails. |
+| `AnUnknownClientsFirstLateStartLosesTheRunBefore` | 300 of 400 | Agreed. The client keeps its totals, which the axiom Resume allows. |
+| `ABackupURLThatMayBeASecondTierLosesBytes` | 180 of 280 | Agreed. A second tier is down through the pause. |
+| `RemovingTransmissionsFirstURLLosesBytes` | 170 of 200 | Agreed. The URL is added a little earlier. |
+| `AStoppedAfterAChangeOfURLsCanPassForTheOneBefore` | 180 of 280 | Agreed. One outage loses both replies, and the `stopped` is retried. |
+| `ABackupURLWithAnOldTrackerIDLosesBytes` | 130 of 230 | Agreed. The `stopped` is a retry. |
+| Its second case | 100 of 140 | **Refused.** A tier must be added while the first start is under way, when 60 MiB have already moved. |
+| `AShortRunAfterARemovedTierLosesBytesAtABackupURL` | 50 of 70 | **Refused.** It takes a third counter, and 30 MiB in the 4 s of a pause. This and the last are now `KnownBugTransmissionLosesAShortRunAtABackupURL`. |
+| `AFailoverAroundTheSwitchOfLevelCountsLikeItsTwin` | 675 of 700 | **Refused.** The comment's twin is not played, and the printed one has a pause that no URL hears in time. The same known bug has it, and the check of the switch stays. |
+| `LibtorrentsURLThatMissedAPauseCanLoseBytes`, first case | 172 of 181 | **Refused.** A start that was answered must be sent again, and be late by most of a run. |
+| `LibtorrentWithTwoAddressesLosesBytesWithoutReplies` | 235 of 291 | **Refused.** Three starts must all be late, from both addresses. This and the last are now `KnownBugLibtorrentLosesARunWhoseStartsGoUnanswered`. |
+| `AProxyThatChangesHostAndDropsIDsLosesBytes` | 300 of 580 | **Refused.** It takes three tiers that are down since the launch, and breaks the axiom Sharing. It is a known bug again. |
+| `ClaimedLagsWhileAnAnnounceIsHeldBack` | 100 of 110 | **Refused.** The printed start is 410 s late. It passed for a wait, but the bytes had not counted two intervals later. It is a case of `KnownBugClaimedLagsAfterADeafClientsResume`. |
+| `NothingIsAddedToTheStoppedOfASecondTierUnderOneName` | 210 of 130 | **Refused,** since the total is too high. It is `KnownBugASecondTiersStoppedStaysCountedOnceTheFirstGoesOn`. |
+| `ARunThatEndsWhileItIsHeldBackIsLost`, `TransmissionsResumeLooksLikeASecondURLAfterARestore` | | They already required the right value, and known bugs have the rest. |
+
+Later tests use the same oracle, so their twins were read too.
+
+| test | verdict |
+| --- | --- |
+| `AKeptTotalInADisturbedOpeningLooksLikeAScriptThatResets` | **Refused,** since it required nearly twice the truth. It is `KnownBugAKeptTotalInADisturbedOpeningCountsTooMuch`. |
+| `LeftShowsATierThatHasMissedAPause`, "that URL is a backup" | **Refused.** The oracle knows no `left`, and the recheck that would explain it is only a comment. It counts 130 of 230, as a known bug. |
+| `LibtorrentResumesAtABackupURLAndReturnsToItsFirst`, second case | **Refused.** A start is late by over 370 s, which is past libtorrent's patience. It counts 600 of 800, as a known bug. |
+| The other scripted twins of `echoes_test.go`, `late_requests_test.go`, `orders_test.go`, `rearranged_test.go`, `runs_test.go` and `steps_test.go` | Agreed. Each has a second URL that is slow or down, or a repeated request. |
+
+The twins of generated histories, those of `courses_test.go`, and those of recordings outside the two tests above were not read.
+
+### The others
+
+| former known bug | verdict |
+| --- | --- |
+| `ALyingMachineMintsItsTakes`, `ARevokedWatchInACrowdPaysNobody`, `ASeederThatNoWitnessReachesIsUnpaidBesideAFaker`, `AStormHoldsTheSurplusOfMembersThatNoWitnessReaches`, both of `UnseenLeechers`, `AFakerWhoseClaimFitsTakesALateSeedersCopy`, `ALateDownloadReleasesNothingOfSeveralUploaders`, `ThreeLyingMachinesConvictAnHonestMember`, `AnEnemyWhoLearnsTheLengthConvictsAnHonestMember`, `ADownloadUnderALostRuleIsCharged`, `HistoryWithNoSoundCopyIsNeverMended`, `ACrashLosesTheLastBytesOfASession`, `AReaderThatIsFarBehindMissesAPeersEnd`, `SeedingTimeLags`, `AQueueOfSecondsLeavesNoLeader` | A known bug already required the right value again. |
+| `ACheatThatSplitsItsClaimsPassesEveryTrial`, `ACheatThatKeepsAnnouncingEndsEveryTrial`, `ARingWithoutDataIsNotSuspected` | They require a referral or a concern, which is safe. That no conviction follows is `KnownBugACheatThatCannotBeDialledIsNeverConvicted`. |
+| `FakeSeedersHoldHonestUploadInASmallStormWithFewAudits`, `UploadWhoseDownloadWasLostStaysHeld`, `ALargeStormWithoutWitnessesShortsItsSeeders` | Agreed above, as R39 to R41. The simulated storm's floor is 90% again. |
+| `ASecondStayUnderOnePeerIDIsWaitedFor`, `AWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` | Agreed. One input serves both histories, and to wait is safe. |
+| `TwoOldDisksGoOnWithoutTheirLastWrites` | **Refused,** since writes are lost. `KnownBugAMajorityOfOldDisksGoesOnWithoutItsLastWrites` already had it. |
+| `ATokenThatNoCopyOfTheDirectoryHasIsLost` | **Refused.** The two files were never compared, and a free download is charged. It is `KnownBugATokenThatWasSpentDuringAnEarlierReleasesBackupIsLost`. |
+| `AHalfClosedWriteIsRefused` | **Refused.** [The argument](bugs/K64-half-closed-write.md) is sound, but no test plays it. The deleted known bug is back. |

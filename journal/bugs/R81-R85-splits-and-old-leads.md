@@ -22,6 +22,6 @@ The slow recoveries and the refusals on a hot torrent were not traced. [Earlier 
 
 ## A split stalls its shard
 
-This is open, and nothing was changed. The stall loses nothing, since a refused announce is told to try again. [Its remedy](../splitting-shards.md#the-wait) is to hand swarms over in memory, which is work on speed.
+This is open, and nothing was changed. The stall loses nothing, since a refused announce is told to try again. [Its remedy](../splitting-shards.md#the-wait) is to hand swarms over in memory, which is work on speed. `TestKnownBugASplitCopiesEveryMovingPeerInOneCommand` shows the cause.
 
 A shard that is down holds up the later splits, as `TestKnownBugAShardThatIsDownHoldsUpTheOthersSplits` shows. That follows from a shard map that is one number, which every frame, cursor and backup carries. The other shards serve meanwhile.
