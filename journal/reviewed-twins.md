@@ -75,7 +75,7 @@ A printed twin was taken as realistic if it needs only what the measured clients
 | `AFailoverAroundTheSwitchOfLevelCountsLikeItsTwin` | 675 of 700 | **Refused.** The comment's twin is not played, and the printed one has a pause that no URL hears in time. The same known bug has it, and the check of the switch stays. |
 | `LibtorrentsURLThatMissedAPauseCanLoseBytes`, first case | 172 of 181 | **Refused.** A start that was answered must be sent again, and be late by most of a run. |
 | `LibtorrentWithTwoAddressesLosesBytesWithoutReplies` | 235 of 291 | **Refused.** Three starts must all be late, from both addresses. This and the last are now `KnownBugLibtorrentLosesARunWhoseStartsGoUnanswered`. |
-| `AProxyThatChangesHostAndDropsIDsLosesBytes` | 300 of 580 | **Refused.** It takes three tiers that are down since the launch, and breaks the axiom Sharing. It is a known bug again. |
+| `AProxyThatChangesHostAndDropsIDsLosesBytes` | 300 of 580 | **Refused.** It takes two further tiers that are down since the launch, and breaks the axiom Sharing. It is a known bug again. |
 | `ClaimedLagsWhileAnAnnounceIsHeldBack` | 100 of 110 | **Refused.** The printed start is 410 s late. It passed for a wait, but the bytes had not counted two intervals later. It is a case of `KnownBugClaimedLagsAfterADeafClientsResume`. |
 | `NothingIsAddedToTheStoppedOfASecondTierUnderOneName` | 210 of 130 | **Refused,** since the total is too high. It is `KnownBugASecondTiersStoppedStaysCountedOnceTheFirstGoesOn`. |
 | `ARunThatEndsWhileItIsHeldBackIsLost`, `TransmissionsResumeLooksLikeASecondURLAfterARestore` | | They already required the right value, and known bugs have the rest. |

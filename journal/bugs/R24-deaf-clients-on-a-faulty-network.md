@@ -4,7 +4,7 @@
 
 **How it shows.** With a fifth of all requests late and a tenth lost, clients without tracker ids lose 4.95% of their upload in 1,000 generated histories. Level 3 loses 4.40% of the same.
 
-**Cause.** The counter takes a fall for a late request until something shows a reset. Level 3 guessed, and was too high elsewhere.
+**Cause.** These histories were not traced one by one. Most likely it is the rule that a fall is a late request until something shows a reset.
 
 **Still open.** No fix was tried for this alone. [Counting by series](../counting-by-series.md) has the attempts at its parts.
 
