@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func TestAChargeLeavesOutASurchargeThatHasEnded(t *testing.T) {
@@ -24,7 +23,7 @@ func TestAChargeLeavesOutASurchargeThatHasEnded(t *testing.T) {
 }
 
 // The download had the plain price. Staff charge it while a later freeleech is off by mistake.
-func TestKnownBugARepricingDatesAHiddenDownloadByItsCharge(t *testing.T) {
+func TestARepricingLeavesATrueChargeThatWasMadeDuringItsBlunder(t *testing.T) {
 	h := haunt(t)
 	s := site{h.site, t}
 	h.show(0, hauntedBytes)
@@ -38,6 +37,26 @@ func TestKnownBugARepricingDatesAHiddenDownloadByItsCharge(t *testing.T) {
 	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
 	h.pass(1000)
 	period.To = s.clock()
-	refund := call(s, api.Reprice, period).DownloadRemoved
-	knownbug.Expect(t, refund, knownbug.Bound[int64]{Right: 0, Worst: hauntedBytes}, "%d bytes of a true charge are refunded", refund)
+	if refund, charged := call(s, api.Reprice, period).DownloadRemoved, h.totals(hauntedGhost).Charged; refund != 0 || charged != hauntedBytes {
+		t.Errorf("%d bytes of a true charge of %d are refunded", refund, charged)
+	}
+}
+
+func TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder(t *testing.T) {
+	s := site{apitest.Start(t), t}
+	s.want("PATCH /v1/settings", `{"down_percent":0,"transfer_feed":true}`, 200, "")
+	s.wait(4)
+	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
+	h := hauntSite(t, s.Site)
+	h.show(0, hauntedBytes)
+	h.silent = true
+	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
+	h.pass(1000)
+	period.To = s.clock()
+	h.charge()
+	h.settle()
+	if refund := call(s, api.Reprice, period).DownloadRemoved; refund != hauntedBytes {
+		t.Errorf("%d of %d bytes are refunded", refund, h.totals(hauntedGhost).Charged)
+	}
 }

@@ -105,6 +105,8 @@ type repricing struct {
 	unfinished byGroup[ledger.Unfinished]
 	// unjudged has the member shards that await verdicts of the period.
 	unjudged []fsm.Group
+	// lacksCharges is set if some of the period's download has left no record, so that its refunds cannot be worked out anew.
+	lacksCharges bool
 }
 
 func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time.RFC3339Nano) }
@@ -125,7 +127,7 @@ func (r *repricing) check() error {
 }
 
 func (r *repricing) plan(shard fsm.Group) error {
-	refunds, err := r.refunds(shard)
+	refunds, err := r.readRefunds(shard)
 	for request := (ledger.ActiveRequest{Period: r.around}); err == nil; {
 		var page []ledger.Active
 		if page, err = ledger.ListActive.Call(r.Cluster, shard, &request); len(page) == 0 {
@@ -169,41 +171,6 @@ func (r *repricing) prices(pairs []directory.Pair, byMs int64) (all []directory.
 	return all, nil
 }
 
-// hasTransfers reports whether the period's transfers are kept. Nothing else says when download was charged.
-func (r *repricing) hasTransfers() bool {
-	return r.Directory.Policy().TransferFeed && r.blunder.FromMs > r.NowMs()-ledger.TransfersKeptMs
-}
-
-// refunds returns what each member was charged too much. Nobody is charged afterwards for a download that was offered cheaply.
-func (r *repricing) refunds(shard fsm.Group) (map[model.MemberID]int64, error) {
-	refunds := map[model.MemberID]int64{}
-	for cursor, more := ledger.TransfersFrom(max(r.blunder.FromMs, r.around.FromMs)), r.hasTransfers(); more; {
-		page, err := ledger.ReadTransfers.Call(r.Cluster, shard, &cursor)
-		if err != nil {
-			return nil, err
-		}
-		cursor, more = page.Next, page.More
-		var pairs []directory.Pair
-		var charges []ledger.Priced
-		for _, t := range page.Transfers {
-			if t.AtMs > r.around.ToMs {
-				more = false
-			} else if t.Charged > 0 {
-				pairs = append(pairs, directory.Pair{Member: t.Member, InfoHash: t.InfoHash})
-				charges = append(charges, ledger.Priced{Bytes: t.Downloaded, Worth: t.Charged})
-			}
-		}
-		prices, err := r.prices(pairs, r.around.ToMs)
-		if err != nil {
-			return nil, err
-		}
-		for i, pair := range pairs {
-			refunds[pair.Member] = model.Add(refunds[pair.Member], max(0, -shortfall(charges[i], prices[i].Down)))
-		}
-	}
-	return refunds, nil
-}
-
 type memberPlan struct {
 	reversals []ledger.MemberCorrection
 	ledger.MemberCorrection
@@ -222,6 +189,9 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 	earlier, err := r.accountFor(repricings, &plan)
 	if err != nil {
 		return plan, err
+	}
+	if r.lacksCharges {
+		refund = max(refund, plan.After.DownloadAdded-member.Corrected.DownloadAdded) // what the reversals take
 	}
 	judged.boundByHolds(member.Withheld)
 	// The last window goes on after the period around the blunder, so a later multiplier may have priced it, and no other.
@@ -380,6 +350,6 @@ func (r *repricing) report() Repriced {
 	note(r.withheld > 0, "%s of upload with a mistaken price is withheld. %s if it is released or pardoned.", model.FormatBytes(r.withheld), later)
 	note(r.blunder.FromMs-r.around.FromMs < r.around.ToMs-r.mistaken.ToMs && r.around.FromMs > 0,
 		"Windows that began before %s are not repriced, since multipliers are recorded only from feature level 4.", formatMs(r.around.FromMs))
-	note(!r.hasTransfers(), "Download is not repriced. That needs the setting transfer_feed, and a period within the last 7 days.")
+	note(r.lacksCharges, "Download from before feature level 5 is not repriced, and its earlier refunds stay. That needs the setting transfer_feed, and a period within the last 7 days.")
 	return report
 }

@@ -39,7 +39,7 @@ func (b *Book) Tell(at Moment) (all []evidence.Unreported) {
 
 // Settle takes that window's answer, and calls charge for each download that the ledger is to be sent.
 // What a member has reported since the seal is not charged again.
-func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(member model.MemberID, bytes int64, percent model.Percent)) {
+func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(member model.MemberID, bytes int64, percent model.Percent, beganAtMs int64)) {
 	byStaff := policy.Follows(model.ChargesByStaff)
 	for _, r := range b.records {
 		// An order lapses with the window that was told of it, or its rest would charge a later download that staff have not seen.
@@ -59,7 +59,7 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 			if byStaff {
 				r.ordered = model.Add(r.ordered, bytes)
 			}
-			charge(r.member, bytes, r.percent)
+			charge(r.member, bytes, r.percent, r.placedAtMs)
 		}
 	}
 }

@@ -104,7 +104,7 @@ func (s *Shard) TakeAhead(at fsm.Stamp, batch *outbox.Batch, forgotten bool) err
 		}
 	}
 	s.publish(&events)
-	s.publishTransfers(at.AtMs)
+	s.endCommand(at.AtMs)
 	return nil
 }
 

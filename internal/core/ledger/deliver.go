@@ -143,6 +143,7 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 	s.saveTotals(events.atMs, account, rest)
 	s.recordActivity(events.atMs, account, u)
 	s.noteUsage(events.atMs, account, before, u)
+	s.noteBill(events.atMs, u, account.Charged-before.Charged)
 	activity := Activity{
 		Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID,
 		Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: account.SeededMs,

@@ -54,6 +54,7 @@ func (s *Shard) KeepRow(key, value []byte, into fsm.Archive) error {
 var rowKinds = fsm.RowKinds[*Shard]{
 	eventsPrefix:    dividedBy((*Shard).keepEvents),
 	transfersPrefix: dividedBy((*Shard).keepTransfers),
+	billPrefix:      dividedBy((*Shard).keepBills),
 	historyPrefix:   ofMemberAt(1, nil),
 	snatchPrefix:    ofMemberAt(1, nil),
 	stretchPrefix:   ofMemberAt(1, nil),

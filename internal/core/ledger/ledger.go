@@ -28,7 +28,9 @@ type Shard struct {
 	layout  fsm.Layout
 	archive fsm.Archive
 	state
-	transfers transferBlock // of the command that is being applied
+	// transfers and bills are those of the command that is being applied.
+	transfers transferBlock
+	bills     billBlock
 
 	// The rest is memory that one step after another works in.
 	scratch, encodedRecord, pack, key []byte
@@ -69,9 +71,11 @@ type state struct {
 	aheadWait aheadWait
 	draws     drawTable
 
-	unfinished UnfinishedList
-	concerns   concernTable
-	unbans     unbans
+	// billsAfterMs is the time of the switch to feature level 5.
+	billsAfterMs int64
+	unfinished   UnfinishedList
+	concerns     concernTable
+	unbans       unbans
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -88,7 +92,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
-	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListDueRepricings, ListActive, addUp, listSummaries,
+	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
@@ -99,8 +103,13 @@ var operations = fsm.NewTable[*Shard](
 
 // Apply implements fsm.StateMachine.
 func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
-	defer s.publishTransfers(at.AtMs)
+	defer s.endCommand(at.AtMs)
 	return operations.Apply(s, at, command, wantReply)
+}
+
+func (s *Shard) endCommand(atMs int64) {
+	s.archiveBills()
+	s.publishTransfers(atMs)
 }
 
 // Query implements fsm.StateMachine.
@@ -210,6 +219,9 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 	if policy.Follows(model.ExactTransfers) && !s.policy().Follows(model.ExactTransfers) {
 		s.feed.unmarked = s.feed.position
 	}
+	if policy.Follows(model.StandingRepricings) && !s.policy().Follows(model.StandingRepricings) {
+		s.billsAfterMs = at.AtMs
+	}
 	s.notePairPolicy(policy, at.AtMs)
 	s.policies = append(s.policies, *policy)
 	if switches {
@@ -244,6 +256,7 @@ const (
 	transfersPrefix = 'x'
 	pairPrefix      = 'p'
 	freePrefix      = 'f'
+	billPrefix      = 'b'
 )
 
 func (s *Shard) put(key []byte, value codec.Value) {

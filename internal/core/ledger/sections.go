@@ -16,5 +16,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 65, Empty: s.inbox.pages == 0 && len(s.inbox.waiting) == 0, Code: s.inbox.Code},
 		codec.Section{Number: 66, Empty: len(s.draws.missed) == 0, Code: s.draws.missed.Code},
 		codec.Section{Number: 67, Empty: len(s.unfinished) == 0, Code: s.unfinished.Code},
+		codec.Section{Number: 68, Empty: s.billsAfterMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.billsAfterMs) }},
 	)
 }

@@ -58,6 +58,8 @@ type Usage struct {
 	TokenSpent bool
 	// Recharged is download that was counted earlier as free, and is now charged at DownPercent. It exists from feature level 4.
 	Recharged int64
+	// PricedWindowMs is the start of the window in which Downloaded was priced, unless that was free. It exists from feature level 5.
+	PricedWindowMs int64
 	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
 	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
 	Moved    bool
@@ -68,8 +70,8 @@ type Usage struct {
 func (u *Usage) Code(c *codec.Coder) {
 	// Zero is no member's id, so one zero before the member marks an endpoint, and two the fields of level 3.
 	zeros := 0
-	recharges := u.Recharged != 0
-	if u.SiteID != 0 || u.TokenSpent || recharges {
+	recharges, dated := u.Recharged != 0, u.PricedWindowMs != 0
+	if u.SiteID != 0 || u.TokenSpent || recharges || dated {
 		zeros = 2
 	} else if u.Endpoint.Address != 0 {
 		zeros = 1
@@ -81,8 +83,11 @@ func (u *Usage) Code(c *codec.Coder) {
 		return
 	case 2:
 		codec.Uint(c, &u.SiteID)
-		if codec.Flags(c, &u.TokenSpent, &recharges); recharges {
+		if codec.Flags(c, &u.TokenSpent, &recharges, &dated); recharges {
 			codec.Int(c, &u.Recharged)
+		}
+		if dated {
+			codec.Int(c, &u.PricedWindowMs)
 		}
 	}
 	u.InfoHash.Code(c)

@@ -170,8 +170,8 @@ func (s *Shard) settleUnreported(sw *swarm, chunk *window.Chunk) {
 	if !sw.hasCanaries || !chunk.Last {
 		return
 	}
-	sw.buffer.Canaries.Settle(chunk.Matches, &s.policy, func(member model.MemberID, bytes int64, percent model.Percent) {
-		s.addUsage(sw, outbox.Usage{Member: member, InfoHash: sw.hash, SiteID: sw.siteID, Downloaded: bytes, DownPercent: percent})
+	sw.buffer.Canaries.Settle(chunk.Matches, &s.policy, func(member model.MemberID, bytes int64, percent model.Percent, beganAtMs int64) {
+		s.addUsage(sw, s.dated(outbox.Usage{Member: member, InfoHash: sw.hash, SiteID: sw.siteID, Downloaded: bytes, DownPercent: percent}, beganAtMs))
 	})
 }
 

@@ -187,9 +187,17 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 			p.flags, usage.Snatches, sw.snatches = p.flags|flagSnatched, 1, model.Add(sw.snatches, 1)
 		}
 		if usage.Uploaded|usage.Downloaded|usage.SeededMs|usage.Snatches != 0 {
-			s.addUsage(sw, usage)
+			s.addUsage(sw, s.dated(usage, s.clock.NowMs))
 		}
 	}
+}
+
+// dated says when a usage's download was priced, so that a repricing can find it.
+func (s *Shard) dated(usage outbox.Usage, pricedAtMs int64) outbox.Usage {
+	if usage.Downloaded > 0 && usage.DownPercent != 0 && s.policy.Follows(model.StandingRepricings) {
+		usage.PricedWindowMs = pricedAtMs - pricedAtMs%s.policy.WindowMs
+	}
+	return usage
 }
 
 func (s *Shard) addUsage(sw *swarm, usage outbox.Usage) {

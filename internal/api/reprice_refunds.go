@@ -1,0 +1,73 @@
+package api
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// refunds is what each member of a shard was charged too much. Nobody is charged afterwards for a download that was offered cheaply.
+type refunds map[model.MemberID]int64
+
+// readRefunds goes by the shard's bills. Of what it charged before it kept those, only its transfers tell.
+func (r *repricing) readRefunds(shard fsm.Group) (refunds, error) {
+	due, fromMs, billsAfterMs := refunds{}, max(r.blunder.FromMs, r.around.FromMs), int64(math.MaxInt64)
+	policy := r.Directory.Policy()
+	request := ledger.BillsRequest{Windows: model.Period{FromMs: fromMs - fromMs%r.windowMs, ToMs: r.around.ToMs}}
+	for more := policy.Follows(model.StandingRepricings); more; {
+		page, err := ledger.ReadBills.Call(r.Cluster, shard, &request)
+		if err == nil {
+			err = r.refund(due, page.Bills, page.Next.Windows.FromMs+r.windowMs)
+		}
+		if err != nil {
+			return nil, err
+		}
+		request, more, billsAfterMs = page.Next, len(page.Bills) > 0, page.AfterMs
+	}
+	switch {
+	case fromMs > billsAfterMs:
+		return due, nil
+	case !policy.TransferFeed || r.blunder.FromMs <= r.NowMs()-ledger.TransfersKeptMs:
+		r.lacksCharges = true
+		return due, nil
+	}
+	return due, r.refundTransfers(due, shard, model.Period{FromMs: fromMs, ToMs: min(r.around.ToMs, billsAfterMs)})
+}
+
+func (r *repricing) refundTransfers(due refunds, shard fsm.Group, period model.Period) error {
+	for cursor, more := ledger.TransfersFrom(period.FromMs), true; more; {
+		page, err := ledger.ReadTransfers.Call(r.Cluster, shard, &cursor)
+		if err != nil {
+			return err
+		}
+		cursor, more = page.Next, page.More
+		var bills []ledger.Bill
+		for _, t := range page.Transfers {
+			if t.AtMs > period.ToMs {
+				more = false
+			} else if t.Charged > 0 {
+				bills = append(bills, ledger.Bill{Member: t.Member, Priced: ledger.Priced{InfoHash: t.InfoHash, Bytes: t.Downloaded, Worth: t.Charged}})
+			}
+		}
+		if err := r.refund(due, bills, r.around.ToMs); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// refund adds what is due for some bills that were priced by a time.
+func (r *repricing) refund(due refunds, bills []ledger.Bill, byMs int64) error {
+	var pairs []directory.Pair
+	for _, b := range bills {
+		pairs = append(pairs, directory.Pair{Member: b.Member, InfoHash: b.InfoHash})
+	}
+	prices, err := r.prices(pairs, byMs)
+	for i, price := range prices {
+		due[bills[i].Member] = model.Add(due[bills[i].Member], max(0, -shortfall(bills[i].Priced, price.Down)))
+	}
+	return err
+}

@@ -1,0 +1,77 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// overcharge has member 2 download a MiB at three times its price, and another after each of steps.
+func (s site) overcharge(steps ...func()) (narrow, wide api.RepricingRequest) {
+	s.wait(4)
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	wide = api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.pass(60_000)
+	narrow = api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.want("PATCH /v1/settings", `{"down_percent":300}`, 200, "")
+	for i, step := range append(steps, func() {}) {
+		bytes := int64(i+1) << 20
+		s.announce(model.Announce{Member: 2, Downloaded: bytes, Left: torrentBytes - bytes})
+		s.pass(60_000)
+		step()
+	}
+	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
+	s.pass(1000)
+	narrow.To, wide.To = s.clock(), s.clock()
+	s.wait(8)
+	return narrow, wide
+}
+
+func (s site) wantDownloadAfter(period api.RepricingRequest, bytes int64) {
+	s.Helper()
+	for range 2 {
+		if call(s, api.Reprice, period); s.siteFigures()[1][1] != bytes {
+			s.Errorf("%d bytes cost %d", bytes, s.siteFigures()[1][1])
+		}
+	}
+}
+
+func startAtLevel4(t *testing.T) site {
+	s := site{apitest.StartUnder(t, model.FourthLevelPolicy), t}
+	s.want("POST /v1/import", memberLine(1)+memberLine(2), 200, "")
+	s.want("PUT /v1/torrents/"+hash.String(), torrentFile, 200, "")
+	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+	return s
+}
+
+func TestARepricingRefundsDownloadWithoutItsTransfers(t *testing.T) {
+	s := start(t)
+	period, _ := s.overcharge(func() { s.wait(2) }, func() {})
+	s.pass(ledger.TransfersKeptMs)
+	s.wantDownloadAfter(period, 3<<20)
+}
+
+func TestARepricingAcrossTheSwitchRefundsEachDownloadOnce(t *testing.T) {
+	s := startAtLevel4(t)
+	period, _ := s.overcharge(func() {
+		if err := directory.RaiseToLevel5.Do(s.Engine.Caller(), directory.Act{}, &codec.Empty{}); err != nil {
+			t.Fatal(err)
+		}
+	}, func() {})
+	s.wantDownloadAfter(period, 3<<20)
+}
+
+func TestNarrowingARepricingKeepsItsRefundsWhenTheTransfersAreGone(t *testing.T) {
+	for _, s := range []site{start(t), startAtLevel4(t)} {
+		s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
+		narrow, wide := s.overcharge()
+		s.wantDownloadAfter(wide, 1<<20)
+		s.pass(ledger.TransfersKeptMs)
+		s.wantDownloadAfter(narrow, 1<<20)
+	}
+}

@@ -1,0 +1,113 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+)
+
+// From feature level 5 every download that costs something is archived under the window in which it was priced,
+// so that a repricing finds it however late either comes. A command writes one block for each such window.
+
+const billBlockVersion = 1
+
+// Bill is some download of one member, and what it was charged.
+type Bill struct {
+	Member model.MemberID
+	Priced
+	windowMs int64
+}
+
+// Code implements codec.Value.
+func (b *Bill) Code(c *codec.Coder) {
+	b.Member.Code(c)
+	b.InfoHash.Code(c)
+	codec.Int(c, &b.Bytes)
+	codec.Near(c, &b.Worth, b.Bytes)
+}
+
+type billBlock []Bill
+
+func (b *billBlock) Code(c *codec.Coder) {
+	codec.Version(c, "bills", billBlockVersion)
+	codec.Slice(c, (*[]Bill)(b))
+}
+
+func (s *Shard) noteBill(atMs int64, u *outbox.Usage, charged int64) {
+	if charged > 0 && s.policy().Follows(model.StandingRepricings) && atMs > s.billsAfterMs {
+		priced := Priced{u.InfoHash, model.Add(u.Downloaded, u.Recharged), charged}
+		s.bills = append(s.bills, Bill{u.Member, priced, cmp.Or(u.PricedWindowMs, atMs-atMs%s.policy().WindowMs)})
+	}
+}
+
+// archiveBills ends every command. One that has made a bill has changed an account, and so has a position of its own.
+func (s *Shard) archiveBills() {
+	slices.SortStableFunc(s.bills, func(a, b Bill) int { return cmp.Compare(a.windowMs, b.windowMs) })
+	for first, i := 0, 0; i < len(s.bills); i++ {
+		if windowMs := s.bills[i].windowMs; i+1 == len(s.bills) || s.bills[i+1].windowMs != windowMs {
+			s.put(fsm.Key(billPrefix, uint64(windowMs), s.feed.position), new(s.bills[first:i+1]))
+			first = i + 1
+		}
+	}
+	s.bills = s.bills[:0]
+}
+
+func (s *Shard) keepBills(row fsm.Row, into fsm.Archive) error {
+	var block billBlock
+	err := codec.Decode(row.Value, &block)
+	if block = slices.DeleteFunc(block, func(b Bill) bool { return !s.owns(b.Member) }); len(block) > 0 {
+		into.Put(row.Key, codec.Encode(&block))
+	}
+	return err
+}
+
+// BillsRequest asks for the bills of the windows that begin in a period, both ends included.
+type BillsRequest struct {
+	Windows model.Period
+	// after is the position of the last block that was read of the first window.
+	after uint64
+}
+
+// Code implements codec.Value.
+func (r *BillsRequest) Code(c *codec.Coder) {
+	r.Windows.Code(c)
+	codec.Uint(c, &r.after)
+}
+
+// BillPage has bills of the one window that begins Next's. The list ends with an empty page.
+type BillPage struct {
+	Bills []Bill
+	Next  BillsRequest
+	// AfterMs is when the shard switched to feature level 5, or zero. What it charged by then has no bill.
+	AfterMs int64
+}
+
+// Code implements codec.Value.
+func (p *BillPage) Code(c *codec.Coder) {
+	codec.Slice(c, &p.Bills)
+	p.Next.Code(c)
+	codec.Int(c, &p.AfterMs)
+}
+
+// ReadBills returns a page of them.
+var ReadBills = fsm.Query(220, func(s *Shard, r *BillsRequest) (BillPage, error) {
+	page := BillPage{Next: *r, AfterMs: s.billsAfterMs}
+	after, through := fsm.Key(billPrefix, uint64(max(0, r.Windows.FromMs)), r.after), fsm.Key(billPrefix, uint64(max(0, r.Windows.ToMs)), math.MaxUint64)
+	err := fsm.Scan(s.archive, after, through, func(key []byte, block *billBlock) bool {
+		windowMs, position := int64(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
+		if len(page.Bills) > 0 && windowMs != page.Next.Windows.FromMs {
+			return false
+		}
+		if position <= s.feed.position {
+			page.Bills, page.Next.Windows.FromMs, page.Next.after = append(page.Bills, *block...), windowMs, position
+		}
+		return len(page.Bills) < PageRowsMax
+	})
+	return page, err
+}).Since(model.Level(model.StandingRepricings))
