@@ -87,7 +87,7 @@ func (s *Service) Round() error {
 			return err
 		}
 	}
-	return errors.Join(s.concludeIntents(), s.finishErasures(), s.noteConditions(), s.watchMembers(), s.finishRepricings(), s.adoptRotation(), s.forgetRemovedPortSettings())
+	return errors.Join(s.moveHorizon(), s.concludeIntents(), s.finishErasures(), s.noteConditions(), s.watchMembers(), s.finishRepricings(), s.adoptRotation(), s.forgetRemovedPortSettings())
 }
 
 func (s *Service) watchMembers() error {

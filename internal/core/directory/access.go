@@ -19,6 +19,8 @@ type accessLog struct {
 	oldPasskeys map[model.Passkey]oldPasskey
 	// firstOfLevel4 is the number of the first unlisting under OneIdentityForAHybrid, or zero.
 	firstOfLevel4 model.UnlistingNumber
+	// horizon is kept from feature level 5.
+	horizon HorizonStart
 	// latest is the last of the unlistings for each member, and each torrent. It is no part of a snapshot.
 	latest map[tokenKey]model.UnlistingNumber
 }

@@ -86,7 +86,7 @@ var operations = fsm.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
 	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, RaiseToLevel4.op, RaiseToLevel5.op,
 	PutCredential.op, DeleteCredential.op, AddHost.op,
-	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire,
+	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire, MoveHorizon,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
 	SetTrace.op.Since(model.Level4), AddBan.op.Since(model.Level4), LiftBan.op.Since(model.Level4),
 	SetPrivacy, getFilePart, RecordRefusal,

@@ -148,7 +148,7 @@ var Expire = fsm.Command(17, func(d *Directory, at fsm.Stamp, _ *codec.Empty) (c
 	maps.DeleteFunc(d.freeleechTokens, func(_ tokenKey, t tokenTerms) bool { return expired(t.expiresAtMs, at.AtMs) })
 	d.orders = slices.DeleteFunc(d.orders, func(o Order) bool { return expired(o.ToMs, at.AtMs) })
 	d.finishShortening(at.AtMs)
-	d.access.expire(at.AtMs - d.policy.HorizonMs())
+	d.access.expire(d.horizonStartMs(at.AtMs))
 	return codec.Empty{}, nil
 })
 
@@ -164,7 +164,7 @@ func (d *Directory) HasExpired(nowMs int64) bool {
 			return true
 		}
 	}
-	return d.access.hasExpired(nowMs-d.policy.HorizonMs()) || slices.ContainsFunc(d.orders, func(o Order) bool { return expired(o.ToMs, nowMs) })
+	return d.access.hasExpired(d.horizonStartMs(nowMs)) || slices.ContainsFunc(d.orders, func(o Order) bool { return expired(o.ToMs, nowMs) })
 }
 
 func expired(expiresAtMs, nowMs int64) bool { return expiresAtMs != 0 && expiresAtMs <= nowMs }

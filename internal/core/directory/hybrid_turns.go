@@ -98,7 +98,7 @@ func (d *Directory) HandOver(a *model.Announce, nowMs int64) *model.Announce {
 	v1, second := d.hybrids[a.InfoHash]
 	if second && d.handsOver(v1) {
 		other, _ = d.torrent(v1) // only a known torrent is paired
-	} else if !second && nowMs-a.Authorization.TurnAtMs < d.policy.HorizonMs() {
+	} else if !second && a.Authorization.TurnAtMs > d.horizonStartMs(nowMs) {
 		other = d.secondRow(a.InfoHash)
 	}
 	if other == nil {

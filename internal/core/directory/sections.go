@@ -6,6 +6,7 @@ import "github.com/lanternhold/lanternhold/internal/core/codec"
 func (s *state) codeSections(c *codec.Coder) {
 	codec.Sections(c,
 		codec.Section{Number: 10, Code: s.access.firstOfLevel4.Code},
+		codec.Section{Number: 11, Empty: s.access.horizon == 0, Code: s.access.horizon.Code},
 		codec.Section{Number: 20, Empty: s.bans.last == 0, Code: s.bans.Code},
 		codec.Section{Number: 26, Empty: s.slotEpochs.current == 0, Code: s.slotEpochs.Code},
 		codec.Section{Number: 40, Code: func(c *codec.Coder) { codec.Uint(c, &s.log.outcomes.archived) }},

@@ -56,6 +56,8 @@ type Inputs struct {
 	Trials []Trial
 	// Outages are the periods in which the shard did not serve.
 	Outages []model.Period
+	// UnservedMs is, from level 5, how long those have lasted within the horizon before the window's end.
+	UnservedMs int64
 	// Elsewhere lists, from level 3, those in which another tracker served: a cluster that a restore replaced, or the one that the site left.
 	Elsewhere []model.Period
 	// Overloads lists, from level 5, those in which some clients may not have been heard, since nodes kept refusing announces.
@@ -70,6 +72,9 @@ type Inputs struct {
 	// only the packed format keeps it.
 	PreviousMs int64
 }
+
+// HorizonMs returns how far back from the window's end the horizon reaches, since it counts only served time.
+func (in *Inputs) HorizonMs() int64 { return in.Policy.HorizonMs() + in.UnservedMs }
 
 // Code implements codec.Value. The policy says which of two formats follows it.
 func (in *Inputs) Code(c *codec.Coder) {

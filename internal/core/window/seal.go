@@ -41,8 +41,19 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy), IdleInGaps: b.membersIdleInGaps(window, policy),
 		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
-		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
+		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), UnservedMs: unservedMs(window.ToMs, clock, policy), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
 	}}
+}
+
+// unservedMs sums the outages before a time that lie within the horizon.
+func unservedMs(beforeMs int64, clock *Clock, policy *model.Policy) (sum int64) {
+	if !policy.Follows(model.HorizonByServedTime) {
+		return 0
+	}
+	for _, outage := range clock.OutagesAfter(clock.Ago(policy.HorizonMs())) {
+		sum += outage.OverlapMs(model.Period{FromMs: outage.FromMs, ToMs: beforeMs})
+	}
+	return sum
 }
 
 // HasUploaderBesides reports whether another member claims upload in the window, or has since.

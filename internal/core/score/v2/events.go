@@ -267,7 +267,7 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 	if older := s.history.Since(u.runFromMs).Spare - earlier.Spare - (allOwnSpare - ownSpare); u.ended && older > 0 && float64(u.possible) > balance.Slack*others {
 		// Some clients send their counters only with events. Such a claim may have what
 		// nobody else has claimed since its run began.
-		others, fromMs = others+float64(older), max(u.runFromMs, s.in.Window.ToMs-s.in.Policy.HorizonMs())
+		others, fromMs = others+float64(older), max(u.runFromMs, s.in.Window.ToMs-s.in.HorizonMs())
 	}
 	if d := bymember.Find(s.downloads.Active, a.Member); d != nil {
 		if !s.level3 && d.ToMs <= s.in.Window.FromMs && d.ToMs > fromMs {

@@ -60,7 +60,7 @@ func (s *scorer) noteExchanges(p *period, b *windowEvents) {
 		// Derived: a member's lots are at most two copies.
 		e.bytes = min(2*s.size, model.Add(e.bytes, max(0, paid-p.ownPart(e.Member))))
 	}
-	oldDay := (s.in.Window.ToMs - s.in.Policy.HorizonMs()) / model.DayMs
+	oldDay := (s.in.Window.ToMs - s.in.HorizonMs()) / model.DayMs
 	s.stock.exchanges = slices.DeleteFunc(s.stock.exchanges, func(e exchange) bool {
 		_, is := slices.BinarySearch(present, e.Member)
 		// One that has gone silent is kept, since its download may still be reported.

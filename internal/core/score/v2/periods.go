@@ -91,7 +91,7 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 	case s.level3:
 		s.take(offered, exact.Amount(float64(p.drawn())/balance.Slack))
 	}
-	s.history = s.history.Append(newest, s.in.Policy.HorizonMs())
+	s.history = s.history.Append(newest, s.in.HorizonMs())
 }
 
 // estimate returns what the open period's claims really sent to members.
@@ -254,7 +254,7 @@ func (s *scorer) forget() {
 	unclaimedMs := oldMs
 	if s.level3 {
 		// A sender that is away can be counted for a horizon of served time, and the second one is for outages.
-		unclaimedMs = s.in.Window.ToMs - 2*s.in.Policy.HorizonMs()
+		unclaimedMs = s.in.Window.ToMs - 2*s.in.HorizonMs()
 	}
 	s.unclaimed = slices.DeleteFunc(s.unclaimed, func(u unclaimed) bool { return u.Total() == 0 || u.atMs < unclaimedMs })
 	heldSinceMs := oldMs

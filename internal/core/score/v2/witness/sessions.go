@@ -225,7 +225,7 @@ func (s *State) excuse(m *evidence.MissingReport, size int64) Receipt {
 // Forget drops complete sessions that ended before doneMs, and whatever is older than
 // any report that the shard still accepts. It keeps possession audits from neededMs on, and those of needed members.
 func (s *State) Forget(in *evidence.Inputs, doneMs, neededMs int64, needed func(model.MemberID) bool) {
-	oldMs := in.Window.ToMs - in.Policy.HorizonMs()
+	oldMs := in.Window.ToMs - in.HorizonMs()
 	s.Sessions = slices.DeleteFunc(s.Sessions, func(s Session) bool {
 		return s.ToMs < oldMs || s.Final && !s.Missing && s.ToMs < doneMs
 	})
