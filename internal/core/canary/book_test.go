@@ -4,6 +4,8 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -54,6 +56,33 @@ func TestOnlyALaterAnnounceOfTheSameClientDenies(t *testing.T) {
 		d.Hear(&d.announce, row.heard, d.at)
 		if got := d.find(1).pattern(size, d.at.Policy); got != row.want {
 			t.Errorf("after %s the case is %s, want %s", row.name, got, row.want)
+		}
+	}
+}
+
+// clockAt is a clock without outages.
+type clockAt int64
+
+func (now clockAt) Ago(ms int64) int64 { return int64(now) - ms }
+
+func TestADismissalAfterTheSealStopsTheCharge(t *testing.T) {
+	for dismissed, want := range map[bool]int64{false: size / 2, true: 0} {
+		d := halfDownload()
+		d.at.NowMs, d.at.Clock = 300*minuteMs, clockAt(300*minuteMs)
+		var charged int64
+		score := func(told []evidence.Unreported) {
+			match := evidence.Match{Member: 1, Charged: told[0].Chargeable, Gap: size/2 - told[0].Chargeable}
+			d.Settle([]evidence.Match{match}, d.at.Policy, func(_ model.MemberID, bytes int64, _ model.Percent, _ int64) { charged += bytes })
+		}
+		score(d.Tell(d.at))
+		ticket := fsm.Ticket(0).Next(d.at.NowMs)
+		d.Decide(1, Decision{Ticket: ticket, Charge: true, UpTo: size}, d.at)
+		sealed := d.Tell(d.at)
+		if dismissed {
+			d.Decide(1, Decision{Ticket: ticket + 1}, d.at)
+		}
+		if score(sealed); charged != want {
+			t.Errorf("%d bytes are charged, want %d", charged, want)
 		}
 	}
 }

@@ -38,7 +38,7 @@ func (b *Book) Tell(at Moment) (all []evidence.Unreported) {
 }
 
 // Settle takes that window's answer, and calls charge for each download that the ledger is to be sent.
-// What a member has reported since the seal is not charged again.
+// What a member has reported since the seal is not charged again, nor is a case that staff have dismissed since.
 func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(member model.MemberID, bytes int64, percent model.Percent, beganAtMs int64)) {
 	byStaff := policy.Follows(model.ChargesByStaff)
 	for _, r := range b.records {
@@ -53,6 +53,9 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 			continue
 		}
 		bytes := min(match.Charged, r.hidden(b.shape.Size, policy))
+		if r.dismissed && byStaff {
+			bytes = 0
+		}
 		if r.gap = match.Gap; bytes > 0 {
 			r.caught = r.caught || r.denied(b.shape.Size, policy) > 0
 			r.charged, r.prepaid = model.Add(r.charged, bytes), model.Add(r.prepaid, bytes)
