@@ -6,7 +6,7 @@
 
 **Cause.** A report older than the horizon is ignored, since its session may be forgotten. Its age was taken by logged time, although sessions and deadlines age by time served. The terms of bytes that wait for a later request expired by the same mistake, so bytes reported under a freeleech were charged after such an outage.
 
-**Fix.** From feature level 5 both ages leave outages out. The directory's replaced passkeys, a shard's withdrawals, a hybrid's turn and the scorer's history still age by logged time. `TestKnownBugALongOutageEndsTheCountingUnderAReplacedPasskey` shows the first, and no test plays the others.
+**Fix.** From feature level 5 both ages leave outages out. The same mistake elsewhere is [N512](N512-a-long-outage-ends-the-horizon.md).
 
 **Tests.** `TestAReportWithinItsDeadlineCountsHoweverLongTheOutageWas` and `TestBytesThatWaitKeepTheirTermsHoweverLongTheOutageWas` in `internal/core/torrent`.
 

@@ -1,4 +1,4 @@
-# N441: a hidden download was charged at a mistaken multiplier (fixed in part)
+# N441: a hidden download was charged at a mistaken multiplier
 
 **Found by** the tester of the operator's tools, on real processes.
 
@@ -12,4 +12,5 @@
 
 **Cost.** A ghost escapes a true surcharge that has ended.
 
-**Open.** A transfer does not say when its bytes were priced. So a repricing refunds a true charge that was made during the blunder, and misses a late one of a freeleech that was off by mistake. `TestKnownBugARepricingDatesAHiddenDownloadByItsCharge` shows the first. Carrying that time in the transfer would mend both.
+**The rest.** A transfer does not say when its bytes were priced. So a repricing refunded a true charge that was made during the blunder, and missed a late one of a freeleech that was off by mistake. From feature level 5 the charge is [billed under the window in which its download began](../bills-by-window.md).
+The tests are `TestARepricingLeavesATrueChargeThatWasMadeDuringItsBlunder` and `TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder`. A charge that staff make after the repricing is refunded when they repeat the command.

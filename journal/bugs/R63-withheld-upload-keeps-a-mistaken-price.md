@@ -13,4 +13,6 @@
 **Cost.** Each round reads every member shard once more. The site shows the wrong price until the next round, which is up to 10 s, and takes 100 members of each shard. A row stays for as long as its bytes are unpaid.
 Upload that has no verdict yet is [repriced automatically too](N440-no-repeat-after-an-outage.md).
 
-**Open.** Nothing but its transfers says when a download was charged, so it is not refunded without them (`TestKnownBugARepricingRefundsNoDownloadWithoutItsTransfers`). Nothing was tried for the other limits in [the manual](../../docs/blunders.md).
+**Download.** Nothing but its transfers said when a download was charged, so it was not refunded after seven days or without `transfer_feed`. From feature level 5 [the ledger keeps bills](../bills-by-window.md). The tests are `TestARepricingRefundsDownloadWithoutItsTransfers` and `TestARepricingAcrossTheSwitchRefundsEachDownloadOnce`.
+
+**Open.** What level 4 charged without transfers has left no record, so it stays. Nothing was tried for the other limits in [the manual](../../docs/blunders.md).
