@@ -1,6 +1,6 @@
 # N512: a long outage ended old passkeys, hybrids' turns and the scorer's history
 
-**Found by** the developer of [N401's fix](N401-reports-dropped-after-a-long-outage.md), by reading.
+**Found by** the developer of [N401's fix](N401-reports-dropped-after-a-long-outage.md), by reading. The tester of clients' records showed the passkey on real processes, as N600.
 
 **How it showed.** In tests with an outage of four days, a replaced passkey no longer counted, and a hybrid's client was not handed over. An honest seeder that was heard an hour after the outage got 4 bytes of a GiB, whose download had been reported before it.
 
