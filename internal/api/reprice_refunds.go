@@ -17,7 +17,7 @@ func (r *repricing) readRefunds(shard fsm.Group) (refunds, error) {
 	due, fromMs, billsAfterMs := refunds{}, max(r.blunder.FromMs, r.around.FromMs), int64(math.MaxInt64)
 	policy := r.Directory.Policy()
 	request := ledger.BillsRequest{Windows: model.Period{FromMs: fromMs - fromMs%r.windowMs, ToMs: r.around.ToMs}}
-	for more := policy.Follows(model.StandingRepricings); more; {
+	for more := policy.Follows(model.DatedBills); more; {
 		page, err := ledger.ReadBills.Call(r.Cluster, shard, &request)
 		if err == nil {
 			err = r.refund(due, page.Bills, page.Next.Windows.FromMs+r.windowMs)

@@ -40,7 +40,7 @@ func (b *billBlock) Code(c *codec.Coder) {
 }
 
 func (s *Shard) noteBill(atMs int64, u *outbox.Usage, charged int64) {
-	if charged > 0 && s.policy().Follows(model.StandingRepricings) && atMs > s.billsAfterMs {
+	if charged > 0 && s.policy().Follows(model.DatedBills) && atMs > s.billsAfterMs {
 		priced := Priced{u.InfoHash, model.Add(u.Downloaded, u.Recharged), charged}
 		s.bills = append(s.bills, Bill{u.Member, priced, cmp.Or(u.PricedWindowMs, atMs-atMs%s.policy().WindowMs)})
 	}
@@ -110,4 +110,4 @@ var ReadBills = fsm.Query(220, func(s *Shard, r *BillsRequest) (BillPage, error)
 		return len(page.Bills) < PageRowsMax
 	})
 	return page, err
-}).Since(model.Level(model.StandingRepricings))
+}).Since(model.Level(model.DatedBills))

@@ -219,7 +219,7 @@ var SetPolicy = fsm.Command(2, func(s *Shard, at fsm.Stamp, policy *model.Policy
 	if policy.Follows(model.ExactTransfers) && !s.policy().Follows(model.ExactTransfers) {
 		s.feed.unmarked = s.feed.position
 	}
-	if policy.Follows(model.StandingRepricings) && !s.policy().Follows(model.StandingRepricings) {
+	if policy.Follows(model.DatedBills) && !s.policy().Follows(model.DatedBills) {
 		s.billsAfterMs = at.AtMs
 	}
 	s.notePairPolicy(policy, at.AtMs)

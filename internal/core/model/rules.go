@@ -66,6 +66,9 @@ const (
 	// StandingRepricings remembers a repricing until the upload that it found withheld has been paid.
 	StandingRepricings = Rule(Level5)
 
+	// DatedBills keeps what each download was charged, under the window in which it was priced.
+	DatedBills = Rule(Level5)
+
 	// OpeningDoubts begins the totals by torrent with the bytes that are held.
 	OpeningDoubts = Rule(Level5)
 
@@ -120,7 +123,7 @@ const (
 	// SurplusByServedTime keeps a salvage's surplus until the torrent shards have dropped the counters behind it.
 	SurplusByServedTime = Rule(Level5)
 
-	// HorizonByServedTime leaves outages out of the age of a witness's report, and of the terms of bytes that wait.
+	// HorizonByServedTime leaves outages out of the age of reports, waiting terms, old passkeys, hybrids' turns and the scorer's history.
 	HorizonByServedTime = Rule(Level5)
 
 	// NoSeedingThroughLostStops keeps a seeder that starts after a long outage from earning that time.

@@ -194,7 +194,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 
 // dated says when a usage's download was priced, so that a repricing can find it.
 func (s *Shard) dated(usage outbox.Usage, pricedAtMs int64) outbox.Usage {
-	if usage.Downloaded > 0 && usage.DownPercent != 0 && s.policy.Follows(model.StandingRepricings) {
+	if usage.Downloaded > 0 && usage.DownPercent != 0 && s.policy.Follows(model.DatedBills) {
 		usage.PricedWindowMs = pricedAtMs - pricedAtMs%s.policy.WindowMs
 	}
 	return usage
