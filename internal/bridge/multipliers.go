@@ -27,6 +27,9 @@ func noteMultipliers(tx *Tx, rules *Rules, readAtMs int64) {
 
 // repeatMultipliers leaves alone one that staff have set since the restore, or that was last seen before the backup.
 func (b *Bridge) repeatMultipliers(ctx context.Context, rules *Rules) error {
+	if err := b.endRepeatedDiscount(ctx); err != nil {
+		return err
+	}
 	change := map[string]int64{}
 	for name, fromBackup := range map[string]bool{upPercent: rules.UpFromBackup, downPercent: rules.DownFromBackup} {
 		if !fromBackup {

@@ -48,6 +48,7 @@ type Plan struct {
 	// freeMembers and freeTorrents follow the rows that make a member's or a torrent's downloads free.
 	freeMembers  freeRows[uint64]
 	freeTorrents freeRows[model.InfoHash]
+	discounts    *discounts
 }
 
 // String says what the plan would change.
@@ -96,6 +97,9 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 	if err == nil && exporting {
 		err = r.dropSpentTokens(ctx, plan)
 	}
+	if err == nil && exporting {
+		err = r.noteDiscounts(ctx, plan.discounts)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +135,10 @@ func (r *reconciler) read(ctx context.Context) (*Plan, error) {
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, taken: map[uint64]bool{}, approved: map[string]bool{}, listed: map[model.InfoHash]bool{}}
 	plan.served = served{map[uint64]bool{}, map[model.InfoHash]bool{}}
+	var err error
+	if plan.discounts, err = r.readDiscounts(ctx); err != nil {
+		return nil, err
+	}
 	// Tokens are read first, so that one which went with its torrent or member is seen to have.
 	if err := r.planTokens(ctx, &plan); err != nil {
 		return nil, err
@@ -139,8 +147,7 @@ func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	for _, part := range []func(context.Context, *Plan) error{r.planMembers, r.planTorrents, r.planSettings} {
 		group.Go(func() error { return part(ctx, &plan) })
 	}
-	err := group.Wait()
-	if err == nil {
+	if err = group.Wait(); err == nil {
 		r.taken, r.freeMembers, r.freeTorrents = plan.taken, plan.freeMembers, plan.freeTorrents
 	}
 	plan.letTokensLapse()
@@ -208,6 +215,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		}
 		if isKnown && !known.Erased {
 			plan.taken[m.ID] = true
+			plan.discounts.follow(MemberPath(m.ID), known.Percentages, min(known.DownPercent, m.DownPercent))
 		}
 		agrees := isKnown && known.MemberRules == m.MemberRules && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag() &&
 			known.Name == cmp.Or(oneLine(m.Name), known.Name)
@@ -255,6 +263,9 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		known, isKnown := tracked[t.InfoHash]
 		if isKnown || t.FreeByRow {
 			plan.freeTorrents.follow(&r.freeTorrents, t.InfoHash, t.FreeByRow, known.Percentages, t.Percentages)
+		}
+		if isKnown && !known.Deleted {
+			plan.discounts.follow(TorrentPath(t.InfoHash), known.Percentages, min(known.downPercent(), t.downPercent()))
 		}
 		t.Name = cmp.Or(oneLine(t.Name), known.Name)
 		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size) {
@@ -312,6 +323,7 @@ func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
+	plan.discounts.follow(SettingsPath, Percentages{int(has.UpPercent), int(has.DownPercent)}, int(has.DownPercent))
 	wants, err := r.site.Settings(ctx)
 	if err != nil {
 		return fmt.Errorf("reading the site's client list: %w", err)

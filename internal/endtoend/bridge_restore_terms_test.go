@@ -9,36 +9,53 @@ import (
 	"time"
 )
 
-// A backup in one file lacks the freeleech, and is the same as if there had been none. So there the download is charged.
-func TestAFreeleechThatEndsBeforeARestoreNeedsAContinuousBackup(t *testing.T) {
+// A backup in one file lacks the freeleech, so the bridge repeats it.
+func TestAFreeleechThatEndsBeforeARestoreStaysFree(t *testing.T) {
 	t.Parallel()
 	const free, paid = 5000, 7
-	for kind, charged := range map[string]int{"continuous": paid, "file": paid + free} {
-		t.Run(kind, func(t *testing.T) {
+	ofTorrent := func(b *bridged, percent int) { b.exec("UPDATE torrents SET free = %d WHERE id = 1", 100-percent) }
+	sitewide := func(b *bridged, percent int) { b.command("policy", "site", "--down-percent", strconv.Itoa(percent)) }
+	for name, c := range map[string]struct {
+		continuous bool
+		charge     func(b *bridged, percent int)
+	}{"continuous": {true, ofTorrent}, "file": {false, ofTorrent}, "file, sitewide": {false, sitewide}} {
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newSmallSite(t, unit3dSite, 2)
 			bridge := b.moveIn()
 			b.download(1, 1, 0)
-			b.download(1, 2, 0)
 			file, f := b.backUp(), b.follow(t.TempDir())
-			b.exec("UPDATE torrents SET free = 100 WHERE id = 1")
+			c.charge(b, 0)
 			b.awaitPass()
 			b.download(1, 1, free)
 			b.await("SELECT downloaded, actual_downloaded FROM history WHERE torrent_id = 1", fmt.Sprint(0, free))
-			b.exec("UPDATE torrents SET free = 0")
+			c.charge(b, 100)
 			b.awaitPass()
-			if must(t, f.stop()); kind == "file" {
-				b.restore(file, bridge)
-			} else {
+			if must(t, f.stop()); c.continuous {
 				b.restore(f.dest, bridge, "--identity", f.identity)
+			} else {
+				b.restore(file, bridge)
 			}
+			b.awaitAPI("/v1/policy", `"moving_in":false`)
 			b.download(1, 1, free)
-			b.download(1, 2, paid)
+			b.download(1, 1, free+paid)
 			b.await("SELECT downloaded % 10 FROM users WHERE id = 1", strconv.Itoa(paid))
 			b.awaitPass()
-			b.await("SELECT downloaded FROM users WHERE id = 1", strconv.Itoa(charged))
+			b.await("SELECT downloaded FROM users WHERE id = 1", strconv.Itoa(paid))
 		})
 	}
+}
+
+// The bridge was killed while it repeated a sitewide freeleech.
+func TestABridgeEndsTheSitewideFreeleechThatItWasRepeating(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.moveIn().kill()
+	b.exec("UPDATE lanternhold_marks SET value = 81 WHERE name = 'down_percent_owed'")
+	b.command("policy", "site", "--down-percent", "0")
+	b.moveIn()
+	b.awaitAPI("/v1/policy", `"down_percent":80`)
+	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent_owed'", "0")
 }
 
 // The site has been paid for trade after the moment, which the clients then report again.

@@ -93,7 +93,7 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 	if act == 0 || !d.policy.Follows(model.LoggedEdits) {
 		return func() {}
 	}
-	before := make([]values, len(subjects))
+	before, restoring := make([]values, len(subjects)), d.settings.AfterRestore
 	for i, subject := range subjects {
 		before[i] = d.valuesOf(subject)
 	}
@@ -111,6 +111,7 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 				}
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
 				d.log.edits.note(recentEdit{list.number, subject})
+				d.settings.discountEnded = d.settings.discountEnded || restoring && now.downPercent(subject) > before[i].downPercent(subject)
 			} else if d.policy.Follows(model.PricedAdditions) && now.hasOwnPrice(subject) {
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, editsBetween(subject, before[i], now)}))
 			}
@@ -122,6 +123,19 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 			d.archive.Put(fsm.Key(subjectsPrefix, uint64(act)), codec.Encode(&list))
 		}
 	}
+}
+
+// downPercent returns what a subject's own rules charge for a download.
+func (v *values) downPercent(subject Subject) uint16 {
+	switch {
+	case subject == Subject{}:
+		return *v.rules.DownPercent
+	case !subject.isTorrent:
+		return v.member.DownPercent
+	case v.torrent.Freeleech || v.torrent.Neutral:
+		return 0
+	}
+	return v.torrent.DownPercent
 }
 
 // editing is a change of one subject, whose old values the audit log keeps.

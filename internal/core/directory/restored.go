@@ -25,7 +25,7 @@ func (d *Directory) ForgetNodes() {
 // NoteRestore sets Settings.RestoredToMs and AfterRestore, and marks the multipliers as the backup's. It needs feature level 5.
 func (d *Directory) NoteRestore(takenAtMs int64) {
 	d.settings.RestoredToMs, d.settings.AfterRestore = takenAtMs, true
-	d.settings.UpFromBackup, d.settings.DownFromBackup = true, true
+	d.settings.UpFromBackup, d.settings.DownFromBackup, d.settings.discountEnded = true, true, false
 }
 
 // LogLength returns the number of the audit log's last entry.

@@ -51,6 +51,8 @@ type Settings struct {
 	DownFromBackup bool `json:"down_percent_from_backup,omitempty" help:"Likewise for down_percent."`
 	// AfterRestore tells the move that a restore began from any later one.
 	AfterRestore bool `json:"-"`
+	// discountEnded is set until the next restore once that move has seen a discount end, so that today's rules no longer show it.
+	discountEnded bool
 }
 
 func defaultSettings() Settings {

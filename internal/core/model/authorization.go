@@ -15,7 +15,8 @@ type Authorization struct {
 	DownPercent Percent
 	// SiteID is the site's id for the torrent, or zero.
 	SiteID uint64
-	// MovingIn says that the site may still lack some of its rules.
+	// MovingIn says that a download across a restore may be under a rule which the announce's terms lack: the site
+	// has yet to repeat its rules, or has repeated one that has ended.
 	MovingIn bool
 	// TookOverAtMs is when this hash of a hybrid began to count in place of the other, or zero.
 	TookOverAtMs int64

@@ -56,7 +56,8 @@ func TestKnownBugAFreeleechThatARestoreLostIsCharged(t *testing.T) {
 	knownbug.Expect(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 600}, "%d free bytes are charged", charged)
 }
 
-func TestKnownBugARepeatedFreeleechMissesAClientThatIsHeardAfterTheMove(t *testing.T) {
+// A bridge ends the move within seconds, so most clients are first heard after it.
+func TestARepeatedFreeleechCoversAClientThatIsHeardAfterTheMove(t *testing.T) {
 	r, a := newSiteRig(t), peerOf(1, 1)
 	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
 	r.directory.NoteRestore(r.nowMs)
@@ -65,8 +66,13 @@ func TestKnownBugARepeatedFreeleechMissesAClientThatIsHeardAfterTheMove(t *testi
 	r.freeleechBriefly()
 	r.setMovingIn(false)
 	r.send(saying(a, model.EventNone, 0, 600, 400), 0)
-	charged := r.settle()
-	knownbug.Expect(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 600}, "%d free bytes are charged", charged)
+	if charged := r.settle(); charged != 0 {
+		t.Errorf("%d bytes across the restore are charged", charged)
+	}
+	r.send(saying(a, model.EventNone, 0, 900, 100), 0)
+	if charged := r.charged(); charged != 300 {
+		t.Errorf("%d of the next 300 bytes are charged with their announce", charged)
+	}
 }
 
 // The site repeats its rules long after the client has reported, and even stopped.
