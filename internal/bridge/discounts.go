@@ -135,7 +135,9 @@ func (b *Bridge) endRepeatedDiscount(ctx context.Context) error {
 	if err := b.transact(ctx, func(tx *Tx) { owed = tx.mark(downPercentOwed, "") }); err != nil || owed == 0 {
 		return err
 	}
-	err := b.asHolder(ctx, func(ctx context.Context) error { return b.Patch(ctx, SettingsPath, map[string]int64{downPercent: owed - 1}) })
+	err := b.asHolder(ctx, func(ctx context.Context) error {
+		return b.Patch(ctx, SettingsPath, map[string]int64{downPercent: owed - 1})
+	})
 	if err != nil {
 		return err
 	}
