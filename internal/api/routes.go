@@ -27,7 +27,7 @@ var ConfirmBackup = operation("backup.confirm", "POST /v1/backup/stored", ScopeB
 // endpoints lists everything that the API port serves.
 func endpoints() []endpoint {
 	all := []endpoint{
-		SetWriter, Import, Feed, PeerChanges, Search, LookupPasskey, ListFreeleech, ChangeFreeleech,
+		SetWriter, Import, Feed, PeerChanges, EndRestoredPeers, Search, LookupPasskey, ListFreeleech, ChangeFreeleech,
 		ListMembers, GetMember, ChangeMember, EraseMember, Verdicts, Entries, Snatches, MemberSeeding, MemberTorrents, MemberPeers, GrantFreeleech, RemoveFreeleech,
 		ConfirmAddress, WithdrawAddress, WithdrawAddresses, ConfirmAddresses,
 		MemberAnnounces, TraceMember, SearchPeers, ListNetworkBans, AddNetworkBan, LiftNetworkBan,

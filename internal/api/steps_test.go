@@ -245,6 +245,7 @@ func races() map[string]race {
 		"a list of tokens":      undone(tokens(""), tokens(`,"remove":true`)),
 		"a file":                undone(write{upload.route + "?keep_deleted=true", torrentFile}, deletion),
 		"a deletion":            undone(deletion, upload, peerJoins),
+		"a lost stop":           undone(write{"POST /v1/ended-peers", fmt.Sprintf(`{"peers":[{"member":1,"info_hash":"%s","peer_id":"%040d"}]}`, hash, 0)}, peerJoins),
 		"an erasure":            undone(write{"DELETE /v1/members/1", ""}, write{"PATCH /v1/members/2", `{"name":"b"}`}),
 		"a balance":             {account("old", 1), []write{account("new", 777)}, true},
 		"a balance, erased":     {write{"POST /v1/import", `{"type":"balance","member":1,"uploaded":5,"downloaded":5}`}, []write{{"DELETE /v1/members/1", ""}}, true},

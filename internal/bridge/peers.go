@@ -31,7 +31,12 @@ type peerPage struct {
 // exportPeers writes one page of peer changes.
 func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 	var page peerPage
-	fetch := func(after string) error { return b.Get(ctx, "/v1/peer-changes"+afterCursor(after), &page) }
+	fetch := func(after string) error {
+		if err := b.Get(ctx, "/v1/peer-changes"+afterCursor(after), &page); err != nil {
+			return err
+		}
+		return b.passOnLostStops(ctx, page.Peers)
+	}
 	err := b.exportPage(ctx, "peers", &page.Next, fetch, func(tx *Tx) {
 		scans := tx.mark(peerScans, "")
 		if scans > 0 {

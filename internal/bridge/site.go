@@ -31,6 +31,9 @@ type Site interface {
 	ForgetCounts(tx *Tx)
 	// Shown returns queries of the active peers (torrent, member_id, peer) and of the torrents that count any (torrent).
 	Shown() (peers, torrents string)
+	// EndedSince returns the table of peers and a condition that joins it to x.torrent, x.member_id and x.peer.
+	// It holds if a tracker has ended that peer, and its last announce was not before the Unix second x.at.
+	EndedSince() string
 	// Snatched returns a query that has a row if the site knows of a member's snatch of a torrent.
 	Snatched(member, torrent uint64) string
 	// Parents returns a condition on x.member_id and x.torrent, which holds if the site has the rows that a transfer needs.
@@ -154,6 +157,9 @@ type PeerChange struct {
 	MemberActive  bool   `json:"member_active"`
 	MemberSeeding bool   `json:"member_seeding"`
 	Refused       bool   `json:"refused"`
+
+	InfoHash   model.InfoHash `json:"info_hash"`
+	FromBackup bool           `json:"from_backup"`
 }
 
 // Addr returns the peer's IPv4 endpoint if it has one, and none if it is hidden.

@@ -293,3 +293,27 @@ func TestSeedTimeThatIsCountedAgainAfterARestoreLeavesNoEstimate(t *testing.T) {
 	mostMs = max(mostMs, seed(1, 3))
 	b.await("SELECT seedtime, active FROM history", fmt.Sprint(mostMs/1000, " 0"))
 }
+
+func TestAStopThatOnlyTheSiteRemembersOutlastsARestore(t *testing.T) {
+	shown := map[string]string{
+		"gazelle": "SELECT active, uploaded, (SELECT SUM(Seeders) FROM torrents_leech_stats) FROM xbt_files_users ORDER BY uid",
+		"unit3d": "SELECT h.active OR p.active, p.uploaded, (SELECT SUM(seeders) FROM torrents) FROM peers p " +
+			"JOIN history h USING (user_id, torrent_id) ORDER BY user_id",
+	}
+	forBothSites(t, func(t *testing.T, f family) {
+		b := newSmallSite(t, f, 2)
+		bridge := b.moveIn()
+		b.announce(peer{member: 1, hash: id20(1), event: "started"})
+		b.announce(peer{member: 2, hash: id20(1), event: "started"})
+		file := b.backUp()
+		b.announce(peer{member: 2, hash: id20(1), uploaded: 700, event: "stopped"})
+		b.await(shown[f.name], "1 0 1, 0 700 1")
+		if f.name == "unit3d" { // as the site's own job does after two hours of silence
+			b.exec("UPDATE peers SET active = 0; UPDATE history SET active = 0")
+		}
+		b.restore(file, bridge)
+		b.awaitAPI(fmt.Sprintf("/v1/torrents/%x/peers", id20(1)), `"seeding":1`)
+		b.announce(peer{member: 1, hash: id20(1), uploaded: 5})
+		b.await(shown[f.name], "1 5 1, 0 700 1")
+	})
+}

@@ -138,6 +138,11 @@ func (*Site) Shown() (peers, torrents string) {
 		"SELECT TorrentID AS torrent FROM torrents_leech_stats WHERE Seeders <> 0 OR Leechers <> 0"
 }
 
+// EndedSince implements bridge.Site.
+func (*Site) EndedSince() string {
+	return "xbt_files_users p FORCE INDEX (PRIMARY) ON p.fid = x.torrent AND p.uid = x.member_id AND p.peer_id = x.peer AND NOT p.active AND p.mtime >= x.at"
+}
+
 // Snatched implements bridge.Site.
 func (*Site) Snatched(member, torrent uint64) string {
 	return fmt.Sprintf("SELECT 1 FROM xbt_snatched WHERE uid = %d AND fid = %d", member, torrent)

@@ -193,6 +193,12 @@ func (*Site) Shown() (peers, torrents string) {
 		"SELECT id AS torrent FROM torrents WHERE seeders <> 0 OR leechers <> 0"
 }
 
+// EndedSince implements bridge.Site. In a long outage the site itself makes silent peers inactive, but leaves them visible.
+func (*Site) EndedSince() string {
+	return "peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer " +
+		"AND NOT p.active AND NOT p.visible AND p.updated_at >= " + timestamp("x.at")
+}
+
 // Snatched implements bridge.Site.
 func (*Site) Snatched(member, torrent uint64) string {
 	return fmt.Sprintf("SELECT 1 FROM history WHERE user_id = %d AND torrent_id = %d AND completed_at IS NOT NULL", member, torrent)

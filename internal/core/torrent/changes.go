@@ -65,6 +65,7 @@ type PeerState struct {
 	MemberActive  bool  `json:"member_active" help:"Whether any peer of the member is active on this torrent."`
 	MemberSeeding bool  `json:"member_seeding" help:"Whether any of those has the whole torrent."`
 	Refused       bool  `json:"refused,omitempty" help:"True if the peer has lost its access or been refused since it was last active. A refused announce still moves last_at."`
+	FromBackup    bool  `json:"from_backup,omitempty" help:"True if the peer has not announced since a restore, so that the site may have a later row."`
 }
 
 // Code implements codec.Value.
@@ -73,7 +74,7 @@ func (p *PeerState) Code(c *codec.Coder) {
 	codec.String(c, &p.UserAgent)
 	codec.Int(c, &p.StartedAtMs)
 	codec.Int(c, &p.Announces)
-	codec.Flags(c, &p.Active, &p.MemberActive, &p.MemberSeeding, &p.Refused)
+	codec.Flags(c, &p.Active, &p.MemberActive, &p.MemberSeeding, &p.Refused, &p.FromBackup)
 }
 
 // SwarmCounts is the size of one torrent's swarm, witnesses apart.
@@ -149,7 +150,7 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 				return page, nil
 			}
 			state := s.stateOf(sw, p)
-			state.Addrs = sw.appendAddrs(nil, p)
+			state.Addrs, state.FromBackup = sw.appendAddrs(nil, p), s.fromBackup(&state.Peer)
 			present.fill(sw, &state)
 			page.Peers = append(page.Peers, state)
 		}
@@ -174,6 +175,7 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 		} else {
 			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.dormant[stone.InfoHash].snatches}})
 		}
+		stone.FromBackup = s.fromBackup(&stone.Peer)
 		page.Peers = append(page.Peers, stone.PeerState)
 	}
 	page.Next.tombstones = end

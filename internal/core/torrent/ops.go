@@ -94,7 +94,7 @@ var table = fsm.NewTable[*Shard](
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, (*Shard).sealedEncoded), Tasks, fsm.Query(recordedCode, (*Shard).recorded),
 	Peers, ReadStats, Survey, FindCandidates, FindSeeders, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
-	FindPeers, ListSightings,
+	FindPeers, ListSightings, EndRestoredPeers,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, NoteMovingIn, AssignInTime, NoteOverload, NoteShortage, SettleCharges,
 	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
 	TasksWithLeft, ReadHostLoads, witnessLive,

@@ -1,0 +1,68 @@
+package bridge
+
+import (
+	"context"
+	"database/sql"
+	"net/http"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// endedPeersMax keeps a request inside the API's limit.
+const endedPeersMax = 10_000
+
+// passOnLostStops tells a restored cluster which peers of its backup the site has seen end since.
+// It turns their rows into ends that leave the site's later counters alone.
+func (b *Bridge) passOnLostStops(ctx context.Context, peers []PeerChange) error {
+	type endedPeer struct {
+		Member   uint64         `json:"member"`
+		InfoHash model.InfoHash `json:"info_hash"`
+		PeerID   model.PeerID   `json:"peer_id"`
+	}
+	ended, err := b.endedSinceBackup(ctx, peers)
+	if err != nil {
+		return err
+	}
+	var listed []endedPeer
+	for _, p := range ended {
+		if p.Active {
+			listed = append(listed, endedPeer{p.Member, p.InfoHash, p.PeerID})
+		}
+		p.Active, p.Refused, p.Announces = false, false, 0
+	}
+	for chunk := range slices.Chunk(listed, endedPeersMax) {
+		if err := b.API.JSON(ctx, http.MethodPost, "/v1/ended-peers", map[string]any{"peers": chunk}, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// endedSinceBackup finds none in a table that cannot be read, so that the page is still written.
+func (b *Bridge) endedSinceBackup(ctx context.Context, peers []PeerChange) (ended []*PeerChange, _ error) {
+	var restored []*PeerChange
+	for i := range peers {
+		if peers[i].FromBackup {
+			restored = append(restored, &peers[i])
+		}
+	}
+	if len(restored) == 0 {
+		return nil, nil
+	}
+	err := b.transact(ctx, func(tx *Tx) {
+		Stage(tx, "lanternhold_restored", "torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), at BIGINT", restored,
+			func(p **PeerChange) []any {
+				return []any{(*p).SiteID, (*p).Member, (*p).PeerID[:], (*p).LastAtMs / 1000}
+			})
+		b.warn(ctx, "the site's peers could not be compared with the restored ones", tx.attempt(refusesAll, func(tx *Tx) {
+			tx.each("SELECT x.n FROM lanternhold_restored x STRAIGHT_JOIN "+b.site.EndedSince(), func(rows *sql.Rows) error {
+				var n int
+				err := rows.Scan(&n)
+				ended = append(ended, restored[n])
+				return err
+			})
+		}))
+	})
+	return ended, err
+}
