@@ -50,6 +50,8 @@ type Bridge struct {
 	// refusalLoggedAt is the exporter's.
 	refusalLoggedAt time.Time
 	started         time.Time
+	// aheadMs is how far this machine's clock is ahead of the earlier holder's.
+	aheadMs atomic.Int64
 	// serving is closed once the site has moved in.
 	serving chan struct{}
 	// lease is nil on a standby.
@@ -125,13 +127,6 @@ func (b *Bridge) work(ctx context.Context) {
 		case <-time.After(pause):
 		}
 	}
-}
-
-// nowMs times the bridge's own waits. It began as Unix time, and follows no later setting of any clock.
-func (b *Bridge) nowMs() int64 { return b.msAt(time.Now()) }
-
-func (b *Bridge) msAt(t time.Time) int64 {
-	return b.started.UnixMilli() + t.Sub(b.started).Milliseconds()
 }
 
 // catchUp reconciles. A cluster that was restored is moving in,

@@ -146,10 +146,14 @@ func (b *Bridge) lead(ctx context.Context) error {
 
 // beginTerm shuts every earlier holder out, and takes over what it left.
 func (b *Bridge) beginTerm(ctx context.Context, end context.CancelCauseFunc) error {
+	if err := b.followClock(ctx); err != nil {
+		return err
+	}
 	var term int64
 	err := b.unfenced(ctx, func(tx *Tx) {
 		term = tx.mark(leaseTerm, "FOR UPDATE") + 1
 		tx.setMark(leaseTerm, term)
+		b.noteClock(tx)
 		// The earlier holder's clock may have been ahead of this one.
 		tx.Exec("UPDATE lanternhold_notes SET at = ? WHERE at > ?", tx.nowMs, tx.nowMs)
 		tx.Exec("UPDATE lanternhold_refused SET retry_at = ? WHERE retry_at > ?", tx.nowMs, tx.nowMs)

@@ -239,13 +239,24 @@ func (r *reconciler) beginPass(ctx context.Context) (err error) {
 		return err
 	}
 	return r.transact(ctx, func(tx *Tx) {
+		r.noteClock(tx)
 		tx.Exec("DELETE FROM lanternhold_notes WHERE at < ? AND NOT "+isDeletion+" OR at < ?", r.lastPassMs-r.graceMs(), r.lastPassMs-deletionKeptMs)
 	})
 }
 
+// callsAbout is readNotes for one subject. A standby may need it too.
+func (b *Bridge) callsAbout(ctx context.Context, subject string, readAfter time.Time) (recentCalls, error) {
+	if b.lease.Load() == nil {
+		if err := b.followClock(ctx); err != nil {
+			return nil, err
+		}
+	}
+	return b.readNotes(ctx, b.DB, b.msAt(readAfter), subject)
+}
+
 // PasskeyStands reports whether the passkey of a member's row, which was read after a time, is outranked by no call.
 func (b *Bridge) PasskeyStands(ctx context.Context, id uint64, passkey string, readAfter time.Time) bool {
-	calls, err := b.readNotes(ctx, b.DB, b.msAt(readAfter), MemberPath(id))
+	calls, err := b.callsAbout(ctx, MemberPath(id), readAfter)
 	row := Member{ID: id, Passkey: passkey}
 	calls.overlay(MemberPath(id), &row)
 	return err == nil && row.Passkey == passkey && !b.unwritten.concern(MemberPath(id), "passkey")

@@ -38,5 +38,21 @@ func TestACallAboutOneOfTwoRowsWithAnInfoHashLeavesTheOtherServed(t *testing.T) 
 	call("PUT torrents", 2, 2, 1)
 	call("PUT featured-torrents", 2, 1, 1)
 	call("DELETE torrents", 2, 1, 1)
+	call("PUT torrents", 2, 1, 1)
 	call("DELETE torrents", 1, 1, 2)
+}
+
+func TestDeletingBothRowsOfAnInfoHashBeforeEitherCommitsUnregistersIt(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 2)
+	b.exec(b.addTorrent, 3, fmt.Sprintf("%x", id20(1)), int64(torrentBytes))
+	b.exec(b.addTorrent, 4, fmt.Sprintf("%x", id20(2)), int64(torrentBytes))
+	b.moveIn()
+	for torrent, rows := range map[int][]int{1: {1, 3}, 2: {4, 2}} { // the served row goes first, or last
+		hash := fmt.Sprintf("%x", id20(torrent))
+		for i, id := range rows {
+			b.makeCalls("/announce/"+siteKey+"/", []siteCall{{"DELETE torrents", fmt.Sprintf(`{"id":%d,"info_hash":%q}`, id, hash), "", "", ""}})
+			b.requireAPI("/v1/torrents/"+hash, fmt.Sprint(`"deleted":`, i == 1))
+		}
+	}
 }

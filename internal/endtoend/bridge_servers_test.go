@@ -97,6 +97,19 @@ func TestWhatABridgeWithAFastClockLeftDoesNotOutlastItsTime(t *testing.T) {
 	b.requireAPI("/v1/passkeys/"+passkey(12), `"id":1`)
 }
 
+func TestASuccessorWithAFastClockKeepsACallWhoseCommitIsStillToCome(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	first := b.moveIn()
+	b.changePasskey(1, 11)
+	first.kill()
+	// The tables become what a holder leaves whose clock is an hour behind the next one's.
+	b.exec("UPDATE lanternhold_notes SET at = at - 3600000; UPDATE lanternhold_marks SET value = value - 3600000 WHERE name = 'clock_offset'")
+	b.startBridge()
+	b.awaitPass()
+	b.requireAPI("/v1/passkeys/"+passkey(11), `"id":1`)
+}
+
 func TestAnAddedColumnWithoutADefaultGetsItsZero(t *testing.T) {
 	forBothSites(t, func(t *testing.T, f family) {
 		tables := map[string][]string{"gazelle": {"xbt_files_users", "xbt_snatched"}, "unit3d": {"peers", "history"}}[f.name]

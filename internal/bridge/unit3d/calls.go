@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strings"
@@ -163,7 +164,7 @@ func (c *call) putTorrent() error {
 		return bridge.BadCall("info_hash: is missing")
 	}
 	if !c.put || f.IsDeleted {
-		return c.settleTorrent(nil)
+		return c.Edit(func() error { return c.settleTorrent(nil) })
 	}
 	t, err := c.torrentByID(f.ID)
 	if err != nil && !errors.Is(err, bridge.ErrNotFound) {
@@ -194,7 +195,7 @@ func (c *call) settleTorrent(called *torrent) error {
 	put := func(t *torrent) error {
 		return c.PutTorrent(c.ctx, new(t.tracked()), "site_id", "status", "up_percent", "down_percent")
 	}
-	others, err := c.torrentsWhere(c.ctx, "info_hash = ? AND id <> ?", hash[:], id)
+	others, err := c.otherRows(called == nil)
 	if err != nil {
 		return err
 	}
@@ -213,6 +214,29 @@ func (c *call) settleTorrent(called *torrent) error {
 		return put(&others[0])
 	}
 	return c.DeleteTorrent(c.ctx, hash, "")
+}
+
+func rowName(id uint64) string { return fmt.Sprint("row of torrents ", id) }
+
+// otherRows returns the other rows with the call's info hash that no call has deleted, and notes for their calls whether this one deletes its own.
+func (c *call) otherRows(deletes bool) (others []torrent, _ error) {
+	rows, err := c.torrentsWhere(c.ctx, "info_hash = ? AND id <> ?", c.fields.InfoHash[:], c.fields.ID)
+	if err != nil {
+		return nil, err
+	}
+	for _, row := range rows {
+		if gone, err := c.RowIsGone(c.ctx, rowName(row.SiteID)); err != nil {
+			return nil, err
+		} else if !gone {
+			others = append(others, row)
+		}
+	}
+	own := rowName(c.fields.ID)
+	wasGone, err := c.RowIsGone(c.ctx, own)
+	if err == nil && (wasGone || deletes && len(rows) > 0) {
+		err = c.NoteRow(c.ctx, own, deletes)
+	}
+	return others, err
 }
 
 func (c *call) feature() error {

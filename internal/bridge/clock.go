@@ -1,0 +1,46 @@
+package bridge
+
+import (
+	"cmp"
+	"context"
+	"database/sql"
+	"errors"
+	"time"
+)
+
+// The times of the bridge's own waits pass from one holder of the lease to the next, whose machine's clock may differ.
+// So the holder notes how its clock stands to the database's, and the next sets its own back if it is ahead by that measure.
+// A wait is then cut short only if both clocks have jumped ahead. One that is behind can begin a wait again.
+
+// clockOffset is the mark with the holder's clock less the database's, or zero before the first holder.
+const clockOffset = "clock_offset"
+
+// nowMs times the bridge's own waits. It is near Unix time, and follows no later setting of the machine's clock.
+func (b *Bridge) nowMs() int64 { return b.msAt(time.Now()) }
+
+func (b *Bridge) msAt(t time.Time) int64 { return b.ownMsAt(t) - b.aheadMs.Load() }
+
+func (b *Bridge) ownMsAt(t time.Time) int64 {
+	return b.started.UnixMilli() + t.Sub(b.started).Milliseconds()
+}
+
+// followClock is for a bridge that is about to read the times of another.
+func (b *Bridge) followClock(ctx context.Context) error {
+	var holdersMs int64
+	err := b.DB.QueryRowContext(ctx, "SELECT CAST(UNIX_TIMESTAMP() AS SIGNED) * 1000 + value FROM lanternhold_marks WHERE name = ? AND value <> 0",
+		clockOffset).Scan(&holdersMs)
+	if errors.Is(err, sql.ErrNoRows) {
+		return nil
+	}
+	if err == nil {
+		b.aheadMs.Store(max(0, b.ownMsAt(time.Now())-holdersMs))
+	}
+	return err
+}
+
+// noteClock is for the holder.
+func (b *Bridge) noteClock(tx *Tx) {
+	var databaseSec int64
+	tx.each("SELECT UNIX_TIMESTAMP()", func(rows *sql.Rows) error { return rows.Scan(&databaseSec) })
+	tx.setMark(clockOffset, cmp.Or(b.nowMs()-1000*databaseSec, 1))
+}
