@@ -31,7 +31,7 @@ var ErrLostHistory = datadir.ErrLostHistory
 // to be committed are applied too, since they may have been acknowledged.
 // With allowGaps it takes history that is missing or damaged from another directory, or else leaves it out and says so.
 func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, dataDirs []string, allowGaps bool, w io.Writer) (err error) {
-	recent, err := archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving)
+	recent, err := openRecent()
 	if err != nil {
 		return err
 	}
@@ -53,15 +53,25 @@ func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, 
 	if err := s.findSplits(factory); err != nil {
 		return err
 	}
+	var scratch *archive.Store
+	if allowGaps {
+		var release func()
+		if scratch, release, err = openScratch(); err != nil {
+			return err
+		}
+		defer release()
+	}
 	for _, group := range groupsInOrder(s.layout) {
 		c := s.copies[group]
 		if c == nil {
 			return fmt.Errorf("there is no replica of %v in %v; add the data directory of a node that held it", group, dataDirs)
 		}
-		if err := c.load(factory, recent); err != nil {
+		if err = c.load(factory, recent); err == nil {
+			err = c.mendHistory(s.survivors, factory, scratch)
+		}
+		if err != nil {
 			return fmt.Errorf("%v: %w", group, err)
 		}
-		c.complement(s.survivors)
 	}
 	out := newWriter(w, config.Identity.Cluster(), s.layout, time.UnixMilli(s.lastMs()))
 	out.manifest.setLevel(level)
@@ -88,6 +98,18 @@ func openSurvivor(ctx context.Context, options datadir.Options, allowGaps bool) 
 		return nil, nil, errors.Join(err, os.RemoveAll(scratch))
 	}
 	return survivor, func() { _, _ = survivor.Close(), os.RemoveAll(scratch) }, nil
+}
+
+func openScratch() (_ *archive.Store, release func(), _ error) {
+	folder, err := os.MkdirTemp("", "lanternhold-salvage-")
+	if err != nil {
+		return nil, nil, err
+	}
+	store, err := archive.Open(vfs.Default, folder, slog.New(slog.DiscardHandler), archive.Serving)
+	if err != nil {
+		return nil, nil, errors.Join(err, os.RemoveAll(folder))
+	}
+	return store, func() { _, _ = store.Close(), os.RemoveAll(folder) }, nil
 }
 
 func (s *salvage) lostHistory() (sentences []string) {
@@ -159,21 +181,8 @@ type groupCopy struct {
 	log            *replica.Kept
 	stateMachine   fsm.StateMachine
 	stored, recent *archive.Group
-	// borrowed is another disk's history, if that stands in for a span which this one lacks.
-	borrowed *archive.Group
-	lacked   archive.Span
-}
-
-func (c *groupCopy) lacksHistory() bool {
-	return c.survivor != nil && c.survivor.Lacks(c.group) != nil && c.borrowed == nil
-}
-
-func (c *groupCopy) complement(survivors []*datadir.Survivor) {
-	for i := 0; i < len(survivors) && c.lacksHistory(); i++ {
-		if history, span, found := survivors[i].Complement(c.survivor, c.group); found {
-			c.borrowed, c.lacked = history, span
-		}
-	}
+	// mended says that stored has been completed from another disk.
+	mended bool
 }
 
 func (c *groupCopy) load(factory fsm.Factory, recent *archive.Store) (err error) {
@@ -221,12 +230,7 @@ func (c *groupCopy) write(out *writer) error {
 		return err
 	}
 	return disk.Pack(entry, func(w io.Writer) error {
-		if c.borrowed != nil {
-			if err := c.borrowed.ExportPart(w, c.lacked); err != nil {
-				return err
-			}
-		}
-		if err := c.stored.ExportPart(w, archive.Span{After: c.lacked.Through, Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
+		if err := c.stored.ExportPart(w, archive.Span{Through: c.log.Snapshot.Index}); errors.Is(err, fsm.ErrDamaged) {
 			return fmt.Errorf("%w: %w", ErrLostHistory, err)
 		} else if err != nil {
 			return err

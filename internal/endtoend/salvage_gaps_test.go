@@ -3,14 +3,22 @@ package endtoend_test
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/node"
+	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 func spoilOldestTable(archive string) error {
@@ -54,5 +62,54 @@ func TestLostHistoryCostsASalvageNoTotal(t *testing.T) {
 				s.awaitMember(member, func(m api.Member) bool { return m.Claimed == was.Claimed })
 			}
 		})
+	}
+}
+
+// snapshotTheDirectory runs a stopped node without its API, which would write history, until it has a newer snapshot.
+func snapshotTheDirectory(t *testing.T, configFile string) {
+	settings, err := config.Load(configFile)
+	must(t, err)
+	c, err := node.ClusterConfig(settings)
+	must(t, err)
+	pattern := filepath.Join(c.DataDir, "store", "snapshots", fsm.Directory.String()+".*")
+	before, _ := filepath.Glob(pattern)
+	c.SnapshotAfterBytes = 1
+	c.Listener, err = net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	running, err := cluster.Start(c, pipeline.StateMachines(c.Layout, settings.Cluster.Policy()))
+	must(t, err)
+	eventually(t, func() error {
+		if now, _ := filepath.Glob(pattern); len(now) != 1 || slices.Equal(now, before) {
+			return fmt.Errorf("the snapshots are %v", now)
+		}
+		return nil
+	})
+	must(t, running.Close())
+}
+
+func TestASalvageTakesLostHistoryFromAnotherDisksLog(t *testing.T) {
+	t.Parallel()
+	dir, donor, file := t.TempDir(), filepath.Join(t.TempDir(), "donor"), filepath.Join(t.TempDir(), "salvaged.zip")
+	running := localtest.Start(t, local.Options{Dir: dir, Nodes: 1})
+	run(t, "access", "add-token", "only-in-the-log", "--scopes", "read", "--api", running.Nodes[0].APIURL, "--token", running.Token)
+	running.Stop()
+	configFile, damaged := filepath.Join(dir, "node-1", "node.toml"), filepath.Join(dir, "1")
+	must(t, os.CopyFS(donor, os.DirFS(damaged)))
+	must(t, os.RemoveAll(filepath.Join(donor, "store", "archive"))) // as a kill leaves it before its first flush
+	snapshotTheDirectory(t, configFile)
+	must(t, os.RemoveAll(filepath.Join(damaged, "store", "archive")))
+
+	salvage := []string{"salvage", "--config", configFile, "--allow-gaps", "--data-dir", damaged}
+	if said := run(t, append(salvage, file+".alone")...); !strings.Contains(said, "lacks some of its history") {
+		t.Fatalf("the damaged disk lacks nothing:\n%s", said)
+	}
+	if said := run(t, append(salvage, "--data-dir", donor, file)...); strings.Contains(said, "lacks some of its history") {
+		t.Errorf("it does not take the history from the other disk:\n%s", said)
+	}
+	restored := filepath.Join(t.TempDir(), "restored")
+	run(t, "restore", "--dir", restored, "--nodes", "1", file)
+	running = localtest.Start(t, local.Options{Dir: restored})
+	if log := run(t, "access", "log", "--api", running.Nodes[0].APIURL, "--token", running.Token); !strings.Contains(log, "only-in-the-log") {
+		t.Errorf("the audit log is\n%s", log)
 	}
 }

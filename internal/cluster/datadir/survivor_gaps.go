@@ -82,10 +82,5 @@ func (s *Survivor) noteLacking(group fsm.Group, cause error) error {
 // Lacks says why the history that Load has returned is not whole, if it is not.
 func (s *Survivor) Lacks(group fsm.Group) error { return s.lacking[group] }
 
-// Complement returns this disk's history of a group if that has all which another's Load has lacked, and the span of that.
-// A part of it would not do, since it might bring back what an erasure in the rest has deleted.
-func (s *Survivor) Complement(damaged *Survivor, group fsm.Group) (_ *archive.Group, _ archive.Span, found bool) {
-	lost := archive.Span{Through: damaged.lostThrough[group]}
-	history, err := s.Archive.Group(group)
-	return history, lost, err == nil && lost.Through > 0 && s.lacking[group] == nil && history.Complete() && history.Mark() >= lost.Through
-}
+// LostThrough returns the entry after which the history that Load has returned is whole.
+func (s *Survivor) LostThrough(group fsm.Group) uint64 { return s.lostThrough[group] }

@@ -16,13 +16,15 @@ type Kept struct {
 	Committed uint64
 	Entries   []KeptEntry
 
-	end position
+	start, end position
 }
 
 // KeptEntry is the commands of one entry.
 type KeptEntry struct {
 	fsm.Stamp
 	Commands [][]byte
+
+	term uint64
 }
 
 // Kept opens what the Log has of a group. It returns nil if there is no replica.
@@ -36,14 +38,26 @@ func (s *Saved) Kept() (*Kept, error) {
 		return nil, errors.New("the log holds entries in a format that this build does not know")
 	}
 	first := fsm.Stamp{AtMs: found.Snapshot.AtMs, Index: found.Snapshot.Index}
-	k := &Kept{Snapshot: first, Last: first, Committed: found.Commit, end: found.Snapshot.position}
+	k := &Kept{Snapshot: first, Last: first, Committed: found.Commit, start: found.Snapshot.position, end: found.Snapshot.position}
 	for _, entry := range entries {
 		contents := openEntry(entry)
 		k.Last, k.end = fsm.Stamp{AtMs: max(k.Last.AtMs, contents.atMs), Index: entry.GetIndex()}, positionOf(entry)
-		k.Entries = append(k.Entries, KeptEntry{k.Last, slices.Collect(contents.commands.items())})
+		k.Entries = append(k.Entries, KeptEntry{k.Last, slices.Collect(contents.commands.items()), entry.GetTerm()})
 	}
 	return k, found.check(entries)
 }
 
 // Before reports whether Raft would prefer the other log to this one.
 func (k *Kept) Before(other *Kept) bool { return k.end.before(other.end) }
+
+// CommittedBeside returns the last entry that is known to be committed, by this log or by the snapshot of another replica's.
+// The leader of that snapshot's term had all of it, and so has written only its entries up to there.
+func (k *Kept) CommittedBeside(other *Kept) uint64 {
+	committed := max(k.Committed, k.start.Index)
+	for _, entry := range k.Entries {
+		if entry.term == other.start.Term && entry.Index <= other.start.Index {
+			committed = max(committed, entry.Index)
+		}
+	}
+	return committed
+}

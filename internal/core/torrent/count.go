@@ -81,7 +81,7 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	}
 	if who.first {
 		k.corrupt, k.download = a.Corrupt, download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0}
-		t.finished = who.finishesAtFirst(a) && !who.earlier.mayHaveStopped || t.Downloaded > 0 && a.Left == 0 && who.earlier.left > 0
+		t.finished = who.finishesAtFirst(a) && !who.earlier.mayHaveStopped || t.Downloaded > 0 && a.Left == 0 && who.earlier.left > 0 || s.finishedInLostTime(who, a)
 		t.snatch = t.finished && !who.earlier.snatched && p.flags&flagSnatched == 0
 		return t, nil
 	}

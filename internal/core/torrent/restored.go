@@ -2,8 +2,10 @@ package torrent
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // NoteMovingIn says that members and torrents which a restored backup lacks are still told to try again.
@@ -73,6 +75,18 @@ func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent)
 func (f *frame) beforeRestore(atMs int64) bool {
 	lost := f.clock.Restores(0)
 	return len(lost) > 0 && atMs <= lost[len(lost)-1].FromMs
+}
+
+// finishedInLostTime reports whether the first announce of a peer shows a download whose completed only a lost cluster has heard.
+// A measured client's downloaded is of its present run, of which the backup has no record.
+func (s *Shard) finishedInLostTime(who *sender, a *model.Announce) bool {
+	fetched := a.Downloaded > who.swarm.size/2 || a.Downloaded > 0 && who.earlier.left > 0
+	if !fetched || a.Left > 0 || a.Event == model.EventStarted || !proof.IsMeasured(&a.PeerID) || !s.policy.Follows(model.PresenceApart) {
+		return false
+	}
+	// Every client that still runs is heard within that time, once the site has moved in again.
+	sinceMs := s.clock.Ago(window.ListedMs(&s.policy))
+	return s.beforeRestore(sinceMs) || len(s.clock.Restores(0)) > 0 && s.movingInAtMs > sinceMs
 }
 
 // forgetBackedUpPercents drops them once no record is from before the restore.
