@@ -7,7 +7,7 @@ import (
 )
 
 func TestALostStopEndsOnlyAPeerThatHasNotBeenHeardSinceTheRestore(t *testing.T) {
-	r, stopped, heardAgain, unnamed := newRig(t, usualIntervalMs), seeder(1, 1), seeder(2, 2), seeder(3, 3)
+	r, stopped, heardAgain, unnamed := newRig(t, usualIntervalMs), seeder(1, 1), seeder(1, 2), seeder(1, 3)
 	ends := torrent.EndedPeers{
 		{Member: stopped.Member, InfoHash: stopped.InfoHash, PeerID: stopped.PeerID},
 		{Member: heardAgain.Member, InfoHash: heardAgain.InfoHash, PeerID: heardAgain.PeerID},
