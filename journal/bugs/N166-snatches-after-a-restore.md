@@ -16,4 +16,20 @@ A peer whose `stopped` only the lost cluster heard is like one that has crashed,
 
 **Open.** `TestKnownBugADownloadThatFinishedJustAfterABackupMakesNoSnatch` shows that cost, and `TestKnownBugAPeerThatStoppedAfterABackupIsListedAgain` the listing.
 
-**Twins.** `restore_twins_test.go` plays both histories of each, and the restored shards are equal byte for byte. Unlisting every peer at a restore was rejected: it would be wrong for all that still run, and cost them an interval of seeding time. A site's table knows of most lost stops, and a new call could pass those on. That was not built, and would still miss the last second's.
+**Twins.** `restore_twins_test.go` plays both histories of each, and the restored shards are equal byte for byte. Unlisting every peer at a restore was rejected: it would be wrong for all that still run, and cost them an interval of seeding time.
+
+## With a bridge
+
+**How it showed.** On seed 7101, with a split, an upgrade and a restore, 58 of 96 members kept an active peer on the site. The restored cluster's rows even overwrote the site's own record of their stops.
+
+**Fix.** A row of peer changes says `from_backup` until its peer announces again. The bridge compares those with the site's rows, and names the ones that ended later in `POST /v1/ended-peers`. The shard unlists only a peer that it has not heard since the restore, so a late or wrong call cannot undo an announce.
+
+A `peer` line of an import was the first idea. It would also have made bases for unknown peers, and let a repeated import unlist live ones. On UNIT3D an inactive row is not enough, since the site's own job makes every peer inactive in an outage of two hours. That job leaves `visible` set, and a tracker does not.
+
+**What that left.** On seeds 7101, 7162 and 7166, 2, 3 and 2 members kept a peer. These stopped in the second or two before the cluster was lost, which the bridge had not read. No survivor has heard of those stops, so this is the twin above, and they lapse. The run therefore passes reliably only if it waits for that, or if no client stops.
+
+The first two seeds also had 2 and 1 unspent tokens, which were no twins: see [N550](N550-download-that-a-restore-lost-whole.md).
+
+**Tests.** `TestAStopThatOnlyTheSiteRemembersOutlastsARestore` and `TestALostStopEndsOnlyAPeerThatHasNotBeenHeardSinceTheRestore`.
+
+**Cost.** One more route and command. After a restore, each page of peers takes one more query. A row that the site has deleted meanwhile proves nothing, so that peer is listed until it lapses.

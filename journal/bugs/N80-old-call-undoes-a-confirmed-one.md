@@ -16,4 +16,4 @@
 
 **Test.** `TestAWriteThatWasGivenUpUndoesNoLaterCall` and `TestACallThatOutlastsALongPauseIsNotRepeatedThoughTheSiteWaits`.
 
-**The rest of R61,** by reading. Neither unfenced write has an order: a file is named by its hash and revives nothing, and addresses are only added. A holder that pauses before its commit keeps its successor out until `wait_timeout`, which is the 15 s of any silent holder. A successor whose clock is ahead can still shorten a wait.
+**The rest of R61,** by reading. Neither unfenced write has an order: a file is named by its hash and revives nothing, and addresses are only added. A holder that pauses before its commit keeps its successor out until `wait_timeout`, which is the 15 s of any silent holder. [A successor whose clock is ahead](R61-successor-with-a-fast-clock.md) is fixed too.

@@ -15,3 +15,15 @@
 **Test.** `TestLostHistoryCostsASalvageNoTotal` in `internal/endtoend`.
 
 **Cost.** With the flag, history is read once more, and a damaged one needs room in `$TMPDIR`. A member shard's history says which windows were judged. Without it, a torrent shard whose copy is older may have one judged twice, which `salvage` says.
+
+## N552: history that only the other disk's log had
+
+**Found by** the tester of the fix, once, after a split.
+
+**Cause.** Only the other disk's archive was asked. A node that was killed has its latest history in its log alone.
+
+**Fix.** `salvage` applies that log as far as it is known to be committed, by its own mark or by the term of the damaged disk's snapshot. Both parts are joined in a temporary archive. The salvage's own reads now see the borrowed part too, such as which windows were judged, where they had seen only the damaged disk's.
+
+**Test.** `TestASalvageTakesLostHistoryFromAnotherDisksLog`.
+
+**Cost.** The joined history needs room in `$TMPDIR` once more.
