@@ -27,7 +27,7 @@ func (s *Service) notePortSettings(ctx context.Context) {
 		}
 		own := s.PortSettings()
 		for i := range status.Nodes {
-			own.Newest = max(own.Newest, uint64(status.Nodes[i].ID))
+			own.Founders = append(own.Founders, uint64(status.Nodes[i].ID))
 		}
 		if _, err := directory.NotePortSettings.Call(s.Cluster, fsm.Directory, &own); err == nil {
 			return

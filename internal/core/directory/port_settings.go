@@ -14,8 +14,8 @@ import (
 type PortSettings struct {
 	// Store tells the node's data directories apart.
 	Node, Store uint64
-	// Newest is the highest number of any node at that start.
-	Newest uint64
+	// Founders are the nodes that the cluster had when it first remembered any. A request names all of the present ones.
+	Founders []uint64
 	// Names are in use, and Dropped are those that the operator has chosen to do without.
 	Names, Dropped []string
 	// Removed asks for the node's record to be dropped.
@@ -26,9 +26,9 @@ type PortSettings struct {
 
 // Code implements codec.Value.
 func (p *PortSettings) Code(c *codec.Coder) {
-	for _, id := range []*uint64{&p.Node, &p.Store, &p.Newest} {
-		codec.Uint(c, id)
-	}
+	codec.Uint(c, &p.Node)
+	codec.Uint(c, &p.Store)
+	codec.SliceOf(c, &p.Founders, codec.Uint[uint64])
 	codec.Bool(c, &p.Removed)
 	for _, names := range []*[]string{&p.Names, &p.Dropped, &p.lost} {
 		codec.SliceOf(c, names, codec.String[string])
@@ -65,16 +65,22 @@ func (p PortsByNode) Lacks(now *PortSettings) (lacked []string) {
 }
 
 // LostBy is Lacks for a running cluster. A change on the same disk is deliberate, and
-// a node that was there when the others started has never had their settings.
+// a founder that is the last to start has never had the others' settings.
 func (p PortsByNode) LostBy(now *PortSettings) []string {
 	last, known := p[now.Node]
 	if known && last.Store == now.Store {
 		return slices.DeleteFunc(slices.Clone(last.lost), now.accountsFor)
 	}
-	for _, other := range p {
-		if known || other.Newest < now.Node {
-			return p.Lacks(now)
-		}
+	if !known && slices.Contains(p.founders(), now.Node) {
+		return nil
+	}
+	return p.Lacks(now)
+}
+
+// founders are the same in every record.
+func (p PortsByNode) founders() []uint64 {
+	for _, record := range p {
+		return record.Founders
 	}
 	return nil
 }
@@ -95,7 +101,9 @@ var NotePortSettings = fsm.Command(69, func(d *Directory, _ fsm.Stamp, now *Port
 		delete(d.ports, now.Node)
 		return codec.Empty{}, nil
 	}
-	now.lost = d.ports.LostBy(now)
+	if now.lost = d.ports.LostBy(now); len(d.ports) > 0 {
+		now.Founders = d.ports.founders()
+	}
 	put((*map[uint64]PortSettings)(&d.ports), now.Node, *now)
 	return codec.Empty{}, nil
 }).Since(model.Level(model.RememberedPorts))

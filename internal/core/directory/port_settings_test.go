@@ -6,8 +6,8 @@ import (
 )
 
 func TestWhichStartHasLostItsPortSettings(t *testing.T) {
-	tls := []string{"tls"}
-	earlier := PortsByNode{1: {Node: 1, Store: 1, Newest: 3, Names: tls}, 2: {Node: 2, Store: 1, Newest: 3, lost: tls}}
+	tls, founders := []string{"tls"}, []uint64{1, 2, 3}
+	earlier := PortsByNode{1: {Node: 1, Store: 1, Founders: founders, Names: tls}, 2: {Node: 2, Store: 1, Founders: founders, lost: tls}}
 	for name, c := range map[string]struct {
 		now  PortSettings
 		lost []string
