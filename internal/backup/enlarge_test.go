@@ -129,6 +129,7 @@ func noteTorrents(t *testing.T, m machines, group fsm.Group, note func(string, a
 	changes, err := torrent.ReadChanges.Call(m, group, &torrent.ChangesRequest{Limit: torrent.PeersPageMax})
 	must(t, err)
 	for _, peer := range changes.Peers {
+		peer.FromBackup = false // which a restore is meant to change
 		note("peer", peer)
 	}
 }

@@ -56,7 +56,7 @@ func openBucket(path string, access S3Access, silence time.Duration) (Store, err
 	watchConns(transport, silence)
 	client, err := minio.NewCore(endpoint.Host, &minio.Options{
 		Creds:  credentials.NewStaticV4(access.KeyID, access.SecretKey, access.SessionToken),
-		Secure: secure, Region: access.Region, Transport: transport, MaxRetries: attemptsMax,
+		Secure: secure, Region: access.Region, Transport: pastGateways{transport}, MaxRetries: attemptsMax,
 	})
 	if err != nil {
 		return nil, err
