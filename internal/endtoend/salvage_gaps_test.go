@@ -7,12 +7,12 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/cluster"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/local"
@@ -65,22 +65,30 @@ func TestLostHistoryCostsASalvageNoTotal(t *testing.T) {
 	}
 }
 
-// snapshotTheDirectory runs a stopped node without its API, which would write history, until it has a newer snapshot.
-func snapshotTheDirectory(t *testing.T, configFile string) {
+// logWithoutHistory runs a stopped node without its API, and logs entries in the directory that write no history.
+// It ends once the earlier entries are stored as committed, and some snapshots have been taken since.
+func logWithoutHistory(t *testing.T, configFile string, snapshots int) {
 	settings, err := config.Load(configFile)
 	must(t, err)
 	c, err := node.ClusterConfig(settings)
 	must(t, err)
-	pattern := filepath.Join(c.DataDir, "store", "snapshots", fsm.Directory.String()+".*")
-	before, _ := filepath.Glob(pattern)
-	c.SnapshotAfterBytes = 1
+	if snapshots > 0 {
+		c.SnapshotAfterBytes = 1
+	}
 	c.Listener, err = net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	running, err := cluster.Start(c, pipeline.StateMachines(c.Layout, settings.Cluster.Policy()))
 	must(t, err)
+	entries, newest := 0, map[string]bool{}
 	eventually(t, func() error {
-		if now, _ := filepath.Glob(pattern); len(now) != 1 || slices.Equal(now, before) {
-			return fmt.Errorf("the snapshots are %v", now)
+		if _, err := directory.NotePortSettings.Call(running, fsm.Directory, &directory.PortSettings{Node: 9, Removed: true, Names: make([]string, 4096)}); err != nil {
+			return err
+		}
+		if files, _ := filepath.Glob(filepath.Join(c.DataDir, "store", "snapshots", fsm.Directory.String()+".*")); len(files) == 1 {
+			newest[strings.Split(filepath.Base(files[0]), ".")[1]] = true
+		}
+		if entries++; entries < 3 || len(newest) < snapshots {
+			return fmt.Errorf("after %d entries the snapshots were %v", entries, newest)
 		}
 		return nil
 	})
@@ -94,9 +102,10 @@ func TestASalvageTakesLostHistoryFromAnotherDisksLog(t *testing.T) {
 	run(t, "access", "add-token", "only-in-the-log", "--scopes", "read", "--api", running.Nodes[0].APIURL, "--token", running.Token)
 	running.Stop()
 	configFile, damaged := filepath.Join(dir, "node-1", "node.toml"), filepath.Join(dir, "1")
+	logWithoutHistory(t, configFile, 0)
 	must(t, os.CopyFS(donor, os.DirFS(damaged)))
 	must(t, os.RemoveAll(filepath.Join(donor, "store", "archive"))) // as a kill leaves it before its first flush
-	snapshotTheDirectory(t, configFile)
+	logWithoutHistory(t, configFile, 3)                             // the first two may have begun too early
 	must(t, os.RemoveAll(filepath.Join(damaged, "store", "archive")))
 
 	salvage := []string{"salvage", "--config", configFile, "--allow-gaps", "--data-dir", damaged}
