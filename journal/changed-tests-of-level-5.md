@@ -155,3 +155,14 @@ The larger record, the approved deletions and CI's lighter load are recorded cos
 | `TestARestoreKeepsAnUnseenCaseAndNeverOpensIt` shares a helper | As strict. |
 | `TestAClockThatDriftsBetweenRestartsHasNoSayInTheTime` restarts one node alone | Another history, with the same check. |
 | `TestPeerListsAreFairAndIntervalsJittered`, `TestAStormFollowsACorrectedSize`, and the known bug of a storm without a size | A fixture follows the new rule, and the known bug became a third case that requires the right value. |
+
+## A fifth reader, on the refused twins and the mended CI script
+
+This reader wrote neither change.
+
+| change | judgment |
+| --- | --- |
+| ddce5d2c turned refused twins into known bugs: ten histories of the counter, and one more case of a lagging total | They were **weaker** in two ways. The shard no longer restarted before the last request, and the oracle no longer had to find a twin, or a course of Transmission's announcer. All have these back, and pass. Every use of `expectLoss` must now count the same across a restart. |
+| The same commit's bounds in place of exact totals | As strict. Each worst value is the total that was required before, which for the second tier's `stopped` is 210. A total between that and the right one now passes, and the right one fails. |
+| Its tests of the token and the half-closed write | As strict. The removed token is still charged in full, and the write's test is new. |
+| ef57906b has a step write its status after its command (N590) | Right. Ten steps were run through `start` and `finish`. Those that fail, fail midway or in a pipe, are not found, or are ended by SIGTERM or SIGKILL are reported as failed, and the later ones are still reported. No step of the script calls `exit` or `exec`, which would count as a failure. |

@@ -102,8 +102,10 @@ func TestKnownBugClaimedLagsAfterADeafClientsResume(t *testing.T) {
 	expectUpload(t, 10_000, 150, 100, requestsOf("", said{0, 1, start, 0, 0, 0}, said{40, 1, stop, 100, 0, 0},
 		said{41, 1, start, 0, 0, 0}, said{44, 1, periodic, 20, 0, 0}, said{50, 1, periodic, 50, 0, 0}))
 	t.Run("its only announce is early", func(t *testing.T) {
-		expectUpload(t, usualIntervalMs, 110, 100, requestsOf(libtorrent,
-			said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0}))
+		requests := requestsOf(libtorrent,
+			said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0})
+		expectUpload(t, usualIntervalMs, 110, 100, requests)
+		expectLossWithTwin(t, 110, 100, requests)
 	})
 }
 

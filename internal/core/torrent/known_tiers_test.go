@@ -11,6 +11,9 @@ import (
 func expectLoss(t *testing.T, uploaded, worst int64, requests []request) {
 	t.Helper()
 	got := newRig(t, usualIntervalMs).play(requests, -1).uploaded
+	if restarted := newRig(t, usualIntervalMs).play(requests, len(requests)-1).uploaded; restarted != got {
+		t.Errorf("counted %d, and %d across a restart", got, restarted)
+	}
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: uploaded, Worst: worst}, "counted %d of %d", got, uploaded)
 }
 
