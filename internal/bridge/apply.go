@@ -142,12 +142,18 @@ func (p *pass) sendTorrents(ctx context.Context, calls recentCalls, torrents []T
 	return nil
 }
 
-func (p *pass) sendTokens(ctx context.Context, calls recentCalls, tokens []Token) error {
-	for i := range tokens {
-		calls.overlay(tokens[i].Path(), &tokens[i])
+// sendTokens lets a call cancel a removal, but makes no grant of it, since the token may have been spent meanwhile.
+func (p *pass) sendTokens(ctx context.Context, calls recentCalls, planned []Token) error {
+	var tokens []Token
+	for _, t := range planned {
+		grants := !t.Remove
+		calls.overlay(t.Path(), &t)
+		// The site may delete a torrent's tokens before the torrent.
+		if t.Remove && !calls.deleted(t.InfoHash, true) || !t.Remove && grants {
+			tokens = append(tokens, t)
+		}
 	}
-	// The site may delete a torrent's tokens before the torrent.
-	return p.putTokens(ctx, slices.DeleteFunc(tokens, func(t Token) bool { return t.Remove && calls.deleted(t.InfoHash, true) }))
+	return p.putTokens(ctx, tokens)
 }
 
 func (p *pass) sendSettings(ctx context.Context, calls recentCalls, settings []Settings) error {

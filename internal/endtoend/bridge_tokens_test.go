@@ -138,3 +138,33 @@ func TestALateSnatchSparesATokenThatWasBoughtSince(t *testing.T) {
 	bridge.start()
 	b.await("SELECT UserID, Expired FROM users_freeleeches JOIN xbt_snatched ON uid = UserID ORDER BY uid", "1 1, 2 0")
 }
+
+// A pass and its second look find the token only in the tracker, since the site has not committed it. It is spent before the pass ends.
+func TestARecentCallDoesNotGrantASpentTokenAgain(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	var listings atomic.Int32
+	planned, spent := make(chan struct{}), make(chan struct{})
+	notePlanned, noteSpent := sync.OnceFunc(func() { close(planned) }), sync.OnceFunc(func() { close(spent) })
+	defer noteSpent()
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		switch {
+		case r.Method != http.MethodGet:
+		case r.URL.Path == "/v1/freeleech-tokens" && r.URL.Query().Has("after"): // so the first page had it
+			listings.Add(1)
+		case r.URL.Path == "/v1/members" && listings.Load() >= 2:
+			notePlanned()
+			<-spent
+		}
+		return false
+	})
+	b.moveIn()
+	b.update("add_token&userid=1&info_hash=" + url.QueryEscape(id20(1)))
+	<-planned
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	noteSpent()
+	b.awaitPass()
+	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
+}
