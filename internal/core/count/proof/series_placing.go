@@ -37,6 +37,7 @@ func (s *series) place(e entry) {
 	} else if k := slices.Index(s.keys[:], e.key); k >= 0 && s.keyURLs[k] != e.url {
 		s.roams = true
 	}
+	s.roams = s.roams || s.lastLeg(s.count, func(l *leg) bool { return l.key == e.key && l.url != e.url }) >= 0
 	i := s.legOf(e)
 	if i < 0 || s.mayCarry(e) {
 		return
@@ -201,10 +202,14 @@ func (s *series) read(i int, e entry, fresh bool) {
 	case l.fresh && l.has(e.key) && !s.isApart(l) && source == i-1:
 		s.raise(i, e)
 	case e.stopped && source >= 0 && s.legs[source].stopped:
+	case e.stopped && source == i-1 && source >= 0 && l.fresh && l.has(e.key) && !s.isFresh(l):
+		l.apart = false // both stay whole, and add up once the key is known to be a run's
+		s.raise(i, e)
 	case e.stopped && source >= 0:
 		// Either leg may have ended with it. The lower top is right for the other in both cases.
 		other := &s.legs[source]
 		other.top, other.left, other.claim = other.top.lower(l.top), min(other.left, l.left), claim{}
+		other.key, other.lastKey, other.places = unknownKey, unknownKey, 0 // it is of neither run in particular, so none adds to it
 		l.top = Pair{}
 		s.raise(i, e)
 	case !s.resets && l.top.none() && i > 0 && e.counter == s.legs[i-1].top && !e.stopped: // it has kept its totals
@@ -293,7 +298,9 @@ func (s *series) raise(i int, e entry) {
 	s.pace.note(e, e.atMs-l.atMs, true)
 	fell := i > 0 && s.isApart(l) && !e.passes(&s.legs[i-1])
 	s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
-	l.top, l.left, l.atMs, l.stopped, l.claim, l.doubted = l.top.higher(e.counter), e.left, e.atMs, e.stopped, claim{}, false
+	// A stopped that has lacked more, by more than a dip, may be an earlier run's. This one then goes on.
+	earlier := e.counter.Down < l.top.Down && e.left-l.left > l.top.Down-e.counter.Down
+	l.top, l.left, l.atMs, l.stopped, l.claim, l.doubted = l.top.higher(e.counter), e.left, e.atMs, e.stopped && !earlier, claim{}, false
 	if l.places |= e.place; !e.namesItsRun() {
 		l.lastKey = e.key
 	} else if !l.fresh {
