@@ -75,11 +75,11 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	}
 	k.elsewhere.deduct(a, &t)
 	k.addFirstRise(a, &t, s.clock.NowMs)
-	if who.renamed {
-		t.Uploaded, t.Downloaded, t.Inferred = who.rise.Up, who.rise.Down, true
-		k.counter.TakeOver()
+	if who.legacy.GoesOn {
+		t.Uploaded, t.Downloaded, t.Inferred = who.legacy.Rise.Up, who.legacy.Rise.Down, true
 	}
 	if who.first {
+		k.counter.TakeOver(who.legacy)
 		k.corrupt, k.download = a.Corrupt, download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0}
 		t.finished = who.finishesAtFirst(a) && !who.earlier.mayHaveStopped || t.Downloaded > 0 && a.Left == 0 && who.earlier.left > 0 || s.finishedInLostTime(who, a)
 		t.snatch = t.finished && !who.earlier.snatched && p.flags&flagSnatched == 0

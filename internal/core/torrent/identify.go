@@ -20,9 +20,7 @@ type sender struct {
 	// first says that the record is new. earlier is then the member's record that was heard last.
 	first   bool
 	earlier earlierPeer
-	// renamed says that the new record goes on with an earlier one's run, which has risen by so much since.
-	renamed bool
-	rise    proof.Pair
+	legacy  proof.Legacy
 	// listDebt is the member's with this announce. The record that held it may have given way to self.
 	listDebt uint16
 }
@@ -90,16 +88,15 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 // followRename looks for the record whose run a goes on with under a new peer id.
 func (s *Shard) followRename(who *sender, a *model.Announce) {
 	sw := who.swarm
-	// A recalled record may have been followed by one that has left the swarm.
 	i := sw.latestOf(a.Member)
-	if i == noPeer || s.importing || a.Event == model.EventStarted || sw.peers[i].flags&(flagRecalled|flagReplaced) != 0 {
+	if i == noPeer || s.importing || !s.policy.Follows(model.ShownResets) {
 		return
 	}
 	var k account
-	if s.load(&sw.peers[i], &k); k.turn.others || k.heritage.present || k.elsewhere != (paidElsewhere{}) {
-		return
-	}
-	if who.rise, who.renamed = k.counter.HandOn(a, &sw.peers[i].id, proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy}); who.renamed {
+	s.load(&sw.peers[i], &k)
+	// A recalled record may have been followed by one that has left the swarm.
+	mayGoOn := sw.peers[i].flags&(flagRecalled|flagReplaced) == 0 && !k.turn.others && !k.heritage.present && k.elsewhere == (paidElsewhere{})
+	if who.legacy = k.counter.HandOn(a, &sw.peers[i].id, mayGoOn, proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy}); who.legacy.GoesOn {
 		s.store(sw.edit(i), &k)
 	}
 }

@@ -1,27 +1,61 @@
 package proof
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // A deaf client may take a new peer id in mid-run, and keep its key. The new id's record begins at its first announce,
 // so the rise up to that is the old record's.
 
-// HandOn counts the rise up to a, if that goes on with the run that r has heard under another peer id. It does so once.
-func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, at Arrival) (rise Pair, goesOn bool) {
-	s := &r.series
-	if s.count == 0 || s.handedOn || a.Seq != 0 || a.Event == model.EventStarted || IdentityOf(a).Key != 0 || a.Key == 0 {
-		return Pair{}, false
-	}
-	l, counter := &s.legs[s.count-1], Pair{a.Uploaded, a.Downloaded}
-	if !l.started || l.stopped || l.top != r.latest.counter() || !counter.covers(l.top) || !l.has(legKey(a.Key, oldID)) || !r.IsHome(a.Addr) {
-		return Pair{}, false
-	}
-	if at.NowMs-l.atMs > at.Policy.IntervalMs*3/2 {
-		return Pair{}, false // announces under a further peer id may be missing
-	}
-	rise = counter.over(l.top)
-	r.paid, l.top, s.handedOn = r.paid.plus(rise), counter, true
-	return rise, true
+// Legacy is what a record leaves to that of its client's next peer id.
+type Legacy struct {
+	// GoesOn says that the new id goes on with its run, which has risen by Rise since.
+	GoesOn bool
+	Rise   Pair
+	// rivalUp is the highest upload that a late request of an earlier run may have.
+	rivalUp int64
 }
 
-// TakeOver notes that r's first announce has gone on with a run whose start was heard.
-func (r *Record) TakeOver() { r.series.legs[0].started = r.series.count > 0 }
+// HandOn takes the first announce under another peer id. If mayGoOn is set, it counts the rise up to that once.
+func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at Arrival) (left Legacy) {
+	s := &r.series
+	if s.count == 0 || a.Seq != 0 || IdentityOf(a).Key != 0 || a.Key == 0 || !s.legs[s.count-1].has(legKey(a.Key, oldID)) {
+		return left
+	}
+	l, counter := &s.legs[s.count-1], Pair{a.Uploaded, a.Downloaded}
+	rivalUp := max(s.rivalUp, highestUp(s.legs[:s.count-1]))
+	runs := l.started && !l.stopped && !s.handedOn && l.top == r.latest.counter() && r.IsHome(a.Addr)
+	rises := a.Event != model.EventStarted && counter.covers(l.top) && (rivalUp == 0 || counter.Up > rivalUp)
+	// After a longer gap, announces under a further peer id may be missing.
+	if mayGoOn && runs && rises && at.NowMs-l.atMs <= at.Policy.IntervalMs*3/2 {
+		left = Legacy{true, counter.over(l.top), rivalUp}
+		r.paid, l.top, s.handedOn = r.paid.plus(left.Rise), counter, true
+		return left
+	}
+	if left.rivalUp = highestUp(s.known()); at.NowMs-s.legs[0].beganMs <= rivalIntervals*at.Policy.IntervalMs {
+		left.rivalUp = max(left.rivalUp, rivalUp)
+	}
+	return left
+}
+
+// rivalIntervals is how old a record must be before it keeps its own rivals from the next. One crash would else end all handing on.
+const rivalIntervals = 12
+
+func highestUp(legs []leg) (up int64) {
+	for i := range legs {
+		if !legs[i].stopped {
+			return math.MaxInt64
+		}
+		up = max(up, legs[i].top.Up)
+	}
+	return up
+}
+
+// TakeOver follows r's first announce.
+func (r *Record) TakeOver(left Legacy) {
+	if s := &r.series; s.count > 0 {
+		s.legs[0].started, s.rivalUp = s.legs[0].started || left.GoesOn, left.rivalUp
+	}
+}

@@ -32,10 +32,13 @@ type series struct {
 	overlaps bool
 	// size is what downloaded and left have always come to, as with a client that reports its disk, or zero. It then has no more than onDisk.
 	size, onDisk int64
+	// blind says that an earlier counter has paid runs of which it has no legs, so it would not know their late requests.
+	blind bool
 	// withdrawn says that this request has refuted a claim. It is not stored.
 	withdrawn bool
-	// handedOn says that its last leg has gone on in another record.
+	// handedOn says that its last leg has gone on in another record, and rivalUp is its Legacy's.
 	handedOn bool
+	rivalUp  int64
 	// carries says that a stopped of Transmission's may hold the run before as well.
 	carries bool
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.
@@ -152,16 +155,20 @@ func (r *Record) beginSeries(q *request) {
 	// Without a fact of the latest reading, only what rises above it and q is new.
 	l := &r.latest
 	s.past.Pair, s.legs[0] = Pair{}, leg{top: l.counter(), left: l.Left, atMs: max(l.ChangedAtMs, r.currentMs), url: q.url, stopped: l.Stopped, apart: true}
-	if p, _ := r.lastOf(func(p *fact) bool { return p.counter == l.counter() && p.stopped == l.Stopped }); p != nil {
+	if p, _ := r.lastOf(func(p *fact) bool { return p.counter == l.counter() && p.stopped == l.Stopped }); p != nil && (p.zero().Up == r.runUp || p.counter.Up == 0) {
 		s.past.Pair, s.legs[0].url, s.legs[0].places = p.zero(), p.url, p.place(q.habit)
 	} else {
 		s.past.Pair = r.paid.over(l.counter().higher(q.counter))
+		if p != nil {
+			s.past.Up = min(s.past.Up, r.runUp) // it has fallen and added nothing, so it may be late
+		}
 		if last := &r.facts[r.factCount-1]; l.Stopped && last.atMs > l.ChangedAtMs {
 			s.past.Pair = s.past.over(last.counter) // a later run may be paid in part
 		}
 	}
 	s.legs[0].startLeft = model.Add(l.Left, l.Downloaded)
 	s.pastUp, s.legs[0].started = s.past.over(r.origin()).Up, true
+	s.blind = !s.past.over(r.origin()).none()
 	// A start that looked like a copy may have left no trace.
 	start, _ := r.lastOf(func(p *fact) bool { return p.atMs > l.ChangedAtMs && p.counter.none() })
 	if resumed := start != nil || l.Stopped && r.runs.resumed(); resumed || l.Stopped {
@@ -174,7 +181,7 @@ func (s *series) known() []leg { return s.legs[:s.count] }
 // total returns what the client has moved.
 func (s *series) total() Pair {
 	// A start whose redirect nobody has followed may well be a copy, so it takes a fall to show the first reset.
-	if !s.undated && s.overlaps || !s.unasked && !s.resets {
+	if !s.undated && (s.overlaps || s.blind) || !s.unasked && !s.resets {
 		return Pair{}
 	}
 	all, run := s.past, leg{}

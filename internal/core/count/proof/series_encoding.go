@@ -7,8 +7,8 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		c.Fail("a series has too many legs")
 		s.count = 0
 	}
-	falls := s.fall.sinceMs != 0
-	codec.Flags(c, &falls, &s.rekeys, &s.resets, &s.unasked, &s.undated, &s.overlaps, &s.resends, &s.carries, &s.roams, &s.handedOn, &s.past.measured, &s.pace.disordered, &s.pace.steady)
+	falls, rivalled := s.fall.sinceMs != 0, s.rivalUp != 0
+	codec.Flags(c, &falls, &rivalled, &s.rekeys, &s.resets, &s.unasked, &s.undated, &s.overlaps, &s.resends, &s.carries, &s.roams, &s.handedOn, &s.blind, &s.past.measured, &s.pace.disordered, &s.pace.steady)
 	var signs int64
 	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.size, &s.onDisk, &s.pace.lastMs} {
 		codec.Int(c, n)
@@ -21,6 +21,9 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		if codec.Uint(c, &s.keys[i]); s.keys[i] != 0 && !s.roams {
 			codec.Uint(c, &s.keyURLs[i])
 		}
+	}
+	if rivalled {
+		codec.Int(c, &s.rivalUp)
 	}
 	if falls {
 		s.fall.code(c, Pair{})
