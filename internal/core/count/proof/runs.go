@@ -84,7 +84,7 @@ func (s *runs) apart(p *run, v sighting) bool {
 	case !v.stopped:
 		return p.atMs < v.readAfterMs && v.counter.Up < p.counter.Up
 	case v.counter.Up == p.counter.Up:
-		return false
+		return v.showsResets && v.rests() && p.atMs < v.readAfterMs && v.fetchesAnew(p)
 	case v.rests(), p.overMs != 0 && p.overMs < v.readAfterMs:
 		return true
 	}
@@ -92,6 +92,12 @@ func (s *runs) apart(p *run, v sighting) bool {
 	there := p.endpoint == v.endpoint || p.nextEndpoint == v.endpoint
 	resumedAtURL := p.url == v.url && p.nextEndpoint != 0
 	return resumedAtURL && (p.atMs < v.readAfterMs || v.answered && there)
+}
+
+// fetchesAnew reports whether left has fallen since p by about all of q's download, rather than by its rise.
+func (q *request) fetchesAnew(p *run) bool {
+	fetched := p.left - q.left
+	return p.counter.Down > 0 && fetched > 0 && q.counter.Down != p.counter.Down && fetched-q.counter.Down > -p.counter.Down/2
 }
 
 // isBeside reports whether q is aria2's, and its chain of tracker ids has been alive at the same time as another.

@@ -71,6 +71,8 @@ type leg struct {
 	aside                   bool // that key may be a further URL's
 	gapped                  bool // a request of an earlier leg may be missing
 	dated                   bool // a ticket has shown it to run
+	fromZero                bool // its start has shown that its download is not what is on the disk
+	awaited                 bool // its start looked like a copy, but has followed its redirect
 	doubted                 bool // its top is a claim that was granted
 	claim                   claim
 }
@@ -200,7 +202,7 @@ func (s *series) total() Pair {
 }
 
 func (s *sum) addLeg(l *leg) {
-	if l.fresh && l.started {
+	if l.fresh && l.started || l.fromZero {
 		s.size = 0 // its download has begun at zero
 	}
 	s.add(l.top, l.left)

@@ -41,7 +41,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 
 func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
 	claims := l.claim != claim{}
-	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated)
+	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated, &l.fromZero, &l.awaited)
 	l.top.code(c, Pair{})
 	codec.Int(c, &l.left)
 	codec.Near(c, &l.atMs, nearMs)

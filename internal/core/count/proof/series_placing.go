@@ -142,7 +142,7 @@ func (s *series) start(i int, e entry, fresh bool) int {
 	case l.top.none() && l.claim.rises == 0:
 		l.atMs, l.stopped, l.apart = e.atMs, false, l.apart || s.legs[i-1].stopped && e.counter.Up == 0
 		if l.key == 0 || fresh && !l.fresh {
-			l.key, l.fresh = e.key, fresh
+			l.key, l.fresh, l.url = e.key, fresh, e.url
 		}
 		if e.novel && e.begins() {
 			l.lastKey, l.startLeft, s.rekeys = e.key, model.Add(e.left, e.counter.Down), s.rekeys || fresh && (paused || i > 0 && s.isFresh(&s.legs[i-1]) && l.key == e.key)
@@ -154,7 +154,8 @@ func (s *series) start(i int, e entry, fresh bool) int {
 	}
 	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh && (l.url == e.url || s.roams) || e.habit == tiered)
 	unclear := !e.begins() || e.left == l.startLeft && e.left > l.left
-	return s.add(e, leg{gapped: unclear && !fresh, started: true, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
+	fromZero := e.counter.Down == 0 && l.top.Down > 0 && e.left <= l.left
+	return s.add(e, leg{gapped: unclear && !fresh, started: true, fromZero: fromZero, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
 }
 
 func (s *series) add(e entry, l leg) int {
@@ -258,6 +259,9 @@ func (s *series) readAfterBareStart(i int, e entry, source int) {
 	switch l, before := &s.legs[i], &s.legs[i-1]; {
 	case s.isFresh(l) && l.has(e.key) && s.unasked && !e.passes(before) && e.habit != tiered:
 		l.apart = true // a fall under a fresh key
+		s.raise(i, e)
+	case l.awaited && e.habit != unmeasured && e.runs() && s.pace.restartsAt(e, l.beganMs, before.atMs):
+		l.apart, l.dated = true, true
 		s.raise(i, e)
 	case e.stopped && s.keptFor(e):
 	case e.habit == tiered && l.url != before.url && !l.fresh:

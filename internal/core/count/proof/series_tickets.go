@@ -26,7 +26,11 @@ func (s *series) distrusts(q *request, novel bool) bool {
 	case q.counter.Up > l.top.Up || !l.stopped && (entry{request: q}).passes(l):
 		return false
 	case q.starts():
-		return !l.stopped && q.left > l.left && model.Add(q.left, q.counter.Down) == l.startLeft
+		resent := !l.stopped && (!novel || q.left > l.left) && model.Add(q.left, q.counter.Down) == l.startLeft
+		if own := &s.legs[s.count-1]; own != l {
+			own.awaited = resent && q.left == l.left
+		}
+		return resent
 	case !novel && q.counter != s.fall.Pair && !q.counter.none():
 		s.resends = true
 		return true
