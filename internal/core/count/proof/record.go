@@ -297,7 +297,7 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 		r.accept(&sure, q)
 	}
 	r.reach(reached, q)
-	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt)
+	heard.partsRuns = helps || r.needsTicket(q, &sure, &prompt) || r.series.doubtsAResume()
 	out.Ask = r.asks(a, q, &prompt, heard, out)
 	out.Pending, out.Refutes = out.Pending.higher(r.series.claimed().over(reached)), r.series.withdrawn
 	out.Inferred = r.noteRise(sure.raisedTo(summed, before), before)

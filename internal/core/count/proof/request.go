@@ -133,10 +133,10 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 }
 
 // mayFailOver reports whether q is a stopped that may end the same run as a recent one at another URL, in either order.
-// It does not if it echoes the reply to a start that came after that one.
+// It does not if it echoes the reply to a start that came after that one, or to an announce that has more upload.
 func (r *Record) mayFailOver(q *request) bool {
 	other, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.url != q.url && p.atMs >= q.settledMs })
-	return q.stopped && other != nil && (q.echo.atMs < other.atMs || !q.echo.counter.none())
+	return q.stopped && other != nil && q.echo.counter.Up <= other.counter.Up && (q.echo.atMs < other.atMs || !q.echo.counter.none())
 }
 
 // hashEndpoint is too short to identify anybody.

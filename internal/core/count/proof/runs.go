@@ -45,6 +45,7 @@ type run struct {
 	line, echoMs int64
 	// resumed says that another run has been heard since this stopped, and whole that left has fallen by just its download.
 	stopped, resumed, whole bool
+	succeeded               bool // a new start has come since, which lacks no more
 	keyed                   keyed
 	byKey                   bool // only a key parts it from some other
 }
@@ -84,7 +85,7 @@ func (s *runs) apart(p *run, v sighting) bool {
 	case !v.stopped:
 		return p.atMs < v.readAfterMs && v.counter.Up < p.counter.Up
 	case v.counter.Up == p.counter.Up:
-		return v.showsResets && v.rests() && p.atMs < v.readAfterMs && v.fetchesAnew(p)
+		return v.showsResets && v.rests() && (p.succeeded || p.atMs < v.readAfterMs) && v.fetchesAnew(p)
 	case v.rests(), p.overMs != 0 && p.overMs < v.readAfterMs:
 		return true
 	}
@@ -94,10 +95,10 @@ func (s *runs) apart(p *run, v sighting) bool {
 	return resumedAtURL && (p.atMs < v.readAfterMs || v.answered && there)
 }
 
-// fetchesAnew reports whether left has fallen since p by about all of q's download, rather than by its rise.
+// fetchesAnew reports whether left has fallen since p by all of q's download but for waste, rather than by its rise.
 func (q *request) fetchesAnew(p *run) bool {
 	fetched := p.left - q.left
-	return p.counter.Down > 0 && fetched > 0 && q.counter.Down != p.counter.Down && fetched-q.counter.Down > -p.counter.Down/2
+	return p.counter.Down > 0 && fetched > 0 && q.counter.Down != p.counter.Down && q.counter.Down-fetched < max(p.counter.Down/2, q.counter.Down/8)
 }
 
 // isBeside reports whether q is aria2's, and its chain of tracker ids has been alive at the same time as another.
@@ -168,6 +169,7 @@ func (s *runs) ends(i int, v sighting) bool {
 
 // noteResume notes in p what v shows of a start after it.
 func (p *run) noteResume(v sighting) {
+	p.succeeded = p.succeeded || v.showsResets && p.stopped && v.novel && v.starts() && v.counter.none() && v.left <= p.left
 	if !p.stopped || v.rests() {
 		return // such stoppeds need no sign
 	}
@@ -309,7 +311,7 @@ func (s *runs) code(c *codec.Coder, nearMs int64) {
 	for i := range s.known() {
 		p := &s.recent[i]
 		over, chained := p.overMs != 0, p.line != 0
-		codec.Flags(c, &p.stopped, &p.resumed, &p.whole, &p.byKey, &over, &chained)
+		codec.Flags(c, &p.stopped, &p.resumed, &p.whole, &p.byKey, &over, &chained, &p.succeeded)
 		codec.Near(c, &p.atMs, nearMs)
 		codeTime(c, &p.overMs, over, p.atMs)
 		codeTime(c, &p.echoMs, chained, p.atMs)

@@ -121,7 +121,7 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 			s.keys[0] = unknownKey // the earlier level shows that q's is fresh
 		}
 	}
-	s.resets, s.unasked = s.resets || r.resets || q.habit != unmeasured, heard.unasked
+	s.resets, s.unasked = s.resets || r.resets || q.habit != unmeasured || r.ignoresAResume() && s.isQuietSince(q.settledMs), heard.unasked
 	s.undated = heard.unasked || r.ignores && (s.undated || heard.novel)
 	s.overlaps = q.habit != tiered && r.crowded || q.habit == tiered && (r.named || r.doubled)
 	stoppedSo := func(l *leg) bool { return l.stopped && l.top == q.counter }

@@ -163,6 +163,7 @@ func (s *series) lapse(beforeMs int64) Pair {
 // claimed returns the total with every claim.
 func (s *series) claimed() Pair {
 	all := *s
+	all.resets = s.resets || s.doubtsAResume()
 	for i := range all.known() {
 		all.grant(i, all.legs[i].claim)
 	}

@@ -153,7 +153,7 @@ func (s *series) start(i int, e entry, fresh bool) int {
 		return i
 	}
 	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh && (l.url == e.url || s.roams) || e.habit == tiered)
-	unclear := !e.begins() || e.left == l.startLeft && e.left > l.left
+	unclear := !e.begins() || e.left == l.startLeft && e.left > l.left || e.drawsIDs && l.key == e.key && l.started
 	fromZero := e.counter.Down == 0 && l.top.Down > 0 && e.left <= l.left
 	return s.add(e, leg{gapped: unclear && !fresh, started: true, fromZero: fromZero, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
 }
@@ -192,6 +192,8 @@ func (s *series) read(i int, e entry, fresh bool) {
 	switch {
 	case l.stopped && s.mayHaveSent(l, e) && !fresh, !l.stopped && !e.stopped && !e.passes(l):
 		s.pace.disordered = s.pace.disordered || e.counter != l.top
+	case !l.stopped && !e.stopped && e.counter.Down < l.top.Down && l.left-e.left > e.counter.Down:
+		// It has dipped beside a change of files, or is of a run whose start has yet to come. Its next one tells.
 	case source >= 0 && !l.stopped && !e.stopped && model.Add(e.left, e.counter.Down/2) > l.startLeft && e.counter.Down > 0:
 		s.pace.disordered = true // it has fetched more than this leg lacked
 	case l.stopped:
@@ -235,7 +237,7 @@ func (s *series) readUnstarted(i int, e entry, fresh bool, source int) {
 		s.raise(s.add(e, leg{apart: ended}), e)
 	case source < 0 && !s.mayHaveSent(l, e) && !s.pastMayHaveSent(e):
 		s.raise(s.add(e, leg{apart: ended}), e)
-	case fresh && ended && !e.stopped:
+	case fresh && ended && e.runs(): // a further URL's key may start late, with the counters of the moment
 		s.doubt(s.add(e, leg{apart: true}), e)
 	}
 }
@@ -256,13 +258,14 @@ func (s *series) readLateStopped(i int, e entry, source int) {
 
 // readAfterBareStart takes the first bytes after a start that followed no stopped, and so may be late or a copy.
 func (s *series) readAfterBareStart(i int, e entry, source int) {
-	switch l, before := &s.legs[i], &s.legs[i-1]; {
+	l, before := &s.legs[i], &s.legs[i-1]
+	l.awaited = l.awaited && e.habit != unmeasured && e.runs() && e.passes(before) && s.pace.restartsAt(e, l.beganMs, before.atMs)
+	switch {
 	case s.isFresh(l) && l.has(e.key) && s.unasked && !e.passes(before) && e.habit != tiered:
 		l.apart = true // a fall under a fresh key
 		s.raise(i, e)
-	case l.awaited && e.habit != unmeasured && e.runs() && s.pace.restartsAt(e, l.beganMs, before.atMs):
-		l.apart, l.dated = true, true
-		s.raise(i, e)
+	case l.awaited:
+		s.doubt(i, e)
 	case e.stopped && s.keptFor(e):
 	case e.habit == tiered && l.url != before.url && !l.fresh:
 		// An added tier runs only once its start is answered, so that was read within a patience of its arrival.

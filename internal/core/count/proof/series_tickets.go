@@ -54,7 +54,7 @@ func (s *series) resumesFromZero(q *request, readAfterMs int64) bool {
 
 // awaits reports whether q, if it was read after a time, shows that the last leg runs after a plain pause.
 func (s *series) awaits(q *request, readAfterMs int64) bool {
-	if s.count < 2 || !q.runs() || !s.legs[s.count-2].stopped {
+	if s.count < 2 || !q.runs() || !s.legs[s.count-2].stopped && !s.legs[s.count-1].awaited {
 		return false
 	}
 	l := &s.legs[s.count-1]
@@ -76,3 +76,13 @@ func (r *Record) isOnlyAt(endpoint uint16) bool {
 	elsewhere, _ := r.lastOf(func(p *fact) bool { return p.endpoint != endpoint })
 	return elsewhere == nil
 }
+
+// ignoresAResume reports whether neither a resume nor the announce after it has followed its redirect. Once a patience
+// has passed, that is no copied start beside a client that follows them, and so the axiom Resume holds.
+func (r *Record) ignoresAResume() bool { return r.series.doubtsAResume() && r.ignores && r.unanswered > 0 }
+
+func (s *series) doubtsAResume() bool {
+	return s.count > 1 && s.undated && !s.unasked && !s.resets && s.legs[s.count-1].apart && !s.legs[s.count-1].top.none()
+}
+
+func (s *series) isQuietSince(atMs int64) bool { return s.legs[s.count-1].atMs < atMs }

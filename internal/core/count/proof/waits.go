@@ -23,6 +23,7 @@ func (r *Record) Waiting() Pair {
 		return Pair{}
 	}
 	later := r.series
+	later.resets = later.resets || r.ignoresAResume()
 	return later.lapse(r.stampMs + 1).over(r.paid)
 }
 
@@ -33,5 +34,7 @@ func (r *Record) Lapse(policy *model.Policy, ago func(ms int64) int64) {
 		r.paid = r.paid.plus(Pair{rise.Uploaded, rise.Downloaded})
 		r.facts[0].total = r.paid.higher(r.facts[0].total)
 	}
-	r.paid = r.paid.higher(r.series.lapse(ago(claimWaitMs(policy))))
+	s, beforeMs := &r.series, ago(claimWaitMs(policy))
+	s.resets = s.resets || r.ignoresAResume() && s.isQuietSince(beforeMs)
+	r.paid = r.paid.higher(s.lapse(beforeMs))
 }
