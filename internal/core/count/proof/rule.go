@@ -143,12 +143,16 @@ func (r *Record) ticketInEitherOrder(q *request, prompt *fact) Pair {
 	return r.inEitherOrder(&asked, prompt)
 }
 
+// badPiecesMax is above what a few bad pieces take from downloaded.
+const badPiecesMax = 128 << 20
+
 // dip returns a fall of downloaded that wasted bytes can explain. They cannot if left has fallen by all of it,
-// unless files may have been left out.
+// unless files may have been left out beside a few bad pieces.
 func (q *request) dip(p *fact) int64 {
-	fetched := p.left - q.left
-	fewerFiles := q.showsResets && !q.restored && fetched > q.counter.Down && !p.stopped && !q.starts() && q.counter.Up >= p.counter.Up && q.habit != tiered
-	if fall := p.counter.Down - q.counter.Down; fall > 0 && fall <= q.counter.Down && (fetched < q.counter.Down || fewerFiles) {
+	fetched, fall := p.left-q.left, p.counter.Down-q.counter.Down
+	goesOn := q.showsResets && !q.restored && !p.stopped && !q.starts() && q.counter.Up >= p.counter.Up && q.habit != tiered
+	fewerFiles := goesOn && fetched > q.counter.Down && fall <= badPiecesMax
+	if fall > 0 && fall <= q.counter.Down && (fetched < q.counter.Down || fewerFiles) {
 		return fall
 	}
 	return 0

@@ -192,8 +192,6 @@ func (s *series) read(i int, e entry, fresh bool) {
 	switch {
 	case l.stopped && s.mayHaveSent(l, e) && !fresh, !l.stopped && !e.stopped && !e.passes(l):
 		s.pace.disordered = s.pace.disordered || e.counter != l.top
-	case !l.stopped && !e.stopped && e.counter.Down < l.top.Down && l.left-e.left > e.counter.Down:
-		// It has dipped beside a change of files, or is of a run whose start has yet to come. Its next one tells.
 	case source >= 0 && !l.stopped && !e.stopped && model.Add(e.left, e.counter.Down/2) > l.startLeft && e.counter.Down > 0:
 		s.pace.disordered = true // it has fetched more than this leg lacked
 	case l.stopped:

@@ -82,7 +82,8 @@ func (r *Record) isOnlyAt(endpoint uint16) bool {
 func (r *Record) ignoresAResume() bool { return r.series.doubtsAResume() && r.ignores && r.unanswered > 0 }
 
 func (s *series) doubtsAResume() bool {
-	return s.count > 1 && s.undated && !s.unasked && !s.resets && s.legs[s.count-1].apart && !s.legs[s.count-1].top.none()
+	l := &s.legs[max(0, s.count-1)]
+	return s.count > 1 && s.undated && !s.unasked && !s.resets && l.apart && !l.gapped && !l.top.none()
 }
 
 func (s *series) isQuietSince(atMs int64) bool { return s.legs[s.count-1].atMs < atMs }
