@@ -63,11 +63,21 @@ func TestRunsUnderFreshKeysAreExactBesideReplays(t *testing.T) {
 }
 
 // In each, the first run crashes at one URL and the second begins at another. Only later is a key heard at two.
-func TestKnownBugACrashBetweenTwoURLsLosesARunUnderFreshKeys(t *testing.T) {
-	var lost int64
-	for _, seed := range []uint64{4164, 5144, 15932} {
-		arrived := runsUnderFreshKeys(rand.New(rand.NewPCG(seed, 50)), true, true)
-		lost += reported(arrived).uploaded - newRig(t, 2000).playToTheEnd(arrived, len(arrived)/2).uploaded
+func TestACrashBetweenTwoURLsLosesNoRunUnderFreshKeys(t *testing.T) {
+	for _, seed := range []uint64{4164, 5144} {
+		if lost := lostUnderFreshKeys(t, seed); lost != 0 {
+			t.Errorf("seed %d has lost %d bytes", seed, lost)
+		}
 	}
-	knownbug.Expect(t, lost, knownbug.Bound[int64]{Right: 0, Worst: 20_921_513}, "lost %d bytes", lost)
+}
+
+// Its second run stops with less than a further key has started with, as does the late stopped of a client that keeps its totals.
+func TestKnownBugACrashBetweenTwoURLsLosesARunUnderFreshKeys(t *testing.T) {
+	lost := lostUnderFreshKeys(t, 15932)
+	knownbug.Expect(t, lost, knownbug.Bound[int64]{Right: 0, Worst: 4_046_654}, "lost %d bytes", lost)
+}
+
+func lostUnderFreshKeys(t *testing.T, seed uint64) int64 {
+	arrived := runsUnderFreshKeys(rand.New(rand.NewPCG(seed, 50)), true, true)
+	return reported(arrived).uploaded - newRig(t, 2000).playToTheEnd(arrived, len(arrived)/2).uploaded
 }

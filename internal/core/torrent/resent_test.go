@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // In these histories a deaf client follows redirects.
@@ -22,6 +23,10 @@ func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
 			{4500, 1, start, 0, 0, 0}, {5400, 1, periodic, 900, 0, 0},
 		}},
 		"a leecher's start": {450, []said{{0, 1, start, 0, 0, 900}, {1800, 1, periodic, 300, 400, 500}, {2400, 1, start, 0, 0, 900}, {3600, 1, periodic, 450, 600, 300}}},
+		"a seeder's start": {450, []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 300, 0, 0}, {2400, 1, start, 0, 0, 0}, {3600, 1, periodic, 450, 0, 0}}},
+		"a second machine starts later": {310, []said{
+			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 200, 0, 0}, {2700, 1, start, 0, 0, 0}, {3600, 1, periodic, 310, 0, 0},
+		}},
 		"a second machine at the endpoint": {310, []said{
 			{0, 1, start, 0, 0, 0}, {900, 1, start, 0, 0, 0}, {1800, 1, periodic, 200, 0, 0}, {2700, 1, periodic, 30, 0, 0}, {3600, 1, periodic, 310, 0, 0},
 		}},
@@ -68,4 +73,17 @@ func TestADipBesideAChangeOfFilesIsNoReset(t *testing.T) {
 			t.Errorf("counted %d of 800", got.downloaded)
 		}
 	}
+}
+
+// losesLikeAResentStart is a replay whose stopped is lost. Its next announce is also about an interval after the one before.
+const losesLikeAResentStart = "rtorrent-seeder-stop-shed/stripped-slowly"
+
+func TestKnownBugAResumeWithoutAStoppedCanPassForAResentStart(t *testing.T) {
+	var got, told int64
+	eachReplay(t, func(r *recording, p replay, name string) {
+		if name == losesLikeAResentStart {
+			got, told = p.play(t, p.paced(r)).uploaded, r.told.uploaded
+		}
+	})
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 278528}, "counted %d of %d", got, told)
 }
