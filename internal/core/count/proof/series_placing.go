@@ -183,7 +183,7 @@ func (s *series) read(i int, e entry, fresh bool) {
 	}
 	// Transmission 3 may stop under its next peer id, and a key may have been replaced for its age just before.
 	source := s.sourceOf(i, e, func(o *leg) bool {
-		return !keyed || o.has(e.key) || !o.stopped && (!s.rekeys || !e.namesItsRun())
+		return !keyed || o.has(e.key) || o.top == e.counter && o.url != e.url || !o.stopped && (!s.rekeys || !e.namesItsRun())
 	})
 	mayBeLate := source >= 0 || !keyed && s.pastMayHaveSent(e)
 	if keyed && i > 0 && !s.legs[i-1].fresh && !s.unasked && e.habit == unmeasured && e.atMs-l.beganMs <= e.graceMs { // its first fresh key may be a second URL's
