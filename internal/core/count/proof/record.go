@@ -311,7 +311,7 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 	out.Age, out.Returned, out.Receipt = Stale, true, r.receiptOf(ticket, scratch)
 	r.follows, r.ignores, r.unanswered = true, false, 0
 	alone := r.isOnlyAt(q.endpoint)
-	if alone && r.series.distrusts(q, ticket.atMs == r.idledMs) {
+	if novel := ticket.atMs == r.idledMs || q.starts() && r.latest.Stopped; alone && r.series.distrusts(q, novel) {
 		return
 	}
 	r.accept(ticket, q)
