@@ -25,4 +25,4 @@
 
 **Cost.** About 10 more bytes for each leg.
 
-**Open.** Level 4 takes the `started` after a crash for a copy, and keeps no note of it, so that case of N269 counts 100 of 150. No remedy was tried. `TestKnownBugADeafClientThatCrashesJustBeforeTheSwitchLosesARun` shows it.
+**Open.** Level 4 takes the `started` after a crash for a copy, and keeps no note of it, so that case of N269 counts 100 of 150. Beginning every inherited series with a doubted start mended that case. It also made more histories too high across the switch from level 3 (36 of 9,000 for 31), and lost a run under a fresh key, so it was not kept. `TestKnownBugADeafClientThatCrashesJustBeforeTheSwitchLosesARun` shows it.

@@ -6,8 +6,8 @@
 
 **Cause.** An unmeasured client had to be seen to fall before any reset was believed, and a new key showed nothing.
 
-**Fix.** In [the series](../counting-by-series.md), a `stopped`, a `started` from zero and an announce are a reset, and so is a start under a fresh key. So it is for a live client that follows the redirect of that start, even just after its `stopped`. One that ignores the redirect of its first resume still needs a fall, since a copied start looks the same.
+**Fix.** In [the series](../counting-by-series.md), a `stopped`, a `started` from zero and an announce are a reset, and so is a start under a fresh key. So it is for a live client that follows the redirect of that start, even just after its `stopped`. If a client ignores that redirect, its next announce is redirected too. Once that has gone unfollowed for a patience, the start was no copy beside a client that follows them, and the reset counts. Taking a `stopped` from zero for such a start made a client that keeps its totals too high.
 
-**Test.** `TestAPauseOrACrashLosesNoRunWithoutRedirects` and `TestAQuickPauseOfAnUnmeasuredClientLosesNoRun`. The rest is `TestKnownBugAFirstResumeThatIgnoresItsRedirectLosesARun`.
+**Test.** `TestAPauseOrACrashLosesNoRunWithoutRedirects`, `TestAQuickPauseOfAnUnmeasuredClientLosesNoRun` and `TestAFirstResumeThatIgnoresItsRedirectLosesNoRun`.
 
 **Cost.** Where no redirect is possible, [R15](R15-kept-totals-seem-to-reset.md) now reaches unmeasured clients too.

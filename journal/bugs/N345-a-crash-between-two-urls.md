@@ -6,6 +6,10 @@
 
 **Cause.** Until some key has been heard at two URLs, the new key may be a further URL's. The series places the second run's requests with that doubt, and does not place them again when it has ended.
 
-**Still open.** No fix was tried. The remedy is to keep each key's highest counters apart while the doubt lasts.
+**Fix.** A `stopped` under the doubted key leaves both legs whole, so that they add up once the doubt has ended. A leg's own key also shows that it roams, after the table of four keys has forgotten it.
 
-**Test.** `TestKnownBugACrashBetweenTwoURLsLosesARunUnderFreshKeys`. The black box requires only the twin's total of a trader that falls silent in that doubt.
+**Still open.** One of 40,000 seeds is low. Its second run stops with less than a further key had started with, which a client that keeps its totals also sends.
+
+**Cost.** None was measured.
+
+**Test.** `TestACrashBetweenTwoURLsLosesNoRunUnderFreshKeys`, and for the rest `TestKnownBugACrashBetweenTwoURLsLosesARunUnderFreshKeys`. The black box requires only the twin's total of a trader that falls silent in that doubt.

@@ -1,4 +1,4 @@
-# N482: waste makes a client seem to report its disk (open)
+# N482: waste makes a client seem to report its disk
 
 **Found by** the tester of the counter's fixes, on real processes. The fifth release is exact.
 
@@ -6,8 +6,8 @@
 
 **Cause.** Two runs whose `downloaded` and `left` come to one sum pass for those of a client that reports its disk, which counts only the higher.
 
-**Fix.** None was tried. A start from zero shows that a client does not report its disk, and the series could remember that.
+**Fix.** A start with no download, which lacks no more than the run before ended with, shows that its client does not report its disk. Its leg remembers that.
 
-**Test.** `TestKnownBugWasteCanMakeAClientSeemToReportItsDisk`.
+**Test.** `TestWasteDoesNotMakeAClientSeemToReportItsDisk`.
 
 **Cost.** None.

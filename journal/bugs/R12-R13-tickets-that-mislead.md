@@ -8,8 +8,12 @@
 
 **Fix.** Without a start, one fallen reading's ticket shows nothing (`proof/series_tickets.go`). A second must go on from it over a patience later, with no announce of the old run between them. A client that follows the redirect of a known copy is redirected no more, and a leecher's start is not believed if `left` is back where the running run began.
 
-**Still open.** An old `started` that follows its redirect is just what a client sends after a crash, and so is a second machine's. With a fifth of all requests late and a fifth repeated, and each following its redirect, 136 of 1,500 histories of one run were still too high. Believing no such start unless the next counter falls would end most of those. It would lose a crashed client's run whenever the next one passes it at once, and was not built.
+A start that repeats an earlier one, and follows no `stopped`, now proves nothing by its ticket alone. The counters must fall, or a measured client's next announce must be timed from that start and not from the announce before, and bring its own ticket back.
 
-**Test.** `TestAnOldRequestThatFollowsItsRedirectAddsNothing` and `TestARunWhoseStartWasLostCountsOnceItGoesOn`. The rest are `TestKnownBugAnOldStartThatFollowsItsRedirectCountsARunAgain` and `TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch`.
+**What failed.** Believing no such start lost a run of two recordings of real clients whose `stopped` was refused. Counting the timed announce at once, without its ticket, made 3 of 6,000 late histories too high.
 
-**Cost.** A deaf client's run whose `started` is lost counts one announce later, and not at all if it has only one announce and no `stopped`.
+**Still open.** A resent start that also restarts the timer sends just what a resume with a lost `stopped` does, and so can a second machine. No evidence is left to use. One recording of rTorrent, with its ids stripped and its time stretched, is timed from both and now loses a run.
+
+**Test.** `TestAnOldRequestThatFollowsItsRedirectAddsNothing` and `TestARunWhoseStartWasLostCountsOnceItGoesOn`. The rest are `TestKnownBugAnOldStartThatFollowsItsRedirectCountsARunAgain`, `TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch` and `TestKnownBugAResumeWithoutAStoppedCanPassForAResentStart`.
+
+**Cost.** A deaf client's run whose `started` is lost counts one announce later, and not at all if it has only one announce and no `stopped`. Deaf clients lose about 0.04 points more of their upload on a network with delays.

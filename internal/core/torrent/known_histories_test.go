@@ -19,11 +19,6 @@ func followsNoRedirect(all []request) {
 	}
 }
 
-func TestKnownBugAFirstResumeThatIgnoresItsRedirectLosesARun(t *testing.T) {
-	expectUpload(t, usualIntervalMs, 250, 150, after(requestsOf("-UT2210-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 80, 0, 0},
-		said{3000, 1, stop, 100, 0, 0}, said{6600, 1, start, 0, 0, 0}, said{8400, 1, periodic, 150, 0, 0}), followsNoRedirect))
-}
-
 func TestKnownBugARestartWithoutAStoppedCanLoseARun(t *testing.T) {
 	requests := after(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 60, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
 		said{2400, 1, start, 0, 0, 0}, said{3600, 1, start, 500, 0, 0}, said{4200, 1, periodic, 900, 0, 0}), fromALog)
@@ -37,10 +32,10 @@ func TestKnownBugBytesBeforeTheFirstAnnounceAreLost(t *testing.T) {
 	expectUpload(t, usualIntervalMs, 200, 100, echoed(libtorrent, said{60, 1, start, 100, 0, 0}, said{1860, 1, stop, 200, 0, 0}))
 }
 
-// Its first start comes again, as does that of a client that has crashed.
+// Its first start comes again and restarts its timer, as does that of a client whose stopped is lost.
 func TestKnownBugAnOldStartThatFollowsItsRedirectCountsARunAgain(t *testing.T) {
 	expectUpload(t, usualIntervalMs, 450, 750, requestsOf("-lt0D80-",
-		said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 300, 0, 0}, said{2400, 1, start, 0, 0, 0}, said{3600, 1, periodic, 450, 0, 0}))
+		said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 300, 0, 0}, said{2400, 1, start, 0, 0, 0}, said{4200, 1, periodic, 450, 0, 0}))
 }
 
 // Its own resume, which has the totals, is lost.
@@ -53,10 +48,10 @@ func TestKnownBugACopiedStartMakesAClientThatKeepsItsTotalsSeemToReset(t *testin
 	})
 }
 
-// The second starts after the first has uploaded.
+// The second starts after the first has uploaded, and the first is next heard an interval after that.
 func TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch(t *testing.T) {
 	expectUpload(t, usualIntervalMs, 310, 510, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0},
-		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, start, 0, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
+		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, start, 0, 0, 0}, said{4500, 1, periodic, 310, 0, 0}))
 }
 
 // Both have the same peer id and key, and each echoes the tracker ids that it gets.
@@ -114,9 +109,20 @@ func TestKnownBugANewPeerIDJustAfterAResumeLosesARise(t *testing.T) {
 		said{1000, 1, start, 0, 0, 0}, said{2800, 2, periodic, 200, 0, 0}, said{4600, 2, periodic, 300, 0, 0}), fromALog))
 }
 
-// Its second run ends with downloaded and left at just the first one's sum, as if it reported its disk.
-func TestKnownBugWasteCanMakeAClientSeemToReportItsDisk(t *testing.T) {
-	got := newRig(t, 10_000).playToTheEnd(requestsOf("-UT3550-", said{0, 1, start, 0, 0, 8192}, said{9, 1, stop, 100, 20, 8172},
-		said{12, 1, start, 0, 0, 8172}, said{22, 1, periodic, 20, 10, 8162}, said{27, 1, stop, 1200, 920, 7272}), -1).downloaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 940, Worst: 920}, "counted %d of 940", got)
+// Level 4 has paid two runs, and keeps nothing by which to know the first one's stopped.
+func TestKnownBugALateStoppedCountsAgainAcrossTheSwitch(t *testing.T) {
+	requests := after(requestsOf("-lt0D80-", said{0, 1, start, 0, 0, 0}, said{6, 1, periodic, 265, 0, 0}, said{12, 1, start, 0, 0, 0},
+		said{18, 1, periodic, 100, 0, 0}, said{24, 1, periodic, 452, 0, 0}, said{26, 1, stop, 328, 0, 0}), sentAt(5, 10))
+	got := uploadAcrossLevel5(t, model.Level4, requests[:5], requests[5:])
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 780, Worst: 1045}, "counted %d of 780", got)
+}
+
+// Refusals bring no tracker id, and these runs are too close for tickets to order them.
+func TestKnownBugARefusedClientLosesAQuickRun(t *testing.T) {
+	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{2, 1, periodic, 4000, 0, 0}, said{4, 1, stop, 5000, 0, 0},
+		said{5, 1, start, 0, 0, 0}, said{12, 1, stop, 600, 0, 0}, said{14, 1, start, 0, 0, 0}, said{24, 1, periodic, 700, 0, 0}, said{34, 1, periodic, 2000, 0, 0})
+	for i := 2; i < len(requests); i++ {
+		requests[i].CountOnly = true
+	}
+	expectUpload(t, 10_000, 7600, 7000, requests)
 }

@@ -23,7 +23,7 @@ func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
 			{4500, 1, start, 0, 0, 0}, {5400, 1, periodic, 900, 0, 0},
 		}},
 		"a leecher's start": {450, []said{{0, 1, start, 0, 0, 900}, {1800, 1, periodic, 300, 400, 500}, {2400, 1, start, 0, 0, 900}, {3600, 1, periodic, 450, 600, 300}}},
-		"a seeder's start": {450, []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 300, 0, 0}, {2400, 1, start, 0, 0, 0}, {3600, 1, periodic, 450, 0, 0}}},
+		"a seeder's start":  {450, []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 300, 0, 0}, {2400, 1, start, 0, 0, 0}, {3600, 1, periodic, 450, 0, 0}}},
 		"a second machine starts later": {310, []said{
 			{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 200, 0, 0}, {2700, 1, start, 0, 0, 0}, {3600, 1, periodic, 310, 0, 0},
 		}},
