@@ -79,7 +79,9 @@ func (r *Record) isOnlyAt(endpoint uint16) bool {
 
 // ignoresAResume reports whether neither a resume nor the announce after it has followed its redirect. Once a patience
 // has passed, that is no copied start beside a client that follows them, and so the axiom Resume holds.
-func (r *Record) ignoresAResume() bool { return r.series.doubtsAResume() && r.ignores && r.unanswered > 0 }
+func (r *Record) ignoresAResume() bool {
+	return r.series.doubtsAResume() && r.ignores && r.unanswered > 0
+}
 
 func (s *series) doubtsAResume() bool {
 	l := &s.legs[max(0, s.count-1)]
