@@ -90,7 +90,7 @@ type delivered struct {
 // behind reports whether the next batch is due already. After one that was small and
 // quick it waits for the next period, or each announce would get a batch of its own.
 func (o *delivered) behind(period time.Duration) bool {
-	return len(o.Batch.Usage)+len(o.Batch.Findings) >= outbox.BatchFindingsMax || time.Since(o.collectedAt) >= period
+	return o.SpilledAfter > 0 || len(o.Batch.Usage)+len(o.Batch.Findings) >= outbox.BatchFindingsMax || time.Since(o.collectedAt) >= period
 }
 
 func (d *dispatcher) run(ctx context.Context, queued signal) {

@@ -14,7 +14,8 @@ const (
 	AdmitEveryone Admission = iota
 	// AdmitKnownMembers takes the members that have a record in the swarm, under any peer id.
 	AdmitKnownMembers
-	// AdmitKnownPeers takes the clients that have a record, or restart in the place of one.
+	// AdmitKnownPeers takes the clients that have a record, or restart in the place of one. Under
+	// BoundedClaims it puts off their routine claims where finalization is far behind.
 	AdmitKnownPeers
 )
 

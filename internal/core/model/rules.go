@@ -57,6 +57,12 @@ const (
 	// ListBudgets limits how many seeders a member is shown over all torrents.
 	ListBudgets = Rule(Level5)
 
+	// ShelvedFindings lets usage pass the findings that wait in the archive, and moves a slow member shard's there too.
+	ShelvedFindings = Rule(Level5)
+
+	// BoundedClaims takes no routine claim for a torrent whose windows are far behind, while memory is short.
+	BoundedClaims = Rule(Level5)
+
 	// OrderedFindings judges a window's findings in order of torrent, whichever shard delivers first.
 	OrderedFindings = Rule(Level5)
 

@@ -19,12 +19,17 @@ type Batch struct {
 	Usage    []Usage
 	Findings []evidence.Finding
 	Outages  []model.Period // sent to the first member shard only, for the change feed
+	// Row, unless zero, is the shelved row whose findings the batch must be given before it is delivered.
+	Row uint64
 }
 
 // Code implements codec.Value.
 func (b *Batch) Code(c *codec.Coder) {
-	const waitsFlag = 1 << 31 // above every group
+	const waitsFlag, rowFlag = 1 << 31, 1 << 30 // above every group
 	source := b.Source
+	if b.Row != 0 {
+		source |= rowFlag
+	}
 	if b.After.Seq != 0 {
 		source |= waitsFlag
 	}
@@ -32,7 +37,10 @@ func (b *Batch) Code(c *codec.Coder) {
 		b.After.Code(c)
 	}
 	if c.Decoding() {
-		b.Source = source &^ waitsFlag
+		b.Source, b.Row = source&^(waitsFlag|rowFlag), 0
+	}
+	if source&rowFlag != 0 {
+		codec.Uint(c, &b.Row)
 	}
 	codec.Uint(c, &b.Seq)
 	codec.Refill(c, &b.Usage)
@@ -40,7 +48,9 @@ func (b *Batch) Code(c *codec.Coder) {
 	codec.Slice(c, &b.Outages)
 }
 
-func (b *Batch) items() int { return len(b.Usage) + len(b.Findings) + len(b.Outages) }
+func (b *Batch) items() int {
+	return len(b.Usage) + len(b.Findings) + len(b.Outages) + int(min(b.Row, 1))
+}
 
 // Usage sums what one member did on one torrent under the same multipliers and site id.
 type Usage struct {

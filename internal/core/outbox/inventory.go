@@ -10,5 +10,8 @@ func (o *Outbox) SpilledKeys(destination fsm.Group) (keys [][]byte) {
 			keys = append(keys, spillKey(destination, sealed[i].Seq))
 		}
 	}
+	if row := o.queues[destination.Index()].lastOwedRow(); row != 0 {
+		keys = append(keys, spillKey(destination, row))
+	}
 	return keys
 }

@@ -31,8 +31,8 @@ func (o *Outbox) HasFindings(after Cursor, throughStartMs int64) bool {
 	}
 	q := &o.queues[after.Destination.Index()]
 	early := func(f evidence.Finding) bool { return f.WindowStartMs <= throughStartMs }
-	return slices.ContainsFunc(q.findings, func(f queuedFinding) bool { return early(*f.Finding) }) ||
+	return q.shelf.waiting() > 0 || slices.ContainsFunc(q.findings, func(f queuedFinding) bool { return early(*f.Finding) }) ||
 		slices.ContainsFunc(q.sealed, func(b Batch) bool {
-			return b.Seq > after.Seq && (b.Spilled() || slices.ContainsFunc(b.Findings, early))
+			return b.Seq > after.Seq && (b.Spilled() || b.Row != 0 || slices.ContainsFunc(b.Findings, early))
 		})
 }

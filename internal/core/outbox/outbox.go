@@ -57,7 +57,7 @@ func (o *Outbox) AddOutage(outage model.Period) {
 }
 
 // Items returns how many usages, findings and outages await confirmation. A run of
-// spilled batches counts as one.
+// spilled batches counts as one, and so does a shelved row.
 func (o *Outbox) Items() int {
 	items := 0
 	for i := range o.queues {
@@ -72,7 +72,7 @@ func (o *Outbox) Items() int {
 
 // Cut returns, for each destination, the first batch past its cursor, and
 // seals a new one if there is none. Unless held, the batches up to a cursor
-// are dropped. A batch that is Spilled must be fetched before it is delivered.
+// are dropped. A batch that is Spilled or has a Row must be fetched before it is delivered.
 //
 // Cursors are not stored. A restored backup therefore offers every batch that
 // it holds again, and the destinations' own cursors sort out the repeats.
@@ -92,12 +92,12 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 		next := slices.IndexFunc(q.sealed, func(b Batch) bool { return b.Seq > applied })
 		if next < 0 && q.waiting() > 0 {
 			next = len(q.sealed)
-			q.sealed = append(q.sealed, q.seal(o.source))
+			q.sealRun(o.source)
 		}
 		if next < 0 {
 			continue
 		}
-		delivery := Delivery{Destination: destination, Batch: q.sealed[next]}
+		delivery := Delivery{Destination: destination, Batch: q.sealed[next], SpilledAfter: rowsAfter(q.sealed[next:])}
 		if delivery.Batch.Spilled() {
 			delivery.Batch.Seq, delivery.SpilledAfter = applied+1, delivery.Batch.Seq-applied-1
 		}

@@ -19,6 +19,7 @@ type queue struct {
 	usageCut uint64 // how many usages were ever sealed
 	findings []queuedFinding
 	outages  []model.Period
+	shelf    shelf
 	// confirmed is renewed every SpillKeptMs.
 	confirmed confirmation
 
@@ -53,7 +54,7 @@ func (q *queue) Code(c *codec.Coder) {
 	}
 }
 
-func (q *queue) waiting() int { return len(q.usage) + len(q.findings) + len(q.outages) }
+func (q *queue) waiting() int { return len(q.usage) + len(q.findings) + len(q.outages) + q.shelf.waiting() }
 
 func (q *queue) addUsage(u *Usage) {
 	if q.indexed() >= uint64(len(q.index.slots)/2) {
@@ -88,7 +89,11 @@ func (q *queue) seal(source fsm.Group) Batch {
 		q.usage = make([]Usage, 0, n+n/4)
 		q.reindex(n + n/4)
 	}
-	batch.Findings = q.takeFindings()
+	if q.shelf.waiting() > 0 {
+		batch.Row = q.takeRow()
+	} else {
+		batch.Findings = q.takeFindings()
+	}
 	return batch
 }
 

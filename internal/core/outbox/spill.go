@@ -12,8 +12,8 @@ import (
 )
 
 // Findings cannot be added up, so those for a destination that stays down would fill
-// memory. They are sealed into batches and moved to the archive instead. One empty
-// batch stays in the queue for each run of them, under the number of the last.
+// memory. Up to feature level 4 they are sealed into batches and moved to the archive instead. One empty
+// batch stays in the queue for each run of them, under the number of the last. Later levels shelve them.
 //
 // They stay for a while after their delivery, since a backup copies the archive long after the queue.
 const (
@@ -84,7 +84,10 @@ func (o *Outbox) TrimSpilled(nowMs int64, archive fsm.Archive) {
 		if q.confirmed.seq > 0 {
 			archive.DeleteRange(spillKey(destination, 0), spillKey(destination, q.confirmed.seq+1))
 		}
-		switch q.confirmed.atMs = nowMs; {
+		if q.shelf.confirmed > 0 {
+			archive.DeleteRange(spillKey(destination, FirstRow), spillKey(destination, FirstRow+q.shelf.confirmed))
+		}
+		switch q.confirmed.atMs, q.shelf.confirmed = nowMs, q.confirmedRows(); {
 		case len(q.sealed) == 0:
 			q.confirmed.seq = q.seq
 		case !q.sealed[0].Spilled(): // the start of a spilled run is unknown
@@ -102,13 +105,18 @@ func restoredKey(destination fsm.Group, last uint64) []byte {
 // NoteRestore lets deliveries get past the spilled batches that a backup lacks. Every later batch would wait for them for good.
 func (o *Outbox) NoteRestore(archive fsm.Archive) {
 	for i := range o.queues {
-		if q := &o.queues[i]; slices.ContainsFunc(q.sealed, func(b Batch) bool { return b.Spilled() }) {
-			archive.Put(restoredKey(fsm.NewGroup(fsm.KindMember, i), q.seq), codec.Encode(&spilledBatch{Batch{Source: o.source, Seq: q.seq}}))
+		q := &o.queues[i]
+		last := q.lastOwedRow()
+		if last == 0 && slices.ContainsFunc(q.sealed, func(b Batch) bool { return b.Spilled() }) {
+			last = q.seq
+		}
+		if last != 0 {
+			archive.Put(restoredKey(fsm.NewGroup(fsm.KindMember, i), last), codec.Encode(&spilledBatch{Batch{Source: o.source, Seq: last}}))
 		}
 	}
 }
 
-// Unspill returns the first spilled batch past a cursor. If the cursor is out of
+// Unspill returns the first spilled batch or shelved row past a cursor. If the cursor is out of
 // date that may be an old one, and the destination's answer to it corrects the cursor.
 // An empty batch stands in for one that a restore has lost.
 func Unspill(archive fsm.Archive, cursor *Cursor) (Batch, error) {
@@ -127,7 +135,7 @@ func Unspill(archive fsm.Archive, cursor *Cursor) (Batch, error) {
 	if cursor.Seq < restored.Seq {
 		return Batch{Source: restored.Source, Seq: cursor.Seq + 1}, err
 	}
-	if found.Spilled() {
+	if found.Spilled() || found.Seq >= FirstRow { // only the very row will do
 		err = cmp.Or(err, fmt.Errorf("the archive has no batch for %v after %d", cursor.Destination, cursor.Seq))
 	}
 	return found, err

@@ -2,8 +2,10 @@ package pipeline
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -30,6 +32,8 @@ type Courier struct {
 	told    []uint64 // the revision that each member shard is known to have
 	// unreadable counts, for each member shard, the attempts in a row that its history could not serve.
 	unreadable []int
+	// unchecked counts, for each, the findings since its inbox was last seen to have room.
+	unchecked []int
 }
 
 // BringPolicy has the current policy go ahead of any batch. Otherwise the backlog of a member
@@ -37,6 +41,7 @@ type Courier struct {
 // It also has the directory permit each conviction. Only one batch at a time may then be under way to each member shard.
 func (c *Courier) BringPolicy(layout fsm.Layout, current func() model.Policy) {
 	c.policy, c.told, c.unreadable = current, make([]uint64, layout.MemberShards), make([]int, layout.MemberShards)
+	c.unchecked = make([]int, layout.MemberShards)
 }
 
 // unreadableMax is about five minutes of attempts. A member shard whose history is lost must not stop
@@ -56,6 +61,26 @@ func (c *Courier) prepare(delivery *outbox.Delivery) error {
 		return err
 	}
 	return ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, true)
+}
+
+// uncheckedMax is how far one courier may overfill an inbox.
+const uncheckedMax = 32 * outbox.BatchFindingsMax
+
+// checkRoom keeps findings from a member shard that judges them more slowly than they come. They are then shelved.
+func (c *Courier) checkRoom(delivery *outbox.Delivery) error {
+	unchecked, findings := &c.unchecked[delivery.Destination.Index()], len(delivery.Batch.Findings)
+	if findings > 0 && *unchecked >= uncheckedMax {
+		turn, err := ledger.NextTurn.Call(c.Caller, delivery.Destination, &codec.Empty{})
+		if err != nil {
+			return err
+		}
+		if turn.Full {
+			return fmt.Errorf("%w: %v has too many findings to judge", fsm.ErrUnavailable, delivery.Destination)
+		}
+		*unchecked = 0
+	}
+	*unchecked += findings
+	return nil
 }
 
 func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
@@ -88,6 +113,9 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		request.NoteSiteIDs(c.SiteIDChangedMs)
 	}
 	if policy.Follows(model.OrderedFindings) {
+		if err := c.checkRoom(delivery); err != nil {
+			return outbox.Cursor{}, err
+		}
 		return ledger.Enqueue.Call(c.Caller, delivery.Destination, &request)
 	}
 	receipt, err := ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
@@ -110,7 +138,7 @@ func (c *Courier) Collect() (torrent.Deliveries, error) {
 // Deliver hands a batch over, and the spilled ones that follow it, and returns the cursor
 // to pass to Confirm. It alone may run alongside the Courier's other calls.
 func (c *Courier) Deliver(delivery *outbox.Delivery) (outbox.Cursor, error) {
-	if delivery.Batch.Spilled() {
+	if delivery.Batch.Spilled() || delivery.Batch.Row != 0 {
 		return c.deliverSpilled(delivery)
 	}
 	return c.handOrSpill(delivery)
@@ -125,7 +153,7 @@ func (c *Courier) handOrSpill(delivery *outbox.Delivery) (outbox.Cursor, error) 
 	return cursor, err
 }
 
-// deliverSpilled fetches each batch while the last is handed over, since all later usage waits behind them.
+// deliverSpilled fetches each batch while the last is handed over, since later usage waits behind them.
 func (c *Courier) deliverSpilled(delivery *outbox.Delivery) (cursor outbox.Cursor, err error) {
 	together := c.Together
 	if together == nil {
@@ -133,9 +161,8 @@ func (c *Courier) deliverSpilled(delivery *outbox.Delivery) (cursor outbox.Curso
 	}
 	var next outbox.Batch
 	var fetchErr error
-	fetchAfter := func(seq uint64) {
-		next, fetchErr = torrent.Unspill.Call(c.Caller, c.Shard, &outbox.Cursor{Destination: delivery.Destination, Seq: seq})
-	}
+	first := *delivery
+	fetchAfter := func(seq uint64) { next, fetchErr = c.fetchAfter(&first, seq) }
 	last := delivery.Batch.Seq + delivery.SpilledAfter
 	for fetchAfter(delivery.Batch.Seq - 1); fetchErr == nil; {
 		seq := next.Seq
@@ -148,6 +175,20 @@ func (c *Courier) deliverSpilled(delivery *outbox.Delivery) (cursor outbox.Curso
 		}
 	}
 	return cursor, fetchErr
+}
+
+// fetchAfter returns the whole batch after seq, of those that a delivery stands for.
+func (c *Courier) fetchAfter(run *outbox.Delivery, seq uint64) (outbox.Batch, error) {
+	batch := run.Batch
+	if batch.Row == 0 {
+		return torrent.Unspill.Call(c.Caller, c.Shard, &outbox.Cursor{Destination: run.Destination, Seq: seq})
+	}
+	row, err := torrent.Unspill.Call(c.Caller, c.Shard, &outbox.Cursor{Destination: run.Destination, Seq: batch.Row - batch.Seq + seq})
+	if seq >= batch.Seq {
+		batch = outbox.Batch{Source: batch.Source, Seq: seq + 1}
+	}
+	batch.Row, batch.Findings = 0, row.Findings
+	return batch, err
 }
 
 // Confirm notes a member shard's cursor for the next Collect.

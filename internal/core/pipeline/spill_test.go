@@ -22,7 +22,7 @@ func TestSpilledFindingsAreDeletedAWeekOrTwoAfterTheirDelivery(t *testing.T) {
 		if err = errors.Join(err, (&Courier{Caller: p, Shard: source}).Drain(), shard.Restore(shard.Snapshot(nil))); err != nil {
 			t.Fatal(err)
 		}
-		_, gone := torrent.Unspill.Call(p, source, &outbox.Cursor{Destination: layout.MemberGroups()[0]})
+		_, gone := torrent.Unspill.Call(p, source, &outbox.Cursor{Destination: layout.MemberGroups()[0], Seq: outbox.FirstRow - 1})
 		if gone != nil && sinceMs < outbox.SpillKeptMs || gone == nil && sinceMs > 2*outbox.SpillKeptMs {
 			t.Fatalf("%d days after its delivery, reading a batch gives %v", sinceMs/model.DayMs, gone)
 		}

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"errors"
+	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -100,7 +101,13 @@ func (t *torrentShards) HaveServed(sinceMs, forMs int64, destination fsm.Group) 
 			if err != nil {
 				return nil, err
 			}
-			last = append(last, outbox.BatchID{Source: shard, Seq: marks[destination.Index()]})
+			// Asked about no window, a shard says whether it has findings in its archive that the mark leaves out.
+			mark := outbox.Cursor{Destination: destination, Seq: marks[destination.Index()]}
+			shelved, err := torrent.OwesFindings.Call(t.Caller, shard, &torrent.OwedRequest{Cursor: mark, ThroughStartMs: math.MinInt64 / 2})
+			if err != nil || shelved {
+				return nil, err
+			}
+			last = append(last, outbox.BatchID{Source: shard, Seq: mark.Seq})
 		}
 		return last, nil
 	})

@@ -17,3 +17,21 @@ func (s *Shard) hasRoomFor(sw *swarm, a *model.Announce) bool {
 	}
 	return !sw.mayHaveForgotten(a) && s.earlierLife(sw, a, s.quotaOf(a.Member)) != noPeer
 }
+
+// claimsLagMinMs is chosen, well above the 10 s in which a window should be final.
+const claimsLagMinMs = 60_000
+
+// putsOff reports whether a known peer may add no claim with a, since memory is short and its torrent's claims have waited
+// a whole window too long. That leaves finalization less to do, until it has caught up. sw may be nil.
+//
+// The client's next announce brings the same bytes. An event's might not come again, and an audit needs its member's.
+func (s *Shard) putsOff(sw *swarm, a *model.Announce) bool {
+	if a.Admission < model.AdmitKnownPeers || !s.policy.Follows(model.BoundedClaims) || sw == nil || sw.buffer == nil {
+		return false
+	}
+	routine := !a.CountOnly && (a.Event == model.EventNone || a.Event == model.EventPaused)
+	return routine && !sw.buffer.UnderAudit(a.Member) && sw.buffer.LagMs(&s.clock, &s.policy) >= max(s.policy.WindowMs, claimsLagMinMs)
+}
+
+// claims reports whether a known peer's announce would add to a window.
+func (t *tally) claims() bool { return t.moved() || t.corrupt != 0 || t.after.Left != t.before.Left }

@@ -56,6 +56,9 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	if err != nil {
 		return acknowledgement{}, err
 	}
+	if s.putsOff(who.swarm, a) && !who.first && tally.claims() {
+		return acknowledgement{}, fsm.ErrNoMemory
+	}
 	bill := s.price(&who, k, a, &tally)
 	s.tellCanaries(&who, a, &tally, &bill)
 	k.noteWhereabouts(a, &tally, s.clock.NowMs)

@@ -30,6 +30,11 @@ func (f *frame) isInForce(l lease) bool { return l.renewedAtMs > f.clock.Ago(l.F
 
 func (s *Shard) cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 	s.expireLeases()
+	if s.policy.Follows(model.ShelvedFindings) {
+		for _, destination := range s.layout.MemberGroups() {
+			s.outbox.Shelve(destination, outbox.ShelveFindingsMin, s.archive)
+		}
+	}
 	deliveries := s.outbox.Cut(*cursors, len(s.leases) > 0)
 	if !s.policy.Follows(model.DeliveredThrough) {
 		for i := range deliveries {
@@ -40,7 +45,10 @@ func (s *Shard) cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 }
 
 func (s *Shard) spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
-	if s.policy.CompactHistory { // the first release would not know a spilled batch
+	switch {
+	case s.policy.Follows(model.ShelvedFindings):
+		s.outbox.Shelve(stuck.Destination, outbox.SpillFindingsMin, s.archive)
+	case s.policy.CompactHistory: // the first release would not know a spilled batch
 		s.outbox.Spill(stuck.Destination, s.archive)
 	}
 	return codec.Empty{}, nil

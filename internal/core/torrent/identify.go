@@ -52,6 +52,8 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 		return who, nil
 	case unknown && !s.hasRoomFor(who.swarm, a):
 		return who, fsm.ErrNoMemory
+	case found.self == noPeer && found.dormant() && s.putsOff(who.swarm, a):
+		return who, fsm.ErrNoMemory // its record would otherwise come back, and be retired again, with each refusal
 	}
 	sw := s.swarmOf(a.InfoHash)
 	switch who.swarm, who.listDebt = sw, s.chargeList(sw, a); {

@@ -17,6 +17,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 33, Empty: len(s.endedDownloads) == 0, Code: s.endedDownloads.Code},
 		codec.Section{Number: 34, Empty: len(s.shortages.periods) == 0, Code: s.shortages.Code},
 		codec.Section{Number: 57, Empty: len(s.listBudgets) == 0, Code: s.listBudgets.Code},
+		codec.Section{Number: 58, Empty: !s.outbox.HasShelves(), Code: s.outbox.CodeShelves},
 	)
 }
 

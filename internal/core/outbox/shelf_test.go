@@ -1,0 +1,146 @@
+package outbox
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// shelving is an outbox for one member shard, with its archive and all that has been delivered.
+type shelving struct {
+	*testing.T
+	Outbox
+	archive      fsm.MemoryArchive
+	cursor       Cursor
+	added, used  int64
+	findingsSeen []int64
+}
+
+func newShelving(t *testing.T) *shelving {
+	layout := fsm.Layout{TorrentShards: 1, MemberShards: 1}
+	return &shelving{T: t, Outbox: New(layout.TorrentGroups()[0], layout), cursor: Cursor{Destination: layout.MemberGroups()[0]}}
+}
+
+// Code implements codec.Value.
+func (s *shelving) Code(c *codec.Coder) {
+	c.SetLevel(5)
+	s.Outbox.Code(c)
+	s.CodeShelves(c)
+}
+
+// add queues findings that count up, each behind a usage of its own.
+func (s *shelving) add(findings int) {
+	for range findings {
+		s.added++
+		s.AddUsage(&Usage{Member: model.MemberID(s.added), Uploaded: 1})
+		s.AddFinding(&evidence.Finding{Member: 1, Claimed: s.added})
+	}
+}
+
+func (s *shelving) shelve() { s.Shelve(s.cursor.Destination, SpillFindingsMin, &s.archive) }
+
+// deliverOne reports whether there was a batch.
+func (s *shelving) deliverOne() bool {
+	deliveries := s.Cut([]Cursor{s.cursor}, false)
+	if len(deliveries) == 0 {
+		return false
+	}
+	batch := deliveries[0].Batch
+	if row := batch.Row; row != 0 || batch.Spilled() {
+		if row == 0 {
+			row = batch.Seq
+		}
+		found, err := Unspill(&s.archive, &Cursor{s.cursor.Destination, row - 1})
+		if err != nil {
+			s.Fatal(err)
+		}
+		batch.Usage, batch.Findings = slices.Concat(batch.Usage, found.Usage), found.Findings
+	}
+	if s.cursor.Seq++; batch.Seq != s.cursor.Seq {
+		s.Fatalf("batch %d comes in the place of %d", batch.Seq, s.cursor.Seq)
+	}
+	s.used += int64(len(batch.Usage))
+	for _, f := range batch.Findings {
+		if s.findingsSeen = append(s.findingsSeen, f.Claimed); f.Claimed > s.used {
+			s.Fatalf("finding %d has overtaken its usage", f.Claimed)
+		}
+	}
+	return true
+}
+
+func (s *shelving) drain() {
+	for s.deliverOne() {
+	}
+}
+
+func TestShelvedFindingsArriveOnceAndInOrder(t *testing.T) {
+	random, s, nowMs := rand.New(rand.NewPCG(1, 2)), newShelving(t), int64(0)
+	s.add(SpillFindingsMin)
+	s.Spill(s.cursor.Destination, &s.archive) // as before the switch to feature level 5
+	for range 120 {
+		switch random.IntN(6) {
+		case 0:
+			s.add(random.IntN(2 * SpillFindingsMin))
+		case 1:
+			s.shelve()
+		case 2:
+			nowMs += SpillKeptMs
+			s.TrimSpilled(nowMs, &s.archive)
+		case 3:
+			state := codec.Encode(s)
+			s.Outbox = New(s.source, s.layout)
+			if err := codec.Decode(state, s); err != nil {
+				t.Fatal(err)
+			}
+		default:
+			for range random.IntN(12) {
+				s.deliverOne()
+			}
+		}
+	}
+	s.drain()
+	for i, claimed := range s.findingsSeen {
+		if claimed != int64(i+1) {
+			t.Fatalf("finding %d came in the place of %d", claimed, i+1)
+		}
+	}
+	if int64(len(s.findingsSeen)) != s.added || s.used != s.added || !s.HasShelves() {
+		t.Errorf("of %d, %d findings and %d usages have come", s.added, len(s.findingsSeen), s.used)
+	}
+}
+
+func TestAShardThatIsSplitOffWaitsForItsParentsShelvedFindings(t *testing.T) {
+	s := newShelving(t)
+	s.add(3 * SpillFindingsMin)
+	s.shelve()
+	child := s.Split(fsm.NewGroup(fsm.KindTorrent, 1))
+	child.AddUsage(&Usage{Member: 1})
+	for after := child.Cut(nil, false)[0].Batch.After; s.cursor.Seq < after.Seq; {
+		s.deliverOne()
+	}
+	if int64(len(s.findingsSeen)) != s.added {
+		t.Errorf("the child waits for %d of %d findings", len(s.findingsSeen), s.added)
+	}
+}
+
+func TestOnlyARestoreExcusesAMissingRow(t *testing.T) {
+	s := newShelving(t)
+	s.add(SpillFindingsMin)
+	s.shelve()
+	if keys := s.SpilledKeys(s.cursor.Destination); len(keys) != 1 || !s.HasFindings(Cursor{s.cursor.Destination, FirstRow}, -1) {
+		t.Errorf("shelved findings are not owed, or have the keys %x", keys)
+	}
+	s.archive.DeleteRange(spillKey(s.cursor.Destination, FirstRow), spillKey(s.cursor.Destination, FirstRow+1))
+	if row, err := Unspill(&s.archive, &Cursor{s.cursor.Destination, FirstRow - 1}); err == nil {
+		t.Fatalf("row %d stands in for a missing one", row.Seq)
+	}
+	s.NoteRestore(&s.archive)
+	if s.drain(); len(s.findingsSeen) != SpillFindingsMin-BatchFindingsMax || s.used != s.added {
+		t.Errorf("%d findings and %d usages have come", len(s.findingsSeen), s.used)
+	}
+}
