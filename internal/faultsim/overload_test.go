@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
@@ -52,12 +53,15 @@ func TestANodeThatFallsSickAsItsImportBeginsGivesUpItsShards(t *testing.T) {
 	}
 }
 
-// The import may be what stalls its sender, and would follow the directory to any other.
-func TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItStalls(t *testing.T) {
+// Its kernel says that none of its threads ran, which no work of its own explains.
+func TestTheSenderOfAnImportGivesUpItsShardsWhenItStalls(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	leads := leadsAfterAnAilmentInAnImport(t, ailment{pause: 300 * time.Millisecond, pauseEvery: time.Second}, true, 0)
-	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it began to stall, the node leads %d shards", leads)
+	for _, ofSender := range []bool{true, false} {
+		if leads := leadsAfterAnAilmentInAnImport(t, ailment{pause: 300 * time.Millisecond, pauseEvery: time.Second}, ofSender, 0); leads > 0 {
+			t.Errorf("20 s after it began to stall, the node leads %d shards; that it is the sender is %v", leads, ofSender)
+		}
+	}
 }
 
 func leadsAfterADelayInAnImport(t *testing.T, ofSender bool, after time.Duration) int {
@@ -78,6 +82,9 @@ func leadsAfterAnAilmentInAnImport(t *testing.T, how ailment, ofSender bool, aft
 			t.sleep(250 * time.Millisecond)
 		})
 		s.sleep(after)
+		if how.pause > 0 {
+			s.reportCPU(sick, 3*diagnosisMax, health.CPUTime{Ran: time.Second, Cores: 4, Paused: true})
+		}
 		s.spawn(func(t *task) { t.afflict(sick, how, 3*diagnosisMax) })
 		s.offer(2*diagnosisMax, s.nodes...)
 		leads = sick.status().Leads

@@ -21,7 +21,8 @@
 // A pause that the judge has shared does not make a peer's stalls last.
 //
 // A node's own work does not count against it. The seconds in which it sends an import, catches up or moves a
-// snapshot are left out. While it uses half its cores it does not starve, and stalls only if it was paused.
+// snapshot are left out, but for stalls in which it was paused. While it uses half its cores it does not starve,
+// and stalls only if it was paused.
 //
 // A sick node is on probation until it has been well for a minute, which doubles with each quick
 // relapse, up to 16 minutes. A restart ends it. Once a sixth of the nodes, and at least two, are on

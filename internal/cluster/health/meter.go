@@ -178,7 +178,11 @@ func (h *Monitor) closeSample(p *peer) {
 	if h.importFits(m) {
 		s.peersWork = false
 	}
-	if s.bulkWork && !h.findings[p.id].Distrusted {
+	switch {
+	case !s.bulkWork || h.findings[p.id].Distrusted:
+	case s.pauses > 0 && h.cluster.Report(p.id).Paused: // no work keeps all of a node's threads from running
+		s.fastest, s.segments, s.resent = m.least, 0, 0
+	default:
 		s.excuse()
 	}
 }
