@@ -62,6 +62,9 @@ type Inputs struct {
 	Elsewhere []model.Period
 	// Overloads lists, from level 5, those in which some clients may not have been heard, since nodes kept refusing announces.
 	Overloads []model.Period
+	// LoneRefusals lists those in which only the peers of RefusedMember were refused. Its own claims do not rest on them.
+	LoneRefusals  []model.Period
+	RefusedMember model.MemberID
 	// Earlier may be set, from level 3, if ScorerState is of version 1.
 	Earlier *EarlierDownloads
 	// Priors is in order of member. A member without one is neutral.

@@ -23,5 +23,9 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 		codec.Section{Number: 29, Empty: len(in.Doubted) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.Doubted) }},
 		codec.Section{Number: 30, Empty: len(in.Overloads) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &in.Overloads) }},
 		codec.Section{Number: 41, Empty: in.UnservedMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &in.UnservedMs) }},
+		codec.Section{Number: 57, Empty: len(in.LoneRefusals) == 0, Code: func(c *codec.Coder) {
+			codec.Slice(c, &in.LoneRefusals)
+			in.RefusedMember.Code(c)
+		}},
 	)
 }

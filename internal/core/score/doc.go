@@ -32,6 +32,7 @@
 // claim across an outage also bears the gap first if over a fifth of its member's claims is held.
 //
 // An overload, in which a node keeps refusing announces for as long, counts like a restore, since some leechers still get peers.
+// Where only one member was refused, that holds for a gap of up to twice what the others claim.
 //
 // # Who bears a gap
 //

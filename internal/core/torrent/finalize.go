@@ -134,7 +134,8 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		if s.policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
 			in.Asked = append(in.Asked, s.goneUnasked(sw)...)
 		}
-		in.Unreported, in.Overloads = s.unreported(sw), s.overloadsOf(in)
+		in.Unreported = s.unreported(sw)
+		s.noteOverloads(in)
 		if sw.storm != nil {
 			s.pastStorms.note(&s.frame, sw, period)
 			in.Storm = sw.storm.Deliver(period, s.clock.NowMs)

@@ -61,14 +61,22 @@ func (o overloads) with(added model.Period) (merged overloads) {
 	return merged
 }
 
-// overloadsOf returns a window's Overloads. Each lasts until all refused clients are due again, since a
-// download that began meanwhile counts only from then.
-func (s *Shard) overloadsOf(in *window.Draft) (times []model.Period) {
+// noteOverloads sets a window's Overloads and LoneRefusals.
+func (s *Shard) noteOverloads(in *window.Draft) {
 	sinceMs := in.SinceMs - s.policy.DueAfterMs()
-	all := s.overloads.after(sinceMs)
-	for _, shortage := range s.shortages.of(in).after(sinceMs) {
+	all, refused := s.overloads.after(sinceMs), s.shortages.refused[BucketOf(in.InfoHash)]
+	shortages := s.shortages.through(refused.LatestMs).after(sinceMs)
+	if refused.Only != 0 && len(shortages) > 0 {
+		in.LoneRefusals, in.RefusedMember, shortages = s.untilDueAgain(shortages), refused.Only, nil
+	}
+	for _, shortage := range shortages {
 		all = all.with(shortage)
 	}
+	in.Overloads = s.untilDueAgain(all)
+}
+
+// untilDueAgain has each overload last until all refused clients are due again, since a download that began meanwhile counts only from then.
+func (s *Shard) untilDueAgain(all overloads) (times []model.Period) {
 	for _, overload := range all {
 		times = append(times, model.Period{FromMs: overload.FromMs, ToMs: s.clock.After(overload.ToMs, s.policy.DueAfterMs())})
 	}

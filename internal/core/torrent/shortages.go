@@ -7,7 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // Bucket stands for all torrents with one short hash. That bounds what is kept about refusals, which come when memory is short.
@@ -76,14 +75,9 @@ func (s *shortages) Code(c *codec.Coder) {
 	codec.Map(c, &s.refused, codec.Uint, codeRefusals)
 }
 
-// of returns the periods up to the last in which a torrent was refused. All of that one counts, since refused clients back off.
-// There are none if the window's only uploader is the only refused member, since nobody's download backs its own upload.
-func (s *shortages) of(in *window.Draft) overloads {
-	refused := s.refused[BucketOf(in.InfoHash)]
-	if refused.Only != 0 && !in.HasUploaderBesides(refused.Only) {
-		return nil
-	}
-	if later := slices.IndexFunc(s.periods, func(p model.Period) bool { return p.FromMs >= refused.LatestMs }); later >= 0 {
+// through returns the periods up to that of a torrent's last refusal. All of that one counts, since refused clients back off.
+func (s *shortages) through(latestMs int64) overloads {
+	if later := slices.IndexFunc(s.periods, func(p model.Period) bool { return p.FromMs >= latestMs }); later >= 0 {
 		return s.periods[:later]
 	}
 	return s.periods

@@ -56,16 +56,6 @@ func unservedMs(beforeMs int64, clock *Clock, policy *model.Policy) (sum int64) 
 	return sum
 }
 
-// HasUploaderBesides reports whether another member claims upload in the window, or has since.
-func (d *Draft) HasUploaderBesides(member model.MemberID) bool {
-	for claim := range d.claims.all() {
-		if claim.Uploaded > 0 && claim.Member != member {
-			return true
-		}
-	}
-	return false
-}
-
 // SortedPriors returns an AllPriors that decodes and sorts a list of priors at its first call.
 // A list that cannot be decoded leaves every member neutral.
 func SortedPriors(encoded []byte) func() []evidence.Prior {

@@ -103,6 +103,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 	a.Gap, a.Age, a.short, a.suspected = &gap, age, max(0, p.pooled()-gap.Received), suspected
 
 	a.overdue, a.unassigned = s.stages.overdue(s, p)+s.sighted(p), s.unassigned(p)
+	a.unrecorded = a.unrecorded || a.refusalMayExplainGap()
 	s.gather(a)
 	for i := range a.entries {
 		a.pieceless += s.piecelessOf(a, &a.entries[i])
@@ -117,6 +118,20 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 		linkPartners(a)
 	}
 	return a
+}
+
+// refusalMayExplainGap reports whether much of the gap can have gone to the one member whose peers were refused. That
+// is at most what the others claim, so a faker's own refused peer does not excuse more.
+func (a *assessment) refusalMayExplainGap() bool {
+	others, gap := 0.0, a.Gap.Bytes-a.Gap.Excuse-a.Gap.Timing-a.Gap.Tolerance()-a.overdue-a.unassigned
+	for i := range a.period.accounts {
+		if acc := &a.period.accounts[i]; acc.besideRefusal {
+			others += float64(acc.claimed)
+		} else {
+			gap += float64(max(0, acc.pooled()-acc.reach)) // what nobody can have received is in no Gap
+		}
+	}
+	return others > 0 && gap <= float64(2*others)
 }
 
 // weigh sets a period's results.

@@ -55,8 +55,8 @@ type upload struct {
 	impossible bool
 	// runFromMs is when the earliest such run began, or zero if that is not known.
 	runFromMs int64
-	// unrecorded and unserved are as in an account.
-	unrecorded, unserved bool
+	// unrecorded, unserved and besideRefusal are as in an account.
+	unrecorded, unserved, besideRefusal bool
 	// overloaded is set if a claim spans one of the Overloads.
 	overloaded bool
 }
@@ -235,6 +235,7 @@ func (s *scorer) sumUploads() []upload {
 		outage, elsewhere := s.spans(claim, s.in.Outages), s.spans(claim, s.in.Elsewhere)
 		u.overloaded = u.overloaded || s.spans(claim, s.in.Overloads)
 		u.unrecorded, u.unserved = u.unrecorded || outage || elsewhere || u.overloaded, u.unserved || outage && !elsewhere
+		u.besideRefusal = u.besideRefusal || claim.Member != s.in.RefusedMember && s.spans(claim, s.in.LoneRefusals)
 		pieceless := claim.LeftBefore == s.size && claim.LeftAfter == s.size && claim.Downloaded == 0
 		if (uplink.Upload{Bytes: float64(claim.Uploaded), Ms: float64(claim.LengthMs() + graceMs)}).Impossible() {
 			u.impossible = true
@@ -285,6 +286,7 @@ func (s *scorer) addUpload(b *windowEvents, a *account, u *upload, f *evidence.F
 		prior, _ := s.prior(a.Member)
 		a.firstMs = cmp.Or(a.firstMs, s.in.Window.FromMs)
 		a.unrecorded, a.unserved = a.unrecorded || u.unrecorded, a.unserved || u.unserved
+		a.besideRefusal = a.besideRefusal || u.besideRefusal
 		a.pieceless, a.faker = model.Add(a.pieceless, u.pieceless), fakerChance(prior) > fakerFrom
 		if u.longestMs > s.open.dueMs {
 			a.lateFromMs = min(cmp.Or(a.lateFromMs, math.MaxInt64), u.FromMs+s.in.Policy.GraceMs())

@@ -206,7 +206,7 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		if f.Backed < f.Claimed {
 			switch f.Hold = a.hold(i, b, receivable); {
 			case !lacksDownloads(f.Hold):
-			case b.uploads[i].overloaded:
+			case b.uploads[i].overloaded || b.uploads[i].besideRefusal:
 				f.Hold = evidence.HoldOverload
 			case s.heldForUnassigned(a, e):
 				f.Hold = evidence.HoldUnassigned

@@ -273,6 +273,8 @@ type account struct {
 	unrecorded bool
 	// unserved is set if no tracker served then, so that no new leecher was given peers.
 	unserved bool
+	// besideRefusal is set, from level 5, if a claim spans a time in which only one other member's peers were refused.
+	besideRefusal bool
 	// pieceless is what it claims to have sent while it announced that it had no piece.
 	pieceless int64
 	// lateFromMs is the start of its earliest claim that took longer than a window waits, or zero.
@@ -305,7 +307,7 @@ func (a *account) Code(c *codec.Coder) {
 		codec.Int(c, &a.firstMs)
 		codec.Slice(c, &a.held)
 		codec.Int(c, &a.exchanged)
-		codec.Flags(c, &a.unrecorded, &a.faker, &a.unserved)
+		codec.Flags(c, &a.unrecorded, &a.faker, &a.unserved, &a.besideRefusal)
 		codec.Int(c, &a.pieceless)
 		codec.Int(c, &a.lateFromMs)
 	}
@@ -352,5 +354,5 @@ func (a *account) absorb(next *account) {
 	a.sent, a.pieceless = a.sent.Plus(next.sent), model.Add(a.pieceless, next.pieceless)
 	a.overbooked, a.linked = a.overbooked || next.overbooked, a.linked || next.linked
 	a.firstSeeder, a.unrecorded = a.firstSeeder || next.firstSeeder, a.unrecorded || next.unrecorded
-	a.unserved = a.unserved || next.unserved
+	a.unserved, a.besideRefusal = a.unserved || next.unserved, a.besideRefusal || next.besideRefusal
 }
