@@ -78,6 +78,17 @@ func (q *queue) addUsage(u *Usage) {
 
 // seal takes the next batch from what is waiting.
 func (q *queue) seal(source fsm.Group) Batch {
+	batch := q.sealUsage(source)
+	if q.shelf.waiting() > 0 {
+		batch.Row = q.takeRow()
+	} else {
+		batch.Findings = q.takeFindings()
+	}
+	return batch
+}
+
+// sealUsage is seal without any findings.
+func (q *queue) sealUsage(source fsm.Group) Batch {
 	q.seq++
 	batch := Batch{Source: source, Seq: q.seq, After: q.after, Outages: q.outages}
 	q.after, q.outages = BatchID{}, nil
@@ -88,11 +99,6 @@ func (q *queue) seal(source fsm.Group) Batch {
 	if n > 0 && len(q.usage) == 0 {
 		q.usage = make([]Usage, 0, n+n/4)
 		q.reindex(n + n/4)
-	}
-	if q.shelf.waiting() > 0 {
-		batch.Row = q.takeRow()
-	} else {
-		batch.Findings = q.takeFindings()
 	}
 	return batch
 }

@@ -52,11 +52,8 @@ func (o *Outbox) CodeShelves(c *codec.Coder) {
 
 // Shelve moves a destination's waiting findings to the archive, if they are at least so many.
 func (o *Outbox) Shelve(destination fsm.Group, least int, archive fsm.Archive) {
-	if destination.Kind() != fsm.KindMember || destination.Index() >= len(o.queues) {
-		return
-	}
-	q := &o.queues[destination.Index()]
-	if len(q.findings) < least {
+	q := o.queueFor(destination)
+	if q == nil || len(q.findings) < least {
 		return
 	}
 	for findings := range slices.Chunk(q.findings, BatchFindingsMax) {

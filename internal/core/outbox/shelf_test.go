@@ -42,7 +42,10 @@ func (s *shelving) add(findings int) {
 	}
 }
 
-func (s *shelving) shelve() { s.Shelve(s.cursor.Destination, SpillFindingsMin, &s.archive) }
+func (s *shelving) shelve() {
+	s.Shelve(s.cursor.Destination, SpillFindingsMin, &s.archive)
+	s.SpillUsage(s.cursor.Destination, &s.archive)
+}
 
 // deliverOne reports whether there was a batch.
 func (s *shelving) deliverOne() bool {
@@ -82,23 +85,26 @@ func TestShelvedFindingsArriveOnceAndInOrder(t *testing.T) {
 	random, s, nowMs := rand.New(rand.NewPCG(1, 2)), newShelving(t), int64(0)
 	s.add(SpillFindingsMin)
 	s.Spill(s.cursor.Destination, &s.archive) // as before the switch to feature level 5
-	for range 120 {
-		switch random.IntN(6) {
-		case 0:
-			s.add(random.IntN(2 * SpillFindingsMin))
-		case 1:
+	for round := range 40 {
+		s.add(random.IntN(2 * SpillFindingsMin))
+		if round%16 == 5 {
+			s.add(SpillUsageMin)
+		}
+		if round%4 != 0 {
 			s.shelve()
-		case 2:
+		}
+		switch random.IntN(4) {
+		case 0:
 			nowMs += SpillKeptMs
 			s.TrimSpilled(nowMs, &s.archive)
-		case 3:
+		case 1:
 			state := codec.Encode(s)
 			s.Outbox = New(s.source, s.layout)
 			if err := codec.Decode(state, s); err != nil {
 				t.Fatal(err)
 			}
 		default:
-			for range random.IntN(12) {
+			for range random.IntN(60) {
 				s.deliverOne()
 			}
 		}
@@ -125,6 +131,21 @@ func TestAShardThatIsSplitOffWaitsForItsParentsShelvedFindings(t *testing.T) {
 	}
 	if int64(len(s.findingsSeen)) != s.added {
 		t.Errorf("the child waits for %d of %d findings", len(s.findingsSeen), s.added)
+	}
+}
+
+func TestUsageThatDoesNotAddUpLeavesMemory(t *testing.T) {
+	s := newShelving(t)
+	s.add(SpillFindingsMin)
+	s.shelve()
+	s.NoteRestore(&s.archive)
+	s.add(SpillUsageMin)
+	if s.shelve(); s.Items() > BatchFindingsMax {
+		t.Errorf("%d items are in memory", s.Items())
+	}
+	s.archive.DeleteRange(spillKey(s.cursor.Destination, 0), spillKey(s.cursor.Destination, FirstRow))
+	if _, err := Unspill(&s.archive, &s.cursor); err == nil {
+		t.Error("an earlier restore excuses the loss of that usage")
 	}
 }
 

@@ -13,12 +13,14 @@ import (
 
 // Findings cannot be added up, so those for a destination that stays down would fill
 // memory. Up to feature level 4 they are sealed into batches and moved to the archive instead. One empty
-// batch stays in the queue for each run of them, under the number of the last. Later levels shelve them.
+// batch stays in the queue for each run of them, under the number of the last. Later levels shelve them, and spill only usage.
 //
 // They stay for a while after their delivery, since a backup copies the archive long after the queue.
 const (
 	// SpillFindingsMin is how many findings may wait in memory for a destination that is down.
 	SpillFindingsMin = 8 * BatchFindingsMax
+	// SpillUsageMin is the same for usage, which is smaller and mostly adds up.
+	SpillUsageMin = 16 * BatchUsageMax
 
 	// SpillKeptMs is the least time for which a delivered batch stays in the archive. The most is twice that.
 	SpillKeptMs = 7 * model.DayMs
@@ -46,15 +48,30 @@ func spillKey(destination fsm.Group, seq uint64) []byte {
 // Spill moves a destination's waiting findings to the archive if they are many,
 // and with them the usage that must arrive first.
 func (o *Outbox) Spill(destination fsm.Group, archive fsm.Archive) {
+	if q := o.queueFor(destination); q != nil && len(q.findings) >= SpillFindingsMin {
+		o.spill(destination, archive, q.seal, func() bool { return len(q.findings) > 0 })
+	}
+}
+
+// SpillUsage moves a destination's waiting usage to the archive if it is much, and no finding with it. It needs feature level 5.
+func (o *Outbox) SpillUsage(destination fsm.Group, archive fsm.Archive) {
+	if q := o.queueFor(destination); q != nil && len(q.usage) >= SpillUsageMin {
+		o.spill(destination, archive, q.sealUsage, func() bool { return len(q.usage) > 0 })
+	}
+}
+
+// queueFor returns nil for a group that is no member shard.
+func (o *Outbox) queueFor(destination fsm.Group) *queue {
 	if destination.Kind() != fsm.KindMember || destination.Index() >= len(o.queues) {
-		return
+		return nil
 	}
-	q := &o.queues[destination.Index()]
-	if len(q.findings) < SpillFindingsMin {
-		return
-	}
-	for len(q.findings) > 0 {
-		batch := spilledBatch{q.seal(o.source)}
+	return &o.queues[destination.Index()]
+}
+
+func (o *Outbox) spill(destination fsm.Group, archive fsm.Archive, seal func(source fsm.Group) Batch, more func() bool) {
+	q := o.queueFor(destination)
+	for more() {
+		batch := spilledBatch{seal(o.source)}
 		archive.Put(spillKey(destination, batch.Seq), codec.Encode(&batch))
 	}
 	if last := len(q.sealed) - 1; last >= 0 && q.sealed[last].Spilled() {
@@ -106,12 +123,14 @@ func restoredKey(destination fsm.Group, last uint64) []byte {
 func (o *Outbox) NoteRestore(archive fsm.Archive) {
 	for i := range o.queues {
 		q := &o.queues[i]
-		last := q.lastOwedRow()
-		if last == 0 && slices.ContainsFunc(q.sealed, func(b Batch) bool { return b.Spilled() }) {
-			last = q.seq
-		}
-		if last != 0 {
+		note := func(last uint64) {
 			archive.Put(restoredKey(fsm.NewGroup(fsm.KindMember, i), last), codec.Encode(&spilledBatch{Batch{Source: o.source, Seq: last}}))
+		}
+		if slices.ContainsFunc(q.sealed, func(b Batch) bool { return b.Spilled() }) {
+			note(q.seq)
+		}
+		if row := q.lastOwedRow(); row != 0 {
+			note(row)
 		}
 	}
 }
@@ -131,7 +150,11 @@ func Unspill(archive fsm.Archive, cursor *Cursor) (Batch, error) {
 	if err != nil || found.Seq == cursor.Seq+1 {
 		return found, err
 	}
-	restored, err := firstAfter(math.MaxInt64)
+	notesAfter := uint64(math.MaxInt64)
+	if cursor.Seq+1 < FirstRow { // the notes of shelved rows excuse no batch
+		notesAfter = math.MaxUint64 - FirstRow
+	}
+	restored, err := firstAfter(notesAfter)
 	if cursor.Seq < restored.Seq {
 		return Batch{Source: restored.Source, Seq: cursor.Seq + 1}, err
 	}

@@ -48,6 +48,7 @@ func (s *Shard) spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
 	switch {
 	case s.policy.Follows(model.ShelvedFindings):
 		s.outbox.Shelve(stuck.Destination, outbox.SpillFindingsMin, s.archive)
+		s.outbox.SpillUsage(stuck.Destination, s.archive)
 	case s.policy.CompactHistory: // the first release would not know a spilled batch
 		s.outbox.Spill(stuck.Destination, s.archive)
 	}
