@@ -110,3 +110,30 @@ func TestALongPauseBesideAChokedNodeLeavesTheThirdInService(t *testing.T) {
 		t.Errorf("5 s after another node's pause, the sound node is out of service")
 	}
 }
+
+// A snapshot that fills its sender's link delays the probes as evenly as a longer route does.
+func TestKnownBugTheSenderOfASnapshotKeepsItsShardsWhenItFallsSick(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	var leads int
+	play(t, 5, 1, func(s *task) {
+		sick := s.leaderOf(fsm.Directory)
+		empty, filler := s.nodes[int(sick.id)%len(s.nodes)], make([]byte, 64<<10)
+		filler[0] = 1 // It is logged and refused, and a snapshot follows.
+		empty.kill()
+		for range 40 {
+			_, _ = s.via(sick).Propose(fsm.Directory, filler)
+			s.sleep(200 * time.Millisecond)
+		}
+		empty.disk = newDisk()
+		empty.start()
+		for !empty.process.receiving[fsm.Directory] {
+			s.sleep(100 * time.Microsecond)
+		}
+		empty.syncDelay = 3 * diagnosisMax
+		s.spawn(func(t *task) { t.afflict(sick, ailment{delay: 200 * time.Millisecond}, 3*diagnosisMax) })
+		s.offer(2*diagnosisMax, sick)
+		leads = sick.status().Leads
+	})
+	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
+}

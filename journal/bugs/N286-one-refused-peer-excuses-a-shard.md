@@ -13,8 +13,12 @@ A named torrent is excused for the whole spell. A spell for each torrent would m
 
 **Cost.** A command and a snapshot section at level 5. A torrent that shares a refused one's short hash is excused too.
 
-**The faker's own second client.** That still excused it on each torrent where it was refused. A note now names the member if only one was refused, and a window in which nobody else uploads is then not excused, since nobody's download backs its own upload.
-That costs a member's id for each noted torrent. The tests are `TestAFakersOwnRefusedPeerDoesNotExcuseIt` and `TestAShortageNamesATorrentsOnlyRefusedMember`.
+**The faker's own second client.** That still excused it on each torrent where it was refused. A note now names the member if only one was refused. Nobody's download backs its own upload, so such a refusal explains at most what the others claim.
+The scorer therefore excuses a period only while its gap is within twice that. The factor leaves room for honest noise.
+At first we only asked whether anybody else had uploaded, so one other seeder brought the excuse back. Excusing all but the refused member was rejected, since it would blame an honest member for what the others sent to its refused client.
 
-**Open.** An accomplice's refused peer excuses the faker, since an honest seeder's refused leecher sends the same: see `TestKnownBugAnAccomplicesRefusedPeerExcusesAFaker`.
-So does its own beside other uploaders. They may have served that peer, and excusing all but the refused member would put their gap on it.
+That costs a member's id for each noted torrent, a section of the inputs and a flag in the scorer's state. Where the refused member also lies, the others are judged as in any swarm with a hidden leecher.
+The tests are `TestAFakersOwnRefusedPeerDoesNotExcuseIt`, `TestAFakersOwnRefusedPeerDoesNotExcuseItBesideOtherUploaders`, `TestWhatARefusedPeerMayHaveDownloadedBlamesNobody` and `TestAShortageNamesATorrentsOnlyRefusedMember`.
+
+**Open.** An accomplice's refused peer excuses the faker, whose bytes stay held. `TestKnownBugAnAccomplicesRefusedPeerExcusesAFaker` plays that and an honest seeder whose leecher is refused, and the shard is told the same bytes in both.
+So it is with a faker's own refused peer beside others who claim at least half as much as it invents.
