@@ -13,9 +13,12 @@ We first ended the excuse after 10 s. That also moved the shards. But a minute's
 A node that fell sick just as its import began had no such second. But an import's queue rises and falls with each step, so a second whose round trips are within 20 ms of each other now counts too.
 With 1, 2 and 8 senders on simulated links of 2 to 24 MiB a second, no healthy node was found sick. Nor was a real one whose link of 24, 48 or 100 Mbit/s torrent files filled for 20 s. The sick case has run only in the simulator.
 
-**What is left.** Stalls that begin with the import look like its own queue, as `TestKnownBugTheSenderOfAnImportKeepsItsShardsWhenItStalls` shows. A node that moves a snapshot is still excused: only the receiver knows that rate, and a wrong verdict could restart a rebuild for ever.
+**Stalls.** Those that began with the import looked like its own queue, and hid a follower's too. But a node's kernel tells it when none of its threads ran, which no work of its own explains. A second in which such a node's probes left late now counts, also during a snapshot.
+A real leader was stopped for 0.3 s of each second while it imported torrent files. Before, it still led after 25 s. Now it led nothing after 9 s, and kept its shards without the stops.
+
+**What is left.** A node whose route becomes slow while it moves a snapshot is still excused, as `TestKnownBugTheSenderOfASnapshotKeepsItsShardsWhenItFallsSick` shows.
 A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.
 
 **Cost.** None was seen.
 
-**Tests.** `TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick` and `TestANodeThatFallsSickAsItsImportBeginsGivesUpItsShards` in `internal/faultsim`.
+**Tests.** `TestTheSenderOfAnImportGivesUpItsShardsWhenItFallsSick`, `TestTheSenderOfAnImportGivesUpItsShardsWhenItStalls` and `TestANodeThatFallsSickAsItsImportBeginsGivesUpItsShards` in `internal/faultsim`.

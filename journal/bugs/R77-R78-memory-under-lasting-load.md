@@ -19,9 +19,30 @@ Its live heap, every 60 windows, was 127, 118, 117, 106, 118 and 137 MB. The las
 **Suspects.** The hour ended with 846 of 400,000 members suspect, on a build from before [overloads were noted](refused-leechers-make-their-seeders-suspect.md).
 The small run had that fix and no overload, and still ended with 8 of 2,400. Those came from the generator's witnesses: see [N370](N370-unassigned-witnesses-make-members-suspect.md).
 
-**What stays (R78).** If finalization never catches up, claims gather in memory, and so do findings for a member shard that is slow but answers. The budget refuses only new peers. Refusing known ones would lose their bytes.
-Spilling findings for a slow shard would bound those, but would make totals wait behind them. Neither was built.
+`TestTheShardsStateStopsGrowingUnderSteadyTraffic` in `internal/load/bench` guards that result. Its state was 43 kB after 300 windows, and 55 to 56 kB from 600 to 2,400.
 
-**Cost.** None, since nothing was changed.
+## R78: memory grew for as long as verdicts fell behind
 
-**Tests.** `TestTheShardsStateStopsGrowingUnderSteadyTraffic` in `internal/load/bench` guards the result for R77. Its state was 43 kB after 300 windows, and 55 to 56 kB from 600 to 2,400. For R78 there is `TestKnownBugClaimsGrowPastTheBudgetWhileWindowsWait` in `internal/core/torrent`.
+**Cause.** Nothing downstream held anything upstream back, in three places. The budget refused only new peers, so known ones' claims gathered in the windows. Findings left memory only after a failed delivery, so those for a slow member shard stayed. And a member shard's inbox took findings however slowly it judged them.
+
+**Fix.** From level 5 each has a bound.
+
+| where | bound |
+| --- | --- |
+| Claims | From 80% of the budget, a torrent whose windows are a window and a minute late refuses routine announces that would add one. Counters are cumulative, so the bytes come with the next announce that is taken. |
+| The outbox | 32,768 findings are [shelved](R58-late-verdicts-and-totals.md) whether or not a delivery fails. |
+| The inbox | While it is full, couriers keep their findings. |
+
+The refusal is by torrent and in the shard, so a window that cannot be scored stops nobody else. It is noted as any shortage is, so nobody is suspected for it. Idle seeders and audited members are not refused.
+Merging a late peer's claims would have refused nobody, but verdicts would then depend on the load.
+
+A first version refused after it had found the record. A peer that had lapsed meanwhile was then recalled and retired at each try, which added 176 bytes each time, where a claim adds 33.
+
+**On real nodes.** Three had a budget of 110 MiB, windows of 1 s, 10,000 torrents and round trips of 160 ms, so finalization fell behind by nearly a second each second. Refusals began when it was 60 s late, and were 4% of 800,000 announces.
+Once the delay had ended it caught up, with no wrong total and no suspect among 20,000 members. That run shows the refusals and the recovery. Its claims were too few to show in the process's memory, so only the tests show the bound.
+
+**What is left.** An announce with an event is always taken, since stock clients do not repeat a `stopped`. `TestKnownBugStopsStillAddClaimsPastTheBudget` shows that those still add up, which matters only if finalization cannot keep up with them alone. Moving open windows to the disk would bound that too, and was not built.
+
+**Tests.** `TestClaimsStopGrowingPastTheBudgetWhileWindowsWait` and `TestOnlyClaimsOfATorrentThatIsBehindArePutOff` in `internal/core/torrent`, and `TestFindingsThatAreJudgedTooSlowlyLeaveMemory` in `internal/core/pipeline`.
+
+**Cost.** A known peer can now be told to try again. If that lasts, it leaves the lists, and a crash loses more of its bytes. A courier asks one more question for every 16,384 findings.

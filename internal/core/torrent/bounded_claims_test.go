@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // uploadUnfinalized has a seeder announce a rise in each of so many intervals, and returns how often it was refused.
@@ -73,4 +74,22 @@ func TestOnlyClaimsOfATorrentThatIsBehindArePutOff(t *testing.T) {
 	}
 	elsewhere.Uploaded = 1 << 30
 	r.mustAnnounce(elsewhere)
+}
+
+// Stock clients do not repeat a refused stopped, so its bytes would be lost.
+func TestKnownBugStopsStillAddClaimsPastTheBudget(t *testing.T) {
+	r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+	var sizes [2]int
+	for i := range sizes {
+		for range 10 {
+			a.Event, a.Uploaded, a.Seq = model.EventStarted, a.Uploaded+1<<20, a.Seq+1
+			r.mustAnnounce(a)
+			r.pass(usualIntervalMs)
+			a.Event, a.Uploaded, a.Seq, a.Admission = model.EventStopped, a.Uploaded+1<<30, a.Seq+1, model.AdmitKnownPeers
+			r.mustAnnounce(a)
+		}
+		sizes[i] = len(r.shard.Snapshot(nil))
+	}
+	each := (sizes[1] - sizes[0]) / 10
+	knownbug.Expect(t, each, knownbug.Bound[int]{Right: 4, Worst: 100}, "each run of a known peer added %d bytes to the shard", each)
 }
