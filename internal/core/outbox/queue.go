@@ -54,7 +54,9 @@ func (q *queue) Code(c *codec.Coder) {
 	}
 }
 
-func (q *queue) waiting() int { return len(q.usage) + len(q.findings) + len(q.outages) + q.shelf.waiting() }
+func (q *queue) waiting() int {
+	return len(q.usage) + len(q.findings) + len(q.outages) + q.shelf.waiting()
+}
 
 func (q *queue) addUsage(u *Usage) {
 	if q.indexed() >= uint64(len(q.index.slots)/2) {
