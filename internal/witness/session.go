@@ -28,9 +28,10 @@ const (
 	// closedAuditBlocksInFlight keeps all that broken connections can lose under the
 	// 256 KiB that a closed audit of feature level 1 allows for our own error.
 	closedAuditBlocksInFlight = 14
-	// stepEvery is how often a session dials the endpoints that are due, and drafts its next
-	// report on disk. A crash loses what came since then.
+	// stepEvery is how often a session dials the endpoints that are due.
 	stepEvery = 250 * time.Millisecond
+	// draftRestPerByte is chosen. A draft repeats the whole report, and this keeps a session's under 1 MB a second.
+	draftRestPerByte = time.Microsecond
 )
 
 // session is one witness's visit to one swarm, from its join to its final report.
@@ -46,6 +47,8 @@ type session struct {
 	asking, cut        context.Context
 	stopAsking, cutNow context.CancelFunc
 	talks              sync.WaitGroup
+	// arrived has a value while payload awaits its draft. What comes during one draft shares the next.
+	arrived chan struct{}
 	// callersBytes is the payload that has come over incoming connections.
 	callersBytes atomic.Int64
 
@@ -88,8 +91,8 @@ func newSession(host *Host, task *task, torrent *wire.Torrent, takeBytes int64) 
 	s := &session{
 		host: host, task: task, self: newIdentity(torrent),
 		needs: wire.NewNeeds(torrent, takeBytes, task.Seed), takeBytes: wire.Quota(torrent, takeBytes), paidBytes: wire.Quota(torrent, takeBytes), reservedBytes: takeBytes,
-		allowances: map[netip.Addr]*wire.Allowance{},
-		endpoints:  map[netip.AddrPort]*endpoint{}, hosts: map[netip.Addr]bool{}, connections: map[netip.Addr]int{},
+		allowances: map[netip.Addr]*wire.Allowance{}, arrived: make(chan struct{}, 1),
+		endpoints: map[netip.AddrPort]*endpoint{}, hosts: map[netip.Addr]bool{}, connections: map[netip.Addr]int{},
 	}
 	switch task.Kind {
 	case model.AuditClosed:
@@ -203,6 +206,7 @@ func (s *session) watch(ctx context.Context, length time.Duration) error {
 		case latest := <-s.task.lists:
 			s.learn(&latest)
 		case <-steps:
+		case <-s.arrived:
 			err = s.draft()
 		case <-reports.C:
 			err = s.report(false)
@@ -236,11 +240,11 @@ func (s *session) leaveDrafting(drain time.Duration) (failure error) {
 		defer close(left)
 		s.leave(drain)
 	}()
-	for steps := time.Tick(stepEvery); ; {
+	for {
 		select {
 		case <-left:
 			return failure
-		case <-steps:
+		case <-s.arrived:
 			failure = cmp.Or(failure, s.draft())
 		}
 	}
@@ -288,7 +292,9 @@ func (s *session) draft() error {
 	if err != nil || newBytes == 0 {
 		return err
 	}
-	return s.host.spool.Draft(s.task.ID, s.task.line(model.WitnessEvent{Report: report}))
+	line := s.task.line(model.WitnessEvent{Report: report})
+	defer time.Sleep(min(stepEvery, time.Duration(len(line))*draftRestPerByte))
+	return s.host.spool.Draft(s.task.ID, line)
 }
 
 func (s *session) report(final bool) error {

@@ -115,7 +115,7 @@ func (t *storageTry) begin(conn *wire.Conn) (*wire.StoredFetch, *tally) {
 	if t.met = t.met || own || invited; own && !slices.Contains(t.answered, remote) {
 		t.answered = append(t.answered, remote)
 	}
-	tally := &tally{conn: conn, remote: t.listener(conn), named: t.names}
+	tally := &tally{conn: conn, remote: t.listener(conn), named: t.names, arrived: t.arrived}
 	takenBytes, err := t.host.meter.tookFrom(tally.remote, t.self.Torrent, 0)
 	t.tallies, t.reached, t.failure = append(t.tallies, tally), true, errors.Join(t.failure, err)
 	return &wire.StoredFetch{

@@ -221,7 +221,7 @@ func (s *session) names(remote netip.AddrPort) bool {
 func (s *session) newFetch(conn *wire.Conn, needs *wire.Needs) (*wire.Fetch, *tally) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	tally := &tally{conn: conn, remote: s.listener(conn), probe: s.probe}
+	tally := &tally{conn: conn, remote: s.listener(conn), probe: s.probe, arrived: s.arrived}
 	if s.task.invites {
 		tally.named = s.names
 	}

@@ -20,6 +20,8 @@ type tally struct {
 	// remote is the endpoint under which the meter keeps what this connection takes.
 	remote netip.AddrPort
 	probe  *probe
+	// arrived tells the session that there is payload to draft.
+	arrived chan<- struct{}
 	// named is set if the session has a port of its own. Any remote that it denies has called there.
 	named func(netip.AddrPort) bool
 
@@ -38,6 +40,10 @@ func (t *tally) Payload(bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.received += int64(bytes)
+	select {
+	case t.arrived <- struct{}{}:
+	default:
+	}
 }
 
 // Piece implements wire.Observer.
