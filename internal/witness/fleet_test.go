@@ -153,7 +153,7 @@ func TestACrashLosesNoByteThatWasDrafted(t *testing.T) {
 	member := answer(t, listener, content)
 	request := member.takeRequest()
 	member.send(pp.Message{Type: pp.Piece, Index: request.Index, Begin: request.Begin, Piece: make([]byte, request.Length)})
-	time.Sleep(3 * time.Second) // twelve steps
+	time.Sleep(3 * time.Second) // far longer than a draft takes
 	kill()
 	spawn(t, c, stateDir)
 	if session := c.awaitSession(task, "the draft", func(s seen) bool { return s.ToMs > 0 }); session.peers[addr].Received != wire.BlockBytes || session.final {

@@ -16,4 +16,16 @@ Staff's writes are few, and could wait for the store by themselves. That was not
 
 ## R8: a witness that crashes loses its last quarter second
 
-In `TestKnownBugACrashLosesTheLastBytesOfASession` the block reaches the witness's kernel and never its process, so the spool is the same as if it had not been sent. `TestABlockThatACrashLosesLooksLikeOneThatWasNotSent` plays both. A sync for each block would shorten the quarter second, but not end it, and would change no verdict. The rest of the stay counts as missing either way, so nobody is convicted by the loss.
+In `TestKnownBugACrashLosesTheLastBytesOfASession` the block reaches the witness's kernel and never its process, so the spool is the same as if it had not been sent. `TestABlockThatACrashLosesLooksLikeOneThatWasNotSent` plays both. The rest of the stay counts as missing either way, so nobody is convicted by the loss.
+
+**Fix of the blocks that were read.** A session drafted four times a second. It now drafts whenever payload has come, and blocks that come meanwhile share the next draft. `TestABlockIsDraftedAsSoonAsItIsRead` shows it. A real witness was killed after one block, eight times for each figure:
+
+| killed after | kept before | kept with a draft on arrival |
+| --- | --- | --- |
+| 0.2 ms | 0 | 7 |
+| 20 ms | 0 | 8 |
+
+What is left is the block that is unread, or whose draft is under way. No order of reading and writing can end that.
+
+**Cost.** The first version wrote 5.3 MB to disk for 224 MiB from one peer, against 48 KB. A draft repeats the whole report, which grows with the peers, so a session now rests a microsecond for each byte of its last draft. A large report is thus drafted less often, and at worst four times a second, as before.
+In three alternating runs on busy cores, `BenchmarkHost` gave 10.5, 11.5 and 12.3 Gbit/s before, and 9.9, 7.5 and 10.3 after. Without the rest it had lost about a quarter.

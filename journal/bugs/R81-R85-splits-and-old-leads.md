@@ -16,7 +16,7 @@
 
 ## The other leads
 
-The nodes that logged a lead of 60 s had a machine whose clock stepped. A node sees its own step at once and its peers' with their next frames, so one such line is expected. It goes on stamping with their time until then. This rests on reading.
+The nodes that logged a lead of 60 s had a machine whose clock stepped. A node sees its own step at once and its peers' with their next frames, so one such line is expected. It goes on stamping with their time until then. `TestAStepOfASharedClockIsLoggedOnceAndThenFollowed` repeats the line, once for each node, and finds the stamps right afterwards. It needs slow frames, as on starved cores: with quick ones no node logged it.
 
 The slow recoveries and the refusals on a hot torrent were not traced. [Earlier tries](K44-K53-K60-limits-under-load.md) did not repeat them.
 
