@@ -84,6 +84,9 @@ const (
 	// SharedStormGaps spreads a storm's modest gap with an innocent cause over all claims that are believed.
 	SharedStormGaps = Rule(Level5)
 
+	// RingsWait raises the bar of payment in a crowd with a large gap, until audits have had their time.
+	RingsWait = Rule(Level5)
+
 	// ResizedStorms has a storm's record follow a change of its torrent's size.
 	ResizedStorms = Rule(Level5)
 

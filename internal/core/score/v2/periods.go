@@ -10,7 +10,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
-	"github.com/lanternhold/lanternhold/internal/core/score/v2/payment"
 )
 
 // Ages count the longer of the window and the interval. All of these are fitted.
@@ -210,7 +209,7 @@ func (s *scorer) revisit(p *period) {
 	for stepMs <= age*s.stepMs {
 		stepMs *= 2
 	}
-	barAge, falls := payment.BarFallsAt(age)
+	barAge, falls := a.BarFallsAt(age)
 	nextAge := barAge
 	if !falls {
 		nextAge = closedAgeMax

@@ -34,6 +34,8 @@ type Input struct {
 	// Patient keeps the bar from falling sooner where convicted members explain the gap. What those really sent is known
 	// only roughly, and the cheats that no trial can convict hid in that error. See journal/owners-evidence.md.
 	Patient bool
+	// BesideRing is set if a crowd has a large gap, and witnesses are at work on it.
+	BesideRing bool
 }
 
 // Payee is what payment needs to know of a member.
@@ -57,15 +59,28 @@ type Share struct {
 	Believed float64
 }
 
-// A bar is the odds that a layer needs while its period is under an age. Fitted.
-var bars = [...]struct {
+// A bar is the odds that a layer needs while its period is under an age.
+type bar struct {
 	untilAge int64
 	odds     float64
-}{{4, 30}, {24, 12}, {64, 5}}
+}
+
+// Both are fitted. A ring's members that lie at ordinary speeds look honest until audits have reached them. See journal/patient-bar.md.
+var (
+	usualBars = []bar{{4, 30}, {24, 12}, {64, 5}}
+	ringBars  = []bar{{16, 100}, {24, 12}, {64, 5}}
+)
+
+func (in *Input) bars() []bar {
+	if in.BesideRing {
+		return ringBars
+	}
+	return usualBars
+}
 
 // BarFallsAt returns the next age at which the bar falls, and false once it has for the last time.
-func BarFallsAt(age int64) (int64, bool) {
-	for _, bar := range bars {
+func (in *Input) BarFallsAt(age int64) (int64, bool) {
+	for _, bar := range in.bars() {
 		if age < bar.untilAge {
 			return bar.untilAge, true
 		}
@@ -85,9 +100,9 @@ func (in *Input) Bar() float64 {
 	}
 	age, convicted := in.Age, in.convictedPart()
 	if !in.Patient && convicted >= explainedShare*in.Gap.Bytes {
-		age = max(bars[1].untilAge, explainedHaste*age)
+		age = max(usualBars[1].untilAge, explainedHaste*age)
 	}
-	for _, bar := range bars {
+	for _, bar := range in.bars() {
 		if age < bar.untilAge {
 			return bar.odds
 		}
