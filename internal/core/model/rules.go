@@ -87,6 +87,9 @@ const (
 	// RingsWait raises the bar of payment in a crowd with a large gap, until audits have had their time.
 	RingsWait = Rule(Level5)
 
+	// BoundedConfidence allows in a claim's score for members that keep serving leechers who do not announce.
+	BoundedConfidence = Rule(Level5)
+
 	// ResizedStorms has a storm's record follow a change of its torrent's size.
 	ResizedStorms = Rule(Level5)
 

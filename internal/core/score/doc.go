@@ -153,7 +153,9 @@
 //
 // In a period that balances, a layer needs even odds and a claim_score of at most 1. With a gap, at ages under 4, 24
 // and 64, it needs odds of 30, 12 and 5, and a score of at most -0.5, -0.1 and 0.3. An older period needs a score of
-// at most 0.9 and odds of 1.3, or less if the gap, apart from convicted members' claims, exceeds the backing.
+// at most 0.9 and odds of 1.3, or less if the gap, apart from convicted members' claims, exceeds the backing. Where
+// witnesses can audit, and six or more members outside a storm claim half as much again as was received or can be
+// explained, a layer needs odds of 100 until age 16.
 //
 // An inflater is a member whose audits show a steady multiple: three like ones, seen by two witness machines, or bets
 // at an e-value of 1,000. Inflaters and convicted members bear a period's gap first, in proportion to their claims,

@@ -14,7 +14,7 @@ func undialledPercentPaid(t *testing.T, seed uint64) float64 {
 }
 
 // In about one such community of twenty, a ring's fast member is paid for its first swarm, before it has any record.
-var paidNewcomerSeeds = []uint64{35, 73}
+var paidNewcomerSeeds = []uint64{87, 91}
 
 func TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
@@ -30,7 +30,11 @@ func TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm(t *testing.T) {
 func TestCheatsThatCannotBeDialledAreNotPaid(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
+	seeds := []uint64{35, 73} // these pay a ring's newcomer without the higher bar beside a ring
 	for seed := uint64(2); seed <= 21; seed++ {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			if paid := undialledPercentPaid(t, seed); !(paid <= 5) {

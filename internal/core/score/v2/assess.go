@@ -110,7 +110,7 @@ func (s *scorer) assess(p *period, gap balance.Gap, sources sourceShares, age in
 		a.dataless += s.datalessOf(a, &a.entries[i])
 		a.fakers += a.entries[i].unpaidFakery(p)
 	}
-	a.BesideRing = s.in.Policy.Follows(model.RingsWait) && s.auditable() && a.largeGap()
+	a.BesideRing = s.in.Policy.Follows(model.RingsWait) && s.auditable() && p.storm == nil && a.largeGap(a.overdue)
 	s.stages.weigh(s, a)
 	s.pay(a)
 	s.updateBeliefs(a)

@@ -101,14 +101,14 @@ func (a *assessment) excused() bool { return a.short <= a.Gap.Excuse+a.Gap.Toler
 // crowdMin is the fewest uploaders among whom a ring can hide. Fitted.
 const crowdMin = 6
 
-// largeGap reports whether a crowd claimed half as much again as it received.
-func (a *assessment) largeGap() bool {
-	return len(a.entries) >= crowdMin && a.Gap.Bytes-a.Gap.Excuse-a.unassigned-float64(2*a.Gap.Timing) >= a.Gap.Received/2
+// largeGap reports whether a crowd claimed half as much again as it received, apart from some explained bytes.
+func (a *assessment) largeGap(explained float64) bool {
+	return len(a.entries) >= crowdMin && a.Gap.Bytes-a.Gap.Excuse-a.unassigned-explained-float64(2*a.Gap.Timing) >= a.Gap.Received/2
 }
 
 // weighAttendance gives the members of a crowd with a large gap a new opinion on how often they are in one.
 func (s *scorer) weighAttendance(a *assessment) {
-	if !a.largeGap() {
+	if !a.largeGap(0) {
 		return
 	}
 	beliefs := make([]belief.Belief, len(a.entries))
@@ -167,7 +167,7 @@ func (s *scorer) conclude(a *assessment) {
 		}
 		e.observed = nil
 		if len(a.entries) >= crowdMin && !e.repeat && !e.pardoned() {
-			f.BeliefUpdate.GapSwarm = a.largeGap()
+			f.BeliefUpdate.GapSwarm = a.largeGap(0)
 			f.BeliefUpdate.CleanSwarm = e.joined && a.Gap.Bytes-a.Gap.Excuse < a.Gap.Received/4
 		}
 		if e.pooled() > balance.InFlightBytes {
@@ -194,7 +194,7 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		if f.Claimed == 0 {
 			continue
 		}
-		s.baseline, f.Baseline, f.ClaimScore = a.baseline, a.baseline, a.Results[i].Score()
+		s.baseline, f.Baseline, f.ClaimScore = a.baseline, a.baseline, s.claimScore(a, i, b.uploads[i].impossible)
 		f.UplinkResidual, f.WitnessResidual = e.uplink, e.witness
 		f.BalanceResidual = evidence.NewResidual(a.Gap.Residual(c.Claimed - c.Most))
 		f.WitnessResidual.Known = f.WitnessResidual.Known || f.Seen

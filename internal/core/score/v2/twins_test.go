@@ -23,9 +23,10 @@ func (s *swarm) tell(atMs int64, reports []v2.Report) {
 }
 
 // unseenLeechers plays swarms in which a seeder serves one member and a stranger, or doubles what it sent the member.
-func unseenLeechers(t *testing.T, swarms int64) *site {
-	s := newSite(t)
-	for i := range swarms {
+func unseenLeechers(t *testing.T, swarms int64) *site { return newSite(t).serveUnseen(t, 0, swarms) }
+
+func (s *site) serveUnseen(t *testing.T, first, swarms int64) *site {
+	for i := first; i < first+swarms; i++ {
 		seen := v2.Sent{From: seeder, To: model.MemberID(100 + i), Bytes: gB}
 		s.swarm(gB, false).tell(i*hour, v2.Twins(t, seeder,
 			v2.Story{Sent: []v2.Sent{seen, {From: seeder, Bytes: gB}}},
@@ -42,6 +43,19 @@ func TestKnownBugUnseenLeechersMakeAnHonestSeederSuspect(t *testing.T) {
 	knownbug.Expect(t, standing, knownbug.Bound[judge.Standing]{Right: judge.Good, Worst: judge.Suspect}, "the honest seeder is %v", standing)
 	if r := s.results[seeder]; r.Forfeited != 0 || r.GuiltyVerdicts != 0 {
 		t.Errorf("it has %+v", r)
+	}
+}
+
+func TestUnseenLeechersGiveAMemberThatSentAPieceNoNearCertainScore(t *testing.T) {
+	s := newSite(t)
+	s.sendPiece(seeder, 0)
+	s.serveUnseen(t, 3, 20)
+	var highest float64
+	for _, v := range s.verdicts[seeder] {
+		highest = max(highest, v.ClaimScore.Confidence())
+	}
+	if highest < 0.99 || highest > 0.9951 {
+		t.Errorf("its claims reach a confidence of %v, want nearly 0.995", highest)
 	}
 }
 
