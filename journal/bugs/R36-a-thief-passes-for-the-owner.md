@@ -4,9 +4,10 @@
 
 **How it showed.** A thief triples its count from the address of an owner who has never announced, and the owner is convicted.
 
-**Cause.** The site confirms the only endpoint that the passkey has had.
+**Cause.** The site confirms the only endpoint that the passkey has had. An owner who cheats sends the same.
 
-**No fix.** An owner who cheats sends the same, but the answer is the unsafe one. Asking for a new passkey before every conviction would spare this owner, though not one whose thief can log in. It was not built, since no conviction would then come without staff.
+**An attempt was not taken.** We asked for a new passkey before every conviction. That spares this owner, though not one whose thief can log in. Four small communities, whose staff replace a passkey within two hours, convicted 5 triplers in place of 6, and paid them the same.
+But no conviction then comes without staff, and confirmed addresses mean nothing. Conviction at once is a documented promise, and its tests failed. A site that confirms no address has this rule today.
 
 **Test.** `TestKnownBugAThiefAtTheOwnersAddressGetsTheOwnerConvicted`, and the twin `TestTheseHonestMembersSendWhatATriplerDoes`.
 

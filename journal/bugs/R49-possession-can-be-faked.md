@@ -6,7 +6,10 @@
 
 **Cause.** The piece has the right hash, as it has behind an honest member's tunnel.
 
-**No fix.** A plain relay passes on the seeder's peer id, which a witness could compare with the announced one. That was not built: a relay can rewrite those 20 bytes, and some honest clients use another id on the wire.
+**An attempt failed.** A plain relay passes on the seeder's peer id, so we compared that with the announced one.
+Transmission 3.00, aria2 1.36.0 and rTorrent 0.9.8 use the announced id on the wire. libtorrent 2.0.8 does not, and keeps only its first eight bytes, so comparing whole ids would fail every honest member that runs it.
+We therefore built a witness that compares those eight bytes. It refused a plain relay to a seeder with another client. It passed one whose member announces the seeder's prefix, which a cheat is free to choose, and one that rewrites the handshake, which took six lines.
+So it costs a cheat nothing, and would fail honest members whose proxy changes the announced id.
 
 **Test.** `TestKnownBugAMemberThatRelaysToASeederPassesAStorageAudit`.
 
