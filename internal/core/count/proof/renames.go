@@ -16,6 +16,8 @@ type Legacy struct {
 	Rise   Pair
 	// rivalUp is the highest upload that a late request of an earlier run may have.
 	rivalUp int64
+	// counted is what has been counted of a run that the new id may be a late part of.
+	counted Pair
 }
 
 // HandOn takes the first announce under another peer id. If mayGoOn is set, it counts the rise up to that once.
@@ -30,9 +32,12 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 	rises := a.Event != model.EventStarted && counter.covers(l.top) && (rivalUp == 0 || counter.Up > rivalUp)
 	// After a longer gap, announces under a further peer id may be missing.
 	if mayGoOn && runs && rises && at.NowMs-l.atMs <= at.Policy.IntervalMs*3/2 {
-		left = Legacy{true, counter.over(l.top), rivalUp}
+		left = Legacy{GoesOn: true, Rise: counter.over(l.top), rivalUp: rivalUp}
 		r.paid, l.top, s.handedOn = r.paid.plus(left.Rise), counter, true
 		return left
+	}
+	if s.tookOver && a.Event != model.EventStarted && s.legs[0].top.covers(counter) {
+		left.counted = s.legs[0].top
 	}
 	if left.rivalUp = highestUp(s.known()); at.NowMs-s.legs[0].beganMs <= rivalIntervals*at.Policy.IntervalMs {
 		left.rivalUp = max(left.rivalUp, rivalUp)
@@ -56,6 +61,7 @@ func highestUp(legs []leg) (up int64) {
 // TakeOver follows r's first announce.
 func (r *Record) TakeOver(left Legacy) {
 	if s := &r.series; s.count > 0 {
-		s.legs[0].started, s.rivalUp = s.legs[0].started || left.GoesOn, left.rivalUp
+		s.legs[0].started, s.tookOver, s.rivalUp = s.legs[0].started || left.GoesOn, left.GoesOn, left.rivalUp
+		r.paid = r.paid.higher(left.counted)
 	}
 }

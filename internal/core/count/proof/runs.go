@@ -85,7 +85,7 @@ func (s *runs) apart(p *run, v sighting) bool {
 	case !v.stopped:
 		return p.atMs < v.readAfterMs && v.counter.Up < p.counter.Up
 	case v.counter.Up == p.counter.Up:
-		return v.showsResets && v.rests() && (p.succeeded || p.atMs < v.readAfterMs) && v.fetchesAnew(p)
+		return v.showsResets && v.rests() && fetchApart(p, v)
 	case v.rests(), p.overMs != 0 && p.overMs < v.readAfterMs:
 		return true
 	}
@@ -95,10 +95,19 @@ func (s *runs) apart(p *run, v sighting) bool {
 	return resumedAtURL && (p.atMs < v.readAfterMs || v.answered && there)
 }
 
-// fetchesAnew reports whether left has fallen since p by all of q's download but for waste, rather than by its rise.
-func (q *request) fetchesAnew(p *run) bool {
-	fetched := p.left - q.left
-	return p.counter.Down > 0 && fetched > 0 && q.counter.Down != p.counter.Down && q.counter.Down-fetched < max(p.counter.Down/2, q.counter.Down/8)
+// trickleMax is above what has been seen to arrive just after a pause.
+const trickleMax = 1 << 20
+
+// fetchApart reports whether left has fallen between two stoppeds by all of the later one's download but for waste,
+// rather than by its rise. A trickle that completes a run's first pieces does that too, so a small rise takes a sign of a resume.
+func fetchApart(p *run, v sighting) bool {
+	first, second, fetched := p.counter.Down, v.counter.Down, p.left-v.left
+	if fetched < 0 {
+		first, second, fetched = second, first, -fetched
+	}
+	resumed := p.succeeded || p.atMs < v.readAfterMs && v.left < p.left
+	trickled := second >= first && second-first <= trickleMax && (!resumed || second == first)
+	return first > 0 && fetched > 0 && !trickled && second-fetched < max(first/2, second/8)
 }
 
 // isBeside reports whether q is aria2's, and its chain of tracker ids has been alive at the same time as another.

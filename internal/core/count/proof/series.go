@@ -36,9 +36,9 @@ type series struct {
 	blind bool
 	// withdrawn says that this request has refuted a claim. It is not stored.
 	withdrawn bool
-	// handedOn says that its last leg has gone on in another record, and rivalUp is its Legacy's.
-	handedOn bool
-	rivalUp  int64
+	// handedOn says that its last leg has gone on in another record, and tookOver that its first goes on from one.
+	handedOn, tookOver bool
+	rivalUp            int64 // is its Legacy's
 	// carries says that a stopped of Transmission's may hold the run before as well.
 	carries bool
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.
@@ -72,6 +72,7 @@ type leg struct {
 	gapped                  bool // a request of an earlier leg may be missing
 	dated                   bool // a ticket has shown it to run
 	fromZero                bool // its start has shown that its download is not what is on the disk
+	opened                  bool // a start from zero has begun it
 	awaited                 bool // its start looked like a copy, but has followed its redirect
 	doubted                 bool // its top is a claim that was granted
 	claim                   claim
@@ -174,7 +175,7 @@ func (r *Record) beginSeries(q *request) {
 	// A start that looked like a copy may have left no trace.
 	start, _ := r.lastOf(func(p *fact) bool { return p.atMs > l.ChangedAtMs && p.counter.none() })
 	if resumed := start != nil || l.Stopped && r.runs.resumed(); resumed || l.Stopped {
-		s.count, s.legs[1] = 2, leg{left: l.Left, atMs: q.atMs, url: s.legs[0].url, places: s.legs[0].places, started: true, gapped: !resumed, apart: resumed && l.Stopped, startLeft: l.Left}
+		s.count, s.legs[1] = 2, leg{left: l.Left, atMs: q.atMs, url: s.legs[0].url, places: s.legs[0].places, started: true, opened: resumed, gapped: !resumed, apart: resumed && l.Stopped, startLeft: l.Left}
 	}
 }
 

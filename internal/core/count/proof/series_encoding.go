@@ -8,7 +8,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		s.count = 0
 	}
 	falls, rivalled := s.fall.sinceMs != 0, s.rivalUp != 0
-	codec.Flags(c, &falls, &rivalled, &s.rekeys, &s.resets, &s.unasked, &s.undated, &s.overlaps, &s.resends, &s.carries, &s.roams, &s.handedOn, &s.blind, &s.past.measured, &s.pace.disordered, &s.pace.steady)
+	codec.Flags(c, &falls, &rivalled, &s.rekeys, &s.resets, &s.unasked, &s.undated, &s.overlaps, &s.resends, &s.carries, &s.roams, &s.handedOn, &s.tookOver, &s.blind, &s.past.measured, &s.pace.disordered, &s.pace.steady)
 	var signs int64
 	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.size, &s.onDisk, &s.pace.lastMs} {
 		codec.Int(c, n)
@@ -41,7 +41,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 
 func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
 	claims := l.claim != claim{}
-	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated, &l.fromZero, &l.awaited)
+	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated, &l.fromZero, &l.awaited, &l.opened)
 	l.top.code(c, Pair{})
 	codec.Int(c, &l.left)
 	codec.Near(c, &l.atMs, nearMs)

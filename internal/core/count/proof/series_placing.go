@@ -149,13 +149,13 @@ func (s *series) start(i int, e entry, fresh bool) int {
 		}
 		fallthrough
 	case i > 0 && !l.started && !l.stopped && !fresh, l.top.none():
-		l.started, l.places = true, l.places|e.place
+		l.started, l.opened, l.places = true, l.opened || e.begins(), l.places|e.place
 		return i
 	}
 	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh && (l.url == e.url || s.roams) || e.habit == tiered)
 	unclear := !e.begins() || e.left == l.startLeft && e.left > l.left || e.drawsIDs && l.key == e.key && l.started
 	fromZero := e.counter.Down == 0 && l.top.Down > 0 && e.left <= l.left
-	return s.add(e, leg{gapped: unclear && !fresh, started: true, fromZero: fromZero, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
+	return s.add(e, leg{gapped: unclear && !fresh, started: true, opened: e.begins(), fromZero: fromZero, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
 }
 
 func (s *series) add(e entry, l leg) int {
@@ -257,7 +257,7 @@ func (s *series) readLateStopped(i int, e entry, source int) {
 // readAfterBareStart takes the first bytes after a start that followed no stopped, and so may be late or a copy.
 func (s *series) readAfterBareStart(i int, e entry, source int) {
 	l, before := &s.legs[i], &s.legs[i-1]
-	l.awaited = l.awaited && e.habit != unmeasured && e.runs() && e.passes(before) && s.pace.restartsAt(e, l.beganMs, before.atMs)
+	l.awaited = l.awaited && e.runs() && e.passes(before) && s.pace.restartsAt(e, l.beganMs, before.atMs)
 	switch {
 	case s.isFresh(l) && l.has(e.key) && s.unasked && !e.passes(before) && e.habit != tiered:
 		l.apart = true // a fall under a fresh key

@@ -66,7 +66,7 @@ func (s *series) redeem(q *request, readAfterMs int64) Pair {
 	if s.awaits(q, readAfterMs) {
 		l := &s.legs[s.count-1]
 		s.grant(s.count-1, l.claim)
-		l.dated, l.doubted = s.isApart(l), false
+		l.dated, l.doubted, s.resets = s.isApart(l), false, s.resets || l.awaited
 	}
 	return s.total()
 }
@@ -85,7 +85,7 @@ func (r *Record) ignoresAResume() bool {
 
 func (s *series) doubtsAResume() bool {
 	l := &s.legs[max(0, s.count-1)]
-	return s.count > 1 && s.undated && !s.unasked && !s.resets && l.apart && !l.gapped && !l.top.none()
+	return s.count > 1 && s.undated && !s.unasked && !s.resets && l.apart && l.opened && !l.top.none()
 }
 
 func (s *series) isQuietSince(atMs int64) bool { return s.legs[s.count-1].atMs < atMs }
