@@ -79,7 +79,9 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 		t.Uploaded, t.Downloaded, t.Inferred = who.legacy.Rise.Up, who.legacy.Rise.Down, true
 	}
 	if who.first {
-		k.counter.TakeOver(who.legacy)
+		if k.counter.TakeOver(who.legacy); who.legacy.IsLate() && who.earlier.snatched {
+			p.flags |= flagSnatched
+		}
 		k.corrupt, k.download = a.Corrupt, download{lacks: a.Left > 0, fetched: a.Left > 0 && a.Downloaded > 0}
 		t.finished = who.finishesAtFirst(a) && !who.earlier.mayHaveStopped || t.Downloaded > 0 && a.Left == 0 && who.earlier.left > 0 || s.finishedInLostTime(who, a)
 		t.snatch = t.finished && !who.earlier.snatched && p.flags&flagSnatched == 0

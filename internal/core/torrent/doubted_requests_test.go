@@ -46,6 +46,9 @@ func TestALateRequestOfADoubtedRunCountsOnce(t *testing.T) {
 		"a stopped passes for a dip of the next run": {"-lt0D80-", 461, 3145, []said{
 			{0, 1, start, 0, 0, 9000}, {7, 1, start, 0, 0, 8425}, {10, 1, periodic, 57, 973, 7452}, {12, 1, stop, 151, 575, 8425}, {17, 1, periodic, 310, 2570, 5855},
 		}},
+		"two starts are lost, and a stopped is late": {libtorrent, 207, 336, []said{
+			{0, 1, start, 0, 0, 8000}, {5, 1, stop, 27, 82, 7918}, {20, 1, periodic, 63, 145, 7773}, {35, 1, stop, 104, 94, 7664}, {40, 1, stop, 76, 160, 7758},
+		}},
 		"Transmission 3's start is copied": {transmission, 1009, 0, []said{
 			{0, 1, start, 0, 0, 0}, {1, 1, periodic, 174, 0, 0}, {2, 2, stop, 1009, 0, 0}, {3, 1, start, 0, 0, 0}, {4, 1, periodic, 999, 0, 0},
 		}},
@@ -99,6 +102,31 @@ func TestTwoRunsWithTheSameUploadBothCount(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestTwoRunsWithTheSameUploadCountInAnyOrder(t *testing.T) {
+	all := inMiB(said{0, 1, start, 0, 0, 8192}, said{20, 1, stop, 0, 330, 7862}, said{20, 1, start, 0, 0, 7862}, said{20, 1, stop, 0, 400, 7462})
+	for _, history := range [][]said{{all[0], all[2], all[1], all[3]}, {all[0], all[2], all[3], all[1]}} {
+		requireTotals(t, usualIntervalMs, 0, 730<<20, echoed("-lt0D80-", history...))
+		requireTotals(t, usualIntervalMs, 0, 730<<20, requestsOf("-lt0D80-", history...))
+	}
+}
+
+func TestTheLateRequestsOfASkippedPeerIDAddNothing(t *testing.T) {
+	requests := requestsOf("", said{0, 1, start, 0, 0, 100}, said{900, 3, periodic, 100, 100, 0}, said{901, 2, periodic, 50, 50, 50}, said{902, 2, completed, 100, 100, 0})
+	if got, want := newRig(t, usualIntervalMs).playToTheEnd(requests, 2), (totals{100, 100, 1}); got != want {
+		t.Errorf("counted %v, want %v", got, want)
+	}
+}
+
+func TestAResumeThatIgnoresItsRedirectJustAfterTheSwitchLosesNoRun(t *testing.T) {
+	requests := after(requestsOf("-UT3550-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 160, 0, 0}, said{2800, 1, stop, 380, 0, 0},
+		said{3550, 1, start, 0, 0, 0}, said{5360, 1, periodic, 300, 0, 0}, said{5470, 1, stop, 2120, 0, 0}), followsNoRedirect)
+	r := newRigAt(t, model.Level4, usualIntervalMs)
+	got := r.play(requests[:3], -1)
+	r.policy.Raise(model.Level5)
+	r.raiseToLevel4() // it sends the policy
+	expectNumber(t, "upload", got.plus(r.playToTheEnd(requests[3:], -1)).uploaded, 2500)
 }
 
 func TestBlocksThatArriveInAPauseAreNoSecondRun(t *testing.T) {

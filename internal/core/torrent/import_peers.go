@@ -58,8 +58,11 @@ func (s *Shard) importPeer(a *model.Announce) {
 		a.Event, a.CountOnly = model.EventNone, true
 	}
 	sw := s.swarmOf(a.InfoHash)
-	who := s.recordToImport(sw, a, inactive)
 	remembers := s.policy.Follows(model.LoadsStartAfresh)
+	if remembers {
+		s.endRenames(sw, a.Member)
+	}
+	who := s.recordToImport(sw, a, inactive)
 	if who.self == noPeer && remembers {
 		who.self, who.earlier.exists = s.takeLaterRow(sw, a), true
 	}
@@ -89,6 +92,18 @@ func (s *Shard) importPeer(a *model.Announce) {
 	p.activity.announces, sw.importedAtMs = 0, s.clock.NowMs
 	if inactive && !refused {
 		p.flags &^= flagCutOff | flagReplaced
+	}
+}
+
+// endRenames is for a member that has been at another tracker, which may have paid the rise to its next peer id.
+func (s *Shard) endRenames(sw *swarm, member model.MemberID) {
+	var k account
+	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
+		if p := &sw.peers[i]; p.role != roleAlias && !p.onlyImported() {
+			if s.load(p, &k); k.counter.HandOnNothing() {
+				s.store(sw.edit(i), &k)
+			}
+		}
 	}
 }
 

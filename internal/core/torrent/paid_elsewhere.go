@@ -67,7 +67,7 @@ func (s *Shard) takeLaterRow(sw *swarm, a *model.Announce) int32 {
 
 // deduct follows the count of a.
 func (e *paidElsewhere) deduct(a *model.Announce, t *tally) {
-	if e.row != (proof.Pair{}) && (t.tense == present || t.moved()) {
+	if e.row != (proof.Pair{}) && (t.tense == present && !t.Copy || t.moved()) {
 		row, last := e.row, proof.Pair{Up: t.before.Uploaded, Down: t.before.Downloaded}
 		switch e.row = (proof.Pair{}); {
 		case sequence.Fell(a.Uploaded, a.Downloaded, row.Up, row.Down):

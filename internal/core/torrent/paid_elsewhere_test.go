@@ -142,3 +142,41 @@ func TestANewPeerIDTakesOverNoRiseThatAnotherTrackerHasPaid(t *testing.T) {
 		expectNumber(t, "upload", r.totals().uploaded, want)
 	}
 }
+
+// It went back to the old tracker, and took its next peer id there. That tracker has paid its row.
+func TestACopyDoesNotUseUpATransmissionsRowOfASecondMove(t *testing.T) {
+	counted := func(copied bool) int64 {
+		r, first := newSiteRig(t), saying(peerOf(1, 1), 0, 100, 0, 0)
+		copy(first.PeerID[:], transmission)
+		r.importPeers(first)
+		r.send(first, 0)
+		r.pass(usualIntervalMs)
+		a := saying(first, 0, 400, 0, 0)
+		a.PeerID[19]++
+		r.importPeers(a)
+		if copied {
+			r.send(first, 0)
+		}
+		for _, a.Uploaded = range []int64{460, 800} {
+			r.pass(usualIntervalMs / 2)
+			r.send(a, 0)
+		}
+		return r.totals().uploaded
+	}
+	expectNumber(t, "bytes without the copy", counted(false), 400)
+	expectNumber(t, "bytes with the copy", counted(true), 400)
+}
+
+// The client uploads 100 bytes here. It takes a new peer id at the other tracker, whose row is of that id.
+func TestARowUnderANewPeerIDEndsTheHandingOn(t *testing.T) {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	a.Key = 7
+	r.send(started(a), 0)
+	r.pass(usualIntervalMs)
+	r.send(saying(a, 0, 100, 0, 0), 0)
+	r.pass(usualIntervalMs / 2)
+	a.PeerID[19]++
+	r.importPeers(saying(a, 0, 300, 0, 0))
+	r.send(saying(a, 0, 400, 0, 0), 0)
+	requireAtMost(t, r.totals(), 200, 0)
+}

@@ -35,6 +35,13 @@ func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
 	}
 }
 
+func TestARestartThatMovesTheTimerCountsWithoutAStopped(t *testing.T) {
+	for _, prefix := range []string{"-lt0D80-", "-UT3550-"} {
+		requireCount(t, 1400, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
+			said{2300, 1, start, 0, 0, 0}, said{4100, 1, periodic, 900, 0, 0}, said{4400, 1, stop, 1000, 0, 0}))
+	}
+}
+
 func TestAQuickPauseOfAnUnmeasuredClientLosesNoRun(t *testing.T) {
 	for _, event := range []model.Event{periodic, stop} {
 		requireCount(t, 125, requestsOf("-UT3550-",

@@ -33,6 +33,7 @@ func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, e
 }
 
 func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, error) {
+	s.endWaitsOf(*member)
 	// No row can tell readers of the end of a peer that has no id any more, so they are told of a gap.
 	forgottenAtMs := s.tombstones.erase(*member)
 	s.doubts = slices.DeleteFunc(s.doubts, func(d doubt) bool { return d.member == *member })

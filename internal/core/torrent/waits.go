@@ -1,6 +1,8 @@
 package torrent
 
 import (
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -36,8 +38,7 @@ func (s *Shard) noteWait(who subject, k *account, sinceMs int64) {
 }
 
 func (s *Shard) endWaits(unbounded bool) {
-	waitMs := proof.ShortestWaitMs(&s.policy)
-	beforeMs := s.clock.Ago(waitMs)
+	beforeMs := s.clock.Ago(proof.ShortestWaitMs(&s.policy))
 	var due []subject
 	for who, sinceMs := range s.waits {
 		if sinceMs < beforeMs {
@@ -47,22 +48,36 @@ func (s *Shard) endWaits(unbounded bool) {
 	if slices.SortFunc(due, subject.compare); !unbounded {
 		due = due[:min(len(due), waitsPerTickMax)]
 	}
-	var k account
 	for _, who := range due {
-		delete(s.waits, who)
-		sw := s.changing(who.hash)
-		if sw == nil {
-			continue
+		s.lapse(who, s.clock.Ago)
+	}
+}
+
+// lapse counts a subject's bytes that have waited for long enough. ago returns the time so long ago.
+func (s *Shard) lapse(who subject, ago func(ms int64) int64) {
+	delete(s.waits, who)
+	sw, waitMs := s.changing(who.hash), proof.ShortestWaitMs(&s.policy)
+	if sw == nil {
+		return
+	}
+	var k account
+	for i := sw.newestOf(who.member); i != noPeer; i = sw.peers[i].older {
+		// A frozen account's bytes count in its hybrid's other swarm.
+		if s.load(&sw.peers[i], &k); !k.turn.others && !k.heritage.present && k.terms.offerCount > 0 {
+			from := k.paid()
+			k.counter.Lapse(&s.policy, ago)
+			s.noteWait(who, &k, s.clock.Ago(waitMs-waitMs/looksPerWait))
+			s.recordLapse(sw, sw.edit(i), &k, from)
 		}
-		for i := sw.newestOf(who.member); i != noPeer; i = sw.peers[i].older {
-			// A frozen account's bytes count in its hybrid's other swarm.
-			if s.load(&sw.peers[i], &k); !k.turn.others && !k.heritage.present && k.terms.offerCount > 0 {
-				from := k.paid()
-				k.counter.Lapse(&s.policy, s.clock.Ago)
-				s.noteWait(who, &k, s.clock.Ago(waitMs-waitMs/looksPerWait))
-				s.recordLapse(sw, sw.edit(i), &k, from)
-			}
-		}
+	}
+}
+
+// endWaitsOf is for a member that will send no further request.
+func (s *Shard) endWaitsOf(member model.MemberID) {
+	due := slices.DeleteFunc(slices.Collect(maps.Keys(s.waits)), func(who subject) bool { return who.member != member })
+	slices.SortFunc(due, subject.compare)
+	for _, who := range due {
+		s.lapse(who, func(int64) int64 { return math.MaxInt64 })
 	}
 }
 

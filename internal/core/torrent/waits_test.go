@@ -1,6 +1,10 @@
 package torrent_test
 
-import "testing"
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
+)
 
 // behindAGap loses a stopped and a started. Its last announce reports 30 and 100 bytes under a freeleech.
 func behindAGap() []request {
@@ -69,5 +73,15 @@ func TestBytesBehindAMissingSeqKeepTheirTerms(t *testing.T) {
 		if downloaded != 400 || charged != 300 {
 			t.Errorf("stops=%t: charged %d of %d, want 300 of 400", stops, charged, downloaded)
 		}
+	}
+}
+
+func TestAnErasureCountsTheBytesThatWait(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	got := r.play(behindAGap(), -1)
+	call(r, torrent.EraseMember, 1)
+	r.finalize()
+	if got, want := got.plus(r.totals()), (totals{uploaded: 130, downloaded: 400}); got != want {
+		t.Errorf("counted %v, want %v", got, want)
 	}
 }

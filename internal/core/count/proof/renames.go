@@ -65,3 +65,15 @@ func (r *Record) TakeOver(left Legacy) {
 		r.paid = r.paid.higher(left.counted)
 	}
 }
+
+// HandOnNothing keeps r's run from going on under another peer id, and reports whether that changes r.
+func (r *Record) HandOnNothing() (changed bool) {
+	s := &r.series
+	if changed = s.count > 0 && s.rivalUp != math.MaxInt64; changed {
+		s.rivalUp = math.MaxInt64
+	}
+	return changed
+}
+
+// IsLate reports whether the new id may be an earlier part of a run that has been counted.
+func (l *Legacy) IsLate() bool { return !l.counted.none() }

@@ -305,6 +305,9 @@ func (s *series) raise(i int, e entry) {
 	s.resets, s.rekeys = s.resets || fell, s.rekeys || fell && s.isFresh(l)
 	// A stopped that has lacked more, by more than a dip, may be an earlier run's. This one then goes on.
 	earlier := e.counter.Down < l.top.Down && e.left-l.left > l.top.Down-e.counter.Down
+	if l.left-e.left > e.counter.Down {
+		l.top.Down = min(l.top.Down, e.counter.Down) // it may be a later run's, and the earlier may yet count by itself
+	}
 	l.top, l.left, l.atMs, l.stopped, l.claim, l.doubted = l.top.higher(e.counter), e.left, e.atMs, e.stopped && !earlier, claim{}, false
 	if l.places |= e.place; !e.namesItsRun() {
 		l.lastKey = e.key
