@@ -10,6 +10,6 @@
 
 **Test.** `TestARepeatedImportTakesNothingFromALaterRun` and `TestASecondMoveCountsFromItsOwnRows`.
 
-**Cost.** About 8 bytes for each imported peer. A Transmission that has changed its peer id or left its swarm still has its row deducted, with the faults of N281 to N283.
+**Cost.** About 8 bytes for each imported peer. A Transmission that has changed its peer id or left its swarm still has its row deducted, with the faults of N282 and N283.
 
-**Open.** `TestKnownBugACopyUsesUpATransmissionsRowOfASecondMove` shows N281 for such a Transmission, with 700 bytes counted of 400. No further remedy was tried.
+N281 for such a Transmission was mended with [N645](N643-N645-rows-and-skipped-peer-ids.md).

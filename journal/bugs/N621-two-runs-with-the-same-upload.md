@@ -6,8 +6,10 @@
 
 **Cause.** Two `stopped`s with one upload passed for one run's, since blocks can still arrive in a pause.
 
-**Fix.** They are of two runs if a start or a reply lies between them, and `left` has fallen by about all of the second one's download.
+**Fix.** They are of two runs if `left` has fallen between them by about all of the later one's download. A rise of under 1 MiB also takes a start or a reply between them, since a trickle can complete a run's first pieces.
 
-**Test.** `TestTwoRunsWithTheSameUploadBothCount`. `TestBlocksThatArriveInAPauseAreNoSecondRun` guards the other side.
+**What failed.** Always requiring that sign missed a real rTorrent whose `started` overtook its `stopped`.
+
+**Test.** `TestTwoRunsWithTheSameUploadBothCount` and `TestTwoRunsWithTheSameUploadCountInAnyOrder`. `TestBlocksThatArriveInAPauseAreNoSecondRun` guards the other side.
 
 **Cost.** None. Two runs with just the same counters still count as one, as a copied `stopped` must.
