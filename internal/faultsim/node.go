@@ -240,7 +240,7 @@ func (p *process) turn() {
 	}
 	if wake := p.host.Flush(); wake.At != p.wakeAt {
 		p.wakeAt = wake.At
-		p.later(wake.At-p.world.now, func() {
+		p.later(wake.At-p.time().Elapsed, func() {
 			if p.wakeAt == wake.At {
 				p.turn()
 			}

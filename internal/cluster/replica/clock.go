@@ -11,6 +11,8 @@ import (
 const (
 	// clockToleranceMs is how far a clock may be from the median and still stamp.
 	clockToleranceMs = 2000
+	// stampLeadMsMax keeps a stamp within that although a clock that runs fast reads the others' a little late.
+	stampLeadMsMax = clockToleranceMs * 19 / 20
 	// clockMemory is how long after the last frame from any peer a node may stamp.
 	clockMemory = 5 * time.Second
 	// bootTimeStepMs is the least change that is written to the restart marker.
@@ -18,32 +20,6 @@ const (
 )
 
 func agree(aMs, bMs int64) bool { return aMs >= bMs-clockToleranceMs && aMs <= bMs+clockToleranceMs }
-
-// holdover continues the last time that the clocks agreed on, by this node's monotonic clock. It decides
-// between clocks of which no majority agrees.
-type holdover struct {
-	baseMs int64
-	known  bool
-}
-
-// at returns zero if there has been no such time.
-func (o *holdover) at(now Time) (unixMs int64) {
-	if !o.known {
-		return 0
-	}
-	return o.baseMs + now.Elapsed.Milliseconds()
-}
-
-func (o *holdover) set(unixMs int64, now Time) {
-	*o = holdover{baseMs: unixMs - now.Elapsed.Milliseconds(), known: true}
-}
-
-// hear takes a peer's holdover, which may be zero. A delay or a suspended machine only makes one too early.
-func (o *holdover) hear(unixMs int64, now Time) {
-	if unixMs > o.at(now)+clockToleranceMs {
-		o.set(unixMs, now)
-	}
-}
 
 // readClock takes the time from a frame. One that was delayed looks like a clock that went back, so only
 // an echo can show that: see receiveProbe. Until then the reading has no say.
@@ -72,13 +48,13 @@ func (h *Host) appendClocks(clocks []int64) []int64 {
 	return clocks
 }
 
-// chooseClock returns the best of the clocks, and what the holdover should read, or zero if nothing bears that clock out.
+// chooseClock returns the best of the clocks, and what the holdover should become, which is not known if nothing bears that clock out.
 // It then prefers the earlier: a stamp that is late delays a deadline, but one that is early expires them all for good.
 //
 // The holdover moves only as far as every clock of a majority demands. If it followed any one clock,
 // that could go wrong in small steps and drag it along.
-func (h *Host) chooseClock(clocks []int64) (unixMs, holdoverMs int64) {
-	median, heldMs := clocks[(len(clocks)-1)/2], h.holdover.at(h.now)
+func (h *Host) chooseClock(clocks []int64) (unixMs int64, next holdover) {
+	median, heldMs := clocks[(len(clocks)-1)/2], h.holdover.read(h.now).UnixMs
 	agreeing, earliest, latest := 0, median, median
 	for _, clock := range clocks {
 		if agree(clock, median) {
@@ -86,31 +62,44 @@ func (h *Host) chooseClock(clocks []int64) (unixMs, holdoverMs int64) {
 		}
 	}
 	if agreeing > max(1, len(clocks)/2) {
-		return median, min(max(cmp.Or(heldMs, median), earliest), latest)
+		next = holdover{checkedAt: h.now.Elapsed, outvoted: !agree(h.now.UnixMs, median)}
+		next.set(min(max(cmp.Or(heldMs, median), earliest), latest), h.now)
+		return median, next
 	}
 	if h.holdover.known {
 		if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, heldMs) }); i >= 0 {
-			return clocks[i], heldMs
+			return clocks[i], h.holdover
 		}
-		return heldMs, 0
+		return heldMs, holdover{}
 	}
 	// An earlier run's holdover may only bear a clock out, since a container can have an uptime of its own.
 	keptMs := h.bootTimeMs + h.uptimeMs()
 	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, keptMs) }); i >= 0 && h.bootTimeMs != 0 {
-		return clocks[i], keptMs
+		next.checkedAt = -h.config.Uptime
+		next.set(keptMs, h.now)
+		return clocks[i], next
 	}
 	// A clock that is behind the logs is the wrong one.
 	possible := slices.IndexFunc(clocks, func(clock int64) bool { return clock >= h.causal.UnixMs()-2*clockToleranceMs })
 	if possible >= 0 && !agree(clocks[possible], median) && clocks[possible] > median {
-		return clocks[possible], clocks[possible]
+		next.checkedAt = h.now.Elapsed
+		next.set(clocks[possible], h.now)
+		return clocks[possible], next
 	}
-	return median, 0
+	return median, holdover{}
 }
 
 func (h *Host) tickClock() {
-	if _, unixMs := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); unixMs != 0 {
-		h.holdover.set(unixMs, h.now)
-		h.keepBootTime(unixMs - h.uptimeMs())
+	if _, next := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); next.known {
+		h.holdover = next
+		h.keepBootTime(next.read(h.now).UnixMs - h.uptimeMs())
+	}
+}
+
+// hearHoldover skips a frame that the last echo has overtaken, since only that echo bounds the delay.
+func (h *Host) hearHoldover(from *peer, theirs holdoverReading) {
+	if from.frameUnixMs >= from.echoUnixMs {
+		h.holdover.hear(theirs, h.now.Elapsed-from.echoedProbeAt, h.now)
 	}
 }
 
@@ -134,7 +123,7 @@ func (h *Host) NowMs() int64 {
 func (h *Host) trustedClock() (unixMs int64, compared bool) {
 	clocks := h.appendClocks(make([]int64, 0, roster.NodesMax))
 	if unixMs, _ = h.chooseClock(clocks); agree(unixMs, h.now.UnixMs) {
-		unixMs = h.now.UnixMs
+		unixMs = min(h.now.UnixMs, unixMs+stampLeadMsMax)
 	}
 	heard := func(p *peer) bool { return p.boot != 0 && h.awake-p.heardAt < clockMemory }
 	return unixMs, len(clocks) > 1 || h.holdover.known && slices.ContainsFunc(h.peers, heard)

@@ -263,7 +263,7 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		in.Code(c)
 		if c.Err() == nil {
 			from.receiveInfo(&in)
-			h.holdover.hear(in.HoldoverMs, h.now)
+			h.hearHoldover(from, in.Holdover)
 		}
 	case tagSplitCount:
 		var in splitCount

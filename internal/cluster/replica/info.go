@@ -41,8 +41,7 @@ type nodeInfo struct {
 	// extended is set if the rest is sent, which takes a cluster at feature level 5.
 	extended           bool
 	IncarnationsDigest uint32
-	// HoldoverMs is the time by its holdover, or zero.
-	HoldoverMs int64
+	Holdover           holdoverReading
 	// DiskStall is how long its oldest write has been under way, or zero if that is less than requestTimeout.
 	DiskStall time.Duration
 	// Stalled lists the groups that it leads and cannot commit in.
@@ -114,7 +113,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	}
 	if n.Level.Follows(model.Incarnations) && codec.Tail(c, n.extended) {
 		codec.Uint(c, &n.IncarnationsDigest)
-		codec.Int(c, &n.HoldoverMs)
+		n.Holdover.code(c)
 		codec.Int(c, &n.DiskStall)
 		codec.SliceOf(c, &n.Stalled, codec.Uint[fsm.Group])
 		codec.SliceOf(c, &n.ExpiredCertificates, codec.String[string])
@@ -127,7 +126,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
 		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
-		extended: h.keepsIncarnations(), IncarnationsDigest: h.incarnationsDigest, HoldoverMs: h.holdover.at(h.now),
+		extended: h.keepsIncarnations(), IncarnationsDigest: h.incarnationsDigest, Holdover: h.holdover.read(h.now),
 		DiskStall: h.diskStall(), ExpiredCertificates: h.expiredCertificates,
 	}
 	if h.config.Level < model.LevelMax {

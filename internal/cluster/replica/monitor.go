@@ -77,6 +77,7 @@ func (h *Host) receiveProbe(from *peer, in *probe) {
 		return
 	}
 	h.health.NoteEcho(from.id, in.SentAt)
+	from.echoedProbeAt, from.echoUnixMs = in.SentAt, from.frameUnixMs
 	// Its clock was read within this round trip, which bounds how far behind it can really be.
 	from.clockBaseMs = min(from.clockBaseMs, from.frameUnixMs-in.SentAt.Milliseconds())
 }

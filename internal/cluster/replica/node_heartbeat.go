@@ -90,7 +90,7 @@ func (h *Host) sendNodeHeartbeats() {
 	clock, _ := h.trustedClock()
 	out := nodeHeartbeat{
 		Sequence: h.nodeHeartbeats.last.Sequence + 1, Space: h.space, Members: map[fsm.Group]membership{},
-		BadClock: clock != h.now.UnixMs, SlowDisk: h.slowDisk(), Resigned: h.resigned,
+		BadClock: !agree(clock, h.now.UnixMs), SlowDisk: h.slowDisk(), Resigned: h.resigned,
 	}
 	for _, p := range h.peers {
 		if h.hears(p) {

@@ -25,6 +25,9 @@ type peer struct {
 	clockBaseMs int64
 	// clockShownUntil is how long that counts toward the median. It is zero if the last frame did not bear it out.
 	clockShownUntil time.Duration
+	// echoedProbeAt is when this node sent the probe of its last echo, and echoUnixMs is that echo's frameUnixMs.
+	echoedProbeAt time.Duration
+	echoUnixMs    int64
 	// frameUnixMs is its wall clock when it began the frame that is being read.
 	frameUnixMs   int64
 	throttle      throttle
