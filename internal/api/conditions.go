@@ -31,13 +31,41 @@ func (c conditions) add(action, instance, target, detail string) {
 	c[action+" "+instance] = newAct(directory.SystemActor, action, target, detail)
 }
 
+func (s *Service) hasWebhooks() bool {
+	hooks, _ := s.Directory.Webhooks()
+	return len(hooks) > 0
+}
+
 // noteConditions logs the cases, convictions and repairs that are new, if any webhook would be told.
 func (s *Service) noteConditions() error {
-	if hooks, _ := s.Directory.Webhooks(); len(hooks) == 0 {
+	if !s.hasWebhooks() {
 		return nil
 	}
 	raised, holding := s.Directory.Raised(), conditions{}
-	allCases, allRepairs := s.findCases(holding, raised), s.findRepairs(holding, raised)
+	return s.logConditions(holding, raised, s.findCases(holding, raised), s.findRepairs(holding, raised))
+}
+
+// NoteRepairs is the part of a Round that asks no shard, and so can run more often.
+func (s *Service) NoteRepairs() error {
+	if !s.hasWebhooks() {
+		return nil
+	}
+	raised, holding := s.Directory.Raised(), conditions{}
+	return s.logConditions(holding, raised, false, s.findRepairs(holding, raised))
+}
+
+// noteCaseOf comes before a decision, which may end a case that no round has seen. The directory skips one that it knows.
+func (s *Service) noteCaseOf(whole *ledger.Party) error {
+	if !s.hasWebhooks() {
+		return nil
+	}
+	holding := conditions{}
+	holding.addCase(partyOf(whole), nil, func() (string, bool) { return whole.Reason(new(s.Directory.Policy())), true })
+	return s.logConditions(holding, nil, false, false)
+}
+
+// logConditions logs those that hold and are not raised. Of a kind that has been seen whole, it ends the others.
+func (s *Service) logConditions(holding conditions, raised map[string]bool, allCases, allRepairs bool) error {
 	var changes []directory.Condition
 	for key := range raised {
 		known := allCases
@@ -68,30 +96,40 @@ func (s *Service) findCases(holding conditions, raised map[string]bool) (complet
 	groups, delay, err := s.caseGroups()
 	policy, explained := s.Directory.Policy(), 0
 	for _, a := range slices.Concat(groups...) {
-		target := fmt.Sprintf("/v1/members/%d", a.Member)
-		addWithReason := func(action, instance string) {
-			switch {
-			case raised[action+" "+instance]:
-				holding.add(action, instance, target, "") // it is not logged again
-			case err == nil && (explained < newSuspectsMax || a.Standing == judge.Convicted):
-				var whole *ledger.Party
-				if whole, err = s.withAccount(a); err == nil {
-					holding.add(action, instance, target, whole.Reason(&policy))
-				}
-				explained++
+		holding.addCase(a, raised, func() (string, bool) {
+			if err != nil || explained >= newSuspectsMax && a.Standing != judge.Convicted {
+				return "", false
 			}
-		}
-		for _, concern := range a.Concerns {
-			holding.add(actionCaseOpened, fmt.Sprint(target, " ", concern.Kind, " ", concern.OpenedAtMs), target, concern.Reason())
-		}
-		if a.Standing != judge.Good {
-			addWithReason(actionCaseOpened, target)
-		}
-		if a.Standing == judge.Convicted {
-			addWithReason(actionConvicted, fmt.Sprint(target, " ", a.ConvictedAtMs))
-		}
+			explained++
+			var whole *ledger.Party
+			if whole, err = s.withAccount(a); err != nil {
+				return "", false
+			}
+			return whole.Reason(&policy), true
+		})
 	}
 	return err == nil && !delay.Delayed
+}
+
+// addCase adds a member's concerns, suspicion and conviction. The last two wait if they are new and explain fails.
+func (c conditions) addCase(a *party, raised map[string]bool, explain func() (reason string, ok bool)) {
+	target := fmt.Sprintf("/v1/members/%d", a.Member)
+	addWithReason := func(action, instance string) {
+		if raised[action+" "+instance] {
+			c.add(action, instance, target, "") // it is not logged again
+		} else if reason, ok := explain(); ok {
+			c.add(action, instance, target, reason)
+		}
+	}
+	for _, concern := range a.Concerns {
+		c.add(actionCaseOpened, fmt.Sprint(target, " ", concern.Kind, " ", concern.OpenedAtMs), target, concern.Reason())
+	}
+	if a.Standing != judge.Good {
+		addWithReason(actionCaseOpened, target)
+	}
+	if a.Standing == judge.Convicted {
+		addWithReason(actionConvicted, fmt.Sprint(target, " ", a.ConvictedAtMs))
+	}
 }
 
 // repairWatch remembers when this node first saw each problem that it still sees.

@@ -95,6 +95,9 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	if err != nil && !c.repeated() {
 		return account, err
 	}
+	if err := c.noteCaseOf(&ledger.Party{Account: account, Concerns: concerns}); err != nil {
+		return account, err
+	}
 	err = c.delegate(c.Layout.MemberGroup(id), func(ticket fsm.Ticket) (err error) {
 		if ticket == 0 {
 			account, err = askLedger(c.Service, id, ledger.Decide, &d) // the ledger knows it by its id

@@ -22,6 +22,8 @@ import (
 const (
 	roundPauseLeast = time.Second
 	roundPauseMax   = 10 * time.Second
+	// repairPoll is how often problems are looked for, so that each one that lasts is seen twice.
+	repairPoll = time.Second
 	// spikePoll is how often the pause switch looks for new convictions.
 	spikePoll = 200 * time.Millisecond
 
@@ -29,7 +31,7 @@ const (
 	permitUsedMs = 10_000
 )
 
-// Run does a Round every few seconds, watches for a spike in between and delivers webhooks, while
+// Run does a Round every few seconds, watches for a spike and for repairs in between and delivers webhooks, while
 // this node leads the directory and until ctx ends.
 func (s *Service) Run(ctx context.Context) {
 	s = s.reading(func() bool { return ctx.Err() != nil })
@@ -39,6 +41,7 @@ func (s *Service) Run(ctx context.Context) {
 	beside.Go(func() { s.notePortSettings(ctx) })
 	interval := time.Duration(s.Directory.Policy().IntervalMs) * time.Millisecond
 	rounds, polls := time.Tick(min(max(interval/10, roundPauseLeast), roundPauseMax)), time.Tick(spikePoll)
+	repairPolls := time.Tick(repairPoll)
 	var convictions ledger.Count
 	for {
 		step := s.Round
@@ -46,6 +49,8 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-rounds:
+		case <-repairPolls:
+			step = s.NoteRepairs
 		case <-polls:
 			step = func() error { return s.watchConvictions(&convictions) }
 		}

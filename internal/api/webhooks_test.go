@@ -129,6 +129,32 @@ func TestAWebhookHearsOfEachEventUntilItHasAnswered(t *testing.T) {
 	s.want("DELETE /v1/webhooks/json", "", 404, "")
 }
 
+func TestACaseThatStaffEndBeforeAnyRoundIsTold(t *testing.T) {
+	s := start(t)
+	r := s.receive("json")
+	s.ClaimUnbacked(t, 2, 10)
+	s.want("POST /v1/members/2/dismiss", `{"reason":"x"}`, 200, "")
+	s.Inflate(t, 1, true)
+	s.want("POST /v1/members/1/pardon", `{"reason":"x"}`, 200, "")
+	r.expect("case_opened:2 case_dismissed:2 case_opened:1 member_convicted:1 member_pardoned:1")
+	r.expect("")
+}
+
+func TestARepairThatLastsIsToldWithoutARound(t *testing.T) {
+	s := start(t)
+	r := s.receive("json")
+	s.ClaimUnbacked(t, 2, 10)
+	r.expect("case_opened:2")
+	for _, bad := range []bool{true, true, false} {
+		s.EditStatus.Store(new(func(status *replica.Status) { status.Nodes[1].BadClock = bad }))
+		if err := s.Service.NoteRepairs(); err != nil {
+			t.Fatal(err)
+		}
+		s.wait(1)
+	}
+	r.expect("repair_needed:0")
+}
+
 func TestAMembersNameStaysTextInAChat(t *testing.T) {
 	s := start(t)
 	discord, slack := s.receive("discord"), s.receive("slack")
