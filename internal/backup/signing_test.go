@@ -105,3 +105,27 @@ func TestAKeyFileWithAnOldAndANewSigningKeyOpensTheBackupsOfBoth(t *testing.T) {
 		}
 	}
 }
+
+// In one history every machine is lost after four seconds. In the other that comes later, and someone
+// who can write to the store puts its earlier objects back. A restore has only the store and the keys.
+func TestABackupThatWasTakenBackIsTheSameAsOneThatEndedThere(t *testing.T) {
+	f := newFollowed(t, 1, time.Hour)
+	f.busy, f.signingKey = true, continuous.SigningKey("secret")
+	f.follower = f.newFollower(time.Hour)
+	must(t, f.follow(4))
+	ended, periods := maps.Clone(f.store.objects), f.sound().Periods()
+
+	must(t, f.follow(4))
+	if slices.Equal(f.sound().Periods(), periods) {
+		t.Fatal("the backup has not gone on")
+	}
+	for name := range f.store.all() {
+		must(t, f.store.Delete(t.Context(), name))
+	}
+	for name, object := range ended {
+		must(t, f.store.Put(t.Context(), name, func(w io.Writer) error { _, err := w.Write(object); return err }))
+	}
+	if got := f.sound().Periods(); !maps.EqualFunc(f.store.objects, ended, bytes.Equal) || !slices.Equal(got, periods) {
+		t.Errorf("the stores differ, or one restores %v and the other %v", periods, got)
+	}
+}
