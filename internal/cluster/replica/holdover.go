@@ -6,13 +6,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
-// doubt ranks holdovers. Of two that differ, the more doubtful yields.
+// doubt ranks holdovers, and is zero for most. Of two that differ, the more doubtful yields.
 type doubt uint8
 
 const (
-	undoubted doubt = iota
+
 	// outvoted is that of a machine whose wall clock the last majority disagreed with. Its monotonic clock runs at the same rate.
-	outvoted
+	outvoted doubt = iota + 1
 	// borrowed was taken from a peer's frame, which may have been late.
 	borrowed
 )
