@@ -14,6 +14,9 @@ On real processes, with backups taken without a pause and another node killed te
 
 **What is left.** Through a node with a full disk the directory is copied from its leader in two steps. A backup still fails, openly, while a shard has no leader for long, or if its snapshots take over 5 minutes.
 
+The 8 s bound one request, and the command asks again. On real processes, with two of three nodes paused, it made a sound backup after pauses of 12 s and 25 s, and gave up after 29 s of a longer one.
+A longer wait in the node would only move that bound, while it holds every shard's outbox and so delays all totals.
+
 **Cost.** The view keeps deleted files on the disk until the export ends.
 
 **Test.** `TestTheDirectoryIsCopiedWholeWhateverItDeletesMeanwhile` in `internal/cluster`, and `TestADownloadThatBreaksOffAfterItsTimeForRetriesStartsAgain` and `TestABackupRidesThroughAnElectionAtEveryStep` in `internal/backup`.

@@ -8,7 +8,7 @@
 
 **Fix.** The holdover moves only when it lies outside all the clocks of a majority that agrees, and only as far as the nearest. After a restart a clock may bear the kept holdover out, but does not replace it. Merely ignoring a lone clock was rejected: the median of two clocks is the earlier, so a slow one would still pull the holdover 2 s away, to where the right clock can seem wrong.
 
-**What is left.** The holdover relies on the monotonic clock. If one machine's monotonic and wall clocks both run fast and only one other node runs, the two take the later time. They read the same as when the other machine was suspended, where the later time is right. `TestKnownBugAMachineWhoseClocksBothRunFastMovesTheTime` shows the bug. No test plays the suspended twin.
+A machine whose monotonic clock runs fast too is [N660](N660-a-fast-machine-moves-the-time.md).
 
 **Tests.** `TestAClockThatDriftsAheadWhileCutOffHasNoSayInTheTime`, `TestOneDriftingClockOfTwoLeavesTheLoggedTimeRight` and `TestAClockThatDriftsBetweenRestartsHasNoSayInTheTime` in `internal/faultsim`.
 

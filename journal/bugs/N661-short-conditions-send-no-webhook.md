@@ -1,0 +1,15 @@
+# N661. A short case or repair sent no webhook
+
+**Found by** the developers of webhooks, who documented it.
+
+**How it showed.** A case that staff dismissed within 10 s gave `case_dismissed` and no `case_opened`, and a quick pardon gave no `member_convicted`. A problem had to be seen in two rounds, so one of 19 s could go untold, although the manual said 15 s.
+
+**Cause.** These events come from comparing states, in rounds that are up to 10 s apart.
+
+**Fix.** A decision first logs its member's open case, and the directory skips one that it knows. The directory's leader looks for problems each second, which asks no shard.
+
+**What is left.** A case that the evidence itself ends between two rounds gives no event. The ledgers would have to log each change of standing for that. A problem that ends within about 6 s is left out on purpose, so that an election or a quick restart tells nobody. `TestKnownBugAShortRepairSendsNoWebhook` stays.
+
+**Tests.** `TestACaseThatStaffEndBeforeAnyRoundIsTold` and `TestARepairThatLastsIsToldWithoutARound` in `internal/api`.
+
+**Cost.** With a webhook, one more command for each decision on a case, and one local status each second. A problem of 6 to 10 s, such as a slow restart, is now always told.
