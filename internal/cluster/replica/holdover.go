@@ -10,7 +10,6 @@ import (
 type doubt uint8
 
 const (
-
 	// outvoted is that of a machine whose wall clock the last majority disagreed with. Its monotonic clock runs at the same rate.
 	outvoted doubt = iota + 1
 	// borrowed was taken from a peer's frame, which may have been late.
