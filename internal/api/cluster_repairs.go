@@ -41,6 +41,7 @@ func (s *Service) RepairsFor(status *replica.Status) []Repair {
 		add(&urgent, brokenLinks(node))
 		add(&urgent, expiredCertificates(node))
 		add(&urgent, lackOfMemory(node))
+		add(&urgent, lackOfSpace(node))
 		add(&others, s.upkeepOf(status, node))
 	}
 	return append(urgent, others...)
@@ -136,6 +137,13 @@ func lackOfMemory(node *replica.NodeStatus) Repair {
 	}
 	return Repair{Problem: fmt.Sprintf("needs %s of its memory budget of %s, so its shards tell new peers to try again. Give it more memory, or add nodes (docs/operations.md).",
 		model.FormatBytes(float64(node.MemoryNeededBytes)), model.FormatBytes(float64(node.MemoryBudgetBytes)))}
+}
+
+func lackOfSpace(node *replica.NodeStatus) Repair {
+	if node.DiskFull || !node.RunsOut() {
+		return Repair{}
+	}
+	return Repair{Problem: "has next to no disk space left, and will soon store nothing. Make room, but keep its data directory."}
 }
 
 func describeSickness(s *health.Sickness) string {

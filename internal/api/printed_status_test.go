@@ -23,6 +23,7 @@ func TestThePrintedStatusNamesEachFault(t *testing.T) {
 		"expired certificate on its announce port":   expire,
 		"its link with node 3 is down":               func(s *replica.Status) { s.Nodes[1].LinksDown = []roster.NodeID{3} },
 		"a disk that has stopped answering":          func(s *replica.Status) { s.Nodes[1].DiskStalled = true },
+		"next to no disk space left":                 func(s *replica.Status) { s.Nodes[1].DiskFreeBytes = 0 },
 		"off node 1's":                               func(s *replica.Status) { s.Nodes[1].BadClock, s.Nodes[2].Reachable = true, false },
 		"different shard counts":                     refuse(replica.Refused{OtherSettings: true}),
 		"runs with an empty disk":                    refuse(replica.Refused{Waiting: true}),

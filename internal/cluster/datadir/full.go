@@ -7,14 +7,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // All of these are chosen.
 const (
-	// freeBytesMin holds a few log segments and a snapshot. A small disk needs one part in freeDivisor.
-	freeBytesMin = 128 << 20
-	freeDivisor  = 8
 	// trialBytes is what HasSpace writes.
 	trialBytes = 1 << 20
 
@@ -27,7 +25,7 @@ const (
 // tries a write too, since the free space shows neither a quota nor a lack of inodes.
 func (d *Dir) HasSpace() bool {
 	usage, err := d.Files.GetDiskUsage(d.Path)
-	if err != nil || usage.AvailBytes < min(freeBytesMin, usage.TotalBytes/freeDivisor) {
+	if err != nil || (replica.DiskSpace{DiskFreeBytes: usage.AvailBytes, DiskTotalBytes: usage.TotalBytes}).RunsOut() {
 		return false
 	}
 	trial := d.path("trial")

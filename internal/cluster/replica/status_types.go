@@ -128,6 +128,13 @@ type DiskSpace struct {
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
 }
 
+// RunsOut reports whether too little is left to rely on. Writes fail only later, since the log has room set aside.
+func (d DiskSpace) RunsOut() bool {
+	// Both are chosen. The first holds a few log segments and a snapshot, and a small disk needs one part in the second.
+	const freeBytesMin, freeDivisor = 128 << 20, 8
+	return d.DiskFreeBytes < min(freeBytesMin, d.DiskTotalBytes/freeDivisor)
+}
+
 // GroupStatus is one group.
 type GroupStatus struct {
 	Group fsm.Group `json:"-"`

@@ -25,11 +25,12 @@ type ZoneStatus struct {
 	CanBeLost bool            `json:"can_be_lost"`
 }
 
-// Tolerance goes by the real voters, and not by the plan.
+// Tolerance goes by the real voters, and not by the plan. It counts none whose disk runs out.
 func (s *Status) Tolerance() Tolerance {
 	t := Tolerance{Zones: []ZoneStatus{}, WhyNot: []string{}}
+	filling := s.nodesThat(func(n *NodeStatus) bool { return n.RunsOut() && n.Replicas > 0 })
 	for i := range s.Groups {
-		if spare := max(0, s.spareNodes(&s.Groups[i], nil)); i == 0 || spare < t.CanLoseNodes {
+		if spare := max(0, s.spareNodes(&s.Groups[i], filling)); i == 0 || spare < t.CanLoseNodes {
 			t.CanLoseNodes = spare
 		}
 	}
@@ -43,13 +44,13 @@ func (s *Status) Tolerance() Tolerance {
 	unzoned := s.nodesThat(func(n *NodeStatus) bool { return n.Zone == "" && n.Replicas > 0 })
 	t.CanLoseAZone = len(zones) > 0 && len(unzoned) == 0
 	for _, name := range slices.Sorted(maps.Keys(zones)) {
-		needed := slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !s.survives(&g, zones[name]) })
+		needed := slices.ContainsFunc(s.Groups, func(g GroupStatus) bool { return !s.survives(&g, slices.Concat(filling, zones[name])) })
 		t.Zones = append(t.Zones, ZoneStatus{Name: name, Nodes: zones[name], CanBeLost: !needed})
 		t.CanLoseAZone = t.CanLoseAZone && !needed
 	}
 	var reasons []string
 	if t.CanLoseNodes < (s.Replicas-1)/2 {
-		reasons = append(reasons, s.whyFewVoters(), s.whyAbsent(), s.whyNotRebuilt(),
+		reasons = append(reasons, s.whyFewVoters(), s.whyAbsent(), s.whyNotRebuilt(), aboutNodes("Disk space is running out on %s.", filling),
 			aboutNodes("Links between %s are down.", s.nodesThat(func(n *NodeStatus) bool { return len(n.LinksDown) > 0 })))
 	}
 	if !t.CanLoseAZone {

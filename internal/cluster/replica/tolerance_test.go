@@ -8,11 +8,14 @@ import (
 )
 
 // statusOf describes one group. Each node has a letter for its zone, or a hyphen, and one for its
-// replica: v votes, b is behind, d is dead, j is joining, l is leaving, and a dot is none.
+// replica: v votes, b is behind, d is dead, f has no free space, j is joining, l is leaving, and a dot is none.
 func statusOf(zones, replicas string, wanted int) *Status {
 	s := &Status{Replicas: wanted, Groups: []GroupStatus{{Leader: 1}}, TooFewZones: !strings.ContainsAny(zones, "C-")}
 	for i, kind := range replicas {
 		node := NodeStatus{Node: roster.Node{ID: roster.NodeID(i + 1), Zone: strings.Trim(zones[i:i+1], "-"), Dead: kind == 'd'}}
+		if kind == 'f' {
+			node.DiskTotalBytes = 1 << 40
+		}
 		if kind != '.' {
 			node.Replicas, node.Planned = 1, true
 			s.Groups[0].Replicas = append(s.Groups[0].Replicas, MemberStatus{
@@ -43,6 +46,8 @@ func TestTheStatusSaysWhatCanBeLostAndWhyNot(t *testing.T) {
 		{"AABBC", "vjvjv", 5, 1, true, "do not have 5 replicas yet"},
 		{"AABBC", "vvvvb", 5, 1, false, "on node 5 are down or behind"},
 		{"AAABBCC", "vv.vdvd", 5, 0, false, "nodes 5 and 7 are not rebuilt, since that would put too many in one zone"},
+		{"ABC", "vvf", 3, 0, false, "running out on node 3"},
+		{"ABCDE", "vfvvv", 5, 1, true, "running out on node 2"},
 		{"AB", "vv", 3, 0, false, "as many nodes"},
 	} {
 		got := statusOf(c.zones, c.replicas, c.wanted).Tolerance()
