@@ -13,10 +13,10 @@ import (
 // and its row not yet ended. Only the feed can tell.
 
 const (
-	// spendingSpreadTime is twice what a spent token takes to reach the feed.
-	spendingSpreadTime = 2 * time.Second
+	// spendingSpreadTime is the age from which the API promises an announce in a feed that is not delayed.
+	spendingSpreadTime = 5 * time.Second
 	// feedWaitMax is how long a pass waits for the feed. The grants are otherwise left to the next.
-	feedWaitMax = 10 * time.Second
+	feedWaitMax = spendingSpreadTime + 8*time.Second
 )
 
 // dropSpentTokens takes out of a plan each grant that the site no longer has once the feed is written.

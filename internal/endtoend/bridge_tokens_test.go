@@ -168,3 +168,30 @@ func TestARecentCallDoesNotGrantASpentTokenAgain(t *testing.T) {
 	b.awaitPass()
 	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
 }
+
+// A feed that is not delayed may still lack the announces of the last 5 s.
+func TestASpentTokenIsNotGrantedAgainWhileTheFeedMayLackItsSnatch(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	b.moveIn().kill()
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	var listedAt atomic.Pointer[time.Time]
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		switch at := listedAt.Load(); {
+		case r.URL.Path == "/v1/feed" && (at == nil || time.Since(*at) < 4*time.Second):
+			fmt.Fprintf(w, `{"next":%q}`, r.URL.Query().Get("after"))
+			return true
+		case r.URL.Path == "/v1/freeleech-tokens" && r.Method == http.MethodGet:
+			listedAt.CompareAndSwap(nil, new(time.Now()))
+		case strings.Contains(r.URL.Path, "freeleech"):
+			t.Errorf("the bridge sent %s %s", r.Method, r.URL.Path)
+		}
+		return false
+	})
+	b.startBridge()
+	b.await("SELECT Expired FROM users_freeleeches", "1")
+	b.awaitPass()
+}
