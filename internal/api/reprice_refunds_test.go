@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -73,5 +74,38 @@ func TestNarrowingARepricingKeepsItsRefundsWhenTheTransfersAreGone(t *testing.T)
 		s.wantDownloadAfter(wide, 1<<20)
 		s.pass(ledger.TransfersKeptMs)
 		s.wantDownloadAfter(narrow, 1<<20)
+	}
+}
+
+func TestADownloadOfWhatCameWithAMistakeCostsThePriceThatReplacedIt(t *testing.T) {
+	other := model.InfoHash{7}
+	for name, c := range map[string]struct {
+		line, route string
+		a           model.Announce
+	}{
+		"a torrent": {
+			fmt.Sprintf(`{"type":"torrent","info_hash":"%v","size":%d,"piece_length":1048576,"down_percent":300}`, other, torrentBytes),
+			"PATCH /v1/torrents/" + other.String(), model.Announce{Member: 2, InfoHash: other},
+		},
+		"a member": {fmt.Sprintf(`{"type":"member","id":9,"passkey":"%032d","down_percent":300}`, 9), "PATCH /v1/members/9", model.Announce{Member: 9}},
+	} {
+		s, a := start(t), c.a
+		s.wait(4)
+		period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+		s.want("POST /v1/import", c.line+"\n", 200, "")
+		a.Event, a.Left = model.EventStarted, torrentBytes
+		s.announce(a)
+		s.pass(60_000)
+		a.Event, a.Downloaded, a.Left = model.EventStopped, 2<<20, torrentBytes-2<<20
+		s.announce(a)
+		s.wait(3)
+		s.want(c.route, `{"down_percent":50}`, 200, "")
+		s.pass(1000)
+		period.To = s.clock()
+		s.wait(8)
+		call(s, api.Reprice, period)
+		if m := call(s, api.GetMember, api.MemberRef{ID: a.Member}); m.Charged != 6<<20 || m.Charged-m.DownloadRemoved != 1<<20 {
+			t.Errorf("%s: %d bytes were charged and %d refunded", name, m.Charged, m.DownloadRemoved)
+		}
 	}
 }

@@ -195,6 +195,7 @@ func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValue
 		}
 	})
 	untilMs, then := int64(math.MaxInt64), map[string]string{}
+	var firstMeant values
 	for _, row := range slices.Backward(rows) {
 		v := d.valuesOf(subject)
 		for _, f := range v.fields(subject) {
@@ -211,14 +212,19 @@ func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValue
 		}
 		if add(&past.all); row.atMs < r.Blunder.FromMs || untilMs > r.Blunder.ToMs {
 			add(&past.meant)
+			firstMeant = v
+		}
+		if slices.ContainsFunc(row.edits, func(e Edit) bool { return e.Field == FieldAdded }) {
+			break
 		}
 		for _, edit := range row.edits {
-			if edit.Field == FieldAdded {
-				return past, err
-			}
 			then[edit.Field] = edit.Old
 		}
 		untilMs = row.atMs
+	}
+	// A subject that came with a mistake should have had what replaced that, however much later.
+	if len(past.meant) == 0 && len(past.all) > 0 {
+		past.meant = []values{firstMeant}
 	}
 	return past, err
 }
