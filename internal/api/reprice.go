@@ -105,6 +105,8 @@ type repricing struct {
 	unfinished byGroup[ledger.Unfinished]
 	// unjudged has the member shards that await verdicts of the period.
 	unjudged []fsm.Group
+	// unended is from ledger.ListUnended, of the shard that is being planned.
+	unended ledger.UnfinishedList
 	// lacksCharges is set if some of the period's download has left no record, so that its refunds cannot be worked out anew.
 	lacksCharges bool
 }
@@ -127,6 +129,9 @@ func (r *repricing) check() error {
 }
 
 func (r *repricing) plan(shard fsm.Group) error {
+	if err := r.readUnended(shard); err != nil {
+		return err
+	}
 	refunds, err := r.readRefunds(shard)
 	for request := (ledger.ActiveRequest{Period: r.around}); err == nil; {
 		var page []ledger.Active
@@ -263,20 +268,31 @@ func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, r
 func (r *repricing) accountFor(repricings []ledger.Correction, plan *memberPlan) (within ledger.Correction, _ error) {
 	marginMs := r.around.ToMs - r.mistaken.ToMs
 	for _, sum := range repricings {
-		switch other := sum.Repriced; {
+		other, counted := sum.Repriced, r.countedPart(sum.Repriced)
+		switch {
 		case sum.Upload == 0 && sum.Download == 0:
-		case other.FromMs >= r.blunder.FromMs && other.ToMs <= r.blunder.ToMs:
+		case r.takesIn(other):
 			within.Upload, within.Download = within.Upload+sum.Upload, within.Download+sum.Download
-		case other.FromMs <= r.blunder.FromMs && other.ToMs >= r.blunder.ToMs && (len(r.cancelled) > 0 || !r.allNamed):
+		case r.narrows(other, counted) && (len(r.cancelled) > 0 || !r.allNamed):
 			reversal := plan.MemberCorrection
 			reversal.Correction = ledger.Correction{Upload: -sum.Upload, Download: -sum.Download, Repriced: other}
 			plan.reversals = append(plan.reversals, reversal)
 			plan.After.Add(&reversal.Correction)
-		case other.FromMs-marginMs <= r.around.ToMs && other.ToMs+marginMs >= r.around.FromMs:
+		case counted.FromMs-marginMs <= r.around.ToMs && counted.ToMs+marginMs >= r.around.FromMs:
 			return within, r.errSharesWindows(other)
 		}
 	}
 	return within, nil
+}
+
+// takesIn reports whether the period of another repricing lies within this one's, and begins in the part that counts.
+func (r *repricing) takesIn(other model.Period) bool {
+	return other.FromMs >= r.blunder.FromMs && other.ToMs <= r.blunder.ToMs && other.FromMs <= r.mistaken.ToMs
+}
+
+// narrows reports whether this period lies within that of another repricing, and begins in the part that has counted.
+func (r *repricing) narrows(other, counted model.Period) bool {
+	return other.FromMs <= r.blunder.FromMs && other.ToMs >= r.blunder.ToMs && r.blunder.FromMs < counted.ToMs
 }
 
 func (r *repricing) errSharesWindows(other model.Period) error {

@@ -2,6 +2,7 @@ package api
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -28,15 +29,29 @@ func (r *repricing) checkUnfinished(shard fsm.Group) error {
 	if !judged {
 		r.unjudged = append(r.unjudged, shard)
 	}
-	covers := func(outer, inner model.Period) bool { return outer.FromMs <= inner.FromMs && outer.ToMs >= inner.ToMs }
 	list, err := ledger.ListUnfinished.Call(r.Cluster, shard, &codec.Empty{})
 	for _, other := range list {
-		near := other.Around.FromMs <= r.around.ToMs && other.Around.ToMs >= r.around.FromMs || other.Repriced.OverlapMs(r.blunder) > 0
-		if near && !covers(other.Repriced, r.blunder) && !covers(r.blunder, other.Repriced) {
+		near := other.Around.FromMs <= r.around.ToMs && other.Around.ToMs >= r.around.FromMs || other.Mistaken.OverlapMs(r.mistaken) > 0
+		if near && !r.narrows(other.Repriced, other.Mistaken) && !r.takesIn(other.Repriced) {
 			return r.errSharesWindows(other.Repriced)
 		}
 	}
 	return err
+}
+
+func (r *repricing) readUnended(shard fsm.Group) (err error) {
+	if r.finishesRepricings() {
+		r.unended, err = ledger.ListUnended.Call(r.Cluster, shard, &codec.Empty{})
+	}
+	return err
+}
+
+// countedPart returns the part of another repricing's period that had passed when staff last gave it.
+func (r *repricing) countedPart(period model.Period) model.Period {
+	if i := slices.IndexFunc(r.unended, func(u ledger.Unfinished) bool { return u.Repriced == period }); i >= 0 {
+		return r.unended[i].Mistaken
+	}
+	return period
 }
 
 // leaveUnfinished comes before the corrections, so that no repricing which they reverse is made again.
@@ -104,6 +119,9 @@ func (s *Service) repriceAgain(due *ledger.DueRepricing) (ledger.Unfinished, err
 	job := s.resume(&due.Unfinished)
 	left := due.Unfinished
 	left.Withheld = 0
+	if err := job.readUnended(s.Layout.MemberGroup(due.Member)); err != nil {
+		return left, err
+	}
 	plan, err := job.planMember(&due.Active, 0)
 	if refusal, refused := errors.AsType[*fsm.Refusal](err); refused && refusal.Kind == fsm.Conflict {
 		s.Logger.Warn("a member's late upload cannot be repriced", "member", due.Member, "error", err)

@@ -239,3 +239,40 @@ func TestALateRunOfARepricingCancelsOnlyWhatStaffWereShown(t *testing.T) {
 		}
 	}
 }
+
+func TestALaterBlunderWithinTheUnusedEndOfAPeriodLeavesItsRepricing(t *testing.T) {
+	const bytes = 1 << 30
+	for _, pardons := range [][2]bool{{false, false}, {true, false}, {false, true}, {true, true}} {
+		s := start(t)
+		s.wait(4)
+		s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+		var periods [2]api.RepricingRequest
+		end := time.UnixMilli(s.Service.NowMs() + 2*model.DayMs).UTC().Format(time.RFC3339)
+		for i, pardonsFirst := range pardons {
+			s.pass(60_000)
+			periods[i] = api.RepricingRequest{From: s.clock(), To: end, Reason: "a blunder"}
+			s.want("PATCH /v1/settings", `{"up_percent":1000}`, 200, "")
+			s.announce(model.Announce{Member: 1, Uploaded: int64(1+i) * bytes})
+			s.pass(1000)
+			s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
+			if s.pass(1000); i > 0 {
+				periods[i].To = s.clock()
+			}
+			if s.wait(8); pardonsFirst {
+				s.pardonFirstMember()
+			}
+			call(s, api.Reprice, periods[i])
+			s.wait(12)
+			s.announce(model.Announce{Member: 1, Uploaded: int64(1+i) * bytes})
+		}
+		if !pardons[1] {
+			s.pardonFirstMember()
+		}
+		if s.uploadAfterRounds() != 2*bytes {
+			t.Errorf("pardons %v: the site shows %v for 2 GiB", pardons, s.siteFigures())
+		}
+		if again := call(s, api.Reprice, periods[0]); again.Members != 0 {
+			t.Errorf("pardons %v: a repeat corrects %+v", pardons, again.Largest)
+		}
+	}
+}

@@ -74,6 +74,7 @@ type state struct {
 	// billsAfterMs is the time of the switch to feature level 5.
 	billsAfterMs int64
 	unfinished   UnfinishedList
+	unended      UnfinishedList
 	concerns     concernTable
 	unbans       unbans
 }
@@ -92,7 +93,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
-	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
+	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListUnended, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,

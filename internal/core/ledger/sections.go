@@ -17,5 +17,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 66, Empty: len(s.draws.missed) == 0, Code: s.draws.missed.Code},
 		codec.Section{Number: 67, Empty: len(s.unfinished) == 0, Code: s.unfinished.Code},
 		codec.Section{Number: 68, Empty: s.billsAfterMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.billsAfterMs) }},
+		codec.Section{Number: 75, Empty: len(s.unended) == 0, Code: s.unended.Code},
 	)
 }

@@ -47,8 +47,9 @@ type UnfinishedList = codec.List[Unfinished, *Unfinished]
 var (
 	// SupersedeUnfinished follows a new order of staff's. It brings those of its period up to date, and forgets those that overlap it.
 	SupersedeUnfinished = fsm.Command(217, func(s *Shard, _ fsm.Stamp, order *Unfinished) (codec.Empty, error) {
+		s.noteUnended(order)
 		s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool {
-			return u.Repriced != order.Repriced && u.Repriced.OverlapMs(order.Repriced) > 0
+			return u.Repriced != order.Repriced && u.Mistaken.OverlapMs(order.Mistaken) > 0
 		})
 		for i := range s.unfinished {
 			if u := &s.unfinished[i]; u.Repriced == order.Repriced && u.Mistaken.ToMs < order.Mistaken.ToMs {
@@ -77,6 +78,20 @@ var (
 		return codec.Empty{}, nil
 	}).Since(model.Level(model.StandingRepricings))
 )
+
+// noteUnended keeps how far a period with a future end has counted, which its corrections do not say.
+func (s *Shard) noteUnended(order *Unfinished) {
+	if i := slices.IndexFunc(s.unended, func(u Unfinished) bool { return u.Repriced == order.Repriced }); i >= 0 {
+		s.unended[i].Mistaken.ToMs = max(s.unended[i].Mistaken.ToMs, order.Mistaken.ToMs)
+	} else if order.Mistaken != order.Repriced {
+		s.unended = append(s.unended, Unfinished{Repriced: order.Repriced, Mistaken: order.Mistaken})
+	}
+}
+
+// ListUnended returns the Repriced and Mistaken of each period that staff gave before its end.
+var ListUnended = fsm.Query(221, func(s *Shard, _ *codec.Empty) (UnfinishedList, error) {
+	return s.unended, nil
+}).Since(model.Level(model.StandingRepricings))
 
 // ListUnfinished returns one for each period, which is that of WholeShard if there is one.
 var ListUnfinished = fsm.Query(218, func(s *Shard, _ *codec.Empty) (list UnfinishedList, _ error) {
