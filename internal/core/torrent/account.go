@@ -88,6 +88,7 @@ const (
 	accountWord
 	accountPaidElsewhere
 	accountFirstRise
+	accountDated
 	accountBitsEnd
 )
 
@@ -108,7 +109,7 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
 		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays) |
 		bitIf(k.word.atMs != 0, accountWord) | bitIf(k.elsewhere != paidElsewhere{}, accountPaidElsewhere) |
-		bitIf(k.firstRise.bytes != proof.Pair{}, accountFirstRise)
+		bitIf(k.firstRise.bytes != proof.Pair{}, accountFirstRise) | bitIf(k.hasDates(), accountDated)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -157,6 +158,9 @@ func (k *account) code(c *codec.Coder) {
 	if bits&accountAway != 0 {
 		k.firstAway.code(c)
 		k.away.code(c)
+	}
+	if bits&accountDated != 0 {
+		k.codeDates(c)
 	}
 	if bits&accountCounts != 0 {
 		k.counter.Code(c)

@@ -61,7 +61,7 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	}
 	bill := s.price(&who, k, a, &tally)
 	s.tellCanaries(&who, a, &tally, &bill)
-	k.noteWhereabouts(a, &tally, s.clock.NowMs)
+	k.noteWhereabouts(a, &tally, s.clock.NowMs, &s.policy)
 	if s.policy.Follows(model.WaitsEnd) {
 		s.noteWait(subject{a.Member, a.InfoHash}, k, s.clock.NowMs)
 	}

@@ -23,10 +23,12 @@ type awayRequest struct {
 	event   model.Event
 	url     uint32
 	multipliers
+	// pricedAtMs is as in offer.
+	pricedAtMs int64
 }
 
-func awayRequestOf(a *model.Announce) awayRequest {
-	return awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliers{a.Terms.UpPercent, a.Terms.DownPercent}}
+func awayRequestOf(a *model.Announce, pricedAtMs int64) awayRequest {
+	return awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliers{a.Terms.UpPercent, a.Terms.DownPercent}, pricedAtMs}
 }
 
 // observe has k's counter take w from the sender of another announce. Nobody reads the reply.
@@ -56,12 +58,12 @@ func (f *frame) homeAtMs(k *account) int64 {
 }
 
 // noteWhereabouts follows the count and the price of an announce.
-func (k *account) noteWhereabouts(a *model.Announce, t *tally, nowMs int64) {
+func (k *account) noteWhereabouts(a *model.Announce, t *tally, nowMs int64, policy *model.Policy) {
 	highest := a.Uploaded >= max(t.before.Uploaded, k.away.counter.Up) && a.Downloaded >= max(t.before.Downloaded, k.away.counter.Down)
 	switch {
 	case k.homeAtMs == 0:
 	case t.Away && highest && !t.before.Stopped:
-		k.away = awayRequestOf(a)
+		k.away = awayRequestOf(a, dateOf(nowMs, policy))
 		k.firstAway = cmp.Or(k.firstAway, k.away)
 	case k.counter.IsHome(a.Addr):
 		k.homeAtMs, k.heardAtHome = nowMs, true
@@ -79,7 +81,7 @@ func (k *account) rebaseAway(a *model.Announce, at proof.Arrival) {
 	if !k.rebasesAway(at.Policy) || !k.counter.TakesOver(a, at) {
 		return
 	}
-	if base := cmp.Or(k.firstAway, awayRequestOf(a)); base.counter != (proof.Pair{}) {
+	if base := cmp.Or(k.firstAway, awayRequestOf(a, dateOf(at.NowMs, at.Policy))); base.counter != (proof.Pair{}) {
 		k.rebase(base, a, at)
 	}
 }
@@ -102,6 +104,9 @@ func (s *Shard) settleAway(sw *swarm, i int32) {
 	from := k.paid()
 	out := w.observe(&k, &home, at)
 	b := k.terms.bill(from, k.paid(), w.multipliers, false)
+	for i, item := range b.all() {
+		b.items[i] = item.since(cmp.Or(item.pricedAtMs, w.pricedAtMs))
+	}
 	k.firstAway, k.away = awayRequest{}, awayRequest{}
 	if s.store(p, &k); out.Uploaded|out.Downloaded == 0 {
 		return

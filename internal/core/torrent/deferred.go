@@ -81,7 +81,8 @@ func (s *Shard) settleCharges(_ fsm.Stamp, settled *Charges) (next Charges, _ er
 		key := subject{rule.Member, rule.InfoHash}
 		charge := s.deferred[key]
 		if percent := lowerOf(charge.percent, rule.DownPercent); percent != 0 {
-			s.outbox.AddUsage(&outbox.Usage{Member: key.member, InfoHash: key.hash, SiteID: charge.siteID, Recharged: charge.bytes, DownPercent: percent})
+			usage := outbox.Usage{Member: key.member, InfoHash: key.hash, SiteID: charge.siteID, Recharged: charge.bytes, DownPercent: percent}
+			s.outbox.AddUsage(new(s.dated(usage, s.clock.NowMs)))
 		}
 		delete(s.deferred, key)
 	}

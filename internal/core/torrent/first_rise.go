@@ -42,7 +42,7 @@ func (k *account) addFirstRise(a *model.Announce, t *tally, nowMs int64) {
 	if k.firstRise = (firstRise{}); a.Uploaded < rise.base.counter.Up || a.Downloaded < rise.base.counter.Down {
 		return // the base may have been a replay
 	}
-	k.terms.offer(offer{t.from, rise.base.multipliers, model.Period{FromMs: rise.sinceMs, ToMs: rise.sinceMs}})
+	k.terms.offer(offer{t.from, rise.base.multipliers, model.Period{FromMs: rise.sinceMs, ToMs: rise.sinceMs}, rise.base.pricedAtMs})
 	t.from = excessOf(t.from, rise.bytes)
 	t.Uploaded, t.Downloaded = model.Add(t.Uploaded, rise.bytes.Up), model.Add(t.Downloaded, rise.bytes.Down)
 }

@@ -45,6 +45,8 @@ type offer struct {
 	multipliers
 	// span is that of the claim which they would have been in.
 	span model.Period
+	// pricedAtMs is the time of that announce, from feature level 5.
+	pricedAtMs int64
 }
 
 // cover is the download that a spent token or a restored backup still holds to its own multiplier.
@@ -98,6 +100,8 @@ type billed struct {
 	multipliers
 	// deferred says that the download is charged only once the site has repeated its rules.
 	deferred bool
+	// waited is the part of Down that has the multiplier of an earlier announce, at pricedAtMs.
+	waited, pricedAtMs int64
 }
 
 func (b *bill) all() []billed { return b.items[:b.itemCount] }
@@ -109,6 +113,7 @@ func (b *bill) add(item billed) {
 	for i := range b.all() {
 		if same := &b.items[i]; same.multipliers == item.multipliers && same.deferred == item.deferred {
 			same.Pair = sumOf(same.Pair, item.Pair)
+			same.waited, same.pricedAtMs = model.Add(same.waited, item.waited), max(same.pricedAtMs, item.pricedAtMs)
 			return
 		}
 	}
@@ -134,6 +139,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 	p, today := &who.swarm.peers[who.self], multipliers{a.Terms.UpPercent, a.Terms.DownPercent}
 	reached := sumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
 	spared := s.spareCover(k, a, t)
+	own := offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}, dateOf(s.clock.NowMs, &s.policy)}
 	if !who.first && s.beforeRestore(p.currentAtMs()) {
 		percent := s.downPercentSince(p.currentAtMs(), subject{a.Member, a.InfoHash}, today.down)
 		through := max(model.Add(reached.Down, t.Pending.Down), coverFor(t, s.lacked(who.swarm, t.before.Left)-a.Left))
@@ -147,12 +153,12 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 		s.notePayer(who, k, a)
 		if !who.first && !t.Away && !k.heritage.present && a.Seq == 0 {
 			k.terms.unplaced.expire(s.clock.Ago(s.policy.HorizonMs()))
-			k.terms.place(a, t, offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
+			k.terms.place(a, t, own)
 		}
 	}
 	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)
 	if t.Pending != (proof.Pair{}) {
-		k.terms.offer(offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}})
+		k.terms.offer(own)
 	} else if t.Age == proof.Newest {
 		k.terms.offerCount = 0
 	}
@@ -297,22 +303,22 @@ func (k *keptTerms) offer(o offer) {
 // bill prices the bytes between two positions, and forgets the offers that they use up.
 func (k *keptTerms) bill(from, to proof.Pair, today multipliers, movingIn bool) bill {
 	b := bill{fromMs: math.MaxInt64}
-	take := func(through proof.Pair, terms multipliers) (took bool) {
+	take := func(through proof.Pair, terms multipliers, pricedAtMs int64) (took bool) {
 		bytes := proof.Pair{Up: max(0, min(through.Up, to.Up)-from.Up), Down: max(0, min(through.Down, to.Down)-from.Down)}
-		covered := billed{proof.Pair{Down: min(bytes.Down, max(0, k.cover.through-from.Down))}, terms, false}
+		covered := billed{Pair: proof.Pair{Down: min(bytes.Down, max(0, k.cover.through-from.Down))}, multipliers: terms}
 		covered.down = lowerOf(terms.down, k.cover.percent)
 		covered.deferred = k.cover.restored && movingIn && covered.down != 0
 		if covered.Down > 0 && covered.Down == bytes.Down {
 			covered.Up = bytes.Up
 		}
-		b.add(covered)
-		b.add(billed{Pair: proof.Pair{Up: bytes.Up - covered.Up, Down: bytes.Down - covered.Down}, multipliers: terms})
+		b.add(covered.since(pricedAtMs))
+		b.add(billed{Pair: proof.Pair{Up: bytes.Up - covered.Up, Down: bytes.Down - covered.Down}, multipliers: terms}.since(pricedAtMs))
 		from = sumOf(from, bytes)
 		return bytes != proof.Pair{}
 	}
 	kept := 0
 	for _, o := range k.offers[:k.offerCount] {
-		if take(o.through, o.multipliers) {
+		if take(o.through, o.multipliers, o.pricedAtMs) {
 			b.fromMs = min(b.fromMs, o.span.FromMs)
 		}
 		if o.through.Up > to.Up || o.through.Down > to.Down {
@@ -320,7 +326,7 @@ func (k *keptTerms) bill(from, to proof.Pair, today multipliers, movingIn bool) 
 		}
 	}
 	k.offerCount = kept
-	if take(to, today); b.itemCount == 0 {
+	if take(to, today, 0); b.itemCount == 0 {
 		b.items[0], b.itemCount = billed{multipliers: today}, 1
 	}
 	return b

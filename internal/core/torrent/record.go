@@ -179,6 +179,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 		if item.deferred {
 			s.deferred.add(&usage)
 		}
+		s.queueWaited(sw, &usage, &item)
 		last := i == b.itemCount-1
 		if last && s.seedingIsDue(p) {
 			usage.SeededMs = s.takeSeededMs(sw, p)
@@ -190,14 +191,6 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 			s.addUsage(sw, s.dated(usage, s.clock.NowMs))
 		}
 	}
-}
-
-// dated says when a usage's download was priced, so that a repricing can find it.
-func (s *Shard) dated(usage outbox.Usage, pricedAtMs int64) outbox.Usage {
-	if usage.Downloaded > 0 && usage.DownPercent != 0 && s.policy.Follows(model.DatedBills) {
-		usage.PricedWindowMs = pricedAtMs - pricedAtMs%s.policy.WindowMs
-	}
-	return usage
 }
 
 func (s *Shard) addUsage(sw *swarm, usage outbox.Usage) {

@@ -51,7 +51,7 @@ func (k *keptTerms) place(a *model.Announce, t *tally, own offer) {
 	u.count = 0
 	for i, report := range reports {
 		if priced = sumOf(priced, taken[i]); taken[i] != (proof.Pair{}) {
-			k.offer(offer{priced, report.multipliers, report.span})
+			k.offer(offer{priced, report.multipliers, report.span, report.pricedAtMs})
 		}
 		report.through = excessOf(report.through, taken[i])
 		u.add(report)
@@ -77,7 +77,7 @@ func (u *unplaced) add(report offer) {
 	switch n := u.count; {
 	case report.through == proof.Pair{}:
 	case n > 0 && u.reports[n-1].multipliers == report.multipliers:
-		u.reports[n-1] = offer{sumOf(u.reports[n-1].through, report.through), report.multipliers, report.span}
+		u.reports[n-1] = offer{sumOf(u.reports[n-1].through, report.through), report.multipliers, report.span, report.pricedAtMs}
 	case n == offersMax:
 		u.reports[copy(u.reports[:], u.reports[1:])] = report
 	default:
