@@ -21,7 +21,7 @@ import (
 var fieldsWhenDivided = map[string]string{
 	"divided by member":        "inbox accounts unpinned passkeyUse holds free ahead draws concerns unbans unfinished",
 	"left to the first part":   "tallies verdicts convictions",
-	"right in each part as is": "policies cursors feed sweep rounds decisions decided balanced served pairs dividedFrom aheadWait billsAfterMs",
+	"right in each part as is": "policies cursors feed sweep rounds decisions decided balanced served pairs dividedFrom aheadWait billsAfterMs unended",
 }
 
 func TestDivideAccountsForEveryField(t *testing.T) {
