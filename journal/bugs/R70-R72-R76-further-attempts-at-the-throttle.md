@@ -38,7 +38,21 @@ The real runs above, on busy cores, also show that a buffer of 4.7 s can take 45
 ## R76: collapse in a storm
 
 With the throttle as it is, all four real runs above ended their collapse. Over HTTPS, [the port no longer resets](R74-overloaded-https-port-resets.md) clients that wait, and a full queue drops SYNs as a full link does.
-Behind a proxy on the same site we found nothing to try. The proxy has taken a client's connection across the link before the node hears of it, so only the proxy can spare the link. Separate machines were not measured.
+
+**Behind a proxy** the node cannot keep connections off the link, since the proxy has taken them before it hears of them. So we traced that on three real nodes behind HAProxy.
+1,500 peers of one torrent announced every 10 s, and about a second after each failure. They shared one link with the nodes' own traffic, and for 10 s it carried a tenth.
+What fills the link afterwards is quick refusals: 260 to 400 a second, beside a usual load of 150, each of which brings its peer back at once.
+
+A node can slow those peers down by holding each refusal for 9 s while its nearest round trip is over 300 ms or it is not ready. Each cell is one run, and gives the acknowledgements a second in each 10 s after the link had widened.
+
+| usual load of the link | as it is | with refusals held |
+| --- | --- | --- |
+| 67% | 0, 150, 150, 150, 150 | 61, 150, 150, 150, 150 |
+| 85% | 0, 150, 105, 117, 147 | 49, 150, 149, 149, 150 |
+| 92% | 0, 150, 37, 141, 150 | 49, 150, 150, 145, 130 |
+
+So every collapse ended by itself, and holding ended it sooner. It was not kept, since a node that is cut off meets the same condition, and promise 5 has that node refuse at once so that its clients go to another.
+A condition that tells a full link from a cut was not tried. Nor were separate machines.
 
 **Tests.** The known bugs in `internal/frontend/admit`, of which `TestKnownBugAFullLinkBehindAProxyStaysFull` is new.
 

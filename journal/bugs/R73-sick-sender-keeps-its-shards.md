@@ -17,6 +17,8 @@ With 1, 2 and 8 senders on simulated links of 2 to 24 MiB a second, no healthy n
 A real leader was stopped for 0.3 s of each second while it imported torrent files. Before, it still led after 25 s. Now it led nothing after 9 s, and kept its shards without the stops.
 
 **What is left.** A node whose route becomes slow while it moves a snapshot is still excused, as `TestKnownBugTheSenderOfASnapshotKeepsItsShardsWhenItFallsSick` shows.
+Counting an even delay there too, as for an import, passed that test. Real nodes that sent 12 MB through 2 and 4 Mbit/s were then not found sick either. But their kernel used BBR, which kept under 20 packets queued.
+The usual CUBIC keeps a deep buffer evenly full, which would look just like a longer route, and could restart a rebuild for ever. We could not choose CUBIC on that machine, and the simulator's snapshots take no bandwidth, so the change was not kept.
 A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.
 
 **Cost.** None was seen.

@@ -11,7 +11,17 @@ The cores were full whenever windows fell due, and the generator fell behind, so
 
 A node held at most 2.6 GiB. Its outboxes had under 12,000 items and its goroutines were under 620, with no trend. Windows waited 6 s at first, and 14 to 25 s from the sixth on.
 
-**Many windows.** That need was still creeping up, but the scorer keeps up to 64 windows, and the run had 20. So one node took 12,000 peers through 360 windows of 2 s.
+**An hour at the brief's peak, scaled.** Three nodes of 4 cores carry that peak, so two cores for three nodes and the generator got a sixth of it: 333,000 peers, 67,000 members, 25,000 torrents, 133 witnesses and 3,333 announces a second. Windows and the interval were 100 s. Tests shared those cores, and the build was from before the fix of R78.
+
+| minutes | 0 to 9 | 10 to 19 | 20 to 29 | 30 to 39 | 40 to 49 | 50 to 59 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Least memory that a node needed, MiB | 284 | 370 | 379 | 407 | 408 | 421 |
+| Most that one held, MiB | 726 | 753 | 797 | 832 | 825 | 826 |
+| Most items in a node's outboxes | 4,267 | 3,819 | 4,514 | 5,580 | 3,600 | 4,934 |
+
+Nothing was refused, no total was wrong and nobody was suspect. Windows waited 12.5 s at most, and p99 was 609 ms.
+
+**Many windows.** In both the need was still creeping up, but the scorer keeps up to 64 windows, and the runs had 20 and 36. So one node took 12,000 peers through 360 windows of 2 s.
 Its live heap, every 60 windows, was 127, 118, 117, 106, 118 and 137 MB. The last rise was mostly Raft's log, which a snapshot cuts.
 
 **Result.** Nothing was seen to grow without bound while finalization keeps up. The early rise fits open windows and scorer states filling. Nothing was tuned.

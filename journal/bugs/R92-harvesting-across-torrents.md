@@ -25,6 +25,8 @@ On three real nodes with 800 swarms of 200 seeders, one member saw 100,800 of 16
 The budget is in the shards' state, divided equally. One in the announce port would have multiplied by the nodes, and filled at each restart.
 Charging every list would have drained members with many partial downloads, which announce as leechers for months. So only a record's first list is charged, and the limit for each torrent bounds the later ones.
 
+**N710, which this fix brought.** Its tester found that each restart of a client paid again, since a new peer id gets a new record. A member with 50 downloads in large swarms lost the seeders of 11 after four restarts. A new record now inherits the payment from its member's others in the swarm, which `TestALeecherThatRestartsPaysForItsSwarmsOnce` shows. A client that is away for some hours still pays again.
+
 **What is left.** Whoever claims to seed a torrent is shown its leechers, and whoever is listed is dialled by others. A seedbox of 50,000 torrents sends the same requests as one who only claims them, and has a third of the site.
 So a budget that spares the seedbox would not bind. `TestKnownBugPosingAsASeederShowsEachTorrentsLeechers` shows it.
 

@@ -56,6 +56,7 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 		return who, fsm.ErrNoMemory // its record would otherwise come back, and be retired again, with each refusal
 	}
 	sw := s.swarmOf(a.InfoHash)
+	paidElsewhere := found.self == noPeer && sw.wasPaidBy(a.Member) // that record may give way to the new one
 	switch who.swarm, who.listDebt = sw, s.chargeList(sw, a); {
 	case found.self != noPeer:
 		who.self = found.self
@@ -83,6 +84,9 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 			err = fsm.ErrUnavailable // its node will soon know of the turn
 		}
 		return sender{swarm: sw, self: noPeer}, err
+	}
+	if paidElsewhere {
+		sw.edit(who.self).flags |= flagShownSeeders
 	}
 	return who, nil
 }

@@ -7,8 +7,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A member that posed as a leecher of every torrent would be shown every seeder of the site. So a record's first
-// list with seeders is paid from its member's budget, and its later ones are limited as harvest.go says. Seeding is free.
+// A member that posed as a leecher of every torrent would be shown every seeder of the site. So its first
+// list with a swarm's seeders is paid from its budget, and the later ones are limited as harvest.go says. Seeding is free.
 //
 // A member with nothing left is shown only leechers, as a seeder is. It stays listed, so seeders still dial it.
 
@@ -28,6 +28,16 @@ func (b *listBudgets) Code(c *codec.Coder) {
 
 func (b listBudgets) expire(nowMs int64) {
 	maps.DeleteFunc(b, func(_ model.MemberID, fullAtMs int64) bool { return fullAtMs <= nowMs })
+}
+
+// wasPaidBy reports whether any of a member's records has paid. A client that restarts gets a new one.
+func (sw *swarm) wasPaidBy(member model.MemberID) bool {
+	for i := sw.newestOf(member); i != noPeer; i = sw.peers[i].older {
+		if sw.peers[i].flags&flagShownSeeders != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // payForSeeders reports whether the list for a recorded announce may hold seeders. A storm's holds only neighbours.

@@ -102,3 +102,22 @@ func TestASeedboxThatRestartsSpendsNoBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestALeecherThatRestartsPaysForItsSwarmsOnce(t *testing.T) {
+	for _, stops := range []bool{true, false} {
+		r, torrents := seededSite(t)
+		for launch := range 3 * torrent.UnlistedPerMemberMax {
+			a := seeder(torrents[0], harvester)
+			a.PeerID[0], a.Key, a.Left, a.NumWant = byte(launch), a.Key+1, 1, 0
+			r.mustAnnounce(a)
+			a.Event, a.NumWant = model.EventNone, 50
+			if shown := listed(new(r.mustAnnounce(a))); len(shown) == 0 {
+				t.Fatalf("after %d restarts it is shown no peer", launch)
+			}
+			if a.Event = model.EventStopped; stops {
+				r.mustAnnounce(a)
+			}
+			r.nowMs += 1000
+		}
+	}
+}
