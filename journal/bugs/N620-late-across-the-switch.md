@@ -6,10 +6,12 @@
 
 **Cause.** The series began with the present run alone, and took a late request of an earlier one for its rise. It also took an unpaid fall that level 4 had seen last for a new run.
 
-**Fix.** A series that inherits earlier runs is blind, and counts only for a client that tickets cannot date. An inherited fall that has added nothing is no run. Of 3,000 late histories with a switch from level 4, none of a client that follows redirects is too high, where 38 were. Behind a mirror 7 are, where 25 were.
+**Fix.** A series that inherits earlier runs is blind, and counts only for a client that tickets cannot date. An inherited fall that has added nothing is no run. Of 3,000 late histories with a switch from level 4, none of a client that follows redirects is too high, where 38 were. Behind a mirror 8 are, where 25 were.
+
+**What failed.** Beginning such a series with no known endpoint made 4 of 100 modelled traders too high, which only `-seeds 100` of the black box's model showed.
 
 **Still open.** The earlier levels keep nothing by which to know a past run's `stopped`. Making every series from level 2 blind took that level's too-high histories from 21 to 11, and their loss from 6.5 to 9.7%, so it was not kept.
 
 **Test.** `TestALateRequestAddsNoRunThatLevel4HasPaid`, and `TestKnownBugALateStoppedCountsAgainAcrossTheSwitch`.
 
-**Cost.** Such a client is counted as at level 4 until it takes a new peer id. On that network it loses 7.7% of its upload, for 5.9%.
+**Cost.** Such a client is counted as at level 4 until it takes a new peer id. On that network it loses 7.4% of its upload, for 5.9%.

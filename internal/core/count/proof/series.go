@@ -158,13 +158,13 @@ func (r *Record) beginSeries(q *request) {
 	// Without a fact of the latest reading, only what rises above it and q is new.
 	l := &r.latest
 	s.past.Pair, s.legs[0] = Pair{}, leg{top: l.counter(), left: l.Left, atMs: max(l.ChangedAtMs, r.currentMs), url: q.url, stopped: l.Stopped, apart: true}
-	if p, _ := r.lastOf(func(p *fact) bool { return p.counter == l.counter() && p.stopped == l.Stopped }); p != nil && (p.zero().Up == r.runUp || p.counter.Up == 0) {
+	if p, _ := r.lastOf(func(p *fact) bool { return p.counter == l.counter() && p.stopped == l.Stopped }); p != nil {
 		s.past.Pair, s.legs[0].url, s.legs[0].places = p.zero(), p.url, p.place(q.habit)
+		if p.counter.Up > 0 && s.past.Up > r.runUp { // it has fallen and added nothing, so it may be late
+			s.past.Pair = Pair{r.runUp, min(s.past.Down, max(0, r.paid.Down-q.counter.Down))}
+		}
 	} else {
 		s.past.Pair = r.paid.over(l.counter().higher(q.counter))
-		if p != nil {
-			s.past.Up = min(s.past.Up, r.runUp) // it has fallen and added nothing, so it may be late
-		}
 		if last := &r.facts[r.factCount-1]; l.Stopped && last.atMs > l.ChangedAtMs {
 			s.past.Pair = s.past.over(last.counter) // a later run may be paid in part
 		}
