@@ -164,8 +164,11 @@ func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
 }
 
 // prices is for bytes that were priced by a time.
-func (r *repricing) prices(pairs []directory.Pair, byMs int64) (all []directory.Prices, _ error) {
-	around := model.Period{FromMs: r.around.FromMs, ToMs: byMs}
+func (r *repricing) prices(pairs []directory.Pair, byMs int64) ([]directory.Prices, error) {
+	return r.pricesIn(pairs, model.Period{FromMs: r.around.FromMs, ToMs: byMs})
+}
+
+func (r *repricing) pricesIn(pairs []directory.Pair, around model.Period) (all []directory.Prices, _ error) {
 	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
 		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
 		if err != nil {
@@ -186,7 +189,7 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 	if row, err := r.Directory.Member(member.Member); err == nil && row.Erased {
 		return plan, nil // its old multipliers are gone
 	}
-	judged, repricings, err := r.readHistory(member)
+	judged, later, repricings, err := r.readHistory(member)
 	if err != nil {
 		return plan, err
 	}
@@ -208,6 +211,9 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 			return plan, err
 		}
 		plan.withheld = model.Add(plan.withheld, withheld)
+	}
+	if err := r.correctWaited(member.Member, later, &due); err != nil {
+		return plan, err
 	}
 	plan.Correction = ledger.Correction{Upload: due.UploadAdded - due.UploadRemoved - earlier.Upload, Download: min(0, -refund-earlier.Download), Repriced: r.blunder}
 	return plan, nil
@@ -244,14 +250,15 @@ func (b byTorrent) add(p ledger.Priced) {
 	b[p.InfoHash] = ledger.Priced{Bytes: model.Add(b[p.InfoHash].Bytes, p.Bytes), Worth: model.Add(b[p.InfoHash].Worth, max(0, p.Worth))}
 }
 
-// readHistory returns the member's judged upload around the blunder, and the sum of its repricings of each period.
-func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, repricings []ledger.Correction, _ error) {
-	judged = repricedClaims{}
+// readHistory returns the member's judged upload around the blunder and later, and the sum of its repricings of each period.
+func (r *repricing) readHistory(member *ledger.Active) (judged, later repricedClaims, repricings []ledger.Correction, _ error) {
+	judged, later = repricedClaims{}, repricedClaims{}
 	err := r.walk(member.Member, member.Since, func(step *ledger.StoredStep) bool {
 		if step.Position > member.Last {
 			return false
 		}
 		judged.follow(step, r.around)
+		later.follow(step, r.laterWindows())
 		made := step.Correction
 		if i := slices.IndexFunc(repricings, func(sum ledger.Correction) bool { return sum.Repriced == made.Repriced }); i >= 0 {
 			repricings[i].Upload += made.Upload
@@ -261,7 +268,7 @@ func (r *repricing) readHistory(member *ledger.Active) (judged repricedClaims, r
 		}
 		return true
 	})
-	return judged, repricings, err
+	return judged, later, repricings, err
 }
 
 // accountFor returns the sum of the repricings within the blunder, and has the plan reverse those around it.

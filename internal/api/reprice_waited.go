@@ -1,0 +1,48 @@
+package api
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// Upload that waits to be counted keeps its multiplier, and is judged in a later window. Nothing but its worth tells of that. So a
+// later claim is corrected as far as it lies beyond every multiplier that was meant, from long before the blunder to its own window.
+
+// waitedMsMax is the shortest horizon. It follows no setting, so that a repeat looks at the same windows.
+const waitedMsMax = 3 * model.DayMs
+
+// laterWindows returns the starts of the windows that follow those around the blunder.
+func (r *repricing) laterWindows() model.Period {
+	return model.Period{FromMs: r.around.ToMs + 1, ToMs: r.around.ToMs + waitedMsMax}
+}
+
+// correctWaited adds to due the corrections for what has been paid of the claims of laterWindows.
+func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, due *ledger.Corrected) error {
+	var pairs []directory.Pair
+	for hash := range later {
+		pairs = append(pairs, directory.Pair{Member: member, InfoHash: hash})
+	}
+	fromMs := r.around.FromMs - waitedMsMax
+	prices, err := r.pricesIn(pairs, model.Period{FromMs: fromMs, ToMs: r.around.ToMs})
+	for i := range prices {
+		claims := later[pairs[i].InfoHash]
+		slices.SortStableFunc(claims, func(a, b repricedClaim) int { return cmp.Compare(a.windowMs, b.windowMs) })
+		for _, c := range claims {
+			paid := c.part(c.Bytes - c.unpaid)
+			if shortfall(paid, prices[i].Up) == 0 {
+				continue // a range only widens with time
+			}
+			then, err := r.pricesIn(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: c.windowMs + r.windowMs})
+			if err != nil {
+				return err
+			}
+			prices[i] = then[0]
+			due.Add(&ledger.Correction{Upload: shortfall(paid, prices[i].Up)})
+		}
+	}
+	return err
+}
