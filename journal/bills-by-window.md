@@ -12,5 +12,5 @@ A repricing found downloads in the transfers, which are optional, last seven day
 A usage carries its window and not its time, so that an outbox still adds up a peer's announces. While a member shard is down, it now grows by one usage for each window of a charged download, as it does by findings.
 Each window is compared with the multipliers up to its own end, so a later legitimate change no longer lessens its refund.
 
-Bytes that wait for a later request, and a charge that a restore has put off, are dated when they count. If that is over an hour after the blunder, a repricing misses them.
+Bytes that wait for a later request [keep the date of their multiplier](bugs/N691-bytes-that-count-late-miss-their-repricing.md).
 The extra write was not timed.

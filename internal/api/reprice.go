@@ -163,12 +163,8 @@ func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
 	return right - p.Worth
 }
 
-// prices is for bytes that were priced by a time.
-func (r *repricing) prices(pairs []directory.Pair, byMs int64) ([]directory.Prices, error) {
-	return r.pricesIn(pairs, model.Period{FromMs: r.around.FromMs, ToMs: byMs})
-}
-
-func (r *repricing) pricesIn(pairs []directory.Pair, around model.Period) (all []directory.Prices, _ error) {
+// prices is for bytes that were priced in a period.
+func (r *repricing) prices(pairs []directory.Pair, around model.Period) (all []directory.Prices, _ error) {
 	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
 		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
 		if err != nil {
@@ -234,7 +230,7 @@ func (r *repricing) correctWindows(member model.MemberID, judged repricedClaims,
 			pairs = append(pairs, directory.Pair{Member: member, InfoHash: hash})
 		}
 	}
-	prices, err := r.prices(pairs, windows.ToMs)
+	prices, err := r.prices(pairs, model.Period{FromMs: r.around.FromMs, ToMs: windows.ToMs})
 	for i, price := range prices {
 		hash := pairs[i].InfoHash
 		if due.Add(&ledger.Correction{Upload: shortfall(paid[hash], price.Up)}); shortfall(unpaid[hash], price.Up) != 0 {

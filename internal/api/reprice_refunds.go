@@ -20,7 +20,7 @@ func (r *repricing) readRefunds(shard fsm.Group) (refunds, error) {
 	for more := policy.Follows(model.DatedBills); more; {
 		page, err := ledger.ReadBills.Call(r.Cluster, shard, &request)
 		if err == nil {
-			err = r.refund(due, page.Bills, page.Next.Windows.FromMs+r.windowMs)
+			err = r.refund(due, page.Bills, r.pricedIn(page.Next.Windows.FromMs))
 		}
 		if err != nil {
 			return nil, err
@@ -52,20 +52,28 @@ func (r *repricing) refundTransfers(due refunds, shard fsm.Group, period model.P
 				bills = append(bills, ledger.Bill{Member: t.Member, Priced: ledger.Priced{InfoHash: t.InfoHash, Bytes: t.Downloaded, Worth: t.Charged}})
 			}
 		}
-		if err := r.refund(due, bills, r.around.ToMs); err != nil {
+		if err := r.refund(due, bills, r.around); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// refund adds what is due for some bills that were priced by a time.
-func (r *repricing) refund(due refunds, bills []ledger.Bill, byMs int64) error {
+// termsAgeMs is chosen, far above the time that a new multiplier takes to reach every node.
+const termsAgeMs = 60_000
+
+// pricedIn returns the time whose multipliers the bills of a window are compared with. It begins before the blunder.
+func (r *repricing) pricedIn(windowMs int64) model.Period {
+	return model.Period{FromMs: max(r.around.FromMs, min(windowMs, r.mistaken.FromMs)-termsAgeMs), ToMs: windowMs + r.windowMs}
+}
+
+// refund adds what is due for some bills that were priced in a period.
+func (r *repricing) refund(due refunds, bills []ledger.Bill, priced model.Period) error {
 	var pairs []directory.Pair
 	for _, b := range bills {
 		pairs = append(pairs, directory.Pair{Member: b.Member, InfoHash: b.InfoHash})
 	}
-	prices, err := r.prices(pairs, byMs)
+	prices, err := r.prices(pairs, priced)
 	for i, price := range prices {
 		due[bills[i].Member] = model.Add(due[bills[i].Member], max(0, -shortfall(bills[i].Priced, price.Down)))
 	}

@@ -109,3 +109,27 @@ func TestADownloadOfWhatCameWithAMistakeCostsThePriceThatReplacedIt(t *testing.T
 		}
 	}
 }
+
+func TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded(t *testing.T) {
+	s := start(t)
+	s.wait(4)
+	windowMs := s.Service.Directory.Policy().WindowMs
+	s.pass(windowMs - s.Engine.NowMs()%windowMs + 1000)
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	download := func(mebibytes int64) {
+		s.pass(60_000)
+		s.announce(model.Announce{Member: 2, Downloaded: mebibytes << 20, Left: torrentBytes - mebibytes<<20})
+		s.pass(1000)
+	}
+	download(1)
+	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
+	s.pass(windowMs)
+	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
+	download(3)
+	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
+	s.pass(1000)
+	period.To = s.clock()
+	s.wait(8)
+	s.wantDownloadAfter(period, 1<<20)
+}

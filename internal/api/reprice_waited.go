@@ -27,7 +27,7 @@ func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, d
 		pairs = append(pairs, directory.Pair{Member: member, InfoHash: hash})
 	}
 	fromMs := r.around.FromMs - waitedMsMax
-	prices, err := r.pricesIn(pairs, model.Period{FromMs: fromMs, ToMs: r.around.ToMs})
+	prices, err := r.prices(pairs, model.Period{FromMs: fromMs, ToMs: r.around.ToMs})
 	for i := range prices {
 		claims := later[pairs[i].InfoHash]
 		slices.SortStableFunc(claims, func(a, b repricedClaim) int { return cmp.Compare(a.windowMs, b.windowMs) })
@@ -36,7 +36,7 @@ func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, d
 			if shortfall(paid, prices[i].Up) == 0 {
 				continue // a range only widens with time
 			}
-			then, err := r.pricesIn(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: c.windowMs + r.windowMs})
+			then, err := r.prices(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: c.windowMs + r.windowMs})
 			if err != nil {
 				return err
 			}

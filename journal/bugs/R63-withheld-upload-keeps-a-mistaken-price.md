@@ -15,4 +15,12 @@ Upload that has no verdict yet is [repriced automatically too](N440-no-repeat-af
 
 **Download.** Nothing but its transfers said when a download was charged, so it was not refunded after seven days or without `transfer_feed`. From feature level 5 [the ledger keeps bills](../bills-by-window.md). The tests are `TestARepricingRefundsDownloadWithoutItsTransfers` and `TestARepricingAcrossTheSwitchRefundsEachDownloadOnce`.
 
-**Open.** What level 4 charged without transfers has left no record, so it stays. Nothing was tried for the other limits in [the manual](../../docs/blunders.md).
+**Open.** What level 4 charged without transfers has left no record, so it stays.
+These are the other limits in [the manual](../../docs/blunders.md).
+
+| limit | state |
+| --- | --- |
+| A nearby change lessens a refund | A freeleech that was switched off by mistake half an hour after it began got no refund at all. A bill is now compared only with the multipliers from a minute before its window or the blunder (`TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded`). A change within that window still lessens it. Keeping each bill's multiplier and time would mend that, and was not built. |
+| A nearby change lessens a correction of upload | A verdict has one worth for all its window's claims. The same narrowing would apply, and was not built. |
+| Erased members, and windows from before feature level 4 | Their multipliers are gone, or were never recorded. Going by today's was [measured to be wrong](../corrections.md#a-repeat-must-see-the-same-past). |
+| An undo leaves erasures, deletions, balances, peers, snatch counts and second hashes | The log has no old values for these, and an erasure must keep none. Nothing was tried. |
