@@ -80,22 +80,30 @@ New seeds, and the generated habits behind a mirror, showed totals that the tune
 | client and network | level 3 | level 5 |
 | --- | --- | --- |
 | One run, echoing | 365, 2.0% | 0, 2.2% |
-| One run, deaf | 394, 1.9% | 6, 2.3% |
-| One run, mirrored | 394, 1.9% | 8, 2.1% |
+| One run, deaf | 394, 1.9% | 5, 2.3% |
+| One run, mirrored | 394, 1.9% | 7, 2.1% |
 | One run, with `seq` | 0, 0% | 0, 0% |
 | Several runs, echoing | 955, 1.7% | 0, 1.0% |
 | Several runs, deaf | 2,618, 3.8% | 2, 7.0% |
-| Several runs, mirrored | 2,618, 3.8% | 22, 5.6% |
+| Several runs, mirrored | 2,618, 3.8% | 22, 5.7% |
 | Several runs, with `seq`, read before its wait ends | 0, 0.1% | 0, 1.7% |
 | Echoing: perfect, replays | 0, 0.07%; 0, 0.07% | 0, 0.29%; 0, 0.29% |
 | Echoing: delays, losses | 0, 1.1%; 2, 3.1% | 0.3, 1.3%; 0, 3.1% |
-| Deaf: perfect, replays | 0, 0.4%; 0, 0.4% | 0, 1.0%; 0, 1.1% |
-| Deaf: delays, losses | 2, 1.4%; 4, 3.6% | 0.8, 2.3%; 0.8, 4.5% |
-| Mirrored: perfect, replays | as deaf | 2, 1.6%; 1, 1.6% |
-| Mirrored: delays, losses | as deaf | 21, 2.6%; 17, 4.7% |
+| Deaf: perfect, replays | 0, 0.4%; 0, 0.4% | 0, 1.0%; 0, 1.0% |
+| Deaf: delays, losses | 2, 1.4%; 4, 3.6% | 0.8, 2.3%; 1, 4.5% |
+| Mirrored: perfect, replays | as deaf | 2, 1.4%; 2, 1.5% |
+| Mirrored: delays, losses | as deaf | 20, 2.5%; 16, 4.6% |
 | Deaf Transmission: perfect, replays | 0, 0%; 0, 0% | 0, 0.3%; 0, 0.7% |
-| Deaf Transmission: delays, losses | 4, 1.2%; 2, 3.5% | 1, 2.9%; 0.3, 5.6% |
+| Deaf Transmission: delays, losses | 4, 1.2%; 2, 3.5% | 0.5, 2.9%; 0.3, 5.6% |
 | Mirrored Transmission: perfect, replays | as deaf | 0, 0%; 0, 0.4% |
-| Mirrored Transmission: delays, losses | as deaf | 14, 1.8%; 14, 3.7% |
+| Mirrored Transmission: delays, losses | as deaf | 5, 1.8%; 6, 3.8% |
 
-**Both targets are missed.** 380 of the million are too high, and most classes lose more than at level 3. Where delays stay within level 3's grace, mirrored histories are too high more often than they were, nine in ten of them of clients that announce faster than the interval.
+**Both targets are missed.** 309 of the million are too high, 279 of them behind a mirror, and most classes lose more than at level 3. Where delays stay within level 3's grace, mirrored histories are too high more often than they were, nine in ten of them of clients that announce faster than the interval.
+
+## The fourth attempt
+
+Sorting 150 too-high histories by the line that had raised them gave two kinds. A third were a guess about a leg that was later taken for a fact, which [N603](bugs/N603-late-requests-of-a-doubted-run.md) mends. Half were a lone announce after a start, which nothing refuted before its wait ended. The table above is from after this attempt, and had 380 too high before it.
+
+**The wrong guess** was that the gain would carry over. On the seeds that were read, mirrored histories with late runs went from 20 too high in 6,000 to 11. On the million's seeds that row did not move, and only Transmission's rows halved.
+
+**What is left** is mostly that lone announce. A plain pause with one announce and no `stopped` sends the same, and the axiom Resume counts it. The counter has about 170 lines more, and no axiom fewer.
