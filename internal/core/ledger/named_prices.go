@@ -109,7 +109,42 @@ func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match
 		lost.split(lost.backed)
 		h.departed.add(unheld, lost)
 	}
-	return h.close(&m, after, step)
+	transfers := h.close(&m, after, step)
+	if before.Advanced() > 0 || step.Kind != StepFinding { // a repaid advance pays other torrents' bytes
+		return transfers
+	}
+	return nameReleased(transfers, step)
+}
+
+// nameReleased gives a finding's torrent the credit for what it has released of the bytes that were held without one.
+// Their doubt falls where it was counted, which is under no torrent.
+func nameReleased(transfers []Transfer, step *Step) []Transfer {
+	f, rest := &step.Finding, step.Finding.Released
+	if step.Cover != nil {
+		rest -= step.Cover.Pardoned + step.Cover.Advanced
+	}
+	for i := range transfers {
+		if transfers[i].InfoHash == f.InfoHash {
+			rest -= transfers[i].Credited
+		}
+	}
+	if rest <= 0 {
+		return transfers
+	}
+	releases := releasesOf(f)
+	slices.SortStableFunc(releases, byWindow)
+	for i := range len(transfers) {
+		for j := 0; j < len(releases) && transfers[i].InfoHash == (model.InfoHash{}); j++ {
+			unnamed := &transfers[i].Amounts
+			if bytes := min(rest, releases[j].bytes, unnamed.Credited); bytes > 0 {
+				part := Amounts{Credited: bytes, Awarded: model.Scale(unnamed.Awarded, bytes, unnamed.Credited)}
+				unnamed.Credited, unnamed.Awarded = unnamed.Credited-bytes, unnamed.Awarded-part.Awarded
+				rest, releases[j].bytes = rest-bytes, releases[j].bytes-bytes
+				transfers = append(transfers, Transfer{InfoHash: f.InfoHash, WindowStartMs: releases[j].windowMs, Amounts: part})
+			}
+		}
+	}
+	return transfers
 }
 
 // releaseFound credits up to so many of the held bytes that a match has found. If credit is stopped, it marks up to owed of

@@ -44,3 +44,24 @@ func TestTotalsByTorrentBeginWithTheBytesThatAreHeld(t *testing.T) {
 		})
 	}
 }
+
+func TestLateBackingNamesTheTorrentOfBytesThatLevel3HeldWithoutOne(t *testing.T) {
+	f := startWith(t, model.ThirdLevelPolicy(windowMs, windowMs))
+	f.holdOn(1, 1000, 2)
+	f.holdOn(2, 3000, 2)
+	f.revise(func(p *model.Policy) { p.Level, p.TransferFeed = model.Level5, true })
+	for _, release := range []struct {
+		torrent    byte
+		bytes, sum int64
+	}{{2, 500, 500}, {1, 1000, 1000}, {2, 2500, 3000}} {
+		f.releaseOn(release.torrent, release.bytes, 2)
+		want := PairTotals{Amounts: Amounts{Credited: release.sum, Awarded: 2 * release.sum}}
+		if got := f.listPairs(1)[Pair{1, model.InfoHash{release.torrent}}]; got != want {
+			t.Errorf("torrent %d has %+v, want %+v", release.torrent, got, want)
+		}
+	}
+	unnamed := call(f, ReadPairs, PairsRequest{math.MaxUint64, []Pair{{Member: 1}}}).Sums[0].Totals
+	if account := call(f, GetMember, 1); unnamed != (PairTotals{}) || account.Awarded != 8000 {
+		t.Errorf("%+v is left without a torrent, of %d awarded", unnamed, account.Awarded)
+	}
+}
