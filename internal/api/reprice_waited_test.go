@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // uploadLate has member 1 send 7 MiB to member 2. It reports one under a rule, after a resume and out of its pace, so that this
@@ -79,4 +80,23 @@ func TestARepricingLeavesTheUploadOfAPromotionHoursLater(t *testing.T) {
 	s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
 	s.trade()
 	s.wantUploadAfter(period, 2*torrentBytes)
+}
+
+// The verdict does not say that the MiB was priced after the promotion had ended.
+func TestKnownBugANearbyChangeLessensARepricing(t *testing.T) {
+	s := start(t)
+	s.wait(4)
+	s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
+	s.pass(600_000)
+	period := s.briefly(`{"up_percent":1000}`, func() {
+		s.announce(model.Announce{Member: 1, Uploaded: 1 << 20})
+		s.announce(model.Announce{Member: 2, Downloaded: 1 << 20, Left: torrentBytes - 1<<20})
+	})
+	s.wait(8)
+	call(s, api.Reprice, period)
+	got := s.siteFigures()[0][0]
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 1 << 20, Worst: 2 << 20}, "the site shows %d bytes for a MiB", got)
 }
