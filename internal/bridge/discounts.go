@@ -22,6 +22,8 @@ const (
 	discountsSeenAt = "discounts_seen"
 	// downPercentOwed is the mark that is one more than the sitewide multiplier while that is to be set back. No table would mend it.
 	downPercentOwed = "down_percent_owed"
+	// downPercentRepeated is the mark for the multiplier that stands in for it meanwhile.
+	downPercentRepeated = "down_percent_lent"
 	// discountKeptMs is chosen, far beyond the age of a backup whose downloads still run.
 	discountKeptMs = 30 * model.DayMs
 )
@@ -112,33 +114,55 @@ func (r *reconciler) noteDiscounts(ctx context.Context, d *discounts) error {
 // repeatDiscounts is a plan's first step. If it is cut short, the next pass sets a member's or a torrent's multiplier back.
 func (p *pass) repeatDiscounts(ctx context.Context, calls recentCalls, repeats []repetition) error {
 	return Together(repeats, func(r repetition) error {
-		calls.overlay(r.subject, &r.tracked)
 		if r.subject == SettingsPath {
-			if err := p.transact(ctx, func(tx *Tx) { tx.setMark(downPercentOwed, int64(r.tracked.DownPercent)+1) }); err != nil {
-				return err
-			}
+			return p.repeatSitewideDiscount(ctx, int64(r.percent))
 		}
+		calls.overlay(r.subject, &r.tracked)
 		err := p.Patch(ctx, r.subject, map[string]int{downPercent: r.percent})
 		if err == nil {
 			err = p.Patch(ctx, r.subject, map[string]int{downPercent: r.tracked.DownPercent})
-		}
-		if err == nil && r.subject == SettingsPath {
-			return p.transact(ctx, func(tx *Tx) { tx.setMark(downPercentOwed, 0) })
 		}
 		return ignoreUnknown(err)
 	})
 }
 
-// endRepeatedDiscount sets back the sitewide multiplier, if a pass was cut short before it could.
-func (b *Bridge) endRepeatedDiscount(ctx context.Context) error {
-	var owed int64
-	if err := b.transact(ctx, func(tx *Tx) { owed = tx.mark(downPercentOwed, "") }); err != nil || owed == 0 {
+// repeatSitewideDiscount reads the multiplier anew, since staff may have set it during the pass.
+func (b *Bridge) repeatSitewideDiscount(ctx context.Context, percent int64) error {
+	rules, err := b.Rules(ctx)
+	if err != nil || rules.DownPercent <= percent {
 		return err
 	}
-	err := b.asHolder(ctx, func(ctx context.Context) error {
-		return b.Patch(ctx, SettingsPath, map[string]int64{downPercent: owed - 1})
-	})
+	if err := b.transact(ctx, func(tx *Tx) {
+		tx.setMark(downPercentOwed, rules.DownPercent+1)
+		tx.setMark(downPercentRepeated, percent)
+	}); err != nil {
+		return err
+	}
+	if err := b.Patch(ctx, SettingsPath, map[string]int64{downPercent: percent}); err != nil {
+		return err
+	}
+	return b.setBack(ctx, percent, rules.DownPercent)
+}
+
+// endRepeatedDiscount sets back the sitewide multiplier, if a pass was cut short before it could.
+func (b *Bridge) endRepeatedDiscount(ctx context.Context) error {
+	var owed, repeated int64
+	if err := b.transact(ctx, func(tx *Tx) { owed, repeated = tx.mark(downPercentOwed, ""), tx.mark(downPercentRepeated, "") }); err != nil || owed == 0 {
+		return err
+	}
+	return b.asHolder(ctx, func(ctx context.Context) error { return b.setBack(ctx, repeated, owed-1) })
+}
+
+// setBack keeps a multiplier that staff have set since. It writes that too, which fences off a repetition that was given up.
+func (b *Bridge) setBack(ctx context.Context, repeated, owed int64) error {
+	rules, err := b.Rules(ctx)
 	if err != nil {
+		return err
+	}
+	if rules.DownPercent != repeated {
+		owed = rules.DownPercent
+	}
+	if err := b.Patch(ctx, SettingsPath, map[string]int64{downPercent: owed}); err != nil {
 		return err
 	}
 	return b.transact(ctx, func(tx *Tx) { tx.setMark(downPercentOwed, 0) })

@@ -58,6 +58,17 @@ func TestABridgeEndsTheSitewideFreeleechThatItWasRepeating(t *testing.T) {
 	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent_owed'", "0")
 }
 
+func TestABridgeLeavesAMultiplierThatStaffSetAfterItsRepetition(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 1)
+	b.moveIn().kill()
+	b.exec("UPDATE lanternhold_marks SET value = 81 WHERE name = 'down_percent_owed'")
+	b.command("policy", "site", "--down-percent", "50")
+	b.moveIn()
+	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent_owed'", "0")
+	b.requireAPI("/v1/policy", `"down_percent":50`)
+}
+
 // The site has been paid for trade after the moment, which the clients then report again.
 func TestABridgePaysNothingTwiceAfterARestoreToAnEarlierMoment(t *testing.T) {
 	totals := map[string]string{

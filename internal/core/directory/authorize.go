@@ -116,7 +116,7 @@ func (s *state) grant(a *model.Announce, member *Member, torrent *Torrent, passk
 func (s *state) authorization(member *Member, torrent *Torrent, passkey model.PasskeyHash) model.Authorization {
 	a := model.Authorization{
 		Passkey: passkey, Unlisted: max(s.access.latest[tokenKey{member: member.ID}], s.access.latest[tokenKey{hash: torrent.InfoHash}]),
-		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn || s.settings.discountEnded,
+		SiteID: torrent.SiteID, MovingIn: s.settings.MovingIn || s.settings.repeated != model.Period{},
 	}
 	if token := s.freeleechTokens[tokenKey{member.ID, torrent.InfoHash}]; token.endsAtSnatch {
 		a.Grant, a.DownPercent = token.number(), s.termsWithoutToken(member, torrent).DownPercent

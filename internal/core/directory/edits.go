@@ -111,7 +111,9 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 				}
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
 				d.log.edits.note(recentEdit{list.number, subject})
-				d.settings.discountEnded = d.settings.discountEnded || restoring && now.downPercent(subject) > before[i].downPercent(subject)
+				if restoring && now.downPercent(subject) != before[i].downPercent(subject) {
+					d.settings.repeated = model.Period{FromMs: d.settings.DiscountsFromMs(), ToMs: at.AtMs}
+				}
 			} else if d.policy.Follows(model.PricedAdditions) && now.hasOwnPrice(subject) {
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, editsBetween(subject, before[i], now)}))
 			}

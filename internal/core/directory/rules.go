@@ -51,8 +51,9 @@ type Settings struct {
 	DownFromBackup bool `json:"down_percent_from_backup,omitempty" help:"Likewise for down_percent."`
 	// AfterRestore tells the move that a restore began from any later one.
 	AfterRestore bool `json:"-"`
-	// discountEnded is set until the next restore once that move has seen a discount end, so that today's rules no longer show it.
-	discountEnded bool
+	// repeated reaches from a restored backup to the move's last change of a multiplier of download, or is zero. Today's
+	// rules may no longer show that discount when a client is first heard.
+	repeated model.Period
 }
 
 func defaultSettings() Settings {

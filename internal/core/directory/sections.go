@@ -1,6 +1,9 @@
 package directory
 
-import "github.com/lanternhold/lanternhold/internal/core/codec"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // codeSections codes the directory's fields from feature level 4 on.
 func (s *state) codeSections(c *codec.Coder) {
@@ -16,7 +19,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 61, Empty: !s.settings.UpFromBackup && !s.settings.DownFromBackup && !s.settings.AfterRestore, Code: func(c *codec.Coder) {
 			codec.Flags(c, &s.settings.UpFromBackup, &s.settings.DownFromBackup, &s.settings.AfterRestore)
 		}},
-		codec.Section{Number: 62, Empty: !s.settings.discountEnded, Code: func(c *codec.Coder) { codec.Bool(c, &s.settings.discountEnded) }},
+		codec.Section{Number: 62, Empty: s.settings.repeated == model.Period{}, Code: s.settings.repeated.Code},
 		codec.Section{Number: 70, Empty: s.log.edits.last == 0, Code: s.log.edits.Code},
 		codec.Section{Number: 71, Empty: len(s.webhooks.byName) == 0, Code: s.webhooks.Code},
 		s.expiries(72),

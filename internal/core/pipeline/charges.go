@@ -36,7 +36,7 @@ func SettleCharges(caller fsm.Caller, local *directory.Directory, shard fsm.Grou
 // lowerToDiscounts gives each charge the lowest multiplier that it has had since the backup.
 func lowerToDiscounts(caller fsm.Caller, local *directory.Directory, charges torrent.Charges) error {
 	for page := range slices.Chunk(charges, directory.SubjectsPageMax) {
-		request := directory.PriceRequest{Around: model.Period{FromMs: local.Settings().RestoredToMs, ToMs: math.MaxInt64}}
+		request := directory.PriceRequest{Around: model.Period{FromMs: new(local.Settings()).DiscountsFromMs(), ToMs: math.MaxInt64}}
 		for _, charge := range page {
 			request.Pairs = append(request.Pairs, directory.Pair{Member: charge.Member, InfoHash: charge.InfoHash})
 		}

@@ -75,6 +75,45 @@ func TestARepeatedFreeleechCoversAClientThatIsHeardAfterTheMove(t *testing.T) {
 	}
 }
 
+func TestARepeatedFreeleechCoversAClientUntilItIsHeard(t *testing.T) {
+	set := func(r *siteRig, percent uint16) {
+		change := directory.TorrentChange{InfoHash: hashOf(1), MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}
+		r.must(directory.ChangeTorrent.Do(r, r.loggedAct(), &change))
+	}
+	restore := func(r *siteRig) {
+		r.directory.NoteRestore(r.nowMs)
+		r.restore(100, usualIntervalMs)
+		r.setMovingIn(true)
+	}
+	restoreAgain := func(afterMs int64) func(*siteRig) {
+		return func(r *siteRig) {
+			set(r, 100)
+			r.setMovingIn(false)
+			r.pass(afterMs)
+			restore(r)
+			r.setMovingIn(false)
+		}
+	}
+	for name, c := range map[string]struct {
+		then func(*siteRig)
+		want int64
+	}{
+		"it ends after the move":   {func(r *siteRig) { r.setMovingIn(false); set(r, 100) }, 0},
+		"a second restore follows": {restoreAgain(1000), 0},
+		"that comes much later":    {restoreAgain(3 * usualIntervalMs), 600},
+	} {
+		r, a := newSiteRig(t), peerOf(1, 1)
+		r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+		restore(r)
+		set(r, 0)
+		c.then(r)
+		r.send(saying(a, model.EventNone, 0, 600, 400), 0)
+		if charged := r.settle(); charged != c.want {
+			t.Errorf("if %s, %d bytes are charged", name, charged)
+		}
+	}
+}
+
 // The site repeats its rules long after the client has reported, and even stopped.
 func TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats(t *testing.T) {
 	for name, c := range map[string]struct {
