@@ -136,10 +136,13 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if b.restored.Swap(false) || rules.MovingIn && !b.reconcile.movingIn {
+	// Below feature level 5 nothing tells a restore's move from another.
+	movingIn := rules.MovingIn && (rules.AfterRestore || rules.RestoredToMs == 0)
+	if b.restored.Swap(false) || movingIn && !b.reconcile.movingIn {
 		b.reconcile.lostAddresses = true
 	}
-	b.reconcile.movingIn, b.reconcile.restoredToMs = rules.MovingIn, rules.RestoredToMs
+	b.reconcile.movingIn, b.reconcile.restoredToMs = movingIn, rules.RestoredToMs
+	b.reconcile.withoutSnatches = rules.AfterRestore && !rules.Loading
 	if !rules.TransferFeed {
 		if err := b.Patch(ctx, SettingsPath, map[string]bool{"transfer_feed": true}); err != nil {
 			return err

@@ -76,9 +76,11 @@ type reconciler struct {
 	noted recentCalls
 	// lacked says since when the site's table has lacked each of the tracker's torrents.
 	lacked map[model.InfoHash]time.Time
-	// lastPassMs is when the last pass began, and movingIn whether the cluster then was.
+	// lastPassMs is when the last pass began, and movingIn whether the cluster then was, after a restore.
 	lastPassMs int64
 	movingIn   bool
+	// withoutSnatches is set while the site's counts hold snatches that clients will report again.
+	withoutSnatches bool
 	// restoredToMs is the time of the backup that the cluster was last restored from, or zero.
 	restoredToMs int64
 	// lostAddresses is set from a restore until the confirmer has been told.
@@ -268,6 +270,9 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 			plan.discounts.follow(TorrentPath(t.InfoHash), known.Percentages, min(known.downPercent(), t.downPercent()))
 		}
 		t.Name = cmp.Or(oneLine(t.Name), known.Name)
+		if r.withoutSnatches {
+			t.Snatches = 0
+		}
 		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size) {
 			plan.Torrents = append(plan.Torrents, t)
 		}

@@ -204,6 +204,8 @@ func (b *Bridge) uploadFile(ctx context.Context, t *Torrent) error {
 type Rules struct {
 	Settings
 	MovingIn           bool  `json:"moving_in"`
+	AfterRestore       bool  `json:"after_restore"`
+	Loading            bool  `json:"loading"`
 	TransferFeed       bool  `json:"transfer_feed"`
 	RestoredToMs       int64 `json:"restored_to"`
 	UpPercent          int64 `json:"up_percent"`

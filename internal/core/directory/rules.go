@@ -50,7 +50,7 @@ type Settings struct {
 	UpFromBackup   bool `json:"up_percent_from_backup,omitempty" help:"The cluster is moving in after a restore, and nobody has set up_percent since."`
 	DownFromBackup bool `json:"down_percent_from_backup,omitempty" help:"Likewise for down_percent."`
 	// AfterRestore tells the move that a restore began from any later one.
-	AfterRestore bool `json:"-"`
+	AfterRestore bool `json:"after_restore,omitempty" help:"Whether the cluster is in the move that its restore began."`
 	// repeated reaches from a restored backup to the move's last change of a multiplier of download, or is zero. Today's
 	// rules may no longer show that discount when a client is first heard.
 	repeated model.Period
