@@ -5,12 +5,29 @@ import (
 	"database/sql"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // endedPeersMax keeps a request inside the API's limit.
 const endedPeersMax = 10_000
+
+// ghostsTable has the Unix second at which a bridge ended a peer only because a cluster lacked it. That was
+// no stop, which matters if a newer backup is restored next.
+const ghostsTable = `CREATE TABLE IF NOT EXISTS lanternhold_ghosts (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), at BIGINT NOT NULL,
+	PRIMARY KEY (torrent, member_id, peer), KEY (at)) ENGINE=InnoDB`
+
+// ghostKeptSec is chosen, far beyond the age of a backup whose peers are still listed.
+const ghostKeptSec = 7 * 24 * 3600
+
+func noteGhosts(tx *Tx, peers []PeerChange) {
+	now := time.Now().Unix()
+	tx.Exec("DELETE FROM lanternhold_ghosts WHERE at < ?", now-ghostKeptSec)
+	insert(tx, "REPLACE INTO lanternhold_ghosts", len(peers), func(i int) []any {
+		return []any{peers[i].SiteID, peers[i].Member, peers[i].PeerID[:], now}
+	})
+}
 
 // passOnLostStops tells a restored cluster which peers of its backup the site has seen end since.
 // It turns their rows into ends that leave the site's later counters alone.
@@ -55,6 +72,8 @@ func (b *Bridge) endedSinceBackup(ctx context.Context, peers []PeerChange) (ende
 			func(p **PeerChange) []any {
 				return []any{(*p).SiteID, (*p).Member, (*p).PeerID[:], (*p).LastAtMs / 1000}
 			})
+		tx.Exec(`UPDATE lanternhold_restored x STRAIGHT_JOIN lanternhold_ghosts g FORCE INDEX (PRIMARY)
+			ON g.torrent = x.torrent AND g.member_id = x.member_id AND g.peer = x.peer SET x.at = GREATEST(x.at, g.at + 1)`)
 		b.warn(ctx, "the site's peers could not be compared with the restored ones", tx.attempt(refusesAll, func(tx *Tx) {
 			tx.each("SELECT x.n FROM lanternhold_restored x STRAIGHT_JOIN "+b.site.EndedSince(), func(rows *sql.Rows) error {
 				var n int

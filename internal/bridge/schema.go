@@ -55,6 +55,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_calls (id VARBINARY(32) PRIMARY KEY, content MEDIUMBLOB NOT NULL, taken BOOL NOT NULL DEFAULT 0,
 		status INT NOT NULL DEFAULT 0, reply BLOB) ENGINE=InnoDB`,
 	seedingTable, discountsTable,
+	ghostsTable,
 	// See peers.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_scanned (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL NOT NULL,
 		PRIMARY KEY (torrent, member_id, peer)) ENGINE=InnoDB`,
