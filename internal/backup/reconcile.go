@@ -258,7 +258,7 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 	if cursor > o.last {
 		// The members have been given upload that the counters in this copy would count again.
 		source.stateMachine.(*torrent.Shard).ForgetCounters(r.destination)
-		members.SetCursor(r.source, source.outbox().Discard(r.destination))
+		members.SetCursor(r.source, source.outbox().Discard(r.destination, max(cursor, o.ahead)))
 		windows := "Replay may differ for a window that was open then."
 		if !new(source.stateMachine.(policyHolder).Policy()).Follows(model.RestoredTerms) {
 			windows = "A window that was open then may be judged twice, and replay may differ for it."

@@ -43,7 +43,7 @@ The small run had that fix and no overload, and still ended with 8 of 2,400. Tho
 | The outbox | 32,768 findings are [shelved](R58-late-verdicts-and-totals.md) whether or not a delivery fails. |
 | The inbox | While it is full, couriers keep their findings. |
 
-The refusal is by torrent and in the shard, so a window that cannot be scored stops nobody else. It is noted as any shortage is, so nobody is suspected for it. Idle seeders and audited members are not refused.
+The refusal is by torrent and in the shard, so a window that cannot be scored stops nobody else. It is noted as any shortage is, so nobody is suspected for it. Audited members are not refused, and nor are idle seeders unless their records have already been retired.
 Merging a late peer's claims would have refused nobody, but verdicts would then depend on the load.
 
 A first version refused after it had found the record. A peer that had lapsed meanwhile was then recalled and retired at each try, which added 176 bytes each time, where a claim adds 33.

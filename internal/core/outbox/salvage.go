@@ -41,10 +41,11 @@ func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
 	o.queues[destination.Index()].sealed = slices.Clone(batches)
 }
 
-// Discard drops all that waits for a destination, and returns the Seq that its cursor must have.
-func (o *Outbox) Discard(destination fsm.Group) uint64 {
+// Discard drops all that waits for a destination, and returns the Seq that its cursor must have. If shelved rows
+// are left after the batches through taken, it keeps what is left: no batch that was sealed later can have reached further.
+func (o *Outbox) Discard(destination fsm.Group, taken uint64) uint64 {
 	q := &o.queues[destination.Index()]
-	for q.sealed = nil; q.waiting() > 0; {
+	for q.sealed = nil; q.waiting() > 0 && (q.seq < taken || q.shelf.waiting() == 0); {
 		q.seal(o.source)
 	}
 	return q.seq

@@ -149,6 +149,28 @@ func TestUsageThatDoesNotAddUpLeavesMemory(t *testing.T) {
 	}
 }
 
+func TestASalvageKeepsTheShelvedFindingsThatAMemberShardHasNotReached(t *testing.T) {
+	const findings = 3 * SpillFindingsMin
+	for _, taken := range []int{1, 5, 6, 7, 20, 40} {
+		s := newShelving(t)
+		s.add(findings)
+		s.shelve()
+		older := codec.Encode(s)
+		s.AddUsage(&Usage{Member: findings + 1})
+		for range taken {
+			s.deliverOne()
+		}
+		if s.Outbox = New(s.source, s.layout); codec.Decode(older, s) != nil {
+			t.Fatal("the older copy cannot be read")
+		}
+		s.cursor.Seq = s.Discard(s.cursor.Destination, s.cursor.Seq)
+		s.drain()
+		if len(s.findingsSeen) != findings || !slices.IsSorted(s.findingsSeen) || s.used > findings+1 {
+			t.Errorf("after %d batches, %d findings and %d usages have come", taken, len(s.findingsSeen), s.used)
+		}
+	}
+}
+
 func TestOnlyARestoreExcusesAMissingRow(t *testing.T) {
 	s := newShelving(t)
 	s.add(SpillFindingsMin)
