@@ -27,18 +27,31 @@ func TestABlockIsDraftedAsSoonAsItIsRead(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		host := &Host{spool: open(disk)}
 		host.meter.spool, host.meter.clock = host.spool, &host.clock
+		host.intervalMs.Store(time.Hour.Milliseconds()) // so that no report falls due
 		s := newSession(host, &task{listener: newListener("w01", nil)}, &wire.Torrent{Size: 1, PieceLength: 1}, 1)
 		s.began, s.cut = time.Now(), t.Context()
 		_, tally := s.newFetch(&wire.Conn{Self: s.self}, s.needs)
 		watching, stop := context.WithCancel(t.Context())
 		ended := make(chan error)
 		go func() { ended <- s.watch(watching, time.Hour) }()
+		requireDrafted := func(part string) {
+			synctest.Wait()
+			var delivered []byte
+			err := open(disk.CrashClone(vfs.CrashCloneCfg{})).Each(0, func(_ uint64, line []byte) { delivered = bytes.Clone(line) })
+			if err != nil || !bytes.Contains(delivered, []byte(part)) {
+				t.Errorf("the next process delivers %q, which lacks %s, with the error %v", delivered, part, err)
+			}
+			time.Sleep(stepEvery) // the longest rest after a draft
+		}
 		tally.Payload(12345)
-		synctest.Wait()
-		var delivered []byte
-		err := open(disk.CrashClone(vfs.CrashCloneCfg{})).Each(0, func(_ uint64, line []byte) { delivered = bytes.Clone(line) })
-		if stop(); err != nil || <-ended != nil || !bytes.Contains(delivered, []byte(`"received":12345`)) {
-			t.Errorf("the next process delivers %q, with the error %v", delivered, err)
+		requireDrafted(`"received":12345`)
+		tally.Piece(7, true)
+		requireDrafted(`"pieces":[7]`)
+		tally.Piece(8, false)
+		requireDrafted(`"failed":1`)
+		stop()
+		if err := <-ended; err != nil {
+			t.Error(err)
 		}
 	})
 }

@@ -47,7 +47,7 @@ type session struct {
 	asking, cut        context.Context
 	stopAsking, cutNow context.CancelFunc
 	talks              sync.WaitGroup
-	// arrived has a value while payload awaits its draft. What comes during one draft shares the next.
+	// arrived has a value while a tally awaits its draft. What comes during one draft shares the next.
 	arrived chan struct{}
 	// callersBytes is the payload that has come over incoming connections.
 	callersBytes atomic.Int64
@@ -266,11 +266,12 @@ func (s *session) leave(drain time.Duration) {
 }
 
 // collect brings the next report up to date, and meters the payload that is new in it.
-func (s *session) collect(final bool) (report *model.WitnessReport, newBytes int64, err error) {
+func (s *session) collect(final bool) (report *model.WitnessReport, err error) {
 	period := model.Period{FromMs: s.reportedMs, ToMs: max(s.reportedMs+1, s.beganMs+time.Since(s.began).Milliseconds())}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	err = s.failure
+	var newBytes int64
 	s.tallies = s.seen.collect(s.tallies, func(remote netip.AddrPort, bytes int64) {
 		_, failure := s.host.meter.tookFrom(remote, s.self.Torrent, bytes)
 		newBytes, err = newBytes+bytes, errors.Join(err, failure)
@@ -283,13 +284,13 @@ func (s *session) collect(final bool) (report *model.WitnessReport, newBytes int
 	}
 	report = &model.WitnessReport{Seq: s.seq, Period: period, Final: final, Hindered: s.hindered, Peers: s.seen.over(period.LengthMs())}
 	s.probe.time(report)
-	return report, newBytes, err
+	return report, err
 }
 
 // draft keeps what has come so far, for the next process to deliver if this one dies.
 func (s *session) draft() error {
-	report, newBytes, err := s.collect(false)
-	if err != nil || newBytes == 0 {
+	report, err := s.collect(false)
+	if err != nil {
 		return err
 	}
 	line := s.task.line(model.WitnessEvent{Report: report})
@@ -298,7 +299,7 @@ func (s *session) draft() error {
 }
 
 func (s *session) report(final bool) error {
-	report, _, err := s.collect(final)
+	report, err := s.collect(final)
 	if err != nil {
 		return err
 	}

@@ -20,7 +20,7 @@ type tally struct {
 	// remote is the endpoint under which the meter keeps what this connection takes.
 	remote netip.AddrPort
 	probe  *probe
-	// arrived tells the session that there is payload to draft.
+	// arrived tells the session that there is payload or the result of a hash check to draft.
 	arrived chan<- struct{}
 	// named is set if the session has a port of its own. Any remote that it denies has called there.
 	named func(netip.AddrPort) bool
@@ -40,6 +40,10 @@ func (t *tally) Payload(bytes int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.received += int64(bytes)
+	t.askForDraft()
+}
+
+func (t *tally) askForDraft() {
 	select {
 	case t.arrived <- struct{}{}:
 	default:
@@ -55,6 +59,7 @@ func (t *tally) Piece(index uint, verified bool) {
 	} else {
 		t.failed++
 	}
+	t.askForDraft()
 }
 
 // wait notes what the connection waits for from now on.

@@ -26,7 +26,7 @@ A peer whose `stopped` only the lost cluster heard is like one that has crashed,
 
 A `peer` line of an import was the first idea. It would also have made bases for unknown peers, and let a repeated import unlist live ones. On UNIT3D an inactive row is not enough, since the site's own job makes every peer inactive in an outage of two hours. That job leaves `visible` set, and a tracker does not.
 
-**What that left.** On seeds 7101, 7162 and 7166, 2, 3 and 2 members kept a peer. These stopped in the second or two before the cluster was lost, which the bridge had not read. No survivor has heard of those stops, so this is the twin above, and they lapse. The run therefore passes reliably only if it waits for that, or if no client stops.
+**What that left.** On seeds 7101, 7162 and 7166, 2, 3 and 2 members kept a peer. These stopped just before the cluster was lost, which the bridge had not read: in a run that timed them, 0.12 to 0.22 s before. No survivor has heard of those stops, so this is the twin above, and they lapse. The run therefore passes reliably only if it waits for that, or if no client stops.
 
 The first two seeds also had 2 and 1 unspent tokens, which were no twins: see [N550](N550-download-that-a-restore-lost-whole.md).
 
