@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"net/netip"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -16,4 +17,22 @@ func TestKnownBugPosingAsASeederShowsEachTorrentsLeechers(t *testing.T) {
 		seen += len(listed(new(r.mustAnnounce(seeder(n, harvester)))))
 	}
 	knownbug.Expect(t, seen, knownbug.Bound[int]{Right: 0, Worst: len(torrents)}, "a member without the data has seen %d leechers", seen)
+}
+
+// A member that moves no bytes should learn no more addresses from many swarms than it may from one.
+// The budget of seeders is larger than this site.
+func TestKnownBugAskingOnceForEachTorrentHarvestsASmallSite(t *testing.T) {
+	const torrents, seeders = 40, 50
+	r, seen := newRig(t, usualIntervalMs), map[netip.AddrPort]bool{}
+	for n := range torrents {
+		for member := 1; member <= seeders; member++ {
+			r.mustAnnounce(seeder(1+n, n*seeders+member))
+		}
+		a := seeder(1+n, 5000)
+		a.Left = 1
+		for _, addr := range listed(new(r.mustAnnounce(a))) {
+			seen[addr] = true
+		}
+	}
+	knownbug.Expect(t, len(seen), knownbug.Bound[int]{Right: 8*50 + 10, Worst: torrents * seeders}, "one member has seen %d peers at once", len(seen))
 }

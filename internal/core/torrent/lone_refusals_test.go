@@ -28,6 +28,7 @@ func tradeInAShortage(t *testing.T, refused model.MemberID, traders ...trader) (
 		peers, priors = append(peers, seeder(1, 1+i)), slices.Insert(priors, i, evidence.Prior{Member: model.MemberID(1 + i)})
 	}
 	held, excuse := make([]int64, len(traders)), make([]int64, len(traders))
+	var taken int64 // as the refused peer reports it, which covers whatever was invented
 	for range 8 {
 		for _, a := range peers {
 			r.mustAnnounce(a)
@@ -35,7 +36,11 @@ func tradeInAShortage(t *testing.T, refused model.MemberID, traders ...trader) (
 		}
 		r.pass(usualIntervalMs)
 		newcomer := seeder(1, int(refused))
-		newcomer.PeerID[0], newcomer.Key, newcomer.Addr, newcomer.Left, newcomer.Admission = 'n', 2, addrOf(99), terms.Size, model.AdmitKnownPeers
+		newcomer.PeerID[0], newcomer.Key, newcomer.Addr, newcomer.Admission = 'n', 2, addrOf(99), model.AdmitKnownPeers
+		for _, each := range traders {
+			taken += each.toRefusedPeer + each.invented
+		}
+		newcomer.Downloaded, newcomer.Left = taken, terms.Size-taken
 		if _, err := r.announce(newcomer); err == nil {
 			t.Fatal("the new peer is taken")
 		}
