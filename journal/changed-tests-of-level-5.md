@@ -166,3 +166,33 @@ This reader wrote neither change.
 | The same commit's bounds in place of exact totals | As strict. Each worst value is the total that was required before, which for the second tier's `stopped` is 210. A total between that and the right one now passes, and the right one fails. |
 | Its tests of the token and the half-closed write | As strict. The removed token is still charged in full, and the write's test is new. |
 | ef57906b has a step write its status after its command (N590) | Right. Ten steps were run through `start` and `finish`. Those that fail, fail midway or in a pipe, are not found, or are ended by SIGTERM or SIGKILL are reported as failed, and the later ones are still reported. No step of the script calls `exit` or `exec`, which would count as a failure. |
+
+## A sixth reader, on the changes since 9f6aaff8
+
+This reader wrote none of them, and read the diff of each file. It also ran five removed tests in their old form on the new code. The changes of ddce5d2c, 3c762dcf and c1d1fa00 are as the two readers above say.
+
+### Weaker
+
+| file and test | change | judgment |
+| --- | --- | --- |
+| `torrent/recorded_test.go`, `TestRecordedClientsAreCountedExactly` | One replay of a real rTorrent, without ids and with its time stretched, may now be too low. | **Weaker, and the old check was right.** The fix of R12 and R13 loses a run there, so 278,528 of 311,296 bytes count. `TestKnownBugAResumeWithoutAStoppedCanPassForAResentStart` bounds that. The check cannot come back without a fix. |
+| `torrent/known_harvest_test.go` | The known bug of asking once for each torrent was removed as fixed. Its successor allows a shard's share of 100,000 seeders. | **Weaker, and restored.** The old test still sees all 2,000 seeders, where it requires at most 410. It is back as `TestKnownBugAskingOnceForEachTorrentHarvestsASmallSite`. |
+| `faultsim/overload_test.go`, `TestTheSenderOfAnImportGivesUpItsShardsWhenItStalls` | The known bug became an ordinary test, in which the simulated kernel now reports the pauses. | The workload is easier, since without that report the node still leads 3 shards, or 4 as a follower. Accepted, since Linux does report them, and a real node was seen to hand over. On other systems the bug stays. |
+| `torrent/known_memory_test.go` | The known bug became `TestClaimsStopGrowingPastTheBudgetWhileWindowsWait`, whose announces have no event and may be refused. | The old test repeats a `started`, and still adds 33 bytes each time. Accepted, since `TestKnownBugStopsStillAddClaimsPastTheBudget` has announces with events, under the old bounds. |
+| `backup/enlarge_test.go` | It clears `FromBackup` before it compares a restore with its source. | Accepted. The field is new, and a restore is meant to set it. |
+
+### As strict, or stricter
+
+| file and test | why |
+| --- | --- |
+| `api/ghosts_prices_test.go`, `api/known_repricing_test.go`, `torrent/known_imports_test.go`, `torrent/price_test.go`, and the known bugs of an ignored redirect and of waste in `torrent/known_histories_test.go` | Known bugs became ordinary tests that require the right value. The old test of a refund without transfers gets that value too. |
+| `outbox/known_bugs_test.go` | It called the spill of level 4, which must stay as it is. `TestTotalsPassAnOutagesVerdicts` requires the right order at level 5. |
+| `torrent/known_histories_test.go`, an old start and two deaf machines; `torrent/resent_test.go` | Their last announces moved, so that the bugs still show under the same bounds. Both old histories are ordinary cases that require the exact total. |
+| `torrent/fresh_keys_test.go` | Two of three seeds must now be exact, and the bound fell from 20.9 to 4.0 MB. |
+| `torrent/known_overloads_test.go` | Its known bug moved to `lone_refusals_test.go`, and plays both histories. |
+| `torrent/testdata/scenarios/usage` | One usage became two, one for each window, with the same sums. |
+| `evaluate/undialled_test.go` | The known bug's two seeds must now meet the ordinary limit of 5%. Two new ones show the bug under the same bounds. |
+| `endtoend/bridge_restore_terms_test.go` | It required that a lost freeleech is charged, and now requires that it is free. The paid bytes moved to the same torrent, which also shows that the freeleech has ended. |
+| `endtoend/bridge_deletions_test.go` | It was wrong, since it required N551. A further call brings the second row back first, and the old order has a new test. |
+| `api/port_settings_test.go`, `directory/port_settings_test.go`, `pipeline/spill_test.go`, `ledger/divide_test.go`, `torrent/split_fields_test.go` | They follow a new field or a new number of the first row. Their assertions stand. |
+| All other files | They gain cases or share a function, or only a comment changed. |

@@ -21,7 +21,7 @@ The scorer's twins compare each member's totals, and then play those once. They 
 | R42 | `TestKnownBugAFakersEqualClaimHoldsALateSeedersCopy` | The tie, in which both claims are held. |
 | R43 | `TestKnownBugARevokedWatchInACrowdPaysNobody` | The bytes that are held after a revocation. |
 | R51 | `TestARetriedJoinWithoutANameSendsWhatASilentStayDoes` | Reports that begin at the retry. |
-| R56 | `TestADownloadUnderARuleThatNoBackupHasIsChargedLikeItsTwin` | A site without a bridge. A bridge has seen the rule, and could repeat it. |
+| R56 | `TestADownloadUnderARuleThatNoBackupHasIsChargedLikeItsTwin` | A site without a bridge. A bridge has seen the rule, and now repeats it. |
 | R80 | `TestNodesThatRebootBesideASilentVoterCannotKnowTheirDisksToBeCurrent` | The wait beside a silent voter. At first every other node rebooted. After the review it also plays one reboot of three, and two of five. |
 | N166 | `TestAfterARestoreAClientThatStoppedLooksLikeOneThatAwaitsItsInterval`, `TestAfterARestoreAFinishedDownloadLooksLikeOneThatWasFinishedElsewhere` | The listing, the snatch and, since the review, the token, without a bridge. A bridged site's tables know most of what was lost. |
 
@@ -101,4 +101,24 @@ The twins of generated histories, those of `courses_test.go`, and those of recor
 | `ASecondStayUnderOnePeerIDIsWaitedFor`, `AWitnessThatNumbersOnOwesNothingAfterASlowFirstReport` | Agreed. One input serves both histories, and to wait is safe. |
 | `TwoOldDisksGoOnWithoutTheirLastWrites` | **Refused,** since writes are lost. `KnownBugAMajorityOfOldDisksGoesOnWithoutItsLastWrites` already had it. |
 | `ATokenThatNoCopyOfTheDirectoryHasIsLost` | **Refused.** The two files were never compared, and a free download is charged. It is `KnownBugATokenThatWasSpentDuringAnEarlierReleasesBackupIsLost`. |
-| `AHalfClosedWriteIsRefused` | **Refused.** [The argument](bugs/K64-half-closed-write.md) is sound, but no test plays it. The deleted known bug is back. |
+| `AHalfClosedWriteIsRefused` | **Refused.** [The argument](bugs/K64-half-closed-write.md) is sound, but no test played it. The deleted known bug is back, and a later twin is agreed below. |
+
+## The latest twins
+
+A third reviewer judged these. It wrote none of them, but made the one change to N286's test that is named below.
+
+| bug | test | verdict |
+| --- | --- | --- |
+| K64, the half-closed write | `TestAHalfClosedWriteReachesANodeLikeAnAbandonedOne` | **Agreed.** Both clients go through a stalled relay, which passes on the same bytes and the same FIN. Delays are within the assumptions. The 503 is safe, since it loses nothing and makes no abandoned write. |
+| N286, an accomplice's refused peer | `TestKnownBugAnAccomplicesRefusedPeerExcusesAFaker` | **Agreed,** where no audit tells the two apart. The shard's commands are equal byte for byte, and the bytes stay held. The honest history is a restarted leecher that dials the peers it remembers. As first written it reported no download while it took 8 GiB, so the refused peer now reports that in both. The twin does not cover a faker's own refused peer beside other uploaders. |
+| N514, an announce that equals an earlier run's | `TestKnownBugAnAnnounceThatEqualsAnEarlierRunsIsPricedByTheNext` | **Refused.** The input is identical, but the answer is too high: 1,200 bytes are charged for 1,050, and real processes awarded 120 MiB for 105. The lower of the two prices is too high in neither history, and was not tried. The copy's history also takes two faults at once, since the copy must come just when the client's own announce is lost. |
+| R86, a signed backup that is taken back | `TestABackupThatWasTakenBackIsTheSameAsOneThatEndedThere` | **Refused.** The stores are equal, but the restore goes ahead without acknowledged writes, which is the unsafe answer. The operator also knows when the cluster was lost, and that differs between the two. A restore that asked for that time, and refused a backup that ends well before it, would be safe in both. |
+
+These are argued from one history, or from none, and so are not twins. They are open.
+
+| bug | what is argued |
+| --- | --- |
+| R92 | One who poses as a seeder sends what a seedbox does. The answer gives addresses away. |
+| R12, R13 | A resent start that moves the timer sends what a resume without a `stopped` does. The total is too high. |
+| R56 | A freeleech fell between two passes of a bridge. The agreed twin has no bridge. |
+| N74, N75, R88, R90 | A node that missed a removal, a silent balancer's first forger, a removed scraper, and a front-end node that misstates addresses. |

@@ -29,4 +29,4 @@ Two ways round that were weighed, and not built.
 
 The promise names the day and the 250,000 writes. An attempt that has waited so long in a node is dropped if its client has closed the connection.
 
-**Test.** `TestAHalfClosedWriteReachesANodeLikeAnAbandonedOne` plays both histories through a relay. `TestKnownBugAHalfClosedWriteIsRefused` and `TestKnownBugAnAttemptUnderAForgottenKeyTakesEffectAgain` in `internal/api`.
+**Test.** `TestAHalfClosedWriteReachesANodeLikeAnAbandonedOne` plays both histories through a relay. It and `TestKnownBugAHalfClosedWriteIsRefused` are in `internal/api`. The forgotten key [was fixed later](../old-outcomes.md), against the argument above.

@@ -6,6 +6,7 @@
 
 **Cause.** The request passes for a copy, which changes nothing. Its bytes count with the next announce, at that one's multipliers. With announces half an hour apart, a test priced the same history rightly.
 
-**No fix.** A true copy gives the tracker the same input, and then today's price is the right one. Each byte counts once in both histories, at the price that it would have had if the request were lost. Taking the lower of the two prices would let a copy take an honest member's credit.
+**Why it stays.** A true copy gives the tracker the same input, and then today's price is the right one. Each byte counts once in both histories, at the price that it would have had if the request were lost. Taking the lower of the two prices would let a copy take an honest member's credit.
+That was not tried, and [the twin was refused](../reviewed-twins.md#the-latest-twins), since it gets the higher price.
 
 **Test.** `TestKnownBugAnAnnounceThatEqualsAnEarlierRunsIsPricedByTheNext` plays both histories.

@@ -14,7 +14,7 @@ At first the key was an option, since a follower that is set up as before holds 
 
 **What was rejected.** The public key cannot be the secret, since it is in the process list. A signing key for each key file would have made a backup with two recipients unreadable to one.
 
-**Left.** A key file of an earlier release holds nothing that a forger lacks, and its backups must still open. So it is with the key of a user without a home folder who names no `--signing-key`. Deleting the newest objects still passes for a backup that ended earlier. `TestABackupThatWasTakenBackIsTheSameAsOneThatEndedThere` plays both: after the loss of every machine a restore has only the store and the keys, and those are the same byte for byte.
+**Left.** A key file of an earlier release holds nothing that a forger lacks, and its backups must still open. So it is with the key of a user without a home folder who names no `--signing-key`. Deleting the newest objects still passes for a backup that ended earlier. `TestABackupThatWasTakenBackIsTheSameAsOneThatEndedThere` plays both: after the loss of every machine a restore has only the store and the keys, and those are the same byte for byte. [That twin was refused](../reviewed-twins.md#the-latest-twins), so the bug is open.
 
 **Test.** `TestABackupOfWhoeverLacksTheSigningKeyIsRefused`, `TestASignedBackupRestoresButNoForgedSegmentOfIt`, `TestByDefaultOnlyTheOwnersFollowerMakesABackupThatRestores`.
 

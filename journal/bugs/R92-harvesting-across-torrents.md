@@ -18,7 +18,7 @@
 Most swarms are small, so a list that is long enough to download from hides little.
 
 **Fix.** From level 5 each member has a budget of 100,000 seeders, which refills in four days. A leecher's first list costs its swarm's seeders, up to 200. With nothing left, a new leecher is shown only leechers.
-One pass over a site of 2 million peers so shows at most a twentieth of them. A site with fewer seeders than the budget gains nothing, since an honest member may add as many torrents.
+One pass over a site of 2 million peers so shows at most a twentieth of them. A site with fewer seeders than the budget gains nothing, since an honest member may add as many torrents. `TestKnownBugAskingOnceForEachTorrentHarvestsASmallSite` shows that.
 
 On three real nodes with 800 swarms of 200 seeders, one member saw 100,800 of 160,000, and no more after a node's restart. Another had restarted its 800 seeds twice, and still got full lists for 100 downloads.
 
