@@ -18,7 +18,7 @@
 
 We had taken the old seeders' loss for a limit of the evidence, because it has a twin. The twin shows only that someone must bear the gap, and not who.
 
-The higher bar has now gained about a point twice, here and [before](patient-bar.md), and still misses both targets. With it, the cheats of `TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm` keep only 0.2%, and the twenty seeds beside that test pass. So it is worth taking at level 5, once the other long tests have been run with it.
+The higher bar has now gained about a point twice, here and [before](patient-bar.md), and still misses both targets. With it, the cheats of `TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm` keep only 0.2%, and the twenty seeds beside that test pass. Level 5 has since taken it.
 
 ## Honest credit against the last release
 
@@ -36,3 +36,18 @@ Those nine were run again at levels 4 and 5 of one build, on paired seeds from 5
 | `stalled` | 16 | 0.23 ± 0.13 |
 | `stolen` | 16 | 0.12 ± 0.16 |
 | `stolen-neighbour` | 16 | -0.06 ± 0.07 |
+
+We then compared commit c434ed32 with its own level 4, which gave the release's figures on a seed that we checked. Every audited scenario of the evaluation had at least five paired seeds, and those that seemed to fall got more.
+Each storm, of 1,500 members, and each scenario without audits had one seed, and none of those fell by over 0.04. No honest member was convicted in any of 560 runs. These are the lowest, and those that had been in doubt.
+
+| scenario | seeds | points of honest credit |
+| --- | --- | --- |
+| `ring-hiding` | 93 | -0.18 ± 0.18 |
+| `stolen-proxy` | 17 | -0.17 ± 0.05 |
+| `queued` | 13 | -0.16 ± 0.08 |
+| `ring-freeleech` | 53 | -0.14 ± 0.08 |
+| `framed` | 30 | 0.02 ± 0.17 |
+| `ring-informed`, before the higher bar | 100 | 0.05 ± 0.06 |
+| `ring-informed`, with its first version | 100 | 0.00 ± 0.09 |
+
+So `ring-informed` had not fallen. No estimate is past the limit of 0.2, but the first five are too uncertain to show that they keep it. The fall in `stolen-proxy` looks real, and was not traced.

@@ -15,5 +15,17 @@ These are 44 paired communities from seed 4200001, of 200 members for two days, 
 
 Odds of 200 until age 24, from a gap of a quarter, ran on only three seeds.
 
-**Not taken.** The community of `fakers-excused-known` in `TestKnownBugCheatsArePaid` went from 93.8 to 100%, past its bound. Other scenarios' honest credit was not compared, and honest members beside a ring wait up to twelve hours longer.
-The code is on the branch `next/patient-bar`.
+Feature level 4 did not take it, since the community of `fakers-excused-known` in `TestKnownBugCheatsArePaid` went from 93.8 to 100%, and other scenarios' honest credit had not been compared.
+
+**Taken at level 5,** for crowds of six or more outside storms. What overdue leechers and canaries explain is no part of the gap: without that, the test of ghost leechers' seeders fell to 99.25%, though a new draw may have done that too.
+These are changes in points against level 5 without the bar, on paired seeds with 200 members for two days. They were measured before storms and those bytes were left out.
+
+| community | seeds | honest bytes credited | the ring's fake bytes paid |
+| --- | --- | --- | --- |
+| A ring and the four tools | 30 | +0.12 ± 0.06 | 1.20 to 0.99% pooled, and 2.1 to 1.5% on average |
+| `ring` | 40 | -0.05 ± 0.05 | -0.13 ± 0.04 |
+| `ring-informed` | 100 | -0.05 ± 0.09 | 0.00 ± 0.09 |
+| `ring-hiding` | 67 | -0.27 ± 0.22 | -0.13 ± 0.12 |
+
+So it helps only where audits can reach the ring, and [does not end the worst cases](bugs/R47-rings-are-paid-much-in-some-communities.md): 30 further communities with the four tools paid the ring 2.7% on average, and 32% at worst.
+One seed gives most of `ring-hiding`'s fall. In another that we traced, the audits had been drawn anew, and a fast honest member sent more into the ring's swarm. Honest members beside a ring wait up to eight hours longer.

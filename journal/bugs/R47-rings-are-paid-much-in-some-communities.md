@@ -18,4 +18,4 @@ No second swarm told the two groups apart, and none of the ring was convicted in
 
 **Cost.** Honest members beside a ring wait up to eight hours for bytes that they had at once or after two.
 
-**Open.** Two of those 40 communities still pay over 5%, where four did, and the worst pays 17.6%. `TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm` plays those two.
+**Open.** Two of those 40 communities still pay over 5%, where four did, and the worst pays 17.6%. Beside four ratio tools, one ring of 30 kept 32%. `TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm` plays those two.
