@@ -106,4 +106,4 @@ Sorting 150 too-high histories by the line that had raised them gave two kinds. 
 
 **The wrong guess** was that the gain would carry over. On the seeds that were read, mirrored histories with late runs went from 20 too high in 6,000 to 11. On the million's seeds that row did not move, and only Transmission's rows halved.
 
-**What is left** is mostly that lone announce. A plain pause with one announce and no `stopped` sends the same, and the axiom Resume counts it. The counter has about 170 lines more, and no axiom fewer.
+**What is left** is mostly that lone announce. A plain pause with one announce and no `stopped` sends the same, and the axiom Resume counts it. The counter has about 130 lines more, and no axiom fewer.
