@@ -1,10 +1,6 @@
 package proof
 
-import (
-	"math"
-
-	"github.com/lanternhold/lanternhold/internal/core/model"
-)
+import "github.com/lanternhold/lanternhold/internal/core/model"
 
 // A deaf client may take a new peer id in mid-run, and keep its key. The new id's record begins at its first announce,
 // so the rise up to that is the old record's.
@@ -14,11 +10,16 @@ type Legacy struct {
 	// GoesOn says that the new id goes on with its run, which has risen by Rise since.
 	GoesOn bool
 	Rise   Pair
-	// rivalUp is the highest upload that a late request of an earlier run may have.
-	rivalUp int64
+	// runs says that the new id is of a run whose start was heard, though it may be an earlier one.
+	runs bool
+	// rival is one more than the top of an earlier run that has not stopped, or zero.
+	rival int64
 	// counted is what has been counted of a run that the new id may be a late part of.
 	counted Pair
 }
+
+// paidElsewhere is the rival of a record whose next rise another tracker may have paid.
+const paidElsewhere = -1
 
 // HandOn takes the first announce under another peer id. If mayGoOn is set, it counts the rise up to that once.
 func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at Arrival) (left Legacy) {
@@ -26,42 +27,47 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 	if s.count == 0 || a.Seq != 0 || IdentityOf(a).Key != 0 || a.Key == 0 || !s.legs[s.count-1].has(legKey(a.Key, oldID)) {
 		return left
 	}
+	if a.Event == model.EventStarted {
+		return Legacy{rival: s.rivalAmong(s.count)}
+	}
 	l, counter := &s.legs[s.count-1], Pair{a.Uploaded, a.Downloaded}
-	rivalUp := max(s.rivalUp, highestUp(s.legs[:s.count-1]))
+	if s.tookOver && s.count == 1 && l.top.covers(counter) {
+		left.counted = l.top
+	}
+	gapMs := at.NowMs - l.atMs
 	runs := l.started && !l.stopped && !s.handedOn && l.top == r.latest.counter() && r.IsHome(a.Addr)
-	rises := a.Event != model.EventStarted && counter.covers(l.top) && (rivalUp == 0 || counter.Up > rivalUp)
 	// After a longer gap, announces under a further peer id may be missing.
-	if mayGoOn && runs && rises && at.NowMs-l.atMs <= at.Policy.IntervalMs*3/2 {
-		left = Legacy{GoesOn: true, Rise: counter.over(l.top), rivalUp: rivalUp}
-		r.paid, l.top, s.handedOn = r.paid.plus(left.Rise), counter, true
+	if !mayGoOn || !runs || !counter.covers(l.top) || gapMs > at.Policy.IntervalMs*3/2 {
 		return left
 	}
-	if s.tookOver && a.Event != model.EventStarted && s.legs[0].top.covers(counter) {
-		left.counted = s.legs[0].top
+	// What passes a run that has not stopped may be a late request of it, unless it comes just on time.
+	rival := s.rivalAmong(s.count - 1)
+	passes := rival > 0 && counter.Up >= rival-1
+	if s.rival == paidElsewhere || passes && (a.Event == model.EventStopped || !(entry{intervalMs: at.Policy.IntervalMs}).punctual(gapMs)) {
+		return Legacy{runs: true}
 	}
-	if left.rivalUp = highestUp(s.known()); at.NowMs-s.legs[0].beganMs <= rivalIntervals*at.Policy.IntervalMs {
-		left.rivalUp = max(left.rivalUp, rivalUp)
+	if left = (Legacy{GoesOn: true, Rise: counter.over(l.top), runs: true}); !passes {
+		left.rival = rival
 	}
+	r.paid, l.top, s.handedOn = r.paid.plus(left.Rise), counter, true
 	return left
 }
 
-// rivalIntervals is how old a record must be before it keeps its own rivals from the next. One crash would else end all handing on.
-const rivalIntervals = 12
-
-func highestUp(legs []leg) (up int64) {
+// rivalAmong returns the lowest rival among so many of the first legs, and the one that the series was left.
+func (s *series) rivalAmong(legs int) int64 {
+	rival := max(0, s.rival)
 	for i := range legs {
-		if !legs[i].stopped {
-			return math.MaxInt64
+		if l := &s.legs[i]; !l.stopped && (rival == 0 || l.top.Up < rival) {
+			rival = model.Add(l.top.Up, 1)
 		}
-		up = max(up, legs[i].top.Up)
 	}
-	return up
+	return rival
 }
 
 // TakeOver follows r's first announce.
 func (r *Record) TakeOver(left Legacy) {
 	if s := &r.series; s.count > 0 {
-		s.legs[0].started, s.tookOver, s.rivalUp = s.legs[0].started || left.GoesOn, left.GoesOn, left.rivalUp
+		s.legs[0].started, s.tookOver, s.rival = s.legs[0].started || left.runs, left.GoesOn, left.rival
 		r.paid = r.paid.higher(left.counted)
 	}
 }
@@ -69,8 +75,8 @@ func (r *Record) TakeOver(left Legacy) {
 // HandOnNothing keeps r's run from going on under another peer id, and reports whether that changes r.
 func (r *Record) HandOnNothing() (changed bool) {
 	s := &r.series
-	if changed = s.count > 0 && s.rivalUp != math.MaxInt64; changed {
-		s.rivalUp = math.MaxInt64
+	if changed = s.count > 0 && s.rival != paidElsewhere; changed {
+		s.rival = paidElsewhere
 	}
 	return changed
 }

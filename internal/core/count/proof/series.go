@@ -38,7 +38,7 @@ type series struct {
 	withdrawn bool
 	// handedOn says that its last leg has gone on in another record, and tookOver that its first goes on from one.
 	handedOn, tookOver bool
-	rivalUp            int64 // is its Legacy's
+	rival              int64 // is its Legacy's
 	// carries says that a stopped of Transmission's may hold the run before as well.
 	carries bool
 	// startedUp is the upload of the last started that had any. A client that keeps its totals has stopped with as much.

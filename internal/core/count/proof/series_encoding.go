@@ -7,7 +7,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		c.Fail("a series has too many legs")
 		s.count = 0
 	}
-	falls, rivalled := s.fall.sinceMs != 0, s.rivalUp != 0
+	falls, rivalled := s.fall.sinceMs != 0, s.rival != 0
 	codec.Flags(c, &falls, &rivalled, &s.rekeys, &s.resets, &s.unasked, &s.undated, &s.overlaps, &s.resends, &s.carries, &s.roams, &s.handedOn, &s.tookOver, &s.blind, &s.past.measured, &s.pace.disordered, &s.pace.steady)
 	var signs int64
 	for _, n := range [...]*int64{&s.past.Up, &s.past.Down, &s.past.size, &s.pastUp, &s.startedUp, &s.size, &s.onDisk, &s.pace.lastMs} {
@@ -23,7 +23,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 		}
 	}
 	if rivalled {
-		codec.Int(c, &s.rivalUp)
+		codec.Int(c, &s.rival)
 	}
 	if falls {
 		s.fall.code(c, Pair{})
