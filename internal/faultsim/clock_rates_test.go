@@ -55,6 +55,24 @@ func TestAMachineThatRunsFastWhileItIsAwayHasNoSayInTheTime(t *testing.T) {
 	}
 }
 
+// It still leads when it returns, and finds announces waiting.
+func TestAMachineThatRunsFastWhileItIsPausedWaitsForTheOthersTime(t *testing.T) {
+	t.Parallel()
+	for _, fast := range []int{0, 1} {
+		play(t, 3, 1, func(s *task) {
+			n := s.nodes[fast]
+			bury(s.nodes[2])
+			s.sleep(3 * time.Second)
+			s.spawn(func(t *task) { t.offer(16*time.Second, n) })
+			thaw := n.freeze()
+			s.skew(n, 40, 14*time.Second)
+			thaw()
+			s.sleep(6 * time.Second)
+			s.expectTrueStamps(s.nodes[1])
+		})
+	}
+}
+
 func TestASuspendedMachineDoesNotHoldTheTimeBack(t *testing.T) {
 	t.Parallel()
 	for _, length := range []time.Duration{8 * time.Second, time.Minute} {

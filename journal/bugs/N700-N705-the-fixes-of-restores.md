@@ -12,7 +12,7 @@
 | N705 | Any later move switched the last month's discounts on and off. | The bridge took every move of a restored cluster for the restore's. | The policy shows `after_restore`, and all that the bridge repeats goes by that. |
 
 **What is left.** A torrent that is edited after the move, and before its client is heard, still gets the site's count (N700). A client that is silent for two intervals between two restores still pays (N702).
-The API has no conditional write, so a change by staff between the bridge's read and its write is still lost, and so is one to the very multiplier that it repeats (N703). None of these three has a test.
+The API has no conditional write, so a change by staff between the bridge's read and its write is still lost, and so is one to the very multiplier that it repeats (N703). The first two are `TestKnownBugAnEditJustAfterARestoreCountsALostSnatchTwice` and `TestKnownBugAClientThatIsSilentBetweenTwoRestoresLosesARepeatedFreeleech`. The third has no test.
 
 **Tests.** `TestARepeatedFreeleechCoversAClientUntilItIsHeard` in `internal/core/torrent`. `TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount`, `TestABridgeLeavesAMultiplierThatStaffSetAfterItsRepetition` and `TestARestoreThatIsTriedAgainWithANewerBackupKeepsItsPeers` in `internal/endtoend`.
 

@@ -75,43 +75,50 @@ func TestARepeatedFreeleechCoversAClientThatIsHeardAfterTheMove(t *testing.T) {
 	}
 }
 
-func TestARepeatedFreeleechCoversAClientUntilItIsHeard(t *testing.T) {
-	set := func(r *siteRig, percent uint16) {
+// chargedAfterARepeatedFreeleech has a client that ran across a restore be heard once then has ended the move and the freeleech.
+func chargedAfterARepeatedFreeleech(t *testing.T, then func(r *siteRig, endFreeleech, restore func())) int64 {
+	r, a := newSiteRig(t), peerOf(1, 1)
+	set := func(percent uint16) {
 		change := directory.TorrentChange{InfoHash: hashOf(1), MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}
 		r.must(directory.ChangeTorrent.Do(r, r.loggedAct(), &change))
 	}
-	restore := func(r *siteRig) {
+	restore := func() {
 		r.directory.NoteRestore(r.nowMs)
 		r.restore(100, usualIntervalMs)
 		r.setMovingIn(true)
 	}
-	restoreAgain := func(afterMs int64) func(*siteRig) {
-		return func(r *siteRig) {
-			set(r, 100)
-			r.setMovingIn(false)
-			r.pass(afterMs)
-			restore(r)
-			r.setMovingIn(false)
-		}
+	r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
+	restore()
+	set(0)
+	then(r, func() { set(100) }, restore)
+	r.send(saying(a, model.EventNone, 0, 600, 400), 0)
+	return r.settle()
+}
+
+func restoringAgainAfter(ms int64) func(*siteRig, func(), func()) {
+	return func(r *siteRig, endFreeleech, restore func()) {
+		endFreeleech()
+		r.setMovingIn(false)
+		r.pass(ms)
+		restore()
+		r.setMovingIn(false)
 	}
-	for name, c := range map[string]struct {
-		then func(*siteRig)
-		want int64
-	}{
-		"it ends after the move":   {func(r *siteRig) { r.setMovingIn(false); set(r, 100) }, 0},
-		"a second restore follows": {restoreAgain(1000), 0},
-		"that comes much later":    {restoreAgain(3 * usualIntervalMs), 600},
+}
+
+func TestARepeatedFreeleechCoversAClientUntilItIsHeard(t *testing.T) {
+	for name, then := range map[string]func(*siteRig, func(), func()){
+		"it ends after the move":   func(r *siteRig, endFreeleech, _ func()) { r.setMovingIn(false); endFreeleech() },
+		"a second restore follows": restoringAgainAfter(1000),
 	} {
-		r, a := newSiteRig(t), peerOf(1, 1)
-		r.send(saying(a, model.EventStarted, 0, 0, 1000), 0)
-		restore(r)
-		set(r, 0)
-		c.then(r)
-		r.send(saying(a, model.EventNone, 0, 600, 400), 0)
-		if charged := r.settle(); charged != c.want {
+		if charged := chargedAfterARepeatedFreeleech(t, then); charged != 0 {
 			t.Errorf("if %s, %d bytes are charged", name, charged)
 		}
 	}
+}
+
+func TestKnownBugAClientThatIsSilentBetweenTwoRestoresLosesARepeatedFreeleech(t *testing.T) {
+	charged := chargedAfterARepeatedFreeleech(t, restoringAgainAfter(3*usualIntervalMs))
+	knownbug.Expect(t, charged, knownbug.Bound[int64]{Right: 0, Worst: 600}, "%d free bytes are charged", charged)
 }
 
 // The site repeats its rules long after the client has reported, and even stopped.
