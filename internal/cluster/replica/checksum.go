@@ -65,7 +65,10 @@ func (r *replica) maybeProposeChecksum() {
 	if h.awake-r.checks.loggedAt < period {
 		return
 	}
-	atMs, _ := h.trustedClock()
+	atMs, compared := h.trustedClock()
+	if !compared && len(r.handed.Members.Voters) > 1 {
+		return
+	}
 	entry := make([]byte, entryHeaderBytes)
 	putEntryHeader(entry, h.config.Level, atMs)
 	entry[0] |= checksumFlag

@@ -24,6 +24,7 @@ func agree(aMs, bMs int64) bool { return aMs >= bMs-clockToleranceMs && aMs <= b
 // readClock takes the time from a frame. One that was delayed looks like a clock that went back, so only
 // an echo can show that: see receiveProbe. Until then the reading has no say.
 func (h *Host) readClock(p *peer, unixMs int64, first bool) {
+	h.holdover.alone, h.frameAt = h.holdover.alone || h.silenceHasLasted(), h.now.Elapsed
 	p.frameUnixMs, p.clockShownUntil = unixMs, 0
 	baseMs := unixMs - h.now.Elapsed.Milliseconds()
 	if first || baseMs > p.clockBaseMs {
@@ -33,6 +34,9 @@ func (h *Host) readClock(p *peer, unixMs int64, first bool) {
 		p.clockShownUntil = h.now.Elapsed + leaderSilenceMax
 	}
 }
+
+// silenceHasLasted also counts the time for which this node was paused.
+func (h *Host) silenceHasLasted() bool { return h.now.Elapsed-h.frameAt > clockMemory }
 
 func (h *Host) clockOf(p *peer) int64 { return p.clockBaseMs + h.now.Elapsed.Milliseconds() }
 
@@ -75,7 +79,7 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, next holdover) {
 	// An earlier run's holdover may only bear a clock out, since a container can have an uptime of its own.
 	keptMs := h.bootTimeMs + h.uptimeMs()
 	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, keptMs) }); i >= 0 && h.bootTimeMs != 0 {
-		next.checkedAt = -h.config.Uptime
+		next.checkedAt, next.alone = -h.config.Uptime, true
 		next.set(keptMs, h.now)
 		return clocks[i], next
 	}
@@ -122,8 +126,16 @@ func (h *Host) NowMs() int64 {
 // clock. That is its own, unless it is far from the best.
 func (h *Host) trustedClock() (unixMs int64, compared bool) {
 	clocks := h.appendClocks(make([]int64, 0, roster.NodesMax))
-	if unixMs, _ = h.chooseClock(clocks); agree(unixMs, h.now.UnixMs) {
+	unixMs, next := h.chooseClock(clocks)
+	if agree(unixMs, h.now.UnixMs) {
 		unixMs = min(h.now.UnixMs, unixMs+stampLeadMsMax)
+	}
+	if !next.known {
+		next = h.holdover
+	}
+	// A holdover that has run alone may have run fast. Peers tell theirs from feature level 5.
+	if next.known && h.keepsIncarnations() && (next.alone || h.silenceHasLasted()) {
+		return unixMs, false
 	}
 	heard := func(p *peer) bool { return p.boot != 0 && h.awake-p.heardAt < clockMemory }
 	return unixMs, len(clocks) > 1 || h.holdover.known && slices.ContainsFunc(h.peers, heard)

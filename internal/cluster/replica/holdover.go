@@ -25,7 +25,10 @@ type holdover struct {
 	baseMs int64
 	known  bool
 	// checkedAt is when another machine last bore it out.
-	checkedAt          time.Duration
+	checkedAt time.Duration
+	// alone is set from a silence of all peers until then.
+	alone bool
+
 	outvoted, borrowed bool
 	borrowedAt         time.Duration
 }
@@ -86,6 +89,6 @@ func (o *holdover) hear(theirs holdoverReading, delayMax time.Duration, now Time
 		o.borrowed = false
 	}
 	if agree(theirs.UnixMs, o.read(now).UnixMs) {
-		o.checkedAt = now.Elapsed
+		o.checkedAt, o.alone = now.Elapsed, false
 	}
 }

@@ -35,6 +35,8 @@ type Host struct {
 	now      Time
 	causal   CausalTime
 	holdover holdover
+	// frameAt is the elapsed time at the last frame from any peer.
+	frameAt time.Duration
 	// bootTimeMs is the restart marker's, by which a holdover outlasts the process.
 	bootTimeMs int64
 	// awake is the time for which this node has really been running. Silence is
