@@ -15,6 +15,7 @@ In the same run on real processes, logged time was within 0.1 s once the clocks 
 - A suspended node took the first of its waiting frames that was far enough ahead, and its peer then yielded to that, 2.9 s behind. A holdover that was taken from a peer now yields until a prompt reading has settled it.
 - A fast clock reads its peer's 5 ms late, so a stamp was 2,005 ms ahead. A stamp now leads the best clock by 1.9 s at most.
 - N730, which a tester showed on real processes: after 14 s without its peer, the fast node stamped before it had heard the other's holdover, so logged time jumped by 5.8 s. Seventy seeds of a cut had not shown it, and a pause does. After 5 s of silence, a node now stamps only once a majority of clocks or a peer's holdover agrees (`TestAMachineThatRunsFastWhileItIsPausedWaitsForTheOthersTime`).
+- N731, from the same tester: a restart forgot that its machine had been outvoted, so a slow one then held the time back. The restart marker now keeps that.
 - The simulator woke a node by the world's clock, so a slow node served nothing. It now uses the node's own.
 
 **What is left.** Two machines cannot tell which of them has begun to run wrong. If that one runs slow, logged time runs slow with it until a third node returns, where it was right before. That delays deadlines, and ends none early. So does a suspension that lasts under half of a longer silence, or under about 6 s, unless the wall clock is set afterwards.

@@ -21,6 +21,7 @@ type restartMarkerRecord struct {
 	cleared      []replica.ID
 	incarnations replica.Incarnations
 	bootTimeMs   int64
+	outvoted     bool
 }
 
 func (r *restartMarkerRecord) Code(c *codec.Coder) {
@@ -34,6 +35,9 @@ func (r *restartMarkerRecord) Code(c *codec.Coder) {
 	}
 	if codec.Tail(c, r.bootTimeMs != 0) {
 		codec.Int(c, &r.bootTimeMs)
+	}
+	if codec.Tail(c, r.outvoted && r.bootTimeMs != 0) {
+		codec.Bool(c, &r.outvoted)
 	}
 }
 
@@ -86,9 +90,9 @@ func (s *Store) checkRestartMarker(onDisk *Store) {
 	for node, incarnation := range found.incarnations {
 		s.Boot.Incarnations.Add(node, incarnation)
 	}
-	s.marker.file, s.Boot.BootTimeMs = file, found.bootTimeMs
+	s.marker.file, s.Boot.BootTimeMs, s.Boot.Outvoted = file, found.bootTimeMs, found.outvoted
 	s.marker.change(func(r *restartMarkerRecord) {
-		*r = restartMarkerRecord{store: s.ID, position: position, cleared: s.Boot.Cleared, incarnations: s.Boot.Incarnations, bootTimeMs: found.bootTimeMs}
+		*r = restartMarkerRecord{store: s.ID, position: position, cleared: s.Boot.Cleared, incarnations: s.Boot.Incarnations, bootTimeMs: found.bootTimeMs, outvoted: found.outvoted}
 	})
 }
 
@@ -118,8 +122,8 @@ func (s *Store) SetIncarnations(known replica.Incarnations) {
 }
 
 // SetBootTime implements replica.RestartMarker.
-func (s *Store) SetBootTime(unixMs int64) {
-	s.marker.change(func(r *restartMarkerRecord) { r.bootTimeMs = unixMs })
+func (s *Store) SetBootTime(unixMs int64, outvoted bool) {
+	s.marker.change(func(r *restartMarkerRecord) { r.bootTimeMs, r.outvoted = unixMs, outvoted })
 }
 
 func (s *Store) saveIncarnations() error {

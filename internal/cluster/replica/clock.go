@@ -76,6 +76,7 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, next holdover) {
 		}
 		return heldMs, holdover{}
 	}
+	next.outvoted = h.holdover.outvoted
 	// An earlier run's holdover may only bear a clock out, since a container can have an uptime of its own.
 	keptMs := h.bootTimeMs + h.uptimeMs()
 	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, keptMs) }); i >= 0 && h.bootTimeMs != 0 {
@@ -95,9 +96,19 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, next holdover) {
 
 func (h *Host) tickClock() {
 	if _, next := h.chooseClock(h.appendClocks(make([]int64, 0, roster.NodesMax))); next.known {
-		h.holdover = next
-		h.keepBootTime(next.read(h.now).UnixMs - h.uptimeMs())
+		h.keepHoldover(next)
 	}
+}
+
+// keepHoldover also has it outlast the process.
+func (h *Host) keepHoldover(next holdover) {
+	bootTimeMs := next.read(h.now).UnixMs - h.uptimeMs()
+	moved := max(bootTimeMs-h.bootTimeMs, h.bootTimeMs-bootTimeMs) > bootTimeStepMs
+	if h.keepsIncarnations() && (moved || next.outvoted != h.holdover.outvoted) {
+		h.bootTimeMs = bootTimeMs
+		h.env.RestartMarker.SetBootTime(bootTimeMs, next.outvoted)
+	}
+	h.holdover = next
 }
 
 // hearHoldover skips a frame that the last echo has overtaken, since only that echo bounds the delay.
@@ -108,13 +119,6 @@ func (h *Host) hearHoldover(from *peer, theirs holdoverReading) {
 }
 
 func (h *Host) uptimeMs() int64 { return (h.config.Uptime + h.now.Elapsed).Milliseconds() }
-
-func (h *Host) keepBootTime(unixMs int64) {
-	if h.keepsIncarnations() && max(unixMs-h.bootTimeMs, h.bootTimeMs-unixMs) > bootTimeStepMs {
-		h.bootTimeMs = unixMs
-		h.env.RestartMarker.SetBootTime(unixMs)
-	}
-}
 
 // NowMs returns the time that this node would stamp an entry with.
 func (h *Host) NowMs() int64 {

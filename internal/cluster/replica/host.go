@@ -118,7 +118,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
-	h.layout, h.bootTimeMs = config.Layout, boot.BootTimeMs
+	h.layout, h.bootTimeMs, h.holdover.outvoted = config.Layout, boot.BootTimeMs, boot.Outvoted
 	h.resumeIncarnation(&boot)
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {
