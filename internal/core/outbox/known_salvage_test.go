@@ -19,7 +19,8 @@ func TestKnownBugASalvageDropsShelvedVerdictsBehindSpilledUsage(t *testing.T) {
 		s.AddUsage(&Usage{Member: model.MemberID(findings + 1 + member), Uploaded: 1})
 	}
 	s.shelve()
-	for len(s.findingsSeen) == 0 && s.deliverOne() {
+	for more := true; more && len(s.findingsSeen) == 0; {
+		more = s.deliverOne()
 	}
 	s.Outbox = New(s.source, s.layout)
 	if err := codec.Decode(older, s); err != nil {
