@@ -10,4 +10,4 @@
 
 **Test.** `TestAPauseOrACrashLosesNoRunWithoutRedirects`, `TestAQuickPauseOfAnUnmeasuredClientLosesNoRun` and `TestAFirstResumeThatIgnoresItsRedirectLosesNoRun`.
 
-**Cost.** Where no redirect is possible, [R15](R15-kept-totals-seem-to-reset.md) now reaches unmeasured clients too.
+**Cost.** Where no redirect is possible or followed (N723), [R15](R15-kept-totals-seem-to-reset.md) now reaches unmeasured clients too.

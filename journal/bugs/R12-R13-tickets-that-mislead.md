@@ -10,7 +10,7 @@
 
 A start that repeats an earlier one, and follows no `stopped`, now proves nothing by its ticket alone. The counters must fall, or the next announce must be timed from that start and not from the announce before, and bring its own ticket back.
 
-**What failed.** Believing no such start lost a run of two recordings of real clients whose `stopped` was refused. Counting the timed announce at once, without its ticket, made 3 of 6,000 late histories too high. Trusting the timer only of measured clients lost the crashed runs of others (N623, found by the tester of the clients, and shown by `TestARestartThatMovesTheTimerCountsWithoutAStopped`). A crashed run is still lost if the next is first heard at a `stopped` that has passed it.
+**What failed.** Believing no such start lost a run of two recordings of real clients whose `stopped` was refused. Counting the timed announce at once, without its ticket, made 3 of 6,000 late histories too high. Trusting the timer only of measured clients lost the crashed runs of others (N623, found by the tester of the clients, and shown by `TestARestartThatMovesTheTimerCountsWithoutAStopped`). Allowing a fifth of an interval either way lost a restart that closely followed an announce (N722), so an announce that is just on time now settles it. A crashed run is still lost if the next is first heard at a `stopped` that has passed it.
 
 **Still open.** A resent start that also restarts the timer sends just what a resume with a lost `stopped` does, and so can a second machine. No evidence is left to use. One recording of rTorrent, with its ids stripped and its time stretched, is timed from both and now loses a run.
 

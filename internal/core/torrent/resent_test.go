@@ -39,6 +39,8 @@ func TestARestartThatMovesTheTimerCountsWithoutAStopped(t *testing.T) {
 	for _, prefix := range []string{"-lt0D80-", "-UT3550-"} {
 		requireCount(t, 1400, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
 			said{2300, 1, start, 0, 0, 0}, said{4100, 1, periodic, 900, 0, 0}, said{4400, 1, stop, 1000, 0, 0}))
+		requireCount(t, 1300, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
+			said{2000, 1, start, 0, 0, 0}, said{3800, 1, periodic, 900, 0, 0}))
 	}
 }
 

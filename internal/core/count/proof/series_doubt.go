@@ -60,7 +60,7 @@ func (p *pace) keeps(e entry, gapMs int64) bool {
 // restartsAt reports whether e is timed from a start, and not from the announce before that. A resent start moves no timer.
 func (p *pace) restartsAt(e entry, startMs, lastMs int64) bool {
 	timed := func(fromMs int64) bool { return p.keeps(e, e.atMs-fromMs) || alike(e.atMs-fromMs, p.lastMs) }
-	return timed(startMs) && !timed(lastMs)
+	return timed(startMs) && (!timed(lastMs) || e.punctual(e.atMs-startMs) && !e.punctual(e.atMs-lastMs))
 }
 
 // punctual reports whether a gap is just the interval. A late request so seldom hits that, that it counts as two beats.
