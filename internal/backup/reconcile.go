@@ -38,6 +38,8 @@ type offered struct {
 	// ahead the last of those whose usage it keeps, or zero.
 	skippedAtMs int64
 	ahead       uint64
+	// rowsTaken is how many shelved rows the member shard's snapshot has had, of those that still wait in this copy.
+	rowsTaken uint64
 }
 
 // momentMs is how far apart the logs of nodes that ran to the end may stop. It is chosen.
@@ -190,12 +192,16 @@ func (s *salvage) lostBalances() (sentences []string, _ error) {
 func (s *salvage) noteJudged(destination *groupCopy, routes map[route]*offered) error {
 	members := destination.stateMachine.(*ledger.Shard)
 	for _, source := range s.layout.TorrentGroups() {
-		if members.Cursor(source) <= routes[route{source, destination.group}].last {
+		c, known := s.copies[source], routes[route{source, destination.group}]
+		if members.Cursor(source) <= known.last {
 			continue
 		}
-		if err := s.copies[source].stateMachine.(*torrent.Shard).NoteJudged(func(visit func(*evidence.Finding)) error {
-			return members.EachFinding(destination.stored, visit)
-		}); err != nil {
+		findings := func(visit func(*evidence.Finding)) error { return members.EachFinding(destination.stored, visit) }
+		err := c.stateMachine.(*torrent.Shard).NoteJudged(findings)
+		if err == nil {
+			known.rowsTaken, err = c.outbox().RowsTaken(destination.group, findings, c.stored, c.recent)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -258,7 +264,7 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 	if cursor > o.last {
 		// The members have been given upload that the counters in this copy would count again.
 		source.stateMachine.(*torrent.Shard).ForgetCounters(r.destination)
-		members.SetCursor(r.source, source.outbox().Discard(r.destination, max(cursor, o.ahead)))
+		members.SetCursor(r.source, source.outbox().Discard(r.destination, max(cursor, o.ahead), o.rowsTaken))
 		windows := "Replay may differ for a window that was open then."
 		if !new(source.stateMachine.(policyHolder).Policy()).Follows(model.RestoredTerms) {
 			windows = "A window that was open then may be judged twice, and replay may differ for it."

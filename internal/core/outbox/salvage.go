@@ -3,7 +3,9 @@ package outbox
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // These serve an offline backup, which has to make one node's copies of the torrent and
@@ -41,11 +43,47 @@ func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
 	o.queues[destination.Index()].sealed = slices.Clone(batches)
 }
 
-// Discard drops all that waits for a destination, and returns the Seq that its cursor must have. If shelved rows
-// are left after the batches through taken, it keeps what is left: no batch that was sealed later can have reached further.
-func (o *Outbox) Discard(destination fsm.Group, taken uint64) uint64 {
+// RowsTaken returns how many of a destination's waiting rows it has had. They are in the archives, and findings visits all that it has taken.
+func (o *Outbox) RowsTaken(destination fsm.Group, findings func(func(*evidence.Finding)) error, archives ...fsm.Archive) (taken uint64, _ error) {
+	type judged struct {
+		member   model.MemberID
+		hash     model.InfoHash
+		windowMs int64
+	}
+	s, rows := &o.queues[destination.Index()].shelf, map[judged]uint64{}
+	if s.waiting() == 0 {
+		return 0, nil
+	}
+	first := FirstRow + s.numbered
+	for _, archive := range archives {
+		if err := fsm.Scan(archive, spillKey(destination, first-1), spillKey(destination, FirstRow+s.written-1), func(_ []byte, row *spilledBatch) bool {
+			for i := range row.Findings {
+				f := &row.Findings[i]
+				if key := (judged{f.Member, f.InfoHash, f.WindowStartMs}); rows[key] == 0 {
+					rows[key] = row.Seq - first + 1
+				}
+			}
+			return true
+		}); err != nil {
+			return 0, err
+		}
+	}
+	err := findings(func(f *evidence.Finding) { taken = max(taken, rows[judged{f.Member, f.InfoHash, f.WindowStartMs}]) })
+	return taken, err
+}
+
+// Discard drops all that waits for a destination, and returns the Seq that its cursor must have. If it has not had all
+// of the waiting rows, it keeps those after RowsTaken, and the usage that the batches through taken cannot have held.
+func (o *Outbox) Discard(destination fsm.Group, taken, rowsTaken uint64) uint64 {
 	q := &o.queues[destination.Index()]
-	for q.sealed = nil; q.waiting() > 0 && (q.seq < taken || q.shelf.waiting() == 0); {
+	if q.sealed = nil; rowsTaken < uint64(q.shelf.waiting()) {
+		q.shelf.numbered += rowsTaken
+		for q.seq < taken && len(q.usage)+len(q.outages) > 0 {
+			q.sealUsage(o.source)
+		}
+		return q.seq
+	}
+	for q.waiting() > 0 {
 		q.seal(o.source)
 	}
 	return q.seq

@@ -38,7 +38,7 @@ func (s *shelving) add(findings int) {
 	for range findings {
 		s.added++
 		s.AddUsage(&Usage{Member: model.MemberID(s.added), Uploaded: 1})
-		s.AddFinding(&evidence.Finding{Member: 1, Claimed: s.added})
+		s.AddFinding(&evidence.Finding{Member: 1, Claimed: s.added, WindowStartMs: s.added})
 	}
 }
 
@@ -149,6 +149,43 @@ func TestUsageThatDoesNotAddUpLeavesMemory(t *testing.T) {
 	}
 }
 
+// salvage goes on from an older copy of the outbox.
+func (s *shelving) salvage(older []byte) {
+	if s.Outbox = New(s.source, s.layout); codec.Decode(older, s) != nil {
+		s.Fatal("the older copy cannot be read")
+	}
+	rows, err := s.RowsTaken(s.cursor.Destination, func(visit func(*evidence.Finding)) error {
+		for _, seen := range s.findingsSeen {
+			visit(&evidence.Finding{Member: 1, WindowStartMs: seen})
+		}
+		return nil
+	}, &s.archive)
+	if err != nil {
+		s.Fatal(err)
+	}
+	s.cursor.Seq = s.Discard(s.cursor.Destination, s.cursor.Seq, rows)
+	s.drain()
+}
+
+// Usage that spills after the older copy was made takes numbers and no rows.
+func TestASalvageKeepsShelvedFindingsBehindSpilledUsage(t *testing.T) {
+	const findings = 3 * SpillFindingsMin
+	s := newShelving(t)
+	s.add(findings)
+	s.shelve()
+	older := codec.Encode(s)
+	for member := range SpillUsageMin {
+		s.AddUsage(&Usage{Member: model.MemberID(findings + 1 + member), Uploaded: 1})
+	}
+	s.shelve()
+	for more := true; more && len(s.findingsSeen) == 0; {
+		more = s.deliverOne()
+	}
+	if s.salvage(older); len(s.findingsSeen) != findings || !slices.IsSorted(s.findingsSeen) {
+		t.Errorf("%d of %d findings have come", len(s.findingsSeen), findings)
+	}
+}
+
 func TestASalvageKeepsTheShelvedFindingsThatAMemberShardHasNotReached(t *testing.T) {
 	const findings = 3 * SpillFindingsMin
 	for _, taken := range []int{1, 5, 6, 7, 20, 40} {
@@ -160,11 +197,7 @@ func TestASalvageKeepsTheShelvedFindingsThatAMemberShardHasNotReached(t *testing
 		for range taken {
 			s.deliverOne()
 		}
-		if s.Outbox = New(s.source, s.layout); codec.Decode(older, s) != nil {
-			t.Fatal("the older copy cannot be read")
-		}
-		s.cursor.Seq = s.Discard(s.cursor.Destination, s.cursor.Seq)
-		s.drain()
+		s.salvage(older)
 		if len(s.findingsSeen) != findings || !slices.IsSorted(s.findingsSeen) || s.used > findings+1 {
 			t.Errorf("after %d batches, %d findings and %d usages have come", taken, len(s.findingsSeen), s.used)
 		}
