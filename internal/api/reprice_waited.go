@@ -10,7 +10,8 @@ import (
 )
 
 // Upload that waits to be counted keeps its multiplier, and is judged in a later window. Nothing but its worth tells of that. So a
-// later claim is corrected as far as it lies beyond every multiplier that was meant, from long before the blunder to its own window.
+// later claim is corrected only if one multiplier was meant, from long before the blunder until the claim's verdict was due.
+// Any other may be a promotion's, or that of a second blunder, whose repricing corrects the whole claim.
 
 // waitedMsMax is the shortest horizon. It follows no setting, so that a repeat looks at the same windows.
 const waitedMsMax = 3 * model.DayMs
@@ -26,6 +27,12 @@ func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, d
 	for hash := range later {
 		pairs = append(pairs, directory.Pair{Member: member, InfoHash: hash})
 	}
+	correction := func(paid ledger.Priced, meant directory.PriceRange) int64 {
+		if meant.Least != meant.Most {
+			return 0
+		}
+		return shortfall(paid, meant)
+	}
 	fromMs := r.around.FromMs - waitedMsMax
 	prices, err := r.prices(pairs, model.Period{FromMs: fromMs, ToMs: r.around.ToMs})
 	for i := range prices {
@@ -33,15 +40,15 @@ func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, d
 		slices.SortStableFunc(claims, func(a, b repricedClaim) int { return cmp.Compare(a.windowMs, b.windowMs) })
 		for _, c := range claims {
 			paid := c.part(c.Bytes - c.unpaid)
-			if shortfall(paid, prices[i].Up) == 0 {
+			if correction(paid, prices[i].Up) == 0 {
 				continue // a range only widens with time
 			}
-			then, err := r.prices(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: c.windowMs + r.windowMs})
+			then, err := r.prices(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: c.windowMs + r.around.ToMs - r.mistaken.ToMs})
 			if err != nil {
 				return err
 			}
 			prices[i] = then[0]
-			due.Add(&ledger.Correction{Upload: shortfall(paid, prices[i].Up)})
+			due.Add(&ledger.Correction{Upload: correction(paid, prices[i].Up)})
 		}
 	}
 	return err

@@ -100,3 +100,29 @@ func TestKnownBugANearbyChangeLessensARepricing(t *testing.T) {
 	got := s.siteFigures()[0][0]
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 1 << 20, Worst: 2 << 20}, "the site shows %d bytes for a MiB", got)
 }
+
+func TestLateUploadBesideASecondBlunderIsCorrectedOnce(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 0, 1}, {1, 0, 1, 0}} {
+		s := start(t)
+		var periods [2]api.RepricingRequest
+		periods[0] = s.uploadLate(`{"up_percent":300}`, func() { periods[1] = s.briefly(`{"up_percent":150}`, func() {}) })
+		call(s, api.Reprice, periods[order[0]])
+		for _, i := range order[1:] {
+			s.wantUploadAfter(periods[i], 7<<20)
+		}
+	}
+}
+
+// The second period begins hours before its blunder, and so takes in the window in which the first one's upload has counted.
+func TestKnownBugAWidePeriodCorrectsAnotherBlundersLateUploadAgain(t *testing.T) {
+	s := start(t)
+	var from string
+	first := s.uploadLate(`{"up_percent":300}`, func() { from = s.clock() })
+	second := s.briefly(`{"up_percent":150}`, func() {})
+	second.From = from
+	s.wait(8)
+	s.wantUploadAfter(first, 7<<20)
+	call(s, api.Reprice, second)
+	got := s.siteFigures()[0][0]
+	knownbug.Expect(t, 7<<20-got, knownbug.Bound[int64]{Right: 0, Worst: 2 << 20}, "the site shows %d bytes for 7 MiB", got)
+}
