@@ -179,6 +179,7 @@ This reader wrote none of them, and read the diff of each file. It also ran five
 | `torrent/known_harvest_test.go` | The known bug of asking once for each torrent was removed as fixed. Its successor allows a shard's share of 100,000 seeders. | **Weaker, and restored.** The old test still sees all 2,000 seeders, where it requires at most 410. It is back as `TestKnownBugAskingOnceForEachTorrentHarvestsASmallSite`. |
 | `faultsim/overload_test.go`, `TestTheSenderOfAnImportGivesUpItsShardsWhenItStalls` | The known bug became an ordinary test, in which the simulated kernel now reports the pauses. | The workload is easier, since without that report the node still leads 3 shards, or 4 as a follower. Accepted, since Linux does report them, and a real node was seen to hand over. On other systems the bug stays. |
 | `torrent/known_memory_test.go` | The known bug became `TestClaimsStopGrowingPastTheBudgetWhileWindowsWait`, whose announces have no event and may be refused. | The old test repeats a `started`, and still adds 33 bytes each time. Accepted, since `TestKnownBugStopsStillAddClaimsPastTheBudget` has announces with events, under the old bounds. |
+| `faultsim/clock_rates_test.go`, `TestAMachineThatAMajorityHasFoundSlowDoesNotHoldTheTimeBack` | As it gained a restart, the slow time before its first check fell from a minute to 30 s. | **Weaker, and restored.** It passes with the minute. |
 | `backup/enlarge_test.go` | It clears `FromBackup` before it compares a restore with its source. | Accepted. The field is new, and a restore is meant to set it. |
 
 ### As strict, or stricter
@@ -195,4 +196,6 @@ This reader wrote none of them, and read the diff of each file. It also ran five
 | `endtoend/bridge_restore_terms_test.go` | It required that a lost freeleech is charged, and now requires that it is free. The paid bytes moved to the same torrent, which also shows that the freeleech has ended. |
 | `endtoend/bridge_deletions_test.go` | It was wrong, since it required N551. A further call brings the second row back first, and the old order has a new test. |
 | `api/port_settings_test.go`, `directory/port_settings_test.go`, `pipeline/spill_test.go`, `ledger/divide_test.go`, `torrent/split_fields_test.go` | They follow a new field or a new number of the first row. Their assertions stand. |
+| `torrent/price_test.go`, a client that is silent between two restores | It was wrong, since it required a charge for free bytes. It is a known bug with that charge as its bound. |
+| `witness/draft_test.go`, `outbox/shelf_test.go` | The first also requires the results of hash checks, and the second's findings gain a window. Their assertions stand. |
 | All other files | They gain cases or share a function, or only a comment changed. |

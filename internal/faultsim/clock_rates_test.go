@@ -97,7 +97,7 @@ func TestAMachineThatAMajorityHasFoundSlowDoesNotHoldTheTimeBack(t *testing.T) {
 	play(t, 3, 1, func(s *task) {
 		s.skew(s.nodes[0], -10, 30*time.Second)
 		bury(s.nodes[2])
-		s.skew(s.nodes[0], -10, 30*time.Second)
+		s.skew(s.nodes[0], -10, time.Minute)
 		s.expectTrueStamps(s.nodes[1])
 		s.nodes[0].kill()
 		s.nodes[0].start()
