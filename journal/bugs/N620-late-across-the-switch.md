@@ -12,6 +12,8 @@
 
 **Still open.** The earlier levels keep nothing by which to know a past run's `stopped`. Making every series from level 2 blind took that level's too-high histories from 21 to 11, and their loss from 6.5 to 9.7%, so it was not kept.
 
+The rule on an inherited fall also brought N724, which the tester of this fix found. A deaf Transmission that level 4 had left at 15,000 stays there, where it rose to 25,000 of the right 35,000. The rule was kept, since the bug that it mends counts too high. `TestKnownBugADeafTransmissionsUnpaidRunIsLostAtTheSwitch` shows it.
+
 **Test.** `TestALateRequestAddsNoRunThatLevel4HasPaid`, and `TestKnownBugALateStoppedCountsAgainAcrossTheSwitch`.
 
 **Cost.** Such a client is counted as at level 4 until it takes a new peer id. On that network it loses 7.4% of its upload, for 5.9%.

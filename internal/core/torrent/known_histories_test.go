@@ -117,6 +117,20 @@ func TestKnownBugALateStoppedCountsAgainAcrossTheSwitch(t *testing.T) {
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 780, Worst: 1045}, "counted %d of 780", got)
 }
 
+// Level 4 has not paid the present run, so its last announce passes for a late one.
+func TestKnownBugADeafTransmissionsUnpaidRunIsLostAtTheSwitch(t *testing.T) {
+	requests := after(requestsOf(transmission4, said{170, 1, start, 0, 0, 9000}, said{203, 1, periodic, 0, 396, 8604}, said{288, 1, periodic, 5000, 3216, 5784},
+		said{565, 1, stop, 10000, 3668, 5332}, said{834, 1, start, 0, 0, 5332}, said{1557, 1, periodic, 0, 1439, 3893}, said{1591, 1, periodic, 5000, 3190, 2142},
+		said{2645, 1, stop, 10000, 5248, 84}, said{2759, 1, start, 0, 0, 84}, said{2993, 1, completed, 5000, 84, 0},
+		said{4030, 1, periodic, 10000, 84, 0}, said{5000, 1, stop, 15000, 84, 0}), followsNoRedirect, deafAtSecondURL())
+	r := newRigAt(t, model.Level4, usualIntervalMs)
+	got := r.play(requests[:10], -1).uploaded
+	r.policy.Raise(model.Level5)
+	r.raiseToLevel4() // it sends the policy
+	got += r.playToTheEnd(requests[10:], -1).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 35000, Worst: 15000}, "counted %d of 35000", got)
+}
+
 // Refusals bring no tracker id, and these runs are too close for tickets to order them.
 func TestKnownBugARefusedClientLosesAQuickRun(t *testing.T) {
 	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{2, 1, periodic, 4000, 0, 0}, said{4, 1, stop, 5000, 0, 0},
