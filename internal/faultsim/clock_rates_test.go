@@ -92,6 +92,25 @@ func TestASuspendedMachineDoesNotHoldTheTimeBack(t *testing.T) {
 	}
 }
 
+func TestARestartBesideASuspendedMachineKeepsTheTime(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 1, func(s *task) {
+		const length = 15 * time.Second
+		a, b := s.nodes[0], s.nodes[1]
+		bury(s.nodes[2])
+		s.sleep(30 * time.Second)
+		thaw := a.freeze()
+		s.sleep(length / 2)
+		b.kill()
+		b.start()
+		s.sleep(length / 2)
+		a.clockOffsetMs, a.monotonicLead = -length.Milliseconds(), -length
+		thaw()
+		s.sleep(6 * time.Second)
+		s.expectTrueStamps(b)
+	})
+}
+
 func TestAMachineThatAMajorityHasFoundSlowDoesNotHoldTheTimeBack(t *testing.T) {
 	t.Parallel()
 	play(t, 3, 1, func(s *task) {

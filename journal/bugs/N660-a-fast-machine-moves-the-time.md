@@ -16,6 +16,7 @@ In the same run on real processes, logged time was within 0.1 s once the clocks 
 - A fast clock reads its peer's 5 ms late, so a stamp was 2,005 ms ahead. A stamp now leads the best clock by 1.9 s at most.
 - N730, which a tester showed on real processes: after 14 s without its peer, the fast node stamped before it had heard the other's holdover, so logged time jumped by 5.8 s. Seventy seeds of a cut had not shown it, and a pause does. After 5 s of silence, a node now stamps only once a majority of clocks or a peer's holdover agrees (`TestAMachineThatRunsFastWhileItIsPausedWaitsForTheOthersTime`).
 - N731, from the same tester: a restart forgot that its machine had been outvoted, so a slow one then held the time back. The restart marker now keeps that.
+- N733, from the same tester: a restarted node took its holdover for unchecked since the boot, and so yielded to a machine that had been suspended for 25 s. The marker now also keeps when it was last borne out, which is one more write to memory each second (`TestARestartBesideASuspendedMachineKeepsTheTime`).
 - The simulator woke a node by the world's clock, so a slow node served nothing. It now uses the node's own.
 
 **What is left.** Two machines cannot tell which of them has begun to run wrong. If that one runs slow, logged time runs slow with it until a third node returns, where it was right before. That delays deadlines, and ends none early. So does a suspension that lasts under half of a longer silence, or under about 6 s, unless the wall clock is set afterwards.

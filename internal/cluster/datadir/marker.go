@@ -20,8 +20,7 @@ type restartMarkerRecord struct {
 	position     wal.Position
 	cleared      []replica.ID
 	incarnations replica.Incarnations
-	bootTimeMs   int64
-	outvoted     bool
+	holdover     replica.KeptHoldover
 }
 
 func (r *restartMarkerRecord) Code(c *codec.Coder) {
@@ -30,14 +29,13 @@ func (r *restartMarkerRecord) Code(c *codec.Coder) {
 	codec.Uint(c, &r.position.Counter)
 	codec.Uint(c, &r.position.Checksum)
 	codec.SliceOf(c, &r.cleared, codec.Uint[replica.ID])
-	if codec.Tail(c, len(r.incarnations) > 0 || r.bootTimeMs != 0) {
+	if codec.Tail(c, len(r.incarnations) > 0 || r.holdover.BootTimeMs != 0) {
 		r.incarnations.Code(c)
 	}
-	if codec.Tail(c, r.bootTimeMs != 0) {
-		codec.Int(c, &r.bootTimeMs)
-	}
-	if codec.Tail(c, r.outvoted && r.bootTimeMs != 0) {
-		codec.Bool(c, &r.outvoted)
+	if codec.Tail(c, r.holdover.BootTimeMs != 0) {
+		codec.Int(c, &r.holdover.BootTimeMs)
+		codec.Int(c, &r.holdover.CheckedAtMs)
+		codec.Bool(c, &r.holdover.Outvoted)
 	}
 }
 
@@ -90,9 +88,9 @@ func (s *Store) checkRestartMarker(onDisk *Store) {
 	for node, incarnation := range found.incarnations {
 		s.Boot.Incarnations.Add(node, incarnation)
 	}
-	s.marker.file, s.Boot.BootTimeMs, s.Boot.Outvoted = file, found.bootTimeMs, found.outvoted
+	s.marker.file, s.Boot.Holdover = file, found.holdover
 	s.marker.change(func(r *restartMarkerRecord) {
-		*r = restartMarkerRecord{store: s.ID, position: position, cleared: s.Boot.Cleared, incarnations: s.Boot.Incarnations, bootTimeMs: found.bootTimeMs, outvoted: found.outvoted}
+		*r = restartMarkerRecord{store: s.ID, position: position, cleared: s.Boot.Cleared, incarnations: s.Boot.Incarnations, holdover: found.holdover}
 	})
 }
 
@@ -121,9 +119,9 @@ func (s *Store) SetIncarnations(known replica.Incarnations) {
 	s.marker.change(func(r *restartMarkerRecord) { r.incarnations, s.marker.unsaved = known, known })
 }
 
-// SetBootTime implements replica.RestartMarker.
-func (s *Store) SetBootTime(unixMs int64, outvoted bool) {
-	s.marker.change(func(r *restartMarkerRecord) { r.bootTimeMs, r.outvoted = unixMs, outvoted })
+// SetHoldover implements replica.RestartMarker.
+func (s *Store) SetHoldover(kept replica.KeptHoldover) {
+	s.marker.change(func(r *restartMarkerRecord) { r.holdover = kept })
 }
 
 func (s *Store) saveIncarnations() error {

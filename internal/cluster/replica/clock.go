@@ -15,8 +15,9 @@ const (
 	stampLeadMsMax = clockToleranceMs * 19 / 20
 	// clockMemory is how long after the last frame from any peer a node may stamp.
 	clockMemory = 5 * time.Second
-	// bootTimeStepMs is the least change that is written to the restart marker.
-	bootTimeStepMs = clockToleranceMs / 20
+	// bootTimeStepMs and checkedAtStepMs are the least changes that are written to the restart marker.
+	bootTimeStepMs  = clockToleranceMs / 20
+	checkedAtStepMs = clockToleranceMs / 2
 )
 
 func agree(aMs, bMs int64) bool { return aMs >= bMs-clockToleranceMs && aMs <= bMs+clockToleranceMs }
@@ -78,9 +79,9 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, next holdover) {
 	}
 	next.outvoted = h.holdover.outvoted
 	// An earlier run's holdover may only bear a clock out, since a container can have an uptime of its own.
-	keptMs := h.bootTimeMs + h.uptimeMs()
-	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, keptMs) }); i >= 0 && h.bootTimeMs != 0 {
-		next.checkedAt, next.alone = -h.config.Uptime, true
+	keptMs := h.kept.BootTimeMs + h.uptimeMs()
+	if i := slices.IndexFunc(clocks, func(clock int64) bool { return agree(clock, keptMs) }); i >= 0 && h.kept.BootTimeMs != 0 {
+		next.checkedAt, next.alone = h.now.Elapsed-time.Duration(max(0, keptMs-h.kept.CheckedAtMs))*time.Millisecond, true
 		next.set(keptMs, h.now)
 		return clocks[i], next
 	}
@@ -102,11 +103,12 @@ func (h *Host) tickClock() {
 
 // keepHoldover also has it outlast the process.
 func (h *Host) keepHoldover(next holdover) {
-	bootTimeMs := next.read(h.now).UnixMs - h.uptimeMs()
-	moved := max(bootTimeMs-h.bootTimeMs, h.bootTimeMs-bootTimeMs) > bootTimeStepMs
-	if h.keepsIncarnations() && (moved || next.outvoted != h.holdover.outvoted) {
-		h.bootTimeMs = bootTimeMs
-		h.env.RestartMarker.SetBootTime(bootTimeMs, next.outvoted)
+	nowMs := next.read(h.now).UnixMs
+	kept := KeptHoldover{nowMs - h.uptimeMs(), nowMs - (h.now.Elapsed - next.checkedAt).Milliseconds(), next.outvoted}
+	moved := max(kept.BootTimeMs-h.kept.BootTimeMs, h.kept.BootTimeMs-kept.BootTimeMs) > bootTimeStepMs
+	if h.keepsIncarnations() && (moved || kept.CheckedAtMs > h.kept.CheckedAtMs+checkedAtStepMs || kept.Outvoted != h.kept.Outvoted) {
+		h.kept = kept
+		h.env.RestartMarker.SetHoldover(kept)
 	}
 	h.holdover = next
 }

@@ -147,7 +147,7 @@ func (n *testNode) Append(_ []Record, done func()) {
 	}
 }
 
-func (*testNode) SetBootTime(int64, bool)                               {}
+func (*testNode) SetHoldover(KeptHoldover)                              {}
 func (*testNode) SetIncarnations(Incarnations)                          {}
 func (*testNode) SetCleared([]ID)                                       {}
 func (*testNode) Meet(*roster.Plan)                                     {}

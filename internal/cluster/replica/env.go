@@ -88,9 +88,8 @@ type RestartMarker interface {
 	SetCleared(replicas []ID)
 	// SetIncarnations replaces those that are known. The disk too has them before any later Log.Append ends.
 	SetIncarnations(known Incarnations)
-	// SetBootTime records when the machine's uptime began, by the time that the nodes agree on,
-	// and whether the last majority disagreed with its clock.
-	SetBootTime(unixMs int64, outvoted bool)
+	// SetHoldover records what lets the agreed time outlast the process.
+	SetHoldover(kept KeptHoldover)
 }
 
 // LowPriorityMax ends well before a replica would count as lagging.
@@ -121,9 +120,8 @@ type Boot struct {
 	Cleared []ID
 	// Incarnations are those that the RestartMarker and the disk have kept.
 	Incarnations Incarnations
-	// BootTimeMs and Outvoted are what the RestartMarker has kept of SetBootTime, or zero.
-	BootTimeMs int64
-	Outvoted   bool
+	// Holdover is what the RestartMarker has kept of SetHoldover, or zero.
+	Holdover KeptHoldover
 	// Old is true if the Proof survived and shows that the disk is an older copy.
 	Old bool
 	// Shelved is the content of the Log on a full disk, for a Host that runs in memory.

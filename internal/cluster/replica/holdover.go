@@ -33,6 +33,14 @@ type holdover struct {
 	borrowedAt         time.Duration
 }
 
+// KeptHoldover is a holdover as the next process needs it. Its times are agreed ones.
+type KeptHoldover struct {
+	// BootTimeMs is when the machine's uptime began, and CheckedAtMs when another machine last bore that out.
+	BootTimeMs, CheckedAtMs int64
+	// Outvoted says that the last majority disagreed with this machine's clock.
+	Outvoted bool
+}
+
 // holdoverReading is what a node tells its peers. It is zero if the node has no holdover.
 type holdoverReading struct {
 	UnixMs int64

@@ -37,8 +37,8 @@ type Host struct {
 	holdover holdover
 	// frameAt is the elapsed time at the last frame from any peer.
 	frameAt time.Duration
-	// bootTimeMs is the restart marker's, by which a holdover outlasts the process.
-	bootTimeMs int64
+	// kept is the restart marker's, by which a holdover outlasts the process.
+	kept KeptHoldover
 	// awake is the time for which this node has really been running. Silence is
 	// measured in it, so that a node that was starved or paused blames nobody else.
 	awake    time.Duration
@@ -118,7 +118,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
-	h.layout, h.bootTimeMs, h.holdover.outvoted = config.Layout, boot.BootTimeMs, boot.Outvoted
+	h.layout, h.kept, h.holdover.outvoted = config.Layout, boot.Holdover, boot.Holdover.Outvoted
 	h.resumeIncarnation(&boot)
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {
