@@ -100,10 +100,10 @@ func TestARestartBesideASuspendedMachineKeepsTheTime(t *testing.T) {
 		bury(s.nodes[2])
 		s.sleep(30 * time.Second)
 		thaw := a.freeze()
-		s.sleep(length / 2)
+		s.sleep(time.Second)
 		b.kill()
 		b.start()
-		s.sleep(length / 2)
+		s.sleep(length - time.Second)
 		a.clockOffsetMs, a.monotonicLead = -length.Milliseconds(), -length
 		thaw()
 		s.sleep(6 * time.Second)
