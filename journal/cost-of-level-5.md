@@ -18,3 +18,5 @@ No cost shows. The host was more contended in the release's runs, so the lower C
 `BenchmarkAnnounce/leader` ran a million announces at 067a0985 and at fcb8111c, in turn, on a quiet machine. It took 14.8, 11.8 and 11.6 µs against 12.9, 11.3 and 10.6, which is 4 to 15% more in each pair. A peer takes 241 bytes against 207.
 
 At 5213ca09 the same took 11.2, 12.8 and 11.8 µs against 10.7, 11.2 and 9.9, which is 4 to 19% more, and a peer 244 bytes.
+
+At 1e05772e it took 13.7, 14.6 and 14.0 µs against 13.3, 10.5 and 11.2, which is 3 to 38% more and 25% between the medians. A peer takes 243 bytes. The rise since 5213ca09 was not traced.
