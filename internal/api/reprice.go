@@ -198,6 +198,9 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 		refund = max(refund, plan.After.DownloadAdded-member.Corrected.DownloadAdded) // what the reversals take
 	}
 	judged.boundByHolds(member.Withheld)
+	if err := r.dropEarlier(member.Member, judged); err != nil {
+		return plan, err
+	}
 	// The last window goes on after the period around the blunder, so a later multiplier may have priced it, and no other.
 	var due ledger.Corrected
 	lastMs := r.around.ToMs - r.around.ToMs%r.windowMs

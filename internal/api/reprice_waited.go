@@ -21,6 +21,36 @@ func (r *repricing) laterWindows() model.Period {
 	return model.Period{FromMs: r.around.ToMs + 1, ToMs: r.around.ToMs + waitedMsMax}
 }
 
+// pricedByMs returns the time by which all upload of a window has its multiplier.
+func (r *repricing) pricedByMs(windowMs int64) int64 {
+	return windowMs + r.around.ToMs - r.mistaken.ToMs
+}
+
+// dropEarlier takes out the claims that were priced before their pair had any mistaken multiplier, as those of too wide a period are.
+// If their worth is odd, they have waited from an earlier promotion, or from a blunder whose own repricing corrects them.
+func (r *repricing) dropEarlier(member model.MemberID, judged repricedClaims) error {
+	byWindow := map[int64][]directory.Pair{}
+	for hash, claims := range judged {
+		for _, c := range claims {
+			if r.pricedByMs(c.windowMs) < r.mistaken.ToMs {
+				byWindow[c.windowMs] = append(byWindow[c.windowMs], directory.Pair{Member: member, InfoHash: hash})
+			}
+		}
+	}
+	for windowMs, pairs := range byWindow {
+		prices, err := r.prices(pairs, model.Period{FromMs: r.around.FromMs, ToMs: r.pricedByMs(windowMs)})
+		if err != nil {
+			return err
+		}
+		for i, pair := range pairs {
+			if prices[i].Up == directory.AnyPrice {
+				judged[pair.InfoHash] = slices.DeleteFunc(judged[pair.InfoHash], func(c repricedClaim) bool { return c.windowMs == windowMs })
+			}
+		}
+	}
+	return nil
+}
+
 // correctWaited adds to due the corrections for what has been paid of the claims of laterWindows.
 func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, due *ledger.Corrected) error {
 	var pairs []directory.Pair
@@ -43,7 +73,7 @@ func (r *repricing) correctWaited(member model.MemberID, later repricedClaims, d
 			if correction(paid, prices[i].Up) == 0 {
 				continue // a range only widens with time
 			}
-			then, err := r.prices(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: c.windowMs + r.around.ToMs - r.mistaken.ToMs})
+			then, err := r.prices(pairs[i:i+1], model.Period{FromMs: fromMs, ToMs: r.pricedByMs(c.windowMs)})
 			if err != nil {
 				return err
 			}

@@ -8,9 +8,15 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// uploadLate has member 1 send 7 MiB to member 2. It reports one under a rule, after a resume and out of its pace, so that this
-// counts only hours later, with the next. meanwhile runs just before that. It returns the rule's period.
+// uploadLate is reportLate, and waits for the verdicts.
 func (s site) uploadLate(rule string, meanwhile func()) api.RepricingRequest {
+	defer s.wait(8)
+	return s.reportLate(rule, meanwhile)
+}
+
+// reportLate has member 1 send 7 MiB to member 2. It reports one under a rule, after a resume and out of its pace, so that this
+// counts only hours later, with the next. meanwhile runs just before that. It returns the rule's period.
+func (s site) reportLate(rule string, meanwhile func()) api.RepricingRequest {
 	report := func(event model.Event, run, all int64) {
 		s.announce(model.Announce{Member: 1, Event: event, Uploaded: run << 20})
 		s.announce(model.Announce{Member: 2, Event: event, Downloaded: run << 20, Left: torrentBytes - all<<20})
@@ -30,7 +36,6 @@ func (s site) uploadLate(rule string, meanwhile func()) api.RepricingRequest {
 	report(model.EventNone, 2, 6)
 	s.wait(1)
 	report(model.EventStopped, 3, 7)
-	s.wait(8)
 	return period
 }
 
@@ -114,15 +119,43 @@ func TestLateUploadBesideASecondBlunderIsCorrectedOnce(t *testing.T) {
 }
 
 // The second period begins hours before its blunder, and so takes in the window in which the first one's upload has counted.
-func TestKnownBugAWidePeriodCorrectsAnotherBlundersLateUploadAgain(t *testing.T) {
+func TestAWidePeriodLeavesUploadThatWasCountedBeforeItsBlunder(t *testing.T) {
+	for _, order := range [][]int{{0, 1, 0, 1}, {1, 0, 1, 0}} {
+		s := start(t)
+		var from string
+		periods := []api.RepricingRequest{s.uploadLate(`{"up_percent":300}`, func() { from = s.clock() }), s.briefly(`{"up_percent":150}`, func() {})}
+		periods[1].From = from
+		s.wait(8)
+		s.wantUploadAfter(periods[order[0]], []int64{7 << 20, 9 << 20}[order[0]])
+		for _, i := range order[1:] {
+			s.wantUploadAfter(periods[i], 7<<20)
+		}
+	}
+}
+
+// However far the second blunder is from the late upload, one of the two repricings corrects that, and only one.
+func TestLateUploadIsCorrectedOnceAtAnyDistanceFromAWidePeriodsBlunder(t *testing.T) {
+	for steps := range int64(12) {
+		s := start(t)
+		var from string
+		first := s.reportLate(`{"up_percent":300}`, func() { from = s.clock() })
+		s.pass(steps * 600_000)
+		second := s.briefly(`{"up_percent":150}`, func() {})
+		second.From = from
+		s.wait(8)
+		call(s, api.Reprice, first)
+		s.wantUploadAfter(second, 7<<20)
+	}
+}
+
+// The verdict does not say whether the odd worth is from the blunder or from the promotion.
+func TestKnownBugAnotherChangeLeavesLateUploadUncorrected(t *testing.T) {
 	s := start(t)
-	var from string
-	first := s.uploadLate(`{"up_percent":300}`, func() { from = s.clock() })
-	second := s.briefly(`{"up_percent":150}`, func() {})
-	second.From = from
-	s.wait(8)
-	s.wantUploadAfter(first, 7<<20)
-	call(s, api.Reprice, second)
+	period := s.uploadLate(`{"up_percent":300}`, func() {
+		s.briefly(`{"up_percent":200}`, func() {})
+		s.wait(6)
+	})
+	call(s, api.Reprice, period)
 	got := s.siteFigures()[0][0]
-	knownbug.Expect(t, 7<<20-got, knownbug.Bound[int64]{Right: 0, Worst: 2 << 20}, "the site shows %d bytes for 7 MiB", got)
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 7 << 20, Worst: 9 << 20}, "the site shows %d bytes for 7 MiB", got)
 }

@@ -63,6 +63,9 @@ func (r *PriceRequest) Code(c *codec.Coder) {
 // PriceRange is the least and the most that a byte was worth, in millionths.
 type PriceRange struct{ Least, Most int64 }
 
+// AnyPrice is the range that allows every price.
+var AnyPrice = PriceRange{Most: math.MaxInt64}
+
 func (r *PriceRange) include(percent model.Percent) {
 	r.Least, r.Most = min(r.Least, percent.Millionths()), max(r.Most, percent.Millionths())
 }
@@ -90,10 +93,10 @@ var ReadPrices = fsm.Query(61, func(d *Directory, r *PriceRequest) (list codec.L
 		}
 		given, prices := d.pricesOf(all), d.pricesOf(meant)
 		if given.Up == prices.Up {
-			prices.Up = PriceRange{Most: math.MaxInt64}
+			prices.Up = AnyPrice
 		}
 		if given.Down == prices.Down {
-			prices.Down = PriceRange{Most: math.MaxInt64}
+			prices.Down = AnyPrice
 		}
 		list = append(list, prices)
 	}
