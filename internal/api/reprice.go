@@ -62,7 +62,7 @@ var Reprice = operation("reprice", "POST /v1/reprice", ScopeAdmin,
 var errCorrectedMeanwhile = fmt.Errorf("%w: some members had another correction meanwhile", fsm.ErrUnavailable)
 
 func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
-	job := repricing{call: c, request: r, unfinished: byGroup[ledger.Unfinished]{}, windowMs: c.Directory.Policy().WindowMs}
+	job := repricing{call: c, request: r, uploads: newRecordedUploads(c), unfinished: byGroup[ledger.Unfinished]{}, windowMs: c.Directory.Policy().WindowMs}
 	if err := job.check(); err != nil {
 		return Repriced{}, err
 	}
@@ -92,6 +92,7 @@ func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
 type repricing struct {
 	call
 	request *RepricingRequest
+	uploads *recordedUploads
 	// blunder is the period that staff gave, which names the repricing. Only its part that had passed by then, mistaken,
 	// says which multipliers are cancelled, however late the job runs. around is from directory.ReadAround.
 	blunder, mistaken, around model.Period
@@ -179,6 +180,8 @@ type memberPlan struct {
 	reversals []ledger.MemberCorrection
 	ledger.MemberCorrection
 	withheld int64
+	// lacksInputs is set if a window's inputs have expired, by which an earlier run may have corrected more.
+	lacksInputs bool
 }
 
 func (r *repricing) planMember(member *ledger.Active, refund int64) (plan memberPlan, _ error) {
@@ -198,11 +201,14 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 		refund = max(refund, plan.After.DownloadAdded-member.Corrected.DownloadAdded) // what the reversals take
 	}
 	judged.boundByHolds(member.Withheld)
+	var due ledger.Corrected
+	if err := r.correctBesideChanges(&plan, judged, later, &due); err != nil {
+		return plan, err
+	}
 	if err := r.dropEarlier(member.Member, judged); err != nil {
 		return plan, err
 	}
 	// The last window goes on after the period around the blunder, so a later multiplier may have priced it, and no other.
-	var due ledger.Corrected
 	lastMs := r.around.ToMs - r.around.ToMs%r.windowMs
 	for _, windows := range []model.Period{{FromMs: r.around.FromMs, ToMs: lastMs}, {FromMs: lastMs, ToMs: lastMs + r.windowMs}} {
 		withheld, err := r.correctWindows(member.Member, judged, windows, &due)
@@ -215,6 +221,9 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 		return plan, err
 	}
 	plan.Correction = ledger.Correction{Upload: due.UploadAdded - due.UploadRemoved - earlier.Upload, Download: min(0, -refund-earlier.Download), Repriced: r.blunder}
+	if givesBack := cmp.Compare(plan.Upload, 0) == cmp.Compare(0, earlier.Upload); givesBack && plan.lacksInputs {
+		plan.Upload = 0
+	}
 	return plan, nil
 }
 

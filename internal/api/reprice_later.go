@@ -82,15 +82,18 @@ func (s *Service) finishRepricings() error {
 	if !s.finishesRepricings() {
 		return nil
 	}
+	reader := s.newCall(&Principal{Name: "repricing"})
+	defer reader.leave()
+	uploads := newRecordedUploads(reader)
 	_, _, err := fromServing(s.Layout.MemberGroups(), func(shard fsm.Group) (none codec.Empty, _ error) {
-		if err := s.repriceJudged(shard); err != nil {
+		if err := s.repriceJudged(shard, uploads); err != nil {
 			return none, err
 		}
 		due, err := ledger.ListDueRepricings.Call(s.Cluster, shard, &codec.Empty{})
 		if err != nil || len(due) == 0 {
 			return none, err
 		}
-		left, err := each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return s.repriceAgain(&d) })
+		left, err := each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return s.repriceAgain(&d, uploads) })
 		if err != nil {
 			return none, err
 		}
@@ -107,16 +110,16 @@ func (r *repricing) order(member model.MemberID, withheld int64) ledger.Unfinish
 }
 
 // resume returns a job that acts in the name of whoever ordered the repricing.
-func (s *Service) resume(order *ledger.Unfinished) *repricing {
+func (s *Service) resume(order *ledger.Unfinished, uploads *recordedUploads) *repricing {
 	return &repricing{
 		call: call{Service: s, act: directory.Act{Actor: order.Actor}}, request: &RepricingRequest{Reason: order.Reason}, unfinished: byGroup[ledger.Unfinished]{},
-		blunder: order.Repriced, mistaken: order.Mistaken, around: order.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true,
+		blunder: order.Repriced, mistaken: order.Mistaken, around: order.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true, uploads: uploads,
 	}
 }
 
 // repriceAgain corrects one member, and returns what is left of its repricing.
-func (s *Service) repriceAgain(due *ledger.DueRepricing) (ledger.Unfinished, error) {
-	job := s.resume(&due.Unfinished)
+func (s *Service) repriceAgain(due *ledger.DueRepricing, uploads *recordedUploads) (ledger.Unfinished, error) {
+	job := s.resume(&due.Unfinished, uploads)
 	left := due.Unfinished
 	left.Withheld = 0
 	if err := job.readUnended(s.Layout.MemberGroup(due.Member)); err != nil {

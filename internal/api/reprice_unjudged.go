@@ -37,21 +37,21 @@ func (s *Service) hasJudged(shard fsm.Group, throughStartMs int64) (bool, error)
 	return err == nil && !slices.Contains(owing, true), err
 }
 
-func (s *Service) repriceJudged(shard fsm.Group) error {
+func (s *Service) repriceJudged(shard fsm.Group, uploads *recordedUploads) error {
 	periods, err := ledger.ListUnfinished.Call(s.Cluster, shard, &codec.Empty{})
 	for i := 0; i < len(periods) && err == nil; i++ {
 		if periods[i].Member == ledger.WholeShard {
-			err = s.repriceShard(shard, periods[i])
+			err = s.repriceShard(shard, periods[i], uploads)
 		}
 	}
 	return err
 }
 
-func (s *Service) repriceShard(shard fsm.Group, order ledger.Unfinished) error {
+func (s *Service) repriceShard(shard fsm.Group, order ledger.Unfinished, uploads *recordedUploads) error {
 	if judged, err := s.hasJudged(shard, order.Around.ToMs); !judged {
 		return err
 	}
-	job := s.resume(&order)
+	job := s.resume(&order, uploads)
 	err := job.plan(shard)
 	if err == nil {
 		err = job.applyUnlessReplaced(shard, &order)

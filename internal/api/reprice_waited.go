@@ -9,8 +9,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Upload that waits to be counted keeps its multiplier, and is judged in a later window. Nothing but its worth tells of that. So a
-// later claim is corrected only if one multiplier was meant, from long before the blunder until the claim's verdict was due.
+// Upload that waits to be counted keeps its multiplier, and is judged in a later window. Nothing in the verdict but its worth tells of that.
+// So a later claim is corrected by its worth only if one multiplier was meant, from long before the blunder until the claim's verdict was due.
 // Any other may be a promotion's, or that of a second blunder, whose repricing corrects the whole claim.
 
 // waitedMsMax is the shortest horizon. It follows no setting, so that a repeat looks at the same windows.

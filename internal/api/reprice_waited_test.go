@@ -1,10 +1,15 @@
 package api_test
 
 import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -87,8 +92,7 @@ func TestARepricingLeavesTheUploadOfAPromotionHoursLater(t *testing.T) {
 	s.wantUploadAfter(period, 2*torrentBytes)
 }
 
-// The verdict does not say that the MiB was priced after the promotion had ended.
-func TestKnownBugANearbyChangeLessensARepricing(t *testing.T) {
+func TestAPromotionThatEndedJustBeforeDoesNotLessenARepricing(t *testing.T) {
 	s := start(t)
 	s.wait(4)
 	s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
@@ -101,9 +105,7 @@ func TestKnownBugANearbyChangeLessensARepricing(t *testing.T) {
 		s.announce(model.Announce{Member: 2, Downloaded: 1 << 20, Left: torrentBytes - 1<<20})
 	})
 	s.wait(8)
-	call(s, api.Reprice, period)
-	got := s.siteFigures()[0][0]
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 1 << 20, Worst: 2 << 20}, "the site shows %d bytes for a MiB", got)
+	s.wantUploadAfter(period, 1<<20)
 }
 
 func TestLateUploadBesideASecondBlunderIsCorrectedOnce(t *testing.T) {
@@ -148,13 +150,101 @@ func TestLateUploadIsCorrectedOnceAtAnyDistanceFromAWidePeriodsBlunder(t *testin
 	}
 }
 
-// The verdict does not say whether the odd worth is from the blunder or from the promotion.
-func TestKnownBugAnotherChangeLeavesLateUploadUncorrected(t *testing.T) {
+func TestLateUploadIsCorrectedBesideAPromotion(t *testing.T) {
+	for _, promotion := range []string{`{"up_percent":200}`, `{"up_percent":500}`} {
+		s := start(t)
+		period := s.uploadLate(`{"up_percent":300}`, func() {
+			s.briefly(promotion, func() {})
+			s.wait(6)
+		})
+		s.wantUploadAfter(period, 7<<20)
+		s.wantUploadAfter(period, 7<<20)
+	}
+}
+
+func TestABlunderJustBeforeAPromotionsUploadCountsLeavesThat(t *testing.T) {
 	s := start(t)
-	period := s.uploadLate(`{"up_percent":300}`, func() {
-		s.briefly(`{"up_percent":200}`, func() {})
-		s.wait(6)
-	})
+	var period api.RepricingRequest
+	s.uploadLate(`{"up_percent":300}`, func() { period = s.briefly(`{"up_percent":1000}`, func() {}) })
+	s.wantUploadAfter(period, 9<<20)
+}
+
+// Each change stands for a while, over one announce, and some of them are repriced in any order. Each MiB ends at the price that was meant.
+func TestRepricingsAmongPromotionsGiveEachByteItsOwnPrice(t *testing.T) {
+	for seed := range uint64(8) {
+		s, random := start(t), rand.New(rand.NewPCG(seed, 63))
+		var sent, right int64
+		var blunders []api.RepricingRequest
+		send := func(percent int64) {
+			s.pass(120_000)
+			sent, right = sent+1<<20, right+percent<<20/100
+			s.announce(model.Announce{Member: 1, Uploaded: sent})
+			s.announce(model.Announce{Member: 2, Downloaded: sent, Left: torrentBytes - sent})
+			s.pass(120_000)
+		}
+		s.wait(4)
+		s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+		s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+		percents := []int64{0, 50, 150, 200, 300, 1000}
+		random.Shuffle(len(percents), func(i, j int) { percents[i], percents[j] = percents[j], percents[i] })
+		change := func(meant func(given int64) int64) api.RepricingRequest {
+			s.pass(1 + random.Int64N(600_000))
+			given := percents[0]
+			percents = percents[1:]
+			return s.briefly(fmt.Sprintf(`{"up_percent":%d}`, given), func() { send(meant(given)) })
+		}
+		for range 2 {
+			change(func(given int64) int64 { return given })
+			blunders = append(blunders, change(func(int64) int64 { return 100 }))
+			change(func(given int64) int64 { return given })
+			for range 6 {
+				s.wait(1)
+				send(100)
+			}
+		}
+		s.wait(8)
+		first := random.IntN(2)
+		call(s, api.Reprice, blunders[first])
+		s.wantUploadAfter(blunders[1-first], right)
+		s.wantUploadAfter(blunders[first], right)
+	}
+}
+
+func TestABlunderLeavesUploadThatWasJoinedWithThatOfAPromotionAtItsPrice(t *testing.T) {
+	s := start(t)
+	s.wait(4)
+	s.slip(func() { s.pass(1000) })
+	s.pass(1000)
+	period := s.briefly(`{"up_percent":1000}`, func() { s.move(2) })
+	s.wait(8)
+	if call(s, api.Reprice, period); s.siteFigures()[0][0] < 11<<20 {
+		t.Errorf("the site shows %d bytes, and the promotion alone gave 10 MiB", s.siteFigures()[0][0])
+	}
+}
+
+func TestARepeatGivesNothingBackOnceItsWindowsInputsHaveExpired(t *testing.T) {
+	s := start(t)
+	period := s.uploadLate(`{"up_percent":300}`, func() { s.briefly(`{"up_percent":200}`, func() {}) })
+	s.wantUploadAfter(period, 7<<20)
+	call(s, api.ChangePolicy, api.PolicyChange{InputsKeptMs: new(int64(model.DayMs))})
+	s.pass(3 * model.DayMs)
+	shard := s.Service.Layout.TorrentGroup(hash)
+	err := pipeline.SetPolicy(s.Engine.Caller(), shard, new(s.Engine.Directory().Policy()))
+	for range 10 { // each deletes one day
+		_, tickErr := torrent.Tick.Call(s.Engine.Caller(), shard, &torrent.TickRequest{})
+		err = errors.Join(err, tickErr)
+	}
+	page, readErr := torrent.Recorded.Call(s.Engine.Caller(), shard, &torrent.RecordedRequest{InfoHash: new(hash)})
+	if err := errors.Join(err, readErr); err != nil || len(page.Records) > 0 {
+		t.Fatalf("%d windows are left, %v", len(page.Records), err)
+	}
+	s.wantUploadAfter(period, 7<<20)
+}
+
+// Only its price tells when such upload was reported.
+func TestKnownBugLateUploadPassesForThatOfALaterPromotionAtTheSamePrice(t *testing.T) {
+	s := start(t)
+	period := s.uploadLate(`{"up_percent":300}`, func() { s.briefly(`{"up_percent":300}`, func() {}) })
 	call(s, api.Reprice, period)
 	got := s.siteFigures()[0][0]
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 7 << 20, Worst: 9 << 20}, "the site shows %d bytes for 7 MiB", got)

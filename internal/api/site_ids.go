@@ -57,6 +57,16 @@ func (c call) claimsByID(key windowKey, ids directory.SiteIDs) (memberClaims, er
 	if claims := c.divided.find(key, ids); claims != nil {
 		return claims, nil
 	}
+	all, err := c.recordedClaims(key)
+	claims := sumByID(all, ids)
+	if len(all) > 0 {
+		c.divided.add(dividedWindow{key, ids, claims})
+	}
+	return claims, err
+}
+
+// recordedClaims returns those of a window, unless its inputs have expired.
+func (c call) recordedClaims(key windowKey) ([]evidence.Claim, error) {
 	request := torrent.RecordedRequest{InfoHash: &key.hash, FromMs: key.startMs, Limit: 1}
 	for shards := c.Layout.Lineage(key.hash); len(shards) > 0; {
 		page, err := c.recordedPage(shards[0], &request)
@@ -66,18 +76,16 @@ func (c call) claimsByID(key windowKey, ids directory.SiteIDs) (memberClaims, er
 		for i := range page.Records {
 			switch inputs := &page.Records[i].Inputs; {
 			case inputs.Window.FromMs > key.startMs:
-				return memberClaims{}, nil
+				return nil, nil
 			case inputs.Window.FromMs == key.startMs:
-				claims := sumByID(inputs.Claims, ids)
-				c.divided.add(dividedWindow{key, ids, claims})
-				return claims, nil
+				return inputs.Claims, nil
 			}
 		}
 		if request.After = page.Next; len(page.Next) == 0 {
 			shards = shards[1:]
 		}
 	}
-	return memberClaims{}, nil
+	return nil, nil
 }
 
 func sumByID(all []evidence.Claim, ids directory.SiteIDs) memberClaims {

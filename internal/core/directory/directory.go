@@ -93,7 +93,7 @@ var operations = fsm.NewTable[*Directory](
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
 	PresentToken, PresentRotatedToken, LookUpOutcome, SetWriter.op,
-	ReadEdits, ReadPrices, ReadLowestCharges, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
+	ReadEdits, ReadPrices, ReadLowestCharges, ReadPriceSpans, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	DeferEvent, SettleEvent, NotePortSettings,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )

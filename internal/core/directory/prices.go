@@ -170,6 +170,10 @@ type pastValues struct {
 type span struct {
 	values  values
 	untilMs int64
+	// untilEntry is the number of the entry that replaced them, which orders the changes of one millisecond.
+	untilEntry uint64
+	// mistaken says that they were both set and replaced within the blunder.
+	mistaken bool
 }
 
 var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier", FieldAdded}
@@ -190,30 +194,31 @@ func (v *values) hasOwnPrice(subject Subject) bool {
 
 // pastValues goes back from a subject's present values through its edits.
 func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValues, _ error) {
-	rows := []editRow{{atMs: math.MinInt64}}
-	err := d.scanEdits(subject, 1, func(_ uint64, row *editRow) {
+	rows, numbers := []editRow{{atMs: math.MinInt64}}, []uint64{0}
+	err := d.scanEdits(subject, 1, func(number uint64, row *editRow) {
 		row.edits = slices.DeleteFunc(row.edits, func(e Edit) bool { return !slices.Contains(priceFields, e.Field) })
 		if len(row.edits) > 0 && row.atMs >= r.Around.FromMs {
-			rows = append(rows, *row)
+			rows, numbers = append(rows, *row), append(numbers, number)
 		}
 	})
-	untilMs, then := int64(math.MaxInt64), map[string]string{}
+	untilMs, untilEntry, then := int64(math.MaxInt64), uint64(math.MaxUint64), map[string]string{}
 	var firstMeant values
-	for _, row := range slices.Backward(rows) {
+	for i, row := range slices.Backward(rows) {
 		v := d.valuesOf(subject)
 		for _, f := range v.fields(subject) {
 			if text, changed := then[f.name]; changed {
 				f.set(text)
 			}
 		}
-		past.spans = append(past.spans, span{v, untilMs})
+		mistaken := row.atMs >= r.Blunder.FromMs && untilMs <= r.Blunder.ToMs
+		past.spans = append(past.spans, span{v, untilMs, untilEntry, mistaken})
 		add := func(list *[]values) {
 			same := func(other values) bool { return len(editsBetween(subject, v, other)) == 0 }
 			if row.atMs <= r.Around.ToMs && !slices.ContainsFunc(*list, same) {
 				*list = append(*list, v)
 			}
 		}
-		if add(&past.all); row.atMs < r.Blunder.FromMs || untilMs > r.Blunder.ToMs {
+		if add(&past.all); !mistaken {
 			add(&past.meant)
 			firstMeant = v
 		}
@@ -223,7 +228,7 @@ func (d *Directory) pastValues(subject Subject, r *PriceRequest) (past pastValue
 		for _, edit := range row.edits {
 			then[edit.Field] = edit.Old
 		}
-		untilMs = row.atMs
+		untilMs, untilEntry = row.atMs, numbers[i]
 	}
 	// A subject that came with a mistake should have had what replaced that, however much later.
 	if len(past.meant) == 0 && len(past.all) > 0 {
