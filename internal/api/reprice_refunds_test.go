@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // overcharge has member 2 download a MiB at three times its price, and another after each of steps.
@@ -110,8 +111,8 @@ func TestADownloadOfWhatCameWithAMistakeCostsThePriceThatReplacedIt(t *testing.T
 	}
 }
 
-func TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded(t *testing.T) {
-	s := start(t)
+// interruptFreeleech has member 2 download a MiB just before a freeleech, and two while that is switched off by mistake.
+func (s site) interruptFreeleech(afterMs int64) api.RepricingRequest {
 	s.wait(4)
 	windowMs := s.Service.Directory.Policy().WindowMs
 	s.pass(windowMs - s.Engine.NowMs()%windowMs + 1000)
@@ -123,7 +124,7 @@ func TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded(t *testing.T) {
 	}
 	download(1)
 	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
-	s.pass(windowMs)
+	s.pass(afterMs)
 	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 	download(3)
@@ -131,5 +132,17 @@ func TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded(t *testing.T) {
 	s.pass(1000)
 	period.To = s.clock()
 	s.wait(8)
-	s.wantDownloadAfter(period, 1<<20)
+	return period
+}
+
+func TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded(t *testing.T) {
+	s := start(t)
+	s.wantDownloadAfter(s.interruptFreeleech(s.Service.Directory.Policy().WindowMs), 1<<20)
+}
+
+func TestKnownBugANearbyChangeLessensARefund(t *testing.T) {
+	s := start(t)
+	call(s, api.Reprice, s.interruptFreeleech(30_000))
+	got := s.siteFigures()[1][1]
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 1 << 20, Worst: 3 << 20}, "a MiB costs %d bytes", got)
 }

@@ -13,4 +13,6 @@ Upload is judged in the window in which it counts. So a repricing also reads the
 
 **Cost.** A peer's record grows by a few bytes while some of its bytes wait. A repricing asks the directory about once more for each member. Staff must repeat it for bytes that count, or are paid, after its last run.
 
-**What is left.** Any other change of its multiplier in that time leaves late upload uncorrected. The first rule was looser, and caused [N732](N732-two-repricings-correct-late-upload-twice.md).
+**Beside another change.** The first rule was looser, and caused [N732](N732-two-repricings-correct-late-upload-twice.md). The strict one left late upload uncorrected beside any promotion. Such a claim is now [divided by its recorded multipliers](../repricing-beside-other-changes.md), which `TestLateUploadIsCorrectedBesideAPromotion` shows.
+
+**What is left.** A promotion at the blunder's very price, between the report and its count, takes the upload for its own (`TestKnownBugLateUploadPassesForThatOfALaterPromotionAtTheSamePrice`). A remedy is known, and was not built: a window's claims could keep the time of their price, which changes the recorded inputs.

@@ -1,4 +1,4 @@
-# N732: two repricings both corrected late upload (fixed in part)
+# N732: two repricings both corrected late upload
 
 **Found by** the tester of [N691's fix](N691-bytes-that-count-late-miss-their-repricing.md), which brought it, on real processes.
 
@@ -6,10 +6,10 @@
 
 **Cause.** A repricing corrects every claim around its period, whatever made its worth wrong. The first had corrected that claim too.
 
-**Fix.** A repricing leaves a later claim alone if its multiplier had any other value until its verdict was due. A second blunder near the claim is such a value, so only its own repricing acts, in either order.
+**First fix.** A repricing left a later claim alone if its multiplier had any other value until its verdict was due. But a second period that began over an hour before its blunder still took in that claim, and real processes ended at -38 MiB for 52.
 
-**Test.** `TestLateUploadBesideASecondBlunderIsCorrectedOnce`.
+**Fix.** A repricing leaves out the claims that were priced before their pair's first mistaken multiplier. From feature level 5, a claim beside another change is [divided by its recorded multipliers](../repricing-beside-other-changes.md), and each part belongs to one span of time. Both cases now end at 52 MiB on real processes.
 
-**Cost.** Beside a promotion, late upload gets no correction where it got the smallest one.
+**Tests.** `TestLateUploadBesideASecondBlunderIsCorrectedOnce`, `TestAWidePeriodLeavesUploadThatWasCountedBeforeItsBlunder` and `TestLateUploadIsCorrectedOnceAtAnyDistanceFromAWidePeriodsBlunder`.
 
-**Open.** A second period that begins over an hour before its blunder can still take in that claim (`TestKnownBugAWidePeriodCorrectsAnotherBlundersLateUploadAgain`). Narrowing that period should take it back. A remedy is left, and was not built: each correction could name the claims that it has mended. N691's fix stays, since its bug needs only one blunder.
+**Cost.** A repricing asks the directory once more for each member and early window of a wide period.
