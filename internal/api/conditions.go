@@ -39,10 +39,18 @@ func (s *Service) hasWebhooks() bool {
 // noteConditions logs the cases, convictions and repairs that are new, if any webhook would be told.
 func (s *Service) noteConditions() error {
 	if !s.hasWebhooks() {
-		return nil
+		ended, _ := s.readEndedCases()
+		return s.forgetEndedCases(ended) // or the first webhook would hear of them all
 	}
-	raised, holding := s.Directory.Raised(), conditions{}
-	return s.logConditions(holding, raised, s.findCases(holding, raised), s.findRepairs(holding, raised))
+	raised, open := s.Directory.Raised(), conditions{}
+	allOpen := s.findCases(open, raised)
+	ended, allEnded := s.readEndedCases()
+	holding := ended.conditions()
+	maps.Copy(holding, open)
+	if err := s.logConditions(holding, raised, allOpen && allEnded, s.findRepairs(holding, raised)); err != nil {
+		return err
+	}
+	return s.forgetEndedCases(ended)
 }
 
 // NoteRepairs is the part of a Round that asks no shard, and so can run more often.
@@ -80,6 +88,10 @@ func (s *Service) logConditions(holding conditions, raised map[string]bool, allC
 	for _, key := range slices.Sorted(maps.Keys(holding)) {
 		changes = append(changes, directory.Condition{Key: key, Act: holding[key]})
 	}
+	return s.changeConditions(changes)
+}
+
+func (s *Service) changeConditions(changes []directory.Condition) error {
 	for part := range slices.Chunk(changes, commandRowsMax) {
 		if _, err := directory.NoteConditions.Call(s.Cluster, fsm.Directory, new(directory.ConditionChanges(part))); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -17,6 +18,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/api/webhook"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
 
@@ -137,6 +143,62 @@ func TestACaseThatStaffEndBeforeAnyRoundIsTold(t *testing.T) {
 	s.Inflate(t, 1, true)
 	s.want("POST /v1/members/1/pardon", `{"reason":"x"}`, 200, "")
 	r.expect("case_opened:2 case_dismissed:2 case_opened:1 member_convicted:1 member_pardoned:1")
+	r.expect("")
+}
+
+func TestACaseThatTheEvidenceEndsBetweenTwoRoundsIsToldOnce(t *testing.T) {
+	s := start(t)
+	torrents := 3
+	claim := func() {
+		s.wait(1)
+		torrents *= 4 // since what was backed speaks for the member
+		s.ClaimUnbacked(t, 2, torrents)
+		s.want("GET /v1/members/2", "", 200, `"standing":"suspect"`)
+	}
+	back := func() {
+		held := int64(torrents) << 30
+		s.Deliver(t, outbox.Usage{Member: 2}, evidence.Finding{WindowStartMs: s.Engine.NowMs(), Released: held, ReleasedWeighted: held})
+		s.want("GET /v1/members/2", "", 200, `"standing":"good"`)
+	}
+	claim()
+	back()
+	if err := s.Service.Round(); err != nil {
+		t.Fatal(err)
+	}
+	r := s.receive("json")
+	r.expect("") // that case ended before the webhook was added
+
+	for range 2 {
+		claim()
+		back()
+		r.expect("case_opened:2")
+	}
+	r.expect("")
+
+	claim()
+	r.expect("case_opened:2")
+	back()
+	s.Down.Store(new(backtest.Layout.MemberGroup(2)))
+	r.expect("")
+	s.Down.Store(nil)
+	r.expect("")
+	r.expect("")
+}
+
+func TestAConvictionThatARevocationUndoesBetweenTwoRoundsIsTold(t *testing.T) {
+	s := start(t)
+	r := s.receive("json")
+	s.Inflate(t, 1, true)
+	policy := s.Engine.Directory().Policy()
+	policy.Revision, policy.RevokedHosts = policy.Revision+1, []model.HostID{1, 2, 3, 4}
+	shard := backtest.Layout.MemberGroup(1)
+	if err := errors.Join(pipeline.SetPolicy(s.Engine.Caller(), shard, &policy), pipeline.Tend(s.Engine.Caller(), backtest.Layout, shard)); err != nil {
+		t.Fatal(err)
+	}
+	if standing := call(s, api.GetMember, api.MemberRef{ID: 1}).Standing; standing == judge.Convicted {
+		t.Fatal("the conviction stands")
+	}
+	r.expect("case_opened:1 member_convicted:1")
 	r.expect("")
 }
 

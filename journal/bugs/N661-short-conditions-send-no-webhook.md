@@ -8,8 +8,10 @@
 
 **Fix.** A decision first logs its member's open case, and the directory skips one that it knows. The directory's leader looks for problems each second, which asks no shard.
 
-**What is left.** A case that the evidence itself ends between two rounds gives no event. The ledgers would have to log each change of standing for that. A problem that ends within about 6 s is left out on purpose, so that an election or a quick restart tells nobody. `TestKnownBugAShortRepairSendsNoWebhook` stays.
+That left a case which the evidence itself ends between two rounds. From feature level 5 a member shard keeps each end of a suspicion or a conviction. A round reads those after the open cases, logs the ones that were not told, and only then has the shard forget them. Rounds do that without a webhook too, or the first one would hear of every old case.
 
-**Tests.** `TestACaseThatStaffEndBeforeAnyRoundIsTold` and `TestARepairThatLastsIsToldWithoutARound` in `internal/api`.
+**What is left.** A member whose case opens and ends twice between two rounds gives one event. A problem that ends within about 6 s is left out on purpose, so that an election or a quick restart tells nobody, and by then it needs no repair. `TestKnownBugAShortRepairSendsNoWebhook` shows that.
 
-**Cost.** With a webhook, one more command for each decision on a case, and one local status each second. A problem of 6 to 10 s, such as a slow restart, is now always told.
+**Tests.** `TestACaseThatStaffEndBeforeAnyRoundIsTold`, `TestACaseThatTheEvidenceEndsBetweenTwoRoundsIsToldOnce`, `TestAConvictionThatARevocationUndoesBetweenTwoRoundsIsTold` and `TestARepairThatLastsIsToldWithoutARound` in `internal/api`.
+
+**Cost.** With a webhook, one more command for each decision on a case, and one local status each second. A problem of 6 to 10 s, such as a slow restart, is now always told. A member shard's snapshot has a new section. Each round makes one more query of each member shard, and up to two commands for one in which cases have ended. The event of such a case gives no reason.

@@ -37,6 +37,7 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 	dropOthers(s, s.holds)
 	dropOthers(s, s.free.pardoned)
 	dropOthers(s, s.unbans)
+	dropOthers(s, s.endedCases)
 }
 
 func (s *Shard) owns(member model.MemberID) bool { return s.layout.MemberGroup(member) == s.group }

@@ -77,6 +77,7 @@ type state struct {
 	unended      UnfinishedList
 	concerns     concernTable
 	unbans       unbans
+	endedCases   endedCases
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -92,7 +93,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 }
 
 var operations = fsm.NewTable[*Shard](
-	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban,
+	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban, ReadEndedCases, ForgetEndedCases,
 	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListUnended, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,

@@ -18,5 +18,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 67, Empty: len(s.unfinished) == 0, Code: s.unfinished.Code},
 		codec.Section{Number: 68, Empty: s.billsAfterMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.billsAfterMs) }},
 		codec.Section{Number: 75, Empty: len(s.unended) == 0, Code: s.unended.Code},
+		codec.Section{Number: 85, Empty: len(s.endedCases) == 0, Code: s.endedCases.Code},
 	)
 }

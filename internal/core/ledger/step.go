@@ -282,6 +282,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 
 	convicted := account.Standing == judge.Convicted
 	s.followBan(account, step.Kind)
+	s.followCase(account, before)
 	if convicted && before.Standing != judge.Convicted {
 		account.convicting = account.Last
 		s.convictions++

@@ -15,6 +15,9 @@ const (
 	// SeedingOutlastsSplits reads a torrent's seeding time from every shard that has held it.
 	SeedingOutlastsSplits = Rule(Level5)
 
+	// EndedCases keeps each end of a suspicion or a conviction until webhooks have been told of its case.
+	EndedCases = Rule(Level5)
+
 	// EndedRecordsCountOnce has the child of a split leave the ended records that it inherits out of its statistics.
 	EndedRecordsCountOnce = Rule(Level5)
 
