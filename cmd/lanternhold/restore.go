@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup"
+	"github.com/lanternhold/lanternhold/internal/backup/continuous"
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -26,6 +27,8 @@ type restoreCommand struct {
 	Nodes    int             `default:"3" help:"With --dir, the number of nodes."`
 	Zones    int             `placeholder:"N" help:"With --dir, deal the nodes to so many zones."`
 	Replicas roster.Replicas `placeholder:"3|5" help:"With --dir, the replicas of each shard."`
+
+	LostAt *time.Time `xor:"moment" placeholder:"TIME" help:"When the cluster was lost, in RFC 3339. A continuous backup that ends over a minute earlier is refused. A signed one that ended over 15 minutes ago needs this, or a chosen moment."`
 
 	TorrentShards int `placeholder:"N" help:"Divide the backup's torrent shards into this multiple. With --config, the default is the file's number."`
 	MemberShards  int `placeholder:"N" help:"The same for the member shards."`
@@ -53,6 +56,9 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	} else if isContinuous {
 		return c.restoreMoment(ctx)
 	}
+	if c.LostAt != nil {
+		return fmt.Errorf("%s is one file, and --lost-at is for a continuous backup", c.Backup)
+	}
 	file, err := backup.Open(ctx, c.Backup)
 	if err != nil {
 		return err
@@ -69,6 +75,9 @@ func (c *restoreCommand) restoreMoment(ctx context.Context) error {
 	if err := c.judge(damage(reader.Faults)); err != nil {
 		return err
 	}
+	if err := c.checkEnd(reader); err != nil {
+		return err
+	}
 	found, err := backup.Find(ctx, reader, c.moment())
 	if err != nil {
 		return err
@@ -82,6 +91,21 @@ func (c *restoreCommand) restoreMoment(ctx context.Context) error {
 	}
 	fmt.Printf("The restored audit log ends with entry %d.\n", found.AuditEntries)
 	return c.restore(found.Point, &found.Manifest)
+}
+
+func (c *restoreCommand) checkEnd(reader *continuous.Reader) error {
+	if c.moment() != (backup.Moment{}) {
+		return nil
+	}
+	err := backup.CheckEnd(reader, c.LostAt, time.Now())
+	switch {
+	case err == nil:
+		return nil
+	case c.LostAt == nil:
+		return fmt.Errorf("%w; say with --lost-at when the cluster was lost, which shows whether anyone has taken the backup back", err)
+	}
+	return fmt.Errorf("%w; the follower had stopped, or someone has taken the backup back; if no copy of the store has more, --until %s restores what is left",
+		err, continuous.FormatMoment(reader.LastMomentMs()))
 }
 
 func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) error {

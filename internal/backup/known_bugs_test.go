@@ -27,6 +27,7 @@ func TestKnownBugWhoeverWritesToTheStoreCanTakeASignedBackupBack(t *testing.T) {
 	earlier := maps.Clone(f.store.objects)
 	must(t, f.follow(4))
 	f.store.objects = earlier
-	_, err := f.open()
-	knownbug.ExpectUnsized(t, err != nil, "opening the earlier objects gives %v", err)
+	lostAt := time.UnixMilli(f.nowMs)
+	err := CheckEnd(f.sound(), &lostAt, lostAt)
+	knownbug.ExpectUnsized(t, err != nil, "checking the objects of 4 s before the loss gives %v", err)
 }

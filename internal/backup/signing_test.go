@@ -106,6 +106,34 @@ func TestAKeyFileWithAnOldAndANewSigningKeyOpensTheBackupsOfBoth(t *testing.T) {
 	}
 }
 
+func TestABackupThatWasTakenBackByOverAMinuteIsRefused(t *testing.T) {
+	t.Parallel()
+	f := newFollowed(t, 1, time.Hour)
+	f.signingKey = continuous.SigningKey("secret")
+	f.follower = f.newFollower(time.Hour)
+	must(t, f.follow(4))
+	earlier := maps.Clone(f.store.objects)
+	must(t, f.follow(70))
+	lostAt := time.UnixMilli(f.nowMs)
+	soon, nextDay := lostAt.Add(14*time.Minute), lostAt.Add(24*time.Hour)
+	check := func(lostAt *time.Time, now time.Time, want error) {
+		t.Helper()
+		if err := CheckEnd(f.sound(), lostAt, now); !errors.Is(err, want) {
+			t.Errorf("lost at %v and restored at %v: got %v, want %v", lostAt, now, err, want)
+		}
+	}
+	check(&lostAt, nextDay, nil)
+	check(nil, soon, nil)
+	check(nil, nextDay, ErrEndsEarly)
+
+	f.store.objects = earlier
+	check(&lostAt, lostAt, ErrEndsEarly)
+	check(nil, soon, ErrEndsEarly)
+
+	f.signingKey = nil // as in a key file of an earlier release
+	check(nil, nextDay, nil)
+}
+
 // In one history every machine is lost after four seconds. In the other that comes later, and someone
 // who can write to the store puts its earlier objects back. A restore has only the store and the keys.
 func TestABackupThatWasTakenBackIsTheSameAsOneThatEndedThere(t *testing.T) {

@@ -137,6 +137,7 @@ func TestAContinuousBackupsCommandsRefuseWhatCannotWork(t *testing.T) {
 		"not among":             append(restore, "--identity", otherKey),
 		"does not cover 2001":   append(restore, "--identity", f.identity, "--until", "2001-02-03T04:05:06.7+02:00"),
 		"does not cover 2999":   append(restore, "--identity", f.identity, "--until", "2999-02-03T04:05:06Z"),
+		"taken the backup back": append(restore, "--identity", f.identity, "--lost-at", "2999-02-03T04:05:06Z"),
 		"of an entry 99 in the": append(restore, "--identity", f.identity, "--before-entry", "99"),
 	} {
 		failsWith(t, want, args...)
