@@ -30,3 +30,5 @@ Two ways round that were weighed, and not built.
 The promise names the day and the 250,000 writes. An attempt that has waited so long in a node is dropped if its client has closed the connection.
 
 **Test.** `TestAHalfClosedWriteReachesANodeLikeAnAbandonedOne` plays both histories through a relay. It and `TestKnownBugAHalfClosedWriteIsRefused` are in `internal/api`. The forgotten key [was fixed later](../old-outcomes.md), against the argument above.
+
+**Cost.** The half-close has no fix, so nothing became slower, and no format changed. A client that shuts its sending side behind a write gets 503, and must keep that side open until the reply. What keeping old keys costs is told [with that fix](../old-outcomes.md).

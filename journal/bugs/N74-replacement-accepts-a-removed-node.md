@@ -10,7 +10,7 @@
 
 Having the manual copy the folder was rejected, since a dead machine has nothing to copy. A peer's own claim to be current was rejected, since the removed machine is the one that cannot be trusted.
 
-**What is left.** A node that was down during a removal and keeps its disk accepts the removed node until it hears of the removal, as `TestKnownBugANodeThatMissedARemovalLinksWithTheRemovedNode` shows. It must be able to make a majority with any one peer after a restart. Two removed certificates in the hands of one liar can introduce each other.
+**What is left.** A node that was down during a removal and keeps its disk accepts the removed node until it hears of the removal, as `TestKnownBugANodeThatMissedARemovalLinksWithTheRemovedNode` shows. It must be able to make a majority with any one peer after a restart. `TestANodeThatMissedARemovalMeetsWhatItWouldWithoutOne` plays a removal after which the two nodes' files are, byte for byte, those of a history without one, in which they are the only majority. Refusing a removal while any other node is down would close this, but neither of two dead nodes could then be removed. Two removed certificates in the hands of one liar can introduce each other.
 
 **Test.** `TestANewMachineLinksWithNoRemovedNode` in `internal/cluster`.
 

@@ -12,7 +12,7 @@ A proxy that does not send the configured source passes a forged one on, and no 
 
 **What was rejected.** Distrusting a proxy after one nameless request would let a health check, or one member who gets the header stripped, stop the tracker. Counting requests would let a forger outvote the others. A tie counts for the proxy, so that one member cannot shut out another.
 
-**Left.** Until two members have come nameless through such a proxy to a node, a forger there is believed: a sound proxy would send the same bytes. A front-end node's link does not name its proxies, so they are judged together.
+**Left.** Until two members have come nameless through such a proxy to a node, a forger there is believed: a sound proxy would send the same bytes. `TestTheFirstForgerBehindASilentBalancerSendsWhatASoundBalancerDoes` plays both, and the forger's history needs a proxy that is not set up as the manual says. A front-end node's link does not name its proxies, so they are judged together.
 
 **The tester's script with HAProxy cannot pass unchanged.** It lists a TCP balancer that sends no PROXY header, and sets no `proxy_header`. Before it attacks, it requires that an honest announce through that balancer is acknowledged.
 That request names no client, so the node could only take the balancer's own address for it. A banned client would then get in by sending no header at all, and every peer would be listed at an address where nobody listens. Refusing that request is the fix, so the script stops at its first step.

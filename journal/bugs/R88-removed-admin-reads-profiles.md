@@ -8,7 +8,7 @@
 
 **Fix.** Without a majority, every route and the console take only the token in the node's file. The exceptions are the follower's log, which has a lease of its own, and the metrics for a token with no other scope.
 
-**What was rejected.** A shortened status would hide only what the token's holder knew before its removal. Refusing Prometheus too would turn a full disk, a stopped replica and a shard without a leader into one alert that a node is down. A node cannot tell being cut off from the others' death, so no rule keeps those alerts and refuses a removed scraper.
+**What was rejected.** A shortened status would hide only what the token's holder knew before its removal. Refusing Prometheus too would turn a full disk, a stopped replica and a shard without a leader into one alert that a node is down. A node cannot tell being cut off from the others' death, so no rule keeps those alerts and refuses a removed scraper. `TestANodeThatIsCutOffFromARemovalIsLikeOneWhoseOthersHaveDied` plays both histories.
 
 **Test.** `TestWithoutAQuorumOnlyRepairsWork` and `TestTheClusterPageWorksWithoutAQuorum`.
 

@@ -8,6 +8,6 @@
 
 **No promise is broken.** The manual says both of whoever controls such a machine, and `front-end revoke` ends its access.
 
-**Test.** `TestKnownBugAFrontEndNodeCanMisstateAnAddress` in `internal/frontend/uplink`.
+**Test.** `TestKnownBugAFrontEndNodeCanMisstateAnAddress` in `internal/frontend/uplink`. `TestAFrontEndNodeThatMisstatesAnAddressSendsWhatAnHonestOneDoes` plays both histories through a real link.
 
 **Cost.** None, since nothing was changed.
