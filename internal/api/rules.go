@@ -77,6 +77,10 @@ type SettingsChange struct {
 	Multipliers        *string   `json:"multipliers" help:"product multiplies the site's, the member's and the torrent's. best takes the largest for upload and the smallest for download."`
 	AnnounceIntervalMs *int64    `json:"announce_interval_ms" help:"How often clients announce, from 1,000 to 86,400,000."`
 	TransferFeed       *bool     `json:"transfer_feed" help:"Whether the feed has transfers, which give totals by member and torrent."`
+	// These are for a program that repeats what a restore has lost, while staff may be doing the same.
+	LostUpPercent       *uint16 `json:"lost_up_percent,omitempty" help:"During a restore's move, sets up_percent unless someone has set it since the restore."`
+	LostDownPercent     *uint16 `json:"lost_down_percent,omitempty" help:"Likewise for down_percent."`
+	LostDiscountPercent *uint16 `json:"lost_discount_percent,omitempty" help:"During a restore's move, gives this multiplier to the downloads that ran across the restore. It leaves down_percent as it is."`
 }
 
 // needLevel2For refuses fields that are given before the cluster has feature level 2.
@@ -114,6 +118,12 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		if r.Loading != nil && !new(c.Directory.Policy()).Follows(model.MovingIn) {
 			return ChangedRules{}, fsm.Refuse(fsm.Conflict, "loading: needs feature level 3, which the cluster has once every node is upgraded")
 		}
+		lost := directory.LostMultipliers{
+			MultiplierChange: directory.MultiplierChange{UpPercent: r.LostUpPercent, DownPercent: r.LostDownPercent}, Discount: r.LostDiscountPercent,
+		}
+		if err := c.needRule(model.RepeatedDiscounts); err != nil && lost != (directory.LostMultipliers{}) {
+			return ChangedRules{}, err
+		}
 		if r.Loading != nil && *r.Loading && (r.EarlierTotalsApplied == nil || !*r.EarlierTotalsApplied) {
 			if err := c.checkUnused(); err != nil {
 				return ChangedRules{}, err
@@ -121,7 +131,7 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		}
 		err := do(c, directory.ChangeRules, &directory.RulesChange{
 			MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
-			PeersPerMember: r.PeersPerMember, Level2Rules: later,
+			PeersPerMember: r.PeersPerMember, Level2Rules: later, Lost: lost,
 		})
 		if err == nil && r.Loading != nil && *r.Loading {
 			err = c.voidEarlierPeers()

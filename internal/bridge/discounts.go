@@ -11,7 +11,7 @@ import (
 
 // A restored cluster charges a download across the restore by the lowest multiplier that it has been given since.
 // The site's tables forget a freeleech when it ends. So each pass notes the discounts that it sees, and during
-// a restore's move sets and sets back those that the backup lacks.
+// a restore's move repeats those that the backup lacks.
 
 // discountsTable has when each discount was last seen. That is NULL for those of the latest pass, whose time is a mark.
 const discountsTable = `CREATE TABLE IF NOT EXISTS lanternhold_discounts (subject VARBINARY(100), percent INT, seen BIGINT,
@@ -20,10 +20,6 @@ const discountsTable = `CREATE TABLE IF NOT EXISTS lanternhold_discounts (subjec
 const (
 	// discountsSeenAt is the mark for the latest pass.
 	discountsSeenAt = "discounts_seen"
-	// downPercentOwed is the mark that is one more than the sitewide multiplier while that is to be set back. No table would mend it.
-	downPercentOwed = "down_percent_owed"
-	// downPercentRepeated is the mark for the multiplier that stands in for it meanwhile.
-	downPercentRepeated = "down_percent_lent"
 	// discountKeptMs is chosen, far beyond the age of a backup whose downloads still run.
 	discountKeptMs = 30 * model.DayMs
 )
@@ -111,11 +107,12 @@ func (r *reconciler) noteDiscounts(ctx context.Context, d *discounts) error {
 	})
 }
 
-// repeatDiscounts is a plan's first step. If it is cut short, the next pass sets a member's or a torrent's multiplier back.
+// repeatDiscounts is a plan's first step. It sets a member's or a torrent's multiplier, and sets it back. If that is cut short,
+// the site's tables mend it in the next pass. They lack the sitewide multiplier, which is therefore never set.
 func (p *pass) repeatDiscounts(ctx context.Context, calls recentCalls, repeats []repetition) error {
 	return Together(repeats, func(r repetition) error {
 		if r.subject == SettingsPath {
-			return p.repeatSitewideDiscount(ctx, int64(r.percent))
+			return p.Patch(ctx, SettingsPath, map[string]int{"lost_discount_percent": r.percent})
 		}
 		calls.overlay(r.subject, &r.tracked)
 		err := p.Patch(ctx, r.subject, map[string]int{downPercent: r.percent})
@@ -124,46 +121,4 @@ func (p *pass) repeatDiscounts(ctx context.Context, calls recentCalls, repeats [
 		}
 		return ignoreUnknown(err)
 	})
-}
-
-// repeatSitewideDiscount reads the multiplier anew, since staff may have set it during the pass.
-func (b *Bridge) repeatSitewideDiscount(ctx context.Context, percent int64) error {
-	rules, err := b.Rules(ctx)
-	if err != nil || rules.DownPercent <= percent {
-		return err
-	}
-	if err := b.transact(ctx, func(tx *Tx) {
-		tx.setMark(downPercentOwed, rules.DownPercent+1)
-		tx.setMark(downPercentRepeated, percent)
-	}); err != nil {
-		return err
-	}
-	if err := b.Patch(ctx, SettingsPath, map[string]int64{downPercent: percent}); err != nil {
-		return err
-	}
-	return b.setBack(ctx, percent, rules.DownPercent)
-}
-
-// endRepeatedDiscount sets back the sitewide multiplier, if a pass was cut short before it could.
-func (b *Bridge) endRepeatedDiscount(ctx context.Context) error {
-	var owed, repeated int64
-	if err := b.transact(ctx, func(tx *Tx) { owed, repeated = tx.mark(downPercentOwed, ""), tx.mark(downPercentRepeated, "") }); err != nil || owed == 0 {
-		return err
-	}
-	return b.asHolder(ctx, func(ctx context.Context) error { return b.setBack(ctx, repeated, owed-1) })
-}
-
-// setBack keeps a multiplier that staff have set since. It writes that too, which fences off a repetition that was given up.
-func (b *Bridge) setBack(ctx context.Context, repeated, owed int64) error {
-	rules, err := b.Rules(ctx)
-	if err != nil {
-		return err
-	}
-	if rules.DownPercent != repeated {
-		owed = rules.DownPercent
-	}
-	if err := b.Patch(ctx, SettingsPath, map[string]int64{downPercent: owed}); err != nil {
-		return err
-	}
-	return b.transact(ctx, func(tx *Tx) { tx.setMark(downPercentOwed, 0) })
 }

@@ -25,11 +25,8 @@ func noteMultipliers(tx *Tx, rules *Rules, readAtMs int64) {
 	note(downPercent, rules.DownPercent, rules.DownFromBackup)
 }
 
-// repeatMultipliers leaves alone one that staff have set since the restore, or that was last seen before the backup.
+// repeatMultipliers leaves alone one that was last seen before the backup. The cluster keeps one that staff have set since the restore.
 func (b *Bridge) repeatMultipliers(ctx context.Context, rules *Rules) error {
-	if err := b.endRepeatedDiscount(ctx); err != nil {
-		return err
-	}
 	change := map[string]int64{}
 	for name, fromBackup := range map[string]bool{upPercent: rules.UpFromBackup, downPercent: rules.DownFromBackup} {
 		if !fromBackup {
@@ -40,7 +37,7 @@ func (b *Bridge) repeatMultipliers(ctx context.Context, rules *Rules) error {
 			return err
 		}
 		if seenAtMs > rules.RestoredToMs {
-			change[name] = percent
+			change["lost_"+name] = percent
 		}
 	}
 	if len(change) == 0 {

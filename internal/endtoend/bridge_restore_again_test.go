@@ -4,6 +4,7 @@ package endtoend_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 )
 
@@ -35,7 +36,14 @@ func TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount(t *testing.T) {
 	b.exec("UPDATE torrents SET free = 100 WHERE id = 1")
 	b.download(1, 1, torrentBytes)
 	b.await("SELECT times_completed FROM torrents WHERE id = 1", "1")
-	b.restore(file, bridge)
+	bridge.kill()
+	b.restoreCluster(file)
+	b.requestsOnMultipliers(func(body string) {
+		if strings.Contains(body, `percent":40`) {
+			t.Errorf("the bridge repeats %s", body)
+		}
+	})
+	b.moveIn()
 	b.download(1, 1, torrentBytes)
 	b.requireAPI(fmt.Sprintf("/v1/torrents/%x", id20(1)), `"snatches":1,`)
 
@@ -44,5 +52,4 @@ func TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount(t *testing.T) {
 	b.command("policy", "site", "--down-percent", "100")
 	b.command("policy", "site", "--moving-in=true")
 	b.awaitAPI("/v1/policy", `"moving_in":false`)
-	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent_lent'", "0")
 }

@@ -3,8 +3,15 @@
 package endtoend_test
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"strconv"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -46,27 +53,57 @@ func TestAFreeleechThatEndsBeforeARestoreStaysFree(t *testing.T) {
 	}
 }
 
-// The bridge was killed while it repeated a sitewide freeleech.
-func TestABridgeEndsTheSitewideFreeleechThatItWasRepeating(t *testing.T) {
-	t.Parallel()
-	b := newSmallSite(t, unit3dSite, 1)
-	b.moveIn().kill()
-	b.exec("UPDATE lanternhold_marks SET value = 81 WHERE name = 'down_percent_owed'")
-	b.command("policy", "site", "--down-percent", "0")
-	b.moveIn()
-	b.awaitAPI("/v1/policy", `"down_percent":80`)
-	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent_owed'", "0")
+// requestsOnMultipliers holds each of the next bridges' requests that names a sitewide multiplier, until see has had its body.
+func (b *bridged) requestsOnMultipliers(see func(body string)) {
+	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/settings" {
+			body, _ := io.ReadAll(r.Body) // the node refuses one that is cut short
+			if r.Body = io.NopCloser(bytes.NewReader(body)); bytes.Contains(body, []byte("percent")) {
+				see(string(body))
+			}
+		}
+		return false
+	})
 }
 
-func TestABridgeLeavesAMultiplierThatStaffSetAfterItsRepetition(t *testing.T) {
+// Staff's write comes after the bridge has read the multiplier, and before it repeats the lost one.
+func TestABridgeLeavesAMultiplierThatStaffSetDuringItsRepetition(t *testing.T) {
 	t.Parallel()
-	b := newSmallSite(t, unit3dSite, 1)
-	b.moveIn().kill()
-	b.exec("UPDATE lanternhold_marks SET value = 81 WHERE name = 'down_percent_owed'")
-	b.command("policy", "site", "--down-percent", "50")
-	b.moveIn()
-	b.await("SELECT value FROM lanternhold_marks WHERE name = 'down_percent_owed'", "0")
-	b.requireAPI("/v1/policy", `"down_percent":50`)
+	for name, c := range map[string]struct{ last, staffs string }{
+		"a freeleech that went on": {"0", "50"}, "one that had ended": {"100", "50"}, "staff repeat that one": {"100", "0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b := newSmallSite(t, unit3dSite, 1)
+			bridge := b.moveIn()
+			file := b.backUp()
+			for _, percent := range []string{"0", c.last} {
+				b.command("policy", "site", "--down-percent", percent)
+				b.awaitPass()
+			}
+			bridge.kill()
+			b.restoreCluster(file)
+			repeats, staffAreDone := context.WithCancel(t.Context())
+			var began atomic.Bool
+			b.requestsOnMultipliers(func(body string) {
+				if strings.Contains(body, `percent":0`) {
+					began.Store(true)
+					<-repeats.Done()
+				}
+			})
+			b.startBridge()
+			eventually(t, func() error {
+				if !began.Load() {
+					return errors.New("the bridge has not repeated the freeleech")
+				}
+				return nil
+			})
+			b.command("policy", "site", "--down-percent", c.staffs)
+			staffAreDone()
+			b.awaitMoveIn()
+			b.requireAPI("/v1/policy", `"down_percent":`+c.staffs+",")
+		})
+	}
 }
 
 // The site has been paid for trade after the moment, which the clients then report again.

@@ -71,7 +71,7 @@ func (l *subjectList) Code(c *codec.Coder) {
 
 // editRow is what one command did to one subject. A site moves in with millions of additions, so only one with a price of its own has a row.
 type editRow struct {
-	act, undoes ActID
+	act, undoes ActID // act is zero for a lost discount, which has left the value as it was
 	atMs        int64
 	edits       []Edit
 }
@@ -293,7 +293,7 @@ func (d *Directory) pastEdits(subject Subject, of *subjectList, parts []subjectL
 			fold(folded, row.edits)
 			return
 		}
-		for i := 0; i < len(row.edits) && number > of.number; i++ {
+		for i := 0; i < len(row.edits) && number > of.number && row.act != 0; i++ {
 			edit := &row.edits[i]
 			acts := later[edit.Field]
 			if i := slices.IndexFunc(acts, func(act ActID) bool { return row.undoes != 0 && act-row.undoes < actPartsMax }); i < 0 {

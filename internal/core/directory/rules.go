@@ -110,6 +110,8 @@ type RulesChange struct {
 	Loading *bool
 	// These need feature level 4.
 	WitnessBudgetPPM, AllowancePercent, AllowanceBytes *int64
+	// Lost needs feature level 5.
+	Lost LostMultipliers
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -132,7 +134,8 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	allowance := r.AllowancePercent != nil || r.AllowanceBytes != nil
+	lost := r.Lost != LostMultipliers{}
+	allowance := r.AllowancePercent != nil || r.AllowanceBytes != nil || lost
 	level4 := r.WitnessBudgetPPM != nil || allowance
 	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil || level4) {
 		codeChange(c, &r.DeniedClients, codeStrings)
@@ -149,6 +152,9 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	if codec.Tail(c, allowance) {
 		codeChange(c, &r.AllowancePercent, codec.Int[int64])
 		codeChange(c, &r.AllowanceBytes, codec.Int[int64])
+	}
+	if codec.Tail(c, lost) {
+		r.Lost.Code(c)
 	}
 }
 
@@ -191,6 +197,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 	}
 	return cmp.Or(
 		r.MultiplierChange.check(),
+		r.Lost.check(),
 		checkRange("announce_interval_ms", r.IntervalMs, 1000, model.DayMs),
 		checkRange("peers_per_member", r.PeersPerMember, 1, peersPerMemberMax),
 		checkRange("inputs_kept_ms", r.InputsKeptMs, policy.WindowMs, periodMsMax),
@@ -218,6 +225,7 @@ func (d *Directory) setRules(at fsm.Stamp, r *RulesChange) error {
 	if err := r.check(&d.policy); err != nil {
 		return err
 	}
+	d.repeatMultipliers(at, &r.Lost)
 	before := d.policy
 	change(&d.policy.Enforcement, r.Enforcement)
 	change(&d.policy.ConvictionsPaused, r.ConvictionsPaused)

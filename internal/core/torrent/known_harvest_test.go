@@ -36,3 +36,9 @@ func TestKnownBugAskingOnceForEachTorrentHarvestsASmallSite(t *testing.T) {
 	}
 	knownbug.Expect(t, len(seen), knownbug.Bound[int]{Right: 8*50 + 10, Worst: torrents * seeders}, "one member has seen %d peers at once", len(seen))
 }
+
+// Its records are gone by then, and with them what it has paid.
+func TestKnownBugALeecherThatIsAwayForDaysPaysForItsSwarmsAgain(t *testing.T) {
+	starved := starvedAfter(t, 7*model.DayMs/2)
+	knownbug.Expect(t, starved, knownbug.Bound[int]{Right: 0, Worst: swarmsInShare}, "%d downloads get no seeders", starved)
+}

@@ -121,3 +121,44 @@ func TestALeecherThatRestartsPaysForItsSwarmsOnce(t *testing.T) {
 		}
 	}
 }
+
+// starvedAfter spends a budget on downloads, whose client is then away while its member spends what has come back.
+// It returns how many of them get no seeders when that client returns under a new peer id.
+func starvedAfter(t *testing.T, awayMs int64) (starved int) {
+	r, torrents := seededSite(t)
+	downloads, others := torrents[:swarmsInShare], torrents[swarmsInShare:]
+	for _, n := range downloads {
+		leech(r, n, harvester, model.EventStarted)
+		leech(r, n, harvester, model.EventStopped)
+	}
+	const stepMs = model.DayMs / 8
+	for range awayMs / stepMs {
+		r.pass(stepMs)
+	}
+	for i, n := range torrents {
+		for member := 1; member <= 50; member++ {
+			a := seeder(n, 50*i+member)
+			a.PeerID[0]++
+			r.mustAnnounce(a)
+		}
+	}
+	for _, n := range others {
+		leech(r, n, harvester, model.EventStarted)
+	}
+	for _, n := range downloads {
+		a := seeder(n, harvester)
+		a.PeerID[0], a.Key, a.Left = a.PeerID[0]+1, a.Key+1, 1
+		if len(listed(new(r.mustAnnounce(a)))) == 0 {
+			starved++
+		}
+	}
+	return starved
+}
+
+func TestALeecherThatIsAwayForUnderThreeDaysPaysForItsSwarmsOnce(t *testing.T) {
+	for _, awayMs := range []int64{model.DayMs / 4, 23 * model.DayMs / 8} {
+		if starved := starvedAfter(t, awayMs); starved > 0 {
+			t.Errorf("after %d ms, %d downloads get no seeders", awayMs, starved)
+		}
+	}
+}

@@ -140,6 +140,12 @@ func TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats(t *testing.
 				r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}))
 			}
 		}, 300},
+		"a lost discount": {func(r *siteRig, _ model.Announce) { r.repeatDiscounts(50, 70, 150) }, 300},
+		"a lost discount in the millisecond of another change": {func(r *siteRig, _ model.Announce) {
+			r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{
+				MultiplierChange: directory.MultiplierChange{DownPercent: new(uint16(90))}, Lost: directory.LostMultipliers{Discount: new(uint16(50))},
+			}))
+		}, 300},
 		"two discounts, one after the other": {func(r *siteRig, _ model.Announce) {
 			for _, percent := range []uint16{50, 100} {
 				r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{MultiplierChange: directory.MultiplierChange{DownPercent: &percent}}))
@@ -261,4 +267,10 @@ func TestAnEarlierRunOfAFreeDownloadStaysFreeAfterItsSnatch(t *testing.T) {
 	r.tokens()
 	r.send(saying(first, model.EventStopped, 0, 300, 700), 0)
 	r.expectDownloads(map[int64]int64{0: 1000})
+}
+
+func (r *siteRig) repeatDiscounts(percents ...uint16) {
+	for _, percent := range percents {
+		r.must(directory.ChangeRules.Do(r, r.loggedAct(), &directory.RulesChange{Lost: directory.LostMultipliers{Discount: &percent}}))
+	}
 }
