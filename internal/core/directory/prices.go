@@ -133,7 +133,7 @@ func (p Pair) subjects() [3]Subject {
 
 // offeredTerms returns a pair's terms just before each change of them, and today.
 func (d *Directory) offeredTerms(pair Pair, known map[Subject]pastValues) (offered []model.Terms) {
-	for _, changed := range pair.subjects() {
+	for own, changed := range pair.subjects() {
 		for _, moment := range known[changed].spans {
 			var then [3][]values
 			for i, subject := range pair.subjects() {
@@ -143,6 +143,7 @@ func (d *Directory) offeredTerms(pair Pair, known map[Subject]pastValues) (offer
 					}
 				}
 			}
+			then[own] = []values{moment.values} // which may have begun and ended in one millisecond
 			offered = append(offered, d.combinedTerms(then)...)
 		}
 	}
