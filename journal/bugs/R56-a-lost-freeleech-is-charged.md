@@ -9,7 +9,7 @@
 **Fix.** From feature level 5 it goes by the lowest that the directory has had since the backup. Once a discount has ended during the move, the charge also waits for that lookup for clients that are first heard later.
 Each pass of a bridge notes the discounts of torrents, members and the site in `lanternhold_discounts`. During the move it sets, and at once sets back, those that it saw after the backup.
 
-**Test.** `TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats`, `TestARepeatedFreeleechCoversAClientThatIsHeardAfterTheMove`, and with real processes `TestAFreeleechThatEndsBeforeARestoreStaysFree` and `TestABridgeEndsTheSitewideFreeleechThatItWasRepeating`.
+**Test.** `TestADownloadUnderALostRuleIsChargedByTheRuleThatTheSiteRepeats`, `TestARepeatedFreeleechCoversAClientThatIsHeardAfterTheMove`, and with real processes `TestAFreeleechThatEndsBeforeARestoreStaysFree`. The sitewide discount is no longer set and set back, because of [N703](N700-N705-the-fixes-of-restores.md#n703s-race).
 
 **Cost.** The whole download across the restore is free, however short the freeleech was, and so is any announce between the bridge's two requests. Settling needs the directory to answer.
 The bridge has one more table, whose standing discounts it reads in each pass. Each repeated discount is two entries in the audit log.

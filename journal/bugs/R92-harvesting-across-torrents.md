@@ -25,7 +25,11 @@ On three real nodes with 800 swarms of 200 seeders, one member saw 100,800 of 16
 The budget is in the shards' state, divided equally. One in the announce port would have multiplied by the nodes, and filled at each restart.
 Charging every list would have drained members with many partial downloads, which announce as leechers for months. So only a record's first list is charged, and the limit for each torrent bounds the later ones.
 
-**N710, which this fix brought.** Its tester found that each restart of a client paid again, since a new peer id gets a new record. A member with 50 downloads in large swarms lost the seeders of 11 after four restarts. A new record now inherits the payment from its member's others in the swarm, which `TestALeecherThatRestartsPaysForItsSwarmsOnce` shows. A client that is away for some hours still pays again.
+**N710, which this fix brought.** Its tester found that each restart of a client paid again, since a new peer id gets a new record. A member with 50 downloads in large swarms lost the seeders of 11 after four restarts. A new record now inherits the payment from its member's others in the swarm, which `TestALeecherThatRestartsPaysForItsSwarmsOnce` shows.
+
+We had believed that a client which is away for some hours pays again. It does not, since a member's latest unfinished download stays in its swarm for the whole horizon. Six kinds of return were tried, with and without a `stopped`, a new peer id and a new key.
+None of 32 downloads paid again after 1, 3, 8, 24 or 60 hours, and all did after 80. `TestALeecherThatIsAwayForUnderThreeDaysPaysForItsSwarmsOnce` and `TestKnownBugALeecherThatIsAwayForDaysPaysForItsSwarmsAgain` show both sides.
+By then three quarters of a budget have come back. A refill in three days would give all of it back, and a harvester a third more.
 
 **What is left.** Whoever claims to seed a torrent is shown its leechers, and whoever is listed is dialled by others. A seedbox of 50,000 torrents sends the same requests as one who only claims them, and has a third of the site.
 So a budget that spares the seedbox would not bind. `TestKnownBugPosingAsASeederShowsEachTorrentsLeechers` shows it.
