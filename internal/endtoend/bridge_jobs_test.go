@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 )
 
 // The members of TestTheSitesJobsSelectWhomTheyShould, and its torrents.
@@ -85,7 +86,7 @@ func (b *bridged) aria2(member int, content *swarm.Content, seeding bool) {
 		must(b.t, err)
 		must(b.t, os.WriteFile(filepath.Join(dir, content.Name()), data, 0o600))
 	}
-	addrs, err := local.FreeAddrs(host, 1)
+	addrs, err := freeport.Addrs(host, 1)
 	must(b.t, err)
 	startProcess(b.t, "aria2c", "--no-conf", "--quiet", "--dir="+dir, "--interface="+host, "--disable-ipv6", "--check-integrity", "--seed-ratio=0",
 		fmt.Sprint("--listen-port=", netip.MustParseAddrPort(addrs[0]).Port()), "--enable-dht=false", "--enable-peer-exchange=false", "--bt-enable-lpd=false", file)

@@ -29,6 +29,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/bridge/gazelle"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
@@ -202,7 +203,7 @@ func (b *bridged) publish(id uint64, content *swarm.Content) string {
 }
 
 func (b *bridged) bridgeArgs() []string {
-	addrs, err := local.FreeAddrs("127.0.0.1", 1)
+	addrs, err := freeport.Addrs("127.0.0.1", 1)
 	must(b.t, err)
 	b.calls = addrs[0]
 	args := []string{

@@ -19,6 +19,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -42,7 +43,7 @@ func (s *site) addFrontEnd(name string) (token string) {
 
 // startFrontEnd serves HTTPS with the donor's certificate, and plain HTTP beside it.
 func (s *site) startFrontEnd(token string, donor *httptest.Server) *frontEnd {
-	free, err := local.FreeAddrs("127.0.0.1", 3)
+	free, err := freeport.Addrs("127.0.0.1", 3)
 	must(s.t, err)
 	dir := s.t.TempDir()
 	pair := writePair(s.t, dir, donor)

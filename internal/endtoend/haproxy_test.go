@@ -16,13 +16,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
 // startHAProxy runs the shipped configuration in front of one announce port.
 func startHAProxy(t *testing.T, version, announceAddr, apiURL string) (addr string) {
 	t.Helper()
-	free, err := local.FreeAddrs("127.0.0.1", 1)
+	free, err := freeport.Addrs("127.0.0.1", 1)
 	must(t, err)
 	file := filepath.Join(t.TempDir(), "haproxy.cfg")
 	edit(t, "../../deploy/haproxy.cfg", file, ":2710", free[0], "send-proxy-v2", version, "server node2", "#", "server node3", "#",
@@ -46,7 +47,7 @@ func TestHAProxyNamesTheClientWithAndWithoutTLS(t *testing.T) {
 	donor.Close()
 	first := localtest.Start(t, local.Options{Dir: dir, Cluster: quick, Nodes: 1})
 	first.Stop()
-	free, err := local.FreeAddrs("127.0.0.1", 1)
+	free, err := freeport.Addrs("127.0.0.1", 1)
 	must(t, err)
 	ports := map[string]string{"https": strings.TrimPrefix(first.Nodes[0].AnnounceURL, "http://"), "http": free[0]}
 	file, _ := serveTLS(t, dir, "announce", donor, fmt.Sprintf("plain_listen = '%s'\n", free[0]))

@@ -5,7 +5,6 @@ package endtoend_test
 import (
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 )
@@ -35,12 +35,11 @@ func edit(t *testing.T, from, to string, oldAndNew ...string) {
 // startNginx runs the shipped mirror configuration in front of oldTracker.
 func startNginx(t *testing.T, dir string, oldTracker *httptest.Server, s *site) (url string) {
 	t.Helper()
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	free, err := freeport.Addrs("127.0.0.1", 1)
 	if err != nil {
 		t.Fatal(err)
 	}
-	listen := listener.Addr().String()
-	listener.Close()
+	listen := free[0]
 	addresses := []string{"127.0.0.1:34000", oldTracker.Listener.Addr().String(), "listen 2710", "listen " + listen}
 	for i, node := range s.Nodes {
 		addresses = append(addresses, fmt.Sprintf("10.0.0.%d:7001", i+1), strings.TrimPrefix(node.AnnounceURL, "http://"))

@@ -14,6 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
@@ -25,7 +26,7 @@ func TestAPlainPortBesideHTTPSCountsAlikeAndClosesWithIt(t *testing.T) {
 	secureAddr := strings.TrimPrefix(first.Nodes[0].AnnounceURL, "http://")
 	first.Stop()
 
-	free, err := local.FreeAddrs("127.0.0.1", 1)
+	free, err := freeport.Addrs("127.0.0.1", 1)
 	must(t, err)
 	serveTLS(t, dir, "announce", donor, fmt.Sprintf("plain_listen = '%s'\n", free[0]))
 

@@ -17,6 +17,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 )
@@ -109,7 +110,7 @@ func unpack(t *testing.T, file, dir string) {
 	text, err := os.ReadFile(path)
 	must(t, err)
 	text = regexp.MustCompile(`listen = '.*'`).ReplaceAllFunc(text, func([]byte) []byte {
-		addrs, err := local.FreeAddrs("127.0.0.1", 1)
+		addrs, err := freeport.Addrs("127.0.0.1", 1)
 		must(t, err)
 		return fmt.Appendf(nil, "listen = '%s'", addrs[0])
 	})

@@ -20,6 +20,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
 )
 
@@ -89,7 +90,7 @@ func (s *site) consoleSession(token string) (_ opens, signOut func()) {
 // link greets a node as a front-end node does.
 func (s *site) link(token string) opens {
 	return func(node local.Node) (bool, error) {
-		free, err := local.FreeAddrs("127.0.0.1", 2)
+		free, err := freeport.Addrs("127.0.0.1", 2)
 		must(s.t, err)
 		f := &frontEnd{t: s.t, log: filepath.Join(s.t.TempDir(), "log"), args: []string{
 			"front-end-node", "--token", token, "--listen", free[0], "--monitor", free[1], "--nodes", node.PeerAddr,

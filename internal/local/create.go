@@ -9,6 +9,7 @@ import (
 	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -100,7 +101,7 @@ func configure(options Options) error {
 	if err := settings.Check(); err != nil {
 		return err
 	}
-	addrs, err := FreeAddrs(cmp.Or(options.Host, hostDefault), portsPerNode*count)
+	addrs, err := freeport.Addrs(cmp.Or(options.Host, hostDefault), portsPerNode*count)
 	if err != nil {
 		return err
 	}

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 )
 
 func TestMain(m *testing.M) {
@@ -45,10 +46,11 @@ func newConfig(t *testing.T) (Config, *x509.CertPool) {
 	key, keyErr := x509.MarshalPKCS8PrivateKey(donor.TLS.Certificates[0].PrivateKey)
 	file := filepath.Join(t.TempDir(), "pair.pem")
 	pair := append(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: donor.Certificate().Raw}), pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...)
-	if err := errors.Join(keyErr, os.WriteFile(file, pair, 0o600)); err != nil {
+	free, portErr := freeport.Addrs("127.0.0.1", 1)
+	if err := errors.Join(keyErr, portErr, os.WriteFile(file, pair, 0o600)); err != nil {
 		t.Fatal(err)
 	}
-	return Config{Listen: donor.Listener.Addr().String(), CertFile: file, KeyFile: file}, roots
+	return Config{Listen: free[0], CertFile: file, KeyFile: file}, roots
 }
 
 func start(t *testing.T, handler port.Handler) *fixture {
@@ -172,12 +174,40 @@ func TestARequestThatWaitedThroughAPauseLooksAsOld(t *testing.T) {
 		echo(x)
 	})
 	f.signal(syscall.SIGSTOP)
-	time.Sleep(100 * time.Millisecond) // for all its threads to stop
-	time.AfterFunc(pause, func() { f.signal(syscall.SIGCONT) })
-	f.get("/")
+	var status syscall.WaitStatus // which comes once all its threads have stopped
+	if _, err := syscall.Wait4(f.current.Load().process.Process.Pid, &status, syscall.WUNTRACED, nil); err != nil {
+		t.Fatal(err)
+	}
+	raw, err := net.Dial("tcp", f.config.Listen)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer raw.Close()
+	resume := sync.OnceFunc(func() {
+		time.Sleep(pause + kernelTick)
+		f.signal(syscall.SIGCONT)
+	})
+	conn := tls.Client(waitingConn{raw, resume}, &tls.Config{RootCAs: f.roots, ServerName: "127.0.0.1"})
+	if _, err := io.WriteString(conn, "GET / HTTP/1.0\r\n\r\n"); err != nil {
+		t.Fatal(err)
+	}
 	if age := <-ages; age < pause {
 		t.Errorf("it looked %v old", age)
 	}
+}
+
+// kernelTick is the longest step of the clock by which Linux dates a connection's data.
+const kernelTick = 10 * time.Millisecond
+
+// waitingConn calls beforeRead when it has sent something and needs the answer.
+type waitingConn struct {
+	net.Conn
+	beforeRead func()
+}
+
+func (c waitingConn) Read(p []byte) (int, error) {
+	c.beforeRead()
+	return c.Conn.Read(p)
 }
 
 func TestAPortInUseIsReported(t *testing.T) {

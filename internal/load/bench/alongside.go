@@ -16,8 +16,8 @@ const scrapeHashes = 10
 
 var callNames = []string{"reads", "history", "scrapes", "reports"}
 
-// callAlongside keeps the other interfaces busy until end, and times them.
-func (b *bench) callAlongside(ctx context.Context, end time.Time) map[string]Latency {
+// callAlongside keeps the other interfaces busy from start to end, and times them.
+func (b *bench) callAlongside(ctx context.Context, start, end time.Time) map[string]Latency {
 	read := func(format string) func() error {
 		return func() error {
 			member := b.peers[rand.IntN(b.stormFrom)].member
@@ -36,7 +36,7 @@ func (b *bench) callAlongside(ctx context.Context, end time.Time) map[string]Lat
 	latencies := make([]Latency, len(flows))
 	var running sync.WaitGroup
 	for i, f := range flows {
-		running.Go(func() { latencies[i] = flow(ctx, f.perSec, end, f.call) })
+		running.Go(func() { latencies[i] = flow(ctx, f.perSec, start, end, f.call) })
 	}
 	running.Wait()
 	byName := map[string]Latency{}
@@ -47,11 +47,10 @@ func (b *bench) callAlongside(ctx context.Context, end time.Time) map[string]Lat
 }
 
 // flow makes calls at a steady pace, each timed from its scheduled start.
-func flow(ctx context.Context, perSec float64, end time.Time, call func() error) Latency {
+func flow(ctx context.Context, perSec float64, start, end time.Time, call func() error) Latency {
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	took := newTimings()
-	start := time.Now()
 	for n := range int(perSec * end.Sub(start).Seconds()) {
 		scheduled := start.Add(time.Duration(float64(n) / perSec * float64(time.Second)))
 		sleep.For(ctx, time.Until(scheduled))

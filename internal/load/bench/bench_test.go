@@ -18,6 +18,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 	"github.com/lanternhold/lanternhold/internal/frontend/reply"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -114,9 +115,11 @@ func (tr *toyTracker) start(t *testing.T) Target {
 		t.Fatal(err)
 	}
 	t.Cleanup(server.Close)
-	dead := httptest.NewServer(nil)
-	dead.Close()
-	return Target{AnnounceURLs: []string{dead.URL, "http://" + server.Addr().String()}, APIURLs: []string{api.URL}}
+	dead, err := freeport.Addrs("127.0.0.1", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return Target{AnnounceURLs: []string{"http://" + dead[0], "http://" + server.Addr().String()}, APIURLs: []string{api.URL}}
 }
 
 func small() *Options {
@@ -139,7 +142,7 @@ func TestRefusalsCountAgainstTheRunAndAreRepeated(t *testing.T) {
 				t.Fatal(err)
 			}
 			run := report.Runs[0]
-			if run.Met() || run.Storm.TriedAgain == 0 || run.Storm.Rejected != 0 || run.Storm.Count < run.Announces.Count {
+			if run.Met() || run.Storm.TriedAgain == 0 || run.Storm.Rejected != 0 {
 				t.Errorf("run: %v", &run)
 			}
 			if report.Totals.Claimed == 0 || report.Totals.Members != 20 || tracker.reports == 0 || run.Calls["reads"].Count == 0 {

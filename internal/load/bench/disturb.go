@@ -59,14 +59,14 @@ func (b *bench) flood(ctx context.Context, kind string, end time.Time) (string, 
 			defer d.close()
 			next := b.floodRequests(kind, member)
 			answered := false // a short run on a busy machine may have ended during the import
-			for due := time.Now(); (!answered || time.Now().Before(end)) && ctx.Err() == nil; {
+			for due := time.Now(); (time.Now().Before(end) || !answered && time.Since(end) < replyTimeout) && ctx.Err() == nil; {
 				for burst := 0; burst < burstMax && time.Since(due) > 0; burst++ {
 					d.send(shot{node: rand.IntN(len(b.nodes)), scheduled: due}, from, next())
 					due = due.Add(time.Second * floodSenders / floodPerSec)
 					sent.Add(1)
 				}
 				d.collect(func(_ shot, result answer) {
-					answered = true
+					answered = answered || result != lost
 					if result == triedAgain {
 						refused.Add(1)
 					}

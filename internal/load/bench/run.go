@@ -221,13 +221,13 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 		}
 	})
 	if b.api != nil {
-		watchers.Go(func() { run.Calls = b.callAlongside(ctx, start.Add(o.Duration)) })
+		watchers.Go(func() { run.Calls = b.callAlongside(ctx, start, start.Add(o.Duration)) })
 	}
 	var killedCPUSec float64
 	var unkilled, undisturbed error
 	watchers.Go(func() { run.Disturbance, undisturbed = b.disturb(ctx, disturbance, start.Add(o.Duration)) })
 	if !killAt.IsZero() {
-		watchers.Go(func() { killedCPUSec, unkilled = b.killStormLeader(watching, killAt) })
+		watchers.Go(func() { killedCPUSec, unkilled = b.killStormLeader(ctx, killAt) })
 	}
 	err := b.onWorkers(o.Connection, func(i int, w *worker) error {
 		w.offer(ctx, rate/float64(len(b.workers)), o.StormPeers > 0, tallies[i])

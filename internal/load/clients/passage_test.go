@@ -15,7 +15,7 @@ import (
 	"regexp"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 )
 
 // passage is what lies between the taps and the nodes, when clients get the nodes' own replies.
@@ -31,7 +31,7 @@ const proxiedPrefix = "/tracker"
 
 // startNginx puts nginx before the first two nodes. It may drop the clients' tracker ids.
 func (s *site) startNginx(dropsIDs bool) (urls []string) {
-	addrs, err := local.FreeAddrs(newHost(s.t).String(), 2)
+	addrs, err := freeport.Addrs(newHost(s.t).String(), 2)
 	must(s.t, err)
 	text, dropping := "daemon off; master_process off; pid nginx.pid; events { worker_connections 2000; } http { access_log off;\n", ""
 	if dropsIDs {

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 )
 
 func TestTheComparisonLeavesOutOnlyTheNamedSeconds(t *testing.T) {
@@ -40,15 +42,19 @@ func TestCheckReachNamesEachNodeThatIsDownOrLacksATorrent(t *testing.T) {
 		t.Cleanup(server.Close)
 		return server
 	}
-	knows, lacks, down := serve("d5:filesd20:"+string(plan.Torrents[0].Torrent().InfoHash[:])+"deee"), serve("d5:filesdee"), serve("")
-	down.Close()
+	knows, lacks := serve("d5:filesd20:"+string(plan.Torrents[0].Torrent().InfoHash[:])+"deee"), serve("d5:filesdee")
+	free, err := freeport.Addrs("127.0.0.1", 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	down := "http://" + free[0]
 	venue := Venue{Machines: 1, Listen: netip.MustParseAddrPort("127.0.0.1:0"), AnnounceURLs: []string{knows.URL}}
 	if err := CheckReach(t.Context(), plan, venue); err != nil {
 		t.Error(err)
 	}
-	venue.AnnounceURLs = append(venue.AnnounceURLs, lacks.URL, down.URL)
-	err := CheckReach(t.Context(), plan, venue)
-	if err == nil || !strings.Contains(err.Error(), lacks.URL+": torrent") || !strings.Contains(err.Error(), down.URL+": ") {
+	venue.AnnounceURLs = append(venue.AnnounceURLs, lacks.URL, down)
+	err = CheckReach(t.Context(), plan, venue)
+	if err == nil || !strings.Contains(err.Error(), lacks.URL+": torrent") || !strings.Contains(err.Error(), down+": ") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/minio/minio-go/v7/pkg/credentials"
 
 	"github.com/lanternhold/lanternhold/internal/backup/objects"
-	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 )
 
 // Bucket is the one that a server begins with.
@@ -26,7 +26,7 @@ func Start(t *testing.T) objects.S3Access {
 	if *program == "" {
 		t.Skip("it needs -minio PROGRAM")
 	}
-	addrs, err := local.FreeAddrs("127.0.0.1", 1)
+	addrs, err := freeport.Addrs("127.0.0.1", 1)
 	if err != nil {
 		t.Fatal(err)
 	}

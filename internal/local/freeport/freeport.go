@@ -1,4 +1,5 @@
-package local
+// Package freeport picks addresses for servers that start later, or stop and start again.
+package freeport
 
 import (
 	"fmt"
@@ -16,9 +17,9 @@ var claims struct {
 	sockets []net.PacketConn
 }
 
-// FreeAddrs picks ports below the range that outgoing connections use, so that
-// none of those can take a node's port either.
-func FreeAddrs(host string, count int) ([]string, error) {
+// Addrs picks ports below the range that the kernel hands out, so that no outgoing
+// connection or other listener can take a node's port either.
+func Addrs(host string, count int) ([]string, error) {
 	const portLeast, portCount, triesMax = 10_000, 20_000, 1000
 	var addrs []string
 	for tries := 0; len(addrs) < count; tries++ {
