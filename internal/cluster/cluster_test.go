@@ -126,11 +126,13 @@ func TestOldOrEmptyDiskCannotMakeAMajority(t *testing.T) {
 	}
 }
 
+// Only the lagging node has a real disk, or the 700 commands in a row would measure the machine's syncs.
 func TestLaggingNodeCatchesUpBySnapshot(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	r := newRig(t).found()
-	l := r.startLoad()
+	r := newRig(t)
+	r.configs[0].files, r.configs[1].files = vfs.NewMem(), vfs.NewMem()
+	l := r.found().startLoad()
 	l.advance(150)
 	r.kill(2)
 	l.advance(700)

@@ -115,12 +115,13 @@ func TestGarbageEarnsNothingAndVoidsNothingElse(t *testing.T) {
 	}
 }
 
+// The client gets a sixteenth of the time to deliver, and is slow enough to have blocks outstanding then.
 func TestDrainsWhenItsTimeIsUp(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 5, Size: 32 * mebibyte}
 	start(t, c.config())
-	member := seed(t, content, content, capped(300_000))
-	got := c.finished(c.assign(model.AuditClosed, content, content.Size, 4*time.Second, member.addr)).peers[member.addr]
+	member := seed(t, content, content, capped(75_000))
+	got := c.finished(c.assign(model.AuditClosed, content, content.Size, 16*time.Second, member.addr)).peers[member.addr]
 	if got.Received == 0 || got.Received == content.Size || got.Received != member.sent() || got.UnchokedMs == 0 {
 		t.Errorf("the client sent %d bytes, and the witness saw %+v", member.sent(), got)
 	}

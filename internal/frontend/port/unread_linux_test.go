@@ -189,7 +189,10 @@ func (c *hangUpConn) Close() error {
 	return errors.Join(raw.Control(func(fd uintptr) { socket.SendLast(int(fd), c.held) }), c.Conn.Close())
 }
 
+// On one processor the port gets a turn whenever the test sleeps, and what stalls the one stalls the other.
 func TestAnIdleTLSClientThatHangsUpIsNotLate(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const checkEvery = unread / 8
 	for _, idle := range []string{"after its handshake", "after a reply"} {
 		t.Run(idle, func(t *testing.T) {
 			p := delayPort{t: t, delays: make(chan time.Duration, 1)}
@@ -199,7 +202,7 @@ func TestAnIdleTLSClientThatHangsUpIsNotLate(t *testing.T) {
 				}
 				echo(x)
 			}, func() {})
-			p.CheckIdleEvery(unread / 8)
+			p.CheckIdleEvery(checkEvery)
 			beneath := &hangUpConn{Conn: dial(t, p.Server).Conn}
 			conn := p.wrap(beneath).(*tls.Conn)
 			began := time.Now()
@@ -212,12 +215,15 @@ func TestAnIdleTLSClientThatHangsUpIsNotLate(t *testing.T) {
 				client{conn, bufio.NewReader(conn)}.expect(t, http.StatusOK, "/kept")
 			}
 			time.Sleep(2 * unread)
-			sent := time.Now()
+			awake := time.Now()
+			for range 2 {
+				time.Sleep(checkEvery)
+			}
 			beneath.hold = true
 			p.write(conn, lastRequest)
 			_ = conn.Close()
-			if delay := p.delay(); delay > handshake+time.Since(sent)+unread/2 {
-				t.Errorf("a request that was sent %v ago has a delay of %v", time.Since(sent), delay)
+			if delay := p.delay(); delay > handshake+time.Since(awake)-2*checkEvery+unread/2 {
+				t.Errorf("a request that was sent within the last %v has a delay of %v", time.Since(awake), delay)
 			}
 		})
 	}
