@@ -10,7 +10,16 @@
 
 **What has no fix.** The damaged block is on no disk, and neither is what the lost nodes acknowledged without the survivor. Nor can a survivor tell whether its last entries were acknowledged, so it keeps them. `TestKnownBugASalvageLacksWhatItsDiskHasMissed` shows the loss, and `TestASurvivingDiskIsTheSameWhateverWasAcknowledgedWithoutIt` the twin.
 
-**What is left to try.** The running cluster could give the history up in place, with no restore. It must not do so unasked, since a node that is away may still have that part, so this needs a new command. That would bring backups back, but no history. Keeping the sound blocks before the damage was rejected, since the damaged part may hold an erasure of them. A damaged snapshot or log still fails it.
+**Two attempts in the running cluster.** Both were prototypes, run once on the three nodes of `TestKnownBugHistoryWithNoSoundCopyIsNeverMended`, with 60 writers' histories.
+
+| attempt | result |
+| --- | --- |
+| Close the gap with nothing | The cluster was whole after 0.5 s, and its history could be copied again. But 31 of the 60 histories had a hole on every node, and no read was refused. That turns an error into wrong answers, so it was rejected. |
+| Fill the gap from a backup's history, taken after the damaged entries | The cluster was whole after 0.7 s, and all 60 were right on every node. |
+| The same from a backup that ends before them | It is refused, and the gap stays. |
+
+**What is left to try.** The second works, and is not in the product. It needs a command that decrypts a backup and a route that takes its history. Those must also prove that the backup is of this cluster's own log, and not of one before a restore or a fork.
+It mends nothing that no backup has. Keeping the sound blocks before the damage was rejected, since the damaged part may hold an erasure of them. A damaged snapshot or log still fails it.
 
 **Test.** `TestLostHistoryCostsASalvageNoTotal` in `internal/endtoend`.
 

@@ -12,7 +12,16 @@ A file's inode or change time would show some copies, but not a restored block d
 
 The store is the same whether or not more was acknowledged after the follower's last request, as `TestKnownBugARestoreLacksWhatCameAfterItsMoment` shows. The only remedy is to wait for the store before each acknowledgement. That makes it one more replica, without which nothing would be served. Five replicas in three zones are the way to have that.
 
-Staff's writes are few, and could wait for the store by themselves. That was not built, since a ban would then fail whenever the backup is down.
+**The attempt.** A prototype held each announce's reply, and that of each write to the directory, until the follower had said that it had stored that moment. Eight clients wrote to three real nodes for 15 s.
+The nodes and the follower were then killed, and the backup was restored. Each row has two runs.
+
+| | acknowledged announces lost | staff's writes lost | median wait | served while the follower is paused |
+| --- | --- | --- | --- | --- |
+| as it is | 17 of 354, 8 of 346 | 15 of 349, 11 of 351 | 2 to 3 ms | all |
+| waiting for the store | 0 of 28, twice | 0 of 28, twice | 1.8 s | none |
+
+It ends the loss, and was rejected. A follower that asks more often would shorten the wait, but one process or its store would still stop the whole tracker. Going on without the store after a while brings the loss back.
+If only staff's writes waited, no ban could be confirmed while the backup is down. Nothing helps a backup in one file.
 
 ## R8: a witness that crashes loses its last quarter second
 
