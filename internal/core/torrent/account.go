@@ -89,6 +89,7 @@ const (
 	accountPaidElsewhere
 	accountFirstRise
 	accountDated
+	accountCeiling
 	accountBitsEnd
 )
 
@@ -109,7 +110,8 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(len(k.level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
 		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays) |
 		bitIf(k.word.atMs != 0, accountWord) | bitIf(k.elsewhere != paidElsewhere{}, accountPaidElsewhere) |
-		bitIf(k.firstRise.bytes != proof.Pair{}, accountFirstRise) | bitIf(k.hasDates(), accountDated)
+		bitIf(k.firstRise.bytes != proof.Pair{}, accountFirstRise) | bitIf(k.hasDates(), accountDated) |
+		bitIf(k.terms.ceiling != ceiling{}, accountCeiling)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -136,6 +138,9 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountUnplaced != 0 {
 		k.terms.unplaced.code(c)
+	}
+	if bits&accountCeiling != 0 {
+		k.terms.ceiling.code(c)
 	}
 	if bits&accountSpent != 0 {
 		codec.Int(c, &k.terms.cover.spentAtMs)

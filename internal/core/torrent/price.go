@@ -37,6 +37,7 @@ type keptTerms struct {
 	// pays says that the client has gone on downloading since its member's token was spent.
 	pays     bool
 	unplaced unplaced
+	ceiling  ceiling
 }
 
 // offer is bytes that were announced, and count once they are proven. They keep that announce's multipliers.
@@ -154,6 +155,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 		if !who.first && !t.Away && !k.heritage.present && a.Seq == 0 {
 			k.terms.unplaced.expire(s.clock.Ago(s.policy.HorizonMs()))
 			k.terms.place(a, t, own)
+			k.followCeiling(a, t, own)
 		}
 	}
 	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)

@@ -29,12 +29,17 @@ func excessOf(a, b proof.Pair) proof.Pair {
 	return proof.Pair{Up: max(0, a.Up-b.Up), Down: max(0, a.Down-b.Down)}
 }
 
+// pricedThrough returns where the bytes end that were counted before t, or have an offer.
+func (k *keptTerms) pricedThrough(t *tally) proof.Pair {
+	if k.offerCount == 0 {
+		return t.from
+	}
+	return sumOf(t.from, excessOf(k.offers[k.offerCount-1].through, t.from))
+}
+
 // place turns the reports that a has proven into offers, and keeps what it reports in vain. own reaches as far as a proves.
 func (k *keptTerms) place(a *model.Announce, t *tally, own offer) {
-	u, priced := &k.unplaced, t.from
-	if k.offerCount > 0 {
-		priced = sumOf(priced, excessOf(k.offers[k.offerCount-1].through, priced))
-	}
+	u, priced := &k.unplaced, k.pricedThrough(t)
 	proven := excessOf(own.through, priced)
 	var told proof.Pair
 	switch {
