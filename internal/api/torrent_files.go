@@ -55,6 +55,9 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 			return err
 		}
 	}
+	if !new(c.Directory.Policy()).Follows(model.KnownPadding) {
+		file.Padding = 0
+	}
 	switch {
 	case c.repeated():
 		_, refusal := c.Directory.Outcome(c.act.ID)
@@ -63,7 +66,7 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 		return unknown
 	case known.Deleted && r.KeepDeleted:
 		return directory.ErrDeleted
-	case known.HasPieces() && !file.Missing:
+	case known.HasPieces() && !file.Missing && known.Padding >= file.Padding:
 		return c.noteIfKeyed() // a repeat would put the whole file through the log again
 	}
 	file.KeepDeleted = r.KeepDeleted

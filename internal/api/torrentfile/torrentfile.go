@@ -39,6 +39,7 @@ func Parse(file []byte) (directory.File, error) {
 	}
 	info, err := ParseInfo(top["info"])
 	parsed := directory.File{InfoHash: sha1.Sum(top["info"]), Size: info.Size, PieceLength: info.PieceLength, Info: top["info"], Privacy: info.Privacy}
+	parsed.Padding = info.padding
 	if info.hybrid {
 		sum := sha256.Sum256(parsed.Info)
 		copy(parsed.V2Hash[:], sum[:])
@@ -53,13 +54,14 @@ type Info struct {
 	Pieces  []byte
 	Privacy directory.Privacy
 	hybrid  bool
+	padding int64
 }
 
 // ParseInfo reads and checks a bencoded info dictionary.
 func ParseInfo(encoded []byte) (info Info, _ error) {
 	fields, err := dictionary(encoded, "attr", "files", "length", "meta version", "piece length", "pieces", "private")
 	if err == nil {
-		info.Size, err = sizeOf(fields)
+		info.Size, info.padding, err = sizeOf(fields)
 	}
 	if err != nil {
 		return Info{}, fmt.Errorf("has an unreadable info dictionary: %w", err)
@@ -82,26 +84,29 @@ func ParseInfo(encoded []byte) (info Info, _ error) {
 	return info, nil
 }
 
-func sizeOf(fields map[string][]byte) (size int64, _ error) {
+// sizeOf also returns how much of the size is pad files (BEP 47).
+func sizeOf(fields map[string][]byte) (size, padding int64, _ error) {
 	files, several := bytes.CutPrefix(fields["files"], []byte("l"))
 	if !several {
-		return lengthOf(fields), nil
+		return lengthOf(fields), 0, nil
 	}
 	for !bytes.HasPrefix(files, []byte("e")) {
 		file, err := dictionary(files, "attr", "length")
 		if err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 		length := lengthOf(file)
 		if length < 0 || length > math.MaxInt64-size {
-			return 0, errors.New("a file's length is missing or out of range")
+			return 0, 0, errors.New("a file's length is missing or out of range")
 		}
-		size += length
+		if size += length; bytes.ContainsRune(text(file["attr"]), 'p') {
+			padding += length
+		}
 		if files, err = skip(files); err != nil {
-			return 0, err
+			return 0, 0, err
 		}
 	}
-	return size, nil
+	return size, padding, nil
 }
 
 // lengthOf returns one file's share of the payload. A symbolic link (BEP 47) has none,

@@ -72,7 +72,7 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, at Moment, reaches func(ne
 	left := min(a.Left, b.shape.Size)
 	placed := &record{
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
-		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent,
+		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent, padding: a.Terms.Padding,
 	}
 	if at.byStaff() {
 		placed.run = run{client: clientOf(a), lacked: left, goal: left}
@@ -148,6 +148,7 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 	if r == nil {
 		return 0
 	}
+	r.padding = max(r.padding, a.Terms.Padding)
 	if afresh := a.Event == model.EventStarted && !heard.Stale && min(a.Left, r.leastLeft) >= b.shape.Size; afresh && r.seen(b.shape.Size) == 0 {
 		r.restored = false // whatever shows from now on was fetched since
 	}

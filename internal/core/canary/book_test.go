@@ -4,6 +4,7 @@ import (
 	"net/netip"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -83,6 +84,25 @@ func TestADismissalAfterTheSealStopsTheCharge(t *testing.T) {
 		}
 		if score(sealed); charged != want {
 			t.Errorf("%d bytes are charged, want %d", charged, want)
+		}
+	}
+}
+
+func TestPaddingIsNoHiddenDownload(t *testing.T) {
+	const padding = size / 8
+	for reported, want := range map[int64]int64{size/2 - padding: 0, size / 2: 0, 0: size/2 - padding} {
+		d := halfDownload()
+		d.announce.Terms.Padding, d.announce.Left = padding, size/2
+		d.Hear(&d.announce, Heard{Downloaded: reported}, d.at)
+		d.at.NowMs, d.at.Clock = 300*minuteMs, clockAt(300*minuteMs)
+		var restored Book
+		err := codec.Decode(codec.Encode(&d.Book), &restored)
+		var seen int64
+		for _, told := range restored.Tell(d.at) {
+			seen += told.Seen
+		}
+		if err != nil || seen != want {
+			t.Errorf("with %d bytes reported, %d are hidden and not %d, %v", reported, seen, want, err)
 		}
 	}
 }

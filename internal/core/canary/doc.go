@@ -21,7 +21,7 @@
 // it. It is added to the member's downloaded, at the lowest multiplier of its announces, and so reaches the feed and
 // the bridges like any download. The next window pays the seeders. The same run's later reports are set against
 // the charge, and a new run's only where the two together exceed what the member has fetched.
-// Less than a 32nd of the torrent is ignored, and no charge changes a standing.
+// Less than a 32nd of the torrent is ignored, and so is as much as its pad files take. No charge changes a standing.
 //
 // While a case is open, its bytes stay held and count as explained. So they make no seeder suspect that has a record
 // or has sent a witness a good piece.

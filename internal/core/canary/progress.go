@@ -49,7 +49,7 @@ func (r *record) fetched(size int64) int64 {
 func (r *record) takeReport(a *model.Announce, downloaded, size int64) int64 {
 	charged := r.prepaid
 	if clientOf(a) == r.run.client {
-		charged = max(r.run.overdue, r.prepaid-r.run.earlier, model.Add(r.billed(), downloaded)-r.fetched(size))
+		charged = max(r.run.overdue, r.prepaid-r.run.earlier, model.Add(r.billed(), downloaded)-max(0, r.fetched(size)-r.padding))
 		r.run.overdue = max(0, r.run.overdue-downloaded)
 	}
 	return min(charged, r.prepaid, downloaded)

@@ -66,6 +66,8 @@ type record struct {
 	// These are kept from feature level 5. decided is the ticket of the latest decision.
 	run     run
 	decided fsm.Ticket
+	// padding is the torrent's. libtorrent shows it in its pieces and takes it from left, but never downloads it.
+	padding int64
 }
 
 func (r *record) Code(c *codec.Coder) {
@@ -80,10 +82,13 @@ func (r *record) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &r.percent)
-	level5 := r.run != run{} || r.decided != 0
-	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored); level5 {
+	level5, padded := r.run != run{} || r.decided != 0, r.padding != 0
+	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored, &padded); level5 {
 		r.run.Code(c)
 		r.decided.Code(c)
+	}
+	if padded {
+		codec.Int(c, &r.padding)
 	}
 }
 
@@ -113,7 +118,7 @@ func (r *record) hidden(size int64, policy *model.Policy) int64 {
 	if r.restored || policy.Revokes(r.posts[0].host) || policy.Revokes(r.posts[1].host) {
 		return 0
 	}
-	return max(0, max(r.seen(size), r.admittedUnseen())-r.billed())
+	return max(0, max(r.seen(size), r.admittedUnseen())-r.padding-r.billed())
 }
 
 // overdue reports whether an honest client would have reported all that was seen.
@@ -163,7 +168,7 @@ func (r *record) unreported(size int64, at Moment) (u evidence.Unreported, tells
 	u = evidence.Unreported{Member: r.member, Period: r.period(), Seen: r.hidden(size, at.Policy), DownPercent: r.percent}
 	overdue, dueSinceMs := r.overdue(at), at.Clock.Ago(at.Policy.DueAfterMs())
 	if announcing := !r.stopped && r.heardAtMs >= dueSinceMs; announcing && !overdue {
-		u.Seen = min(u.Seen, max(0, r.seenWhenHeard-r.billed()))
+		u.Seen = min(u.Seen, max(0, r.seenWhenHeard-r.padding-r.billed()))
 	}
 	if u.Seen <= size/caseOneIn && r.charged == 0 {
 		u.Seen, u.ToMs = 0, min(r.heardAtMs, r.placedAtMs+settledIntervals*at.Policy.IntervalMs)+1
@@ -205,7 +210,7 @@ func (r *record) expired(size int64, at Moment) bool {
 		return false // its client may still report those bytes
 	case r.charged > 0 || r.gap > 0:
 		return r.activeAtMs() < at.intervalsAgo(caseIntervals)
-	case max(r.lacked, r.seen(size))-r.reported > size/caseOneIn, r.posesAsSeeder(size):
+	case max(r.lacked, r.seen(size))-r.padding-r.reported > size/caseOneIn, r.posesAsSeeder(size):
 		return r.activeAtMs() < at.intervalsAgo(openIntervals)
 	}
 	return r.activeAtMs() < at.intervalsAgo(settledIntervals)

@@ -33,6 +33,8 @@ type File struct {
 	KeepDeleted bool
 	// Missing, from level 3, says that the torrent had this file, and that the backup from which the cluster was restored lacked it.
 	Missing bool
+	// Padding, from level 5, is the part of Size that pad files take.
+	Padding int64
 }
 
 // Code implements codec.Value.
@@ -42,11 +44,14 @@ func (f *File) Code(c *codec.Coder) {
 	codec.Int(c, &f.Size)
 	codec.Int(c, &f.PieceLength)
 	codec.Borrowed(c, &f.Info)
-	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown || f.Missing) {
+	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown || f.Missing || f.Padding != 0) {
 		codeFlagAndPrivacy(c, &f.KeepDeleted, &f.Privacy)
 	}
-	if codec.Tail(c, f.Missing) {
+	if codec.Tail(c, f.Missing || f.Padding != 0) {
 		codec.Bool(c, &f.Missing)
+	}
+	if codec.Tail(c, f.Padding != 0) {
+		codec.Int(c, &f.Padding)
 	}
 }
 
@@ -66,6 +71,9 @@ var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 	torrent := d.register(at, f.InfoHash)
 	if level2 {
 		torrent.Privacy = cmp.Or(f.Privacy, torrent.Privacy)
+	}
+	if d.policy.Follows(model.KnownPadding) {
+		torrent.Padding = max(0, min(f.Padding, f.Size))
 	}
 	if f.V2Hash != (model.InfoHash{}) {
 		d.pair(Hybrid{f.InfoHash, f.V2Hash})

@@ -26,6 +26,8 @@ type Torrent struct {
 	Status    Status `json:"status" help:"approved, pending, rejected or postponed. Only an approved torrent is served."`
 	// Privacy is what its file says. It is unknown without a file, and below level 2.
 	Privacy Privacy `json:"-"`
+	// Padding is the part of Size that pad files take. It is known for a file that was uploaded at level 5.
+	Padding int64 `json:"-"`
 }
 
 // Code implements codec.Value.
@@ -37,7 +39,12 @@ func (t *Torrent) Code(c *codec.Coder) {
 	codec.Int(c, &t.AddedAtMs)
 	codec.Uint(c, &t.File)
 	t.Multipliers.Code(c)
-	codec.Bool(c, &t.Freeleech)
+	padded := t.Padding != 0
+	if codec.Flags(c, &t.Freeleech, &padded); padded {
+		codec.Int(c, &t.Padding)
+	} else if c.Decoding() {
+		t.Padding = 0
+	}
 	t.Status.codeWithFlag(c, &t.Neutral)
 	codeFlagAndPrivacy(c, &t.Deleted, &t.Privacy)
 }

@@ -55,6 +55,8 @@ func HashKey(key []byte) uint64 {
 type Terms struct {
 	Size        int64 // zero when unknown
 	PieceLength int64
+	// Padding is the part of Size that pad files take. It is sent under KnownPadding, by Announce.Code.
+	Padding int64
 	// UpPercent and DownPercent are the multipliers: 100 is plain, a DownPercent
 	// of 0 is freeleech, and both at 0 is neutral.
 	UpPercent   Percent
@@ -64,7 +66,9 @@ type Terms struct {
 // Code implements codec.Value.
 func (t *Terms) Code(c *codec.Coder) {
 	codec.Int(c, &t.Size)
-	codec.Int(c, &t.PieceLength)
+	if codec.Int(c, &t.PieceLength); c.Decoding() {
+		t.Padding = 0
+	}
 	codec.Uint(c, &t.UpPercent)
 	codec.Uint(c, &t.DownPercent)
 }
@@ -129,8 +133,8 @@ func (a *Announce) Code(c *codec.Coder) {
 	codec.Uint(c, &a.NumWant)
 	named, authorized := !a.UserAgent.Empty(), a.Authorization != Authorization{}
 	echoes, addressed := a.TrackerID.Chain != 0, a.URL != 0
-	returns, narrowed := !a.empty(), a.Admission != AdmitEveryone
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns, &narrowed)
+	returns, narrowed, padded := !a.empty(), a.Admission != AdmitEveryone, a.Terms.Padding != 0
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns, &narrowed, &padded)
 	if named {
 		a.UserAgent.Code(c)
 	}
@@ -148,6 +152,9 @@ func (a *Announce) Code(c *codec.Coder) {
 	}
 	if narrowed {
 		codec.Uint(c, &a.Admission)
+	}
+	if padded {
+		codec.Int(c, &a.Terms.Padding)
 	}
 }
 
