@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // refunds is what each member of a shard was charged too much. Nobody is charged afterwards for a download that was offered cheaply.
@@ -16,11 +17,11 @@ type refunds map[model.MemberID]int64
 func (r *repricing) readRefunds(shard fsm.Group) (refunds, error) {
 	due, fromMs, billsAfterMs := refunds{}, max(r.blunder.FromMs, r.around.FromMs), int64(math.MaxInt64)
 	policy := r.Directory.Policy()
-	request := ledger.BillsRequest{Windows: model.Period{FromMs: fromMs - fromMs%r.windowMs, ToMs: r.around.ToMs}}
+	request := ledger.BillsRequest{Dates: model.Period{FromMs: outbox.PriceDate(fromMs, &policy), ToMs: r.around.ToMs}}
 	for more := policy.Follows(model.DatedBills); more; {
 		page, err := ledger.ReadBills.Call(r.Cluster, shard, &request)
 		if err == nil {
-			err = r.refund(due, page.Bills, r.pricedIn(page.Next.Windows.FromMs))
+			err = r.refund(due, page.Bills, r.pricedIn(page.Next.Dates.FromMs, &policy))
 		}
 		if err != nil {
 			return nil, err
@@ -62,9 +63,9 @@ func (r *repricing) refundTransfers(due refunds, shard fsm.Group, period model.P
 // termsAgeMs is chosen, far above the time that a new multiplier takes to reach every node.
 const termsAgeMs = 60_000
 
-// pricedIn returns the time whose multipliers the bills of a window are compared with. It begins before the blunder.
-func (r *repricing) pricedIn(windowMs int64) model.Period {
-	return model.Period{FromMs: max(r.around.FromMs, min(windowMs, r.mistaken.FromMs)-termsAgeMs), ToMs: windowMs + r.windowMs}
+// pricedIn returns the time whose multipliers the bills of a date are compared with. It begins before the blunder.
+func (r *repricing) pricedIn(dateMs int64, policy *model.Policy) model.Period {
+	return model.Period{FromMs: max(r.around.FromMs, min(dateMs, r.mistaken.FromMs)-termsAgeMs), ToMs: dateMs + outbox.PriceDateStepMs(policy)}
 }
 
 // refund adds what is due for some bills that were priced in a period.

@@ -135,9 +135,11 @@ func (s site) interruptFreeleech(afterMs int64) api.RepricingRequest {
 	return period
 }
 
-func TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded(t *testing.T) {
-	s := start(t)
-	s.wantDownloadAfter(s.interruptFreeleech(s.Service.Directory.Policy().WindowMs), 1<<20)
+func TestAFreeleechThatBeganShortlyBeforeItsBlunderIsRefunded(t *testing.T) {
+	for _, afterMs := range []int64{150_000, apitest.IntervalMs} {
+		s := start(t)
+		s.wantDownloadAfter(s.interruptFreeleech(afterMs), 1<<20)
+	}
 }
 
 func TestKnownBugANearbyChangeLessensARefund(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-// From feature level 5 every download that costs something is archived under the window in which it was priced,
-// so that a repricing finds it however late either comes. A command writes one block for each such window.
+// From feature level 5 every download that costs something is archived under its outbox.PriceDate,
+// so that a repricing finds it however late either comes. A command writes one block for each such date.
 
 const billBlockVersion = 1
 
@@ -21,7 +21,7 @@ const billBlockVersion = 1
 type Bill struct {
 	Member model.MemberID
 	Priced
-	windowMs int64
+	dateMs int64
 }
 
 // Code implements codec.Value.
@@ -42,16 +42,16 @@ func (b *billBlock) Code(c *codec.Coder) {
 func (s *Shard) noteBill(atMs int64, u *outbox.Usage, charged int64) {
 	if charged > 0 && s.policy().Follows(model.DatedBills) && atMs > s.billsAfterMs {
 		priced := Priced{u.InfoHash, model.Add(u.Downloaded, u.Recharged), charged}
-		s.bills = append(s.bills, Bill{u.Member, priced, cmp.Or(u.PricedWindowMs, atMs-atMs%s.policy().WindowMs)})
+		s.bills = append(s.bills, Bill{u.Member, priced, cmp.Or(u.PricedAtMs, outbox.PriceDate(atMs, s.policy()))})
 	}
 }
 
 // archiveBills ends every command. One that has made a bill has changed an account, and so has a position of its own.
 func (s *Shard) archiveBills() {
-	slices.SortStableFunc(s.bills, func(a, b Bill) int { return cmp.Compare(a.windowMs, b.windowMs) })
+	slices.SortStableFunc(s.bills, func(a, b Bill) int { return cmp.Compare(a.dateMs, b.dateMs) })
 	for first, i := 0, 0; i < len(s.bills); i++ {
-		if windowMs := s.bills[i].windowMs; i+1 == len(s.bills) || s.bills[i+1].windowMs != windowMs {
-			s.put(fsm.Key(billPrefix, uint64(windowMs), s.feed.position), new(s.bills[first:i+1]))
+		if dateMs := s.bills[i].dateMs; i+1 == len(s.bills) || s.bills[i+1].dateMs != dateMs {
+			s.put(fsm.Key(billPrefix, uint64(dateMs), s.feed.position), new(s.bills[first:i+1]))
 			first = i + 1
 		}
 	}
@@ -67,20 +67,20 @@ func (s *Shard) keepBills(row fsm.Row, into fsm.Archive) error {
 	return err
 }
 
-// BillsRequest asks for the bills of the windows that begin in a period, both ends included.
+// BillsRequest asks for the bills whose dates are in a period, both ends included.
 type BillsRequest struct {
-	Windows model.Period
-	// after is the position of the last block that was read of the first window.
+	Dates model.Period
+	// after is the position of the last block that was read of the first date.
 	after uint64
 }
 
 // Code implements codec.Value.
 func (r *BillsRequest) Code(c *codec.Coder) {
-	r.Windows.Code(c)
+	r.Dates.Code(c)
 	codec.Uint(c, &r.after)
 }
 
-// BillPage has bills of the one window that begins Next's. The list ends with an empty page.
+// BillPage has bills of the one date that begins Next's. The list ends with an empty page.
 type BillPage struct {
 	Bills []Bill
 	Next  BillsRequest
@@ -98,14 +98,14 @@ func (p *BillPage) Code(c *codec.Coder) {
 // ReadBills returns a page of them.
 var ReadBills = fsm.Query(220, func(s *Shard, r *BillsRequest) (BillPage, error) {
 	page := BillPage{Next: *r, AfterMs: s.billsAfterMs}
-	after, through := fsm.Key(billPrefix, uint64(max(0, r.Windows.FromMs)), r.after), fsm.Key(billPrefix, uint64(max(0, r.Windows.ToMs)), math.MaxUint64)
+	after, through := fsm.Key(billPrefix, uint64(max(0, r.Dates.FromMs)), r.after), fsm.Key(billPrefix, uint64(max(0, r.Dates.ToMs)), math.MaxUint64)
 	err := fsm.Scan(s.archive, after, through, func(key []byte, block *billBlock) bool {
-		windowMs, position := int64(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
-		if len(page.Bills) > 0 && windowMs != page.Next.Windows.FromMs {
+		dateMs, position := int64(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
+		if len(page.Bills) > 0 && dateMs != page.Next.Dates.FromMs {
 			return false
 		}
 		if position <= s.feed.position {
-			page.Bills, page.Next.Windows.FromMs, page.Next.after = append(page.Bills, *block...), windowMs, position
+			page.Bills, page.Next.Dates.FromMs, page.Next.after = append(page.Bills, *block...), dateMs, position
 		}
 		return len(page.Bills) < PageRowsMax
 	})

@@ -13,7 +13,7 @@ import (
 // billed sums the charges of some windows, by window.
 func billed(t *testing.T, s *Shard, windows model.Period) map[int64]int64 {
 	sums := map[int64]int64{}
-	for request := (BillsRequest{Windows: windows}); ; {
+	for request := (BillsRequest{Dates: windows}); ; {
 		page, err := ReadBills.Decode(s.Query(ReadBills.Encode(&request)))
 		if err != nil {
 			t.Fatal(err)
@@ -22,7 +22,7 @@ func billed(t *testing.T, s *Shard, windows model.Period) map[int64]int64 {
 			return sums
 		}
 		for _, b := range page.Bills {
-			sums[request.Windows.FromMs] += b.Worth
+			sums[request.Dates.FromMs] += b.Worth
 		}
 	}
 }
@@ -34,7 +34,7 @@ func TestBillsAreReadOnceByWindowAlsoAfterADivision(t *testing.T) {
 	for range deliveries {
 		var batch outbox.Batch
 		for m := range model.MemberID(members) {
-			batch.Usage = append(batch.Usage, outbox.Usage{Member: m + 1, Downloaded: 10, DownPercent: 200, PricedWindowMs: windowMs * (1 + int64(m)%3)})
+			batch.Usage = append(batch.Usage, outbox.Usage{Member: m + 1, Downloaded: 10, DownPercent: 200, PricedAtMs: windowMs * (1 + int64(m)%3)})
 		}
 		early = f.Leader.Snapshot(nil)
 		f.deliver(batch)

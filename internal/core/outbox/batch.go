@@ -68,19 +68,25 @@ type Usage struct {
 	TokenSpent bool
 	// Recharged is download that was counted earlier as free, and is now charged at DownPercent. It exists from feature level 4.
 	Recharged int64
-	// PricedWindowMs is the start of the window in which Downloaded was priced, unless that was free. It exists from feature level 5.
-	PricedWindowMs int64
+	// PricedAtMs is the PriceDate of Downloaded, unless that was free. It exists from feature level 5.
+	PricedAtMs int64
 	// Endpoint, unless zero, is where the member's passkey was used. Such a Usage says nothing
 	// else, but for Moved if it was used elsewhere just before. Feature level 1 has none.
 	Moved    bool
 	Endpoint Endpoint
 }
 
+// PriceDateStepMs is how finely a charge is dated. It is chosen, so that a client's quick announces still add up.
+func PriceDateStepMs(policy *model.Policy) int64 { return min(policy.WindowMs, 60_000) }
+
+// PriceDate returns the date of a charge that was priced at a time.
+func PriceDate(atMs int64, policy *model.Policy) int64 { return atMs - atMs%PriceDateStepMs(policy) }
+
 // Code implements codec.Value.
 func (u *Usage) Code(c *codec.Coder) {
 	// Zero is no member's id, so one zero before the member marks an endpoint, and two the fields of level 3.
 	zeros := 0
-	recharges, dated := u.Recharged != 0, u.PricedWindowMs != 0
+	recharges, dated := u.Recharged != 0, u.PricedAtMs != 0
 	if u.SiteID != 0 || u.TokenSpent || recharges || dated {
 		zeros = 2
 	} else if u.Endpoint.Address != 0 {
@@ -97,7 +103,7 @@ func (u *Usage) Code(c *codec.Coder) {
 			codec.Int(c, &u.Recharged)
 		}
 		if dated {
-			codec.Int(c, &u.PricedWindowMs)
+			codec.Int(c, &u.PricedAtMs)
 		}
 	}
 	u.InfoHash.Code(c)

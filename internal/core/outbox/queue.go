@@ -10,7 +10,7 @@ import (
 )
 
 // queue is what one destination has yet to confirm. While that is down, usage
-// grows with the number of active peers, and with time only by the windows of a download that is not free.
+// grows with the number of active peers, and with time only by the announces of a download that is not free.
 type queue struct {
 	seq      uint64  // of the last sealed batch
 	after    BatchID // what the first batch waits for, until that is sealed

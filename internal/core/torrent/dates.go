@@ -47,9 +47,9 @@ func (b billed) since(pricedAtMs int64) billed {
 	return b
 }
 
-// queueWaited takes out of an item's usage the download that was priced in an earlier window, and queues that by itself.
+// queueWaited takes out of an item's usage the download that has an earlier date, and queues that by itself.
 func (s *Shard) queueWaited(sw *swarm, usage *outbox.Usage, item *billed) {
-	if item.waited == 0 || usage.DownPercent == 0 || item.pricedAtMs/s.policy.WindowMs == s.clock.NowMs/s.policy.WindowMs {
+	if item.waited == 0 || usage.DownPercent == 0 || outbox.PriceDate(item.pricedAtMs, &s.policy) == outbox.PriceDate(s.clock.NowMs, &s.policy) {
 		return
 	}
 	earlier := *usage
@@ -59,7 +59,7 @@ func (s *Shard) queueWaited(sw *swarm, usage *outbox.Usage, item *billed) {
 
 func (s *Shard) dated(usage outbox.Usage, pricedAtMs int64) outbox.Usage {
 	if usage.Downloaded|usage.Recharged > 0 && usage.DownPercent != 0 && s.policy.Follows(model.DatedBills) {
-		usage.PricedWindowMs = pricedAtMs - pricedAtMs%s.policy.WindowMs
+		usage.PricedAtMs = outbox.PriceDate(pricedAtMs, &s.policy)
 	}
 	return usage
 }

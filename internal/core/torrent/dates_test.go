@@ -8,16 +8,16 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// downloadByDate is charged download, by the window in which it was priced.
+// downloadByDate is charged download, by the minute in which it was priced.
 type downloadByDate map[int64]int64
 
-func (d downloadByDate) expect(r *rig, bytes int64) { d[r.nowMs-r.nowMs%r.policy.WindowMs] += bytes }
+func (d downloadByDate) expect(r *rig, bytes int64) { d[r.nowMs-r.nowMs%60_000] += bytes }
 
 func (d downloadByDate) collect(r *rig) {
 	for _, batch := range r.deliver() {
 		for _, usage := range batch.Usage {
 			if usage.Downloaded > 0 {
-				d[usage.PricedWindowMs] += usage.Downloaded
+				d[usage.PricedAtMs] += usage.Downloaded
 			}
 		}
 	}
@@ -44,7 +44,7 @@ func TestDownloadIsDatedByTheAnnounceThatFirstReportedIt(t *testing.T) {
 			got.collect(r)
 		}
 		if !maps.Equal(got, want) {
-			t.Errorf("seed %d: the bytes by window are %v, and not %v", seed, got, want)
+			t.Errorf("seed %d: the bytes by minute are %v, and not %v", seed, got, want)
 		}
 	}
 }
@@ -70,7 +70,7 @@ func TestAnImportedPeersDownloadElsewhereIsDatedByItsAnnounce(t *testing.T) {
 			got.collect(r.rig)
 		}
 		if !maps.Equal(got, want) {
-			t.Errorf("%s: the bytes by window are %v, and not %v", client, got, want)
+			t.Errorf("%s: the bytes by minute are %v, and not %v", client, got, want)
 		}
 	}
 }
