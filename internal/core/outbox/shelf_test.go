@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // shelving is an outbox for one member shard, with its archive and all that has been delivered.
@@ -219,4 +220,18 @@ func TestOnlyARestoreExcusesAMissingRow(t *testing.T) {
 	if s.drain(); len(s.findingsSeen) != SpillFindingsMin-BatchFindingsMax || s.used != s.added {
 		t.Errorf("%d findings and %d usages have come", len(s.findingsSeen), s.used)
 	}
+}
+
+// A split numbers every row, so that the new shard can name the last. The usage of both halves then comes after them all.
+func TestKnownBugTotalsWaitBehindShelvedFindingsAfterASplit(t *testing.T) {
+	const rows = 3 * rowsAtOnce
+	s := newShelving(t)
+	s.add(rows * BatchFindingsMax)
+	s.shelve()
+	s.Split(fsm.NewGroup(fsm.KindTorrent, 1))
+	s.AddUsage(&Usage{Member: 1, Uploaded: 1})
+	for s.used <= s.added && s.deliverOne() {
+	}
+	ahead := max(rowsAtOnce, len(s.findingsSeen)/BatchFindingsMax)
+	knownbug.Expect(t, ahead, knownbug.Bound[int]{Right: rowsAtOnce, Worst: rows}, "a new total waits for %d rows of findings", ahead)
 }
