@@ -66,7 +66,7 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 		return unknown
 	case known.Deleted && r.KeepDeleted:
 		return directory.ErrDeleted
-	case known.HasPieces() && !file.Missing && known.Padding >= file.Padding:
+	case known.HasPieces() && !file.Missing:
 		return c.noteIfKeyed() // a repeat would put the whole file through the log again
 	}
 	file.KeepDeleted = r.KeepDeleted
@@ -78,13 +78,13 @@ func (s *Service) readFile(hash model.InfoHash) ([]byte, error) {
 	return directory.ReadFile(s.Cluster, new(s.Directory.Policy()).FeatureLevel(), hash)
 }
 
-// privacyFilesMax is how many files one command reports on.
-const privacyFilesMax = 500
+// storedFilesMax is how many files one command reports on.
+const storedFilesMax = 500
 
 // ReadStoredPrivacy records the private flag of the files that were stored below level 2.
 func (s *Service) ReadStoredPrivacy(ctx context.Context) error {
 	for s.takesWrites() && ctx.Err() == nil {
-		hashes := s.Directory.FilesOfUnknownPrivacy(privacyFilesMax)
+		hashes := s.Directory.FilesOfUnknownPrivacy(storedFilesMax)
 		if len(hashes) == 0 {
 			break
 		}
@@ -99,6 +99,31 @@ func (s *Service) ReadStoredPrivacy(ctx context.Context) error {
 			found[i] = directory.FilePrivacy{InfoHash: hash, Privacy: cmp.Or(info.Privacy, directory.Public)}
 		}
 		if _, err := directory.SetPrivacy.Call(s.Cluster, fsm.Directory, &found); err != nil {
+			return err
+		}
+		if err := s.Cluster.Barrier(fsm.Directory); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// ReadStoredPadding records the padding of the files that were stored below level 5.
+func (s *Service) ReadStoredPadding(ctx context.Context) error {
+	for s.takesWrites() && ctx.Err() == nil {
+		step, more := s.Directory.FilesOfUnknownPadding(storedFilesMax)
+		if !more {
+			break
+		}
+		for i := range step.Files {
+			file, err := s.readFile(step.Files[i].InfoHash)
+			if errors.Is(err, fsm.ErrUnavailable) {
+				return err
+			}
+			info, _ := torrentfile.ParseInfo(file) // one that is gone or unreadable has none
+			step.Files[i].Bytes = info.Padding
+		}
+		if _, err := directory.SetPadding.Call(s.Cluster, fsm.Directory, &step); err != nil {
 			return err
 		}
 		if err := s.Cluster.Barrier(fsm.Directory); err != nil {

@@ -2,13 +2,13 @@ package api_test
 
 import (
 	"crypto/sha1"
+	"errors"
 	"strings"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 const paddingBytes = 15_384
@@ -31,25 +31,23 @@ func (s site) uploadPadded() (padding func() int64) {
 	}
 }
 
-func (s site) uploadPaddedBeforeLevel5() (padding func() int64) {
-	padding = s.uploadPadded()
-	if err := directory.RaiseToLevel5.Do(s.Engine.Caller(), directory.Act{}, &codec.Empty{}); err != nil {
-		s.Fatal(err)
-	}
-	return padding
-}
-
 func TestAnAnnounceBringsThePaddingOfItsTorrentsFile(t *testing.T) {
-	upgraded := startAtLevel4(t)
-	upgraded.uploadPaddedBeforeLevel5()
-	for _, s := range []site{start(t), upgraded} {
-		if got := s.uploadPadded()(); got != paddingBytes {
-			t.Errorf("the padding is %d bytes", got)
-		}
+	if got := start(t).uploadPadded()(); got != paddingBytes {
+		t.Errorf("the padding is %d bytes", got)
 	}
 }
 
-func TestKnownBugThePaddingOfAnEarlierLevelsFileIsUnknown(t *testing.T) {
-	got := startAtLevel4(t).uploadPaddedBeforeLevel5()()
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: paddingBytes, Worst: 0}, "the padding is %d bytes", got)
+func TestThePaddingOfAnEarlierLevelsFileIsReadAfterTheSwitch(t *testing.T) {
+	s := startAtLevel4(t)
+	padding := s.uploadPadded()
+	if err := s.Service.ReadStoredPadding(s.Context()); err != nil || padding() != 0 {
+		t.Fatalf("level 4 has a padding of %d bytes, %v", padding(), err)
+	}
+	err := directory.RaiseToLevel5.Do(s.Engine.Caller(), directory.Act{}, &codec.Empty{})
+	if err = errors.Join(err, s.Service.ReadStoredPadding(s.Context())); err != nil || padding() != paddingBytes {
+		t.Errorf("the padding is %d bytes, %v", padding(), err)
+	}
+	if _, more := s.Service.Directory.FilesOfUnknownPadding(1); more {
+		t.Error("the files would be read again")
+	}
 }

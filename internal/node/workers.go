@@ -48,7 +48,9 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	running.Go(func() { n.planAudits(ctx, "storage audit", audit.PeriodMs, (*audit.Planner).RunStorage) })
 	running.Go(func() {
 		seldom := func() time.Duration { return 10 * n.period() }
-		n.whileLeading(ctx, fsm.Directory, "privacy", seldom, func() error { return n.service.ReadStoredPrivacy(ctx) })
+		n.whileLeading(ctx, fsm.Directory, "stored files", seldom, func() error {
+			return errors.Join(n.service.ReadStoredPrivacy(ctx), n.service.ReadStoredPadding(ctx))
+		})
 	})
 	running.Go(func() { n.spreadGhosts(ctx) })
 	running.Go(func() { n.token.presentSoon(ctx) })

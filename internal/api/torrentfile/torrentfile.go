@@ -39,7 +39,7 @@ func Parse(file []byte) (directory.File, error) {
 	}
 	info, err := ParseInfo(top["info"])
 	parsed := directory.File{InfoHash: sha1.Sum(top["info"]), Size: info.Size, PieceLength: info.PieceLength, Info: top["info"], Privacy: info.Privacy}
-	parsed.Padding = info.padding
+	parsed.Padding = info.Padding
 	if info.hybrid {
 		sum := sha256.Sum256(parsed.Info)
 		copy(parsed.V2Hash[:], sum[:])
@@ -50,18 +50,19 @@ func Parse(file []byte) (directory.File, error) {
 // Info is a torrent's shape.
 type Info struct {
 	Size, PieceLength int64
+	// Padding is the part of Size that pad files take.
+	Padding int64
 	// Pieces holds the SHA-1 of each piece, and points into the input.
 	Pieces  []byte
 	Privacy directory.Privacy
 	hybrid  bool
-	padding int64
 }
 
 // ParseInfo reads and checks a bencoded info dictionary.
 func ParseInfo(encoded []byte) (info Info, _ error) {
 	fields, err := dictionary(encoded, "attr", "files", "length", "meta version", "piece length", "pieces", "private")
 	if err == nil {
-		info.Size, info.padding, err = sizeOf(fields)
+		info.Size, info.Padding, err = sizeOf(fields)
 	}
 	if err != nil {
 		return Info{}, fmt.Errorf("has an unreadable info dictionary: %w", err)

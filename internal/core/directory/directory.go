@@ -46,6 +46,7 @@ type state struct {
 	secondHashes              map[model.InfoHash][]model.InfoHash // the reverse, and perhaps some that were paired anew since
 	revivals                  revivals
 	files                     uint64 // how many info dictionaries were ever stored
+	unreadPaddingRows         int    // see FilesOfUnknownPadding
 	freeleechTokens           map[tokenKey]tokenTerms
 
 	credentials map[SecretHash]Credential
@@ -89,7 +90,7 @@ var operations = fsm.NewTable[*Directory](
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire, MoveHorizon,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,
 	SetTrace.op.Since(model.Level4), AddBan.op.Since(model.Level4), LiftBan.op.Since(model.Level4),
-	SetPrivacy, getFilePart, RecordRefusal,
+	SetPrivacy, SetPadding, getFilePart, RecordRefusal,
 	Begin, Conclude, ChangeNamedMember.carrying, ChangeNamedTorrent.carrying, RevokeNotedHost.carrying, importWhole, PermitConvictions, CountConvictions,
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
 	PresentToken, PresentRotatedToken, LookUpOutcome, SetWriter.op,

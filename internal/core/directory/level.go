@@ -38,6 +38,9 @@ func raiseTo(code byte, level model.Level) Action[codec.Empty, *codec.Empty] {
 		if level.Follows(model.LoggedEdits) && !d.policy.Follows(model.LoggedEdits) {
 			d.log.editsFromMs = at.AtMs
 		}
+		if level.Follows(model.KnownPadding) && !d.policy.Follows(model.KnownPadding) && d.files > 0 {
+			d.unreadPaddingRows = d.torrents.rows
+		}
 		d.policy.Raise(level)
 		return nil
 	})

@@ -27,6 +27,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 74, Empty: s.log.writer == 0, Code: s.log.writer.Code},
 		codec.Section{Number: 75, Empty: len(s.webhooks.deferred) == 0, Code: s.webhooks.deferred.Code},
 		codec.Section{Number: 76, Empty: len(s.ports) == 0, Code: s.ports.Code},
+		codec.Section{Number: 87, Empty: s.unreadPaddingRows == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.unreadPaddingRows) }},
 		controlsOf(90, s.hosts),
 	)
 }

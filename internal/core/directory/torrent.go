@@ -26,7 +26,7 @@ type Torrent struct {
 	Status    Status `json:"status" help:"approved, pending, rejected or postponed. Only an approved torrent is served."`
 	// Privacy is what its file says. It is unknown without a file, and below level 2.
 	Privacy Privacy `json:"-"`
-	// Padding is the part of Size that pad files take. It is known for a file that was uploaded at level 5.
+	// Padding is the part of Size that pad files take. It is unknown without a file, and below level 5.
 	Padding int64 `json:"-"`
 }
 
