@@ -10,7 +10,7 @@ A repricing found downloads in the transfers, which are optional, last seven day
 | One block for each command and window, kept for good | Chosen. A bill takes about 30 bytes, and free download has none. |
 
 A usage carries its window and not its time, so that an outbox still adds up a peer's announces. While a member shard is down, it now grows by one usage for each window of a charged download, as it does by findings.
-Each window is compared with the multipliers up to its own end, so a later legitimate change no longer lessens its refund.
+Each window was compared with the multipliers up to its own end, so a later legitimate change no longer lessened its refund. One earlier in the same window still did, so a usage now carries its minute. An outbox whose member shard is down then grows by one usage for each announce of a charged download, and by one a minute at most.
 
 Bytes that wait for a later request [keep the date of their multiplier](bugs/N691-bytes-that-count-late-miss-their-repricing.md).
 The extra write was not timed.

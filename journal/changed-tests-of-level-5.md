@@ -198,4 +198,6 @@ This reader wrote none of them, and read the diff of each file. It also ran five
 | `api/port_settings_test.go`, `directory/port_settings_test.go`, `pipeline/spill_test.go`, `ledger/divide_test.go`, `torrent/split_fields_test.go` | They follow a new field or a new number of the first row. Their assertions stand. |
 | `torrent/price_test.go`, a client that is silent between two restores | It was wrong, since it required a charge for free bytes. It is a known bug with that charge as its bound. |
 | `witness/draft_test.go`, `outbox/shelf_test.go` | The first also requires the results of hash checks, and the second's findings gain a window. Their assertions stand. |
+| `torrent/equal_runs_test.go` | N514's known bug became an ordinary test. It had required the next announce's price for a true copy, and now requires the lower of the two for both histories. |
+| `api/reprice_waited_test.go`, `api/reprice_refunds_test.go`, `torrent/dates_test.go` | Two known bugs became ordinary tests that require the right value. A refund is required after a shorter time too, and a date to the minute. |
 | All other files | They gain cases or share a function, or only a comment changed. |

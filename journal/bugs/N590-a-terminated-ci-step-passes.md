@@ -8,6 +8,6 @@
 
 **Fix.** A step writes its status only when its command has returned, and one that leaves none has failed. An empty output is allowed.
 
-**Test.** None in the tree. The same ten steps were run by hand before and after.
+**Test.** `TestCIReportsEveryStepThatDidNotSucceed` runs the script's own two functions, and fails with their old text.
 
 **Cost.** None.

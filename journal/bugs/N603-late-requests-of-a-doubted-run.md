@@ -13,6 +13,6 @@
 - A `stopped` with just an earlier leg's counters is that leg's, if it comes to another URL under a new key.
 - Transmission 3 draws a peer id at each resume, so a start under its running one needs announces at its pace.
 
-**Test.** `TestALateRequestOfADoubtedRunCountsOnce` and `TestTheLateStartOfAFurtherURLBeginsNoRun`. The rule on equal counters has no test of its own, and took the too-high histories from 65 to 59 of 40,000.
+**Test.** `TestALateRequestOfADoubtedRunCountsOnce` and `TestTheLateStartOfAFurtherURLBeginsNoRun`. The rule on equal counters has `TestAStoppedAtAnotherURLWithAnEarlierRunsCountersIsThatRuns`, which counts 1,020 for 560 without it. It took the too-high histories from 65 to 59 of 40,000.
 
 **Cost.** Mirrored Transmissions lose up to 0.07 points more of their upload on a faulty network.

@@ -8,6 +8,6 @@
 
 **Fix.** The first record names the nodes of its time, and every later one repeats those. Only they are spared the comparison.
 
-**Test.** `TestANodeThatStartsLongAfterItWasAddedNeedsTheOthersSettings`.
+**Test.** `TestANodeThatStartsLongAfterItWasAddedNeedsTheOthersSettings`. It fails if each record names the nodes of its own time.
 
 **Cost.** A few bytes in each node's record.

@@ -8,6 +8,6 @@
 
 **Fix.** From feature level 5 a member shard remembers how far each such period has counted. One repricing narrows or takes in another only if it also begins in that part. A correction could have carried that end, but a repeat that corrects nothing would not have moved it.
 
-**Test.** `TestALaterBlunderWithinTheUnusedEndOfAPeriodLeavesItsRepricing`.
+**Test.** `TestALaterBlunderWithinTheUnusedEndOfAPeriodLeavesItsRepricing`. With whole periods compared, it shows 11 GiB for 2.
 
 **Cost.** A shard keeps two periods for good for each such repricing, and each run reads them. A repricing that was made below level 5 still goes by its whole period, and the reply says when it is taken back.

@@ -6,10 +6,10 @@
 
 **Cause.** Bytes that wait for proof keep the multipliers of the announce that reported them, but were dated when they counted. A repricing looked only at the hour around its period.
 
-**Fix.** From feature level 5, waiting download keeps that announce's time, and is billed under its window. A charge that a restore has put off is dated when it is settled, and no longer when it is delivered. That charge is the lowest since the backup, so an earlier blunder cannot raise it.
+**Fix.** From feature level 5, waiting download keeps that announce's time, and is billed under it. A charge that a restore has put off is dated when it is settled, and no longer when it is delivered. That charge is the lowest since the backup, so an earlier blunder cannot raise it.
 Upload is judged in the window in which it counts. So a repricing also reads the next three days' verdicts, and corrects them if only one multiplier was meant from three days before the blunder until they were due.
 
-**Tests.** `TestDownloadIsDatedByTheAnnounceThatFirstReportedIt`, `TestAnImportedPeersDownloadElsewhereIsDatedByItsAnnounce` and `TestARepricingCorrectsUploadThatWasCountedHoursLater`.
+**Tests.** `TestDownloadIsDatedByTheAnnounceThatFirstReportedIt`, `TestAnImportedPeersDownloadElsewhereIsDatedByItsAnnounce` and `TestARepricingCorrectsUploadThatWasCountedHoursLater`. Each fails without its part of the fix.
 
 **Cost.** A peer's record grows by a few bytes while some of its bytes wait. A repricing asks the directory about once more for each member. Staff must repeat it for bytes that count, or are paid, after its last run.
 

@@ -9,3 +9,5 @@
 **Still open.** No fix was tried for this alone. [Counting by series](../counting-by-series.md) has the attempts at its parts.
 
 **Test.** `TestKnownBugDeafClientsOnAFaultyNetworkLoseMoreThanAtLevel3`.
+
+**Cost.** None, since nothing was changed for it.

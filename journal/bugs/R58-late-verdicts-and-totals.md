@@ -13,7 +13,7 @@ We had expected to need a second cursor in every member shard, backup and split.
 
 Two things had relied on the old order. The wait for a salvaged surplus took a shard's mark to cover its spilled findings, and now also asks for shelved ones. And usage had left memory only along with findings, so it now spills by itself.
 Its tester found a third by reading. A salvage whose member shard is ahead of a torrent shard drops all that waits, which now included the shelved findings. Counting a row for each batch that the torrent shard's copy lacks still dropped 8,704 of 12,288, since spilled usage takes numbers too. So the salvage looks each waiting row up in the member shard's history, which costs one more pass over that. `TestASalvageKeepsShelvedFindingsBehindSpilledUsage` shows it.
-A split or a restore into more shards numbers every row, so totals then wait behind them as before.
+A split or a restore into more shards numbers every row, so totals then wait behind them as before (`TestKnownBugTotalsWaitBehindShelvedFindingsAfterASplit`). That is open, and two remedies were weighed and not built. A split could wait until no row is shelved, which would hold it up just when a cluster is behind. Or a member shard could count each source's rows, so that the new shard's findings wait for that count and its usage for none. That is a second cursor in every member shard, backup and salvage.
 
 Five real nodes took 2,500 announces a second while a member shard was down for 80 s. Totals were current 0.8 s after it had a leader before the change, and 0.1 s after. Each is one run on two cores, and all totals and credit were exact.
 

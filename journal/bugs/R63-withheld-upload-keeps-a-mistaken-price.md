@@ -20,7 +20,7 @@ These are the other limits in [the manual](../../docs/blunders.md).
 
 | limit | state |
 | --- | --- |
-| A nearby change lessens a refund | A freeleech that was switched off by mistake half an hour after it began got no refund at all. A bill is now compared only with the multipliers from a minute before its window or the blunder (`TestAFreeleechThatBeganAWindowBeforeItsBlunderIsRefunded`). A change within that window still lessens it (`TestKnownBugANearbyChangeLessensARefund`). Keeping each bill's multiplier and time would mend that, and was not built. |
+| A nearby change lessens a refund | A freeleech that was switched off by mistake half an hour after it began got no refund at all. A bill is now dated by the minute, and compared only with the multipliers from a minute before that or the blunder (`TestAFreeleechThatBeganShortlyBeforeItsBlunderIsRefunded`). A true change within two minutes before the blunder, or during it, still lessens the refund (`TestKnownBugANearbyChangeLessensARefund`). A node may price by an old multiplier for a moment, so some margin has to stay. Comparing each bill's price with [the spans of its pair](../repricing-beside-other-changes.md) would mend the rest where the prices differ, and was not built. |
 | A nearby change lessens a correction of upload | Fixed. A verdict has one worth for all its window's claims, so those are [read from the recorded inputs](../repricing-beside-other-changes.md) (`TestAPromotionThatEndedJustBeforeDoesNotLessenARepricing`). |
 | Erased members, and windows from before feature level 4 | Their multipliers are gone, or were never recorded. Going by today's was [measured to be wrong](../corrections.md#a-repeat-must-see-the-same-past). |
 | An undo leaves erasures, deletions, balances, peers, snatch counts and second hashes | The log has no old values for these, and an erasure must keep none. Nothing was tried. |

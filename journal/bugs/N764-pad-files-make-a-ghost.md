@@ -1,0 +1,15 @@
+# N764: pad files made an honest libtorrent a ghost
+
+**Found by** the tester of the clients, with real ones.
+
+**How it showed.** On a hybrid of 70 files, beside a faker's gap, an honest leecher was listed with exactly the padding open. Staff's charge billed it 15.7 MB that it never got, and paid the faker.
+
+**Cause.** libtorrent counts pad files (BEP 47) in its pieces and in `left`, and never downloads them. The canaries compared those with `downloaded`.
+
+**Fix.** From feature level 5 the directory keeps a file's padding, each announce brings it to the shard, and that much of a download is never hidden. Files that were stored earlier are read once after the switch. The tester's case now lists nobody, and the faker's bytes stay held.
+
+**Tests.** `TestPaddingIsNoHiddenDownload`, `TestAnAnnounceBringsThePaddingOfItsTorrentsFile` and `TestThePaddingOfAnEarlierLevelsFileIsReadAfterTheSwitch`.
+
+**Cost.** A torrent takes 8 more bytes of memory, and an announce of a padded one about 4 more in the log. The switch reads every stored file. A ghost that has only a part of the torrent, or whose client does fetch padding, is charged up to the padding too little.
+
+**What is left.** The scorer does not know the padding. Like a web seed's, that fall in `left` excuses a gap, so a faker within it is unpaid but not suspect. The padding could be added to a window's inputs, which was not built. Nothing is known of a torrent without a file.
