@@ -12,4 +12,4 @@
 
 **Cost.** A torrent takes 8 more bytes of memory, and an announce of a padded one about 4 more in the log. The switch reads every stored file. A ghost that has only a part of the torrent, or whose client does fetch padding, is charged up to the padding too little.
 
-**What is left.** The scorer does not know the padding. Like a web seed's, that fall in `left` excuses a gap, so a faker within it is unpaid but not suspect. The padding could be added to a window's inputs, which was not built. Nothing is known of a torrent without a file.
+**What is left.** The scorer does not know the padding. Like a web seed's, that fall in `left` excuses a gap, so a cheat within it is not suspect, and its allowance can pay a part (`TestKnownBugATorrentsPaddingExcusesAnInflater`). The padding could be added to a window's inputs, which was not built. Nothing is known of a torrent without a file.
