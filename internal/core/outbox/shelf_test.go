@@ -230,7 +230,10 @@ func TestKnownBugTotalsWaitBehindShelvedFindingsAfterASplit(t *testing.T) {
 	s.shelve()
 	s.Split(fsm.NewGroup(fsm.KindTorrent, 1))
 	s.AddUsage(&Usage{Member: 1, Uploaded: 1})
-	for s.used <= s.added && s.deliverOne() {
+	for s.used <= s.added {
+		if !s.deliverOne() {
+			t.Fatal("the total has not come")
+		}
 	}
 	ahead := max(rowsAtOnce, len(s.findingsSeen)/BatchFindingsMax)
 	knownbug.Expect(t, ahead, knownbug.Bound[int]{Right: rowsAtOnce, Worst: rows}, "a new total waits for %d rows of findings", ahead)
