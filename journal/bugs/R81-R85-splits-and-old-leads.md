@@ -24,7 +24,7 @@ The slow recoveries and the refusals on a hot torrent were not traced. [Earlier 
 
 This is open, and nothing was changed. The stall loses nothing, since a refused announce is told to try again. [Its remedy](../splitting-shards.md#the-wait) is to hand swarms over in memory, which is work on speed. `TestKnownBugASplitCopiesEveryMovingPeerInOneCommand` shows the cause.
 
-Two prototypes split a million peers on 200,000 torrents that had just claimed upload. These are three runs each on busy cores, without the save and the election. Every child had the same snapshot as today's.
+Two prototypes split a million peers on 200,000 torrents that had just claimed upload. These are three runs each on busy cores, without the save and the election. A child's snapshot was the same whether or not it was handed over in memory.
 
 | | only seeders | a leecher on half of the torrents |
 | --- | --- | --- |
