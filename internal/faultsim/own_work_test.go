@@ -114,3 +114,27 @@ func TestBacklogsThatAllShareAreNoSickness(t *testing.T) {
 		s.expect(s.total("nodes_found_sick") == 0, "a node was found sick")
 	})
 }
+
+// Each node's seconds begin at another moment, so they do not all see the same three.
+func TestAShortageOfProcessorsThatAllShareIsNoSickness(t *testing.T) {
+	t.Parallel()
+	for name, waits := range map[string][3][]time.Duration{
+		"its beginning": {{2, 2, 2, 2, 2, 2}, {0, 2, 2, 2, 2, 2}, {0, 2, 2, 2, 2, 2}},
+		"its end":       {{2, 2, 2, 2, 2, 0}, {2, 2, 2, 2, 0, 0}, {2, 2, 2, 2, 0, 0}},
+		"a lull":        {{3, 3, 3, 2, 2, 3}, {3, 3, 3, 0, 3, 3}, {3, 3, 3, 3, 0, 3}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 3, *sickSeeds, func(s *task) {
+				for second := range waits[0] {
+					for i, n := range s.nodes {
+						n.reportCPUWait(waits[i][second] * time.Second)
+					}
+					s.sleep(time.Second)
+				}
+				s.sleep(time.Second)
+				s.expect(s.total("nodes_found_sick") == 0, "a node was found sick")
+			})
+		})
+	}
+}

@@ -11,7 +11,7 @@
 //     while its probes are 0.6 s overdue, and they stay so for 0.3 s, which is a backlog.
 //   - loss: TCP sends 0.8% of its segments again, at least 12, and 4 times the median (Linux).
 //   - starvation: For 3 s its threads wait for a processor 1.25 times as long as they run, and 4 times
-//     the median (Linux).
+//     the median and the judge's own worst second (Linux).
 //   - stalls: For 7 s, 3% of round trips are 40 ms and one round trip late, and 4 times the median. Or as many
 //     of its own probes leave 40 ms late, which no distance hides.
 //

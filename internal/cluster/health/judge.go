@@ -141,7 +141,7 @@ func (h *Monitor) judge() {
 		}
 		p.meter.openSample()
 	}
-	findSlow(links, findings)
+	findSlow(links, slices.Max(h.ownWork.cpuWaits[:]), findings)
 	for _, p := range h.peers {
 		// A choked link keeps breaking, which leaves too little to measure and is no recovery.
 		if last := h.findings[p.id]; last.Distrusted && last.Symptom != "" && findings[p.id].Symptom == "" && !h.recovered(p) {
@@ -193,8 +193,9 @@ func (h *Monitor) qualityOf(p *peer) (link linkQuality, sent Finding, measured b
 	return link, sent, seconds >= lastingSeconds && h.silence(p.id) < findingMemory
 }
 
-// findSlow adds the links that stand out from the median one to the findings.
-func findSlow(links []linkQuality, findings map[roster.NodeID]Finding) {
+// findSlow adds the links that stand out from the median one to the findings. ownWait is this
+// node's wait for a processor in the worst of its last seconds.
+func findSlow(links []linkQuality, ownWait int64, findings map[roster.NodeID]Finding) {
 	if len(links) < 2 {
 		return
 	}
@@ -203,7 +204,9 @@ func findSlow(links []linkQuality, findings map[roster.NodeID]Finding) {
 	usualLoss := lowMedian(links, func(l linkQuality) float64 { return l.loss })
 	// A long link hides short stalls, so under an overload that all share the short ones would stand out.
 	usualStalls := lowMedian(links, func(l linkQuality) float64 { return max(l.stallShare, l.lateShare/2) })
-	usualWait := lowMedian(links, func(l linkQuality) int64 { return l.cpuWaitPercent })
+	// Nodes report their best second, and their seconds begin at different moments. So the first to
+	// report a shortage that all share would stand out, and so would the last.
+	usualWait := max(ownWait, lowMedian(links, func(l linkQuality) int64 { return l.cpuWaitPercent }))
 	slow := map[roster.NodeID]Finding{}
 	for _, link := range links {
 		f := findings[link.peer.id]
