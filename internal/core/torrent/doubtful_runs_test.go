@@ -69,8 +69,10 @@ func TestAnOldStartInPlaceOfAResumeCountsARunTwice(t *testing.T) {
 
 // The second run's start and announce are late, so it has 70 bytes.
 func TestAStoppedAheadOfItsRunCountsItTwice(t *testing.T) {
-	requireCount(t, 70, after(requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
-		said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), sentAt(3, 950), sentAt(4, 980)))
+	requests := after(requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 20, 0, 0},
+		said{1000, 2, stop, 50, 0, 0}, said{1001, 2, start, 0, 0, 0}, said{1020, 2, periodic, 40, 0, 0}), sentAt(3, 950), sentAt(4, 980))
+	requireCount(t, 70, requests)
+	requireCount(t, 70, after(requests, fromALog))
 }
 
 func TestARequestLaterThanTheGraceCountsTwice(t *testing.T) {

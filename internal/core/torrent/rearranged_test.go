@@ -6,8 +6,13 @@ import "testing"
 
 func requireCount(t *testing.T, uploaded int64, requests []request) {
 	t.Helper()
-	if got := newRig(t, usualIntervalMs).play(requests, len(requests)-1).uploaded; got != uploaded {
+	r := newRig(t, usualIntervalMs)
+	if got := r.play(requests, len(requests)-1).uploaded; got != uploaded {
 		t.Errorf("counted %d of %d", got, uploaded)
+	}
+	r.pass(2 * r.policy.IntervalMs)
+	if more := r.totals().uploaded; more > 0 {
+		t.Errorf("counted %d more once the client had been silent", more)
 	}
 }
 

@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"cmp"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -35,12 +36,20 @@ func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
 	}
 }
 
+// toldSec returns the interval that the client of requestsOf is told.
+func toldSec(t *testing.T) int64 {
+	t.Helper()
+	a := said{0, 1, start, 0, 0, 0}.request("").Announce
+	return newRig(t, usualIntervalMs).mustAnnounce(&a).IntervalSec
+}
+
 func TestARestartThatMovesTheTimerCountsWithoutAStopped(t *testing.T) {
+	wait := toldSec(t)
 	for _, prefix := range []string{"-lt0D80-", "-UT3550-"} {
 		requireCount(t, 1400, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
 			said{2300, 1, start, 0, 0, 0}, said{4100, 1, periodic, 900, 0, 0}, said{4400, 1, stop, 1000, 0, 0}))
-		requireCount(t, 1300, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
-			said{2000, 1, start, 0, 0, 0}, said{3800, 1, periodic, 900, 0, 0}))
+		requireCount(t, 1300, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{wait, 1, periodic, 400, 0, 0},
+			said{wait + 200, 1, start, 0, 0, 0}, said{2*wait + 200, 1, periodic, 900, 0, 0}))
 	}
 }
 
@@ -95,4 +104,58 @@ func TestKnownBugAResumeWithoutAStoppedCanPassForAResentStart(t *testing.T) {
 		}
 	})
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: told, Worst: 278528}, "counted %d of %d", got, told)
+}
+
+func TestClientsThatWaitAsTheyAreToldAreCountedByTheirTimers(t *testing.T) {
+	t.Parallel()
+	type step struct {
+		afterSec int64 // or zero for as long as the last reply has said
+		id       byte
+		event    model.Event
+		up       int64
+	}
+	const resentSec = -1 // it comes beside the client's timer
+	for name, c := range map[string]struct {
+		want  int64
+		steps []step
+	}{
+		"a restart soon after an announce": {900, []step{
+			{0, 1, start, 0}, {0, 1, periodic, 100}, {0, 1, periodic, 200}, {200, 1, start, 0}, {0, 1, periodic, 300}, {0, 1, periodic, 500}, {300, 1, stop, 700},
+		}},
+		"a start that is sent again": {700, []step{
+			{0, 1, start, 0}, {0, 1, periodic, 100}, {0, 1, periodic, 200}, {resentSec, 1, start, 0}, {0, 1, periodic, 300}, {0, 1, periodic, 500}, {300, 1, stop, 700},
+		}},
+		"a peer id for each announce, and a crash": {1400, []step{
+			{0, 1, start, 0}, {0, 2, periodic, 100}, {600, 3, start, 0}, {0, 4, periodic, 300}, {0, 5, periodic, 600}, {0, 6, periodic, 900}, {500, 7, stop, 1300},
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			for seed := range int64(100) {
+				r := newRig(t, usualIntervalMs)
+				timerMs, toldSec := r.nowMs, seed
+				var got totals
+				for _, s := range c.steps {
+					waitSec := cmp.Or(s.afterSec, toldSec)
+					if waitSec == resentSec {
+						waitSec = 40 + 2*seed
+					}
+					r.pass(timerMs + 1000*waitSec - r.nowMs)
+					a := said{0, s.id, s.event, s.up, 0, 0}.request([]string{"-UT3550-", libtorrent}[seed%2]).Announce
+					a.Member += model.MemberID(seed)
+					reply := r.mustAnnounce(&a)
+					if a.Ticket = reply.Ticket; !a.Ticket.Empty() {
+						reply = r.mustAnnounce(&a)
+					}
+					if s.afterSec != resentSec {
+						timerMs, toldSec = r.nowMs, reply.IntervalSec
+					}
+					got = got.plus(r.totals())
+				}
+				r.pass(2 * usualIntervalMs)
+				if got = got.plus(r.totals()); got.uploaded != c.want {
+					t.Errorf("member %d has %d of %d", 1+seed, got.uploaded, c.want)
+				}
+			}
+		})
+	}
 }

@@ -43,7 +43,7 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 	// What passes a run that has not stopped may be a late request of it, unless it comes just on time.
 	rival := s.rivalAmong(s.count - 1)
 	passes := rival > 0 && counter.Up >= rival-1
-	if s.rival == paidElsewhere || passes && (a.Event == model.EventStopped || !(entry{intervalMs: at.Policy.IntervalMs}).punctual(gapMs)) {
+	if s.rival == paidElsewhere || passes && (a.Event == model.EventStopped || !timerOf(a, at.Policy).punctual(gapMs)) {
 		return Legacy{runs: true}
 	}
 	if left = (Legacy{GoesOn: true, Rise: counter.over(l.top), runs: true}); !passes {

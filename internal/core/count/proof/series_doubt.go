@@ -63,10 +63,19 @@ func (p *pace) restartsAt(e entry, startMs, lastMs int64) bool {
 	return timed(startMs) && (!timed(lastMs) || e.punctual(e.atMs-startMs) && !e.punctual(e.atMs-lastMs))
 }
 
-// punctual reports whether a gap is just the interval. A late request so seldom hits that, that it counts as two beats.
-func (e entry) punctual(gapMs int64) bool {
-	return gapMs >= e.intervalMs-e.intervalMs/100 && gapMs <= e.intervalMs+e.intervalMs/50
+// timer is how long a client waits between announces if it does as it is told.
+type timer int64
+
+// timerOf gives the plain interval to a client that is heard through a mirror, since another tracker answers that.
+func timerOf(a *model.Announce, p *model.Policy) timer {
+	if a.Unread {
+		return timer(p.IntervalMs)
+	}
+	return timer(p.JitteredIntervalMs(a))
 }
+
+// punctual reports whether a gap is just that long. A late request so seldom hits that, that it counts as two beats.
+func (t timer) punctual(gapMs int64) bool { return gapMs >= int64(t-t/100) && gapMs <= int64(t+t/50) }
 
 // overdue reports whether a gap is off the pace, and longer than the client has been seen to wait.
 func (p *pace) overdue(e entry, gapMs int64) bool {
@@ -153,7 +162,9 @@ func (s *series) repeat(l *leg, e entry) {
 // lapse counts the claims of clients that were last heard before a time.
 func (s *series) lapse(beforeMs int64) Pair {
 	for i := range s.known() {
-		if l := &s.legs[i]; s.undated && l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked || !l.claim.early) {
+		// A stopped under the leg's own peer id may have overtaken its start and its claim.
+		l, overtaken := &s.legs[i], i > 0 && s.legs[i-1].lastKey == s.legs[i].key && s.legs[i-1].key != s.legs[i].key
+		if s.undated && l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked && !overtaken || !l.claim.early) {
 			s.grant(i, l.claim)
 		}
 	}
