@@ -7,6 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -35,6 +38,17 @@ func (c *narrow) Read(p []byte) (int, error) {
 func (c *narrow) Write(p []byte) (int, error) {
 	c.pace(&c.writtenAt, len(p))
 	return c.Conn.Write(p)
+}
+
+// steadyDisk takes the same time for every sync. The machine's own disk may stall for others' writes, and a node
+// that this hits rightly hands its shards over.
+func steadyDisk() vfs.FS {
+	return errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData {
+			time.Sleep(5 * time.Millisecond)
+		}
+		return nil
+	}))
 }
 
 // assembling is a tally that takes split commands. Its snapshots lack the fragments, so
@@ -82,15 +96,18 @@ func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
 				}
 			}
 		}()
-		r.ports[i], r.configs[i].SnapshotAfterBytes = slow, 0
+		r.ports[i], r.configs[i].SnapshotAfterBytes, r.configs[i].files = slow, 0, steadyDisk()
 	}
 	r.found()
-	time.Sleep(3 * time.Second) // leaders settle
-
 	electionsSoFar := func() uint64 {
 		return r.counter(0, "elections_won") + r.counter(1, "elections_won") + r.counter(2, "elections_won")
 	}
-	before := electionsSoFar()
+	var before uint64
+	r.await("the leaders settled", func() bool {
+		before = electionsSoFar()
+		time.Sleep(3 * time.Second)
+		return electionsSoFar() == before
+	})
 	var mu sync.Mutex
 	var slowest time.Duration
 	var refused int
