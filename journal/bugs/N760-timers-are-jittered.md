@@ -6,10 +6,12 @@
 
 **Cause.** An announce was just on time if it came the plain interval after the last, but each reply's interval is up to a tenth off that. Our tests' clients used the plain one.
 
-**Fix.** From level 5 the jitter depends only on the member and the torrent, so the counter knows what a client was told without storing it. A client behind a mirror is still timed by the plain interval.
+**Fix.** Where the next announce's time will decide, the reply names the longest interval, and the counter expects that. So it is after a start that looks like a copy, and after a new peer id beside a run that has not stopped. No timer from before that start can fall so late. A client behind a mirror is still timed by the plain interval.
 
-**What failed.** Accepting both intervals doubled the chance of a coincidence: 4 of 100 restarts were still lost, and more generated histories were too high. Drawing the jitter from the time of the reply would miss the reply to a redirect, which comes a moment later.
+**What failed.** We first made the jitter depend only on the member and the torrent, so that the counter could work it out. That passed the same test. But it changed every reply, and so drew the simulated communities anew, and three of the evaluation's tests then failed. **One of those is a lead:** in one of the 16 new storms with a lying witness machine, 21.0% of the fake bytes were paid, against a limit of 20%. The other two were known bugs that no longer showed on their seeds. Accepting both the plain and the jittered interval still lost 4 of 100 restarts.
+
+**Left as it is.** An announce at the plain interval still counts as two beats of a claim. Of clients that obey their replies, only about one in seven gets that.
 
 **Test.** `TestClientsThatWaitAsTheyAreToldAreCountedByTheirTimers`, which had 177 of 300 totals wrong.
 
-**Cost.** A peer keeps one interval, so some always announce a tenth less often than others. In 20,000 generated histories of each of ten classes, whose clients ignore the interval, one more is too high.
+**Cost.** Those few clients wait a tenth longer than the average. Two earlier tests now have their client wait as it is told, and require the same totals.

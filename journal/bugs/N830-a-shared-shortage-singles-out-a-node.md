@@ -8,7 +8,7 @@
 
 **Fix.** A judge finds a peer starved only if the peer's wait is also four times the judge's own worst second. Reporting each node's worst second would have worked too, but changes the heartbeat.
 
-**A second cause.** Twelve times as many busy threads as cores never made the test fail in 32 runs, since the kernel favours short tasks. At a low priority it failed twice in ten, and neither run showed starvation. In one, the machine's disk stalled for one node, which rightly handed its shards over. In the other a write took 1.3 s. The test is about links, so its nodes now have a disk in memory with syncs of 5 ms, and it waits until leaders have stopped moving. Its limits are unchanged, and it still fails if the command is not split.
+**A second cause.** Four to six busy threads for each core never made the test fail in 32 runs, since the kernel favours short tasks. At a low priority it failed twice in ten, and neither run showed starvation. In one, the machine's disk stalled for one node, which rightly handed its shards over. In the other a write took 1.3 s. The test is about links, so its nodes now have a disk in memory with syncs of 5 ms, and it waits until leaders have stopped moving. Its limits are unchanged, and it still fails if the command is not split.
 
 `.ci/run` ran the short tests of the core and the simulators beside the tests with real timers, though it took care not to with the long ones. It now runs both kinds first.
 

@@ -2,7 +2,6 @@ package model
 
 import (
 	"cmp"
-	"encoding/binary"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -123,15 +122,6 @@ func (p *Policy) Revokes(host HostID) bool { return slices.Contains(p.RevokedHos
 
 // AnnounceIntervalMs is the interval that clients are told, before jitter.
 func (p *Policy) AnnounceIntervalMs() int64 { return cmp.Or(p.ShorterIntervalMs, p.IntervalMs) }
-
-// JitteredIntervalMs is the interval that a's member is told on a's torrent under ShownResets. It is the same in
-// every reply, so that the counter knows when the client's timer is due.
-func (p *Policy) JitteredIntervalMs(a *Announce) int64 {
-	usualMs := p.AnnounceIntervalMs()
-	spreadMs := usualMs / 10
-	draw := Mix(Mix(uint64(a.Member)) ^ binary.LittleEndian.Uint64(a.InfoHash[:]))
-	return usualMs - spreadMs + int64(draw%uint64(2*spreadMs+1))
-}
 
 // LongestIntervalMs is the most that jitter makes of the interval.
 func (p *Policy) LongestIntervalMs() int64 { return p.IntervalMs + p.IntervalMs/10 }

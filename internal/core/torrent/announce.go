@@ -80,6 +80,7 @@ type acknowledgement struct {
 	self            int32
 	listDebt        uint16
 	hidesSeeders    bool
+	timed           bool
 	trial           window.TrialReply
 	receipt, ticket model.Receipt
 	counted         model.Counted

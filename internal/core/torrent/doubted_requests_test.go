@@ -74,11 +74,10 @@ func TestANewPeerIDTakesNoLateRequestIntoALaterRun(t *testing.T) {
 }
 
 func TestNewPeerIDsLoseNoRiseAfterAPauseOrACrash(t *testing.T) {
-	wait := toldSec(t)
 	first := []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 500, 0, 0}, {3600, 2, periodic, 1000, 0, 0}}
 	for name, later := range map[string][]said{
 		"a pause": {{4000, 2, stop, 1000, 0, 0}, {5000, 2, start, 0, 0, 0}, {6800, 2, periodic, 100, 0, 0}, {8600, 3, periodic, 200, 0, 0}, {9000, 3, stop, 1200, 0, 0}},
-		"a crash": {{5000, 3, start, 0, 0, 0}, {5000 + wait, 4, periodic, 100, 0, 0}, {5000 + 2*wait, 5, periodic, 1100, 0, 0}, {5400 + 2*wait, 6, stop, 1200, 0, 0}},
+		"a crash": {{5000, 3, start, 0, 0, 0}, {6980, 4, periodic, 100, 0, 0}, {8960, 5, periodic, 1100, 0, 0}, {9360, 6, stop, 1200, 0, 0}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			requireTotals(t, usualIntervalMs, 2200, 0, requestsOf(libtorrent, slices.Concat(first, later)...))

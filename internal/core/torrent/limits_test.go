@@ -13,7 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-func TestPeerListsAreFair(t *testing.T) {
+func TestPeerListsAreFairAndIntervalsJittered(t *testing.T) {
 	const leechers, rounds = 500, 4000
 	r := newRig(t, 1800_000)
 	var a *model.Announce
@@ -23,6 +23,7 @@ func TestPeerListsAreFair(t *testing.T) {
 		r.mustAnnounce(a)
 	}
 	shown := map[netip.AddrPort]int{}
+	shortest, longest := int64(math.MaxInt64), int64(0)
 	for range rounds {
 		r.nowMs += 120_001 // any sooner, and its lists would be rationed
 		reply := r.mustAnnounce(a)
@@ -33,33 +34,15 @@ func TestPeerListsAreFair(t *testing.T) {
 				t.Fatalf("%v was given %v", a.Addr, addrs)
 			}
 		}
+		shortest, longest = min(shortest, reply.IntervalSec), max(longest, reply.IntervalSec)
 	}
 	for member := 1; member < leechers; member++ {
 		if n := shown[addrOf(member)]; n < 300 || n > 530 {
 			t.Errorf("member %d was shown %d times, against 401 on average", member, n)
 		}
 	}
-}
-
-func TestIntervalsAreJittered(t *testing.T) {
-	for name, c := range map[string]struct {
-		level model.Level
-		nth   func(n int) *model.Announce
-	}{
-		"a swarm's members":                 {model.Level5, func(n int) *model.Announce { return seeder(1, n) }},
-		"a member's torrents":               {model.Level5, func(n int) *model.Announce { return seeder(n, 1) }},
-		"one peer's replies before level 5": {model.Level4, func(int) *model.Announce { return seeder(1, 1) }},
-	} {
-		r := newRigAt(t, c.level, 1800_000)
-		shortest, longest := int64(math.MaxInt64), int64(0)
-		for n := range 4000 {
-			r.nowMs += 100
-			told := r.mustAnnounce(c.nth(1 + n)).IntervalSec
-			shortest, longest = min(shortest, told), max(longest, told)
-		}
-		if shortest != 1620 || longest != 1980 {
-			t.Errorf("%s: intervals from %d to %d s", name, shortest, longest)
-		}
+	if shortest != 1620 || longest != 1980 {
+		t.Errorf("intervals from %d to %d s", shortest, longest)
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 func (s *Shard) record(who *sender, k *account, a *model.Announce, t *tally, b *bill) acknowledgement {
 	sw := who.swarm
-	ack := acknowledgement{swarm: sw, self: who.self, listDebt: who.listDebt, receipt: t.Receipt}
+	ack := acknowledgement{swarm: sw, self: who.self, listDebt: who.listDebt, receipt: t.Receipt, timed: k.counter.IsTimed()}
 	ack.counted = model.Counted{Uploaded: t.Uploaded, Cause: t.cause(who, k, a)}
 	if t.challenged {
 		ack.ticket = proof.Challenge(t.Receipt)

@@ -83,8 +83,8 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 	toldMs := s.policy.AnnounceIntervalMs()
 	spreadMs := toldMs / 10
 	intervalMs := toldMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
-	if s.policy.Follows(model.ShownResets) {
-		intervalMs = s.policy.JitteredIntervalMs(a)
+	if ack.timed {
+		intervalMs = toldMs + spreadMs
 	}
 	if ack.trial.Hurried || s.busyInStorm(sw, a.Member) {
 		intervalMs = neighbours.ShortIntervalMs(intervalMs)

@@ -36,20 +36,12 @@ func TestAnOldRequestThatFollowsItsRedirectAddsNothing(t *testing.T) {
 	}
 }
 
-// toldSec returns the interval that the client of requestsOf is told.
-func toldSec(t *testing.T) int64 {
-	t.Helper()
-	a := said{0, 1, start, 0, 0, 0}.request("").Announce
-	return newRig(t, usualIntervalMs).mustAnnounce(&a).IntervalSec
-}
-
 func TestARestartThatMovesTheTimerCountsWithoutAStopped(t *testing.T) {
-	wait := toldSec(t)
 	for _, prefix := range []string{"-lt0D80-", "-UT3550-"} {
 		requireCount(t, 1400, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
 			said{2300, 1, start, 0, 0, 0}, said{4100, 1, periodic, 900, 0, 0}, said{4400, 1, stop, 1000, 0, 0}))
-		requireCount(t, 1300, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{wait, 1, periodic, 400, 0, 0},
-			said{wait + 200, 1, start, 0, 0, 0}, said{2*wait + 200, 1, periodic, 900, 0, 0}))
+		requireCount(t, 1300, requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 400, 0, 0},
+			said{2000, 1, start, 0, 0, 0}, said{3980, 1, periodic, 900, 0, 0}))
 	}
 }
 

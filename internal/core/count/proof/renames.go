@@ -43,7 +43,11 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 	// What passes a run that has not stopped may be a late request of it, unless it comes just on time.
 	rival := s.rivalAmong(s.count - 1)
 	passes := rival > 0 && counter.Up >= rival-1
-	if s.rival == paidElsewhere || passes && (a.Event == model.EventStopped || !timerOf(a, at.Policy).punctual(gapMs)) {
+	toldMs := at.Policy.LongestIntervalMs()
+	if a.Unread {
+		toldMs = at.Policy.IntervalMs // another tracker answers it
+	}
+	if s.rival == paidElsewhere || passes && (a.Event == model.EventStopped || !isJust(toldMs, gapMs)) {
 		return Legacy{runs: true}
 	}
 	if left = (Legacy{GoesOn: true, Rise: counter.over(l.top), runs: true}); !passes {

@@ -86,14 +86,14 @@ type entry struct {
 	key, place                  uint32
 	novel                       bool
 	intervalMs, graceMs, heldMs int64
-	timer
+	longestMs                   int64 // is the interval of a client that IsTimed
 	// placed says that an earlier feature level's counter shows it to be of no run before the inherited one.
 	placed bool
 }
 
 func entryOf(a *model.Announce, q *request, novel bool, at Arrival) entry {
 	e := entry{request: q, novel: novel, intervalMs: at.Policy.IntervalMs, graceMs: at.HeldMs + max(at.Policy.GraceMs(), 1000), place: q.place(q.habit)}
-	e.key, e.placed, e.heldMs, e.timer = legKey(a.Key, &a.PeerID), at.AfterMs != 0, at.HeldMs, timerOf(a, at.Policy)
+	e.key, e.placed, e.heldMs, e.longestMs = legKey(a.Key, &a.PeerID), at.AfterMs != 0, at.HeldMs, at.Policy.LongestIntervalMs()
 	return e
 }
 

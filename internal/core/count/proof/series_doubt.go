@@ -57,25 +57,25 @@ func (p *pace) keeps(e entry, gapMs int64) bool {
 	return e.punctual(gapMs) || alike(gapMs, p.periodMs) || !impatient && alike(gapMs, e.intervalMs)
 }
 
+// IsTimed reports whether the time of the client's next announce will tell two histories apart. Its reply
+// must then name the longest interval, since the counter does not know what jitter has made of any other.
+func (r *Record) IsTimed() bool {
+	s := &r.series
+	return s.count > 0 && (s.rival > 0 || s.legs[s.count-1].awaited && s.legs[s.count-1].top.none())
+}
+
 // restartsAt reports whether e is timed from a start, and not from the announce before that. A resent start moves no timer.
 func (p *pace) restartsAt(e entry, startMs, lastMs int64) bool {
 	timed := func(fromMs int64) bool { return p.keeps(e, e.atMs-fromMs) || alike(e.atMs-fromMs, p.lastMs) }
-	return timed(startMs) && (!timed(lastMs) || e.punctual(e.atMs-startMs) && !e.punctual(e.atMs-lastMs))
+	return timed(startMs) && (!timed(lastMs) || isJust(e.longestMs, e.atMs-startMs) && !isJust(e.longestMs, e.atMs-lastMs))
 }
 
-// timer is how long a client waits between announces if it does as it is told.
-type timer int64
-
-// timerOf gives the plain interval to a client that is heard through a mirror, since another tracker answers that.
-func timerOf(a *model.Announce, p *model.Policy) timer {
-	if a.Unread {
-		return timer(p.IntervalMs)
-	}
-	return timer(p.JitteredIntervalMs(a))
+func isJust(intervalMs, gapMs int64) bool {
+	return gapMs >= intervalMs-intervalMs/100 && gapMs <= intervalMs+intervalMs/50
 }
 
-// punctual reports whether a gap is just that long. A late request so seldom hits that, that it counts as two beats.
-func (t timer) punctual(gapMs int64) bool { return gapMs >= int64(t-t/100) && gapMs <= int64(t+t/50) }
+// punctual reports whether a gap is just the interval. A late request so seldom hits that, that it counts as two beats.
+func (e entry) punctual(gapMs int64) bool { return isJust(e.intervalMs, gapMs) }
 
 // overdue reports whether a gap is off the pace, and longer than the client has been seen to wait.
 func (p *pace) overdue(e entry, gapMs int64) bool {
