@@ -118,7 +118,7 @@ func TestBacklogsThatAllShareAreNoSickness(t *testing.T) {
 // Each node's seconds begin at another moment, so they do not all see the same three.
 func TestAShortageOfProcessorsThatAllShareIsNoSickness(t *testing.T) {
 	t.Parallel()
-	for name, waits := range map[string][3][]time.Duration{
+	for name, waits := range map[string][3][]int{
 		"its beginning": {{2, 2, 2, 2, 2, 2}, {0, 2, 2, 2, 2, 2}, {0, 2, 2, 2, 2, 2}},
 		"its end":       {{2, 2, 2, 2, 2, 0}, {2, 2, 2, 2, 0, 0}, {2, 2, 2, 2, 0, 0}},
 		"a lull":        {{3, 3, 3, 2, 2, 3}, {3, 3, 3, 0, 3, 3}, {3, 3, 3, 3, 0, 3}},
@@ -128,7 +128,7 @@ func TestAShortageOfProcessorsThatAllShareIsNoSickness(t *testing.T) {
 			play(t, 3, *sickSeeds, func(s *task) {
 				for second := range waits[0] {
 					for i, n := range s.nodes {
-						n.reportCPUWait(waits[i][second] * time.Second)
+						n.reportCPUWait(time.Duration(waits[i][second]) * time.Second)
 					}
 					s.sleep(time.Second)
 				}
