@@ -169,6 +169,7 @@ func (b *Bridge) graceMs() int64 { return max(callGraceMs, 2*b.ReconcileEvery.Mi
 type notedField struct {
 	name      string
 	said, was []byte
+	atMs      int64
 	newer     bool
 }
 
@@ -220,13 +221,14 @@ func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.C
 // readNotes returns the calls that rows read since readAtMs may lack, for the subjects that match a pattern of LIKE.
 func (b *Bridge) readNotes(ctx context.Context, db Querier, readAtMs int64, subjects string) (recentCalls, error) {
 	calls := recentCalls{}
-	return calls, Each(ctx, db, "SELECT subject, field, said, was, at >= ? FROM lanternhold_notes WHERE at > ? AND subject LIKE ?", func(rows *sql.Rows) error {
+	return calls, Each(ctx, db, "SELECT subject, field, said, was, at FROM lanternhold_notes WHERE at > ? AND subject LIKE ?", func(rows *sql.Rows) error {
 		var subject string
 		var f notedField
-		err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.newer)
+		err := rows.Scan(&subject, &f.name, &f.said, &f.was, &f.atMs)
+		f.newer = f.atMs >= readAtMs
 		calls[subject] = append(calls[subject], f)
 		return err
-	}, readAtMs, readAtMs-b.graceMs(), subjects)
+	}, readAtMs-b.graceMs(), subjects)
 }
 
 // beginPass sets lastPassMs and noted, and deletes the notes that are no longer needed.

@@ -195,3 +195,21 @@ func TestASpentTokenIsNotGrantedAgainWhileTheFeedMayLackItsSnatch(t *testing.T) 
 	b.await("SELECT Expired FROM users_freeleeches", "1")
 	b.awaitPass()
 }
+
+func TestASpentTokenIsNotGrantedAgainWhileTheDatabaseRefusesItsSnatch(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW()); ALTER TABLE xbt_snatched ADD CONSTRAINT none CHECK (uid = 0)")
+	bridge := b.moveIn()
+	bridge.kill()
+	b.download(1, 1, 0)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	b.awaitMember(1, func(m api.Member) bool { return m.Snatches == 1 })
+	bridge.start()
+	b.await("SELECT COUNT(*) > 0 FROM lanternhold_refused", "1")
+	b.awaitPass()
+	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	b.exec("ALTER TABLE xbt_snatched DROP CONSTRAINT none")
+	b.await("SELECT Expired FROM users_freeleeches", "1")
+}
