@@ -45,6 +45,8 @@ type Plan struct {
 	granted map[string]bool
 	// refilling holds the kinds of removal whose table has just regained a row, and approved those that the operator has allowed.
 	refilling, approved map[string]bool
+	// lackedClients has the prefixes that the tracker's client lists have and the site's lack.
+	lackedClients []string
 	// freeMembers and freeTorrents follow the rows that make a member's or a torrent's downloads free.
 	freeMembers  freeRows[uint64]
 	freeTorrents freeRows[model.InfoHash]
@@ -337,6 +339,7 @@ func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {
 	if !slices.Equal(has.Clients, wants.Clients) || !slices.Equal(has.DeniedClients, wants.DeniedClients) || has.Multipliers != wants.Multipliers {
 		plan.Settings = &wants
 	}
+	plan.lackedClients = slices.Concat(without(has.Clients, wants.Clients), without(has.DeniedClients, wants.DeniedClients))
 	return nil
 }
 

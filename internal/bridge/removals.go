@@ -89,7 +89,11 @@ func (p *Plan) guarded() []guardedTable {
 // needsSecondLook reports whether the plan has removals that are too few to wait for approval.
 // They may be the last rows of a table that is being loaded.
 func (p *Plan) needsSecondLook() bool {
-	return slices.ContainsFunc(p.guarded(), func(table guardedTable) bool { return table.rows > 0 && !table.isLarge() })
+	return len(p.lackedClients) > 0 || slices.ContainsFunc(p.guarded(), func(table guardedTable) bool { return table.rows > 0 && !table.isLarge() })
+}
+
+func without(all, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(one string) bool { return slices.Contains(others, one) })
 }
 
 // lookAgain makes a new plan after a pause, and notes which tables have regained a row meanwhile.
@@ -100,6 +104,9 @@ func (r *reconciler) lookAgain(ctx context.Context, first *Plan) (*Plan, error) 
 	plan, err := r.read(ctx)
 	if err != nil {
 		return nil, err
+	}
+	if len(plan.lackedClients) > 0 && !slices.Equal(plan.lackedClients, first.lackedClients) {
+		plan.Settings = nil // a list is still changing, so it is left to the next pass
 	}
 	plan.refilling = map[string]bool{
 		membersKind:     slices.ContainsFunc(first.Disable, func(id uint64) bool { return plan.enabled[id] }),

@@ -104,6 +104,23 @@ func TestTwoGhostsShareOneGapAndAChargeIsOnRecordInChromium(t *testing.T) {
 	}
 }
 
+func TestAChargeTakesNoMoreThanItsPageShowedInChromium(t *testing.T) {
+	d := startDesk(t)
+	d.send("POST /v1/import", fmt.Sprintf(`{"type":"member","id":3,"passkey":"%032d"}`, 3))
+	_, settle := d.site.Haunt(t)
+	d.open("members/2/hidden-downloads", "100.0 MB")
+	// This makes it the form of a page that was loaded when only 20 MB were open.
+	const age = `{ const amount = document.querySelector('input[name^="up_to_"]'), shown = amount.value; amount.value = "20000000"; shown }`
+	if shown := do(d.chromium, chromedp.Evaluate[string](age)); shown != fmt.Sprint(apitest.HauntedBytes) {
+		t.Errorf("the form has the amount %s", shown)
+	}
+	d.visit("stale-charge", "for up to 20.0 MB", click(`input[name="torrent"]`), enter(reasonField, "No web seed"), click(`button[value="charge"]`))
+	settle()
+	if d.open("members/2", "download of up to 20.0 MB"); d.text("#charged") != "20.0 MB" {
+		t.Errorf("the page shows %s as charged", d.text("#charged"))
+	}
+}
+
 func TestTheLogIsSiftedForBlundersInChromium(t *testing.T) {
 	d := startDesk(t)
 	site := d.site.ClientOf(t, apitest.Call(t, d.site, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "site"}, Scopes: []string{"manage"}}).Token)
