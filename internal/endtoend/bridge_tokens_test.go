@@ -213,3 +213,15 @@ func TestASpentTokenIsNotGrantedAgainWhileTheDatabaseRefusesItsSnatch(t *testing
 	b.exec("ALTER TABLE xbt_snatched DROP CONSTRAINT none")
 	b.await("SELECT Expired FROM users_freeleeches", "1")
 }
+
+func TestATokenEndsAtItsSnatchAlthoughTheDatabasesClockIsAhead(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	b.setDatabaseClock(time.Now().Add(time.Hour))
+	// Only the bridge is shown that clock. By it, the first token was bought before the snatches and the second after them.
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW() + INTERVAL 50 MINUTE), (2, 1, NOW() + INTERVAL 70 MINUTE)")
+	b.moveIn()
+	b.snatch(1, 1)
+	b.snatch(2, 1)
+	b.await("SELECT UserID, Expired FROM users_freeleeches JOIN xbt_snatched ON uid = UserID ORDER BY uid", "1 1, 2 0")
+}
