@@ -185,6 +185,18 @@ func TestACaseThatTheEvidenceEndsBetweenTwoRoundsIsToldOnce(t *testing.T) {
 	r.expect("")
 }
 
+func TestACaseThatOpensAgainJustAfterItsDismissalIsTold(t *testing.T) {
+	s := start(t)
+	r := s.receive("json")
+	s.ClaimUnbacked(t, 2, 10)
+	r.expect("case_opened:2")
+	s.want("POST /v1/members/2/dismiss", `{"reason":"x"}`, 200, "")
+	s.ClaimUnbacked(t, 2, 20)
+	r.expect("case_dismissed:2")
+	r.expect("case_opened:2")
+	r.expect("")
+}
+
 func TestAConvictionThatARevocationUndoesBetweenTwoRoundsIsTold(t *testing.T) {
 	s := start(t)
 	r := s.receive("json")
