@@ -8,6 +8,6 @@
 
 **Fix.** The form and the command send `up_to`, the audit log and the notice name the amount, and an order lapses with the next window.
 
-**Test.** `TestAChargeTakesNoMoreThanStaffWereShown` and `TestAnOrderChargesNoLaterDownload`.
+**Test.** `TestAChargeTakesNoMoreThanStaffWereShown`, `TestAChargeTakesNoMoreThanItsPageShowedInChromium` and `TestAnOrderChargesNoLaterDownload`.
 
 **Cost.** None.
