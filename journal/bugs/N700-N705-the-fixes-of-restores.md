@@ -14,7 +14,7 @@
 **What is left.** A torrent that is edited after the move, and before its client is heard, still gets the site's count (N700). A client that is silent for two intervals between two restores still pays (N702).
 These are `TestKnownBugAnEditJustAfterARestoreCountsALostSnatchTwice` and `TestKnownBugAClientThatIsSilentBetweenTwoRestoresLosesARepeatedFreeleech`.
 
-**Tests.** `TestARepeatedFreeleechCoversAClientUntilItIsHeard` in `internal/core/torrent`. `TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount` and `TestARestoreThatIsTriedAgainWithANewerBackupKeepsItsPeers` in `internal/endtoend`.
+**Tests.** `TestARepeatedFreeleechCoversAClientUntilItIsHeard` in `internal/core/torrent`. `TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount` and `TestARestoreThatIsTriedAgainWithANewerBackupKeepsItsPeers` in `internal/endtoend`. The first of those fails if the bridge takes every move for the restore's.
 
 **Cost.** A lost snatch whose client has stopped is missing from a changed torrent's count, as it is from any other's. After two quick restores, a download that began between them also gets the first one's discounts. The bridge has one more table.
 
