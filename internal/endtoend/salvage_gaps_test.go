@@ -7,6 +7,8 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -65,8 +67,20 @@ func TestLostHistoryCostsASalvageNoTotal(t *testing.T) {
 	}
 }
 
+// directorySnapshots returns the log indexes of the directory's snapshots on a disk.
+func directorySnapshots(t *testing.T, dataDir string) (indexes []int) {
+	files, err := filepath.Glob(filepath.Join(dataDir, "store", "snapshots", fsm.Directory.String()+".*.snap"))
+	must(t, err)
+	for _, file := range files {
+		index, err := strconv.Atoi(strings.Split(filepath.Base(file), ".")[1])
+		must(t, err)
+		indexes = append(indexes, index)
+	}
+	return indexes
+}
+
 // logWithoutHistory runs a stopped node without its API, and logs entries in the directory that write no history.
-// It ends once the earlier entries are stored as committed, and some snapshots have been taken since.
+// It ends once the earlier entries are stored as committed, and some snapshots have each replaced all before them.
 func logWithoutHistory(t *testing.T, configFile string, snapshots int) {
 	settings, err := config.Load(configFile)
 	must(t, err)
@@ -79,16 +93,16 @@ func logWithoutHistory(t *testing.T, configFile string, snapshots int) {
 	must(t, err)
 	running, err := cluster.Start(c, pipeline.StateMachines(c.Layout, settings.Cluster.Policy()))
 	must(t, err)
-	entries, newest := 0, map[string]bool{}
+	entries, oldest := 0, map[int]bool{}
 	eventually(t, func() error {
 		if _, err := directory.NotePortSettings.Call(running, fsm.Directory, &directory.PortSettings{Node: 9, Removed: true, Names: make([]string, 4096)}); err != nil {
 			return err
 		}
-		if files, _ := filepath.Glob(filepath.Join(c.DataDir, "store", "snapshots", fsm.Directory.String()+".*")); len(files) == 1 {
-			newest[strings.Split(filepath.Base(files[0]), ".")[1]] = true
+		if indexes := directorySnapshots(t, c.DataDir); len(indexes) > 0 {
+			oldest[slices.Min(indexes)] = true // on a slow disk a later one is always under way
 		}
-		if entries++; entries < 3 || len(newest) < snapshots {
-			return fmt.Errorf("after %d entries the snapshots were %v", entries, newest)
+		if entries++; entries < 3 || len(oldest) < snapshots {
+			return fmt.Errorf("after %d entries the oldest snapshots were %v", entries, oldest)
 		}
 		return nil
 	})
