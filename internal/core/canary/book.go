@@ -155,14 +155,11 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 	if a.Left < r.leastLeft && !r.own.called() {
 		r.gainedAtMs, r.lastPieceMs = at.NowMs, at.NowMs
 	}
-	if prepaid = min(r.prepaid, heard.Downloaded); at.byStaff() {
-		if !heard.Stale {
-			r.follow(a, heard, b.shape.Size)
-		}
-		prepaid = r.takeReport(a, heard.Downloaded, b.shape.Size)
-		r.ordered = max(r.charged, r.ordered-r.covers(heard.Downloaded-prepaid, b.shape.Size))
+	if at.byStaff() && !heard.Stale {
+		r.follow(a, heard, b.shape.Size)
 	}
-	r.reported, r.prepaid, r.leastLeft = model.Add(r.reported, heard.Downloaded), r.prepaid-prepaid, min(r.leastLeft, a.Left)
+	prepaid = r.report(a, heard.Downloaded, b.shape.Size, at)
+	r.leastLeft = min(r.leastLeft, a.Left)
 	if a.Terms.DownPercent.Millionths() < r.percent.Millionths() {
 		r.percent = a.Terms.DownPercent
 	}
@@ -171,6 +168,24 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 		r.restarted = r.restarted || again && a.Event == model.EventStarted
 		r.heardAtMs, r.stopped, r.seenWhenHeard = at.NowMs, a.Event == model.EventStopped, r.seen(b.shape.Size)
 	}
+	return prepaid
+}
+
+// HearCounted is Hear for a download that has counted some time after its announce. Of that, a has only the member and the peer id.
+func (b *Book) HearCounted(a *model.Announce, downloaded int64, at Moment) (prepaid int64) {
+	if r := b.find(a.Member); r != nil {
+		return r.report(a, downloaded, b.shape.Size, at)
+	}
+	return 0
+}
+
+// report adds a counted download, and returns how much of it has been charged already.
+func (r *record) report(a *model.Announce, downloaded, size int64, at Moment) (prepaid int64) {
+	if prepaid = min(r.prepaid, downloaded); at.byStaff() {
+		prepaid = r.takeReport(a, downloaded, size)
+		r.ordered = max(r.charged, r.ordered-r.covers(downloaded-prepaid, size))
+	}
+	r.reported, r.prepaid = model.Add(r.reported, downloaded), r.prepaid-prepaid
 	return prepaid
 }
 

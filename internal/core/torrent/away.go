@@ -103,7 +103,7 @@ func (s *Shard) settleAway(sw *swarm, i int32) {
 	}
 	from := k.paid()
 	out := w.observe(&k, &home, at)
-	b := k.terms.bill(from, k.paid(), w.multipliers, s.defersUnasked())
+	b := s.billUnannounced(sw, p, &k, from, w.multipliers)
 	for i, item := range b.all() {
 		b.items[i] = item.since(cmp.Or(item.pricedAtMs, w.pricedAtMs))
 	}

@@ -56,11 +56,7 @@ func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) 
 		if t.Returned {
 			heard.MadeAfterMs = 0 // a redirect repeats the counters of its first request
 		}
-		prepaid := sw.buffer.Canaries.Hear(a, heard, s.moment())
-		for i := 0; i < b.itemCount && prepaid > 0; i++ {
-			bytes := min(prepaid, b.items[i].Down)
-			b.items[i].Down, prepaid = b.items[i].Down-bytes, prepaid-bytes
-		}
+		b.leaveOut(sw.buffer.Canaries.Hear(a, heard, s.moment()))
 	}
 	switch {
 	case !a.Authorization.Private || s.canaryFleet.Empty():
@@ -70,6 +66,15 @@ func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) 
 		if s.placeCanaries(sw, a) {
 			s.canaryFleet.TakeSpare(s.moment())
 		}
+	}
+}
+
+// leaveOut takes download that has been charged already out of the bill.
+func (b *bill) leaveOut(prepaid int64) {
+	for i := 0; i < b.itemCount && prepaid > 0; i++ {
+		item := &b.items[i]
+		bytes := min(prepaid, item.Down)
+		item.Down, item.waited, prepaid = item.Down-bytes, max(0, item.waited-bytes), prepaid-bytes
 	}
 }
 

@@ -52,9 +52,6 @@ func (all *deferredCharges) lower(key subject, percent model.Percent) {
 	}
 }
 
-// defersUnasked is for bytes that count with no announce to say whether the site has any rules to repeat.
-func (f *frame) defersUnasked() bool { return f.policy.Follows(model.RepeatedDiscounts) }
-
 // Charge names a deferred charge, with the multiplier of its download.
 type Charge struct {
 	Member      model.MemberID

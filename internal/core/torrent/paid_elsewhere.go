@@ -77,7 +77,13 @@ func (e *paidElsewhere) deduct(a *model.Announce, t *tally) {
 			e.bytes = excessOf(row, last)
 		}
 	}
-	paid := proof.Pair{Up: min(e.bytes.Up, t.Uploaded), Down: min(e.bytes.Down, t.Downloaded)}
-	e.bytes, t.from = excessOf(e.bytes, paid), sumOf(t.from, paid)
-	t.Uploaded, t.Downloaded = t.Uploaded-paid.Up, t.Downloaded-paid.Down
+	paid := e.take(proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
+	t.from, t.Uploaded, t.Downloaded = sumOf(t.from, paid), t.Uploaded-paid.Up, t.Downloaded-paid.Down
+}
+
+// take returns the part of some counted bytes that is to be left out.
+func (e *paidElsewhere) take(counted proof.Pair) proof.Pair {
+	paid := proof.Pair{Up: min(e.bytes.Up, counted.Up), Down: min(e.bytes.Down, counted.Down)}
+	e.bytes = excessOf(e.bytes, paid)
+	return paid
 }

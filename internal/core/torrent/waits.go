@@ -84,7 +84,7 @@ func (s *Shard) endWaitsOf(member model.MemberID) {
 // recordLapse stores k, and books what it has counted since it stood at from.
 func (s *Shard) recordLapse(sw *swarm, p *peer, k *account, from proof.Pair) {
 	to, left := k.paid(), k.latest().Left
-	b := k.terms.bill(from, to, k.terms.offers[k.terms.offerCount-1].multipliers, s.defersUnasked())
+	b := s.billUnannounced(sw, p, k, from, k.terms.offers[k.terms.offerCount-1].multipliers)
 	if s.store(p, k); to == from {
 		return
 	}
