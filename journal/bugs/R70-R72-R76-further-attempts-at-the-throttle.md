@@ -52,7 +52,17 @@ A node can slow those peers down by holding each refusal for 9 s while its neare
 | 92% | 0, 150, 37, 141, 150 | 49, 150, 150, 145, 130 |
 
 So every collapse ended by itself, and holding ended it sooner. It was not kept, since a node that is cut off meets the same condition, and promise 5 has that node refuse at once so that its clients go to another.
-A condition that tells a full link from a cut was not tried. Nor were separate machines.
+
+We then built a condition that tells a full link from a cut: the best link's round trips are over 300 ms, and its echoes still come. It held only requests from a listed proxy, and let them go when it ended.
+
+| usual load of the link | as it is | with that condition |
+| --- | --- | --- |
+| 85% | 0, 150, 150, 150, 137, 149 | 4, 150, 150, 150, 136, 141 |
+| 92% | 0, 5, 0, 0, 0, 0 | 44, 126, 148, 149, 149, 149; and 10, 130, 119, 145, 150, 149 |
+
+So at 92% one collapse did not end by itself within 60 s, and with the condition both did. A second run without it hung in the test's own script, and gave no figures.
+A node that was cut off refused as before, after 4.0, 2.2 and then 0 s. But one whose own link to the others was choked to 24 kbit/s held its refusals for up to 9 s during the next 16 s, where it had answered at once after 4 s. Its clients should have gone to the two sound nodes.
+A node gets the same readings from a link that only it has as from one that all share, and a full link keeps it from asking the others. So this too breaks promise 5, and was not kept. Separate machines were not tried.
 
 **Tests.** The known bugs in `internal/frontend/admit`, of which `TestKnownBugAFullLinkBehindAProxyStaysFull` is new.
 

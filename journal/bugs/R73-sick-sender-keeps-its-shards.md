@@ -19,6 +19,9 @@ A real leader was stopped for 0.3 s of each second while it imported torrent fil
 **What is left.** A node whose route becomes slow while it moves a snapshot is still excused, as `TestKnownBugTheSenderOfASnapshotKeepsItsShardsWhenItFallsSick` shows.
 Counting an even delay there too, as for an import, passed that test. Real nodes that sent 12 MB through 2 and 4 Mbit/s were then not found sick either. But their kernel used BBR, which kept under 20 packets queued.
 The usual CUBIC keeps a deep buffer evenly full, which would look just like a longer route, and could restart a rebuild for ever. We could not choose CUBIC on that machine, and the simulator's snapshots take no bandwidth, so the change was not kept.
+A second attempt needs no guess about the queue. When all its round trips have been 80 ms longer for a second, the sender rests its snapshots, with at most 128 KiB unsent in the kernel. If the delay ends, it was its own. If it outlasts two round trips and 2 s, the node claims no excuse for the next 8 s.
+In the known bug's test the node then led no shard, in place of two. At first it did not, since a transfer that began again took the slow route for its base. A real leader that sent 12 MB through 2 Mbit/s rested five times and was not found sick, and the cluster was whole after 55 s with or without the rests.
+It was not kept. Busy cores also delay round trips that much, and would then hold rebuilds up, which was not measured. It covers no receiver, and has run only under BBR. It remains the remedy to try.
 A lone node of its zone that is slow from its start, and a storm that has filled another link before, were not tried again.
 
 **Cost.** None was seen.
