@@ -123,6 +123,9 @@ func (p *Policy) Revokes(host HostID) bool { return slices.Contains(p.RevokedHos
 // AnnounceIntervalMs is the interval that clients are told, before jitter.
 func (p *Policy) AnnounceIntervalMs() int64 { return cmp.Or(p.ShorterIntervalMs, p.IntervalMs) }
 
+// LongestToldMs is the most that jitter makes of AnnounceIntervalMs.
+func (p *Policy) LongestToldMs() int64 { return p.AnnounceIntervalMs() + p.AnnounceIntervalMs()/10 }
+
 // LongestIntervalMs is the most that jitter makes of the interval.
 func (p *Policy) LongestIntervalMs() int64 { return p.IntervalMs + p.IntervalMs/10 }
 

@@ -84,7 +84,7 @@ func (s *Shard) reply(a *model.Announce, ack *acknowledgement) []byte {
 	spreadMs := toldMs / 10
 	intervalMs := toldMs - spreadMs + int64(random.below(int(2*spreadMs+1)))
 	if ack.timed {
-		intervalMs = toldMs + spreadMs
+		intervalMs = s.policy.LongestToldMs()
 	}
 	if ack.trial.Hurried || s.busyInStorm(sw, a.Member) {
 		intervalMs = neighbours.ShortIntervalMs(intervalMs)

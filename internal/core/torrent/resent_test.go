@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -124,6 +125,10 @@ func TestClientsThatWaitAsTheyAreToldAreCountedByTheirTimers(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			for seed := range int64(100) {
 				r := newRig(t, usualIntervalMs)
+				if seed%4 > 1 { // staff have just shortened the interval
+					r.policy.ShorterIntervalMs, r.policy.Revision = 1500_000, r.policy.Revision+1
+					call(r, torrent.SetPolicy, r.policy)
+				}
 				timerMs, toldSec := r.nowMs, seed
 				var got totals
 				for _, s := range c.steps {

@@ -43,7 +43,7 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 	// What passes a run that has not stopped may be a late request of it, unless it comes just on time.
 	rival := s.rivalAmong(s.count - 1)
 	passes := rival > 0 && counter.Up >= rival-1
-	toldMs := at.Policy.LongestIntervalMs()
+	toldMs := at.Policy.LongestToldMs()
 	if a.Unread {
 		toldMs = at.Policy.IntervalMs // another tracker answers it
 	}

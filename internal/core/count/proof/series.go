@@ -93,7 +93,7 @@ type entry struct {
 
 func entryOf(a *model.Announce, q *request, novel bool, at Arrival) entry {
 	e := entry{request: q, novel: novel, intervalMs: at.Policy.IntervalMs, graceMs: at.HeldMs + max(at.Policy.GraceMs(), 1000), place: q.place(q.habit)}
-	e.key, e.placed, e.heldMs, e.longestMs = legKey(a.Key, &a.PeerID), at.AfterMs != 0, at.HeldMs, at.Policy.LongestIntervalMs()
+	e.key, e.placed, e.heldMs, e.longestMs = legKey(a.Key, &a.PeerID), at.AfterMs != 0, at.HeldMs, at.Policy.LongestToldMs()
 	return e
 }
 
