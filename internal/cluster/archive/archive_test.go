@@ -227,8 +227,13 @@ func TestFullDiskFailsTheFlush(t *testing.T) {
 	})), "a")
 	applyLog(group, 1, 1, 50)
 	full.Store(true)
-	if err := store.Flush(); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, disk.ErrDamaged) {
-		t.Fatalf("got %v, want a full disk and no damage", err)
+	for range 4 * memTablesMax { // Each group's snapshot asks for one, and none may wait for room.
+		if err := store.Flush(); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, disk.ErrDamaged) {
+			t.Fatalf("got %v, want a full disk and no damage", err)
+		}
+	}
+	if waiting := store.db.Metrics().MemTable.Count; waiting > 2 {
+		t.Errorf("%d memtables wait for the full disk", waiting)
 	}
 }
 

@@ -187,7 +187,8 @@ func (s *Store) Flush() error {
 	wanted := s.commits.Load()
 	s.flushMu.Lock()
 	defer s.flushMu.Unlock()
-	if s.flushed >= wanted {
+	// Each try would queue another memtable that cannot be written, until AsyncFlush waits for ever.
+	if s.flushed >= wanted || s.Err() != nil {
 		return s.Err()
 	}
 	covered := s.commits.Load()
