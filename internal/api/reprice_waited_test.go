@@ -249,3 +249,12 @@ func TestKnownBugLateUploadPassesForThatOfALaterPromotionAtTheSamePrice(t *testi
 	got := s.siteFigures()[0][0]
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 7 << 20, Worst: 9 << 20}, "the site shows %d bytes for 7 MiB", got)
 }
+
+func TestKnownBugABlunderTakesTheLateUploadOfAnEarlierPromotionAtTheSamePrice(t *testing.T) {
+	s := start(t)
+	var period api.RepricingRequest
+	s.uploadLate(`{"up_percent":300}`, func() { period = s.briefly(`{"up_percent":300}`, func() {}) })
+	call(s, api.Reprice, period)
+	got := s.siteFigures()[0][0]
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 9 << 20, Worst: 7 << 20}, "the site shows %d bytes for 9 MiB", got)
+}

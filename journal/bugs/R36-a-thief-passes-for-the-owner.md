@@ -9,6 +9,8 @@
 **An attempt was not taken.** We asked for a new passkey before every conviction. That spares this owner, though not one whose thief can log in. Four small communities, whose staff replace a passkey within two hours, convicted 5 triplers in place of 6, and paid them the same.
 But no conviction then comes without staff, and confirmed addresses mean nothing. Conviction at once is a documented promise, and its tests failed. A site that confirms no address has this rule today.
 
+The two send the same, so any rule that spares this owner makes that cheat wait for a new passkey too. We know no other remedy.
+
 **Test.** `TestKnownBugAThiefAtTheOwnersAddressGetsTheOwnerConvicted`, and the twin `TestTheseHonestMembersSendWhatATriplerDoes`.
 
 **Cost.** None, since nothing changed.

@@ -24,3 +24,5 @@ These are percentages of honest claims past 0.9, 0.99 and 0.999, and of gross cl
 
 **Open.** The bound holds over a community in which such members are few, and not for each of them. It does not cover a member that has sent no piece. Only the limit of 0.9 for all is right for each, and with it an absurd claim scores 1 and the target for gross claims is missed.
 `TestKnownBugUnseenLeechersMakeAnHonestSeederSuspect` and `TestKnownBugUnseenLeechersBreakTheConfidence` play both histories without audits.
+
+The bound of 0.995 could also cover members that have sent no piece. The scorer's tests of the confidence pass with that, and both known bugs still show, so it was not measured further or taken. For a confidence that is right for each member, we know no remedy but the limit of 0.9.

@@ -19,3 +19,6 @@ No second swarm told the two groups apart, and none of the ring was convicted in
 **Cost.** Honest members beside a ring wait up to eight hours for bytes that they had at once or after two.
 
 **Open.** Two of those 40 communities still pay over 5%, where four did, and the worst pays 17.6%. Beside four ratio tools, one ring of 30 kept 32%. `TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm` plays those two.
+
+**A remedy is left.** We tried odds of 1,000 until age 24 beside a ring, on six paired communities. The two that fail went from 5.6 and 17.6% to 0.04 and 0.11%, and the other four from at most 1.5% to at most 0.11%.
+Honest credit changed by +0.86, 0, +0.23, -0.15, -0.21 and -1.89 points. Six seeds, two of them chosen for failing, cannot show that this keeps the limit of 0.2 points, so it was not taken. It needs paired runs of the scenarios with rings.

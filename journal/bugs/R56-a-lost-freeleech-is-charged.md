@@ -17,3 +17,4 @@ The bridge has one more table, whose standing discounts it reads in each pass. E
 **What failed.** Deferring every charge across a restore made each wait for the directory, also where no rule was lost, and seven tests showed that.
 
 **Left.** A rule that nobody saw has a twin: there is no bridge, or the freeleech fell between two of its passes.
+We know no remedy for it, since nothing that outlives the restore has a record of that rule. Leaving every download across a restore uncharged would undercharge all the others, and was not tried.
