@@ -28,7 +28,7 @@ type restoreCommand struct {
 	Zones    int             `placeholder:"N" help:"With --dir, deal the nodes to so many zones."`
 	Replicas roster.Replicas `placeholder:"3|5" help:"With --dir, the replicas of each shard."`
 
-	LostAt *time.Time `xor:"moment" placeholder:"TIME" help:"When the cluster was lost, in RFC 3339. A continuous backup that ends over a minute earlier is refused. A signed one that ended over 15 minutes ago needs this, or a chosen moment."`
+	LostAt *time.Time `xor:"moment" placeholder:"TIME" help:"When the cluster was lost, in RFC 3339. A continuous backup that ends over a minute earlier is refused."`
 
 	TorrentShards int `placeholder:"N" help:"Divide the backup's torrent shards into this multiple. With --config, the default is the file's number."`
 	MemberShards  int `placeholder:"N" help:"The same for the member shards."`
@@ -94,18 +94,13 @@ func (c *restoreCommand) restoreMoment(ctx context.Context) error {
 }
 
 func (c *restoreCommand) checkEnd(reader *continuous.Reader) error {
-	if c.moment() != (backup.Moment{}) {
+	if c.LostAt == nil {
 		return nil
 	}
-	err := backup.CheckEnd(reader, c.LostAt, time.Now())
-	switch {
-	case err == nil:
-		return nil
-	case c.LostAt == nil:
-		return fmt.Errorf("%w; say with --lost-at when the cluster was lost, which shows whether anyone has taken the backup back", err)
+	if err := backup.CheckEnd(reader, *c.LostAt); err != nil {
+		return fmt.Errorf("%w; the follower had stopped, or someone has taken the backup back; if no copy of the store has more, leave out --lost-at to restore what is left", err)
 	}
-	return fmt.Errorf("%w; the follower had stopped, or someone has taken the backup back; if no copy of the store has more, --until %s restores what is left",
-		err, continuous.FormatMoment(reader.LastMomentMs()))
+	return nil
 }
 
 func (c *restoreCommand) restore(file restorable, manifest *backup.Manifest) error {

@@ -28,6 +28,6 @@ func TestKnownBugWhoeverWritesToTheStoreCanTakeASignedBackupBack(t *testing.T) {
 	must(t, f.follow(4))
 	f.store.objects = earlier
 	lostAt := time.UnixMilli(f.nowMs)
-	err := CheckEnd(f.sound(), &lostAt, lostAt)
+	err := CheckEnd(f.sound(), lostAt)
 	knownbug.ExpectUnsized(t, err != nil, "checking the objects of 4 s before the loss gives %v", err)
 }

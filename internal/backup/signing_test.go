@@ -115,23 +115,12 @@ func TestABackupThatWasTakenBackByOverAMinuteIsRefused(t *testing.T) {
 	earlier := maps.Clone(f.store.objects)
 	must(t, f.follow(70))
 	lostAt := time.UnixMilli(f.nowMs)
-	soon, nextDay := lostAt.Add(14*time.Minute), lostAt.Add(24*time.Hour)
-	check := func(lostAt *time.Time, now time.Time, want error) {
-		t.Helper()
-		if err := CheckEnd(f.sound(), lostAt, now); !errors.Is(err, want) {
-			t.Errorf("lost at %v and restored at %v: got %v, want %v", lostAt, now, err, want)
-		}
-	}
-	check(&lostAt, nextDay, nil)
-	check(nil, soon, nil)
-	check(nil, nextDay, ErrEndsEarly)
+	must(t, CheckEnd(f.sound(), lostAt))
 
 	f.store.objects = earlier
-	check(&lostAt, lostAt, ErrEndsEarly)
-	check(nil, soon, ErrEndsEarly)
-
-	f.signingKey = nil // as in a key file of an earlier release
-	check(nil, nextDay, nil)
+	if err := CheckEnd(f.sound(), lostAt); !errors.Is(err, ErrEndsEarly) {
+		t.Errorf("the earlier objects give %v", err)
+	}
 }
 
 // In one history every machine is lost after four seconds. In the other that comes later, and someone
