@@ -85,14 +85,14 @@ func ParseInfo(encoded []byte) (info Info, _ error) {
 	return info, nil
 }
 
-// sizeOf also returns how much of the size is pad files (BEP 47).
+// sizeOf also returns how much of the size is pad files.
 func sizeOf(fields map[string][]byte) (size, padding int64, _ error) {
 	files, several := bytes.CutPrefix(fields["files"], []byte("l"))
 	if !several {
 		return lengthOf(fields), 0, nil
 	}
 	for !bytes.HasPrefix(files, []byte("e")) {
-		file, err := dictionary(files, "attr", "length")
+		file, err := dictionary(files, "attr", "length", "path", "path.utf-8")
 		if err != nil {
 			return 0, 0, err
 		}
@@ -100,7 +100,7 @@ func sizeOf(fields map[string][]byte) (size, padding int64, _ error) {
 		if length < 0 || length > math.MaxInt64-size {
 			return 0, 0, errors.New("a file's length is missing or out of range")
 		}
-		if size += length; bytes.ContainsRune(text(file["attr"]), 'p') {
+		if size += length; isPadding(file) {
 			padding += length
 		}
 		if files, err = skip(files); err != nil {
@@ -108,6 +108,12 @@ func sizeOf(fields map[string][]byte) (size, padding int64, _ error) {
 		}
 	}
 	return size, padding, nil
+}
+
+// isPadding knows a pad file as libtorrent does, by its attribute (BEP 47) or by the name that BitComet gives it.
+func isPadding(file map[string][]byte) bool {
+	name := []byte("_____padding_file_")
+	return bytes.ContainsRune(text(file["attr"]), 'p') || bytes.Contains(file["path"], name) || bytes.Contains(file["path.utf-8"], name)
 }
 
 // lengthOf returns one file's share of the payload. A symbolic link (BEP 47) has none,

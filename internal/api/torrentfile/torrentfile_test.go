@@ -79,3 +79,17 @@ func TestOnlyTheIntegerOneIsPrivate(t *testing.T) {
 		}
 	}
 }
+
+func TestPadFilesAreKnownByTheirAttributeOrBitCometsName(t *testing.T) {
+	for file, want := range map[string]int64{
+		"d4:attr1:p6:lengthi9e4:pathl4:.pad1:9ee":                             9,
+		"d6:lengthi9e4:pathl20:_____padding_file_0_ee":                        9,
+		"d6:lengthi9e4:pathl1:?e10:path.utf-8l3:sub20:_____padding_file_0_ee": 9,
+		"d4:attr1:x6:lengthi9e4:pathl7:paddingee":                             0,
+	} {
+		info, err := ParseInfo([]byte("d5:filesld6:lengthi8e4:pathl1:xee" + file + "e4:name1:a" + twoPieces + "e"))
+		if err != nil || info.Size != 17 || info.Padding != want {
+			t.Errorf("%s: got %+v, %v", file, info, err)
+		}
+	}
+}

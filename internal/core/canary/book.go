@@ -74,12 +74,24 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, at Moment, reaches func(ne
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
 		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent, padding: a.Terms.Padding,
 	}
+	if len(b.records) > 0 {
+		placed.padding = max(placed.padding, b.records[0].padding)
+	}
 	if at.byStaff() {
 		placed.run = run{client: clientOf(a), lacked: left, goal: left}
 	}
 	placed.shared = b.NoteNeighbour(a.Member, a.Addr.Addr())
 	b.records, b.byHost[placed.host] = slices.Insert(b.records, i, placed), placed
 	return true
+}
+
+// NotePadding takes the torrent's padding from any member's announce, since it may become known after a download.
+func (b *Book) NotePadding(padding int64) {
+	if len(b.records) > 0 && padding > b.records[0].padding {
+		for _, r := range b.records {
+			r.padding = padding
+		}
+	}
 }
 
 // NoteNeighbour reports whether a member is at the address of another member's record, and marks that.
@@ -148,7 +160,6 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 	if r == nil {
 		return 0
 	}
-	r.padding = max(r.padding, a.Terms.Padding)
 	if afresh := a.Event == model.EventStarted && !heard.Stale && min(a.Left, r.leastLeft) >= b.shape.Size; afresh && r.seen(b.shape.Size) == 0 {
 		r.restored = false // whatever shows from now on was fetched since
 	}

@@ -92,7 +92,8 @@ func TestPaddingIsNoHiddenDownload(t *testing.T) {
 	const padding = size / 8
 	for reported, want := range map[int64]int64{size/2 - padding: 0, size / 2: 0, 0: size/2 - padding} {
 		d := halfDownload()
-		d.announce.Terms.Padding, d.announce.Left = padding, size/2
+		d.announce.Left = size / 2
+		d.NotePadding(padding)
 		d.Hear(&d.announce, Heard{Downloaded: reported}, d.at)
 		d.at.NowMs, d.at.Clock = 300*minuteMs, clockAt(300*minuteMs)
 		var restored Book

@@ -47,10 +47,13 @@ func (s *Shard) indexCanaries(sw *swarm) {
 // tellCanaries comes between the pricing of an announce and its recording. It takes what has been charged
 // already out of the bill, and places canaries if a download may begin.
 func (s *Shard) tellCanaries(who *sender, a *model.Announce, t *tally, b *bill) {
+	sw := who.swarm
+	if a.Terms.Padding != 0 && sw.hasCanaries {
+		sw.buffer.Canaries.NotePadding(a.Terms.Padding)
+	}
 	if unchanged := !who.first && t.before.Left|t.Downloaded == 0; unchanged && seedsOn(a) {
 		return
 	}
-	sw := who.swarm
 	if sw.hasCanaries {
 		heard := canary.Heard{Downloaded: t.Downloaded, Stale: t.Age == proof.Stale, Repeated: t.Age == proof.Repeated && !who.first, MadeAfterMs: t.ReadAfterMs}
 		if t.Returned {

@@ -190,6 +190,30 @@ func TestADownloadThatALostClusterWasToldOfIsNoCase(t *testing.T) {
 	}
 }
 
+// The leecher has left before the padding is known, as across the switch to level 5. Its source's claim is false by as much.
+func TestAnyAnnounceEndsTheCasesThatPaddingExplains(t *testing.T) {
+	r, source, leecher := newRig(t, shortIntervalMs), privatePeer(1, 0), privatePeer(2, terms.Size)
+	r.offerCanaries(3)
+	r.mustAnnounce(source)
+	r.mustAnnounce(leecher)
+	r.pass(r.policy.IntervalMs / 2)
+	source.Event, source.Uploaded = model.EventNone, terms.Size
+	leecher.Event, leecher.Downloaded, leecher.Left = model.EventStopped, terms.Size/2, 0
+	r.mustAnnounce(leecher)
+	for _, padding := range []int64{0, terms.Size / 2} {
+		source.Terms.Padding = padding
+		for range 6 {
+			r.mustAnnounce(source)
+			r.pass(r.policy.IntervalMs)
+			r.scoreDue()
+		}
+		open := slices.ContainsFunc(call(r, torrent.HiddenDownloads, 0), func(k canary.Case) bool { return k.Open > 0 })
+		if open != (padding == 0) {
+			t.Errorf("with a padding of %d, staff can charge the leecher: %t", padding, open)
+		}
+	}
+}
+
 func TestOnlyAGhostThatEchoesItsTrackerIDDeniesItsPieces(t *testing.T) {
 	for echoes, want := range map[bool]canary.Pattern{true: canary.Denied, false: canary.Interrupted} {
 		r, source, ghost := newRig(t, shortIntervalMs), privatePeer(1, 0), privatePeer(2, terms.Size)
