@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // In one history the operator lost the new token before the upgrade, and has only the old one. In the other the old one
@@ -40,6 +41,16 @@ func TestALapsedRotationIsTheSameWhetherItsNewTokenWasLostOrKept(t *testing.T) {
 	if !bytes.Equal(states[0], states[1]) || replies[0] != replies[1] {
 		t.Errorf("the directories differ, or the replies do: %q", replies)
 	}
+}
+
+func TestKnownBugTheOldTokenOfALapsedRotationStillWorks(t *testing.T) {
+	s := startInAnEarlierReleasesRotation(t)
+	s.wait(1)
+	if err := s.Service.Round(); err != nil {
+		t.Fatal(err)
+	}
+	status, _ := s.send(apitest.Token, "GET /v1/members/1", "")
+	knownbug.ExpectUnsized(t, status != http.StatusOK, "the old token gets status %d", status)
 }
 
 // In one history the other nodes have died, and the alerts need this node's metrics. In the other it is cut off, and

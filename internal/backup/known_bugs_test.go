@@ -27,7 +27,8 @@ func TestKnownBugWhoeverWritesToTheStoreCanTakeASignedBackupBack(t *testing.T) {
 	earlier := maps.Clone(f.store.objects)
 	must(t, f.follow(4))
 	f.store.objects = earlier
-	lostAt := time.UnixMilli(f.nowMs)
-	err := CheckEnd(f.sound(), lostAt)
+	_, err := f.open()
+	knownbug.ExpectUnsized(t, err != nil, "opening the earlier objects gives %v", err)
+	err = CheckEnd(f.sound(), time.UnixMilli(f.nowMs))
 	knownbug.ExpectUnsized(t, err != nil, "checking the objects of 4 s before the loss gives %v", err)
 }

@@ -39,8 +39,8 @@ func TestAnImportMakesNoSnatchAndTheCountStopsAtItsLargest(t *testing.T) {
 
 func TestASecondImportMovesTheBaseOfAPeerThatHasNotAnnounced(t *testing.T) {
 	for _, intervals := range []int{1, 2} {
-		if got, _ := countedAfterASecondImport(t, intervals); got != 1 {
-			t.Errorf("after %d intervals, %d bytes of 1 count", intervals, got)
+		if ofSilent, ofHeard := countedAfterASecondImport(t, intervals); ofSilent != 1 || ofHeard != 1 {
+			t.Errorf("after %d intervals, %d and %d bytes of 1 count", intervals, ofSilent, ofHeard)
 		}
 	}
 }
