@@ -201,3 +201,56 @@ This reader wrote none of them, and read the diff of each file. It also ran five
 | `torrent/equal_runs_test.go` | N514's known bug became an ordinary test. It had required the next announce's price for a true copy, and now requires the lower of the two for both histories. |
 | `api/reprice_waited_test.go`, `api/reprice_refunds_test.go`, `torrent/dates_test.go` | Two known bugs became ordinary tests that require the right value. A refund is required after a shorter time too, and a date to the minute. |
 | All other files | They gain cases or share a function, or only a comment changed. |
+
+## A seventh reader, on the changes since c5951873
+
+This reader wrote none of them, and read the diff of each existing test file and of `.ci/run`. No test data changed. Paths are under `internal/`.
+
+### Weaker
+
+| file and test | change | judgment |
+| --- | --- | --- |
+| `core/torrent/resent_test.go`, `TestARestartThatMovesTheTimerCountsWithoutAStopped`; `core/torrent/doubted_requests_test.go`, `TestNewPeerIDsLoseNoRiseAfterAPauseOrACrash` | A restarted client waits the 1,980 s that it is told, and no longer the plain 1,800. | **Weaker.** The old histories were exact, and now count 900 of 1,300 and 1,200 of 2,200. That is a cost of [N760](bugs/N760-timers-are-jittered.md), whose fix saves the clients that obey. The old checks cannot come back without a fix, so they are `TestKnownBugARestartedClientThatKeepsThePlainIntervalLosesARun`. |
+| `backup/known_bugs_test.go` | The known bug of a backup that is taken back asked only the check behind `--lost-at`. | **Weaker, and restored.** A restore without that flag is the worse case, and was no longer played. It now has both. |
+| `cluster/fragments_test.go`, `TestALargeCommandDoesNotStopOtherShards` | After a failure, its disks are in memory with syncs of 5 ms, and it waits for 3 s without an election. | **The workload is easier,** since it no longer writes 15 MiB to a real disk beside the other shards. Its limits and links stand. Accepted, since the failure's cause was fixed in the product, and a node whose disk stalls is meant to hand over. |
+| `cluster/cluster_test.go`, `TestLaggingNodeCatchesUpBySnapshot` | The two nodes that stay up have disks in memory. | Easier for the snapshot's sender. Accepted, since the receiver's disk and every check stand, and no speed is promised. |
+| `frontend/port/unread_linux_test.go`, `TestAnIdleTLSClientThatHangsUpIsNotLate` | It has one processor, and the port gets two turns before the request. | Slightly weaker, since the port no longer races its client, and a stall in those turns widens the bound. Accepted, since the old test required what a stalled port cannot know. |
+
+### As strict, or stricter
+
+| file | why |
+| --- | --- |
+| `.ci/run` | It gains a step. The short tests of the simulators no longer load the cores beside those with real timers. |
+| `api/reprice_waited_test.go` | Two known bugs became ordinary tests that require the right value, one in both orders. The two new known bugs are other histories. |
+| `api/reprice_refunds_test.go` | The old case stands beside a shorter one. |
+| `core/torrent/equal_runs_test.go` | The true copy's exact charge went from 1,200 to 1,050, which is too low for it and right for its twin. That is the answer that the review of N514's twin asked for. Both histories are exact, in both directions and across a restart. |
+| `core/torrent/dates_test.go` | It requires the minute in place of the window. |
+| `core/torrent/rearranged_test.go`, `core/torrent/doubtful_runs_test.go`, `cluster/archive/archive_test.go`, `endtoend/follow_test.go` | Each keeps its checks and gains one. |
+| `endtoend/bridge_restore_terms_test.go` | Two tests planted marks that are gone, and that no release had. One command now repeats a multiplier, so a bridge cannot die halfway. The successor holds the real request while staff write, in three cases. |
+| `endtoend/bridge_restore_again_test.go` | It watches the bridge's requests in place of a mark. |
+| `endtoend/salvage_gaps_test.go` | Only a wait changed. It still needs as many snapshots that have replaced all before them. |
+| `load/bench/bench_test.go` | That a storm gets half of the announces left this test. `schedule_test.go` requires 87 to 93% of one worker's, in virtual time. |
+| `witness/audit_test.go` | The same bytes take four times as long, so a client has longer to deliver. `drain_test.go` requires the times of the old, short session exactly. |
+| `frontend/terminator/terminator_test.go` | The limit stands. The pause now begins once the request waits, and is one tick of the kernel longer. |
+| `core/ledger/bills_test.go`, `core/ledger/divide_test.go` | They follow a renamed field and a new one. |
+| `backup/objects/s3test/s3test.go`, `load/clients/passage_test.go`, `load/swarm/control_test.go`, and in `endtoend` the tests `bridge_jobs`, `bridge_rig`, `front_end`, `haproxy`, `nginx`, `plain_port`, `released` and `withdrawals` | They only take their ports from `freeport`. |
+| `api/webhooks_test.go`, `backup/signing_test.go`, `console/chromium_records_test.go`, `core/canary/book_test.go`, `core/outbox/shelf_test.go`, `core/torrent/known_harvest_test.go`, `core/torrent/list_budget_test.go`, `core/torrent/price_test.go`, `endtoend/bridge_tokens_test.go`, `faultsim/own_work_test.go` | They only gain tests or cases. |
+
+### The files that have shrunk most since fcb8111c
+
+The earlier readers named most of these changes by test. This reader followed each removed check to where it is now.
+
+| file | judgment |
+| --- | --- |
+| `frontend/port/tls_linux_test.go` | As strict. The test of overload required R74's resets, and its successor requires an answer for all 100 clients, under the same limit on handshakes. The queue's order is checked as before, and its expiry at the new, longer time. |
+| `frontend/port/known_bugs_linux_test.go` | Stricter. Its one known bug is the first case of `TestAnOverloadedHTTPSPortAnswersEveryClientThatWaits`. |
+| `core/torrent/higher_twins_test.go` | As strict. Four tests that required a total that is too high became known bugs with that total as the bound, and the case with tracker ids must be exact. |
+| `core/torrent/doubtful_tiers_test.go` | **Weaker in one seed.** 610002109 had to be exact, and now needs only a twin in `courses_test.go`, like the seven histories that the first reader names. The other removed cases required wrong totals, and are known bugs. |
+| `core/torrent/doubtful_runs_test.go` | The three removed twins are known bugs with their old totals as bounds. One test requires the true 170 for 100, and has dropped its twin, as the third reader says. |
+| `core/torrent/import_test.go` | **Weaker in one test,** which requires 100 bytes where 1,000 counted, as the first reader says. The second import's check of a peer that has announced had been dropped with its known bug. It is back, and requires the right total. |
+| `core/count/proof/daemon_test.go` | Stricter. A known bug that allowed 10 histories too high allows none, on 30,000 seeds in place of 5,000. |
+| `faultsim/scenario_test.go` | `TestStarvedNodesHoldNoElection` has moved. It excuses handovers once a node is found sick, which is weaker, and is accepted above. |
+| `api/ghosts_test.go`, `console/ghosts_test.go`, `endtoend/bridge_ghosts_test.go` | As strict. Staff now order the charges that were automatic, and the amounts stand. |
+| `offline/evaluate/ghosts_test.go` | **Still weaker.** The floor of 99.8% is a known bug with a bound of 99.6%. |
+| `offline/evaluate/timing_cheats_test.go` | The removed test held level 3 to 5% on one seed, and nothing has its place. The known bug now takes the worse of two seeds, under the same bounds. |
+| `blackbox/workload/workload.go` | No check is in it. The wait for cases is longer, as accepted above, and takes in the removed wait for reopened ones. |

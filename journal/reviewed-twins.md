@@ -122,3 +122,17 @@ These are argued from one history, or from none, and so are not twins. They are 
 | R12, R13 | A resent start that moves the timer sends what a resume without a `stopped` does. The total is too high. |
 | R56 | A freeleech fell between two passes of a bridge. The agreed twin has no bridge. |
 | N74, N75, R88, R90 | A node that missed a removal, a silent balancer's first forger, a removed scraper, and a front-end node that misstates addresses. |
+
+## Five twins of access
+
+The last four bugs of the table above, and N241, now have tests with two histories. A fourth reviewer, who wrote none of them, read each. **All five are refused,** so these bugs are open. The tests stay, since they show what a fix would cost.
+
+| bug | test | identical input | within the assumptions | safe answer |
+| --- | --- | --- | --- | --- |
+| N241 | `TestALapsedRotationIsTheSameWhetherItsNewTokenWasLostOrKept` | Yes, though both histories are the same steps until they are compared. | Yes. | **No.** A leaked token keeps all its rights. Ending it would lock the other operator out, which is a heavy cost but gives nothing away. |
+| R88 | `TestANodeThatIsCutOffFromARemovalIsLikeOneWhoseOthersHaveDied` | Yes. One flag stands for both the deaths and the partition. | Yes. | **No.** A removed token is served, against the promise that a withdrawal reaches a cut-off node in 4 s. To refuse is safe in both, and costs the detail of alerts. |
+| N74 | `TestANodeThatMissedARemovalMeetsWhatItWouldWithoutOne` | **Not shown.** It compares a stopped node's files, and files that it has just copied back. Neither history gets as far as a greeting. | Yes. | **No.** The removed node is accepted. Refusing a removal while another node is down is a remedy, which was rejected for its cost and not tried. |
+| N75 | `TestTheFirstForgerBehindASilentBalancerSendsWhatASoundBalancerDoes` | Yes. | **No.** The forger needs a balancer that is not set up as the manual says. | **No.** The forged address is believed. |
+| R90 | `TestAFrontEndNodeThatMisstatesAnAddressSendsWhatAnHonestOneDoes` | Yes, through a real link. | **No.** One history has a node with a valid certificate that lies. | **No.** The false address is believed. |
+
+The reviewer knows no remedy for R90, nor for what the fix of N75 has left. Both need a fault that the promises exclude.

@@ -14,4 +14,4 @@ A rotation whose overlap ran out under the old release has lost its new token, a
 
 **Cost.** An operator who upgrades during an overlap must finish or abandon the rotation in time.
 
-**What is left.** The old token of a rotation that lapsed under the old release goes on working, as it did there. An operator who threw the new token away and one who still means to install it have sent the same requests. Ending the old token would lock the first out, so the command's refusal is the answer to both. `TestALapsedRotationIsTheSameWhetherItsNewTokenWasLostOrKept` plays them, and shows that a new rotation then ends the old token.
+**What is left.** The old token of a rotation that lapsed under the old release goes on working, as it did there. An operator who threw the new token away and one who still means to install it have sent the same requests. Ending the old token would lock the first out, so the command's refusal is the answer to both. `TestALapsedRotationIsTheSameWhetherItsNewTokenWasLostOrKept` plays them, and shows that a new rotation then ends the old token. [That twin was refused](../reviewed-twins.md#five-twins-of-access), so this is open, as `TestKnownBugTheOldTokenOfALapsedRotationStillWorks`.

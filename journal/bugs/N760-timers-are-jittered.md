@@ -16,4 +16,4 @@
 
 **Test.** `TestClientsThatWaitAsTheyAreToldAreCountedByTheirTimers`, which had 177 of 300 totals wrong.
 
-**Cost.** Those few clients wait a tenth longer than the average. Two earlier tests now have their client wait as it is told, and require the same totals.
+**Cost.** Those few clients wait a tenth longer than the average. Two earlier tests now have their client wait as it is told, and require the same totals. Their old histories, whose client keeps the plain interval, were exact and now lose a run. They are `TestKnownBugARestartedClientThatKeepsThePlainIntervalLosesARun`.
