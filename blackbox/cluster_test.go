@@ -200,8 +200,10 @@ func (c *cluster) status(node int) (s status) {
 }
 
 // reports says whether the first node's status names a problem with these words.
-func (c *cluster) reports(words string) bool {
-	return slices.ContainsFunc(c.status(0).Repairs, func(r struct{ Problem string }) bool { return strings.Contains(r.Problem, words) })
+func (c *cluster) reports(words string) bool { return c.status(0).names(words) }
+
+func (s status) names(words string) bool {
+	return slices.ContainsFunc(s.Repairs, func(r struct{ Problem string }) bool { return strings.Contains(r.Problem, words) })
 }
 
 // awaitReplicated asks every node, since one alone may not yet know of another's loss.

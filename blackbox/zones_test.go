@@ -205,6 +205,8 @@ func TestZonesRebuildTwoOfFiveReplicasAndThenLoseTwoMore(t *testing.T) {
 	})
 }
 
+// A node that really stalls, as it may beside the other tests, leads nothing during its minute of probation.
+// Distance never passes, so it would keep a node slow for good, whatever the symptom.
 func TestZonesThatAreFarLeadNothing(t *testing.T) {
 	if !runsHere(t) {
 		return
@@ -213,17 +215,25 @@ func TestZonesThatAreFarLeadNothing(t *testing.T) {
 		t.Skip("the loopback has no distances")
 	}
 	c := newZonedCluster(t, 6, 3, "1-2=20ms", "1-3=60ms", "2-3=60ms")
-	c.await("the near nodes to lead three torrent shards each", func() bool {
+	began := time.Now()
+	for wellSince := began; ; time.Sleep(20 * time.Millisecond) {
+		status := c.status(0)
 		var leads [7]int
-		for _, shard := range c.status(0).Shards {
+		for _, shard := range status.Shards {
 			if strings.HasPrefix(shard.Name, "torrent") {
 				leads[shard.Leader]++
 			}
 		}
-		return leads == [7]int{1: 3, 2: 3, 4: 3, 5: 3}
-	})
-	if c.reports("slow") {
-		t.Errorf("distance is taken for sickness: %+v", c.status(0).Repairs)
+		switch slow := status.names("slow"); {
+		case status.names("a round trip to it takes"), slow && time.Since(began) > 5*time.Minute:
+			t.Fatalf("distance is taken for sickness: %+v", status.Repairs)
+		case slow:
+			wellSince = time.Now()
+		case leads == [7]int{1: 3, 2: 3, 4: 3, 5: 3}:
+			return
+		case time.Since(wellSince) > time.Minute:
+			t.Fatalf("the near nodes do not lead three torrent shards each: %v", leads[1:])
+		}
 	}
 }
 

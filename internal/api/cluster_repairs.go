@@ -42,7 +42,8 @@ func (s *Service) RepairsFor(status *replica.Status) []Repair {
 		add(&urgent, expiredCertificates(node))
 		add(&urgent, lackOfMemory(node))
 		add(&urgent, lackOfSpace(node))
-		add(&others, s.upkeepOf(status, node))
+		add(&others, upkeepOf(status, node))
+		add(&others, s.upgradeOf(status, node))
 	}
 	return append(urgent, others...)
 }
@@ -160,11 +161,9 @@ func describeSickness(s *health.Sickness) string {
 }
 
 // upkeepOf says what a node needs that can wait.
-func (s *Service) upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
-	var newest model.Level
+func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 	var others []roster.NodeID
 	for _, other := range status.Nodes {
-		newest = max(newest, other.Level)
 		if other.Reachable && other.ID != node.ID {
 			others = append(others, other.ID)
 		}
@@ -186,6 +185,18 @@ func (s *Service) upkeepOf(status *replica.Status, node *replica.NodeStatus) Rep
 		return Repair{Problem: "has a slow disk, so it leads no shard. Check the disk and what else uses it."}
 	case node.Sickness != nil && node.Sickness.Symptom == "":
 		return Repair{Problem: "was slow, and is well again. It leads shards once it has stayed so for a while."}
+	}
+	return Repair{}
+}
+
+// upgradeOf says how a node keeps the cluster from the next feature level, whatever else it needs.
+func (s *Service) upgradeOf(status *replica.Status, node *replica.NodeStatus) Repair {
+	var newest model.Level
+	for _, other := range status.Nodes {
+		newest = max(newest, other.Level)
+	}
+	switch {
+	case !node.Reachable, node.Draining && node.Replicas == 0:
 	case node.Level < newest:
 		return Repair{Problem: fmt.Sprintf("runs an earlier release. The cluster switches to feature level %d once every node has it (docs/operations.md).", newest)}
 	case node.HoldsUpgrade:

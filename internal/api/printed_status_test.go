@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/plain"
+	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
@@ -25,6 +26,8 @@ func TestThePrintedStatusNamesEachFault(t *testing.T) {
 		"a disk that has stopped answering":          func(s *replica.Status) { s.Nodes[1].DiskStalled = true },
 		"next to no disk space left":                 func(s *replica.Status) { s.Nodes[1].DiskFreeBytes = 0 },
 		"off node 1's":                               func(s *replica.Status) { s.Nodes[1].BadClock, s.Nodes[2].Reachable = true, false },
+		"holds the upgrade":                          func(s *replica.Status) { s.Nodes[1].HoldsUpgrade, s.Nodes[1].Sickness = true, new(health.Sickness) },
+		"runs an earlier release":                    func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].SlowDisk, s.Nodes[2].SlowDisk = 1, true, true },
 		"different shard counts":                     refuse(replica.Refused{OtherSettings: true}),
 		"runs with an empty disk":                    refuse(replica.Refused{Waiting: true}),
 		"lanternhold cluster add 2 'new:7003'":       refuse(replica.Refused{Elsewhere: "new:7003"}),
