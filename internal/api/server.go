@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"log/slog"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
+	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -114,7 +116,10 @@ func (h *handler) serve(w http.ResponseWriter, r *http.Request, e endpoint) {
 func (h *handler) reply(w http.ResponseWriter, r *http.Request, response any, err error) {
 	if err != nil {
 		h.fail(w, r, err)
-	} else if raw, ok := response.(*http.Handler); ok {
+		return
+	}
+	w.Header().Set(client.TimeHeader, strconv.FormatInt(h.NowMs(), 10))
+	if raw, ok := response.(*http.Handler); ok {
 		(*raw).ServeHTTP(w, r)
 	} else {
 		writeJSON(w, http.StatusOK, response)

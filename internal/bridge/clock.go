@@ -46,13 +46,13 @@ func (b *Bridge) noteClock(tx *Tx) {
 	tx.setMark(clockOffset, cmp.Or(b.nowMs()-1000*databaseSec, 1))
 }
 
-// leadSecMax is how far the database's clock may seem ahead of this machine's through rounding and a statement's way.
+// leadSecMax is how far the database's clock may seem ahead of the cluster's through rounding and a statement's way.
 const leadSecMax = 2
 
 // AsSiteStamps returns an expression for the latest stamp that the site can have given a row by a Unix second of the tracker's.
-// The site stamps rows by the database's clock, which may be ahead. One that seems behind is not followed, since this machine's
-// may be the wrong one, and a spent token would then never end. It is for a statement that is sent at once.
-func AsSiteStamps(unixSec string) string {
-	lead := fmt.Sprintf("(CAST(UNIX_TIMESTAMP() AS SIGNED) - %d)", time.Now().Unix())
+// The site stamps rows by the database's clock, which may be ahead. One that seems behind is not followed, since a spent token
+// would never end if that were a mistake. It is for a statement that is sent at once.
+func (b *Bridge) AsSiteStamps(unixSec string) string {
+	lead := fmt.Sprintf("(CAST(UNIX_TIMESTAMP() AS SIGNED) - %d)", b.API.Now().Unix())
 	return InSiteZone(fmt.Sprintf("FROM_UNIXTIME(%s + IF(%s > %d, %[2]s + 1, 0))", unixSec, lead, leadSecMax))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"database/sql"
 	"sync"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -85,7 +84,7 @@ func (r *reconciler) readDiscounts(ctx context.Context) (*discounts, error) {
 func (r *reconciler) noteDiscounts(ctx context.Context, d *discounts) error {
 	return r.transact(ctx, func(tx *Tx) {
 		var changed []discount
-		standing, lastMs, nowMs := map[discount]bool{}, tx.mark(discountsSeenAt, ""), time.Now().UnixMilli()
+		standing, lastMs, nowMs := map[discount]bool{}, tx.mark(discountsSeenAt, ""), r.API.Now().UnixMilli()
 		tx.each("SELECT subject, percent FROM lanternhold_discounts WHERE seen IS NULL", func(rows *sql.Rows) error {
 			var old discount
 			err := rows.Scan(&old.subject, &old.percent)

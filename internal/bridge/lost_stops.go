@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"net/http"
 	"slices"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -21,8 +20,8 @@ const ghostsTable = `CREATE TABLE IF NOT EXISTS lanternhold_ghosts (torrent BIGI
 // ghostKeptSec is chosen, far beyond the age of a backup whose peers are still listed.
 const ghostKeptSec = 7 * 24 * 3600
 
-func noteGhosts(tx *Tx, peers []PeerChange) {
-	now := time.Now().Unix()
+func (b *Bridge) noteGhosts(tx *Tx, peers []PeerChange) {
+	now := b.API.Now().Unix()
 	tx.Exec("DELETE FROM lanternhold_ghosts WHERE at < ?", now-ghostKeptSec)
 	insert(tx, "REPLACE INTO lanternhold_ghosts", len(peers), func(i int) []any {
 		return []any{peers[i].SiteID, peers[i].Member, peers[i].PeerID[:], now}

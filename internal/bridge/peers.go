@@ -108,7 +108,7 @@ func (b *Bridge) endGhosts(tx *Tx) (found bool) {
 		return rows.Scan(&swarms[len(swarms)-1].SiteID)
 	})
 	noteScanned(tx, peers, swarms)
-	noteGhosts(tx, peers)
+	b.noteGhosts(tx, peers)
 	b.writePeers(tx, peers, swarms)
 	return len(peers)+len(swarms) > 0
 }

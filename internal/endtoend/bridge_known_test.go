@@ -20,23 +20,3 @@ func TestKnownBugAMemberThatIsDisabledAtTheMoveGetsNoOpeningBalance(t *testing.T
 	must(t, err)
 	knownbug.ExpectUnsized(t, member.OpeningUploaded == 5000, "its opening balance is %d", member.OpeningUploaded)
 }
-
-func TestKnownBugABridgeWithASlowClockRepeatsNoLostFreeleech(t *testing.T) {
-	t.Parallel()
-	b := newSmallSite(t, unit3dSite, 1)
-	bridge := b.moveIn()
-	b.download(1, 1, 0)
-	file := b.backUp()
-	b.exec("UPDATE torrents SET free = 100 WHERE id = 1")
-	b.await("SELECT COUNT(*) FROM lanternhold_discounts", "1")
-	bridge.kill()
-	b.exec("UPDATE torrents SET free = 0 WHERE id = 1")
-	b.exec("UPDATE lanternhold_marks SET value = value - 3600000 WHERE name = 'discounts_seen'") // as a clock that is an hour slow leaves it
-	b.restoreCluster(file)
-	b.moveIn()
-	b.download(1, 1, 5000)
-	b.awaitMember(1, func(m api.Member) bool { return m.Downloaded == 5000 })
-	member, err := api.GetMember.Call(t.Context(), b.api, &api.MemberRef{ID: 1})
-	must(t, err)
-	knownbug.ExpectUnsized(t, member.Charged == 0, "a download across the lost freeleech is charged %d bytes", member.Charged)
-}

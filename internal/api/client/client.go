@@ -89,6 +89,7 @@ type Client struct {
 	token     string
 	http      *http.Client
 	preferred atomic.Uint32 // the node that answered last
+	behindMs  atomic.Int64  // how far this machine's clock is behind the cluster's
 }
 
 // New returns a client of the nodes at the given base URLs.
@@ -246,6 +247,7 @@ func (c *Client) try(ctx context.Context, method, target string, header http.Hea
 		return &Error{http.StatusBadRequest, err.Error()}
 	}
 	request.Header = header
+	sent := time.Now()
 	response, err := c.http.Do(request)
 	if err != nil {
 		return err
@@ -253,6 +255,7 @@ func (c *Client) try(ctx context.Context, method, target string, header http.Hea
 	defer response.Body.Close()
 	status := response.StatusCode
 	if status < http.StatusMultipleChoices {
+		c.followClock(response.Header, sent)
 		return read(watched{response.Body, silence})
 	}
 	message, fromAPI := messageOf(response)

@@ -78,7 +78,7 @@ func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
 func (s *Site) SpentTokens(ctx context.Context, sinceMs int64) ([]bridge.Token, error) {
 	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f
 		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID WHERE f.Expired AND f.Downloaded > 0
-		AND (f.Time > `+bridge.AsSiteStamps("?")+` OR (f.UserID, f.TorrentID) IN (SELECT uid, fid FROM xbt_snatched WHERE tstamp > ?))`,
+		AND (f.Time > `+s.AsSiteStamps("?")+` OR (f.UserID, f.TorrentID) IN (SELECT uid, fid FROM xbt_snatched WHERE tstamp > ?))`,
 		func(token *bridge.Token) []any {
 			token.EndsAtSnatch = true
 			return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
@@ -198,17 +198,17 @@ func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 
 // WriteTransfers implements bridge.Site. Ocelot asks the site to end a token at the snatch,
 // from an address that the site knows. Ending it in the table needs no such address.
-func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
+func (s *Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
 	tx.Exec(`UPDATE ` + bridge.Balances + ` b STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = b.torrent
 		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `,
-			f.Expired = (f.Time <= ` + bridge.AsSiteStamps("x.snatched_at") + `) IS TRUE WHERE NOT f.Expired`)
+			f.Expired = (f.Time <= ` + s.AsSiteStamps("x.snatched_at") + `) IS TRUE WHERE NOT f.Expired`)
 	// A peer that was refused before the bridge saw it seed has left no other sign.
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = x.torrent
 		SET t.last_action = ` + bridge.InSiteZone("FROM_UNIXTIME(x.seeded_at)") + ` WHERE x.seeded_ms > 0 AND t.last_action IS NULL`)
-	endSpentTokens(tx, transfers)
+	s.endSpentTokens(tx, transfers)
 	bridge.StageSnatches(tx, transfers)
 	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = s.torrent SET t.Snatched = " +
 		bridge.WithSnatches("t.Snatched"))
@@ -219,7 +219,7 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 }
 
 // endSpentTokens spares a token that was bought since, as the feed repeats itself after a restore.
-func endSpentTokens(tx *bridge.Tx, transfers []bridge.Transfer) {
+func (s *Site) endSpentTokens(tx *bridge.Tx, transfers []bridge.Transfer) {
 	spent := slices.DeleteFunc(slices.Clone(transfers), func(t bridge.Transfer) bool { return !t.TokenSpent })
 	if len(spent) == 0 {
 		return
@@ -227,5 +227,5 @@ func endSpentTokens(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.Stage(tx, "lanternhold_spent", "member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, at BIGINT", spent,
 		func(t *bridge.Transfer) []any { return []any{t.Member, t.SiteID, t.AtMs / 1000} })
 	tx.Exec(`UPDATE lanternhold_spent x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
-		SET f.Expired = 1 WHERE f.Time <= ` + bridge.AsSiteStamps("x.at"))
+		SET f.Expired = 1 WHERE f.Time <= ` + s.AsSiteStamps("x.at"))
 }
