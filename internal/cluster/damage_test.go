@@ -209,8 +209,9 @@ func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
 func TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	r := newRig(t).found()
-	l := r.startLoad()
+	r := newRig(t)
+	r.configs[1].files, r.configs[2].files = vfs.NewMem(), vfs.NewMem()
+	l := r.found().startLoad()
 	l.advance(250)
 	r.kill(2)
 	r.kill(0)
