@@ -204,7 +204,7 @@ This reader wrote none of them, and read the diff of each file. It also ran five
 
 ## A seventh reader, on the changes since c5951873
 
-This reader wrote none of them, and read the diff of each existing test file and of `.ci/run`. No test data changed. Paths are under `internal/`.
+This reader wrote none of them, and read the diff of each existing test file and of `.ci/run`. No test data changed. Paths other than the black box's are under `internal/`.
 
 ### Weaker
 
@@ -214,6 +214,9 @@ This reader wrote none of them, and read the diff of each existing test file and
 | `backup/known_bugs_test.go` | The known bug of a backup that is taken back asked only the check behind `--lost-at`. | **Weaker, and restored.** A restore without that flag is the worse case, and was no longer played. It now has both. |
 | `cluster/fragments_test.go`, `TestALargeCommandDoesNotStopOtherShards` | After a failure, its disks are in memory with syncs of 5 ms, and it waits for 3 s without an election. | **The workload is easier,** since it no longer writes 15 MiB to a real disk beside the other shards. Its limits and links stand. Accepted, since the failure's cause was fixed in the product, and a node whose disk stalls is meant to hand over. |
 | `cluster/cluster_test.go`, `TestLaggingNodeCatchesUpBySnapshot` | The two nodes that stay up have disks in memory. | Easier for the snapshot's sender. Accepted, since the receiver's disk and every check stand, and no speed is promised. |
+| `cluster/damage_test.go`, `TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad` | The two sound nodes have disks in memory. | Easier in the same way, and accepted for the same reasons. |
+| `blackbox/zones_test.go`, `TestZonesThatAreFarLeadNothing`, with a helper in `blackbox/cluster_test.go` | A node may be found slow for a while, unless the symptom is delay. The wait can then last five minutes. | **Weaker.** If distance were taken for stalls only now and then, it would now pass. It is stricter on delay, which it now looks for throughout. Not restored, since the old check also failed for a node that had really stalled. |
+| `endtoend/bridge_known_test.go`, the known bug of a bridge's slow clock | It was removed as fixed. | It was wrong, since it moved the stamp by hand. **Its successor is narrower.** That checks the stamp, and no test follows a wrong clock through a restore to the charge. |
 | `frontend/port/unread_linux_test.go`, `TestAnIdleTLSClientThatHangsUpIsNotLate` | It has one processor, and the port gets two turns before the request. | Slightly weaker, since the port no longer races its client, and a stall in those turns widens the bound. Accepted, since the old test required what a stalled port cannot know. |
 
 ### As strict, or stricter
@@ -234,7 +237,7 @@ This reader wrote none of them, and read the diff of each existing test file and
 | `frontend/terminator/terminator_test.go` | The limit stands. The pause now begins once the request waits, and is one tick of the kernel longer. |
 | `core/ledger/bills_test.go`, `core/ledger/divide_test.go` | They follow a renamed field and a new one. |
 | `backup/objects/s3test/s3test.go`, `load/clients/passage_test.go`, `load/swarm/control_test.go`, and in `endtoend` the tests `bridge_jobs`, `bridge_rig`, `front_end`, `haproxy`, `nginx`, `plain_port`, `released` and `withdrawals` | They only take their ports from `freeport`. |
-| `api/webhooks_test.go`, `backup/signing_test.go`, `console/chromium_records_test.go`, `core/canary/book_test.go`, `core/outbox/shelf_test.go`, `core/torrent/known_harvest_test.go`, `core/torrent/list_budget_test.go`, `core/torrent/price_test.go`, `endtoend/bridge_tokens_test.go`, `faultsim/own_work_test.go` | They only gain tests or cases. |
+| `api/printed_status_test.go`, `api/torrentfile/torrentfile_test.go`, `api/webhooks_test.go`, `backup/signing_test.go`, `core/torrent/canaries_test.go`, `console/chromium_records_test.go`, `core/canary/book_test.go`, `core/outbox/shelf_test.go`, `core/torrent/known_harvest_test.go`, `core/torrent/list_budget_test.go`, `core/torrent/price_test.go`, `endtoend/bridge_tokens_test.go`, `faultsim/own_work_test.go` | They only gain tests or cases. |
 
 ### The files that have shrunk most since fcb8111c
 

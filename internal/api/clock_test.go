@@ -10,7 +10,7 @@ import (
 func TestAClientLearnsTheClustersTime(t *testing.T) {
 	s := start(t)
 	if time.Since(time.UnixMilli(s.Engine.NowMs())).Abs() < time.Minute {
-		t.Fatal("the simulated cluster has this machine's time")
+		s.pass(time.Hour.Milliseconds()) // so that the two clocks differ
 	}
 	began := time.Now()
 	if _, err := api.GetRules.Call(t.Context(), s.Client, &api.None{}); err != nil {
