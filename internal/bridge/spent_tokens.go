@@ -64,7 +64,10 @@ func (r *reconciler) dropTokensOfRefusedSnatches(ctx context.Context, plan *Plan
 		var content []byte
 		var t Transfer
 		err := errors.Join(rows.Scan(&content), json.Unmarshal(content, &t))
-		spent[new(Token{Member: t.Member, InfoHash: t.InfoHash}).Path()] = true
+		// A client reports a download that the restored backup lacks again, and needs its token for that.
+		if lost := r.movingIn && r.restoredToMs != 0 && t.AtMs > r.restoredToMs; !lost {
+			spent[new(Token{Member: t.Member, InfoHash: t.InfoHash}).Path()] = true
+		}
 		return err
 	})
 	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return t.mayBeSpent() && spent[t.Path()] })

@@ -225,3 +225,20 @@ func TestATokenEndsAtItsSnatchAlthoughTheDatabasesClockIsAhead(t *testing.T) {
 	b.snatch(2, 1)
 	b.await("SELECT UserID, Expired FROM users_freeleeches JOIN xbt_snatched ON uid = UserID ORDER BY uid", "1 1, 2 0")
 }
+
+func TestATokenWhoseSnatchIsRefusedCoversTheDownloadThatARestoreLost(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("ALTER TABLE xbt_snatched ADD CONSTRAINT none CHECK (uid = 0)")
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	file := b.backUp()
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	b.awaitAPI("/v1/freeleech-tokens", `"member":1`)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.await("SELECT COUNT(*) > 0 FROM lanternhold_refused", "1")
+	bridge.kill()
+	b.restoreCluster(file)
+	b.moveIn()
+	b.requireAPI("/v1/freeleech-tokens", `"member":1`)
+}

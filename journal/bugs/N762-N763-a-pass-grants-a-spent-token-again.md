@@ -1,4 +1,4 @@
-# N762 and N763: a pass granted a spent token again
+# N762, N763 and N852: a pass granted a spent token again
 
 **Found by** the tester of clients and connectors, who attacked the fix of [N690](N690-a-spent-token-is-granted-before-the-feed-has-it.md).
 
@@ -7,6 +7,8 @@
 **Cause.** The bridge took a token for unspent if its row stood once the feed was read. A refused transfer leaves the row standing. The wait covers only what was spent before the tracker's tokens were listed.
 
 **Fix.** A pass grants no token whose snatch waits in `lanternhold_refused`. It leaves to the next pass a token whose call was noted after the pass began, or up to 5 s before.
+
+**That fix caused N852,** which its tester found. A restore's move also left out a token that had been spent after the backup, so a download that had been confirmed as free was charged. The move now grants such a token (`TestATokenWhoseSnatchIsRefusedCoversTheDownloadThatARestoreLost`).
 
 **What is left.** A call that takes over 5 s to reach the tracker can still be repeated by a pass, and so can one during the pass that ends a restore's move. The token must then also be spent within seconds.
 
