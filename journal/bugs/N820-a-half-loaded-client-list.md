@@ -8,6 +8,8 @@
 
 **Fix.** A pass that would take a prefix off a list looks again after 5 s, and leaves the lists alone unless the same prefixes are missing. A reload that stalls for longer still passes for a removal.
 
+**N851, open.** The tester of this fix found that a whitelist with an empty prefix, which allows every client, is still copied in mid-reload. The tracker's list is then empty, so no prefix seems to be missing. Clients were refused for 7 s. No fix was tried, and it has no test.
+
 **Test.** `TestAClientListThatIsBeingLoadedShutsOutNoClient`.
 
 **Cost.** A removal that no call of Gazelle's names takes effect 5 s later, and one beside another edit waits for the next pass.

@@ -156,3 +156,16 @@ func TestClientsThatWaitAsTheyAreToldAreCountedByTheirTimers(t *testing.T) {
 		})
 	}
 }
+
+// The client's timer was set by the old interval, and ends just the longest new one after its start was sent again.
+func TestAShortenedIntervalMakesNoRestartOfAResentStart(t *testing.T) {
+	requests := requestsOf("-UT3550-", said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 100, 0, 0}, said{2280, 1, start, 0, 0, 0},
+		said{3600, 1, periodic, 300, 0, 0}, said{4800, 1, periodic, 500, 0, 0}, said{5100, 1, stop, 700, 0, 0})
+	r := newRig(t, usualIntervalMs)
+	got := r.play(requests[:3], -1)
+	r.policy.ShorterIntervalMs, r.policy.Revision = 1200_000, r.policy.Revision+1
+	call(r, torrent.SetPolicy, r.policy)
+	if got = got.plus(r.playToTheEnd(requests[3:], -1)); got.uploaded != 700 {
+		t.Errorf("counted %d of 700", got.uploaded)
+	}
+}

@@ -67,7 +67,11 @@ func (r *Record) IsTimed() bool {
 // restartsAt reports whether e is timed from a start, and not from the announce before that. A resent start moves no timer.
 func (p *pace) restartsAt(e entry, startMs, lastMs int64) bool {
 	timed := func(fromMs int64) bool { return p.keeps(e, e.atMs-fromMs) || alike(e.atMs-fromMs, p.lastMs) }
-	if gapMs := e.atMs - lastMs; gapMs >= e.longestMs*4/5 && gapMs <= e.longestMs+e.longestMs/50 {
+	toldMaxMs := e.longestMs
+	if p.lastMs == 0 || p.lastMs > toldMaxMs+toldMaxMs/50 {
+		toldMaxMs = max(toldMaxMs, e.intervalMs+e.intervalMs/10) // it may not have heard of a shortened interval by then
+	}
+	if gapMs := e.atMs - lastMs; gapMs >= e.longestMs*4/5 && gapMs <= toldMaxMs+toldMaxMs/50 {
 		return false // the reply to that announce may have named this gap
 	}
 	return isJust(e.longestMs, e.atMs-startMs) || timed(startMs) && !timed(lastMs)
