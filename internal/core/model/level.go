@@ -18,11 +18,13 @@ const (
 	Level4 Level = 4
 	// Level5 keeps those mechanisms, and corrects the rules of theirs that were wrong.
 	Level5 Level = 5
+	// Level6 pays a free download's uploaders only on proof, and lets bytes name the change that priced them.
+	Level6 Level = 6
 	// LevelMin is that of the last release, which is the earliest that can serve beside this build. A
 	// cluster below it only applies the rest of its logs by their own rules, and waits for the switch.
-	LevelMin = Level4
+	LevelMin = Level5
 	// LevelMax is this build's.
-	LevelMax = Level5
+	LevelMax = Level6
 )
 
 // FeatureLevel returns the level whose rules apply.
@@ -64,5 +66,12 @@ func ThirdLevelPolicy(windowMs, intervalMs int64) Policy {
 func FourthLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)
 	policy.Level = Level4
+	return policy
+}
+
+// FifthLevelPolicy returns the rules that the sixth release gave a new cluster.
+func FifthLevelPolicy(windowMs, intervalMs int64) Policy {
+	policy := DefaultPolicy(windowMs, intervalMs)
+	policy.Level = Level5
 	return policy
 }
