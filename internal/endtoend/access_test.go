@@ -25,7 +25,7 @@ func TestWhatARefusedLeecherStillReportsIsCounted(t *testing.T) {
 	for i, change := range []struct{ method, path, body, refusal string }{
 		{http.MethodPatch, "/v1/members/1", `{"disabled":true}`, "disabled"},
 		{http.MethodPatch, "/v1/members/2", `{"can_leech":false}`, "not download"},
-		{http.MethodPatch, "/v1/members/3", fmt.Sprintf(`{"passkey":%q}`, passkey(33)), "unknown passkey"},
+		{http.MethodPatch, "/v1/members/3", fmt.Sprintf(`{"passkey":%q}`, passkey(33)), "this passkey is not valid"},
 		{http.MethodDelete, fmt.Sprintf("/v1/torrents/%x", id20(4)), `{}`, "unregistered"},
 	} {
 		leecher := peer{member: i + 1, hash: id20(i + 1), left: torrentBytes, event: "started"}

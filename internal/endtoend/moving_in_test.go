@@ -27,7 +27,7 @@ func TestARestoredClusterCallsNothingUnknownUntilTheSiteHasCaughtUp(t *testing.T
 	s = newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
 	s.announce(peer{member: 1, hash: id20(1)})
 
-	newer := map[string]peer{"unregistered torrent": {member: 1, hash: id20(2)}, "unknown passkey": {member: 2, hash: id20(1)}, "unregistered": {member: 1, hash: deleted}}
+	newer := map[string]peer{"unregistered torrent": {member: 1, hash: id20(2)}, "this passkey is not valid": {member: 2, hash: id20(1)}, "unregistered": {member: 1, hash: deleted}}
 	for _, p := range newer {
 		if status, body := get(t.Context(), s.Nodes[0].AnnounceURL+p.target()); status != http.StatusServiceUnavailable {
 			t.Errorf("after the restore, %+v is answered %d %q", p, status, body)

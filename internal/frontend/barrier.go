@@ -119,10 +119,13 @@ func (r *request) deny(err error) {
 	switch r.shown = err; {
 	case errors.Is(err, directory.ErrMovingIn):
 		r.tryAgain(outcomeUnavailable)
-	case errors.Is(err, directory.ErrUnregistered), errors.Is(err, directory.ErrNotApproved), errors.Is(err, errNoSlot):
-		r.unregistered(err)
+		return
+	case errors.Is(err, directory.ErrUnregistered): // the client may be racing the site's registration, so it is asked back soon
+		r.exchange.Body = reply.Unregistered(r.exchange.Body, err.Error(), r.server.retrySec())
+	case errors.Is(err, directory.ErrNotApproved), errors.Is(err, errNoSlot):
+		r.exchange.Body = reply.FailureFor(r.exchange.Body, err.Error(), r.server.retrySec())
 	default:
 		r.exchange.Body = reply.Failure(r.exchange.Body, err.Error())
-		r.conclude(outcomeRefused)
 	}
+	r.conclude(outcomeRefused)
 }

@@ -171,9 +171,9 @@ func TestAReplyEndsWithItsPeersAtLevel2(t *testing.T) {
 func TestRefusalsReachNoSwarm(t *testing.T) {
 	f := start(t)
 	// This comes first, since it waits until the node's copy of the directory knows the members.
-	f.expect(strings.Replace(announce, "0123", "ffff", 1), 200, "d14:failure reason15:unknown passkeye")
+	f.expect(strings.Replace(announce, "0123", "ffff", 1), 200, "d14:failure reason25:this passkey is not valide")
 	f.expect(strings.Replace(announce, "uploaded=0", "uploaded=-1", 1), 200, "failure reason", "uploaded: ")
-	f.expect("/scrape/"+strings.Repeat("f", 32)+"?info_hash="+hashA, 200, "unknown passkey")
+	f.expect("/scrape/"+strings.Repeat("f", 32)+"?info_hash="+hashA, 200, "this passkey is not valid")
 	f.expect(strings.Replace(announce, hashA, hashB, 1), 200, "unregistered torrent")
 	f.expect("/announce?info_hash="+hashA+peer, 200, "passkey: ")
 	f.expect("/", 404, "failure reason")

@@ -26,5 +26,5 @@ func TestAMemberOverItsRateReachesNoShardExceptToStop(t *testing.T) {
 	f.expect(scrape, 200, "d5:files")
 	f.server.limits.Scrape(1, limit.ScrapedBurst, ahead)
 	f.expect(scrape, 503, "too many requests")
-	f.expect(strings.Replace(scrape, "0123", "ffff", 1), 200, "unknown passkey")
+	f.expect(strings.Replace(scrape, "0123", "ffff", 1), 200, "this passkey is not valid")
 }

@@ -105,13 +105,13 @@ func TestARefusedClientIsRedirectedToItsRefusal(t *testing.T) {
 	}}); err != nil {
 		t.Fatal(err)
 	}
-	f.expect(strings.Replace(announce, "0123", "ffff", 1), 200, "unknown passkey") // which brings the node's copy up to date
+	f.expect(strings.Replace(announce, "0123", "ffff", 1), 200, "this passkey is not valid") // which brings the node's copy up to date
 	status, location, redirected, _ := f.ask(shard, announce, "")
 	if status != http.StatusFound {
 		t.Fatalf("got %d %q", status, redirected)
 	}
 	status, _, body, told := f.ask(shard, "/"+passkey+"/"+location, "")
-	if status != http.StatusOK || body != "d14:failure reason15:unknown passkeye" || redirected != body || told.Ticket != ticket {
+	if status != http.StatusOK || body != "d14:failure reason25:this passkey is not valide" || redirected != body || told.Ticket != ticket {
 		t.Errorf("got %q and then %d %q, and the shard %+v", redirected, status, body, told)
 	}
 }

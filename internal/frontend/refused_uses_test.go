@@ -24,7 +24,7 @@ func TestAFloodOfRefusalsIsThreeWrites(t *testing.T) {
 	var flood sync.WaitGroup
 	for port := range 100 {
 		flood.Go(func() { f.expect(strings.Replace(unregistered, "6881", fmt.Sprint(port), 1), 200, "unregistered") })
-		flood.Go(func() { f.expect(strings.Replace(unregistered, "0123", "ffff", 1), 200, "unknown passkey") })
+		flood.Go(func() { f.expect(strings.Replace(unregistered, "0123", "ffff", 1), 200, "this passkey is not valid") })
 	}
 	flood.Wait()
 	if n := f.usesNoted.Load(); n != 3 {

@@ -248,8 +248,6 @@ func (r *request) fail(why outcome, status int, reason string) {
 
 const reasonUnavailable = "tracker is unavailable, try again"
 
-// tryAgain's reasons avoid the words that make members' tools delete a torrent,
-// such as "unregistered" and "not found".
 func (r *request) tryAgain(why outcome) {
 	reason := reasonUnavailable
 	switch why {
@@ -263,12 +261,6 @@ func (r *request) tryAgain(why outcome) {
 	}
 	r.exchange.Body = reply.TryAgain(r.exchange.Body, reason, r.server.retrySec())
 	r.finish(why, http.StatusServiceUnavailable)
-}
-
-// unregistered asks the client back soon, since it may be racing the site's registration.
-func (r *request) unregistered(err error) {
-	r.exchange.Body = reply.FailureFor(r.exchange.Body, err.Error(), r.server.retrySec())
-	r.conclude(outcomeRefused)
 }
 
 func randomRetrySec() int64 { return retrySecMin + rand.Int64N(retrySecMax-retrySecMin+1) }

@@ -15,7 +15,7 @@ var (
 	// ErrMovingIn is to be answered with "try again", because members' tools
 	// delete the torrents that a tracker calls unregistered.
 	ErrMovingIn       = errors.New("the tracker is still loading members and torrents")
-	ErrUnknownPasskey = errors.New("unknown passkey")
+	ErrUnknownPasskey = errors.New("this passkey is not valid")
 	ErrUnregistered   = errors.New("unregistered torrent")
 	ErrDisabled       = errors.New("this account is disabled")
 	ErrMayNotLeech    = errors.New("this account may seed but not download")

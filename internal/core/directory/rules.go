@@ -21,7 +21,7 @@ const (
 
 // Settings is the part of the operator's rules that no shard needs.
 type Settings struct {
-	// MovingIn turns "unknown passkey" and "unregistered torrent" into "try again".
+	// MovingIn turns "this passkey is not valid" and "unregistered torrent" into "try again".
 	// That keeps members' tools from deleting torrents, a gain that was not measured. It is off because it
 	// hides true refusals. Set it for a move; a restore does so itself. See journal/moving-in-rules.md.
 	MovingIn bool `json:"moving_in"`

@@ -49,7 +49,7 @@ func Announce(dst []byte, r *model.AnnounceReply, compact bool) []byte {
 
 // AddWarning adds a message to the acknowledgement that ends dst.
 func AddWarning(dst []byte, message string) []byte {
-	return append(appendString(append(dst[:len(dst)-1], "15:warning message"...), message), 'e')
+	return append(appendString(append(dst[:len(dst)-1], "15:warning message"...), harmless(message)), 'e')
 }
 
 // appendPeers writes one dictionary for each compact peer, and returns the ids
@@ -93,20 +93,31 @@ func Scrape(dst []byte, files []File) []byte {
 
 // Failure appends a final refusal.
 func Failure(dst []byte, reason string) []byte {
-	return append(appendString(append(dst, "d14:failure reason"...), reason), 'e')
+	return append(appendString(append(dst, "d14:failure reason"...), harmless(reason)), 'e')
 }
 
 // FailureFor appends a refusal that may soon stop being true. Without the interval
 // libtorrent would stay silent for 30 minutes.
 func FailureFor(dst []byte, reason string, intervalSec int64) []byte {
+	return failureFor(dst, harmless(reason), intervalSec)
+}
+
+// Unregistered is FailureFor for a torrent that the site does not have. Its reason is sent as it is, so
+// that members' tools may clean up.
+func Unregistered(dst []byte, reason string, intervalSec int64) []byte {
+	return failureFor(dst, reason, intervalSec)
+}
+
+func failureFor(dst []byte, reason string, intervalSec int64) []byte {
 	dst = appendString(append(dst, "d14:failure reason"...), reason)
 	return append(appendInt(append(dst, "8:interval"...), intervalSec), 'e')
 }
 
 // TryAgain appends the body of a 503. libtorrent and Transmission do not read it, and back
 // off by their own rules. It is for clients that do. BEP 31 counts "retry in" in minutes.
+// The reason must be a constant, which a test checks, since an overloaded node has no time to.
 func TryAgain(dst []byte, reason string, intervalSec int64) []byte {
-	dst = FailureFor(dst, reason, intervalSec)
+	dst = failureFor(dst, reason, intervalSec)
 	return append(dst[:len(dst)-1], "8:retry ini1ee"...)
 }
 
