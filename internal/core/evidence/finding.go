@@ -175,21 +175,22 @@ type Hold uint8
 
 // The reasons.
 const (
-	HoldNone       Hold = iota
-	HoldUnreceived      // the member alone claims more than the others received
-	HoldBlamed          // the swarm has a gap, and the member's record points to it
-	HoldGap             // the swarm has a gap, and it is not known whose
-	HoldWaiting         // the gap may close when silent leechers report
-	HoldRecord          // the totals balance, but too loosely to clear a doubtful member
-	HoldFree            // the same member's free downloads have backed too much
-	HoldUncharged       // the downloads that would back it were not charged, or were a third copy
-	HoldUnproved        // the free downloads that would back it await a possession audit, or failed one
-	HoldImpossible      // no line is that fast
-	HoldStorm           // the swarm is a storm, whose evidence is not yet in
-	HoldUnverified      // witnesses asked for the bytes, which made no piece that they could check
-	HoldTiming          // from level 3: the claim waits a while for a good piece, since the totals cannot confirm it
-	HoldOverload        // from level 5: the tracker may have refused the announces that would back it
-	HoldUnassigned      // from level 5: what no download backs went to a witness that nobody assigned
+	HoldNone        Hold = iota
+	HoldUnreceived       // the member alone claims more than the others received
+	HoldBlamed           // the swarm has a gap, and the member's record points to it
+	HoldGap              // the swarm has a gap, and it is not known whose
+	HoldWaiting          // the gap may close when silent leechers report
+	HoldRecord           // the totals balance, but too loosely to clear a doubtful member
+	HoldFree             // the same member's free downloads have backed too much
+	HoldUncharged        // the downloads that would back it were not charged, or were a third copy
+	HoldUnproved         // the free downloads that would back it await a possession audit, or failed one
+	HoldImpossible       // no line is that fast
+	HoldStorm            // the swarm is a storm, whose evidence is not yet in
+	HoldUnverified       // witnesses asked for the bytes, which made no piece that they could check
+	HoldTiming           // from level 3: the claim waits a while for a good piece, since the totals cannot confirm it
+	HoldOverload         // from level 5: the tracker may have refused the announces that would back it
+	HoldUnassigned       // from level 5: what no download backs went to a witness that nobody assigned
+	HoldOwnTransfer      // from level 6: what no download backs went to another client of the same member
 )
 
 // Residual is a check's result in units of its scale, where the check had data.

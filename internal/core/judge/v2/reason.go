@@ -38,6 +38,8 @@ func holdReason(hold evidence.Hold) string {
 		return "the tracker was overloaded, and may have refused the announces that would back it"
 	case evidence.HoldUnassigned:
 		return "some of this swarm's upload went to a peer whose downloads the tracker does not count"
+	case evidence.HoldOwnTransfer:
+		return "it went to another client of this account, and an account's own downloads do not back its uploads"
 	case evidence.HoldNone:
 	}
 	return "nothing backs it yet"

@@ -206,6 +206,8 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		if f.Backed < f.Claimed {
 			switch f.Hold = a.hold(i, b, receivable); {
 			case !lacksDownloads(f.Hold):
+			case e.mostlyToItself():
+				f.Hold = evidence.HoldOwnTransfer
 			case b.uploads[i].overloaded || b.uploads[i].besideRefusal:
 				f.Hold = evidence.HoldOverload
 			case s.heldForUnassigned(a, e):

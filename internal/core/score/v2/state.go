@@ -284,6 +284,8 @@ type account struct {
 
 	// escrow is, from level 4, the part of drawn that is not paid until its rivals have been heard.
 	escrow int64
+	// toItself is, from level 6, what only another client of its own member can have received.
+	toItself int64
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -323,15 +325,15 @@ func (a *account) pardoned() bool { return a.forgivenMs != 0 }
 // accounts only for what no download reaches, or its word could pass a member's backing to another.
 func (a *account) pooled() int64 {
 	rest := max(0, a.claimed-model.Add(a.witnessed.Verified, a.witnessed.Unverified))
-	return max(min(rest, a.reach), rest-a.witnessed.Unassigned)
+	return max(min(rest, a.reach), max(0, rest-a.toItself)-a.witnessed.Unassigned)
 }
 
 func (a *account) reached(p *period) float64 {
 	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))
 }
 
-func (a *account) amounts() [11]*int64 {
-	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged, &a.escrow}
+func (a *account) amounts() [12]*int64 {
+	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged, &a.escrow, &a.toItself}
 }
 
 // allPaid reports whether the member's record holds nothing of this account.

@@ -12,7 +12,7 @@ func (s *scorer) unassigned(p *period) (bytes float64) {
 	}
 	for i := range p.accounts {
 		a := &p.accounts[i]
-		bytes += float64(a.pooled() - max(0, a.claimed-a.witnessed.Total()))
+		bytes += float64(max(0, a.pooled()-max(0, a.claimed-a.witnessed.Total())))
 	}
 	return bytes
 }
