@@ -13,6 +13,6 @@
 //
 // It is a zip file. manifest.json gives the format version, the cluster id, the time, the shard counts
 // and each shard's last entry. Each group has GROUP.snapshot.zst and GROUP.history.zst, which are zstd
-// frames with checksums. directory.earlier-N.zst are earlier copies. Version 3 adds the feature level, and is
+// frames with checksums. Any other entry is passed over. Version 3 adds the feature level, and is
 // written from level 2 on, so earlier releases refuse it. Versions 1 and 2 are still read.
 package backup

@@ -42,9 +42,7 @@ type Manifest struct {
 	TakenAt time.Time           `json:"taken_at"`
 	Layout  fsm.Layout          `json:"layout"`
 	Shards  map[string]Position `json:"shards"`
-	// Earlier names, by torrent shard, an entry with the directory as it was just before that shard's copy. Earlier releases pass over it.
-	Earlier map[string]string `json:"earlier_directories,omitempty"`
-	// Lease is the one under which the torrent shards were copied. It dates the backup by each one's own clock.
+	// Lease is the one under which the torrent shards were copied.
 	Lease uint64 `json:"lease,omitempty,string"`
 	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
 	MayLack []string `json:"may_lack,omitempty"`

@@ -89,7 +89,12 @@ func TestCreditEndsRightAfterARestoreBesideAShardThatEndsEarly(t *testing.T) {
 				a, err := ledger.GetMember.Call(restored, layout.MemberGroup(member), &member)
 				must(t, err)
 				up := int64(member%2) * tradeMinutes * bytesAMinute
-				if a.Claimed != up || a.Awarded != up || a.Charged != tradeMinutes*bytesAMinute-up || a.Standing != new(ledger.Account).Standing {
+				freeMinutes := int64(1) // between the last announce in the backup and the first after the restore
+				if layout.TorrentGroup(agedHash(int(member+1)/2)) == early {
+					freeMinutes += destroyedAt - lostAt
+				}
+				down := int64(1-member%2) * tradeMinutes * bytesAMinute
+				if a.Claimed != up || a.Awarded != up || a.Downloaded != down || a.Charged != max(0, down-freeMinutes*bytesAMinute) || a.Standing != new(ledger.Account).Standing {
 					t.Errorf("%v (stopped: %v): member %d is %v, with %d claimed, %d awarded and %d charged", early, stopped, member, a.Standing, a.Claimed, a.Awarded, a.Charged)
 				}
 			}

@@ -21,7 +21,6 @@ type move struct {
 	manifest *Manifest
 	// directory has not switched yet, since that adds to its history.
 	directory *directory.Directory
-	earlier   map[fsm.Group]*directory.Directory
 	// convictions are the recent ones of the member shards that have yet to switch.
 	convictions map[fsm.Group]directory.Convictions
 }
@@ -34,19 +33,15 @@ type movingIn struct {
 
 // movingIn loads every group, so that a restore fails before it writes.
 func (f *File) movingIn() (*movingIn, error) {
-	earlier, err := f.loadEarlier()
-	if err != nil {
-		return nil, err
-	}
-	move, err := newMove(&f.Manifest, earlier, func(group fsm.Group) (fsm.StateMachine, error) {
+	move, err := newMove(&f.Manifest, func(group fsm.Group) (fsm.StateMachine, error) {
 		m, err := f.load(group)
 		return m, err
 	})
 	return &movingIn{f, move}, err
 }
 
-func newMove(f *Manifest, earlier map[fsm.Group]*directory.Directory, load func(fsm.Group) (fsm.StateMachine, error)) (*move, error) {
-	b := &move{manifest: f, earlier: earlier, convictions: map[fsm.Group]directory.Convictions{}}
+func newMove(f *Manifest, load func(fsm.Group) (fsm.StateMachine, error)) (*move, error) {
+	b := &move{manifest: f, convictions: map[fsm.Group]directory.Convictions{}}
 	var noting sync.Mutex
 	policies := map[fsm.Group]model.Policy{}
 	if err := f.eachGroup(func(group fsm.Group) error {
@@ -121,7 +116,7 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 	}
 	switch shard := m.(type) {
 	case *torrent.Shard:
-		shard.NoteRestore(shard.HeldAfterMs(b.manifest.Lease), b.terms)
+		shard.NoteRestore()
 	case *ledger.Shard:
 		shard.NoteRestore()
 	case *directory.Directory:

@@ -179,7 +179,7 @@ func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
 func (p *Point) settle() error {
 	d := p.groups[fsm.Directory].Machine.(*directory.Directory)
 	p.policy, p.ports, p.AuditEntries = d.Policy(), d.PortSettings(), d.LogLength()
-	move, err := newMove(&p.Manifest, nil, func(group fsm.Group) (fsm.StateMachine, error) { return p.groups[group].Machine, nil })
+	move, err := newMove(&p.Manifest, func(group fsm.Group) (fsm.StateMachine, error) { return p.groups[group].Machine, nil })
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ const momentMs = 5000
 
 // replay applies every log, and returns what the result may lack.
 func (s *salvage) replay() (mayLack []string, _ error) {
-	if err := s.replayDirectory(); err != nil {
+	if err := s.copies[fsm.Directory].apply(func(fsm.Stamp, []byte) bool { return true }); err != nil {
 		return nil, err
 	}
 	mayLack = []string{"This backup was salvaged from disks. It lacks whatever the other nodes acknowledged without them: " +

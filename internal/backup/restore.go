@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"runtime"
 	"slices"
 	"strings"
@@ -51,11 +50,6 @@ var ErrIncomplete = errors.New("the backup is incomplete")
 //
 // With ErrIncomplete, the Summary is valid and says what is missing, and Restore then leaves that out.
 func (f *File) Verify(checked func(fsm.Group)) (*Summary, error) {
-	for _, name := range slices.Compact(slices.Sorted(maps.Values(f.Earlier))) {
-		if _, err := f.checkState(fsm.Directory, name); err != nil {
-			return new(Summary), err
-		}
-	}
 	return f.verify(checked, func(group fsm.Group) (groupContents, error) { return f.checkState(group, snapshotName(group)) }, f.historyParts, &f.lost)
 }
 

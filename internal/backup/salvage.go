@@ -128,9 +128,6 @@ func (s *salvage) lostHistory() (sentences []string) {
 }
 
 func (s *salvage) write(out *writer) error {
-	if err := out.writeEarlier(s.earlier...); err != nil {
-		return err
-	}
 	for _, group := range groupsInOrder(s.layout) {
 		if err := s.copies[group].write(out); err != nil {
 			return fmt.Errorf("%v: %w", group, err)
@@ -142,7 +139,6 @@ func (s *salvage) write(out *writer) error {
 type salvage struct {
 	layout    fsm.Layout
 	copies    map[fsm.Group]*groupCopy
-	earlier   []earlierCopy
 	survivors []*datadir.Survivor
 }
 

@@ -138,14 +138,6 @@ func (t *taker) writeShardSnapshots() (err error) {
 	}); err != nil {
 		return err
 	}
-	// A restore takes later terms from the claims since the lease, so this copy must not be older than that.
-	earlier, err := t.cut(fsm.Directory)
-	if err == nil {
-		err = t.writeEarlier(earlierCopy{earlier, shards})
-	}
-	if err != nil {
-		return fmt.Errorf("%v: %w", fsm.Directory, err)
-	}
 	if err := together(statesAtOnce, t.manifest.Layout.MemberGroups(), t.writeShardSnapshot); err != nil {
 		return err
 	}

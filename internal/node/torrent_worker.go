@@ -40,9 +40,6 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 			if err == nil {
 				err = pipeline.NoteMovingIn(n.cluster, n.directory, shard)
 			}
-			if err == nil && work.DeferredCharges {
-				err = pipeline.SettleCharges(n.cluster, n.directory, shard)
-			}
 			due.raiseIf(work.Due || work.Sealed)
 			queued.raiseIf(work.Outbox)
 			spent.raiseIf(work.SpentTokens)

@@ -171,7 +171,7 @@ func TestADownloadThatALostClusterWasToldOfIsNoCase(t *testing.T) {
 		r.offerCanaries(3)
 		r.mustAnnounce(source)
 		if r.mustAnnounce(leecher); restored {
-			r.shard.NoteRestore(r.nowMs+1, chargedAt(100))
+			r.shard.NoteRestore()
 		}
 		r.pass(r.policy.IntervalMs / 2)
 		source.Event, source.Uploaded, leecher.Left = model.EventNone, terms.Size/2, terms.Size/2

@@ -20,3 +20,15 @@ func (s *Shard) NeverPack() { s.packer.never = true }
 
 // PackedSwarms counts them.
 func (s *Shard) PackedSwarms() int { return s.sweepQueue.len() - len(s.unpacked) }
+
+// BackUpPercent gives each unfinished download the multiplier of its backup, as a restore did up to feature level 5.
+func (s *Shard) BackUpPercent(percent model.Percent) {
+	s.backedUpPercents = map[subject]model.Percent{}
+	for sw := range s.allSwarms() {
+		for i := range sw.peers {
+			if p := &sw.peers[i]; p.role != roleAlias && s.counted(p).Left() > 0 {
+				s.backedUpPercents[subject{p.member, sw.hash}] = percent
+			}
+		}
+	}
+}

@@ -1,6 +1,7 @@
 package torrent
 
 import (
+	"cmp"
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -54,7 +55,7 @@ type offer struct {
 type cover struct {
 	through int64
 	percent model.Percent
-	// restored says that the bytes ran across a restore, so that the site may know of a rule which the backup lacks.
+	// restored says that the bytes ran across a restore.
 	restored bool
 	// spentAtMs is when this client's download spent the token, or zero.
 	spentAtMs int64
@@ -99,8 +100,8 @@ type bill struct {
 type billed struct {
 	proof.Pair
 	multipliers
-	// deferred says that the download is charged only once the site has repeated its rules.
-	deferred bool
+	// waived says that the download ran across a restore, and is not charged.
+	waived bool
 	// waited is the part of Down that has the multiplier of an earlier announce, at pricedAtMs.
 	waited, pricedAtMs int64
 }
@@ -112,7 +113,7 @@ func (b *bill) add(item billed) {
 		return
 	}
 	for i := range b.all() {
-		if same := &b.items[i]; same.multipliers == item.multipliers && same.deferred == item.deferred {
+		if same := &b.items[i]; same.multipliers == item.multipliers && same.waived == item.waived {
 			same.Pair = sumOf(same.Pair, item.Pair)
 			same.waited, same.pricedAtMs = model.Add(same.waited, item.waited), max(same.pricedAtMs, item.pricedAtMs)
 			return
@@ -139,13 +140,8 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 	s.spentTokens.takeOutOf(a)
 	p, today := &who.swarm.peers[who.self], multipliers{a.Terms.UpPercent, a.Terms.DownPercent}
 	reached := sumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
-	spared := s.spareCover(k, a, t)
+	spared := cmp.Or(s.spareCover(k, a, t), s.coverRestore(who, k, a, t))
 	own := offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}, dateOf(s.clock.NowMs, &s.policy)}
-	if !who.first && s.beforeRestore(p.currentAtMs()) {
-		percent := s.downPercentSince(p.currentAtMs(), subject{a.Member, a.InfoHash}, today.down)
-		through := max(model.Add(reached.Down, t.Pending.Down), coverFor(t, s.lacked(who.swarm, t.before.Left)-a.Left))
-		k.terms.cover.extend(cover{through: through, percent: percent, restored: true})
-	}
 	if !k.terms.pays && s.isLateForItsToken(who, a, t) {
 		k.terms.cover.extend(cover{through: coverFor(t, max(s.lacked(who.swarm, t.before.Left), t.Downloaded))})
 	}
@@ -158,7 +154,7 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 			k.followCeiling(a, t, own)
 		}
 	}
-	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn)
+	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn || s.policy.Follows(model.FreeAcrossRestores))
 	if t.Pending != (proof.Pair{}) {
 		k.terms.offer(own)
 	} else if t.Age == proof.Newest {
@@ -303,13 +299,13 @@ func (k *keptTerms) offer(o offer) {
 }
 
 // bill prices the bytes between two positions, and forgets the offers that they use up.
-func (k *keptTerms) bill(from, to proof.Pair, today multipliers, movingIn bool) bill {
+func (k *keptTerms) bill(from, to proof.Pair, today multipliers, waives bool) bill {
 	b := bill{fromMs: math.MaxInt64}
 	take := func(through proof.Pair, terms multipliers, pricedAtMs int64) (took bool) {
 		bytes := proof.Pair{Up: max(0, min(through.Up, to.Up)-from.Up), Down: max(0, min(through.Down, to.Down)-from.Down)}
 		covered := billed{Pair: proof.Pair{Down: min(bytes.Down, max(0, k.cover.through-from.Down))}, multipliers: terms}
 		covered.down = lowerOf(terms.down, k.cover.percent)
-		covered.deferred = k.cover.restored && movingIn && covered.down != 0
+		covered.waived = k.cover.restored && waives && covered.down != 0
 		if covered.Down > 0 && covered.Down == bytes.Down {
 			covered.Up = bytes.Up
 		}

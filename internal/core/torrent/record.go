@@ -176,8 +176,8 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 		usage := outbox.Usage{
 			Member: p.member, InfoHash: sw.hash, SiteID: sw.siteID, Uploaded: item.Up, Downloaded: item.Down, UpPercent: item.up, DownPercent: item.down,
 		}
-		if item.deferred {
-			s.deferred.add(&usage)
+		if item.waived {
+			s.waive(&usage)
 		}
 		s.queueWaited(sw, &usage, &item)
 		last := i == b.itemCount-1

@@ -14,16 +14,9 @@ var NoteMovingIn = fsm.Command(161, func(s *Shard, _ fsm.Stamp, _ *codec.Empty) 
 	return codec.Empty{}, nil
 }).Since(model.Level3)
 
-// NoteRestore tells the state in a backup that another cluster may have gone on from it. terms gives the
-// multipliers at the backup, which began at beganAtMs. It is for the state from which every founder of a restored
-// cluster starts, which has feature level 3, and never for a running replica.
-func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.InfoHash) (model.Terms, error)) {
-	percents := map[subject]model.Percent{}
-	lower := func(key subject, percent model.Percent) {
-		if had, found := percents[key]; !found || percent.Millionths() < had.Millionths() {
-			percents[key] = percent
-		}
-	}
+// NoteRestore tells the state in a backup that another cluster may have gone on from it. It is for the state from
+// which every founder of a restored cluster starts, and never for a running replica.
+func (s *Shard) NoteRestore() {
 	for sw := range s.allSwarms() {
 		// A secret draw may have been shown after the backup was taken.
 		if sw.buffer != nil && sw.buffer.ForgetDraws(&s.clock, &s.policy) {
@@ -32,43 +25,10 @@ func (s *Shard) NoteRestore(beganAtMs int64, terms func(model.MemberID, model.In
 		if sw.hasCanaries && s.policy.Follows(model.OwnFaults) {
 			sw.buffer.Canaries.NoteRestore()
 		}
-		for i := range sw.peers {
-			p := &sw.peers[i]
-			if p.role == roleAlias || s.counted(p).Left() == 0 {
-				continue
-			}
-			key := subject{p.member, sw.hash}
-			if t, err := terms(p.member, sw.hash); err == nil {
-				lower(key, s.downPercentSince(p.currentAtMs(), key, t.DownPercent))
-			}
-			// A token can be granted and spent during a backup, between the copies of the directory.
-			if sw.buffer != nil {
-				if claim, found := sw.buffer.Claim(p.claim); found && claim.Member == p.member && claim.ToMs >= beganAtMs {
-					lower(key, claim.DownPercent)
-				}
-			}
-		}
 	}
-	s.backedUpPercents, s.leases, s.slotCensus = percents, nil, nil
+	s.leases, s.slotCensus = nil, nil
 	s.clock.MarkRestore()
 	s.outbox.NoteRestore(s.archive)
-}
-
-func (s *Shard) codeBackedUpPercents(c *codec.Coder) {
-	codec.MapFunc(c, &s.backedUpPercents, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, codec.Uint[model.Percent])
-}
-
-// downPercentSince returns the multiplier of a download that began at a time, given today's. The lost
-// cluster may have taken a download across a restore under the backup's, so the lower one applies.
-func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent) model.Percent {
-	then, had := s.backedUpPercents[key]
-	if !had || then.Millionths() >= today.Millionths() {
-		return today
-	}
-	if s.beforeRestore(fromMs) {
-		return then
-	}
-	return today
 }
 
 // beforeRestore reports whether a time is in the backup of the latest restore.
@@ -87,13 +47,6 @@ func (s *Shard) finishedInLostTime(who *sender, a *model.Announce) bool {
 	// Every client that still runs is heard within that time, once the site has moved in again.
 	sinceMs := s.clock.Ago(window.ListedMs(&s.policy))
 	return s.beforeRestore(sinceMs) || len(s.clock.Restores(0)) > 0 && s.movingInAtMs > sinceMs
-}
-
-// forgetBackedUpPercents drops them once no record is from before the restore.
-func (s *Shard) forgetBackedUpPercents() {
-	if len(s.backedUpPercents) > 0 && len(s.clock.Restores(0)) == 0 {
-		s.backedUpPercents = nil
-	}
 }
 
 // withTimeLostToRestores adds to a window's outages each time in which downloads were reported to a cluster

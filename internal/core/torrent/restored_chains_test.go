@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // aPausedDownload has 1000 bytes each way. Its client pauses halfway, and again when it is complete.
@@ -80,8 +79,9 @@ func TestAPausedDownloadCountsOnceAcrossARestore(t *testing.T) {
 	})
 }
 
-func TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore(t *testing.T) {
-	eachCrossing(t, 0, func(t *testing.T, c *crossing) {
+func TestAPausedDownloadIsFreeOnlyAcrossTheRestore(t *testing.T) {
+	eachCrossing(t, 100, func(t *testing.T, c *crossing) {
+		c.deliver()
 		left := c.rest[0].Left
 		c.send(1, 100)
 		if got := c.charged(); got != 0 {
@@ -90,24 +90,6 @@ func TestAPausedDownloadKeepsTheBackupsFreeleechOnlyAcrossTheRestore(t *testing.
 		c.send(len(c.rest), 100)
 		if got := c.charged(); got != left {
 			t.Errorf("after it %d bytes are charged, want %d", got, left)
-		}
-	})
-}
-
-func TestAPausedDownloadAcrossARestoreIsChargedOnlyAfterTheMove(t *testing.T) {
-	eachCrossing(t, 100, func(t *testing.T, c *crossing) {
-		a := c.next(100)
-		a.Authorization.MovingIn = true
-		c.deliver()
-		c.follow(a)
-		fetched := c.backedUp.Left - a.Left
-		if byPercent := c.downloads(); byPercent[0] != fetched || byPercent[100] != 0 {
-			t.Errorf("during the move the bytes by multiplier are %v, want %d uncharged", byPercent, fetched)
-		}
-		c.restart()
-		call(c.rig, torrent.SettleCharges, call(c.rig, torrent.SettleCharges, nil))
-		if charged := c.charged(); charged != fetched {
-			t.Errorf("after it %d bytes are charged, want %d", charged, fetched)
 		}
 	})
 }

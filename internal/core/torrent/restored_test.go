@@ -17,15 +17,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-func chargedAt(percent model.Percent) func(model.MemberID, model.InfoHash) (model.Terms, error) {
-	return func(model.MemberID, model.InfoHash) (model.Terms, error) {
-		return model.Terms{DownPercent: percent}, nil
-	}
-}
-
-// restore goes on from a backup of the present state, which had that multiplier, after so long.
+// restore goes on from a backup of the present state, after so long. Only earlier feature levels use the backup's multiplier.
 func (r *rig) restore(downPercent model.Percent, gapMs int64) {
-	r.shard.NoteRestore(r.nowMs+1, chargedAt(downPercent))
+	if r.shard.NoteRestore(); !r.policy.Follows(model.FreeAcrossRestores) {
+		r.shard.BackUpPercent(downPercent)
+	}
 	r.restart()
 	r.nowMs += gapMs
 	r.shard.Apply(fsm.Stamp{AtMs: r.nowMs}, torrent.Tick.Encode(&torrent.TickRequest{}), false)
@@ -107,26 +103,14 @@ func TestClaimsAcrossARestoreBlameNobodyHoweverFreshItsBackup(t *testing.T) {
 	}
 }
 
-func TestADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *testing.T) {
+func TestAtLevel5ADownloadAcrossARestoreIsChargedByTheLowerOfTheBackupsRuleAndTodays(t *testing.T) {
 	for _, c := range []struct {
-		backups     []model.Percent
-		today, want model.Percent
-	}{
-		{[]model.Percent{0}, 100, 0},
-		{[]model.Percent{50}, 100, 50},
-		{[]model.Percent{50}, 0, 0},
-		{[]model.Percent{100}, 100, 100},
-		{[]model.Percent{100}, 200, 100},
-		{[]model.Percent{150}, 200, 150},
-		{[]model.Percent{200}, 100, 100},
-		{[]model.Percent{0, 100}, 100, 0},
-	} {
-		r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+		backup, today, want model.Percent
+	}{{0, 100, 0}, {50, 100, 50}, {50, 0, 0}, {100, 100, 100}, {100, 200, 100}, {150, 200, 150}, {200, 100, 100}} {
+		r, a := newRigAt(t, model.Level5, usualIntervalMs), seeder(1, 1)
 		a.Left = 1000
 		r.mustAnnounce(a)
-		for _, percent := range c.backups {
-			r.restore(percent, usualIntervalMs)
-		}
+		r.restore(c.backup, usualIntervalMs)
 		a.Terms.DownPercent = c.today
 		for _, want := range []model.Percent{c.want, c.today} {
 			a.Downloaded, a.Left = a.Downloaded+100, a.Left-100
@@ -236,7 +220,7 @@ func TestARestoredShardAsksForNoLengthThatWasDrawnBefore(t *testing.T) {
 				h.says(0)
 			}
 			h.pass(1)
-			h.shard.NoteRestore(h.nowMs+1, chargedAt(100))
+			h.shard.NoteRestore()
 			h.announceAs(1, tried, 0, 0)
 			if tasks := h.tasks(); len(tasks) > 0 {
 				t.Errorf("the witness is sent to the member: %+v", tasks)

@@ -177,7 +177,7 @@ func TestAnOutageDoesNotConfuseTiers(t *testing.T) {
 // isDownUntil lets an outage pass, after which the shard may go on from a backup of its present state.
 func (r *rig) isDownUntil(atSec int64, restored bool) {
 	if restored {
-		r.shard.NoteRestore(r.nowMs+1, chargedAt(100))
+		r.shard.NoteRestore()
 	}
 	r.restart()
 	r.nowMs = epochMs + 1000*atSec - 1

@@ -1,7 +1,6 @@
 package torrent
 
 import (
-	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/cold"
@@ -16,14 +15,6 @@ func (s *Shard) Policy() model.Policy { return s.policy }
 // HeldBy reports whether the outbox is held under a lease.
 func (s *Shard) HeldBy(id uint64) bool {
 	return slices.ContainsFunc(s.leases, func(l lease) bool { return l.ID == id && l.renewedAtMs > s.clock.Ago(l.ForMs) })
-}
-
-// HeldAfterMs returns the first time of the log that is surely after a lease was taken, or the last of all if it is unknown.
-func (s *Shard) HeldAfterMs(id uint64) int64 {
-	if i := slices.IndexFunc(s.leases, func(l lease) bool { return l.ID == id }); i >= 0 {
-		return s.leases[i].renewedAtMs + 1
-	}
-	return math.MaxInt64
 }
 
 // Outbox is for an offline backup, which may change it outside the log. No replica calls it.

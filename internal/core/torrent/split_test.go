@@ -108,7 +108,7 @@ func TestASplitWaitsForABackup(t *testing.T) {
 	if err := r.shard.Restore(held); err != nil {
 		t.Fatal(err)
 	}
-	r.shard.NoteRestore(0, nil)
+	r.shard.NoteRestore()
 	r.split()
 }
 

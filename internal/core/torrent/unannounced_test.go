@@ -1,14 +1,15 @@
 package torrent_test
 
 import (
+	"maps"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // The restore has lost a pause and a resume, so the bytes wait for their numbers until a tick counts them.
-func TestADownloadThatWaitsAcrossARestoreGetsTheRuleThatTheSiteRepeats(t *testing.T) {
-	for percent, want := range map[uint16]int64{0: 0, 50: 15, 100: 30} {
+func TestADownloadThatWaitsAcrossARestoreIsFree(t *testing.T) {
+	for _, percent := range []uint16{0, 50, 100} {
 		for _, countsDuringTheMove := range []bool{false, true} {
 			r := newSiteRig(t)
 			send := func(seq uint64, event model.Event, downloaded, left int64) {
@@ -29,8 +30,8 @@ func TestADownloadThatWaitsAcrossARestoreGetsTheRuleThatTheSiteRepeats(t *testin
 			r.setDownPercent(percent)
 			r.setMovingIn(false)
 			r.pass(usualIntervalMs)
-			if charged := r.settle(); charged != want {
-				t.Errorf("at %d%%, %d bytes are charged for %d", percent, charged, want)
+			if byPercent := r.downloads(); !maps.Equal(byPercent, map[model.Percent]int64{0: 30}) {
+				t.Errorf("at %d%%, the bytes by multiplier are %v", percent, byPercent)
 			}
 		}
 	}

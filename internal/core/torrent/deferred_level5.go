@@ -10,8 +10,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-// A download that ran across a restore may have been free under a rule which the backup lacks, and a charge
-// is never taken back. So it counts at once, and is charged when the site has repeated its rules.
+// Up to feature level 5 a download that ran across a restore counts at once, and is charged when the site has repeated
+// its rules, at no more than the backup's multiplier. Only a node of that release proposes the charge.
 
 // deferredCharges holds bytes that the ledger has counted and not charged. Only SettleCharges removes one, so each is charged once.
 type deferredCharges map[subject]deferredCharge
@@ -32,7 +32,7 @@ func (all *deferredCharges) Code(c *codec.Coder) {
 	})
 }
 
-// add takes the charge out of a usage.
+// add keeps the charge of a usage.
 func (all *deferredCharges) add(u *outbox.Usage) {
 	key, charge := subject{u.Member, u.InfoHash}, deferredCharge{u.Downloaded, u.DownPercent, u.SiteID}
 	if earlier, found := (*all)[key]; found {
@@ -41,7 +41,7 @@ func (all *deferredCharges) add(u *outbox.Usage) {
 	if *all == nil {
 		*all = deferredCharges{}
 	}
-	(*all)[key], u.DownPercent = charge, 0
+	(*all)[key] = charge
 }
 
 // lower notes a multiplier that applies now. It may be of a token that ends before the move does.
@@ -91,4 +91,30 @@ func (s *Shard) settleCharges(_ fsm.Stamp, settled *Charges) (next Charges, _ er
 		next = append(next, Charge{key.member, key.hash, s.deferred[key].percent})
 	}
 	return next, nil
+}
+
+func (s *Shard) codeBackedUpPercents(c *codec.Coder) {
+	codec.MapFunc(c, &s.backedUpPercents, subject.compare, func(c *codec.Coder, key *subject) { key.code(c) }, codec.Uint[model.Percent])
+}
+
+// downPercentSince returns the multiplier of a download that began at a time, given today's. The lost
+// cluster may have taken a download across a restore under the backup's, so the lower one applies.
+func (s *Shard) downPercentSince(fromMs int64, key subject, today model.Percent) model.Percent {
+	then, had := s.backedUpPercents[key]
+	if !had || then.Millionths() >= today.Millionths() {
+		return today
+	}
+	if s.beforeRestore(fromMs) {
+		return then
+	}
+	return today
+}
+
+// forgetBackedUpPercents drops them once no record is from before the restore. Feature level 6 waives what is still deferred.
+func (s *Shard) forgetBackedUpPercents() {
+	if s.policy.Follows(model.FreeAcrossRestores) {
+		s.backedUpPercents, s.deferred = nil, nil
+	} else if len(s.backedUpPercents) > 0 && len(s.clock.Restores(0)) == 0 {
+		s.backedUpPercents = nil
+	}
 }
