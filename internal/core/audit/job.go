@@ -89,11 +89,9 @@ func (r *round) proposeServing(t *target, c *torrent.Candidate) {
 // proposeOthers proposes the jobs that no target calls for.
 func (r *round) proposeOthers() {
 	for i := range r.free {
-		c := &r.free[i]
-		// A smaller download may hold no whole piece.
-		if t := r.torrents[c.InfoHash]; t != nil && t.Size-c.Left >= min(t.Size, t.PieceLength) {
+		if c := &r.free[i]; r.holdsPiece(c) {
 			j := r.auditJob(model.AuditPossession, forPossession, c, 1)
-			j.stakeBytes = t.Size
+			j.stakeBytes = r.torrents[c.InfoHash].Size
 			r.jobs = append(r.jobs, j)
 		}
 	}

@@ -16,6 +16,7 @@ type Prior struct {
 	// sent, or zero.
 	ProvenLogRate exact.Fixed
 	Possession    Possession
+	Misses        Misses // from level 6
 	Convicted     bool
 	// ForgivenMs is the start of the last window that a pardon covers.
 	ForgivenMs int64
@@ -54,7 +55,10 @@ func (p *Prior) Code(c *codec.Coder) {
 	codeVersionAndMember(c, "a prior", &p.Version, &p.Member)
 	p.MemberBelief.Code(c)
 	codec.Int(c, &p.ProvenLogRate)
-	codec.Uint(c, &p.Possession)
+	proofs := p.proofs()
+	if codec.Uint(c, &proofs); c.Decoding() {
+		p.setProofs(proofs)
+	}
 	codec.Bool(c, &p.Convicted)
 	codec.Int(c, &p.ForgivenMs)
 	if p.Version >= Version2 {
@@ -123,6 +127,8 @@ type Finding struct {
 	Hosts []HostObservation
 	// Trials holds the results of the member's audits, as the inputs gave them.
 	Trials []Trial
+	// FreeBytes is level 6's.
+	FreeBytes FreeBytes
 }
 
 // Code implements codec.Value.
@@ -130,7 +136,12 @@ func (f *Finding) Code(c *codec.Coder) {
 	codeVersionAndMember(c, "a finding", &f.Version, &f.Member)
 	f.InfoHash.Code(c)
 	codec.Int(c, &f.WindowStartMs)
-	codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt)
+	free := f.FreeBytes != FreeBytes{}
+	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free); free {
+		f.FreeBytes.Code(c)
+	} else if c.Decoding() {
+		f.FreeBytes = FreeBytes{}
+	}
 	codec.Int(c, &f.Claimed)
 	codec.Near(c, &f.Weighted, f.Claimed)
 	codec.Near(c, &f.Backed, f.Claimed)

@@ -220,7 +220,10 @@ func (p *Prior) pack(b *codec.Bits, previous model.MemberID) {
 	if !codec.Guess(b, &proven, 0) {
 		codec.Around(b, &proven, logSize-28, 3)
 	}
-	codec.Small(b, &p.Possession, 0)
+	proofs := p.proofs()
+	if codec.Small(b, &proofs, 0); b.Decoding() {
+		p.setProofs(proofs)
+	}
 	for _, count := range [...]*exact.Fixed{&h.GapSwarms, &h.CleanSwarms} {
 		whole, part := *count/exact.One, *count%exact.One
 		codec.Small(b, &whole, 0)

@@ -16,6 +16,12 @@ const vouchedPerProved = 4
 // VouchedBytes returns how much of a member's upload in a storm a partial proof vouches for.
 func VouchedBytes(provedBytes int64) int64 { return Scale(provedBytes, vouchedPerProved, 1) }
 
+// ProvedGrowth is chosen. A member that passes every audit must then hold half of what it announces.
+const ProvedGrowth = 2
+
+// ProvedBytes returns how much of a member's download a piece that was drawn from so many bytes stands for.
+func ProvedBytes(drawnFromBytes int64) int64 { return Scale(drawnFromBytes, ProvedGrowth, 1) }
+
 // AllowedFast returns the pieces that libtorrent lets an address fetch while it is choked. They follow from that address
 // and the info hash as in BEP 6, except that libtorrent hashes the whole address. So a member can foresee them.
 func AllowedFast(hash InfoHash, pieces uint, addr netip.Addr) (allowed []uint) {

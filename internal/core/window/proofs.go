@@ -8,8 +8,7 @@ import (
 // A leecher's piece is drawn among those that it has announced, so it proves no more than those. From feature level 4
 // the proof lapses once the member announces over provedGrowth times as much, and the member is asked again.
 
-// provedGrowth is chosen. A member that passes every audit must then hold half of what it announces.
-const provedGrowth = 2
+const provedGrowth = model.ProvedGrowth
 
 // partProof is what a good piece proves, if that can lapse. It is zero otherwise.
 type partProof struct {

@@ -28,7 +28,7 @@ func (w *world) stormAfter(delayMs int64) {
 		w.network.reports = faults{lost: 0.002, late: 0.3, repeated: 0.1, lateMsMax: 20 * minute}
 		w.network.impatienceMs = 3 * minute
 		w.after(stormMs, func() { w.network = network{down: w.network.down} })
-		s := w.newSwarm(2*gB, false)
+		s := w.newSwarm(2*gB, w.freeStorm)
 		s.releasedMs, w.storm = w.nowMs, s
 		for _, m := range w.members {
 			if m.precedes {
@@ -40,9 +40,12 @@ func (w *world) stormAfter(delayMs int64) {
 		}
 		for _, m := range w.members {
 			w.after(w.between(second, joiningMs), func() {
-				if m.abstains {
+				switch {
+				case m.joinsStorm != nil:
+					m.joinsStorm(m, s)
+				case m.abstains:
 					w.after(joiningMs, func() { w.seed(m, s, day) })
-				} else {
+				default:
 					w.download(m, s, int64(w.around(2*hour, 1)))
 				}
 			})

@@ -45,9 +45,9 @@ func (s *State) voidBeliefs(host model.HostID) bool {
 	return s.belief.Void(host)
 }
 
-// codeReferral codes the referral, and in three bits above it whether the second belief, the passes owed and the evasions follow.
+// codeReferral codes the referral, and in four bits above it whether the second belief, the passes owed, the evasions and the sections follow.
 func (s *State) codeReferral(c *codec.Coder) {
-	const follows, owes, lists ruling.Referral = 1 << 6, 1 << 5, 1 << 4
+	const follows, owes, lists, extended ruling.Referral = 1 << 6, 1 << 5, 1 << 4, 1 << 7
 	both := s.referral
 	if s.withoutFounders != nil {
 		both |= follows
@@ -58,8 +58,12 @@ func (s *State) codeReferral(c *codec.Coder) {
 	if !s.evasions.empty() {
 		both |= lists
 	}
+	if s.hasSections() {
+		both |= extended
+	}
 	if codec.Uint(c, &both); c.Decoding() {
-		s.referral, s.withoutFounders, s.passesOwed, s.evasions = both&^(follows|owes|lists), nil, passesOwed{}, evasions{}
+		s.referral, s.withoutFounders, s.passesOwed, s.evasions = both&^(follows|owes|lists|extended), nil, passesOwed{}, evasions{}
+		s.clearSections()
 		if both&follows != 0 {
 			s.withoutFounders = new(belief.Belief)
 		}
@@ -72,5 +76,8 @@ func (s *State) codeReferral(c *codec.Coder) {
 	}
 	if both&lists != 0 {
 		s.evasions.Code(c)
+	}
+	if both&extended != 0 {
+		codec.Sections(c, s.sections()...)
 	}
 }

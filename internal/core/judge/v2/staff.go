@@ -78,6 +78,7 @@ func (r *Record) Void(host model.HostID, policy *model.Policy) (ruling.Entry, bo
 	entry := ruling.Entry{Cause: ruling.CauseVoid}
 	denied, observed := r.hosts.void(host)
 	observed = r.evasions.remove(func(seen observation) bool { return seen.host == host }) || observed
+	observed = r.freeProofs.void(host) || observed
 	believed, won := r.voidBeliefs(host), r.guilt.Void(host, policy)
 	if !observed && !believed && !won {
 		return entry, false

@@ -83,7 +83,7 @@ func TestAFreeDownloadWaitsForItsMembersFirstPiece(t *testing.T) {
 		"the witness breaks off":       {model.EventCompleted, func(sw *swarm) { sw.askForPiece(2, leecher).report(true, sent(leecher, 0)) }, judge.Good},
 		"it meets one, and is refused": {model.EventCompleted, func(sw *swarm) { sw.askForPiece(2, leecher).report(true, refused(leecher)) }, judge.Suspect},
 	} {
-		for later, percent := range map[string]float64{"and never sends one": 0, "and sends one elsewhere": 100} {
+		for later, percent := range map[string]float64{"and never sends one": 0, "and sends one elsewhere": 0, "and sends one here": 100} {
 			t.Run(name+", "+later, func(t *testing.T) {
 				s := newSite(t)
 				sw := s.swarm(gB, true)
@@ -94,8 +94,11 @@ func TestAFreeDownloadWaitsForItsMembersFirstPiece(t *testing.T) {
 					down.announce(50*minute, model.EventNone, 0, gB, 0)
 				}
 				standing := c.standing
-				if percent > 0 {
-					other := s.swarm(gB, false)
+				if later != "and never sends one" {
+					other := sw
+					if percent == 0 {
+						other = s.swarm(gB, false)
+					}
 					other.upload(leecher, 12*hour, 16*mB)
 					other.assign(3, leecher, 12*hour+minute, 16*mB).report(true, sent(leecher, 16*mB, 0))
 					standing = judge.Good

@@ -74,6 +74,9 @@ func TestAnUnavailableRecordOnlyDelaysCredit(t *testing.T) {
 		findings := h.follow(t, backAt+2, func(n int64, in *evidence.Inputs) {
 			in.Audited, c.record.Member = true, 2
 			editPrior(in, 2, func(p *evidence.Prior) { *p = c.record })
+			if n == 0 && c.record.EverVerified {
+				in.Observations = append(in.Observations, goodPiece(2, 1, in.Window))
+			}
 			if n < backAt {
 				dropPrior(in, c.missing)
 			}

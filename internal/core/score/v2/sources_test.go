@@ -14,6 +14,7 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		return evidence.Trial{Kind: model.AuditPossession, Member: member, Host: 1, Period: model.Period{ToMs: firstMs}, Received: verified, Verified: verified, Reached: true, WantedMs: 60_000}
 	}
 	faker := evidence.Prior{MemberBelief: evidence.MemberBelief{Final: evidence.Likelihoods{4: 9 * exact.One}}}
+	known, proved := evidence.Prior{EverVerified: true}, evidence.Prior{EverVerified: true, Possession: evidence.PossessionProved}
 	for name, c := range map[string]struct {
 		level       model.Level
 		downPercent model.Percent
@@ -27,9 +28,11 @@ func TestDownloadsOfAccountsThatMayHoldNoData(t *testing.T) {
 		capped bool
 	}{
 		"a site without witnesses":   {paidAt: 0, capped: true},
-		"known to send good data":    {audited: true, downloader: evidence.Prior{EverVerified: true}, paidAt: 0, capped: true},
+		"known to send good data":    {audited: true, downloader: known, paidAt: -1},
+		"the same at level 5":        {level: model.Level5, audited: true, downloader: known, paidAt: 0, capped: true},
 		"refused two hosts since":    {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionRefuted}, paidAt: -1},
-		"seen to by two hosts":       {audited: true, downloader: evidence.Prior{EverVerified: true, Possession: evidence.PossessionProved}, paidAt: 0},
+		"seen to by two hosts":       {audited: true, downloader: proved, paidAt: -1},
+		"by two hosts, at level 5":   {level: model.Level5, audited: true, downloader: proved, paidAt: 0},
 		"a sample that passes":       {audited: true, audits: []evidence.Trial{possession(2, 1)}, paidAt: 1, capped: true},
 		"no sample in time":          {audited: true, paidAt: -1},
 		"none in time, at level 2":   {level: model.Level2, audited: true, paidAt: possessionWaitAge, capped: true},

@@ -55,6 +55,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 12, Empty: len(s.paidGaps) == 0, Code: func(c *codec.Coder) { codec.Slice(c, &s.paidGaps) }},
 		codec.Section{Number: 25, Empty: s.downloading == downloading{}, Code: s.downloading.Code},
 		codec.Section{Number: 26, Empty: s.early.empty(), Code: s.early.Code},
+		codec.Section{Number: 60, Empty: len(s.freeCopies) == 0, Code: s.freeCopies.Code},
 	)
 }
 

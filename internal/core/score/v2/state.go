@@ -38,6 +38,8 @@ type state struct {
 	downloading downloading
 	early       earlySeeders
 	paidGaps    []paidGap
+	// freeCopies is empty below level 6.
+	freeCopies freeCopies
 }
 
 func (s *state) Code(c *codec.Coder) {

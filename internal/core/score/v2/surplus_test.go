@@ -15,8 +15,13 @@ func TestAStormHoldsASurplusUntilAGoodPieceComes(t *testing.T) {
 		members     int
 		downPercent model.Percent
 		most        int64
-	}{{200, 100, size}, {200, 50, size / 2}, {200, 0, 0}, {400, 100, size}, {400, 0, 0}} {
-		h, record := &history{size: size, claims: crowd(c.members, 0, 1).Claims}, &evidence.Storm{StartMs: firstMs, Toured: true}
+		level       model.Level
+	}{
+		{200, 100, size, 0}, {200, 50, size / 2, 0}, {200, 0, 0, 0}, {400, 100, size, 0}, {400, 0, 0, 0},
+		{200, 50, size / 2, model.Level5}, {200, 0, 0, model.Level5}, {400, 0, 0, model.Level5},
+	} {
+		ownPiece := c.downPercent < 100 && c.level == 0 // from level 6 a free download needs a piece of this torrent
+		h, record := &history{size: size, claims: crowd(c.members, 0, 1).Claims, level: c.level}, &evidence.Storm{StartMs: firstMs, Toured: true}
 		for i := range unproved {
 			h.claims[i].DownPercent = c.downPercent
 		}
@@ -33,6 +38,12 @@ func TestAStormHoldsASurplusUntilAGoodPieceComes(t *testing.T) {
 			in := h.inputs(n, result.ScorerState)
 			if in.Audited = true; n == 0 {
 				in.Storm = record
+			}
+			if ownPiece && n >= provedAt {
+				for _, claim := range h.claims[:unproved] {
+					in.Observations = append(in.Observations, goodPiece(claim.Member, 1, in.Window))
+				}
+				ownPiece = false
 			}
 			for _, member := range Members(in) {
 				in.Priors = append(in.Priors, evidence.Prior{Member: member, EverVerified: member != 9999 && (member > unproved || n >= provedAt)})

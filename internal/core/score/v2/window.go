@@ -72,6 +72,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	s.notePardons()
 	windowEvents := s.enterEvents()
 	s.reported = windowEvents.Output
+	s.followFreeCopies(windowEvents)
 	s.stages.notePieces(s)
 	s.followStorm()
 	for _, i := range due {
@@ -125,6 +126,7 @@ func (s *state) members(in *evidence.Inputs) []model.MemberID {
 		}
 		members = s.closed[i].lots.Members(members)
 	}
+	members = s.freeCopies.appendDue(members, in.Window.ToMs)
 	members = s.open.lots.Members(s.stock.fresh.Members(append(members, in.Asked...)))
 	for i := range s.history {
 		members = s.history[i].Spares.Map(func(lot lots.Lot) lots.Lot { return lots.New(lot.Member, 0, lot.Free) }).Members(members)
@@ -204,12 +206,13 @@ func (s *scorer) result() evidence.Result {
 		nextMs := s.in.Window.ToMs + s.stepMs
 		result.RevisitAtMs = min(nextMs, cmp.Or(result.RevisitAtMs, nextMs))
 	}
+	result.RevisitAtMs = s.freeCopies.nextDueMs(result.RevisitAtMs)
 	return result
 }
 
 func saysAnything(f *evidence.Finding) bool {
 	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Explained != 0 || f.BeliefUpdate != evidence.BeliefUpdate{} ||
-		len(f.Partners)+len(f.Hosts)+len(f.Trials) > 0
+		f.FreeBytes != evidence.FreeBytes{} || len(f.Partners)+len(f.Hosts)+len(f.Trials) > 0
 }
 
 // signed rounds bytes of either sign toward zero, the same way on every CPU.

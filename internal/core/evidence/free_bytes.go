@@ -1,0 +1,48 @@
+package evidence
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// FreeBytes is the change in what one swarm knows of a member's free download, from feature level 6.
+type FreeBytes struct {
+	// Proved is the bytes that a good piece of the torrent newly vouches for, and Host the machine that checked it.
+	Proved int64
+	Host   model.HostID
+	// Missed is the change in the bytes whose piece is overdue, and Misses that in the number of such downloads. A late piece lowers both.
+	Missed, Misses int64
+}
+
+// Code implements codec.Value.
+func (f *FreeBytes) Code(c *codec.Coder) {
+	codec.Int(c, &f.Proved)
+	codec.Uint(c, &f.Host)
+	codec.Int(c, &f.Missed)
+	codec.Int(c, &f.Misses)
+}
+
+// Misses says what to make of a member's free downloads whose piece is overdue, given those that were proved.
+type Misses uint8
+
+// The states of Misses.
+const (
+	// MissesNone means that its record has none.
+	MissesNone Misses = iota
+	// MissesForgiven are few enough to back uploads all the same.
+	MissesForgiven
+	// MissesOwed only excuse a gap.
+	MissesOwed
+	// MissesHabitual do not even that.
+	MissesHabitual
+)
+
+// missesShift places Misses above Possession, in bits that the levels before 6 left zero.
+const missesShift = 2
+
+// proofs returns both as they are coded.
+func (p *Prior) proofs() uint8 { return uint8(p.Possession) | uint8(p.Misses)<<missesShift }
+
+func (p *Prior) setProofs(both uint8) {
+	p.Possession, p.Misses = Possession(both&(1<<missesShift-1)), Misses(both>>missesShift)
+}

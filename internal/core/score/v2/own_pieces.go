@@ -1,0 +1,290 @@
+package v2
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
+	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
+)
+
+// A free download costs nothing to invent, and a piece of another torrent does not show that it happened. So from
+// level 6 it backs uploads only once its member has sent a good piece of this torrent. One whose piece is overdue is a
+// miss. The swarm tells the member's record of both, and the prior says whether its misses are forgiven.
+// See journal/own-pieces.md.
+
+const (
+	// missedAge is derived like possessionWaitAge: the planner asks twice within four intervals.
+	missedAge = 4
+	// unprovedMemoryMs is chosen, as the time for which a member's copies are remembered.
+	unprovedMemoryMs = 30 * model.DayMs
+)
+
+// freeCopy is one member's free download of the torrent, or the good piece that it sent before any.
+type freeCopy struct {
+	bymember.Key
+	// bytes were entered, and a proof covers them up to vouched.
+	bytes, vouched int64
+	// host checked that proof. It is zero for bytes that no witness could ask about.
+	host model.HostID
+	// inStorm is set if a proof came during a storm, whose fastest members leave before a second could. Any piece
+	// then covers the whole download, though the member's record is told only of vouched.
+	inStorm bool
+	// atMs is when bytes last rose or a proof came.
+	atMs int64
+	// dueMs is when the rest becomes a miss, and is zero once the member's record knows of all.
+	dueMs int64
+	// proved and missed are what that record has been told, and toldAtMs is the seal of the window that last raised missed.
+	proved, missed, toldAtMs int64
+
+	foreseen int64 // what later windows will enter, as of this one
+}
+
+func (f *freeCopy) Code(c *codec.Coder) {
+	f.Member.Code(c)
+	codec.Int(c, &f.bytes)
+	whole := f.vouched == math.MaxInt64
+	if codec.Flags(c, &whole, &f.inStorm); !whole {
+		codec.Int(c, &f.vouched)
+	} else if c.Decoding() {
+		f.vouched = math.MaxInt64
+	}
+	codec.Uint(c, &f.host)
+	codec.Near(c, &f.proved, f.bytes)
+	for _, n := range [...]*int64{&f.atMs, &f.dueMs, &f.missed, &f.toldAtMs} {
+		codec.Int(c, n)
+	}
+}
+
+// unproved returns the bytes that no proof covers.
+func (f *freeCopy) unproved() int64 {
+	if f.inStorm {
+		return 0
+	}
+	return max(0, model.Add(f.bytes, f.foreseen)-f.vouched)
+}
+
+// freeCopies is in order of member.
+type freeCopies []freeCopy
+
+func (all *freeCopies) Code(c *codec.Coder) { codec.Slice(c, (*[]freeCopy)(all)) }
+
+// appendDue appends the members that may have a miss to be told of by a time.
+func (all freeCopies) appendDue(members []model.MemberID, byMs int64) []model.MemberID {
+	for i := range all {
+		if f := &all[i]; f.dueMs != 0 && f.dueMs <= byMs {
+			members = append(members, f.Member)
+		}
+	}
+	return members
+}
+
+// nextDueMs returns the earlier of a time, which may be zero for none, and the next miss.
+func (all freeCopies) nextDueMs(atMs int64) int64 {
+	for i := range all {
+		if dueMs := all[i].dueMs; dueMs != 0 {
+			atMs = min(dueMs, cmp.Or(atMs, dueMs))
+		}
+	}
+	return atMs
+}
+
+// followFreeCopies comes after a window's downloads are recorded, and before anything is weighed.
+func (s *scorer) followFreeCopies(b *windowEvents) {
+	if !s.in.Policy.Follows(model.OwnPieces) {
+		return
+	}
+	if s.in.Unauditable {
+		s.waiveFreeCopies()
+		return
+	}
+	s.voidFreeProofs()
+	if s.auditable() {
+		s.enterFreeCopies(b)
+	}
+	s.noteOwnPieces(s.in.Observations)
+	s.noteOwnPieces(s.in.LaterObservations)
+	for i := range s.freeCopies {
+		s.tellRecord(&s.freeCopies[i])
+	}
+	s.freeCopies = slices.DeleteFunc(s.freeCopies, s.mayForget)
+}
+
+// waiveFreeCopies ends all waiting, since no witness can ask any more.
+func (s *scorer) waiveFreeCopies() {
+	for i := range s.freeCopies {
+		if f := &s.freeCopies[i]; f.unproved() > 0 {
+			s.revisitLotsOf(f.Member)
+		}
+	}
+	s.freeCopies = nil
+}
+
+// voidFreeProofs takes back the proofs of revoked hosts. A download that can back nothing more is forgotten, so that it is no miss.
+func (s *scorer) voidFreeProofs() {
+	revoked := func(f *freeCopy) bool { return f.host != 0 && s.in.Policy.Revokes(f.host) }
+	s.freeCopies = slices.DeleteFunc(s.freeCopies, func(f freeCopy) bool { return revoked(&f) && f.missed == 0 && !s.mayStillBack(f.Member) })
+	for i := range s.freeCopies {
+		if f := &s.freeCopies[i]; revoked(f) {
+			f.host, f.vouched, f.inStorm, f.dueMs = 0, 0, false, s.in.Window.ToMs+missedAge*s.stepMs
+		}
+	}
+}
+
+// mayStillBack reports whether a member is downloading, or has a free lot left.
+func (s *scorer) mayStillBack(member model.MemberID) bool {
+	return bymember.Find(s.downloads.Active, member) != nil || s.hasFreeLot(member)
+}
+
+func (s *scorer) enterFreeCopies(b *windowEvents) {
+	var newcomers []model.MemberID
+	for _, d := range slices.Concat(b.Entered, b.Foreseen) {
+		if d.Free > 0 && bymember.Find(s.freeCopies, d.Member) == nil {
+			newcomers = append(newcomers, d.Member)
+		}
+	}
+	newcomers = bymember.Sorted(newcomers)
+	s.freeCopies = bymember.Insert(s.freeCopies, slices.Clone(newcomers))
+	s.addFreeBytes(b.Entered, func(f *freeCopy) *int64 { return &f.bytes })
+	s.addFreeBytes(b.Foreseen, func(f *freeCopy) *int64 { return &f.foreseen })
+	// What was entered before level 6, or while no witness could ask, counts as a partial proof.
+	for _, member := range newcomers {
+		f := bymember.Find(s.freeCopies, member)
+		if earlier := bymember.Find(s.downloads.Active, member).Free - f.bytes; earlier > 0 {
+			f.bytes, f.vouched = f.bytes+earlier, model.ProvedBytes(earlier)
+		}
+	}
+}
+
+func (s *scorer) addFreeBytes(all []downloads.Download, sum func(*freeCopy) *int64) {
+	for _, d := range all {
+		if d.Free > 0 {
+			f := bymember.Find(s.freeCopies, d.Member)
+			*sum(f), f.atMs = model.Add(*sum(f), d.Free), max(f.atMs, d.ToMs)
+			f.dueMs = f.atMs + missedAge*s.stepMs
+		}
+	}
+}
+
+// noteOwnPieces keeps each downloader's best proof. A charged one's is kept too, since the rest of its download may be free.
+func (s *scorer) noteOwnPieces(observations []evidence.Observation) {
+	proves := func(e *evidence.Observation) bool { return e.ProvesPiece() && !s.in.Policy.Revokes(e.Host) }
+	var leechers []model.MemberID
+	for i := range observations {
+		if e := &observations[i]; proves(e) {
+			if d := bymember.Find(s.downloads.Active, e.Member); d != nil && d.Left > 0 {
+				leechers = append(leechers, e.Member)
+			}
+		}
+	}
+	s.freeCopies = bymember.Insert(s.freeCopies, leechers)
+	for i := range observations {
+		e := &observations[i]
+		f := bymember.Find(s.freeCopies, e.Member)
+		if f == nil || !proves(e) {
+			continue
+		}
+		vouched := int64(math.MaxInt64)
+		if e.PartBytes != 0 {
+			vouched = model.ProvedBytes(e.PartBytes)
+		}
+		if inStorm := s.in.Storm != nil; vouched > f.vouched || inStorm && f.unproved() > 0 {
+			s.vouch(f, max(vouched, f.vouched), e.Host, inStorm)
+		}
+	}
+}
+
+func (s *scorer) vouch(f *freeCopy, bytes int64, host model.HostID, inStorm bool) {
+	waited := f.unproved() > 0
+	f.vouched, f.host, f.atMs = bytes, host, max(f.atMs, s.in.Window.ToMs)
+	f.inStorm = f.inStorm || inStorm
+	if waited && f.unproved() == 0 {
+		s.revisitLotsOf(f.Member)
+	}
+}
+
+func (s *scorer) revisitLotsOf(member model.MemberID) {
+	for i := range s.closed {
+		if p := &s.closed[i]; p.lots.Of(member).Free > 0 {
+			s.revisitSoon(p)
+		}
+	}
+}
+
+// tellRecord adds what has changed to the member's finding, if the window has one for it. It has when a proof or a miss is new.
+func (s *scorer) tellRecord(f *freeCopy) {
+	if _, listed := slices.BinarySearch(s.members, f.Member); !listed {
+		return
+	}
+	due := f.dueMs != 0 && f.dueMs <= s.in.Window.ToMs
+	if due && f.missed == 0 && f.unproved() > 0 && s.in.WitnessesAwayMs >= f.atMs {
+		s.vouch(f, f.bytes, 0, false) // witnesses were away when they should have asked
+	}
+	change, missed := &s.finding(f.Member).FreeBytes, min(f.missed, f.unproved())
+	if proved := min(f.bytes, f.vouched); proved > f.proved && f.host != 0 {
+		change.Proved, change.Host, f.proved = proved-f.proved, f.host, proved
+	}
+	if due && f.unproved() > missed {
+		missed, f.toldAtMs = f.unproved(), s.in.SealedAtMs
+	}
+	change.Missed, change.Misses = missed-f.missed, s.missesIn(missed)-s.missesIn(f.missed)
+	if f.missed = missed; due || f.unproved() == 0 {
+		f.dueMs = 0
+	}
+}
+
+// missesIn is one for the missed bytes of a download, or zero if those may hold no whole piece.
+func (s *scorer) missesIn(missed int64) int64 {
+	if missed >= max(1, min(s.size, s.in.PieceLength)) {
+		return 1
+	}
+	return 0
+}
+
+// mayForget keeps a proof for as long as the shard does not ask its member again, and a miss for as long as its member may claim upload.
+func (s *scorer) mayForget(f freeCopy) bool {
+	keptMs := s.in.HorizonMs()
+	if f.unproved() > 0 {
+		keptMs = unprovedMemoryMs
+	}
+	return f.dueMs == 0 && f.atMs < s.in.Window.ToMs-keptMs && !s.mayStillBack(f.Member)
+}
+
+// trustInOwnPiece returns the most that a member's free download counts for. A member that has
+// never sent a good piece is left to trustIn, which judges it by the swarm's sample.
+func (s *scorer) trustInOwnPiece(prior *evidence.Prior) trust {
+	f := bymember.Find(s.freeCopies, prior.Member)
+	switch {
+	case f == nil || f.unproved() == 0 || !prior.EverVerified:
+		return trustProved
+	case prior.Misses == evidence.MissesHabitual:
+		return trustRefuted
+	// The record must have counted this miss, or many at once would each be forgiven.
+	case prior.Misses == evidence.MissesForgiven && f.missed >= f.unproved() && f.toldAtMs+s.stepMs/2 <= s.in.SealedAtMs:
+		return trustProved
+	}
+	return awaitsPiece
+}
+
+// lacksOwnProof reports whether an uploader got the torrent by a free download that backs nothing.
+func (s *scorer) lacksOwnProof(e *entry) bool { return s.trustInOwnPiece(e.prior) > trustCapped }
+
+// beyondUnproved returns the most that downloads may back of an account for now. An invented download comes with as much
+// invented upload, which would pass in the slack and the timing error of a busy swarm. So that much waits, whatever the gap.
+func (s *scorer) beyondUnproved(e *entry) int64 {
+	if !s.lacksOwnProof(e) {
+		return e.pooled()
+	}
+	return max(0, e.pooled()-bymember.Find(s.freeCopies, e.Member).unproved())
+}
+
+// bearsUnprovedGap reports whether an uploader is the first to bear a gap that unproved downloads have opened.
+// A member that habitually invents its own may as well claim those of its accomplices.
+func (s *scorer) bearsUnprovedGap(a *assessment, e *entry) bool {
+	habitual := e.prior.EverVerified && e.prior.Misses == evidence.MissesHabitual
+	return s.lacksOwnProof(e) || habitual && a.sources.refuted+a.sources.unmet > 0
+}
