@@ -20,7 +20,7 @@ type clusterCommand struct {
 	connection
 	Status   api.None         `cmd:"" help:"Nodes, shards, leaders, lag and any repair that is needed."`
 	Stats    api.None         `cmd:"" help:"Members, peers, windows, finalization lag and hot torrents."`
-	Vouch    api.None         `cmd:"" help:"Vouch that one node's disk was not restored from a copy."`
+	Vouch    api.VouchRequest `cmd:"" help:"Vouch that one node's disk was not restored from a copy."`
 	Add      api.NodeAddress  `cmd:"" help:"Admit a node, change its address or zone, or end its drain."`
 	Drain    api.NodeRef      `cmd:"" help:"Move a node's replicas to the others."`
 	Remove   api.NodeRef      `cmd:"" help:"Forget a drained or dead node, once it holds no replicas."`

@@ -25,6 +25,7 @@ func (s site) keyed(route, body string) func() (status int, reply string) {
 		s.Helper()
 		method, path, _ := strings.Cut(route, " ")
 		request := httptest.NewRequestWithContext(s.Context(), method, path, strings.NewReader(body))
+		request.RemoteAddr = "127.0.0.1:4000"
 		request.Header.Set("Authorization", "Bearer "+apitest.Token)
 		request.Header.Set(client.IdempotencyHeader, "one key, used for every request")
 		reply := httptest.NewRecorder()

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster"
@@ -26,6 +27,7 @@ const (
 // Followed is the part of a cluster.Node that a continuous backup reads.
 type Followed interface {
 	Logs(request *cluster.LogRequest) (*cluster.Logs, error)
+	HearBackup(request *cluster.LogRequest)
 	TrustsDirectoryForLogs() bool
 	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
 	HistoryBetween(group fsm.Group, after, through uint64, packed io.Writer) error
@@ -46,6 +48,7 @@ func NewFollowers(cluster Followed) *Followers {
 type logRequest struct {
 	After string `query:"after" required:"" help:"Where the follower is in each group's log."`
 	Place string `query:"place" help:"Its folder or bucket, for the metrics."`
+	Epoch string `query:"epoch" help:"The cluster's, as the log gave it. With it, disks that have gone back to older copies are found out."`
 }
 
 // GroupRequest names a group of the cluster that a backup follows.
@@ -66,6 +69,11 @@ var (
 			var request cluster.LogRequest
 			if encoded, err := base64.RawURLEncoding.DecodeString(r.After); err != nil || codec.Decode(encoded, &request) != nil {
 				return nil, invalid("after", "is not a follower's position")
+			}
+			if epoch, err := strconv.ParseUint(r.Epoch, 16, 64); err == nil {
+				// The token may have been removed since this node's copy. Its holder can keep a cluster down, but learns nothing.
+				request.Epoch = epoch
+				c.Followers.cluster.HearBackup(&request)
 			}
 			return c.whileLeased(c.streamed(c.Followers.logs, func(w io.Writer) error {
 				c.Followers.places.note(r.Place, request.StoredMs, c.NowMs())

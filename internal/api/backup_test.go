@@ -17,7 +17,10 @@ import (
 type emptyLogs struct {
 	api.Followed
 	leaseEnded atomic.Bool
+	heardEpoch atomic.Uint64
 }
+
+func (e *emptyLogs) HearBackup(request *cluster.LogRequest) { e.heardEpoch.Store(request.Epoch) }
 
 func (*emptyLogs) Logs(*cluster.LogRequest) (*cluster.Logs, error) { return new(cluster.Logs), nil }
 func (e *emptyLogs) TrustsDirectoryForLogs() bool                  { return !e.leaseEnded.Load() }
@@ -36,6 +39,18 @@ func TestAFollowerIsServedWithoutTheDirectoryOnlyUntilTheLeaseEnds(t *testing.T)
 	s.want(logsRoute(0), "", http.StatusServiceUnavailable, "")
 	s.CutOff.Store(false)
 	s.want(logsRoute(0), "", http.StatusOK, "")
+}
+
+func TestAKnownFollowersPositionsAreHeardWithoutAQuorum(t *testing.T) {
+	s, node := start(t), new(emptyLogs)
+	s.Service.Followers = api.NewFollowers(node)
+	s.CutOff.Store(true)
+	node.leaseEnded.Store(true)
+	s.want(logsRoute(0)+"&epoch=a1", "", http.StatusServiceUnavailable, "")
+	s.wantAs("unknown", logsRoute(0)+"&epoch=b2", "", http.StatusServiceUnavailable, "")
+	if got := node.heardEpoch.Load(); got != 0xa1 {
+		t.Errorf("the last epoch that was heard is %x", got)
+	}
 }
 
 func TestEachPlaceOfABackupHasItsOwnLag(t *testing.T) {

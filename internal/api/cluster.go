@@ -11,28 +11,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// Vouch acts on the answering node alone. Every token but the one in its file is known only from the disk
-// in question, which may be older than that token's removal.
-var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin,
-	"Vouch that this node's disk was not restored from a copy. Only the token in its token_file may.",
-	func(c call, _ *None) (Done, error) {
-		if c.who.token != c.operator {
-			return done(fsm.Refuse(fsm.Forbidden, "only the token in this node's token_file may vouch; run \"lanternhold cluster vouch --config FILE\" on its machine"))
-		}
-		if c.repeated() {
-			return done(nil) // the operator spoke of the disk as it was then
-		}
-		if err := c.Cluster.Vouch(); err != nil {
-			return done(err)
-		}
-		// The audit log needs the quorum that this may or may not have restored.
-		if status, err := c.Cluster.Status(); err == nil {
-			c.act.Detail = fmt.Sprintf("node %d", status.Self)
-		}
-		c.Logger.Warn("vouched for this node's disk", "actor", c.who.Name, "in_audit_log", c.note() == nil)
-		return done(nil)
-	}, offline, checksToken)
-
 // NodeRef names a node.
 type NodeRef struct {
 	ID roster.NodeID `path:"id" arg:"" help:"The node's id."`

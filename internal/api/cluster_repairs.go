@@ -26,6 +26,10 @@ func (s *Service) RepairsFor(status *replica.Status) []Repair {
 		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
 			"acknowledged writes. If this lasts and the disks cannot be put back, salvage what is left or restore a backup, into a new cluster (docs/operations.md).", len(lost), lost[0])})
 	}
+	if slices.ContainsFunc(status.Nodes, func(node replica.NodeStatus) bool { return node.BehindBackup }) {
+		urgent = append(urgent, Repair{Problem: "Most disks have gone back to older copies, and lack acknowledged writes that the continuous backup has. " +
+			"Their shards stay down. Put the current disks back, or restore that backup (docs/backups.md)."})
+	}
 	for i := range status.Groups {
 		urgent = append(urgent, shardRepairs(&status.Groups[i])...)
 	}

@@ -51,21 +51,6 @@ func TestKnownBugSeedingTimeLags(t *testing.T) {
 	knownbug.Expect(t, most, knownbug.Bound[int64]{Right: 1, Worst: intervalsPerDay}, "seeded_ms is up to %d intervals behind", most)
 }
 
-// A machine that was restored whole has the former token in its file, and a directory from before the rotation.
-func TestKnownBugARestoredMachineTakesItsFormerTokensVouch(t *testing.T) {
-	s := start(t)
-	image := s.Service.Directory.Snapshot(nil)
-	call(s, api.RotateOperatorToken, api.Rotation{Overlap: "1s"})
-	s.wait(1)
-	s.CutOff.Store(true)
-	s.want("POST /v1/cluster/vouch", "", http.StatusUnauthorized, "")
-	if err := s.Service.Directory.Restore(image); err != nil {
-		t.Fatal(err)
-	}
-	status, _ := s.send(apitest.Token, "POST /v1/cluster/vouch", "")
-	knownbug.ExpectUnsized(t, status != http.StatusOK, "the token that has ended gets status %d", status)
-}
-
 func TestKnownBugAShortRepairSendsNoWebhook(t *testing.T) {
 	s := start(t)
 	r, events := s.receive("json"), 0

@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -104,15 +105,18 @@ type call struct {
 	act    directory.Act
 	key    requestKey
 	writer directory.WriterID
-	// awaited reports whether the client still waits for the answer.
-	awaited func() bool
+	// request is nil unless the call has come straight from the API's port.
+	request *http.Request
 	*stay
 }
 
 // newCall returns a call, which must leave once its reply is sent.
 func (s *Service) newCall(who *Principal) call {
-	return call{Service: s, who: who, awaited: func() bool { return true }, stay: &stay{rooms: s.rooms, holder: who.Name}}
+	return call{Service: s, who: who, stay: &stay{rooms: s.rooms, holder: who.Name}}
 }
+
+// awaited reports whether the client still waits for the answer.
+func (c call) awaited() bool { return c.request == nil || !apiport.ClientHasLeft(c.request) }
 
 // Run runs the operation on this node for a principal from Service.Authenticate.
 func (op *Operation[Req, Resp]) Run(s *Service, who *Principal, request *Req) (Resp, error) {

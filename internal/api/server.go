@@ -66,7 +66,7 @@ func (op *Operation[Req, Resp]) answer(c call, r *http.Request, body []byte) (an
 	if op.room != noRoom {
 		c.Service = c.ReadingFor(r)
 	}
-	c.awaited = func() bool { return !apiport.ClientHasLeft(r) }
+	c.request = r
 	if op.logged() {
 		err := CheckAwaited(r)
 		if err != nil {

@@ -29,6 +29,7 @@ type Cluster interface {
 	Epoch() uint64
 	Status() (replica.Status, error)
 	Vouch() error
+	ConfirmMove()
 }
 
 // Config is what a Service is built from.

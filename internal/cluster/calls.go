@@ -1,6 +1,7 @@
 package cluster
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -103,8 +104,14 @@ func (n *Node) Status() (replica.Status, error) {
 
 // Vouch records the operator's word that this node's disk was not restored.
 func (n *Node) Vouch() error {
-	_, err := ask(n.engine.Load(), func(h *replica.Host) bool { h.Vouch(); return true })
-	return err
+	refusal, err := ask(n.engine.Load(), (*replica.Host).Vouch)
+	return cmp.Or(err, refusal)
+}
+
+// ConfirmMove is replica.Host.ConfirmMove.
+func (n *Node) ConfirmMove() {
+	e := n.engine.Load()
+	e.inbox.enqueue(e.host.ConfirmMove)
 }
 
 // SnapshotDirectorySoon is replica.Host.SnapshotSoon for the directory.

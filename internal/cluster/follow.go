@@ -34,6 +34,8 @@ type LogRequest struct {
 	After map[fsm.Group]fsm.Stamp
 	// StoredMs is the last moment to which the reader's backup can be restored, or zero.
 	StoredMs int64
+	// Epoch is that of the entries in After, or zero if the cluster may be too old to take it. It travels beside the coded form.
+	Epoch uint64
 }
 
 // Code implements codec.Value.
@@ -104,6 +106,19 @@ const followLeaseMore = 6 * time.Second
 func (n *Node) TrustsDirectoryForLogs() bool {
 	at := n.directoryReadAt.Load()
 	return at != nil && time.Since(*at) < n.config.DirectoryLease+followLeaseMore
+}
+
+// HearBackup tells all nodes how far a backup has got. It needs no quorum, since replicas in doubt may be waiting for that.
+func (n *Node) HearBackup(request *LogRequest) {
+	e := n.engine.Load()
+	if !e.knowsEpoch() || request.Epoch != n.Epoch() {
+		return
+	}
+	positions := replica.BackupPositions{}
+	for _, group := range n.Layout().Groups() {
+		positions[group] = request.After[group].Index
+	}
+	e.inbox.enqueue(func() { e.host.HearBackup(positions) })
 }
 
 func (n *Node) checkFollowable() error {

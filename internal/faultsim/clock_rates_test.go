@@ -147,14 +147,16 @@ func TestKnownBugOneOfTwoMachinesThatBeginsToRunSlowDelaysTheTime(t *testing.T) 
 	expectWrongTime(t, "ms behind", func(s *task) { s.skew(s.nodes[0], -10, time.Minute) })
 }
 
-// A rebooted machine's own clock is far more often wrong, so it takes its peer's holdover.
-func TestKnownBugAMachineThatRunsFastAloneMovesTheTimeOfARebootedOne(t *testing.T) {
+func TestAMachineThatRunsFastAloneDoesNotMoveTheTimeOfARebootedOne(t *testing.T) {
 	t.Parallel()
-	expectWrongTime(t, finality, func(s *task) {
+	play(t, 3, 3, func(s *task) {
+		bury(s.nodes[2])
+		s.sleep(3 * time.Second)
 		s.nodes[1].cutPower()
 		s.skew(s.nodes[0], 10, time.Minute)
 		s.nodes[1].start()
 		vouch(s, s.nodes[1])
 		s.sleep(6 * time.Second)
+		s.expectTrueStamps(s.nodes[1])
 	})
 }

@@ -218,7 +218,11 @@ func jumpClock(t *task, _ *node) {
 func vouch(t *task, n *node) {
 	if p := n.process; p != nil && n != t.harmed {
 		t.note("vouches", n.id)
-		p.enqueue(p.host.Vouch)
+		p.enqueue(func() {
+			if p.host.Vouch() != nil {
+				t.note("vouches_refused", n.id)
+			}
+		})
 	}
 }
 

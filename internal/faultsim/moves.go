@@ -9,12 +9,13 @@ import (
 func (n *node) move() (moveBack func()) {
 	n.world.note("moves", n.id)
 	n.kill()
-	left, marker := n.disk, bytes.Clone(n.restartMarker.record)
+	left, marker, place := n.disk, bytes.Clone(n.restartMarker.record), n.place
+	n.place.Machine += "'s successor"
 	n.cutPower()
 	return func() {
 		n.world.note("moves_back", n.id)
 		n.cutPower()
-		n.disk, n.restartMarker.record = left, marker
+		n.disk, n.restartMarker.record, n.place = left, marker, place
 	}
 }
 

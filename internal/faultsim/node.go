@@ -26,7 +26,9 @@ type node struct {
 	zone          string
 	disk          *disk
 	restartMarker restartMarker // empty after a reboot
-	process       *process
+	// place changes when the node moves to another machine.
+	place   datadir.Place
+	process *process
 	// settled is set if the cluster has been whole since the machine last booted. It must then need no vouch.
 	settled bool
 	// copies are the operator's earlier copies of the disk.
@@ -74,7 +76,7 @@ type process struct {
 }
 
 func (w *world) addNode(zone string) *node {
-	n := &node{world: w, id: roster.NodeID(len(w.nodes) + 1), zone: zone, disk: newDisk()}
+	n := &node{world: w, id: roster.NodeID(len(w.nodes) + 1), zone: zone, disk: newDisk(), place: datadir.Place{Machine: "first"}}
 	w.nodes = append(w.nodes, n)
 	return n
 }
@@ -99,6 +101,7 @@ func (n *node) lockDir() (*datadir.Dir, error) {
 	return datadir.Lock(datadir.Options{
 		Files: n.disk, Path: dataPath, Owner: datadir.Owner{Node: uint64(n.id)}, Layout: w.layout.AfterSplits(0), Logger: w.logger(n.id),
 		OpenRestartMarker: func() (datadir.RestartMarker, []byte, error) { return &n.restartMarker, n.restartMarker.record, nil },
+		FindPlace:         func() datadir.Place { return n.place },
 		NewStoreID:        w.random.Uint64, SegmentBytes: segmentBytes, ArchiveMode: archive.Stepped,
 	})
 }

@@ -123,6 +123,7 @@ func TestKnownBugAPowerCutBesideOneDeadMachineOfFiveNeedsAnOperator(t *testing.T
 	}
 }
 
+// No follower runs here; see TestAMajorityOfOldDisksStaysDownBehindItsBackup.
 func TestKnownBugAMajorityOfOldDisksGoesOnWithoutItsLastWrites(t *testing.T) {
 	t.Parallel()
 	err := returnWithTwoCopies(t, func(s *task) { s.livePeer() })

@@ -4,13 +4,11 @@ import (
 	"crypto/sha256"
 	"maps"
 	"math/rand/v2"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // playForLosses returns the first loss of an acknowledged write, or failure of the script.
@@ -50,7 +48,7 @@ func TestASurvivingDiskIsTheSameWhateverWasAcknowledgedWithoutIt(t *testing.T) {
 }
 
 // The third node never hears of A's second machine, since it was down for all of that time.
-func TestKnownBugAReturnFromACopyThatWasVouchedForLosesWrites(t *testing.T) {
+func TestAVouchForACopyIsRefusedSoAReturnLosesNothing(t *testing.T) {
 	t.Parallel()
 	err := playForLosses(func(s *task) {
 		a, b, third := s.nodes[0], s.nodes[1], s.nodes[2]
@@ -58,15 +56,46 @@ func TestKnownBugAReturnFromACopyThatWasVouchedForLosesWrites(t *testing.T) {
 		moveBack := a.move()
 		a.start()
 		vouch(s, a)
-		s.livePeer()
+		s.offer(6*time.Second, a, b)
+		a.kill() // A restart does not make the copy the original.
+		a.start()
+		vouch(s, a)
+		s.offer(6*time.Second, a, b)
 		b.kill()
 		moveBack()
 		a.start()
 		third.start()
 		s.offer(6*time.Second, a, third)
+		s.expect(s.counts["vouches_refused"] == 2, "%d vouches were refused", s.counts["vouches_refused"])
 	})
-	if err != nil && !strings.Contains(err.Error(), durability) {
-		t.Fatal(err)
+	if err != nil {
+		t.Error(err)
 	}
-	knownbug.ExpectUnsized(t, err == nil, "%v", err)
+}
+
+func TestAMovedDiskTakesAVouchOnceItsOriginalCannotReturn(t *testing.T) {
+	t.Parallel()
+	for name, settle := range map[string]func(s *task, moved *node){
+		"the others have heard of it": func(s *task, moved *node) { s.require("the cluster is whole", s.whole) },
+		"the operator has deleted it": func(s *task, moved *node) {
+			s.nodes[2].kill()
+			moved.process.enqueue(moved.process.host.ConfirmMove)
+		},
+	} {
+		err := playForLosses(func(s *task) {
+			a := s.nodes[0]
+			a.move()
+			a.start()
+			settle(s, a)
+			s.sleep(time.Second)
+			s.nodes[2].kill()
+			a.cutPower()
+			a.start()
+			vouch(s, a)
+			s.livePeer()
+		})
+		if err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
 }

@@ -197,6 +197,8 @@ func (n node) InService() bool      { return n.Ready() }
 func (n node) Ready() bool          { return !n.CutOff.Load() }
 func (n node) Epoch() uint64        { return n.Restores.Load() }
 
+func (node) ConfirmMove() {}
+
 func (n node) Vouch() error {
 	n.CutOff.Store(false)
 	return nil

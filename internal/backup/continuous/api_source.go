@@ -43,6 +43,9 @@ func (a *API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *clus
 	if a.level.Follows(model.LagByPlace) {
 		query += "&place=" + url.QueryEscape(a.Place)
 	}
+	if request.Epoch != 0 {
+		query += fmt.Sprintf("&epoch=%x", request.Epoch)
+	}
 	err = a.Stream(client.Hurried(ctx, logsSilenceMax), http.MethodGet, "/v1/backup/log"+query, "", nil, func(r io.Reader) error {
 		record, err := disk.ReadRecord(r, nil, cluster.LogsBytesMax)
 		logs = new(cluster.Logs)

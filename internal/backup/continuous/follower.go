@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -182,6 +183,9 @@ func (f *Follower) Round(ctx context.Context) error {
 	for _, g := range f.head.Groups {
 		request.After[g.Group] = g.Stamp()
 	}
+	if f.head.Level.Follows(model.KeptSurroundings) {
+		request.Epoch = f.head.Epoch
+	}
 	logs, err := f.Source.Logs(ctx, &request)
 	if err != nil {
 		return err
@@ -216,6 +220,9 @@ func (f *Follower) segmentOf(logs *cluster.Logs) (*Segment, error) {
 	head := &s.Head
 	head.Cluster, head.Epoch, head.Groups = logs.Cluster, logs.Epoch, slices.Clone(head.Groups)
 	head.Rotates = f.mustRotate
+	if logs.Level.Follows(model.KeptSurroundings) {
+		head.Level = logs.Level
+	}
 	head.Mark = Mark{head.Segment + 1, max(logs.ClosedMs, head.MomentMs+1, head.ReachedMs)}
 	head.ClosedMs, head.ReachedMs = logs.ClosedMs, max(head.ReachedMs, logs.Reached().UnixMs())
 	if len(logs.Excerpts) < len(head.Groups) {

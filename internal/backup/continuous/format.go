@@ -42,6 +42,8 @@ type Head struct {
 	FirstBase uint64 `json:"first_base"`
 	// LoggedBytes is the size of the segments since Base.
 	LoggedBytes int64 `json:"logged_bytes"`
+	// Level is the cluster's, from model.KeptSurroundings on.
+	Level model.Level `json:"feature_level,omitempty"`
 	// Rotates says that its writer's later heads are under rotatedName.
 	Rotates bool `json:"rotates,omitempty"`
 

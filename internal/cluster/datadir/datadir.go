@@ -5,6 +5,7 @@
 //	store/identity     whose store this is, and its feature level
 //	store/membership   which restore it belongs to, and the nodes that were removed
 //	store/incarnations each node's latest; see replica.Incarnation
+//	store/surroundings where it last ran, and whether a backup follows it; see replica.Surroundings
 //	store/log/         package wal
 //	store/snapshots/
 //	store/archive/     package archive
@@ -71,6 +72,7 @@ type Options struct {
 	// The rest is optional. A simulator sets it so that its runs are small and repeat exactly.
 	OpenRestartMarker func() (_ RestartMarker, record []byte, _ error)
 	NewStoreID        func() uint64
+	FindPlace         func() Place
 	SegmentBytes      int
 	ArchiveMode       archive.Mode
 }
@@ -103,6 +105,9 @@ func Lock(options Options) (*Dir, error) {
 		options.NewStoreID = rand.Uint64
 	}
 	d := &Dir{Options: options}
+	if d.FindPlace == nil {
+		d.FindPlace = d.findPlace
+	}
 	var err error
 	if d.lock, err = d.Files.Lock(d.path("LOCK")); err != nil {
 		return nil, fmt.Errorf("cannot lock %s; is another node running there? %w", d.Path, err)
@@ -163,6 +168,7 @@ func (d *Dir) Open() (*Store, error) {
 	store, err := d.openStore(d.path("store"), id)
 	if err == nil {
 		store.checkRestartMarker(store)
+		store.readSurroundings()
 	}
 	return store, err
 }

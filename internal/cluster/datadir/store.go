@@ -3,6 +3,7 @@ package datadir
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -37,6 +38,10 @@ type Store struct {
 	snapshots   map[fsm.Group]savedSnapshot
 
 	marker marker
+
+	place               Place
+	surroundings        surroundings // as on the disk
+	unsavedSurroundings atomic.Pointer[replica.Surroundings]
 }
 
 func (d *Dir) createStore(root string, id *identity) (*Store, error) {
@@ -123,7 +128,7 @@ func (s *Store) Append(records []replica.Record) error {
 	if s.logFailure != nil {
 		return s.logFailure
 	}
-	if err := s.saveIncarnations(); err != nil {
+	if err := errors.Join(s.saveIncarnations(), s.saveSurroundings()); err != nil {
 		return s.wroteLog(err)
 	}
 	return s.wroteLog(s.Log.Write(records))

@@ -85,8 +85,7 @@ func (h *Host) chooseClock(clocks []int64) (unixMs int64, next holdover) {
 		next.set(keptMs, h.now)
 		return clocks[i], next
 	}
-	// A clock that is behind the logs is the wrong one.
-	possible := slices.IndexFunc(clocks, func(clock int64) bool { return clock >= h.causal.UnixMs()-2*clockToleranceMs })
+	possible := slices.IndexFunc(clocks, func(clock int64) bool { return !h.behindLogs(clock) })
 	if possible >= 0 && !agree(clocks[possible], median) && clocks[possible] > median {
 		next.checkedAt = h.now.Elapsed
 		next.set(clocks[possible], h.now)
@@ -115,10 +114,19 @@ func (h *Host) keepHoldover(next holdover) {
 
 // hearHoldover skips a frame that the last echo has overtaken, since only that echo bounds the delay.
 func (h *Host) hearHoldover(from *peer, theirs holdoverReading) {
-	if from.frameUnixMs >= from.echoUnixMs {
-		h.holdover.hear(theirs, h.now.Elapsed-from.echoedProbeAt, h.now)
+	if from.frameUnixMs < from.echoUnixMs {
+		return
 	}
+	// After a reboot there is only the wall clock. It stands if the peer's may have gained that much, since the earlier time is the safe one.
+	if ownMs := h.now.UnixMs; !h.holdover.known && h.kept.BootTimeMs == 0 && theirs.mayHaveGainedOn(ownMs) && !h.behindLogs(ownMs) {
+		h.holdover.set(ownMs, h.now)
+		h.holdover.checkedAt = h.now.Elapsed
+	}
+	h.holdover.hear(theirs, h.now.Elapsed-from.echoedProbeAt, h.now)
 }
+
+// behindLogs reports whether a clock is too far behind what has been logged to be right.
+func (h *Host) behindLogs(unixMs int64) bool { return unixMs < h.causal.UnixMs()-2*clockToleranceMs }
 
 func (h *Host) uptimeMs() int64 { return (h.config.Uptime + h.now.Elapsed).Milliseconds() }
 

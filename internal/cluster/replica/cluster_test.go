@@ -147,6 +147,7 @@ func (n *testNode) Append(_ []Record, done func()) {
 	}
 }
 
+func (*testNode) SetSurroundings(Surroundings)                          {}
 func (*testNode) SetHoldover(KeptHoldover)                              {}
 func (*testNode) SetIncarnations(Incarnations)                          {}
 func (*testNode) SetCleared([]ID)                                       {}

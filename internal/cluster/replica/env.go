@@ -90,6 +90,8 @@ type RestartMarker interface {
 	SetIncarnations(known Incarnations)
 	// SetHoldover records what lets the agreed time outlast the process.
 	SetHoldover(kept KeptHoldover)
+	// SetSurroundings replaces those on the disk, before any later Log.Append ends.
+	SetSurroundings(now Surroundings)
 }
 
 // LowPriorityMax ends well before a replica would count as lagging.
@@ -122,6 +124,8 @@ type Boot struct {
 	Incarnations Incarnations
 	// Holdover is what the RestartMarker has kept of SetHoldover, or zero.
 	Holdover KeptHoldover
+	// Surroundings are what the disk has kept of SetSurroundings. Moved is also set if it has been copied since.
+	Surroundings Surroundings
 	// Old is true if the Proof survived and shows that the disk is an older copy.
 	Old bool
 	// Shelved is the content of the Log on a full disk, for a Host that runs in memory.

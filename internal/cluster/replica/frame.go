@@ -48,6 +48,7 @@ const (
 	tagIncarnations
 	tagSpell
 	tagDoubtfulAnswer
+	tagBackupPositions
 )
 
 type item interface {
@@ -264,6 +265,11 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		if c.Err() == nil {
 			from.receiveInfo(&in)
 			h.hearHoldover(from, in.Holdover)
+		}
+	case tagBackupPositions:
+		var in BackupPositions
+		if in.Code(c); c.Err() == nil {
+			h.receiveBackupPositions(in)
 		}
 	case tagSplitCount:
 		var in splitCount

@@ -57,6 +57,11 @@ func (r *holdoverReading) code(c *codec.Coder) {
 
 func (r holdoverReading) leastMs() int64 { return r.UnixMs - r.GainMaxMs }
 
+// mayHaveGainedOn reports whether the reading disagrees with an earlier time by no more than a fast clock explains.
+func (r holdoverReading) mayHaveGainedOn(unixMs int64) bool {
+	return r.leastMs() <= unixMs && unixMs < r.UnixMs-clockToleranceMs
+}
+
 func (o *holdover) read(now Time) holdoverReading {
 	if !o.known {
 		return holdoverReading{}

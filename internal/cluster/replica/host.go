@@ -44,6 +44,10 @@ type Host struct {
 	awake    time.Duration
 	nextTick time.Duration
 
+	surroundings Surroundings
+	// backupExpectedUntil is when a follower that stays silent counts as retired.
+	backupExpectedUntil time.Duration
+
 	spell              spell
 	incarnations       Incarnations
 	incarnationsDigest uint32
@@ -120,6 +124,10 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 	h.boot = h.random.Uint64()
 	h.layout, h.kept, h.holdover.outvoted = config.Layout, boot.Holdover, boot.Holdover.Outvoted
 	h.resumeIncarnation(&boot)
+	if h.surroundings = boot.Surroundings; boot.Surroundings.Followed {
+		h.backupExpectedUntil = tailAgeMax
+	}
+	h.publishSurroundings()
 	for _, id := range config.Peers {
 		if id != config.Self && id != 0 {
 			h.peer(id)
@@ -203,6 +211,7 @@ func (h *Host) tick() {
 		h.tickRoute(g)
 	}
 	h.tickRequests()
+	h.tickSurroundings()
 	h.maybeSnapshot()
 	h.maybeMarkDead()
 	h.maybePinStore()

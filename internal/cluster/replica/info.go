@@ -48,6 +48,8 @@ type nodeInfo struct {
 	Stalled []fsm.Group
 	// ExpiredCertificates names the ports that serve one.
 	ExpiredCertificates []string
+	// BehindBackup lists the groups in which a continuous backup has shown it to be one of a majority of old disks.
+	BehindBackup []fsm.Group
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -117,6 +119,9 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 		codec.Int(c, &n.DiskStall)
 		codec.SliceOf(c, &n.Stalled, codec.Uint[fsm.Group])
 		codec.SliceOf(c, &n.ExpiredCertificates, codec.String[string])
+		if codec.Tail(c, len(n.BehindBackup) > 0) {
+			codec.SliceOf(c, &n.BehindBackup, codec.Uint[fsm.Group])
+		}
 	}
 }
 
@@ -127,7 +132,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
 		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
 		extended: h.keepsIncarnations(), IncarnationsDigest: h.incarnationsDigest, Holdover: h.holdover.read(h.now),
-		DiskStall: h.diskStall(), ExpiredCertificates: h.expiredCertificates,
+		DiskStall: h.diskStall(), ExpiredCertificates: h.expiredCertificates, BehindBackup: h.groupsBehindBackup(),
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold
@@ -161,4 +166,5 @@ func (p *peer) receiveInfo(in *nodeInfo) {
 func (h *Host) SetLevel(level model.Level) {
 	h.config.Level = max(h.config.Level, level)
 	h.publishIncarnations()
+	h.publishSurroundings()
 }

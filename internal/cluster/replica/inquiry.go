@@ -81,6 +81,15 @@ func (q *inquiry) fearsSecondOldDisk(members *membership, asker ID) bool {
 	return len(members.Voters) >= roster.VotersMax && slices.ContainsFunc(members.voting(), silent) && !members.majority(proven)
 }
 
+// mostAreUnproven reports whether a majority may have committed entries without any voter whose disk is known to be current.
+// An answer from a full disk does not say which it is.
+func (q *inquiry) mostAreUnproven(members *membership) bool {
+	return members.majority(func(id ID) bool {
+		in := q.of(id)
+		return in == nil || in.Unproven || !in.fencing
+	})
+}
+
 func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {
 	return !slices.ContainsFunc(without(members.voting(), q.answeredBefore...), func(id ID) bool { return id.Node() != asker.Node() })
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -31,6 +32,12 @@ type recovery struct {
 	fenceSent bool
 	// durable is set once what cleared the replica is durable.
 	durable bool
+
+	// heardBackup is set once a backup's follower has told its positions, and backedUp is the highest in this group.
+	heardBackup bool
+	backedUp    uint64
+	// backupAwaitedUntil is zero until only the follower is waited for.
+	backupAwaitedUntil time.Duration
 }
 
 // recallMembers brings the group's membership up to the last committed change in
@@ -138,7 +145,7 @@ func (r *replica) maybeClear() {
 		return
 	case r.recovery.confirmed():
 		why = clearedByLeader
-	case !r.heardEnough():
+	case !r.heardEnough() || r.heldByBackup():
 		return
 	case !r.recovery.allAnswered(members, r.state.ID):
 		why = clearedByMajority
@@ -185,8 +192,15 @@ func (r *replica) clear(why counter) {
 
 // Vouch is the operator's word that this node's disk was not restored from a
 // copy. It ends all doubt here and lifts the floors. If the word is false,
-// acknowledged writes can be lost.
-func (h *Host) Vouch() {
+// acknowledged writes can be lost, so it is refused where this node knows better.
+func (h *Host) Vouch() error {
+	if behind := h.groupsBehindBackup(); len(behind) > 0 {
+		return fsm.Refuse(fsm.Conflict, "the continuous backup has acknowledged writes to %v that this disk lacks, so it is an older copy; restore the backup", behind[0])
+	}
+	if h.surroundings.Moved {
+		return fsm.Refuse(fsm.Conflict, "this data directory last ran on another machine or at another path, and a return to that copy would lose writes; "+
+			"delete it there, and then vouch with --original-deleted")
+	}
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && (r.trust() == Recovering || r.trust() == BelowFloor) {
 			h.env.Logger.Warn("the operator vouches for this replica", "shard", g.name.String())
@@ -194,6 +208,7 @@ func (h *Host) Vouch() {
 			r.clear(clearedByVouch)
 		}
 	}
+	return nil
 }
 
 func (h *Host) publishCleared() {

@@ -114,7 +114,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space
 		status.InService, status.CatchingUp, status.DiskFull = !nodeHeartbeat.info.OutOfService, nodeHeartbeat.info.CatchingUp, nodeHeartbeat.info.DiskFull
 		status.DiskStalled, status.LinksDown = h.diskStalledOn(node.ID), h.linksDown(node.ID)
-		status.ExpiredCertificates = nodeHeartbeat.info.ExpiredCertificates
+		status.ExpiredCertificates, status.BehindBackup = nodeHeartbeat.info.ExpiredCertificates, len(nodeHeartbeat.info.BehindBackup) > 0
 		clock := h.now.UnixMs
 		if node.ID != h.config.Self {
 			clock = h.clockOf(h.peer(node.ID))
@@ -142,7 +142,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			if member.Voter || !roster.KeptEverywhere(group.Group) {
 				status.Replicas++
 			}
-			status.NeedsVouch = status.NeedsVouch || h.needsVouch(h.groupByName[group.Group], member)
+			status.NeedsVouch = status.NeedsVouch || !status.BehindBackup && h.needsVouch(h.groupByName[group.Group], member)
 		}
 	}
 	return status

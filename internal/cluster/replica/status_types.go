@@ -103,7 +103,8 @@ type NodeStatus struct {
 	Planned bool `json:"-"`
 	// NeedsVouch is true if a group has no leader while this node's replica waits
 	// for one that is missing. The operator can end the wait.
-	NeedsVouch bool `json:"needs_vouch"`
+	NeedsVouch   bool `json:"needs_vouch"`
+	BehindBackup bool `json:"behind_backup,omitempty" help:"Whether a continuous backup has acknowledged writes that its disk and most others lack."`
 }
 
 // Refused is a process whose connections are refused.

@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// backupWait is how long replicas that cannot prove their disks wait for a backup's follower. That asks
+// each second, and gives a silent node up after about three.
+const backupWait = 10 * time.Second
+
+// BackupPositions has the index of each group's last entry in a continuous backup. Those entries were committed.
+//
+// When most voters have rebooted, nothing in the cluster tells a power cut from a return to older copies
+// of their disks. But after a power cut any majority still has every committed entry.
+type BackupPositions map[fsm.Group]uint64
+
+func (*BackupPositions) tag() tag { return tagBackupPositions }
+
+// Code implements codec.Value.
+func (p *BackupPositions) Code(c *codec.Coder) {
+	codec.Map(c, (*map[fsm.Group]uint64)(p), codec.Uint[fsm.Group], codec.Uint[uint64])
+}
+
+// HearBackup takes the positions of a backup of this cluster's present epoch, and passes them on to the other nodes.
+func (h *Host) HearBackup(positions BackupPositions) {
+	if !h.keepsSurroundings() {
+		return
+	}
+	h.receiveBackupPositions(positions)
+	for _, p := range h.peers {
+		if h.hears(p) {
+			h.hold(p, &positions)
+		}
+	}
+}
+
+func (h *Host) receiveBackupPositions(positions BackupPositions) {
+	h.backupExpectedUntil = h.awake + tailAgeMax
+	for _, g := range h.groups {
+		if r := g.replica; r != nil && r.trust() == Recovering {
+			r.hearBackup(positions[g.name])
+		}
+	}
+}
+
+func (r *replica) hearBackup(index uint64) {
+	doubt := &r.recovery
+	doubt.heardBackup = true
+	if index <= doubt.backedUp {
+		return
+	}
+	if doubt.backedUp = index; r.behindBackup() {
+		doubt.forgetAnswers() // The others may have gone on since they answered.
+	}
+}
+
+// heldByBackup reports whether a replica that its peers would clear must stay in doubt. One group that is behind
+// holds the others too, since they are on the same old disks, and would fork from the current ones.
+func (r *replica) heldByBackup() bool {
+	h, doubt := r.host, &r.recovery
+	if !doubt.mostAreUnproven(&r.group.members) {
+		return false
+	}
+	unsettled := func(g *group) bool { return g.replica != nil && g.replica.lacksBackedUp() }
+	if (doubt.heardBackup || !h.surroundings.Followed) && !slices.ContainsFunc(h.groups, unsettled) {
+		return false
+	}
+	if doubt.backupAwaitedUntil == 0 {
+		doubt.backupAwaitedUntil = h.awake + backupWait
+	}
+	return h.awake < doubt.backupAwaitedUntil || len(h.groupsBehindBackup()) > 0
+}
+
+// lacksBackedUp reports whether a backup has entries that neither this replica nor any that has answered it has.
+func (r *replica) lacksBackedUp() bool {
+	doubt := &r.recovery
+	if r.trust() != Recovering || doubt.backedUp <= r.log.last().Index || !doubt.mostAreUnproven(&r.group.members) {
+		return false
+	}
+	for _, in := range doubt.answers {
+		if in.Last.Index >= doubt.backedUp {
+			return false
+		}
+	}
+	return true
+}
+
+// behindBackup reports whether those are a majority, so that the entries are lost.
+func (r *replica) behindBackup() bool {
+	return r.lacksBackedUp() && r.group.members.majority(func(id ID) bool { return id == r.state.ID || r.recovery.of(id) != nil })
+}
+
+// groupsBehindBackup lists those of this node's replicas that stay in doubt for that reason.
+func (h *Host) groupsBehindBackup() (names []fsm.Group) {
+	for _, g := range h.groups {
+		if g.replica != nil && g.replica.behindBackup() {
+			names = append(names, g.name)
+		}
+	}
+	return names
+}

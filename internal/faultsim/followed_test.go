@@ -1,0 +1,131 @@
+package faultsim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// follower stands in for that of a continuous backup. Each second it tells one node how far it has read, and reads on.
+type follower struct {
+	positions replica.BackupPositions
+	down      bool
+}
+
+func (t *task) startFollower(asked *node) *follower {
+	f := &follower{positions: replica.BackupPositions{}}
+	t.spawn(func(t *task) {
+		for ; ; t.sleep(time.Second) {
+			if p := asked.process; p != nil && !f.down {
+				p.enqueue(func() { f.ask(p) })
+			}
+		}
+	})
+	t.sleep(3 * time.Second)
+	return f
+}
+
+func (f *follower) ask(p *process) {
+	p.host.HearBackup(f.positions)
+	for _, group := range p.world.layout.Groups() {
+		if group != fsm.Roster {
+			read := p.host.ReadTail(group, fsm.Stamp{})
+			f.positions[group] = max(f.positions[group], read.Last().Index)
+		}
+	}
+}
+
+func TestAMajorityOfOldDisksStaysDownBehindItsBackup(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ voters, old int }{
+		"two of three": {roster.VotersMin, 2}, "all three": {roster.VotersMin, 3}, "three of five": {roster.VotersMax, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playZoned(t, c.voters, roster.Replicas(c.voters), 2, func(s *task) {
+				old := s.nodes[:c.old]
+				f := s.startFollower(old[0])
+				for _, n := range s.nodes[c.old:] {
+					n.kill()
+				}
+				var copies []*disk
+				for _, n := range old {
+					copies = append(copies, n.disk.synced())
+				}
+				s.sleep(3 * time.Second)
+				s.offer(time.Second, old...)
+				s.sleep(2 * time.Second)
+				var current []*disk
+				for i, n := range old {
+					n.cutPower()
+					current = append(current, n.disk)
+					n.restoreCopy(copies[i], true)
+				}
+				f.down = true
+				for _, n := range s.nodes {
+					n.start()
+				}
+				early := s.offer(5*time.Second, s.nodes...)
+				f.down = false
+				s.sleep(15 * time.Second)
+				f.down = true
+				s.sleep(15 * time.Second)
+				for _, n := range old {
+					vouch(s, n)
+				}
+				late := s.offer(2*time.Second, s.nodes...)
+				s.expect(early.refused == len(early.latencies) && late.refused == len(late.latencies), "announces were acknowledged on old disks")
+				status := s.nodes[c.voters-1].process.host.Status()
+				s.expect(slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return n.BehindBackup }), "the status does not say why")
+
+				for i, n := range old {
+					n.restoreCopy(current[i], true)
+				}
+				f.down = false
+				s.rebootAll()
+				s.require("the current disks serve", s.whole)
+			})
+		})
+	}
+}
+
+func TestAPowerCutWaitsForAFollowerOnlyIfOneIsExpected(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		prepare func(*task)
+		service time.Duration
+	}{
+		"no follower":      {func(*task) {}, 3 * time.Second},
+		"a follower":       {func(s *task) { s.startFollower(s.nodes[2]) }, 4 * time.Second},
+		"one that is down": {func(s *task) { s.startFollower(s.nodes[2]).down = true }, 13 * time.Second},
+		"one that is retired": {func(s *task) {
+			s.startFollower(s.nodes[2]).down = true
+			s.sleep(16 * time.Minute)
+		}, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			play(t, 3, 1, func(s *task) {
+				c.prepare(s)
+				s.offer(2*time.Second, s.nodes...)
+				s.rebootAll()
+				s.expectService(c.service)
+			})
+		})
+	}
+}
+
+func TestOneRebootDoesNotWaitForAFollower(t *testing.T) {
+	t.Parallel()
+	play(t, 3, 2, func(s *task) {
+		s.startFollower(s.nodes[0]).down = true
+		s.nodes[1].cutPower()
+		s.nodes[1].start()
+		s.sleep(2 * time.Second)
+		bury(s.nodes[2])
+		s.expectService(4 * time.Second)
+	})
+}
