@@ -29,3 +29,7 @@ It takes 0.9 MB, and with it the logs reach 95% of the old counter's statements,
 ## Level 4
 
 `TestLevel4AppliesALogAsTheFifthReleaseDid` has the same five kinds, recorded by a copy of fcb8111c and digested by the unchanged release. Its 2,461 short logs come from that release's tests of the core and the API. Of the four long runs, it keeps the start of the largest group of each kind. Together they take 5.3 MB and 2 s.
+
+## Level 5
+
+`TestLevel5AppliesALogAsTheSixthReleaseDid` has those five kinds and a sixth, a community in which every release is freeleech, since level 6 changes how free downloads back uploads. A copy of 450a7c56 recorded them, and the unchanged release wrote the digests. Its 2,150 short logs are the first 24 KiB of up to six state machines from each of that release's tests of the core and the API. Together they take 6.8 MB.
