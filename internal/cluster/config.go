@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -69,6 +70,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 
 	files vfs.FS // tests put a disk here that they can fill or crash
+	// Tests in virtual time replace the network, and the kernel's accounts of time.
+	dial        func(ctx context.Context, address string) (net.Conn, error)
+	virtualBoot time.Time
 }
 
 // self returns this node's entry in Peers.

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/longtest"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 // tables flushes a node's archive, and lists its files.
@@ -208,80 +209,83 @@ func TestTheDirectoryIsNotSetBackUnderALease(t *testing.T) {
 // The other node that runs can commit only with this one's vote.
 func TestANodeThatLostItsArchiveVotesAndFetchesItUnderLoad(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	r := newRig(t)
-	r.configs[1].files, r.configs[2].files = vfs.NewMem(), vfs.NewMem()
-	l := r.found().startLoad()
-	l.advance(250)
-	r.kill(2)
-	r.kill(0)
-	must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, "store", "archive")))
-	r.start(0)
-	l.advance(250)
-	r.await("all history back", func() bool {
-		e := r.node(0).engine.Load()
-		return !slices.ContainsFunc(testLayout.Groups(), func(g fsm.Group) bool { return !e.groups[g].archive.Complete() })
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.configs[1].files, r.configs[2].files = vfs.NewMem(), vfs.NewMem()
+		l := r.found().startLoad()
+		l.advance(250)
+		r.kill(2)
+		r.kill(0)
+		must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, "store", "archive")))
+		r.start(0)
+		l.advance(250)
+		r.await("all history back", func() bool {
+			e := r.node(0).engine.Load()
+			return !slices.ContainsFunc(testLayout.Groups(), func(g fsm.Group) bool { return !e.groups[g].archive.Complete() })
+		})
+		l.check(0, 1)
 	})
-	l.check(0, 1)
 }
 
 func TestALostLogCostsNoHistory(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	r := newRig(t)
-	l := r.loadAndStop()
-	l.check(0) // so that it applies nothing between the flush and the mark
-	r.tables(0)
-	mark := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark()
-	for i := range 3 {
-		r.kill(i)
-	}
-	must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, "store", "log")))
-	r.start(0)
-	if now := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark(); now != mark || mark == 0 {
-		t.Fatalf("the archive had reached entry %d, and now reaches %d", mark, now)
-	}
-	r.start(1)
-	r.start(2)
-	r.awaitWhole()
-	l.check(0, 1, 2)
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		l := r.loadAndStop()
+		l.check(0) // so that it applies nothing between the flush and the mark
+		r.tables(0)
+		mark := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark()
+		for i := range 3 {
+			r.kill(i)
+		}
+		must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, "store", "log")))
+		r.start(0)
+		if now := r.node(0).engine.Load().groups[groupOf(1)].archive.Mark(); now != mark || mark == 0 {
+			t.Fatalf("the archive had reached entry %d, and now reaches %d", mark, now)
+		}
+		r.start(1)
+		r.start(2)
+		r.awaitWhole()
+		l.check(0, 1, 2)
+	})
 }
 
 func TestHistoryFailsWhenItsHolderSendsNothing(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.describeNode()
-	for i := range r.configs {
-		r.configs[i].Peers = r.configs[3].Peers
-		must(t, Found(r.configs[i]))
-		r.start(i)
-	}
-	r.awaitWhole()
-	group := groupOf(1)
-	holders := func(i int) []replica.MemberStatus {
-		status, err := r.node(i).Status()
-		must(t, err)
-		return status.Groups[slices.Index(testLayout.Groups(), group)].Replicas
-	}
-	asker := 0
-	for slices.ContainsFunc(holders(0), func(m replica.MemberStatus) bool { return int(m.Node) == asker+1 }) {
-		asker++
-	}
-	r.await("a copy", func() bool { return r.node(asker).History(group, 1<<40, io.Discard) == nil })
-
-	// The lead may move while a node stops, so the one to be spared is chosen once.
-	leader := -1
-	r.await("a leader", func() bool {
-		leader = slices.IndexFunc([]int{0, 1, 2, 3}, func(i int) bool { return r.node(i).Leads(group) })
-		return leader >= 0
-	})
-	for _, m := range holders(asker) {
-		if i := int(m.Node) - 1; i != leader {
-			r.kill(i) // so the holder's barrier fails
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.describeNode()
+		for i := range r.configs {
+			r.configs[i].Peers = r.configs[3].Peers
+			must(t, Found(r.configs[i]))
+			r.start(i)
 		}
-	}
-	var packed bytes.Buffer
-	if err := r.node(asker).History(group, 1<<40, &packed); !errors.Is(err, fsm.ErrUnavailable) {
-		t.Fatalf("History gave %d bytes and %v", packed.Len(), err)
-	}
+		r.awaitWhole()
+		group := groupOf(1)
+		holders := func(i int) []replica.MemberStatus {
+			status, err := r.node(i).Status()
+			must(t, err)
+			return status.Groups[slices.Index(testLayout.Groups(), group)].Replicas
+		}
+		asker := 0
+		for slices.ContainsFunc(holders(0), func(m replica.MemberStatus) bool { return int(m.Node) == asker+1 }) {
+			asker++
+		}
+		r.await("a copy", func() bool { return r.node(asker).History(group, 1<<40, io.Discard) == nil })
+
+		// The lead may move while a node stops, so the one to be spared is chosen once.
+		leader := -1
+		r.await("a leader", func() bool {
+			leader = slices.IndexFunc([]int{0, 1, 2, 3}, func(i int) bool { return r.node(i).Leads(group) })
+			return leader >= 0
+		})
+		for _, m := range holders(asker) {
+			if i := int(m.Node) - 1; i != leader {
+				r.kill(i) // so the holder's barrier fails
+			}
+		}
+		var packed bytes.Buffer
+		if err := r.node(asker).History(group, 1<<40, &packed); !errors.Is(err, fsm.ErrUnavailable) {
+			t.Fatalf("History gave %d bytes and %v", packed.Len(), err)
+		}
+	})
 }

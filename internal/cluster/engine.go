@@ -93,7 +93,9 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e.tasks.Go(e.settleEpoch)
 	e.tasks.Go(e.refillTail)
 	e.tasks.Go(e.tendDisk)
-	e.tasks.Go(e.watchCPU)
+	if n.config.virtualBoot.IsZero() {
+		e.tasks.Go(e.watchCPU)
+	}
 	if store.InMemory {
 		e.tasks.Go(e.awaitSpace)
 	} else {
@@ -110,7 +112,7 @@ func (e *engine) hostConfig() replica.Config {
 	config := replica.Config{
 		Self: e.node.self.ID, Layout: e.node.Layout(), SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
 		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
-		UpgradeHold: e.upgradeHold(false), Uptime: uptime() - time.Since(e.started),
+		UpgradeHold: e.upgradeHold(false), Uptime: c.uptime() - time.Since(e.started),
 	}
 	for _, peer := range c.Peers {
 		if peer.ID != config.Self {
@@ -122,7 +124,10 @@ func (e *engine) hostConfig() replica.Config {
 }
 
 // uptime reads the machine's monotonic clock, of which package time gives only differences.
-func uptime() time.Duration {
+func (c *Config) uptime() time.Duration {
+	if !c.virtualBoot.IsZero() {
+		return time.Since(c.virtualBoot)
+	}
 	var now unix.Timespec
 	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // Every system has this clock.
 	return time.Duration(now.Nano())

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/longtest"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 func halve(path string) error {
@@ -143,29 +144,30 @@ func (w *onFirstWrite) Write(p []byte) (int, error) {
 }
 
 func TestTheDirectoryIsCopiedWholeWhateverItDeletesMeanwhile(t *testing.T) {
-	t.Parallel()
-	r := newRig(t).found()
-	write := func(from, through uint64) {
-		for number := from; number <= through; number++ {
-			r.await("a command", func() bool { _, err := add.Call(r.node(0), fsm.Directory, &numbered{1, number}); return err == nil })
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t).found()
+		write := func(from, through uint64) {
+			for number := from; number <= through; number++ {
+				r.await("a command", func() bool { _, err := add.Call(r.node(0), fsm.Directory, &numbered{1, number}); return err == nil })
+			}
 		}
-	}
-	write(1, 2*keptNumbers-1)
-	deleted := false
-	deleteOnce := func() {
-		if !deleted {
-			write(2*keptNumbers, 2*keptNumbers) // which deletes the first half
+		write(1, 2*keptNumbers-1)
+		deleted := false
+		deleteOnce := func() {
+			if !deleted {
+				write(2*keptNumbers, 2*keptNumbers) // which deletes the first half
+			}
+			deleted = true
 		}
-		deleted = true
-	}
-	state, history := &onFirstWrite{action: deleteOnce}, &onFirstWrite{action: deleteOnce}
-	last, err := r.node(0).StateAndHistory(fsm.Directory, state, struct{ io.Writer }{history})
-	must(t, err)
-	var keys []string
-	must(t, disk.Unpack(&history.Buffer, func(r io.Reader) error {
-		return archive.Check(r, fsm.Directory, last.Index, func(key []byte) { keys = append(keys, string(key)) })
-	}))
-	if len(keys) != 2*keptNumbers-1 || !slices.IsSorted(keys) {
-		t.Errorf("the history has %d of %d keys", len(keys), 2*keptNumbers-1)
-	}
+		state, history := &onFirstWrite{action: deleteOnce}, &onFirstWrite{action: deleteOnce}
+		last, err := r.node(0).StateAndHistory(fsm.Directory, state, struct{ io.Writer }{history})
+		must(t, err)
+		var keys []string
+		must(t, disk.Unpack(&history.Buffer, func(r io.Reader) error {
+			return archive.Check(r, fsm.Directory, last.Index, func(key []byte) { keys = append(keys, string(key)) })
+		}))
+		if len(keys) != 2*keptNumbers-1 || !slices.IsSorted(keys) {
+			t.Errorf("the history has %d of %d keys", len(keys), 2*keptNumbers-1)
+		}
+	})
 }

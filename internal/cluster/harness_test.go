@@ -17,10 +17,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 // timeout only keeps a broken cluster from hanging the tests.
 const timeout = 60 * time.Second
+
+// linkDelay is each direction's, in virtual time, where it also stands for the time of a sync.
+const linkDelay = 2 * time.Millisecond
 
 var testLayout = fsm.Layout{TorrentShards: 2, MemberShards: 1}
 
@@ -121,10 +125,9 @@ func (p *tenancy) Close() error {
 	return nil
 }
 
-func newPort(t testing.TB) *port {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
+func (r *rig) newPort() *port {
+	listener := r.listen()
+	r.t.Cleanup(func() { _ = listener.Close() })
 	p := &port{Listener: listener, accepted: make(chan net.Conn)}
 	go func() {
 		for raw, err := listener.Accept(); err == nil; raw, err = listener.Accept() {
@@ -138,9 +141,11 @@ func newPort(t testing.TB) *port {
 	return p
 }
 
-// rig is a cluster in this process, on real sockets and files.
+// rig is a cluster in this process, on real files. Under virtual.Run its network is in memory, and otherwise it has real sockets.
 type rig struct {
 	t         testing.TB
+	listen    func() net.Listener
+	base      Config // what every node has
 	authority *pki.Authority
 	factory   fsm.Factory
 	configs   []Config
@@ -152,7 +157,16 @@ type rig struct {
 func newRig(t testing.TB) *rig {
 	authority, err := pki.NewAuthority()
 	must(t, err)
-	r := &rig{t: t, authority: authority, factory: newTally}
+	r := &rig{t: t, authority: authority, factory: newTally, base: Config{Layout: testLayout, SnapshotAfterBytes: 16 << 10}}
+	r.listen = func() net.Listener {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		return listener
+	}
+	if virtual.Running() {
+		network := &virtual.Network{Delay: linkDelay}
+		r.listen, r.base.dial, r.base.virtualBoot = network.Listen, network.Dial, time.Now()
+	}
 	for range 3 {
 		r.describeNode()
 	}
@@ -163,7 +177,7 @@ func newRig(t testing.TB) *rig {
 }
 
 func (r *rig) describeNode() roster.Node {
-	r.ports = append(r.ports, newPort(r.t))
+	r.ports = append(r.ports, r.newPort())
 	var peers []roster.Node
 	for i, p := range r.ports {
 		peers = append(peers, roster.Node{ID: roster.NodeID(i + 1), Addr: p.Addr().String()})
@@ -171,8 +185,9 @@ func (r *rig) describeNode() roster.Node {
 	i := len(r.configs)
 	identity, err := r.authority.Issue(uint64(i + 1))
 	must(r.t, err)
-	config := Config{DataDir: filepath.Join(r.t.TempDir(), "data"), Identity: identity, Peers: peers, Layout: testLayout, SnapshotAfterBytes: 16 << 10}
-	config.RemovedDir = filepath.Join(r.t.TempDir(), "removed")
+	config := r.base
+	config.Identity, config.Peers = identity, peers
+	config.DataDir, config.RemovedDir = filepath.Join(r.t.TempDir(), "data"), filepath.Join(r.t.TempDir(), "removed")
 	if t, isTest := r.t.(*testing.T); isTest {
 		config.Logger = slog.New(slog.NewTextHandler(t.Output(), nil)).With("node", i+1)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/longtest"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 // logWatcher calls a function for each line that a node logs.
@@ -62,31 +63,32 @@ func TestTwoSoundNodesServeWhenTheThirdDiesDuringItsRebuild(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	for _, step := range []string{"learners_promoted", "swaps_ended"} {
 		t.Run(step, func(t *testing.T) {
-			t.Parallel()
-			r, group, died := newRig(t), groupOf(1), make(chan struct{})
-			die := sync.OnceFunc(func() { r.node(2).engine.Load().stop(errStopped); close(died) })
-			for i := range 2 {
-				r.watchLog(i, func(line string) {
-					if strings.Contains(line, "shard="+group.String()+" change="+step) {
-						die()
-					}
-				})
-			}
-			l := r.found().startLoad()
-			l.advance(20)
-			l.stop()
-			r.kill(2)
-			must(t, os.RemoveAll(r.configs[2].DataDir))
-			r.start(2)
-			<-died
-			must(t, r.node(2).Close())
-			time.Sleep(3 * time.Second) // A leader without a majority has stepped down by then.
-			r.awaitService(group)
+			virtual.Run(t, func(t *testing.T) {
+				r, group, died := newRig(t), groupOf(1), make(chan struct{})
+				die := sync.OnceFunc(func() { r.node(2).engine.Load().stop(errStopped); close(died) })
+				for i := range 2 {
+					r.watchLog(i, func(line string) {
+						if strings.Contains(line, "shard="+group.String()+" change="+step) {
+							die()
+						}
+					})
+				}
+				l := r.found().startLoad()
+				l.advance(20)
+				l.stop()
+				r.kill(2)
+				must(t, os.RemoveAll(r.configs[2].DataDir))
+				r.start(2)
+				<-died
+				must(t, r.node(2).Close())
+				time.Sleep(3 * time.Second) // A leader without a majority has stepped down by then.
+				r.awaitService(group)
 
-			must(t, os.RemoveAll(r.configs[2].DataDir))
-			r.start(2)
-			r.awaitWhole()
-			l.check(0, 1, 2)
+				must(t, os.RemoveAll(r.configs[2].DataDir))
+				r.start(2)
+				r.awaitWhole()
+				l.check(0, 1, 2)
+			})
 		})
 	}
 }
@@ -94,48 +96,49 @@ func TestTwoSoundNodesServeWhenTheThirdDiesDuringItsRebuild(t *testing.T) {
 // A dead machine is replaced from the same node-N folder. The old one may then boot again.
 func TestAReplacedMachineThatComesBackIsRefusedAndReported(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	r := newRig(t)
-	var linksLost atomic.Int64
-	r.watchLog(0, func(line string) {
-		if strings.HasPrefix(line, "link lost peer=3") {
-			linksLost.Add(1)
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		var linksLost atomic.Int64
+		r.watchLog(0, func(line string) {
+			if strings.HasPrefix(line, "link lost peer=3") {
+				linksLost.Add(1)
+			}
+		})
+		l := r.found().startLoad()
+		l.advance(20)
+		r.awaitPins()
+		r.kill(2)
+		old, oldPort := r.configs[2], r.ports[2]
+		r.ports[2] = r.newPort()
+		moved := roster.Node{ID: 3, Addr: r.ports[2].Addr().String()}
+		r.configs[2].DataDir, r.configs[2].Peers = filepath.Join(t.TempDir(), "data"), append(slices.Clone(old.Peers[:2]), moved)
+		r.start(2)
+		r.await("the new address", func() bool { _, err := roster.Add.Call(r.node(0), fsm.Roster, &moved); return err == nil })
+		r.awaitWhole()
+		l.advance(20)
+		l.stop()
+		r.awaitPins()
+
+		linksLost.Store(0)
+		old.Listener, old.Logger = &tenancy{oldPort, make(chan struct{})}, old.Logger.With("old", true)
+		ghost, err := Start(old, r.factory)
+		must(t, err)
+		t.Cleanup(func() { _ = ghost.Close() })
+		r.await("a report of the duplicate", func() bool { return r.statusOn(0).Nodes[2].Refused != nil })
+		if linksLost.Load() > 0 || r.statusOn(0).Nodes[2].Refused.Outdated {
+			t.Fatalf("node 1 lost its link %d times, and reports %+v", linksLost.Load(), r.statusOn(0).Nodes[2].Refused)
 		}
+
+		// Nor does it slip in while its successor restarts.
+		r.kill(2)
+		time.Sleep(time.Second)
+		r.start(2)
+		r.awaitWhole()
+		if installed := r.counter(2, "snapshots_installed"); installed > 0 || ghost.Ready() {
+			t.Fatalf("the successor needed %d snapshots, and the old machine is ready: %t", installed, ghost.Ready())
+		}
+		l.check(0, 1, 2)
 	})
-	l := r.found().startLoad()
-	l.advance(20)
-	r.awaitPins()
-	r.kill(2)
-	old, oldPort := r.configs[2], r.ports[2]
-	r.ports[2] = newPort(t)
-	moved := roster.Node{ID: 3, Addr: r.ports[2].Addr().String()}
-	r.configs[2].DataDir, r.configs[2].Peers = filepath.Join(t.TempDir(), "data"), append(slices.Clone(old.Peers[:2]), moved)
-	r.start(2)
-	r.await("the new address", func() bool { _, err := roster.Add.Call(r.node(0), fsm.Roster, &moved); return err == nil })
-	r.awaitWhole()
-	l.advance(20)
-	l.stop()
-	r.awaitPins()
-
-	linksLost.Store(0)
-	old.Listener, old.Logger = &tenancy{oldPort, make(chan struct{})}, old.Logger.With("old", true)
-	ghost, err := Start(old, r.factory)
-	must(t, err)
-	t.Cleanup(func() { _ = ghost.Close() })
-	r.await("a report of the duplicate", func() bool { return r.statusOn(0).Nodes[2].Refused != nil })
-	if linksLost.Load() > 0 || r.statusOn(0).Nodes[2].Refused.Outdated {
-		t.Fatalf("node 1 lost its link %d times, and reports %+v", linksLost.Load(), r.statusOn(0).Nodes[2].Refused)
-	}
-
-	// Nor does it slip in while its successor restarts.
-	r.kill(2)
-	time.Sleep(time.Second)
-	r.start(2)
-	r.awaitWhole()
-	if installed := r.counter(2, "snapshots_installed"); installed > 0 || ghost.Ready() {
-		t.Fatalf("the successor needed %d snapshots, and the old machine is ready: %t", installed, ghost.Ready())
-	}
-	l.check(0, 1, 2)
 }
 
 func (r *rig) awaitPins() {
@@ -148,69 +151,73 @@ func (r *rig) awaitPins() {
 }
 
 func TestTheLevelRisesOnlyWhenEveryNodeInTheRosterHasIt(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	r.describeNode()
-	for i := range r.configs {
-		r.configs[i].FoundingLevel, r.configs[i].Peers = model.Level1, r.configs[3].Peers
-		must(t, Found(r.configs[i]))
-	}
-	for i := range 3 {
-		r.start(i)
-		must(t, r.node(i).Vouch())
-	}
-	r.await("a roster", func() bool { return r.node(0).Barrier(fsm.Roster) == nil })
-	time.Sleep(3 * levelCheckEvery)
-	for i := range 3 {
-		if level := r.node(i).Level(); level != model.LevelMin {
-			t.Fatalf("node %d is at level %d while node 4 is unknown", i+1, level)
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		r.describeNode()
+		for i := range r.configs {
+			r.configs[i].FoundingLevel, r.configs[i].Peers = model.Level1, r.configs[3].Peers
+			must(t, Found(r.configs[i]))
 		}
-	}
-	l := r.startLoad()
-	r.start(3)
-	raised := func(i int) bool { return r.node(i).engine.Load().store.Level() == model.LevelMax }
-	r.await("the switch", func() bool { return raised(0) && raised(1) && raised(2) && raised(3) })
-	l.advance(20)
+		for i := range 3 {
+			r.start(i)
+			must(t, r.node(i).Vouch())
+		}
+		r.await("a roster", func() bool { return r.node(0).Barrier(fsm.Roster) == nil })
+		time.Sleep(3 * levelCheckEvery)
+		for i := range 3 {
+			if level := r.node(i).Level(); level != model.LevelMin {
+				t.Fatalf("node %d is at level %d while node 4 is unknown", i+1, level)
+			}
+		}
+		l := r.startLoad()
+		r.start(3)
+		raised := func(i int) bool { return r.node(i).engine.Load().store.Level() == model.LevelMax }
+		r.await("the switch", func() bool { return raised(0) && raised(1) && raised(2) && raised(3) })
+		l.advance(20)
 
-	r.kill(3)
-	must(t, os.RemoveAll(r.configs[3].DataDir))
-	r.start(3)
-	r.awaitWhole()
-	if !raised(3) {
-		t.Fatal("a wiped node was rebuilt on a store that an older build would open")
-	}
+		r.kill(3)
+		must(t, os.RemoveAll(r.configs[3].DataDir))
+		r.start(3)
+		r.awaitWhole()
+		if !raised(3) {
+			t.Fatal("a wiped node was rebuilt on a store that an older build would open")
+		}
+	})
 }
 
 func TestARemovedNodeIsRefusedBeforeTheRosterIsLoaded(t *testing.T) {
-	t.Parallel()
-	if greetsRemovedNode(t, "store/log") { // Without its log the node has no roster at all.
-		t.Fatal("the removed node was greeted")
-	}
+	virtual.Run(t, func(t *testing.T) {
+		if greetsRemovedNode(t, "store/log") { // Without its log the node has no roster at all.
+			t.Fatal("the removed node was greeted")
+		}
+	})
 }
 
 func TestAnEmptyNodeRefusesARemovedOne(t *testing.T) {
-	t.Parallel()
-	if greetsRemovedNode(t, "store") {
-		t.Fatal("the removed node was greeted")
-	}
+	virtual.Run(t, func(t *testing.T) {
+		if greetsRemovedNode(t, "store") {
+			t.Fatal("the removed node was greeted")
+		}
+	})
 }
 
 func TestTheStatusLeavesOutARemovedNodeThatAnOldRosterLists(t *testing.T) {
-	t.Parallel()
-	r := newRig(t).found()
-	added := r.describeNode()
-	listed := func() bool {
-		return slices.ContainsFunc(r.statusOn(0).Nodes, func(n replica.NodeStatus) bool { return n.ID == added.ID })
-	}
-	r.await("a change of the roster", func() bool { _, err := roster.Add.Call(r.node(0), fsm.Roster, &added); return err == nil })
-	r.await("the new node", listed)
-	must(t, r.node(0).engine.Load().store.NoteRemoved(uint64(added.ID)))
-	r.kill(0)
-	r.start(0)
-	r.await("the roster", func() bool { return len(r.statusOn(0).Nodes) >= 3 && r.node(0).Ready() })
-	if listed() {
-		t.Error("the removed node is listed")
-	}
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t).found()
+		added := r.describeNode()
+		listed := func() bool {
+			return slices.ContainsFunc(r.statusOn(0).Nodes, func(n replica.NodeStatus) bool { return n.ID == added.ID })
+		}
+		r.await("a change of the roster", func() bool { _, err := roster.Add.Call(r.node(0), fsm.Roster, &added); return err == nil })
+		r.await("the new node", listed)
+		must(t, r.node(0).engine.Load().store.NoteRemoved(uint64(added.ID)))
+		r.kill(0)
+		r.start(0)
+		r.await("the roster", func() bool { return len(r.statusOn(0).Nodes) >= 3 && r.node(0).Ready() })
+		if listed() {
+			t.Error("the removed node is listed")
+		}
+	})
 }
 
 // greetsRemovedNode starts a node alone, without a part of its data directory, and calls it with a removed node's certificate.
@@ -226,11 +233,11 @@ func greetsRemovedNode(t *testing.T, lost string) bool {
 	}
 	must(t, os.RemoveAll(filepath.Join(r.configs[0].DataDir, lost)))
 	r.start(0)
-	conn, err := (&tls.Dialer{Config: r.configs[3].Identity.TLS()}).DialContext(t.Context(), "tcp", r.configs[0].Peers[0].Addr)
-	if err == nil {
-		defer conn.Close()
-		_, err = conn.Read(make([]byte, 1))
-	}
+	raw, err := r.base.dial(t.Context(), r.configs[0].Peers[0].Addr)
+	must(t, err)
+	conn := tls.Client(raw, r.configs[3].Identity.TLS())
+	defer conn.Close()
+	_, err = conn.Read(make([]byte, 1))
 	return err == nil
 }
 
@@ -245,93 +252,96 @@ func (emptyBackup) History(fsm.Group, func(io.Reader) error) error {
 }
 
 func TestEachRestoreHasItsOwnEpochOnEveryNode(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	var epochs []uint64
-	for range 2 {
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		var epochs []uint64
+		for range 2 {
+			for i := range 3 {
+				must(t, os.RemoveAll(r.configs[i].DataDir))
+				r.configs[i].FoundingLevel = model.Level2
+				must(t, Restore(r.configs[i], emptyBackup{}))
+				r.start(i)
+			}
+			r.awaitWhole()
+			epoch := r.node(0).Epoch()
+			r.kill(0)
+			r.wipeAndStart(0)
+			r.awaitWhole()
+			for i := range 3 {
+				r.kill(i)
+			}
+			for i := range 3 {
+				r.start(i)
+				if got := r.node(i).Epoch(); got != epoch {
+					t.Errorf("node %d has epoch %x, and the cluster %x", i+1, got, epoch)
+				}
+				r.kill(i)
+			}
+			epochs = append(epochs, epoch)
+		}
+		if epochs[0] == epochs[1] {
+			t.Error("two restores with the same credentials and backup have one epoch")
+		}
+	})
+}
+
+func TestAFounderThatStartsLateKeepsTheEpoch(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
 		for i := range 3 {
-			must(t, os.RemoveAll(r.configs[i].DataDir))
-			r.configs[i].FoundingLevel = model.Level2
+			must(t, Restore(r.configs[i], emptyBackup{}))
+		}
+		for i := 1; i < 3; i++ {
+			r.start(i)
+			must(t, r.node(i).Vouch())
+		}
+		for i := 1; i < 3; i++ {
+			r.await("a settled epoch", func() bool { return r.node(i).engine.Load().mesh.Origin().Settled() })
+		}
+		epoch := r.node(1).Epoch()
+		r.kill(1)
+		r.start(1)
+		r.start(0)
+		r.awaitWhole()
+		for i := range 3 {
+			if got := r.node(i).Epoch(); got != epoch {
+				t.Errorf("node %d has epoch %x, and the cluster had %x", i+1, got, epoch)
+			}
+		}
+	})
+}
+
+func TestANodeThatIsLeftFromAnEarlierRestoreIsRefused(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t)
+		for i := range 3 {
 			must(t, Restore(r.configs[i], emptyBackup{}))
 			r.start(i)
 		}
 		r.awaitWhole()
-		epoch := r.node(0).Epoch()
-		r.kill(0)
-		r.wipeAndStart(0)
-		r.awaitWhole()
+		earlier := r.node(0).Epoch()
 		for i := range 3 {
 			r.kill(i)
 		}
-		for i := range 3 {
+		r.start(0)
+		for i := 1; i < 3; i++ {
+			must(t, os.RemoveAll(r.configs[i].DataDir))
+			must(t, Restore(r.configs[i], emptyBackup{}))
 			r.start(i)
-			if got := r.node(i).Epoch(); got != epoch {
-				t.Errorf("node %d has epoch %x, and the cluster %x", i+1, got, epoch)
-			}
-			r.kill(i)
+			must(t, r.node(i).Vouch())
 		}
-		epochs = append(epochs, epoch)
-	}
-	if epochs[0] == epochs[1] {
-		t.Error("two restores with the same credentials and backup have one epoch")
-	}
-}
-
-func TestAFounderThatStartsLateKeepsTheEpoch(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	for i := range 3 {
-		must(t, Restore(r.configs[i], emptyBackup{}))
-	}
-	for i := 1; i < 3; i++ {
-		r.start(i)
-		must(t, r.node(i).Vouch())
-	}
-	for i := 1; i < 3; i++ {
-		r.await("a settled epoch", func() bool { return r.node(i).engine.Load().mesh.Origin().Settled() })
-	}
-	epoch := r.node(1).Epoch()
-	r.kill(1)
-	r.start(1)
-	r.start(0)
-	r.awaitWhole()
-	for i := range 3 {
-		if got := r.node(i).Epoch(); got != epoch {
-			t.Errorf("node %d has epoch %x, and the cluster had %x", i+1, got, epoch)
+		r.await("the new founders to serve", func() bool { return r.node(1).Barrier(fsm.Directory) == nil })
+		if r.node(0).engine.Load().mesh.Connected() > 0 || r.node(1).Epoch() == earlier {
+			t.Error("the new founders have joined the earlier restore")
 		}
-	}
-}
+		r.await("a report of the refusal", func() bool { refused := r.statusOn(1).Nodes[0].Refused; return refused != nil && refused.Foreign })
 
-func TestANodeThatIsLeftFromAnEarlierRestoreIsRefused(t *testing.T) {
-	t.Parallel()
-	r := newRig(t)
-	for i := range 3 {
-		must(t, Restore(r.configs[i], emptyBackup{}))
-		r.start(i)
-	}
-	r.awaitWhole()
-	earlier := r.node(0).Epoch()
-	for i := range 3 {
-		r.kill(i)
-	}
-	r.start(0)
-	for i := 1; i < 3; i++ {
-		must(t, os.RemoveAll(r.configs[i].DataDir))
-		must(t, Restore(r.configs[i], emptyBackup{}))
-		r.start(i)
-		must(t, r.node(i).Vouch())
-	}
-	r.await("the new founders to serve", func() bool { return r.node(1).Barrier(fsm.Directory) == nil })
-	if r.node(0).engine.Load().mesh.Connected() > 0 || r.node(1).Epoch() == earlier {
-		t.Error("the new founders have joined the earlier restore")
-	}
-	r.await("a report of the refusal", func() bool { refused := r.statusOn(1).Nodes[0].Refused; return refused != nil && refused.Foreign })
-
-	r.kill(0)
-	must(t, os.RemoveAll(r.configs[0].DataDir))
-	r.start(0)
-	r.await("the emptied node", func() bool { return r.statusOn(1).Nodes[0].Reachable })
-	if refused := r.statusOn(1).Nodes[0].Refused; refused != nil {
-		t.Errorf("a node that has joined is refused: %+v", refused)
-	}
+		r.kill(0)
+		must(t, os.RemoveAll(r.configs[0].DataDir))
+		r.start(0)
+		r.await("the emptied node", func() bool { return r.statusOn(1).Nodes[0].Reachable })
+		if refused := r.statusOn(1).Nodes[0].Refused; refused != nil {
+			t.Errorf("a node that has joined is refused: %+v", refused)
+		}
+	})
 }

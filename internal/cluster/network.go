@@ -40,7 +40,7 @@ func newNetwork(e *engine) *network {
 		Origin:  link.Origin{Founding: e.store.Origin, Draws: known.Draws},
 		Learned: func(origin link.Origin) { e.noteWrite(e.store.NoteOrigin(origin.Founding, origin.Draws)) },
 		Address: e.node.self.Addr, Level: e.store.Level(), Overtaken: e.raiseLevel, Handler: n, Logger: e.logger,
-		Referees: e.referees(),
+		Referees: e.referees(), Dial: e.node.config.dial,
 	})
 	for _, id := range n.removed {
 		e.mesh.Revoke(id)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/longtest"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 // filesOf returns all that some stopped nodes have on disk.
@@ -33,27 +34,28 @@ func (r *rig) filesOf(nodes ...int) map[string]string {
 // In the other node 3 goes on, is replaced by a node 4 and removed, and comes back from a copy while only node 2 can hear it.
 func TestANodeThatMissedARemovalMeetsWhatItWouldWithoutOne(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	r := newRig(t).found()
-	r.kill(1)
-	r.kill(2)
-	withoutRemoval, copied := r.filesOf(1, 2), t.TempDir()
-	must(t, os.CopyFS(copied, os.DirFS(r.configs[2].DataDir)))
+	virtual.Run(t, func(t *testing.T) {
+		r := newRig(t).found()
+		r.kill(1)
+		r.kill(2)
+		withoutRemoval, copied := r.filesOf(1, 2), t.TempDir()
+		must(t, os.CopyFS(copied, os.DirFS(r.configs[2].DataDir)))
 
-	r.start(2)
-	added, removed := r.describeNode(), r.configs[0].Peers[2]
-	r.start(3)
-	r.changeRoster(roster.Add, added)
-	r.changeRoster(roster.Drain, removed)
-	r.await("the drain", func() bool { return r.viewOf(0, 2).Replicas == 0 })
-	r.changeRoster(roster.Remove, removed)
-	for _, i := range []int{2, 0, 3} {
-		r.kill(i)
-	}
-	must(t, os.RemoveAll(r.configs[2].RemovedDir))
-	must(t, os.RemoveAll(r.configs[2].DataDir))
-	must(t, os.CopyFS(r.configs[2].DataDir, os.DirFS(copied)))
-	if !maps.Equal(r.filesOf(1, 2), withoutRemoval) {
-		t.Error("the removal has left a trace that nodes 2 and 3 could read")
-	}
+		r.start(2)
+		added, removed := r.describeNode(), r.configs[0].Peers[2]
+		r.start(3)
+		r.changeRoster(roster.Add, added)
+		r.changeRoster(roster.Drain, removed)
+		r.await("the drain", func() bool { return r.viewOf(0, 2).Replicas == 0 })
+		r.changeRoster(roster.Remove, removed)
+		for _, i := range []int{2, 0, 3} {
+			r.kill(i)
+		}
+		must(t, os.RemoveAll(r.configs[2].RemovedDir))
+		must(t, os.RemoveAll(r.configs[2].DataDir))
+		must(t, os.CopyFS(r.configs[2].DataDir, os.DirFS(copied)))
+		if !maps.Equal(r.filesOf(1, 2), withoutRemoval) {
+			t.Error("the removal has left a trace that nodes 2 and 3 could read")
+		}
+	})
 }

@@ -94,8 +94,12 @@ func (c *connection) supersedes(old *connection) bool {
 // close skips TLS's goodbye, which could block on a silent peer.
 func (c *connection) close() { _ = c.socket.Close() }
 
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	return new(net.Dialer).DialContext(ctx, "tcp", address)
+}
+
 func (m *Mesh) dial(ctx context.Context, address string, why purpose) (*connection, error) {
-	raw, err := dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return new(net.Dialer).DialContext(ctx, "tcp", address) })
+	raw, err := dialHedged(ctx, func(ctx context.Context) (net.Conn, error) { return m.config.Dial(ctx, address) })
 	if err != nil {
 		return nil, err
 	}

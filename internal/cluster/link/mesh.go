@@ -59,8 +59,10 @@ type Config struct {
 	// Overtaken hears of a peer with a higher level that this build has. It should
 	// raise the store's, and then the Mesh's.
 	Overtaken func(model.Level)
-	Handler   Handler
-	Logger    *slog.Logger
+	// Dial connects to an address, by default over TCP.
+	Dial    func(ctx context.Context, address string) (net.Conn, error)
+	Handler Handler
+	Logger  *slog.Logger
 }
 
 // Mesh is a node's links. Its methods are safe for concurrent use.
@@ -95,6 +97,9 @@ type Mesh struct {
 
 // New returns a Mesh with no links.
 func New(config Config) *Mesh {
+	if config.Dial == nil {
+		config.Dial = dialTCP
+	}
 	m := &Mesh{config: config, tls: config.Identity.TLS(), boot: rand.Uint64(), dialers: map[string]context.CancelFunc{}, revoked: map[uint64]bool{}}
 	m.claims, m.level = map[uint64]*claims{}, cmp.Or(config.Level, model.LevelMax)
 	if len(config.Referees) > 0 {
