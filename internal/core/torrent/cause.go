@@ -16,7 +16,7 @@ func (t *tally) cause(who *sender, k *account, a *model.Announce) model.Cause {
 		return model.CauseAwaitsProof
 	case t.Uploaded > 0:
 		return model.CauseCounted
-	case who.first:
+	case who.first && t.Downloaded == 0:
 		return model.CauseFirst
 	case t.Age == proof.Stale:
 		return model.CauseOvertaken

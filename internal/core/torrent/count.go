@@ -52,6 +52,7 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	rebased := k.rebaseForHybrid(p, a)
 	k.rebaseAway(a, at)
 	t.from = k.paid()
+	begins := !k.counter.Begun()
 	t.Outcome = k.counter.Observe(a, at)
 	if t.Forgotten {
 		return tally{}, errSeqForgotten
@@ -77,6 +78,8 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	k.addFirstRise(a, &t, s.clock.NowMs)
 	if who.legacy.GoesOn {
 		t.Uploaded, t.Downloaded, t.Inferred = who.legacy.Rise.Up, who.legacy.Rise.Down, true
+	} else if begins {
+		s.countRelaunch(who.relaunch, k, a, &t)
 	}
 	if who.first {
 		if k.counter.TakeOver(who.legacy); who.legacy.IsLate() && who.earlier.snatched {

@@ -18,9 +18,10 @@ type sender struct {
 	// self is its record, or noPeer if the announce counts nothing and leaves no record.
 	self int32
 	// first says that the record is new. earlier is then the member's record that was heard last.
-	first   bool
-	earlier earlierPeer
-	legacy  proof.Legacy
+	first    bool
+	earlier  earlierPeer
+	legacy   proof.Legacy
+	relaunch relaunch
 	// listDebt is the member's with this announce. The record that held it may have given way to self.
 	listDebt uint16
 }
@@ -67,7 +68,7 @@ func (s *Shard) identify(a *model.Announce, k *account) (who sender, err error) 
 	case found.cold:
 		who.self, err = s.recall(sw, a, &found.retired)
 	default:
-		who.first, who.earlier = true, s.earlierPeer(sw, a)
+		who.first, who.earlier, who.relaunch = true, s.earlierPeer(sw, a), s.relaunchOf(sw, a)
 		s.followRename(&who, a)
 		if who.self, err = s.enrol(sw, a); who.earlier.interrupted == who.self {
 			who.earlier.interrupted = noPeer

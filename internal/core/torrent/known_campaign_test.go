@@ -35,7 +35,7 @@ func TestKnownBugAFewGeneratedHistoriesWithLateRequestsCountTooMuch(t *testing.T
 	knownbug.Expect(t, all.high[1], knownbug.Bound[int]{Right: 0, Worst: all.histories}, "%v", &all)
 }
 
-func TestKnownBugShortHistoriesWithLostRequestsMissTheirTarget(t *testing.T) {
+func TestShortHistoriesWithLostRequestsMeetTheirTarget(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	const announcesMax = 60
@@ -44,5 +44,7 @@ func TestKnownBugShortHistoriesWithLostRequestsMissTheirTarget(t *testing.T) {
 	for seed := range uint64(2000) {
 		all.addSeed(t, stock, losses, seed, announcesMax)
 	}
-	knownbug.Expect(t, all.percent(all.lost[1][0], 0), knownbug.Bound[float64]{Right: 2, Worst: 2.7}, "%v", &all)
+	if all.percent(all.lost[1][0], 0) > 2 || all.high[1] > 0 {
+		t.Error(&all)
+	}
 }
