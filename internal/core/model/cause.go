@@ -15,6 +15,7 @@ const (
 	CauseUnproven
 	CauseImportedElsewhere
 	CauseNewBase
+	CauseOtherHash
 )
 
 // The causes of a final refusal.
@@ -55,6 +56,7 @@ var causes = [...]struct{ name, reason string }{
 	CauseUnproven:          {"unproven", "The client may have restarted, or this may be an old copy. Its next announces will show which."},
 	CauseImportedElsewhere: {"imported_elsewhere", "This peer was imported with another address, and counts once that has been silent for two intervals."},
 	CauseNewBase:           {"new_base", "The tracker cannot tell how much of this was counted before, so counting starts again from these totals."},
+	CauseOtherHash:         {"other_hash", "The site has this hybrid torrent twice, and this client is counted under its other hash."},
 
 	CauseMalformed:        {"malformed", "The request is malformed."},
 	CauseUnknownPasskey:   {"unknown_passkey", "The passkey has been replaced, so the client needs the new torrent file."},

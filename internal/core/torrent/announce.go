@@ -44,6 +44,7 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 // announce takes a through its four stages, each of which has a file of its name.
 func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, error) {
 	k := &s.scratch.account // which would otherwise be allocated
+	otherSwarmAtMs := s.unmarkEcho(a)
 	who, err := s.identify(a, k)
 	if err != nil {
 		return acknowledgement{}, err
@@ -52,9 +53,15 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 		s.noteEndpoint(who.swarm, nil, a) // a refused owner is active all the same
 		return acknowledgement{}, nil
 	}
+	if !k.takesTurns(a) {
+		who.otherSwarmAtMs = otherSwarmAtMs
+	}
 	tally, err := s.count(&who, k, a, heldMs)
 	if err != nil {
 		return acknowledgement{}, err
+	}
+	if who.otherSwarmAtMs != 0 {
+		tally.leaveToOtherSwarm(k)
 	}
 	if s.putsOff(who.swarm, a) && !who.first && tally.claims() {
 		return acknowledgement{}, fsm.ErrNoMemory
@@ -67,6 +74,7 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	}
 	charge := s.listChargeOf(&who, &tally)
 	ack := s.record(&who, k, a, &tally, &bill)
+	ack.receipt = s.trackerID(a, &ack.receipt, who.otherSwarmAtMs)
 	if s.policy.Follows(model.SettledLists) {
 		s.settleList(&ack, charge)
 	}

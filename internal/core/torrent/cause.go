@@ -8,6 +8,8 @@ import (
 // cause says why an announce counted the upload that it did. It shapes the reply and never the state.
 func (t *tally) cause(who *sender, k *account, a *model.Announce) model.Cause {
 	switch {
+	case who.otherSwarmAtMs != 0:
+		return model.CauseOtherHash
 	case t.Away:
 		return model.CauseImportedElsewhere
 	case k.heritage.present && a.Uploaded > 0:

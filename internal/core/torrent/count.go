@@ -46,6 +46,7 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 	}
 	at := proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy, HeldMs: heldMs, HomeAtMs: s.homeAtMs(k), Scratch: &s.scratch.counting}
 	at.Seen, at.AfterMs = s.placeAtLevel3(who, k, a)
+	at.AfterMs = max(at.AfterMs, who.otherSwarmAtMs)
 	s.inherit(who.swarm, p, k, a, at.Seen)
 	t.before = k.latest()
 	at.Restored = !who.first && s.beforeRestore(t.before.ChangedAtMs)

@@ -22,6 +22,8 @@ type sender struct {
 	earlier  earlierPeer
 	legacy   proof.Legacy
 	relaunch relaunch
+	// otherSwarmAtMs is set if a hybrid's other swarm counts the announce. It is when that issued its tracker id.
+	otherSwarmAtMs int64
 	// listDebt is the member's with this announce. The record that held it may have given way to self.
 	listDebt uint16
 }

@@ -7,3 +7,9 @@ func IsMeasured(id *model.PeerID) bool {
 	h, _ := habitOf(id)
 	return h != unmeasured
 }
+
+// IsLibtorrent reports whether id is that of a client that is built on Rasterbar's libtorrent.
+func IsLibtorrent(id *model.PeerID) bool {
+	_, waitsMs := habitOf(id)
+	return waitsMs == queuedPatienceMs
+}
