@@ -22,8 +22,6 @@ import (
 const (
 	deliveryPoll                   = 250 * time.Millisecond
 	retryPauseLeast, retryPauseMax = time.Second, 30 * time.Second
-	// retryAfterMax bounds a pause that the receiver asks for.
-	retryAfterMax = 10 * time.Minute
 	// An event that has failed so often in a row may be blocking its webhook.
 	blockedAfter = 4
 )
@@ -86,10 +84,7 @@ func (s *Service) keepDelivering(ctx context.Context, name string) {
 
 // pauseWebhook waits after a failure, for as long as the receiver asks or else for pause. It ends early if the webhook is replaced or removed.
 func (s *Service) pauseWebhook(ctx context.Context, tried *directory.Webhook, pause time.Duration, failure error) (replaced bool) {
-	if refusal, refused := errors.AsType[*webhook.Refusal](failure); refused && refusal.RetryAfter > 0 {
-		pause = min(refusal.RetryAfter, retryAfterMax)
-	}
-	for until := time.Now().Add(pause); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
+	for until := time.Now().Add(webhook.PauseAfter(failure, pause)); time.Now().Before(until) && sleep.For(ctx, deliveryPoll); {
 		if now, _ := s.webhook(tried.Name); now.Secret != tried.Secret {
 			return true
 		}

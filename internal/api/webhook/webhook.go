@@ -87,16 +87,21 @@ func (e *Event) body(format string) any {
 type Refusal struct {
 	Status     int
 	RetryAfter time.Duration
+	// Deleted says that the webhook is no more.
+	Deleted bool
 }
 
 func (r *Refusal) Error() string {
+	if r.Deleted {
+		return fmt.Sprintf("the receiver answered with status %d, so the webhook has been deleted there; add it again with a new URL", r.Status)
+	}
 	return fmt.Sprintf("the receiver answered with status %d", r.Status)
 }
 
 // AsksToWait reports whether a receiver has asked for fewer requests.
 func AsksToWait(err error) bool {
 	refusal, refused := errors.AsType[*Refusal](err)
-	return refused && (refusal.Status == http.StatusTooManyRequests || refusal.RetryAfter > 0)
+	return refused && (refusal.Status == http.StatusTooManyRequests || refusal.RetryAfter > 0 || refusal.Deleted)
 }
 
 // MayBlameText reports whether a receiver may have refused an event for its text.
@@ -169,7 +174,7 @@ func send(ctx context.Context, hook *directory.Webhook, event *Event) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		return &Refusal{response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}
+		return &Refusal{response.StatusCode, retryAfter(response.Header.Get("Retry-After")), meansDeleted(hook.Format, response.StatusCode)}
 	}
 	return nil
 }
