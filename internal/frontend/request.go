@@ -209,7 +209,7 @@ func (r *request) acknowledge(answer []byte, err error) {
 		r.deny(r.denial)
 		return
 	}
-	reply.DropServicePorts(&r.result)
+	reply.DropWithheld(&r.result)
 	r.exchange.Body = reply.Announce(r.exchange.Body, &r.result, r.compact)
 	if reply.IsServicePort(r.announce.Addr.Port()) {
 		r.exchange.Body = reply.AddWarning(r.exchange.Body, "nobody is told of a port below 1024, other than 80 and 443")

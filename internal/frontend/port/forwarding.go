@@ -20,6 +20,7 @@ type ProxyFault string
 const (
 	NoProxyFault   ProxyFault = ""
 	ProxySilent    ProxyFault = "a trusted proxy did not name the client in the way that proxy_header says"
+	ProxyInvents   ProxyFault = "no peer can dial this address, so it is not listed; a proxy or translator has made it up, as Cloudflare's Pseudo IPv4 does"
 	ProxyUntrusted ProxyFault = "the address forwarded a request, and is not in trusted_proxies"
 	ProxyDisagrees ProxyFault = "another header names a different client than the one that was believed"
 )

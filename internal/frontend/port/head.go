@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"hash/crc32"
 	"net/http"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // headError is why a request is refused before it reaches the handler.
@@ -62,7 +64,9 @@ func (s *Server) parse(x *Exchange) (complete bool, bad *headError) {
 }
 
 func (h *head) finish(x *Exchange) *headError {
-	x.From, x.ProxyFault = h.client(x)
+	if x.From, x.ProxyFault = h.client(x); x.ProxyFault != ProxySilent && model.IsUndialable(x.From) {
+		x.ProxyFault = ProxyInvents
+	}
 	if h.hosts > 1 || h.needsHost && h.hosts == 0 {
 		return errHost
 	}

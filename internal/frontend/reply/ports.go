@@ -2,6 +2,7 @@ package reply
 
 import (
 	"encoding/binary"
+	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -11,22 +12,29 @@ import (
 // two on which members get through firewalls.
 func IsServicePort(port uint16) bool { return port != 0 && port < 1024 && port != 80 && port != 443 }
 
-func onServicePort(peer []byte) bool {
-	return IsServicePort(binary.BigEndian.Uint16(peer[len(peer)-2:]))
+// isWithheld reports whether a compact peer is on such a port, or at an address that nobody can dial.
+func isWithheld(peer []byte) bool {
+	switch {
+	case IsServicePort(binary.BigEndian.Uint16(peer[len(peer)-2:])):
+		return true
+	case len(peer) == peer4Bytes:
+		return model.IsUndialable4([4]byte(peer))
+	}
+	return model.IsUndialable(netip.AddrFrom16([16]byte(peer)))
 }
 
-func anyOnServicePort(peers []byte, size int) bool {
+func anyWithheld(peers []byte, size int) bool {
 	for ; len(peers) >= size; peers = peers[size:] {
-		if onServicePort(peers[:size]) {
+		if isWithheld(peers[:size]) {
 			return true
 		}
 	}
 	return false
 }
 
-// DropServicePorts takes such peers out of a reply. It allocates only if there are some.
-func DropServicePorts(r *model.AnnounceReply) {
-	if !anyOnServicePort(r.Peers4, peer4Bytes) && !anyOnServicePort(r.Peers6, peer6Bytes) {
+// DropWithheld takes such peers out of a reply. It allocates only if there are some.
+func DropWithheld(r *model.AnnounceReply) {
+	if !anyWithheld(r.Peers4, peer4Bytes) && !anyWithheld(r.Peers6, peer6Bytes) {
 		return
 	}
 	ids := r.PeerIDs
@@ -35,7 +43,7 @@ func DropServicePorts(r *model.AnnounceReply) {
 		for ; len(peers) >= size; peers = peers[size:] {
 			id := ids[:min(len(ids), peerIDBytes)]
 			ids = ids[len(id):]
-			if !onServicePort(peers[:size]) {
+			if !isWithheld(peers[:size]) {
 				kept, r.PeerIDs = append(kept, peers[:size]...), append(r.PeerIDs, id...)
 			}
 		}
