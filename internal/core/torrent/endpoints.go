@@ -31,7 +31,7 @@ func (e *endpoints) Code(c *codec.Coder) {
 // locate records an announce from addr, sinceMs after the previous one. It forgets an endpoint that has
 // been silent for listedMs. Until then an address does not replace one that more peers can reach,
 // since a client may announce from each of its networks.
-func (e *endpoints) locate(addr netip.AddrPort, sinceMs, listedMs int64) {
+func (e *endpoints) locate(addr netip.AddrPort, sinceMs, listedMs int64, reach func(netip.Addr) scope) {
 	silent4Ms := int64(e.silentMs) + max(0, -int64(e.leadMs)) + sinceMs
 	silent6Ms := int64(e.silentMs) + max(0, int64(e.leadMs)) + sinceMs
 	if silent4Ms > listedMs {
@@ -41,10 +41,10 @@ func (e *endpoints) locate(addr netip.AddrPort, sinceMs, listedMs int64) {
 		e.v6 = [18]byte{}
 	}
 	switch ip := addr.Addr().Unmap(); {
-	case ip.Is4() && (!e.listens4() || scopeOf(ip) >= scopeOf(netip.AddrFrom4([4]byte(e.v4[:])))):
+	case ip.Is4() && (!e.listens4() || reach(ip) >= reach(netip.AddrFrom4([4]byte(e.v4[:])))):
 		*(*[4]byte)(e.v4[:]), silent4Ms = ip.As4(), 0
 		binary.BigEndian.PutUint16(e.v4[4:], addr.Port())
-	case ip.Is6() && (!e.listens6() || scopeOf(ip) >= scopeOf(netip.AddrFrom16([16]byte(e.v6[:])))):
+	case ip.Is6() && (!e.listens6() || reach(ip) >= reach(netip.AddrFrom16([16]byte(e.v6[:])))):
 		*(*[16]byte)(e.v6[:]), silent6Ms = ip.As16(), 0
 		binary.BigEndian.PutUint16(e.v6[16:], addr.Port())
 	}
@@ -86,10 +86,10 @@ func (sw *swarm) setEndpoints(p *peer, e endpoints) {
 }
 
 // locate records that a peer announced from addr, sinceMs after its previous announce.
-func (sw *swarm) locate(i int32, addr netip.AddrPort, sinceMs, listedMs int64) {
+func (sw *swarm) locate(i int32, addr netip.AddrPort, sinceMs, listedMs int64, reach func(netip.Addr) scope) {
 	p := sw.edit(i)
 	e := sw.endpointsOf(p)
-	e.locate(addr, sinceMs, listedMs)
+	e.locate(addr, sinceMs, listedMs, reach)
 	sw.setEndpoints(p, e)
 	sw.reindexAddresses(i)
 }

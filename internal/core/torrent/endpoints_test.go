@@ -34,7 +34,7 @@ func TestAPeerStaysAtItsWidestAddressUntilThatFallsSilent(t *testing.T) {
 			} else {
 				kept++
 			}
-			sw.locate(0, addr, sinceMs, listedMs)
+			sw.locate(0, addr, sinceMs, listedMs, scopeOf)
 			valid := slices.DeleteFunc(slices.Clone(want[:]), func(addr netip.AddrPort) bool { return !addr.IsValid() })
 			if got := sw.appendAddrs(nil, &sw.peers[0]); !slices.Equal(got, valid) {
 				t.Fatalf("after %v it is at %v, want %v", addr, got, valid)

@@ -65,7 +65,7 @@ func (s *Shard) join(who *sender, a *model.Announce, t *tally, b *bill) {
 	p.heardAtMs, p.staleMs, p.earnedMs, p.passkeys = nowMs, 0, 0, passkeys{a.Authorization.Passkey, model.PasskeyNone}
 	s.beginRun(p)
 	s.noteAnnounce(sw, p, a, who.listDebt)
-	sw.locate(who.self, a.Addr, 0, window.ListedMs(&s.policy))
+	sw.locate(who.self, a.Addr, 0, window.ListedMs(&s.policy), s.reach())
 	s.list(sw, who.self, a)
 	claim := newClaim(a, nowMs, nowMs)
 	claim.LeftBefore = cmp.Or(who.earlier.left, a.Left)
@@ -165,7 +165,7 @@ func (s *Shard) renew(who *sender, k *account, a *model.Announce, t *tally) {
 	sw.changedAtMs = s.clock.NowMs
 	sw.notePasskey(who.self, a)
 	if speaks {
-		sw.locate(who.self, a.Addr, sinceMs, window.ListedMs(&s.policy))
+		sw.locate(who.self, a.Addr, sinceMs, window.ListedMs(&s.policy), s.reach())
 		s.list(sw, who.self, a)
 	}
 }

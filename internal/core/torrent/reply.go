@@ -195,7 +195,7 @@ func (t *scratch) spell(sw *swarm, a *model.Announce, asker scope) {
 			e, id = sw.endpointsOf(&sw.peers[i]), &sw.peers[i].id
 			e.narrow(asker)
 		} else {
-			e.locate(t.witnesses[^i].AddrFor(a.Addr.Addr()), 0, 0)
+			e.locate(t.witnesses[^i].AddrFor(a.Addr.Addr()), 0, 0, scopeOf)
 			id = &t.witnesses[^i].PeerID
 		}
 		t.add(&e, id, withIDs)

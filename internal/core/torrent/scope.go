@@ -10,7 +10,8 @@ import (
 type scope uint8
 
 const (
-	scopeHost scope = iota
+	scopeNone scope = iota
+	scopeHost
 	scopeSite
 	scopeGlobal
 )
@@ -26,6 +27,22 @@ func scopeOf(ip netip.Addr) scope {
 		return scopeSite
 	}
 	return scopeGlobal
+}
+
+// dialableScopeOf is scopeOf that knows of addresses which nobody can dial. A client at such a one is still anywhere on the Internet.
+func dialableScopeOf(ip netip.Addr) scope {
+	if model.IsUndialable(ip) {
+		return scopeNone
+	}
+	return scopeOf(ip)
+}
+
+// reach returns what decides which of a peer's addresses is kept.
+func (f *frame) reach() func(netip.Addr) scope {
+	if f.policy.Follows(model.DialableEndpoints) {
+		return dialableScopeOf
+	}
+	return scopeOf
 }
 
 // scopeOf returns the narrowest scope whose peers are listed in the reply to a.
