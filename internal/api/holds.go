@@ -21,10 +21,13 @@ type Hold struct {
 	Released      int64          `json:"released" help:"Held at first, and credited since."`
 	Forfeited     int64          `json:"forfeited"`
 	Compensated   int64          `json:"compensated" help:"The part of forfeited that a pardon or a revocation made up for."`
-	Reason        string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then."`
+	Reason        string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then, unless reason_updated is set."`
+	ReasonUpdated bool           `json:"reason_updated,omitempty" help:"Whether the swarm has moved on since that verdict, so that reason says what holds the bytes now, and what would release them."`
 	WindowStartMs int64          `json:"window_start,omitempty" help:"The window of that verdict."`
 	NextLookMs    int64          `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
 	Deleted       bool           `json:"deleted,omitempty" help:"Whether the torrent is deleted. Its pending bytes still get their verdict, but no new download can back those in doubt."`
+
+	awaitedDownloads bool
 }
 
 // HoldListing asks for a page of a member's holds.
@@ -70,6 +73,7 @@ var Holds = operation("members.holds", "GET /v1/members/{id}/holds", ScopeReview
 		for i := range list.Holds {
 			list.Holds[i].Deleted = c.IsDeleted(list.Holds[i].InfoHash)
 		}
+		c.updateReasons(r.ID, list.Holds)
 		list.OlderLeftOut = account.Last.Verdicts() > holdVerdictsSearched
 		list.Partial = list.Next != 0 || list.OlderLeftOut
 		return list, err
@@ -104,7 +108,7 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 		row, forfeited := b.row(v.InfoHash), step.Outcome.Credit.Forfeited
 		row.Recovering, row.Forfeited, row.Reason = row.Recovering+v.Claimed-v.Credited-forfeited, row.Forfeited+forfeited, judge.Explain(v)
-		row.WindowStartMs = v.WindowStartMs
+		row.WindowStartMs, row.awaitedDownloads = v.WindowStartMs, awaitedDownloads(v)
 	}
 	for i := 0; i < len(b.rows) && later.Credited+later.Forfeited > 0; i++ {
 		row := &b.rows[i]
