@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -52,7 +53,8 @@ func TestAReplacedOperatorTokenReadsNoMember(t *testing.T) {
 }
 
 func startInAnEarlierReleasesRotation(t *testing.T) site {
-	s := start(t)
+	s := site{apitest.StartUnder(t, model.FifthLevelPolicy), t}
+	s.want("POST /v1/import", memberLine(1), 200, "")
 	if err := directory.PutExpiring.Do(s.Service.Cluster, directory.Act{ID: 1}, &directory.Expiring{LifetimeMs: 1000, Credentials: []directory.Credential{
 		{Holder: directory.HolderOperator, Name: "new", Hash: directory.HashSecret("forgotten")},
 		{Holder: directory.HolderOperator, Name: "old", Hash: directory.HashSecret(s.Service.OperatorToken)},
@@ -72,10 +74,36 @@ func TestARotationThatOutlastsAnUpgradeEndsTheOldToken(t *testing.T) {
 	s.want("GET /v1/members/1", "", 401, "must restart with the operator's new token")
 }
 
-func TestARotationThatLapsedUnderAnEarlierReleaseAsksForNothing(t *testing.T) {
-	s := startInAnEarlierReleasesRotation(t)
-	s.wait(1)
-	s.want("GET /v1/cluster", "", 200, `"repairs":[]`)
-	s.want("DELETE /v1/operator-token/rotation", "", 409, "the old token still works")
-	s.want("DELETE /v1/operator-token/rotation?abandon", "", 200, "")
+func TestARotationThatLapsedUnderAnEarlierReleaseEndsItsOldTokenAtTheSwitch(t *testing.T) {
+	for _, abandoned := range []bool{false, true} {
+		s := startInAnEarlierReleasesRotation(t)
+		round := func() {
+			if err := s.Service.Round(); err != nil {
+				t.Fatal(err)
+			}
+		}
+		s.wait(1)
+		round()
+		s.want("GET /v1/cluster", "", 200, "which ends at feature level 6")
+		s.want("DELETE /v1/operator-token/rotation", "", 409, "the old token still works")
+		if abandoned {
+			s.want("DELETE /v1/operator-token/rotation?abandon", "", 200, "")
+		}
+		if err := s.Service.RaiseLevel(model.Level6); err != nil {
+			t.Fatal(err)
+		}
+		if round(); abandoned {
+			s.want("GET /v1/cluster", "", 200, `"repairs":[]`)
+			continue
+		}
+		s.want("GET /v1/members/1", "", 401, "must restart with the operator's new token")
+
+		// An operator that has lost the rotation's token restarts the nodes with any other.
+		config := s.Service.Config
+		config.OperatorToken = "another token"
+		*s.Service = *api.New(config)
+		s.wantAs(config.OperatorToken, "GET /v1/cluster", "", 200, `"repairs":[]`)
+		s.want("GET /v1/members/1", "", 401, "")
+		s.wantAs(config.OperatorToken, "DELETE /v1/operator-token/rotation", "", 200, "")
+	}
 }

@@ -78,10 +78,11 @@ func (s *Service) incomingToken() directory.Credential {
 	return directory.Credential{}
 }
 
-// adoptRotation makes a rotation that an earlier release began, and whose overlap still runs, end its old token too.
+// adoptRotation makes a rotation that an earlier release began end its old token too. If the overlap has run out, that
+// waits for the switch of levels, since the operator may need the token to upgrade the other nodes.
 func (s *Service) adoptRotation() error {
 	for _, old := range s.Directory.Credentials(directory.HolderOperator) {
-		if leftMs := old.ExpiresAtMs - s.NowMs(); old.Name == formerOutgoingName && leftMs > 0 {
+		if leftMs := old.ExpiresAtMs - s.NowMs(); old.Name == formerOutgoingName && (leftMs > 0 || s.needRule(model.LapsedRotationsEnd) == nil) {
 			act := newAct(directory.SystemActor, "operator_token.rotate", "/v1/operator-token/rotation", "The old token ends with the overlap.")
 			return directory.PutExpiring.Do(s.Cluster, act, &directory.Expiring{Credentials: []directory.Credential{outgoing(old.Hash)}, LifetimeMs: leftMs})
 		}
@@ -89,7 +90,7 @@ func (s *Service) adoptRotation() error {
 	return nil
 }
 
-// lastRotation returns its new token. One whose overlap ran out under an earlier release has lapsed, and ends no token.
+// lastRotation returns its new token. One whose overlap ran out under an earlier release has lapsed, and ends no token until it is adopted.
 func (s *Service) lastRotation() (incoming directory.Credential, lapsed bool) {
 	var endsOld bool
 	for _, credential := range s.Directory.Credentials(directory.HolderOperator) {
@@ -101,8 +102,18 @@ func (s *Service) lastRotation() (incoming directory.Credential, lapsed bool) {
 	return incoming, !endsOld && s.hasExpired(&incoming)
 }
 
-// HasIncomingToken reports whether this node has started with the token that a rotation made.
-func (s *Service) HasIncomingToken() bool { return s.incomingToken().Hash == s.operator }
+// HasIncomingToken reports whether this node has started with the token that a rotation made or, once the overlap
+// has run out, with any that the rotation has not ended.
+func (s *Service) HasIncomingToken() bool {
+	incoming := s.incomingToken()
+	return incoming.Hash == s.operator || s.hasExpired(&incoming) && !s.hasToken(outgoingPrefix)
+}
+
+// hasToken reports whether a rotation has a record of this node's token, under a name that begins so.
+func (s *Service) hasToken(prefix string) bool {
+	own, _ := s.Directory.Credential(s.operator)
+	return own.Holder == directory.HolderOperator && strings.HasPrefix(own.Name, prefix)
+}
 
 // checkRotationEnds refuses unless every node has the token that is to stay.
 func (s *Service) checkRotationEnds(abandon bool) error {
@@ -141,9 +152,13 @@ func (s *Service) nodesByToken(status *replica.Status) (same, others string) {
 
 // rotationRepairs names the nodes that a rotation is waiting for.
 func (s *Service) rotationRepairs(status *replica.Status) []Repair {
+	if _, lapsed := s.lastRotation(); lapsed && s.hasToken(formerOutgoingName) {
+		return []Repair{{Problem: fmt.Sprintf("The operator's token was rotated under an earlier release, and this node still has the old one, which ends at feature level %d. "+
+			"Rotate it again or, if it has not leaked, abandon the rotation (docs/operations.md).", model.LapsedRotationsEnd)}}
+	}
 	incoming := s.incomingToken()
 	behind, others := s.nodesByToken(status)
-	if incoming.Hash == s.operator {
+	if s.HasIncomingToken() {
 		behind = others
 	}
 	if incoming.ExpiresAtMs == 0 || behind == "" {
