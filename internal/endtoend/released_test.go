@@ -4,15 +4,12 @@ import (
 	"archive/zip"
 	"encoding/json"
 	"errors"
-	"flag"
 	"fmt"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -25,8 +22,6 @@ import (
 // Each folder in released holds what one release stored. They are never changed
 // or removed: a later release must open them, and replay them identically.
 const released = "../../testdata/released"
-
-var record = flag.String("record", "", "write what this build stores to a new folder of this name in testdata/released")
 
 // stored is what must stay true of one member.
 type stored struct {
@@ -64,33 +59,43 @@ func must(t *testing.T, err error) {
 	}
 }
 
+// The files of a release. The earlier ones lack the last two.
+const (
+	expectedFile   = "expected.json"
+	backupFile     = "backup.zip"
+	clusterFile    = "cluster.zip"
+	continuousFile = "continuous.zip" // the follower's folder, its key, and when its cluster was lost
+	tailFile       = "tail.json"      // further members, who are only in the logs of clusterFile
+)
+
 func TestReleasedDataOpensAndReplays(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	releases, err := os.ReadDir(released)
-	if err != nil || len(releases) == 0 {
+	samples, err := filepath.Glob(filepath.Join(released, "*", "*.zip"))
+	if err != nil || len(samples) == 0 {
 		t.Fatalf("no released data: %v", err)
 	}
-	for _, release := range releases {
-		folder := filepath.Join(released, release.Name())
-		var want map[int]stored
-		text, err := os.ReadFile(filepath.Join(folder, "expected.json"))
-		must(t, errors.Join(err, json.Unmarshal(text, &want)))
-
-		for name, open := range map[string]func(t *testing.T, file, dir string){"backup.zip": restoreAlone, "cluster.zip": unpack} {
-			t.Run(release.Name()+"/"+name, func(t *testing.T) {
-				dir := filepath.Join(t.TempDir(), "cluster")
-				open(t, filepath.Join(folder, name), dir)
-				s := newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
-				for member, was := range want {
-					s.awaitMember(member, func(m api.Member) bool { return m.Claimed == was.Claimed })
-					if got := s.verdicts(member); !slices.Equal(got[:min(len(got), len(was.Verdicts))], was.Verdicts) {
-						t.Errorf("member %d has the verdicts %v, and had %v", member, got, was.Verdicts)
-					}
+	opens := map[string]func(t *testing.T, file, dir string){backupFile: restoreAlone, clusterFile: unpack, continuousFile: restoreContinuous}
+	for _, sample := range samples {
+		folder, name := filepath.Split(sample)
+		t.Run(filepath.Base(folder)+"/"+name, func(t *testing.T) {
+			var want map[int]stored
+			text, err := os.ReadFile(filepath.Join(folder, expectedFile))
+			must(t, errors.Join(err, json.Unmarshal(text, &want)))
+			if text, err := os.ReadFile(filepath.Join(folder, tailFile)); err == nil && name == clusterFile {
+				must(t, json.Unmarshal(text, &want))
+			}
+			dir := filepath.Join(t.TempDir(), "cluster")
+			opens[name](t, sample, dir)
+			s := newSite(t, &localtest.Start(t, local.Options{Dir: dir}).Description)
+			for member, was := range want {
+				s.awaitMember(member, func(m api.Member) bool { return m.Claimed == was.Claimed })
+				if got := s.verdicts(member); !slices.Equal(got[:min(len(got), len(was.Verdicts))], was.Verdicts) {
+					t.Errorf("member %d has the verdicts %v, and had %v", member, got, was.Verdicts)
 				}
-				s.replay()
-			})
-		}
+			}
+			s.replay()
+		})
 	}
 }
 
@@ -99,77 +104,41 @@ func restoreAlone(t *testing.T, file, dir string) {
 	run(t, "restore", "--dir", dir, "--nodes", "1", file)
 }
 
-// unpack extracts a cluster's folder, and moves it to ports that are free here.
-func unpack(t *testing.T, file, dir string) {
+func restoreContinuous(t *testing.T, file, dir string) {
+	t.Helper()
+	from := t.TempDir()
+	extract(t, file, from)
+	lostAt, err := os.ReadFile(filepath.Join(from, "lost-at"))
+	must(t, err)
+	run(t, "restore", "--dir", dir, "--nodes", "1", filepath.Join(from, "backup"), "--identity", filepath.Join(from, "key"), "--lost-at", string(lostAt))
+}
+
+func extract(t *testing.T, file, dir string) {
 	t.Helper()
 	archive, err := zip.OpenReader(file)
 	must(t, err)
 	defer archive.Close()
 	must(t, os.CopyFS(dir, archive))
-	path := filepath.Join(dir, "node-1", "node.toml")
-	text, err := os.ReadFile(path)
-	must(t, err)
-	text = regexp.MustCompile(`listen = '.*'`).ReplaceAllFunc(text, func([]byte) []byte {
-		addrs, err := freeport.Addrs("127.0.0.1", 1)
-		must(t, err)
-		return fmt.Appendf(nil, "listen = '%s'", addrs[0])
-	})
-	must(t, os.WriteFile(path, text, 0o600))
 }
 
-// TestRecordRelease plays a ring under audit and backs the cluster up. The data
-// directory is a restore of that, so that it has full snapshots, killed after
-// more traffic, so that it has a log to apply.
-func TestRecordRelease(t *testing.T) {
-	if *record == "" {
-		t.Skip("run with -record NAME to add a release's data")
-	}
-	const first, members = 101, 12
-	folder := filepath.Join(released, *record)
-	must(t, os.MkdirAll(released, 0o755))
-	must(t, os.Mkdir(folder, 0o755))
-	s := newSite(t, &localtest.Start(t, local.Options{Cluster: quick}).Description)
-	for i := range 3 {
-		token, err := s.api.AddWitnessHost(t.Context(), fmt.Sprint("machine-", i))
-		must(t, err)
-		background(t, localtest.Binary(t), "witness", "--api", s.Nodes[0].APIURL, "--token", token,
-			"--listen", net.JoinHostPort(fmt.Sprint("127.2.0.", i+1), "0"), "--spool", t.TempDir())
-	}
-	run(t, "swarm", "--api", s.Nodes[0].APIURL, "--token", s.Token, "--dir", t.TempDir(), "--announce", s.Nodes[0].AnnounceURL,
-		"--first-member", strconv.Itoa(first), "--members", strconv.Itoa(members), "--cast", "ring-everywhere=3", "--duration", "40s",
-		"--old-torrents", "60", "--seeds-per-member", "10", "--releases", "10", "--crowd", "7", "--torrent-bytes", "2097152",
-		"--uplink-bytes-per-sec", "4000000")
-	// By the time this trade has its verdict, every earlier claim has reached the ledger.
-	s.register(2, id20(1))
-	s.trade(0, "started")
-	s.trade(1<<20, "")
-	s.awaitMember(1, func(m api.Member) bool { return m.Verdicts > 0 })
-
-	want, convicted := map[int]stored{}, 0
-	for member := first; member < first+members; member++ {
-		s.awaitMember(member, func(m api.Member) bool {
-			want[member] = stored{m.Claimed, s.verdicts(member)}
-			convicted += int(min(m.GuiltyVerdicts, 1))
-			return true
-		})
-	}
-	if convicted == 0 {
-		t.Fatal("nobody was convicted, so the data would cover too little")
-	}
-	text, err := json.Marshal(want)
-	must(t, errors.Join(err, os.WriteFile(filepath.Join(folder, "expected.json"), text, 0o644)))
-	backup, dir := filepath.Join(folder, "backup.zip"), filepath.Join(t.TempDir(), "cluster")
-	run(t, "backup", "--api", s.Nodes[0].APIURL, "--token", s.Token, backup)
-
-	restoreAlone(t, backup, dir)
-	restored := localtest.Start(t, local.Options{Dir: dir})
-	s = newSite(t, &restored.Description)
-	s.trade(2<<20, "stopped")
-	s.awaitMember(1, func(m api.Member) bool { return m.Verdicts > 1 })
-	restored.KillNode(0)
-	must(t, errors.Join(os.Remove(filepath.Join(dir, local.FileName)), os.Remove(restored.Nodes[0].LogFile)))
-	file, err := os.Create(filepath.Join(folder, "cluster.zip"))
+// unpack extracts a cluster's folder, and moves it to ports that are free here.
+func unpack(t *testing.T, file, dir string) {
+	t.Helper()
+	extract(t, file, dir)
+	paths, err := filepath.Glob(filepath.Join(dir, "node-*", "node.toml"))
 	must(t, err)
-	archive := zip.NewWriter(file)
-	must(t, errors.Join(archive.AddFS(os.DirFS(dir)), archive.Close(), file.Close()))
+	moved := map[string]string{}
+	for _, path := range paths {
+		text, err := os.ReadFile(path)
+		must(t, err)
+		rewritten := regexp.MustCompile(`127\.0\.0\.1:\d+`).ReplaceAllStringFunc(string(text), func(old string) string {
+			if moved[old] == "" {
+				addrs, err := freeport.Addrs("127.0.0.1", 1)
+				must(t, err)
+				moved[old] = addrs[0]
+			}
+			return moved[old]
+		})
+		must(t, os.WriteFile(path, []byte(rewritten), 0o600))
+	}
 }
