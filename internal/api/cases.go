@@ -29,6 +29,7 @@ type Case struct {
 	Standing  judge.Standing       `json:"standing" help:"The worst of its members'."`
 	Withheld  int64                `json:"withheld" help:"Bytes held after their verdict, or forfeited, and not paid for since."`
 	Undecided int64                `json:"undecided" help:"The part of withheld whose members are not banned, or wait for staff."`
+	Unbacked  int64                `json:"unbacked" help:"Bytes that no download backs, withheld or not. Under the enforcement observe they are paid, so withheld stays 0."`
 	Claimed   int64                `json:"claimed"`
 	Convicted int                  `json:"convicted"`
 	Banned    int                  `json:"banned"`
@@ -46,7 +47,7 @@ type CaseList struct {
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
 	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
 	Referred int    `json:"referred" help:"Open cases that wait for staff: concerns, earlier convictions, members that need a new passkey, and those that failed audits which were not dialled by uTP."`
-	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld bytes."`
+	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld and then by unbacked bytes."`
 }
 
 // CaseListing asks for a page of cases.
@@ -60,20 +61,20 @@ type CaseListing struct {
 var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open cases, by withheld bytes. A ring is one case.",
 	func(c call, r *CaseListing) (CaseList, error) {
 		type rankedCase struct {
-			undecided int64
-			group     []*party
+			caseState
+			group []*party
 		}
 		var ranked []rankedCase
 		list, err := c.countCases(func(group []*party, state caseState) {
 			if r.selects(state) {
-				ranked = append(ranked, rankedCase{state.undecided, group})
+				ranked = append(ranked, rankedCase{state, group})
 			}
 		})
 		if err != nil {
 			return list, err
 		}
 		slices.SortFunc(ranked, func(a, b rankedCase) int {
-			return cmp.Or(cmp.Compare(b.undecided, a.undecided), cmp.Compare(a.group[0].Member, b.group[0].Member))
+			return cmp.Or(cmp.Compare(b.undecided, a.undecided), cmp.Compare(b.unbacked, a.unbacked), cmp.Compare(a.group[0].Member, b.group[0].Member))
 		})
 		list.Cases, err = each(pageAfter(ranked, r.After), func(listed rankedCase) (Case, error) { return c.explainedCase(listed.group) })
 		return list, err
@@ -81,14 +82,14 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 
 // caseState is what cases are counted, chosen and ranked by.
 type caseState struct {
-	closed, referred bool
-	banned           int
-	undecided        int64
+	closed, referred    bool
+	banned              int
+	undecided, unbacked int64
 }
 
 func caseStateOf(group []*party) (state caseState) {
 	for _, a := range group {
-		if a.Banned {
+		if state.unbacked = model.Add(state.unbacked, a.Unbacked); a.Banned {
 			state.banned++
 		}
 		if !a.Banned || waitsForStaff(a) {
@@ -243,7 +244,7 @@ func membersCase(a *ledger.Party, policy *model.Policy) Case {
 
 func caseOf(group []*party) Case {
 	state := caseStateOf(group)
-	summary := Case{ID: group[0].Member, Banned: state.banned, Undecided: state.undecided}
+	summary := Case{ID: group[0].Member, Banned: state.banned, Undecided: state.undecided, Unbacked: state.unbacked}
 	for _, concern := range largestConcerns(group) {
 		summary.Concerns = append(summary.Concerns, concern.Kind)
 	}

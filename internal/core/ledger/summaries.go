@@ -16,6 +16,8 @@ type Summary struct {
 	ConvictedAtMs     int64
 	Claimed, Withheld int64
 	Partners          MemberIDs
+	// Unbacked is listed from feature level 6.
+	Unbacked int64
 }
 
 // Code implements codec.Value.
@@ -23,7 +25,12 @@ func (m *Summary) Code(c *codec.Coder) {
 	m.Member.Code(c)
 	codec.Uint(c, &m.Standing)
 	codec.Uint(c, &m.Referral)
-	codec.Bool(c, &m.Banned)
+	hasUnbacked := m.Unbacked != 0
+	if codec.Flags(c, &m.Banned, &hasUnbacked); hasUnbacked {
+		codec.Int(c, &m.Unbacked)
+	} else if c.Decoding() {
+		m.Unbacked = 0
+	}
 	codec.Int(c, &m.ConvictedAtMs)
 	codec.Int(c, &m.Claimed)
 	codec.Int(c, &m.Withheld)
@@ -32,7 +39,7 @@ func (m *Summary) Code(c *codec.Coder) {
 
 // Summary shares no memory with a.
 func (a *Account) Summary() Summary {
-	return Summary{a.Member, a.Standing, a.Referral(), a.Banned, a.ConvictedAtMs, a.Claimed, a.Withheld(), a.Partners()}
+	return Summary{a.Member, a.Standing, a.Referral(), a.Banned, a.ConvictedAtMs, a.Claimed, a.Withheld(), a.Partners(), a.Unbacked()}
 }
 
 // A page is chosen from up to so many summaries, of which up to PageRowsMax had to be made anew.
@@ -72,6 +79,9 @@ var listSummaries = fsm.Query(190, func(s *Shard, request *summariesRequest) (pa
 			t.load(r.member, &account)
 			summary, made = account.Summary(), made+1
 			t.summaries[r.member] = summary
+		}
+		if !s.policy().Follows(model.UnbackedCases) {
+			summary.Unbacked = 0 // an earlier release could not read it
 		}
 		if seen++; !request.ruledOnly || summary.hasRuling() {
 			page.Items = append(page.Items, summary)
