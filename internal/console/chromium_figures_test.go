@@ -92,7 +92,7 @@ func TestAnUndoSaysWhatItLeavesAloneInChromium(t *testing.T) {
 	d.send("PATCH /v1/members/1", `{"up_percent":300}`)
 	d.open(page, "several parts")
 	do(d.chromium, enter(`input[name="reason"]`, "A slip"))
-	d.visit("left-alone", "It left up percent of #1.", click("#undo"))
+	d.visit("left-alone", "set values back in 1 of 1 rows. Values that had changed since stay as they are. It left up percent of #1.", click("#undo"))
 	d.open(page, "Undone already")
 	if marked := do(d.chromium, chromedp.Text(chromedp.CSS("main section"))); !strings.Contains(marked, "down percent") {
 		t.Errorf("the value that was undone is not marked: %s", marked)

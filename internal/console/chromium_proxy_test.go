@@ -64,7 +64,7 @@ func TestABlunderIsMendedInChromiumBehindAnHTTPSProxy(t *testing.T) {
 	c.visit("proxy-sign-in", "Your staff token", chromedp.Navigate(url+"/console/log/all"))
 	c.visit("old-values", "up percent: 100 → 1000", enter("#token", addStaff(t, site, "admin")+"\r"))
 	c.visit("change", "An undo sets these values back", click("tbody tr:nth-child(2) a.change"))
-	c.visit("undone", "The undo set 1 back", enter(reason, "A slip."), click("#undo"))
+	c.visit("undone", "The undo set values back in 1 of 1 rows", enter(reason, "A slip."), click("#undo"))
 	c.visit("period", "First set the mistaken multipliers back", click(`a[href="/console/reprice"]`))
 	do(c, chromedp.Evaluate[string](`document.querySelector("[name=from]").value = "2027-01-15T07:59"; document.querySelector("[name=to]").value = "2027-01-15T08:00:30"`))
 	c.visit("reprice", "upload −9.0 MB", click("#preview"))

@@ -54,7 +54,16 @@ func (v *visit) undo() error {
 		kept = append(kept, fmt.Sprintf(" It left %s of %s.", words(edit.Field), of))
 	}
 	undone, err := run(v, api.Undo, &request)
-	return v.finish(fmt.Sprintf("The undo set %d back, and left %d alone because they had changed since.", undone.Restored, undone.LeftAlone)+strings.Join(kept, ""), err)
+	return v.finish(undoNotice(&undone, kept), err)
+}
+
+// undoNotice keeps rows and values apart, since a row can be set back in one value and left in another.
+func undoNotice(undone *api.Undone, kept []string) string {
+	notice := fmt.Sprintf("The undo set values back in %d of %d rows.", undone.Restored, undone.Restored+undone.LeftAlone)
+	if len(kept) > 0 || undone.LeftAlone > 0 {
+		notice += " Values that had changed since stay as they are."
+	}
+	return notice + strings.Join(kept, "")
 }
 
 var amountPattern = regexp.MustCompile(`(?i)^([-+]?\d{1,19}(?:\.\d{1,12})?) *(?:([kmgt])(i?))?b$`)
