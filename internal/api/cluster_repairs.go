@@ -15,6 +15,9 @@ import (
 // installedConfigFile is where the installation guide puts every node's configuration.
 const installedConfigFile = "/etc/lanternhold/node.toml"
 
+// yields is true also when every node has the same trouble, and so they go on leading.
+const yields = "so it leads only where no other node is better off"
+
 // RepairsFor returns what the nodes and shards of a status need, the most urgent first.
 func (s *Service) RepairsFor(status *replica.Status) []Repair {
 	if hasLeft(status) {
@@ -154,13 +157,13 @@ func lackOfSpace(node *replica.NodeStatus) Repair {
 func describeSickness(s *health.Sickness) string {
 	switch s.Symptom {
 	case health.Delay:
-		return fmt.Sprintf("is slow, so it leads no shard: a round trip to it takes %d ms or more. Check whether its link is saturated or rerouted.", s.RoundTripMs)
+		return fmt.Sprintf("is slow, "+yields+": a round trip to it takes %d ms or more. Check whether its link is saturated or rerouted.", s.RoundTripMs)
 	case health.Loss:
-		return fmt.Sprintf("is slow, so it leads no shard: its links lose %.1f%% of their packets. Check its network interface and provider.", s.LossPercent)
+		return fmt.Sprintf("is slow, "+yields+": its links lose %.1f%% of their packets. Check its network interface and provider.", s.LossPercent)
 	case health.Starvation:
-		return fmt.Sprintf("is slow, so it leads no shard: its threads wait for a processor %d%% as long as they run. Check what else runs there.", s.CPUWaitPercent)
+		return fmt.Sprintf("is slow, "+yields+": its threads wait for a processor %d%% as long as they run. Check what else runs there.", s.CPUWaitPercent)
 	default:
-		return fmt.Sprintf("is slow, so it leads no shard: it stalls for up to %d ms. Check what else uses its processors, memory and link.", s.RoundTripMs)
+		return fmt.Sprintf("is slow, "+yields+": it stalls for up to %d ms. Check what else uses its processors, memory and link.", s.RoundTripMs)
 	}
 }
 
@@ -181,14 +184,14 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 	case hasDamagedReplica(status, node.ID):
 		return Repair{Problem: "has found damaged data, and is fetching it again while it goes on voting. Check its disk, and keep the other nodes' until that is done."}
 	case node.BadClock && len(others) == 1:
-		return Repair{fmt.Sprintf("has a clock that is %d ms off node %d's, so it leads no shard. No third node runs, so check both clocks.", node.ClockOffsetMs, others[0]),
+		return Repair{fmt.Sprintf("has a clock that is %d ms off node %d's, "+yields+". No third node runs, so check both clocks.", node.ClockOffsetMs, others[0]),
 			"timedatectl set-ntp true"}
 	case node.BadClock:
-		return Repair{fmt.Sprintf("has a clock that is %d ms off, so it leads no shard. Set it on that machine.", node.ClockOffsetMs), "timedatectl set-ntp true"}
+		return Repair{fmt.Sprintf("has a clock that is %d ms off, "+yields+". Set it on that machine.", node.ClockOffsetMs), "timedatectl set-ntp true"}
 	case node.SlowDisk:
-		return Repair{Problem: "has a slow disk, so it leads no shard. Check the disk and what else uses it."}
+		return Repair{Problem: "has a slow disk, " + yields + ". Check the disk and what else uses it."}
 	case node.Sickness != nil && node.Sickness.Symptom == "":
-		return Repair{Problem: "was slow, and is well again. It leads shards once it has stayed so for a while."}
+		return Repair{Problem: "was slow, and is well again. It takes its share of shards again once it has stayed so for a while."}
 	}
 	return Repair{}
 }

@@ -75,7 +75,10 @@ func TestRepairsNameWhatIsWrong(t *testing.T) {
 			s.Groups[0].Replicas[1].Trust, s.Groups[0].Replicas[1].StopReason = replica.Stopped, "panic: boom"
 		},
 		"has found damaged data": func(s *replica.Status) { s.Groups[0].Replicas[2].Damaged = true },
-		"Node 3 is slow, so it leads no shard: its links lose 4.5%": func(s *replica.Status) {
+		"Node 1 has a slow disk, so it leads only where no other node is better off": func(s *replica.Status) {
+			s.Nodes[0].SlowDisk, s.Nodes[0].Leads = true, 6
+		},
+		"Node 3 is slow, so it leads only where no other node is better off: its links lose 4.5%": func(s *replica.Status) {
 			s.Nodes[2].Sickness = &health.Sickness{Symptom: health.Loss, LossPercent: 4.5}
 		},
 		"Node 2 runs, but its link with node 1 is down": func(s *replica.Status) { s.Nodes[1].Reachable, s.Nodes[1].HeardByOthers = false, true },
