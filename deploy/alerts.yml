@@ -52,10 +52,13 @@ groups:
         annotations: {summary: 'The continuous backup at {{ $labels.place }} is behind. Check its follower.'}
 
       - alert: LanternholdCertificateExpiring
-        expr: (lanternhold_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+        # A certificate of six days is renewed with a half or a third of its life left.
+        expr: >-
+          (lanternhold_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
+          unless lanternhold_certificate_expiry_timestamp_seconds - time() > lanternhold_certificate_lifetime_seconds / 4
         for: 1h
         labels: {severity: ticket}
-        annotations: {summary: 'The {{ $labels.port }} certificate of {{ $labels.instance }} expires within a week. If it was renewed, the log says why that was refused.'}
+        annotations: {summary: 'The {{ $labels.port }} certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}. If it was renewed, the log says why that was refused.'}
 
       - alert: LanternholdShardWithoutLeader
         expr: min(lanternhold_cluster_leaderless_shards) > 0
@@ -82,7 +85,7 @@ groups:
         expr: max by (node, symptom) (lanternhold_cluster_sick_node) == 1
         for: 1m
         labels: {severity: ticket}
-        annotations: {summary: 'Node {{ $labels.node }} is slowed by {{ $labels.symptom }}, and leads no shard. "lanternhold cluster status" has the figures.'}
+        annotations: {summary: 'Node {{ $labels.node }} is slowed by {{ $labels.symptom }}, and leaves leading to any healthier node. "lanternhold cluster status" has the figures.'}
 
       - alert: LanternholdNodeRefused
         expr: max(lanternhold_cluster_refused_nodes) > 0

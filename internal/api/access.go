@@ -58,6 +58,8 @@ type Principal struct {
 	scopes []Scope
 	host   model.HostID
 	token  directory.SecretHash // only the operator's
+	// unconfirmed says that only a copy of the directory which may be old knows the token.
+	unconfirmed bool
 }
 
 // Can reports whether the principal has a scope.
@@ -99,12 +101,14 @@ func (s *Service) isScraper(token directory.SecretHash) bool {
 func (s *Service) findHolder(token directory.SecretHash, offline bool) (*Principal, error) {
 	if offline && (token == s.operator || !s.Cluster.Ready()) {
 		if who := s.holderOf(token); who != nil {
+			who.unconfirmed = true
 			return who, nil
 		}
 	}
 	err := s.Cluster.Barrier(fsm.Directory)
 	// The quorum may have been lost a moment ago, which is just when the status is needed.
 	if who := s.holderOf(token); who != nil && (err == nil || offline) {
+		who.unconfirmed = err != nil
 		return who, nil
 	}
 	if credential, _ := s.Directory.Credential(token); err == nil && s.hasExpired(&credential) {

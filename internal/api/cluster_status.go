@@ -24,14 +24,13 @@ type ClusterStatus struct {
 
 // PartialRefusal says where announces fail although the node is ready, if they do anywhere.
 func (s ClusterStatus) PartialRefusal() string {
-	expired := func(node replica.NodeStatus) bool { return slices.Contains(node.ExpiredCertificates, "announce") }
 	switch {
 	case !s.Ready:
 	case s.Loading:
 		return "while a site is being loaded"
 	case s.ShardsDown > 0:
 		return fmt.Sprintf("on %d of %d torrent shards", s.ShardsDown, s.TorrentShards)
-	case slices.ContainsFunc(s.Nodes, expired), slices.ContainsFunc(s.FrontEnds, func(f FrontEnd) bool { return f.CertificateExpired }):
+	case slices.ContainsFunc(s.Nodes, servesExpired), slices.ContainsFunc(s.FrontEnds, func(f FrontEnd) bool { return f.CertificateExpired }):
 		return "where the certificate has expired"
 	}
 	return ""

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"fmt"
 	"net"
-	"net/http"
 	"slices"
 	"strings"
 	"testing"
@@ -15,15 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
-
-// A removal after the cut would not reach this node, so the test need not make one.
-func TestKnownBugACutOffNodeShowsARemovedScraperItsMetrics(t *testing.T) {
-	s := start(t)
-	token := call(s, api.PutToken, api.SiteToken{NameRef: api.NameRef{Name: "prometheus"}, Scopes: []string{"metrics"}}).Token
-	s.CutOff.Store(true)
-	status, _ := s.send(token, "GET /metrics", "")
-	knownbug.ExpectUnsized(t, status != http.StatusOK, "a token that the node cannot confirm gets status %d", status)
-}
 
 func TestKnownBugAReaderThatIsFarBehindMissesAPeersEnd(t *testing.T) {
 	s := start(t)

@@ -1,11 +1,9 @@
 package api
 
 import (
-	"fmt"
 	"net/http"
 
 	"github.com/lanternhold/lanternhold/internal/api/rest"
-	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 type profileRequest struct {
@@ -52,25 +50,13 @@ func endpoints() []endpoint {
 				return c.Backup, c.note()
 			}, replies(typeBinary)),
 		operation("metrics", "GET /metrics", ScopeMetrics, "This node's metrics, for Prometheus.",
-			func(c call, _ *None) (http.Handler, error) { return c.Metrics, nil }, offline, replies("text/plain")),
+			func(c call, _ *None) (http.Handler, error) { return c.metricsFor(c.who), nil }, offline, replies("text/plain")),
 		operation("profiles", "GET /debug/pprof/{profile}", ScopeAdmin, "One of this node's Go profiles, such as heap or profile.",
 			func(c call, _ *profileRequest) (http.Handler, error) { return c.Profiles, nil }, offline, replies(typeBinary)),
 		operation("health.live", "GET /healthz", scopePublic, "Succeed while the process runs.",
 			func(call, *None) (Done, error) { return done(nil) }),
 		operation("health.ready", "GET /readyz", scopePublic, "Succeed if this node should be sent announces.",
-			func(c call, _ *None) (Done, error) {
-				switch lost := c.CheckPortSettings(); {
-				case lost != nil:
-					return done(lost)
-				case c.Serving != nil && !c.Serving():
-					return done(fmt.Errorf("%w: this node's HTTPS announce port is not served", fsm.ErrUnavailable))
-				case c.Cluster.InService():
-					return done(nil)
-				case c.Cluster.Ready():
-					return done(fmt.Errorf("%w: this node is slow or catching up; the status says which", fsm.ErrUnavailable))
-				}
-				return done(fmt.Errorf("%w: this node cannot get announces acknowledged", fsm.ErrUnavailable))
-			}),
+			func(c call, _ *None) (Done, error) { return done(c.checkReady()) }),
 	}
 	var routes []*rest.Route
 	all = append(all, operation("openapi", "GET /openapi.json", scopeAny, "This document.", func(call, *None) (map[string]any, error) {

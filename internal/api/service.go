@@ -57,6 +57,8 @@ type Config struct {
 	Logger                    *slog.Logger
 	// Serving, if set, reports whether the announce ports take requests.
 	Serving func() bool
+	// Certificate is nil if the announce port is plain.
+	Certificate *AnnounceCertificate
 	// NoteConsumer, if set, is told the time up to which a reader of a stream had read.
 	NoteConsumer func(stream string, atMs int64)
 	// Followers serves the routes of a continuous backup.

@@ -76,6 +76,8 @@ type Config struct {
 	Admission func(fsm.Group) model.Admission
 	// NowMs tells the time to compare with the logs' stamps. The default is the system clock.
 	NowMs func() int64
+	// TellNodes, if set, gives a note to HearOfSilentProxy on every node, and returns within a few seconds.
+	TellNodes func(note []byte)
 	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.
 	Latest  *announcelog.Log
 	Logger  *slog.Logger          // nil for the default
@@ -131,6 +133,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	if s.logger == nil {
 		s.logger = slog.Default()
 	}
+	s.proxies.tell, s.proxies.tellings = config.TellNodes, rate.NewLimiter(tellingsPerSec, tellingsBurst)
 	s.pool.New = func() any { return newRequest(s) }
 	s.fresh.start(local.Policy())
 

@@ -95,8 +95,7 @@ func (s *Server) serve(x *port.Exchange) {
 	case r.target.Action == query.ActionNone:
 		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
 	case x.ProxyFault == port.ProxySilent:
-		r.shown = errNoAddress
-		r.fail(outcomeMalformed, http.StatusBadRequest, errNoAddress.Error())
+		r.refuseNameless()
 	case distrusted:
 		s.reportProxyFault(proxyDistrusted, x.Via.Addr)
 		r.tryAgain(outcomeUnavailable)

@@ -57,7 +57,9 @@ func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
 	routes.Handle("GET /metrics", promhttp.HandlerFor(p.metrics, promhttp.HandlerOpts{}))
 	routes.HandleFunc("GET /healthz", func(http.ResponseWriter, *http.Request) {})
 	routes.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !announces.Ready() {
+		if expiry := cluster.CertificateExpiry; expiry != nil && !bypassesCertificate(&settings.Announce) && time.Now().After(expiry()) {
+			http.Error(w, "the certificate of this front-end node has expired; renew its files", http.StatusServiceUnavailable)
+		} else if !announces.Ready() {
 			http.Error(w, "this front-end node cannot get announces acknowledged; its log says why", http.StatusServiceUnavailable)
 		}
 	})

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -60,6 +61,9 @@ func newProcess(level slog.Level) process {
 // node is a running process's parts.
 type node struct {
 	process
+	// announcePort is nil until that is open.
+	announcePort atomic.Pointer[frontend.Server]
+
 	settings  *config.Node
 	layout    fsm.ShardMap
 	identity  *pki.Identity

@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -113,17 +114,19 @@ func (n *node) serveFrontEnds(announces *frontend.Server) *uplink.Hub {
 
 // openPorts opens the announce port and the API port, and lets front-end nodes in.
 func (n *node) openPorts() (closePorts func(), err error) {
-	n.watchCertificate = n.cluster.WatchCertificate
+	n.watchCertificate = n.followCertificate
 	ports, err := n.announcePorts(&n.settings.Announce)
 	if err != nil {
 		return nil, err
 	}
 	ports.Layout, ports.Latest, ports.Admission, ports.NowMs = n.layout, n.announces, n.cluster.Admission, n.cluster.NowMs
+	ports.TellNodes = func(note []byte) { n.asker(topicSilentProxy)(note) }
 	announces, err := frontend.Start(ports, n.directory, settledCluster{n.cluster, n.service.CheckPortSettings})
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
 	}
 	n.service.Serving = announces.Serving
+	n.announcePort.Store(announces)
 	server, err := n.serveAPI()
 	if err != nil {
 		return nil, errors.Join(err, announces.Close())
@@ -192,13 +195,34 @@ func (p *process) loadTLS(name string, port config.Port) (secure *tls.Config, er
 			p.watchCertificate(name, func() time.Time { return certs.Expiry(secure) })
 		}
 	}
-	return secure, p.metrics.Register(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "lanternhold_certificate_expiry_timestamp_seconds", Help: "When the certificate in use expires, or 0 on a plain port.",
-		ConstLabels: prometheus.Labels{"port": name},
-	}, func() float64 {
+	gauge := func(metric, help string, read func() float64) error {
+		opts := prometheus.GaugeOpts{Name: metric, Help: help + ", or 0 on a plain port.", ConstLabels: prometheus.Labels{"port": name}}
 		if secure == nil {
-			return 0
+			return p.metrics.Register(prometheus.NewGauge(opts))
 		}
-		return float64(certs.Expiry(secure).Unix())
-	}))
+		return p.metrics.Register(prometheus.NewGaugeFunc(opts, read))
+	}
+	return secure, errors.Join(
+		gauge("lanternhold_certificate_expiry_timestamp_seconds", "When the certificate in use expires", func() float64 { return float64(certs.Expiry(secure).Unix()) }),
+		gauge("lanternhold_certificate_lifetime_seconds", "For how long the certificate in use was issued", func() float64 { return certs.Lifetime(secure).Seconds() }),
+	)
+}
+
+// followCertificate tells the status of a port's expiry. /readyz, which anyone may ask, gets the status's last reading, since each checks signatures.
+func (n *node) followCertificate(name string, expiry func() time.Time) {
+	var last atomic.Pointer[time.Time]
+	last.Store(new(expiry()))
+	n.cluster.WatchCertificate(name, func() time.Time {
+		last.Store(new(expiry()))
+		return *last.Load()
+	})
+	if name == "announce" {
+		n.service.Certificate = &api.AnnounceCertificate{Expiry: func() time.Time { return *last.Load() }, Bypassed: bypassesCertificate(&n.settings.Announce)}
+	}
+}
+
+// bypassesCertificate reports whether announces can arrive although the certificate has expired: at a plain
+// port, or through an HTTP proxy, which shows clients its own and may not check this one.
+func bypassesCertificate(settings *config.Announce) bool {
+	return settings.PlainListen != "" || len(settings.TrustedProxies) > 0 && settings.ProxyHeader != port.ProxyProtocol
 }

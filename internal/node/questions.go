@@ -15,6 +15,7 @@ const (
 	topicAnnounces topic = iota + 1
 	topicFrontEnds
 	topicCatchUp
+	topicSilentProxy
 )
 
 func (n *node) asker(about topic) func(question []byte) (answers [][]byte, complete bool) {
@@ -43,6 +44,11 @@ func (n *node) answer(question []byte) ([]byte, error) {
 			}
 		}
 		return json.Marshal(linked)
+	case topicSilentProxy:
+		if port := n.announcePort.Load(); port != nil {
+			return nil, port.HearOfSilentProxy(question[1:])
+		}
+		return nil, nil
 	case topicCatchUp:
 		if hub == nil {
 			return nil, nil // it will catch up before it takes a link

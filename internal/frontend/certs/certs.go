@@ -75,12 +75,23 @@ func (s *Source) InUse() Pair {
 
 // Expiry returns when the certificate that a configuration from Load now serves expires, or its intermediate.
 func Expiry(loaded *tls.Config) time.Time {
-	serving, _ := loaded.GetConfigForClient(new(tls.ClientHelloInfo)) // configFor never fails
-	served, err := parseChain(serving.Certificates[0].Certificate)
+	pair := servedBy(loaded)
+	served, err := parseChain(pair.Certificate)
 	if err != nil {
-		return serving.Certificates[0].Leaf.NotAfter
+		return pair.Leaf.NotAfter
 	}
 	return served.expiry(nil)
+}
+
+// Lifetime returns for how long that certificate was issued.
+func Lifetime(loaded *tls.Config) time.Duration {
+	leaf := servedBy(loaded).Leaf
+	return leaf.NotAfter.Sub(leaf.NotBefore)
+}
+
+func servedBy(loaded *tls.Config) *tls.Certificate {
+	serving, _ := loaded.GetConfigForClient(new(tls.ClientHelloInfo)) // configFor never fails
+	return &serving.Certificates[0]
 }
 
 // Pair is a certificate chain and its key.
