@@ -1,5 +1,7 @@
 # N241: `end-rotation` said ok while the old token worked
 
+**Superseded in part.** The old token of a lapsed rotation now ends at level 6: see [trust at the edges](../trust-at-the-edges.md).
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A rotation was begun on the last release, and its overlap passed after the upgrade with no node changed.

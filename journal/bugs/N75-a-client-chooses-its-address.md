@@ -1,5 +1,7 @@
 # N75: behind a proxy, a client chose its own address (also R90)
 
+**Superseded in part.** Nodes now tell each other of a silent proxy, and a tie counts against it: see [trust at the edges](../trust-at-the-edges.md).
+
 **Found by** the tester of witnesses and the announce port's edge, and the tester of outside services.
 
 **How it showed.** A banned client was acknowledged at an address of its choice behind a proxy that set only `X-Real-IP`, after a PROXY header that named nobody, and behind a balancer that sent none.
