@@ -12,6 +12,8 @@ type FreeBytes struct {
 	Host   model.HostID
 	// Missed is the change in the bytes whose piece is overdue, and Misses that in the number of such downloads. A late piece lowers both.
 	Missed, Misses int64
+	// Unpaid names, with a new miss, the uploaders that the download would pay the most. The rest is zero.
+	Unpaid [3]model.MemberID
 }
 
 // Code implements codec.Value.
@@ -20,6 +22,9 @@ func (f *FreeBytes) Code(c *codec.Coder) {
 	codec.Uint(c, &f.Host)
 	codec.Int(c, &f.Missed)
 	codec.Int(c, &f.Misses)
+	for i := range f.Unpaid {
+		f.Unpaid[i].Code(c)
+	}
 }
 
 // Misses says what to make of a member's free downloads whose piece is overdue, given those that were proved.

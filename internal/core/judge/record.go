@@ -210,6 +210,9 @@ func (r *Record) Circle() ruling.Circle { return r.second().Circle() }
 // UnprovedCircle returns the claims that rest on downloaders who have shown as little as the member, and those downloaders.
 func (r *Record) UnprovedCircle() (int64, []model.MemberID) { return r.second().UnprovedCircle() }
 
+// UnprovedDownloads returns the free bytes that a member habitually leaves unproved, and the uploaders that they would pay.
+func (r *Record) UnprovedDownloads() (int64, []model.MemberID) { return r.v2.UnprovedDownloads() }
+
 // SeemsToHaveData reports whether the member has sent a good piece, or a fair part of its claims is backed.
 func (r *Record) SeemsToHaveData() bool { return r.second().SeemsToHaveData() }
 

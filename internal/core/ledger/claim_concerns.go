@@ -16,7 +16,11 @@ func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) 
 	if unchecked == 0 {
 		s.concerns.withdraw(account.Member, ConcernUncheckedClaims)
 	}
-	if telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0 || unchecked > 0; !telling {
+	missed, uploaders := account.UnprovedDownloads()
+	if missed == 0 {
+		s.concerns.withdraw(account.Member, ConcernUnprovedDownloads)
+	}
+	if telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0 || unchecked > 0 || f.FreeBytes.Missed > 0; !telling {
 		return
 	}
 	raise := func(kind ConcernKind, amount int64, others []model.MemberID) {
@@ -25,6 +29,7 @@ func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) 
 		}
 	}
 	raise(ConcernUncheckedClaims, unchecked, nil)
+	raise(ConcernUnprovedDownloads, missed, uploaders)
 	raise(ConcernLateClaims, account.LateClaims(), nil)
 	if account.SeemsToHaveData() {
 		s.concerns.withdraw(account.Member, ConcernUnprovedCircle)

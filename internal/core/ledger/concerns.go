@@ -35,6 +35,8 @@ const (
 	ConcernNoData
 	// ConcernUncheckedClaims has the bytes that nothing explains.
 	ConcernUncheckedClaims
+	// ConcernUnprovedDownloads has the free bytes for which no piece came.
+	ConcernUnprovedDownloads
 )
 
 var concernKinds = map[ConcernKind]struct {
@@ -61,6 +63,10 @@ var concernKinds = map[ConcernKind]struct {
 	ConcernUncheckedClaims: {"unchecked_claims", func(c *Concern) string {
 		return fmt.Sprintf("No download explains up to %s of this account's upload, and it has sent no witness a piece. "+
 			"It may inflate and block the witnesses, or use a blocklist while it serves peers from another tracker.", model.FormatBytes(c.Amount))
+	}},
+	ConcernUnprovedDownloads: {"unproved_downloads", func(c *Concern) string {
+		return fmt.Sprintf("This account reported up to %s of free downloads in several torrents and sent no witness a piece of them, although it has sent pieces of others. "+
+			"It may invent them, or leave as soon as it has finished, or an enemy may keep the witnesses away.", model.FormatBytes(c.Amount))
 	}},
 	ConcernLateClaims: {"late_claims", func(c *Concern) string {
 		return fmt.Sprintf("In %d checks this account claimed what was asked for, and then more in its next announce. "+

@@ -1,6 +1,7 @@
 package v2
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -16,6 +17,8 @@ const (
 	forgivenOneIn = 8
 	// From habitMisses on, they are a habit if they pass one part in habitOneIn.
 	habitMisses, habitOneIn = 2, 4
+	// From shownMisses on, staff are shown that habit.
+	shownMisses = 3
 )
 
 const (
@@ -23,12 +26,16 @@ const (
 	freeHalfLifeMs = 30 * model.DayMs
 	// hostGroups bounds the record. Hosts whose ids differ by a multiple of it share a sum, and are voided together.
 	hostGroups = 16
+	// unpaidMax bounds it too.
+	unpaidMax = 24
 )
 
 // freeProofs sums a member's free downloads, from feature level 6. Every sum halves once in freeHalfLifeMs.
 type freeProofs struct {
 	proved         []provedBytes
 	missed, misses int64
+	// unpaid lists the uploaders that its latest misses would have paid, once for each, newest last.
+	unpaid []model.MemberID
 	// halvedAtMs is the start of the window from which the next halving is counted.
 	halvedAtMs int64
 }
@@ -48,6 +55,7 @@ func (p *freeProofs) Code(c *codec.Coder) {
 	})
 	codec.Int(c, &p.missed)
 	codec.Int(c, &p.misses)
+	codec.Slice(c, &p.unpaid)
 	codec.Int(c, &p.halvedAtMs)
 }
 
@@ -61,6 +69,11 @@ func (p *freeProofs) observe(f *evidence.Finding, policy *model.Policy) {
 	}
 	p.age(f.WindowStartMs)
 	p.missed, p.misses = shifted(p.missed, change.Missed), shifted(p.misses, change.Misses)
+	for _, member := range change.Unpaid {
+		if member != 0 {
+			p.unpaid = append(slices.Clip(p.unpaid[max(0, len(p.unpaid)+1-unpaidMax):]), member)
+		}
+	}
 	if change.Proved <= 0 || policy.Revokes(change.Host) {
 		return
 	}
@@ -87,7 +100,7 @@ func (p *freeProofs) age(nowMs int64) {
 			kept = append(kept, v)
 		}
 	}
-	*p = freeProofs{kept, p.missed >> halvings, p.misses >> halvings, p.halvedAtMs + halvings*freeHalfLifeMs}
+	*p = freeProofs{kept, p.missed >> halvings, p.misses >> halvings, p.unpaid, p.halvedAtMs + halvings*freeHalfLifeMs}
 }
 
 // void takes back a host's proofs, and reports whether there were any. Their bytes are no misses, since the member did its part.
@@ -120,3 +133,20 @@ func (p *freeProofs) weigh() evidence.Misses {
 
 // OwesProofs reports whether more of the member's free downloads is unproved than is forgiven.
 func (s *State) OwesProofs() bool { return s.freeProofs.weigh() >= evidence.MissesOwed }
+
+// UnprovedDownloads returns the missed bytes of a member that serves witnesses, but habitually not from its free downloads.
+// It also returns the uploaders that those would have paid more than once, the most frequent first.
+func (s *State) UnprovedDownloads() (bytes int64, uploaders []model.MemberID) {
+	p := &s.freeProofs
+	if p.misses < shownMisses || p.missed < unprovedBytesMin || len(s.hosts.everVerified) == 0 || p.weigh() != evidence.MissesHabitual {
+		return 0, nil
+	}
+	times := map[model.MemberID]int{}
+	for _, member := range p.unpaid {
+		if times[member]++; times[member] == 2 {
+			uploaders = append(uploaders, member)
+		}
+	}
+	slices.SortStableFunc(uploaders, func(a, b model.MemberID) int { return cmp.Compare(times[b], times[a]) })
+	return p.missed, uploaders
+}

@@ -206,6 +206,8 @@ func (s *scorer) describe(a *assessment, b *windowEvents, receivable float64) {
 		if f.Backed < f.Claimed {
 			switch f.Hold = a.hold(i, b, receivable); {
 			case !lacksDownloads(f.Hold):
+			case f.Hold != evidence.HoldUnreceived && s.lacksOwnProof(e):
+				f.Hold = evidence.HoldUnproved
 			case e.mostlyToItself():
 				f.Hold = evidence.HoldOwnTransfer
 			case b.uploads[i].overloaded || b.uploads[i].besideRefusal:

@@ -232,6 +232,9 @@ func (s *scorer) tellRecord(f *freeCopy) {
 		missed, f.toldAtMs = f.unproved(), s.in.SealedAtMs
 	}
 	change.Missed, change.Misses = missed-f.missed, s.missesIn(missed)-s.missesIn(f.missed)
+	if change.Misses > 0 {
+		copy(change.Unpaid[:], s.unpaidBeside(f.Member))
+	}
 	if f.missed = missed; due || f.unproved() == 0 {
 		f.dueMs = 0
 	}
@@ -243,6 +246,25 @@ func (s *scorer) missesIn(missed int64) int64 {
 		return 1
 	}
 	return 0
+}
+
+// unpaidBeside lists the others with unpaid claims in the closed periods that have a member's free lots, the most unpaid first.
+func (s *scorer) unpaidBeside(member model.MemberID) (members []model.MemberID) {
+	unpaid := map[model.MemberID]int64{}
+	for i := range s.closed {
+		p := &s.closed[i]
+		if p.storm != nil || p.lots.Of(member).Free == 0 { // everyone attends a storm
+			continue
+		}
+		for j := range p.accounts {
+			if a := &p.accounts[j]; a.Member != member && !a.allPaid() {
+				members, unpaid[a.Member] = append(members, a.Member), model.Add(unpaid[a.Member], a.claimed-a.paid)
+			}
+		}
+	}
+	members = bymember.Sorted(members)
+	slices.SortStableFunc(members, func(a, b model.MemberID) int { return cmp.Compare(unpaid[b], unpaid[a]) })
+	return members
 }
 
 // mayForget keeps a proof for as long as the shard does not ask its member again, and a miss for as long as its member may claim upload.
@@ -259,7 +281,7 @@ func (s *scorer) mayForget(f freeCopy) bool {
 func (s *scorer) trustInOwnPiece(prior *evidence.Prior) trust {
 	f := bymember.Find(s.freeCopies, prior.Member)
 	switch {
-	case f == nil || f.unproved() == 0 || !prior.EverVerified:
+	case f == nil || f.unproved() == 0 || !prior.EverVerified && f.host == 0:
 		return trustProved
 	case prior.Misses == evidence.MissesHabitual:
 		return trustRefuted

@@ -1,6 +1,8 @@
 package v2
 
 import (
+	"testing"
+
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -11,5 +13,139 @@ func goodPiece(member model.MemberID, host model.HostID, during model.Period) ev
 	return evidence.Observation{
 		Session: uint64(member) + uint64(during.FromMs), Host: host, Member: member, Period: during,
 		Received: bytes, Verified: bytes, TakeBytes: bytes, WantedMs: -1, UnchokedMs: -1, Final: true, Audit: true,
+	}
+}
+
+// followKnown scores a swarm with witnesses whose members have all sent pieces of other torrents, in the windows
+// that have claims or that the scorer asks for, and in those of also. It returns the sums of each member's findings.
+func (h *history) followKnown(t *testing.T, edit func(n int64, in *evidence.Inputs), also ...int64) map[model.MemberID]evidence.Finding {
+	t.Helper()
+	sums, scored := map[model.MemberID]evidence.Finding{}, map[int64]bool{}
+	for _, n := range also {
+		scored[n] = true
+	}
+	var result evidence.Result
+	for n := range int64(100) {
+		in := h.inputs(n, result.ScorerState)
+		if due := result.RevisitAtMs != 0 && result.RevisitAtMs < in.Window.ToMs; !due && !scored[n] && len(in.Claims) == 0 {
+			continue
+		}
+		in.Audited, in.SealedAtMs = true, in.Window.ToMs+in.Policy.DueAfterMs()
+		for member := range model.MemberID(64) {
+			in.Priors = append(in.Priors, evidence.Prior{Member: 1 + member, EverVerified: true, Possession: evidence.PossessionProved})
+		}
+		edit(n, in)
+		result = mustScore(t, in)
+		for _, f := range result.Findings {
+			sum, free := sums[f.Member], &f.FreeBytes
+			sum.Backed, sum.Excused = sum.Backed+f.Backed+f.Released, sum.Excused+f.Excused
+			sum.FreeBytes.Proved += free.Proved
+			sum.FreeBytes.Missed += free.Missed
+			sum.FreeBytes.Misses += free.Misses
+			sum.FreeBytes.Unpaid[0] = max(sum.FreeBytes.Unpaid[0], free.Unpaid[0])
+			sums[f.Member] = sum
+		}
+	}
+	return sums
+}
+
+// Member 1 sends member 2 a free copy, which is reported in window 2.
+func TestAFreeDownloadBacksNothingWithoutAPieceOfItsOwnTorrent(t *testing.T) {
+	const size = 1 << 30
+	piece := func(at int64, partBytes int64) func(int64, *evidence.Inputs) {
+		return func(n int64, in *evidence.Inputs) {
+			if e := goodPiece(2, 5, in.Window); n == at {
+				e.PartBytes = partBytes
+				in.Observations = append(in.Observations, e)
+			}
+		}
+	}
+	misses := func(record evidence.Misses) func(int64, *evidence.Inputs) {
+		return func(_ int64, in *evidence.Inputs) { in.Priors[1].Misses = record }
+	}
+	proved, missed := evidence.FreeBytes{Proved: size}, evidence.FreeBytes{Missed: size, Misses: 1, Unpaid: [3]model.MemberID{1}}
+	for name, c := range map[string]struct {
+		edit   func(n int64, in *evidence.Inputs)
+		backed bool
+		told   evidence.FreeBytes
+	}{
+		"no piece":                  {misses(evidence.MissesNone), false, missed},
+		"a piece in time":           {piece(3, 0), true, proved},
+		"a piece before the report": {piece(1, 0), true, proved},
+		"a late piece":              {piece(40, 0), true, evidence.FreeBytes{Proved: size, Unpaid: missed.Unpaid}},
+		"a piece of its half":       {piece(1, size/2), true, proved},
+		"a piece of its first part": {piece(1, size/8), false, evidence.FreeBytes{Proved: size / 4, Missed: size - size/4, Misses: 1, Unpaid: missed.Unpaid}},
+		"misses that are forgiven":  {misses(evidence.MissesForgiven), true, missed},
+		"misses that are not":       {misses(evidence.MissesOwed), false, missed},
+		"the same part in a storm": {func(n int64, in *evidence.Inputs) {
+			if piece(1, size/8)(n, in); n == 1 {
+				in.Storm = &evidence.Storm{StartMs: firstMs, Toured: true}
+			}
+		}, true, evidence.FreeBytes{Proved: size / 4}},
+		"a piece whose host is revoked": {func(n int64, in *evidence.Inputs) {
+			if piece(1, 0)(n, in); n >= 2 {
+				in.Policy.RevokedHosts = []model.HostID{5}
+			}
+		}, false, missed},
+		"witnesses that were away":    {func(_ int64, in *evidence.Inputs) { in.WitnessesAwayMs = min(in.Window.ToMs, firstMs+4*windowMs) }, true, evidence.FreeBytes{}},
+		"witnesses that were retired": {func(n int64, in *evidence.Inputs) { in.Unauditable = n >= 40 }, true, missed},
+	} {
+		h := &history{size: size, claims: []evidence.Claim{
+			{Member: 2, Period: during(0, 0), LeftBefore: size, LeftAfter: size, Joined: true},
+			{Member: 1, Period: during(0, 2), Uploaded: size, UpPercent: 100},
+			{Member: 2, Period: during(0, 2), Downloaded: size, LeftBefore: size},
+		}}
+		sums := h.followKnown(t, c.edit, 1, 3, 40)
+		if backed := sums[1].Backed; backed != 0 != c.backed || c.backed && backed != size || sums[2].FreeBytes != c.told {
+			t.Errorf("%s: %d bytes are backed, and the downloader's record is told %+v", name, backed, sums[2].FreeBytes)
+		}
+	}
+}
+
+// The downloader's record forgives its misses until it hears of this one.
+func TestAMissIsForgivenOnlyOnceTheRecordHasCountedIt(t *testing.T) {
+	const size = 1 << 30
+	h := &history{size: size, claims: []evidence.Claim{
+		{Member: 1, Period: during(0, 0), Uploaded: size, UpPercent: 100},
+		{Member: 2, Period: during(0, 0), Downloaded: size, LeftBefore: size},
+	}}
+	sums := h.followKnown(t, func(n int64, in *evidence.Inputs) {
+		if in.Priors[1].Misses = evidence.MissesForgiven; n > missedAge {
+			in.Priors[1].Misses = evidence.MissesOwed
+		}
+	})
+	if sums[1].Backed != 0 {
+		t.Errorf("%d bytes are backed", sums[1].Backed)
+	}
+}
+
+// Member 1 serves sixty others, whose slack would cover a whole copy. Member 2 invents one, down and up.
+func TestAnInventedCopyDoesNotPassInABusySwarmsSlack(t *testing.T) {
+	const size, leechers = 1 << 30, 60
+	h := &history{size: size, claims: []evidence.Claim{
+		{Member: 1, Period: during(0, 0), Uploaded: leechers * size, UpPercent: 100},
+		{Member: 2, Period: during(0, 0), Uploaded: size, UpPercent: 100, Downloaded: size, LeftBefore: size},
+	}}
+	for member := range model.MemberID(leechers) {
+		h.claims = append(h.claims, evidence.Claim{Member: 3 + member, Period: during(0, 0), Downloaded: size, LeftBefore: size, DownPercent: 100})
+	}
+	sums := h.followKnown(t, func(int64, *evidence.Inputs) {})
+	if sums[1].Backed != leechers*size || sums[2].Backed != 0 || sums[2].Excused != 0 {
+		t.Errorf("the seeder has %+v, and the cheat %+v", sums[1], sums[2])
+	}
+}
+
+// Its member was asked before the switch, and is not asked again.
+func TestADownloadThatIsHalfDoneAtTheSwitchToLevel6NeedsNoNewPiece(t *testing.T) {
+	const size = 1 << 30
+	h := &history{size: size, level: model.Level5, switchAt: 3, claims: []evidence.Claim{
+		{Member: 1, Period: during(0, 0), Uploaded: size / 2, UpPercent: 100},
+		{Member: 2, Period: during(0, 0), Downloaded: size / 2, LeftBefore: size, LeftAfter: size / 2},
+		{Member: 1, Period: during(2, 3), Uploaded: size / 2, UpPercent: 100},
+		{Member: 2, Period: during(2, 3), Downloaded: size / 2, LeftBefore: size / 2},
+	}}
+	sums := h.followKnown(t, func(int64, *evidence.Inputs) {})
+	if sums[1].Backed != size || sums[2].FreeBytes != (evidence.FreeBytes{}) {
+		t.Errorf("%d bytes are backed, and the downloader's record is told %+v", sums[1].Backed, sums[2].FreeBytes)
 	}
 }
