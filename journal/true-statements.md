@@ -19,7 +19,7 @@ A week is longer than a six-day certificate lives. It now also needs less than a
 
 ## A deleted Discord webhook
 
-A stand-in got 12 calls in 105 s. After Discord's 401 or 404 the node now sends no test, and waits for an hour or until the webhook is replaced. Stopping for good would lose events if a proxy had given that answer.
+A stand-in got 12 calls in 105 s. After a 401 or 404 with Discord's code, or one that a test gets too, the node now waits for an hour or until the webhook is replaced. Stopping for good would lose events if a proxy had given that answer. Our first fix took every 404 for a deletion, which let one refused event hold up the others.
 
 ## The reason for held bytes
 

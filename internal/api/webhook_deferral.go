@@ -21,7 +21,12 @@ func (s *Service) sendOrDefer(ctx context.Context, hook *directory.Webhook, even
 		})
 	}
 	err := webhook.Send(ctx, hook, event)
-	if err == nil || webhook.AsksToWait(err) || s.needRule(model.DeferredEvents) != nil || test() != nil {
+	if err == nil || webhook.AsksToWait(err) || s.needRule(model.DeferredEvents) != nil {
+		return err
+	}
+	if untaken := test(); webhook.IsDeleted(untaken) {
+		return untaken
+	} else if untaken != nil {
 		return err
 	}
 	if err = webhook.Send(ctx, hook, event); err != nil && !webhook.AsksToWait(err) {

@@ -2,27 +2,39 @@ package api_test
 
 import (
 	"net/http"
+	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/webhook"
 )
 
 func TestADeletedDiscordWebhookIsLeftAloneForLong(t *testing.T) {
-	for status, deleted := range map[int]bool{http.StatusNotFound: true, http.StatusUnauthorized: true, http.StatusBadGateway: false} {
+	for _, c := range []struct {
+		status  int
+		body    string
+		calls   int32
+		deleted bool
+	}{
+		{http.StatusNotFound, `{"code": 10015}`, 1, true}, {http.StatusUnauthorized, `{"code": 50027}`, 1, true},
+		{http.StatusNotFound, "", 2, true}, {http.StatusBadGateway, "", 2, false},
+	} {
 		s := start(t)
 		var calls atomic.Int32
-		s.chat(func(http.ResponseWriter, *http.Request, string) int {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			calls.Add(1)
-			return status
-		})
-		s.want("POST /v1/webhooks/chat/test", "", 200, "")
+			http.Error(w, c.body, c.status)
+		}))
+		t.Cleanup(server.Close)
+		call(s, api.PutWebhook, api.NewWebhook{NameRef: api.NameRef{Name: "chat"}, URL: server.URL, Format: "discord"})
+		s.want("POST /v1/members/1/pardon", `{"reason":"r"}`, 200, "")
 		pause := webhook.PauseAfter(s.Service.UnblockWebhook(t.Context(), "chat"), time.Second)
-		if (pause >= time.Hour) != deleted || (calls.Load() == 1) != deleted {
-			t.Errorf("status %d brings %d calls and a pause of %v", status, calls.Load(), pause)
+		if (pause >= time.Hour) != c.deleted || calls.Load() != c.calls {
+			t.Errorf("%+v brings %d calls and a pause of %v", c, calls.Load(), pause)
 		}
-		if deleted {
+		if c.deleted {
 			s.want("GET /v1/webhooks", "", 200, "has been deleted there")
 		}
 	}

@@ -174,7 +174,7 @@ func send(ctx context.Context, hook *directory.Webhook, event *Event) error {
 	}
 	defer response.Body.Close()
 	if response.StatusCode/100 != 2 {
-		return &Refusal{response.StatusCode, retryAfter(response.Header.Get("Retry-After")), meansDeleted(hook.Format, response.StatusCode)}
+		return &Refusal{response.StatusCode, retryAfter(response.Header.Get("Retry-After")), meansDeleted(hook, event, response)}
 	}
 	return nil
 }
