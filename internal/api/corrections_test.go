@@ -84,71 +84,81 @@ func (s site) siteFigures() (figures [2][2]int64) {
 }
 
 func TestRepricingGivesTheFiguresOfASiteWithoutTheBlunder(t *testing.T) {
-	twin := start(t)
-	twin.tradeThrough(1, "", "")
-	for _, c := range [][2]string{
-		{"PATCH /v1/settings", `{"up_percent":1000,"down_percent":1000}`}, {"PATCH /v1/settings", `{"up_percent":0}`},
-		{"PATCH /v1/torrents/" + hash.String(), `{"up_percent":300,"down_percent":200}`}, {"PATCH /v1/members/1", `{"up_percent":50}`},
-	} {
-		s := start(t)
-		period := s.tradeThrough(1, c[0], c[1])
-		dry := period
-		dry.DryRun = true
-		foretold := call(s, api.Reprice, dry)
-		if s.siteFigures() == twin.siteFigures() {
-			t.Fatalf("%s did no harm, or the dry run mended it", c)
+	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
+		twin := start(t)
+		twin.tradeThrough(1, "", "")
+		for _, c := range [][2]string{
+			{"PATCH /v1/settings", `{"up_percent":1000,"down_percent":1000}`}, {"PATCH /v1/settings", `{"up_percent":0}`},
+			{"PATCH /v1/torrents/" + hash.String(), `{"up_percent":300,"down_percent":200}`}, {"PATCH /v1/members/1", `{"up_percent":50}`},
+		} {
+			s := start(t)
+			period := s.tradeThrough(1, c[0], c[1])
+			dry := period
+			dry.DryRun = true
+			foretold := call(s, api.Reprice, dry)
+			if s.siteFigures() == twin.siteFigures() {
+				t.Fatalf("%s did no harm, or the dry run mended it", c)
+			}
+			if done := call(s, api.Reprice, period); fmt.Sprint(done) != fmt.Sprint(foretold) || s.siteFigures() != twin.siteFigures() {
+				t.Errorf("%s: foretold %+v, did %+v, left %v, want %v", c, foretold, done, s.siteFigures(), twin.siteFigures())
+			}
+			wider, shifted := period, period
+			wider.To, shifted.From, shifted.To = s.clock(), period.To, s.clock()
+			if again := call(s, api.Reprice, period).Members + call(s, api.Reprice, wider).Members; again != 0 {
+				t.Errorf("%s: repeats corrected %d members", c, again)
+			}
+			if new(s.Engine.Directory().Policy()).Follows(model.PriceRevisions) { // so only a true overlap is refused
+				end, _ := time.Parse(time.RFC3339, period.To)
+				shifted.From = end.Add(-time.Second).Format(time.RFC3339)
+			}
+			if _, err := api.Reprice.Call(t.Context(), s.Client, &shifted); err == nil || !strings.Contains(err.Error(), "covers both") {
+				t.Errorf("%s: an overlapping period got %v", c, err)
+			}
 		}
-		if done := call(s, api.Reprice, period); fmt.Sprint(done) != fmt.Sprint(foretold) || s.siteFigures() != twin.siteFigures() {
-			t.Errorf("%s: foretold %+v, did %+v, left %v, want %v", c, foretold, done, s.siteFigures(), twin.siteFigures())
-		}
-		wider, shifted := period, period
-		wider.To, shifted.From, shifted.To = s.clock(), period.To, s.clock()
-		if again := call(s, api.Reprice, period).Members + call(s, api.Reprice, wider).Members; again != 0 {
-			t.Errorf("%s: repeats corrected %d members", c, again)
-		}
-		if _, err := api.Reprice.Call(t.Context(), s.Client, &shifted); err == nil || !strings.Contains(err.Error(), "covers both") {
-			t.Errorf("%s: an overlapping period got %v", c, err)
-		}
-	}
+	})
 }
 
 func TestRepricingTakesNothingForWithheldUploadUntilItIsPaid(t *testing.T) {
-	s, twin := start(t), start(t)
-	twin.tradeThrough(1000, "", "")
-	period := s.tradeThrough(1000, "PATCH /v1/settings", `{"up_percent":1000,"down_percent":0}`)
-	for _, note := range []string{"is withheld", ""} {
-		notes := strings.Join(call(s, api.Reprice, period).Notes, " ")
-		got, want := s.siteFigures(), twin.siteFigures()
-		// Each split of a hold rounds its worth. The download that was offered free stays free.
-		if off := got[0][0] - want[0][0]; off*off > 100 || got[1][1] != want[1][1]-1<<20 || !strings.Contains(notes, note) {
-			t.Errorf("got %v and %q, want %v", got, notes, want)
+	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
+		s, twin := start(t), start(t)
+		twin.tradeThrough(1000, "", "")
+		period := s.tradeThrough(1000, "PATCH /v1/settings", `{"up_percent":1000,"down_percent":0}`)
+		for _, note := range []string{"is withheld", ""} {
+			notes := strings.Join(call(s, api.Reprice, period).Notes, " ")
+			got, want := s.siteFigures(), twin.siteFigures()
+			// Each split of a hold rounds its worth. The download that was offered free stays free.
+			if off := got[0][0] - want[0][0]; off*off > 100 || got[1][1] != want[1][1]-1<<20 || !strings.Contains(notes, note) {
+				t.Errorf("got %v and %q, want %v", got, notes, want)
+			}
+			for _, each := range []site{s, twin} {
+				each.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
+			}
 		}
-		for _, each := range []site{s, twin} {
-			each.want("POST /v1/members/1/pardon", `{"reason":"appeal"}`, 200, "")
-		}
-	}
+	})
 }
 
 func TestARepeatedRepricingCorrectsNothingWhateverHasChangedSince(t *testing.T) {
-	torrent, blunder := "/v1/torrents/"+hash.String(), `{"up_percent":1000}`
-	for name, later := range map[string][][2]string{
-		"the torrent is uploaded again": {{"DELETE " + torrent, ""}, {"PUT " + torrent, torrentFile}},
-		"the interval is shortened":     {{"PATCH /v1/settings", `{"announce_interval_ms":60000}`}},
-		"the interval is lengthened":    {{"PATCH /v1/settings", `{"announce_interval_ms":86400000,"up_percent":200}`}},
-		"the member is erased":          {{"DELETE /v1/members/1", ""}},
-	} {
-		s := start(t)
-		s.want("PATCH "+torrent, `{"up_percent":200}`, 200, "")
-		period := s.tradeThrough(1, "PATCH /v1/members/1", blunder)
-		first := call(s, api.Reprice, period)
-		for _, request := range later {
-			s.want(request[0], request[1], 200, "")
+	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
+		torrent, blunder := "/v1/torrents/"+hash.String(), `{"up_percent":1000}`
+		for name, later := range map[string][][2]string{
+			"the torrent is uploaded again": {{"DELETE " + torrent, ""}, {"PUT " + torrent, torrentFile}},
+			"the interval is shortened":     {{"PATCH /v1/settings", `{"announce_interval_ms":60000}`}},
+			"the interval is lengthened":    {{"PATCH /v1/settings", `{"announce_interval_ms":86400000,"up_percent":200}`}},
+			"the member is erased":          {{"DELETE /v1/members/1", ""}},
+		} {
+			s := start(t)
+			s.want("PATCH "+torrent, `{"up_percent":200}`, 200, "")
+			period := s.tradeThrough(1, "PATCH /v1/members/1", blunder)
+			first := call(s, api.Reprice, period)
+			for _, request := range later {
+				s.want(request[0], request[1], 200, "")
+			}
+			s.wait(4)
+			if again := call(s, api.Reprice, period); first.Members != 1 || again.Members != 0 {
+				t.Errorf("%s: corrected %+v, and then %+v", name, first.Largest, again.Largest)
+			}
 		}
-		s.wait(4)
-		if again := call(s, api.Reprice, period); first.Members != 1 || again.Members != 0 {
-			t.Errorf("%s: corrected %+v, and then %+v", name, first.Largest, again.Largest)
-		}
-	}
+	})
 }
 
 func TestRepricingLeavesAPromotionFromBeforeTheSwitchOfLevel(t *testing.T) {
@@ -215,33 +225,39 @@ func (s site) wantRepriced(period api.RepricingRequest, surplus int64) {
 }
 
 func TestARepeatedRepricingIgnoresHoldsThatHaveMerged(t *testing.T) {
-	s := start(t)
-	s.ClaimUnbacked(t, 1, 130)
-	period := s.slip(func() {})
-	for i := range int64(6) {
-		s.wait(1)
-		if s.announce(model.Announce{Member: 1, Uploaded: (3 + i) << 20}); i == 0 {
-			s.wantRepriced(period, 0)
+	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
+		s := start(t)
+		s.ClaimUnbacked(t, 1, 130)
+		period := s.slip(func() {})
+		for i := range int64(6) {
+			s.wait(1)
+			if s.announce(model.Announce{Member: 1, Uploaded: (3 + i) << 20}); i == 0 {
+				s.wantRepriced(period, 0)
+			}
 		}
-	}
-	s.wantRepriced(period, 0)
+		s.wantRepriced(period, 0)
+	})
 }
 
 func TestAnAbsurdClaimLeavesARepricingRight(t *testing.T) {
-	s := start(t)
-	s.wantRepriced(s.slip(func() {
-		s.wait(4)
-		s.announce(model.Announce{Member: 1, Uploaded: 1 << 62})
-	}), 0)
+	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
+		s := start(t)
+		s.wantRepriced(s.slip(func() {
+			s.wait(4)
+			s.announce(model.Announce{Member: 1, Uploaded: 1 << 62})
+		}), 0)
+	})
 }
 
 func TestRepricingLeavesAPromotionThatBeginsInItsLastWindow(t *testing.T) {
-	s := start(t)
-	period, policy := s.slip(func() {}), s.Engine.Directory().Policy()
-	s.pass(policy.WindowMs + policy.DueAfterMs() + 60_000)
-	s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
-	s.move(21)
-	s.wantRepriced(period, 20<<20)
+	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
+		s := start(t)
+		period, policy := s.slip(func() {}), s.Engine.Directory().Policy()
+		s.pass(policy.WindowMs + policy.DueAfterMs() + 60_000)
+		s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
+		s.move(21)
+		s.wantRepriced(period, 20<<20)
+	})
 }
 
 func TestAMultiplierThatCameWithANewMemberIsRepriced(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -13,16 +14,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A repricing compares what bytes were paid or charged with what the multipliers around the blunder allow, and corrects
+// A repricing compares what bytes were paid or charged with what they would have been without the blunder, and corrects
 // the difference, less what earlier repricings of the period corrected. So it can be run any number of times.
 // An earlier repricing of a longer period around this one is first reversed, by a correction that names that period.
-// See journal/corrections.md.
+// See journal/corrections.md and journal/price-revisions.md.
 
-const (
-	repricedListedMax = 200
-	// roundingBytes is a difference that may come from rounding alone.
-	roundingBytes = 16
-)
+const repricedListedMax = 200
 
 // RepricingRequest names a period with mistaken multipliers.
 type RepricingRequest struct {
@@ -62,21 +59,22 @@ var Reprice = operation("reprice", "POST /v1/reprice", ScopeAdmin,
 var errCorrectedMeanwhile = fmt.Errorf("%w: some members had another correction meanwhile", fsm.ErrUnavailable)
 
 func (c call) reprice(r *RepricingRequest) (_ Repriced, err error) {
-	job := repricing{call: c, request: r, uploads: newRecordedUploads(c), unfinished: byGroup[ledger.Unfinished]{}, windowMs: c.Directory.Policy().WindowMs}
+	job := newRepricing(c, r, newRecordedUploads(c))
 	if err := job.check(); err != nil {
 		return Repriced{}, err
 	}
 	if job.mistaken, err = c.pastPart(job.blunder); err != nil {
 		return Repriced{}, err
 	}
-	if job.around, err = directory.ReadAround.Call(c.Cluster, fsm.Directory, &job.mistaken); err != nil {
+	if err := job.readPeriod(); err != nil {
 		return Repriced{}, err
 	}
 	if job.cancelled, job.allNamed, err = c.cancelledMultipliers(job.mistaken); err != nil {
 		return Repriced{}, err
 	}
+	job.cancels = len(job.cancelled) > 0 || !job.allNamed
 	for _, shard := range c.Layout().MemberGroups() {
-		if err := job.checkUnfinished(shard); err != nil {
+		if err := cmp.Or(job.checkStanding(shard), job.checkUnfinished(shard)); err != nil {
 			return Repriced{}, err
 		}
 		if err := job.plan(shard); err != nil {
@@ -96,11 +94,17 @@ type repricing struct {
 	// blunder is the period that staff gave, which names the repricing. Only its part that had passed by then, mistaken,
 	// says which multipliers are cancelled, however late the job runs. around is from directory.ReadAround.
 	blunder, mistaken, around model.Period
+	revisions                 directory.Revisions
 	windowMs                  int64
 	// corrections has those of one member together, and in order.
 	corrections []ledger.MemberCorrection
 	cancelled   []CancelledMultiplier
 	allNamed    bool
+	// cancels is set if some multiplier may be mistaken.
+	cancels bool
+	// plannedAt has the position of each member shard before it was planned.
+	plannedAt  map[fsm.Group]uint64
+	remainders byGroup[ledger.RepricingRun]
 	// withheld is the upload with a mistaken price that has not been paid.
 	withheld   int64
 	unfinished byGroup[ledger.Unfinished]
@@ -110,6 +114,23 @@ type repricing struct {
 	unended ledger.UnfinishedList
 	// lacksCharges is set if some of the period's download has left no record, so that its refunds cannot be worked out anew.
 	lacksCharges bool
+}
+
+func newRepricing(c call, request *RepricingRequest, uploads *recordedUploads) *repricing {
+	return &repricing{
+		call: c, request: request, uploads: uploads, windowMs: c.Directory.Policy().WindowMs,
+		plannedAt: map[fsm.Group]uint64{}, remainders: byGroup[ledger.RepricingRun]{}, unfinished: byGroup[ledger.Unfinished]{},
+	}
+}
+
+// readPeriod asks the directory where the bytes of the mistaken period are.
+func (r *repricing) readPeriod() (err error) {
+	if r.around, err = directory.ReadAround.Call(r.Cluster, fsm.Directory, &r.mistaken); err != nil || !r.namesPrices() {
+		r.revisions.UnnamedToMs = math.MaxInt64
+		return err
+	}
+	r.revisions, err = directory.ReadRevisions.Call(r.Cluster, fsm.Directory, &r.mistaken)
+	return err
 }
 
 func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time.RFC3339Nano) }
@@ -133,91 +154,79 @@ func (r *repricing) plan(shard fsm.Group) error {
 	if err := r.readUnended(shard); err != nil {
 		return err
 	}
-	refunds, err := r.readRefunds(shard)
+	refunds, err := r.readRefunds(shard, func(model.MemberID) bool { return true })
 	for request := (ledger.ActiveRequest{Period: r.around}); err == nil; {
-		var page []ledger.Active
-		if page, err = ledger.ListActive.Call(r.Cluster, shard, &request); len(page) == 0 {
+		var page ledger.Holders
+		if page, err = r.listHolders(shard, &request); len(page) == 0 {
 			break
 		}
 		request.After = page[len(page)-1].Row
 		var plans []memberPlan
-		plans, err = each(page, func(member ledger.Active) (memberPlan, error) { return r.planMember(&member, refunds[member.Member]) })
+		plans, err = each(page, func(member ledger.Holder) (memberPlan, error) { return r.planMember(&member, refunds[member.Member]) })
 		for i, plan := range plans {
-			if plan.withheld > 0 {
+			if plan.left.Withheld > 0 {
+				r.remainders.add(shard, ledger.RepricingRun{Member: plan.Member, Remainder: plan.left})
+			}
+			if plan.withholdsUnnamed {
 				r.unfinished.add(shard, r.order(plan.Member, page[i].WithheldBytes()))
 			}
-			r.corrections = append(r.corrections, plan.reversals...)
-			if r.withheld = model.Add(r.withheld, plan.withheld); plan.Upload != 0 || plan.Download != 0 {
-				r.corrections = append(r.corrections, plan.MemberCorrection)
-			}
+			r.corrections, r.withheld = append(r.corrections, plan.corrections()...), model.Add(r.withheld, plan.withheld)
 		}
 	}
 	return err
 }
 
-// shortfall returns what must be added to the worth of some bytes to bring it within a range.
-func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
-	right := min(max(p.Worth, model.Scale(p.Bytes, price.Least, model.Million)), model.Scale(p.Bytes, price.Most, model.Million))
-	if p.Bytes <= 0 || max(right-p.Worth, p.Worth-right) <= roundingBytes {
-		return 0
+// listHolders gives no holds if no bytes name a revision of the period.
+func (r *repricing) listHolders(shard fsm.Group, request *ledger.ActiveRequest) (page ledger.Holders, _ error) {
+	if !r.revisions.Named.Empty() {
+		return ledger.ListHolders.Call(r.Cluster, shard, request)
 	}
-	return right - p.Worth
-}
-
-// prices is for bytes that were priced in a period.
-func (r *repricing) prices(pairs []directory.Pair, around model.Period) (all []directory.Prices, _ error) {
-	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
-		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, prices...)
+	members, err := ledger.ListActive.Call(r.Cluster, shard, request)
+	for _, member := range members {
+		page = append(page, ledger.Holder{Active: member})
 	}
-	return all, nil
+	return page, err
 }
 
 type memberPlan struct {
 	reversals []ledger.MemberCorrection
 	ledger.MemberCorrection
-	withheld int64
+	// withheld is the upload with a mistaken price that has not been paid. left is for what of it names a revision.
+	withheld         int64
+	left             ledger.Remainder
+	withholdsUnnamed bool
 	// lacksInputs is set if a window's inputs have expired, by which an earlier run may have corrected more.
 	lacksInputs bool
 }
 
-func (r *repricing) planMember(member *ledger.Active, refund int64) (plan memberPlan, _ error) {
+func (p *memberPlan) corrections() []ledger.MemberCorrection {
+	if p.Upload == 0 && p.Download == 0 {
+		return p.reversals
+	}
+	return append(p.reversals, p.MemberCorrection)
+}
+
+func (r *repricing) planMember(member *ledger.Holder, refund int64) (plan memberPlan, _ error) {
 	if row, err := r.Directory.Member(member.Member); err == nil && row.Erased {
 		return plan, nil // its old multipliers are gone
 	}
-	judged, later, repricings, err := r.readHistory(member)
+	past, err := r.readHistory(&member.Active)
 	if err != nil {
 		return plan, err
 	}
 	plan.MemberCorrection = ledger.MemberCorrection{Member: member.Member, Actor: r.act.Actor, Reason: r.request.Reason, After: member.Corrected}
-	earlier, err := r.accountFor(repricings, &plan)
+	earlier, err := r.accountFor(past.repricings, &plan)
 	if err != nil {
 		return plan, err
 	}
 	if r.lacksCharges {
 		refund = max(refund, plan.After.DownloadAdded-member.Corrected.DownloadAdded) // what the reversals take
 	}
-	judged.boundByHolds(member.Withheld)
 	var due ledger.Corrected
-	if err := r.correctBesideChanges(&plan, judged, later, &due); err != nil {
-		return plan, err
+	if r.hasUnnamed(r.blunder) {
+		err = r.correctUnnamed(&plan, &member.Active, past.around, past.later, &due)
 	}
-	if err := r.dropEarlier(member.Member, judged); err != nil {
-		return plan, err
-	}
-	// The last window goes on after the period around the blunder, so a later multiplier may have priced it, and no other.
-	lastMs := r.around.ToMs - r.around.ToMs%r.windowMs
-	for _, windows := range []model.Period{{FromMs: r.around.FromMs, ToMs: lastMs}, {FromMs: lastMs, ToMs: lastMs + r.windowMs}} {
-		withheld, err := r.correctWindows(member.Member, judged, windows, &due)
-		if err != nil {
-			return plan, err
-		}
-		plan.withheld = model.Add(plan.withheld, withheld)
-	}
-	if err := r.correctWaited(member.Member, later, &due); err != nil {
+	if err := cmp.Or(err, r.correctNamed(&plan, past.claims, member.Holds, &due)); err != nil {
 		return plan, err
 	}
 	plan.Correction = ledger.Correction{Upload: due.UploadAdded - due.UploadRemoved - earlier.Upload, Download: min(0, -refund-earlier.Download), Repriced: r.blunder}
@@ -227,56 +236,37 @@ func (r *repricing) planMember(member *ledger.Active, refund int64) (plan member
 	return plan, nil
 }
 
-// correctWindows adds to due the corrections for the claims of some windows. It returns their unpaid bytes with a mistaken price.
-func (r *repricing) correctWindows(member model.MemberID, judged repricedClaims, windows model.Period, due *ledger.Corrected) (withheld int64, _ error) {
-	paid, unpaid := byTorrent{}, byTorrent{}
-	var pairs []directory.Pair
-	for hash, claims := range judged {
-		for _, c := range claims {
-			if c.windowMs >= windows.FromMs && c.windowMs < windows.ToMs {
-				paid.add(c.part(c.Bytes - c.unpaid))
-				unpaid.add(c.part(c.unpaid))
-			}
-		}
-		if _, claimed := paid[hash]; claimed {
-			pairs = append(pairs, directory.Pair{Member: member, InfoHash: hash})
-		}
-	}
-	prices, err := r.prices(pairs, model.Period{FromMs: r.around.FromMs, ToMs: windows.ToMs})
-	for i, price := range prices {
-		hash := pairs[i].InfoHash
-		if due.Add(&ledger.Correction{Upload: shortfall(paid[hash], price.Up)}); shortfall(unpaid[hash], price.Up) != 0 {
-			withheld = model.Add(withheld, unpaid[hash].Bytes)
-		}
-	}
-	return withheld, err
+// repricedHistory is a member's since the blunder.
+type repricedHistory struct {
+	// claims has all its judged upload. around and later have that in which the unnamed bytes are sought.
+	claims, around, later repricedClaims
+	// repricings has the sum of its repricings of each period.
+	repricings []ledger.Correction
 }
 
-type byTorrent map[model.InfoHash]ledger.Priced
-
-func (b byTorrent) add(p ledger.Priced) {
-	b[p.InfoHash] = ledger.Priced{Bytes: model.Add(b[p.InfoHash].Bytes, p.Bytes), Worth: model.Add(b[p.InfoHash].Worth, max(0, p.Worth))}
-}
-
-// readHistory returns the member's judged upload around the blunder and later, and the sum of its repricings of each period.
-func (r *repricing) readHistory(member *ledger.Active) (judged, later repricedClaims, repricings []ledger.Correction, _ error) {
-	judged, later = repricedClaims{}, repricedClaims{}
+func (r *repricing) readHistory(member *ledger.Active) (repricedHistory, error) {
+	past := repricedHistory{claims: repricedClaims{}, around: repricedClaims{}, later: repricedClaims{}}
 	err := r.walk(member.Member, member.Since, func(step *ledger.StoredStep) bool {
 		if step.Position > member.Last {
 			return false
 		}
-		judged.follow(step, r.around)
-		later.follow(step, r.laterWindows())
+		if !r.revisions.Named.Empty() {
+			past.claims.follow(step, model.Period{FromMs: r.around.FromMs, ToMs: math.MaxInt64})
+		}
+		if r.hasUnnamed(r.blunder) {
+			past.around.follow(step, r.around)
+			past.later.follow(step, r.laterWindows())
+		}
 		made := step.Correction
-		if i := slices.IndexFunc(repricings, func(sum ledger.Correction) bool { return sum.Repriced == made.Repriced }); i >= 0 {
-			repricings[i].Upload += made.Upload
-			repricings[i].Download += made.Download
+		if i := slices.IndexFunc(past.repricings, func(sum ledger.Correction) bool { return sum.Repriced == made.Repriced }); i >= 0 {
+			past.repricings[i].Upload += made.Upload
+			past.repricings[i].Download += made.Download
 		} else if made.Repriced != (model.Period{}) {
-			repricings = append(repricings, made)
+			past.repricings = append(past.repricings, made)
 		}
 		return true
 	})
-	return judged, later, repricings, err
+	return past, err
 }
 
 // accountFor returns the sum of the repricings within the blunder, and has the plan reverse those around it.
@@ -288,16 +278,22 @@ func (r *repricing) accountFor(repricings []ledger.Correction, plan *memberPlan)
 		case sum.Upload == 0 && sum.Download == 0:
 		case r.takesIn(other):
 			within.Upload, within.Download = within.Upload+sum.Upload, within.Download+sum.Download
-		case r.narrows(other, counted) && (len(r.cancelled) > 0 || !r.allNamed):
+		case r.narrows(other, counted) && r.cancels:
 			reversal := plan.MemberCorrection
 			reversal.Correction = ledger.Correction{Upload: -sum.Upload, Download: -sum.Download, Repriced: other}
 			plan.reversals = append(plan.reversals, reversal)
 			plan.After.Add(&reversal.Correction)
-		case counted.FromMs-marginMs <= r.around.ToMs && counted.ToMs+marginMs >= r.around.FromMs:
+		case r.clashes(counted, model.Period{FromMs: counted.FromMs - marginMs, ToMs: counted.ToMs + marginMs}):
 			return within, r.errSharesWindows(other)
 		}
 	}
 	return within, nil
+}
+
+// clashes reports whether another repricing may correct the same bytes, given its mistaken and around.
+func (r *repricing) clashes(mistaken, around model.Period) bool {
+	near := around.FromMs <= r.around.ToMs && around.ToMs >= r.around.FromMs
+	return mistaken.OverlapMs(r.mistaken) > 0 || near && r.hasUnnamed(mistaken) && r.hasUnnamed(r.blunder)
 }
 
 // takesIn reports whether the period of another repricing lies within this one's, and begins in the part that counts.
@@ -320,6 +316,9 @@ func (r *repricing) apply() error {
 		return err
 	}
 	if err := r.leaveUnfinished(); err != nil {
+		return err
+	}
+	if err := r.leaveStanding(); err != nil {
 		return err
 	}
 	return r.correct()
@@ -369,7 +368,7 @@ func (r *repricing) report() Repriced {
 	note(reversed != model.Period{}, "This takes back the repricing from %s to %s. Reprice any other blunder of that period again.", formatMs(reversed.FromMs), formatMs(reversed.ToMs))
 	note(r.mistaken != r.blunder, "The period has not ended. Multipliers that are replaced from now on count as mistaken only if you run this again.")
 	note(!r.allNamed, "The period has more changes than can be listed. The audit log has them all.")
-	note(len(r.unjudged) > 0 && (len(r.cancelled) > 0 || !r.allNamed),
+	note(len(r.unjudged) > 0 && r.cancels,
 		"Some of the period's verdicts are still to come, and will be repriced automatically. Run this again after %s, to see whether that is done.",
 		formatMs(max(settledMs, r.NowMs()+policy.WindowMs)))
 	note(!r.finishesRepricings() && r.NowMs() < settledMs,

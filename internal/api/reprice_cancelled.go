@@ -44,7 +44,7 @@ func (s *Service) cancelledMultipliers(period model.Period) (cancelled []Cancell
 				if earlier, known := set[key]; known {
 					earlier.ToMs = entry.AtMs
 					cancelled = append(cancelled, earlier)
-				} else if addedAtMs := added[edit.Subject]; addedAtMs != 0 && edit.SetsPrice() && edit.Old != "100" && edit.Old != "false" {
+				} else if addedAtMs := added[edit.Subject]; addedAtMs != 0 && edit.SetsPrice() && !directory.IsPlain(edit.Old) {
 					cancelled = append(cancelled, CancelledMultiplier{edit.Subject, edit.Field, edit.Old, model.Period{FromMs: addedAtMs, ToMs: entry.AtMs}})
 				}
 				if edit.Field == directory.FieldAdded {

@@ -3,19 +3,16 @@ package api
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// repricedClaim is one verdict's upload in the windows around a blunder.
+// repricedClaim is one verdict's upload.
 type repricedClaim struct {
 	ledger.Priced
 	windowMs, unpaid int64
-}
-
-// part returns so many of the claim's bytes, at its price.
-func (c *repricedClaim) part(bytes int64) ledger.Priced {
-	return ledger.Priced{InfoHash: c.InfoHash, Bytes: bytes, Worth: model.Scale(c.Worth, bytes, c.Bytes)}
+	prices           evidence.PricedUploads
 }
 
 // repricedClaims is one member's, by torrent and oldest first.
@@ -47,24 +44,45 @@ func (all repricedClaims) follow(step *ledger.StoredStep, windows model.Period) 
 	}
 	if around := f.WindowStartMs >= windows.FromMs && f.WindowStartMs <= windows.ToMs; around && step.Kind == ledger.StepFinding && f.Claimed > 0 {
 		priced := ledger.Priced{InfoHash: f.InfoHash, Bytes: f.Claimed, Worth: max(0, f.Weighted)}
-		all[f.InfoHash] = append(all[f.InfoHash], repricedClaim{priced, f.WindowStartMs, f.Claimed - step.Outcome.Credit.Credited})
+		all[f.InfoHash] = append(all[f.InfoHash], repricedClaim{priced, f.WindowStartMs, f.Claimed - step.Outcome.Credit.Credited, f.Prices})
+	}
+}
+
+// matchHolds leaves no more unpaid than is withheld. A hold counts for the claim of its own window first.
+func (all repricedClaims) matchHolds(holds ledger.Holds) {
+	matched, rest := map[*repricedClaim]int64{}, []ledger.Priced{}
+	for _, h := range holds {
+		claims, bytes := all[h.InfoHash], h.Bytes
+		for i := range claims {
+			if c := &claims[i]; c.windowMs == h.WindowMs {
+				own := min(bytes, c.unpaid)
+				c.unpaid, matched[c], bytes = c.unpaid-own, matched[c]+own, bytes-own
+			}
+		}
+		if bytes > 0 {
+			rest = append(rest, ledger.Priced{InfoHash: h.InfoHash, Bytes: bytes, Worth: model.Scale(h.Worth, bytes, h.Bytes)})
+		}
+	}
+	all.boundByHolds(rest)
+	for c, bytes := range matched {
+		c.unpaid += bytes
 	}
 }
 
 // boundByHolds leaves no more unpaid than is withheld at the same torrent and price. The oldest bytes were paid first.
 func (all repricedClaims) boundByHolds(holds []ledger.Priced) {
-	priceOf := func(p ledger.Priced) ledger.Priced {
+	kindOf := func(p ledger.Priced) ledger.Priced {
 		return ledger.Priced{InfoHash: p.InfoHash, Bytes: 100, Worth: (model.Scale(p.Worth, 200, p.Bytes) + 1) / 2}
 	}
 	withheld := map[ledger.Priced]int64{}
 	for _, h := range holds {
-		withheld[priceOf(h)] += h.Bytes
+		withheld[kindOf(h)] += h.Bytes
 	}
 	for _, claims := range all {
 		for i := range slices.Backward(claims) {
 			c := &claims[i]
-			c.unpaid = min(c.unpaid, withheld[priceOf(c.Priced)])
-			withheld[priceOf(c.Priced)] -= c.unpaid
+			c.unpaid = min(c.unpaid, withheld[kindOf(c.Priced)])
+			withheld[kindOf(c.Priced)] -= c.unpaid
 		}
 	}
 }

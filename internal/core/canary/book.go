@@ -72,8 +72,9 @@ func (b *Book) Place(fleet *Fleet, a *model.Announce, at Moment, reaches func(ne
 	left := min(a.Left, b.shape.Size)
 	placed := &record{
 		member: a.Member, host: tagOf(a.Addr.Addr(), b.salt), posts: posts,
-		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, percent: a.Terms.DownPercent, padding: a.Terms.Padding,
+		placedAtMs: nowMs, heardAtMs: nowMs, lacked: left, leastLeft: left, padding: a.Terms.Padding,
 	}
+	placed.price(&a.Terms, nowMs)
 	if len(b.records) > 0 {
 		placed.padding = max(placed.padding, b.records[0].padding)
 	}
@@ -172,7 +173,7 @@ func (b *Book) Hear(a *model.Announce, heard Heard, at Moment) (prepaid int64) {
 	prepaid = r.report(a, heard.Downloaded, b.shape.Size, at)
 	r.leastLeft = min(r.leastLeft, a.Left)
 	if a.Terms.DownPercent.Millionths() < r.percent.Millionths() {
-		r.percent = a.Terms.DownPercent
+		r.price(&a.Terms, at.NowMs)
 	}
 	if !heard.Stale {
 		again := r.stopped || at.NowMs > r.placedAtMs+at.Policy.GraceMs()

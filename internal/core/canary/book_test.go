@@ -73,7 +73,7 @@ func TestADismissalAfterTheSealStopsTheCharge(t *testing.T) {
 		var charged int64
 		score := func(told []evidence.Unreported) {
 			match := evidence.Match{Member: 1, Charged: told[0].Chargeable, Gap: size/2 - told[0].Chargeable}
-			d.Settle([]evidence.Match{match}, d.at.Policy, func(_ model.MemberID, bytes int64, _ model.Percent, _ int64) { charged += bytes })
+			d.Settle([]evidence.Match{match}, d.at.Policy, func(c Charge) { charged += c.Bytes })
 		}
 		score(d.Tell(d.at))
 		ticket := fsm.Ticket(0).Next(d.at.NowMs)

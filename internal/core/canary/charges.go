@@ -37,9 +37,18 @@ func (b *Book) Tell(at Moment) (all []evidence.Unreported) {
 	return all
 }
 
-// Settle takes that window's answer, and calls charge for each download that the ledger is to be sent.
+// Charge is a hidden download that the ledger is to be sent.
+type Charge struct {
+	Member     model.MemberID
+	Bytes      int64
+	Percent    model.Percent
+	Revision   model.PriceRevision
+	PricedAtMs int64
+}
+
+// Settle takes that window's answer, and makes its charges.
 // What a member has reported since the seal is not charged again, nor is a case that staff have dismissed since.
-func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(member model.MemberID, bytes int64, percent model.Percent, beganAtMs int64)) {
+func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge func(Charge)) {
 	byStaff := policy.Follows(model.ChargesByStaff)
 	for _, r := range b.records {
 		// An order lapses with the window that was told of it, or its rest would charge a later download that staff have not seen.
@@ -62,7 +71,7 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 			if byStaff {
 				r.ordered = model.Add(r.ordered, bytes)
 			}
-			charge(r.member, bytes, r.percent, r.placedAtMs)
+			charge(Charge{r.member, bytes, r.percent, r.revision, max(r.placedAtMs, r.pricedAtMs)})
 		}
 	}
 }

@@ -47,6 +47,9 @@ type record struct {
 	seenWhenHeard int64
 	// percent is the lowest multiplier that any of the announces had.
 	percent model.Percent
+	// revision is that of the first announce which had it. pricedAtMs is the time of that, if it names one.
+	revision   model.PriceRevision
+	pricedAtMs int64
 	// stopped says that the latest announce was that event, and restarted that a later client or run has started.
 	stopped, restarted bool
 	// shared is set if another member has the same address, or if that has called a wrong endpoint.
@@ -82,13 +85,24 @@ func (r *record) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Uint(c, &r.percent)
-	level5, padded := r.run != run{} || r.decided != 0, r.padding != 0
-	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored, &padded); level5 {
+	level5, padded, revised := r.run != run{} || r.decided != 0, r.padding != 0, r.revision != 0
+	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored, &padded, &revised); level5 {
 		r.run.Code(c)
 		r.decided.Code(c)
 	}
 	if padded {
 		codec.Int(c, &r.padding)
+	}
+	if revised {
+		r.revision.Code(c)
+		codec.Near(c, &r.pricedAtMs, r.placedAtMs)
+	}
+}
+
+// price gives the download the multiplier of an announce.
+func (r *record) price(terms *model.Terms, nowMs int64) {
+	if r.percent, r.revision, r.pricedAtMs = terms.DownPercent, terms.Revision, 0; r.revision != 0 {
+		r.pricedAtMs = nowMs
 	}
 }
 

@@ -229,7 +229,7 @@ func (s *state) terms(member *Member, torrent *Torrent) model.Terms {
 }
 
 func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms {
-	terms := model.Terms{Size: torrent.Size, PieceLength: torrent.PieceLength, Padding: torrent.Padding}
+	terms := model.Terms{Size: torrent.Size, PieceLength: torrent.PieceLength, Padding: torrent.Padding, Revision: s.priceRevision(member, torrent)}
 	if !torrent.HasPieces() && (model.Shape{Size: terms.Size, PieceLength: terms.PieceLength}) == model.UnknownShape {
 		terms.Size = 0
 	}

@@ -28,8 +28,9 @@ type Directory struct {
 // state is what a snapshot holds. The tables that every announce consults have
 // no pointers, so that the garbage collector skips them.
 type state struct {
-	policy   model.Policy
-	settings Settings
+	policy    model.Policy
+	settings  Settings
+	revisions priceRevisions
 
 	members   table[Member, *Member]
 	byID      rowIndex
@@ -95,6 +96,7 @@ var operations = fsm.NewTable[*Directory](
 	RenewLease, RenewServedLease, RotateToken.op, RetireHost.op, ControlHost.op, CopyStanding.op,
 	PresentToken, PresentRotatedToken, LookUpOutcome, SetWriter.op,
 	ReadEdits, ReadPrices, ReadLowestCharges, ReadPriceSpans, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
+	RenewPriceRevision, ReadRevisions, ReadMistakes,
 	DeferEvent, SettleEvent, NotePortSettings,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )

@@ -110,18 +110,22 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 					continue
 				}
 				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
+				d.notePrices(subject, list.number, edits)
 				d.log.edits.note(recentEdit{list.number, subject})
 				if restoring && now.downPercent(subject) != before[i].downPercent(subject) {
 					d.settings.repeated = model.Period{FromMs: d.settings.DiscountsFromMs(), ToMs: at.AtMs}
 				}
 			} else if d.policy.Follows(model.PricedAdditions) && now.hasOwnPrice(subject) {
-				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, editsBetween(subject, before[i], now)}))
+				edits := editsBetween(subject, before[i], now)
+				d.archive.Put(editsKey(subject, list.number), codec.Encode(&editRow{act, undoes, at.AtMs, edits}))
+				d.notePrices(subject, list.number, edits)
 			}
 			list.subjects, listed[subject] = append(list.subjects, subject), true
 		}
 		if len(list.subjects) > 0 {
 			d.noteWritten(at.AtMs, list.subjects...)
 			d.log.edits.last++
+			d.dateEdits(at)
 			d.archive.Put(fsm.Key(subjectsPrefix, uint64(act)), codec.Encode(&list))
 		}
 	}

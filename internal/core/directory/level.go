@@ -43,6 +43,9 @@ func raiseTo(code byte, level model.Level) Action[codec.Empty, *codec.Empty] {
 		if level.Follows(model.KnownPadding) && !d.policy.Follows(model.KnownPadding) && d.files > 0 {
 			d.unreadPaddingRows = d.torrents.rows
 		}
+		if level.Follows(model.PriceRevisions) && !d.policy.Follows(model.PriceRevisions) {
+			d.revisions = priceRevisions{site: revisionOf(d.log.edits.last), sinceMs: at.AtMs}
+		}
 		d.policy.Raise(level)
 		return nil
 	})

@@ -21,6 +21,7 @@ type Member struct {
 	Banned   bool `json:"banned"`   // by staff
 	Erased   bool `json:"erased"`
 	Limits
+	revision model.PriceRevision // of its multipliers
 }
 
 // Code implements codec.Value.
@@ -28,7 +29,9 @@ func (m *Member) Code(c *codec.Coder) {
 	m.ID.Code(c)
 	m.Passkey.Code(c)
 	m.Multipliers.Code(c)
-	codec.Bool(c, &m.CanLeech)
+	revised := m.revision != 0
+	codec.Flags(c, &m.CanLeech, &revised)
+	m.revision.CodeIf(c, revised)
 	codec.Bool(c, &m.Disabled)
 	codec.Bool(c, &m.Banned)
 	m.codeWithFlag(c, &m.Erased)

@@ -29,5 +29,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 76, Empty: len(s.ports) == 0, Code: s.ports.Code},
 		codec.Section{Number: 87, Empty: s.unreadPaddingRows == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.unreadPaddingRows) }},
 		controlsOf(90, s.hosts),
+		codec.Section{Number: 110, Empty: s.revisions == priceRevisions{}, Code: s.revisions.Code},
 	)
 }

@@ -13,12 +13,13 @@ import (
 // Torrent is a registered torrent. A deleted one keeps its row, so that members
 // can be told why it went.
 type Torrent struct {
-	InfoHash    model.InfoHash `json:"info_hash"`
-	SiteID      uint64         `json:"site_id,omitempty"` // the site's own number for it
-	Size        int64          `json:"size"`
-	PieceLength int64          `json:"piece_length"`
-	AddedAtMs   int64          `json:"added_at"`
-	File        uint64         `json:"-"` // numbers its info dictionary in the archive, or is zero
+	InfoHash    model.InfoHash      `json:"info_hash"`
+	revision    model.PriceRevision // of its multipliers
+	SiteID      uint64              `json:"site_id,omitempty"` // the site's own number for it
+	Size        int64               `json:"size"`
+	PieceLength int64               `json:"piece_length"`
+	AddedAtMs   int64               `json:"added_at"`
+	File        uint64              `json:"-"` // numbers its info dictionary in the archive, or is zero
 	Multipliers
 	Freeleech bool   `json:"freeleech"`
 	Neutral   bool   `json:"neutral"`
@@ -39,12 +40,13 @@ func (t *Torrent) Code(c *codec.Coder) {
 	codec.Int(c, &t.AddedAtMs)
 	codec.Uint(c, &t.File)
 	t.Multipliers.Code(c)
-	padded := t.Padding != 0
-	if codec.Flags(c, &t.Freeleech, &padded); padded {
+	padded, revised := t.Padding != 0, t.revision != 0
+	if codec.Flags(c, &t.Freeleech, &padded, &revised); padded {
 		codec.Int(c, &t.Padding)
 	} else if c.Decoding() {
 		t.Padding = 0
 	}
+	t.revision.CodeIf(c, revised)
 	t.Status.codeWithFlag(c, &t.Neutral)
 	codeFlagAndPrivacy(c, &t.Deleted, &t.Privacy)
 }
@@ -117,7 +119,7 @@ func (s *state) register(at fsm.Stamp, hash model.InfoHash) *Torrent {
 	if s.torrents.at(row).Deleted && s.policy.Follows(model.SiteRows) {
 		// To the site a second upload is a new torrent, with a new id and none of the old rules.
 		s.setSiteID(s.torrents.at(row), 0, at.AtMs)
-		*s.torrents.at(row) = Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()}
+		*s.torrents.at(row) = Torrent{InfoHash: hash, revision: s.torrents.at(row).revision, AddedAtMs: at.AtMs, Multipliers: plain()}
 		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.hash == hash })
 	}
 	s.torrents.at(row).Deleted = false

@@ -127,6 +127,8 @@ type Finding struct {
 	Hosts []HostObservation
 	// Trials holds the results of the member's audits, as the inputs gave them.
 	Trials []Trial
+	// Prices divides Claimed by what its multipliers name, from feature level 6.
+	Prices PricedUploads
 	// FreeBytes is level 6's.
 	FreeBytes FreeBytes
 }
@@ -136,12 +138,13 @@ func (f *Finding) Code(c *codec.Coder) {
 	codeVersionAndMember(c, "a finding", &f.Version, &f.Member)
 	f.InfoHash.Code(c)
 	codec.Int(c, &f.WindowStartMs)
-	free := f.FreeBytes != FreeBytes{}
-	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free); free {
+	free, priced := f.FreeBytes != FreeBytes{}, len(f.Prices) > 0
+	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free, &priced); free {
 		f.FreeBytes.Code(c)
 	} else if c.Decoding() {
 		f.FreeBytes = FreeBytes{}
 	}
+	f.Prices.codeIf(c, priced)
 	codec.Int(c, &f.Claimed)
 	codec.Near(c, &f.Weighted, f.Claimed)
 	codec.Near(c, &f.Backed, f.Claimed)

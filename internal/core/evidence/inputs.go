@@ -167,6 +167,8 @@ type Claim struct {
 	// IdleMs is, from feature level 4, how long before FromMs an upload may have begun, if the idle announces
 	// of that time were copies. Recorded inputs keep only what follows from it, in IdleInGaps.
 	IdleMs uint32
+	// Revision names the multipliers. Recorded inputs keep it only for a window's own uploads.
+	Revision model.PriceRevision
 }
 
 // Code implements codec.Value.
@@ -182,7 +184,9 @@ func (cl *Claim) Code(c *codec.Coder) {
 	codec.Uint(c, &cl.DownPercent)
 	codec.Bool(c, &cl.AfterReset)
 	codec.Bool(c, &cl.Stopped)
-	codec.Bool(c, &cl.Joined)
+	revised := cl.Revision != 0
+	codec.Flags(c, &cl.Joined, &revised)
+	cl.Revision.CodeIf(c, revised)
 	if c.AtLevel(4) { // in a shard's snapshot
 		cl.codeRun(c)
 		codec.Uint(c, &cl.IdleMs)

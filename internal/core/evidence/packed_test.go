@@ -24,6 +24,11 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 			p := &want.Priors[i]
 			p.Member, p.Version = max(1, p.Member), min(want.Version, p.Version, Version2)&Version2
 		}
+		for _, claims := range [][]Claim{want.Claims, want.Later} {
+			for i := range claims {
+				claims[i].Revision = 0 // those of a window's uploads are in a section, which this level lacks
+			}
+		}
 		encoded := codec.Encode(&want)
 		var got Inputs
 		if err := codec.Decode(encoded, &got); err != nil || !bytes.Equal(plain(got), plain(want)) || got.PreviousMs != want.PreviousMs {
@@ -38,7 +43,11 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 
 type packedFinding struct{ *Finding }
 
-func (f packedFinding) Code(c *codec.Coder) { f.Pack(&codec.Bits{Coder: c}, 30*60*1000) }
+func (f packedFinding) Code(c *codec.Coder) {
+	b := &codec.Bits{Coder: c}
+	f.Pack(b, 30*60*1000)
+	f.Prices.Pack(b, f.Claimed)
+}
 
 func TestPackedFindingsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {

@@ -27,5 +27,6 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 			codec.Slice(c, &in.LoneRefusals)
 			in.RefusedMember.Code(c)
 		}},
+		codec.Section{Number: 110, Empty: !in.namesUpload(), Code: in.packRevisions},
 	)
 }

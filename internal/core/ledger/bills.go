@@ -15,13 +15,16 @@ import (
 // From feature level 5 every download that costs something is archived under its outbox.PriceDate,
 // so that a repricing finds it however late either comes. A command writes one block for each such date.
 
-const billBlockVersion = 1
+// billBlockVersionWithRevisions marks a block in which some bill names one.
+const billBlockVersion, billBlockVersionWithRevisions = 1, 2
 
 // Bill is some download of one member, and what it was charged.
 type Bill struct {
 	Member model.MemberID
 	Priced
-	dateMs int64
+	// Revision is coded after the list that holds the bill.
+	Revision model.PriceRevision
+	dateMs   int64
 }
 
 // Code implements codec.Value.
@@ -35,14 +38,31 @@ func (b *Bill) Code(c *codec.Coder) {
 type billBlock []Bill
 
 func (b *billBlock) Code(c *codec.Coder) {
-	codec.Version(c, "bills", billBlockVersion)
-	codec.Slice(c, (*[]Bill)(b))
+	version := uint8(billBlockVersion)
+	if b.hasRevisions() {
+		version = billBlockVersionWithRevisions
+	}
+	version = codec.VersionUpTo(c, "bills", version, billBlockVersionWithRevisions)
+	if codec.Slice(c, (*[]Bill)(b)); version == billBlockVersionWithRevisions {
+		b.codeRevisions(c)
+	}
+}
+
+func (b billBlock) hasRevisions() bool {
+	return slices.ContainsFunc(b, func(bill Bill) bool { return bill.Revision != 0 })
+}
+
+func (b billBlock) codeRevisions(c *codec.Coder) {
+	for i := range b {
+		b[i].Revision.Code(c)
+	}
 }
 
 func (s *Shard) noteBill(atMs int64, u *outbox.Usage, charged int64) {
 	if charged > 0 && s.policy().Follows(model.DatedBills) && atMs > s.billsAfterMs {
 		priced := Priced{u.InfoHash, model.Add(u.Downloaded, u.Recharged), charged}
-		s.bills = append(s.bills, Bill{u.Member, priced, cmp.Or(u.PricedAtMs, outbox.PriceDate(atMs, s.policy()))})
+		s.repricings.noteArrival(u.Member, u.Revision, true)
+		s.bills = append(s.bills, Bill{u.Member, priced, u.Revision, cmp.Or(u.PricedAtMs, outbox.PriceDate(atMs, s.policy()))})
 	}
 }
 
@@ -93,6 +113,9 @@ func (p *BillPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Bills)
 	p.Next.Code(c)
 	codec.Int(c, &p.AfterMs)
+	if codec.Tail(c, billBlock(p.Bills).hasRevisions()) {
+		billBlock(p.Bills).codeRevisions(c)
+	}
 }
 
 // ReadBills returns a page of them.

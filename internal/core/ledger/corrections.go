@@ -79,7 +79,9 @@ type Corrections = codec.List[MemberCorrection, *MemberCorrection]
 
 // Reprice makes those of the corrections whose members have had no other since they were worked out. So a repeat
 // changes nothing. It returns how many members have had a different one.
-var Reprice = fsm.Command(61, func(s *Shard, at fsm.Stamp, list *Corrections) (overtaken Count, _ error) {
+var Reprice = fsm.Command(61, (*Shard).reprice).Since(model.Level4)
+
+func (s *Shard) reprice(at fsm.Stamp, list *Corrections) (overtaken Count, _ error) {
 	for _, r := range *list {
 		made := r.After
 		made.Add(&r.Correction)
@@ -94,7 +96,7 @@ var Reprice = fsm.Command(61, func(s *Shard, at fsm.Stamp, list *Corrections) (o
 		}
 	}
 	return overtaken, nil
-}).Since(model.Level4)
+}
 
 func (s *Shard) correct(at fsm.Stamp, r *MemberCorrection) error {
 	if err := s.checkOwner(r.Member); err != nil || r.Actor == "" {
@@ -129,6 +131,12 @@ type Priced struct {
 	Bytes, Worth int64
 }
 
+func (p *Priced) code(c *codec.Coder) {
+	p.InfoHash.Code(c)
+	codec.Int(c, &p.Bytes)
+	codec.Int(c, &p.Worth)
+}
+
 // Active is a member as of one step of its history.
 type Active struct {
 	Row    uint32
@@ -147,11 +155,7 @@ func (a *Active) Code(c *codec.Coder) {
 	a.Since.Code(c)
 	a.Last.Code(c)
 	a.Corrected.Code(c)
-	codec.SliceOf(c, &a.Withheld, func(c *codec.Coder, p *Priced) {
-		p.InfoHash.Code(c)
-		codec.Int(c, &p.Bytes)
-		codec.Int(c, &p.Worth)
-	})
+	codec.SliceOf(c, &a.Withheld, func(c *codec.Coder, p *Priced) { p.code(c) })
 }
 
 // WithheldBytes sums Withheld.
@@ -163,7 +167,9 @@ func (a *Active) WithheldBytes() (sum int64) {
 }
 
 // ListActive returns a page of them. The list ends with an empty page.
-var ListActive = fsm.Query(60, func(s *Shard, r *ActiveRequest) (page codec.List[Active, *Active], err error) {
+var ListActive = fsm.Query(60, (*Shard).listActive).Since(model.Level4)
+
+func (s *Shard) listActive(r *ActiveRequest) (page codec.List[Active, *Active], err error) {
 	for i := int(r.After); i < len(s.accounts.rows) && len(page) < activePageMax && err == nil; i++ {
 		if s.accounts.rows[i].changed < uint64(TransfersFrom(r.Period.FromMs)) {
 			continue
@@ -174,7 +180,7 @@ var ListActive = fsm.Query(60, func(s *Shard, r *ActiveRequest) (page codec.List
 		page = append(page, active)
 	}
 	return page, err
-}).Since(model.Level4)
+}
 
 func (s *Shard) activeIn(account *Account, period model.Period) (active Active, err error) {
 	active = Active{Member: account.Member, Last: account.Last, Corrected: account.Corrected, Withheld: s.withheldIn(account.Member, period)}
@@ -183,11 +189,18 @@ func (s *Shard) activeIn(account *Account, period model.Period) (active Active, 
 }
 
 func (s *Shard) withheldIn(member model.MemberID, period model.Period) (list []Priced) {
+	for _, h := range s.holdsIn(member, period) {
+		list = append(list, h.Priced)
+	}
+	return list
+}
+
+func (s *Shard) holdsIn(member model.MemberID, period model.Period) (list Holds) {
 	withheld := s.holds[member]
 	mayHaveMerged := withheld.count() >= holdsMax/2
 	for _, h := range slices.Concat(withheld.held, withheld.lost) {
 		if h.bytes > 0 && (mayHaveMerged || h.windowMs >= period.FromMs && h.windowMs <= period.ToMs) {
-			list = append(list, Priced{h.hash, h.bytes, h.weighted})
+			list = append(list, Held{Priced{h.hash, h.bytes, h.weighted}, h.windowMs})
 		}
 	}
 	return list

@@ -71,6 +71,9 @@ func (s *Shard) judgeFinding(at fsm.Stamp, finding *evidence.Finding, siteIDChan
 		s.reviewClaims(account, finding, at.AtMs)
 		s.saveEncoded(at.AtMs, account)
 	}
+	for _, part := range finding.Prices {
+		s.repricings.noteArrival(finding.Member, part.Revision, false)
+	}
 	s.passkeyUse.noteTrials(finding.Member, finding.Trials, at.AtMs)
 }
 

@@ -33,6 +33,9 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 	maps.DeleteFunc(s.ahead.pairs, func(p Pair, _ surplus) bool { return !s.owns(p.Member) })
 	s.unfinished = slices.DeleteFunc(s.unfinished, func(u Unfinished) bool { return u.Member != WholeShard && !s.owns(u.Member) })
 	s.inbox.keepOnly(s.owns)
+	for _, r := range s.repricings.standing {
+		dropOthers(s, r.remainders)
+	}
 	dropOthers(s, s.unpinned)
 	dropOthers(s, s.holds)
 	dropOthers(s, s.free.pardoned)

@@ -75,6 +75,7 @@ type state struct {
 	billsAfterMs int64
 	unfinished   UnfinishedList
 	unended      UnfinishedList
+	repricings   repricings
 	concerns     concernTable
 	unbans       unbans
 	endedCases   endedCases
@@ -95,6 +96,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban, ReadEndedCases, ForgetEndedCases,
 	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListUnended, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
+	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,

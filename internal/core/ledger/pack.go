@@ -119,10 +119,10 @@ func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Tota
 		s.PolicyRevision = p.revision
 	}
 	p.codeWindow(b, s, periods)
-	if p.judge >= ruling.Version2 && !codec.Guess(b, &s.Finding.Version, evidence.Version2) {
-		codec.Small(b, &s.Finding.Version, 0)
+	priced := p.judge >= ruling.Version2 && packVersion(b, &s.Finding)
+	if s.Finding.Pack(b, periods.IntervalMs); priced {
+		s.Finding.Prices.Pack(b, s.Finding.Claimed)
 	}
-	s.Finding.Pack(b, periods.IntervalMs)
 	s.codePasskeyUse(c)
 	s.Outcome.Pack(b, &s.Finding, p.judge)
 
@@ -135,6 +135,25 @@ func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Tota
 		s.After = s.totalsFrom(before, held+after.Credited+after.Forfeited)
 	}
 	codec.Low(b, &s.Digest, packedDigestBits)
+}
+
+// packVersion codes a finding's version, and reports whether its Prices follow it.
+func packVersion(b *codec.Bits, f *evidence.Finding) (priced bool) {
+	const version2WithPrices = 1 // which no finding has, since the first version is written as zero
+	version := f.Version
+	if len(f.Prices) > 0 {
+		version = version2WithPrices
+	}
+	if !codec.Guess(b, &version, evidence.Version2) {
+		codec.Small(b, &version, 0)
+	}
+	if priced = version == version2WithPrices; priced {
+		version = evidence.Version2
+	}
+	if b.Decoding() {
+		f.Version = version
+	}
+	return priced
 }
 
 // totalsFrom adds the step's entries to the totals before it. Claims are no steps, so their total is given.

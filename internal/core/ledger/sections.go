@@ -19,5 +19,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 68, Empty: s.billsAfterMs == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.billsAfterMs) }},
 		codec.Section{Number: 75, Empty: len(s.unended) == 0, Code: s.unended.Code},
 		codec.Section{Number: 85, Empty: len(s.endedCases) == 0, Code: s.endedCases.Code},
+		codec.Section{Number: 110, Empty: len(s.repricings.standing) == 0, Code: s.repricings.Code},
 	)
 }

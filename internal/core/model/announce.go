@@ -61,13 +61,15 @@ type Terms struct {
 	// of 0 is freeleech, and both at 0 is neutral.
 	UpPercent   Percent
 	DownPercent Percent
+	// Revision names those multipliers. It is sent under PriceRevisions, by Announce.Code.
+	Revision PriceRevision
 }
 
 // Code implements codec.Value.
 func (t *Terms) Code(c *codec.Coder) {
 	codec.Int(c, &t.Size)
 	if codec.Int(c, &t.PieceLength); c.Decoding() {
-		t.Padding = 0
+		t.Padding, t.Revision = 0, 0
 	}
 	codec.Uint(c, &t.UpPercent)
 	codec.Uint(c, &t.DownPercent)
@@ -134,7 +136,8 @@ func (a *Announce) Code(c *codec.Coder) {
 	named, authorized := !a.UserAgent.Empty(), a.Authorization != Authorization{}
 	echoes, addressed := a.TrackerID.Chain != 0, a.URL != 0
 	returns, narrowed, padded := !a.empty(), a.Admission != AdmitEveryone, a.Terms.Padding != 0
-	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns, &narrowed, &padded)
+	revised := a.Terms.Revision != 0
+	codec.Flags(c, &a.WantPeerIDs, &a.CountOnly, &a.OldPasskey, &named, &authorized, &echoes, &addressed, &returns, &narrowed, &padded, &revised)
 	if named {
 		a.UserAgent.Code(c)
 	}
@@ -156,6 +159,7 @@ func (a *Announce) Code(c *codec.Coder) {
 	if padded {
 		codec.Int(c, &a.Terms.Padding)
 	}
+	a.Terms.Revision.CodeIf(c, revised)
 }
 
 // Counts is a swarm's size as a scrape shows it.

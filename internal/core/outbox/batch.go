@@ -66,6 +66,8 @@ type Usage struct {
 	SiteID uint64
 	// TokenSpent says that a download has ended a freeleech token.
 	TokenSpent bool
+	// Revision names the multiplier of a download that has a PricedAtMs.
+	Revision model.PriceRevision
 	// Recharged is download that was counted earlier as free, and is now charged at DownPercent. It exists from feature level 4.
 	Recharged int64
 	// PricedAtMs is the PriceDate of Downloaded, unless that was free. It exists from feature level 5.
@@ -86,8 +88,8 @@ func PriceDate(atMs int64, policy *model.Policy) int64 { return atMs - atMs%Pric
 func (u *Usage) Code(c *codec.Coder) {
 	// Zero is no member's id, so one zero before the member marks an endpoint, and two the fields of level 3.
 	zeros := 0
-	recharges, dated := u.Recharged != 0, u.PricedAtMs != 0
-	if u.SiteID != 0 || u.TokenSpent || recharges || dated {
+	recharges, dated, revised := u.Recharged != 0, u.PricedAtMs != 0, u.Revision != 0
+	if u.SiteID != 0 || u.TokenSpent || recharges || dated || revised {
 		zeros = 2
 	} else if u.Endpoint.Address != 0 {
 		zeros = 1
@@ -99,12 +101,13 @@ func (u *Usage) Code(c *codec.Coder) {
 		return
 	case 2:
 		codec.Uint(c, &u.SiteID)
-		if codec.Flags(c, &u.TokenSpent, &recharges, &dated); recharges {
+		if codec.Flags(c, &u.TokenSpent, &recharges, &dated, &revised); recharges {
 			codec.Int(c, &u.Recharged)
 		}
 		if dated {
 			codec.Int(c, &u.PricedAtMs)
 		}
+		u.Revision.CodeIf(c, revised)
 	}
 	u.InfoHash.Code(c)
 	codec.Int(c, &u.Uploaded)

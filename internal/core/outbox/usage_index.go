@@ -23,7 +23,7 @@ type usageIndex struct {
 // sameKind reports whether two usages can be added up.
 func (u *Usage) sameKind(other *Usage) bool {
 	samePair := u.Member == other.Member && u.InfoHash == other.InfoHash && u.SiteID == other.SiteID
-	sameTerms := u.UpPercent == other.UpPercent && u.DownPercent == other.DownPercent && u.PricedAtMs == other.PricedAtMs
+	sameTerms := u.UpPercent == other.UpPercent && u.DownPercent == other.DownPercent && u.PricedAtMs == other.PricedAtMs && u.Revision == other.Revision
 	return samePair && sameTerms && (u.Endpoint.Address != 0) == (other.Endpoint.Address != 0)
 }
 

@@ -25,7 +25,9 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	case 1:
 		return v1.Window(in)
 	case evidence.Version2:
-		return v2.Window(in)
+		result, err := v2.Window(in)
+		namePrices(in.Claims, result.Findings)
+		return result, err
 	}
 	return evidence.Result{}, fmt.Errorf("window was sealed for scorer version %d, which this build does not have", in.Version)
 }

@@ -90,6 +90,7 @@ const (
 	accountFirstRise
 	accountDated
 	accountCeiling
+	accountRevisions
 	accountBitsEnd
 )
 
@@ -111,7 +112,7 @@ func (k *account) code(c *codec.Coder) {
 		bitIf(k.terms.unplaced.count > 0, accountUnplaced) | bitIf(k.terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.terms.pays, accountPays) |
 		bitIf(k.word.atMs != 0, accountWord) | bitIf(k.elsewhere != paidElsewhere{}, accountPaidElsewhere) |
 		bitIf(k.firstRise.bytes != proof.Pair{}, accountFirstRise) | bitIf(k.hasDates(), accountDated) |
-		bitIf(k.terms.ceiling != ceiling{}, accountCeiling)
+		bitIf(k.terms.ceiling != ceiling{}, accountCeiling) | bitIf(k.hasRevisions(), accountRevisions)
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -166,6 +167,9 @@ func (k *account) code(c *codec.Coder) {
 	}
 	if bits&accountDated != 0 {
 		k.codeDates(c)
+	}
+	if bits&accountRevisions != 0 {
+		k.codeRevisions(c)
 	}
 	if bits&accountCounts != 0 {
 		k.counter.Code(c)

@@ -28,7 +28,7 @@ type awayRequest struct {
 }
 
 func awayRequestOf(a *model.Announce, pricedAtMs int64) awayRequest {
-	return awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliers{a.Terms.UpPercent, a.Terms.DownPercent}, pricedAtMs}
+	return awayRequest{proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, a.Left, a.Event, a.URL, multipliersOf(&a.Terms), pricedAtMs}
 }
 
 // observe has k's counter take w from the sender of another announce. Nobody reads the reply.

@@ -178,8 +178,9 @@ func (s *Shard) settleUnreported(sw *swarm, chunk *window.Chunk) {
 	if !sw.hasCanaries || !chunk.Last {
 		return
 	}
-	sw.buffer.Canaries.Settle(chunk.Matches, &s.policy, func(member model.MemberID, bytes int64, percent model.Percent, beganAtMs int64) {
-		s.addUsage(sw, s.dated(outbox.Usage{Member: member, InfoHash: sw.hash, SiteID: sw.siteID, Downloaded: bytes, DownPercent: percent}, beganAtMs))
+	sw.buffer.Canaries.Settle(chunk.Matches, &s.policy, func(c canary.Charge) {
+		usage := outbox.Usage{Member: c.Member, InfoHash: sw.hash, SiteID: sw.siteID, Downloaded: c.Bytes, DownPercent: c.Percent}
+		s.addUsage(sw, s.dated(usage, c.PricedAtMs, c.Revision))
 	})
 }
 

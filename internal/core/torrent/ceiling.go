@@ -32,8 +32,8 @@ func (k *account) followCeiling(a *model.Announce, t *tally, own offer) {
 	switch said := (proof.Pair{Up: a.Uploaded, Down: a.Downloaded}); {
 	case proven != proof.Pair{}:
 		terms.ceiling = ceiling{}
-		lower := multipliers{lowerOf(own.up, earlier.up), lowerOf(own.down, earlier.down)}
-		if earlier.bytes != (proof.Pair{}) && lower != own.multipliers {
+		lower := multipliers{lowerOf(own.up, earlier.up), lowerOf(own.down, earlier.down), earlier.revision}
+		if earlier.bytes != (proof.Pair{}) && (lower.up != own.up || lower.down != own.down) {
 			terms.offer(offer{sumOf(priced, excessOf(proven, excessOf(proven, earlier.bytes))), lower, own.span, own.pricedAtMs})
 		}
 	case t.tense == present && !t.Copy, last.stopped:

@@ -54,12 +54,12 @@ func (s *Shard) queueWaited(sw *swarm, usage *outbox.Usage, item *billed) {
 	}
 	earlier := *usage
 	earlier.Uploaded, earlier.Downloaded, usage.Downloaded = 0, item.waited, usage.Downloaded-item.waited
-	s.addUsage(sw, s.dated(earlier, item.pricedAtMs))
+	s.addUsage(sw, s.dated(earlier, item.pricedAtMs, item.revision))
 }
 
-func (s *Shard) dated(usage outbox.Usage, pricedAtMs int64) outbox.Usage {
+func (s *Shard) dated(usage outbox.Usage, pricedAtMs int64, revision model.PriceRevision) outbox.Usage {
 	if usage.Downloaded|usage.Recharged > 0 && usage.DownPercent != 0 && s.policy.Follows(model.DatedBills) {
-		usage.PricedAtMs = outbox.PriceDate(pricedAtMs, &s.policy)
+		usage.PricedAtMs, usage.Revision = outbox.PriceDate(pricedAtMs, &s.policy), revision
 	}
 	return usage
 }

@@ -82,7 +82,7 @@ func (s *Shard) settleCharges(_ fsm.Stamp, settled *Charges) (next Charges, _ er
 		charge := s.deferred[key]
 		if percent := lowerOf(charge.percent, rule.DownPercent); percent != 0 {
 			usage := outbox.Usage{Member: key.member, InfoHash: key.hash, SiteID: charge.siteID, Recharged: charge.bytes, DownPercent: percent}
-			s.outbox.AddUsage(new(s.dated(usage, s.clock.NowMs)))
+			s.outbox.AddUsage(new(s.dated(usage, s.clock.NowMs, 0)))
 		}
 		delete(s.deferred, key)
 	}

@@ -16,7 +16,10 @@ import (
 // No rule here changes how much counts.
 
 // multipliers are the terms of some bytes.
-type multipliers struct{ up, down model.Percent }
+type multipliers struct {
+	up, down model.Percent
+	revision model.PriceRevision
+}
 
 func lowerOf(a, b model.Percent) model.Percent {
 	if b.Millionths() < a.Millionths() {
@@ -138,7 +141,7 @@ func sumOf(a, b proof.Pair) proof.Pair {
 // price alone decides the multipliers of counted bytes.
 func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill {
 	s.spentTokens.takeOutOf(a)
-	p, today := &who.swarm.peers[who.self], multipliers{a.Terms.UpPercent, a.Terms.DownPercent}
+	p, today := &who.swarm.peers[who.self], multipliersOf(&a.Terms)
 	reached := sumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
 	spared := cmp.Or(s.spareCover(k, a, t), s.coverRestore(who, k, a, t))
 	own := offer{sumOf(reached, t.Pending), today, model.Period{FromMs: p.currentAtMs(), ToMs: s.clock.NowMs}, dateOf(s.clock.NowMs, &s.policy)}
@@ -290,8 +293,12 @@ func (k *keptTerms) offer(o offer) {
 		if o.through.Up <= last.through.Up && o.through.Down <= last.through.Down {
 			return
 		}
-		if n == offersMax || last.multipliers == o.multipliers {
+		switch renamed := firstRenamed(k.offers[:n]); {
+		case last.multipliers == o.multipliers, n == offersMax && renamed < 0:
 			o.span, k.offerCount = last.span, n-1
+		case n == offersMax:
+			k.offers[renamed+1].span = k.offers[renamed].span
+			k.offerCount = renamed + copy(k.offers[renamed:], k.offers[renamed+1:])
 		}
 	}
 	k.offers[k.offerCount] = o

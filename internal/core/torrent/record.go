@@ -129,7 +129,7 @@ func (f *frame) claimFromMs(p *peer, k *account, a *model.Announce, t *tally, b 
 func (s *Shard) book(sw *swarm, p *peer, whole evidence.Claim, b *bill) {
 	for i, item := range b.all() {
 		claim := whole
-		claim.Uploaded, claim.Downloaded, claim.UpPercent, claim.DownPercent = item.Up, item.Down, item.up, item.down
+		claim.Uploaded, claim.Downloaded, claim.UpPercent, claim.DownPercent, claim.Revision = item.Up, item.Down, item.up, item.down, item.revision
 		if i < b.itemCount-1 {
 			claim.LeftAfter = min(whole.LeftBefore, max(whole.LeftAfter, whole.LeftBefore-item.Down))
 			claim.Corrupt, claim.Stopped = 0, false
@@ -188,7 +188,7 @@ func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
 			p.flags, usage.Snatches, sw.snatches = p.flags|flagSnatched, 1, model.Add(sw.snatches, 1)
 		}
 		if usage.Uploaded|usage.Downloaded|usage.SeededMs|usage.Snatches != 0 {
-			s.addUsage(sw, s.dated(usage, s.clock.NowMs))
+			s.addUsage(sw, s.dated(usage, s.clock.NowMs, item.revision))
 		}
 	}
 }

@@ -179,6 +179,6 @@ func (s *Shard) level3RecordOfID(who *sender, a *model.Announce) []byte {
 func (k *keptTerms) keepLots(through proof.Pair, held heldBytes) {
 	for _, l := range held.lots {
 		through = sumOf(through, proof.Pair{Up: l.up, Down: l.down})
-		k.offer(offer{through: through, multipliers: multipliers{l.upPercent, l.downPercent}, span: held.span})
+		k.offer(offer{through: through, multipliers: multipliers{up: l.upPercent, down: l.downPercent}, span: held.span})
 	}
 }

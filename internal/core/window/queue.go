@@ -74,7 +74,7 @@ const floodClaims = 400_000
 
 func mergeable(last, next *evidence.Claim, flooded bool, policy *model.Policy) bool {
 	sameWindow := endOfWindow(last.ToMs, policy) == endOfWindow(next.ToMs, policy)
-	sameTerms := last.UpPercent == next.UpPercent && last.DownPercent == next.DownPercent
+	sameTerms := last.UpPercent == next.UpPercent && last.DownPercent == next.DownPercent && last.Revision == next.Revision
 	switch {
 	case last.Member != next.Member || !sameWindow || !sameTerms:
 		return false

@@ -1,17 +1,17 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// From feature level 5, a repricing is run again for a member whenever upload that it found withheld may have been paid.
+// For upload from below feature level 6, a repricing is run again for a member whenever some that it found withheld may have been paid.
 
 func (s *Service) finishesRepricings() bool {
 	return new(s.Directory.Policy()).Follows(model.StandingRepricings)
@@ -31,8 +31,7 @@ func (r *repricing) checkUnfinished(shard fsm.Group) error {
 	}
 	list, err := ledger.ListUnfinished.Call(r.Cluster, shard, &codec.Empty{})
 	for _, other := range list {
-		near := other.Around.FromMs <= r.around.ToMs && other.Around.ToMs >= r.around.FromMs || other.Mistaken.OverlapMs(r.mistaken) > 0
-		if near && !r.narrows(other.Repriced, other.Mistaken) && !r.takesIn(other.Repriced) {
+		if r.clashes(other.Mistaken, other.Around) && !r.narrows(other.Repriced, other.Mistaken) && !r.takesIn(other.Repriced) {
 			return r.errSharesWindows(other.Repriced)
 		}
 	}
@@ -56,7 +55,7 @@ func (r *repricing) countedPart(period model.Period) model.Period {
 
 // leaveUnfinished comes before the corrections, so that no repricing which they reverse is made again.
 func (r *repricing) leaveUnfinished() error {
-	if !r.finishesRepricings() || len(r.cancelled)+len(r.unfinished) == 0 && r.allNamed {
+	if !r.finishesRepricings() || len(r.unfinished) == 0 && !r.cancels {
 		return nil
 	}
 	whole := r.order(ledger.WholeShard, ledger.UnknownBytes)
@@ -65,8 +64,8 @@ func (r *repricing) leaveUnfinished() error {
 	}); err != nil {
 		return err
 	}
-	for _, shard := range r.unjudged {
-		r.unfinished.add(shard, whole)
+	for i := 0; i < len(r.unjudged) && r.hasUnnamed(r.blunder); i++ {
+		r.unfinished.add(r.unjudged[i], whole)
 	}
 	return r.addUnfinished()
 }
@@ -78,60 +77,54 @@ func (r *repricing) addUnfinished() error {
 	})
 }
 
-func (s *Service) finishRepricings() error {
-	if !s.finishesRepricings() {
-		return nil
+func (s *Service) finishUnfinished(shard fsm.Group, uploads *recordedUploads) error {
+	if err := s.repriceJudged(shard, uploads); err != nil {
+		return err
 	}
-	reader := s.newCall(&Principal{Name: "repricing"})
-	defer reader.leave()
-	uploads := newRecordedUploads(reader)
-	_, _, err := fromServing(s.Layout.MemberGroups(), func(shard fsm.Group) (none codec.Empty, _ error) {
-		if err := s.repriceJudged(shard, uploads); err != nil {
-			return none, err
-		}
-		due, err := ledger.ListDueRepricings.Call(s.Cluster, shard, &codec.Empty{})
-		if err != nil || len(due) == 0 {
-			return none, err
-		}
-		left, err := each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return s.repriceAgain(&d, uploads) })
-		if err != nil {
-			return none, err
-		}
-		return ledger.UpdateUnfinished.Call(s.Cluster, shard, new(ledger.UnfinishedList(left)))
-	})
+	due, err := ledger.ListDueRepricings.Call(s.Cluster, shard, &codec.Empty{})
+	if err != nil || len(due) == 0 {
+		return err
+	}
+	left, err := each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return s.repriceAgain(&d, uploads) })
+	if err == nil {
+		_, err = ledger.UpdateUnfinished.Call(s.Cluster, shard, new(ledger.UnfinishedList(left)))
+	}
 	return err
 }
 
-// order returns what resume needs.
+// resumeUnfinished is resume for one of them.
+func (s *Service) resumeUnfinished(u *ledger.Unfinished, uploads *recordedUploads) (*repricing, error) {
+	return s.resume(&ledger.Repricing{Repriced: u.Repriced, Mistaken: u.Mistaken, Actor: u.Actor, Reason: u.Reason}, uploads)
+}
+
+// order returns what resumeUnfinished needs.
 func (r *repricing) order(member model.MemberID, withheld int64) ledger.Unfinished {
 	return ledger.Unfinished{
 		Member: member, Repriced: r.blunder, Mistaken: r.mistaken, Around: r.around, Actor: r.act.Actor, Reason: r.request.Reason, Withheld: withheld,
 	}
 }
 
-// resume returns a job that acts in the name of whoever ordered the repricing.
-func (s *Service) resume(order *ledger.Unfinished, uploads *recordedUploads) *repricing {
-	return &repricing{
-		call: call{Service: s, act: directory.Act{Actor: order.Actor}}, request: &RepricingRequest{Reason: order.Reason}, unfinished: byGroup[ledger.Unfinished]{},
-		blunder: order.Repriced, mistaken: order.Mistaken, around: order.Around, windowMs: s.Directory.Policy().WindowMs, allNamed: true, uploads: uploads,
-	}
-}
-
 // repriceAgain corrects one member, and returns what is left of its repricing.
 func (s *Service) repriceAgain(due *ledger.DueRepricing, uploads *recordedUploads) (ledger.Unfinished, error) {
-	job := s.resume(&due.Unfinished, uploads)
-	left := due.Unfinished
+	left, shard := due.Unfinished, s.Layout.MemberGroup(due.Member)
 	left.Withheld = 0
-	if err := job.readUnended(s.Layout.MemberGroup(due.Member)); err != nil {
+	job, err := s.resumeUnfinished(&due.Unfinished, uploads)
+	if err = cmp.Or(err, job.readUnended(shard)); err != nil {
 		return left, err
 	}
-	plan, err := job.planMember(&due.Active, 0)
+	member := ledger.Holder{Active: due.Active}
+	if !job.revisions.Named.Empty() {
+		if member, err = ledger.ReadHolder.Call(s.Cluster, shard, &ledger.HolderRequest{Member: due.Member, Period: job.around}); err != nil {
+			return left, err
+		}
+	}
+	plan, err := job.planMember(&member, 0)
 	if refusal, refused := errors.AsType[*fsm.Refusal](err); refused && refusal.Kind == fsm.Conflict {
 		s.Logger.Warn("a member's late upload cannot be repriced", "member", due.Member, "error", err)
 		return left, nil
 	}
-	if plan.withheld > 0 {
-		left.Withheld = due.Active.WithheldBytes()
+	if plan.withholdsUnnamed {
+		left.Withheld = member.WithheldBytes()
 	}
 	if err != nil || plan.Upload == 0 {
 		return left, err

@@ -55,7 +55,7 @@ func (u *recordedUploads) read(key windowKey) (uploadsByMember, error) {
 	claims, err := u.call.recordedClaims(key)
 	uploads := uploadsByMember{}
 	for i := range claims {
-		if c := &claims[i]; c.Uploaded > 0 {
+		if c := &claims[i]; c.Uploaded > 0 && c.Revision == 0 {
 			counted := model.Period{FromMs: max(c.FromMs, key.startMs), ToMs: c.ToMs}
 			uploads[c.Member] = append(uploads[c.Member], pricedUpload{c.Uploaded, c.UpPercent.Millionths(), counted})
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// From feature level 5, a repricing that came before some of its period's verdicts is run again once a member shard has them all.
+// For upload from below feature level 6, a repricing that came before some of its period's verdicts is run again once a member shard has them all.
 
 // hasJudged reports whether a member shard has all verdicts of the windows that began by a time.
 func (s *Service) hasJudged(shard fsm.Group, throughStartMs int64) (bool, error) {
@@ -51,8 +51,10 @@ func (s *Service) repriceShard(shard fsm.Group, order ledger.Unfinished, uploads
 	if judged, err := s.hasJudged(shard, order.Around.ToMs); !judged {
 		return err
 	}
-	job := s.resume(&order, uploads)
-	err := job.plan(shard)
+	job, err := s.resumeUnfinished(&order, uploads)
+	if err == nil {
+		err = job.plan(shard)
+	}
 	if err == nil {
 		err = job.applyUnlessReplaced(shard, &order)
 	}

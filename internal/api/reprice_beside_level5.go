@@ -50,13 +50,6 @@ func (r *repricing) correctBesideChanges(plan *memberPlan, near, later repricedC
 	return nil
 }
 
-func signedShare(amount, part, whole int64) int64 {
-	if amount < 0 {
-		return -model.Scale(-amount, part, whole)
-	}
-	return model.Scale(amount, part, whole)
-}
-
 // mistakenSpans returns the prices of those of the claims' torrents on which the member has had a mistaken one.
 func (r *repricing) mistakenSpans(member model.MemberID, near, later repricedClaims) (map[model.InfoHash]directory.PriceSpans, error) {
 	var pairs []directory.Pair
