@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/url"
 	"os"
 	"time"
 
@@ -68,15 +69,19 @@ type bridgeFlags struct {
 
 type gazelleCommand struct {
 	bridgeFlags
-	ReportKey string `required:"" env:"LANTERNHOLD_REPORT_KEY" placeholder:"KEY" help:"The secret in the site's requests for reports."`
+	ReportKey string   `required:"" env:"LANTERNHOLD_REPORT_KEY" placeholder:"KEY" help:"The secret in the site's requests for reports."`
+	SiteURL   *url.URL `name:"site-url" env:"LANTERNHOLD_SITE_URL" placeholder:"URL" help:"The site's address, as Ocelot's site_host has it. The bridge tells it when a token has ended."`
 }
 
 func (c *gazelleCommand) Run(ctx context.Context) error {
 	if c.ReportKey == "" {
 		return errors.New("report-key: must not be empty")
 	}
+	if u := c.SiteURL; u != nil && (u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
+		return errors.New("site-url: must be written as https://example.org")
+	}
 	return c.run(ctx, func(b *bridge.Bridge) bridge.Site {
-		return &gazelle.Site{Bridge: b, SiteKey: c.SiteKey, ReportKey: c.ReportKey}
+		return &gazelle.Site{Bridge: b, SiteKey: c.SiteKey, ReportKey: c.ReportKey, URL: c.SiteURL}
 	})
 }
 
@@ -109,10 +114,8 @@ func (f *bridgeFlags) run(ctx context.Context, newSite func(*bridge.Bridge) brid
 	defer b.DB.Close()
 	b.ReconcileEvery = f.ReconcileEvery
 	if f.DryRun {
-		plan, err := b.DryRun(ctx)
-		if err == nil {
-			fmt.Print(plan)
-		}
+		report, err := b.DryRun(ctx)
+		fmt.Print(report)
 		return err
 	}
 	listener, err := bridge.Listen(ctx, f.Listen)

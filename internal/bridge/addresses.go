@@ -77,7 +77,7 @@ func (b *Bridge) confirmAddresses(ctx context.Context) {
 			began := time.Now()
 			err := c.confirm(ctx, round.members)
 			if !HasStatus(err, http.StatusConflict) && !HasStatus(err, http.StatusNotFound) { // the cluster is below feature level 4
-				b.warn(ctx, "members' addresses were not confirmed; trying again", err)
+				b.Warn(ctx, "members' addresses were not confirmed; trying again", err)
 			}
 			if err == nil {
 				sleep.For(ctx, addressRestFactor*time.Since(began))
@@ -89,11 +89,11 @@ func (b *Bridge) confirmAddresses(ctx context.Context) {
 // addressSources returns those that this site has.
 func (b *Bridge) addressSources(ctx context.Context) (sources []AddressSource, _ error) {
 	for _, source := range b.site.AddressSources() {
-		has, err := b.hasColumn(ctx, source.Table, source.Address)
+		has, err := b.HasColumn(ctx, source.Table, source.Address)
 		if err != nil {
 			return nil, err
 		}
-		if ordered, _ := b.hasColumn(ctx, source.Table, source.Order); !ordered {
+		if ordered, _ := b.HasColumn(ctx, source.Table, source.Order); !ordered {
 			source.Order = source.Address
 		}
 		if has {

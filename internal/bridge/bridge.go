@@ -112,15 +112,16 @@ func (b *Bridge) work(ctx context.Context) {
 	jobs.Go(func() { b.serveStandbys(ctx) })
 	jobs.Go(func() { b.confirmAddresses(ctx) })
 	jobs.Go(func() { b.keepExporting(ctx) })
+	jobs.Go(func() { b.site.Work(ctx) })
 	for ctx.Err() == nil {
 		pause := b.ReconcileEvery
 		if err := b.catchUp(ctx); passing(err) {
 			pause = min(pause, retryAfter)
-			b.warn(ctx, "the tracker was not reconciled with the site; trying again", err)
+			b.Warn(ctx, "the tracker was not reconciled with the site; trying again", err)
 		} else {
-			b.warn(ctx, "the tracker could not be reconciled with the site", err)
+			b.Warn(ctx, "the tracker could not be reconciled with the site", err)
 		}
-		b.warn(ctx, "the members who are owed credit could not be looked for", b.findUnpaid(ctx))
+		b.Warn(ctx, "the members who are owed credit could not be looked for", b.findUnpaid(ctx))
 		select {
 		case <-ctx.Done():
 		case <-b.wake:
@@ -141,7 +142,7 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 	if b.restored.Swap(false) || movingIn && !b.reconcile.movingIn {
 		b.reconcile.lostAddresses = true
 	}
-	b.reconcile.movingIn, b.reconcile.restoredToMs = movingIn, rules.RestoredToMs
+	b.reconcile.movingIn = movingIn
 	b.reconcile.withoutSnatches = rules.AfterRestore && !rules.Loading
 	if !rules.TransferFeed {
 		if err := b.Patch(ctx, SettingsPath, map[string]bool{"transfer_feed": true}); err != nil {
@@ -182,7 +183,8 @@ func (b *Bridge) ReconcileSoon() {
 	}
 }
 
-func (b *Bridge) warn(ctx context.Context, message string, err error) {
+// Warn logs an error, unless that is nil or ctx has ended.
+func (b *Bridge) Warn(ctx context.Context, message string, err error) {
 	if err != nil && ctx.Err() == nil {
 		b.tallies.warnings.Add(1)
 		b.Log.Warn(message, "error", err)

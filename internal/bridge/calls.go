@@ -89,7 +89,7 @@ func (b *Bridge) serveCalls(ctx context.Context, listener net.Listener) error {
 			return nil
 		}
 		if err != nil {
-			b.warn(ctx, "a call could not be accepted", err)
+			b.Warn(ctx, "a call could not be accepted", err)
 			sleep.For(ctx, time.Second)
 			continue
 		}
@@ -151,7 +151,7 @@ func (b *Bridge) replyTo(ctx context.Context, reply Reply, err error) Reply {
 		b.ReconcileSoon()
 	}
 	if !errors.Is(err, ErrNotFound) {
-		b.warn(ctx, "a call of the site failed", err)
+		b.Warn(ctx, "a call of the site failed", err)
 	}
 	if refusal, refused := errors.AsType[*client.Error](err); refused {
 		return Reply{refusal.Status, []byte(refusal.Message)}

@@ -56,3 +56,19 @@ func (b *Bridge) AsSiteStamps(unixSec string) string {
 	lead := fmt.Sprintf("(CAST(UNIX_TIMESTAMP() AS SIGNED) - %d)", b.API.Now().Unix())
 	return InSiteZone(fmt.Sprintf("FROM_UNIXTIME(%s + IF(%s > %d, %[2]s + 1, 0))", unixSec, lead, leadSecMax))
 }
+
+// siteOffset is the mark with the seconds by which the wall time that a site writes is ahead of UTC.
+const siteOffset = "site_offset"
+
+// SiteOffsetSec is an expression for that mark.
+const SiteOffsetSec = "(SELECT value FROM lanternhold_marks WHERE name = '" + siteOffset + "')"
+
+// SetSiteOffset sets it.
+func (b *Bridge) SetSiteOffset(ctx context.Context, offset time.Duration) error {
+	return b.transact(ctx, func(tx *Tx) {
+		if seconds := int64(offset.Seconds()); tx.mark(siteOffset, "") != seconds && !tx.Failed() {
+			tx.setMark(siteOffset, seconds)
+			b.Log.Info("the site's rows show its time zone", "ahead_of_utc", offset)
+		}
+	})
+}

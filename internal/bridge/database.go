@@ -169,7 +169,8 @@ func Strings(ctx context.Context, db Querier, query string, values ...any) ([]st
 	return append([]string{}, all...), err
 }
 
-func (b *Bridge) hasColumn(ctx context.Context, table, column string) (bool, error) {
+// HasColumn reports whether a table has a column.
+func (b *Bridge) HasColumn(ctx context.Context, table, column string) (bool, error) {
 	found, err := Strings(ctx, b.DB, `SELECT column_name FROM information_schema.columns
 		WHERE table_schema = DATABASE() AND table_name = ? AND column_name = ?`, table, column)
 	return len(found) > 0, err
@@ -177,7 +178,7 @@ func (b *Bridge) hasColumn(ctx context.Context, table, column string) (bool, err
 
 // ColumnOrEmpty returns an expression for a column of text that not every site has.
 func (b *Bridge) ColumnOrEmpty(ctx context.Context, table, column string) (string, error) {
-	if has, err := b.hasColumn(ctx, table, column); !has {
+	if has, err := b.HasColumn(ctx, table, column); !has {
 		return "''", err
 	}
 	return fmt.Sprintf("COALESCE(%s.%s, '')", table, column), nil

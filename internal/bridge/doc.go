@@ -21,7 +21,4 @@
 // order. A column that you have added without a default gets its type's zero. The bridge waits at most 10 s for a
 // lock, and the database frees the locks of one that has been silent for 15 s. The bridge gives up a connection
 // that the database has been silent on for as long, unless its statement still runs (watchdog.go).
-//
-// After a restore, clients report again what they downloaded after the backup. So Gazelle's tokens that were spent
-// since then are granted again, until that report or for three days.
 package bridge

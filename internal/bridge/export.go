@@ -35,7 +35,7 @@ func afterCursor(cursor string) string {
 func (b *Bridge) keepExporting(ctx context.Context) {
 	for ctx.Err() == nil {
 		more, err := b.export(ctx)
-		b.warn(ctx, "the site's tables could not be written; trying again", err)
+		b.Warn(ctx, "the site's tables could not be written; trying again", err)
 		if err == nil {
 			b.failingSince.Store(nil)
 		} else {

@@ -55,7 +55,7 @@ func (b *Bridge) answer(ctx context.Context, call *Call) (Reply, error) {
 			if err == nil || ctx.Err() != nil || errors.Is(err, errGivenUp) {
 				return reply, err
 			}
-			b.warn(ctx, "a standby makes a call itself", err)
+			b.Warn(ctx, "a standby makes a call itself", err)
 		}
 		if reply, err := b.site.Answer(ctx, call); !errors.Is(err, errDeposed) {
 			return reply, err
@@ -134,7 +134,7 @@ func (b *Bridge) serveStandbys(ctx context.Context) {
 	for sleep.For(ctx, forwardPollEvery) {
 		messages, err := b.takeMessages(ctx)
 		if err != nil {
-			b.warn(ctx, "the calls of other bridges could not be read", err)
+			b.Warn(ctx, "the calls of other bridges could not be read", err)
 			sleep.For(ctx, exportEvery)
 		}
 		for id, m := range messages {
@@ -211,5 +211,5 @@ func (b *Bridge) serveMessage(ctx context.Context, id string, m *message) {
 		reply = b.replyTo(ctx, answer, err)
 	}
 	_, err := b.execSoon(ctx, "UPDATE lanternhold_calls SET status = ?, reply = ? WHERE id = ?", reply.Status, reply.Body, id)
-	b.warn(ctx, "another bridge's call could not be answered", err)
+	b.Warn(ctx, "another bridge's call could not be answered", err)
 }

@@ -65,7 +65,7 @@ func (b *Bridge) contend(ctx context.Context) error {
 		}
 		pause := contendEvery
 		if err != nil {
-			b.warn(ctx, "the database or the cluster is away; trying again", err)
+			b.Warn(ctx, "the database or the cluster is away; trying again", err)
 			pause = exportEvery // which lets a standby go first
 		}
 		if !sleep.For(ctx, pause) {

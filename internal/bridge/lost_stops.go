@@ -17,12 +17,12 @@ const endedPeersMax = 10_000
 const ghostsTable = `CREATE TABLE IF NOT EXISTS lanternhold_ghosts (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), at BIGINT NOT NULL,
 	PRIMARY KEY (torrent, member_id, peer), KEY (at)) ENGINE=InnoDB`
 
-// ghostKeptSec is chosen, far beyond the age of a backup whose peers are still listed.
-const ghostKeptSec = 7 * 24 * 3600
+// endKeptSec is chosen, far beyond the age of a backup whose peers are still listed.
+const endKeptSec = 7 * 24 * 3600
 
 func (b *Bridge) noteGhosts(tx *Tx, peers []PeerChange) {
 	now := b.API.Now().Unix()
-	tx.Exec("DELETE FROM lanternhold_ghosts WHERE at < ?", now-ghostKeptSec)
+	tx.Exec("DELETE FROM lanternhold_ghosts WHERE at < ?", now-endKeptSec)
 	insert(tx, "REPLACE INTO lanternhold_ghosts", len(peers), func(i int) []any {
 		return []any{peers[i].SiteID, peers[i].Member, peers[i].PeerID[:], now}
 	})
@@ -55,7 +55,7 @@ func (b *Bridge) passOnLostStops(ctx context.Context, peers []PeerChange) error 
 	return nil
 }
 
-// endedSinceBackup finds none in a table that cannot be read, so that the page is still written.
+// endedSinceBackup may name a peer twice. It finds none in a table that cannot be read, so that the page is still written.
 func (b *Bridge) endedSinceBackup(ctx context.Context, peers []PeerChange) (ended []*PeerChange, _ error) {
 	var restored []*PeerChange
 	for i := range peers {
@@ -73,14 +73,17 @@ func (b *Bridge) endedSinceBackup(ctx context.Context, peers []PeerChange) (ende
 			})
 		tx.Exec(`UPDATE lanternhold_restored x STRAIGHT_JOIN lanternhold_ghosts g FORCE INDEX (PRIMARY)
 			ON g.torrent = x.torrent AND g.member_id = x.member_id AND g.peer = x.peer SET x.at = GREATEST(x.at, g.at + 1)`)
-		b.warn(ctx, "the site's peers could not be compared with the restored ones", tx.attempt(refusesAll, func(tx *Tx) {
-			tx.each("SELECT x.n FROM lanternhold_restored x STRAIGHT_JOIN "+b.site.EndedSince(), func(rows *sql.Rows) error {
-				var n int
-				err := rows.Scan(&n)
-				ended = append(ended, restored[n])
-				return err
-			})
-		}))
+		// The site's rows also have the ends that were written before the bridge kept them.
+		for _, ends := range []string{stoppedSince, b.site.EndedSince()} {
+			b.Warn(ctx, "the site's peers could not be compared with the restored ones", tx.attempt(refusesAll, func(tx *Tx) {
+				tx.each("SELECT x.n FROM lanternhold_restored x STRAIGHT_JOIN "+ends, func(rows *sql.Rows) error {
+					var n int
+					err := rows.Scan(&n)
+					ended = append(ended, restored[n])
+					return err
+				})
+			}))
+		}
 	})
 	return ended, err
 }

@@ -29,7 +29,7 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 	if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
 		return err
 	}
-	if _, err := b.DryRun(ctx); err != nil {
+	if _, err := b.reconcile.plan(ctx); err != nil {
 		return err // a site that cannot be read has changed nothing
 	}
 	if !feed.Valid {
@@ -93,6 +93,9 @@ func (b *Bridge) load(ctx context.Context, firstTry bool) error {
 			return err
 		}
 	}
+	if err := b.site.LearnZone(ctx); err != nil {
+		return err
+	}
 	plan, err := b.reconcile.run(ctx, false)
 	if err != nil {
 		return err
@@ -120,31 +123,43 @@ var errUnsettled = errors.New("the cluster holds earlier upload that is pending 
 // tracker paid it during a trial. After the example consumer of earlier releases, its
 // table says what was paid.
 func (b *Bridge) skipEarlierCredit(ctx context.Context) error {
-	latest := map[uint64]memberTotals{}
-	page := feedPage{More: true}
-	for page.More {
-		var err error
-		if page, err = b.completeFeedPage(ctx, page.Next); err != nil {
-			return err
-		}
-		for _, m := range page.Members {
-			latest[m.Member] = m
-		}
+	earlier, next, err := b.earlierTotals(ctx)
+	if err != nil {
+		return err
 	}
-	earlier := slices.Collect(maps.Values(latest))
 	return b.transact(ctx, func(tx *Tx) {
 		noteTotals(tx, earlier)
 		noConsumer := tx.attempt(func(err error) bool { return errorNumber(err) == errNoSuchTable }, func(tx *Tx) {
 			tx.Exec("UPDATE lanternhold_members m STRAIGHT_JOIN lanternhold_totals t FORCE INDEX (PRIMARY) USING (id) SET t.awarded = m.awarded, t.charged = m.charged")
 		})
 		if noConsumer != nil {
-			if slices.ContainsFunc(earlier, func(m memberTotals) bool { return m.Pending > 0 || m.Held > 0 }) {
-				tx.Fail(errUnsettled)
-			}
+			tx.Fail(refuseUnsettled(earlier))
 			tx.Exec("UPDATE lanternhold_totals SET awarded = ledger_awarded, charged = ledger_charged")
 		}
-		tx.Exec("UPDATE lanternhold_cursors SET feed = ?", page.Next)
+		tx.Exec("UPDATE lanternhold_cursors SET feed = ?", next)
 	})
+}
+
+// earlierTotals reads the feed to its end, and returns that cursor.
+func (b *Bridge) earlierTotals(ctx context.Context) (_ []memberTotals, next string, err error) {
+	latest := map[uint64]memberTotals{}
+	page := feedPage{More: true}
+	for page.More {
+		if page, err = b.completeFeedPage(ctx, page.Next); err != nil {
+			return nil, "", err
+		}
+		for _, m := range page.Members {
+			latest[m.Member] = m
+		}
+	}
+	return slices.Collect(maps.Values(latest)), page.Next, nil
+}
+
+func refuseUnsettled(earlier []memberTotals) error {
+	if slices.ContainsFunc(earlier, func(m memberTotals) bool { return m.Pending > 0 || m.Held > 0 }) {
+		return errUnsettled
+	}
+	return nil
 }
 
 func (b *Bridge) completeFeedPage(ctx context.Context, after string) (page feedPage, err error) {
@@ -178,14 +193,21 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 		}
 		return importing.Err()
 	}
+	var waiting []opening
 	table, key := b.site.Totals()
 	err = Each(ctx, b.DB, fmt.Sprintf("SELECT %s, GREATEST(uploaded, 0), GREATEST(downloaded, 0) FROM %s", key, table), func(rows *sql.Rows) error {
-		var member, uploaded, downloaded uint64
-		if err := rows.Scan(&member, &uploaded, &downloaded); err != nil {
+		var o opening
+		if err := rows.Scan(&o.Member, &o.Uploaded, &o.Downloaded); err != nil {
 			return err
 		}
-		return add("balance", member, map[string]uint64{"member": member, "uploaded": uploaded, "downloaded": downloaded})
+		if !known.members[o.Member] && o.Uploaded|o.Downloaded != 0 {
+			waiting = append(waiting, o)
+		}
+		return add("balance", o.Member, o)
 	})
+	if err == nil {
+		err = b.noteOpenings(ctx, waiting, false)
+	}
 	if err == nil {
 		err = b.site.LivePeers(ctx, func(p *LivePeer) error {
 			if !known.torrents[p.InfoHash] {

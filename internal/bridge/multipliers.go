@@ -2,8 +2,8 @@ package bridge
 
 import "context"
 
-// The site's tables do not have the sitewide multipliers, and the end of a restore's move charges downloads
-// by them. So the bridge keeps those that it last saw as marks, and sends them to a restored cluster.
+// The site's tables do not have the sitewide multipliers. So the bridge keeps those that it last saw as marks,
+// and sends them to a restored cluster.
 
 // These name both the marks and the settings.
 const (

@@ -132,7 +132,7 @@ func (b *Bridge) noteCall(ctx context.Context, n note, overtaken bool) error {
 	} else if err := b.writeNotes(noting, n); errors.Is(err, errDeposed) {
 		return err
 	} else if err != nil {
-		b.warn(ctx, "a call is made before it could be noted", err)
+		b.Warn(ctx, "a call is made before it could be noted", err)
 		defer b.ReconcileSoon() // a turn may have crossed it
 	}
 	return nil

@@ -73,7 +73,11 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 }
 
 func (b *Bridge) writePeers(tx *Tx, peers []PeerChange, swarms []SwarmChange) {
-	writeRows(b, tx, rowKind[PeerChange]{"peer", func(p *PeerChange) string { return fmt.Sprintf("%d %d %x", p.SiteID, p.Member, p.PeerID[:]) }, b.site.WritePeers, nil}, peers)
+	write := func(tx *Tx, peers []PeerChange) {
+		b.site.WritePeers(tx, peers)
+		b.noteStops(tx, peers)
+	}
+	writeRows(b, tx, rowKind[PeerChange]{"peer", func(p *PeerChange) string { return fmt.Sprintf("%d %d %x", p.SiteID, p.Member, p.PeerID[:]) }, write, nil}, peers)
 	writeRows(b, tx, rowKind[SwarmChange]{"counts", func(s *SwarmChange) string { return fmt.Sprint(s.SiteID) }, b.site.WriteCounts, nil}, swarms)
 }
 

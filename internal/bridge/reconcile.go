@@ -45,12 +45,11 @@ type Plan struct {
 	granted map[string]bool
 	// refilling holds the kinds of removal whose table has just regained a row, and approved those that the operator has allowed.
 	refilling, approved map[string]bool
-	// lackedClients has the prefixes that the tracker's client lists have and the site's lack.
-	lackedClients []string
+	// clientsChange says that Settings has other client lists than the tracker.
+	clientsChange bool
 	// freeMembers and freeTorrents follow the rows that make a member's or a torrent's downloads free.
 	freeMembers  freeRows[uint64]
 	freeTorrents freeRows[model.InfoHash]
-	discounts    *discounts
 }
 
 // String says what the plan would change.
@@ -67,9 +66,6 @@ func (p *Plan) String() string {
 	return text
 }
 
-// DryRun returns what the first pass would change. It changes nothing in the cluster or the database.
-func (b *Bridge) DryRun(ctx context.Context) (*Plan, error) { return b.reconcile.plan(ctx) }
-
 type reconciler struct {
 	*Bridge
 	// taken is that of the last plan, with the members that have been sent since.
@@ -81,10 +77,10 @@ type reconciler struct {
 	// lastPassMs is when the last pass began, and movingIn whether the cluster then was, after a restore.
 	lastPassMs int64
 	movingIn   bool
+	// loading is set during the site's first move. Later the tracker counts the snatches of the torrents that it has.
+	loading bool
 	// withoutSnatches is set while the site's counts hold snatches that clients will report again.
 	withoutSnatches bool
-	// restoredToMs is the time of the backup that the cluster was last restored from, or zero.
-	restoredToMs int64
 	// lostAddresses is set from a restore until the confirmer has been told.
 	lostAddresses bool
 	// freeMembers and freeTorrents are those of the last plan.
@@ -94,15 +90,13 @@ type reconciler struct {
 
 // run makes one pass. The first, which loads the site, has no exporter beside it.
 func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
+	r.loading = !exporting
 	plan, err := r.read(ctx)
 	if err == nil && exporting && plan.needsSecondLook() {
 		plan, err = r.lookAgain(ctx, plan)
 	}
 	if err == nil && exporting {
 		err = r.dropSpentTokens(ctx, plan)
-	}
-	if err == nil && exporting {
-		err = r.noteDiscounts(ctx, plan.discounts)
 	}
 	if err != nil {
 		return nil, err
@@ -126,7 +120,7 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 	if err = (&pass{r, r.lastPassMs, map[model.InfoHash]bool{}}).apply(ctx, plan); passing(err) {
 		return nil, err
 	}
-	return plan, errors.Join(err, r.closeRequests(ctx, cleared, held || asked))
+	return plan, errors.Join(err, r.sendOpenings(ctx), r.closeRequests(ctx, cleared, held || asked))
 }
 
 func (r *reconciler) read(ctx context.Context) (*Plan, error) {
@@ -139,10 +133,6 @@ func (r *reconciler) read(ctx context.Context) (*Plan, error) {
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	plan := Plan{enabled: map[uint64]bool{}, tracked: map[uint64]bool{}, taken: map[uint64]bool{}, approved: map[string]bool{}, listed: map[model.InfoHash]bool{}}
 	plan.served = served{map[uint64]bool{}, map[model.InfoHash]bool{}}
-	var err error
-	if plan.discounts, err = r.readDiscounts(ctx); err != nil {
-		return nil, err
-	}
 	// Tokens are read first, so that one which went with its torrent or member is seen to have.
 	if err := r.planTokens(ctx, &plan); err != nil {
 		return nil, err
@@ -151,17 +141,18 @@ func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
 	for _, part := range []func(context.Context, *Plan) error{r.planMembers, r.planTorrents, r.planSettings} {
 		group.Go(func() error { return part(ctx, &plan) })
 	}
-	if err = group.Wait(); err == nil {
+	err := group.Wait()
+	if err == nil {
 		r.taken, r.freeMembers, r.freeTorrents = plan.taken, plan.freeMembers, plan.freeTorrents
 	}
-	plan.letTokensLapse()
+	plan.letTokensLapse(r.API.Now())
 	// The tracker would skip these, and be sent them again in each pass.
 	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return !t.Remove && !plan.tracked[t.Member] })
 	return &plan, err
 }
 
 // letTokensLapse gives an end to the tokens that would be removed only for lack of their torrent or member.
-func (p *Plan) letTokensLapse() {
+func (p *Plan) letTokensLapse(now time.Time) {
 	planned := p.Tokens
 	p.Tokens = nil
 	for _, t := range planned {
@@ -169,7 +160,7 @@ func (p *Plan) letTokensLapse() {
 			if t.ExpiresAtMs != 0 {
 				continue
 			}
-			t.Remove, t.ExpiresAtMs = false, time.Now().UnixMilli()+tokenLapseMs
+			t.Remove, t.ExpiresAtMs = false, now.UnixMilli()+tokenLapseMs
 		}
 		p.Tokens = append(p.Tokens, t)
 	}
@@ -219,7 +210,6 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		}
 		if isKnown && !known.Erased {
 			plan.taken[m.ID] = true
-			plan.discounts.follow(MemberPath(m.ID), known.Percentages, min(known.DownPercent, m.DownPercent))
 		}
 		agrees := isKnown && known.MemberRules == m.MemberRules && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag() &&
 			known.Name == cmp.Or(oneLine(m.Name), known.Name)
@@ -268,11 +258,8 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		if isKnown || t.FreeByRow {
 			plan.freeTorrents.follow(&r.freeTorrents, t.InfoHash, t.FreeByRow, known.Percentages, t.Percentages)
 		}
-		if isKnown && !known.Deleted {
-			plan.discounts.follow(TorrentPath(t.InfoHash), known.Percentages, min(known.downPercent(), t.downPercent()))
-		}
 		t.Name = cmp.Or(oneLine(t.Name), known.Name)
-		if r.withoutSnatches {
+		if r.withoutSnatches || isKnown && !known.Deleted && !r.loading {
 			t.Snatches = 0
 		}
 		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size) {
@@ -305,9 +292,6 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 		stale[token.Path()] = token
 	}
 	tokens, err := r.site.Tokens(ctx)
-	if err == nil {
-		tokens, err = r.coverLostDownloads(ctx, tokens, stale)
-	}
 	if err != nil {
 		return fmt.Errorf("reading the site's tokens: %w", err)
 	}
@@ -330,17 +314,19 @@ func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return err
 	}
-	plan.discounts.follow(SettingsPath, Percentages{int(has.UpPercent), int(has.DownPercent)}, int(has.DownPercent))
 	wants, err := r.site.Settings(ctx)
 	if err != nil {
 		return fmt.Errorf("reading the site's client list: %w", err)
 	}
 	wants.Clients, wants.DeniedClients = r.UsablePrefixes(wants.Clients), r.UsablePrefixes(wants.DeniedClients)
-	if !slices.Equal(has.Clients, wants.Clients) || !slices.Equal(has.DeniedClients, wants.DeniedClients) || has.Multipliers != wants.Multipliers {
+	if plan.clientsChange = !has.sameClients(&wants); plan.clientsChange || has.Multipliers != wants.Multipliers {
 		plan.Settings = &wants
 	}
-	plan.lackedClients = slices.Concat(without(has.Clients, wants.Clients), without(has.DeniedClients, wants.DeniedClients))
 	return nil
+}
+
+func (s *Settings) sameClients(other *Settings) bool {
+	return slices.Equal(s.Clients, other.Clients) && slices.Equal(s.DeniedClients, other.DeniedClients)
 }
 
 // UsablePrefixes passes over the rows that the tracker would refuse, and with them the whole list.

@@ -86,14 +86,10 @@ func (p *Plan) guarded() []guardedTable {
 	}
 }
 
-// needsSecondLook reports whether the plan has removals that are too few to wait for approval.
-// They may be the last rows of a table that is being loaded.
+// needsSecondLook reports whether the plan changes a client list, or has removals that are too few to wait for approval.
+// Either may come from a table that is being loaded.
 func (p *Plan) needsSecondLook() bool {
-	return len(p.lackedClients) > 0 || slices.ContainsFunc(p.guarded(), func(table guardedTable) bool { return table.rows > 0 && !table.isLarge() })
-}
-
-func without(all, others []string) []string {
-	return slices.DeleteFunc(slices.Clone(all), func(one string) bool { return slices.Contains(others, one) })
+	return p.clientsChange || slices.ContainsFunc(p.guarded(), func(table guardedTable) bool { return table.rows > 0 && !table.isLarge() })
 }
 
 // lookAgain makes a new plan after a pause, and notes which tables have regained a row meanwhile.
@@ -105,7 +101,7 @@ func (r *reconciler) lookAgain(ctx context.Context, first *Plan) (*Plan, error) 
 	if err != nil {
 		return nil, err
 	}
-	if len(plan.lackedClients) > 0 && !slices.Equal(plan.lackedClients, first.lackedClients) {
+	if plan.clientsChange && (first.Settings == nil || !plan.Settings.sameClients(first.Settings)) {
 		plan.Settings = nil // a list is still changing, so it is left to the next pass
 	}
 	plan.refilling = map[string]bool{

@@ -15,8 +15,6 @@ type Site interface {
 	Members(ctx context.Context, id uint64) ([]Member, error)
 	Torrents(ctx context.Context, id uint64) ([]Torrent, error)
 	Tokens(ctx context.Context) ([]Token, error)
-	// SpentTokens returns the tokens that have made a download free since a time, and have ended.
-	SpentTokens(ctx context.Context, sinceMs int64) ([]Token, error)
 	Settings(ctx context.Context) (Settings, error)
 	// LivePeers yields the peers whose counters the old tracker last knew.
 	LivePeers(ctx context.Context, yield func(*LivePeer) error) error
@@ -24,6 +22,11 @@ type Site interface {
 	AddressSources() []AddressSource
 	// Totals names the table with the columns uploaded and downloaded, and its key.
 	Totals() (table, key string)
+
+	// LearnZone comes at the move, before anything is written.
+	LearnZone(ctx context.Context) error
+	// Work is the site's own job for the holder of the lease. It may last until ctx ends.
+	Work(ctx context.Context)
 
 	// Written names the tables that the exporter writes.
 	Written() []string
@@ -39,6 +42,7 @@ type Site interface {
 	// Parents returns a condition on x.member_id and x.torrent, which holds if the site has the rows that a transfer needs.
 	// Its subqueries are scalar, since the optimizer may turn others into joins that scan.
 	Parents() string
+	// WritePeers stages its rows in lanternhold_peers, with at least the columns torrent, member_id, peer, live and at.
 	WritePeers(tx *Tx, peers []PeerChange)
 	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)

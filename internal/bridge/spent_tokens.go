@@ -5,7 +5,6 @@ import (
 	"database/sql"
 	"encoding/json"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -64,10 +63,7 @@ func (r *reconciler) dropTokensOfRefusedSnatches(ctx context.Context, plan *Plan
 		var content []byte
 		var t Transfer
 		err := errors.Join(rows.Scan(&content), json.Unmarshal(content, &t))
-		// A client reports a download that the restored backup lacks again, and needs its token for that.
-		if lost := r.movingIn && r.restoredToMs != 0 && t.AtMs > r.restoredToMs; !lost {
-			spent[new(Token{Member: t.Member, InfoHash: t.InfoHash}).Path()] = true
-		}
+		spent[new(Token{Member: t.Member, InfoHash: t.InfoHash}).Path()] = true
 		return err
 	})
 	plan.Tokens = slices.DeleteFunc(plan.Tokens, func(t Token) bool { return t.mayBeSpent() && spent[t.Path()] })
@@ -86,26 +82,4 @@ func (b *Bridge) awaitFeed(ctx context.Context, after time.Time) bool {
 			return false
 		}
 	}
-}
-
-// coverLostDownloads adds to the site's tokens those that were spent after a restored backup was taken. Their clients
-// report those downloads again, which must be free again. Each is granted during the move, and then left to be spent or to lapse.
-func (r *reconciler) coverLostDownloads(ctx context.Context, tokens []Token, tracked map[string]Token) ([]Token, error) {
-	isCover := func(t Token) bool { return t.EndsAtSnatch && t.ExpiresAtMs != 0 }
-	if r.restoredToMs == 0 || !r.movingIn && !slices.ContainsFunc(slices.Collect(maps.Values(tracked)), isCover) {
-		return tokens, nil
-	}
-	spent, err := r.site.SpentTokens(ctx, r.restoredToMs)
-	if err != nil {
-		return nil, err
-	}
-	for _, token := range spent {
-		if known := tracked[token.Path()]; isCover(known) {
-			tokens = append(tokens, known)
-		} else if r.movingIn {
-			token.ExpiresAtMs = time.Now().UnixMilli() + tokenLapseMs
-			tokens = append(tokens, token)
-		}
-	}
-	return tokens, nil
 }

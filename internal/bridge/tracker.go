@@ -137,12 +137,27 @@ func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent, named ...string) er
 	said := fieldsOf(t).only(named...)
 	maps.Copy(said, fieldsOf(presence{Deleted: false}))
 	return b.called(ctx, TorrentPath(t.InfoHash), said, func(ctx context.Context) error {
-		if err := b.API.Import(ctx, t.line()); err != nil {
+		row := *t
+		if row.Snatches > 0 && !b.needsSnatches(ctx, row.InfoHash) {
+			row.Snatches = 0
+		}
+		if err := b.API.Import(ctx, row.line()); err != nil {
 			return err
 		}
-		b.warn(ctx, "a torrent's file was not uploaded", b.uploadFile(ctx, t))
+		b.Warn(ctx, "a torrent's file was not uploaded", b.uploadFile(ctx, t))
 		return nil
 	})
+}
+
+// needsSnatches reports whether the tracker lacks a torrent, and no restore is the cause. After one,
+// the site's count holds snatches that clients will report again.
+func (b *Bridge) needsSnatches(ctx context.Context, hash model.InfoHash) bool {
+	var tracked presence
+	if err := b.Get(ctx, TorrentPath(hash), &tracked); !tracked.Deleted && !HasStatus(err, http.StatusNotFound) {
+		return false
+	}
+	rules, err := b.Rules(ctx)
+	return err == nil && !rules.AfterRestore
 }
 
 // Change sets some fields of a member, a torrent or the settings for a call of the site.

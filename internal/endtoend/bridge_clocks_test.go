@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 )
 
@@ -20,12 +21,20 @@ func (b *bridged) showClusterTime(ahead time.Duration) {
 	})
 }
 
-func TestABridgeDatesDiscountsByTheClustersClock(t *testing.T) {
+func TestABridgeEndsTheTokenOfARemovedMemberByTheClustersClock(t *testing.T) {
 	t.Parallel()
-	b := newSmallSite(t, unit3dSite, 1)
-	b.showClusterTime(time.Hour)
+	b := newSmallSite(t, unit3dSite, 2)
+	b.exec("INSERT INTO freeleech_tokens VALUES (2, 1)")
+	b.showClusterTime(10 * 24 * time.Hour)
 	b.moveIn()
-	b.await(fmt.Sprintf("SELECT value > %d FROM lanternhold_marks WHERE name = 'discounts_seen'", time.Now().Add(50*time.Minute).UnixMilli()), "1")
+	b.exec("UPDATE users SET deleted_at = NOW() WHERE id = 2")
+	eventually(t, func() error {
+		list, err := api.ListFreeleech.Call(t.Context(), b.api, &api.FreeleechListing{})
+		if err == nil && (len(list.Tokens) != 1 || list.Tokens[0].ExpiresAtMs < time.Now().Add(12*24*time.Hour).UnixMilli()) {
+			err = fmt.Errorf("the tokens are %+v", list.Tokens)
+		}
+		return err
+	})
 }
 
 func TestATokenEndsAtItsSnatchAlthoughTheSitesMachineIsAhead(t *testing.T) {

@@ -100,7 +100,9 @@ func TestCreditIsPaidOnceAcrossARestore(t *testing.T) {
 		file := b.backUp()
 		trade(2*step, "")
 		b.restore(file, bridge)
-		trade(3*step, "stopped")
+		b.trade(3*step, "") // two steps run across the restore, and are free
+		trade(6*step, "stopped")
+		b.await(b.totals, fmt.Sprintf("1 %d 0, 2 0 %d", 6*step, 4*step))
 	})
 }
 

@@ -4,7 +4,6 @@ package endtoend_test
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 )
 
@@ -27,7 +26,7 @@ func TestARestoreThatIsTriedAgainWithANewerBackupKeepsItsPeers(t *testing.T) {
 	b.requireAPI(fmt.Sprintf("/v1/torrents/%x/peers", id20(1)), `"seeding":2`)
 }
 
-func TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount(t *testing.T) {
+func TestARestoresMoveAddsNoSnatch(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, unit3dSite, 1)
 	bridge := b.moveIn()
@@ -38,18 +37,10 @@ func TestARestoresMoveAddsNoSnatchAndALaterOneRepeatsNoDiscount(t *testing.T) {
 	b.await("SELECT times_completed FROM torrents WHERE id = 1", "1")
 	bridge.kill()
 	b.restoreCluster(file)
-	b.requestsOnMultipliers(func(body string) {
-		if strings.Contains(body, `percent":40`) {
-			t.Errorf("the bridge repeats %s", body)
-		}
-	})
 	b.moveIn()
 	b.download(1, 1, torrentBytes)
 	b.requireAPI(fmt.Sprintf("/v1/torrents/%x", id20(1)), `"snatches":1,`)
 
-	b.command("policy", "site", "--down-percent", "40")
-	b.await("SELECT COUNT(*) FROM lanternhold_discounts WHERE percent = 40", "1")
-	b.command("policy", "site", "--down-percent", "100")
-	b.command("policy", "site", "--moving-in=true")
+	b.command("policy", "site", "--moving-in=true") // the bridge ends a later move too
 	b.awaitAPI("/v1/policy", `"moving_in":false`)
 }

@@ -16,7 +16,7 @@ import (
 	"time"
 )
 
-// A backup in one file lacks the freeleech, so the bridge repeats it.
+// A backup in one file lacks the freeleech, and no table remembers it.
 func TestAFreeleechThatEndsBeforeARestoreStaysFree(t *testing.T) {
 	t.Parallel()
 	const free, paid = 5000, 7
@@ -69,18 +69,14 @@ func (b *bridged) requestsOnMultipliers(see func(body string)) {
 // Staff's write comes after the bridge has read the multiplier, and before it repeats the lost one.
 func TestABridgeLeavesAMultiplierThatStaffSetDuringItsRepetition(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct{ last, staffs string }{
-		"a freeleech that went on": {"0", "50"}, "one that had ended": {"100", "50"}, "staff repeat that one": {"100", "0"},
-	} {
+	for name, staffs := range map[string]string{"another multiplier": "50", "the backup's": "100"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			b := newSmallSite(t, unit3dSite, 1)
 			bridge := b.moveIn()
 			file := b.backUp()
-			for _, percent := range []string{"0", c.last} {
-				b.command("policy", "site", "--down-percent", percent)
-				b.awaitPass()
-			}
+			b.command("policy", "site", "--down-percent", "0")
+			b.awaitPass()
 			bridge.kill()
 			b.restoreCluster(file)
 			repeats, staffAreDone := context.WithCancel(t.Context())
@@ -98,10 +94,10 @@ func TestABridgeLeavesAMultiplierThatStaffSetDuringItsRepetition(t *testing.T) {
 				}
 				return nil
 			})
-			b.command("policy", "site", "--down-percent", c.staffs)
+			b.command("policy", "site", "--down-percent", staffs)
 			staffAreDone()
 			b.awaitMoveIn()
-			b.requireAPI("/v1/policy", `"down_percent":`+c.staffs+",")
+			b.requireAPI("/v1/policy", `"down_percent":`+staffs+",")
 		})
 	}
 }
@@ -126,10 +122,11 @@ func TestABridgePaysNothingTwiceAfterARestoreToAnEarlierMoment(t *testing.T) {
 
 		b.restore(f.dest, bridge, "--identity", f.identity, "--until", moment.Format(time.RFC3339Nano))
 		b.awaitAPI("/v1/members/1", fmt.Sprintf(`"claimed":%d,`, step))
+		b.trade(3*step, "") // which is free this time
 		b.trade(7*step, "stopped")
 		b.awaitAPI("/v1/members/1", fmt.Sprintf(`"credited":%d,`, 7*step))
 		b.awaitPass()
-		b.await(totals[site.name], fmt.Sprint(7*step, 7*step))
+		b.await(totals[site.name], fmt.Sprint(7*step, 5*step))
 	})
 }
 

@@ -6,7 +6,9 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -165,7 +167,11 @@ func TestARestoreLeavesEachTorrentItsOwnBytes(t *testing.T) {
 	b.await(history, "1000, 5000")
 	b.download(1, 1, 1001)
 	b.await(history, "1001, 5000")
-	b.await(b.totals, "1 0 6001, 2 0 0")
+	// Those ran across the restore, so only the backup's 100 bytes and the next ones are charged.
+	b.download(1, 2, 7000)
+	b.download(1, 1, 1004)
+	b.await(history, "1004, 7000")
+	b.await(b.totals, "1 0 2103, 2 0 0")
 }
 
 func TestPeersThatARestoreLacksEndOnTheSite(t *testing.T) {
@@ -199,10 +205,44 @@ func TestAMoveIsRefusedWhileEarlierUploadIsUnsettled(t *testing.T) {
 	b.awaitMember(1, func(m api.Member) bool { return m.Pending > 0 })
 	ctx, cancel := context.WithTimeout(t.Context(), timeout)
 	defer cancel()
-	if output, err := exec.CommandContext(ctx, localtest.Binary(t), b.bridgeArgs()...).CombinedOutput(); err == nil || !strings.Contains(string(output), "move into a new cluster") {
-		t.Errorf("got %v: %s", err, output)
+	for _, args := range [][]string{append(b.bridgeArgs(), "--dry-run"), b.bridgeArgs()} {
+		if output, err := exec.CommandContext(ctx, localtest.Binary(t), args...).CombinedOutput(); err == nil || !strings.Contains(string(output), "move into a new cluster") {
+			t.Errorf("%s: got %v: %s", args[len(args)-1], err, output)
+		}
 	}
 	b.requireAPI("/v1/policy", `"moving_in":false`)
+}
+
+func TestADryRunCountsTheTorrentFilesThatAreMissing(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 3)
+	must(t, os.WriteFile(filepath.Join(b.folder, b.fileOf(2)), nil, 0o600))
+	if output := run(t, append(b.bridgeArgs(), "--dry-run")...); !strings.Contains(output, "2 of those 3 torrent files are missing") {
+		t.Errorf("got %s", output)
+	}
+}
+
+// The site's count holds the snatch that the client then reports again. A pass finds one edit, and a call brings the other.
+func TestAnEditJustAfterARestoreCountsALostSnatchOnce(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, unit3dSite, 2)
+	b.exec("UPDATE torrents SET times_completed = 10")
+	bridge := b.moveIn()
+	b.download(1, 1, 0)
+	file := b.backUp()
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
+	b.await("SELECT MAX(times_completed) FROM torrents", "11")
+	b.restore(file, bridge)
+	path := fmt.Sprintf("/v1/torrents/%x", id20(1))
+	b.exec("UPDATE torrents SET free = 50 WHERE id = 1")
+	b.awaitAPI(path, `"down_percent":50`)
+	edit := fmt.Sprintf(`{"id":1,"status":1,"info_hash":"%x","times_completed":11,"download_factor":50,"upload_factor":100}`, id20(1))
+	if status, reply := b.call(http.MethodPut, "/announce/"+siteKey+"/torrents", edit); status != http.StatusOK {
+		t.Fatalf("got %d %s", status, reply)
+	}
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes})
+	b.awaitMember(1, func(m api.Member) bool { return m.Snatches == 1 })
+	b.requireAPI(path, `"snatches":11`)
 }
 
 func TestADeletedTorrentKeepsItsCreditWhenItIsUploadedAgain(t *testing.T) {

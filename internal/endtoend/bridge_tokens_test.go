@@ -5,6 +5,7 @@ package endtoend_test
 import (
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"net/url"
 	"strings"
 	"sync"
@@ -116,10 +117,9 @@ func TestADownloadUnderATokenThatARestoreLacksStaysFree(t *testing.T) {
 
 	b.restore(file, bridge)
 	b.awaitPass()
-	b.requireCount("/v1/freeleech-tokens", `"member"`, 1)
+	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
 	finish(1, "")
 	finish(2, "")
-	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
 	b.download(1, 2, 0)
 	b.download(1, 2, 1000)
 	b.await(b.totals+" WHERE UserID <= 3", fmt.Sprintf("1 0 1000, 2 0 %d, 3 0 0", int64(torrentBytes)))
@@ -226,7 +226,7 @@ func TestATokenEndsAtItsSnatchAlthoughTheDatabasesClockIsAhead(t *testing.T) {
 	b.await("SELECT UserID, Expired FROM users_freeleeches JOIN xbt_snatched ON uid = UserID ORDER BY uid", "1 1, 2 0")
 }
 
-func TestATokenWhoseSnatchIsRefusedCoversTheDownloadThatARestoreLost(t *testing.T) {
+func TestADownloadThatARestoreLostStaysFreeWhileItsSnatchIsRefused(t *testing.T) {
 	t.Parallel()
 	b := newSmallSite(t, gazelleSite, 1)
 	b.exec("ALTER TABLE xbt_snatched ADD CONSTRAINT none CHECK (uid = 0)")
@@ -240,5 +240,36 @@ func TestATokenWhoseSnatchIsRefusedCoversTheDownloadThatARestoreLost(t *testing.
 	bridge.kill()
 	b.restoreCluster(file)
 	b.moveIn()
-	b.requireAPI("/v1/freeleech-tokens", `"member":1`)
+	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes})
+	b.awaitMember(1, func(m api.Member) bool { return m.Downloaded == torrentBytes })
+	b.requireAPI("/v1/members/1", `"charged":0,`)
+	b.awaitPass()
+	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
+}
+
+// The site refuses the first callback.
+func TestGazelleIsToldToDropItsCacheOfAnEndedToken(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 2)
+	var calls atomic.Int32
+	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		expired, err := b.rows("SELECT Expired FROM users_freeleeches")
+		if r.RequestURI != "/tools.php?action=ocelot&key="+siteKey+"&tokens=1%3A2147483647&type=expiretoken" || expired != "1" {
+			t.Errorf("the site got %s with its row at %q, %v", r.RequestURI, expired, err)
+		}
+		if calls.Add(1) == 1 {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+	}))
+	defer site.Close()
+	b.bridgeOption = append(b.bridgeOption, "--site-url", site.URL)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	bridge := b.moveIn()
+	b.snatch(2, 1)
+	b.snatch(1, 1)
+	bridge.awaitLog("502 Bad Gateway")
+	b.await("SELECT COUNT(*) FROM lanternhold_uncached", "0")
+	if calls.Load() < 2 || strings.Contains(bridge.logged(), siteKey) {
+		t.Errorf("the site got %d calls, and the log is %s", calls.Load(), bridge.logged())
+	}
 }

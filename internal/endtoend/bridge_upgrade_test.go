@@ -95,7 +95,9 @@ func TestABackupThatIsOlderThanTheLogWaitsForALaterOneOrTheOperator(t *testing.T
 			}
 			b.download(1, 1, 1600)
 			b.await(downloadsByTorrent, "1600, 0")
-			b.await(b.totals, "1 0 1600, 2 0 0")
+			b.download(1, 1, 3600)
+			b.await(downloadsByTorrent, "3600, 0")
+			b.await(b.totals, map[bool]string{true: "1 0 2100, 2 0 0", false: "1 0 3000, 2 0 0"}[approved]) // the backup's, and the last 2000
 		})
 	}
 }
@@ -121,20 +123,25 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 	b.awaitMoveIn()
 	b.download(1, 1, 0)
 	b.download(1, 2, 0)
-	var bytes int64
-	var backups []string
+	var bytes, waived, charged int64
+	type backup struct {
+		file  string
+		bytes int64
+	}
+	var backups []backup
 	step := func() {
 		t.Helper()
 		bytes += 1000
+		charged = max(charged, 8*(bytes-waived))
 		b.download(1, 2, 7*bytes)
 		b.download(1, 1, bytes)
 		b.await("SELECT actual_downloaded FROM history WHERE user_id = 1 ORDER BY torrent_id", fmt.Sprint(bytes, ", ", 7*bytes))
-		b.await("SELECT downloaded FROM users WHERE id = 1", fmt.Sprint(8*bytes))
+		b.await("SELECT downloaded FROM users WHERE id = 1", fmt.Sprint(charged))
 		b.await("SELECT SUM(times_completed) FROM torrents", "1")
 	}
 	b.snatch(2, 3)
 	step()
-	backups = append(backups, b.backUp())
+	backups = append(backups, backup{b.backUp(), bytes})
 	step()
 
 	must(t, stop())
@@ -142,7 +149,7 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 	b.stopCluster = func() { must(t, stop()) }
 	b.awaitAPI("/v1/policy", fmt.Sprint(`"feature_level":`, model.LevelMax))
 	step()
-	backups = append(backups, b.backUp())
+	backups = append(backups, backup{b.backUp(), bytes})
 	step()
 
 	old := bridge
@@ -155,14 +162,16 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 		old.awaitLog("no rows")
 	}
 	old.kill()
-	backups = append(backups, b.backUp())
+	backups = append(backups, backup{b.backUp(), bytes})
 	step()
 
-	for _, file := range slices.Backward(backups) {
+	for _, backup := range slices.Backward(backups) {
 		bridge.kill()
-		b.restoreCluster(file)
+		b.restoreCluster(backup.file)
 		bridge = b.moveIn()
+		waived = bytes + 1000 - backup.bytes
 		step()
+		bytes *= 2 // so that the tracker's charges pass the site's again
 		step()
 	}
 }

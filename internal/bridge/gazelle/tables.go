@@ -7,6 +7,7 @@ import (
 	"database/sql"
 	"fmt"
 	"net/netip"
+	"net/url"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/bridge"
@@ -17,6 +18,8 @@ type Site struct {
 	*bridge.Bridge
 	// SiteKey and ReportKey are the site's TRACKER_SECRET and TRACKER_REPORTKEY.
 	SiteKey, ReportKey string
+	// URL is where the site's pages are, or nil.
+	URL *url.URL
 }
 
 // Members implements bridge.Site. The enums are compared as text, since a number would select by position.
@@ -74,17 +77,6 @@ func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
 	})
 }
 
-// SpentTokens implements bridge.Site. A token that was bought before that time is known by its snatch.
-func (s *Site) SpentTokens(ctx context.Context, sinceMs int64) ([]bridge.Token, error) {
-	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f
-		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID WHERE f.Expired AND f.Downloaded > 0
-		AND (f.Time > `+s.AsSiteStamps("?")+` OR (f.UserID, f.TorrentID) IN (SELECT uid, fid FROM xbt_snatched WHERE tstamp > ?))`,
-		func(token *bridge.Token) []any {
-			token.EndsAtSnatch = true
-			return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
-		}, sinceMs/1000, sinceMs/1000)
-}
-
 // Settings implements bridge.Site.
 func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 	rows, err := s.whitelist(ctx)
@@ -121,6 +113,9 @@ func (s *Site) LivePeers(ctx context.Context, yield func(*bridge.LivePeer) error
 
 // Totals implements bridge.Site.
 func (*Site) Totals() (table, key string) { return "users_leech_stats", "UserID" }
+
+// LearnZone implements bridge.Site. The database stamps the site's rows.
+func (*Site) LearnZone(context.Context) error { return nil }
 
 // Written implements bridge.Site.
 func (*Site) Written() []string {
@@ -196,15 +191,13 @@ func (*Site) WriteCounts(tx *bridge.Tx, swarms []bridge.SwarmChange) {
 		SET t.Seeders = c.seeders, t.Leechers = c.leechers`)
 }
 
-// WriteTransfers implements bridge.Site. Ocelot asks the site to end a token at the snatch,
-// from an address that the site knows. Ending it in the table needs no such address.
+// WriteTransfers implements bridge.Site. A token ends in the table, in the transaction of its snatch.
 func (s *Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	bridge.StageTransfers(tx, transfers)
 	tx.Exec(`UPDATE ` + bridge.Balances + ` b STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = b.torrent
 		SET t.Balance = ` + bridge.Sum("t.Balance", "b.rise"))
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
-		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + `,
-			f.Expired = (f.Time <= ` + s.AsSiteStamps("x.snatched_at") + `) IS TRUE WHERE NOT f.Expired`)
+		SET f.Downloaded = ` + bridge.Sum("f.Downloaded", "GREATEST(x.downloaded - x.charged, 0)") + " WHERE NOT f.Expired")
 	// A peer that was refused before the bridge saw it seed has left no other sign.
 	tx.Exec(`UPDATE lanternhold_transfers x STRAIGHT_JOIN torrents_leech_stats t FORCE INDEX (PRIMARY) ON t.TorrentID = x.torrent
 		SET t.last_action = ` + bridge.InSiteZone("FROM_UNIXTIME(x.seeded_at)") + ` WHERE x.seeded_ms > 0 AND t.last_action IS NULL`)
@@ -220,7 +213,7 @@ func (s *Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 
 // endSpentTokens spares a token that was bought since, as the feed repeats itself after a restore.
 func (s *Site) endSpentTokens(tx *bridge.Tx, transfers []bridge.Transfer) {
-	spent := slices.DeleteFunc(slices.Clone(transfers), func(t bridge.Transfer) bool { return !t.TokenSpent })
+	spent := slices.DeleteFunc(slices.Clone(transfers), func(t bridge.Transfer) bool { return !t.TokenSpent && !t.Snatched })
 	if len(spent) == 0 {
 		return
 	}
@@ -228,4 +221,5 @@ func (s *Site) endSpentTokens(tx *bridge.Tx, transfers []bridge.Transfer) {
 		func(t *bridge.Transfer) []any { return []any{t.Member, t.SiteID, t.AtMs / 1000} })
 	tx.Exec(`UPDATE lanternhold_spent x STRAIGHT_JOIN users_freeleeches f FORCE INDEX (PRIMARY) ON f.UserID = x.member_id AND f.TorrentID = x.torrent
 		SET f.Expired = 1 WHERE f.Time <= ` + s.AsSiteStamps("x.at"))
+	s.noteEndedTokens(tx)
 }

@@ -1,32 +1,11 @@
 package unit3d
 
 import (
-	"strconv"
-	"time"
-
 	"github.com/lanternhold/lanternhold/internal/bridge"
 )
 
 // seedGapSecMax is the gap between two announces from which it earns no seed time.
 const seedGapSecMax = 9000
-
-// The site writes UTC's wall time over a connection that is in the database's own time zone.
-
-// utc spells Unix seconds as the site does.
-func utc(seconds string) string {
-	return "(TIMESTAMP '1970-01-01 00:00:00' + INTERVAL " + seconds + " SECOND)"
-}
-
-// timestamp is utc for a column of the type TIMESTAMP, which converts from the connection's zone.
-func timestamp(seconds string) string { return bridge.FromSiteZone(utc(seconds)) }
-
-// secondsSince returns the time from a TIMESTAMP column until some Unix seconds.
-func secondsSince(column, seconds string) string {
-	return "TIMESTAMPDIFF(SECOND, " + bridge.InSiteZone(column) + ", " + utc(seconds) + ")"
-}
-
-// now is by the bridge's clock. The site compares it with its own, and not with the database's.
-func now() string { return timestamp(strconv.FormatInt(time.Now().Unix(), 10)) }
 
 // known joins a staged table x to its member's group, and leaves out the rows whose
 // member or torrent is gone, which the foreign keys would refuse.
@@ -69,6 +48,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	// The end of a peer, as by its lapse, can come after a later announce of another. A row that only a transfer has made has no agent.
 	// The times are compared as they are stored, since all of an hour that the site's zone skips becomes its end.
 	overtaken := "(NOT x.live AND history.agent <> '' AND COALESCE(history.updated_at > " + at + " AND history.updated_at <= " + now() + ", 0))"
+	// Only a new announce ends a moderator's immunity. A lapse, or a restored cluster, sends an old one again.
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, ` + immune + ", " + at + ", " + at + `
 		FROM lanternhold_peers x` + known + seededOf + announced + `
@@ -78,7 +58,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			history.client_downloaded = IF(` + overtaken + `, history.client_downloaded, x.down),
 			history.seeder = x.any_seeding OR IF(` + overtaken + `, history.seeder AND NOT x.any_live, x.lacking = 0),
 			history.agent = IF(x.client = '' OR ` + overtaken + `, history.agent, x.client),
-			history.active = x.any_live, history.immune = history.immune AND ` + immune + `,
+			history.active = x.any_live, history.immune = history.immune AND (` + immune + ` OR (history.updated_at >= ` + at + `) IS TRUE),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
 	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
 	// These are refused, or were imported and lapsed without announcing here.
@@ -107,12 +87,12 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 	tx.Exec(`INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at,
 			uploaded, actual_uploaded, downloaded, actual_downloaded, completed_at)
 		SELECT x.member_id, x.torrent, '', 0, 0, 0, 0, ` + immune + ", " + timestamp("x.at") + ", " + timestamp("x.at") + `,
-			x.awarded, x.claimed, x.charged, x.downloaded, ` + utc("x.snatched_at") + " FROM lanternhold_transfers x" + known + `
+			x.awarded, x.claimed, x.charged, x.downloaded, ` + wall("x.snatched_at") + " FROM lanternhold_transfers x" + known + `
 		ON DUPLICATE KEY UPDATE history.uploaded = ` + bridge.Sum("history.uploaded", "x.awarded") + `,
 			history.actual_uploaded = ` + bridge.Sum("history.actual_uploaded", "x.claimed") + `,
 			history.downloaded = ` + bridge.Sum("history.downloaded", "x.charged") + `,
 			history.actual_downloaded = ` + bridge.Sum("history.actual_downloaded", "x.downloaded") + `,
-			history.completed_at = COALESCE(history.completed_at, ` + utc("x.snatched_at") + ")")
+			history.completed_at = COALESCE(history.completed_at, ` + wall("x.snatched_at") + ")")
 	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = b.torrent SET t.balance = " +
 		bridge.Sum("COALESCE(t.balance, 0)", "b.rise") + ", t.updated_at = " + now())
 	settleSeedTimes(tx)

@@ -148,9 +148,6 @@ func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
 	})
 }
 
-// SpentTokens implements bridge.Site. None is ever spent.
-func (*Site) SpentTokens(context.Context, int64) ([]bridge.Token, error) { return nil, nil }
-
 // Settings implements bridge.Site. The largest upload factor and the smallest download factor win.
 func (s *Site) Settings(ctx context.Context) (bridge.Settings, error) {
 	denied, err := bridge.Strings(ctx, s.DB, "SELECT peer_id_prefix FROM blacklist_clients WHERE LENGTH(peer_id_prefix) > 0 ORDER BY peer_id_prefix")
