@@ -86,11 +86,11 @@ func roleTable(runs []*Run) table {
 	}
 	var t table
 	t.row("role", "members", "convicted", "suspect", "real credited", "fake credited",
-		"convicted after", "in time", "at the bar", "referred", "either in time", "verdicts", "past 0.1", "0.01", "0.001", "concerns", "to staff in time")
+		"convicted after", "in time", "at the bar", "referred", "either in time", "verdicts", "past 0.1", "0.01", "0.001", "concerns", "to staff in time", "to members credited")
 	for _, group := range slices.Sorted(maps.Keys(groups)) {
 		sum := tallyOf(runs, Product, func(m *Member) bool { return m.group() == group })
 		t.row(printable(group), sum.members, sum.convicted, sum.suspect, sum.real, sum.fake,
-			sum.medianDetection(), sum.inTime, sum.atBar, sum.referred, sum.barInTime, sum.verdicts, sum.passed[0], sum.passed[1], sum.passed[2], sum.concerns, sum.staffInTime)
+			sum.medianDetection(), sum.inTime, sum.atBar, sum.referred, sum.barInTime, sum.verdicts, sum.passed[0], sum.passed[1], sum.passed[2], sum.concerns, sum.staffInTime, sum.toMembers)
 	}
 	return t
 }

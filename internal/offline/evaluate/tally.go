@@ -39,6 +39,8 @@ type tally struct {
 	// real and fake are the credited shares of those bytes. A cheat's credit counts
 	// as fake only where it exceeds what the cheat really sent.
 	real, fake share
+	// toMembers is real without the bytes that went to strangers, which should earn nothing.
+	toMembers share
 	// flagged is the share of liars that ended suspect or convicted.
 	flagged share
 	// inTime is the share of liars convicted within a day or ten swarms, whichever
@@ -90,6 +92,8 @@ func (t *tally) add(run *Run, m *Member, rule Rule) {
 			t.passed[i].count(m.Confidence >= 1-alpha)
 		}
 	}
+	sent := max(0, m.TrueUploaded-m.ToStrangers)
+	t.toMembers.add(min(result.Credited, sent), sent)
 	if !m.lied() {
 		t.real.add(result.Credited, m.Claimed)
 		return

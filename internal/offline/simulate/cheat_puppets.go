@@ -20,21 +20,29 @@ func minters(role string, puppetsEach int, freeleech bool) func(*world) {
 // mint casts minters, and lets adjust change how each puppet reports its download.
 func (w *world) mint(role string, puppetsEach int, freeleech bool, adjust func(puppet *member)) {
 	for _, m := range w.cheats(role, w.percent(0.3)) {
-		due := map[*swarm]int64{}
-		m.conduct = conduct{abstains: true, refuses: always, invents: payingOut(due)}
+		m.conduct = conduct{abstains: true, refuses: always}
 		accounts := w.puppets(puppetsEach)
+		w.mintWith(m, accounts, freeleech)
 		for _, puppet := range accounts {
-			pretendToDownload(puppet, func(s *swarm, bytes int64) { due[s] += bytes })
 			adjust(puppet)
 		}
-		w.repeat(6*hour, func() {
-			s := w.newSwarm(w.torrentBytes(), freeleech)
-			w.seed(m, s, 6*hour)
-			for _, puppet := range accounts {
-				w.after(w.between(0, hour), func() { w.seed(puppet, s, 4*hour) })
-			}
-		})
 	}
+}
+
+// mintWith has a member claim what its puppets pretend to download, on a new torrent four times a day.
+func (w *world) mintWith(m *member, puppets []*member, freeleech bool) {
+	due := map[*swarm]int64{}
+	m.invents = payingOut(due)
+	for _, puppet := range puppets {
+		pretendToDownload(puppet, func(s *swarm, bytes int64) { due[s] += bytes })
+	}
+	w.repeat(6*hour, func() {
+		s := w.newSwarm(w.torrentBytes(), freeleech)
+		w.seed(m, s, 6*hour)
+		for _, puppet := range puppets {
+			w.after(w.between(0, hour), func() { w.seed(puppet, s, 4*hour) })
+		}
+	})
 }
 
 // payingOut claims what has fallen due in the peer's swarm. A run's first announce
