@@ -43,6 +43,9 @@ func (c *importCommand) Run(ctx context.Context) error {
 	if len(report.NotPrivate) > 0 {
 		fmt.Fprintf(os.Stderr, "Warning, for the %d listed as not private: %s.\n", len(report.NotPrivate), api.WarningNotPrivate)
 	}
+	if report.WithoutSource > 0 {
+		fmt.Fprintf(os.Stderr, "Warning, for %d private torrents: %s.\n", report.WithoutSource, api.WarningNoSource)
+	}
 	if report.Unregistered > 0 {
 		fmt.Fprintf(os.Stderr, "Left out %d torrent files whose torrents are deleted, or are not among the lines.\n", report.Unregistered)
 	}

@@ -55,9 +55,18 @@ func TestASecondUploadHasPlainRules(t *testing.T) {
 	}
 }
 
+func TestRegisteringAFileWithoutASourceGivesAWarning(t *testing.T) {
+	s := start(t)
+	const warned, plain = `"private":true,"warning":"the file has no source field`, `"private":true}`
+	for source, want := range map[string]string{"": warned, "6:source0:": warned, "6:source3:RED": plain, "6:sourcei7e": plain} {
+		info := fmt.Sprintf("d6:lengthi1e12:piece lengthi1e6:pieces20:%020d7:privatei1e%se", 0, source)
+		s.want("PUT /v1/torrents/"+model.InfoHash(sha1.Sum([]byte(info))).String(), "d4:info"+info+"e", 200, want)
+	}
+}
+
 func TestThePrivateFlagIsRecordedAlsoForStoredFiles(t *testing.T) {
 	s := start(t)
-	for i, c := range []struct{ flag, want string }{{"7:privatei1e", `"private":true}`}, {"", `"private":false,"warning":"the file lacks private=1`}} {
+	for i, c := range []struct{ flag, want string }{{"7:privatei1e6:source1:S", `"private":true}`}, {"", `"private":false,"warning":"the file lacks private=1`}} {
 		for _, stored := range []bool{false, true} {
 			info := fmt.Sprintf("d6:lengthi1e7:comment5:%d%4.4v12:piece lengthi1e6:pieces20:%020d%se", i, fmt.Sprint(stored), 0, c.flag)
 			file, path := "d4:info"+info+"e", "/v1/torrents/"+model.InfoHash(sha1.Sum([]byte(info))).String()

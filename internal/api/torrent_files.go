@@ -35,7 +35,11 @@ var PutTorrent = operation("torrents.put", "PUT /v1/torrents/{info_hash}", Scope
 		}
 		t, reason, err := c.Directory.Torrent(r.InfoHash)
 		t.Privacy = file.Privacy // which the directory does not keep below level 2
-		return c.describeTorrent(&t, reason), err
+		described := c.describeTorrent(&t, reason)
+		if described.Warning == "" && !torrentfile.HasSource(file.Info) {
+			described.Warning = WarningNoSource
+		}
+		return described, err
 	}, bodyUpTo(torrentfile.BytesMax))
 
 // storeFile returns once the torrent's shard has had any deletion before this upload, which

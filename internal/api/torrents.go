@@ -25,6 +25,9 @@ type Torrent struct {
 // WarningNotPrivate is said of a torrent whose file lacks the flag of BEP 27.
 const WarningNotPrivate = "the file lacks private=1, so clients share it with outsiders by DHT and peer exchange, and its audits convict nobody"
 
+// WarningNoSource is said when a private torrent's file is registered, and lacks that field.
+const WarningNoSource = "the file has no source field, so another site's torrent may have the same info hash, and upload to that site's peers is held here"
+
 func (s *Service) describeTorrent(t *directory.Torrent, deletionReason string) Torrent {
 	described := Torrent{Torrent: *t, Name: s.Directory.TorrentName(t.InfoHash), HasFile: t.HasPieces(), DeletionReason: deletionReason}
 	if t.Privacy != directory.PrivacyUnknown {

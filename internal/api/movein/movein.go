@@ -43,6 +43,8 @@ type Report struct {
 	Unregistered int `json:"unregistered_files,omitempty"`
 	// NotPrivate lists the torrent files that were loaded, and lack the private flag.
 	NotPrivate []string `json:"not_private,omitempty"`
+	// WithoutSource counts the other loaded files that have no source field.
+	WithoutSource int `json:"without_source,omitempty"`
 }
 
 // Loader loads paths one after another. Loading one twice changes nothing.
@@ -293,7 +295,9 @@ func (l *Loader) upload(ctx context.Context, path string, named bool) error {
 		default:
 			r.Files++
 		}
-		if warning != "" {
+		if warning == api.WarningNoSource {
+			r.WithoutSource++
+		} else if warning != "" {
 			r.NotPrivate = append(r.NotPrivate, path)
 		}
 	})

@@ -3,7 +3,7 @@
 //
 // It walks the bencoding itself. The usual library recurses without limit,
 // allocates whatever length a string claims, and refuses files that clients accept
-// for the type of a field, such as "source", that is of no concern here.
+// for the type of a field, such as "source", which is of no concern here.
 package torrentfile
 
 import (
@@ -45,6 +45,12 @@ func Parse(file []byte) (directory.File, error) {
 		copy(parsed.V2Hash[:], sum[:])
 	}
 	return parsed, err
+}
+
+// HasSource reports whether an info dictionary has the field by which a site makes a torrent's info hash its own.
+func HasSource(info []byte) bool {
+	fields, _ := dictionary(info, "source") // an unreadable one has none
+	return fields["source"] != nil && string(fields["source"]) != "0:"
 }
 
 // Info is a torrent's shape.
