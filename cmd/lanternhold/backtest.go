@@ -21,7 +21,7 @@ type backtestCommand struct {
 	Window   time.Duration `default:"30m" help:"Length of a scoring window."`
 	Interval time.Duration `default:"30m" help:"Announce interval that the traced tracker handed out."`
 	JSON     bool          `name:"json" help:"Print one JSON line a member, in place of a table."`
-	Policy   string        `placeholder:"JSON|FILE" help:"Instead, list the members whose outcome differs under this policy. It may have enforcement, allowance_percent, allowance_bytes and held_expiry_ms."`
+	Policy   string        `placeholder:"JSON|FILE" help:"Instead, list the members whose outcome differs under this policy. It may have enforcement, allowance_percent, allowance_bytes, allowance_floor_bytes and held_expiry_ms."`
 }
 
 func (c *backtestCommand) results(ctx context.Context, founding func(windowMs, intervalMs int64) model.Policy) ([]backtest.Result, error) {

@@ -49,7 +49,7 @@ func TestAReplayUnderAPolicyForetellsASiteThatHasIt(t *testing.T) {
 			t.Errorf("%s: foretold %+v, and the twin has %+v", enforcement, report.Changed, want)
 		}
 	}
-	for _, bad := range []string{`{"enforcment":"hold"}`, `{"enforcement":"ban"}`, `{"held_expiry_ms":1}`, `{"allowance_percent":101}`, `{"allowance_bytes":-1}`, "missing.json"} {
+	for _, bad := range []string{`{"enforcment":"hold"}`, `{"enforcement":"ban"}`, `{"held_expiry_ms":1}`, `{"allowance_percent":101}`, `{"allowance_bytes":-1}`, `{"allowance_floor_bytes":-1}`, "missing.json"} {
 		if got := runAgainst(t, observing, "replay --all --policy "+bad); !strings.Contains(got, "error: policy:") {
 			t.Errorf("%s gave %s", bad, got)
 		}
@@ -137,5 +137,17 @@ func TestABacktestUnderAPolicyListsOnlyWhomItChanges(t *testing.T) {
 	report, err := command.tryPolicy(t.Context())
 	if err != nil || report.Members != 2 || len(report.Changed) != 1 || report.Changed[0].Is.Held != 1<<30 || report.Changed[0].WouldBe.Credited != 1<<30 {
 		t.Errorf("got %+v, %v", report, err)
+	}
+}
+
+func TestTheAllowancesFloorCanBeSetFromLevel6(t *testing.T) {
+	const set = "policy set --allowance-floor-bytes 5000"
+	if got := runAgainst(t, apitest.StartUnder(t, model.FifthLevelPolicy), set); !strings.Contains(got, "feature level 6") {
+		t.Errorf("level 5 gave %s", got)
+	}
+	site := apitest.Start(t)
+	runAgainst(t, site, set)
+	if got := apitest.Call(t, site, api.GetRules, api.None{}).Allowance; got != (model.Allowance{Percent: 10, Bytes: 10 << 30, FloorBytes: 5000}) {
+		t.Errorf("the allowance is %+v", got)
 	}
 }

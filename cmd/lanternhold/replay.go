@@ -13,7 +13,7 @@ type replayCommand struct {
 	connection
 	All     bool           `required:"" xor:"what" help:"Every recorded window and every verdict."`
 	Torrent model.InfoHash `required:"" xor:"what" placeholder:"INFO_HASH" help:"One torrent's windows."`
-	Policy  string         `placeholder:"JSON|FILE" help:"Instead, list the members whose outcome this policy would have changed. It may have enforcement, allowance_percent and allowance_bytes."`
+	Policy  string         `placeholder:"JSON|FILE" help:"Instead, list the members whose outcome this policy would have changed. It may have enforcement, allowance_percent, allowance_bytes and allowance_floor_bytes."`
 }
 
 func (c *replayCommand) Run(ctx context.Context) error {

@@ -144,15 +144,16 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 
 // PolicyChange sets the fields that are given.
 type PolicyChange struct {
-	Enforcement      *model.Enforcement `json:"enforcement" help:"observe, hold or convict."`
-	AutomaticBans    *bool              `json:"automatic_bans" help:"Whether a conviction bans without staff's approval."`
-	SpikeConvictions *int64             `json:"spike_convictions" help:"How many convictions in 24 hours pause further ones."`
-	HeldExpiryMs     *int64             `json:"held_expiry_ms" help:"Forfeit bytes that were held this long. 0 keeps them held."`
-	InputsKeptMs     *int64             `json:"inputs_kept_ms" help:"How long a finalized window can be replayed."`
-	WitnessBudgetPPM *int64             `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download. The default is 2,500, and 0 stops them."`
-	AllowancePercent *int64             `json:"allowance_percent" help:"The most that the allowance pays, in percent of a member's backed upload. The default is 10."`
-	AllowanceBytes   *int64             `json:"allowance_bytes" help:"The most that it pays a member in any 30 days. The default is 10 GiB."`
-	CompactHistory   bool               `json:"compact_history" help:"For a cluster of the first release, once every node is upgraded. It cannot be undone."`
+	Enforcement         *model.Enforcement `json:"enforcement" help:"observe, hold or convict."`
+	AutomaticBans       *bool              `json:"automatic_bans" help:"Whether a conviction bans without staff's approval."`
+	SpikeConvictions    *int64             `json:"spike_convictions" help:"How many convictions in 24 hours pause further ones."`
+	HeldExpiryMs        *int64             `json:"held_expiry_ms" help:"Forfeit bytes that were held this long. 0 keeps them held."`
+	InputsKeptMs        *int64             `json:"inputs_kept_ms" help:"How long a finalized window can be replayed."`
+	WitnessBudgetPPM    *int64             `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download. The default is 2,500, and 0 stops them."`
+	AllowancePercent    *int64             `json:"allowance_percent" help:"The most that the allowance pays, in percent of a member's backed upload. The default is 10."`
+	AllowanceBytes      *int64             `json:"allowance_bytes" help:"The most that it pays a member in any 30 days. The default is 10 GiB."`
+	AllowanceFloorBytes *int64             `json:"allowance_floor_bytes" help:"What a member's first good piece adds to that percentage, once for life. The default is 2 GiB."`
+	CompactHistory      bool               `json:"compact_history" help:"For a cluster of the first release, once every node is upgraded. It cannot be undone."`
 }
 
 // ChangePolicy changes how far verdicts reach.
@@ -164,10 +165,13 @@ var ChangePolicy = operation("rules.change_policy", "PATCH /v1/policy", ScopeAdm
 		if err := c.needRule(model.OperatorsTools); err != nil && cmp.Or(r.AllowancePercent, r.AllowanceBytes) != nil {
 			return Rules{}, err
 		}
+		if err := c.needRule(model.AllowanceFloor); err != nil && r.AllowanceFloorBytes != nil {
+			return Rules{}, err
+		}
 		rules, err := c.changeRules(&directory.RulesChange{
 			Enforcement: r.Enforcement, AutomaticBans: r.AutomaticBans, SpikeConvictions: r.SpikeConvictions,
 			HeldExpiryMs: r.HeldExpiryMs, InputsKeptMs: r.InputsKeptMs, WitnessBudgetPPM: r.WitnessBudgetPPM,
-			AllowancePercent: r.AllowancePercent, AllowanceBytes: r.AllowanceBytes,
+			AllowancePercent: r.AllowancePercent, AllowanceBytes: r.AllowanceBytes, AllowanceFloorBytes: r.AllowanceFloorBytes,
 		})
 		if err != nil || !r.CompactHistory {
 			return rules, err

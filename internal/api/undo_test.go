@@ -109,8 +109,8 @@ func (s site) changeAtRandom(random *rand.Rand) {
 		s.want("PATCH /v1/settings", "{"+pick(`"clients":`+list, `"denied_clients":`+list, field("moving_in", flag), field("peers_per_member", n+1),
 			field("multipliers", []string{"best", "product"}[n%2]), field("transfer_feed", flag))+"}", 200, "")
 	default:
-		s.want("PATCH /v1/policy", fmt.Sprintf(`{"enforcement":%q,"automatic_bans":%v,"witness_budget_ppm":%d,"allowance_percent":%d,"allowance_bytes":%d}`,
-			[]string{"observe", "hold", "convict"}[n], flag, n, 10*n, n<<30), 200, "")
+		s.want("PATCH /v1/policy", fmt.Sprintf(`{"enforcement":%q,"automatic_bans":%v,"witness_budget_ppm":%d,"allowance_percent":%d,"allowance_bytes":%d,"allowance_floor_bytes":%d}`,
+			[]string{"observe", "hold", "convict"}[n], flag, n, 10*n, n<<30, n<<30), 200, "")
 	}
 }
 

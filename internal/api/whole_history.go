@@ -103,9 +103,10 @@ func CopyVerdicts(fetch func(*VerdictCursor) ([]byte, error), write func([]byte)
 
 // TriedPolicy is the part of the policy that can be tried on recorded history. What is not given stays as it was at the time.
 type TriedPolicy struct {
-	Enforcement      model.Enforcement `json:"enforcement,omitempty" help:"observe, hold or convict."`
-	AllowancePercent *int64            `json:"allowance_percent"`
-	AllowanceBytes   *int64            `json:"allowance_bytes"`
+	Enforcement         model.Enforcement `json:"enforcement,omitempty" help:"observe, hold or convict."`
+	AllowancePercent    *int64            `json:"allowance_percent"`
+	AllowanceBytes      *int64            `json:"allowance_bytes"`
+	AllowanceFloorBytes *int64            `json:"allowance_floor_bytes"`
 }
 
 // Check refuses what could not be set.
@@ -113,13 +114,13 @@ func (p *TriedPolicy) Check() error {
 	if !slices.Contains([]model.Enforcement{"", model.EnforceObserve, model.EnforceHold, model.EnforceConvict}, p.Enforcement) {
 		return invalid("enforcement", "must be observe, hold or convict")
 	}
-	return directory.CheckAllowance(p.AllowancePercent, p.AllowanceBytes)
+	return directory.CheckAllowance(p.AllowancePercent, p.AllowanceBytes, p.AllowanceFloorBytes)
 }
 
 // Change returns a policy with the fields that are given.
 func (p *TriedPolicy) Change(policy model.Policy) model.Policy {
 	policy.Enforcement = cmp.Or(p.Enforcement, policy.Enforcement)
-	policy.ChangeAllowance(p.AllowancePercent, p.AllowanceBytes)
+	policy.ChangeAllowance(p.AllowancePercent, p.AllowanceBytes, p.AllowanceFloorBytes)
 	return policy
 }
 

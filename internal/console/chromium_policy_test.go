@@ -37,7 +37,7 @@ func TestAPolicyIsTriedAndAdoptedInChromium(t *testing.T) {
 	c.visit("policy-no-unit", "with its unit", enter(percent, "0"), enter(amount, "2"), click("#try"))
 	c.wantTyped(amount, "2")
 	do(c, chromedp.Evaluate[string](`document.querySelector("[name=allowance_bytes]").value += " GB"`))
-	c.visit("policy-tried", "It would change 1 of 1 members", click("#try"))
+	c.visit("policy-tried", "It would change 1 of 1 members", enter(`[name="allowance_floor_bytes"]`, "1 GB"), click("#try"))
 	if got := rules().Enforcement; got != model.EnforceConvict {
 		t.Errorf("the trial set enforcement to %s", got)
 	}
@@ -47,7 +47,7 @@ func TestAPolicyIsTriedAndAdoptedInChromium(t *testing.T) {
 	c.wantTyped(budget, "0.5")
 	do(c, chromedp.Evaluate[string](`document.querySelector("[name=witness_budget_ppm]").value = "0"`))
 	c.visit("policy-budget", "The rules are changed", click("#set-budget"))
-	if got := rules(); got.Enforcement != model.EnforceObserve || got.Allowance != (model.Allowance{Bytes: 2e9}) || got.WitnessBudgetPPM != 0 {
+	if got := rules(); got.Enforcement != model.EnforceObserve || got.Allowance != (model.Allowance{Bytes: 2e9, FloorBytes: 1e9}) || got.WitnessBudgetPPM != 0 {
 		t.Errorf("the rules are %+v", got)
 	}
 	do(c, chromedp.EmulateViewport(400, 800))

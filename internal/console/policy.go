@@ -66,23 +66,27 @@ func (v *visit) whole(name string) (*int64, error) {
 	return &n, nil
 }
 
-func (v *visit) triedPolicy() (policy api.TriedPolicy, err error) {
-	policy.Enforcement = model.Enforcement(v.field("enforcement"))
-	if v.field("allowance_bytes") != "" {
-		bytes, err := v.amount("allowance_bytes")
-		if err != nil {
-			return policy, err
-		}
-		policy.AllowanceBytes = &bytes
+// optionalAmount reads a field that holds an amount of bytes, or nothing.
+func (v *visit) optionalAmount(name string) (*int64, error) {
+	if v.field(name) == "" {
+		return nil, nil
 	}
-	policy.AllowancePercent, err = v.whole("allowance_percent")
-	return policy, err
+	bytes, err := v.amount(name)
+	return &bytes, err
+}
+
+func (v *visit) triedPolicy() (api.TriedPolicy, error) {
+	percent, percentErr := v.whole("allowance_percent")
+	bytes, bytesErr := v.optionalAmount("allowance_bytes")
+	floor, floorErr := v.optionalAmount("allowance_floor_bytes")
+	policy := api.TriedPolicy{Enforcement: model.Enforcement(v.field("enforcement")), AllowancePercent: percent, AllowanceBytes: bytes, AllowanceFloorBytes: floor}
+	return policy, cmp.Or(bytesErr, floorErr, percentErr)
 }
 
 func (v *visit) policy() error {
 	page := policyPage{Fields: map[string]string{}}
 	given := false
-	for _, name := range []string{"enforcement", "allowance_percent", "allowance_bytes"} {
+	for _, name := range []string{"enforcement", "allowance_percent", "allowance_bytes", "allowance_floor_bytes"} {
 		page.Fields[name] = v.field(name)
 		given = given || v.field(name) != ""
 	}
@@ -120,7 +124,7 @@ func (v *visit) setPolicy() error {
 	if err != nil {
 		return err
 	}
-	change := api.PolicyChange{AllowancePercent: tried.AllowancePercent, AllowanceBytes: tried.AllowanceBytes}
+	change := api.PolicyChange{AllowancePercent: tried.AllowancePercent, AllowanceBytes: tried.AllowanceBytes, AllowanceFloorBytes: tried.AllowanceFloorBytes}
 	if tried.Enforcement != "" {
 		change.Enforcement = &tried.Enforcement
 	}

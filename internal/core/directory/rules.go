@@ -112,6 +112,8 @@ type RulesChange struct {
 	WitnessBudgetPPM, AllowancePercent, AllowanceBytes *int64
 	// Lost needs feature level 5.
 	Lost LostMultipliers
+	// AllowanceFloorBytes needs feature level 6.
+	AllowanceFloorBytes *int64
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -134,7 +136,7 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	lost := r.Lost != LostMultipliers{}
+	lost := r.Lost != LostMultipliers{} || r.AllowanceFloorBytes != nil
 	allowance := r.AllowancePercent != nil || r.AllowanceBytes != nil || lost
 	level4 := r.WitnessBudgetPPM != nil || allowance
 	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil || level4) {
@@ -156,11 +158,18 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	if codec.Tail(c, lost) {
 		r.Lost.Code(c)
 	}
+	if codec.Tail(c, r.AllowanceFloorBytes != nil) {
+		codeChange(c, &r.AllowanceFloorBytes, codec.Int[int64])
+	}
 }
 
 // CheckAllowance checks the parts of an allowance that are not nil.
-func CheckAllowance(percent, bytes *int64) error {
-	return cmp.Or(checkRange("allowance_percent", percent, 0, model.AllowancePercentMax), checkRange("allowance_bytes", bytes, 0, model.AllowanceBytesMax))
+func CheckAllowance(percent, bytes, floorBytes *int64) error {
+	return cmp.Or(
+		checkRange("allowance_percent", percent, 0, model.AllowancePercentMax),
+		checkRange("allowance_bytes", bytes, 0, model.AllowanceBytesMax),
+		checkRange("allowance_floor_bytes", floorBytes, 0, model.AllowanceBytesMax),
+	)
 }
 
 func checkPrefixes(field string, prefixes *[]string) error {
@@ -203,7 +212,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 		checkRange("inputs_kept_ms", r.InputsKeptMs, policy.WindowMs, periodMsMax),
 		checkRange("spike_convictions", r.SpikeConvictions, 1, math.MaxInt32),
 		checkRange("witness_budget_ppm", r.WitnessBudgetPPM, 0, model.WitnessBudgetPPMMax),
-		CheckAllowance(r.AllowancePercent, r.AllowanceBytes),
+		CheckAllowance(r.AllowancePercent, r.AllowanceBytes, r.AllowanceFloorBytes),
 	)
 }
 
@@ -234,7 +243,7 @@ func (d *Directory) setRules(at fsm.Stamp, r *RulesChange) error {
 	change(&d.policy.HeldExpiryMs, r.HeldExpiryMs)
 	change(&d.policy.InputsKeptMs, r.InputsKeptMs)
 	change(&d.policy.TransferFeed, r.TransferFeed)
-	d.policy.ChangeAllowance(r.AllowancePercent, r.AllowanceBytes)
+	d.policy.ChangeAllowance(r.AllowancePercent, r.AllowanceBytes, r.AllowanceFloorBytes)
 	if r.WitnessBudgetPPM != nil {
 		d.policy.SetWitnessBudget(*r.WitnessBudgetPPM)
 	}

@@ -58,6 +58,7 @@ func (s *state) valuesOf(subject Subject) (v values) {
 		MultiplierChange: MultiplierChange{&set.UpPercent, &set.DownPercent}, Clients: &set.Clients, SpikeConvictions: &set.SpikeConvictions,
 		Level2Rules:      Level2Rules{&set.DeniedClients, &set.BestMultiplier, new(p.AnnounceIntervalMs()), &p.TransferFeed},
 		WitnessBudgetPPM: new(p.WitnessBudget()), AllowancePercent: new(p.Allowance().Percent), AllowanceBytes: new(p.Allowance().Bytes),
+		AllowanceFloorBytes: new(p.Allowance().FloorBytes),
 	}}
 }
 
@@ -94,6 +95,7 @@ func (v *values) fields(of Subject) []field {
 			{"best_multiplier", r.BestMultiplier}, {"clients", r.Clients}, {"denied_clients", r.DeniedClients},
 			{"peers_per_member", r.PeersPerMember}, {fieldInterval, r.IntervalMs}, {"transfer_feed", r.TransferFeed},
 			{"witness_budget_ppm", r.WitnessBudgetPPM}, {"allowance_percent", r.AllowancePercent}, {"allowance_bytes", r.AllowanceBytes},
+			{"allowance_floor_bytes", r.AllowanceFloorBytes},
 		}
 	}
 }

@@ -129,8 +129,9 @@ type Finding struct {
 	Trials []Trial
 	// Prices divides Claimed by what its multipliers name, from feature level 6.
 	Prices PricedUploads
-	// FreeBytes is level 6's.
-	FreeBytes FreeBytes
+	// These are level 6's too.
+	FreeBytes    FreeBytes
+	ExcusedParts ExcusedParts
 }
 
 // Code implements codec.Value.
@@ -138,13 +139,18 @@ func (f *Finding) Code(c *codec.Coder) {
 	codeVersionAndMember(c, "a finding", &f.Version, &f.Member)
 	f.InfoHash.Code(c)
 	codec.Int(c, &f.WindowStartMs)
-	free, priced := f.FreeBytes != FreeBytes{}, len(f.Prices) > 0
-	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free, &priced); free {
+	free, priced, divided := f.FreeBytes != FreeBytes{}, len(f.Prices) > 0, f.ExcusedParts != ExcusedParts{}
+	if codec.Flags(c, &f.ReportsMissing, &f.ReportsInDoubt, &free, &priced, &divided); free {
 		f.FreeBytes.Code(c)
 	} else if c.Decoding() {
 		f.FreeBytes = FreeBytes{}
 	}
 	f.Prices.codeIf(c, priced)
+	if divided {
+		f.ExcusedParts.Code(c)
+	} else if c.Decoding() {
+		f.ExcusedParts = ExcusedParts{}
+	}
 	codec.Int(c, &f.Claimed)
 	codec.Near(c, &f.Weighted, f.Claimed)
 	codec.Near(c, &f.Backed, f.Claimed)

@@ -107,7 +107,8 @@ func (r *Release) Code(c *codec.Coder) {
 
 // Packable reports whether Pack keeps all of the finding.
 func (f *Finding) Packable() bool {
-	return !f.ReportsInDoubt && f.FreeBytes == FreeBytes{} && !slices.ContainsFunc(f.Hosts, func(h HostObservation) bool { return h.Unreported })
+	return !f.ReportsInDoubt && f.FreeBytes == FreeBytes{} && f.ExcusedParts == ExcusedParts{} &&
+		!slices.ContainsFunc(f.Hosts, func(h HostObservation) bool { return h.Unreported })
 }
 
 func (f *Finding) codeV2(c *codec.Coder) {

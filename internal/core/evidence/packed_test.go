@@ -53,7 +53,7 @@ func TestPackedFindingsLoseNothing(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		want := rapid.Make[Finding]().Draw(t, "finding")
 		want.Member, want.Version = max(1, want.Member), want.Version&Version2
-		want.ReportsInDoubt, want.FreeBytes = false, FreeBytes{} // Packable rules these out
+		want.ReportsInDoubt, want.FreeBytes, want.ExcusedParts = false, FreeBytes{}, ExcusedParts{} // Packable rules these out
 		for i := range want.Hosts {
 			want.Hosts[i].Unreported = false
 		}

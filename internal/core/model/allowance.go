@@ -7,6 +7,8 @@ type Allowance struct {
 	// Percent is of the member's backed bytes.
 	Percent int64 `json:"allowance_percent" help:"The most that the allowance pays, in percent of a member's backed upload."`
 	Bytes   int64 `json:"allowance_bytes" help:"The most that it pays a member in any 30 days."`
+	// FloorBytes is earned once for life, under AllowanceFloor.
+	FloorBytes int64 `json:"allowance_floor_bytes" help:"What a member's first good piece adds to that percentage, unless it is 0. It applies from feature level 6."`
 }
 
 // The largest allowance that an operator can set.
@@ -16,10 +18,10 @@ const (
 )
 
 // The default is chosen: it is what a cheat can gain from the allowance.
-const defaultAllowancePercent, defaultAllowanceBytes = 10, 10 << 30
+const defaultAllowancePercent, defaultAllowanceBytes, defaultFloorBytes = 10, 10 << 30, 2 << 30
 
-// Code implements codec.Value.
-func (a *Allowance) Code(c *codec.Coder) {
+// codeLimits codes all but the floor.
+func (a *Allowance) codeLimits(c *codec.Coder) {
 	codec.Int(c, &a.Percent)
 	codec.Int(c, &a.Bytes)
 }
@@ -31,15 +33,19 @@ func (a Allowance) EarnedBy(backed int64) int64 {
 
 // Allowance returns the default unless the operator has set another, which needs OperatorsTools.
 func (p *Policy) Allowance() Allowance {
-	return Allowance{defaultAllowancePercent + p.ExtraAllowance.Percent, defaultAllowanceBytes + p.ExtraAllowance.Bytes}
+	extra := &p.ExtraAllowance
+	return Allowance{defaultAllowancePercent + extra.Percent, defaultAllowanceBytes + extra.Bytes, defaultFloorBytes + extra.FloorBytes}
 }
 
 // ChangeAllowance sets the parts that are not nil.
-func (p *Policy) ChangeAllowance(percent, bytes *int64) {
+func (p *Policy) ChangeAllowance(percent, bytes, floorBytes *int64) {
 	if percent != nil {
 		p.ExtraAllowance.Percent = *percent - defaultAllowancePercent
 	}
 	if bytes != nil {
 		p.ExtraAllowance.Bytes = *bytes - defaultAllowanceBytes
+	}
+	if floorBytes != nil {
+		p.ExtraAllowance.FloorBytes = *floorBytes - defaultFloorBytes
 	}
 }

@@ -84,12 +84,16 @@ func (p *Policy) Code(c *codec.Coder) {
 	codec.Bool(c, &p.ConvictionsPaused)
 	// A policy of Level1 keeps its first encoding, from which a cluster's identity is derived.
 	leveled, shortening, budgeted := p.Has(Level2), p.ShorterIntervalMs != 0, p.ExtraWitnessPPM != 0
-	allowanceSet := p.ExtraAllowance != Allowance{}
-	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening, &budgeted, &allowanceSet)
-	if allowanceSet {
-		p.ExtraAllowance.Code(c)
-	} else if c.Decoding() {
+	allowanceSet, floorSet := p.ExtraAllowance != Allowance{}, p.ExtraAllowance.FloorBytes != 0
+	codec.Flags(c, &p.AutomaticBans, &p.CompactHistory, &leveled, &p.TransferFeed, &shortening, &budgeted, &allowanceSet, &floorSet)
+	if c.Decoding() {
 		p.ExtraAllowance = Allowance{}
+	}
+	if allowanceSet {
+		p.ExtraAllowance.codeLimits(c)
+	}
+	if floorSet {
+		codec.Int(c, &p.ExtraAllowance.FloorBytes)
 	}
 	if budgeted {
 		codec.Int(c, &p.ExtraWitnessPPM)

@@ -2,3 +2,9 @@ package model
 
 // OwnTransfers takes what a member's one client may have sent to its other for no evidence against it.
 const OwnTransfers = Rule(Level6)
+
+// AllowanceFloor adds Allowance.FloorBytes to what a member has earned, once it has sent a good piece.
+const AllowanceFloor = Rule(Level6)
+
+// SureBytes pays a member with a good piece the downloads that only it can have sent, whatever is believed of it.
+const SureBytes = Rule(Level6)

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
@@ -144,12 +143,14 @@ func TestGhostLeechersAreCharged(t *testing.T) {
 	}
 }
 
-// A download that no canary saw is never charged, so its seeders stay held.
-func TestKnownBugGhostsSeedersMissTheirTarget(t *testing.T) {
+// A download that no canary saw is never charged, so only the allowance pays its seeders.
+func TestGhostsSeedersArePaid(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	h := haunt(t, "ghost-leechers+canaries", 300, 3, 1, true)
-	knownbug.Expect(t, h.paid(), knownbug.Bound[float64]{Right: 0.998, Worst: 0.996}, "%v", h)
+	if t.Log(h); h.paid() < 0.998 {
+		t.Error("want 99.8% of honest bytes credited")
+	}
 }
 
 func TestOtherSourcesBesideInflatersAreNotChargedUnasked(t *testing.T) {

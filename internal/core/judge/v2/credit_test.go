@@ -231,6 +231,7 @@ var anyAmount = rapid.OneOf(rapid.SampledFrom([]int64{0, 0, 1, miB, giB, 20 * gi
 func TestNoFindingsArePaidBeyondTheirBackingAndTheAllowance(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m, granted, bounded := newMember(t), 0.0, true
+		var floor, sure float64
 		amount := func() int64 { return anyAmount.Draw(t, "amount") }
 		host := func() model.HostID { return model.HostID(rapid.IntRange(1, 3).Draw(t, "host")) }
 		claim := func(t *rapid.T) {
@@ -239,6 +240,12 @@ func TestNoFindingsArePaidBeyondTheirBackingAndTheAllowance(t *testing.T) {
 				Claimed: amount(), Backed: amount(), Released: amount(), Excused: amount(), Explained: amount(), ReportsMissing: amount() == 0,
 				Free: []evidence.Part{part}, Takers: []evidence.Part{part}, LogRate: 1,
 				Hosts: []evidence.HostObservation{{Host: host(), Verified: amount(), Denied: amount()}},
+			}
+			if rapid.Bool().Draw(t, "divided") {
+				f.ExcusedParts = evidence.ExcusedParts{Sure: amount(), Unreceived: amount()}
+			}
+			if sure += float64(max(0, f.ExcusedParts.Sure)); f.Hosts[0].Verified > 0 {
+				floor = 2 * giB
 			}
 			granted += float64(max(0, min(f.Backed, f.Claimed))) + float64(max(0, f.Released))
 			m.claim(f)
@@ -262,7 +269,7 @@ func TestNoFindingsArePaidBeyondTheirBackingAndTheAllowance(t *testing.T) {
 				rapid.SampledFrom([]func(){m.pardon, func() { m.revoke(host()) }, func() { m.policy.Enforcement = model.EnforceObserve }}).Draw(t, "how")()
 			},
 			"": func(t *rapid.T) {
-				if bounded && float64(m.Credited) > granted+min(granted/10, 10*giB)+granted/1e9 {
+				if bounded && float64(m.Credited) > granted+min(granted/10+floor, 10*giB)+min(sure, 10*giB)+granted/1e9 {
 					t.Fatalf("%d bytes are credited for %.0f backed", m.Credited, granted)
 				}
 			},

@@ -143,7 +143,7 @@ func (h *hosts) observe(f *evidence.Finding, policy *model.Policy) {
 			h.unanswered.push(observation{trial.Host, unansweredWindow})
 		}
 	}
-	if len(h.everVerified) > 0 && len(h.failed) == 0 {
+	if h.sendsGoodData() {
 		h.unanswered = nil
 	}
 }
@@ -181,6 +181,9 @@ func (h *hosts) void(host model.HostID) (denied int64, observed bool) {
 	h.denials = slices.Delete(slices.Clone(h.denials), i, i+1)
 	return denied, true
 }
+
+// sendsGoodData reports whether the member has sent a good piece, and lately no bad one.
+func (h *hosts) sendsGoodData() bool { return len(h.everVerified) > 0 && len(h.failed) == 0 }
 
 // served reports whether the member has passed an audit of any kind.
 func (h *hosts) served() bool { return len(h.everVerified)+len(h.passed) > 0 }

@@ -33,7 +33,7 @@ func (r *Record) Pardon(unpaid, nowMs int64) ruling.Entry {
 	r.Restore(&entry, r.Withheld()-unpaid)
 	r.Standing, r.ConvictedAtMs = ruling.Good, 0
 	r.guilt.Reset(nowMs)
-	*r.State = State{speed: r.speed, allowance: r.allowance, guilt: r.guilt, forgivenMs: r.speed.windows[0].startMs}
+	*r.State = State{speed: r.speed, allowance: r.allowance, excusedParts: r.excusedParts.afterPardon(), guilt: r.guilt, forgivenMs: r.speed.windows[0].startMs}
 	return entry
 }
 
@@ -106,7 +106,7 @@ func (r *Record) believe(entry *ruling.Entry, denied int64, policy *model.Policy
 	b.repayWorth(repaid)
 	b.owe(denied-repaid, r.AverageWorth(denied-repaid))
 	r.unheld.owed += within(denied-repaid, forfeited)
-	r.allowance.refund(repaid)
+	r.refund(repaid)
 	r.streak.release(denied)
 	if !r.creditStopped(policy) {
 		r.payOwed(entry)

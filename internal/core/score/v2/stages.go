@@ -66,5 +66,6 @@ func (p *period) codeSections(c *codec.Coder) {
 		codec.Section{Number: 26, Empty: p.pieces == nil, Code: func(c *codec.Coder) { codec.Optional(c, &p.pieces) }},
 		codec.Section{Number: 50, Empty: p.endedMs == 0, Code: func(c *codec.Coder) { codec.Near(c, &p.endedMs, p.ToMs) }},
 		codec.Section{Number: 70, Empty: !p.hasOwnTransfers(), Code: p.codeOwnTransfers},
+		codec.Section{Number: 71, Empty: !p.hasExcusedParts(), Code: p.codeExcusedParts},
 	)
 }

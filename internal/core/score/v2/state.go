@@ -288,6 +288,8 @@ type account struct {
 	escrow int64
 	// toItself is, from level 6, what only another client of its own member can have received.
 	toItself int64
+	// excusedParts is, from that level, what the member's record has had of them.
+	excusedParts evidence.ExcusedParts
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -334,8 +336,11 @@ func (a *account) reached(p *period) float64 {
 	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))
 }
 
-func (a *account) amounts() [12]*int64 {
-	return [...]*int64{&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged, &a.escrow, &a.toItself}
+func (a *account) amounts() [14]*int64 {
+	return [...]*int64{
+		&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged, &a.escrow,
+		&a.toItself, &a.excusedParts.Sure, &a.excusedParts.Unreceived,
+	}
 }
 
 // allPaid reports whether the member's record holds nothing of this account.

@@ -211,7 +211,7 @@ func (s *scorer) result() evidence.Result {
 }
 
 func saysAnything(f *evidence.Finding) bool {
-	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Explained != 0 || f.BeliefUpdate != evidence.BeliefUpdate{} ||
+	return f.Claimed > 0 || f.Released > 0 || f.Excused != 0 || f.Explained != 0 || f.ExcusedParts != evidence.ExcusedParts{} || f.BeliefUpdate != evidence.BeliefUpdate{} ||
 		f.FreeBytes != evidence.FreeBytes{} || len(f.Partners)+len(f.Hosts)+len(f.Trials) > 0
 }
 
