@@ -133,7 +133,7 @@ func (s *Shard) noteSeeding(atMs int64, account *Account, hash model.InfoHash, m
 		return
 	}
 	intervalMs := s.policy().IntervalMs
-	event := tally.Draw(atMs, intervalMs, t.random())
+	event := tally.Draw(atMs, intervalMs, t.random(), s.policy().Follows(model.WaryAdvances))
 	s.recordDrawEvent(account, event)
 	if tally.HasPassed(event.InfoHash, atMs) {
 		s.recordDrawEvent(account, tally.Take(&event.Draw, storage.Try{Result: storage.PassedLately}, atMs, intervalMs))

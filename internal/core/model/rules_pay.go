@@ -8,3 +8,6 @@ const AllowanceFloor = Rule(Level6)
 
 // SureBytes pays a member with a good piece the downloads that only it can have sent, whatever is believed of it.
 const SureBytes = Rule(Level6)
+
+// WaryAdvances verifies no seeding time in advance for a member that has lately missed a storage audit.
+const WaryAdvances = Rule(Level6)

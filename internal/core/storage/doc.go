@@ -6,7 +6,7 @@
 // on the torrents for which it can send a piece.
 //
 // Time whose draw is yet to be decided is verified in advance, up to a few times what the member
-// has lately earned. Later passes pay that advance off before they add anything.
+// has lately earned, unless it has lately missed a draw. Later passes pay that advance off before they add anything.
 //
 // Nothing here touches a member's standing, credit or claimed time.
 //

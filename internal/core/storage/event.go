@@ -24,16 +24,25 @@ type Event struct {
 	Try
 	// TotalMs is the member's seeding time since audits began.
 	TotalMs int64
+	// Wary is set from the member's first draw under model.WaryAdvances.
+	Wary bool
 
 	Outcome    Outcome
 	VerifiedMs int64
 }
 
-const eventVersion = 1
+// An event has the second version if it is Wary.
+const firstVersion, waryVersion = 1, 2
 
 // Code implements codec.Value.
 func (e *Event) Code(c *codec.Coder) {
-	codec.Version(c, "storage event", eventVersion)
+	version := uint8(firstVersion)
+	if e.Wary {
+		version = waryVersion
+	}
+	if version = codec.VersionUpTo(c, "storage event", version, waryVersion); c.Decoding() {
+		e.Wary = version == waryVersion
+	}
 	codec.Int(c, &e.AtMs)
 	e.Draw.Code(c)
 	codec.String(c, &e.Result)
@@ -63,7 +72,7 @@ func (r *Replayer) Check(recorded *Event) error {
 	switch i := slices.IndexFunc(r.open, func(d Draw) bool { return d.N == recorded.N }); {
 	case recorded.Result == "":
 		r.tally.sample = recorded.InfoHash
-		event = r.tally.Draw(recorded.AtMs, intervalMs, 0)
+		event = r.tally.Draw(recorded.AtMs, intervalMs, 0, recorded.Wary)
 		r.open = append(r.open, event.Draw)
 	case i < 0:
 		return fmt.Errorf("draw %d is not open", recorded.N)

@@ -6,7 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-// The bonus allows it 16/15 of a half. The advance comes on top of that.
+// The bonus allows it 16/15 of a half. On top of that, a pass stands for its torrent's other draws of a day, and a run of luck earns an advance.
 func TestKnownBugASeederWithHalfOfEachTorrentHasMoreVerified(t *testing.T) {
 	t.Parallel()
 	const members = 40
@@ -19,5 +19,5 @@ func TestKnownBugASeederWithHalfOfEachTorrentHasMoreVerified(t *testing.T) {
 	for _, m := range c.members {
 		percent += 100 * c.share(m) / members
 	}
-	knownbug.Expect(t, percent, knownbug.Bound[float64]{Right: 53.4, Worst: 80}, "%.1f%% of their time is verified", percent)
+	knownbug.Expect(t, percent, knownbug.Bound[float64]{Right: 53.4, Worst: 60}, "%.1f%% of their time is verified", percent)
 }

@@ -47,6 +47,9 @@ type Tally struct {
 	earnedMs int64
 	// recentMs sums the stakes of ended draws, each halved by every later one. recentPassedMs is the passed part of that.
 	recentMs, recentPassedMs int64
+	// wary is set from its first draw under model.WaryAdvances. missed then counts the open draws that have met silence.
+	wary   bool
+	missed uint8
 	// sample is the torrent drawn so far for the next stake. It is secret.
 	sample model.InfoHash
 	// The next draw comes no sooner than soonestMs, and with the first seeding time after dueAtMs.
@@ -84,7 +87,7 @@ func (t *Tally) Code(c *codec.Coder) {
 	codec.Uint(c, &t.Draws)
 	codec.Uint(c, &t.Events)
 	codec.Uint(c, &t.open)
-	codec.Uint(c, &t.failures)
+	t.codeFailures(c)
 	codec.Uint(c, &t.left)
 	for i := range codeUsed(c, t.passes[:]) {
 		codec.Fixed(c, t.passes[i].torrent[:])
@@ -92,6 +95,21 @@ func (t *Tally) Code(c *codec.Coder) {
 	}
 	codec.Int(c, &t.takenBytes)
 	t.Ports.Code(c)
+}
+
+// codeFailures codes the failures, and in a bit above them whether the tally is wary.
+func (t *Tally) codeFailures(c *codec.Coder) {
+	const waryBit = 1 << 6
+	both := t.failures
+	if t.wary {
+		both |= waryBit
+	}
+	if codec.Uint(c, &both); c.Decoding() {
+		t.failures, t.wary, t.missed = both&^waryBit, both&waryBit != 0, 0
+	}
+	if t.wary {
+		codec.Uint(c, &t.missed)
+	}
 }
 
 // codeUsed codes how many items come before the first zero one, and clears the rest.
@@ -151,8 +169,16 @@ func (t *Tally) reach(totalMs int64) {
 		return
 	}
 	advanceMs := min(model.Scale(totalMs-t.decidedMs, withBonus(t.recentPassedMs), t.recentMs), model.Scale(t.recentPassedMs, advanceTimes, 1))
+	if t.wary && t.missedLately() {
+		advanceMs = 0
+	}
 	t.VerifiedMs = max(t.VerifiedMs, min(totalMs, model.Add(t.earnedMs, advanceMs)))
 }
+
+// missedLately reports whether a draw that has met silence is open, or more of the recent ones did not pass than the bonus makes up for.
+// A pass ends a draw at once and a failure takes days, and verified time cannot be taken back. So an advance at the rate of passes
+// would verify every run of luck.
+func (t *Tally) missedLately() bool { return t.missed > 0 || withBonus(t.recentPassedMs) < t.recentMs }
 
 func withBonus(ms int64) int64 { return model.Add(ms, ms/bonusOneIn) }
 
@@ -165,9 +191,9 @@ func (t *Tally) Due(atMs int64, behind bool) bool {
 	return allowed && (atMs >= t.dueAtMs || stakeMs >= t.drawnMs)
 }
 
-// Draw makes the sample a draw for all the time since the last one.
-func (t *Tally) Draw(atMs, intervalMs int64, random uint64) Event {
-	t.Draws, t.open = t.Draws+1, t.open+1
+// Draw makes the sample a draw for all the time since the last one. wary says whether the policy follows model.WaryAdvances.
+func (t *Tally) Draw(atMs, intervalMs int64, random uint64, wary bool) Event {
+	t.Draws, t.open, t.wary = t.Draws+1, t.open+1, wary
 	draw := Draw{N: t.Draws, InfoHash: t.sample, StakeMs: t.totalMs - t.drawnMs}
 	periodMs := DayIntervals * intervalMs >> min(bits.OnesCount32(t.left), halvingsMax)
 	t.drawnMs, t.soonestMs, t.dueAtMs = t.totalMs, atMs+intervalMs, atMs+jitter(periodMs, random)
@@ -195,7 +221,14 @@ func (t *Tally) OwnUpload(hash model.InfoHash, bytes int64) int64 {
 
 // Take counts a try of one of the member's open draws.
 func (t *Tally) Take(d *Draw, try Try, atMs, intervalMs int64) Event {
+	missedBefore := d.Silences > 0
 	outcome := d.take(try.Result)
+	switch {
+	case t.wary && outcome == Open && !missedBefore:
+		t.missed++
+	case outcome != Open && missedBefore && t.missed > 0: // it may have been missed before the tally was wary
+		t.missed--
+	}
 	if try.Result == GoodPiece {
 		standing := slices.DeleteFunc(t.passes[:], func(p pass) bool { return p.untilMs <= atMs })
 		copy(t.passes[1:], standing)
@@ -227,5 +260,5 @@ func (t *Tally) decide(stakeMs int64, outcome Outcome, left bool) {
 
 func (t *Tally) event(atMs int64, d *Draw, try Try, outcome Outcome) Event {
 	t.Events++
-	return Event{AtMs: atMs, Draw: *d, Try: try, TotalMs: t.totalMs, Outcome: outcome, VerifiedMs: t.VerifiedMs}
+	return Event{AtMs: atMs, Draw: *d, Try: try, TotalMs: t.totalMs, Wary: t.wary, Outcome: outcome, VerifiedMs: t.VerifiedMs}
 }
