@@ -196,7 +196,8 @@ func (s *Shard) raise(found Concern, atMs int64) {
 	}
 }
 
-// RaiseConcerns opens or renews up to PageRowsMax concerns. A repeat opens nothing.
+// RaiseConcerns opens or renews up to PageRowsMax concerns. A repeat opens nothing. Under model.WithdrawnConcerns,
+// one without an amount is withdrawn.
 var RaiseConcerns = fsm.Command(70, func(s *Shard, at fsm.Stamp, found *Concerns) (codec.Empty, error) {
 	if len(*found) > PageRowsMax {
 		return codec.Empty{}, fsm.Refuse(fsm.Invalid, "there are more than %d concerns", PageRowsMax)
@@ -207,7 +208,9 @@ var RaiseConcerns = fsm.Command(70, func(s *Shard, at fsm.Stamp, found *Concerns
 		}
 	}
 	for _, concern := range *found {
-		if !s.passkeyUse.row(concern.Member).own.erased() {
+		if concern.Amount == 0 && s.policy().Follows(model.WithdrawnConcerns) {
+			s.concerns.withdraw(concern.Member, concern.Kind)
+		} else if !s.passkeyUse.row(concern.Member).own.erased() {
 			s.raise(concern, at.AtMs)
 		}
 	}

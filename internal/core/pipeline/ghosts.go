@@ -11,24 +11,32 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// SpreadGhosts gathers the hidden downloads of all torrent shards. It opens a case for each of their members,
-// and has every torrent shard give those canaries. A shard that does not answer is left out. It needs model.Canaries.
-func SpreadGhosts(caller fsm.Caller, layout fsm.Layout) (missed error) {
+// SpreadGhosts gathers the hidden downloads of all torrent shards. It opens a case for each of their members, ends those
+// that have none left, and has every torrent shard give those members canaries. A shard that does not answer is left out,
+// and no case ends then. It needs model.Canaries.
+func SpreadGhosts(caller fsm.Caller, layout fsm.Layout, policy *model.Policy) (missed error) {
 	var cases []canary.Case
+	complete := true
 	for _, shard := range layout.TorrentGroups() {
 		found, err := torrent.HiddenDownloads.Call(caller, shard, new(model.MemberID))
 		cases, missed = append(cases, found...), errors.Join(missed, err)
+		complete = complete && err == nil && len(found) < torrent.HiddenDownloadsMax
 	}
 	var suspects torrent.Suspects
-	concerns := map[fsm.Group]ledger.Concerns{}
+	concerns, hiding := map[fsm.Group]ledger.Concerns{}, map[model.MemberID]bool{}
 	for _, ghost := range canary.Rank(cases) {
-		if bytes := model.Add(ghost.Charged, ghost.Open); bytes > 0 && len(suspects) < canary.SuspectsMax {
+		bytes := model.Add(ghost.Charged, ghost.Open)
+		if hiding[ghost.Member] = bytes > 0; bytes > 0 && len(suspects) < canary.SuspectsMax {
 			shard := layout.MemberGroup(ghost.Member)
 			concerns[shard] = append(concerns[shard], ledger.Concern{Member: ghost.Member, Kind: ledger.ConcernHiddenDownload, Amount: bytes})
 			suspects = append(suspects, ghost.Member)
 		}
 	}
 	for _, shard := range layout.MemberGroups() {
+		if complete && policy.Follows(model.WithdrawnConcerns) {
+			groundless, err := groundlessConcerns(caller, shard, hiding)
+			concerns[shard], missed = append(concerns[shard], groundless...), errors.Join(missed, err)
+		}
 		for page := range slices.Chunk(concerns[shard], ledger.PageRowsMax) {
 			_, err := ledger.RaiseConcerns.Call(caller, shard, &page)
 			missed = errors.Join(missed, err)
@@ -39,4 +47,16 @@ func SpreadGhosts(caller fsm.Caller, layout fsm.Layout) (missed error) {
 		missed = errors.Join(missed, err)
 	}
 	return missed
+}
+
+// groundlessConcerns returns what withdraws a shard's concerns about hidden downloads, for the members that hide none.
+func groundlessConcerns(caller fsm.Caller, shard fsm.Group, hiding map[model.MemberID]bool) (withdrawals ledger.Concerns, _ error) {
+	parties, err := ledger.OpenConcerns(caller, shard)
+	isHidden := func(c ledger.Concern) bool { return c.Kind == ledger.ConcernHiddenDownload }
+	for i := range parties {
+		if member := parties[i].Member; !hiding[member] && slices.ContainsFunc(parties[i].Concerns, isHidden) {
+			withdrawals = append(withdrawals, ledger.Concern{Member: member, Kind: ledger.ConcernHiddenDownload})
+		}
+	}
+	return withdrawals, err
 }
