@@ -39,11 +39,11 @@ type ExportedClaim struct {
 // ExportedEntry is a change of a member's standing, or an expiry.
 type ExportedEntry struct {
 	AtMs      int64  `json:"at" help:"The start of its day, in UTC."`
-	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment, correction, charge_order or new_rules. A conviction gives no amounts."`
+	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment, correction, charge_order, charge_cancelled or new_rules. A conviction gives no amounts."`
 	Credited  int64  `json:"credited"`
 	Forfeited int64  `json:"forfeited"`
 	Awarded   int64  `json:"awarded"`
-	Ordered   int64  `json:"ordered,omitempty" help:"For a charge_order, the most hidden download that it charges, before multipliers."`
+	Ordered   int64  `json:"ordered,omitempty" help:"For a charge_order, the most hidden download that it charges, before multipliers. For a charge_cancelled it is negative, and takes back that much of the orders before it."`
 	ledger.Corrected
 }
 

@@ -31,6 +31,9 @@ type GhostList struct {
 type HiddenDownloadList struct {
 	Delay
 	Downloads []canary.Case `json:"downloads" help:"The newest first."`
+	// These answer a decision.
+	Ordered   int64 `json:"ordered,omitempty" help:"The most that this decision charges, beyond earlier orders and before multipliers."`
+	Cancelled int64 `json:"cancelled,omitempty" help:"The most that was ordered, and that this dismissal keeps from being charged."`
 }
 
 // HiddenDecision is staff's word on a member's open hidden downloads.
@@ -71,7 +74,7 @@ func (s *Service) hiddenDownloads(member model.MemberID) (HiddenDownloadList, er
 		})
 		cases := slices.Concat(present(shards)...)
 		slices.SortStableFunc(cases, func(a, b canary.Case) int { return cmp.Compare(b.FromMs, a.FromMs) })
-		return HiddenDownloadList{delay, cases}, err
+		return HiddenDownloadList{Delay: delay, Downloads: cases}, err
 	})
 }
 
@@ -79,7 +82,13 @@ func (c call) hiddenDownloadsOf(member model.MemberID) (HiddenDownloadList, erro
 	if _, err := c.Directory.Member(member); err != nil {
 		return HiddenDownloadList{}, err
 	}
-	return c.hiddenDownloads(member)
+	list, err := c.hiddenDownloads(member)
+	for i := range list.Downloads {
+		if k := &list.Downloads[i]; k.Priced && !k.WhollyOrdered {
+			k.OpenCost = min(k.OpenCost, c.chargePercentMax(member, k.InfoHash).Of(k.Open))
+		}
+	}
+	return list, err
 }
 
 func (r *HiddenDecision) check() error {
@@ -94,7 +103,8 @@ func (r *HiddenDecision) check() error {
 	return nil
 }
 
-// plan returns the bound of each torrent's charge, and what those add in all. It reports whether any of the cases can be decided.
+// plan returns the bound of each torrent's charge, and by how much the decision changes what is ordered.
+// It reports whether any of the cases can be decided.
 func (r *HiddenDecision) plan(cases []canary.Case, charge bool) (upTo []int64, bytes int64, open bool) {
 	byHash := map[model.InfoHash]canary.Case{}
 	for _, k := range cases {
@@ -107,8 +117,11 @@ func (r *HiddenDecision) plan(cases []canary.Case, charge bool) (upTo []int64, b
 			upTo[i] = min(upTo[i], r.UpTo[i])
 		}
 		more := max(0, upTo[i]-k.Charged)
-		if open = open || more > 0 || !charge && k.Undecided(); !k.WhollyOrdered {
-			bytes = model.Add(bytes, more)
+		switch open = open || more > 0 || !charge && k.Undecided(); {
+		case !charge:
+			bytes = -model.Add(-bytes, k.OrderedBytes)
+		case !k.WhollyOrdered:
+			bytes = model.Add(bytes, max(0, more-k.OrderedBytes))
 		}
 	}
 	return upTo, bytes, open
@@ -125,9 +138,10 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 		return list, fsm.Refuse(fsm.Conflict, "member %d has no such open hidden download", r.ID)
 	}
 	order := ledger.MemberCorrection{Member: r.ID, Actor: c.act.Actor, Reason: r.Reason}
-	if charge {
-		order.Download = bytes
+	if order.Download = bytes; charge {
 		c.act.Detail = fmt.Sprintf(`{"bytes":%d,%s`, bytes, strings.TrimPrefix(c.act.Detail, "{"))
+	} else if bytes != 0 {
+		c.act.Detail = fmt.Sprintf(`{"cancelled_bytes":%d,%s`, -bytes, strings.TrimPrefix(c.act.Detail, "{"))
 	}
 	ticket, err := c.noteHidden(&order)
 	if err != nil {
@@ -146,10 +160,11 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 		}
 		return torrent.DecideHiddenDownloads.Call(c.Cluster, shard, &decision)
 	})
-	if err != nil || !c.who.Can(ScopeRead) && !c.who.Can(ScopeReview) {
-		return HiddenDownloadList{}, err
+	if list = (HiddenDownloadList{}); err == nil && (c.who.Can(ScopeRead) || c.who.Can(ScopeReview)) {
+		list, err = c.hiddenDownloadsOf(r.ID)
 	}
-	return c.hiddenDownloads(r.ID)
+	list.Ordered, list.Cancelled = max(0, bytes), max(0, -bytes)
+	return list, err
 }
 
 // chargePercentMax keeps a surcharge that has ended out of a charge. It may have been a blunder, and no repricing reaches so late a charge.
@@ -160,7 +175,7 @@ func (s *Service) chargePercentMax(member model.MemberID, hash model.InfoHash) m
 	return 100
 }
 
-// noteHidden logs a decision, adds any charge to the member's history, and returns the ticket that all attempts share.
+// noteHidden logs a decision, adds any order or cancellation to the member's history, and returns the ticket that all attempts share.
 // That is zero below feature level 5.
 func (c call) noteHidden(order *ledger.MemberCorrection) (ticket fsm.Ticket, err error) {
 	if !new(c.Directory.Policy()).Follows(model.ChargesByStaff) {

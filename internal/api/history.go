@@ -86,7 +86,7 @@ func (s *Service) walk(id model.MemberID, after ledger.Position, visit func(*led
 // Entry is one movement of credit, or a decision of staff.
 type Entry struct {
 	AtMs  int64  `json:"at"`
-	Cause string `json:"cause" help:"verdict, release, conviction, expiry, pardon, voided_evidence, dismissal, ban, salvaged, correction, charge_order, ban_on_judgment, new_rules, new_passkey, old_passkey, address_confirmed or address_in_doubt."`
+	Cause string `json:"cause" help:"verdict, release, conviction, expiry, pardon, voided_evidence, dismissal, ban, salvaged, correction, charge_order, charge_cancelled, ban_on_judgment, new_rules, new_passkey, old_passkey, address_confirmed or address_in_doubt."`
 	// Verdict is the n of the verdict that the entry goes with or follows.
 	Verdict   uint32 `json:"verdict"`
 	Credited  int64  `json:"credited"`
@@ -94,7 +94,7 @@ type Entry struct {
 	Awarded   int64  `json:"awarded"`
 	Actor     string `json:"actor,omitempty" help:"Who decided. It needs the scope review."`
 	Reason    string `json:"reason,omitempty" help:"Their note. It needs the scope review."`
-	Ordered   int64  `json:"ordered,omitempty" help:"For a charge_order, the most hidden download that it charges, before multipliers."`
+	Ordered   int64  `json:"ordered,omitempty" help:"For a charge_order, the most hidden download that it charges, before multipliers. For a charge_cancelled it is negative, and takes back that much of the orders before it."`
 	ledger.Corrected
 }
 
@@ -114,7 +114,9 @@ func entriesOf(step *ledger.StoredStep, forStaff bool) []Entry {
 	if step.Kind != ledger.StepFinding {
 		add(step.Kind.String(), step.Outcome.Later)
 		entries[0].Add(&step.Correction)
-		entries[0].Ordered = step.OrderedBytes
+		if entries[0].Ordered = step.OrderedBytes; step.OrderedBytes < 0 {
+			entries[0].Cause = "charge_cancelled"
+		}
 		return entries
 	}
 	for _, moved := range []judge.Entry{step.Outcome.Credit, step.Outcome.Later} {

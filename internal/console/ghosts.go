@@ -68,27 +68,25 @@ func (v *visit) decideHidden() error {
 	case action == "dismiss":
 		list, err := run(v, api.DismissHiddenDownloads, &decision)
 		dismissed := slices.DeleteFunc(list.Downloads, func(k canary.Case) bool { return !k.Dismissed || !slices.Contains(decision.Torrents, k.InfoHash) })
-		return v.finish(fmt.Sprintf("Dismissed %d of %d. What had been charged already stays charged.", len(dismissed), len(decision.Torrents)), err)
+		notice := fmt.Sprintf("Dismissed %d of %d. What had been charged already stays charged.", len(dismissed), len(decision.Torrents))
+		if list.Cancelled > 0 {
+			notice += " This cancelled a charge of up to " + model.FormatBytes(list.Cancelled) + " that was ordered and not yet made. The member's page says who ordered it."
+		}
+		return v.finish(notice, err)
 	}
 	return fsm.Refuse(fsm.Invalid, "Choose an action.")
 }
 
 func (v *visit) charge(decision *api.HiddenDecision) error {
+	const orderedAlready = "That charge is ordered already, and is made only once."
 	list, err := run(v, api.HiddenDownloads, &decision.MemberRef)
 	ordered := slices.DeleteFunc(list.Downloads, func(k canary.Case) bool { return !k.WhollyOrdered || !slices.Contains(decision.Torrents, k.InfoHash) })
 	if err != nil || len(ordered) == len(decision.Torrents) && v.Who.Can(api.ScopeModerate) {
-		return v.finish("That charge is ordered already, and is made only once.", err)
+		return v.finish(orderedAlready, err)
 	}
-	list, err = run(v, api.ChargeHiddenDownloads, decision)
-	return v.finish(chargeNotice(decision, list.Downloads), err)
-}
-
-func chargeNotice(decision *api.HiddenDecision, cases []canary.Case) string {
-	var bytes int64
-	for _, k := range cases {
-		if i := slices.Index(decision.Torrents, k.InfoHash); i >= 0 {
-			bytes = model.Add(bytes, min(k.Total(), decision.UpTo[i]))
-		}
+	if list, err = run(v, api.ChargeHiddenDownloads, decision); list.Ordered == 0 {
+		return v.finish(orderedAlready, err)
 	}
-	return "The charge is ordered, for up to " + model.FormatBytes(bytes) + " in all before multipliers. Each torrent's next window makes it, as far as its seeders still lack backing."
+	return v.finish("The charge is ordered, for up to "+model.FormatBytes(list.Ordered)+" in all before multipliers, beyond any earlier order. "+
+		"Each torrent's next window makes it, as far as its seeders still lack backing.", err)
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/core/canary"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 func TestStaffChargeAGhostLeecherInTheConsole(t *testing.T) {
@@ -35,4 +36,24 @@ func TestStaffChargeAGhostLeecherInTheConsole(t *testing.T) {
 	b.want(b.open(path, form), 200, "pill ordered")
 	form.Set("csrf", b.signIn(addStaff(t, site, "viewer")))
 	b.want(b.open(path, form), 403, "may not")
+}
+
+func TestTheConsoleGivesTheAmountsOfAChargeInTwoPartsAndOfItsCancellation(t *testing.T) {
+	site, _ := apitest.StartAfter(t, "ghost-leechers+canaries", 200, 24*apitest.IntervalMs)
+	ghosts := apitest.Call(t, site, api.ListGhosts, api.GhostListing{}).Ghosts
+	ghost := ghosts[slices.IndexFunc(ghosts, func(g canary.Ghost) bool { return g.Open > 0 })].Member
+	cases := apitest.Call(t, site, api.HiddenDownloads, api.MemberRef{ID: ghost}).Downloads
+	k := cases[slices.IndexFunc(cases, func(k canary.Case) bool { return k.Open > 0 })]
+	b, member := newBrowser(t, site), fmt.Sprint("/console/members/", ghost)
+	path, csrf := member+"/hidden-downloads", b.signIn(addStaff(t, site, "moderator"))
+	decide := func(action string, upTo int64) page {
+		return b.open(path, url.Values{
+			"csrf": {csrf}, "next": {path}, "action": {action}, "reason": {"r"}, "torrent": {k.InfoHash.String()}, "up_to_" + k.InfoHash.String(): {fmt.Sprint(upTo)},
+		})
+	}
+	b.want(b.open(path, nil), 200, "and "+model.FormatBytes(k.OpenCost)+" for what is open")
+	b.want(decide("charge", k.Open/5), 200, "ordered</span> <small>"+model.FormatBytes(k.Open/5))
+	b.want(decide("charge", k.Open), 200, "for up to "+model.FormatBytes(k.Open-k.Open/5))
+	b.want(decide("dismiss", k.Open), 200, "cancelled a charge of up to "+model.FormatBytes(k.Open))
+	b.want(b.open(member, nil), 200, "takes back an order of up to "+model.FormatBytes(k.Open))
 }

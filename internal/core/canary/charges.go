@@ -68,6 +68,9 @@ func (b *Book) Settle(matches []evidence.Match, policy *model.Policy, charge fun
 		if r.gap = match.Gap; bytes > 0 {
 			r.caught = r.caught || r.denied(b.shape.Size, policy) > 0
 			r.charged, r.prepaid = model.Add(r.charged, bytes), model.Add(r.prepaid, bytes)
+			if policy.Follows(model.ChargeCosts) {
+				r.costs.add(bytes, r.percent)
+			}
 			if byStaff {
 				r.ordered = model.Add(r.ordered, bytes)
 			}
@@ -108,10 +111,11 @@ type Case struct {
 	Reported  int64   `json:"reported"`
 	Charged   int64   `json:"charged" help:"What has been added to the member's download, before its multiplier."`
 	Open      int64   `json:"open" help:"What staff can charge: the rest of what was seen or left admits, up to the swarm's gap."`
-	Ordered   bool    `json:"ordered" help:"The torrent's next window charges it."`
+	Ordered   bool    `json:"ordered" help:"The torrent's next window charges some or all of it."`
 	Dismissed bool    `json:"dismissed"`
 	// WhollyOrdered says, from feature level 5, that a further order would add nothing.
 	WhollyOrdered bool `json:"-"`
+	Amounts
 }
 
 // Code implements codec.Value.
@@ -123,7 +127,9 @@ func (k *Case) Code(c *codec.Coder) {
 	for _, n := range [...]*int64{&k.Seen, &k.Leaked, &k.Reported, &k.Charged, &k.Open} {
 		codec.Int(c, n)
 	}
-	codec.Flags(c, &k.Ordered, &k.Dismissed, &k.WhollyOrdered)
+	if codec.Flags(c, &k.Ordered, &k.Dismissed, &k.WhollyOrdered, &k.Priced); k.Priced {
+		k.code(c)
+	}
 }
 
 // Total returns what Charged will be once all that is open has been charged.
@@ -145,6 +151,9 @@ func (b *Book) AppendCases(cases []Case, hash model.InfoHash, member model.Membe
 		}
 		k.Ordered = k.Open > 0 && r.ordered > r.charged
 		k.WhollyOrdered = k.Ordered && at.byStaff() && r.ordered-r.charged >= k.Open
+		if at.Policy.Follows(model.ChargeCosts) {
+			k.Amounts = r.amounts(k.Open)
+		}
 		if fitsGap := k.Pattern == Unseen && 2*r.gap >= r.unseen(size); fitsGap || k.Charged|k.Open != 0 || k.Dismissed {
 			cases = append(cases, k)
 		}

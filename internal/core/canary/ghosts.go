@@ -18,7 +18,7 @@ type Ghost struct {
 	Leaked  int            `json:"leaked" help:"Torrents in which another address downloaded with its peer list."`
 	Doubted int            `json:"doubted" help:"Other torrents in which canaries saw more than it reported."`
 	Unseen  int            `json:"unseen" help:"Torrents in which it called no canary, and what it did not report fits a gap."`
-	Charged int64          `json:"charged"`
+	Charged int64          `json:"charged" help:"Before multipliers."`
 	Open    int64          `json:"open" help:"What staff can charge."`
 }
 

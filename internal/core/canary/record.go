@@ -71,6 +71,7 @@ type record struct {
 	decided fsm.Ticket
 	// padding is the torrent's. libtorrent shows it in its pieces and takes it from left, but never downloads it.
 	padding int64
+	costs   costs
 }
 
 func (r *record) Code(c *codec.Coder) {
@@ -86,9 +87,13 @@ func (r *record) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &r.percent)
 	level5, padded, revised := r.run != run{} || r.decided != 0, r.padding != 0, r.revision != 0
-	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored, &padded, &revised); level5 {
+	costed := r.costs.bytes != 0
+	if codec.Flags(c, &r.stopped, &r.restarted, &r.shared, &r.dismissed, &r.caught, &level5, &r.restored, &padded, &revised, &costed); level5 {
 		r.run.Code(c)
 		r.decided.Code(c)
+	}
+	if costed {
+		r.costs.Code(c)
 	}
 	if padded {
 		codec.Int(c, &r.padding)
