@@ -33,3 +33,10 @@ Going by the node's count of shards would change the sentence as leaders move, a
 ## Cases under `observe`
 
 `withheld` was truly 0, so it stays. Cases have `unbacked` beside it, and are ranked by that next.
+
+## Hidden downloads
+
+A record's multiplier can fall after a charge, so the cost cannot be worked out later, and level 6 stores it. Earlier charges are shown at today's multiplier.
+A cancellation is an order with a negative amount, which needs no new kind of step. It is logged before the shard has the dismissal, as an order is, so both say "up to". Refusing the dismissal would have left no way to take back a mistaken order.
+
+A concern was only ever opened. The round that opens them now also withdraws those without a case, but only when every torrent shard has answered in full. That also ends the concern about a case that has expired unread, whose page would be empty.
