@@ -32,6 +32,12 @@ func (b *busy) verdictsOnceFinal(member model.MemberID) uint32 {
 
 // The torrent shard's copy ends while two members' windows are open, and only the first's shard has gone on to a verdict.
 func TestSalvageJudgesEachWindowOnce(t *testing.T) {
+	for name, losesHistory := range map[string]bool{"with its history": false, "without": true} {
+		t.Run(name, func(t *testing.T) { salvageBesideAVerdict(t, losesHistory) })
+	}
+}
+
+func salvageBesideAVerdict(t *testing.T, losesHistory bool) {
 	store, err := archive.Open(vfs.NewMem(), "a", slog.New(slog.DiscardHandler), archive.Serving)
 	must(t, err)
 	t.Cleanup(func() { must(t, store.Close()) })
@@ -64,6 +70,10 @@ func TestSalvageJudgesEachWindowOnce(t *testing.T) {
 	want := map[model.MemberID]uint32{1: b.verdictsOnceFinal(1), model.MemberID(other): b.verdictsOnceFinal(model.MemberID(other))}
 	for group, snapshot := range behind {
 		must(t, b.stateMachines[group].Restore(snapshot))
+	}
+	if c := s.copies[layout.MemberGroup(1)]; losesHistory {
+		must(t, c.stored.Clear())
+		c.lacks, c.log.Snapshot = fsm.ErrDamaged, b.last
 	}
 	_, err = s.replay()
 	must(t, err)

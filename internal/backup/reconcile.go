@@ -188,18 +188,31 @@ func (s *salvage) lostBalances() (sentences []string, _ error) {
 	return sentences, nil
 }
 
-// noteJudged tells each torrent shard that ends before a member shard's snapshot what that has judged.
-func (s *salvage) noteJudged(destination *groupCopy, routes map[route]*offered) error {
+// noteJudged tells each torrent shard that ends before a member shard's snapshot what that has judged, or may have.
+func (s *salvage) noteJudged(destination *groupCopy, routes map[route]*offered) (err error) {
 	members := destination.stateMachine.(*ledger.Shard)
+	var lostUntilMs map[model.MemberID]int64
+	if destination.lacksHistory() {
+		if lostUntilMs, err = members.LostUntil(destination.stored); err != nil {
+			return err
+		}
+	}
+	windowMs := members.Policy().WindowMs
+	mayHave := func(member model.MemberID, windowStartMs int64) bool {
+		return windowStartMs+windowMs <= min(lostUntilMs[member], destination.log.Snapshot.AtMs)
+	}
 	for _, source := range s.layout.TorrentGroups() {
 		c, known := s.copies[source], routes[route{source, destination.group}]
 		if members.Cursor(source) <= known.last {
 			continue
 		}
 		findings := func(visit func(*evidence.Finding)) error { return members.EachFinding(destination.stored, visit) }
-		err := c.stateMachine.(*torrent.Shard).NoteJudged(findings)
+		shard := c.stateMachine.(*torrent.Shard)
+		if err = shard.NoteJudged(findings); err == nil && len(lostUntilMs) > 0 {
+			err = shard.PresumeJudged(mayHave)
+		}
 		if err == nil {
-			known.rowsTaken, err = c.outbox().RowsTaken(destination.group, findings, c.stored, c.recent)
+			known.rowsTaken, err = c.outbox().RowsTaken(destination.group, findings, mayHave, c.stored, c.recent)
 		}
 		if err != nil {
 			return err

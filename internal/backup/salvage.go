@@ -118,9 +118,9 @@ func (s *salvage) lostHistory() (sentences []string) {
 		if !c.lacksHistory() {
 			continue
 		}
-		sentence := fmt.Sprintf("The copy of %v lacks some of its history (%v).", group, c.survivor.Lacks(group))
+		sentence := fmt.Sprintf("The copy of %v lacks some of its history (%v).", group, c.lacks)
 		if group.Kind() == fsm.KindMember {
-			sentence += " If a torrent shard's copy is said to end before it, a window that was open then may be judged twice."
+			sentence += " If a torrent shard's copy is said to end before it, upload in a window that was open then may be held, and a pardon pays it."
 		}
 		sentences = append(sentences, sentence)
 	}
@@ -177,8 +177,8 @@ type groupCopy struct {
 	log            *replica.Kept
 	stateMachine   fsm.StateMachine
 	stored, recent *archive.Group
-	// mended says that stored has been completed from another disk.
-	mended bool
+	// lacks says why stored is not whole, if it is not.
+	lacks error
 }
 
 func (c *groupCopy) load(factory fsm.Factory, recent *archive.Store) (err error) {
@@ -194,6 +194,7 @@ func (c *groupCopy) restore(m fsm.StateMachine) (err error) {
 	snapshot := c.unsaved
 	if c.survivor != nil {
 		snapshot, c.stored, err = c.survivor.Load(c.group, c.log.Snapshot.Index)
+		c.lacks = c.survivor.Lacks(c.group)
 	}
 	if err != nil || len(snapshot) == 0 {
 		return err

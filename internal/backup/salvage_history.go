@@ -16,9 +16,7 @@ import (
 // The disk with a group's best log may lack the start of its history. Another disk can give that, from its
 // archive and its log. A part of it would not do, since it might bring back what an erasure in the rest has deleted.
 
-func (c *groupCopy) lacksHistory() bool {
-	return c.survivor != nil && c.survivor.Lacks(c.group) != nil && !c.mended
-}
+func (c *groupCopy) lacksHistory() bool { return c.lacks != nil }
 
 // mendHistory follows load. It joins the two parts in the archive scratch, which is nil if no gaps are allowed.
 func (c *groupCopy) mendHistory(survivors []*datadir.Survivor, factory fsm.Factory, scratch *archive.Store) error {
@@ -69,7 +67,7 @@ func (c *groupCopy) mendFrom(survivor *datadir.Survivor, factory fsm.Factory, sc
 	if err != nil {
 		return fmt.Errorf("joining the history of two disks: %w", err)
 	}
-	c.stored, c.mended = whole, true
+	c.stored, c.lacks = whole, nil
 	return nil
 }
 

@@ -44,7 +44,10 @@ func (o *Outbox) Requeue(destination fsm.Group, batches []Batch) {
 }
 
 // RowsTaken returns how many of a destination's waiting rows it has had. They are in the archives, and findings visits all that it has taken.
-func (o *Outbox) RowsTaken(destination fsm.Group, findings func(func(*evidence.Finding)) error, archives ...fsm.Archive) (taken uint64, _ error) {
+// If it has lost history, it may also have had those that mayHave accepts.
+func (o *Outbox) RowsTaken(
+	destination fsm.Group, findings func(func(*evidence.Finding)) error, mayHave func(member model.MemberID, windowStartMs int64) bool, archives ...fsm.Archive,
+) (taken uint64, _ error) {
 	type judged struct {
 		member   model.MemberID
 		hash     model.InfoHash
@@ -61,6 +64,9 @@ func (o *Outbox) RowsTaken(destination fsm.Group, findings func(func(*evidence.F
 				f := &row.Findings[i]
 				if key := (judged{f.Member, f.InfoHash, f.WindowStartMs}); rows[key] == 0 {
 					rows[key] = row.Seq - first + 1
+				}
+				if mayHave(f.Member, f.WindowStartMs) {
+					taken = max(taken, row.Seq-first+1)
 				}
 			}
 			return true

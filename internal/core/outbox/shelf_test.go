@@ -160,7 +160,7 @@ func (s *shelving) salvage(older []byte) {
 			visit(&evidence.Finding{Member: 1, WindowStartMs: seen})
 		}
 		return nil
-	}, &s.archive)
+	}, func(model.MemberID, int64) bool { return false }, &s.archive)
 	if err != nil {
 		s.Fatal(err)
 	}

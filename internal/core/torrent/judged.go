@@ -52,6 +52,36 @@ func (s *Shard) NoteJudged(findings func(func(*evidence.Finding)) error) error {
 	return err
 }
 
+// PresumeJudged is NoteJudged for a member shard that has lost history, and may have had the windows that mayHave accepts.
+// Upload that it has not had is then held, like any other whose evidence was lost.
+func (s *Shard) PresumeJudged(mayHave func(member model.MemberID, windowStartMs int64) bool) error {
+	if !s.policy.Follows(model.RestoredTerms) {
+		return nil
+	}
+	for sw := range s.allSwarms() {
+		if sw.buffer == nil {
+			continue
+		}
+		startsMs, members, err := sw.buffer.Pending(&s.policy)
+		if err != nil {
+			return err
+		}
+		for i := range sw.peers { // A finding may release what a peer has claimed earlier.
+			members = append(members, sw.peers[i].member)
+		}
+		slices.Sort(members)
+		for _, member := range slices.Compact(members) {
+			for _, startMs := range startsMs {
+				if mayHave(member, startMs) {
+					s.judged = append(s.judged, judgment{startMs, subject{member, sw.hash}})
+				}
+			}
+		}
+	}
+	slices.SortFunc(s.judged, judgment.compare)
+	return nil
+}
+
 func (all *judgments) has(f *evidence.Finding) bool {
 	_, found := slices.BinarySearchFunc(*all, judgmentOf(f), judgment.compare)
 	return found
