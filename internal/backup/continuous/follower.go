@@ -65,6 +65,8 @@ type Follower struct {
 	mounts int
 	// headsToPruning counts down to the next dropOldHeads.
 	headsToPruning int
+	// headAt is when the last write of a head ended, and readyAt when the last head was ready to be written. See paceHead.
+	headAt, readyAt time.Time
 	// mustRotate is set once the store has refused that, and rotating while head.json leads to this follower's rotated heads.
 	mustRotate, rotating bool
 }
@@ -84,8 +86,12 @@ func (f *Follower) Run(ctx context.Context) error {
 	defer f.Close()
 	var complainedAt time.Time
 	for ctx.Err() == nil {
-		next := time.After(f.Every)
+		began := time.Now()
 		err := f.Round(ctx)
+		next := time.After(f.Every - time.Since(began))
+		if f.readyAt.After(began) { // so that the next head is ready just when it may be written
+			next = time.After(f.Every - time.Since(f.headAt) - f.readyAt.Sub(began))
+		}
 		switch _, final := errors.AsType[finalError](err); {
 		case final:
 			return err

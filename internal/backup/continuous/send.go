@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup/objects"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // The store can change under a follower: another may take over, and a share may be unmounted, or come back
@@ -50,15 +52,25 @@ func (f *Follower) send(ctx context.Context) error {
 // a folder fails if its disk changes meanwhile. So both go to the disk whose head was checked.
 func (f *Follower) storeUnsent(ctx context.Context) error {
 	head := &f.unsent.head
+	defer func() { f.headAt = time.Now() }()
 	return f.Store.Put(ctx, f.nameFor(head), func(w io.Writer) error {
 		if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
 			return err
 		}
+		f.paceHead(ctx)
 		if err := f.mayReplaceHead(ctx); err != nil {
 			return err
 		}
 		return head.write(w, f.SigningKey)
 	})
+}
+
+// paceHead waits until the store takes another write of the head.
+func (f *Follower) paceHead(ctx context.Context) {
+	if store, is := f.Store.(objects.Paced); is {
+		f.readyAt = time.Now()
+		sleep.For(ctx, min(f.Every, store.RewriteAfter())-time.Since(f.headAt))
+	}
 }
 
 // mayReplaceHead allows that for this follower's own, and for one that is damaged or that an earlier follower has written late.

@@ -79,7 +79,7 @@ func answered(err error) error {
 
 func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 	body, info, _, err := b.client.GetObject(ctx, b.name, b.prefix+name, minio.GetObjectOptions{})
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	if code := minio.ToErrorResponse(err).Code; code == minio.NoSuchKey || code == minio.AccessDenied && b.isUnlisted(ctx, name) {
 		return nil, fs.ErrNotExist
 	} else if err != nil {
 		return nil, answered(err)
@@ -88,6 +88,15 @@ func (b *bucket) Get(ctx context.Context, name string) (io.ReadCloser, error) {
 		b.keepsVersions.Store(true)
 	}
 	return download{body}, nil
+}
+
+// isUnlisted reports whether a listing shows an object to be missing. Some stores refuse
+// to say that in answer to a read, if the key may list only under a prefix.
+func (b *bucket) isUnlisted(ctx context.Context, name string) bool {
+	for first := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: b.prefix + name, Recursive: true}) {
+		return first.Err == nil && first.Key != b.prefix+name
+	}
+	return ctx.Err() == nil
 }
 
 type download struct{ io.ReadCloser }
@@ -116,3 +125,6 @@ func (b *bucket) List(ctx context.Context, folder string) iter.Seq2[Object, erro
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	return answered(b.client.RemoveObject(ctx, b.name, b.prefix+name, minio.RemoveObjectOptions{}))
 }
+
+// RewriteAfter implements Paced, with the limit of Cloudflare's R2 and Google's store.
+func (*bucket) RewriteAfter() time.Duration { return time.Second }

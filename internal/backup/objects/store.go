@@ -54,3 +54,8 @@ func PutBytes(ctx context.Context, store Store, name string, data []byte) error 
 		return err
 	})
 }
+
+// Paced is a Store that may refuse to replace an object soon after its last write.
+type Paced interface {
+	RewriteAfter() time.Duration
+}
