@@ -66,18 +66,17 @@ func (s *backupSource) openContinuous(ctx context.Context) (*continuous.Reader, 
 	if err != nil {
 		return nil, err
 	}
-	if s.AllowUnsigned {
-		keys.Signing = nil
-	}
+	keys.AllowUnsigned = s.AllowUnsigned
 	reader, err := continuous.Open(ctx, store, keys)
-	if errors.Is(err, continuous.ErrNotSigned) {
+	switch {
+	case errors.Is(err, continuous.ErrNoSigningKey):
+		return nil, fmt.Errorf("%s: %w; if %s never had the line %q, and you trust the store, --allow-unsigned reads the backup",
+			s.Backup, err, s.Identity, continuous.SigningKeyComment)
+	case errors.Is(err, continuous.ErrNotSigned):
 		return nil, fmt.Errorf("%s: %w; if your follower lacked %s, which is the signing key in %s, --allow-unsigned reads the backup",
 			s.Backup, err, signingKeyVariable, s.Identity)
-	} else if err != nil {
+	case err != nil:
 		return nil, fmt.Errorf("%s: %w", s.Backup, err)
-	}
-	if reader.Head.Signed() && len(keys.Signing) == 0 && !s.AllowUnsigned {
-		fmt.Fprintf(os.Stderr, "The backup's signature was not checked, since %s lacks the line %q.\n", s.Identity, continuous.SigningKeyComment)
 	}
 	return reader, nil
 }

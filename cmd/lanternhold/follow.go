@@ -80,7 +80,7 @@ func (c *backupCommand) follow(ctx context.Context) error {
 		follower.Retention = *c.Retention
 	}
 	if signingKey == nil {
-		follower.Logger.Warn("the backup is not signed, so whoever can write to its store could forge it", "missing", signingKeyVariable)
+		follower.Logger.Warn("the backup is not signed, so whoever can write to its store could forge it, and only --allow-unsigned reads it", "missing", signingKeyVariable)
 	}
 	if err = follower.Run(ctx); err != nil {
 		err = fmt.Errorf("%s: %w", c.Dest, err)

@@ -30,9 +30,7 @@ func (c *keygenCommand) Run() error {
 	if err != nil {
 		return err
 	}
-	if key != nil {
-		text += fmt.Sprintf("%s %x\n", continuous.SigningKeyComment, key)
-	}
+	text += fmt.Sprintf("%s %x\n", continuous.SigningKeyComment, key)
 	// As in age's own files, the private key is the last line.
 	if err := createText(c.File, fmt.Sprintln(text+identity.String())); err != nil {
 		return err

@@ -28,7 +28,7 @@ type restoreCommand struct {
 	Zones    int             `placeholder:"N" help:"With --dir, deal the nodes to so many zones."`
 	Replicas roster.Replicas `placeholder:"3|5" help:"With --dir, the replicas of each shard."`
 
-	LostAt *time.Time `xor:"moment" placeholder:"TIME" help:"When the cluster was lost, in RFC 3339. A continuous backup that ends over a minute earlier is refused."`
+	LostAt *time.Time `xor:"moment" placeholder:"TIME" help:"When the cluster was lost, in RFC 3339. A continuous backup that ends over a minute earlier is refused. The default is now."`
 
 	TorrentShards int `placeholder:"N" help:"Divide the backup's torrent shards into this multiple. With --config, the default is the file's number."`
 	MemberShards  int `placeholder:"N" help:"The same for the member shards."`
@@ -93,12 +93,17 @@ func (c *restoreCommand) restoreMoment(ctx context.Context) error {
 	return c.restore(found.Point, &found.Manifest)
 }
 
+// checkEnd needs to be told nothing if the backup reaches the present, or if a moment was chosen.
 func (c *restoreCommand) checkEnd(reader *continuous.Reader) error {
 	if c.LostAt == nil {
-		return nil
+		if c.moment() != (backup.Moment{}) || backup.CheckEnd(reader, time.Now()) == nil {
+			return nil
+		}
+		return fmt.Errorf("the backup ends at %s; say when the cluster was lost with --lost-at, so that a backup which ends too early is noticed, or choose a moment with --until",
+			continuous.FormatMoment(reader.LastMomentMs()))
 	}
 	if err := backup.CheckEnd(reader, *c.LostAt); err != nil {
-		return fmt.Errorf("%w; the follower had stopped, or someone has taken the backup back; if no copy of the store has more, leave out --lost-at to restore what is left", err)
+		return fmt.Errorf("%w; the follower had stopped, or someone has taken the backup back; if no copy of the store has more, give its last moment as --lost-at to restore what is left", err)
 	}
 	return nil
 }

@@ -47,11 +47,12 @@ func (k keyring) fileOf(recipient string) string {
 	return filepath.Join(string(k), fmt.Sprintf("signing-%.8x.key", sha256.Sum256([]byte(recipient))))
 }
 
-// newDefaultSigningKey returns none for a user who cannot have a keyring, such as a service's.
+// newDefaultSigningKey keeps no copy for a user who cannot have a keyring, such as a service's.
 func newDefaultSigningKey(recipient string) (continuous.SigningKey, error) {
 	ring, err := findKeyring()
 	if homeless := err != nil || os.MkdirAll(string(ring), 0o700) != nil; homeless {
-		return nil, nil //nolint:nilerr // the follower warns of an unsigned backup
+		fmt.Fprintf(os.Stderr, "This user has no home folder, so give the follower the key file's signing key in %s.\n", signingKeyVariable)
+		return continuous.ParseSigningKey(continuous.NewSigningKey())
 	}
 	key, err := signingKeyIn(filepath.Join(string(ring), "signing.key"))
 	if err != nil {

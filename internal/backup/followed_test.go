@@ -118,9 +118,9 @@ func (f *followed) follow(seconds int) (err error) {
 }
 
 func (f *followed) keys() continuous.Keys {
-	keys := continuous.Keys{Identities: []age.Identity{f.identity}}
+	keys := continuous.Keys{Identities: []age.Identity{f.identity}, AllowUnsigned: len(f.signingKey) == 0}
 	if len(f.signingKey) > 0 {
-		keys.Signing = continuous.SigningKeys{f.signingKey}
+		keys.Signing = []continuous.SigningKey{f.signingKey}
 	}
 	return keys
 }

@@ -39,6 +39,16 @@ func TestABackupOfWhoeverLacksTheSigningKeyIsRefused(t *testing.T) {
 	}
 }
 
+func TestAKeyFileWithoutASigningKeyOpensNoForgery(t *testing.T) {
+	t.Parallel()
+	f, forger := newFollowed(t, 1, time.Hour), newFollowed(t, 2, time.Hour)
+	forger.follower.Recipients = f.follower.Recipients
+	must(t, forger.follow(4))
+	if _, err := continuous.Open(t.Context(), forger.store, continuous.Keys{Identities: []age.Identity{f.identity}}); !errors.Is(err, continuous.ErrNoSigningKey) {
+		t.Errorf("opening the forgery gives %v", err)
+	}
+}
+
 func TestASignedBackupRestoresButNoForgedSegmentOfIt(t *testing.T) {
 	t.Parallel()
 	f := newFollowed(t, 1, time.Hour)

@@ -21,5 +21,5 @@
 // The head has its own hash, and those of the newest segment and manifest. Each segment has that of the one before, and each manifest
 // those of its objects and of the manifest before. So nothing can be missing, cut, altered or swapped unnoticed.
 // With a SigningKey, the head and each segment also bear an HMAC. Without one, whoever has the public key and can write to the store
-// can make a whole other backup.
+// can make a whole other backup, so a Reader takes such a one only if it is told to.
 package continuous

@@ -34,8 +34,14 @@ func ParseRecipients(texts []string) (Recipients, error) {
 // Keys open a backup.
 type Keys struct {
 	Identities []age.Identity
-	// One of Signing, if there are any, must have signed the head and every segment. They have the hashes of all else.
-	Signing SigningKeys
+	// One of Signing must have signed the head and every segment. They have the hashes of all else.
+	Signing []SigningKey
+	// AllowUnsigned checks no signature. It is for the backups of a follower that had no signing key.
+	AllowUnsigned bool
+}
+
+func (k *Keys) accepts(head *Head, excerpts []byte) bool {
+	return k.AllowUnsigned || slices.ContainsFunc(k.Signing, func(key SigningKey) bool { return key.accepts(head, excerpts) })
 }
 
 // ReadKeys reads a file of private keys, as an editor or a password manager may have left it. Its error repeats no line.

@@ -17,6 +17,9 @@ import (
 // ErrNoBackup means that a store has no part of a continuous backup.
 var ErrNoBackup = errors.New("there is no continuous backup here")
 
+// ErrNoSigningKey means that nothing could tell a backup from a forgery.
+var ErrNoSigningKey = errors.New("the key file has no signing key, so anyone who can write to the store may have made this backup")
+
 var errOldHead = errors.New("it is older than the segments beside it")
 
 // Reader is a backup as it was when it was opened. A follower may go on writing meanwhile.
@@ -35,6 +38,9 @@ type Reader struct {
 // Open reads the head and the manifests. If the head is lost, it takes the copy in the newest segment, and notes a fault.
 func Open(ctx context.Context, store objects.Store, keys Keys) (*Reader, error) {
 	r := &Reader{store: store, keys: keys}
+	if len(keys.Signing) == 0 && !keys.AllowUnsigned {
+		return nil, ErrNoSigningKey
+	}
 	var fault error
 	if r.Head, _, fault = readCurrentHead(ctx, store); fault != nil {
 		if !IsFault(fault) {
@@ -46,7 +52,7 @@ func Open(ctx context.Context, store objects.Store, keys Keys) (*Reader, error) 
 		} else if err != nil {
 			return nil, fault
 		}
-	} else if !keys.Signing.accepts(r.Head, nil) {
+	} else if !keys.accepts(r.Head, nil) {
 		return nil, fmt.Errorf("%s: %w", headName, ErrNotSigned)
 	}
 	if r.Bases, fault = (catalog{}).read(ctx, store, r.Head); fault != nil {
@@ -65,7 +71,7 @@ func Open(ctx context.Context, store objects.Store, keys Keys) (*Reader, error) 
 }
 
 // Authentic reports whether the Reader accepts only what was signed.
-func (r *Reader) Authentic() bool { return len(r.keys.Signing) > 0 }
+func (r *Reader) Authentic() bool { return !r.keys.AllowUnsigned }
 
 // readCurrentHead returns a head with errOldHead if it was put back, or arrived late. A follower is never
 // more than one segment ahead of its head. beyond has the highest number and writer among such segments.

@@ -41,7 +41,7 @@ func (s *Segment) seal(to Recipients, key SigningKey) ([]byte, error) {
 	return sealed.Bytes(), err
 }
 
-func (s *Segment) read(r io.Reader, key SigningKeys) error {
+func (s *Segment) read(r io.Reader, keys *Keys) error {
 	*s = Segment{}
 	head, err := disk.ReadRecord(r, nil, jsonBytesMax)
 	if err != nil {
@@ -51,7 +51,7 @@ func (s *Segment) read(r io.Reader, key SigningKeys) error {
 	if err := cmp.Or(err, s.Head.decode(head)); err != nil {
 		return err
 	}
-	if !key.accepts(&s.Head, excerpts) {
+	if !keys.accepts(&s.Head, excerpts) {
 		return ErrNotSigned
 	}
 	return codec.Decode(excerpts, &s.Excerpts)
@@ -66,7 +66,7 @@ type fetched struct {
 
 func (r *Reader) fetchSegment(ctx context.Context, name string) fetched {
 	f := fetched{Segment: new(Segment)}
-	f.ref, f.err = get(ctx, r.store, name, decrypting(r.keys.Identities, func(plain io.Reader) error { return f.read(plain, r.keys.Signing) }))
+	f.ref, f.err = get(ctx, r.store, name, decrypting(r.keys.Identities, func(plain io.Reader) error { return f.read(plain, &r.keys) }))
 	number, _ := segmentNumber(name)
 	switch wasRead := f.ref != (Ref{}); {
 	case f.err != nil && wasRead:

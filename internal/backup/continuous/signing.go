@@ -9,7 +9,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 )
 
@@ -66,13 +65,6 @@ func (k SigningKey) encode(head *Head, excerpts []byte) ([]byte, error) {
 func (k SigningKey) accepts(head *Head, excerpts []byte) bool {
 	before, _, signed := bytes.Cut(head.text, []byte(signatureField))
 	return len(k) == 0 || signed && hmac.Equal(head.text[len(before):], k.ending(before, excerpts))
-}
-
-// SigningKeys are those of a key file, which may have been joined from several. Having none accepts everything.
-type SigningKeys []SigningKey
-
-func (keys SigningKeys) accepts(head *Head, excerpts []byte) bool {
-	return len(keys) == 0 || slices.ContainsFunc(keys, func(k SigningKey) bool { return k.accepts(head, excerpts) })
 }
 
 // Signed reports whether a head that was read bears any signature.
