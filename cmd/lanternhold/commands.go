@@ -28,6 +28,7 @@ type commands struct {
 	Backup  backupCommand  `cmd:"" group:"Back up" help:"Copy a serving cluster to one file, or continuously to a folder or S3."`
 	Keygen  keygenCommand  `cmd:"" group:"Back up" help:"Write the private key of a continuous backup, and print its recipient."`
 	Salvage salvageCommand `cmd:"" group:"Back up" help:"Make a backup from the data directory of a stopped node, when the others are lost."`
+	Mend    mendCommand    `cmd:"" group:"Back up" help:"Give a running node, from a backup, the history that no node has a sound copy of."`
 	Verify  verifyCommand  `cmd:"" group:"Back up" help:"Check a backup."`
 	Restore restoreCommand `cmd:"" group:"Back up" help:"Prepare a new cluster from a backup."`
 

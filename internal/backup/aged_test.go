@@ -113,6 +113,7 @@ func (a aged) pass(steps int, step time.Duration, delivering bool) {
 type takenFrom struct{ aged }
 
 func (c takenFrom) Layout() fsm.Layout { return c.layout }
+func (takenFrom) Epoch() uint64        { return 0 }
 func (takenFrom) ClusterID() uint64    { return 0 }
 
 func (c takenFrom) State(group fsm.Group, w io.Writer) (fsm.Stamp, error) {

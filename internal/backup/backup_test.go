@@ -74,6 +74,7 @@ func newBusy(t *testing.T, seed uint64) *busy {
 }
 
 func (b *busy) Layout() fsm.Layout { return layout }
+func (b *busy) Epoch() uint64      { return b.epoch }
 func (b *busy) ClusterID() uint64  { return b.epoch }
 
 func (b *busy) Propose(group fsm.Group, command []byte) ([]byte, error) {

@@ -38,6 +38,8 @@ type Manifest struct {
 	// Level is the highest feature level that any shard may have, or zero for level 1.
 	Level   model.Level `json:"feature_level,omitempty"`
 	Cluster string      `json:"cluster"`
+	// Epoch is empty if it is the same as Cluster, as it is until a restore, and in the files of earlier releases.
+	Epoch string `json:"epoch,omitempty"`
 	// TakenAt is when it began. It holds everything acknowledged before then.
 	TakenAt time.Time           `json:"taken_at"`
 	Layout  fsm.Layout          `json:"layout"`
@@ -46,6 +48,12 @@ type Manifest struct {
 	Lease uint64 `json:"lease,omitempty,string"`
 	// MayLack says, in sentences, how a backup that was salvaged from disks falls short of that.
 	MayLack []string `json:"may_lack,omitempty"`
+}
+
+func (m *Manifest) setEpoch(epoch uint64) {
+	if name := clusterName(epoch); name != m.Cluster {
+		m.Epoch = name
+	}
 }
 
 func (m *Manifest) setLevel(level model.Level) {

@@ -55,12 +55,13 @@ type pointGroup struct {
 }
 
 // replayFrom makes the Point just before a limit from one of its bases.
-func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit replica.CausalTime) (_ *Point, err error) {
+func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit replica.CausalTime, asLogged bool) (_ *Point, err error) {
 	p := &Point{
 		Manifest: Manifest{Cluster: clusterName(reader.Head.Cluster), TakenAt: time.UnixMilli((limit - 1).UnixMs()).UTC(), Layout: base.Layout, Shards: map[string]Position{}},
 		groups:   map[fsm.Group]*pointGroup{},
 		read:     func(ref continuous.Ref, read func(io.Reader) error) error { return reader.Read(ctx, ref, read) },
 	}
+	p.setEpoch(reader.Head.Epoch)
 	if p.recent, err = archive.Open(vfs.NewMem(), "recent", slog.New(slog.DiscardHandler), archive.Serving); err != nil {
 		return nil, err
 	}
@@ -73,7 +74,7 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 	}
 	if err == nil {
 		p.noteEnds(copies, min(limit, replica.StartOf(base.End.MomentMs+1)))
-		err = p.settle()
+		err = p.settle(asLogged)
 	}
 	if err == nil {
 		err = p.checkHistory()
@@ -175,19 +176,21 @@ func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
 	}
 }
 
-// settle tells each machine of the restore, and replaces it with its snapshot.
-func (p *Point) settle() error {
+// settle tells each machine of the restore, unless it is to stay as logged, and replaces it with its snapshot.
+func (p *Point) settle(asLogged bool) error {
 	d := p.groups[fsm.Directory].Machine.(*directory.Directory)
 	p.policy, p.ports, p.AuditEntries = d.Policy(), d.PortSettings(), d.LogLength()
 	move, err := newMove(&p.Manifest, func(group fsm.Group) (fsm.StateMachine, error) { return p.groups[group].Machine, nil })
 	if err != nil {
 		return err
 	}
-	settleGroup := func(group fsm.Group) error {
+	settleGroup := func(group fsm.Group) (err error) {
 		g := p.groups[group]
 		g.inventory = g.Machine.(fsm.Inventoried).Inventory()
 		g.recent.Enter(p.stamp(group).Index)
-		err := move.prepare(group, g.Machine)
+		if !asLogged {
+			err = move.prepare(group, g.Machine)
+		}
 		g.recent.Commit()
 		g.snapshot, g.Copy = g.Machine.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), nil
 		return err

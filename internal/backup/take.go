@@ -40,6 +40,7 @@ type Cluster interface {
 	fsm.Caller
 	Layout() fsm.Layout
 	ClusterID() uint64
+	Epoch() uint64
 	State(group fsm.Group, packed io.Writer) (last fsm.Stamp, err error)
 	History(group fsm.Group, through uint64, packed io.Writer) error
 	StateAndHistory(group fsm.Group, state, history io.Writer) (last fsm.Stamp, err error)
@@ -66,6 +67,7 @@ func Take(cluster Cluster, w io.Writer) error {
 	if err := t.writeDirectory(); err != nil {
 		return err
 	}
+	t.manifest.setEpoch(cluster.Epoch())
 	// The directory's level never falls, and no shard's is ever above it.
 	if err := retry(io.Discard, func(io.Writer) error {
 		plan, err := directory.Planning.Call(cluster, fsm.Directory, new(codec.Empty))

@@ -13,7 +13,7 @@ import (
 )
 
 // Node 2 is down throughout, so the damaged block of node 1 is the last copy once node 3 has lost its disk.
-// Only a restore can bring that history back.
+// No backup has that history; see TestABackupMendsHistoryThatNoNodeHas.
 func TestKnownBugHistoryWithNoSoundCopyIsNeverMended(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()

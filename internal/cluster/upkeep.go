@@ -58,6 +58,9 @@ func (e *engine) checkFiles() {
 func (e *engine) keepHistoryComplete() {
 	failures := map[fsm.Group]int{}
 	for sleep.For(e.ctx, fetchEvery) {
+		if err := e.store.TakeSuppliedHistory(e.node.Epoch()); err != nil {
+			e.logger.Warn("cannot answer the command that mends the history", "error", err)
+		}
 		for _, group := range e.node.Layout().Groups() {
 			if e.ctx.Err() != nil || e.groups[group].archive.Complete() {
 				continue

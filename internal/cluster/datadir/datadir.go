@@ -10,6 +10,7 @@
 //	store/snapshots/
 //	store/archive/     package archive
 //	store/scrubbed     when the archive was last read through
+//	supplied-history   while SupplyHistory runs
 //	damaged/           parts that failed their checks, until they have been rebuilt
 //
 // A store appears, and a part is set aside, by one rename, so each is whole or absent.
