@@ -183,7 +183,10 @@ func (k *account) decode(bytes []byte) error {
 	}
 	c := codec.Decoder(bytes)
 	k.code(&c)
-	return c.Finish()
+	if err := c.Finish(); err != nil && !k.decodeWithStrayDate(bytes) {
+		return err
+	}
+	return nil
 }
 
 // load decodes p's account, which is valid until the next store.

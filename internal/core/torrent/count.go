@@ -76,7 +76,7 @@ func (s *Shard) count(who *sender, k *account, a *model.Announce, heldMs int64) 
 		s.placeInTime(who, k, a, &t)
 	}
 	k.elsewhere.deduct(a, &t)
-	k.addFirstRise(a, &t, s.clock.NowMs)
+	s.addFirstRise(k, a, &t, p.onlyImported() && who.swarm.endpointsOf(p) == endpoints{})
 	if who.legacy.GoesOn {
 		t.Uploaded, t.Downloaded, t.Inferred = who.legacy.Rise.Up, who.legacy.Rise.Down, true
 	} else if begins {

@@ -43,10 +43,12 @@ func (sw *swarm) codeForgotten(c *codec.Coder) {
 }
 
 // mayHold reports whether a record with that tag may be among the forgotten.
-func (f *forgotten) mayHold(tag uint64) bool {
+func (f *forgotten) mayHold(tag uint64) bool { return f.holds(tag) || f.untaggedAtMs != 0 }
+
+func (f *forgotten) holds(tag uint64) bool {
 	_, recent := slices.BinarySearch(f.tags, tag)
 	_, aged := slices.BinarySearch(f.agedTags, tag)
-	return recent || aged || f.untaggedAtMs != 0
+	return recent || aged
 }
 
 // anyTransmission is the tag of a Transmission that has not shown its key, and so may be any that has one.
@@ -77,7 +79,7 @@ func (s *Shard) forget(sw *swarm, p *peer, k *account) {
 	if awaitsKey(p, k) {
 		tags = append(tags, anyTransmission)
 	}
-	for _, tag := range tags {
+	for _, tag := range s.appendPaidTag(tags, k) {
 		switch at, found := slices.BinarySearch(f.tags, tag); {
 		case found:
 		case len(f.tags)+len(f.agedTags) >= forgottenTagsMax:

@@ -3,7 +3,6 @@ package torrent
 import (
 	"net/netip"
 
-	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -23,9 +22,15 @@ func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen 
 		return
 	}
 	expired := h.Blank && h.AtMs < s.clock.Ago(s.policy.HorizonMs())
+	returns := h.Blank && s.policy.Follows(model.ForgottenClientsGoOn)
 	if k.counter.Issued(a, s.clock.NowMs) || expired && k.counter.Begun() {
-		h.present = false
+		if h.present = false; returns && !k.answersReturn(a) {
+			k.firstRise = firstRise{}
+		}
 		return
+	}
+	if returns {
+		s.noteReturn(sw, k, a)
 	}
 	lower, recalled := a.Uploaded < h.Counter.Up || a.Downloaded < h.Counter.Down, p.flags&flagRecalled != 0
 	if h.Addr = sw.endpointLike(p, a.Addr); k.counter.Begun() && !h.Blank {
@@ -37,10 +42,9 @@ func (s *Shard) inherit(sw *swarm, p *peer, k *account, a *model.Announce, seen 
 	if rowsHost || homeless && !lower && !seen {
 		h.Addr = a.Addr
 	}
-	// A row without an address fits a second machine too, if its client may keep one peer id for good.
-	if p.onlyImported() && !h.Addr.IsValid() && a.Seq == 0 && !proof.IsMeasured(&a.PeerID) && s.policy.Follows(model.RowsStayAtHome) {
-		said := proof.Pair{Up: a.Uploaded, Down: a.Downloaded}
-		h.raiseTo(&heritage{Heritage: proof.Heritage{Paid: said, Counter: said, Left: h.Left}})
+	// A row without an address fits a replay too, and a second machine if its client may keep one peer id for good.
+	if p.onlyImported() && !h.Addr.IsValid() && a.Seq == 0 && s.policy.Follows(model.RowsStayAtHome) {
+		s.rebaseHiddenRow(k, a)
 	}
 	// Lower counters of a Transmission may be another tier's, and then show no reset.
 	h.Apart = h.Apart || k.key != 0 && lower

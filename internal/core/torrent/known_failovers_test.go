@@ -25,7 +25,7 @@ func TestKnownBugLibtorrentLosesARunWhoseStartsGoUnanswered(t *testing.T) {
 		expectLossWithTwin(t, 291<<20, 235<<20, fromTwoAddresses(stepsOf(t, libtorrent, steps), 30))
 	})
 	t.Run("it resumes twice at its backup URL", func(t *testing.T) {
-		expectLossWithTwin(t, 800<<20, 600<<20, stepsOf(t, libtorrent, "0 a started 0, 1800 a - 100, 1830 b started 0, 3630 a started 200, 4000 b started 0, 5800 a started 500"))
+		expectLossWithTwin(t, 800<<20, 700<<20, stepsOf(t, libtorrent, "0 a started 0, 1800 a - 100, 1830 b started 0, 3630 a started 200, 4000 b started 0, 5800 a started 500"))
 	})
 }
 

@@ -130,13 +130,3 @@ func TestKnownBugADeafTransmissionsUnpaidRunIsLostAtTheSwitch(t *testing.T) {
 	got += r.playToTheEnd(requests[10:], -1).uploaded
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 35000, Worst: 15000}, "counted %d of 35000", got)
 }
-
-// Refusals bring no tracker id, and these runs are too close for tickets to order them.
-func TestKnownBugARefusedClientLosesAQuickRun(t *testing.T) {
-	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{2, 1, periodic, 4000, 0, 0}, said{4, 1, stop, 5000, 0, 0},
-		said{5, 1, start, 0, 0, 0}, said{12, 1, stop, 600, 0, 0}, said{14, 1, start, 0, 0, 0}, said{24, 1, periodic, 700, 0, 0}, said{34, 1, periodic, 2000, 0, 0})
-	for i := 2; i < len(requests); i++ {
-		requests[i].CountOnly = true
-	}
-	expectUpload(t, 10_000, 7600, 7000, requests)
-}

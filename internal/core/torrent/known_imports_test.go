@@ -25,6 +25,7 @@ func TestKnownBugADeafImportedClientAtANewAddressLosesItsFirstRise(t *testing.T)
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 8000, Worst: 0}, "%d bytes of 8000 count", got)
 }
 
+// Its sender follows the redirect, as the client of TestAHiddenMembersClientCountsFromItsRow does.
 func TestKnownBugAReplayCountsFromAHiddenMembersImportedRow(t *testing.T) {
 	got := countedElsewhere(t, netip.AddrPortFrom(netip.IPv4Unspecified(), 0))
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 0, Worst: 8000}, "%d bytes count that the old tracker has paid", got)

@@ -7,16 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
-func TestKnownBugAClientThatWasForgottenPastTheQuotaLosesARise(t *testing.T) {
-	r, a := forgetful(t)
-	for _, a.Uploaded = range []int64{1100, 1200} {
-		r.pass(usualIntervalMs)
-		r.echo(a)
-	}
-	got := r.totals().uploaded
-	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 1200, Worst: 1100}, "%d bytes of 1200 count", got)
-}
-
 // Every run's stopped is missing, and then the first one comes.
 func TestKnownBugASeqThatWasGivenUpIsRefused(t *testing.T) {
 	var history []said

@@ -62,9 +62,7 @@ func (s *Shard) countRelaunch(r relaunch, k *account, a *model.Announce, t *tall
 	switch {
 	case r.afterMs == 0:
 	case r.mayBeReplay:
-		s.spentTokens.takeOutOf(a)
-		base := awayRequestOf(a, dateOf(s.clock.NowMs, &s.policy))
-		k.firstRise = firstRise{base.counter, base, r.afterMs}
+		s.deferRise(k, a, proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, r.afterMs)
 	default:
 		t.Uploaded, t.Downloaded, t.Inferred = a.Uploaded, a.Downloaded, true
 	}

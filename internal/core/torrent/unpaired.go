@@ -37,7 +37,7 @@ func (f *frame) unmarkEcho(a *model.Announce) (otherSwarmAtMs int64) {
 	}
 	bare := model.ReceiptOf(echo[:end])
 	if mark != own {
-		if otherSwarmAtMs = proof.IssuedAtMs(&bare); otherSwarmAtMs == 0 {
+		if otherSwarmAtMs, _ = proof.Peek(&bare); otherSwarmAtMs == 0 {
 			return 0 // it is from before ids had marks
 		}
 	}

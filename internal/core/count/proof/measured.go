@@ -13,3 +13,8 @@ func IsLibtorrent(id *model.PeerID) bool {
 	_, waitsMs := habitOf(id)
 	return waitsMs == queuedPatienceMs
 }
+
+// MayRedirect reports whether the reply to a can be a redirect, although nothing is known of its client.
+func MayRedirect(a *model.Announce, policy *model.Policy) bool {
+	return !a.Unread && !a.NoRedirect && policy.IntervalMs >= redirectIntervalMinMs
+}

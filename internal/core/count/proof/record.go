@@ -281,6 +281,9 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	r.noteFall(q, &sure)
 	summed, promised, helps := r.sumOfRuns(sighted, &sure, &prompt)
 	summed = summed.higher(r.sumOfLegs(a, q, heard, at))
+	if at.Policy.Follows(model.UnansweredRunsCount) {
+		summed, helps = summed.higher(r.sumBesideEcho(sighted)), helps || r.resumesBesideAnotherURL(q, &sure, &prompt)
+	}
 	promised = promised.higher(r.ticketInEitherOrder(q, &prompt))
 	if heard.novel && heard.redirects && r.series.awaits(q, q.settledMs) && r.isOnlyAt(q.endpoint) {
 		later := r.series
