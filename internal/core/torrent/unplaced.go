@@ -83,8 +83,16 @@ func (u *unplaced) add(report offer) {
 	case report.through == proof.Pair{}:
 	case n > 0 && u.reports[n-1].multipliers == report.multipliers:
 		u.reports[n-1] = offer{sumOf(u.reports[n-1].through, report.through), report.multipliers, report.span, report.pricedAtMs}
+	case n == offersMax && u.reports[n-1].isRenamedBy(&report.multipliers):
+		report.through = sumOf(u.reports[n-1].through, report.through)
+		u.reports[n-1] = report
 	case n == offersMax:
-		u.reports[copy(u.reports[:], u.reports[1:])] = report
+		dropped := firstRenamed(u.reports[:])
+		if dropped >= 0 {
+			u.reports[dropped+1].through = sumOf(u.reports[dropped].through, u.reports[dropped+1].through)
+		}
+		dropped = max(0, dropped)
+		u.reports[dropped+copy(u.reports[dropped:], u.reports[dropped+1:])] = report
 	default:
 		u.reports[n], u.count = report, n+1
 	}
