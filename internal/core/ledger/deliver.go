@@ -22,7 +22,7 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 
 func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs map[model.InfoHash]int64, mayConvict func(model.MemberID) bool) (outbox.Cursor, error) {
 	return s.takeBatch(at, batch, func(f *evidence.Finding) {
-		if len(s.inbox.waiting) > 0 { // its courier has yet to hear of feature level 5
+		if s.inbox.len() > 0 { // its courier has yet to hear of feature level 5
 			s.enqueue(at, f, siteIDChangedMs[f.InfoHash])
 		} else {
 			s.judgeFinding(at, f, siteIDChangedMs[f.InfoHash], mayConvict(f.Member))

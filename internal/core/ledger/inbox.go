@@ -17,6 +17,8 @@ type inbox struct {
 	// pages counts the commands that have judged some, so that a repeat does nothing.
 	pages   uint64
 	waiting arrivals
+	// putOff has a section of its own.
+	putOff putOff
 }
 
 func (b *inbox) Code(c *codec.Coder) {
@@ -32,12 +34,14 @@ func (b *inbox) add(f *evidence.Finding, atMs, siteIDChangedMs int64) {
 
 // hasThrough reports whether a finding waits whose window began by startMs.
 func (b *inbox) hasThrough(startMs int64) bool {
-	return len(b.waiting) > 0 && b.waiting[0].startMs <= startMs
+	return b.waiting.hasThrough(startMs) || b.putOff.waiting.hasThrough(startMs)
 }
 
-// takeThrough removes the first of those, in order.
+func (b *inbox) len() int { return len(b.waiting) + len(b.putOff.waiting) }
+
+// takeThrough removes the first of those that are not put off, in order.
 func (b *inbox) takeThrough(startMs int64, most int) (page []arrival) {
-	for len(page) < most && b.hasThrough(startMs) {
+	for len(page) < most && b.waiting.hasThrough(startMs) {
 		page = append(page, heap.Pop(&b.waiting).(arrival))
 	}
 	return page
@@ -49,20 +53,39 @@ func (b *inbox) putBack(page []arrival) {
 	}
 }
 
-// earliest returns the one that has waited longest. If none waits, its time is the last of all.
-func (b *inbox) earliest() arrival {
+// all has every finding that waits.
+func (b *inbox) all() []arrivals { return []arrivals{b.waiting, b.putOff.waiting} }
+
+// earliestOf returns the one that has waited longest. If none waits, its time is the last of all.
+func earliestOf(lists []arrivals) arrival {
 	earliest := arrival{atMs: math.MaxInt64}
-	for i := range b.waiting {
-		if b.waiting[i].atMs < earliest.atMs {
-			earliest = b.waiting[i]
+	for _, list := range lists {
+		for i := range list {
+			if list[i].atMs < earliest.atMs {
+				earliest = list[i]
+			}
 		}
 	}
 	return earliest
 }
 
+// lastStartOf returns the start of their last window that began by a time.
+func lastStartOf(lists []arrivals, throughMs int64) (startMs int64) {
+	for _, list := range lists {
+		for i := range list {
+			if list[i].startMs <= throughMs {
+				startMs = max(startMs, list[i].startMs)
+			}
+		}
+	}
+	return startMs
+}
+
+func (b *inbox) earliest() arrival { return earliestOf(b.all()) }
+
 func (b *inbox) keepOnly(keeps func(model.MemberID) bool) {
-	b.waiting = slices.DeleteFunc(b.waiting, func(a arrival) bool { return !keeps(a.member) })
-	heap.Init(&b.waiting)
+	b.waiting.keepOnly(keeps)
+	b.putOff.keepOnly(keeps)
 }
 
 // arrival is a delivered finding. It is kept encoded, which takes a fraction of the memory.
@@ -102,6 +125,13 @@ func (a *arrival) finding() (f evidence.Finding) {
 
 // arrivals implements heap.Interface. Its order depends on nothing but the findings.
 type arrivals []arrival
+
+func (h arrivals) hasThrough(startMs int64) bool { return len(h) > 0 && h[0].startMs <= startMs }
+
+func (h *arrivals) keepOnly(keeps func(model.MemberID) bool) {
+	*h = slices.DeleteFunc(*h, func(a arrival) bool { return !keeps(a.member) })
+	heap.Init(h)
+}
 
 func (h arrivals) Len() int      { return len(h) }
 func (h arrivals) Swap(i, j int) { h[i], h[j] = h[j], h[i] }

@@ -48,8 +48,10 @@ func (s *Shard) SetCursor(source fsm.Group, seq uint64) { s.cursors[source] = se
 
 // EachFinding visits all that it has taken, given an archive that has its whole history. It is for an offline backup too.
 func (s *Shard) EachFinding(history fsm.Archive, visit func(*evidence.Finding)) error {
-	for i := range s.inbox.waiting {
-		visit(new(s.inbox.waiting[i].finding()))
+	for _, list := range s.inbox.all() {
+		for i := range list {
+			visit(new(list[i].finding()))
+		}
 	}
 	reader := Shard{archive: history, state: s.state}
 	return reader.scanHistory(&HistoryRequest{Onward: true}, func(step *StoredStep) bool {

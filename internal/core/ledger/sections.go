@@ -20,5 +20,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 75, Empty: len(s.unended) == 0, Code: s.unended.Code},
 		codec.Section{Number: 85, Empty: len(s.endedCases) == 0, Code: s.endedCases.Code},
 		codec.Section{Number: 110, Empty: len(s.repricings.standing) == 0, Code: s.repricings.Code},
+		codec.Section{Number: 111, Empty: len(s.inbox.putOff.waiting) == 0, Code: s.inbox.putOff.Code},
 	)
 }

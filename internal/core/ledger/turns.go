@@ -13,6 +13,7 @@ import (
 // A member's findings share its allowance, its limits and its standing, so their order decides verdicts and pay. Torrent
 // shards deliver in any order. From feature level 5 a delivery therefore only puts its findings in the inbox. They are
 // judged by window and then by torrent, once pipeline.Sequencer has seen that no shard owes an earlier one.
+// From level 6, a shard that stays away lets a partial turn judge those whose place cannot change what is paid.
 
 const (
 	// judgedAtOnceMax keeps a command to about 10 ms, and a large site's window to a few round trips.
@@ -43,11 +44,36 @@ type Turn struct {
 	// Cursors is as from ReadCursors.
 	Cursors outbox.Seqs
 	page    uint64
+
+	// Patience is nil below model.PatientTurns.
+	Patience *Patience
+	partial  bool
+}
+
+// Patience says how a turn waits for a shard that is late.
+type Patience struct {
+	// LastDueMs is when the last window of the turn's findings was due, unless an outage has put it off.
+	LastDueMs int64
+	// WindowMs and HorizonMs are the policy's.
+	WindowMs, HorizonMs int64
+	// Partial is for the findings that are not put off yet, if there are any. It puts off those that must wait for the whole turn.
+	Partial *Turn
+}
+
+// Code implements codec.Value.
+func (p *Patience) Code(c *codec.Coder) {
+	codec.Int(c, &p.LastDueMs)
+	codec.Int(c, &p.WindowMs)
+	codec.Int(c, &p.HorizonMs)
+	codec.Optional(c, &p.Partial)
 }
 
 // Code implements codec.Value.
 func (t *Turn) Code(c *codec.Coder) {
-	codec.Flags(c, &t.Waiting, &t.Full)
+	patient := t.Patience != nil
+	if codec.Flags(c, &t.Waiting, &t.Full, &patient, &t.partial); patient {
+		codec.Optional(c, &t.Patience)
+	}
 	codec.Int(c, &t.SinceMs)
 	codec.Int(c, &t.ThroughStartMs)
 	codec.Int(c, &t.DueMs)
@@ -57,16 +83,30 @@ func (t *Turn) Code(c *codec.Coder) {
 
 // NextTurn reads the inbox. Only builds with feature level 5 know it.
 var NextTurn = fsm.Query(215, func(s *Shard, _ *codec.Empty) (Turn, error) {
-	if len(s.inbox.waiting) == 0 {
+	if s.inbox.len() == 0 {
 		return Turn{}, nil
 	}
-	first, dueAfterStartMs := s.inbox.earliest(), s.policy().WindowMs+s.policy().DueAfterMs()
-	dueMs := max(first.atMs, first.startMs+dueAfterStartMs)
-	return Turn{
-		Waiting: true, Full: len(s.inbox.waiting) >= inboxFindingsMax, SinceMs: first.atMs,
-		ThroughStartMs: dueMs - dueAfterStartMs, DueMs: dueMs, Cursors: s.allCursors(), page: s.inbox.pages + 1,
-	}, nil
+	turn := s.turnOf(s.inbox.all()...)
+	if turn.Patience != nil && len(s.inbox.waiting) > 0 {
+		turn.Patience.Partial = new(s.turnOf(s.inbox.waiting))
+		turn.Patience.Partial.partial = true
+	}
+	return turn, nil
 })
+
+func (s *Shard) turnOf(lists ...arrivals) Turn {
+	first, policy := earliestOf(lists), s.policy()
+	dueAfterStartMs := policy.WindowMs + policy.DueAfterMs()
+	dueMs := max(first.atMs, first.startMs+dueAfterStartMs)
+	turn := Turn{
+		Waiting: true, Full: s.inbox.len() >= inboxFindingsMax, SinceMs: first.atMs,
+		ThroughStartMs: dueMs - dueAfterStartMs, DueMs: dueMs, Cursors: s.allCursors(), page: s.inbox.pages + 1,
+	}
+	if policy.Follows(model.PatientTurns) {
+		turn.Patience = &Patience{LastDueMs: lastStartOf(lists, turn.ThroughStartMs) + dueAfterStartMs, WindowMs: policy.WindowMs, HorizonMs: policy.HorizonMs()}
+	}
+	return turn
+}
 
 // Judged says how far a shard has come with some windows.
 type Judged struct {
@@ -88,7 +128,7 @@ var ReadJudged = fsm.Query(219, func(s *Shard, period *model.Period) (Judged, er
 
 // Judge judges a turn's findings. permit returns which of some members may be convicted.
 func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error)) error {
-	request := pageRequest{number: turn.page, throughStartMs: turn.ThroughStartMs}
+	request := pageRequest{number: turn.page, throughStartMs: turn.ThroughStartMs, partial: turn.partial}
 	for {
 		reply, err := judgePage.Call(caller, shard, &request)
 		switch {
@@ -100,7 +140,7 @@ func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs
 				return err
 			}
 		case reply.more:
-			request = pageRequest{number: request.number + 1, throughStartMs: turn.ThroughStartMs}
+			request = pageRequest{number: request.number + 1, throughStartMs: turn.ThroughStartMs, partial: turn.partial}
 		default:
 			return nil
 		}
@@ -111,14 +151,14 @@ func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs
 type pageRequest struct {
 	number         uint64
 	throughStartMs int64
-	asked          bool
+	asked, partial bool
 	permitted      MemberIDs
 }
 
 func (r *pageRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.number)
 	codec.Int(c, &r.throughStartMs)
-	codec.Bool(c, &r.asked)
+	codec.Flags(c, &r.asked, &r.partial)
 	r.permitted.Code(c)
 }
 
@@ -136,6 +176,9 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	if r.number != s.inbox.pages+1 {
 		return pageReply{}, nil
 	}
+	if !r.partial {
+		s.inbox.putOff.returnThrough(r.throughStartMs, &s.inbox.waiting)
+	}
 	page := s.inbox.takeThrough(r.throughStartMs, judgedAtOnceMax)
 	findings := make([]evidence.Finding, len(page))
 	for i := range page {
@@ -150,7 +193,11 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	s.inbox.pages++
 	for i := range findings {
 		s.accounts.prefetch(i, len(page), func(i int) model.MemberID { return page[i].member })
-		s.judgeFinding(at, &findings[i], page[i].siteIDChangedMs, slices.Contains(r.permitted, page[i].member))
+		if r.partial && s.mustWait(&findings[i]) {
+			s.inbox.putOff.add(page[i])
+		} else {
+			s.judgeFinding(at, &findings[i], page[i].siteIDChangedMs, slices.Contains(r.permitted, page[i].member))
+		}
 	}
-	return pageReply{more: s.inbox.hasThrough(r.throughStartMs)}, nil
+	return pageReply{more: s.inbox.waiting.hasThrough(r.throughStartMs)}, nil
 }).Since(model.Level(model.OrderedFindings))

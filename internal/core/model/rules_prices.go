@@ -2,3 +2,10 @@ package model
 
 // PriceRevisions has bytes name the change that priced them, so that a repricing need not guess which had a mistaken multiplier.
 const PriceRevisions = Rule(Level6)
+
+// PatientTurns has findings wait up to a window for a torrent shard that is late. After that, only those of members whose pay
+// depends on their order wait on.
+const PatientTurns = Rule(Level6)
+
+// SilentWhenReady gives a window that is sealed late the silent leechers that it had when it was ready, although their listings have lapsed.
+const SilentWhenReady = Rule(Level6)

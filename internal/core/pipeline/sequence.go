@@ -12,7 +12,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// One torrent shard must not stop the verdicts of all others, so findings wait for it only so long.
+// One torrent shard must not stop the verdicts of all others, so findings wait for it only so long. From feature level 6
+// these are the least waits, and the findings whose pay depends on their order wait on.
 const (
 	// silentShardWaitMs is derived: a longer silence is an outage, which puts that shard's windows off anyway.
 	silentShardWaitMs = torrent.OutageGapMs
@@ -42,10 +43,11 @@ func (q *Sequencer) Run(nowMs int64) error {
 		if err != nil || !turn.Waiting {
 			return err
 		}
-		if waits, err := q.waits(&turn, nowMs-turn.SinceMs); waits {
+		ready, err := q.ready(&turn, nowMs)
+		if ready == nil {
 			return err
 		}
-		if err := ledger.Judge(q.Caller, q.Shard, &turn, q.permit); err != nil {
+		if err := ledger.Judge(q.Caller, q.Shard, ready, q.permit); err != nil {
 			return err
 		}
 	}
@@ -58,10 +60,38 @@ func (q *Sequencer) permit(wanted ledger.MemberIDs) (ledger.MemberIDs, error) {
 	return directory.PermitConvictions.Call(q.Caller, fsm.Directory, &wanted)
 }
 
-func (q *Sequencer) waits(turn *ledger.Turn, waitedMs int64) (_ bool, err error) {
-	if turn.Full || waitedMs >= slowShardWaitMs {
-		return false, nil
+// ready returns the turn, its partial turn or nil.
+//
+// All findings wait until just before the next window is sealed, so a shorter delay changes no prior and no verdict.
+// Those that are put off then wait for a horizon, since a window that cannot be scored is owed for ever.
+func (q *Sequencer) ready(turn *ledger.Turn, nowMs int64) (*ledger.Turn, error) {
+	patience, waitedMs := turn.Patience, nowMs-turn.SinceMs
+	if patience == nil || turn.Full || waitedMs >= patience.HorizonMs {
+		return q.afterLeastWait(turn, nowMs)
 	}
+	switch owed, err := q.isOwed(turn); {
+	case !owed && err == nil:
+		return turn, nil
+	case patience.Partial == nil || waitedMs < patience.WindowMs-slowShardWaitMs:
+		return nil, err
+	}
+	return q.afterLeastWait(patience.Partial, nowMs)
+}
+
+// afterLeastWait returns nil while the turn has to wait.
+func (q *Sequencer) afterLeastWait(turn *ledger.Turn, nowMs int64) (*ledger.Turn, error) {
+	waitedMs := nowMs - turn.SinceMs
+	if turn.Full || waitedMs >= slowShardWaitMs {
+		return turn, nil
+	}
+	if owed, err := q.isOwed(turn); owed || err != nil && waitedMs < silentShardWaitMs {
+		return nil, err
+	}
+	return turn, nil
+}
+
+// isOwed fails only if no shard that answers owes findings of the turn.
+func (q *Sequencer) isOwed(turn *ledger.Turn) (_ bool, err error) {
 	if q.awaited, _ = q.firstOwing(turn, q.awaited); len(q.awaited) > 0 { // a failure comes again below
 		return true, nil
 	}
@@ -69,7 +99,7 @@ func (q *Sequencer) waits(turn *ledger.Turn, waitedMs int64) (_ bool, err error)
 	if q.awaited, err = q.firstOwing(turn, layout.TorrentGroups()); len(q.awaited) > 0 || q.Layout() != layout {
 		return true, nil
 	}
-	return err != nil && waitedMs < silentShardWaitMs, err
+	return false, err
 }
 
 // firstOwing asks the shards side by side, and returns at most one.
@@ -77,6 +107,9 @@ func (q *Sequencer) firstOwing(turn *ledger.Turn, shards []fsm.Group) ([]fsm.Gro
 	owes, failures, calls := make([]torrent.Owing, len(shards)), make([]error, len(shards)), make([]func(), len(shards))
 	for i, shard := range shards {
 		request := torrent.OwedRequest{Cursor: outbox.Cursor{Destination: q.Shard}, ThroughStartMs: turn.ThroughStartMs, AtMs: turn.DueMs}
+		if turn.Patience != nil {
+			request.UndelayedAtMs = turn.Patience.LastDueMs
+		}
 		if shard.Index() < len(turn.Cursors) {
 			request.Cursor.Seq = turn.Cursors[shard.Index()]
 		}

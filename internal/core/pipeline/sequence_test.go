@@ -67,8 +67,12 @@ func (s *site) finish(shards ...fsm.Group) {
 // withDueWindows has member 1 seed a torrent in each shard, each with another multiplier. Each leecher reports most of
 // its download and crashes, and the allowance is too small for all the rest. No shard has seen the windows fall due.
 func withDueWindows(t *testing.T) *site {
-	const periodMs, size = 60_000, 1 << 30
-	s := newSite(t, model.DefaultPolicy(periodMs, periodMs))
+	return withDueWindowsUnder(t, model.DefaultPolicy(60_000, 60_000), 82)
+}
+
+func withDueWindowsUnder(t *testing.T, policy model.Policy, reportedPercent int64) *site {
+	const size = 1 << 30
+	s, periodMs := newSite(t, policy), policy.WindowMs
 	hashes := map[fsm.Group]model.InfoHash{}
 	for i := byte(0); len(hashes) < layout.TorrentShards; i++ {
 		hashes[layout.TorrentGroup(model.InfoHash{i})] = model.InfoHash{i}
@@ -77,7 +81,7 @@ func withDueWindows(t *testing.T) *site {
 		s.nowMs += periodMs / 2
 		s.tick(layout.TorrentGroups()...)
 		for i, shard := range layout.TorrentGroups() {
-			got := sent * 82 / 100
+			got := sent * reportedPercent / 100
 			for _, a := range []model.Announce{{Member: 1, Uploaded: sent}, {Member: model.MemberID(2 + i), Downloaded: got, Left: size - got}} {
 				a.InfoHash, a.Terms = hashes[shard], model.Terms{Size: size, UpPercent: model.Percent(100 * (1 + i)), DownPercent: 100}
 				_, err := s.Propose(shard, torrent.AppendAnnounce(nil, &a))
@@ -119,26 +123,5 @@ func TestTheOrderOfTheShardsStepsChangesNoHistory(t *testing.T) {
 		} else if !bytes.Equal(got, want) {
 			t.Fatalf("the order %v leaves another history", order)
 		}
-	}
-}
-
-func TestOneShardDelaysTheOthersVerdictsOnlyForAWhile(t *testing.T) {
-	late, others := layout.TorrentGroups()[0], layout.TorrentGroups()[1:]
-	for waitMs, down := range map[int64]fsm.Group{silentShardWaitMs: late, slowShardWaitMs: 0} {
-		s := withDueWindows(t)
-		s.down = down
-		s.finish(others...)
-		expect := func(when string, want int) {
-			if got := s.sequence().Last.Verdicts(); int(got) != want {
-				t.Errorf("%s the wait of %d ms there are %d verdicts, not %d", when, waitMs, got, want)
-			}
-		}
-		s.nowMs += waitMs - 1
-		expect("during", 0)
-		s.nowMs++
-		expect("at the end of", len(others))
-		s.down = 0
-		s.finish(late)
-		expect("after", layout.TorrentShards)
 	}
 }

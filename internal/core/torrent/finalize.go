@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score"
@@ -128,7 +127,7 @@ func (s *Shard) seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 		in := sw.buffer.Draft(period, &s.clock, &s.policy)
 		in.InfoHash, in.Size, in.PieceLength = sw.hash, sw.size, sw.pieceLength
 		in.Unauditable = in.Unauditable || unauditable
-		in.Silent = s.silentLeechers(sw, model.Period{FromMs: s.clock.Ago(window.ListedMs(&s.policy)), ToMs: period.ToMs})
+		in.Silent = s.silentLeechers(sw, period.ToMs)
 		in.AllPriors, in.Audited, in.Elsewhere = priors, s.hosts.audited(&s.frame), s.withTimeLostToRestores(s.timeBeforeImport(sw))
 		in.WitnessesAwayMs, in.Earlier, in.Presence = s.hosts.lastAwayMs(&s.frame), request.earlier[sw.hash], s.presence(sw, in)
 		if s.policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
@@ -161,17 +160,6 @@ func (f *frame) timeBeforeImport(sw *swarm) []model.Period {
 		return nil
 	}
 	return []model.Period{{FromMs: sw.importedAtMs - f.policy.IntervalMs, ToMs: sw.importedAtMs + 1}}
-}
-
-// silentLeechers lists the leechers whose counters were last known in period.
-func (s *Shard) silentLeechers(sw *swarm, period model.Period) []evidence.Silent {
-	var silent []evidence.Silent
-	for p := range sw.leechers() {
-		if p.heardAtMs >= period.FromMs && p.currentAtMs() <= period.ToMs {
-			silent = append(silent, evidence.Silent{Member: p.member, LastAtMs: p.currentAtMs(), Left: s.counted(p).Left()})
-		}
-	}
-	return silent
 }
 
 // SealedRequest is Sealed's request.

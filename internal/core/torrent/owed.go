@@ -13,13 +13,17 @@ import (
 type OwedRequest struct {
 	Cursor               outbox.Cursor
 	ThroughStartMs, AtMs int64
+	// UndelayedAtMs, from feature level 6, adds those of them that could have been sealed by then but for an outage.
+	UndelayedAtMs int64
 }
 
 // Code implements codec.Value.
 func (r *OwedRequest) Code(c *codec.Coder) {
 	r.Cursor.Code(c)
 	codec.Int(c, &r.ThroughStartMs)
-	codec.Int(c, &r.AtMs)
+	if codec.Int(c, &r.AtMs); codec.Tail(c, r.UndelayedAtMs != 0) {
+		codec.Int(c, &r.UndelayedAtMs)
+	}
 }
 
 // Owing is the answer of OwesFindings.
@@ -31,21 +35,23 @@ func (o *Owing) Code(c *codec.Coder) { codec.Bool(c, (*bool)(o)) }
 // OwesFindings reports whether the member shard may yet get findings of those windows. One that waits
 // for a witness's report is not among them. Only builds with feature level 5 know it.
 var OwesFindings = fsm.Query(215, func(s *Shard, r *OwedRequest) (Owing, error) {
-	return Owing(s.outbox.HasFindings(r.Cursor, r.ThroughStartMs) || s.hasToFinalize(r.ThroughStartMs, r.AtMs)), nil
+	return Owing(s.outbox.HasFindings(r.Cursor, r.ThroughStartMs) || s.hasToFinalize(r)), nil
 })
 
-func (s *Shard) hasToFinalize(throughStartMs, atMs int64) (found bool) {
+func (s *Shard) hasToFinalize(r *OwedRequest) (found bool) {
 	s.sweepQueue.at(stageSealed).visit(math.MaxInt64, func(entry *scheduled) bool {
-		found = entry.pendingAtMs-s.policy.WindowMs <= throughStartMs
+		found = entry.pendingAtMs-s.policy.WindowMs <= r.ThroughStartMs
 		return !found
 	})
-	if found {
-		return true
-	}
 	clock := s.clock
-	clock.NowMs = max(clock.NowMs, atMs) // its own tick may come a little later than another shard's
-	s.sweepQueue.at(stageOpen).visit(min(window.DueThroughMs(&clock, &s.policy), throughStartMs+s.policy.WindowMs), func(entry *scheduled) bool {
-		period, sealable := s.swarmAt(entry.row).buffer.Sealable(&clock, &s.policy)
+	clock.NowMs = max(clock.NowMs, r.AtMs) // its own tick may come a little later than another shard's
+	return found || s.canSeal(r.ThroughStartMs, &clock) || r.UndelayedAtMs != 0 && s.canSeal(r.ThroughStartMs, &window.Clock{NowMs: r.UndelayedAtMs})
+}
+
+// canSeal reports whether, by a clock, a window that began by a time can be sealed.
+func (s *Shard) canSeal(throughStartMs int64, clock *window.Clock) (found bool) {
+	s.sweepQueue.at(stageOpen).visit(min(window.DueThroughMs(clock, &s.policy), throughStartMs+s.policy.WindowMs), func(entry *scheduled) bool {
+		period, sealable := s.swarmAt(entry.row).buffer.Sealable(clock, &s.policy)
 		found = sealable && period.FromMs <= throughStartMs
 		return !found
 	})

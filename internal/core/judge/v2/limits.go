@@ -43,16 +43,23 @@ func (s *speed) Code(c *codec.Coder) {
 	codec.Int(c, &s.provenLogRate)
 }
 
+// spanSecOf returns how long one window's claims can span. One claim can span more than that.
+func spanSecOf(policy *model.Policy) float64 {
+	return float64(max(1, policy.WindowMs+policy.IntervalMs)) / 1000
+}
+
+// speedLimit returns the most bytes a second over such a span.
+func speedLimit(spanSec float64) float64 { return uplinkBytesPerSecMax + burstBytes/spanSec }
+
 // limit adds a finding, and withdraws all backing, now and later, of a claim that takes the member's
 // total beyond any real line. That claim is not added, so it costs the others nothing.
 func (s *speed) limit(f *evidence.Finding, g *grant, policy *model.Policy) {
 	if g.claimed > 0 {
-		// One window's claims can span a window and an interval, and one claim more than that.
-		spanSec := float64(max(1, policy.WindowMs+policy.IntervalMs)) / 1000
+		spanSec := spanSecOf(policy)
 		rate := exact.Amount(min(exact.Exp(f.LogRate.Float()), float64(g.claimed)/spanSec))
 		w := s.window(f.WindowStartMs, policy)
 		total := model.Add(w.bytesPerSec, rate)
-		if float64(total) > uplinkBytesPerSecMax+burstBytes/spanSec {
+		if float64(total) > speedLimit(spanSec) {
 			g.backed, g.overSpeed = 0, g.claimed
 			return
 		}

@@ -1,0 +1,59 @@
+package ledger
+
+import (
+	"container/heap"
+	"maps"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// putOff is the findings that a partial turn has left for a whole one, since a torrent shard still owed some of their windows.
+// Once a member has one here, its later ones follow, so that they stay in order.
+type putOff struct {
+	waiting  arrivals
+	byMember map[model.MemberID]int // how many
+}
+
+func (p *putOff) Code(c *codec.Coder) {
+	if codec.Slice(c, (*[]arrival)(&p.waiting)); c.Decoding() {
+		for i := range p.waiting {
+			p.count(p.waiting[i].member, 1)
+		}
+	}
+}
+
+func (p *putOff) count(member model.MemberID, change int) {
+	if p.byMember == nil {
+		p.byMember = map[model.MemberID]int{}
+	}
+	if p.byMember[member] += change; p.byMember[member] == 0 {
+		delete(p.byMember, member)
+	}
+}
+
+func (p *putOff) add(a arrival) {
+	heap.Push(&p.waiting, a)
+	p.count(a.member, 1)
+}
+
+// returnThrough moves those of the windows that began by startMs back among the others.
+func (p *putOff) returnThrough(startMs int64, others *arrivals) {
+	for p.waiting.hasThrough(startMs) {
+		a := heap.Pop(&p.waiting).(arrival)
+		heap.Push(others, a)
+		p.count(a.member, -1)
+	}
+}
+
+func (p *putOff) keepOnly(keeps func(model.MemberID) bool) {
+	p.waiting.keepOnly(keeps)
+	maps.DeleteFunc(p.byMember, func(member model.MemberID, _ int) bool { return !keeps(member) })
+}
+
+// mustWait reports whether a partial turn has to leave a finding.
+func (s *Shard) mustWait(f *evidence.Finding) bool {
+	s.accounts.load(f.Member, &s.account)
+	return s.inbox.putOff.byMember[f.Member] > 0 || s.account.Contends(f, s.policy())
+}
