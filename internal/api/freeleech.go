@@ -2,8 +2,10 @@ package api
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -76,7 +78,7 @@ type FreeleechChanges struct {
 
 // FreeleechChanged says what became of them.
 type FreeleechChanged struct {
-	Skipped int `json:"skipped" help:"The tokens that had expired, or named an unknown member or torrent."`
+	Skipped int `json:"skipped" help:"The tokens that had expired, named an unknown member or torrent, or had bought_at before feature level 6."`
 }
 
 // ChangeFreeleech grants and removes many tokens.
@@ -94,5 +96,8 @@ var ChangeFreeleech = operation("freeleech.change", "POST /v1/freeleech-tokens",
 			}
 		}
 		c.act.Detail = fmt.Sprintf("%d tokens", len(r.Tokens))
+		if !new(c.Directory.Policy()).Follows(model.DatedPurchases) { // a node of the last release could not decode them
+			r.Tokens = slices.DeleteFunc(r.Tokens, func(t directory.FreeleechToken) bool { return t.BoughtAtMs != 0 })
+		}
 		return changed, do(c, directory.SetFreeleechTokens, (*directory.FreeleechTokens)(&r.Tokens))
 	}, bodyUpTo(freeleechBodyBytesMax))

@@ -80,7 +80,7 @@ type SettingsChange struct {
 	// These are for a program that repeats what a restore has lost, while staff may be doing the same.
 	LostUpPercent       *uint16 `json:"lost_up_percent,omitempty" help:"During a restore's move, sets up_percent unless someone has set it since the restore."`
 	LostDownPercent     *uint16 `json:"lost_down_percent,omitempty" help:"Likewise for down_percent."`
-	LostDiscountPercent *uint16 `json:"lost_discount_percent,omitempty" help:"During a restore's move, gives this multiplier to the downloads that ran across the restore. It leaves down_percent as it is."`
+	LostDiscountPercent *uint16 `json:"lost_discount_percent,omitempty" help:"Has no effect from feature level 6, at which a download across a restore is free."`
 }
 
 // needLevel2For refuses fields that are given before the cluster has feature level 2.

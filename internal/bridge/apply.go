@@ -142,18 +142,13 @@ func (p *pass) sendTorrents(ctx context.Context, calls recentCalls, torrents []T
 }
 
 func (p *pass) sendTokens(ctx context.Context, calls recentCalls, planned []Token) error {
-	return p.putTokens(ctx, p.tokensToSend(calls, planned))
+	return p.putTokens(ctx, tokensToSend(calls, planned))
 }
 
 // tokensToSend lets a call cancel a removal, but makes no grant of it, since the token may have been spent meanwhile.
-// For that reason it also leaves to the next pass a grant that a call may have made since the tracker's tokens were listed.
-func (p *pass) tokensToSend(calls recentCalls, planned []Token) (tokens []Token) {
-	mayFollowListing := func(f notedField) bool { return f.atMs >= p.readAtMs-callUnderWayMs }
+func tokensToSend(calls recentCalls, planned []Token) (tokens []Token) {
 	for _, t := range planned {
 		grants := !t.Remove
-		if t.mayBeSpent() && !p.movingIn && slices.ContainsFunc(calls[t.Path()], mayFollowListing) {
-			grants = false
-		}
 		calls.overlay(t.Path(), &t)
 		// The site may delete a torrent's tokens before the torrent.
 		if t.Remove && !calls.deleted(t.InfoHash, true) || !t.Remove && grants {

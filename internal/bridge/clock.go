@@ -53,8 +53,16 @@ const leadSecMax = 2
 // The site stamps rows by the database's clock, which may be ahead. One that seems behind is not followed, since a spent token
 // would never end if that were a mistake. It is for a statement that is sent at once.
 func (b *Bridge) AsSiteStamps(unixSec string) string {
-	lead := fmt.Sprintf("(CAST(UNIX_TIMESTAMP() AS SIGNED) - %d)", b.API.Now().Unix())
-	return InSiteZone(fmt.Sprintf("FROM_UNIXTIME(%s + IF(%s > %d, %[2]s + 1, 0))", unixSec, lead, leadSecMax))
+	return InSiteZone(fmt.Sprintf("FROM_UNIXTIME(%s + IF(%s > %d, %[2]s + 1, 0))", unixSec, b.leadSec(), leadSecMax))
+}
+
+// AsTrackerMs returns an expression for the earliest time of the tracker's at which the site can have given a row a stamp.
+func (b *Bridge) AsTrackerMs(stamp string) string {
+	return fmt.Sprintf("GREATEST(%d, 1000 * (COALESCE(CAST(UNIX_TIMESTAMP(%s) AS SIGNED), 0) - GREATEST(%s, 0) - 1))", earliestMs, FromSiteZone(stamp), b.leadSec())
+}
+
+func (b *Bridge) leadSec() string {
+	return fmt.Sprintf("(CAST(UNIX_TIMESTAMP() AS SIGNED) - %d)", b.API.Now().Unix())
 }
 
 // siteOffset is the mark with the seconds by which the wall time that a site writes is ahead of UTC.

@@ -20,6 +20,9 @@ import (
 // which the tracker keeps a peer's counters.
 const tokenLapseMs = 3 * model.DayMs
 
+// earliestMs dates a token that was bought before any was spent.
+const earliestMs = 1
+
 // Plan is what it takes to make the tracker agree with the site.
 type Plan struct {
 	// Members and Torrents are new or changed.
@@ -96,7 +99,7 @@ func (r *reconciler) run(ctx context.Context, exporting bool) (*Plan, error) {
 		plan, err = r.lookAgain(ctx, plan)
 	}
 	if err == nil && exporting {
-		err = r.dropSpentTokens(ctx, plan)
+		err = r.dropTokensOfRefusedSnatches(ctx, plan)
 	}
 	if err != nil {
 		return nil, err
@@ -161,6 +164,9 @@ func (p *Plan) letTokensLapse(now time.Time) {
 				continue
 			}
 			t.Remove, t.ExpiresAtMs = false, now.UnixMilli()+tokenLapseMs
+			if t.EndsAtSnatch {
+				t.BoughtAtMs = earliestMs // it may be spent meanwhile
+			}
 		}
 		p.Tokens = append(p.Tokens, t)
 	}
@@ -296,7 +302,8 @@ func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
 		return fmt.Errorf("reading the site's tokens: %w", err)
 	}
 	for _, token := range tokens {
-		if stale[token.Path()] != token {
+		known := stale[token.Path()]
+		if known.BoughtAtMs = token.BoughtAtMs; known != token {
 			plan.Tokens = append(plan.Tokens, token)
 		}
 		plan.granted[token.Path()] = true

@@ -117,6 +117,8 @@ type Token struct {
 	EndsAtSnatch bool           `json:"ends_at_snatch"`
 	ExpiresAtMs  int64          `json:"expires_at,omitempty"`
 	Remove       bool           `json:"remove,omitempty"`
+	// BoughtAtMs is by the tracker's clock, and no later than the truth. The tracker does not list it.
+	BoughtAtMs int64 `json:"bought_at,omitempty"`
 }
 
 // Settings is the rules of the whole site that it keeps in its tables.

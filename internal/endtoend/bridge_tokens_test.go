@@ -3,6 +3,8 @@
 package endtoend_test
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -53,20 +55,29 @@ func spendTokenWithoutBridge(t *testing.T, restored bool) {
 		b.restoreCluster(b.backUp())
 	}
 
-	// The feed is slower than the reconciler, which has listed the tokens by the time that it answers.
-	listed := make(chan struct{})
-	noteListed := sync.OnceFunc(func() { close(listed) })
-	b.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
-		switch {
-		case r.URL.Path == "/v1/feed":
-			<-listed
-			time.Sleep(time.Second)
-		case r.URL.Path == "/v1/freeleech-tokens" && r.Method == http.MethodGet:
-			noteListed()
-		case strings.Contains(r.URL.Path, "freeleech"):
-			t.Errorf("the bridge sent %s %s", r.Method, r.URL.Path)
-		}
+	// The feed is slower than the reconciler.
+	b.requireNoGrantBeforeTheFeed(func(_ http.ResponseWriter, _ *http.Request, passed <-chan struct{}) bool {
+		<-passed
 		return false
+	})
+}
+
+// requireNoGrantBeforeTheFeed starts a bridge whose requests for the feed go to stall until it has made two whole passes.
+// A spent token's row stands meanwhile, and the tracker must never have that token again.
+func (b *bridged) requireNoGrantBeforeTheFeed(stall func(w http.ResponseWriter, r *http.Request, passed <-chan struct{}) (answered bool)) {
+	passes, havePassed := context.WithCancel(b.t.Context())
+	defer havePassed()
+	var listings atomic.Int32
+	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == "/v1/freeleech-tokens" && b.t.Context().Err() == nil {
+			if list, err := api.ListFreeleech.Call(r.Context(), b.api, &api.FreeleechListing{}); err == nil && len(list.Tokens) > 0 {
+				b.t.Errorf("the tracker has %+v", list.Tokens)
+			}
+			if r.Method == http.MethodGet && listings.Add(1) == 3 {
+				havePassed()
+			}
+		}
+		return r.URL.Path == "/v1/feed" && passes.Err() == nil && stall(w, r, passes.Done())
 	})
 	b.startBridge()
 	b.await("SELECT Expired FROM users_freeleeches", "1")
@@ -178,22 +189,61 @@ func TestASpentTokenIsNotGrantedAgainWhileTheFeedMayLackItsSnatch(t *testing.T) 
 	b.download(1, 1, 0)
 	b.announce(peer{member: 1, hash: id20(1), downloaded: torrentBytes, event: "completed"})
 	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
-	var listedAt atomic.Pointer[time.Time]
+	b.requireNoGrantBeforeTheFeed(func(w http.ResponseWriter, r *http.Request, _ <-chan struct{}) bool {
+		fmt.Fprintf(w, `{"next":%q}`, r.URL.Query().Get("after"))
+		return true
+	})
+}
+
+// The pass has listed the tracker's tokens before the call, and reads the site's after it. Its grant comes once that token is spent.
+func TestAPassThatCrossesACallGrantsNoSpentToken(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	var crosses atomic.Bool
+	granting, grants := context.WithCancel(t.Context())
+	spending, spent := context.WithCancel(t.Context())
+	defer spent()
+	var listings atomic.Int32
 	b.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-		switch at := listedAt.Load(); {
-		case r.URL.Path == "/v1/feed" && (at == nil || time.Since(*at) < 4*time.Second):
+		switch {
+		case r.URL.Path == "/v1/feed" && crosses.Load():
 			fmt.Fprintf(w, `{"next":%q}`, r.URL.Query().Get("after"))
 			return true
-		case r.URL.Path == "/v1/freeleech-tokens" && r.Method == http.MethodGet:
-			listedAt.CompareAndSwap(nil, new(time.Now()))
-		case strings.Contains(r.URL.Path, "freeleech"):
-			t.Errorf("the bridge sent %s %s", r.Method, r.URL.Path)
+		case r.URL.Path == "/v1/freeleech-tokens" && r.Method == http.MethodPost:
+			grants()
+			<-spending.Done()
+		case r.URL.Path == "/v1/freeleech-tokens" && spending.Err() != nil:
+			listings.Add(1)
 		}
 		return false
 	})
-	b.startBridge()
+	b.moveIn()
+	crosses.Store(true)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	<-granting.Done()
+	b.command("member", "grant-freeleech", "1", fmt.Sprintf("%x", id20(1)), "--ends-at-snatch") // as a slow call would
+	b.snatch(1, 1)
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	spent()
+	eventually(t, func() error {
+		if listings.Load() == 0 {
+			return errors.New("the pass has not ended")
+		}
+		return nil
+	})
+	b.requireAPI("/v1/freeleech-tokens", `"tokens":[]`)
+}
+
+func TestAPassGrantsATokenThatWasBoughtAfterTheLastWasSpent(t *testing.T) {
+	t.Parallel()
+	b := newSmallSite(t, gazelleSite, 1)
+	b.exec("INSERT INTO users_freeleeches (UserID, TorrentID, Time) VALUES (1, 1, NOW())")
+	b.moveIn()
+	b.snatch(1, 1)
 	b.await("SELECT Expired FROM users_freeleeches", "1")
-	b.awaitPass()
+	b.awaitAPI("/v1/freeleech-tokens", `"tokens":[]`)
+	b.exec("UPDATE users_freeleeches SET Expired = 0, Time = NOW() + INTERVAL 1 MINUTE")
+	b.awaitAPI("/v1/freeleech-tokens", `"member":1`)
 }
 
 func TestASpentTokenIsNotGrantedAgainWhileTheDatabaseRefusesItsSnatch(t *testing.T) {

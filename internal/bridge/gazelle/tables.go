@@ -69,11 +69,11 @@ func FileOf(id uint64) string {
 
 // Tokens implements bridge.Site.
 func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
-	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash FROM users_freeleeches f
+	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash, `+s.AsTrackerMs("f.Time")+` FROM users_freeleeches f
 		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID
 		STRAIGHT_JOIN users_main u FORCE INDEX (PRIMARY) ON u.ID = f.UserID WHERE NOT f.Expired AND u.Enabled = '1'`, func(token *bridge.Token) []any {
 		token.EndsAtSnatch = true
-		return []any{&token.Member, bridge.Binary(token.InfoHash[:])}
+		return []any{&token.Member, bridge.Binary(token.InfoHash[:]), &token.BoughtAtMs}
 	})
 }
 

@@ -49,6 +49,7 @@ type state struct {
 	files                     uint64 // how many info dictionaries were ever stored
 	unreadPaddingRows         int    // see FilesOfUnknownPadding
 	freeleechTokens           map[tokenKey]tokenTerms
+	spent                     spentTokens
 
 	credentials map[SecretHash]Credential
 	signOuts    map[string]uint64 // by account

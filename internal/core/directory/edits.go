@@ -93,7 +93,7 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 	if act == 0 || !d.policy.Follows(model.LoggedEdits) {
 		return func() {}
 	}
-	before, restoring := make([]values, len(subjects)), d.settings.AfterRestore
+	before, restoring := make([]values, len(subjects)), d.repeatsDiscounts()
 	for i, subject := range subjects {
 		before[i] = d.valuesOf(subject)
 	}
@@ -113,7 +113,7 @@ func (d *Directory) watchEdits(at fsm.Stamp, act, undoes ActID, subjects []Subje
 				d.notePrices(subject, list.number, edits)
 				d.log.edits.note(recentEdit{list.number, subject})
 				if restoring && now.downPercent(subject) != before[i].downPercent(subject) {
-					d.settings.repeated = model.Period{FromMs: d.settings.DiscountsFromMs(), ToMs: at.AtMs}
+					d.settings.repeated = model.Period{FromMs: d.settings.discountsFromMs(), ToMs: at.AtMs}
 				}
 			} else if d.policy.Follows(model.PricedAdditions) && now.hasOwnPrice(subject) {
 				edits := editsBetween(subject, before[i], now)

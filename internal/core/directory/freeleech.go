@@ -50,6 +50,7 @@ type FreeleechToken struct {
 	ExpiresAtMs  int64          `json:"expires_at" help:"When the token ends, or 0 for never."`
 	EndsAtSnatch bool           `json:"ends_at_snatch" help:"Whether the token ends when the download is complete."`
 	Remove       bool           `json:"remove,omitempty" help:"In a change, ends the token."`
+	BoughtAtMs   int64          `json:"bought_at,omitempty" help:"In a change, when the member bought the token. The grant then has no effect if that token is spent, so it can be repeated for 30 days."`
 }
 
 func (t *FreeleechToken) key() tokenKey { return tokenKey{t.Member, t.InfoHash} }
@@ -59,7 +60,10 @@ func (t *FreeleechToken) Code(c *codec.Coder) {
 	t.Member.Code(c)
 	t.InfoHash.Code(c)
 	codec.Int(c, &t.ExpiresAtMs)
-	codec.Flags(c, &t.Remove, &t.EndsAtSnatch)
+	dated := t.BoughtAtMs != 0
+	if codec.Flags(c, &t.Remove, &t.EndsAtSnatch, &dated); dated {
+		codec.Int(c, &t.BoughtAtMs)
+	}
 }
 
 // SetFreeleechToken grants or removes a token.
@@ -89,6 +93,9 @@ func (s *state) checkToken(t *FreeleechToken, nowMs int64) error {
 	if err := cmp.Or(noMember, noTorrent); err != nil {
 		return err
 	}
+	if t.BoughtAtMs != 0 && !s.policy.Follows(model.DatedPurchases) {
+		return fsm.Refuse(fsm.Conflict, "bought_at: needs feature level 6")
+	}
 	if !t.Remove && expired(t.ExpiresAtMs, nowMs) {
 		return fsm.Refuse(fsm.Invalid, "expires_at: is in the past (times are Unix milliseconds)")
 	}
@@ -104,7 +111,12 @@ func (s *state) setToken(t *FreeleechToken, nowMs int64) error {
 		return nil
 	}
 	terms := tokenTerms{expiresAtMs: t.ExpiresAtMs, endsAtSnatch: t.EndsAtSnatch}
-	if t.EndsAtSnatch && s.policy.Follows(model.TokensEndInShards) {
+	switch held, holds := s.freeleechTokens[t.key()]; {
+	case !holds && s.spent.has(t):
+		return nil
+	case t.BoughtAtMs != 0 && held.endsAtSnatch && t.EndsAtSnatch:
+		terms.grant = held.grant // a shard may have spent it
+	case t.EndsAtSnatch && s.policy.Follows(model.TokensEndInShards):
 		terms.grant = model.TokenGrant(s.nextTicket(nowMs))
 	}
 	s.freeleechTokens[t.key()] = terms
@@ -120,10 +132,13 @@ var EndTokenAtSnatch = fsm.Command(141, func(d *Directory, _ fsm.Stamp, t *Freel
 }).Since(model.Level2)
 
 // EndSpentTokens removes tokens whose snatches a torrent shard has counted. It spares one that has been granted again.
-var EndSpentTokens = fsm.Command(220, func(d *Directory, _ fsm.Stamp, spent *model.SpentTokens) (codec.Empty, error) {
+var EndSpentTokens = fsm.Command(220, func(d *Directory, at fsm.Stamp, spent *model.SpentTokens) (codec.Empty, error) {
 	for _, t := range *spent {
 		if key := (tokenKey{t.Member, t.InfoHash}); d.freeleechTokens[key].endsAtSnatch && d.freeleechTokens[key].number() <= t.Grant {
 			delete(d.freeleechTokens, key)
+			if d.policy.Follows(model.DatedPurchases) {
+				d.spent.note(key, at.AtMs)
+			}
 		}
 	}
 	return codec.Empty{}, nil

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 func restored(t *testing.T) *fixture {
@@ -35,8 +36,9 @@ func TestLostMultipliersYieldToStaffs(t *testing.T) {
 	}
 }
 
-func TestALostDiscountKeepsNoActFromBeingUndone(t *testing.T) {
+func TestAtLevel5ALostDiscountKeepsNoActFromBeingUndone(t *testing.T) {
 	f := restored(t)
+	f.policy.Level, f.Leader.(*Directory).policy.Level = model.Level5, model.Level5
 	undo := f.changeRules(RulesChange{MultiplierChange: MultiplierChange{DownPercent: new(uint16(50))}})
 	f.changeRules(lostRules)
 	if undo(); f.Settings().DownPercent != 100 {

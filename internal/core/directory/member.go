@@ -131,6 +131,7 @@ var EraseMember = action(3, func(d *Directory, at fsm.Stamp, id *model.MemberID)
 	d.memberNames.set(row, "")
 	d.memberNames.compact()
 	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.member == *id })
+	d.spent.erase(*id)
 	return nil
 })
 

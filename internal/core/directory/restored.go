@@ -2,7 +2,6 @@ package directory
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"slices"
 
@@ -25,16 +24,10 @@ func (d *Directory) ForgetNodes() {
 
 // NoteRestore sets Settings.RestoredToMs and AfterRestore, and marks the multipliers as the backup's. It needs feature level 5.
 func (d *Directory) NoteRestore(takenAtMs int64) {
-	// A backup from just after an earlier restore still has downloads that ran across that one.
-	if !d.settings.AfterRestore && takenAtMs > d.settings.repeated.ToMs+2*d.policy.AnnounceIntervalMs() {
-		d.settings.repeated = model.Period{}
-	}
+	d.settings.repeated = model.Period{}
 	d.settings.RestoredToMs, d.settings.AfterRestore = takenAtMs, true
 	d.settings.UpFromBackup, d.settings.DownFromBackup = true, true
 }
-
-// DiscountsFromMs returns the time since which any discount applies to a download across the latest restore.
-func (s *Settings) DiscountsFromMs() int64 { return cmp.Or(s.repeated.FromMs, s.RestoredToMs) }
 
 // LogLength returns the number of the audit log's last entry.
 func (d *Directory) LogLength() uint64 { return d.log.length }

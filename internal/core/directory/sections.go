@@ -20,6 +20,7 @@ func (s *state) codeSections(c *codec.Coder) {
 			codec.Flags(c, &s.settings.UpFromBackup, &s.settings.DownFromBackup, &s.settings.AfterRestore)
 		}},
 		codec.Section{Number: 62, Empty: s.settings.repeated == model.Period{}, Code: s.settings.repeated.Code},
+		codec.Section{Number: 63, Empty: s.spent.sweptAtMs == 0 && len(s.spent.atMs) == 0, Code: s.spent.Code},
 		codec.Section{Number: 70, Empty: s.log.edits.last == 0, Code: s.log.edits.Code},
 		codec.Section{Number: 71, Empty: len(s.webhooks.byName) == 0, Code: s.webhooks.Code},
 		s.expiries(72),

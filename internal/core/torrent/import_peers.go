@@ -36,6 +36,7 @@ func (s *Shard) importPeers(_ fsm.Stamp, peers *Announces) (codec.Empty, error) 
 	s.importing = true
 	for i := range *peers {
 		s.importPeer(&(*peers)[i])
+		s.noteImportedPeer()
 	}
 	s.importing = false
 	return codec.Empty{}, nil

@@ -24,7 +24,10 @@ func (s *Shard) importSnatches(_ fsm.Stamp, list *SwarmCountsList) (codec.Empty,
 		case sw == nil && row.Snatches > past.snatches:
 			past.snatches = row.Snatches
 			s.dormant[row.InfoHash] = past
+		default:
+			continue
 		}
+		s.noteImportedSnatches()
 	}
 	return codec.Empty{}, nil
 }

@@ -27,6 +27,7 @@ func (s *Shard) NoteRestore() {
 		}
 	}
 	s.leases, s.slotCensus = nil, nil
+	s.forgetSettledMove()
 	s.clock.MarkRestore()
 	s.outbox.NoteRestore(s.archive)
 }
@@ -42,6 +43,9 @@ func (f *frame) beforeRestore(atMs int64) bool {
 func (s *Shard) finishedInLostTime(who *sender, a *model.Announce) bool {
 	fetched := a.Downloaded > who.swarm.size/2 || a.Downloaded > 0 && who.earlier.left > 0
 	if !fetched || a.Left > 0 || a.Event == model.EventStarted || !proof.IsMeasured(&a.PeerID) || !s.policy.Follows(model.PresenceApart) {
+		return false
+	}
+	if s.mayHaveImportedItsSnatch(who.swarm) {
 		return false
 	}
 	// Every client that still runs is heard within that time, once the site has moved in again.

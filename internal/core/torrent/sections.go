@@ -18,6 +18,7 @@ func (s *Shard) codeSections(c *codec.Coder) {
 		codec.Section{Number: 34, Empty: len(s.shortages.periods) == 0, Code: s.shortages.Code},
 		codec.Section{Number: 57, Empty: len(s.listBudgets) == 0, Code: s.listBudgets.Code},
 		codec.Section{Number: 58, Empty: !s.outbox.HasShelves(), Code: s.outbox.CodeShelves},
+		codec.Section{Number: 63, Empty: s.peerlessMove == peerlessMove{}, Code: s.peerlessMove.Code},
 	)
 }
 

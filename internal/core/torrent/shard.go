@@ -85,6 +85,7 @@ type Shard struct {
 	backedUpPercents map[subject]model.Percent // of the downloads that were unfinished in the backup
 	deferred         deferredCharges
 	movingInAtMs     int64 // when the cluster was last known to be moving in
+	peerlessMove     peerlessMove
 	judged           judgments
 
 	// parentsAnnounces is the part of announces from before the shard was split off.

@@ -17,7 +17,7 @@ var fieldsAtASplit = map[string]string{
 		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `
 		canaryFleet layout announces policy clock fragments hosts retired agents listBudgets
-		lastUnlisting withdrawals imports fences movingInAtMs switchedAtMs undivided liveRequests overloads shortages endedDownloads`,
+		lastUnlisting withdrawals imports fences movingInAtMs peerlessMove switchedAtMs undivided liveRequests overloads shortages endedDownloads`,
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		watched trials spares downloads listedPeers canaryIndex`,
 	"holds nothing of its own between two commands of level 4": `
