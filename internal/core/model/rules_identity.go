@@ -14,6 +14,9 @@ const (
 	// UnansweredRunsCount proves more of a measured client's runs while it is refused, or one of its URLs is down.
 	UnansweredRunsCount = Rule(Level6)
 
+	// CopiesSetNoPrice lets a request that repeats an earlier one price bytes only if its client can have sent it anew.
+	CopiesSetNoPrice = Rule(Level6)
+
 	// UnpairedHybridsCountOnce names the torrent in libtorrent's tracker ids, and counts an announce only where its id is from.
 	UnpairedHybridsCountOnce = Rule(Level6)
 )

@@ -18,6 +18,8 @@ type tally struct {
 	// finished says that the announce ends a download, and snatch that this is the peer's first.
 	finished, snatch bool
 	tense            tense
+	// lastWord is the client's word before the announce, unless nobody reads its replies.
+	lastWord word
 	// lacked says that the client lacked something by its word before.
 	lacked bool
 	// askedMs is when the redirect that the announce follows was given.

@@ -101,7 +101,7 @@ func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally
 	} else if h.echoesEarlier() && h.now.repeats(&h.last) {
 		h.copied = true // the counter remembers no request that had a new tracker id
 	}
-	t.lacked = h.last.left > 0
+	t.lacked, t.lastWord = h.last.left > 0, h.last
 	sinceMs := nowMs - h.last.atMs
 	h.inGrace, h.early = sinceMs <= s.policy.GraceMs(), sinceMs < s.policy.IntervalMs-s.policy.IntervalMs/8
 	if t.tense = h.tense(); (t.tense == present || t.tense == unconfirmed) && !h.listed && !h.now.stopped {

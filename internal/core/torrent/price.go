@@ -149,22 +149,25 @@ func (s *Shard) price(who *sender, k *account, a *model.Announce, t *tally) bill
 		k.terms.cover.extend(cover{through: coverFor(t, max(s.lacked(who.swarm, t.before.Left), t.Downloaded))})
 	}
 	k.terms.dropUnreadOffers(t)
+	old := s.isOldCopy(k, a, t)
 	if s.policy.Follows(model.TermsOfFirstReport) {
 		s.notePayer(who, k, a)
-		if !who.first && !t.Away && !k.heritage.present && a.Seq == 0 {
+		if !who.first && !t.Away && !k.heritage.present && a.Seq == 0 && !old {
 			k.terms.unplaced.expire(s.clock.Ago(s.policy.HorizonMs()))
 			k.terms.place(a, t, own)
 			k.followCeiling(a, t, own)
 		}
 	}
 	b := k.terms.bill(t.from, reached, today, a.Authorization.MovingIn || s.policy.Follows(model.FreeAcrossRestores))
-	if t.Pending != (proof.Pair{}) {
+	switch {
+	case old:
+	case t.Pending != proof.Pair{}:
 		k.terms.offer(own)
-	} else if t.Age == proof.Newest {
+	case t.Age == proof.Newest:
 		k.terms.offerCount = 0
 	}
 	s.followToken(who, k, a, t)
-	if t.Withheld > t.Pending.Down {
+	if t.Withheld > t.Pending.Down && !old {
 		k.terms.cover.extend(cover{through: model.Add(reached.Down, t.Withheld), percent: today.down})
 	}
 	if k.terms.cover.through <= reached.Down {
