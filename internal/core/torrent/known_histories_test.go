@@ -19,13 +19,19 @@ func followsNoRedirect(all []request) {
 	}
 }
 
+// It keeps its peer id and key, and its next announce is not timed from its start.
 func TestKnownBugARestartWithoutAStoppedCanLoseARun(t *testing.T) {
+	expectUpload(t, usualIntervalMs, 1000, 900, after(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 60, 0, 0},
+		said{1800, 1, periodic, 100, 0, 0}, said{2400, 1, start, 0, 0, 0}, said{3600, 1, periodic, 500, 0, 0}, said{4200, 1, periodic, 900, 0, 0}), fromALog))
+}
+
+func TestARestartAtANewAddressAndKeyLosesNoRun(t *testing.T) {
 	requests := after(requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, periodic, 60, 0, 0}, said{1800, 1, periodic, 100, 0, 0},
 		said{2400, 1, start, 0, 0, 0}, said{3600, 1, start, 500, 0, 0}, said{4200, 1, periodic, 900, 0, 0}), fromALog)
 	for _, i := range []int{3, 5} {
 		requests[i].Addr, requests[i].Key = addrOf(2), 2
 	}
-	expectUpload(t, usualIntervalMs, 1000, 900, requests)
+	requireCount(t, 1000, requests)
 }
 
 func TestKnownBugBytesBeforeTheFirstAnnounceAreLost(t *testing.T) {
@@ -92,10 +98,15 @@ func uploadAcrossLevel5(t *testing.T, from model.Level, before, after []request)
 	return got + r.playToTheEnd(after, -1).uploaded
 }
 
+var announcesOffPace = []said{{0, 1, start, 0, 0, 0}, {40, 1, stop, 100, 0, 0}, {41, 1, start, 0, 0, 0}, {44, 1, periodic, 20, 0, 0}, {50, 1, periodic, 50, 0, 0}}
+
+func TestTwoAnnouncesAfterAPauseCountAtAnyPace(t *testing.T) {
+	expectNumber(t, "uploaded", newRig(t, 10_000).playToTheEnd(requestsOf("", announcesOffPace...), -1).uploaded, 150)
+}
+
 // The long gap may hide an announce of the first run.
 func TestKnownBugClaimedLagsAfterADeafClientsResume(t *testing.T) {
-	expectUpload(t, 10_000, 150, 100, requestsOf("", said{0, 1, start, 0, 0, 0}, said{40, 1, stop, 100, 0, 0},
-		said{41, 1, start, 0, 0, 0}, said{44, 1, periodic, 20, 0, 0}, said{50, 1, periodic, 50, 0, 0}))
+	expectUpload(t, 10_000, 120, 100, requestsOf("", announcesOffPace[:4]...))
 	t.Run("its only announce is early", func(t *testing.T) {
 		requests := requestsOf(libtorrent,
 			said{0, 1, start, 0, 0, 0}, said{400, 1, stop, 100, 0, 0}, said{410, 1, start, 0, 0, 0}, said{450, 1, periodic, 10, 0, 0})

@@ -75,6 +75,10 @@ type leg struct {
 	opened                  bool // a start from zero has begun it
 	awaited                 bool // its start looked like a copy, but has followed its redirect
 	doubted                 bool // its top is a claim that was granted
+	novel                   bool // its start was no copy
+	timed                   bool // the reply to its start has named the longest interval
+	copied                  bool // an old copy has come during it
+	refetches               bool // it downloads again what an earlier leg has
 	claim                   claim
 }
 
@@ -89,11 +93,15 @@ type entry struct {
 	longestMs                   int64 // is the interval of a client that IsTimed
 	// placed says that an earlier feature level's counter shows it to be of no run before the inherited one.
 	placed bool
+	// restarts says that it is counted by the rule model.PlainRestarts.
+	restarts bool
+	unread   bool // another tracker answers it
 }
 
 func entryOf(a *model.Announce, q *request, novel bool, at Arrival) entry {
 	e := entry{request: q, novel: novel, intervalMs: at.Policy.IntervalMs, graceMs: at.HeldMs + max(at.Policy.GraceMs(), 1000), place: q.place(q.habit)}
 	e.key, e.placed, e.heldMs, e.longestMs = legKey(a.Key, &a.PeerID), at.AfterMs != 0, at.HeldMs, at.Policy.LongestToldMs()
+	e.restarts, e.unread = at.Policy.Follows(model.PlainRestarts), a.Unread
 	return e
 }
 
@@ -142,6 +150,9 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 	}
 	if !heard.foreign || e.novel || e.begins() {
 		s.take(e)
+	} else if e.restarts && r.repeats(q) && q.atMs-s.legs[s.count-1].atMs < atOnceMs {
+		s.noteKey(e) // it is a further address's own
+		s.legs[s.count-1].places |= e.place
 	}
 	return s.total()
 }
@@ -188,23 +199,23 @@ func (s *series) total() Pair {
 	if !s.undated && (s.overlaps || s.blind) || !s.unasked && !s.resets {
 		return Pair{}
 	}
-	all, run := s.past, leg{}
+	all, run, refetched := s.past, leg{}, false
 	for i := range s.known() {
 		if l := &s.legs[i]; s.addsUp(l) {
 			all.addLeg(&run)
-			run = *l
+			run, refetched = *l, refetched || l.refetches
 		} else if !run.top.covers(l.top) {
 			run.top, run.left = run.top.higher(l.top), l.left
 		}
 	}
-	if all.addLeg(&run); s.size > 0 {
+	if all.addLeg(&run); s.size > 0 && !refetched {
 		all.Down = min(all.Down, s.onDisk)
 	}
 	return all.Pair
 }
 
 func (s *sum) addLeg(l *leg) {
-	if l.fresh && l.started || l.fromZero {
+	if l.fresh && l.started || l.fromZero || l.refetches {
 		s.size = 0 // its download has begun at zero
 	}
 	s.add(l.top, l.left)
@@ -222,8 +233,10 @@ func (s *series) fold() {
 	oldest, next := &s.legs[0], &s.legs[1]
 	if s.addsUp(next) {
 		s.past.addLeg(oldest)
-		s.pastUp = max(s.pastUp, oldest.top.Up)
-	} else if next.fresh = false; !next.top.covers(oldest.top) {
+		if s.pastUp = max(s.pastUp, oldest.top.Up); next.refetches {
+			s.size = 0
+		}
+	} else if next.fresh, next.refetches = false, false; !next.top.covers(oldest.top) {
 		next.top, next.left = next.top.higher(oldest.top), oldest.left
 	}
 	next.apart = true

@@ -20,6 +20,8 @@ type claim struct {
 	// early says that it has come just after the start, when late requests are common. It then bears nothing out.
 	early bool
 	keyed bool // it is under its leg's key
+	// carried says that it may hold earlier runs, and ends that it is a stopped.
+	carried, ends bool
 }
 
 // risesMin announces in a row that do not fall are taken for a run's at any pace.
@@ -61,7 +63,7 @@ func (p *pace) keeps(e entry, gapMs int64) bool {
 // must then name the longest interval, since the counter does not know what jitter has made of any other.
 func (r *Record) IsTimed() bool {
 	s := &r.series
-	return s.count > 0 && (s.rival > 0 || s.legs[s.count-1].awaited && s.legs[s.count-1].top.none())
+	return s.count > 0 && (s.rival > 0 || s.legs[s.count-1].awaitsItsTimer())
 }
 
 // restartsAt reports whether e is timed from a start, and not from the announce before that. A resent start moves no timer.
@@ -117,11 +119,16 @@ func (s *series) doubt(i int, e entry) {
 		last = claim{}
 	}
 	l.gapped = l.gapped || s.pace.overdue(e, gapMs)
-	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{e.counter, e.left, e.atMs, gapMs, min(last.rises+1, 2*risesMin), 0, e.atMs-l.beganMs <= e.graceMs, l.has(e.key)}
+	l.atMs, l.places, l.claim = e.atMs, l.places|e.place, claim{
+		Pair: e.counter, left: e.left, sinceMs: e.atMs, gapMs: gapMs, rises: min(last.rises+1, 2*risesMin), early: e.atMs-l.beganMs <= e.graceMs, keyed: l.has(e.key),
+	}
 	if kept := s.pace.note(e, gapMs, last.rises > 0); kept && e.punctual(gapMs) {
 		l.claim.beats = min(last.beats+2, risesMin)
 	} else if kept {
 		l.claim.beats = min(last.beats+1, risesMin)
+	}
+	if s.isCalm(l, e) && last.rises > 0 && !last.early && max(gapMs, last.gapMs) <= e.longestMs {
+		l.claim.beats = max(l.claim.beats, 1) // at any pace, since both would have to be late
 	}
 	// A client that has kept the tracker's interval throughout has no announce under way.
 	onTime := l.claim.beats > 0 && gapMs >= e.intervalMs*9/10
@@ -160,7 +167,7 @@ func (s *series) repeat(l *leg, e entry) {
 	}
 	if gapMs := e.atMs - l.atMs; !l.stopped && e.counter == last {
 		l.places |= e.place
-		if s.pace.keeps(e, gapMs) {
+		if s.pace.keeps(e, gapMs) || e.runs() && gapMs > e.graceMs && s.isCalm(l, e) {
 			l.atMs, l.claim.beats = e.atMs, min(l.claim.beats+1, risesMin)
 		}
 	}

@@ -40,8 +40,8 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 }
 
 func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
-	claims := l.claim != claim{}
-	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated, &l.fromZero, &l.awaited, &l.opened)
+	claims, more := l.claim != claim{}, l.novel || l.refetches || l.timed || l.copied || l.claim.carried
+	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated, &l.fromZero, &l.awaited, &l.opened, &more)
 	l.top.code(c, Pair{})
 	codec.Int(c, &l.left)
 	codec.Near(c, &l.atMs, nearMs)
@@ -51,6 +51,9 @@ func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
 	codec.Near(c, &l.startLeft, l.left)
 	codec.Uint(c, &l.url)
 	codec.Uint(c, &l.places)
+	if more {
+		codec.Flags(c, &l.novel, &l.refetches, &l.timed, &l.copied, &l.claim.carried, &l.claim.ends)
+	}
 	if claims {
 		l.claim.code(c, l.top)
 		codec.Near(c, &l.claim.left, l.left)

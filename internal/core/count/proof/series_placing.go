@@ -28,18 +28,29 @@ func (s *series) take(e entry) {
 	}
 }
 
-func (s *series) place(e entry) {
-	fresh := !slices.Contains(s.keys[:], e.key) && e.namesItsRun()
-	if fresh {
-		copy(s.keys[1:], s.keys[:])
-		copy(s.keyURLs[1:], s.keyURLs[:])
-		s.keys[0], s.keyURLs[0], fresh = e.key, e.url, e.novel && s.keys[1] != 0
-	} else if k := slices.Index(s.keys[:], e.key); k >= 0 && s.keyURLs[k] != e.url {
-		s.roams = true
+// noteKey reports whether e is new, and has a further key.
+func (s *series) noteKey(e entry) (fresh bool) {
+	if k := slices.Index(s.keys[:], e.key); k >= 0 || !e.namesItsRun() {
+		s.roams = s.roams || k >= 0 && s.keyURLs[k] != e.url
+		return false
 	}
+	copy(s.keys[1:], s.keys[:])
+	copy(s.keyURLs[1:], s.keyURLs[:])
+	s.keys[0], s.keyURLs[0] = e.key, e.url
+	return e.novel && s.keys[1] != 0
+}
+
+func (s *series) place(e entry) {
+	s.settleCarried(e)
+	fresh := s.noteKey(e)
+	e.novel = e.novel || e.restarts && s.endsAnotherRun(e)
 	s.roams = s.roams || s.lastLeg(s.count, func(l *leg) bool { return l.key == e.key && l.url != e.url }) >= 0
 	i := s.legOf(e)
-	if i < 0 || s.mayCarry(e) {
+	if i < 0 {
+		return
+	}
+	if s.mayCarry(e) {
+		s.carry(i, e)
 		return
 	}
 	// Some clients resume with a stopped from zero, and Transmission without an event once a retried stopped is answered.
@@ -58,12 +69,6 @@ func (s *series) place(e entry) {
 	if !e.counter.none() || s.legs[i].top.none() && e.runs() {
 		s.read(i, e, fresh)
 	}
-}
-
-// mayCarry reports whether e may hold the bytes of a leg before the last.
-func (s *series) mayCarry(e entry) bool {
-	holds := func(l *leg) bool { return !l.top.none() && e.counter.covers(l.top) }
-	return s.carries && (e.stopped || e.completed) && s.lastLeg(s.count-1, holds) >= 0
 }
 
 // legOf returns the last leg that e may go on with, or -1 if it may be of a counter that later legs overlap.
@@ -138,6 +143,9 @@ func (s *series) start(i int, e entry, fresh bool) int {
 	if fresh && (s.isFresh(l) || l.fresh && s.unasked) && l.claim.keyed {
 		s.grant(i, l.claim)
 	}
+	if e.restarts && i > 0 && l.top.none() {
+		s.noteFurtherStart(i, e, fresh)
+	}
 	switch {
 	case l.top.none() && l.claim.rises == 0:
 		l.atMs, l.stopped, l.apart = e.atMs, false, l.apart || s.legs[i-1].stopped && e.counter.Up == 0
@@ -155,7 +163,11 @@ func (s *series) start(i int, e entry, fresh bool) int {
 	s.rekeys = s.rekeys || fresh && (l.stopped || l.fresh && (l.url == e.url || s.roams) || e.habit == tiered)
 	unclear := !e.begins() || e.left == l.startLeft && e.left > l.left || e.drawsIDs && l.key == e.key && l.started
 	fromZero := e.counter.Down == 0 && l.top.Down > 0 && e.left <= l.left
-	return s.add(e, leg{gapped: unclear && !fresh, started: true, opened: e.begins(), fromZero: fromZero, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0})
+	next := leg{gapped: unclear && !fresh, started: true, opened: e.begins(), fromZero: fromZero, fresh: fresh, aside: !paused && l.url != e.url && e.habit != tiered, apart: l.stopped && e.counter.Up == 0}
+	if e.restarts {
+		s.noteStart(&next, l, e)
+	}
+	return s.add(e, next)
 }
 
 func (s *series) add(e entry, l leg) int {
@@ -170,12 +182,18 @@ func (s *series) add(e entry, l leg) int {
 // read takes a request that is of leg i, or else late.
 func (s *series) read(i int, e entry, fresh bool) {
 	l := &s.legs[i]
+	if e.restarts && s.showsRestart(i, e) {
+		l.apart, s.resets = true, true
+	}
 	keyed := s.isFresh(l) && l.has(e.key)
 	s.rekeys = s.rekeys || keyed && l.apart
 	added := e.habit == tiered && i > 0 && l.url != s.legs[i-1].url && !l.apart
 	// A further URL or address starts with the counters of the moment.
 	joins := e.event == model.EventStarted && !l.stopped && (e.counter == l.top || e.counter == l.claim.Pair)
 	if isNew := e.novel || added && e.counter.none() || keyed && s.isApart(l) && !l.stopped && !e.drawsIDs && e.counter.covers(l.claim.Pair); !isNew || joins {
+		if e.restarts && !joins {
+			s.noteRepeat(i, e)
+		}
 		if s.repeat(l, e); i > 0 && !s.isApart(l) && !l.fresh && e.counter == s.legs[i-1].top {
 			s.withdraw(l) // the run before goes on
 		}
@@ -183,7 +201,10 @@ func (s *series) read(i int, e entry, fresh bool) {
 	}
 	// Transmission 3 may stop under its next peer id, and a key may have been replaced for its age just before.
 	source := s.sourceOf(i, e, func(o *leg) bool {
-		return !keyed || o.has(e.key) || o.top == e.counter && o.url != e.url || !o.stopped && (!s.rekeys || !e.namesItsRun())
+		if !keyed {
+			return !s.isPartedByKey(o, e)
+		}
+		return o.has(e.key) || o.top == e.counter && o.url != e.url || !o.stopped && (!s.rekeys || !e.namesItsRun())
 	})
 	mayBeLate := source >= 0 || !keyed && s.pastMayHaveSent(e)
 	if keyed && i > 0 && !s.legs[i-1].fresh && !s.unasked && e.habit == unmeasured && e.atMs-l.beganMs <= e.graceMs { // its first fresh key may be a second URL's
@@ -213,7 +234,7 @@ func (s *series) read(i int, e entry, fresh bool) {
 		other.key, other.lastKey, other.places = unknownKey, unknownKey, 0 // it is of neither run in particular, so none adds to it
 		l.top = Pair{}
 		s.raise(i, e)
-	case !s.resets && l.top.none() && i > 0 && e.counter == s.legs[i-1].top && !e.stopped: // it has kept its totals
+	case !s.resets && l.top.none() && i > 0 && e.counter == s.legs[i-1].top && !e.stopped && !s.isCalm(l, e): // it has kept its totals
 	case mayBeLate:
 		s.doubt(i, e)
 	default:
@@ -343,7 +364,7 @@ func (s *series) mayHaveSent(l *leg, e entry) bool {
 		return !e.stopped || e.passes(l)
 	case e.stopped:
 		failsOver := e.habit != unmeasured && e.url != l.url && e.passes(l) && (e.habit == tiered || !s.resumedAfter(l))
-		return e.counter.Up == l.top.Up && fetched == 0 || failsOver || s.keptFor(e)
+		return e.counter.Up == l.top.Up && fetched == 0 && !e.downloadsOtherThan(l) || failsOver || s.keptFor(e)
 	}
 	return e.counter.Up <= l.top.Up && rise <= l.top.Down && (fetched <= e.counter.Down/2 || e.counter.Down == 0)
 }
