@@ -213,6 +213,9 @@ func (r *Record) UnprovedCircle() (int64, []model.MemberID) { return r.second().
 // UnprovedDownloads returns the free bytes that a member habitually leaves unproved, and the uploaders that they would pay.
 func (r *Record) UnprovedDownloads() (int64, []model.MemberID) { return r.v2.UnprovedDownloads() }
 
+// OwesProofs reports whether more of the member's free downloads is unproved than is forgiven.
+func (r *Record) OwesProofs() bool { return r.v2.OwesProofs() }
+
 // SeemsToHaveData reports whether the member has sent a good piece, or a fair part of its claims is backed.
 func (r *Record) SeemsToHaveData() bool { return r.second().SeemsToHaveData() }
 

@@ -16,8 +16,7 @@ func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) 
 	if unchecked == 0 {
 		s.concerns.withdraw(account.Member, ConcernUncheckedClaims)
 	}
-	missed, uploaders := account.UnprovedDownloads()
-	if missed == 0 {
+	if !account.OwesProofs() {
 		s.concerns.withdraw(account.Member, ConcernUnprovedDownloads)
 	}
 	if telling := f.Hold != evidence.HoldNone || len(f.Trials)+len(f.Hosts) > 0 || unchecked > 0 || f.FreeBytes.Missed > 0; !telling {
@@ -29,6 +28,7 @@ func (s *Shard) reviewClaims(account *Account, f *evidence.Finding, atMs int64) 
 		}
 	}
 	raise(ConcernUncheckedClaims, unchecked, nil)
+	missed, uploaders := account.UnprovedDownloads()
 	raise(ConcernUnprovedDownloads, missed, uploaders)
 	raise(ConcernLateClaims, account.LateClaims(), nil)
 	if account.SeemsToHaveData() {

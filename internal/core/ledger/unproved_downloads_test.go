@@ -31,6 +31,8 @@ func TestHabituallyUnprovedDownloadsAreShownToStaffAndChangeNoStanding(t *testin
 		t.Errorf("it has %+v", concern)
 	}
 	f.tellOfFreeBytes(evidence.FreeBytes{Proved: size, Host: 1, Missed: -size, Misses: -1})
+	f.wantConcerns(ConcernUnprovedDownloads)
+	f.tellOfFreeBytes(evidence.FreeBytes{Proved: 15 * size, Host: 1})
 	f.wantConcerns()
 	f.checkHistory()
 }

@@ -17,10 +17,13 @@ func TestFakersThatHideInTheTimingErrorAreNotPaid(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	scenario.Members, scenario.DurationMs = 400, model.DayMs
-	run := floor{honestCredited: 99, fakeCreditedMax: 5}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
-	if liarsOf([]*Run{run}).members == 0 {
-		t.Error("nobody lied")
+	// No witness can ask the newcomers of a release that comes as the community ends.
+	scenario.Members, scenario.DurationMs, scenario.QuietMs = 400, model.DayMs+2*hourMs, 2*hourMs
+	for seed := range uint64(3) {
+		run := floor{honestCredited: 99, fakeCreditedMax: 5}.check(t, Job{Scenario: scenario, Seed: 1 + seed, Audits: true})
+		if liarsOf([]*Run{run}).members == 0 {
+			t.Error("nobody lied")
+		}
 	}
 }
 

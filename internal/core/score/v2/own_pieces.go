@@ -34,6 +34,8 @@ type freeCopy struct {
 	// inStorm is set if a proof came during a storm, whose fastest members leave before a second could. Any piece
 	// then covers the whole download, though the member's record is told only of vouched.
 	inStorm bool
+	// leftStorm and believed are set by noteEarlyLeavers.
+	leftStorm, believed bool
 	// atMs is when bytes last rose or a proof came.
 	atMs int64
 	// dueMs is when the rest becomes a miss, and is zero once the member's record knows of all.
@@ -48,7 +50,7 @@ func (f *freeCopy) Code(c *codec.Coder) {
 	f.Member.Code(c)
 	codec.Int(c, &f.bytes)
 	whole := f.vouched == math.MaxInt64
-	if codec.Flags(c, &whole, &f.inStorm); !whole {
+	if codec.Flags(c, &whole, &f.inStorm, &f.leftStorm, &f.believed); !whole {
 		codec.Int(c, &f.vouched)
 	} else if c.Decoding() {
 		f.vouched = math.MaxInt64
@@ -108,6 +110,8 @@ func (s *scorer) followFreeCopies(b *windowEvents) {
 	}
 	s.noteOwnPieces(s.in.Observations)
 	s.noteOwnPieces(s.in.LaterObservations)
+	s.noteEarlyLeavers(s.in.Claims)
+	s.noteEarlyLeavers(s.in.Later)
 	for i := range s.freeCopies {
 		s.tellRecord(&s.freeCopies[i])
 	}
@@ -164,6 +168,9 @@ func (s *scorer) addFreeBytes(all []downloads.Download, sum func(*freeCopy) *int
 	for _, d := range all {
 		if d.Free > 0 {
 			f := bymember.Find(s.freeCopies, d.Member)
+			if d.ToMs > f.atMs {
+				f.leftStorm, f.believed = false, false
+			}
 			*sum(f), f.atMs = model.Add(*sum(f), d.Free), max(f.atMs, d.ToMs)
 			f.dueMs = f.atMs + missedAge*s.stepMs
 		}
@@ -204,6 +211,21 @@ func (s *scorer) vouch(f *freeCopy, bytes int64, host model.HostID, inStorm bool
 	f.inStorm = f.inStorm || inStorm
 	if waited && f.unproved() == 0 {
 		s.revisitLotsOf(f.Member)
+	}
+}
+
+// noteEarlyLeavers marks the members that leave a storm within an interval of finishing. Its witnesses are too few to meet
+// them all in time, and a cheat can be their twin. So such a download is a miss, but backs others' uploads until misses
+// are its member's habit. Its own upload is believed only if its record owed no proof, and the download is not huge.
+func (s *scorer) noteEarlyLeavers(claims []evidence.Claim) {
+	const believedBytesMax = 10 << 30 // chosen, as the default allowance for a month
+	for i := 0; i < len(claims) && s.in.Storm != nil; i++ {
+		f := bymember.Find(s.freeCopies, claims[i].Member)
+		if f == nil || f.leftStorm || !claims[i].Stopped || f.unproved() == 0 || claims[i].ToMs-f.atMs > s.stepMs {
+			continue
+		}
+		prior, known := s.prior(f.Member)
+		f.leftStorm, f.believed = true, known && prior.Misses <= evidence.MissesForgiven && f.unproved() <= believedBytesMax
 	}
 }
 
@@ -281,19 +303,23 @@ func (s *scorer) mayForget(f freeCopy) bool {
 func (s *scorer) trustInOwnPiece(prior *evidence.Prior) trust {
 	f := bymember.Find(s.freeCopies, prior.Member)
 	switch {
-	case f == nil || f.unproved() == 0 || !prior.EverVerified && f.host == 0:
+	case f == nil || f.unproved() == 0 || f.believed || !prior.EverVerified && f.host == 0:
 		return trustProved
+	case prior.Misses == evidence.MissesHabitual && f.leftStorm:
+		return awaitsPiece
 	case prior.Misses == evidence.MissesHabitual:
 		return trustRefuted
 	// The record must have counted this miss, or many at once would each be forgiven.
 	case prior.Misses == evidence.MissesForgiven && f.missed >= f.unproved() && f.toldAtMs+s.stepMs/2 <= s.in.SealedAtMs:
 		return trustProved
+	case f.leftStorm:
+		return trustCapped
 	}
 	return awaitsPiece
 }
 
-// lacksOwnProof reports whether an uploader got the torrent by a free download that backs nothing.
-func (s *scorer) lacksOwnProof(e *entry) bool { return s.trustInOwnPiece(e.prior) > trustCapped }
+// lacksOwnProof reports whether an uploader got the torrent by a free download that is neither proved nor forgiven.
+func (s *scorer) lacksOwnProof(e *entry) bool { return s.trustInOwnPiece(e.prior) != trustProved }
 
 // beyondUnproved returns the most that downloads may back of an account for now. An invented download comes with as much
 // invented upload, which would pass in the slack and the timing error of a busy swarm. So that much waits, whatever the gap.

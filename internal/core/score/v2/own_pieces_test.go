@@ -135,6 +135,36 @@ func TestAnInventedCopyDoesNotPassInABusySwarmsSlack(t *testing.T) {
 	}
 }
 
+// Member 1 seeds a storm. Member 2 fetches a free copy, and sends one to member 3, which is charged. No witness meets member 2.
+func TestAMemberThatLeavesAStormAsItFinishesHasTheBenefitOfTheDoubt(t *testing.T) {
+	const size = 1 << 30
+	for name, c := range map[string]struct {
+		seedsMs        int64
+		record         evidence.Misses
+		seeder, leaver int64
+	}{
+		"once":                  {0, evidence.MissesNone, size, size},
+		"then only its seeders": {0, evidence.MissesOwed, size, 0},
+		"not if it stays":       {windowMs + 1, evidence.MissesNone, size, 0},
+	} {
+		down := model.Period{FromMs: firstMs, ToMs: firstMs + windowMs/4}
+		h := &history{size: size, claims: []evidence.Claim{
+			{Member: 1, Period: down, Uploaded: size, UpPercent: 100},
+			{Member: 3, Period: down, Downloaded: size, LeftBefore: size, DownPercent: 100},
+			{Member: 2, Period: down, Uploaded: size, UpPercent: 100, Downloaded: size, LeftBefore: size},
+			{Member: 2, Period: model.Period{FromMs: down.ToMs, ToMs: down.ToMs + c.seedsMs}, Stopped: true},
+		}}
+		sums := h.followKnown(t, func(n int64, in *evidence.Inputs) {
+			if in.Priors[1].Misses = c.record; n == 0 {
+				in.Storm = &evidence.Storm{StartMs: firstMs, Members: []model.MemberID{1, 2, 3}}
+			}
+		})
+		if sums[1].Backed != c.seeder || sums[2].Backed != c.leaver || sums[2].FreeBytes.Missed != size {
+			t.Errorf("%s: the seeder has %+v, and the leaver %+v", name, sums[1], sums[2])
+		}
+	}
+}
+
 // Its member was asked before the switch, and is not asked again.
 func TestADownloadThatIsHalfDoneAtTheSwitchToLevel6NeedsNoNewPiece(t *testing.T) {
 	const size = 1 << 30

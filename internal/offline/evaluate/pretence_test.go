@@ -1,0 +1,46 @@
+package evaluate
+
+import (
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/longtest"
+	"github.com/lanternhold/lanternhold/internal/offline/simulate"
+)
+
+// At feature level 5 each of these cheats is paid over 90% of its fake bytes.
+func TestMembersThatReallySeedCannotInventFreeDownloads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	for name, c := range map[string]struct {
+		floor
+		// shownPercent of the cheats end with a concern.
+		shownPercent float64
+	}{
+		"freeleech-site":   {floor{honestCredited: 99.8}, 0},
+		"spoofers-known":   {floor{honestCredited: 99.5, fakeCreditedMax: 10}, 25},
+		"ring-known":       {floor{honestCredited: 99.5, fakeCreditedMax: 10}, 50},
+		"ring-known-hasty": {floor{honestCredited: 99.5, fakeCreditedMax: 12}, 50},
+		"ring-known-split": {floor{honestCredited: 98, fakeCreditedMax: 70}, 0},
+		"surge-free":       {floor{honestCredited: 99.5}, 0},
+		"surge-spoofed":    {floor{honestCredited: 99.5, fakeCreditedMax: 20}, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			scenario, err := simulate.Find(name)
+			if err != nil {
+				t.Fatal(err)
+			}
+			scenario.Members, scenario.DurationMs, scenario.QuietMs = 400, 3*model.DayMs, 8*hourMs
+			runs := []*Run{c.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})}
+			honest, liars := honestOf(runs), liarsOf(runs)
+			if honest.suspect+honest.concerns+liars.convicted > 0 || 100*float64(liars.concerns) < c.shownPercent*float64(liars.members) {
+				t.Errorf("of the honest members %d are suspect and %d have a concern; of %d cheats %d are convicted and %d have one",
+					honest.suspect, honest.concerns, liars.members, liars.convicted, liars.concerns)
+			}
+			if taken := witnessShare(runs); taken.percent() > 1 {
+				t.Errorf("witnesses took %v of the bytes", taken)
+			}
+		})
+	}
+}
