@@ -22,7 +22,7 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 		s.tallies, s.verdicts, s.convictions, s.draws.spentBytes = nil, 0, 0, 0
 	}
 	s.dividedFrom = cmp.Or(s.dividedFrom, s.layout.MemberShards)
-	s.group, s.layout, s.sweep.next = group, layout, 0
+	s.group, s.layout, s.sweep.next, s.oldHolds.next = group, layout, 0, 0
 	s.pairs.rises, s.free.rows, s.draws.events = 0, 0, 0 // KeepRow counts them again
 
 	s.accounts.rows = slices.DeleteFunc(s.accounts.rows, func(r row) bool { return !s.owns(r.member) })
@@ -38,6 +38,7 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 	}
 	dropOthers(s, s.unpinned)
 	dropOthers(s, s.holds)
+	dropOthers(s, s.oldHolds.byMember)
 	dropOthers(s, s.free.pardoned)
 	dropOthers(s, s.unbans)
 	dropOthers(s, s.endedCases)

@@ -38,12 +38,3 @@ func TestKnownBugReplayBelievesThePricesOfLevel4(t *testing.T) {
 	f.holdOn(1, 100*mebibyte, 1)
 	knownbug.ExpectUnsized(t, f.replayFindsAWrongPrice(), "replay finds no difference")
 }
-
-func TestKnownBugBytesThatLevel3HeldAreReleasedWithoutATorrent(t *testing.T) {
-	f := startWith(t, model.ThirdLevelPolicy(windowMs, windowMs))
-	f.holdOn(1, 1000, 1)
-	f.revise(func(p *model.Policy) { p.Level, p.TransferFeed = model.LevelMax, true })
-	f.pardon()
-	credited := f.listPairs(1)[Pair{1, model.InfoHash{1}}].Credited
-	knownbug.Expect(t, credited, knownbug.Bound[int64]{Right: 1000, Worst: 0}, "the torrent is credited %d of the 1,000 bytes", credited)
-}

@@ -65,6 +65,7 @@ type state struct {
 	// served knows, from level 3, the outages during which held bytes could expire.
 	served    window.Clock
 	holds     map[model.MemberID]holds
+	oldHolds  oldHolds
 	pairs     pairTable
 	free      freeTable
 	ahead     aheadTable
@@ -96,7 +97,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban, ReadEndedCases, ForgetEndedCases,
 	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListUnended, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
-	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders,
+	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders, nextOldHolder, nameOldHolds,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,

@@ -21,5 +21,6 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 85, Empty: len(s.endedCases) == 0, Code: s.endedCases.Code},
 		codec.Section{Number: 110, Empty: len(s.repricings.standing) == 0, Code: s.repricings.Code},
 		codec.Section{Number: 111, Empty: len(s.inbox.putOff.waiting) == 0, Code: s.inbox.putOff.Code},
+		codec.Section{Number: 112, Empty: s.oldHolds.next == 0 && !s.oldHolds.done && len(s.oldHolds.byMember) == 0, Code: s.oldHolds.Code},
 	)
 }

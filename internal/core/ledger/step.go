@@ -260,6 +260,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 			step.Outcome = step.judge(&account.Record, withConvictionsPaused(s.policy()))
 		}
 	})
+	later = s.oldHolds.name(account.Member, step, later)
 	step.named = needed && (step.Cover != nil || step.opening != nil || step.Unpaid.Bytes != 0 || step.siteIDChangedMs != 0)
 	s.encodeRecord(&account.Record)
 	if !step.Outcome.HasVerdict && step.Actor == "" && !needed {

@@ -25,7 +25,7 @@ type TorrentShards interface {
 }
 
 // Tend does a bounded share of a shard's housekeeping, and reports whether more
-// is waiting. It voids revoked evidence, expires held bytes, trims the feed, and
+// is waiting. It voids revoked evidence, expires held bytes, trims the feed, names old holds, and
 // has the windows behind guilty verdicts kept. When there is nothing to do it costs one read.
 func Tend(caller fsm.Caller, group fsm.Group, torrents TorrentShards) (more bool, err error) {
 	todo, err := chores.Call(caller, group, &codec.Empty{})
@@ -42,6 +42,9 @@ func Tend(caller fsm.Caller, group fsm.Group, torrents TorrentShards) (more bool
 	left, err := command.Call(caller, group, &todo.round)
 	if err == nil && todo.waitsAhead {
 		err = tendAhead(caller, group, torrents, todo.ahead, todo.horizonMs)
+	}
+	if err == nil && todo.seeksOldHolds {
+		left, err = true, seekOldHolds(caller, group)
 	}
 	return bool(left), err
 }
@@ -97,10 +100,12 @@ type choreList struct {
 	waitsAhead bool
 	ahead      aheadWait
 	horizonMs  int64
+	// seeksOldHolds is set, from level 6, until that pass is done.
+	seeksOldHolds bool
 }
 
 func (l *choreList) Code(c *codec.Coder) {
-	codec.Flags(c, &l.any, &l.countsServedTime, &l.waitsAhead)
+	codec.Flags(c, &l.any, &l.countsServedTime, &l.waitsAhead, &l.seeksOldHolds)
 	codec.Slice(c, &l.windows)
 	l.round.Code(c)
 	if l.waitsAhead {
@@ -114,6 +119,9 @@ var chores = fsm.Query(11, func(s *Shard, _ *codec.Empty) (choreList, error) {
 	list.countsServedTime = s.countsServedTime()
 	if s.waitsAhead() {
 		list.any, list.waitsAhead, list.ahead, list.horizonMs = true, true, s.aheadWait, s.policy().HorizonMs()
+	}
+	if s.seeksOldHolds() {
+		list.any, list.seeksOldHolds = true, true
 	}
 	budget := PageRowsMax
 	for _, member := range slices.Sorted(maps.Keys(s.unpinned)) {

@@ -9,3 +9,6 @@ const PatientTurns = Rule(Level6)
 
 // SilentWhenReady gives a window that is sealed late the silent leechers that it had when it was ready, although their listings have lapsed.
 const SilentWhenReady = Rule(Level6)
+
+// OldHoldsNamed reads from the history the torrents of the bytes that levels 1 to 3 withheld without one.
+const OldHoldsNamed = Rule(Level6)
