@@ -3,7 +3,7 @@
 // submits it to the torrent's shard, and replies once it is committed and applied.
 //
 // Nothing on the way of an announce blocks or starts a goroutine, unless its member has download
-// slots to count, or a hybrid's hashes have just changed turns. No request is ever logged, since its path holds a passkey.
+// slots to count, a hybrid's hashes have just changed turns, or peers have just been unlisted. No request is ever logged, since its path holds a passkey.
 //
 // A node that is not overloaded takes a shard that has answered nothing for 0.2 s to be holding an
 // election, and queues more announces for it.
@@ -103,6 +103,7 @@ type Server struct {
 	passkeyUses *passkeyUses
 	overloads   [fsm.ShardsMax]overload
 	shortages   [fsm.ShardsMax]shortage
+	unlistings  [fsm.ShardsMax]unlistings
 	metrics     *metrics
 	latest      *announcelog.Log
 	pool        sync.Pool
@@ -111,6 +112,7 @@ type Server struct {
 	proxyWarning rate.Sometimes
 	census       census
 	proxies      silentProxies
+	deadEnds     deadEnds
 
 	stop       context.CancelFunc
 	background sync.WaitGroup

@@ -14,7 +14,7 @@ func (r *request) noteReturned() {
 		// Its client reads another tracker's replies, so any receipt is that tracker's.
 		r.returned = model.Returned{Unread: true}
 	} else {
-		r.returned.NoRedirect = !r.returned.Ticket.Empty() || !r.target.MayRedirect() || !query.FollowsRedirects(&r.announce.PeerID)
+		r.returned.NoRedirect = r.viaRenamingProxy() || !r.returned.Ticket.Empty() || !r.target.MayRedirect() || !query.FollowsRedirects(&r.announce.PeerID)
 	}
 }
 
@@ -33,6 +33,7 @@ func (r *request) conclude(why outcome) {
 		r.finish(why, http.StatusOK)
 		return
 	}
+	r.noteRedirect()
 	r.exchange.Location = r.target.AppendLocation(r.exchange.Location, &r.announce.PeerID, &ticket)
 	r.finish(outcomeRedirected, http.StatusFound)
 }

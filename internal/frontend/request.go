@@ -181,6 +181,16 @@ func (r *request) proceed() {
 	if r.announce.Admission = model.AdmitEveryone; s.admission != nil && s.fresh.takesAdmission.Load() {
 		r.announce.Admission = s.admission(group)
 	}
+	if last := s.directory.LastUnlisting(); s.lacksUnlisting(group, last) && !r.announce.CountOnly {
+		go r.unlistAndDispatch(group, last)
+		return
+	}
+	r.dispatch(group)
+}
+
+// dispatch submits an announce, after whatever must come first.
+func (r *request) dispatch(group fsm.Group) {
+	s := r.server
 	if former := s.directory.HandOver(&r.announce, s.nowMs()); former != nil {
 		go r.moveAndSubmit(former, group)
 		return

@@ -28,7 +28,7 @@ func FollowsRedirects(id *model.PeerID) bool {
 
 // AppendLocation appends where the client that sent t is to repeat it with a ticket.
 func (t *Target) AppendLocation(dst []byte, peerID *model.PeerID, ticket *model.Receipt) []byte {
-	spelled := dropsLastSegment(peerID) && t.lastSegment != nil
+	spelled := DropsLastSegment(peerID) && t.lastSegment != nil
 	if spelled {
 		dst = append(dst, t.lastSegment...)
 	}
@@ -43,7 +43,8 @@ func (t *Target) AppendLocation(dst []byte, peerID *model.PeerID, ticket *model.
 // since java.net.URL does.
 var segmentDroppers = []string{"-LT", "-qB", "-DE", "A2-", "-BI", "-AZ"}
 
-func dropsLastSegment(id *model.PeerID) bool { return slices.Contains(segmentDroppers, string(id[:3])) }
+// DropsLastSegment reports whether a Location must spell that out for a client.
+func DropsLastSegment(id *model.PeerID) bool { return slices.Contains(segmentDroppers, string(id[:3])) }
 
 // appendEscaped appends a query that means the same, and holds only bytes that every client leaves alone.
 func appendEscaped(dst, raw []byte) []byte {
