@@ -1,5 +1,7 @@
 # Corrections and repricing
 
+From feature level 6, [bytes name their price](price-revisions.md), which supersedes "Finding what a period was paid".
+
 ## The problem
 
 A multiplier of 1000% stood for 21 s. `awarded` only grows, sites add its rises, and nothing could take the surplus back.

@@ -1,5 +1,7 @@
 # Judging findings in a fixed order
 
+The wait for a shard that is down is [superseded](waiting-for-a-late-shard.md) from feature level 6.
+
 Equal clusters paid differently, because torrent shards deliver in any order ([N59](bugs/N59-verdicts-depend-on-delivery-order.md)).
 
 | option | why |

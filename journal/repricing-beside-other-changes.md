@@ -1,5 +1,7 @@
 # Repricing upload beside other changes
 
+[Superseded](price-revisions.md) for bytes that are priced from feature level 6.
+
 A verdict has one worth for all that a member claimed on a torrent in a window. With a promotion or a second blunder nearby, that worth does not say which bytes had which multiplier.
 That caused [N732](bugs/N732-two-repricings-correct-late-upload-twice.md), and the rests of [N691](bugs/N691-bytes-that-count-late-miss-their-repricing.md) and [R63](bugs/R63-withheld-upload-keeps-a-mistaken-price.md). It also let a blunder take away an earlier promotion's late upload (N810), which we found by reading: 7 MiB were left of 9.
 

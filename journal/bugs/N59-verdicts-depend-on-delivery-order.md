@@ -12,4 +12,4 @@
 
 **Cost.** Every verdict waits for the slowest shard's, and up to a quarter of a second more. Windows are therefore finalized over 6.5 s and not 7.5 s. A shard that is down delays the others' verdicts by 5 s and a query's timeout, and one that is slow by up to 30 s.
 
-**What is left.** After that wait the late shard's claims go last, which `TestKnownBugTheClaimsOfAShardThatWasDownGetTheAllowanceLast` shows.
+**What was left.** After that wait the late shard's claims went last, [until feature level 6](../waiting-for-a-late-shard.md).

@@ -1,5 +1,7 @@
 # R55: the claims of a shard that was down (fixed in part)
 
+What is open here was [fixed at feature level 6](../waiting-for-a-late-shard.md).
+
 **Found by** the developers of splits.
 
 **How it showed.** A backlog of 100 TB in one window was paid in full, where the limit on speed allows 10. Such claims also get the allowance last.
