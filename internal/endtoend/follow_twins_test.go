@@ -35,7 +35,7 @@ func restoreBothWays(t *testing.T, happen func(*site)) (fromContinuous, fromFile
 	return f.restore(t), fromFile
 }
 
-func TestADownloadUnderARuleThatIsNeverRepeatedStaysFreeInAContinuousBackup(t *testing.T) {
+func TestADownloadUnderARuleThatIsNeverRepeatedStaysFreeInEitherBackup(t *testing.T) {
 	t.Parallel()
 	const free, paid = 5000, 7
 	fromContinuous, fromFile := restoreBothWays(t, func(s *site) {
@@ -43,10 +43,11 @@ func TestADownloadUnderARuleThatIsNeverRepeatedStaysFreeInAContinuousBackup(t *t
 		s.trade(free, "")
 		s.command("member", "set", "2", "--down-percent", "100")
 	})
-	for s, charged := range map[*site]int64{fromContinuous: paid, fromFile: free + paid} {
+	for _, s := range []*site{fromContinuous, fromFile} {
+		s.trade(free, "")
 		s.trade(free+paid, "")
 		s.command("policy", "site", "--moving-in=false")
-		s.awaitMember(2, func(m api.Member) bool { return m.Downloaded == free+paid && m.Charged == charged })
+		s.awaitMember(2, func(m api.Member) bool { return m.Downloaded == free+paid && m.Charged == paid })
 	}
 }
 
