@@ -1,5 +1,7 @@
 # Counting by proof
 
+The rule for relaunches, which is dropped below, [is back](first-announces.md).
+
 **Problem.** The counter of level 3 guessed at clients' habits in about 6,000 lines. It had 54 known bugs, 24 of them totals that were too high, and each fix had brought another.
 A prototype of 366 lines paid only what six axioms prove. It was never high, but lost up to 4.3% of Transmission's upload where level 3 lost 0.2%.
 
