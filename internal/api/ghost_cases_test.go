@@ -37,8 +37,8 @@ func TestAGhostsCaseEndsOnceItHasReportedEverything(t *testing.T) {
 	site{h.site, t}.want("POST /v1/members/2/ban", `{"reason":"r","on_judgment":true}`, 409, "")
 }
 
-func TestAGhostsCaseEndsOnceAnotherIsChargedForTheirGap(t *testing.T) {
-	h := haunt(t)
+// hideTwoCopies has the leecher and a second one, which it returns, each hide a copy.
+func (h *haunted) hideTwoCopies() model.Announce {
 	second := h.ghost
 	second.Member, second.PeerID, second.Addr = 3, model.PeerID{3}, netip.MustParseAddrPort("10.0.0.3:1")
 	h.offerPorts()
@@ -47,6 +47,12 @@ func TestAGhostsCaseEndsOnceAnotherIsChargedForTheirGap(t *testing.T) {
 	h.pass(60_000)
 	h.show(0, hauntedBytes)
 	h.call("10.0.0.3", 0, hauntedBytes, canaries...)
+	return second
+}
+
+func TestAGhostsCaseEndsOnceAnotherIsChargedForTheirGap(t *testing.T) {
+	h := haunt(t)
+	h.hideTwoCopies()
 	h.silent = true
 	h.settle()
 	h.wantGhostCases("before the charge", hauntedGhost, 3)

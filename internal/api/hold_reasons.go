@@ -39,7 +39,8 @@ func (s *Service) updateReasons(member model.MemberID, holds []Hold) {
 	}
 	_, _ = each(stale, func(hold *Hold) (none struct{}, _ error) {
 		state, err := torrent.ReadScorerState.Call(s.Cluster, s.Layout.TorrentGroup(hold.InfoHash), &hold.InfoHash)
-		if err != nil {
+		// A swarm has no state for a moment while it takes a new one, so only an old hold goes by that.
+		if err != nil || len(state) == 0 && s.NowMs()-hold.WindowStartMs < new(s.Directory.Policy()).HorizonMs() {
 			return none, nil
 		}
 		if outlook, err := scorer.OutlookOf(state, member); err == nil && presentReasons[outlook] != "" {

@@ -54,3 +54,15 @@ func TestAHoldGivesItsPresentReason(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoldThatItsSwarmHasForgottenWaitsForNoDownload(t *testing.T) {
+	s := start(t)
+	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
+	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
+	s.wait(1)
+	s.announce(model.Announce{Member: 1, Event: model.EventStopped, Uploaded: torrentBytes})
+	s.wait(40 * intervalsPerDay)
+	if holds := call(s, api.Holds, api.HoldListing{MemberRef: api.MemberRef{ID: 1}}).Holds; len(holds) != 1 || !strings.Contains(holds[0].Reason, "no longer waits") {
+		t.Errorf("the holds are %+v", holds)
+	}
+}

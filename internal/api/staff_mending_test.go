@@ -1,7 +1,6 @@
 package api_test
 
 import (
-	"net/netip"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
@@ -45,14 +44,7 @@ func TestARepricingThatWasTooWideCanBeNarrowed(t *testing.T) {
 // Two leechers each hide a copy, and the seeder claims only one.
 func TestTwoGhostsShareOneGap(t *testing.T) {
 	h := haunt(t)
-	second := h.ghost
-	second.Member, second.PeerID, second.Addr = 3, model.PeerID{3}, netip.MustParseAddrPort("10.0.0.3:1")
-	h.offerPorts()
-	canaries := h.start(second)
-	h.calledAtMs = h.site.Engine.NowMs()
-	h.pass(60_000)
-	h.show(0, hauntedBytes)
-	h.call("10.0.0.3", 0, hauntedBytes, canaries...)
+	second := h.hideTwoCopies()
 	h.settle()
 	var ordered int64
 	for _, id := range []model.MemberID{hauntedGhost, second.Member} {
