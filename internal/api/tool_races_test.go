@@ -3,14 +3,15 @@ package api_test
 import (
 	"maps"
 
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
 // setUpTools gives a stage a webhook, and a blunder that was paid for.
 func (s *stage) setUpTools() {
-	s.sendAll([]write{{"PATCH /v1/members/1", `{"up_percent":1000}`}, {"PATCH /v1/members/1", `{"up_percent":100}`}, {"PUT /v1/webhooks/old", `{"url":"http://127.0.0.1:1"}`}})
-	s.Deliver(s.T, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: s.Engine.NowMs(), Claimed: 1000, Backed: 1000, Weighted: 10_000})
+	s.sendAll([]write{{"PATCH /v1/members/1", `{"up_percent":1000}`}})
+	claim := s.PricedNow(s.T, 1, hash, 1000)
+	s.sendAll([]write{{"PATCH /v1/members/1", `{"up_percent":100}`}, {"PUT /v1/webhooks/old", `{"url":"http://127.0.0.1:1"}`}})
+	s.Deliver(s.T, outbox.Usage{Member: 1}, claim)
 	if err := s.sound.Round(); err != nil {
 		s.Fatal(err)
 	}

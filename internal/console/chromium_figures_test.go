@@ -55,14 +55,17 @@ func (d desk) blunder(backed int64) string {
 	t, hash := d.T, model.InfoHash{9}
 	d.send("POST /v1/import", fmt.Sprintf(`{"type":"torrent","info_hash":"%s","size":1048576,"piece_length":16384}`, hash))
 	var shown []string
+	var claims []evidence.Finding
 	for _, percent := range []string{"1000", "100"} {
 		if err := d.site.Engine.Advance(d.site.Engine.NowMs() + 1300); err != nil {
 			t.Fatal(err)
 		}
 		d.send("PATCH /v1/members/1", `{"up_percent":`+percent+`}`)
 		shown = append(shown, time.UnixMilli(d.site.Engine.NowMs()).UTC().Format("2006-01-02T15:04:05"))
+		claims = append(claims, d.site.PricedNow(t, 1, hash, 1000))
 	}
-	d.site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: d.site.Engine.NowMs() - 2600, Claimed: 1000, Backed: backed, Weighted: 10_000})
+	claims[0].Backed = backed
+	d.site.Deliver(t, outbox.Usage{Member: 1}, claims[0])
 	return "reprice?from=" + shown[0] + "&to=" + shown[1]
 }
 

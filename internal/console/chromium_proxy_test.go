@@ -21,7 +21,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/console"
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
@@ -56,7 +55,7 @@ func TestABlunderIsMendedInChromiumBehindAnHTTPSProxy(t *testing.T) {
 	lines := fmt.Appendf(nil, `{"type":"member","id":1,"passkey":"%032d","name":"<b>ada"}`+"\n"+`{"type":"torrent","info_hash":"%s","size":9,"piece_length":9}`, 1, hash)
 	apitest.Call(t, site, api.Import, api.Lines{Body: lines})
 	apitest.Call(t, site, api.ChangeSettings, api.SettingsChange{Percentages: api.Percentages{UpPercent: new(uint16(1000))}})
-	site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: site.Engine.NowMs(), Claimed: 1e6, Backed: 1e6, Weighted: 1e7})
+	site.Deliver(t, outbox.Usage{Member: 1}, site.PricedNow(t, 1, hash, 1e6))
 	const reason = `input[name="reason"]`
 
 	c, url := startChromium(t, chromedp.IgnoreCertErrors), behindHAProxy(t, site)

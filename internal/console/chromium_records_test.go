@@ -47,13 +47,14 @@ func (d desk) addTorrent() model.InfoHash {
 
 func TestARepricingNamesItsMultipliersAndCanBeNarrowedInChromium(t *testing.T) {
 	d := startDesk(t)
-	hash, times := d.addTorrent(), []string{}
+	hash, times, claims := d.addTorrent(), []string{}, []evidence.Finding{}
 	for _, change := range [][2]string{{"settings", "200"}, {"members/1", "1000"}, {"members/1", "100"}, {"settings", "100"}} {
 		d.pass(2000)
 		d.send("PATCH /v1/"+change[0], `{"up_percent":`+change[1]+`}`)
 		times = append(times, time.UnixMilli(d.site.Engine.NowMs()).UTC().Format("2006-01-02T15:04:05"))
+		claims = append(claims, d.site.PricedNow(t, 1, hash, 1000))
 	}
-	d.site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{InfoHash: hash, WindowStartMs: d.site.Engine.NowMs() - 8000, Claimed: 1000, Backed: 1000, Weighted: 20_000})
+	d.site.Deliver(t, outbox.Usage{Member: 1}, claims[1])
 	d.open("reprice?from="+times[0]+"&to="+times[3], "up percent: 200")
 	d.visit("too-wide", "Members corrected: 1", enter(reasonField, "A slip"), click("#reprice"))
 

@@ -108,17 +108,14 @@ func TestARepeatedRepricingShowsItsFirstResult(t *testing.T) {
 	b, site := startSignedIn(t, 1)
 	line := fmt.Appendf(nil, `{"type":"torrent","info_hash":"%s","size":1048576,"piece_length":16384}`, model.InfoHash{9})
 	apitest.Call(t, site, api.Import, api.Lines{Body: line})
-	var terms [2]model.Terms
+	var claims [2]evidence.Finding
 	for i, percent := range []string{"1000", "100"} {
 		if _, err := site.Client.Do(t.Context(), "PATCH", "/v1/members/1", "application/json", []byte(`{"up_percent":`+percent+`}`)); err != nil {
 			t.Fatal(err)
 		}
-		terms[i], _ = site.Engine.Directory().Terms(1, model.InfoHash{9})
+		claims[i] = site.PricedNow(t, 1, model.InfoHash{9}, 1000)
 	}
-	site.Deliver(t, outbox.Usage{Member: 1}, evidence.Finding{
-		InfoHash: model.InfoHash{9}, WindowStartMs: site.Engine.NowMs(), Claimed: 1000, Backed: 1000, Weighted: 10_000,
-		Prices: evidence.PricedUploads{{Revision: terms[0].Revision, Percent: terms[0].UpPercent, Bytes: 1000}},
-	})
+	site.Deliver(t, outbox.Usage{Member: 1}, claims[0])
 	form := b.form("/console/reprice?from=2027-01-15T00:00&to=2027-01-16T00:00", "")
 	form.Set("from", "2027-01-15T00:00")
 	form.Set("to", "2027-01-16T00:00")

@@ -41,6 +41,19 @@ func (s *Site) Deliver(t testing.TB, usage outbox.Usage, findings ...evidence.Fi
 	}
 }
 
+// PricedNow returns the finding of a backed claim that a member makes at the present multipliers.
+func (s *Site) PricedNow(t testing.TB, member model.MemberID, hash model.InfoHash, bytes int64) evidence.Finding {
+	t.Helper()
+	terms, err := s.Engine.Directory().Terms(member, hash)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return evidence.Finding{
+		InfoHash: hash, WindowStartMs: s.Engine.NowMs(), Claimed: bytes, Backed: bytes, Weighted: terms.UpPercent.Of(bytes),
+		Prices: evidence.PricedUploads{{Revision: terms.Revision, Percent: terms.UpPercent, Bytes: bytes}},
+	}
+}
+
 // ClaimUnbacked has a member claim 1 GiB that nobody received, on each of so many torrents. Ten make it a suspect.
 func (s *Site) ClaimUnbacked(t testing.TB, member model.MemberID, torrents int) {
 	t.Helper()
