@@ -54,7 +54,7 @@ func (h *Host) recallShelved(g *group, saved *Saved) {
 func (h *Host) answerFromFullDisk(g *group, out answer) {
 	if g.shelved.From != 0 && !h.Leads(g.name) {
 		out.knowledge, out.Members = g.shelved, g.members
-		h.addToFrame(out.Asker.Node(), &out)
+		h.addToFrame(out.Asker.Node(), h.formOf(&out))
 	}
 }
 

@@ -108,7 +108,7 @@
 //     log as its floor. See inquiry, and "Recovery after a reboot" below.
 //   - The operator: A machine rebooted while too many replicas are missing or empty, and the node's status has
 //     needs_vouch; lanternhold cluster vouch, on that machine. If the disk was in fact restored, this
-//     can lose acknowledged writes.
+//     can lose acknowledged writes. It is refused for a disk that has moved or is behind its backup; see Surroundings.
 //
 // A replica that is given up starts again as an empty one. Its files stay until a snapshot replaces
 // them.
@@ -160,6 +160,9 @@
 // and the grant counts for no later term.
 //
 // If no majority can store a fence, because there are only one or two voters or a disk is full, A takes the answers
-// of all the other voters without one, and then asks them all again. The proof, in journal/recovery-by-a-majority.md, then does not cover a silent
-// candidate that has just joined or left the group.
+// of all the other voters without one, and then asks them all again. It also waits for those that an uncommitted change of
+// membership would add. The proof, in journal/recovery-by-a-majority.md, then does not cover a silent leader that has just left the group.
+//
+// If the voters that have not rebooted are too few to meet every majority, all the others may be older copies. Disks that
+// remember a continuous backup then wait for its follower, and stay in doubt if that is ahead of them. See BackupPositions.
 package replica

@@ -49,6 +49,7 @@ const (
 	tagSpell
 	tagDoubtfulAnswer
 	tagBackupPositions
+	tagChangingAnswer
 )
 
 type item interface {
@@ -256,6 +257,11 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		}
 	case tagDoubtfulAnswer:
 		in := doubtfulAnswer{question: question{fencing: true}}
+		if in.Code(c); c.Err() == nil {
+			h.receiveAnswer(from.id, (*answer)(&in))
+		}
+	case tagChangingAnswer:
+		var in changingAnswer
 		if in.Code(c); c.Err() == nil {
 			h.receiveAnswer(from.id, (*answer)(&in))
 		}

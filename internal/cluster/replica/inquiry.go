@@ -64,13 +64,25 @@ func (q *inquiry) allAnswered(members *membership, asker ID) bool {
 	return !slices.ContainsFunc(members.voting(), func(id ID) bool { return id.Node() != asker.Node() && q.of(id) == nil })
 }
 
+// joinersAnswered reports whether the voters of every proposed membership have answered. One
+// of them may know that it is committed, and lead by a forgotten vote or commit by a forgotten acknowledgement.
+func (q *inquiry) joinersAnswered(members *membership, asker ID) bool {
+	silent := func(id ID) bool { return id.Node() != asker.Node() && q.answers[id.Node()] == nil }
+	for _, in := range q.answers {
+		if in.Proposed.Index > members.Index && slices.ContainsFunc(in.Proposed.voting(), silent) {
+			return false
+		}
+	}
+	return true
+}
+
 // settled reports whether the answers suffice without a leader's. Where no majority
 // can be fenced, it takes the second answers of all the other voters.
 func (q *inquiry) settled(members *membership, asker ID) bool {
 	if q.canFence(members) {
 		return q.fence != 0 && q.reached(members, q.fence) && !q.fearsSecondOldDisk(members, asker)
 	}
-	return q.allAnswered(members, asker) && q.allAnsweredBefore(members, asker)
+	return q.allAnswered(members, asker) && q.allAnsweredBefore(members, asker) && q.joinersAnswered(members, asker)
 }
 
 // fearsSecondOldDisk reports whether a silent voter may hold the only copy of what it committed with the asker and another unproven
@@ -97,7 +109,7 @@ func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {
 // maybeBeginRound discards the first answers once all are in, if no fence follows. Until the last of them, a leader could
 // commit an entry with a forgotten acknowledgement and that of a voter which had answered, and then lose its own copy in a crash.
 func (q *inquiry) maybeBeginRound(members *membership, asker ID) bool {
-	if q.confirmed() || q.canFence(members) || !q.allAnswered(members, asker) || q.allAnsweredBefore(members, asker) {
+	if q.confirmed() || q.canFence(members) || !q.allAnswered(members, asker) || !q.joinersAnswered(members, asker) || q.allAnsweredBefore(members, asker) {
 		return false
 	}
 	q.answers, q.answeredBefore = nil, members.voting()

@@ -44,10 +44,21 @@ type knowledge struct {
 	Term uint64
 	// Last is the end of the log, and Committed the last entry known to be committed.
 	Last, Committed position
+	// Proposed is the membership at the end of the log, if that is not known to be committed. Only a changingAnswer carries it.
+	Proposed membership
 }
 
 func (r *replica) knowledge() knowledge {
-	return knowledge{r.state.ID, r.state.Term, r.log.last(), later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})}
+	committed := later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})
+	known := knowledge{From: r.state.ID, Term: r.state.Term, Last: r.log.last(), Committed: committed}
+	members := r.handed.Members
+	for _, entry := range r.log.after(r.handed.Index) {
+		members, _ = members.after(entry)
+	}
+	if members.Index > r.state.Commit {
+		known.Proposed = members
+	}
+	return known
 }
 
 // answer is what a node knows. One without a replica knows only Members, if that.
@@ -63,7 +74,7 @@ type answer struct {
 	// came. The asker was not among them, since it takes no part while in doubt. Only
 	// feature level 3 has it, where that majority is all the other voters.
 	Confirmed bool
-	// Unproven is set by a replica that is in doubt or below its floor. Only a doubtfulAnswer carries it.
+	// Unproven is set by a replica that is in doubt or below its floor. A plain answer does not carry it.
 	Unproven bool
 }
 
@@ -75,6 +86,28 @@ func (*doubtfulAnswer) tag() tag { return tagDoubtfulAnswer }
 func (a *doubtfulAnswer) Code(c *codec.Coder) {
 	(*answer)(a).Code(c)
 	codec.Bool(c, &a.Unproven)
+}
+
+// changingAnswer is any answer with Proposed set, from feature level 6.
+type changingAnswer answer
+
+func (*changingAnswer) tag() tag { return tagChangingAnswer }
+
+func (a *changingAnswer) Code(c *codec.Coder) {
+	codec.Bool(c, &a.fencing)
+	(*doubtfulAnswer)(a).Code(c)
+	a.Proposed.Code(c)
+}
+
+// formOf returns the fullest form that an answer needs, and that the feature level has.
+func (h *Host) formOf(out *answer) item {
+	switch {
+	case out.Proposed.Index != 0 && h.config.Level.Follows(model.AnswersNameJoiners):
+		return (*changingAnswer)(out)
+	case out.Unproven && out.fencing && h.config.Level.Follows(model.DoubtfulAnswers):
+		return (*doubtfulAnswer)(out)
+	}
+	return out
 }
 
 func (a *answer) tag() tag {
@@ -136,10 +169,7 @@ func (h *Host) answer(g *group, out answer) {
 		out.Unproven = r.trust() != Current
 	}
 	out.Members = g.members
-	var form item = &out
-	if out.Unproven && out.fencing && h.config.Level.Follows(model.DoubtfulAnswers) {
-		form = (*doubtfulAnswer)(&out)
-	}
+	form := h.formOf(&out)
 	h.afterSync(func() { h.addToFrame(out.Asker.Node(), form) })
 }
 
