@@ -84,3 +84,20 @@ Feature level 3 has no fence. There A takes the [second answers](bugs/N01-old-di
 `TestNoOrderOfStepsBreaksRecovery` in `internal/cluster/replica` tries every order of steps of a small Raft around the product's rule. It has three to five voters, one reboot, and elections in two terms, and it looks one election further.
 That is about a million states, without changes of membership. `TestRecoveryNeedsEachPartOfItsRule` requires it to find a fault in five weaker rules.
 The [fault simulator](../docs/testing.md#the-fault-simulator) runs the real code through changes of membership too, and has seven bugs planted against the rule.
+
+## Changes of membership without a fence
+
+With two voters or beside a full disk, no majority can store a fence, and the proof did not cover a voter that had just joined or left. A second model has four replicas, one change that each may learn of at any time, and elections in two terms.
+
+| change | with the answers of proposed voters | and a fence on whoever can store it |
+| --- | --- | --- |
+| One joins two, or leaves them | safe | safe |
+| One joins three, beside a full disk that may get room | safe, in 0.9 million states | safe |
+| One leaves three, beside a disk that stays full | safe | safe |
+| One leaves three, beside a full disk that gets room | **loses an entry** | **loses an entry** |
+
+Without the answers of proposed voters the second row loses an entry, so the suspicion was right. Answers now name them.
+[The partial fence](patches/partial-fence.patch) was expected to mend the last row. It changed no result, since the voter whose disk was full can itself be the late acknowledger, and it was deleted.
+
+The last row stays open. Waiting for the voter that has left would close it, but that one has usually left because it is dead, so a plain reboot beside a full disk would need a vouch.
+It takes an old disk, a full one that gets room at that moment, and a leader that has left its group without knowing it. A first form of the model had three terms and did not end in 200 s.

@@ -182,7 +182,8 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 		return Repair{"is drained. Remove it, and then stop it.", fmt.Sprintf("lanternhold cluster remove %d", node.ID)}
 	case !node.Reachable:
 	case hasDamagedReplica(status, node.ID):
-		return Repair{Problem: "has found damaged data, and is fetching it again while it goes on voting. Check its disk, and keep the other nodes' until that is done."}
+		return Repair{Problem: "has found damaged data, and is fetching it again while it goes on voting. Check its disk, and keep the other nodes' until that is done. " +
+			"If no node has a sound copy, lanternhold mend takes it from a backup."}
 	case node.BadClock && len(others) == 1:
 		return Repair{fmt.Sprintf("has a clock that is %d ms off node %d's, "+yields+". No third node runs, so check both clocks.", node.ClockOffsetMs, others[0]),
 			"timedatectl set-ntp true"}

@@ -167,8 +167,11 @@ func (op *Operation[Req, Resp]) attempt(c call, request *Req) (response Resp, er
 		}
 	}
 	repeated := c.repeated()
-	response, err = op.run(c, request)
-	overruled, err := c.recordRefusal(err)
+	response, refusal := op.run(c, request)
+	overruled, err := c.recordRefusal(refusal)
+	if op.offline && errors.Is(err, fsm.ErrUnavailable) {
+		return response, refusal // The caller needs the reason just when it cannot be recorded.
+	}
 	if overruled && !repeated {
 		// Another attempt has begun the write meanwhile, so this one is a repeat.
 		return op.run(c, request)

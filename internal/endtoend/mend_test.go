@@ -1,9 +1,7 @@
 package endtoend_test
 
 import (
-	"errors"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -40,15 +38,7 @@ func TestABackupMendsHistoryThatNoNodeHas(t *testing.T) {
 			lost := t.TempDir()
 			must(t, os.CopyFS(lost, os.DirFS(dir)))
 			must(t, os.RemoveAll(filepath.Join(lost, "1", "store", "archive")))
-			onNode := []string{"--config", filepath.Join(lost, "node-1", "node.toml")}
-			background(t, localtest.Binary(t), append([]string{"node"}, onNode...)...)
-			eventually(t, func() error {
-				status, err := exec.CommandContext(t.Context(), localtest.Binary(t), append([]string{"cluster", "status"}, onNode...)...).Output()
-				if !strings.Contains(string(status), "has found damaged data") {
-					return errors.Join(err, errors.New("the status shows no damage"))
-				}
-				return nil
-			})
+			onNode, _ := startDamagedNode(t, lost, "has found damaged data")
 			failsWith(t, "ends before the gap does", append([]string{"mend", early}, onNode...)...)
 			failsWith(t, "of another cluster", append([]string{"mend", foreign}, onNode...)...)
 

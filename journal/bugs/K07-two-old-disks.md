@@ -1,5 +1,7 @@
 # Two old disks go on without their last writes (open: no fix is possible)
 
+Superseded where a continuous backup runs: see [old disks and the backup](../old-disks-and-the-backup.md).
+
 **Found by** the design, which states it as an exception.
 
 **How it shows.** A and B acknowledge while C is down. Both come back as copies from before that, on rebooted machines, and the three go on.

@@ -1,5 +1,7 @@
 # N660. A machine whose clocks both ran fast moved logged time
 
+Superseded in part. A rebooted machine now keeps its own clock if that is earlier than its peer's holdover by no more than the peer may have gained alone, and is not behind the logs. The feared cost is small, since a clock that is wrong by more than half of the absence still yields, and a late time ends nothing early. All earlier tests of clocks pass unchanged.
+
 **Found by** the developer who mended [N400](N400-a-drifting-clock-drags-the-holdover.md), who left it as a known bug.
 
 **How it showed.** C was down, and both of A's clocks ran fast, as they do when a time daemon slews them or the oscillator is off. On real processes A gained 10 s in 40 s, and logged time gained all of it. Windows and tokens then end early.

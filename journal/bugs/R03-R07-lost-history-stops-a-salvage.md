@@ -1,5 +1,7 @@
 # R3 and R7: history with no sound copy left no way to keep the totals
 
+Superseded in part: [a backup now mends such history](../mending-and-trusting-backups.md), and no window is judged twice.
+
 **Found by** the developers, who documented both as limits.
 
 **How it showed.** One node lost its disk while the last other copy of a block of history was damaged. The shard went on counting, but no backup could be taken, and the manual said to restore. `salvage` failed on that disk too, even with `--allow-gaps`. So a site without a continuous backup had to give up every total since its last backup file.

@@ -72,6 +72,10 @@ func (r *replica) heldByBackup() bool {
 	if doubt.backupAwaitedUntil == 0 {
 		doubt.backupAwaitedUntil = h.awake + backupWait
 	}
+	if r.behindBackup() && !doubt.reportedBehind {
+		doubt.reportedBehind = true
+		h.env.Logger.Error("most disks have gone back to older copies, so this shard stays down; restore the continuous backup", "shard", r.group.name.String())
+	}
 	return h.awake < doubt.backupAwaitedUntil || len(h.groupsBehindBackup()) > 0
 }
 

@@ -38,6 +38,7 @@ type recovery struct {
 	backedUp    uint64
 	// backupAwaitedUntil is zero until only the follower is waited for.
 	backupAwaitedUntil time.Duration
+	reportedBehind     bool
 }
 
 // recallMembers brings the group's membership up to the last committed change in
