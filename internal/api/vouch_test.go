@@ -5,10 +5,13 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // The node's directory lists both tokens, as an older disk would after their removal.
@@ -53,4 +56,16 @@ func TestARestoredMachineTakesItsFormerTokensVouchOnlyFromItself(t *testing.T) {
 			t.Errorf("a vouch from %s for %q gets status %d", c.from, c.forwardedFor, reply.Code)
 		}
 	}
+}
+
+func TestKnownBugASilentLocalProxyPassesAVouchOn(t *testing.T) {
+	s := start(t)
+	node, err := url.Parse(s.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	request, reply := httptest.NewRequestWithContext(t.Context(), http.MethodPost, api.Vouch.Path, nil), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+apitest.Token)
+	(&httputil.ReverseProxy{Rewrite: func(r *httputil.ProxyRequest) { r.SetURL(node) }}).ServeHTTP(reply, request)
+	knownbug.ExpectUnsized(t, reply.Code != http.StatusOK, "a vouch from %s gets status %d", request.RemoteAddr, reply.Code)
 }
