@@ -18,6 +18,8 @@ type Inputs struct {
 	PieceLength int64
 	Window      model.Period
 	SealedAtMs  int64
+	// Padding is, from feature level 6, the part of Size that pad files take.
+	Padding int64
 	// ReportsMissing is set when an expected witness report did not cover the window.
 	ReportsMissing bool
 	// Doubted, from feature level 5, is when a witness may have had a stay that passed for the retry of a join.

@@ -27,6 +27,7 @@ func (in *Inputs) codeSections(c *codec.Coder) {
 			codec.Slice(c, &in.LoneRefusals)
 			in.RefusedMember.Code(c)
 		}},
+		codec.Section{Number: 70, Empty: in.Padding == 0, Code: func(c *codec.Coder) { codec.Int(c, &in.Padding) }},
 		codec.Section{Number: 110, Empty: !in.namesUpload(), Code: in.packRevisions},
 	)
 }

@@ -11,3 +11,9 @@ const SureBytes = Rule(Level6)
 
 // WaryAdvances verifies no seeding time in advance for a member that has lately missed a storage audit.
 const WaryAdvances = Rule(Level6)
+
+// ScoredPadding tells the scorer a torrent's padding, so that a fall in left by that much excuses no gap.
+const ScoredPadding = Rule(Level6)
+
+// CanariesInShortLists lists a leecher's canaries however few peers it asks for, on top of those.
+const CanariesInShortLists = Rule(Level6)

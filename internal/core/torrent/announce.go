@@ -74,6 +74,9 @@ func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, erro
 	}
 	charge := s.listChargeOf(&who, &tally)
 	ack := s.record(&who, k, a, &tally, &bill)
+	if a.Terms.Padding != 0 && who.swarm.buffer != nil {
+		who.swarm.buffer.NotePadding(a.Terms.Padding, &s.policy)
+	}
 	ack.receipt = s.trackerID(a, &ack.receipt, who.otherSwarmAtMs)
 	if s.policy.Follows(model.SettledLists) {
 		s.settleList(&ack, charge)

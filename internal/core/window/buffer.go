@@ -49,7 +49,10 @@ func (b *Buffer) Code(c *codec.Coder) {
 		codec.Slice(c, &b.watchTakes)
 	}
 	if c.AtLevel(3) {
-		codec.Flags(c, &b.unauditable, &b.undownloaded)
+		padded := b.padding != 0
+		if codec.Flags(c, &b.unauditable, &b.undownloaded, &padded); padded {
+			codec.Int(c, &b.padding)
+		}
 		evidence.CodeTours(c, b.observations)
 	}
 	if c.AtLevel(4) {

@@ -18,6 +18,7 @@ type windowQueue struct {
 	claimsTaken  ClaimID   // the last that was sealed
 	unauditable  bool      // see NoteAuditable
 	undownloaded bool      // see OpenForStorage
+	padding      int64     // see NotePadding
 	observations []evidence.Observation
 	trials       []evidence.Trial
 	// evidenceAtMs is the oldest time that observations and trials speak of.

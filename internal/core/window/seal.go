@@ -38,7 +38,7 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 	}
 	trials, laterTrials := b.splitTrials(window)
 	return &Draft{SinceMs: sinceMs, claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
-		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs,
+		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs, Padding: b.padding,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy), IdleInGaps: b.membersIdleInGaps(window, policy),
 		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), UnservedMs: unservedMs(window.ToMs, clock, policy), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -39,6 +40,8 @@ type site struct {
 	denied   map[model.HostID]int64
 	// releasedAgeMs is the longest that any of a member's released bytes were held.
 	releasedAgeMs map[model.MemberID]int64
+	// files are registered before the trace is played.
+	files []directory.File
 }
 
 func newSite(t *testing.T) *site {
@@ -167,6 +170,9 @@ func (s *site) play() {
 			s.verdicts[step.Member] = append(s.verdicts[step.Member], step.Outcome.Verdict)
 		}
 	}})
+	for i := 0; i < len(s.files) && err == nil; i++ {
+		err = directory.PutFile.Do(engine.Caller(), directory.Act{}, &s.files[i])
+	}
 	slices.SortStableFunc(s.lines, func(a, b trace.Line) int { return cmp.Compare(a.AtMs, b.AtMs) })
 	for i := 0; i < len(s.lines) && err == nil; i++ {
 		err = engine.Feed(&s.lines[i])

@@ -75,13 +75,15 @@ type torrent struct {
 	// oneCopy is the most that a client reports for one copy. Measured: the rest is
 	// blocks that came twice, and pieces that failed.
 	oneCopy int64
+	// padding is the part of size that libtorrent takes from left and never downloads.
+	padding int64
 	policy  *model.Policy
 }
 
 func torrentOf(in *evidence.Inputs) torrent {
 	size := Size(in)
 	waste := size/25 + min(size/8, max(size/100, model.Scale(max(0, in.PieceLength), 16, 1)))
-	return torrent{size: size, oneCopy: size + waste, policy: &in.Policy}
+	return torrent{size: size, oneCopy: size + waste, padding: max(0, min(in.Padding, size)), policy: &in.Policy}
 }
 
 // overbooked reports whether the member says that it downloaded far more than it ever lacked,
@@ -94,10 +96,15 @@ func (t *torrent) overbooked(d *Downloader) bool {
 	return d.Reported > model.Add(lacked, lacked/2)
 }
 
+// shown returns what the member's counters show to have arrived.
+func (t *torrent) shown(d *Downloader) int64 {
+	return max(d.Counted, d.Fell-model.Scale(t.padding, max(1, d.Starts), 1))
+}
+
 // take applies a claim.
 func (t *torrent) take(d *Downloader, claim *evidence.Claim) Download {
 	left := min(claim.LeftAfter, t.size)
-	fell, shownBefore := max(0, min(claim.LeftBefore, t.size)-left), max(d.Counted, d.Fell)
+	fell, shownBefore := max(0, min(claim.LeftBefore, t.size)-left), t.shown(d)
 	download := Download{Member: d.Member, Period: t.span(d, claim, fell)}
 	if claim.Joined && left > 0 && d.Left == 0 {
 		d.Starts, d.Exact = d.Starts+1, claim.LeftAfter == t.size && d.Starts == 0
@@ -117,7 +124,7 @@ func (t *torrent) take(d *Downloader, claim *evidence.Claim) Download {
 	d.Counted += counted
 	t.back(d, &download, counted, claim.DownPercent)
 
-	arrived := min(max(d.Counted, d.Fell)-shownBefore, max(0, excusedCopiesMax*t.oneCopy-d.Arrived))
+	arrived := max(0, min(t.shown(d)-shownBefore, excusedCopiesMax*t.oneCopy-d.Arrived))
 	download.Unbacked = max(0, arrived-download.Backing)
 	download.Wasted = min(claim.Corrupt, arrived) +
 		min(model.Scale(arrived, duplicatePercentMax, 100), model.Scale(arrived, duplicateBytesMax, t.size))
@@ -127,10 +134,10 @@ func (t *torrent) take(d *Downloader, claim *evidence.Claim) Download {
 	}
 
 	// It may double its rate.
-	d.NextBytes = left
+	d.NextBytes = min(left, t.size-t.padding)
 	if claim.LengthMs() >= t.policy.GraceMs() && !claim.Joined {
 		spanMs := max(1, claim.LengthMs())
-		d.NextBytes = min(left, model.Scale(arrived, 2*max(spanMs, t.policy.IntervalMs), spanMs))
+		d.NextBytes = min(d.NextBytes, model.Scale(arrived, 2*max(spanMs, t.policy.IntervalMs), spanMs))
 	}
 	return download
 }
