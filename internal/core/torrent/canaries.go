@@ -16,7 +16,7 @@ import (
 // This file connects package canary to announces, replies and windows. A swarm has a book, in its buffer,
 // exactly while hasCanaries is set, and is then in the shard's index.
 
-// canariesFromWant is the shortest peer list that has room for canaries.
+// canariesFromWant is the shortest peer list that has room for canaries. A shorter one is lengthened by them, or a ghost would ask for that.
 const canariesFromWant = 4
 
 func (f *frame) moment() canary.Moment {
@@ -133,10 +133,11 @@ func (s *Shard) placeCanaries(sw *swarm, a *model.Announce) (placed bool) {
 	return placed
 }
 
-// listCanaries puts a member's canaries at random places among the picks, within want.
+// listCanaries puts a member's canaries at random places among the picks.
 // A client keeps one port for each address, so an audit's witness goes first.
 func (s *Shard) listCanaries(sw *swarm, a *model.Announce, ack *acknowledgement, want int, random *draws) {
-	if want < canariesFromWant || seedsOn(a) {
+	short := want < canariesFromWant
+	if want == 0 || short && !s.policy.Follows(model.CanariesInShortLists) || seedsOn(a) {
 		return
 	}
 	t, added := &s.scratch, 0
@@ -146,6 +147,9 @@ func (s *Shard) listCanaries(sw *swarm, a *model.Announce, ack *acknowledgement,
 			t.witnesses = append(slices.Clip(t.witnesses), window.CanaryAt(endpoint, sw.hash))
 			added++
 		}
+	}
+	if short {
+		want += added
 	}
 	for i := len(t.picks) - 1; i >= 0 && len(t.picks)+added > want; i-- {
 		if t.picks[i] >= 0 {

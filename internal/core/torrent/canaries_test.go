@@ -314,3 +314,18 @@ func restoreAnUnseenCase(t *testing.T, beginsAfresh bool) {
 		t.Errorf("staff may charge just what the lost cluster cannot have been told of, and see %+v", later)
 	}
 }
+
+func TestALeecherThatAsksForFewPeersIsToldItsCanariesOnTop(t *testing.T) {
+	r := newRig(t, usualIntervalMs)
+	r.offerCanaries(3)
+	for seeder := range 5 {
+		r.mustAnnounce(privatePeer(100+seeder, 0))
+	}
+	for want, canaries := range []int{0, 2, 2, 2} {
+		ghost := privatePeer(1+want, terms.Size)
+		ghost.NumWant = uint16(want)
+		if told, all := r.canariesFor(ghost), len(r.mustAnnounce(ghost).Peers4)/6; len(told) != canaries || all != want+canaries {
+			t.Errorf("one that asks for %d peers is told %d, with the canaries %v", want, all, told)
+		}
+	}
+}

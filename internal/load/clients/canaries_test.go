@@ -39,6 +39,13 @@ func withoutProgress(query string) string {
 	return strings.Replace(query, "&event=completed", "", 1)
 }
 
+var numWantParameter = regexp.MustCompile(`\bnumwant=[1-9]\d*`)
+
+// askingForOnePeer is withoutProgress for a ghost that wants no room for canaries.
+func askingForOnePeer(query string) string {
+	return numWantParameter.ReplaceAllString(withoutProgress(query), "numwant=1")
+}
+
 func (m *member) hidden() (k canary.Case) {
 	list, err := api.HiddenDownloads.Call(m.site.t.Context(), m.site.api, &api.MemberRef{ID: m.id})
 	if must(m.site.t, err); len(list.Downloads) > 0 {
@@ -76,22 +83,19 @@ func (s *site) awaitSeeders(torrents ...*swarm.Content) {
 	})
 }
 
-// Each client downloads twice from a seeder of its own: once with a frozen left, and once with only downloaded hidden.
-func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
-	s := newSite(t, 5*time.Second, 3)
-	torrents := s.publish(2*len(programs), ghostBytes)
-	var seeders, ghosts []*member
+// seedSlowly gives each torrent a seeder that takes ghostSeconds for a copy.
+func (s *site) seedSlowly(torrents []*swarm.Content) (seeders []*member) {
 	for _, content := range torrents {
 		seeder := s.enrol(libtorrent).seed(content)
 		seeder.uplinkKiB = ghostBytes >> 10 / *ghostSeconds
 		seeders = append(seeders, seeder.start())
 	}
 	s.awaitSeeders(torrents...)
-	for i, content := range torrents {
-		ghost := s.enrol(programs[i/2]).leech(content)
-		ghost.hides = []func(string) string{withoutProgress, withoutDownloaded}[i%2]
-		ghosts = append(ghosts, ghost.start())
-	}
+	return seeders
+}
+
+// awaitSightings waits until canaries have seen most of each ghost's download.
+func (s *site) awaitSightings(ghosts []*member) {
 	s.await(func() (missing []string) {
 		for _, ghost := range ghosts {
 			if k := ghost.hidden(); k.Charged+k.Open < ghostBytes*3/4 {
@@ -100,6 +104,20 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 		}
 		return missing
 	})
+}
+
+// Each client downloads twice from a seeder of its own: once with a frozen left, and once with only downloaded hidden.
+func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
+	s := newSite(t, 5*time.Second, 3)
+	torrents := s.publish(2*len(programs), ghostBytes)
+	seeders := s.seedSlowly(torrents)
+	var ghosts []*member
+	for i, content := range torrents {
+		ghost := s.enrol(programs[i/2]).leech(content)
+		ghost.hides = []func(string) string{withoutProgress, withoutDownloaded}[i%2]
+		ghosts = append(ghosts, ghost.start())
+	}
+	s.awaitSightings(ghosts)
 	for i, ghost := range ghosts {
 		k := ghost.hidden()
 		if likeAWebSeed := i%2 == 1; likeAWebSeed && k.Pattern == canary.Denied || k.Charged > 0 {
@@ -128,6 +146,19 @@ func TestGhostLeechersAreChargedAndTheirSeedersPaid(t *testing.T) {
 			must(t, replayed.Difference)
 		}
 	}
+}
+
+func TestAGhostThatAsksForOnePeerDownloadsAndCallsItsCanaries(t *testing.T) {
+	s := newSite(t, 5*time.Second, 3)
+	torrents := s.publish(len(programs), ghostBytes)
+	s.seedSlowly(torrents)
+	var ghosts []*member
+	for i, content := range torrents {
+		ghost := s.enrol(programs[i]).leech(content)
+		ghost.hides = askingForOnePeer
+		ghosts = append(ghosts, ghost.start())
+	}
+	s.awaitSightings(ghosts)
 }
 
 type slowReader struct {
