@@ -81,6 +81,9 @@
 // downloader that then announces over twice as much is asked again, and so is a member of a storm whose surplus its
 // proof does not cover.
 //
+// Outside storms every free downloader is asked for a piece of that torrent, whatever it has sent elsewhere, and its
+// first three requests go before any trial in that swarm. In a storm, tours ask those that upload.
+//
 // A storm's fastest members leave before they would unchoke a witness. So while it is choked, a tour takes one of the
 // five pieces that libtorrent allows fast. Those follow from the witness's address and the info hash, so the cluster
 // recognizes them, and counts one as a partial proof of next to nothing. In a storm, so is a piece that a watch gets.

@@ -243,8 +243,8 @@ func (s *scorer) tellRecord(f *freeCopy) {
 		return
 	}
 	due := f.dueMs != 0 && f.dueMs <= s.in.Window.ToMs
-	if due && f.missed == 0 && f.unproved() > 0 && s.in.WitnessesAwayMs >= f.atMs {
-		s.vouch(f, f.bytes, 0, false) // witnesses were away when they should have asked
+	if due && f.missed == 0 && f.unproved() > 0 && s.outageExcuses(f) {
+		s.vouch(f, f.bytes, 0, false)
 	}
 	change, missed := &s.finding(f.Member).FreeBytes, min(f.missed, f.unproved())
 	if proved := min(f.bytes, f.vouched); proved > f.proved && f.host != 0 {
@@ -260,6 +260,12 @@ func (s *scorer) tellRecord(f *freeCopy) {
 	if f.missed = missed; due || f.unproved() == 0 {
 		f.dueMs = 0
 	}
+}
+
+// outageExcuses reports whether the witnesses were away when they should have asked a member that usually answers.
+func (s *scorer) outageExcuses(f *freeCopy) bool {
+	prior, _ := s.prior(f.Member)
+	return s.in.WitnessesAwayMs >= f.atMs && prior.Misses != evidence.MissesHabitual
 }
 
 // missesIn is one for the missed bytes of a download, or zero if those may hold no whole piece.

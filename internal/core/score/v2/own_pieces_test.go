@@ -87,7 +87,10 @@ func TestAFreeDownloadBacksNothingWithoutAPieceOfItsOwnTorrent(t *testing.T) {
 				in.Policy.RevokedHosts = []model.HostID{5}
 			}
 		}, false, missed},
-		"witnesses that were away":    {func(_ int64, in *evidence.Inputs) { in.WitnessesAwayMs = min(in.Window.ToMs, firstMs+4*windowMs) }, true, evidence.FreeBytes{}},
+		"witnesses that were away": {func(_ int64, in *evidence.Inputs) { in.WitnessesAwayMs = min(in.Window.ToMs, firstMs+4*windowMs) }, true, evidence.FreeBytes{}},
+		"the same for a habit of misses": {func(_ int64, in *evidence.Inputs) {
+			in.WitnessesAwayMs, in.Priors[1].Misses = min(in.Window.ToMs, firstMs+4*windowMs), evidence.MissesHabitual
+		}, false, missed},
 		"witnesses that were retired": {func(n int64, in *evidence.Inputs) { in.Unauditable = n >= 40 }, true, missed},
 	} {
 		h := &history{size: size, claims: []evidence.Claim{
