@@ -1,6 +1,7 @@
 package faultsim
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -10,17 +11,18 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// follower stands in for that of a continuous backup. Each second it tells one node how far it has read, and reads on.
+// follower stands in for that of a continuous backup. Each second it tells one of its nodes how far it has read, and reads on.
 type follower struct {
 	positions replica.BackupPositions
 	down      bool
 }
 
-func (t *task) startFollower(asked *node) *follower {
+func (t *task) startFollower(asked ...*node) *follower {
 	f := &follower{positions: replica.BackupPositions{}}
 	t.spawn(func(t *task) {
 		for ; ; t.sleep(time.Second) {
-			if p := asked.process; p != nil && !f.down {
+			if i := slices.IndexFunc(asked, func(n *node) bool { return n.process != nil }); i >= 0 && !f.down {
+				p := asked[i].process
 				p.enqueue(func() { f.ask(p) })
 			}
 		}
@@ -128,4 +130,19 @@ func TestOneRebootDoesNotWaitForAFollower(t *testing.T) {
 		bury(s.nodes[2])
 		s.expectService(4 * time.Second)
 	})
+}
+
+// No fault in the mix takes a majority of disks back, so no follower may keep the cluster down.
+func TestFollowedSeeds(t *testing.T) {
+	sweep(t, func(seed uint64, options Options) (map[string]uint64, error) {
+		random, followed := rand.New(rand.NewPCG(seed, 4)), false
+		follow := func(t *task, first *node) {
+			if !followed {
+				followed = true
+				t.startFollower(t.members()...)
+			}
+			powerLossOfAll(t, first)
+		}
+		return runShape(random, drawShape(random, levelSwitch{}), options, follow, follow)
+	}, max(1, *seedCount/4), slices.Concat(onlyWithMoves, onlyWithSplits, neverSimulated))
 }

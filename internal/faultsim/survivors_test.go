@@ -76,7 +76,7 @@ func TestAVouchForACopyIsRefusedSoAReturnLosesNothing(t *testing.T) {
 func TestAMovedDiskTakesAVouchOnceItsOriginalCannotReturn(t *testing.T) {
 	t.Parallel()
 	for name, settle := range map[string]func(s *task, moved *node){
-		"the others have heard of it": func(s *task, moved *node) { s.require("the cluster is whole", s.whole) },
+		"the others have heard of it": func(s *task, _ *node) { s.require("the cluster is whole", s.whole) },
 		"the operator has deleted it": func(s *task, moved *node) {
 			s.nodes[2].kill()
 			moved.process.enqueue(moved.process.host.ConfirmMove)

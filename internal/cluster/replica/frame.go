@@ -249,21 +249,9 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		if c.Err() == nil {
 			h.receiveQuestion(from, &in)
 		}
-	case tagAnswer, tagFencingAnswer:
-		in := answer{question: question{fencing: kind == tagFencingAnswer}}
-		in.Code(c)
-		if c.Err() == nil {
-			h.receiveAnswer(from.id, &in)
-		}
-	case tagDoubtfulAnswer:
-		in := doubtfulAnswer{question: question{fencing: true}}
-		if in.Code(c); c.Err() == nil {
-			h.receiveAnswer(from.id, (*answer)(&in))
-		}
-	case tagChangingAnswer:
-		var in changingAnswer
-		if in.Code(c); c.Err() == nil {
-			h.receiveAnswer(from.id, (*answer)(&in))
+	case tagAnswer, tagFencingAnswer, tagDoubtfulAnswer, tagChangingAnswer:
+		if in := decodeAnswer(kind, c); c.Err() == nil {
+			h.receiveAnswer(from.id, in)
 		}
 	case tagNodeInfo:
 		var in nodeInfo
@@ -297,4 +285,17 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 	default:
 		c.Fail("item with tag %d", kind)
 	}
+}
+
+func decodeAnswer(kind tag, c *codec.Coder) *answer {
+	in := &answer{question: question{fencing: kind != tagAnswer}}
+	switch kind {
+	case tagDoubtfulAnswer:
+		(*doubtfulAnswer)(in).Code(c)
+	case tagChangingAnswer:
+		(*changingAnswer)(in).Code(c)
+	default:
+		in.Code(c)
+	}
+	return in
 }
