@@ -60,3 +60,26 @@ func TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder(t *testi
 		t.Errorf("%d of %d bytes are refunded", refund, h.totals(hauntedGhost).Charged)
 	}
 }
+
+func TestAHiddenDownloadThatIsChargedAfterItsRepricingIsRefundedUnasked(t *testing.T) {
+	s := site{apitest.Start(t), t}
+	s.want("PATCH /v1/settings", `{"down_percent":50}`, 200, "")
+	s.wait(4)
+	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
+	h := hauntSite(t, s.Site)
+	h.show(0, hauntedBytes)
+	h.silent = true
+	s.want("PATCH /v1/settings", `{"down_percent":50}`, 200, "")
+	h.pass(1000)
+	period.To = s.clock()
+	call(s, api.Reprice, period)
+	h.charge()
+	h.settle()
+	if err := s.Service.Round(); err != nil {
+		t.Fatal(err)
+	}
+	if ghost := h.totals(hauntedGhost); ghost.Charged != hauntedBytes || ghost.DownloadRemoved != hauntedBytes/2 {
+		t.Errorf("%d of %d bytes are refunded", ghost.DownloadRemoved, ghost.Charged)
+	}
+}
