@@ -23,7 +23,7 @@ A member also waits once its claims of a window pass a sixteenth of the limit on
 ## Wrong guesses
 
 - We expected waiting alone to be exact. For a long outage it was no better than level 5, because the other shards went on sealing with priors that nothing moved.
-- We took a window's inputs to be the same whenever it is sealed. But its silent leechers were those still listed at the seal, and the listing outlasts the due time by only a tenth of an interval. A seal that was nine minutes late cost one member 463 of 7,662 MiB, and holding all seals back cost 36,684 MiB in all. A late seal now takes the leechers that were listed when the window was ready. A partial seed that has lapsed meanwhile passes for one.
+- We took a window's inputs to be the same whenever it is sealed. But its silent leechers were those still listed at the seal, and the listing outlasts the due time by only a tenth of an interval. A seal that was nine minutes late cost one member 463 of 7,662 MiB, and holding all seals back cost 36,684 MiB in all. A late seal now takes the leechers that were listed when the window was ready. Its first form took a partial seed that had lapsed for one, which a scenario showed, so a lapse now notes the role.
 
 ## Costs
 

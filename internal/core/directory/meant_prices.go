@@ -88,7 +88,8 @@ func (d *Directory) priceHistory(subject Subject, blunder model.Period) (priceHi
 			if added = added || inBlunder && edit.Field == FieldAdded; !edit.SetsPrice() || row.act == 0 {
 				continue
 			}
-			former := append(history[edit.Field], formerValue{edit.Old, edit.Old, number, inBlunder})
+			history[edit.Field] = append(history[edit.Field], formerValue{edit.Old, edit.Old, number, inBlunder})
+			former := history[edit.Field]
 			switch last := len(former) - 1; {
 			case !inBlunder:
 			case added && !IsPlain(former[0].given):
@@ -98,7 +99,6 @@ func (d *Directory) priceHistory(subject Subject, blunder model.Period) (priceHi
 			case last > 0 && former[last-1].inBlunder:
 				former[last].meant = former[last-1].meant
 			}
-			history[edit.Field] = former
 		}
 	})
 	return history, err

@@ -98,7 +98,7 @@ func awardOf(history []ledger.StoredStep) (sum int64) {
 
 // sameSteps compares all that goes into the judge and comes out, in order, but for when.
 func sameSteps(a, b []ledger.StoredStep) bool {
-	text := func(s *ledger.StoredStep) string { return fmt.Sprint(codec.Encode(&s.Finding), s.Outcome) }
+	text := func(s *ledger.StoredStep) string { return fmt.Sprintf("%x %v", codec.Encode(&s.Finding), s.Outcome) }
 	return slices.EqualFunc(a, b, func(x, y ledger.StoredStep) bool { return text(&x) == text(&y) })
 }
 

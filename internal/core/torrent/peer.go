@@ -58,6 +58,8 @@ const (
 
 	// flagShownSeeders says that its member has paid for its lists, from feature level 5.
 	flagShownSeeders = flagReassigned
+	// flagLapsedLeecher says that it was a leecher when its listing last lapsed, from feature level 6.
+	flagLapsedLeecher = flagAliased
 )
 
 const noPeer = -1

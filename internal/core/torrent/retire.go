@@ -157,7 +157,7 @@ func (s *Shard) expirePeers(sw *swarm, listedSinceMs, horizonMs int64) {
 		s.settleAway(sw, int32(i))
 		p := &sw.peers[i]
 		if p.listed() && p.heardAtMs < listedSinceMs {
-			s.unlist(sw, int32(i))
+			s.unlistSilent(sw, int32(i))
 		}
 		switch {
 		case p.listed():

@@ -6,6 +6,16 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
+// unlistSilent unlists a peer that has been silent for too long.
+func (s *Shard) unlistSilent(sw *swarm, i int32) {
+	if p := sw.edit(i); s.policy.Follows(model.SilentWhenReady) {
+		if p.flags &^= flagLapsedLeecher; p.role == roleLeecher {
+			p.flags |= flagLapsedLeecher
+		}
+	}
+	s.unlist(sw, i)
+}
+
 // silentLeechers lists the leechers whose counters were last known by the end of the window that is being sealed.
 func (s *Shard) silentLeechers(sw *swarm, endMs int64) (silent []evidence.Silent) {
 	listedMs := window.ListedMs(&s.policy)
@@ -20,8 +30,9 @@ func (s *Shard) silentLeechers(sw *swarm, endMs int64) (silent []evidence.Silent
 	}
 	for i := 0; i < len(sw.peers) && fromMs < listedFromMs; i++ {
 		p := &sw.peers[i]
-		if lapsed := p.heardAtMs < listedFromMs && !p.listed() && p.flags&(flagReplaced|flagCutOff) == 0; lapsed && p.heardAtMs >= fromMs && p.currentAtMs() <= endMs {
-			if last := s.counted(p); last.Left() > 0 && !last.latest.Stopped {
+		lapsed := !p.listed() && p.flags&(flagLapsedLeecher|flagReplaced|flagCutOff) == flagLapsedLeecher
+		if lapsed && p.heardAtMs >= fromMs && p.heardAtMs < listedFromMs && p.currentAtMs() <= endMs {
+			if last := s.counted(p); !last.latest.Stopped { // or it has come back and left since
 				silent = append(silent, evidence.Silent{Member: p.member, LastAtMs: p.currentAtMs(), Left: last.Left()})
 			}
 		}
