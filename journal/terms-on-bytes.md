@@ -1,5 +1,7 @@
 # Terms belong to bytes
 
+**Superseded in part.** From feature level 6 [a download across a restore is free](free-across-a-restore.md).
+
 ## Problem
 
 Level 3 priced bytes by the announce that counted them, and mended that with three exceptions: lots for held bytes, a grace after a token's end, and a backup's multiplier for

@@ -1,5 +1,7 @@
 # N550: a download that began and finished in the time that a restore lost made no snatch
 
+**Superseded in part.** For its cost, see [snatches after a restore](../free-across-a-restore.md#snatches).
+
 **Found by** a developer, with the connectors' load under faults, on seeds 7101 and 7162.
 
 **How it showed.** A client began after the backup, and finished just before the cluster was lost. It went on seeding, but its token stayed unspent and nobody recorded its snatch.

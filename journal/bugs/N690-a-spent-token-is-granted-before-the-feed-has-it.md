@@ -1,5 +1,7 @@
 # N690: a spent token was granted again before the feed had its snatch
 
+**Superseded.** A grant now says [when its token was bought](../dated-purchases.md).
+
 **Found by** the developer who followed a tester's lead. That lead, that a `delayed` page counts as the feed's end, was wrong: the API sets `more` with `delayed`, in the last release too.
 
 **How it showed.** On real processes, a proxy kept a snatch out of the feed for 4 s, as the API's promise allows. The bridge granted the spent token again, for a second free download. The proxy stood for a slow delivery between two shards, which was not itself staged.

@@ -1,5 +1,7 @@
 # N700 to N705. Six faults in the fixes of restores
 
+**Superseded in part.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md), and no edit repeats a snatch.
+
 **Found by** the tester who attacked the fixes of [R56](R56-a-lost-freeleech-is-charged.md), [N166](N166-snatches-after-a-restore.md) and [N550](N550-download-that-a-restore-lost-whole.md), each on real processes.
 
 | bug | how it showed | cause | fix |

@@ -1,5 +1,7 @@
 # N752: a download that waited across a restore missed the repeated freeleech
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** the tester who checked clients' records against the promises, on real processes.
 
 **How it showed.** A client with `seq` had paused and resumed in the time that a restore lost. Its next 30 MiB waited for those numbers, and were charged although the site repeated the lost freeleech in time.

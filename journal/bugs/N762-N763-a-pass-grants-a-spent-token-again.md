@@ -1,5 +1,7 @@
 # N762, N763 and N852: a pass granted a spent token again
 
+**Superseded.** A grant now says [when its token was bought](../dated-purchases.md).
+
 **Found by** the tester of clients and connectors, who attacked the fix of [N690](N690-a-spent-token-is-granted-before-the-feed-has-it.md).
 
 **How it showed.** On real processes, one Gazelle token paid for two downloads. In N762 the database refused the snatch's row for a while. In N763 there was no fault: the site's call came during a pass, and the token was spent while that pass waited for the feed, which hit 5 or 6 of 60 members.

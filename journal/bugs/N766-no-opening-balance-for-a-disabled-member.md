@@ -1,4 +1,6 @@
-# N766: a member that is disabled at the move gets no opening balance (open)
+# N766: a member that is disabled at the move gets no opening balance
+
+**Superseded.** It is fixed: see [the bridge's smaller faults](../a-sites-zone-and-stops.md#smaller-faults-of-the-bridge).
 
 **Found by** the tester of clients and connectors.
 

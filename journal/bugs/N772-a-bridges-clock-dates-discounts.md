@@ -1,5 +1,7 @@
 # N772 and N850: a bridge compares its own clock with the cluster's times
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** the tester of the operator's tools (N772), and the tester of N765's fix (N850).
 
 **How it showed.** On real processes, with the bridge's clock 5 minutes slow, a freeleech that a restore had lost was charged. With it 5 minutes fast, one that had ended before the backup was given again. And with the database and the bridge on one machine that was 30 s ahead, a Gazelle token never ended, and paid for a second download.

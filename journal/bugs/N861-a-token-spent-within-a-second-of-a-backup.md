@@ -1,4 +1,6 @@
-# N861: a token that is spent within a second of a backup is lost (open)
+# N861: a token that is spent within a second of a backup is lost
+
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
 
 **Found by** the tester of the latest fixes.
 

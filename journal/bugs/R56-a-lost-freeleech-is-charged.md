@@ -1,5 +1,7 @@
 # R56: a freeleech that a restore lost was charged (fixed, unless nobody knows of it)
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** a tester of the operator's tools.
 
 **How it showed.** A site repeated both the start and the end of a lost freeleech, and the download was charged in full. A bridge did not repeat one that had ended.

@@ -1,5 +1,7 @@
 # A download across a restore was charged by today's rule (partly open)
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** the tester of the operator's tools.
 
 **How it showed.** A member took 8 GiB on freeleech after the backup, and its client kept running. The freeleech was over by the restore, and the client's next announce was charged for all of it.

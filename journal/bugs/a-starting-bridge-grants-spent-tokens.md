@@ -1,5 +1,7 @@
 # A bridge that started granted the tokens again that were spent while it was stopped
 
+**Superseded.** A grant now says [when its token was bought](../dated-purchases.md).
+
 **Found by** the tester of the changes to the site and to storage.
 
 **How it showed.** The member's next download of that torrent was free too, if it came before the next pass.

@@ -1,5 +1,7 @@
 # A token that came before a backup's lease was lost
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** the tester of the port's waits, in the mend of [the token that is spent during a backup](a-token-spent-during-a-backup.md).
 
 **How it showed.** A backup was read slowly. A token was granted and used while the earlier directory was being written, and the restored cluster charged the download. Four of ten cases failed.

@@ -1,5 +1,7 @@
 # A download that spent its token during a backup was charged after the restore
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** the fifth tester of the operator's tools.
 
 **How it showed.** 400 members downloaded 8 GiB each under a token that ends at the snatch. A backup took 3.5 s, and after its restore 10 of them were charged in full. Over a slow link 44 were.

@@ -1,5 +1,7 @@
 # A restored cluster charged a free download before the site could repeat the rule
 
+**Superseded.** From feature level 6 [a download across a restore is free](../free-across-a-restore.md).
+
 **Found by** the third tester of the operator's tools.
 
 **How it showed.** A freeleech began after the backup. A client had been retrying through the outage, was served as soon as the nodes started, and was charged 6 GiB for good.
