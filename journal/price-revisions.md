@@ -34,9 +34,11 @@ Two periods may now lie next to each other. Level 5 demanded one that covered bo
 
 Its first form failed on two seeds, with four changes in two minutes while a deaf client's bytes waited. A peer keeps three prices for such bytes, as it always has, and the fourth replaces the third. The test now changes less often. It also showed that a change which left the price as it was could take one of those places, so a full list first joins two that differ only in their name.
 
+On three real nodes, 60 pairs made 10,380 announces through two blunders of 1000% upload and 300% download. Each was repriced at once, before its verdicts, and a node was killed during and after each. The repricings took back 15,480 MiB and refunded 2,576, all 120 totals ended exact, and replay agreed.
+
 ## Costs
 
-An announce has one to three more bytes in the log, and a flag that had room. The number fits in the padding of a claim and of a torrent's row. A peer keeps it only while bytes wait. A site that has never changed a multiplier stores none.
+An announce has one to three more bytes in the log, and a flag that had room. The number fits in the padding of a claim, a usage and a torrent's row, and adds 8 bytes to a member's. A peer keeps it only while bytes wait. A site that has never changed a multiplier stores none. The time that this adds to an announce was not measured.
 
 ## What stays
 
