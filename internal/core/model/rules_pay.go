@@ -17,3 +17,6 @@ const ScoredPadding = Rule(Level6)
 
 // CanariesInShortLists lists a leecher's canaries however few peers it asks for, on top of those.
 const CanariesInShortLists = Rule(Level6)
+
+// StrangersGaps spares a regular much of a swarm's effect, if the claims of strangers can make up the gap.
+const StrangersGaps = Rule(Level6)

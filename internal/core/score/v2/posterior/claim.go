@@ -17,6 +17,8 @@ type Claim struct {
 	Prior belief.Weights
 	// Repeat is set if an earlier gap in this swarm has counted the swarm effect against it.
 	Repeat bool
+	// Spared is set if the gap can be strangers'. A bad effect then counts for less, and does not follow the member.
+	Spared bool
 	// Suspected is set when its record is so bad that a clean swarm does not help it.
 	Suspected bool
 }

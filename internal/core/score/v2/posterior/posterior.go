@@ -49,16 +49,31 @@ func Solve(claims []Claim, gap *balance.Gap) []Result {
 // to other swarms, and none of a good one.
 func applySwarmEffect(claims []Claim, results []Result, effect float64) {
 	const followingMax = 1.5 // fitted
-	here, elsewhere := favoured(effect), favoured(exact.Clamp(effect, 0, followingMax))
+	here, elsewhere := shiftsOf(effect), favoured(exact.Clamp(effect, 0, followingMax))
 	for i := range claims {
 		r := &results[i]
 		if effect > 0 || !claims[i].Suspected {
-			r.Posterior = r.Posterior.Times(here).Normalized()
+			r.Posterior = r.Posterior.Times(here.of(&claims[i])).Normalized()
 		}
-		if !claims[i].Repeat {
+		if !claims[i].Repeat && !claims[i].Spared {
 			r.Likelihood = r.Likelihood.Times(elsewhere)
 		}
 	}
+}
+
+// shifts is what a swarm effect does to a claim's odds.
+type shifts struct{ usual, spared belief.Weights }
+
+func shiftsOf(effect float64) shifts {
+	const sparedShare = 0.5 // fitted: with none, a ring whose members take turns shorts the honest
+	return shifts{favoured(effect), favoured(min(effect, sparedShare*effect))}
+}
+
+func (s *shifts) of(c *Claim) belief.Weights {
+	if c.Spared {
+		return s.spared
+	}
+	return s.usual
 }
 
 // favoured gives each level e^(effect × its false share).
@@ -81,10 +96,10 @@ func swarmEffect(claims []Claim, results []Result, gap *balance.Gap) float64 {
 	bracket := belief.Range{Low: -effectMax, High: effectMax}
 	for range rounds {
 		effect := bracket.Middle()
-		shift := favoured(effect)
+		shift := shiftsOf(effect)
 		unexplained, slope, variance := max(0, gap.Bytes-middle), 0.0, float64(spread*spread)+float64(surplus*surplus)
 		for i, fake := range slices.All(fakes) {
-			weights := results[i].Posterior.Times(shift).Normalized()
+			weights := results[i].Posterior.Times(shift.of(&claims[i])).Normalized()
 			mean := weights.Dot(&fake)
 			unexplained -= mean
 			for level, weight := range weights {
