@@ -303,3 +303,28 @@ func TestAKeyForEachAddressLosesNoResumedRun(t *testing.T) {
 		}
 	}
 }
+
+// Its start is retried, so it may have two tiers. The last stopped has one byte more than the announce just before it.
+func TestATransmissionThatFollowsRedirectsAndHasStartedTwiceLosesNoLastRise(t *testing.T) {
+	for _, prefix := range []string{transmission, transmission4} {
+		for _, last := range []int64{401, 900} {
+			requests := requestsOf(prefix, said{0, 1, start, 0, 0, 0}, said{1, 1, start, 0, 0, 0}, said{20, 1, periodic, 60, 0, 0},
+				said{140, 1, periodic, 90, 0, 0}, said{141, 1, stop, 100, 0, 0}, said{142, 1, start, 0, 0, 0}, said{160, 1, periodic, 70, 0, 0},
+				said{290, 1, periodic, 300, 0, 0}, said{310, 1, periodic, 400, 0, 0}, said{311, 1, stop, last, 0, 0})
+			if got := newRig(t, 300_000).playToTheEnd(after(requests, replyLost(0)), 9).uploaded; got != 100+last {
+				t.Errorf("%s: counted %d of %d", prefix, got, 100+last)
+			}
+		}
+	}
+}
+
+// The copy was held up by an outage, which has delayed the next announce too.
+func TestAnAnnounceAnIntervalAfterACopiedStartBeginsNoRun(t *testing.T) {
+	history := []said{{0, 1, start, 0, 0, 0}, {1800, 1, periodic, 13, 0, 0}, {3600, 1, periodic, 21, 0, 0}, {4200, 1, start, 0, 0, 0}}
+	for _, gapSec := range []int64{1800, 1980} {
+		for _, mishap := range []mishap{fromALog, followsNoRedirect} {
+			rest := []said{{4200 + gapSec, 1, periodic, 42, 0, 0}, {6000 + gapSec, 1, periodic, 68, 0, 0}}
+			requireCount(t, 68, after(requestsOf("-lt0D80-", slices.Concat(history, rest)...), copyOf(0, 3), mishap))
+		}
+	}
+}

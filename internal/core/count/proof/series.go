@@ -78,6 +78,7 @@ type leg struct {
 	novel                   bool // its start was no copy
 	timed                   bool // the reply to its start has named the longest interval
 	copied                  bool // an old copy has come during it
+	agreed                  bool // the facts have proven the same total during it
 	refetches               bool // it downloads again what an earlier leg has
 	claim                   claim
 }
@@ -148,6 +149,9 @@ func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arri
 	if s.onDisk = max(s.onDisk, q.counter.Down); q.habit != unmeasured || model.Add(q.left, q.counter.Down) != s.size || e.novel && e.begins() && s.onDisk > 0 && q.counter.none() {
 		s.size, s.onDisk = 0, 0
 	}
+	if e.restarts && q.habit == tiered && r.doubled && !r.named {
+		s.noteAgreement(r.paid)
+	}
 	if !heard.foreign || e.novel || e.begins() {
 		s.take(e)
 	} else if e.restarts && r.repeats(q) && q.atMs-s.legs[s.count-1].atMs < atOnceMs {
@@ -196,7 +200,7 @@ func (s *series) known() []leg { return s.legs[:s.count] }
 // total returns what the client has moved.
 func (s *series) total() Pair {
 	// A start whose redirect nobody has followed may well be a copy, so it takes a fall to show the first reset.
-	if !s.undated && (s.overlaps || s.blind) || !s.unasked && !s.resets {
+	if !s.undated && (s.overlaps && !s.hasAgreed() || s.blind) || !s.unasked && !s.resets {
 		return Pair{}
 	}
 	all, run, refetched := s.past, leg{}, false

@@ -41,3 +41,23 @@ func (s *series) settleCarried(e entry) {
 		l.claim, s.withdrawn = claim{}, true
 	}
 }
+
+// noteAgreement is for such a Transmission if it follows redirects. Its facts leave out each stopped that is large enough to
+// hold the run before, and its series does not count. But once both have the same total, the series goes on from there.
+func (s *series) noteAgreement(paid Pair) {
+	last := &s.legs[s.count-1]
+	if s.undated || s.count < 2 || last.top.none() || last.stopped || last.claim.carried || !last.apart || !s.legs[s.count-2].stopped {
+		return
+	}
+	all := *s
+	if all.undated = true; all.total() == paid {
+		for i := range s.known() {
+			s.legs[i].dated = s.isApart(&s.legs[i])
+		}
+		last.agreed = true
+	}
+}
+
+func (s *series) hasAgreed() bool {
+	return s.lastLeg(s.count, func(l *leg) bool { return l.agreed }) >= 0
+}

@@ -178,7 +178,7 @@ func (s *series) lapse(beforeMs int64) Pair {
 	for i := range s.known() {
 		// A stopped under the leg's own peer id may have overtaken its start and its claim.
 		l, overtaken := &s.legs[i], i > 0 && s.legs[i-1].lastKey == s.legs[i].key && s.legs[i-1].key != s.legs[i].key
-		if s.undated && l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked && !overtaken || !l.claim.early) {
+		if (s.undated || l.agreed && l.claim.carried) && l.claim.sinceMs < beforeMs && s.believes(l) && (s.unasked && !overtaken || !l.claim.early) {
 			s.grant(i, l.claim)
 		}
 	}

@@ -40,7 +40,7 @@ func (s *series) code(c *codec.Coder, nearMs int64) {
 }
 
 func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
-	claims, more := l.claim != claim{}, l.novel || l.refetches || l.timed || l.copied || l.claim.carried
+	claims, more := l.claim != claim{}, l.novel || l.refetches || l.timed || l.agreed || l.copied || l.claim.carried
 	codec.Flags(c, &l.started, &l.stopped, &l.apart, &l.fresh, &l.aside, &l.gapped, &claims, &l.claim.early, &l.claim.keyed, &l.doubted, &l.dated, &l.fromZero, &l.awaited, &l.opened, &more)
 	l.top.code(c, Pair{})
 	codec.Int(c, &l.left)
@@ -52,7 +52,7 @@ func (l *leg) code(c *codec.Coder, nearMs int64, nearKey uint32) {
 	codec.Uint(c, &l.url)
 	codec.Uint(c, &l.places)
 	if more {
-		codec.Flags(c, &l.novel, &l.refetches, &l.timed, &l.copied, &l.claim.carried, &l.claim.ends)
+		codec.Flags(c, &l.novel, &l.refetches, &l.timed, &l.copied, &l.claim.carried, &l.claim.ends, &l.agreed)
 	}
 	if claims {
 		l.claim.code(c, l.top)

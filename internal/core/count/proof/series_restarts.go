@@ -59,7 +59,7 @@ func (s *series) showsRestart(i int, e entry) bool {
 	case !e.passes(before):
 		return e.novel
 	}
-	return l.startLeft <= before.left && (l.novel || !before.stopped && s.pace.steady)
+	return l.novel && l.startLeft <= before.left // after an outage, a copy and the next announce can be an interval apart
 }
 
 // inStep reports whether e comes just when l's timer ends, in a history that is not disturbed.
