@@ -102,9 +102,17 @@ func (s *Shard) followRename(who *sender, a *model.Announce) {
 		return
 	}
 	var k account
-	s.load(&sw.peers[i], &k)
+	passed := flagRecalled | flagReplaced
+	if s.load(&sw.peers[i], &k); k.counter.HasHandedOn() && s.policy.Follows(model.RenamesOutlastGaps) {
+		// A late request has made it the latest, and has replaced the record that the run went on in.
+		handedOn := func(p *peer) bool { s.load(p, &k); return k.counter.HasHandedOn() }
+		if next := sw.latestExcept(a.Member, handedOn); next != noPeer {
+			i, passed = next, flagRecalled
+		}
+		s.load(&sw.peers[i], &k)
+	}
 	// A recalled record may have been followed by one that has left the swarm.
-	mayGoOn := sw.peers[i].flags&(flagRecalled|flagReplaced) == 0 && !k.turn.others && !k.heritage.present && k.elsewhere == (paidElsewhere{})
+	mayGoOn := sw.peers[i].flags&passed == 0 && !k.turn.others && !k.heritage.present && k.elsewhere == (paidElsewhere{})
 	if who.legacy = k.counter.HandOn(a, &sw.peers[i].id, mayGoOn, proof.Arrival{NowMs: s.clock.NowMs, Policy: &s.policy}); who.legacy.GoesOn {
 		s.store(sw.edit(i), &k)
 	}

@@ -60,14 +60,9 @@ func TestKnownBugTwoDeafMachinesAtOneEndpointCountTooMuch(t *testing.T) {
 		said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, start, 0, 0, 0}, said{4500, 1, periodic, 310, 0, 0}))
 }
 
-// Both have the same peer id and key, and each echoes the tracker ids that it gets.
+// Both have the same peer id and key. What the second has moved until it is first heard may as well be the first one's.
 func TestKnownBugTwoMachinesWithCopiesOfOneSessionLoseBytes(t *testing.T) {
-	requests := echoed(libtorrent, said{0, 1, start, 0, 0, 0}, said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0},
-		said{3600, 1, periodic, 310, 0, 0}, said{4500, 1, periodic, 60, 0, 0}, said{5400, 1, periodic, 400, 0, 0})
-	for _, i := range []int{2, 4} {
-		requests[i].Addr, requests[i].line = addrOf(2), 2
-	}
-	expectUpload(t, usualIntervalMs, 460, 400, requests)
+	expectUpload(t, usualIntervalMs, 460, 430, twoEchoingMachines())
 	t.Run("deaf, at one endpoint", func(t *testing.T) {
 		expectUpload(t, usualIntervalMs, 340, 310, requestsOf(libtorrent, said{0, 1, start, 0, 0, 0}, said{900, 1, start, 0, 0, 0},
 			said{1800, 1, periodic, 200, 0, 0}, said{2700, 1, periodic, 30, 0, 0}, said{3600, 1, periodic, 310, 0, 0}))
@@ -113,11 +108,6 @@ func TestKnownBugClaimedLagsAfterADeafClientsResume(t *testing.T) {
 		expectUpload(t, usualIntervalMs, 110, 100, requests)
 		expectLossWithTwin(t, 110, 100, requests)
 	})
-}
-
-func TestKnownBugANewPeerIDJustAfterAResumeLosesARise(t *testing.T) {
-	expectUpload(t, usualIntervalMs, 400, 200, after(requestsOf("", said{0, 1, start, 0, 0, 0}, said{900, 1, stop, 100, 0, 0},
-		said{1000, 1, start, 0, 0, 0}, said{2800, 2, periodic, 200, 0, 0}, said{4600, 2, periodic, 300, 0, 0}), fromALog))
 }
 
 // Level 4 has paid two runs, and keeps nothing by which to know the first one's stopped.

@@ -75,6 +75,8 @@ type hearing struct {
 	inGrace, early bool
 	// answers says that its client can be expected to follow a redirect, and echoes that it brings back tracker ids.
 	answers, echoes bool
+	// testsCopies says that it is judged by the rule model.CopiedStartsListNobody.
+	testsCopies bool
 }
 
 // placeInTime follows the count of an announce of a known client. It sets the tally's tense, and makes its Age agree.
@@ -88,6 +90,7 @@ func (s *Shard) placeInTime(who *sender, k *account, a *model.Announce, t *tally
 	p, nowMs := &who.swarm.peers[who.self], s.clock.NowMs
 	echoes, follows := k.counter.Returns()
 	h := hearing{a: a, t: t, last: k.word, listed: p.listed(), copied: t.Copy, answers: t.MayAsk && (echoes || follows), echoes: echoes}
+	h.testsCopies = s.policy.Follows(model.CopiedStartsListNobody)
 	h.now = word{counter: proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, left: a.Left, stopped: a.Event == model.EventStopped, atMs: nowMs}
 	if h.last.atMs == 0 {
 		h.last = wordOf(&t.before, p.heardAtMs)
@@ -150,7 +153,7 @@ func (h *hearing) tense() tense {
 		return past
 	case !t.Returned && !h.copied && t.ReadAfterMs >= h.last.atMs:
 		return present
-	case h.echoes && h.answers && h.mayReviveWrongly():
+	case h.answers && (h.echoes || h.testsCopies && h.starts() && h.copied) && h.mayReviveWrongly():
 		return unconfirmed
 	case h.now.repeats(&h.last):
 		return present
@@ -167,7 +170,7 @@ func (h *hearing) mayReviveWrongly() bool {
 	switch {
 	case h.listed, h.now.stopped, h.t.moved():
 		return false
-	case h.starts() && h.a.PeerID.IsTransmission() && !h.t.newID:
+	case h.starts() && h.a.PeerID.IsTransmission() && !h.t.newID && !(h.testsCopies && h.last.stopped):
 		return false // each edit of its URLs repeats its first start
 	}
 	return h.copied || h.echoesEarlier() && !h.awaited

@@ -79,10 +79,10 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps || r.inherited, r.numbers != nil
 	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
-	tiered := r.ends != ends{}
+	tiered, cloned := r.ends != ends{}, r.clone.endpoint != 0
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
-	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered)
+	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered, &cloned)
 	r.paid.code(c, r.origin())
 	codec.Int(c, &r.currentMs)
 	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
@@ -99,6 +99,9 @@ func (r *Record) Code(c *codec.Coder) {
 	codeTime(c, &r.rekeyedMs, rekeyed, r.currentMs)
 	if tiered {
 		r.ends.code(c, r.currentMs, r.paid)
+	}
+	if cloned {
+		r.clone.code(c, r.currentMs)
 	}
 	if sees {
 		opens, dated, sorted := r.opening.sinceMs != 0, r.ids.heard != 0, r.series.count != 0

@@ -45,6 +45,7 @@ type Record struct {
 	opening opening
 	runs    runs
 	series  series
+	clone   clone
 	numbers *sequence.Numbers // only with seq
 }
 
@@ -283,6 +284,9 @@ func (r *Record) observe(a *model.Announce, q *request, at Arrival, out *Outcome
 	summed = summed.higher(r.sumOfLegs(a, q, heard, at))
 	if at.Policy.Follows(model.UnansweredRunsCount) {
 		summed, helps = summed.higher(r.sumBesideEcho(sighted)), helps || r.resumesBesideAnotherURL(q, &sure, &prompt)
+	}
+	if at.Policy.Follows(model.ClonesAddUp) {
+		summed = summed.higher(r.sumOfClones(q, heard))
 	}
 	promised = promised.higher(r.ticketInEitherOrder(q, &prompt))
 	if heard.novel && heard.redirects && r.series.awaits(q, q.settledMs) && r.isOnlyAt(q.endpoint) {

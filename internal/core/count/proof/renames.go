@@ -35,7 +35,9 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 		left.counted = l.top
 	}
 	gapMs := at.NowMs - l.atMs
-	runs := l.started && !l.stopped && !s.handedOn && l.top == r.latest.counter() && r.IsHome(a.Addr)
+	// A resume that may be a copy is not the latest announce, but no other id has any of the run that it would begin.
+	resumed := l.apart && l.opened && l.top.none() && l.claim.rises == 0 && at.Policy.Follows(model.RenamesOutlastGaps)
+	runs := l.started && !l.stopped && !s.handedOn && (l.top == r.latest.counter() || resumed) && r.IsHome(a.Addr)
 	// After a longer gap, announces under a further peer id may be missing.
 	if !mayGoOn || !runs || !counter.covers(l.top) || gapMs > at.Policy.IntervalMs*3/2 {
 		return left
@@ -56,6 +58,9 @@ func (r *Record) HandOn(a *model.Announce, oldID *model.PeerID, mayGoOn bool, at
 	r.paid, l.top, s.handedOn = r.paid.plus(left.Rise), counter, true
 	return left
 }
+
+// HasHandedOn reports whether r's run has gone on under another peer id.
+func (r *Record) HasHandedOn() bool { return r.series.handedOn }
 
 // rivalAmong returns the lowest rival among so many of the first legs, and the one that the series was left.
 func (s *series) rivalAmong(legs int) int64 {
