@@ -67,9 +67,15 @@ func FileOf(id uint64) string {
 	return fmt.Sprintf("%s/%s/%d.torrent", digits[:2], digits[2:4], id)
 }
 
-// Tokens implements bridge.Site.
+// Tokens implements bridge.Site. One without a date is taken for older than any that was spent.
 func (s *Site) Tokens(ctx context.Context) ([]bridge.Token, error) {
-	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash, `+s.AsTrackerMs("f.Time")+` FROM users_freeleeches f
+	bought := "f.Time"
+	if dated, err := s.HasColumn(ctx, "users_freeleeches", "Time"); err != nil {
+		return nil, err
+	} else if !dated {
+		bought = "NULL"
+	}
+	return bridge.All(ctx, s.DB, `SELECT f.UserID, t.info_hash, `+s.AsTrackerMs(bought)+` FROM users_freeleeches f
 		STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.ID = f.TorrentID
 		STRAIGHT_JOIN users_main u FORCE INDEX (PRIMARY) ON u.ID = f.UserID WHERE NOT f.Expired AND u.Enabled = '1'`, func(token *bridge.Token) []any {
 		token.EndsAtSnatch = true
