@@ -170,7 +170,7 @@ func (h *hearing) mayReviveWrongly() bool {
 	switch {
 	case h.listed, h.now.stopped, h.t.moved():
 		return false
-	case h.starts() && h.a.PeerID.IsTransmission() && !h.t.newID && !(h.testsCopies && h.last.stopped):
+	case h.starts() && h.a.PeerID.IsTransmission() && !h.t.newID && (!h.testsCopies || !h.last.stopped):
 		return false // each edit of its URLs repeats its first start
 	}
 	return h.copied || h.echoesEarlier() && !h.awaited

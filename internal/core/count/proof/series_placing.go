@@ -269,7 +269,7 @@ func (s *series) readLateStopped(i int, e entry, source int) {
 	} else if l := &s.legs[i]; l.doubted && source < 0 {
 		l.top, s.pace.disordered = Pair{}, true // its claim was late after all, so further bytes make up for it
 		s.raise(i, e)
-	} else if source < 0 && e.rests() && s.isApart(l) {
+	} else if source < 0 && e.rests() && s.isApart(l) && (!s.blind || !e.restarts) {
 		s.count = len(slices.Insert(s.known(), i, leg{top: e.counter, left: e.left, startLeft: model.Add(e.left, e.counter.Down), atMs: e.atMs, url: e.url, stopped: true, apart: true}))
 		s.pace.disordered = true
 	}
