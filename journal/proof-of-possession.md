@@ -1,5 +1,7 @@
 # A free download waits for proof
 
+From feature level 6 a piece of another torrent no longer vouches for a free download: see [own-pieces.md](own-pieces.md).
+
 **Problem.** Level 2 paid a free download whose audit was missing after six ages, and blamed one whose audit had met nobody (F26, F27, F47).
 
 **Rule.** Something missing holds bytes, and counts neither for nor against anyone. The table in `docs/method.md` has the cases.
