@@ -5,7 +5,7 @@ All were met on a running cluster, or in others' documentation.
 ## Addresses that nobody can dial
 
 Behind Cloudflare's Pseudo IPv4, libtorrent was listed only in 240.0.0.0/4 on 20 of 20 torrents. The announce port now drops such peers from lists at any level, and level 6 keeps them from replacing a real endpoint.
-The kind is 0.0.0.0/8, 192.0.0.0/24, 224.0.0.0/3, and IPv6 outside 2000::/3 that is not local. The ranges for documentation and benchmarks stay dialable, since test networks route them.
+The kind is 0.0.0.0/8, 192.0.0.0/24, 224.0.0.0/3, ff00::/8, and ::/7 but for loopback. We first took all IPv6 outside 2000::/3 that is not local, which emptied the lists of a site on Yggdrasil. The ranges for documentation and benchmarks stay dialable, since test networks route them.
 Believing `CF-Connecting-IPv6` would list the true address too, but any client can send that header behind another proxy. Refusing the announce would lose its bytes.
 
 ## An expired certificate and `/readyz`

@@ -9,7 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 )
 
-func TestAProxyIsJudgedByMostOfItsMembers(t *testing.T) {
+func TestAProxyIsJudgedByItsLatestMembers(t *testing.T) {
 	var p silentProxies
 	now, sound, broken := time.Unix(1, 0), port.Proxy{Addr: netip.MustParseAddr("10.0.0.1")}, port.Proxy{Addr: netip.MustParseAddr("10.0.0.2")}
 	expect := func(why string, proxy port.Proxy, member model.MemberID, want bool) {

@@ -20,6 +20,6 @@ A proxy that does not send the configured source passes a forged one on, and no 
 That request names no client, so the node could only take the balancer's own address for it. A banned client would then get in by sending no header at all, and every peer would be listed at an address where nobody listens. Refusing that request is the fix, so the script stops at its first step.
 Its control also needs PROXY to be believed without a setting, while sites behind an HTTP proxy need `X-Forwarded-For` to be. Believing whichever comes was the bug. Learning the source from the first requests would let whoever comes first choose it.
 
-**Test.** `TestOnlyTheConfiguredSourceNamesTheClient`, `TestAListedProxyThatNamesNoClientIsRefused`, `TestAClientOfASilentProxyCannotChooseItsAddress` and `TestAProxyIsJudgedByMostOfItsMembers`.
+**Test.** `TestOnlyTheConfiguredSourceNamesTheClient`, `TestAListedProxyThatNamesNoClientIsRefused`, `TestAClientOfASilentProxyCannotChooseItsAddress` and `TestAProxyIsJudgedByItsLatestMembers`.
 
 **Cost.** Sites with `X-Real-IP` or the PROXY protocol must add the setting as they upgrade each node. One port cannot serve both kinds of proxy. After a proxy is mended, each node tells up to 15 members to try again.
