@@ -41,6 +41,19 @@ func TestASmallSeederWithAGoodPieceIsPaidWhenItsOneLeecherCrashes(t *testing.T) 
 	s.wantCredit(seeder, 100, 100)
 }
 
+func TestTheFloorPaysTheSeederOfAGhostThatShowsNoProgress(t *testing.T) {
+	s := newSite(t)
+	s.sendPiece(seeder, 0)
+	for i := range int64(3) {
+		s.trade(seeder, (1+i)*hour, 500*mB)
+	}
+	sw := s.swarm(500*mB, false)
+	sw.start(leecher, 6*hour, sw.Size).announce(6*hour+24*minute, model.EventStopped, 0, 0, sw.Size)
+	sw.upload(seeder, 6*hour, sw.Size)
+	s.play()
+	s.wantCredit(seeder, 100, 100)
+}
+
 func TestTheFloorPaysNoClaimInASwarmWithoutLeechers(t *testing.T) {
 	s := newSite(t)
 	s.sendPiece(cheat, 0)

@@ -290,6 +290,8 @@ type account struct {
 	toItself int64
 	// excusedParts is, from that level, what the member's record has had of them.
 	excusedParts evidence.ExcusedParts
+	// lacked is the most that the other leechers lacked while it claimed more than they were seen to take.
+	lacked int64
 }
 
 func (a *account) Code(c *codec.Coder) {
@@ -336,10 +338,10 @@ func (a *account) reached(p *period) float64 {
 	return min(float64(a.pooled()), float64(a.reach)+float64(p.late))
 }
 
-func (a *account) amounts() [14]*int64 {
+func (a *account) amounts() [15]*int64 {
 	return [...]*int64{
 		&a.claimed, &a.weighted, &a.activeMs, &a.reach, &a.paid, &a.drawn, &a.prepaid, &a.excused, &a.explained, &a.exchanged, &a.escrow,
-		&a.toItself, &a.excusedParts.Sure, &a.excusedParts.Unreceived,
+		&a.toItself, &a.excusedParts.Sure, &a.excusedParts.Unreceived, &a.lacked,
 	}
 }
 

@@ -56,6 +56,8 @@ type scorer struct {
 	reported downloads.Output
 	// deferred is the open period's deferredGap.
 	deferred float64
+	// lacked caches a sum for lackedByOthers.
+	lacked   *int64
 	baseline evidence.Baseline
 	sample   witness.Sample
 }

@@ -38,6 +38,14 @@ type Downloader struct {
 	Exact bool
 }
 
+// Lacks returns its left, unless it is silent.
+func (d *Downloader) Lacks() int64 {
+	if d.Silent {
+		return 0
+	}
+	return d.Left
+}
+
 // Code implements codec.Value.
 func (d *Downloader) Code(c *codec.Coder) {
 	d.Member.Code(c)
