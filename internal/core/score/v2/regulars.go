@@ -21,9 +21,10 @@ func (e *entry) crowds() exact.Fixed {
 	return e.prior.MemberBelief.GapSwarms.Plus(e.prior.MemberBelief.CleanSwarms)
 }
 
-// spareRegulars marks the claims of such members.
+// spareRegulars marks the claims of such members. A gap with a known cause is no stranger's doing, and everyone attends a storm.
 func (s *scorer) spareRegulars(a *assessment) {
-	if !s.in.Policy.Follows(model.StrangersGaps) || a.Gap.Balanced() || len(a.entries) < crowdMin {
+	known := a.Gap.Excuse + a.Gap.Tolerance() + float64(2*a.Gap.Timing) + float64(a.sources.refuted*a.unweighed)
+	if !s.in.Policy.Follows(model.StrangersGaps) || a.Gap.Bytes <= known || a.period.storm != nil || len(a.entries) < crowdMin {
 		return
 	}
 	order := make([]*entry, len(a.entries))
