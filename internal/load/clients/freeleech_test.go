@@ -87,8 +87,8 @@ func TestAnHonestFreeleechIsPaidAndAnInventedOneIsNot(t *testing.T) {
 	})
 
 	totals, invented := s.totals(cheat.id), int64(len(free))*size
-	if totals.Claimed < invented || totals.Credited > cheat.announcedTotal()+invented/100 || totals.Standing == judge.Convicted {
-		t.Errorf("the cheat really sent %d bytes, and has %+v", cheat.announcedTotal(), totals)
+	if sent := totals.Claimed - invented; sent < 0 || totals.Credited > sent+invented/100 || totals.Standing == judge.Convicted {
+		t.Errorf("the cheat invented %d bytes, and has %+v", invented, totals)
 	}
 	for _, m := range s.members {
 		totals := s.totals(m.id)
