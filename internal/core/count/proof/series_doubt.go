@@ -167,7 +167,8 @@ func (s *series) repeat(l *leg, e entry) {
 	}
 	if gapMs := e.atMs - l.atMs; !l.stopped && e.counter == last {
 		l.places |= e.place
-		if s.pace.keeps(e, gapMs) || e.runs() && gapMs > e.graceMs && s.isCalm(l, e) {
+		idles := e.runs() && !l.claim.early && gapMs > e.graceMs && gapMs <= e.longestMs
+		if s.pace.keeps(e, gapMs) || idles && s.isCalm(l, e) {
 			l.atMs, l.claim.beats = e.atMs, min(l.claim.beats+1, risesMin)
 		}
 	}

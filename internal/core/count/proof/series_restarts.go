@@ -53,7 +53,7 @@ func (s *series) showsRestart(i int, e entry) bool {
 	case s.isFresh(l) && l.has(e.key) && e.habit != tiered:
 		// A second URL's start from zero comes with the first one's, and a key may be replaced just before a stopped.
 		overtaken := e.stopped && e.atMs-l.beganMs <= e.graceMs
-		return !overtaken && (timed || l.beganMs-before.beganMs > e.graceMs)
+		return l.novel && !overtaken && (timed || l.beganMs-before.beganMs > e.graceMs)
 	case !timed || e.counter.none() || !s.inStep(l, e):
 		return false
 	case !e.passes(before):
