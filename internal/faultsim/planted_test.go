@@ -142,9 +142,9 @@ var zonedBugs = map[string][]bug{
 		"a majority that includes the asker", durability, "cluster/replica/membership.go",
 		"return passed > len(ids)/2", "return passed+1 > len(ids)/2",
 	}},
-	"TestAPowerCutWithTwoOldDisksWaitsForAVoterThatIsSlow": {{
-		"no wait for the last voter", durability, "cluster/replica/recovery.go",
-		"answerWait = 2 * time.Second", "answerWait = 0",
+	"TestTwoOldDisksOfFiveWaitForAVoterThatIsSilent": {{
+		"no wait for the last voter", durability, "cluster/replica/inquiry.go",
+		"len(members.Voters) >= roster.VotersMax &&", "false &&",
 	}},
 	"TestOneRebootBesideOneDeadMachineOfFiveNeedsNoOperator": {{
 		"a wait for every voter", scenario, "cluster/replica/recovery.go",
