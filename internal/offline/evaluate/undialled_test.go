@@ -14,7 +14,7 @@ func undialledPercentPaid(t *testing.T, seed uint64) float64 {
 }
 
 // In about one such community of twenty, a ring's fast member is paid for its first swarm, before it has any record.
-var paidNewcomerSeeds = []uint64{87, 91}
+var paidNewcomerSeeds = []uint64{52, 87, 91}
 
 func TestKnownBugARingsNewcomerIsPaidForItsFirstSwarm(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
