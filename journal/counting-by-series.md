@@ -1,5 +1,7 @@
 # Sorting a deaf client's readings into runs
 
+Level 6 adds [signs of a plain restart](plain-histories.md).
+
 **The problem.** No delay, order or repetition of requests may raise a total (N21), so the axioms Grace and Opening should go.
 
 ## The first attempt
