@@ -14,9 +14,12 @@
 
 **What went.** The job that settled deferred charges, the backed-up multipliers, a backup's earlier copies of the directory, and the bridge's table of discounts and covering tokens. Only what applies level 5's logs is left, in `deferred_level5.go` and `discounts_level5.go`. A node of this build proposes no deferred charge at level 5, and the switch drops those that remain.
 
+**Under faults.** Two bridges followed 17,289 announces for two minutes, while nodes, bridges and the database were killed and the cluster was restored from a file. Each of 576 pairs was charged all but its stretch across the restore. For 553 that is known to the byte, and the rest announced during the backup.
+
 **Cost.**
 
-- Every restore gives away up to an interval of each running download, and all that it fetched while the cluster was lost, even if no rule was lost. That holds for a continuous backup too.
+- Every restore gives away up to an interval of each running download, and all that it fetched while the cluster was lost, even if no rule was lost. That holds for a continuous backup too. In a like load the last release charged every byte, and three sampled members now paid 12 to 36% less, since the lost time is a large part of so short a run.
+- If a deaf client's pause and resume were both lost, the cover's allowance for waste can fall on its next bytes. One such history was charged 782 of 800.
 - A site that had read the lost charges keeps them, since it only adds rises. They come off the member's next charges, and until then the site's total is above the tracker's.
 - A member with an unfinished download in the backup can overstate that one announce at no charge, and it backs an accomplice as a charged one does, within the usual limit on copies. It cannot choose when a restore comes.
 
