@@ -33,6 +33,9 @@ The follower's token is checked against the node's own copy of the directory. A 
 
 **Wrong guess.** A refused vouch reached the command line as "no leader", since a refusal is recorded in the directory first. Only the test with real processes showed that.
 
+**Wrong guess.** An index that no disk has was taken to mean old disks. A review found the other cause: old disks had been let go on while the follower was stopped, and it returned with a later power cut.
+The status then advised a restore that would have lost the newer writes. A node whose logs reach over 4 s past all of the backup now disregards it, since the disks that lose an entry are all older than that entry.
+
 **What is left.** Nothing tells without a follower, with one that stays away for 10 s, or for copies from before the first follower. Nor does anything if only the last second is lost.
 Positions are compared by index, since a backup has no terms. The finding is kept in memory, so restarting every node while the follower is stopped lets them go on.
 

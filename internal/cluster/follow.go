@@ -116,7 +116,7 @@ func (n *Node) HearBackup(request *LogRequest) {
 	}
 	positions := replica.BackupPositions{}
 	for _, group := range n.Layout().Groups() {
-		positions[group] = request.After[group].Index
+		positions[group] = request.After[group]
 	}
 	e.inbox.enqueue(func() { e.host.HearBackup(positions) })
 }

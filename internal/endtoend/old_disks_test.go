@@ -58,3 +58,34 @@ func TestAnOldDiskAsksForARestoreOfItsContinuousBackup(t *testing.T) {
 		}
 	}
 }
+
+// The operator has let an old disk go on without its follower, which returns only with a power cut.
+func TestADiskThatHasOutlivedItsBackupIsNotHeldByIt(t *testing.T) {
+	t.Parallel()
+	dir, old, rebooted := t.TempDir(), t.TempDir(), t.TempDir()
+	running := localtest.Start(t, local.Options{Dir: dir, Nodes: 1})
+	s := newSite(t, &running.Description)
+	f := s.follow(t.TempDir())
+	s.awaitBackedUp()
+	running.Stop()
+	must(t, os.CopyFS(old, os.DirFS(dir)))
+	addToken := func(name string) {
+		run(t, "access", "add-token", name, "--scopes", "read", "--api", s.Nodes[0].APIURL, "--token", s.Token)
+	}
+
+	running = localtest.Start(t, local.Options{Dir: dir})
+	for i := range 30 {
+		addToken(fmt.Sprint("lost-", i))
+	}
+	s.awaitBackedUp()
+	must(t, f.stop())
+	running.Stop()
+
+	running = localtest.Start(t, local.Options{Dir: old})
+	addToken("since")
+	running.Stop()
+	must(t, os.CopyFS(rebooted, os.DirFS(old)))
+	background(t, localtest.Binary(t), f.command(s)...)
+	localtest.Start(t, local.Options{Dir: rebooted})
+	addToken("after-the-power-cut")
+}

@@ -35,8 +35,9 @@ func (f *follower) ask(p *process) {
 	p.host.HearBackup(f.positions)
 	for _, group := range p.world.layout.Groups() {
 		if group != fsm.Roster {
-			read := p.host.ReadTail(group, fsm.Stamp{})
-			f.positions[group] = max(f.positions[group], read.Last().Index)
+			if read := p.host.ReadTail(group, fsm.Stamp{}); read.Last().Index > f.positions[group].Index {
+				f.positions[group] = read.Last()
+			}
 		}
 	}
 }

@@ -146,6 +146,14 @@ var zonedBugs = map[string][]bug{
 		"no wait for the last voter", durability, "cluster/replica/inquiry.go",
 		"len(members.Voters) >= roster.VotersMax &&", "false &&",
 	}},
+	"TestAMajorityOfOldDisksStaysDownBehindItsBackup": {{
+		"no wait for a follower", durability, "cluster/replica/backup_positions.go",
+		"backupWait = 10 * time.Second", "backupWait = 0",
+	}},
+	"TestAVouchForACopyIsRefusedSoAReturnLosesNothing": {{
+		"a vouch for a disk that has moved", durability, "cluster/replica/recovery.go",
+		"if h.surroundings.Moved {", "if false {",
+	}},
 	"TestOneRebootBesideOneDeadMachineOfFiveNeedsNoOperator": {{
 		"a wait for every voter", scenario, "cluster/replica/recovery.go",
 		"answerWait = 2 * time.Second", "answerWait = time.Hour",

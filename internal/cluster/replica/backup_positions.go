@@ -12,17 +12,30 @@ import (
 // each second, and gives a silent node up after about three.
 const backupWait = 10 * time.Second
 
-// BackupPositions has the index of each group's last entry in a continuous backup. Those entries were committed.
+// BackupPositions has each group's last entry in a continuous backup. Those entries were committed.
 //
 // When most voters have rebooted, nothing in the cluster tells a power cut from a return to older copies
 // of their disks. But after a power cut any majority still has every committed entry.
-type BackupPositions map[fsm.Group]uint64
+type BackupPositions map[fsm.Group]fsm.Stamp
 
 func (*BackupPositions) tag() tag { return tagBackupPositions }
 
 // Code implements codec.Value.
 func (p *BackupPositions) Code(c *codec.Coder) {
-	codec.Map(c, (*map[fsm.Group]uint64)(p), codec.Uint[fsm.Group], codec.Uint[uint64])
+	codec.Map(c, (*map[fsm.Group]fsm.Stamp)(p), codec.Uint[fsm.Group], func(c *codec.Coder, last *fsm.Stamp) {
+		codec.Uint(c, &last.Index)
+		codec.Int(c, &last.AtMs)
+	})
+}
+
+// endBefore reports whether every entry is earlier than a time, by more than the groups' clocks can differ.
+func (p *BackupPositions) endBefore(unixMs int64) bool {
+	for _, last := range *p {
+		if last.AtMs >= unixMs-2*clockToleranceMs {
+			return false
+		}
+	}
+	return true
 }
 
 // HearBackup takes the positions of a backup of this cluster's present epoch, and passes them on to the other nodes.
@@ -40,9 +53,13 @@ func (h *Host) HearBackup(positions BackupPositions) {
 
 func (h *Host) receiveBackupPositions(positions BackupPositions) {
 	h.backupExpectedUntil = h.awake + tailAgeMax
+	if positions.endBefore(h.foundUntilMs) {
+		// This disk is no older than the backup. If it lacks entries, the cluster has gone on without them, and a restore would lose what came since.
+		positions = nil
+	}
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && r.trust() == Recovering {
-			r.hearBackup(positions[g.name])
+			r.hearBackup(positions[g.name].Index)
 		}
 	}
 }

@@ -47,6 +47,8 @@ type Host struct {
 	surroundings Surroundings
 	// backupExpectedUntil is when a follower that stays silent counts as retired.
 	backupExpectedUntil time.Duration
+	// foundUntilMs is the time of the latest entry that the disk had at the start.
+	foundUntilMs int64
 
 	spell              spell
 	incarnations       Incarnations

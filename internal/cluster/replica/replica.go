@@ -118,8 +118,11 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 		return nil
 	}
 	r.log.append(entries)
+	h.foundUntilMs = max(h.foundUntilMs, found.Snapshot.AtMs)
 	for _, entry := range entries {
-		h.Observe(openEntry(entry).causal)
+		in := openEntry(entry)
+		h.Observe(in.causal)
+		h.foundUntilMs = max(h.foundUntilMs, in.atMs)
 	}
 	r.recallMembers()
 	if boot.Old {
