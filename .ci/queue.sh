@@ -11,7 +11,7 @@ step() {
 # own_cores prints the numbers of the cores that this process may use.
 own_cores() {
 	local range
-	for range in $(taskset -pc $$ | sed 's/.*: //; s/,/ /g'); do
+	for range in $(taskset -pc $BASHPID | sed 's/.*: //; s/,/ /g'); do
 		seq "${range%-*}" "${range#*-}"
 	done
 }

@@ -1,38 +1,56 @@
 package internal_test
 
 import (
-	"os"
 	"os/exec"
 	"regexp"
 	"slices"
-	"strings"
 	"testing"
 )
 
+// runQueue runs the steps that a script adds, and returns the lines that begin with "== ", and whether the report passed.
+func runQueue(t *testing.T, steps string) (lines []string, passed bool) {
+	if _, err := exec.LookPath("taskset"); err != nil {
+		t.Skip("the script needs Linux's taskset")
+	}
+	queue := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", "source .ci/queue.sh\n"+steps+`
+		run_queue "$0"
+		report "$0"`, t.TempDir())
+	queue.Dir = ".."
+	output, err := queue.Output()
+	lines = regexp.MustCompile(`(?m)^== .*$`).FindAllString(string(output), -1)
+	slices.Sort(lines)
+	return lines, err == nil
+}
+
 func TestCIReportsEveryStepThatDidNotSucceed(t *testing.T) {
-	script, err := os.ReadFile("../.ci/run")
-	if err != nil {
-		t.Fatal(err)
-	}
-	if _, err := exec.LookPath("bash"); err != nil {
-		t.Skip("the script needs bash")
-	}
-	functions := regexp.MustCompile(`(?ms)^(start|finish)\(\) \{$.*?^\}$`).FindAllString(string(script), -1)
-	steps := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", strings.Join(functions, "\n")+`
-		scratch=$0 titles=() running_max=100
+	got, passed := runQueue(t, `
 		signal() { kill "-$1" "$BASHPID"; }
 		quietly() { trap - EXIT; false; }
 		midway() { false; true; }
-		start terminated signal TERM
-		start killed signal KILL
-		start silent quietly
-		start midway midway
-		start good true
-		finish`, t.TempDir())
-	steps.Dir = ".."
-	output, err := steps.Output()
-	got := regexp.MustCompile(`(?m)^== .*$`).FindAllString(string(output), -1)
-	if want := []string{"== FAILED: terminated", "== FAILED: killed", "== FAILED: silent", "== FAILED: midway", "== good"}; err != nil || !slices.Equal(got, want) {
-		t.Errorf("the steps are reported as %q, %v", got, err)
+		step 1 terminated signal TERM
+		step 1 killed signal KILL
+		step 1 silent quietly
+		step 1 midway midway
+		step 1 good true`)
+	if want := []string{"== FAILED: killed", "== FAILED: midway", "== FAILED: silent", "== FAILED: terminated", "== good"}; passed || !slices.Equal(got, want) {
+		t.Errorf("the steps are reported as %q, and the run passed: %t", got, passed)
+	}
+}
+
+func TestCIGivesNoCoreToTwoStepsAndKeepsTheirOrder(t *testing.T) {
+	got, passed := runQueue(t, `
+		hold() {
+			mapfile -t cores < <(own_cores)
+			mkdir "${cores[@]/#/$0/core}"
+			sleep 0.1
+			rmdir "${cores[@]/#/$0/core}"
+			touch "$0/$1"
+		}
+		after=last step 1 follower test -e "$0/last"
+		step 1 first hold first
+		step 1 second hold second
+		step 9999 last hold last`)
+	if want := []string{"== first", "== follower", "== last", "== second"}; !passed || !slices.Equal(got, want) {
+		t.Errorf("the steps are reported as %q, and the run passed: %t", got, passed)
 	}
 }
