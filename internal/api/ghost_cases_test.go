@@ -8,8 +8,10 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 )
 
 func (h *haunted) wantGhostCases(when string, want ...model.MemberID) {
@@ -35,6 +37,23 @@ func TestAGhostsCaseEndsOnceItHasReportedEverything(t *testing.T) {
 	h.settle()
 	h.wantGhostCases("once it has reported")
 	site{h.site, t}.want("POST /v1/members/2/ban", `{"reason":"r","on_judgment":true}`, 409, "")
+}
+
+func TestAGhostsCaseOutlastsASplitThatComesToLightDuringARound(t *testing.T) {
+	h := haunt(t)
+	h.show(0, hauntedBytes)
+	h.settle()
+	engine := h.site.Engine
+	known := engine.Layout()
+	for engine.Layout().TorrentGroup(hauntedHash) == known.TorrentGroup(hauntedHash) {
+		h.check(engine.Split())
+	}
+	lagging := func() (layout fsm.Layout) {
+		layout, known = known, engine.Layout()
+		return layout
+	}
+	h.check(pipeline.SpreadGhosts(h.site.Service.Cluster, lagging, new(engine.Directory().Policy())))
+	h.wantGhostCases("after that round", hauntedGhost)
 }
 
 // hideTwoCopies has the leecher and a second one, which it returns, each hide a copy.

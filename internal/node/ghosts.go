@@ -15,6 +15,6 @@ func (n *node) spreadGhosts(ctx context.Context) {
 		if policy := n.directory.Policy(); !policy.Follows(model.Canaries) || len(n.directory.Hosts()) == 0 {
 			return nil
 		}
-		return pipeline.SpreadGhosts(n.cluster, n.layout(), new(n.directory.Policy()))
+		return pipeline.SpreadGhosts(n.cluster, n.layout, new(n.directory.Policy()))
 	})
 }

@@ -14,14 +14,15 @@ import (
 // SpreadGhosts gathers the hidden downloads of all torrent shards. It opens a case for each of their members, ends those
 // that have none left, and has every torrent shard give those members canaries. A shard that does not answer is left out,
 // and no case ends then. It needs model.Canaries.
-func SpreadGhosts(caller fsm.Caller, layout fsm.Layout, policy *model.Policy) (missed error) {
+func SpreadGhosts(caller fsm.Caller, shards fsm.ShardMap, policy *model.Policy) (missed error) {
 	var cases []canary.Case
-	complete := true
+	layout, complete := shards(), true
 	for _, shard := range layout.TorrentGroups() {
 		found, err := torrent.HiddenDownloads.Call(caller, shard, new(model.MemberID))
 		cases, missed = append(cases, found...), errors.Join(missed, err)
 		complete = complete && err == nil && len(found) < torrent.HiddenDownloadsMax
 	}
+	complete = complete && shards() == layout // a split hides the torrents that it has moved
 	var suspects torrent.Suspects
 	concerns, hiding := map[fsm.Group]ledger.Concerns{}, map[model.MemberID]bool{}
 	for _, ghost := range canary.Rank(cases) {
