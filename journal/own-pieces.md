@@ -45,6 +45,8 @@ Tours ask again only for a surplus, and the fastest members are gone after one e
 
 I took storms for done after the third row, since 2,000 members were enough for the witnesses. At 6,000 they are not: about 700 members left before any met them. A member that leaves as it finishes is the twin of a cheat that does, so the record decides. That cheat is paid for its first storm, up to 10 GiB, and its later downloads pay only others until they are a habit.
 
+The invented downloads open a gap, and a storm with a gap holds every surplus that lacks a whole proof. So on one seed of `surge-spoofed` with 400 members three fast leavers lost 24 GiB, and honest credit was 99.21%. A gap that is all the held upload of unproved downloaders now holds no other surplus, which gives 99.98%.
+
 `storm-free` with 6,000 newcomers credits 83.05% at both levels, since 1,018 members were asked for their first piece and left without sending one. With a budget of 60 GiB from the start it was 609 members and 89.8%. So a budget that anticipates a storm's downloads would recover about two fifths. That was not built.
 
 ## What honest members pay

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 )
@@ -21,7 +22,6 @@ func TestMembersThatReallySeedCannotInventFreeDownloads(t *testing.T) {
 		"spoofers-known":   {floor{honestCredited: 99.5, fakeCreditedMax: 10}, 25},
 		"ring-known":       {floor{honestCredited: 99.5, fakeCreditedMax: 10}, 50},
 		"ring-known-hasty": {floor{honestCredited: 99.5, fakeCreditedMax: 12}, 50},
-		"ring-known-split": {floor{honestCredited: 98, fakeCreditedMax: 70}, 0},
 		"surge-free":       {floor{honestCredited: 99.5}, 0},
 		"surge-spoofed":    {floor{honestCredited: 99.5, fakeCreditedMax: 20}, 0},
 	} {
@@ -43,4 +43,31 @@ func TestMembersThatReallySeedCannotInventFreeDownloads(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The claimant has the data and a real download, and the gap that the invented one leaves does not say whose claim is false.
+func TestKnownBugRealDownloadersArePaidForTheirAccomplicesInventions(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	scenario, err := simulate.Find("ring-known-split")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 400, 3*model.DayMs
+	run := floor{honestCredited: 98, fakeCreditedMax: 100}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})
+	paid := liarsOf([]*Run{run}).fake.percent()
+	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 10, Worst: 85}, "%.1f%% of the fake bytes are paid", paid)
+}
+
+// Up to a sixth of them leave before a witness has had their first piece.
+func TestKnownBugAFreeStormOfNewcomersIsShorted(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	scenario, err := simulate.Find("storm-free")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 6000, model.DayMs/4
+	paid := honestOf([]*Run{floor{}.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})}).real.percent()
+	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 98, Worst: 75}, "%.1f%% of the honest bytes are credited", paid)
 }

@@ -168,6 +168,29 @@ func TestAMemberThatLeavesAStormAsItFinishesHasTheBenefitOfTheDoubt(t *testing.T
 	}
 }
 
+// Member 1 seeds a storm, and sends twenty copies on one early piece. Member 2 invents one, down and up, which is the whole gap.
+func TestAnInventedCopyHoldsNoOtherSurplusInAStorm(t *testing.T) {
+	const size, leechers = 1 << 30, 20
+	h := &history{size: size, claims: []evidence.Claim{
+		{Member: 1, Period: during(0, 0), Uploaded: leechers * size, UpPercent: 100},
+		{Member: 2, Period: during(0, 0), Uploaded: size, UpPercent: 100, Downloaded: size, LeftBefore: size},
+	}}
+	record := &evidence.Storm{StartMs: firstMs, Toured: true, Members: []model.MemberID{1, 2}}
+	for member := range model.MemberID(leechers) {
+		h.claims = append(h.claims, evidence.Claim{Member: 3 + member, Period: during(0, 0), Downloaded: size, LeftBefore: size, DownPercent: 100})
+		record.Members = append(record.Members, 3+member)
+	}
+	sums := h.followKnown(t, func(n int64, in *evidence.Inputs) {
+		if early := goodPiece(1, 5, in.Window); n == 0 {
+			early.PartBytes = 1
+			in.Storm, in.Observations = record, append(in.Observations, early)
+		}
+	})
+	if sums[1].Backed != leechers*size || sums[2].Backed != 0 {
+		t.Errorf("the seeder has %+v, and the cheat %+v", sums[1], sums[2])
+	}
+}
+
 // Its member was asked before the switch, and is not asked again.
 func TestADownloadThatIsHalfDoneAtTheSwitchToLevel6NeedsNoNewPiece(t *testing.T) {
 	const size = 1 << 30

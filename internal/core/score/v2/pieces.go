@@ -100,7 +100,7 @@ func (a *assessment) vouchedFor(e *entry) int64 {
 }
 
 // showedData is the stage of that name. A piece of any torrent will do if the whole gap is the upload of members
-// that downloaded nothing, and have sent no piece although audits have had their time. The other claims then balance.
+// that show no sign of this one although audits have had their time. The other claims then balance.
 func (s *scorer) showedData(a *assessment, e *entry) bool {
 	if !e.sendsGoodData() {
 		return false
@@ -112,7 +112,11 @@ func (s *scorer) showedData(a *assessment, e *entry) bool {
 }
 
 // datalessOf returns an account's unpaid bytes if its member has neither sent a good piece nor reported a download.
+// Of a storm's member whose free download is unproved, it returns those that wait with that download.
 func (s *scorer) datalessOf(a *assessment, e *entry) float64 {
+	if a.period.storm != nil && s.lacksOwnProof(e) {
+		return max(0, e.reached(a.period)-float64(max(e.drawn, s.beyondUnproved(e))))
+	}
 	if e.sendsGoodData() || s.downloads.Backed(e.Member) > 0 {
 		return 0
 	}
