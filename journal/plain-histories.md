@@ -46,6 +46,8 @@ Each sign was switched off alone, on 6,000 histories in a log. With all of them 
 | A start that lacks no more, and a punctual fall or rise after a start that is no copy | 1, 1 and 0 | yes, since hand-written traces have them |
 | Zeros on time after a start; a `completed` keeps its beats; a start ends a claim; a start after an empty run | 1, 0, 0 and 0 | no |
 
+A `completed` that repeats the first download's moves the timer too. That was added for a trace written by hand, and was not measured alone.
+
 ## What failed
 
 - **Believing a timer after a repeated start.** It made no generated history too high, so it was committed. The check under load then counted a run twice within minutes:
@@ -67,6 +69,7 @@ On 10,000 new seeds of each faulty network, a cell is the histories that are too
 | Behind a mirror, late by up to ten intervals | 27, 5.55% | 33, 5.06% |
 
 Three of those rows were read. Of twelve histories that only level 6 counted too high, five were then mended, and the tables were not measured again. Five of the rest come from two late announces in a row.
+On 3,000 further seeds of each row, the final counter had 15 too high, four of which level 5 does not have.
 
 ## What is left
 

@@ -116,6 +116,15 @@ func TestKnownBugALateStoppedCountsAgainAcrossTheSwitch(t *testing.T) {
 		said{18, 1, periodic, 100, 0, 0}, said{24, 1, periodic, 452, 0, 0}, said{26, 1, stop, 328, 0, 0}), sentAt(5, 10))
 	got := uploadAcrossLevel5(t, model.Level4, requests[:5], requests[5:])
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 780, Worst: 1045}, "counted %d of 780", got)
+	t.Run("it passes the present run, at level 6", func(t *testing.T) {
+		requests[4].Uploaded = 152
+		r := newRigAt(t, model.Level4, 6000)
+		got := r.play(requests[:5], -1).uploaded
+		r.policy.Raise(model.Level6)
+		r.raiseToLevel4() // it sends the policy
+		got += r.playToTheEnd(requests[5:], -1).uploaded
+		knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 480, Worst: 593}, "counted %d of 480", got)
+	})
 }
 
 // Level 4 has not paid the present run, so its last announce passes for a late one.

@@ -18,7 +18,7 @@ import (
 //
 //	go test ./internal/core/torrent -run PlainHistories -v -plain-histories 10000 -history-seed 1000000
 //
-// About one of its histories in 2,000 fails, as that entry describes.
+// About one of its histories in 1,400 fails, as that entry describes.
 
 var plainHistories = flag.Int("plain-histories", 400, "how many plain histories are heard in each way")
 
@@ -326,5 +326,16 @@ func TestAnAnnounceAnIntervalAfterACopiedStartBeginsNoRun(t *testing.T) {
 			rest := []said{{4200 + gapSec, 1, periodic, 42, 0, 0}, {6000 + gapSec, 1, periodic, 68, 0, 0}}
 			requireCount(t, 68, after(requestsOf("-lt0D80-", slices.Concat(history, rest)...), copyOf(0, 3), mishap))
 		}
+	}
+}
+
+// Both downloads send the same started and completed.
+func TestASecondDownloadWithoutUploadCounts(t *testing.T) {
+	for _, prefix := range []string{"", libtorrent} {
+		requests := after(requestsOf(prefix, said{0, 1, start, 0, 0, 1000}, said{600, 1, completed, 0, 1000, 0}, said{900, 1, stop, 0, 1000, 0},
+			said{5000, 1, start, 0, 0, 1000}, said{5600, 1, completed, 0, 1000, 0}, said{7400, 1, periodic, 0, 1000, 0}), fromALog)
+		expectNumber(t, "downloaded", newRig(t, usualIntervalMs).playToTheEnd(requests, 5).downloaded, 2000)
+		copied := after(requests[:5], copyOf(0, 3), copyOf(1, 4))
+		expectNumber(t, "downloaded with copies", newRig(t, usualIntervalMs).playToTheEnd(copied, 4).downloaded, 1000)
 	}
 }

@@ -1,6 +1,10 @@
 package proof
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // A start from zero begins a run unless it is late or a copy. This file has the signs that it is neither, for the rule
 // model.PlainRestarts: a fresh key, what the client lacks, and its timer. None needs a stopped before the start.
@@ -78,11 +82,11 @@ func (s *series) isPartedByKey(o *leg, e entry) bool {
 }
 
 // noteRepeat takes a request of leg i that is like an earlier one, and so counts nothing. Unless it repeats the last, it is
-// an old copy, or else this run has moved just what an earlier one had. It then comes when the client's timer ends.
+// an old copy, or else this run has moved just what an earlier one had. It then comes when the client's timer or its download ends.
 func (s *series) noteRepeat(i int, e entry) {
 	switch l := &s.legs[i]; {
 	case e.counter == l.top.higher(l.claim.Pair), e.counter.none() && e.runs():
-	case i > 0 && s.isApart(l) && s.inStep(l, e):
+	case i > 0 && s.isApart(l) && s.inStep(l, e), e.event == model.EventCompleted && l.refetches && s.isCalm(l, e):
 		l.atMs = e.atMs
 	case e.atMs-l.atMs >= atOnceMs:
 		l.copied = true
