@@ -48,3 +48,26 @@ func TestAFollowerWritesItsHeadNoFasterThanABucketAllows(t *testing.T) {
 		}
 	})
 }
+
+// interruptibleStore fails a read whose context has ended, as a real one does.
+type interruptibleStore struct{ objects.Store }
+
+func (s interruptibleStore) Get(ctx context.Context, name string) (io.ReadCloser, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	return s.Store.Get(ctx, name)
+}
+
+func TestAFollowerThatIsStoppedAsItStartsStoresALastSegment(t *testing.T) {
+	f := newFollowed(t, 1, time.Hour)
+	must(t, f.follow(4))
+	before := f.sound().Head.Segment
+	f.follower.Store = interruptibleStore{f.store}
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	must(t, f.follower.Run(ctx))
+	if after := f.sound().Head.Segment; after != before+1 {
+		t.Errorf("the backup went from segment %d to %d", before, after)
+	}
+}

@@ -80,7 +80,11 @@ type sealedSegment struct {
 // Run follows until ctx ends, and then stores a last segment. It waits out any failure of the cluster or the store, once it has
 // reached the store. It fails if it is refused, or if another follower takes over.
 func (f *Follower) Run(ctx context.Context) error {
-	if err := f.Resume(ctx); err != nil {
+	// A signal that comes while the head is read must not cost the last segment.
+	resuming, endResuming := context.WithCancel(context.WithoutCancel(ctx))
+	defer endResuming()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastRoundMax, endResuming) })()
+	if err := f.Resume(resuming); err != nil {
 		return err
 	}
 	defer f.Close()
@@ -89,7 +93,7 @@ func (f *Follower) Run(ctx context.Context) error {
 		began := time.Now()
 		err := f.Round(ctx)
 		next := time.After(f.Every - time.Since(began))
-		if f.readyAt.After(began) { // so that the next head is ready just when it may be written
+		if err == nil && f.readyAt.After(began) { // so that the next head is ready just when it may be written
 			next = time.After(f.Every - time.Since(f.headAt) - f.readyAt.Sub(began))
 		}
 		switch _, final := errors.AsType[finalError](err); {

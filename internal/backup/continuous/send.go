@@ -52,7 +52,12 @@ func (f *Follower) send(ctx context.Context) error {
 // a folder fails if its disk changes meanwhile. So both go to the disk whose head was checked.
 func (f *Follower) storeUnsent(ctx context.Context) error {
 	head := &f.unsent.head
-	defer func() { f.headAt = time.Now() }()
+	var written bool
+	defer func() {
+		if written {
+			f.headAt = time.Now()
+		}
+	}()
 	return f.Store.Put(ctx, f.nameFor(head), func(w io.Writer) error {
 		if err := objects.PutBytes(ctx, f.Store, head.segmentName(head.Segment), f.unsent.bytes); err != nil {
 			return err
@@ -61,6 +66,7 @@ func (f *Follower) storeUnsent(ctx context.Context) error {
 		if err := f.mayReplaceHead(ctx); err != nil {
 			return err
 		}
+		written = true
 		return head.write(w, f.SigningKey)
 	})
 }
