@@ -1,5 +1,7 @@
 # The load of CI's real-time steps
 
+[One queue](ci-queue.md) has superseded the stages that this describes.
+
 CI refused a build for two tests that had passed on the same commit. Its last stage started 17 steps at once, and the load reached 290 on 32 cores. The stage before ran the real clients beside the bridges' tests, which start 32 clusters and databases at once. The first guess had been that all of these "mostly wait".
 
 These are single runs on five or six cores of a shared machine.
