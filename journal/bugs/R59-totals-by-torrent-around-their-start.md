@@ -17,4 +17,4 @@
 **Open.** Totals that began at level 4 stay as they are. Levels 1 to 3 did not always keep a hold's torrent, so a pardon or the allowance pays such bytes without one, until feature level 6. Keeping the totals while the feed is off was weighed and not built, since off could then never stop their growth. A bridge still waits for approval after a backup without them.
 
 **Feature level 6.** One pass of housekeeping reads the history of each member with such bytes. It takes the claims of those levels, less what was backed by name, and keeps the newest that add up to what is still withheld. They lie beside the holds and only name later transfers, since changing the holds would have needed a new kind of step for replay. The test is `TestBytesThatLevel3HeldArePaidUnderTheirTorrents`, which credits a torrent 1,000 of 1,000 bytes where it had none.
-What is paid in the minutes before the pass reaches a member still has no torrent. A part of the pool is still worth its average, so a torrent's award is exact only when all of it is paid at once or has one multiplier.
+What is paid before the pass reaches a member still has no torrent (`TestKnownBugAPardonRightAfterTheSwitchPaysLevel3sBytesWithoutATorrent`, which is the old test unchanged). Refusing pardons until then was not built, since one unreadable history would stop the pass and so those pardons. A part of the pool is still worth its average, so a torrent's award is exact only when all of it is paid at once or has one multiplier.

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 func TestBytesThatLevel3HeldArePaidUnderTheirTorrents(t *testing.T) {
@@ -53,4 +54,14 @@ func TestEachTorrentOfLevel3sHeldBytesGetsItsOwnWorth(t *testing.T) {
 			t.Errorf("1,000 bytes at %d00%% are paid as %+v", torrent, got)
 		}
 	}
+}
+
+// A command cannot read the history, and housekeeping has yet to.
+func TestKnownBugAPardonRightAfterTheSwitchPaysLevel3sBytesWithoutATorrent(t *testing.T) {
+	f := startWith(t, model.ThirdLevelPolicy(windowMs, windowMs))
+	f.holdOn(1, 1000, 1)
+	f.revise(func(p *model.Policy) { p.Level, p.TransferFeed = model.LevelMax, true })
+	f.pardon()
+	credited := f.listPairs(1)[Pair{1, model.InfoHash{1}}].Credited
+	knownbug.Expect(t, credited, knownbug.Bound[int64]{Right: 1000, Worst: 0}, "the torrent is credited %d of the 1,000 bytes", credited)
 }
