@@ -9,8 +9,8 @@ libtorrent 2.0.8 sends both the same peer id and counters, so everything counted
 
 libtorrent's ids end in four bytes that name the client and the torrent. An announce that echoes the same client's id of another torrent
 moves its count on without paying, makes no snatch, and gets no id. So each rise counts in the swarm whose id the client held, and that
-stays the same until its next launch. The other swarm issues ids again once the echoed one is older than an interval and a grace, so it
-takes over from a deleted torrent. No state is added.
+stays the same until its next launch. The other swarm issues ids again once the echoed one is older than a day, so it
+takes over from a deleted torrent, whose refused announces count until then. No state is added.
 
 With five real libtorrents on a 32 MiB hybrid, each member's upload and download were exact, and each leecher made one snatch.
 
@@ -32,7 +32,11 @@ Only the chosen design was built. Seeding time still counts under both hashes, s
 The reply that a client reads last decides its swarm, so an upload and its download can count under different hashes. In the run above,
 11% of all upload was still held ten intervals later, and nobody was suspect. That is a known issue, and pairing the hashes ends it.
 
-## A wrong guess
+A client that holds an id of each swarm still counts twice at times. With two URLs and requests in random order, 22 of 100 histories were too high and 19 too low, by one rise in the first of each.
+
+## Wrong guesses
+
+The takeover first came after an interval and a grace. An outage of the counting shard over two announces then lost 200 of 900 bytes, which that shard would have counted on its return.
 
 We first took an announce without a turn to be of an unpaired hash. A deleted first hash has no turn either, and two of the generated
 histories of paired hashes lost bytes. The record's own turn now counts too.

@@ -24,3 +24,13 @@ func TestKnownBugAnUnpairedHybridsUploadAndDownloadCanCountUnderDifferentHashes(
 	got := max(unbacked[r.first], unbacked[r.second])
 	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 0, Worst: 100}, "%d bytes have no download in their swarm", got)
 }
+
+// With an id for each hash, a client sends what it would for two torrents. With two URLs, libtorrent can hold one of each swarm's.
+func TestKnownBugAnUnpairedHybridCountsTwiceWithTwoTrackerIDs(t *testing.T) {
+	r := newUnpairedRig(t)
+	r.sharesID = false
+	r.report(0, r.first, r.second)
+	r.report(100, r.first, r.second)
+	got := r.totals().uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 100, Worst: 200}, "%d bytes count for 100", got)
+}

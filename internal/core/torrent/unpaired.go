@@ -11,6 +11,10 @@ import (
 // same peer id and counters, and keeps one tracker id for the two. So its ids end in a mark of their client and their torrent,
 // and an announce counts only in the swarm whose id it echoes. The other swarm issues none, unless the first has stopped answering.
 
+// takeOverMs is chosen. It outlasts a shard's outage, after which the first swarm counts all that it has missed.
+// If that torrent is deleted instead, it counts its refused announces meanwhile.
+const takeOverMs = model.DayMs
+
 // idMark has two bytes for the client, and two for the torrent.
 type idMark [4]byte
 
@@ -54,7 +58,7 @@ func (k *account) takesTurns(a *model.Announce) bool {
 func (f *frame) trackerID(a *model.Announce, receipt *model.Receipt, otherSwarmAtMs int64) model.Receipt {
 	var marked [model.ReceiptBytesMax]byte
 	switch size := len(receipt.Bytes()); {
-	case otherSwarmAtMs != 0 && otherSwarmAtMs >= f.clock.Ago(f.policy.DueAfterMs()):
+	case otherSwarmAtMs != 0 && otherSwarmAtMs >= f.clock.Ago(takeOverMs):
 		return model.Receipt{}
 	case size == 0, size+len(idMark{}) > len(marked), !f.marksIDsOf(a):
 		return *receipt

@@ -69,12 +69,14 @@ func TestAnUnpairedHybridIsCountedOnWhenItsCountingHashIsDeleted(t *testing.T) {
 	r.report(0, r.first, r.second)
 	r.report(100, r.first, r.second)
 	r.delete(r.first)
-	for _, uploaded := range []int64{200, 300, 400} {
+	uploaded := int64(100)
+	for range model.DayMs/usualIntervalMs + 3 {
+		uploaded += 100
 		r.sayAtOnce(saying(peerOf(1, 1), periodic, uploaded, 0, 0), false)
 		r.pass(usualIntervalMs / 2)
 	}
-	r.report(500, r.second)
-	r.expect(500)
+	r.report(uploaded+100, r.second)
+	r.expect(uploaded + 100)
 }
 
 func TestAnUnpairedHybridIsCountedOnWhenItIsPaired(t *testing.T) {
@@ -108,4 +110,15 @@ func TestATrackerIDFromBeforeTheSwitchToLevel6StillDatesARun(t *testing.T) {
 	id.echoIn(&a)
 	r.mustAnnounce(&a)
 	r.expectUploaded(110)
+}
+
+func TestAnOutageOfAnUnpairedHybridsCountingShardLosesNothing(t *testing.T) {
+	r := newUnpairedRig(t)
+	r.report(0, r.first, r.second)
+	r.report(100, r.first, r.second)
+	for uploaded := int64(200); uploaded < 900; uploaded += 100 {
+		r.report(uploaded, r.second)
+	}
+	r.report(900, r.second, r.first)
+	r.expect(900)
 }
