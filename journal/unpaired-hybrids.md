@@ -37,6 +37,7 @@ A client that holds an id of each swarm still counts twice at times. With two UR
 ## Wrong guesses
 
 The takeover first came after an interval and a grace. An outage of the counting shard over two announces then lost 200 of 900 bytes, which that shard would have counted on its return.
+The longer wait has a price: a client that stopped announcing a deleted hash but kept its id would lose up to a day. We know of none that does, and did not test it.
 
 We first took an announce without a turn to be of an unpaired hash. A deleted first hash has no turn either, and two of the generated
 histories of paired hashes lost bytes. The record's own turn now counts too.
