@@ -38,7 +38,7 @@ const (
 	MissesForgiven
 	// MissesOwed only excuse a gap.
 	MissesOwed
-	// MissesHabitual do not even that.
+	// MissesHabitual do so too, and their member is the first to bear such a gap.
 	MissesHabitual
 )
 

@@ -32,6 +32,9 @@ func TestMembersThatReallySeedCannotInventFreeDownloads(t *testing.T) {
 				t.Fatal(err)
 			}
 			scenario.Members, scenario.DurationMs, scenario.QuietMs = 400, 3*model.DayMs, 8*hourMs
+			if name == "spoofers-known" {
+				scenario.Members = 1000 // since only one in fifty cheats
+			}
 			runs := []*Run{c.check(t, Job{Scenario: scenario, Seed: 1, Audits: true})}
 			honest, liars := honestOf(runs), liarsOf(runs)
 			if honest.suspect+honest.concerns+liars.convicted > 0 || 100*float64(liars.concerns) < c.shownPercent*float64(liars.members) {

@@ -250,10 +250,11 @@ func (s *scorer) tellRecord(f *freeCopy) {
 	if proved := min(f.bytes, f.vouched); proved > f.proved && f.host != 0 {
 		change.Proved, change.Host, f.proved = proved-f.proved, f.host, proved
 	}
-	if due && f.unproved() > missed {
+	// Less may hold no whole piece, so no witness could ask for one.
+	if due && f.unproved() > missed && f.unproved() >= min(s.size, s.in.PieceLength) {
 		missed, f.toldAtMs = f.unproved(), s.in.SealedAtMs
 	}
-	change.Missed, change.Misses = missed-f.missed, s.missesIn(missed)-s.missesIn(f.missed)
+	change.Missed, change.Misses = missed-f.missed, min(1, missed)-min(1, f.missed)
 	if change.Misses > 0 {
 		copy(change.Unpaid[:], s.unpaidBeside(f.Member))
 	}
@@ -266,14 +267,6 @@ func (s *scorer) tellRecord(f *freeCopy) {
 func (s *scorer) outageExcuses(f *freeCopy) bool {
 	prior, _ := s.prior(f.Member)
 	return s.in.WitnessesAwayMs >= f.atMs && prior.Misses != evidence.MissesHabitual
-}
-
-// missesIn is one for the missed bytes of a download, or zero if those may hold no whole piece.
-func (s *scorer) missesIn(missed int64) int64 {
-	if missed >= max(1, min(s.size, s.in.PieceLength)) {
-		return 1
-	}
-	return 0
 }
 
 // unpaidBeside lists the others with unpaid claims in the closed periods that have a member's free lots, the most unpaid first.
@@ -311,10 +304,8 @@ func (s *scorer) trustInOwnPiece(prior *evidence.Prior) trust {
 	switch {
 	case f == nil || f.unproved() == 0 || f.believed || !prior.EverVerified && f.host == 0:
 		return trustProved
-	case prior.Misses == evidence.MissesHabitual && f.leftStorm:
-		return awaitsPiece
 	case prior.Misses == evidence.MissesHabitual:
-		return trustRefuted
+		return awaitsPiece // it may really leave each time, so its uploaders must not be blamed
 	// The record must have counted this miss, or many at once would each be forgiven.
 	case prior.Misses == evidence.MissesForgiven && f.missed >= f.unproved() && f.toldAtMs+s.stepMs/2 <= s.in.SealedAtMs:
 		return trustProved

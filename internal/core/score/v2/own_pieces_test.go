@@ -191,6 +191,17 @@ func TestAnInventedCopyHoldsNoOtherSurplusInAStorm(t *testing.T) {
 	}
 }
 
+func TestADownloadOfLessThanAPieceIsNoMiss(t *testing.T) {
+	const size, got = 1 << 30, 1 << 10
+	h := &history{size: size, claims: []evidence.Claim{
+		{Member: 1, Period: during(0, 0), Uploaded: got, UpPercent: 100},
+		{Member: 2, Period: during(0, 0), Downloaded: got, LeftBefore: size, LeftAfter: size - got, Stopped: true},
+	}}
+	if told := h.followKnown(t, func(int64, *evidence.Inputs) {})[2].FreeBytes; told != (evidence.FreeBytes{}) {
+		t.Errorf("the downloader's record is told %+v", told)
+	}
+}
+
 // Its member was asked before the switch, and is not asked again.
 func TestADownloadThatIsHalfDoneAtTheSwitchToLevel6NeedsNoNewPiece(t *testing.T) {
 	const size = 1 << 30
