@@ -6,6 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // The client is first heard after the restore, in a run that has finished a download.
@@ -31,4 +32,14 @@ func TestARestoreJustAfterAMoveWithoutPeersRepeatsNoSnatch(t *testing.T) {
 			t.Errorf("if %s, it makes %d snatches", name, got)
 		}
 	}
+}
+
+// The site brought neither peers nor counts, so the shard is like a new site's. The client finished at the old tracker.
+func TestKnownBugARestoreJustAfterAMoveWithoutCountsRepeatsASnatch(t *testing.T) {
+	r := newSiteRig(t)
+	call(r.rig, torrent.NoteMovingIn, codec.Empty{})
+	r.restore(100, 60_000)
+	r.launch("-qB4520-", 1).say(periodic, 1<<40, 0)
+	got := r.totals().snatches
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 0, Worst: 1}, "it makes %d snatches", got)
 }
