@@ -106,6 +106,18 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 				}
 			})
 		}
+		t.Run(name+" in three communities", func(t *testing.T) {
+			t.Parallel()
+			var runs []*Run
+			for i := range uint64(3) { // one has about 24 liars, so its share moves by ten points whenever the audits are drawn anew
+				runs = append(runs, audited(t, name, 2, 400_000, func(job *Job) { job.Seed += i })...)
+			}
+			honest, dialled, others := honestOf(runs), liarsThat(runs, true), liarsThat(runs, false)
+			decided, liars := dialled.convicted+others.referred, dialled.members+others.members
+			if t.Logf("%d of %d liars are convicted or referred", decided, liars); 4*decided < 3*liars || honest.atBar+honest.referred > 0 {
+				t.Errorf("want three quarters, and no honest member: %d reach the bar, and %d are referred", honest.atBar, honest.referred)
+			}
+		})
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			runs := audited(t, name, 2, 400_000)
@@ -115,9 +127,6 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 			}
 			if dialled.members+others.members < 20 || 10*dialled.convicted < 7*dialled.members {
 				t.Errorf("%d of %d liars that can be dialled are convicted", dialled.convicted, dialled.members)
-			}
-			if decided, liars := dialled.convicted+others.referred, dialled.members+others.members; 10*decided < 7*liars {
-				t.Errorf("%d of %d liars are convicted or referred", decided, liars)
 			}
 			if others.atBar > 0 || others.referred == 0 || others.fake.percent() > 5 {
 				t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
