@@ -1,5 +1,7 @@
 # Storage audits
 
+From feature level 6 the advance pauses after a missed draw: see [paying the honest sooner](paying-the-honest-sooner.md).
+
 An account announced `left=0` on 22 torrents with nothing listening, and got all its seeding time. The starting design was a daily draw at a random
 moment, weighted by size times time, with each rise of the time paid by the share of the last 16 draws that passed.
 
