@@ -81,3 +81,5 @@ Level 6 loses in fewer histories than level 3, but more bytes. Nearly all have a
 
 The test excuses those, and a Transmission that has started twice and follows redirects. In the campaign 29 of 40,000 plays were low without any such excuse. Those that were read on other seeds were a second
 download after an empty run, and a Transmission that resumes within a patience of a `stopped` that may carry.
+
+Another generator, with copies, outages and losses, played 60,000 histories at both levels. None was too high, and the low ones fell from 8,808 to 7,116. Six were low only at level 6, each with a copied start, and were not traced.

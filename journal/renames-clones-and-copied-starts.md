@@ -39,3 +39,6 @@ Redirecting each deaf client's first `stopped` would show its habit. That was no
 The check under load counted two deaf Transmissions one byte low. Its last `stopped` has one byte more than the announce just before. The records were not kept, but a retried `started` gives the same on the rig.
 The client may then have two tiers, so its facts leave out a `stopped` that can hold the run before. Its series can tell more, and now goes on once both have the same total.
 Of 2,000 deaf Transmissions with replays, 105 are low where 124 were at level 5. None of 8,000 on the four networks was too high.
+
+**That was only one cause.** The next check under load still had one total of 4,513 a byte low. A model of its client is low in 6 of 3,000 lives, against 44 at level 5.
+The three shortest stop within a patience of their restart, with a run that is large enough to hold the first, and one of them has no fault. That is a limit in [the manual](../docs/counting.md#the-limit), and no remedy was tried.
