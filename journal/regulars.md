@@ -45,3 +45,5 @@ The cheat that this invites is regulars who inflate by no more than the stranger
 The first version spared regulars in any unbalanced period. Gaps from timing, excuses and unproved free downloads are no stranger's doing, and sparing there only moved doubt to honest newcomers. It now needs a gap beyond those, and leaves storms out. The figures of `regulars` did not change.
 
 With six inflaters in every release and no witness, up to a quarter of the seedboxes' upload is still held. That is a known issue.
+
+So is the reverse case, which a cross-check found after the choice. If one of eight regulars triples and no witness comes, the others are credited 89.2%, and 89.1% with nobody spared. With one of four, the honest strangers fell from 94.7 to 90.6%; there the inflater was paid in full and an honest regular was suspect with or without the rule. No remedy has been tried.

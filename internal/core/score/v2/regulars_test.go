@@ -13,8 +13,8 @@ import (
 const seedboxes = 8
 
 // releases has members 1 to seedboxes join each of 24 releases and do most of its uploading, beside 46 members who never
-// return. Of those, inflaters claim 3 to 15 times what they send. The seedboxes claim boxFactor times that.
-func (s *site) releases(inflaters int, boxFactor float64) {
+// return. Of those, inflaters claim 3 to 15 times what they send. The first tripling seedboxes claim three times that.
+func (s *site) releases(inflaters, tripling int) {
 	const size, strangers = 2 * gB, 46
 	random, next := rand.New(rand.NewPCG(1, 2)), model.MemberID(100)
 	for release := range int64(24) {
@@ -30,8 +30,11 @@ func (s *site) releases(inflaters int, boxFactor float64) {
 		for i, weight := range weights {
 			member, factor, fromMs, takesMs := next+1+model.MemberID(i), 1.0, atMs+minute+random.Int64N(9*minute), 10*int64(minute)
 			if i < seedboxes {
-				member, factor, fromMs, takesMs = model.MemberID(1+i), boxFactor, atMs+minute/2, 2*minute
-			} else if i < seedboxes+inflaters {
+				member, fromMs, takesMs = model.MemberID(1+i), atMs+minute/2, 2*minute
+			}
+			if i < tripling {
+				factor = 3
+			} else if i >= seedboxes && i < seedboxes+inflaters {
 				factor = 3 + 12*random.Float64()
 			}
 			claimed := int64(factor * weight / sum * float64(len(weights)-1) * size)
@@ -58,7 +61,7 @@ func TestRegularsDoNotBearTheGapsOfStrangers(t *testing.T) {
 	}{"two inflaters": {2, 98}, "six": {6, 70}} {
 		t.Run(name, func(t *testing.T) {
 			s := newSite(t)
-			s.releases(c.inflaters, 1)
+			s.releases(c.inflaters, 0)
 			for box := range model.MemberID(seedboxes) {
 				s.wantStanding(1+box, judge.Good)
 			}
@@ -71,7 +74,7 @@ func TestRegularsDoNotBearTheGapsOfStrangers(t *testing.T) {
 
 func TestRegularsThatInflateTogetherStillBearTheirOwnGaps(t *testing.T) {
 	s := newSite(t)
-	s.releases(0, 3)
+	s.releases(0, seedboxes)
 	for box := range model.MemberID(seedboxes) {
 		s.wantStanding(1+box, judge.Suspect)
 	}
@@ -83,7 +86,21 @@ func TestRegularsThatInflateTogetherStillBearTheirOwnGaps(t *testing.T) {
 // No release balances and no witness comes, so the seedboxes never earn a record, and the inflaters' claims are of their size.
 func TestKnownBugRegularsBesideInflatersInEveryReleaseAreShorted(t *testing.T) {
 	s := newSite(t)
-	s.releases(6, 1)
+	s.releases(6, 0)
 	got := s.seedboxesCredited()
 	knownbug.Expect(t, got, knownbug.Bound[float64]{Right: 95, Worst: 70}, "%.1f%% of their upload is credited", got)
+}
+
+// It always comes with the honest regulars, so no gap tells it from them. Strangers claim enough to make up each, so all are spared.
+func TestKnownBugARegularThatInflatesAloneShortsTheOthers(t *testing.T) {
+	s := newSite(t)
+	s.releases(0, 1)
+	var credited, claimed int64
+	for member, r := range s.results {
+		if member != 1 {
+			credited, claimed = credited+r.Credited, claimed+r.Claimed
+		}
+	}
+	got := 100 * float64(credited) / float64(claimed)
+	knownbug.Expect(t, got, knownbug.Bound[float64]{Right: 99, Worst: 88}, "%.1f%% of the honest upload is credited", got)
 }
