@@ -15,7 +15,7 @@ CI took 1,846 s on 32 cores, and twice refused good work. It had eight stages, e
 
 The long tests are found by their call of `longtest`, and named with `-run`, so no quick test runs twice. The README's command still runs as it is printed, after the packages that read no clock have passed and are cached.
 
-The first run, from a cold cache, took 1,550 s and about 25,000 s of processor time. So 32 cores cannot do this work in under 13 minutes, however it is packed. It showed four mistakes.
+The first run, from a cold cache, took 1,550 s and about 24,000 s of processor time. So 32 cores cannot do this work in under 12 minutes, however it is packed. It showed four mistakes.
 
 - A first step built everything on all cores, and for its last 40 s one compiler of C ran alone. Steps that need no server now start at once.
 - The API's tests took 624 s in one process under the race detector. They now run in three.
