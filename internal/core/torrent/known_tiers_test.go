@@ -105,6 +105,13 @@ func TestKnownBugADeafPartialSeedLosesQuickRuns(t *testing.T) {
 	knownbug.Expect(t, low, knownbug.Bound[int]{Right: lowAtLevel3, Worst: 27}, "%d recordings are too low", low)
 }
 
+func TestKnownBugADeafTransmissionsQuickSecondRunLosesItsLastRise(t *testing.T) {
+	requests := requestsOf(transmission, said{0, 1, start, 0, 0, 0}, said{100, 1, periodic, 30, 0, 0}, said{228, 1, periodic, 60, 0, 0}, said{229, 1, stop, 67, 0, 0},
+		said{230, 1, start, 0, 0, 0}, said{280, 1, periodic, 40, 0, 0}, said{330, 1, periodic, 70, 0, 0}, said{331, 1, stop, 71, 0, 0})
+	got := newRig(t, 300_000).playToTheEnd(requests, 7).uploaded
+	knownbug.Expect(t, got, knownbug.Bound[int64]{Right: 138, Worst: 137}, "counted %d of 138", got)
+}
+
 // expectTierLoss is for the sum of some seeds' histories. None may count too much.
 func expectTierLoss(t *testing.T, h tierHabits, seeds ...uint64) {
 	t.Helper()
