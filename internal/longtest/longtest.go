@@ -1,5 +1,5 @@
 // Package longtest marks the tests that would keep `go test ./...` busy for an hour on two cores.
-// They run when -run selects them, or when LANTERNHOLD_LONG_TESTS is set, as it is in .ci/run.
+// They run when -run selects them, as .ci/run does, or when LANTERNHOLD_LONG_TESTS is set.
 package longtest
 
 import (

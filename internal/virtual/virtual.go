@@ -33,6 +33,11 @@ func Run(t *testing.T, test func(*testing.T)) {
 		if os.Getenv(chosenVariable) == t.Name() {
 			synctest.Test(t, func(t *testing.T) {
 				t.Cleanup(func() { time.Sleep(windDown) })
+				t.Cleanup(func() {
+					if t.Skipped() {
+						t.Error("skip before virtual.Run, or the test would seem to have passed")
+					}
+				})
 				test(t)
 			})
 		}
