@@ -148,7 +148,7 @@ var zonedBugs = map[string][]bug{
 	}},
 	"TestAMajorityOfOldDisksStaysDownBehindItsBackup": {{
 		"no wait for a follower", durability, "cluster/replica/backup_positions.go",
-		"backupWait = 10 * time.Second", "backupWait = 0",
+		"backupWait = 10 * time.Second", "backupWait = 0 * time.Second",
 	}},
 	"TestAVouchForACopyIsRefusedSoAReturnLosesNothing": {{
 		"a vouch for a disk that has moved", durability, "cluster/replica/recovery.go",
