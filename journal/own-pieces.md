@@ -64,6 +64,18 @@ An eighth of three days' proved bytes forgives little, so a longer record should
 
 A floor on what is forgiven would help new members, but would pay every account's first small inventions, so there is none.
 
+## A habit blames nobody
+
+At first a habit's unproved downloads excused no gap, as in the prototype, and all figures above were measured so. But a member that really stops each free download as it finishes then made its only seeder suspect. Such downloads now excuse a gap like any other.
+The cheats no longer turn suspect, and rings keep more. These are 1,000 members on seed 7820001.
+
+| | `spoofers-known` | `ring-known` | `ring-known-paired` | `ring-known-split` | `freeleech-site` |
+| --- | --- | --- | --- | --- | --- |
+| A habit excuses nothing | 99.96/0.5 | 99.95/1.0 | 99.73/26 | 99.79/40 | 99.89 |
+| It excuses a gap | 99.92/1.0 | 99.97/1.6 | 99.97/38 | 99.48/67 | 99.94 |
+
+Keeping the gap unexcused for payment alone, and out of the uploaders' standing, might give both. That was not tried.
+
 ## The list for staff
 
 `unproved_downloads` opens at three misses that are a habit, for a member that has sent some good piece. With every release free it named 14 of 60 `besieged` victims, which is why it changes no standing.
