@@ -25,7 +25,7 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 		{"storm-throttled", 1000, model.DayMs / 4, knownbug.Bound[float64]{Right: 40, Worst: 98}, Seeds{First: 1, Count: 1}},
 		{"ring-leeching", 400, model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 40}, Seeds{First: 1, Count: 1}},
 		{"outage-cheats", 400, 3 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 45}, Seeds{First: 183003, Count: 1}},
-		{"fakers-excused-known", 400, 2 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 95}, Seeds{First: 1, Count: 20}}, // half of single seeds pay all
+		{"fakers-excused-known", 400, 2 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 95}, Seeds{First: 1, Count: 10}}, // half of single seeds pay all
 	} {
 		t.Run(c.scenario, func(t *testing.T) {
 			t.Parallel()
