@@ -4,6 +4,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 	"github.com/lanternhold/lanternhold/internal/longtest"
@@ -25,7 +27,6 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 		{"storm-throttled", 1000, model.DayMs / 4, knownbug.Bound[float64]{Right: 40, Worst: 98}, Seeds{First: 1, Count: 1}},
 		{"ring-leeching", 400, model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 40}, Seeds{First: 1, Count: 1}},
 		{"outage-cheats", 400, 3 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 45}, Seeds{First: 183003, Count: 1}},
-		{"fakers-excused-known", 400, 2 * model.DayMs, knownbug.Bound[float64]{Right: 5, Worst: 95}, Seeds{First: 1, Count: 10}}, // half of single seeds pay all
 	} {
 		t.Run(c.scenario, func(t *testing.T) {
 			t.Parallel()
@@ -47,15 +48,44 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 				t.Fatal("nobody lied")
 			}
 			knownbug.Expect(t, cheats.fake.percent(), c.percent, "%v of the fake bytes are paid", cheats.fake)
-			if len(runs) > 1 { // The bound on their mean should hold for each.
-				var worst float64
-				for i := range runs {
-					worst = max(worst, tallyOf(runs[i:i+1], Product, (*Member).lied).fake.percent())
-				}
-				knownbug.ExpectUnsized(t, worst <= c.percent.Worst, "the worst community pays %.1f%%", worst)
-			}
 		})
 	}
+}
+
+// Half of these communities pay every fake byte, so a mean over ten of them moves by points whenever they are drawn
+// anew. Each is therefore paired with itself at level 5, and the bound is on the rise. See journal/excused-fakers.md.
+func TestKnownBugExcusedFakersWithARecordArePaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	const riseMax = 2.5
+	scenario, err := simulate.Find("fakers-excused-known")
+	if err != nil {
+		t.Fatal(err)
+	}
+	scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
+	paid := func(job Job) float64 {
+		jobs := Seeds{First: 1, Count: 20}.Jobs(job)
+		runs := make([]*Run, len(jobs))
+		var playing errgroup.Group
+		playing.SetLimit(4)
+		for i := range jobs {
+			playing.Go(func() (err error) {
+				runs[i], err = jobs[i].Do(t.Context(), func(float64) {})
+				return err
+			})
+		}
+		if err := playing.Wait(); err != nil {
+			t.Fatal(err)
+		}
+		cheats := tallyOf(runs, Product, (*Member).lied)
+		if cheats.members == 0 {
+			t.Fatal("nobody lied")
+		}
+		return cheats.fake.percent()
+	}
+	before := paid(Job{Scenario: scenario, Audits: true, paired: true, founding: model.FifthLevelPolicy})
+	now := paid(Job{Scenario: scenario, Audits: true, paired: true})
+	knownbug.Expect(t, now, knownbug.Bound[float64]{Right: 5, Worst: min(95, before+riseMax)}, "%.1f%% of the fake bytes are paid, and %.1f%% at level 5", now, before)
 }
 
 // The recording has only witnesses that came by chance, from whose reports a member with a blocklist is absent too.

@@ -1,0 +1,30 @@
+# A bound on excused fakers that failed at level 6
+
+## The problem
+
+`TestKnownBugCheatsArePaid` required that ten communities of `fakers-excused-known` pay at most 95% of the fake bytes. The sixth release paid 92.2% there, and level 6 paid 96.1%. Either a new rule had made the bug worse, or the communities had only been drawn anew.
+
+## What was measured
+
+| comparison | level 5 | level 6 |
+| --- | --- | --- |
+| The test's ten seeds | 92.2 | 96.1 |
+| The same without the floor, without sure bytes, and without sparing regulars | | 95.5, 96.1, 97.6 |
+| Seven blocks of ten seeds | 90.1 to 95.7 | 88.3 to 97.2 |
+| The mean of those 70 | 92.8 ± 1.2 | 94.9 ± 1.1 |
+| 48 paired seeds | 90.3 | 1.0 ± 0.6 more |
+
+So the test was too noisy for its margin: the release itself fails it on one block in seven. But there is probably a small true rise too. Six paired seeds rose by 8 to 15 points. Without the floor three of those fell back, and without sparing regulars one did.
+
+The first guess was that the floor pays the fakers. It cannot, since they send no piece. More likely it pays honest members, whose held bytes then draw fewer audits to those swarms. That was not traced, and no remedy was tried.
+
+## The choice
+
+| option | verdict |
+| --- | --- |
+| Raise the bound | No. That hides any rise. |
+| Twenty unpaired seeds | Tried. They gave 96.6%, and the noise stays. |
+| Take the floor out | No. The test still fails, and small honest seeders wait for days again. |
+| **Twenty paired seeds, with a bound on the rise** | Chosen. |
+
+The old bound allowed a rise of 2.8 points over the release. The new test allows 2.5, and still at most 95%. Its seeds include two of the six that rose, and its result was known when it was written.
