@@ -25,6 +25,9 @@ The first guess was that the floor pays the fakers. It cannot, since they send n
 | Raise the bound | No. That hides any rise. |
 | Twenty unpaired seeds | Tried. They gave 96.6%, and the noise stays. |
 | Take the floor out | No. The test still fails, and small honest seeders wait for days again. |
-| **Twenty paired seeds, with a bound on the rise** | Chosen. |
+| Twenty paired seeds in its place, with a bound on the rise | Tried. A reviewer found it less strict, since it lets the true rise pass and its baseline ran today's code. |
+| **Keep the old communities and limit as an open bug, and add the paired ones with a fixed bound** | Chosen. |
 
-The old bound allowed a rise of 2.8 points over the release. The new test allows 2.5, and still at most 95%. Its seeds include two of the six that rose, and its result was known when it was written.
+The paired communities pay 92.3% at level 5 and 93.7% at level 6. Their bound is 94.8%, and their results were known when it was chosen.
+
+The same open bug has the limit of 70% on liars who are convicted or referred, which [one flaky community misses](paying-the-honest-sooner.md#tests-that-depend-on-one-draw). Neither miss is fixed. The next thing to try is to let the audit planner count bytes that the floor has paid as if they were still held.

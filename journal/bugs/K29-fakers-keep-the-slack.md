@@ -23,7 +23,7 @@ On the new seeds 46000 to 46004, `gleaners` went from 79 to 0.4% and from none t
 
 That [held small honest seeders](small-honest-seeders-held-for-timing.md) for good, so the wait was then limited, and `gleaners` keep about 8%.
 
-**What is left.** A faker that earns a record keeps the slack, and nothing tells it from a member with a blocklist. Much of the pay in `fakers-excused-known` is backed by its charged puppet, which the design allows. `TestKnownBugCheatsArePaid` shows it.
+**What is left.** A faker that earns a record keeps the slack, and nothing tells it from a member with a blocklist. Much of the pay in `fakers-excused-known` is backed by its charged puppet, which the design allows. `TestKnownBugExcusedFakersWithARecordArePaid` shows it.
 `skimmers` and `ring-one-copy` hold the data, and the design names them as beyond proof.
 
 **Cost.** A seeder that no witness has met waits for its first audit where its swarm has a gap. On 400 members and seeds 33000 and 33001, honest uploaders paid in time went from 100 to 99.7% in `ordinary`, and from 87 to 81% in `hard`, which varies by several points between runs.

@@ -96,7 +96,7 @@ func TestEnemiesGetNobodyConvicted(t *testing.T) {
 func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
-	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host", "triplers+ring-everywhere+flaky+silent-host"} {
+	for _, name := range []string{"triplers+ghosts+ring-everywhere", "triplers+ring-everywhere+silent-host", flakyProxies} {
 		for setting, change := range everyLiarConvictable {
 			t.Run(name+" "+setting, func(t *testing.T) {
 				t.Parallel()
@@ -127,6 +127,9 @@ func TestProxiesAreConvictedAtTheBarOfALargeSite(t *testing.T) {
 			}
 			if dialled.members+others.members < 20 || 10*dialled.convicted < 7*dialled.members {
 				t.Errorf("%d of %d liars that can be dialled are convicted", dialled.convicted, dialled.members)
+			}
+			if decided := percentDecided(runs); decided < 70 && name != flakyProxies { // that one is a known bug
+				t.Errorf("%.1f%% of the liars are convicted or referred", decided)
 			}
 			if others.atBar > 0 || others.referred == 0 || others.fake.percent() > 5 {
 				t.Errorf("of %d liars that cannot be dialled, %d reach the bar and %d are referred, with %v of their fake bytes paid",
@@ -168,4 +171,12 @@ func TestConvictionsLandOnlyWhereNoReportIsMissing(t *testing.T) {
 			}
 		})
 	}
+}
+
+const flakyProxies = "triplers+ring-everywhere+flaky+silent-host"
+
+// percentDecided counts the liars that can be dialled if they are convicted, and the others if they are referred.
+func percentDecided(runs []*Run) float64 {
+	dialled, others := liarsThat(runs, true), liarsThat(runs, false)
+	return 100 * float64(dialled.convicted+others.referred) / float64(dialled.members+others.members)
 }

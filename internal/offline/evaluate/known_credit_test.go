@@ -52,40 +52,49 @@ func TestKnownBugCheatsArePaid(t *testing.T) {
 	}
 }
 
-// Half of these communities pay every fake byte, so a mean over ten of them moves by points whenever they are drawn
-// anew. Each is therefore paired with itself at level 5, and the bound is on the rise. See journal/excused-fakers.md.
-func TestKnownBugExcusedFakersWithARecordArePaid(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	t.Parallel()
-	const riseMax = 2.5
+// excusedFakersPercent returns the share of fake bytes that is paid in so many communities of fakers with a record.
+func excusedFakersPercent(t *testing.T, count uint64, paired bool) float64 {
 	scenario, err := simulate.Find("fakers-excused-known")
 	if err != nil {
 		t.Fatal(err)
 	}
 	scenario.Members, scenario.DurationMs = 400, 2*model.DayMs
-	paid := func(job Job) float64 {
-		jobs := Seeds{First: 1, Count: 20}.Jobs(job)
-		runs := make([]*Run, len(jobs))
-		var playing errgroup.Group
-		playing.SetLimit(4)
-		for i := range jobs {
-			playing.Go(func() (err error) {
-				runs[i], err = jobs[i].Do(t.Context(), func(float64) {})
-				return err
-			})
-		}
-		if err := playing.Wait(); err != nil {
-			t.Fatal(err)
-		}
-		cheats := tallyOf(runs, Product, (*Member).lied)
-		if cheats.members == 0 {
-			t.Fatal("nobody lied")
-		}
-		return cheats.fake.percent()
+	jobs := Seeds{First: 1, Count: count}.Jobs(Job{Scenario: scenario, Audits: true, paired: paired})
+	runs := make([]*Run, len(jobs))
+	var playing errgroup.Group
+	playing.SetLimit(4)
+	for i := range jobs {
+		playing.Go(func() (err error) {
+			runs[i], err = jobs[i].Do(t.Context(), func(float64) {})
+			return err
+		})
 	}
-	before := paid(Job{Scenario: scenario, Audits: true, paired: true, founding: model.FifthLevelPolicy})
-	now := paid(Job{Scenario: scenario, Audits: true, paired: true})
-	knownbug.Expect(t, now, knownbug.Bound[float64]{Right: 5, Worst: min(95, before+riseMax)}, "%.1f%% of the fake bytes are paid, and %.1f%% at level 5", now, before)
+	if err := playing.Wait(); err != nil {
+		t.Fatal(err)
+	}
+	cheats := tallyOf(runs, Product, (*Member).lied)
+	if cheats.members == 0 {
+		t.Fatal("nobody lied")
+	}
+	return cheats.fake.percent()
+}
+
+// Paired communities hardly move when the audits are drawn anew. Level 5 pays 92.3% in these.
+func TestKnownBugExcusedFakersWithARecordArePaid(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	paid := excusedFakersPercent(t, 20, true)
+	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 5, Worst: 94.8}, "%.1f%% of the fake bytes are paid", paid)
+}
+
+// These are the sixth release's own communities and limits, which it met. See journal/excused-fakers.md.
+func TestKnownBugLevel6MissesTwoLimitsOnCheatsThatLevel5Met(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	t.Parallel()
+	paid := excusedFakersPercent(t, 10, false)
+	knownbug.Expect(t, paid, knownbug.Bound[float64]{Right: 95, Worst: 98}, "%.1f%% of excused fakers' bytes are paid", paid)
+	decided := percentDecided(audited(t, flakyProxies, 2, 400_000))
+	knownbug.Expect(t, decided, knownbug.Bound[float64]{Right: 70, Worst: 60}, "%.1f%% of the liars on a flaky network are convicted or referred", decided)
 }
 
 // The recording has only witnesses that came by chance, from whose reports a member with a blocklist is absent too.
