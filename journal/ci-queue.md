@@ -22,7 +22,9 @@ The first run, from a cold cache, took 1,550 s and about 24,000 s of processor t
 - The builds for other platforms took 331 s, and had been guessed short and put last.
 - A test gives libtorrent 5 s to answer a trial. It failed when 16 tests shared five cores, and then waited for 8 minutes. The cause was not traced further. It now has cores of its own, and its limits are unchanged.
 
-These take the most processor time, in seconds: the race detector 4,300, the simulated communities 2,500, the planted bugs 1,700, the five upgrades under load 1,300, the real clients 1,400, and the builds for other platforms 1,000.
+With those mended, a run from a cold cache took 1,220 s, which misses the aim of 900. One test failed in it, because its node's port was taken. A port is reserved by the process that picks it, so those that `restore` picked were free for others once it had ended. That cause is by reading. Whoever starts such a cluster now reserves its ports again.
+
+In the first run these took the most processor time, in seconds: the race detector 4,300, the simulated communities 2,500, the planted bugs 1,700, the five upgrades under load 1,300, the real clients 1,400, and the builds for other platforms 1,000.
 
 ## Virtual time
 

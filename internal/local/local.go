@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/local/freeport"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
@@ -102,6 +103,9 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 	nodes, err := open(options)
 	if err != nil {
 		return nil, err
+	}
+	for _, node := range nodes {
+		freeport.Hold(node.Announce.Listen, node.API.Listen, node.Peer.Listen)
 	}
 	// Whoever waits for the file must not read the last run's process ids.
 	path := filepath.Join(options.Dir, FileName)

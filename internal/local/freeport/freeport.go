@@ -33,6 +33,21 @@ func Addrs(host string, count int) ([]string, error) {
 	return addrs, nil
 }
 
+// Hold keeps others from picking addresses that a process which has since ended picked for this one.
+func Hold(addrs ...string) {
+	for _, addr := range addrs {
+		if twin, err := net.ListenPacket("udp", addr); err == nil { // otherwise it is held already
+			keep(twin)
+		}
+	}
+}
+
+func keep(twin net.PacketConn) {
+	claims.Lock()
+	defer claims.Unlock()
+	claims.sockets = append(claims.sockets, twin)
+}
+
 func claim(addr string) error {
 	twin, err := net.ListenPacket("udp", addr)
 	if err != nil {
@@ -43,8 +58,6 @@ func claim(addr string) error {
 		twin.Close()
 		return err
 	}
-	claims.Lock()
-	defer claims.Unlock()
-	claims.sockets = append(claims.sockets, twin)
+	keep(twin)
 	return listener.Close()
 }
