@@ -16,7 +16,8 @@
 #
 # Needs Linux, taskset, openssl and, for the baselines, Debian's postgresql and nginx. The servers take
 # 3 x CORES cores from FIRST_CORE on, and the generator takes the rest. KEY=rsa gives TLS an RSA-2048
-# certificate in place of P-256. SERVER names another build of lanternhold to run as the nodes.
+# certificate in place of P-256. SERVER names another build of lanternhold to run as the nodes, and BENCH one to run
+# as the generator. PROFILES names a folder for the nodes' profiles.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
@@ -38,7 +39,7 @@ finish() {
 trap finish EXIT
 
 node_cores() { echo "$((FIRST_CORE + $1 * CORES))-$((FIRST_CORE + ($1 + 1) * CORES - 1))"; }
-bench() { taskset -c "$LOAD_CORES" "$work/lanternhold" bench "$@"; }
+bench() { taskset -c "$LOAD_CORES" "$work/lanternhold" bench ${PROFILES:+--profiles "$PROFILES"} "$@"; }
 
 # await waits for a command to succeed, as long as the last server started is alive.
 await() {
@@ -62,6 +63,22 @@ stop_cluster() {
 	wait "${started[-1]}"
 	unset 'started[-1]'
 	rm "$work/cluster/cluster.json"
+}
+
+# start_edited_cluster applies a command of sed to each node's settings for announces.
+start_edited_cluster() {
+	start_cluster
+	stop_cluster
+	find "$work/cluster" -name '*.toml' -exec sed -i -E "/^\[announce\]/,/^\[api\]/ $1" {} +
+	start_cluster
+}
+
+start_cluster_for() { # BENCH FLAGS
+	if [[ $* == *proxied* ]]; then
+		start_edited_cluster "s#^trusted_proxies.*#trusted_proxies = ['127.0.0.2']#"
+	else
+		start_cluster
+	fi
 }
 
 described() { sed -nE "s/.*\"$1\": *\"?([^\",]+).*/\1/p" "$work/cluster/cluster.json"; }
@@ -128,10 +145,7 @@ report_elections() {
 
 start_tls_cluster() {
 	make_certificate
-	start_cluster
-	stop_cluster
-	find "$work/cluster" -name '*.toml' -exec sed -i -E "/^\[announce\]/,/^\[api\]/ s#^tls_(cert|key)_file.*#tls_\1_file = '$work/\1.pem'#" {} +
-	start_cluster
+	start_edited_cluster "s#^tls_(cert|key)_file.*#tls_\1_file = '$work/\1.pem'#"
 	mapfile -t announce < <(described announce_url | sed 's/^http:/https:/')
 	sleep 5 # for the leaders to spread out
 	elections_won >"$work/elections"
@@ -167,7 +181,8 @@ bench_baseline() { bench --announce "${scheme:-http}://$baseline_addr" --pid "$(
 
 mode=${1:-ratios}
 shift || true
-go build -o "$work/lanternhold" ./cmd/lanternhold
+if [[ -v BENCH ]]; then ln -s "$(realpath "$BENCH")" "$work/lanternhold"; else go build -o "$work/lanternhold" ./cmd/lanternhold; fi
+[[ ! -v PROFILES ]] || mkdir -p "$PROFILES"
 case $mode in
 ratios)
 	benchmarks/run.sh cluster --search --rate 80000 --warm-up 90s --herd 1.3 "$@" | tee "$work/ours"
@@ -189,11 +204,11 @@ https)
 		printf "rate: %d/s against %d/s, %.2f times nginx\n", a, b, a / b }'
 	;;
 cluster)
-	start_cluster
+	start_cluster_for "$@"
 	bench --cluster "$work/cluster/cluster.json" "$@"
 	;;
 degraded)
-	start_cluster
+	start_cluster_for "$@"
 	kill -KILL "${pids[KILL_NODE - 1]}"
 	bench --cluster "$work/cluster/cluster.json" "$@"
 	;;
@@ -244,7 +259,7 @@ fasthttp | nethttp | port)
 	bench_baseline "$@"
 	;;
 *)
-	sed -n '2,19s/^# \?//p' "$0" >&2
+	sed -n '2,20s/^# \?//p' "$0" >&2
 	exit 2
 	;;
 esac

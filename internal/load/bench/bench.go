@@ -35,6 +35,7 @@ type Report struct {
 }
 
 type bench struct {
+	counting    bool   // the warm-up is over
 	killNext    bool   // the next run is the one that kills a node
 	disturbNext string // and what disturbs it
 	*population
@@ -206,8 +207,8 @@ func (b *bench) onWorkers(connection string, work func(index int, w *worker) err
 }
 
 func (b *bench) newDriver(connection string) (driver, error) {
-	if b.tls == nil && connection != connectionKept && connection != connectionMixed {
-		return newOneShotDriver(b.nodes, b.inFlight)
+	if b.tls == nil && (b.workers[0].spread || connection == connectionNew) {
+		return newPlainDriver(b.nodes, b.inFlight)
 	}
 	config := b.tls.Clone()
 	if config != nil && b.options.Resume {

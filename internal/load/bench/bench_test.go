@@ -131,7 +131,7 @@ func small() *Options {
 
 func TestRefusalsCountAgainstTheRunAndAreRepeated(t *testing.T) {
 	t.Parallel()
-	for _, connection := range []string{"new", "keep-alive"} {
+	for _, connection := range []string{"new", "keep-alive", "mixed", "proxied"} {
 		t.Run(connection, func(t *testing.T) {
 			t.Parallel()
 			tracker, options := &toyTracker{refuseEvery: 10}, small()

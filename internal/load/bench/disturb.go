@@ -92,7 +92,7 @@ func (b *bench) floodRequests(kind string, member model.MemberID) (next func() [
 	flooder := &population{options: b.options, peers: []peer{{member: uint32(member)}}}
 	return func() []byte {
 		flooder.restarts = uint64(rand.Uint32())
-		request = flooder.appendRequest(request[:0], 0, false, "")
+		request = flooder.appendRequest(request[:0], &shot{})
 		return request
 	}
 }

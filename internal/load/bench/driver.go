@@ -24,6 +24,7 @@ type shot struct {
 	scheduled time.Time
 	resent    bool
 	keepAlive bool
+	proxied   bool
 	ticket    string // of the redirect that it follows
 	trackerID string // of its acknowledgement
 }
@@ -37,13 +38,12 @@ type driver interface {
 	close()
 }
 
-type ended struct {
+type endedShot struct {
 	shot   shot
 	answer answer
 }
 
-// dialDriver gives each announce a goroutine and a net.Conn. It does keep-alive
-// and TLS, and works on any system.
+// dialDriver gives each announce a goroutine and a net.Conn. It does TLS, and works on any system.
 type dialDriver struct {
 	nodes []netip.AddrPort
 	tls   *tls.Config
@@ -52,7 +52,7 @@ type dialDriver struct {
 	inFlight []chan struct{}
 
 	mu    sync.Mutex
-	ended []ended
+	ended []endedShot
 }
 
 // idlePerNodeMax bounds one worker's kept-alive connections to one node. With
@@ -77,7 +77,7 @@ func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 		result := d.exchange(&s, from, request)
 		d.mu.Lock()
 		defer d.mu.Unlock()
-		d.ended = append(d.ended, ended{s, result})
+		d.ended = append(d.ended, endedShot{s, result})
 	}()
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -13,13 +14,15 @@ import (
 // Linux routes all of 127/8 to itself.
 const wideLoopback = true
 
-// epollDriver opens a plain connection for each announce, with no goroutine and one
-// wake-up: it reads the reply only once the server has closed.
+// epollDriver carries plain announces with no goroutine. A connection that is not kept
+// costs one wake-up: its reply is read only once the server has closed.
 type epollDriver struct {
 	nodes   []unix.Sockaddr
 	family  []int
 	epoll   int
 	calls   map[int32]call // by descriptor
+	idle    [][]int32      // the kept connections, by node
+	ended   []endedShot
 	failed  []shot
 	swept   time.Time
 	events  [256]unix.EpollEvent
@@ -29,14 +32,23 @@ type epollDriver struct {
 type call struct {
 	shot   shot
 	unsent string // the request, while the handshake is still under way
+	begun  string // the part of the reply that has come, on a kept connection
 }
 
-func newOneShotDriver(nodes []netip.AddrPort, _ []chan struct{}) (driver, error) {
+// awaited returns the events that bring the reply.
+func (c *call) awaited() uint32 {
+	if c.shot.keepAlive {
+		return unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLET
+	}
+	return unix.EPOLLRDHUP
+}
+
+func newPlainDriver(nodes []netip.AddrPort, _ []chan struct{}) (driver, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	d := &epollDriver{epoll: epoll, calls: map[int32]call{}}
+	d := &epollDriver{epoll: epoll, calls: map[int32]call{}, idle: make([][]int32, len(nodes))}
 	for _, node := range nodes {
 		if node.Addr().Is4() {
 			d.nodes = append(d.nodes, &unix.SockaddrInet4{Addr: node.Addr().As4(), Port: int(node.Port())})
@@ -50,6 +62,14 @@ func newOneShotDriver(nodes []netip.AddrPort, _ []chan struct{}) (driver, error)
 }
 
 func (d *epollDriver) send(s shot, from netip.Addr, request []byte) {
+	if idle := d.idle[s.node]; s.keepAlive && len(idle) > 0 {
+		fd := idle[len(idle)-1]
+		d.idle[s.node], d.calls[fd] = idle[:len(idle)-1], call{shot: s}
+		if _, errno := socket.Send(int(fd), request); errno != 0 {
+			d.failed = append(d.failed, d.end(fd))
+		}
+		return
+	}
 	fd, err := unix.Socket(d.family[s.node], unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
 	if err == nil {
 		if err = d.start(fd, s, from, request); err == nil {
@@ -71,7 +91,8 @@ func (d *epollDriver) start(fd int, s shot, from netip.Addr, request []byte) err
 		}
 	}
 	_ = unix.Connect(fd, d.nodes[s.node]) // in progress, or else the send fails
-	c, event := call{shot: s}, unix.EpollEvent{Events: unix.EPOLLRDHUP, Fd: int32(fd)}
+	c := call{shot: s}
+	event := unix.EpollEvent{Events: c.awaited(), Fd: int32(fd)}
 	if _, errno := socket.Send(fd, request); errno == unix.EAGAIN {
 		c.unsent, event.Events = string(request), unix.EPOLLOUT
 	} else if errno != 0 {
@@ -87,19 +108,15 @@ func (d *epollDriver) start(fd int, s shot, from netip.Addr, request []byte) err
 func (d *epollDriver) collect(report func(shot, answer)) {
 	n, _ := unix.EpollWait(d.epoll, d.events[:], int(tick.Milliseconds())) // a signal only ends the wait early
 	for _, event := range d.events[:max(n, 0)] {
-		fd, c := int(event.Fd), d.calls[event.Fd]
-		if c.unsent != "" {
-			event.Events = unix.EPOLLRDHUP
-			if _, errno := socket.Send(fd, []byte(c.unsent)); errno == 0 && unix.EpollCtl(d.epoll, unix.EPOLL_CTL_MOD, fd, &event) == nil {
-				d.calls[event.Fd] = call{shot: c.shot}
-				continue
-			}
+		if s, result, ended := d.proceed(event); ended {
+			d.ended = append(d.ended, endedShot{s, result})
 		}
-		size, _ := socket.Read(fd, d.scratch[:])
-		s := d.end(event.Fd)
-		result := s.classify(d.scratch[:size])
-		report(s, result)
 	}
+	// A report may send, and so reuse a descriptor that has an event still waiting above.
+	for _, e := range d.ended {
+		report(e.shot, e.answer)
+	}
+	d.ended = d.ended[:0]
 	failed := d.failed
 	d.failed = nil
 	if now := time.Now(); now.Sub(d.swept) > time.Second {
@@ -115,6 +132,51 @@ func (d *epollDriver) collect(report func(shot, answer)) {
 	}
 }
 
+// proceed does what an event allows.
+func (d *epollDriver) proceed(event unix.EpollEvent) (s shot, result answer, ended bool) {
+	fd := int(event.Fd)
+	c, calling := d.calls[event.Fd]
+	if !calling {
+		d.dropIfClosed(event.Fd)
+		return s, lost, false
+	}
+	if c.unsent != "" {
+		event.Events = c.awaited()
+		if _, errno := socket.Send(fd, []byte(c.unsent)); errno == 0 && unix.EpollCtl(d.epoll, unix.EPOLL_CTL_MOD, fd, &event) == nil {
+			d.calls[event.Fd] = call{shot: c.shot}
+			return s, lost, false
+		}
+	}
+	begun := copy(d.scratch[:], c.begun)
+	size, errno := socket.Read(fd, d.scratch[begun:])
+	s = c.shot
+	result = s.classify(d.scratch[:begun+size])
+	switch open := s.keepAlive && event.Events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) == 0 && (size > 0 || errno == unix.EAGAIN); {
+	case !open:
+		d.end(event.Fd)
+	case result == lost:
+		d.calls[event.Fd] = call{shot: s, begun: string(d.scratch[:begun+size])}
+		return s, lost, false
+	default:
+		delete(d.calls, event.Fd)
+		d.idle[s.node] = append(d.idle[s.node], event.Fd)
+	}
+	return s, result, true
+}
+
+// dropIfClosed forgets an idle connection that its server has closed.
+func (d *epollDriver) dropIfClosed(fd int32) {
+	if _, errno := socket.Read(int(fd), d.scratch[:]); errno == unix.EAGAIN {
+		return
+	}
+	for node, idle := range d.idle {
+		if i := slices.Index(idle, fd); i >= 0 {
+			d.idle[node] = slices.Delete(idle, i, i+1)
+		}
+	}
+	d.end(fd)
+}
+
 func (d *epollDriver) end(fd int32) shot {
 	s := d.calls[fd].shot
 	delete(d.calls, fd)
@@ -127,6 +189,9 @@ func (d *epollDriver) end(fd int32) shot {
 
 func (d *epollDriver) close() {
 	for fd := range d.calls {
+		d.end(fd)
+	}
+	for _, fd := range slices.Concat(d.idle...) {
 		d.end(fd)
 	}
 	socket.Close(d.epoll)

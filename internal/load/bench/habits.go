@@ -65,7 +65,7 @@ func (p *population) appendID(dst []byte, index int) []byte {
 // mayPause makes some announces a stopped. Only a client with an id pauses, since the benchmark's
 // runs are so quick and so alike that no tracker could tell a deaf client's from replays.
 func (p *population) mayPause(e *peer, random *rand.Rand) {
-	if e.id.length > 0 && 100*random.Float64() < p.options.PausePercent {
+	if e.id.length > 0 && 100*float64(p.options.mixDivisor())*random.Float64() < p.options.PausePercent {
 		e.stopped, e.unacknowledged = true, true
 	}
 }

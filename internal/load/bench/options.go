@@ -16,11 +16,12 @@ type Options struct {
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
 	Disturb  []string      `enum:"none,announces,scrapes,import,reboot" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, an import of ten times the community, or the reboot of a seedbox host with the heaviest member and one in 500 others."`
 
-	Connection string `enum:"new,keep-alive,mixed" default:"new" help:"A new connection for each announce, keep-alive, or mixed: a new one for four peers in five."`
+	Connection string `enum:"new,keep-alive,mixed,proxied" default:"new" help:"A new connection for each announce; keep-alive; mixed: a new one for four peers in five; or proxied: kept connections that name the client in X-Forwarded-For, for nodes that trust this machine (127.0.0.2 on loopback) as a proxy."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
 	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
 	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`
 
+	Mix          string  `enum:"usual,idle" default:"usual" help:"In the usual mix a tenth of the peers download. In the idle one, about 95% of the announces are from seeders that have moved nothing."`
 	DeafPercent  float64 `default:"5" help:"Percentage of the clients that echo no tracker id."`
 	PausePercent float64 `default:"2" help:"Percentage of the other clients' announces that are a pause. Each resumes at its next turn."`
 
@@ -40,6 +41,8 @@ type Options struct {
 	Witnesses   int           `default:"800" help:"Witnesses, each reporting every 10 s, over all parts."`
 	ReportDelay time.Duration `placeholder:"2m" help:"Send witness reports this late."`
 	Reads       float64       `default:"200" help:"Member reads a second. History pages and scrapes each flow at a tenth of that."`
+
+	Profiles string `type:"existingdir" placeholder:"FOLDER" help:"Save each node's profiles of CPU and allocations here, for every run that counts."`
 
 	Workers int    `placeholder:"N" help:"Sending threads. The default is one for each core, up to 16."`
 	Seed    uint64 `default:"1" help:"Seed of the population and its traffic."`

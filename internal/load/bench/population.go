@@ -16,6 +16,8 @@ import (
 const (
 	// leecherPercent of the peers download, apart from a shape's idle ones.
 	leecherPercent = 10
+	// idleMixDivisor makes leechers and pauses so much rarer in the idle mix.
+	idleMixDivisor = 5
 	torrentBytes   = 10 << 30
 	pieceBytes     = 1 << 20
 )
@@ -87,7 +89,7 @@ func newPopulation(o *Options) *population {
 				torrent, idle = shape.drawTorrent(random, o.Torrents)
 			}
 			lastHolder[torrent] = id
-			p.peers = append(p.peers, peer{member: id, torrent: uint32(torrent), leecher: !idle && random.IntN(100) < leecherPercent})
+			p.peers = append(p.peers, peer{member: id, torrent: uint32(torrent), leecher: !idle && random.IntN(100*o.mixDivisor()) < leecherPercent})
 		}
 	}
 	random.Shuffle(len(p.peers), func(i, j int) { p.peers[i], p.peers[j] = p.peers[j], p.peers[i] })
@@ -96,6 +98,13 @@ func newPopulation(o *Options) *population {
 		p.peers = append(p.peers, peer{member: uint32(p.memberID(i % members)), torrent: p.stormTorrent(), leecher: true})
 	}
 	return p
+}
+
+func (o *Options) mixDivisor() int {
+	if o.Mix == "idle" {
+		return idleMixDivisor
+	}
+	return 1
 }
 
 // zipf draws a rank in [0, n) by inverting the continuous power law. The standard

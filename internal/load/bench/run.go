@@ -107,7 +107,7 @@ func (b *bench) runAll(ctx context.Context) error {
 	if err := b.warmUp(ctx); err != nil {
 		return err
 	}
-	b.killNext = o.KillAfter > 0
+	b.counting, b.killNext = true, o.KillAfter > 0
 	highest := slices.Max(o.Rates)
 	if o.Search {
 		if err := b.search(ctx); err != nil {
@@ -222,6 +222,9 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	})
 	if b.api != nil {
 		watchers.Go(func() { run.Calls = b.callAlongside(ctx, start, start.Add(o.Duration)) })
+	}
+	if b.counting && o.Profiles != "" {
+		watchers.Go(func() { b.saveProfiles(ctx, len(b.report.Runs)+1) })
 	}
 	var killedCPUSec float64
 	var unkilled, undisturbed error

@@ -9,8 +9,8 @@ import (
 )
 
 // appendRequest writes a peer's announce as libtorrent would. With a ticket it follows a redirect.
-func (p *population) appendRequest(dst []byte, index int, keepAlive bool, ticket string) []byte {
-	e := &p.peers[index]
+func (p *population) appendRequest(dst []byte, s *shot) []byte {
+	index, e := s.peer, &p.peers[s.peer]
 	passkey, id := p.passkey(model.MemberID(e.member)), p.peerID(index)
 	dst = append(append(dst, "GET /"...), passkey[:]...)
 	dst = appendHash(append(dst, "/announce?info_hash="...), p.infoHash(e.torrent))
@@ -31,11 +31,14 @@ func (p *population) appendRequest(dst []byte, index int, keepAlive bool, ticket
 	}
 	dst = append(dst, "&numwant=50&compact=1&no_peer_id=1&supportcrypto=1&redundant=0"...)
 	dst = p.appendID(dst, index)
-	if ticket != "" {
-		dst = append(append(dst, "&ticket="...), ticket...)
+	if s.ticket != "" {
+		dst = append(append(dst, "&ticket="...), s.ticket...)
 	}
 	dst = append(dst, " HTTP/1.1\r\nHost: tracker\r\nUser-Agent: qBittorrent/4.5.2\r\nAccept-Encoding: gzip\r\n"...)
-	if !keepAlive {
+	if s.proxied {
+		dst = append(p.loopbackEndpoint(index).Addr().AppendTo(append(dst, "X-Forwarded-For: "...)), "\r\n"...)
+	}
+	if !s.keepAlive {
 		dst = append(dst, "Connection: close\r\n"...)
 	}
 	return append(dst, "\r\n"...)

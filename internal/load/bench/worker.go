@@ -13,9 +13,10 @@ import (
 
 // The values of Options.Connection.
 const (
-	connectionNew   = "new"
-	connectionKept  = "keep-alive"
-	connectionMixed = "mixed"
+	connectionNew     = "new"
+	connectionKept    = "keep-alive"
+	connectionMixed   = "mixed"
+	connectionProxied = "proxied"
 )
 
 const (
@@ -33,6 +34,9 @@ const (
 	// drainTimeout is how long that loop goes on without an acknowledgement.
 	drainTimeout = time.Minute
 )
+
+// loopbackProxy is not the default address, from which scrapes come unproxied.
+var loopbackProxy = netip.AddrFrom4([4]byte{127, 0, 0, 2})
 
 // worker sends the announces of every stride'th peer. No other goroutine touches
 // those peers, so it needs no lock.
@@ -62,13 +66,15 @@ func (w *worker) send(s shot) {
 		s.node = (s.node + 1) % len(w.shunnedUntil)
 	}
 	var from netip.Addr
-	if w.spread {
+	if s.proxied = w.connection == connectionProxied; s.proxied && w.spread {
+		from = loopbackProxy
+	} else if w.spread {
 		from = w.loopbackEndpoint(s.peer).Addr()
 	}
 	w.peers[s.peer].busy = true
 	w.inFlight++
-	s.keepAlive = w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
-	w.request = w.appendRequest(w.request[:0], s.peer, s.keepAlive, s.ticket)
+	s.keepAlive = s.proxied || w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
+	w.request = w.appendRequest(w.request[:0], &s)
 	w.driver.send(s, from, w.request)
 }
 
@@ -176,7 +182,7 @@ func (w *worker) drain(ctx context.Context) error {
 	for next := w.first; ctx.Err() == nil && (next < len(w.peers) || len(again) > 0 || w.inFlight > 0); {
 		now := time.Now()
 		if now.Sub(lastAck) > drainTimeout && len(again) > 0 {
-			return fmt.Errorf("nothing was acknowledged for %v, for example %q", drainTimeout, w.appendRequest(nil, again[0], false, ""))
+			return fmt.Errorf("nothing was acknowledged for %v, for example %q", drainTimeout, w.appendRequest(nil, &shot{peer: again[0]}))
 		}
 		for ; len(again) > 0 && w.inFlight*w.stride < drainInFlight; again = again[1:] {
 			w.send(shot{peer: again[0], scheduled: now})
