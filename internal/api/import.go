@@ -31,13 +31,16 @@ type Lines struct {
 }
 
 // read passes each line to take, which must not keep it.
-func (l *Lines) read(job interface{ Yield() }, take func(*trace.Line) error) error {
+func (l *Lines) read(work yield.Work, take func(*trace.Line) error) error {
 	if err := l.checkValues(); err != nil {
 		return err
 	}
+	turn := yield.Turn{Work: work}
+	turn.Begin()
+	defer turn.End()
 	count := 0
 	for line, err := range trace.Lines(bytes.NewReader(l.Body)) {
-		job.Yield()
+		turn.Pause()
 		if err != nil {
 			return err
 		}
@@ -106,14 +109,14 @@ func (c call) readImport(r *Lines) (*intake, error) {
 		named: map[model.InfoHash]bool{}, begun: c.repeated(),
 		rows: directory.Rows{Series: directory.Series{First: fsm.Ticket(r.Series), More: r.More}},
 	}
-	return in, r.read(&in.job, in.take)
+	return in, r.read(yield.Bulk, in.take)
 }
 
 // intake is an import that has been read and not yet applied. Its rows do not depend on the
 // cluster's state, so that every attempt cuts them into the same commands.
 type intake struct {
 	*Service
-	job      yield.Bulk
+	spacer   yield.Spacer
 	counts   Imported
 	rows     directory.Rows
 	members  map[model.MemberID]bool

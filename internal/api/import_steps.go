@@ -19,17 +19,17 @@ const commandRowsMax = 1000
 // pacedCaller spaces a job's calls out on a busy node. Every node applies them, and announces wait meanwhile.
 type pacedCaller struct {
 	fsm.Caller
-	job *yield.Bulk
+	spacer *yield.Spacer
 }
 
 func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
-	c.job.Yield()
+	c.spacer.Wait()
 	return c.Caller.Propose(group, command)
 }
 
 func (c call) applyImport(in *intake) error {
 	unlisted, policy := c.unlistedBefore(), c.Directory.Policy()
-	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.job}, c.act, &in.rows, in.begun, &policy)
+	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.spacer}, c.act, &in.rows, in.begun, &policy)
 	if err := c.catchUpAfter(err); err != nil {
 		return err
 	}

@@ -39,7 +39,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 	func(c call, r *eventLines) (reply accepted, err error) {
 		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
 		policy := c.Directory.Policy()
-		err = (&Lines{Body: r.Body}).read(new(yield.Job), func(line *trace.Line) error {
+		err = (&Lines{Body: r.Body}).read(yield.Answering, func(line *trace.Line) error {
 			switch line.Type {
 			case trace.TypeWitnessJoin, trace.TypeWitnessReport:
 			case trace.TypeTrialReport:

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Submit proposes a copy of command and returns at once. Under load these are
@@ -133,9 +132,6 @@ func (e *engine) repeatSnapshot() {
 		}
 	}
 }
-
-// Spare returns the line in which this node's work waits for a spare processor.
-func (n *Node) Spare() *yield.Line { return n.spare }
 
 // Layout is this node's fsm.ShardMap.
 func (n *Node) Layout() fsm.Layout { return *n.layout.Load() }

@@ -131,7 +131,7 @@ func (e *engine) writeWhole(group fsm.Group, state io.Writer, last *fsm.Stamp, h
 	if view == nil {
 		return fmt.Errorf("%w: this node's archive has failed", fsm.ErrUnavailable)
 	}
-	return disk.Pack(yield.BulkWriter(history), func(w io.Writer) error { return view.Export(w, last.Index) })
+	return disk.Pack(yield.Spaced(history), func(w io.Writer) error { return view.Export(w, last.Index) })
 }
 
 // copyPart passes on the answer of a node that holds the group, as it was packed
@@ -194,7 +194,7 @@ func (e *engine) writePart(request *transfer.Request, w io.Writer) error {
 	}
 	if request.Purpose == transfer.History {
 		if request.Index != transfer.WholeHistory(group).Index {
-			w = yield.BulkWriter(w) // it is for a backup, and no repair
+			w = yield.Spaced(w) // it is for a backup, and no repair
 		}
 		return transfer.WriteHistory(w, request, e.groups[group].archive)
 	}
@@ -216,7 +216,7 @@ func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fs
 			last, pieces = stamp, fsm.LazySnapshot(m)
 			atCut()
 		})
-		e.groups[group].jobs.push(job{work: func() { close(inspected) }})
+		executor{e}.Run(group, func() { close(inspected) }, nil)
 	})
 	select {
 	case <-inspected:
@@ -229,10 +229,8 @@ func (e *engine) writeState(group fsm.Group, w io.Writer, atCut func()) (last fs
 	// The record begins with its length, so the pieces are gathered. That comes before the
 	// first write, because a slow reader would keep its snapshot open.
 	var snapshot disk.Gathered
-	var encoding yield.Job
 	for piece := range e.groups[group].interleave(pieces) {
 		_, _ = snapshot.Write(piece)
-		encoding.Yield()
 	}
 	return last, packState(w, last, snapshot.WriteRecord)
 }

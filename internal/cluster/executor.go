@@ -2,6 +2,7 @@ package cluster
 
 import (
 	"iter"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,18 +16,27 @@ import (
 // lowPriorityPause gathers a follower's entries, since waking for each costs more than a few announces.
 const lowPriorityPause = 20 * time.Millisecond
 
+// hashedBytesMax takes a fraction of a slice.
+const hashedBytesMax = 64 << 10
+
 type job struct {
-	work, done     func()
-	lowPriorityEnd time.Time // zero if someone waits for it
+	work, done  func()
+	queuedAt    time.Time
+	lowPriority bool // nobody waits for it
 }
 
 // groupQueues is what the engine keeps for one group.
 type groupQueues struct {
+	group   fsm.Group
 	archive *archive.Group
 	jobs    *queue[job]    // runs the machine
 	files   *queue[func()] // saves and deletes snapshots
 	// running is held through each job, and while a piece of a snapshot is made.
-	running   sync.Mutex
+	running sync.Mutex
+	// pausing is the running job's turn in the lane, if it has one. It changes under running.
+	pausing   *yield.Turn
+	turn      yield.Turn
+	oldest    atomic.Int64  // when the running job was queued, in Unix nanoseconds, or zero
 	receiving atomic.Bool   // a transfer is coming in
 	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
 	leads     atomic.Bool
@@ -42,8 +52,8 @@ func (e *engine) startGroups() error {
 			return err
 		}
 		e.groups[group] = &groupQueues{
-			archive: history,
-			jobs:    startQueue(e, func(jobs []job) { e.runJobs(e.groups[group], jobs) }),
+			group: group, archive: history,
+			jobs: startQueue(e, func(jobs []job) { e.runJobs(e.groups[group], jobs) }),
 			files: startQueue(e, func(changes []func()) {
 				for i := 0; i < len(changes) && e.ctx.Err() == nil; i++ {
 					changes[i]()
@@ -55,39 +65,53 @@ func (e *engine) startGroups() error {
 }
 
 func (e *engine) runJobs(queues *groupQueues, jobs []job) {
-	// A node that is out of service has nothing better to do.
-	atLowPriority := func() bool { return queues.awaited.Load() == 0 && e.inService.Load() }
-	pause := !jobs[len(jobs)-1].lowPriorityEnd.IsZero()
-	for len(jobs) > 0 && e.ctx.Err() == nil {
-		e.node.spare.Run(func() bool { return atLowPriority() && time.Now().Before(jobs[0].lowPriorityEnd) }, func() {
-			for began := time.Now(); e.ctx.Err() == nil; {
-				e.runJob(queues, jobs[0])
-				jobs = jobs[1:]
-				if len(jobs) == 0 || time.Since(began) >= yield.Slice {
-					return
-				}
-			}
-		})
+	turn := &queues.turn
+	for i := 0; i < len(jobs) && e.ctx.Err() == nil; i++ {
+		queues.oldest.Store(jobs[i].queuedAt.UnixNano())
+		turn.Due = jobs[i].queuedAt.Add(replica.LowPriorityMax)
+		switch inLane := e.chooseWork(queues); {
+		case !inLane:
+			turn.End()
+		case !turn.Begun():
+			turn.Begin()
+		default:
+			turn.Pause()
+		}
+		e.runJob(queues, jobs[i])
 	}
-	if pause && atLowPriority() {
+	turn.End()
+	queues.oldest.Store(0)
+	if jobs[len(jobs)-1].lowPriority && queues.awaited.Load() == 0 && e.inService.Load() {
 		time.Sleep(lowPriorityPause)
 	}
 }
 
+// chooseWork sets what the group's jobs now count as, and reports whether they belong in the lane.
+// Announces wait for a torrent shard's leader, and a node that is out of service has nothing better to do.
+func (e *engine) chooseWork(queues *groupQueues) (inLane bool) {
+	queues.turn.Work = yield.Following
+	if queues.awaited.Load() > 0 {
+		queues.turn.Work = yield.Answering
+	}
+	return e.inService.Load() && (queues.group.Kind() != fsm.KindTorrent || !queues.leads.Load())
+}
+
 func (e *engine) runJob(queues *groupQueues, j job) {
 	queues.running.Lock()
+	queues.pausing = &queues.turn
 	j.work()
+	queues.pausing = nil
 	queues.running.Unlock()
 	queues.archive.Commit()
 	if queues.restoring {
 		queues.restoring = false
 		e.restores.Release(1)
 	}
-	if j.lowPriorityEnd.IsZero() {
+	if !j.lowPriority {
 		queues.awaited.Add(-1)
 	}
 	if j.done != nil {
-		e.inbox.post(j.done, !j.lowPriorityEnd.IsZero())
+		e.inbox.post(j.done, j.lowPriority)
 	}
 }
 
@@ -96,39 +120,64 @@ type executor struct{ *engine }
 
 func (e executor) Run(group fsm.Group, work, done func()) {
 	e.groups[group].awaited.Add(1)
-	e.groups[group].jobs.push(job{work: work, done: done})
+	e.groups[group].jobs.push(job{work, done, time.Now(), false})
 }
 
 func (e executor) RunAtLowPriority(group fsm.Group, work, done func()) {
-	e.groups[group].jobs.push(job{work, done, time.Now().Add(replica.LowPriorityMax)})
+	e.groups[group].jobs.push(job{work, done, time.Now(), true})
 }
 
 func (e executor) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
 	queues := e.groups[group]
 	e.tasks.Go(func() {
-		var hashing yield.Job
+		hashing := yield.Turn{Work: yield.Encoding, Due: time.Now().Add(yield.StreamDue)}
 		for piece := range queues.interleave(pieces) {
 			if e.ctx.Err() != nil {
 				return
 			}
-			use(piece)
-			hashing.Yield()
+			hashing.Do(func() {
+				for part := range slices.Chunk(piece, hashedBytesMax) {
+					use(part)
+					hashing.Pause()
+				}
+			})
 		}
 		e.inbox.enqueue(done)
 	})
 }
 
-// interleave makes the group's jobs wait while a piece is made, but not while it is used.
+// interleave makes each piece in the lane. The group's jobs wait while one is made, but not while it is used.
 func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 	return func(use func([]byte) bool) {
-		l.running.Lock()
-		defer l.running.Unlock()
-		pieces(func(piece []byte) bool {
+		turn := yield.Turn{Work: yield.Encoding, Due: time.Now().Add(yield.StreamDue)}
+		enter := func() {
+			if turn.Begin(); !l.running.TryLock() {
+				turn.End() // the job may be waiting for this place
+				l.running.Lock()
+			}
+		}
+		leave := func() {
 			l.running.Unlock()
-			defer l.running.Lock()
+			turn.End()
+		}
+		enter()
+		defer leave()
+		pieces(func(piece []byte) bool {
+			leave()
+			defer enter()
 			return use(piece)
 		})
 	}
+}
+
+// backlog returns for how long the oldest job that is not done has been queued.
+func (e *engine) backlog() (longest time.Duration) {
+	for _, queues := range e.groups {
+		if oldest := queues.oldest.Load(); oldest != 0 {
+			longest = max(longest, time.Since(time.Unix(0, oldest)))
+		}
+	}
+	return longest
 }
 
 func (e executor) RunAside(work, done func()) {

@@ -10,7 +10,19 @@ import (
 // hosted is a Machine whose Archive is told which entry is being applied.
 type hosted struct {
 	fsm.StateMachine
-	history struct{ *archive.Group } // the machine holds a pointer to this
+	history history // the machine holds a pointer to this
+}
+
+type history struct {
+	*archive.Group
+	queues *groupQueues
+}
+
+// Pause implements fsm.Pauser.
+func (h *history) Pause() {
+	if h.queues != nil {
+		h.queues.pausing.Pause()
+	}
 }
 
 func newHosted(factory fsm.Factory, group fsm.Group) *hosted {
@@ -20,6 +32,7 @@ func newHosted(factory fsm.Factory, group fsm.Group) *hosted {
 }
 
 func (h *hosted) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
+	h.history.Pause()
 	h.history.Enter(at.Index)
 	return h.StateMachine.Apply(at, command, wantReply)
 }
@@ -46,6 +59,6 @@ func (e *engine) newStateMachine(group fsm.Group) fsm.StateMachine {
 	if group != fsm.Directory {
 		h = newHosted(e.node.factory, group)
 	}
-	h.history.Group = e.groups[group].archive
+	h.history = history{e.groups[group].archive, e.groups[group]}
 	return h
 }

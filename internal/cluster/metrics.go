@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const metricPrefix = "lanternhold_cluster_"
@@ -43,6 +44,9 @@ func newMetrics(n *Node) *metrics {
 	}
 }
 
+var backlogSeconds = prometheus.NewDesc("lanternhold_background_backlog_seconds",
+	"For how long the oldest entry or read that a replica on this node has yet to finish has been queued.", nil, nil)
+
 // Describe sends nothing, which makes the collector an unchecked one.
 func (m *metrics) Describe(chan<- *prometheus.Desc) {}
 
@@ -55,6 +59,8 @@ func (m *metrics) Collect(out chan<- prometheus.Metric) {
 	for _, live := range []prometheus.Collector{m.turnSeconds, m.syncSeconds, m.snapshotSeconds, m.logBytes, m.badFrames} {
 		live.Collect(out)
 	}
+	yield.CollectMetrics(out)
+	out <- prometheus.MustNewConstMetric(backlogSeconds, prometheus.GaugeValue, e.backlog().Seconds())
 	count := func(desc *prometheus.Desc, value uint64, labels ...string) {
 		out <- prometheus.MustNewConstMetric(desc, prometheus.CounterValue, float64(value), labels...)
 	}

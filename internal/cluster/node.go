@@ -26,7 +26,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // acceptPause follows a failed accept, as when file descriptors have run out.
@@ -46,7 +45,6 @@ type Node struct {
 	factory   fsm.Factory
 	directory *hosted
 	metrics   *metrics
-	spare     *yield.Line
 	engine    atomic.Pointer[engine] // replaced when a damaged archive is, and after a full disk
 	// diskRetries counts the recent returns to a disk that had been full.
 	diskRetries atomic.Int32
@@ -75,7 +73,7 @@ type Node struct {
 // write. It calls factory for the directory once, before it returns, and for a
 // shard whenever a replica of it starts here.
 func Start(config Config, factory fsm.Factory) (*Node, error) {
-	n := &Node{config: config, factory: factory, directory: newHosted(factory, fsm.Directory), spare: yield.NewLine(), done: make(chan struct{})}
+	n := &Node{config: config, factory: factory, directory: newHosted(factory, fsm.Directory), done: make(chan struct{})}
 	n.layout.Store(&config.Layout)
 	n.metrics, n.emptyDirectory = newMetrics(n), n.directory.Snapshot(nil)
 	if err := n.open(); err != nil {

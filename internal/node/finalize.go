@@ -25,8 +25,6 @@ const (
 	lateMax = 400 * time.Millisecond
 	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing.
 	restsPerWork = 8
-	// pageTimeout is how much longer a page waits for a spare processor, while there is time.
-	pageTimeout = 100 * time.Millisecond
 )
 
 // finalize takes a shard's due windows to final. They all fall due at the same
@@ -40,29 +38,23 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	spread := min(spreadMax, time.Duration(n.settings.Cluster.Window)/2) - time.Duration(backlog.LagMs)*time.Millisecond
 	pace := newPace(time.Now(), spread, backlog.Weight)
 	overdue := func() bool { return time.Since(pace.began) >= spread }
-	var scoring yield.Job
+	scoring := yield.Turn{Work: yield.Scoring, Due: pace.began.Add(spread)}
 	finalizer := pipeline.Finalizer{
 		Caller: n.cluster, Layout: n.layout(), Shard: shard, Together: together, Unauditable: n.directory.Unauditable,
 		Scoring: func(long bool, work func()) {
 			if long {
 				aside(work)
 			} else {
-				work()
+				scoring.Do(work)
 			}
 		},
 		Overdue: overdue,
 		OnTime:  func() bool { return pace.onTime(time.Now()) },
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {
 			pace.done += window.Weight(in)
-			if !overdue() { // On starved cores each rest lasts many slices.
-				scoring.Yield()
-			}
+			scoring.Pause()
 		},
-		OnPage: func() {
-			sleep.For(ctx, pace.rest(time.Now()))
-			rested := time.Now()
-			n.cluster.Spare().Wait(func() bool { return time.Since(rested) < pageTimeout && !overdue() })
-		},
+		OnPage: func() { sleep.For(ctx, pace.rest(time.Now())) },
 	}
 	return finalizer.Run()
 }

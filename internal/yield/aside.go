@@ -1,7 +1,7 @@
 package yield
 
 // Aside runs a computation that takes a large part of a second and has no place to
-// call Yield. It gets a processor and a thread of its own, so that it is the kernel
+// call Pause. It gets a processor and a thread of its own, so that it is the kernel
 // which takes its core away, and at once. The thread has a low priority, but still
 // gets a quarter of a busy core.
 //

@@ -17,8 +17,6 @@ type processorCount struct {
 	borrowers int  // of one more, for Aside
 	halved    bool // see LeaveHalf
 	usual     int
-	// lone is whether halving has left one processor, which hears no packet unless a Job rests.
-	lone atomic.Bool
 }
 
 func (p *processorCount) changed() bool { return p.borrowers > 0 || p.halved }
@@ -36,7 +34,6 @@ func (p *processorCount) change(edit func()) {
 	if p.halved {
 		count = Half(count)
 	}
-	p.lone.Store(p.halved && count == 1)
 	switch {
 	case !wasChanged && !p.changed():
 	case p.changed() || os.Getenv("GOMAXPROCS") != "":

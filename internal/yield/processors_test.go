@@ -27,7 +27,7 @@ func TestHalfOfTheProcessorsAndASpareOneAddUp(t *testing.T) {
 func TestCoresThatAnotherProcessWantsAreContended(t *testing.T) {
 	CoresWanted(time.Hour)
 	defer CoresWanted(0)
-	if !new(scheduler).contended() {
+	if !new(Spacer).busy() {
 		t.Error("background work would go on")
 	}
 }

@@ -1,79 +1,160 @@
 // Package yield lets background work give way to announces.
 //
-// Go has no priorities. A busy goroutine keeps its processor for 10 ms, and an
-// announce passes through about ten goroutines, each of which may wait that long.
-// So long jobs work in short slices, and step aside whenever others wait.
+// Go has no priorities. A busy goroutine keeps its processor for 10 ms, and an announce passes through
+// about ten goroutines, each of which may wait that long. So all work that no announce waits for runs in
+// one lane, which has a place for each processor. Jobs take turns of one Slice there, and between two
+// slices every runnable goroutine and every ready connection goes first. A step of an announce thus waits
+// for one slice at most, however much is due. journal/background-lane.md has the measurements.
+//
+//	turn := yield.Turn{Work: yield.Scoring}
+//	turn.Begin()
+//	defer turn.End()
+//	for _, window := range windows {
+//		score(window)
+//		turn.Pause()
+//	}
+//
+// No job starves. One that has waited long goes ahead of newer ones of any kind, and one that is late gets
+// slices as long as the rests between them, which is half of a processor.
+//
+// Under testing/synctest computing takes no time, so nothing waits there.
 package yield
 
-import (
-	"io"
-	"runtime/metrics"
-	"time"
-)
+import "time"
 
 const (
-	// Slice is how long background work may go on before it looks whether others wait.
+	// Slice is how long background work goes on before others go first.
 	Slice = 400 * time.Microsecond
-	// Each slice earns a Job one rest, so a node that is always busy does not starve it.
-	// It can save those that it did not need, up to enough to sit out a collection.
-	rest         = time.Millisecond
-	restSavedMax = 300 * time.Millisecond
-	// writeBytesMax is about what a compressor takes in one slice.
-	writeBytesMax = 64 << 10
+	// lateSliceMax bounds the slices of a job that is late.
+	lateSliceMax = 4 * time.Millisecond
 )
 
-// Job is one goroutine's background work. The zero value is ready to use.
-type Job struct {
-	sliceEnd  time.Time
-	restSaved time.Duration
-	scheduler scheduler
+// Work is a kind of background work.
+type Work uint8
+
+// These are the kinds.
+const (
+	// Answering is what a caller other than an announce waits for, such as a read. Its first slice begins at once.
+	Answering Work = iota
+	// Following applies the entries of a group that another node leads.
+	Following
+	Scoring
+	// Encoding makes the pieces of a snapshot, and hashes them.
+	Encoding
+	Compressing
+	Compacting
+	// Bulk goes on for minutes and has no deadline, such as an import or the census.
+	Bulk
+	workKinds
+)
+
+// kinds has each Work's label in the metrics, and for how long it lets more urgent work go ahead. Those times are chosen.
+var kinds = [workKinds]struct {
+	name     string
+	patience time.Duration
+}{
+	Answering:   {"answering", 0},
+	Following:   {"following", 4 * time.Millisecond},
+	Scoring:     {"scoring", 4 * time.Millisecond},
+	Encoding:    {"encoding", 8 * time.Millisecond},
+	Compressing: {"compressing", 8 * time.Millisecond},
+	Compacting:  {"compacting", 8 * time.Millisecond},
+	Bulk:        {"bulk", 16 * time.Millisecond},
 }
 
-// Yield rests if the job has had its slice and its processor is wanted. It is
-// cheap enough to call every few microseconds. The caller must hold no lock.
-func (j *Job) Yield() {
+// Turn is one job's use of the lane, by one goroutine at a time. It must not be copied once it has begun.
+//
+// A job should End before it blocks. If it does not, its place passes to the next after a short while,
+// so no lock that is held across a Pause can stop the lane.
+type Turn struct {
+	Work Work
+	// Due, unless zero, is when the job becomes late.
+	Due time.Time
+
+	began  time.Time // zero between End and Begin
+	slice  time.Duration
+	thread threadClock
+	// place is nil in a first slice of Answering. It may have lapsed, which only the lane's lock can tell.
+	place *place
+	// The lane gives a place to the waiting job with the earliest rank, through granted.
+	rank    time.Time
+	granted chan *place
+}
+
+// Begin waits for the job's first slice.
+func (t *Turn) Begin() {
 	now := time.Now()
-	if now.Before(j.sliceEnd) {
-		return
+	switch {
+	case isVirtual(now):
+	case t.Work == Answering:
+		t.start(now, Slice)
+	default:
+		t.wait(now, 0)
 	}
-	// Rests count by the clock, since on a busy node a sleep ends in a wait for a processor.
-	restEnd := now.Add(min(j.restSaved+rest, restSavedMax))
-	for ; now.Before(restEnd) && (processors.lone.Load() || j.scheduler.contended()); now = time.Now() {
-		// Unlike runtime.Gosched, a sleep lets the processor poll the network.
-		time.Sleep(rest)
-	}
-	j.restSaved, j.sliceEnd = max(0, restEnd.Sub(now)), now.Add(Slice)
 }
 
-// scheduler is room for a look at Go's.
-type scheduler [3]metrics.Sample
-
-// contended also counts a node with no idle processor, since nobody there would
-// notice a timer or a packet. A lone processor is never idle while it asks.
-func (s *scheduler) contended() bool {
-	if coresAreWanted() {
-		return true
+// Pause is for a point at which the job can stop, and waits there if its slice is over. It is cheap enough
+// to call every microsecond. It does nothing between End and Begin, or with a nil Turn.
+func (t *Turn) Pause() {
+	if t != nil && t.Begun() && time.Since(t.began) >= t.slice {
+		now := time.Now()
+		t.wait(now, t.stop(now))
 	}
-	waiting, running, processors := &s[0], &s[1], &s[2]
-	waiting.Name, running.Name, processors.Name = "/sched/goroutines/runnable:goroutines", "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
-	metrics.Read(s[:])
-	return waiting.Value.Uint64() > 0 || running.Value.Uint64() >= max(2, processors.Value.Uint64())
 }
 
-// Writer returns a writer that makes a Job of whoever writes to it.
-func Writer(w io.Writer) io.Writer { return &writer{Job: Job{sliceEnd: time.Now().Add(Slice)}, to: w} }
-
-type writer struct {
-	Job
-	to io.Writer
-}
-
-func (w *writer) Write(data []byte) (written int, err error) {
-	for written < len(data) && err == nil {
-		w.Yield()
-		var n int
-		n, err = w.to.Write(data[written:min(written+writeBytesMax, len(data))])
-		written += n
+// End gives the job's place up, if it has one. It does not wait.
+func (t *Turn) End() {
+	if t.Begun() {
+		now := time.Now()
+		theLane.leave(t, now, t.stop(now))
 	}
-	return written, err
 }
+
+// Begun reports whether the job is between Begin and End.
+func (t *Turn) Begun() bool { return !t.began.IsZero() }
+
+// Do runs work between Begin and End.
+func (t *Turn) Do(work func()) {
+	t.Begin()
+	defer t.End()
+	work()
+}
+
+// wait ends the last slice, which took worked, and starts the next.
+func (t *Turn) wait(now time.Time, worked time.Duration) {
+	asked := now
+	p := theLane.exchange(t, now, worked)
+	slice := Slice - p.worked
+	if now = time.Now(); slice <= 0 {
+		late := !t.Due.IsZero() && now.After(t.Due)
+		p.rest(late || t.Work == Answering)
+		restBegan := now
+		now, slice, p.worked = time.Now(), Slice, 0
+		if late {
+			slice = min(max(Slice, now.Sub(restBegan)), lateSliceMax)
+		}
+	}
+	t.place = p
+	theLane.lease(p, now.Add(slice))
+	measured[t.Work].waited.Add(int64(now.Sub(asked)))
+	t.start(now, slice)
+}
+
+func (t *Turn) start(now time.Time, slice time.Duration) {
+	t.began, t.slice, t.thread = now, slice, startThreadClock()
+}
+
+// stop returns for how long the slice held a processor.
+func (t *Turn) stop(now time.Time) time.Duration {
+	worked := now.Sub(t.began)
+	if worked > 2*Slice {
+		worked = min(worked, t.thread.elapsed()) // it may have waited for a disk, or for the kernel
+	}
+	measured[t.Work].observe(now, worked)
+	t.began = time.Time{}
+	return worked
+}
+
+// isVirtual recognizes testing/synctest by its clock, which has no monotonic reading.
+// The lane belongs to the whole process, and a bubble may share no channel with that.
+func isVirtual(now time.Time) bool { return now == now.Round(0) } //nolint:staticcheck // Equal would ignore that reading

@@ -1,6 +1,8 @@
 package archive
 
 import (
+	"time"
+
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/yield"
@@ -20,7 +22,7 @@ func (f yieldingFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	if err != nil || category != compactionWrites {
 		return file, err
 	}
-	return &yieldingFile{File: file}, nil
+	return &yieldingFile{File: file, turn: yield.Turn{Work: yield.Compacting, Due: time.Now().Add(yield.StreamDue)}}, nil
 }
 
 // Unwrap implements vfs.FS.
@@ -28,10 +30,19 @@ func (f yieldingFiles) Unwrap() vfs.FS { return f.FS }
 
 type yieldingFile struct {
 	vfs.File
-	job yield.Job
+	turn yield.Turn
 }
 
+// Write keeps its place in the lane, since the next block is made before it is called again.
 func (f *yieldingFile) Write(data []byte) (int, error) {
-	f.job.Yield()
+	if !f.turn.Begun() {
+		f.turn.Begin()
+	}
+	f.turn.Pause()
 	return f.File.Write(data)
+}
+
+func (f *yieldingFile) Close() error {
+	f.turn.End()
+	return f.File.Close()
 }

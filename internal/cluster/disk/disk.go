@@ -107,7 +107,7 @@ func pack(encoders *sync.Pool, w io.Writer, write func(io.Writer) error) error {
 		encoder.Reset(nil)
 		encoders.Put(encoder)
 	}()
-	if err := write(yield.Writer(encoder)); err != nil {
+	if err := yield.Compress(encoder, write); err != nil {
 		return err
 	}
 	return encoder.Close()

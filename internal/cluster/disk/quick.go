@@ -18,7 +18,7 @@ import (
 // with a checksum of its own. It takes a quarter of a packed file's time to write, for a seventh more disk.
 
 const (
-	// quickBlockBytes is what yield.Writer passes on at once.
+	// quickBlockBytes is what yield.Compress passes on at once.
 	quickBlockBytes   = 64 << 10
 	quickTrailerBytes = 8 + 4
 	// quickFirstByte opens an S2 stream, and no zstd frame.
@@ -49,7 +49,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 // WriteQuick replaces a file with what write gives. It is background work, as Pack is.
 func WriteQuick(fs vfs.FS, path string, write func(io.Writer) error) error {
-	return WriteQuickNow(fs, path, func(w io.Writer) error { return write(yield.Writer(w)) })
+	return WriteQuickNow(fs, path, func(w io.Writer) error { return yield.Compress(w, write) })
 }
 
 // WriteQuickNow is WriteQuick for a file that requests wait for.

@@ -43,6 +43,9 @@ type guardedArchive[P any] struct {
 	kinds RowKinds[P]
 }
 
+// Pause implements Pauser.
+func (g *guardedArchive[P]) Pause() { Pause(g.Archive) }
+
 func (g *guardedArchive[P]) Put(key, value []byte) {
 	if kind := g.kinds[key[0]]; kind.AtSplit == "" || kind.AtErasure == "" || kind.Divide == nil {
 		panic(fmt.Sprintf("fsm: rows of kind %q are not declared", key[0]))

@@ -46,11 +46,13 @@ func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(*e
 	}
 	events := eventBlock{atMs: at.AtMs, activity: s.spareActivity, outages: batch.Outages}
 	for i := range batch.Usage {
+		fsm.Pause(s.archive)
 		s.accounts.prefetch(i, len(batch.Usage), func(i int) model.MemberID { return batch.Usage[i].Member })
 		s.netAhead(&batch.Usage[i])
 		s.use(&batch.Usage[i], &events)
 	}
 	for i := range batch.Findings {
+		fsm.Pause(s.archive)
 		s.accounts.prefetch(i, len(batch.Findings), func(i int) model.MemberID { return batch.Findings[i].Member })
 		takeFinding(&batch.Findings[i])
 	}

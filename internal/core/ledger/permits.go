@@ -83,6 +83,7 @@ var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *Permitte
 func (s *Shard) wouldConvict(at fsm.Stamp, findings []evidence.Finding) (members MemberIDs) {
 	copies := map[model.MemberID]*Account{}
 	for i := range findings {
+		fsm.Pause(s.archive)
 		finding := &findings[i]
 		account := copies[finding.Member]
 		if account == nil {

@@ -182,6 +182,7 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	page := s.inbox.takeThrough(r.throughStartMs, judgedAtOnceMax)
 	findings := make([]evidence.Finding, len(page))
 	for i := range page {
+		fsm.Pause(s.archive)
 		findings[i] = page[i].finding()
 	}
 	if !r.asked {
@@ -192,6 +193,7 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	}
 	s.inbox.pages++
 	for i := range findings {
+		fsm.Pause(s.archive)
 		s.accounts.prefetch(i, len(page), func(i int) model.MemberID { return page[i].member })
 		if r.partial && s.mustWait(&findings[i]) {
 			s.inbox.putOff.add(page[i])

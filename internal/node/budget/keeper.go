@@ -4,7 +4,6 @@ import (
 	"context"
 	"io/fs"
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"sync/atomic"
@@ -12,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // All of these are chosen.
@@ -84,7 +84,7 @@ func (k *Keeper) Run(ctx context.Context) {
 			debug.FreeOSMemory()
 			collectedAt, noSurplusAt = now, now
 		case recount || u.objects > u.live+u.garbageAllowed(k.budget, onBeat && keepsBeat):
-			runtime.GC()
+			yield.Collect()
 			collectedAt = now
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-func TestABulkJobRestsInProportionWhileOthersWait(t *testing.T) {
+func TestASpacedJobRestsInProportionWhileOthersWait(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var done atomic.Bool
 	defer done.Store(true)
@@ -20,9 +20,9 @@ func TestABulkJobRestsInProportionWhileOthersWait(t *testing.T) {
 	}
 	const worked = 3 * time.Millisecond
 	began := time.Now()
-	job := Bulk{restedAt: began.Add(-worked)}
-	job.Yield()
-	if rested := time.Since(began); rested < bulkRestPerWork*worked {
+	job := Spacer{restedAt: began.Add(-worked)}
+	job.Wait()
+	if rested := time.Since(began); rested < spacerRestPerWork*worked {
 		t.Errorf("it rested %v after %v of work", rested, worked)
 	}
 }

@@ -1,0 +1,13 @@
+package fsm
+
+// Pauser is an Archive whose host can stop a long command or query for a while, to let announces have the processor.
+// Nothing else runs on the machine meanwhile, so a pause changes nothing that it can see.
+type Pauser interface{ Pause() }
+
+// Pause marks a point at which a machine can stop. It costs about 40 ns, and belongs wherever a loop may take over 0.1 ms.
+// The machine must hold no lock. What BeginQuery returns runs beside the machine, and so must not call it.
+func Pause(archive Archive) {
+	if pauser, ok := archive.(Pauser); ok {
+		pauser.Pause()
+	}
+}

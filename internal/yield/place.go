@@ -1,0 +1,80 @@
+package yield
+
+import (
+	"runtime"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+)
+
+// These are chosen.
+const (
+	// shortRest is long enough for a processor to poll the network and to take work from another.
+	shortRest = 20 * time.Microsecond
+	// longRest leaves a core to another process, or to the collector.
+	longRest = time.Millisecond
+	// collectionRests leaves most idle time to a collection. The sooner that ends, the less it takes by force.
+	collectionRests = 8
+)
+
+var collecting atomic.Bool
+
+// Collect is runtime.GC, during which the lane nearly stops.
+func Collect() {
+	collecting.Store(true)
+	defer collecting.Store(false)
+	runtime.GC()
+}
+
+// place is the right to run one slice at a time.
+type place struct {
+	holder *Turn
+	lapses time.Time     // zero until the holder's slice has begun
+	worked time.Duration // since the last rest
+
+	timer     *Timer
+	scheduler scheduler
+}
+
+// rest lets all other work go first. On a node with an idle processor it returns at once.
+func (p *place) rest(urgent bool) {
+	for i := 0; i < collectionRests && !urgent && collecting.Load(); i++ {
+		p.sleep(longRest)
+	}
+	switch othersWait, full := p.scheduler.look(); {
+	case coresAreWanted():
+		p.sleep(longRest)
+	case othersWait:
+		p.sleep(shortRest)
+	case full:
+		p.sleep(0) // nobody else polls the network
+	default:
+		return
+	}
+	if othersWait, _ := p.scheduler.look(); othersWait {
+		runtime.Gosched() // for the connections that the same poll has found ready
+	}
+}
+
+func (p *place) sleep(d time.Duration) {
+	if p.timer == nil {
+		timer, err := NewTimer()
+		if err != nil { // out of descriptors, for now
+			time.Sleep(max(d, shortRest))
+			return
+		}
+		p.timer = timer
+	}
+	p.timer.Sleep(d)
+}
+
+// scheduler is room for a look at Go's.
+type scheduler [3]metrics.Sample
+
+// look reports whether any goroutine waits for a processor, and whether none is idle.
+func (s *scheduler) look() (othersWait, full bool) {
+	waiting, running, processors := &s[0], &s[1], &s[2]
+	waiting.Name, running.Name, processors.Name = "/sched/goroutines/runnable:goroutines", "/sched/goroutines/running:goroutines", "/sched/gomaxprocs:threads"
+	metrics.Read(s[:])
+	return waiting.Value.Uint64() > 0, running.Value.Uint64() >= processors.Value.Uint64()
+}
