@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/sharing"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // A census reads at most 100,000 peers a second, and then rests so that it averages 4,000. So it costs
@@ -61,7 +62,11 @@ func (c *Census) Take(s *Service, pause func(read int) bool) error {
 	if err != nil {
 		return err
 	}
+	turn := yield.Turn{Work: yield.Bulk}
+	seen.Pause = turn.Pause
+	turn.Begin()
 	passkeys, groups := seen.Findings()
+	turn.End()
 	found, err := c.lasting(s, groups)
 	for _, p := range passkeys {
 		found = append(found, ledger.Concern{Member: p.Member, Kind: ledger.ConcernSharedPasskey, Amount: int64(p.Networks)})
@@ -70,15 +75,19 @@ func (c *Census) Take(s *Service, pause func(read int) bool) error {
 }
 
 func (s *Service) sightPeers(pause func(read int) bool) (seen sharing.Census, _ error) {
+	turn := yield.Turn{Work: yield.Bulk}
 	for _, shard := range s.Layout.TorrentGroups() {
 		for next := new(torrent.ScanCursor); next != nil; {
 			page, err := torrent.ListSightings.Call(s.Cluster, shard, next)
 			if err != nil || !pause(len(page.Sightings)) {
 				return seen, cmp.Or(err, fsm.ErrUnavailable)
 			}
-			for _, sighting := range page.Sightings {
-				seen.Add(sighting)
-			}
+			turn.Do(func() {
+				for _, sighting := range page.Sightings {
+					seen.Add(sighting)
+					turn.Pause()
+				}
+			})
 			next = page.Next
 		}
 	}

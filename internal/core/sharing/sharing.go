@@ -25,8 +25,10 @@ const (
 	// crowdAccountsMin is how many accounts at an address make it likely that some have the same port by chance.
 	crowdAccountsMin = 200
 
-	// These bound a census to 64 MiB of sightings. It passes over further ones.
+	// These bound a census to about 64 MiB of sightings. It passes over further ones.
 	sightingsMax, sightingsPerMemberMax = 2 << 20, 48
+	// networkParts keeps a sort to about a thousand sightings.
+	networkParts = 2048
 )
 
 // Sighting is one endpoint of a live peer.
@@ -75,33 +77,34 @@ func (s *Sighting) hasOwnPort() bool {
 
 // Census collects each member's different sightings. The zero value is empty.
 type Census struct {
-	sightings []linked
-	newest    map[model.MemberID]int32
-}
+	// Pause, if set, is called wherever Findings can stop for a while.
+	Pause func()
 
-type linked struct {
-	Sighting
-	older int32 // one more than the place of the member's previous sighting, or zero
-	// roams is set, by Findings, if the member is also on another network of this family.
-	roams bool
+	// byMember keeps a member's sightings side by side, so that adding one misses the cache about twice.
+	byMember map[model.MemberID][]Sighting
+	count    int
 }
 
 // Add takes a sighting, unless it is known.
 func (c *Census) Add(s Sighting) {
-	newest, known := c.newest[s.member], 0
-	for link := newest; link != 0; link = c.sightings[link-1].older {
-		if known++; c.sightings[link-1].Sighting == s {
-			return
-		}
-	}
-	if known == sightingsPerMemberMax || len(c.sightings) == sightingsMax {
+	if c.count == sightingsMax {
 		return
 	}
-	if c.newest == nil {
-		c.newest = map[model.MemberID]int32{}
+	own := c.byMember[s.member]
+	if len(own) == sightingsPerMemberMax || slices.Contains(own, s) {
+		return
 	}
-	c.sightings = append(c.sightings, linked{Sighting: s, older: newest})
-	c.newest[s.member] = int32(len(c.sightings))
+	if c.byMember == nil {
+		c.byMember = map[model.MemberID][]Sighting{}
+	}
+	c.byMember[s.member] = append(own, s)
+	c.count++
+}
+
+type located struct {
+	Sighting
+	// roams is set if the member is also on another network of this family.
+	roams bool
 }
 
 // Passkey is a member whose passkey is in use on many networks.
@@ -117,28 +120,47 @@ type Group struct {
 	OneClient bool
 }
 
-// Findings ends the census.
+// Findings ends the census. Its results are in order of their first member.
 func (c *Census) Findings() (passkeys []Passkey, groups []Group) {
-	all, whole := c.sightings, len(c.sightings) < sightingsMax
-	*c = Census{}
-	eachRun(all, byMemberAndFamily, func(own []linked) {
-		roams := slices.ContainsFunc(own, func(s linked) bool { return s.network != own[0].network })
-		for i := range own {
-			own[i].roams = roams
-		}
-		if networks := clientsApart(own); networks >= NetworksMin {
-			passkeys = append(passkeys, Passkey{own[0].member, networks})
-		}
-	})
-	// What speaks for a group is the other sightings, so none may be missing.
-	if whole {
-		eachRun(all, byNetwork, func(here []linked) { groups = append(groups, groupsAt(here)...) })
+	byMember, whole, pause := c.byMember, c.count < sightingsMax, c.Pause
+	if *c = (Census{}); pause == nil {
+		pause = func() {}
 	}
+	// One sort of them all would take a second.
+	parts := make([][]located, networkParts)
+	var all []located
+	for member, sightings := range byMember {
+		pause()
+		delete(byMember, member)
+		all = all[:0]
+		for _, s := range sightings {
+			all = append(all, located{Sighting: s})
+		}
+		eachRun(all, byFamily, func(own []located) {
+			roams := slices.ContainsFunc(own, func(s located) bool { return s.network != own[0].network })
+			for _, s := range own {
+				part := &parts[model.Mix(s.network)%networkParts]
+				*part = append(*part, located{s.Sighting, roams})
+			}
+			if networks := clientsApart(own); networks >= NetworksMin {
+				passkeys = append(passkeys, Passkey{member, networks})
+			}
+		})
+	}
+	// What speaks for a group is the other sightings, so none may be missing.
+	for i := 0; i < len(parts) && whole; i++ {
+		eachRun(parts[i], byNetwork, func(here []located) {
+			pause()
+			groups = append(groups, groupsAt(here)...)
+		})
+	}
+	slices.SortStableFunc(passkeys, func(a, b Passkey) int { return cmp.Compare(a.Member, b.Member) })
+	slices.SortStableFunc(groups, func(a, b Group) int { return slices.Compare(a.Members, b.Members) })
 	return passkeys, groups
 }
 
 // clientsApart counts running clients of which no two share a network.
-func clientsApart(own []linked) int {
+func clientsApart(own []located) int {
 	var buffer [sightingsPerMemberMax]Sighting
 	apart := buffer[:0]
 	for _, s := range own {
@@ -154,7 +176,7 @@ func clientsApart(own []linked) int {
 }
 
 // groupsAt takes all sightings on one network.
-func groupsAt(here []linked) (groups []Group) {
+func groupsAt(here []located) (groups []Group) {
 	if len(here) < AccountsMin || here[0].isLocal() {
 		return nil
 	}
@@ -162,19 +184,19 @@ func groupsAt(here []linked) (groups []Group) {
 	if len(members) < AccountsMin || len(members) >= crowdAccountsMin {
 		return nil
 	}
-	eachRun(here, byClient, func(client []linked) {
+	eachRun(here, byClient, func(client []located) {
 		if users := membersOf(client); len(users) >= AccountsMin && client[0].hasOwnPort() {
 			groups = append(groups, Group{Members: users, OneClient: true})
 		}
 	})
-	isHome := len(members) <= homeAccountsMax && !slices.ContainsFunc(here, func(s linked) bool { return s.roams })
+	isHome := len(members) <= homeAccountsMax && !slices.ContainsFunc(here, func(s located) bool { return s.roams })
 	if isHome && groups == nil {
 		groups = append(groups, Group{Members: members})
 	}
 	return groups
 }
 
-func membersOf(sightings []linked) (members []model.MemberID) {
+func membersOf(sightings []located) (members []model.MemberID) {
 	for _, s := range sightings {
 		members = append(members, s.member)
 	}
@@ -183,7 +205,7 @@ func membersOf(sightings []linked) (members []model.MemberID) {
 }
 
 // eachRun sorts the sightings, and visits each run of equal ones.
-func eachRun(sightings []linked, compare func(a, b linked) int, visit func([]linked)) {
+func eachRun(sightings []located, compare func(a, b located) int, visit func([]located)) {
 	slices.SortFunc(sightings, compare)
 	for len(sightings) > 0 {
 		n := 1
@@ -195,7 +217,7 @@ func eachRun(sightings []linked, compare func(a, b linked) int, visit func([]lin
 	}
 }
 
-func byFamily(a, b linked) int {
+func byFamily(a, b located) int {
 	switch {
 	case a.isIPv6 == b.isIPv6:
 		return 0
@@ -205,12 +227,8 @@ func byFamily(a, b linked) int {
 	return -1
 }
 
-func byMemberAndFamily(a, b linked) int {
-	return cmp.Or(cmp.Compare(a.member, b.member), byFamily(a, b))
-}
+func byNetwork(a, b located) int { return cmp.Or(cmp.Compare(a.network, b.network), byFamily(a, b)) }
 
-func byNetwork(a, b linked) int { return cmp.Or(cmp.Compare(a.network, b.network), byFamily(a, b)) }
-
-func byClient(a, b linked) int {
+func byClient(a, b located) int {
 	return cmp.Or(cmp.Compare(a.port, b.port), cmp.Compare(a.program, b.program))
 }
