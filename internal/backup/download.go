@@ -40,7 +40,7 @@ func fetch(ctx context.Context, cluster *client.Client, file *os.File) (begun bo
 		begun = true
 		err := file.Truncate(0) // a node that broke off may have left a part
 		if err == nil {
-			_, err = io.Copy(io.NewOffsetWriter(file, 0), body)
+			_, err = io.Copy(disk.WritingBack(file), body)
 		}
 		if _, local := errors.AsType[*fs.PathError](err); local {
 			localErr = err

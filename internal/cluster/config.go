@@ -15,6 +15,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -93,7 +94,7 @@ func (c *Config) lockDir() (*datadir.Dir, error) { return datadir.Lock(c.DirOpti
 // DirOptions describes the node's data directory.
 func (c *Config) DirOptions() datadir.Options {
 	return datadir.Options{
-		Files:  cmp.Or(c.files, vfs.Default),
+		Files:  cmp.Or(c.files, disk.Paced()),
 		Path:   c.DataDir,
 		Layout: c.Layout,
 		Owner: datadir.Owner{

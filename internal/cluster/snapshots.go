@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"iter"
 	"math"
 	"time"
@@ -129,7 +128,7 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 		}
 		defer s.sends.Release(1)
 		data, err := s.store.LoadSnapshot(group, index)
-		if errors.Is(err, fs.ErrNotExist) && index < s.groups[group].pruned.Load() {
+		if err != nil && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")
 		} else if err == nil {
 			err = s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, data)
