@@ -165,3 +165,31 @@ func TestFrozenCodeHasOneWayIn(t *testing.T) {
 		}
 	}
 }
+
+// A torrent shard's parts import only those before them, and none imports the package that joins them.
+// So an account sees no swarm, and no other part sees the arenas in which records lie.
+func TestTorrentPartsKeepTheirBorders(t *testing.T) {
+	const root = "core/torrent"
+	mayImport := map[string][]string{
+		"frame":    {},
+		"account":  {"frame"},
+		"swarms":   {"frame", "account"},
+		"identity": {"frame", "account", "swarms"},
+		"peerlist": {"frame", "account", "swarms"},
+		"watch":    {"frame", "account", "swarms", "peerlist"},
+		"sealing":  {"frame", "account", "swarms", "watch"},
+	}
+	for _, s := range sources(t, root) {
+		part, _, isPart := strings.Cut(strings.TrimPrefix(s.path, root+"/"), "/")
+		if _, known := mayImport[part]; isPart && !known {
+			t.Errorf("%s is in a part whose borders are not listed", s.path)
+		}
+		for _, name := range s.imports {
+			other, inside := strings.CutPrefix(name, module+root)
+			crosses := isPart && inside && !slices.Contains(mayImport[part], strings.TrimPrefix(other, "/"))
+			if seesMemory := name == module+"core/arena" || name == "unsafe"; crosses || seesMemory && part != "swarms" {
+				t.Errorf("%s imports %s", s.path, name)
+			}
+		}
+	}
+}

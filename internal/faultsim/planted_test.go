@@ -72,8 +72,8 @@ var bugs = []bug{
 		"putEntryHeader(lead.entry, h.config.Level, atMs)", "putEntryHeader(lead.entry, h.config.Level, h.now.UnixMs)",
 	},
 	{
-		"findings accepted twice", replay, "core/torrent/finalize.go",
-		"&s.history); accepted {", "&s.history); accepted || true {",
+		"findings accepted twice", replay, "core/torrent/sealing/finalize.go",
+		"&s.History); accepted {", "&s.history); accepted || true {",
 	},
 	{
 		"lost history that is not fetched again", replay, "cluster/archive/group.go",
@@ -97,7 +97,7 @@ var zonedBugs = map[string][]bug{
 	}},
 	"TestSplittingSeeds": {{
 		"a parent that serves its child's torrents", durability, "core/torrent/announce.go",
-		"s.checkOwner(a.InfoHash), ", "",
+		"s.frame.CheckOwner(a.InfoHash), ", "",
 	}},
 	"TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain": {{
 		"a child that is never in doubt", durability, "cluster/replica/split.go",

@@ -18,7 +18,7 @@ import (
 var messageSources = []string{
 	"*.go", "query/*.go", "port/head.go", "port/proxy_protocol.go",
 	"../core/directory/authorize.go", "../core/directory/agents.go", "../core/directory/bans.go", "../core/directory/status.go",
-	"../core/torrent/count.go", "../core/torrent/quota.go",
+	"../core/torrent/account/count.go", "../core/torrent/identity/quota.go",
 }
 
 // The test reads the source, so that a new message is checked without anyone having to list it.

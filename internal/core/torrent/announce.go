@@ -7,12 +7,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/peerlist"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // applyAnnounce applies an encoded announce. heldMs is for one that is overdue.
 func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte {
-	a := &s.scratch.announce // a receipt that is decoded would move it to the heap
+	a := &s.announcing // a receipt that is decoded would move it to the heap
 	*a = model.Announce{}
 	c := codec.Decoder(body)
 	a.Code(&c)
@@ -20,12 +22,12 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 	if err != nil {
 		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
-		err = cmp.Or(checkAnnounce(a), s.checkOwner(a.InfoHash), s.checkOrder(a))
+		err = cmp.Or(checkAnnounce(a), s.frame.CheckOwner(a.InfoHash), s.registry.CheckOrder(a))
 	}
-	var ack acknowledgement
+	var ack peerlist.Ack
 	switch {
 	case err != nil:
-	case s.policy.Follows(model.CountByProof):
+	case s.frame.Policy.Follows(model.CountByProof):
 		ack, err = s.announce(a, heldMs)
 	default:
 		ack, err = level3{s}.apply(a)
@@ -36,66 +38,57 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 	case err != nil:
 		return fsm.AppendError(nil, err)
 	case a.CountOnly:
-		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{Ticket: ack.ticket, Counted: ack.counted})
+		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{Ticket: ack.Ticket, Counted: ack.Counted})
 	}
-	return s.reply(a, &ack)
+	ack.Audited = ack.Swarm.Storm != nil && s.watch.Audited()
+	return s.lister.Reply(a, &ack)
 }
 
 // announce takes a through its four stages, each of which has a file of its name.
-func (s *Shard) announce(a *model.Announce, heldMs int64) (acknowledgement, error) {
-	k := &s.scratch.account // which would otherwise be allocated
-	otherSwarmAtMs := s.unmarkEcho(a)
-	who, err := s.identify(a, k)
+func (s *Shard) announce(a *model.Announce, heldMs int64) (peerlist.Ack, error) {
+	k := &s.opened // which would otherwise be allocated
+	otherSwarmAtMs := s.teller.UnmarkEcho(a)
+	sw := s.swarms.Changing(a.InfoHash)
+	listDebt := s.lister.ChargeList(sw, a)
+	who, err := s.registry.Identify(sw, a, k)
+	who.ListDebt = listDebt
 	if err != nil {
-		return acknowledgement{}, err
+		return peerlist.Ack{}, err
 	}
-	if who.self == noPeer {
-		s.noteEndpoint(who.swarm, nil, a) // a refused owner is active all the same
-		return acknowledgement{}, nil
+	if who.Self == swarms.NoPeer {
+		s.noteEndpoint(who.Swarm, nil, a) // a refused owner is active all the same
+		return peerlist.Ack{}, nil
 	}
-	if !k.takesTurns(a) {
-		who.otherSwarmAtMs = otherSwarmAtMs
+	if !k.TakesTurns(a) {
+		who.OtherSwarmAtMs = otherSwarmAtMs
 	}
 	tally, err := s.count(&who, k, a, heldMs)
 	if err != nil {
-		return acknowledgement{}, err
+		return peerlist.Ack{}, err
 	}
-	if who.otherSwarmAtMs != 0 {
-		tally.leaveToOtherSwarm(k)
+	if who.OtherSwarmAtMs != 0 {
+		tally.LeaveToOtherSwarm(k)
 	}
-	if s.putsOff(who.swarm, a) && !who.first && tally.claims() {
-		return acknowledgement{}, fsm.ErrNoMemory
+	if s.registry.PutsOff(who.Swarm, a) && !who.First && tally.Claims() {
+		return peerlist.Ack{}, fsm.ErrNoMemory
 	}
 	bill := s.price(&who, k, a, &tally)
-	s.tellCanaries(&who, a, &tally, &bill)
-	k.noteWhereabouts(a, &tally, s.clock.NowMs, &s.policy)
-	if s.policy.Follows(model.WaitsEnd) {
-		s.noteWait(subject{a.Member, a.InfoHash}, k, s.clock.NowMs)
+	s.watch.TellCanaries(who.Swarm, who.Self, &who.Client, a, &tally, &bill)
+	k.NoteWhereabouts(a, &tally, s.frame.Clock.NowMs, &s.frame.Policy)
+	if s.frame.Policy.Follows(model.WaitsEnd) {
+		s.noteWait(frame.Subject{Member: a.Member, Hash: a.InfoHash}, k, s.frame.Clock.NowMs)
 	}
-	charge := s.listChargeOf(&who, &tally)
+	charge := s.lister.ListChargeOf(who.Swarm, who.Self, listDebt, &tally)
 	ack := s.record(&who, k, a, &tally, &bill)
-	if a.Terms.Padding != 0 && who.swarm.buffer != nil {
-		who.swarm.buffer.NotePadding(a.Terms.Padding, &s.policy)
+	if a.Terms.Padding != 0 && who.Swarm.Buffer != nil {
+		who.Swarm.Buffer.NotePadding(a.Terms.Padding, &s.frame.Policy)
 	}
-	ack.receipt = s.trackerID(a, &ack.receipt, who.otherSwarmAtMs)
-	if s.policy.Follows(model.SettledLists) {
-		s.settleList(&ack, charge)
+	ack.Receipt = s.teller.TrackerID(a, &ack.Receipt, who.OtherSwarmAtMs)
+	if s.frame.Policy.Follows(model.SettledLists) {
+		s.lister.SettleList(&ack, charge)
 	}
-	ack.hidesSeeders = s.policy.Follows(model.ListBudgets) && !s.payForSeeders(a, ack.swarm, ack.self)
+	ack.HidesSeeders = s.frame.Policy.Follows(model.ListBudgets) && !s.lister.PayForSeeders(a, ack.Swarm, ack.Self)
 	return ack, nil
-}
-
-// acknowledgement is what an announce that has been applied leaves for its reply.
-type acknowledgement struct {
-	swarm           *swarm
-	self            int32
-	listDebt        uint16
-	hidesSeeders    bool
-	timed           bool
-	trial           window.TrialReply
-	receipt, ticket model.Receipt
-	counted         model.Counted
-	trackerID       model.TrackerID // up to feature level 3
 }
 
 func checkAnnounce(a *model.Announce) error {
@@ -108,16 +101,6 @@ func checkAnnounce(a *model.Announce) error {
 	return nil
 }
 
-// setSiteID keeps later claims from being merged with those under an earlier id, whose credit is that id's.
-func (sw *swarm) setSiteID(id uint64) {
-	for i := 0; sw.siteID != 0 && sw.siteID != id && i < len(sw.peers); i++ {
-		if sw.peers[i].claim != 0 {
-			sw.edit(int32(i)).claim = 0
-		}
-	}
-	sw.siteID = id
-}
-
 func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {
 	return evidence.Claim{
 		Member: a.Member, Period: model.Period{FromMs: fromMs, ToMs: toMs}, LeftAfter: a.Left,
@@ -125,10 +108,8 @@ func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {
 	}
 }
 
-func (s *Shard) buffer(sw *swarm, p *peer, claim *evidence.Claim) {
+func (s *Shard) buffer(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim) {
 	s.noteRun(claim, p)
-	p.claim = s.openBuffer(sw).AddClaim(claim, p.claim, &s.policy)
-	if sw.stage == stageNone || claim.ToMs < sw.pendingAtMs {
-		s.reschedule(sw)
-	}
+	p.Claim = sw.OpenBuffer().AddClaim(claim, p.Claim, &s.frame.Policy)
+	s.swarms.NoteClaim(sw, claim.ToMs)
 }

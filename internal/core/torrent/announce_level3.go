@@ -6,6 +6,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/peerlist"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -20,33 +23,33 @@ type level3Scratch struct {
 	echo     echo
 }
 
-func (s level3) apply(a *model.Announce) (ack acknowledgement, err error) {
+func (s level3) apply(a *model.Announce) (ack peerlist.Ack, err error) {
 	if err := s.checkRulesRepeated(a); err != nil {
 		return ack, err
 	}
-	s.spentTokens.takeOutOf(a)
+	s.teller.SpentTokens.TakeOutOf(a)
 	switch {
 	case a.CountOnly:
 		return ack, s.countOnly(a)
-	case s.policy.Follows(model.SecondCounter):
-		ack.swarm = s.swarmOf(a.InfoHash)
-		ack.self = s.announce(ack.swarm, a)
+	case s.frame.Policy.Follows(model.SecondCounter):
+		ack.Swarm = s.swarms.FindOrAdd(a.InfoHash)
+		ack.Self = s.announce(ack.Swarm, a)
 	default:
-		ack.swarm = s.swarmOf(a.InfoHash)
-		ack.self, err = s.announceV1(ack.swarm, a)
+		ack.Swarm = s.swarms.FindOrAdd(a.InfoHash)
+		ack.Self, err = s.announceV1(ack.Swarm, a)
 	}
-	ack.listDebt, ack.trial, ack.trackerID = s.earlier.listDebt, s.earlier.trial, s.earlier.echo.trackerID
+	ack.ListDebt, ack.Trial, ack.TrackerID = s.earlier.listDebt, s.earlier.trial, s.earlier.echo.trackerID
 	return ack, err
 }
 
 // announce applies a, and returns the index of its peer's record. That is noPeer only
 // if a is CountOnly.
-func (s level3) announce(sw *swarm, a *model.Announce) int32 {
+func (s level3) announce(sw *swarms.Swarm, a *model.Announce) int32 {
 	s.countAnnounce(sw, a)
-	s.earlier.trial, s.earlier.listDebt = window.TrialReply{}, s.chargeList(sw, a)
+	s.earlier.trial, s.earlier.listDebt = window.TrialReply{}, s.lister.ChargeList(sw, a)
 	s.openChain(sw, a)
-	self := sw.find(a.Member, &a.PeerID)
-	if self == noPeer {
+	self := sw.Find(a.Member, &a.PeerID)
+	if self == swarms.NoPeer {
 		self = s.meet(sw, a)
 	} else {
 		self = s.resolve(sw, self)
@@ -58,41 +61,41 @@ func (s level3) announce(sw *swarm, a *model.Announce) int32 {
 
 // countOnly applies an announce that its client will see refused.
 func (s level3) countOnly(a *model.Announce) error {
-	if !s.policy.Follows(model.SecondCounter) {
+	if !s.frame.Policy.Follows(model.SecondCounter) {
 		return fsm.ErrUnavailable // the shard follows the directory within moments
 	}
-	sw := s.changing(a.InfoHash)
-	if sw == nil && s.policy.Follows(model.TrackerIDs) {
-		if _, retired := s.findRetired(&swarm{hash: a.InfoHash}, a); retired {
-			sw = s.swarmOf(a.InfoHash) // it expired when its last record left for the cold log
+	sw := s.swarms.Changing(a.InfoHash)
+	if sw == nil && s.frame.Policy.Follows(model.TrackerIDs) {
+		if _, retired := s.findRetired(&swarms.Swarm{Hash: a.InfoHash}, a); retired {
+			sw = s.swarms.FindOrAdd(a.InfoHash) // it expired when its last record left for the cold log
 		}
 	}
-	if sw == nil || s.announce(sw, a) == noPeer {
+	if sw == nil || s.announce(sw, a) == swarms.NoPeer {
 		s.noteEndpoint(sw, nil, a) // a refused owner is active all the same
 	}
 	return nil
 }
 
 // admit records an unknown peer. latest is the member's record that was heard last.
-func (s level3) admit(sw *swarm, a *model.Announce, latest int32) int32 {
-	if latest != noPeer && s.importedInactive(&sw.peers[latest]) {
-		latest = sw.latestExcept(a.Member, s.importedInactive)
+func (s level3) admit(sw *swarms.Swarm, a *model.Announce, latest int32) int32 {
+	if latest != swarms.NoPeer && s.importedInactive(sw.At(latest)) {
+		latest = sw.LatestExcept(a.Member, s.importedInactive)
 	}
 	var before count.Summary
-	if latest != noPeer {
-		before = s.counted(&sw.peers[latest])
+	if latest != swarms.NoPeer {
+		before = s.counted(sw.At(latest))
 	}
 	finished := s.finishesAtFirst(sw, a, latest)
 	if finished {
-		s.spendToken(a)
+		s.teller.SpendToken(a)
 	}
 	snatch := finished && s.snatchesAtFirst(sw, latest)
-	if snatch && latest != noPeer && s.policy.Follows(model.TrackerIDs) {
-		sw.edit(latest).flags |= flagSnatched // its own word of that may still come
+	if snatch && latest != swarms.NoPeer && s.frame.Policy.Follows(model.TrackerIDs) {
+		sw.Edit(latest).Flags |= swarms.FlagSnatched // its own word of that may still come
 	}
 	self := s.recordFor(sw, a)
-	if a.Left > 0 && latest == noPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.policy.Follows(model.SecondCounter)) {
-		sw.newLeechers++
+	if a.Left > 0 && latest == swarms.NoPeer && !a.CountOnly && (a.Event != model.EventStopped || !s.frame.Policy.Follows(model.SecondCounter)) {
+		sw.NewLeechers++
 	}
 	s.join(sw, self, a, before, snatch)
 	return self
@@ -100,13 +103,13 @@ func (s level3) admit(sw *swarm, a *model.Announce, latest int32) int32 {
 
 // join applies a peer's first announce, which counts nothing. before is where the member's
 // previous peer stood.
-func (s level3) join(sw *swarm, self int32, a *model.Announce, before count.Summary, snatch bool) {
-	nowMs, p := s.clock.NowMs, sw.edit(self)
+func (s level3) join(sw *swarms.Swarm, self int32, a *model.Announce, before count.Summary, snatch bool) {
+	nowMs, p := s.frame.Clock.NowMs, sw.Edit(self)
 	s.noteEndpoint(sw, nil, a)
 	s.noteAnnounce(sw, p, a, true)
-	p.earnedMs, p.passkeys = 0, s.firstPasskeys(a)
-	delete(sw.held, peerKey{p.member, p.id})
-	sw.hear(self, a.Addr, 0, window.ListedMs(&s.policy))
+	p.EarnedMs, p.Passkeys = 0, s.firstPasskeys(a)
+	delete(sw.Held, swarms.PeerKey{Member: p.Member, ID: p.ID})
+	sw.Hear(self, a.Addr, 0, window.ListedMs(&s.frame.Policy))
 	s.list(sw, self, a)
 	if a.Left > 0 || before.Left() > 0 {
 		claim := newClaim(a, nowMs, nowMs)
@@ -116,96 +119,98 @@ func (s level3) join(sw *swarm, self int32, a *model.Announce, before count.Summ
 	if snatch {
 		s.queueUsage(sw, p, new(newClaim(a, nowMs, nowMs)), true)
 	}
-	s.earlier.trial = s.hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.role == roleLeecher})
+	s.earlier.trial = s.watch.Hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.Role == swarms.RoleLeecher})
 }
 
 // update applies the announce of a known peer.
-func (s level3) update(sw *swarm, self int32, a *model.Announce) { s.updateAmong(sw, self, a, nil) }
+func (s level3) update(sw *swarms.Swarm, self int32, a *model.Announce) {
+	s.updateAmong(sw, self, a, nil)
+}
 
 // updateAmong is update for an announce that may belong to any of rivals, if those are given.
-func (s level3) updateAmong(sw *swarm, self int32, a *model.Announce, rivals *count.Rivals) {
-	p, nowMs := sw.edit(self), s.clock.NowMs
+func (s level3) updateAmong(sw *swarms.Swarm, self int32, a *model.Announce, rivals *count.Rivals) {
+	p, nowMs := sw.Edit(self), s.frame.Clock.NowMs
 	s.noteEndpoint(sw, p, a)
-	claim := newClaim(a, p.currentAtMs(), nowMs)
+	claim := newClaim(a, p.CurrentAtMs(), nowMs)
 	out, before, after := s.count(sw, p, a, rivals)
 	claim.Uploaded, claim.Downloaded, claim.Corrupt, claim.AfterReset = out.Uploaded, out.Downloaded, out.Corrupt, out.AfterReset
 	claim.LeftBefore, claim.LeftAfter, claim.Stopped = before.Left(), after.Left(), claim.Stopped && out.Age != count.Stale
-	if s.policy.Follows(model.TrackerIDs) && out.Uploaded|out.Downloaded != 0 {
+	if s.frame.Policy.Follows(model.TrackerIDs) && out.Uploaded|out.Downloaded != 0 {
 		claim.FromMs = min(claim.FromMs, s.earliestMove(sw, p, a, out, before), cmp.Or(s.earlier.echo.backupAtMs, nowMs))
 	}
 	if (out.Downloaded > 0 || out.Age == count.Ambiguous && a.Downloaded > 0) && s.overtakenBySnatch(sw, p, a, before, out) {
 		claim.DownPercent = 0
 	}
-	claim.DownPercent = s.downPercentSince(claim.FromMs, subject{p.member, sw.hash}, claim.DownPercent)
-	if s.policy.Follows(model.TrackerIDs) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
+	claim.DownPercent = s.teller.DownPercentSince(claim.FromMs, frame.Subject{Member: p.Member, Hash: sw.Hash}, claim.DownPercent)
+	if s.frame.Policy.Follows(model.TrackerIDs) && (out.Age != count.Stale || out.Uploaded|out.Downloaded != 0) {
 		s.keepTerms(sw, p, a, before, &claim)
 	}
 
-	was := p.role
-	if s.superseded(p, a) {
-		claim.Stopped = claim.Stopped && !p.listed()
+	was := p.Role
+	if s.registry.Superseded(p, a) {
+		claim.Stopped = claim.Stopped && !p.Listed()
 	} else {
 		s.renew(sw, self, a, out, after)
 	}
 
-	if claim.Uploaded|claim.Downloaded|claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == roleLeecher && claim.Stopped {
+	if claim.Uploaded|claim.Downloaded|claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore || was == swarms.RoleLeecher && claim.Stopped {
 		s.buffer(sw, p, &claim)
-	} else if was == roleGone && p.role == roleLeecher && after.Left() > 0 {
+	} else if was == swarms.RoleGone && p.Role == swarms.RoleLeecher && after.Left() > 0 {
 		claim.FromMs, claim.Joined = nowMs, true
 		s.buffer(sw, p, &claim)
 	}
 	snatch := s.snatches(p, a, out, before, after)
 	if snatch || out.Finished {
-		s.spendToken(a)
+		s.teller.SpendToken(a)
 	}
 	s.queueUsage(sw, p, &claim, snatch)
-	s.earlier.trial = s.hear(sw, self, a, window.Heard{
-		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.role == roleLeecher || was == roleLeecher,
+	s.earlier.trial = s.watch.Hear(sw, self, a, window.Heard{
+		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.Role == swarms.RoleLeecher || was == swarms.RoleLeecher,
 		Charged: min(claim.Downloaded, claim.DownPercent.Of(claim.Downloaded)), Current: out.Age >= count.Repeated,
 	})
 }
 
 // earliestMove returns when the bytes that a has counted may have begun to move, if that was before
 // the announce that last vouched for p's counters.
-func (s level3) earliestMove(sw *swarm, p *peer, a *model.Announce, out count.Outcome, before count.Summary) int64 {
-	nowMs := s.clock.NowMs
+func (s level3) earliestMove(sw *swarms.Swarm, p *swarms.Peer, a *model.Announce, out count.Outcome, before count.Summary) int64 {
+	nowMs := s.frame.Clock.NowMs
 	if out.Age != count.Newest {
-		return nowMs - s.policy.DueAfterMs() // that one has overtaken a
+		return nowMs - s.frame.Policy.DueAfterMs() // that one has overtaken a
 	}
-	if h, held := sw.held[peerKey{p.member, p.id}]; held &&
-		(out.Uploaded > riseOf(a.Uploaded, h.counters.up) || out.Downloaded > riseOf(a.Downloaded, h.counters.down)) {
-		return h.span.FromMs
+	if h, held := sw.Held[swarms.PeerKey{Member: p.Member, ID: p.ID}]; held &&
+		(out.Uploaded > riseOf(a.Uploaded, h.Counters.Up) || out.Downloaded > riseOf(a.Downloaded, h.Counters.Down)) {
+		return h.Span.FromMs
 	}
 	if !before.Repeating() {
 		return nowMs
 	}
 	// That one was a repeat, and so perhaps a copy. Nobody hears the reply to a copy.
 	fromMs := cmp.Or(out.AnsweredAtMs, nowMs)
-	if a.Event == model.EventNone && nowMs-p.currentAtMs() < s.policy.IntervalMs-s.policy.IntervalMs/8 {
-		fromMs = min(fromMs, nowMs-s.policy.LongestIntervalMs()) // a has come early after it for no reason
+	if a.Event == model.EventNone && nowMs-p.CurrentAtMs() < s.frame.Policy.IntervalMs-s.frame.Policy.IntervalMs/8 {
+		fromMs = min(fromMs, nowMs-s.frame.Policy.LongestIntervalMs()) // a has come early after it for no reason
 	}
 	return max(before.ChangedAtMs(), fromMs)
 }
 
 // renew records that a known peer has been heard, and lists it as it says. out and after are from counting a.
-func (s level3) renew(sw *swarm, self int32, a *model.Announce, out count.Outcome, after count.Summary) {
-	p := sw.edit(self)
-	sinceMs := s.clock.NowMs - p.heardAtMs
+func (s level3) renew(sw *swarms.Swarm, self int32, a *model.Announce, out count.Outcome, after count.Summary) {
+	p := sw.Edit(self)
+	sinceMs := s.frame.Clock.NowMs - p.HeardAtMs
 	if after.Left() == 0 && !s.mayHaveStoppedUnseen(p, a) {
 		s.seededUntilNow(sw, p)
 	}
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
 	// for the counters only if it comes about when one is expected. No repeat of a start is.
-	expected := sinceMs >= s.policy.IntervalMs/2 && (a.Event != model.EventStarted || !s.policy.Follows(model.TrackerIDs))
+	expected := sinceMs >= s.frame.Policy.IntervalMs/2 && (a.Event != model.EventStarted || !s.frame.Policy.Follows(model.TrackerIDs))
 	current := out.Age == count.Newest || out.Age == count.Repeated && expected
-	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
-	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.role == roleGone || out.AfterReset))
+	p.HeardAtMs, p.StaleMs, p.EarnedMs = s.frame.Clock.NowMs, swarms.ClampMs(int64(p.StaleMs)+sinceMs), 0
+	s.noteAnnounce(sw, p, a, a.Event == model.EventStarted && out.Age != count.Stale && (p.Role == swarms.RoleGone || out.AfterReset))
 	s.notePasskey(sw, self, a)
 	if current {
-		p.staleMs = 0
+		p.StaleMs = 0
 	}
 	if out.Age != count.Stale {
-		sw.hear(self, a.Addr, sinceMs, window.ListedMs(&s.policy))
+		sw.Hear(self, a.Addr, sinceMs, window.ListedMs(&s.frame.Policy))
 		s.list(sw, self, a)
 	}
 }
@@ -217,25 +222,25 @@ func (s level3) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 	if a.Seq != 0 {
 		return false
 	}
-	if ageMs >= s.policy.DueAfterMs() {
+	if ageMs >= s.frame.Policy.DueAfterMs() {
 		return true // A record that was heard so long ago may have left its swarm.
 	}
-	sw := s.swarm(a.InfoHash)
+	sw := s.swarms.Find(a.InfoHash)
 	if sw == nil {
 		return false
 	}
-	sentMs, heard := s.clock.NowMs-ageMs, false
+	sentMs, heard := s.frame.Clock.NowMs-ageMs, false
 	var r count.Record
-	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
-		p := &sw.peers[i]
-		if heard = heard || p.heardAtMs >= sentMs; p.role == roleAlias {
+	for i := sw.NewestOf(a.Member); i != swarms.NoPeer; i = sw.At(i).Older {
+		p := sw.At(i)
+		if heard = heard || p.HeardAtMs >= sentMs; p.Role == swarms.RoleAlias {
 			continue
 		}
-		s.counters.read(p, &r)
-		if _, seen := r.Remembers(a); seen && p.id == a.PeerID {
+		s.swarms.Counters.Read(p, &r)
+		if _, seen := r.Remembers(a); seen && p.ID == a.PeerID {
 			return false
 		}
-		heard = heard || p.id == a.PeerID && r.OutwaitedStraggler(a, sentMs, s.clock.NowMs, s.policy.GraceMs())
+		heard = heard || p.ID == a.PeerID && r.OutwaitedStraggler(a, sentMs, s.frame.Clock.NowMs, s.frame.Policy.GraceMs())
 		heard = heard || r.Summary().ChangedAtMs() >= sentMs // An old passkey's announce counts without being heard.
 	}
 	return heard

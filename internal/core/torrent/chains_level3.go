@@ -3,6 +3,7 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // A tracker id outlasts Transmission's peer ids, so all the records of one launch hold the same
@@ -22,13 +23,13 @@ type echo struct {
 }
 
 // openChain comes before a is applied, which may retire the records that hold its chain.
-func (s level3) openChain(sw *swarm, a *model.Announce) {
+func (s level3) openChain(sw *swarms.Swarm, a *model.Announce) {
 	e := &s.earlier.echo
-	if *e = (echo{peerID: a.PeerID, echoed: a.TrackerID, shared: s.tiered(a), snatches: sw.snatches}); e.shared {
+	if *e = (echo{peerID: a.PeerID, echoed: a.TrackerID, shared: s.tiered(a), snatches: sw.Snatches}); e.shared {
 		var r count.Record
 		s.namesakes(sw, a, &r, func(int32) { e.chain = e.chain.Or(r.Chain(), &e.echoed) })
 		// A known peer id's record dates what is on its counters.
-		if atMs := s.backupCrossedBy(e.chain, a); atMs != 0 && (e.chain.Lacks(&e.echoed) || sw.find(a.Member, &a.PeerID) == noPeer) {
+		if atMs := s.backupCrossedBy(e.chain, a); atMs != 0 && (e.chain.Lacks(&e.echoed) || sw.Find(a.Member, &a.PeerID) == swarms.NoPeer) {
 			e.backupAtMs = atMs
 		}
 	}
@@ -53,17 +54,17 @@ func (e *echo) note(r *count.Record, a *model.Announce, trackerID model.TrackerI
 }
 
 // closeChain comes after a has gone to the record self.
-func (s level3) closeChain(sw *swarm, self int32, a *model.Announce) {
+func (s level3) closeChain(sw *swarms.Swarm, self int32, a *model.Announce) {
 	e := &s.earlier.echo
-	own := self != noPeer && sw.peers[self].id == a.PeerID
-	if own && !e.counted && s.policy.Follows(model.TrackerIDs) {
+	own := self != swarms.NoPeer && sw.At(self).ID == a.PeerID
+	if own && !e.counted && s.frame.Policy.Follows(model.TrackerIDs) {
 		var gains bool
-		s.editCounter(sw.edit(self), func(r *count.Record) {
+		s.editCounter(sw.Edit(self), func(r *count.Record) {
 			if s.shareChain(r); a.CountOnly {
 				return // its record must hold the chain all the same, since it may replace the last that did
 			}
-			if gains = e.shared && e.chain.Gains(a, s.clock.NowMs, &s.policy); !gains {
-				e.note(r, a, r.Greet(a, s.clock.NowMs, &s.policy))
+			if gains = e.shared && e.chain.Gains(a, s.frame.Clock.NowMs, &s.frame.Policy); !gains {
+				e.note(r, a, r.Greet(a, s.frame.Clock.NowMs, &s.frame.Policy))
 			}
 		})
 		if gains {
@@ -73,12 +74,12 @@ func (s level3) closeChain(sw *swarm, self int32, a *model.Announce) {
 	if e.shared && (e.counted || own) {
 		var r count.Record
 		share := func(at int32) {
-			p := sw.edit(at)
-			if sw.snatches != e.snatches {
-				p.flags |= flagSnatched // the download may end in any of them
+			p := sw.Edit(at)
+			if sw.Snatches != e.snatches {
+				p.Flags |= swarms.FlagSnatched // the download may end in any of them
 			}
 			s.editCounter(p, func(r *count.Record) { r.Share(e.chain) })
-			s.counters.read(&sw.peers[at], &r)
+			s.swarms.Counters.Read(sw.At(at), &r)
 		}
 		if s.namesakes(sw, a, &r, share); own {
 			share(self)
@@ -88,10 +89,10 @@ func (s level3) closeChain(sw *swarm, self int32, a *model.Announce) {
 }
 
 // admitLateStart is admitAfter for a start that has bytes of its own run, since its first try failed.
-func (s level3) admitLateStart(sw *swarm, a *model.Announce, previous int32) int32 {
+func (s level3) admitLateStart(sw *swarms.Swarm, a *model.Announce, previous int32) int32 {
 	first := *a
 	first.Uploaded, first.Downloaded, first.Corrupt, first.Left = 0, 0, 0, model.Add(a.Left, a.Downloaded)
-	self := s.admitAfter(sw, &first, previous, sw.latestOf(a.Member))
+	self := s.admitAfter(sw, &first, previous, sw.LatestOf(a.Member))
 	s.update(sw, self, a)
 	return self
 }

@@ -4,6 +4,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -56,27 +58,6 @@ func (r *ChangesRequest) Code(c *codec.Coder) {
 	codec.Int(c, &r.Limit)
 }
 
-// PeerState is a peer as it stands, live or not.
-type PeerState struct {
-	Peer
-	StartedAtMs   int64 `json:"started_at" help:"When the client's present run began."`
-	Announces     int   `json:"announces" help:"The announces of that run, which are none for a peer that was only imported."`
-	Active        bool  `json:"active" help:"False once the peer has stopped, lapsed or been refused."`
-	MemberActive  bool  `json:"member_active" help:"Whether any peer of the member is active on this torrent."`
-	MemberSeeding bool  `json:"member_seeding" help:"Whether any of those has the whole torrent."`
-	Refused       bool  `json:"refused,omitempty" help:"True if the peer has lost its access or been refused since it was last active. A refused announce still moves last_at."`
-	FromBackup    bool  `json:"from_backup,omitempty" help:"True if the peer has not announced since a restore, so that the site may have a later row."`
-}
-
-// Code implements codec.Value.
-func (p *PeerState) Code(c *codec.Coder) {
-	p.Peer.Code(c)
-	codec.String(c, &p.UserAgent)
-	codec.Int(c, &p.StartedAtMs)
-	codec.Int(c, &p.Announces)
-	codec.Flags(c, &p.Active, &p.MemberActive, &p.MemberSeeding, &p.Refused, &p.FromBackup)
-}
-
 // SwarmCounts is the size of one torrent's swarm, witnesses apart.
 type SwarmCounts struct {
 	InfoHash model.InfoHash `json:"info_hash"`
@@ -91,7 +72,7 @@ func (s *SwarmCounts) Code(c *codec.Coder) {
 
 // Changes is ReadChanges' reply.
 type Changes struct {
-	Peers  []PeerState
+	Peers  []identity.PeerState
 	Swarms []SwarmCounts
 	Next   ChangeCursor
 	// LiveSinceMs is earlier than the last announce of every listed peer that the sweep has seen to.
@@ -111,12 +92,12 @@ func (p *Changes) Code(c *codec.Coder) {
 
 func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 	limit := min(max(1, r.Limit), PeersPageMax)
-	page := Changes{Next: r.After, LiveSinceMs: s.clock.Ago(window.ListedMs(&s.policy))}
+	page := Changes{Next: r.After, LiveSinceMs: s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy))}
 	next := &page.Next
 	if next.begunAtMs == 0 {
-		next.begunAtMs = s.clock.NowMs
+		next.begunAtMs = s.frame.Clock.NowMs
 	}
-	page.Gap = next.sinceMs != 0 && next.sinceMs <= s.tombstones.forgottenAtMs
+	page.Gap = next.sinceMs != 0 && next.sinceMs <= s.registry.Tombstones.ForgottenAtMs
 	// A new reader is spared the peers that ended long ago.
 	endedSinceMs := next.sinceMs
 	if endedSinceMs == 0 {
@@ -125,32 +106,26 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 	present := presences{}
 	s.addTombstones(&page, endedSinceMs, present)
 
-	changed := func(r *row) bool {
-		if r.unpacked {
-			return s.unpacked[r.hash].changedAtMs >= next.sinceMs
-		}
-		return r.changedAtMs >= next.sinceMs
-	}
-	for n, hash := range s.sweepQueue.firstByHash(next.hash, limit+1, changed) {
-		sw := s.swarm(hash)
-		if sw.hash != next.hash || next.unread <= 0 {
-			next.hash, next.unread = sw.hash, len(sw.peers)
+	for n, hash := range s.swarms.ChangedSince(next.sinceMs, next.hash, limit+1) {
+		sw := s.swarms.Find(hash)
+		if sw.Hash != next.hash || next.unread <= 0 {
+			next.hash, next.unread = sw.Hash, sw.Len()
 		}
 		if n == limit {
 			return page, nil
 		}
-		page.Swarms = append(page.Swarms, SwarmCounts{sw.hash, sw.counts()})
-		for next.unread = min(next.unread, len(sw.peers)); next.unread > 0; next.unread-- {
-			p := &sw.peers[next.unread-1]
-			longEnded := !p.listed() && p.changedAtMs() < endedSinceMs
-			if p.role == roleAlias || p.changedAtMs() < next.sinceMs || longEnded {
+		page.Swarms = append(page.Swarms, SwarmCounts{sw.Hash, sw.Counts()})
+		for next.unread = min(next.unread, sw.Len()); next.unread > 0; next.unread-- {
+			p := sw.At(int32(next.unread - 1))
+			longEnded := !p.Listed() && p.ChangedAtMs() < endedSinceMs
+			if p.Role == swarms.RoleAlias || p.ChangedAtMs() < next.sinceMs || longEnded {
 				continue
 			}
 			if len(page.Peers) >= limit {
 				return page, nil
 			}
-			state := s.stateOf(sw, p)
-			state.Addrs, state.FromBackup = sw.appendAddrs(nil, p), s.fromBackup(&state.Peer)
+			state := s.registry.StateOf(sw, p)
+			state.Addrs, state.FromBackup = sw.AppendAddrs(nil, p), s.fromBackup(&state.Peer)
 			present.fill(sw, &state)
 			page.Peers = append(page.Peers, state)
 		}
@@ -161,19 +136,19 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 
 // addTombstones goes first on a page, since a peer may have come back since.
 func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
-	t := &s.tombstones
-	end := t.dropped + uint64(len(t.kept))
-	for _, stone := range t.kept[min(max(page.Next.tombstones, t.dropped), end)-t.dropped:] {
-		if stone.Member == 0 || stone.changedAtMs < sinceMs {
+	t := &s.registry.Tombstones
+	end := t.Dropped + uint64(len(t.Kept))
+	for _, stone := range t.Kept[min(max(page.Next.tombstones, t.Dropped), end)-t.Dropped:] {
+		if stone.Member == 0 || stone.ChangedAtMs < sinceMs {
 			continue
 		}
-		if sw := s.swarm(stone.InfoHash); sw != nil {
-			if stone.Announces == 0 && sw.listsAgain(&stone.Peer) {
+		if sw := s.swarms.Find(stone.InfoHash); sw != nil {
+			if stone.Announces == 0 && listsAgain(sw, &stone.Peer) {
 				continue // sites leave an imported peer's row as it is, so they would not undo its end
 			}
 			present.fill(sw, &stone.PeerState)
 		} else {
-			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.dormant[stone.InfoHash].snatches}})
+			page.Swarms = append(page.Swarms, SwarmCounts{stone.InfoHash, model.Counts{Snatches: s.swarms.Dormant[stone.InfoHash].Snatches}})
 		}
 		stone.FromBackup = s.fromBackup(&stone.Peer)
 		page.Peers = append(page.Peers, stone.PeerState)
@@ -182,34 +157,13 @@ func (s *Shard) addTombstones(page *Changes, sinceMs int64, present presences) {
 }
 
 // listsAgain reports whether a peer that has ended is back, as after a second load.
-func (sw *swarm) listsAgain(ended *Peer) bool {
-	for p := range sw.listedPeers(ended.Member) {
-		if p.id == ended.PeerID {
+func listsAgain(sw *swarms.Swarm, ended *identity.Peer) bool {
+	for p := range sw.ListedPeers(ended.Member) {
+		if p.ID == ended.PeerID {
 			return true
 		}
 	}
 	return false
-}
-
-func (s *Shard) describe(sw *swarm, p *peer) Peer {
-	counted := s.counted(p)
-	uploaded, downloaded := counted.Marks()
-	return Peer{
-		Member: p.member, InfoHash: sw.hash, PeerID: p.id, Uploaded: uploaded, Downloaded: downloaded, Left: counted.Left(), LastAtMs: p.heardAtMs,
-	}
-}
-
-func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
-	state := PeerState{
-		Peer: s.describe(sw, p), StartedAtMs: int64(p.activity.startedAtSec) * 1000,
-		Announces: int(p.activity.announces), Active: p.listed(),
-		Refused: p.flags&flagCutOff != 0 && !p.listed() && s.policy.Follows(model.OrderedAccess),
-	}
-	state.UserAgent = s.agents.text(p.activity.agent)
-	if state.StartedAtMs == 0 {
-		state.StartedAtMs = p.heardAtMs // it has not announced since the upgrade
-	}
-	return state
 }
 
 // presences remembers, for one page, what was found of members with several records in a
@@ -217,21 +171,21 @@ func (s *Shard) stateOf(sw *swarm, p *peer) PeerState {
 type presences map[presenceKey]presence
 
 type presenceKey struct {
-	swarm  *swarm
+	swarm  *swarms.Swarm
 	member model.MemberID
 }
 
 type presence struct{ active, seeding bool }
 
 // fill says whether the member has a listed peer in the swarm, and one with the whole torrent.
-func (known presences) fill(sw *swarm, state *PeerState) {
+func (known presences) fill(sw *swarms.Swarm, state *identity.PeerState) {
 	key := presenceKey{sw, state.Member}
 	found, ok := known[key]
 	if !ok {
-		for p := range sw.listedPeers(state.Member) {
-			found = presence{true, found.seeding || p.role == roleSeeder && p.flags&flagPartial == 0}
+		for p := range sw.ListedPeers(state.Member) {
+			found = presence{true, found.seeding || p.Role == swarms.RoleSeeder && p.Flags&swarms.FlagPartial == 0}
 		}
-		if newest := sw.newestOf(state.Member); newest != noPeer && sw.peers[newest].older != noPeer {
+		if newest := sw.NewestOf(state.Member); newest != swarms.NoPeer && sw.At(newest).Older != swarms.NoPeer {
 			known[key] = found
 		}
 	}

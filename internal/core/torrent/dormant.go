@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // A torrent's totals outlast its swarm. The state keeps only what Apply must read, which is
@@ -28,28 +29,28 @@ type archivedSeeding struct{ ms int64 }
 func (a *archivedSeeding) Code(c *codec.Coder) { codec.Int(c, &a.ms) }
 
 // keepTotals comes when a swarm expires.
-func (s *Shard) keepTotals(sw *swarm) {
-	past := sw.totals
-	if s.policy.Follows(model.ColdRecords) && past.seededMs != 0 {
-		s.archive.Put(seededKey(sw.hash, uint64(s.clock.NowMs)), codec.Encode(&archivedSeeding{past.seededMs}))
-		past.seededMs = 0
+func (s *Shard) keepTotals(sw *swarms.Swarm) {
+	past := sw.Totals
+	if s.frame.Policy.Follows(model.ColdRecords) && past.SeededMs != 0 {
+		s.archive.Put(seededKey(sw.Hash, uint64(s.frame.Clock.NowMs)), codec.Encode(&archivedSeeding{past.SeededMs}))
+		past.SeededMs = 0
 	}
-	if past != (totals{}) {
-		s.dormant[sw.hash] = past
+	if past != (swarms.Totals{}) {
+		s.swarms.Dormant[sw.Hash] = past
 	}
 }
 
 // forgetTotals drops what a torrent's expired swarms have left.
 func (s *Shard) forgetTotals(hash model.InfoHash) {
-	delete(s.dormant, hash)
-	if s.policy.Follows(model.ColdRecords) {
-		s.archive.DeleteRange(seededKey(hash, 0), seededKey(hash, uint64(s.clock.NowMs)+1))
+	delete(s.swarms.Dormant, hash)
+	if s.frame.Policy.Follows(model.ColdRecords) {
+		s.archive.DeleteRange(seededKey(hash, 0), seededKey(hash, uint64(s.frame.Clock.NowMs)+1))
 	}
 }
 
 // addArchivedSeeding adds the seeding time of a torrent's expired swarms to *ms.
 func (s *Shard) addArchivedSeeding(ms *int64, hash model.InfoHash) error {
-	if !s.policy.Follows(model.ColdRecords) {
+	if !s.frame.Policy.Follows(model.ColdRecords) {
 		return nil
 	}
 	sum, err := s.sumSeeding(&seedingRequest{hash: hash})
@@ -71,8 +72,8 @@ func (r *seedingRequest) Code(c *codec.Coder) {
 var readSeeding = fsm.Query(190, (*Shard).sumSeeding).Since(model.Level5)
 
 func (s *Shard) sumSeeding(r *seedingRequest) (sum archivedSeeding, err error) {
-	after, through := seededKey(r.hash, uint64(r.afterMs)), seededKey(r.hash, uint64(s.clock.NowMs))
-	if r.afterMs < s.clock.NowMs {
+	after, through := seededKey(r.hash, uint64(r.afterMs)), seededKey(r.hash, uint64(s.frame.Clock.NowMs))
+	if r.afterMs < s.frame.Clock.NowMs {
 		err = fsm.Scan(s.archive, after, through, func(_ []byte, a *archivedSeeding) bool {
 			sum.ms = model.Add(sum.ms, a.ms)
 			return true

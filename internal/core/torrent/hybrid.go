@@ -5,9 +5,11 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // A client of a hybrid whose hashes take turns has one account, which moves between their swarms with all that
@@ -38,7 +40,7 @@ type movedAccount struct {
 	account   []byte
 	heardAtMs int64
 	staleMs   uint32
-	passkeys  passkeys
+	passkeys  swarms.Passkeys
 	snatched  bool
 }
 
@@ -49,102 +51,66 @@ func (m *movedAccount) Code(c *codec.Coder) {
 	codec.Bytes(c, &m.account)
 	codec.Int(c, &m.heardAtMs)
 	codec.Uint(c, &m.staleMs)
-	m.passkeys.code(c)
+	m.passkeys.Code(c)
 	codec.Bool(c, &m.snatched)
-}
-
-// turn is the latest turn that a record has heard of. It only moves forward, so an announce
-// that a lagging node has admitted changes nothing.
-type turn struct {
-	atMs int64
-	// others says that it is the other hash's. The account is then frozen, for that swarm to copy.
-	others bool
-}
-
-func (t *turn) code(c *codec.Coder) {
-	codec.Int(c, &t.atMs)
-	codec.Bool(c, &t.others)
-}
-
-// shutsOut reports whether a comes from before the account was frozen, or is a refused one of the hash that has lost its turn.
-func (t *turn) shutsOut(a *model.Announce) bool {
-	return t.others && a.Authorization.TurnAtMs <= t.atMs
-}
-
-// countedElsewhere reports whether the other swarm has counted p's client, and has not given its account back.
-// A record that has heard of no turn may have missed that.
-func (k *account) countedElsewhere(p *peer, a *model.Announce) bool {
-	return k.turn.others || k.turn == turn{} && p.heardAtMs < a.Authorization.TookOverAtMs
-}
-
-// rebaseForHybrid makes a the base of p's counter if it is counted elsewhere, and reports whether it did.
-func (k *account) rebaseForHybrid(p *peer, a *model.Announce) bool {
-	countedThere := k.countedElsewhere(p, a)
-	if a.Authorization.TurnAtMs > k.turn.atMs {
-		k.turn = turn{atMs: a.Authorization.TurnAtMs}
-	}
-	if countedThere {
-		k.counter, k.heritage, k.terms = proof.Record{}, heritage{}, keptTerms{}
-	}
-	return countedThere
 }
 
 func (s *Shard) handOver(_ fsm.Stamp, request *movedAccount) (moved movedAccount, _ error) {
 	a := request.client
-	if err := cmp.Or(checkAnnounce(&a), s.checkOwner(a.InfoHash)); err != nil {
+	if err := cmp.Or(checkAnnounce(&a), s.frame.CheckOwner(a.InfoHash)); err != nil {
 		return moved, err
 	}
 	a.CountOnly, a.Authorization.TurnAtMs = true, math.MaxInt64 // so it makes no record, and finds a frozen one
-	var k account
-	who, err := s.identify(&a, &k)
-	if err != nil || who.self == noPeer {
+	var k account.Account
+	who, err := s.registry.Identify(s.swarms.Changing(a.InfoHash), &a, &k)
+	if err != nil || who.Self == swarms.NoPeer {
 		return moved, err
 	}
-	p := who.swarm.edit(who.self)
-	if !k.turn.others {
-		if k.countedElsewhere(p, &a) || request.turnAtMs < k.turn.atMs {
+	p := who.Swarm.Edit(who.Self)
+	if !k.Turn.Others {
+		if k.CountedElsewhere(p.HeardAtMs, &a) || request.turnAtMs < k.Turn.AtMs {
 			return moved, nil
 		}
-		k.turn = turn{request.turnAtMs, true}
-		s.store(p, &k)
+		k.Turn = account.Turn{AtMs: request.turnAtMs, Others: true}
+		s.swarms.SaveAccount(p, &k)
 	}
 	return movedAccount{
-		turnAtMs: k.turn.atMs, account: s.counters.get(p),
-		heardAtMs: p.heardAtMs, staleMs: p.staleMs, passkeys: p.passkeys, snatched: p.flags&flagSnatched != 0,
+		turnAtMs: k.Turn.AtMs, account: s.swarms.Counters.Get(p),
+		heardAtMs: p.HeardAtMs, staleMs: p.StaleMs, passkeys: p.Passkeys, snatched: p.Flags&swarms.FlagSnatched != 0,
 	}, nil
 }
 
 func (s *Shard) takeOver(_ fsm.Stamp, moved *movedAccount) (none codec.Empty, err error) {
 	a := &moved.client
-	var k, own account
-	if k.decode(moved.account) != nil || !k.counter.Begun() && !k.heritage.present {
+	var k, own account.Account
+	if k.Decode(moved.account) != nil || !k.Counter.Begun() && !k.Heritage.Present {
 		return none, fsm.Refuse(fsm.Invalid, "account: is malformed")
 	}
-	if err = cmp.Or(checkAnnounce(a), s.checkOwner(a.InfoHash), s.checkOrder(a)); err != nil {
+	if err = cmp.Or(checkAnnounce(a), s.frame.CheckOwner(a.InfoHash), s.registry.CheckOrder(a)); err != nil {
 		return none, err
 	}
-	sw := s.swarmOf(a.InfoHash)
-	found := s.search(sw, a)
-	if found.self == noPeer && found.cold {
-		found.self, err = s.recall(sw, a, &found.retired)
-	} else if found.self == noPeer {
-		found.self, err = s.place(sw, a, true)
+	sw := s.swarms.FindOrAdd(a.InfoHash)
+	found := s.registry.Search(sw, a)
+	if found.Self == swarms.NoPeer && found.Cold {
+		found.Self, err = s.registry.Recall(sw, a, &found.Retired)
+	} else if found.Self == swarms.NoPeer {
+		found.Self, err = s.registry.Place(sw, a, true)
 	}
 	if err != nil {
 		return none, err
 	}
-	p := sw.edit(found.self)
-	if s.load(p, &own); own.turn.atMs >= moved.turnAtMs {
+	p := sw.Edit(found.Self)
+	if s.swarms.LoadAccount(p, &own); own.Turn.AtMs >= moved.turnAtMs {
 		return none, nil
 	}
-	k.turn = turn{atMs: moved.turnAtMs}
-	if s.policy.Follows(model.WaitsEnd) {
-		s.noteWait(subject{a.Member, a.InfoHash}, &k, s.clock.NowMs)
+	k.Turn = account.Turn{AtMs: moved.turnAtMs}
+	if s.frame.Policy.Follows(model.WaitsEnd) {
+		s.noteWait(frame.Subject{Member: a.Member, Hash: a.InfoHash}, &k, s.frame.Clock.NowMs)
 	}
-	s.store(p, &k)
-	p.heardAtMs, p.staleMs, p.passkeys = min(moved.heardAtMs, s.clock.NowMs), moved.staleMs, moved.passkeys
+	s.swarms.SaveAccount(p, &k)
+	p.HeardAtMs, p.StaleMs, p.Passkeys = min(moved.heardAtMs, s.frame.Clock.NowMs), moved.staleMs, moved.passkeys
 	if moved.snatched {
-		p.flags |= flagSnatched
+		p.Flags |= swarms.FlagSnatched
 	}
 	return none, nil
 }

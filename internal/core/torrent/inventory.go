@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // Retention says which windows a shard still has.
@@ -20,7 +21,7 @@ func (r *Retention) Code(c *codec.Coder) { codec.Int(c, &r.KeptFromMs) }
 
 // ReadRetention tells a window that has expired from one that is lost.
 var ReadRetention = fsm.Query(170, func(s *Shard, _ *codec.Empty) (Retention, error) {
-	return Retention{s.history.KeptFromMs()}, nil
+	return Retention{s.sealer.History.KeptFromMs()}, nil
 }).Since(model.Level3)
 
 // inventory holds the keys that have not been found yet.
@@ -28,43 +29,28 @@ type inventory map[string]bool
 
 // Inventory implements fsm.Inventoried, for each torrent's last window and the findings that have spilled.
 func (s *Shard) Inventory() fsm.Inventory {
-	return s.inventoryOf(s.walk(func(r *row) bool { return r.unpacked || !r.plain }))
+	return s.inventoryOf(s.swarms.WithBuffers())
 }
 
 // Check implements fsm.Checker. Of each swarm it keeps a row, by which it finds one that is there twice.
 func (s *Shard) Check(c *codec.Coder) fsm.Inventory {
-	swarms := s.decodeHead(c)
-	return s.inventoryOf(func(yield func(*swarm) bool) {
-		for range swarms {
-			sw := s.decodeSwarm(c)
-			for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
-				if s.scratch.account.decode(s.counters.get(&sw.peers[i])) != nil {
-					c.Fail("the account of a peer is damaged")
-				}
-			}
-			if c.Err() != nil || !yield(sw) {
-				return
-			}
-			s.addSwarm(sw)
-			s.discard(sw)
-		}
-	})
+	return s.inventoryOf(s.swarms.Check(c, s.decodeHead(c)))
 }
 
-func (s *Shard) inventoryOf(swarms iter.Seq[*swarm]) fsm.Inventory {
-	v, fromMs := inventory{}, max(s.history.KeptFromMs(), s.history.BeganAtMs)
-	if s.policy.InputsKeptMs > 0 {
-		fromMs = max(fromMs, s.clock.NowMs+model.DayMs-s.policy.InputsKeptMs)
+func (s *Shard) inventoryOf(all iter.Seq[*swarms.Swarm]) fsm.Inventory {
+	v, fromMs := inventory{}, max(s.sealer.History.KeptFromMs(), s.sealer.History.BeganAtMs)
+	if s.frame.Policy.InputsKeptMs > 0 {
+		fromMs = max(fromMs, s.frame.Clock.NowMs+model.DayMs-s.frame.Policy.InputsKeptMs)
 	}
-	for sw := range swarms {
-		if sw.buffer == nil {
+	for sw := range all {
+		if sw.Buffer == nil {
 			continue
 		}
-		if key, ok := sw.buffer.LastKey(sw.hash, fromMs, &s.policy); ok {
+		if key, ok := sw.Buffer.LastKey(sw.Hash, fromMs, &s.frame.Policy); ok {
 			v[string(key)] = true
 		}
 	}
-	for _, destination := range s.layout.MemberGroups() {
+	for _, destination := range s.frame.Layout.MemberGroups() {
 		for _, key := range s.outbox.SpilledKeys(destination) {
 			v[string(key)] = true
 		}

@@ -9,6 +9,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // These read what is too large for one reply. Nodes below feature level 3 do not know them.
@@ -53,7 +55,7 @@ func (r *PeerPageRequest) Code(c *codec.Coder) {
 
 // PeerListPage is ListPeers' reply.
 type PeerListPage struct {
-	Peers []Peer
+	Peers []identity.Peer
 	Next  *PeerListing // nil after the last page
 }
 
@@ -65,33 +67,35 @@ func (p *PeerListPage) Code(c *codec.Coder) {
 }
 
 func (s *Shard) listPeers(r *PeerPageRequest) (page PeerListPage, _ error) {
-	add := func(sw *swarm, p *peer) { page.Peers = append(page.Peers, s.describeLive(sw, p)) }
+	add := func(sw *swarms.Swarm, p *swarms.Peer) {
+		page.Peers = append(page.Peers, s.registry.DescribeLive(sw, p))
+	}
 	if r.Member != 0 {
 		// A page ends between two swarms, since a member has few listed peers in each.
 		limit := min(cmp.Or(max(0, r.Limit), PeersPageMax), PeersPageMax)
-		for n, hash := range s.torrentsOf(r.Member, r.InfoHash, limit+1) {
+		for n, hash := range s.swarms.TorrentsOf(r.Member, r.InfoHash, limit+1) {
 			if n == limit || len(page.Peers) >= limit {
 				page.Next = &PeerListing{Member: r.Member, InfoHash: hash}
 				break
 			}
-			s.settle(0)
-			sw := s.swarm(hash)
-			for p := range sw.listedPeers(r.Member) {
+			s.swarms.Settle(0)
+			sw := s.swarms.Find(hash)
+			for p := range sw.ListedPeers(r.Member) {
 				add(sw, p)
 			}
 		}
 		return page, nil
 	}
-	sw := s.swarm(r.InfoHash)
+	sw := s.swarms.Find(r.InfoHash)
 	if sw == nil {
 		return page, nil
 	}
-	unread := len(sw.peers)
+	unread := sw.Len()
 	if r.Unread > 0 {
 		unread = min(unread, r.Unread)
 	}
 	for ; unread > 0 && len(page.Peers) < PeersPageMax; unread-- {
-		if p := &sw.peers[unread-1]; p.listed() {
+		if p := sw.At(int32(unread - 1)); p.Listed() {
 			add(sw, p)
 		}
 	}
@@ -135,7 +139,7 @@ type largePage struct {
 func (s *Shard) recordedPart(r *recordedPartRequest) (recordedPart, error) {
 	page, request := s.largePage, codec.Encode(&r.RecordedRequest)
 	if r.offset == 0 || !bytes.Equal(request, page.request) {
-		stored, err := s.recorded(&r.RecordedRequest)
+		stored, err := s.sealer.Recorded(&r.RecordedRequest)
 		if err != nil {
 			return recordedPart{}, err
 		}

@@ -4,6 +4,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // A restored shard lists every peer that its backup does. A site that followed the lost cluster knows which of them have ended since.
@@ -29,17 +32,17 @@ type EndedPeers = codec.List[EndedPeer, *EndedPeer]
 var EndRestoredPeers = fsm.Command(164, (*Shard).endRestoredPeers).Since(model.Level5)
 
 func (s *Shard) endRestoredPeers(_ fsm.Stamp, list *EndedPeers) (codec.Empty, error) {
-	if err := checkOwners(s, *list, func(e *EndedPeer) model.InfoHash { return e.InfoHash }); err != nil {
+	if err := frame.CheckOwners(&s.frame, *list, func(e *EndedPeer) model.InfoHash { return e.InfoHash }); err != nil {
 		return codec.Empty{}, err
 	}
 	for _, ended := range *list {
-		sw := s.changing(ended.InfoHash)
+		sw := s.swarms.Changing(ended.InfoHash)
 		if sw == nil {
 			continue
 		}
-		for i := sw.newestOf(ended.Member); i != noPeer; i = sw.peers[i].older {
-			if p := &sw.peers[i]; p.id == ended.PeerID && p.listed() && s.beforeRestore(p.heardAtMs) {
-				s.unlist(sw, i)
+		for i := sw.NewestOf(ended.Member); i != swarms.NoPeer; i = sw.At(i).Older {
+			if p := sw.At(i); p.ID == ended.PeerID && p.Listed() && s.frame.BeforeRestore(p.HeardAtMs) {
+				s.registry.Unlist(sw, i)
 			}
 		}
 	}
@@ -47,6 +50,6 @@ func (s *Shard) endRestoredPeers(_ fsm.Stamp, list *EndedPeers) (codec.Empty, er
 }
 
 // fromBackup reports whether a reader is told that a peer's last announce precedes the latest restore.
-func (f *frame) fromBackup(p *Peer) bool {
-	return f.policy.Follows(model.PresenceApart) && f.beforeRestore(p.LastAtMs)
+func (s *Shard) fromBackup(p *identity.Peer) bool {
+	return s.frame.Policy.Follows(model.PresenceApart) && s.frame.BeforeRestore(p.LastAtMs)
 }

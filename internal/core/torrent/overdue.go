@@ -5,6 +5,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // Before feature level 5, counting a client that brings nothing back assumes that its announces arrive within a grace,
@@ -28,14 +31,14 @@ func (o *OverdueAnnounce) Code(c *codec.Coder) {
 }
 
 func (s *Shard) announceOverdue(_ fsm.Stamp, o *OverdueAnnounce) (reply model.AnnounceReply, _ error) {
-	if err := s.checkOwner(o.Announce.InfoHash); err != nil {
+	if err := s.frame.CheckOwner(o.Announce.InfoHash); err != nil {
 		return reply, err
 	}
 	mayBeOvertaken := s.mayBeOvertaken
-	if !s.policy.Follows(model.CountByProof) {
+	if !s.frame.Policy.Follows(model.CountByProof) {
 		mayBeOvertaken = level3{s}.mayBeOvertaken
 	}
-	if !s.policy.Follows(model.ShownResets) && mayBeOvertaken(&o.Announce, o.AgeMs) {
+	if !s.frame.Policy.Follows(model.ShownResets) && mayBeOvertaken(&o.Announce, o.AgeMs) {
 		return reply, fsm.ErrUnavailable
 	}
 	err := DecodeAnnounceReply(s.applyAnnounce(codec.Encode(&o.Announce), o.AgeMs, true), &reply)
@@ -48,26 +51,21 @@ func (s *Shard) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 	if a.Seq != 0 {
 		return false
 	}
-	if ageMs >= s.policy.DueAfterMs() {
+	if ageMs >= s.frame.Policy.DueAfterMs() {
 		return true // A record that was heard so long ago may have left its swarm.
 	}
-	sw := s.swarm(a.InfoHash)
-	self := s.search(sw, a).self
-	if self == noPeer {
-		return sw != nil && sw.heardSince(a.Member, s.clock.NowMs-ageMs)
+	sw := s.swarms.Find(a.InfoHash)
+	self := s.registry.Search(sw, a).Self
+	if self == swarms.NoPeer {
+		return sw != nil && sw.HeardSince(a.Member, s.frame.Clock.NowMs-ageMs)
 	}
-	try := func(heldMs int64) tally {
-		var k account
-		s.load(&sw.peers[self], &k)
-		t, _ := s.count(&sender{swarm: sw, self: self}, &k, a, heldMs) // only seq is refused
+	try := func(heldMs int64) account.Tally {
+		var k account.Account
+		s.swarms.LoadAccount(sw.At(self), &k)
+		t, _ := s.count(&identity.Sender{Swarm: sw, Self: self}, &k, a, heldMs) // only seq is refused
 		return t
 	}
 	held, prompt := try(ageMs), try(0)
 	losesBytes := prompt.Uploaded > held.Uploaded || prompt.Downloaded > held.Downloaded
-	return losesBytes || sw.peers[self].heardAtMs >= s.clock.NowMs-ageMs && held.Age < proof.Repeated
-}
-
-func (sw *swarm) heardSince(member model.MemberID, atMs int64) bool {
-	latest := sw.latestOf(member)
-	return latest != noPeer && sw.peers[latest].heardAtMs >= atMs
+	return losesBytes || sw.At(self).HeardAtMs >= s.frame.Clock.NowMs-ageMs && held.Age < proof.Repeated
 }

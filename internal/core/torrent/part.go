@@ -20,20 +20,20 @@ type Part struct {
 type Registrations func(model.InfoHash) (atMs int64, _ error)
 
 // History describes the shard's recorded windows.
-func (s *Shard) History() *window.History { return new(s.history) }
+func (s *Shard) History() *window.History { return new(s.sealer.History) }
 
 // Part uses a backup's shard up. lineage has the History of each shard that has held its torrents.
 func (s *Shard) Part(group fsm.Group, layout fsm.Layout, lineage []*window.History, registered Registrations) *Part {
-	part := &Part{s, s.layout, s.group, registered}
-	s.keepQuota()
-	s.layout, s.reservations = layout, nil
+	part := &Part{s, s.frame.Layout, s.frame.Group, registered}
+	s.registry.KeepQuota()
+	s.frame.Layout, s.reservations = layout, nil
 	s.outbox.Multiply(layout)
-	if group == s.group {
+	if group == s.frame.Group {
 		s.keepOwn()
 	} else {
 		part.shard = s.divide(group)
 	}
-	part.shard.history = window.Gather(lineage, part.shard.owns)
+	part.shard.sealer.History = window.Gather(lineage, part.shard.frame.Owns)
 	return part
 }
 
@@ -43,13 +43,13 @@ func (p *Part) KeepRow(source fsm.Group, key, value []byte, into fsm.Archive) er
 }
 
 func (p *Part) keepWindow(row fsm.Row, into fsm.Archive) error {
-	p.shard.history.KeepRow(row.Key, row.Value, p.shard.owns, into)
+	p.shard.sealer.History.KeepRow(row.Key, row.Value, p.shard.frame.Owns, into)
 	return nil
 }
 
 func (p *Part) keepSpilled(row fsm.Row, into fsm.Archive) error {
-	if row.Source == p.shard.group {
-		for _, key := range outbox.MultiplySpilled(row.Key, p.from, p.shard.layout) {
+	if row.Source == p.shard.frame.Group {
+		for _, key := range outbox.MultiplySpilled(row.Key, p.from, p.shard.frame.Layout) {
 			into.Put(key, row.Value)
 		}
 	}
@@ -58,7 +58,7 @@ func (p *Part) keepSpilled(row fsm.Row, into fsm.Archive) error {
 
 func (p *Part) keepSeeding(row fsm.Row, into fsm.Archive) error {
 	hash, expiredAtMs := parseSeededKey(row.Key)
-	if !p.shard.owns(hash) {
+	if !p.shard.frame.Owns(hash) {
 		return nil
 	}
 	if row.Source != p.origin {

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // A member's shard must know whether its passkey is used from more than one endpoint,
@@ -15,21 +16,21 @@ import (
 // peer first uses it, and then once a day for as long as that peer announces.
 
 // noteEndpoint comes before an announce changes p, which is nil for a new peer.
-func (s *Shard) noteEndpoint(sw *swarm, p *peer, a *model.Announce) {
-	if !s.policy.Follows(model.PasskeyUse) || a.OldPasskey {
+func (s *Shard) noteEndpoint(sw *swarms.Swarm, p *swarms.Peer, a *model.Announce) {
+	if !s.frame.Policy.Follows(model.PasskeyUse) || a.OldPasskey {
 		return
 	}
 	var buffer [2]netip.AddrPort
 	var known []netip.AddrPort
 	if p != nil {
-		known = sw.appendAddrs(buffer[:0], p)
+		known = sw.AppendAddrs(buffer[:0], p)
 		// Each member's day begins at a time of its own, which spreads the work.
 		offsetMs := int64(model.Mix(uint64(a.Member)) % model.DayMs)
-		if (p.heardAtMs+offsetMs)/model.DayMs != (s.clock.NowMs+offsetMs)/model.DayMs {
+		if (p.HeardAtMs+offsetMs)/model.DayMs != (s.frame.Clock.NowMs+offsetMs)/model.DayMs {
 			s.sendEndpoints(a.Member, known...)
 		}
 	}
-	if addr := unmapped(a.Addr); addr.IsValid() && !slices.Contains(known, addr) {
+	if addr := swarms.Unmapped(a.Addr); addr.IsValid() && !slices.Contains(known, addr) {
 		s.sendEndpoints(a.Member, addr)
 	}
 }
@@ -37,9 +38,9 @@ func (s *Shard) noteEndpoint(sw *swarm, p *peer, a *model.Announce) {
 // sendKnownEndpoints sends those of every peer record, when the shard reaches level 2.
 func (s *Shard) sendKnownEndpoints() {
 	var buffer [2]netip.AddrPort
-	for sw := range s.unpackedSwarms() {
-		for i := range sw.peers {
-			s.sendEndpoints(sw.peers[i].member, sw.appendAddrs(buffer[:0], &sw.peers[i])...)
+	for sw := range s.swarms.Unpacked() {
+		for i := range sw.End() {
+			s.sendEndpoints(sw.At(i).Member, sw.AppendAddrs(buffer[:0], sw.At(i))...)
 		}
 	}
 }

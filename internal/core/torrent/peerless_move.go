@@ -3,6 +3,7 @@ package torrent
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -22,25 +23,25 @@ func (m *peerlessMove) Code(c *codec.Coder) {
 }
 
 func (s *Shard) noteImportedSnatches() {
-	if s.policy.Follows(model.PeerlessMoves) && !s.peerlessMove.hasPeers {
-		s.peerlessMove.countedAtMs = s.clock.NowMs
+	if s.frame.Policy.Follows(model.PeerlessMoves) && !s.peerlessMove.hasPeers {
+		s.peerlessMove.countedAtMs = s.frame.Clock.NowMs
 	}
 }
 
 func (s *Shard) noteImportedPeer() {
-	if s.policy.Follows(model.PeerlessMoves) {
+	if s.frame.Policy.Follows(model.PeerlessMoves) {
 		s.peerlessMove = peerlessMove{hasPeers: true}
 	}
 }
 
 // forgetSettledMove comes with a restore, and drops a move whose clients the backup has heard.
 func (s *Shard) forgetSettledMove() {
-	if max(s.peerlessMove.countedAtMs, s.movingInAtMs) < s.clock.Ago(window.ListedMs(&s.policy)) {
+	if max(s.peerlessMove.countedAtMs, s.sealer.MovingInAtMs) < s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy)) {
 		s.peerlessMove.countedAtMs = 0
 	}
 }
 
 // mayHaveImportedItsSnatch reports whether the swarm's count may hold the snatch of a client that the latest backup lacks.
-func (s *Shard) mayHaveImportedItsSnatch(sw *swarm) bool {
-	return s.peerlessMove.countedAtMs != 0 && sw.snatches > 0 && s.beforeRestore(s.peerlessMove.countedAtMs)
+func (s *Shard) mayHaveImportedItsSnatch(sw *swarms.Swarm) bool {
+	return s.peerlessMove.countedAtMs != 0 && sw.Snatches > 0 && s.frame.BeforeRestore(s.peerlessMove.countedAtMs)
 }

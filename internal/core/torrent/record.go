@@ -7,70 +7,68 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/peerlist"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // This file is the last stage of an announce. It lists the peer, books its claims in the windows,
 // queues its usage for the ledger and tells the audits.
 
-func (s *Shard) record(who *sender, k *account, a *model.Announce, t *tally, b *bill) acknowledgement {
-	sw := who.swarm
-	ack := acknowledgement{swarm: sw, self: who.self, listDebt: who.listDebt, receipt: t.Receipt, timed: k.counter.IsTimed()}
-	ack.counted = model.Counted{Uploaded: t.Uploaded, Cause: t.cause(who, k, a)}
-	if t.challenged {
-		ack.ticket = proof.Challenge(t.Receipt)
+func (s *Shard) record(who *identity.Sender, k *account.Account, a *model.Announce, t *account.Tally, b *account.Bill) peerlist.Ack {
+	sw := who.Swarm
+	ack := peerlist.Ack{Swarm: sw, Self: who.Self, ListDebt: who.ListDebt, Receipt: t.Receipt, Timed: k.Counter.IsTimed()}
+	ack.Counted = model.Counted{Uploaded: t.Uploaded, Cause: t.Cause(&who.Client, k, a)}
+	if t.Challenged {
+		ack.Ticket = proof.Challenge(t.Receipt)
 	} else if t.Ask {
-		ack.ticket = t.Receipt
+		ack.Ticket = t.Receipt
 	}
 	if !t.Returned {
-		s.announces++
-		sw.rate.count(s.clock.NowMs)
+		s.swarms.Announces++
+		sw.Rate.Count(s.frame.Clock.NowMs)
 	}
-	sw.learn(a)
-	was := sw.peers[who.self].role
-	if who.first {
-		s.store(sw.edit(who.self), k)
+	sw.Learn(a)
+	was := sw.At(who.Self).Role
+	if who.First {
+		s.swarms.SaveAccount(sw.Edit(who.Self), k)
 		s.join(who, a, t, b)
 	} else {
 		s.update(who, k, a, t, b)
 	}
-	if t.snatch && who.first && who.earlier.interrupted != noPeer {
-		sw.edit(who.earlier.interrupted).flags |= flagSnatched // its own word of that may still come
+	if t.Snatch && who.First && who.Earlier.Interrupted {
+		sw.Edit(who.Interrupted).Flags |= swarms.FlagSnatched // its own word of that may still come
 	}
-	p := sw.edit(who.self)
-	s.queueUsage(sw, p, b, t.snatch)
-	ack.trial = s.hear(sw, who.self, a, window.Heard{
-		Member: a.Member, Uploaded: t.Uploaded, Charged: b.charged(), Leecher: p.role == roleLeecher || was == roleLeecher,
+	p := sw.Edit(who.Self)
+	s.queueUsage(sw, p, b, t.Snatch)
+	ack.Trial = s.watch.Hear(sw, who.Self, a, window.Heard{
+		Member: a.Member, Uploaded: t.Uploaded, Charged: b.Charged(), Leecher: p.Role == swarms.RoleLeecher || was == swarms.RoleLeecher,
 		// A redirect's reply is seldom read, so the request that follows it speaks to the audits.
-		Current:  !who.first && t.Age >= proof.Repeated && !t.Ask,
-		Inferred: t.Inferred || who.first || t.Pending.Up > 0,
+		Current:  !who.First && t.Age >= proof.Repeated && !t.Ask,
+		Inferred: t.Inferred || who.First || t.Pending.Up > 0,
 	})
 	return ack
 }
 
-// learn takes what the directory has said of the torrent.
-func (sw *swarm) learn(a *model.Announce) {
-	sw.size, sw.pieceLength = cmp.Or(a.Terms.Size, sw.size), cmp.Or(a.Terms.PieceLength, sw.pieceLength)
-	sw.setSiteID(a.Authorization.SiteID)
-}
-
 // join records a peer's first announce. That counts nothing, unless its client has been launched since another was heard.
-func (s *Shard) join(who *sender, a *model.Announce, t *tally, b *bill) {
-	sw, nowMs := who.swarm, s.clock.NowMs
-	if leeches := a.Left > 0 && roleOf(a) != roleGone; leeches && !who.earlier.exists {
-		sw.newLeechers++
+func (s *Shard) join(who *identity.Sender, a *model.Announce, t *account.Tally, b *account.Bill) {
+	sw, nowMs := who.Swarm, s.frame.Clock.NowMs
+	if leeches := a.Left > 0 && swarms.RoleOf(a) != swarms.RoleGone; leeches && !who.Earlier.Exists {
+		sw.NewLeechers++
 	}
-	p := sw.edit(who.self)
+	p := sw.Edit(who.Self)
 	s.noteEndpoint(sw, nil, a)
-	p.heardAtMs, p.staleMs, p.earnedMs, p.passkeys = nowMs, 0, 0, passkeys{a.Authorization.Passkey, model.PasskeyNone}
-	s.beginRun(p)
-	s.noteAnnounce(sw, p, a, who.listDebt)
-	sw.locate(who.self, a.Addr, 0, window.ListedMs(&s.policy), s.reach())
-	s.list(sw, who.self, a)
+	p.HeardAtMs, p.StaleMs, p.EarnedMs, p.Passkeys = nowMs, 0, 0, swarms.Passkeys{Latest: a.Authorization.Passkey, Former: model.PasskeyNone}
+	s.registry.BeginRun(p)
+	s.registry.NoteAnnounce(sw, p, a, who.ListDebt)
+	sw.Locate(who.Self, a.Addr, 0, window.ListedMs(&s.frame.Policy), s.swarms.Reach())
+	s.registry.List(sw, who.Self, a)
 	claim := newClaim(a, nowMs, nowMs)
-	claim.LeftBefore = cmp.Or(who.earlier.left, a.Left)
-	if t.moved() {
-		claim.FromMs, claim.AfterReset = s.clock.Ago(window.ListedMs(&s.policy)), true
+	claim.LeftBefore = cmp.Or(who.Earlier.Left, a.Left)
+	if t.Moved() {
+		claim.FromMs, claim.AfterReset = s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy)), true
 		s.book(sw, p, claim, b)
 	} else if claim.LeftBefore > 0 {
 		claim.Joined = true
@@ -79,58 +77,58 @@ func (s *Shard) join(who *sender, a *model.Announce, t *tally, b *bill) {
 }
 
 // update records the announce of a known peer.
-func (s *Shard) update(who *sender, k *account, a *model.Announce, t *tally, b *bill) {
-	sw, p := who.swarm, who.swarm.edit(who.self)
+func (s *Shard) update(who *identity.Sender, k *account.Account, a *model.Announce, t *account.Tally, b *account.Bill) {
+	sw, p := who.Swarm, who.Swarm.Edit(who.Self)
 	s.noteEndpoint(sw, p, a)
 	claim := evidence.Claim{
-		Member: a.Member, Period: model.Period{FromMs: s.claimFromMs(p, k, a, t, b), ToMs: s.clock.NowMs},
-		Corrupt: t.corrupt, LeftBefore: t.before.Left, LeftAfter: t.after.Left, AfterReset: t.Inferred,
+		Member: a.Member, Period: model.Period{FromMs: s.claimFromMs(p, k, a, t, b), ToMs: s.frame.Clock.NowMs},
+		Corrupt: t.Corrupt, LeftBefore: t.Before.Left, LeftAfter: t.After.Left, AfterReset: t.Inferred,
 		Stopped: a.Event == model.EventStopped && t.Age != proof.Stale,
 	}
 	if t.Uploaded > 0 && a.Seq == 0 {
-		claim.IdleMs = clampMs(claim.FromMs - t.provenCurrentMs())
+		claim.IdleMs = swarms.ClampMs(claim.FromMs - t.ProvenCurrentMs())
 	}
-	was := p.role
-	if s.superseded(p, a) {
-		claim.Stopped = claim.Stopped && !p.listed()
-	} else if t.tense < past {
+	was := p.Role
+	if s.registry.Superseded(p, a) {
+		claim.Stopped = claim.Stopped && !p.Listed()
+	} else if t.Tense < account.Past {
 		s.renew(who, k, a, t)
 	}
-	s.store(p, k)
-	switch changed := t.moved() || claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore; {
-	case changed, was == roleLeecher && claim.Stopped:
+	s.swarms.SaveAccount(p, k)
+	switch changed := t.Moved() || claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore; {
+	case changed, was == swarms.RoleLeecher && claim.Stopped:
 		s.book(sw, p, claim, b)
-	case was == roleGone && p.role == roleLeecher && claim.LeftAfter > 0:
+	case was == swarms.RoleGone && p.Role == swarms.RoleLeecher && claim.LeftAfter > 0:
 		claim.FromMs, claim.Joined = claim.ToMs, true
 		s.book(sw, p, claim, b)
 	}
 }
 
 // claimFromMs returns when the bytes that a has counted may have begun to move.
-func (f *frame) claimFromMs(p *peer, k *account, a *model.Announce, t *tally, b *bill) int64 {
-	nowMs, fromMs := f.clock.NowMs, min(p.currentAtMs(), b.fromMs)
+func (s *Shard) claimFromMs(p *swarms.Peer, k *account.Account, a *model.Announce, t *account.Tally, b *account.Bill) int64 {
+	nowMs, fromMs := s.frame.Clock.NowMs, min(p.CurrentAtMs(), b.FromMs)
 	switch {
-	case !t.moved():
+	case !t.Moved():
 		return fromMs
-	case t.Age != proof.Newest, a.Uploaded-t.before.Uploaded > model.Add(t.Uploaded, t.Pending.Up):
-		return min(fromMs, nowMs-f.policy.DueAfterMs()) // the announce that last vouched for p has overtaken a
-	case !k.repeating:
+	case t.Age != proof.Newest, a.Uploaded-t.Before.Uploaded > model.Add(t.Uploaded, t.Pending.Up):
+		return min(fromMs, nowMs-s.frame.Policy.DueAfterMs()) // the announce that last vouched for p has overtaken a
+	case !k.Repeating:
 		return fromMs
 	}
 	// That announce was a repeat, and so perhaps a copy. Nobody reads the reply to a copy.
 	heardMs := cmp.Or(t.ReadAfterMs, nowMs)
-	if a.Event == model.EventNone && nowMs-p.currentAtMs() < f.policy.IntervalMs-f.policy.IntervalMs/8 {
-		heardMs = min(heardMs, nowMs-f.policy.LongestIntervalMs()) // a has come early after it for no reason
+	if a.Event == model.EventNone && nowMs-p.CurrentAtMs() < s.frame.Policy.IntervalMs-s.frame.Policy.IntervalMs/8 {
+		heardMs = min(heardMs, nowMs-s.frame.Policy.LongestIntervalMs()) // a has come early after it for no reason
 	}
-	return min(fromMs, max(t.before.ChangedAtMs, heardMs))
+	return min(fromMs, max(t.Before.ChangedAtMs, heardMs))
 }
 
 // book gives the windows one claim for each item of a bill. Together they say what whole does.
-func (s *Shard) book(sw *swarm, p *peer, whole evidence.Claim, b *bill) {
-	for i, item := range b.all() {
+func (s *Shard) book(sw *swarms.Swarm, p *swarms.Peer, whole evidence.Claim, b *account.Bill) {
+	for i, item := range b.Items() {
 		claim := whole
-		claim.Uploaded, claim.Downloaded, claim.UpPercent, claim.DownPercent, claim.Revision = item.Up, item.Down, item.up, item.down, item.revision
-		if i < b.itemCount-1 {
+		claim.Uploaded, claim.Downloaded, claim.UpPercent, claim.DownPercent, claim.Revision = item.Up, item.Down, item.UpPercent, item.DownPercent, item.Revision
+		if i < b.ItemCount-1 {
 			claim.LeftAfter = min(whole.LeftBefore, max(whole.LeftAfter, whole.LeftBefore-item.Down))
 			claim.Corrupt, claim.Stopped = 0, false
 			whole.LeftBefore, whole.AfterReset = claim.LeftAfter, false
@@ -140,60 +138,72 @@ func (s *Shard) book(sw *swarm, p *peer, whole evidence.Claim, b *bill) {
 }
 
 // renew records that a known peer has been heard, and lists it as it says.
-func (s *Shard) renew(who *sender, k *account, a *model.Announce, t *tally) {
-	sw, p := who.swarm, who.swarm.edit(who.self)
-	sinceMs, speaks := s.clock.NowMs-p.heardAtMs, t.Age != proof.Stale
-	if complete := t.after.Left == 0 || k.lacks() == 0 || speaks && a.Left == 0; complete && s.hasSeededUntilNow(p, a, t) {
-		s.earn(sw, p)
+func (s *Shard) renew(who *identity.Sender, k *account.Account, a *model.Announce, t *account.Tally) {
+	sw, p := who.Swarm, who.Swarm.Edit(who.Self)
+	sinceMs, speaks := s.frame.Clock.NowMs-p.HeardAtMs, t.Age != proof.Stale
+	if complete := t.After.Left == 0 || k.Lacks() == 0 || speaks && a.Left == 0; complete && s.registry.HasSeededUntilNow(p, a, t) {
+		s.registry.Earn(sw, p)
 	}
-	if speaks && p.id != a.PeerID {
-		s.rename(sw, p, &a.PeerID)
-	} else if speaks && a.Event == model.EventStarted && (p.role == roleGone || t.after.Uploaded < t.before.Uploaded) {
-		s.beginRun(p)
+	if speaks && p.ID != a.PeerID {
+		s.registry.Rename(sw, p, &a.PeerID)
+	} else if speaks && a.Event == model.EventStarted && (p.Role == swarms.RoleGone || t.After.Uploaded < t.Before.Uploaded) {
+		s.registry.BeginRun(p)
 	}
-	p.heardAtMs, p.staleMs, p.earnedMs = s.clock.NowMs, clampMs(int64(p.staleMs)+sinceMs), 0
+	p.HeardAtMs, p.StaleMs, p.EarnedMs = s.frame.Clock.NowMs, swarms.ClampMs(int64(p.StaleMs)+sinceMs), 0
 	// An idle peer's announce cannot be told from a copy of its last, so it vouches
 	// for the counters only if it comes about when one is expected. No repeat of a start is.
-	expected := t.Age == proof.Repeated && sinceMs >= s.policy.IntervalMs/2 && a.Event != model.EventStarted
+	expected := t.Age == proof.Repeated && sinceMs >= s.frame.Policy.IntervalMs/2 && a.Event != model.EventStarted
 	if (t.Age == proof.Newest || expected) && t.Pending == (proof.Pair{}) {
-		p.staleMs, k.repeating = 0, expected
+		p.StaleMs, k.Repeating = 0, expected
 	}
 	// A run that a redirect has confirmed has had no announce yet.
-	if !t.Returned || p.activity.announces == 0 && s.policy.Follows(model.PresenceApart) {
-		s.noteAnnounce(sw, p, a, who.listDebt)
+	if !t.Returned || p.Activity.Announces == 0 && s.frame.Policy.Follows(model.PresenceApart) {
+		s.registry.NoteAnnounce(sw, p, a, who.ListDebt)
 	}
-	sw.changedAtMs = s.clock.NowMs
-	sw.notePasskey(who.self, a)
+	sw.ChangedAtMs = s.frame.Clock.NowMs
+	sw.NotePasskey(who.Self, a)
 	if speaks {
-		sw.locate(who.self, a.Addr, sinceMs, window.ListedMs(&s.policy), s.reach())
-		s.list(sw, who.self, a)
+		sw.Locate(who.Self, a.Addr, sinceMs, window.ListedMs(&s.frame.Policy), s.swarms.Reach())
+		s.registry.List(sw, who.Self, a)
 	}
 }
 
 // queueUsage tells the ledger what an announce has added.
-func (s *Shard) queueUsage(sw *swarm, p *peer, b *bill, snatch bool) {
-	for i, item := range b.all() {
+func (s *Shard) queueUsage(sw *swarms.Swarm, p *swarms.Peer, b *account.Bill, snatch bool) {
+	for i, item := range b.Items() {
 		usage := outbox.Usage{
-			Member: p.member, InfoHash: sw.hash, SiteID: sw.siteID, Uploaded: item.Up, Downloaded: item.Down, UpPercent: item.up, DownPercent: item.down,
+			Member: p.Member, InfoHash: sw.Hash, SiteID: sw.SiteID, Uploaded: item.Up, Downloaded: item.Down, UpPercent: item.UpPercent, DownPercent: item.DownPercent,
 		}
-		if item.waived {
-			s.waive(&usage)
+		if item.Waived {
+			s.teller.Waive(&usage)
 		}
 		s.queueWaited(sw, &usage, &item)
-		last := i == b.itemCount-1
-		if last && s.seedingIsDue(p) {
-			usage.SeededMs = s.takeSeededMs(sw, p)
+		last := i == b.ItemCount-1
+		if last && s.registry.SeedingIsDue(p) {
+			usage.SeededMs = s.registry.TakeSeededMs(sw, p)
 		}
 		if last && snatch {
-			p.flags, usage.Snatches, sw.snatches = p.flags|flagSnatched, 1, model.Add(sw.snatches, 1)
+			p.Flags, usage.Snatches, sw.Snatches = p.Flags|swarms.FlagSnatched, 1, model.Add(sw.Snatches, 1)
 		}
 		if usage.Uploaded|usage.Downloaded|usage.SeededMs|usage.Snatches != 0 {
-			s.addUsage(sw, s.dated(usage, s.clock.NowMs, item.revision))
+			s.sealer.AddUsage(sw, account.Dated(&s.frame.Policy, usage, s.frame.Clock.NowMs, item.Revision))
 		}
 	}
 }
 
-func (s *Shard) addUsage(sw *swarm, usage outbox.Usage) {
-	s.traffic.countDownload(usage.Downloaded, sw.size)
-	s.outbox.AddUsage(&usage)
+// queueWaited takes out of an item's usage the download that has an earlier date, and queues that by itself.
+func (s *Shard) queueWaited(sw *swarms.Swarm, usage *outbox.Usage, item *account.Billed) {
+	if item.Waited == 0 || usage.DownPercent == 0 || outbox.PriceDate(item.PricedAtMs, &s.frame.Policy) == outbox.PriceDate(s.frame.Clock.NowMs, &s.frame.Policy) {
+		return
+	}
+	earlier := *usage
+	earlier.Uploaded, earlier.Downloaded, usage.Downloaded = 0, item.Waited, usage.Downloaded-item.Waited
+	s.sealer.AddUsage(sw, account.Dated(&s.frame.Policy, earlier, item.PricedAtMs, item.Revision))
+}
+
+// noteRun dates the run of a claim's peer.
+func (s *Shard) noteRun(claim *evidence.Claim, p *swarms.Peer) {
+	if s.frame.Policy.Follows(model.RivalsHeard) {
+		claim.RunFromSec = p.Activity.StartedAtSec
+	}
 }

@@ -9,6 +9,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/sharing"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // No index leads from an address or a peer id to its peers, since it would cost every peer memory.
@@ -29,61 +31,11 @@ const (
 // FoundPeersMax bounds a page of FindPeers.
 const FoundPeersMax = 1000
 
-// ScanCursor is a place in the sweep queue. The zero value is its front.
-//
-// Swarms leave that queue only at the front and join it only at the back, and a swarm's records are read from
-// the last to the first, towards which alone they move. So nothing slips behind a reader.
-type ScanCursor struct {
-	// position is where the swarm was, and hash and sweptAtMs tell whether it has kept its turn.
-	position  int
-	hash      model.InfoHash
-	sweptAtMs int64
-	unread    int // of its records, or zero for all
-}
-
-// Code implements codec.Value.
-func (k *ScanCursor) Code(c *codec.Coder) {
-	codec.Int(c, &k.position)
-	k.hash.Code(c)
-	codec.Int(c, &k.sweptAtMs)
-	codec.Int(c, &k.unread)
-}
-
-// resume returns the front of the queue if the cursor's swarm has left it, since all before it have too.
-func (s *swarmStore) resume(k *ScanCursor) (position, unread int) {
-	for i := min(k.position, s.sweepQueue.len()-1); i >= 0; i-- {
-		if n := s.sweepQueue.first + rowNumber(i); s.sweepQueue.row(n).hash == k.hash && s.swarmAt(n).sweptAtMs == k.sweptAtMs {
-			return i, k.unread
-		}
-	}
-	return 0, 0
-}
-
-// scan visits listed peers until it has read so many records or visit returns false. It returns nil after the last.
-func (s *swarmStore) scan(from *ScanCursor, records int, visit func(*swarm, *peer) bool) *ScanCursor {
-	for i, unread := s.resume(from); i < s.sweepQueue.len(); i++ {
-		s.settle(0)
-		sw := s.swarmAt(s.sweepQueue.first + rowNumber(i))
-		if unread <= 0 || unread > len(sw.peers) {
-			unread = len(sw.peers)
-		}
-		for records--; unread > 0 && records > 0; unread, records = unread-1, records-1 {
-			if p := &sw.peers[unread-1]; p.listed() && !visit(sw, p) {
-				records = 1
-			}
-		}
-		if unread > 0 || records < 0 {
-			return &ScanCursor{i, sw.hash, sw.sweptAtMs, unread}
-		}
-	}
-	return nil
-}
-
 // PeerSearch selects the peers in a range, if that is valid, whose ids begin with some bytes.
 type PeerSearch struct {
 	Range    netip.Prefix
 	IDPrefix []byte
-	From     ScanCursor
+	From     swarms.ScanCursor
 }
 
 // Code implements codec.Value.
@@ -95,8 +47,8 @@ func (r *PeerSearch) Code(c *codec.Coder) {
 
 // FoundPeers is FindPeers' reply.
 type FoundPeers struct {
-	Peers []Peer
-	Next  *ScanCursor // nil after the last page
+	Peers []identity.Peer
+	Next  *swarms.ScanCursor // nil after the last page
 }
 
 // Code implements codec.Value.
@@ -107,30 +59,20 @@ func (p *FoundPeers) Code(c *codec.Coder) {
 }
 
 // codeUserAgents ends a message that holds peers.
-func codeUserAgents(c *codec.Coder, peers []Peer) {
-	if codec.Tail(c, slices.ContainsFunc(peers, func(p Peer) bool { return p.UserAgent != "" })) {
+func codeUserAgents(c *codec.Coder, peers []identity.Peer) {
+	if codec.Tail(c, slices.ContainsFunc(peers, func(p identity.Peer) bool { return p.UserAgent != "" })) {
 		for i := range peers {
 			codec.String(c, &peers[i].UserAgent)
 		}
 	}
 }
 
-// describeLive is describe with the addresses and, once every node can read it, the user agent.
-func (s *Shard) describeLive(sw *swarm, p *peer) Peer {
-	described := s.describe(sw, p)
-	described.Addrs = sw.appendAddrs(nil, p)
-	if s.policy.Follows(model.PeerSearch) {
-		described.UserAgent = s.agents.text(p.activity.agent)
-	}
-	return described
-}
-
 func (s *Shard) findPeers(r *PeerSearch) (page FoundPeers, _ error) {
 	var buffer [2]netip.AddrPort
 	inRange := func(endpoint netip.AddrPort) bool { return r.Range.Contains(endpoint.Addr()) }
-	page.Next = s.scan(&r.From, searchedRecordsMax, func(sw *swarm, p *peer) bool {
-		if bytes.HasPrefix(p.id[:], r.IDPrefix) && (!r.Range.IsValid() || slices.ContainsFunc(sw.appendAddrs(buffer[:0], p), inRange)) {
-			page.Peers = append(page.Peers, s.describeLive(sw, p))
+	page.Next = s.swarms.Scan(&r.From, searchedRecordsMax, func(sw *swarms.Swarm, p *swarms.Peer) bool {
+		if bytes.HasPrefix(p.ID[:], r.IDPrefix) && (!r.Range.IsValid() || slices.ContainsFunc(sw.AppendAddrs(buffer[:0], p), inRange)) {
+			page.Peers = append(page.Peers, s.registry.DescribeLive(sw, p))
 		}
 		return len(page.Peers) < FoundPeersMax
 	})
@@ -140,7 +82,7 @@ func (s *Shard) findPeers(r *PeerSearch) (page FoundPeers, _ error) {
 // Sightings is ListSightings' reply.
 type Sightings struct {
 	Sightings []sharing.Sighting
-	Next      *ScanCursor // nil after the last page
+	Next      *swarms.ScanCursor // nil after the last page
 }
 
 // Code implements codec.Value.
@@ -149,12 +91,12 @@ func (p *Sightings) Code(c *codec.Coder) {
 	codec.Optional(c, &p.Next)
 }
 
-func (s *Shard) listSightings(from *ScanCursor) (page Sightings, _ error) {
+func (s *Shard) listSightings(from *swarms.ScanCursor) (page Sightings, _ error) {
 	var buffer [2]netip.AddrPort
-	page.Sightings = make([]sharing.Sighting, 0, min(s.listedPeers, sightedRecordsMax))
-	page.Next = s.scan(from, sightedRecordsMax, func(sw *swarm, p *peer) bool {
-		for _, endpoint := range sw.appendAddrs(buffer[:0], p) {
-			page.Sightings = append(page.Sightings, sharing.Sight(p.member, endpoint, &p.id, s.rank(sw, p)))
+	page.Sightings = make([]sharing.Sighting, 0, min(s.registry.ListedPeers, sightedRecordsMax))
+	page.Next = s.swarms.Scan(from, sightedRecordsMax, func(sw *swarms.Swarm, p *swarms.Peer) bool {
+		for _, endpoint := range sw.AppendAddrs(buffer[:0], p) {
+			page.Sightings = append(page.Sightings, sharing.Sight(p.Member, endpoint, &p.ID, s.rank(sw, p)))
 		}
 		return true
 	})
@@ -162,13 +104,13 @@ func (s *Shard) listSightings(from *ScanCursor) (page Sightings, _ error) {
 }
 
 // rank numbers a member's running peers in a swarm, from one. It is zero for one that may have crashed.
-func (f *frame) rank(sw *swarm, p *peer) (rank uint8) {
+func (s *Shard) rank(sw *swarms.Swarm, p *swarms.Peer) (rank uint8) {
 	const recordsMax = 32 // which is ample for sharing.NetworksMin
-	if !f.seemsToRun(p) {
+	if !s.seemsToRun(p) {
 		return 0
 	}
-	for i, read := p.older, 0; i != noPeer && read < recordsMax; i, read = sw.peers[i].older, read+1 {
-		if f.seemsToRun(&sw.peers[i]) {
+	for i, read := p.Older, 0; i != swarms.NoPeer && read < recordsMax; i, read = sw.At(i).Older, read+1 {
+		if s.seemsToRun(sw.At(i)) {
 			rank++
 		}
 	}
@@ -177,8 +119,8 @@ func (f *frame) rank(sw *swarm, p *peer) (rank uint8) {
 
 // seemsToRun leaves out the listings that a client leaves behind when it keeps crashing. Fewer than
 // sharing.NetworksMin runs of half an interval fit into the life of a listing.
-func (f *frame) seemsToRun(p *peer) bool {
+func (s *Shard) seemsToRun(p *swarms.Peer) bool {
 	const justHeardMs = 60_000
-	runMs := p.heardAtMs - 1000*int64(p.activity.startedAtSec)
-	return p.listed() && (runMs >= f.policy.IntervalMs/2 || p.heardAtMs >= f.clock.NowMs-justHeardMs)
+	runMs := p.HeardAtMs - 1000*int64(p.Activity.StartedAtSec)
+	return p.Listed() && (runMs >= s.frame.Policy.IntervalMs/2 || p.HeardAtMs >= s.frame.Clock.NowMs-justHeardMs)
 }

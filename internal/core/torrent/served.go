@@ -29,8 +29,8 @@ func (t *ServedTime) UpTo(nowMs int64) int64 {
 // ReadServedTime counts from the request's FromMs to the shard's last stamp. Other groups go by
 // this, since only a torrent shard's log is ticked, and so shows its outages.
 var ReadServedTime = fsm.Query(200, func(s *Shard, since *model.Period) (ServedTime, error) {
-	t := ServedTime{Period: model.Period{FromMs: since.FromMs, ToMs: s.clock.NowMs}, ServedMs: s.clock.NowMs - since.FromMs}
-	for _, outage := range s.clock.OutagesAfter(since.FromMs) {
+	t := ServedTime{Period: model.Period{FromMs: since.FromMs, ToMs: s.frame.Clock.NowMs}, ServedMs: s.frame.Clock.NowMs - since.FromMs}
+	for _, outage := range s.frame.Clock.OutagesAfter(since.FromMs) {
 		t.ServedMs -= outage.OverlapMs(t.Period)
 	}
 	return t, nil

@@ -7,27 +7,29 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/watch"
 )
 
 // deleteTorrent leaves the records to expire, so that counting stays exact if
 // the torrent is registered again.
 func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, error) {
 	s.forgetTotals(*hash)
-	sw := s.changing(*hash)
+	sw := s.swarms.Changing(*hash)
 	if sw == nil {
 		return codec.Empty{}, nil
 	}
-	for i := range sw.peers {
-		if sw.peers[i].listed() {
-			s.unlist(sw, int32(i))
+	for i := range sw.End() {
+		if sw.At(i).Listed() {
+			s.registry.Unlist(sw, i)
 		}
 	}
-	sw.totals = (totals{})
-	if s.policy.Follows(model.PeerActivity) {
-		sw.changedAtMs = s.clock.NowMs
+	sw.Totals = (swarms.Totals{})
+	if s.frame.Policy.Follows(model.PeerActivity) {
+		sw.ChangedAtMs = s.frame.Clock.NowMs
 	}
-	if sw.buffer != nil {
-		sw.buffer.CancelAudits()
+	if sw.Buffer != nil {
+		sw.Buffer.CancelAudits()
 	}
 	return codec.Empty{}, nil
 }
@@ -35,33 +37,33 @@ func (s *Shard) deleteTorrent(_ fsm.Stamp, hash *model.InfoHash) (codec.Empty, e
 func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, error) {
 	s.endWaitsOf(*member)
 	// No row can tell readers of the end of a peer that has no id any more, so they are told of a gap.
-	forgottenAtMs := s.tombstones.erase(*member)
-	s.doubts = slices.DeleteFunc(s.doubts, func(d doubt) bool { return d.member == *member })
-	for sw := range s.swarmsWith(*member) {
-		maps.DeleteFunc(sw.held, func(key peerKey, _ heldBytes) bool { return key.member == *member })
-		if _, found := sw.forgotten[*member]; found {
-			sw.preserve()
-			delete(sw.forgotten, *member)
+	forgottenAtMs := s.registry.Tombstones.Erase(*member)
+	s.doubts = slices.DeleteFunc(s.doubts, func(d doubt) bool { return d.Member == *member })
+	for sw := range s.swarms.With(*member) {
+		maps.DeleteFunc(sw.Held, func(key swarms.PeerKey, _ swarms.HeldBytes) bool { return key.Member == *member })
+		if _, found := sw.Forgotten[*member]; found {
+			sw.Preserve()
+			delete(sw.Forgotten, *member)
 		}
-		sw.eraseCanaries(*member)
-		newest := sw.newestOf(*member)
-		if newest == noPeer {
+		watch.EraseCanaries(sw, *member)
+		newest := sw.NewestOf(*member)
+		if newest == swarms.NoPeer {
 			continue
 		}
-		sw.release()
-		if sw.buffer != nil {
-			sw.buffer.ForgetEndpoints(*member)
+		sw.Release()
+		if sw.Buffer != nil {
+			sw.Buffer.ForgetEndpoints(*member)
 		}
-		for i := newest; i != noPeer; i = sw.peers[i].older {
-			if sw.peers[i].listed() {
-				s.unlist(sw, i)
+		for i := newest; i != swarms.NoPeer; i = sw.At(i).Older {
+			if sw.At(i).Listed() {
+				s.registry.Unlist(sw, i)
 			}
-			forgottenAtMs = max(forgottenAtMs, sw.peers[i].changedAtMs())
+			forgottenAtMs = max(forgottenAtMs, sw.At(i).ChangedAtMs())
 		}
-		s.dropPeers(sw, func(p *peer) bool { return p.member == *member })
+		s.registry.DropPeers(sw, func(p *swarms.Peer) bool { return p.Member == *member })
 	}
-	if s.policy.Follows(model.OrderedAccess) {
-		s.tombstones.forgottenAtMs = max(s.tombstones.forgottenAtMs, forgottenAtMs)
+	if s.frame.Policy.Follows(model.OrderedAccess) {
+		s.registry.Tombstones.ForgottenAtMs = max(s.registry.Tombstones.ForgottenAtMs, forgottenAtMs)
 	}
 	return codec.Empty{}, nil
 }
@@ -69,11 +71,11 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 func (s *Shard) scrape(hashes *Hashes) (CountsList, error) {
 	list := make(CountsList, len(*hashes))
 	for i, hash := range *hashes {
-		list[i].Snatches = s.dormant[hash].snatches
-		if sw := s.swarm(hash); sw != nil {
-			list[i] = sw.counts()
-			if sw.watched {
-				list[i].Leechers += int64(len(sw.buffer.Witnesses(0, s.clock.NowMs)))
+		list[i].Snatches = s.swarms.Dormant[hash].Snatches
+		if sw := s.swarms.Find(hash); sw != nil {
+			list[i] = sw.Counts()
+			if sw.Watched {
+				list[i].Leechers += int64(len(sw.Buffer.Witnesses(0, s.frame.Clock.NowMs)))
 			}
 		}
 	}
@@ -85,16 +87,16 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 	var hashes []model.InfoHash
 	switch {
 	case request.InfoHash != nil:
-		past := s.dormant[*request.InfoHash]
-		page.Counts.Snatches, page.SeededMs = past.snatches, past.seededMs
-		if sw := s.swarm(*request.InfoHash); sw != nil {
-			hashes, page.Counts, page.SeededMs = append(hashes, sw.hash), sw.counts(), sw.seededMs
+		past := s.swarms.Dormant[*request.InfoHash]
+		page.Counts.Snatches, page.SeededMs = past.Snatches, past.SeededMs
+		if sw := s.swarms.Find(*request.InfoHash); sw != nil {
+			hashes, page.Counts, page.SeededMs = append(hashes, sw.Hash), sw.Counts(), sw.SeededMs
 		}
 		if err := s.addArchivedSeeding(&page.SeededMs, *request.InfoHash); err != nil {
 			return PeersPage{}, err
 		}
 	case request.Member != 0:
-		hashes = s.torrentsOf(request.Member, model.InfoHash{}, s.sweepQueue.len()+1)
+		hashes = s.swarms.TorrentsOf(request.Member, model.InfoHash{}, s.swarms.Len()+1)
 	default:
 		return PeersPage{}, fsm.Refuse(fsm.Invalid, "info_hash or member must be given")
 	}
@@ -103,8 +105,8 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 		limit = min(limit, request.Limit)
 	}
 	for _, hash := range hashes {
-		sw := s.swarm(hash)
-		for p := range sw.listedPeers(request.Member) {
+		sw := s.swarms.Find(hash)
+		for p := range sw.ListedPeers(request.Member) {
 			skip--
 			if skip >= 0 {
 				continue
@@ -113,8 +115,8 @@ func (s *Shard) peers(request *PeersRequest) (PeersPage, error) {
 			if page.More {
 				return page, nil
 			}
-			described := s.describe(sw, p)
-			described.Addrs = sw.appendAddrs(nil, p)
+			described := s.registry.Describe(sw, p)
+			described.Addrs = sw.AppendAddrs(nil, p)
 			page.Peers = append(page.Peers, described)
 		}
 	}

@@ -1,10 +1,10 @@
 package torrent
 
 import (
-	"net/netip"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -44,7 +44,7 @@ func (r *PeersRequest) Code(c *codec.Coder) {
 
 // PeersPage is Peers' reply.
 type PeersPage struct {
-	Peers []Peer
+	Peers []identity.Peer
 	More  bool
 	// Counts is the selected torrent's, without witnesses.
 	Counts model.Counts
@@ -58,31 +58,6 @@ func (p *PeersPage) Code(c *codec.Coder) {
 	codec.Bool(c, &p.More)
 	p.Counts.Code(c)
 	codec.Int(c, &p.SeededMs)
-}
-
-// Peer is a live peer. Its counters are those of its current run.
-type Peer struct {
-	Member     model.MemberID   `json:"member"`
-	InfoHash   model.InfoHash   `json:"info_hash"`
-	PeerID     model.PeerID     `json:"peer_id"`
-	Addrs      []netip.AddrPort `json:"addrs"`
-	Uploaded   int64            `json:"uploaded"`
-	Downloaded int64            `json:"downloaded"`
-	Left       int64            `json:"left"`
-	LastAtMs   int64            `json:"last_at"`
-	UserAgent  string           `json:"user_agent"`
-}
-
-// Code implements codec.Value, but for the user agent.
-func (p *Peer) Code(c *codec.Coder) {
-	p.Member.Code(c)
-	p.InfoHash.Code(c)
-	p.PeerID.Code(c)
-	codec.SliceOf(c, &p.Addrs, codec.AddrPort)
-	codec.Int(c, &p.Uploaded)
-	codec.Int(c, &p.Downloaded)
-	codec.Int(c, &p.Left)
-	codec.Int(c, &p.LastAtMs)
 }
 
 // Stats is ReadStats' reply.
@@ -104,7 +79,7 @@ type Stats struct {
 	Sessions    int64 `json:"witness_stays"`
 	Audits      int64 `json:"audits"`
 	// Hot lists the busiest torrents, busiest first.
-	Hot []HotTorrent `json:"hot"`
+	Hot []swarms.HotTorrent `json:"hot"`
 }
 
 // Code implements codec.Value.
@@ -116,18 +91,4 @@ func (s *Stats) Code(c *codec.Coder) {
 		codec.Int(c, n)
 	}
 	codec.Slice(c, &s.Hot)
-}
-
-// HotTorrent is a torrent and its recent announce rate.
-type HotTorrent struct {
-	InfoHash model.InfoHash `json:"info_hash"`
-	model.Counts
-	AnnouncesPerMin int64 `json:"announces_per_min"`
-}
-
-// Code implements codec.Value.
-func (h *HotTorrent) Code(c *codec.Coder) {
-	h.InfoHash.Code(c)
-	h.Counts.Code(c)
-	codec.Int(c, &h.AnnouncesPerMin)
 }

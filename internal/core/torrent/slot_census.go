@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
 )
 
 // The shard that queues a member's reservations is its home. It also knows which shards can have the member's downloads,
@@ -74,33 +75,10 @@ func (k *slotCensus) set(shard fsm.Group, d shardDownloads) {
 	(*k)[shard] = d
 }
 
-// endedDownloads says when members' last downloads in a shard have lately ended. A node tells a home nothing of a
-// member that it has just seen listed, so an announce that is under way may still list it again.
-type endedDownloads map[model.MemberID]int64
-
-// Code implements codec.Value.
-func (e *endedDownloads) Code(c *codec.Coder) {
-	codec.Map(c, (*map[model.MemberID]int64)(e), codec.Uint[model.MemberID], codec.Int[int64])
-}
-
-func (s *Shard) noteEndedDownload(member model.MemberID) {
-	if s.downloads[member] > 0 || !s.policy.Follows(model.CensusOutlastsStops) {
-		return
-	}
-	if s.endedDownloads == nil {
-		s.endedDownloads = endedDownloads{}
-	}
-	s.endedDownloads[member] = s.clock.NowMs
-}
-
-func (s *Shard) forgetEndedDownloads() {
-	maps.DeleteFunc(s.endedDownloads, func(_ model.MemberID, atMs int64) bool { return atMs < s.clock.NowMs-ReservationMs })
-}
-
 // TakeCensus lists every member that has a download, or has just had one.
 var TakeCensus = fsm.LongQuery(223, func(s *Shard, _ *codec.Empty) func() Census {
-	census := Census{Shard: s.group, AtMs: s.clock.NowMs, Members: slices.Collect(maps.Keys(s.downloads))}
-	census.Members = slices.AppendSeq(census.Members, maps.Keys(s.endedDownloads))
+	census := Census{Shard: s.frame.Group, AtMs: s.frame.Clock.NowMs, Members: slices.Collect(maps.Keys(s.registry.Downloads))}
+	census.Members = slices.AppendSeq(census.Members, maps.Keys(s.registry.EndedDownloads))
 	return func() Census {
 		slices.Sort(census.Members)
 		census.Members = slices.Compact(census.Members)
@@ -115,7 +93,7 @@ type HomeTime int64
 func (t *HomeTime) Code(c *codec.Coder) { codec.Int(c, t) }
 
 // ReadHomeTime comes before TakeCensus.
-var ReadHomeTime = fsm.Query(225, func(s *Shard, _ *codec.Empty) (HomeTime, error) { return HomeTime(s.clock.NowMs), nil }).Since(model.Level4)
+var ReadHomeTime = fsm.Query(225, func(s *Shard, _ *codec.Empty) (HomeTime, error) { return HomeTime(s.frame.Clock.NowMs), nil }).Since(model.Level4)
 
 // NoteCensus gives a home its members' part of a census.
 var NoteCensus = fsm.Command(223, func(s *Shard, _ fsm.Stamp, census *Census) (codec.Empty, error) {
@@ -141,7 +119,7 @@ func (e *Expected) Code(c *codec.Coder) {
 
 // ExpectDownloads must reach a limited member's home before it is listed as a leecher.
 var ExpectDownloads = fsm.Command(224, func(s *Shard, _ fsm.Stamp, e *Expected) (codec.Empty, error) {
-	d, untilMs := s.slotCensus[e.Shard], s.clock.NowMs+ReservationMs
+	d, untilMs := s.slotCensus[e.Shard], s.frame.Clock.NowMs+identity.ReservationMs
 	if d.expected == nil {
 		d.expected = map[model.MemberID]int64{}
 	}

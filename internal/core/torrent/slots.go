@@ -6,6 +6,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // ReadLeeching says how many of a member's download slots this shard fills. A torrent takes one, however many
@@ -38,32 +40,13 @@ func (l *Leeching) Code(c *codec.Coder) {
 }
 
 func (s *Shard) readLeeching(r *LeechingRequest) (Leeching, error) {
-	sw := s.swarm(r.InfoHash)
-	return Leeching{Torrents: int64(s.downloads[r.Member]), Already: sw != nil && sw.leecherOf(r.Member) != noPeer}, nil
-}
-
-// leecherOf returns the member's newest listed leecher, or noPeer.
-func (sw *swarm) leecherOf(member model.MemberID) int32 {
-	i := sw.newestOf(member)
-	for i != noPeer && sw.peers[i].role != roleLeecher {
-		i = sw.peers[i].older
-	}
-	return i
-}
-
-func (s *Shard) countDownload(member model.MemberID, change int32) {
-	s.downloads[member] += change
-	if s.downloads[member] == 0 {
-		delete(s.downloads, member)
-	}
+	sw := s.swarms.Find(r.InfoHash)
+	return Leeching{Torrents: int64(s.registry.Downloads[r.Member]), Already: sw != nil && sw.LeecherOf(r.Member) != swarms.NoPeer}, nil
 }
 
 // A member's downloads lie in many shards, so two that start together could each find the last slot
 // free. Each therefore joins a queue in one shard before it counts, and leaves it once it is listed or
 // refused. A start that came first is then either in the queue or in the count.
-
-// ReservationMs is how long a reservation lasts if it is neither renewed nor released.
-const ReservationMs = 10_000
 
 // Reservation is one announce's place in its member's queue.
 type Reservation struct {
@@ -98,16 +81,16 @@ func (q *Queued) Code(c *codec.Coder) { codec.Int(c, &q.Ahead) }
 
 // ReserveSlot makes a reservation, or renews it in its place.
 var ReserveSlot = fsm.Command(221, func(s *Shard, _ fsm.Stamp, r *Reservation) (queued Queued, _ error) {
-	s.reservations = slices.DeleteFunc(s.reservations, func(old reservation) bool { return old.atMs < s.clock.NowMs-ReservationMs })
+	s.reservations = slices.DeleteFunc(s.reservations, func(old reservation) bool { return old.atMs < s.frame.Clock.NowMs-identity.ReservationMs })
 	for i := range s.reservations {
 		if other := &s.reservations[i]; other.Reservation == *r {
-			other.atMs = s.clock.NowMs
+			other.atMs = s.frame.Clock.NowMs
 			return queued, nil
 		} else if other.Member == r.Member {
 			queued.Ahead++
 		}
 	}
-	s.reservations = append(s.reservations, reservation{*r, s.clock.NowMs})
+	s.reservations = append(s.reservations, reservation{*r, s.frame.Clock.NowMs})
 	return queued, nil
 }).Since(model.Level3)
 

@@ -2,10 +2,11 @@ package torrent
 
 import (
 	"math"
-	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -18,47 +19,28 @@ const sweepPagesMax = 4
 
 func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 	s.advance(at.AtMs, request.Served)
-	s.watched = slices.DeleteFunc(s.watched, func(sw *swarm) bool {
-		sw.preserve()
-		ended := sw.buffer.EndedAudits()
-		sw.watched = sw.buffer.Advance(&s.clock, &s.policy, s.noteSilent)
-		if sw.storm != nil {
-			s.repeatProbes(sw, ended)
-		}
-		s.reschedule(sw)
-		if !sw.watched {
-			sw.addresses = nil
-		}
-		return !sw.watched
-	})
-	trying := s.closeLateTrials()
-	s.traffic.fade(s.clock.NowMs, &s.policy)
+	auditing := s.watch.AdvanceAudits()
 	level3{s}.settleDoubts(request.Served)
-	s.canaryFleet.Expire(s.moment())
+	s.watch.ExpireFleet()
 	s.endWaits(request.Served)
-	s.forgetEndedDownloads()
-	s.listBudgets.expire(s.clock.NowMs)
+	s.registry.ForgetEndedDownloads()
+	s.lister.ExpireBudgets()
 	s.sweep(request.Served)
-	if s.policy.Follows(model.ServedTime) {
-		s.outbox.TrimSpilled(s.clock.NowMs, s.archive)
+	if s.frame.Policy.Follows(model.ServedTime) {
+		s.outbox.TrimSpilled(s.frame.Clock.NowMs, s.archive)
 	}
-	if s.policy.InputsKeptMs > 0 {
-		s.history.Expire(s.clock.NowMs-s.policy.InputsKeptMs, &s.policy)
+	if s.frame.Policy.InputsKeptMs > 0 {
+		s.sealer.History.Expire(s.frame.Clock.NowMs-s.frame.Policy.InputsKeptMs, &s.frame.Policy)
 	}
 
 	work := Work{
-		NowMs: s.clock.NowMs, PolicyRevision: s.policy.Revision, Sealed: s.sweepQueue.at(stageSealed).Len() > 0, Outbox: s.outbox.Items() > 0,
-		Open: s.sweepQueue.pending(), SpentTokens: s.spentTokens.expire(&s.frame), DeferredCharges: len(s.deferred) > 0,
+		NowMs: s.frame.Clock.NowMs, PolicyRevision: s.frame.Policy.Revision, Sealed: s.swarms.HasSealedBy(math.MaxInt64), Outbox: s.outbox.Items() > 0,
+		Open: s.swarms.CountPending() + s.watch.CountOnlyWatched(), SpentTokens: s.teller.ExpireTokens(), DeferredCharges: s.teller.HasDeferred(),
 	}
-	if trying || len(s.waits) > 0 {
+	if auditing || len(s.waits) > 0 {
 		work.Open++
 	}
-	for _, sw := range s.watched {
-		if sw.stage == stageNone {
-			work.Open++
-		}
-	}
-	s.eachSealable(func(*swarm, model.Period) bool {
+	s.sealer.EachSealable(func(*swarms.Swarm, model.Period) bool {
 		work.Due = true
 		return false
 	})
@@ -68,70 +50,95 @@ func (s *Shard) tick(at fsm.Stamp, request *TickRequest) (Work, error) {
 // sweep expires what is old in the swarms whose turn it is. Each has one at least
 // four times in the life of a listing.
 func (s *Shard) sweep(unbounded bool) {
-	dueAtMs := s.clock.NowMs - window.SweepEveryMs(&s.policy)
-	listedSinceMs, horizonMs := s.clock.Ago(window.ListedMs(&s.policy)), s.clock.Ago(s.policy.HorizonMs())
-	s.clock.Forget(horizonMs)
-	s.forgetBackedUpPercents()
-	s.judged.expire(&s.frame, horizonMs)
-	s.tombstones.trim(s.clock.NowMs - tombstoneKeptMs)
+	dueAtMs := s.frame.Clock.NowMs - window.SweepEveryMs(&s.frame.Policy)
+	listedSinceMs, horizonMs := s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy)), s.frame.Clock.Ago(s.frame.Policy.HorizonMs())
+	s.frame.Clock.Forget(horizonMs)
+	s.teller.ForgetBackedUpPercents()
+	s.sealer.ExpireJudged(horizonMs)
+	records, pages := sweepPeersMax, sweepPagesMax
 	if unbounded {
-		s.retired.Expire(horizonMs, math.MaxInt)
-	} else {
-		s.retired.Expire(horizonMs, sweepPagesMax)
+		records, pages = math.MaxInt, math.MaxInt
 	}
+	s.registry.ExpireEnded(horizonMs, pages)
 	expirePeers := s.expirePeers
-	if !s.policy.Follows(model.CountByProof) {
+	if !s.frame.Policy.Follows(model.CountByProof) {
 		expirePeers = level3{s}.expirePeers
 	}
-	s.shrinkUnpacked()
-	for q, budget := s.sweepQueue, sweepPeersMax; q.len() > 0 && (budget > 0 || unbounded); {
-		s.settle(0)
-		sw := s.swarmAt(q.first)
-		if sw.sweptAtMs > dueAtMs {
-			break
-		}
-		budget -= len(sw.peers) + 1
-		sw.preserve()
+	s.swarms.Sweep(dueAtMs, records, func(sw *swarms.Swarm) (empty bool) {
 		expirePeers(sw, listedSinceMs, horizonMs)
-		if sw.storm != nil && sw.storm.Over(s.clock.NowMs) {
-			sw.storm = nil
+		s.watch.SweepAudits(sw, horizonMs)
+		if inUse := sw.Watched || sw.HasCanaries; sw.Buffer != nil && !inUse && sw.Buffer.Expire(horizonMs, &s.frame.Policy) {
+			sw.Buffer = nil
 		}
-		if sw.buffer != nil {
-			sw.buffer.ExpireTrials(s.clock.NowMs, horizonMs)
+		if empty = sw.Len() == 0 && sw.Buffer == nil && sw.Forgotten == nil; empty {
+			s.keepTotals(sw)
+			s.watch.ForgetTrials(sw)
 		}
-		s.sweepCanaries(sw)
-		if inUse := sw.watched || sw.hasCanaries; sw.buffer != nil && !inUse && sw.buffer.Expire(horizonMs, &s.policy) {
-			sw.buffer = nil
-		}
-		if len(sw.peers) == 0 && sw.buffer == nil && sw.forgotten == nil {
-			s.dropSwarm(sw)
-			continue
-		}
-		sw.sweptAtMs = s.clock.NowMs
-		sw.row = q.push(q.pop())
-		s.settle(0) // at once, since its body still names its former row
+		return empty
+	})
+}
+
+// TickRequest is Tick's request.
+type TickRequest struct {
+	// Served says that the time since the last stamp was no outage, however long.
+	// A backtest sets it when it skips ahead.
+	Served bool
+}
+
+// Code implements codec.Value.
+func (r *TickRequest) Code(c *codec.Coder) { codec.Bool(c, &r.Served) }
+
+// Work is Tick's reply. It says which of the pipeline's steps have something to do.
+type Work struct {
+	NowMs          int64
+	PolicyRevision uint64
+	Due            bool
+	Sealed         bool
+	Outbox         bool
+	// Open counts the torrents with a window, session or audit that is not yet final.
+	Open int
+	// SpentTokens says that CutSpentTokens has something to return.
+	SpentTokens bool
+	// DeferredCharges says the same of SettleCharges.
+	DeferredCharges bool
+}
+
+// Code implements codec.Value.
+func (w *Work) Code(c *codec.Coder) {
+	codec.Int(c, &w.NowMs)
+	codec.Uint(c, &w.PolicyRevision)
+	codec.Bool(c, &w.Due)
+	codec.Bool(c, &w.Sealed)
+	codec.Bool(c, &w.Outbox)
+	codec.Int(c, &w.Open)
+	if codec.Tail(c, w.SpentTokens || w.DeferredCharges) {
+		codec.Flags(c, &w.SpentTokens, &w.DeferredCharges)
 	}
 }
 
-// dropSwarm takes the first in the sweep queue, which is empty and the only one touched.
-func (s *Shard) dropSwarm(sw *swarm) {
-	s.keepTotals(sw)
-	s.sweepQueue.setBody(sw.row, nil)
-	s.sweepQueue.pop()
-	s.packer.touched = s.packer.touched[:0]
-	s.trials = slices.DeleteFunc(s.trials, func(t listedTrial) bool { return t.swarm == sw })
-	s.discard(sw)
-}
-
-// dropPeers forgets the unlisted records that drop selects, from a released swarm.
-func (s *Shard) dropPeers(sw *swarm, drop func(*peer) bool) {
-	s.countSpares(sw, -1)
-	defer s.countSpares(sw, +1)
-	sw.compact(func(p *peer) bool {
-		dropped := drop(p)
-		if dropped {
-			s.counters.release(p)
+// expirePeers unlists the peers that have lapsed, retires those that have ended and drops those past the horizon.
+func (s *Shard) expirePeers(sw *swarms.Swarm, listedSinceMs, horizonMs int64) {
+	unmatchedAtMs := s.frame.Clock.Ago(2 * window.ListedMs(&s.frame.Policy))
+	expired := false
+	for i := range sw.End() {
+		s.settleAway(sw, i)
+		p := sw.At(i)
+		if p.Listed() && p.HeardAtMs < listedSinceMs {
+			s.registry.UnlistSilent(sw, i)
 		}
-		return dropped
-	})
+		switch {
+		case p.Listed():
+		case p.HeardAtMs < horizonMs:
+			s.registry.NoteForgotten(sw, p)
+		case s.registry.HasEnded(sw, p, unmatchedAtMs):
+			s.registry.Retire(sw, p)
+			sw.Edit(i).HeardAtMs = math.MinInt64
+		}
+		expired = expired || p.HeardAtMs < horizonMs
+	}
+	if expired {
+		sw.Release()
+		s.registry.DropPeers(sw, func(p *swarms.Peer) bool { return p.HeardAtMs < horizonMs })
+	}
+	s.registry.ExpireForgotten(sw, horizonMs)
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -19,70 +20,70 @@ const (
 
 // queueUsage tells the ledger what an announce added. Seeding time waits, since
 // each stretch of it is kept for good.
-func (s level3) queueUsage(sw *swarm, p *peer, claim *evidence.Claim, snatch bool) {
+func (s level3) queueUsage(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim, snatch bool) {
 	intervals := int64(firstSeedingFlushIntervals)
-	if s.policy.CompactHistory {
+	if s.frame.Policy.CompactHistory {
 		intervals = compactSeedingFlushIntervals
 	}
-	seedingDue := int64(p.seededMs) >= min(intervals*s.policy.IntervalMs, model.DayMs) || p.seededMs > 0 && p.role != roleSeeder
+	seedingDue := int64(p.SeededMs) >= min(intervals*s.frame.Policy.IntervalMs, model.DayMs) || p.SeededMs > 0 && p.Role != swarms.RoleSeeder
 	if claim.Uploaded|claim.Downloaded == 0 && !snatch && !seedingDue {
 		return
 	}
 	usage := usageOf(sw, claim)
-	if seedingDue || !s.policy.CompactHistory {
-		usage.SeededMs = s.takeSeededMs(sw, p)
+	if seedingDue || !s.frame.Policy.CompactHistory {
+		usage.SeededMs = s.registry.TakeSeededMs(sw, p)
 	}
 	if snatch {
-		p.flags, usage.Snatches = p.flags|flagSnatched, 1
-		if sw.snatches < math.MaxInt64 || !s.policy.Follows(model.TrackerIDs) {
-			sw.snatches++
+		p.Flags, usage.Snatches = p.Flags|swarms.FlagSnatched, 1
+		if sw.Snatches < math.MaxInt64 || !s.frame.Policy.Follows(model.TrackerIDs) {
+			sw.Snatches++
 		}
 	}
-	s.addUsage(sw, usage)
+	s.sealer.AddUsage(sw, usage)
 }
 
 // snatches reports whether an announce of p finishes a download. The event is no proof:
 // clients say completed after a recheck too, and some say it early or never.
-func (s level3) snatches(p *peer, a *model.Announce, out count.Outcome, before, after count.Summary) bool {
+func (s level3) snatches(p *swarms.Peer, a *model.Announce, out count.Outcome, before, after count.Summary) bool {
 	finished := before.Left() > 0 && after.Left() == 0
-	if !s.policy.Follows(model.SecondCounter) {
-		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.flags&flagSnatched == 0
+	if !s.frame.Policy.Follows(model.SecondCounter) {
+		return (a.Event == model.EventCompleted || finished && after.Downloaded() > 0) && p.Flags&swarms.FlagSnatched == 0
 	}
 	// Transmission's completed may be the first of its run, which the counter holds back while its tracker id counts it.
 	// Or only a lost cluster has heard it.
 	byLine := s.tiered(a) && (a.TrackerID.Left > 0 || s.earlier.echo.backupAtMs != 0) && a.Left == 0 && out.Downloaded > 0
-	return (out.Finished || byLine || finished && before.Downloaded()|after.Downloaded() > 0) && p.flags&flagSnatched == 0
+	return (out.Finished || byLine || finished && before.Downloaded()|after.Downloaded() > 0) && p.Flags&swarms.FlagSnatched == 0
 }
 
 // snatchesAtFirst is snatches for a peer's first announce that finishes a download.
-func (s level3) snatchesAtFirst(sw *swarm, latest int32) bool {
-	return !s.policy.Follows(model.SecondCounter) || latest == noPeer || sw.peers[latest].flags&flagSnatched == 0
+func (s level3) snatchesAtFirst(sw *swarms.Swarm, latest int32) bool {
+	return !s.frame.Policy.Follows(model.SecondCounter) || latest == swarms.NoPeer || sw.At(latest).Flags&swarms.FlagSnatched == 0
 }
 
 // finishesAtFirst reports whether a peer's first announce finishes a download. latest is the member's
 // record that was heard last, whose client may have finished and restarted before it could say so.
-func (s level3) finishesAtFirst(sw *swarm, a *model.Announce, latest int32) bool {
+func (s level3) finishesAtFirst(sw *swarms.Swarm, a *model.Announce, latest int32) bool {
 	completed := a.Event == model.EventCompleted
 	switch {
-	case !s.policy.Follows(model.SecondCounter):
+	case !s.frame.Policy.Follows(model.SecondCounter):
 		return completed
 	case a.Left > 0:
 		return false
-	case latest == noPeer:
-		return completed && a.Downloaded > sw.size/2
+	case latest == swarms.NoPeer:
+		return completed && a.Downloaded > sw.Size/2
 	}
-	p := &sw.peers[latest]
+	p := sw.At(latest)
 	before := s.counted(p)
-	if before.Left() == 0 || before.Downloaded() == 0 || before.Rechecking() || p.flags&(flagRecalled|flagReplaced) != 0 || !sw.listensAt(p, a.Addr) {
+	if before.Left() == 0 || before.Downloaded() == 0 || before.Rechecking() || p.Flags&(swarms.FlagRecalled|swarms.FlagReplaced) != 0 || !sw.ListensAt(p, a.Addr) {
 		return false
 	}
 	var r count.Record
-	s.counters.read(p, &r)
+	s.swarms.Counters.Read(p, &r)
 	if r.Stopped() || r.Forked() {
 		return false // the first has said where it ended, and the second may have outlasted newer records
 	}
-	for i := sw.newestOf(a.Member); i != noPeer; i = sw.peers[i].older {
-		if s.counted(&sw.peers[i]).ChangedAtMs() > before.ChangedAtMs() {
+	for i := sw.NewestOf(a.Member); i != swarms.NoPeer; i = sw.At(i).Older {
+		if s.counted(sw.At(i)).ChangedAtMs() > before.ChangedAtMs() {
 			return false // only a replay has made p the latest
 		}
 	}
@@ -90,33 +91,33 @@ func (s level3) finishesAtFirst(sw *swarm, a *model.Announce, latest int32) bool
 }
 
 // seededUntilNow comes with an announce of p that says that it lacks nothing, before that changes p.
-func (s level3) seededUntilNow(sw *swarm, p *peer) {
+func (s level3) seededUntilNow(sw *swarms.Swarm, p *swarms.Peer) {
 	switch {
-	case p.role != roleSeeder || p.heardAtMs < s.clock.Ago(window.ListedMs(&s.policy)):
-	case s.policy.Follows(model.EarnedSeedingTime):
-		if p.seedsAll() {
-			s.earn(sw, p)
+	case p.Role != swarms.RoleSeeder || p.HeardAtMs < s.frame.Clock.Ago(window.ListedMs(&s.frame.Policy)):
+	case s.frame.Policy.Follows(model.EarnedSeedingTime):
+		if p.SeedsAll() {
+			s.registry.Earn(sw, p)
 		}
 	case !s.seedsElsewhere(sw, p):
-		s.earn(sw, p)
+		s.registry.Earn(sw, p)
 	}
 }
 
 // seedsElsewhere is the rule below feature level 3, which leaves the time to an older peer of p's member.
-func (s level3) seedsElsewhere(sw *swarm, p *peer) bool {
-	for i := p.older; i != noPeer; i = sw.peers[i].older {
-		other := &sw.peers[i]
-		if other.role == roleSeeder && other.heardAtMs >= p.heardAtMs-s.policy.LongestIntervalMs() ||
-			other.role == roleGone && other.heardAtMs > p.heardAtMs && s.counted(other).Left() == 0 {
+func (s level3) seedsElsewhere(sw *swarms.Swarm, p *swarms.Peer) bool {
+	for i := p.Older; i != swarms.NoPeer; i = sw.At(i).Older {
+		other := sw.At(i)
+		if other.Role == swarms.RoleSeeder && other.HeardAtMs >= p.HeardAtMs-s.frame.Policy.LongestIntervalMs() ||
+			other.Role == swarms.RoleGone && other.HeardAtMs > p.HeardAtMs && s.counted(other).Left() == 0 {
 			return true
 		}
 	}
 	return false
 }
 
-func usageOf(sw *swarm, claim *evidence.Claim) outbox.Usage {
+func usageOf(sw *swarms.Swarm, claim *evidence.Claim) outbox.Usage {
 	return outbox.Usage{
-		Member: claim.Member, InfoHash: sw.hash, SiteID: sw.siteID, Uploaded: claim.Uploaded, Downloaded: claim.Downloaded,
+		Member: claim.Member, InfoHash: sw.Hash, SiteID: sw.SiteID, Uploaded: claim.Uploaded, Downloaded: claim.Downloaded,
 		UpPercent: claim.UpPercent, DownPercent: claim.DownPercent,
 	}
 }

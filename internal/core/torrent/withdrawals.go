@@ -14,16 +14,16 @@ import (
 func (s *Shard) withdraw(at fsm.Stamp, u *model.Unlisting) {
 	switch {
 	case u.Loading:
-		s.dropImportedPeers(fsm.Ticket(u.Number))
+		s.registry.DropImportedPeers(fsm.Ticket(u.Number))
 		return
 	case u.Erased:
 		_, _ = s.eraseMember(at, &u.Member) // it never fails
-	case s.layout.TorrentGroup(u.InfoHash) == s.group:
+	case s.frame.Layout.TorrentGroup(u.InfoHash) == s.frame.Group:
 		_, _ = s.deleteTorrent(at, &u.InfoHash) // likewise
 	default:
 		return
 	}
-	for len(s.withdrawals) > 0 && u.AtMs-s.withdrawals[0].AtMs > s.policy.HorizonMs() {
+	for len(s.withdrawals) > 0 && u.AtMs-s.withdrawals[0].AtMs > s.frame.Policy.HorizonMs() {
 		s.withdrawals = s.withdrawals[1:]
 	}
 	s.withdrawals = append(s.withdrawals, *u)
@@ -67,12 +67,12 @@ func (p *ImportPart) Code(c *codec.Coder) {
 var ImportOnce = fsm.Command(180, (*Shard).importOnce).Since(model.Level3)
 
 func (s *Shard) importOnce(at fsm.Stamp, part *ImportPart) (none codec.Empty, _ error) {
-	return none, s.imports.Once(at, fsm.Step{Ticket: part.Ticket, Subject: part.Number}, func() error {
+	return none, s.registry.Imports.Once(at, fsm.Step{Ticket: part.Ticket, Subject: part.Number}, func() error {
 		erased, deleted := s.withdrawnSince(part.Ticket)
 		part.Peers = slices.DeleteFunc(part.Peers, func(a model.Announce) bool { return erased[a.Member] || deleted[a.InfoHash] })
 		part.Snatches = slices.DeleteFunc(part.Snatches, func(row SwarmCounts) bool { return deleted[row.InfoHash] })
-		if s.policy.Follows(model.LateImportsLowerNothing) && s.imports.Overtaken(part.Ticket) {
-			part.Peers = slices.DeleteFunc(part.Peers, func(a model.Announce) bool { return s.wouldLowerBase(&a) })
+		if s.frame.Policy.Follows(model.LateImportsLowerNothing) && s.registry.Imports.Overtaken(part.Ticket) {
+			part.Peers = slices.DeleteFunc(part.Peers, func(a model.Announce) bool { return s.registry.WouldLowerBase(&a) })
 		}
 		if _, err := s.importPeers(at, &part.Peers); err != nil {
 			return err

@@ -1,165 +1,35 @@
 package torrent
 
 import (
-	"cmp"
-	"net/netip"
-
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/window"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/watch"
 )
 
-// witness records events. An event that would pass its host's quota is left out. The
-// others are recorded all the same, and the reply is then that event's refusal.
-//
-// Nobody has looked for the sender, so an equal join is a retry. It was one by the rules of the node that
-// proposed it, which may have done so before the switch to feature level 4, and long before it is logged.
-func (s *Shard) witness(_ fsm.Stamp, events *WitnessEvents) (codec.Empty, error) {
-	return codec.Empty{}, s.recordLiveEvents(*events, 0)
+// AssumePlainLists is for a backtest of announces that another tracker answered, whose
+// clients never saw this shard's neighbours. It is no part of the replicated state, and
+// must be called before the first announce.
+func (s *Shard) AssumePlainLists(plain bool) { s.watch.PlainLists = plain }
+
+// AssumesPlainLists returns what AssumePlainLists was last given.
+func (s *Shard) AssumesPlainLists() bool { return s.watch.PlainLists }
+
+// WitnessWhileAwaited is Witness, from feature level 4, for a request that may be a late copy of one that was answered elsewhere.
+// A join that equals an earlier one can open a stay only if awaited, which is called after the shard has seen that join,
+// reports that the sender still waits for the answer.
+func WitnessWhileAwaited(caller fsm.Caller, shard fsm.Group, events watch.WitnessEvents, awaited func() bool) error {
+	return WitnessOnce(caller, shard, 0, events, awaited)
 }
 
-func (s *Shard) recordLiveEvents(events WitnessEvents, awaitedAtMs int64) error {
-	open := openSessions{}
-	return s.recordEvents(events, awaitedAtMs, func(sw *swarm, host model.HostID) window.Admit {
-		return func() error {
-			if !s.policy.Follows(model.ClosedAudits) {
-				return nil
-			}
-			return s.admitUnassigned(sw, host, open)
-		}
-	})
-}
-
-// TracedEvents is WitnessFromTrace's request.
-type TracedEvents struct {
-	Events WitnessEvents
-	// TakeBytes is what each new session is taken to have been assigned.
-	TakeBytes int64
-}
-
-// Code implements codec.Value.
-func (t *TracedEvents) Code(c *codec.Coder) {
-	t.Events.Code(c)
-	codec.Int(c, &t.TakeBytes)
-}
-
-// WitnessFromTrace is Witness for a trace that records no assignments, where every
-// session counts as assigned. No route of the API leads to it.
-var WitnessFromTrace = fsm.Command(30, func(s *Shard, _ fsm.Stamp, traced *TracedEvents) (codec.Empty, error) {
-	return codec.Empty{}, s.recordEvents(traced.Events, s.clock.NowMs, func(sw *swarm, _ model.HostID) window.Admit {
-		return sw.buffer.AssumeAssigned(traced.TakeBytes)
-	})
-}).Since(model.Level2)
-
-// recordEvents takes the time at which the sender still waited for the answer, or zero if it had left.
-func (s *Shard) recordEvents(events WitnessEvents, awaitedAtMs int64, admitter func(*swarm, model.HostID) window.Admit) (refusal error) {
-	for i := range events {
-		event := &events[i]
-		if err := cmp.Or(CheckWitnessEvent(event, s.clock.NowMs), s.checkOwner(event.InfoHash)); err != nil {
-			return err
-		}
-		if event.Trial != nil && !s.policy.Follows(model.ClosedAudits) {
-			return fsm.Refuse(fsm.Invalid, "trials need feature level 2")
-		}
-		sw := s.swarm(event.InfoHash)
-		buffered := sw != nil && sw.buffer != nil
-		if !s.policy.Follows(model.ClosedAudits) && buffered && !sw.buffer.WithinLimit(event) {
-			return fsm.Refuse(fsm.Conflict, "info_hash %v has had %d witness stays in the last few days", sw.hash, window.SessionsMax)
-		}
+// WitnessOnce is WitnessWhileAwaited from feature level 5. By the request's random id, a shard tells the node's own repeat from the witness's.
+func WitnessOnce(caller fsm.Caller, shard fsm.Group, request uint64, events watch.WitnessEvents, awaited func() bool) error {
+	live := watch.LiveEvents{Events: events, Request: request}
+	check, err := witnessLive.Call(caller, shard, &live)
+	if err != nil || check.AtMs == 0 {
+		return err
 	}
-	for i := range events {
-		event := &events[i]
-		if event.Trial != nil {
-			s.reportTrial(event)
-			continue
-		}
-		sw := s.swarmOf(event.InfoHash)
-		unmapAddrs(event)
-		s.openBuffer(sw)
-		if admit := admitter(sw, event.Host); event.Join != nil {
-			refusal = cmp.Or(refusal, s.recordJoin(sw, events, i, awaitedAtMs, admit))
-		} else {
-			refusal = cmp.Or(refusal, s.recordReport(sw, event, admit))
-		}
-		s.watch(sw)
+	if live.Checked = true; awaited() {
+		live.AwaitedAtMs = check.AtMs
 	}
-	return refusal
-}
-
-func (f *frame) recordJoin(sw *swarm, events WitnessEvents, i int, awaitedAtMs int64, admit window.Admit) error {
-	switch kind := sw.buffer.KindOfJoin(events, i, &f.policy); {
-	case kind == window.PlainJoin:
-		return sw.buffer.Join(&events[i], admit, &f.clock, &f.policy)
-	case kind == window.ResentJoin:
-		sw.buffer.JoinResent(&events[i], &f.clock, &f.policy)
-	case kind == window.EqualJoin && awaitedAtMs != 0:
-		return sw.buffer.JoinAgain(&events[i], awaitedAtMs, admit, &f.clock, &f.policy)
-	}
-	return nil
-}
-
-func (s *Shard) recordReport(sw *swarm, event *model.WitnessEvent, admit window.Admit) error {
-	observations, err := sw.buffer.Report(event, matcher{sw, &s.policy}, admit, &s.clock, &s.policy)
-	if len(observations) > 0 {
-		s.traffic.countReport(observations, !sw.buffer.AuditsStorage(observations[0].Session), s.clock.NowMs)
-		s.notePieces(sw, observations)
-	}
+	_, err = witnessLive.Call(caller, shard, &live)
 	return err
-}
-
-// heldBytes returns how much of a torrent a member has announced, or zero if it has left.
-func (s *Shard) heldBytes(sw *swarm, member model.MemberID) int64 {
-	if p := sw.latestPeer(member); p != nil {
-		return max(0, sw.size-s.counted(p).Left())
-	}
-	return 0
-}
-
-// watch makes ticks look after a swarm's sessions and audits.
-func (s *Shard) watch(sw *swarm) {
-	if !sw.watched {
-		sw.watched = true
-		s.watched = append(s.watched, sw)
-	}
-	s.reschedule(sw)
-}
-
-// unmapAddrs spells IPv4 addresses as peer records do.
-func unmapAddrs(event *model.WitnessEvent) {
-	unmap := func(addr *netip.AddrPort) { *addr = unmapped(*addr) }
-	if event.Join != nil {
-		unmap(&event.Join.Addr)
-		return
-	}
-	for i := range event.Report.Peers {
-		unmap(&event.Report.Peers[i].Addr)
-	}
-}
-
-// CheckWitnessEvent returns the *fsm.Refusal that a malformed event gets, so
-// that a caller can refuse a request before any shard has applied part of it.
-func CheckWitnessEvent(event *model.WitnessEvent, nowMs int64) error {
-	report := event.Report
-	switch {
-	case event.Trial != nil:
-		return checkTrialReport(event.Trial)
-	case (event.Join == nil) == (report == nil):
-		return fsm.Refuse(fsm.Invalid, "a witness event is either a join or a report")
-	case event.Witness == "" || len(event.Witness) > model.WitnessNameBytesMax:
-		return fsm.Refuse(fsm.Invalid, "witness must be a name of 1 to %d bytes", model.WitnessNameBytesMax)
-	case report == nil:
-		return nil
-	case report.FromMs < 0 || report.ToMs < report.FromMs:
-		return fsm.Refuse(fsm.Invalid, "from must be from 0 to the value of to")
-	case report.ToMs > nowMs+model.DayMs:
-		return fsm.Refuse(fsm.Invalid, "to lies more than a day ahead of the tracker's clock")
-	}
-	for i := range report.Peers {
-		seen := &report.Peers[i]
-		if seen.Received|seen.Sent|seen.Failed < 0 {
-			return fsm.Refuse(fsm.Invalid, "received, sent and failed must not be negative")
-		}
-	}
-	return nil
 }

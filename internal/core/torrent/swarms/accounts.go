@@ -1,0 +1,40 @@
+package swarms
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
+)
+
+// LoadAccount decodes p's account, which is valid until the next store.
+func (s *Store) LoadAccount(p *Peer, k *account.Account) {
+	if err := k.Decode(s.Counters.Get(p)); err != nil {
+		panic("torrent: a peer's account is damaged: " + err.Error())
+	}
+}
+
+// SaveAccount ends the use of k's counter. p must come from edit.
+func (s *Store) SaveAccount(p *Peer, k *account.Account) {
+	c := codec.Encoder(s.Counters.spare[:0])
+	k.Code(&c)
+	s.Counters.spare = c.Buffer()
+	s.Counters.Put(p, s.Counters.spare)
+}
+
+// KeyOf returns the key of p's account without decoding the rest.
+func (s *Store) KeyOf(p *Peer) uint32 { return account.KeyIn(s.Counters.Get(p)) }
+
+// IsInDoubt reports whether p's counter has begun, and has yet to go on from its heritage.
+func (s *Store) IsInDoubt(p *Peer) bool { return account.InDoubt(s.Counters.Get(p)) }
+
+// Counted returns where p's counters stand, at any feature level.
+func (s *Store) Counted(p *Peer) account.Reading {
+	if !s.Policy.Follows(model.CountByProof) {
+		return s.Counters.reading(p)
+	}
+	var k account.Account
+	s.LoadAccount(p, &k)
+	latest := k.Latest()
+	latest.Left = k.Lacks()
+	return account.Reading{Latest: latest}
+}

@@ -1,0 +1,69 @@
+package swarms
+
+import (
+	"math"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// HotTorrent is a torrent and its recent announce rate.
+type HotTorrent struct {
+	InfoHash model.InfoHash `json:"info_hash"`
+	model.Counts
+	AnnouncesPerMin int64 `json:"announces_per_min"`
+}
+
+// Code implements codec.Value.
+func (h *HotTorrent) Code(c *codec.Coder) {
+	h.InfoHash.Code(c)
+	h.Counts.Code(c)
+	codec.Int(c, &h.AnnouncesPerMin)
+}
+
+const (
+	hotTorrentsMax = 10
+	minuteMs       = 60 * 1000
+)
+
+// rate counts a swarm's announces in this minute and in the one before.
+type rate struct {
+	minute            int64
+	current, previous uint32
+}
+
+func (r *rate) Code(c *codec.Coder) {
+	codec.Int(c, &r.minute)
+	codec.Uint(c, &r.current)
+	codec.Uint(c, &r.previous)
+}
+
+func (r rate) at(nowMs int64) rate {
+	switch minute := nowMs / minuteMs; minute {
+	case r.minute:
+		return r
+	case r.minute + 1:
+		return rate{minute: minute, previous: r.current}
+	default:
+		return rate{minute: minute}
+	}
+}
+
+func (r *rate) Count(nowMs int64) {
+	*r = r.at(nowMs)
+	r.current++
+}
+
+// perMinute estimates the announces of the last sixty seconds.
+func (r rate) perMinute(nowMs int64) int64 {
+	r = r.at(nowMs)
+	return int64(r.current) + int64(r.previous)*(minuteMs-nowMs%minuteMs)/minuteMs
+}
+
+// mayBeHot reports whether a packed swarm may have a place among the hottest so far.
+func (r *row) mayBeHot(hot []HotTorrent, nowMs int64) bool {
+	if r.announces == 0 || uint16(nowMs/minuteMs)-r.minute > 1 {
+		return false
+	}
+	return len(hot) < hotTorrentsMax || r.announces == math.MaxUint8 || int64(r.announces) > hot[len(hot)-1].AnnouncesPerMin
+}
