@@ -110,20 +110,21 @@ func String[T ~string](c *Coder, v *T) {
 
 // Addr codes an IP address, or the zero address, without its zone.
 func Addr(c *Coder, v *netip.Addr) {
-	size := uint8(v.BitLen() / 8)
-	Uint(c, &size)
-	if size != 0 && size != 4 && size != 16 {
+	if !c.decoding {
+		raw, size := v.As16(), v.BitLen()/8
+		c.Reserve(1 + size)
+		c.buf = append(c.buf, byte(size))
+		c.buf = append(c.buf, raw[16-size:]...)
+		return
+	}
+	var size uint8
+	if Uint(c, &size); size != 0 && size != 4 && size != 16 {
 		c.Fail("address of %d bytes", size)
 		size = 0
 	}
 	var raw [16]byte
-	if v.IsValid() {
-		raw = v.As16()
-	}
-	Fixed(c, raw[16-size:])
-	if c.decoding {
-		*v, _ = netip.AddrFromSlice(raw[16-size:])
-	}
+	Fixed(c, raw[:size])
+	*v, _ = netip.AddrFromSlice(raw[:size])
 }
 
 // AddrPort codes an IP address and a port.
@@ -136,40 +137,30 @@ func AddrPort(c *Coder, v *netip.AddrPort) {
 	}
 }
 
-// Near codes an amount as its distance from one that was coded before it and
-// that it usually equals.
-func Near(c *Coder, amount *int64, usual int64) {
-	if c.sparse {
-		c.nearSparsely(amount, usual)
-		return
-	}
-	if !c.decoding {
-		if x := zigzag(*amount - usual); !c.putShort(x) {
-			c.putUvarint(x)
-		}
-	} else if x, ok := c.readShort(); ok {
-		*amount = usual + unzigzag(x)
-	} else {
-		Int(c, amount)
-		*amount += usual
-	}
-}
-
 // Flags codes up to sixteen booleans, in one byte unless one past the seventh is set. A further bit is an error.
 func Flags(c *Coder, flags ...*bool) {
-	var set uint16
 	if !c.decoding {
-		for i, flag := range flags {
-			set |= uint16(bitOf(*flag)) << (i & 15)
+		var set uint64
+		for i := len(flags) - 1; i >= 0; i-- {
+			set += set + uint64(bitOf(*flags[i]))
 		}
-		Uint(c, &set)
+		if !c.putShort(set) {
+			c.putUvarint(set)
+		}
 		return
 	}
-	if Uint(c, &set); set>>len(flags) != 0 {
+	set, ok := c.readShort()
+	if !ok {
+		set, ok = c.readUvarint()
+	}
+	if !ok {
+		c.Fail("bad unsigned integer")
+		set = 0
+	} else if set>>len(flags) != 0 {
 		c.Fail("unknown flags %#x", set)
 		set = 0
 	}
-	for i, rest := 0, set; i < len(flags); i, rest = i+1, rest>>1 {
-		*flags[i] = rest&1 != 0
+	for _, flag := range flags {
+		*flag, set = set&1 != 0, set>>1
 	}
 }

@@ -27,16 +27,22 @@ func (c *Coder) readUvarint() (x uint64, ok bool) {
 		x = binary.LittleEndian.Uint64(rest)
 		if ends := ^x & continuations; ends != 0 {
 			c.read += bits.TrailingZeros64(ends)>>3 + 1
-			x &= ends ^ (ends - 1)
-			x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
-			x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
-			return x&0x000000000fffffff | x&0x0fffffff00000000>>4, true
+			return packSevens(x & (ends ^ (ends - 1))), true
 		}
 	}
 	c.refill(binary.MaxVarintLen64)
 	x, n := binary.Uvarint(c.Buffer())
 	c.read += max(0, n)
 	return x, n > 0
+}
+
+// readVarint reads any signed varint, and fails if there is none.
+func (c *Coder) readVarint() int64 {
+	x, ok := c.readUvarint()
+	if !ok {
+		c.Fail("bad integer")
+	}
+	return unzigzag(x)
 }
 
 // putShort writes a varint if that is a single byte, and there is room.
@@ -50,7 +56,7 @@ func (c *Coder) putShort(x uint64) (ok bool) {
 
 // putUvarint writes any varint. Like append, it leaves the buffer's further capacity as it is.
 func (c *Coder) putUvarint(x uint64) {
-	at, n := len(c.buf), int(uint(bits.Len64(x|1)+6)/7)
+	at, n := len(c.buf), int(varintBytes(x))
 	c.Reserve(n)
 	c.buf = c.buf[:at+n]
 	into := c.buf[at:]
@@ -58,16 +64,29 @@ func (c *Coder) putUvarint(x uint64) {
 		binary.PutUvarint(into, x)
 		return
 	}
-	x = x&0x000000000fffffff | x<<4&0x0fffffff00000000
-	x = x&0x00003fff00003fff | x<<2&0x3fff00003fff0000
-	x = x&0x007f007f007f007f | x<<1&0x7f007f007f007f00 | continuations>>(uint(72-8*n)&63)
-	if n < 4 { // the two writes may overlap
+	if x = spreadSevens(x, uint(n)); n < 4 { // the two writes may overlap
 		binary.LittleEndian.PutUint16(into, uint16(x))
 		binary.LittleEndian.PutUint16(into[n-2:], uint16(x>>(uint(8*n-16)&63)))
 	} else {
 		binary.LittleEndian.PutUint32(into, uint32(x))
 		binary.LittleEndian.PutUint32(into[n-4:], uint32(x>>(uint(8*n-32)&63)))
 	}
+}
+
+func varintBytes(x uint64) uint { return (uint(bits.Len64(x|1))*9 + 64) / 64 }
+
+// packSevens joins the low seven bits of each byte.
+func packSevens(x uint64) uint64 {
+	x = x&0x007f007f007f007f | x&0x7f007f007f007f00>>1
+	x = x&0x00003fff00003fff | x&0x3fff00003fff0000>>2
+	return x&0x000000000fffffff | x&0x0fffffff00000000>>4
+}
+
+// spreadSevens returns the varint of x, which has n bytes, and at most eight.
+func spreadSevens(x uint64, n uint) uint64 {
+	x = x&0x000000000fffffff | x<<4&0x0fffffff00000000
+	x = x&0x00003fff00003fff | x<<2&0x3fff00003fff0000
+	return x&0x007f007f007f007f | x<<1&0x7f007f007f007f00 | continuations>>8>>((64-8*n)&63)
 }
 
 func zigzag(x int64) uint64 { return uint64(x<<1 ^ x>>63) }
