@@ -34,6 +34,19 @@ var ForeignReceipt = ReceiptOf([]byte{0})
 // Bytes points into r.
 func (r *Receipt) Bytes() []byte { return r.bytes[:r.size] }
 
+// Shorten keeps the first so many of r's bytes.
+func (r *Receipt) Shorten(size int) {
+	clear(r.bytes[size:r.size])
+	r.size = uint8(size)
+}
+
+// Extend appends b, unless r would then be longer than ReceiptBytesMax.
+func (r *Receipt) Extend(b []byte) {
+	if int(r.size)+len(b) <= ReceiptBytesMax {
+		r.size += uint8(copy(r.bytes[r.size:], b))
+	}
+}
+
 // Empty reports whether r is none.
 func (r *Receipt) Empty() bool { return r.size == 0 }
 
