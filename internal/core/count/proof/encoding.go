@@ -57,8 +57,10 @@ func (f *fact) code(c *codec.Coder, near *fact) {
 	}
 }
 
+const nameBytes = 4
+
 func codeName(c *codec.Coder, name *uint32) {
-	var bytes [4]byte
+	var bytes [nameBytes]byte
 	binary.LittleEndian.PutUint32(bytes[:], *name)
 	codec.Fixed(c, bytes[:])
 	*name = binary.LittleEndian.Uint32(bytes[:])
@@ -72,6 +74,16 @@ func (r *Record) origin() Pair {
 	return Pair{}
 }
 
+// A receipt's fact is coded near one of these, which never change.
+var zeroFact, liftFact = fact{}, fact{total: lift}
+
+func (r *Record) originFact() *fact {
+	if r.lifted {
+		return &liftFact
+	}
+	return &zeroFact
+}
+
 // Code implements codec.Value. A decoded record points into its input, which it never changes.
 func (r *Record) Code(c *codec.Coder) {
 	if c.Decoding() {
@@ -79,7 +91,7 @@ func (r *Record) Code(c *codec.Coder) {
 	}
 	paused, unheard, sees, numbered := r.stoppedMs != 0, r.unheardMs != 0, len(r.seen) > 0 || r.keeps || r.inherited, r.numbers != nil
 	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
-	tiered, cloned := r.ends != ends{}, r.clone.endpoint != 0
+	tiered, cloned := !c.Decoding() && r.ends != ends{}, r.clone.endpoint != 0
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
 	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered, &cloned)
@@ -170,44 +182,43 @@ func (r *Record) Decode(bytes []byte) error {
 func (r *Record) receiptOf(f *fact, scratch *Scratch) model.Receipt {
 	c, name := codec.Encoder(scratch.receipt[:0]), r.name
 	codeName(&c, &name)
-	f.code(&c, &fact{total: r.origin()})
+	f.code(&c, r.originFact())
 	return model.ReceiptOf(c.Buffer())
 }
 
-// open returns the fact in a receipt of r's.
-func (r *Record) open(receipt *model.Receipt, nowMs int64) (f fact, ok bool) {
-	if receipt.Empty() || !r.Begun() {
-		return fact{}, false
+// open reads the fact in a receipt of r's into f, which is zero and otherwise stays so.
+func (r *Record) open(receipt *model.Receipt, nowMs int64, f *fact) (ok bool) {
+	bytes := receipt.Bytes()
+	if len(bytes) < nameBytes || !r.Begun() || binary.LittleEndian.Uint32(bytes) != r.name {
+		return false
 	}
-	var name uint32
-	c := codec.Decoder(receipt.Bytes())
-	if codeName(&c, &name); name != r.name {
-		return fact{}, false
+	c := codec.Decoder(bytes[nameBytes:])
+	if f.code(&c, r.originFact()); c.Finish() != nil || f.atMs > max(nowMs, r.stampMs) {
+		*f = fact{}
+		return false
 	}
-	if f.code(&c, &fact{total: r.origin()}); c.Finish() != nil || f.atMs > max(nowMs, r.stampMs) {
-		return fact{}, false
-	}
-	return f, true
+	return true
 }
 
 // Issued reports whether a brings back a tracker id or a ticket of r's.
 func (r *Record) Issued(a *model.Announce, nowMs int64) bool {
-	_, echoes := r.echoOf(a, nowMs)
-	_, follows := r.open(&a.Ticket, nowMs)
-	return echoes || follows
+	return r.echoOf(a, nowMs, new(fact)) || r.open(&a.Ticket, nowMs, new(fact))
 }
 
-func (r *Record) echoOf(a *model.Announce, nowMs int64) (fact, bool) {
-	if f, ok := r.inheritedEcho(a); ok && f.atMs <= nowMs {
-		return f, true
+// echoOf is open for a's tracker id, which may be of an earlier level.
+func (r *Record) echoOf(a *model.Announce, nowMs int64, echo *fact) (ok bool) {
+	if a.TrackerID.Chain != 0 {
+		if f, ok := r.inheritedEcho(a); ok && f.atMs <= nowMs {
+			*echo = f
+			return true
+		}
 	}
-	f, ok := r.open(&a.Echo, nowMs)
-	f.line = f.provenLine()
-	return f, ok
+	ok = r.open(&a.Echo, nowMs, echo)
+	echo.line = echo.provenLine()
+	return ok
 }
 
-// ticketOf returns the fact in a's ticket, if that was issued for these counters and this endpoint.
-func (r *Record) ticketOf(a *model.Announce, q *request) (fact, bool) {
-	f, ok := r.open(&a.Ticket, q.atMs)
-	return f, ok && f.counter == q.counter && f.stopped == q.stopped && f.endpoint == q.endpoint
+// ticketOf is open for a's ticket, and reports whether that was issued for these counters and this endpoint.
+func (r *Record) ticketOf(a *model.Announce, q *request, ticket *fact) bool {
+	return r.open(&a.Ticket, q.atMs, ticket) && ticket.counter == q.counter && ticket.stopped == q.stopped && ticket.endpoint == q.endpoint
 }

@@ -12,7 +12,7 @@ func Peek(receipt *model.Receipt) (atMs int64, counter Pair) {
 	c := codec.Decoder(receipt.Bytes())
 	codeName(&c, &name)
 	// The counters come out the same from either origin, and only this one is high enough for every total.
-	if f.code(&c, &fact{total: lift}); c.Finish() != nil {
+	if f.code(&c, &liftFact); c.Finish() != nil {
 		return 0, Pair{}
 	}
 	return f.atMs, f.counter

@@ -19,7 +19,7 @@ func TestTheOracleCatchesPlantedErrors(t *testing.T) {
 	}
 	for name, c := range map[string]struct{ file, right, wrong string }{
 		"a reply that nobody read is trusted":  {"rule.go", "sure = r.prove(q, heard.readAfterMs)", "sure = r.prove(q, q.settledMs)"},
-		"no request is ever overtaken":         {"request.go", "settledMs: nowMs - waitsMs", "settledMs: nowMs - waitsMs/1000"},
+		"no request is ever overtaken":         {"request.go", "q.settledMs = nowMs - waitsMs", "q.settledMs = nowMs - waitsMs/1000"},
 		"libtorrent's queue is forgotten":      {"request.go", "return plain, queuedPatienceMs", "return plain, patienceMs"},
 		"every client resets at a resume":      {"rule.go", "(resets || q.habit == plain)", "true"},
 		"Transmission has one counter":         {"rule.go", "case q.habit == tiered || p.endpoint == 0:", "case p.endpoint == 0:"},

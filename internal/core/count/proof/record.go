@@ -148,20 +148,22 @@ type Outcome struct {
 }
 
 // Observe counts an announce. An identity's first is its base, since those bytes may have been counted elsewhere.
-func (r *Record) Observe(a *model.Announce, at Arrival) Outcome {
+func (r *Record) Observe(a *model.Announce, at Arrival) (out Outcome) {
 	if at.Scratch == nil {
 		at.Scratch = new(Scratch)
 	}
-	q, first := r.newRequest(a, at), !r.Begun()
-	if first {
+	var q request
+	var ticket fact
+	first := !r.Begun()
+	if r.readRequest(a, &at, &q); first {
 		r.begin(a, &q)
 	}
 	if r.lifted && q.habit == tiered && first {
 		q.total = q.total.plus(lift)
 	}
 	before, withheld := r.paid, r.withheld()
-	out := Outcome{SinceMs: r.currentMs, ReadAfterMs: q.echo.atMs}
-	switch ticket, returned := r.ticketOf(a, &q); {
+	out.SinceMs, out.ReadAfterMs = r.currentMs, q.echo.atMs
+	switch returned := r.ticketOf(a, &q, &ticket); {
 	case a.Seq != 0:
 		r.observeNumbered(a, &q, at, &out)
 	case returned:
@@ -343,10 +345,11 @@ func (r *Record) redeem(a *model.Announce, ticket *fact, q *request, scratch *Sc
 
 // raisedTo returns f as if it were the last reading of a sum of runs, if that has risen above paid. The result proves nothing.
 func (f *fact) raisedTo(summed, paid Pair) *fact {
-	raised := *f
-	if !f.total.higher(paid).covers(summed) {
-		raised.total, raised.inferred = f.total.higher(summed), true
+	if f.total.higher(paid).covers(summed) {
+		return f
 	}
+	raised := *f
+	raised.total, raised.inferred = f.total.higher(summed), true
 	return &raised
 }
 

@@ -90,28 +90,29 @@ type request struct {
 	drawsIDs  bool // at each resume, as Transmission did before version 4
 }
 
-func (r *Record) newRequest(a *model.Announce, at Arrival) request {
+// readRequest fills q, which is zero.
+func (r *Record) readRequest(a *model.Announce, at *Arrival, q *request) {
 	nowMs := at.NowMs
 	h, waitsMs := habitOf(&a.PeerID)
-	echo, echoed := r.echoOf(a, nowMs)
-	r.stampMs = max(nowMs, r.stampMs+1, echo.atMs+1)
-	q := request{event: a.Event, habit: h, settledMs: nowMs - waitsMs, stranger: true, fact: fact{
-		atMs: r.stampMs, counter: Pair{a.Uploaded, a.Downloaded}, left: a.Left,
-		endpoint: hashEndpoint(a.Addr), url: hashURL(a.URL), stopped: a.Event == model.EventStopped,
-	}}
+	q.echoed = r.echoOf(a, nowMs, &q.echo)
+	r.stampMs = max(nowMs, r.stampMs+1, q.echo.atMs+1)
+	q.event, q.habit, q.stranger = a.Event, h, true
+	q.settledMs = nowMs - waitsMs
+	q.atMs, q.counter, q.left = r.stampMs, Pair{a.Uploaded, a.Downloaded}, a.Left
+	q.endpoint, q.url, q.stopped = hashEndpoint(a.Addr), hashURL(a.URL), a.Event == model.EventStopped
 	q.total = q.counter
 	q.forgets = string(a.PeerID[:3]) == "A2-"
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
 	if q.forgot && r.echoes {
 		q.settledMs = q.atMs // it gives up a request before it sends the next
 	}
-	if q.echo, q.echoed = echo, echoed; echoed {
+	if q.echoed {
 		q.line, q.echoMs = q.echo.line, q.echo.atMs
 	} else {
 		q.line = q.atMs << mintedBits
 	}
 	q.showsResets, q.restored = at.Policy.Follows(model.ShownResets), at.Restored
-	q.mayFailOver = q.showsResets && r.mayFailOver(&q)
+	q.mayFailOver = q.showsResets && r.mayFailOver(q)
 	// No measured client both lacks tracker ids and resumes with just the counters of its stopped.
 	resumes := a.Event == model.EventStarted && r.latest.Stopped && a.Left == r.latest.Left
 	doubted := h == unmeasured || !r.echoes && !q.echoed
@@ -129,14 +130,16 @@ func (r *Record) newRequest(a *model.Announce, at Arrival) request {
 	for i := range r.known() {
 		q.stranger = q.stranger && r.facts[i].endpoint != q.endpoint
 	}
-	return q
 }
 
 // mayFailOver reports whether q is a stopped that may end the same run as a recent one at another URL, in either order.
 // It does not if it echoes the reply to a start that came after that one, or to an announce that has more upload.
 func (r *Record) mayFailOver(q *request) bool {
+	if !q.stopped {
+		return false
+	}
 	other, _ := r.lastOf(func(p *fact) bool { return p.stopped && p.url != q.url && p.atMs >= q.settledMs })
-	return q.stopped && other != nil && q.echo.counter.Up <= other.counter.Up && (q.echo.atMs < other.atMs || !q.echo.counter.none())
+	return other != nil && q.echo.counter.Up <= other.counter.Up && (q.echo.atMs < other.atMs || !q.echo.counter.none())
 }
 
 // hashEndpoint is too short to identify anybody.

@@ -18,13 +18,13 @@ func (r *Record) proveTwice(q *request, heard hearsay) (sure, prompt fact) {
 
 // prove returns q's fact, given that its counters were read after a time. Its total is the highest of
 // its own counter, what follows from each earlier reading of that counter, and every other earlier total.
-func (r *Record) prove(q *request, readAfterMs int64) fact {
+func (r *Record) prove(q *request, readAfterMs int64) (f fact) {
 	if r.outlivesItsRun(q, readAfterMs) {
 		apart := *q
 		apart.line, apart.hidden = q.atMs<<mintedBits, true
 		q = &apart
 	}
-	f := q.fact
+	f = q.fact
 	f.resets = q.habit == unmeasured && r.seenToReset(q, readAfterMs)
 	if q.echoed {
 		readAfterMs = max(readAfterMs, q.echo.atMs)
@@ -117,7 +117,8 @@ func (r *Record) inEitherOrder(q *request, f *fact) (total Pair) {
 		if p.atMs < q.echo.atMs || !q.shares(p) || q.stranger && p.line != q.line {
 			continue
 		}
-		other := request{fact: *p, habit: q.habit, forgets: q.forgets, keeps: q.keeps, mayFailOver: q.mayFailOver}
+		var other request
+		other.fact, other.habit, other.forgets, other.keeps, other.mayFailOver = *p, q.habit, q.forgets, q.keeps, q.mayFailOver
 		if p.completed {
 			other.event = model.EventCompleted
 		}

@@ -121,7 +121,9 @@ func (f *fact) place(h habit) uint32 {
 func (r *Record) sumOfLegs(a *model.Announce, q *request, heard hearsay, at Arrival) Pair {
 	s := &r.series
 	if !at.Policy.Follows(model.ShownResets) || r.echoes && !a.Unread || r.keeps {
-		*s = series{}
+		if s.count > 0 {
+			*s = series{}
+		}
 		return Pair{}
 	}
 	if s.handedOn {
@@ -203,26 +205,39 @@ func (s *series) total() Pair {
 	if !s.undated && (s.overlaps && !s.hasAgreed() || s.blind) || !s.unasked && !s.resets {
 		return Pair{}
 	}
-	all, run, refetched := s.past, leg{}, false
+	all, refetched := s.past, false
+	var run legs
 	for i := range s.known() {
 		if l := &s.legs[i]; s.addsUp(l) {
-			all.addLeg(&run)
-			run, refetched = *l, refetched || l.refetches
+			all.addLegs(run)
+			run, refetched = l.alone(), refetched || l.refetches
 		} else if !run.top.covers(l.top) {
 			run.top, run.left = run.top.higher(l.top), l.left
 		}
 	}
-	if all.addLeg(&run); s.size > 0 && !refetched {
+	if all.addLegs(run); s.size > 0 && !refetched {
 		all.Down = min(all.Down, s.onDisk)
 	}
 	return all.Pair
 }
 
-func (s *sum) addLeg(l *leg) {
-	if l.fresh && l.started || l.fromZero || l.refetches {
-		s.size = 0 // its download has begun at zero
+// legs is what a sum needs of those of one run.
+type legs struct {
+	top  Pair
+	left int64
+	// anew says that its download has begun at zero.
+	anew bool
+}
+
+func (l *leg) alone() legs {
+	return legs{l.top, l.left, l.fresh && l.started || l.fromZero || l.refetches}
+}
+
+func (s *sum) addLegs(run legs) {
+	if run.anew {
+		s.size = 0
 	}
-	s.add(l.top, l.left)
+	s.add(run.top, run.left)
 }
 
 // addsUp reports whether l counts as a run of its own. A client that follows redirects has to show that.
@@ -236,7 +251,7 @@ func (s *series) isFresh(l *leg) bool { return l.fresh && (!l.aside || s.roams) 
 func (s *series) fold() {
 	oldest, next := &s.legs[0], &s.legs[1]
 	if s.addsUp(next) {
-		s.past.addLeg(oldest)
+		s.past.addLegs(oldest.alone())
 		if s.pastUp = max(s.pastUp, oldest.top.Up); next.refetches {
 			s.size = 0
 		}

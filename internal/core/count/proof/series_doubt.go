@@ -186,8 +186,21 @@ func (s *series) lapse(beforeMs int64) Pair {
 	return s.total()
 }
 
+// hasClaims spares most requests a copy of their series.
+func (s *series) hasClaims() bool {
+	for i := range s.known() {
+		if s.legs[i].claim.rises > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // claimed returns the total with every claim.
 func (s *series) claimed() Pair {
+	if !s.hasClaims() && !s.doubtsAResume() {
+		return s.total()
+	}
 	all := *s
 	all.resets = s.resets || s.doubtsAResume()
 	for i := range all.known() {

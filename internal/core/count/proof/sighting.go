@@ -36,8 +36,9 @@ func (r *Record) keepsRuns(q *request) bool {
 func (r *Record) sight(a *model.Announce, q *request, heard hearsay) sighting {
 	if r.noteSecondMachine(q); !r.keepsRuns(q) {
 		r.runs = runs{}
+		return sighting{}
 	}
-	if !r.keepsRuns(q) || heard.foreign {
+	if heard.foreign {
 		return sighting{}
 	}
 	rekeyed := heard.novel && r.runs.noteKey(a, q, r.echoes)
@@ -67,6 +68,9 @@ func (r *Record) sumOfRuns(v sighting, sure, prompt *fact) (now, then Pair, help
 
 // withheld returns the download that will count if the client shows a reset.
 func (r *Record) withheld() int64 {
+	if r.runs.count|r.series.count == 0 && r.runs.past.none() {
+		return 0
+	}
 	return r.runs.total(true).higher(r.series.claimed()).over(r.paid).Down
 }
 

@@ -1,0 +1,149 @@
+package proof_test
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"net/netip"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// observeStored is the long way of a record that is stored as in an account.
+func observeStored(stored []byte, a *model.Announce, at proof.Arrival) (next []byte, before, after proof.Reading, out proof.Outcome, err error) {
+	var r proof.Record
+	if len(stored) > 0 {
+		c := codec.Decoder(stored)
+		c.SetSparse()
+		if r.Code(&c); c.Finish() != nil {
+			return nil, before, after, out, c.Err()
+		}
+	}
+	before, out = r.Latest(), r.Observe(a, at)
+	c := codec.Encoder(nil)
+	c.SetSparse()
+	r.Code(&c)
+	return c.Buffer(), before, r.Latest(), out, nil
+}
+
+// checkChain reports whether the chain admits a, and fails if it then differs from the long way.
+func checkChain(t *testing.T, chain *proof.Chain, stored []byte, a *model.Announce, at proof.Arrival) (admitted bool) {
+	if !chain.Admits(stored, a, at.NowMs) {
+		return false
+	}
+	want, before, after, out, err := observeStored(stored, a, at)
+	short := proof.Outcome{
+		Uploaded: chain.Rise().Up, Downloaded: chain.Rise().Down, Age: proof.Newest, ReadAfterMs: chain.ReadAfterMs, SinceMs: out.SinceMs, MayAsk: out.MayAsk,
+	}
+	got := chain.Append(nil)
+	chain.IssueReceipt(&short.Receipt)
+	if err == nil && !bytes.Equal(got, want) && !isCanonical(stored) {
+		got = canonical(got) // a changed bit has made bytes that no encoder writes
+	}
+	if err != nil || short != out || chain.Before != before || chain.After != after || !bytes.Equal(got, want) {
+		t.Fatalf("%x with %+v at %d (%v):\nshort %x %+v\nlong  %x %+v", stored, a, at.NowMs, err, got, short, want, out)
+	}
+	return true
+}
+
+func canonical(stored []byte) []byte {
+	var r proof.Record
+	in, out := codec.Decoder(stored), codec.Encoder(nil)
+	in.SetSparse()
+	out.SetSparse()
+	r.Code(&in)
+	r.Code(&out)
+	return out.Buffer()
+}
+
+func isCanonical(stored []byte) bool { return bytes.Equal(stored, canonical(stored)) }
+
+func flipped(b []byte, random *rand.Rand) []byte {
+	if b = bytes.Clone(b); len(b) > 0 {
+		b[random.IntN(len(b))] ^= 1 << random.IntN(8)
+	}
+	return b
+}
+
+// upset does one of the things to a client's next announce that take it off the short path, or come near that.
+func upset(a *model.Announce, sent []model.Announce, random *rand.Rand) {
+	switch random.IntN(14) {
+	case 0:
+		a.Event = model.Event(random.IntN(5))
+	case 1:
+		a.Event, a.Uploaded, a.Downloaded = model.EventStarted, 0, 0
+	case 2:
+		a.Event = model.EventStopped
+	case 3:
+		*a = sent[random.IntN(len(sent))]
+	case 4:
+		a.Echo = sent[random.IntN(len(sent))].Echo
+	case 5:
+		a.Echo = model.ReceiptOf(flipped(a.Echo.Bytes(), random))
+	case 6:
+		a.Addr = netip.AddrPortFrom(a.Addr.Addr(), 6881+uint16(random.IntN(2)))
+	case 7:
+		a.URL = uint32(random.IntN(3)) << random.IntN(16)
+	case 8:
+		a.Downloaded -= random.Int64N(1 + a.Downloaded/2)
+	case 9:
+		a.Uploaded = random.Int64() >> random.IntN(20)
+	case 10:
+		a.Left = random.Int64() >> random.IntN(64)
+	case 11:
+		a.CountOnly, a.OldPasskey = true, random.IntN(2) == 0
+	case 12:
+		a.Unread, a.NoRedirect = random.IntN(2) == 0, true
+	case 13:
+		a.Seq = uint64(len(sent))
+	}
+}
+
+func TestAChainEqualsItsRecord(t *testing.T) {
+	chain, policies := new(proof.Chain), []model.Policy{policy, model.FifthLevelPolicy(intervalMs, intervalMs), model.FourthLevelPolicy(15_000, 15_000)}
+	var calm, calmAdmitted, upsetAdmitted, damagedAdmitted int
+	for seed := range uint64(2500) {
+		random := rand.New(rand.NewPCG(seed, 7))
+		a := announceOf([]string{"-qB4520-", "-lt0D80-", "A2-1-36-"}[random.IntN(3)], model.EventStarted, 0)
+		a.Left = random.Int64N(1<<34) * random.Int64N(2)
+		gapMs, busyOneIn := []int64{2, 20_000, 100_000, intervalMs}[random.IntN(4)], 1+random.IntN(4)
+		upsetOneIn := []int{0, 40, 8}[seed%3]
+		at := proof.Arrival{NowMs: epochMs, Policy: &policies[random.IntN(len(policies))]}
+		var stored []byte
+		var sent []model.Announce
+		for step := range 40 {
+			own := a
+			if sent = append(sent, a); upsetOneIn > 0 && random.IntN(upsetOneIn) == 0 {
+				if upset(&a, sent, random); random.IntN(2) == 0 { // it lasts
+					own.Addr, own.URL, own.Uploaded, own.Downloaded, own.Left = a.Addr, a.URL, a.Uploaded, a.Downloaded, a.Left
+				}
+			}
+			admitted := bitOf(checkChain(t, chain, stored, &a, at))
+			if upsetOneIn > 0 {
+				upsetAdmitted += admitted
+			} else if step >= 2 {
+				calm, calmAdmitted = calm+1, calmAdmitted+admitted
+			}
+			damagedAdmitted += bitOf(checkChain(t, chain, flipped(stored, random), &a, at))
+			var out proof.Outcome
+			stored, _, _, out, _ = observeStored(stored, &a, at)
+			a, at.NowMs = own, at.NowMs+random.Int64N(gapMs)
+			if a.Event, a.Echo = model.EventNone, out.Receipt; random.IntN(busyOneIn) == 0 {
+				fetched := min(a.Left, random.Int64N(1<<random.IntN(30)))
+				a.Uploaded, a.Downloaded, a.Left = model.Add(a.Uploaded, random.Int64N(1<<random.IntN(36))), a.Downloaded+fetched, a.Left-fetched
+			}
+		}
+	}
+	if calmAdmitted != calm || upsetAdmitted < 10_000 || damagedAdmitted < 1000 {
+		t.Errorf("the chain took %d of %d usual announces, %d of upset clients and %d with damaged records", calmAdmitted, calm, upsetAdmitted, damagedAdmitted)
+	}
+}
+
+func bitOf(set bool) int {
+	if set {
+		return 1
+	}
+	return 0
+}
