@@ -18,6 +18,7 @@
 package neighbours
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 
@@ -60,6 +61,11 @@ type Graph struct {
 	// storm's in one array would hold up its shard. They are slices, since checking an array's
 	// pointer for nil would read the page's first byte, which is one more cache miss.
 	links [][][listedMax]uint32
+	// grades has the gradeOf what each node wants. It stays in the processor's cache, so a draw passes over most misfits without a miss.
+	grades []uint16
+	// source and random are seeded anew for each draw.
+	source rand.PCG
+	random *rand.Rand
 }
 
 // node is one member. Its times count from the storm's start.
@@ -144,6 +150,7 @@ func (g *Graph) Code(c *codec.Coder) {
 		g.byMember[member] = uint32(i)
 		g.addRing(uint32(i))
 	}
+	g.regrade()
 	for _, pair := range record.Pairs {
 		g.link(pair)
 	}
@@ -180,9 +187,9 @@ func New(founders []Announce, size, intervalMs, nowMs int64, seed uint64) *Graph
 		}
 	}
 	g.record.Founders = len(g.nodes)
-	random := rand.New(rand.NewPCG(seed, 0))
+	g.seed(seed)
 	for i := range uint32(len(g.nodes)) {
-		g.drawFor(i, 0, random)
+		g.drawFor(i, 0)
 	}
 	return g
 }
@@ -196,11 +203,12 @@ func (g *Graph) Hear(a *Announce, nowMs int64, seed uint64) {
 	case known:
 		g.update(self, a, atMs)
 		if stalled := g.checkStall(&g.nodes[self], atMs); stalled {
-			left := g.nodes[self].left
-			g.draw(self, rescueDraws, atMs, rand.New(rand.NewPCG(seed, 0)), func(other *node) bool { return other.left < left })
+			g.seed(seed)
+			g.draw(self, rescueDraws, atMs, wanting{math.MinInt64, g.nodes[self].left - 1})
 		}
 	case !a.Stopped:
-		g.drawFor(g.add(a, atMs), atMs, rand.New(rand.NewPCG(seed, 0)))
+		g.seed(seed)
+		g.drawFor(g.add(a, atMs), atMs)
 	}
 }
 
@@ -216,6 +224,7 @@ func (g *Graph) Resize(size int64) {
 		}
 	}
 	g.size = size
+	g.regrade()
 }
 
 // sinceStart saturates after 49 days, which is longer than a graph lasts at any interval.
@@ -231,6 +240,7 @@ func (g *Graph) add(a *Announce, atMs uint32) uint32 {
 		g.nodes[self].downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
 	}
 	g.addRing(self)
+	g.grades = append(g.grades, g.gradeOf(left))
 	g.sample(self, atMs)
 	return self
 }
@@ -250,20 +260,29 @@ func (g *Graph) checkStall(n *node, atMs uint32) bool {
 }
 
 // drawFor never pairs two seeders.
-func (g *Graph) drawFor(self, atMs uint32, random *rand.Rand) {
-	leeches := g.nodes[self].left > 0
-	g.draw(self, draws, atMs, random, func(other *node) bool { return leeches || other.left > 0 })
+func (g *Graph) drawFor(self, atMs uint32) {
+	fits := wanting{1, math.MaxInt64}
+	if g.nodes[self].left > 0 {
+		fits.least = math.MinInt64
+	}
+	g.draw(self, draws, atMs, fits)
 }
 
-func (g *Graph) draw(self uint32, count int, atMs uint32, random *rand.Rand, fits func(*node) bool) {
-	var ahead candidates
+// wanting is the members that want at least and at most so many bytes.
+type wanting struct{ least, most int64 }
+
+func (g *Graph) draw(self uint32, count int, atMs uint32, fits wanting) {
+	ahead := candidates{least: g.gradeOf(fits.least), most: g.gradeOf(fits.most)}
 	for range count {
 		var best uint32
 		found := 0
 		for try := 0; try < triesMax && found < 2; try++ {
-			i := ahead.next(g, random)
+			i := ahead.next(g)
+			if i == misfit || i == self {
+				continue
+			}
 			other := &g.nodes[i]
-			if i == self || !g.present(other, atMs) || !fits(other) || slices.Contains(g.listed(self), i) {
+			if !g.present(other, atMs) || other.left < fits.least || other.left > fits.most || slices.Contains(g.listed(self), i) {
 				continue
 			}
 			found++

@@ -84,3 +84,23 @@ func TestADecodedGraphGoesOnAlike(t *testing.T) {
 		t.Error("the states differ")
 	}
 }
+
+// Grades only spare cache misses. A graph in which all are alike reads every candidate.
+func TestGradesChangeNoDraw(t *testing.T) {
+	random, graded, plain := rand.New(rand.NewPCG(3, 2)), crowd(300), crowd(300)
+	for step := range int64(6000) {
+		a := Announce{Member: model.MemberID(1 + random.IntN(400)), Left: size - random.Int64N(1<<random.IntN(31)), Seeds: random.IntN(9) == 0}
+		if step == 3000 {
+			graded.Resize(size / 3)
+			plain.Resize(size / 3)
+		}
+		for i := range plain.grades { // it fits every range
+			plain.grades[i] = plain.gradeOf(1)
+		}
+		graded.Hear(&a, step*2000, uint64(step))
+		plain.Hear(&a, step*2000, uint64(step))
+	}
+	if !bytes.Equal(codec.Encode(graded), codec.Encode(plain)) || graded.pairs.len < 400*draws+1000 {
+		t.Errorf("the graphs have %d and %d pairs, or differ", graded.pairs.len, plain.pairs.len)
+	}
+}
