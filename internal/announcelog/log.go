@@ -1,10 +1,12 @@
 // Package announcelog keeps the latest announces of each member that one node has answered, to say why
-// each counted what it did. It is in memory alone, is bounded, and holds no address, peer id or passkey.
+// each counted what it did. It is in memory alone, is bounded, and holds no peer id or passkey. It has the
+// address of an announce only if that was not acknowledged.
 package announcelog
 
 import (
 	"cmp"
 	"math"
+	"net/netip"
 	"slices"
 	"sync"
 
@@ -24,6 +26,8 @@ type Entry struct {
 	// Detail is what the cause does not say: what the client was told, or the ban or the client's name. It must quote no more of the request.
 	Detail string
 	Traced bool
+	// From is kept only if the Cause is not Applied.
+	From netip.Addr
 }
 
 // Code implements codec.Value.
@@ -34,7 +38,10 @@ func (e *Entry) Code(c *codec.Coder) {
 	codec.Int(c, &e.Uploaded)
 	codec.Int(c, &e.Counted)
 	codec.Uint(c, &e.Cause)
-	codec.Flags(c, &e.Redirected, &e.Traced)
+	hasAddress := e.From.IsValid()
+	if codec.Flags(c, &e.Redirected, &e.Traced, &hasAddress); hasAddress {
+		codec.Addr(c, &e.From)
+	}
 	codec.String(c, &e.Detail)
 }
 
@@ -58,15 +65,15 @@ const (
 	TracedDepth = 1000
 )
 
-// sizes are chosen so that 400,000 members have one idle entry each, and all classes together take about 55 MiB.
+// sizes are chosen so that 400,000 members have one idle entry each, and all classes together take about 58 MiB.
 var sizes = [classes]struct {
 	tables int
 	bounds
 }{
 	idle:   {256, bounds{slots: 1792, depthMin: 1, depthMax: Depth}},
 	moving: {256, bounds{slots: 768, depthMin: 2, depthMax: Depth}},
-	failed: {256, bounds{slots: 512, depthMin: 4, depthMax: Depth}},
-	traced: {1, bounds{slots: 32768, depthMin: Depth, depthMax: TracedDepth}},
+	failed: {256, bounds{slots: 512, depthMin: 4, depthMax: Depth, addressed: true}},
+	traced: {1, bounds{slots: 32768, depthMin: Depth, depthMax: TracedDepth, addressed: true}},
 }
 
 func (e *Entry) class() class {
@@ -98,6 +105,7 @@ type waiting struct {
 	table  *table
 	member model.MemberID
 	slot
+	from address
 }
 
 // New returns an empty log.
@@ -121,7 +129,7 @@ func (l *Log) Add(member model.MemberID, e *Entry) {
 	defer l.mu.Unlock()
 	l.batch = append(l.batch, waiting{l.tableOf(e.class(), member), member, slot{
 		stamp: stampOf(e), uploaded: e.Uploaded, counted: e.Counted, hash: e.InfoHash, cause: e.Cause, detail: l.intern(e),
-	}})
+	}, e.address()})
 	if len(l.batch) == batchMax {
 		l.flush()
 	}
@@ -141,7 +149,9 @@ func (l *Log) flush() {
 	}
 	for i := range l.batch {
 		w := &l.batch[i]
-		w.table.add(w.member, &w.slot)
+		if at := w.table.add(w.member, &w.slot); w.table.limits.addressed {
+			w.table.addresses[at] = w.from
+		}
 	}
 	l.batch, l.fetched = l.batch[:0], fetched
 }
@@ -164,23 +174,37 @@ func (l *Log) Of(member model.MemberID) (entries Entries) {
 	defer l.mu.Unlock()
 	l.flush()
 	for c := range classes {
-		for _, packed := range l.tableOf(c, member).of(member) {
-			entries = append(entries, Entry{
-				AtMicros: packed.stamp.micros(), Event: packed.stamp.event(), Redirected: packed.stamp.redirected(), InfoHash: packed.hash,
-				Uploaded: packed.uploaded, Counted: packed.counted, Cause: packed.cause, Detail: l.details[packed.detail], Traced: c == traced,
-			})
+		t := l.tableOf(c, member)
+		for q := t.find(member).queue; q.length > 0; {
+			entries = append(entries, l.entryAt(c, t, t.pop(&q)))
 		}
 	}
 	return entries
 }
 
-// Answer is Of for another node, which asks with an encoded member id and gets encoded Entries.
+func (l *Log) entryAt(c class, t *table, i uint16) Entry {
+	packed := &t.slots[i]
+	e := Entry{
+		AtMicros: packed.stamp.micros(), Event: packed.stamp.event(), Redirected: packed.stamp.redirected(), InfoHash: packed.hash,
+		Uploaded: packed.uploaded, Counted: packed.counted, Cause: packed.cause, Detail: l.details[packed.detail], Traced: c == traced,
+	}
+	if t.limits.addressed {
+		e.From = t.addresses[i].addr()
+	}
+	return e
+}
+
+// Answer is Of for another node, which asks with an encoded Question and gets encoded Entries.
 func (l *Log) Answer(question []byte) ([]byte, error) {
-	var member model.MemberID
-	if err := codec.Decode(question, &member); err != nil {
+	var q Question
+	if err := codec.Decode(question, &q); err != nil {
 		return nil, err
 	}
-	return codec.Encode(new(l.Of(member))), nil
+	entries := l.Of(q.Member)
+	for i := 0; i < len(entries) && !q.Addresses; i++ {
+		entries[i].From = netip.Addr{}
+	}
+	return codec.Encode(&entries), nil
 }
 
 // Latest sorts the entries of several nodes, newest first, and keeps as many of each class as one node would.

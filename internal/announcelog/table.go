@@ -38,7 +38,10 @@ func (s stamp) micros() int64      { return int64(s >> microsShift) }
 func (s stamp) event() model.Event { return model.Event(s % redirectedBit) }
 func (s stamp) redirected() bool   { return s&redirectedBit != 0 }
 
-type bounds struct{ slots, depthMin, depthMax int }
+type bounds struct {
+	slots, depthMin, depthMax int
+	addressed                 bool // whether its table has addresses
+}
 
 // table shares a bounded number of slots evenly between members.
 //
@@ -49,6 +52,8 @@ type table struct {
 	limits bounds
 	depth  int
 	slots  []slot
+	// addresses is by slot, and apart so that acknowledged announces take no room for one.
+	addresses []address
 	// rows is open-addressed, since a map would miss the cache several times for each announce.
 	rows []row
 	free queue
@@ -112,7 +117,8 @@ func (t *table) rehash() {
 	}
 }
 
-func (t *table) add(member model.MemberID, entry *slot) {
+// add returns the slot that the entry has taken.
+func (t *table) add(member model.MemberID, entry *slot) uint16 {
 	r := t.find(member)
 	if t.free.length == 0 && int(r.length) < t.depth {
 		t.makeRoom()
@@ -125,6 +131,7 @@ func (t *table) add(member model.MemberID, entry *slot) {
 	i := t.pop(from)
 	r.member, t.slots[i] = member, *entry
 	t.push(&r.queue, i)
+	return i
 }
 
 // makeRoom adds slots or, at the limit, frees an eighth of them, so that it is seldom needed.
@@ -134,6 +141,9 @@ func (t *table) makeRoom() {
 		t.slots = append(make([]slot, 0, min(4*had+4, t.limits.slots)), t.slots...)
 		for t.slots = t.slots[:cap(t.slots)]; had < len(t.slots); had++ {
 			t.push(&t.free, uint16(had))
+		}
+		if t.limits.addressed {
+			t.addresses = append(t.addresses, make([]address, len(t.slots)-len(t.addresses))...)
 		}
 		return
 	}
@@ -158,12 +168,4 @@ func (t *table) trim(q *queue, depth int) {
 	for int(q.length) > depth {
 		t.push(&t.free, t.pop(q))
 	}
-}
-
-// of returns copies of a member's slots, oldest first.
-func (t *table) of(member model.MemberID) (slots []slot) {
-	for q := t.find(member).queue; q.length > 0; {
-		slots = append(slots, t.slots[t.pop(&q)])
-	}
-	return slots
 }

@@ -65,6 +65,8 @@ type Config struct {
 	Followers *Followers
 	// AskNodes puts a question to the announcelog.Log of every node, and reports whether all have answered.
 	AskNodes func(question []byte) (answers [][]byte, complete bool)
+	// AskSenders likewise has each such log searched, and AskTraffic asks each node's traffic.Log.
+	AskSenders, AskTraffic func(question []byte) (answers [][]byte, complete bool)
 	// AskFrontEnds gets every node's FrontEndLinks likewise, and AskToCatchUp has each make its copy of the directory current.
 	AskFrontEnds, AskToCatchUp func(question []byte) (answers [][]byte, complete bool)
 	// Pin is the key of the cluster's authority, for the tokens of front-end nodes.

@@ -125,7 +125,7 @@ func (r *request) deny(err error) {
 	case errors.Is(err, directory.ErrNotApproved), errors.Is(err, errNoSlot):
 		r.exchange.Body = reply.FailureFor(r.exchange.Body, err.Error(), r.server.retrySec())
 	default:
-		r.exchange.Body = reply.Failure(r.exchange.Body, err.Error())
+		r.exchange.Body = reply.Failure(r.exchange.Body, r.server.directory.Word(err, r.target.Passkey))
 	}
 	r.conclude(outcomeRefused)
 }

@@ -66,6 +66,7 @@ func (r *request) noteEnd(why outcome) {
 	if !entry.Cause.Applied() {
 		s.metrics.refusals[entry.Cause].Inc()
 		member, entry.Traced = s.directory.Owner(r.target.Passkey)
+		entry.From = r.exchange.From
 	}
 	if r.shown != nil && member != 0 {
 		entry.Detail = r.detailOf(entry.Cause)

@@ -10,6 +10,7 @@
 package frontend
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
@@ -28,6 +29,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/limit"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/frontend/terminator"
+	"github.com/lanternhold/lanternhold/internal/traffic"
 )
 
 // How many announces may wait for the cluster. Package admit says who is shed as they fill.
@@ -79,7 +81,9 @@ type Config struct {
 	// TellNodes, if set, gives a note to HearOfSilentProxy on every node, and returns within a few seconds.
 	TellNodes func(note []byte)
 	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.
-	Latest  *announcelog.Log
+	Latest *announcelog.Log
+	// Traffic is where the busiest senders are counted, or nil likewise.
+	Traffic *traffic.Log
 	Logger  *slog.Logger          // nil for the default
 	Metrics prometheus.Registerer // nil for none
 }
@@ -106,6 +110,7 @@ type Server struct {
 	unlistings  [fsm.ShardsMax]unlistings
 	metrics     *metrics
 	latest      *announcelog.Log
+	traffic     *traffic.Log
 	pool        sync.Pool
 	knows       func(model.InfoHash) bool // the directory's, bound once
 
@@ -126,6 +131,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
 		passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},
 	}
+	s.traffic = cmp.Or(config.Traffic, new(traffic.Log))
 	if s.latest = config.Latest; s.latest == nil {
 		s.latest = announcelog.New()
 	}

@@ -220,7 +220,9 @@ func (r *request) acknowledge(answer []byte, err error) {
 	}
 	reply.DropWithheld(&r.result)
 	r.exchange.Body = reply.Announce(r.exchange.Body, &r.result, r.compact)
-	if reply.IsServicePort(r.announce.Addr.Port()) {
+	if r.conditions.Warning != "" {
+		r.exchange.Body = reply.AddWarning(r.exchange.Body, r.conditions.Warning)
+	} else if reply.IsServicePort(r.announce.Addr.Port()) {
 		r.exchange.Body = reply.AddWarning(r.exchange.Body, "nobody is told of a port below 1024, other than 80 and 443")
 	}
 	if r.conditions.EndsToken {
@@ -281,7 +283,7 @@ func (s *Server) retrySec() int64 {
 func (r *request) finish(why outcome, status int) {
 	s, x := r.server, r.exchange
 	s.metrics.requests[r.target.Action][why].Inc()
-	if r.target.Action == query.ActionAnnounce {
+	if r.noteTraffic(why); r.target.Action == query.ActionAnnounce {
 		r.noteEnd(why)
 	}
 	r.counting, r.shown = model.Counted{}, nil

@@ -32,6 +32,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
 	"github.com/lanternhold/lanternhold/internal/node/config"
+	"github.com/lanternhold/lanternhold/internal/traffic"
 )
 
 // A shard's replicas are compared this often. A trial cluster, whose interval is
@@ -72,6 +73,7 @@ type node struct {
 	directory *directory.Directory
 	service   *api.Service
 	announces *announcelog.Log
+	traffic   traffic.Log
 	token     *operatorToken
 	panicked  prometheus.Counter
 	memory    func() replica.Memory

@@ -53,6 +53,8 @@ func (n *node) newService(token string) *api.Service {
 		Outboxes:     outboxes,
 		NowMs:        n.cluster.NowMs,
 		AskNodes:     n.asker(topicAnnounces),
+		AskSenders:   n.asker(topicSenders),
+		AskTraffic:   n.asker(topicTraffic),
 		AskFrontEnds: n.asker(topicFrontEnds),
 		AskToCatchUp: n.asker(topicCatchUp),
 		BudgetBytes:  n.budgetBytes,
@@ -120,6 +122,7 @@ func (n *node) openPorts() (closePorts func(), err error) {
 		return nil, err
 	}
 	ports.Layout, ports.Latest, ports.Admission, ports.NowMs = n.layout, n.announces, n.cluster.Admission, n.cluster.NowMs
+	ports.Traffic = &n.traffic
 	ports.TellNodes = func(note []byte) { n.asker(topicSilentProxy)(note) }
 	announces, err := frontend.Start(ports, n.directory, settledCluster{n.cluster, n.service.CheckPortSettings})
 	if err != nil {

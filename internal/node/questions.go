@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"errors"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -16,6 +17,8 @@ const (
 	topicFrontEnds
 	topicCatchUp
 	topicSilentProxy
+	topicSenders
+	topicTraffic
 )
 
 func (n *node) asker(about topic) func(question []byte) (answers [][]byte, complete bool) {
@@ -33,6 +36,10 @@ func (n *node) answer(question []byte) ([]byte, error) {
 	switch topic(question[0]) {
 	case topicAnnounces:
 		return n.announces.Answer(question[1:])
+	case topicSenders:
+		return n.announces.Find(question[1:])
+	case topicTraffic:
+		return n.traffic.Answer(time.Now().Unix(), question[1:])
 	case topicFrontEnds:
 		linked := api.FrontEndLinks{Hosts: map[string]string{}}
 		if hub != nil {

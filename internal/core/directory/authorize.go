@@ -41,6 +41,8 @@ type Conditions struct {
 	// of the peer's announces asks until that is done, so the command may be lost.
 	EndsToken bool
 	Traced    bool // as in the member's Limits
+	// Warning, unless it is empty, goes with the acknowledgement.
+	Warning string
 }
 
 // Authorize fills in an announce's Member and Terms, or says why it is refused. A
@@ -98,7 +100,7 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 		}
 	}
 	d.grant(a, member, torrent, &member.Passkey)
-	conditions.Traced = member.Traced
+	conditions.Traced, conditions.Warning = member.Traced, d.warningFor(member.ID)
 	conditions.EndsToken = !d.policy.Follows(model.OrderedAccess) && a.Left == 0 && a.Downloaded > 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
 	return nil
 }

@@ -69,6 +69,9 @@ type state struct {
 	operatorTokens operatorTokens
 
 	slotEpochs slotEpochs
+
+	wording  Wording
+	casework casework
 }
 
 // New returns the directory of a cluster founded with the given policy.
@@ -99,6 +102,7 @@ var operations = fsm.NewTable[*Directory](
 	ReadEdits, ReadPrices, ReadLowestCharges, ReadPriceSpans, ReadAround, revert, PutWebhook.op, DeleteWebhook.op, AdvanceWebhook, NoteConditions, PutExpiring.op, EndRotation.op,
 	RenewPriceRevision, ReadRevisions, ReadMistakes,
 	DeferEvent, SettleEvent, NotePortSettings,
+	ChangeWording.op, AddNote.op, RemoveNote.op, AssignCase.op, NameByFile,
 	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
 )
 

@@ -35,6 +35,8 @@ type File struct {
 	Missing bool
 	// Padding, from level 5, is the part of Size that pad files take.
 	Padding int64
+	// Name, from level 6, is the one in the file.
+	Name string
 }
 
 // Code implements codec.Value.
@@ -44,14 +46,18 @@ func (f *File) Code(c *codec.Coder) {
 	codec.Int(c, &f.Size)
 	codec.Int(c, &f.PieceLength)
 	codec.Borrowed(c, &f.Info)
-	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown || f.Missing || f.Padding != 0) {
+	later := f.Padding != 0 || f.Name != ""
+	if codec.Tail(c, f.KeepDeleted || f.Privacy != PrivacyUnknown || f.Missing || later) {
 		codeFlagAndPrivacy(c, &f.KeepDeleted, &f.Privacy)
 	}
-	if codec.Tail(c, f.Missing || f.Padding != 0) {
+	if codec.Tail(c, f.Missing || later) {
 		codec.Bool(c, &f.Missing)
 	}
-	if codec.Tail(c, f.Padding != 0) {
+	if codec.Tail(c, later) {
 		codec.Int(c, &f.Padding)
+	}
+	if codec.Tail(c, f.Name != "") {
+		codec.String(c, &f.Name)
 	}
 }
 
@@ -74,6 +80,9 @@ var PutFile = action(6, func(d *Directory, at fsm.Stamp, f *File) error {
 	}
 	if d.policy.Follows(model.KnownPadding) {
 		torrent.Padding = max(0, min(f.Padding, f.Size))
+	}
+	if d.policy.Follows(model.NamesFromFiles) {
+		d.nameByFile(f.InfoHash, f.Name)
 	}
 	if f.V2Hash != (model.InfoHash{}) {
 		d.pair(Hybrid{f.InfoHash, f.V2Hash})

@@ -132,6 +132,7 @@ var EraseMember = action(3, func(d *Directory, at fsm.Stamp, id *model.MemberID)
 	d.memberNames.compact()
 	maps.DeleteFunc(d.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.member == *id })
 	d.spent.erase(*id)
+	d.casework.erase(*id)
 	return nil
 })
 

@@ -31,5 +31,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 87, Empty: s.unreadPaddingRows == 0, Code: func(c *codec.Coder) { codec.Int(c, &s.unreadPaddingRows) }},
 		controlsOf(90, s.hosts),
 		codec.Section{Number: 110, Empty: s.revisions == priceRevisions{}, Code: s.revisions.Code},
+		codec.Section{Number: 130, Empty: s.wording == Wording{}, Code: s.wording.Code},
+		codec.Section{Number: 131, Empty: s.casework.empty(), Code: s.casework.Code},
 	)
 }

@@ -15,6 +15,8 @@ type Standing struct {
 	Member   model.MemberID
 	Banned   bool
 	Referral ruling.Referral
+	// CreditStopped is copied under model.SiteWording, and holds unless the tracker only observes.
+	CreditStopped bool
 	// Epoch is the cluster's id. A restored cluster has a new one, and may have shorter histories.
 	Epoch uint64
 	Steps uint32
@@ -23,7 +25,7 @@ type Standing struct {
 // Code implements codec.Value.
 func (s *Standing) Code(c *codec.Coder) {
 	s.Member.Code(c)
-	codec.Bool(c, &s.Banned)
+	codec.Flags(c, &s.Banned, &s.CreditStopped)
 	codec.Uint(c, &s.Referral)
 	codec.Uint(c, &s.Epoch)
 	codec.Uint(c, &s.Steps)
@@ -52,7 +54,7 @@ func (s *state) setBanned(member *Member, banned bool) {
 	}
 }
 
-// Standings returns the members of the local copy that are banned or referred to staff.
+// Standings returns the members of the local copy that are banned, referred to staff or without credit.
 func (d *Directory) Standings() map[model.MemberID]Standing {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
@@ -61,7 +63,7 @@ func (d *Directory) Standings() map[model.MemberID]Standing {
 		standings[id] = Standing{Member: id, Banned: true}
 	}
 	for id, standing := range d.standings {
-		if standing.Referral != ruling.ReferralNone {
+		if standing.Referral != ruling.ReferralNone || standing.CreditStopped {
 			standing.Banned = d.banned[id]
 			standings[id] = standing
 		}
