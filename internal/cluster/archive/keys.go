@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -52,13 +53,13 @@ func (k keyspace) journal(index uint64, nth uint32) []byte {
 // Zero bytes are escaped so that the terminator sorts before any continuation.
 func (k keyspace) bound(dst, key []byte) []byte {
 	dst = k.section(dst, sectionData)
+	end := len(dst)
+	dst = slices.Grow(dst, 2*len(key))[:end+2*len(key)]
 	for _, b := range key {
-		dst = append(dst, b)
-		if b == 0 {
-			dst = append(dst, 0xff)
-		}
+		dst[end], dst[end+1] = b, 0xff
+		end += 1 + int((uint(b)-1)>>8&1) // two for a zero, without a branch
 	}
-	return dst
+	return dst[:end]
 }
 
 func (k keyspace) data(dst, key []byte, index uint64) []byte {

@@ -31,6 +31,10 @@ const (
 	memTableBytes = 8 << 20
 	cacheBytes    = 32 << 20 // Pebble charges the memtables to it
 
+	// The level that takes the flushed tables holds this much. At Pebble's default of 64 MiB an archive
+	// passes through one more level, and reaches the last while it is still rewritten every minute.
+	baseLevelBytes = 256 << 20
+
 	// Blocks are large, since history is written once and seldom read. A read opens one
 	// in each level, and only the last level's size counts on disk. Past 128 KiB, which a
 	// block may overshoot to, the pure Go zstd allocates 16 MB for each table.
@@ -51,6 +55,9 @@ type Store struct {
 	failure   error
 	wedgeOnce sync.Once
 	wedged    chan struct{} // closed once Pebble has given up while holding its locks
+
+	// hot is set while a compaction takes flushed tables.
+	hot atomic.Bool
 
 	commits atomic.Uint64
 	flushMu sync.Mutex
@@ -142,24 +149,30 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Op
 		MemTableStopWritesThreshold: memTablesMax,
 		CacheSize:                   cacheBytes,
 		L0CompactionThreshold:       levelZeroDepth,
+		LBaseMaxBytes:               baseLevelBytes,
 		L0StopWritesThreshold:       1000, // a stalled write would stall a shard
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newIndexCollector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
+			CompactionBegin: func(info pebble.CompactionInfo) { s.hot.Store(len(info.Input) > 0 && info.Input[0].Level == 0) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
 		},
 	}
 	options.Levels[0].BlockSize = blockBytes
 	last := &options.Levels[len(options.Levels)-1]
 	last.BlockSize, last.IndexBlockSize = lastLevelBlockBytes, blockBytes
-	options.ApplyCompressionSettings(compression)
+	options.ApplyCompressionSettings(s.compression)
 	options.Experimental.ReadSamplingMultiplier = -1 // or a replay would set off compactions
 	return options
 }
 
-// compression spends zstd's time on the last level alone, where history stays. Pebble's
-// own profiles pass over gains below a tenth, which is about what packed history has left.
-func compression() pebble.DBCompressionSettings {
+// compression spends zstd's time on the last level alone, where history stays, and not while the archive is so
+// small that each compaction of flushed tables rewrites that level. Pebble runs one compaction at a time.
+// Its own profiles pass over gains below a tenth, which is about what packed history has left.
+func (s *Store) compression() pebble.DBCompressionSettings {
+	if s.hot.Load() {
+		return pebble.DBCompressionFastest
+	}
 	last := *sstable.ZstdCompression
 	last.MinReductionPercent = 2
 	settings := pebble.DBCompressionFastest
