@@ -157,7 +157,7 @@ func (f *Finding) Code(c *codec.Coder) {
 	codec.Int(c, &f.Released)
 	codec.Near(c, &f.ReleasedWeighted, f.Released)
 	codec.Int(c, &f.Excused)
-	codec.Slice(c, &f.Free)
+	codec.Refill(c, &f.Free)
 	codec.Uint(c, &f.Hold)
 	codec.Bool(c, &f.Seen)
 	codec.Int(c, &f.LogRate)
@@ -167,7 +167,7 @@ func (f *Finding) Code(c *codec.Coder) {
 	f.BeliefUpdate.Code(c)
 	codec.Near(c, &f.Closed, f.Claimed)
 	codec.Int(c, &f.ProvenLogRate)
-	codec.Slice(c, &f.Partners)
+	codec.Refill(c, &f.Partners)
 	if f.Version >= Version2 {
 		f.codeV2(c)
 		return

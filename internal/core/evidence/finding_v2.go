@@ -112,15 +112,15 @@ func (f *Finding) Packable() bool {
 }
 
 func (f *Finding) codeV2(c *codec.Coder) {
-	codec.Slice(c, &f.Releases)
+	codec.Refill(c, &f.Releases)
 	for i := range f.Free {
 		codec.Int(c, &f.Free[i].CopyPPM)
 	}
 	codec.Int(c, &f.Explained)
 	f.UplinkResidual.Code(c)
 	codec.Int(c, &f.ClaimScore)
-	codec.Slice(c, &f.Takers)
-	codec.Slice(c, &f.Hosts)
+	codec.Refill(c, &f.Takers)
+	codec.Refill(c, &f.Hosts)
 	codec.Slice(c, &f.Trials)
 }
 

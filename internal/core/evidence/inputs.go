@@ -82,10 +82,13 @@ type Inputs struct {
 func (in *Inputs) HorizonMs() int64 { return in.Policy.HorizonMs() + in.UnservedMs }
 
 // Code implements codec.Value. The policy says which of two formats follows it.
-func (in *Inputs) Code(c *codec.Coder) {
+func (in *Inputs) Code(c *codec.Coder) { in.CodeWith(c, nil) }
+
+// CodeWith is Code that encodes packed priors, unless they are nil, in place of Priors. They need packed inputs of version 2.
+func (in *Inputs) CodeWith(c *codec.Coder, priors *PackedPriors) {
 	in.codeHead(c)
 	if in.Policy.CompactHistory {
-		in.pack(c)
+		in.pack(c, priors)
 		in.codeLevel3(c)
 		in.codeSections(c)
 		return

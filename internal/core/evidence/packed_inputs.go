@@ -7,7 +7,7 @@ import (
 )
 
 // pack codes what follows the head. The scorer state comes first, where Head finds it.
-func (in *Inputs) pack(c *codec.Coder) {
+func (in *Inputs) pack(c *codec.Coder, priors *PackedPriors) {
 	codec.Bytes(c, &in.ScorerState)
 	b := &codec.Bits{Coder: c}
 	b.Flag(&in.ReportsMissing)
@@ -25,16 +25,7 @@ func (in *Inputs) pack(c *codec.Coder) {
 	codec.Few(b, &in.Trials, 0, func(t *Trial) { t.pack(b, in.Window.FromMs) })
 	in.packClaims(b, &in.Claims, in.Window.FromMs)
 	in.packClaims(b, &in.Later, in.Window.ToMs)
-	// Many priors are as in the previous window, which a compressor sees if they start on bytes.
-	var previous model.MemberID
-	codec.Few(b, &in.Priors, 2, func(p *Prior) {
-		b.Align()
-		p.pack(b, previous)
-		if in.Version >= Version2 {
-			p.packV2(b)
-		}
-		previous = p.Member
-	})
+	in.packPriors(b, priors)
 }
 
 // Head decodes the fields of encoded Inputs that say which window they are: those

@@ -26,8 +26,8 @@ type PricedUploads []PricedUpload
 
 func (all *PricedUploads) codeIf(c *codec.Coder, priced bool) {
 	if priced {
-		codec.Slice(c, (*[]PricedUpload)(all))
-	} else if c.Decoding() {
+		codec.Refill(c, (*[]PricedUpload)(all))
+	} else if c.Decoding() && len(*all) > 0 {
 		*all = nil
 	}
 }

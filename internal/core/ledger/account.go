@@ -46,6 +46,12 @@ func (a *Account) Code(c *codec.Coder) {
 
 // codeTail codes what follows the record.
 func (a *Account) codeTail(c *codec.Coder) {
+	a.codeUsage(c)
+	a.codeAfterUsage(c)
+}
+
+// codeUsage codes the totals outside the record that usage adds to.
+func (a *Account) codeUsage(c *codec.Coder) {
 	codec.Int(c, &a.Downloaded)
 	codec.Int(c, &a.Charged)
 	// Whole hundredths, which are all that feature level 2 has, are coded as their number.
@@ -56,6 +62,9 @@ func (a *Account) codeTail(c *codec.Coder) {
 	}
 	codec.Int(c, &a.Snatches)
 	codec.Int(c, &a.SeededMs)
+}
+
+func (a *Account) codeAfterUsage(c *codec.Coder) {
 	codec.Int(c, &a.OpeningUploaded)
 	codec.Int(c, &a.OpeningDownloaded)
 	corrected, audited := a.Corrected != Corrected{}, !a.Storage.Empty()

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/storage"
 )
 
 // accounts is the table of members, in order of arrival. It holds each Account in its encoding,
@@ -41,6 +42,8 @@ type row struct {
 	standing  judge.Standing
 	// noCircle is set if its circle is known not to be closed. It is no part of a snapshot.
 	noCircle bool
+	// awaitsUpload is its storage tally's, if recordEnd is known.
+	awaitsUpload bool
 }
 
 type rowChange struct {
@@ -149,30 +152,39 @@ func (a *Account) decode(c *codec.Coder, encoded []byte) {
 	a.latest = c.Buffer()
 }
 
-// loadTotals is load for a usage, which changes only the two ends of the encoding. It fills in
-// the record's totals alone, and returns the rest of the record still encoded. If it cannot, it
-// loads the whole account and returns nil.
-func (t *accounts) loadTotals(member model.MemberID, account *Account) (rest []byte) {
-	if r := t.find(member); r != nil {
-		return t.totalsAt(r, account)
-	}
-	*account = Account{Member: member}
-	return nil
+// unread is the parts of an account's encoding that were not decoded. It is zero if all were.
+type unread struct {
+	// record is what follows the record's totals, and end all that follows the totals of usage.
+	record, end []byte
 }
 
-func (t *accounts) totalsAt(r *row, account *Account) (rest []byte) {
-	if r.recordEnd == 0 {
-		account.decode(&t.coder, t.encoded.Get(r.encoded))
-		return nil
+// loadTotals is load for a usage, which changes only some totals, and the storage tally if it has seeding time.
+// It may leave the rest of the record encoded, and all that follows those totals unless withStorage is set.
+func (t *accounts) loadTotals(member model.MemberID, account *Account, withStorage bool) unread {
+	if r := t.find(member); r != nil {
+		return t.totalsAt(r, account, withStorage || r.awaitsUpload)
 	}
+	*account = Account{Member: member}
+	return unread{}
+}
+
+func (t *accounts) totalsAt(r *row, account *Account, withStorage bool) (rest unread) {
 	encoded, c := t.encoded.Get(r.encoded), &t.coder
+	if r.recordEnd == 0 {
+		account.decode(c, encoded)
+		return unread{}
+	}
 	*c = codec.Decoder(encoded[:r.recordEnd])
 	account.Member.Code(c)
 	account.CodeHead(c)
-	rest, *c = c.Buffer(), codec.Decoder(encoded[r.recordEnd:])
-	account.codeTail(c)
+	rest.record, *c = c.Buffer(), codec.Decoder(encoded[r.recordEnd:])
+	if account.codeUsage(c); withStorage {
+		account.codeAfterUsage(c)
+		account.latest = c.Buffer()
+	} else {
+		rest.end, account.Storage = c.Buffer(), storage.Tally{}
+	}
 	mustDecode(c, "an account")
-	account.latest = c.Buffer()
 	return rest
 }
 
@@ -195,11 +207,12 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 		delete(t.summaries, r.member)
 	}
 	if int(i) < t.sums.rows {
-		t.totalsAt(r, &t.decoded)
+		t.totalsAt(r, &t.decoded, false)
 		t.sums.add(&t.decoded, -1)
 		t.sums.add(account, 1)
 	}
 	r.changed, r.judgedHeld, r.standing, r.recordEnd = position, account.JudgedHeld(), account.Standing, uint16(recordEnd)
+	r.awaitsUpload = account.Storage.AwaitsUpload()
 	if int(r.recordEnd) != recordEnd {
 		r.recordEnd = 0
 	}
@@ -242,31 +255,35 @@ func (s *Shard) encodeRecord(record *judge.Record) {
 }
 
 // saveTotals is save for an account from loadTotals.
-func (s *Shard) saveTotals(atMs int64, account *Account, rest []byte) {
-	if rest == nil {
+func (s *Shard) saveTotals(atMs int64, account *Account, rest unread) {
+	if rest.record == nil {
 		s.save(atMs, account)
 		return
 	}
 	c := &s.accounts.coder
 	*c = codec.Encoder(s.encodedRecord[:0])
 	account.CodeHead(c)
-	s.encodedRecord = append(c.Buffer(), rest...)
-	s.putRow(atMs, account)
+	s.encodedRecord = append(c.Buffer(), rest.record...)
+	s.putRow(atMs, account, rest.end)
 }
 
 // saveEncoded is save for an account whose record is in s.encodedRecord.
 func (s *Shard) saveEncoded(atMs int64, account *Account) {
 	circle := account.Circle()
-	s.putRow(atMs, account).noCircle = !circle.Closed()
+	s.putRow(atMs, account, nil).noCircle = !circle.Closed()
 }
 
-func (s *Shard) putRow(atMs int64, account *Account) *row {
+// putRow takes end as in unread.
+func (s *Shard) putRow(atMs int64, account *Account, end []byte) *row {
 	c := &s.accounts.coder
 	*c = codec.Encoder(s.scratch[:0])
 	account.Member.Code(c)
 	codec.Fixed(c, s.encodedRecord)
 	recordEnd := len(c.Buffer())
-	account.codeTail(c)
-	s.scratch = append(c.Buffer(), account.latest...)
+	if account.codeUsage(c); end == nil {
+		account.codeAfterUsage(c)
+		end = account.latest
+	}
+	s.scratch = append(c.Buffer(), end...)
 	return s.accounts.put(account, s.scratch, recordEnd, s.feed.advance(atMs))
 }

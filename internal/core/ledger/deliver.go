@@ -67,7 +67,7 @@ func (s *Shard) judgeFinding(at fsm.Stamp, finding *evidence.Finding, siteIDChan
 	account, step := &s.account, &s.step
 	s.accounts.load(finding.Member, account)
 	account.Tally(&s.tallies, finding)
-	*step = s.stepOf(at, finding)
+	s.beginStep(step, at, finding)
 	step.siteIDChangedMs = siteIDChangedMs
 	if taken := s.takeWith(account, step, mayConvict); taken {
 		s.reviewClaims(account, finding, at.AtMs)
@@ -81,12 +81,12 @@ func (s *Shard) judgeFinding(at fsm.Stamp, finding *evidence.Finding, siteIDChan
 
 func (s *Shard) hasTaken(id outbox.BatchID) bool { return s.cursors[id.Source] >= id.Seq }
 
-func (s *Shard) stepOf(at fsm.Stamp, finding *evidence.Finding) Step {
-	step := Step{Kind: StepFinding, AtMs: at.AtMs, Finding: *finding}
+func (s *Shard) beginStep(step *Step, at fsm.Stamp, finding *evidence.Finding) {
+	*step = Step{}
+	step.Kind, step.AtMs, step.Finding = StepFinding, at.AtMs, *finding
 	if len(finding.Trials) > 0 {
 		step.PasskeyUse = s.passkeyUse.passkeyUse(finding.Member, at.AtMs, s.policy())
 	}
-	return step
 }
 
 // checkBatch refuses what no torrent shard sends, since it could lower a total.
@@ -132,7 +132,7 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		return
 	}
 	account := &s.account
-	rest := s.accounts.loadTotals(u.Member, account)
+	rest := s.accounts.loadTotals(u.Member, account, u.SeededMs > 0 && s.draws.begun())
 	if own := account.Storage.OwnUpload(u.InfoHash, u.Uploaded); own > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {
 		s.passkeyUse.row(u.Member).uploadedAtMs = events.atMs
 	}

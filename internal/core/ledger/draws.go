@@ -161,7 +161,7 @@ func (s *Shard) endTry(atMs int64, d *OpenDraw, try storage.Try, dialled []stora
 		return
 	}
 	account := &s.account
-	rest := s.accounts.loadTotals(d.Member, account)
+	rest := s.accounts.loadTotals(d.Member, account, true)
 	event := account.Storage.Take(&d.Draw, try, atMs, intervalMs)
 	if try.Result == storage.GoodPiece {
 		account.Storage.NoteTaken(takeBytes)

@@ -2,11 +2,11 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
-	"container/heap"
+	"encoding/binary"
 	"math"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -19,6 +19,7 @@ type inbox struct {
 	waiting arrivals
 	// putOff has a section of its own.
 	putOff putOff
+	slab   arena.Slab
 }
 
 func (b *inbox) Code(c *codec.Coder) {
@@ -26,10 +27,10 @@ func (b *inbox) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]arrival)(&b.waiting))
 }
 
-func (b *inbox) add(f *evidence.Finding, atMs, siteIDChangedMs int64) {
-	a := arrival{atMs: atMs, siteIDChangedMs: siteIDChangedMs, encoded: codec.Encode(f)}
+func (b *inbox) add(f *evidence.Finding, encoded []byte, atMs, siteIDChangedMs int64) {
+	a := arrival{atMs: atMs, siteIDChangedMs: siteIDChangedMs, encoded: b.slab.Clone(encoded)}
 	a.index(f)
-	heap.Push(&b.waiting, a)
+	b.waiting.push(&a)
 }
 
 // hasThrough reports whether a finding waits whose window began by startMs.
@@ -39,17 +40,17 @@ func (b *inbox) hasThrough(startMs int64) bool {
 
 func (b *inbox) len() int { return len(b.waiting) + len(b.putOff.waiting) }
 
-// takeThrough removes the first of those that are not put off, in order.
-func (b *inbox) takeThrough(startMs int64, most int) (page []arrival) {
+// takeThrough moves the first of those that are not put off to an empty page, in order.
+func (b *inbox) takeThrough(page []arrival, startMs int64, most int) []arrival {
 	for len(page) < most && b.waiting.hasThrough(startMs) {
-		page = append(page, heap.Pop(&b.waiting).(arrival))
+		page = append(page, b.waiting.pop())
 	}
 	return page
 }
 
 func (b *inbox) putBack(page []arrival) {
-	for _, a := range page {
-		heap.Push(&b.waiting, a)
+	for i := range page {
+		b.waiting.push(&page[i])
 	}
 }
 
@@ -95,9 +96,10 @@ type arrival struct {
 	encoded         []byte
 
 	// These repeat the finding's.
-	startMs int64
-	hash    model.InfoHash
-	member  model.MemberID
+	startMs   int64
+	member    model.MemberID
+	hash      model.InfoHash
+	hasTrials bool
 }
 
 func (a *arrival) Code(c *codec.Coder) {
@@ -113,43 +115,84 @@ func (a *arrival) Code(c *codec.Coder) {
 }
 
 func (a *arrival) index(f *evidence.Finding) {
-	a.startMs, a.hash, a.member = f.WindowStartMs, f.InfoHash, f.Member
+	a.startMs, a.hash, a.member, a.hasTrials = f.WindowStartMs, f.InfoHash, f.Member, len(f.Trials) > 0
 }
 
 func (a *arrival) finding() (f evidence.Finding) {
-	if err := codec.Decode(a.encoded, &f); err != nil {
-		panic(err) // it was decoded before it entered
-	}
+	a.decode(new(codec.Coder), &f)
 	return f
 }
 
-// arrivals implements heap.Interface. Its order depends on nothing but the findings.
+// decode is finding into used memory.
+func (a *arrival) decode(c *codec.Coder, f *evidence.Finding) {
+	*c = codec.Decoder(a.encoded)
+	f.Refill(c)
+	mustDecode(c, "a waiting finding")
+}
+
+// arrivals is a binary heap, whose order depends on nothing but the findings. Snapshots have it as it
+// lies in memory, so each item must go where container/heap would put it. That package allocates for each.
 type arrivals []arrival
+
+// arrivalsKeptMax is the room that an empty heap keeps for the next window. It is chosen, and takes 1.3 MiB.
+const arrivalsKeptMax = 1 << 14
 
 func (h arrivals) hasThrough(startMs int64) bool { return len(h) > 0 && h[0].startMs <= startMs }
 
 func (h *arrivals) keepOnly(keeps func(model.MemberID) bool) {
 	*h = slices.DeleteFunc(*h, func(a arrival) bool { return !keeps(a.member) })
-	heap.Init(h)
+	for i := len(*h)/2 - 1; i >= 0; i-- {
+		h.sink(i, (*h)[i])
+	}
 }
 
-func (h arrivals) Len() int      { return len(h) }
-func (h arrivals) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *arrivals) Push(a any)   { *h = append(*h, a.(arrival)) }
-
-func (h arrivals) Less(i, j int) bool {
-	a, b := &h[i], &h[j]
-	if order := cmp.Or(cmp.Compare(a.startMs, b.startMs), a.hash.Compare(b.hash), cmp.Compare(a.member, b.member)); order != 0 {
-		return order < 0
+func (a *arrival) before(b *arrival) bool {
+	switch {
+	case a.startMs != b.startMs:
+		return a.startMs < b.startMs
+	case binary.BigEndian.Uint64(a.hash[:]) != binary.BigEndian.Uint64(b.hash[:]):
+		return binary.BigEndian.Uint64(a.hash[:]) < binary.BigEndian.Uint64(b.hash[:])
+	case a.hash != b.hash:
+		return a.hash.Compare(b.hash) < 0
+	case a.member != b.member:
+		return a.member < b.member
 	}
 	return bytes.Compare(a.encoded, b.encoded) < 0
 }
 
-func (h *arrivals) Pop() any {
-	last := len(*h) - 1
-	a := (*h)[last]
-	if *h = slices.Delete(*h, last, last+1); last == 0 {
+func (h *arrivals) push(a *arrival) {
+	i := len(*h)
+	if i == cap(*h) {
+		*h = slices.Grow(*h, i+1)
+	}
+	heap := append(*h, *a)
+	for ; i > 0 && a.before(&heap[(i-1)/2]); i = (i - 1) / 2 {
+		heap[i] = heap[(i-1)/2]
+	}
+	heap[i], *h = *a, heap
+}
+
+func (h *arrivals) pop() arrival {
+	n := len(*h) - 1
+	first, last := (*h)[0], (*h)[n]
+	if *h = slices.Delete(*h, n, n+1); n > 0 {
+		h.sink(0, last)
+	} else if cap(*h) > arrivalsKeptMax {
 		*h = nil
 	}
-	return a
+	return first
+}
+
+// sink puts an arrival at or below a place that is free.
+func (h arrivals) sink(i int, a arrival) {
+	for child := 2*i + 1; child < len(h); i, child = child, 2*child+1 {
+		if child+1 < len(h) && h[child+1].before(&h[child]) {
+			child++
+		}
+		if !h[child].before(&a) {
+			break
+		}
+		h[i] = h[child]
+	}
+	h[i] = a
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -41,6 +42,9 @@ type Shard struct {
 	account                           Account
 	step                              Step
 	before                            judge.Record
+	finding                           evidence.Finding
+	page                              []arrival
+	packer                            packer
 }
 
 type state struct {
@@ -264,11 +268,14 @@ const (
 	billPrefix      = 'b'
 )
 
-func (s *Shard) put(key []byte, value codec.Value) {
+func (s *Shard) put(key []byte, value codec.Value) { s.archive.Put(key, s.encode(value)) }
+
+// encode leaves a value's encoding in s.scratch.
+func (s *Shard) encode(value codec.Value) []byte {
 	s.coder = codec.Encoder(s.scratch[:0])
 	value.Code(&s.coder)
 	s.scratch = s.coder.Buffer()
-	s.archive.Put(key, s.scratch)
+	return s.scratch
 }
 
 func pageSize(limit int) int {

@@ -48,31 +48,39 @@ func (p *pack) Code(c *codec.Coder) {
 	codec.Int(c, &p.windowNumber)
 	codec.Int(c, &p.forfeited)
 	codec.Int(c, &p.credited)
-	codec.Slice(c, &p.torrents)
+	codec.Refill(c, &p.torrents)
 	codec.Borrowed(c, &p.steps)
 }
 
-// appendToPack appends to dst a pack, which may be empty, with one more step.
+// packer is the memory in which one step after another is packed.
+type packer struct {
+	pack  pack
+	coder codec.Coder
+	bits  codec.Bits
+}
+
+// append appends to dst a pack, which may be empty, with one more step.
 // periods is any of the cluster's policies, since window and interval never change.
-func appendToPack(dst, encoded []byte, step *Step, judgeVersion uint8, before Totals, periods *model.Policy) []byte {
-	p := pack{
+func (k *packer) append(dst, encoded []byte, step *Step, judgeVersion uint8, before Totals, periods *model.Policy) []byte {
+	p, c := &k.pack, &k.coder
+	*p = pack{
 		judge: judgeVersion, revision: step.PolicyRevision, windowNumber: step.Finding.WindowStartMs / periods.WindowMs,
-		credited: before.Credited, forfeited: before.Forfeited,
+		credited: before.Credited, forfeited: before.Forfeited, torrents: p.torrents[:0],
 	}
 	if len(encoded) > 0 {
-		c := codec.Decoder(encoded)
-		p.Code(&c)
-		mustDecode(&c, "a member's latest steps")
+		*c = codec.Decoder(encoded)
+		p.Code(c)
+		mustDecode(c, "a member's latest steps")
 	}
 	if step.Kind == StepFinding && !slices.Contains(p.torrents, step.Finding.InfoHash) {
 		p.torrents = append(p.torrents, step.Finding.InfoHash)
 	}
 	// The steps are gathered past the end of dst, and then moved behind their header.
-	c := codec.Encoder(append(dst, p.steps...))
-	p.codeStep(&c, step, judgeVersion, before, periods)
+	*c, k.bits = codec.Encoder(append(dst, p.steps...)), codec.Bits{Coder: c}
+	p.codeStep(&k.bits, step, judgeVersion, before, periods)
 	p.steps = c.Buffer()[len(dst):]
 	gathered := len(c.Buffer())
-	p.Code(&c)
+	p.Code(c)
 	return append(c.Buffer()[:len(dst)], c.Buffer()[gathered:]...)
 }
 
@@ -91,7 +99,7 @@ func unpack(steps []StoredStep, encoded []byte, member model.MemberID, last Posi
 	for before := (Totals{Credited: p.credited, Forfeited: p.forfeited}); len(c.Buffer()) > 0; {
 		steps = append(steps, StoredStep{Member: member})
 		step := &steps[len(steps)-1].Step
-		p.codeStep(&c, step, p.judge, before, periods)
+		p.codeStep(&codec.Bits{Coder: &c}, step, p.judge, before, periods)
 		if step.Kind == StepFinding {
 			step.Finding.Member = member
 		}
@@ -105,8 +113,8 @@ func unpack(steps []StoredStep, encoded []byte, member model.MemberID, last Posi
 }
 
 // codeStep packs a finding's step that is in line with its pack, and spells any other out.
-func (p *pack) codeStep(c *codec.Coder, s *Step, judgeVersion uint8, before Totals, periods *model.Policy) {
-	b := &codec.Bits{Coder: c}
+func (p *pack) codeStep(b *codec.Bits, s *Step, judgeVersion uint8, before Totals, periods *model.Policy) {
+	c := b.Coder
 	plainFinding := s.Kind == StepFinding && !s.hasRows() && s.Finding.Packable() && s.Finding.WindowStartMs%periods.WindowMs == 0
 	if !b.Is(plainFinding && judgeVersion == p.judge && s.After == s.totalsFrom(before, s.After.Claimed)) {
 		s.Code(c)

@@ -79,6 +79,23 @@ var DeliverPermitted = fsm.Command(182, func(s *Shard, at fsm.Stamp, r *Permitte
 	return receipt, err
 }).Since(model.Level3).Reusing(func(s *Shard) PermittedBatch { return PermittedBatch{Batch: s.spareBatch} })
 
+func (s *Shard) isSuspect(member model.MemberID) bool {
+	row := s.accounts.find(member)
+	return row != nil && row.standing == judge.Suspect
+}
+
+// telling decodes the findings of a page that wouldConvict does not pass over.
+func (s *Shard) telling(page []arrival) (findings []evidence.Finding) {
+	members := map[model.MemberID]bool{}
+	for i := range page {
+		fsm.Pause(s.archive)
+		if a := &page[i]; a.hasTrials || members[a.member] || s.isSuspect(a.member) {
+			findings, members[a.member] = append(findings, a.finding()), true
+		}
+	}
+	return findings
+}
+
 // wouldConvict judges, on copies, the findings of suspects and of members with audits.
 func (s *Shard) wouldConvict(at fsm.Stamp, findings []evidence.Finding) (members MemberIDs) {
 	copies := map[model.MemberID]*Account{}
@@ -87,7 +104,7 @@ func (s *Shard) wouldConvict(at fsm.Stamp, findings []evidence.Finding) (members
 		finding := &findings[i]
 		account := copies[finding.Member]
 		if account == nil {
-			if row := s.accounts.find(finding.Member); len(finding.Trials) == 0 && (row == nil || row.standing != judge.Suspect) {
+			if len(finding.Trials) == 0 && !s.isSuspect(finding.Member) {
 				continue
 			}
 			account = new(s.accounts.get(finding.Member))
@@ -97,7 +114,7 @@ func (s *Shard) wouldConvict(at fsm.Stamp, findings []evidence.Finding) (members
 			continue
 		}
 		account.Claim(finding.Claimed) // its usage may be in this batch
-		if step := s.stepOf(at, finding); step.judge(&account.Record, s.policy()).HasVerdict && account.Standing == judge.Convicted {
+		if s.beginStep(&s.step, at, finding); s.step.judge(&account.Record, s.policy()).HasVerdict && account.Standing == judge.Convicted {
 			members = append(members, finding.Member)
 		}
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"container/heap"
 	"maps"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -34,15 +33,15 @@ func (p *putOff) count(member model.MemberID, change int) {
 }
 
 func (p *putOff) add(a arrival) {
-	heap.Push(&p.waiting, a)
+	p.waiting.push(&a)
 	p.count(a.member, 1)
 }
 
 // returnThrough moves those of the windows that began by startMs back among the others.
 func (p *putOff) returnThrough(startMs int64, others *arrivals) {
 	for p.waiting.hasThrough(startMs) {
-		a := heap.Pop(&p.waiting).(arrival)
-		heap.Push(others, a)
+		a := p.waiting.pop()
+		others.push(&a)
 		p.count(a.member, -1)
 	}
 }

@@ -272,7 +272,7 @@ func (s *Shard) takeWith(account *Account, step *Step, mayConvict bool) bool {
 	step.PolicyRevision, step.After = revision, totalsOf(&account.Record)
 	step.Digest = digestOf(s.encodedRecord, s.policy())
 	if steps := account.Last.Steps(); steps%checkpointSteps == 0 || steps%firstCheckpointSteps == 0 && !s.policy().CompactHistory {
-		step.Before = new(*before)
+		step.Before = before
 	}
 	account.Last += step.stride()
 	if step.Outcome.HasVerdict {
@@ -322,10 +322,11 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 		s.put(historyKey(account.Member, account.Last), step)
 		return
 	}
-	s.scratch = appendToPack(s.scratch[:0], account.latest, step, account.Version(), before, s.periods())
+	s.scratch = s.packer.append(s.scratch[:0], account.latest, step, account.Version(), before, s.periods())
 	account.latest = nil
 	if account.Last.endsPack() || step.opening != nil { // which can be too long to wait in the account
-		s.archive.Put(historyKey(account.Member, account.Last), s.scratch)
+		s.key = appendHistoryKey(s.key[:0], account.Member, account.Last)
+		s.archive.Put(s.key, s.scratch)
 	} else {
 		s.pack, s.scratch = s.scratch, s.pack
 		account.latest = s.pack
@@ -333,5 +334,9 @@ func (s *Shard) record(account *Account, step *Step, before Totals) {
 }
 
 func historyKey(member model.MemberID, position Position) []byte {
-	return fsm.Key(historyPrefix, uint64(member), uint64(position))
+	return appendHistoryKey(nil, member, position)
+}
+
+func appendHistoryKey(dst []byte, member model.MemberID, position Position) []byte {
+	return fsm.AppendKey(append(dst, historyPrefix), uint64(member), uint64(position))
 }

@@ -69,7 +69,7 @@ func (w *wideSum) amount() int64 {
 var addUp = fsm.Query(61, func(s *Shard, _ *codec.Empty) (Sums, error) {
 	t, r := &s.accounts, &s.accounts.sums
 	for end := min(len(t.rows), r.rows+PageRowsMax); r.rows < end; r.rows++ {
-		t.totalsAt(&t.rows[r.rows], &t.decoded)
+		t.totalsAt(&t.rows[r.rows], &t.decoded, false)
 		r.add(&t.decoded, 1)
 	}
 	return Sums{

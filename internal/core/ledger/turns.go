@@ -30,7 +30,7 @@ var Enqueue = fsm.Command(215, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (
 
 func (s *Shard) enqueue(at fsm.Stamp, f *evidence.Finding, siteIDChangedMs int64) {
 	s.free.touch(f, at.AtMs)
-	s.inbox.add(f, at.AtMs, siteIDChangedMs)
+	s.inbox.add(f, s.encode(f), at.AtMs, siteIDChangedMs)
 }
 
 // Turn describes the findings that are to be judged next.
@@ -179,26 +179,22 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	if !r.partial {
 		s.inbox.putOff.returnThrough(r.throughStartMs, &s.inbox.waiting)
 	}
-	page := s.inbox.takeThrough(r.throughStartMs, judgedAtOnceMax)
-	findings := make([]evidence.Finding, len(page))
-	for i := range page {
-		fsm.Pause(s.archive)
-		findings[i] = page[i].finding()
-	}
+	page := s.inbox.takeThrough(s.page[:0], r.throughStartMs, judgedAtOnceMax)
+	s.page = page
 	if !r.asked {
-		if wanted := s.wouldConvict(at, findings); len(wanted) > 0 {
+		if wanted := s.wouldConvict(at, s.telling(page)); len(wanted) > 0 {
 			s.inbox.putBack(page)
 			return pageReply{wanted: wanted}, nil
 		}
 	}
 	s.inbox.pages++
-	for i := range findings {
+	for i := range page {
 		fsm.Pause(s.archive)
 		s.accounts.prefetch(i, len(page), func(i int) model.MemberID { return page[i].member })
-		if r.partial && s.mustWait(&findings[i]) {
+		if page[i].decode(&s.coder, &s.finding); r.partial && s.mustWait(&s.finding) {
 			s.inbox.putOff.add(page[i])
 		} else {
-			s.judgeFinding(at, &findings[i], page[i].siteIDChangedMs, slices.Contains(r.permitted, page[i].member))
+			s.judgeFinding(at, &s.finding, page[i].siteIDChangedMs, slices.Contains(r.permitted, page[i].member))
 		}
 	}
 	return pageReply{more: s.inbox.waiting.hasThrough(r.throughStartMs)}, nil

@@ -21,6 +21,8 @@ type Batch struct {
 	Outages  []model.Period // sent to the first member shard only, for the change feed
 	// Row, unless zero, is the shelved row whose findings the batch must be given before it is delivered.
 	Row uint64
+	// queued stands for Findings while the batch is in its Outbox, where it is only ever encoded.
+	queued []queuedFinding
 }
 
 // Code implements codec.Value.
@@ -44,12 +46,26 @@ func (b *Batch) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &b.Seq)
 	codec.Refill(c, &b.Usage)
-	codec.Refill(c, &b.Findings)
+	if c.Decoding() || len(b.queued) == 0 {
+		evidence.RefillFindings(c, &b.Findings)
+	} else {
+		codec.SliceOf(c, &b.queued, func(c *codec.Coder, f *queuedFinding) { codec.Fixed(c, f.encoded) })
+	}
 	codec.Slice(c, &b.Outages)
 }
 
+// opened returns the batch with its Findings decoded.
+func (b Batch) opened() Batch {
+	for _, queued := range b.queued {
+		b.Findings = append(b.Findings, evidence.Finding{})
+		_ = codec.Decode(queued.encoded, &b.Findings[len(b.Findings)-1]) // it was decoded before it was queued
+	}
+	b.queued = nil
+	return b
+}
+
 func (b *Batch) items() int {
-	return len(b.Usage) + len(b.Findings) + len(b.Outages) + int(min(b.Row, 1))
+	return len(b.Usage) + len(b.Findings) + len(b.queued) + len(b.Outages) + int(min(b.Row, 1))
 }
 
 // Usage sums what one member did on one torrent under the same multipliers and site id.

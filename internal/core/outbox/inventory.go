@@ -4,7 +4,7 @@ import "github.com/lanternhold/lanternhold/internal/core/fsm"
 
 // SpilledKeys returns the archive's key of the last batch in each run that waits there for a destination.
 func (o *Outbox) SpilledKeys(destination fsm.Group) (keys [][]byte) {
-	sealed, _ := o.Sealed(destination)
+	sealed := o.queues[destination.Index()].sealed
 	for i := range sealed {
 		if sealed[i].Spilled() {
 			keys = append(keys, spillKey(destination, sealed[i].Seq))

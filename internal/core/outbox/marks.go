@@ -30,9 +30,9 @@ func (o *Outbox) HasFindings(after Cursor, throughStartMs int64) bool {
 		return false
 	}
 	q := &o.queues[after.Destination.Index()]
-	early := func(f evidence.Finding) bool { return f.WindowStartMs <= throughStartMs }
-	return q.shelf.waiting() > 0 || slices.ContainsFunc(q.findings, func(f queuedFinding) bool { return early(*f.Finding) }) ||
-		slices.ContainsFunc(q.sealed, func(b Batch) bool {
-			return b.Seq > after.Seq && (b.Spilled() || b.Row != 0 || slices.ContainsFunc(b.Findings, early))
-		})
+	early := func(f queuedFinding) bool { return f.windowStartMs <= throughStartMs }
+	return q.shelf.waiting() > 0 || slices.ContainsFunc(q.findings, early) || slices.ContainsFunc(q.sealed, func(b Batch) bool {
+		return b.Seq > after.Seq && (b.Spilled() || b.Row != 0 || slices.ContainsFunc(b.queued, early) ||
+			slices.ContainsFunc(b.Findings, func(f evidence.Finding) bool { return f.WindowStartMs <= throughStartMs }))
+	})
 }

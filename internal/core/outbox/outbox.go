@@ -3,6 +3,7 @@ package outbox
 import (
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -21,6 +22,7 @@ type Outbox struct {
 	source fsm.Group
 	layout fsm.Layout
 	queues []queue
+	slab   arena.Slab
 }
 
 // New returns the empty outbox of a torrent shard.
@@ -45,10 +47,13 @@ func (o *Outbox) queueOf(member model.MemberID) *queue {
 // AddUsage queues u, or adds it to queued usage of the same kind.
 func (o *Outbox) AddUsage(u *Usage) { o.queueOf(u.Member).addUsage(u) }
 
-// AddFinding queues f, which must not change again, behind all usage added so far.
-func (o *Outbox) AddFinding(f *evidence.Finding) {
+// AddFinding queues a copy of f behind all usage added so far.
+func (o *Outbox) AddFinding(f *evidence.Finding) { o.AddEncodedFinding(new(f.Encode(nil))) }
+
+// AddEncodedFinding is AddFinding for one that is encoded already.
+func (o *Outbox) AddEncodedFinding(f *evidence.EncodedFinding) {
 	q := o.queueOf(f.Member)
-	q.findings = append(q.findings, queuedFinding{Finding: f, afterUsage: q.usageCut + uint64(len(q.usage))})
+	q.findings = append(q.findings, queuedFinding{o.slab.Clone(f.Bytes), f.WindowStartMs, q.usageCut + uint64(len(q.usage))})
 }
 
 // AddOutage queues a period in which the shard did not serve.
@@ -73,6 +78,7 @@ func (o *Outbox) Items() int {
 // Cut returns, for each destination, the first batch past its cursor, and
 // seals a new one if there is none. Unless held, the batches up to a cursor
 // are dropped. A batch that is Spilled or has a Row must be fetched before it is delivered.
+// The result is only for encoding, and lasts until the next Cut.
 //
 // Cursors are not stored. A restored backup therefore offers every batch that
 // it holds again, and the destinations' own cursors sort out the repeats.
@@ -88,6 +94,7 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 		}
 		if !held {
 			q.sealed = slices.DeleteFunc(q.sealed, func(b Batch) bool { return b.Seq <= applied })
+			q.recycle(applied)
 		}
 		next := slices.IndexFunc(q.sealed, func(b Batch) bool { return b.Seq > applied })
 		if next < 0 && q.waiting() > 0 {

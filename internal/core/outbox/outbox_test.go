@@ -30,7 +30,7 @@ func newDestinations(t *testing.T) *destinations {
 }
 
 func (d *destinations) take(delivery *Delivery) {
-	cursor, batch := &d.cursors[delivery.Destination.Index()], &delivery.Batch
+	cursor, batch := &d.cursors[delivery.Destination.Index()], new(delivery.Batch.opened())
 	if batch.Seq > cursor.Seq+1 || len(batch.Usage) > BatchUsageMax || len(batch.Findings) > BatchFindingsMax {
 		d.t.Fatalf("batch %d after %d, with %d usages and %d findings", batch.Seq, cursor.Seq, len(batch.Usage), len(batch.Findings))
 	}

@@ -1,8 +1,6 @@
 package outbox
 
 import (
-	"slices"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -24,23 +22,32 @@ type queue struct {
 	confirmed confirmation
 
 	index usageIndex
+	// Usage is gathered in two buffers in turn. lent is the one that the batch lentSeq has, unless
+	// something else may have it too. It becomes spare when that batch is dropped.
+	lent, spare []Usage
+	lentSeq     uint64
 }
 
 type queuedFinding struct {
-	*evidence.Finding
-	afterUsage uint64 // it may leave once usageCut has reached this
+	encoded       []byte
+	windowStartMs int64
+	afterUsage    uint64 // it may leave once usageCut has reached this
 }
 
 func (f *queuedFinding) Code(c *codec.Coder) {
 	if c.Decoding() {
-		f.Finding = new(evidence.Finding)
+		var finding evidence.Finding
+		finding.Code(c)
+		f.encoded, f.windowStartMs = codec.Encode(&finding), finding.WindowStartMs
+	} else {
+		codec.Fixed(c, f.encoded)
 	}
-	f.Finding.Code(c)
 	codec.Uint(c, &f.afterUsage)
 }
 
 func (q *queue) Code(c *codec.Coder) {
 	codec.Uint(c, &q.seq)
+	q.lent = nil // a lazy snapshot may read it later
 	codec.Bulk(c, &q.sealed)
 	codec.Bulk(c, &q.usage)
 	codec.Uint(c, &q.usageCut)
@@ -84,7 +91,7 @@ func (q *queue) seal(source fsm.Group) Batch {
 	if q.shelf.waiting() > 0 {
 		batch.Row = q.takeRow()
 	} else {
-		batch.Findings = q.takeFindings()
+		batch.queued = q.takeFindings()
 	}
 	return batch
 }
@@ -95,27 +102,36 @@ func (q *queue) sealUsage(source fsm.Group) Batch {
 	batch := Batch{Source: source, Seq: q.seq, After: q.after, Outages: q.outages}
 	q.after, q.outages = BatchID{}, nil
 
-	n := min(len(q.usage), BatchUsageMax)
-	batch.Usage, q.usage = q.usage[:n:n], q.usage[n:]
+	waiting, n := q.usage, min(len(q.usage), BatchUsageMax)
+	batch.Usage, q.usage = waiting[:n:n], waiting[n:]
 	q.usageCut += uint64(n)
 	if n > 0 && len(q.usage) == 0 {
-		q.usage = make([]Usage, 0, n+n/4)
+		if q.usage = q.spare; cap(q.usage) < n || cap(q.usage) > spareUsagesMin+4*n {
+			q.usage = make([]Usage, 0, n+n/2)
+		}
+		q.lent, q.lentSeq, q.spare = waiting[:0], q.seq, nil
 		q.reindex(n + n/4)
 	}
 	return batch
 }
 
+// spareUsagesMin is the size of a buffer that is kept however little of it is used. It is chosen.
+const spareUsagesMin = 256
+
+// recycle follows the dropping of the batches through one.
+func (q *queue) recycle(seq uint64) {
+	if q.lent != nil && q.lentSeq <= seq {
+		q.lent, q.spare = nil, q.lent
+	}
+}
+
 // takeFindings removes a batch's worth of the findings whose usage has left.
-func (q *queue) takeFindings() (taken []evidence.Finding) {
+func (q *queue) takeFindings() (taken []queuedFinding) {
 	n := 0
 	for n < min(len(q.findings), BatchFindingsMax) && q.findings[n].afterUsage <= q.usageCut {
 		n++
 	}
-	taken = slices.Grow(taken, n)
-	for _, f := range q.findings[:n] {
-		taken = append(taken, *f.Finding)
-	}
-	q.findings = q.findings[n:]
+	taken, q.findings = q.findings[:n:n], q.findings[n:]
 	if len(q.findings) == 0 {
 		q.findings = nil
 	}

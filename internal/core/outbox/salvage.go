@@ -15,12 +15,16 @@ import (
 // last batch ever made for it.
 func (o *Outbox) Sealed(destination fsm.Group) (batches []Batch, last uint64) {
 	q := &o.queues[destination.Index()]
-	return q.sealed, q.seq
+	q.lent = nil // the caller may keep it
+	for _, batch := range q.sealed {
+		batches = append(batches, batch.opened())
+	}
+	return batches, q.seq
 }
 
 // Dropped returns the Seq of the last batch for a destination that cannot be offered again.
 func (o *Outbox) Dropped(destination fsm.Group, archive fsm.Archive) (uint64, error) {
-	sealed, last := o.Sealed(destination)
+	sealed, last := o.queues[destination.Index()].sealed, o.queues[destination.Index()].seq
 	switch {
 	case len(sealed) == 0:
 		return last, nil

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -57,10 +56,8 @@ func (o *Outbox) Shelve(destination fsm.Group, least int, archive fsm.Archive) {
 		return
 	}
 	for findings := range slices.Chunk(q.findings, BatchFindingsMax) {
-		row := spilledBatch{Batch{Source: o.source, Seq: FirstRow + q.shelf.written, Findings: make([]evidence.Finding, len(findings))}}
-		for i, f := range findings {
-			row.Findings[i], q.shelf.afterUsage = *f.Finding, f.afterUsage
-		}
+		row := spilledBatch{Batch{Source: o.source, Seq: FirstRow + q.shelf.written, queued: findings}}
+		q.shelf.afterUsage = findings[len(findings)-1].afterUsage
 		archive.Put(spillKey(destination, row.Seq), codec.Encode(&row))
 		q.shelf.written++
 	}

@@ -54,7 +54,7 @@ func (s *shelving) deliverOne() bool {
 	if len(deliveries) == 0 {
 		return false
 	}
-	batch := deliveries[0].Batch
+	batch := deliveries[0].Batch.opened()
 	if row := batch.Row; row != 0 || batch.Spilled() {
 		if row == 0 {
 			row = batch.Seq

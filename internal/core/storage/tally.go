@@ -208,6 +208,9 @@ func (t *Tally) HasPassed(hash model.InfoHash, atMs int64) bool {
 // NoteTaken follows a pass. It allows for the clients that count each block's framing.
 func (t *Tally) NoteTaken(bytes int64) { t.takenBytes = model.Add(bytes, bytes/512) }
 
+// AwaitsUpload reports whether OwnUpload may change anything.
+func (t *Tally) AwaitsUpload() bool { return t.takenBytes != 0 }
+
 // OwnUpload takes announced upload, and returns the part that the last pass does not explain. Upload
 // calls for other audits, which an idle member must not get merely because it has passed this one.
 func (t *Tally) OwnUpload(hash model.InfoHash, bytes int64) int64 {

@@ -83,12 +83,16 @@ func (l *claimList) add(claim *evidence.Claim) {
 	page.claims = append(page.claims, *claim)
 }
 
-// drop removes the first n claims.
+// drop removes the first n claims. The rest move up in their page, unless a view has it or it is mostly empty.
 func (l *claimList) drop(n int) {
 	for n >= len(l.first.claims) && len(l.rest) > 0 {
 		n, l.first, l.rest = n-len(l.first.claims), l.rest[0], l.rest[1:]
 	}
-	l.first, l.rest = claimPage{claims: append([]evidence.Claim(nil), l.first.claims[n:]...)}, append([]claimPage(nil), l.rest...)
+	page, left := l.first.claims[:0], l.first.claims[n:]
+	if room := min(len(l.first.claims), 2*len(left)); l.first.shared || cap(page) > 2*room {
+		page = slices.Grow([]evidence.Claim(nil), room)
+	}
+	l.first, l.rest = claimPage{claims: append(page, left...)}, append([]claimPage(nil), l.rest...)
 }
 
 // view returns the claims as they are now, for any goroutine.

@@ -2,7 +2,6 @@ package window
 
 import (
 	"cmp"
-	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -94,11 +93,10 @@ func (s *session) silentStay(policy *model.Policy) model.Period {
 	return model.Period{FromMs: s.doubted.FromMs, ToMs: max(s.doubted.FromMs, min(beganMs, lastJoinMs))}
 }
 
-// owed yields the session's gaps, and its silentStay.
-func (s *session) owed(policy *model.Policy) iter.Seq[model.Period] {
-	return func(yield func(model.Period) bool) {
-		if stay := s.silentStay(policy); stay.LengthMs() == 0 || yield(stay) {
-			s.gaps(policy)(yield)
-		}
+// appendOwed appends the session's gaps, and its silentStay.
+func (s *session) appendOwed(periods []model.Period, policy *model.Policy) []model.Period {
+	if stay := s.silentStay(policy); stay.LengthMs() != 0 {
+		periods = append(periods, stay)
 	}
+	return s.appendGaps(periods, policy)
 }

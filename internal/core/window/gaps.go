@@ -26,17 +26,20 @@ func (s *session) findGapEnd(stampMs int64) (int, bool) {
 	return slices.BinarySearchFunc(s.gapEnds, stampMs, func(g gapEnd, ms int64) int { return cmp.Compare(g.stampMs, ms) })
 }
 
-// gaps yields, in the shard's time, the parts of a session that a missing report may cover. An open
+// appendGaps appends, in the shard's time, the parts of a session that a missing report may cover. An open
 // session's last gap has no end.
 //
 // A missing report ended before a later one was logged, and is owed from the session's opening. Those two
 // times bound a gap, whatever the witness's clock says. Its reports move the start only if the
 // session cannot have begun before it was opened, or while it goes on and lacks nothing else.
-func (s *session) gaps(policy *model.Policy) iter.Seq[model.Period] {
+func (s *session) appendGaps(gaps []model.Period, policy *model.Policy) []model.Period {
 	if !policy.Follows(model.GapsByLoggedTime) {
-		return s.gapsAtLevel3(policy)
+		return append(gaps, slices.Collect(s.gapsAtLevel3(policy))...)
 	}
-	return s.placeGaps(!s.shared && (s.join.Assignment != 0 || s.traced()), policy)
+	for gap := range s.placeGaps(!s.shared && (s.join.Assignment != 0 || s.traced()), policy) {
+		gaps = append(gaps, gap)
+	}
+	return gaps
 }
 
 // likelyOwes reports whether a gap overlaps a period if the session began no earlier than it was opened.
@@ -50,7 +53,7 @@ func (s *session) likelyOwes(period model.Period, policy *model.Policy) bool {
 	return false
 }
 
-// placeGaps is gaps for a session that is anchored, so that it began no earlier than it was opened, or is not.
+// placeGaps yields the gaps of a session that is anchored, so that it began no earlier than it was opened, or is not.
 func (s *session) placeGaps(anchored bool, policy *model.Policy) iter.Seq[model.Period] {
 	return func(yield func(model.Period) bool) {
 		wholeMs := min(s.owesFromMs(), s.startMs)

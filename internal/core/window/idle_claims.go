@@ -15,7 +15,8 @@ func (b *Buffer) membersIdleInGaps(window model.Period, policy *model.Policy) (m
 	if !policy.Follows(model.GapsByLoggedTime) {
 		return nil
 	}
-	gaps := b.allGaps(policy)
+	var few [gapsUsualMax]model.Period
+	gaps := b.appendAllGaps(few[:0], policy)
 	if len(gaps) == 0 {
 		return nil
 	}
@@ -32,11 +33,11 @@ func (b *Buffer) membersIdleInGaps(window model.Period, policy *model.Policy) (m
 	return slices.Compact(members)
 }
 
-// allGaps returns the times on which an expected report has not come.
-func (b *Buffer) allGaps(policy *model.Policy) (gaps []model.Period) {
+// appendAllGaps appends the times on which an expected report has not come.
+func (b *Buffer) appendAllGaps(gaps []model.Period, policy *model.Policy) []model.Period {
 	for _, s := range b.sessions {
 		if !policy.Revokes(s.host) {
-			gaps = slices.AppendSeq(gaps, s.gaps(policy))
+			gaps = s.appendGaps(gaps, policy)
 		}
 	}
 	for i := range b.unreported {

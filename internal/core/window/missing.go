@@ -8,13 +8,17 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// gapsUsualMax is how many gaps are listed without an allocation. Each tick asks for those of every waiting window.
+const gapsUsualMax = 8
+
 // missing yields the gaps that overlap a window or the span of one of its claims of
 // upload, however old. A revoked host's reports are not expected.
 func (b *Buffer) missing(window model.Period, policy *model.Policy) iter.Seq2[*session, model.Period] {
 	return func(yield func(*session, model.Period) bool) {
 		sinceMs, claimsRead := window.FromMs, false
+		var few [gapsUsualMax]model.Period
 		for _, s := range b.sessions {
-			for gap := range s.owed(policy) {
+			for _, gap := range s.appendOwed(few[:0], policy) {
 				if gap.ToMs <= sinceMs && !claimsRead {
 					sinceMs, claimsRead = b.claimedSinceMs(window), true
 				}

@@ -20,15 +20,27 @@ type Draft struct {
 	// SinceMs is when the earliest of the window's claims began, or else the window.
 	SinceMs int64
 	// AllPriors, if set, returns priors in order of member, perhaps more than the window needs.
-	AllPriors    func() []evidence.Prior
+	AllPriors func() []evidence.Prior
+	// PackedPriors, if set, is the window's own in place of those. It need last only until Seal returns.
+	PackedPriors *evidence.PackedPriors
+
 	claims       claimList
 	ownClaims    int // the first so many are the window's
 	observations []evidence.Observation
 	laterTrials  []evidence.Trial
+	coder        codec.Coder
 }
 
 // Draft returns what the buffer knows of the inputs of its Sealable window.
 func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) *Draft {
+	d := new(Draft)
+	b.Peek(d, window, clock, policy)
+	d.claims = b.claims.view()
+	return d
+}
+
+// Peek is Draft into the memory of an earlier Peek. The result lasts only until the buffer changes, and can be given to Seal.
+func (b *Buffer) Peek(d *Draft, window model.Period, clock *Clock, policy *model.Policy) {
 	own, sinceMs := 0, window.FromMs
 	for claim := range b.claims.all() {
 		if claim.ToMs > window.ToMs {
@@ -37,11 +49,12 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 		own, sinceMs = own+1, min(sinceMs, claim.FromMs)
 	}
 	trials, laterTrials := b.splitTrials(window)
-	return &Draft{SinceMs: sinceMs, claims: b.claims.view(), ownClaims: own, observations: b.observations, laterTrials: laterTrials, Inputs: evidence.Inputs{
+	*d = Draft{SinceMs: sinceMs, claims: b.claims, ownClaims: own, observations: b.observations, laterTrials: laterTrials, coder: d.coder, Inputs: evidence.Inputs{
 		Version: score.Version(policy), Policy: *policy, Window: window, SealedAtMs: clock.NowMs, Padding: b.padding,
 		ReportsMissing: b.reportsMissing(window, policy), Missing: b.missingReports(window, policy), IdleInGaps: b.membersIdleInGaps(window, policy),
 		Doubted: b.doubtedTimes(model.Period{FromMs: sinceMs, ToMs: window.ToMs}, policy), Trials: trials, Asked: b.asked(policy), Unauditable: b.unauditable,
 		Outages: slices.Clone(clock.OutagesAfter(sinceMs)), UnservedMs: unservedMs(window.ToMs, clock, policy), ScorerState: b.scorerState, PreviousMs: b.lastEndMs,
+		Observations: d.Observations[:0], LaterObservations: d.LaterObservations[:0],
 	}}
 }
 
@@ -79,13 +92,15 @@ func (d *Draft) Bytes() int {
 
 // Members returns, in rising order, the members whose priors the scorer can use.
 func (d *Draft) Members() []model.MemberID {
-	claims := d.claims.joined()
-	d.Claims, d.Later = claims[:d.ownClaims], claims[d.ownClaims:]
-	d.dealObservations()
+	d.deal()
 	return score.Members(&d.Inputs)
 }
 
-func (d *Draft) dealObservations() {
+// deal divides the claims and observations between the window and later ones.
+func (d *Draft) deal() {
+	claims := d.claims.joined()
+	d.Claims, d.Later = claims[:d.ownClaims], claims[d.ownClaims:]
+	d.Observations, d.LaterObservations = slices.Grow(d.Observations[:0], d.ownObservations()), d.LaterObservations[:0]
 	for _, e := range d.observations {
 		switch {
 		case e.FromMs < d.Window.ToMs:
@@ -100,24 +115,52 @@ func (d *Draft) dealObservations() {
 			sum.Sent = model.Add(sum.Sent, e.Sent)
 		}
 	}
-	d.observations = nil
 }
 
+func (d *Draft) ownObservations() (n int) {
+	for i := range d.observations {
+		if d.observations[i].FromMs < d.Window.ToMs {
+			n++
+		}
+	}
+	return n
+}
+
+// encode returns the inputs, in the draft's own memory.
 func (d *Draft) encode() []byte {
-	scratch := make([]byte, 0, d.Bytes())
-	members := d.Members()
-	if d.AllPriors != nil {
-		d.Priors = priorsOf(members, d.AllPriors())
+	if d.deal(); d.AllPriors != nil {
+		d.Priors = PriorsOf(nil, score.Members(&d.Inputs), d.AllPriors())
 	}
 	slices.SortFunc(d.Silent, func(a, b evidence.Silent) int {
 		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
 	})
-	return codec.Append(scratch, &d.Inputs)
+	d.coder = codec.Encoder(slices.Grow(d.coder.Buffer()[:0], d.Bytes()))
+	d.CodeWith(&d.coder, d.PackedPriors)
+	return d.coder.Buffer()
 }
 
-// priorsOf picks the members' priors. Both lists are in order of member.
-func priorsOf(members []model.MemberID, priors []evidence.Prior) []evidence.Prior {
-	picked := make([]evidence.Prior, 0, min(len(members), len(priors)))
+// atOnceBytesMax is the size of inputs that are encoded in about 0.1 ms.
+const atOnceBytesMax = 16 << 10
+
+// fix returns the sealed form of a draft of the buffer's. Nearly all are small, and then need no copy of the claims.
+func (b *Buffer) fix(d *Draft) *Sealed {
+	sealed := &Sealed{window: d.Window, Bytes: d.Bytes()}
+	if d.AllPriors == nil && sealed.Bytes <= atOnceBytesMax {
+		sealed.encoded = slices.Clone(d.encode())
+		return sealed
+	}
+	kept := *d
+	kept.claims, kept.coder, kept.Observations, kept.LaterObservations = b.claims.view(), codec.Coder{}, nil, nil
+	if d.PackedPriors != nil {
+		kept.PackedPriors = d.PackedPriors.Clone()
+	}
+	sealed.encode = sync.OnceValue(kept.encode)
+	return sealed
+}
+
+// PriorsOf appends the members' priors to picked. Both lists are in order of member.
+func PriorsOf(picked []evidence.Prior, members []model.MemberID, priors []evidence.Prior) []evidence.Prior {
+	picked = slices.Grow(picked, min(len(members), len(priors)))
 	for _, member := range members {
 		if len(priors) > 0 && priors[0].Member < member {
 			i, _ := slices.BinarySearchFunc(priors, member, func(p evidence.Prior, m model.MemberID) int { return cmp.Compare(p.Member, m) })
@@ -133,11 +176,20 @@ func priorsOf(members []model.MemberID, priors []evidence.Prior) []evidence.Prio
 // Sealed is a window that awaits its result.
 type Sealed struct {
 	window model.Period
-	// Inputs returns the encoded inputs, on any goroutine. The first call encodes them.
-	Inputs func() []byte
+	// The inputs are encoded, or else the first call of encode does that.
+	encoded []byte
+	encode  func() []byte
 	// Bytes estimates their size.
 	Bytes  int
 	chunks int // accepted so far
+}
+
+// Inputs returns the encoded inputs, on any goroutine.
+func (s *Sealed) Inputs() []byte {
+	if s.encode != nil {
+		return s.encode()
+	}
+	return s.encoded
 }
 
 // Code implements codec.Value.
@@ -149,15 +201,15 @@ func (s *Sealed) Code(c *codec.Coder) {
 	}
 	codec.ImmutableBytes(c, &inputs)
 	if c.Decoding() {
-		s.Inputs, s.Bytes = func() []byte { return inputs }, len(inputs)
+		s.encoded, s.Bytes = inputs, len(inputs)
 	}
 	codec.Int(c, &s.chunks)
 }
 
-// Seal fixes a Draft that the caller has completed and must not use again. It
+// Seal fixes a Draft that the caller has completed, and that then serves only for a Peek. It
 // reports whether a witness saw any of the window.
 func (b *Buffer) Seal(d *Draft) (witnessed bool) {
-	b.sealed = &Sealed{window: d.Window, Inputs: sync.OnceValue(d.encode), Bytes: d.Bytes()}
+	b.sealed = b.fix(d)
 	b.noteArrears(&d.Inputs)
 	if d.Policy.Follows(model.NamedBacking) {
 		b.rememberFreeDownloaders(d.ownClaims)
@@ -167,12 +219,7 @@ func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 	b.claims.drop(d.ownClaims)
 	b.trials, b.scorerState, b.evidenceAtMs, b.revisitAtMs, b.lastEndMs = nil, nil, 0, 0, d.Window.ToMs
 
-	later := 0
-	for i := range d.observations {
-		if d.observations[i].FromMs >= d.Window.ToMs {
-			later++
-		}
-	}
+	later := len(d.observations) - d.ownObservations()
 	b.observations = withCapacity[evidence.Observation](later, len(d.observations))
 	for i := range d.observations {
 		if e := &d.observations[i]; e.FromMs >= d.Window.ToMs {
