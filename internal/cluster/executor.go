@@ -16,8 +16,11 @@ import (
 // lowPriorityPause gathers a follower's entries, since waking for each costs more than a few announces.
 const lowPriorityPause = 20 * time.Millisecond
 
-// hashedBytesMax takes a fraction of a slice.
-const hashedBytesMax = 64 << 10
+// answerDue is when a job that someone waits for becomes late. It is chosen.
+const answerDue = 30 * time.Millisecond
+
+// runBytes of a snapshot take a fraction of a slice to hash or to compress.
+const runBytes = 64 << 10
 
 type job struct {
 	work, done  func()
@@ -68,8 +71,7 @@ func (e *engine) runJobs(queues *groupQueues, jobs []job) {
 	turn := &queues.turn
 	for i := 0; i < len(jobs) && e.ctx.Err() == nil; i++ {
 		queues.oldest.Store(jobs[i].queuedAt.UnixNano())
-		turn.Due = jobs[i].queuedAt.Add(replica.LowPriorityMax)
-		switch inLane := e.chooseWork(queues); {
+		switch inLane := e.chooseWork(queues, jobs[i].queuedAt); {
 		case !inLane:
 			turn.End()
 		case !turn.Begun():
@@ -88,10 +90,10 @@ func (e *engine) runJobs(queues *groupQueues, jobs []job) {
 
 // chooseWork sets what the group's jobs now count as, and reports whether they belong in the lane.
 // Announces wait for a torrent shard's leader, and a node that is out of service has nothing better to do.
-func (e *engine) chooseWork(queues *groupQueues) (inLane bool) {
-	queues.turn.Work = yield.Following
+func (e *engine) chooseWork(queues *groupQueues, queuedAt time.Time) (inLane bool) {
+	queues.turn.Work, queues.turn.Due = yield.Following, queuedAt.Add(replica.LowPriorityMax)
 	if queues.awaited.Load() > 0 {
-		queues.turn.Work = yield.Answering
+		queues.turn.Work, queues.turn.Due = yield.Answering, queuedAt.Add(answerDue)
 	}
 	return e.inService.Load() && (queues.group.Kind() != fsm.KindTorrent || !queues.leads.Load())
 }
@@ -136,7 +138,7 @@ func (e executor) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]b
 				return
 			}
 			hashing.Do(func() {
-				for part := range slices.Chunk(piece, hashedBytesMax) {
+				for part := range slices.Chunk(piece, runBytes) {
 					use(part)
 					hashing.Pause()
 				}
@@ -146,26 +148,36 @@ func (e executor) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]b
 	})
 }
 
-// interleave makes each piece in the lane. The group's jobs wait while one is made, but not while it is used.
+// interleave makes the pieces in the lane, and joins the small ones of a slice. The group's jobs wait while
+// pieces are made, but not while they are used.
 func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 	return func(use func([]byte) bool) {
 		turn := yield.Turn{Work: yield.Encoding, Due: time.Now().Add(yield.StreamDue)}
+		var joined []byte
+		wanted := true
 		enter := func() {
 			if turn.Begin(); !l.running.TryLock() {
 				turn.End() // the job may be waiting for this place
 				l.running.Lock()
 			}
 		}
-		leave := func() {
+		leave := func(last []byte) {
 			l.running.Unlock()
 			turn.End()
+			first := joined
+			joined = joined[:0]
+			wanted = wanted && (len(first) == 0 || use(first)) && (len(last) == 0 || use(last))
 		}
 		enter()
-		defer leave()
+		defer leave(nil)
 		pieces(func(piece []byte) bool {
-			leave()
+			if len(joined)+len(piece) < runBytes && !turn.Spent() {
+				joined = append(joined, piece...)
+				return true
+			}
 			defer enter()
-			return use(piece)
+			leave(piece)
+			return wanted
 		})
 	}
 }
@@ -182,7 +194,8 @@ func (e *engine) backlog() (longest time.Duration) {
 
 func (e executor) RunAside(work, done func()) {
 	e.tasks.Go(func() {
-		work()
+		turn := yield.Turn{Work: yield.Answering}
+		turn.Do(work)
 		e.inbox.enqueue(done)
 	})
 }

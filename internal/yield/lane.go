@@ -29,7 +29,6 @@ func (l *lane) exchange(t *Turn, now time.Time, worked time.Duration) *place {
 	l.mu.Lock()
 	placeless := t.place == nil && worked > 0
 	l.vacate(t, worked)
-	t.rank = now.Add(kinds[t.Work].patience)
 	l.waiting = append(l.waiting, t)
 	l.dispatch(now)
 	l.mu.Unlock()

@@ -14,8 +14,8 @@
 //		turn.Pause()
 //	}
 //
-// No job starves. One that has waited long goes ahead of newer ones of any kind, and one that is late gets
-// slices as long as the rests between them, which is half of a processor.
+// No job starves. One that has waited long goes ahead of newer ones of any kind, and the slices of one that is late
+// grow with its lateness. So on a node that has too few cores for everything, announces wait and are then shed.
 //
 // Under testing/synctest computing takes no time, so nothing waits there.
 package yield
@@ -25,8 +25,8 @@ import "time"
 const (
 	// Slice is how long background work goes on before others go first.
 	Slice = 400 * time.Microsecond
-	// lateSliceMax bounds the slices of a job that is late.
-	lateSliceMax = 4 * time.Millisecond
+	// lateSliceMax is what Go gives any goroutine.
+	lateSliceMax = 10 * time.Millisecond
 )
 
 // Work is a kind of background work.
@@ -42,24 +42,30 @@ const (
 	// Encoding makes the pieces of a snapshot, and hashes them.
 	Encoding
 	Compressing
+	// Flushing writes the archive's memory out. Machines wait once too much of that is due.
+	Flushing
 	Compacting
 	// Bulk goes on for minutes and has no deadline, such as an import or the census.
 	Bulk
 	workKinds
 )
 
-// kinds has each Work's label in the metrics, and for how long it lets more urgent work go ahead. Those times are chosen.
+// kinds has each Work's label in the metrics, and two times, which are chosen.
 var kinds = [workKinds]struct {
-	name     string
+	name string
+	// patience is for how long it lets more urgent work go ahead.
 	patience time.Duration
+	// growth is the lateness that adds one Slice to its slices.
+	growth time.Duration
 }{
-	Answering:   {"answering", 0},
-	Following:   {"following", 4 * time.Millisecond},
-	Scoring:     {"scoring", 4 * time.Millisecond},
-	Encoding:    {"encoding", 8 * time.Millisecond},
-	Compressing: {"compressing", 8 * time.Millisecond},
-	Compacting:  {"compacting", 8 * time.Millisecond},
-	Bulk:        {"bulk", 16 * time.Millisecond},
+	Answering:   {"answering", 0, 20 * time.Millisecond},
+	Following:   {"following", 4 * time.Millisecond, 30 * time.Millisecond},
+	Scoring:     {"scoring", 4 * time.Millisecond, 100 * time.Millisecond},
+	Encoding:    {"encoding", 8 * time.Millisecond, time.Second},
+	Compressing: {"compressing", 8 * time.Millisecond, time.Second},
+	Flushing:    {"flushing", 4 * time.Millisecond, 50 * time.Millisecond},
+	Compacting:  {"compacting", 8 * time.Millisecond, time.Second},
+	Bulk:        {"bulk", 16 * time.Millisecond, time.Second},
 }
 
 // Turn is one job's use of the lane, by one goroutine at a time. It must not be copied once it has begun.
@@ -77,7 +83,9 @@ type Turn struct {
 	// place is nil in a first slice of Answering. It may have lapsed, which only the lane's lock can tell.
 	place *place
 	// The lane gives a place to the waiting job with the earliest rank, through granted.
+	// A job keeps its rank until it has used a whole Slice, so one that often blocks gets its share too.
 	rank    time.Time
+	used    time.Duration
 	granted chan *place
 }
 
@@ -93,10 +101,13 @@ func (t *Turn) Begin() {
 	}
 }
 
+// Spent reports whether Pause would wait.
+func (t *Turn) Spent() bool { return t != nil && t.Begun() && time.Since(t.began) >= t.slice }
+
 // Pause is for a point at which the job can stop, and waits there if its slice is over. It is cheap enough
 // to call every microsecond. It does nothing between End and Begin, or with a nil Turn.
 func (t *Turn) Pause() {
-	if t != nil && t.Begun() && time.Since(t.began) >= t.slice {
+	if t.Spent() {
 		now := time.Now()
 		t.wait(now, t.stop(now))
 	}
@@ -121,23 +132,30 @@ func (t *Turn) Do(work func()) {
 }
 
 // wait ends the last slice, which took worked, and starts the next.
-func (t *Turn) wait(now time.Time, worked time.Duration) {
-	asked := now
-	p := theLane.exchange(t, now, worked)
-	slice := Slice - p.worked
-	if now = time.Now(); slice <= 0 {
-		late := !t.Due.IsZero() && now.After(t.Due)
-		p.rest(late || t.Work == Answering)
-		restBegan := now
-		now, slice, p.worked = time.Now(), Slice, 0
-		if late {
-			slice = min(max(Slice, now.Sub(restBegan)), lateSliceMax)
-		}
+func (t *Turn) wait(asked time.Time, worked time.Duration) {
+	if t.rank.IsZero() || t.used >= Slice {
+		t.rank, t.used = asked.Add(kinds[t.Work].patience), 0
 	}
+	p := theLane.exchange(t, asked, worked)
+	if p.worked >= Slice {
+		p.rest(t.Work == Answering || t.lateness(asked) > 0)
+		p.worked = 0
+	}
+	now := time.Now()
+	waited := now.Sub(asked)
+	// A slice that is longer than the wait for it would hold up announces, and hardly speed the job up.
+	slice := Slice - p.worked + min(Slice*(t.lateness(now)/kinds[t.Work].growth), waited, lateSliceMax-Slice)
 	t.place = p
 	theLane.lease(p, now.Add(slice))
-	measured[t.Work].waited.Add(int64(now.Sub(asked)))
+	measured[t.Work].waited.Add(int64(waited))
 	t.start(now, slice)
+}
+
+func (t *Turn) lateness(now time.Time) time.Duration {
+	if t.Due.IsZero() {
+		return 0
+	}
+	return max(0, now.Sub(t.Due))
 }
 
 func (t *Turn) start(now time.Time, slice time.Duration) {
@@ -151,7 +169,7 @@ func (t *Turn) stop(now time.Time) time.Duration {
 		worked = min(worked, t.thread.elapsed()) // it may have waited for a disk, or for the kernel
 	}
 	measured[t.Work].observe(now, worked)
-	t.began = time.Time{}
+	t.began, t.used = time.Time{}, t.used+worked
 	return worked
 }
 

@@ -108,8 +108,8 @@ func TestPlacesGoByUrgencyAndThenByAge(t *testing.T) {
 	served := make(chan int)
 	for i, arrival := range arrivals {
 		go func() {
-			turn := &Turn{Work: arrival.work}
-			turn.place = l.exchange(turn, now.Add(-arrival.ago), 0)
+			turn := &Turn{rank: now.Add(kinds[arrival.work].patience - arrival.ago)}
+			turn.place = l.exchange(turn, now, 0)
 			served <- i
 			l.leave(turn, now, 0)
 		}()
@@ -123,10 +123,10 @@ func TestPlacesGoByUrgencyAndThenByAge(t *testing.T) {
 	}
 }
 
-func TestOnlyALateJobMakesUpForItsRest(t *testing.T) {
+func TestOnlyALateJobMakesUpForItsWait(t *testing.T) {
 	CoresWanted(time.Hour)
 	defer CoresWanted(0)
-	for _, due := range []time.Time{{}, time.Now().Add(time.Hour), time.Now()} {
+	for _, due := range []time.Time{{}, time.Now().Add(time.Hour), time.Now().Add(-time.Hour)} {
 		turn := Turn{Work: Following, Due: due}
 		turn.Do(func() {
 			turn.place.worked = Slice

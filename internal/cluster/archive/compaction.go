@@ -8,21 +8,30 @@ import (
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-// compactionWrites is how Pebble labels the tables that a compaction creates.
-const compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+// These are how Pebble labels the tables that it creates.
+const (
+	compactionWrites vfs.DiskWriteCategory = "pebble-compaction"
+	flushWrites      vfs.DiskWriteCategory = "pebble-memtable-flush"
+)
 
-// yieldingFiles makes compactions give way to announces. Pebble has no pacing of
-// its own, but writes each block of a table as it finishes it. Flushes are left
-// alone, since machines and snapshots wait for them.
+// flushDue is chosen, well below the time in which a busy node fills memTablesMax.
+const flushDue = 500 * time.Millisecond
+
+// yieldingFiles runs flushes and compactions in the lane. Pebble has no pacing of
+// its own, but writes each block of a table as it finishes it.
 type yieldingFiles struct{ vfs.FS }
 
 // Create implements vfs.FS.
 func (f yieldingFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(name, category)
-	if err != nil || category != compactionWrites {
-		return file, err
+	switch {
+	case err != nil:
+	case category == compactionWrites:
+		file = &yieldingFile{file, yield.Turn{Work: yield.Compacting, Due: time.Now().Add(yield.StreamDue)}}
+	case category == flushWrites:
+		file = &yieldingFile{file, yield.Turn{Work: yield.Flushing, Due: time.Now().Add(flushDue)}}
 	}
-	return &yieldingFile{File: file, turn: yield.Turn{Work: yield.Compacting, Due: time.Now().Add(yield.StreamDue)}}, nil
+	return file, err
 }
 
 // Unwrap implements vfs.FS.
@@ -40,6 +49,11 @@ func (f *yieldingFile) Write(data []byte) (int, error) {
 	}
 	f.turn.Pause()
 	return f.File.Write(data)
+}
+
+func (f *yieldingFile) SyncData() error {
+	f.turn.End()
+	return f.File.SyncData()
 }
 
 func (f *yieldingFile) Close() error {
