@@ -60,41 +60,81 @@ func (k *Keeper) Reading() Reading { return *k.reading.Load() }
 func (k *Keeper) Run(ctx context.Context) {
 	keepsBeat, operatorsLimit := os.Getenv("GOGC") == "", debug.SetMemoryLimit(-1)
 	defer debug.SetMemoryLimit(operatorsLimit)
+	var runtimes settings
+	defer runtimes.setBusy(false)
 	var children uint64
+	var spacing spacing
 	collectedAt, noSurplusAt := time.Now(), time.Now()
 	for sleep.For(ctx, time.Until(time.Now().Truncate(LookEvery).Add(LookEvery))) {
 		now := time.Now()
 		onBeat := now.Sub(now.Truncate(collectionBeat)) < LookEvery
+		u, allocatedBytes := measure(k.root)
 		if onBeat {
 			children = childrensBytes(k.root)
+			spacing.note(beat{now, yield.ProcessCPU() + yield.ChildCPU(), allocatedBytes}, yield.Cores())
+			runtimes.setBusy(keepsBeat && spacing.busy())
 		}
-		u := measure(k.root)
 		u.foreign += children
 		reading := Reading{u.needed(), u.admission(k.budget, k.Reading().Admits)}
 		k.reading.Store(&reading)
-		debug.SetMemoryLimit(min(operatorsLimit, int64(u.runtimeLimit(k.budget))))
+		runtimes.setLimit(min(operatorsLimit, int64(u.runtimeLimit(k.budget))))
 
 		// What garbage may yet fill before the next collection is no surplus.
-		if u.objects+u.free < max(u.objects, u.live+u.garbageAllowed(k.budget, true))+surplusBytes || !keepsBeat {
+		expected := u.garbageAllowed(k.budget, true)
+		if spacing.busy() {
+			expected = u.busyGarbageAllowed(k.budget)
+		}
+		if u.objects+u.free < max(u.objects, u.live+expected)+surplusBytes || !keepsBeat {
 			noSurplusAt = now
 		}
 		recount := reading.Admits != model.AdmitEveryone && now.Sub(collectedAt) > recountEvery
+		allowed := u.garbageAllowed(k.budget, false)
+		if onBeat && keepsBeat {
+			allowed = spacing.garbageAllowed(u, k.budget)
+		} else if runtimes.busy {
+			allowed = min(allowed, max(u.live, expected)) // in place of the runtime's trigger
+		}
 		switch {
 		case now.Sub(noSurplusAt) > surplusKept:
 			debug.FreeOSMemory()
 			collectedAt, noSurplusAt = now, now
-		case recount || u.objects > u.live+u.garbageAllowed(k.budget, onBeat && keepsBeat):
+		case recount || u.objects > u.live+allowed:
 			yield.Collect()
 			collectedAt = now
 		}
 	}
 }
 
+// settings are what the runtime was last told. Each change stops the world, and first waits for a collection to end.
+type settings struct {
+	limit        int64
+	busy         bool
+	usualPercent int
+}
+
+func (s *settings) setLimit(bytes int64) {
+	const tolerated = 256 // as a part of the limit
+	if max(bytes-s.limit, s.limit-bytes) > bytes/tolerated {
+		s.limit = bytes
+		debug.SetMemoryLimit(bytes)
+	}
+}
+
+func (s *settings) setBusy(busy bool) {
+	switch {
+	case busy && !s.busy:
+		s.usualPercent = debug.SetGCPercent(busyGCPercent)
+	case !busy && s.busy:
+		debug.SetGCPercent(s.usualPercent)
+	}
+	s.busy = busy
+}
+
 // measure leaves out the process's children.
-func measure(root fs.FS) (u usage) {
+func measure(root fs.FS) (u usage, allocatedBytes uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 	}
 	// The lower of two readings keeps a heap that grows or shrinks meanwhile from passing for foreign.
 	resident := residentBytes(root, "self")
@@ -103,5 +143,5 @@ func measure(root fs.FS) (u usage) {
 	u.live, u.objects, u.free = samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()
 	mapped := samples[3].Value.Uint64() - samples[4].Value.Uint64()
 	u.overhead, u.foreign = mapped-min(mapped, u.objects+u.free), resident-min(resident, mapped)
-	return u
+	return u, samples[5].Value.Uint64()
 }
