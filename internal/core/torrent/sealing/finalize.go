@@ -108,6 +108,7 @@ func (s *Sealer) SealUnauditable(at fsm.Stamp, request *encodedSealUnauditable) 
 func (s *Sealer) Seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 	priors := window.SortedPriors(request.priors)
 	for _, id := range request.windows {
+		fsm.Pause(s.archive)
 		unauditable := len(request.unauditable) > 0 && request.unauditable[0] == id.InfoHash
 		if unauditable {
 			request.unauditable = request.unauditable[1:]
@@ -208,6 +209,7 @@ func (s *Sealer) SealedEncoded(request *SealedRequest) func() encodedInputs {
 // Accept implements the operation of that name.
 func (s *Sealer) Accept(_ fsm.Stamp, chunks *Chunks) (codec.Empty, error) {
 	for i := range *chunks {
+		fsm.Pause(s.archive)
 		chunk := &(*chunks)[i]
 		sw := s.swarms.Changing(chunk.InfoHash)
 		if sw == nil || sw.Buffer == nil {
