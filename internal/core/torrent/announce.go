@@ -4,91 +4,148 @@ import (
 	"cmp"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/peerlist"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
+// passage is one announce on its way through the stages. A shard has one, so that an announce allocates and copies nothing.
+type passage struct {
+	model.Announce
+	who   identity.Sender
+	tally account.Tally
+	bill  account.Bill
+	ack   peerlist.Ack
+	// short says that usual holds the account, and not opened.
+	short bool
+	// neverShort is set only in the twin that tests compare a shard with.
+	neverShort bool
+	page       codec.Page
+	usual      account.Usual
+	opened     account.Account
+}
+
 // applyAnnounce applies an encoded announce. heldMs is for one that is overdue.
 func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte {
-	a := &s.announcing // a receipt that is decoded would move it to the heap
-	*a = model.Announce{}
-	c := codec.Decoder(body)
-	a.Code(&c)
-	err := c.Finish()
+	x := &s.passage
+	a, ack := &x.Announce, &x.ack
+	err := a.Decode(body, &x.page)
 	if err != nil {
 		err = fsm.Refuse(fsm.Invalid, "%v", err)
 	} else {
 		err = cmp.Or(checkAnnounce(a), s.frame.CheckOwner(a.InfoHash), s.registry.CheckOrder(a))
 	}
-	var ack peerlist.Ack
 	switch {
 	case err != nil:
+	case s.frame.Policy.Follows(model.PresenceApart):
+		err = s.announce(x, heldMs, wantReply)
 	case s.frame.Policy.Follows(model.CountByProof):
-		ack, err = s.announce(a, heldMs)
+		err = s.announceAtLevel4(x, heldMs)
 	default:
-		ack, err = level3{s}.apply(a)
+		*ack, err = level3{s}.apply(a)
 	}
 	switch {
 	case !wantReply:
 		return nil
 	case err != nil:
 		return fsm.AppendError(nil, err)
-	case a.CountOnly:
-		return codec.Append([]byte{fsm.ReplyOK}, &model.AnnounceReply{Ticket: ack.Ticket, Counted: ack.Counted})
 	}
-	ack.Audited = ack.Swarm.Storm != nil && s.watch.Audited()
-	return s.lister.Reply(a, &ack)
+	ack.Audited = !a.CountOnly && ack.Swarm.Storm != nil && s.watch.Audited()
+	return s.lister.Reply(a, ack)
 }
 
-// announce takes a through its four stages, each of which has a file of its name.
-func (s *Shard) announce(a *model.Announce, heldMs int64) (peerlist.Ack, error) {
-	k := &s.opened // which would otherwise be allocated
+// announce takes x through its four stages. The usual announce has a short path through the first three.
+func (s *Shard) announce(x *passage, heldMs int64, wantReply bool) error {
+	a, who, t := &x.Announce, &x.who, &x.tally
 	otherSwarmAtMs := s.teller.UnmarkEcho(a)
 	sw := s.swarms.Changing(a.InfoHash)
 	listDebt := s.lister.ChargeList(sw, a)
-	who, err := s.registry.Identify(sw, a, k)
-	who.ListDebt = listDebt
-	if err != nil {
-		return peerlist.Ack{}, err
+	if x.short = otherSwarmAtMs == 0 && s.takeUsual(x, sw); !x.short {
+		if counted, err := s.takeLongWay(x, sw, otherSwarmAtMs, heldMs); !counted {
+			return err
+		}
+		s.noteWait(frame.Subject{Member: a.Member, Hash: a.InfoHash}, &x.opened, s.frame.Clock.NowMs)
+	}
+	charge := s.lister.ListChargeOf(who.Swarm, who.Self, listDebt, t)
+	s.record(x, listDebt)
+	s.lister.SettleList(&x.ack, charge)
+	if x.ack.HidesSeeders = !s.lister.PayForSeeders(a, who.Swarm, who.Self); wantReply {
+		s.acknowledge(x)
+	}
+	return nil
+}
+
+// takeUsual identifies, counts and prices the usual announce, and reports whether x is one. It changes only x. See account.Usual.
+func (s *Shard) takeUsual(x *passage, sw *swarms.Swarm) bool {
+	a := &x.Announce
+	self := s.registry.FindListed(sw, a)
+	if self == swarms.NoPeer || a.Admission != model.AdmitEveryone && s.registry.PutsOff(sw, a) || x.neverShort {
+		return false
+	}
+	x.who.Swarm, x.who.Self, x.who.First, x.who.OtherSwarmAtMs = sw, self, false, 0
+	p := sw.At(self)
+	return s.teller.TakeUsual(&x.usual, s.swarms.Counters.Get(p), p.HeardAtMs, p.CurrentAtMs(), a, &x.tally, &x.bill)
+}
+
+// takeLongWay identifies, counts and prices any announce, and reports whether it is to be recorded. sw may be nil.
+func (s *Shard) takeLongWay(x *passage, sw *swarms.Swarm, otherSwarmAtMs, heldMs int64) (counted bool, err error) {
+	a, who, k, t := &x.Announce, &x.who, &x.opened, &x.tally
+	if *who, err = s.registry.Identify(sw, a, k); err != nil {
+		return false, err
 	}
 	if who.Self == swarms.NoPeer {
 		s.noteEndpoint(who.Swarm, nil, a) // a refused owner is active all the same
-		return peerlist.Ack{}, nil
+		x.ack = peerlist.Ack{}
+		return false, nil
 	}
 	if !k.TakesTurns(a) {
 		who.OtherSwarmAtMs = otherSwarmAtMs
 	}
-	tally, err := s.count(&who, k, a, heldMs)
-	if err != nil {
-		return peerlist.Ack{}, err
+	if err = s.count(who, k, a, heldMs, t); err != nil {
+		return false, err
 	}
 	if who.OtherSwarmAtMs != 0 {
-		tally.LeaveToOtherSwarm(k)
+		t.LeaveToOtherSwarm(k)
 	}
-	if s.registry.PutsOff(who.Swarm, a) && !who.First && tally.Claims() {
-		return peerlist.Ack{}, fsm.ErrNoMemory
+	if s.registry.PutsOff(who.Swarm, a) && !who.First && t.Claims() {
+		return false, fsm.ErrNoMemory
 	}
-	bill := s.price(&who, k, a, &tally)
-	s.watch.TellCanaries(who.Swarm, who.Self, &who.Client, a, &tally, &bill)
-	k.NoteWhereabouts(a, &tally, s.frame.Clock.NowMs, &s.frame.Policy)
-	if s.frame.Policy.Follows(model.WaitsEnd) {
-		s.noteWait(frame.Subject{Member: a.Member, Hash: a.InfoHash}, k, s.frame.Clock.NowMs)
+	s.price(who, k, a, t, &x.bill)
+	k.NoteWhereabouts(a, t, s.frame.Clock.NowMs, &s.frame.Policy)
+	t.Conclude(k)
+	return true, nil
+}
+
+// saveAccount stores the account of x in p, which must come from Edit.
+func (s *Shard) saveAccount(x *passage, p *swarms.Peer) {
+	if x.short {
+		s.swarms.Counters.Put(p, x.usual.Encode())
+		return
 	}
-	charge := s.lister.ListChargeOf(who.Swarm, who.Self, listDebt, &tally)
-	ack := s.record(&who, k, a, &tally, &bill)
-	if a.Terms.Padding != 0 && who.Swarm.Buffer != nil {
-		who.Swarm.Buffer.NotePadding(a.Terms.Padding, &s.frame.Policy)
+	x.opened.Repeating = x.tally.Repeating
+	s.swarms.SaveAccount(p, &x.opened)
+}
+
+// acknowledge adds to the ack of a recorded announce what only its reply needs, and followers are spared.
+func (s *Shard) acknowledge(x *passage) {
+	t, ack := &x.tally, &x.ack
+	if x.short {
+		x.usual.IssueReceipt(t)
 	}
-	ack.Receipt = s.teller.TrackerID(a, &ack.Receipt, who.OtherSwarmAtMs)
-	if s.frame.Policy.Follows(model.SettledLists) {
-		s.lister.SettleList(&ack, charge)
+	ack.Receipt, ack.Ticket, ack.TrackerID, ack.Timed = t.Receipt, model.Receipt{}, model.TrackerID{}, t.Timed
+	if t.Challenged {
+		ack.Ticket = proof.Challenge(t.Receipt)
+	} else if t.Ask {
+		ack.Ticket = t.Receipt
 	}
-	ack.HidesSeeders = s.frame.Policy.Follows(model.ListBudgets) && !s.lister.PayForSeeders(a, ack.Swarm, ack.Self)
-	return ack, nil
+	ack.Counted = model.Counted{Uploaded: t.Uploaded, Cause: t.Cause(&x.who.Client, &x.Announce)}
+	s.teller.MakeTrackerID(&x.Announce, &ack.Receipt, x.who.OtherSwarmAtMs)
 }
 
 func checkAnnounce(a *model.Announce) error {

@@ -119,7 +119,7 @@ func (s level3) join(sw *swarms.Swarm, self int32, a *model.Announce, before cou
 	if snatch {
 		s.queueUsage(sw, p, new(newClaim(a, nowMs, nowMs)), true)
 	}
-	s.earlier.trial = s.watch.Hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.Role == swarms.RoleLeecher})
+	s.earlier.trial = s.watch.Hear(sw, self, a, window.Heard{Member: a.Member, Leecher: p.Role == swarms.RoleLeecher}, nil)
 }
 
 // update applies the announce of a known peer.
@@ -167,7 +167,7 @@ func (s level3) updateAmong(sw *swarms.Swarm, self int32, a *model.Announce, riv
 	s.earlier.trial = s.watch.Hear(sw, self, a, window.Heard{
 		Member: a.Member, Uploaded: out.Uploaded, Leecher: p.Role == swarms.RoleLeecher || was == swarms.RoleLeecher,
 		Charged: min(claim.Downloaded, claim.DownPercent.Of(claim.Downloaded)), Current: out.Age >= count.Repeated,
-	})
+	}, nil)
 }
 
 // earliestMove returns when the bytes that a has counted may have begun to move, if that was before

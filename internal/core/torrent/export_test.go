@@ -20,6 +20,12 @@ func (s *Shard) ShareQuota(shards int) { s.registry.ShareQuota(shards, math.MaxI
 // NeverPack keeps every swarm unpacked.
 func (s *Shard) NeverPack() { s.swarms.NeverPack() }
 
+// NeverShort has every announce take the long way.
+func (s *Shard) NeverShort() { s.passage.neverShort = true }
+
+// TookShortPath reports whether the last announce did.
+func (s *Shard) TookShortPath() bool { return s.passage.short }
+
 // PackedSwarms counts them.
 func (s *Shard) PackedSwarms() int { return s.swarms.CountPacked() }
 

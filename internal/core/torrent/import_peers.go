@@ -71,7 +71,7 @@ func (s *Shard) importPeer(a *model.Announce) {
 	sw.Learn(a)
 	sw.SetEndpoints(p, swarms.Endpoints{})
 	s.join(&who, a, &account.Tally{}, nil)
-	s.watch.Hear(sw, who.Self, a, window.Heard{Member: a.Member, Leecher: p.Role == swarms.RoleLeecher})
+	s.watch.Hear(sw, who.Self, a, window.Heard{Member: a.Member, Leecher: p.Role == swarms.RoleLeecher}, nil)
 	p.Activity.Announces, sw.ImportedAtMs = 0, s.frame.Clock.NowMs
 	if inactive && !refused {
 		p.Flags &^= swarms.FlagCutOff | swarms.FlagReplaced

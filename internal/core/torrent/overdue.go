@@ -59,10 +59,10 @@ func (s *Shard) mayBeOvertaken(a *model.Announce, ageMs int64) bool {
 	if self == swarms.NoPeer {
 		return sw != nil && sw.HeardSince(a.Member, s.frame.Clock.NowMs-ageMs)
 	}
-	try := func(heldMs int64) account.Tally {
+	try := func(heldMs int64) (t account.Tally) {
 		var k account.Account
 		s.swarms.LoadAccount(sw.At(self), &k)
-		t, _ := s.count(&identity.Sender{Swarm: sw, Self: self}, &k, a, heldMs) // only seq is refused
+		_ = s.count(&identity.Sender{Swarm: sw, Self: self}, &k, a, heldMs, &t) // only seq is refused
 		return t
 	}
 	held, prompt := try(ageMs), try(0)

@@ -20,15 +20,19 @@ func (s *Shard) noteEndpoint(sw *swarms.Swarm, p *swarms.Peer, a *model.Announce
 	if !s.frame.Policy.Follows(model.PasskeyUse) || a.OldPasskey {
 		return
 	}
+	// Each member's day begins at a time of its own, which spreads the work.
+	offsetMs := int64(model.Mix(uint64(a.Member)) % model.DayMs)
+	dayBegins := p != nil && (p.HeardAtMs+offsetMs)/model.DayMs != (s.frame.Clock.NowMs+offsetMs)/model.DayMs
+	if p != nil && !dayBegins && p.IsOnlyAt(a.Addr) {
+		return
+	}
 	var buffer [2]netip.AddrPort
 	var known []netip.AddrPort
 	if p != nil {
 		known = sw.AppendAddrs(buffer[:0], p)
-		// Each member's day begins at a time of its own, which spreads the work.
-		offsetMs := int64(model.Mix(uint64(a.Member)) % model.DayMs)
-		if (p.HeardAtMs+offsetMs)/model.DayMs != (s.frame.Clock.NowMs+offsetMs)/model.DayMs {
-			s.sendEndpoints(a.Member, known...)
-		}
+	}
+	if dayBegins {
+		s.sendEndpoints(a.Member, known...)
 	}
 	if addr := swarms.Unmapped(a.Addr); addr.IsValid() && !slices.Contains(known, addr) {
 		s.sendEndpoints(a.Member, addr)

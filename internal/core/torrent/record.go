@@ -9,7 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
-	"github.com/lanternhold/lanternhold/internal/core/torrent/peerlist"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -17,15 +16,11 @@ import (
 // This file is the last stage of an announce. It lists the peer, books its claims in the windows,
 // queues its usage for the ledger and tells the audits.
 
-func (s *Shard) record(who *identity.Sender, k *account.Account, a *model.Announce, t *account.Tally, b *account.Bill) peerlist.Ack {
-	sw := who.Swarm
-	ack := peerlist.Ack{Swarm: sw, Self: who.Self, ListDebt: who.ListDebt, Receipt: t.Receipt, Timed: k.Counter.IsTimed()}
-	ack.Counted = model.Counted{Uploaded: t.Uploaded, Cause: t.Cause(&who.Client, k, a)}
-	if t.Challenged {
-		ack.Ticket = proof.Challenge(t.Receipt)
-	} else if t.Ask {
-		ack.Ticket = t.Receipt
-	}
+// record begins the ack too. listDebt is the member's with this announce.
+func (s *Shard) record(x *passage, listDebt uint16) {
+	a, who, t, b, sw := &x.Announce, &x.who, &x.tally, &x.bill, x.who.Swarm
+	x.ack.Swarm, x.ack.Self, x.ack.ListDebt, who.ListDebt = sw, who.Self, listDebt, listDebt
+	s.watch.TellCanaries(sw, who.Self, &who.Client, a, t, b)
 	if !t.Returned {
 		s.swarms.Announces++
 		sw.Rate.Count(s.frame.Clock.NowMs)
@@ -33,23 +28,25 @@ func (s *Shard) record(who *identity.Sender, k *account.Account, a *model.Announ
 	sw.Learn(a)
 	was := sw.At(who.Self).Role
 	if who.First {
-		s.swarms.SaveAccount(sw.Edit(who.Self), k)
+		s.saveAccount(x, sw.Edit(who.Self))
 		s.join(who, a, t, b)
 	} else {
-		s.update(who, k, a, t, b)
+		s.update(x)
 	}
 	if t.Snatch && who.First && who.Earlier.Interrupted {
 		sw.Edit(who.Interrupted).Flags |= swarms.FlagSnatched // its own word of that may still come
 	}
 	p := sw.Edit(who.Self)
 	s.queueUsage(sw, p, b, t.Snatch)
-	ack.Trial = s.watch.Hear(sw, who.Self, a, window.Heard{
+	x.ack.Trial = s.watch.Hear(sw, who.Self, a, window.Heard{
 		Member: a.Member, Uploaded: t.Uploaded, Charged: b.Charged(), Leecher: p.Role == swarms.RoleLeecher || was == swarms.RoleLeecher,
 		// A redirect's reply is seldom read, so the request that follows it speaks to the audits.
 		Current:  !who.First && t.Age >= proof.Repeated && !t.Ask,
 		Inferred: t.Inferred || who.First || t.Pending.Up > 0,
-	})
-	return ack
+	}, t)
+	if a.Terms.Padding != 0 && sw.Buffer != nil {
+		sw.Buffer.NotePadding(a.Terms.Padding, &s.frame.Policy)
+	}
 }
 
 // join records a peer's first announce. That counts nothing, unless its client has been launched since another was heard.
@@ -77,42 +74,42 @@ func (s *Shard) join(who *identity.Sender, a *model.Announce, t *account.Tally, 
 }
 
 // update records the announce of a known peer.
-func (s *Shard) update(who *identity.Sender, k *account.Account, a *model.Announce, t *account.Tally, b *account.Bill) {
-	sw, p := who.Swarm, who.Swarm.Edit(who.Self)
+func (s *Shard) update(x *passage) {
+	a, t, sw, p := &x.Announce, &x.tally, x.who.Swarm, x.who.Swarm.Edit(x.who.Self)
 	s.noteEndpoint(sw, p, a)
+	fromMs, was, stopped := s.claimFromMs(p, a, t, &x.bill), p.Role, a.Event == model.EventStopped && t.Age != proof.Stale
+	if s.registry.Superseded(p, a) {
+		stopped = stopped && !p.Listed()
+	} else if t.Tense < account.Past {
+		s.renew(&x.who, p, a, t)
+	}
+	s.saveAccount(x, p)
+	claims := t.Claims() || was == swarms.RoleLeecher && stopped
+	if joins := was == swarms.RoleGone && p.Role == swarms.RoleLeecher && t.After.Left > 0; !claims && !joins {
+		return
+	}
 	claim := evidence.Claim{
-		Member: a.Member, Period: model.Period{FromMs: s.claimFromMs(p, k, a, t, b), ToMs: s.frame.Clock.NowMs},
-		Corrupt: t.Corrupt, LeftBefore: t.Before.Left, LeftAfter: t.After.Left, AfterReset: t.Inferred,
-		Stopped: a.Event == model.EventStopped && t.Age != proof.Stale,
+		Member: a.Member, Period: model.Period{FromMs: fromMs, ToMs: s.frame.Clock.NowMs},
+		Corrupt: t.Corrupt, LeftBefore: t.Before.Left, LeftAfter: t.After.Left, AfterReset: t.Inferred, Stopped: stopped,
 	}
 	if t.Uploaded > 0 && a.Seq == 0 {
-		claim.IdleMs = swarms.ClampMs(claim.FromMs - t.ProvenCurrentMs())
+		claim.IdleMs = swarms.ClampMs(fromMs - t.ProvenCurrentMs())
 	}
-	was := p.Role
-	if s.registry.Superseded(p, a) {
-		claim.Stopped = claim.Stopped && !p.Listed()
-	} else if t.Tense < account.Past {
-		s.renew(who, k, a, t)
-	}
-	s.swarms.SaveAccount(p, k)
-	switch changed := t.Moved() || claim.Corrupt != 0 || claim.LeftAfter != claim.LeftBefore; {
-	case changed, was == swarms.RoleLeecher && claim.Stopped:
-		s.book(sw, p, claim, b)
-	case was == swarms.RoleGone && p.Role == swarms.RoleLeecher && claim.LeftAfter > 0:
+	if !claims {
 		claim.FromMs, claim.Joined = claim.ToMs, true
-		s.book(sw, p, claim, b)
 	}
+	s.book(sw, p, claim, &x.bill)
 }
 
 // claimFromMs returns when the bytes that a has counted may have begun to move.
-func (s *Shard) claimFromMs(p *swarms.Peer, k *account.Account, a *model.Announce, t *account.Tally, b *account.Bill) int64 {
+func (s *Shard) claimFromMs(p *swarms.Peer, a *model.Announce, t *account.Tally, b *account.Bill) int64 {
 	nowMs, fromMs := s.frame.Clock.NowMs, min(p.CurrentAtMs(), b.FromMs)
 	switch {
 	case !t.Moved():
 		return fromMs
 	case t.Age != proof.Newest, a.Uploaded-t.Before.Uploaded > model.Add(t.Uploaded, t.Pending.Up):
 		return min(fromMs, nowMs-s.frame.Policy.DueAfterMs()) // the announce that last vouched for p has overtaken a
-	case !k.Repeating:
+	case !t.Repeating:
 		return fromMs
 	}
 	// That announce was a repeat, and so perhaps a copy. Nobody reads the reply to a copy.
@@ -138,10 +135,10 @@ func (s *Shard) book(sw *swarms.Swarm, p *swarms.Peer, whole evidence.Claim, b *
 }
 
 // renew records that a known peer has been heard, and lists it as it says.
-func (s *Shard) renew(who *identity.Sender, k *account.Account, a *model.Announce, t *account.Tally) {
-	sw, p := who.Swarm, who.Swarm.Edit(who.Self)
+func (s *Shard) renew(who *identity.Sender, p *swarms.Peer, a *model.Announce, t *account.Tally) {
+	sw := who.Swarm
 	sinceMs, speaks := s.frame.Clock.NowMs-p.HeardAtMs, t.Age != proof.Stale
-	if complete := t.After.Left == 0 || k.Lacks() == 0 || speaks && a.Left == 0; complete && s.registry.HasSeededUntilNow(p, a, t) {
+	if complete := t.After.Left == 0 || t.Lacks == 0 || speaks && a.Left == 0; complete && s.registry.HasSeededUntilNow(p, a, t) {
 		s.registry.Earn(sw, p)
 	}
 	if speaks && p.ID != a.PeerID {
@@ -154,7 +151,7 @@ func (s *Shard) renew(who *identity.Sender, k *account.Account, a *model.Announc
 	// for the counters only if it comes about when one is expected. No repeat of a start is.
 	expected := t.Age == proof.Repeated && sinceMs >= s.frame.Policy.IntervalMs/2 && a.Event != model.EventStarted
 	if (t.Age == proof.Newest || expected) && t.Pending == (proof.Pair{}) {
-		p.StaleMs, k.Repeating = 0, expected
+		p.StaleMs, t.Repeating = 0, expected
 	}
 	// A run that a redirect has confirmed has had no announce yet.
 	if !t.Returned || p.Activity.Announces == 0 && s.frame.Policy.Follows(model.PresenceApart) {
@@ -170,6 +167,9 @@ func (s *Shard) renew(who *identity.Sender, k *account.Account, a *model.Announc
 
 // queueUsage tells the ledger what an announce has added.
 func (s *Shard) queueUsage(sw *swarms.Swarm, p *swarms.Peer, b *account.Bill, snatch bool) {
+	if b.ItemCount == 1 && b.Items()[0].Pair == (proof.Pair{}) && !snatch && !s.registry.SeedingIsDue(p) {
+		return
+	}
 	for i, item := range b.Items() {
 		usage := outbox.Usage{
 			Member: p.Member, InfoHash: sw.Hash, SiteID: sw.SiteID, Uploaded: item.Up, Downloaded: item.Down, UpPercent: item.UpPercent, DownPercent: item.DownPercent,

@@ -69,10 +69,9 @@ type Shard struct {
 	slotCensus   slotCensus
 
 	// The rest is no part of a snapshot.
-	announcing model.Announce
-	opened     account.Account
-	earlier    level3Scratch
-	largePage  largePage
+	passage   passage
+	earlier   level3Scratch
+	largePage largePage
 }
 
 // New returns an empty shard. policy is the cluster's founding one.

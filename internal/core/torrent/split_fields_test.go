@@ -21,7 +21,7 @@ var fieldsAtASplit = map[string]string{
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		watched trials spares downloads listedPeers canaryIndex`,
 	"holds nothing of its own between two commands of level 4": `
-		archive counters doubts packer scratch counting encoded announcing opened earlier largePage importing plainLists`,
+		archive counters doubts packer scratch counting encoded passage earlier largePage importing plainLists`,
 }
 
 func TestASplitAccountsForEveryField(t *testing.T) {
@@ -29,7 +29,7 @@ func TestASplitAccountsForEveryField(t *testing.T) {
 	var check func(owner reflect.Type)
 	check = func(owner reflect.Type) {
 		for field := range owner.Fields() {
-			isPart := owner == reflect.TypeFor[Shard]() && strings.HasPrefix(field.Type.PkgPath(), owner.PkgPath()+"/") && field.Name != "opened"
+			isPart := owner == reflect.TypeFor[Shard]() && strings.HasPrefix(field.Type.PkgPath(), owner.PkgPath()+"/")
 			connection := field.Type.Kind() == reflect.Pointer && slices.Contains([]string{"Frame", "swarms", "teller", "watch", "outbox"}, field.Name)
 			if isPart {
 				check(field.Type)

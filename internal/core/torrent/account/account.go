@@ -82,16 +82,10 @@ func bitIf(set bool, bit uint64) uint64 {
 // Code implements codec.Value.
 func (k *Account) Code(c *codec.Coder) {
 	c.SetSparse()
-	d := &k.Download
-	bits := bitIf(k.Counter.Begun(), accountCounts) | bitIf(k.Key != 0, accountKeyed) | bitIf(k.Repeating, accountRepeating) |
-		bitIf(d.Lacks, accountLacks) | bitIf(d.Fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
-		bitIf(k.Corrupt != 0, accountCorrupt) | bitIf(k.Heritage.Present, accountInherits) | bitIf(!k.Terms.empty(), accountKeepsTerms) |
-		bitIf(k.Turn != Turn{}, accountTakesTurns) | bitIf(k.HomeAtMs != 0, accountImported) |
-		bitIf(len(k.Level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
-		bitIf(k.Terms.unplaced.count > 0, accountUnplaced) | bitIf(k.Terms.cover.spentAtMs != 0, accountSpent) | bitIf(k.Terms.pays, accountPays) |
-		bitIf(k.word.atMs != 0, accountWord) | bitIf(k.Elsewhere != PaidElsewhere{}, accountPaidElsewhere) |
-		bitIf(k.FirstRise.bytes != proof.Pair{}, accountFirstRise) | bitIf(k.hasDates(), accountDated) |
-		bitIf(k.Terms.ceiling != ceiling{}, accountCeiling) | bitIf(k.hasRevisions(), accountRevisions)
+	d, bits := &k.Download, uint64(0)
+	if !c.Decoding() {
+		bits = k.bits()
+	}
 	if codec.Uint(c, &bits); bits >= accountBitsEnd {
 		c.FailTooNew("a peer's account has unknown parts")
 	}
@@ -153,6 +147,21 @@ func (k *Account) Code(c *codec.Coder) {
 	if bits&accountCounts != 0 {
 		k.Counter.Code(c)
 	}
+}
+
+// bits says which parts are in use.
+func (k *Account) bits() uint64 {
+	d, terms := &k.Download, &k.Terms
+	bits := bitIf(k.Counter.Begun(), accountCounts) | bitIf(k.Key != 0, accountKeyed) | bitIf(k.Repeating, accountRepeating) |
+		bitIf(d.Lacks, accountLacks) | bitIf(d.Fetched, accountFetched) | bitIf(d.addedAgain, accountAddedAgain) |
+		bitIf(k.Corrupt != 0, accountCorrupt) | bitIf(k.Heritage.Present, accountInherits) | bitIf(!terms.empty(), accountKeepsTerms) |
+		bitIf(k.Turn != Turn{}, accountTakesTurns) | bitIf(k.HomeAtMs != 0, accountImported) |
+		bitIf(len(k.Level3) > 0, accountHasLevel3) | bitIf(k.away != awayRequest{}, accountAway) | bitIf(k.heardAtHome, accountHeardAtHome) |
+		bitIf(terms.unplaced.count > 0, accountUnplaced) | bitIf(terms.cover.spentAtMs != 0, accountSpent) | bitIf(terms.pays, accountPays) |
+		bitIf(k.word.atMs != 0, accountWord) | bitIf(k.Elsewhere != PaidElsewhere{}, accountPaidElsewhere) |
+		bitIf(k.FirstRise.bytes != proof.Pair{}, accountFirstRise) | bitIf(k.hasDates(), accountDated) | bitIf(terms.ceiling != ceiling{}, accountCeiling)
+	const keepsMultipliers = accountKeepsTerms | accountUnplaced | accountAway | accountFirstRise | accountCeiling
+	return bits | bitIf(bits&keepsMultipliers != 0 && k.hasRevisions(), accountRevisions)
 }
 
 // Decode reads the bytes of an account. No bytes are an empty one.

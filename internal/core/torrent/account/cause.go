@@ -6,13 +6,13 @@ import (
 )
 
 // Cause says why an announce counted the upload that it did. It shapes the reply and never the state.
-func (t *Tally) Cause(who *Client, k *Account, a *model.Announce) model.Cause {
+func (t *Tally) Cause(who *Client, a *model.Announce) model.Cause {
 	switch {
 	case who.OtherSwarmAtMs != 0:
 		return model.CauseOtherHash
 	case t.Away:
 		return model.CauseImportedElsewhere
-	case k.Heritage.Present && a.Uploaded > 0:
+	case t.inDoubt && a.Uploaded > 0:
 		return model.CauseNewBase
 	case t.Pending.Up > 0:
 		return model.CauseAwaitsProof

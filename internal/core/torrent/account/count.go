@@ -26,6 +26,17 @@ type Tally struct {
 	askedMs int64
 	// Challenged says that its own redirect only asks whether the client is there, and newID that its peer id is not its record's.
 	Challenged, newID bool
+
+	// The rest is all that recording needs of the account. Fetched is its latest downloaded, Timed its counter's
+	// IsTimed, and inDoubt says that it still has its heritage.
+	Lacks, Fetched            int64
+	Repeating, Timed, inDoubt bool
+}
+
+// Conclude follows the count and the price.
+func (t *Tally) Conclude(k *Account) {
+	t.Lacks, t.Fetched = k.Lacks(), k.Latest().Downloaded
+	t.Repeating, t.Timed, t.inDoubt = k.Repeating, k.Counter.IsTimed(), k.Heritage.Present
 }
 
 // Moved reports whether any bytes have counted.
@@ -47,8 +58,8 @@ func (s *Teller) Arrival(k *Account, heldMs int64) proof.Arrival {
 	return proof.Arrival{NowMs: s.Clock.NowMs, Policy: &s.Policy, HeldMs: heldMs, HomeAtMs: s.HomeAtMs(k), Scratch: &s.counting}
 }
 
-// Count finds what a adds. It changes only k, and may mark who's record as snatched.
-func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arrival) (t Tally, err error) {
+// Count fills t, which is zero, with what a adds. It changes only k, and may mark who's record as snatched.
+func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arrival, t *Tally) error {
 	p := &who.Record
 	at.AfterMs = max(at.AfterMs, who.OtherSwarmAtMs)
 	t.Before = k.Latest()
@@ -59,7 +70,7 @@ func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arri
 	begins := !k.Counter.Begun()
 	t.Outcome = k.Counter.Observe(a, at)
 	if t.Forgotten {
-		return Tally{}, ErrSeqForgotten
+		return ErrSeqForgotten
 	}
 	if rebased && !who.First {
 		t.from = k.Paid()
@@ -69,21 +80,21 @@ func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arri
 	}
 	switch t.After = k.Counter.Latest(); {
 	case !s.Policy.Follows(model.PresenceApart):
-		if s.mayPrecedeItsStopped(a, &t) {
+		if s.mayPrecedeItsStopped(a, t) {
 			t.Age = proof.Stale
 		}
 	case !who.First:
 		if t.newID = p.ID != a.PeerID; t.Returned {
 			t.askedMs = k.Counter.AskedAtMs(a.Ticket, a, s.Clock.NowMs)
 		}
-		s.placeInTime(who, k, a, &t)
+		s.placeInTime(who, k, a, t)
 	}
-	k.Elsewhere.deduct(a, &t)
-	s.addFirstRise(k, a, &t, p.Hidden)
+	k.Elsewhere.deduct(a, t)
+	s.addFirstRise(k, a, t, p.Hidden)
 	if who.Legacy.GoesOn {
 		t.Uploaded, t.Downloaded, t.Inferred = who.Legacy.Rise.Up, who.Legacy.Rise.Down, true
 	} else if begins {
-		s.countRelaunch(who.Relaunch, k, a, &t)
+		s.countRelaunch(who.Relaunch, k, a, t)
 	}
 	if who.First {
 		if k.Counter.TakeOver(who.Legacy); who.Legacy.IsLate() && who.Earlier.Snatched {
@@ -92,32 +103,32 @@ func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arri
 		k.Corrupt, k.Download = a.Corrupt, Download{Lacks: a.Left > 0, Fetched: a.Left > 0 && a.Downloaded > 0}
 		t.Finished = who.finishesAtFirst(a) && !who.Earlier.MayHaveStopped || t.Downloaded > 0 && a.Left == 0 && who.Earlier.Left > 0 || who.FinishedInLostTime
 		t.Snatch = t.Finished && !who.Earlier.Snatched && !p.Snatched
-		return t, nil
+		return nil
 	}
-	t.Corrupt = k.countCorrupt(a, &t)
+	t.Corrupt = k.countCorrupt(a, t)
 	if t.Tense != present && k.Lacks() == 0 {
-		t.Snatch = k.Download.followLate(a, &t, p)
+		t.Snatch = k.Download.followLate(a, t, p)
 		t.Finished = t.Snatch
 	} else {
-		t.Finished, t.Snatch = k.Download.follow(a, &t, p, who.Size)
+		t.Finished, t.Snatch = k.Download.follow(a, t, p, who.Size)
 	}
-	return t, nil
+	return nil
 }
 
 // CountAnswer takes a if it follows a proof.Challenge. Its bytes have been counted before the redirect.
-func (s *Teller) CountAnswer(who *Client, k *Account, a *model.Announce) (t Tally, answers bool) {
+func (s *Teller) CountAnswer(who *Client, k *Account, a *model.Announce, t *Tally) (answers bool) {
 	if a.Ticket.Empty() || a.Seq != 0 || !s.Policy.Follows(model.PresenceApart) {
-		return t, false
+		return false
 	}
-	t.Receipt = proof.Challenge(a.Ticket)
-	if t.askedMs = k.Counter.AskedAtMs(t.Receipt, a, s.Clock.NowMs); t.askedMs == 0 {
-		return t, false
+	receipt := proof.Challenge(a.Ticket)
+	if t.askedMs = k.Counter.AskedAtMs(receipt, a, s.Clock.NowMs); t.askedMs == 0 {
+		return false
 	}
 	p := &who.Record
-	t.Returned, t.from, t.Before, t.After = true, k.Paid(), k.Latest(), k.Latest()
-	s.placeInTime(who, k, a, &t)
-	t.Finished, t.Snatch = k.Download.follow(a, &t, p, who.Size)
-	return t, true
+	t.Receipt, t.Returned, t.from, t.Before, t.After = receipt, true, k.Paid(), k.Latest(), k.Latest()
+	s.placeInTime(who, k, a, t)
+	t.Finished, t.Snatch = k.Download.follow(a, t, p, who.Size)
+	return true
 }
 
 // mayPrecedeItsStopped reports whether a comes just after its peer's stopped, and looks like a request of the

@@ -142,7 +142,7 @@ func SumOf(a, b proof.Pair) proof.Pair {
 }
 
 // Price alone decides the multipliers of counted bytes.
-func (s *Teller) Price(who *Client, k *Account, a *model.Announce, t *Tally) Bill {
+func (s *Teller) Price(who *Client, k *Account, a *model.Announce, t *Tally, b *Bill) {
 	s.SpentTokens.TakeOutOf(a)
 	p, today := &who.Record, multipliersOf(&a.Terms)
 	reached := SumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
@@ -161,7 +161,7 @@ func (s *Teller) Price(who *Client, k *Account, a *model.Announce, t *Tally) Bil
 			k.followCeiling(a, t, own)
 		}
 	}
-	b := k.Terms.bill(t.from, reached, today, a.Authorization.MovingIn || s.Policy.Follows(model.FreeAcrossRestores))
+	k.Terms.bill(b, t.from, reached, today, a.Authorization.MovingIn || s.Policy.Follows(model.FreeAcrossRestores))
 	switch {
 	case old:
 	case t.Pending != proof.Pair{}:
@@ -177,7 +177,6 @@ func (s *Teller) Price(who *Client, k *Account, a *model.Announce, t *Tally) Bil
 		k.Terms.cover = spared
 	}
 	s.deferred.lower(frame.Subject{Member: a.Member, Hash: a.InfoHash}, today.DownPercent)
-	return b
 }
 
 // spareCover takes what is left of a spent token's cover out of k, if a is of a later download.
@@ -311,8 +310,12 @@ func (k *KeptTerms) offer(o offer) {
 }
 
 // bill prices the bytes between two positions, and forgets the offers that they use up.
-func (k *KeptTerms) bill(from, to proof.Pair, today multipliers, waives bool) Bill {
-	b := Bill{FromMs: math.MaxInt64}
+func (k *KeptTerms) bill(b *Bill, from, to proof.Pair, today multipliers, waives bool) {
+	b.ItemCount, b.FromMs = 0, math.MaxInt64
+	if k.OfferCount == 0 && k.cover.through <= from.Down {
+		b.items[0], b.ItemCount = Billed{Pair: ExcessOf(to, from), multipliers: today}, 1
+		return
+	}
 	take := func(through proof.Pair, terms multipliers, pricedAtMs int64) (took bool) {
 		bytes := proof.Pair{Up: max(0, min(through.Up, to.Up)-from.Up), Down: max(0, min(through.Down, to.Down)-from.Down)}
 		covered := Billed{Pair: proof.Pair{Down: min(bytes.Down, max(0, k.cover.through-from.Down))}, multipliers: terms}
@@ -339,7 +342,6 @@ func (k *KeptTerms) bill(from, to proof.Pair, today multipliers, waives bool) Bi
 	if take(to, today, 0); b.ItemCount == 0 {
 		b.items[0], b.ItemCount = Billed{multipliers: today}, 1
 	}
-	return b
 }
 
 // OfferLot makes an offer of bytes that feature level 3 has held back.

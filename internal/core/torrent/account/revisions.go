@@ -27,31 +27,41 @@ func firstRenamed(offers []offer) int {
 	return -1
 }
 
-// eachKept visits the multipliers of all of k's bytes that have yet to be counted.
-func (k *Account) eachKept(visit func(*multipliers)) {
-	for _, offers := range [...][]offer{k.Terms.offers[:k.Terms.OfferCount], k.Terms.unplaced.reports[:k.Terms.unplaced.count]} {
-		for i := range offers {
-			visit(&offers[i].multipliers)
-		}
+// kept lists the multipliers of all of k's bytes that have yet to be counted, and then nil. A visitor would move each account to the heap.
+func (k *Account) kept() (all [2*offersMax + 4]*multipliers) {
+	n := 0
+	for i := range k.Terms.OfferCount {
+		all[n], n = &k.Terms.offers[i].multipliers, n+1
+	}
+	for i := range k.Terms.unplaced.count {
+		all[n], n = &k.Terms.unplaced.reports[i].multipliers, n+1
 	}
 	if k.away != (awayRequest{}) {
-		visit(&k.firstAway.multipliers)
-		visit(&k.away.multipliers)
+		all[n], all[n+1], n = &k.firstAway.multipliers, &k.away.multipliers, n+2
 	}
 	if k.FirstRise.bytes != (proof.Pair{}) {
-		visit(&k.FirstRise.base.multipliers)
+		all[n], n = &k.FirstRise.base.multipliers, n+1
 	}
 	if k.Terms.ceiling != (ceiling{}) {
-		visit(&k.Terms.ceiling.multipliers)
+		all[n] = &k.Terms.ceiling.multipliers
 	}
+	return all
 }
 
-func (k *Account) hasRevisions() (found bool) {
-	k.eachKept(func(m *multipliers) { found = found || m.Revision != 0 })
-	return found
+func (k *Account) hasRevisions() bool {
+	for _, m := range k.kept() {
+		if m != nil && m.Revision != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 // codeRevisions follows all that they belong to.
 func (k *Account) codeRevisions(c *codec.Coder) {
-	k.eachKept(func(m *multipliers) { m.Revision.Code(c) })
+	for _, m := range k.kept() {
+		if m != nil {
+			m.Revision.Code(c)
+		}
+	}
 }

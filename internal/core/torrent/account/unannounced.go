@@ -24,14 +24,14 @@ func (s *Teller) CountAway(k *Account, home *model.Announce) (b Bill, left int64
 }
 
 // billUncounted prices bytes that have counted with no announce. They lie between from and k's count, and those without an offer get terms.
-func (s *Teller) billUncounted(k *Account, from proof.Pair, terms multipliers) Bill {
-	to := k.Paid()
-	if !s.Policy.Follows(model.WaitsEnd) {
-		return k.Terms.bill(from, to, terms, false)
+func (s *Teller) billUncounted(k *Account, from proof.Pair, terms multipliers) (b Bill) {
+	to, waits := k.Paid(), s.Policy.Follows(model.WaitsEnd)
+	if waits {
+		from = SumOf(from, k.Elsewhere.take(ExcessOf(to, from)))
 	}
-	from = SumOf(from, k.Elsewhere.take(ExcessOf(to, from)))
 	// No announce says whether the site has rules to repeat, so a download across a restore always waits for that answer.
-	return k.Terms.bill(from, to, terms, true)
+	k.Terms.bill(&b, from, to, terms, waits)
+	return b
 }
 
 // PriceLapse prices what k has counted since it stood at from, when a wait has ended.

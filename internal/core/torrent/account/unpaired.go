@@ -39,13 +39,12 @@ func (s *Teller) UnmarkEcho(a *model.Announce) (otherSwarmAtMs int64) {
 	if [2]byte(mark[:]) != [2]byte(own[:]) {
 		return 0
 	}
-	bare := model.ReceiptOf(echo[:end])
 	if mark != own {
-		if otherSwarmAtMs, _ = proof.Peek(&bare); otherSwarmAtMs == 0 {
+		if otherSwarmAtMs, _ = proof.Peek(new(model.ReceiptOf(echo[:end]))); otherSwarmAtMs == 0 {
 			return 0 // it is from before ids had marks
 		}
 	}
-	a.Echo = bare
+	a.Echo.Shorten(end)
 	return min(otherSwarmAtMs, s.Clock.NowMs)
 }
 
@@ -54,17 +53,14 @@ func (k *Account) TakesTurns(a *model.Announce) bool {
 	return a.Authorization.TurnAtMs != 0 || k.Turn != Turn{}
 }
 
-// TrackerID returns the id for the reply to a. otherSwarmAtMs is its sender's.
-func (s *Teller) TrackerID(a *model.Announce, receipt *model.Receipt, otherSwarmAtMs int64) model.Receipt {
-	var marked [model.ReceiptBytesMax]byte
-	switch size := len(receipt.Bytes()); {
-	case otherSwarmAtMs != 0 && otherSwarmAtMs >= s.Clock.Ago(takeOverMs):
-		return model.Receipt{}
-	case size == 0, size+len(idMark{}) > len(marked), !s.marksIDsOf(a):
-		return *receipt
+// MakeTrackerID turns a receipt into the id for the reply to a. otherSwarmAtMs is its sender's.
+func (s *Teller) MakeTrackerID(a *model.Announce, receipt *model.Receipt, otherSwarmAtMs int64) {
+	if otherSwarmAtMs != 0 && otherSwarmAtMs >= s.Clock.Ago(takeOverMs) {
+		*receipt = model.Receipt{}
+	} else if !receipt.Empty() && s.marksIDsOf(a) {
+		mark := markOf(a)
+		receipt.Extend(mark[:])
 	}
-	mark := markOf(a)
-	return model.ReceiptOf(append(append(marked[:0], receipt.Bytes()...), mark[:]...))
 }
 
 // LeaveToOtherSwarm moves the count on without paying it, and does the same for what a has yet to prove.

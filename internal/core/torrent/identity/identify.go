@@ -34,6 +34,18 @@ func keyTag(a *model.Announce) uint32 {
 	return 0
 }
 
+// FindListed is Identify for the usual announce. It returns the listed record of a's peer id, if nothing is in the way
+// of that, and otherwise NoPeer. It changes nothing.
+func (s *Registry) FindListed(sw *swarms.Swarm, a *model.Announce) int32 {
+	if sw == nil || a.PeerID.IsTransmission() || findParked(sw, a) >= 0 {
+		return swarms.NoPeer
+	}
+	if self := sw.Find(a.Member, &a.PeerID); self != swarms.NoPeer && sw.At(self).Listed() && !s.Superseded(sw.At(self), a) {
+		return self
+	}
+	return swarms.NoPeer
+}
+
 // Identify decodes the account of a's client into k. sw is its swarm, which is about to change, or nil. An error means that nothing has changed.
 func (s *Registry) Identify(sw *swarms.Swarm, a *model.Announce, k *account.Account) (who Sender, err error) {
 	who = Sender{Swarm: sw, Self: swarms.NoPeer}

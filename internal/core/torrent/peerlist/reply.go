@@ -41,6 +41,9 @@ func (d *Draws) Below(n int) int {
 // Reply builds the acknowledgement of an announce that has been applied.
 func (s *Lister) Reply(a *model.Announce, ack *Ack) []byte {
 	t, sw, self := &s.scratch, ack.Swarm, ack.Self
+	if a.CountOnly {
+		return t.encode(&model.AnnounceReply{Ticket: ack.Ticket, Counted: ack.Counted})
+	}
 	t.witnesses, t.v4, t.v6, t.ids4, t.ids6 = nil, t.v4[:0], t.v6[:0], t.ids4[:0], t.ids6[:0]
 	if sw.Watched {
 		t.witnesses = s.witnessesFor(sw, a.Member)
@@ -100,6 +103,10 @@ func (s *Lister) Reply(a *model.Announce, ack *Ack) []byte {
 	if ack.Trial.Counts {
 		reply.Leechers = max(reply.Leechers, window.TrialLeechers)
 	}
+	return t.encode(&reply)
+}
+
+func (t *scratch) encode(reply *model.AnnounceReply) []byte {
 	c := codec.Encoder(append(t.encoded[:0], fsm.ReplyOK))
 	reply.Code(&c)
 	t.encoded = c.Buffer()

@@ -90,8 +90,19 @@ func (sw *Swarm) SetEndpoints(p *Peer, e Endpoints) {
 	}
 }
 
+// IsOnlyAt reports whether addr is p's one endpoint, and is of IPv4. That is usual, and quick to tell.
+func (p *Peer) IsOnlyAt(addr netip.AddrPort) bool {
+	if !addr.Addr().Is4() || p.Flags&FlagWide != 0 {
+		return false
+	}
+	return addr.Addr().As4() == [4]byte(p.address[:]) && addr.Port() == binary.BigEndian.Uint16(p.address[4:]) && addr.Port() != 0
+}
+
 // Locate records that a peer announced from addr, sinceMs after its previous announce.
 func (sw *Swarm) Locate(i int32, addr netip.AddrPort, sinceMs, listedMs int64, reach func(netip.Addr) Scope) {
+	if sw.At(i).IsOnlyAt(addr) {
+		return
+	}
 	p := sw.Edit(i)
 	e := sw.EndpointsOf(p)
 	e.Locate(addr, sinceMs, listedMs, reach)

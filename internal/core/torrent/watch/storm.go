@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/neighbours"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -21,7 +22,7 @@ const (
 )
 
 // followStorm gives an announce to the swarm's neighbours, and starts them if it makes a storm.
-func (s *Watch) followStorm(sw *swarms.Swarm, self int32, news *window.Heard) {
+func (s *Watch) followStorm(sw *swarms.Swarm, self int32, news *window.Heard, t *account.Tally) {
 	leechers, seeders := len(sw.List(swarms.RoleLeecher)), len(sw.List(swarms.RoleSeeder))
 	awaitsSize := sw.PieceLength == model.UnknownShape.PieceLength && s.Policy.Follows(model.ResizedStorms)
 	starts := sw.Storm == nil && leechers >= stormLeechers && seeders <= leechers && leechers+seeders <= foundersMax &&
@@ -37,7 +38,7 @@ func (s *Watch) followStorm(sw *swarms.Swarm, self int32, news *window.Heard) {
 	seed := model.Mix(uint64(s.Clock.NowMs) + model.Mix(uint64(s.swarms.Announces)))
 	if !starts {
 		p := sw.At(self)
-		heard := s.standing(p)
+		heard := s.standing(p, t)
 		heard.Uploaded, heard.Stopped = news.Uploaded, !p.Listed() && sw.LatestPeer(p.Member) == nil
 		if s.Policy.Follows(model.StormTours) {
 			heard.Charged = news.Charged
@@ -51,7 +52,7 @@ func (s *Watch) followStorm(sw *swarms.Swarm, self int32, news *window.Heard) {
 	}
 	var founders []neighbours.Announce
 	for p := range sw.ListedPeers(0) {
-		founders = append(founders, s.standing(p))
+		founders = append(founders, s.standing(p, nil))
 	}
 	sw.Storm = neighbours.New(founders, max(sw.Size, model.UnknownShape.Size), s.Policy.IntervalMs, s.Clock.NowMs, seed)
 	if s.Policy.Follows(model.StormTours) {
@@ -69,9 +70,16 @@ func countMembers(sw *swarms.Swarm, r swarms.Role) int {
 	return len(slices.Compact(members))
 }
 
-func (s *Watch) standing(p *swarms.Peer) neighbours.Announce {
-	counted := s.swarms.Counted(p)
-	return neighbours.Announce{Member: p.Member, Left: counted.Left(), Seeds: p.Role == swarms.RoleSeeder, Downloaded: counted.Downloaded() > 0 && p.Role == swarms.RoleSeeder}
+// standing reads p's account, unless t has just concluded with that.
+func (s *Watch) standing(p *swarms.Peer, t *account.Tally) neighbours.Announce {
+	var left, downloaded int64
+	if t != nil {
+		left, downloaded = t.Lacks, t.Fetched
+	} else {
+		counted := s.swarms.Counted(p)
+		left, downloaded = counted.Left(), counted.Downloaded()
+	}
+	return neighbours.Announce{Member: p.Member, Left: left, Seeds: p.Role == swarms.RoleSeeder, Downloaded: downloaded > 0 && p.Role == swarms.RoleSeeder}
 }
 
 // stormScene completes a scene in which a member has only its neighbours to upload to.

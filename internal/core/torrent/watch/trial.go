@@ -8,6 +8,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -140,11 +141,11 @@ func (s *Watch) reportTrial(event *model.WitnessEvent) {
 	s.swarms.Reschedule(sw)
 }
 
-// Hear follows an announce in the swarm's audits, and returns what a trial adds to its reply.
-func (s *Watch) Hear(sw *swarms.Swarm, self int32, a *model.Announce, heard window.Heard) (reply window.TrialReply) {
+// Hear follows an announce in the swarm's audits, and returns what a trial adds to its reply. t spares it reading the account, and may be nil.
+func (s *Watch) Hear(sw *swarms.Swarm, self int32, a *model.Announce, heard window.Heard, t *account.Tally) (reply window.TrialReply) {
 	heard.Stopped = a.Event == model.EventStopped
 	if sw.Storm != nil || !s.Importing { // half an import says nothing of a swarm's shape
-		s.followStorm(sw, self, &heard)
+		s.followStorm(sw, self, &heard, t)
 	}
 	if sw.Watched {
 		sw.Buffer.Hear(heard, s.Clock.NowMs)
