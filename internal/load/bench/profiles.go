@@ -18,7 +18,11 @@ func (b *bench) saveProfiles(ctx context.Context, run int) {
 			fetching.Go(func() {
 				url := fmt.Sprintf("%s/debug/pprof/%s?seconds=%d", api, profile, max(1, int(b.options.Duration.Seconds())))
 				path := filepath.Join(b.options.Profiles, fmt.Sprintf("%s-%d-%d.pprof", kind, run, node+1))
-				if err := download(ctx, url, b.target.Token, path); err != nil {
+				profile, err := get(ctx, url, b.target.Token)
+				if err == nil {
+					err = os.WriteFile(path, profile, 0o600)
+				}
+				if err != nil {
 					b.say("no profile of node %d: %v", node+1, err)
 				}
 			})
@@ -27,25 +31,22 @@ func (b *bench) saveProfiles(ctx context.Context, run int) {
 	fetching.Wait()
 }
 
-// download asks one node and waits as long as it takes, where the API's client would go on to another.
-func download(ctx context.Context, url, token, path string) error {
+// get asks one node and waits as long as it takes, where the API's client would go on to another.
+func get(ctx context.Context, url, token string) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+token)
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
 	body, err := io.ReadAll(response.Body)
-	if err != nil {
-		return err
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s: %s", response.Status, body)
 	}
-	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("%s: %s", response.Status, body)
-	}
-	return os.WriteFile(path, body, 0o600)
+	return body, err
 }

@@ -20,6 +20,8 @@ const (
 	searchDescent = 0.95
 	// silenceShownMs is the shortest stretch without acknowledgements that a run's line mentions.
 	silenceShownMs = 300
+	// backlogShownSec is likewise the shortest backlog.
+	backlogShownSec = 0.1
 	// rest lets the servers empty their queues between two runs of different rates.
 	rest = 2 * time.Second
 )
@@ -40,8 +42,7 @@ type Run struct {
 	CPUMicros float64 `json:"cpu_us_per_announce"`
 	// ResidentMiB is the most that one server process held.
 	ResidentMiB int `json:"resident_mib"`
-	// FinalizationLagSec is the longest that a due window was seen waiting.
-	FinalizationLagSec float64 `json:"finalization_lag_sec"`
+	Background
 	// Disturbance says what happened beside the run.
 	Disturbance string `json:"disturbance,omitempty"`
 }
@@ -89,6 +90,9 @@ func (r *Run) String() string {
 	}
 	if r.FinalizationLagSec > 0 {
 		fmt.Fprintf(&text, "; windows waited %.1f s", r.FinalizationLagSec)
+	}
+	if r.LongSlices > 0 || r.BacklogSec >= backlogShownSec {
+		fmt.Fprintf(&text, "; %d slices over 2 ms, backlog %.1f s", r.LongSlices, r.BacklogSec)
 	}
 	for _, name := range callNames {
 		if calls := r.Calls[name]; calls.Count > 0 {
@@ -216,7 +220,7 @@ func (b *bench) run(ctx context.Context, rate float64, start time.Time) (*Run, e
 	watchers.Go(func() {
 		for watching.Err() == nil {
 			run.ResidentMiB = max(run.ResidentMiB, readUsage(b.target.PIDs).largestResidentMiB)
-			run.FinalizationLagSec = max(run.FinalizationLagSec, b.finalizationLagSec(watching))
+			b.watchBackground(watching, &run.Background)
 			sleep.For(watching, time.Second)
 		}
 	})

@@ -1,11 +1,7 @@
 package bench
 
 import (
-	"context"
-	"net/http"
-	"regexp"
 	"slices"
-	"strconv"
 
 	"github.com/prometheus/procfs"
 )
@@ -29,19 +25,4 @@ func readUsage(pids []int) usage {
 		}
 	}
 	return u
-}
-
-var lagMetric = regexp.MustCompile(`(?m)^lanternhold_finalization_lag_seconds\S* (\S+)$`)
-
-// finalizationLagSec returns the largest lag among the shards that answer. The parts
-// share the nodes out, so that each is asked as often as by a lone generator.
-func (b *bench) finalizationLagSec(ctx context.Context) (lag float64) {
-	for i := b.options.Part; i < len(b.api); i += b.options.Parts {
-		metrics, _ := b.api[i].Do(ctx, http.MethodGet, "/metrics", "", nil)
-		for _, match := range lagMetric.FindAllSubmatch(metrics, -1) {
-			seconds, _ := strconv.ParseFloat(string(match[1]), 64)
-			lag = max(lag, seconds)
-		}
-	}
-	return lag
 }
