@@ -1,9 +1,10 @@
 package port
 
 import (
-	"container/list"
+	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 )
 
 // evictionsMax is how far the count may pass its limit while evicted connections
@@ -19,15 +20,28 @@ type connections struct {
 	all        sync.WaitGroup
 
 	mu       sync.Mutex
-	waiting  list.List // the streams that wait for their client, longest first
+	waiters  waiter       // the head of a ring, in which the next has waited longest
+	waiting  atomic.Int32 // its length, which changes under mu
 	draining bool
 }
 
+// waiter is a connection that waits for its client. Its links are nil at other times, and guarded by connections.mu.
+type waiter struct {
+	previous, next *waiter
+	since          time.Time
+	socket         io.Closer
+}
+
 func newConnections(limit int) *connections {
-	return &connections{limit: int32(limit), waitingMax: limit + evictionsMax}
+	c := &connections{limit: int32(limit), waitingMax: limit + evictionsMax}
+	c.waiters.previous, c.waiters.next = &c.waiters, &c.waiters
+	return c
 }
 
 func (c *connections) count() int { return int(c.open.Load()) }
+
+// active is about how many have a request under way.
+func (c *connections) active() int { return int(c.open.Load() - c.waiting.Load()) }
 
 func (c *connections) full() bool { return c.open.Load() > c.limit }
 
@@ -55,28 +69,37 @@ func (c *connections) remove() {
 	c.all.Done()
 }
 
-// evict closes the stream that has waited longest, and reports whether there was one.
+// evict closes the connection that has waited longest, and reports whether there was one.
 func (c *connections) evict() bool {
-	c.mu.Lock()
-	oldest := c.waiting.Front()
-	if oldest == nil {
-		c.mu.Unlock()
-		return false
-	}
-	victim, _ := c.waiting.Remove(oldest).(*stream)
-	c.mu.Unlock()
-	_ = victim.socket.Close()
-	return true
+	return c.evictIf(func(*waiter) bool { return true })
 }
 
-// startWaiting makes a stream evictable. It returns false when the server is closing.
-func (c *connections) startWaiting(s *stream) bool {
-	c.mu.Lock()
-	open := !c.draining
-	if open {
-		s.waiting = c.waiting.PushBack(s)
+// evictBefore closes those that began to wait before the cutoff.
+func (c *connections) evictBefore(cutoff time.Time) {
+	for c.evictIf(func(oldest *waiter) bool { return oldest.since.Before(cutoff) }) {
 	}
-	crowded := c.waiting.Len() > c.waitingMax
+}
+
+func (c *connections) evictIf(due func(oldest *waiter) bool) bool {
+	c.mu.Lock()
+	oldest := c.waiters.next
+	found := oldest != &c.waiters && due(oldest) && c.unlink(oldest)
+	c.mu.Unlock()
+	if found {
+		_ = oldest.socket.Close()
+	}
+	return found
+}
+
+// startWaiting makes a connection evictable. It returns false when the server is closing.
+func (c *connections) startWaiting(w *waiter, now time.Time) bool {
+	c.mu.Lock()
+	open, crowded := !c.draining, false
+	if open {
+		w.previous, w.next, w.since = c.waiters.previous, &c.waiters, now
+		w.previous.next, w.next.previous = w, w
+		crowded = int(c.waiting.Add(1)) > c.waitingMax
+	}
 	c.mu.Unlock()
 	if crowded {
 		c.evict()
@@ -84,10 +107,21 @@ func (c *connections) startWaiting(s *stream) bool {
 	return open
 }
 
-func (c *connections) stopWaiting(s *stream) {
+// stopWaiting returns false after an eviction.
+func (c *connections) stopWaiting(w *waiter) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.waiting.Remove(s.waiting) // does nothing after an eviction
+	return c.unlink(w)
+}
+
+func (c *connections) unlink(w *waiter) (wasLinked bool) {
+	if w.next == nil {
+		return false
+	}
+	w.previous.next, w.next.previous = w.next, w.previous
+	w.previous, w.next = nil, nil
+	c.waiting.Add(-1)
+	return true
 }
 
 // drain closes the waiting connections and waits for the others to be answered.

@@ -34,6 +34,8 @@ type Exchange struct {
 	ProxyFault ProxyFault
 	// Via is the trusted proxy that passed the request on, if any.
 	Via Proxy
+	// Scratch is the handler's own. It is left as it is when the exchange is reused, for any handler.
+	Scratch any
 
 	remote    netip.Addr
 	opening   bool // a header of the PROXY protocol may be next
@@ -47,12 +49,12 @@ type Exchange struct {
 	keepAlive bool
 	headOnly  bool // the method is HEAD
 	status    int
-	out       []byte
 
-	// finished is where Finish sends the exchange: the server's writers, or own.
+	// Finish gives the exchange to a loop's replies or, if that is nil, to finished: a relay's, or own.
+	replies  *replies
 	finished chan *Exchange
 	own      chan *Exchange
-	socket   int // a one-shot's descriptor
+	socket   int // the descriptor, for a loop
 	// sealer encrypts a one-shot's reply. It is nil on a plain port.
 	sealer interface {
 		seal(out, reply []byte) []byte
@@ -65,6 +67,10 @@ var exchanges = sync.Pool{New: func() any {
 
 func (s *Server) newExchange(remote netip.Addr) *Exchange {
 	x, _ := exchanges.Get().(*Exchange)
+	return s.reuse(x, remote)
+}
+
+func (s *Server) reuse(x *Exchange, remote netip.Addr) *Exchange {
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
 	x.Delay, x.floods, x.Location = 0, s.floods, x.Location[:0]
 	x.opening, x.preface, x.source = s.trusts(x.remote), noPreface, s.config.ProxyHeader
@@ -77,7 +83,20 @@ func (s *Server) newExchange(remote netip.Addr) *Exchange {
 // Finish sends Body with the given status. It never blocks.
 func (x *Exchange) Finish(status int) {
 	x.status = status
+	if to := x.replies; to != nil {
+		x.replies = nil
+		to.put(x)
+		return
+	}
 	x.finished <- x
+}
+
+// keepsAlive settles whether the connection stays open after the reply.
+func (s *Server) keepsAlive(x *Exchange) bool {
+	if x.status == http.StatusServiceUnavailable && s.intake.engaged.Load() {
+		x.keepAlive = false // so that the next attempt has to pass the throttle
+	}
+	return x.keepAlive
 }
 
 // dispatch hands a complete request to the handler, or refuses a bad one.
@@ -91,10 +110,14 @@ func (s *Server) dispatch(x *Exchange, bad *headError) {
 	x.Finish(bad.status)
 }
 
-// response returns the finished reply as it goes on the wire.
-func (x *Exchange) response() []byte {
-	out := strconv.AppendInt(append(x.out[:0], "HTTP/1.1 "...), int64(x.status), 10)
-	out = append(append(out, ' '), http.StatusText(x.status)...)
+// appendResponse appends the finished reply as it goes on the wire.
+func (x *Exchange) appendResponse(out []byte) []byte {
+	if x.status == http.StatusOK {
+		out = append(out, "HTTP/1.1 200 OK"...)
+	} else {
+		out = strconv.AppendInt(append(out, "HTTP/1.1 "...), int64(x.status), 10)
+		out = append(append(out, ' '), http.StatusText(x.status)...)
+	}
 	out = append(out, "\r\nContent-Type: text/plain\r\nCache-Control: no-store\r\nContent-Length: "...)
 	out = strconv.AppendInt(out, int64(len(x.Body)), 10)
 	if x.status == http.StatusMethodNotAllowed {
@@ -111,7 +134,6 @@ func (x *Exchange) response() []byte {
 	if !x.headOnly {
 		out = append(out, x.Body...)
 	}
-	x.out = out
 	return out
 }
 

@@ -5,10 +5,11 @@
 // costs more than the rest of the announce. So there are two ways through, which
 // share one parser and one Exchange:
 //
-//   - On Linux a plain request that arrives whole and asks to close takes seven system calls
-//     (accept, read, its age, send, shutdown, a look for late bytes, close) and no goroutine: see oneshot_linux.go.
-//     Over TLS it first waits in a queue for a handshake: see tls_loop_linux.go.
-//   - Everything else (keep-alive, slow clients, other systems) gets a
+//   - On Linux a request that arrives whole and alone is served by a loop, with no goroutine of its own.
+//     A new connection takes six system calls (accept, read, send, shutdown, a look for late bytes, close),
+//     and a kept one two: see plain_loop_linux.go. Over TLS the loop shakes hands, and serves a first
+//     request that asks to close: see tls_loop_linux.go.
+//   - Everything else (slow clients, pipelining, keep-alive over TLS, other systems) gets a
 //     goroutine: see stream.go.
 //
 // The handler may be in another process: see relay_wire.go.
@@ -95,12 +96,8 @@ type Server struct {
 	// idleCheckEvery is a time.Duration; see CheckIdleEvery.
 	idleCheckEvery atomic.Int64
 
-	stopAccepting func()
-	acceptors     sync.WaitGroup
-	// finished carries answered one-shot exchanges to the writers. It has room
-	// for every connection, so Finish never blocks.
-	finished chan *Exchange
-	writers  sync.WaitGroup
+	stopAccepting, stopLoops func()
+	acceptors, loops         sync.WaitGroup
 }
 
 // handshakeCounts has the live values of a Status.
@@ -164,8 +161,6 @@ func (s *Server) Close() {
 	s.stopAccepting()
 	s.acceptors.Wait()
 	s.connections.drain()
-	if s.finished != nil {
-		close(s.finished)
-	}
-	s.writers.Wait()
+	s.stopLoops()
+	s.loops.Wait()
 }

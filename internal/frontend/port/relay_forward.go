@@ -10,14 +10,10 @@ import (
 )
 
 const (
-	// forwardEvery gathers requests, since replication costs mostly by the batch. It follows
-	// the wall clock, so that all nodes submit together. It is measured.
-	forwardEvery = 8 * time.Millisecond
+	// forwardAfter is how long requests gather, since each batch wakes threads in both processes.
+	forwardAfter = 4 * time.Millisecond
 	// heartbeatEvery is the longest between two batches, which may be empty.
 	heartbeatEvery = 100 * time.Millisecond
-	// sentByReaderMax is how many replies of a batch its reader sends itself, which saves waking a writer.
-	// They take about a millisecond.
-	sentByReaderMax = 48
 )
 
 // Forwarder is the end of a relay that has the port.
@@ -57,15 +53,12 @@ func (f *Forwarder) Run(conn io.ReadWriter) error {
 					ended <- nil
 				}()
 			}
-			for count := 0; more(c); count++ {
+			for more(c) {
 				reply.Code(c)
-				switch x := f.fill(&reply); {
-				case x == nil:
-					c.Fail("a reply to no request")
-				case count < sentByReaderMax:
-					f.server.finishNow(x, reply.status)
-				default:
+				if x := f.fill(&reply); x != nil {
 					x.Finish(reply.status)
+				} else {
+					c.Fail("a reply to no request")
 				}
 			}
 		})
@@ -86,7 +79,7 @@ func (f *Forwarder) forward(to io.Writer) error {
 		select {
 		case x = <-f.requests:
 			if !w.full() {
-				timer.Sleep(time.Until(time.Now().Truncate(forwardEvery).Add(forwardEvery)))
+				timer.Sleep(forwardAfter)
 			}
 		case <-heartbeat.C:
 		}

@@ -9,8 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
 )
@@ -127,13 +125,6 @@ func (r *relayedReply) copyTo(x *Exchange) {
 		x.Limited()
 	}
 	x.Body, x.Location = append(x.Body, r.body...), append(x.Location, r.location...)
-}
-
-// systemClock is a monotonic clock that, unlike Go's, two processes can compare.
-func systemClock() time.Duration {
-	var now unix.Timespec
-	_ = unix.ClockGettime(unix.CLOCK_MONOTONIC, &now) // every system has it
-	return time.Duration(now.Nano())
 }
 
 // batchWriter sends batches from one buffer.

@@ -1,9 +1,7 @@
 package port
 
 import (
-	"container/list"
 	"io"
-	"net/http"
 	"slices"
 	"time"
 
@@ -30,14 +28,15 @@ type stream struct {
 	socket   io.Closer  // beneath any TLS, so that closing it never waits
 	emptyAt  *time.Time // that of its tlsSocket, if it has one
 	exchange *Exchange
-	waiting  *list.Element // guarded by connections.mu
+	waiter   waiter
+	out      []byte
 }
 
 // serve answers requests in turn. The exchange may already hold some bytes.
 func (c *stream) serve() {
 	defer c.close()
 	x := c.exchange
-	x.finished = x.own
+	x.finished, c.waiter.socket = x.own, c.socket
 	for silence := HeadTimeout; ; silence = IdleTimeout {
 		bad, ok := c.readRequest(silence)
 		if !ok {
@@ -45,27 +44,39 @@ func (c *stream) serve() {
 		}
 		c.server.dispatch(x, bad)
 		<-x.own
-		if x.status == http.StatusServiceUnavailable && c.server.intake.engaged.Load() {
-			x.keepAlive = false // so that the next attempt has to pass the throttle
-		}
-		if !c.write(x.response()) {
+		keepAlive := c.server.keepsAlive(x)
+		if c.out = x.appendResponse(c.out[:0]); !c.write(c.out) {
 			return
 		}
-		if !x.keepAlive {
+		if !keepAlive {
 			c.linger()
 			return
 		}
-		// A pipelined request keeps the arrival time and the delay of the one before it.
-		x.in, x.Body, x.Location = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0], x.Location[:0]
+		x.next()
 	}
+}
+
+// serveAfter is serve for a connection on which the rest of a reply is still to be sent.
+func (c *stream) serveAfter(rest []byte) {
+	if !c.write(rest) {
+		c.close()
+		return
+	}
+	c.exchange.next()
+	c.serve()
+}
+
+// next drops an answered request. A pipelined one keeps the arrival time and the delay of the one before it.
+func (x *Exchange) next() {
+	x.in, x.Body, x.Location = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0], x.Location[:0]
 }
 
 // readRequest waits up to silence for a first byte, and HeadTimeout for the rest.
 func (c *stream) readRequest(silence time.Duration) (bad *headError, ok bool) {
-	if !c.server.connections.startWaiting(c) {
+	if !c.server.connections.startWaiting(&c.waiter, time.Now()) {
 		return nil, false
 	}
-	defer c.server.connections.stopWaiting(c)
+	defer c.server.connections.stopWaiting(&c.waiter)
 	x := c.exchange
 	for {
 		if complete, bad := c.server.parse(x); complete {

@@ -2,16 +2,12 @@ package port
 
 import (
 	"container/heap"
-	"context"
-	"fmt"
 	"iter"
-	"runtime"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -32,21 +28,17 @@ const (
 // replication. Each turn finishes what was begun before it begins more, so under overload no
 // cryptography is spent on a connection that is then refused.
 //
-// There is a loop for each core. The first watches the listener. The others sleep until
-// some loop leaves a backlog, and stay awake while they find work.
+// There is a loop for each core. One that was rung stays awake while it finds work.
 //
 // A full port closes a connection only in favour of ones that arrived after it, in whatever order they began.
 type handshakeLoop struct {
-	server   *Server
+	*loop
 	queue    *handshakeQueue
 	flooding *handshakeQueue // of addresses in floods; served when queue is empty
-	backlog  chan struct{}   // wakes a sleeping loop
 	arrivals *arrivals
-	listener int
-	watches  bool // this is the first loop
-	share    int  // how many handshakes it may hold while the port is full
-	epoll    int
-	timer    *yield.Timer
+	share    int // how many handshakes it may hold while the port is full
+
+	backlogged, stopped bool
 
 	suspended map[int32]*handshake // by descriptor
 	byAge     byArrival
@@ -65,73 +57,57 @@ type handshake struct {
 	stop      func()
 }
 
-// serveTLS runs the loops until ctx ends.
-func (s *Server) serveTLS(ctx context.Context, listener int) error {
-	queue, flooding, backlog := s.newHandshakeQueue(), s.newHandshakeQueue(), make(chan struct{})
+// handshakeLoops returns the constructor of a port's loops.
+func (s *Server) handshakeLoops() func(ring []*loop, own *loop) worker {
+	queue, flooding, arrivals := s.newHandshakeQueue(), s.newHandshakeQueue(), new(arrivals)
 	flooding.overflows = true // so that a flood cannot close the listener
-	loops, arrivals := min(runtime.GOMAXPROCS(0), runtime.NumCPU()), new(arrivals)
-	for i := range loops {
-		timer, err := yield.NewTimer()
-		if err != nil {
-			return err
+	return func(ring []*loop, own *loop) worker {
+		return &handshakeLoop{
+			loop: own, queue: queue, flooding: flooding, arrivals: arrivals, suspended: map[int32]*handshake{},
+			share: max(1, min(queue.lengthMax, s.connections.waitingMax)/len(ring)),
 		}
-		epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
-		if err != nil {
-			timer.Close()
-			return fmt.Errorf("epoll: %w", err)
-		}
-		l := &handshakeLoop{
-			server: s, queue: queue, flooding: flooding, backlog: backlog, listener: listener, watches: i == 0,
-			share:    max(1, min(queue.lengthMax, s.connections.waitingMax)/loops),
-			arrivals: arrivals, epoll: epoll, timer: timer, suspended: map[int32]*handshake{},
-		}
-		s.acceptors.Go(func() { l.run(ctx) })
 	}
-	return nil
 }
 
-func (l *handshakeLoop) run(ctx context.Context) {
-	defer l.close()
-	events := make([]unix.EpollEvent, 256)
-	for ctx.Err() == nil {
-		turnStart := time.Now()
-		turnEnd := turnStart.Add(sliceTime)
-		ready, errno := socket.Ready(l.epoll, events)
-		for _, event := range events[:ready] {
-			if h := l.suspended[event.Fd]; h != nil {
-				l.advance(h)
-			}
+func (l *handshakeLoop) turn() {
+	turnStart := time.Now()
+	finished, rung := l.finished()
+	for _, x := range finished {
+		l.sendLast(x)
+	}
+	// A loop that was woken only for replies leaves new connections to those that are awake.
+	if l.stopped || !l.first && !rung && len(l.suspended) == 0 && !l.backlogged {
+		l.park()
+		return
+	}
+	ready, all := l.poller.Ready(l.events[:])
+	for _, event := range ready {
+		if h := l.suspended[event.Fd]; h != nil {
+			l.advance(h)
 		}
-		if errno == 0 && ready < len(events) {
-			l.quietAt = turnStart
-		}
-		now := time.Now()
-		l.abandon(now.Add(-HeadTimeout))
-		l.accept(now)
-		backlogged := l.begin()
-		l.followQueue()
-		switch {
-		case backlogged:
-			select {
-			case l.backlog <- struct{}{}:
-			default:
-			}
-			l.timer.Sleep(0)
-		case len(l.suspended) > 0:
-			l.timer.Sleep(time.Until(turnEnd))
-		case l.watches:
-			awaitConnection(l.listener)
-		default:
-			select {
-			case <-l.backlog:
-			case <-ctx.Done():
-			}
-		}
+	}
+	if all {
+		l.quietAt = turnStart
+	}
+	now := time.Now()
+	l.abandon(now.Add(-HeadTimeout))
+	stuck := l.accept(now)
+	l.backlogged = l.begin()
+	l.followQueue()
+	switch {
+	case l.backlogged:
+		l.next.ring()
+		l.timer.Sleep(0)
+	case len(l.suspended) > 0 || stuck:
+		l.timer.Sleep(time.Until(turnStart.Add(sliceTime)))
+	default:
+		l.park()
 	}
 }
 
 // accept empties the kernel's queue, which would make every connection late, since it serves the oldest first.
-func (l *handshakeLoop) accept(now time.Time) {
+// It reports whether it has left connections there for lack of room.
+func (l *handshakeLoop) accept(now time.Time) (stuck bool) {
 	l.queue.sweep(now)
 	l.flooding.sweep(now)
 	l.arrivals.Lock()
@@ -141,11 +117,10 @@ func (l *handshakeLoop) accept(now time.Time) {
 		switch {
 		case errno == unix.EAGAIN:
 			l.arrivals.mayIgnore = l.arrivals.queueFull
-			return
+			return false
 		case errno == unix.ECONNABORTED:
 		case errno != 0:
-			time.Sleep(acceptRetryAfter)
-			return
+			return true
 		default:
 			if l.arrivals.mayIgnore {
 				socket.IgnorePackets(fd, false)
@@ -159,6 +134,7 @@ func (l *handshakeLoop) accept(now time.Time) {
 			queue.push(accepted{fd: fd, remote: remote, at: now, serial: l.arrivals.count})
 		}
 	}
+	return false
 }
 
 // followQueue has the listener ignore SYNs while the queue is full. Clients' kernels send them again.
@@ -240,7 +216,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		if h.abandoned {
 			return false
 		}
-		err := unix.EpollCtl(l.epoll, change, h.fd, &unix.EpollEvent{Events: events | unix.EPOLLONESHOT, Fd: int32(h.fd)})
+		err := l.poller.Control(change, h.fd, events|unix.EPOLLONESHOT)
 		change = unix.EPOLL_CTL_MOD
 		// Only a turn that began after this one has looked at this connection.
 		suspendedAt := time.Now()
@@ -250,7 +226,7 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		}
 		return resumed
 	}
-	x := s.newExchange(h.remote)
+	x := l.newExchange(h.remote)
 	helloAt := time.Now().Add(-unreadFor(h.fd))
 	c.conn = s.config.TLS().Server(x.beneathTLS(c))
 	if err := c.conn.Handshake(); err == nil {
@@ -270,9 +246,9 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	switch {
 	case len(x.in) == 0:
 		_ = c.conn.Close() // to memory
-		s.release(h.fd, x)
-	case s.isOneShot(h.fd, x):
-		x.socket, x.finished, x.sealer = h.fd, s.finished, c
+		l.release(h.fd, x)
+	case s.isLone(h.fd, x) && !x.keepAlive:
+		x.socket, x.replies, x.sealer = h.fd, &l.replies, c
 		s.handler(x)
 	default:
 		c.file = socketFile(h.fd)
@@ -294,8 +270,9 @@ func (l *handshakeLoop) abandon(cutoff time.Time) {
 	}
 }
 
-// close refuses every connection whose request is unread.
-func (l *handshakeLoop) close() {
+// stopAccepting refuses every connection whose request is unread.
+func (l *handshakeLoop) stopAccepting() {
+	l.stopped = true
 	now := time.Now()
 	for _, queue := range []*handshakeQueue{l.queue, l.flooding} {
 		for c, found := queue.pop(now); found; c, found = queue.pop(now) {
@@ -306,6 +283,4 @@ func (l *handshakeLoop) close() {
 	for _, h := range l.spares {
 		h.stop()
 	}
-	socket.Close(l.epoll)
-	l.timer.Close()
 }

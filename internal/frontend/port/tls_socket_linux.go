@@ -63,7 +63,7 @@ func (c *tlsSocket) Read(p []byte) (int, error) {
 		if errno != unix.EAGAIN {
 			break
 		}
-		acknowledgeNow(c.fd)
+		socket.AcknowledgeNow(c.fd)
 	}
 	return 0, io.EOF
 }

@@ -20,15 +20,6 @@ func Accept(listener int) (fd int, remote netip.Addr, errno unix.Errno) {
 	return int(result), netip.AddrFrom16(addr.Addr), errno
 }
 
-// Ready fills events from an epoll set without waiting, and returns their number.
-func Ready(epoll int, events []unix.EpollEvent) (int, unix.Errno) {
-	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(epoll), uintptr(unsafe.Pointer(unsafe.SliceData(events))), uintptr(len(events)), 0, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(n), 0
-}
-
 // Read returns 0 bytes both on an error and at the end of the stream.
 func Read(fd int, buf []byte) (int, unix.Errno) { return transfer(unix.SYS_RECVFROM, fd, buf, 0) }
 
@@ -68,6 +59,12 @@ func transfer(call uintptr, fd int, buf []byte, flags uintptr) (int, unix.Errno)
 		return 0, errno
 	}
 	return int(n), 0
+}
+
+// AcknowledgeNow is for a client that may be waiting for an acknowledgement to send the rest.
+func AcknowledgeNow(fd int) {
+	on := int32(1)
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&on)), unsafe.Sizeof(on), 0)
 }
 
 // CloseWrite sends all that is held back, and the FIN.

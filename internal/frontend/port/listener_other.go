@@ -13,7 +13,7 @@ import (
 
 // serve gives every connection a goroutine.
 func (s *Server) serve(listener net.Listener) error {
-	s.stopAccepting = func() { _ = listener.Close() }
+	s.stopAccepting, s.stopLoops = func() { _ = listener.Close() }, func() {}
 	s.acceptors.Go(func() {
 		for {
 			conn, err := listener.Accept()
@@ -45,8 +45,6 @@ func (s *Server) serveConn(conn net.Conn) {
 	}
 	c.serve()
 }
-
-func (*Server) finishNow(x *Exchange, status int) { x.Finish(status) }
 
 func (c *stream) closeWrite() {
 	if conn, ok := c.socket.(*net.TCPConn); ok {

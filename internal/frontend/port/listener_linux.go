@@ -16,51 +16,28 @@ import (
 	"github.com/lanternhold/lanternhold/internal/frontend/socket"
 )
 
-const (
-	// gatherTime is an acceptor's nap after it has found work. Waking a thread
-	// costs more than serving a connection, so a busy port takes them in bunches,
-	// which also reach the replicated log together.
-	gatherTime = time.Millisecond
-	// One acceptor and one writer keep this many cores busy.
-	coresPerAcceptor = 4
-	coresPerWriter   = 2
-	// From this many cores there are at least two acceptors, since one alone is slow to work off a backlog.
-	twoAcceptorsFrom = 4
-)
-
 // serve takes the listening socket away from Go's poller, which would wake a
-// thread for every connection, and runs the acceptors and writers on it.
+// thread for every connection, and runs the loops on it.
 func (s *Server) serve(listener net.Listener) error {
 	fd, err := detach(listener)
 	if err != nil {
-		s.stopAccepting = func() {}
-		s.Close()
 		return err
 	}
-	ctx, stop := context.WithCancel(context.Background())
-	s.finished = make(chan *Exchange, s.config.openMax())
+	accepting, stopAccepting := context.WithCancel(context.Background())
+	answering, stopLoops := context.WithCancel(context.Background())
 	s.intake.start(fd)
+	s.stopLoops = stopLoops
 	s.stopAccepting = func() {
-		stop()
+		stopAccepting()
 		s.intake.stop()
-		_ = unix.Shutdown(fd, unix.SHUT_RD) // wakes the acceptors
+		_ = unix.Shutdown(fd, unix.SHUT_RD)
 		s.acceptors.Wait()
 		_ = unix.Close(fd)
 	}
-	cores := runtime.GOMAXPROCS(0)
-	if s.config.TLS == nil {
-		for range max(min(2, 1+cores/twoAcceptorsFrom), cores/coresPerAcceptor) {
-			s.acceptors.Go(func() { s.accept(ctx, fd) })
-		}
+	if cores := runtime.GOMAXPROCS(0); s.config.TLS == nil {
+		err = s.startLoops(accepting, answering, fd, min(max(1, cores/coresPerPlainLoop), plainLoopsMax), newPlainLoop)
 	} else {
-		err = s.serveTLS(ctx, fd)
-	}
-	for range max(1, cores/coresPerWriter) {
-		s.writers.Go(func() {
-			for x := range s.finished {
-				s.sendOneShot(x)
-			}
-		})
+		err = s.startLoops(accepting, answering, fd, min(cores, runtime.NumCPU()), s.handshakeLoops())
 	}
 	if err != nil {
 		s.Close()
@@ -94,26 +71,6 @@ func detach(listener net.Listener) (fd int, err error) {
 	return fd, errors.Join(controlErr, err)
 }
 
-func (s *Server) accept(ctx context.Context, listener int) {
-	found := false
-	for ctx.Err() == nil {
-		fd, remote, errno := s.take(listener)
-		switch {
-		case errno == 0:
-			found = true
-			s.receive(fd, s.newExchange(remote))
-		case errno == unix.ECONNABORTED:
-		case errno != unix.EAGAIN:
-			time.Sleep(acceptRetryAfter)
-		case found:
-			found = false
-			time.Sleep(gatherTime)
-		default:
-			awaitConnection(listener)
-		}
-	}
-}
-
 // take accepts a connection only once it has a place for it, so none is closed for being the newest.
 func (s *Server) take(listener int) (fd int, remote netip.Addr, errno unix.Errno) {
 	if !s.connections.reserve() {
@@ -128,25 +85,6 @@ func (s *Server) take(listener int) (fd int, remote netip.Addr, errno unix.Errno
 	return fd, remote, 0
 }
 
-func awaitConnection(listener int) {
-	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(listener), Events: unix.POLLIN}}, -1) // the next accept tells
-}
-
-// receive reads a new connection once. Unless that gave a one-shot request, it becomes a stream.
-func (s *Server) receive(fd int, x *Exchange) {
-	x.readOnce(func(p []byte) int {
-		n, _ := socket.Read(fd, p) // a stream meets any error again
-		return n
-	})
-	x.Delay = unreadFor(fd)
-	if !s.isOneShot(fd, x) {
-		go s.adopt(fd, x).serve()
-		return
-	}
-	x.socket, x.finished = fd, s.finished
-	s.handler(x)
-}
-
 // readOnce takes what the client has sent so far. It reads on only after a full buffer
 // that does not end a request, as from a large scrape.
 func (x *Exchange) readOnce(read func([]byte) int) {
@@ -158,50 +96,13 @@ func (x *Exchange) readOnce(read func([]byte) int) {
 	x.Arrived = time.Now()
 }
 
-// isOneShot reports whether x holds a whole, lone, good request that asks to close.
-func (s *Server) isOneShot(fd int, x *Exchange) bool {
+// isLone reports whether x holds a whole, good request and nothing more.
+func (s *Server) isLone(fd int, x *Exchange) bool {
 	complete, bad := s.parse(x)
 	if !complete {
-		acknowledgeNow(fd)
+		socket.AcknowledgeNow(fd)
 	}
-	return complete && bad == nil && !x.keepAlive && x.headBytes == len(x.in)
-}
-
-// acknowledgeNow is for a client that may be waiting for an acknowledgement to send the rest.
-func acknowledgeNow(fd int) { _ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 1) }
-
-// finishNow is Finish for a caller that has the time to send a one-shot's reply.
-func (s *Server) finishNow(x *Exchange, status int) {
-	if x.finished != s.finished {
-		x.Finish(status)
-		return
-	}
-	x.status = status
-	s.sendOneShot(x)
-}
-
-func (s *Server) sendOneShot(x *Exchange) {
-	response := x.response()
-	if x.sealer != nil {
-		x.Body, x.sealer = x.sealer.seal(x.Body[:0], response), nil
-		response = x.Body
-	}
-	n, errno := socket.SendLast(x.socket, response)
-	unsent := n < len(response) && (errno == 0 || errno == unix.EAGAIN)
-	if !unsent {
-		socket.CloseWrite(x.socket)
-	}
-	if !unsent && !socket.HasUnread(x.socket) {
-		s.release(x.socket, x)
-		return
-	}
-	c := s.adopt(x.socket, x)
-	go func() {
-		defer c.close()
-		if !unsent || c.write(response[n:]) {
-			c.linger()
-		}
-	}()
+	return complete && bad == nil && x.headBytes == len(x.in)
 }
 
 // closeWrite ends what this side sends, beneath any TLS.
@@ -217,12 +118,6 @@ func control(file *os.File, use func(fd int)) {
 	if raw, err := file.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) { use(int(fd)) })
 	}
-}
-
-func (s *Server) release(fd int, x *Exchange) {
-	socket.Close(fd)
-	exchanges.Put(x)
-	s.connections.remove()
 }
 
 // adopt hands a socket to Go's poller.

@@ -1,0 +1,238 @@
+package port
+
+import (
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/lanternhold/lanternhold/internal/frontend/socket"
+)
+
+const (
+	// gatherTime is a busy loop's nap. What gathers in it also reaches the replicated log together.
+	gatherTime = time.Millisecond
+	// One loop keeps this many cores busy. More than plainLoopsMax would outrun any cluster.
+	coresPerPlainLoop, plainLoopsMax = 2, 8
+	// plainAcceptsMax bounds one turn's accepting, so that a flood leaves time for replies.
+	plainAcceptsMax = 256
+	// helpsFrom is how many connections a turn must find for another loop than the first to go on accepting.
+	helpsFrom = 8
+)
+
+// plainLoop serves the requests of a plain port that arrive whole and one at a time, which nearly all do.
+// Any other makes its connection a stream.
+type plainLoop struct {
+	*loop
+	ring []*loop
+	// nextKeeper is the place in the ring of the loop that gets the next kept connection.
+	nextKeeper int
+	kept       map[int32]*keptConnection // by descriptor
+	// received has what a turn has read. It is all handled afterwards, since each system
+	// call pushes the parser's and the handler's code out of the processor's cache.
+	received []*Exchange
+
+	helps, stopped bool
+	// Nothing that is unread came before these times, on a watched connection and to the listener.
+	keptEmptyAt, listenerEmptyAt time.Time
+	expiredAt                    time.Time
+}
+
+// keptConnection is in its loop's epoll set between two requests. It stays there during one, unless more comes.
+type keptConnection struct {
+	waiter
+	fd      int
+	remote  netip.Addr
+	preface preface
+	via     Proxy
+
+	answering bool
+	// watched says that it was in the set when it was last empty.
+	watched bool
+
+	mu     sync.Mutex // keeps an eviction from reaching a descriptor that has been reused
+	closed bool
+}
+
+// Close evicts the connection. Its loop then finds it ended.
+func (k *keptConnection) Close() error {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.closed {
+		return nil
+	}
+	return unix.Shutdown(k.fd, unix.SHUT_RDWR)
+}
+
+func newPlainLoop(ring []*loop, own *loop) worker {
+	return &plainLoop{loop: own, ring: ring, kept: map[int32]*keptConnection{}}
+}
+
+func (l *plainLoop) stopAccepting() { l.stopped = true }
+
+func (l *plainLoop) turn() {
+	began := time.Now()
+	finished, rung := l.finished()
+	for _, x := range finished {
+		l.send(x, began)
+	}
+	polledAt, knocked := time.Now(), false
+	ready, all := l.poller.Ready(l.events[:])
+	for _, event := range ready {
+		if k := l.kept[event.Fd]; k != nil {
+			l.readKept(k)
+		} else {
+			knocked = true
+		}
+	}
+	if all {
+		l.keptEmptyAt = polledAt
+	}
+	accepted, errno := 0, unix.EAGAIN
+	if (knocked || l.helps || rung) && !l.stopped {
+		accepted, errno = l.accept()
+	} else if all && l.first {
+		l.listenerEmptyAt = polledAt
+	}
+	for _, x := range l.received {
+		l.handle(x)
+	}
+	taken := len(l.received)
+	clear(l.received)
+	l.received, l.helps = l.received[:0], !l.first && accepted >= helpsFrom
+	if l.first && began.Sub(l.expiredAt) >= parkMax {
+		l.expiredAt = began
+		l.server.connections.evictBefore(began.Add(-IdleTimeout))
+	}
+	if accepted >= helpsFrom && time.Since(began) > gatherTime && !l.next.first {
+		l.next.ring()
+	}
+	// A lone client that sends one request after another should not wait for naps.
+	switch underWay := l.server.connections.active(); {
+	case errno == 0 || !all:
+		l.timer.Sleep(0)
+	case errno != unix.EAGAIN, taken > 1, taken == 1 && underWay > len(l.ring):
+		l.timer.Sleep(gatherTime)
+	default:
+		l.park()
+	}
+}
+
+// accept returns how many connections it has taken, and why no more. That is zero if the turn is over.
+func (l *plainLoop) accept() (accepted int, _ unix.Errno) {
+	for lookedAt := time.Now(); accepted < plainAcceptsMax; {
+		fd, remote, errno := l.server.take(l.listener)
+		if errno == unix.ECONNABORTED {
+			continue
+		}
+		if errno == unix.EAGAIN {
+			l.listenerEmptyAt = lookedAt
+		}
+		if errno != 0 {
+			return accepted, errno
+		}
+		x := l.newExchange(remote)
+		x.readSocket(fd) // a stream meets any error again
+		accepted, lookedAt = accepted+1, x.Arrived
+		l.receive(fd, x, l.listenerEmptyAt)
+	}
+	return accepted, 0
+}
+
+func (x *Exchange) readSocket(fd int) (errno unix.Errno) {
+	x.readOnce(func(p []byte) (n int) {
+		n, errno = socket.Read(fd, p)
+		return n
+	})
+	return errno
+}
+
+func (l *plainLoop) readKept(k *keptConnection) {
+	if k.answering {
+		l.unwatch(k.fd)
+		return
+	}
+	x := l.newExchange(k.remote)
+	x.opening, x.preface, x.Via = false, k.preface, k.via
+	if x.readSocket(k.fd) == unix.EAGAIN && len(x.in) == 0 {
+		l.recycle(x)
+		return
+	}
+	if evicted := !l.server.connections.stopWaiting(&k.waiter); evicted || len(x.in) == 0 {
+		l.closeKept(k, x)
+		return
+	}
+	var emptyAt time.Time
+	if k.watched {
+		emptyAt = l.keptEmptyAt
+	}
+	k.answering, k.watched = true, len(x.in) < cap(x.in)
+	l.receive(k.fd, x, emptyAt)
+}
+
+// receive takes what was read of a request, all of which came after emptyAt.
+func (l *plainLoop) receive(fd int, x *Exchange, emptyAt time.Time) {
+	if x.Arrived.Sub(emptyAt) >= shortestUnread {
+		x.Delay = unreadFor(fd)
+	}
+	x.socket, l.received = fd, append(l.received, x)
+}
+
+func (l *plainLoop) handle(x *Exchange) {
+	s, fd := l.server, x.socket
+	if !s.isLone(fd, x) {
+		l.unwatch(fd)
+		go s.adopt(fd, x).serve()
+		return
+	}
+	x.replies = &l.replies
+	if x.keepAlive && l.kept[int32(fd)] == nil {
+		// The loop that sends the reply keeps the connection, so a proxy's are spread over all.
+		x.replies, l.nextKeeper = &l.ring[l.nextKeeper].replies, (l.nextKeeper+1)%len(l.ring)
+	}
+	s.handler(x)
+}
+
+func (l *plainLoop) send(x *Exchange, now time.Time) {
+	s, fd := l.server, x.socket
+	if !s.keepsAlive(x) {
+		l.unwatch(fd)
+		l.sendLast(x)
+		return
+	}
+	l.out = x.appendResponse(l.out[:0])
+	n, errno := socket.Send(fd, l.out)
+	k := l.kept[int32(fd)]
+	if k == nil && l.poller.Control(unix.EPOLL_CTL_ADD, fd, unix.EPOLLIN) == nil {
+		k = &keptConnection{fd: fd, remote: x.remote, preface: x.preface, via: x.Via}
+		k.socket, l.kept[int32(fd)] = k, k
+	}
+	switch {
+	case k == nil || n < len(l.out) || errno != 0:
+		l.unwatch(fd)
+		go s.adopt(fd, x).serveAfter(slices.Clone(l.out[n:]))
+	case s.connections.startWaiting(&k.waiter, now):
+		k.answering = false
+		l.recycle(x)
+	default:
+		l.closeKept(k, x)
+	}
+}
+
+// unwatch forgets a connection that is not waiting, if it is a kept one.
+func (l *plainLoop) unwatch(fd int) {
+	if l.kept[int32(fd)] != nil {
+		delete(l.kept, int32(fd))
+		_ = l.poller.Control(unix.EPOLL_CTL_DEL, fd, 0) // it is in the set
+	}
+}
+
+func (l *plainLoop) closeKept(k *keptConnection, x *Exchange) {
+	l.unwatch(k.fd)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.closed = true
+	l.release(k.fd, x)
+}
