@@ -111,7 +111,6 @@ type Server struct {
 	metrics     *metrics
 	latest      *announcelog.Log
 	traffic     *traffic.Log
-	pool        sync.Pool
 	knows       func(model.InfoHash) bool // the directory's, bound once
 
 	proxyWarning rate.Sometimes
@@ -142,7 +141,6 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 		s.logger = slog.Default()
 	}
 	s.proxies.tell, s.proxies.tellings = config.TellNodes, rate.NewLimiter(tellingsPerSec, tellingsBurst)
-	s.pool.New = func() any { return newRequest(s) }
 	s.fresh.start(local.Policy())
 
 	if err := s.openPorts(&config, s.serve, s.logger); err != nil {

@@ -31,7 +31,7 @@ const (
 	answerMax = 9 * time.Second
 )
 
-// request is an announce or a scrape on its way. It is reused after finish.
+// request is an announce or a scrape on its way. It is reused with its Exchange.
 type request struct {
 	server   *Server
 	exchange *port.Exchange
@@ -68,8 +68,12 @@ func (r *request) lastCallBy() time.Time { return r.exchange.WaitingSince().Add(
 
 // serve is the port's handler.
 func (s *Server) serve(x *port.Exchange) {
-	r, _ := s.pool.Get().(*request)
-	r.exchange = x
+	r, reused := x.Scratch.(*request)
+	if !reused {
+		r = newRequest(s)
+		x.Scratch = r
+	}
+	r.server, r.exchange = s, x
 	r.announce.InfoHash, r.announce.Event, r.announce.Uploaded = model.InfoHash{}, model.EventNone, 0 // for noteEnd, if they cannot be parsed
 	r.sentAt, r.expiresAt = s.fresh.lifetime(x.Arrived.Add(-x.Delay))
 	var err error
@@ -289,6 +293,5 @@ func (r *request) finish(why outcome, status int) {
 	r.counting, r.shown = model.Counted{}, nil
 	r.exchange, r.hashes, r.denial, r.submitted = nil, nil, nil, nil
 	r.result.Ticket = model.Receipt{}
-	s.pool.Put(r)
 	x.Finish(status)
 }

@@ -58,13 +58,21 @@ var fieldNames = [fieldCount]string{
 	"key", "corrupt", "numwant", "compact", "no_peer_id", "cryptoport", "trackerid", "ticket", "passkey", "torrent_pass",
 }
 
+// fieldsByInitial has the few fields whose names begin with each byte.
+var fieldsByInitial = func() (fields [256][]field) {
+	for f, name := range fieldNames {
+		fields[name[0]] = append(fields[name[0]], field(f))
+	}
+	return fields
+}()
+
 // fieldNamed returns fieldCount for a parameter that the tracker ignores.
-func fieldNamed(escaped []byte) field {
-	var buf [valueBytesMax]byte
-	name, _ := unescape(&buf, escaped)
-	for f := range fieldNames {
-		if string(name) == fieldNames[f] {
-			return field(f)
+func fieldNamed(name []byte) field {
+	if len(name) > 0 {
+		for _, f := range fieldsByInitial[name[0]] {
+			if string(name) == fieldNames[f] {
+				return f
+			}
 		}
 	}
 	return fieldCount
@@ -81,19 +89,34 @@ func (f field) binary() bool { return f == fieldInfoHash || f == fieldPeerID || 
 // nextPair cuts the first name=value off a query. The value is never nil. Given a URL that has a query,
 // some clients go on with a second '?', so outside a binary value that ends a pair too.
 func nextPair(raw []byte) (f field, value, rest []byte) {
-	end := 0
-	for end < len(raw) && raw[end] != '=' && raw[end] != '&' && raw[end] != '?' {
-		end++
+	end, escaped := 0, false
+	for ; end < len(raw) && !endsName[raw[end]]; end++ {
+		escaped = escaped || raw[end] == '%'
 	}
-	f, value = fieldNamed(raw[:end]), raw[:0]
+	if escaped {
+		var buf [valueBytesMax]byte
+		name, _ := unescape(&buf, raw[:end])
+		f = fieldNamed(name)
+	} else {
+		f = fieldNamed(raw[:end])
+	}
+	value = raw[:0]
 	if end < len(raw) && raw[end] == '=' {
-		value, _, _ = bytes.Cut(raw[end+1:], []byte("&"))
-		if !f.binary() {
-			value, _, _ = bytes.Cut(value, []byte("?"))
+		if value = before(raw[end+1:], '&'); !f.binary() {
+			value = before(value, '?')
 		}
 		end += 1 + len(value)
 	}
 	return f, value, raw[min(end+1, len(raw)):]
+}
+
+var endsName = [256]bool{'=': true, '&': true, '?': true}
+
+func before(text []byte, separator byte) []byte {
+	if end := bytes.IndexByte(text, separator); end >= 0 {
+		return text[:end]
+	}
+	return text
 }
 
 func (v *values) split(raw []byte) error {
@@ -138,7 +161,9 @@ func Announce(raw []byte, from netip.Addr, a *model.Announce) (compact bool, err
 			a.Echo = model.ForeignReceipt
 		}
 	}
-	a.Ticket = v.receipt(fieldTicket)
+	if v[fieldTicket] != nil {
+		a.Ticket = v.receipt(fieldTicket)
+	}
 	a.NumWant = uint16(min(decimalOr(v[fieldNumWant], NumWantDefault), model.NumWantMax))
 	if a.Event == model.EventStopped {
 		a.NumWant = 0

@@ -23,7 +23,7 @@ func unescape(buf *[valueBytesMax]byte, escaped []byte) ([]byte, bool) {
 			if i+2 >= len(escaped) {
 				return nil, false
 			}
-			high, low := hexDigit(escaped[i+1]), hexDigit(escaped[i+2])
+			high, low := hexDigits[escaped[i+1]], hexDigits[escaped[i+2]]
 			if high|low > 0xf {
 				return nil, false
 			}
@@ -39,16 +39,16 @@ func unescape(buf *[valueBytesMax]byte, escaped []byte) ([]byte, bool) {
 	return buf[:n], true
 }
 
-// hexDigit returns 0xff for a byte that is not one.
-func hexDigit(b byte) byte {
-	if b-'0' < 10 {
-		return b - '0'
+// hexDigits has 0xff for a byte that is not one. A comparison would be mispredicted for every other digit of a hash.
+var hexDigits = func() (values [256]byte) {
+	for b := range values {
+		values[b] = 0xff
 	}
-	if letter := b | 0x20; letter-'a' < 6 {
-		return letter - 'a' + 10
+	for value := range byte(16) {
+		values["0123456789abcdef"[value]], values["0123456789ABCDEF"[value]] = value, value
 	}
-	return 0xff
-}
+	return values
+}()
 
 // sameText reports whether two escaped values are spellings of the same bytes.
 func sameText(a, b []byte) bool {
@@ -60,18 +60,25 @@ func sameText(a, b []byte) bool {
 
 // decimalOr reads digits alone, in 0..2^63-1, and returns fallback for anything else.
 func decimalOr(escaped []byte, fallback int64) int64 {
-	var buf [valueBytesMax]byte
-	digits, _ := unescape(&buf, escaped)
-	if len(digits) == 0 {
+	n, ok := decimal(escaped)
+	if !ok && len(escaped) > 0 {
+		var buf [valueBytesMax]byte
+		digits, _ := unescape(&buf, escaped)
+		n, ok = decimal(digits)
+	}
+	if !ok {
 		return fallback
 	}
-	var n int64
+	return n
+}
+
+func decimal(digits []byte) (n int64, ok bool) {
 	for _, b := range digits {
 		digit := int64(b - '0')
-		if digit > 9 || n > (math.MaxInt64-digit)/10 {
-			return fallback
+		if digit > 9 || n >= math.MaxInt64/10 && n > (math.MaxInt64-digit)/10 {
+			return 0, false
 		}
 		n = n*10 + digit
 	}
-	return n
+	return n, len(digits) > 0
 }
