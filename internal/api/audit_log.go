@@ -164,7 +164,7 @@ var Undo = operation("changes.undo", "POST /v1/changes/{change}/undo", ScopeAdmi
 			return undone, err
 		}
 		defer c.unlistSince(c.unlistedBefore())
-		if err := c.catchUpAfter(directory.Undo(pacedCaller{c.Cluster, new(yield.Spacer)}, c.act, r.Change)); err != nil {
+		if err := c.catchUpAfter(directory.Undo(&pacedCaller{Caller: c.Cluster, spacer: new(yield.Spacer)}, c.act, r.Change)); err != nil {
 			return undone, err
 		}
 		own, err := c.edits(directory.ActID(c.act.ID), directory.Page{})

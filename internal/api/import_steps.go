@@ -10,26 +10,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // commandRowsMax keeps one command short, so that announces do not wait behind it.
 const commandRowsMax = 1000
 
-// pacedCaller spaces a job's calls out on a busy node. Every node applies them, and announces wait meanwhile.
-type pacedCaller struct {
-	fsm.Caller
-	spacer *yield.Spacer
-}
-
-func (c pacedCaller) Propose(group fsm.Group, command []byte) ([]byte, error) {
-	c.spacer.Wait()
-	return c.Caller.Propose(group, command)
-}
-
 func (c call) applyImport(in *intake) error {
 	unlisted, policy := c.unlistedBefore(), c.Directory.Policy()
-	ticket, err := directory.ImportWhole(pacedCaller{c.Cluster, &in.spacer}, c.act, &in.rows, in.begun, &policy)
+	ticket, err := directory.ImportWhole(&pacedCaller{Caller: c.Cluster, spacer: &in.spacer}, c.act, &in.rows, in.begun, &policy)
 	if err := c.catchUpAfter(err); err != nil {
 		return err
 	}

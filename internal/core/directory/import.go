@@ -131,12 +131,10 @@ func (r *Rows) checkChunks(caller fsm.Caller, chunks []Rows) error {
 	if err := r.checkAgreement(); err != nil {
 		return err
 	}
-	for i := range chunks {
-		if _, err := checkRows.Call(caller, fsm.Directory, &chunks[i]); err != nil {
-			return err
-		}
-	}
-	return nil
+	return overlapping(caller)(len(chunks), func(i int) error {
+		_, err := checkRows.Call(caller, fsm.Directory, &chunks[i])
+		return err
+	})
 }
 
 // chunkOf gives each chunk an id of its own.

@@ -12,6 +12,9 @@ import (
 // ImportWhole is Import from level 3 on. Each row takes effect in one step with its name
 // and its second hash. It returns the ticket for the import's steps in the shards, which is
 // zero if the import began below level 3. begun says that an earlier attempt passed the checks.
+//
+// Between distant nodes a chunk's time is nearly all travel, so an Overlapper runs those whose order does not
+// matter. The first opens the import and the last closes it, and so these two go alone.
 func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool, policy *model.Policy) (ticket fsm.Ticket, _ error) {
 	chunks := rows.chunks()
 	if !begun {
@@ -19,18 +22,68 @@ func ImportWhole(caller fsm.Caller, act Act, rows *Rows, begun bool, policy *mod
 			return 0, err
 		}
 	}
-	for i := range chunks {
+	last := len(chunks) - 1
+	send := func(i int) (fsm.Ticket, error) {
 		chunk := wholeChunk{importChunk: chunkOf(act, chunks, i)}
 		if policy.Follows(model.ImportsInOrder) {
-			chunk.ticket, chunk.more = cmp.Or(rows.Series.First, ticket), rows.Series.More || i < len(chunks)-1
+			chunk.ticket, chunk.more = cmp.Or(rows.Series.First, ticket), rows.Series.More || i < last
 		}
-		given, err := importWhole.Call(caller, fsm.Directory, &chunk)
-		if err != nil {
-			return 0, err
+		return importWhole.Call(caller, fsm.Directory, &chunk)
+	}
+	ticket, err := send(0)
+	if err == nil && last > 1 {
+		run := inOrder
+		if rows.areIndependent() {
+			run = overlapping(caller)
 		}
-		ticket = cmp.Or(ticket, given)
+		err = run(last-1, func(i int) error {
+			_, err := send(1 + i)
+			return err
+		})
+	}
+	if err == nil && last > 0 {
+		_, err = send(last)
+	}
+	if err != nil {
+		return 0, err
 	}
 	return ticket, nil
+}
+
+// Overlapper is a fsm.Caller that can have several calls under way.
+type Overlapper interface {
+	// Overlap begins steps of one call each in order, perhaps before earlier ones have ended, and begins no more once one has failed.
+	// When all that it began have ended, it returns the error of the first in order that has one.
+	Overlap(steps int, step func(int) error) error
+}
+
+func overlapping(caller fsm.Caller) func(steps int, step func(int) error) error {
+	if overlapper, can := caller.(Overlapper); can {
+		return overlapper.Overlap
+	}
+	return inOrder
+}
+
+func inOrder(steps int, step func(int) error) (err error) {
+	for i := 0; i < steps && err == nil; i++ {
+		err = step(i)
+	}
+	return err
+}
+
+// areIndependent reports whether no member or hash is named twice.
+func (r *Rows) areIndependent() bool {
+	subjects := r.subjects()
+	for i := range r.Torrents {
+		if second := r.Torrents[i].V2Hash; second != nil {
+			subjects = append(subjects, TorrentSubject(*second))
+		}
+	}
+	named := make(map[Subject]bool, len(subjects))
+	for _, subject := range subjects {
+		named[subject] = true
+	}
+	return len(named) == len(subjects)
 }
 
 type wholeChunk struct {
