@@ -150,7 +150,7 @@ func (s *state) countOnly(a *model.Announce, passkey model.Passkey) {
 	}
 	torrent, registered := s.rowOfHash(a.InfoHash)
 	if known && registered && s.policy.Follows(model.SecondCounter) && !s.isCountedElsewhere(a.InfoHash) {
-		s.grant(a, s.members.at(row), s.torrents.at(torrent), &passkey)
+		s.grant(a, s.members.at(row), new(s.torrents.get(torrent)), &passkey)
 		a.CountOnly, a.OldPasskey = true, !current
 	}
 }

@@ -14,7 +14,7 @@ func (d *Directory) Unauditable(hash model.InfoHash) bool {
 	if len(d.hosts) == 0 || !d.policy.Follows(model.OwnFaults) {
 		return false
 	}
-	t, err := d.torrent(hash)
-	lacksFile := err == nil && !t.Deleted && !t.HasPieces() // a deletion must release nothing
+	t, known := d.lookUp(hash)
+	lacksFile := known && !t.Deleted && !t.HasPieces() // a deletion must release nothing
 	return lacksFile || !slices.ContainsFunc(d.hosts, func(m WitnessHost) bool { return !m.Revoked && !m.Host.Retired })
 }

@@ -69,16 +69,17 @@ func (d *Directory) Authorize(a *model.Announce, passkey model.Passkey) (Conditi
 }
 
 func (d *Directory) authorize(conditions *Conditions, a *model.Announce, passkey model.Passkey) error {
-	member, err := d.memberOf(passkey)
+	memberRow, torrentRow := d.rowsOf(&passkey, &a.InfoHash)
+	member, err := d.memberAt(memberRow)
 	if err != nil {
 		return err
 	}
-	return d.admit(conditions, a, member)
+	return d.admit(conditions, a, member, torrentRow)
 }
 
 // admit is authorize for a member who may use the tracker.
-func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Member) error {
-	torrent, err := d.servedTorrent(a.InfoHash)
+func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Member, torrentRow int) error {
+	torrent, err := d.servedTorrent(a.InfoHash, torrentRow)
 	if err != nil {
 		return err
 	}
@@ -99,7 +100,7 @@ func (d *Directory) admit(conditions *Conditions, a *model.Announce, member *Mem
 			conditions.DownloadSlots, conditions.LocatesDownloads = member.DownloadSlots, d.policy.Follows(model.SlotCensus)
 		}
 	}
-	d.grant(a, member, torrent, &member.Passkey)
+	d.grant(a, member, &torrent, &member.Passkey)
 	conditions.Traced, conditions.Warning = member.Traced, d.warningFor(member.ID)
 	conditions.EndsToken = !d.policy.Follows(model.OrderedAccess) && a.Left == 0 && a.Downloaded > 0 && d.freeleechTokens[tokenKey{member.ID, a.InfoHash}].endsAtSnatch
 	return nil
@@ -139,7 +140,7 @@ func (d *Directory) AuthorizeImported(a *model.Announce) bool {
 	if a.Event == model.EventCompleted {
 		a.Event = model.EventNone // the other tracker has counted that snatch
 	}
-	refused := member.refused() || d.admit(new(Conditions), a, member) != nil
+	refused := member.refused() || d.admit(new(Conditions), a, member, rowOrNone(d.rowOfHash(a.InfoHash))) != nil
 	d.grant(a, member, torrent, &member.Passkey)
 	a.CountOnly = refused && d.policy.Follows(model.SecondCounter)
 	return !refused || a.CountOnly
@@ -149,7 +150,7 @@ func (d *Directory) AuthorizeImported(a *model.Announce) bool {
 func (d *Directory) MemberOf(passkey model.Passkey) (model.MemberID, error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	member, err := d.memberOf(passkey)
+	member, err := d.memberAt(rowOrNone(d.rowOfPasskey(passkey)))
 	if err != nil {
 		return 0, err
 	}
@@ -161,7 +162,7 @@ func (d *Directory) MemberOf(passkey model.Passkey) (model.MemberID, error) {
 func (d *Directory) Serves(hash model.InfoHash) error {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	_, err := d.servedTorrent(hash)
+	_, err := d.servedTorrent(hash, rowOrNone(d.rowOfHash(hash)))
 	return err
 }
 
@@ -174,52 +175,56 @@ func (d *Directory) Terms(id model.MemberID, hash model.InfoHash) (model.Terms, 
 	if err != nil {
 		return model.Terms{}, err
 	}
-	torrent, err := d.torrent(hash)
-	if err != nil {
-		return model.Terms{}, err
+	torrent, known := d.lookUp(hash)
+	if !known {
+		return model.Terms{}, errUnknownTorrent(hash)
 	}
 	if d.isSecondHash(hash) {
 		return model.Terms{}, ErrHybrid
 	}
-	return d.terms(member, torrent), nil
+	return d.terms(member, &torrent), nil
 }
 
-func (s *state) memberOf(passkey model.Passkey) (*Member, error) {
-	row, known := s.rowOfPasskey(passkey)
+// memberAt takes a passkey's row, or -1.
+func (s *state) memberAt(row int) (*Member, error) {
 	switch {
-	case s.settings.Loading, !known && s.settings.MovingIn:
+	case s.settings.Loading, row < 0 && s.settings.MovingIn:
 		return nil, ErrMovingIn
-	case !known:
+	case row < 0:
 		return nil, ErrUnknownPasskey
-	case s.members.at(row).Disabled || s.members.at(row).Banned:
+	case s.members.peek(uint32(row)).refused():
 		return nil, ErrDisabled
 	}
-	return s.members.at(row), nil
+	return s.members.peek(uint32(row)), nil
 }
 
-func (s *state) servedTorrent(hash model.InfoHash) (*Torrent, error) {
+// servedTorrent takes a hash with its row, or with -1.
+func (s *state) servedTorrent(hash model.InfoHash, row int) (Torrent, error) {
 	if s.isSecondHash(hash) {
-		_, err := s.servedRow(s.hybrids[hash])
-		return nil, cmp.Or(err, ErrHybrid)
+		v1 := s.hybrids[hash]
+		_, err := s.servedRow(rowOrNone(s.rowOfHash(v1)))
+		return Torrent{}, cmp.Or(err, ErrHybrid)
 	}
-	return s.servedRow(hash)
+	return s.servedRow(row)
 }
 
-func (s *state) servedRow(hash model.InfoHash) (*Torrent, error) {
-	row, known := s.rowOfHash(hash)
-	switch {
-	case s.settings.MovingIn && (!known || s.torrents.at(row).Deleted):
-		return nil, ErrMovingIn // a deleted one may have been uploaded again
-	case !known:
-		return nil, ErrUnregistered
-	case !s.torrents.at(row).Deleted && s.torrents.at(row).Status != Approved:
-		return nil, fmt.Errorf("%w: it is %s", ErrNotApproved, s.torrents.at(row).Status)
-	case !s.torrents.at(row).Deleted:
-		return s.torrents.at(row), nil
-	case s.deletionReasons[hash] == "":
-		return nil, ErrUnregistered
+func (s *state) servedRow(row int) (t Torrent, _ error) {
+	if row >= 0 {
+		t = s.torrents.get(uint32(row))
 	}
-	return nil, fmt.Errorf("%w: %s", ErrUnregistered, s.deletionReasons[hash])
+	switch {
+	case s.settings.MovingIn && (row < 0 || t.Deleted):
+		return t, ErrMovingIn // a deleted one may have been uploaded again
+	case row < 0:
+		return t, ErrUnregistered
+	case !t.Deleted && t.Status != Approved:
+		return t, fmt.Errorf("%w: it is %s", ErrNotApproved, t.Status)
+	case !t.Deleted:
+		return t, nil
+	case s.deletionReasons[t.InfoHash] == "":
+		return t, ErrUnregistered
+	}
+	return t, fmt.Errorf("%w: %s", ErrUnregistered, s.deletionReasons[t.InfoHash])
 }
 
 func (s *state) terms(member *Member, torrent *Torrent) model.Terms {

@@ -32,13 +32,13 @@ type state struct {
 	settings  Settings
 	revisions priceRevisions
 
-	members   table[Member, *Member]
+	members   memberTable
 	byID      rowIndex
 	byPasskey rowIndex
 	banned    map[model.MemberID]bool
 	standings map[model.MemberID]Standing // of those that staff have decided on, or were asked to
 
-	torrents                  table[Torrent, *Torrent]
+	torrents                  torrentTable
 	byHash                    rowIndex
 	deletionReasons           map[model.InfoHash]string
 	formerIDs                 map[model.InfoHash][]FormerID
@@ -120,7 +120,10 @@ func (d *Directory) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 	return operations.Apply(d, at, command, wantReply)
 }
 
-func (s *state) setWriting(writing bool) { s.members.writing, s.torrents.writing = writing, writing }
+func (s *state) setWriting(writing bool) {
+	s.members.writing = writing
+	s.torrents.setWriting(writing)
+}
 
 // Query implements fsm.StateMachine.
 func (d *Directory) Query(query []byte) []byte { return operations.Query(d, query) }

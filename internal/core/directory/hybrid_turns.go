@@ -61,6 +61,10 @@ func (s *state) handsOver(v1 model.InfoHash) bool {
 // takeTurn fills in the parts of an announce that concern hybrids.
 func (s *state) takeTurn(announce *model.Announce, t *Torrent) {
 	a := &announce.Authorization
+	if _, second := s.hybrids[t.InfoHash]; !second && len(s.secondHashes[t.InfoHash]) == 0 {
+		a.TookOverAtMs, a.TurnAtMs = 0, 0
+		return
+	}
 	a.TookOverAtMs, a.TurnAtMs = s.tookOverAtMs(t), 0
 	if !s.policy.Follows(model.OneIdentityForAHybrid) {
 		return
@@ -81,8 +85,8 @@ func (s *state) takeTurn(announce *model.Announce, t *Torrent) {
 func (d *Directory) TakeTurn(a *model.Announce) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	if t, err := d.torrent(a.InfoHash); err == nil {
-		d.takeTurn(a, t)
+	if t, known := d.lookUp(a.InfoHash); known {
+		d.takeTurn(a, &t)
 	}
 }
 

@@ -62,6 +62,11 @@ func (x *indexPart) find(hash uint32, holdsKey func(row uint32) bool) (row uint3
 	return 0, false
 }
 
+// guess returns the first row with that hash, which is nearly always the one that find would.
+func (x *rowIndex) guess(hash uint32) (row uint32, found bool) {
+	return x.find(hash, func(uint32) bool { return true })
+}
+
 // add takes a row that the index does not have.
 func (x *indexPart) add(hash, row uint32) {
 	x.used++
@@ -114,11 +119,30 @@ func (s *state) rowOfID(id model.MemberID) (row uint32, known bool) {
 }
 
 func (s *state) rowOfPasskey(passkey model.Passkey) (row uint32, known bool) {
-	return s.byPasskey.find(hashOf(passkey[:]), func(row uint32) bool { return s.members.at(row).Passkey == passkey })
+	return s.byPasskey.find(hashOf(passkey[:]), func(row uint32) bool { return s.members.peek(row).Passkey == passkey })
 }
 
 func (s *state) rowOfHash(hash model.InfoHash) (row uint32, known bool) {
-	return s.byHash.find(hashOf(hash[:]), func(row uint32) bool { return s.torrents.at(row).InfoHash == hash })
+	return s.byHash.find(hashOf(hash[:]), func(row uint32) bool { return s.torrents.peek(row).hash == hash })
+}
+
+// rowsOf is rowOfPasskey and rowOfHash, with -1 for an unknown key. Each misses the processor's cache in its
+// index and then in its table. Side by side they take the time of two misses, and not of four.
+func (s *state) rowsOf(passkey *model.Passkey, hash *model.InfoHash) (member, torrent int) {
+	ofPasskey, ofHash := hashOf(passkey[:]), hashOf(hash[:])
+	memberRow, hasMember := s.byPasskey.guess(ofPasskey)
+	torrentRow, hasTorrent := s.byHash.guess(ofHash)
+	if hasMember && hasTorrent && s.members.peek(memberRow).Passkey == *passkey && s.torrents.peek(torrentRow).hash == *hash {
+		return int(memberRow), int(torrentRow)
+	}
+	return rowOrNone(s.rowOfPasskey(*passkey)), rowOrNone(s.rowOfHash(*hash))
+}
+
+func rowOrNone(row uint32, known bool) int {
+	if !known {
+		return -1
+	}
+	return int(row)
 }
 
 // index builds the lookup tables, which snapshots leave out.
@@ -138,6 +162,6 @@ func (s *state) index() {
 		}
 	}
 	for row := range uint32(s.torrents.rows) {
-		s.byHash.add(hashOf(s.torrents.at(row).InfoHash[:]), row)
+		s.byHash.add(hashOf(s.torrents.peek(row).hash[:]), row)
 	}
 }

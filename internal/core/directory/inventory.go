@@ -19,8 +19,10 @@ type inventory struct {
 // Inventory implements fsm.Inventoried, for the torrents' files, the audit log and old outcomes.
 func (d *Directory) Inventory() fsm.Inventory {
 	return d.inventoryOf(func(note func(*Torrent)) {
+		var torrent Torrent
 		for row := range uint32(d.torrents.rows) {
-			note(d.torrents.at(row))
+			torrent = d.torrents.get(row)
+			note(&torrent)
 		}
 	})
 }

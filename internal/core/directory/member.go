@@ -61,7 +61,7 @@ type Members = codec.List[Member, *Member]
 
 // ListMembers pages through the accounts in order of arrival.
 var ListMembers = fsm.Query(3, func(d *Directory, page *Page) (Members, error) {
-	return d.members.list(page), nil
+	return list(page, d.members.rows, d.members.get), nil
 })
 
 // MemberChange sets the fields that are not nil. With a passkey it also adds an

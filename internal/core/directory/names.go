@@ -159,11 +159,13 @@ func (d *Directory) Search(text string, limit int) (members []model.MemberID, to
 		buffer = appendWords(buffer[:0], name)
 		return string(name) == text, bytes.Contains(name, []byte(text)) || len(words) > 0 && bytes.Contains(buffer, words)
 	}
-	members = searchRows(d, limit, &d.members, func(row uint32, m *Member) (_ model.MemberID, exact, partly bool) {
+	members = searchRows(d, limit, &d.members.rows, func(row uint32) (_ model.MemberID, exact, partly bool) {
+		m := d.members.peek(row)
 		exact, partly = named(d.memberNames.of(row))
 		return m.ID, exact || uint64(m.ID) == id, partly
 	})
-	torrents = searchRows(d, limit, &d.torrents, func(row uint32, t *Torrent) (_ model.InfoHash, exact, partly bool) {
+	torrents = searchRows(d, limit, &d.torrents.rows, func(row uint32) (_ model.InfoHash, exact, partly bool) {
+		t := d.torrents.get(row)
 		exact, partly = named(d.torrentNames.of(row))
 		hashed := len(text) >= hashDigitsMin && strings.HasPrefix(t.InfoHash.String(), text)
 		return t.InfoHash, exact || hashed || id != 0 && t.SiteID == id, partly
@@ -179,21 +181,19 @@ func appendWords(dst, name []byte) []byte {
 	return bytes.TrimSuffix(dst, []byte(" "))
 }
 
-func searchRows[Row, Key any, P codec.Pointer[Row]](
-	d *Directory, limit int, rows *table[Row, P], match func(uint32, *Row) (key Key, exact, partly bool),
-) []Key {
+func searchRows[Key any](d *Directory, limit int, rows *int, match func(row uint32) (key Key, exact, partly bool)) []Key {
 	var exacts, partials []Key
 	for row, more := 0, true; more; {
 		d.mu.RLock()
-		for end := min(rows.rows, row+searchRowsMax); row < end; row++ {
-			switch key, exact, partly := match(uint32(row), rows.at(uint32(row))); {
+		for end := min(*rows, row+searchRowsMax); row < end; row++ {
+			switch key, exact, partly := match(uint32(row)); {
 			case exact && len(exacts) < limit:
 				exacts = append(exacts, key)
 			case partly && len(partials) < limit:
 				partials = append(partials, key)
 			}
 		}
-		more = row < rows.rows
+		more = row < *rows
 		d.mu.RUnlock()
 	}
 	found := append(exacts, partials...) //nolint:gocritic // exacts is not used again

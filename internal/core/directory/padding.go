@@ -38,7 +38,7 @@ func (d *Directory) FilesOfUnknownPadding(limit int) (next FilePaddings, more bo
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for next.RowsLeft = min(d.unreadPaddingRows, d.torrents.rows); next.RowsLeft > 0 && len(next.Files) < limit; next.RowsLeft-- {
-		if t := d.torrents.at(uint32(next.RowsLeft - 1)); t.HasPieces() && !t.Deleted {
+		if t := d.torrents.get(uint32(next.RowsLeft - 1)); t.HasPieces() && !t.Deleted {
 			next.Files = append(next.Files, FilePadding{InfoHash: t.InfoHash})
 		}
 	}

@@ -39,7 +39,7 @@ func (d *Directory) FilesOfUnknownPrivacy(limit int) (hashes []model.InfoHash) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	for i := 0; i < d.torrents.rows && len(hashes) < limit; i++ {
-		if t := d.torrents.at(uint32(i)); t.HasPieces() && t.Privacy == PrivacyUnknown {
+		if t := d.torrents.get(uint32(i)); t.HasPieces() && t.Privacy == PrivacyUnknown {
 			hashes = append(hashes, t.InfoHash)
 		}
 	}

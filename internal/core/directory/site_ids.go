@@ -64,8 +64,8 @@ func (d *Directory) SiteIDChangedMs(hash model.InfoHash) int64 {
 func (d *Directory) SiteIDs(hash model.InfoHash) SiteIDs {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	torrent, err := d.torrent(hash)
-	if err != nil {
+	torrent, known := d.lookUp(hash)
+	if !known {
 		return SiteIDs{}
 	}
 	return SiteIDs{slices.Clone(d.formerIDs[hash]), torrent.SiteID}

@@ -43,7 +43,7 @@ type values struct {
 
 func (s *state) valuesOf(subject Subject) (v values) {
 	if row, known := s.rowOfHash(subject.InfoHash); subject.isTorrent && known {
-		return values{exists: true, torrent: *s.torrents.at(row), name: string(s.torrentNames.of(row))}
+		return values{exists: true, torrent: s.torrents.get(row), name: string(s.torrentNames.of(row))}
 	}
 	if row, known := s.rowOfID(subject.Member); known {
 		return values{exists: !s.members.at(row).Erased, member: *s.members.at(row), name: string(s.memberNames.of(row))}

@@ -58,26 +58,25 @@ func (t *Torrent) HasPieces() bool { return t.File != 0 }
 func (d *Directory) RegisteredAtMs(hash model.InfoHash) int64 {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	row, known := d.rowOfHash(hash)
+	t, known := d.lookUp(hash)
 	if !known {
 		return 0
 	}
-	t := d.torrents.at(row)
 	if t.Deleted {
 		return math.MaxInt64
 	}
-	return d.servedSinceMs(t)
+	return d.servedSinceMs(&t)
 }
 
 // Torrent returns a torrent from the local copy and, if it was deleted, the reason.
 func (d *Directory) Torrent(hash model.InfoHash) (_ Torrent, deletionReason string, _ error) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	torrent, err := d.torrent(hash)
-	if err != nil {
-		return Torrent{}, "", err
+	torrent, known := d.lookUp(hash)
+	if !known {
+		return Torrent{}, "", errUnknownTorrent(hash)
 	}
-	return *torrent, d.deletionReasons[hash], nil
+	return torrent, d.deletionReasons[hash], nil
 }
 
 // Knows reports whether the local copy has a torrent under this hash, even a deleted one.
@@ -96,17 +95,31 @@ func (d *Directory) Size() (members, torrents int) {
 	return d.byPasskey.len(), d.torrents.rows - len(d.deletionReasons)
 }
 
+func errUnknownTorrent(hash model.InfoHash) error {
+	return fsm.Refuse(fsm.NotFound, "unknown torrent %s", hash)
+}
+
+// lookUp returns a copy of a torrent's row.
+func (s *state) lookUp(hash model.InfoHash) (_ Torrent, known bool) {
+	row, known := s.rowOfHash(hash)
+	if !known {
+		return Torrent{}, false
+	}
+	return s.torrents.get(row), true
+}
+
+// torrent returns a torrent's row, for a command to change.
 func (s *state) torrent(hash model.InfoHash) (*Torrent, error) {
 	row, known := s.rowOfHash(hash)
 	if !known {
-		return nil, fsm.Refuse(fsm.NotFound, "unknown torrent %s", hash)
+		return nil, errUnknownTorrent(hash)
 	}
 	return s.torrents.at(row), nil
 }
 
 func (s *state) deleted(hash model.InfoHash) bool {
-	row, known := s.rowOfHash(hash)
-	return known && s.torrents.at(row).Deleted
+	torrent, _ := s.lookUp(hash)
+	return torrent.Deleted
 }
 
 // register returns a torrent's row, after adding it or undoing its deletion.
@@ -116,15 +129,16 @@ func (s *state) register(at fsm.Stamp, hash model.InfoHash) *Torrent {
 		row = s.torrents.add(Torrent{InfoHash: hash, AddedAtMs: at.AtMs, Multipliers: plain()})
 		s.byHash.add(hashOf(hash[:]), row)
 	}
-	if s.torrents.at(row).Deleted && s.policy.Follows(model.SiteRows) {
+	t := s.torrents.at(row)
+	if t.Deleted && s.policy.Follows(model.SiteRows) {
 		// To the site a second upload is a new torrent, with a new id and none of the old rules.
-		s.setSiteID(s.torrents.at(row), 0, at.AtMs)
-		*s.torrents.at(row) = Torrent{InfoHash: hash, revision: s.torrents.at(row).revision, AddedAtMs: at.AtMs, Multipliers: plain()}
+		s.setSiteID(t, 0, at.AtMs)
+		*t = Torrent{InfoHash: hash, revision: t.revision, AddedAtMs: at.AtMs, Multipliers: plain()}
 		maps.DeleteFunc(s.freeleechTokens, func(key tokenKey, _ tokenTerms) bool { return key.hash == hash })
 	}
-	s.torrents.at(row).Deleted = false
+	t.Deleted = false
 	delete(s.deletionReasons, hash)
-	return s.torrents.at(row)
+	return t
 }
 
 // Torrents is a list of torrents.
@@ -137,8 +151,8 @@ type Hashes = codec.List[model.InfoHash, *model.InfoHash]
 var LookupTorrents = fsm.Query(4, func(d *Directory, hashes *Hashes) (Torrents, error) {
 	var found Torrents
 	for _, hash := range *hashes {
-		if row, known := d.rowOfHash(hash); known && !d.torrents.at(row).Deleted {
-			found = append(found, *d.torrents.at(row))
+		if torrent, known := d.lookUp(hash); known && !torrent.Deleted {
+			found = append(found, torrent)
 		}
 	}
 	return found, nil
@@ -146,7 +160,7 @@ var LookupTorrents = fsm.Query(4, func(d *Directory, hashes *Hashes) (Torrents, 
 
 // ListTorrents pages through all torrents, deleted ones too, in order of arrival.
 var ListTorrents = fsm.Query(5, func(d *Directory, page *Page) (Torrents, error) {
-	return d.torrents.list(page), nil
+	return list(page, d.torrents.rows, d.torrents.get), nil
 })
 
 // TorrentChange sets the fields that are not nil.

@@ -117,6 +117,7 @@ func (d *Directory) PreviewImport(rows *Rows) (edits []Edit, _ error) {
 		return nil, err
 	}
 	trial, before := New(d.Policy(), new(fsm.MemoryArchive)), map[Subject]*values{}
+	trial.setWriting(true)
 	for _, chunk := range rows.chunks() {
 		if err := d.copyRows(&chunk, trial, before); err != nil {
 			return nil, err

@@ -1,0 +1,157 @@
+package directory
+
+import (
+	"math/bits"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// torrentTable holds every Torrent in 48 bytes, where the struct takes 88. One with a value that
+// does not fit, such as a piece length that is no power of two, takes both. None of this reaches a snapshot.
+type torrentTable struct {
+	table[packedTorrent]
+	wide table[Torrent]
+	// opened has the rows that the command under way has reached with at, and written has their order.
+	opened  map[uint32]*Torrent
+	written []uint32
+	// skim, if set, is given each row that is decoded, and the table stays empty.
+	skim func(*Torrent)
+}
+
+// packedTorrent has its fields' bits from the lowest up. Sizes reach 4 TiB, and times the year 2109.
+type packedTorrent struct {
+	hash    model.InfoHash
+	padding uint32 // or the row in wide
+	size    uint64 // 42 bits, and the revision's 22
+	added   uint64 // 42 bits, and 11 for each multiplier
+	ids     uint64 // 27 bits of SiteID, 25 of File, 5 of the piece length, 2 each of Status and Privacy, and 3 flags
+}
+
+// isWide stands in the place of the piece length's bits.
+const isWide = 31
+
+// bitField takes the lowest bits of values, or gives them back in the same order.
+type bitField struct {
+	word uint64
+	used int
+}
+
+func (f *bitField) put(value uint64, width int) {
+	f.word, f.used = f.word|value&(1<<width-1)<<f.used, f.used+width
+}
+
+func (f *bitField) take(width int) (value uint64) {
+	value, f.word = f.word&(1<<width-1), f.word>>width
+	return value
+}
+
+func bit(flag bool) uint64 {
+	if flag {
+		return 1
+	}
+	return 0
+}
+
+// pack reports whether unpack gives the same torrent back, so a field that it does not know is kept too.
+func pack(t *Torrent) (_ packedTorrent, fits bool) {
+	var size, added, ids bitField
+	size.put(uint64(t.Size), 42)
+	size.put(uint64(t.revision), 22)
+	added.put(uint64(t.AddedAtMs), 42)
+	added.put(uint64(t.UpPercent), 11)
+	added.put(uint64(t.DownPercent), 11)
+	ids.put(uint64(min(bits.Len64(uint64(t.PieceLength)), isWide-1)), 5)
+	ids.put(t.SiteID, 27)
+	ids.put(t.File, 25)
+	ids.put(uint64(t.Status), 2)
+	ids.put(uint64(t.Privacy), 2)
+	ids.put(bit(t.Freeleech)|bit(t.Neutral)<<1|bit(t.Deleted)<<2, 3)
+	p := packedTorrent{t.InfoHash, uint32(t.Padding), size.word, added.word, ids.word}
+	return p, p.unpack() == *t
+}
+
+func (p *packedTorrent) unpack() Torrent {
+	size, added, ids := bitField{word: p.size}, bitField{word: p.added}, bitField{word: p.ids}
+	return Torrent{
+		InfoHash: p.hash, Padding: int64(p.padding),
+		Size: int64(size.take(42)), revision: model.PriceRevision(size.take(22)),
+		AddedAtMs: int64(added.take(42)), Multipliers: Multipliers{uint16(added.take(11)), uint16(added.take(11))},
+		PieceLength: int64(1) << ids.take(5) >> 1, SiteID: ids.take(27), File: ids.take(25),
+		Status: Status(ids.take(2)), Privacy: Privacy(ids.take(2)),
+		Freeleech: ids.take(1) != 0, Neutral: ids.take(1) != 0, Deleted: ids.take(1) != 0,
+	}
+}
+
+func (p *packedTorrent) isWide() bool { return p.ids%(isWide+1) == isWide }
+
+// get returns a copy of a row.
+func (t *torrentTable) get(row uint32) Torrent {
+	if len(t.opened) > 0 && t.opened[row] != nil {
+		return *t.opened[row]
+	}
+	p := t.peek(row)
+	if p.isWide() {
+		return *t.wide.peek(p.padding)
+	}
+	return p.unpack()
+}
+
+// at returns a row. A command's changes to it are stored when the command ends. At other times it is a copy.
+func (t *torrentTable) at(row uint32) *Torrent {
+	torrent := t.opened[row]
+	if torrent != nil {
+		return torrent
+	}
+	if torrent = new(t.get(row)); t.writing {
+		put(&t.opened, row, torrent)
+		t.written = append(t.written, row)
+	}
+	return torrent
+}
+
+func (t *torrentTable) add(torrent Torrent) uint32 { return t.table.add(t.packed(&torrent)) }
+
+// packed takes a new row of wide if it has to.
+func (t *torrentTable) packed(torrent *Torrent) packedTorrent {
+	if p, fits := pack(torrent); fits {
+		return p
+	}
+	return packedTorrent{hash: torrent.InfoHash, padding: t.wide.add(*torrent), ids: isWide}
+}
+
+// setWriting stores the opened rows when a command ends. A wide one stays so.
+func (t *torrentTable) setWriting(writing bool) {
+	opened := t.opened
+	t.opened = nil
+	for _, row := range t.written {
+		switch torrent, p := opened[row], t.peek(row); {
+		case *torrent == t.get(row):
+		case p.isWide():
+			*t.wide.at(p.padding) = *torrent
+		default:
+			*t.table.at(row) = t.packed(torrent)
+		}
+	}
+	t.written, t.writing, t.wide.writing = nil, writing, writing
+}
+
+// Code gives the bytes of codec.Slice. Like Apply, it overlaps only with readers.
+func (t *torrentTable) Code(c *codec.Coder) {
+	if c.Decoding() {
+		*t = torrentTable{skim: t.skim}
+		decodeRows(c, func(row *Torrent) {
+			if t.skim == nil {
+				t.add(*row)
+			} else {
+				t.skim(row)
+			}
+		})
+		return
+	}
+	frozen := torrentTable{table: t.freeze(), wide: t.wide.freeze()}
+	codec.Indexed(c, t.rows, func(c *codec.Coder, row int) {
+		torrent := frozen.get(uint32(row))
+		torrent.Code(c)
+	})
+}
