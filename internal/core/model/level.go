@@ -69,7 +69,7 @@ func FourthLevelPolicy(windowMs, intervalMs int64) Policy {
 	return policy
 }
 
-// FifthLevelPolicy returns the rules that the sixth release gave a new cluster.
+// FifthLevelPolicy returns the rules that release 0.6.0 gave a new cluster.
 func FifthLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)
 	policy.Level = Level5
