@@ -161,7 +161,7 @@ func (h *hold) canAbsorb(other *hold) bool {
 
 // absorb keeps the larger hold's window, by which the feed finds the site id, and late backing its bytes.
 func (h *hold) absorb(other *hold) {
-	if other.bytes > h.bytes {
+	if h.absorbReason(other); other.bytes > h.bytes {
 		h.windowMs = other.windowMs
 	}
 	h.bytes, h.weighted = h.bytes+other.bytes, model.Add(h.weighted, other.weighted)

@@ -10,7 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Decision is staff's word on a member: StepPardon, StepDismissal, StepBan or StepBanOnJudgment.
+// Decision is staff's word on a member: StepPardon, StepDismissal, StepBan, StepBanOnJudgment or StepBanWithoutCase.
 type Decision struct {
 	ID     uint64 // random, and the same when the command is sent again
 	Member model.MemberID
@@ -33,7 +33,7 @@ func (d *Decision) Check(account *Account, concerns Concerns) error {
 	convicted := account.Standing == judge.Convicted
 	inQuestion := account.Standing == judge.Suspect || !convicted && len(concerns) > 0
 	switch {
-	case d.Actor == "" || !slices.Contains([]StepKind{StepPardon, StepDismissal, StepBan, StepBanOnJudgment}, d.Kind):
+	case d.Actor == "" || !slices.Contains([]StepKind{StepPardon, StepDismissal, StepBan, StepBanOnJudgment, StepBanWithoutCase}, d.Kind):
 		return fsm.Refuse(fsm.Invalid, "not a staff decision")
 	case d.Kind == StepBan && !convicted:
 		return fsm.Refuse(fsm.Conflict, "member %d is not convicted, so there is no ban to confirm; a suspect can be banned on your own judgment, with on_judgment", d.Member)
@@ -65,6 +65,9 @@ func (s *Shard) decide(at fsm.Stamp, d *Decision, seen *Seen, account *Account) 
 		return err
 	}
 	if d.Kind == StepBanOnJudgment && !s.policy().Follows(model.StaffBans) {
+		return errLevelNotReached
+	}
+	if d.Kind == StepBanWithoutCase && !s.policy().Follows(model.BansWithoutCase) {
 		return errLevelNotReached
 	}
 	if err := d.Check(account, s.concerns.open(d.Member)); err != nil {

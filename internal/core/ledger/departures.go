@@ -23,6 +23,8 @@ const (
 	advanced
 	unheld
 	pardoned
+	// released were paid by staff, and count as unheld.
+	released
 )
 
 // lot is the unbacked bytes of one torrent and window that have the same fate.

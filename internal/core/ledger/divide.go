@@ -38,6 +38,10 @@ func (s *Shard) Divide(group fsm.Group, layout fsm.Layout) {
 	}
 	dropOthers(s, s.unpinned)
 	dropOthers(s, s.holds)
+	for _, changes := range s.heldLately {
+		dropOthers(s, changes)
+	}
+	s.releases = nil // their places are rows, and no preview outlasts a restore
 	dropOthers(s, s.oldHolds.byMember)
 	dropOthers(s, s.free.pardoned)
 	dropOthers(s, s.unbans)

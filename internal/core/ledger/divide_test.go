@@ -19,7 +19,8 @@ import (
 // A restore into more member shards copies a new field to every part, which is wrong for anything that is kept by member or added
 // up over the shards. So decide what Divide does with it, and list it here.
 var fieldsWhenDivided = map[string]string{
-	"divided by member":        "inbox accounts unpinned passkeyUse holds free ahead draws concerns unbans endedCases unfinished repricings oldHolds",
+	"divided by member":        "inbox accounts unpinned passkeyUse holds free ahead draws concerns unbans endedCases unfinished repricings oldHolds heldLately",
+	"forgotten":                "releases",
 	"left to the first part":   "tallies verdicts convictions",
 	"right in each part as is": "policies cursors feed sweep rounds decisions decided balanced served pairs dividedFrom aheadWait billsAfterMs unended",
 }

@@ -10,6 +10,7 @@ import (
 // hold is bytes that a verdict did not credit. Those whose torrent is not known have the zero hash.
 type hold struct {
 	hash            model.InfoHash
+	reason          holdReason
 	windowMs        int64
 	bytes, weighted int64
 	// siteIDChangedMs is when the torrent's site id last changed before the verdict, or zero.
@@ -19,6 +20,8 @@ type hold struct {
 	backed, excused int64
 	// judgedBefore is, from feature level 5, what the member had had judged before these bytes.
 	judgedBefore int64
+	// heldAtMs is, from feature level 6, when the last of them was judged.
+	heldAtMs int64
 }
 
 // hold returns so many bytes of the step's own claim.
@@ -36,6 +39,9 @@ func (h *hold) percent() int64 { return (model.Scale(h.weighted, 200, h.bytes) +
 func (h *hold) Code(c *codec.Coder) {
 	if h.code(c, c.AtLevel(4)); c.AtLevel(5) {
 		codec.Int(c, &h.judgedBefore)
+	}
+	if c.AtLevel(6) {
+		h.codeReason(c)
 	}
 }
 
@@ -100,6 +106,8 @@ type holds struct {
 	heldBook, lostBook *book
 	// departed is nil until the first step of feature level 5 that moves any.
 	departed *departures
+	// watch is set only during a step of the ledger's own.
+	watch *holdWatch
 }
 
 // clone copies the lists as a snapshot has them, without the departures.

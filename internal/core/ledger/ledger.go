@@ -38,6 +38,7 @@ type Shard struct {
 	coder                             codec.Coder
 	spareBatch                        outbox.Batch
 	spareActivity                     []Activity
+	watch                             holdWatch
 	stretch                           milliseconds
 	account                           Account
 	step                              Step
@@ -84,6 +85,8 @@ type state struct {
 	concerns     concernTable
 	unbans       unbans
 	endedCases   endedCases
+	heldLately   heldLately
+	releases     releaseTable
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -102,6 +105,7 @@ var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban, ReadEndedCases, ForgetEndedCases,
 	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListUnended, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
 	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders, nextOldHolder, nameOldHolds,
+	ReadStatement, readRanking, ListReleasable, ReadRelease, PayRelease,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -19,13 +20,17 @@ func (h *holds) judgeNamed(before, after *judge.Record, step *Step, policy *mode
 		if found = h.matchRelease(&step.Finding); found != nil {
 			step.Cover = &found.cover
 		}
+		if excused := h.excuseOfReleased(&step.Finding); excused != 0 {
+			step.Cover = cmp.Or(step.Cover, new(ruling.Cover))
+			step.Cover.Excused = excused
+		}
 	case StepPardon:
 		step.Unpaid = h.newest(step.Unpaid.Bytes, before)
 	default:
 	}
 	judged()
 	quiet := before.Withheld() == 0 && after.Withheld() == 0 && step.Outcome.Later.Empty() || !step.movesHolds(before, after)
-	if quiet && found == nil && step.Kind != StepPardon && step.Outcome.Credit.Credited <= step.Finding.Backed {
+	if quiet && step.Cover == nil && step.Kind != StepPardon && step.Outcome.Credit.Credited <= step.Finding.Backed {
 		return nil, false
 	}
 	if h.departed == nil {
@@ -70,6 +75,9 @@ func (h *holds) newest(bytes int64, record *judge.Record) ruling.Rest {
 
 func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match) []Transfer {
 	m, later := h.open(before, &step.Finding), &step.Outcome.Later
+	if h.watch.opened(&m); step.Kind == StepRelease {
+		return h.payRelease(&m, after, step)
+	}
 	if step.Kind == StepPardon {
 		m.credited, m.compensated = m.held.take(nil, later.Credited, anyBytes), m.lost.take(nil, before.Lost()-after.Lost(), anyBytes)
 		for i := range m.held.all() {
@@ -96,15 +104,16 @@ func (h *holds) priceNamed(before, after *judge.Record, step *Step, found *match
 	}
 	own := step.hold(after.Judged - before.Judged)
 	own.judgedBefore = before.Judged
+	h.watch.explain(&own, step)
 	unbacked := own.split(step.Outcome.Credit.Credited)
 	unbacked.split(max(0, min(m.f.Backed, unbacked.bytes)))
 	h.departed.add(advanced, unbacked.split(max(0, min(after.Advanced()-before.Advanced()+m.repaid, unbacked.bytes))))
 	h.departed.add(unheld, unbacked)
 
 	m.classify(&own, backed, step)
-	released := len(m.credited)
+	backedLate := len(m.credited)
 	lostAtOnce := m.settle(own, step.compensated(before, after), step)
-	h.departed.add(surplus, m.credited[released:]...)
+	h.departed.add(surplus, m.credited[backedLate:]...)
 	for _, lost := range append(slices.Clip(m.forfeited), lostAtOnce) {
 		lost.split(lost.backed)
 		h.departed.add(unheld, lost)

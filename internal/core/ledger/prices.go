@@ -21,7 +21,10 @@ import (
 func (s *Shard) priceStep(account *Account, before *judge.Record, step *Step, judged func()) (transfers []Transfer, needed bool) {
 	if s.policy().Follows(model.NamedReleases) {
 		h := s.holds[account.Member]
+		h.watch = s.watchHolds()
 		if transfers, needed = h.judgeNamed(before, &account.Record, step, s.policy(), judged); needed {
+			s.noteWatched(h.watch, account.Member, step)
+			h.watch = nil
 			s.keepHolds(account.Member, h)
 		}
 		return transfers, needed
@@ -97,6 +100,7 @@ func (h *holds) close(m *move, after *judge.Record, step *Step) []Transfer {
 		step.Price = &price
 		after.Reprice(later, price)
 	}
+	h.watch.closing(m)
 	h.held, h.heldBook = m.held.close()
 	h.lost, h.lostBook = m.lost.close()
 	return m.transfers(later.Awarded)

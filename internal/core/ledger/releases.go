@@ -79,7 +79,7 @@ func (m *match) place(most int64, fits func(wanted, l *lot) bool) {
 				m.believed += bytes
 			case advanced:
 				m.cover.Advanced += bytes
-			case unheld:
+			case unheld, released:
 				m.cover.Unheld += bytes
 			case pardoned:
 				m.cover.Pardoned += bytes

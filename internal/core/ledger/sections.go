@@ -22,5 +22,7 @@ func (s *state) codeSections(c *codec.Coder) {
 		codec.Section{Number: 110, Empty: len(s.repricings.standing) == 0, Code: s.repricings.Code},
 		codec.Section{Number: 111, Empty: len(s.inbox.putOff.waiting) == 0, Code: s.inbox.putOff.Code},
 		codec.Section{Number: 112, Empty: s.oldHolds.next == 0 && !s.oldHolds.done && len(s.oldHolds.byMember) == 0, Code: s.oldHolds.Code},
+		codec.Section{Number: 130, Empty: len(s.heldLately) == 0, Code: s.heldLately.Code},
+		codec.Section{Number: 131, Empty: len(s.releases) == 0, Code: s.releases.Code},
 	)
 }

@@ -78,12 +78,16 @@ const (
 	StepChargeOrder
 	// StepOldPasskey undoes StepNewPasskey, since the member has that passkey again.
 	StepOldPasskey
+	// StepRelease pays held bytes on staff's word, and keeps the evidence.
+	StepRelease
+	// StepBanWithoutCase is StepBanOnJudgment for a member that need not be in question.
+	StepBanWithoutCase
 )
 
 func (k StepKind) String() string {
 	names := [...]string{
 		"finding", "pardon", "dismissal", "ban", "voided_evidence", "expiry", "ban_on_judgment", "new_rules", "address_confirmed", "address_in_doubt",
-		"salvaged", "correction", "new_passkey", "charge_order", "old_passkey",
+		"salvaged", "correction", "new_passkey", "charge_order", "old_passkey", "staff_release", "ban_without_case",
 	}
 	if int(k) >= len(names) {
 		return "unknown"
@@ -120,6 +124,7 @@ type Step struct {
 	Actor, Reason  string                // for staff's decisions
 	Correction     Correction            // for StepCorrection
 	OrderedBytes   int64                 // for StepChargeOrder
+	Release        *Release              // for StepRelease
 
 	// From feature level 4, these are what the step took from the ledger's tables: the free copies that the
 	// Finding's downloaders had used, and the worth of the holds. Each is left out where it changes nothing.
@@ -176,6 +181,12 @@ func (s *Step) Code(c *codec.Coder) {
 	if s.Kind == StepChargeOrder {
 		codec.Int(c, &s.OrderedBytes)
 	}
+	if s.Kind == StepRelease {
+		if c.Decoding() {
+			s.Release = new(Release)
+		}
+		s.Release.Code(c)
+	}
 	codec.Bool(c, &s.Outcome.HasVerdict)
 	if s.Outcome.HasVerdict {
 		s.Outcome.Verdict.Code(c)
@@ -227,8 +238,10 @@ func (s *Step) judge(record *judge.Record, policy *model.Policy) judge.Outcome {
 		outcome.Later, _ = record.Void(s.Host, policy)
 	case StepExpiry:
 		outcome.Later = record.Expire(policy, s.AtMs)
-	case StepBan, StepBanOnJudgment:
-		record.Ban(s.Kind == StepBanOnJudgment)
+	case StepRelease:
+		outcome.Later = s.Release.judge(record)
+	case StepBan, StepBanOnJudgment, StepBanWithoutCase:
+		record.Ban(s.Kind != StepBan)
 	case StepNewRules:
 		outcome.Later = record.Resume(policy)
 	case StepNewPasskey:

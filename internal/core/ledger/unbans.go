@@ -17,7 +17,7 @@ func (u *unbans) Code(c *codec.Coder) {
 // followBan sets the account's ban after its last step.
 func (s *Shard) followBan(account *Account, kind StepKind) {
 	was := account.Banned
-	account.Banned = account.KeepsBan() && (was || kind == StepBan || kind == StepBanOnJudgment)
+	account.Banned = account.KeepsBan() && (was || kind == StepBan || kind == StepBanOnJudgment || kind == StepBanWithoutCase)
 	if !was || account.Banned || !s.policy().Follows(model.ExplainedUnbans) {
 		return
 	}

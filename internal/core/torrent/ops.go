@@ -97,7 +97,7 @@ var table = fsm.NewTable[*Shard](
 	Peers, ReadStats, Survey, FindCandidates, FindSeeders, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,
 	FindPeers, ListSightings, EndRestoredPeers,
-	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, ReadScorerState, NoteMovingIn, AssignInTime, NoteOverload, NoteShortage, SettleCharges,
+	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, ReadScorerState, ReadScorerStates, NoteMovingIn, AssignInTime, NoteOverload, NoteShortage, SettleCharges,
 	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
 	TasksWithLeft, ReadHostLoads, witnessLive,
 	fsm.Command(sealWithEarlierCode, command((*sealing.Sealer).SealWithEarlier)).Since(model.Level3),

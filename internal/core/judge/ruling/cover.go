@@ -11,6 +11,8 @@ type Cover struct {
 	Pardoned int64
 	// Pooled says that the bytes are from before feature level 5, and that only Pardoned is known.
 	Pooled bool
+	// Excused is, from feature level 6, the part of the finding's change of excuses that is for bytes which staff have released.
+	Excused int64
 }
 
 // Code implements codec.Value.
@@ -18,7 +20,10 @@ func (v *Cover) Code(c *codec.Coder) {
 	codec.Int(c, &v.Advanced)
 	codec.Int(c, &v.Unheld)
 	codec.Int(c, &v.Pardoned)
-	codec.Bool(c, &v.Pooled)
+	excuses := v.Excused != 0
+	if codec.Flags(c, &v.Pooled, &excuses); excuses {
+		codec.Int(c, &v.Excused)
+	}
 }
 
 // Rest is the bytes that a pardon leaves withheld, which are the newest.
