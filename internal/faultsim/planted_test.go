@@ -73,7 +73,7 @@ var bugs = []bug{
 	},
 	{
 		"findings accepted twice", replay, "core/torrent/sealing/finalize.go",
-		"&s.History); accepted {", "&s.history); accepted || true {",
+		"&s.History); accepted {", "&s.History); accepted || true {",
 	},
 	{
 		"lost history that is not fetched again", replay, "cluster/archive/group.go",

@@ -32,7 +32,7 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 	courier := &pipeline.Courier{Caller: caller, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: together}
 	courier.BringPolicy(n.layout(), n.directory.Policy)
 	d := dispatcher{
-		courier: courier, destinations: n.layout().MemberShards, period: n.period, hurried: &caller.hurried,
+		courier: courier, destinations: n.layout().MemberShards, period: n.period, hurried: &caller.hurried, recycle: courier.Recycle,
 		report: func(step string, err error) { n.report(shard, step, err) },
 	}
 	d.run(ctx, queued)
@@ -76,6 +76,8 @@ type dispatcher struct {
 	destinations int
 	period       func() time.Duration
 	report       func(step string, err error)
+	// recycle, if set, is given each delivery that has ended.
+	recycle func(*outbox.Delivery)
 	// hurried is set while the batches follow each other without waiting for a tick.
 	hurried *atomic.Bool
 }
@@ -100,7 +102,9 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 	var nextAt time.Time            // when the next batch may leave
 	var more <-chan time.Time
 	note := func(o delivered) {
-		delete(busy, o.Destination)
+		if delete(busy, o.Destination); d.recycle != nil {
+			d.recycle(o.Delivery)
+		}
 		d.report("deliver", o.err)
 		late := !reached[o.Destination]
 		if reached[o.Destination] = o.err == nil; o.err != nil {

@@ -52,7 +52,7 @@ func TestOnlyQuickDeliveriesWaitForATick(t *testing.T) {
 			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 			defer stop()
 			courier, queued := &slowCourier{trip: c.trip}, make(signal, 1)
-			d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, func(string, error) {}, new(atomic.Bool)}
+			d := dispatcher{courier, testDestinations, func() time.Duration { return time.Second }, func(string, error) {}, nil, new(atomic.Bool)}
 			var running sync.WaitGroup
 			running.Go(func() { d.run(ctx, queued) })
 			for queued.raiseIf(true); sleep.For(ctx, c.tick); {

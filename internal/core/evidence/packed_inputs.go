@@ -6,7 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// pack codes what follows the head. The scorer state comes first, where Head finds it.
+// pack codes what follows the head. The scorer state comes first, where a HeadReader finds it.
 func (in *Inputs) pack(c *codec.Coder, priors *PackedPriors) {
 	codec.Bytes(c, &in.ScorerState)
 	b := &codec.Bits{Coder: c}
@@ -28,25 +28,37 @@ func (in *Inputs) pack(c *codec.Coder, priors *PackedPriors) {
 	in.packPriors(b, priors)
 }
 
-// Head decodes the fields of encoded Inputs that say which window they are: those
+// HeadReader decodes the fields of encoded Inputs that say which window they are: those
 // up to SealedAtMs. Of packed ones it also gives PreviousMs, and ScorerState, which points into them.
-func Head(encoded []byte) (head Inputs, _ error) {
-	c := codec.Decoder(encoded)
-	head.codeHead(&c)
-	if head.Policy.CompactHistory {
-		codec.Borrowed(&c, &head.ScorerState)
-	}
-	return head, c.Err()
+type HeadReader struct {
+	Inputs
+	coder codec.Coder
+	// The scorer state and its length lie between these.
+	stateFrom, stateTo int
 }
 
-// AppendWithoutScorerState appends packed Inputs to dst as if they had no carry.
-func AppendWithoutScorerState(dst, encoded []byte) []byte {
-	c := codec.Decoder(encoded)
-	var in Inputs
-	in.codeHead(&c)
-	dst = append(dst, encoded[:len(encoded)-len(c.Buffer())]...)
-	codec.Borrowed(&c, &in.ScorerState)
-	return append(append(dst, 0), c.Buffer()...)
+// Read replaces the head.
+func (h *HeadReader) Read(encoded []byte) error {
+	c := &h.coder
+	*c, h.ScorerState, h.PreviousMs = codec.Decoder(encoded), nil, 0
+	h.codeHead(c)
+	if h.stateFrom = len(encoded) - len(c.Buffer()); h.Policy.CompactHistory {
+		codec.Borrowed(c, &h.ScorerState)
+	}
+	h.stateTo = len(encoded) - len(c.Buffer())
+	return c.Err()
+}
+
+// AppendWithoutScorerState appends the packed Inputs that it has read to dst, as if they had no carry.
+func (h *HeadReader) AppendWithoutScorerState(dst, encoded []byte) []byte {
+	return append(append(append(dst, encoded[:h.stateFrom]...), 0), encoded[h.stateTo:]...)
+}
+
+// Head is HeadReader.Read for one window.
+func Head(encoded []byte) (Inputs, error) {
+	var h HeadReader
+	err := h.Read(encoded)
+	return h.Inputs, err
 }
 
 // packClaims starts each claim on a byte, and codes it without regard to its

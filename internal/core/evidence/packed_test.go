@@ -35,7 +35,7 @@ func TestPackedInputsLoseNothing(t *testing.T) {
 			t.Fatalf("got %+v, %v", got, err)
 		}
 		want.ScorerState = nil
-		if !bytes.Equal(AppendWithoutScorerState(nil, encoded), codec.Encode(&want)) {
+		if reader := new(HeadReader); reader.Read(encoded) != nil || !bytes.Equal(reader.AppendWithoutScorerState(nil, encoded), codec.Encode(&want)) {
 			t.Fatal("leaving the carry out changed something else")
 		}
 	})

@@ -34,6 +34,7 @@ type Courier struct {
 	unreadable []int
 	// unchecked counts, for each, the findings since its inbox was last seen to have room.
 	unchecked []int
+	spare     []outbox.Batch
 }
 
 // BringPolicy has the current policy go ahead of any batch. Otherwise the backlog of a member
@@ -132,7 +133,27 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 
 // Collect drops the confirmed batches, and returns the next for each member shard.
 func (c *Courier) Collect() (torrent.Deliveries, error) {
-	return torrent.Cut.Call(c.Caller, c.Shard, &c.cursors)
+	reply, err := c.Caller.Propose(c.Shard, torrent.Cut.Encode(&c.cursors))
+	if err == nil {
+		reply, err = fsm.OpenReply(reply)
+	}
+	if err != nil {
+		return nil, err
+	}
+	decoder := codec.Decoder(reply)
+	var deliveries torrent.Deliveries
+	codec.SliceOf(&decoder, (*[]outbox.Delivery)(&deliveries), func(decoder *codec.Coder, d *outbox.Delivery) {
+		if n := len(c.spare); n > 0 {
+			d.Batch, c.spare = c.spare[n-1], slices.Delete(c.spare, n-1, n)
+		}
+		d.Code(decoder)
+	})
+	return deliveries, decoder.Finish()
+}
+
+// Recycle lets a later Collect use the memory of a delivery that the caller is done with.
+func (c *Courier) Recycle(delivery *outbox.Delivery) {
+	c.spare = append(c.spare, outbox.Batch{Usage: delivery.Batch.Usage[:0], Findings: delivery.Batch.Findings[:0]})
 }
 
 // Deliver hands a batch over, and the spilled ones that follow it, and returns the cursor
@@ -209,7 +230,7 @@ func (c *Courier) Drain() error {
 		for i := range deliveries {
 			cursor, failed := c.Deliver(&deliveries[i])
 			err = errors.Join(err, failed)
-			if failed == nil {
+			if c.Recycle(&deliveries[i]); failed == nil {
 				c.Confirm(cursor)
 			}
 		}

@@ -10,7 +10,9 @@ package pipeline
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -124,6 +126,9 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unre
 	if len(due) == 0 {
 		return nil
 	}
+	if packs(due, earlier) {
+		return f.sealPacked(due, priors)
+	}
 	var request torrent.SealRequest
 	var members []model.MemberID
 	var unauditable []model.InfoHash
@@ -152,12 +157,51 @@ func (f *Finalizer) seal(due torrent.DueWindows, priors *priorReader, away *unre
 	return err
 }
 
+// packedMembersMax keeps a seal with packed priors far within the largest command. Those of a larger one may have to be left out.
+const packedMembersMax = 1 << 16
+
+func packs(due torrent.DueWindows, earlier torrent.EarlierDownloads) bool {
+	members := 0
+	for i := range due {
+		members += len(due[i].Members)
+	}
+	return due[0].Packs && len(earlier) == 0 && members <= packedMembersMax
+}
+
+func (f *Finalizer) sealPacked(due torrent.DueWindows, reader *priorReader) error {
+	var members []model.MemberID
+	for i := range due {
+		members = append(members, due[i].Members...)
+	}
+	priors, err := reader.read(members, 0)
+	if err != nil {
+		return err
+	}
+	seals, packer := make(torrent.PackedSeals, len(due)), codec.Encoder(make([]byte, 0, packedPriorBytes*len(members)))
+	var own []evidence.Prior
+	for i, w := range due {
+		unauditable := f.Unauditable != nil && f.Unauditable(w.InfoHash)
+		if len(w.Gone) > 0 && !unauditable {
+			w.Members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.Members, w.Gone))))
+		}
+		own = window.PriorsOf(own[:0], w.Members, priors)
+		seals[i] = torrent.PackedSeal{ID: w.ID, Unauditable: unauditable, Priors: evidence.PackPriors(&packer, own)}
+	}
+	_, err = torrent.SealPacked.Call(f.Caller, f.Shard, &seals)
+	return err
+}
+
+// packedPriorBytes is about what one takes.
+const packedPriorBytes = 16
+
 // score returns the findings of all the windows in a reply to Sealed that it can score.
 func (f *Finalizer) score(reply []byte, failed *unscored) (chunks torrent.Chunks, _ error) {
 	sealed, err := torrent.Sealed.Decode(reply)
 	if err != nil {
 		return nil, err
 	}
+	chunks = make(torrent.Chunks, 0, len(sealed))
+	var chunker window.Chunker
 	for i := range sealed {
 		in := &sealed[i]
 		result, err := scoreOrFail(in)
@@ -169,7 +213,7 @@ func (f *Finalizer) score(reply []byte, failed *unscored) (chunks torrent.Chunks
 		if f.OnScored != nil {
 			f.OnScored(in, &result)
 		}
-		chunks = append(chunks, window.Chunks(in, &result)...)
+		chunks = chunker.Append(chunks, in, &result)
 	}
 	return chunks, nil
 }

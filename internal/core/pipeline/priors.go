@@ -29,6 +29,7 @@ type priorReader struct {
 	layout   fsm.Layout
 	together func(calls []func())
 	downFor  []int // by member shard
+	merged   []evidence.Prior
 }
 
 func newPriorReader(f *Finalizer) *priorReader {
@@ -46,7 +47,7 @@ func inTurn(calls []func()) {
 }
 
 // read returns the members' priors in order of member. Members of a shard that does
-// not answer go without, and the scorer holds what their records could decide.
+// not answer go without, and the scorer holds what their records could decide. The result lasts until the next read.
 func (r *priorReader) read(members []model.MemberID, turn uint64) ([]evidence.Prior, error) {
 	slices.Sort(members)
 	members = slices.Compact(members)
@@ -72,8 +73,13 @@ func (r *priorReader) read(members []model.MemberID, turn uint64) ([]evidence.Pr
 			return nil, err
 		}
 	}
-	priors := slices.Concat(found...)
-	slices.SortFunc(priors, byMember)
+	priors := slices.Grow(r.merged[:0], len(members))
+	for _, member := range members {
+		if from := &found[r.layout.MemberGroup(member).Index()]; len(*from) > 0 && (*from)[0].Member == member {
+			priors, *from = append(priors, (*from)[0]), (*from)[1:]
+		}
+	}
+	r.merged = priors
 	return fitPriors(priors, priorsBytesMax, turn), nil
 }
 
@@ -86,7 +92,11 @@ func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (prio
 		if err != nil {
 			return priors, err
 		}
-		priors = append(priors, found...)
+		if priors == nil {
+			priors = found
+		} else {
+			priors = append(priors, found...)
+		}
 	}
 	return priors, nil
 }
@@ -96,6 +106,10 @@ func (r *priorReader) readShard(shard fsm.Group, members ledger.MemberIDs) (prio
 // possession audit are the last to go. turn chooses where the others start, so that
 // what one window holds for want of a record, a later one can pay.
 func fitPriors(priors []evidence.Prior, bytesMax int, turn uint64) []evidence.Prior {
+	const priorBytesMax = 1 << 10 // it has under 50 numbers
+	if len(priors)*priorBytesMax <= bytesMax {
+		return priors
+	}
 	var scratch []byte
 	sizeOf := func(p *evidence.Prior) int {
 		scratch = codec.Append(scratch[:0], p)

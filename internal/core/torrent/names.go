@@ -88,6 +88,8 @@ type (
 	Lease                  = sealing.Lease
 	OwedRequest            = sealing.OwedRequest
 	Owing                  = sealing.Owing
+	PackedSeal             = sealing.PackedSeal
+	PackedSeals            = sealing.PackedSeals
 	ProgressList           = sealing.ProgressList
 	ProgressRequest        = sealing.ProgressRequest
 	Refusals               = sealing.Refusals

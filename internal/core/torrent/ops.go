@@ -15,6 +15,7 @@ const (
 	sealCode     = 4
 	sealedCode   = 3
 	recordedCode = 5
+	acceptCode   = 5
 
 	sealWithEarlierCode = 230
 	sealUnauditableCode = 189
@@ -34,8 +35,10 @@ var (
 	SealWithEarlier = fsm.Command[*Shard, sealing.SealWithEarlierRequest, codec.Empty](sealWithEarlierCode, nil).Since(model.Level3)
 	// SealUnauditable is SealWithEarlier for windows of which some can have no audit.
 	SealUnauditable = fsm.Command[*Shard, sealing.SealUnauditableRequest, codec.Empty](sealUnauditableCode, nil).Since(model.Level5)
+	// SealPacked is Seal for windows whose priors the caller has chosen and packed.
+	SealPacked = fsm.Command(197, command((*sealing.Sealer).SealPacked)).Since(model.Level(model.PackedPriors))
 	// Accept takes findings. A chunk that is not the next of a sealed window is ignored.
-	Accept = fsm.Command(5, command((*sealing.Sealer).Accept))
+	Accept = fsm.Command[*Shard, sealing.Chunks, codec.Empty](acceptCode, nil)
 	// Cut returns the next batch for each member shard that has one.
 	Cut = fsm.Command(6, command((*sealing.Sealer).Cut))
 	// SetPolicy replaces the policy, unless its revision is not newer.
@@ -90,7 +93,7 @@ var (
 )
 
 var table = fsm.NewTable[*Shard](
-	Witness, Tick, fsm.Command(sealCode, command((*sealing.Sealer).Seal)), Accept, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
+	Witness, Tick, fsm.Command(sealCode, command((*sealing.Sealer).Seal)), SealPacked, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	TakeCensus, ReadHomeTime, NoteCensus, ExpectDownloads, ShardsWithoutDownloads,
 	Split, AnnounceOverdue, handOver, takeOver, readSeeding, Spill, Unspill, ReadMarks, OwesFindings, ReadGauges, ReadRetention,
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, longQuery((*sealing.Sealer).SealedEncoded)), Tasks, fsm.Query(recordedCode, query((*sealing.Sealer).Recorded)),
@@ -100,6 +103,7 @@ var table = fsm.NewTable[*Shard](
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, ReadScorerState, ReadScorerStates, NoteMovingIn, AssignInTime, NoteOverload, NoteShortage, SettleCharges,
 	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
 	TasksWithLeft, ReadHostLoads, witnessLive,
+	fsm.Command(acceptCode, command((*sealing.Sealer).Accept)).Reusing(func(s *Shard) sealing.Skimmed { return s.sealer.SpareSkimmed() }),
 	fsm.Command(sealWithEarlierCode, command((*sealing.Sealer).SealWithEarlier)).Since(model.Level3),
 	fsm.Command(sealUnauditableCode, command((*sealing.Sealer).SealUnauditable)).Since(model.Level5),
 )

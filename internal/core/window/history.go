@@ -31,6 +31,7 @@ type History struct {
 	BeganAtMs int64
 
 	scratch []byte
+	head    *evidence.HeadReader
 }
 
 // scratchBytesMax is chosen to hold all but a storm's records.
@@ -69,21 +70,20 @@ func (h *History) put(id ID, digest Digest, inputs []byte) {
 	}
 	h.Finalized++
 	h.firstDay, h.lastDay = min(h.firstDay, day), max(h.lastDay, day)
-	// Retention may have taken the start of a late window's run.
-	record := appendRecord(h.scratch[:0], digest, inputs, day < h.keptFromDay || h.mayLackPrevious(inputs))
+	head := h.head
+	if head == nil {
+		head = new(evidence.HeadReader)
+	}
+	_ = head.Read(inputs) // the shard encoded them itself
+	// Retention may have taken the start of a late window's run, and a split may have left the window before it elsewhere.
+	mayLackPrevious := day < h.keptFromDay || h.BeganAtMs != 0 && head.PreviousMs <= h.BeganAtMs
+	record := appendRecord(h.scratch[:0], digest, inputs, head, mayLackPrevious)
 	h.archive.Put(id.key(), record)
-	if cap(record) <= scratchBytesMax {
-		h.scratch = record
+	if cap(record) <= scratchBytesMax && len(inputs) <= scratchBytesMax {
+		h.scratch, h.head = record, head
+	} else {
+		h.head = nil
 	}
-}
-
-// mayLackPrevious reports whether the window before these inputs may have been recorded before the split.
-func (h *History) mayLackPrevious(inputs []byte) bool {
-	if h.BeganAtMs == 0 {
-		return false
-	}
-	in, _ := evidence.Head(inputs) // the shard encoded them itself
-	return in.PreviousMs <= h.BeganAtMs
 }
 
 // compare orders IDs as their keys are.
@@ -189,10 +189,9 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 	var size int
 	var broken error
 	neededMs := NeededFromMs(request.FromMs, policy)
+	in := new(evidence.HeadReader)
 	visit := func(key, value []byte) bool {
-		var in evidence.Inputs
-		in, broken = headOf(value)
-		if broken != nil {
+		if broken = readHead(in, value); broken != nil {
 			return false
 		}
 		if in.Window.FromMs >= neededMs && in.SealedAtMs <= nowMs {
@@ -229,12 +228,12 @@ func (h *History) Read(request *PageRequest, nowMs int64, policy *model.Policy) 
 	return page, nil
 }
 
-// headOf returns evidence.Head of an encoded Record's inputs.
-func headOf(record []byte) (evidence.Inputs, error) {
+// readHead reads that of an encoded Record's inputs.
+func readHead(head *evidence.HeadReader, record []byte) error {
 	c := codec.Decoder(record)
 	new(Record).codeHead(&c, true)
 	if c.Err() != nil {
-		return evidence.Inputs{}, c.Err()
+		return c.Err()
 	}
-	return evidence.Head(c.Buffer())
+	return head.Read(c.Buffer())
 }

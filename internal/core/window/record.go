@@ -1,8 +1,6 @@
 package window
 
 import (
-	"crypto/sha256"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -18,65 +16,6 @@ type ID struct {
 func (id *ID) Code(c *codec.Coder) {
 	id.InfoHash.Code(c)
 	codec.Int(c, &id.StartMs)
-}
-
-// Digest is the first half of the SHA-256 of a evidence.Result's encoding.
-type Digest [16]byte
-
-// DigestOf returns the digest that replay compares.
-func DigestOf(result *evidence.Result) Digest {
-	sum := sha256.Sum256(codec.Encode(result))
-	return Digest(sum[:len(Digest{})])
-}
-
-// The bounds of one Chunk, so that a storm's result does not become one huge log
-// entry. Its scorer state alone can be larger than a cluster takes.
-const (
-	ChunkFindingsMax         = 2048
-	ChunkScorerStateBytesMax = 1 << 20
-)
-
-// Chunk is part of a sealed window's result. Chunks are accepted in order, once each.
-type Chunk struct {
-	ID
-	Index       int
-	Findings    []evidence.Finding
-	ScorerState []byte // the next piece of it
-	// Last finalizes the window. Only that chunk has the fields below.
-	Last        bool
-	RevisitAtMs int64
-	Digest      Digest
-	Matches     []evidence.Match
-}
-
-// Code implements codec.Value.
-func (ch *Chunk) Code(c *codec.Coder) {
-	ch.ID.Code(c)
-	codec.Int(c, &ch.Index)
-	codec.Slice(c, &ch.Findings)
-	codec.Bytes(c, &ch.ScorerState)
-	matched := len(ch.Matches) > 0
-	if codec.Flags(c, &ch.Last, &matched); matched {
-		codec.Slice(c, &ch.Matches)
-	}
-	if ch.Last {
-		codec.Int(c, &ch.RevisitAtMs)
-		codec.Fixed(c, ch.Digest[:])
-	}
-}
-
-// Chunks splits the result of scoring in. There is always at least one.
-func Chunks(in *evidence.Inputs, result *evidence.Result) []Chunk {
-	id := ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
-	var chunks []Chunk
-	for findings, scorerState := result.Findings, result.ScorerState; len(chunks) == 0 || len(findings)+len(scorerState) > 0; {
-		n, size := min(len(findings), ChunkFindingsMax), min(len(scorerState), ChunkScorerStateBytesMax)
-		chunks = append(chunks, Chunk{ID: id, Index: len(chunks), Findings: findings[:n], ScorerState: scorerState[:size]})
-		findings, scorerState = findings[n:], scorerState[size:]
-	}
-	last := &chunks[len(chunks)-1]
-	last.Last, last.RevisitAtMs, last.Digest, last.Matches = true, result.RevisitAtMs, DigestOf(result), result.Matches
-	return chunks
 }
 
 const (
@@ -138,11 +77,10 @@ func NeededFromMs(windowStartMs int64, policy *model.Policy) int64 {
 	return runStartMs(windowStartMs, runWindows, policy)
 }
 
-// appendRecord appends a Record whose inputs are encoded already. Unless complete
-// is set, it leaves out a scorer state that the run gives.
-func appendRecord(dst []byte, digest Digest, inputs []byte, complete bool) []byte {
-	in, _ := evidence.Head(inputs) // the shard encoded them itself
-	windows := int64(runWindows)
+// appendRecord appends a Record whose inputs are encoded already, and have been read into head. Unless
+// complete is set, it leaves out a scorer state that the run gives.
+func appendRecord(dst []byte, digest Digest, inputs []byte, head *evidence.HeadReader, complete bool) []byte {
+	in, windows := &head.Inputs, int64(runWindows)
 	if len(in.ScorerState) > largeScorerStateBytes {
 		windows = largeRunWindows
 	}
@@ -151,7 +89,7 @@ func appendRecord(dst []byte, digest Digest, inputs []byte, complete bool) []byt
 	c := codec.Encoder(dst)
 	(&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory)
 	if follows {
-		return evidence.AppendWithoutScorerState(c.Buffer(), inputs)
+		return head.AppendWithoutScorerState(c.Buffer(), inputs)
 	}
 	return append(c.Buffer(), inputs...)
 }

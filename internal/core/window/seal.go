@@ -230,7 +230,9 @@ func (b *Buffer) Seal(d *Draft) (witnessed bool) {
 		}
 	}
 	b.keepTrials(d.laterTrials)
-	return later < len(d.observations)
+	witnessed = later < len(d.observations)
+	*d = Draft{coder: d.coder, Inputs: evidence.Inputs{Observations: d.Observations, LaterObservations: d.LaterObservations}} // it must keep nothing alive
+	return witnessed
 }
 
 // crowdedItems is the length from which growing a list takes a noticeable time.

@@ -42,12 +42,15 @@ func (s *Sealer) Due(*codec.Empty) func() DueWindows { return s.DueExcept(new(Un
 func (s *Sealer) DueExcept(unread *UnreadHistory) func() DueWindows {
 	var windows DueWindows
 	var drafts []*window.Draft
-	size := 0
+	size, packs := 0, s.Policy.Follows(model.PackedPriors) && s.Policy.CompactHistory
 	s.EachSealable(func(sw *swarms.Swarm, period model.Period) bool {
 		draft := sw.Buffer.Draft(period, &s.Clock, &s.Policy)
-		due := DueWindow{ID: window.ID{InfoHash: sw.Hash, StartMs: period.FromMs}, AwaitsHistory: s.awaitsHistory(draft)}
+		due := DueWindow{ID: window.ID{InfoHash: sw.Hash, StartMs: period.FromMs}, AwaitsHistory: s.awaitsHistory(draft), Packs: packs}
 		if due.AwaitsHistory && unread.has(sw.Hash) {
 			return true
+		}
+		if packs {
+			due.Gone = s.goneUnasked(sw, draft)
 		}
 		windows, drafts = append(windows, due), append(drafts, draft)
 		size += draft.Bytes()
@@ -108,46 +111,59 @@ func (s *Sealer) SealUnauditable(at fsm.Stamp, request *encodedSealUnauditable) 
 func (s *Sealer) Seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 	priors := window.SortedPriors(request.priors)
 	for _, id := range request.windows {
-		fsm.Pause(s.archive)
 		unauditable := len(request.unauditable) > 0 && request.unauditable[0] == id.InfoHash
 		if unauditable {
 			request.unauditable = request.unauditable[1:]
 		}
-		sw := s.swarms.Changing(id.InfoHash)
-		if sw == nil || sw.Buffer == nil {
-			continue
-		}
-		period, ok := sw.Buffer.Sealable(&s.Clock, &s.Policy)
-		if !ok || period.FromMs != id.StartMs {
-			continue
-		}
-		in := sw.Buffer.Draft(period, &s.Clock, &s.Policy)
-		in.InfoHash, in.Size, in.PieceLength = sw.Hash, sw.Size, sw.PieceLength
-		in.Unauditable = in.Unauditable || unauditable
-		in.Silent = s.silentLeechers(sw, period.ToMs)
-		in.AllPriors, in.Audited, in.Elsewhere = priors, s.watch.Audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
-		in.WitnessesAwayMs, in.Earlier, in.Presence = s.watch.WitnessesAwayMs(), request.earlier[sw.Hash], s.presence(sw, in)
-		if s.Policy.Follows(model.ProofOfPossession) && in.Audited && !in.Unauditable {
-			in.Asked = append(in.Asked, s.watch.GoneUnasked(sw)...)
-		}
-		in.Unreported = s.watch.Unreported(sw)
-		s.noteOverloads(in)
-		if sw.Storm != nil {
-			s.watch.NoteStormWindow(sw, period)
-			in.Storm = sw.Storm.Deliver(period, s.Clock.NowMs)
-			if recorded := in.Storm != nil && !in.Storm.Pending(); recorded && s.Policy.Follows(model.DrawnPieces) {
-				in.PastAudits = sw.Storm.PastAudits(s.Clock.NowMs)
-			}
-			if in.Storm == nil && s.Policy.Follows(model.ProofOfPossession) {
-				in.Storm = sw.Storm.Pending() // a claim just before the storm would be paid from its first downloads
-			}
-		}
-		if witnessed := sw.Buffer.Seal(in); witnessed {
-			s.watch.NoteWitnessed()
-		}
-		s.swarms.Reschedule(sw)
+		s.seal(id, unauditable, func(in *window.Draft) { in.AllPriors, in.Earlier = priors, request.earlier[id.InfoHash] })
 	}
 	return codec.Empty{}, nil
+}
+
+// seal fixes a window's inputs if it is still due. addRead adds what the leader has read for it.
+func (s *Sealer) seal(id window.ID, unauditable bool, addRead func(*window.Draft)) {
+	fsm.Pause(s.archive)
+	sw := s.swarms.Changing(id.InfoHash)
+	if sw == nil || sw.Buffer == nil {
+		return
+	}
+	period, ok := sw.Buffer.Sealable(&s.Clock, &s.Policy)
+	if !ok || period.FromMs != id.StartMs {
+		return
+	}
+	in := &s.scratch.draft
+	sw.Buffer.Peek(in, period, &s.Clock, &s.Policy)
+	addRead(in)
+	in.InfoHash, in.Size, in.PieceLength = sw.Hash, sw.Size, sw.PieceLength
+	in.Unauditable = in.Unauditable || unauditable
+	in.Silent = s.silentLeechers(sw, period.ToMs)
+	in.Audited, in.Elsewhere = s.watch.Audited(), s.withTimeLostToRestores(s.timeBeforeImport(sw))
+	in.WitnessesAwayMs, in.Presence = s.watch.WitnessesAwayMs(), s.presence(sw, in)
+	in.Asked = append(in.Asked, s.goneUnasked(sw, in)...)
+	in.Unreported = s.watch.Unreported(sw)
+	s.noteOverloads(in)
+	if sw.Storm != nil {
+		s.watch.NoteStormWindow(sw, period)
+		in.Storm = sw.Storm.Deliver(period, s.Clock.NowMs)
+		if recorded := in.Storm != nil && !in.Storm.Pending(); recorded && s.Policy.Follows(model.DrawnPieces) {
+			in.PastAudits = sw.Storm.PastAudits(s.Clock.NowMs)
+		}
+		if in.Storm == nil && s.Policy.Follows(model.ProofOfPossession) {
+			in.Storm = sw.Storm.Pending() // a claim just before the storm would be paid from its first downloads
+		}
+	}
+	if witnessed := sw.Buffer.Seal(in); witnessed {
+		s.watch.NoteWitnessed()
+	}
+	s.swarms.Reschedule(sw)
+}
+
+// goneUnasked returns the members that a window counts as asked for a piece, since they have left.
+func (s *Sealer) goneUnasked(sw *swarms.Swarm, in *window.Draft) []model.MemberID {
+	if !s.Policy.Follows(model.ProofOfPossession) || !s.watch.Audited() || in.Unauditable {
+		return nil
+	}
+	return s.watch.GoneUnasked(sw)
 }
 
 // timeBeforeImport returns the interval before the swarm's latest import, in
@@ -206,20 +222,27 @@ func (s *Sealer) SealedEncoded(request *SealedRequest) func() encodedInputs {
 	}
 }
 
+// Skimmed is Accept's request as the shard reads it.
+type Skimmed struct{ *window.SkimmedChunks }
+
+// SpareSkimmed returns one to decode into.
+func (s *Sealer) SpareSkimmed() Skimmed { return Skimmed{&s.scratch.chunks} }
+
 // Accept implements the operation of that name.
-func (s *Sealer) Accept(_ fsm.Stamp, chunks *Chunks) (codec.Empty, error) {
-	for i := range *chunks {
+func (s *Sealer) Accept(_ fsm.Stamp, request *Skimmed) (codec.Empty, error) {
+	defer request.Release()
+	for i := range request.Chunks {
 		fsm.Pause(s.archive)
-		chunk := &(*chunks)[i]
+		chunk, findings := &request.Chunks[i].Chunk, request.Chunks[i].Encoded
 		sw := s.swarms.Changing(chunk.InfoHash)
 		if sw == nil || sw.Buffer == nil {
 			continue
 		}
 		if accepted := sw.Buffer.Accept(chunk, &s.History); accepted {
 			s.settleUnreported(sw, chunk)
-			for j := range chunk.Findings {
-				if finding := &chunk.Findings[j]; !s.judged.has(finding) {
-					s.outbox.AddFinding(finding)
+			for j := range findings {
+				if finding := &findings[j]; !s.judged.has(finding) {
+					s.outbox.AddEncodedFinding(finding)
 				}
 			}
 			s.swarms.Reschedule(sw)

@@ -81,8 +81,8 @@ func (s *Sealer) PresumeJudged(mayHave func(member model.MemberID, windowStartMs
 	return nil
 }
 
-func (all *judgments) has(f *evidence.Finding) bool {
-	_, found := slices.BinarySearchFunc(*all, judgmentOf(f), judgment.compare)
+func (all *judgments) has(f *evidence.EncodedFinding) bool {
+	_, found := slices.BinarySearchFunc(*all, judgment{f.WindowStartMs, frame.Subject{Member: f.Member, Hash: f.InfoHash}}, judgment.compare)
 	return found
 }
 

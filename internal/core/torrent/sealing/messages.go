@@ -49,6 +49,10 @@ type DueWindow struct {
 	EarlierFromMs int64
 	// AwaitsHistory is set from level 4 if it is then not to be sealed without that history.
 	AwaitsHistory bool
+	// Packs is set from level 6, for all windows of a reply. Those that convert nothing are then for SealPacked.
+	Packs bool
+	// Gone comes with Packs. If the window can have audits, the scorer also uses these members' priors, where they were read for another.
+	Gone []model.MemberID
 }
 
 // Code implements codec.Value. DueWindows codes the other fields, which earlier levels lack.
@@ -63,7 +67,8 @@ type DueWindows []DueWindow
 // Code implements codec.Value.
 func (d *DueWindows) Code(c *codec.Coder) {
 	codec.Slice(c, (*[]DueWindow)(d))
-	awaits := slices.ContainsFunc(*d, func(w DueWindow) bool { return w.AwaitsHistory })
+	packs := len(*d) > 0 && (*d)[0].Packs
+	awaits := packs || slices.ContainsFunc(*d, func(w DueWindow) bool { return w.AwaitsHistory })
 	if codec.Tail(c, awaits || slices.ContainsFunc(*d, func(w DueWindow) bool { return w.EarlierFromMs != 0 })) {
 		for i := range *d {
 			codec.Int(c, &(*d)[i].EarlierFromMs)
@@ -71,7 +76,10 @@ func (d *DueWindows) Code(c *codec.Coder) {
 	}
 	if codec.Tail(c, awaits) {
 		for i := range *d {
-			codec.Bool(c, &(*d)[i].AwaitsHistory)
+			w := &(*d)[i]
+			if codec.Flags(c, &w.AwaitsHistory, &w.Packs); w.Packs {
+				codec.Slice(c, &w.Gone)
+			}
 		}
 	}
 }

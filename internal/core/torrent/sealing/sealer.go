@@ -29,6 +29,14 @@ type Sealer struct {
 	// MovingInAtMs is when the cluster was last known to be moving in.
 	MovingInAtMs int64
 	judged       judgments
+
+	scratch *scratch
+}
+
+// scratch is the memory that one command after another works in.
+type scratch struct {
+	draft  window.Draft
+	chunks window.SkimmedChunks
 }
 
 // NewSealer returns an empty Sealer, which must be connected.
@@ -38,7 +46,7 @@ func NewSealer(archive fsm.Archive) Sealer {
 
 // Connect gives it what it works with.
 func (s *Sealer) Connect(store *swarms.Store, witnesses *watch.Watch, out *outbox.Outbox) {
-	s.Frame, s.swarms, s.watch, s.outbox = store.Frame, store, witnesses, out
+	s.Frame, s.swarms, s.watch, s.outbox, s.scratch = store.Frame, store, witnesses, out, new(scratch)
 }
 
 // CodeLeases codes the holds on the outbox.

@@ -38,17 +38,20 @@ type List []Lot
 
 // Code implements codec.Value.
 func (l *List) Code(c *codec.Coder) {
+	if n := codec.Len(c, len(*l)); c.Decoding() {
+		*l = slices.Grow(List(nil), n)[:n:n]
+	}
 	var previous model.MemberID
-	codec.SliceOf(c, (*[]Lot)(l), func(c *codec.Coder, lot *Lot) {
+	for i := 0; i < len(*l) && c.Err() == nil; i++ {
+		lot := &(*l)[i]
 		step := lot.Member - previous
 		step.Code(c)
-		previous += step
-		if c.Decoding() {
+		if previous += step; c.Decoding() {
 			lot.Member = previous
 		}
 		codec.Int(c, &lot.Charged)
 		codec.Int(c, &lot.Free)
-	})
+	}
 }
 
 // Sum adds up lots that may be in any order.
