@@ -16,7 +16,7 @@ for target in "${targets[@]}"; do
 	mkdir "$stage/$name"
 	CGO_ENABLED=0 GOOS=${target%/*} GOARCH=${target#*/} \
 		go build -trimpath -ldflags "-X main.version=$version" -o "$stage/$name/lanternhold" ./cmd/lanternhold
-	cp -R README.md CHANGELOG.md LICENSE docs deploy journal "$stage/$name"
+	cp -R README.md CHANGELOG.md LICENSE docs deploy examples journal "$stage/$name"
 	tar -C "$stage" -czf "dist/$name.tar.gz" "$name"
 	echo "dist/$name.tar.gz"
 done

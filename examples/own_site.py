@@ -1,0 +1,166 @@
+#!/usr/bin/env python3
+"""Joins a site with its own code to Lanternhold. Copy it, or port it to the site's language.
+
+It registers the members of the site's table, and adds their credit to that table exactly once,
+whenever it, the database or a node is killed. docs/site.md explains each step.
+
+    LANTERNHOLD_API=http://10.0.0.1:7002,http://10.0.0.2:7002 LANTERNHOLD_TOKEN=... ./own_site.py site.db
+
+The token needs the scopes manage and feed. The site's own table is
+
+    users (id INTEGER PRIMARY KEY, passkey TEXT, enabled INTEGER, uploaded INTEGER, downloaded INTEGER)
+
+This uses SQLite, which comes with Python. Any database with transactions will do.
+"""
+
+import http.client
+import itertools
+import json
+import os
+import secrets
+import sqlite3
+import sys
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+from typing import Any
+
+# These tables lie beside the site's, so that one transaction covers both.
+SCHEMA = """
+CREATE TABLE IF NOT EXISTS lanternhold_cursor (id INTEGER PRIMARY KEY, position TEXT NOT NULL);
+INSERT OR IGNORE INTO lanternhold_cursor VALUES (1, '');
+CREATE TABLE IF NOT EXISTS lanternhold_registered (id INTEGER PRIMARY KEY, passkey TEXT NOT NULL, enabled INTEGER NOT NULL);
+CREATE TABLE IF NOT EXISTS lanternhold_credit (
+    id INTEGER PRIMARY KEY, awarded INTEGER NOT NULL, charged INTEGER NOT NULL,
+    upload_corrected INTEGER NOT NULL, download_corrected INTEGER NOT NULL,
+    held INTEGER NOT NULL, standing TEXT NOT NULL, banned INTEGER NOT NULL);
+"""
+
+# A round registers no more, so that credit does not wait for a first load.
+MEMBERS_A_ROUND = 500
+# One member's absurd counter must not overflow a column, and so hold up everyone's credit.
+LARGEST = 2**63 - 1
+
+
+class Refused(Exception):
+    """The cluster has said no, and would do so again."""
+
+    def __init__(self, status: int, message: str) -> None:
+        super().__init__(f"{message} (HTTP {status})")
+        self.status = status
+
+
+class Tracker:
+    """The API of a cluster. Any node answers any request."""
+
+    def __init__(self, urls: list[str], token: str) -> None:
+        self.nodes = itertools.cycle(urls)
+        self.node = next(self.nodes)
+        self.headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/json"}
+
+    def call(self, method: str, path: str, body: object = None) -> Any:
+        """Tries each node in turn until one answers. All attempts share a key, so a write takes effect once."""
+        headers = self.headers | {"Idempotency-Key": secrets.token_hex(16)}
+        data = None if body is None else json.dumps(body).encode()
+        while True:
+            try:
+                with urllib.request.urlopen(urllib.request.Request(self.node + path, data, headers, method=method), timeout=15) as reply:
+                    return json.load(reply)
+            except urllib.error.HTTPError as error:
+                if error.code < 500:
+                    raise Refused(error.code, error.read().decode(errors="replace").strip()) from None
+                print(f"{self.node}: {error}; trying again", file=sys.stderr)
+            except (OSError, http.client.HTTPException) as error:
+                print(f"{self.node}: {error}; trying again", file=sys.stderr)
+            self.node = next(self.nodes)
+            time.sleep(0.5)
+
+    def become_writer(self) -> None:
+        """Makes the cluster refuse any write of an earlier run that is still on its way, such as an old passkey."""
+        self.headers.pop("Lanternhold-Writer", None)
+        writer = secrets.randbits(52) + 1
+        self.call("PUT", "/v1/writer", {"id": writer})
+        self.headers["Lanternhold-Writer"] = str(writer)
+
+
+def register_members(db: sqlite3.Connection, tracker: Tracker) -> bool:
+    """Sends the members whose row differs from what was last sent, and says whether there may be more."""
+    changed = db.execute(
+        """SELECT u.id, u.passkey, u.enabled FROM users u LEFT JOIN lanternhold_registered r ON r.id = u.id
+           WHERE r.id IS NULL OR r.passkey <> u.passkey OR r.enabled <> u.enabled
+           UNION ALL SELECT id, passkey, 0 FROM lanternhold_registered WHERE enabled AND id NOT IN (SELECT id FROM users)
+           LIMIT ?""",
+        (MEMBERS_A_ROUND,),
+    ).fetchall()
+    for member, passkey, enabled in changed:
+        # After a crash in between, nobody knows what the tracker has. This row differs from any of the site's.
+        db.execute("REPLACE INTO lanternhold_registered VALUES (?, ?, 2)", (member, passkey))
+        try:
+            tracker.call("PATCH", f"/v1/members/{member}", {"passkey": passkey, "disabled": not enabled})
+        except Refused as refusal:
+            if refusal.status != 400:
+                raise
+            print(f"member {member} is not registered: {refusal}", file=sys.stderr)
+        db.execute("REPLACE INTO lanternhold_registered VALUES (?, ?, ?)", (member, passkey, enabled))
+    return len(changed) == MEMBERS_A_ROUND
+
+
+def apply_member(db: sqlite3.Connection, totals: dict[str, Any]) -> None:
+    """Adds what the site does not have yet. It never overwrites a total, since the site changes those too."""
+    member = totals["member"]
+    had = db.execute("SELECT awarded, charged, upload_corrected, download_corrected FROM lanternhold_credit WHERE id = ?", (member,)).fetchone()
+    had_awarded, had_charged, had_up, had_down = had or (0, 0, 0, 0)
+    # A restored cluster falls back and counts the same bytes again, so only a rise above the highest is new.
+    awarded, charged = max(had_awarded, totals["awarded"]), max(had_charged, totals["charged"])
+    # Staff's corrections go both ways.
+    up = totals.get("upload_added", 0) - totals.get("upload_removed", 0)
+    down = totals.get("download_added", 0) - totals.get("download_removed", 0)
+    for uploaded, downloaded in db.execute("SELECT uploaded, downloaded FROM users WHERE id = ?", (member,)).fetchall():
+        uploaded += awarded - had_awarded + up - had_up
+        downloaded += charged - had_charged + down - had_down
+        db.execute("UPDATE users SET uploaded = ?, downloaded = ? WHERE id = ?", (min(uploaded, LARGEST), min(downloaded, LARGEST), member))
+    db.execute(
+        "REPLACE INTO lanternhold_credit VALUES (?, ?, ?, ?, ?, ?, ?, ?)",
+        (member, awarded, charged, up, down, totals["held"], totals["standing"], totals["banned"]),
+    )
+
+
+def apply_feed(db: sqlite3.Connection, tracker: Tracker) -> bool:
+    """Applies one page in one transaction with its cursor, and says whether more is waiting."""
+    (after,) = db.execute("SELECT position FROM lanternhold_cursor").fetchone()
+    page = tracker.call("GET", "/v1/feed?" + urllib.parse.urlencode({"after": after} if after else {}))
+    with db:
+        # With another database, lock the cursor's row and each member's with SELECT ... FOR UPDATE.
+        db.execute("BEGIN IMMEDIATE")
+        if db.execute("SELECT position FROM lanternhold_cursor").fetchone() != (after,):
+            return True  # another copy of this program has applied the page
+        for totals in page["members"]:
+            apply_member(db, totals)
+        if page["restored"]:  # the backup may lack members and passkeys, so all are sent again
+            db.execute("UPDATE lanternhold_registered SET enabled = 2")
+        db.execute("UPDATE lanternhold_cursor SET position = ?", (page["next"],))
+    if page["restored"]:
+        tracker.become_writer()
+    return bool(page["more"]) and not page.get("delayed")
+
+
+def main() -> None:
+    if len(sys.argv) != 2 or not {"LANTERNHOLD_API", "LANTERNHOLD_TOKEN"} <= os.environ.keys():
+        sys.exit(__doc__)
+    tracker = Tracker(os.environ["LANTERNHOLD_API"].split(","), os.environ["LANTERNHOLD_TOKEN"])
+    db = sqlite3.connect(sys.argv[1], timeout=60, isolation_level=None)
+    db.executescript(SCHEMA)
+    tracker.become_writer()
+    while True:
+        more_credit = apply_feed(db, tracker)
+        more_members = register_members(db, tracker)
+        if not more_credit and not more_members:
+            time.sleep(1)
+
+
+if __name__ == "__main__":
+    try:
+        main()
+    except Refused as refusal:
+        sys.exit(str(refusal))
