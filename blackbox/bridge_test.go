@@ -50,7 +50,7 @@ func newSite(c *cluster) *site {
 
 	apis := strings.Join([]string{c.Nodes[0].APIURL, c.Nodes[1].APIURL, c.Nodes[2].APIURL}, ",")
 	for i := 1; i < len(s.pids); i++ {
-		s.commands[i] = []string{c.binary, "bridge", "unit3d", "--api", apis, "--token", c.Token, "--database", dsn,
+		s.commands[i] = []string{c.binary, "bridge", "unit3d", "--enforcement=convict", "--api", apis, "--token", c.Token, "--database", dsn,
 			"--torrents", c.t.TempDir(), "--listen", "127.0.0.1:0", "--site-key", strings.Repeat("k", 32)}
 		s.pids[i] = c.spawn(syscall.SIGKILL, s.commands[i]...)
 	}

@@ -213,6 +213,18 @@ groups:
         labels: {severity: page}
         annotations: {summary: "No bridge is keeping the site's tables current."}
 
+      - alert: LanternholdSiteMakesNoCalls
+        expr: max(lanternhold_bridge_uncalled_rows) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "The site's rows change, and it makes no calls to its bridge."}
+
+      - alert: LanternholdTorrentsWithoutFiles
+        expr: max(lanternhold_torrents_without_files) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations: {summary: '{{ $value }} torrents lack their file, so no witness can audit their members.'}
+
       - alert: LanternholdBridgeWaits
         expr: max(lanternhold_bridge_approvals_waiting + lanternhold_bridge_refused_rows) > 0
         for: 10m

@@ -41,6 +41,7 @@ func (c *accessLogCommand) Run(ctx context.Context) error {
 	})
 	if err == nil {
 		err = converter.Convert(logs)
+		converter.WriteLeftOut()
 		fmt.Fprintln(os.Stderr, &converter.Summary)
 	}
 	// An interrupt may have ended the program that fed it, and so cut the logs short.

@@ -9,16 +9,19 @@ import (
 	"os"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/bridge"
 	"github.com/lanternhold/lanternhold/internal/bridge/gazelle"
 	"github.com/lanternhold/lanternhold/internal/bridge/unit3d"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 type bridgeCommand struct {
 	Gazelle gazelleCommand `cmd:"" help:"Take the place of Ocelot."`
 	Unit3d  unit3dCommand  `cmd:"" name:"unit3d" help:"Take the place of UNIT3D-Announce."`
 	Approve approveCommand `cmd:"" help:"List what a bridge has stopped for, or let it go on."`
+	Leave   leaveCommand   `cmd:"" help:"Hand the site back to its old tracker, and pay the last credit."`
 }
 
 type approveCommand struct {
@@ -60,21 +63,23 @@ type bridgeFlags struct {
 	API   []string `name:"api" required:"" env:"LANTERNHOLD_API" placeholder:"URL" help:"The API of one or more nodes."`
 	Token string   `required:"" env:"LANTERNHOLD_TOKEN" help:"A token with the scopes read, peers, manage and feed."`
 	databaseFlag
-	Torrents       string        `required:"" type:"existingdir" placeholder:"DIR" help:"The site's folder of torrent files."`
-	Listen         string        `required:"" placeholder:"IP:PORT" help:"Where the site calls its tracker. A path is a Unix socket."`
-	SiteKey        string        `required:"" env:"LANTERNHOLD_SITE_KEY" placeholder:"KEY" help:"The secret in the site's calls."`
-	ReconcileEvery time.Duration `default:"1m" help:"How often the site's tables are compared with the tracker."`
-	DryRun         bool          `help:"Say what would change in the tracker, and change nothing."`
+	Torrents       string            `required:"" type:"existingdir" placeholder:"DIR" help:"The site's folder of torrent files."`
+	Listen         string            `placeholder:"IP:PORT" help:"Where the site calls its tracker. A path is a Unix socket."`
+	SiteKey        string            `env:"LANTERNHOLD_SITE_KEY" placeholder:"KEY" help:"The secret in the site's calls."`
+	ReconcileEvery time.Duration     `default:"1m" help:"How often the site's tables are compared with the tracker."`
+	DryRun         bool              `xor:"mode" help:"Say what would change in the tracker, and change nothing."`
+	Watch          bool              `xor:"mode" help:"Keep a trial cluster current beside the old tracker. This only reads the database, and needs no --listen and no keys."`
+	Enforcement    model.Enforcement `placeholder:"STAGE" help:"The stage with which the site moves in: observe, hold or convict. It is needed for the move, and ignored afterwards."`
 }
 
 type gazelleCommand struct {
 	bridgeFlags
-	ReportKey string   `required:"" env:"LANTERNHOLD_REPORT_KEY" placeholder:"KEY" help:"The secret in the site's requests for reports."`
+	ReportKey string   `env:"LANTERNHOLD_REPORT_KEY" placeholder:"KEY" help:"The secret in the site's requests for reports."`
 	SiteURL   *url.URL `name:"site-url" env:"LANTERNHOLD_SITE_URL" placeholder:"URL" help:"The site's address, as Ocelot's site_host has it. The bridge tells it when a token has ended."`
 }
 
 func (c *gazelleCommand) Run(ctx context.Context) error {
-	if c.ReportKey == "" {
+	if c.ReportKey == "" && !c.Watch {
 		return errors.New("report-key: must not be empty")
 	}
 	if u := c.SiteURL; u != nil && (u.Host == "" || u.Scheme != "http" && u.Scheme != "https") {
@@ -98,21 +103,35 @@ func (c *unit3dCommand) Run(ctx context.Context) error {
 	return c.run(ctx, func(b *bridge.Bridge) bridge.Site { return &unit3d.Site{Bridge: b, Key: c.SiteKey, AppKey: appKey} })
 }
 
-func (f *bridgeFlags) run(ctx context.Context, newSite func(*bridge.Bridge) bridge.Site) error {
-	if f.SiteKey == "" || f.ReconcileEvery < time.Second {
-		return errors.New("site-key must not be empty, and reconcile-every must be at least 1s")
+func (f *bridgeFlags) check() error {
+	switch {
+	case f.ReconcileEvery < time.Second:
+		return errors.New("reconcile-every: must be at least 1s")
+	case f.Watch && f.Enforcement != "":
+		return errors.New("enforcement: is for the move; the report of a bridge that watches shows every stage")
+	case !f.Watch && (f.SiteKey == "" || f.Listen == ""):
+		return errors.New("listen and site-key must not be empty, unless the bridge only watches")
 	}
-	api, err := client.New(f.API, f.Token)
+	return (&api.TriedPolicy{Enforcement: f.Enforcement}).Check()
+}
+
+func (f *bridgeFlags) run(ctx context.Context, newSite func(*bridge.Bridge) bridge.Site) error {
+	if err := f.check(); err != nil {
+		return err
+	}
+	cluster, err := client.New(f.API, f.Token)
 	if err != nil {
 		return err
 	}
-	defer api.Close()
-	b, err := bridge.Open(api, f.Database, f.Torrents, slog.New(slog.NewTextHandler(os.Stderr, nil)), newSite)
+	defer cluster.Close()
+	b, err := bridge.Open(cluster, f.Database, f.Torrents, slog.New(slog.NewTextHandler(os.Stderr, nil)), newSite)
 	if err != nil {
 		return err
 	}
 	defer b.DB.Close()
-	b.ReconcileEvery = f.ReconcileEvery
+	if b.ReconcileEvery, b.Enforcement = f.ReconcileEvery, f.Enforcement; f.Watch {
+		return b.Watch(ctx)
+	}
 	if f.DryRun {
 		report, err := b.DryRun(ctx)
 		fmt.Print(report)

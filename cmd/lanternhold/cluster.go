@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,8 +11,12 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/client"
 	"github.com/lanternhold/lanternhold/internal/api/plain"
 )
+
+// upkeepWait outlasts the 3 s for which a node waits for another's answer.
+const upkeepWait = 5 * time.Second
 
 // fleetWait is short because the list of witness machines needs a majority, and the status must not.
 const fleetWait = 2 * time.Second
@@ -45,6 +50,17 @@ func (c *clusterCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	})
 }
 
+func showUpkeep(ctx context.Context, cluster *client.Client) error {
+	ctx, cancel := context.WithTimeout(ctx, upkeepWait)
+	defer cancel()
+	overview, err := api.GetUpkeep.Call(ctx, cluster, &api.None{})
+	if err != nil {
+		_, err = fmt.Println("\nThe certificates and backups could not be read just now.")
+		return err
+	}
+	return plain.WriteUpkeep(os.Stdout, &overview)
+}
+
 func (c *clusterCommand) showStatus(ctx context.Context) error {
 	cluster, err := c.dial()
 	if err != nil {
@@ -55,7 +71,7 @@ func (c *clusterCommand) showStatus(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if err := plain.WriteStatus(os.Stdout, &status); err != nil || !status.Ready {
+	if err := cmp.Or(plain.WriteStatus(os.Stdout, &status), showUpkeep(ctx, cluster)); err != nil || !status.Ready {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, fleetWait)

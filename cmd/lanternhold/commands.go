@@ -58,6 +58,7 @@ type apiCommands struct {
 	Change         changeCommand      `cmd:"" group:"Staff" help:"Show or undo an import or a change of settings, or reprice a period."`
 	Webhook        webhookCommand     `cmd:"" group:"Staff" help:"Have cases, convictions and repairs posted to a URL, Discord or Slack."`
 
+	Report   reportCommand   `cmd:"" group:"Check" help:"Say what a trial has found: announces understood, totals, and what enforcement would hold."`
 	Replay   replayCommand   `cmd:"" group:"Check" help:"Recompute finalized windows and verdicts from their recorded inputs."`
 	Verdicts verdictsCommand `cmd:"" group:"Check" help:"Print every final verdict as a line of JSON."`
 }

@@ -84,13 +84,13 @@ func (c *backtestCommand) tryPolicy(ctx context.Context) (report api.TrialReport
 	if info, err := os.Stat(c.Trace); c.Trace == "-" || err == nil && !info.Mode().IsRegular() {
 		return report, errors.New("policy: the trace is read twice, so it must be a file")
 	}
-	is, err := c.results(ctx, model.DefaultPolicy)
+	is, err := c.results(ctx, model.DefaultPolicy, backtest.Run)
 	if err != nil {
 		return report, err
 	}
 	wouldBe, err := c.results(ctx, func(windowMs, intervalMs int64) model.Policy {
 		return policy.change(model.DefaultPolicy(windowMs, intervalMs))
-	})
+	}, backtest.Run)
 	if err != nil {
 		return report, err
 	}

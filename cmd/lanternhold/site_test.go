@@ -101,6 +101,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		{"webhook test chat", "ok: true"}, {"webhook remove chat", "ok: true"},
 		{"cluster status", "is fully replicated, and it can lose a node. It keeps 3 replicas of each shard, and can NOT lose a zone. The nodes have no zones. node address"}, {"cluster status --json", `"fully_replicated":true`},
 		{"cluster stats", "members: 0 registered_torrents: 0"}, {"cluster vouch", "ok: true"},
+		{"report", "No announce has arrived."}, {"report --page report.txt", "must end in .html"},
 		{"replay --all", "error: nothing was checked"},
 	} {
 		if got := runAgainst(t, site, step[0]); !strings.Contains(got, step[1]) {
@@ -113,7 +114,7 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 	// These need a real roster.
 	script = append(script, "cluster add ", "cluster drain ", "cluster remove ", "cluster replicas ", "cluster split ")
 	// These need a database, and run against MariaDB in package endtoend.
-	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge approve ")
+	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge approve ", "bridge leave ")
 	for _, command := range kong.Must(&apiCommands{}).Model.Leaves(false) {
 		if !strings.Contains(strings.Join(script, ""), command.Path()+" ") {
 			t.Errorf("%s is not tested", command.Path())

@@ -39,7 +39,7 @@ func endpoints() []endpoint {
 		offerCanaries, canaryTorrents, recordSightings, ListGhosts, HiddenDownloads, ChargeHiddenDownloads, DismissHiddenDownloads,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		PreviewImport, ListChanges, Undo, Correct, Reprice, RotateOperatorToken, EndRotation, ListWebhooks, PutWebhook, DeleteWebhook, TryWebhook,
-		ListFrontEnds, PutFrontEnd, RevokeFrontEnd,
+		ListFrontEnds, PutFrontEnd, RevokeFrontEnd, GetUpkeep, NoteBridge, GetReport,
 		GetCluster, GetStats, Vouch, AddNode, DrainNode, RemoveNode, SetReplicas, SplitShards, RecordedWindows, RecordedHistory, RecordedRetention,
 
 		ConfirmBackup, backupLog, backupSnapshot, backupHistory,

@@ -69,7 +69,8 @@ type SettingsChange struct {
 	MovingIn *bool `json:"moving_in" help:"While set, unknown passkeys and torrents get \"try again\"."`
 	Loading  *bool `json:"loading" help:"Set with moving_in, it has every announce told to try again, and drops the imported peers that have not announced. It ends with the move."`
 	// EarlierTotalsApplied is off because a site that starts to read the feed pays all that it finds. See journal/bugs/R18-move-into-a-used-cluster.md.
-	EarlierTotalsApplied *bool `json:"earlier_totals_applied,omitempty" help:"Allows loading in a cluster that has counted bytes. The site must not add those totals again."`
+	EarlierTotalsApplied *bool              `json:"earlier_totals_applied,omitempty" help:"Allows loading in a cluster that has counted bytes. The site must not add those totals again."`
+	Enforcement          *model.Enforcement `json:"enforcement,omitempty" help:"The stage with which a site moves in: observe, hold or convict. Once the cluster has counted bytes, this needs the scope admin."`
 	Percentages
 	Clients            *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
 	PeersPerMember     *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
@@ -129,14 +130,17 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 				return ChangedRules{}, err
 			}
 		}
+		if err := c.admitEnforcement(r.Enforcement); err != nil {
+			return ChangedRules{}, err
+		}
 		err := do(c, directory.ChangeRules, &directory.RulesChange{
-			MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
+			Enforcement: r.Enforcement, MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
 			PeersPerMember: r.PeersPerMember, Level2Rules: later, Lost: lost,
 		})
 		if err == nil && r.Loading != nil && *r.Loading {
 			err = c.voidEarlierPeers()
 		}
-		if err == nil && r.TransferFeed != nil {
+		if err == nil && (r.TransferFeed != nil || r.Enforcement != nil) {
 			err = c.tellLedgers() // or the first transfers would be missed
 		}
 		return c.changedRules(err)

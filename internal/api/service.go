@@ -17,6 +17,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/report"
+	"github.com/lanternhold/lanternhold/internal/upkeep"
 )
 
 // Cluster is what the API needs of a node. A *cluster.Node is one.
@@ -86,6 +88,10 @@ type Config struct {
 // Service runs operations on one node.
 type Service struct {
 	Config
+	// Upkeep knows only this node, until its fields are set.
+	Upkeep *upkeep.Memory
+
+	reports    *report.Maker
 	operator   directory.SecretHash
 	rooms      *rooms
 	bodies     *bodyClasses
@@ -105,9 +111,11 @@ func New(config Config) *Service {
 	if config.NoteConsumer == nil {
 		config.NoteConsumer = func(string, int64) {}
 	}
-	return &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
+	s := &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
 		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
 		erasedThrough: new(atomic.Uint64), repairs: new(repairWatch), bodies: newBodyClasses(config.BudgetBytes)}
+	s.Upkeep, s.reports = new(upkeep.Memory), &report.Maker{Make: s.makeReport}
+	return s
 }
 
 // fanOutMax bounds the calls that one request has in flight.

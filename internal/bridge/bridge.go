@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // DefaultReconcileEvery is how often the reconciler reads the site's tables.
@@ -33,6 +34,8 @@ type Bridge struct {
 	// Torrents is the folder of the site's torrent files.
 	Torrents       string
 	ReconcileEvery time.Duration
+	// Enforcement is the stage with which the site moves in.
+	Enforcement model.Enforcement
 	// Announces estimates how many peers change a second.
 	Announces Rates
 
@@ -69,6 +72,13 @@ type Bridge struct {
 	// workingSince is when work began, or nil on a standby.
 	workingSince atomic.Pointer[time.Time]
 	tallies      tallies
+	uncalled     uncalled
+	// watching is set if the old tracker still serves, and this bridge only reads the database.
+	watching bool
+	// closedAt is when this holder closed the cluster, because the site is leaving.
+	closedAt atomic.Pointer[time.Time]
+	// feedDelayed is set while the feed's last page lacked some shard's part.
+	feedDelayed atomic.Bool
 }
 
 // Open prepares a bridge to the site's database. newSite may keep the bridge.
@@ -100,7 +110,12 @@ func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
 			return nil
 		}
 	})
-	return group.Wait()
+	err := group.Wait()
+	if errors.Is(err, errLeft) && b.isServing() {
+		b.Log.Info("the site has left")
+		return nil
+	}
+	return err
 }
 
 // work is what the holder of the lease does until ctx ends.
@@ -113,9 +128,18 @@ func (b *Bridge) work(ctx context.Context) {
 	jobs.Go(func() { b.confirmAddresses(ctx) })
 	jobs.Go(func() { b.keepExporting(ctx) })
 	jobs.Go(func() { b.site.Work(ctx) })
+	jobs.Go(func() { b.wakeToLeave(ctx) })
 	for ctx.Err() == nil {
 		pause := b.ReconcileEvery
-		if err := b.catchUp(ctx); passing(err) {
+		phase, err := leavingPhase(ctx, b.DB)
+		if phase != Staying {
+			b.leave(ctx)
+			return
+		}
+		if err == nil {
+			err = b.catchUp(ctx)
+		}
+		if passing(err) {
 			pause = min(pause, retryAfter)
 			b.Warn(ctx, "the tracker was not reconciled with the site; trying again", err)
 		} else {
@@ -152,7 +176,10 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 	if err := b.repeatMultipliers(ctx, &rules); err != nil {
 		return err
 	}
-	_, err = b.reconcile.run(ctx, true)
+	plan, err := b.reconcile.run(ctx, true)
+	if err == nil && !rules.MovingIn {
+		b.noteUncalled(ctx, plan.newPasskeys+plan.newTorrents)
+	}
 	b.reconcile.offerAddressRound()
 	if err != nil || !rules.MovingIn || b.restored.Load() {
 		return err

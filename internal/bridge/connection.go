@@ -98,6 +98,7 @@ func openDatabase(dsn string) (*sql.DB, error) {
 const (
 	errTooManyConnections = 1040
 	errShuttingDown       = 1053
+	errTableDenied        = 1142
 	errNoSuchTable        = 1146
 	errUnknownVariable    = 1193
 	errLockWaitTimeout    = 1205

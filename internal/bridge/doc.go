@@ -12,6 +12,8 @@
 //   - The exporter (export.go) writes peers and credit to the site's tables. Each page is
 //     written in one transaction with its cursor, so it takes effect exactly once, whatever is killed.
 //
+// Before the move a bridge may only watch (watch.go), and in the end it lets the site leave (leave.go).
+//
 // A removal that is too small to need approval waits five seconds for a second look, and is left if one of its rows
 // has come back by then. A bridge misses only the personal freeleeches and featured torrents that it has seen since
 // it started. The freeleech tokens of a removed member or torrent last three more days, for the clients' last

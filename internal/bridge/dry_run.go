@@ -36,7 +36,7 @@ func (b *Bridge) describeUnreadable(torrents []Torrent) string {
 		unreadable, len(torrents), first)
 }
 
-// checkSettled returns the refusal that skipEarlierCredit would give.
+// checkSettled returns the refusal that adoptEnforcement or skipEarlierCredit would give.
 func (b *Bridge) checkSettled(ctx context.Context) error {
 	var begun bool
 	err := b.DB.QueryRowContext(ctx, "SELECT moved_in OR (SELECT feed FROM lanternhold_cursors) IS NOT NULL FROM lanternhold_state").Scan(&begun)
@@ -48,6 +48,9 @@ func (b *Bridge) checkSettled(ctx context.Context) error {
 	}
 	if err != nil || begun {
 		return err
+	}
+	if b.Enforcement == "" {
+		return errNoEnforcement
 	}
 	if consumed, err := b.HasColumn(ctx, "lanternhold_members", "awarded"); err != nil || consumed {
 		return err

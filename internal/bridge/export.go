@@ -86,7 +86,7 @@ func (b *Bridge) exportFeed(ctx context.Context) (more bool, _ error) {
 	if refusal, refused := errors.AsType[*unreconciledError](err); refused {
 		return false, b.refuseRestore(ctx, refusal)
 	}
-	if err == nil && !feed.More {
+	if b.feedDelayed.Store(err != nil || feed.Delayed); err == nil && !feed.More {
 		b.feedReadAt.Store(&began)
 	}
 	if feed.Restored {

@@ -60,6 +60,9 @@ func (b *Bridge) contend(ctx context.Context) error {
 			err = b.standBy(ctx)
 		}
 		standingBy = !locked
+		if errors.Is(err, errLeft) {
+			return err
+		}
 		if err != nil && !passing(err) && !b.isServing() {
 			return fmt.Errorf("moving in: %w", err)
 		}
@@ -126,7 +129,11 @@ func (b *Bridge) lead(ctx context.Context) error {
 	defer b.lease.Store(nil)
 	defer b.unansweredSince.Store(nil)
 	defer b.failingSince.Store(nil)
+	defer b.uncalled.rows.Store(0)
 	version, err := b.makeTables(ctx)
+	if phase, _ := leavingPhase(ctx, b.DB); phase == Left { // work looks again after an error
+		return errLeft
+	}
 	if err == nil {
 		err = b.beginTerm(ctx, end)
 	}

@@ -73,6 +73,7 @@ func (b *Bridge) metrics(ctx context.Context) (text []byte) {
 	add("feed_lag_seconds", "gauge", "How long ago the active bridge wrote the feed to its end.", b.feedLag().Seconds())
 	add("approvals_waiting", "gauge", "What the bridge has stopped for, until the operator approves.", waiting)
 	add("refused_rows", "gauge", "Rows that the database refused, and that are tried again.", refused)
+	add("uncalled_rows", "gauge", "New torrents and passkeys that the site has made no call about, while it makes none at all.", b.uncalled.rows.Load())
 	add("calls_total", "counter", "Calls of the site.", b.tallies.calls.Load())
 	add("failed_calls_total", "counter", "Calls that were answered with \"try again\".", b.tallies.failedCalls.Load())
 	add("warnings_total", "counter", "Failures in the log.", b.tallies.warnings.Load())

@@ -32,6 +32,9 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 	if _, err := b.reconcile.plan(ctx); err != nil {
 		return err // a site that cannot be read has changed nothing
 	}
+	if err := b.adoptEnforcement(ctx); err != nil {
+		return err
+	}
 	if !feed.Valid {
 		// The cluster may be serving, and is not closed until all its totals can be read.
 		if _, err := b.completeFeedPage(ctx, ""); err != nil {
@@ -205,7 +208,7 @@ func (b *Bridge) loadCounters(ctx context.Context) (peers int, _ error) {
 		}
 		return add("balance", o.Member, o)
 	})
-	if err == nil {
+	if err == nil && !b.watching {
 		err = b.noteOpenings(ctx, waiting, false)
 	}
 	if err == nil {

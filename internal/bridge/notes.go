@@ -194,6 +194,9 @@ func (c recentCalls) overlay(subject string, row any) {
 
 // inTurn calls send with the calls that rows read since readAtMs may lack. No call is noted meanwhile.
 func (b *Bridge) inTurn(ctx context.Context, readAtMs int64, send func(context.Context, recentCalls) error) error {
+	if b.watching {
+		return send(ctx, nil)
+	}
 	if err := b.writeNotes(ctx, b.unwritten.take()...); err != nil {
 		return err
 	}

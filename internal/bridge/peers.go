@@ -31,6 +31,7 @@ type peerPage struct {
 // exportPeers writes one page of peer changes.
 func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 	var page peerPage
+	closed := b.isClosed()
 	fetch := func(after string) error {
 		if err := b.Get(ctx, "/v1/peer-changes"+afterCursor(after), &page); err != nil {
 			return err
@@ -38,12 +39,17 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		return b.passOnLostStops(ctx, page.Peers)
 	}
 	err := b.exportPage(ctx, "peers", &page.Next, fetch, func(tx *Tx) {
+		phase := Phase(tx.mark(leavingMark, ""))
+		if phase >= HandedBack { // the table is the old tracker's again
+			page.More = false
+			return
+		}
 		scans := tx.mark(peerScans, "")
 		if scans > 0 {
 			noteScanned(tx, page.Peers, page.Torrents)
 		}
-		// An imported peer's row is the old tracker's, and stays as it is until the peer ends.
-		changed := slices.DeleteFunc(page.Peers, func(p PeerChange) bool { return p.SiteID == 0 || p.Announces == 0 && p.Active })
+		// An imported peer's row is the old tracker's, and stays as it is until the peer ends. The closing of the cluster ends it only there.
+		changed := slices.DeleteFunc(page.Peers, func(p PeerChange) bool { return p.SiteID == 0 || p.Announces == 0 && (p.Active || phase == Closing) })
 		for i := range changed {
 			if changed[i].Refused {
 				changed[i].Announces = 0 // its row keeps its times, which the site's jobs take for activity
@@ -67,7 +73,9 @@ func (b *Bridge) exportPeers(ctx context.Context) (more bool, _ error) {
 		if left == 1 && scans != 1 {
 			page.Next = ""
 		}
-		page.More = (page.More || left > 0) && !page.Delayed
+		if page.More = (page.More || left > 0) && !page.Delayed; closed && !page.More && !page.Delayed {
+			handBack(tx)
+		}
 	})
 	return page.More, err
 }

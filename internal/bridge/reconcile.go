@@ -48,6 +48,8 @@ type Plan struct {
 	granted map[string]bool
 	// refilling holds the kinds of removal whose table has just regained a row, and approved those that the operator has allowed.
 	refilling, approved map[string]bool
+	// newPasskeys and newTorrents count the rows that every site calls its tracker about.
+	newPasskeys, newTorrents int
 	// clientsChange says that Settings has other client lists than the tracker.
 	clientsChange bool
 	// freeMembers and freeTorrents follow the rows that make a member's or a torrent's downloads free.
@@ -217,13 +219,16 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		if isKnown && !known.Erased {
 			plan.taken[m.ID] = true
 		}
-		agrees := isKnown && known.MemberRules == m.MemberRules && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag() &&
-			known.Name == cmp.Or(oneLine(m.Name), known.Name)
+		samePasskey := isKnown && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag()
+		agrees := samePasskey && known.MemberRules == m.MemberRules && known.Name == cmp.Or(oneLine(m.Name), known.Name)
 		// A member that is disabled and unknown needs no row.
 		if known.Erased || !isKnown && m.Disabled || agrees && r.noted[MemberPath(m.ID)] == nil {
 			continue
 		}
 		plan.Members, plan.tracked[m.ID] = append(plan.Members, m), true
+		if !samePasskey {
+			plan.newPasskeys++
+		}
 	}
 	for id, m := range tracked {
 		if !m.Disabled && !m.Erased {
@@ -270,6 +275,9 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		}
 		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size) {
 			plan.Torrents = append(plan.Torrents, t)
+		}
+		if !isKnown {
+			plan.newTorrents++
 		}
 		if !known.HasFile || known.Deleted {
 			plan.Files = append(plan.Files, t)

@@ -32,7 +32,7 @@ var schema = []string{
 	`CREATE TABLE IF NOT EXISTS lanternhold_marks (name VARBINARY(20) PRIMARY KEY, value BIGINT NOT NULL) ENGINE=InnoDB`,
 	`INSERT IGNORE INTO lanternhold_marks VALUES ('` + leaseTerm + `', 0), ('` + peerScans + `', 0), ('` + upgradedAt + `', 0), ('` + restores + `', 0),
 		('` + settledPasses + `', 0), ('` + clockOffset + `', 0), ('` + upPercent + `', 0), ('` + downPercent + `', 0),
-		('` + upPercent + seenAt + `', 0), ('` + downPercent + seenAt + `', 0), ('` + siteOffset + `', 0)`,
+		('` + upPercent + seenAt + `', 0), ('` + downPercent + seenAt + `', 0), ('` + siteOffset + `', 0), ('` + leavingMark + `', 0)`,
 	`CREATE TABLE IF NOT EXISTS lanternhold_seeded (member_id BIGINT UNSIGNED, torrent BIGINT UNSIGNED, estimated BIGINT NOT NULL, rest_ms BIGINT NOT NULL,
 		through BIGINT NOT NULL, PRIMARY KEY (member_id, torrent)) ENGINE=InnoDB`,
 	// See given.go.

@@ -14,6 +14,8 @@ type Site interface {
 	// torrents with one info hash, the one that is to be served comes first.
 	Members(ctx context.Context, id uint64) ([]Member, error)
 	Torrents(ctx context.Context, id uint64) ([]Torrent, error)
+	// NewestTorrents reads the rows whose ids are among the last count.
+	NewestTorrents(ctx context.Context, count int) ([]Torrent, error)
 	Tokens(ctx context.Context) ([]Token, error)
 	Settings(ctx context.Context) (Settings, error)
 	// LivePeers yields the peers whose counters the old tracker last knew.
@@ -47,6 +49,8 @@ type Site interface {
 	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)
 
+	// CallsAdvice says, in a sentence, which of the site's settings make it call its tracker.
+	CallsAdvice() string
 	// Admit checks a request's secret, and returns the Resource that it names and whether it is a Report.
 	Admit(r *http.Request) (_ Call, admitted bool)
 	// Answer serves one call of the site.

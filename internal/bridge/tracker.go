@@ -218,6 +218,8 @@ func (b *Bridge) uploadFile(ctx context.Context, t *Torrent) error {
 // Rules is the part of GET /v1/policy that a bridge reads.
 type Rules struct {
 	Settings
+	Enforcement model.Enforcement `json:"enforcement"`
+
 	MovingIn           bool  `json:"moving_in"`
 	AfterRestore       bool  `json:"after_restore"`
 	Loading            bool  `json:"loading"`

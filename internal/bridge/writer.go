@@ -63,6 +63,9 @@ func (b *Bridge) asWriter(ctx context.Context, send func(context.Context) error)
 
 // asHolder is asWriter for what only the holder of the lease may send.
 func (b *Bridge) asHolder(ctx context.Context, send func(context.Context) error) error {
+	if b.watching {
+		return send(ctx)
+	}
 	return b.asWriter(ctx, func(ctx context.Context) error {
 		if err := b.transact(ctx, func(*Tx) {}); err != nil {
 			return err

@@ -56,6 +56,7 @@ func New(service *api.Service) http.Handler {
 		"GET /console/log":                  (*visit).auditLog,
 		"GET /console/log/all":              (*visit).auditLog,
 		"GET /console/log/changes":          (*visit).auditLog,
+		"GET /console/report":               (*visit).report,
 		"GET /console/find":                 (*visit).find,
 
 		"GET /console/members/{id}/announces":     (*visit).announces,

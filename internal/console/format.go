@@ -51,7 +51,11 @@ func short(hash model.InfoHash) string { return hash.String()[:10] }
 
 // memberLabel is a member's name, if it has one, and its id.
 func (c *console) memberLabel(id model.MemberID) string {
-	return strings.TrimSpace(fmt.Sprintf("%s #%d", c.service.Directory.MemberName(id), id))
+	return labelOf(id, c.service.Directory.MemberName(id))
+}
+
+func labelOf(id model.MemberID, name string) string {
+	return strings.TrimSpace(fmt.Sprintf("%s #%d", name, id))
 }
 
 // torrentLabel is a torrent's name, or else the start of its hash.

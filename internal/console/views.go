@@ -12,6 +12,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/upkeep"
 )
 
 const (
@@ -256,9 +257,13 @@ func (v *visit) witnesses() (err error) {
 func (v *visit) cluster() (err error) {
 	var page struct {
 		api.ClusterStatus
-		Stats *api.Stats
+		Stats  *api.Stats
+		Upkeep upkeep.Overview
 	}
 	if page.ClusterStatus, err = ask(v, api.GetCluster); err != nil {
+		return err
+	}
+	if page.Upkeep, err = run(v, api.GetUpkeep, &api.None{}); err != nil {
 		return err
 	}
 	// The shards' figures need a quorum, and the page is still of use without them.

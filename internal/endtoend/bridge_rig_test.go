@@ -37,6 +37,9 @@ var mysqld = flag.String("mysqld", "", "the server of MySQL 8 or later, for the 
 
 const siteKey, reportKey = "ssssssssssssssssssssssssssssssss", "rrrrrrrrrrrrrrrrrrrrrrrrrrrrrrrr"
 
+// chooseConvict leaves a new cluster as it is.
+const chooseConvict = "--enforcement=convict"
+
 // family is a kind of site, as the tests drive it. Its tables have the columns, types and
 // keys that its tracker and its jobs use.
 type family struct {
@@ -147,6 +150,15 @@ type bridged struct {
 
 func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...string) *bridged {
 	t.Helper()
+	b := newDatabase(t, f, databaseFlags...)
+	b.cluster = localtest.Start(t, options)
+	b.site, b.stopCluster = newSite(t, &b.cluster.Description), func() { b.cluster.Stop() }
+	return b
+}
+
+// newDatabase is newBridged without a cluster.
+func newDatabase(t *testing.T, f family, databaseFlags ...string) *bridged {
+	t.Helper()
 	dir, err := os.MkdirTemp("", "db") // a socket's path must be short
 	must(t, err)
 	t.Cleanup(func() { os.RemoveAll(dir) })
@@ -162,9 +174,7 @@ func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...
 		t.Fatalf("%v\n%s", err, output)
 	}
 	socket := filepath.Join(dir, "s")
-	b := &bridged{family: f, dsn: "root@unix(" + socket + ")/test", folder: t.TempDir(), cluster: localtest.Start(t, options)}
-	b.site, b.bridgeOption = newSite(t, &b.cluster.Description), []string{"--reconcile-every", "1s"}
-	b.stopCluster = func() { b.cluster.Stop() }
+	b := &bridged{family: f, dsn: "root@unix(" + socket + ")/test", folder: t.TempDir(), site: &site{t: t}, bridgeOption: []string{"--reconcile-every", "1s"}}
 	b.database = startProcess(t, append(server, "--skip-networking", "--socket="+socket, "--log-error=log")...)
 	b.db, err = sql.Open("mysql", b.dsn+"?multiStatements=true")
 	must(t, err)
@@ -208,7 +218,7 @@ func (b *bridged) bridgeArgs() []string {
 	b.calls = addrs[0]
 	args := []string{
 		"bridge", b.name, "--api", cmp.Or(b.proxyURL, strings.Join(b.APIURLs(), ",")), "--token", b.Token, "--database", b.dsn, "--torrents", b.folder,
-		"--listen", b.calls, "--site-key", siteKey,
+		"--listen", b.calls, "--site-key", siteKey, chooseConvict,
 	}
 	if b.name == "gazelle" {
 		args = append(args, "--report-key", reportKey)

@@ -119,7 +119,7 @@ func TestASiteOfTheLastReleaseUpgradesWithNothingLostOrDoubled(t *testing.T) {
 		}
 		return err
 	})
-	bridge := startProcess(t, append([]string{*releasedBinary}, b.bridgeArgs()...)...)
+	bridge := startProcess(t, append([]string{*releasedBinary}, slices.DeleteFunc(b.bridgeArgs(), func(arg string) bool { return arg == chooseConvict })...)...)
 	b.awaitMoveIn()
 	b.download(1, 1, 0)
 	b.download(1, 2, 0)

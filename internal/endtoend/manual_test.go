@@ -196,8 +196,14 @@ func TestTheManualBacktestsAnAccessLogAsPrinted(t *testing.T) {
 	}
 	must(t, os.WriteFile(filepath.Join(own.root, "site.jsonl"), []byte(site), 0o600))
 	must(t, os.WriteFile(filepath.Join(own.root, "access.log"), []byte(log), 0o600))
-	if output := own.run(printed(t, "trying.md", "Backtest an access log")[0]); !regexp.MustCompile(`1 +good +8000000 +8000000 `).MatchString(output) {
+	steps := printed(t, "trying.md", "Backtest an access log")[0]
+	if output := own.run(strings.Replace(steps, "--page report.html", "", 1)); !regexp.MustCompile(`1 +good +8000000 +8000000 `).MatchString(output) {
 		t.Errorf("the backtest printed:\n%s", output)
+	}
+	unknown := strings.Replace(log[:strings.Index(log, "\n")+1], passkey(1), passkey(3), 1)
+	must(t, os.WriteFile(filepath.Join(own.root, "access.log.1"), []byte(unknown), 0o600))
+	if output := own.run(steps + "cat report.html"); !regexp.MustCompile(`(?s)80.00% of 5 announces.*withhold 0 B of 8.0 MB.*<svg.*unknown passkey`).MatchString(output) {
+		t.Errorf("the summary and the page are:\n%s", output)
 	}
 }
 

@@ -51,10 +51,13 @@ type process struct {
 	budgetBytes int64
 	// watchCertificate is nil on a front-end node, which is in no status.
 	watchCertificate func(port string, expiry func() time.Time)
+	// served has the *tls.Config of each port with TLS, by name.
+	served *sync.Map
 }
 
 func newProcess(level slog.Level) process {
 	p := process{logLevel: level, logger: slog.New(slog.NewJSONHandler(os.Stderr, &slog.HandlerOptions{Level: level})), metrics: prometheus.NewRegistry()}
+	p.served = new(sync.Map)
 	p.metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	return p
 }
@@ -77,6 +80,7 @@ type node struct {
 	token     *operatorToken
 	panicked  prometheus.Counter
 	memory    func() replica.Memory
+	upkeep    upkeepState
 }
 
 // ClusterConfig returns the replication layer's part of a node's settings.

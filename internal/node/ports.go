@@ -39,6 +39,10 @@ func (n *node) newService(token string) *api.Service {
 	backedUp := prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "lanternhold_backup_finished_timestamp_seconds", Help: "When this process last knew of a whole backup, or 0.",
 	})
+	noteBackup := func() {
+		backedUp.SetToCurrentTime()
+		n.upkeep.backedUpAtMs.Store(n.cluster.NowMs())
+	}
 	consumers := prometheus.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "lanternhold_consumer_position_timestamp_seconds", Help: "How far the last reader that asked this process had read, or 0.",
 	}, []string{"stream"})
@@ -48,8 +52,8 @@ func (n *node) newService(token string) *api.Service {
 	outboxes.NowMs = n.cluster.NowMs
 	return api.New(api.Config{
 		Cluster: n.cluster, Routine: n.cluster.Routine(), Directory: n.directory, Layout: n.layout, OperatorToken: token, ConfigFile: n.settings.Path,
-		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, backedUp.SetToCurrentTime),
-		Profiles: profiles, NoteBackup: backedUp.SetToCurrentTime, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
+		Metrics: promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{}), Backup: backup.Handler(n.cluster, n.logger, noteBackup),
+		Profiles: profiles, NoteBackup: noteBackup, Followers: api.NewFollowers(n.cluster), Logger: n.logger,
 		Outboxes:     outboxes,
 		NowMs:        n.cluster.NowMs,
 		AskNodes:     n.asker(topicAnnounces),
@@ -124,12 +128,15 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	ports.Layout, ports.Latest, ports.Admission, ports.NowMs = n.layout, n.announces, n.cluster.Admission, n.cluster.NowMs
 	ports.Traffic = &n.traffic
 	ports.TellNodes = func(note []byte) { n.asker(topicSilentProxy)(note) }
+	n.upkeep.portMetrics = prometheus.NewRegistry()
+	ports.Metrics = n.upkeep.portMetrics
 	announces, err := frontend.Start(ports, n.directory, settledCluster{n.cluster, n.service.CheckPortSettings})
 	if err != nil {
 		return nil, fmt.Errorf("announce.listen: %w", err)
 	}
 	n.service.Serving = announces.Serving
 	n.announcePort.Store(announces)
+	n.startUpkeep()
 	server, err := n.serveAPI()
 	if err != nil {
 		return nil, errors.Join(err, announces.Close())
@@ -194,7 +201,7 @@ func (p *process) loadTLS(name string, port config.Port) (secure *tls.Config, er
 		if secure, err = certs.Load(port.TLSCertFile, port.TLSKeyFile, p.logger); err != nil {
 			return nil, err
 		}
-		if p.watchCertificate != nil {
+		if p.served.Store(name, secure); p.watchCertificate != nil {
 			p.watchCertificate(name, func() time.Time { return certs.Expiry(secure) })
 		}
 	}

@@ -19,6 +19,7 @@ const (
 	topicSilentProxy
 	topicSenders
 	topicTraffic
+	topicUpkeep
 )
 
 func (n *node) asker(about topic) func(question []byte) (answers [][]byte, complete bool) {
@@ -56,6 +57,11 @@ func (n *node) answer(question []byte) ([]byte, error) {
 			return nil, port.HearOfSilentProxy(question[1:])
 		}
 		return nil, nil
+	case topicUpkeep:
+		if memory := n.upkeep.memory.Load(); memory != nil {
+			return memory.Answer()
+		}
+		return nil, errors.New("this node is starting")
 	case topicCatchUp:
 		if hub == nil {
 			return nil, nil // it will catch up before it takes a link

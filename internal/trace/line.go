@@ -32,6 +32,8 @@ const (
 	// TypeNeighbours, before the first announce, says that Lanternhold wrote the peer lists,
 	// so that the members of a storm knew only their neighbours.
 	TypeNeighbours Type = "neighbours"
+	// TypeLeftOut counts announces that the tracker could not have used, and the trace lacks.
+	TypeLeftOut Type = "left_out"
 	// TypeAddress is the site's word that an address is a member's own.
 	TypeAddress Type = "address"
 	// TypeBalance is a member's opening balance, for moving in.
@@ -64,6 +66,13 @@ type Line struct {
 	Outage      model.Period
 	Balance     Balance
 	Address     Address
+	LeftOut     LeftOut
+}
+
+// LeftOut is how many announces would have been refused for one cause.
+type LeftOut struct {
+	Cause model.Cause
+	Count int64
 }
 
 // Address is one of a member's own addresses.

@@ -71,6 +71,8 @@ func (p *parser) parse(text []byte, line *Line) error {
 	case TypeOutage:
 		line.Type = TypeOutage
 		line.Outage = model.Period{FromMs: p.integer("from", 0, line.AtMs), ToMs: p.time("at")}
+	case TypeLeftOut:
+		line.Type, line.LeftOut = TypeLeftOut, LeftOut{Cause: p.refusal("cause"), Count: p.amount("count")}
 	case TypeAddress:
 		line.Type, line.Address = TypeAddress, Address{Member: p.member("member"), IP: p.ip()}
 	case TypeBalance:
@@ -96,6 +98,17 @@ func whyNotAnObject(text []byte) string {
 		return expected + ": " + err.Error()
 	}
 	return expected
+}
+
+func (p *parser) refusal(field string) model.Cause {
+	name := string(p.text(field))
+	for cause := range model.Causes {
+		if !cause.Applied() && name != "" && cause.String() == name {
+			return cause
+		}
+	}
+	p.fail(field, "%.40q is not a cause of refusal, such as malformed, unknown_passkey or unregistered", name)
+	return 0
 }
 
 func (p *parser) torrent(t *Torrent) {

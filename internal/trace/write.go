@@ -50,6 +50,9 @@ func Append(dst []byte, line *Line) []byte {
 	case TypeNeighbours:
 	case TypeOutage:
 		o.integer("from", line.Outage.FromMs)
+	case TypeLeftOut:
+		o.quoted("cause", line.LeftOut.Cause.String())
+		o.integer("count", line.LeftOut.Count)
 	case TypeAddress:
 		o.integer("member", int64(line.Address.Member))
 		o.text("ip", line.Address.IP)

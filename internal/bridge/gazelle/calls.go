@@ -14,6 +14,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// CallsAdvice implements bridge.Site.
+func (*Site) CallsAdvice() string {
+	return "Check that TRACKER_HOST and TRACKER_PORT name the bridge, that TRACKER_SECRET is its --site-key, and that DISABLE_TRACKER is false."
+}
+
 // Admit implements bridge.Site.
 func (s *Site) Admit(r *http.Request) (bridge.Call, bool) {
 	key, kind, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/"), "/")

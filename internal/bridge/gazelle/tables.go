@@ -43,17 +43,26 @@ func (s *Site) protected(ctx context.Context) (string, error) {
 
 // Torrents implements bridge.Site.
 func (s *Site) Torrents(ctx context.Context, id uint64) ([]bridge.Torrent, error) {
+	return s.torrentsWhere(ctx, "? = 0 OR ID = ?", id, id)
+}
+
+// NewestTorrents implements bridge.Site.
+func (s *Site) NewestTorrents(ctx context.Context, count int) ([]bridge.Torrent, error) {
+	return s.torrentsWhere(ctx, "ID > (SELECT CAST(MAX(ID) AS SIGNED) - ? FROM torrents)", count)
+}
+
+func (s *Site) torrentsWhere(ctx context.Context, condition string, args ...any) ([]bridge.Torrent, error) {
 	name, err := s.ColumnOrEmpty(ctx, "torrents", "FilePath")
 	if err != nil {
 		return nil, err
 	}
 	torrents, err := bridge.All(ctx, s.DB, `SELECT ID, info_hash, Size, FreeTorrent = '1', FreeTorrent = '2', COALESCE(Snatched, 0), `+name+`
 		FROM torrents LEFT JOIN (SELECT TorrentID, Snatched FROM torrents_leech_stats FORCE INDEX (PRIMARY)) stats ON TorrentID = ID
-		WHERE ? = 0 OR ID = ? ORDER BY ID`,
+		WHERE `+condition+` ORDER BY ID`,
 		func(t *bridge.Torrent) []any {
 			t.Status, t.Percentages = bridge.Approved, bridge.Plain
 			return []any{&t.SiteID, bridge.Binary(t.InfoHash[:]), &t.Size, &t.Freeleech, &t.Neutral, &t.Snatches, &t.Name}
-		}, id, id)
+		}, args...)
 	for i := range torrents {
 		torrents[i].File = FileOf(torrents[i].SiteID)
 	}

@@ -17,6 +17,12 @@ import (
 // ping is the one path without a secret.
 const ping = "/announce/health/ping"
 
+// CallsAdvice implements bridge.Site.
+func (*Site) CallsAdvice() string {
+	return "In config/announce.php, set is_enabled under external_tracker to true. Then check TRACKER_HOST, TRACKER_PORT and TRACKER_KEY, " +
+		"and run php artisan config:cache and php artisan queue:restart."
+}
+
 // Admit implements bridge.Site.
 func (s *Site) Admit(r *http.Request) (bridge.Call, bool) {
 	if r.URL.Path == ping {

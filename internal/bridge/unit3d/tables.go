@@ -131,8 +131,16 @@ func (s *Site) torrentsWhere(ctx context.Context, condition string, args ...any)
 }
 
 // Torrents implements bridge.Site.
-func (s *Site) Torrents(ctx context.Context, id uint64) (torrents []bridge.Torrent, _ error) {
-	rows, err := s.torrents(ctx, id)
+func (s *Site) Torrents(ctx context.Context, id uint64) ([]bridge.Torrent, error) {
+	return allTracked(s.torrents(ctx, id))
+}
+
+// NewestTorrents implements bridge.Site.
+func (s *Site) NewestTorrents(ctx context.Context, count int) ([]bridge.Torrent, error) {
+	return allTracked(s.torrentsWhere(ctx, "id > (SELECT CAST(MAX(id) AS SIGNED) - ? FROM torrents)", count))
+}
+
+func allTracked(rows []torrent, err error) (torrents []bridge.Torrent, _ error) {
 	for i := range rows {
 		torrents = append(torrents, rows[i].tracked())
 	}

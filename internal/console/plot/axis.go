@@ -35,6 +35,15 @@ func BytesAxis(data Range) Scale {
 	return scale
 }
 
+// PercentAxis runs from 0 to 100.
+func PercentAxis(Range) Scale {
+	scale := Scale{Range: Range{0, 100}}
+	for at := 0; at <= 100; at += 100 / ticksMax {
+		scale.ticks = append(scale.ticks, Tick{At: float64(at), Label: strconv.Itoa(at) + "%"})
+	}
+	return scale
+}
+
 // LogBytesAxis is for positive amounts of very different sizes.
 func LogBytesAxis(data Range) Scale { return logarithmic(data, bytesLabel) }
 

@@ -48,25 +48,40 @@ func (t *PolicyTrial) Add(page *HistoryPage) (stoppedAfter model.MemberID, _ err
 			t.member, t.members = step.Member, t.members+1
 		}
 		t.steps++
-		policy := policyAt(page.Policies, step.PolicyRevision)
-		if policy == nil {
-			return 0, fmt.Errorf("member %d: policy revision %d is missing", step.Member, step.PolicyRevision)
+		policy, err := step.policyAmong(page.Policies)
+		if err != nil {
+			return 0, err
 		}
-		if step.PolicyRevision&unpermittedRevision != 0 {
-			policy = withConvictionsPaused(policy)
-		}
-		step.Price = nil       // it fits only the recorded holds, and no Outcome depends on it
-		if step.Cover != nil { // of which only the pardons are the same under any policy
-			step.Cover = &ruling.Cover{Pardoned: step.Cover.Pardoned, Pooled: true}
-		}
-		take := func(record *judge.Record, policy model.Policy) {
-			record.Claim(max(0, step.After.Claimed-record.Claimed))
-			step.judge(record, &policy)
-		}
-		take(&t.is, *policy)
-		take(&t.wouldBe, t.Change(*policy))
+		step.forgetHolds()
+		step.judgeAgain(&t.is, &policy)
+		step.judgeAgain(&t.wouldBe, new(t.Change(policy)))
 	}
 	return 0, nil
+}
+
+// policyAmong returns the policy under which a step was judged.
+func (s *StoredStep) policyAmong(policies []model.Policy) (model.Policy, error) {
+	policy := policyAt(policies, s.PolicyRevision)
+	if policy == nil {
+		return model.Policy{}, fmt.Errorf("member %d: policy revision %d is missing", s.Member, s.PolicyRevision)
+	}
+	if s.PolicyRevision&unpermittedRevision != 0 {
+		policy = withConvictionsPaused(policy)
+	}
+	return *policy, nil
+}
+
+// forgetHolds drops what fits only the holds that the member really had.
+func (s *Step) forgetHolds() {
+	s.Price = nil       // no Outcome depends on it
+	if s.Cover != nil { // of which only the pardons are the same under any policy
+		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Pooled: true}
+	}
+}
+
+func (s *Step) judgeAgain(record *judge.Record, policy *model.Policy) {
+	record.Claim(max(0, s.After.Claimed-record.Claimed))
+	s.judge(record, policy)
 }
 
 // Finish returns how many members were judged, and those whose outcomes differ.

@@ -99,6 +99,19 @@ func (c *Converter) Convert(logs []Log) error {
 	return nil
 }
 
+// WriteLeftOut ends the trace with the number of announces that are not in it, for a backtest's report.
+func (c *Converter) WriteLeftOut() {
+	for _, left := range []trace.LeftOut{
+		{Cause: model.CauseMalformed, Count: int64(c.Malformed)},
+		{Cause: model.CauseUnknownPasskey, Count: int64(c.UnknownPasskeys)},
+		{Cause: model.CauseUnregistered, Count: int64(c.UnknownTorrents)},
+	} {
+		if left.Count > 0 {
+			c.out.Write(&trace.Line{Type: trace.TypeLeftOut, LeftOut: left})
+		}
+	}
+}
+
 // add returns the failure reason that the announce port would have given.
 func (c *Converter) add(e *entry) error {
 	path, rawQuery, _ := bytes.Cut(e.target, []byte("?"))

@@ -36,11 +36,15 @@ type Options struct {
 	OnWindow func(*evidence.Inputs, *evidence.Result)
 	// OnStep, if set, sees each verdict and credit entry, in order for each member.
 	OnStep func(*ledger.StoredStep)
+	// OnHistory, if set, sees the same steps by pages, with their policies.
+	OnHistory func(*ledger.HistoryPage) error
 	// Founding, if set, stands in for model.DefaultPolicy, as to begin at an earlier feature level.
 	Founding func(windowMs, intervalMs int64) model.Policy
-	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep.
+	// Archives, if set, gives each shard somewhere to keep its history. It does not go with OnStep or OnHistory.
 	Archives func(fsm.Group) fsm.Archive
 }
+
+func (o *Options) showsSteps() bool { return o.OnStep != nil || o.OnHistory != nil }
 
 // Engine is a whole cluster in memory. It is not for concurrent use.
 type Engine struct {
@@ -102,7 +106,7 @@ func New(options Options) (*Engine, error) {
 	}
 	for i, group := range e.layout.MemberGroups() {
 		var archive fsm.Archive = noArchive{}
-		if options.OnStep != nil {
+		if options.showsSteps() {
 			archive = &e.histories[i]
 		}
 		archive = ledger.KeepingFreeCopies(archive)

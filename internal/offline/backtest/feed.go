@@ -47,6 +47,8 @@ func (e *Engine) Feed(line *trace.Line) error {
 			return err
 		}
 		return e.round(line.AtMs, false)
+	case trace.TypeLeftOut:
+		return nil
 	case trace.TypeBalance, trace.TypePeer:
 	}
 	return line.Errorf("type", "%s lines are for moving in, not for a trace", line.Type)

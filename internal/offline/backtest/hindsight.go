@@ -122,5 +122,5 @@ func (h *hindsight) backdate(start, first *trace.Line) int {
 }
 
 func declares(line *trace.Line) bool {
-	return line.Type == trace.TypeMember || line.Type == trace.TypeTorrent || line.Type == trace.TypeAddress
+	return line.Type == trace.TypeMember || line.Type == trace.TypeTorrent || line.Type == trace.TypeAddress || line.Type == trace.TypeLeftOut
 }

@@ -138,17 +138,23 @@ func (e *Engine) deliverTo(index int, confirming *sync.Mutex) error {
 	return e.showSteps(group)
 }
 
-// showSteps passes a member shard's new history to OnStep, and forgets it.
+// showSteps passes a member shard's new history to OnStep and OnHistory, and forgets it.
 func (e *Engine) showSteps(group fsm.Group) error {
-	for request := (ledger.HistoryRequest{Onward: true}); e.options.OnStep != nil; {
+	for request := (ledger.HistoryRequest{Onward: true}); e.options.showsSteps(); {
 		page, err := ledger.History.Call(&e.host, group, &request)
 		if err != nil || len(page.Steps) == 0 {
 			e.histories[group.Index()] = fsm.MemoryArchive{}
 			return err
 		}
-		for i := range page.Steps {
-			request.Member, request.After = page.Steps[i].Member, page.Steps[i].Position
+		last := &page.Steps[len(page.Steps)-1]
+		request.Member, request.After = last.Member, last.Position
+		for i := 0; e.options.OnStep != nil && i < len(page.Steps); i++ {
 			e.options.OnStep(&page.Steps[i])
+		}
+		if e.options.OnHistory != nil {
+			if err := e.options.OnHistory(&page); err != nil {
+				return err
+			}
 		}
 	}
 	return nil

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/bridge"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+type leaveCommand struct {
+	connection
+	databaseFlag
+	Yes bool `help:"Leave. Without it this only says what would happen."`
+}
+
+func (c *leaveCommand) Run(ctx context.Context) error {
+	departure, err := bridge.OpenDeparture(c.Database)
+	if err != nil {
+		return err
+	}
+	defer departure.DB.Close()
+	progress, err := departure.Progress(ctx)
+	switch {
+	case err != nil:
+		return err
+	case progress.Phase == bridge.Staying && !progress.Attended:
+		return errors.New("no bridge is running, and it must write the last peers and credit; start it first")
+	case progress.Phase == bridge.Staying && !c.Yes:
+		fmt.Println("Leaving closes the cluster for good, and pays all upload that still waits for its verdict.")
+		printHeld(progress)
+		return errors.New("nothing has changed; to leave, add --yes")
+	case progress.Phase <= bridge.Closing:
+		if err := c.stopHolding(ctx); err != nil {
+			return err
+		}
+		if err := departure.Ask(ctx); err != nil {
+			return err
+		}
+	}
+	return followDeparture(ctx, departure)
+}
+
+func (c *leaveCommand) stopHolding(ctx context.Context) error {
+	cluster, err := c.dial()
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	if _, err := api.ChangePolicy.Call(ctx, cluster, &api.PolicyChange{Enforcement: new(model.EnforceObserve)}); err != nil {
+		return fmt.Errorf("setting the enforcement to observe, which takes the operator's token or an admin's: %w", err)
+	}
+	return nil
+}
+
+func followDeparture(ctx context.Context, departure bridge.Departure) error {
+	last := bridge.Progress{Attended: true}
+	err := departure.Await(ctx, func(now bridge.Progress) {
+		if now.Phase == bridge.Closing && last.Phase != now.Phase {
+			fmt.Println("The bridge is closing the cluster, and members are told to try again. If this lasts over a minute, read its log.")
+		}
+		if now.Phase >= bridge.HandedBack && last.Phase < bridge.HandedBack {
+			fmt.Println("The peers are handed back. Now start the old tracker, and point members' announces and the site's calls at it.")
+			fmt.Println("Keep the bridge and the cluster running until the last credit is paid. If this command is interrupted, run it again.")
+		}
+		if now.Phase == bridge.HandedBack && now.Unsettled != last.Unsettled {
+			fmt.Printf("Members whose credit is on its way: %d.\n", now.Unsettled)
+		}
+		if now.Phase != bridge.Left && !now.Attended && last.Attended {
+			fmt.Println("No bridge is running. Start it, and it carries on.")
+		}
+		last = now
+	})
+	if err != nil {
+		return err
+	}
+	fmt.Println("The site has left, and its bridges stop. You can stop the cluster.")
+	if printHeld(last); last.RefusedRows > 0 {
+		fmt.Printf("Figures by torrent that were not written: %d. The table lanternhold_refused has them.\n", last.RefusedRows)
+	}
+	statement, err := departure.DropStatement(ctx)
+	if err == nil {
+		fmt.Printf("Disable the bridge's service, and then remove its tables with:\n%s\n", statement)
+	}
+	return err
+}
+
+func printHeld(p bridge.Progress) {
+	if p.Holders > 0 {
+		fmt.Printf("Earlier verdicts have left %s held, from %d members. That stays unpaid unless staff release it before the site leaves.\n",
+			model.FormatBytes(p.HeldBytes), p.Holders)
+	}
+}

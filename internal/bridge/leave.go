@@ -1,0 +1,179 @@
+package bridge
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/upkeep"
+)
+
+// A site leaves in two parts, so that members need not wait for the last verdicts. First the holder of the lease closes
+// the cluster and writes every peer's last counters, from which the old tracker can count on. Then it writes nothing but
+// credit, which only adds, until none is pending. The mark leavingMark says how far that has come, so any bridge carries on.
+
+const leavingMark = "leaving"
+
+// Phase is how far a site has come in leaving.
+type Phase int64
+
+// The phases, in their order.
+const (
+	Staying Phase = iota
+	Closing
+	HandedBack
+	Left
+)
+
+const (
+	leavingPollEvery = time.Second
+	// closingTime is how long after the cluster is closed an announce may yet count: a node's lease on the directory, and the 10 s of a request.
+	closingTime = 15 * time.Second
+)
+
+var errLeft = errors.New("this site has left its cluster; to move in again, drop the tables lanternhold_* and use a new cluster")
+
+func leavingPhase(ctx context.Context, db *sql.DB) (phase Phase, err error) {
+	err = db.QueryRowContext(ctx, "SELECT value FROM lanternhold_marks WHERE name = ?", leavingMark).Scan(&phase)
+	return phase, err
+}
+
+// wakeToLeave cuts the reconciler's pause short once the operator has asked.
+func (b *Bridge) wakeToLeave(ctx context.Context) {
+	for sleep.For(ctx, leavingPollEvery) {
+		if phase, _ := leavingPhase(ctx, b.DB); phase != Staying { // the others log a database that is away
+			b.ReconcileSoon()
+			return
+		}
+	}
+}
+
+// leave takes the reconciler's place, which would open the cluster again. It ends the term once the site has left.
+func (b *Bridge) leave(ctx context.Context) {
+	b.Log.Info("the site is leaving")
+	defer b.closedAt.Store(nil)
+	for {
+		left, err := b.goOnLeaving(ctx)
+		if held := b.lease.Load(); left && held != nil {
+			held.end(errLeft)
+		}
+		if b.Warn(ctx, "leaving is held up; trying again", err); !sleep.For(ctx, leavingPollEvery) {
+			return
+		}
+	}
+}
+
+func (b *Bridge) goOnLeaving(ctx context.Context) (left bool, _ error) {
+	rules, err := b.Rules(ctx)
+	if err != nil {
+		return false, err
+	}
+	if !rules.Loading || b.closedAt.Load() == nil {
+		// The last uploads lack the announces of their downloaders, which go to the old tracker. Any other stage would hold them for good.
+		if rules.Enforcement != model.EnforceObserve {
+			return false, errors.New("the cluster's enforcement is not observe; give \"lanternhold bridge leave\" this bridge's cluster")
+		}
+		if err := b.setMoving(ctx, true); err != nil {
+			return false, err
+		}
+		b.closedAt.Store(new(time.Now()))
+		_ = b.tell(ctx, upkeep.BridgeNote{Warnings: []string{"The site is leaving, so its bridge has closed the cluster."}}) // the status works without it
+	}
+	lastVerdictAt := b.closedAt.Load().Add(closingTime + time.Duration(verdictDelayMs(&rules))*time.Millisecond)
+	if read := b.feedReadAt.Load(); read == nil || read.Before(lastVerdictAt) || b.feedDelayed.Load() {
+		return false, nil
+	}
+	err = b.transact(ctx, func(tx *Tx) {
+		left = tx.mark(leavingMark, "FOR UPDATE") >= int64(HandedBack) && !hasRows(tx, "SELECT 1 FROM lanternhold_totals WHERE "+isUnsettled)
+		if left {
+			tx.setMark(leavingMark, int64(Left))
+		}
+	})
+	return left && err == nil, err
+}
+
+const isUnsettled = "pending > 0 OR settle_at IS NOT NULL"
+
+// isClosed reports whether the cluster counts no more announces.
+func (b *Bridge) isClosed() bool {
+	since := b.closedAt.Load()
+	return since != nil && time.Since(*since) > closingTime
+}
+
+// handBack follows the last page of peers, in its transaction. A row that still waits would later overwrite the old tracker's.
+func handBack(tx *Tx) {
+	tx.setMark(leavingMark, int64(HandedBack))
+	tx.Exec("DELETE FROM lanternhold_refused WHERE kind IN ('peer', 'counts')")
+}
+
+// Departure is the operator's side of leaving.
+type Departure struct{ DB *sql.DB }
+
+// OpenDeparture connects to the site's database.
+func OpenDeparture(dsn string) (Departure, error) {
+	db, err := openDatabase(dsn)
+	return Departure{db}, err
+}
+
+// Progress is what the bridge's tables say of a departure.
+type Progress struct {
+	Phase Phase
+	// Attended says that a bridge holds the lease.
+	Attended bool
+	// Unsettled members have credit or download on its way. Holders have HeldBytes that their verdicts did not pay.
+	Unsettled, Holders, RefusedRows int64
+	HeldBytes                       float64
+}
+
+// Progress fails if no bridge that can leave has moved this site in.
+func (d Departure) Progress(ctx context.Context) (p Progress, err error) {
+	var database string
+	var movedIn bool
+	if p.Phase, err = leavingPhase(ctx, d.DB); err == nil {
+		err = d.DB.QueryRowContext(ctx, "SELECT DATABASE(), moved_in FROM lanternhold_state").Scan(&database, &movedIn)
+	}
+	if errors.Is(err, sql.ErrNoRows) || errorNumber(err) == errNoSuchTable || err == nil && !movedIn {
+		return p, errors.New("no bridge of this release has served that database, so there is nothing to leave")
+	}
+	if err != nil {
+		return p, err
+	}
+	err = d.DB.QueryRowContext(ctx, fmt.Sprintf(`SELECT IS_USED_LOCK(?) IS NOT NULL, COALESCE(SUM(%s), 0), COALESCE(SUM(held > pending), 0),
+		COALESCE(SUM(held - pending), 0), (SELECT COUNT(*) FROM lanternhold_refused) FROM lanternhold_totals`, isUnsettled), leaseLock(database)).
+		Scan(&p.Attended, &p.Unsettled, &p.Holders, &p.HeldBytes, &p.RefusedRows)
+	return p, err
+}
+
+// Ask has the bridge begin, unless it has.
+func (d Departure) Ask(ctx context.Context) error {
+	_, err := d.DB.ExecContext(ctx, "UPDATE lanternhold_marks SET value = ? WHERE name = ? AND value = ?", Closing, leavingMark, Staying)
+	return err
+}
+
+// Await shows each second's progress until the site has left. It outlasts a database that is away for a while.
+func (d Departure) Await(ctx context.Context, show func(Progress)) error {
+	for {
+		p, err := d.Progress(ctx)
+		if err == nil {
+			show(p)
+		}
+		if err == nil && p.Phase == Left || err != nil && !passing(err) {
+			return err
+		}
+		if !sleep.For(ctx, leavingPollEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+// DropStatement returns what removes the bridge's tables, which its own account may not.
+func (d Departure) DropStatement(ctx context.Context) (statement string, err error) {
+	tables, err := Strings(ctx, d.DB, `SELECT table_name FROM information_schema.tables WHERE table_schema = DATABASE()
+		AND table_name LIKE 'lanternhold|_%' ESCAPE '|' AND table_type = 'BASE TABLE' ORDER BY table_name`)
+	return "DROP TABLE " + strings.Join(tables, ", ") + ";", err
+}

@@ -1,0 +1,193 @@
+package bridge
+
+import (
+	"context"
+	"database/sql"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/report"
+	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/upkeep"
+)
+
+// A bridge that watches keeps a trial cluster current while the old tracker serves. It only reads the database, takes
+// no calls and needs no lease. Nobody reads that cluster's replies, so a removal harms no member and needs no approval.
+// The site's totals at the start lie in the cluster, as opening balances, so a watcher may be restarted.
+
+const (
+	// A ring can be done with a torrent within one pass. So the newest rows are read much more often than the rest.
+	newestEvery = time.Second
+	newestRows  = 500
+)
+
+var errMovedIn = errors.New("this site has moved in, so there is no old tracker to watch; leave out --watch")
+
+type watcher struct {
+	*Bridge
+	loaded bool
+	// unopened holds the members that the tracker has been given without their totals.
+	unopened   map[uint64]bool
+	accounts   Accounts
+	comparison *report.Comparison
+}
+
+// Watch runs until ctx ends, or until it finds that the site cannot be loaded.
+func (b *Bridge) Watch(ctx context.Context) error {
+	b.watching = true
+	w := &watcher{Bridge: b, unopened: map[uint64]bool{}}
+	for !w.loaded {
+		if err := w.begin(ctx); err != nil && !passing(err) {
+			return err
+		} else if err != nil {
+			b.Warn(ctx, "the database or the cluster is away; trying again", err)
+			if !sleep.For(ctx, min(retryAfter, b.ReconcileEvery)) {
+				return nil
+			}
+		}
+	}
+	b.Log.Info("the site is being watched")
+	var jobs sync.WaitGroup
+	defer jobs.Wait()
+	jobs.Go(func() { b.confirmAddresses(ctx) })
+	jobs.Go(func() { b.followNewest(ctx) })
+	for {
+		b.Warn(ctx, "the tracker was not reconciled with the site; trying again", w.copySite(ctx))
+		b.reconcile.offerAddressRound()
+		b.Warn(ctx, "the totals were not compared with the site's; trying again", w.compare(ctx))
+		if !sleep.For(ctx, b.ReconcileEvery) {
+			return nil
+		}
+	}
+}
+
+// begin loads the site like a move, unless the cluster has counted bytes already. So both sides count on from the same counters.
+func (w *watcher) begin(ctx context.Context) error {
+	if _, movedIn, err := w.state(ctx); movedIn {
+		return errMovedIn
+	} else if err != nil && !errors.Is(err, sql.ErrNoRows) && !slices.Contains([]uint16{errNoSuchTable, errTableDenied}, errorNumber(err)) {
+		return err
+	}
+	if _, err := w.reconcile.plan(ctx); err != nil {
+		return err // a site that cannot be read has changed nothing
+	}
+	err := w.Patch(ctx, SettingsPath, map[string]bool{"moving_in": true, "loading": true})
+	if HasStatus(err, http.StatusConflict) {
+		w.loaded = true
+		w.Log.Info("the cluster has counted bytes, so its opening balances stay; the totals compare only if a watching bridge has loaded it")
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	sleep.For(ctx, settingsSpreadTime)
+	w.reconcile.loading = true
+	if err = w.copySite(ctx); err != nil {
+		return err
+	}
+	clear(w.unopened)
+	if _, err = w.loadCounters(ctx); err == nil {
+		err = w.Patch(ctx, SettingsPath, map[string]bool{"moving_in": false})
+	}
+	w.loaded, w.reconcile.loading = err == nil, false
+	return err
+}
+
+func (w *watcher) copySite(ctx context.Context) error {
+	plan, err := w.reconcile.plan(ctx)
+	if err != nil {
+		return err
+	}
+	for _, table := range plan.guarded() {
+		if table.isLarge() {
+			w.WarnOnce(table.kind, "a large removal is not copied, since the table may be being loaded", "reason", table.request().What)
+			table.spare()
+		}
+	}
+	for _, m := range plan.Members {
+		if !plan.taken[m.ID] {
+			w.unopened[m.ID] = true
+		}
+	}
+	return (&pass{&w.reconcile, 0, map[model.InfoHash]bool{}}).apply(ctx, plan)
+}
+
+// followNewest registers each new torrent once it is approved. The passes do the rest.
+func (b *Bridge) followNewest(ctx context.Context) {
+	sent := map[uint64]bool{}
+	for sleep.For(ctx, newestEvery) {
+		rows, err := b.site.NewestTorrents(ctx, newestRows)
+		if err != nil {
+			continue // the passes log what is wrong
+		}
+		kept := map[uint64]bool{}
+		for _, t := range rows {
+			if sent[t.SiteID] || t.Status == Approved && b.addIfLacked(ctx, &t) == nil {
+				kept[t.SiteID] = true
+			}
+		}
+		sent = kept
+	}
+}
+
+// addIfLacked fails only if another try may help.
+func (b *Bridge) addIfLacked(ctx context.Context, t *Torrent) error {
+	var tracked struct {
+		presence
+		Status string `json:"status"`
+	}
+	err := b.Get(ctx, TorrentPath(t.InfoHash), &tracked)
+	if err == nil && (tracked.Deleted || tracked.Status != "" && tracked.Status != Approved) || HasStatus(err, http.StatusNotFound) {
+		if err = b.API.Import(ctx, t.line()); err == nil {
+			err = b.uploadFile(ctx, t)
+		}
+	}
+	if passing(err) {
+		return err
+	}
+	return nil
+}
+
+// compare gives the cluster the rise of the site's totals beside its own.
+func (w *watcher) compare(ctx context.Context) error {
+	totals, openings := map[model.MemberID]report.Amounts{}, [][]byte{}
+	table, key := w.site.Totals()
+	query := fmt.Sprintf("SELECT %s, GREATEST(%s, 0), GREATEST(%s, 0) FROM %s", key, Sum("uploaded", "0"), Sum("downloaded", "0"), table)
+	err := Each(ctx, w.DB, query, func(rows *sql.Rows) error {
+		var o opening
+		if err := rows.Scan(&o.Member, &o.Uploaded, &o.Downloaded); err != nil || !w.reconcile.taken[o.Member] {
+			return err
+		}
+		if totals[model.MemberID(o.Member)] = (report.Amounts{Uploaded: int64(o.Uploaded), Downloaded: int64(o.Downloaded)}); w.unopened[o.Member] {
+			openings = append(openings, line("balance", o, ""))
+		}
+		return nil
+	})
+	for chunk := range slices.Chunk(openings, importLinesMax) {
+		if err == nil {
+			err = w.importLines(ctx, chunk)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	for member := range totals {
+		delete(w.unopened, uint64(member))
+	}
+	if err := w.accounts.CatchUp(ctx, w.API); err != nil {
+		return err
+	}
+	for member, total := range totals {
+		account := w.accounts.byMember[member]
+		totals[member] = report.Amounts{Uploaded: total.Uploaded - account.OpeningUploaded, Downloaded: total.Downloaded - account.OpeningDownloaded}
+	}
+	comparison := report.Compare(w.accounts.Unenforced(), totals)
+	comparison.Follow(w.comparison, w.API.Now().UnixMilli())
+	w.comparison = comparison
+	return w.tell(ctx, upkeep.BridgeNote{Comparison: comparison})
+}
