@@ -25,8 +25,6 @@ import (
 )
 
 const (
-	// publishEvery is how often a busy node refreshes what Leads and Ready say.
-	publishEvery = 10 * time.Millisecond
 	// resignWaitMax bounds the handover of leaderships. When the whole cluster
 	// stops at once there is nobody to take them.
 	resignWaitMax = time.Second
@@ -54,7 +52,8 @@ type engine struct {
 	// captures has one for every four cores. A backup asks for several groups' states at once.
 	captures *semaphore.Weighted
 
-	host    *replica.Host // only the loop may touch it
+	host    *replica.Host // only its holder may touch it; see inbox
+	driver  driver        // likewise
 	started time.Time
 
 	ctx   context.Context
@@ -63,7 +62,8 @@ type engine struct {
 }
 
 func newEngine(n *Node, store *datadir.Store) (*engine, error) {
-	e := &engine{node: n, logger: n.dir.Logger, store: store, started: time.Now(), inbox: inbox{wake: make(chan struct{}, 1)}}
+	e := &engine{node: n, logger: n.dir.Logger, store: store, started: time.Now(), driver: driver{timer: time.NewTimer(0)}}
+	e.inbox = inbox{wake: make(chan struct{}, 1), turns: func() { e.runTurns(guestTurnsMax) }, held: true} // by the loop, once there is a Host
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
 	e.restores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
 	e.captures = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))
@@ -138,57 +138,6 @@ func (e *engine) now() replica.Time {
 	return replica.Time{Elapsed: now.Sub(e.started), UnixMs: now.UnixMilli()}
 }
 
-// loop gives the Host a turn whenever there is mail or it asked for one.
-func (e *engine) loop() {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var taken batch
-	var timerAt, publishedAt time.Duration
-	for {
-		select {
-		case <-e.inbox.wake:
-		case <-timer.C:
-			timerAt = -1
-		case <-e.ctx.Done():
-		}
-		// A failure stops the engine before anything that depends on the failed
-		// write is posted, so the check must come after the take.
-		taken = e.inbox.take(taken)
-		if e.ctx.Err() != nil {
-			e.failRequests(taken.requests)
-			return
-		}
-		now := e.now()
-		wake := e.turn(now, &taken)
-		e.inbox.rest(wake.Gathering)
-		if wake.At != timerAt {
-			timerAt = wake.At
-			timer.Reset(wake.At - time.Since(e.started))
-		}
-		if now.Elapsed-publishedAt >= publishEvery {
-			publishedAt = now.Elapsed
-			e.publish()
-			e.node.clock.Store(&clockReading{e.started.Add(now.Elapsed), e.host.NowMs()})
-		}
-	}
-}
-
-func (e *engine) turn(now replica.Time, taken *batch) replica.Wake {
-	e.host.Begin(now)
-	for _, event := range taken.events {
-		event()
-	}
-	start := 0
-	for _, r := range taken.requests {
-		e.host.SubmitBy(r.group, r.kind, taken.bodies[start:r.end], r.expiresAt, r.done)
-		start = r.end
-	}
-	wake := e.host.Flush()
-	e.mesh.Flush()
-	e.node.metrics.turnSeconds.Observe((time.Since(e.started) - now.Elapsed).Seconds())
-	return wake
-}
-
 func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
@@ -199,14 +148,6 @@ func (e *engine) publish() {
 	for _, group := range e.host.Layout().Groups() {
 		e.groups[group].leads.Store(running && e.host.Leads(group))
 	}
-}
-
-func (e *engine) failRequests(taken []request) {
-	e.publish()
-	for _, r := range slices.Concat(taken, e.inbox.close()) {
-		r.done(nil, errStopped)
-	}
-	e.host.Stop()
 }
 
 // resign hands leaderships over, so that a planned stop needs no election.

@@ -36,13 +36,23 @@ type batch struct {
 	bodies   []byte
 }
 
-// inbox carries everything to the Host's goroutine. A request costs one lock
-// and no allocation, and wakes the Host only if that would send it on sooner.
+// inbox carries everything to the Host, and says who runs its next turn. A request costs one
+// lock and no allocation, and asks for a turn only if that would send it on sooner.
+//
+// One goroutine at a time holds the Host. A goroutine of the engine that brings an event while nobody
+// does runs the turn itself, as in flat combining (Hendler and others, 2010). Waking another
+// would cost as much CPU as the turn, and on a busy node one more wait for a processor.
 type inbox struct {
+	// wake asks the engine's loop to try hold.
 	wake chan struct{}
+	// turns runs the Host for a caller that has come to hold it, and ends with rest.
+	turns func()
 
-	mu        sync.Mutex
-	batch     batch
+	mu    sync.Mutex
+	batch batch
+	held  bool
+	// pressing is set by mail that cannot wait, from its arrival until the next take.
+	pressing  bool
 	gathering bool // the Host has a turn due, before which announces would wait anyway
 	closed    bool
 }
@@ -70,27 +80,58 @@ func (in *inbox) add(r request, body []byte) error {
 	m.bodies = append(m.bodies, body...)
 	r.end = len(m.bodies)
 	m.requests = append(m.requests, r)
-	if waits := r.kind == replica.Bulk || r.kind == replica.Routine; !waits || !in.gathering && len(m.requests) == 1 {
-		signal(in.wake)
+	if waits := r.kind == replica.Bulk || r.kind == replica.Routine; !waits || !in.gathering {
+		in.press()
 	}
 	return nil
 }
 
-// enqueue has the Host's goroutine run event, unless that has stopped. Whoever
-// posts bounds the number of its own events.
-func (in *inbox) enqueue(event func()) { in.post(event, false) }
+// press makes sure that another turn follows.
+func (in *inbox) press() {
+	if !in.pressing && !in.held {
+		signal(in.wake)
+	}
+	in.pressing = true
+}
 
-// post is enqueue for an event that may be able to wait for the beat.
-func (in *inbox) post(event func(), canWait bool) {
+// enqueue has event run in a turn of the Host, unless that has stopped. Whoever
+// posts bounds the number of its own events.
+func (in *inbox) enqueue(event func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
+	if !in.closed {
+		in.batch.events = append(in.batch.events, event)
+		in.press()
+	}
+}
+
+// post is enqueue for an event that may be able to wait for the beat. If it cannot, the caller may
+// run the turn. So it must hold no lock, recover no panic, and be one that the engine's close waits for.
+func (in *inbox) post(event func(), canWait bool) {
+	in.mu.Lock()
 	if in.closed {
+		in.mu.Unlock()
 		return
 	}
 	in.batch.events = append(in.batch.events, event)
-	if !canWait || !in.gathering {
-		signal(in.wake)
+	holds := (!canWait || !in.gathering) && in.holdLocked()
+	in.mu.Unlock()
+	if holds {
+		in.turns()
 	}
+}
+
+// hold reports whether the caller now holds the Host. If not, the one that does sees to another turn.
+func (in *inbox) hold() bool {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	return in.holdLocked()
+}
+
+func (in *inbox) holdLocked() bool {
+	free := !in.held
+	in.held, in.pressing = true, true
+	return free
 }
 
 // take swaps the mail for the previous turn's, whose memory it reuses.
@@ -108,18 +149,20 @@ func (in *inbox) take(used batch) batch {
 	}
 	taken := in.batch
 	in.batch = batch{events: used.events[:0], requests: used.requests[:0], bodies: used.bodies[:0]}
-	in.gathering = true // until rest says otherwise
+	in.pressing, in.gathering = false, true // until rest says otherwise
 	return taken
 }
 
-// rest ends a turn.
-func (in *inbox) rest(gathering bool) {
+// rest ends a turn. If another is needed at once and the caller mayGoOn, it keeps the Host for that.
+func (in *inbox) rest(gathering bool, mayGoOn func() bool) (goesOn bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	in.gathering = gathering
-	if !gathering && len(in.batch.requests)+len(in.batch.events) > 0 {
+	in.pressing = in.pressing || !gathering && len(in.batch.requests)+len(in.batch.events) > 0
+	if in.held = in.pressing && mayGoOn(); in.pressing && !in.held {
 		signal(in.wake)
 	}
+	return in.held
 }
 
 // close refuses further requests, and returns those that wait.

@@ -32,15 +32,15 @@ func startLogWriter(e *engine) logWriter {
 			e.writeFailed(fmt.Errorf("raft log: %w", err))
 			return
 		}
-		e.inbox.enqueue(func() {
-			for _, done := range callbacks {
-				done()
-			}
-		})
 		e.node.metrics.syncSeconds.Observe(time.Since(began).Seconds())
 		e.node.metrics.logBytes.Set(float64(e.store.LogBytes()))
 		clear(records)
 		records = records[:0]
+		e.inbox.post(func() {
+			for _, done := range callbacks {
+				done()
+			}
+		}, false)
 	})}
 }
 

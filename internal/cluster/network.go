@@ -142,7 +142,7 @@ func (n *network) Receive(peer link.Peer, frames *link.Batch) {
 	if idOf(peer) == 0 || n.unread.Acquire(n.ctx, size) != nil {
 		return
 	}
-	n.inbox.enqueue(func() {
+	n.inbox.post(func() {
 		for _, frame := range frames.Messages {
 			if err := n.host.Receive(idOf(peer), frame); err != nil {
 				n.node.metrics.badFrames.Inc()
@@ -151,7 +151,7 @@ func (n *network) Receive(peer link.Peer, frames *link.Batch) {
 		}
 		frames.Release()
 		n.unread.Release(size)
-	})
+	}, false)
 }
 
 func (n *network) Down(peer link.Peer) { n.inbox.enqueue(func() { n.host.PeerLost(idOf(peer)) }) }

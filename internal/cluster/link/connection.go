@@ -1,13 +1,10 @@
 package link
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"fmt"
 	"net"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
@@ -115,7 +112,7 @@ func (m *Mesh) dial(ctx context.Context, address string, why purpose) (*connecti
 func (m *Mesh) greet(ctx context.Context, raw net.Conn, why purpose) (*connection, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	c := &connection{socket: &socket{Conn: raw, in: bufio.NewReaderSize(raw, socketBufferSize)}, level: m.Level()}
+	c := &connection{socket: newSocket(raw), level: m.Level()}
 	keep := context.AfterFunc(ctx, c.close)
 	ours := hello{
 		level: c.level, store: m.config.Store, boot: m.boot, genesis: m.config.Genesis, origin: m.Origin(),
@@ -194,50 +191,4 @@ func (m *Mesh) compareHellos(c *connection, ours, theirs *hello) error {
 		return fmt.Errorf("this node has no roster, and waits for another node to confirm that node %d was not removed", node)
 	}
 	return nil
-}
-
-// socket lies under TLS, which would otherwise make a system call for each
-// 16 KiB record.
-type socket struct {
-	net.Conn
-	in                  *bufio.Reader
-	reads, writtenBytes atomic.Uint64
-
-	mu     sync.Mutex // TLS may write an alert from the reading goroutine
-	corked bool
-	out    []byte
-}
-
-func (s *socket) Read(p []byte) (int, error) {
-	n, err := s.in.Read(p)
-	s.reads.Add(1)
-	return n, err
-}
-
-func (s *socket) Write(p []byte) (int, error) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.out = append(s.out, p...)
-	if s.corked && len(s.out) < socketBufferSize {
-		return len(p), nil
-	}
-	return len(p), s.drain()
-}
-
-// cork holds writes back while on, and sends them when turned off.
-func (s *socket) cork(on bool) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.corked = on
-	return s.drain()
-}
-
-func (s *socket) drain() error {
-	if len(s.out) == 0 {
-		return nil
-	}
-	s.writtenBytes.Add(uint64(len(s.out)))
-	_, err := s.Conn.Write(s.out)
-	s.out = s.out[:0]
-	return err
 }

@@ -288,7 +288,7 @@ func (m *Mesh) Send(node uint64, message []byte) bool {
 	return false
 }
 
-// Flush starts writing what is queued.
+// Flush starts writing what is queued, and never waits for a peer.
 func (m *Mesh) Flush() {
 	for _, p := range *m.pipes.Load() {
 		p.flush()

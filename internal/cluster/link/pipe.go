@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 )
@@ -21,6 +22,8 @@ const (
 	lengthBytes   = 4
 	batchBytesMax = queuedBytesMax + MessageBytesMax + binary.MaxVarintLen64
 	keptBytesMax  = 1 << 20 // a larger buffer is let go after use
+	// directBytesMax is the most that Flush encrypts and writes itself, which takes about 0.1 ms.
+	directBytesMax = 128 << 10
 
 	pulse = 250 * time.Millisecond
 	// Silence is counted in pulses, not by the clock, so that a node which was
@@ -42,9 +45,13 @@ type pipe struct {
 	mu     sync.Mutex
 	queued []byte // room for a length, then messages
 	wrote  bool   // since the last pulse
+	// writing is set while a goroutine has the socket's unsent bytes, and batch.
+	writing bool
+	batch   []byte
 }
 
 func newPipe(mesh *Mesh, c *connection) *pipe {
+	c.socket.cork()
 	return &pipe{
 		connection: c, mesh: mesh, began: time.Now(),
 		wake: make(chan struct{}, 1), finished: make(chan struct{}), queued: make([]byte, lengthBytes),
@@ -61,10 +68,46 @@ func (p *pipe) enqueue(message []byte) bool {
 	return true
 }
 
+// flush writes a small batch itself, and leaves to the pipe's own goroutine whatever could take long.
 func (p *pipe) flush() {
 	p.mu.Lock()
+	size := len(p.queued) - lengthBytes
+	direct := size > 0 && size <= directBytesMax && p.socket.offer != nil && !p.writing && len(p.socket.unsent) == 0
+	if direct {
+		p.takeBatch()
+	}
+	p.mu.Unlock()
+	if !direct {
+		if size > 0 {
+			p.wakeWriter()
+		}
+		return
+	}
+	s := p.socket
+	if _, err := p.Write(p.batch); err != nil {
+		p.close() // which the reader reports
+	}
+	s.seal()
+	s.unsent = s.unsent[s.offer(s.unsent):]
+	p.endWriting()
+}
+
+// takeBatch makes the caller the writer of all that is queued. It needs mu.
+func (p *pipe) takeBatch() {
+	if cap(p.batch) > keptBytesMax {
+		p.batch = nil
+	}
+	p.batch, p.queued = p.queued, append(p.batch[:0], make([]byte, lengthBytes)...)
+	p.writing, p.wrote = true, true
+	binary.LittleEndian.PutUint32(p.batch, uint32(len(p.batch)-lengthBytes))
+}
+
+// endWriting also passes on what has come meanwhile, or is left over.
+func (p *pipe) endWriting() {
+	p.mesh.SentBytes.Add(uint64(len(p.batch)))
+	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.queued) > lengthBytes {
+	if p.writing = false; len(p.socket.unsent) > 0 || len(p.queued) > lengthBytes {
 		p.wakeWriter()
 	}
 }
@@ -119,28 +162,43 @@ func (p *pipe) watch(ctx context.Context) error {
 }
 
 func (p *pipe) write(ctx context.Context) error {
-	var batch []byte
 	for {
 		select {
 		case <-p.wake:
 		case <-ctx.Done():
 			return nil
 		}
-		if cap(batch) > keptBytesMax {
-			batch = nil
-		}
-		batch = append(batch[:0], make([]byte, lengthBytes)...)
 		p.mu.Lock()
-		batch, p.queued, p.wrote = p.queued, batch, true
+		free := !p.writing
+		if free {
+			p.takeBatch()
+		}
 		p.mu.Unlock()
-		binary.LittleEndian.PutUint32(batch, uint32(len(batch)-lengthBytes))
-		_ = p.socket.cork(true) // nothing is waiting, so nothing can fail
-		_, err := p.Write(batch)
-		if err = errors.Join(err, p.socket.cork(false)); err != nil {
+		if !free {
+			continue // See endWriting.
+		}
+		if err := p.writeBatch(); err != nil {
 			return err
 		}
-		p.mesh.SentBytes.Add(uint64(len(batch)))
+		p.endWriting()
 	}
+}
+
+// writeBatch follows what a flush has left unsent.
+func (p *pipe) writeBatch() error {
+	if err := p.socket.drain(); err != nil {
+		return err
+	}
+	for part := range slices.Chunk(p.batch, socketBufferSize) {
+		if _, err := p.Write(part); err != nil {
+			return err
+		}
+		p.socket.seal()
+		if err := p.socket.drain(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (p *pipe) read() error {

@@ -1,8 +1,11 @@
 package link
 
 import (
+	"io"
 	"net"
+	"os"
 	"syscall"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -24,4 +27,66 @@ func readTCP(conn net.Conn) (state tcpState) {
 		})
 	}
 	return state
+}
+
+// directAccess returns a connection's reader, and its socket.offer.
+func directAccess(conn net.Conn) (io.Reader, func([]byte) int) {
+	tcp, ok := conn.(*net.TCPConn)
+	if !ok {
+		return conn, nil
+	}
+	raw, err := tcp.SyscallConn()
+	if err != nil {
+		return conn, nil
+	}
+	in, out := newRawCall(raw, unix.SYS_READ), newRawCall(raw, unix.SYS_WRITE)
+	return in, out.offer
+}
+
+// rawCall reads or writes a socket that never blocks, without telling Go's scheduler. An ordinary
+// system call wakes its monitor thread, which then naps for milliseconds; see journal/monitor-thread.md.
+type rawCall struct {
+	raw   syscall.RawConn
+	trap  uintptr
+	try   func(fd uintptr) (done bool) // bound once
+	data  []byte
+	moved int
+	errno syscall.Errno
+}
+
+func newRawCall(raw syscall.RawConn, trap uintptr) *rawCall {
+	c := &rawCall{raw: raw, trap: trap}
+	c.try = func(fd uintptr) bool {
+		for c.errno = unix.EINTR; c.errno == unix.EINTR; {
+			var n uintptr
+			n, _, c.errno = unix.RawSyscall(c.trap, fd, uintptr(unsafe.Pointer(unsafe.SliceData(c.data))), uintptr(len(c.data)))
+			c.moved = max(int(n), 0)
+		}
+		return c.errno != unix.EAGAIN || c.trap == unix.SYS_WRITE
+	}
+	return c
+}
+
+func (c *rawCall) Read(p []byte) (int, error) {
+	c.data = p
+	err := c.raw.Read(c.try)
+	switch c.data = nil; {
+	case err != nil:
+		return 0, err
+	case c.errno != 0:
+		return 0, os.NewSyscallError("read", c.errno)
+	case c.moved == 0 && len(p) > 0:
+		return 0, io.EOF
+	}
+	return c.moved, nil
+}
+
+// offer reports no error, since the write of the rest will meet it again.
+func (c *rawCall) offer(p []byte) int {
+	c.data = p
+	err := c.raw.Write(c.try)
+	if c.data = nil; err != nil || c.errno != 0 {
+		return 0
+	}
+	return c.moved
 }
