@@ -19,3 +19,9 @@ func (n *Node) NearestTrip() time.Duration {
 	trip, _ := ask(n.engine.Load(), (*replica.Host).NearestTrip) // fails only on a stopped node
 	return trip
 }
+
+// SyncTime is how long an announce now waits for the disks of a majority.
+func (n *Node) SyncTime() time.Duration {
+	took, _ := ask(n.engine.Load(), (*replica.Host).SyncTime) // fails only on a stopped node
+	return took
+}

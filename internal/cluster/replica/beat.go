@@ -9,18 +9,12 @@ import (
 
 // All are chosen; journal/one-beat.md has the measurements.
 const (
-	// The period grows by periodPerAnnounce for each announce in a tick past idleAnnounces.
-	// So it starts at 700 announces a second on a node, and is longest from 2,100.
-	idleAnnounces     = 25
-	periodPerAnnounce = 200 * time.Microsecond
-	shortestPeriod    = 2 * time.Millisecond
-	periodMax         = 16 * time.Millisecond
-	// A beat's own cost is small beside fullBeat announces, and more would wait long for each other.
-	// So the period shrinks again from 25,000 a second, as far as fullPeriod.
-	fullBeat   = 400
-	fullPeriod = 8 * time.Millisecond
-	// stepsPerBeat sets how long one step waits for a peer.
+	// stepsPerBeat sets how long one step waits for a peer, unless the link needs longer.
 	stepsPerBeat = 4
+	// stepSlack is what a peer takes beyond its round trip to do its part of a step.
+	stepSlack = time.Millisecond
+	// A peer that has forwarded announces in the last expectedBeats is expected to do so in the next.
+	expectedBeats = 3
 	// applyWaitMax is how long replies wait for other groups' replies.
 	applyWaitMax = 2 * time.Millisecond
 )
@@ -37,9 +31,10 @@ const (
 // all follow the earliest node. A node waits only for near peers, and for each only one step.
 // Nothing but time depends on any of this.
 type beat struct {
-	period              time.Duration // zero while the node is nearly idle
-	beganAt, previousAt time.Duration
-	announces           int // since the last tick
+	period    time.Duration // zero while the node is nearly idle; see period.go
+	step      time.Duration
+	beganAt   time.Duration
+	announces int // since the last tick
 	// joining is set by a peer's announces in this turn.
 	joining bool
 	// proposing and writing are set from the start of a beat until that step.
@@ -57,27 +52,19 @@ type peerBeat struct {
 	owesEntries bool
 }
 
-func (b *beat) step() time.Duration { return b.period / stepsPerBeat }
-
 func (b *beat) nextAt() time.Duration { return b.beganAt + b.period }
-
-func periodFor(announces int) time.Duration {
-	period := min(time.Duration(announces-idleAnnounces)*periodPerAnnounce, periodMax)
-	if period < shortestPeriod {
-		return 0
-	}
-	return min(period, max(fullPeriod, tickInterval*fullBeat/time.Duration(announces)))
-}
 
 func (h *Host) tickBeat() {
 	b := &h.beat
-	wanted := periodFor(b.announces)
-	if h.config.AlwaysBeat {
-		wanted = periodMax
-	}
+	wanted := h.wantedPeriod()
 	b.period, b.announces = min(wanted, (b.period+wanted)/2+shortestPeriod), 0
+	b.step = b.period / stepsPerBeat
 	for _, p := range h.peers {
-		p.beat.near = b.period > 0 && h.reachable(p.id) && h.health.Prompt(p.id) && h.health.Link(p.id).Trip < b.period/2
+		trip := h.health.Link(p.id).Trip
+		p.beat.near = b.period > 0 && h.reachable(p.id) && h.health.Prompt(p.id) && trip < b.period/2
+		if p.beat.near {
+			b.step = max(b.step, trip+stepSlack)
+		}
 	}
 }
 
@@ -95,10 +82,10 @@ func (h *Host) maybeBeginBeat() bool {
 		return true
 	}
 	leads := now >= b.nextAt() && slices.ContainsFunc(h.router.gathered, (*batch).waitsForBeat)
-	if !joins && !leads {
+	if !joins && !leads || b.writing {
 		return false
 	}
-	b.previousAt, b.beganAt, b.proposing, b.writing = b.beganAt, now, true, true
+	b.beganAt, b.proposing, b.writing = now, true, true
 	for _, p := range h.peers {
 		p.beat.owesEntries = false
 	}
@@ -112,16 +99,16 @@ func (h *Host) mayPropose(wake *Wake) bool {
 		return h.pacer.due(h.now.Elapsed)
 	}
 	expected := func(p *peer) bool {
-		return p.beat.near && b.previousAt <= p.beat.forwardedAt && p.beat.forwardedAt < b.beganAt
+		return p.beat.near && b.beganAt-expectedBeats*b.period <= p.beat.forwardedAt && p.beat.forwardedAt < b.beganAt
 	}
-	b.proposing = slices.ContainsFunc(h.peers, expected) && h.waitsUntil(b.beganAt+b.step(), wake)
+	b.proposing = slices.ContainsFunc(h.peers, expected) && h.waitsUntil(b.beganAt+b.step, wake)
 	return !b.proposing
 }
 
 func (h *Host) mayWrite(wake *Wake) bool {
 	b := &h.beat
 	expected := b.proposing || slices.ContainsFunc(h.peers, func(p *peer) bool { return p.beat.near && p.beat.owesEntries })
-	b.writing = b.writing && expected && h.waitsUntil(b.beganAt+b.step()*3/2, wake)
+	b.writing = b.writing && expected && h.waitsUntil(b.beganAt+b.step*3/2, wake)
 	return !b.writing
 }
 

@@ -62,6 +62,8 @@ type Host struct {
 	router         router
 	pacer          pacer
 	beat           beat
+	effort         effort
+	cpuNotedAt     time.Duration
 	writer         writer
 	nodeHeartbeats nodeHeartbeats
 	health         *health.Monitor
@@ -121,6 +123,7 @@ func NewHost(config Config, env Env, boot Boot, now Time) (*Host, error) {
 		config: config, env: env, random: rand.New(rand.NewChaCha8(config.Seed)),
 		now: now, nextTick: now.Elapsed, groupByName: map[fsm.Group]*group{}, plan: &roster.Plan{},
 		router: router{sent: map[uint64]*batch{}}, diskFull: config.InMemory, resigned: config.InMemory,
+		effort: effort{BusyPercent: 100}, cpuNotedAt: now.Elapsed, // until SetCPUTime says otherwise
 	}
 	h.health = health.NewMonitor(config.Self, monitored{h})
 	h.boot = h.random.Uint64()
@@ -202,9 +205,10 @@ func (h *Host) Flush() Wake {
 }
 
 func (h *Host) tick() {
-	h.pacer.adapt(len(h.peers))
 	h.tickClock()
+	h.tickWriteTime()
 	h.tickBeat()
+	h.pacer.adapt(len(h.peers), h.beat.period)
 	for _, g := range h.groups {
 		if g.replica != nil {
 			g.replica.tick()

@@ -50,6 +50,8 @@ type nodeInfo struct {
 	ExpiredCertificates []string
 	// BehindBackup lists the groups in which a continuous backup has shown it to be one of a majority of old disks.
 	BehindBackup []fsm.Group
+	// Effort is zero from release 450a7c56, which also skips it.
+	Effort effort
 }
 
 // serves reports whether the node can get announces acknowledged on a torrent shard. A build of
@@ -119,8 +121,12 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 		codec.Int(c, &n.DiskStall)
 		codec.SliceOf(c, &n.Stalled, codec.Uint[fsm.Group])
 		codec.SliceOf(c, &n.ExpiredCertificates, codec.String[string])
-		if codec.Tail(c, len(n.BehindBackup) > 0) {
+		if codec.Tail(c, true) {
 			codec.SliceOf(c, &n.BehindBackup, codec.Uint[fsm.Group])
+		}
+		if codec.Tail(c, true) {
+			codec.Int(c, &n.Effort.BusyPercent)
+			codec.Int(c, &n.Effort.WriteTime)
 		}
 	}
 }
@@ -133,6 +139,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
 		extended: h.keepsIncarnations(), IncarnationsDigest: h.incarnationsDigest, Holdover: h.holdover.read(h.now),
 		DiskStall: h.diskStall(), ExpiredCertificates: h.expiredCertificates, BehindBackup: h.groupsBehindBackup(),
+		Effort: h.effort,
 	}
 	if h.config.Level < model.LevelMax {
 		info.UpgradeHold = h.config.UpgradeHold

@@ -41,8 +41,11 @@ func (h monitored) FoundSick(peer roster.NodeID, symptom health.Symptom, probati
 	h.env.Logger.Warn("a majority finds a node slow, so it will lead no shard", "node", peer, "symptom", symptom, "probation", probation)
 }
 
-// SetCPUTime is health.Monitor's.
-func (h *Host) SetCPUTime(cpu health.CPUTime) { h.health.SetCPUTime(cpu) }
+// SetCPUTime is health.Monitor's, and also sets the period of the beat.
+func (h *Host) SetCPUTime(cpu health.CPUTime) {
+	h.health.SetCPUTime(cpu)
+	h.noteCPU(cpu.Ran+cpu.Waited, cpu.Cores)
+}
 
 // Distance is health.Monitor's.
 func (h *Host) Distance() time.Duration { return h.health.Distance() }

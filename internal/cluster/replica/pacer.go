@@ -38,9 +38,12 @@ func (h *Host) waitsForPacer() bool {
 		slices.ContainsFunc(h.groups, (*group).hasPacked)
 }
 
-// adapt follows the load, once a tick.
-func (p *pacer) adapt(peers int) {
+// adapt follows the load, once a tick. What has missed a beat must not wait as long as for the next.
+func (p *pacer) adapt(peers int, period time.Duration) {
 	longest := min(max(smallClusterDelayMax, time.Duration(peers)*delayPerPeer), batchDelayMax)
+	if period > 0 {
+		longest = min(longest, period/2)
+	}
 	wanted := min(time.Duration(p.commands)*delayPerCommand, longest)
 	p.delay, p.commands = (p.delay+wanted)/2, 0
 	if wanted < shortestDelay {
