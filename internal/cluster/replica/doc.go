@@ -26,8 +26,9 @@
 // well. No client waits for a follower of a shard, so that applies entries every 20 ms, or up to 0.3 s
 // late on a busy node.
 //
-// An idle node acts at once. Under load announces wait up to 16 ms for a beat that all nodes share, since
-// a sync or a frame costs more than the commands in it. Other commands are proposed in rounds at
+// An idle node acts at once. Under load announces wait for a beat that all nodes share, since a sync or
+// a frame costs more than the commands in it. Its period is from 2 to 16 ms, and grows with the use of the
+// processors, the time of a sync and the round trip. Other commands are proposed in rounds at
 // most 4 ms apart, or 7 ms with 15 nodes. Reads and Raft's own messages wait for neither.
 //
 // A batch is sent again when the leader changes or has been silent for 1.5 s, not counting the time
@@ -36,6 +37,7 @@
 //
 // Reads go to the leader too. It confirms with a majority that it still leads, once for all the reads
 // that wait, and then runs them behind the entries committed so far. No lease or clock is trusted. A
+// voter that forwards a read is part of that majority, so of three voters nobody more is asked. A
 // barrier does the same, and then waits until the asking node's own copy has caught up. Front ends use
 // it on the directory. A copy applies committed entries before its own disk has them, so a barrier
 // does not wait for that disk. A read of a member's totals or history runs alongside its barrier, and

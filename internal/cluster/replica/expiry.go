@@ -38,7 +38,7 @@ func (h *Host) expired(b *batch) bool { return h.now.Elapsed > b.expiresAt }
 // sendRequest sends an attempt at b to another node that leads its group.
 func (h *Host) sendRequest(b *batch, out *request) {
 	if b.expiresAt == Never {
-		h.addToFrame(b.group.route.leader, out)
+		h.addToFrame(b.group.route.leader, h.withVoter(b.group, out))
 		return
 	}
 	out.ExpiresAtMs = h.now.UnixMs + (b.expiresAt - h.now.Elapsed).Milliseconds()

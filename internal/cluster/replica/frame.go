@@ -50,6 +50,7 @@ const (
 	tagDoubtfulAnswer
 	tagBackupPositions
 	tagChangingAnswer
+	tagVotersRead
 )
 
 type item interface {
@@ -65,6 +66,8 @@ type request struct {
 	Body          packed // points into the frame
 	// ExpiresAtMs is on the sender's wall clock, or zero. Only an expiringRequest carries it.
 	ExpiresAtMs int64
+	// Voter is the sender's replica, which had Term as this left. Only a votersRead carries it.
+	Voter ID
 }
 
 func (*request) tag() tag { return tagRequest }
@@ -228,6 +231,11 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		var in expiringRequest
 		in.Code(c)
 		if c.Err() == nil {
+			h.receiveRequest(from, from.boot, (*request)(&in))
+		}
+	case tagVotersRead:
+		var in votersRead
+		if in.Code(c); c.Err() == nil {
 			h.receiveRequest(from, from.boot, (*request)(&in))
 		}
 	case tagResponse:

@@ -154,7 +154,7 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 	if r := g.replica; r != nil && r.lead != nil && !in.fencing {
 		blank.Confirmed = true
 		// If there is no room, the asker asks again.
-		r.lead.reads.add(caller{}, func(uint64) { h.answer(g, blank) })
+		r.lead.reads.add(caller{}, 0, func(uint64) { h.answer(g, blank) })
 	}
 }
 

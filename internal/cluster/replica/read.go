@@ -2,10 +2,13 @@ package replica
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A leader refuses reads while this many batches, or bytes of them, are unanswered.
@@ -20,6 +23,31 @@ type read struct {
 	caller caller
 	index  uint64 // the commit index at that time
 	serve  func(index uint64)
+	// voter, unless zero, still had this leader's term after the read was asked for.
+	voter ID
+}
+
+// votersRead is a request with its Voter, from feature level 6.
+//
+// A round of heartbeats shows that a majority had no later term at some time after a read began. The asking
+// node can say that of its own replica as it sends the read. Of three voters, that one and the leader are a majority.
+type votersRead request
+
+func (*votersRead) tag() tag { return tagVotersRead }
+
+func (r *votersRead) Code(c *codec.Coder) {
+	(*request)(r).Code(c)
+	codec.Uint(c, &r.Voter)
+}
+
+// withVoter returns the form in which to send a request.
+func (h *Host) withVoter(g *group, out *request) item {
+	r, isRead := g.replica, out.Kind == Query || out.Kind == Barrier
+	if !isRead || r == nil || r.trust() != Current || r.state.Term != out.Term || !h.config.Level.Follows(model.ReadsNameTheirVoter) {
+		return out
+	}
+	out.Voter = r.state.ID
+	return (*votersRead)(out)
 }
 
 // reads runs one round of ReadIndex at a time. All that arrive meanwhile share the next.
@@ -28,21 +56,21 @@ type reads struct {
 	count, bytes                   int
 	// sent is the highest round that a heartbeat has carried.
 	sent uint64
-	// asker is the node that the first of confirming came from.
-	asker roster.NodeID
+	// partner is the one node that was asked to confirm them, or zero if all were.
+	partner roster.NodeID
 }
 
 // queueRead takes a batch of queries or barriers, if there is room.
 func (r *replica) queueRead(c caller, in *request) bool {
 	reads, h := &r.lead.reads, r.host
 	if in.Kind == Barrier {
-		return reads.add(c, func(index uint64) { h.respond(c, response{Outcome: served, Index: index}) })
+		return reads.add(c, in.Voter, func(index uint64) { h.respond(c, response{Outcome: served, Index: index}) })
 	}
 	if reads.count >= readsMax || reads.bytes > readBytesMax {
 		return false
 	}
 	queries := packed(bytes.Clone(in.Body))
-	taken := reads.add(c, func(uint64) {
+	taken := reads.add(c, in.Voter, func(uint64) {
 		r.answer(queries, func(replies packed) {
 			reads.count--
 			reads.bytes -= len(queries)
@@ -95,45 +123,61 @@ func (r *replica) answer(queries packed, done func(replies packed)) {
 	})
 }
 
-func (s *reads) add(c caller, serve func(index uint64)) bool {
+func (s *reads) add(c caller, voter ID, serve func(index uint64)) bool {
 	if len(s.waiting)+len(s.confirmed) >= readsMax {
 		return false
 	}
-	s.waiting = append(s.waiting, read{caller: c, serve: serve})
+	s.waiting = append(s.waiting, read{caller: c, serve: serve, voter: voter})
 	return true
 }
 
 func (h *Host) confirmReads() {
 	for _, g := range h.groups {
-		r := g.replica
-		if r == nil || r.lead == nil || len(r.lead.reads.waiting) == 0 || len(r.lead.reads.confirming) > 0 {
-			continue
-		}
 		// A new leader's commit index may be stale until it commits an entry of its
 		// own. Raft waits for that too, except in a group with one voter.
-		if r.handed.Term == r.state.Term {
-			r.lead.reads.confirming, r.lead.reads.waiting = r.lead.reads.waiting, nil
-			skip := learnerHeartbeats
-			if r.lead.reads.asker = r.lead.reads.confirming[0].caller.node; r.askerCanConfirm() {
-				skip = bystanderHeartbeats
-			}
-			r.node.ReadIndex(nil)
-			r.drainSkipping(skip)
+		r := g.replica
+		if r == nil || r.lead == nil || len(r.lead.reads.waiting) == 0 || r.handed.Term != r.state.Term {
+			continue
 		}
+		reads := &r.lead.reads
+		reads.waiting = slices.DeleteFunc(reads.waiting, func(read read) bool {
+			confirmed := read.voter != 0 && r.majorityWith(read.voter)
+			if confirmed {
+				read.index = r.state.Commit
+				reads.confirmed = append(reads.confirmed, read)
+			}
+			return confirmed
+		})
+		r.serveConfirmedReads()
+		if len(reads.waiting) == 0 || len(reads.confirming) > 0 {
+			continue
+		}
+		reads.confirming, reads.waiting = reads.waiting, nil
+		skip := learnerHeartbeats
+		if reads.partner = r.choosePartner(); reads.partner != 0 {
+			skip = bystanderHeartbeats
+		}
+		r.node.ReadIndex(nil)
+		r.drainSkipping(skip)
 	}
 }
 
-// askerCanConfirm reports whether one near node asked for all of a round's reads, and makes a majority with
-// this one. They wait for that node in any case. If it fails, the next regular heartbeat asks all voters.
-func (r *replica) askerCanConfirm() bool {
-	h, reads, members := r.host, &r.lead.reads, &r.handed.Members
-	if reads.asker == 0 || reads.asker == h.config.Self || !h.peer(reads.asker).beat.near {
-		return false
+func (r *replica) majorityWith(other ID) bool {
+	return r.handed.Members.majority(func(id ID) bool { return id == r.state.ID || id == other })
+}
+
+// choosePartner returns a near node that can confirm a round of reads alone, which saves a busy cluster two frames.
+// It is the least busy of them. If it fails, the next regular heartbeat asks all voters.
+func (r *replica) choosePartner() (partner roster.NodeID) {
+	h, leastBusy := r.host, math.MaxInt
+	for _, p := range h.peers {
+		if busy := p.nodeHeartbeat.info.Effort.BusyPercent; p.beat.near && busy < leastBusy && !h.health.Distrusted(p.id) {
+			if report := h.reportOf(p.id, r.group); report.Trust == Current && r.majorityWith(report.ID) {
+				partner, leastBusy = p.id, busy
+			}
+		}
 	}
-	report := h.reportOf(reads.asker, r.group)
-	twoSuffice := len(members.Voters) <= 3 && !members.joint()
-	votes := report.Trust == Current && members.votes(report.ID)
-	return twoSuffice && votes && !slices.ContainsFunc(reads.confirming, func(other read) bool { return other.caller.node != reads.asker })
+	return partner
 }
 
 func (r *replica) readsConfirmed(index uint64) {

@@ -29,7 +29,7 @@ const (
 	allAppends
 	// learnerHeartbeats cannot confirm a read, and most nodes of a large cluster are learners of the directory.
 	learnerHeartbeats
-	// bystanderHeartbeats are those to all but the node that asked for the reads.
+	// bystanderHeartbeats are those to all but the partner of a round of reads.
 	bystanderHeartbeats
 )
 
@@ -67,7 +67,7 @@ func (r *replica) drainSkipping(skip needless) {
 			case kind == raftpb.MsgApp && (skip == allAppends || skip == emptyAppends && len(m.GetEntries()) == 0):
 			case kind == raftpb.MsgApp && r.deferAppend(m):
 			case kind == raftpb.MsgHeartbeat && skip == learnerHeartbeats && !r.handed.Members.votes(ID(m.GetTo())):
-			case kind == raftpb.MsgHeartbeat && skip == bystanderHeartbeats && ID(m.GetTo()).Node() != r.lead.reads.asker:
+			case kind == raftpb.MsgHeartbeat && skip == bystanderHeartbeats && ID(m.GetTo()).Node() != r.lead.reads.partner:
 			case kind != raftpb.MsgVote:
 				r.send(m)
 			}

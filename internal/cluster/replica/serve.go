@@ -100,7 +100,7 @@ func (r *replica) stopLeading() {
 func (h *Host) receiveRequest(from *peer, boot uint64, in *request) {
 	c := caller{node: from.id, boot: boot, attempt: in.Attempt, kind: in.Kind, count: in.Body.count()}
 	switch {
-	case in.Kind > Barrier || c.count < 0 || c.count == 0 && in.Kind != Barrier:
+	case in.Kind > Barrier || c.count < 0 || c.count == 0 && in.Kind != Barrier || in.Voter != 0 && in.Voter.Node() != from.id:
 		h.counters[messagesRejected]++
 	case slices.Contains(h.plan.Removed, from.id):
 		h.respond(c, response{Outcome: overloaded})

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+func TestAVotersReadTakesOneFrameEachWayFromLevel6(t *testing.T) {
+	for level, wantAtOnce := range map[model.Level]int{model.Level5: 0, model.Level6: 1} {
+		c := newTestCluster(t, 1)
+		leader, follower := c.roles()
+		follower.config.Level = level
+		var got outcomes
+		follower.Submit(shard, Query, nil, got.done)
+		follower.Flush()
+		for _, n := range c.nodes {
+			if n != leader {
+				n.queue = func(roster.NodeID, int, func()) {}
+			}
+		}
+		if c.run(time.Millisecond, time.Millisecond); got.served != wantAtOnce {
+			t.Errorf("at level %d, with no more frames to the leader, got %+v", level, got)
+		}
+	}
+}
+
+// The asker's route still names the old leader and its term, as it may for a moment.
+func TestAVoterOfALaterTermDoesNotConfirmARead(t *testing.T) {
+	c := newTestCluster(t, 1)
+	leader, follower := c.roles()
+	follower.groupByName[shard].replica.obeyFence(leader.groupByName[shard].replica.state.Term + 1)
+	var got outcomes
+	follower.Submit(shard, Query, nil, got.done)
+	follower.Flush()
+	for _, n := range c.nodes {
+		if n != leader {
+			n.queue = func(roster.NodeID, int, func()) {}
+		}
+	}
+	if c.run(10*time.Millisecond, time.Millisecond); !leader.Leads(shard) || len(leader.groupByName[shard].replica.lead.reads.confirming) != 1 || got.served != 0 {
+		t.Errorf("the old leader did not try to confirm the read, and gave %+v", got)
+	}
+}
+
+func TestOneVoterOfFiveDoesNotConfirmARead(t *testing.T) {
+	c := newTestCluster(t, 1)
+	leader, follower := c.roles()
+	r, asker := leader.groupByName[shard].replica, follower.groupByName[shard].replica.state.ID
+	if !r.majorityWith(asker) || r.majorityWith(newID(follower.config.Self, randomLifeMin)) || r.majorityWith(r.state.ID) {
+		t.Error("of three voters, only another one makes a majority with the leader")
+	}
+	if r.handed.Members.Voters = append(r.handed.Members.Voters, newID(4, randomLifeMin), newID(5, randomLifeMin)); r.majorityWith(asker) {
+		t.Error("two of five make a majority")
+	}
+}
