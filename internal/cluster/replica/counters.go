@@ -22,6 +22,8 @@ const (
 	snapshotsTaken
 	snapshotsInstalled
 	snapshotSendsFailed
+	loadsSkipped
+	logsReleased
 	clearedByRestartMarker
 	clearedByPeers
 	clearedByLeader
@@ -73,6 +75,8 @@ var counterNames = [counterCount]string{
 	snapshotsTaken:         "snapshots_taken",
 	snapshotsInstalled:     "snapshots_installed",
 	snapshotSendsFailed:    "snapshot_sends_failed",
+	loadsSkipped:           "loads_skipped",
+	logsReleased:           "logs_released",
 	clearedByRestartMarker: "cleared_by_proof",
 	clearedByPeers:         "cleared_by_peers",
 	clearedByLeader:        "cleared_by_leader",

@@ -142,6 +142,11 @@
 // traffic. A leader keeps up to 64 MiB of older entries for a follower that it can still reach, and 16
 // for one that it cannot.
 //
+// A node whose logs hold over 128 MiB releases applied entries from memory, but for those tails, and then
+// takes a new snapshot for a follower that needs one. A node that was away for over 10 s loads a shard only once
+// it knows that no snapshot will replace it. When all nodes start, each first loads the shards that it is to lead,
+// and none is ready until every shard's leader has applied its log.
+//
 // # Recovery after a reboot
 //
 // Call the rebooted replica A. A majority here never includes A, so it is both other voters of three, or three of the

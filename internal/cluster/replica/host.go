@@ -73,6 +73,7 @@ type Host struct {
 	tail           tail
 
 	snapshotting        bool
+	releaseAt           time.Duration // when the entries in memory are next counted
 	sending             int           // snapshots being streamed
 	markAt              time.Duration // when the next command of its own may go to the roster
 	space               DiskSpace
@@ -216,8 +217,10 @@ func (h *Host) tick() {
 		h.tend(g)
 		h.tickRoute(g)
 	}
+	h.tickLoads()
 	h.tickRequests()
 	h.tickSurroundings()
+	h.maybeReleaseEntries()
 	h.maybeSnapshot()
 	h.maybeMarkDead()
 	h.maybePinStore()

@@ -107,12 +107,7 @@ func (h *Host) tickHealth() {
 
 // noteLogged tells the monitor of the directory's new entries.
 func (r *replica) noteLogged(entries []*raftpb.Entry) {
-	if r.group.name != fsm.Directory {
-		return
+	if r.group.name == fsm.Directory {
+		r.host.health.NoteDirectoryEntries(r.timer.leader.Node(), entriesBytes(entries))
 	}
-	bytes := 0
-	for _, entry := range entries {
-		bytes += entryBytes(entry)
-	}
-	r.host.health.NoteDirectoryEntries(r.timer.leader.Node(), bytes)
 }

@@ -42,10 +42,8 @@ func (h *Host) write(record Record) {
 	w := &h.writer
 	h.groupByName[record.Group].recorded = true
 	w.open.records = append(w.open.records, record)
-	for _, entry := range record.Entries {
-		w.open.bytes += entryBytes(entry)
-		w.unsyncedBytes += entryBytes(entry)
-	}
+	bytes := entriesBytes(record.Entries)
+	w.open.bytes, w.unsyncedBytes = w.open.bytes+bytes, w.unsyncedBytes+bytes
 }
 
 // afterSync runs an action once all that was written before it is durable, and

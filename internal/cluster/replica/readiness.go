@@ -13,6 +13,8 @@ const (
 	// catchUpMax bounds how long a node that has started is kept from announces. A
 	// rebuild can take hours, and its work is by then spread thin.
 	catchUpMax = time.Minute
+	// openingMax bounds how long a shard that is still loading everywhere keeps a node from being Ready.
+	openingMax = 5 * time.Minute
 	// lateAnnounce is the p99 at which a sick node should be sent no more announces.
 	lateAnnounce = 200 * time.Millisecond
 	// tailSeconds is how far back that p99 looks.
@@ -29,6 +31,8 @@ const (
 
 // readiness decides whether a node that can serve would rather not.
 type readiness struct {
+	// opened is set once the node has been Ready.
+	opened bool
 	// caughtUp is set once, when the replicas have made up for the time that the node was down.
 	caughtUp       bool
 	withdrawnUntil time.Duration
@@ -71,6 +75,8 @@ func (h *Host) Ready() bool {
 	for _, g := range h.groups {
 		switch {
 		case g.name.Kind() != fsm.KindTorrent:
+		case h.opens(g):
+			return false
 		case h.acknowledges(g):
 			servesAny = true
 		case h.begins(g):
@@ -79,6 +85,22 @@ func (h *Host) Ready() bool {
 		}
 	}
 	return servesAny
+}
+
+// opens reports whether a node that has just started waits for a shard to load its state. A replica leads without
+// that, and its announces would fail meanwhile. A leader that lags later on takes no node from a load balancer.
+func (h *Host) opens(g *group) bool {
+	if h.readiness.opened || h.awake > openingMax {
+		return false
+	}
+	if h.served(g) {
+		report := h.reportOf(g.route.leader, g)
+		return report.Lagging || !report.Leads
+	}
+	return slices.ContainsFunc(g.members.Voters, func(id ID) bool {
+		report := h.reportOf(id.Node(), g)
+		return report.Lagging && report.Trust == Current
+	})
 }
 
 // begins reports whether a shard has only just been split off, so that its announces wait.
@@ -156,13 +178,18 @@ func (h *Host) InService() bool {
 	return r.caughtUp && h.awake >= r.withdrawnUntil && (inGrace || h.Ready())
 }
 
+// relieved reports whether another node is in service.
+func (h *Host) relieved() bool {
+	return slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.nodeHeartbeat.info.OutOfService })
+}
+
 func (h *Host) tickReadiness() {
 	r, self := &h.readiness, h.config.Self
 	h.watchDirectory()
 	if h.Ready() {
-		r.graceUntil = h.awake + readyGrace
+		r.opened, r.graceUntil = true, h.awake+readyGrace
 	}
-	relieved := slices.ContainsFunc(h.peers, func(p *peer) bool { return h.reachable(p.id) && !p.nodeHeartbeat.info.OutOfService })
+	relieved := h.relieved()
 	if !r.caughtUp && (h.catchUp() || !relieved || h.awake > catchUpMax) {
 		r.caughtUp, h.nodeHeartbeats.urgent = h.Ready(), h.nodeHeartbeats.urgent || h.Ready()
 	}

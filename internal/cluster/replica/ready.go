@@ -62,6 +62,7 @@ func (r *replica) drainSkipping(skip needless) {
 			switch kind := m.GetType(); {
 			case kind == raftpb.MsgStorageAppend:
 				r.persist(m)
+			case kind == raftpb.MsgStorageApply && r.putsOff(m):
 			case kind == raftpb.MsgStorageApply:
 				r.apply(m)
 			case kind == raftpb.MsgApp && (skip == allAppends || skip == emptyAppends && len(m.GetEntries()) == 0):
@@ -99,6 +100,7 @@ func (r *replica) persist(m *raftpb.Message) {
 	}
 	installing := m.GetSnapshot() != nil
 	if installing {
+		r.skipLoad()
 		r.install(m.GetSnapshot())
 	}
 	r.log.append(m.GetEntries())

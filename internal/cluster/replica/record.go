@@ -22,6 +22,9 @@ type Record struct {
 	Compact uint64
 	// Entries are consecutive, and replace any from their first index on.
 	Entries []*raftpb.Entry
+	// Release, unless zero, has the Log keep the entries up to and including this index only on its disk.
+	// They are committed. It is not stored.
+	Release uint64
 }
 
 // Code implements codec.Value.

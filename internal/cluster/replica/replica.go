@@ -47,6 +47,8 @@ type replica struct {
 	handed  checkpoint
 	applied uint64
 	worker  *worker
+	// unloaded is nil unless the Machine has yet to be given the snapshot that was found at the start.
+	unloaded *unloaded
 	// spareReplies is an empty buffer for the next entries' replies.
 	spareReplies packed
 	// marks holds the commit index at the last two multiples of markInterval.
@@ -118,19 +120,19 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 		return nil
 	}
 	r.log.append(entries)
-	h.foundUntilMs = max(h.foundUntilMs, found.Snapshot.AtMs)
+	lastAtMs := found.Snapshot.AtMs
 	for _, entry := range entries {
 		in := openEntry(entry)
 		h.Observe(in.causal)
-		h.foundUntilMs = max(h.foundUntilMs, in.atMs)
+		lastAtMs = max(lastAtMs, in.atMs)
 	}
+	h.foundUntilMs = max(h.foundUntilMs, lastAtMs)
 	r.recallMembers()
 	if boot.Old {
 		r.giveUp(oldByRestartMarker, "the disk is older than this machine remembers")
 		return nil
 	}
-	r.restore(found.Snapshot.Index)
-	r.pruneAfterSync() // A crash may have cut the last pruning short.
+	r.prepareLoad(lastAtMs)
 	if slices.Contains(boot.Cleared, found.ID) {
 		h.counters[clearedByRestartMarker]++
 		r.recovery.durable = true
@@ -156,7 +158,9 @@ func (r *replica) start() {
 	if err != nil {
 		panic(err) // The configuration above is constant, and storage cannot fail.
 	}
-	r.node = node
+	if r.node = node; r.unloaded != nil {
+		r.unloaded.applies = nil // This one gives them again.
+	}
 	r.scheduleCampaign(startupGrace)
 	r.host.nodeHeartbeats.urgent = true
 	r.drain()
@@ -186,11 +190,7 @@ func (r *replica) unapplied() []*raftpb.Entry {
 
 func (r *replica) mark() {
 	r.marks, r.markedAt = [2]uint64{r.marks[1], r.state.Commit}, r.host.awake
-	bytes := 0
-	for _, entry := range r.unapplied() {
-		bytes += entryBytes(entry)
-	}
-	r.swamped = bytes > unappliedBytesMax
+	r.swamped = entriesBytes(r.unapplied()) > unappliedBytesMax
 }
 
 func (r *replica) tick() {

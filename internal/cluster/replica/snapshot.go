@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"iter"
@@ -11,7 +10,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -32,12 +30,6 @@ const (
 	sendingMax = 2
 	// sendRetry is the pause after a stream that failed.
 	sendRetry = 500 * time.Millisecond
-	// Behind a snapshot, these shares of Config.SnapshotAfterBytes stay in memory:
-	// a little always, and more while a reachable follower still needs it. A follower that is
-	// restarting gets all that it lacks or nothing. At the peak that covers about half a minute.
-	tailDivisor          = 16
-	tailMultiplier       = 8
-	absentTailMultiplier = 2
 )
 
 // snapshotSchedule decides when a replica takes its next snapshot: when it has logged a share
@@ -150,39 +142,7 @@ func (r *replica) compact(point checkpoint) {
 	r.state.Snapshot, r.snapshots.wanted, r.damaged = point, point.Index < r.snapshots.through, false
 	r.save(Record{Compact: point.Index})
 	r.pruneAfterSync()
-
-	needed, absentAt := point.Index, point.Index
-	r.eachProgress(func(id ID, progress *tracker.Progress) {
-		switch has := max(progress.Match, progress.PendingSnapshot, progress.Next-1); {
-		case !h.reachable(id.Node()):
-			absentAt = min(absentAt, cmp.Or(progress.Match, has))
-		case progress.State == tracker.StateReplicate:
-			needed = min(needed, progress.Match)
-		default:
-			needed = min(needed, has)
-		}
-	})
-	r.log.compact(r.log.tailFrom(point.Index, needed, absentAt, h.config.SnapshotAfterBytes))
-}
-
-// tailFrom returns the last entry to discard behind a snapshot. The slowest follower that
-// can be reached has the log up to needed, and the slowest of the others up to absentAt.
-func (l *memoryLog) tailFrom(snapshot, needed, absentAt uint64, unitBytes int) uint64 {
-	within := func(limitBytes int) uint64 {
-		index := snapshot
-		for ; index > l.base.Index; index-- {
-			limitBytes -= entryBytes(l.after(index - 1)[0])
-			if limitBytes < 0 {
-				break
-			}
-		}
-		return index
-	}
-	from := min(within(unitBytes/tailDivisor), max(needed, within(unitBytes*tailMultiplier)))
-	if absentAt >= within(unitBytes*absentTailMultiplier) {
-		return min(from, absentAt)
-	}
-	return from
+	r.shortenLog(point.Index)
 }
 
 // pruneAfterSync deletes older snapshots once neither a restart nor a restore
@@ -255,10 +215,10 @@ func checkpointOf(snapshot *raftpb.Snapshot) (point checkpoint) {
 }
 
 // offerSnapshot gives Raft a snapshot for a follower that needs one. Raft
-// ignores one that does not list its recipient, so it must have the newest members.
+// ignores one that does not list its recipient, so it must have the newest members. The log must also continue it.
 func (r *replica) offerSnapshot() (*raftpb.Snapshot, error) {
 	h := r.host
-	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index && !r.guardsChild()
+	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index && !r.guardsChild() || r.released()
 	r.snapshots.wanted = r.snapshots.wanted || stale
 	if stale || h.sending >= sendingMax || r.lead == nil || h.awake < r.lead.sendAfter {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable

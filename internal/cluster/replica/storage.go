@@ -18,11 +18,19 @@ const entryOverheadBytes = 160
 
 func entryBytes(entry *raftpb.Entry) int { return len(entry.GetData()) + entryOverheadBytes }
 
-// memoryLog is a replica's entries since about its last snapshot. The Log on
+func entriesBytes(entries []*raftpb.Entry) (bytes int) {
+	for _, entry := range entries {
+		bytes += entryBytes(entry)
+	}
+	return bytes
+}
+
+// memoryLog is a replica's entries since about its last snapshot or release. The Log on
 // disk is read only when the node starts.
 type memoryLog struct {
 	base    position // of the entry before the first
 	entries []*raftpb.Entry
+	bytes   int
 }
 
 func (l *memoryLog) last() position {
@@ -52,14 +60,15 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 	}
 	if keep := int(entries[0].GetIndex() - 1 - l.base.Index); keep < len(l.entries) {
 		// Messages and the Executor may still hold the slots that are cut off.
+		l.bytes -= entriesBytes(l.entries[keep:])
 		l.entries = slices.Clip(l.entries[:keep])
 	}
-	l.entries = append(l.entries, entries...)
+	l.entries, l.bytes = append(l.entries, entries...), l.bytes+entriesBytes(entries)
 }
 
 // compact discards the entries up to and including index.
 func (l *memoryLog) compact(index uint64) {
-	*l = memoryLog{base: position{l.term(index), index}, entries: slices.Clone(l.after(index))}
+	*l = memoryLog{base: position{l.term(index), index}, entries: slices.Clone(l.after(index)), bytes: entriesBytes(l.after(index))}
 }
 
 // storage shows a replica to Raft as a raft.Storage.

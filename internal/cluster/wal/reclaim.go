@@ -12,6 +12,7 @@ import (
 // live in it, that group's entries are copied to its end. The copy goes a piece
 // per frame, beside the original, and counts only once it is whole: a quiet
 // group can have tens of megabytes, and one sync of those would stall the rest.
+// It is made from memory, so a group whose entries the Host has released stays until its next snapshot.
 const (
 	spanPerLiveByte = 3
 	slackSegments   = 2
@@ -37,7 +38,9 @@ type contents struct {
 	replica.Saved
 	spans        []span
 	stateSegment uint64
-	bytes        int
+	bytes        int // of the Entries
+	// The entries after compacted and up to released are live too, but only on the disk. Both are zero if there are none.
+	compacted, released uint64
 }
 
 type group struct {
@@ -76,15 +79,21 @@ func (g *group) copyIsSound() bool {
 func (c *contents) fold(r *replica.Record, segment uint64) {
 	had := len(c.Entries)
 	c.Apply(r)
+	c.foldRelease(r)
 	c.stateSegment = segment
 	if len(c.Entries) == had+len(r.Entries) {
 		c.bytes += entryBytes(r.Entries)
 	} else {
 		c.bytes = entryBytes(c.Entries)
 	}
-	if len(c.Entries) == 0 {
+	first := c.compacted + 1
+	switch {
+	case c.released > 0:
+	case len(c.Entries) == 0:
 		c.spans = nil
 		return
+	default:
+		first = c.Entries[0].GetIndex()
 	}
 	if len(r.Entries) > 0 {
 		first := r.Entries[0].GetIndex()
@@ -95,9 +104,23 @@ func (c *contents) fold(r *replica.Record, segment uint64) {
 			c.spans = append(c.spans, span{first, segment})
 		}
 	}
-	for len(c.spans) > 1 && c.spans[1].first <= c.Entries[0].GetIndex() {
+	for len(c.spans) > 1 && c.spans[1].first <= first {
 		c.spans = c.spans[1:]
 	}
+}
+
+func (c *contents) foldRelease(r *replica.Record) {
+	if c.compacted = max(c.compacted, r.Compact); r.Clear || c.compacted >= c.released {
+		c.compacted, c.released = 0, 0
+	}
+	if len(c.Entries) == 0 || r.Release < c.Entries[0].GetIndex() {
+		return
+	}
+	if c.released == 0 {
+		c.compacted = c.Entries[0].GetIndex() - 1
+	}
+	c.released = r.Release
+	c.Apply(&replica.Record{State: c.State, Compact: r.Release})
 }
 
 func entryBytes(entries []*raftpb.Entry) (bytes int) {
@@ -158,6 +181,8 @@ func (l *Log) dueForCopy() *group {
 	if (len(l.names)-l.spares()-slackSegments)*l.segmentBytes <= spanPerLiveByte*live {
 		return nil
 	}
-	holder, _ := l.oldestNeeded()
-	return holder
+	if holder, _ := l.oldestNeeded(); holder != nil && holder.released == 0 {
+		return holder
+	}
+	return nil
 }
