@@ -24,8 +24,8 @@ const (
 	// campaignDoublingsMax times, since a vote takes two syncs of any slowness.
 	campaignRetry        = 250 * time.Millisecond
 	campaignDoublingsMax = 4
-	// writesPerElection covers the candidate's and a voter's, with one to spare.
-	writesPerElection = 3
+	// writesPerElection covers the candidate's and a voter's, each behind a sync that is under way, with one to spare.
+	writesPerElection = 5
 	// A new leader is ticked at most ticksPerFirstTrip times in the round trip before its first answers,
 	// since Raft makes it step down after leaderSilenceMax of ticks without them.
 	ticksPerFirstTrip = 12
@@ -137,10 +137,14 @@ func (r *replica) quorumTrip() time.Duration {
 }
 
 // awaitsVotes reports whether the last election may still be on its way. Those who come later
-// in the order of preference wait a round trip more each.
+// in the order of preference wait a round trip more each. The first waits only for real votes: its trial
+// is ignored by voters that still hear the old leader, and repeating one makes no answer void.
 func (r *replica) awaitsVotes() bool {
-	trip := r.quorumTrip()
-	return r.host.awake < r.timer.askedAt+trip*3/2+trip*time.Duration(int64(r.campaignDelay()/campaignStagger))
+	trip, place := r.quorumTrip(), int64(r.campaignDelay()/campaignStagger)
+	if place == 0 {
+		return r.timer.fruitless > 0 && r.host.awake < r.timer.termAt+trip*3/2
+	}
+	return r.host.awake < r.timer.askedAt+trip*3/2+trip*time.Duration(place)
 }
 
 // awaitsSyncs reports whether slow disks may still hold the last election back, or that of a better voter. Standing
