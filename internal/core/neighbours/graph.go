@@ -20,7 +20,6 @@ package neighbours
 import (
 	"math"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -61,8 +60,7 @@ type Graph struct {
 	// storm's in one array would hold up its shard. They are slices, since checking an array's
 	// pointer for nil would read the page's first byte, which is one more cache miss.
 	links [][][listedMax]uint32
-	// grades has the gradeOf what each node wants. It stays in the processor's cache, so a draw passes over most misfits without a miss.
-	grades []uint16
+	seats []seat // by node
 	// source and random are seeded anew for each draw.
 	source rand.PCG
 	random *rand.Rand
@@ -70,8 +68,7 @@ type Graph struct {
 
 // node is one member. Its times count from the storm's start.
 type node struct {
-	// What a draw reads of a candidate comes first, so that it is mostly in one cache line.
-	degree, heardMs        uint32 // degree is no part of a snapshot
+	heardMs                uint32
 	stopped, probed, tried bool
 	// leechedMs is when it last announced as a leecher, or as one that had just ended.
 	leechedMs uint32
@@ -150,9 +147,11 @@ func (g *Graph) Code(c *codec.Coder) {
 		g.byMember[member] = uint32(i)
 		g.addRing(uint32(i))
 	}
-	g.regrade()
+	g.seats = make([]seat, len(g.nodes))
+	g.reseatAll()
 	for _, pair := range record.Pairs {
-		g.link(pair)
+		*g.place(pair[0]) = pair[1]
+		*g.place(pair[1]) = pair[0]
 	}
 }
 
@@ -224,7 +223,7 @@ func (g *Graph) Resize(size int64) {
 		}
 	}
 	g.size = size
-	g.regrade()
+	g.reseatAll()
 }
 
 // sinceStart saturates after 49 days, which is longer than a graph lasts at any interval.
@@ -240,7 +239,8 @@ func (g *Graph) add(a *Announce, atMs uint32) uint32 {
 		g.nodes[self].downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
 	}
 	g.addRing(self)
-	g.grades = append(g.grades, g.gradeOf(left))
+	g.seats = append(g.seats, seat{})
+	g.reseat(self)
 	g.sample(self, atMs)
 	return self
 }
@@ -268,39 +268,11 @@ func (g *Graph) drawFor(self, atMs uint32) {
 	g.draw(self, draws, atMs, fits)
 }
 
-// wanting is the members that want at least and at most so many bytes.
-type wanting struct{ least, most int64 }
-
-func (g *Graph) draw(self uint32, count int, atMs uint32, fits wanting) {
-	ahead := candidates{least: g.gradeOf(fits.least), most: g.gradeOf(fits.most)}
-	for range count {
-		var best uint32
-		found := 0
-		for try := 0; try < triesMax && found < 2; try++ {
-			i := ahead.next(g)
-			if i == misfit || i == self {
-				continue
-			}
-			other := &g.nodes[i]
-			if !g.present(other, atMs) || other.left < fits.least || other.left > fits.most || slices.Contains(g.listed(self), i) {
-				continue
-			}
-			found++
-			if found == 1 || other.degree < g.nodes[best].degree {
-				best = i
-			}
-		}
-		if found == 0 {
-			return
-		}
-		g.pairs.add(evidence.Pair{self, best})
-		g.link(evidence.Pair{self, best})
-	}
-}
-
 // present allows a member to miss one announce at the full interval.
-func (g *Graph) present(n *node, atMs uint32) bool {
-	return !n.stopped && int64(atMs)-int64(n.heardMs) < 5*g.intervalMs/2
+func (g *Graph) present(n *node, atMs uint32) bool { return !n.stopped && g.isRecent(n.heardMs, atMs) }
+
+func (g *Graph) isRecent(heardMs, atMs uint32) bool {
+	return int64(atMs)-int64(heardMs) < 5*g.intervalMs/2
 }
 
 func (g *Graph) addRing(self uint32) {
@@ -311,16 +283,15 @@ func (g *Graph) addRing(self uint32) {
 
 func (g *Graph) ring(self uint32) *[listedMax]uint32 { return &g.links[self/pageRings][self%pageRings] }
 
-func (g *Graph) link(pair evidence.Pair) {
-	for end, self := range pair {
-		n := &g.nodes[self]
-		g.ring(self)[n.degree%listedMax] = pair[1-end]
-		n.degree++
-	}
+// place returns where a node's next neighbour goes, and counts that.
+func (g *Graph) place(self uint32) *uint32 {
+	s := &g.seats[self]
+	s.degree++
+	return &g.ring(self)[(s.degree-1)%listedMax]
 }
 
 func (g *Graph) listed(self uint32) []uint32 {
-	return g.ring(self)[:min(g.nodes[self].degree, listedMax)]
+	return g.ring(self)[:min(g.seats[self].degree, listedMax)]
 }
 
 // AppendListed appends the neighbours that a member is shown: all of them, or those that leech.

@@ -22,7 +22,7 @@ func crowd(members int) *Graph {
 }
 
 func TestDrawsAloneLeaveEveryNeighbourListed(t *testing.T) {
-	for i, n := range crowd(20_000).nodes {
+	for i, n := range crowd(20_000).seats {
 		if n.degree < draws || n.degree >= listedMax {
 			t.Fatalf("member %d has %d neighbours", i+1, n.degree)
 		}
@@ -85,22 +85,20 @@ func TestADecodedGraphGoesOnAlike(t *testing.T) {
 	}
 }
 
-// Grades only spare cache misses. A graph in which all are alike reads every candidate.
-func TestGradesChangeNoDraw(t *testing.T) {
-	random, graded, plain := rand.New(rand.NewPCG(3, 2)), crowd(300), crowd(300)
-	for step := range int64(6000) {
-		a := Announce{Member: model.MemberID(1 + random.IntN(400)), Left: size - random.Int64N(1<<random.IntN(31)), Seeds: random.IntN(9) == 0}
-		if step == 3000 {
-			graded.Resize(size / 3)
-			plain.Resize(size / 3)
+func TestASeatSaysWhatItsNodeWould(t *testing.T) {
+	random, g := rand.New(rand.NewPCG(3, 2)), crowd(300)
+	for step := range int64(20_000) {
+		left := func() int64 { return g.size - random.Int64N(1<<random.IntN(29)) }
+		a := Announce{Member: model.MemberID(1 + random.IntN(400)), Left: left(), Seeds: random.IntN(9) == 0, Stopped: random.IntN(9) == 0}
+		if g.Hear(&a, step*10_000, uint64(step)); step == 10_000 {
+			g.Resize(size / 3)
 		}
-		for i := range plain.grades { // it fits every range
-			plain.grades[i] = plain.gradeOf(1)
+		i, atMs := random.Uint32N(uint32(g.Len())), uint32(step*10_000)
+		n := &g.nodes[i]
+		for _, fits := range []wanting{{1, math.MaxInt64}, {math.MinInt64, math.MaxInt64}, {math.MinInt64, left()}, {math.MinInt64, n.left - 1}} {
+			if want := g.present(n, atMs) && n.left >= fits.least && n.left <= fits.most; g.suits(i, atMs, fits, g.gradeOf(fits.least), g.gradeOf(fits.most)) != want {
+				t.Fatalf("step %d: whether %+v is among %v should be %t", step, n, fits, want)
+			}
 		}
-		graded.Hear(&a, step*2000, uint64(step))
-		plain.Hear(&a, step*2000, uint64(step))
-	}
-	if !bytes.Equal(codec.Encode(graded), codec.Encode(plain)) || graded.pairs.len < 400*draws+1000 {
-		t.Errorf("the graphs have %d and %d pairs, or differ", graded.pairs.len, plain.pairs.len)
 	}
 }

@@ -70,7 +70,7 @@ func (g *Graph) update(self uint32, a *Announce, atMs uint32) {
 	n.uploaded, n.downloaded = model.Add(n.uploaded, a.Uploaded), n.downloaded+fell
 	n.charged = model.Add(n.charged, a.Charged)
 	n.left, n.lacks, n.stopped, n.heardMs = left, lacks, a.Stopped, atMs
-	g.grades[self] = g.gradeOf(left)
+	g.reseat(self)
 	g.traffic.bytes = model.Add(g.traffic.bytes, fell)
 
 	// Samples grow further apart, which bounds their number however often a member announces.

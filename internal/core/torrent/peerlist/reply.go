@@ -22,6 +22,7 @@ const AudienceMax = 1000
 type scratch struct {
 	witnesses  []window.Witness
 	picks      []int32
+	contacts   []swarms.Contact // of the picks
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
@@ -140,18 +141,23 @@ func (t *scratch) pick(sw *swarms.Swarm, p *swarms.Peer, want int, random *Draws
 	if p.Role == swarms.RoleSeeder {
 		want = ration(sw, p.Member, want, total, random)
 	}
-	t.picks = t.picks[:0]
-	for stretch, from := 1, 0; stretch <= want; stretch++ {
-		to := stretch * total / want
-		n := from + random.Below(to-from)
-		from = to
-		if n >= own {
+	t.picks = slices.Grow(t.picks[:0], want)[:want]
+	// A stretch ends at total*(its number)/want, which is found without a division for each.
+	picks, next, whole, part := t.picks, *random, total/max(1, want), total%max(1, want)
+	for i, from, carry := 0, 0, 0; i < len(picks); i++ {
+		length := whole
+		if carry += part; carry >= want {
+			length, carry = whole+1, carry-want
+		}
+		n := from + next.Below(length)
+		if from += length; n >= own {
 			n++
 		}
-		t.picks = append(t.picks, int32(n))
-		other := random.Below(stretch)
-		t.picks[other], t.picks[stretch-1] = t.picks[stretch-1], t.picks[other]
+		other := next.Below(i + 1)
+		picks[i] = picks[other]
+		picks[other] = int32(n)
 	}
+	*random = next
 	// The lists are read in a loop of their own, so that its cache misses overlap.
 	for i, pick := range t.picks {
 		switch n := int(pick); {
@@ -185,14 +191,21 @@ func isolates(sw *swarms.Swarm, member model.MemberID) bool {
 // spell writes the picks as compact lists.
 func (t *scratch) spell(sw *swarms.Swarm, a *model.Announce, asker swarms.Scope) {
 	withIDs := a.WantPeerIDs
-	for _, i := range t.picks {
-		if i >= 0 && !withIDs {
-			if c := sw.Contact(i); c.Kind&swarms.ContactWide == 0 {
-				if port := c.Address[4] | c.Address[5]; port != 0 && swarms.Reaches4(asker, c.Address) {
-					t.v4 = append(t.v4, c.Address[:]...)
-				}
-				continue
+	// The records are read in a loop of their own too.
+	contacts := slices.Grow(t.contacts[:0], len(t.picks))[:len(t.picks)]
+	for n, i := range t.picks {
+		if i >= 0 {
+			contacts[n] = sw.Contact(i)
+		}
+	}
+	t.contacts = contacts
+	for n, i := range t.picks {
+		if c := &contacts[n]; i >= 0 && !withIDs && c.Kind&swarms.ContactWide == 0 {
+			if port := c.Address[4] | c.Address[5]; port != 0 && swarms.Reaches4(asker, c.Address) {
+				t.v4 = slices.Grow(t.v4, len(c.Address))[:len(t.v4)+len(c.Address)]
+				*(*[6]byte)(t.v4[len(t.v4)-len(c.Address):]) = c.Address
 			}
+			continue
 		}
 		var e swarms.Endpoints
 		var id *model.PeerID
