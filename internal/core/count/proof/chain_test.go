@@ -21,6 +21,10 @@ func observeStored(stored []byte, a *model.Announce, at proof.Arrival) (next []b
 			return nil, before, after, out, c.Err()
 		}
 	}
+	head := codec.Decoder(stored)
+	if head.SetSparse(); len(stored) > 0 && proof.ReadLatest(&head) != r.Latest() {
+		panic("ReadLatest differs from the decoded record's Latest")
+	}
 	before, out = r.Latest(), r.Observe(a, at)
 	c := codec.Encoder(nil)
 	c.SetSparse()

@@ -95,14 +95,7 @@ func (r *Record) Code(c *codec.Coder) {
 	codeName(c, &r.name)
 	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
 	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered, &cloned)
-	r.paid.code(c, r.origin())
-	codec.Int(c, &r.currentMs)
-	codec.Near(c, &r.latest.ChangedAtMs, r.currentMs)
-	codeTime(c, &r.echoedMs, true, r.currentMs)
-	codec.Near(c, &r.runUp, r.origin().Up)
-	codec.Near(c, &r.latest.Uploaded, r.paid.Up-r.runUp)
-	codec.Near(c, &r.latest.Downloaded, r.Paid().Down)
-	codec.Int(c, &r.latest.Left)
+	r.latest.code(c, r.origin(), &r.paid, &r.currentMs, &r.echoedMs, &r.runUp)
 	codec.Uint(c, &r.home)
 	codec.Near(c, &r.stampMs, r.currentMs)
 	codeTime(c, &r.stoppedMs, paused, r.currentMs)
@@ -144,6 +137,33 @@ func (r *Record) Code(c *codec.Coder) {
 		*c, r.numbers = coder, numbers
 	}
 	r.codeFacts(c)
+}
+
+// code codes l among the fields of its record that it lies near.
+func (l *Reading) code(c *codec.Coder, origin Pair, paid *Pair, currentMs, echoedMs, runUp *int64) {
+	paid.code(c, origin)
+	codec.Int(c, currentMs)
+	codec.Near(c, &l.ChangedAtMs, *currentMs)
+	codec.Near(c, echoedMs, *currentMs)
+	codec.Near(c, runUp, origin.Up)
+	codec.Near(c, &l.Uploaded, paid.Up-*runUp)
+	codec.Near(c, &l.Downloaded, paid.over(origin).Down)
+	codec.Int(c, &l.Left)
+}
+
+// ReadLatest returns the Latest of the record that c is at, and reads no further.
+func ReadLatest(c *codec.Coder) (l Reading) {
+	const flagLifted, flagStopped = 1 << 0, 1 << 2
+	var flags uint16
+	codeName(c, new(uint32))
+	codec.Uint(c, &flags)
+	codec.Uint(c, new(uint16))
+	var origin Pair
+	if l.Stopped = flags&flagStopped != 0; flags&flagLifted != 0 {
+		origin = lift
+	}
+	l.code(c, origin, new(Pair), new(int64), new(int64), new(int64))
+	return l
 }
 
 func (r *Record) codeFacts(c *codec.Coder) {

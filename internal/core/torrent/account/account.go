@@ -194,6 +194,28 @@ func HoldsAway(bytes []byte) bool {
 // Reading is where a peer's counters stand.
 type Reading struct{ Latest proof.Reading }
 
+// ReadingIn returns where the counters of an encoded account stand. For most it reads only the first few bytes.
+func ReadingIn(bytes []byte) (Reading, error) {
+	const nothingElse = accountCounts | accountKeyed | accountRepeating | accountLacks | accountFetched
+	if len(bytes) == 0 || uint64(bytes[0])&^nothingElse != 0 || uint64(bytes[0])&accountCounts == 0 {
+		return decodeReading(bytes)
+	}
+	c := codec.Decoder(bytes[1:])
+	if c.SetSparse(); uint64(bytes[0])&accountKeyed != 0 {
+		codec.Fixed(&c, make([]byte, 4))
+	}
+	latest := proof.ReadLatest(&c)
+	return Reading{latest}, c.Err()
+}
+
+func decodeReading(bytes []byte) (Reading, error) {
+	var k Account
+	err := k.Decode(bytes)
+	latest := k.Latest()
+	latest.Left = k.Lacks()
+	return Reading{latest}, err
+}
+
 // Marks returns the counters.
 func (r Reading) Marks() (uploaded, downloaded int64) { return r.Latest.Uploaded, r.Latest.Downloaded }
 
