@@ -46,24 +46,45 @@ const (
 	longClass = 1<<classBits - 1
 )
 
-var slotBytes, pageSlots = func() (sizes, slots [sizeClasses + 1]uint32) {
+var slotBytes, pageSlots = func() (sizes [sizeClasses + 1]uint32, slots [sizeClasses + 1]divisor) {
 	for class, size := 1, uint32(16); class <= sizeClasses; class++ {
-		sizes[class], slots[class] = size, pageBytes/size
+		sizes[class], slots[class] = size, divisorOf(pageBytes/size)
 		size += max(8, uint32(1)<<(bits.Len32(size)-3))
 	}
 	return sizes, slots
 }()
 
+// divisor divides by a multiplication, which is several times quicker. It must be above one.
+type divisor struct {
+	by      uint32
+	inverse uint64
+}
+
+func divisorOf(by uint32) divisor { return divisor{by, ^uint64(0)/uint64(by) + 1} }
+
+func (d *divisor) divide(n uint32) (quotient, remainder uint32) {
+	high, _ := bits.Mul64(d.inverse, uint64(n))
+	return uint32(high), n - uint32(high)*d.by
+}
+
 func classOf(length int) uint32 {
 	if length+lengthBytes > SlotBytesMax {
 		return longClass
 	}
-	class := uint32(1)
-	for slotBytes[class] < uint32(length+lengthBytes) {
-		class++
-	}
-	return class
+	return uint32(classByWords[(length+lengthBytes+7)/8])
 }
+
+// classByWords has the smallest class for each number of 8 bytes.
+var classByWords = func() (classes [SlotBytesMax/8 + 1]uint8) {
+	class := uint8(1)
+	for words := range classes {
+		if slotBytes[class] < uint32(8*words) {
+			class++
+		}
+		classes[words] = class
+	}
+	return classes
+}()
 
 func (h Handle) split() (class, index uint32) {
 	return uint32(h) % (1 << classBits), uint32(h) >> classBits
@@ -74,14 +95,14 @@ func (h Handle) Long() bool { return h%(1<<classBits) == longClass }
 
 func (a *Arena) slot(class, index uint32) []byte {
 	size := slotBytes[class]
-	from := index % pageSlots[class] * size
-	return a.classes[class-1].pages[index/pageSlots[class]][from : from+size : from+size]
+	page, slot := pageSlots[class].divide(index)
+	return a.classes[class-1].pages[page][slot*size:][:size:size]
 }
 
 // ownSlot is slot for writing.
 func (a *Arena) ownSlot(class, index uint32) []byte {
 	c := &a.classes[class-1]
-	if page := int(index / pageSlots[class]); page < len(c.shared) && c.shared[page] {
+	if page, _ := pageSlots[class].divide(index); int(page) < len(c.shared) && c.shared[page] {
 		c.pages[page], c.shared[page] = slices.Clone(c.pages[page]), false
 	}
 	return a.slot(class, index)
@@ -164,7 +185,7 @@ func (a *Arena) take(class uint32) (index uint32) {
 		c.free = binary.LittleEndian.Uint32(a.slot(class, index))
 		return index
 	}
-	if c.taken%pageSlots[class] == 0 {
+	if c.taken%pageSlots[class].by == 0 {
 		c.pages = append(c.pages, make([]byte, pageBytes))
 	}
 	c.taken++

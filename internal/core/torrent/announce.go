@@ -64,7 +64,7 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 func (s *Shard) announce(x *passage, heldMs int64, wantReply bool) error {
 	a, who, t := &x.Announce, &x.who, &x.tally
 	otherSwarmAtMs := s.teller.UnmarkEcho(a)
-	sw := s.swarms.Changing(a.InfoHash)
+	sw := s.swarms.Announced(a)
 	listDebt := s.lister.ChargeList(sw, a)
 	if x.short = otherSwarmAtMs == 0 && s.takeUsual(x, sw); !x.short {
 		if counted, err := s.takeLongWay(x, sw, otherSwarmAtMs, heldMs); !counted {

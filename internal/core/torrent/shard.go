@@ -79,7 +79,7 @@ func New(group fsm.Group, layout fsm.Layout, policy model.Policy, archive fsm.Ar
 	archive = rowKinds.Guard(archive)
 	s := &Shard{
 		frame: frame.Frame{Group: group, Layout: layout, Policy: policy}, archive: archive, outbox: outbox.New(group, layout),
-		swarms: swarms.NewStore(&policy), teller: account.NewTeller(), registry: identity.NewRegistry(), sealer: sealing.NewSealer(archive),
+		swarms: swarms.NewStore(&policy, archive), teller: account.NewTeller(), registry: identity.NewRegistry(), sealer: sealing.NewSealer(archive),
 	}
 	s.connect()
 	return s

@@ -30,7 +30,7 @@ func (s *Shard) Restore(snapshot []byte) error {
 func (s *Shard) indexSwarms() {
 	s.registry.ResetCounts()
 	s.watch.ResetIndexes()
-	plain := s.swarms.Renumber(func(sw *swarms.Swarm) {
+	plain := s.swarms.Recount(func(sw *swarms.Swarm) {
 		s.registry.CountRecords(sw)
 		s.watch.IndexSwarm(sw)
 	})

@@ -39,7 +39,7 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	_, group := s.frame.Layout.Sides(request.Number)
 	child := s.divide(group)
 	snapshot := child.Snapshot(make([]byte, 0, child.swarms.SwarmBytes()))
-	child.swarms.DiscardAll()
+	s.swarms.Drop(&child.swarms)
 	s.indexSwarms()
 	return snapshot, nil
 }

@@ -12,7 +12,7 @@ import (
 // is kept by torrent or added up over the shards. So decide what a split does with it, do that in split.go, and list it here.
 var fieldsAtASplit = map[string]string{
 	"divided by torrent, in keepOwn": `
-		sweepQueue unpacked dormant pastStorms spentTokens waits deferred backedUpPercents judged tombstones`,
+		sweepQueue table dormant pastStorms spentTokens waits deferred backedUpPercents judged tombstones`,
 	"begun anew in the child, in divide": `
 		group outbox leases history parentsAnnounces traffic reservations slotCensus`,
 	"right in both halves as it is": `

@@ -6,6 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -64,8 +65,11 @@ func (s *Shard) sweep(unbounded bool) {
 	if !s.frame.Policy.Follows(model.CountByProof) {
 		expirePeers = level3{s}.expirePeers
 	}
-	s.swarms.Sweep(dueAtMs, records, func(sw *swarms.Swarm) (empty bool) {
-		expirePeers(sw, listedSinceMs, horizonMs)
+	rules := swarms.Sweeper{DueAtMs: dueAtMs, Records: records, IsQuiet: s.quietRecords(listedSinceMs, horizonMs)}
+	rules.Expire = func(sw *swarms.Swarm, quiet bool) (empty bool) {
+		if !quiet {
+			expirePeers(sw, listedSinceMs, horizonMs)
+		}
 		s.watch.SweepAudits(sw, horizonMs)
 		if inUse := sw.Watched || sw.HasCanaries; sw.Buffer != nil && !inUse && sw.Buffer.Expire(horizonMs, &s.frame.Policy) {
 			sw.Buffer = nil
@@ -75,7 +79,8 @@ func (s *Shard) sweep(unbounded bool) {
 			s.watch.ForgetTrials(sw)
 		}
 		return empty
-	})
+	}
+	s.swarms.Sweep(&rules)
 }
 
 // TickRequest is Tick's request.
@@ -113,6 +118,20 @@ func (w *Work) Code(c *codec.Coder) {
 	codec.Int(c, &w.Open)
 	if codec.Tail(c, w.SpentTokens || w.DeferredCharges) {
 		codec.Flags(c, &w.SpentTokens, &w.DeferredCharges)
+	}
+}
+
+// quietRecords returns a test for the records that expirePeers surely leaves alone.
+func (s *Shard) quietRecords(listedSinceMs, horizonMs int64) func(*swarms.Peer, []byte) bool {
+	endedAtMs, replacedAtMs := s.frame.Clock.Ago(2*window.ListedMs(&s.frame.Policy)), s.frame.Clock.Ago(s.frame.Policy.DueAfterMs())
+	return func(p *swarms.Peer, counted []byte) bool {
+		sinceMs := endedAtMs
+		if p.Listed() {
+			sinceMs = listedSinceMs
+		} else if p.Flags&swarms.FlagReplaced != 0 {
+			sinceMs = replacedAtMs
+		}
+		return p.HeardAtMs >= max(sinceMs, horizonMs) && (p.StaleMs == 0 || !account.HoldsAway(counted))
 	}
 }
 

@@ -35,7 +35,13 @@ func (b *Buffer) Code(c *codec.Coder) {
 	codec.Int(c, &b.revisitAtMs)
 	codec.Int(c, &b.waitedAtMs)
 	codec.Int(c, &b.lastEndMs)
-	codec.ImmutableBytes(c, &b.scorerState)
+	if c.Decoding() {
+		var state []byte
+		codec.Borrowed(c, &state)
+		b.scorerState = append(b.scorerState[:0], state...)
+	} else {
+		codec.ImmutableBytes(c, &b.scorerState)
+	}
 	codec.Optional(c, &b.sealed)
 	b.codeSessions(c)
 	codec.Uint(c, &b.sessionsEver)
@@ -61,6 +67,13 @@ func (b *Buffer) Code(c *codec.Coder) {
 	if c.Decoding() && c.Err() == nil {
 		b.moveToColdStore()
 	}
+}
+
+// Recycle empties the buffer, and keeps memory for the next that is decoded into it. No draft or snapshot may have seen it.
+func (b *Buffer) Recycle() {
+	claims, state := b.claims.first.claims[:0], b.scorerState[:0]
+	*b = Buffer{}
+	b.claims.first.claims, b.scorerState = claims, state
 }
 
 func codePointers[T any, P codec.Pointer[T]](c *codec.Coder, v *[]*T) {

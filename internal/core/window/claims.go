@@ -116,12 +116,12 @@ func (l *claimList) joined() []evidence.Claim {
 	return claims
 }
 
-// Code implements codec.Value, as a plain list.
+// Code implements codec.Value, as a plain list. Decoding uses the first page's memory, so no view may share that.
 func (l *claimList) Code(c *codec.Coder) {
 	switch {
 	case c.Decoding():
 		n := codec.Len(c, 0)
-		*l = claimList{first: claimPage{claims: slices.Grow([]evidence.Claim(nil), min(n, pageClaims))}}
+		*l = claimList{first: claimPage{claims: slices.Grow(l.first.claims[:0], min(n, pageClaims))}}
 		for i := 0; i < n && c.Err() == nil; i++ {
 			l.add(&evidence.Claim{})
 			l.at(i).Code(c)

@@ -15,9 +15,16 @@ func (b *Buffer) AtRest() bool {
 	return !pending && b.isSmallAndUnwitnessed()
 }
 
+// IsWitnessed reports whether the buffer knows of any session, audit or trial.
+func (b *Buffer) IsWitnessed() bool {
+	return len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.subjects)+len(b.drawn) > 0
+}
+
+// TakesOnlyClaims reports whether an announce without a claim or padding would change nothing in it, and learn nothing from it.
+func (b *Buffer) TakesOnlyClaims() bool { return !b.IsWitnessed() && len(b.outcomes) == 0 }
+
 func (b *Buffer) isSmallAndUnwitnessed() bool {
-	witnessed := len(b.sessions)+len(b.coldStore.entries)+len(b.audits)+len(b.subjects)+len(b.drawn) > 0
-	return !witnessed && len(b.scorerState) <= restingStateBytesMax && b.claims.len() <= waitingClaimsMax
+	return !b.IsWitnessed() && len(b.scorerState) <= restingStateBytesMax && b.claims.len() <= waitingClaimsMax
 }
 
 // OnlyAwaitsTime reports whether the buffer is small, and needs nothing until its next window is due. That window is
@@ -42,4 +49,9 @@ func (q *windowQueue) Claimants() iter.Seq[model.MemberID] {
 			}
 		}
 	}
+}
+
+// Touch reads the fields that an announce will, and so fetches them into the cache.
+func (b *Buffer) Touch() int64 {
+	return int64(b.claims.len()+len(b.outcomes)+len(b.audits)+len(b.subjects)+len(b.drawn)) + int64(b.claimsTaken)
 }

@@ -48,12 +48,9 @@ func (s *Registry) AddRecord(sw *swarms.Swarm, p *swarms.Peer) int32 {
 
 // countSpares adds each of a swarm's spare records to its member's count, sign times.
 func (s *Registry) countSpares(sw *swarms.Swarm, sign int) {
-	for i := range sw.End() {
-		if p := sw.At(i); p.Older != swarms.NoPeer {
-			s.Spares[p.Member] += sign
-			if s.Spares[p.Member] == 0 {
-				delete(s.Spares, p.Member)
-			}
+	for member := range sw.Spares() {
+		if s.Spares[member] += sign; s.Spares[member] == 0 {
+			delete(s.Spares, member)
 		}
 	}
 }
@@ -181,7 +178,7 @@ func (s *Registry) CountRecords(sw *swarms.Swarm) {
 	s.ListedPeers += sw.ListedCount()
 	s.countSpares(sw, +1)
 	for _, i := range sw.List(swarms.RoleLeecher) {
-		if member := sw.At(i).Member; sw.LeecherOf(member) == i {
+		if member := sw.MemberAt(i); sw.LeecherOf(member) == i {
 			s.countDownload(member, +1)
 		}
 	}

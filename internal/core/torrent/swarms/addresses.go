@@ -3,6 +3,7 @@ package swarms
 import (
 	"encoding/binary"
 	"iter"
+	"math/bits"
 	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -12,8 +13,8 @@ const (
 	// addressesIndexedFrom is the size from which a swarm gets an addressIndex. Chosen: below it
 	// a walk over the records takes a few microseconds.
 	addressesIndexedFrom = 256
-	// addressBuckets is chosen: a chain is then about 60 entries long in a storm of 60,000.
-	addressBuckets = 1024
+	// An index begins with 2 to 4 records for each bucket, and is made anew at recordsPerBucketMax. A key has bits for bucketsMax.
+	recordsPerBucketMax, bucketsMax = 16, 1 << 15
 	// lookupsMax is derived: one chain can hold a whole swarm, and that many walks along it cost about one over the records.
 	lookupsMax = 64
 )
@@ -25,7 +26,7 @@ const (
 // record under an address that the record has lost. It is no part of a snapshot.
 type addressIndex struct {
 	// A link is one more than a position in entries, so that zero ends a chain.
-	heads   [addressBuckets]int32
+	heads   []int32
 	entries []addressEntry // two for each record
 }
 
@@ -43,7 +44,7 @@ func keyOf(endpoint netip.AddrPort) addressKey {
 	return addressKey{uint16(hash) | 1<<15, endpoint.Port()}
 }
 
-func (x *addressIndex) head(key addressKey) *int32 { return &x.heads[key.hash%addressBuckets] }
+func (x *addressIndex) head(key addressKey) *int32 { return &x.heads[int(key.hash)&(len(x.heads)-1)] }
 
 func (x *addressIndex) set(entry int32, key addressKey) {
 	e := &x.entries[entry]
@@ -83,8 +84,9 @@ func (sw *Swarm) indexedAddresses() *addressIndex {
 	if len(sw.peers) < addressesIndexedFrom {
 		return nil
 	}
-	if sw.addresses == nil {
-		sw.addresses = &addressIndex{entries: make([]addressEntry, 0, 2*len(sw.peers))}
+	if x := sw.addresses; x == nil || len(sw.peers) > recordsPerBucketMax*len(x.heads) && len(x.heads) < bucketsMax {
+		buckets := min(1<<bits.Len(uint(len(sw.peers)/4)), bucketsMax)
+		sw.addresses = &addressIndex{heads: make([]int32, buckets), entries: make([]addressEntry, 0, 2*len(sw.peers))}
 	}
 	x := sw.addresses
 	for i := len(x.entries) / 2; i < len(sw.peers); i++ {
@@ -101,7 +103,7 @@ func (sw *Swarm) RecordsNear(endpoints []netip.AddrPort) iter.Seq[*Peer] {
 		x := sw.indexedAddresses()
 		if x == nil || len(endpoints) > lookupsMax {
 			for i := range sw.peers {
-				if !yield(&sw.peers[i]) {
+				if !yield(sw.At(int32(i))) {
 					return
 				}
 			}

@@ -70,7 +70,12 @@ func grown[T any](items []T, length int) []T {
 	return slices.Grow(items, length-len(items))[:length]
 }
 
+// Contact returns what a peer list needs of a record. Only a storm asks for ContactHasOlder, so a packed swarm may leave that out.
 func (sw *Swarm) Contact(i int32) Contact {
+	if sw.isUnread(i) {
+		k := sw.body.key(int(i))
+		return contactOf(&Peer{address: k.address(), Role: k.role(), Flags: k.flags(), Older: NoPeer})
+	}
 	if sw.contacts == nil || int(i) >= len(sw.contacts.byRecord) {
 		return contactOf(&sw.peers[i])
 	}

@@ -71,7 +71,7 @@ func (e *Endpoints) Listens6() bool { return e.V6[16]|e.V6[17] != 0 }
 // others get room for both families.
 func (sw *Swarm) EndpointsOf(p *Peer) Endpoints {
 	if p.Flags&FlagWide != 0 {
-		return sw.wide[binary.LittleEndian.Uint32(p.address[:])]
+		return sw.wideAt(binary.LittleEndian.Uint32(p.address[:]))
 	}
 	return Endpoints{V4: p.address}
 }
@@ -80,13 +80,12 @@ func (sw *Swarm) EndpointsOf(p *Peer) Endpoints {
 func (sw *Swarm) SetEndpoints(p *Peer, e Endpoints) {
 	switch {
 	case p.Flags&FlagWide != 0:
-		sw.wide[binary.LittleEndian.Uint32(p.address[:])] = e
+		sw.setWide(binary.LittleEndian.Uint32(p.address[:]), &e)
 	case e.V6 == [18]byte{} && e.silentMs == 0:
 		p.address = e.V4
 	default:
 		p.Flags, p.address = p.Flags|FlagWide, [6]byte{}
-		binary.LittleEndian.PutUint32(p.address[:], uint32(len(sw.wide)))
-		sw.wide = append(sw.wide, e)
+		binary.LittleEndian.PutUint32(p.address[:], sw.addWide(&e))
 	}
 }
 

@@ -23,27 +23,32 @@ const packedBytesPerPiece = 8 << 10
 // Two snapshots may be under way, as when a backup meets one. A third sets aside all that
 // the first still needs, so that one which was given up costs nothing for long.
 func (s *Store) LazySnapshot(codeHead func(*codec.Coder)) iter.Seq[[]byte] {
-	q := s.sweepQueue
+	t := s.table
 	f := &shardSnapshot{
 		counters: s.Counters, level: uint8(s.Policy.FeatureLevel()), out: codec.NewLazySnapshotter(),
-		swarms: make([]swarmSnapshot, 0, len(s.unpacked)), queue: q, next: q.first, end: q.end, changed: map[rowNumber][]byte{},
+		table: t, queue: s.sweepQueue, done: make([]uint64, t.made/64+1), open: map[rowID]*swarmSnapshot{}, changed: map[rowID][]byte{},
 	}
 	codeHead(&f.out.Coder)
-	codec.Len(&f.out.Coder, q.len())
-	for sw := range s.Unpacked() {
+	codec.Len(&f.out.Coder, s.Len())
+	for _, o := range t.objects {
+		sw := o.swarm
+		if sw == nil {
+			continue
+		}
 		if sw.snapshotted != nil {
 			release(&sw.snapshotted.earlier)
 		}
-		f.swarms = append(f.swarms, swarmSnapshot{shard: f, swarm: sw, row: sw.row, records: int32(len(sw.peers)), earlier: sw.snapshotted})
-		sw.snapshotted = &f.swarms[len(f.swarms)-1]
+		sw.snapshotted = &swarmSnapshot{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.snapshotted}
+		f.open[sw.row] = sw.snapshotted
+		f.passOver(sw.row)
 	}
-	if len(q.snapshots) == 2 {
-		for n := range q.all() {
-			q.snapshots[0].preservePacked(n)
+	if len(t.snapshots) == 2 {
+		for _, id := range t.snapshots[0].queue {
+			t.snapshots[0].preservePacked(id)
 		}
-		q.snapshots = slices.Delete(q.snapshots, 0, 1)
+		t.snapshots = slices.Delete(t.snapshots, 0, 1)
 	}
-	q.snapshots = append(q.snapshots, f)
+	t.snapshots = append(t.snapshots, f)
 	return f.writePieces
 }
 
@@ -52,11 +57,12 @@ type shardSnapshot struct {
 	counters *counters // not a later one, if the shard is restored meanwhile
 	level    uint8
 	out      *codec.LazySnapshotter
-	swarms   []swarmSnapshot // those that were unpacked
-	// Of the packed swarms in the queue's rows from next up to end, changed has those that may no longer be as they were.
-	queue     *swarmQueue
-	next, end rowNumber
-	changed   map[rowNumber][]byte
+	table    *table
+	queue    []rowID // the swarms that it has yet to yield
+	// done has a bit for each row that it does not need. Those of queue are then in open, or encoded in changed.
+	done    []uint64
+	open    map[rowID]*swarmSnapshot
+	changed map[rowID][]byte
 }
 
 // swarmSnapshot is the part of a swarm that a snapshot has yet to yield.
@@ -68,55 +74,75 @@ type swarmSnapshot struct {
 	// head is all but the records, once that was about to change.
 	head        *codec.LazySnapshotter
 	headYielded bool
-	row         rowNumber
 	// Of the records from next up to records, changed has those that are no longer as they were.
 	next, records int32
 	changed       map[int32][]byte
 }
 
 func (f *shardSnapshot) writePieces(yield func([]byte) bool) {
-	wanted := f.out.WritePieces(yield)
-	for i := range f.swarms {
-		snapshotted := &f.swarms[i]
-		wanted = wanted && f.writePacked(snapshotted.row, yield) && snapshotted.writePieces(yield)
-		f.next = snapshotted.row + 1
-		for link := &snapshotted.swarm.snapshotted; *link != nil; link = &(*link).earlier {
-			if *link == snapshotted {
-				*link = snapshotted.earlier
-				break
-			}
+	wanted, c := f.out.WritePieces(yield), &f.out.Coder
+	for step := 0; wanted && len(f.queue) > 0; step++ {
+		if step%sweepAhead == 0 {
+			f.table.fetchBodies(f.queue[:min(sweepAhead, len(f.queue))])
 		}
-		*snapshotted = swarmSnapshot{}
-	}
-	if wanted {
-		f.writePacked(f.end, yield)
-	}
-	f.queue.snapshots = slices.DeleteFunc(f.queue.snapshots, func(other *shardSnapshot) bool { return other == f })
-}
-
-// writePacked yields the swarms up to a row.
-func (f *shardSnapshot) writePacked(until rowNumber, yield func([]byte) bool) bool {
-	for c := &f.out.Coder; f.next != until; {
-		if encoded, ok := f.changed[f.next]; ok {
-			codec.Fixed(c, encoded)
+		id := f.queue[0]
+		f.queue = f.queue[1:]
+		if f.needs(id) {
+			f.table.encodePacked(c, f.table.row(id))
+			f.passOver(id)
+		} else if snapshotted := f.open[id]; snapshotted != nil {
+			wanted = snapshotted.writePieces(yield)
+			snapshotted.leave()
+			delete(f.open, id)
 		} else {
-			r := f.queue.row(f.next)
-			r.hash.Code(c)
-			codec.Fixed(c, f.queue.encoding(r))
+			codec.Fixed(c, f.changed[id])
+			delete(f.changed, id)
 		}
-		f.next++
-		if full := len(c.Buffer()) >= packedBytesPerPiece; (full || f.next == until) && !f.out.WritePieces(yield) {
-			return false
+		if wanted && (len(c.Buffer()) >= packedBytesPerPiece || len(f.queue) == 0) {
+			wanted = f.out.WritePieces(yield)
 		}
 	}
-	return true
+	for _, snapshotted := range f.open {
+		snapshotted.leave()
+	}
+	f.table.snapshots = slices.DeleteFunc(f.table.snapshots, func(other *shardSnapshot) bool { return other == f })
 }
 
-// preservePacked comes before a command unpacks a swarm.
-func (f *shardSnapshot) preservePacked(n rowNumber) {
-	awaited := n-f.next < f.end-f.next
-	if r := f.queue.row(n); awaited && !r.unpacked && f.changed[n] == nil {
-		f.changed[n] = slices.Concat(r.hash[:], f.queue.encoding(r))
+func (f *shardSnapshot) needs(id rowID) bool {
+	return int(id/64) < len(f.done) && f.done[id/64]>>(id%64)&1 == 0
+}
+
+func (f *shardSnapshot) passOver(id rowID) {
+	if int(id/64) < len(f.done) {
+		f.done[id/64] |= 1 << (id % 64)
+	}
+}
+
+// preservePacked comes before a command opens, changes or removes a row.
+func (t *table) preservePacked(id rowID) {
+	for _, f := range t.snapshots {
+		f.preservePacked(id)
+	}
+}
+
+func (f *shardSnapshot) preservePacked(id rowID) {
+	if f.needs(id) {
+		r := f.table.row(id)
+		c := codec.Encoder(make([]byte, 0, f.table.bodies.Cap(r.body)*5/4+recordBytesUsual))
+		c.SetLevel(f.level)
+		f.table.encodePacked(&c, r)
+		f.changed[id] = c.Buffer()
+		f.passOver(id)
+	}
+}
+
+// leave tells the swarm that the snapshot needs it no more.
+func (f *swarmSnapshot) leave() {
+	for link := &f.swarm.snapshotted; *link != nil; link = &(*link).earlier {
+		if *link == f {
+			*link = f.earlier
+			return
+		}
 	}
 }
 
@@ -125,7 +151,7 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 	f.headYielded = true
 	if f.head == nil {
 		f.swarm.codeHead(&out.Coder)
-	} else if !f.head.WritePieces(yield) {
+	} else if !out.WritePieces(yield) || !f.head.WritePieces(yield) {
 		return false
 	}
 	codec.Len(&out.Coder, int(f.records))
@@ -164,7 +190,7 @@ func (sw *Swarm) Edit(i int32) *Peer {
 	for f := sw.snapshotted; f != nil; f = f.earlier {
 		f.preserveRecord(i)
 	}
-	return &sw.peers[i]
+	return sw.At(i)
 }
 
 func (f *swarmSnapshot) preserveRecord(i int32) {

@@ -6,35 +6,107 @@ import (
 	"testing"
 	"unsafe"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
-func TestTheQueueAgreesWithAMapWhileItsRowNumbersWrap(t *testing.T) {
-	if size := unsafe.Sizeof(row{}); size != 56 {
+func TestTheTableAgreesWithAMapWhileItsRowsAreUsedAgain(t *testing.T) {
+	if size := unsafe.Sizeof(row{}); size != 64 {
 		t.Errorf("a row takes %d bytes", size)
 	}
-	const nearTheEnd = 1<<32 - 4*pageRows
-	q, random := &swarmQueue{first: nearTheEnd, end: nearTheEnd}, rand.New(rand.NewPCG(1, 2))
-	bodies := map[model.InfoHash][]byte{}
+	rows, random := newTable(), rand.New(rand.NewPCG(1, 2))
+	bodies, queue := map[model.InfoHash][]byte{}, []rowID(nil)
 	for step := range 60_000 {
 		hash := model.InfoHash{3: byte(random.IntN(12)), 19: byte(random.Uint32())}
-		n, found := q.find(&hash)
-		if found != (bodies[hash] != nil) || found && !bytes.Equal(q.bodies.Get(q.row(n).body), bodies[hash]) {
+		id, found := rows.find(&hash)
+		if found != (bodies[hash] != nil) || found && !bytes.Equal(rows.bodies.Get(rows.row(id).body), bodies[hash]) {
 			t.Fatalf("step %d: %v is found: %t, or has another body", step, hash, found)
 		}
-		// The queue fills and empties in turn.
-		if shrinks := step/10_000%2 == 1; q.len() > 0 && (random.IntN(4) == 0) != shrinks {
-			q.setBody(q.first, nil)
-			delete(bodies, q.pop().hash)
+		// The table fills and empties in turn.
+		if shrinks := step/10_000%2 == 1; len(queue) > 0 && (random.IntN(4) == 0) != shrinks {
+			first := rows.row(queue[0]).hash
+			rows.unindex(&first)
+			rows.remove(queue[0])
+			delete(bodies, first)
+			queue = queue[1:]
 			continue
 		}
 		if !found {
-			n = q.push(row{hash: hash})
+			sw := &Swarm{Hash: hash}
+			rows.add(sw)
+			id, queue = sw.row, append(queue, sw.row)
 		}
 		bodies[hash] = bytes.Repeat([]byte{byte(step), byte(step >> 8)}, 1+random.IntN(300))
-		q.setBody(n, bodies[hash])
+		copy(rows.resizeBody(id, len(bodies[hash])), bodies[hash])
 	}
-	if q.len() != len(bodies) || q.end >= nearTheEnd {
-		t.Errorf("%d rows for %d swarms, up to number %d", q.len(), len(bodies), q.end)
+	if inUse := int(rows.made) - len(rows.free); inUse != len(bodies) || rows.made > 12*256 {
+		t.Errorf("%d of %d rows are in use for %d swarms", inUse, rows.made, len(bodies))
+	}
+}
+
+// A field that is added to Peer must be added here, and so to the body and the snapshot.
+func randomRecord(random *rand.Rand) Peer {
+	some := func() uint32 { return []uint32{0, 0, 1, 1<<32 - 1, random.Uint32()}[random.IntN(5)] }
+	return Peer{
+		model.MemberID(some()), model.PeerID{0: byte(some()), 7: "--x"[random.IntN(3)], 8: byte(some()), 19: byte(some())}, [6]byte{0: 1, 5: byte(some())},
+		Role(some() % 4), peerFlags(some()), int32(some() % packedRecordsMax), 0, some(), some(), some(),
+		Passkeys{model.PasskeyHash(some()), model.PasskeyHash(some())}, window.ClaimID(some()), 0,
+		Activity{some(), uint16(some()), uint16(some()), uint16(some()), AgentID(random.Uint32())}, int64(some())<<16 | int64(uint16(some())),
+	}
+}
+
+func TestABodyKeepsEveryFieldOfARecord(t *testing.T) {
+	random, known := rand.New(rand.NewPCG(5, 6)), new(clients)
+	for range 4 * clientsMax {
+		p := randomRecord(random)
+		account, b := []byte("account")[:random.IntN(8)], body{make([]byte, 1+keyBytes+detailBytes), 1}
+		tail, extrasBit := b.write(0, &p, known, nil)
+		b.key(0).setEnd(uint16(len(tail)+len(account)) | extrasBit)
+		b.bytes = append(append(b.bytes, tail...), account...)
+		var read Peer
+		if got := b.read(0, &read, known); !p.fitsInABody() || read != p || !bytes.Equal(got, account) {
+			t.Fatalf("%+v with %q came back as %+v with %q", p, account, read, got)
+		}
+	}
+	if len(known.all) != clientsMax {
+		t.Errorf("%d clients have numbers", len(known.all))
+	}
+}
+
+func TestARecordIsCodedQuicklyAsItIsPlainly(t *testing.T) {
+	random, page, quickly := rand.New(rand.NewPCG(7, 8)), new(codec.Page), 0
+	const records = 50_000
+	for range records {
+		p := randomRecord(random)
+		switch random.IntN(8) {
+		case 0:
+			p.Member, p.Position = model.MemberID(random.Uint64()>>random.IntN(16)), int32(random.Uint32())
+		case 1:
+			p.HeardAtMs = int64(random.Uint64()) >> random.IntN(16)
+		case 2, 3:
+			p.Flags, p.StaleMs, p.Claim, p.EarnedMs, p.Activity.UnlistedSec, p.Passkeys.Former = 0, 0, 0, 0, 0, model.PasskeyNone
+		}
+		quick, plain := codec.Encoder(nil), codec.Encoder(nil)
+		p.codeFields(&quick, page)
+		if p.codePlainly(&plain); !bytes.Equal(quick.Buffer(), plain.Buffer()) {
+			t.Fatalf("%+v is encoded as %x, and plainly as %x", p, quick.Buffer(), plain.Buffer())
+		}
+		input := append(plain.Buffer(), make([]byte, random.IntN(200))...)
+		for range random.IntN(2) * random.IntN(12) { // damage
+			input[random.IntN(len(input))] |= byte(random.IntN(2)<<7 | random.IntN(2))
+		}
+		var got, want Peer
+		quick, plain = codec.Decoder(input), codec.Decoder(input)
+		if !got.decodeQuickly(&quick, page) {
+			continue
+		}
+		if want.codePlainly(&plain); plain.Err() != nil || got != want || len(quick.Buffer()) != len(plain.Buffer()) {
+			t.Fatalf("%x is decoded as %+v, and plainly as %+v: %v", input, got, want, plain.Err())
+		}
+		quickly++
+	}
+	if quickly < records/3 {
+		t.Errorf("only %d were decoded quickly", quickly)
 	}
 }

@@ -6,64 +6,97 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// previewed is how far the preview of one announce has come.
+type previewed struct {
+	member model.MemberID
+	hash   uint64
+	row    *row
+	// swarm is set if it is open, and then peer once that is known.
+	swarm  *Swarm
+	peer   *Peer
+	number uint32 // in a storm, plus one
+}
+
 // Preview fetches into the cache what the announces among some commands will read.
 //
 // An announce finds its swarm, reads it, and finds its record there. Each step misses
 // the cache and needs the one before, which is half the time of applying it. Here one
 // step is taken for all the announces before the next, so that their misses overlap.
 func (s *Store) Preview(commands [][]byte, announceCode byte) (sum int64) {
-	var scratch [fsm.PreviewMax]struct {
-		member model.MemberID
-		hash   model.InfoHash
-		swarm  *Swarm
-		peer   *Peer
-		packed *row
-		number uint32 // in a storm, plus one
-	}
-	ahead := scratch[:0]
+	var scratch [fsm.PreviewMax]previewed
+	t, ahead := s.table, scratch[:0]
 	for _, command := range commands {
 		if len(command) > 0 && command[0] == announceCode {
 			ahead = ahead[:len(ahead)+1]
+			var hash model.InfoHash
 			a, c := &ahead[len(ahead)-1], codec.Decoder(command[1:])
 			a.member.Code(&c) // An encoded model.Announce begins with these two.
-			a.hash.Code(&c)
+			hash.Code(&c)
+			a.hash = hashOf(&hash)
 		}
 	}
 	for i := range ahead {
-		ahead[i].swarm = s.unpacked[ahead[i].hash]
+		sum += int64(t.index.Touch(ahead[i].hash))
 	}
-	q := s.sweepQueue
 	for i := range ahead {
-		if a := &ahead[i]; a.swarm == nil && q.index != nil {
-			sum += int64(q.index[indexTag(&a.hash)&uint64(len(q.index)-1)])
+		if position := t.index.Guess(ahead[i].hash); position >= 0 {
+			ahead[i].row = t.row(rowID(position))
 		}
 	}
 	for i := range ahead {
-		if a := &ahead[i]; a.swarm == nil {
-			if n, found := q.find(&a.hash); found {
-				a.packed = q.row(n)
-			}
+		if a := &ahead[i]; a.row != nil {
+			a.swarm = t.swarmOf(a.row)
+		}
+	}
+	return sum + t.previewPacked(ahead) + s.previewOpen(ahead)
+}
+
+func (t *table) previewPacked(ahead []previewed) (sum int64) {
+	for i := range ahead {
+		if r := ahead[i].row; r != nil && r.body != 0 {
+			sum += int64(t.bodies.Touch(r.body, 1+keyBytes*int(r.records)))
 		}
 	}
 	for i := range ahead {
-		sum += q.touch(ahead[i].packed)
+		r := ahead[i].row
+		if r == nil || r.body == 0 {
+			continue
+		}
+		b := t.bodyOf(r)
+		factsAt := b.tailAt(b.records)
+		sum += int64(b.bytes[factsAt] + b.bytes[len(b.bytes)-1])
+		if own := int(b.newestBefore(b.records, ahead[i].member)); own != NoPeer {
+			sum += touchLines(b.detail(own)[:]) + touchLines(b.bytes[b.tailAt(own):b.tailAt(own+1)])
+		}
 	}
+	return sum
+}
+
+func (s *Store) previewOpen(ahead []previewed) (sum int64) {
 	for i := range ahead {
 		if sw := ahead[i].swarm; sw != nil { // one field in each of its cache lines
-			sum += sw.Size + sw.Watches + int64(len(sw.peers)+len(sw.wide)+len(sw.index)) + sw.pendingAtMs
+			sum += sw.sweptAtMs + sw.Size + sw.Watches + int64(len(sw.peers)+len(sw.wide)+sw.index.Cap()) + sw.pendingAtMs + int64(len(sw.Held))
 		}
 	}
 	for i := range ahead {
 		if a := &ahead[i]; a.swarm != nil {
-			if record := a.swarm.NewestOf(a.member); record != NoPeer {
+			sum += int64(a.swarm.index.Touch(model.Mix(uint64(a.member))))
+			if a.swarm.Buffer != nil {
+				sum += a.swarm.Buffer.Touch()
+			}
+		}
+	}
+	for i := range ahead {
+		if a := &ahead[i]; a.swarm != nil {
+			if record := a.swarm.index.Guess(model.Mix(uint64(a.member))); record != NoPeer {
 				a.peer = &a.swarm.peers[record]
-				sum += a.peer.HeardAtMs
+				sum += int64(a.peer.Member) + a.peer.HeardAtMs
 			}
 		}
 	}
 	for i := range ahead {
 		if p := ahead[i].peer; p != nil && s.Counters.V1 == nil {
-			sum += int64(len(s.Counters.Get(p)))
+			sum += touchLines(s.Counters.Get(p))
 		}
 	}
 	for i := range ahead {
@@ -81,14 +114,11 @@ func (s *Store) Preview(commands [][]byte, announceCode byte) (sum int64) {
 	return sum
 }
 
-// touch reads each cache line of the body of r, which may be nil.
-func (q *swarmQueue) touch(r *row) (sum int64) {
+// touchLines reads each cache line of some bytes.
+func touchLines(bytes []byte) (sum int64) {
 	const lineBytes = 64
-	if r == nil {
-		return 0
-	}
-	for at, body := 0, q.bodies.Get(r.body); at < len(body); at += lineBytes {
-		sum += int64(body[at])
+	for at := 0; at < len(bytes); at += lineBytes {
+		sum += int64(bytes[at] + bytes[min(at+lineBytes, len(bytes))-1])
 	}
 	return sum
 }

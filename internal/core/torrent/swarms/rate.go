@@ -1,8 +1,6 @@
 package swarms
 
 import (
-	"math"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -58,12 +56,4 @@ func (r *rate) Count(nowMs int64) {
 func (r rate) perMinute(nowMs int64) int64 {
 	r = r.at(nowMs)
 	return int64(r.current) + int64(r.previous)*(minuteMs-nowMs%minuteMs)/minuteMs
-}
-
-// mayBeHot reports whether a packed swarm may have a place among the hottest so far.
-func (r *row) mayBeHot(hot []HotTorrent, nowMs int64) bool {
-	if r.announces == 0 || uint16(nowMs/minuteMs)-r.minute > 1 {
-		return false
-	}
-	return len(hot) < hotTorrentsMax || r.announces == math.MaxUint8 || int64(r.announces) > hot[len(hot)-1].AnnouncesPerMin
 }

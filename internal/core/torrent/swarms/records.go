@@ -10,8 +10,8 @@ import (
 // Find returns the record or alias of a peer id, or NoPeer.
 func (sw *Swarm) Find(member model.MemberID, id *model.PeerID) int32 {
 	i := sw.NewestOf(member)
-	for i != NoPeer && sw.peers[i].ID != *id {
-		i = sw.peers[i].Older
+	for i != NoPeer && sw.At(i).ID != *id {
+		i = sw.At(i).Older
 	}
 	return i
 }
@@ -24,9 +24,9 @@ func (sw *Swarm) LatestOf(member model.MemberID) int32 {
 // LatestExcept is LatestOf without some records.
 func (sw *Swarm) LatestExcept(member model.MemberID, skip func(*Peer) bool) int32 {
 	latest := int32(NoPeer)
-	for i := sw.NewestOf(member); i != NoPeer; i = sw.peers[i].Older {
-		p := &sw.peers[i]
-		later := latest == NoPeer || p.HeardAtMs > sw.peers[latest].HeardAtMs
+	for i := sw.NewestOf(member); i != NoPeer; i = sw.At(i).Older {
+		p := sw.At(i)
+		later := latest == NoPeer || p.HeardAtMs > sw.At(latest).HeardAtMs
 		if p.Role != RoleAlias && !skip(p) && later {
 			latest = i
 		}
@@ -42,7 +42,7 @@ func (sw *Swarm) ListensAt(p *Peer, addr netip.AddrPort) bool {
 
 // RecordsOf counts a member's records.
 func (sw *Swarm) RecordsOf(member model.MemberID) (records int) {
-	for i := sw.NewestOf(member); i != NoPeer; i = sw.peers[i].Older {
+	for i := sw.NewestOf(member); i != NoPeer; i = sw.At(i).Older {
 		records++
 	}
 	return records
@@ -50,8 +50,8 @@ func (sw *Swarm) RecordsOf(member model.MemberID) (records int) {
 
 // Any reports whether some record passes a test.
 func (sw *Swarm) Any(test func(*Peer) bool) bool {
-	for i := range sw.peers {
-		if test(&sw.peers[i]) {
+	for i := range sw.End() {
+		if test(sw.At(i)) {
 			return true
 		}
 	}
@@ -60,8 +60,8 @@ func (sw *Swarm) Any(test func(*Peer) bool) bool {
 
 // WasPaidBy reports whether any of a member's records has paid. A client that restarts gets a new one.
 func (sw *Swarm) WasPaidBy(member model.MemberID) bool {
-	for i := sw.NewestOf(member); i != NoPeer; i = sw.peers[i].Older {
-		if sw.peers[i].Flags&FlagShownSeeders != 0 {
+	for i := sw.NewestOf(member); i != NoPeer; i = sw.At(i).Older {
+		if sw.At(i).Flags&FlagShownSeeders != 0 {
 			return true
 		}
 	}
@@ -71,14 +71,14 @@ func (sw *Swarm) WasPaidBy(member model.MemberID) bool {
 // HeardSince reports whether any of a member's records has been heard since a time.
 func (sw *Swarm) HeardSince(member model.MemberID, atMs int64) bool {
 	latest := sw.LatestOf(member)
-	return latest != NoPeer && sw.peers[latest].HeardAtMs >= atMs
+	return latest != NoPeer && sw.At(latest).HeardAtMs >= atMs
 }
 
 // LeecherOf returns the member's newest listed leecher, or NoPeer.
 func (sw *Swarm) LeecherOf(member model.MemberID) int32 {
 	i := sw.NewestOf(member)
-	for i != NoPeer && sw.peers[i].Role != RoleLeecher {
-		i = sw.peers[i].Older
+	for i != NoPeer && sw.roleAt(i) != RoleLeecher {
+		i = sw.At(i).Older
 	}
 	return i
 }

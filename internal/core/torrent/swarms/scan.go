@@ -27,8 +27,8 @@ func (k *ScanCursor) Code(c *codec.Coder) {
 
 // resume returns the front of the queue if the cursor's swarm has left it, since all before it have too.
 func (s *Store) resume(k *ScanCursor) (position, unread int) {
-	for i := min(k.position, s.sweepQueue.len()-1); i >= 0; i-- {
-		if n := s.sweepQueue.first + rowNumber(i); s.sweepQueue.row(n).hash == k.hash && s.swarmAt(n).sweptAtMs == k.sweptAtMs {
+	for i := min(k.position, s.Len()-1); i >= 0; i-- {
+		if r := s.table.row(s.sweepQueue[i]); r.hash == k.hash && s.table.sweptAtMs(r) == k.sweptAtMs {
 			return i, k.unread
 		}
 	}
@@ -36,15 +36,17 @@ func (s *Store) resume(k *ScanCursor) (position, unread int) {
 }
 
 // Scan visits listed peers until it has read so many records or visit returns false. It returns nil after the last.
+// visit may find a packed swarm's Buffer nil.
 func (s *Store) Scan(from *ScanCursor, records int, visit func(*Swarm, *Peer) bool) *ScanCursor {
-	for i, unread := s.resume(from); i < s.sweepQueue.len(); i++ {
+	for i, unread := s.resume(from); i < s.Len(); i++ {
 		s.Settle(0)
-		sw := s.swarmAt(s.sweepQueue.first + rowNumber(i))
+		s.pauseAt(i)
+		sw := s.open(s.sweepQueue[i])
 		if unread <= 0 || unread > len(sw.peers) {
 			unread = len(sw.peers)
 		}
 		for records--; unread > 0 && records > 0; unread, records = unread-1, records-1 {
-			if p := &sw.peers[unread-1]; p.Listed() && !visit(sw, p) {
+			if p := sw.At(int32(unread - 1)); p.Listed() && !visit(sw, p) {
 				records = 1
 			}
 		}

@@ -19,27 +19,24 @@ const (
 // scheduled is a swarm's entry in a schedule.
 type scheduled struct {
 	pendingAtMs int64
-	row         rowNumber
-	weight      int32 // that of its buffer, while the swarm is packed
+	row         rowID
+	weight      int32 // that of its buffer, while that is in its body
 }
 
-// schedule is the heap of a queue's swarms at one stage, the one with the oldest pending window first.
+// schedule is the heap of a table's swarms at one stage, the one with the oldest pending window first.
 // Each one's row has that stage, and the slot of its entry. Finalization never looks at the others.
 type schedule struct {
-	queue   *swarmQueue
+	table   *table
 	entries []scheduled
 }
 
-func (q *swarmQueue) at(stage stage) *schedule {
-	d := &q.schedules[stage-1]
-	d.queue = q
+func (t *table) at(stage stage) *schedule {
+	d := &t.schedules[stage-1]
+	d.table = t
 	return d
 }
 
-// pending counts the swarms with a window that is not final.
-func (q *swarmQueue) pending() int { return q.at(stageOpen).Len() + q.at(stageSealed).Len() }
-
-func (q *swarmQueue) entryOf(r *row) *scheduled { return &q.at(r.stage).entries[r.slot] }
+func (t *table) entryOf(r *row) *scheduled { return &t.at(r.stage()).entries[r.slot] }
 
 func (d *schedule) Len() int { return len(d.entries) }
 
@@ -48,12 +45,12 @@ func (d *schedule) Less(i, j int) bool { return d.entries[i].pendingAtMs < d.ent
 func (d *schedule) Swap(i, j int) {
 	e := d.entries
 	e[i], e[j] = e[j], e[i]
-	d.queue.row(e[i].row).slot, d.queue.row(e[j].row).slot = int32(i), int32(j)
+	d.table.row(e[i].row).slot, d.table.row(e[j].row).slot = int32(i), int32(j)
 }
 
 func (d *schedule) Push(item any) {
 	sw, _ := item.(*Swarm)
-	d.queue.row(sw.row).slot = int32(len(d.entries))
+	d.table.row(sw.row).slot = int32(len(d.entries))
 	d.entries = append(d.entries, scheduled{pendingAtMs: sw.pendingAtMs, row: sw.row})
 }
 
@@ -79,7 +76,7 @@ func (d *schedule) visit(atMs int64, f func(*scheduled) bool) {
 func (s *Store) Reschedule(sw *Swarm) {
 	var to stage
 	var atMs int64
-	if sw.Buffer != nil {
+	if sw.takeBuffer(); sw.Buffer != nil {
 		var pending bool
 		if atMs, pending = sw.Buffer.PendingAtMs(); pending {
 			to = stageOpen
@@ -91,12 +88,12 @@ func (s *Store) Reschedule(sw *Swarm) {
 	if to == sw.stage && atMs == sw.pendingAtMs {
 		return
 	}
-	q, r := s.sweepQueue, s.sweepQueue.row(sw.row)
-	if r.stage != stageNone {
-		heap.Remove(q.at(r.stage), int(r.slot))
+	t, r := s.table, s.table.row(sw.row)
+	if r.stage() != stageNone {
+		heap.Remove(t.at(r.stage()), int(r.slot))
 	}
-	if r.stage, sw.stage, sw.pendingAtMs = to, to, atMs; to != stageNone {
-		heap.Push(q.at(to), sw)
+	if r.state, sw.stage, sw.pendingAtMs = r.state&^stageBits|rowState(to), to, atMs; to != stageNone {
+		heap.Push(t.at(to), sw)
 	}
 }
 
@@ -111,14 +108,15 @@ func (s *Store) NoteClaim(sw *Swarm, toMs int64) {
 func (s *Store) FinalizationLagMs() (lagMs int64) {
 	oldestPackedMs := int64(math.MaxInt64) // no later packed swarm lags more
 	for _, stage := range []stage{stageOpen, stageSealed} {
-		s.sweepQueue.at(stage).visit(window.DueThroughMs(&s.Clock, &s.Policy), func(entry *scheduled) bool {
-			if !s.sweepQueue.row(entry.row).unpacked {
+		s.table.at(stage).visit(window.DueThroughMs(&s.Clock, &s.Policy), func(entry *scheduled) bool {
+			buffer := s.table.bufferOf(s.table.row(entry.row))
+			if buffer == nil {
 				if entry.pendingAtMs >= oldestPackedMs {
 					return true
 				}
-				oldestPackedMs = entry.pendingAtMs
+				oldestPackedMs, buffer = entry.pendingAtMs, s.swarmAt(entry.row).Buffer
 			}
-			lagMs = max(lagMs, s.swarmAt(entry.row).Buffer.LagMs(&s.Clock, &s.Policy))
+			lagMs = max(lagMs, buffer.LagMs(&s.Clock, &s.Policy))
 			return true
 		})
 	}

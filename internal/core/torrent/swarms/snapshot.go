@@ -5,52 +5,80 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
-	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
 )
 
 // Encode encodes their number, and each in the order of the sweep queue.
 func (s *Store) Encode(c *codec.Coder) {
-	codec.Len(c, s.sweepQueue.len())
-	for _, r := range s.sweepQueue.all() {
-		if r.hash.Code(c); r.unpacked {
-			s.encodeSwarm(c, s.unpacked[r.hash])
-		} else {
-			codec.Fixed(c, s.sweepQueue.encoding(r))
+	codec.Len(c, s.Len())
+	for step, id := range s.sweepQueue {
+		if step%sweepAhead == 0 {
+			s.table.fetchBodies(s.sweepQueue[step:min(step+sweepAhead, s.Len())])
+		}
+		r := s.table.row(id)
+		if !r.is(rowOpen) {
+			s.table.encodePacked(c, r)
+			continue
+		}
+		sw := s.table.swarmOf(r)
+		sw.codeHead(c)
+		for i := range codec.Len(c, len(sw.peers)) {
+			sw.peers[i].code(c, s.Counters)
 		}
 	}
 }
 
-// Decode fills an empty store with so many swarms, and shows each to added.
+// encodePacked encodes a swarm that is not open, and leaves it so.
+func (t *table) encodePacked(c *codec.Coder, r *row) {
+	sw, p := &t.encoding, &t.record
+	t.readHead(r, sw)
+	sw.wide, sw.Buffer = sw.body.appendWide(sw.wide[:0]), t.objects[r.object].buffer
+	sw.codeHead(c)
+	for i := range codec.Len(c, sw.body.records) {
+		account := sw.body.read(i, p, &t.clients)
+		p.codeFields(c, &t.page)
+		codec.Borrowed(c, &account)
+	}
+	sw.Buffer, sw.body = nil, body{}
+}
+
+// Decode fills an empty store with so many swarms, and shows each to added, which may read no account.
 func (s *Store) Decode(c *codec.Coder, count int, added func(*Swarm)) {
 	s.Counters = newCounters(&s.Policy)
+	s.table.reindex(count)
+	s.sweepQueue = make([]rowID, 0, count)
 	for ; count > 0 && c.Err() == nil; count-- {
-		unread := c.Buffer()
 		if sw := s.decodeSwarm(c); c.Err() == nil {
 			s.addSwarm(sw)
 			added(sw)
 			s.Reschedule(sw)
-			s.pack(sw, unread[len(sw.Hash):len(unread)-len(c.Buffer())])
+			s.pack(sw)
 		}
 	}
+	clear(s.packer.accounts[:])
 }
 
-// Check decodes so many swarms with their accounts, and keeps only their rows.
+// Check decodes so many swarms with their accounts, and keeps only their hashes.
 func (s *Store) Check(c *codec.Coder, count int) iter.Seq[*Swarm] {
 	s.Counters = newCounters(&s.Policy)
 	return func(yield func(*Swarm) bool) {
 		var k account.Account
+		seen := map[model.InfoHash]struct{}{}
 		for range count {
 			sw := s.decodeSwarm(c)
 			for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
-				if k.Decode(s.Counters.Get(&sw.peers[i])) != nil {
+				if k.Decode(s.accountOf(sw, i)) != nil {
 					c.Fail("the account of a peer is damaged")
 				}
+			}
+			if _, twice := seen[sw.Hash]; twice {
+				c.Fail("torrent %v is there twice", sw.Hash)
 			}
 			if c.Err() != nil || !yield(sw) {
 				return
 			}
-			s.addSwarm(sw)
+			seen[sw.Hash] = struct{}{}
 			s.discard(sw)
 		}
 	}
@@ -58,35 +86,7 @@ func (s *Store) Check(c *codec.Coder, count int) iter.Seq[*Swarm] {
 
 // WithBuffers yields at least the swarms that have a buffer.
 func (s *Store) WithBuffers() iter.Seq[*Swarm] {
-	return s.walk(func(r *row) bool { return r.unpacked || !r.plain })
-}
-
-// KeepOwn drops other shards' torrents. It changes nothing in place, since the other half of a split shares that.
-func (s *Store) KeepOwn() {
-	s.sweepQueue, s.Dormant = s.sweepQueue.only(s.Owns), frame.KeptKeys(s.Dormant, s.Owns)
-}
-
-// DiscardAll frees what the child of a split, once it is encoded, shares with its parent.
-func (s *Store) DiscardAll() {
-	for sw := range s.Unpacked() {
-		s.discard(sw)
-	}
-}
-
-// Renumber follows KeepOwn. It shows visit each swarm but those that are only a few members' seeders, and counts the listed peers of those.
-func (s *Store) Renumber(visit func(*Swarm)) (listed int64) {
-	for n, r := range s.sweepQueue.all() {
-		if !r.unpacked && r.plain {
-			listed += int64(r.listed)
-			continue
-		}
-		sw := s.swarmAt(n)
-		sw.row, sw.stage = n, r.stage
-		s.Reschedule(sw)
-		visit(sw)
-		s.Settle(0)
-	}
-	return listed
+	return s.walk(func(r *row) bool { return r.is(rowOpen | rowHasBuffer) })
 }
 
 func (sw *Swarm) codeCanaries(c *codec.Coder) {
@@ -115,12 +115,47 @@ func (sw *Swarm) codeSections(c *codec.Coder) {
 	)
 }
 
+// accountOf returns that of a record which has been read.
+func (s *Store) accountOf(sw *Swarm, i int) []byte {
+	if sw.accountsAreLent {
+		return s.packer.accounts[i]
+	}
+	return s.Counters.Get(&sw.peers[i])
+}
+
+// keepAccounts copies those that a snapshot has lent.
+func (s *Store) keepAccounts(sw *Swarm) {
+	for i := 0; i < len(sw.peers) && sw.accountsAreLent; i++ {
+		if account := s.packer.accounts[i]; len(account) > 0 {
+			s.Counters.Put(&sw.peers[i], account)
+		}
+	}
+	sw.accountsAreLent = false
+}
+
 // decodeSwarm leaves the accounts as they are. Decoding them too would double a restore, so only Check does.
 func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
 	sw := s.packer.newSwarm()
 	sw.codeHead(c)
-	s.decodeRecords(c, sw)
-	if _, found := s.sweepQueue.find(&sw.Hash); found {
+	n := codec.Len(c, 0)
+	if n > cap(sw.peers) {
+		sw.peers = make([]Peer, n)
+	}
+	sw.peers = sw.peers[:n]
+	clear(sw.peers)
+	lends := n <= packedRecordsMax && c.AtLevel(4)
+	for i := 0; i < n && c.Err() == nil; i++ {
+		if lends {
+			sw.peers[i].codeFields(c, &s.table.page)
+			codec.Borrowed(c, &s.packer.accounts[i])
+		} else {
+			sw.peers[i].code(c, s.Counters)
+		}
+	}
+	if sw.accountsAreLent = lends; c.Err() == nil && (!sw.rebuild() || sw.Watched && sw.Buffer == nil) {
+		c.Fail("torrent %v is inconsistent", sw.Hash)
+	}
+	if _, found := s.table.find(&sw.Hash); found {
 		c.Fail("torrent %v is there twice", sw.Hash)
 	}
 	return sw
@@ -129,22 +164,18 @@ func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
 // codeHead codes all but the records.
 func (sw *Swarm) codeHead(c *codec.Coder) {
 	sw.Hash.Code(c)
-	sw.codeFields(c)
-}
-
-// codeAges codes the first of codeFields.
-func (sw *Swarm) codeAges(c *codec.Coder) {
 	for _, n := range [...]*int64{&sw.Size, &sw.PieceLength, &sw.FirstAtMs, &sw.sweptAtMs, &sw.LeechedAtMs, &sw.NewLeechers, &sw.Watches} {
 		codec.Int(c, n)
 	}
-}
-
-func (sw *Swarm) codeFields(c *codec.Coder) {
-	sw.codeAges(c)
-	sw.Code(c)
+	sw.Totals.Code(c)
 	sw.Rate.Code(c)
 	codec.Bool(c, &sw.Watched)
-	codec.Optional(c, &sw.Buffer)
+	if inBody := sw.bufferIsAside && sw.Buffer == nil; inBody {
+		codec.Bool(c, &inBody)
+		codec.Fixed(c, sw.encodedBuffer())
+	} else {
+		codec.Optional(c, &sw.Buffer)
+	}
 	codec.Bulk(c, &sw.wide)
 	if c.AtLevel(2) {
 		sw.codeLevel2(c)
@@ -157,22 +188,4 @@ func (sw *Swarm) codeFields(c *codec.Coder) {
 	if c.AtLevel(4) {
 		sw.codeSections(c)
 	}
-}
-
-// SwarmBytes estimates, generously, what the swarms take in a snapshot. Growing its buffer would cost more than filling it.
-func (s *Store) SwarmBytes() int {
-	const stride = 64
-	heads, records := codec.Encoder(nil), 0
-	heads.SetLevel(uint8(s.Policy.FeatureLevel()))
-	for i, r := range s.sweepQueue.all() {
-		if !r.unpacked {
-			records += int(r.records)
-			continue
-		}
-		sw := s.unpacked[r.hash]
-		if records += len(sw.peers); i%stride == 0 && len(sw.peers) < stride {
-			sw.codeHead(&heads)
-		}
-	}
-	return (stride*len(heads.Buffer()) + records*recordBytesUsual) * 5 / 4
 }

@@ -4,18 +4,18 @@ import (
 	"cmp"
 	"encoding/binary"
 	"iter"
-	"math/bits"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/neighbours"
+	"github.com/lanternhold/lanternhold/internal/core/slots"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // indexedFrom is the number of records from which a swarm indexes them by
 // member. Most swarms are smaller, and a scan is both quicker and free.
-const indexedFrom = packedRecordsMax + 1
+const indexedFrom = 17
 
 // Totals is all that outlasts a swarm's peers and windows.
 type Totals struct {
@@ -29,16 +29,11 @@ func (t *Totals) Code(c *codec.Coder) {
 	codec.Int(c, &t.SeededMs)
 }
 
-// Swarm is one torrent's peers. Its arrays hold no pointers. Most swarms
-// exist in this form only during a call; see packed.go.
-type Swarm struct {
-	Hash              model.InfoHash
+// facts are the numbers of a swarm that an idle announce seldom changes.
+type facts struct {
 	Size, PieceLength int64
 	Totals
-	FirstAtMs   int64
-	sweptAtMs   int64
-	ChangedAtMs int64 // of its counts, or any of its records
-	Rate        rate
+	FirstAtMs int64
 	// LeechedAtMs is when a leecher last finished or stopped.
 	LeechedAtMs int64
 	// ImportedAtMs is when a peer was last imported, from level 3.
@@ -47,15 +42,43 @@ type Swarm struct {
 	SiteID uint64
 	// NewLeechers and Watches count those that ever came, for the witnesses' coverage.
 	NewLeechers, Watches int64
+}
 
-	peers []Peer            // oldest first; only compact moves them
-	lists [RoleGone][]int32 // the leechers and the seeders, in no order
-	wide  []Endpoints       // of the peers with FlagWide
+// code is for a body. Those that are often zero follow only if any is not.
+func (f *facts) code(c *codec.Coder) {
+	codec.Int(c, &f.Size)
+	codec.Int(c, &f.PieceLength)
+	codec.Int(c, &f.FirstAtMs)
+	codec.Uint(c, &f.SiteID)
+	f.Totals.Code(c)
+	rare := f.LeechedAtMs|f.ImportedAtMs|f.NewLeechers|f.Watches != 0
+	if codec.Bool(c, &rare); !rare {
+		f.LeechedAtMs, f.ImportedAtMs, f.NewLeechers, f.Watches = 0, 0, 0, 0
+		return
+	}
+	for _, n := range [...]*int64{&f.LeechedAtMs, &f.ImportedAtMs, &f.NewLeechers, &f.Watches} {
+		codec.Int(c, n)
+	}
+}
+
+// Swarm is one torrent's peers. Its arrays hold no pointers. Most swarms
+// exist in this form only during a call; see open.go.
+type Swarm struct {
+	Hash        model.InfoHash
+	sweptAtMs   int64
+	ChangedAtMs int64 // of its counts, or any of its records
+	Rate        rate
+	facts
+
+	// unread has a bit for each of peers that is still only in body.
+	unread uint64
+	peers  []Peer            // oldest first; only Compact moves them
+	lists  [RoleGone][]int32 // the leechers and the seeders, in no order
+	wide   []Endpoints       // of the peers with FlagWide, unless body has them
 	// partialSeeds counts those with FlagPartial.
 	partialSeeds int64
-	// index is an open-addressed table of each member's newest record, or nil while
-	// the swarm is small. A map would take four times the memory.
-	index     []int32
+	// index has each member's newest record, unless the swarm is small or packed.
+	index     slots.Table
 	addresses *addressIndex // nil until a trial or a report needs it
 	contacts  *contacts     // nil unless the swarm is crowded
 
@@ -65,19 +88,37 @@ type Swarm struct {
 	Held        map[PeerKey]HeldBytes        // nil, but at feature level 3
 	Watched     bool
 	HasCanaries bool
-	// touched says that it is in packer.touched, and staysUnpacked that it has outlasted a call, so that its row has no body.
-	touched, staysUnpacked bool
-	row                    rowNumber
-	snapshotted            *swarmSnapshot // while a snapshot still needs the swarm as it was
+	// touched says that it is in packer.touched, and staysOpen that it has outlasted a call, so that its row has no body.
+	touched, staysOpen bool
+	// misfits says that it did not fit a body, which is tried again after its next sweep.
+	misfits bool
+	// bufferIsAside says that it has a buffer, although Buffer is nil until takeBuffer.
+	bufferIsAside bool
+	// announced says that it is packed, and was opened for an announce. recycles says that nothing else has seen its Buffer.
+	announced, recycles bool
+	// accountsAreLent says that they are still in packer.accounts.
+	accountsAreLent bool
+	row             rowID
+	snapshotted     *swarmSnapshot // while a snapshot still needs the swarm as it was
 	// These repeat its entry in a schedule, which spares an announce reading that.
 	stage       stage
 	pendingAtMs int64
+
+	// The rest is for a packed swarm, until it is unpacked. Its body has bodyFacts, and ends in bufferBytes of its buffer.
+	body        body
+	store       *Store
+	bufferBytes int
+	bodyFacts   facts
 }
 
 // NewestOf returns the head of the chain of a member's records, or NoPeer.
 func (sw *Swarm) NewestOf(member model.MemberID) int32 {
-	if sw.index != nil {
-		return *sw.slotOf(member)
+	if sw.body.bytes != nil {
+		return sw.body.newestBefore(sw.body.records, member)
+	}
+	if sw.index.Cap() > 0 {
+		newest, _ := sw.slotOf(member)
+		return newest
 	}
 	i := len(sw.peers) - 1
 	for i >= 0 && sw.peers[i].Member != member {
@@ -90,15 +131,15 @@ func (sw *Swarm) NewestOf(member model.MemberID) int32 {
 func (sw *Swarm) ListedPeers(member model.MemberID) iter.Seq[*Peer] {
 	return func(yield func(*Peer) bool) {
 		if member == 0 {
-			for i := range sw.peers {
-				if sw.peers[i].Listed() && !yield(&sw.peers[i]) {
+			for i := range sw.End() {
+				if p := sw.At(i); p.Listed() && !yield(p) {
 					return
 				}
 			}
 			return
 		}
-		for i := sw.NewestOf(member); i != NoPeer; i = sw.peers[i].Older {
-			if sw.peers[i].Listed() && !yield(&sw.peers[i]) {
+		for i := sw.NewestOf(member); i != NoPeer; i = sw.At(i).Older {
+			if p := sw.At(i); p.Listed() && !yield(p) {
 				return
 			}
 		}
@@ -112,36 +153,32 @@ func (sw *Swarm) Leechers() iter.Seq[*Peer] {
 		list := sw.lists[RoleLeecher]
 		if 8*len(list) < len(sw.peers) {
 			for _, i := range list {
-				if !yield(&sw.peers[i]) {
+				if !yield(sw.At(i)) {
 					break
 				}
 			}
 			return
 		}
-		for i := range sw.peers {
-			if sw.peers[i].Role == RoleLeecher && !yield(&sw.peers[i]) {
+		for i := range sw.End() {
+			if sw.roleAt(i) == RoleLeecher && !yield(sw.At(i)) {
 				return
 			}
 		}
 	}
 }
 
-// slotOf returns the slot of the index that holds member, or else a free one.
-func (sw *Swarm) slotOf(member model.MemberID) *int32 {
-	slot, _ := bits.Mul64(model.Mix(uint64(member)), uint64(len(sw.index)))
-	for sw.index[slot] != NoPeer && sw.peers[sw.index[slot]].Member != member {
-		slot++
-		if slot == uint64(len(sw.index)) {
-			slot = 0
-		}
-	}
-	return &sw.index[slot]
+// slotOf searches the index for a member.
+func (sw *Swarm) slotOf(member model.MemberID) (newest int32, at slots.Slot) {
+	i, at := sw.index.Find(model.Mix(uint64(member)), func(i int) bool { return sw.peers[i].Member == member })
+	return int32(i), at
 }
 
 // Add appends an unlisted record.
 func (sw *Swarm) Add(p *Peer) int32 {
 	n := len(sw.peers)
-	p.Older = sw.NewestOf(p.Member)
+	if p.Older = sw.NewestOf(p.Member); !sw.addToBody(p) {
+		sw.unpack()
+	}
 	sw.contacts.forgetNewest(p)
 	if n == cap(sw.peers) {
 		// Growing by a sixteenth, where append would double, bounds the waste.
@@ -149,20 +186,20 @@ func (sw *Swarm) Add(p *Peer) int32 {
 	}
 	sw.peers = append(sw.peers, *p)
 	switch {
-	case len(sw.peers) < indexedFrom:
-	case 3*len(sw.peers) > 2*len(sw.index):
+	case sw.index.Cap() == 0 && (len(sw.peers) < indexedFrom || !sw.staysOpen && len(sw.peers) <= packedRecordsMax):
+	case len(sw.peers) > sw.index.Cap():
 		sw.reindex()
 	default:
-		*sw.slotOf(p.Member) = int32(n)
+		_, at := sw.slotOf(p.Member)
+		sw.index.Set(at, model.Mix(uint64(p.Member)), n)
 	}
 	return int32(n)
 }
 
-// reindex chains each member's records. It leaves the index two fifths full, and
-// add rebuilds it at two thirds.
+// reindex chains each member's records, and makes an index with room for half as many again, if the swarm will keep one.
 func (sw *Swarm) reindex() {
-	if len(sw.peers) < indexedFrom {
-		sw.index = nil
+	if len(sw.peers) < indexedFrom || !sw.staysOpen && len(sw.peers) <= packedRecordsMax {
+		sw.index = slots.Table{}
 		for i := range sw.peers {
 			older := i - 1
 			for older >= 0 && sw.peers[older].Member != sw.peers[i].Member {
@@ -172,16 +209,18 @@ func (sw *Swarm) reindex() {
 		}
 		return
 	}
-	sw.index = slices.Repeat([]int32{NoPeer}, len(sw.peers)*5/2)
+	sw.index = slots.New(len(sw.peers) * 3 / 2)
 	for i := range sw.peers {
-		slot := sw.slotOf(sw.peers[i].Member)
-		sw.peers[i].Older, *slot = *slot, int32(i)
+		p := &sw.peers[i]
+		older, at := sw.slotOf(p.Member)
+		p.Older = older
+		sw.index.Set(at, model.Mix(uint64(p.Member)), i)
 	}
 }
 
 // SetRole moves a record between the lists.
 func (sw *Swarm) SetRole(i int32, to Role) {
-	if sw.peers[i].Role == to {
+	if sw.At(i).Role == to {
 		return
 	}
 	p := sw.Edit(i)
@@ -200,6 +239,7 @@ func (sw *Swarm) SetRole(i int32, to Role) {
 
 // Compact removes the unlisted records that drop selects, and their aliases.
 func (sw *Swarm) Compact(drop func(*Peer) bool) {
+	sw.unpack()
 	moved := make([]int32, len(sw.peers))
 	kept, before := sw.peers[:0], Swarm{wide: sw.wide}
 	sw.wide, sw.addresses, sw.contacts = nil, nil, nil
@@ -235,7 +275,7 @@ func (sw *Swarm) rebuild() bool {
 		sizes[sw.peers[i].Role]++
 	}
 	for r := range sw.lists {
-		if list := sw.lists[r]; sizes[r] > cap(list) || cap(list) > packedRecordsMax {
+		if list := sw.lists[r]; sizes[r] > cap(list) || cap(list) > 2*packedRecordsMax {
 			sw.lists[r] = make([]int32, sizes[r])
 		}
 		sw.lists[r] = sw.lists[r][:sizes[r]]
@@ -265,8 +305,8 @@ func (sw *Swarm) rebuild() bool {
 
 // OpenBuffer returns the buffer, which it makes if need be.
 func (sw *Swarm) OpenBuffer() *window.Buffer {
-	if sw.Buffer == nil {
-		sw.Buffer = new(window.Buffer)
+	if sw.takeBuffer(); sw.Buffer == nil {
+		sw.Buffer = sw.newBuffer()
 	}
 	return sw.Buffer
 }
@@ -292,7 +332,30 @@ func (sw *Swarm) Reuse(i int32, p *Peer) {
 }
 
 // At returns a record, for reading. It is valid until the next is added.
-func (sw *Swarm) At(i int32) *Peer { return &sw.peers[i] }
+func (sw *Swarm) At(i int32) *Peer {
+	if sw.unread != 0 {
+		sw.readRecord(i)
+	}
+	return &sw.peers[i]
+}
+
+// roleAt returns a record's role without reading the rest.
+func (sw *Swarm) roleAt(i int32) Role {
+	if sw.isUnread(i) {
+		return sw.body.key(int(i)).role()
+	}
+	return sw.peers[i].Role
+}
+
+// MemberAt does the same for its member.
+func (sw *Swarm) MemberAt(i int32) model.MemberID {
+	if sw.isUnread(i) {
+		return sw.body.key(int(i)).member()
+	}
+	return sw.peers[i].Member
+}
+
+func (sw *Swarm) isUnread(i int32) bool { return sw.unread>>uint32(i)&1 != 0 }
 
 // Len counts the records.
 func (sw *Swarm) Len() int { return len(sw.peers) }
@@ -312,7 +375,7 @@ func (sw *Swarm) ForgetAddresses() { sw.addresses = nil }
 // SetSiteID keeps later claims from being merged with those under an earlier id, whose credit is that id's.
 func (sw *Swarm) SetSiteID(id uint64) {
 	for i := 0; sw.SiteID != 0 && sw.SiteID != id && i < len(sw.peers); i++ {
-		if sw.peers[i].Claim != 0 {
+		if sw.At(int32(i)).Claim != 0 {
 			sw.Edit(int32(i)).Claim = 0
 		}
 	}
@@ -333,4 +396,18 @@ func (sw *Swarm) SetPartial(p *Peer, partial bool) {
 func (sw *Swarm) Learn(a *model.Announce) {
 	sw.Size, sw.PieceLength = cmp.Or(a.Terms.Size, sw.Size), cmp.Or(a.Terms.PieceLength, sw.PieceLength)
 	sw.SetSiteID(a.Authorization.SiteID)
+}
+
+// Spares yields the member of each record that is not its member's first.
+func (sw *Swarm) Spares() iter.Seq[model.MemberID] {
+	return func(yield func(model.MemberID) bool) {
+		if sw.body.bytes != nil && !sw.store.table.row(sw.row).is(rowHasSpares) {
+			return
+		}
+		for i := range sw.End() {
+			if p := sw.At(i); p.Older != NoPeer && !yield(p.Member) {
+				return
+			}
+		}
+	}
 }

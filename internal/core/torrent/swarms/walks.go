@@ -8,22 +8,25 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// A walk over the swarms reads their rows, which lie in order, and unpacks only those that it wants.
+// A walk over the swarms reads their rows, and opens only those that it wants.
 
 // walk yields the wanted swarms in the queue's order. Each lasts only until the next.
 func (s *Store) walk(wanted func(*row) bool) iter.Seq[*Swarm] {
 	return func(yield func(*Swarm) bool) {
-		for n, r := range s.sweepQueue.all() {
-			if !wanted(r) {
-				continue
-			}
-			since := len(s.packer.touched)
-			more := yield(s.swarmAt(n))
-			if s.Settle(since); !more {
+		for step, id := range s.sweepQueue {
+			if s.pauseAt(step); wanted(s.table.row(id)) && !s.lend(id, yield) {
 				return
 			}
 		}
 	}
+}
+
+// lend returns what f does for a row's swarm, which lasts only for that call.
+func (s *Store) lend(id rowID, f func(*Swarm) bool) bool {
+	since := len(s.packer.touched)
+	result := f(s.swarmAt(id))
+	s.Settle(since)
+	return result
 }
 
 // All yields every swarm in the queue's order. Each lasts only until the next.
@@ -32,8 +35,8 @@ func (s *Store) All() iter.Seq[*Swarm] { return s.walk(func(*row) bool { return 
 // Unpacked yields at least those for which mayPack is false, and packs none. Until the switch to feature level 4 that is all.
 func (s *Store) Unpacked() iter.Seq[*Swarm] {
 	return func(yield func(*Swarm) bool) {
-		for _, r := range s.sweepQueue.all() {
-			if r.unpacked && !yield(s.unpacked[r.hash]) {
+		for _, id := range s.sweepQueue {
+			if r := s.table.row(id); r.is(rowOpen) && !yield(s.table.swarmOf(r)) {
 				return
 			}
 		}
@@ -43,7 +46,7 @@ func (s *Store) Unpacked() iter.Seq[*Swarm] {
 // With yields the unpacked swarms, and at least those others in which one of the members has a record.
 func (s *Store) With(members ...model.MemberID) iter.Seq[*Swarm] {
 	sieve := newMemberSieve(members)
-	return s.walk(func(r *row) bool { return r.unpacked || sieve.passes(s.sweepQueue, r) })
+	return s.walk(func(r *row) bool { return r.is(rowOpen) || sieve.passes(s.table, r) })
 }
 
 // memberSieve tells, with few false positives, whether a packed swarm has any of some members.
@@ -63,7 +66,7 @@ func newMemberSieve(members []model.MemberID) *memberSieve {
 	return sieve
 }
 
-func (m *memberSieve) passes(q *swarmQueue, r *row) bool {
+func (m *memberSieve) passes(t *table, r *row) bool {
 	possible := m.bits == nil
 	for _, bits := range m.bits {
 		possible = possible || r.members&bits == bits
@@ -71,9 +74,9 @@ func (m *memberSieve) passes(q *swarmQueue, r *row) bool {
 	if !possible {
 		return false
 	}
-	tags := q.bodies.Get(r.body)
-	for i := range int(r.records) {
-		if m.tags.Has(Tag(binary.LittleEndian.Uint16(tags[tagBytes*i:]))) {
+	b := t.bodyOf(r)
+	for i := range b.records {
+		if m.tags.Has(Tag(b.key(i).member())) {
 			return true
 		}
 	}
@@ -81,7 +84,7 @@ func (m *memberSieve) passes(q *swarmQueue, r *row) bool {
 }
 
 // firstByHash returns, in order, the first most hashes of wanted rows from one on.
-func (q *swarmQueue) firstByHash(from model.InfoHash, most int, wanted func(*row) bool) (found []model.InfoHash) {
+func (t *table) firstByHash(from model.InfoHash, most int, wanted func(*row) bool) (found []model.InfoHash) {
 	// Only a hash that begins between these can be among the first.
 	low, high := binary.BigEndian.Uint64(from[:]), ^uint64(0)
 	keepFirst := func() {
@@ -89,7 +92,7 @@ func (q *swarmQueue) firstByHash(from model.InfoHash, most int, wanted func(*row
 			found, high = found[:most], binary.BigEndian.Uint64(found[most-1][:])
 		}
 	}
-	for _, r := range q.all() {
+	for _, r := range t.all() {
 		if binary.BigEndian.Uint64(r.hash[:])-low > high-low || !wanted(r) || r.hash.Compare(from) < 0 {
 			continue
 		}
@@ -104,11 +107,11 @@ func (q *swarmQueue) firstByHash(from model.InfoHash, most int, wanted func(*row
 // TorrentsOf is firstByHash for the swarms in which a member may have a record.
 func (s *Store) TorrentsOf(member model.MemberID, from model.InfoHash, most int) []model.InfoHash {
 	sieve := newMemberSieve([]model.MemberID{member})
-	return s.sweepQueue.firstByHash(from, most, func(r *row) bool {
-		if r.unpacked {
-			return s.unpacked[r.hash].NewestOf(member) != NoPeer
+	return s.table.firstByHash(from, most, func(r *row) bool {
+		if r.is(rowOpen) {
+			return s.table.swarmOf(r).NewestOf(member) != NoPeer
 		}
-		return sieve.passes(s.sweepQueue, r)
+		return sieve.passes(s.table, r)
 	})
 }
 
