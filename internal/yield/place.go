@@ -32,6 +32,7 @@ type place struct {
 	lapses time.Time     // zero until the holder's slice has begun
 	worked time.Duration // since the last rest
 
+	poll      poll
 	timer     *Timer
 	scheduler scheduler
 }
@@ -41,17 +42,19 @@ func (p *place) rest(urgent bool) {
 	for i := 0; i < collectionRests && !urgent && collecting.Load(); i++ {
 		p.sleep(longRest)
 	}
-	switch othersWait, full := p.scheduler.look(); {
-	case coresAreWanted():
+	if coresAreWanted() {
 		p.sleep(longRest)
-	case othersWait:
-		p.sleep(shortRest)
-	case full:
-		p.sleep(0) // nobody else polls the network
-	default:
 		return
 	}
-	if othersWait, _ := p.scheduler.look(); othersWait {
+	// With no processor idle, nobody else polls the network.
+	if othersWait, full := p.scheduler.look(); !othersWait && !full {
+		return
+	}
+	// A processor polls before it takes work from another, so that needs a sleep.
+	if polled := p.poll.wait(); polled && !p.scheduler.othersWait() {
+		return
+	}
+	if p.sleep(shortRest); p.scheduler.othersWait() {
 		runtime.Gosched() // for the connections that the same poll has found ready
 	}
 }
@@ -60,7 +63,7 @@ func (p *place) sleep(d time.Duration) {
 	if p.timer == nil {
 		timer, err := NewTimer()
 		if err != nil { // out of descriptors, for now
-			time.Sleep(max(d, shortRest))
+			time.Sleep(d)
 			return
 		}
 		p.timer = timer
@@ -70,6 +73,11 @@ func (p *place) sleep(d time.Duration) {
 
 // scheduler is room for a look at Go's.
 type scheduler [3]metrics.Sample
+
+func (s *scheduler) othersWait() bool {
+	waiting, _ := s.look()
+	return waiting
+}
 
 // look reports whether any goroutine waits for a processor, and whether none is idle.
 func (s *scheduler) look() (othersWait, full bool) {

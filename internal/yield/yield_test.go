@@ -49,10 +49,13 @@ func TestAWaitingGoroutineGetsTheProcessor(t *testing.T) {
 	for work := range workKinds {
 		turn := Turn{Work: work}
 		turn.Do(func() {
-			turn.endSlice()
 			var ran atomic.Bool
 			go ran.Store(true)
-			if turn.Pause(); !ran.Load() {
+			for range 3 { // A real rest can be over before it has begun. Go itself would wait for 25 slices.
+				turn.endSlice()
+				turn.Pause()
+			}
+			if !ran.Load() {
 				t.Errorf("%s kept the only processor", kinds[work].name)
 			}
 		})
