@@ -114,7 +114,7 @@ static int attempt(SSL *ssl, step_kind kind, void *data, int data_bytes) {
 	}
 }
 
-step_result connection_step(SSL *ssl, step_kind kind, const void *input, int input_bytes, void *data, int data_bytes) {
+step_result connection_step(SSL *ssl, step_kind kind, const uint8_t *input, int input_bytes, uint8_t *data, int data_bytes) {
 	step_result result = {.status = SSL_ERROR_SSL};
 	(void)BIO_reset(SSL_get_wbio(ssl));
 	if (input_bytes == 0 || BIO_write(SSL_get_rbio(ssl), input, input_bytes) == input_bytes) {

@@ -43,4 +43,4 @@ typedef struct {
 } step_result;
 
 // connection_step takes what the client has sent, and tries one operation.
-step_result connection_step(SSL *ssl, step_kind kind, const void *input, int input_bytes, void *data, int data_bytes);
+step_result connection_step(SSL *ssl, step_kind kind, const uint8_t *input, int input_bytes, uint8_t *data, int data_bytes);

@@ -2,6 +2,8 @@
 
 package tlsserver
 
+// #cgo nocallback connection_step
+// #cgo noescape connection_step
 // #include "libssl.h"
 import "C"
 
@@ -12,6 +14,7 @@ import (
 	"io"
 	"net"
 	"slices"
+	"sync"
 	"time"
 	"unsafe"
 )
@@ -37,13 +40,21 @@ type libsslConn struct {
 	broken                   error
 	established, closedWrite bool
 
-	unsent []byte
-	input  []byte
+	*buffers // nil after Close
 }
+
+// buffers hold only what is on the wire. They are reused, since new memory is not in the processor's cache.
+type buffers struct {
+	unsent []byte
+	input  [inputBytes]byte
+}
+
+var spareBuffers = sync.Pool{New: func() any { return new(buffers) }}
 
 // Server puts TLS on a connection.
 func (i *Identity) Server(beneath net.Conn) Conn {
-	c := &libsslConn{Conn: beneath, identity: i, ssl: C.connection_new(i.server), input: make([]byte, inputBytes)}
+	c := &libsslConn{Conn: beneath, identity: i, ssl: C.connection_new(i.server)}
+	c.buffers, _ = spareBuffers.Get().(*buffers)
 	if c.ssl == nil {
 		c.broken = errors.New("libssl: out of memory")
 	}
@@ -93,14 +104,18 @@ func (c *libsslConn) CloseWrite() error {
 func (c *libsslConn) Close() error {
 	err := c.CloseWrite()
 	C.SSL_free(c.ssl)
-	c.ssl, c.identity, c.broken = nil, nil, net.ErrClosed
+	if c.buffers != nil {
+		c.unsent = c.unsent[:0]
+		spareBuffers.Put(c.buffers)
+	}
+	c.ssl, c.identity, c.buffers, c.broken = nil, nil, nil, net.ErrClosed
 	return errors.Join(err, c.Conn.Close())
 }
 
 // run repeats a step until libssl has had all the input that it needs. A failed read may be tried again.
 func (c *libsslConn) run(kind C.step_kind, data []byte) (int, error) {
 	for received := 0; c.broken == nil; {
-		result := C.connection_step(c.ssl, kind, unsafe.Pointer(first(c.input)), C.int(received), unsafe.Pointer(first(data)), C.int(len(data)))
+		result := C.connection_step(c.ssl, kind, first(c.input[:]), C.int(received), first(data), C.int(len(data)))
 		c.established = c.established || result.status == C.SSL_ERROR_NONE
 		if c.broken = c.send(kind, &result); c.broken != nil {
 			break
@@ -112,7 +127,7 @@ func (c *libsslConn) run(kind C.step_kind, data []byte) (int, error) {
 			return 0, io.EOF
 		case C.SSL_ERROR_WANT_READ:
 			var err error
-			if received, err = c.Conn.Read(c.input); received == 0 && err != nil {
+			if received, err = c.Conn.Read(c.input[:]); received == 0 && err != nil {
 				return 0, err
 			}
 		default:
