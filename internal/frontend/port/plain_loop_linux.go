@@ -14,10 +14,13 @@ import (
 const (
 	// gatherTime is a busy loop's nap. What gathers in it also reaches the replicated log together.
 	gatherTime = time.Millisecond
-	// One loop keeps this many cores busy. More than plainLoopsMax would outrun any cluster.
+	// One loop keeps this many cores busy, so refusing a flood takes at most half of them. More than plainLoopsMax would outrun any cluster.
 	coresPerPlainLoop, plainLoopsMax = 2, 8
 	// plainAcceptsMax bounds one turn's accepting, so that a flood leaves time for replies.
 	plainAcceptsMax = 256
+	// fullTurnsMax is how many turns in a row may leave a backlog before the rest of the process goes first.
+	// With fewer, an overload would wait in the kernel, where nothing is refused and no final event is preferred.
+	fullTurnsMax = 8
 	// helpsFrom is how many connections a turn must find for another loop than the first to go on accepting.
 	helpsFrom = 8
 )
@@ -34,6 +37,7 @@ type plainLoop struct {
 	// call pushes the parser's and the handler's code out of the processor's cache.
 	received []*Exchange
 
+	fullTurns      int // in a row
 	helps, stopped bool
 	// Nothing that is unread came before these times, on a watched connection and to the listener.
 	keptEmptyAt, listenerEmptyAt time.Time
@@ -110,8 +114,12 @@ func (l *plainLoop) turn() {
 		l.next.ring()
 	}
 	// A lone client that sends one request after another should not wait for naps.
+	if l.fullTurns++; errno != 0 && all {
+		l.fullTurns = 0
+	}
 	switch underWay := l.server.connections.active(); {
-	case errno == 0 || !all:
+	case l.fullTurns%fullTurnsMax != 0:
+	case l.fullTurns > 0:
 		l.timer.Sleep(0)
 	case errno != unix.EAGAIN, taken > 1, taken == 1 && underWay > len(l.ring):
 		l.timer.Sleep(gatherTime)
