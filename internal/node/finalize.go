@@ -48,6 +48,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 				scoring.Do(work)
 			}
 		},
+		Pause:   scoring.Pause,
 		Overdue: overdue,
 		OnTime:  func() bool { return pace.onTime(time.Now()) },
 		OnScored: func(in *evidence.Inputs, _ *evidence.Result) {

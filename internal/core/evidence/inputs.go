@@ -82,13 +82,14 @@ type Inputs struct {
 func (in *Inputs) HorizonMs() int64 { return in.Policy.HorizonMs() + in.UnservedMs }
 
 // Code implements codec.Value. The policy says which of two formats follows it.
-func (in *Inputs) Code(c *codec.Coder) { in.CodeWith(c, nil) }
+func (in *Inputs) Code(c *codec.Coder) { in.CodeWith(c, nil, nil) }
 
 // CodeWith is Code that encodes packed priors, unless they are nil, in place of Priors. They need packed inputs of version 2.
-func (in *Inputs) CodeWith(c *codec.Coder, priors *PackedPriors) {
+// It calls pause, unless that is nil, before it packs each claim.
+func (in *Inputs) CodeWith(c *codec.Coder, priors *PackedPriors, pause func()) {
 	in.codeHead(c)
 	if in.Policy.CompactHistory {
-		in.pack(c, priors)
+		in.pack(c, priors, pause)
 		in.codeLevel3(c)
 		in.codeSections(c)
 		return

@@ -7,7 +7,7 @@ import (
 )
 
 // pack codes what follows the head. The scorer state comes first, where a HeadReader finds it.
-func (in *Inputs) pack(c *codec.Coder, priors *PackedPriors) {
+func (in *Inputs) pack(c *codec.Coder, priors *PackedPriors, pause func()) {
 	codec.Bytes(c, &in.ScorerState)
 	b := &codec.Bits{Coder: c}
 	b.Flag(&in.ReportsMissing)
@@ -23,8 +23,8 @@ func (in *Inputs) pack(c *codec.Coder, priors *PackedPriors) {
 	in.packObservations(b, &in.Observations)
 	in.packObservations(b, &in.LaterObservations)
 	codec.Few(b, &in.Trials, 0, func(t *Trial) { t.pack(b, in.Window.FromMs) })
-	in.packClaims(b, &in.Claims, in.Window.FromMs)
-	in.packClaims(b, &in.Later, in.Window.ToMs)
+	in.packClaims(b, &in.Claims, in.Window.FromMs, pause)
+	in.packClaims(b, &in.Later, in.Window.ToMs, pause)
 	in.packPriors(b, priors)
 }
 
@@ -64,8 +64,11 @@ func Head(encoded []byte) (Inputs, error) {
 // packClaims starts each claim on a byte, and codes it without regard to its
 // window. A window's later claims are the next one's own, so they are then the same
 // bytes twice, and compress to almost nothing.
-func (in *Inputs) packClaims(b *codec.Bits, claims *[]Claim, previousMs int64) {
+func (in *Inputs) packClaims(b *codec.Bits, claims *[]Claim, previousMs int64, pause func()) {
 	codec.Few(b, claims, 2, func(cl *Claim) {
+		if pause != nil {
+			pause()
+		}
 		b.Align()
 		in.packClaim(b, cl, previousMs)
 		previousMs = cl.ToMs

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/storage"
@@ -217,9 +218,6 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 		r.recordEnd = 0
 	}
 	t.encoded.Set(&r.encoded, encoded)
-	if t.encoded.Fragmented() {
-		t.compact()
-	}
 	if len(t.changes) > len(t.rows)+len(t.rows)/2 {
 		t.changes = slices.DeleteFunc(t.changes, t.stale)
 	}
@@ -227,10 +225,11 @@ func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position
 	return r
 }
 
-func (t *accounts) compact() {
+func (t *accounts) compact(archive fsm.Archive) {
 	old := t.encoded
 	t.encoded = new(arena.Arena)
 	for i := range t.rows {
+		fsm.Pause(archive)
 		r := &t.rows[i]
 		encoded := old.Get(r.encoded)
 		r.encoded = 0

@@ -75,8 +75,9 @@ type freeTable struct {
 	rows     uint64 // how many were ever written
 }
 
-func (t *freeTable) Code(c *codec.Coder) {
+func (t *freeTable) code(c *codec.Coder, pause pause) {
 	codec.MapFunc(c, &t.cache, freePair.compare, func(c *codec.Coder, p *freePair) { p.Code(c) }, func(c *codec.Coder, r *cachedRow) {
+		pause.call()
 		r.Code(c)
 		codec.Int(c, &r.usedAtMs)
 	})

@@ -22,9 +22,12 @@ type inbox struct {
 	slab   arena.Slab
 }
 
-func (b *inbox) Code(c *codec.Coder) {
+func (b *inbox) code(c *codec.Coder, pause pause) {
 	codec.Uint(c, &b.pages)
-	codec.Slice(c, (*[]arrival)(&b.waiting))
+	codec.SliceOf(c, (*[]arrival)(&b.waiting), func(c *codec.Coder, a *arrival) {
+		pause.call()
+		a.Code(c)
+	})
 }
 
 func (b *inbox) add(f *evidence.Finding, encoded []byte, atMs, siteIDChangedMs int64) {

@@ -85,8 +85,19 @@ type state struct {
 	concerns     concernTable
 	unbans       unbans
 	endedCases   endedCases
-	heldLately   heldLately
-	releases     releaseTable
+
+	pause      pause
+	heldLately heldLately
+	releases   releaseTable
+}
+
+// pause is set in the copy of a state that a lazy snapshot takes. The tables that it encodes at once call it for each item.
+type pause func()
+
+func (p pause) call() {
+	if p != nil {
+		p()
+	}
 }
 
 // New returns an empty member shard of a cluster founded with the given policy.
@@ -123,6 +134,9 @@ func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 func (s *Shard) endCommand(atMs int64) {
 	s.archiveBills()
 	s.publishTransfers(atMs)
+	if s.accounts.encoded.Fragmented() {
+		s.accounts.compact(s.archive)
+	}
 }
 
 // Query implements fsm.StateMachine.
@@ -134,7 +148,7 @@ func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, &s.state)
 // LazySnapshot implements fsm.LazySnapshotter.
 func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
 	taken := s.state
-	taken.accounts = s.accounts.view()
+	taken.accounts, taken.pause = s.accounts.view(), func() { fsm.Pause(s.archive) }
 	return codec.LazySnapshot(&taken)
 }
 
@@ -181,7 +195,10 @@ func (s *state) Code(c *codec.Coder) {
 		codec.Uint(c, &s.feed.unmarked)
 		s.balanced.Code(c)
 		s.served.Code(c)
-		codec.Map(c, &s.holds, codec.Uint[model.MemberID], func(c *codec.Coder, h *holds) { h.code(c) })
+		codec.Map(c, &s.holds, codec.Uint[model.MemberID], func(c *codec.Coder, h *holds) {
+			s.pause.call()
+			h.code(c)
+		})
 	}
 	if c.AtLevel(4) {
 		s.codeSections(c)

@@ -43,6 +43,8 @@ type Finalizer struct {
 	// Overdue, if set, reports whether the time is up. Each page is then sealed while the last
 	// one is scored, which takes three round trips in place of five. It needs Together.
 	Overdue func() bool
+	// Pause, if set, is called every so often while a page is scored.
+	Pause func()
 }
 
 // A part's size counts its members, and windowSize for each window. Both are chosen, so
@@ -59,6 +61,8 @@ func (f *Finalizer) Run() error {
 	priors := newPriorReader(f)
 	var failed unscored
 	var away unread
+	var work workspace
+	work.scorer.Pause = f.Pause
 	var due, part torrent.DueWindows
 	for {
 		overdue := f.Overdue != nil && f.Overdue()
@@ -74,7 +78,7 @@ func (f *Finalizer) Run() error {
 					sealErr = f.seal(part, priors, &away)
 				}
 			},
-			func() { accepted, finishErr = f.finishSealed(&failed) },
+			func() { accepted, finishErr = f.finishSealed(&work, &failed) },
 		}
 		if overdue {
 			f.Together(stages)
@@ -106,13 +110,13 @@ func cutPart(due torrent.DueWindows, inParts bool) (part, rest torrent.DueWindow
 }
 
 // finishSealed scores a page of sealed windows, and returns how many chunks it proposed.
-func (f *Finalizer) finishSealed(failed *unscored) (int, error) {
+func (f *Finalizer) finishSealed(work *workspace, failed *unscored) (int, error) {
 	sealed, err := f.Caller.Query(f.Shard, torrent.Sealed.Encode(&failed.SealedRequest))
 	if err != nil {
 		return 0, err
 	}
 	var chunks torrent.Chunks
-	if scoring := func() { chunks, err = f.score(sealed, failed) }; f.Scoring != nil {
+	if scoring := func() { chunks, err = f.score(sealed, work, failed) }; f.Scoring != nil {
 		f.Scoring(len(sealed) >= longPageBytes, scoring)
 	} else {
 		scoring()
@@ -195,16 +199,15 @@ func (f *Finalizer) sealPacked(due torrent.DueWindows, reader *priorReader) erro
 const packedPriorBytes = 16
 
 // score returns the findings of all the windows in a reply to Sealed that it can score.
-func (f *Finalizer) score(reply []byte, failed *unscored) (chunks torrent.Chunks, _ error) {
+func (f *Finalizer) score(reply []byte, work *workspace, failed *unscored) (chunks torrent.Chunks, _ error) {
 	sealed, err := torrent.Sealed.Decode(reply)
 	if err != nil {
 		return nil, err
 	}
 	chunks = make(torrent.Chunks, 0, len(sealed))
-	var chunker window.Chunker
 	for i := range sealed {
 		in := &sealed[i]
-		result, err := scoreOrFail(in)
+		result, err := scoreOrFail(&work.scorer, in)
 		if err != nil {
 			failed.Skip = append(failed.Skip, in.InfoHash)
 			failed.err = fmt.Errorf("scoring torrent %v at %d: %w", in.InfoHash, in.Window.FromMs, err)
@@ -213,9 +216,15 @@ func (f *Finalizer) score(reply []byte, failed *unscored) (chunks torrent.Chunks
 		if f.OnScored != nil {
 			f.OnScored(in, &result)
 		}
-		chunks = chunker.Append(chunks, in, &result)
+		chunks = work.chunker.Append(chunks, in, &result)
 	}
 	return chunks, nil
+}
+
+// workspace is the memory in which one Run scores.
+type workspace struct {
+	scorer  score.Scorer
+	chunker window.Chunker
 }
 
 // unscored is the windows that one Run could not score, and the last one's error.
@@ -226,13 +235,13 @@ type unscored struct {
 
 // scoreOrFail turns a panic of the scorer into an error. The same inputs would
 // otherwise end each node that came to lead the shard.
-func scoreOrFail(in *evidence.Inputs) (result evidence.Result, err error) {
+func scoreOrFail(scorer *score.Scorer, in *evidence.Inputs) (result evidence.Result, err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			err = fmt.Errorf("the scorer panicked: %v", cause)
 		}
 	}()
-	return score.Window(in)
+	return scorer.Window(in)
 }
 
 // accept proposes the findings in entries of bounded size.

@@ -18,14 +18,23 @@ func Version(policy *model.Policy) uint8 {
 	return 1
 }
 
+// Scorer scores one window after another, in memory that it keeps. Its zero value is ready.
+type Scorer struct{ v2.Scorer }
+
+// Members is that of a new Scorer.
+func Members(in *evidence.Inputs) []model.MemberID { return new(Scorer).Members(in) }
+
+// Window is that of a new Scorer.
+func Window(in *evidence.Inputs) (evidence.Result, error) { return new(Scorer).Window(in) }
+
 // Window scores one sealed window. It fails only for a version that this build
 // does not have, or a ScorerState that no scorer wrote.
-func Window(in *evidence.Inputs) (evidence.Result, error) {
+func (k *Scorer) Window(in *evidence.Inputs) (evidence.Result, error) {
 	switch in.Version {
 	case 1:
 		return v1.Window(in)
 	case evidence.Version2:
-		result, err := v2.Window(in)
+		result, err := k.Scorer.Window(in)
 		namePrices(in.Claims, result.Findings)
 		return result, err
 	}
@@ -34,11 +43,11 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 
 // Members returns, in rising order, the members whose priors Window reads.
 // It needs only Version, Window, Claims, Later, Observations, Trials and ScorerState.
-func Members(in *evidence.Inputs) []model.MemberID {
+func (k *Scorer) Members(in *evidence.Inputs) []model.MemberID {
 	if in.Version == 1 {
 		return v1.Members(in)
 	}
-	return v2.Members(in)
+	return k.Scorer.Members(in)
 }
 
 // AwaitedMs returns for how long held bytes can be released by a good piece.

@@ -17,6 +17,7 @@ type auditBook struct {
 	outcomes   []memberOutcomes // in order of member
 	watchTakes []watchTake
 	toured     map[model.MemberID][]*audit // see bookings; no part of a snapshot
+	quiet      quiet
 }
 
 // auditsMax bounds one torrent's open audits. Further assignments are declined.
@@ -90,6 +91,7 @@ func (book *auditBook) Holds(id uint64) bool {
 // one that is over, and one whose member or witness is busy in this swarm.
 // Whether it does so never depends on the draw.
 func (b *Buffer) Assign(assignment *model.Assignment, scene *Scene, clock *Clock, policy *model.Policy) bool {
+	b.wake()
 	if assignment.ToMs <= clock.NowMs || len(b.audits) >= auditsMax || !policy.Follows(model.ClosedAudits) && b.sessionCount() >= SessionsMax ||
 		b.Audited(assignment.Member) && assignment.Member != 0 || b.OnTrial(assignment.Member) ||
 		b.Hosts(assignment.Host, assignment.Witness) {
@@ -174,7 +176,10 @@ func (b *Buffer) Tasks(nowMs int64) iter.Seq[*model.Assignment] {
 }
 
 // CancelAudits drops the open audits, which then give no trial.
-func (b *Buffer) CancelAudits() { b.audits, b.isolations, b.index, b.toured = nil, nil, nil, nil }
+func (b *Buffer) CancelAudits() {
+	b.audits, b.isolations, b.index, b.toured = nil, nil, nil, nil
+	b.wake()
+}
 
 // Heard is an announce as audits see it.
 type Heard struct {
@@ -200,7 +205,7 @@ func (b *Buffer) Hear(heard Heard, nowMs int64) {
 	if a == nil || a.trial.ToMs != 0 {
 		return
 	}
-	if a.lingerMs > 0 {
+	if b.wake(); a.lingerMs > 0 {
 		b.hearLingering(a, heard, nowMs)
 		return
 	}
@@ -258,10 +263,18 @@ func (a *audit) observe(observations []evidence.Observation, fromWitnesses int64
 	}
 }
 
+// voidAfterMs is how long after its end an audit waits for its member's announce and its reports.
+func voidAfterMs(policy *model.Policy) int64 {
+	return max(ListedMs(policy), policy.DueAfterMs()+policy.DeadlineAfterMs())
+}
+
+// watchStaysOnMs is how long after its end a watch may stay to finish a piece.
+func watchStaysOnMs(policy *model.Policy) int64 { return 2 * policy.IntervalMs }
+
 // endAudits turns finished audits into trials. One whose member never announced
 // again, or whose reports never became complete, is void: never a zero.
 func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
-	voidBeforeMs := clock.Ago(max(ListedMs(policy), policy.DueAfterMs()+policy.DeadlineAfterMs()))
+	voidBeforeMs := clock.Ago(voidAfterMs(policy))
 	b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.untilMs <= clock.NowMs })
 	b.audits = slices.DeleteFunc(b.audits, func(a *audit) bool {
 		if a.Kind == model.AuditStorage {
@@ -282,8 +295,8 @@ func (b *Buffer) endAudits(clock *Clock, policy *model.Policy) {
 			return b.endTour(a, voidBeforeMs)
 		}
 		if a.Kind == model.AuditWatch && policy.Follows(model.ClosedAudits) {
-			if s != nil && s.open() && a.ToMs > clock.Ago(2*policy.IntervalMs) {
-				return false // it may stay on that long to finish a piece
+			if s != nil && s.open() && a.ToMs > clock.Ago(watchStaysOnMs(policy)) {
+				return false
 			}
 			if s != nil {
 				s.public = false // so a host that never leaves blocks no trial

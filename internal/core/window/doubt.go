@@ -65,6 +65,7 @@ func (b *Buffer) doubtAround(s *session, joinedAtMs int64, policy *model.Policy)
 
 // JoinResent records a ResentJoin. If the session that it equals has not reported, the report beside it may be a second stay's.
 func (b *Buffer) JoinResent(event *model.WitnessEvent, clock *Clock, policy *model.Policy) {
+	b.wake()
 	if s := b.joinedAlike(event, policy); len(s.spans) == 0 {
 		b.doubtAround(s, clock.NowMs, policy)
 	}

@@ -92,6 +92,7 @@ type DrawnScene struct {
 
 // HearDrawn follows an announce of a member for which Draws holds.
 func (b *Buffer) HearDrawn(heard Heard, scene *DrawnScene, clock *Clock, policy *model.Policy) {
+	b.wake()
 	d := b.drawnOf(heard.Member)
 	t := &d.interval
 	if t.FromMs != 0 {

@@ -137,6 +137,7 @@ func (cov *coverage) dropGrants() {
 // GrantOpenSessions converts the sessions of level 1. Those with an open audit get its
 // take. What the others have reported counts as assigned if they named an assignment.
 func (b *Buffer) GrantOpenSessions() {
+	b.wake()
 	for _, a := range b.audits {
 		if a.session != 0 {
 			b.grant(a.session, &a.Assignment)

@@ -51,6 +51,7 @@ func (book *auditBook) Isolates(member model.MemberID) bool { return book.isolat
 func (book *auditBook) IsolatesAnyone() bool { return len(book.isolations) > 0 }
 
 func (book *auditBook) isolate(a *model.Assignment, scene *Scene, policy *model.Policy) {
+	book.wake()
 	if !book.Isolates(a.Member) && len(scene.Leechers) <= IsolatedLeechersMax {
 		book.isolations = append(book.isolations, isolation{member: a.Member, acquainted: scene.Leechers, leechedAtMs: scene.LeechedAtMs})
 	}
@@ -75,7 +76,10 @@ func (e *isolation) knows(member model.MemberID) bool { return slices.Contains(e
 // disturb notes that a member leeches, or that a watch begins if that is zero.
 func (b *Buffer) disturb(leecher model.MemberID, nowMs int64) {
 	// A member that wants pieces again needs its peers back.
-	b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.member == leecher })
+	if b.Isolates(leecher) {
+		b.isolations = slices.DeleteFunc(b.isolations, func(e isolation) bool { return e.member == leecher })
+		b.wake()
+	}
 	for i := range b.isolations {
 		if e := &b.isolations[i]; e.knows(leecher) {
 			e.leechedAtMs = nowMs

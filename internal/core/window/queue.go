@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -133,7 +134,7 @@ func (q *windowQueue) Accept(chunk *Chunk, history *History) bool {
 	q.sealed.chunks++
 	q.scorerState = append(q.scorerState, chunk.ScorerState...)
 	if chunk.Last {
-		history.put(chunk.ID, chunk.Digest, q.sealed.Inputs())
+		history.put(chunk.ID, chunk.Digest, q.sealed.inputs(func() { fsm.Pause(history.archive) }))
 		q.sealed, q.revisitAtMs = nil, min(chunk.RevisitAtMs, q.lastEndMs+revisitMaxMs)
 	}
 	return true

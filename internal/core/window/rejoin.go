@@ -102,6 +102,7 @@ func reportBeside(events []model.WitnessEvent, i, step int) *model.WitnessReport
 // JoinAgain records an EqualJoin whose sender still waited for the answer at awaitedAtMs. It is word from the
 // witness, so a session that goes on is waited for anew, even if it had been given up.
 func (b *Buffer) JoinAgain(event *model.WitnessEvent, awaitedAtMs int64, admit Admit, clock *Clock, policy *model.Policy) error {
+	b.wake()
 	s := b.joinedAlike(event, policy)
 	if !s.final && !b.isCutOff(s, clock.NowMs, policy) {
 		s.closedAtMs, s.heardAtMs, b.index = 0, clock.NowMs, nil

@@ -22,6 +22,7 @@ type Swarm interface {
 // none reaches a recorded input. It returns the report's observations, which
 // last until the next call. A repeat has none, and changes nothing.
 func (b *Buffer) Report(event *model.WitnessEvent, swarm Swarm, admit Admit, clock *Clock, policy *model.Policy) ([]evidence.Observation, error) {
+	b.wake()
 	report := event.Report
 	horizonAtMs := clock.NowMs - policy.HorizonMs()
 	if policy.Follows(model.HorizonByServedTime) {

@@ -91,9 +91,9 @@ func (d *Draft) Bytes() int {
 }
 
 // Members returns, in rising order, the members whose priors the scorer can use.
-func (d *Draft) Members() []model.MemberID {
+func (d *Draft) Members(scorer *score.Scorer) []model.MemberID {
 	d.deal()
-	return score.Members(&d.Inputs)
+	return scorer.Members(&d.Inputs)
 }
 
 // deal divides the claims and observations between the window and later ones.
@@ -126,8 +126,8 @@ func (d *Draft) ownObservations() (n int) {
 	return n
 }
 
-// encode returns the inputs, in the draft's own memory.
-func (d *Draft) encode() []byte {
+// encode returns the inputs, in the draft's own memory. pause may be nil.
+func (d *Draft) encode(pause func()) []byte {
 	if d.deal(); d.AllPriors != nil {
 		d.Priors = PriorsOf(nil, score.Members(&d.Inputs), d.AllPriors())
 	}
@@ -135,7 +135,7 @@ func (d *Draft) encode() []byte {
 		return cmp.Or(cmp.Compare(a.Member, b.Member), cmp.Compare(a.LastAtMs, b.LastAtMs), cmp.Compare(a.Left, b.Left))
 	})
 	d.coder = codec.Encoder(slices.Grow(d.coder.Buffer()[:0], d.Bytes()))
-	d.CodeWith(&d.coder, d.PackedPriors)
+	d.CodeWith(&d.coder, d.PackedPriors, pause)
 	return d.coder.Buffer()
 }
 
@@ -146,7 +146,7 @@ const atOnceBytesMax = 16 << 10
 func (b *Buffer) fix(d *Draft) *Sealed {
 	sealed := &Sealed{window: d.Window, Bytes: d.Bytes()}
 	if d.AllPriors == nil && sealed.Bytes <= atOnceBytesMax {
-		sealed.encoded = slices.Clone(d.encode())
+		sealed.encoded = slices.Clone(d.encode(nil))
 		return sealed
 	}
 	kept := *d
@@ -154,7 +154,7 @@ func (b *Buffer) fix(d *Draft) *Sealed {
 	if d.PackedPriors != nil {
 		kept.PackedPriors = d.PackedPriors.Clone()
 	}
-	sealed.encode = sync.OnceValue(kept.encode)
+	sealed.later = &laterInputs{draft: &kept}
 	return sealed
 }
 
@@ -176,20 +176,34 @@ func PriorsOf(picked []evidence.Prior, members []model.MemberID, priors []eviden
 // Sealed is a window that awaits its result.
 type Sealed struct {
 	window model.Period
-	// The inputs are encoded, or else the first call of encode does that.
+	// The inputs are encoded, or else later is set.
 	encoded []byte
-	encode  func() []byte
+	later   *laterInputs
 	// Bytes estimates their size.
 	Bytes  int
 	chunks int // accepted so far
 }
 
 // Inputs returns the encoded inputs, on any goroutine.
-func (s *Sealed) Inputs() []byte {
-	if s.encode != nil {
-		return s.encode()
+func (s *Sealed) Inputs() []byte { return s.inputs(nil) }
+
+// laterInputs is encoded by whoever first needs it.
+type laterInputs struct {
+	once    sync.Once
+	draft   *Draft
+	encoded []byte
+}
+
+func (s *Sealed) inputs(pause func()) []byte {
+	l := s.later
+	if l == nil {
+		return s.encoded
 	}
-	return s.encoded
+	l.once.Do(func() { l.encoded, l.draft = l.draft.encode(pause), nil })
+	if l.encoded == nil {
+		panic("window: an earlier encoding of these inputs has panicked")
+	}
+	return l.encoded
 }
 
 // Code implements codec.Value.
@@ -209,6 +223,7 @@ func (s *Sealed) Code(c *codec.Coder) {
 // Seal fixes a Draft that the caller has completed, and that then serves only for a Peek. It
 // reports whether a witness saw any of the window.
 func (b *Buffer) Seal(d *Draft) (witnessed bool) {
+	b.wake()
 	b.sealed = b.fix(d)
 	b.noteArrears(&d.Inputs)
 	if d.Policy.Follows(model.NamedBacking) {

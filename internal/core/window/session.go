@@ -297,6 +297,7 @@ type Admit func() error
 
 // Join records a PlainJoin, by which a witness entered the swarm. A repeat changes nothing.
 func (b *Buffer) Join(event *model.WitnessEvent, admit Admit, clock *Clock, policy *model.Policy) error {
+	b.wake()
 	b.index = nil
 	s, repeat := b.awaiting(event, policy)
 	if repeat {
@@ -364,5 +365,6 @@ func (b *Buffer) Advance(clock *Clock, policy *model.Policy, silent func(model.H
 	b.endAudits(clock, policy)
 	b.moveToColdStore()
 	b.dropGrants()
+	b.quiet = quiet{b.nextDeadlineMs(clock.NowMs, policy), policy.Revision}
 	return watched || len(b.audits)+len(b.isolations) > 0
 }

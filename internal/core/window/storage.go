@@ -23,6 +23,9 @@ func (book *auditBook) AuditsStorage(session uint64) bool {
 	return slices.ContainsFunc(book.audits, func(a *audit) bool { return a.session == session && a.Kind == model.AuditStorage })
 }
 
+// storageRepeatMs is for how long a command can be sent again, in which a repeated assignment must be recognized.
+const storageRepeatMs = 15_000
+
 // storageIsOver reports whether the witness has left, and the member has announced what it took.
 func (cov *coverage) storageIsOver(a *audit, nowMs, voidBeforeMs int64) bool {
 	s := cov.sessionOf(a)
@@ -32,9 +35,7 @@ func (cov *coverage) storageIsOver(a *audit, nowMs, voidBeforeMs int64) bool {
 	if neverCame := a.ToMs <= nowMs && !s.joined && len(s.spans) == 0; neverCame && s.open() {
 		s.closedAtMs = nowMs
 	}
-	// A repeated assignment must be recognized for as long as a command can be sent again.
-	const repeatMs = 15_000
-	return s.complete() && a.trial.ToMs != 0 && nowMs >= min(a.ToMs, a.FromMs+repeatMs)
+	return s.complete() && a.trial.ToMs != 0 && nowMs >= min(a.ToMs, a.FromMs+storageRepeatMs)
 }
 
 // OpenForStorage is called on a new buffer that a storage audit needs. Such audits reach many idle swarms,

@@ -56,7 +56,7 @@ func (b *Buffer) Book(member model.MemberID, endpoints []netip.AddrPort, urgent 
 	return chosen != nil
 }
 
-// bookings returns each member's tours. It is kept apart from the index, which every tick drops.
+// bookings returns each member's tours. It is kept apart from the index, which Advance drops.
 func (b *Buffer) bookings() map[model.MemberID][]*audit {
 	if b.toured == nil && len(b.indexed().tours) > 0 {
 		b.toured = map[model.MemberID][]*audit{}

@@ -356,6 +356,19 @@ func (ca *closedAudits) TrialDueAtMs(open OpenTrial, policy *model.Policy) (atMs
 	return 0, false
 }
 
+// TrialSoonestDueMs is the least that TrialDueAtMs can become under one policy, unless the trial opens with an announce
+// that is over a trial's interval old. It is zero once the trial is closed.
+func (ca *closedAudits) TrialSoonestDueMs(open OpenTrial, policy *model.Policy) int64 {
+	switch t := ca.trialOf(open); {
+	case t == nil:
+		return 0
+	case t.openedAtMs == 0:
+		return t.FromMs + policy.TrialIntervalMs() + policy.GraceMs()
+	default:
+		return t.openedAtMs + 2*policy.TrialIntervalMs() + policy.GraceMs()
+	}
+}
+
 // CloseLateTrial closes a member's open trial if it is out of time, and reports whether it
 // then went missing for lack of its report.
 func (b *Buffer) CloseLateTrial(member model.MemberID, clock *Clock, policy *model.Policy) (unreported bool) {

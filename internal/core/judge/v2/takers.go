@@ -51,35 +51,49 @@ func (t *takers) Code(c *codec.Coder) {
 	if c.Decoding() {
 		t.units, t.level3 = max(units, ^units), units < 0
 	}
-	codec.SliceOf(c, &t.list, func(c *codec.Coder, v *taker) {
+	if n := codec.Len(c, len(t.list)); c.Decoding() {
+		t.list = slices.Grow([]taker(nil), n)[:n:n]
+	}
+	var keys []ruling.Key // the takers share allocations
+	for i := 0; i < len(t.list) && c.Err() == nil; i++ {
+		v := &t.list[i]
 		v.member.Code(c)
 		codec.Int(c, &v.units)
 		codec.Uint(c, &v.swarms)
-		if c.Decoding() {
-			v.latest = make([]ruling.Key, min(int(v.swarms), t.latestMax()))
+		if n := min(int(v.swarms), t.latestMax()); c.Decoding() {
+			if n > len(keys) || keys == nil {
+				keys = make([]ruling.Key, n+min(len(t.list)-i-1, evidence.TakersMax))
+			}
+			v.latest, keys = keys[:n:n], keys[n:]
 		}
 		for i := range v.latest {
 			codec.Uint(c, &v.latest[i])
 		}
-	})
+	}
 }
 
 func (t *takers) observe(f *evidence.Finding, policy *model.Policy) {
 	if f.Claimed < takerUnitBytes {
 		return
 	}
-	t.list = slices.Clone(t.list)
 	if level3 := policy.Follows(model.NamedBacking); level3 != t.level3 || t.overflows(f.Takers) && t.unitsOf(2) < t.units/2 {
 		*t = takers{level3: level3}
 	}
+	if len(f.Takers) > 0 {
+		t.list = append(make([]taker, 0, max(len(t.list), min(len(t.list)+len(f.Takers), evidence.TakersMax))), t.list...)
+	}
+	var swarms []ruling.Key // that of each new taker
 	t.units = model.Add(t.units, f.Claimed/takerUnitBytes)
 	swarm := ruling.KeyOf(f.InfoHash, 0)
 	for _, part := range f.Takers {
 		known := t.taker(part.Member)
 		known.units = model.Add(known.units, within(part.Bytes, f.Claimed)/takerUnitBytes)
 		if !slices.Contains(known.latest, swarm) {
+			if swarms == nil {
+				swarms = []ruling.Key{swarm}
+			}
 			kept := known.latest[:min(len(known.latest), t.latestMax()-1)]
-			known.swarms, known.latest = min(known.swarms, 254)+1, append([]ruling.Key{swarm}, kept...)
+			known.swarms, known.latest = min(known.swarms, 254)+1, append(swarms[:1:1], kept...)
 		}
 	}
 }

@@ -19,6 +19,7 @@ func (s *scorer) updateBeliefs(a *assessment) {
 	first, repeat := s.accusingShares(a)
 	unexcused := s.solveWithoutLeechersExcuses(a)
 	for i := range a.entries {
+		s.pause()
 		e, likelihood, share := &a.entries[i], a.Results[i].Likelihood, first
 		if unexcused != nil && !e.repeat && !e.sendsGoodData() {
 			likelihood, share = unexcused[i].Likelihood, feignedShare

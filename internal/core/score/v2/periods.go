@@ -36,6 +36,7 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 	if len(p.accounts) == 0 {
 		earlier = balance.Bucket{}
 	}
+	s.pause()
 	estimate := s.estimate(b, claimed)
 	spare := float64(earlier.Spare)
 	drawn := exact.Clamp(claimed-estimate.Sent, 0, spare)
@@ -68,6 +69,7 @@ func (s *scorer) scoreOpen(b *windowEvents) {
 	}
 
 	a := s.assess(p, gap, sources, 0)
+	s.pause()
 	s.describe(a, b, estimate.Most+spare)
 	s.noteDenials(b)
 	newest := balance.Bucket{Period: s.in.Window, Received: b.entered, Downloads: lots.Sum(b.enteredLots)}

@@ -40,6 +40,8 @@ type state struct {
 	paidGaps    []paidGap
 	// freeCopies is empty below level 6.
 	freeCopies freeCopies
+
+	pool *accountPool // or nil
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -52,8 +54,8 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	c.SetLevel(codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.Level4)))
 	s.level3, s.level4 = c.AtLevel(3), c.AtLevel(4)
-	s.open.Code(c)
-	codec.Slice(c, &s.closed)
+	s.open.code(c, s.pool)
+	codec.SliceOf(c, &s.closed, func(c *codec.Coder, p *period) { p.code(c, s.pool) })
 	codec.Int(c, &s.funds)
 	codec.Int(c, &s.reserve)
 	codec.Slice(c, (*[]balance.Bucket)(&s.history))
@@ -68,8 +70,16 @@ func (s *state) Code(c *codec.Coder) {
 	}
 }
 
-func decodeState(in *evidence.Inputs) (*state, error) {
-	s := new(state)
+func decodeState(in *evidence.Inputs) (*state, error) { return decodeStateWith(in, nil) }
+
+// decodeState returns one that lasts until the next call.
+func (k *Scorer) decodeState(in *evidence.Inputs) (*state, error) {
+	k.accounts.used = 0
+	return decodeStateWith(in, &k.accounts)
+}
+
+func decodeStateWith(in *evidence.Inputs, pool *accountPool) (*state, error) {
+	s := &state{pool: pool}
 	switch {
 	case len(in.ScorerState) == 0:
 		return s, nil
@@ -134,9 +144,14 @@ type period struct {
 	pooledSum float64    // caches pooled in a closed period, since every late download asks
 }
 
-func (p *period) Code(c *codec.Coder) {
+func (p *period) code(c *codec.Coder, pool *accountPool) {
 	p.Period.Code(c)
-	codec.Slice(c, &p.accounts)
+	if n := codec.Len(c, len(p.accounts)); c.Decoding() {
+		p.accounts = pool.take(n)
+	}
+	for i := 0; i < len(p.accounts) && c.Err() == nil; i++ {
+		p.accounts[i].Code(c)
+	}
 	for _, bytes := range []*int64{&p.received, &p.late, &p.timing, &p.excuse} {
 		codec.Int(c, bytes)
 	}

@@ -32,7 +32,8 @@ func (s *stock) Code(c *codec.Coder) {
 
 // downloadLots returns the backing of those downloads that began before a time.
 func downloadLots(all []downloads.Download, beforeMs int64) lots.List {
-	var begun []lots.Lot
+	var few [32]lots.Lot
+	begun := few[:0]
 	for _, d := range all {
 		if d.FromMs < beforeMs {
 			begun = append(begun, lots.New(d.Member, d.Backing-d.Free, d.Free))

@@ -32,7 +32,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/downloads"
-	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/witness"
 )
 
@@ -60,15 +59,34 @@ type scorer struct {
 	lacked   *int64
 	baseline evidence.Baseline
 	sample   witness.Sample
+
+	pause   func()
+	lookups int
 }
 
+// Scorer scores one window after another, and keeps only memory between them. Its zero value is ready.
+type Scorer struct {
+	// Pause, if set, is called every so often during a large window.
+	Pause func()
+
+	findings []evidence.Finding
+	priors   []*evidence.Prior
+	accounts accountPool
+}
+
+// Members is that of a new Scorer.
+func Members(in *evidence.Inputs) []model.MemberID { return new(Scorer).Members(in) }
+
+// Window is that of a new Scorer.
+func Window(in *evidence.Inputs) (evidence.Result, error) { return new(Scorer).Window(in) }
+
 // Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
-func Window(in *evidence.Inputs) (evidence.Result, error) {
-	st, err := decodeState(in)
+func (k *Scorer) Window(in *evidence.Inputs) (evidence.Result, error) {
+	st, err := k.decodeState(in)
 	if err != nil {
 		return evidence.Result{}, fmt.Errorf("scorer state of torrent %s: %w", in.InfoHash, err)
 	}
-	s := newScorer(in, st)
+	s := k.begin(in, st)
 	due := st.due(in.Window)
 
 	s.notePardons()
@@ -77,12 +95,14 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 	s.followFreeCopies(windowEvents)
 	s.stages.notePieces(s)
 	s.followStorm()
+	s.pause()
 	for _, i := range due {
 		s.revisit(&s.closed[i])
 	}
 	s.scoreOpen(windowEvents)
 	matches := s.matchUnreported()
 	s.forget()
+	s.pause()
 	result := s.result()
 	result.Matches = matches
 	return result, nil
@@ -90,8 +110,8 @@ func Window(in *evidence.Inputs) (evidence.Result, error) {
 
 // Members returns, in rising order, the members whose priors Window reads. It needs only
 // Window, Claims, Later, Observations, Trials, Asked and ScorerState.
-func Members(in *evidence.Inputs) []model.MemberID {
-	st, err := decodeState(in)
+func (k *Scorer) Members(in *evidence.Inputs) []model.MemberID {
+	st, err := k.decodeState(in)
 	if err != nil {
 		return nil // Window reports it
 	}
@@ -99,7 +119,7 @@ func Members(in *evidence.Inputs) []model.MemberID {
 }
 
 func (s *state) members(in *evidence.Inputs) []model.MemberID {
-	members := s.open.members(make([]model.MemberID, 0, len(in.Claims)+len(s.open.accounts)))
+	members := s.open.members(make([]model.MemberID, 0, len(in.Claims)+len(in.Later)+len(in.Observations)+len(s.open.accounts)+2*len(s.downloads.Active)))
 	for i := range in.Claims {
 		if c := &in.Claims[i]; c.Uploaded > 0 || c.Downloaded > 0 {
 			members = append(members, c.Member)
@@ -131,7 +151,11 @@ func (s *state) members(in *evidence.Inputs) []model.MemberID {
 	members = s.freeCopies.appendDue(members, in.Window.ToMs)
 	members = s.open.lots.Members(s.stock.fresh.Members(append(members, in.Asked...)))
 	for i := range s.history {
-		members = s.history[i].Spares.Map(func(lot lots.Lot) lots.Lot { return lots.New(lot.Member, 0, lot.Free) }).Members(members)
+		for _, lot := range s.history[i].Spares {
+			if lot.Free > 0 {
+				members = append(members, lot.Member)
+			}
+		}
 	}
 	return bymember.Sorted(slices.DeleteFunc(members, func(member model.MemberID) bool { return member == 0 }))
 }
@@ -146,21 +170,41 @@ func (s *state) due(window model.Period) (due []int) {
 	return due
 }
 
-func newScorer(in *evidence.Inputs, st *state) *scorer {
+func (k *Scorer) begin(in *evidence.Inputs, st *state) *scorer {
 	s := &scorer{state: st, in: in, size: downloads.Size(in), stepMs: max(1, in.Policy.WindowMs, in.Policy.IntervalMs), members: st.members(in)}
 	s.stages, s.level4 = stagesOf(&in.Policy), in.Policy.Follows(model.RivalsHeard)
-	s.findings, s.priors = make([]evidence.Finding, len(s.members)), make([]*evidence.Prior, len(s.members))
+	s.findings, s.priors = append(k.findings[:0], make([]evidence.Finding, len(s.members))...), append(k.priors[:0], make([]*evidence.Prior, len(s.members))...)
+	if s.pause = k.Pause; s.pause == nil {
+		s.pause = func() {}
+	}
+	if len(s.members) <= keptMembersMax {
+		k.findings, k.priors = s.findings, s.priors
+	} else {
+		k.findings, k.priors = nil, nil
+	}
 	for i := range in.Priors {
-		if at, listed := slices.BinarySearch(s.members, in.Priors[i].Member); listed {
+		if at, listed := s.place(in.Priors[i].Member); listed {
 			s.priors[at] = &in.Priors[i]
 		}
 	}
 	return s
 }
 
+// keptMembersMax bounds the memory that a Scorer keeps, to about 2 MiB. A larger window's findings are not copied.
+const keptMembersMax = 4096
+
+// place finds one of Members. Every long loop comes here, so it is also where the scorer pauses.
+func (s *scorer) place(member model.MemberID) (i int, listed bool) {
+	const pauseEvery = 64
+	if s.lookups++; s.lookups%pauseEvery == 0 {
+		s.pause()
+	}
+	return slices.BinarySearch(s.members, member)
+}
+
 // finding returns that of one of Members.
 func (s *scorer) finding(member model.MemberID) *evidence.Finding {
-	if i, listed := slices.BinarySearch(s.members, member); listed {
+	if i, listed := s.place(member); listed {
 		return &s.findings[i]
 	}
 	return new(evidence.Finding) // only a damaged state names another
@@ -168,7 +212,7 @@ func (s *scorer) finding(member model.MemberID) *evidence.Finding {
 
 // prior returns a neutral one, and false, if the member's record could not be fetched.
 func (s *scorer) prior(member model.MemberID) (_ *evidence.Prior, known bool) {
-	if i, listed := slices.BinarySearch(s.members, member); listed && s.priors[i] != nil {
+	if i, listed := s.place(member); listed && s.priors[i] != nil {
 		return s.priors[i], true
 	}
 	return &evidence.Prior{Member: member}, false
@@ -196,8 +240,10 @@ func (s *scorer) result() evidence.Result {
 			kept = append(kept, *f)
 		}
 	}
-	if len(kept) > 0 {
+	if len(kept) > 0 && len(s.members) > keptMembersMax {
 		result.Findings = kept
+	} else {
+		result.Findings = append(result.Findings, kept...)
 	}
 	for i := range s.closed {
 		if atMs := s.closed[i].revisitAtMs; i == 0 || atMs < result.RevisitAtMs {

@@ -57,8 +57,9 @@ func (s *Sealer) DueExcept(unread *UnreadHistory) func() DueWindows {
 		return len(windows) < pageWindowsMax && size < dueBytesMax
 	})
 	return func() DueWindows {
+		var scorer score.Scorer
 		for i, draft := range drafts {
-			windows[i].Members, windows[i].EarlierFromMs = draft.Members(), score.EarlierFromMs(&draft.Inputs)
+			windows[i].Members, windows[i].EarlierFromMs = draft.Members(&scorer), score.EarlierFromMs(&draft.Inputs)
 		}
 		return windows
 	}

@@ -62,9 +62,11 @@ func (s *Watch) assignTrial(a *model.Assignment) bool {
 type listedTrial struct {
 	window.OpenTrial
 	swarm *swarms.Swarm
-	// dueAtMs is when feature level 2 looks at the trial next. It is in no snapshot, and a change
-	// of policy outdates it, so later levels look at every tick.
+	// dueAtMs is when feature level 2 looks at the trial next. It is in no snapshot, and a change of policy outdates it.
 	dueAtMs int64
+	// From level 3 it cannot be late before quietUntilMs, as long as the policy has this revision.
+	quietUntilMs int64
+	revision     uint64
 }
 
 // listTrials lists a restored swarm's.
@@ -86,11 +88,18 @@ func (s *Watch) closeLateTrials() (anyOpen bool) {
 	var late []listedTrial
 	kept := s.trials[:0]
 	for _, t := range s.trials {
+		if s.Clock.NowMs < t.quietUntilMs && t.revision == s.Policy.Revision {
+			kept = append(kept, t)
+			continue
+		}
 		open := true
 		if t.dueAtMs <= s.Clock.NowMs || s.Policy.Follows(model.DialledTrials) {
 			t.dueAtMs, open = s.trialDueAtMs(&t)
 			// Most are closed long before they are late.
 			t.dueAtMs = min(t.dueAtMs, s.Clock.NowMs+s.Policy.TrialIntervalMs()/4)
+		}
+		if open && s.Policy.Follows(model.DialledTrials) {
+			t.quietUntilMs, t.revision = min(t.dueAtMs, t.swarm.Buffer.TrialSoonestDueMs(t.OpenTrial, &s.Policy)), s.Policy.Revision
 		}
 		if open {
 			kept = append(kept, t)
@@ -159,6 +168,11 @@ func (s *Watch) Hear(sw *swarms.Swarm, self int32, a *model.Announce, heard wind
 		return reply
 	}
 	p, addr := sw.At(self), swarms.Unmapped(a.Addr)
+	if p.HeardAtMs < s.Clock.NowMs-s.Policy.TrialIntervalMs() { // a trial that opens from then may be due sooner than it was
+		for i := range s.trials {
+			s.trials[i].quietUntilMs = 0
+		}
+	}
 	reply = sw.Buffer.HearTrial(&window.TrialAnnounce{
 		Heard: heard, Addr: addr, URL: a.URL, Seeds: p.Role == swarms.RoleSeeder, OldPasskey: a.OldPasskey,
 		InStorm: sw.Storm != nil, Peer: trialPeer{s, sw, p, addr},

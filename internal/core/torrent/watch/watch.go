@@ -79,6 +79,9 @@ func (s *Watch) IndexSwarm(sw *swarms.Swarm) {
 // AdvanceAudits closes the sessions and trials that are late, and reports whether any trial is still open.
 func (s *Watch) AdvanceAudits() (trying bool) {
 	s.watched = slices.DeleteFunc(s.watched, func(sw *swarms.Swarm) bool {
+		if sw.Buffer.IsQuiet(&s.Clock, &s.Policy) {
+			return false
+		}
 		sw.Preserve()
 		ended := sw.Buffer.EndedAudits()
 		sw.Watched = sw.Buffer.Advance(&s.Clock, &s.Policy, s.noteSilent)

@@ -106,6 +106,9 @@ func (t *torrent) takeAll(downloaders []Downloader, claims []evidence.Claim) (do
 	for i := range claims {
 		if claim := &claims[i]; Concerns(claim) {
 			if d := t.take(bymember.Find(downloaders, claim.Member), claim); d.Backing+d.Unbacked > 0 {
+				if downloads == nil {
+					downloads = make([]Download, 0, min(len(claims)-i, len(downloaders)))
+				}
 				downloads = append(downloads, d)
 			}
 		}
@@ -115,7 +118,7 @@ func (t *torrent) takeAll(downloaders []Downloader, claims []evidence.Claim) (do
 
 // activate makes everyone active that the window names as a leecher.
 func (s *State) activate(in *evidence.Inputs) {
-	var members []model.MemberID
+	members := make([]model.MemberID, 0, len(in.Claims)+len(in.Later)+len(in.Silent))
 	for _, claims := range [][]evidence.Claim{in.Claims, in.Later} {
 		for i := range claims {
 			if Concerns(&claims[i]) {

@@ -1,0 +1,81 @@
+package outbox
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
+
+// turns fills an outbox and cuts it, again and again.
+type turns struct {
+	*Outbox
+	cursors []Cursor
+	count   int64
+	finding evidence.EncodedFinding
+}
+
+func (t *turns) take(held bool) {
+	t.count++
+	for member := range model.MemberID(300) {
+		t.AddUsage(&Usage{Member: member + 1, Uploaded: t.count})
+		t.finding.Member = member + 1
+		t.AddEncodedFinding(&t.finding)
+	}
+	deliveries := t.Cut(t.cursors, held)
+	t.cursors = t.cursors[:0]
+	for i := range deliveries {
+		t.cursors = append(t.cursors, Cursor{deliveries[i].Destination, deliveries[i].Batch.Seq})
+	}
+}
+
+func newTurns() *turns {
+	return &turns{Outbox: newOutbox(), finding: (&evidence.Finding{Version: evidence.Version2, Member: 1}).Encode(nil)}
+}
+
+func TestUsageAndFindingsAreNoObjectsOfTheirOwn(t *testing.T) {
+	o := newTurns()
+	for range 3 {
+		o.take(false)
+	}
+	if objects := testing.AllocsPerRun(20, func() { o.take(false) }); objects > 30 {
+		t.Errorf("300 usages and findings made %v objects", objects)
+	}
+	if q := &o.queues[0]; q.lent == nil || cap(q.usage) == 0 {
+		t.Error("no buffer is to be used again")
+	}
+}
+
+func TestABufferThatOthersReadIsNotUsedAgain(t *testing.T) {
+	for name, capture := range map[string]func(*Outbox) func() []byte{
+		"a lazy snapshot": func(o *Outbox) func() []byte {
+			pieces := codec.LazySnapshot(o)
+			return func() (all []byte) {
+				for piece := range pieces {
+					all = append(all, piece...)
+				}
+				return all
+			}
+		},
+		"a backup's batches": func(o *Outbox) func() []byte {
+			batches, _ := o.Sealed(layout.MemberGroups()[0])
+			return func() []byte { return codec.Encode(new(codec.List[Batch, *Batch](slices.Clone(batches)))) }
+		},
+	} {
+		o, twin := newTurns(), newTurns()
+		for range 20 { // enough batches for a snapshot to put them off
+			o.take(true)
+			twin.take(true)
+		}
+		later, want := capture(o.Outbox), capture(twin.Outbox)()
+		for range 3 {
+			o.take(false)
+		}
+		if !bytes.Equal(later(), want) {
+			t.Errorf("%s has changed", name)
+		}
+	}
+}
