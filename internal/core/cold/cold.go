@@ -62,6 +62,9 @@ type page struct {
 // Len returns the number of records, hidden ones included.
 func (l *Log) Len() int { return l.index.used }
 
+// Bytes returns about how much its encoding takes.
+func (l *Log) Bytes() int { return (len(l.pages) + 1) * (fsm.PageBytesMax + 2*binary.MaxVarintLen64) }
+
 // Inherit says that the Log is a copy of another, which goes on.
 func (l *Log) Inherit() { l.inherited = l.Len() }
 

@@ -66,10 +66,11 @@ func (q *queue) waiting() int {
 }
 
 func (q *queue) addUsage(u *Usage) {
-	if q.indexed() >= uint64(len(q.index.slots)/2) {
+	if q.indexed() >= uint64(q.index.Cap()) {
 		q.reindex(len(q.usage) + len(q.usage)/2)
 	}
-	sum, free := q.find(u)
+	hash := u.hash()
+	sum, free := q.find(u, hash)
 	if sum != nil {
 		sum.Uploaded = model.Add(sum.Uploaded, u.Uploaded)
 		sum.Downloaded = model.Add(sum.Downloaded, u.Downloaded)
@@ -81,8 +82,8 @@ func (q *queue) addUsage(u *Usage) {
 		sum.Endpoint, sum.Moved = latest, sum.Moved || moved
 		return
 	}
+	q.index.Set(free, hash, int(q.indexed()))
 	q.usage = append(q.usage, *u)
-	*free = uint32(q.indexed())
 }
 
 // seal takes the next batch from what is waiting.

@@ -5,19 +5,18 @@ import (
 	"math/bits"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/slots"
 )
 
-// indexSlotsMin is chosen.
-const indexSlotsMin = 64
+// indexedMin is chosen.
+const indexedMin = 48
 
-// usageIndex finds waiting usage by its kind, with linear probing. Every announce looks into it on every
-// replica, and it takes an eighth of the cache that a map would.
-//
-// At most half of its slots are in use. Those of usage that has been sealed stay until it is built again.
+// usageIndex finds waiting usage by its kind. Every announce looks into it on every replica, and it takes
+// an eighth of the cache that a map would. Usage that has been sealed stays in it until it is built again.
 type usageIndex struct {
-	// slots holds zero, or one more than a position past base, counted like queue.usageCut.
-	slots []uint32
-	base  uint64
+	// Table has positions past base, counted like queue.usageCut.
+	slots.Table
+	base uint64
 }
 
 // sameKind reports whether two usages can be added up.
@@ -33,17 +32,14 @@ func (u *Usage) hash() uint64 {
 	return model.Mix(hash ^ binary.LittleEndian.Uint64(u.InfoHash[:]) ^ uint64(u.Member))
 }
 
-// find returns the waiting usage of u's kind, or else the free slot for it.
-func (q *queue) find(u *Usage) (waiting *Usage, free *uint32) {
-	for i := u.hash(); ; i++ {
-		slot := &q.index.slots[i&uint64(len(q.index.slots)-1)]
-		if *slot == 0 {
-			return nil, slot
-		}
-		if position := q.index.base + uint64(*slot-1); position >= q.usageCut && q.usage[position-q.usageCut].sameKind(u) {
-			return &q.usage[position-q.usageCut], nil
-		}
+// find returns the waiting usage of u's kind, or else the free slot for it. hash is u's.
+func (q *queue) find(u *Usage, hash uint64) (waiting *Usage, free slots.Slot) {
+	sealed := int(q.usageCut - q.index.base)
+	position, at := q.index.Find(hash, func(position int) bool { return position >= sealed && q.usage[position-sealed].sameKind(u) })
+	if position < 0 {
+		return nil, at
 	}
+	return &q.usage[position-sealed], at
 }
 
 // indexed returns how many slots are in use.
@@ -51,16 +47,16 @@ func (q *queue) indexed() uint64 { return q.usageCut + uint64(len(q.usage)) - q.
 
 // reindex makes room for more than so many usages, which must be at least those that wait.
 func (q *queue) reindex(usages int) {
-	slots := q.index.slots
-	if size := max(indexSlotsMin, 2<<bits.Len(uint(usages))); size > len(slots) || 2*size < len(slots) {
-		slots = make([]uint32, size)
+	if capacity := max(indexedMin, 1<<bits.Len(uint(usages))); capacity > q.index.Cap() || 2*capacity < q.index.Cap() {
+		q.index.Table = slots.New(capacity)
 	} else {
-		clear(slots)
+		q.index.Clear()
 	}
-	q.index = usageIndex{slots: slots, base: q.usageCut}
+	q.index.base = q.usageCut
 	for i := range q.usage {
-		if _, free := q.find(&q.usage[i]); free != nil {
-			*free = uint32(i + 1)
+		hash := q.usage[i].hash()
+		if same, free := q.find(&q.usage[i], hash); same == nil {
+			q.index.Set(free, hash, i)
 		}
 	}
 }

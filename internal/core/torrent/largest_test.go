@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 var largestPeers = flag.Int("largest-peers", 25_000_000/12, "the peers of BenchmarkLargestSite")
@@ -52,6 +53,7 @@ func BenchmarkLargestSite(b *testing.B) {
 		r.deliver()
 		r.pass(1800_000)
 	}
+	r.endpoints = nil
 	loaded, random, snapshot := heapBytes()-empty, rand.New(rand.NewPCG(2, 5)), r.shard.Snapshot(nil)
 	timed := func(name string, step func()) {
 		b.Run(name, func(b *testing.B) {
@@ -60,6 +62,7 @@ func BenchmarkLargestSite(b *testing.B) {
 				step()
 			}
 			b.ReportMetric(loaded/float64(peers), "heap-B/peer")
+			b.ReportMetric(float64(len(snapshot))/float64(peers), "snapshot-B/peer")
 		})
 	}
 	timed("collection", runtime.GC)
@@ -67,9 +70,19 @@ func BenchmarkLargestSite(b *testing.B) {
 		call(r, torrent.ListPeers, torrent.PeerPageRequest{PeerListing: torrent.PeerListing{Member: 7}, Limit: 100})
 	})
 	timed("snapshot", func() { longestPiece(r.shard) })
-	timed("restore", func() {
+	restore := func() {
 		if err := r.shard.Restore(snapshot); err != nil {
 			b.Fatal(err)
+		}
+	}
+	timed("restore", restore)
+	b.Run("sweep", func(b *testing.B) {
+		sweep := torrent.Tick.Encode(&torrent.TickRequest{Served: true})
+		for b.Loop() {
+			r.shard.Apply(fsm.Stamp{AtMs: r.nowMs + window.SweepEveryMs(&r.policy)}, sweep, false)
+			b.StopTimer()
+			restore()
+			b.StartTimer()
 		}
 	})
 	timed("32 announces", func() { announce(func(int) int { return random.IntN(peers) }, model.EventNone) })

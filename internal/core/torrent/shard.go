@@ -69,9 +69,10 @@ type Shard struct {
 	slotCensus   slotCensus
 
 	// The rest is no part of a snapshot.
-	passage   passage
-	earlier   level3Scratch
-	largePage largePage
+	passage    passage
+	earlier    level3Scratch
+	splitReply []byte
+	largePage  largePage
 }
 
 // New returns an empty shard. policy is the cluster's founding one.
@@ -104,7 +105,11 @@ func (s *Shard) applyCommand(at fsm.Stamp, command []byte, wantReply bool) []byt
 	if len(command) > 0 && command[0] != tickCode {
 		s.advance(at.AtMs, false)
 	}
-	return table.Apply(s, at, command, wantReply)
+	if reply = table.Apply(s, at, command, wantReply); s.splitReply != nil && wantReply {
+		reply = s.splitReply
+	}
+	s.splitReply = nil
+	return reply
 }
 
 // AppliedLevel implements fsm.Leveled.

@@ -27,6 +27,7 @@ func (h *Half) Code(c *codec.Coder) {
 // LastSplit implements fsm.Splitter.
 func (s *Shard) LastSplit() int { return s.frame.Layout.Splits }
 
+// split leaves its Half in splitReply, which spares the shard's announces the wait for a copy of it.
 func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	if next := s.frame.Layout.NextSplit(s.frame.Group); request.Number != next {
 		return nil, fsm.Refuse(fsm.Conflict, "the next split of %v is number %d", s.frame.Group, next)
@@ -38,10 +39,12 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	s.frame.Layout = s.frame.Layout.AfterSplits(request.Number)
 	_, group := s.frame.Layout.Sides(request.Number)
 	child := s.divide(group)
-	snapshot := child.Snapshot(make([]byte, 0, child.swarms.SwarmBytes()))
+	const restBytes = 1 << 20 // chosen: what usually is neither a swarm nor an ended record
+	reply := make([]byte, 0, restBytes+child.swarms.SwarmBytes()+child.registry.Retired.Bytes())
+	s.splitReply = child.Snapshot(append(reply, fsm.ReplyOK))
 	s.swarms.Drop(&child.swarms)
 	s.indexSwarms()
-	return snapshot, nil
+	return nil, nil
 }
 
 // divide returns the new shard. That shares memory with s, and serves only to be encoded.

@@ -131,12 +131,19 @@ func TestSealedWindowsAreFinalizedOnceAfterASplit(t *testing.T) {
 }
 
 // BenchmarkSplit times what announces wait for, in a shard of a million peers.
+// BenchmarkSplit divides a million peers that have claims in open windows, or that have all ended.
 func BenchmarkSplit(b *testing.B) {
 	r := newRig(b, usualIntervalMs)
 	r.fill(200_000)
+	r.deliver()
+	b.Run("moving", func(b *testing.B) { timeSplit(b, r) })
 	r.pass(4 * usualIntervalMs)
 	r.finalize()
 	r.deliver()
+	b.Run("ended", func(b *testing.B) { timeSplit(b, r) })
+}
+
+func timeSplit(b *testing.B, r *rig) {
 	whole := r.shard.Snapshot(nil)
 	for b.Loop() {
 		parent, child := torrent.New(group, layout, r.policy, nil), torrent.New(group+1, layout, r.policy, nil)

@@ -19,7 +19,7 @@ type packer struct {
 	reading bool
 	// spares are zero swarms, but for the capacity of their arrays.
 	spares []*Swarm
-	// buffer is an empty one for the next announce, or nil.
+	// buffer is an empty one for the next announce or restored swarm, or nil.
 	buffer *window.Buffer
 	coder  codec.Coder
 	bytes  []byte
@@ -124,7 +124,7 @@ func (sw *Swarm) takeBuffer() {
 
 // newBuffer returns an empty one.
 func (sw *Swarm) newBuffer() (b *window.Buffer) {
-	if sw.announced {
+	if sw.mayRecycle {
 		k := &sw.store.packer
 		b, k.buffer, sw.recycles = k.buffer, nil, true
 	}

@@ -136,6 +136,7 @@ func (s *Store) keepAccounts(sw *Swarm) {
 // decodeSwarm leaves the accounts as they are. Decoding them too would double a restore, so only Check does.
 func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
 	sw := s.packer.newSwarm()
+	sw.store, sw.mayRecycle = s, true
 	sw.codeHead(c)
 	n := codec.Len(c, 0)
 	if n > cap(sw.peers) {
@@ -170,11 +171,14 @@ func (sw *Swarm) codeHead(c *codec.Coder) {
 	sw.Totals.Code(c)
 	sw.Rate.Code(c)
 	codec.Bool(c, &sw.Watched)
-	if inBody := sw.bufferIsAside && sw.Buffer == nil; inBody {
-		codec.Bool(c, &inBody)
+	buffered := sw.Buffer != nil || sw.bufferIsAside
+	if codec.Bool(c, &buffered); sw.Buffer == nil && sw.bufferIsAside {
 		codec.Fixed(c, sw.encodedBuffer())
-	} else {
-		codec.Optional(c, &sw.Buffer)
+	} else if buffered {
+		if c.Decoding() {
+			sw.Buffer = sw.newBuffer()
+		}
+		sw.Buffer.Code(c)
 	}
 	codec.Bulk(c, &sw.wide)
 	if c.AtLevel(2) {

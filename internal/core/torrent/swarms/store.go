@@ -62,7 +62,7 @@ func (s *Store) Announced(a *model.Announce) *Swarm {
 		return nil
 	}
 	sw := s.open(id)
-	sw.announced = sw.store != nil
+	sw.mayRecycle = sw.store != nil
 	if needsBuffer := a.Terms.Padding != 0 || a.Admission >= model.AdmitKnownPeers; needsBuffer || !s.table.row(id).is(rowOnlyClaims) {
 		sw.takeBuffer()
 	}

@@ -94,8 +94,8 @@ type Swarm struct {
 	misfits bool
 	// bufferIsAside says that it has a buffer, although Buffer is nil until takeBuffer.
 	bufferIsAside bool
-	// announced says that it is packed, and was opened for an announce. recycles says that nothing else has seen its Buffer.
-	announced, recycles bool
+	// mayRecycle says that it is in a restore or, if packed, in an announce. recycles says that nothing else has seen its Buffer.
+	mayRecycle, recycles bool
 	// accountsAreLent says that they are still in packer.accounts.
 	accountsAreLent bool
 	row             rowID
