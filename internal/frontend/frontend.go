@@ -80,6 +80,8 @@ type Config struct {
 	NowMs func() int64
 	// TellNodes, if set, gives a note to HearOfSilentProxy on every node, and returns within a few seconds.
 	TellNodes func(note []byte)
+	// Challenge, if set, returns the body for a path that a certificate authority checks, or nothing. It must not block.
+	Challenge func(target []byte) string
 	// Latest is where each member's latest announces are kept, or nil for a log that nobody reads.
 	Latest *announcelog.Log
 	// Traffic is where the busiest senders are counted, or nil likewise.
@@ -96,6 +98,7 @@ type Server struct {
 	logger    *slog.Logger
 	nowMs     func() int64
 	admission func(fsm.Group) model.Admission // or nil
+	challenge func(target []byte) string      // or nil
 
 	ports
 	gate        *admit.Gate
@@ -125,7 +128,7 @@ type Server struct {
 // Start opens the announce port. It answers "try again" until the cluster is ready.
 func Start(config Config, local *directory.Directory, cluster Cluster) (*Server, error) {
 	s := &Server{
-		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger, admission: config.Admission,
+		directory: local, cluster: cluster, layout: config.Layout, logger: config.Logger, admission: config.Admission, challenge: config.Challenge,
 		gate: admit.NewGate(announcesInFlightMax, electionQueueMax()), scrapes: admit.NewGate(scrapesInFlightMax, 0),
 		limits: limit.New(), slotTurns: newSlotTurns(), misses: make(chan *request, missesMax), metrics: newMetrics(), knows: local.Knows,
 		passkeyUses: newPasskeyUses(cluster), proxyWarning: rate.Sometimes{Interval: proxyWarningEvery},

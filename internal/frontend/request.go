@@ -97,7 +97,7 @@ func (s *Server) serve(x *port.Exchange) {
 		r.shown = err
 		r.fail(outcomeMalformed, http.StatusOK, err.Error())
 	case r.target.Action == query.ActionNone:
-		r.fail(outcomeMalformed, http.StatusNotFound, "path: must be /PASSKEY/announce or /announce/PASSKEY")
+		r.serveOtherPath()
 	case x.ProxyFault == port.ProxySilent:
 		r.refuseNameless()
 	case distrusted:
