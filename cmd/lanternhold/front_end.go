@@ -8,7 +8,6 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/node"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -27,15 +26,14 @@ func (c *frontEndCommand) Run(ctx context.Context, parsed *kong.Context) error {
 }
 
 type frontEndNodeCommand struct {
-	Nodes          []string           `required:"" env:"LANTERNHOLD_NODES" placeholder:"HOST:PORT" help:"The peer ports of the nodes to pass requests to."`
-	Token          string             `required:"" env:"LANTERNHOLD_FRONT_END_TOKEN" help:"This machine's token, from lanternhold front-end add."`
-	Listen         string             `default:":7001" help:"The port for members' clients."`
-	TLSCertFile    string             `type:"path" and:"tls" placeholder:"FILE" help:"Give both files to serve TLS. They are read again when they change."`
-	TLSKeyFile     string             `type:"path" and:"tls" placeholder:"FILE" help:"The certificate's key."`
-	PlainListen    string             `placeholder:"IP:PORT" help:"A second address that serves plain HTTP, where --listen serves TLS."`
-	TrustedProxies []config.Network   `placeholder:"NETWORK" help:"Addresses or networks that are proxies, and must name the client."`
-	ProxyHeader    port.AddressSource `default:"X-Forwarded-For" help:"Where they name it: X-Forwarded-For, X-Real-IP, PROXY or PROXY+X-Forwarded-For."`
-	Monitor        string             `default:"127.0.0.1:7002" help:"The port for /healthz, /readyz and /metrics, which need no token."`
+	Nodes       []string `required:"" env:"LANTERNHOLD_NODES" placeholder:"HOST:PORT" help:"The peer ports of the nodes to pass requests to."`
+	Token       string   `required:"" env:"LANTERNHOLD_FRONT_END_TOKEN" help:"This machine's token, from lanternhold front-end add."`
+	Listen      string   `default:":7001" help:"The port for members' clients."`
+	TLSCertFile string   `type:"path" and:"tls" placeholder:"FILE" help:"Give both files to serve TLS. They are read again when they change."`
+	TLSKeyFile  string   `type:"path" and:"tls" placeholder:"FILE" help:"The certificate's key."`
+	PlainListen string   `placeholder:"IP:PORT" help:"A second address that serves plain HTTP, where --listen serves TLS."`
+	proxyFlags
+	Monitor string `default:"127.0.0.1:7002" help:"The port for /healthz, /readyz and /metrics, which need no token."`
 }
 
 func (c *frontEndNodeCommand) Run(ctx context.Context) error {

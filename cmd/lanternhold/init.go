@@ -23,14 +23,18 @@ type hostFlags struct {
 
 func address(host string, port uint16) string { return net.JoinHostPort(host, strconv.Itoa(int(port))) }
 
-func (f hostFlags) issue(kit config.Kit, number int, host string, cluster config.Cluster, peer config.Peer) error {
+func (f hostFlags) node(cluster config.Cluster, peer config.Peer) config.Node {
 	peer.Listen = address("", f.PeerPort)
-	err := kit.Issue(number, config.Node{
+	return config.Node{
 		DataDir: f.DataDir, Cluster: cluster,
 		Peer:     peer,
 		Announce: config.Announce{Port: config.Port{Listen: address("", f.AnnouncePort)}},
 		API:      config.Port{Listen: address("", f.APIPort)},
-	})
+	}
+}
+
+func issue(kit config.Kit, number int, host string, node config.Node) error {
+	err := kit.Issue(number, node)
 	if err == nil {
 		fmt.Printf("node %d: copy %s to %s\n", number, filepath.Dir(kit.File(number)), host)
 	}
@@ -43,6 +47,7 @@ type initCommand struct {
 	Zones    []string        `placeholder:"A,A,B" help:"Each machine's zone, in the same order. Machines that can fail together, such as one provider's, share a zone."`
 	Replicas roster.Replicas `default:"3" help:"Replicas of each shard: 3, or 5 to outlive any two nodes."`
 	hostFlags
+	portFlags
 	config.Cluster `embed:""`
 }
 
@@ -51,8 +56,8 @@ func (c *initCommand) Run(context.Context) error {
 	if err := cmp.Or(cluster.Check(), c.Replicas.Check()); err != nil {
 		return err
 	}
-	if len(c.Hosts) < roster.VotersMin || len(c.Hosts) > roster.NodesMax {
-		return fmt.Errorf("hosts: a cluster has %d to %d nodes; to try Lanternhold on one machine, run lanternhold up", roster.VotersMin, roster.NodesMax)
+	if len(c.Hosts) != 1 && len(c.Hosts) < roster.VotersMin || len(c.Hosts) > roster.NodesMax {
+		return fmt.Errorf("hosts: a cluster has one node, or %d to %d nodes, since two would fail more often than one", roster.VotersMin, roster.NodesMax)
 	}
 	var addresses []string
 	for _, host := range c.Hosts {
@@ -62,9 +67,16 @@ func (c *initCommand) Run(context.Context) error {
 	if err != nil {
 		return err
 	}
+	node := c.node(cluster, peers)
+	if err := cmp.Or(c.apply(&node, c.hostFlags), config.CheckIssuable(node)); err != nil {
+		return err
+	}
 	kit, err := config.NewKit(c.Dir)
 	for i := 0; i < len(c.Hosts) && err == nil; i++ {
-		err = c.issue(kit, i+1, c.Hosts[i], cluster, peers)
+		err = issue(kit, i+1, c.Hosts[i], node)
+	}
+	if err == nil && len(c.Hosts) == 1 {
+		fmt.Println("One node has one copy of everything, so start a continuous backup before any member announces.")
 	}
 	if err == nil && len(c.Zones) > 0 && len((&roster.Plan{Nodes: peers.Roster()}).Zones()) < roster.VotersMin {
 		fmt.Println("With fewer than three zones, the cluster cannot lose one and go on.")
@@ -90,5 +102,9 @@ func (c *addNodeCommand) Run(context.Context) error {
 	}
 	// The address may be that of a retired node. The cluster refuses it if that still answers there.
 	peers := slices.DeleteFunc(last.Peer.Nodes, func(peer config.PeerAddress) bool { return peer.Address == added.Address })
-	return c.issue(kit, int(added.ID), c.Host, last.Cluster, config.Peer{Nodes: append(peers, added)})
+	node := c.node(last.Cluster, config.Peer{Nodes: append(peers, added)})
+	if err := node.Inherit(last); err != nil {
+		return err
+	}
+	return issue(kit, int(added.ID), c.Host, node)
 }

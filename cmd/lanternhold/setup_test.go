@@ -7,17 +7,31 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
 
 func TestBadSettingsCreateNothing(t *testing.T) {
+	const authority = "https://localhost:1/directory"
 	dir := t.TempDir()
+	withPorts := func(flags portFlags) error {
+		return (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a"}, hostFlags: hostFlags{"data", 1, 2, 3}, portFlags: flags}).Run(t.Context())
+	}
 	for want, err := range map[string]error{
-		"--nodes":        (&upCommand{Dir: dir, Nodes: new(0)}).Run(t.Context()),
-		"without a port": (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a:7003", "b", "c"}}).Run(t.Context()),
-		"3 to 64 nodes":  (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a", "b"}}).Run(t.Context()),
-		`"a\r:0" is not`: (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a\r", "b\r", "c\r"}}).Run(t.Context()),
-		"given twice":    (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a", "b", "a"}}).Run(t.Context()),
+		"--nodes":                 (&upCommand{Dir: dir, Nodes: new(0)}).Run(t.Context()),
+		"without a port":          (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a:7003", "b", "c"}}).Run(t.Context()),
+		"3 to 64 nodes":           (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a", "b"}}).Run(t.Context()),
+		`"a\r:0" is not`:          (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a\r", "b\r", "c\r"}}).Run(t.Context()),
+		"go together":             withPorts(portFlags{ACMEName: []string{"a.example"}}),
+		"no address or wildcard":  withPorts(portFlags{ACMEName: []string{"*.a.example"}, ACMEDirectory: authority}),
+		"the https:// URL":        withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: "letsencrypt"}),
+		"is not an address":       withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, ACMEEmail: "me"}),
+		"announce, api or both":   withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, TLSPorts: []string{"peer"}}),
+		"and so is another port":  withPorts(portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: authority, PlainPort: 2}),
+		"needs TLS":               withPorts(portFlags{PlainPort: 80}),
+		"needs --trusted-proxies": withPorts(portFlags{proxyFlags: proxyFlags{ProxyHeader: port.RealIP}}),
+		"TLS certificate main.go": withPorts(portFlags{TLSCertFile: "main.go", TLSKeyFile: "main.go"}),
+		"given twice":             (&initCommand{Replicas: 3, Dir: dir, Hosts: []string{"a", "b", "a"}}).Run(t.Context()),
 	} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("got %v, want %q", err, want)

@@ -31,6 +31,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
+	"github.com/lanternhold/lanternhold/internal/node/acme"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 	"github.com/lanternhold/lanternhold/internal/traffic"
 )
@@ -81,6 +82,7 @@ type node struct {
 	panicked  prometheus.Counter
 	memory    func() replica.Memory
 	upkeep    upkeepState
+	keeper    *acme.Keeper // nil unless the cluster obtains its own certificate
 }
 
 // ClusterConfig returns the replication layer's part of a node's settings.
@@ -115,6 +117,9 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	if err != nil {
 		return err
 	}
+	if err := n.openKeeper(); err != nil {
+		return err
+	}
 	defer n.keepBudget()()
 	if err := n.join(); err != nil {
 		return err
@@ -134,6 +139,9 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 	ctx, stopWorkers := context.WithCancel(ctx)
 	defer stopWorkers()
 
+	if err := n.prepareCertificate(ctx); err != nil {
+		return err
+	}
 	closePorts, err := n.openPorts()
 	if err != nil {
 		return err
@@ -145,6 +153,7 @@ func Run(ctx context.Context, settings *config.Node) (err error) {
 		}
 	}
 	n.startWorkers(ctx, &workers)
+	workers.Go(func() { n.keepCertificate(ctx) })
 	n.logger.Info("serving", "announce", settings.Announce.Listen, "api", settings.API.Listen, "peer", settings.Peer.Listen)
 
 	select {

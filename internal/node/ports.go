@@ -128,6 +128,9 @@ func (n *node) openPorts() (closePorts func(), err error) {
 	ports.Layout, ports.Latest, ports.Admission, ports.NowMs = n.layout, n.announces, n.cluster.Admission, n.cluster.NowMs
 	ports.Traffic = &n.traffic
 	ports.TellNodes = func(note []byte) { n.asker(topicSilentProxy)(note) }
+	if n.keeper != nil {
+		ports.Challenge = n.keeper.Challenge
+	}
 	n.upkeep.portMetrics = prometheus.NewRegistry()
 	ports.Metrics = n.upkeep.portMetrics
 	announces, err := frontend.Start(ports, n.directory, settledCluster{n.cluster, n.service.CheckPortSettings})

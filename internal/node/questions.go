@@ -20,6 +20,7 @@ const (
 	topicSenders
 	topicTraffic
 	topicUpkeep
+	topicCertificate
 )
 
 func (n *node) asker(about topic) func(question []byte) (answers [][]byte, complete bool) {
@@ -62,6 +63,11 @@ func (n *node) answer(question []byte) ([]byte, error) {
 			return memory.Answer()
 		}
 		return nil, errors.New("this node is starting")
+	case topicCertificate:
+		if n.keeper == nil {
+			return nil, nil
+		}
+		return n.keeper.Answer(question[1:])
 	case topicCatchUp:
 		if hub == nil {
 			return nil, nil // it will catch up before it takes a link

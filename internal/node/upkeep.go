@@ -71,6 +71,7 @@ func (n *node) certificates() (all []upkeep.Certificate) {
 		for _, ip := range leaf.IPAddresses {
 			c.Names = append(c.Names[:len(c.Names):len(c.Names)], ip.String())
 		}
+		n.describeRenewal(&c, leaf)
 		all = append(all, c)
 	}
 	return all

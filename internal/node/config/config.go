@@ -23,6 +23,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/frontend/port"
+	"github.com/lanternhold/lanternhold/internal/node/acme"
 )
 
 // byteOrderMark is what some editors put at the start of a file.
@@ -50,6 +51,12 @@ type Node struct {
 	Peer     Peer     `toml:"peer" comment:"Traffic between nodes, always over mutual TLS."`
 	Announce Announce `toml:"announce" comment:"The port for members' clients."`
 	API      Port     `toml:"api" comment:"The port for the site, witnesses and the staff console."`
+	// ACME is off because it needs the tracker's name, and the operator's consent to an authority's terms. Set it to have
+	// the cluster obtain and renew its own certificate. See journal/own-certificate.md.
+	ACME *acme.Config `toml:"acme,omitempty" comment:"The cluster's own certificate. Keep this the same on every node."`
+
+	// carried is the files that a kit writes beside a new node's configuration.
+	carried []secret
 }
 
 // Cluster is what a cluster is founded with. Its tags make it a set of flags too.
@@ -127,6 +134,28 @@ func (d *Duration) UnmarshalText(text []byte) error {
 
 // Load reads and checks a configuration file.
 func Load(path string) (*Node, error) {
+	node, err := read(path)
+	if err != nil {
+		return nil, err
+	}
+	files := []*string{
+		&node.DataDir, &node.IdentityFile, &node.TokenFile, &node.PIDFile,
+		&node.Announce.TLSCertFile, &node.Announce.TLSKeyFile, &node.API.TLSCertFile, &node.API.TLSKeyFile,
+	}
+	if node.ACME != nil {
+		node.useACME()
+		files = append(files, &node.ACME.Dir)
+	}
+	for _, file := range files {
+		if *file != "" && !filepath.IsAbs(*file) {
+			*file = filepath.Join(filepath.Dir(node.Path), *file)
+		}
+	}
+	return node, nil
+}
+
+// read is Load that leaves the settings as they are written.
+func read(path string) (*Node, error) {
 	text, err := os.ReadFile(path)
 	if err != nil {
 		return nil, err
@@ -138,18 +167,8 @@ func Load(path string) (*Node, error) {
 	if err := cmp.Or(checkUnits(text), node.check()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if node.Path, err = filepath.Abs(path); err != nil {
-		return nil, err
-	}
-	for _, file := range []*string{
-		&node.DataDir, &node.IdentityFile, &node.TokenFile, &node.PIDFile,
-		&node.Announce.TLSCertFile, &node.Announce.TLSKeyFile, &node.API.TLSCertFile, &node.API.TLSKeyFile,
-	} {
-		if *file != "" && !filepath.IsAbs(*file) {
-			*file = filepath.Join(filepath.Dir(node.Path), *file)
-		}
-	}
-	return node, nil
+	node.Path, err = filepath.Abs(path)
+	return node, err
 }
 
 // checkUnits refuses a bare number where a unit is needed. The library would take it for bytes or nanoseconds.
@@ -197,12 +216,12 @@ func (n *Node) check() error {
 	if (zoned || n.Peer.Replicas != 0) && !n.Cluster.Level.Follows(model.Zones) {
 		return errors.New("peer: this cluster was founded without zones or founding_replicas; use lanternhold cluster add and lanternhold cluster replicas")
 	}
-	for name, public := range map[string]Port{"announce": n.Announce.Port, "api": n.API} {
+	for name, public := range n.PublicPorts() {
 		if (public.TLSCertFile == "") != (public.TLSKeyFile == "") {
 			return fmt.Errorf("%[1]s.tls_cert_file and %[1]s.tls_key_file go together", name)
 		}
 	}
-	return n.Cluster.Check()
+	return cmp.Or(n.checkACME(), n.Cluster.Check())
 }
 
 // CheckPeers refuses a list of nodes that could not all be told apart and dialled.

@@ -63,7 +63,7 @@ func (k Kit) Nodes() ([]*Node, error) {
 	}
 }
 
-// Last loads the configuration of the node that was issued last, among those whose folders are left.
+// Last reads the configuration of the node that was issued last, among those whose folders are left. Its paths stay as they are written.
 func (k Kit) Last() (*Node, error) {
 	entries, err := os.ReadDir(string(k))
 	if err != nil {
@@ -78,10 +78,16 @@ func (k Kit) Last() (*Node, error) {
 	if last == 0 {
 		return nil, fmt.Errorf("%s has no node's folder; give the folder that init wrote", k)
 	}
-	return Load(k.File(last))
+	return read(k.File(last))
 }
 
-// Issue writes the folder of a new node: its configuration, identity and token.
+// CheckIssuable returns the refusal that Issue would give.
+func CheckIssuable(node Node) error {
+	node.IdentityFile, node.TokenFile = identityName, tokenName
+	return node.check()
+}
+
+// Issue writes the folder of a new node: its configuration, identity and token, and any certificate.
 func (k Kit) Issue(number int, node Node) error {
 	node.IdentityFile, node.TokenFile = identityName, tokenName
 	if err := node.check(); err != nil {
@@ -90,6 +96,9 @@ func (k Kit) Issue(number int, node Node) error {
 	text, err := toml.Marshal(node)
 	if err != nil {
 		return err
+	}
+	if node.Announce.ProxyHeader != (Announce{}).ProxyHeader { // the default is written as a comment
+		text = bytes.Replace(text, []byte("# proxy_header = "), []byte("proxy_header = "), 1)
 	}
 	token, err := os.ReadFile(filepath.Join(string(k), tokenName))
 	if err != nil {
@@ -103,7 +112,7 @@ func (k Kit) Issue(number int, node Node) error {
 	if err != nil {
 		return err
 	}
-	return writeSecrets(filepath.Dir(k.File(number)), []secret{{identityName, identity.PEM()}, {tokenName, token}, {fileName, text}})
+	return writeSecrets(filepath.Dir(k.File(number)), append([]secret{{identityName, identity.PEM()}, {tokenName, token}, {fileName, text}}, node.carried...))
 }
 
 // Identity reads the node's certificate and key.

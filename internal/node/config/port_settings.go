@@ -1,6 +1,6 @@
 package config
 
-// PortSettings names the settings for TLS and proxies that are in use. The command init writes none of them.
+// PortSettings names the settings for TLS and proxies that are in use.
 func (n *Node) PortSettings() (names []string) {
 	note := func(name string, used bool) {
 		if used {

@@ -1,0 +1,182 @@
+package acme
+
+import (
+	"bytes"
+	"context"
+	"crypto/ecdsa"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"maps"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/mholt/acmez/v3"
+	protocol "github.com/mholt/acmez/v3/acme"
+)
+
+const (
+	orderTimeout   = 5 * time.Minute
+	requestTimeout = 30 * time.Second
+	// A failed order is repeated after pauseMin, and then after four times as long each time. Let's Encrypt allows five failures in an hour.
+	pauseMin, pauseMax = 15 * time.Second, time.Hour
+	// adviceAsks is how often in a certificate's life the authority is asked whether it must end early: every 7 hours of 90 days.
+	adviceAsks = 300
+)
+
+// orders belongs to the goroutine of Run.
+type orders struct {
+	nextAt time.Time
+	pause  time.Duration
+	// recalled is the digest of a certificate that the authority wants replaced.
+	recalled string
+	adviceAt time.Time
+}
+
+func (k *Keeper) client(solver acmez.Solver) *acmez.Client {
+	return &acmez.Client{
+		Client:           &protocol.Client{Directory: k.Directory, HTTPClient: &http.Client{Timeout: requestTimeout}, UserAgent: "lanternhold"},
+		ChallengeSolvers: map[string]acmez.Solver{protocol.ChallengeTypeHTTP01: solver},
+	}
+}
+
+// isDue reports whether an order is needed, and may be placed now.
+func (k *Keeper) isDue(ctx context.Context) bool {
+	held, now := k.current(), time.Now()
+	switch {
+	case now.Before(k.orders.nextAt):
+		return false
+	case held == nil || now.After(held.renewsAt()):
+		return true
+	case now.After(k.orders.adviceAt):
+		k.orders.adviceAt = now.Add(held.lifetime() / adviceAsks)
+		// Before a revocation, the authority's window for the renewal moves forward (RFC 9773). Not every one has them.
+		advice, err := k.client(nil).GetRenewalInfo(ctx, held.leaf)
+		if err == nil && advice.SuggestedWindow.End.Before(held.renewsAt()) && now.After(advice.SuggestedWindow.Start) {
+			k.orders.recalled = held.digest
+		}
+	}
+	return k.orders.recalled == held.digest
+}
+
+func (k *Keeper) order(ctx context.Context, cluster Cluster) {
+	// A node that is restarted again and again keeps the pause too. One that cannot write would waste the certificate.
+	mark := filepath.Join(k.Dir, "last-order")
+	if last, err := os.Stat(mark); err == nil && k.orders.nextAt.IsZero() && time.Since(last.ModTime()).Abs() < pauseMin {
+		return
+	}
+	var text []byte
+	err := replaceFile(mark, nil)
+	if err == nil {
+		text, err = k.obtain(ctx, cluster)
+	}
+	if ctx.Err() != nil && err != nil {
+		return
+	}
+	if err != nil {
+		k.orders.pause = min(max(4*k.orders.pause, pauseMin), pauseMax)
+		k.orders.nextAt = time.Now().Add(k.orders.pause)
+		k.logger.Warn("no certificate was issued", "names", k.Names, "error", err, "next_try", k.orders.nextAt)
+		k.mu.Lock()
+		defer k.mu.Unlock()
+		k.failure = err.Error()
+		return
+	}
+	k.adopt(text)
+	cluster.ask(question{Offer: text})
+	// Whatever makes a new certificate due at once, such as a wrong clock, must not use up the authority's quota in minutes.
+	k.orders.pause, k.orders.nextAt = 0, time.Now().Add(k.current().lifetime()/100)
+}
+
+// obtain returns the content of a new file.
+func (k *Keeper) obtain(ctx context.Context, cluster Cluster) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+	defer cancel()
+	accountKey, err := k.accountKey()
+	if err != nil {
+		return nil, err
+	}
+	client, account := k.client(solver{k, cluster}), protocol.Account{PrivateKey: accountKey, TermsOfServiceAgreed: true}
+	if k.Email != "" {
+		account.Contact = []string{"mailto:" + k.Email}
+	}
+	// The authority answers with the key's account, if it has one.
+	if account, err = client.NewAccount(ctx, account); err != nil {
+		return nil, err
+	}
+	key, keyPEM, err := newKey()
+	if err != nil {
+		return nil, err
+	}
+	chains, err := client.ObtainCertificateForSANs(ctx, account, key, k.Names)
+	if err != nil {
+		return nil, err
+	}
+	for _, chain := range chains {
+		if text := slices.Concat(k.heading(), bytes.TrimSpace(chain.ChainPEM), []byte("\n"), keyPEM); k.suitable(text) != nil {
+			return text, nil
+		}
+	}
+	return nil, errors.New("the authority sent no certificate for these names")
+}
+
+// accountKey is this node's own. A lost one costs only another account.
+func (k *Keeper) accountKey() (*ecdsa.PrivateKey, error) {
+	path := filepath.Join(k.Dir, "account.pem")
+	text, _ := os.ReadFile(path) // there may be none
+	if block, _ := pem.Decode(text); block != nil {
+		if key, err := x509.ParseECPrivateKey(block.Bytes); err == nil {
+			return key, nil
+		}
+	}
+	key, text, err := newKey()
+	if err != nil {
+		return nil, err
+	}
+	return key, replaceFile(path, text)
+}
+
+// challenge is what the authority will ask for at a path.
+type challenge struct {
+	Path   string `json:"path"`
+	Answer string `json:"answer"`
+
+	toldAt time.Time
+}
+
+func (k *Keeper) expect(c challenge) {
+	k.challenging.Lock()
+	defer k.challenging.Unlock()
+	maps.DeleteFunc(k.challenges, func(_ string, old challenge) bool { return time.Since(old.toldAt) > orderTimeout })
+	c.toldAt = time.Now()
+	k.challenges[c.Path] = c
+}
+
+// Challenge returns the body for a request's target, or nothing if no order expects it.
+func (k *Keeper) Challenge(target []byte) string {
+	if !bytes.HasPrefix(target, []byte("/.well-known/acme-challenge/")) {
+		return ""
+	}
+	k.challenging.Lock()
+	defer k.challenging.Unlock()
+	return k.challenges[string(target)].Answer
+}
+
+// solver implements acmez.Solver.
+type solver struct {
+	keeper  *Keeper
+	cluster Cluster
+}
+
+func (s solver) Present(_ context.Context, c protocol.Challenge) error {
+	expected := challenge{Path: c.HTTP01ResourcePath(), Answer: c.KeyAuthorization}
+	s.keeper.expect(expected)
+	s.cluster.ask(question{Challenge: &expected}) // a node that does not answer here is unlikely to answer the authority
+	return nil
+}
+
+// CleanUp leaves the challenge to expire, since it is no secret.
+func (solver) CleanUp(context.Context, protocol.Challenge) error { return nil }
