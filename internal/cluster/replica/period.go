@@ -14,12 +14,10 @@ const (
 	shortestPeriod = 2 * time.Millisecond
 	// periodMax is for a node with no idle processor. Others take the share of it that they are busy.
 	periodMax = 16 * time.Millisecond
-	// A longer period gains nothing while it would gather only a few announces. So its limit grows by
-	// periodPerAnnounce for each in a tick past idleAnnounces: from 700 a second on a node, up to 2,100.
-	idleAnnounces     = 25
-	periodPerAnnounce = 200 * time.Microsecond
+	// A node with under idleAnnounces in a tick, or 400 a second, keeps no beat. It would gather too few.
+	idleAnnounces = 20
 	// A beat's own cost is small beside fullBeat announces, and more would wait long for each other.
-	// So the limit shrinks again from 25,000 a second, as far as fullPeriod.
+	// So the longest period shrinks from 25,000 a second, as far as fullPeriod.
 	fullBeat   = 400
 	fullPeriod = 8 * time.Millisecond
 	// Nodes within sharedTripMax keep one beat, whose period is then at least tripsPerBeat round trips.
@@ -95,9 +93,8 @@ func (h *Host) wantedPeriod() time.Duration {
 
 // periodLimit returns the longest period that is of use with so many announces in a tick.
 func periodLimit(announces int) time.Duration {
-	period := min(time.Duration(announces-idleAnnounces)*periodPerAnnounce, periodMax)
-	if period < shortestPeriod {
+	if announces < idleAnnounces {
 		return 0
 	}
-	return min(period, max(fullPeriod, tickInterval*fullBeat/time.Duration(announces)))
+	return min(periodMax, max(fullPeriod, tickInterval*fullBeat/time.Duration(announces)))
 }
