@@ -25,6 +25,11 @@ func (n *Node) SubmitBy(group fsm.Group, command []byte, expiresAt time.Time, do
 	e.inbox.submit(request{group: group, kind: replica.Bulk, expiresAt: expiresAt.Sub(e.started), done: done}, command)
 }
 
+// Screen is Submit for a query that decides whether an announce is submitted.
+func (n *Node) Screen(group fsm.Group, query []byte, done func(reply []byte, err error)) {
+	n.engine.Load().inbox.submit(request{group: group, kind: replica.Screen, expiresAt: replica.Never, done: done}, query)
+}
+
 // routineBytesMax is the size from which a command is worth a sync of its own.
 const routineBytesMax = 32 << 10
 

@@ -65,7 +65,7 @@ func (in *inbox) submit(r request, body []byte) {
 
 func (in *inbox) add(r request, body []byte) error {
 	limit := inboxRequestsMax
-	if r.kind == replica.Bulk {
+	if r.kind == replica.Bulk || r.kind == replica.Screen {
 		limit = inboxBulkMax
 	}
 	in.mu.Lock()
@@ -80,7 +80,7 @@ func (in *inbox) add(r request, body []byte) error {
 	m.bodies = append(m.bodies, body...)
 	r.end = len(m.bodies)
 	m.requests = append(m.requests, r)
-	if waits := r.kind == replica.Bulk || r.kind == replica.Routine; !waits || !in.gathering {
+	if !r.kind.WaitsForBeat() || !in.gathering {
 		in.press()
 	}
 	return nil

@@ -178,7 +178,7 @@ type Time struct {
 type Wake struct {
 	// At is a value of Time.Elapsed.
 	At time.Duration
-	// Gathering is true if Bulk and Routine requests would wait until At anyway, so
+	// Gathering is true if requests that wait for the beat would wait until At anyway, so
 	// that a new one need not wake the Host.
 	Gathering bool
 }
@@ -200,8 +200,25 @@ const (
 	Barrier
 	// Routine is a Command that can wait for a busy node's next beat, and then needs no sync of its own.
 	Routine
+	// Screen is a Query about an announce, with a short reply. It is gathered as announces are.
+	Screen
 	kindCount
 )
+
+// WaitsForBeat reports whether a busy node gathers such requests until its next beat.
+func (k Kind) WaitsForBeat() bool { return k == Bulk || k == Routine || k == Screen }
+
+// onLink returns the kind that a leader is sent.
+func (k Kind) onLink() Kind {
+	switch k {
+	case Routine:
+		return Command
+	case Screen:
+		return Query
+	default:
+		return k
+	}
+}
 
 // Done receives a request's outcome, exactly once. The reply is the callee's to
 // keep. The error wraps fsm.ErrUnavailable, or is a *fsm.Refusal for a

@@ -130,7 +130,7 @@ func (h *Host) SubmitBy(name fsm.Group, kind Kind, body []byte, expiresAt time.D
 	g.route.queued[kind]++
 	h.router.queuedBytes[kind] += bytes
 	h.pacer.commands++
-	if kind == Bulk {
+	if kind == Bulk || kind == Screen {
 		h.beat.announces++
 	}
 }
@@ -155,7 +155,7 @@ func (b *batch) full() bool {
 	return len(b.body) >= batchBytesMax || len(b.dones) >= batchCommandsMax || b.kind == Query && len(b.dones) >= batchQueriesMax
 }
 
-func (b *batch) waitsForBeat() bool { return b.kind == Bulk || b.kind == Routine }
+func (b *batch) waitsForBeat() bool { return b.kind.WaitsForBeat() }
 
 // dispatch sends the gathered batches.
 func (h *Host) dispatch(onBeat bool) {
@@ -199,10 +199,7 @@ func (h *Host) attempt(b *batch) {
 	h.router.attempts++
 	b.attempt, b.sentAt = h.router.attempts, h.now.Elapsed
 	h.router.sent[b.attempt] = b
-	out := request{Group: b.group.name, Kind: b.kind, Term: route.term, Attempt: b.attempt, Body: b.body}
-	if b.kind == Routine {
-		out.Kind = Command
-	}
+	out := request{Group: b.group.name, Kind: b.kind.onLink(), Term: route.term, Attempt: b.attempt, Body: b.body}
 	if route.leader == h.config.Self {
 		h.serve(caller{node: h.config.Self, boot: h.boot, attempt: b.attempt, kind: out.Kind, count: len(b.dones)}, &out)
 		return

@@ -30,7 +30,13 @@ func TestAnAdmissionRefusesOnlyWhatWouldAddARecordAndLeavesNoTrace(t *testing.T)
 			before := r.shard.Snapshot(nil)
 			test.change(a)
 			a.Admission = admission
+			start := *a
+			start.Event = model.EventStarted
+			_, screened := fsm.OpenReply(r.shard.Query(torrent.ScreenFor(torrent.AppendAnnounce(nil, &start))))
 			_, err := r.announce(a)
+			if errors.Is(screened, fsm.ErrNoMemory) != errors.Is(err, fsm.ErrNoMemory) {
+				t.Errorf("%s, admitting %v: the query gave %v, and the announce %v", name, admission, screened, err)
+			}
 			if test.refusedFrom == 0 || admission < test.refusedFrom {
 				if err != nil {
 					t.Errorf("%s, admitting %v: %v", name, admission, err)

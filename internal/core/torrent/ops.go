@@ -102,7 +102,7 @@ var table = fsm.NewTable[*Shard](
 	FindPeers, ListSightings, EndRestoredPeers,
 	Unlist, NotePasskeyUse, ReadBacklog, WitnessFromTrace, RefusedHosts, ReadServedTime, ReadProgress, ReadScorerState, ReadScorerStates, NoteMovingIn, AssignInTime, NoteOverload, NoteShortage, SettleCharges,
 	OfferCanaryPorts, RecordSightings, DecideHiddenDownloads, SuspectGhosts, CanaryTorrents, HiddenDownloads,
-	TasksWithLeft, ReadHostLoads, witnessLive,
+	screen, TasksWithLeft, ReadHostLoads, witnessLive,
 	fsm.Command(acceptCode, command((*sealing.Sealer).Accept)).Reusing(func(s *Shard) sealing.Skimmed { return s.sealer.SpareSkimmed() }),
 	fsm.Command(sealWithEarlierCode, command((*sealing.Sealer).SealWithEarlier)).Since(model.Level3),
 	fsm.Command(sealUnauditableCode, command((*sealing.Sealer).SealUnauditable)).Since(model.Level5),

@@ -21,6 +21,12 @@ func (s *Registry) hasRoomFor(sw *swarms.Swarm, a *model.Announce) bool {
 	return !mayHaveForgotten(sw, a) && s.earlierLife(sw, a, s.quotaOf(a.Member)) != swarms.NoPeer
 }
 
+// LacksRoomFor reports whether Identify would refuse a as a newcomer. It changes nothing. sw may be nil.
+func (s *Registry) LacksRoomFor(sw *swarms.Swarm, a *model.Announce) bool {
+	found := s.Search(sw, a)
+	return found.Self == swarms.NoPeer && !found.dormant() && !a.CountOnly && !s.hasRoomFor(sw, a)
+}
+
 // claimsLagMinMs is chosen, well above the 10 s in which a window should be final.
 const claimsLagMinMs = 60_000
 
