@@ -7,7 +7,7 @@
 //
 // # Format
 //
-// Segments hold 16 MiB. The log takes up to three times its live entries, plus about seven segments. While
+// Segments hold 16 MiB. The log takes up to three times its live entries of the last minutes, plus about seven segments. While
 // a group has entries that are no longer in memory, it also keeps all that was written since the first of them.
 //
 // A frame is one write and one sync, and holds the records of any number of groups. Frames start at

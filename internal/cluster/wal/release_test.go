@@ -57,3 +57,27 @@ func TestSegmentsAreReusedWhileReleasesStayAheadOfSnapshots(t *testing.T) {
 		t.Fatalf("3 MB of writes with 100 kB live left %d segments of 16 kB", len(names))
 	}
 }
+
+func TestSegmentsThatSnapshotsFreeAtOnceAreKeptOnlyWhileTheyAreNeededAgain(t *testing.T) {
+	files := vfs.NewMem()
+	log, next := create(t, files), uint64(1)
+	write := func(count, compactEvery uint64) (least, most int) {
+		least = len(log.names)
+		for end := next + count; next < end; next++ {
+			r := replica.Record{State: []byte("busy"), Entries: []*raftpb.Entry{{Index: new(next), Data: make([]byte, 1000)}}}
+			if next%compactEvery == 0 {
+				r.Compact = next
+			}
+			must(t, log.Write([]replica.Record{r}))
+			least, most = min(least, len(log.names)), max(most, len(log.names))
+		}
+		return least, most
+	}
+	write(400, 200)
+	if least, most := write(2000, 200); least < 13 || most > least+1 {
+		t.Errorf("with 13 segments freed at once, the log had from %d to %d", least, most)
+	}
+	if write(10*forgetFrames, 1); len(log.names) > 3+sparesMax {
+		t.Errorf("%d segments are left of a log with nothing live", len(log.names))
+	}
+}

@@ -21,7 +21,9 @@ const (
 	// growthSteps is in how many steps a new segment is filled with zeros ahead
 	// of its frames. A sync that changes no file size needs no journal commit.
 	growthSteps = 32
-	sparesMax   = 4 // segments kept for reuse; further ones are deleted
+	// Snapshots free many segments at once, which the log soon needs again. Deleting one and filling another would
+	// each hold up a sync. So it keeps sparesMax more than it has lately needed, and forgets one in forgetFrames.
+	sparesMax, forgetFrames = 4, 2048
 )
 
 // segments is a run of frames in files, each named by its first frame's counter.
@@ -35,6 +37,7 @@ type segments struct {
 	names            []uint64 // ascending; the last is being written
 	oldest           uint64   // as the last frame records it
 	last, beforeLast Position
+	needed           int // the most segments that have lately held anything live
 
 	file     vfs.File
 	offset   int // where the next frame goes
@@ -230,7 +233,10 @@ func (s *segments) prepare(written int) error {
 
 // trim deletes at most one spare segment, so that what a crash leaves has no gap.
 func (s *segments) trim() error {
-	if s.spares() <= sparesMax {
+	if s.last.Counter%forgetFrames == 0 {
+		s.needed--
+	}
+	if s.needed = max(s.needed, len(s.names)-s.spares()); len(s.names) <= s.needed+sparesMax {
 		return nil
 	}
 	if err := s.files.Remove(s.path(s.names[0])); err != nil {
