@@ -23,6 +23,14 @@ type message struct {
 	Group fsm.Group
 }
 
+// wholeMessage holds a message and the fields that it points to in one object.
+type wholeMessage struct {
+	raftpb.Message
+	numbers [7]uint64
+	kind    raftpb.MessageType
+	reject  bool
+}
+
 func (*message) tag() tag { return tagMessage }
 
 func (m *message) Code(c *codec.Coder) {
@@ -37,11 +45,11 @@ func (m *message) Code(c *codec.Coder) {
 	codec.Bytes(c, &context)
 	codec.SliceOf(c, &entries, codeEntry)
 	if c.Decoding() {
-		n := new(numbers)
-		m.Message = &raftpb.Message{
-			Type: new(kind), From: &n[0], To: &n[1], Term: &n[2], LogTerm: &n[3], Index: &n[4], Commit: &n[5],
-			RejectHint: &n[6], Reject: new(reject), Context: context, Entries: entries,
-		}
+		whole := &wholeMessage{numbers: numbers, kind: kind, reject: reject}
+		in, n := &whole.Message, &whole.numbers
+		in.From, in.To, in.Term, in.LogTerm, in.Index, in.Commit, in.RejectHint = &n[0], &n[1], &n[2], &n[3], &n[4], &n[5], &n[6]
+		in.Type, in.Reject, in.Context, in.Entries = &whole.kind, &whole.reject, context, entries
+		m.Message = in
 	}
 }
 

@@ -135,7 +135,8 @@ func (r *replica) persist(m *raftpb.Message) {
 
 // save writes a record with the replica's present state.
 func (r *replica) save(record Record) {
-	record.Group, record.State = r.group.name, codec.Encode(&r.state)
+	record.Group, record.State = r.group.name, codec.Append(make([]byte, 0, r.stateBytes), &r.state)
+	r.stateBytes = len(record.State)
 	r.host.write(record)
 }
 

@@ -49,6 +49,8 @@ type replica struct {
 	worker  *worker
 	// unloaded is nil unless the Machine has yet to be given the snapshot that was found at the start.
 	unloaded *unloaded
+	// stateBytes is the size of its last record's State.
+	stateBytes int
 	// spareReplies is an empty buffer for the next entries' replies.
 	spareReplies packed
 	// marks holds the commit index at the last two multiples of markInterval.
