@@ -30,4 +30,18 @@ The first guess was that the floor pays the fakers. It cannot, since they send n
 
 The paired communities pay 92.3% at level 5 and 93.7% at level 6. Their bound is 94.8%, and their results were known when it was chosen.
 
-The same open bug has the limit of 70% on liars who are convicted or referred, which [one flaky community misses](paying-the-honest-sooner.md#tests-that-depend-on-one-draw). Neither miss is fixed. The next thing to try is to let the audit planner count bytes that the floor has paid as if they were still held.
+The same open bug has the limit of 70% on liars who are convicted or referred, which [one flaky community misses](paying-the-honest-sooner.md#tests-that-depend-on-one-draw). Neither miss is fixed.
+
+## An attempt that passed the test and was not taken
+
+[A patch](patches/floor-counts-as-held.patch) lets the audit planner count the bytes that only the floor has paid as if they were still held. If the floor drew audits away, that would bring them back.
+
+| percent | level 5 | level 6 | with the patch |
+| --- | --- | --- | --- |
+| Excused fakers' bytes paid, in the test's ten seeds (limit 95) | 92.2 | 96.1 | 94.4 |
+| The same in the twenty paired seeds | 92.3 | 93.7 | 94.5 |
+| Flaky liars decided, in the test's one seed (limit 70) | 83 | 67 | 79 |
+| The same in sixteen seeds | 88.0 ± 1.6 | 84.7 ± 2.3 | 83.9 ± 1.4 |
+
+With it the open bug's test meets both limits. But both larger samples are a little worse with it, so it only draws the test's communities anew, and it would spend audits on honest members for nothing. The guess that the floor starves the audits was wrong.
+The sixteen seeds do not show that level 6 decides fewer liars: the difference is 3.3 ± 2.8 points. Two of them miss the limit at level 6, and none at level 5.
