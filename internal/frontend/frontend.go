@@ -60,6 +60,8 @@ type Cluster interface {
 	Distance() time.Duration
 	// NearestTrip is the present round trip to the nearest node, queueing included.
 	NearestTrip() time.Duration
+	// SyncTime is how long an announce now waits for the disks of a majority.
+	SyncTime() time.Duration
 }
 
 // Config describes a front end.

@@ -89,6 +89,8 @@ func (*fakeCluster) Distance() time.Duration { return 0 }
 
 func (*fakeCluster) NearestTrip() time.Duration { return 0 }
 
+func (*fakeCluster) SyncTime() time.Duration { return 0 }
+
 type fixture struct {
 	*testing.T
 	*fakeCluster

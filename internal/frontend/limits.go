@@ -10,13 +10,14 @@ import (
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
-// distanceEvery is how often the gate is told how far the other nodes are.
-const distanceEvery = time.Second
+// distanceEvery is how often the gate is told how far the other nodes are, and how slow the disks.
+const distanceEvery = 250 * time.Millisecond
 
 // followDistance has a goroutine of its own, since asking waits for the cluster's loop.
 func (s *Server) followDistance(ctx context.Context) {
 	for sleep.For(ctx, distanceEvery) {
 		s.gate.SetDistance(s.cluster.Distance())
+		s.gate.SetSyncTime(s.cluster.SyncTime())
 	}
 }
 

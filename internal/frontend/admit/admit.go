@@ -20,7 +20,11 @@ const (
 	tripsPerAnnounce = 2
 	// distanceMax is a trip halfway round the world. A longer one is a queue.
 	distanceMax = 300 * time.Millisecond
-	// shrinkMax bounds that, so that a slow cluster still gets its peak through.
+	// An announce waits for the sync that is under way, and then for its own. slowAfter covers those of up to
+	// usualSync, and with longer ones than syncMax it would hardly be answered in time.
+	syncsPerAnnounce   = 2
+	usualSync, syncMax = 20 * time.Millisecond, 1500 * time.Millisecond
+	// shrinkMax bounds the shrinking, so that a slow cluster still gets its peak through.
 	shrinkMax = 6
 )
 
@@ -53,6 +57,7 @@ type Gate struct {
 	// The waits since the last Adapt.
 	waits, waited atomic.Int64
 	travel        atomic.Int64 // how much of a wait is due to distance
+	syncs         atomic.Int64 // and how much to slow disks
 	// behind is whether the last acknowledgements that Adapt saw were slow. A starved
 	// node sends them in bursts, and the silence between two is no lost leader.
 	behind bool
@@ -90,6 +95,11 @@ func (g *Gate) SetDistance(roundTrip time.Duration) {
 	g.travel.Store(tripsPerAnnounce * int64(min(roundTrip, distanceMax)))
 }
 
+// SetSyncTime does the same for slow disks. Those take a larger batch in the same time, so shedding would gain nothing.
+func (g *Gate) SetSyncTime(took time.Duration) {
+	g.syncs.Store(syncsPerAnnounce * int64(min(max(0, took-usualSync), syncMax)))
+}
+
 // Adapt resizes the pool. One goroutine calls it about ten times a second, so it
 // takes half a second of slow replies to reach the smallest size. Between distant nodes it takes
 // longer in proportion, since each step shows its effect only after an announce's travel.
@@ -97,7 +107,7 @@ func (g *Gate) Adapt() {
 	capacity, timeout := g.capacity.Load(), g.timeout.Load()
 	waits := g.waits.Swap(0)
 	g.yield.adapt(waits)
-	allowed := int64(slowAfter) + g.travel.Load()
+	allowed := int64(slowAfter) + g.travel.Load() + g.syncs.Load()
 	slow := g.waited.Swap(0) > waits*allowed
 	if waits > 0 {
 		g.behind = slow

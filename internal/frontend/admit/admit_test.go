@@ -102,6 +102,22 @@ func TestDistanceIsNoOverload(t *testing.T) {
 	}
 }
 
+func TestASlowDiskIsNoOverload(t *testing.T) {
+	const inFlight = 3900 // 9,000 a second for one torrent, which take 430 ms
+	for wait, wantShed := range map[time.Duration]bool{430 * time.Millisecond: false, time.Second: true} {
+		g := NewGate(12288, 32768)
+		g.SetSyncTime(215 * time.Millisecond)
+		for range 50 {
+			g.Observe(wait)
+			g.Adapt()
+		}
+		storm := offer(g, inFlight, func(i int) (int, *model.Announce) { return 0, announce(i, 0, model.EventNone) })
+		if shed := len(storm) < inFlight; shed != wantShed {
+			t.Errorf("with waits of %v, %d of %d got in", wait, len(storm), inFlight)
+		}
+	}
+}
+
 func TestAShortStallBetweenDistantNodesShedsNothing(t *testing.T) {
 	const inFlight = 2600 // 7,500 a second that take 350 ms
 	g := NewGate(12288, 32768)

@@ -38,7 +38,7 @@
 // that are still free, one torrent as many, and one member half as many, so a flood or a stuck shard
 // is shed while others get in. The last eighth is kept for stopped and completed, which most clients
 // never resend. While acknowledgements take on average over 80 ms more than two round trips to the
-// farthest node, the queue for other announces shrinks, down to a sixth.
+// farthest node and two syncs of a slow disk, the queue for other announces shrinks, down to a sixth.
 //
 // If a shard stops answering for 0.2 s, a node that is not overloaded assumes an election and queues
 // up to 32,768 more, nine tenths of them for one torrent at most. That lasts three times as long as
