@@ -17,7 +17,7 @@ import (
 const lowPriorityPause = 20 * time.Millisecond
 
 // answerDue is when a job that someone waits for becomes late. It is chosen.
-const answerDue = 30 * time.Millisecond
+const answerDue = 10 * time.Millisecond
 
 // runBytes of a snapshot take a fraction of a slice to hash or to compress.
 const runBytes = 64 << 10

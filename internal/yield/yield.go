@@ -58,7 +58,7 @@ var kinds = [workKinds]struct {
 	// growth is the lateness that adds one Slice to its slices.
 	growth time.Duration
 }{
-	Answering:   {"answering", 0, 20 * time.Millisecond},
+	Answering:   {"answering", 0, 8 * time.Millisecond},
 	Following:   {"following", 4 * time.Millisecond, 30 * time.Millisecond},
 	Scoring:     {"scoring", 4 * time.Millisecond, 100 * time.Millisecond},
 	Encoding:    {"encoding", 8 * time.Millisecond, time.Second},
