@@ -15,6 +15,8 @@ type torrentTable struct {
 	// opened has the rows that the command under way has reached with at, and written has their order.
 	opened  map[uint32]*Torrent
 	written []uint32
+	// withoutFiles counts the stored rows that are served and have no pieces.
+	withoutFiles int
 	// skim, if set, is given each row that is decoded, and the table stays empty.
 	skim func(*Torrent)
 }
@@ -110,7 +112,10 @@ func (t *torrentTable) at(row uint32) *Torrent {
 	return torrent
 }
 
-func (t *torrentTable) add(torrent Torrent) uint32 { return t.table.add(t.packed(&torrent)) }
+func (t *torrentTable) add(torrent Torrent) uint32 {
+	t.withoutFiles += torrent.lacksFile()
+	return t.table.add(t.packed(&torrent))
+}
 
 // packed takes a new row of wide if it has to.
 func (t *torrentTable) packed(torrent *Torrent) packedTorrent {
@@ -125,8 +130,10 @@ func (t *torrentTable) setWriting(writing bool) {
 	opened := t.opened
 	t.opened = nil
 	for _, row := range t.written {
-		switch torrent, p := opened[row], t.peek(row); {
-		case *torrent == t.get(row):
+		torrent, before := opened[row], t.get(row)
+		t.withoutFiles += torrent.lacksFile() - before.lacksFile()
+		switch p := t.peek(row); {
+		case *torrent == before:
 		case p.isWide():
 			*t.wide.at(p.padding) = *torrent
 		default:

@@ -60,6 +60,10 @@ func TestTheTorrentTableAgreesWithASlice(t *testing.T) {
 			t.Fatalf("the snapshot from before command %d has changed, or the next gave %v", command, err)
 		}
 		for _, rows := range []*torrentTable{&table, &restored} {
+			served := slices.DeleteFunc(slices.Clone(want), func(t Torrent) bool { return t.Deleted || t.Status != Approved || t.HasPieces() })
+			if rows.withoutFiles != len(served) {
+				t.Fatalf("after command %d, %d torrents lack files and %d are counted", command, len(served), rows.withoutFiles)
+			}
 			if !slices.Equal(list(&Page{Limit: PageRowsMax}, rows.rows, rows.get), want) {
 				t.Fatalf("the rows differ after command %d", command)
 			}
