@@ -142,7 +142,11 @@ func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.
 		return err
 	}
 	out := &sink{to: to}
-	passOn := func(source io.Reader) error { return disk.Unpack(io.TeeReader(source, out), check) }
+	passOn := func(source io.Reader) error {
+		turn := yield.Turn{Work: yield.Compressing}
+		defer turn.End()
+		return disk.Unpack(turn.Between(io.TeeReader(source, out)), check)
+	}
 	if holder == e.node.self.ID {
 		source, w := io.Pipe()
 		defer source.Close()

@@ -132,7 +132,7 @@ func (e executor) RunAtLowPriority(group fsm.Group, work, done func()) {
 func (e executor) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]byte), done func()) {
 	queues := e.groups[group]
 	e.tasks.Go(func() {
-		hashing := yield.Turn{Work: yield.Encoding, Due: time.Now().Add(yield.StreamDue)}
+		hashing := yield.Stream(yield.Encoding)
 		for piece := range queues.interleave(pieces) {
 			if e.ctx.Err() != nil {
 				return
@@ -152,7 +152,7 @@ func (e executor) Consume(group fsm.Group, pieces iter.Seq[[]byte], use func([]b
 // pieces are made, but not while they are used.
 func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 	return func(use func([]byte) bool) {
-		turn := yield.Turn{Work: yield.Encoding, Due: time.Now().Add(yield.StreamDue)}
+		turn := yield.Stream(yield.Encoding)
 		var joined []byte
 		wanted := true
 		enter := func() {

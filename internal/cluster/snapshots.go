@@ -16,6 +16,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs, and
@@ -127,7 +128,10 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 			return
 		}
 		defer s.sends.Release(1)
-		data, err := s.store.LoadSnapshot(group, index)
+		turn := yield.Stream(yield.Compressing)
+		turn.Begin()
+		data, err := s.store.LoadSnapshotIn(turn, group, index)
+		turn.End()
 		if err != nil && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")
 		} else if err == nil {

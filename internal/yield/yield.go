@@ -41,6 +41,7 @@ const (
 	Scoring
 	// Encoding makes the pieces of a snapshot, and hashes them.
 	Encoding
+	// Compressing includes expanding.
 	Compressing
 	// Flushing writes the archive's memory out. Machines wait once too much of that is due.
 	Flushing

@@ -26,13 +26,34 @@ func TestCompressPassesEverythingOn(t *testing.T) {
 			return err
 		}
 		var out bytes.Buffer
-		if err := Compress(&out, write); err != nil || !bytes.Equal(out.Bytes(), data) {
+		turn := Stream(Compressing)
+		if err := turn.Compress(turn.Outside(&out), write); err != nil || !bytes.Equal(out.Bytes(), data) {
 			t.Fatalf("wrote %d of %d bytes, error %v", out.Len(), len(data), err)
 		}
 		reader, closed := io.Pipe()
 		_ = reader.Close()
-		if err := Compress(closed, write); !errors.Is(err, io.ErrClosedPipe) {
+		if err := turn.Compress(closed, write); !errors.Is(err, io.ErrClosedPipe) || turn.Begun() {
 			t.Fatalf("writing to a closed pipe gave %v", err)
+		}
+	}
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(data []byte) (int, error) { return f(data) }
+
+func TestAJobHasNoPlaceWhileItWaitsForItsSource(t *testing.T) {
+	turn := Turn{Work: Compressing}
+	defer turn.End()
+	source := turn.Between(readerFunc(func(data []byte) (int, error) {
+		if turn.Begun() {
+			t.Error("it kept its place")
+		}
+		return len(data), io.EOF
+	}))
+	for range 2 {
+		if n, err := source.Read(make([]byte, 3)); n != 3 || !errors.Is(err, io.EOF) || turn.place == nil {
+			t.Errorf("it read %d bytes with error %v, and has the place %v", n, err, turn.place)
 		}
 	}
 }

@@ -27,9 +27,9 @@ func (f yieldingFiles) Create(name string, category vfs.DiskWriteCategory) (vfs.
 	switch {
 	case err != nil:
 	case category == compactionWrites:
-		file = &yieldingFile{file, yield.Turn{Work: yield.Compacting, Due: time.Now().Add(yield.StreamDue)}}
+		file = &yieldingFile{file, yield.Stream(yield.Compacting)}
 	case category == flushWrites:
-		file = &yieldingFile{file, yield.Turn{Work: yield.Flushing, Due: time.Now().Add(flushDue)}}
+		file = &yieldingFile{file, &yield.Turn{Work: yield.Flushing, Due: time.Now().Add(flushDue)}}
 	}
 	return file, err
 }
@@ -39,7 +39,7 @@ func (f yieldingFiles) Unwrap() vfs.FS { return f.FS }
 
 type yieldingFile struct {
 	vfs.File
-	turn yield.Turn
+	turn *yield.Turn
 }
 
 // Write keeps its place in the lane, since the next block is made before it is called again.

@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // SnapshotBytesMax bounds one group's snapshot. At tenfold size a torrent
@@ -85,7 +86,12 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 // LoadSnapshot reads and checks a snapshot. If the archive does not reach it, the
 // history up to there becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
 func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
-	data, archiveMark, err := s.readSnapshot(group, index)
+	return s.LoadSnapshotIn(nil, group, index)
+}
+
+// LoadSnapshotIn is LoadSnapshot as background work, which pauses in turn.
+func (s *Store) LoadSnapshotIn(turn *yield.Turn, group fsm.Group, index uint64) ([]byte, error) {
+	data, archiveMark, err := s.readSnapshot(group, index, turn)
 	if err != nil {
 		return nil, err
 	}
@@ -107,9 +113,9 @@ var recycled = sync.Pool{New: func() any { return new([]byte) }}
 func Recycle(snapshot []byte) { recycled.Put(&snapshot) }
 
 // readSnapshotFile returns a file's header and the rest. Feature level 1 wrote it packed.
-func (s *Store) readSnapshotFile(path string) (opening, data []byte, err error) {
+func (s *Store) readSnapshotFile(path string, turn *yield.Turn) (opening, data []byte, err error) {
 	buffer, _ := recycled.Get().(*[]byte)
-	data, err = disk.ReadQuick(s.dir.Files, path, *buffer)
+	data, err = disk.ReadQuick(s.dir.Files, path, *buffer, turn)
 	if errors.Is(err, disk.ErrNotQuick) {
 		err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
 			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
@@ -124,9 +130,9 @@ func (s *Store) readSnapshotFile(path string) (opening, data []byte, err error) 
 	return opening, rest.Bytes(), err
 }
 
-func (s *Store) readSnapshot(group fsm.Group, index uint64) (data []byte, archiveMark uint64, err error) {
+func (s *Store) readSnapshot(group fsm.Group, index uint64, turn *yield.Turn) (data []byte, archiveMark uint64, err error) {
 	path := s.snapshotPath(group, index)
-	opening, data, err := s.readSnapshotFile(path)
+	opening, data, err := s.readSnapshotFile(path, turn)
 	if err != nil {
 		return nil, 0, err
 	}

@@ -102,12 +102,13 @@ func PackLightly(w io.Writer, write func(io.Writer) error) error {
 
 func pack(encoders *sync.Pool, w io.Writer, write func(io.Writer) error) error {
 	encoder, _ := encoders.Get().(*zstd.Encoder)
-	encoder.Reset(w)
+	turn := yield.Stream(yield.Compressing)
+	encoder.Reset(turn.Outside(w))
 	defer func() {
 		encoder.Reset(nil)
 		encoders.Put(encoder)
 	}()
-	if err := yield.Compress(encoder, write); err != nil {
+	if err := turn.Compress(encoder, write); err != nil {
 		return err
 	}
 	return encoder.Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,7 +19,7 @@ import (
 // with a checksum of its own. It takes a quarter of a packed file's time to write, for a seventh more disk.
 
 const (
-	// quickBlockBytes is what yield.Compress passes on at once.
+	// quickBlockBytes is what yield.Turn.Compress passes on at once.
 	quickBlockBytes   = 64 << 10
 	quickTrailerBytes = 8 + 4
 	// quickFirstByte opens an S2 stream, and no zstd frame.
@@ -49,7 +50,7 @@ func (w *countingWriter) Write(data []byte) (int, error) {
 
 // WriteQuick replaces a file with what write gives. It is background work, as Pack is.
 func WriteQuick(fs vfs.FS, path string, write func(io.Writer) error) error {
-	return WriteQuickNow(fs, path, func(w io.Writer) error { return yield.Compress(w, write) })
+	return WriteQuickNow(fs, path, func(w io.Writer) error { return yield.Stream(yield.Compressing).Compress(w, write) })
 }
 
 // WriteQuickNow is WriteQuick for a file that requests wait for.
@@ -73,20 +74,20 @@ func WriteQuickNow(fs vfs.FS, path string, write func(io.Writer) error) error {
 	})
 }
 
-// ReadQuick returns the contents of a file that WriteQuick wrote, in buffer if they fit.
-func ReadQuick(fs vfs.FS, path string, buffer []byte) ([]byte, error) {
+// ReadQuick returns the contents of a file that WriteQuick wrote, in buffer if they fit. It pauses in turn, which may be nil.
+func ReadQuick(fs vfs.FS, path string, buffer []byte, turn *yield.Turn) ([]byte, error) {
 	file, err := Rereading(fs, nil).Open(path)
 	if err != nil {
 		return nil, Classify(err)
 	}
-	contents, err := readQuick(file, buffer)
+	contents, err := readQuick(file, buffer, turn)
 	if err = errors.Join(Classify(err), file.Close()); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return contents, nil
 }
 
-func readQuick(file vfs.File, buffer []byte) ([]byte, error) {
+func readQuick(file vfs.File, buffer []byte, turn *yield.Turn) ([]byte, error) {
 	var first [1]byte
 	if _, err := file.ReadAt(first[:], 0); err != nil {
 		return nil, err
@@ -112,8 +113,11 @@ func readQuick(file vfs.File, buffer []byte) ([]byte, error) {
 	}
 	packed := &packedReader{from: io.NewSectionReader(file, 0, streamBytes)}
 	contents := &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}
-	if _, err := io.ReadFull(contents, buffer[:length]); err != nil {
-		return nil, err
+	for part := range slices.Chunk(buffer[:length], quickBlockBytes) {
+		turn.Pause()
+		if _, err := io.ReadFull(contents, part); err != nil {
+			return nil, err
+		}
 	}
 	extra, err := io.Copy(io.Discard, contents)
 	if err == nil && extra > 0 {
