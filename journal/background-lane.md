@@ -39,7 +39,7 @@ So the lane takes 3 to 23 ms off the tail, of which the median is 20, and costs 
 ## What failed
 
 **The first form starved.** A late job got slices as long as its place's rests, up to 4 ms, which was meant to be half of a processor. On two saturated cores of a shared machine, 29 jobs shared that half.
-Followers fell 15.8 s behind, reads took 11 s, and windows waited 13.7 s, while announces were still being admitted. Now a job's slices grow with its own lateness, up to Go's 10 ms, so overload reaches admission.
+Followers fell 15.8 s behind, reads took 11 s, and windows waited 13.7 s, while announces were still being admitted. Now a job's slices grow with its own lateness, so overload reaches admission. Once they would pass Go's 10 ms it leaves the lane, since with one place for all its groups a starved node of one core still fell 14 s behind.
 A late job's slice is never longer than its wait was, or a snapshot that is merely large would hold processors on an idle node.
 
 **Small pieces queued one by one.** A snapshot's pieces took 12 µs each, and each waited for a whole round of the lane. They are now joined, and a job keeps its rank until it has used a slice.

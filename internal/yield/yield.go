@@ -15,7 +15,8 @@
 //	}
 //
 // No job starves. One that has waited long goes ahead of newer ones of any kind, and the slices of one that is late
-// grow with its lateness. So on a node that has too few cores for everything, announces wait and are then shed.
+// grow with its lateness, until it runs as any goroutine does. So on a node that has too few cores for everything,
+// announces wait and are then shed.
 //
 // Under testing/synctest computing takes no time, so nothing waits there.
 package yield
@@ -81,7 +82,7 @@ type Turn struct {
 	began  time.Time // zero between End and Begin
 	slice  time.Duration
 	thread threadClock
-	// place is nil in a first slice of Answering. It may have lapsed, which only the lane's lock can tell.
+	// place is nil in a first slice of Answering, and for a job that is very late. It may have lapsed, which only the lane's lock can tell.
 	place *place
 	// The lane gives a place to the waiting job with the earliest rank, through granted.
 	// A job keeps its rank until it has used a whole Slice, so one that often blocks gets its share too.
@@ -134,6 +135,12 @@ func (t *Turn) Do(work func()) {
 
 // wait ends the last slice, which took worked, and starts the next.
 func (t *Turn) wait(asked time.Time, worked time.Duration) {
+	extra := Slice * (t.lateness(asked) / kinds[t.Work].growth)
+	if extra >= lateSliceMax-Slice {
+		theLane.leave(t, asked, worked)
+		t.start(asked, lateSliceMax)
+		return
+	}
 	if t.rank.IsZero() || t.used >= Slice {
 		t.rank, t.used = asked.Add(kinds[t.Work].patience), 0
 	}
@@ -145,7 +152,7 @@ func (t *Turn) wait(asked time.Time, worked time.Duration) {
 	now := time.Now()
 	waited := now.Sub(asked)
 	// A slice that is longer than the wait for it would hold up announces, and hardly speed the job up.
-	slice := Slice - p.worked + min(Slice*(t.lateness(now)/kinds[t.Work].growth), waited, lateSliceMax-Slice)
+	slice := Slice - p.worked + min(extra, waited)
 	t.place = p
 	theLane.lease(p, now.Add(slice))
 	measured[t.Work].waited.Add(int64(waited))

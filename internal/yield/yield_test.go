@@ -150,8 +150,8 @@ func TestPlacesGoByUrgencyAndThenByAge(t *testing.T) {
 func TestOnlyALateJobMakesUpForItsWait(t *testing.T) {
 	CoresWanted(time.Hour)
 	defer CoresWanted(0)
-	for _, due := range []time.Time{{}, time.Now().Add(time.Hour), time.Now().Add(-time.Hour)} {
-		turn := Turn{Work: Following, Due: due}
+	for _, due := range []time.Time{{}, time.Now().Add(time.Hour), time.Now().Add(-5 * kinds[Encoding].growth)} {
+		turn := Turn{Work: Encoding, Due: due}
 		turn.Do(func() {
 			turn.place.worked = Slice
 			turn.endSlice()
@@ -161,6 +161,18 @@ func TestOnlyALateJobMakesUpForItsWait(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAVeryLateJobWaitsForNoPlace(t *testing.T) {
+	turn := Turn{Work: Following}
+	turn.Do(func() {
+		had := turn.place
+		turn.Due = time.Now().Add(-time.Second)
+		turn.endSlice()
+		if turn.Pause(); turn.place != nil || had.holder != nil || turn.slice != lateSliceMax {
+			t.Errorf("it has the place %v, and a slice of %v", turn.place, turn.slice)
+		}
+	})
 }
 
 func TestNothingWaitsInVirtualTime(t *testing.T) {
