@@ -17,6 +17,9 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Where the time of an announce goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
 - [The announce port's HTTP server](announce-server.md)
+- [One lane for background work](background-lane.md)
+- [Large deletions and writes](paced-deletion.md)
+- [The cost of a census](census-cost.md)
 - [Background work that announces do not feel](background-work.md)
 - [Followers can wait](spare-processors.md)
 - [The tail at window boundaries, memory, and the number of shards](tail-latency.md)

@@ -1,5 +1,7 @@
 # Background work that announces do not feel
 
+[One lane](background-lane.md) has replaced the jobs that rest.
+
 ## Problem
 
 With 15 s windows three nodes of 4 cores sustained 40,000 announces a second, and without a boundary 100,000. We had

@@ -1,5 +1,7 @@
 # Followers can wait
 
+[One lane](background-lane.md) has replaced the line for spare processors.
+
 ## Problem
 
 After [the work on yielding](background-work.md) the highest rate was about 3 times PostgreSQL's, against a goal of 4, and nodes were only two
