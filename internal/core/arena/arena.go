@@ -34,6 +34,9 @@ type sizeClass struct {
 // string. Handles differ between replicas, so they must never reach an encoding or a result.
 type Handle uint32
 
+// Invalid is a Handle on which every method of an Arena panics.
+const Invalid Handle = longClass - 1
+
 const (
 	// Slots take 16 to 64 bytes in steps of 8, and then four sizes to each doubling.
 	sizeClasses = 27

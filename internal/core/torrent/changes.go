@@ -4,6 +4,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/identity"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -106,7 +107,10 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 	present := presences{}
 	s.addTombstones(&page, endedSinceMs, present)
 
-	for n, hash := range s.swarms.ChangedSince(next.sinceMs, next.hash, limit+1) {
+	hashes := s.swarms.ChangedSince(next.sinceMs, next.hash, limit+1)
+	for n, hash := range hashes {
+		s.swarms.Settle(0)
+		s.swarms.FetchAhead(n, len(hashes), func(n int) *model.InfoHash { return &hashes[n] })
 		sw := s.swarms.Find(hash)
 		if sw.Hash != next.hash || next.unread <= 0 {
 			next.hash, next.unread = sw.Hash, sw.Len()
@@ -116,7 +120,8 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 		}
 		page.Swarms = append(page.Swarms, SwarmCounts{sw.Hash, sw.Counts()})
 		for next.unread = min(next.unread, sw.Len()); next.unread > 0; next.unread-- {
-			p := sw.At(int32(next.unread - 1))
+			i := int32(next.unread - 1)
+			p := sw.Glance(i)
 			longEnded := !p.Listed() && p.ChangedAtMs() < endedSinceMs
 			if p.Role == swarms.RoleAlias || p.ChangedAtMs() < next.sinceMs || longEnded {
 				continue
@@ -124,7 +129,7 @@ func (s *Shard) changes(r *ChangesRequest) (Changes, error) {
 			if len(page.Peers) >= limit {
 				return page, nil
 			}
-			state := s.registry.StateOf(sw, p)
+			state := s.registry.StateOf(sw, sw.At(i))
 			state.Addrs, state.FromBackup = sw.AppendAddrs(nil, p), s.fromBackup(&state.Peer)
 			present.fill(sw, &state)
 			page.Peers = append(page.Peers, state)
@@ -168,18 +173,13 @@ func listsAgain(sw *swarms.Swarm, ended *identity.Peer) bool {
 
 // presences remembers, for one page, what was found of members with several records in a
 // swarm. Walking a member's thousands of records once for each would stall the shard.
-type presences map[presenceKey]presence
-
-type presenceKey struct {
-	swarm  *swarms.Swarm
-	member model.MemberID
-}
+type presences map[frame.Subject]presence
 
 type presence struct{ active, seeding bool }
 
 // fill says whether the member has a listed peer in the swarm, and one with the whole torrent.
 func (known presences) fill(sw *swarms.Swarm, state *identity.PeerState) {
-	key := presenceKey{sw, state.Member}
+	key := frame.Subject{Member: state.Member, Hash: sw.Hash}
 	found, ok := known[key]
 	if !ok {
 		for p := range sw.ListedPeers(state.Member) {

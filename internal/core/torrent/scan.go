@@ -70,9 +70,10 @@ func codeUserAgents(c *codec.Coder, peers []identity.Peer) {
 func (s *Shard) findPeers(r *PeerSearch) (page FoundPeers, _ error) {
 	var buffer [2]netip.AddrPort
 	inRange := func(endpoint netip.AddrPort) bool { return r.Range.Contains(endpoint.Addr()) }
-	page.Next = s.swarms.Scan(&r.From, searchedRecordsMax, func(sw *swarms.Swarm, p *swarms.Peer) bool {
+	page.Next = s.swarms.Scan(&r.From, searchedRecordsMax, func(sw *swarms.Swarm, i int32) bool {
+		p := sw.Glance(i)
 		if bytes.HasPrefix(p.ID[:], r.IDPrefix) && (!r.Range.IsValid() || slices.ContainsFunc(sw.AppendAddrs(buffer[:0], p), inRange)) {
-			page.Peers = append(page.Peers, s.registry.DescribeLive(sw, p))
+			page.Peers = append(page.Peers, s.registry.DescribeLive(sw, sw.At(i)))
 		}
 		return len(page.Peers) < FoundPeersMax
 	})
@@ -94,7 +95,8 @@ func (p *Sightings) Code(c *codec.Coder) {
 func (s *Shard) listSightings(from *swarms.ScanCursor) (page Sightings, _ error) {
 	var buffer [2]netip.AddrPort
 	page.Sightings = make([]sharing.Sighting, 0, min(s.registry.ListedPeers, sightedRecordsMax))
-	page.Next = s.swarms.Scan(from, sightedRecordsMax, func(sw *swarms.Swarm, p *swarms.Peer) bool {
+	page.Next = s.swarms.Scan(from, sightedRecordsMax, func(sw *swarms.Swarm, i int32) bool {
+		p := sw.Glance(i)
 		for _, endpoint := range sw.AppendAddrs(buffer[:0], p) {
 			page.Sightings = append(page.Sightings, sharing.Sight(p.Member, endpoint, &p.ID, s.rank(sw, p)))
 		}

@@ -123,6 +123,7 @@ func (s *Sealer) Seal(_ fsm.Stamp, request *encodedSeal) (codec.Empty, error) {
 
 // seal fixes a window's inputs if it is still due. addRead adds what the leader has read for it.
 func (s *Sealer) seal(id window.ID, unauditable bool, addRead func(*window.Draft)) {
+	s.swarms.Settle(0)
 	fsm.Pause(s.archive)
 	sw := s.swarms.Changing(id.InfoHash)
 	if sw == nil || sw.Buffer == nil {
@@ -233,7 +234,9 @@ func (s *Sealer) SpareSkimmed() Skimmed { return Skimmed{&s.scratch.chunks} }
 func (s *Sealer) Accept(_ fsm.Stamp, request *Skimmed) (codec.Empty, error) {
 	defer request.Release()
 	for i := range request.Chunks {
+		s.swarms.Settle(0)
 		fsm.Pause(s.archive)
+		s.swarms.FetchAhead(i, len(request.Chunks), func(i int) *model.InfoHash { return &request.Chunks[i].Chunk.InfoHash })
 		chunk, findings := &request.Chunks[i].Chunk, request.Chunks[i].Encoded
 		sw := s.swarms.Changing(chunk.InfoHash)
 		if sw == nil || sw.Buffer == nil {

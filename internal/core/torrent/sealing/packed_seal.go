@@ -4,6 +4,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
@@ -28,6 +29,7 @@ type PackedSeals = codec.List[PackedSeal, *PackedSeal]
 // SealPacked implements the operation of that name.
 func (s *Sealer) SealPacked(_ fsm.Stamp, seals *PackedSeals) (codec.Empty, error) {
 	for i := range *seals {
+		s.swarms.FetchAhead(i, len(*seals), func(i int) *model.InfoHash { return &(*seals)[i].InfoHash })
 		seal := &(*seals)[i]
 		s.seal(seal.ID, seal.Unauditable, func(in *window.Draft) { in.PackedPriors = &seal.Priors })
 	}

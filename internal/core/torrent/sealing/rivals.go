@@ -30,8 +30,9 @@ func lastHeardIn(sw *swarms.Swarm, period model.Period) (unheard []evidence.Unhe
 	order := func(a, b evidence.Unheard) int {
 		return cmp.Or(cmp.Compare(a.HeardAtMs, b.HeardAtMs), cmp.Compare(a.Member, b.Member))
 	}
-	for p := range sw.ListedPeers(0) {
-		if p.HeardAtMs < period.FromMs || p.HeardAtMs > period.ToMs {
+	for i := range sw.End() {
+		p := sw.Glance(i)
+		if !p.Listed() || p.HeardAtMs < period.FromMs || p.HeardAtMs > period.ToMs {
 			continue
 		}
 		silent := evidence.Unheard{Member: p.Member, HeardAtMs: p.HeardAtMs}
@@ -52,9 +53,9 @@ func cameBefore(sw *swarms.Swarm, member model.MemberID) (earlier []model.Member
 	if sw.NewestOf(member) == swarms.NoPeer {
 		return nil, false
 	}
-	for i := 0; sw.At(int32(i)).Member != member; i++ {
-		if at, listed := slices.BinarySearch(earlier, sw.At(int32(i)).Member); !listed {
-			earlier = slices.Insert(earlier, at, sw.At(int32(i)).Member)
+	for i := int32(0); sw.MemberAt(i) != member; i++ {
+		if at, listed := slices.BinarySearch(earlier, sw.MemberAt(i)); !listed {
+			earlier = slices.Insert(earlier, at, sw.MemberAt(i))
 		}
 		if len(earlier) > evidence.EarlySeedersMax {
 			return nil, true

@@ -20,10 +20,10 @@ func (s *Sealer) silentLeechers(sw *swarms.Swarm, endMs int64) (silent []evidenc
 		}
 	}
 	for i := 0; i < sw.Len() && fromMs < listedFromMs; i++ {
-		p := sw.At(int32(i))
+		p := sw.Glance(int32(i))
 		lapsed := !p.Listed() && p.Flags&(swarms.FlagLapsedLeecher|swarms.FlagReplaced|swarms.FlagCutOff) == swarms.FlagLapsedLeecher
 		if lapsed && p.HeardAtMs >= fromMs && p.HeardAtMs < listedFromMs && p.CurrentAtMs() <= endMs {
-			if last := s.swarms.Counted(p); !last.Latest.Stopped { // or it has come back and left since
+			if last := s.swarms.Counted(sw.At(int32(i))); !last.Latest.Stopped { // or it has come back and left since
 				silent = append(silent, evidence.Silent{Member: p.Member, LastAtMs: p.CurrentAtMs(), Left: last.Left()})
 			}
 		}

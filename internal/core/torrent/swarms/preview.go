@@ -35,6 +35,34 @@ func (s *Store) Preview(commands [][]byte, announceCode byte) (sum int64) {
 			a.hash = hashOf(&hash)
 		}
 	}
+	return t.previewRows(ahead) + t.previewPacked(ahead) + s.previewOpen(ahead)
+}
+
+// FetchAhead is for each step of a loop over so many torrents. At some it fetches the next swarms and their buffers into the cache.
+func (s *Store) FetchAhead(step, count int, hashAt func(step int) *model.InfoHash) {
+	if step%sweepAhead != 0 {
+		return
+	}
+	var scratch [sweepAhead]previewed
+	t, ahead := s.table, scratch[:min(sweepAhead, count-step)]
+	for i := range ahead {
+		ahead[i].hash = hashOf(hashAt(step + i))
+	}
+	sum := t.previewRows(ahead)
+	for i := range ahead {
+		if r := ahead[i].row; r != nil && r.body != 0 {
+			sum += int64(t.bodies.Touch(r.body, fetchedBytesMax))
+		}
+	}
+	for i := range ahead {
+		if r := ahead[i].row; r != nil && t.bufferOf(r) != nil {
+			sum += t.bufferOf(r).Touch()
+		}
+	}
+	t.fetched += byte(sum)
+}
+
+func (t *table) previewRows(ahead []previewed) (sum int64) {
 	for i := range ahead {
 		sum += int64(t.index.Touch(ahead[i].hash))
 	}
@@ -48,7 +76,7 @@ func (s *Store) Preview(commands [][]byte, announceCode byte) (sum int64) {
 			a.swarm = t.swarmOf(a.row)
 		}
 	}
-	return sum + t.previewPacked(ahead) + s.previewOpen(ahead)
+	return sum
 }
 
 func (t *table) previewPacked(ahead []previewed) (sum int64) {

@@ -37,16 +37,18 @@ func (s *Store) resume(k *ScanCursor) (position, unread int) {
 
 // Scan visits listed peers until it has read so many records or visit returns false. It returns nil after the last.
 // visit may find a packed swarm's Buffer nil.
-func (s *Store) Scan(from *ScanCursor, records int, visit func(*Swarm, *Peer) bool) *ScanCursor {
+func (s *Store) Scan(from *ScanCursor, records int, visit func(sw *Swarm, record int32) bool) *ScanCursor {
 	for i, unread := s.resume(from); i < s.Len(); i++ {
 		s.Settle(0)
-		s.pauseAt(i)
+		if s.pauseAt(i); i%sweepAhead == 0 {
+			s.table.fetchBodies(s.sweepQueue[i:min(i+sweepAhead, s.Len())])
+		}
 		sw := s.open(s.sweepQueue[i])
 		if unread <= 0 || unread > len(sw.peers) {
 			unread = len(sw.peers)
 		}
 		for records--; unread > 0 && records > 0; unread, records = unread-1, records-1 {
-			if p := sw.At(int32(unread - 1)); p.Listed() && !visit(sw, p) {
+			if record := int32(unread - 1); sw.roleAt(record) < RoleGone && !visit(sw, record) {
 				records = 1
 			}
 		}

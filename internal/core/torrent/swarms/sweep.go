@@ -11,8 +11,8 @@ type Sweeper struct {
 	Expire func(sw *Swarm, quiet bool) (empty bool)
 }
 
-// sweepAhead is how many bodies are fetched together.
-const sweepAhead = 16
+// A loop over swarms fetches sweepAhead bodies together, and of each up to fetchedBytesMax.
+const sweepAhead, fetchedBytesMax = 16, 768
 
 // Sweep takes swarms from the front of the queue to its back. It opens only those that have a buffer, or a record that is due.
 func (s *Store) Sweep(rules *Sweeper) {
@@ -68,10 +68,9 @@ func (t *table) isQuiet(r *row, rules *Sweeper) bool {
 
 // fetchBodies reads the beginnings of some swarms into the cache, so that their misses overlap.
 func (t *table) fetchBodies(ids []rowID) {
-	const bytes = 512
 	for _, id := range ids {
 		if r := t.row(id); r.body != 0 {
-			t.fetched += t.bodies.Touch(r.body, bytes)
+			t.fetched += t.bodies.Touch(r.body, fetchedBytesMax)
 		}
 	}
 }
