@@ -76,7 +76,7 @@ func (s level3) predecessor(sw *swarms.Swarm, a *model.Announce, r *count.Record
 }
 
 // meet applies the announce of an unknown peer id, and returns the index of its record.
-// It returns noPeer for one that is refused and continues no run.
+// It returns NoPeer for one that is refused and continues no run.
 func (s level3) meet(sw *swarms.Swarm, a *model.Announce) int32 {
 	if former := s.returnToFormer(sw, a); former != swarms.NoPeer {
 		return former
@@ -175,7 +175,7 @@ func (s level3) stopTransmission(sw *swarms.Swarm, self int32, a *model.Announce
 }
 
 // endRun applies a stopped that ends the run of one of its client's peer ids. self is the
-// record of its own id, or noPeer. If no request was lost or delayed, every run but that of
+// record of its own id, or NoPeer. If no request was lost or delayed, every run but that of
 // likeliest has stopped. Otherwise a counts the least that it can add to any of them.
 //
 // Either way the other records hold back their stragglers, whose bytes a may have counted.

@@ -43,7 +43,7 @@ func (s level3) importedInactive(p *swarms.Peer) bool {
 	return p.OnlyImported() && !p.Listed() && p.Activity.UnlistedSec == 0 && p.Flags&(swarms.FlagCutOff|swarms.FlagReplaced) == 0 && s.frame.Policy.Follows(model.MovingIn)
 }
 
-// importPeer makes a the base of its peer, and returns the index of the record, or noPeer. From feature
+// importPeer makes a the base of its peer, and returns the index of the record, or NoPeer. From feature
 // level 3 it replaces the base of an earlier import, since the other tracker has paid the bytes between.
 func (s level3) importPeer(sw *swarms.Swarm, a *model.Announce) int32 {
 	movesIn := s.frame.Policy.Follows(model.MovingIn)

@@ -68,7 +68,7 @@ var (
 	// needs its predecessor's scorer state.
 	Due = fsm.LongQuery(2, longQuery((*sealing.Sealer).Due))
 	// Sealed returns the inputs of windows that are sealed and not yet finalized.
-	// The shard answers with bytes that it keeps encoded, through sealedEncoded.
+	// The shard answers with bytes that it keeps encoded, through SealedEncoded.
 	Sealed = fsm.Query[*Shard, sealing.SealedRequest, sealing.SealedInputs](sealedCode, nil)
 	// ReadBacklog says how much is due, so that a host can spread the work.
 	ReadBacklog = fsm.Query(10, query((*sealing.Sealer).Backlog))

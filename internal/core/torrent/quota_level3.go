@@ -79,7 +79,7 @@ func (s level3) addAlias(sw *swarms.Swarm, a *model.Announce, record int32) bool
 }
 
 // insert gives p, a further record of a known client, an index in the swarm, or returns
-// noPeer. It goes past recordsMax only if it is urgent.
+// NoPeer. It goes past recordsMax only if it is urgent.
 func (s level3) insert(sw *swarms.Swarm, p *swarms.Peer, urgent bool) int32 {
 	records := sw.RecordsOf(p.Member)
 	if records < s.recordsMax() {
@@ -93,7 +93,7 @@ func (s level3) insert(sw *swarms.Swarm, p *swarms.Peer, urgent bool) int32 {
 }
 
 // leastNeeded returns the member's record that the peer which sends a should take over.
-// Unless it is forced it spares the clients that are live elsewhere, and may return noPeer.
+// Unless it is forced it spares the clients that are live elsewhere, and may return NoPeer.
 func leastNeeded(sw *swarms.Swarm, a *model.Announce, forced bool) int32 {
 	reassigned := 0
 	for i := sw.NewestOf(a.Member); i != swarms.NoPeer; i = sw.At(i).Older {
@@ -136,7 +136,7 @@ func (s level3) reassign(sw *swarms.Swarm, i int32, a *model.Announce) {
 }
 
 // returnToFormer applies the announce of a peer that has lost its record to another, and returns
-// that record, or noPeer for any other peer. One that is no replay shows that the peer lives. It
+// that record, or NoPeer for any other peer. One that is no replay shows that the peer lives. It
 // gets the record back with its marks, so clients that take turns with a record lose no byte.
 func (s level3) returnToFormer(sw *swarms.Swarm, a *model.Announce) int32 {
 	var r count.Record

@@ -72,7 +72,7 @@ func (s level3) isRetired(sw *swarms.Swarm, a *model.Announce) bool {
 }
 
 // recall returns the index of the record of a's peer id, which it brings back from the cold log.
-// If the swarm can take no more of the member's records, it returns noPeer and that it is known.
+// If the swarm can take no more of the member's records, it returns NoPeer and that it is known.
 func (s level3) recall(sw *swarms.Swarm, a *model.Announce) (self int32, known bool) {
 	r, found := s.findRetired(sw, a)
 	if !found {
@@ -95,7 +95,7 @@ func (s level3) recall(sw *swarms.Swarm, a *model.Announce) (self int32, known b
 	return self, true
 }
 
-// aliasedAs returns the member's record that has aliases and that retiredKey, or noPeer.
+// aliasedAs returns the member's record that has aliases and that RetiredKey, or NoPeer.
 func aliasedAs(sw *swarms.Swarm, member model.MemberID, key []byte) int32 {
 	i := sw.NewestOf(member)
 	for i != swarms.NoPeer && (sw.At(i).Flags&swarms.FlagAliased == 0 || !bytes.Equal(new(identity.RetiredKey(&sw.Hash, member, &sw.At(i).ID))[:], key)) {
@@ -105,7 +105,7 @@ func aliasedAs(sw *swarms.Swarm, member model.MemberID, key []byte) int32 {
 }
 
 // evictFor retires the unlisted record of p's member that was heard longest ago, and puts p
-// at its index. It returns that, or noPeer.
+// at its index. It returns that, or NoPeer.
 func (s level3) evictFor(sw *swarms.Swarm, p *swarms.Peer) int32 {
 	stalest := int32(swarms.NoPeer)
 	// An alias must come after its record.
@@ -127,7 +127,7 @@ func (s level3) evictFor(sw *swarms.Swarm, p *swarms.Peer) int32 {
 }
 
 // succeed retires the member's record at a's endpoint, and returns its position for the unknown
-// peer that sends a, or noPeer. So a client's restarts do not grow its swarm.
+// peer that sends a, or NoPeer. So a client's restarts do not grow its swarm.
 func (s level3) succeed(sw *swarms.Swarm, a *model.Announce) int32 {
 	for i := sw.NewestOf(a.Member); i != swarms.NoPeer && s.swarms.Counters.V1 == nil; i = sw.At(i).Older {
 		// One that has come back before may be a second client that names the same port.

@@ -17,7 +17,7 @@ func starts(a *model.Announce) bool {
 	return a.Event == model.EventStarted || a.Event == model.EventPaused
 }
 
-// admitAfter is admit for a peer id whose client's record so far is previous, or noPeer.
+// admitAfter is admit for a peer id whose client's record so far is previous, or NoPeer.
 func (s level3) admitAfter(sw *swarms.Swarm, a *model.Announce, previous, latest int32) int32 {
 	if previous == swarms.NoPeer || !s.tiered(a) {
 		return s.admit(sw, a, latest)
@@ -46,7 +46,7 @@ func (s level3) carriedBy(p *swarms.Peer) count.Carried {
 }
 
 // leftBehind reports whether a comes from a tier with a replaced passkey, and its client has begun a run
-// without that tier. self is the record of a's peer id, or noPeer.
+// without that tier. self is the record of a's peer id, or NoPeer.
 func (s level3) leftBehind(sw *swarms.Swarm, self int32, a *model.Announce) (leftBehind bool) {
 	if !a.OldPasskey || !s.tiered(a) {
 		return false

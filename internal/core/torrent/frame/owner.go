@@ -29,5 +29,5 @@ func CheckOwners[T any](f *Frame, rows []T, hashOf func(*T) model.InfoHash) erro
 	return nil
 }
 
-// OwnsSubject is owns for the torrent of a subject.
+// OwnsSubject is Owns for the torrent of a subject.
 func (f *Frame) OwnsSubject(key Subject) bool { return f.Owns(key.Hash) }

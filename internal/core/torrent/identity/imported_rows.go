@@ -29,7 +29,7 @@ func unclaimedRows(sw *swarms.Swarm, a *model.Announce) iter.Seq2[int32, *swarms
 
 // rowGuess is what the rows say of a Transmission whose peer id has none.
 type rowGuess struct {
-	// near is a row that was heard where the client is, or noPeer. The rest means nothing without one.
+	// near is a row that was heard where the client is, or NoPeer. The rest means nothing without one.
 	near int32
 	// rows counts those that may be the client's at any address, and highest is no lower than any of them.
 	rows    int
@@ -58,7 +58,7 @@ func (s *Registry) guessRow(sw *swarms.Swarm, a *model.Announce) rowGuess {
 	return g
 }
 
-// findRow returns the imported record that the Transmission which sends a takes for its own, or noPeer.
+// findRow returns the imported record that the Transmission which sends a takes for its own, or NoPeer.
 func (s *Registry) findRow(sw *swarms.Swarm, a *model.Announce) int32 {
 	g := s.guessRow(sw, a)
 	// A started may be that of a further client behind the row's address.

@@ -16,7 +16,7 @@ func (s *Registry) precedesLoad(p *swarms.Peer) bool {
 	return s.Policy.Follows(model.LoadsStartAfresh) && p.HeardAtMs < s.Imports.Closed().IssuedAtMs()
 }
 
-// TakeLaterRow is for a row that has no record of its own. It returns the record that the row is to replace, or noPeer.
+// TakeLaterRow is for a row that has no record of its own. It returns the record that the row is to replace, or NoPeer.
 func (s *Registry) TakeLaterRow(sw *swarms.Swarm, a *model.Announce) int32 {
 	row, found := proof.Pair{Up: a.Uploaded, Down: a.Downloaded}, s.Search(sw, a)
 	if found.Self == swarms.NoPeer && found.Cold && !found.Retired.OnlyImported {

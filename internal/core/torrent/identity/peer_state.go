@@ -52,7 +52,7 @@ func (s *Registry) StateOf(sw *swarms.Swarm, p *swarms.Peer) PeerState {
 	return state
 }
 
-// DescribeLive is describe with the addresses and, once every node can read it, the user agent.
+// DescribeLive is Describe with the addresses and, once every node can read it, the user agent.
 func (s *Registry) DescribeLive(sw *swarms.Swarm, p *swarms.Peer) Peer {
 	described := s.Describe(sw, p)
 	described.Addrs = sw.AppendAddrs(nil, p)

@@ -111,7 +111,7 @@ func (s *Registry) Place(sw *swarms.Swarm, a *model.Announce, recalled bool) (in
 	return i, nil
 }
 
-// earlierLife returns the member's record at a's endpoint, if a's client may take its place, or noPeer.
+// earlierLife returns the member's record at a's endpoint, if a's client may take its place, or NoPeer.
 func (s *Registry) earlierLife(sw *swarms.Swarm, a *model.Announce, quota Quota) int32 {
 	var k account.Account
 	for i := sw.NewestOf(a.Member); i != swarms.NoPeer; i = sw.At(i).Older {
@@ -134,7 +134,7 @@ func (s *Registry) earlierLife(sw *swarms.Swarm, a *model.Announce, quota Quota)
 	return swarms.NoPeer
 }
 
-// leastNeeded returns the member's unlisted record that is best spared, or noPeer. Unless it is forced it leaves those
+// leastNeeded returns the member's unlisted record that is best spared, or NoPeer. Unless it is forced it leaves those
 // that another has replaced, since a replay can do that to a live client, and so can a second client behind one NAT.
 func (s *Registry) leastNeeded(sw *swarms.Swarm, member model.MemberID, forced bool) int32 {
 	const ended, replacedInDoubt, replaced = 0, 1, 2

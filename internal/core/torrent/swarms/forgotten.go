@@ -93,7 +93,7 @@ type RetiredPeer struct {
 	HeardAtMs int64
 	StaleMs   uint32
 	// Counted is an account if account is set. Records of earlier feature levels have a
-	// count.Record or, with FlagAliased, the retiredKey of an alias's record.
+	// count.Record or, with FlagAliased, the RetiredKey of an alias's record.
 	Counted []byte
 	Account bool
 	// The rest is kept from feature level 3.

@@ -27,7 +27,7 @@ type Peer struct {
 	// What a search and a peer list read comes first.
 	Member model.MemberID
 	ID     model.PeerID
-	// address is the IPv4 endpoint or, with FlagWide, the peer's position in swarm.wide.
+	// address is the IPv4 endpoint or, with FlagWide, the peer's position in Swarm.wide.
 	address [6]byte
 	Role    Role
 	Flags   peerFlags
@@ -42,7 +42,7 @@ type Peer struct {
 	EarnedMs  uint32 // what its member has earned of the time since HeardAtMs; see earn
 	Passkeys  Passkeys
 	Claim     window.ClaimID
-	counted   arena.Handle // its account, in Shard.counters
+	counted   arena.Handle // its account, in Store.Counters
 	Activity  Activity
 	HeardAtMs int64
 }
@@ -166,7 +166,7 @@ type Activity struct {
 	StartedAtSec uint32
 	// UnlistedSec is how long after its last announce the peer was taken off the lists, rounded up, or zero.
 	UnlistedSec uint16
-	ListDebt    uint16 // see harvest.go
+	ListDebt    uint16 // see package peerlist
 	Announces   uint16 // it stays at its largest value, which takes years to reach
 	Agent       AgentID
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // This file connects package canary to announces, replies and windows. A swarm has a book, in its buffer,
-// exactly while hasCanaries is set, and is then in the shard's index.
+// exactly while HasCanaries is set, and is then in the shard's index.
 
 func (s *Watch) indexCanaries(sw *swarms.Swarm) {
 	if !sw.HasCanaries {
