@@ -11,13 +11,17 @@ import (
 
 // Callers import this package alone, so it has the names that its operations take from its parts.
 
-// HotTorrent and the others here are messages of package swarms.
+// The messages of package swarms.
+//
+//nolint:revive // Each is documented where it is declared.
 type (
 	HotTorrent = swarms.HotTorrent
 	ScanCursor = swarms.ScanCursor
 )
 
-// Peer and the others here are messages of package identity.
+// The messages of package identity.
+//
+//nolint:revive // Each is documented where it is declared.
 type (
 	Peer      = identity.Peer
 	PeerState = identity.PeerState
@@ -38,7 +42,9 @@ const (
 	SeedersShownRefillMs = peerlist.SeedersShownRefillMs
 )
 
-// AssignmentIDs and the others here are messages of package watch.
+// The messages of package watch.
+//
+//nolint:revive // Each is documented where it is declared.
 type (
 	AssignmentIDs         = watch.AssignmentIDs
 	Assignments           = watch.Assignments
@@ -76,7 +82,9 @@ const (
 	SpendIntervals     = watch.SpendIntervals
 )
 
-// Bucket and the others here are messages of package sealing.
+// The messages of package sealing.
+//
+//nolint:revive // Each is documented where it is declared.
 type (
 	Bucket                 = sealing.Bucket
 	Chunks                 = sealing.Chunks

@@ -71,7 +71,7 @@ func (s *Shard) codeHead(c *codec.Coder) {
 		s.fragments.Code(c)
 	}
 	codec.MapFunc(c, &s.swarms.Dormant, model.InfoHash.Compare,
-		func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, func(c *codec.Coder, t *swarms.Totals) { t.Code(c) })
+		func(c *codec.Coder, hash *model.InfoHash) { hash.Code(c) }, func(c *codec.Coder, t *swarms.Totals) { t.CodeTotals(c) })
 	if c.AtLevel(2) {
 		s.codeLevel2(c)
 	}

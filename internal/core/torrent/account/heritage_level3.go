@@ -14,7 +14,7 @@ func (s *Teller) InheritedAccount(bytes []byte, id *model.PeerID) Account {
 	if s.Policy.Follows(model.ShownResets) {
 		l.AtMs = max(l.AtMs, l.RoseAtMs) // or a request that is paid would seem to follow it
 	}
-	k := AccountOf(&l)
+	k := FromLegacy(&l)
 	k.Repeating = r.Summary().Repeating()
 	if l.Seq == 0 || r.MissingNumbers() != nil {
 		k.Level3 = count.WithoutEndpoints(bytes)
@@ -25,8 +25,8 @@ func (s *Teller) InheritedAccount(bytes []byte, id *model.PeerID) Account {
 	return k
 }
 
-// AccountOf converts what an earlier feature level knew of a client.
-func AccountOf(l *count.Legacy) Account {
+// FromLegacy converts what an earlier feature level knew of a client.
+func FromLegacy(l *count.Legacy) Account {
 	return Account{Corrupt: l.Corrupt, Download: Download{Lacks: l.Left > 0, Fetched: l.Fetched}, Heritage: Heritage{Present: true, Heritage: proof.Heritage{
 		Name: l.Chain, Paid: proof.Pair{Up: l.PaidUp, Down: l.PaidDown}, Apart: l.Apart, Whole: l.Whole,
 		Counter: proof.Pair{Up: l.Uploaded, Down: l.Downloaded}, Left: l.Left, AtMs: l.AtMs, Seq: l.Seq,

@@ -19,7 +19,7 @@ func (s *Registry) findFormer(sw *swarms.Swarm, a *model.Announce) (r swarms.Ret
 		if !found {
 			continue
 		}
-		k, c := account.AccountOf(&l), codec.Encoder(nil)
+		k, c := account.FromLegacy(&l), codec.Encoder(nil)
 		if count.IsTransmission(&a.PeerID) && a.Seq == 0 {
 			k.Heritage.Doubt(s.Clock.NowMs)
 		}

@@ -236,7 +236,7 @@ func (s *Sealer) Accept(_ fsm.Stamp, request *Skimmed) (codec.Empty, error) {
 	for i := range request.Chunks {
 		s.swarms.Settle(0)
 		fsm.Pause(s.archive)
-		s.swarms.FetchAhead(i, len(request.Chunks), func(i int) *model.InfoHash { return &request.Chunks[i].Chunk.InfoHash })
+		s.swarms.FetchAhead(i, len(request.Chunks), func(i int) *model.InfoHash { return &request.Chunks[i].InfoHash })
 		chunk, findings := &request.Chunks[i].Chunk, request.Chunks[i].Encoded
 		sw := s.swarms.Changing(chunk.InfoHash)
 		if sw == nil || sw.Buffer == nil {

@@ -15,7 +15,7 @@ import (
 //	details     detailBytes for each record: its other usual fields
 //	wide        wideBytes for each of Swarm.wide
 //	tails       for each record, its extras if it has any, and then its account
-//	facts       as facts.code has them
+//	facts       as codeFacts has them
 //	buffer      as a snapshot has it, unless it is an object or there is none
 //
 // So an announce reads the keys, and changes one detail and one tail in place. A body never leaves its process.

@@ -96,7 +96,7 @@ func (t *table) readHead(r *row, sw *Swarm) {
 	sw.Hash, sw.sweptAtMs, sw.ChangedAtMs, sw.Rate = r.hash, r.sweptAt.ms(), r.changedAt.ms(), r.rate()
 	sw.body, sw.bufferIsAside = t.bodyOf(r), r.is(rowHasBuffer)
 	c := codec.Decoder(sw.body.bytes[sw.body.tailAt(sw.body.records):])
-	sw.facts.code(&c)
+	sw.codeFacts(&c)
 	sw.bufferBytes = len(c.Buffer())
 }
 

@@ -102,8 +102,9 @@ func (s *Store) writeBody(sw *Swarm) bool {
 		if !p.fitsInABody() {
 			return false
 		}
-		tail, extrasBit := sw.body.write(i, p, &t.clients, k.bytes[:0])
-		if k.bytes = append(tail, s.Counters.Get(p)...); !s.splice(sw, from, to, k.bytes) {
+		var extrasBit uint16
+		k.bytes, extrasBit = sw.body.write(i, p, &t.clients, k.bytes[:0])
+		if k.bytes = append(k.bytes, s.Counters.Get(p)...); !s.splice(sw, from, to, k.bytes) {
 			return false
 		}
 		key, growth := sw.body.key(i), uint16(len(k.bytes)-(to-from))
@@ -114,7 +115,7 @@ func (s *Store) writeBody(sw *Swarm) bool {
 	}
 	if sw.facts != sw.bodyFacts {
 		c := codec.Encoder(k.bytes[:0])
-		sw.facts.code(&c)
+		sw.codeFacts(&c)
 		if k.bytes = c.Buffer(); !s.splice(sw, sw.body.tailAt(sw.body.records), len(sw.body.bytes)-sw.bufferBytes, k.bytes) {
 			return false
 		}
@@ -179,13 +180,14 @@ func (s *Store) buildBody(sw *Swarm) bool {
 		if i > 0 {
 			copy(b.detail(i)[:idAt], b.detail(i - 1)[:]) // the likeliest client
 		}
-		tails, extrasBit := b.write(i, p, &t.clients, b.bytes)
-		b.bytes = append(tails, s.accountOf(sw, i)...)
+		var extrasBit uint16
+		b.bytes, extrasBit = b.write(i, p, &t.clients, b.bytes)
+		b.bytes = append(b.bytes, s.accountOf(sw, i)...)
 		b.key(i).setEnd(uint16(len(b.bytes)-tailsAt) | extrasBit)
 		members, hasSpares = members|memberBits(p.Member), hasSpares || p.Older != NoPeer
 	}
 	c := codec.Encoder(b.bytes)
-	sw.facts.code(&c)
+	sw.codeFacts(&c)
 	if k.bytes = s.appendBuffer(c.Buffer(), sw); len(k.bytes) > arena.DenseBytesMax {
 		return false
 	}

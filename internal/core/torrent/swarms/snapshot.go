@@ -168,7 +168,7 @@ func (sw *Swarm) codeHead(c *codec.Coder) {
 	for _, n := range [...]*int64{&sw.Size, &sw.PieceLength, &sw.FirstAtMs, &sw.sweptAtMs, &sw.LeechedAtMs, &sw.NewLeechers, &sw.Watches} {
 		codec.Int(c, n)
 	}
-	sw.Totals.Code(c)
+	sw.CodeTotals(c)
 	sw.Rate.Code(c)
 	codec.Bool(c, &sw.Watched)
 	buffered := sw.Buffer != nil || sw.bufferIsAside

@@ -23,8 +23,8 @@ type Totals struct {
 	SeededMs int64 // as far as it has gone to the outbox
 }
 
-// Code implements codec.Value.
-func (t *Totals) Code(c *codec.Coder) {
+// CodeTotals codes them.
+func (t *Totals) CodeTotals(c *codec.Coder) {
 	codec.Int(c, &t.Snatches)
 	codec.Int(c, &t.SeededMs)
 }
@@ -44,13 +44,13 @@ type facts struct {
 	NewLeechers, Watches int64
 }
 
-// code is for a body. Those that are often zero follow only if any is not.
-func (f *facts) code(c *codec.Coder) {
+// codeFacts is for a body. Those that are often zero follow only if any is not.
+func (f *facts) codeFacts(c *codec.Coder) {
 	codec.Int(c, &f.Size)
 	codec.Int(c, &f.PieceLength)
 	codec.Int(c, &f.FirstAtMs)
 	codec.Uint(c, &f.SiteID)
-	f.Totals.Code(c)
+	f.CodeTotals(c)
 	rare := f.LeechedAtMs|f.ImportedAtMs|f.NewLeechers|f.Watches != 0
 	if codec.Bool(c, &rare); !rare {
 		f.LeechedAtMs, f.ImportedAtMs, f.NewLeechers, f.Watches = 0, 0, 0, 0

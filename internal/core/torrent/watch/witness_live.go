@@ -33,6 +33,7 @@ type SenderCheck struct{ AtMs int64 }
 // Code implements codec.Value.
 func (k *SenderCheck) Code(c *codec.Coder) { codec.Int(c, &k.AtMs) }
 
+// RecordLive implements the operation behind WitnessOnce.
 func (s *Watch) RecordLive(_ fsm.Stamp, live *LiveEvents) (SenderCheck, error) {
 	if s.liveRequests.Has(live.Request) {
 		return SenderCheck{}, s.recordLiveEvents(live.Events, 0) // the witness has not joined again
