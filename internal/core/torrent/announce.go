@@ -43,8 +43,10 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 	}
 	switch {
 	case err != nil:
-	case s.frame.Policy.Follows(model.PresenceApart):
+	case s.frame.Policy.Follows(model.UnpairedHybridsCountOnce):
 		err = s.announce(x, heldMs, wantReply)
+	case s.frame.Policy.Follows(model.PresenceApart):
+		err = s.announceAtLevel5(x, heldMs, wantReply)
 	case s.frame.Policy.Follows(model.CountByProof):
 		err = s.announceAtLevel4(x, heldMs)
 	default:
@@ -60,25 +62,32 @@ func (s *Shard) applyAnnounce(body []byte, heldMs int64, wantReply bool) []byte 
 	return s.lister.Reply(a, ack)
 }
 
-// announce takes x through its four stages. The usual announce has a short path through the first three.
+// announce is for the newest feature level. Earlier ones have theirs in files of their name.
 func (s *Shard) announce(x *passage, heldMs int64, wantReply bool) error {
-	a, who, t := &x.Announce, &x.who, &x.tally
-	otherSwarmAtMs := s.teller.UnmarkEcho(a)
+	recorded, err := s.takeThroughStages(x, s.teller.UnmarkEcho(&x.Announce), heldMs)
+	if recorded && wantReply {
+		s.acknowledge(x)
+		s.teller.MakeTrackerID(&x.Announce, &x.ack.Receipt, x.who.OtherSwarmAtMs)
+	}
+	return err
+}
+
+// takeThroughStages identifies, counts, prices and records x. The usual announce has a short path through the first three stages.
+func (s *Shard) takeThroughStages(x *passage, otherSwarmAtMs, heldMs int64) (recorded bool, err error) {
+	a, who := &x.Announce, &x.who
 	sw := s.swarms.Announced(a)
 	listDebt := s.lister.ChargeList(sw, a)
 	if x.short = otherSwarmAtMs == 0 && s.takeUsual(x, sw); !x.short {
 		if counted, err := s.takeLongWay(x, sw, otherSwarmAtMs, heldMs); !counted {
-			return err
+			return false, err
 		}
 		s.noteWait(frame.Subject{Member: a.Member, Hash: a.InfoHash}, &x.opened, s.frame.Clock.NowMs)
 	}
-	charge := s.lister.ListChargeOf(who.Swarm, who.Self, listDebt, t)
+	charge := s.lister.ListChargeOf(who.Swarm, who.Self, listDebt, &x.tally)
 	s.record(x, listDebt)
 	s.lister.SettleList(&x.ack, charge)
-	if x.ack.HidesSeeders = !s.lister.PayForSeeders(a, who.Swarm, who.Self); wantReply {
-		s.acknowledge(x)
-	}
-	return nil
+	x.ack.HidesSeeders = !s.lister.PayForSeeders(a, who.Swarm, who.Self)
+	return true, nil
 }
 
 // takeUsual identifies, counts and prices the usual announce, and reports whether x is one. It changes only x. See account.Usual.
@@ -145,7 +154,6 @@ func (s *Shard) acknowledge(x *passage) {
 		ack.Ticket = t.Receipt
 	}
 	ack.Counted = model.Counted{Uploaded: t.Uploaded, Cause: t.Cause(&x.who.Client, &x.Announce)}
-	s.teller.MakeTrackerID(&x.Announce, &ack.Receipt, x.who.OtherSwarmAtMs)
 }
 
 func checkAnnounce(a *model.Announce) error {
@@ -166,7 +174,11 @@ func newClaim(a *model.Announce, fromMs, toMs int64) evidence.Claim {
 }
 
 func (s *Shard) buffer(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim) {
-	s.noteRun(claim, p)
+	claim.RunFromSec = p.Activity.StartedAtSec
+	s.addClaim(sw, p, claim)
+}
+
+func (s *Shard) addClaim(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim) {
 	p.Claim = sw.OpenBuffer().AddClaim(claim, p.Claim, &s.frame.Policy)
 	s.swarms.NoteClaim(sw, claim.ToMs)
 }

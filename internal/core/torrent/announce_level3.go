@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/frozen/count"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/peerlist"
@@ -21,6 +22,18 @@ type level3Scratch struct {
 	trial    window.TrialReply
 	listDebt uint16
 	echo     echo
+}
+
+// noteEndpoint is the shard's, which feature level 1 lacks.
+func (s level3) noteEndpoint(sw *swarms.Swarm, p *swarms.Peer, a *model.Announce) {
+	if s.frame.Policy.Follows(model.PasskeyUse) {
+		s.Shard.noteEndpoint(sw, p, a)
+	}
+}
+
+// buffer dates no claim's run.
+func (s level3) buffer(sw *swarms.Swarm, p *swarms.Peer, claim *evidence.Claim) {
+	s.addClaim(sw, p, claim)
 }
 
 func (s level3) apply(a *model.Announce) (ack peerlist.Ack, err error) {
@@ -46,7 +59,7 @@ func (s level3) apply(a *model.Announce) (ack peerlist.Ack, err error) {
 // if a is CountOnly.
 func (s level3) announce(sw *swarms.Swarm, a *model.Announce) int32 {
 	s.countAnnounce(sw, a)
-	s.earlier.trial, s.earlier.listDebt = window.TrialReply{}, s.lister.ChargeList(sw, a)
+	s.earlier.trial, s.earlier.listDebt = window.TrialReply{}, s.lister.ChargeListAtLevel4(sw, a)
 	s.openChain(sw, a)
 	self := sw.Find(a.Member, &a.PeerID)
 	if self == swarms.NoPeer {

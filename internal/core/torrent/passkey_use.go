@@ -17,7 +17,7 @@ import (
 
 // noteEndpoint comes before an announce changes p, which is nil for a new peer.
 func (s *Shard) noteEndpoint(sw *swarms.Swarm, p *swarms.Peer, a *model.Announce) {
-	if !s.frame.Policy.Follows(model.PasskeyUse) || a.OldPasskey {
+	if a.OldPasskey {
 		return
 	}
 	// Each member's day begins at a time of its own, which spreads the work.

@@ -200,10 +200,3 @@ func (s *Shard) queueWaited(sw *swarms.Swarm, usage *outbox.Usage, item *account
 	earlier.Uploaded, earlier.Downloaded, usage.Downloaded = 0, item.Waited, usage.Downloaded-item.Waited
 	s.sealer.AddUsage(sw, account.Dated(&s.frame.Policy, earlier, item.PricedAtMs, item.Revision))
 }
-
-// noteRun dates the run of a claim's peer.
-func (s *Shard) noteRun(claim *evidence.Claim, p *swarms.Peer) {
-	if s.frame.Policy.Follows(model.RivalsHeard) {
-		claim.RunFromSec = p.Activity.StartedAtSec
-	}
-}

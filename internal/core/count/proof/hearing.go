@@ -105,13 +105,8 @@ func (r *Record) hear(a *model.Announce, q *request, at Arrival) (h hearsay) {
 	h.novel, h.paced = h.novel && !at.Seen && !h.overtaken && (atHome || !r.echoes), h.paced && atHome && !r.echoes
 	r.united = r.united || !atHome && !q.counter.none() && r.repeats(q) && q.atMs-r.latest.ChangedAtMs < atOnceMs
 	r.bare = r.bare || !q.echoed && q.event != model.EventStarted
-	ticketless := !h.redirects || r.ignores
-	// A start that follows a measured client's stopped may be a copy, but whatever comes next is of a new run too.
-	resumes := q.habit != unmeasured && q.event == model.EventStarted && r.latest.Stopped && atHome
-	graced := !at.Policy.Follows(model.ShownResets)
-	if (h.novel && ticketless || (h.paced || resumes && q.counter.none()) && !h.redirects) && (!r.echoes || a.Unread) && graced {
-		h.readAfterMs = at.NowMs - at.HeldMs - max(at.Policy.GraceMs(), 1000)
-		q.settledMs = max(q.settledMs, h.readAfterMs)
+	if !q.showsResets {
+		r.grantGrace(a, q, &at, &h)
 	}
 	return h
 }

@@ -117,3 +117,12 @@ func (s *Teller) ForgetBackedUpPercents() {
 		s.BackedUpPercents = nil
 	}
 }
+
+// coverRestoreAtLevel5 is coverRestore with the backup's multiplier. It reports whether the charge is deferred.
+func (s *Teller) coverRestoreAtLevel5(who *Client, k *Account, a *model.Announce, t *Tally) (defers bool) {
+	if sinceMs := who.Record.CurrentAtMs; !who.First && s.BeforeRestore(sinceMs) {
+		percent := s.DownPercentSince(sinceMs, frame.Subject{Member: a.Member, Hash: a.InfoHash}, a.Terms.DownPercent)
+		k.Terms.cover.extend(s.restoredCover(who, a, t, percent))
+	}
+	return a.Authorization.MovingIn
+}

@@ -146,7 +146,12 @@ func (s *Teller) Price(who *Client, k *Account, a *model.Announce, t *Tally, b *
 	s.SpentTokens.TakeOutOf(a)
 	p, today := &who.Record, multipliersOf(&a.Terms)
 	reached := SumOf(t.from, proof.Pair{Up: t.Uploaded, Down: t.Downloaded})
-	spared := cmp.Or(s.spareCover(k, a, t), s.coverRestore(who, k, a, t))
+	spared, waives := s.spareCover(k, a, t), s.Policy.Follows(model.FreeAcrossRestores)
+	if waives {
+		spared = cmp.Or(spared, s.coverRestore(who, k, a, t))
+	} else {
+		waives = s.coverRestoreAtLevel5(who, k, a, t)
+	}
 	own := offer{SumOf(reached, t.Pending), today, model.Period{FromMs: p.CurrentAtMs, ToMs: s.Clock.NowMs}, dateOf(s.Clock.NowMs, &s.Policy)}
 	if !k.Terms.pays && s.isLateForItsToken(who, a, t) {
 		k.Terms.cover.extend(cover{through: coverFor(t, max(s.lacked(who.Size, t.Before.Left), t.Downloaded))})
@@ -161,7 +166,7 @@ func (s *Teller) Price(who *Client, k *Account, a *model.Announce, t *Tally, b *
 			k.followCeiling(a, t, own)
 		}
 	}
-	k.Terms.bill(b, t.from, reached, today, a.Authorization.MovingIn || s.Policy.Follows(model.FreeAcrossRestores))
+	k.Terms.bill(b, t.from, reached, today, waives)
 	switch {
 	case old:
 	case t.Pending != proof.Pair{}:

@@ -24,15 +24,11 @@ func markOf(a *model.Announce) (mark idMark) {
 	return mark
 }
 
-func (s *Teller) marksIDsOf(a *model.Announce) bool {
-	return proof.IsLibtorrent(&a.PeerID) && s.Policy.Follows(model.UnpairedHybridsCountOnce)
-}
-
 // UnmarkEcho takes the mark off a's tracker id. It returns when that was issued if another swarm did so, and otherwise zero.
 func (s *Teller) UnmarkEcho(a *model.Announce) (otherSwarmAtMs int64) {
 	echo := a.Echo.Bytes()
 	end := len(echo) - len(idMark{})
-	if end <= 0 || !s.marksIDsOf(a) {
+	if end <= 0 || !proof.IsLibtorrent(&a.PeerID) {
 		return 0
 	}
 	mark, own := idMark(echo[end:]), markOf(a)
@@ -57,7 +53,7 @@ func (k *Account) TakesTurns(a *model.Announce) bool {
 func (s *Teller) MakeTrackerID(a *model.Announce, receipt *model.Receipt, otherSwarmAtMs int64) {
 	if otherSwarmAtMs != 0 && otherSwarmAtMs >= s.Clock.Ago(takeOverMs) {
 		*receipt = model.Receipt{}
-	} else if !receipt.Empty() && s.marksIDsOf(a) {
+	} else if !receipt.Empty() && proof.IsLibtorrent(&a.PeerID) {
 		mark := markOf(a)
 		receipt.Extend(mark[:])
 	}

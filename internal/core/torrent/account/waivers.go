@@ -3,7 +3,6 @@ package account
 import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
-	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
 )
 
 // A download that ran across a restore may have been free under a rule which no survivor saw, so its charge is waived.
@@ -13,17 +12,11 @@ import (
 // download, and returns what is left of it for requests that are still to come.
 func (s *Teller) coverRestore(who *Client, k *Account, a *model.Announce, t *Tally) (spared cover) {
 	c, reached := &k.Terms.cover, model.Add(t.from.Down, t.Downloaded)
-	waives := s.Policy.Follows(model.FreeAcrossRestores)
-	if sinceMs := who.Record.CurrentAtMs; !who.First && s.BeforeRestore(sinceMs) {
-		percent := model.Percent(100)
-		if !waives {
-			percent = s.DownPercentSince(sinceMs, frame.Subject{Member: a.Member, Hash: a.InfoHash}, a.Terms.DownPercent)
-		}
-		through := max(model.Add(reached, t.Pending.Down), coverFor(t, s.lacked(who.Size, t.Before.Left)-a.Left))
-		c.extend(cover{through: through, percent: percent, restored: true})
+	if !who.First && s.BeforeRestore(who.Record.CurrentAtMs) {
+		c.extend(s.restoredCover(who, a, t, 100))
 		return cover{}
 	}
-	if !c.restored || !waives || c.percent == 0 { // the last is a token's cover too
+	if !c.restored || c.percent == 0 { // the last is a token's cover too
 		return cover{}
 	}
 	own := min(t.Downloaded, s.lacked(who.Size, t.Before.Left)-s.lacked(who.Size, t.After.Left))
@@ -32,6 +25,12 @@ func (s *Teller) coverRestore(who *Client, k *Account, a *model.Announce, t *Tal
 		spared.through = model.Add(spared.through, own)
 	}
 	return spared
+}
+
+// restoredCover is that of the download which a brings across a restore.
+func (s *Teller) restoredCover(who *Client, a *model.Announce, t *Tally, percent model.Percent) cover {
+	reported := model.Add(model.Add(t.from.Down, t.Downloaded), t.Pending.Down)
+	return cover{through: max(reported, coverFor(t, s.lacked(who.Size, t.Before.Left)-a.Left)), percent: percent, restored: true}
 }
 
 // Waive takes the charge out of a usage. Earlier feature levels only defer it.

@@ -202,13 +202,6 @@ func (s *Registry) findHeir(sw *swarms.Swarm, a *model.Announce) int32 {
 	return heir
 }
 
-// importedAs reports whether p may be the Transmission that sends a under its next peer id. Sites do not
-// store the key that would tell, so the endpoint has to, unless the site hid it. It is feature level 4's findRow.
-func importedAs(sw *swarms.Swarm, p *swarms.Peer, a *model.Announce) bool {
-	there := sw.ListensAt(p, a.Addr) || sw.EndpointsOf(p) == swarms.Endpoints{}
-	return p.OnlyImported() && there && (!p.ImportedInactive() || MayEndLastLaunch(sw, p, a))
-}
-
 // earlierPeer comes before an unknown client is given a record.
 func (s *Registry) earlierPeer(sw *swarms.Swarm, a *model.Announce) (e account.EarlierPeer, interrupted int32) {
 	latest := sw.LatestExcept(a.Member, (*swarms.Peer).ImportedInactive)

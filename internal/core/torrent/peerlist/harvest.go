@@ -28,25 +28,25 @@ const (
 
 // ChargeList returns a member's debt with the announce a. Whichever record was charged last holds it.
 func (s *Lister) ChargeList(sw *swarms.Swarm, a *model.Announce) uint16 {
-	debt := s.listDebtOf(sw, a.Member)
+	return charged(s.listDebtOf(sw, a.Member, returnsMask), a)
+}
+
+func charged(debt uint16, a *model.Announce) uint16 {
 	if a.Event != model.EventStopped {
 		debt += debtPerList
 	}
 	return min(debt, (listsAtOnce+1)*debtPerList)
 }
 
-// listDebtOf returns a member's present debt. sw may be nil.
-func (s *Lister) listDebtOf(sw *swarms.Swarm, member model.MemberID) uint16 {
+// listDebtOf returns a member's present debt, of which some stored bits are no part. sw may be nil.
+func (s *Lister) listDebtOf(sw *swarms.Swarm, member model.MemberID, otherBits uint16) uint16 {
 	if sw == nil {
 		return 0
 	}
 	var debt int64
 	for i := sw.NewestOf(member); i != swarms.NoPeer; i = sw.At(i).Older {
 		p := sw.At(i)
-		stored := p.Activity.ListDebt
-		if s.Policy.Follows(model.SettledLists) {
-			stored &^= returnsMask
-		}
+		stored := p.Activity.ListDebt &^ otherBits
 		if sinceMs := s.Clock.NowMs - p.HeardAtMs; sinceMs < s.Policy.IntervalMs {
 			debt = max(debt, int64(stored)-sinceMs*listsPerInterval*debtPerList/s.Policy.AnnounceIntervalMs())
 		}
@@ -68,7 +68,7 @@ func (s *Lister) ListChargeOf(sw *swarms.Swarm, self int32, debt uint16, t *acco
 	case t.Ask:
 		return Charge{debt, min(returns+1, returnsMask), isPast}
 	case t.Returned && returns > 0:
-		return Charge{s.listDebtOf(sw, p.Member), returns - 1, isPast}
+		return Charge{s.listDebtOf(sw, p.Member, returnsMask), returns - 1, isPast}
 	default:
 		return Charge{debt, returns, isPast}
 	}

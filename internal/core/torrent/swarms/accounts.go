@@ -8,7 +8,11 @@ import (
 
 // LoadAccount decodes p's account, which is valid until the next store.
 func (s *Store) LoadAccount(p *Peer, k *account.Account) {
-	if err := k.Decode(s.Counters.Get(p)); err != nil {
+	mustBeWhole(k.Decode(s.Counters.Get(p)))
+}
+
+func mustBeWhole(err error) {
+	if err != nil {
 		panic("torrent: a peer's account is damaged: " + err.Error())
 	}
 }
@@ -32,9 +36,7 @@ func (s *Store) Counted(p *Peer) account.Reading {
 	if !s.Policy.Follows(model.CountByProof) {
 		return s.Counters.reading(p)
 	}
-	var k account.Account
-	s.LoadAccount(p, &k)
-	latest := k.Latest()
-	latest.Left = k.Lacks()
-	return account.Reading{Latest: latest}
+	reading, err := account.ReadingIn(s.Counters.Get(p))
+	mustBeWhole(err)
+	return reading
 }
