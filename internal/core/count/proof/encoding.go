@@ -93,7 +93,13 @@ func (r *Record) Code(c *codec.Coder) {
 	rekeyed, summed := r.rekeyedMs != 0, !r.runs.empty()
 	tiered, cloned := !c.Decoding() && r.ends != ends{}, r.clone.endpoint != 0
 	codeName(c, &r.name)
-	codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed)
+	var begun bool
+	if codec.Flags(c, &r.lifted, &r.resets, &r.latest.Stopped, &r.echoes, &r.follows, &r.crowded, &r.named, &summed, &begun); begun {
+		var b beginning
+		b.code(c)
+		b.expand(r)
+		return
+	}
 	codec.Flags(c, &paused, &unheard, &sees, &numbered, &r.bare, &r.ignores, &rekeyed, &tiered, &cloned)
 	r.latest.code(c, r.origin(), &r.paid, &r.currentMs, &r.echoedMs, &r.runUp)
 	codec.Uint(c, &r.home)
@@ -156,7 +162,11 @@ func ReadLatest(c *codec.Coder) (l Reading) {
 	const flagLifted, flagStopped = 1 << 0, 1 << 2
 	var flags uint16
 	codeName(c, new(uint32))
-	codec.Uint(c, &flags)
+	if codec.Uint(c, &flags); flags&flagBegun != 0 {
+		var b beginning
+		b.code(c)
+		return Reading{Left: b.left, ChangedAtMs: b.atMs}
+	}
 	codec.Uint(c, new(uint16))
 	var origin Pair
 	if l.Stopped = flags&flagStopped != 0; flags&flagLifted != 0 {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // Account is the part of a peer's record that counting and pricing need. At rest it is a string of
@@ -81,6 +82,24 @@ func bitIf(set bool, bit uint64) uint64 {
 
 // Code implements codec.Value.
 func (k *Account) Code(c *codec.Coder) {
+	if counts := k.codeParts(c); counts {
+		k.Counter.Code(c)
+	}
+}
+
+// Append appends the bytes that a shard stores for k.
+func (k *Account) Append(dst []byte, policy *model.Policy) []byte {
+	c := codec.Encoder(dst)
+	if !policy.Follows(model.BriefBeginnings) {
+		k.Code(&c)
+	} else if counts := k.codeParts(&c); counts {
+		k.Counter.EncodeBriefly(&c)
+	}
+	return c.Buffer()
+}
+
+// codeParts codes all that comes before the counter, and reports whether that follows.
+func (k *Account) codeParts(c *codec.Coder) (counts bool) {
 	c.SetSparse()
 	d, bits := &k.Download, uint64(0)
 	if !c.Decoding() {
@@ -144,9 +163,7 @@ func (k *Account) Code(c *codec.Coder) {
 	if bits&accountRevisions != 0 {
 		k.codeRevisions(c)
 	}
-	if bits&accountCounts != 0 {
-		k.Counter.Code(c)
-	}
+	return bits&accountCounts != 0
 }
 
 // bits says which parts are in use.

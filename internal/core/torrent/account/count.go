@@ -58,7 +58,7 @@ func (s *Teller) Arrival(k *Account, heldMs int64) proof.Arrival {
 	return proof.Arrival{NowMs: s.Clock.NowMs, Policy: &s.Policy, HeldMs: heldMs, HomeAtMs: s.HomeAtMs(k), Scratch: &s.counting}
 }
 
-// Count fills t, which is zero, with what a adds. It changes only k, and may mark who's record as snatched.
+// Count fills t, which is zero but for its Outcome, with what a adds. It changes only k, and may mark who's record as snatched.
 func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arrival, t *Tally) error {
 	p := &who.Record
 	at.AfterMs = max(at.AfterMs, who.OtherSwarmAtMs)
@@ -85,7 +85,7 @@ func (s *Teller) Count(who *Client, k *Account, a *model.Announce, at proof.Arri
 		}
 	case !who.First:
 		if t.newID = p.ID != a.PeerID; t.Returned {
-			t.askedMs = k.Counter.AskedAtMs(a.Ticket, a, s.Clock.NowMs)
+			t.askedMs = k.Counter.AskedAtMs(&a.Ticket, a, s.Clock.NowMs)
 		}
 		s.placeInTime(who, k, a, t)
 	}
@@ -120,12 +120,12 @@ func (s *Teller) CountAnswer(who *Client, k *Account, a *model.Announce, t *Tall
 	if a.Ticket.Empty() || a.Seq != 0 || !s.Policy.Follows(model.PresenceApart) {
 		return false
 	}
-	receipt := proof.Challenge(a.Ticket)
-	if t.askedMs = k.Counter.AskedAtMs(receipt, a, s.Clock.NowMs); t.askedMs == 0 {
+	t.Receipt = proof.Challenge(a.Ticket)
+	if t.askedMs = k.Counter.AskedAtMs(&t.Receipt, a, s.Clock.NowMs); t.askedMs == 0 {
 		return false
 	}
 	p := &who.Record
-	t.Receipt, t.Returned, t.from, t.Before, t.After = receipt, true, k.Paid(), k.Latest(), k.Latest()
+	t.Returned, t.from, t.Before, t.After = true, k.Paid(), k.Latest(), k.Latest()
 	s.placeInTime(who, k, a, t)
 	t.Finished, t.Snatch = k.Download.follow(a, t, p, who.Size)
 	return true

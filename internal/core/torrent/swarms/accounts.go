@@ -1,7 +1,6 @@
 package swarms
 
 import (
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
 )
@@ -19,9 +18,7 @@ func mustBeWhole(err error) {
 
 // SaveAccount ends the use of k's counter. p must come from edit.
 func (s *Store) SaveAccount(p *Peer, k *account.Account) {
-	c := codec.Encoder(s.Counters.spare[:0])
-	k.Code(&c)
-	s.Counters.spare = c.Buffer()
+	s.Counters.spare = k.Append(s.Counters.spare[:0], &s.Policy)
 	s.Counters.Put(p, s.Counters.spare)
 }
 
