@@ -24,8 +24,9 @@ type packer struct {
 	buffer *window.Buffer
 	coder  codec.Coder
 	bytes  []byte
-	// accounts are those of a small swarm that is being restored. They lie in its snapshot.
-	accounts [packedRecordsMax][]byte
+	// accounts and encodedBuffer are those of a small swarm that is being restored. They lie in its snapshot.
+	accounts      [packedRecordsMax][]byte
+	encodedBuffer []byte
 	// never is set only in the twin that tests compare a shard with.
 	never bool
 }
@@ -238,7 +239,7 @@ func (sw *Swarm) addToBody(p *Peer) bool {
 // discard frees the Swarm of one that is packed, empty or another shard's.
 func (s *Store) discard(sw *Swarm) {
 	sw.Release()
-	if sw.body.bytes == nil && !sw.accountsAreLent {
+	if sw.body.bytes == nil && !sw.borrows {
 		for i := range sw.peers {
 			s.Counters.Release(&sw.peers[i])
 		}

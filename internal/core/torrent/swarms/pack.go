@@ -151,6 +151,10 @@ func (s *Store) appendBuffer(dst []byte, sw *Swarm) []byte {
 	if sw.bufferBytes = 0; sw.Buffer == nil || !s.mayEncodeBuffer(sw) {
 		return dst
 	}
+	if sw.borrows {
+		sw.bufferBytes = len(s.packer.encodedBuffer)
+		return append(dst, s.packer.encodedBuffer...)
+	}
 	c := &s.packer.coder
 	*c = codec.Encoder(dst)
 	c.SetLevel(uint8(s.Policy.FeatureLevel()))

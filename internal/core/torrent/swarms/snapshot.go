@@ -56,7 +56,7 @@ func (s *Store) Decode(c *codec.Coder, count int, added func(*Swarm)) {
 			s.pack(sw)
 		}
 	}
-	clear(s.packer.accounts[:])
+	s.packer.accounts, s.packer.encodedBuffer = [packedRecordsMax][]byte{}, nil
 }
 
 // Check decodes so many swarms with their accounts, and keeps only their hashes.
@@ -115,9 +115,18 @@ func (sw *Swarm) codeSections(c *codec.Coder) {
 	)
 }
 
+// decodeBuffer notes where the buffer lies in the snapshot, which spares pack encoding it again.
+func (sw *Swarm) decodeBuffer(c *codec.Coder) {
+	unread := c.Buffer()
+	sw.Buffer = sw.newBuffer()
+	sw.Buffer.Code(c)
+	// Of a stream it notes nonsense, but Check packs nothing.
+	sw.store.packer.encodedBuffer = unread[:max(0, len(unread)-len(c.Buffer()))]
+}
+
 // accountOf returns that of a record which has been read.
 func (s *Store) accountOf(sw *Swarm, i int) []byte {
-	if sw.accountsAreLent {
+	if sw.borrows {
 		return s.packer.accounts[i]
 	}
 	return s.Counters.Get(&sw.peers[i])
@@ -125,12 +134,12 @@ func (s *Store) accountOf(sw *Swarm, i int) []byte {
 
 // keepAccounts copies those that a snapshot has lent.
 func (s *Store) keepAccounts(sw *Swarm) {
-	for i := 0; i < len(sw.peers) && sw.accountsAreLent; i++ {
+	for i := 0; i < len(sw.peers) && sw.borrows; i++ {
 		if account := s.packer.accounts[i]; len(account) > 0 {
 			s.Counters.Put(&sw.peers[i], account)
 		}
 	}
-	sw.accountsAreLent = false
+	sw.borrows = false
 }
 
 // decodeSwarm leaves the accounts as they are. Decoding them too would double a restore, so only Check does.
@@ -153,7 +162,7 @@ func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
 			sw.peers[i].code(c, s.Counters)
 		}
 	}
-	if sw.accountsAreLent = lends; c.Err() == nil && (!sw.rebuild() || sw.Watched && sw.Buffer == nil) {
+	if sw.borrows = lends; c.Err() == nil && (!sw.rebuild() || sw.Watched && sw.Buffer == nil) {
 		c.Fail("torrent %v is inconsistent", sw.Hash)
 	}
 	if _, found := s.table.find(&sw.Hash); found {
@@ -174,10 +183,9 @@ func (sw *Swarm) codeHead(c *codec.Coder) {
 	buffered := sw.Buffer != nil || sw.bufferIsAside
 	if codec.Bool(c, &buffered); sw.Buffer == nil && sw.bufferIsAside {
 		codec.Fixed(c, sw.encodedBuffer())
+	} else if buffered && c.Decoding() {
+		sw.decodeBuffer(c)
 	} else if buffered {
-		if c.Decoding() {
-			sw.Buffer = sw.newBuffer()
-		}
 		sw.Buffer.Code(c)
 	}
 	codec.Bulk(c, &sw.wide)

@@ -96,10 +96,10 @@ type Swarm struct {
 	bufferIsAside bool
 	// mayRecycle says that it is in a restore or, if packed, in an announce. recycles says that nothing else has seen its Buffer.
 	mayRecycle, recycles bool
-	// accountsAreLent says that they are still in packer.accounts.
-	accountsAreLent bool
-	row             rowID
-	snapshotted     *swarmSnapshot // while a snapshot still needs the swarm as it was
+	// borrows says that its accounts and the encoding of its buffer are still in the snapshot; see packer.accounts.
+	borrows     bool
+	row         rowID
+	snapshotted *swarmSnapshot // while a snapshot still needs the swarm as it was
 	// These repeat its entry in a schedule, which spares an announce reading that.
 	stage       stage
 	pendingAtMs int64
