@@ -51,6 +51,7 @@ type apiCommands struct {
 	Feed    feedCommand    `cmd:"" group:"Site" help:"Print one page of the change feed."`
 
 	Cases          casesCommand       `cmd:"" group:"Staff" help:"List open cases, or show one."`
+	Held           heldCommand        `cmd:"" group:"Staff" help:"List members by held bytes or unproven seeding time, and release held bytes in bulk."`
 	Peers          peersCommand       `cmd:"" group:"Staff" help:"Find peers by address or peer id, and ban ranges and ports."`
 	Ghosts         ghostsCommand      `cmd:"" group:"Staff" help:"List members that hide their downloads, and charge those."`
 	WitnessMachine witnessHostCommand `cmd:"" group:"Staff" help:"List, add or revoke witness machines."`

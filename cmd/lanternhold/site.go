@@ -6,6 +6,7 @@ import (
 	"github.com/alecthomas/kong"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 )
 
 // The subcommands here and in staff.go are the API's own request types, so flags,
@@ -29,12 +30,14 @@ type memberCommand struct {
 	RemoveFreeleech api.FreeleechRef         `cmd:"" help:"End such a token."`
 	Evidence        api.MemberRef            `cmd:"" help:"What the standing rests on: the deciding claims and audits."`
 	Holds           api.HoldListing          `cmd:"" help:"By torrent, what is pending, in doubt, released and forfeited, and why."`
+	Held            api.HoldListing          `cmd:"" help:"The held upload as the member may see it, with a code and a reason for each torrent."`
+	HeldLink        api.LinkRequest          `cmd:"" help:"A signed link to a page with that, for the member."`
 	Find            api.SearchRequest        `cmd:"" help:"Find members and torrents by name or id."`
 	Export          api.MemberListing        `cmd:"" help:"The record as the member may see it, without witnesses."`
 	Replay          api.MemberRef            `cmd:"" help:"Recompute the member's verdicts on a node."`
 	Audit           api.AuditOrder           `cmd:"" help:"Have the member audited ahead of everyone else."`
 	Dismiss         api.Decision             `cmd:"" help:"Close a member's case until new evidence arrives."`
-	Ban             api.BanDecision          `cmd:"" help:"Ban a convicted member or, with --on-judgment, one that has a case."`
+	Ban             api.BanDecision          `cmd:"" help:"Ban a convicted member or, with --on-judgment or --without-case, another."`
 	Pardon          api.Decision             `cmd:"" help:"Reset standing and evidence, lift any ban and make up for withheld credit."`
 
 	Announces api.MemberRef `cmd:"" help:"The latest announces, with what each counted and why."`
@@ -60,6 +63,7 @@ func (c *memberCommand) Run(ctx context.Context, parsed *kong.Context) error {
 		"untrace":  send(api.TraceMember, &api.TraceChange{MemberRef: c.Untrace}),
 		"evidence": send(api.GetEvidence, &c.Evidence), "export": send(api.ExportMember, &c.Export),
 		"storage": send(api.GetStorageAudits, &c.Storage), "holds": send(api.Holds, &c.Holds), "find": send(api.Search, &c.Find), "torrents": send(api.MemberTorrents, &c.Torrents),
+		"held": send(api.HeldStatement, &c.Held), "held-link": send(api.HeldLink, &c.HeldLink),
 		"replay": send(api.ReplayMember, &c.Replay), "audit": send(api.OrderAudit, &c.Audit),
 		"dismiss": send(api.Dismiss, &c.Dismiss), "ban": send(api.Ban, &c.Ban), "pardon": send(api.Pardon, &c.Pardon),
 	})
@@ -92,12 +96,16 @@ type policyCommand struct {
 	Site   api.SettingsChange `cmd:"" help:"Change moving-in mode, sitewide multipliers, the client lists, the peer limit, the interval or the feed."`
 	Pause  api.None           `cmd:"" help:"Pause convictions."`
 	Resume api.None           `cmd:"" help:"Resume convictions."`
+
+	Wording api.None                `cmd:"" help:"The site's own texts for members' clients."`
+	Word    directory.WordingChange `cmd:"" help:"Word the refusal of a ban, or have clients warned of a stopped credit."`
 }
 
 func (c *policyCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"show": send(api.GetRules, &c.Show), "set": send(api.ChangePolicy, &c.Set), "site": send(api.ChangeSettings, &c.Site),
 		"pause": send(api.PauseConvictions, &api.Pause{Paused: true}), "resume": send(api.PauseConvictions, &api.Pause{}),
+		"wording": send(api.GetWording, &c.Wording), "word": send(api.ChangeWording, &c.Word),
 	})
 }
 

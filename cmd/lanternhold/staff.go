@@ -15,12 +15,18 @@ type casesCommand struct {
 	Show    api.MemberRef     `cmd:"" help:"The case that a member is in."`
 	Circles api.CircleListing `cmd:"" help:"Members whose upload goes to the same few accounts."`
 	Orders  api.None          `cmd:"" help:"The audit orders that stand."`
+
+	Assign     api.CaseAssignment `cmd:"" help:"Say who works the case that a member is in."`
+	Note       api.NewNote        `cmd:"" help:"Add a note to a member, and so to its case."`
+	Notes      api.MemberRef      `cmd:"" help:"The notes on a member."`
+	RemoveNote api.NoteRef        `cmd:"" help:"Remove a note."`
 }
 
 func (c *casesCommand) Run(ctx context.Context, parsed *kong.Context) error {
 	return c.run(ctx, parsed, actions{
 		"list": send(api.ListCases, &c.List), "show": send(api.GetCase, &c.Show), "orders": send(api.ListOrders, &c.Orders),
-		"circles": send(api.ListCircles, &c.Circles),
+		"circles": send(api.ListCircles, &c.Circles), "assign": send(api.AssignCase, &c.Assign),
+		"note": send(api.AddNote, &c.Note), "notes": send(api.ListNotes, &c.Notes), "remove-note": send(api.RemoveNote, &c.RemoveNote),
 	})
 }
 

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"net/netip"
 
 	"github.com/lanternhold/lanternhold/internal/announcelog"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -19,6 +20,7 @@ type Announce struct {
 	Counted  int64          `json:"counted" help:"The bytes of upload that this announce added to claimed. A refused one can count too."`
 	Cause    string         `json:"cause" help:"A fixed name for the reason, as in the metrics."`
 	Reason   string         `json:"reason"`
+	Address  netip.Addr     `json:"address,omitzero" help:"Where it came from, if it was not acknowledged. It needs the scope peers."`
 }
 
 // AnnounceList is a member's latest announces.
@@ -40,7 +42,8 @@ var MemberAnnounces = operation("members.announces", "GET /v1/members/{id}/annou
 		if err != nil || member.Erased {
 			return AnnounceList{Member: r.ID}, err
 		}
-		answers, complete := c.AskNodes(codec.Encode(&r.ID))
+		addresses := c.who.Can(ScopePeers) && new(c.Directory.Policy()).Follows(model.TracedRequests)
+		answers, complete := c.AskNodes(codec.Encode(&announcelog.Question{Member: r.ID, Addresses: addresses}))
 		list := AnnounceList{Member: r.ID, Traced: member.Traced, Partial: !complete}
 		var all announcelog.Entries
 		for _, answer := range answers {
@@ -59,7 +62,7 @@ var MemberAnnounces = operation("members.announces", "GET /v1/members/{id}/annou
 func announceOf(e *announcelog.Entry) Announce {
 	a := Announce{
 		AtMs: e.AtMicros / 1000, InfoHash: e.InfoHash, Event: e.Event.String(), Outcome: "refused",
-		Uploaded: e.Uploaded, Counted: e.Counted, Cause: e.Cause.String(), Reason: e.Cause.Reason(),
+		Uploaded: e.Uploaded, Counted: e.Counted, Cause: e.Cause.String(), Reason: e.Cause.Reason(), Address: e.From,
 	}
 	switch {
 	case e.Detail == "":

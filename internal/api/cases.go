@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
@@ -38,6 +39,8 @@ type Case struct {
 	Members   []model.MemberID     `json:"members"`
 	Reason    string               `json:"reason"`
 	Seen      string               `json:"seen,omitempty" help:"For a decision on a case of one member, as in its evidence."`
+	directory.Owner
+	NoteCount int `json:"note_count,omitempty" help:"How many notes staff have written on its members."`
 }
 
 // CaseList is the open cases.
@@ -47,6 +50,7 @@ type CaseList struct {
 	Closed   int    `json:"closed" help:"Cases whose members are all banned."`
 	WithBans int    `json:"with_bans" help:"Cases, open or closed, that have a banned member."`
 	Referred int    `json:"referred" help:"Open cases that wait for staff: concerns, earlier convictions, members that need a new passkey, and those that failed audits which were not dialled by uTP."`
+	Owned    int    `json:"owned,omitempty" help:"The cases on all pages, if the request named an owner."`
 	Cases    []Case `json:"cases" help:"Up to 200 open ones, by withheld and then by unbacked bytes."`
 }
 
@@ -55,6 +59,7 @@ type CaseListing struct {
 	After    uint32 `query:"after" help:"How many cases to skip."`
 	Referred bool   `query:"referred" help:"List only the cases that wait for staff."`
 	Banned   bool   `query:"banned" help:"List only the cases with a banned member, closed ones too."`
+	Owner    string `query:"owner" help:"List only the cases of this staff account."`
 }
 
 // ListCases ranks the cases.
@@ -66,7 +71,7 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 		}
 		var ranked []rankedCase
 		list, err := c.countCases(func(group []*party, state caseState) {
-			if r.selects(state) {
+			if r.selects(state) && (r.Owner == "" || c.Directory.OwnerOf(membersOf(group)...).Name == r.Owner) {
 				ranked = append(ranked, rankedCase{state, group})
 			}
 		})
@@ -76,7 +81,14 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 		slices.SortFunc(ranked, func(a, b rankedCase) int {
 			return cmp.Or(cmp.Compare(b.undecided, a.undecided), cmp.Compare(b.unbacked, a.unbacked), cmp.Compare(a.group[0].Member, b.group[0].Member))
 		})
-		list.Cases, err = each(pageAfter(ranked, r.After), func(listed rankedCase) (Case, error) { return c.explainedCase(listed.group) })
+		if r.Owner != "" {
+			list.Owned = len(ranked)
+		}
+		list.Cases, err = each(pageAfter(ranked, r.After), func(listed rankedCase) (Case, error) {
+			explained, err := c.explainedCase(listed.group)
+			c.addCasework(&explained)
+			return explained, err
+		})
 		return list, err
 	})
 
@@ -336,8 +348,9 @@ type SharedSwarm struct {
 type CaseFile struct {
 	Delay
 	Case
-	Standings []Dossier     `json:"standings" help:"Each member's own evidence, by withheld bytes."`
-	Swarms    []SharedSwarm `json:"swarms" help:"The 30 with most of them, among the latest 300 verdicts of the 100 members with most withheld."`
+	Standings []Dossier            `json:"standings" help:"Each member's own evidence, by withheld bytes."`
+	Swarms    []SharedSwarm        `json:"swarms" help:"The 30 with most of them, among the latest 300 verdicts of the 100 members with most withheld."`
+	Notes     []directory.CaseNote `json:"notes" help:"Staff's notes on its members, oldest first."`
 }
 
 // GetCase reads the case that a member is in.
@@ -347,9 +360,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		if file.Delay = delay; err != nil {
 			return file, err
 		}
-		i := slices.IndexFunc(groups, func(group []*party) bool {
-			return slices.ContainsFunc(group, func(a *party) bool { return a.Member == r.ID })
-		})
+		i := indexOfCase(groups, r.ID)
 		if i < 0 && delay.Delayed {
 			return file, fmt.Errorf("%w: member %d is in no case of the shards that answer", fsm.ErrUnavailable, r.ID)
 		} else if i < 0 {
@@ -366,6 +377,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		if file.Case = membersCase(group[0], &policy); len(group) > 1 {
 			file.Case = ringsCase(groups[i])
 		}
+		file.Notes = c.addCasework(&file.Case)
 		slices.SortStableFunc(group, func(a, b *ledger.Party) int { return cmp.Compare(b.Withheld(), a.Withheld()) })
 		for _, a := range group {
 			file.Standings = append(file.Standings, dossierOf(a, &policy))

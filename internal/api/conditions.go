@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/judge/ruling"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 )
 
@@ -136,7 +137,8 @@ func (c conditions) addCase(a *party, raised map[string]bool, explain func() (re
 	for _, concern := range a.Concerns {
 		c.add(actionCaseOpened, fmt.Sprint(target, " ", concern.Kind, " ", concern.OpenedAtMs), target, concern.Reason())
 	}
-	if a.Standing != judge.Good {
+	// A ban without a case makes its member suspect, which is no news to staff.
+	if a.Standing != judge.Good && (a.Referral != ruling.ReferralBanned || raised[actionCaseOpened+" "+target]) {
 		addWithReason(actionCaseOpened, target)
 	}
 	if a.Standing == judge.Convicted {

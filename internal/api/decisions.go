@@ -31,7 +31,8 @@ func (d *Decision) SawBan(now *Totals) bool {
 // BanDecision is a Decision to ban.
 type BanDecision struct {
 	Decision
-	OnJudgment bool `json:"on_judgment,omitempty" help:"Ban a member that has a case and is not convicted, on your own judgment. The history records it as that."`
+	OnJudgment  bool `json:"on_judgment,omitempty" help:"Ban a member that has a case and is not convicted, on your own judgment. The history records it as that."`
+	WithoutCase bool `json:"without_case,omitempty" help:"Ban a member even if it has no case, as for a flood of announces. A dismissal lifts the ban."`
 }
 
 // DecidedMember is a member after a decision. Its totals need the scope read.
@@ -49,8 +50,14 @@ var (
 		"Close a member's case until new evidence arrives, and lift any ban. Held bytes stay held.",
 		func(c call, r *Decision) (DecidedMember, error) { return c.staffDecide(r, ledger.StepDismissal) })
 	Ban = operation("members.ban", "POST /v1/members/{id}/ban", ScopeModerate,
-		"Ban a convicted member or, on your own judgment, one that has a case. Its announces are then refused.",
+		"Ban a convicted member or, on your own judgment, any other. Its announces are then refused.",
 		func(c call, r *BanDecision) (DecidedMember, error) {
+			if r.WithoutCase {
+				if err := c.needRule(model.BansWithoutCase); err != nil {
+					return DecidedMember{}, err
+				}
+				return c.staffDecide(&r.Decision, ledger.StepBanWithoutCase)
+			}
 			if !r.OnJudgment {
 				return c.staffDecide(&r.Decision, ledger.StepBan)
 			}
@@ -86,7 +93,7 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	if err != nil {
 		return account, err
 	}
-	if kind == ledger.StepBanOnJudgment && account.Standing == judge.Convicted {
+	if (kind == ledger.StepBanOnJudgment || kind == ledger.StepBanWithoutCase) && account.Standing == judge.Convicted {
 		kind = ledger.StepBan
 	}
 	d := ledger.Decision{ID: c.act.ID, Member: id, Kind: kind, Actor: c.act.Actor, Reason: reason}
@@ -97,6 +104,13 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	}
 	if err := c.noteCaseOf(&ledger.Party{Account: account, Concerns: concerns}); err != nil {
 		return account, err
+	}
+	// An earlier attempt, or an earlier decision, may have stopped before its member's peers had left the lists.
+	defer c.unlistSince(c.unlistedBefore())
+	if copied, _ := c.Directory.Member(id); account.Banned && !copied.Banned {
+		if err := c.copyStanding(directory.Act{}, &account); err != nil {
+			return account, err
+		}
 	}
 	err = c.delegate(c.Layout.MemberGroup(id), func(ticket fsm.Ticket) (err error) {
 		if ticket == 0 {
@@ -113,14 +127,17 @@ func (c call) decide(id model.MemberID, kind ledger.StepKind, reason string, see
 	return account, c.copyStanding(directory.Act{}, &account)
 }
 
-// copyStanding copies a ban and a referral from the ledger, which owns them, to the
+// copyStanding copies a ban, a referral and a stop of credit from the ledger, which owns them, to the
 // directory, where announces are refused.
 func (s *Service) copyStanding(act directory.Act, account *ledger.Account) error {
 	c := call{Service: s, act: act}
 	return do(c, directory.CopyStanding, &directory.Standing{
 		Member: account.Member, Banned: account.Banned, Referral: account.Referral(), Epoch: s.Cluster.Epoch(), Steps: account.Last.Steps(),
+		CreditStopped: account.StopsCredit() && s.copiesStops(),
 	})
 }
+
+func (s *Service) copiesStops() bool { return new(s.Directory.Policy()).Follows(model.SiteWording) }
 
 // referralNotices is what the audit log tells staff of each referral that needs them.
 var referralNotices = map[judge.Referral]string{

@@ -15,18 +15,25 @@ type Expiry struct {
 	ExpiresIn string `json:"expires_in,omitempty" placeholder:"DURATION" help:"How long the token works, such as 90d or 12h. Without it the token does not expire."`
 }
 
+// parseLifetime reads a time from a second to 100 years.
+func parseLifetime(text string) (ms int64, ok bool) {
+	unit := int64(1)
+	if days, inDays := strings.CutSuffix(text, "d"); inDays && strings.Trim(days, "0123456789.") == "" {
+		text, unit = days+"h", 24
+	}
+	duration, err := time.ParseDuration(text)
+	ms = duration.Milliseconds() * unit
+	return ms, err == nil && ms >= 1000 && ms <= lifetimeMsMax
+}
+
 // putExpiring stores credentials for the time that a request's field gives, and returns when the first expires.
 func (c call) putExpiring(field, lifetime string, credentials ...directory.Credential) (expiresAtMs int64, _ error) {
-	unit := int64(1)
-	if days, inDays := strings.CutSuffix(lifetime, "d"); inDays && strings.Trim(days, "0123456789.") == "" {
-		lifetime, unit = days+"h", 24
-	}
-	duration, err := time.ParseDuration(lifetime)
-	lifetimeMs := duration.Milliseconds() * unit
-	if err != nil || lifetimeMs > lifetimeMsMax || lifetimeMs < 1000 {
+	lifetimeMs, ok := parseLifetime(lifetime)
+	if !ok {
 		return 0, invalid(field, "must be a time such as 90d, 12h or 30m, from a second to 100 years")
 	}
-	if err = c.needRule(model.OperatorsTools); err == nil {
+	err := c.needRule(model.OperatorsTools)
+	if err == nil {
 		err = do(c, directory.PutExpiring, &directory.Expiring{Credentials: credentials, LifetimeMs: lifetimeMs})
 	}
 	stored, _ := c.Directory.Credential(credentials[0].Hash) // it may have been replaced already

@@ -14,11 +14,7 @@ import (
 // A member can match its client's log to anything that the export says of one window. So the
 // export gives no window's credit, since a witness's take would show in it, and it numbers
 // nothing, since an audit can make a verdict where nothing was claimed.
-const (
-	exportVerdictsMax = 50_000
-	// exportedClaimBytesMin is more than a closed audit can raise a claim by: its largest request, inflated a hundredfold.
-	exportedClaimBytesMin = 2 << 20
-)
+const exportVerdictsMax = 50_000
 
 // The outcomes of an ExportedClaim. Held and forfeited are one, since the first claim to be
 // forfeited is that of the audit which convicted.
@@ -39,7 +35,7 @@ type ExportedClaim struct {
 // ExportedEntry is a change of a member's standing, or an expiry.
 type ExportedEntry struct {
 	AtMs      int64  `json:"at" help:"The start of its day, in UTC."`
-	Cause     string `json:"cause" help:"conviction, expiry, pardon, dismissal, ban, ban_on_judgment, correction, charge_order, charge_cancelled or new_rules. A conviction gives no amounts."`
+	Cause     string `json:"cause" help:"conviction, expiry, pardon, staff_release, dismissal, ban, ban_on_judgment, ban_without_case, correction, charge_order, charge_cancelled or new_rules. A conviction gives no amounts."`
 	Credited  int64  `json:"credited"`
 	Forfeited int64  `json:"forfeited"`
 	Awarded   int64  `json:"awarded"`
@@ -131,7 +127,7 @@ var ExportMember = operation("members.export", "GET /v1/members/{id}/export", Sc
 
 // add takes a step, and whether the member was convicted before it.
 func (e *Export) add(step *ledger.StoredStep, convicted bool) {
-	if v := &step.Outcome.Verdict; step.Outcome.HasVerdict && v.Claimed >= exportedClaimBytesMin {
+	if v := &step.Outcome.Verdict; step.Outcome.HasVerdict && v.Claimed >= ledger.TinyClaimBytes {
 		outcome := claimCredited
 		if v.Credited < v.Claimed {
 			outcome = claimWithheld

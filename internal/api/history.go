@@ -86,7 +86,7 @@ func (s *Service) walk(id model.MemberID, after ledger.Position, visit func(*led
 // Entry is one movement of credit, or a decision of staff.
 type Entry struct {
 	AtMs  int64  `json:"at"`
-	Cause string `json:"cause" help:"verdict, release, conviction, expiry, pardon, voided_evidence, dismissal, ban, salvaged, correction, charge_order, charge_cancelled, ban_on_judgment, new_rules, new_passkey, old_passkey, address_confirmed or address_in_doubt."`
+	Cause string `json:"cause" help:"verdict, release, conviction, expiry, pardon, staff_release, voided_evidence, dismissal, ban, salvaged, correction, charge_order, charge_cancelled, ban_on_judgment, ban_without_case, new_rules, new_passkey, old_passkey, address_confirmed or address_in_doubt."`
 	// Verdict is the n of the verdict that the entry goes with or follows.
 	Verdict   uint32 `json:"verdict"`
 	Credited  int64  `json:"credited"`

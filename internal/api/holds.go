@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/holdreason"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -15,17 +16,18 @@ const holdVerdictsSearched = 20_000
 
 // Hold is what became of a member's upload on one torrent that was not credited at once.
 type Hold struct {
-	InfoHash      model.InfoHash `json:"info_hash"`
-	Pending       int64          `json:"pending" help:"Claimed, and waiting for its window."`
-	Recovering    int64          `json:"in_doubt" help:"Held after its verdict."`
-	Released      int64          `json:"released" help:"Held at first, and credited since."`
-	Forfeited     int64          `json:"forfeited"`
-	Compensated   int64          `json:"compensated" help:"The part of forfeited that a pardon or a revocation made up for."`
-	Reason        string         `json:"reason,omitempty" help:"That of the latest verdict that did not credit everything, as it read then, unless reason_updated is set."`
-	ReasonUpdated bool           `json:"reason_updated,omitempty" help:"Whether the swarm has moved on since that verdict, so that reason says what holds the bytes now, and what would release them."`
-	WindowStartMs int64          `json:"window_start,omitempty" help:"The window of that verdict."`
-	NextLookMs    int64          `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
-	Deleted       bool           `json:"deleted,omitempty" help:"Whether the torrent is deleted. Its pending bytes still get their verdict, but no new download can back those in doubt."`
+	InfoHash      model.InfoHash   `json:"info_hash"`
+	Pending       int64            `json:"pending" help:"Claimed, and waiting for its window."`
+	Recovering    int64            `json:"in_doubt" help:"Held after its verdict."`
+	Released      int64            `json:"released" help:"Held at first, and credited since."`
+	Forfeited     int64            `json:"forfeited"`
+	Compensated   int64            `json:"compensated" help:"The part of forfeited that a pardon or a revocation made up for."`
+	Code          *holdreason.Code `json:"code,omitempty" help:"The stable code of the latest verdict that did not credit everything, as in GET /v1/members/{id}/held."`
+	Reason        string           `json:"reason,omitempty" help:"That verdict's, as it read then, unless reason_updated is set."`
+	ReasonUpdated bool             `json:"reason_updated,omitempty" help:"Whether the swarm has moved on since that verdict, so that reason says what holds the bytes now, and what would release them."`
+	WindowStartMs int64            `json:"window_start,omitempty" help:"The window of that verdict."`
+	NextLookMs    int64            `json:"next_look_at,omitempty" help:"When the torrent's next window falls due. Without it, the swarm's next traffic brings one."`
+	Deleted       bool             `json:"deleted,omitempty" help:"Whether the torrent is deleted. Its pending bytes still get their verdict, but no new download can back those in doubt."`
 
 	awaitedDownloads bool
 }
@@ -105,10 +107,21 @@ func (b *holdTable) add(step *ledger.StoredStep) {
 	if i, known := b.positions[step.Finding.InfoHash]; known {
 		later.Credited -= b.rows[i].release(min(later.Credited, max(0, step.Finding.Released)))
 	}
+	if step.Kind == ledger.StepRelease {
+		for _, paid := range step.Release.Holds {
+			if i, known := b.positions[paid.InfoHash]; known {
+				b.rows[i].release(paid.Bytes)
+			}
+		}
+		return
+	}
 	if v := &step.Outcome.Verdict; v.Credited < v.Claimed {
 		row, forfeited := b.row(v.InfoHash), step.Outcome.Credit.Forfeited
 		row.Recovering, row.Forfeited, row.Reason = row.Recovering+v.Claimed-v.Credited-forfeited, row.Forfeited+forfeited, judge.Explain(v)
-		row.WindowStartMs, row.awaitedDownloads = v.WindowStartMs, awaitedDownloads(v)
+		row.WindowStartMs, row.awaitedDownloads, row.Code = v.WindowStartMs, awaitedDownloads(v), new(holdreason.Of(v.Hold))
+		if v.AtBar || v.Convicted {
+			*row.Code = holdreason.CreditStopped
+		}
 	}
 	for i := 0; i < len(b.rows) && later.Credited+later.Forfeited > 0; i++ {
 		row := &b.rows[i]

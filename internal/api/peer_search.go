@@ -28,8 +28,10 @@ type PeerSearch struct {
 // FoundPeers is the peers that match.
 type FoundPeers struct {
 	Delay
-	Peers []torrent.Peer `json:"peers" help:"By member: up to five of a member at one address, for up to 200 such pairs."`
-	More  bool           `json:"more" help:"Whether further members may match."`
+	Peers   []torrent.Peer  `json:"peers" help:"By member: up to five of a member at one address, for up to 200 such pairs."`
+	More    bool            `json:"more" help:"Whether further members may match."`
+	Refused []RefusedSender `json:"refused" help:"Up to 200 members that the nodes remember refusing at such an address, newest first."`
+	Partial bool            `json:"partial,omitempty" help:"Whether a node did not answer, so that those it refused are missing."`
 }
 
 func parsePeerSearch(text string) (torrent.PeerSearch, error) {
@@ -48,7 +50,7 @@ func parsePeerSearch(text string) (torrent.PeerSearch, error) {
 }
 
 // SearchPeers finds live peers.
-var SearchPeers = operation("peers.search", "GET /v1/peer-search", ScopePeers, "Find live peers by address, range or peer id. It reads every peer, which takes seconds on a large site.",
+var SearchPeers = operation("peers.search", "GET /v1/peer-search", ScopePeers, "Find live peers by address, range or peer id, and refused members by address or range. It reads every peer, which takes seconds on a large site.",
 	func(c call, r *PeerSearch) (FoundPeers, error) {
 		search, err := parsePeerSearch(r.Text)
 		if err == nil {
@@ -64,7 +66,11 @@ var SearchPeers = operation("peers.search", "GET /v1/peer-search", ScopePeers, "
 			all.more = all.more || shard.more
 		}
 		slices.SortFunc(all.peers, byMember)
-		return FoundPeers{delay, all.peers, all.more}, err
+		found := FoundPeers{Delay: delay, Peers: all.peers, More: all.more}
+		if err == nil {
+			err = c.findRefused(search.Range, &found)
+		}
+		return found, err
 	}, in(bulkRoom), slow)
 
 func (s *Service) searchShard(shard fsm.Group, search torrent.PeerSearch) (found peerSample, _ error) {

@@ -34,6 +34,13 @@ func (all repricedClaims) follow(step *ledger.StoredStep, windows model.Period) 
 				claims[i].unpaid = 0
 			}
 		}
+	case step.Kind == ledger.StepRelease:
+		for _, h := range step.Release.Holds {
+			claims := all[h.InfoHash]
+			if i := slices.IndexFunc(claims, func(c repricedClaim) bool { return c.windowMs == h.WindowMs }); i >= 0 {
+				claims[i].unpaid = max(0, claims[i].unpaid-h.Bytes)
+			}
+		}
 	case step.Kind == ledger.StepFinding && paid >= f.Released:
 		claims := all[f.InfoHash]
 		for _, r := range f.Releases {

@@ -33,6 +33,8 @@ func endpoints() []endpoint {
 		GetStorageAudits, RecordedDraws, witnessStorage,
 		GetRules, ChangeSettings, ChangePolicy, TryPolicy, ExportVerdicts, PauseConvictions,
 		ListCases, GetCase, ListCircles, GetEvidence, Holds, ExportMember, ReplayMember, GetSwarm,
+		HeldStatement, HeldLink, ListHeld, ListUnprovenSeeding, PreviewRelease, ReleaseHeld, GetWording, ChangeWording,
+		GetTraffic, ListNotes, AddNote, RemoveNote, AssignCase,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, ControlHost, GetSpend,
 		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,

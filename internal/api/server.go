@@ -10,6 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/api/held"
 	"github.com/lanternhold/lanternhold/internal/api/rest"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -23,7 +24,7 @@ const (
 )
 
 // Server returns the server of the API port. The console answers under
-// /console/, with its own sign-in.
+// /console/, with its own sign-in, and members' links under held.PagePrefix.
 func (s *Service) Server(console http.Handler) *http.Server {
 	h := &handler{s}
 	mux := http.NewServeMux()
@@ -38,6 +39,7 @@ func (s *Service) Server(console http.Handler) *http.Server {
 	}
 	mux.Handle("/", h.refuse(http.StatusNotFound, nil))
 	mux.Handle("/console/", console)
+	mux.Handle(held.PagePrefix, console)
 	mux.Handle("GET /{$}", http.RedirectHandler("/console/", http.StatusFound))
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: headerTimeout, ReadTimeout: headerTimeout + bodyTimeout, WriteTimeout: writeTimeout,

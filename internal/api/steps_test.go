@@ -120,7 +120,7 @@ func newStage(t *testing.T) *stage {
 		}
 	}
 	s.setUpTools()
-	s.sendAll([]write{{"POST /v1/bans", `{"target":"25","reason":"r"}`}})
+	s.sendAll([]write{{"POST /v1/bans", `{"target":"25","reason":"r"}`}, {"POST /v1/members/2/notes", `{"text":"old"}`}})
 	s.founding = s.Engine.Directory().Snapshot(nil)
 	return s
 }
@@ -173,7 +173,7 @@ func (s *stage) state() string {
 	lines := []string{fmt.Sprint(s.roster.Plan().Nodes, s.roster.Plan().Voters()), fmt.Sprint(s.Engine.Directory().Knows(model.InfoHash{0xbb}))}
 	for _, path := range []string{
 		"members/1", "members/2", "members/3", "members/2/entries", "torrents/" + hash.String(), "torrents/" + hash.String() + "/peers",
-		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks", "bans", "front-ends",
+		"policy", "freeleech-tokens", "audit-orders", "witness-machines", "tokens", "staff", "webhooks", "bans", "front-ends", "wording", "members/2/notes",
 	} {
 		lines = append(lines, write{route: "GET /v1/" + path}.sendTo(s.handler).body)
 	}
@@ -259,6 +259,11 @@ func races() map[string]race {
 		"a trace":               pair("PATCH /v1/members/1/announces", `{"traced":true}`, `{"traced":false}`),
 		"a banned range":        pair("POST /v1/bans", `{"target":"192.0.2.0/24","reason":"r"}`, `{"target":"99","reason":"r"}`),
 		"a lifted ban":          undone(write{"DELETE /v1/bans/1", ""}, write{"POST /v1/bans", `{"target":"99","reason":"r"}`}),
+		"the wording":           pair("PATCH /v1/wording", `{"banned":"old"}`, `{"banned":"new"}`),
+		"a case's owner":        pair("PUT /v1/cases/2/owner", `{"owner":"operator"}`, `{"owner":""}`),
+		"a note":                undone(write{"POST /v1/members/2/notes", `{"text":"new"}`}, write{"DELETE /v1/members/2/notes/1", ""}),
+		"a note's removal":      undone(write{"DELETE /v1/members/2/notes/1", ""}, write{"POST /v1/members/2/notes", `{"text":"new"}`}),
+		"a ban without a case":  undone(write{"POST /v1/members/1/ban", `{"reason":"r","without_case":true}`}, write{"POST /v1/members/1/pardon", pardon.body}),
 		"a pardon":              undone(write{"POST /v1/members/1/pardon", pardon.body}, ban),
 		"a ban":                 undone(ban, pardon),
 		"a dismissal":           undone(write{"POST /v1/members/2/dismiss", pardon.body}, pardon),
@@ -403,7 +408,7 @@ func TestEveryWritingRouteIsRaced(t *testing.T) {
 	if err := json.Unmarshal([]byte(write{route: "GET /openapi.json"}.sendTo(newStage(t).handler).body), &document); err != nil {
 		t.Fatal(err)
 	}
-	var raced []string
+	raced := []string{"POST " + api.ReleaseHeld.Path} // by TestAReleaseThatStopsAtAnyStepPaysOnce, since its body comes from a preview
 	for _, r := range races() {
 		route, _, _ := strings.Cut(r.first.route, "?")
 		raced = append(raced, route)
@@ -411,8 +416,8 @@ func TestEveryWritingRouteIsRaced(t *testing.T) {
 	for path, methods := range document.Paths {
 		for method := range methods {
 			route := regexp.MustCompile("^" + strings.ToUpper(method) + " " + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(path, `[\w.]+`) + "$")
-			// Witnesses number their writes, and a vouch or a metric is one node's own. A dry run writes nothing.
-			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path || slices.Contains([]string{api.PreviewImport.Path, api.TryPolicy.Path}, path)
+			// Witnesses number their writes, and a vouch, a metric or a bridge's note is one node's own. A dry run writes nothing.
+			own := path == api.Vouch.Path || path == api.ConfirmBackup.Path || path == api.NoteBridge.Path || slices.Contains([]string{api.PreviewImport.Path, api.TryPolicy.Path, api.PreviewRelease.Path}, path)
 			if method != "get" && !strings.HasPrefix(path, "/v1/witness/") && !own && !slices.ContainsFunc(raced, route.MatchString) {
 				t.Errorf("%s %s is in no race", method, path)
 			}

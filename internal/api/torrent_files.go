@@ -21,7 +21,7 @@ type TorrentUpload struct {
 
 // PutTorrent registers a torrent from its file.
 var PutTorrent = operation("torrents.put", "PUT /v1/torrents/{info_hash}", ScopeManage,
-	"Register a torrent from its file, which gives witnesses the piece hashes. A deleted one starts again with plain rules.",
+	"Register a torrent from its file, which gives witnesses the piece hashes, and the torrent a name if it has none. A deleted one starts again with plain rules.",
 	func(c call, r *TorrentUpload) (Torrent, error) {
 		file, err := torrentfile.Parse(r.File)
 		if err != nil {
@@ -62,6 +62,9 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 	if !new(c.Directory.Policy()).Follows(model.KnownPadding) {
 		file.Padding = 0
 	}
+	if new(c.Directory.Policy()).Follows(model.NamesFromFiles) && c.Directory.TorrentName(r.InfoHash) == "" {
+		file.Name = torrentfile.NameOf(file.Info)
+	}
 	switch {
 	case c.repeated():
 		_, refusal := c.Directory.Outcome(c.act.ID)
@@ -70,6 +73,12 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 		return unknown
 	case known.Deleted && r.KeepDeleted:
 		return directory.ErrDeleted
+	case known.HasPieces() && !file.Missing && file.Name != "" && !known.Deleted:
+		_, err := directory.NameByFile.Call(c.Cluster, fsm.Directory, &directory.Name{InfoHash: r.InfoHash, Text: file.Name})
+		if err := c.catchUpAfter(err); err != nil {
+			return err
+		}
+		return c.noteIfKeyed()
 	case known.HasPieces() && !file.Missing:
 		return c.noteIfKeyed() // a repeat would put the whole file through the log again
 	}

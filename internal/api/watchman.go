@@ -202,7 +202,7 @@ func (s *Service) syncStandings(copies map[model.MemberID]directory.Standing, fl
 		case account.Standing == judge.Convicted && !account.Banned && s.bansAutomatically():
 			c := s.unasked(Ban.Name, fmt.Sprintf("/v1/members/%d/ban", account.Member), "automatic bans are on")
 			_, err = c.decide(account.Member, ledger.StepBan, "Convicted while automatic bans were on.", nil)
-		case copied.Banned != account.Banned || copied.Referral != account.Referral:
+		case copied.Banned != account.Banned || copied.Referral != account.Referral || copied.CreditStopped != (account.StopsCredit() && s.copiesStops()):
 			err = s.refreshStanding(copied, account.Member)
 		case account.Referral == ruling.ReferralNewPasskey, account.Referral == ruling.ReferralRetesting:
 			err = s.notePasskey(account.Member)

@@ -49,10 +49,46 @@ func detailOf(detail string) string {
 	}
 	var parts []string
 	for _, name := range slices.Sorted(maps.Keys(fields)) {
-		parts = append(parts, fmt.Sprintf("%s: %v", words(name), fields[name]))
+		if name != "seen" { // which only tells the tracker what staff were shown
+			parts = append(parts, fmt.Sprintf("%s: %s", words(strings.TrimSuffix(name, "_ms")), valueOf(name, fields[name])))
+		}
 	}
 	return strings.Join(parts, "; ")
 }
+
+// byteFields are those that hold bytes, and do not say so in their names.
+var byteFields = []string{"upload", "download", "up_to", "awarded", "size", "piece_length"}
+
+// valueOf spells out the value of a request's field, or of a changed one.
+func valueOf(field string, value any) string {
+	if list, isList := value.([]any); isList {
+		var items []string
+		for _, item := range list {
+			items = append(items, valueOf(field, item))
+		}
+		return strings.Join(items, ", ")
+	}
+	text := fmt.Sprint(value)
+	var hash model.InfoHash
+	switch n, notNumber := strconv.ParseInt(text, 10, 64); {
+	case field == "torrents" && hash.UnmarshalText([]byte(text)) == nil:
+		return short(hash)
+	case notNumber != nil:
+	case strings.HasSuffix(field, "_ms") && n > 0:
+		return duration(n)
+	case field == "bytes_per_sec":
+		return model.FormatBytes(n) + "/s"
+	case strings.Contains(field, "bytes") || slices.Contains(byteFields, field):
+		if n < 0 {
+			return "−" + model.FormatBytes(-float64(n))
+		}
+		return model.FormatBytes(n)
+	}
+	return text
+}
+
+// Value is valueOf for the templates.
+func (*visit) Value(field string, value any) string { return valueOf(field, value) }
 
 // isEveryday reports whether an entry is unlikely to be a blunder. A site adds rows and changes single ones all day.
 func isEveryday(entry api.LogEntry) bool {

@@ -90,7 +90,7 @@ func TestTwoGhostsShareOneGapAndAChargeIsOnRecordInChromium(t *testing.T) {
 	settle()
 	d.visit("stale-dismissal", "no such open hidden download", click(`input[name="torrent"]`), enter(reasonField, "Late"), click(`button[value="dismiss"]`))
 	d.open("members/3/hidden-downloads", "No hidden downloads")
-	if d.open("log", "bytes: 100000000"); strings.Count(d.text("main"), "hidden: charge") != 1 {
+	if d.open("log", "bytes: 100.0 MB"); strings.Count(d.text("main"), "hidden: charge") != 1 {
 		t.Errorf("the log has %s", d.text("main"))
 	}
 	d.open("torrents/"+hash.String(), "100.0 MB charged as hidden")

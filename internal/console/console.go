@@ -34,7 +34,7 @@ type console struct {
 	previewing *sync.Mutex
 }
 
-// New returns the handler of everything under /console/.
+// New returns the handler of everything under /console/, and of members' links.
 func New(service *api.Service) http.Handler {
 	c := &console{service: service, seals: newSealer(service.OperatorToken), sendings: new(sendings), previewing: new(sync.Mutex)}
 	c.templates = c.parsePages()
@@ -84,9 +84,12 @@ func New(service *api.Service) http.Handler {
 	} {
 		mux.Handle(pattern, c.signedIn(handle, servesNobody))
 	}
-	for pattern, handle := range toolPages {
-		mux.Handle(pattern, c.signedIn(handle, servesNobody))
+	for _, pages := range []map[string]func(*visit) error{toolPages, supportPages} {
+		for pattern, handle := range pages {
+			mux.Handle(pattern, c.signedIn(handle, servesNobody))
+		}
 	}
+	c.serveStatements(mux)
 	// These work without a quorum, which is when the cluster page is needed most.
 	mux.Handle("GET /console/cluster", c.signedIn((*visit).cluster, servesOperator))
 	mux.Handle("POST /console/sign-out", c.signedIn((*visit).signOut, servesAnySession))

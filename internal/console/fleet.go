@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/storage"
 )
 
 var modeNotices = map[directory.HostMode]string{
@@ -62,3 +63,6 @@ func (v *visit) CapsOf(m api.Host) capFields {
 	}
 	return capFields{in(m.Control.BytesPerSec, api.BytesPerMbit), in(m.Control.MonthBytesMax, api.BytesPerGB)}
 }
+
+// SpendPeriod is the time over which the sums of the witnesses' budget fade.
+func (v *visit) SpendPeriod() string { return duration(storage.DayIntervals * v.Rules.IntervalMs) }

@@ -17,11 +17,12 @@ import (
 
 // outcomes has the account of each decision, for a list of members.
 var outcomes = map[string]string{
-	"audit":   "An audit is ordered for %s. It starts when a witness is free.",
-	"dismiss": "Dismissed: %s. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
-	"ban":     "The ban is confirmed for %s. Announces are refused from now on.",
-	"judge":   "Banned on your own judgment, and recorded as that: %s. Announces are refused from now on.",
-	"pardon":  "Pardoned: %s. Standing and evidence are reset, and the site is paid for what was withheld.",
+	"audit":        "An audit is ordered for %s. It starts when a witness is free.",
+	"dismiss":      "Dismissed: %s. Any ban is lifted, held bytes stay held, and new evidence opens the case again.",
+	"ban":          "The ban is confirmed for %s. Announces are refused from now on.",
+	"judge":        "Banned on your own judgment, and recorded as that: %s. Announces are refused from now on.",
+	"without-case": "Banned without a case, and recorded as that: %s. Announces are refused from now on, until you dismiss the member.",
+	"pardon":       "Pardoned: %s. Standing and evidence are reset, and the site is paid for what was withheld.",
 }
 
 // decide acts on exactly the members that the form lists, and not on whoever is
@@ -94,7 +95,7 @@ func (v *visit) act(action string, decision api.Decision) (done, detail string, 
 	case decision.SawBan(&member.Totals): // so that a ban is logged once
 		err = fsm.Refuse(fsm.Conflict, "member %d is banned already", member.Member)
 	default:
-		_, err = run(v, api.Ban, &api.BanDecision{Decision: decision, OnJudgment: action == "judge"})
+		_, err = run(v, api.Ban, &api.BanDecision{Decision: decision, OnJudgment: action == "judge", WithoutCase: action == "without-case"})
 		if member.Standing == judge.Convicted {
 			action = "ban"
 		}

@@ -15,7 +15,18 @@ const peersShown = 500
 func (v *visit) HasStaffTools() bool { return v.Rules.Follows(model.AnnounceHistory) }
 
 func (v *visit) announces() error { return showAnswer(v, "announces", api.MemberAnnounces) }
-func (v *visit) bans() error      { return showAnswer(v, "bans", api.ListNetworkBans) }
+
+// bans takes the parameter target, which fills in the form.
+func (v *visit) bans() error {
+	list, err := run(v, api.ListNetworkBans, &api.None{})
+	if err != nil {
+		return err
+	}
+	return v.show("bans", struct {
+		api.NetworkBanList
+		Target string
+	}{list, v.field("target")})
+}
 
 func (v *visit) trace() error {
 	change := api.TraceChange{Traced: v.r.PostFormValue("traced") == "true"}

@@ -59,6 +59,7 @@ func (v *visit) cases() (err error) {
 		Next         int
 		OnlyReferred bool
 		OnlyBanned   bool
+		OwnedBy      string
 		Alarms       []alarm
 	}
 	if err := v.bind(&request); err != nil {
@@ -73,6 +74,9 @@ func (v *visit) cases() (err error) {
 	}
 	if request.Banned {
 		page.OnlyBanned, page.Next = true, nextPage(request.After, len(page.Cases), page.WithBans)
+	}
+	if request.Owner != "" {
+		page.OwnedBy, page.Next = request.Owner, nextPage(request.After, len(page.Cases), page.Owned)
 	}
 	page.Stats = v.stats()
 	if page.Alarms, err = v.alarms(); err != nil {

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
 	"github.com/lanternhold/lanternhold/internal/offline/simulate"
 	"github.com/lanternhold/lanternhold/internal/offline/truth"
+	"github.com/lanternhold/lanternhold/internal/traffic"
 )
 
 // The operator's token, and the window and interval.
@@ -51,8 +52,9 @@ type Site struct {
 	EditStatus atomic.Pointer[func(*replica.Status)]
 	// NoPermits has Deliver convict as it is done below level 3.
 	NoPermits bool
-	// Announces stands in for the front end's.
+	// Announces and Traffic stand in for the front end's.
 	Announces *announcelog.Log
+	Traffic   traffic.Log
 
 	census    api.Census
 	delivered map[fsm.Group]uint64 // by Deliver
@@ -114,7 +116,8 @@ func start(t testing.TB, founding func(windowMs, intervalMs int64) model.Policy)
 	s.Service = api.New(api.Config{
 		Cluster: node{s}, Directory: engine.Directory(), Layout: engine.Layout, OperatorToken: Token, ConfigFile: "/etc/lanternhold/node.toml",
 		Metrics: stub, Backup: stub, Profiles: stub, Logger: slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelError})),
-		NowMs: engine.NowMs, AskNodes: s.askNodes,
+		NowMs: engine.NowMs, AskNodes: asOneNode(s.Announces.Answer), AskSenders: asOneNode(s.Announces.Find),
+		AskTraffic: asOneNode(func(question []byte) ([]byte, error) { return s.Traffic.Answer(engine.NowMs()/1000, question) }),
 	})
 	server := httptest.NewUnstartedServer(nil)
 	server.Config = s.Service.Server(console.New(s.Service))

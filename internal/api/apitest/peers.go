@@ -44,7 +44,9 @@ func (s *Site) TakeCensus(t testing.TB) {
 	}
 }
 
-func (s *Site) askNodes(question []byte) (answers [][]byte, complete bool) {
-	answer, err := s.Announces.Answer(question)
-	return [][]byte{answer}, err == nil
+func asOneNode(answer func(question []byte) ([]byte, error)) func(question []byte) (answers [][]byte, complete bool) {
+	return func(question []byte) ([][]byte, bool) {
+		reply, err := answer(question)
+		return [][]byte{reply}, err == nil
+	}
 }

@@ -84,7 +84,7 @@ func cell(key string, value *fastjson.Value) string {
 }
 
 func number(key string, value *fastjson.Value) string {
-	isTime := strings.HasSuffix(key, "_at") || slices.Contains([]string{"at", "from", "to", "start", "window_start"}, key)
+	isTime := strings.HasSuffix(key, "_at") || slices.Contains([]string{"at", "from", "to", "start", "window_start", "as_of"}, key)
 	switch text := value.String(); {
 	case isTime && text == "0":
 		return "-"

@@ -8,6 +8,7 @@ package torrentfile
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha1"
 	"crypto/sha256"
 	"errors"
@@ -15,6 +16,9 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 )
@@ -51,6 +55,15 @@ func Parse(file []byte) (directory.File, error) {
 func HasSource(info []byte) bool {
 	fields, _ := dictionary(info, "source") // an unreadable one has none
 	return fields["source"] != nil && string(fields["source"]) != "0:"
+}
+
+// NameOf returns the name in an info dictionary as one line that the directory takes, or nothing.
+func NameOf(info []byte) string {
+	const runesMax = directory.SiteNameBytesMax / utf8.UTFMax
+	fields, _ := dictionary(info, "name", "name.utf-8") // an unreadable one has none
+	name := cmp.Or(string(text(fields["name.utf-8"])), string(text(fields["name"])))
+	words := strings.FieldsFunc(strings.ToValidUTF8(name[:min(len(name), 2*directory.SiteNameBytesMax)], "?"), unicode.IsControl)
+	return fmt.Sprintf("%.*s", runesMax, strings.Join(words, " "))
 }
 
 // Info is a torrent's shape.

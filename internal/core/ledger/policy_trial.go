@@ -75,7 +75,7 @@ func (s *StoredStep) policyAmong(policies []model.Policy) (model.Policy, error) 
 func (s *Step) forgetHolds() {
 	s.Price = nil       // no Outcome depends on it
 	if s.Cover != nil { // of which only the pardons are the same under any policy
-		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Pooled: true}
+		s.Cover = &ruling.Cover{Pardoned: s.Cover.Pardoned, Excused: s.Cover.Excused, Pooled: true}
 	}
 }
 

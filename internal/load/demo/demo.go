@@ -120,7 +120,8 @@ func (d *demo) runWitnessHost(ctx context.Context, number int) error {
 	}
 	host, err := witness.Open(witness.Config{
 		APIURLs: d.cluster.APIURLs(), Token: token, Listen: []netip.AddrPort{netip.AddrPortFrom(swarm.Loopback(2*community.Members+number), 0)},
-		Witnesses: 16, BudgetBytesPerSec: 12_500_000, SpoolDir: filepath.Join(d.dir, name), Log: d.log,
+		SingleFamily: true, // the members have IPv4 alone, and all machines would share ::1
+		Witnesses:    16, BudgetBytesPerSec: 12_500_000, SpoolDir: filepath.Join(d.dir, name), Log: d.log,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,19 @@
+// Package held has the workflows on held upload: a member's statement, the links that open it, and staff's release in bulk.
+// Package api gives them their routes.
+package held
+
+import (
+	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+// Cluster is what the workflows need of a node, for one request.
+type Cluster struct {
+	Caller fsm.Caller
+	// Directory is the node's copy, which must be current.
+	Directory *directory.Directory
+	Layout    fsm.ShardMap
+	NowMs     int64
+	// Epoch changes with a restore.
+	Epoch uint64
+}
