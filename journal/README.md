@@ -20,8 +20,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [One lane for background work](background-lane.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The cost of a census](census-cost.md)
-- [Background work that announces do not feel](background-work.md)
-- [Followers can wait](spare-processors.md)
+- [Background work that announces do not feel](background-work.md) **Superseded in part** by [background-lane](background-lane.md).
+- [Followers can wait](spare-processors.md) **Superseded in part** by [background-lane](background-lane.md).
 - [The tail at window boundaries, memory, and the number of shards](tail-latency.md)
 - [One beat for the whole cluster](one-beat.md)
 - [Go's monitor thread, and other wake-ups](monitor-thread.md)
