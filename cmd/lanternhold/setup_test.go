@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +41,26 @@ func TestBadSettingsCreateNothing(t *testing.T) {
 	}
 	if files, err := os.ReadDir(dir); err != nil || len(files) > 0 {
 		t.Errorf("left %v behind (%v)", files, err)
+	}
+}
+
+func TestAnAddedNodeHasTheSettingsThatInitWasGiven(t *testing.T) {
+	kit, flags := config.Kit(t.TempDir()), hostFlags{DataDir: "state/data", AnnouncePort: 1, APIPort: 2, PeerPort: 3}
+	ports := portFlags{ACMEName: []string{"a.example"}, ACMEDirectory: "https://localhost:1/directory", TLSPorts: []string{"announce", "api"}}
+	ports.TrustedProxies, ports.ProxyHeader = []config.Network{config.Network(netip.MustParsePrefix("192.0.2.0/24"))}, port.RealIP
+	err := (&initCommand{Replicas: 3, Dir: string(kit), Hosts: []string{"a"}, hostFlags: flags, portFlags: ports}).Run(t.Context())
+	if err := cmp.Or(err, (&addNodeCommand{Dir: string(kit), Host: "b", hostFlags: flags}).Run(t.Context())); err != nil {
+		t.Fatal(err)
+	}
+	for number := 1; number <= 2; number++ {
+		node, err := config.Load(kit.File(number))
+		if err != nil {
+			t.Fatal(err)
+		}
+		file := filepath.Join(filepath.Dir(kit.File(number)), "state/acme/certificate.pem")
+		if len(node.PortSettings()) != 5 || node.Announce.PlainListen != ":80" || node.API.TLSKeyFile != file || node.Announce.TLSCertFile != file || node.ACME.File() != file {
+			t.Errorf("node %d has %+v and %+v", number, node, node.ACME)
+		}
 	}
 }
 

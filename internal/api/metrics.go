@@ -36,6 +36,7 @@ var alertMetrics = []string{
 	"lanternhold_memory_needed_bytes",
 	"lanternhold_pipeline_panics_total",
 	"lanternhold_token_expiry_timestamp_seconds",
+	"lanternhold_torrents_without_files",
 	"lanternhold_tracker_requests_total",
 	"lanternhold_webhooks_failing",
 	"lanternhold_witness_machines_live",

@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/report"
 	"github.com/lanternhold/lanternhold/internal/upkeep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // reportWait is well under what a proxy or a client waits for a reply.
@@ -47,10 +48,16 @@ var (
 )
 
 func (s *Service) makeReport() (*report.Report, error) {
-	tally := report.Tally{Policy: s.Directory.Policy(), ByMember: true}
+	turn := yield.Turn{Work: yield.Bulk}
+	tally := report.Tally{Policy: s.Directory.Policy(), ByMember: true, Pause: turn.Pause}
+	judge := func(page *ledger.HistoryPage) error {
+		turn.Begin()
+		defer turn.End()
+		return tally.Add(page)
+	}
 	for page, err := range s.historyAfter(0, ledger.AfterAll) {
 		if err == nil {
-			err = tally.Add(page)
+			err = judge(page)
 		}
 		if err != nil {
 			return nil, err

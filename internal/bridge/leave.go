@@ -75,7 +75,7 @@ func (b *Bridge) goOnLeaving(ctx context.Context) (left bool, _ error) {
 	}
 	if !rules.Loading || b.closedAt.Load() == nil {
 		// The last uploads lack the announces of their downloaders, which go to the old tracker. Any other stage would hold them for good.
-		if rules.Enforcement != model.EnforceObserve {
+		if !rules.Loading && rules.Enforcement != model.EnforceObserve {
 			return false, errors.New("the cluster's enforcement is not observe; give \"lanternhold bridge leave\" this bridge's cluster")
 		}
 		if err := b.setMoving(ctx, true); err != nil {

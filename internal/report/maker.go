@@ -3,6 +3,8 @@ package report
 import (
 	"sync"
 	"time"
+
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 // unclaimedMax is how long a finished report waits for whoever asked for it.
@@ -41,7 +43,10 @@ func (m *Maker) join() *job {
 		j := &job{done: make(chan struct{})}
 		m.current = j
 		go func() {
-			j.report, j.err = m.Make()
+			// No request's handler is there to catch a panic, which would end the node.
+			if recovered := panics.Catch(func() { j.report, j.err = m.Make() }); recovered != nil {
+				j.err = recovered
+			}
 			close(j.done)
 			time.AfterFunc(unclaimedMax, func() { m.forget(j) })
 		}()

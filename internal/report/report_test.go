@@ -68,7 +68,7 @@ func TestSiteTotalsAreReadAsPeopleSaveThem(t *testing.T) {
 	for _, text := range []string{
 		"member,uploaded,downloaded\n17,900,500\n18,-3,0",
 		"\uFEFFLast week\r\n\r\nDownloaded; Name; Member; Uploaded\r\n500;\"a;b\";17;900;\r\n;;;\r\n0;c;18;-3\r\n",
-		"member\tuploaded\tdownloaded\n17\t900\t500\n18\t-3\t0\n",
+		"member\tuploaded\tdownloaded\r17\t900\t500\r18\t-3\t0\r",
 	} {
 		if got, err := report.ReadSiteTotals(strings.NewReader(text)); !maps.Equal(got, want) {
 			t.Errorf("%q is read as %v (%v)", text, got, err)

@@ -25,6 +25,7 @@ func ReadSiteTotals(file io.Reader) (map[model.MemberID]Amounts, error) {
 	if err != nil {
 		return nil, err
 	}
+	text = []byte(strings.NewReplacer("\r\n", "\n", "\r", "\n").Replace(string(text)))
 	for _, separator := range ",;\t" {
 		table := csv.NewReader(bytes.NewReader(text))
 		table.Comma, table.FieldsPerRecord, table.TrimLeadingSpace = separator, -1, separator != '\t'

@@ -23,6 +23,8 @@ type Tally struct {
 	Policy model.Policy
 	// ByMember says that each member's steps come together, so that only one record is kept at a time.
 	ByMember bool
+	// Pause, if set, is called between two steps.
+	Pause func()
 
 	mu      sync.Mutex
 	open    map[model.MemberID]*records
@@ -46,6 +48,9 @@ func (u Upload) plus(more Upload) Upload {
 // Add judges a page.
 func (t *Tally) Add(page *ledger.HistoryPage) error {
 	for i := range page.Steps {
+		if t.Pause != nil {
+			t.Pause()
+		}
 		step := &page.Steps[i]
 		r := t.recordsOf(step.Member)
 		before := r.upload()

@@ -18,7 +18,7 @@ func WriteUpkeep(w io.Writer, o *upkeep.Overview) error {
 	for _, c := range o.Certificates {
 		fmt.Fprintf(out, "%d\t%s\t%s\t%s\t%s\n", c.Node, printable(c.Port), printable(strings.Join(c.Names, ",")), upkeep.Time(c.ExpiresAtMs), c.Renewal())
 	}
-	fmt.Fprintf(out, "\n%s\n", printable(strings.Join(o.Backups.Sentences(), " ")))
+	fmt.Fprintf(out, "\n%s%s\n", printable(strings.Join(o.Backups.Sentences(), " ")), either(o.Partial, " Not every node has answered.", ""))
 	for _, warning := range o.Warnings {
 		fmt.Fprintf(out, "\n%s\n", printable(warning))
 	}
