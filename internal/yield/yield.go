@@ -135,7 +135,7 @@ func (t *Turn) Do(work func()) {
 
 // wait ends the last slice, which took worked, and starts the next.
 func (t *Turn) wait(asked time.Time, worked time.Duration) {
-	extra := Slice * (t.lateness(asked) / kinds[t.Work].growth)
+	extra := t.lateness(asked) / kinds[t.Work].growth * Slice //nolint:durationcheck // the quotient is a count
 	if extra >= lateSliceMax-Slice {
 		theLane.leave(t, asked, worked)
 		t.start(asked, lateSliceMax)

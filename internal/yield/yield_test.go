@@ -60,7 +60,7 @@ func TestAJobHasNoPlaceWhileItWaitsForItsSource(t *testing.T) {
 
 // endSlice has the next Pause find the slice used up.
 func (t *Turn) endSlice() {
-	for time.Since(t.began) < t.slice {
+	for !t.Spent() { //nolint:revive // it holds the processor, as work would
 	}
 }
 
