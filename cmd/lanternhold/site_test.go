@@ -116,6 +116,10 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 		}
 		script = append(script, step[0]+" ")
 	}
+	requireEveryCommandIn(t, script)
+}
+
+func requireEveryCommandIn(t *testing.T, script []string) {
 	// This needs verdicts, and runs with the trials of policies.
 	script = append(script, "verdicts ")
 	// These need a real roster.

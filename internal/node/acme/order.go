@@ -21,8 +21,8 @@ import (
 const (
 	orderTimeout   = 5 * time.Minute
 	requestTimeout = 30 * time.Second
-	// A failed order is repeated after pauseMin, and then after four times as long each time. Let's Encrypt allows five failures in an hour.
-	pauseMin, pauseMax = 15 * time.Second, time.Hour
+	// A failed order is repeated after firstPause, and then after four times as long each time. Let's Encrypt allows five failures in an hour.
+	firstPause, longestPause = 15 * time.Second, time.Hour
 	// adviceAsks is how often in a certificate's life the authority is asked whether it must end early: every 7 hours of 90 days.
 	adviceAsks = 300
 )
@@ -65,7 +65,7 @@ func (k *Keeper) isDue(ctx context.Context) bool {
 func (k *Keeper) order(ctx context.Context, cluster Cluster) {
 	// A node that is restarted again and again keeps the pause too. One that cannot write would waste the certificate.
 	mark := filepath.Join(k.Dir, "last-order")
-	if last, err := os.Stat(mark); err == nil && k.orders.nextAt.IsZero() && time.Since(last.ModTime()).Abs() < pauseMin {
+	if last, err := os.Stat(mark); err == nil && k.orders.nextAt.IsZero() && time.Since(last.ModTime()).Abs() < firstPause {
 		return
 	}
 	var text []byte
@@ -77,7 +77,7 @@ func (k *Keeper) order(ctx context.Context, cluster Cluster) {
 		return
 	}
 	if err != nil {
-		k.orders.pause = min(max(4*k.orders.pause, pauseMin), pauseMax)
+		k.orders.pause = min(max(4*k.orders.pause, firstPause), longestPause)
 		k.orders.nextAt = time.Now().Add(k.orders.pause)
 		k.logger.Warn("no certificate was issued", "names", k.Names, "error", err, "next_try", k.orders.nextAt)
 		k.mu.Lock()
