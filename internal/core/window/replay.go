@@ -24,6 +24,7 @@ type Replayed struct {
 func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Seq2[*Replayed, error] {
 	return func(yield func(*Replayed, error) bool) {
 		var previous *Replayed
+		var work replayer
 		var needed []*Record // those since the last that was scored, or that is complete
 		for more := true; more; {
 			page, err := fetch(&request)
@@ -41,7 +42,7 @@ func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Se
 					continue
 				}
 				for _, r := range needed {
-					previous = r.replay(previous)
+					previous = work.replay(r, previous)
 				}
 				needed = needed[:0]
 				if !yield(previous, nil) {
@@ -53,24 +54,30 @@ func Replay(request PageRequest, fetch func(*PageRequest) (Page, error)) iter.Se
 	}
 }
 
-func (r *Record) replay(previous *Replayed) *Replayed {
+// replayer is the memory in which one record after another is scored.
+type replayer struct {
+	scorer  score.Scorer
+	chunker Chunker
+}
+
+func (w *replayer) replay(r *Record, previous *Replayed) *Replayed {
 	again := &Replayed{Inputs: &r.Inputs}
-	again.Result, again.Difference = r.score(previous)
+	again.Result, again.Difference = w.score(r, previous)
 	if again.Difference != nil {
 		again.Difference = fmt.Errorf("torrent %s, window %d: %w", r.Inputs.InfoHash, r.Inputs.Window.FromMs, again.Difference)
 	}
 	return again
 }
 
-func (r *Record) score(previous *Replayed) (evidence.Result, error) {
+func (w *replayer) score(r *Record, previous *Replayed) (evidence.Result, error) {
 	if r.Follows {
 		if previous == nil || previous.Inputs.InfoHash != r.Inputs.InfoHash || previous.Inputs.Window.ToMs != r.Inputs.PreviousMs {
 			return evidence.Result{}, errors.New("the window before it is missing")
 		}
 		r.Inputs.ScorerState = previous.Result.ScorerState
 	}
-	result, err := score.Window(&r.Inputs)
-	if digest := DigestOf(&result); err == nil && !bytes.HasPrefix(digest[:], r.Digest) {
+	result, err := w.scorer.Window(&r.Inputs)
+	if digest := w.chunker.digest(&result); err == nil && !bytes.HasPrefix(digest[:], r.Digest) {
 		err = fmt.Errorf("recorded findings %x, recomputed %x", r.Digest, digest[:len(r.Digest)])
 	}
 	return result, err
