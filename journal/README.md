@@ -8,6 +8,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The job and its size](job-and-size.md)
 - [Being the tracker, not a service beside it](being-the-tracker.md)
 - [One pure core behind one blocking interface](pure-core.md)
+- [The parts of a torrent shard](parts-of-a-torrent-shard.md)
 - [What the code assumes of its libraries and of the BEPs](library-assumptions.md)
 - [Four edges: hybrids, spikes, removed nodes and the peer limit](edge-decisions.md)
 - [Leads that nobody has followed](untried.md)
@@ -46,7 +47,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Memory after three days](steady-memory.md)
 - [Cold records, and one hot torrent](cold-records.md)
 - [Ten million records on two cores](aged-state.md)
-- [Packed swarms](packed-swarms.md)
+- [Packed swarms](packed-swarms.md), superseded by [swarms that change in place](swarms-in-place.md)
 - [The memory budget](memory-budget.md)
 - [Twenty-five million peers](twenty-five-million-peers.md)
 - [How the ledger stores members and verdicts](ledger-storage.md)

@@ -1,5 +1,7 @@
 # Packed swarms
 
+[Swarms that change in place](swarms-in-place.md) supersede these.
+
 ## The problem
 
 At the largest site's shape a node held 354 live bytes a peer, of which [295 were swarms, records and accounts](memory-budget.md#where-the-memory-went). A snapshot holds the same state in 132.

@@ -1,0 +1,55 @@
+# Swarms that change in place
+
+This supersedes [packed-swarms.md](packed-swarms.md).
+
+## The problem
+
+A small swarm rested as its snapshot's bytes. So an announce decoded and encoded all of its records, which nearly doubled its cost, and a sweep did that for every swarm.
+Busy swarms were spared that by staying on the heap, as about eight objects each. A node at 24,000 announces a second had 500,000 to 800,000 objects, and marked them for 80 to 240 ms.
+At 25 million peers the swarms took 4,250 MiB, which is 178 bytes a peer.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| The `Peer` struct itself, in slabs | Not built. It has 88 bytes, so a peer would take more than before. |
+| Accessors for every field of a 48-byte record | Not built. Every rule would change, to save two copies of 88 bytes. |
+| Snapshot bytes with a directory, decoded lazily | Not built. Snapshots would stay a copy, but lists and searches would parse varints in every record. |
+| Each account in an arena, by a handle | Not built for small swarms. It costs about 10 bytes and a cache miss, and a freed slot serves only its own size. |
+| **Fixed columns, with accounts behind them, and records read on demand** | Chosen, for swarms of up to 64 records. |
+| The same bytes as the snapshot of level 6 | Not built. The numbers of clients, and where a buffer lies, differ between replicas. By a profile, records are only 40% of a restore. |
+
+`swarms/body.go` has the layout. A record takes 48 bytes and its account, where its varints and its tag took about 54. The first eight bytes of a peer id and its user agent share one number.
+A swarm's row is one cache line, and no longer moves when it is swept. No format changed, so it needs no feature level.
+
+A swarm's buffer lies in its body as a snapshot has it, unless the swarm is busy or its window is sealed. An announce decodes it only to add a claim, and into a buffer that it uses again.
+Larger swarms, and those with witnesses, stay on the heap. So the objects are not quite independent of the swarms: a shard has up to 16,384 busy buffers, and one for each swarm with free downloads.
+
+`core/slots` is now the one table behind the index of swarms, a large swarm's index of members, and the outbox's index of usage. An entry takes four bytes, with the spare bits as a tag.
+The announce log keeps its own. Its rows lie in the slots, so the shared table would add a cache miss. That was not measured, and neither was `swiss`, which the core may not import.
+
+## Results
+
+One node took `bench --largest-site 0.6`, which is 15 million peers, with default periods and the generator on the same four cores of a shared machine. No total was wrong.
+It is one run, and includes the smaller directory and the brief accounts of clients that have only started. Without those accounts a peer took about 50 bytes more.
+
+| | 450a7c56, 25 million | now, 15 million |
+| --- | --- | --- |
+| Swarms, rows and index, bytes a peer | 178 | 110 |
+| Live heap, MiB | 5,080 | 1,919 |
+| Objects on the heap | | 288,000 |
+| A restart, until ready | 14 to 17 s, in a cluster | 6.9 s, and 23 s of CPU |
+
+That suggests 3.1 GiB live at 25 million peers, and a restart of 11 s on those cores. Of the restart's first 19 s of CPU, 9.3 restored swarms, 4.1 applied the log, 2.9 restored the directory and 1.5 read files.
+
+## Wrong guesses
+
+- I expected busy swarms to get quicker. They had been on the heap, and opening and closing one costs about what its cache misses did: 13.3 µs before and 13.7 after, over three replicas, side by side on a shared machine. Their gain is the collector's.
+- I expected restores to become a copy. Their time is spread over varints, new pages, the index and each swarm's head.
+- The first version rebuilt a body for each new peer, and was slower than the heap while peers joined. A record is now inserted.
+- Filtering the schedules after a split gave due windows another order. No command depends on that, but the recorded logs of the releases pin it, so they are filled in the queue's order as before.
+- Two thirds of the old benchmark's split was the reply's buffer, growing 4 MiB at a time through the cold log.
+
+## What is left
+
+The announces of a split's child wait for its snapshot to be encoded, saved and restored. For 0.2 s it would have to serve from its parent's memory before the save, which changes what makes it durable.
