@@ -35,7 +35,7 @@ func (c client) send(t *testing.T, text string) client {
 }
 
 func TestKeptConnectionsNeedNoGoroutines(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(3 * coresPerPlainLoop))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(6))
 	s := listen(t, Config{}, answerAtOnce)
 	before, conns := runtime.NumGoroutine(), make([]client, 100)
 	for i := range conns {

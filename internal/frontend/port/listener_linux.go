@@ -35,7 +35,7 @@ func (s *Server) serve(listener net.Listener) error {
 		_ = unix.Close(fd)
 	}
 	if cores := runtime.GOMAXPROCS(0); s.config.TLS == nil {
-		err = s.startLoops(accepting, answering, fd, min(max(1, cores/coresPerPlainLoop), plainLoopsMax), newPlainLoop)
+		err = s.startLoops(accepting, answering, fd, min(cores, plainLoopsMax), newPlainLoop)
 	} else {
 		err = s.startLoops(accepting, answering, fd, min(cores, runtime.NumCPU()), s.handshakeLoops())
 	}

@@ -14,8 +14,8 @@ import (
 const (
 	// gatherTime is a busy loop's nap. What gathers in it also reaches the replicated log together.
 	gatherTime = time.Millisecond
-	// One loop keeps this many cores busy, so refusing a flood takes at most half of them. More than plainLoopsMax would outrun any cluster.
-	coresPerPlainLoop, plainLoopsMax = 2, 8
+	// There is a loop for each core. More than plainLoopsMax would outrun any cluster.
+	plainLoopsMax = 16
 	// plainAcceptsMax bounds one turn's accepting, so that a flood leaves time for replies.
 	plainAcceptsMax = 256
 	// fullTurnsMax is how many turns in a row may leave a backlog before the rest of the process goes first.
@@ -29,8 +29,11 @@ const (
 // Any other makes its connection a stream.
 type plainLoop struct {
 	*loop
-	ring []*loop
-	// nextKeeper is the place in the ring of the loop that gets the next kept connection.
+	// keepers are the first half of the ring. Only they keep connections and take several turns in a row, so refusing
+	// a flood takes at most half of the cores from the announces that were admitted. The others use what is spare.
+	keepers []*loop
+	keeps   bool
+	// nextKeeper is the place among them of the loop that gets the next kept connection.
 	nextKeeper int
 	kept       map[int32]*keptConnection // by descriptor
 	// received has what a turn has read. It is all handled afterwards, since each system
@@ -71,7 +74,8 @@ func (k *keptConnection) Close() error {
 }
 
 func newPlainLoop(ring []*loop, own *loop) worker {
-	return &plainLoop{loop: own, ring: ring, kept: map[int32]*keptConnection{}}
+	keepers := ring[:max(1, len(ring)/2)]
+	return &plainLoop{loop: own, keepers: keepers, keeps: slices.Contains(keepers, own), kept: map[int32]*keptConnection{}}
 }
 
 func (l *plainLoop) stopAccepting() { l.stopped = true }
@@ -118,10 +122,10 @@ func (l *plainLoop) turn() {
 		l.fullTurns = 0
 	}
 	switch underWay := l.server.connections.active(); {
-	case l.fullTurns%fullTurnsMax != 0:
+	case l.fullTurns%fullTurnsMax != 0 && l.keeps:
 	case l.fullTurns > 0:
 		l.timer.Sleep(0)
-	case errno != unix.EAGAIN, taken > 1, taken == 1 && underWay > len(l.ring):
+	case errno != unix.EAGAIN, taken > 1, taken == 1 && underWay > len(l.keepers):
 		l.timer.Sleep(gatherTime)
 	default:
 		l.park()
@@ -197,8 +201,8 @@ func (l *plainLoop) handle(x *Exchange) {
 	}
 	x.replies = &l.replies
 	if x.keepAlive && l.kept[int32(fd)] == nil {
-		// The loop that sends the reply keeps the connection, so a proxy's are spread over all.
-		x.replies, l.nextKeeper = &l.ring[l.nextKeeper].replies, (l.nextKeeper+1)%len(l.ring)
+		// The loop that sends the reply keeps the connection, so a proxy's are spread out.
+		x.replies, l.nextKeeper = &l.keepers[l.nextKeeper].replies, (l.nextKeeper+1)%len(l.keepers)
 	}
 	s.handler(x)
 }
