@@ -97,7 +97,7 @@ func (p *pipe) takeBatch() {
 	if cap(p.batch) > keptBytesMax {
 		p.batch = nil
 	}
-	p.batch, p.queued = p.queued, append(p.batch[:0], make([]byte, lengthBytes)...)
+	p.batch, p.queued = p.queued, slices.Grow(p.batch[:0], lengthBytes)[:lengthBytes]
 	p.writing, p.wrote = true, true
 	binary.LittleEndian.PutUint32(p.batch, uint32(len(p.batch)-lengthBytes))
 }
