@@ -49,3 +49,17 @@ func TestAfterARestartOfAllNoNodeIsReadyBeforeAnnouncesAreServed(t *testing.T) {
 		s.expect(stream.refused == 0 && stream.percentile(100) < time.Second, "%d were refused, and one took %v", stream.refused, stream.percentile(100))
 	})
 }
+
+func TestASlowDiskBesideADeadNodeMovesNoShard(t *testing.T) {
+	t.Parallel()
+	const syncTime = 300 * time.Millisecond
+	play(t, 3, 2, func(s *task) {
+		s.nodes[0].kill()
+		s.sleep(8 * time.Second)
+		elections := s.total("elections_won")
+		s.nodes[1].syncDelay = syncTime
+		stream := s.offer(8*time.Second, s.nodes[1:]...)
+		s.expect(s.total("elections_won") == elections, "there were %d elections", s.total("elections_won")-elections)
+		s.expect(stream.refused == 0 && stream.percentile(100) < 5*syncTime, "%d were refused, and one took %v", stream.refused, stream.percentile(100))
+	})
+}

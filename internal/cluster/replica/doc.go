@@ -77,7 +77,7 @@
 //  1. It is not stopping, being replaced, damaged or different from the others.
 //  2. It is not sick.
 //  3. Its clock is within 2 s of the median, and in the last 10 s its disk has not had three syncs in
-//     a row over 150 ms, or one over 2 s.
+//     a row over 150 ms, or one over 2 s. A slow disk does not count while a majority needs it for a missing voter.
 //  4. It has working links to more nodes.
 //  5. It is not on probation or catching up after a start, and its link and its Machine are prompt.
 //  6. It comes earlier in the roster's order. While the first is expected back, only that one counts.

@@ -56,7 +56,11 @@ func (r *replica) drawbacks(id ID) [6]int {
 	if r.mustLeave(id) {
 		leaving = 1
 	}
-	if node.BadClock || node.SlowDisk {
+	needsSlowDisk := r.needsSlowDisk()
+	if needsSlowDisk {
+		rank = 0
+	}
+	if node.BadClock || node.SlowDisk && !needsSlowDisk {
 		unfit, rank = 1, 0 // Nothing is gained by a move from one such node to another.
 	}
 	if h.health.Sick(id.Node()) {
@@ -69,6 +73,15 @@ func (r *replica) drawbacks(id ID) [6]int {
 		rank = min(rank, 1) // Only the first choice comes before it, so each episode moves a group twice.
 	}
 	return [...]int{leaving, sick, unfit, h.compareLinks(id.Node()), recovering, rank}
+}
+
+// needsSlowDisk reports whether a voter is missing, so that every commit waits for a slow disk whoever leads.
+// A handover would then only stop the group for several of its syncs, unless the leader's Machine is behind.
+func (r *replica) needsSlowDisk() bool {
+	h, members := r.host, &r.handed.Members
+	missing := func(id ID) bool { return !h.reachable(id.Node()) }
+	prompt := func(id ID) bool { return !missing(id) && !h.nodeHeartbeatOf(id.Node()).SlowDisk }
+	return slices.ContainsFunc(members.Voters, missing) && !members.majority(prompt) && !r.lagging()
 }
 
 // startsLate reports whether another voter would keep its first callers waiting.
