@@ -24,7 +24,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Background work that announces do not feel](background-work.md) **Superseded in part** by [background-lane](background-lane.md).
 - [Followers can wait](spare-processors.md) **Superseded in part** by [background-lane](background-lane.md).
 - [The tail at window boundaries, memory, and the number of shards](tail-latency.md)
-- [One beat for the whole cluster](one-beat.md)
+- [One beat for the whole cluster](one-beat.md) **Superseded in part** by [beat-by-need](beat-by-need.md).
+- [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [Go's monitor thread, and other wake-ups](monitor-thread.md)
 - [What an announce costs after replication](cost-after-replication.md)
 - [The way of an announce at level 4](way-of-an-announce.md)
@@ -71,6 +72,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [One slow disk, on real machines](slow-disk.md)
 - [Work that is overdue](overdue-work.md)
 - [When a node is ready](readiness.md)
+- [What a restart loads, and what stays in memory](restarts.md)
 - [Five faults of the announce port](port-faults.md)
 - [The PROXY protocol](proxy-protocol.md)
 - [A silent proxy, a cut-off node's scraper, and a lapsed rotation](trust-at-the-edges.md)

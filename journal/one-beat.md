@@ -1,5 +1,7 @@
 # One beat for the whole cluster
 
+**Superseded in part** by [a beat as short as the machines allow](beat-by-need.md), which sets the period and confirms reads anew.
+
 ## Problem
 
 At 2,000 announces a second on each of three nodes, a node synced its log 390 to 700 times a second and proposed over 1,000 entries, of two announces each.
