@@ -93,7 +93,9 @@ func (t *takers) observe(f *evidence.Finding, policy *model.Policy) {
 				swarms = []ruling.Key{swarm}
 			}
 			kept := known.latest[:min(len(known.latest), t.latestMax()-1)]
-			known.swarms, known.latest = min(known.swarms, 254)+1, append(swarms[:1:1], kept...)
+			if known.swarms, known.latest = min(known.swarms, 254)+1, swarms; len(kept) > 0 {
+				known.latest = slices.Concat(swarms, kept)
+			}
 		}
 	}
 }

@@ -144,6 +144,9 @@ type period struct {
 	pooledSum float64    // caches pooled in a closed period, since every late download asks
 }
 
+// Code hides the Period's, which would leave the rest out.
+func (p *period) Code(c *codec.Coder) { p.code(c, nil) }
+
 func (p *period) code(c *codec.Coder, pool *accountPool) {
 	p.Period.Code(c)
 	if n := codec.Len(c, len(p.accounts)); c.Decoding() {

@@ -173,7 +173,7 @@ func (s *state) due(window model.Period) (due []int) {
 func (k *Scorer) begin(in *evidence.Inputs, st *state) *scorer {
 	s := &scorer{state: st, in: in, size: downloads.Size(in), stepMs: max(1, in.Policy.WindowMs, in.Policy.IntervalMs), members: st.members(in)}
 	s.stages, s.level4 = stagesOf(&in.Policy), in.Policy.Follows(model.RivalsHeard)
-	s.findings, s.priors = append(k.findings[:0], make([]evidence.Finding, len(s.members))...), append(k.priors[:0], make([]*evidence.Prior, len(s.members))...)
+	s.findings, s.priors = zeroed(k.findings, len(s.members)), zeroed(k.priors, len(s.members))
 	if s.pause = k.Pause; s.pause == nil {
 		s.pause = func() {}
 	}
@@ -188,6 +188,15 @@ func (k *Scorer) begin(in *evidence.Inputs, st *state) *scorer {
 		}
 	}
 	return s
+}
+
+// zeroed returns so many zero items, in used memory if that is enough.
+func zeroed[T any](used []T, n int) []T {
+	if n > cap(used) {
+		return make([]T, n)
+	}
+	clear(used[:n])
+	return used[:n]
 }
 
 // keptMembersMax bounds the memory that a Scorer keeps, to about 2 MiB. A larger window's findings are not copied.
