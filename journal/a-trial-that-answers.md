@@ -33,3 +33,5 @@ One limit stands either way: held bytes draw audits, and the report cannot know 
 The figure that decides is what members in good standing would lose, since cheats make up most of the sum. That column was added after a look at the first screenshot.
 
 A long history takes more than a request may. So a node makes one report at a time in the background lane, and the page reloads.
+
+The report costs a backtest 8% and 25% more CPU in two alternating runs on a shared machine (12.0 s against 13.0 s and 15.0 s, for 288,000 announces of 2,000 members), and about 6% more memory. `--json` without `--page` skips it.

@@ -7,9 +7,13 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"github.com/lanternhold/lanternhold/internal/local"
 	"github.com/lanternhold/lanternhold/internal/local/localtest"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 func (s *site) awaitStatus(part string, shown bool) {
@@ -113,4 +117,53 @@ func TestLeavingOutlastsItsBridgeAndItsCommand(t *testing.T) {
 		b.await("SELECT DISTINCT uploaded, active FROM "+peers, "77 1")
 		failsWith(t, "this site has left", b.bridgeArgs()...)
 	})
+}
+
+// The old tracker counts on from each peer's row, so a member must have been paid exactly up to that row.
+func TestASiteLeavesUnderLoadWhileNodesFail(t *testing.T) {
+	t.Parallel()
+	const members = 8
+	b := newBridged(t, unit3dSite, local.Options{Cluster: quick})
+	b.addMembers(members)
+	for id := 1; id <= members; id++ {
+		b.exec(b.addTorrent, id, fmt.Sprintf("%x", id20(id)), int64(torrentBytes))
+	}
+	b.bridgeOption = append(b.bridgeOption, "--enforcement", "observe")
+	startProcess(t, append([]string{localtest.Binary(t)}, slices.DeleteFunc(b.bridgeArgs(), func(arg string) bool { return arg == chooseConvict })...)...)
+	b.awaitMoveIn()
+	urls, l := b.AnnounceURLs(), new(load)
+	var highest [members + 1]int64
+	for member := 1; member <= members; member++ {
+		l.running.Go(func() {
+			p := peer{member: member, hash: id20(member), left: 1, event: "started"}
+			for try := 0; !l.stopping.Load() && sleep.For(t.Context(), 100*time.Millisecond); try++ {
+				if acknowledged(get(t.Context(), urls[try%len(urls)]+p.target())) {
+					l.acknowledged.Add(1)
+					highest[member], p.event = p.uploaded, ""
+				}
+				if p.event == "" {
+					p.uploaded, p.downloaded = p.uploaded+1000, p.downloaded+10
+				}
+			}
+		})
+	}
+	l.awaitProgress(t)
+
+	// One node is paused before the cluster closes, and wakes with its old directory after the peers are handed back.
+	must(t, syscall.Kill(b.Nodes[2].PID, syscall.SIGSTOP))
+	leave := []string{"bridge", "leave", "--api", strings.Join(b.APIURLs(), ","), "--token", b.Token, "--database", b.dsn, "--yes"}
+	startProcess(t, append([]string{localtest.Binary(t)}, leave...)...)
+	b.await("SELECT value > 1 FROM lanternhold_marks WHERE name = 'leaving'", "1")
+	must(t, syscall.Kill(b.Nodes[2].PID, syscall.SIGCONT))
+	b.cluster.KillNode(0)
+	run(t, leave...)
+	l.stopping.Store(true)
+	l.running.Wait()
+	for member := 1; member <= members; member++ {
+		query := fmt.Sprintf("SELECT u.uploaded, p.uploaded, u.downloaded, p.downloaded FROM users u JOIN peers p ON p.user_id = u.id WHERE u.id = %d", member)
+		var paid, uploaded, charged, downloaded int64
+		if err := b.db.QueryRow(query).Scan(&paid, &uploaded, &charged, &downloaded); err != nil || paid != uploaded || charged != downloaded || paid < highest[member] {
+			t.Errorf("member %d has %d and %d, its peer's row %d and %d, and %d was acknowledged (%v)", member, paid, charged, uploaded, downloaded, highest[member], err)
+		}
+	}
 }
