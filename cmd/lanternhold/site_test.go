@@ -120,6 +120,11 @@ func TestEverySiteAndStaffCommand(t *testing.T) {
 }
 
 func requireEveryCommandIn(t *testing.T, script []string) {
+	wantEveryCommandIn(t, script)
+}
+
+func wantEveryCommandIn(t *testing.T, script []string) {
+	t.Helper()
 	// This needs verdicts, and runs with the trials of policies.
 	script = append(script, "verdicts ")
 	// These need a real roster.

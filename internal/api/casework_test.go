@@ -37,7 +37,7 @@ func TestACaseOfSeveralMembersHasOneOwnerAndAllTheirNotes(t *testing.T) {
 		s.want("POST /v1/members/1/notes", `{"text":"`+text+`"}`, 400, cause)
 	}
 	file := call(s, api.GetCase, api.MemberRef{ID: 1})
-	if file.Owner.Name != "ada" || len(file.Notes) != 2 || file.Notes[0].Actor != "staff:ada" || file.Notes[0].Text != "Jo Bloggs's brother.\nAsked by mail." {
+	if file.Name != "ada" || len(file.Notes) != 2 || file.Notes[0].Actor != "staff:ada" || file.Notes[0].Text != "Jo Bloggs's brother.\nAsked by mail." {
 		t.Errorf("the case has %+v and %+v", file.Owner, file.Notes)
 	}
 	s.want("GET /v1/cases?owner=ada", "", 200, `"note_count":2`)

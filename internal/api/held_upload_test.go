@@ -138,14 +138,13 @@ func TestALinkOpensOneMembersPageUntilItExpires(t *testing.T) {
 	s.wantAs("", "GET "+others.Path, "", 404, "expired")
 }
 
-func (s site) release(choice held.Choice) held.Receipt {
+func (s site) release(choice held.Choice) {
 	s.Helper()
 	preview := call(s, api.PreviewRelease, choice)
 	receipt := call(s, api.ReleaseHeld, held.Order{Choice: choice, Seen: preview.Seen, Reason: "Honest"})
 	if receipt.Released != preview.Released {
 		s.Errorf("the preview showed %+v, and the release paid %+v", preview.Released, receipt)
 	}
-	return receipt
 }
 
 func TestAReleaseThatIsCutShortOrSentAgainPaysOnce(t *testing.T) {
@@ -283,7 +282,7 @@ func TestAReleaseLeavesOutAFreeDownloadThatWasReportedAfterTheVerdict(t *testing
 
 func TestAReleaseInGoodStandingPaysLittleToInventorsOfFreeDownloads(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	started, members := apitest.StartAfter(t, "ring-known", 150, 48*apitest.IntervalMs)
+	started, members := apitest.StartAfter(t, "ring-known", 200, 48*apitest.IntervalMs)
 	s := site{started, t}
 	sum := func() (paid, heldInGoodStanding int64) {
 		for _, m := range members {

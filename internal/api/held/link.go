@@ -13,8 +13,10 @@ import (
 const (
 	// PagePrefix begins the path of all that a member's browser asks for, so a proxy need pass nothing else.
 	PagePrefix = "/held/"
-	// A link lasts so long unless the site says otherwise, and at most so long.
-	LinkLifetimeMs, LinkLifetimeMsMax = 3_600_000, 7 * model.DayMs
+	// LinkLifetimeMs is how long a link lasts unless the site says otherwise.
+	LinkLifetimeMs = 3_600_000
+	// LinkLifetimeMsMax is the most that the site may ask for.
+	LinkLifetimeMsMax = 7 * model.DayMs
 
 	signedBytes, signatureBytes = 16, 20
 )

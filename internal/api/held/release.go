@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,7 +16,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-const payeesListedMax = 200
+const (
+	payeesListedMax = 200
+	restMax         = 50 * time.Millisecond
+)
 
 // Payee is what a release would pay one member.
 type Payee struct {
@@ -147,11 +151,14 @@ func (w *swarms) pay(shard fsm.Group, order *ledger.ReleaseOrder) (ledger.Releas
 	progress, err := ledger.ReadRelease.Call(w.Caller, shard, &order.ID)
 	for from := progress.Next; err == nil && progress.Next != ledger.ReleaseEnd; spacer.Wait() {
 		var page ledger.ReleasablePage
+		began := time.Now()
 		page, err = w.page(shard, &order.Selection, from)
 		if from = page.Next; err == nil && (len(page.Items) > 0 || page.Next == ledger.ReleaseEnd) {
 			order.From, order.To, order.Items = progress.Next, page.Next, page.Items
 			progress, err = ledger.PayRelease.Call(w.Caller, shard, order)
 			from = progress.Next
+			// The spacer sees only this node, and every replica of the shard has just worked.
+			time.Sleep(min(time.Since(began), restMax))
 		}
 	}
 	return progress, err

@@ -115,7 +115,7 @@ const (
 	// ReleaseEnd is the place after all.
 	ReleaseEnd = ^ReleaseCursor(0)
 	// A page ends after about so many holds or members, since it becomes one command.
-	releaseHoldsMax, releaseMembersMax = 1000, 250
+	releaseHoldsMax, releaseMembersMax = 1000, 64
 )
 
 // Releasable is one member's bytes on one torrent that a selection pays.
