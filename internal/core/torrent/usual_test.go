@@ -22,6 +22,7 @@ type twinSite struct {
 	clients        []model.Announce
 	sent           []model.Announce
 	unlisted       model.UnlistingNumber
+	movingIn       bool
 	short, all     int
 }
 
@@ -81,6 +82,9 @@ func (x *twinSite) announce(c *model.Announce) {
 		c.Uploaded, c.Downloaded, c.Left = c.Uploaded+x.random.Int64N(1<<30)*x.random.Int64N(2), c.Downloaded+fetched, c.Left-fetched
 	}
 	a := *c
+	if a.Authorization.MovingIn = x.movingIn; x.random.IntN(4) == 0 {
+		a.Authorization.Unlisted = 0 // its node's copy of the directory lags
+	}
 	if x.random.IntN(10) == 0 {
 		x.upset(c, &a)
 	}
@@ -103,7 +107,7 @@ func (x *twinSite) announce(c *model.Announce) {
 
 func (x *twinSite) upset(c, a *model.Announce) {
 	by := &c.Authorization
-	switch x.random.IntN(20) {
+	switch x.random.IntN(21) {
 	case 0, 1, 2:
 		a.Event = model.EventStopped
 	case 3:
@@ -149,6 +153,10 @@ func (x *twinSite) upset(c, a *model.Announce) {
 		x.assignAudit(model.AuditPossession, c.InfoHash, c.Member)
 	case 19:
 		a.Seq = uint64(x.random.IntN(4) / 3 * len(x.sent))
+	case 20:
+		if echo := a.Echo.Bytes(); len(echo) > 5 {
+			echo[5] ^= 2 // its time is a millisecond off
+		}
 	}
 }
 
@@ -161,8 +169,10 @@ func (x *twinSite) endRound(round int) {
 	if !bytes.Equal(x.shard.Snapshot(nil), want) || !bytes.Equal(x.follower.shard.Snapshot(nil), want) {
 		x.Fatalf("the states differ after round %d", round)
 	}
-	switch x.deliver(); x.random.IntN(20) {
+	x.deliver()
+	switch x.movingIn = false; x.random.IntN(16) {
 	case 0:
+		x.movingIn = true
 		for _, r := range []*rig{x.follower, x.long, x.rig} {
 			r.nowMs = x.nowMs
 			r.restore(50, 60_000)
@@ -172,6 +182,11 @@ func (x *twinSite) endRound(round int) {
 		x.nowMs += 3 * x.policy.IntervalMs // an outage
 	case 2:
 		x.pass(3 * x.policy.IntervalMs)
+	case 3, 4:
+		percent := model.Percent(25 * x.random.IntN(5))
+		for i := range x.clients {
+			x.clients[i].Terms.DownPercent = percent
+		}
 	}
 }
 
