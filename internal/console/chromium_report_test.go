@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp"
@@ -47,11 +48,14 @@ func TestATrialsReportInChromium(t *testing.T) {
 			t.Errorf("the page has %d plots, and links: %v", plots, linked)
 		}
 	}
-	do(c, chromedp.EmulateViewport(1280, 1900))
+	do(c, chromedp.EmulateViewport(1280, 2400))
 	c.visit("sign-in-for-report", "Your staff token", chromedp.Navigate(site.URL))
 	c.visit("observing", "See what would be held", enter("#token", addStaff(t, site, "viewer")+"\r"))
 	c.visit("report", "99.00% of 100000 announces were understood", click(`a[href="/console/report"]`))
 	requirePlots(true)
+	if good := do(c, chromedp.Text(chromedp.CSS("#good-losers tbody"))); !strings.Contains(good, "good") || strings.Contains(good, "convicted") {
+		t.Errorf("the members in good standing are:\n%s", good)
+	}
 	c.visit("loser", fmt.Sprintf("<b>eve</b> #%d", loser), click("#losers td a"))
 	c.visit("upkeep", "The continuous backup at s3://bucket/site has nothing after", click(`nav a[href="/console/cluster"]`))
 

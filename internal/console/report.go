@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"html/template"
 	"io"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/console/plot"
@@ -55,8 +56,10 @@ func (p reportPage) Member(id model.MemberID, name string) reportedMember {
 	return m
 }
 
-// ListedLosers is the first of those that the plot shows.
-func (p reportPage) ListedLosers() []report.Loss { return p.Losers[:min(len(p.Losers), losersListed)] }
+// Listed returns the page with only the first of some losers, for the template "losers".
+func (p reportPage) Listed(losers []report.Loss) reportPage {
+	return reportPage{&report.Report{Losers: losers[:min(len(losers), losersListed)]}, p.Style}
+}
 
 // StagesChart shows how much of all upload each stage would withhold.
 func (p reportPage) StagesChart() *plot.Chart {
@@ -78,7 +81,8 @@ func (p reportPage) LosersChart() *plot.Chart {
 		judge.Suspect:   {Name: "suspect", Class: "held", Shape: plot.Dots},
 		judge.Convicted: {Name: "convicted", Class: "forfeited", Shape: plot.Dots},
 	}
-	for _, l := range p.Losers {
+	doubted := slices.DeleteFunc(slices.Clone(p.Losers), func(l report.Loss) bool { return l.Standing == judge.Good })
+	for _, l := range append(doubted, p.GoodLosers...) {
 		if s, member := series[l.Standing], p.Member(l.Member, l.Name); s != nil {
 			s.Points = append(s.Points, plot.Point{
 				X: float64(l.Judged), Y: 100 * float64(l.UnderConvict) / float64(l.Judged), Link: member.Link,

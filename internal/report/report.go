@@ -15,14 +15,15 @@ import (
 
 // Report is the whole answer. Amounts are bytes as announced, unless they are a Comparison's.
 type Report struct {
-	FromMs    int64     `json:"from" help:"The start of the first window with a verdict, or 0."`
-	ToMs      int64     `json:"to" help:"The time of the last verdict."`
-	Announces Announces `json:"announces"`
-	Uploaders int       `json:"uploaders" help:"The members with upload that has had its verdict."`
-	Judged    int64     `json:"judged" help:"That upload."`
-	Stages    []Stage   `json:"stages" help:"What observe, hold and convict would each have made of it."`
-	Timeline  []Moment  `json:"timeline"`
-	Losers    []Loss    `json:"losers" help:"The members from whom convict would withhold most."`
+	FromMs     int64     `json:"from" help:"The start of the first window with a verdict, or 0."`
+	ToMs       int64     `json:"to" help:"The time of the last verdict."`
+	Announces  Announces `json:"announces"`
+	Uploaders  int       `json:"uploaders" help:"The members with upload that has had its verdict."`
+	Judged     int64     `json:"judged" help:"That upload."`
+	Stages     []Stage   `json:"stages" help:"What observe, hold and convict would each have made of it."`
+	Timeline   []Moment  `json:"timeline"`
+	Losers     []Loss    `json:"losers" help:"The members from whom convict would withhold most."`
+	GoodLosers []Loss    `json:"good_losers" help:"The same among those in good standing, whom cheats would otherwise crowd out."`
 	// Comparison is nil if nobody has told the site's own totals.
 	Comparison           *Comparison `json:"comparison" help:"Null without a watching bridge."`
 	TorrentsWithoutFiles int         `json:"torrents_without_files" help:"Those that no witness can audit."`
@@ -100,8 +101,10 @@ func CountAnnounces(byCause map[string]int64) Announces {
 
 // Name fills in the members' names.
 func (r *Report) Name(nameOf func(model.MemberID) string) {
-	for i := range r.Losers {
-		r.Losers[i].Name = nameOf(r.Losers[i].Member)
+	for _, losers := range [][]Loss{r.Losers, r.GoodLosers} {
+		for i := range losers {
+			losers[i].Name = nameOf(losers[i].Member)
+		}
 	}
 	if r.Comparison != nil {
 		for i := range r.Comparison.Furthest {

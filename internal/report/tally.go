@@ -104,15 +104,19 @@ func (t *Tally) closeAll() {
 			continue
 		}
 		loss := Loss{Member: member, Upload: upload, Standing: r.convict.Standing}
-		if policy := t.Policy; loss.Standing != judge.Good {
+		if policy := t.Policy; loss.Standing == judge.Good {
+			t.report.GoodLosers = keepFirst(t.report.GoodLosers, loss, losersMax, largerLoss)
+		} else {
 			policy.Enforcement = model.EnforceConvict
 			loss.Reason = r.convict.Reason(&policy)
 		}
-		t.report.Losers = keepFirst(t.report.Losers, loss, losersMax, func(a, b Loss) int {
-			return cmp.Or(cmp.Compare(b.UnderConvict, a.UnderConvict), cmp.Compare(a.Member, b.Member))
-		})
+		t.report.Losers = keepFirst(t.report.Losers, loss, losersMax, largerLoss)
 	}
 	t.open = map[model.MemberID]*records{}
+}
+
+func largerLoss(a, b Loss) int {
+	return cmp.Or(cmp.Compare(b.UnderConvict, a.UnderConvict), cmp.Compare(a.Member, b.Member))
 }
 
 func (s *Stage) add(withheld, judged int64, standing judge.Standing) {
