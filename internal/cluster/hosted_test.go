@@ -1,13 +1,43 @@
 package cluster
 
 import (
+	"runtime"
 	"testing"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
+
+// A wrapper of the archive that hid Pause would break nothing either.
+func TestAMachinesPauseReachesItsJobsTurn(t *testing.T) {
+	var archive fsm.Archive
+	h := newHosted(func(_ fsm.Group, given fsm.Archive) fsm.StateMachine {
+		archive = fsm.RowKinds[int]{}.Guard(given)
+		return nil
+	}, fsm.Directory)
+	fsm.Pause(archive) // before it has an engine
+	queues := new(groupQueues)
+	h.history.queues = queues
+	fsm.Pause(archive) // between two jobs
+
+	// A job that is very late gets slices of 10 ms, so that a new one lasts until it is seen.
+	queues.turn, queues.pausing = yield.Turn{Work: yield.Following}, &queues.turn
+	queues.turn.Do(func() {
+		queues.turn.Due = time.Now().Add(-time.Hour)
+		for !queues.turn.Spent() {
+			runtime.Gosched()
+		}
+		for tries := 0; queues.turn.Spent(); tries++ {
+			if fsm.Pause(archive); tries == 100 {
+				t.Fatal("the job got no new slice")
+			}
+		}
+	})
+}
 
 // A wrapper that hid LazySnapshot or Preview would break nothing, and only make its shard slow.
 func TestHostingHidesNothingOfATorrentShard(t *testing.T) {

@@ -200,7 +200,7 @@ const packedPriorBytes = 16
 
 // score returns the findings of all the windows in a reply to Sealed that it can score.
 func (f *Finalizer) score(reply []byte, work *workspace, failed *unscored) (chunks torrent.Chunks, _ error) {
-	sealed, err := torrent.Sealed.Decode(reply)
+	sealed, err := f.decodeSealed(reply)
 	if err != nil {
 		return nil, err
 	}
@@ -219,6 +219,22 @@ func (f *Finalizer) score(reply []byte, work *workspace, failed *unscored) (chun
 		chunks = work.chunker.Append(chunks, in, &result)
 	}
 	return chunks, nil
+}
+
+// decodeSealed is Sealed.Decode with a pause before each window, since a page takes several milliseconds.
+func (f *Finalizer) decodeSealed(reply []byte) (sealed []evidence.Inputs, _ error) {
+	reply, err := fsm.OpenReply(reply)
+	if err != nil {
+		return nil, err
+	}
+	decoder := codec.Decoder(reply)
+	codec.SliceOf(&decoder, &sealed, func(c *codec.Coder, in *evidence.Inputs) {
+		if f.Pause != nil {
+			f.Pause()
+		}
+		in.Code(c)
+	})
+	return sealed, decoder.Finish()
 }
 
 // workspace is the memory in which one Run scores.
