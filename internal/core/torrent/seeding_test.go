@@ -104,24 +104,22 @@ func TestSeedingTimeIsReportedForAllOfAMembersClientsAtOnce(t *testing.T) {
 
 func TestSeedingTimeReachesTheLedgerInStretchesThatGrow(t *testing.T) {
 	const intervals = 2000
-	for level, most := range map[model.Level]struct{ youngWaiting, stretches int64 }{model.Level5: {2, 120}, model.Level6: {11, 80}} {
-		r, a := newRigAt(t, level, usualIntervalMs), seeder(1, 1)
+	r, a := newRig(t, usualIntervalMs), seeder(1, 1)
+	r.mustAnnounce(a)
+	a.Event = model.EventNone
+	var stretches, sentMs int64
+	for age := int64(1); age <= intervals; age++ {
+		r.pass(usualIntervalMs)
 		r.mustAnnounce(a)
-		a.Event = model.EventNone
-		var stretches, sentMs int64
-		for age := int64(1); age <= intervals; age++ {
-			r.pass(usualIntervalMs)
-			r.mustAnnounce(a)
-			if ms := r.seededMs(); ms > 0 {
-				stretches, sentMs = stretches+1, sentMs+ms
-			}
-			if waiting := age - sentMs/usualIntervalMs; waiting > min(max(2, min(age/2, most.youngWaiting), age/24), 47) {
-				t.Fatalf("level %d: after %d intervals, %d have yet to reach the ledger", level, age, waiting)
-			}
+		if ms := r.seededMs(); ms > 0 {
+			stretches, sentMs = stretches+1, sentMs+ms
 		}
-		if stretches > most.stretches {
-			t.Errorf("level %d: the ledger has %d stretches", level, stretches)
+		if waiting := age - sentMs/usualIntervalMs; waiting > min(max(2, age/24), 47) {
+			t.Fatalf("after %d intervals, %d have yet to reach the ledger", age, waiting)
 		}
+	}
+	if stretches > 120 {
+		t.Errorf("the ledger has %d stretches", stretches)
 	}
 }
 

@@ -28,19 +28,12 @@ const (
 	seedingFlushHalfIntervalsMin = 5
 	seedingFlushOneIn            = 24
 	seedingFlushIntervals        = 48
-	// From level 6 a young run doubles its stretches up to twelve intervals. Both figures allow for announces that come a little early.
-	// Time that is reported when a peer leaves cannot be audited, so longer ones would cost honest members: see journal/after-the-announce.md.
-	seedingDoubledPercent          = 45
-	seedingFlushHalfIntervalsYoung = 23
 )
 
 // SeedingIsDue reports whether the time that p has gathered goes to the ledger now.
 func (s *Registry) SeedingIsDue(p *swarms.Peer) bool {
 	ageMs := s.Clock.NowMs - 1000*int64(p.Activity.StartedAtSec)
 	dueMs := max(seedingFlushHalfIntervalsMin*s.Policy.IntervalMs/2, ageMs/seedingFlushOneIn)
-	if s.Policy.Follows(model.LongerStretches) {
-		dueMs = max(dueMs, min(ageMs*seedingDoubledPercent/100, seedingFlushHalfIntervalsYoung*s.Policy.IntervalMs/2))
-	}
 	return int64(p.SeededMs) >= min(dueMs, seedingFlushIntervals*s.Policy.IntervalMs, model.DayMs) || p.SeededMs > 0 && p.Role != swarms.RoleSeeder
 }
 
