@@ -135,6 +135,13 @@ func (t *accounts) at(r *row) Account {
 	return t.decoded
 }
 
+// encodingAt returns what Account.Code makes of a row's account. It lasts until the next put.
+func (t *accounts) encodingAt(r *row) []byte {
+	t.totalsAt(r, &t.decoded, true)
+	encoded := t.encoded.Get(r.encoded)
+	return encoded[:len(encoded)-len(t.decoded.latest)]
+}
+
 // load is get without the copy. It reports whether the member has a row.
 func (t *accounts) load(member model.MemberID, account *Account) bool {
 	r := t.find(member)

@@ -188,6 +188,22 @@ type FeedPage struct {
 // Code implements codec.Value.
 func (p *FeedPage) Code(c *codec.Coder) {
 	codec.Slice(c, &p.Accounts)
+	p.codeEvents(c)
+}
+
+// encodedFeed encodes like a FeedPage, from the accounts' own bytes.
+type encodedFeed struct {
+	FeedPage
+	accounts encodedList
+}
+
+func (p *encodedFeed) Code(c *codec.Coder) {
+	p.accounts.Code(c)
+	p.codeEvents(c)
+}
+
+// codeEvents codes all that follows the accounts.
+func (p *FeedPage) codeEvents(c *codec.Coder) {
 	codec.Slice(c, &p.Activity)
 	codec.Slice(c, &p.Outages)
 	p.Next.Code(c)
@@ -196,10 +212,14 @@ func (p *FeedPage) Code(c *codec.Coder) {
 	codeSiteIDs(c, p.Activity)
 }
 
+const feedCode = 8
+
 // ReadFeed returns the changes after a cursor.
-var ReadFeed = fsm.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) {
+var ReadFeed = fsm.Query[*Shard, FeedCursor, FeedPage](feedCode, nil)
+
+var readFeed = fsm.Query(feedCode, func(s *Shard, after *FeedCursor) (encodedFeed, error) {
 	head := s.feed.position
-	page := FeedPage{Next: FeedCursor{head, head}, Gap: s.hasGap(s.feed.events, after.Events, s.feed.trimmed)}
+	page := encodedFeed{FeedPage: FeedPage{Next: FeedCursor{head, head}, Gap: s.hasGap(s.feed.events, after.Events, s.feed.trimmed)}}
 	changes := s.accounts.changes
 	first, _ := slices.BinarySearchFunc(changes, min(after.Accounts, head)+1, func(c rowChange, position uint64) int {
 		return cmp.Compare(c.position, position)
@@ -208,8 +228,9 @@ var ReadFeed = fsm.Query(8, func(s *Shard, after *FeedCursor) (FeedPage, error) 
 		if s.accounts.stale(change) {
 			continue
 		}
-		page.Accounts = append(page.Accounts, s.accounts.at(&s.accounts.rows[change.row]))
-		if len(page.Accounts) == PageRowsMax {
+		fsm.Pause(s.archive)
+		codec.Fixed(&page.accounts.items, s.accounts.encodingAt(&s.accounts.rows[change.row]))
+		if page.accounts.count++; page.accounts.count == PageRowsMax {
 			page.Next.Accounts, page.More = change.position, true
 			break
 		}

@@ -61,23 +61,51 @@ func (p *HistoryPage) Code(c *codec.Coder) {
 // pageHoldsMax ends a page of many members early, at a few megabytes. One member has at most one opening.
 const pageHoldsMax = 100_000
 
+const historyCode = 5
+
 // History pages through recorded steps, by member and then oldest first.
-var History = fsm.Query(5, func(s *Shard, r *HistoryRequest) (HistoryPage, error) {
-	var page HistoryPage
+var History = fsm.Query[*Shard, HistoryRequest, HistoryPage](historyCode, nil)
+
+// encodedList encodes like a list of so many items, and cannot be decoded. A page of steps or accounts takes over a megabyte when decoded.
+type encodedList struct {
+	count int
+	items codec.Coder
+}
+
+func (l *encodedList) Code(c *codec.Coder) {
+	codec.Len(c, l.count)
+	codec.Fixed(c, l.items.Buffer())
+}
+
+// encodedHistory encodes like a HistoryPage.
+type encodedHistory struct {
+	steps    encodedList
+	policies []model.Policy
+}
+
+func (p *encodedHistory) Code(c *codec.Coder) {
+	p.steps.Code(c)
+	codec.Slice(c, &p.policies)
+}
+
+var readHistory = fsm.Query(historyCode, func(s *Shard, r *HistoryRequest) (encodedHistory, error) {
+	var page encodedHistory
 	var revisions []uint64
 	var holds int
 	err := s.scanHistory(r, func(step *StoredStep) bool {
-		page.Steps = append(page.Steps, *step)
+		fsm.Pause(s.archive)
+		step.Code(&page.steps.items)
+		page.steps.count++
 		revisions = append(revisions, step.PolicyRevision&^unpermittedRevision)
 		if step.opening != nil {
 			holds += step.opening.count()
 		}
-		return len(page.Steps) < pageSize(r.Limit) && (!r.Onward || holds < pageHoldsMax)
+		return page.steps.count < pageSize(r.Limit) && (!r.Onward || holds < pageHoldsMax)
 	})
 	slices.Sort(revisions)
 	for _, revision := range slices.Compact(revisions) {
 		if policy := policyAt(s.policies, revision); policy != nil {
-			page.Policies = append(page.Policies, *policy)
+			page.policies = append(page.policies, *policy)
 		}
 	}
 	return page, err

@@ -120,7 +120,7 @@ var operations = fsm.NewTable[*Shard](
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
-	Priors, GetMember, ListMembers, History, Timeline, Snatches, ReadFeed, ReadStats, PreviewVoid, chores,
+	Priors, GetMember, ListMembers, readHistory, Timeline, Snatches, readFeed, ReadStats, PreviewVoid, chores,
 	Snatchers, Stretches, ReadTransfers, CountConvictions, NumberTrials, AuditTargets, listCircles, readDownloads,
 	ReadPairs, ListPairs, WriteSubtotals, ReadCursors, readFreeRows, loadFreeRows,
 )
