@@ -28,6 +28,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [Go's monitor thread, and other wake-ups](monitor-thread.md)
 - [What an announce costs after replication](cost-after-replication.md)
+- [What an announce costs after it is acknowledged](after-the-announce.md)
 - [The way of an announce at level 4](way-of-an-announce.md)
 - [The parts of a shard and of a buffer](parts-of-a-shard.md)
 - [A storm on two cores](storm.md)
