@@ -31,10 +31,11 @@ A replica votes and acknowledges without its state machine, so its load can wait
 - While no node is in service, each first loads the shards that it will lead, which are a third of them.
 - A node is first ready only when every shard's leader has applied its log. A leader that lags later takes no node out of service, or an overload would take all.
 
-Shards already loaded and replayed side by side, one for each core.
+Shards already loaded and replayed side by side, one for each core. A node that leads torrent shards now gives its followers' loads half of its cores, which was not timed.
 
 Three nodes of two cores with 1.5 million peers were killed and started, on a shared machine, twice for each build in turn. Before, one was ready after 1.4 and 1.2 s, and every shard answered after 2.3 and 1.9 s.
-Now those take 2.3 and 2.2 s, and 2.2 s twice. So readiness is true, and at that size the order of the loads gains nothing.
+Now those take 2.3 and 2.2 s, and 2.2 s twice. With 2 million peers on nodes of one core, every shard answered after 3.2 and 2.4 s before, and after 3.3 and 2.0 s now, when the first node is also ready.
+So readiness is true, and at these sizes the order of the loads shows no gain. It is kept for the full size, where loading took most of 40 s, and where it has not been run.
 
 ## A power cut under load
 

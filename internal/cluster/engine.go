@@ -48,7 +48,8 @@ type engine struct {
 	ready, inService atomic.Bool
 	diskFull         atomic.Bool
 	// restores has a place for each core. More at once would only add memory.
-	restores *semaphore.Weighted
+	restores      *semaphore.Weighted
+	restorePlaces int64
 	// captures has one for every four cores. A backup asks for several groups' states at once.
 	captures *semaphore.Weighted
 
@@ -65,7 +66,8 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e := &engine{node: n, logger: n.dir.Logger, store: store, started: time.Now(), driver: driver{timer: time.NewTimer(0)}}
 	e.inbox = inbox{wake: make(chan struct{}, 1), turns: func() { e.runTurns(guestTurnsMax) }, held: true} // by the loop, once there is a Host
 	e.ctx, e.stop = context.WithCancelCause(context.Background())
-	e.restores = semaphore.NewWeighted(int64(runtime.GOMAXPROCS(0)))
+	e.restorePlaces = int64(runtime.GOMAXPROCS(0))
+	e.restores = semaphore.NewWeighted(e.restorePlaces)
 	e.captures = semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/4)))
 	if err := store.RaiseLevel(max(model.LevelMin, cmp.Or(n.config.FoundingLevel, model.LevelMax))); err != nil {
 		e.stop(err)

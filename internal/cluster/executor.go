@@ -44,7 +44,7 @@ type groupQueues struct {
 	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
 	leads     atomic.Bool
 	awaited   atomic.Int32 // how many of the jobs are not at low priority
-	restoring bool         // the running job holds one of engine.restores
+	restoring int64        // how many places of engine.restores the running job holds
 }
 
 func (e *engine) startGroups() error {
@@ -105,9 +105,9 @@ func (e *engine) runJob(queues *groupQueues, j job) {
 	queues.pausing = nil
 	queues.running.Unlock()
 	queues.archive.Commit()
-	if queues.restoring {
-		queues.restoring = false
-		e.restores.Release(1)
+	if queues.restoring > 0 {
+		e.restores.Release(queues.restoring)
+		queues.restoring = 0
 	}
 	if !j.lowPriority {
 		queues.awaited.Add(-1)

@@ -1,7 +1,7 @@
 // Package cluster runs replicated state machines on real disks, sockets and clocks.
 //
-// Every decision is made by a replica.Host, which is deterministic and lives on
-// one goroutine. This package is what surrounds it:
+// Every decision is made by a replica.Host, which is deterministic and takes one turn at a
+// time, mostly on the goroutine that has brought it an event. This package is what surrounds it:
 //
 //	Submit, Query ─▶ inbox ─▶ Host ─▶ log writer ─▶ one sync for all groups
 //	links ───────────▲  ▲      ├────▶ links, flushed once a turn

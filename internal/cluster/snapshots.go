@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"math"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -78,11 +79,12 @@ func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) err
 	if wait := time.Until(s.node.leasesEnd); group == fsm.Directory && wait > 0 && !sleep.For(s.ctx, wait) {
 		return errStopped
 	}
-	if queues := s.groups[group]; !queues.restoring {
-		if err := s.restores.Acquire(s.ctx, 1); err != nil {
+	if queues := s.groups[group]; queues.restoring == 0 {
+		places := s.placesToRestore(group)
+		if err := s.restores.Acquire(s.ctx, places); err != nil {
 			return err
 		}
-		queues.restoring = true
+		queues.restoring = places
 	}
 	data, err := s.store.LoadSnapshot(group, index)
 	if errors.Is(err, disk.ErrDamaged) {
@@ -97,6 +99,15 @@ func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) err
 	}
 	s.check(group, err) // such as a newer format, which is no reason to give the replica up
 	return err
+}
+
+// placesToRestore keeps followers' loads to half the cores of a node that leads torrent shards, whose announces need the rest.
+func (s *snapshots) placesToRestore(group fsm.Group) int64 {
+	leads := func(group fsm.Group) bool { return s.groups[group].leads.Load() }
+	if leads(group) || !slices.ContainsFunc(s.node.Layout().TorrentGroups(), leads) {
+		return 1
+	}
+	return min(2, s.restorePlaces)
 }
 
 func (s *snapshots) Prune(group fsm.Group, index uint64) {

@@ -7,7 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// All are chosen; journal/one-beat.md has the measurements.
+// All are chosen; journal/one-beat.md and journal/beat-by-need.md have the measurements.
 const (
 	// stepsPerBeat sets how long one step waits for a peer, unless the link needs longer.
 	stepsPerBeat = 4

@@ -10,9 +10,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Env is everything outside a Host. The Host calls it from its own goroutine,
+// Env is everything outside a Host. The Host calls it during its turns,
 // unless a method says otherwise, and no such call may block. Every done
-// callback must be run later, on the Host's goroutine, between Begin and Flush.
+// callback must be run in a later turn, between Begin and Flush.
 //
 // A failed write is not reported to the Host. The node stops instead, and never
 // runs that write's callback.
@@ -97,7 +97,7 @@ type RestartMarker interface {
 // LowPriorityMax ends well before a replica would count as lagging.
 const LowPriorityMax = markInterval * 3 / 5
 
-// Executor runs work off the Host's goroutine.
+// Executor runs work outside the Host's turns.
 type Executor interface {
 	// Run calls work after all earlier work of that group, and then done, in the
 	// same order. Groups do not wait for each other. The Host bounds the queue.

@@ -24,7 +24,7 @@ const (
 )
 
 // Host runs a node's replicas and routes its requests. All its methods must be
-// called from one goroutine.
+// called by one goroutine at a time.
 type Host struct {
 	config Config
 	env    Env
