@@ -78,20 +78,50 @@ func (p *Page) PutInt(at uint, x int64) (next uint) {
 	return at + n
 }
 
-// Unusual reads an amount whose bit says, under SetSparse, that it is not as usual.
-func (p *Page) Unusual(at uint, usual int64) (amount int64, next uint) {
-	distance, next := p.Int(at)
-	return amountAt(distance, usual), next
+// Masks follows the masks of SetSparse through a Page. The zero value comes before the first.
+type Masks struct{ at, left uint }
+
+// Near reads what the function Near wrote under SetSparse.
+func (p *Page) Near(m *Masks, at uint, usual int64) (amount int64, next uint) {
+	if m.left == 0 {
+		m.at, m.left, at = at, 8, at+1
+	}
+	if m.left--; p.Byte(m.at)>>(m.left%8)&1 == 0 {
+		return usual, at
+	}
+	word := binary.LittleEndian.Uint64(p[at%PageBytes:])
+	ends := ^word & continuations
+	last := uint(bits.TrailingZeros64(ends))
+	return amountAt(unzigzag(packSevens(word&(ends^(ends-1)))), usual), at + 1 + last>>3 + last>>6*PageBytes
 }
 
-// PutNear writes an amount as Near does under SetSparse. It sets a bit of the mask at maskAt if the amount is not as usual.
-func (p *Page) PutNear(at, maskAt uint, bit byte, amount, usual int64) (next uint) {
-	if amount == usual {
+// Usual passes over up to eight amounts in a row. If one is not as usual, that leads to a position past every encoding.
+func (p *Page) Usual(m *Masks, at, amounts uint) (next uint) {
+	set := uint(p.Byte(m.at)) & (1<<(m.left%8) - 1)
+	if m.left < amounts {
+		set, m.at, m.left, at = set<<8|uint(p.Byte(at)), at, m.left+8, at+1
+	}
+	m.left -= amounts
+	return at + set>>(m.left%8)*PageBytes
+}
+
+// PutNear writes what Near reads.
+func (p *Page) PutNear(m *Masks, at uint, amount, usual int64) (next uint) {
+	if at = p.PutUsual(m, at, 1); amount == usual {
 		return at
 	}
-	p[maskAt%PageBytes] |= bit
+	p[m.at%PageBytes] |= 1 << (m.left % 8)
 	distance := zigzag(distanceOf(amount, usual))
 	n := varintBytes(distance)
 	binary.LittleEndian.PutUint64(p[at%PageBytes:], spreadSevens(distance, n))
 	return at + n
+}
+
+// PutUsual writes what Usual reads.
+func (p *Page) PutUsual(m *Masks, at, amounts uint) (next uint) {
+	if m.left < amounts {
+		p[at%PageBytes], m.at, m.left, at = 0, at, m.left+8, at+1
+	}
+	m.left -= amounts
+	return at
 }

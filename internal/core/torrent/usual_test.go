@@ -14,7 +14,7 @@ import (
 
 var usualSeeds = flag.Uint64("usual-seeds", 12, "how many sites TestTheShortPathEqualsTheLongWay plays")
 
-// twinSite plays one log on three shards. The rig's leads, another follows, and the third leads but never takes the short path.
+// twinSite plays one log on three shards. The rig's leads, another follows, and the third leads but never takes the short path or packs a swarm.
 type twinSite struct {
 	*rig
 	follower, long *rig
@@ -34,7 +34,7 @@ func newTwinSite(t *testing.T, seed uint64) *twinSite {
 		*r = &rig{TB: t, policy: policy, nowMs: epochMs}
 		(*r).shard = torrent.New(group, layout, policy, &(*r).archive)
 	}
-	x.long.shard.NeverShort()
+	x.keepPlain()
 	x.record = func(atMs int64, command []byte) {
 		if x.follower.shard.Apply(fsm.Stamp{AtMs: atMs}, command, false); command[0] != torrent.AppendAnnounce(nil, new(model.Announce))[0] {
 			x.long.shard.Apply(fsm.Stamp{AtMs: atMs}, command, false)
@@ -50,7 +50,7 @@ func newTwinSite(t *testing.T, seed uint64) *twinSite {
 		if storm || x.random.IntN(3) == 0 {
 			a.InfoHash, a.Left = hashOf(1), 1+x.random.Int64N(terms.Size)
 		}
-		copy(a.PeerID[:], []string{"-qB4520-", "-qB4520-", "-lt0D80-", "A2-1-36-", "-TR4050-", "-UT3550-"}[x.random.IntN(6)])
+		copy(a.PeerID[:], []string{"-qB4520-", "-qB4520-", "-lt0D80-", "A2-1-36-", "-TR3000-", "-TR4050-", "-UT3550-"}[x.random.IntN(7)])
 		a.PeerID[19], a.URL, a.Key = byte(i), 7, uint64(2*i+1)
 		a.Authorization = model.Authorization{Passkey: 10, SiteID: 1, Private: true}
 		if x.random.IntN(8) == 0 {
@@ -59,6 +59,11 @@ func newTwinSite(t *testing.T, seed uint64) *twinSite {
 		x.clients = append(x.clients, *a)
 	}
 	return x
+}
+
+func (x *twinSite) keepPlain() {
+	x.long.shard.NeverShort()
+	x.long.shard.NeverPack()
 }
 
 // send returns the reply, which must be the same by either way.
@@ -107,7 +112,7 @@ func (x *twinSite) announce(c *model.Announce) {
 
 func (x *twinSite) upset(c, a *model.Announce) {
 	by := &c.Authorization
-	switch x.random.IntN(21) {
+	switch x.random.IntN(22) {
 	case 0, 1, 2:
 		a.Event = model.EventStopped
 	case 3:
@@ -157,6 +162,8 @@ func (x *twinSite) upset(c, a *model.Announce) {
 		if echo := a.Echo.Bytes(); len(echo) > 5 {
 			echo[5] ^= 2 // its time is a millisecond off
 		}
+	case 21:
+		c.PeerID[17]++ // as Transmission does every few hours
 	}
 }
 
@@ -174,10 +181,10 @@ func (x *twinSite) endRound(round int) {
 	case 0:
 		x.movingIn = true
 		for _, r := range []*rig{x.follower, x.long, x.rig} {
-			r.nowMs = x.nowMs
+			r.nowMs, r.policy = x.nowMs, x.policy
 			r.restore(50, 60_000)
 		}
-		x.long.shard.NeverShort()
+		x.keepPlain()
 	case 1:
 		x.nowMs += 3 * x.policy.IntervalMs // an outage
 	case 2:
@@ -236,7 +243,7 @@ func TestAKnownPeersAnnounceAllocatesNothing(t *testing.T) {
 			}
 			commands = commands[4:]
 		})
-		if usual := shape.client == "-qB4520-"; allocations > 0 || usual && short != shape.peers {
+		if usual := shape.client != "-UT3550-"; allocations > 0 || usual && short != shape.peers {
 			t.Errorf("%s: four announces allocate %v times, and %d of %d take the short path", shape.name, allocations, short, shape.peers)
 		}
 	}

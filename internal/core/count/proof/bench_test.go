@@ -17,6 +17,7 @@ func BenchmarkAnnounce(b *testing.B) {
 	}{
 		{name: "idle chain", prefix: "-qB4520-", short: true},
 		{name: "busy chain", prefix: "-qB4520-", rise: 50 << 20, short: true},
+		{name: "idle Transmission's chain", prefix: "-TR4060-", short: true},
 		{name: "idle", prefix: "-qB4520-"},
 		{name: "busy", prefix: "-qB4520-", rise: 50 << 20},
 		{name: "resumed", prefix: "-qB4520-", rise: 50 << 20, paused: true},

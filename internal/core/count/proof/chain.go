@@ -8,8 +8,8 @@ import (
 // Chain is the short path of a Record. It counts the usual announce straight from the record's bytes, and gives the very
 // bytes and receipt that Decode, Observe and Append would. TestAChainEqualsItsRecord checks that.
 //
-// The usual announce has no event, comes from a measured client with one counter, and echoes the last reply. All the
-// record's facts are links of one chain of tracker ids, from one endpoint and URL, in one run that began at the
+// The usual announce has no event, comes from a measured client, and echoes the last reply. All the record's
+// facts are links of one chain of tracker ids, from one endpoint, URL and peer id, in one run that began at the
 // record's origin. By the axiom Echo the announce then follows them all, and its total is its own counter.
 // So its Outcome is Newest, has the counter's rise, and has nothing pending.
 //
@@ -23,15 +23,16 @@ type Chain struct {
 	name          [nameBytes]byte
 	line          int64
 	home, url     uint16
+	id            uint32 // only Transmission's facts have one
 	echoedMs      int64
 	stampMs       int64
 	nowMs, waitMs int64
 	// links are the facts, newest first. The first is left free for the announce's.
 	links [1 + factsMax]link
 	count int
-	// Of the bytes in stored, those from hearingAt to factsAt never change, and the rest do only with the reading.
-	hearingAt, factsMaskAt, factsAt, end uint
-	stored, work                         codec.Page
+	// Of the bytes in stored, the name and the flags before headAt never change, and nor does the hearing. The facts do only with the reading.
+	headAt, endsAt, hearingAt, factsAt, end uint
+	stored, work                            codec.Page
 }
 
 // link is a fact whose total is its counter.
@@ -39,6 +40,7 @@ type link struct {
 	atMs, echoMs int64
 	counter      Pair
 	left         int64
+	flags        byte
 }
 
 // chainedMax keeps every number and every distance within a codec.Page.
@@ -48,7 +50,16 @@ const chainedMax = codec.PageIntMax >> (mintedBits + 1)
 func (c *Chain) Admits(record []byte, a *model.Announce, nowMs int64) bool {
 	routine := a.Event == model.EventNone && a.Seq == 0 && a.Ticket.Empty() && a.TrackerID.Chain == 0 && !a.CountOnly && !a.OldPasskey && !a.Unread
 	habit, waitMs := habitOf(&a.PeerID)
-	if !routine || habit != plain || a.Echo.Empty() || uint64(a.Uploaded|a.Downloaded|a.Left|nowMs) >= chainedMax || !c.read(record) {
+	if !routine || habit == unmeasured || a.Echo.Empty() || uint64(a.Uploaded|a.Downloaded|a.Left|(nowMs-1)) >= chainedMax {
+		return false
+	}
+	flags := byte(flagEchoed)
+	if c.id = 0; habit == tiered {
+		if c.id = hashID(&a.PeerID); drawsIDs(&a.PeerID) && a.Uploaded|a.Downloaded == 0 {
+			flags |= flagUnstopped
+		}
+	}
+	if habit == tiered && a.Corrupt > 0 || !c.read(record) {
 		return false
 	}
 	echoMs := c.readEcho(&a.Echo)
@@ -58,7 +69,7 @@ func (c *Chain) Admits(record []byte, a *model.Announce, nowMs int64) bool {
 		return false
 	}
 	c.nowMs, c.waitMs, c.echoedMs, c.stampMs = nowMs, waitMs, echoMs, max(nowMs, c.stampMs+1, echoMs+1)
-	c.links[0] = link{c.stampMs, echoMs, Pair{a.Uploaded, a.Downloaded}, a.Left}
+	c.links[0] = link{c.stampMs, echoMs, Pair{a.Uploaded, a.Downloaded}, a.Left, flags}
 	c.ReadAfterMs, c.After = min(echoMs, nowMs), Reading{Uploaded: a.Uploaded, Downloaded: a.Downloaded, Left: a.Left, ChangedAtMs: c.Before.ChangedAtMs}
 	if c.After != c.Before {
 		c.After.ChangedAtMs = nowMs

@@ -1,158 +1,141 @@
 package proof
 
-import "github.com/lanternhold/lanternhold/internal/core/model"
+import (
+	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/model"
+)
 
 // This file reads and writes the bytes of Record.Code and fact.code under codec.SetSparse, in the one shape that a Chain has.
-// A record's head takes one mask, and its hearing three bits of the next. A fact with an echo takes eight bits, so each
-// has the rest of one mask and three bits of another. Only the oldest may lack an echo.
 
 // The flags that a Chain's record has, and those that it may have.
 const (
 	flagEchoes, flagFollows         = 1 << 3, 1 << 4
 	flagSees, flagBare, flagIgnores = 1 << 2, 1 << 4, 1 << 5
-	flagEchoed                      = 1 << 2 // of a fact
+	// Transmission's has ends too, which takes its flags to a further byte.
+	flagTiered  = 1 << 7
+	flagStarted = 1 << 5 // of those ends
+	// These are a fact's, and flagOpened is among the further ones of Transmission's.
+	flagEchoed, flagUnstopped, flagOpened = 1 << 2, 1 << 5, 1 << 0
 )
-
-// The bits of the head's mask. Those between say that the total is not the counter.
-const (
-	headUp, headDown, headChanged, headEchoed, headStamp = 1 << 7, 1 << 6, 1 << 5, 1 << 4, 1 << 0
-
-	headBits = headUp | headDown | headChanged | headEchoed | headStamp
-)
-
-// The bits of the further masks. The top three are the hearing's in the first, and the fact's before in the others.
-const (
-	hearingIdled = 1 << 5
-	linkLeft     = 1 << 5
-
-	linkAt, linkLine, linkEcho, linkUp, linkDown = 1 << 4, 1 << 3, 1 << 2, 1 << 1, 1 << 0
-	// A fact without an echo has its total's bits one higher. It leaves the last bit and the next mask's first to its counter.
-	linkBits = linkAt | linkLine | linkEcho | linkUp | linkDown
-)
-
-// headAt is the position of the head's mask, which follows the name and two bytes of flags.
-const headAt = 6
 
 // read reports whether an encoded record has the shape of a Chain.
 func (c *Chain) read(record []byte) bool {
-	p := &c.stored
-	if len(record) <= headAt || record[4]&^flagFollows != flagEchoes || record[5]&^(flagBare|flagIgnores) != flagSees {
+	const flagsAt = nameBytes
+	p, at, flags := &c.stored, uint(flagsAt+2), byte(flagSees)
+	if c.id != 0 {
+		at, flags = at+1, flags|flagTiered
+	}
+	if len(record) <= int(at) || record[flagsAt]&^flagFollows != flagEchoes || record[flagsAt+1]&^(flagBare|flagIgnores) != flags {
 		return false
 	}
-	mask, at := record[headAt], uint(headAt+1)
-	if mask&^headBits != 0 || !p.Load(record) {
+	if c.headAt = at; c.id != 0 && record[flagsAt+2] != 1 || !p.Load(record) {
 		return false
 	}
-	var paid Pair
-	if mask&headUp != 0 {
-		paid.Up, at = p.Int(at)
-	}
-	if mask&headDown != 0 {
-		paid.Down, at = p.Int(at)
-	}
+	var m codec.Masks
+	up, at := p.Near(&m, at, 0)
+	down, at := p.Near(&m, at, 0)
 	currentMs, at := p.Int(at)
-	changedAtMs, echoedMs, stampMs := currentMs, currentMs, currentMs
-	if mask&headChanged != 0 {
-		changedAtMs, at = p.Unusual(at, currentMs)
-	}
-	if mask&headEchoed != 0 {
-		echoedMs, at = p.Unusual(at, currentMs)
-	}
-	left, at := p.Int(at)
+	changedAtMs, at := p.Near(&m, at, currentMs)
+	c.echoedMs, at = p.Near(&m, at, currentMs)
+	left, at := p.Int(p.Usual(&m, at, 3)) // the run began at the origin, and the counter is the total
 	home, at := p.Uint(at)
-	if mask&headStamp != 0 {
-		stampMs, at = p.Unusual(at, currentMs)
+	c.stampMs, at = p.Near(&m, at, currentMs)
+	c.name, c.Before = [nameBytes]byte(record), Reading{Uploaded: up, Downloaded: down, Left: left, ChangedAtMs: changedAtMs}
+	c.home, c.endsAt, c.end = uint16(home), at, uint(len(record))
+	if c.id != 0 {
+		if at++; p.Byte(c.endsAt) != flagStarted {
+			return false
+		}
 	}
-	c.name, c.Before = [nameBytes]byte(record), Reading{Uploaded: paid.Up, Downloaded: paid.Down, Left: left, ChangedAtMs: changedAtMs}
-	c.home, c.echoedMs, c.stampMs, c.end = uint16(home), echoedMs, stampMs, uint(len(record))
-	inRange := uint64(paid.Up|paid.Down|left|(changedAtMs-1)|echoedMs|stampMs) < chainedMax && home>>16 == 0 && c.name != [nameBytes]byte{}
-	return inRange && c.readHearing(at) && c.readLinks()
+	inRange := uint64(up|down|left|(changedAtMs-1)|c.echoedMs|c.stampMs) < chainedMax && home>>16 == 0 && c.name != [nameBytes]byte{}
+	return inRange && c.readHearing(&m, at) && c.readLinks(&m)
 }
 
 // readHearing passes over a hearing that an echo leaves as it is.
-func (c *Chain) readHearing(at uint) bool {
+func (c *Chain) readHearing(m *codec.Masks, at uint) bool {
 	const printBytes = printBytesMax - 1
 	p := &c.stored
-	flags, mask, seen := p.Byte(at), p.Byte(at+1), p.Byte(at+2)
-	c.hearingAt, c.factsMaskAt, at = at, at+1, at+3+uint(seen)
-	rest := p.Bytes(at)
-	unanswered, idled, watched, idledMs, count := rest[0], rest[1], rest[2], rest[3], rest[4]
-	c.factsAt, c.count = at+4, int(count)
-	settled := flags|idled|idledMs == 0 && mask&^linkBits == hearingIdled && unanswered|watched < 0x80
-	return settled && seen > 0 && seen <= printBytes*echoersSeenMax && seen%printBytes == 0 && count-1 < factsMax
+	flags, seenAt := p.Byte(at), p.Usual(m, at+1, 2)
+	seen := p.Byte(seenAt)
+	c.hearingAt, at = at, seenAt+1+uint(seen)
+	unanswered, idled, watched := p.Byte(at), p.Byte(at+1), p.Byte(at+2)
+	idledMs, at := p.Near(m, at+3, 1<<62)
+	c.factsAt, c.count = at, int(p.Byte(at))
+	settled := flags|idled == 0 && idledMs == 0 && unanswered|watched < 0x80
+	return settled && seen > 0 && seen <= printBytes*echoersSeenMax && seen%printBytes == 0 && c.count > 0 && c.count <= factsMax
 }
 
-func (c *Chain) readLinks() bool {
-	p, at := &c.stored, c.factsAt+1
-	mask, links := p.Byte(c.factsMaskAt), c.links[1:1+c.count]
-	l := link{atMs: c.Before.ChangedAtMs, counter: c.Before.counter(), left: c.Before.Left}
+func (c *Chain) readLinks(m *codec.Masks) bool {
+	p, at, links := &c.stored, c.factsAt+1, c.links[1:1+c.count]
+	newer := &link{atMs: c.Before.ChangedAtMs, counter: c.Before.counter(), left: c.Before.Left}
 	for i := range links {
-		flags, newer := p.Byte(at), l
-		if at++; mask&linkAt != 0 {
-			l.atMs, at = p.Unusual(at, l.atMs)
-		}
-		if i == 0 {
-			if c.line = l.atMs << mintedBits; mask&linkLine != 0 {
-				c.line, at = p.Unusual(at, c.line)
-			}
-		} else if mask&linkLine != 0 || l.atMs >= newer.atMs {
+		l := &links[i]
+		l.flags, l.echoMs = p.Byte(at), 0
+		if l.atMs, at = p.Near(m, at+1, newer.atMs); i == 0 {
+			c.line, at = p.Near(m, at, l.atMs<<mintedBits)
+		} else if at = p.Usual(m, at, 1); l.atMs >= newer.atMs {
 			return false
 		}
-		// later is the bit that left has in the next mask, and all that this may have above the next fact's.
-		later := byte(linkLeft)
-		switch {
-		case flags == flagEchoed && mask&linkEcho != 0:
-			if l.echoMs, at = p.Unusual(at, l.atMs); l.echoMs <= 0 || l.echoMs >= l.atMs {
+		if l.flags&flagEchoed != 0 {
+			if l.echoMs, at = p.Near(m, at, l.atMs); l.echoMs <= 0 || l.echoMs >= l.atMs {
 				return false
 			}
-		case flags == 0 && i == len(links)-1 && mask&linkDown == 0:
-			l.echoMs, mask, later = 0, mask>>1, linkLeft<<1
-		default:
-			return false
 		}
-		if mask&linkUp != 0 {
-			l.counter.Up, at = p.Unusual(at, l.counter.Up)
-		}
-		if mask&linkDown != 0 {
-			l.counter.Down, at = p.Unusual(at, l.counter.Down)
-		}
-		if mask, at = p.Byte(at), at+1; mask&later != 0 {
-			l.left, at = p.Unusual(at, l.left)
-		}
+		l.counter.Up, at = p.Near(m, at, newer.counter.Up)
+		l.counter.Down, at = p.Near(m, at, newer.counter.Down)
+		l.left, at = p.Near(m, p.Usual(m, at, 2), newer.left)
 		// Its endpoint, URL and peer id are coded by how they differ from the newer one's.
-		endpoint, url := p.Byte(at), uint64(p.Byte(at+1))
-		if at += 2; i == 0 {
-			url, at = p.Uint(at - 1)
-			c.url, url = uint16(url), url>>16
+		differs := uint64(p.Byte(at) | l.flags&^c.linkFlags())
+		if i == 0 {
+			url, idAt := p.Uint(at + 1)
+			id, next := p.Uint(idAt)
+			c.url, differs, at = uint16(url), differs|url>>16|(id^uint64(c.id)), next
+		} else {
+			differs, at = differs|uint64(p.Byte(at+1)|p.Byte(at+2)), at+3
 		}
-		sameWay := uint64(endpoint|p.Byte(at)|mask&^(later|linkBits))|url == 0
-		if !sameWay || uint64(l.atMs|l.counter.Up|l.counter.Down|l.left) >= chainedMax || !newer.counter.covers(l.counter) {
+		if c.id != 0 { // its tracker ids span its counter, and are as old as its line
+			differs, at = differs|uint64(p.Byte(at)^flagOpened), p.Usual(m, at+1, 3)
+		}
+		if differs != 0 || uint64(l.atMs|l.counter.Up|l.counter.Down|l.left) >= chainedMax || !newer.counter.covers(l.counter) {
 			return false
 		}
-		links[i], at = l, at+1
+		newer = l
 	}
-	return at == c.end && links[0].counter == c.Before.counter() && uint64(c.line-1) < chainedMax<<mintedBits && mask&linkBits == 0
+	const lineMin = (2*patienceMs + 1) << mintedBits // for ends.markOf
+	return at == c.end && links[0].counter == c.Before.counter() && c.line >= lineMin && c.line < chainedMax<<mintedBits
+}
+
+// linkFlags returns those that a link may have.
+func (c *Chain) linkFlags() byte {
+	if c.id != 0 {
+		return flagEchoed | flagUnstopped
+	}
+	return flagEchoed
 }
 
 // readEcho returns the time of a receipt that the chain has issued for its latest reading, or zero.
 func (c *Chain) readEcho(echo *model.Receipt) (atMs int64) {
 	p, bytes := &c.work, echo.Bytes()
 	p.Load(bytes)
-	flags := p.Byte(4)
-	atMs, at := p.Int(5)
+	flags := p.Byte(nameBytes)
+	atMs, at := p.Int(nameBytes + 1)
 	line, at := p.Int(at)
 	var echoMs int64
-	if flags == flagEchoed {
+	if flags&flagEchoed != 0 {
 		echoMs, at = p.Int(at)
 	}
 	up, at := p.Int(at)
 	down, at := p.Int(at)
-	begunAt := p.Byte(at) | p.Byte(at+1)
+	differs := flags&^c.linkFlags() | p.Byte(at) | p.Byte(at+1)
 	left, at := p.Int(at + 2)
 	endpoint, at := p.Uint(at)
 	url, at := p.Uint(at)
-	whole := flags&^flagEchoed|begunAt|p.Byte(at) == 0 && at+1 == uint(len(bytes)) && atMs+echoMs >= 0 && uint64(atMs) < chainedMax
-	sameWay := [nameBytes]byte(p[:]) == c.name && atMs<<mintedBits+line == c.line && endpoint == uint64(c.home) && url == uint64(c.url)
+	id, at := p.Uint(at)
+	if c.id != 0 {
+		differs, at = differs|(p.Byte(at)^flagOpened)|p.Byte(at+1)|p.Byte(at+2)|p.Byte(at+3), at+4
+	}
+	whole := differs == 0 && at == uint(len(bytes)) && atMs+echoMs >= 0 && uint64(atMs) < chainedMax
+	sameWay := [nameBytes]byte(p[:]) == c.name && atMs<<mintedBits+line == c.line && endpoint == uint64(c.home) && url == uint64(c.url) && id == uint64(c.id)
 	if !whole || !sameWay || up != c.Before.Uploaded || down != c.Before.Downloaded || left != c.Before.Left {
 		return 0
 	}
@@ -162,8 +145,8 @@ func (c *Chain) readEcho(echo *model.Receipt) (atMs int64) {
 // IssueReceipt sets the Outcome's Receipt in r, which must be none.
 func (c *Chain) IssueReceipt(r *model.Receipt) {
 	p, l := &c.work, &c.links[0]
-	*(*[nameBytes]byte)(p[:]), p[4] = c.name, flagEchoed
-	at := p.PutInt(5, l.atMs)
+	*(*[nameBytes]byte)(p[:]), p[nameBytes] = c.name, l.flags
+	at := p.PutInt(nameBytes+1, l.atMs)
 	at = p.PutInt(at, c.line-l.atMs<<mintedBits)
 	at = p.PutInt(at, l.echoMs-l.atMs)
 	at = p.PutInt(at, l.counter.Up)
@@ -171,55 +154,60 @@ func (c *Chain) IssueReceipt(r *model.Receipt) {
 	at = p.PutInt(p.PutByte(p.PutByte(at, 0), 0), l.left)
 	at = p.PutUint(at, uint64(c.home))
 	at = p.PutUint(at, uint64(c.url))
-	r.Extend(p[:p.PutByte(at, 0)])
+	if at = p.PutUint(at, uint64(c.id)); c.id != 0 {
+		at += uint(copy(p[at:], []byte{flagOpened, 0, 0, 0}))
+	}
+	r.Extend(p[:at])
 }
 
 // Append appends the record's encoding after the announce. It may be called once.
 func (c *Chain) Append(dst []byte) []byte {
 	p, after := &c.work, &c.After
-	*(*[headAt]byte)(p[:]), p[headAt] = [headAt]byte(c.stored[:]), 0
-	at := p.PutNear(headAt+1, headAt, headUp, after.Uploaded, 0)
-	at = p.PutNear(at, headAt, headDown, after.Downloaded, 0)
+	var m codec.Masks
+	*(*[8]byte)(p[:]) = [8]byte(c.stored[:])
+	at := p.PutNear(&m, c.headAt, after.Uploaded, 0)
+	at = p.PutNear(&m, at, after.Downloaded, 0)
 	at = p.PutInt(at, c.nowMs)
-	at = p.PutNear(at, headAt, headChanged, after.ChangedAtMs, c.nowMs)
-	at = p.PutNear(at, headAt, headEchoed, c.echoedMs, c.nowMs)
-	at = p.PutInt(at, after.Left)
+	at = p.PutNear(&m, at, after.ChangedAtMs, c.nowMs)
+	at = p.PutNear(&m, at, c.echoedMs, c.nowMs)
+	at = p.PutInt(p.PutUsual(&m, at, 3), after.Left)
 	at = p.PutUint(at, uint64(c.home))
-	at = p.PutNear(at, headAt, headStamp, c.stampMs, c.nowMs)
-	if *after == c.Before {
-		return append(append(dst, p[:at]...), c.stored[c.hearingAt:c.end]...)
+	at = p.PutNear(&m, at, c.stampMs, c.nowMs)
+	if *after == c.Before { // the head has taken just one mask, so the rest stays as it is
+		return append(append(dst, p[:at]...), c.stored[c.endsAt:c.end]...)
 	}
-	maskAt := at + c.factsMaskAt - c.hearingAt
-	at += uint(copy(p[at:], c.stored[c.hearingAt:c.factsAt]))
-	p.PutByte(maskAt, hearingIdled)
-	return append(dst, p[:c.writeLinks(at, maskAt, c.kept())]...)
+	// The hearing has its flags, a mask that it shares with the first fact, and at its end a zero time.
+	maskAt := at + c.hearingAt - c.endsAt + 1
+	at += uint(copy(p[at:], c.stored[c.endsAt:c.factsAt-1]))
+	p.PutUsual(&m, maskAt, 2)
+	at = p.PutNear(&m, at, 0, c.nowMs)
+	return append(dst, p[:c.writeLinks(&m, at, c.kept())]...)
 }
 
-func (c *Chain) writeLinks(at, maskAt uint, links []link) (end uint) {
+func (c *Chain) writeLinks(m *codec.Masks, at uint, links []link) (end uint) {
 	p := &c.work
 	at = p.PutByte(at, byte(len(links)))
 	newer := &link{atMs: c.After.ChangedAtMs, counter: c.After.counter(), left: c.After.Left}
 	for i := range links {
-		l, flags, shift := &links[i], byte(flagEchoed), 0
-		if l.echoMs == 0 {
-			flags, shift = 0, 1
-		}
-		at = p.PutNear(p.PutByte(at, flags), maskAt, linkAt, l.atMs, newer.atMs)
-		if i == 0 {
-			at = p.PutNear(at, maskAt, linkLine, c.line, l.atMs<<mintedBits)
+		l := &links[i]
+		if at = p.PutNear(m, p.PutByte(at, l.flags), l.atMs, newer.atMs); i == 0 {
+			at = p.PutNear(m, at, c.line, l.atMs<<mintedBits)
+		} else {
+			at = p.PutUsual(m, at, 1)
 		}
 		if l.echoMs != 0 {
-			at = p.PutNear(at, maskAt, linkEcho, l.echoMs, l.atMs)
+			at = p.PutNear(m, at, l.echoMs, l.atMs)
 		}
-		at = p.PutNear(at, maskAt, linkUp<<shift, l.counter.Up, newer.counter.Up)
-		maskAt = p.PutNear(at, maskAt, linkDown<<shift, l.counter.Down, newer.counter.Down)
-		at = p.PutByte(p.PutNear(p.PutByte(maskAt, 0), maskAt, linkLeft<<shift, l.left, newer.left), 0)
-		if newer = l; i == 0 {
-			at = p.PutUint(at, uint64(c.url))
+		at = p.PutNear(m, at, l.counter.Up, newer.counter.Up)
+		at = p.PutNear(m, at, l.counter.Down, newer.counter.Down)
+		if at = p.PutByte(p.PutNear(m, p.PutUsual(m, at, 2), l.left, newer.left), 0); i == 0 {
+			at = p.PutUint(p.PutUint(at, uint64(c.url)), uint64(c.id))
 		} else {
-			at = p.PutByte(at, 0)
+			at = p.PutByte(p.PutByte(at, 0), 0)
 		}
-		at = p.PutByte(at, 0)
+		if newer = l; c.id != 0 {
+			at = p.PutUsual(m, p.PutByte(at, flagOpened), 3)
+		}
 	}
 	return at
 }

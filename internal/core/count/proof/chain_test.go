@@ -2,6 +2,7 @@ package proof_test
 
 import (
 	"bytes"
+	"flag"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/count/proof"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
+
+var chainSeeds = flag.Uint64("chain-seeds", 3000, "how many clients TestAChainEqualsItsRecord plays")
 
 // observeStored is the long way of a record that is stored as in an account.
 func observeStored(stored []byte, a *model.Announce, at proof.Arrival) (next []byte, before, after proof.Reading, out proof.Outcome, err error) {
@@ -73,7 +76,7 @@ func flipped(b []byte, random *rand.Rand) []byte {
 
 // upset does one of the things to a client's next announce that take it off the short path, or come near that.
 func upset(a *model.Announce, sent []model.Announce, random *rand.Rand) {
-	switch random.IntN(14) {
+	switch random.IntN(16) {
 	case 0:
 		a.Event = model.Event(random.IntN(5))
 	case 1:
@@ -102,15 +105,19 @@ func upset(a *model.Announce, sent []model.Announce, random *rand.Rand) {
 		a.Unread, a.NoRedirect = random.IntN(2) == 0, true
 	case 13:
 		a.Seq = uint64(len(sent))
+	case 14:
+		a.PeerID[18]++
+	case 15:
+		a.Corrupt = 1 << 20
 	}
 }
 
 func TestAChainEqualsItsRecord(t *testing.T) {
 	chain, policies := new(proof.Chain), []model.Policy{policy, model.FifthLevelPolicy(intervalMs, intervalMs), model.FourthLevelPolicy(15_000, 15_000)}
 	var calm, calmAdmitted, upsetAdmitted, damagedAdmitted int
-	for seed := range uint64(2500) {
+	for seed := range *chainSeeds {
 		random := rand.New(rand.NewPCG(seed, 7))
-		a := announceOf([]string{"-qB4520-", "-lt0D80-", "A2-1-36-"}[random.IntN(3)], model.EventStarted, 0)
+		a := announceOf([]string{"-qB4520-", "-lt0D80-", "A2-1-36-", "-TR3000-", "-TR4060-"}[random.IntN(5)], model.EventStarted, 0)
 		a.Left = random.Int64N(1<<34) * random.Int64N(2)
 		gapMs, busyOneIn := []int64{2, 20_000, 100_000, intervalMs}[random.IntN(4)], 1+random.IntN(4)
 		upsetOneIn := []int{0, 40, 8}[seed%3]
@@ -122,6 +129,7 @@ func TestAChainEqualsItsRecord(t *testing.T) {
 			if sent = append(sent, a); upsetOneIn > 0 && random.IntN(upsetOneIn) == 0 {
 				if upset(&a, sent, random); random.IntN(2) == 0 { // it lasts
 					own.Addr, own.URL, own.Uploaded, own.Downloaded, own.Left = a.Addr, a.URL, a.Uploaded, a.Downloaded, a.Left
+					own.PeerID = a.PeerID
 				}
 			}
 			admitted := bitOf(checkChain(t, chain, stored, &a, at))

@@ -240,11 +240,16 @@ func (q *request) outlasts(p *fact, readAfterMs int64) bool {
 	return !q.echoed && p.url == q.url && p.line == q.line && p.rootMs != 0 && p.rootMs < readAfterMs
 }
 
+func hashID(id *model.PeerID) uint32 {
+	return max(1, uint32(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
+}
+
+func drawsIDs(id *model.PeerID) bool { return id[3] < '4' }
+
 // noteChain records in q what its tracker id shows of its tier.
 func (q *request) noteChain(id *model.PeerID, refused bool) {
 	q.refused = refused
-	q.id = max(1, uint32(model.Mix(binary.LittleEndian.Uint64(id[12:])+model.Mix(binary.LittleEndian.Uint64(id[4:])))))
-	q.drawsIDs, q.rootMs = id[3] < '4', cmp.Or(q.echo.rootMs, q.atMs)
+	q.id, q.drawsIDs, q.rootMs = hashID(id), drawsIDs(id), cmp.Or(q.echo.rootMs, q.atMs)
 	q.completed = q.event == model.EventCompleted || q.event == model.EventPaused // a partial seed says that instead
 	q.opened = q.event == model.EventStarted || q.starts() && !q.echoed || q.opens(&q.echo)
 	if q.echo.rootMs != 0 {

@@ -21,8 +21,10 @@ type Usual struct {
 	encoded []byte
 }
 
+const keyBytes = 4
+
 // usualBits may be set in a usual account.
-const usualBits = accountCounts | accountLacks | accountFetched | accountCorrupt
+const usualBits = accountCounts | accountKeyed | accountLacks | accountFetched | accountCorrupt
 
 // TakeUsual is Count and Price for the usual announce of a listed peer, whose encoded account is stored.
 // It reports whether a is one, and otherwise leaves t and b as they are.
@@ -31,9 +33,14 @@ func (s *Teller) TakeUsual(u *Usual, stored []byte, heardAtMs, currentAtMs int64
 		return false
 	}
 	bits, counterAt, corrupt := uint64(stored[0]), 1, int64(0)
+	if keyed := bits&accountKeyed != 0; keyed != a.PeerID.IsTransmission() {
+		return false
+	} else if keyed {
+		counterAt = min(1+keyBytes, len(stored))
+	}
 	if bits&accountCorrupt != 0 {
 		var n int
-		corrupt, n = binary.Varint(stored[1:])
+		corrupt, n = binary.Varint(stored[counterAt:])
 		counterAt += max(0, n)
 	}
 	c, mayFinish := &u.chain, a.Left == 0 && bits&(accountLacks|accountFetched) != 0

@@ -34,16 +34,25 @@ func keyTag(a *model.Announce) uint32 {
 	return 0
 }
 
-// FindListed is Identify for the usual announce. It returns the listed record of a's peer id, if nothing is in the way
-// of that, and otherwise NoPeer. It changes nothing.
+// FindListed is Identify for the usual announce. It returns the listed record of a's client, if that bears a's peer id
+// and nothing is in the way, and otherwise NoPeer. It changes nothing.
 func (s *Registry) FindListed(sw *swarms.Swarm, a *model.Announce) int32 {
-	if sw == nil || a.PeerID.IsTransmission() || findParked(sw, a) >= 0 {
+	if sw == nil || findParked(sw, a) >= 0 {
 		return swarms.NoPeer
 	}
-	if self := sw.Find(a.Member, &a.PeerID); self != swarms.NoPeer && sw.At(self).Listed() && !s.Superseded(sw.At(self), a) {
+	self := int32(swarms.NoPeer)
+	if !a.PeerID.IsTransmission() {
+		self = sw.Find(a.Member, &a.PeerID)
+	} else if key := keyTag(a); key != 0 {
+		self = s.findByKey(sw, a.Member, key)
+	}
+	if self == swarms.NoPeer {
 		return self
 	}
-	return swarms.NoPeer
+	if p := sw.At(self); !p.Listed() || p.Activity.Announces == 0 || p.ID != a.PeerID || s.Superseded(p, a) {
+		return swarms.NoPeer
+	}
+	return self
 }
 
 // Identify decodes the account of a's client into k. sw is its swarm, which is about to change, or nil. An error means that nothing has changed.
