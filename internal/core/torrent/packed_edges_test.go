@@ -76,3 +76,39 @@ func TestPackingChangesNothingAtItsLimitsOrAcrossTheSwitchOfLevel(t *testing.T) 
 		}
 	}
 }
+
+// Each announce of a deaf client lengthens its account, until the swarm's are more than any body holds.
+func TestASwarmThatOutgrowsItsBodyStaysEqual(t *testing.T) {
+	x := newTwinSite(t, 0)
+	x.clients = x.clients[:48]
+	for i := range x.clients {
+		a := &x.clients[i]
+		a.InfoHash, a.Member, a.Left = hashOf(1), model.MemberID(1+i), 0
+		copy(a.PeerID[:], "-UT3550-")
+	}
+	packed := map[int]bool{}
+	for round := range 160 {
+		pieces, want := x.shard.LazySnapshot(), x.long.shard.Snapshot(nil)
+		x.pass(x.policy.IntervalMs)
+		for i := range x.clients {
+			a := &x.clients[i]
+			_, _ = x.send(a) // it compares the replies
+			a.Event, a.Uploaded = model.EventNone, a.Uploaded+1+x.random.Int64N(1<<20)
+		}
+		var got []byte
+		for piece := range pieces {
+			got = append(got, piece...)
+		}
+		if !bytes.Equal(got, want) {
+			t.Fatalf("round %d: the snapshots differ", round)
+		}
+		x.finalize()
+		x.deliver()
+		if packed[x.shard.PackedSwarms()] = true; round%4 == 0 {
+			x.restart()
+		}
+	}
+	if bytes := len(x.shard.Snapshot(nil)); len(packed) != 2 || bytes < 32<<10 {
+		t.Errorf("the swarm grew only to %d bytes, or was packed always or never: %v", bytes, packed)
+	}
+}
