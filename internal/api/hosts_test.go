@@ -18,8 +18,6 @@ import (
 
 const (
 	tasksRoute      = "POST /v1/witness/tasks"
-	levelOneRoute   = "POST /v1/witness/assignments"
-	levelOneOffer   = `{"witnesses":[{"name":"w","addr":"198.51.100.1:1"}],"bytes_per_sec":9}`
 	leaseIsNotYours = "holds the lease"
 )
 
@@ -71,7 +69,6 @@ func TestOneProcessHoldsAHostsLease(t *testing.T) {
 	s.wantAs(token, tasksRoute, first, 200, "")
 	s.assignHost(7, model.AuditWatch, 0)
 	s.wantAs(token, tasksRoute, twin, 409, "at [198.51.100.1], "+leaseIsNotYours)
-	s.wantAs(token, levelOneRoute, levelOneOffer, 409, leaseIsNotYours)
 	s.wantAs(token, tasksRoute, first, 200, `"id":7`)
 	s.wantProblems("shared_token")
 
@@ -88,14 +85,14 @@ func TestOneProcessHoldsAHostsLease(t *testing.T) {
 
 func TestAnOldProcessGetsNoNewKindOfTaskAndYieldsToItsUpgrade(t *testing.T) {
 	s := start(t)
-	token := s.addHost()
-	s.wantAs(token, levelOneRoute, levelOneOffer, 200, "")
+	token, old := s.addHost(), poll("198.51.100.1", model.HostStatus{Process: "old", Level: model.Level1})
+	s.wantAs(token, tasksRoute, old, 200, "")
 	s.wantProblems("outdated")
 	if m, _ := s.Engine.Directory().Host(1); m.Runs("any later kind") || !m.Runs(model.AuditServing) {
 		t.Errorf("the planner would misjudge %+v", m)
 	}
 	s.assignHost(7, model.AuditProbe, 1)
-	s.wantAs(token, levelOneRoute, levelOneOffer, 200, `"assignments":[]`)
+	s.wantAs(token, tasksRoute, old, 200, `"assignments":[]`)
 	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, `"kind":"probe"`)
 	s.wantProblems()
 }
@@ -176,7 +173,7 @@ func TestANodesWrongClockReachesNoWitness(t *testing.T) {
 		s.Service.NowMs = func() int64 { return s.Engine.NowMs() + aheadMs }
 		for range 2 {
 			s.pass(1000)
-			s.wantAs(token, levelOneRoute, levelOneOffer, 200, fmt.Sprintf(`"now_ms":%d`, s.Engine.NowMs()))
+			s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, fmt.Sprintf(`"now_ms":%d`, s.Engine.NowMs()))
 		}
 		report := func(toMs int64) string {
 			return fmt.Sprintf(`{"type":"witness_report","witness":"w","seq":1,"info_hash":"%s","from":%d,"to":%d,"peers":[]}`, hash, toMs-1, toMs)

@@ -37,7 +37,7 @@ func endpoints() []endpoint {
 		GetTraffic, ListNotes, AddNote, RemoveNote, AssignCase,
 		Pardon, Dismiss, Ban, OrderAudit, OrderWatch, ListOrders,
 		ListHosts, AddHost, PreviewRevocation, RevokeHost, RotateHostToken, RetireHost, ControlHost, GetSpend,
-		witnessEvents, witnessTasks, witnessAssignments, witnessTorrent,
+		witnessEvents, witnessTasks, witnessTorrent,
 		offerCanaries, canaryTorrents, recordSightings, ListGhosts, HiddenDownloads, ChargeHiddenDownloads, DismissHiddenDownloads,
 		ListStaff, PutStaff, DeleteStaff, ListTokens, PutToken, DeleteToken, AuditLog,
 		PreviewImport, ListChanges, Undo, Correct, Reprice, RotateOperatorToken, EndRotation, ListWebhooks, PutWebhook, DeleteWebhook, TryWebhook,

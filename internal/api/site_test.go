@@ -157,8 +157,8 @@ func TestAWitnessReportsOnceAndStaysOutOfTheSitesReads(t *testing.T) {
 	s := start(t)
 	token := call(s, api.AddHost, api.NewHost{Name: "rack"}).Token
 	s.wantAs(token, "GET /v1/witness/torrents/"+hash.String(), "", 200, info)
-	s.wantAs(token, "POST /v1/witness/assignments", `{"witnesses":[{"name":"w","addr":"0.0.0.0:1"}]}`, 400, "addr")
-	s.wantAs(token, "POST /v1/witness/assignments", `{"witnesses":[{"name":"w","addr":"198.51.100.1:1"}],"bytes_per_sec":9}`, 200, `"assignments":[]`)
+	s.wantAs(token, tasksRoute, strings.Replace(poll("198.51.100.1", model.HostStatus{Process: "a"}), "198.51.100.1:1", "0.0.0.0:1", 1), 400, "addr")
+	s.wantAs(token, tasksRoute, poll("198.51.100.1", model.HostStatus{Process: "a"}), 200, `"assignments":[]`)
 
 	join := fmt.Sprintf(`{"type":"witness_join","witness":"w","info_hash":"%s","peer_id":"%s","ip":"198.51.100.1","port":1}`+"\n", hash, model.PeerID{9})
 	report := fmt.Sprintf(`{"type":"witness_report","witness":"w","seq":1,"info_hash":"%s","from":%d,"to":%d,"peers":[{"peer_id":"%s","ip":"192.0.2.1","received":500}]}`,

@@ -88,7 +88,7 @@ func (c call) registerFile(r *TorrentUpload, file directory.File) error {
 
 // readFile returns a torrent's info dictionary.
 func (s *Service) readFile(hash model.InfoHash) ([]byte, error) {
-	return directory.ReadFile(s.Cluster, new(s.Directory.Policy()).FeatureLevel(), hash)
+	return directory.ReadFile(s.Cluster, hash)
 }
 
 // storedFilesMax is how many files one command reports on.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"bytes"
-	"net/netip"
 	"slices"
 	"time"
 
@@ -33,22 +32,6 @@ type taskReply struct {
 var witnessTasks = operation("witness.tasks", "POST /v1/witness/tasks", ScopeWitness,
 	"Take or renew this machine's lease, offer its witnesses, and fetch their tasks. Status 409 means that another process has the lease.",
 	func(c call, r *taskRequest) (taskReply, error) { return c.tasks(r) })
-
-var witnessAssignments = operation("witness.assignments", "POST /v1/witness/assignments", ScopeWitness,
-	"The same for a process of feature level 1, which is given only the kinds of task that it knows.",
-	func(c call, offer *model.Offer) (taskReply, error) {
-		// Such a process has no name, so its address stands in for one.
-		status := model.HostStatus{Process: "level 1", Level: model.Level1}
-		if len(offer.Witnesses) > 0 {
-			status.Addrs = []netip.Addr{offer.Witnesses[0].Addr.Addr()}
-			status.Process += " at " + status.Addrs[0].String()
-		}
-		reply, err := c.tasks(&taskRequest{Offer: *offer, Status: status})
-		if reply.NowMs == 0 {
-			reply.NowMs = c.NowMs() // it needs a time in every reply, and this one is within a heartbeat of the log's
-		}
-		return reply, err
-	})
 
 func (c call) tasks(r *taskRequest) (taskReply, error) {
 	policy := c.Directory.Policy()

@@ -41,11 +41,11 @@ type cluster struct {
 	mu     sync.Mutex
 	offer  model.Offer
 	status model.HostStatus
-	// levelOne makes it a cluster that has not been upgraded, and leaseTaken one in which another process has the lease.
-	levelOne, leaseTaken bool
-	tasks                []model.Task
-	infos                map[string][]byte
-	events               []model.WitnessEvent
+	// leaseTaken makes it a cluster in which another process has the lease.
+	leaseTaken bool
+	tasks      []model.Task
+	infos      map[string][]byte
+	events     []model.WitnessEvent
 	// aheadMs is how far the cluster's clock is from the machine's.
 	aheadMs    int64
 	intervalMs int64
@@ -69,14 +69,10 @@ type cluster struct {
 func newCluster(tb testing.TB) *cluster {
 	c := &cluster{tb: tb, infos: map[string][]byte{}, intervalMs: 1000}
 	routes := http.NewServeMux()
-	routes.HandleFunc("POST /v1/witness/assignments", c.giveTasks)
 	routes.HandleFunc("POST /v1/witness/tasks", func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case c.levelOne:
-			refuse(w, http.StatusForbidden)
-		case c.leaseTaken:
+		if c.leaseTaken {
 			refuse(w, http.StatusConflict)
-		default:
+		} else {
 			c.giveTasks(w, r)
 		}
 	})

@@ -99,7 +99,7 @@ func TestStoppingDrainsAndReports(t *testing.T) {
 func TestFailsOverAndKeepsTheClustersTime(t *testing.T) {
 	t.Parallel()
 	c, content := newCluster(t), &swarm.Content{Seed: 23, Size: mebibyte}
-	c.aheadMs, c.levelOne = -3*time.Hour.Milliseconds(), true
+	c.aheadMs = -3 * time.Hour.Milliseconds()
 	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
 	defer cutOff.Close()
 	config := c.config()

@@ -151,12 +151,7 @@ func (m *Host) pollAsSuccessor(ctx context.Context, request *taskRequest) (reply
 
 func (m *Host) poll(ctx context.Context, request *taskRequest) (reply taskReply, err error) {
 	api, askedAt := m.api.next(), time.Now()
-	err = api.JSON(ctx, http.MethodPost, "/v1/witness/tasks", request, &reply)
-	if status := refusal(err); status == http.StatusForbidden || status == http.StatusNotFound {
-		// This is how a node of feature level 1 answers a route that it lacks.
-		err = api.JSON(ctx, http.MethodPost, "/v1/witness/assignments", &request.Offer, &reply)
-	}
-	if err != nil {
+	if err = api.JSON(ctx, http.MethodPost, "/v1/witness/tasks", request, &reply); err != nil {
 		return reply, err
 	}
 	if reply.NowMs > 0 {

@@ -103,7 +103,7 @@ var operations = fsm.NewTable[*Directory](
 	RenewPriceRevision, ReadRevisions, ReadMistakes,
 	DeferEvent, SettleEvent, NotePortSettings,
 	ChangeWording.op, AddNote.op, RemoveNote.op, AssignCase.op, NameByFile,
-	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, getFileV1, ReadLog, ReadBriefLog, checkRows,
+	Planning, ListMembers, LookupTorrents, LookupPasskeyTags, ListTorrents, ReadLog, ReadBriefLog, checkRows,
 )
 
 // Apply implements fsm.StateMachine.

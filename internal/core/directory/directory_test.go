@@ -216,12 +216,12 @@ func TestAFileOutranksImportsAndStaysOutOfSnapshots(t *testing.T) {
 	info := []byte("d6:pieces20:aaaaaaaaaaaaaaaaaaaae")
 	f.must(PutFile.Do(f.Twins, f.act(), &File{InfoHash: hash, Size: 77, PieceLength: 128, Info: info}))
 	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: hash, Size: 100, PieceLength: 10}}}))
-	file, err := getFileV1.Call(f.Twins, fsm.Directory, &hash)
-	if err != nil || file.Size != 77 || !bytes.Equal(file.Info, info) || bytes.Contains(f.Snapshot(nil), info) {
-		t.Errorf("got %+v, %v", file, err)
+	file, err := ReadFile(f.Twins, hash)
+	if row, _, _ := f.Directory.Torrent(hash); err != nil || row.Size != 77 || !bytes.Equal(file, info) || bytes.Contains(f.Snapshot(nil), info) {
+		t.Errorf("got %+v and %q, %v", row, file, err)
 	}
 	f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: hash}))
-	if _, err := getFileV1.Call(f.Twins, fsm.Directory, &hash); err == nil {
+	if _, err := ReadFile(f.Twins, hash); err == nil {
 		t.Error("a deleted torrent still has its file")
 	}
 }
@@ -243,7 +243,7 @@ func TestAFileThatABackupLackedIsStoredAgain(t *testing.T) {
 	file.Missing, err = FileIsMissing(restored, hash)
 	f.must(err)
 	f.must(PutFile.Do(restored, f.act(), &file))
-	if info, err := ReadFile(restored, model.Level3, hash); err != nil || !bytes.Equal(info, file.Info) {
+	if info, err := ReadFile(restored, hash); err != nil || !bytes.Equal(info, file.Info) {
 		t.Errorf("got %q, %v", info, err)
 	}
 }

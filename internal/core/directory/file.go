@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -106,12 +105,8 @@ func (d *Directory) storeFile(number uint64, info []byte) {
 	}
 }
 
-// ReadFile returns a torrent's info dictionary. The level is the directory's.
-func ReadFile(caller fsm.Caller, level model.Level, hash model.InfoHash) ([]byte, error) {
-	if !level.Follows(model.FilesInParts) {
-		file, err := getFileV1.Call(caller, fsm.Directory, &hash)
-		return file.Info, err
-	}
+// ReadFile returns a torrent's info dictionary.
+func ReadFile(caller fsm.Caller, hash model.InfoHash) ([]byte, error) {
 	var info []byte
 	for {
 		part, err := getFilePart.Call(caller, fsm.Directory, &filePart{InfoHash: hash, Offset: uint64(len(info))})
@@ -144,23 +139,12 @@ func (p *filePart) Code(c *codec.Coder) {
 }
 
 var getFilePart = fsm.Query(120, func(d *Directory, r *filePart) (part filePart, err error) {
-	part.Bytes, err = d.readFile(r.InfoHash, r.Offset, filePartBytes)
+	part.Bytes, err = d.readFile(r.InfoHash, r.Offset)
 	return part, err
 })
 
-// getFileV1 returns a whole file, which is the only way below level 2.
-var getFileV1 = fsm.Query(6, func(d *Directory, hash *model.InfoHash) (File, error) {
-	torrent, err := d.torrent(*hash)
-	if err != nil {
-		return File{}, err
-	}
-	file := File{InfoHash: *hash, Size: torrent.Size, PieceLength: torrent.PieceLength}
-	file.Info, err = d.readFile(*hash, 0, math.MaxInt)
-	return file, err
-})
-
-// readFile returns up to length bytes from an offset at which a part starts.
-func (d *Directory) readFile(hash model.InfoHash, offset uint64, length int) (info []byte, _ error) {
+// readFile returns the part that starts at an offset.
+func (d *Directory) readFile(hash model.InfoHash, offset uint64) (info []byte, _ error) {
 	torrent, err := d.torrent(hash)
 	if err != nil {
 		return nil, err
@@ -169,7 +153,7 @@ func (d *Directory) readFile(hash model.InfoHash, offset uint64, length int) (in
 	whole := fsm.Key(filePrefix, torrent.File) // as level 1 stores it
 	err = d.archive.Scan(whole, fsm.KeyAfter(whole), func(_, value []byte) bool {
 		value = value[min(offset, uint64(len(value))):]
-		info, found = bytes.Clone(value[:min(length, len(value))]), true
+		info, found = bytes.Clone(value[:min(filePartBytes, len(value))]), true
 		return false
 	})
 	if err != nil || found {
@@ -177,7 +161,7 @@ func (d *Directory) readFile(hash model.InfoHash, offset uint64, length int) (in
 	}
 	err = d.archive.Scan(fsm.Key(filePrefix, torrent.File, offset), fsm.Key(filePrefix, torrent.File+1), func(_, part []byte) bool {
 		info, found = append(info, part...), true
-		return len(info) < length
+		return len(info) < filePartBytes
 	})
 	if err == nil && !found {
 		err = fsm.Refuse(fsm.NotFound, "the file of torrent %s has not been uploaded", hash)

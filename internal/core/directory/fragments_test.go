@@ -48,7 +48,7 @@ func TestSplitCommandsSurviveRepeatsSnapshotsAndEachOther(t *testing.T) {
 	f.must(put(0))
 	for _, file := range files {
 		for _, level := range []model.Level{model.Level1, model.Level2} {
-			if got, err := ReadFile(f.Twins, level, file.InfoHash); err != nil || !bytes.Equal(got, file.Info) {
+			if got, err := ReadFile(f.Twins, file.InfoHash); err != nil || !bytes.Equal(got, file.Info) {
 				t.Errorf("level %d reads %d bytes of %d, %v", level, len(got), len(file.Info), err)
 			}
 		}
