@@ -239,6 +239,10 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A UNIT3D site's time zone, stops and immunity](a-sites-zone-and-stops.md)
 - [Refusals that members' tools take for a removal](refusal-wording.md)
 - [A member's latest announces](latest-announces.md)
+- [Tracing a flood](tracing-floods.md)
+- [What a member may learn of its held bytes](members-statements.md)
+- [Releasing held bytes in bulk](releases-in-bulk.md)
+- [Workflows leave package api](workflows-out-of-api.md)
 - [Shared passkeys and accounts](shared-passkeys.md)
 - [Every charge waits for staff](charges-by-staff.md)
 - [A form is one decision, and a pardon pays what it showed](a-form-is-one-decision.md)

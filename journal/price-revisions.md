@@ -42,5 +42,5 @@ An announce has one to three more bytes in the log, and a flag that had room. Th
 
 ## What stays
 
-Bytes that were priced below level 6 have no name, and a repeat must see the same past as the first run. So the guesses remain in `api/reprice*_level5.go`, and run only for a period that began before the switch.
+Bytes that were priced below level 6 have no name, and a repeat must see the same past as the first run. So the guesses remain in `api/reprice/*_level5.go`, and run only for a period that began before the switch.
 A hidden download is charged at the lowest multiplier of its announces, and names the first that had it. If a mistake hid a still lower one, that is not found.

@@ -23,7 +23,7 @@ Two of our messages matched: `unknown passkey`, and each refusal of the paramete
 | Reword the two | The next message repeats the fault. And a refusal must name its parameter, which scripts rely on. |
 | Replace any matching message by a general one | It hides the parameter too. |
 | Break the word with an invisible character | Neither a tool nor a script finds it, and terminals show rubbish. |
-| **Reword what can be, and add to any other match a clause that all three tools spare** | `reply.ReadsAsRemoved` decides. One test runs it on every text in the source, and one plants a phrase in each input of clients and staff. |
+| **Reword what can be, and add to any other match a clause that all three tools spare** | Package `removal` decides. One test runs it on every text in the source, and one plants a phrase in each input of clients and staff. |
 
 A 503's reason is a constant and is not checked as it is sent, since an overloaded node sends many.
 

@@ -15,14 +15,15 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 type changeCommand struct {
 	connection
-	Show    api.ChangeListing    `cmd:"" help:"One page of the old and new values of an entry in \"lanternhold access log\"."`
-	Undo    api.UndoRequest      `cmd:"" help:"Set those values back, but for any that have changed since."`
-	Reprice api.RepricingRequest `cmd:"" help:"Correct all members for the mistaken multipliers of a period."`
+	Show    api.ChangeListing        `cmd:"" help:"One page of the old and new values of an entry in \"lanternhold access log\"."`
+	Undo    api.UndoRequest          `cmd:"" help:"Set those values back, but for any that have changed since."`
+	Reprice reprice.RepricingRequest `cmd:"" help:"Correct all members for the mistaken multipliers of a period."`
 }
 
 func (c *changeCommand) Run(ctx context.Context, parsed *kong.Context) error {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -49,7 +50,7 @@ var Snatchers = operation("torrents.snatchers", "GET /v1/torrents/{info_hash}/sn
 		if _, err := c.torrent(r.InfoHash); err != nil {
 			return SnatcherList{}, err
 		}
-		lags, err := each(c.Layout.MemberGroups(), c.Outboxes.await)
+		lags, err := fanout.Each(c.Layout.MemberGroups(), c.Outboxes.await)
 		if err != nil {
 			return SnatcherList{}, err
 		}

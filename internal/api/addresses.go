@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -106,9 +107,9 @@ func (c call) setAddresses(addresses []ledger.MemberAddress, withdraw bool) erro
 	if !c.keepsAddresses() {
 		return fsm.Refuse(fsm.Conflict, "this needs feature level 4; upgrade every node first")
 	}
-	byShard := byGroup[ledger.MemberAddress]{}
+	byShard := fanout.ByGroup[ledger.MemberAddress]{}
 	for _, address := range addresses {
-		byShard.add(c.Layout.MemberGroup(address.Member), address)
+		byShard.Add(c.Layout.MemberGroup(address.Member), address)
 	}
 	shards := slices.Sorted(maps.Keys(byShard))
 	if len(shards) == 0 {
@@ -123,7 +124,7 @@ func (c call) setAddresses(addresses []ledger.MemberAddress, withdraw bool) erro
 		if _, err := tell(shards[0]); err != nil {
 			return err
 		}
-		_, err := each(shards[1:], tell)
+		_, err := fanout.Each(shards[1:], tell)
 		return err
 	})
 }
@@ -137,11 +138,11 @@ func (s *Service) eraseAddresses(members ...model.MemberID) error {
 	if !s.keepsAddresses() {
 		return nil
 	}
-	byShard := byGroup[model.MemberID]{}
+	byShard := fanout.ByGroup[model.MemberID]{}
 	for _, member := range members {
-		byShard.add(s.Layout.MemberGroup(member), member)
+		byShard.Add(s.Layout.MemberGroup(member), member)
 	}
-	_, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (codec.Empty, error) {
+	_, err := fanout.Each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (codec.Empty, error) {
 		return ledger.EraseAddresses.Call(s.Cluster, shard, new(ledger.MemberIDs(byShard[shard])))
 	})
 	return err

@@ -9,9 +9,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-// subjectsInEntry is how many subjects' changes an entry of the log shows by itself.
-const subjectsInEntry = 5
-
 // LogListing asks for a page of the audit log.
 type LogListing struct {
 	After uint64 `query:"after" help:"The n of the last entry already read."`
@@ -62,22 +59,13 @@ func (s *Service) withChanges(log directory.LogPage) (LogPage, error) {
 	if s.needRule(model.LoggedEdits) != nil {
 		return page, nil //nolint:nilerr // earlier levels keep no changes
 	}
-	for entries := range slices.Chunk(page.Entries, directory.SubjectsPageMax/subjectsInEntry) {
-		request := directory.EditsRequest{Page: directory.Page{Limit: subjectsInEntry}}
-		for i := range entries {
-			request.Acts = append(request.Acts, directory.ActID(entries[i].ID))
-		}
-		found, err := directory.ReadEdits.Call(s.Cluster, fsm.Directory, &request)
-		if err != nil {
-			return page, err
-		}
-		for i, edits := range found {
-			if edits.Subjects > 0 {
-				entries[i].Change, entries[i].Changed, entries[i].Changes = request.Acts[i], edits.Subjects, shownEdits(edits.Edits)
-			}
+	found, err := directory.ReadFirstEdits(s.Cluster, log.Entries)
+	for i, edits := range found {
+		if entry := &page.Entries[i]; edits.Subjects > 0 {
+			entry.Change, entry.Changed, entry.Changes = directory.ActID(entry.ID), edits.Subjects, shownEdits(edits.Edits)
 		}
 	}
-	return page, nil
+	return page, err
 }
 
 // needRule refuses a request until the cluster follows a rule.

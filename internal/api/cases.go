@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -84,7 +85,7 @@ var ListCases = operation("cases.list", "GET /v1/cases", ScopeReview, "Open case
 		if r.Owner != "" {
 			list.Owned = len(ranked)
 		}
-		list.Cases, err = each(pageAfter(ranked, r.After), func(listed rankedCase) (Case, error) {
+		list.Cases, err = fanout.Each(pageAfter(ranked, r.After), func(listed rankedCase) (Case, error) {
 			explained, err := c.explainedCase(listed.group)
 			c.addCasework(&explained)
 			return explained, err
@@ -366,7 +367,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 		} else if i < 0 {
 			return file, fsm.Refuse(fsm.NotFound, "member %d is in no case", r.ID)
 		}
-		group, err := each(groups[i], c.withAccount)
+		group, err := fanout.Each(groups[i], c.withAccount)
 		if err != nil {
 			return file, err
 		}
@@ -387,7 +388,7 @@ var GetCase = operation("cases.get", "GET /v1/cases/{id}", ScopeReview, "The cas
 	})
 
 func (s *Service) sharedSwarms(group []*ledger.Party) ([]SharedSwarm, error) {
-	heldBy, err := each(group, func(a *ledger.Party) (map[model.InfoHash]SharedSwarm, error) {
+	heldBy, err := fanout.Each(group, func(a *ledger.Party) (map[model.InfoHash]SharedSwarm, error) {
 		held := map[model.InfoHash]SharedSwarm{}
 		return held, s.walk(a.Member, verdictsBefore(a.Last, ringVerdictsSearched), func(step *ledger.StoredStep) bool {
 			if v := &step.Outcome.Verdict; v.Credited < v.Claimed {

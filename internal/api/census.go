@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -135,9 +136,9 @@ func (s *Service) isHosted(group sharing.Group) (bool, error) {
 }
 
 func (s *Service) raise(found []ledger.Concern) (err error) {
-	byShard := byGroup[ledger.Concern]{}
+	byShard := fanout.ByGroup[ledger.Concern]{}
 	for _, concern := range found {
-		byShard.add(s.Layout.MemberGroup(concern.Member), concern)
+		byShard.Add(s.Layout.MemberGroup(concern.Member), concern)
 	}
 	for shard, concerns := range byShard {
 		for page := range slices.Chunk(concerns, ledger.PageRowsMax) {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -93,7 +94,7 @@ func (s *Service) logConditions(holding conditions, raised map[string]bool, allC
 }
 
 func (s *Service) changeConditions(changes []directory.Condition) error {
-	for part := range slices.Chunk(changes, commandRowsMax) {
+	for part := range slices.Chunk(changes, fanout.CommandRowsMax) {
 		if _, err := directory.NoteConditions.Call(s.Cluster, fsm.Directory, new(directory.ConditionChanges(part))); err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -48,7 +49,7 @@ func (s site) clock() string { return time.UnixMilli(s.Engine.NowMs()).Format(ti
 
 // tradeThrough has member 1 send to member 2 every 10 minutes, and claim so many times that. One announce of each
 // falls into the 21 s of a blunder, if route is not empty.
-func (s site) tradeThrough(claimed int64, route, blunder string) (period api.RepricingRequest) {
+func (s site) tradeThrough(claimed int64, route, blunder string) (period reprice.RepricingRequest) {
 	s.want("PATCH /v1/settings", `{"transfer_feed":true}`, 200, "")
 	s.want("PATCH /v1/members/1", `{"up_percent":150}`, 200, "")
 	sleep := func(ms int64) {
@@ -170,7 +171,7 @@ func TestRepricingLeavesAPromotionFromBeforeTheSwitchOfLevel(t *testing.T) {
 	s.want("POST /v1/import", memberLine(1)+memberLine(2), 200, "")
 	s.want("PUT /v1/torrents/"+hash.String(), torrentFile, 200, "")
 	s.pass(60_000) // since a window includes its end
-	var period api.RepricingRequest
+	var period reprice.RepricingRequest
 	for i, percent := range []int{200, 200, 200, 100, 100, 100, 1000, 100} {
 		if i == 4 {
 			if err := directory.RaiseToLevel4.Do(s.Engine.Caller(), directory.Act{}, &codec.Empty{}); err != nil {
@@ -195,11 +196,11 @@ func TestRepricingLeavesAPromotionFromBeforeTheSwitchOfLevel(t *testing.T) {
 }
 
 // slip has member 1 send a MiB to member 2 at ten times its price, and then lets more happen before that is set back.
-func (s site) slip(more func()) api.RepricingRequest {
+func (s site) slip(more func()) reprice.RepricingRequest {
 	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
 	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
 	s.pass(60_000)
-	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"up_percent":1000}`, 200, "")
 	s.move(1)
 	more()
@@ -215,7 +216,7 @@ func (s site) move(totalMiB int64) {
 }
 
 // wantRepriced checks what member 1 has beyond its credited bytes. The slack may have paid a little more at any price.
-func (s site) wantRepriced(period api.RepricingRequest, surplus int64) {
+func (s site) wantRepriced(period reprice.RepricingRequest, surplus int64) {
 	s.Helper()
 	s.wait(8)
 	call(s, api.Reprice, period)

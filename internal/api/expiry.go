@@ -49,3 +49,5 @@ type expiredError int64
 
 func (e expiredError) Error() string { return "the token expired at " + formatMs(int64(e)) }
 func (expiredError) Unwrap() error   { return ErrUnknownToken }
+
+func formatMs(atMs int64) string { return time.UnixMilli(atMs).UTC().Format(time.RFC3339Nano) }

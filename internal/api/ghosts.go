@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/canary"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -148,11 +149,11 @@ func (c call) decideHidden(r *HiddenDecision, charge bool) (HiddenDownloadList, 
 		return list, err
 	}
 	// Every torrent gets the ticket, so that no later attempt reaches a case that has opened since.
-	places := byGroup[int]{}
+	places := fanout.ByGroup[int]{}
 	for i, hash := range r.Torrents {
-		places.add(c.Layout().TorrentGroup(hash), i)
+		places.Add(c.Layout().TorrentGroup(hash), i)
 	}
-	_, err = each(slices.Sorted(maps.Keys(places)), func(shard fsm.Group) (any, error) {
+	_, err = fanout.Each(slices.Sorted(maps.Keys(places)), func(shard fsm.Group) (any, error) {
 		decision := torrent.HiddenDecision{Member: r.ID, Charge: charge, Ticket: ticket}
 		for _, i := range places[shard] {
 			decision.Torrents, decision.UpTo = append(decision.Torrents, r.Torrents[i]), append(decision.UpTo, upTo[i])

@@ -5,6 +5,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 )
 
 func TestAChargeLeavesOutASurchargeThatHasEnded(t *testing.T) {
@@ -30,7 +31,7 @@ func TestARepricingLeavesATrueChargeThatWasMadeDuringItsBlunder(t *testing.T) {
 	h.silent = true
 	s.want("PATCH /v1/settings", `{"down_percent":0,"transfer_feed":true}`, 200, "")
 	h.settle()
-	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 	h.charge()
 	h.settle()
@@ -46,7 +47,7 @@ func TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder(t *testi
 	s := site{apitest.Start(t), t}
 	s.want("PATCH /v1/settings", `{"down_percent":0,"transfer_feed":true}`, 200, "")
 	s.wait(4)
-	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 	h := hauntSite(t, s.Site)
 	h.show(0, hauntedBytes)
@@ -65,7 +66,7 @@ func TestAHiddenDownloadThatIsChargedAfterItsRepricingIsRefundedUnasked(t *testi
 	s := site{apitest.Start(t), t}
 	s.want("PATCH /v1/settings", `{"down_percent":50}`, 200, "")
 	s.wait(4)
-	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 	h := hauntSite(t, s.Site)
 	h.show(0, hauntedBytes)

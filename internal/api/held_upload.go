@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/api/held"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -160,7 +161,7 @@ func (s *Service) rank(r *RankingListing, request ledger.RankingRequest) (Rankin
 		all.Items = all.Items[:ledger.RankedMax]
 		ranking.Next = encodeRank(all.Items[ledger.RankedMax-1])
 	}
-	ranking.Members, err = each(all.Items, func(rank ledger.Rank) (RankedMember, error) {
+	ranking.Members, err = fanout.Each(all.Items, func(rank ledger.Rank) (RankedMember, error) {
 		a, err := ledger.GetMember.Call(s.Cluster, s.Layout.MemberGroup(rank.Member), &rank.Member)
 		row := RankedMember{
 			rank.Member, s.Directory.MemberName(rank.Member), a.Standing, a.Banned, a.JudgedHeld(), a.Claimed,

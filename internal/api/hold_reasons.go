@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -37,7 +38,7 @@ func (s *Service) updateReasons(member model.MemberID, holds []Hold) {
 			stale = append(stale, &holds[i])
 		}
 	}
-	_, _ = each(stale, func(hold *Hold) (none struct{}, _ error) {
+	_, _ = fanout.Each(stale, func(hold *Hold) (none struct{}, _ error) {
 		state, err := torrent.ReadScorerState.Call(s.Cluster, s.Layout.TorrentGroup(hold.InfoHash), &hold.InfoHash)
 		// A swarm has no state for a moment while it takes a new one, so only an old hold goes by that.
 		if err != nil || len(state) == 0 && s.NowMs()-hold.WindowStartMs < new(s.Directory.Policy()).HorizonMs() {

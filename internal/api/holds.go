@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/holdreason"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -153,10 +154,10 @@ func (h *Hold) release(bytes int64) int64 {
 }
 
 func (b *holdTable) addOutlooks(s *Service, member model.MemberID) (Delay, error) {
-	judgedHeld := byGroup[model.InfoHash]{}
+	judgedHeld := fanout.ByGroup[model.InfoHash]{}
 	for _, row := range b.rows {
 		if row.Recovering > 0 {
-			judgedHeld.add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
+			judgedHeld.Add(s.Layout.TorrentGroup(row.InfoHash), row.InfoHash)
 		}
 	}
 	parts, delay, err := fromServing(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.ProgressList, error) {

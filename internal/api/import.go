@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -105,7 +106,7 @@ var Import = operation(directory.ImportAction, "POST /v1/import", ScopeManage,
 func (c call) readImport(r *Lines) (*intake, error) {
 	in := &intake{
 		Service: c.Service, members: map[model.MemberID]bool{}, torrents: map[model.InfoHash]bool{},
-		opening: map[model.MemberID]trace.Balance{}, balances: byGroup[ledger.Balance]{},
+		opening: map[model.MemberID]trace.Balance{}, balances: fanout.ByGroup[ledger.Balance]{},
 		named: map[model.InfoHash]bool{}, begun: c.repeated(),
 		rows: directory.Rows{Series: directory.Series{First: fsm.Ticket(r.Series), More: r.More}},
 	}
@@ -122,7 +123,7 @@ type intake struct {
 	members  map[model.MemberID]bool
 	torrents map[model.InfoHash]bool
 	opening  map[model.MemberID]trace.Balance
-	balances byGroup[ledger.Balance]
+	balances fanout.ByGroup[ledger.Balance]
 	peers    []model.Announce
 	snatches []torrent.SwarmCounts
 	named    map[model.InfoHash]bool // by any line
@@ -143,7 +144,7 @@ func (in *intake) take(line *trace.Line) error {
 		in.counts.Balances++
 		if earlier, seen := in.opening[line.Balance.Member]; !seen {
 			in.opening[line.Balance.Member] = line.Balance
-			in.balances.add(in.Layout.MemberGroup(line.Balance.Member), ledger.Balance(line.Balance))
+			in.balances.Add(in.Layout.MemberGroup(line.Balance.Member), ledger.Balance(line.Balance))
 		} else if earlier != line.Balance {
 			return line.Errorf("member", "an earlier line gave member %d another balance", earlier.Member)
 		}

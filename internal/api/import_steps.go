@@ -5,15 +5,13 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
-
-// commandRowsMax keeps one command short, so that announces do not wait behind it.
-const commandRowsMax = 1000
 
 func (c call) applyImport(in *intake) error {
 	unlisted, policy := c.unlistedBefore(), c.Directory.Policy()
@@ -28,7 +26,7 @@ func (c call) applyImport(in *intake) error {
 	if ticket == 0 && len(in.balances)+len(in.peers)+len(in.snatches) > 0 {
 		return errBegunEarlier
 	}
-	err = inParts(in.balances, func(group fsm.Group, _ uint64, part []ledger.Balance) error {
+	err = fanout.InParts(in.balances, func(group fsm.Group, _ uint64, part []ledger.Balance) error {
 		_, err := ledger.SetBalancesOnce.Call(c.Cluster, group, &ledger.FencedBalances{Ticket: ticket, Request: part})
 		return err
 	})
@@ -42,12 +40,12 @@ func (c call) applyImport(in *intake) error {
 // fillSwarms cuts the rows into parts before it drops any, so that every attempt has the same parts.
 // It cuts them by the founding shards, since both halves of a split remember which parts they have had.
 func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
-	founding, peers, snatches := layout.AfterSplits(0), byGroup[model.Announce]{}, byGroup[torrent.SwarmCounts]{}
+	founding, peers, snatches := layout.AfterSplits(0), fanout.ByGroup[model.Announce]{}, fanout.ByGroup[torrent.SwarmCounts]{}
 	for _, peer := range in.peers {
-		peers.add(founding.TorrentGroup(peer.InfoHash), peer)
+		peers.Add(founding.TorrentGroup(peer.InfoHash), peer)
 	}
 	for _, row := range in.snatches {
-		snatches.add(founding.TorrentGroup(row.InfoHash), row)
+		snatches.Add(founding.TorrentGroup(row.InfoHash), row)
 	}
 	// An earlier deletion must not reach a shard after the rows of the torrent's second upload.
 	behind := map[fsm.Group]bool{}
@@ -56,11 +54,11 @@ func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
 			behind[layout.TorrentGroup(hash)] = true
 		}
 	}
-	if _, err := each(slices.Sorted(maps.Keys(behind)), func(shard fsm.Group) (None, error) { return None{}, in.unlist(shard) }); err != nil {
+	if _, err := fanout.Each(slices.Sorted(maps.Keys(behind)), func(shard fsm.Group) (None, error) { return None{}, in.unlist(shard) }); err != nil {
 		return err
 	}
 	ownerOfRow := func(row *torrent.SwarmCounts) fsm.Group { return layout.TorrentGroup(row.InfoHash) }
-	err := inParts(snatches, shared(ownerOfRow, func(shard fsm.Group, number uint64, share []torrent.SwarmCounts) error {
+	err := fanout.InParts(snatches, fanout.Shared(ownerOfRow, func(shard fsm.Group, number uint64, share []torrent.SwarmCounts) error {
 		_, err := torrent.ImportOnce.Call(in.Cluster, shard, &torrent.ImportPart{Ticket: ticket, Number: 2 * number, Snatches: in.servedSnatches(share)})
 		return err
 	}))
@@ -68,7 +66,7 @@ func (in *intake) fillSwarms(ticket fsm.Ticket, layout fsm.Layout) error {
 		return err
 	}
 	ownerOfPeer := func(peer *model.Announce) fsm.Group { return layout.TorrentGroup(peer.InfoHash) }
-	return inParts(peers, shared(ownerOfPeer, func(shard fsm.Group, number uint64, share []model.Announce) error {
+	return fanout.InParts(peers, fanout.Shared(ownerOfPeer, func(shard fsm.Group, number uint64, share []model.Announce) error {
 		if err := in.expectDownloads(shard, share); err != nil {
 			return err
 		}
@@ -88,11 +86,11 @@ func (s *Service) expectDownloads(shard fsm.Group, peers []model.Announce) error
 			leechers = append(leechers, peers[i].Member)
 		}
 	}
-	byHome := byGroup[model.MemberID]{}
+	byHome := fanout.ByGroup[model.MemberID]{}
 	for _, member := range s.Directory.WithoutUnlimited(leechers, 0) {
-		byHome.add(torrent.Home(s.Layout(), member), member)
+		byHome.Add(torrent.Home(s.Layout(), member), member)
 	}
-	return inParts(byHome, func(home fsm.Group, _ uint64, members []model.MemberID) error {
+	return fanout.InParts(byHome, func(home fsm.Group, _ uint64, members []model.MemberID) error {
 		_, err := torrent.ExpectDownloads.Call(s.Cluster, home, &torrent.Expected{Shard: shard, Members: members})
 		return err
 	})
@@ -116,37 +114,4 @@ func (s *Service) servedPeers(peers []model.Announce) (served []model.Announce) 
 func (s *Service) deleted(hash model.InfoHash) bool {
 	t, _, _ := s.Directory.Torrent(hash) // an unknown one is not deleted
 	return t.Deleted
-}
-
-// byGroup is rows sorted by the shard that they are for.
-type byGroup[T any] map[fsm.Group][]T
-
-func (b byGroup[T]) add(group fsm.Group, row T) { b[group] = append(b[group], row) }
-
-// partSender sends a shard the part with a number.
-type partSender[T any] func(group fsm.Group, number uint64, part []T) error
-
-// shared divides each part among the shards that own its rows now.
-func shared[T any](owner func(*T) fsm.Group, send partSender[T]) partSender[T] {
-	return func(_ fsm.Group, number uint64, part []T) error {
-		shares := byGroup[T]{}
-		for i := range part {
-			shares.add(owner(&part[i]), part[i])
-		}
-		_, err := each(slices.Sorted(maps.Keys(shares)), func(group fsm.Group) (None, error) { return None{}, send(group, number, shares[group]) })
-		return err
-	}
-}
-
-// inParts sends each shard its rows, in order, as parts that are numbered from zero.
-func inParts[T any](rows byGroup[T], send partSender[T]) error {
-	_, err := each(slices.Sorted(maps.Keys(rows)), func(group fsm.Group) (None, error) {
-		for number, part := range slices.Collect(slices.Chunk(rows[group], commandRowsMax)) {
-			if err := send(group, uint64(number), part); err != nil {
-				return None{}, err
-			}
-		}
-		return None{}, nil
-	})
-	return err
 }

@@ -3,6 +3,7 @@ package api
 import (
 	"fmt"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -33,11 +34,11 @@ var EndRestoredPeers = operation("peers.end", "POST /v1/ended-peers", ScopeManag
 			return done(err)
 		}
 		_, err := fsm.Steady(c.Layout, func() (None, error) {
-			layout, byShard := c.Layout(), byGroup[torrent.EndedPeer]{}
+			layout, byShard := c.Layout(), fanout.ByGroup[torrent.EndedPeer]{}
 			for _, peer := range r.Peers {
-				byShard.add(layout.TorrentGroup(peer.InfoHash), peer)
+				byShard.Add(layout.TorrentGroup(peer.InfoHash), peer)
 			}
-			return None{}, inParts(byShard, func(shard fsm.Group, _ uint64, part []torrent.EndedPeer) error {
+			return None{}, fanout.InParts(byShard, func(shard fsm.Group, _ uint64, part []torrent.EndedPeer) error {
 				_, err := torrent.EndRestoredPeers.Call(c.Cluster, shard, (*torrent.EndedPeers)(&part))
 				return err
 			})

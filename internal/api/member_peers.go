@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -48,7 +49,7 @@ func (c call) memberPeersPage(member model.MemberID, from model.InfoHash, limit 
 		// Hashes fall evenly, so with this much to spare a shard seldom stops before the limit.
 		listing.Limit = limit/len(shards)*5/4 + 8
 	}
-	parts, err := each(shards, func(shard fsm.Group) (torrent.PeerListPage, error) {
+	parts, err := fanout.Each(shards, func(shard fsm.Group) (torrent.PeerListPage, error) {
 		return torrent.ListPeers.Call(c.Cluster, shard, new(listing))
 	})
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
@@ -26,7 +27,7 @@ var TorrentPeers = operation("torrents.peers", "GET /v1/torrents/{info_hash}/pee
 	})
 
 func (c call) peers(groups []fsm.Group, first torrent.PeerListing) (PeerList, error) {
-	parts, err := each(groups, func(group fsm.Group) ([]torrent.Peer, error) { return c.readPeers(group, first) })
+	parts, err := fanout.Each(groups, func(group fsm.Group) ([]torrent.Peer, error) { return c.readPeers(group, first) })
 	if err != nil {
 		return PeerList{}, err
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -96,7 +97,7 @@ func (d Delay) failure() error {
 // down is nil, so that its outage stays its own. It fails if all are down.
 func fromServing[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, error)) (answers []*Answer, delay Delay, err error) {
 	failures := make([]error, len(groups))
-	answers, err = each(groups, func(group fsm.Group) (*Answer, error) {
+	answers, err = fanout.Each(groups, func(group fsm.Group) (*Answer, error) {
 		answer, err := ask(group)
 		if errors.Is(err, fsm.ErrUnavailable) && !errors.Is(err, errClientLeft) {
 			failures[group.Index()] = err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -58,7 +59,7 @@ var ReplayMember = operation("members.replay", "GET /v1/members/{id}/replay", Sc
 		slices.SortStableFunc(steps, func(a, b ledger.StoredStep) int { return replayRank(&b) - replayRank(&a) })
 		runs := inRuns(steps[:min(len(steps), replayWindowsMax)], new(c.Directory.Policy()))
 		for some := range slices.Chunk(runs, replayRunsAtOnce) {
-			checks, err := each(some, c.replayRun)
+			checks, err := fanout.Each(some, c.replayRun)
 			if err != nil {
 				return report, err
 			}
@@ -157,7 +158,7 @@ func (c call) replayRun(steps []ledger.StoredStep) (check runCheck, _ error) {
 	if absent = append(absent, steps...); len(absent) == 0 {
 		return check, nil
 	}
-	keptFromMs, err := each(c.Layout.Lineage(first.InfoHash), c.keptFromMs)
+	keptFromMs, err := fanout.Each(c.Layout.Lineage(first.InfoHash), c.keptFromMs)
 	for i := range absent {
 		if absent[i].Finding.WindowStartMs < slices.Max(keptFromMs) {
 			check.expired++

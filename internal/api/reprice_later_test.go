@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -70,7 +71,7 @@ func TestARepricingThatWasNarrowedDoesNotComeBackWithLateUpload(t *testing.T) {
 		for _, route := range []string{"", "PATCH /v1/torrents/" + hash.String()} {
 			s := start(t)
 			s.wait(1)
-			wide := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+			wide := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 			s.wait(1)
 			s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
 			narrow := s.tradeThrough(1000, route, `{"up_percent":1000}`)
@@ -91,12 +92,12 @@ func TestARepricingThatWasNarrowedDoesNotComeBackWithLateUpload(t *testing.T) {
 }
 
 // twoUnpaidBlunders has member 1 claim a GiB in each, which nobody has received.
-func (s site) twoUnpaidBlunders(apartMs int64, percents ...int) (periods []api.RepricingRequest) {
+func (s site) twoUnpaidBlunders(apartMs int64, percents ...int) (periods []reprice.RepricingRequest) {
 	s.wait(2)
 	s.announce(model.Announce{Member: 1, Event: model.EventStarted})
 	for i, percent := range percents {
 		s.pass(apartMs)
-		period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+		period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 		s.want("PATCH /v1/settings", fmt.Sprintf(`{"up_percent":%d}`, percent), 200, "")
 		s.announce(model.Announce{Member: 1, Uploaded: int64(1+i) << 30})
 		s.pass(21_000)
@@ -146,7 +147,7 @@ func TestARepricingRunsAgainOnceItsPeriodHasAllItsVerdicts(t *testing.T) {
 		s.announce(model.Announce{Member: 1, Event: model.EventStarted})
 		s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
 		s.pass(60_000)
-		period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+		period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 		s.want("PATCH /v1/settings", `{"up_percent":1000,"down_percent":300}`, 200, "")
 		s.announce(model.Announce{Member: 1, Uploaded: bytes})
 		s.announce(model.Announce{Member: 2, Downloaded: bytes, Left: torrentBytes - bytes})
@@ -173,7 +174,7 @@ func TestARepricingRunsAgainOnceItsPeriodHasAllItsVerdicts(t *testing.T) {
 func TestAMultiplierThatCameWithANewRowIsListedAsMistaken(t *testing.T) {
 	s := start(t)
 	s.wait(4)
-	period := api.RepricingRequest{From: s.clock(), DryRun: true}
+	period := reprice.RepricingRequest{From: s.clock(), DryRun: true}
 	s.want("POST /v1/import", strings.Replace(memberLine(77), "{", `{"up_percent":300,`, 1), 200, "")
 	s.want("PATCH /v1/members/77", `{"up_percent":100,"down_percent":50}`, 200, "")
 	s.pass(1000)
@@ -197,7 +198,7 @@ func TestARepricingLeavesAPromotionThatIsSetAfterIt(t *testing.T) {
 		s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 		s.pass(10_000)
 		soon := time.UnixMilli(s.Service.NowMs() + 120_000).UTC().Format(time.RFC3339Nano)
-		call(s, api.Reprice, api.RepricingRequest{From: from, To: soon, Reason: "rounded up"})
+		call(s, api.Reprice, reprice.RepricingRequest{From: from, To: soon, Reason: "rounded up"})
 		s.pass(1000)
 		s.want("PATCH /v1/settings", `{"up_percent":200}`, 200, "")
 		s.announce(model.Announce{Member: 1, Uploaded: bytes})
@@ -236,7 +237,7 @@ func TestALateRunOfARepricingCancelsOnlyWhatStaffWereShown(t *testing.T) {
 				s.want("PATCH /v1/torrents/"+torrent.String(), `{"up_percent":100}`, 200, "")
 				s.pass(1000)
 			}
-			period := api.RepricingRequest{From: s.clock(), To: time.UnixMilli(s.Service.NowMs() + model.DayMs).UTC().Format(time.RFC3339Nano), Reason: "rounded up"}
+			period := reprice.RepricingRequest{From: s.clock(), To: time.UnixMilli(s.Service.NowMs() + model.DayMs).UTC().Format(time.RFC3339Nano), Reason: "rounded up"}
 			if uploadAt(hash, 1000); c.judged {
 				s.wait(8)
 			}
@@ -260,11 +261,11 @@ func TestALaterBlunderWithinTheUnusedEndOfAPeriodLeavesItsRepricing(t *testing.T
 			s := start(t)
 			s.wait(4)
 			s.announce(model.Announce{Member: 1, Event: model.EventStarted})
-			var periods [2]api.RepricingRequest
+			var periods [2]reprice.RepricingRequest
 			end := time.UnixMilli(s.Service.NowMs() + 2*model.DayMs).UTC().Format(time.RFC3339)
 			for i, pardonsFirst := range pardons {
 				s.pass(60_000)
-				periods[i] = api.RepricingRequest{From: s.clock(), To: end, Reason: "a blunder"}
+				periods[i] = reprice.RepricingRequest{From: s.clock(), To: end, Reason: "a blunder"}
 				s.want("PATCH /v1/settings", `{"up_percent":1000}`, 200, "")
 				s.announce(model.Announce{Member: 1, Uploaded: int64(1+i) * bytes})
 				s.pass(1000)

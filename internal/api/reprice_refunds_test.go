@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -14,12 +15,12 @@ import (
 )
 
 // overcharge has member 2 download a MiB at three times its price, and another after each of steps.
-func (s site) overcharge(steps ...func()) (narrow, wide api.RepricingRequest) {
+func (s site) overcharge(steps ...func()) (narrow, wide reprice.RepricingRequest) {
 	s.wait(4)
 	s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
-	wide = api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	wide = reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.pass(60_000)
-	narrow = api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	narrow = reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":300}`, 200, "")
 	for i, step := range append(steps, func() {}) {
 		bytes := int64(i+1) << 20
@@ -34,7 +35,7 @@ func (s site) overcharge(steps ...func()) (narrow, wide api.RepricingRequest) {
 	return narrow, wide
 }
 
-func (s site) wantDownloadAfter(period api.RepricingRequest, bytes int64) {
+func (s site) wantDownloadAfter(period reprice.RepricingRequest, bytes int64) {
 	s.Helper()
 	for range 2 {
 		if call(s, api.Reprice, period); s.siteFigures()[1][1] != bytes {
@@ -95,7 +96,7 @@ func TestADownloadOfWhatCameWithAMistakeCostsThePriceThatReplacedIt(t *testing.T
 		} {
 			s, a := start(t), c.a
 			s.wait(4)
-			period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+			period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 			s.want("POST /v1/import", c.line+"\n", 200, "")
 			a.Event, a.Left = model.EventStarted, torrentBytes
 			s.announce(a)
@@ -116,7 +117,7 @@ func TestADownloadOfWhatCameWithAMistakeCostsThePriceThatReplacedIt(t *testing.T
 }
 
 // interruptFreeleech has member 2 download a MiB just before a freeleech, and two while that is switched off by mistake.
-func (s site) interruptFreeleech(afterMs int64) api.RepricingRequest {
+func (s site) interruptFreeleech(afterMs int64) reprice.RepricingRequest {
 	s.wait(4)
 	windowMs := s.Service.Directory.Policy().WindowMs
 	s.pass(windowMs - s.Engine.NowMs()%windowMs + 1000)
@@ -129,7 +130,7 @@ func (s site) interruptFreeleech(afterMs int64) api.RepricingRequest {
 	download(1)
 	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
 	s.pass(afterMs)
-	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 	download(3)
 	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")

@@ -9,6 +9,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -112,11 +113,11 @@ func (w *twinSites) promote(i int) {
 }
 
 // blunder sets two multipliers wrongly, perhaps twice, while a third really changes.
-func (w *twinSites) blunder() api.RepricingRequest {
+func (w *twinSites) blunder() reprice.RepricingRequest {
 	now := func() string { return time.UnixMilli(w.twin.Engine.NowMs()).Format(time.RFC3339Nano) }
 	all, chosen := multipliers(), w.random.Perm(len(multipliers()))
 	w.pass(1)
-	period := api.RepricingRequest{From: now(), Reason: "a blunder"}
+	period := reprice.RepricingRequest{From: now(), Reason: "a blunder"}
 	for step := range 3 {
 		m := all[chosen[step%2]]
 		m.set(w.blundering, m.values[w.random.IntN(len(m.values))])
@@ -146,12 +147,12 @@ func TestRepricedSitesEndLikeTwinsWithoutTheirBlunders(t *testing.T) {
 		w := twinSites{blundering: start(t), twin: start(t), random: rand.New(rand.NewPCG(seed, 6)), meant: map[int]string{}, claimed: 1 + int64(seed%3/2)*4}
 		w.both(func(s site) { s.wait(4) })
 		w.report(model.EventStarted)
-		var periods, waiting []api.RepricingRequest
+		var periods, waiting []reprice.RepricingRequest
 		for range 3 {
 			w.promote(w.random.IntN(len(multipliers())))
 			w.trade()
 			periods = append(periods, w.blunder())
-			waiting = slices.DeleteFunc(append(waiting, periods[len(periods)-1]), func(period api.RepricingRequest) bool {
+			waiting = slices.DeleteFunc(append(waiting, periods[len(periods)-1]), func(period reprice.RepricingRequest) bool {
 				return w.random.IntN(2) == 0 && call(w.blundering, api.Reprice, period).Members >= 0
 			})
 			w.blundering.uploadAfterRounds()
@@ -189,7 +190,7 @@ func TestBytesThatCountAfterTheirRepricingAreCorrectedUnasked(t *testing.T) {
 	s.uploadLate(`{"up_percent":300,"down_percent":300}`, func() {
 		s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 		s.pass(1000)
-		call(s, api.Reprice, api.RepricingRequest{From: from, To: s.clock(), Reason: "a blunder"})
+		call(s, api.Reprice, reprice.RepricingRequest{From: from, To: s.clock(), Reason: "a blunder"})
 		s.wait(8)
 		s.uploadAfterRounds()
 	})
@@ -234,7 +235,7 @@ func TestAChangeThatWasMeantDuringABlunderLeavesNoRepricingBusy(t *testing.T) {
 	s := start(t)
 	s.wait(4)
 	call(s, api.Reprice, s.slip(func() { s.want("PATCH /v1/members/1", `{"up_percent":200}`, 200, "") }))
-	other := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+	other := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/members/2", `{"up_percent":0}`, 200, "")
 	s.want("PATCH /v1/members/1", `{"up_percent":300}`, 200, "")
 	s.want("PATCH /v1/members/2", `{"up_percent":100}`, 200, "")

@@ -7,20 +7,21 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
 // uploadLate is reportLate, and waits for the verdicts.
-func (s site) uploadLate(rule string, meanwhile func()) api.RepricingRequest {
+func (s site) uploadLate(rule string, meanwhile func()) reprice.RepricingRequest {
 	defer s.wait(8)
 	return s.reportLate(rule, meanwhile)
 }
 
 // reportLate has member 1 send 7 MiB to member 2. It reports one under a rule, after a resume and out of its pace, so that this
 // counts only hours later, with the next. meanwhile runs just before that. It returns the rule's period.
-func (s site) reportLate(rule string, meanwhile func()) api.RepricingRequest {
+func (s site) reportLate(rule string, meanwhile func()) reprice.RepricingRequest {
 	report := func(event model.Event, run, all int64) {
 		s.announce(model.Announce{Member: 1, Event: event, Uploaded: run << 20})
 		s.announce(model.Announce{Member: 2, Event: event, Downloaded: run << 20, Left: torrentBytes - all<<20})
@@ -43,8 +44,8 @@ func (s site) reportLate(rule string, meanwhile func()) api.RepricingRequest {
 	return period
 }
 
-func (s site) briefly(rule string, during func()) api.RepricingRequest {
-	period := api.RepricingRequest{From: s.clock(), Reason: "a blunder"}
+func (s site) briefly(rule string, during func()) reprice.RepricingRequest {
+	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", rule, 200, "")
 	during()
 	s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
@@ -53,7 +54,7 @@ func (s site) briefly(rule string, during func()) api.RepricingRequest {
 	return period
 }
 
-func (s site) wantUploadAfter(period api.RepricingRequest, bytes int64) {
+func (s site) wantUploadAfter(period reprice.RepricingRequest, bytes int64) {
 	s.Helper()
 	if call(s, api.Reprice, period); s.siteFigures()[0][0] != bytes {
 		s.Errorf("the site shows %d bytes for %d", s.siteFigures()[0][0], bytes)
@@ -76,7 +77,7 @@ func TestARepricingCorrectsUploadThatWasCountedHoursLater(t *testing.T) {
 func TestARepricingLeavesTheLateUploadOfAnEarlierPromotion(t *testing.T) {
 	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
 		s := start(t)
-		var period api.RepricingRequest
+		var period reprice.RepricingRequest
 		s.uploadLate(`{"up_percent":300}`, func() {
 			period = s.briefly(`{"up_percent":1000}`, func() {})
 			s.wait(6)
@@ -119,7 +120,7 @@ func TestLateUploadBesideASecondBlunderIsCorrectedOnce(t *testing.T) {
 	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
 		for _, order := range [][]int{{0, 1, 0, 1}, {1, 0, 1, 0}} {
 			s := start(t)
-			var periods [2]api.RepricingRequest
+			var periods [2]reprice.RepricingRequest
 			periods[0] = s.uploadLate(`{"up_percent":300}`, func() { periods[1] = s.briefly(`{"up_percent":150}`, func() {}) })
 			call(s, api.Reprice, periods[order[0]])
 			for _, i := range order[1:] {
@@ -135,7 +136,7 @@ func TestAWidePeriodLeavesUploadThatWasCountedBeforeItsBlunder(t *testing.T) {
 		for _, order := range [][]int{{0, 1, 0, 1}, {1, 0, 1, 0}} {
 			s := start(t)
 			var from string
-			periods := []api.RepricingRequest{s.uploadLate(`{"up_percent":300}`, func() { from = s.clock() }), s.briefly(`{"up_percent":150}`, func() {})}
+			periods := []reprice.RepricingRequest{s.uploadLate(`{"up_percent":300}`, func() { from = s.clock() }), s.briefly(`{"up_percent":150}`, func() {})}
 			periods[1].From = from
 			s.wait(8)
 			s.wantUploadAfter(periods[order[0]], []int64{7 << 20, 9 << 20}[order[0]])
@@ -180,7 +181,7 @@ func TestLateUploadIsCorrectedBesideAPromotion(t *testing.T) {
 func TestABlunderJustBeforeAPromotionsUploadCountsLeavesThat(t *testing.T) {
 	namedOrNot(t, func(t *testing.T, start func(*testing.T) site) {
 		s := start(t)
-		var period api.RepricingRequest
+		var period reprice.RepricingRequest
 		s.uploadLate(`{"up_percent":300}`, func() { period = s.briefly(`{"up_percent":1000}`, func() {}) })
 		s.wantUploadAfter(period, 9<<20)
 	})
@@ -192,7 +193,7 @@ func TestRepricingsAmongPromotionsGiveEachByteItsOwnPrice(t *testing.T) {
 		for seed := range uint64(8) {
 			s, random := start(t), rand.New(rand.NewPCG(seed, 63))
 			var sent, right int64
-			var blunders []api.RepricingRequest
+			var blunders []reprice.RepricingRequest
 			send := func(percent int64) {
 				s.pass(120_000)
 				sent, right = sent+1<<20, right+percent<<20/100
@@ -205,7 +206,7 @@ func TestRepricingsAmongPromotionsGiveEachByteItsOwnPrice(t *testing.T) {
 			s.announce(model.Announce{Member: 2, Event: model.EventStarted, Left: torrentBytes})
 			percents := []int64{0, 50, 150, 200, 300, 1000}
 			random.Shuffle(len(percents), func(i, j int) { percents[i], percents[j] = percents[j], percents[i] })
-			change := func(meant func(given int64) int64) api.RepricingRequest {
+			change := func(meant func(given int64) int64) reprice.RepricingRequest {
 				s.pass(1 + random.Int64N(600_000))
 				given := percents[0]
 				percents = percents[1:]
@@ -271,7 +272,7 @@ func TestLateUploadIsToldFromThatOfALaterPromotionAtTheSamePrice(t *testing.T) {
 
 func TestABlunderLeavesTheLateUploadOfAnEarlierPromotionAtTheSamePrice(t *testing.T) {
 	s := start(t)
-	var period api.RepricingRequest
+	var period reprice.RepricingRequest
 	s.uploadLate(`{"up_percent":300}`, func() { period = s.briefly(`{"up_percent":300}`, func() {}) })
 	s.wantUploadAfter(period, 9<<20)
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -16,7 +17,7 @@ type Retention struct {
 var RecordedRetention = operation("recorded.retention", "GET /v1/recorded/retention", ScopeReview,
 	"How far back each torrent shard keeps its windows, for lanternhold replay.",
 	func(c call, _ *None) (Retention, error) {
-		times, err := each(c.Layout.TorrentGroups(), c.keptFromMs)
+		times, err := fanout.Each(c.Layout.TorrentGroups(), c.keptFromMs)
 		return Retention{times}, err
 	})
 

@@ -11,8 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -118,29 +117,12 @@ func New(config Config) *Service {
 	return s
 }
 
-// fanOutMax bounds the calls that one request has in flight.
-const fanOutMax = 64
-
-// each calls ask for all the items at once, and returns the answers in order.
-func each[Item, Answer any](items []Item, ask func(Item) (Answer, error)) ([]Answer, error) {
-	answers := make([]Answer, len(items))
-	var calls errgroup.Group
-	calls.SetLimit(fanOutMax)
-	for i, item := range items {
-		calls.Go(func() (err error) {
-			answers[i], err = ask(item)
-			return err
-		})
-	}
-	return answers, calls.Wait()
-}
-
 // callEach runs the same operation on every one of the groups.
 func callEach[M, Req, Resp any](s *Service, groups []fsm.Group, op *fsm.Op[M, Req, Resp], request *Req) ([]Resp, error) {
-	return each(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
+	return fanout.Each(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
 }
 
 // eachTorrentShard is each for shards that together held every torrent when they answered.
 func eachTorrentShard[Answer any](s *Service, ask func(fsm.Group) (Answer, error)) ([]Answer, error) {
-	return fsm.Steady(s.Layout, func() ([]Answer, error) { return each(s.Layout.TorrentGroups(), ask) })
+	return fsm.Steady(s.Layout, func() ([]Answer, error) { return fanout.Each(s.Layout.TorrentGroups(), ask) })
 }

@@ -5,12 +5,13 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // The first period covers a rightful promotion around the blunder, and so cancels that too.
 func TestARepricingThatWasTooWideCanBeNarrowed(t *testing.T) {
-	promote := func(s site, route string) (wide, blunder api.RepricingRequest) {
+	promote := func(s site, route string) (wide, blunder reprice.RepricingRequest) {
 		s.wait(1)
 		from := s.clock()
 		s.wait(1)
@@ -18,7 +19,7 @@ func TestARepricingThatWasTooWideCanBeNarrowed(t *testing.T) {
 		blunder = s.tradeThrough(1, route, `{"up_percent":1000}`)
 		s.want("PATCH /v1/settings", `{"up_percent":100}`, 200, "")
 		s.wait(1)
-		wide = api.RepricingRequest{Reason: "a blunder"}
+		wide = reprice.RepricingRequest{Reason: "a blunder"}
 		wide.From, wide.To = from, s.clock()
 		s.wait(8)
 		return wide, blunder

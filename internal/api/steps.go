@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
@@ -73,11 +74,11 @@ func (c call) delegate(group fsm.Group, step func(fsm.Ticket) error) error {
 
 // concludeIntents ends the intents whose groups have answered them, or no longer can.
 func (s *Service) concludeIntents() error {
-	open := byGroup[fsm.Ticket]{}
+	open := fanout.ByGroup[fsm.Ticket]{}
 	for _, intent := range s.Directory.Intents() {
-		open.add(intent.Group, intent.Ticket)
+		open.Add(intent.Group, intent.Ticket)
 	}
-	_, err := each(slices.Sorted(maps.Keys(open)), func(group fsm.Group) (None, error) {
+	_, err := fanout.Each(slices.Sorted(maps.Keys(open)), func(group fsm.Group) (None, error) {
 		read, expiredMs := ledger.ReadEndings.Call, s.NowMs()-fsm.TicketValidMs-model.DayMs
 		if group == fsm.Roster {
 			read = roster.ReadEndings.Call

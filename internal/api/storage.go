@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -137,7 +138,7 @@ var witnessStorage = operation("witness.storage", "POST /v1/witness/storage", Sc
 		if len(r.Reports) > storageReportsMax {
 			return done(invalid("reports", "may have at most %d entries", storageReportsMax))
 		}
-		byShard := byGroup[storage.Report]{}
+		byShard := fanout.ByGroup[storage.Report]{}
 		for i, report := range r.Reports {
 			if !report.Result.IsReported() {
 				return done(invalid(fmt.Sprintf("reports[%d].result", i), "must be good_piece, junk, no_answer, choked or unfinished"))
@@ -148,9 +149,9 @@ var witnessStorage = operation("witness.storage", "POST /v1/witness/storage", Sc
 			if len(report.Partial) > storage.PartialBytesMax {
 				return done(invalid(fmt.Sprintf("reports[%d].partial", i), "may have at most %d bytes", storage.PartialBytesMax))
 			}
-			byShard.add(c.Layout.MemberGroup(report.Member), report)
+			byShard.Add(c.Layout.MemberGroup(report.Member), report)
 		}
-		_, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (codec.Empty, error) {
+		_, err := fanout.Each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (codec.Empty, error) {
 			return ledger.ReportDraws.Call(c.Cluster, shard, &ledger.DrawReports{Host: c.who.host, Reports: byShard[shard]})
 		})
 		return done(err)

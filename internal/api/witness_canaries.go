@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -94,15 +95,15 @@ var recordSightings = operation("witness.sightings", "POST /v1/witness/sightings
 		if len(r.Sightings) > sightingsMax {
 			return reply, invalid("sightings", "may have at most %d entries", sightingsMax)
 		}
-		byShard := byGroup[model.Sighting]{}
+		byShard := fanout.ByGroup[model.Sighting]{}
 		for i, sighting := range r.Sightings {
 			if err := sighting.Check(); err != nil {
 				return reply, invalid("sightings", "item %d: %v", i, err)
 			}
 			sighting.Host = c.who.host
-			byShard.add(c.Layout().TorrentGroup(sighting.InfoHash), sighting)
+			byShard.Add(c.Layout().TorrentGroup(sighting.InfoHash), sighting)
 		}
-		again, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (again []model.InfoHash, _ error) {
+		again, err := fanout.Each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (again []model.InfoHash, _ error) {
 			_, err := torrent.RecordSightings.Call(c.Cluster, shard, new(torrent.CanarySightings(byShard[shard])))
 			if !errors.Is(err, fsm.ErrUnavailable) {
 				return nil, err

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -37,7 +38,7 @@ type accepted struct {
 var witnessEvents = operation("witness.events", "POST /v1/witness/events", ScopeWitness,
 	"Record witness_join, witness_report and trial_report lines. Durable and idempotent. A bad line changes nothing.",
 	func(c call, r *eventLines) (reply accepted, err error) {
-		byShard, events := byGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
+		byShard, events := fanout.ByGroup[model.WitnessEvent]{}, eventCheck{Service: c.Service, nowMs: c.NowMs()}
 		policy := c.Directory.Policy()
 		err = (&Lines{Body: r.Body}).read(yield.Answering, func(line *trace.Line) error {
 			switch line.Type {
@@ -68,7 +69,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 				return err
 			}
 			reply.Events++
-			byShard.add(c.Layout.TorrentGroup(event.InfoHash), event)
+			byShard.Add(c.Layout.TorrentGroup(event.InfoHash), event)
 			return nil
 		})
 		if err != nil {
@@ -78,8 +79,8 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 	}, bodyUpTo(witnessEventsBytesMax))
 
 // recordEvents goes on past an event that is refused for a quota, and then returns that refusal.
-func (c call) recordEvents(byShard byGroup[model.WitnessEvent]) error {
-	refusals, err := each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (refusal error, _ error) {
+func (c call) recordEvents(byShard fanout.ByGroup[model.WitnessEvent]) error {
+	refusals, err := fanout.Each(slices.Sorted(maps.Keys(byShard)), func(shard fsm.Group) (refusal error, _ error) {
 		for _, events := range commandsOf(byShard[shard]) {
 			err := c.recordInShard(shard, events)
 			if _, refused := errors.AsType[*fsm.Refusal](err); err != nil && !refused {

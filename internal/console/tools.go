@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/api"
+	"github.com/lanternhold/lanternhold/internal/api/reprice"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -132,20 +133,20 @@ func corrections(sums ledger.Corrected) string {
 
 // period reads two datetime-local fields, whose seconds a browser leaves out if they are zero.
 // The audit log shows whole seconds, so the period takes in all of its last.
-func (v *visit) period() *api.RepricingRequest {
+func (v *visit) period() *reprice.RepricingRequest {
 	utc := func(text string) string {
 		if len(text) == len("2006-01-02T15:04") {
 			text += ":00"
 		}
 		return text
 	}
-	return &api.RepricingRequest{From: utc(v.field("from")) + "Z", To: utc(v.field("to")) + ".999Z", Reason: v.field("reason")}
+	return &reprice.RepricingRequest{From: utc(v.field("from")) + "Z", To: utc(v.field("to")) + ".999Z", Reason: v.field("reason")}
 }
 
 func (v *visit) previewRepricing() error {
 	page := struct {
 		From, To, Problem string
-		Preview           *api.Repriced
+		Preview           *reprice.Repriced
 	}{From: v.field("from"), To: v.field("to")}
 	if request := v.period(); page.From != "" {
 		request.DryRun = true

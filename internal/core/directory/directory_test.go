@@ -217,7 +217,7 @@ func TestAFileOutranksImportsAndStaysOutOfSnapshots(t *testing.T) {
 	f.must(PutFile.Do(f.Twins, f.act(), &File{InfoHash: hash, Size: 77, PieceLength: 128, Info: info}))
 	f.must(Import(f.Twins, f.act(), &Rows{Torrents: []TorrentRow{{InfoHash: hash, Size: 100, PieceLength: 10}}}))
 	file, err := ReadFile(f.Twins, hash)
-	if row, _, _ := f.Directory.Torrent(hash); err != nil || row.Size != 77 || !bytes.Equal(file, info) || bytes.Contains(f.Snapshot(nil), info) {
+	if row, _, _ := f.Torrent(hash); err != nil || row.Size != 77 || !bytes.Equal(file, info) || bytes.Contains(f.Snapshot(nil), info) {
 		t.Errorf("got %+v and %q, %v", row, file, err)
 	}
 	f.must(DeleteTorrent.Do(f.Twins, f.act(), &Deletion{InfoHash: hash}))

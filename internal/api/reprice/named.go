@@ -1,4 +1,4 @@
-package api
+package reprice
 
 import (
 	"slices"
@@ -25,7 +25,7 @@ func (r *repricing) readMistakes(prices []directory.PairRevision) (mistakes, err
 		return false
 	})
 	for page := range slices.Chunk(prices, directory.SubjectsPageMax) {
-		list, err := directory.ReadMistakes.Call(r.Cluster, fsm.Directory, &directory.MeantRequest{Blunder: r.mistaken, Prices: page})
+		list, err := directory.ReadMistakes.Call(r.Caller, fsm.Directory, &directory.MeantRequest{Blunder: r.mistaken, Prices: page})
 		if err != nil {
 			return nil, err
 		}

@@ -1,4 +1,4 @@
-package api
+package reprice
 
 import (
 	"sync"
@@ -13,6 +13,11 @@ type pricedUpload struct {
 	counted model.Period
 }
 
+type windowKey struct {
+	hash    model.InfoHash
+	startMs int64
+}
+
 type uploadsByMember map[model.MemberID][]pricedUpload
 
 // uploadReadsMax is how many windows a repricing decodes at once.
@@ -20,16 +25,16 @@ const uploadReadsMax = 4
 
 // recordedUploads reads each window once, for all the members that a repricing plans side by side.
 type recordedUploads struct {
-	call    call
+	cluster *Cluster
 	admit   func() error
 	reading chan struct{}
 	mu      sync.Mutex
 	windows map[windowKey]func() (uploadsByMember, error)
 }
 
-func newRecordedUploads(c call) *recordedUploads {
+func newRecordedUploads(c *Cluster) *recordedUploads {
 	return &recordedUploads{
-		call: c, admit: sync.OnceValue(func() error { return c.enter(bulkRoom) }), // or its own reads could crowd each other out
+		cluster: c, admit: sync.OnceValue(c.AdmitReads), // or its own reads could crowd each other out
 		reading: make(chan struct{}, uploadReadsMax), windows: map[windowKey]func() (uploadsByMember, error){},
 	}
 }
@@ -52,7 +57,7 @@ func (u *recordedUploads) read(key windowKey) (uploadsByMember, error) {
 	}
 	u.reading <- struct{}{}
 	defer func() { <-u.reading }()
-	claims, err := u.call.recordedClaims(key)
+	claims, err := u.cluster.RecordedClaims(key.hash, key.startMs)
 	uploads := uploadsByMember{}
 	for i := range claims {
 		if c := &claims[i]; c.Uploaded > 0 && c.Revision == 0 {

@@ -1,10 +1,11 @@
-package api
+package reprice
 
 import (
 	"cmp"
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -13,8 +14,8 @@ import (
 
 // For upload from below feature level 6, a repricing is run again for a member whenever some that it found withheld may have been paid.
 
-func (s *Service) finishesRepricings() bool {
-	return new(s.Directory.Policy()).Follows(model.StandingRepricings)
+func (c *Cluster) finishesRepricings() bool {
+	return new(c.Directory.Policy()).Follows(model.StandingRepricings)
 }
 
 // checkUnfinished notes whether the shard awaits verdicts. It refuses what accountFor would, had the unfinished repricings made their corrections already.
@@ -29,7 +30,7 @@ func (r *repricing) checkUnfinished(shard fsm.Group) error {
 	if !judged {
 		r.unjudged = append(r.unjudged, shard)
 	}
-	list, err := ledger.ListUnfinished.Call(r.Cluster, shard, &codec.Empty{})
+	list, err := ledger.ListUnfinished.Call(r.Caller, shard, &codec.Empty{})
 	for _, other := range list {
 		if r.clashes(other.Mistaken, other.Around) && !r.narrows(other.Repriced, other.Mistaken) && !r.takesIn(other.Repriced) {
 			return r.errSharesWindows(other.Repriced)
@@ -40,7 +41,7 @@ func (r *repricing) checkUnfinished(shard fsm.Group) error {
 
 func (r *repricing) readUnended(shard fsm.Group) (err error) {
 	if r.finishesRepricings() {
-		r.unended, err = ledger.ListUnended.Call(r.Cluster, shard, &codec.Empty{})
+		r.unended, err = ledger.ListUnended.Call(r.Caller, shard, &codec.Empty{})
 	}
 	return err
 }
@@ -59,42 +60,42 @@ func (r *repricing) leaveUnfinished() error {
 		return nil
 	}
 	whole := r.order(ledger.WholeShard, ledger.UnknownBytes)
-	if _, err := each(r.Layout().MemberGroups(), func(shard fsm.Group) (codec.Empty, error) {
-		return ledger.SupersedeUnfinished.Call(r.Cluster, shard, &whole)
+	if _, err := fanout.Each(r.Layout().MemberGroups(), func(shard fsm.Group) (codec.Empty, error) {
+		return ledger.SupersedeUnfinished.Call(r.Caller, shard, &whole)
 	}); err != nil {
 		return err
 	}
 	for i := 0; i < len(r.unjudged) && r.hasUnnamed(r.blunder); i++ {
-		r.unfinished.add(r.unjudged[i], whole)
+		r.unfinished.Add(r.unjudged[i], whole)
 	}
 	return r.addUnfinished()
 }
 
 func (r *repricing) addUnfinished() error {
-	return inParts(r.unfinished, func(shard fsm.Group, _ uint64, part []ledger.Unfinished) error {
-		_, err := ledger.AddUnfinished.Call(r.Cluster, shard, new(ledger.UnfinishedList(part)))
+	return fanout.InParts(r.unfinished, func(shard fsm.Group, _ uint64, part []ledger.Unfinished) error {
+		_, err := ledger.AddUnfinished.Call(r.Caller, shard, new(ledger.UnfinishedList(part)))
 		return err
 	})
 }
 
-func (s *Service) finishUnfinished(shard fsm.Group, uploads *recordedUploads) error {
-	if err := s.repriceJudged(shard, uploads); err != nil {
+func (c *Cluster) finishUnfinished(shard fsm.Group, uploads *recordedUploads) error {
+	if err := c.repriceJudged(shard, uploads); err != nil {
 		return err
 	}
-	due, err := ledger.ListDueRepricings.Call(s.Cluster, shard, &codec.Empty{})
+	due, err := ledger.ListDueRepricings.Call(c.Caller, shard, &codec.Empty{})
 	if err != nil || len(due) == 0 {
 		return err
 	}
-	left, err := each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return s.repriceAgain(&d, uploads) })
+	left, err := fanout.Each(due, func(d ledger.DueRepricing) (ledger.Unfinished, error) { return c.repriceAgain(&d, uploads) })
 	if err == nil {
-		_, err = ledger.UpdateUnfinished.Call(s.Cluster, shard, new(ledger.UnfinishedList(left)))
+		_, err = ledger.UpdateUnfinished.Call(c.Caller, shard, new(ledger.UnfinishedList(left)))
 	}
 	return err
 }
 
 // resumeUnfinished is resume for one of them.
-func (s *Service) resumeUnfinished(u *ledger.Unfinished, uploads *recordedUploads) (*repricing, error) {
-	return s.resume(&ledger.Repricing{Repriced: u.Repriced, Mistaken: u.Mistaken, Actor: u.Actor, Reason: u.Reason}, uploads)
+func (c *Cluster) resumeUnfinished(u *ledger.Unfinished, uploads *recordedUploads) (*repricing, error) {
+	return c.resume(&ledger.Repricing{Repriced: u.Repriced, Mistaken: u.Mistaken, Actor: u.Actor, Reason: u.Reason}, uploads)
 }
 
 // order returns what resumeUnfinished needs.
@@ -105,22 +106,22 @@ func (r *repricing) order(member model.MemberID, withheld int64) ledger.Unfinish
 }
 
 // repriceAgain corrects one member, and returns what is left of its repricing.
-func (s *Service) repriceAgain(due *ledger.DueRepricing, uploads *recordedUploads) (ledger.Unfinished, error) {
-	left, shard := due.Unfinished, s.Layout.MemberGroup(due.Member)
+func (c *Cluster) repriceAgain(due *ledger.DueRepricing, uploads *recordedUploads) (ledger.Unfinished, error) {
+	left, shard := due.Unfinished, c.Layout.MemberGroup(due.Member)
 	left.Withheld = 0
-	job, err := s.resumeUnfinished(&due.Unfinished, uploads)
+	job, err := c.resumeUnfinished(&due.Unfinished, uploads)
 	if err = cmp.Or(err, job.readUnended(shard)); err != nil {
 		return left, err
 	}
 	member := ledger.Holder{Active: due.Active}
 	if !job.revisions.Named.Empty() {
-		if member, err = ledger.ReadHolder.Call(s.Cluster, shard, &ledger.HolderRequest{Member: due.Member, Period: job.around}); err != nil {
+		if member, err = ledger.ReadHolder.Call(c.Caller, shard, &ledger.HolderRequest{Member: due.Member, Period: job.around}); err != nil {
 			return left, err
 		}
 	}
 	plan, err := job.planMember(&member, 0)
 	if refusal, refused := errors.AsType[*fsm.Refusal](err); refused && refusal.Kind == fsm.Conflict {
-		s.Logger.Warn("a member's late upload cannot be repriced", "member", due.Member, "error", err)
+		c.Logger.Warn("a member's late upload cannot be repriced", "member", due.Member, "error", err)
 		return left, nil
 	}
 	if plan.withholdsUnnamed {

@@ -1,9 +1,10 @@
-package api
+package reprice
 
 import (
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -13,8 +14,8 @@ import (
 
 // From feature level 6 a repricing stands in each member shard, and runs again for the members whose bytes come or are paid late.
 
-func (s *Service) namesPrices() bool {
-	return new(s.Directory.Policy()).Follows(model.PriceRevisions)
+func (c *Cluster) namesPrices() bool {
+	return new(c.Directory.Policy()).Follows(model.PriceRevisions)
 }
 
 // checkStanding comes before a shard is planned. It refuses what accountFor would, had those repricings made their corrections already.
@@ -22,7 +23,7 @@ func (r *repricing) checkStanding(shard fsm.Group) error {
 	if r.revisions.Named.Empty() {
 		return nil
 	}
-	list, err := ledger.ListRepricings.Call(r.Cluster, shard, &codec.Empty{})
+	list, err := ledger.ListRepricings.Call(r.Caller, shard, &codec.Empty{})
 	r.plannedAt[shard] = list.Position
 	for _, other := range list.Standing {
 		if other.Mistaken.OverlapMs(r.mistaken) > 0 && !r.narrows(other.Repriced, other.Mistaken) && !r.takesIn(other.Repriced) {
@@ -37,32 +38,32 @@ func (r *repricing) leaveStanding() error {
 	if r.revisions.Named.Empty() || !r.cancels {
 		return nil
 	}
-	if _, err := directory.RenewPriceRevision.Call(r.Cluster, fsm.Directory, &codec.Empty{}); err != nil {
+	if _, err := directory.RenewPriceRevision.Call(r.Caller, fsm.Directory, &codec.Empty{}); err != nil {
 		return err
 	}
 	order := ledger.Repricing{Repriced: r.blunder, Mistaken: r.mistaken, Revisions: r.revisions.Named, Actor: r.act.Actor, Reason: r.request.Reason}
-	if _, err := each(r.Layout().MemberGroups(), func(shard fsm.Group) (codec.Empty, error) {
-		return ledger.OrderRepricing.Call(r.Cluster, shard, &ledger.RepricingOrder{Repricing: order, PlannedAt: r.plannedAt[shard]})
+	if _, err := fanout.Each(r.Layout().MemberGroups(), func(shard fsm.Group) (codec.Empty, error) {
+		return ledger.OrderRepricing.Call(r.Caller, shard, &ledger.RepricingOrder{Repricing: order, PlannedAt: r.plannedAt[shard]})
 	}); err != nil {
 		return err
 	}
-	return inParts(r.remainders, func(shard fsm.Group, _ uint64, part []ledger.RepricingRun) error { return r.settle(shard, part) })
+	return fanout.InParts(r.remainders, func(shard fsm.Group, _ uint64, part []ledger.RepricingRun) error { return r.settle(shard, part) })
 }
 
 func (r *repricing) settle(shard fsm.Group, runs []ledger.RepricingRun) error {
-	_, err := ledger.SettleRepricing.Call(r.Cluster, shard, &ledger.RepricingRuns{Repriced: r.blunder, Mistaken: r.mistaken, Runs: runs})
+	_, err := ledger.SettleRepricing.Call(r.Caller, shard, &ledger.RepricingRuns{Repriced: r.blunder, Mistaken: r.mistaken, Runs: runs})
 	return err
 }
 
 // repriceLateBytes runs a shard's standing repricings for the members that are due.
-func (s *Service) repriceLateBytes(shard fsm.Group, uploads *recordedUploads) error {
-	if !s.namesPrices() {
+func (c *Cluster) repriceLateBytes(shard fsm.Group, uploads *recordedUploads) error {
+	if !c.namesPrices() {
 		return nil
 	}
-	orders, err := ledger.ListLateRepricings.Call(s.Cluster, shard, &codec.Empty{})
+	orders, err := ledger.ListLateRepricings.Call(c.Caller, shard, &codec.Empty{})
 	for i := 0; i < len(orders) && err == nil; i++ {
 		var job *repricing
-		if job, err = s.resume(&orders[i], uploads); err == nil {
+		if job, err = c.resume(&orders[i], uploads); err == nil {
 			err = job.runLate(shard)
 		}
 	}
@@ -74,7 +75,7 @@ func (r *repricing) runLate(shard fsm.Group) error {
 	err := r.readUnended(shard)
 	for request := (ledger.RemaindersRequest{Repriced: r.blunder, Period: r.around}); err == nil; {
 		var page ledger.Holders
-		if page, err = ledger.ListRemainders.Call(r.Cluster, shard, &request); len(page) == 0 {
+		if page, err = ledger.ListRemainders.Call(r.Caller, shard, &request); len(page) == 0 {
 			break
 		}
 		request.After, err = page[len(page)-1].Member, r.runPage(shard, page)
@@ -92,7 +93,7 @@ func (r *repricing) runPage(shard fsm.Group, page ledger.Holders) (err error) {
 			return err
 		}
 	}
-	runs, err := each(page, func(member ledger.Holder) (ledger.RepricingRun, error) {
+	runs, err := fanout.Each(page, func(member ledger.Holder) (ledger.RepricingRun, error) {
 		plan, err := r.planMember(&member, due[member.Member])
 		if refusal, refused := errors.AsType[*fsm.Refusal](err); refused && refusal.Kind == fsm.Conflict {
 			r.Logger.Warn("a member's late bytes cannot be repriced", "member", member.Member, "error", err)
@@ -108,22 +109,8 @@ func (r *repricing) runPage(shard fsm.Group, page ledger.Holders) (err error) {
 }
 
 // resume returns a job that acts in the name of whoever ordered the repricing.
-func (s *Service) resume(order *ledger.Repricing, uploads *recordedUploads) (*repricing, error) {
-	job := newRepricing(call{Service: s, act: directory.Act{Actor: order.Actor}}, &RepricingRequest{Reason: order.Reason}, uploads)
+func (c *Cluster) resume(order *ledger.Repricing, uploads *recordedUploads) (*repricing, error) {
+	job := newRepricing(c, directory.Act{Actor: order.Actor}, &RepricingRequest{Reason: order.Reason}, uploads)
 	job.blunder, job.mistaken = order.Repriced, order.Mistaken
 	return job, job.readPeriod()
-}
-
-// finishRepricings corrects what has come or been paid since staff's orders.
-func (s *Service) finishRepricings() error {
-	if !s.finishesRepricings() {
-		return nil
-	}
-	reader := s.newCall(&Principal{Name: "repricing"})
-	defer reader.leave()
-	uploads := newRecordedUploads(reader)
-	_, _, err := fromServing(s.Layout.MemberGroups(), func(shard fsm.Group) (None, error) {
-		return None{}, errors.Join(s.repriceLateBytes(shard, uploads), s.finishUnfinished(shard, uploads))
-	})
-	return err
 }

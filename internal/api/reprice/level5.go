@@ -1,4 +1,4 @@
-package api
+package reprice
 
 import (
 	"slices"
@@ -76,7 +76,7 @@ func shortfall(p ledger.Priced, price directory.PriceRange) int64 {
 // prices is for bytes that were priced in a period.
 func (r *repricing) prices(pairs []directory.Pair, around model.Period) (all []directory.Prices, _ error) {
 	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
-		prices, err := directory.ReadPrices.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
+		prices, err := directory.ReadPrices.Call(r.Caller, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
 		if err != nil {
 			return nil, err
 		}
@@ -118,7 +118,7 @@ func (b byTorrent) add(p ledger.Priced) {
 
 func (r *repricing) refundTransfers(due refunds, shard fsm.Group, period model.Period) error {
 	for cursor, more := ledger.TransfersFrom(period.FromMs), true; more; {
-		page, err := ledger.ReadTransfers.Call(r.Cluster, shard, &cursor)
+		page, err := ledger.ReadTransfers.Call(r.Caller, shard, &cursor)
 		if err != nil {
 			return err
 		}

@@ -1,4 +1,4 @@
-package api
+package reprice
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ func (r *repricing) readRefunds(shard fsm.Group, wanted func(model.MemberID) boo
 	policy := r.Directory.Policy()
 	request := ledger.BillsRequest{Dates: model.Period{FromMs: outbox.PriceDate(fromMs-termsAgeMs, &policy), ToMs: r.around.ToMs}}
 	for more := policy.Follows(model.DatedBills); more; {
-		page, err := ledger.ReadBills.Call(r.Cluster, shard, &request)
+		page, err := ledger.ReadBills.Call(r.Caller, shard, &request)
 		request, more, billsAfterMs = page.Next, len(page.Bills) > 0, page.AfterMs
 		bills := slices.DeleteFunc(page.Bills, func(b ledger.Bill) bool { return !wanted(b.Member) })
 		if err := cmp.Or(err, r.refundNamed(due, bills)); err != nil {

@@ -1,4 +1,4 @@
-package api
+package reprice
 
 import (
 	"slices"
@@ -64,7 +64,7 @@ func (r *repricing) mistakenSpans(member model.MemberID, near, later repricedCla
 	spansOf := map[model.InfoHash]directory.PriceSpans{}
 	around := model.Period{FromMs: r.around.FromMs - waitedMsMax, ToMs: r.pricedByMs(r.laterWindows().ToMs)}
 	for page := range slices.Chunk(pairs, directory.SubjectsPageMax) {
-		list, err := directory.ReadPriceSpans.Call(r.Cluster, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
+		list, err := directory.ReadPriceSpans.Call(r.Caller, fsm.Directory, &directory.PriceRequest{Blunder: r.mistaken, Around: around, Pairs: page})
 		if err != nil {
 			return nil, err
 		}

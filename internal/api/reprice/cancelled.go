@@ -1,4 +1,4 @@
-package api
+package reprice
 
 import (
 	"cmp"
@@ -21,25 +21,26 @@ type CancelledMultiplier struct {
 }
 
 // cancelledMultipliers lists those that the audit log's entries show by themselves, and reports whether that is all.
-func (s *Service) cancelledMultipliers(period model.Period) (cancelled []CancelledMultiplier, whole bool, _ error) {
-	after, err := s.loggedBefore(period.FromMs)
+func (c *Cluster) cancelledMultipliers(period model.Period) (cancelled []CancelledMultiplier, whole bool, _ error) {
+	after, err := c.loggedBefore(period.FromMs)
 	if err != nil {
 		return nil, false, err
 	}
 	set, whole := map[directory.Edit]CancelledMultiplier{}, true
 	added := map[directory.Subject]int64{} // when, since a row can come with other than plain multipliers
 	for range cancelledPagesMax {
-		log, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: after, Limit: directory.LogPageMax})
-		page, unread := s.withChanges(log)
+		log, err := directory.ReadLog.Call(c.Caller, fsm.Directory, &directory.Page{After: after, Limit: directory.LogPageMax})
+		edits, unread := directory.ReadFirstEdits(c.Caller, log.Entries)
 		if err := cmp.Or(err, unread); err != nil {
 			return nil, false, err
 		}
-		for _, entry := range page.Entries {
+		for i, entry := range log.Entries {
 			if entry.AtMs > period.ToMs || len(cancelled) >= repricedListedMax {
 				return cancelled, whole && entry.AtMs > period.ToMs, nil
 			}
-			whole = whole && entry.Changed <= subjectsInEntry
-			for _, edit := range entry.Changes {
+			whole = whole && edits[i].Subjects <= directory.FirstSubjects
+			for _, past := range edits[i].Edits {
+				edit := past.Shown()
 				key := directory.Edit{Subject: edit.Subject, Field: edit.Field}
 				if earlier, known := set[key]; known {
 					earlier.ToMs = entry.AtMs
@@ -63,11 +64,11 @@ func (s *Service) cancelledMultipliers(period model.Period) (cancelled []Cancell
 }
 
 // pastPart cuts a period off at the present. The directory's clock, which dates the multipliers, may be ahead of this node's.
-func (s *Service) pastPart(period model.Period) (model.Period, error) {
-	nowMs := max(s.NowMs(), period.FromMs)
-	log, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{})
+func (c *Cluster) pastPart(period model.Period) (model.Period, error) {
+	nowMs := max(c.NowMs(), period.FromMs)
+	log, err := directory.ReadLog.Call(c.Caller, fsm.Directory, &directory.Page{})
 	if err == nil && log.Length > 0 {
-		log, err = directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: log.Length - 1, Limit: 1})
+		log, err = directory.ReadLog.Call(c.Caller, fsm.Directory, &directory.Page{After: log.Length - 1, Limit: 1})
 	}
 	for _, latest := range log.Entries {
 		nowMs = max(nowMs, latest.AtMs)
@@ -76,12 +77,12 @@ func (s *Service) pastPart(period model.Period) (model.Period, error) {
 }
 
 // loggedBefore returns how many entries of the audit log are from before a time.
-func (s *Service) loggedBefore(atMs int64) (uint64, error) {
-	end, err := directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{})
+func (c *Cluster) loggedBefore(atMs int64) (uint64, error) {
+	end, err := directory.ReadLog.Call(c.Caller, fsm.Directory, &directory.Page{})
 	count := sort.Search(int(end.Length), func(i int) bool {
 		var page directory.LogPage
 		if err == nil {
-			page, err = directory.ReadLog.Call(s.Cluster, fsm.Directory, &directory.Page{After: uint64(i), Limit: 1})
+			page, err = directory.ReadLog.Call(c.Caller, fsm.Directory, &directory.Page{After: uint64(i), Limit: 1})
 		}
 		return len(page.Entries) == 0 || page.Entries[0].AtMs >= atMs
 	})
