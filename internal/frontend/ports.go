@@ -52,7 +52,7 @@ func (p *ports) portStatus() (status port.Status) {
 	if p.port != nil {
 		plain := p.port.Status()
 		status.Connections, status.DroppedSYNs = status.Connections+plain.Connections, status.DroppedSYNs+plain.DroppedSYNs
-		status.Throttled = status.Throttled || plain.Throttled
+		status.Throttled, status.Backlogged = status.Throttled || plain.Throttled, status.Backlogged || plain.Backlogged
 	}
 	return status
 }

@@ -19,8 +19,11 @@ const (
 	// plainAcceptsMax bounds one turn's accepting, so that a flood leaves time for replies.
 	plainAcceptsMax = 256
 	// fullTurnsMax is how many turns in a row may leave a backlog before the rest of the process goes first.
-	// With fewer, an overload would wait in the kernel, where nothing is refused and no final event is preferred.
+	// With one, work that does not yield would hold the port to a turn in 10 ms.
 	fullTurnsMax = 8
+	// backloggedAfter is how long the kernel's queue may stay filled before clients are taken to be turned away.
+	// It is when their kernels first repeat a SYN.
+	backloggedAfter = time.Second
 	// helpsFrom is how many connections a turn must find for another loop than the first to go on accepting.
 	helpsFrom = 8
 )
@@ -44,7 +47,8 @@ type plainLoop struct {
 	helps, stopped bool
 	// Nothing that is unread came before these times, on a watched connection and to the listener.
 	keptEmptyAt, listenerEmptyAt time.Time
-	expiredAt                    time.Time
+	// Only the first loop uses these. backlogAt is zero while it keeps up with the listener.
+	backlogAt, expiredAt time.Time
 }
 
 // keptConnection is in its loop's epoll set between two requests. It stays there during one, unless more comes.
@@ -110,14 +114,12 @@ func (l *plainLoop) turn() {
 	taken := len(l.received)
 	clear(l.received)
 	l.received, l.helps = l.received[:0], !l.first && accepted >= helpsFrom
-	if l.first && began.Sub(l.expiredAt) >= parkMax {
-		l.expiredAt = began
-		l.server.connections.evictBefore(began.Add(-IdleTimeout))
+	if l.first {
+		l.keepHouse(began, errno != unix.EAGAIN)
 	}
 	if accepted >= helpsFrom && time.Since(began) > gatherTime && !l.next.first {
 		l.next.ring()
 	}
-	// A lone client that sends one request after another should not wait for naps.
 	if l.fullTurns++; errno != 0 && all {
 		l.fullTurns = 0
 	}
@@ -125,10 +127,28 @@ func (l *plainLoop) turn() {
 	case l.fullTurns%fullTurnsMax != 0 && l.keeps:
 	case l.fullTurns > 0:
 		l.timer.Sleep(0)
+	// A lone client that sends one request after another should not wait for naps.
 	case errno != unix.EAGAIN, taken > 1, taken == 1 && underWay > len(l.keepers):
 		l.timer.Sleep(gatherTime)
 	default:
 		l.park()
+	}
+}
+
+// keepHouse closes idle connections, and says whether the port is backlogged.
+//
+// When the cores are full, the surplus stays in the kernel. A refusal costs about half as much as an
+// acknowledgement, so answering all would lower what is served. See journal/overload-and-cores.md.
+func (l *plainLoop) keepHouse(now time.Time, leftSome bool) {
+	if !leftSome {
+		l.backlogAt = time.Time{}
+	} else if l.backlogAt.IsZero() {
+		l.backlogAt = now
+	}
+	l.server.backlogged.Store(leftSome && now.Sub(l.backlogAt) >= backloggedAfter)
+	if now.Sub(l.expiredAt) >= parkMax {
+		l.expiredAt = now
+		l.server.connections.evictBefore(now.Add(-IdleTimeout))
 	}
 }
 

@@ -91,8 +91,9 @@ type Server struct {
 	floods      *floods
 	handshakes  handshakeCounts
 	// begun counts the handshakes that have begun and not ended.
-	begun  atomic.Int64
-	intake intake
+	begun      atomic.Int64
+	backlogged atomic.Bool
+	intake     intake
 	// idleCheckEvery is a time.Duration; see CheckIdleEvery.
 	idleCheckEvery atomic.Int64
 
@@ -103,7 +104,6 @@ type Server struct {
 // handshakeCounts has the live values of a Status.
 type handshakeCounts struct {
 	Queued, Completed, Failed, Refused, Delayed atomic.Int64
-	Backlogged                                  atomic.Bool
 }
 
 // throttling has those that describe the throttle.
@@ -143,7 +143,7 @@ func (s *Server) Status() Status {
 	h := &s.handshakes
 	return Status{
 		Connections: int64(s.Connections()), Queued: h.Queued.Load(), Completed: h.Completed.Load(),
-		Failed: h.Failed.Load(), Refused: h.Refused.Load(), Delayed: h.Delayed.Load(), Backlogged: h.Backlogged.Load(),
+		Failed: h.Failed.Load(), Refused: h.Refused.Load(), Delayed: h.Delayed.Load(), Backlogged: s.backlogged.Load(),
 		Throttled: s.intake.engaged.Load(), DroppedSYNs: s.intake.dropped.Load(),
 	}
 }

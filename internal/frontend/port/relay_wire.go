@@ -33,7 +33,7 @@ type Status struct {
 	// Throttled is set while the network link is full. DroppedSYNs counts the attempts to connect that were ignored for that.
 	Throttled   bool
 	DroppedSYNs int64
-	// Backlogged is set while clients may be giving up on a TLS port, for lack of a handshake.
+	// Backlogged is set while clients may be giving up, because the port does not get to their connections or handshakes.
 	Backlogged bool
 	// The rest count a TLS port's connections, on Linux.
 	Queued    int64 // now waiting for a handshake

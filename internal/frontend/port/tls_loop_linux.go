@@ -142,7 +142,7 @@ func (l *handshakeLoop) followQueue() {
 	l.arrivals.Lock()
 	defer l.arrivals.Unlock()
 	full, wait := l.queue.state()
-	l.server.handshakes.Backlogged.Store(full || wait >= shortestPatience)
+	l.server.backlogged.Store(full || wait >= shortestPatience)
 	if a := l.arrivals; full != a.queueFull {
 		a.queueFull, a.mayIgnore = full, true
 		l.server.intake.setQueueFull(full)

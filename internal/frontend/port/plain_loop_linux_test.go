@@ -91,6 +91,27 @@ func TestAKeptConnectionOutlastsAReplyLargerThanItsBuffer(t *testing.T) {
 	conn.send(t, lastRequest).expect(t, http.StatusOK, "/last")
 }
 
+// Shards must hear of it, or they would take the downloads that it hides for their uploaders' lies.
+func TestAPlainPortThatLeavesConnectionsInTheKernelIsBacklogged(t *testing.T) {
+	config, answer := Config{ConnectionsMax: 1}, make(chan struct{})
+	s := listen(t, config, func(x *Exchange) {
+		go func() {
+			<-answer
+			answerAtOnce(x)
+		}()
+	})
+	began := time.Now()
+	for range config.openMax() + 1 {
+		dial(t, s, lastRequest)
+	}
+	awaitStatus(t, s, func(s Status) bool { return s.Backlogged })
+	if took := time.Since(began); took < backloggedAfter {
+		t.Errorf("it was backlogged after only %v", took)
+	}
+	close(answer)
+	awaitStatus(t, s, func(s Status) bool { return !s.Backlogged })
+}
+
 // The client makes bare system calls, so that every allocation is the port's.
 func TestALoopAllocatesNothingForARequest(t *testing.T) {
 	s, reply := listen(t, Config{}, answerAtOnce), make([]byte, 1024)
