@@ -17,7 +17,9 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 - [Where the time of an announce goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
-- [The announce port's HTTP server](announce-server.md)
+- [The announce port's HTTP server](announce-server.md) **Superseded in part** by [port-loops](port-loops.md).
+- [One loop for a plain request, from accept to close](port-loops.md)
+- [The directory's rows, imports and scrapes](directory-rows.md)
 - [One lane for background work](background-lane.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The cost of a census](census-cost.md)
@@ -61,6 +63,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 ## Overload, and slow machines
 
 - [Shedding](overload.md)
+- [Overload when the cores are full](overload-and-cores.md)
 - [One member's rate](rate-limit.md)
 - [Lanes and admission](admission.md)
 - [When the network is full](saturated-network.md)

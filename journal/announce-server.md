@@ -1,5 +1,7 @@
 # The announce port's HTTP server
 
+**Superseded in part:** [loops](port-loops.md) have replaced the acceptors and writers, and serve kept connections too.
+
 ## Problem
 
 Four announces in five arrive on a connection of their own. Earlier measurements of other trackers had an empty handler take

@@ -44,3 +44,14 @@ These are the nodes' processor times for an announce at 1,500 a second, where th
 So about 60% of the cost stayed on the nodes. Offered 3,000 a second, one front-end node lost 20% and 33%, and two lost none, but waits were seconds and the generator lagged.
 That does not show a ceiling. Every total was exact in the five benchmarks that reached their check; the sixth was ended by a time limit first.
 `benchmarks/run.sh front-ends COUNT --search` measures the ceiling on a quiet machine.
+
+## How the rate grows
+
+Three nodes and each front-end node had one core of a shared Xeon, with `crypto/tls` and a full handshake for each announce. Each cell is p99 in ms, from one run of 4 s. No total was wrong.
+
+| a second, for each front-end node | 1,400 | 1,800 | 2,200 | about 2,650 |
+| --- | --- | --- | --- | --- |
+| One | 55 | 44 | 4,031 | 4,710 |
+| Two | 38 | 53 | 2,970 | 4,383 |
+
+So a second one doubles the ceiling, from about 1,800 to 3,600. The nodes then used 1.2 of their three cores, and only 0.2 more than at half the rate. More than two were not measured, for lack of cores.

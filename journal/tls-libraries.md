@@ -41,6 +41,36 @@ OpenSSL writes its ticket after the client's Finished. Sent at once, that would 
 
 We found no package of AWS-LC for Debian 12, so only OpenSSL can be tested in CI. The same tests passed on AWS-LC by hand, and curl, OpenSSL's client and libtorrent connected to both.
 
+## At the ceiling
+
+Three nodes had one core each, and nginx the same three cores of a shared Xeon. Every announce made a full handshake with X25519 and P-256, from 20,000 peers. Each cell is one run of 5 s, with p99 in ms and then µs over all nodes. No total was wrong.
+
+| a second | nginx 1.22 | 521483f7 | now, `crypto/tls` | now, AWS-LC 5.11 |
+| --- | --- | --- | --- | --- |
+| 2,500 | 10; 781 | 66; 1,008 | 72; 1,005 | |
+| 3,200 | 39; 783 | 198; 870 | 54; 819 | 35; 634 |
+| 4,000 | 214; 737 | | 684; 733 | 36; 566 |
+| 5,000 | 1,064; 708 | | | 77; 512 |
+| 6,200 | | | | 2,949; 495 |
+
+The ceilings are thus near 3,300 for nginx, 3,100 for Go and 4,000 to 4,600 for AWS-LC, and by CPU the cores are full at 4,200, 4,100 and 6,100. Later runs of AWS-LC at 4,000 had 49 ms and, while the generator itself lagged, 2 s.
+That is enough for the release archive to carry this build too. **The target of 1.5 times nginx was not shown.** Nodes of two cores should do better, since a node's fixed costs weigh half as much, but there were too few cores for their generator.
+
+| share of the TLS process | `crypto/tls` | AWS-LC |
+| --- | --- | --- |
+| The library, with its allocations | 68% | 58% |
+| System calls on connections | 17% | 22% |
+| The rest: loops, relay, scheduler, collector | 15% | 20% |
+
+These shares are rough, from one profile each, and the second is from before its buffers were reused. Little is left outside the library and the kernel.
+
+| change | gain |
+| --- | --- |
+| Reusing the buffers beneath libssl, and calls that cgo need not check | 171, 169 and 179 µs against 182, 174 and 180, which is near the noise |
+| Replies sent by the loops, and no system call that wakes the monitor thread | Not timed apart |
+| Requests gather for 4 ms, and no longer until a multiple of 8 | Not timed apart. The cluster's beat is not aligned to the clock. |
+| A larger cache of glibc's `malloc`, which is 8% of the process | 179, 177 and 165 µs. Not taken. |
+
 ## Wrong guesses
 
 - **That any C library would beat Go.** The first timings had Go at 260 µs and OpenSSL 4.0 at 200. They were taken seconds apart, and Go's fell in a slow spell. Taking turns reversed the order.
