@@ -17,10 +17,14 @@ At 25 million peers the swarms took 4,250 MiB, which is 178 bytes a peer.
 | Snapshot bytes with a directory, decoded lazily | Not built. Snapshots would stay a copy, but lists and searches would parse varints in every record. |
 | Each account in an arena, by a handle | Not built for small swarms. It costs about 10 bytes and a cache miss, and a freed slot serves only its own size. |
 | **Fixed columns, with accounts behind them, and records read on demand** | Chosen, for swarms of up to 64 records. |
-| The same bytes as the snapshot of level 6 | Not built. The numbers of clients, and where a buffer lies, differ between replicas. By a profile, records are only 40% of a restore. |
+| Keeping level 5's snapshot, and coding records in a `codec.Page` | Built and taken out. A record took 115 ns to decode either way. |
+| Prefetch instructions in place of reads that touch memory | Built, and kept as [a patch](patches/prefetch-instructions.patch). No gain showed on a shared machine, and no quiet one was tried. |
+| **Nearly the body's bytes as the snapshot of level 6** | Chosen. Only the numbers of clients differ between replicas, so a snapshot spells those out. |
 
 `swarms/body.go` has the layout. A record takes 48 bytes and its account, where its varints and its tag took about 54. The first eight bytes of a peer id and its user agent share one number.
-A swarm's row is one cache line, and no longer moves when it is swept. No format changed, so it needs no feature level.
+A swarm's row is one cache line, and no longer moves when it is swept. None of that needs a feature level.
+
+From level 6 a snapshot has every small, usual swarm flat (`swarms/flat.go`), whether a replica has packed it or not. A restore checks the keys and the tails' bounds, and copies the rest. It still decodes each buffer, for the schedules.
 
 A swarm's buffer lies in its body as a snapshot has it, unless the swarm is busy or its window is sealed. An announce decodes it only to add a claim, and into a buffer that it uses again.
 Larger swarms, and those with witnesses, stay on the heap. So the objects are not quite independent of the swarms: a shard has up to 16,384 busy buffers, and one for each swarm with free downloads.
@@ -30,8 +34,25 @@ The announce log keeps its own. Its rows lie in the slots, so the shared table w
 
 ## Results
 
+    go test ./internal/core/torrent -run - -bench LargestSite -largest-peers 600000 -cpu 1
+
+The first two columns ran side by side on a shared machine, twice each, and differ only by this change. The last is one run on the same cores, with later changes elsewhere.
+
+| | snapshot bytes | in place | with flat snapshots |
+| --- | --- | --- | --- |
+| Heap, bytes a peer | 171 | 127 | 127 |
+| An announce and its making, µs | 11.2, 10.6 | 6.0, 7.1 | |
+| A sweep, ms | 422, 513 | 28, 33 | |
+| A collection, ms | 3.0, 2.3 | 0.8, 0.8 | |
+| A page of a member's peers, ms | 2.8, 2.7 | 3.5, 3.5 | |
+| A snapshot, ms | 51, 47 | 178, 176 | 41 |
+| A restore, ms | 366, 353 | 301, 314 | 128 |
+| A snapshot, bytes a peer | 104 | 104 | 110 |
+
+So at level 5, which a cluster keeps only during its upgrade, a snapshot costs three times what it did.
+
 One node took `bench --largest-site 0.6`, which is 15 million peers, with default periods and the generator on the same four cores of a shared machine. No total was wrong.
-It is one run, and includes the smaller directory and the brief accounts of clients that have only started. Without those accounts a peer took about 50 bytes more.
+It is one run, from before flat snapshots, and includes the smaller directory and the brief accounts of clients that have only started. Without those accounts a peer took about 50 bytes more.
 
 | | 450a7c56, 25 million | now, 15 million |
 | --- | --- | --- |
@@ -45,7 +66,7 @@ That suggests 3.1 GiB live at 25 million peers, and a restart of 11 s on those c
 ## Wrong guesses
 
 - I expected busy swarms to get quicker. They had been on the heap, and opening and closing one costs about what its cache misses did: 13.3 µs before and 13.7 after, over three replicas, side by side on a shared machine. Their gain is the collector's.
-- I expected restores to become a copy. Their time is spread over varints, new pages, the index and each swarm's head.
+- I expected level 5's format to do, and snapshots to wait for memory. They were bound by varints, so neither a quicker coder nor prefetching helped, and only the new format did.
 - The first version rebuilt a body for each new peer, and was slower than the heap while peers joined. A record is now inserted.
 - Filtering the schedules after a split gave due windows another order. No command depends on that, but the recorded logs of the releases pin it, so they are filled in the queue's order as before.
 - Two thirds of the old benchmark's split was the reply's buffer, growing 4 MiB at a time through the cold log.

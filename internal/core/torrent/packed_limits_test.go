@@ -5,6 +5,7 @@ import (
 	"flag"
 	"math/rand/v2"
 	"net/netip"
+	"reflect"
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
@@ -16,7 +17,7 @@ import (
 
 var packedSeeds = flag.Uint64("packed-seeds", 2, "how many sites TestSwarmsThatCrossTheLimitsOfPackingStayEqual plays")
 
-// packedSite plays one log on a shard and on a twin that packs nothing.
+// packedSite plays one log on a shard and on a twin that packs nothing. It begins at feature level 5.
 type packedSite struct {
 	*rig
 	twin    *torrent.Shard
@@ -27,8 +28,11 @@ type packedSite struct {
 // Its swarms have from 1 to 90 clients. Some members do not fit a key, and some peer ids name no version.
 func newPackedSite(t *testing.T, seed uint64) *packedSite {
 	intervalMs := []int64{15_000, 1800_000}[seed%2]
-	x := &packedSite{rig: newRig(t, intervalMs), twin: newRig(t, intervalMs).shard, random: rand.New(rand.NewPCG(seed, 11))}
+	x := &packedSite{rig: &rig{TB: t, policy: model.FifthLevelPolicy(intervalMs, intervalMs), nowMs: epochMs}, random: rand.New(rand.NewPCG(seed, 11))}
+	x.shard, x.twin = torrent.New(group, layout, x.policy, &x.archive), torrent.New(group, layout, x.policy, new(fsm.MemoryArchive))
+	x.record = func(atMs int64, command []byte) { x.twin.Apply(fsm.Stamp{AtMs: atMs}, command, false) }
 	x.twin.NeverPack()
+	x.pass(0)
 	for number, size := range []int{1, 1, 2, 3, 3, 5, 8, 16, 17, 30, 58, 62, 64, 90} {
 		for i := range size {
 			a := seeder(number, 1+x.random.IntN(4*size))
@@ -106,6 +110,10 @@ func (x *packedSite) compare() {
 	if !bytes.Equal(x.shard.Snapshot(nil), x.twin.Snapshot(nil)) {
 		x.Fatal("the snapshots differ")
 	}
+	checked := codec.Decoder(x.twin.Snapshot(nil))
+	if got := torrent.New(group, layout, x.policy, nil).Check(&checked); checked.Finish() != nil || !reflect.DeepEqual(got, x.shard.Inventory()) {
+		x.Fatalf("a check gives another inventory, or fails: %v", checked.Err())
+	}
 	member := x.clients[x.random.IntN(len(x.clients))].Member
 	for i, query := range [][]byte{
 		torrent.ReadStats.Encode(&codec.Empty{}), torrent.ReadBacklog.Encode(&codec.Empty{}), torrent.ListSightings.Encode(&torrent.ScanCursor{}),
@@ -121,10 +129,13 @@ func (x *packedSite) compare() {
 func TestSwarmsThatCrossTheLimitsOfPackingStayEqual(t *testing.T) {
 	for seed := range *packedSeeds {
 		x := newPackedSite(t, seed)
-		x.record = func(atMs int64, command []byte) { x.twin.Apply(fsm.Stamp{AtMs: atMs}, command, false) }
 		packed := map[int]bool{}
 		for round := range 80 {
 			pieces, want := x.shard.LazySnapshot(), x.twin.Snapshot(nil)
+			if round == 30 { // with a snapshot of level 5 under way
+				x.policy.Level, x.policy.Revision = model.Level6, x.policy.Revision+1
+				call(x.rig, torrent.SetPolicy, x.policy)
+			}
 			for range 120 {
 				x.announce()
 			}
@@ -139,7 +150,7 @@ func TestSwarmsThatCrossTheLimitsOfPackingStayEqual(t *testing.T) {
 			}
 			packed[x.shard.PackedSwarms()] = true
 		}
-		if len(packed) < 4 || x.shard.LastSplit() == 0 {
+		if len(packed) < 4 || x.shard.LastSplit() == 0 || x.shard.AppliedLevel() != model.Level6 {
 			t.Errorf("seed %d: the numbers of packed swarms were only %v, after %d splits", seed, packed, x.shard.LastSplit())
 		}
 	}

@@ -20,13 +20,11 @@ func (s *Shard) Restore(snapshot []byte) error {
 	}
 	*s = *fresh
 	s.connect()
-	for sw := range s.swarms.Unpacked() {
-		s.watch.IndexSwarm(sw)
-	}
+	s.indexSwarms()
 	return nil
 }
 
-// indexSwarms makes anew all that follows from the swarms, after a split.
+// indexSwarms makes anew all that follows from the swarms, after a restore or a split.
 func (s *Shard) indexSwarms() {
 	s.registry.ResetCounts()
 	s.watch.ResetIndexes()
@@ -40,7 +38,7 @@ func (s *Shard) indexSwarms() {
 // Code implements codec.Value. Decode only through Restore.
 func (s *Shard) Code(c *codec.Coder) {
 	if c.Decoding() {
-		s.swarms.Decode(c, s.decodeHead(c), s.registry.CountRecords)
+		s.swarms.Decode(c, s.decodeHead(c))
 		return
 	}
 	s.codeHead(c)

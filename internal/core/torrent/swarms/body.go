@@ -3,7 +3,9 @@ package swarms
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -15,10 +17,10 @@ import (
 //	details     detailBytes for each record: its other usual fields
 //	wide        wideBytes for each of Swarm.wide
 //	tails       for each record, its extras if it has any, and then its account
-//	facts       as codeFacts has them
+//	facts       their length in one byte, and then as codeFacts has them
 //	buffer      as a snapshot has it, unless it is an object or there is none
 //
-// So an announce reads the keys, and changes one detail and one tail in place. A body never leaves its process.
+// So an announce reads the keys, and changes one detail and one tail in place. From feature level 6 snapshots have nearly the same bytes (flat.go).
 type body struct {
 	bytes   []byte
 	records int
@@ -52,6 +54,8 @@ type detail [detailBytes]byte
 
 const idAt, heardAt, startedAt, seededAt, debtAt, announcesAt, passkeyAt = 2, 14, 20, 24, 28, 30, 32
 
+func (d *detail) clientNumber() uint16 { return binary.LittleEndian.Uint16(d[:]) }
+
 func (b body) key(i int) *key { return (*key)(b.bytes[1+keyBytes*i:]) }
 
 func (b body) detail(i int) *detail { return (*detail)(b.bytes[1+keyBytes*b.records+detailBytes*i:]) }
@@ -66,6 +70,42 @@ func (b body) tailAt(i int) int {
 		return b.wideAt(b.wideCount())
 	}
 	return b.wideAt(b.wideCount()) + int(b.key(i-1).end()&^hasExtras)
+}
+
+// bufferAt returns where the facts end.
+func (b body) bufferAt() int {
+	factsAt := b.tailAt(b.records)
+	return factsAt + 1 + int(b.bytes[factsAt])
+}
+
+// appendFacts appends them with their length.
+func appendFacts(dst []byte, f *facts) []byte {
+	c := codec.Encoder(append(dst, 0))
+	f.codeFacts(&c)
+	c.Buffer()[len(dst)] = byte(len(c.Buffer()) - len(dst) - 1)
+	return c.Buffer()
+}
+
+// buildBody returns, in the memory of spare, a body without a buffer. sw has none, and its records and endpoints fit.
+func buildBody(spare []byte, sw *Swarm, known *clients, accountOf func(record int) []byte) body {
+	b := body{records: len(sw.peers)}
+	tailsAt := b.wideAt(len(sw.wide))
+	b.bytes = slices.Grow(spare[:0], tailsAt)[:tailsAt]
+	b.bytes[0] = byte(len(sw.wide))
+	for i := range sw.wide {
+		b.setWide(i, &sw.wide[i])
+	}
+	for i := range sw.peers {
+		if i > 0 {
+			copy(b.detail(i)[:idAt], b.detail(i - 1)[:]) // the likeliest client
+		}
+		var extrasBit uint16
+		b.bytes, extrasBit = b.write(i, &sw.peers[i], known, b.bytes)
+		b.bytes = append(b.bytes, accountOf(i)...)
+		b.key(i).setEnd(uint16(len(b.bytes)-tailsAt) | extrasBit)
+	}
+	b.bytes = appendFacts(b.bytes, &sw.facts)
+	return b
 }
 
 // newestBefore returns a member's last record before an index, or NoPeer.
@@ -91,7 +131,7 @@ func (b body) setWide(i int, e *Endpoints) {
 
 // fitsInABody reports whether p's fields fit theirs. A swarm with a record that does not is never packed.
 func (p *Peer) fitsInABody() bool {
-	return p.Member <= math.MaxUint32 && uint32(p.Position) < 1<<positionBits && fits48(p.HeardAtMs)
+	return p.Member <= math.MaxUint32 && p.Role != RoleAlias && uint32(p.Position) < 1<<positionBits && fits48(p.HeardAtMs)
 }
 
 // read sets p to a record, without its Older, and returns its account.
@@ -104,12 +144,12 @@ func (b body) read(i int, p *Peer, known *clients) (account []byte) {
 	p.Activity = Activity{StartedAtSec: le.Uint32(d[startedAt:]), ListDebt: le.Uint16(d[debtAt:]), Announces: le.Uint16(d[announcesAt:])}
 	p.StaleMs, p.Claim, p.EarnedMs, p.counted = 0, 0, 0, 0
 	var c *client
-	if number := le.Uint16(d[:]); number != 0 {
+	if number := d.clientNumber(); number != 0 {
 		c = &known.all[number-1]
 	} else {
-		c, account = (*client)(account), account[len(client{}):]
+		c, account = (*client)(account), account[clientBytes:]
 	}
-	*(*[prefixBytes]byte)(p.ID[:]), p.Activity.Agent = [prefixBytes]byte(c[:]), AgentID(le.Uint16(c[prefixBytes:]))
+	*(*[prefixBytes]byte)(p.ID[:]), p.Activity.Agent = [prefixBytes]byte(c[prefixAt:]), AgentID(le.Uint16(c[:]))
 	*(*[len(p.ID) - prefixBytes]byte)(p.ID[prefixBytes:]) = [len(p.ID) - prefixBytes]byte(d[idAt:])
 	if k.end()&hasExtras == 0 {
 		return account
@@ -136,9 +176,9 @@ func (b body) write(i int, p *Peer, known *clients, dst []byte) (_ []byte, extra
 	k.setMember(p.Member)
 	*(*[6]byte)(k[4:]), k[10], k[11] = p.address, byte(p.Role)<<positionBits|byte(p.Position), byte(p.Flags)
 	var c client
-	*(*[prefixBytes]byte)(c[:]) = [prefixBytes]byte(p.ID[:])
-	le.PutUint16(c[prefixBytes:], uint16(p.Activity.Agent))
-	number := known.numberOf(&c, le.Uint16(d[:]))
+	*(*[prefixBytes]byte)(c[prefixAt:]) = [prefixBytes]byte(p.ID[:])
+	le.PutUint16(c[:], uint16(p.Activity.Agent))
+	number := known.numberOf(&c, d.clientNumber())
 	le.PutUint16(d[:], number)
 	*(*[len(p.ID) - prefixBytes]byte)(d[idAt:]) = [len(p.ID) - prefixBytes]byte(p.ID[prefixBytes:])
 	(*time48)(d[heardAt:]).set(p.HeardAtMs)
@@ -165,10 +205,13 @@ func (b body) write(i int, p *Peer, known *clients, dst []byte) (_ []byte, extra
 	return dst, hasExtras
 }
 
-// client is the first bytes of a peer id, which name a program and its version, and the AgentID that came with them.
-type client [prefixBytes + 2]byte
+// client is an AgentID and the first bytes of a peer id, which name a program and its version.
+type client [clientBytes]byte
 
-const prefixBytes = 8
+const (
+	prefixAt, prefixBytes = 2, 8
+	clientBytes           = prefixAt + prefixBytes
+)
 
 // clientsMax is chosen, far above the versions in use on a site. A record of a further one has its client in its tail.
 const clientsMax = 8192
@@ -185,7 +228,7 @@ func (known *clients) numberOf(c *client, likely uint16) uint16 {
 		return likely
 	}
 	number := known.numbers[*c]
-	if namesAVersion := c[prefixBytes-1] == '-'; number == 0 && namesAVersion && len(known.all) < clientsMax {
+	if namesAVersion := c[clientBytes-1] == '-'; number == 0 && namesAVersion && len(known.all) < clientsMax {
 		if known.numbers == nil {
 			known.numbers = map[client]uint16{}
 		}

@@ -11,7 +11,6 @@ import (
 type counters struct {
 	arena arena.Arena // of encoded accounts, or of count.Records up to feature level 3
 	V1    *countersV1 // in its place below feature level 2
-	page  codec.Page  // in which they are coded
 	spare []byte      // in which records change
 	// indexes belong to the long records. Their seeds come from writes, which clients cannot know.
 	indexes map[arena.Handle]*count.Index

@@ -39,6 +39,9 @@ func (s *Store) LazySnapshot(codeHead func(*codec.Coder)) iter.Seq[[]byte] {
 			release(&sw.snapshotted.earlier)
 		}
 		sw.snapshotted = &swarmSnapshot{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.snapshotted}
+		if f.out.AtLevel(6) && sw.isFlat(s.Counters) {
+			sw.snapshotted.flat, sw.snapshotted.records = true, 0
+		}
 		f.open[sw.row] = sw.snapshotted
 		f.passOver(sw.row)
 	}
@@ -74,6 +77,8 @@ type swarmSnapshot struct {
 	// head is all but the records, once that was about to change.
 	head        *codec.LazySnapshotter
 	headYielded bool
+	// flat says that its head is all of it.
+	flat bool
 	// Of the records from next up to records, changed has those that are no longer as they were.
 	next, records int32
 	changed       map[int32][]byte
@@ -150,11 +155,13 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 	out := f.shard.out
 	f.headYielded = true
 	if f.head == nil {
-		f.swarm.codeHead(&out.Coder)
+		f.encodeHead(&out.Coder)
 	} else if !out.WritePieces(yield) || !f.head.WritePieces(yield) {
 		return false
 	}
-	codec.Len(&out.Coder, int(f.records))
+	if !f.flat {
+		codec.Len(&out.Coder, int(f.records))
+	}
 	for f.next < f.records {
 		if encoded, ok := f.changed[f.next]; ok {
 			codec.Fixed(&out.Coder, encoded)
@@ -169,6 +176,14 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 	return out.WritePieces(yield)
 }
 
+func (f *swarmSnapshot) encodeHead(c *codec.Coder) {
+	if f.flat {
+		f.shard.table.encodeOpenFlat(c, f.swarm, f.shard.counters)
+	} else {
+		f.swarm.encodeHead(c)
+	}
+}
+
 // Preserve comes before any change to a swarm or its buffer. New records need no more.
 func (sw *Swarm) Preserve() {
 	for f := sw.snapshotted; f != nil; f = f.earlier {
@@ -180,7 +195,7 @@ func (f *swarmSnapshot) preserveHead() {
 	if f.head == nil && !f.headYielded {
 		f.head = codec.NewLazySnapshotter()
 		f.head.SetLevel(f.shard.level)
-		f.swarm.codeHead(&f.head.Coder)
+		f.encodeHead(&f.head.Coder)
 	}
 }
 
@@ -194,6 +209,9 @@ func (sw *Swarm) Edit(i int32) *Peer {
 }
 
 func (f *swarmSnapshot) preserveRecord(i int32) {
+	if f.flat {
+		f.preserveHead()
+	}
 	if i < f.next || i >= f.records || f.changed[i] != nil {
 		return
 	}

@@ -60,8 +60,14 @@ func (s *Store) open(id rowID) *Swarm {
 	if !s.packer.reading {
 		t.preservePacked(id)
 	}
-	sw := s.packer.newSwarm()
-	t.readHead(r, sw)
+	return s.openBody(id, t.bodyOf(r))
+}
+
+// openBody opens a row's swarm, which has that body.
+func (s *Store) openBody(id rowID, b body) *Swarm {
+	t := s.table
+	r, sw := t.row(id), s.packer.newSwarm()
+	sw.readHead(r, b)
 	sw.row, sw.store, sw.bodyFacts = id, s, sw.facts
 	n := int(r.records)
 	sw.peers, sw.unread = slices.Grow(sw.peers, n)[:n], 1<<n-1
@@ -93,10 +99,10 @@ func (b body) partialSeeds() (count int64) {
 }
 
 // readHead gives sw a packed swarm's body and its fields, but no records and no buffer.
-func (t *table) readHead(r *row, sw *Swarm) {
+func (sw *Swarm) readHead(r *row, b body) {
 	sw.Hash, sw.sweptAtMs, sw.ChangedAtMs, sw.Rate = r.hash, r.sweptAt.ms(), r.changedAt.ms(), r.rate()
-	sw.body, sw.bufferIsAside = t.bodyOf(r), r.is(rowHasBuffer)
-	c := codec.Decoder(sw.body.bytes[sw.body.tailAt(sw.body.records):])
+	sw.body, sw.bufferIsAside = b, r.is(rowHasBuffer)
+	c := codec.Decoder(b.bytes[b.tailAt(b.records)+1:])
 	sw.codeFacts(&c)
 	sw.bufferBytes = len(c.Buffer())
 }
@@ -125,12 +131,15 @@ func (sw *Swarm) takeBuffer() {
 }
 
 // newBuffer returns an empty one.
-func (sw *Swarm) newBuffer() (b *window.Buffer) {
-	if sw.mayRecycle {
-		k := &sw.store.packer
-		b, k.buffer, sw.recycles = k.buffer, nil, true
+func (sw *Swarm) newBuffer() *window.Buffer {
+	if sw.recycles = sw.mayRecycle; sw.recycles {
+		return sw.store.packer.takeSpareBuffer()
 	}
-	if b == nil {
+	return new(window.Buffer)
+}
+
+func (k *packer) takeSpareBuffer() (b *window.Buffer) {
+	if b, k.buffer = k.buffer, nil; b == nil {
 		b = new(window.Buffer)
 	}
 	return b

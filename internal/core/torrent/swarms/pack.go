@@ -36,23 +36,27 @@ func (s *Store) Settle(since int) {
 }
 
 // isUsual reports whether sw has none of the parts that only a Swarm can hold.
-func (s *Store) isUsual(sw *Swarm) bool {
-	unusual := sw.Watched || sw.HasCanaries || sw.Storm != nil || len(sw.Forgotten)+len(sw.Held) > 0
-	return !unusual && s.Policy.Follows(model.CountByProof)
+func (sw *Swarm) isUsual() bool {
+	return !sw.Watched && !sw.HasCanaries && sw.Storm == nil && len(sw.Forgotten)+len(sw.Held) == 0
+}
+
+// fitsInARow reports whether it is small and usual, and its times and its rate fit a row's.
+func (sw *Swarm) fitsInARow() bool {
+	if len(sw.peers) > packedRecordsMax || !sw.isUsual() {
+		return false
+	}
+	return fits48(sw.sweptAtMs|sw.ChangedAtMs) && uint64(sw.Rate.minute) <= math.MaxUint32 && sw.Rate.current|sw.Rate.previous <= math.MaxUint16
 }
 
 // isIdle reports whether sw is a few seeders, with nothing to score or audit.
 func (s *Store) isIdle(sw *Swarm) bool {
-	onlySeeds := len(sw.lists[RoleLeecher]) == 0 && len(sw.peers) <= idleRecordsMax && s.isUsual(sw)
+	onlySeeds := len(sw.lists[RoleLeecher]) == 0 && len(sw.peers) <= idleRecordsMax && sw.isUsual() && s.Policy.Follows(model.CountByProof)
 	return onlySeeds && (sw.Buffer == nil || sw.Buffer.AtRest())
 }
 
 // mayPack reports whether nothing in the shard points to sw, and its fields fit a row.
 func (s *Store) mayPack(sw *Swarm) bool {
-	if len(sw.peers) > packedRecordsMax || sw.misfits || s.packer.never || !s.isUsual(sw) {
-		return false
-	}
-	fits := fits48(sw.sweptAtMs|sw.ChangedAtMs) && uint64(sw.Rate.minute) <= math.MaxUint32 && sw.Rate.current|sw.Rate.previous <= math.MaxUint16
+	fits := sw.fitsInARow() && !sw.misfits && !s.packer.never && s.Policy.Follows(model.CountByProof)
 	return fits && (sw.Buffer == nil || !sw.Buffer.IsWitnessed() && sw.Buffer.Weight() <= packedWeightMax)
 }
 
@@ -93,7 +97,7 @@ func (s *Store) pack(sw *Swarm) {
 // writeBody reports whether all of sw fits in one. If not, the swarm is still whole.
 func (s *Store) writeBody(sw *Swarm) bool {
 	if sw.body.bytes == nil {
-		return s.buildBody(sw)
+		return s.writeNewBody(sw)
 	}
 	k, t := &s.packer, s.table
 	for read := sw.readRecords(); read != 0; read &= read - 1 {
@@ -114,9 +118,7 @@ func (s *Store) writeBody(sw *Swarm) bool {
 		}
 	}
 	if sw.facts != sw.bodyFacts {
-		c := codec.Encoder(k.bytes[:0])
-		sw.codeFacts(&c)
-		if k.bytes = c.Buffer(); !s.splice(sw, sw.body.tailAt(sw.body.records), len(sw.body.bytes)-sw.bufferBytes, k.bytes) {
+		if k.bytes = appendFacts(k.bytes[:0], &sw.facts); !s.splice(sw, sw.body.tailAt(sw.body.records), len(sw.body.bytes)-sw.bufferBytes, k.bytes) {
 			return false
 		}
 	}
@@ -151,7 +153,7 @@ func (s *Store) appendBuffer(dst []byte, sw *Swarm) []byte {
 	if sw.bufferBytes = 0; sw.Buffer == nil || !s.mayEncodeBuffer(sw) {
 		return dst
 	}
-	if sw.borrows {
+	if s.packer.encodedBuffer != nil {
 		sw.bufferBytes = len(s.packer.encodedBuffer)
 		return append(dst, s.packer.encodedBuffer...)
 	}
@@ -163,36 +165,19 @@ func (s *Store) appendBuffer(dst []byte, sw *Swarm) []byte {
 	return c.Buffer()
 }
 
-// buildBody is writeBody for a swarm that is unpacked.
-func (s *Store) buildBody(sw *Swarm) bool {
-	k, t, b := &s.packer, s.table, body{records: len(sw.peers)}
-	tailsAt := b.wideAt(len(sw.wide))
-	if len(sw.wide) > math.MaxUint8 {
-		return false
-	}
-	b.bytes = slices.Grow(k.bytes[:0], tailsAt)[:tailsAt]
-	b.bytes[0] = byte(len(sw.wide))
-	for i := range sw.wide {
-		b.setWide(i, &sw.wide[i])
-	}
-	members, hasSpares := uint64(0), false
+// writeNewBody is writeBody for a swarm that is unpacked.
+func (s *Store) writeNewBody(sw *Swarm) bool {
+	k, t := &s.packer, s.table
+	members, hasSpares, fits := uint64(0), false, len(sw.wide) <= math.MaxUint8
 	for i := range sw.peers {
 		p := &sw.peers[i]
-		if !p.fitsInABody() {
-			return false
-		}
-		if i > 0 {
-			copy(b.detail(i)[:idAt], b.detail(i - 1)[:]) // the likeliest client
-		}
-		var extrasBit uint16
-		b.bytes, extrasBit = b.write(i, p, &t.clients, b.bytes)
-		b.bytes = append(b.bytes, s.accountOf(sw, i)...)
-		b.key(i).setEnd(uint16(len(b.bytes)-tailsAt) | extrasBit)
-		members, hasSpares = members|memberBits(p.Member), hasSpares || p.Older != NoPeer
+		members, hasSpares, fits = members|memberBits(p.Member), hasSpares || p.Older != NoPeer, fits && p.fitsInABody()
 	}
-	c := codec.Encoder(b.bytes)
-	sw.codeFacts(&c)
-	if k.bytes = s.appendBuffer(c.Buffer(), sw); len(k.bytes) > arena.DenseBytesMax {
+	if !fits {
+		return false
+	}
+	b := buildBody(k.bytes, sw, &t.clients, func(i int) []byte { return s.accountOf(sw, i) })
+	if k.bytes = s.appendBuffer(b.bytes, sw); len(k.bytes) > arena.DenseBytesMax {
 		return false
 	}
 	copy(t.resizeBody(sw.row, len(k.bytes)), k.bytes)
@@ -206,9 +191,7 @@ func (s *Store) buildBody(sw *Swarm) bool {
 func (s *Store) writeRow(sw *Swarm) {
 	t := s.table
 	r := t.row(sw.row)
-	r.sweptAt.set(sw.sweptAtMs)
-	r.changedAt.set(sw.ChangedAtMs)
-	r.minute, r.current, r.previous = uint32(sw.Rate.minute), uint16(sw.Rate.current), uint16(sw.Rate.previous)
+	r.setTimes(sw)
 	r.leechers, r.seeders = uint8(len(sw.lists[RoleLeecher])), uint8(len(sw.lists[RoleSeeder]))
 	r.set(rowHasPartialSeeds, sw.partialSeeds != 0)
 	if sw.bufferIsAside {

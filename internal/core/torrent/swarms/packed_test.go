@@ -6,7 +6,6 @@ import (
 	"testing"
 	"unsafe"
 
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 )
@@ -33,9 +32,8 @@ func TestTheTableAgreesWithAMapWhileItsRowsAreUsedAgain(t *testing.T) {
 			continue
 		}
 		if !found {
-			sw := &Swarm{Hash: hash}
-			rows.add(sw)
-			id, queue = sw.row, append(queue, sw.row)
+			id = rows.add(&row{hash: hash})
+			queue = append(queue, id)
 		}
 		bodies[hash] = bytes.Repeat([]byte{byte(step), byte(step >> 8)}, 1+random.IntN(300))
 		copy(rows.resizeBody(id, len(bodies[hash])), bodies[hash])
@@ -50,7 +48,7 @@ func randomRecord(random *rand.Rand) Peer {
 	some := func() uint32 { return []uint32{0, 0, 1, 1<<32 - 1, random.Uint32()}[random.IntN(5)] }
 	return Peer{
 		model.MemberID(some()), model.PeerID{0: byte(some()), 7: "--x"[random.IntN(3)], 8: byte(some()), 19: byte(some())}, [6]byte{0: 1, 5: byte(some())},
-		Role(some() % 4), peerFlags(some()), int32(some() % packedRecordsMax), 0, some(), some(), some(),
+		Role(some() % 3), peerFlags(some()), int32(some() % packedRecordsMax), 0, some(), some(), some(),
 		Passkeys{model.PasskeyHash(some()), model.PasskeyHash(some())}, window.ClaimID(some()), 0,
 		Activity{some(), uint16(some()), uint16(some()), uint16(some()), AgentID(random.Uint32())}, int64(some())<<16 | int64(uint16(some())),
 	}
@@ -71,42 +69,5 @@ func TestABodyKeepsEveryFieldOfARecord(t *testing.T) {
 	}
 	if len(known.all) != clientsMax {
 		t.Errorf("%d clients have numbers", len(known.all))
-	}
-}
-
-func TestARecordIsCodedQuicklyAsItIsPlainly(t *testing.T) {
-	random, page, quickly := rand.New(rand.NewPCG(7, 8)), new(codec.Page), 0
-	const records = 50_000
-	for range records {
-		p := randomRecord(random)
-		switch random.IntN(8) {
-		case 0:
-			p.Member, p.Position = model.MemberID(random.Uint64()>>random.IntN(16)), int32(random.Uint32())
-		case 1:
-			p.HeardAtMs = int64(random.Uint64()) >> random.IntN(16)
-		case 2, 3:
-			p.Flags, p.StaleMs, p.Claim, p.EarnedMs, p.Activity.UnlistedSec, p.Passkeys.Former = 0, 0, 0, 0, 0, model.PasskeyNone
-		}
-		quick, plain := codec.Encoder(nil), codec.Encoder(nil)
-		p.codeFields(&quick, page)
-		if p.codePlainly(&plain); !bytes.Equal(quick.Buffer(), plain.Buffer()) {
-			t.Fatalf("%+v is encoded as %x, and plainly as %x", p, quick.Buffer(), plain.Buffer())
-		}
-		input := append(plain.Buffer(), make([]byte, random.IntN(200))...)
-		for range random.IntN(2) * random.IntN(12) { // damage
-			input[random.IntN(len(input))] |= byte(random.IntN(2)<<7 | random.IntN(2))
-		}
-		var got, want Peer
-		quick, plain = codec.Decoder(input), codec.Decoder(input)
-		if !got.decodeQuickly(&quick, page) {
-			continue
-		}
-		if want.codePlainly(&plain); plain.Err() != nil || got != want || len(quick.Buffer()) != len(plain.Buffer()) {
-			t.Fatalf("%x is decoded as %+v, and plainly as %+v: %v", input, got, want, plain.Err())
-		}
-		quickly++
-	}
-	if quickly < records/3 {
-		t.Errorf("only %d were decoded quickly", quickly)
 	}
 }

@@ -91,19 +91,12 @@ func (p *Peer) code(c *codec.Coder, counters *counters) {
 		p.codeAtLevel3(c, counters)
 		return
 	}
-	p.codeFields(c, &counters.page)
+	p.codeFields(c)
 	counters.code(c, p)
 }
 
-// codeFields codes all but the account, from feature level 4. page is working memory.
-func (p *Peer) codeFields(c *codec.Coder, page *codec.Page) {
-	if c.Decoding() && p.decodeQuickly(c, page) || !c.Decoding() && p.encodeQuickly(c, page) {
-		return
-	}
-	p.codePlainly(c)
-}
-
-func (p *Peer) codePlainly(c *codec.Coder) {
+// codeFields codes all but the account, from feature level 4.
+func (p *Peer) codeFields(c *codec.Coder) {
 	p.Member.Code(c)
 	bits := uint64(p.Role)
 	if p.isUnusual() {

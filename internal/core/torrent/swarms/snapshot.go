@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/account"
+	"github.com/lanternhold/lanternhold/internal/core/window"
 )
 
 // Encode encodes their number, and each in the order of the sweep queue.
@@ -22,7 +23,11 @@ func (s *Store) Encode(c *codec.Coder) {
 			continue
 		}
 		sw := s.table.swarmOf(r)
-		sw.codeHead(c)
+		if c.AtLevel(6) && sw.isFlat(s.Counters) {
+			s.table.encodeOpenFlat(c, sw, s.Counters)
+			continue
+		}
+		sw.encodeHead(c)
 		for i := range codec.Len(c, len(sw.peers)) {
 			sw.peers[i].code(c, s.Counters)
 		}
@@ -31,54 +36,55 @@ func (s *Store) Encode(c *codec.Coder) {
 
 // encodePacked encodes a swarm that is not open, and leaves it so.
 func (t *table) encodePacked(c *codec.Coder, r *row) {
+	if c.AtLevel(6) {
+		t.encodePackedFlat(c, r)
+		return
+	}
 	sw, p := &t.encoding, &t.record
-	t.readHead(r, sw)
+	sw.readHead(r, t.bodyOf(r))
 	sw.wide, sw.Buffer = sw.body.appendWide(sw.wide[:0]), t.objects[r.object].buffer
-	sw.codeHead(c)
+	sw.encodeHead(c)
 	for i := range codec.Len(c, sw.body.records) {
 		account := sw.body.read(i, p, &t.clients)
-		p.codeFields(c, &t.page)
+		p.codeFields(c)
 		codec.Borrowed(c, &account)
 	}
 	sw.Buffer, sw.body = nil, body{}
 }
 
-// Decode fills an empty store with so many swarms, and shows each to added, which may read no account.
-func (s *Store) Decode(c *codec.Coder, count int, added func(*Swarm)) {
+// Decode fills an empty store with so many swarms.
+func (s *Store) Decode(c *codec.Coder, count int) {
 	s.Counters = newCounters(&s.Policy)
 	s.table.reindex(count)
 	s.sweepQueue = make([]rowID, 0, count)
 	for ; count > 0 && c.Err() == nil; count-- {
-		if sw := s.decodeSwarm(c); c.Err() == nil {
-			s.addSwarm(sw)
-			added(sw)
+		if sw := s.decodeSwarm(c, false); sw != nil {
 			s.Reschedule(sw)
-			s.pack(sw)
+			s.Settle(0)
 		}
 	}
 	s.packer.accounts, s.packer.encodedBuffer = [packedRecordsMax][]byte{}, nil
 }
 
-// Check decodes so many swarms with their accounts, and keeps only their hashes.
+// Check decodes so many swarms with their accounts. Of each it keeps a row, by which it finds one that is there twice.
 func (s *Store) Check(c *codec.Coder, count int) iter.Seq[*Swarm] {
 	s.Counters = newCounters(&s.Policy)
 	return func(yield func(*Swarm) bool) {
 		var k account.Account
-		seen := map[model.InfoHash]struct{}{}
 		for range count {
-			sw := s.decodeSwarm(c)
-			for i := 0; i < len(sw.peers) && c.AtLevel(4); i++ {
+			sw := s.decodeSwarm(c, true)
+			for i := 0; sw != nil && i < len(sw.peers) && c.AtLevel(4); i++ {
 				if k.Decode(s.accountOf(sw, i)) != nil {
 					c.Fail("the account of a peer is damaged")
 				}
 			}
-			if _, twice := seen[sw.Hash]; twice {
-				c.Fail("torrent %v is there twice", sw.Hash)
-			}
 			if c.Err() != nil || !yield(sw) {
 				return
 			}
-			seen[sw.Hash] = struct{}{}
+			r := s.table.row(sw.row)
+			s.table.removeObject(r)
+			s.table.resizeBody(sw.row, 0) // or the row would count as free
+			s.packer.touched = s.packer.touched[:0]
 			s.discard(sw)
 		}
 	}
@@ -115,13 +121,16 @@ func (sw *Swarm) codeSections(c *codec.Coder) {
 	)
 }
 
-// decodeBuffer notes where the buffer lies in the snapshot, which spares pack encoding it again.
-func (sw *Swarm) decodeBuffer(c *codec.Coder) {
-	unread := c.Buffer()
-	sw.Buffer = sw.newBuffer()
-	sw.Buffer.Code(c)
+// decodeBuffer returns nil unless a buffer follows. It notes where that lies in the snapshot, which spares pack encoding it again.
+func (k *packer) decodeBuffer(c *codec.Coder, follows bool) *window.Buffer {
+	if k.encodedBuffer = nil; !follows {
+		return nil
+	}
+	unread, buffer := c.Buffer(), k.takeSpareBuffer()
+	buffer.Code(c)
 	// Of a stream it notes nonsense, but Check packs nothing.
-	sw.store.packer.encodedBuffer = unread[:max(0, len(unread)-len(c.Buffer()))]
+	k.encodedBuffer = unread[:max(0, len(unread)-len(c.Buffer()))]
+	return buffer
 }
 
 // accountOf returns that of a record which has been read.
@@ -142,11 +151,35 @@ func (s *Store) keepAccounts(sw *Swarm) {
 	sw.borrows = false
 }
 
-// decodeSwarm leaves the accounts as they are. Decoding them too would double a restore, so only Check does.
-func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
-	sw := s.packer.newSwarm()
-	sw.store, sw.mayRecycle = s, true
-	sw.codeHead(c)
+// decodeSwarm adds one, and returns it unless it is already packed, or damaged. With opens it is never packed.
+// It leaves the accounts as they are. Decoding them too would double a restore, so only Check does.
+func (s *Store) decodeSwarm(c *codec.Coder, opens bool) *Swarm {
+	var hash model.InfoHash
+	var form uint8
+	if hash.Code(c); c.AtLevel(6) {
+		codec.Uint(c, &form)
+	}
+	switch _, found := s.table.find(&hash); {
+	case found:
+		c.Fail("torrent %v is there twice", hash)
+	case form > packedRecordsMax+1:
+		c.FailTooNew("torrent %v has an unknown form", hash)
+	case form > 0:
+		return s.decodeFlat(c, &hash, int(form-1), opens)
+	default:
+		sw := s.packer.newSwarm()
+		sw.Hash, sw.store = hash, s
+		if s.decodeInto(c, sw); c.Err() == nil {
+			s.addSwarm(sw)
+			return s.touch(sw)
+		}
+	}
+	return nil
+}
+
+// decodeInto decodes what follows the hash of a swarm that is not flat.
+func (s *Store) decodeInto(c *codec.Coder, sw *Swarm) {
+	sw.codeFields(c)
 	n := codec.Len(c, 0)
 	if n > cap(sw.peers) {
 		sw.peers = make([]Peer, n)
@@ -156,7 +189,7 @@ func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
 	lends := n <= packedRecordsMax && c.AtLevel(4)
 	for i := 0; i < n && c.Err() == nil; i++ {
 		if lends {
-			sw.peers[i].codeFields(c, &s.table.page)
+			sw.peers[i].codeFields(c)
 			codec.Borrowed(c, &s.packer.accounts[i])
 		} else {
 			sw.peers[i].code(c, s.Counters)
@@ -165,15 +198,17 @@ func (s *Store) decodeSwarm(c *codec.Coder) *Swarm {
 	if sw.borrows = lends; c.Err() == nil && (!sw.rebuild() || sw.Watched && sw.Buffer == nil) {
 		c.Fail("torrent %v is inconsistent", sw.Hash)
 	}
-	if _, found := s.table.find(&sw.Hash); found {
-		c.Fail("torrent %v is there twice", sw.Hash)
-	}
-	return sw
 }
 
-// codeHead codes all but the records.
-func (sw *Swarm) codeHead(c *codec.Coder) {
-	sw.Hash.Code(c)
+// encodeHead encodes all but the records of a swarm that is not flat.
+func (sw *Swarm) encodeHead(c *codec.Coder) {
+	if sw.Hash.Code(c); c.AtLevel(6) {
+		codec.Uint(c, new(uint8))
+	}
+	sw.codeFields(c)
+}
+
+func (sw *Swarm) codeFields(c *codec.Coder) {
 	for _, n := range [...]*int64{&sw.Size, &sw.PieceLength, &sw.FirstAtMs, &sw.sweptAtMs, &sw.LeechedAtMs, &sw.NewLeechers, &sw.Watches} {
 		codec.Int(c, n)
 	}
@@ -183,8 +218,8 @@ func (sw *Swarm) codeHead(c *codec.Coder) {
 	buffered := sw.Buffer != nil || sw.bufferIsAside
 	if codec.Bool(c, &buffered); sw.Buffer == nil && sw.bufferIsAside {
 		codec.Fixed(c, sw.encodedBuffer())
-	} else if buffered && c.Decoding() {
-		sw.decodeBuffer(c)
+	} else if c.Decoding() {
+		sw.Buffer, sw.recycles = sw.store.packer.decodeBuffer(c, buffered), buffered
 	} else if buffered {
 		sw.Buffer.Code(c)
 	}

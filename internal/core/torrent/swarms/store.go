@@ -94,7 +94,8 @@ func (s *Store) touch(sw *Swarm) *Swarm {
 
 // addSwarm puts a new swarm at the back of the queue.
 func (s *Store) addSwarm(sw *Swarm) {
-	s.table.add(sw)
+	sw.row = s.table.add(&row{hash: sw.Hash, state: rowOpen})
+	s.table.objectOf(s.table.row(sw.row)).swarm = sw
 	s.sweepQueue = append(s.sweepQueue, sw.row)
 }
 

@@ -94,9 +94,9 @@ type Swarm struct {
 	misfits bool
 	// bufferIsAside says that it has a buffer, although Buffer is nil until takeBuffer.
 	bufferIsAside bool
-	// mayRecycle says that it is in a restore or, if packed, in an announce. recycles says that nothing else has seen its Buffer.
+	// mayRecycle says that it is packed, and was opened for an announce. recycles says that nothing else has seen its Buffer.
 	mayRecycle, recycles bool
-	// borrows says that its accounts and the encoding of its buffer are still in the snapshot; see packer.accounts.
+	// borrows says that its accounts are still in a snapshot; see packer.accounts.
 	borrows     bool
 	row         rowID
 	snapshotted *swarmSnapshot // while a snapshot still needs the swarm as it was

@@ -5,7 +5,6 @@ import (
 	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/slots"
 	"github.com/lanternhold/lanternhold/internal/core/window"
@@ -31,7 +30,8 @@ type table struct {
 	// encoding is the swarm that a snapshot is given a packed one in, and record likewise.
 	encoding Swarm
 	record   Peer
-	page     codec.Page
+	// flattened is the body that a snapshot is given an open one in.
+	flattened []byte
 	// fetched only keeps the compiler from dropping reads.
 	fetched byte
 }
@@ -85,6 +85,13 @@ func (r *row) stage() stage { return stage(r.state & stageBits) }
 
 func (r *row) rate() rate { return rate{int64(r.minute), uint32(r.current), uint32(r.previous)} }
 
+// setTimes copies them and the rate from a swarm that fitsInARow.
+func (r *row) setTimes(sw *Swarm) {
+	r.sweptAt.set(sw.sweptAtMs)
+	r.changedAt.set(sw.ChangedAtMs)
+	r.minute, r.current, r.previous = uint32(sw.Rate.minute), uint16(sw.Rate.current), uint16(sw.Rate.previous)
+}
+
 func memberBits(member model.MemberID) uint64 {
 	x := model.Mix(uint64(member))
 	return 1<<(x%64) | 1<<(x>>6%64) | 1<<(x>>12%64) | 1<<(x>>18%64)
@@ -118,9 +125,11 @@ func (t *table) row(id rowID) *row { return &t.pages[id/pageRows][id%pageRows] }
 // all yields the rows in their order in memory, which differs between replicas. None may be added meanwhile.
 func (t *table) all() iter.Seq2[rowID, *row] {
 	return func(yield func(rowID, *row) bool) {
-		for id := range t.made {
-			if r := t.row(id); uint32(r.body)|r.object != 0 && !yield(id, r) {
-				return
+		for n, page := range t.pages {
+			for i := range page {
+				if r := &page[i]; uint32(r.body)|r.object != 0 && !yield(rowID(n*pageRows+i), r) {
+					return
+				}
 			}
 		}
 	}
@@ -148,20 +157,19 @@ func (t *table) reindex(capacity int) {
 	}
 }
 
-// add gives an open swarm, whose hash has none, a row.
-func (t *table) add(sw *Swarm) {
+// add returns the place of a new row, whose hash has none. It must get a body or an object at once.
+func (t *table) add(r *row) (id rowID) {
 	if n := len(t.free); n > 0 {
-		sw.row, t.free = t.free[n-1], t.free[:n-1]
+		id, t.free = t.free[n-1], t.free[:n-1]
 	} else {
-		sw.row = t.makeRow()
+		id = t.makeRow()
 	}
-	r := t.row(sw.row)
-	*r = row{hash: sw.Hash, state: rowOpen}
-	t.objectOf(r).swarm = sw
-	t.index.Add(hashOf(&sw.Hash), int(sw.row))
+	*t.row(id) = *r
+	t.index.Add(hashOf(&r.hash), int(id))
 	for _, f := range t.snapshots {
-		f.passOver(sw.row)
+		f.passOver(id)
 	}
+	return id
 }
 
 func (t *table) makeRow() rowID {

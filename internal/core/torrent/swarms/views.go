@@ -99,7 +99,7 @@ func (s *Store) VisitLeeched(add func(*Swarm)) {
 	var head Swarm
 	for _, id := range s.sweepQueue {
 		if r := s.table.row(id); !r.is(rowOpen) && r.leechers > 0 {
-			s.table.readHead(r, &head)
+			head.readHead(r, s.table.bodyOf(r))
 			add(&head)
 		} else if r.is(rowOpen) && len(s.table.swarmOf(r).lists[RoleLeecher]) > 0 {
 			add(s.table.swarmOf(r))

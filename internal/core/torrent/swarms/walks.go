@@ -104,14 +104,14 @@ func (t *table) firstByHash(from model.InfoHash, most int, wanted func(*row) boo
 	return found
 }
 
-// TorrentsOf is firstByHash for the swarms in which a member may have a record.
+// TorrentsOf is firstByHash for the swarms in which a member has a record.
 func (s *Store) TorrentsOf(member model.MemberID, from model.InfoHash, most int) []model.InfoHash {
-	sieve := newMemberSieve([]model.MemberID{member})
+	bits := memberBits(member)
 	return s.table.firstByHash(from, most, func(r *row) bool {
 		if r.is(rowOpen) {
 			return s.table.swarmOf(r).NewestOf(member) != NoPeer
 		}
-		return sieve.passes(s.table, r)
+		return r.members&bits == bits && s.table.bodyOf(r).newestBefore(int(r.records), member) != NoPeer
 	})
 }
 
