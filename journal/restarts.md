@@ -21,6 +21,7 @@ Snapshots free many of the log's files at once. All but four were deleted, and n
 ## Refusals
 
 While a shard's memory is short, a `started` is first put to its leader as a query that rides on the beat, and is logged only if it would be taken. A newcomer that sends no `started` is still logged and then refused.
+So is one whose query fails or takes 250 ms. At first the query had the usual 4 s and its failure was final, which a review showed could break the promise of an answer in 10 s.
 Asking about every announce would double the wait of known peers just when the node is full. The leader could have sifted its own entries, but would then answer batches out of their order.
 
 ## Loads

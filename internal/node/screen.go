@@ -22,7 +22,7 @@ func (c settledCluster) SubmitBy(group fsm.Group, command []byte, expiresAt time
 	submitScreened(c.Node, group, command, expiresAt, done)
 }
 
-// submitScreened keeps out of the log the newcomers that a shard has no memory for.
+// submitScreened keeps out of the log the newcomers that a shard has no memory for. A query that fails decides nothing.
 func submitScreened(to screener, group fsm.Group, command []byte, expiresAt time.Time, done func([]byte, error)) {
 	var query []byte
 	if to.Admission(group) != model.AdmitEveryone {
@@ -34,8 +34,8 @@ func submitScreened(to screener, group fsm.Group, command []byte, expiresAt time
 	}
 	kept := bytes.Clone(command)
 	to.Screen(group, query, func(reply []byte, err error) {
-		if _, refusal := fsm.OpenReply(reply); err != nil || errors.Is(refusal, fsm.ErrNoMemory) {
-			done(reply, err)
+		if _, refusal := fsm.OpenReply(reply); err == nil && errors.Is(refusal, fsm.ErrNoMemory) {
+			done(reply, nil)
 			return
 		}
 		to.SubmitBy(group, kept, expiresAt, done)

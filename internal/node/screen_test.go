@@ -44,7 +44,7 @@ func TestOnlyAStartThatWouldBeRefusedStaysOutOfTheLog(t *testing.T) {
 		"a newcomer":         {fixedScreener{admission: short, reply: noMemory}, model.EventStarted, 1, fsm.ErrNoMemory},
 		"a known client":     {fixedScreener{admission: short, reply: []byte{fsm.ReplyOK}}, model.EventStarted, 1, nil},
 		"an earlier release": {fixedScreener{admission: short, reply: unknownQuery}, model.EventStarted, 1, nil},
-		"no leader":          {fixedScreener{admission: short, err: fsm.ErrNoLeader}, model.EventStarted, 1, fsm.ErrNoLeader},
+		"a query that fails": {fixedScreener{admission: short, err: fsm.ErrUnavailable}, model.EventStarted, 1, nil},
 	} {
 		var got []error
 		command := torrent.AppendAnnounce(nil, &model.Announce{Member: 1, Event: test.event, Admission: test.cluster.admission})

@@ -200,7 +200,7 @@ const (
 	Barrier
 	// Routine is a Command that can wait for a busy node's next beat, and then needs no sync of its own.
 	Routine
-	// Screen is a Query about an announce, with a short reply. It is gathered as announces are.
+	// Screen is a Query about an announce, with a short reply. It is gathered as announces are, and soon given up.
 	Screen
 	kindCount
 )

@@ -56,3 +56,16 @@ func TestOneVoterOfFiveDoesNotConfirmARead(t *testing.T) {
 		t.Error("two of five make a majority")
 	}
 }
+
+func TestAScreenIsAnsweredOrGivenUpWellBeforeAnAnnounceWouldBe(t *testing.T) {
+	c := newTestCluster(t, 1)
+	leader, follower := c.roles()
+	var got outcomes
+	follower.Submit(shard, Screen, nil, got.done)
+	c.run(tickInterval, tickInterval)
+	leader.queue = func(roster.NodeID, int, func()) {}
+	follower.Submit(shard, Screen, nil, got.done)
+	if c.run(400*time.Millisecond, tickInterval); got.served != 1 || got.refused[errTimeout] != 1 {
+		t.Errorf("got %+v", got)
+	}
+}

@@ -16,6 +16,8 @@ const (
 
 	// requestTimeout is how long a request is tried before it fails.
 	requestTimeout = 4 * time.Second
+	// screenTimeout takes its place for a Screen, since its announce has yet to be tried.
+	screenTimeout = 250 * time.Millisecond
 	// resendAfter is how long a leader may be silent on a batch before it is sent again.
 	resendAfter = 1500 * time.Millisecond
 	// leaderlessMax is longer than an election. Past it, requests fail at once.
@@ -118,6 +120,9 @@ func (h *Host) SubmitBy(name fsm.Group, kind Kind, body []byte, expiresAt time.D
 		b = &batch{
 			group: g, kind: kind, deadline: h.now.Elapsed + requestTimeout, expiresAt: expiresAt, firstExpiresAt: expiresAt,
 			body: h.router.takeSpareBody(), dones: make([]Done, 0, g.route.lastCount[kind]*3/2),
+		}
+		if kind == Screen {
+			b.deadline = h.now.Elapsed + screenTimeout
 		}
 		g.route.open[kind] = b
 		h.router.gathered = append(h.router.gathered, b)
