@@ -84,10 +84,24 @@ class Tracker:
         self.headers["Lanternhold-Writer"] = str(writer)
 
 
+def change_member(tracker: Tracker, member: int, change: dict[str, object]) -> bool:
+    """Logs a change that is wrong in itself, so that one bad row holds up no other."""
+    try:
+        tracker.call("PATCH", f"/v1/members/{member}", change)
+    except Refused as refusal:
+        if refusal.status not in (400, 404):
+            raise
+        print(f"member {member} is not registered: {refusal}", file=sys.stderr)
+        return False
+    return True
+
+
 def register_members(db: sqlite3.Connection, tracker: Tracker) -> bool:
     """Sends the members whose row differs from what was last sent, and says whether there may be more."""
     changed = db.execute(
-        """SELECT u.id, u.passkey, u.enabled FROM users u LEFT JOIN lanternhold_registered r ON r.id = u.id
+        """SELECT u.id, u.passkey, u.enabled
+           FROM (SELECT id, COALESCE(passkey, '') AS passkey, COALESCE(enabled, 0) <> 0 AS enabled FROM users) u
+           LEFT JOIN lanternhold_registered r ON r.id = u.id
            WHERE r.id IS NULL OR r.passkey <> u.passkey OR r.enabled <> u.enabled
            UNION ALL SELECT id, passkey, 0 FROM lanternhold_registered WHERE enabled AND id NOT IN (SELECT id FROM users)
            LIMIT ?""",
@@ -96,12 +110,8 @@ def register_members(db: sqlite3.Connection, tracker: Tracker) -> bool:
     for member, passkey, enabled in changed:
         # After a crash in between, nobody knows what the tracker has. This row differs from any of the site's.
         db.execute("REPLACE INTO lanternhold_registered VALUES (?, ?, 2)", (member, passkey))
-        try:
-            tracker.call("PATCH", f"/v1/members/{member}", {"passkey": passkey, "disabled": not enabled})
-        except Refused as refusal:
-            if refusal.status != 400:
-                raise
-            print(f"member {member} is not registered: {refusal}", file=sys.stderr)
+        if not change_member(tracker, member, {"passkey": passkey, "disabled": not enabled}):
+            change_member(tracker, member, {"disabled": True})  # its last passkey must not go on working
         db.execute("REPLACE INTO lanternhold_registered VALUES (?, ?, ?)", (member, passkey, enabled))
     return len(changed) == MEMBERS_A_ROUND
 

@@ -5,6 +5,7 @@ import (
 	"database/sql"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -30,9 +31,7 @@ var errMovedIn = errors.New("this site has moved in, so there is no old tracker 
 
 type watcher struct {
 	*Bridge
-	loaded bool
-	// unopened holds the members that the tracker has been given without their totals.
-	unopened   map[uint64]bool
+	loaded     bool
 	accounts   Accounts
 	comparison *report.Comparison
 }
@@ -40,7 +39,7 @@ type watcher struct {
 // Watch runs until ctx ends, or until it finds that the site cannot be loaded.
 func (b *Bridge) Watch(ctx context.Context) error {
 	b.watching = true
-	w := &watcher{Bridge: b, unopened: map[uint64]bool{}}
+	w := &watcher{Bridge: b}
 	for !w.loaded {
 		if err := w.begin(ctx); err != nil && !passing(err) {
 			return err
@@ -90,7 +89,6 @@ func (w *watcher) begin(ctx context.Context) error {
 	if err = w.copySite(ctx); err != nil {
 		return err
 	}
-	clear(w.unopened)
 	if _, err = w.loadCounters(ctx); err == nil {
 		err = w.Patch(ctx, SettingsPath, map[string]bool{"moving_in": false})
 	}
@@ -109,12 +107,43 @@ func (w *watcher) copySite(ctx context.Context) error {
 			table.spare()
 		}
 	}
-	for _, m := range plan.Members {
-		if !plan.taken[m.ID] {
-			w.unopened[m.ID] = true
-		}
+	if err := w.addNewcomers(ctx, plan); err != nil {
+		return err
 	}
 	return (&pass{&w.reconcile, 0, map[model.InfoHash]bool{}}).apply(ctx, plan)
+}
+
+// addNewcomers sends each new member in one request with its totals. If those came later, a restart could lose them.
+func (w *watcher) addNewcomers(ctx context.Context, plan *Plan) error {
+	newcomers := slices.DeleteFunc(slices.Clone(plan.Members), func(m Member) bool { return plan.taken[m.ID] })
+	if !w.loaded || len(newcomers) == 0 {
+		return nil
+	}
+	totals, err := w.siteTotals(ctx)
+	for chunk := range slices.Chunk(newcomers, turnRowsMax) {
+		var lines [][]byte
+		for _, m := range chunk {
+			total := totals[model.MemberID(m.ID)]
+			lines = append(lines, append(m.line(), line("balance", opening{m.ID, uint64(total.Uploaded), uint64(total.Downloaded)}, "")...))
+		}
+		if err == nil {
+			err = w.importLines(ctx, lines)
+		}
+	}
+	return err
+}
+
+func (w *watcher) siteTotals(ctx context.Context) (map[model.MemberID]report.Amounts, error) {
+	totals := map[model.MemberID]report.Amounts{}
+	table, key := w.site.Totals()
+	query := fmt.Sprintf("SELECT %s, GREATEST(%s, 0), GREATEST(%s, 0) FROM %s", key, Sum("uploaded", "0"), Sum("downloaded", "0"), table)
+	return totals, Each(ctx, w.DB, query, func(rows *sql.Rows) error {
+		var member model.MemberID
+		var total report.Amounts
+		err := rows.Scan(&member, &total.Uploaded, &total.Downloaded)
+		totals[member] = total
+		return err
+	})
 }
 
 // followNewest registers each new torrent once it is approved. The passes do the rest.
@@ -155,30 +184,11 @@ func (b *Bridge) addIfLacked(ctx context.Context, t *Torrent) error {
 
 // compare gives the cluster the rise of the site's totals beside its own.
 func (w *watcher) compare(ctx context.Context) error {
-	totals, openings := map[model.MemberID]report.Amounts{}, [][]byte{}
-	table, key := w.site.Totals()
-	query := fmt.Sprintf("SELECT %s, GREATEST(%s, 0), GREATEST(%s, 0) FROM %s", key, Sum("uploaded", "0"), Sum("downloaded", "0"), table)
-	err := Each(ctx, w.DB, query, func(rows *sql.Rows) error {
-		var o opening
-		if err := rows.Scan(&o.Member, &o.Uploaded, &o.Downloaded); err != nil || !w.reconcile.taken[o.Member] {
-			return err
-		}
-		if totals[model.MemberID(o.Member)] = (report.Amounts{Uploaded: int64(o.Uploaded), Downloaded: int64(o.Downloaded)}); w.unopened[o.Member] {
-			openings = append(openings, line("balance", o, ""))
-		}
-		return nil
-	})
-	for chunk := range slices.Chunk(openings, importLinesMax) {
-		if err == nil {
-			err = w.importLines(ctx, chunk)
-		}
-	}
+	totals, err := w.siteTotals(ctx)
 	if err != nil {
 		return err
 	}
-	for member := range totals {
-		delete(w.unopened, uint64(member))
-	}
+	maps.DeleteFunc(totals, func(member model.MemberID, _ report.Amounts) bool { return !w.reconcile.taken[uint64(member)] })
 	if err := w.accounts.CatchUp(ctx, w.API); err != nil {
 		return err
 	}

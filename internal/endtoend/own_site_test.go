@@ -58,6 +58,7 @@ func TestTheExampleSiteAppliesTheFeedExactlyOnce(t *testing.T) {
 	s.register(0, id20(1))
 	o.sql("CREATE TABLE users (id INTEGER PRIMARY KEY, passkey TEXT, enabled INTEGER, uploaded INTEGER, downloaded INTEGER)")
 	o.sql(fmt.Sprintf("INSERT INTO users VALUES (1, '%s', 1, 0, 0), (2, '%s', 1, 0, 0), (3, 'too short', 1, 0, 0), (4, '%s', 1, 0, 0)", passkey(1), passkey(2), passkey(4)))
+	o.sql(fmt.Sprintf("INSERT INTO users VALUES (5, NULL, NULL, 0, 0), (6, '%s', 1, 0, 0)", passkey(6)))
 	example := o.start(s, issued.Token)
 	example.awaitLog("member 3 is not registered")
 	s.trade(0, "started")
@@ -95,7 +96,12 @@ func TestTheExampleSiteAppliesTheFeedExactlyOnce(t *testing.T) {
 
 	o.sql(fmt.Sprintf("UPDATE users SET passkey = '%s' WHERE id = 3", passkey(3)))
 	o.sql("DELETE FROM users WHERE id = 4")
+	o.sql(fmt.Sprintf("UPDATE users SET passkey = '%s', enabled = 1 WHERE id = 5", passkey(5)))
+	s.awaitMember(6, func(m api.Member) bool { return !m.Disabled })
+	o.sql("UPDATE users SET passkey = NULL WHERE id = 6")
 	awaitMembers := func() {
+		s.awaitMember(5, func(m api.Member) bool { return !m.Disabled })
+		s.awaitMember(6, func(m api.Member) bool { return m.Disabled })
 		s.awaitMember(3, func(m api.Member) bool { return !m.Disabled })
 		s.awaitMember(4, func(m api.Member) bool { return m.Disabled })
 	}

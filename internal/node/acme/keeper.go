@@ -101,6 +101,8 @@ func (k *Keeper) Prepare(ctx context.Context, cluster Cluster) error {
 			break
 		}
 	}
+	k.mu.Lock() // or the stand-in could replace a certificate that is offered just now
+	defer k.mu.Unlock()
 	if text, err := os.ReadFile(k.File()); err == nil && parse(text) != nil {
 		return nil
 	}
