@@ -30,6 +30,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [Go's monitor thread, and other wake-ups](monitor-thread.md)
 - [What an announce costs after replication](cost-after-replication.md)
+- [The short path of an announce](the-short-path.md)
+- [The account of a client that has just started](brief-beginnings.md)
 - [What an announce costs after it is acknowledged](after-the-announce.md)
 - [The way of an announce at level 4](way-of-an-announce.md)
 - [The parts of a shard and of a buffer](parts-of-a-shard.md)

@@ -3,7 +3,7 @@
 //
 // An announce passes through four stages (announce.go). It is identified, counted (package proof), priced
 // and recorded: listed, booked as a claim (package window) and queued for the member's ledger (package outbox).
-// The files named *_level3.go and *_level1.go are frozen, and do the same for earlier feature levels.
+// The usual one has a short path through the first three (account.Usual). The files named after a feature level do the same for that and earlier ones.
 //
 // All that takes longer is driven by commands from the pipeline, and each of those
 // does a bounded amount of work. ops.go lists the operations.

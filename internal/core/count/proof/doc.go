@@ -20,4 +20,6 @@
 // Each request is proven twice. The sure fact counts at once. The prompt one assumes that the sender
 // still waits for the reply. It goes into a receipt, and counts when that comes back as a tracker id
 // or as a redirect's ticket. A client that brings back neither is counted by its series.
+//
+// A Chain gives the same results for the usual history, without decoding its Record.
 package proof
