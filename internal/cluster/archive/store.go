@@ -31,10 +31,6 @@ const (
 	memTableBytes = 8 << 20
 	cacheBytes    = 32 << 20 // Pebble charges the memtables to it
 
-	// The level that takes the flushed tables holds this much. At Pebble's default of 64 MiB an archive
-	// passes through one more level, and reaches the last while it is still rewritten every minute.
-	baseLevelBytes = 256 << 20
-
 	// Blocks are large, since history is written once and seldom read. A read opens one
 	// in each level, and only the last level's size counts on disk. Past 128 KiB, which a
 	// block may overshoot to, the pure Go zstd allocates 16 MB for each table.
@@ -149,7 +145,6 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Op
 		MemTableStopWritesThreshold: memTablesMax,
 		CacheSize:                   cacheBytes,
 		L0CompactionThreshold:       levelZeroDepth,
-		LBaseMaxBytes:               baseLevelBytes,
 		L0StopWritesThreshold:       1000, // a stalled write would stall a shard
 		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newIndexCollector},
 		EventListener: &pebble.EventListener{
