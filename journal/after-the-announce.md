@@ -23,13 +23,13 @@ The changes were not timed one by one on that machine. Each row is mostly one of
 
 ## What was kept
 
-1. **zstd only once history is cold.** While an archive is small, each compaction of flushed tables rewrites its last level, and that was compressed with zstd each time. Such a compaction now uses the fast compressor, and the level that takes flushed tables holds 256 MiB in place of 64. By [the earlier figure](disk-a-day.md), that much history is 11% larger. A large archive was not measured again.
+1. **zstd only once history is cold.** While an archive is small, each compaction of flushed tables rewrites its last level, and that was compressed with zstd each time. Such a compaction now uses the fast compressor, which lasts until the archive has about 70 MB. Until then history is 20% larger: `benchmarks/disk -members 1500` adds 10.5 MB on its second day, where it added 8.7. A large archive was not measured again.
 2. **Findings stay encoded** in the outbox and the inbox, in shared pages, and are decoded into memory that the last one used. Usage is gathered in two buffers in turn. The inbox's heap is written out, since `container/heap` allocates for each item, and it must still lie in memory as that package would have it, because snapshots have its order.
 3. **The leader packs a window's priors** (level 6). Every replica used to decode the scorer's state to list the window's members, decode the priors, pick and pack them. Now it copies bytes, and encodes a small window at its seal, so that the claims need no copy. Recorded windows keep their format.
 4. **A tick passes over quiet audits.** No load test showed this. In `simulate ordinary --audits`, ticks took 26% of all CPU, since each visited every open session, audit and trial. A buffer now knows its next deadline, and whatever changes it wakes it. A trial build advanced every quiet buffer anyway, and panicked at any change. It passed the torrent shard's tests and a simulation with outages.
 5. **Pages of history and of the feed are encoded as they are read,** and the feed copies each account's own bytes. A decoded page took over a megabyte.
 
-Every row that two simulated communities archive, with 470,000 and 95,000 rows, was compared with the earlier build's by checksum. The larger was compared after change 2, and the smaller after change 4. All were equal.
+Every row that two simulated communities archive, with 470,000 and 95,000 rows, was compared with the earlier build's by checksum. The larger was compared after change 2, and the smaller after change 4. All were equal, as were those of a third with 120,000 rows after change 5.
 
 ## Longer stretches of seeding time, which were taken back
 
@@ -49,6 +49,9 @@ Each has one seed, so both may be only new draws. That was not looked into. The 
 
 ## What failed
 
+- **A larger first level,** of 256 MiB in place of 64, was in the build that was timed above. The guess was that it saves a level. But each snapshot flushes a small table, and every twelve of those rewrite that level. After 140 s of load, compactions took 2.8 s of a profile's 78, where they had taken 1.0 of about 85 in a younger cluster on another machine.
+  So a trial wrote 126 MB under random keys, with all sizes divided by eight. With flushes of 100 and 320 kB, compactions wrote each byte 9.6 and 5.0 times at the default, and 23.8 and 8.2 times with the larger level. It was taken back, so the archive's row above holds only for a young cluster.
+  Waiting for twice as many tables (`levelZeroDepth` 48) gave 6.3 and 3.8. It doubles the tables that a read opens, which was not timed, and is the next thing to try.
 - **Decoding less of an account.** A usage now decodes only the totals that it changes, and allocates nothing. The ledger's CPU did not move. A usage with seeding time still needs the storage tally, and the rest is spread over cache misses in the index, the row, the encoding and the passkey's row.
 - **[A sorted buffer before Pebble](patches/sorted-write-buffer.patch).** Random inserts into the memtable's skip list are a third of the archive's cost. Sorting 128 KiB first took them from 1.11 to 0.78 µs a row, and the sort took 0.28. That is a single run on a shared machine, with a warm cache.
 - **Snapshots by size alone** were not built. They gained 5 µs in a prototype with a million peers, whose shards are near the least size for a snapshot. With 2 million peers at 100,000 announces a second, a shard already logs about its own size in the 20 s between two. With 25 million, it is due after an eighth of its size, and twice that would double the log that a restart applies. These are estimates.
@@ -57,6 +60,19 @@ Each has one seed, so both may be only new draws. That was not looked into. The 
 
 A member that has left without being asked for a piece counts as unproved in a window, unless its prior says otherwise. That prior was never fetched for it, and was there only if another window of the same page needed it. So which windows share a page can change the scorer's sample.
 The packed seal first dropped those priors, and the checksums showed it. It now keeps that accident (`DueWindow.Gone`), since always fetching them would redraw the simulated communities. It should be mended when they are next drawn.
+
+## What users call
+
+These are from three nodes on three shared cores, with 300 members and 22,000 verdicts. Each is the median of five calls, before and after change 5, in single runs.
+
+| | before | after |
+| --- | --- | --- |
+| A member's totals | 0.9 ms | 0.8 ms |
+| A page of 1,000 verdicts | 23 ms | 17 ms |
+| The feed's first page | 17 ms | 14 ms |
+| All 86,000 rows of the feed | 251 ms | 242 ms |
+
+`replay --all` took 1.1 s there, a backup 0.9 s and a restore 0.9 s. A backtest of 414,000 lines on one processor took 11.2 and 8.8 s, where 521483f7 took 16.2 and 13.8, with the same output. That includes other work on the torrent shard. Large archives were not timed.
 
 ## What is left
 

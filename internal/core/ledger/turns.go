@@ -181,6 +181,7 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	}
 	page := s.inbox.takeThrough(s.page[:0], r.throughStartMs, judgedAtOnceMax)
 	s.page = page
+	defer clear(page) // or it would keep the findings' memory
 	if !r.asked {
 		if wanted := s.wouldConvict(at, s.telling(page)); len(wanted) > 0 {
 			s.inbox.putBack(page)
