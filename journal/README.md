@@ -21,6 +21,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [One loop for a plain request, from accept to close](port-loops.md)
 - [The directory's rows, imports and scrapes](directory-rows.md)
 - [One lane for background work](background-lane.md)
+- [Collections, after the lane](rare-collections.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The cost of a census](census-cost.md)
 - [Background work that announces do not feel](background-work.md) **Superseded in part** by [background-lane](background-lane.md).

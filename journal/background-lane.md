@@ -44,6 +44,12 @@ A late job's slice is never longer than its wait was, or a snapshot that is mere
 
 **Small pieces queued one by one.** A snapshot's pieces took 12 µs each, and each waited for a whole round of the lane. They are now joined, and a job keeps its rank until it has used a slice.
 
+## What is left
+
+- **Near the ceiling, slices are not short.** Jobs are late there, so their slices grow: 200 to 550 in 18 s took over 2 ms, at 48,000 a second on nodes of 2 cores. Reads then have a p99 of 60 to 95 ms, since one waits for the commands that its shard has queued.
+- **A leader's seal is not bounded to 1 ms.** A part takes several, and a whole page more. Smaller parts would need more round trips than a boundary has, unless they were sent without waiting for each other.
+- **A snapshot that is received is expanded outside the lane.**
+
 ## Wrong guesses
 
 - **That the wall clock measures a slice.** It counted waits for the disk, and for the kernel. The metric takes the thread's processor time where that is less.

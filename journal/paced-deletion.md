@@ -32,4 +32,7 @@ One thread wrote and synced 16 KiB every 2 ms, beside a file of 200 MB. Each cel
 | Deleting the file | 4.7, 7.4, 15.6, 14.1, 18.3, 20.0 | 2.5, 1.1, 1.5, 1.5, 1.8, 1.3 |
 | Writing and syncing it | 61, 58, 51, 53, 50, 56 | 1.9, 1.4, 3.3, 1.3, 1.3, 1.7 |
 
+Two nodes of 2 cores, with the third dead, took 15,000 announces a second for 1.5 million peers with 60 s windows, on a shared machine. In one run, p99 was 16 to 39 ms in each of thirteen periods of ten seconds.
+The worst had a backup of 124 MB to the nodes' disk. A backup of the largest site was not timed again.
+
 The price is that room comes back at 160 MiB a second, or faster when more than 800 MiB wait. On a disk that other programs shared, single syncs still took 145 and 389 ms.

@@ -25,7 +25,7 @@ const (
 	// crowdAccountsMin is how many accounts at an address make it likely that some have the same port by chance.
 	crowdAccountsMin = 200
 
-	// These bound a census to about 64 MiB of sightings. It passes over further ones.
+	// These bound a census to about 100 MiB, or twice that for two million members. It passes over further ones.
 	sightingsMax, sightingsPerMemberMax = 2 << 20, 48
 	// networkParts keeps a sort to about a thousand sightings.
 	networkParts = 2048
