@@ -62,4 +62,4 @@ The worst gap was the effect on announces, whose p99 rose from 7 to 32 ms during
 | 250 members a step, no rest | 3.6 and 6.3 ms | 14 and 29 ms |
 | 64 members a step, with rests | 3.7 and 4.1 ms | 26 and 29 ms |
 
-The p99 figures are mostly the machine's noise. The release is now about three times as slow, at 17 s for those 80,000, and the first table's figures are from before this change.
+The p99 figures are mostly the machine's noise. The first table's are from before this change. After it, and with other changes that made the nodes quicker, the release of 399,999 members took 61 s with no node killed. Announces' median was 2.1 ms before, 2.2 during and 2.3 after, and their p99 was 17, 22 and 5 ms. The preview then took 4.1 s through the API and the command, and 8.6 s in the one run through the console, which makes the same call.
