@@ -51,17 +51,20 @@ The first two columns ran side by side on a shared machine, twice each, and diff
 
 So at level 5, which a cluster keeps only during its upgrade, a snapshot costs three times what it did.
 
-One node took `bench --largest-site 0.6`, which is 15 million peers, with default periods and the generator on the same four cores of a shared machine. No total was wrong.
-It is one run, from before flat snapshots, and includes the smaller directory and the brief accounts of clients that have only started. Without those accounts a peer took about 50 bytes more.
+One node took `bench --largest-site 1`, which is 25 million peers, and then 5,000 announces a second for 8 s. No total was wrong.
+It is one run at 8e3916ae, with its files in memory (tmpfs) and the generator on the same four cores of a shared machine.
+It includes the smaller directory and the brief accounts of clients that have only started. Without those accounts a peer took about 50 bytes more.
 
-| | 450a7c56, 25 million | now, 15 million |
+| | 450a7c56, in a cluster | now, one node |
 | --- | --- | --- |
-| Swarms, rows and index, bytes a peer | 178 | 110 |
-| Live heap, MiB | 5,080 | 1,919 |
-| Objects on the heap | | 288,000 |
-| A restart, until ready | 14 to 17 s, in a cluster | 6.9 s, and 23 s of CPU |
+| Swarms, rows and index, bytes a peer | 178 | 107 |
+| Live heap, MiB | 5,080 | 3,089 |
+| Resident, MiB | | 4,401 |
+| Objects on the heap | | 449,000 |
+| A restart, until ready | 14 to 17 s | 6.1 s, and 5.4 s the second time |
 
-That suggests 3.1 GiB live at 25 million peers, and a restart of 11 s on those cores. Of the restart's first 19 s of CPU, 9.3 restored swarms, 4.1 applied the log, 2.9 restored the directory and 1.5 read files.
+The first restart took 18 s of CPU. In its first five seconds, 6.4 s of CPU restored swarms, 3.5 applied the log, 3.0 restored the directory and 2.6 read files.
+Just after it the live heap was 4,145 MiB. I did not find out what held the extra 1,056 MiB, or for how long.
 
 ## Wrong guesses
 
