@@ -56,6 +56,19 @@ Three nodes had one core each, and nginx the same three cores of a shared Xeon. 
 The ceilings are thus near 3,300 for nginx, 3,100 for Go and 4,000 to 4,600 for AWS-LC, and by CPU the cores are full at 4,200, 4,100 and 6,100. Later runs of AWS-LC at 4,000 had 49 ms and, while the generator itself lagged, 2 s.
 That is enough for the release archive to carry this build too. **The target of 1.5 times nginx was not shown.** Nodes of two cores should do better, since a node's fixed costs weigh half as much, but there were too few cores for their generator.
 
+With one node dead, two of one core took the following, in runs of 4 s with 5,000 peers. The machine was quieter by then, so these do not compare with the first table. Cells are p99 in ms, for each run.
+
+| a second | 521483f7 | now, `crypto/tls` | now, AWS-LC |
+| --- | --- | --- | --- |
+| 2,600 | 32, 44 | 30, 37 | 31 |
+| 3,200 | 46 | 41, 41 | 31 |
+| 3,700 or 3,800 | 71 | 70 | 33, 44 |
+| 4,200 or 4,400 | 235 | 49 | 45, 32 |
+| 5,200 | | | 54 |
+| 6,000 | | | 49 |
+
+That is 1.0 to 1.3 times the old ceiling with Go, and 1.4 to 1.9 times with AWS-LC. **The target of twice was missed.**
+
 | share of the TLS process | `crypto/tls` | AWS-LC |
 | --- | --- | --- |
 | The library, with its allocations | 68% | 58% |
