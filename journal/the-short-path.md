@@ -49,6 +49,8 @@ The new build's runs shared the machine with a loaded cluster, which was a mista
 | Another program, the long way | 18.2, 17.5, 20.0 | 19.9, 22.3, 22.6 |
 | One torrent of 100,000 leechers | 33.3, 33.5, 35.6 | 17.6, 16.5, 17.4 |
 
+With its short path, Transmission then took 9.8 µs against 18.8, and libtorrent 8.4 against 15.9. Those are single runs of the final code, side by side with the start on the shared machine.
+
 **In a cluster the aim of 10 µs is missed.** With the usual mix at 50,000 a second on that machine, the shards' `Apply` and `Preview` took 18.7 to 20.2 µs in three profiles. That includes their ticks and seals.
 
 ## A hot torrent
