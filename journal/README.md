@@ -8,7 +8,6 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The job and its size](job-and-size.md)
 - [Being the tracker, not a service beside it](being-the-tracker.md)
 - [One pure core behind one blocking interface](pure-core.md)
-- [The parts of a torrent shard](parts-of-a-torrent-shard.md)
 - [What the code assumes of its libraries and of the BEPs](library-assumptions.md)
 - [Four edges: hybrids, spikes, removed nodes and the peer limit](edge-decisions.md)
 - [Leads that nobody has followed](untried.md)
@@ -17,25 +16,25 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 - [Where the time of an announce goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
-- [The announce port's HTTP server](announce-server.md) **Superseded in part** by [port-loops](port-loops.md).
-- [One loop for a plain request, from accept to close](port-loops.md)
-- [The directory's rows, imports and scrapes](directory-rows.md)
 - [One lane for background work](background-lane.md)
 - [Collections, after the lane](rare-collections.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The cost of a census](census-cost.md)
+- [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
+- [The short path of an announce](the-short-path.md)
+- [What an announce costs after it is acknowledged](after-the-announce.md)
+- [One loop for a plain request, from accept to close](port-loops.md)
+- [The parts of a torrent shard](parts-of-a-torrent-shard.md)
+- [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md)
+- [The announce port's HTTP server](announce-server.md)
 - [Background work that announces do not feel](background-work.md) **Superseded in part** by [background-lane](background-lane.md).
 - [Followers can wait](spare-processors.md) **Superseded in part** by [background-lane](background-lane.md).
 - [The tail at window boundaries, memory, and the number of shards](tail-latency.md)
 - [One beat for the whole cluster](one-beat.md) **Superseded in part** by [beat-by-need](beat-by-need.md).
-- [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [Go's monitor thread, and other wake-ups](monitor-thread.md)
 - [What an announce costs after replication](cost-after-replication.md)
-- [The short path of an announce](the-short-path.md)
-- [The account of a client that has just started](brief-beginnings.md)
-- [What an announce costs after it is acknowledged](after-the-announce.md)
 - [The way of an announce at level 4](way-of-an-announce.md)
-- [The parts of a shard and of a buffer](parts-of-a-shard.md)
+- [The parts of a shard and of a buffer](parts-of-a-shard.md) **Superseded in part** by [parts-of-a-torrent-shard](parts-of-a-torrent-shard.md).
 - [A storm on two cores](storm.md)
 - [Snapshots that do not hold up a shard](snapshot-stalls.md)
 - [Getting the plain ceiling back at feature level 2](plain-ceiling.md)
@@ -50,11 +49,15 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 ## Memory and disk
 
+- [Swarms that change in place](swarms-in-place.md)
+- [The account of a client that has just started](brief-beginnings.md)
+- [The directory's rows, imports and scrapes](directory-rows.md)
+- [What a restart loads, and what stays in memory](restarts.md)
 - [Peer state: in memory, or in Pebble](peer-state.md)
 - [Memory after three days](steady-memory.md)
 - [Cold records, and one hot torrent](cold-records.md)
 - [Ten million records on two cores](aged-state.md)
-- [Packed swarms](packed-swarms.md), superseded by [swarms that change in place](swarms-in-place.md)
+- [Packed swarms](packed-swarms.md) **Superseded** by [swarms-in-place](swarms-in-place.md).
 - [The memory budget](memory-budget.md)
 - [Twenty-five million peers](twenty-five-million-peers.md)
 - [How the ledger stores members and verdicts](ledger-storage.md)
@@ -65,8 +68,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 ## Overload, and slow machines
 
-- [Shedding](overload.md)
 - [Overload when the cores are full](overload-and-cores.md)
+- [Shedding](overload.md)
 - [One member's rate](rate-limit.md)
 - [Lanes and admission](admission.md)
 - [When the network is full](saturated-network.md)
@@ -79,7 +82,6 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [One slow disk, on real machines](slow-disk.md)
 - [Work that is overdue](overdue-work.md)
 - [When a node is ready](readiness.md)
-- [What a restart loads, and what stays in memory](restarts.md)
 - [Five faults of the announce port](port-faults.md)
 - [The PROXY protocol](proxy-protocol.md)
 - [A silent proxy, a cut-off node's scraper, and a lapsed rotation](trust-at-the-edges.md)
@@ -245,10 +247,6 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A UNIT3D site's time zone, stops and immunity](a-sites-zone-and-stops.md)
 - [Refusals that members' tools take for a removal](refusal-wording.md)
 - [A member's latest announces](latest-announces.md)
-- [Tracing a flood](tracing-floods.md)
-- [What a member may learn of its held bytes](members-statements.md)
-- [Releasing held bytes in bulk](releases-in-bulk.md)
-- [Workflows leave package api](workflows-out-of-api.md)
 - [Shared passkeys and accounts](shared-passkeys.md)
 - [Every charge waits for staff](charges-by-staff.md)
 - [A form is one decision, and a pardon pays what it showed](a-form-is-one-decision.md)
@@ -258,6 +256,13 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Ending a rotation of the operator's token](ending-a-rotation.md)
 - [Addresses, readiness and figures that were false](true-statements.md)
 - [Following the operator's pages as written](operator-walk.md)
+- [A trial beside the old tracker, and its report](a-trial-that-answers.md)
+- [Moving in without silent faults, and leaving](moving-in-and-leaving.md)
+- [The cluster's own certificate](own-certificate.md)
+- [What a member may learn of its held bytes](members-statements.md)
+- [Releasing held bytes in bulk](releases-in-bulk.md)
+- [Tracing a flood](tracing-floods.md)
+- [Workflows leave package api](workflows-out-of-api.md)
 
 ## Tests and promises
 

@@ -1,0 +1,49 @@
+# The ceilings after the lane, the short path and the new swarms
+
+All runs were on one EPYC machine of 32 cores, with 2 million peers and 15 s windows. Release 450a7c56 and a later build took turns three times under one generator. [Performance](../docs/performance.md) has the ceilings.
+
+## Before the work
+
+At 50,000 plain announces a second, the release took 125, 117 and 121 µs, and d898c256, which has feature level 6 and no speed work, took 131, 118 and 121. Their p99 was 95, 27 and 28 ms, and 117, 26 and 30. So level 6 showed no cost.
+
+A bare handler on the release's port, with 12 cores, took 39 and 40 µs at 100,000 and 150,000 new connections a second. It or the generator was full at about 173,000. That is the limit of this measurement, and 39 of the target's 65 µs.
+
+## A search is harsher than a short run
+
+| 8d97ddd2 | the first minute, at 80,000/s | after two to four minutes, at 78,000 to 104,000/s |
+| --- | --- | --- |
+| CPU for an announce, µs | 74 to 95 | 91 to 132 |
+| Slices over 2 ms in 10 s | 6 to 81 | 436 to 2,938 |
+| p99 of reads, ms | 10 to 25 | 42 to 224 |
+| Resident memory, GiB | 1.3 to 1.8 | 2.2 to 2.5 |
+
+The release ages too. It passed 60,000/s in its first minute in every search, and later failed at 29,000 to 38,000. Each search also passes through an overload, and its windows fall due while the lower rates are tried. Age and that backlog were not told apart.
+So the next profile should be taken after three minutes of load. We had expected the release's ceiling to be the 45,000 to 70,000 of shorter searches.
+
+## One torrent of 200,000 peers
+
+The torrent took nine tenths of the announces, over kept connections, on nodes of 4 cores. Each cell is the p99 in ms of its announces in three runs of 10 s. A dash means that over 1% were refused. No total was wrong.
+
+| a second, on that torrent | 450a7c56 | 57501e1f |
+| --- | --- | --- |
+| 20,000 | 160, 34, 32 | 18, 18, 19 |
+| 30,000 | –, 38, 39 | 21, 23, 24 |
+| 40,500 | –, 220, – | 96, 25, 32 |
+| 60,000 | –, –, – | –, –, – |
+
+The host was contended in the release's first run.
+
+## HTTPS
+
+Nodes had 2 cores each, and every announce made a full handshake. These ran beside the hot torrent, on other cores and the same disk. A time limit cut off the check of totals in all six runs.
+
+| p99, ms | 450a7c56 | 57501e1f | nginx, a fixed string |
+| --- | --- | --- | --- |
+| 8,000/s | 375, 165, 71 | 122, 95, 58 | 33, 18, 25 |
+| 9,000/s | 735, 163, 137 | 113, 186, 74 | 74, 270, 288 |
+| 11,000/s | –, 488, 480 | 409, 339, 92 | 1,003, 1,041, 1,096 |
+| 13,500/s | not reached, 703, 655 | 4,317, –, – | |
+| µs at 8,000/s | 622, 583, 530 | 618, 559, 554 | 643, 656, 662 |
+| µs at 13,500/s | not reached, 422, 408 | 442, 480, 464 | |
+
+Neither build passed 8,000 a second, so HTTPS has gained nothing that these runs show. **Past its ceiling the later build is worse:** it refuses at 13,500/s, where the release still acknowledged everything on a quiet host. The cause was not traced.
