@@ -169,6 +169,11 @@ func (in *intake) take(line *trace.Line) error {
 
 func (in *intake) takeTorrent(line *trace.Line) error {
 	t := &line.Torrent
+	if t.Rules.Owner != nil {
+		if err := in.needRule(model.Promotions); err != nil {
+			return line.Errorf("owner", "%v", err)
+		}
+	}
 	in.named[t.InfoHash] = true
 	if in.staysDeleted(t.InfoHash) && !t.Rules.Revive {
 		in.counts.LeftDeleted++

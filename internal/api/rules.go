@@ -17,7 +17,7 @@ type Rules struct {
 	model.Policy
 	directory.Settings
 	model.Allowance
-	MultiplierRule     string `json:"multipliers" help:"product or best."`
+	MultiplierRule     string `json:"multipliers" help:"product, best or replace."`
 	AnnounceIntervalMs int64  `json:"announce_interval_ms" help:"What clients are told. When it falls, interval_ms follows once they have all heard it."`
 	WitnessBudgetPPM   int64  `json:"witness_budget_ppm" help:"What storage audits may take, in millionths of what members download."`
 }
@@ -30,6 +30,7 @@ var GetRules = operation("rules.get", "GET /v1/policy", ScopeRead, "The policy a
 const (
 	MultipliersProduct = "product"
 	MultipliersBest    = "best"
+	MultipliersReplace = "replace"
 )
 
 func (s *Service) rules() Rules {
@@ -38,6 +39,8 @@ func (s *Service) rules() Rules {
 	rules.Allowance = rules.Policy.Allowance()
 	if rules.BestMultiplier {
 		rules.MultiplierRule = MultipliersBest
+	} else if rules.SiteReplaces {
+		rules.MultiplierRule = MultipliersReplace
 	}
 	return rules
 }
@@ -75,7 +78,8 @@ type SettingsChange struct {
 	Clients            *[]string `json:"clients" help:"The allowed peer id prefixes, such as -qB5,-TR4. An empty list allows every client."`
 	PeersPerMember     *int64    `json:"peers_per_member" help:"The most listed peers of one member on one torrent. One more takes the place of the stalest."`
 	DeniedClients      *[]string `json:"denied_clients" help:"The peer id prefixes that are refused, even if they are allowed."`
-	Multipliers        *string   `json:"multipliers" help:"product multiplies the site's, the member's and the torrent's. best takes the largest for upload and the smallest for download."`
+	Multipliers        *string   `json:"multipliers" help:"product multiplies the site's, the member's and the torrent's. best takes the largest for upload and the smallest for download. replace is product, but the site's take the place of the torrent's unless both are 100."`
+	OwnerUpPercent     *uint16   `json:"owner_up_percent,omitempty" help:"The least that the site's and a torrent's multipliers together give its owner for upload."`
 	AnnounceIntervalMs *int64    `json:"announce_interval_ms" help:"How often clients announce, from 1,000 to 86,400,000."`
 	TransferFeed       *bool     `json:"transfer_feed" help:"Whether the feed has transfers, which give totals by member and torrent."`
 	// These are for a program that repeats what a restore has lost, while staff may be doing the same.
@@ -102,15 +106,32 @@ func trimPrefixes(prefixes *[]string) *[]string {
 	return prefixes
 }
 
+// promotionsOf is empty below their feature level, since an older node could not decode them.
+func (s *Service) promotionsOf(r *SettingsChange) (change directory.PromotionsChange, _ error) {
+	replaces := r.Multipliers != nil && *r.Multipliers == MultipliersReplace
+	if r.Multipliers != nil && !replaces && *r.Multipliers != MultipliersProduct && *r.Multipliers != MultipliersBest {
+		return change, invalid("multipliers", "must be product, best or replace")
+	}
+	switch tooOld := s.needRule(model.Promotions); {
+	case tooOld != nil && (replaces || r.OwnerUpPercent != nil):
+		return change, tooOld
+	case tooOld == nil && r.Multipliers != nil:
+		change.SiteReplaces = &replaces
+	}
+	change.OwnerUpPercent = r.OwnerUpPercent
+	return change, nil
+}
+
 // ChangeSettings changes what the site decides.
 var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", ScopeManage,
 	"Change moving-in mode, the sitewide multipliers, the client lists, the peer limit, the interval or the feed.",
 	func(c call, r *SettingsChange) (ChangedRules, error) {
 		later := directory.Level2Rules{DeniedClients: trimPrefixes(r.DeniedClients), IntervalMs: r.AnnounceIntervalMs, TransferFeed: r.TransferFeed}
+		promotions, err := c.promotionsOf(r)
+		if err != nil {
+			return ChangedRules{}, err
+		}
 		if r.Multipliers != nil {
-			if *r.Multipliers != MultipliersProduct && *r.Multipliers != MultipliersBest {
-				return ChangedRules{}, invalid("multipliers", "must be product or best")
-			}
 			later.BestMultiplier = new(*r.Multipliers == MultipliersBest)
 		}
 		if err := c.needLevel2For(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
@@ -133,9 +154,9 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		if err := c.admitEnforcement(r.Enforcement); err != nil {
 			return ChangedRules{}, err
 		}
-		err := do(c, directory.ChangeRules, &directory.RulesChange{
+		err = do(c, directory.ChangeRules, &directory.RulesChange{
 			Enforcement: r.Enforcement, MovingIn: r.MovingIn, Loading: r.Loading, MultiplierChange: directory.MultiplierChange(r.Percentages), Clients: trimPrefixes(r.Clients),
-			PeersPerMember: r.PeersPerMember, Level2Rules: later, Lost: lost,
+			PeersPerMember: r.PeersPerMember, Level2Rules: later, Lost: lost, Promotions: promotions,
 		})
 		if err == nil && r.Loading != nil && *r.Loading {
 			err = c.voidEarlierPeers()

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"math"
+
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -98,6 +100,7 @@ type TorrentChange struct {
 	Freeleech *bool             `json:"freeleech" help:"Whether download is free."`
 	Neutral   *bool             `json:"neutral" help:"Whether neither upload nor download counts."`
 	Status    *directory.Status `json:"status" help:"approved, pending, rejected or postponed. Only an approved torrent is served."`
+	Owner     *model.MemberID   `json:"owner,omitempty" help:"The member who gets the site's owner_up_percent on it, or 0 for nobody."`
 }
 
 // ChangeTorrent changes a torrent.
@@ -106,9 +109,15 @@ var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}
 		if err := c.needLevel2For(r.Status != nil, "status"); err != nil {
 			return Torrent{}, err
 		}
+		if err := c.needRule(model.Promotions); err != nil && r.Owner != nil {
+			return Torrent{}, err
+		}
+		if r.Owner != nil && *r.Owner > math.MaxInt64 {
+			return Torrent{}, invalid("owner", "must be a member's id, or 0")
+		}
 		err := changeNamed(c, directory.ChangeNamedTorrent, &directory.TorrentChange{
 			InfoHash: r.InfoHash, SiteID: r.SiteID, MultiplierChange: directory.MultiplierChange(r.Percentages), Freeleech: r.Freeleech, Neutral: r.Neutral,
-			Status: r.Status,
+			Status: r.Status, Owner: r.Owner,
 		}, directory.Name{InfoHash: r.InfoHash}, r.Name)
 		if err != nil {
 			return Torrent{}, err

@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/lanternhold/lanternhold/internal/core/directory"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // A site's rules on member and torrent lines. A rule that a line leaves out stays as it is.
@@ -23,8 +24,15 @@ func (f *fields) torrentRules() directory.TorrentRules {
 	}
 	return directory.TorrentRules{
 		MultiplierChange: f.multipliers(), Neutral: f.flagOrNil("neutral"), Status: f.statusOrNil(),
-		EndFreeleech: f.has("freeleech") && !f.flag("freeleech"), Revive: f.has("deleted"),
+		EndFreeleech: f.has("freeleech") && !f.flag("freeleech"), Revive: f.has("deleted"), Owner: f.ownerOrNil(),
 	}
+}
+
+func (f *fields) ownerOrNil() *model.MemberID {
+	if !f.has("owner") {
+		return nil
+	}
+	return new(model.MemberID(f.amount("owner")))
 }
 
 func (f *fields) statusOrNil() *directory.Status {
@@ -69,6 +77,9 @@ func (o *object) torrentRules(r *directory.TorrentRules) {
 	o.flagIfGiven("neutral", r.Neutral)
 	if r.Status != nil {
 		o.text("status", *r.Status)
+	}
+	if r.Owner != nil {
+		o.integer("owner", int64(*r.Owner))
 	}
 	if r.EndFreeleech {
 		o.flagIfGiven("freeleech", new(false))

@@ -243,13 +243,7 @@ func (s *state) termsWithoutToken(member *Member, torrent *Torrent) model.Terms 
 	if torrent.Neutral {
 		return terms
 	}
-	if site := &s.settings; site.BestMultiplier {
-		terms.UpPercent = model.Percent(max(site.UpPercent, member.UpPercent, torrent.UpPercent))
-		terms.DownPercent = model.Percent(min(site.DownPercent, member.DownPercent, torrent.DownPercent))
-	} else {
-		terms.UpPercent = s.product(site.UpPercent, member.UpPercent, torrent.UpPercent)
-		terms.DownPercent = s.product(site.DownPercent, member.DownPercent, torrent.DownPercent)
-	}
+	terms.UpPercent, terms.DownPercent = s.multipliers(member, torrent)
 	if torrent.Freeleech {
 		terms.DownPercent = 0
 	}

@@ -67,6 +67,8 @@ type TorrentRules struct {
 	EndFreeleech bool
 	// Revive registers a deleted torrent again. Without it the row of one is passed over.
 	Revive bool
+	// Owner needs feature level 6.
+	Owner *model.MemberID
 }
 
 // Code implements codec.Value.
@@ -74,7 +76,12 @@ func (r *TorrentRules) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Neutral, codec.Bool)
 	codeChange(c, &r.Status, codec.Uint[Status])
-	codec.Flags(c, &r.EndFreeleech, &r.Revive)
+	owned := r.Owner != nil
+	if codec.Flags(c, &r.EndFreeleech, &r.Revive, &owned); owned {
+		codeChange(c, &r.Owner, codec.Uint[model.MemberID])
+	} else if c.Decoding() {
+		r.Owner = nil
+	}
 }
 
 // Code implements codec.Value.
@@ -270,6 +277,7 @@ func (s *state) importTorrent(at fsm.Stamp, row *TorrentRow) {
 	rules.applyTo(&torrent.Multipliers)
 	change(&torrent.Neutral, rules.Neutral)
 	change(&torrent.Status, rules.Status)
+	s.setOwner(torrent, rules.Owner)
 	if !torrent.HasPieces() {
 		torrent.Size, torrent.PieceLength = row.Size, row.PieceLength
 	}

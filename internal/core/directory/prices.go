@@ -177,7 +177,7 @@ type span struct {
 	mistaken bool
 }
 
-var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier", FieldAdded}
+var priceFields = []string{"up_percent", "down_percent", "freeleech", "neutral", "best_multiplier", "site_replaces", "owner_up_percent", "owner", FieldAdded}
 
 // SetsPrice reports whether the edit is of a multiplier.
 func (e *Edit) SetsPrice() bool {
@@ -252,6 +252,7 @@ func (d *Directory) combinedTerms(past [3][]values) (all []model.Terms) {
 	then := state{policy: d.policy}
 	for _, site := range past[0] {
 		then.settings = Settings{Multipliers: Multipliers{*site.rules.UpPercent, *site.rules.DownPercent}, BestMultiplier: *site.rules.BestMultiplier}
+		then.settings.Promotions = Promotions{*site.rules.Promotions.SiteReplaces, *site.rules.Promotions.OwnerUpPercent}
 		for i := range past[1] {
 			for j := range past[2] {
 				all = append(all, then.termsWithoutToken(&past[1][i].member, &past[2][j].torrent))

@@ -33,6 +33,7 @@ type Settings struct {
 	// BestMultiplier has the largest upload and the smallest download percentage win, where they would be multiplied.
 	// It gains only agreement with UNIT3D's tracker, and is off because other sites multiply. That site's bridge turns it on. See journal/bridge.md.
 	BestMultiplier bool `json:"-"`
+	Promotions
 	// intervalFallsAtMs is when model.Policy.ShorterIntervalMs takes the place of the interval, or zero.
 	intervalFallsAtMs int64
 	// SpikeConvictions is how many convictions in a day pause further ones.
@@ -69,7 +70,7 @@ func (s *Settings) Code(c *codec.Coder) {
 	codec.Int(c, &s.ResumedAtMs)
 	if c.AtLevel(2) {
 		codeStrings(c, &s.DeniedClients)
-		codec.Bool(c, &s.BestMultiplier)
+		s.codeWithFlag(c, &s.BestMultiplier)
 		codec.Int(c, &s.intervalFallsAtMs)
 	}
 	if c.AtLevel(3) {
@@ -112,8 +113,9 @@ type RulesChange struct {
 	WitnessBudgetPPM, AllowancePercent, AllowanceBytes *int64
 	// Lost needs feature level 5.
 	Lost LostMultipliers
-	// AllowanceFloorBytes needs feature level 6.
+	// These need feature level 6.
 	AllowanceFloorBytes *int64
+	Promotions          PromotionsChange
 }
 
 // Level2Rules is the part of a RulesChange that needs feature level 2.
@@ -136,7 +138,9 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	r.MultiplierChange.Code(c)
 	codeChange(c, &r.Clients, codeStrings)
 	codeChange(c, &r.SpikeConvictions, codec.Int[int64])
-	lost := r.Lost != LostMultipliers{} || r.AllowanceFloorBytes != nil
+	promotions := r.Promotions != PromotionsChange{}
+	floor := r.AllowanceFloorBytes != nil || promotions
+	lost := r.Lost != LostMultipliers{} || floor
 	allowance := r.AllowancePercent != nil || r.AllowanceBytes != nil || lost
 	level4 := r.WitnessBudgetPPM != nil || allowance
 	if codec.Tail(c, r.Level2Rules != Level2Rules{} || r.Loading != nil || level4) {
@@ -158,8 +162,11 @@ func (r *RulesChange) Code(c *codec.Coder) {
 	if codec.Tail(c, lost) {
 		r.Lost.Code(c)
 	}
-	if codec.Tail(c, r.AllowanceFloorBytes != nil) {
+	if codec.Tail(c, floor) {
 		codeChange(c, &r.AllowanceFloorBytes, codec.Int[int64])
+	}
+	if codec.Tail(c, promotions) {
+		r.Promotions.Code(c)
 	}
 }
 
@@ -207,6 +214,7 @@ func (r *RulesChange) check(policy *model.Policy) error {
 	return cmp.Or(
 		r.MultiplierChange.check(),
 		r.Lost.check(),
+		checkRange("owner_up_percent", r.Promotions.OwnerUpPercent, 0, PercentMax),
 		checkRange("announce_interval_ms", r.IntervalMs, 1000, model.DayMs),
 		checkRange("peers_per_member", r.PeersPerMember, 1, peersPerMemberMax),
 		checkRange("inputs_kept_ms", r.InputsKeptMs, policy.WindowMs, periodMsMax),
@@ -266,6 +274,10 @@ func (d *Directory) setRules(at fsm.Stamp, r *RulesChange) error {
 	change(&d.settings.Clients, r.Clients)
 	change(&d.settings.DeniedClients, r.DeniedClients)
 	change(&d.settings.BestMultiplier, r.BestMultiplier)
+	if d.policy.Follows(model.Promotions) {
+		change(&d.settings.SiteReplaces, r.Promotions.SiteReplaces)
+		change(&d.settings.OwnerUpPercent, r.Promotions.OwnerUpPercent)
+	}
 	change(&d.settings.SpikeConvictions, r.SpikeConvictions)
 	return nil
 }

@@ -58,7 +58,7 @@ func (s *state) valuesOf(subject Subject) (v values) {
 		MultiplierChange: MultiplierChange{&set.UpPercent, &set.DownPercent}, Clients: &set.Clients, SpikeConvictions: &set.SpikeConvictions,
 		Level2Rules:      Level2Rules{&set.DeniedClients, &set.BestMultiplier, new(p.AnnounceIntervalMs()), &p.TransferFeed},
 		WitnessBudgetPPM: new(p.WitnessBudget()), AllowancePercent: new(p.Allowance().Percent), AllowanceBytes: new(p.Allowance().Bytes),
-		AllowanceFloorBytes: new(p.Allowance().FloorBytes),
+		AllowanceFloorBytes: new(p.Allowance().FloorBytes), Promotions: PromotionsChange{&set.SiteReplaces, &set.OwnerUpPercent},
 	}}
 }
 
@@ -81,6 +81,7 @@ func (v *values) fields(of Subject) []field {
 		return []field{
 			{fieldDeleted, &t.Deleted}, {fieldName, &v.name}, {"site_id", &t.SiteID}, {"size", &t.Size}, {"piece_length", &t.PieceLength},
 			{"up_percent", &t.UpPercent}, {"down_percent", &t.DownPercent}, {"freeleech", &t.Freeleech}, {"neutral", &t.Neutral}, {"status", &t.Status},
+			{"owner", (*uint64)(&t.Owner)},
 		}
 	case of.Member != 0:
 		return []field{
@@ -95,7 +96,7 @@ func (v *values) fields(of Subject) []field {
 			{"best_multiplier", r.BestMultiplier}, {"clients", r.Clients}, {"denied_clients", r.DeniedClients},
 			{"peers_per_member", r.PeersPerMember}, {fieldInterval, r.IntervalMs}, {"transfer_feed", r.TransferFeed},
 			{"witness_budget_ppm", r.WitnessBudgetPPM}, {"allowance_percent", r.AllowancePercent}, {"allowance_bytes", r.AllowanceBytes},
-			{"allowance_floor_bytes", r.AllowanceFloorBytes},
+			{"allowance_floor_bytes", r.AllowanceFloorBytes}, {"site_replaces", r.Promotions.SiteReplaces}, {"owner_up_percent", r.Promotions.OwnerUpPercent},
 		}
 	}
 }
@@ -158,6 +159,7 @@ func (d *Directory) store(at fsm.Stamp, subject Subject, v *values) error {
 		t, _ := d.torrent(subject.InfoHash)
 		d.setSiteID(t, v.torrent.SiteID, at.AtMs)
 		t.Multipliers, t.Freeleech, t.Neutral, t.Status = v.torrent.Multipliers, v.torrent.Freeleech, v.torrent.Neutral, v.torrent.Status
+		t.Owner = v.torrent.Owner
 		if t.HasPieces() {
 			break // its file says what its size is, and that the site wants it
 		}

@@ -20,6 +20,7 @@ type Torrent struct {
 	PieceLength int64               `json:"piece_length"`
 	AddedAtMs   int64               `json:"added_at"`
 	File        uint64              `json:"-"` // numbers its info dictionary in the archive, or is zero
+	Owner       model.MemberID      `json:"owner,omitempty" help:"The member who gets the site's owner_up_percent on it."`
 	Multipliers
 	Freeleech bool   `json:"freeleech"`
 	Neutral   bool   `json:"neutral"`
@@ -40,13 +41,18 @@ func (t *Torrent) Code(c *codec.Coder) {
 	codec.Int(c, &t.AddedAtMs)
 	codec.Uint(c, &t.File)
 	t.Multipliers.Code(c)
-	padded, revised := t.Padding != 0, t.revision != 0
-	if codec.Flags(c, &t.Freeleech, &padded, &revised); padded {
+	padded, revised, owned := t.Padding != 0, t.revision != 0, t.Owner != 0
+	if codec.Flags(c, &t.Freeleech, &padded, &revised, &owned); padded {
 		codec.Int(c, &t.Padding)
 	} else if c.Decoding() {
 		t.Padding = 0
 	}
 	t.revision.CodeIf(c, revised)
+	if owned {
+		t.Owner.Code(c)
+	} else if c.Decoding() {
+		t.Owner = 0
+	}
 	t.Status.codeWithFlag(c, &t.Neutral)
 	codeFlagAndPrivacy(c, &t.Deleted, &t.Privacy)
 }
@@ -171,6 +177,8 @@ type TorrentChange struct {
 	Freeleech *bool
 	Neutral   *bool
 	Status    *Status
+	// Owner needs feature level 6. Zero is nobody.
+	Owner *model.MemberID
 }
 
 // Code implements codec.Value.
@@ -180,8 +188,11 @@ func (t *TorrentChange) Code(c *codec.Coder) {
 	t.MultiplierChange.Code(c)
 	codeChange(c, &t.Freeleech, codec.Bool)
 	codeChange(c, &t.Neutral, codec.Bool)
-	if codec.Tail(c, t.Status != nil) {
+	if codec.Tail(c, t.Status != nil || t.Owner != nil) {
 		codeChange(c, &t.Status, codec.Uint[Status])
+	}
+	if codec.Tail(c, t.Owner != nil) {
+		codeChange(c, &t.Owner, codec.Uint[model.MemberID])
 	}
 }
 
@@ -198,8 +209,15 @@ var ChangeTorrent = action(4, func(d *Directory, at fsm.Stamp, r *TorrentChange)
 	change(&torrent.Freeleech, r.Freeleech)
 	change(&torrent.Neutral, r.Neutral)
 	change(&torrent.Status, r.Status)
+	d.setOwner(torrent, r.Owner)
 	return nil
 })
+
+func (s *state) setOwner(t *Torrent, owner *model.MemberID) {
+	if s.policy.Follows(model.Promotions) {
+		change(&t.Owner, owner)
+	}
+}
 
 // Deletion unregisters a torrent. Members' clients show the reason.
 type Deletion struct {

@@ -7,11 +7,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// torrentTable holds every Torrent in 48 bytes, where the struct takes 88. One with a value that
+// torrentTable holds every Torrent in 48 bytes, where the struct takes 96. One with a value that
 // does not fit, such as a piece length that is no power of two, takes both. None of this reaches a snapshot.
 type torrentTable struct {
 	table[packedTorrent]
-	wide table[Torrent]
+	wide   table[Torrent]
+	owners owners
 	// opened has the rows that the command under way has reached with at, and written has their order.
 	opened  map[uint32]*Torrent
 	written []uint32
@@ -96,7 +97,9 @@ func (t *torrentTable) get(row uint32) Torrent {
 	if p.isWide() {
 		return *t.wide.peek(p.padding)
 	}
-	return p.unpack()
+	torrent := p.unpack()
+	torrent.Owner = t.owners.of(row)
+	return torrent
 }
 
 // at returns a row. A command's changes to it are stored when the command ends. At other times it is a copy.
@@ -114,15 +117,18 @@ func (t *torrentTable) at(row uint32) *Torrent {
 
 func (t *torrentTable) add(torrent Torrent) uint32 {
 	t.withoutFiles += torrent.lacksFile()
-	return t.table.add(t.packed(&torrent))
+	return t.table.add(t.packed(uint32(t.rows), torrent))
 }
 
 // packed takes a new row of wide if it has to.
-func (t *torrentTable) packed(torrent *Torrent) packedTorrent {
-	if p, fits := pack(torrent); fits {
+func (t *torrentTable) packed(row uint32, torrent Torrent) packedTorrent {
+	unowned := torrent
+	unowned.Owner = 0
+	if p, fits := pack(&unowned); fits {
+		t.owners.set(row, torrent.Owner)
 		return p
 	}
-	return packedTorrent{hash: torrent.InfoHash, padding: t.wide.add(*torrent), ids: isWide}
+	return packedTorrent{hash: torrent.InfoHash, padding: t.wide.add(torrent), ids: isWide}
 }
 
 // setWriting stores the opened rows when a command ends. A wide one stays so.
@@ -137,10 +143,10 @@ func (t *torrentTable) setWriting(writing bool) {
 		case p.isWide():
 			*t.wide.at(p.padding) = *torrent
 		default:
-			*t.table.at(row) = t.packed(torrent)
+			*t.table.at(row) = t.packed(row, *torrent)
 		}
 	}
-	t.written, t.writing, t.wide.writing = nil, writing, writing
+	t.written, t.writing, t.wide.writing, t.owners.writing = nil, writing, writing, writing
 }
 
 // Code gives the bytes of codec.Slice. Like Apply, it overlaps only with readers.
@@ -156,7 +162,7 @@ func (t *torrentTable) Code(c *codec.Coder) {
 		})
 		return
 	}
-	frozen := torrentTable{table: t.freeze(), wide: t.wide.freeze()}
+	frozen := torrentTable{table: t.freeze(), wide: t.wide.freeze(), owners: owners{t.owners.freeze()}}
 	codec.Indexed(c, t.rows, func(c *codec.Coder, row int) {
 		torrent := frozen.get(uint32(row))
 		torrent.Code(c)

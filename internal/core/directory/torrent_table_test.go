@@ -27,6 +27,7 @@ func randomTorrent(random *rand.Rand, hash model.InfoHash) Torrent {
 	return Torrent{
 		InfoHash: hash, revision: model.PriceRevision(upTo(22)), SiteID: uint64(upTo(27)), Size: upTo(42), PieceLength: pieceLength,
 		AddedAtMs: upTo(42), File: uint64(upTo(25)), Multipliers: Multipliers{uint16(upTo(11)), uint16(upTo(11))}, Padding: upTo(32),
+		Owner:     model.MemberID(upTo(1) * upTo(40)),
 		Freeleech: upTo(1) == 0, Neutral: upTo(1) == 0, Deleted: upTo(1) == 0, Status: Status(upTo(2)), Privacy: Privacy(random.IntN(3)),
 	}
 }
