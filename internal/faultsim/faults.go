@@ -238,10 +238,7 @@ var delicate = []string{
 func (t *task) awaitEvent(events ...string) (victim *node) {
 	before := map[*process]uint64{}
 	t.onTurn = func(p *process) {
-		counters, count := p.host.Counters(), uint64(0)
-		for _, event := range events {
-			count += counters[event]
-		}
+		count := p.host.Count(events...)
 		if last, known := before[p]; known && count > last && victim == nil {
 			victim = p.node
 		}

@@ -24,6 +24,8 @@ type network struct {
 	streamCutPercent int
 
 	sentBytes int
+	// buffer holds the frame that a node is reading.
+	buffer []byte
 }
 
 // Congested implements replica.Network. A link is congested as often as it loses a frame.
@@ -47,7 +49,8 @@ func (p *process) Send(to roster.NodeID, frame []byte) {
 					receiver.raiseLevel() // and the link is made anew
 					return
 				}
-				lent := bytes.Clone(frame)
+				lent := append(net.buffer[:0], frame...)
+				net.buffer = lent
 				w.must(receiver.host.Receive(l.from, lent))
 				clear(lent) // as a link's next batch would overwrite it
 			})

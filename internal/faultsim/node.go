@@ -241,6 +241,9 @@ func (p *process) turn() {
 	for _, input := range inputs {
 		input()
 	}
+	if clear(inputs); p.mailbox == nil {
+		p.mailbox = inputs[:0]
+	}
 	if wake := p.host.Flush(); wake.At != p.wakeAt {
 		p.wakeAt = wake.At
 		p.later(wake.At-p.time().Elapsed, func() {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"runtime"
+	"runtime/debug"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,13 @@ var (
 	promise   = flag.Int("promise", 0, "heed only the checker of the promise with this number, and stop once it fails")
 	story     = flag.Bool("story", false, "print the faults and what the nodes log")
 )
+
+// TestMain trades memory for time. A run keeps a few megabytes and allocates hundreds, so the collector's
+// usual pace takes a tenth of its time.
+func TestMain(m *testing.M) {
+	debug.SetGCPercent(400)
+	m.Run()
+}
 
 // failuresMax ends a sweep early, since the first few failures tell the story.
 const failuresMax = 5

@@ -1,7 +1,6 @@
 package faultsim
 
 import (
-	"container/heap"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -94,32 +93,10 @@ func newWorld(random *rand.Rand, shape shape, options Options) *world {
 	return w
 }
 
-type event struct {
-	at    time.Duration
-	order uint64
-	run   func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].at < q[j].at || q[i].at == q[j].at && q[i].order < q[j].order
-}
-
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
 // after schedules an event. Those with the same time keep their order.
 func (w *world) after(delay time.Duration, run func()) {
 	w.scheduled++
-	heap.Push(&w.events, event{at: w.now + delay, order: w.scheduled, run: run})
+	w.events.push(event{at: w.now + delay, order: w.scheduled, run: run})
 }
 
 // direct runs the world until a script returns or a check fails.
@@ -131,7 +108,7 @@ func (w *world) direct(script func(*task)) error {
 		finished = true
 	})
 	for !finished && w.violation == nil {
-		next := heap.Pop(&w.events).(event)
+		next := w.events.pop()
 		w.now = next.at
 		next.run()
 	}

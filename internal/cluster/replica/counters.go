@@ -1,5 +1,7 @@
 package replica
 
+import "slices"
+
 // counter names an event. The fault simulator requires that each rare one happens.
 type counter uint8
 
@@ -109,6 +111,16 @@ var counterNames = [counterCount]string{
 }
 
 type counters [counterCount]uint64
+
+// Count returns the sum of the Counters with the given names.
+func (h *Host) Count(names ...string) (sum uint64) {
+	for _, name := range names {
+		if event := slices.Index(counterNames[:], name); event >= 0 {
+			sum += h.counters[event]
+		}
+	}
+	return sum
+}
 
 // Counters returns how often each event has happened since the node started.
 func (h *Host) Counters() map[string]uint64 {
