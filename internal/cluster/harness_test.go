@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/pki"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -345,19 +346,30 @@ func (l *load) check(nodes ...int) {
 
 func (r *rig) auditReplica(i, writer int) uint64 {
 	r.t.Helper()
-	e, reply := r.node(i).engine.Load(), make(chan []byte, 1)
+	var count numbered
+	var err error
 	r.await("a current replica", func() bool {
 		if r.node(i).Barrier(groupOf(writer)) != nil {
 			return false
 		}
+		e, reply := r.node(i).engine.Load(), make(chan []byte, 1)
 		held, _ := ask(e, func(h *replica.Host) bool {
 			return h.Inspect(groupOf(writer), func(m fsm.StateMachine, _ fsm.Stamp) {
 				reply <- m.Query(audit.Encode(&numbered{writer: uint64(writer)}))
 			})
 		})
-		return held
+		if !held {
+			return false
+		}
+		select {
+		case encoded := <-reply:
+			count, err = audit.Decode(encoded)
+		case <-e.ctx.Done():
+			return false
+		}
+		// A write that failed while the disk was full can be noticed after it has space again. That engine is then replaced.
+		return !errors.Is(err, fsm.ErrUnavailable) || !disk.IsFull(e.store.Archive.Err())
 	})
-	count, err := audit.Decode(<-reply)
 	must(r.t, err)
 	return count.number
 }
