@@ -76,5 +76,10 @@ func (b *bench) scrape(ctx context.Context) error {
 	for range scrapeHashes {
 		path = appendHash(append(path, "&info_hash="...), b.infoHash(b.peers[rand.IntN(b.stormFrom)].torrent))
 	}
+	if b.options.AsProxy {
+		from := b.loopbackEndpoint(rand.IntN(b.stormFrom)).Addr().String()
+		_, err := getWith(ctx, b.target.AnnounceURLs[b.workers[0].readiness.pick(len(b.nodes))]+string(path), http.Header{"X-Forwarded-For": {from}})
+		return err
+	}
 	return b.scrapers.pick().JSON(ctx, http.MethodGet, string(path), nil, nil)
 }

@@ -66,7 +66,11 @@ func Measure(ctx context.Context, options *Options, target Target, progress io.W
 	if len(options.Disturb) > 0 && len(target.APIURLs) == 0 {
 		return nil, errors.New("--disturb: needs --cluster or --api")
 	}
-	b := &bench{population: newPopulation(options), target: target, progress: progress}
+	people, err := openPopulation(options)
+	if err != nil {
+		return nil, err
+	}
+	b := &bench{population: people, target: target, progress: progress}
 	if err := b.resolve(); err != nil {
 		return nil, err
 	}
@@ -76,12 +80,15 @@ func Measure(ctx context.Context, options *Options, target Target, progress io.W
 		defer stop()
 		b.followReadiness(following)
 	}
-	err := b.load(ctx)
+	err = b.load(ctx)
 	if err == nil {
 		err = b.runAll(ctx)
 	}
 	if err == nil && b.api != nil {
 		err = b.check(ctx)
+	}
+	if len(b.report.Runs) > 0 && ctx.Err() == nil {
+		err = errors.Join(err, b.save())
 	}
 	return &b.report, err
 }
@@ -139,7 +146,7 @@ func (b *bench) close() {
 
 // load imports the community and starts every resident peer.
 func (b *bench) load(ctx context.Context) (err error) {
-	if b.api != nil {
+	if b.api != nil && !b.continued {
 		began := time.Now()
 		if err = b.importAll(ctx); err != nil {
 			return err
@@ -152,7 +159,9 @@ func (b *bench) load(ctx context.Context) (err error) {
 		return fmt.Errorf("preloading: %w", err)
 	}
 	b.report.PreloadSec = time.Since(began).Seconds()
-	b.say("preloaded %d peers in %.1f s", b.stormFrom, b.report.PreloadSec)
+	if !b.continued {
+		b.say("preloaded %d peers in %.1f s", b.stormFrom, b.report.PreloadSec)
+	}
 	if err = b.age(ctx); err != nil {
 		return fmt.Errorf("restarting clients: %w", err)
 	}
@@ -184,7 +193,7 @@ func (b *bench) age(ctx context.Context) error {
 // drain uses kept-alive connections unless each member needs its own address.
 func (b *bench) drain(ctx context.Context) error {
 	connection := connectionNew
-	if !b.workers[0].spread || b.tls != nil {
+	if !b.workers[0].spread || b.tls != nil || b.options.AsProxy {
 		connection = connectionKept
 	}
 	return b.onWorkers(connection, func(_ int, w *worker) error { return w.drain(ctx) })

@@ -35,7 +35,7 @@ func (o *Options) shape() shape {
 func (o Options) sized() *Options {
 	if o.LargestSite > 0 {
 		o.Peers, o.Torrents = int(o.LargestSite*largestPeers), int(o.LargestSite*largestTorrents)
-		o.Members = min(largestMembers, o.Peers/peersPerMemberMin)
+		o.Members = min(int(max(1, o.LargestSite)*largestMembers), o.Peers/peersPerMemberMin)
 	}
 	return &o
 }

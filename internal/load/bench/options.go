@@ -14,9 +14,10 @@ type Options struct {
 	WarmUp   time.Duration `placeholder:"90s" help:"First offer the first rate for about this long, so that windows are falling due. These runs do not count."`
 	Search   bool          `help:"Starting from --rate, find the highest that keeps p99 at or under 50 ms for three runs in a row."`
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
-	Disturb  []string      `enum:"none,announces,scrapes,import,reboot" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, an import of ten times the community, or the reboot of a seedbox host with the heaviest member and one in 500 others."`
+	Disturb  []string      `enum:"none,announces,scrapes,import,reboot" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, an import of ten times the community, or the reboot of a seedbox host with the heaviest member and one in 500 others, or with 950,000 of the largest site's peers."`
 
 	Connection string `enum:"new,keep-alive,mixed,proxied" default:"new" help:"A new connection for each announce; keep-alive; mixed: a new one for four peers in five; or proxied: kept connections that name the client in X-Forwarded-For, for nodes that trust this machine (127.0.0.2 on loopback) as a proxy."`
+	AsProxy    bool   `help:"Name the client in X-Forwarded-For in every request, on any kind of connection. Nodes on other machines must trust this one as a proxy, and then see each member at an address of its own."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
 	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
 	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`
@@ -43,6 +44,8 @@ type Options struct {
 	Reads       float64       `default:"200" help:"Member reads a second. History pages and scrapes each flow at a tenth of that."`
 
 	Profiles string `type:"existingdir" placeholder:"FOLDER" help:"Save each node's profiles of CPU and allocations here, for every run that counts."`
+
+	Population string `type:"path" placeholder:"FILE" help:"Save the clients' state here at the end. If the file exists, go on from it with the cluster that it has loaded."`
 
 	Workers int    `placeholder:"N" help:"Sending threads. The default is one for each core, up to 16."`
 	Seed    uint64 `default:"1" help:"Seed of the population and its traffic."`

@@ -46,6 +46,9 @@ type population struct {
 	peers     []peer
 	stormFrom int
 	restarts  uint64 // of every client, so far
+	// A continued population was loaded by an earlier benchmark, which also added its witnessHosts.
+	continued    bool
+	witnessHosts int
 	// Claims come out of each swarm's debt, so the totals balance and every member is honest.
 	debts   []debt
 	longIDs sync.Map // by index of peer
@@ -94,10 +97,15 @@ func newPopulation(o *Options) *population {
 	}
 	random.Shuffle(len(p.peers), func(i, j int) { p.peers[i], p.peers[j] = p.peers[j], p.peers[i] })
 	p.stormFrom = len(p.peers)
-	for i := range o.StormPeers / o.Parts {
-		p.peers = append(p.peers, peer{member: uint32(p.memberID(i % members)), torrent: p.stormTorrent(), leecher: true})
-	}
+	p.addStorm()
 	return p
+}
+
+// addStorm adds those of the storm's peers that the population lacks.
+func (p *population) addStorm() {
+	for i := len(p.peers) - p.stormFrom; i < p.options.StormPeers/p.options.Parts; i++ {
+		p.peers = append(p.peers, peer{member: uint32(p.memberID(i % p.memberCount())), torrent: p.stormTorrent(), leecher: true})
+	}
 }
 
 func (o *Options) mixDivisor() int {
@@ -120,6 +128,9 @@ func (p *population) memberCount() int { return p.options.Members / p.options.Pa
 func (p *population) memberID(index int) model.MemberID {
 	return model.MemberID(index*p.options.Parts + p.options.Part + 1)
 }
+
+// memberIndex is the inverse of memberID.
+func (p *population) memberIndex(id uint32) int { return int(id-1) / p.options.Parts }
 
 func (p *population) stormTorrent() uint32 { return uint32(p.options.Torrents) }
 

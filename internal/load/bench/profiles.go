@@ -33,12 +33,15 @@ func (b *bench) saveProfiles(ctx context.Context, run int) {
 
 // get asks one node and waits as long as it takes, where the API's client would go on to another.
 func get(ctx context.Context, url, token string) ([]byte, error) {
+	return getWith(ctx, url, http.Header{"Authorization": {"Bearer " + token}})
+}
+
+func getWith(ctx context.Context, url string, header http.Header) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
-	request.Header.Set("Authorization", "Bearer "+token)
-	request.Close = true
+	request.Header, request.Close = header, true
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -17,6 +18,15 @@ const checkEvery = 100 * time.Millisecond
 type readiness []atomic.Bool
 
 func (r readiness) fails(node int) bool { return node < len(r) && r[node].Load() }
+
+// pick returns one of so many nodes, and one that is ready if there is any.
+func (r readiness) pick(nodes int) int {
+	node := rand.IntN(nodes)
+	for tries := 1; tries < nodes && r.fails(node); tries++ {
+		node = (node + 1) % nodes
+	}
+	return node
+}
 
 // follow keeps one node's entry current until ctx ends.
 func (r readiness) follow(ctx context.Context, node int, apiURL string) {

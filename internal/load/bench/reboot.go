@@ -7,8 +7,28 @@ import (
 
 // A seedbox host's clients all end without a word, and start again under new peer ids at their old endpoints.
 
-// hostedOneIn of the members are on that host, the heaviest among them.
-const hostedOneIn = 500
+const (
+	// hostedOneIn of the members are on that host, the heaviest among them.
+	hostedOneIn = 500
+	// At the largest site it has the heaviest members instead, until they hold this many peers.
+	largestHostPeers = 950_000
+)
+
+// hosted returns whether a member is on that host.
+func (p *population) hosted() func(member uint32) bool {
+	if p.options.LargestSite == 0 {
+		return func(member uint32) bool { return (member-1)%hostedOneIn == 0 }
+	}
+	held := make([]int, p.memberCount())
+	for index := range p.stormFrom {
+		held[p.memberIndex(p.peers[index].member)]++
+	}
+	members := 0
+	for left := int(float64(p.stormFrom) * largestHostPeers / largestPeers); left > 0; members++ {
+		left -= held[members]
+	}
+	return func(member uint32) bool { return p.memberIndex(member) < members }
+}
 
 // reboot is one worker's share of the host's peers.
 type reboot struct {
@@ -18,8 +38,9 @@ type reboot struct {
 
 // planReboot has the workers restart the host's peers in their next run.
 func (b *bench) planReboot() {
+	hosted := b.hosted()
 	for index := range b.stormFrom {
-		if int(b.peers[index].member-1)%hostedOneIn == 0 {
+		if hosted(b.peers[index].member) {
 			r := &b.workers[index%len(b.workers)].reboot
 			r.waiting = append(r.waiting, index)
 		}

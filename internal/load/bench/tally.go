@@ -52,17 +52,34 @@ type Traffic struct {
 	SilenceMs int64 `json:"silence_ms"`
 	// SlowSeconds lists the seconds of the run whose own p99 missed the target.
 	SlowSeconds []int `json:"slow_seconds"`
+	// Seconds counts the announces by the second of their scheduled send.
+	Seconds []Second `json:"seconds"`
 	// Histogram is the whole of Latency in HdrHistogram's log format, for Merge.
 	Histogram string `json:"histogram"`
 }
+
+// Second counts the announces of one second. Slow ones missed the target, and include the Failed.
+type Second struct {
+	Sent   int64 `json:"sent"`
+	Slow   int64 `json:"slow"`
+	Failed int64 `json:"failed"`
+}
+
+// Add counts in another's announces.
+func (s *Second) Add(other Second) {
+	s.Sent, s.Slow, s.Failed = s.Sent+other.Sent, s.Slow+other.Slow, s.Failed+other.Failed
+}
+
+// Missed reports whether their p99 missed the target.
+func (s Second) Missed() bool { return s.Slow*100 > s.Sent }
 
 // class counts one class of announces.
 type class struct {
 	answers             [answerKinds]int64
 	all, acks, refusals timings
 	apartFromKill       timings // empty in a run without one
-	sent, slow          []int64 // by second of the scheduled send
-	heard               []bool  // whether each silenceStep of the run had an acknowledgement
+	seconds             []Second
+	heard               []bool // whether each silenceStep of the run had an acknowledgement
 }
 
 // tally is one worker's record of a run.
@@ -80,7 +97,7 @@ func newTally(start, killAt time.Time, length time.Duration) *tally {
 	for _, c := range []*class{&t.usual, &t.storm} {
 		c.all, c.acks, c.refusals, c.apartFromKill = newTimings(), newTimings(), newTimings(), newTimings()
 		c.heard = make([]bool, length/silenceStep)
-		c.sent, c.slow = make([]int64, length/time.Second+1), make([]int64, length/time.Second+1)
+		c.seconds = make([]Second, length/time.Second+1)
 	}
 	return t
 }
@@ -107,10 +124,13 @@ func (t *tally) record(storm bool, scheduled time.Time, result answer) {
 	if !t.killAt.IsZero() && !duringFailover(scheduled, t.killAt) {
 		c.apartFromKill.add(took)
 	}
-	second := scheduled.Sub(t.start) / time.Second
-	c.sent[second]++
+	second := &c.seconds[scheduled.Sub(t.start)/time.Second]
+	second.Sent++
 	if took > latencyTarget {
-		c.slow[second]++
+		second.Slow++
+	}
+	if result != acknowledged {
+		second.Failed++
 	}
 }
 
@@ -125,9 +145,8 @@ func (c *class) merge(other *class) {
 	for step, heard := range other.heard {
 		c.heard[step] = c.heard[step] || heard
 	}
-	for second := range c.sent {
-		c.sent[second] += other.sent[second]
-		c.slow[second] += other.slow[second]
+	for second := range c.seconds {
+		c.seconds[second].Add(other.seconds[second])
 	}
 }
 
@@ -149,8 +168,9 @@ func (c *class) summary() Traffic {
 		}
 		t.SilenceMs = max(t.SilenceMs, silence.Milliseconds())
 	}
-	for second, sent := range c.sent {
-		if c.slow[second]*100 > sent {
+	t.Seconds = c.seconds
+	for second, counts := range c.seconds {
+		if counts.Missed() {
 			t.SlowSeconds = append(t.SlowSeconds, second)
 		}
 	}

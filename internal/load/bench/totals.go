@@ -45,7 +45,7 @@ func (b *bench) check(ctx context.Context) error {
 	expected := make([]account, b.memberCount())
 	for i := range b.peers {
 		e := &b.peers[i]
-		sum := &expected[int(e.member-1)/b.options.Parts]
+		sum := &expected[b.memberIndex(e.member)]
 		sum.Claimed += e.pastUp + e.uploaded
 		sum.Downloaded += e.pastDown + e.downloaded
 	}

@@ -71,12 +71,14 @@ func (b *bench) seatWitnesses(ctx context.Context) error {
 	for first := 0; first < len(b.witnesses); first += witnessesPerHost {
 		hosts.Go(func() error { return b.join(ctx, first) })
 	}
-	return hosts.Wait()
+	err := hosts.Wait()
+	b.witnessHosts += (len(b.witnesses) + witnessesPerHost - 1) / witnessesPerHost
+	return err
 }
 
 // join registers the machine whose witnesses start at first, and lets them in.
 func (b *bench) join(ctx context.Context, first int) error {
-	number := first/witnessesPerHost*b.options.Parts + b.options.Part
+	number := (b.witnessHosts+first/witnessesPerHost)*b.options.Parts + b.options.Part
 	token, err := b.api.pick().AddWitnessHost(ctx, fmt.Sprint("bench-", number))
 	if err != nil {
 		return err

@@ -66,14 +66,14 @@ func (w *worker) send(s shot) {
 		s.node = (s.node + 1) % len(w.shunnedUntil)
 	}
 	var from netip.Addr
-	if s.proxied = w.connection == connectionProxied; s.proxied && w.spread {
+	if s.proxied = w.connection == connectionProxied || w.options.AsProxy; s.proxied && w.spread {
 		from = loopbackProxy
 	} else if w.spread {
 		from = w.loopbackEndpoint(s.peer).Addr()
 	}
 	w.peers[s.peer].busy = true
 	w.inFlight++
-	s.keepAlive = s.proxied || w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
+	s.keepAlive = w.connection == connectionProxied || w.connection == connectionKept || w.connection == connectionMixed && model.Mix(uint64(s.peer))%keptOneIn == 0
 	w.request = w.appendRequest(w.request[:0], &s)
 	w.driver.send(s, from, w.request)
 }

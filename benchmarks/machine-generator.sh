@@ -1,0 +1,41 @@
+# shellcheck shell=bash disable=SC2154
+# A generator's side of each step of machines.sh, which sources this.
+
+generate() {
+	"$lanternhold" bench --json --parts "${#hosts[@]}" --part $((index - 1)) --duration "${length}s" --as-proxy --connection "${connection:-proxied}" \
+		--rate "$(tr , '\n' <<<"$rates" | awk -v scale="${RATE_SCALE:-1}" '{ print $1 * scale / 3 }' | paste -sd,)" "$@" \
+		2>&1 >"$RESULTS/$step.json" | tee "$RESULTS/$step.txt" | cut -c1-420
+}
+
+# against_cluster spreads the announces over all nodes that are ready.
+against_cluster() {
+	generate --announce "$(urls "${scheme:-http}" "${port:-$plain_port}")" --api "$(urls http "$api_port")" --follow-readyz \
+		--largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70 "$@"
+}
+
+# A generator with a node of its own stands for a load balancer, and costs the network least.
+own_node=http://${hosts[index - 1]}:$plain_port
+
+case $step in
+load)
+	for host in "${hosts[@]}"; do until curl -sf -o /dev/null "http://$host:$api_port/readyz"; do sleep 0.2; done; done
+	length=20 against_cluster
+	;;
+storm) against_cluster --start-at "$begin" --storm-peers 60000 --storm-join 20s ;;
+seedbox) against_cluster --start-at "$begin" --disturb reboot ;;
+backup)
+	if ((index == 1)); then
+		at 5 && TIMEFORMAT='the backup took %1R s' && time nice "$lanternhold" backup --api "$(urls http "$api_port")" "$STATE/backup" 2>&1 | tail -1
+		du -m "$STATE/backup" && rm "$STATE/backup"
+	fi &
+	against_cluster --start-at "$begin"
+	wait
+	;;
+restart | dead | return | peak) against_cluster --start-at "$begin" ;;
+https) scheme=https port=$tls_port connection=new against_cluster --start-at "$begin" --no-resume --no-hybrid ;;
+ceiling)
+	generate --announce "$own_node" --api "$(urls http "$api_port")" --start-at "$begin" \
+		--largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70
+	;;
+bare) sleep 3 && generate --announce "$own_node" --start-at "$begin" --peers $((30000 * ${#hosts[@]})) --members 10000 ;;
+esac
