@@ -38,18 +38,18 @@ func Salvage(ctx context.Context, config cluster.Config, founding model.Policy, 
 	defer func() { err = errors.Join(err, recent.Close()) }()
 	s := salvage{layout: config.Layout, copies: map[fsm.Group]*groupCopy{}}
 	level := model.Level1
+	factory := pipeline.StateMachines(config.Layout, founding)
 	for _, config.DataDir = range dataDirs {
 		survivor, release, err := openSurvivor(ctx, config.DirOptions(), allowGaps)
 		if err != nil {
 			return err
 		}
 		defer release()
-		if err := s.consider(survivor); err != nil {
+		if err := s.consider(survivor, factory); err != nil {
 			return fmt.Errorf("%s: %w", config.DataDir, err)
 		}
 		level = max(level, survivor.Level())
 	}
-	factory := pipeline.StateMachines(config.Layout, founding)
 	if err := s.findSplits(factory); err != nil {
 		return err
 	}
@@ -143,7 +143,7 @@ type salvage struct {
 }
 
 // consider takes each of a store's replicas that is the best so far.
-func (s *salvage) consider(survivor *datadir.Survivor) error {
+func (s *salvage) consider(survivor *datadir.Survivor, factory fsm.Factory) error {
 	s.survivors = append(s.survivors, survivor)
 	var endMs int64
 	for group, saved := range survivor.Boot.Saved {
@@ -160,8 +160,13 @@ func (s *salvage) consider(survivor *datadir.Survivor) error {
 		}
 	}
 	for _, c := range s.copies {
-		if c.survivor == survivor {
-			c.diskEndMs = endMs
+		if c.survivor != survivor {
+			continue
+		}
+		if c.diskEndMs = endMs; c.log.Unsaved {
+			if err := s.remake(c, factory); err != nil {
+				return fmt.Errorf("%v: %w", c.group, err)
+			}
 		}
 	}
 	return nil

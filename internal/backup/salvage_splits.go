@@ -25,8 +25,37 @@ func (s *salvage) findSplits(factory fsm.Factory) error {
 	return nil
 }
 
-// recoverChildren applies a log that has a split to a machine of its own.
 func (s *salvage) recoverChildren(parent *groupCopy, factory fsm.Factory) error {
+	return s.redoSplits(parent, factory, func(child fsm.Group, atMs int64, snapshot []byte) {
+		if s.copies[child] == nil {
+			first := fsm.Stamp{AtMs: atMs, Index: replica.ChildStart().Index}
+			s.copies[child] = &groupCopy{group: child, unsaved: snapshot, log: &replica.Kept{Snapshot: first, Last: first, Committed: first.Index}}
+		}
+	})
+}
+
+// remake gives a child that has a log and no snapshot yet its first state, from the same disk's log of its parent.
+func (s *salvage) remake(c *groupCopy, factory fsm.Factory) (err error) {
+	parent := &groupCopy{survivor: c.survivor}
+	parent.group, _ = s.layout.Sides(s.layout.SplitOf(c.group))
+	if saved := c.survivor.Boot.Saved[parent.group]; saved != nil {
+		parent.log, err = saved.Kept()
+	}
+	if err == nil && parent.log != nil {
+		err = s.redoSplits(parent, factory, func(child fsm.Group, _ int64, snapshot []byte) {
+			if child == c.group {
+				c.survivor, c.unsaved = nil, snapshot
+			}
+		})
+	}
+	if err == nil && c.unsaved == nil {
+		err = fmt.Errorf("its first state is lost with the log of %v; leave this data directory out", parent.group)
+	}
+	return err
+}
+
+// redoSplits applies a log that has a split to a machine of its own.
+func (s *salvage) redoSplits(parent *groupCopy, factory fsm.Factory, made func(child fsm.Group, atMs int64, snapshot []byte)) error {
 	if !slices.ContainsFunc(parent.log.Entries, func(e replica.KeptEntry) bool { return slices.ContainsFunc(e.Commands, fsm.IsSplit) }) {
 		return nil
 	}
@@ -36,13 +65,9 @@ func (s *salvage) recoverChildren(parent *groupCopy, factory fsm.Factory) error 
 	}
 	for _, entry := range parent.log.Entries {
 		for _, command := range entry.Commands {
-			snapshot, err := fsm.OpenReply(m.Apply(entry.Stamp, command, fsm.IsSplit(command)))
-			if err != nil || !fsm.IsSplit(command) {
-				continue
-			}
-			if _, child := s.layout.Sides(fsm.LastSplit(m)); s.copies[child] == nil {
-				first := fsm.Stamp{AtMs: entry.AtMs, Index: replica.ChildStart().Index}
-				s.copies[child] = &groupCopy{group: child, unsaved: snapshot, log: &replica.Kept{Snapshot: first, Last: first, Committed: first.Index}}
+			if snapshot, err := fsm.OpenReply(m.Apply(entry.Stamp, command, fsm.IsSplit(command))); err == nil && fsm.IsSplit(command) {
+				_, child := s.layout.Sides(fsm.LastSplit(m))
+				made(child, entry.AtMs, snapshot)
 			}
 		}
 	}

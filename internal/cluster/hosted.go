@@ -49,6 +49,12 @@ func (h *hosted) Preview(commands [][]byte) int64 { return fsm.Preview(h.StateMa
 // LastSplit implements fsm.Splitter, likewise.
 func (h *hosted) LastSplit() int { return fsm.LastSplit(h.StateMachine) }
 
+// KeepHalf implements fsm.Splitter.
+func (h *hosted) KeepHalf(half *fsm.Half) { fsm.KeepHalf(h.StateMachine, half) }
+
+// Inherit implements fsm.Splitter.
+func (h *hosted) Inherit(half fsm.Half) error { return fsm.Inherit(h.StateMachine, half) }
+
 // Abandon implements replica.Abandoner.
 func (h *hosted) Abandon() { h.history.Abandon() }
 

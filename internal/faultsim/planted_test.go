@@ -100,12 +100,16 @@ var zonedBugs = map[string][]bug{
 		"s.frame.CheckOwner(a.InfoHash), ", "",
 	}},
 	"TestAnOldDiskDoesNotVoteInAChildThatItMakesAgain": {{
-		"a child that is never in doubt", durability, "cluster/replica/split.go",
+		"a child that is never in doubt", durability, "cluster/replica/child.go",
 		"first.ID.spell() == h.spell", "true",
 	}},
 	"TestEveryProcessMayDieBeforeAChildIsSaved": {{
-		"a child that is always in doubt", progress, "cluster/replica/split.go",
+		"a child that is always in doubt", progress, "cluster/replica/child.go",
 		"first.ID.spell() == h.spell", "false",
+	}},
+	"TestAnUnsavedChildLosesNothing": {{
+		"a parent that lets go of its unsaved child", progress, "cluster/replica/split.go",
+		"!g.starting && !g.unsaved() && g.route.term > 0", "g.route.term > 0",
 	}},
 	"TestStallingSeeds": {{
 		"one answer from each voter without a fence", durability, "cluster/replica/inquiry.go",

@@ -20,7 +20,7 @@ const savesPerCompaction = 32
 type snapshots struct{ *process }
 
 func (s snapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
-	s.later(s.saveDelay(), func() {
+	s.later(s.saveDelay()+s.world.childSaveDelay(group, index), func() {
 		size := 0
 		counted := func(write func([]byte) bool) {
 			pieces(func(piece []byte) bool {

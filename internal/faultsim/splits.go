@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -19,6 +20,16 @@ func RunSplitting(seed uint64, options Options) (counts map[string]uint64, err e
 
 func (s *shape) addSplits(random *rand.Rand) {
 	s.layout.TorrentShards, s.splitsUpTo = 1+random.IntN(2), 4<<random.IntN(2)
+}
+
+// In the runs that split up to slowSavesFrom shards or more, a child's first snapshot takes seconds, as a large one does.
+const slowSavesFrom = 8
+
+func (w *world) childSaveDelay(group fsm.Group, index uint64) time.Duration {
+	if w.splitsUpTo < slowSavesFrom || w.layout.SplitOf(group) == 0 || index != replica.ChildStart().Index {
+		return 0
+	}
+	return w.between(2*time.Second, 3*time.Second)
 }
 
 // splitFaults join the others in such a run.
@@ -94,3 +105,9 @@ func (p *process) noteSplit(layout fsm.Layout) {
 
 // LastSplit implements fsm.Splitter.
 func (m *watched) LastSplit() int { return fsm.LastSplit(m.StateMachine) }
+
+// KeepHalf implements fsm.Splitter.
+func (m *watched) KeepHalf(half *fsm.Half) { fsm.KeepHalf(m.StateMachine, half) }
+
+// Inherit implements fsm.Splitter.
+func (m *watched) Inherit(half fsm.Half) error { return fsm.Inherit(m.StateMachine, half) }

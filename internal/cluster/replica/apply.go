@@ -193,7 +193,9 @@ func (r *replica) apply(m *raftpb.Message) {
 		tasks[i] = task{stamp: r.handedStamp(), contents: in, handed: r.handed, proposal: r.claimProposal()}
 		r.host.tail.add(r.group.name, previous, Entry{tasks[i].stamp, r.handed.Causal, in.commands}, r.host.awake)
 		if next, change := r.handed.Members.after(entry); change != nil {
-			r.node.ApplyConfChange(change)
+			if r.node != nil { // See redoSplits.
+				r.node.ApplyConfChange(change)
+			}
 			r.setMembers(next)
 			// A replica that forgot this commit would wait for voters that are long gone.
 			r.save(Record{})

@@ -15,6 +15,8 @@ type Kept struct {
 	// Committed is the last entry known to be committed. Later ones may or may not have been.
 	Committed uint64
 	Entries   []KeptEntry
+	// Unsaved says that the snapshot may be missing. It is what the split in the parent's log on the same disk makes.
+	Unsaved bool
 
 	start, end position
 }
@@ -39,6 +41,7 @@ func (s *Saved) Kept() (*Kept, error) {
 	}
 	first := fsm.Stamp{AtMs: found.Snapshot.AtMs, Index: found.Snapshot.Index}
 	k := &Kept{Snapshot: first, Last: first, Committed: found.Commit, start: found.Snapshot.position, end: found.Snapshot.position}
+	k.Unsaved = found.SplitAt != 0
 	for _, entry := range entries {
 		contents := openEntry(entry)
 		k.Last, k.end = fsm.Stamp{AtMs: max(k.Last.AtMs, contents.atMs), Index: entry.GetIndex()}, positionOf(entry)

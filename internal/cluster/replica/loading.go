@@ -46,10 +46,14 @@ func (r *replica) prepareLoad(lastAtMs int64) {
 
 // load leaves it to the caller to drain Raft.
 func (r *replica) load() {
-	applies := r.unloaded.applies
-	r.unloaded = nil
 	r.restore(r.state.Snapshot.Index)
 	r.pruneAfterSync() // A crash may have cut the last pruning short.
+	r.applyPutOff()
+}
+
+func (r *replica) applyPutOff() {
+	applies := r.unloaded.applies
+	r.unloaded = nil
 	for _, m := range applies {
 		r.apply(m)
 	}
@@ -60,7 +64,7 @@ func (r *replica) putsOff(m *raftpb.Message) bool {
 	if r.unloaded == nil {
 		return false
 	}
-	if r.lead != nil || slices.ContainsFunc(m.GetEntries(), reshapes) {
+	if !r.awaitsParent() && (r.lead != nil || slices.ContainsFunc(m.GetEntries(), reshapes)) {
 		r.load()
 		return false
 	}
@@ -101,7 +105,7 @@ func (h *Host) tickLoads() {
 		givesWay := leadersBusy && !h.readiness.caughtUp && !h.relieved()
 		for _, g := range h.groups {
 			r := g.replica
-			if r == nil || roster.KeptEverywhere(g.name) || leaders != (r.lead != nil || r.firstChoice() == h.config.Self) {
+			if r == nil || r.awaitsParent() || roster.KeptEverywhere(g.name) || leaders != (r.lead != nil || r.firstChoice() == h.config.Self) {
 				continue
 			}
 			if r.unloaded != nil && (r.lead != nil || h.awake > loadDelayMax || !givesWay && !r.expectsSnapshot()) {

@@ -163,6 +163,7 @@ func (h *Host) receiveNodeHeartbeat(from *peer, in *nodeHeartbeat) {
 			h.hearLeader(g, from.id, report.Term)
 		}
 	}
+	h.hurryChildren()
 }
 
 // nodeHeartbeatOf returns the last node heartbeat of a node, this one included.

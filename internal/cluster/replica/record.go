@@ -151,11 +151,15 @@ type state struct {
 	// Floor is how far the log must reach before this replica's vote is safe. It
 	// can sink, but not below Needed, which a peer knew to be committed.
 	Floor, Needed position
-	Snapshot      checkpoint
+	// SplitAt is the parent's entry that stands in for Snapshot, while the replica is an unsaved child. Otherwise it is zero.
+	SplitAt  uint64
+	Snapshot checkpoint
 }
 
 func (s *state) Code(c *codec.Coder) {
-	codec.Version(c, "replica state", 1)
+	if codec.VersionUpTo(c, "replica state", 1+uint8(min(s.SplitAt, 1)), 2) == 2 {
+		codec.Uint(c, &s.SplitAt)
+	}
 	codec.Uint(c, &s.ID)
 	codec.Uint(c, &s.Term)
 	codec.Uint(c, &s.Vote)

@@ -201,6 +201,7 @@ func (r *replica) tick() {
 	}
 	r.releaseChildren()
 	switch trust := r.trust(); {
+	case r.watchParent():
 	case trust != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):
 		r.leave()
 	case r.damaged && r.host.whole(r.group):

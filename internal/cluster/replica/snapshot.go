@@ -94,7 +94,7 @@ func (h *Host) maybeSnapshot() {
 }
 
 func (r *replica) maySnapshot() bool {
-	return !r.checks.hashing && !r.guardsChild() && r.handed.Index > r.state.Snapshot.Index
+	return !r.checks.hashing && !r.guardsChild() && !r.unsaved() && r.handed.Index > r.state.Snapshot.Index
 }
 
 // rested reports whether snapshotGap has passed since the node's last snapshot.
@@ -220,7 +220,7 @@ func (r *replica) offerSnapshot() (*raftpb.Snapshot, error) {
 	h := r.host
 	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index && !r.guardsChild() || r.released()
 	r.snapshots.wanted = r.snapshots.wanted || stale
-	if stale || h.sending >= sendingMax || r.lead == nil || h.awake < r.lead.sendAfter {
+	if stale || r.unsaved() || h.sending >= sendingMax || r.lead == nil || h.awake < r.lead.sendAfter {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return r.state.Snapshot.raftSnapshot(), nil
@@ -261,6 +261,9 @@ func (h *Host) ReceiveSnapshot(from roster.NodeID, encoded []byte) error {
 			g.leftover = true
 		}
 		return fmt.Errorf("snapshot from node %d is for a replica that is not here", from)
+	}
+	if r.unsaved() || r.lendsLog() {
+		return fmt.Errorf("snapshot from node %d has to wait until a new shard is saved", from)
 	}
 	if r.contradictedBy(&in) {
 		r.fail(errForked)

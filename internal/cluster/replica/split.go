@@ -11,8 +11,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// One entry in a torrent shard's log splits it. Each replica that applies the entry saves the other half as the first
-// snapshot of a new group, the child, whose members are the parent's at that entry. Nothing crosses the network.
+// One entry in a torrent shard's log splits it. Each replica that applies the entry makes the other half the first
+// state of a new group, the child, whose members are the parent's at that entry. Nothing crosses the network. See also child.go.
 //
 // These hold throughout:
 //
@@ -101,7 +101,7 @@ func (r *replica) maybeProposeSplit() {
 		return
 	}
 	number := h.layout.AfterSplits(r.lastSplit).NextSplit(r.group.name)
-	if !h.splitIsDue(number) || r.guardsChild() {
+	if !h.splitIsDue(number) || r.guardsChild() || r.unsaved() {
 		return
 	}
 	named := spells{}
@@ -136,23 +136,24 @@ func (p packed) beginsWithSplit() bool {
 
 // offshoot is what a split has made.
 type offshoot struct {
-	number   int
-	spells   spells
-	snapshot []byte
+	number int
+	spells spells
+	half   fsm.Half
 }
 
 // split applies a fsm.Split, and returns the reply for its caller.
 func (w *worker) split(t *task, command []byte) []byte {
+	made := new(offshoot)
+	fsm.KeepHalf(w.stateMachine, &made.half)
 	reply := w.stateMachine.Apply(t.stamp, command, true)
-	snapshot, err := fsm.OpenReply(reply)
-	if err != nil {
+	if fsm.KeepHalf(w.stateMachine, nil); made.half == nil {
 		return reply
 	}
 	var request fsm.Split
 	_ = codec.Decode(command[1:], &request) // as the Machine has
-	t.offshoot = &offshoot{number: request.Number, snapshot: snapshot}
-	_ = codec.Decode(request.Note, &t.offshoot.spells) // without them the child starts in doubt
-	return reply[:1]
+	t.offshoot, made.number = made, request.Number
+	_ = codec.Decode(request.Note, &made.spells) // without them the child starts in doubt
+	return reply
 }
 
 // branch starts this node's replica of a child. at describes the parent as of the split.
@@ -166,46 +167,27 @@ func (r *replica) branch(made *offshoot, at checkpoint) {
 		}
 		return heirs
 	}
+	splitAt := at.Index
 	at.position, at.Terms = position{Term: 1, Index: firstIndex}, nil
-	at.Members = membership{at.position, heirs(at.Members.Voters), heirs(at.Members.Learners), heirs(at.Members.Outgoing)}
+	at.Members = membership{position: at.position, Voters: heirs(at.Members.Voters), Learners: heirs(at.Members.Learners), Outgoing: heirs(at.Members.Outgoing)}
 	g.hearMembers(at.Members)
 	r.children = append(r.children, g)
-	h.env.Logger.Info("shard split", "shard", r.group.name.String(), "new", name.String(), "bytes", len(made.snapshot))
-	if id := r.state.ID.heir(name, made.spells[h.config.Self]); at.Members.has(id) && g.untouched() {
+	h.env.Logger.Info("shard split", "shard", r.group.name.String(), "new", name.String())
+	switch first := (state{ID: r.state.ID.heir(name, made.spells[h.config.Self]), Snapshot: at}); {
+	case g.replica != nil && g.replica.awaitsParent():
+		g.replica.resume(made.half)
+	case at.Members.has(first.ID) && g.untouched():
 		h.counters[splitsApplied]++
-		h.startChild(g, state{ID: id, Snapshot: at}, made.snapshot, r.lead != nil)
+		if first.ID.spell() == h.spell && r.mayLendLog(splitAt) {
+			first.SplitAt = splitAt
+			r.save(Record{}) // for its commit index
+		}
+		h.startChild(g, first, made.half, r.lead != nil)
 	}
 }
 
 // untouched reports whether this node's log has never had a replica of the group, and none is on its way.
 func (g *group) untouched() bool { return !g.recorded && !g.starting && g.replica == nil }
-
-// startChild saves a child's first snapshot while its Machine loads it.
-func (h *Host) startChild(g *group, first state, snapshot []byte, campaigns bool) {
-	first.Term, first.Commit = 1, first.Snapshot.Index
-	g.starting, g.stateMachine = true, h.env.NewStateMachine(g.name)
-	w, size := &worker{stateMachine: g.stateMachine}, len(snapshot)
-	if size > 0 {
-		h.env.Executor.Run(g.name, func() { w.guard(func() { w.failure = w.stateMachine.Restore(snapshot) }) }, func() {})
-	}
-	h.env.Snapshots.Save(g.name, first.Commit, fsm.Whole(snapshot), func(int) {
-		if h.diskFull {
-			return // The next Host on this disk applies the split again.
-		}
-		g.starting = false
-		r := h.newReplica(g, first)
-		r.worker, r.timer.eager = w, campaigns
-		r.rescheduleSnapshot(size)
-		r.execute(func(fsm.StateMachine) {}, func() { r.reached(first.Commit) })
-		r.save(Record{})
-		if first.ID.spell() == h.spell {
-			r.recovery.durable = true
-			h.publishCleared()
-			r.start()
-			r.tickFollower()
-		}
-	})
-}
 
 // guardsChild reports whether the replica's log is still needed to start a child.
 func (r *replica) guardsChild() bool { return len(r.children) > 0 }
@@ -215,7 +197,7 @@ func (r *replica) releaseChildren() {
 	if !r.guardsChild() {
 		return
 	}
-	r.children = slices.DeleteFunc(r.children, func(g *group) bool { return !g.starting && g.route.term > 0 })
+	r.children = slices.DeleteFunc(r.children, func(g *group) bool { return !g.starting && !g.unsaved() && g.route.term > 0 })
 	if !r.guardsChild() {
 		r.host.SnapshotSoon(r.group.name) // which spares a restart the split
 	}
@@ -258,7 +240,7 @@ func (r *replica) passVote(child *group) (waits bool) {
 
 // leave gives up a replica that its group has removed. Its children may still count on its votes, so those are passed on first.
 func (r *replica) leave() {
-	waits := false
+	waits := r.lendsLog()
 	for _, g := range r.host.groups {
 		if ancestor, _ := r.host.nearestAncestor(g); ancestor == r.group && r.passVote(g) {
 			waits = true

@@ -52,10 +52,14 @@ func (r *replica) fail(cause error) {
 		r.giveUp(damagedReplicas, cause.Error())
 		return
 	}
-	r.host.logFailure("a replica has stopped; the node's other replicas go on", r.group.name, cause)
-	reason := cause.Error()
-	r.group.stopped = reason[:min(len(reason), reasonBytesMax)]
+	r.host.stopGroup(r.group, cause)
 	r.detach()
+}
+
+func (h *Host) stopGroup(g *group, cause error) {
+	h.logFailure("a replica has stopped; the node's other replicas go on", g.name, cause)
+	reason := cause.Error()
+	g.stopped = reason[:min(len(reason), reasonBytesMax)]
 }
 
 func (h *Host) logFailure(message string, group fsm.Group, cause error) {

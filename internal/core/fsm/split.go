@@ -1,6 +1,7 @@
 package fsm
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -108,7 +109,15 @@ func IsSplit(command []byte) bool { return len(command) > 0 && command[0] == Spl
 type Splitter interface {
 	// LastSplit returns the number of the last split that divided or made it, or zero.
 	LastSplit() int
+	// KeepHalf has a Split leave the new shard in half, and not in its reply, until it is called with nil.
+	// The shard that remains is the same either way.
+	KeepHalf(half *Half)
+	// Inherit is Restore for a Half, which it takes over. It may run beside the shard that has left that.
+	Inherit(half Half) error
 }
+
+// Half is the new shard of a split in its machine's own form, which is many times quicker to make and to load than a snapshot.
+type Half any
 
 // LastSplit is Splitter's for any Machine.
 func LastSplit(m StateMachine) int {
@@ -116,4 +125,19 @@ func LastSplit(m StateMachine) int {
 		return splitter.LastSplit()
 	}
 	return 0
+}
+
+// KeepHalf is Splitter's for any Machine.
+func KeepHalf(m StateMachine, half *Half) {
+	if splitter, ok := m.(Splitter); ok {
+		splitter.KeepHalf(half)
+	}
+}
+
+// Inherit is Splitter's for any Machine.
+func Inherit(m StateMachine, half Half) error {
+	if splitter, ok := m.(Splitter); ok {
+		return splitter.Inherit(half)
+	}
+	return errors.New("this machine does not split")
 }

@@ -72,6 +72,7 @@ type Shard struct {
 	passage    passage
 	earlier    level3Scratch
 	splitReply []byte
+	keptHalf   *fsm.Half
 	largePage  largePage
 }
 

@@ -13,9 +13,14 @@ func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 
 // Restore implements fsm.StateMachine. After an error the shard is unchanged.
 func (s *Shard) Restore(snapshot []byte) error {
+	return s.replace(func(fresh *Shard) error { return codec.Decode(snapshot, fresh) })
+}
+
+// replace makes s the shard that fill makes of an empty one.
+func (s *Shard) replace(fill func(fresh *Shard) error) error {
 	fresh := New(s.frame.Group, s.frame.Layout.AfterSplits(0), s.frame.Policy, s.archive)
 	fresh.UsePages(s.registry.Retired.Pages)
-	if err := codec.Decode(snapshot, fresh); err != nil {
+	if err := fill(fresh); err != nil {
 		return fmt.Errorf("snapshot of %v: %w", s.frame.Group, err)
 	}
 	*s = *fresh

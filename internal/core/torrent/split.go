@@ -1,15 +1,18 @@
 package torrent
 
 import (
+	"fmt"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
+	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
 
 // Split is fsm.Split. It waits for any backup that holds the outbox, whose list of shards must stay whole.
 //
-// The new shard begins as a copy of this one, and is encoded like any snapshot. So a swarm moves with all that
+// The new shard begins as a copy of this one, and is encoded like any snapshot unless its host calls KeepHalf. So a swarm moves with all that
 // it holds, and every other field is in both halves unless divide says otherwise. The command's work grows with the shard.
 var Split = fsm.Command(fsm.SplitCode, (*Shard).split).Since(model.Level4)
 
@@ -40,14 +43,42 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 	_, group := s.frame.Layout.Sides(request.Number)
 	child := s.divide(group)
 	const restBytes = 1 << 20 // chosen: what usually is neither a swarm nor an ended record
-	reply := make([]byte, 0, restBytes+child.swarms.SwarmBytes()+child.registry.Retired.Bytes())
-	s.splitReply = child.Snapshot(append(reply, fsm.ReplyOK))
-	s.swarms.Drop(&child.swarms)
+	if headBytes := restBytes + child.registry.Retired.Bytes(); s.keptHalf != nil {
+		head := codec.Encoder(make([]byte, 0, headBytes))
+		child.codeHead(&head)
+		*s.keptHalf = &heirloom{head: head.Buffer(), swarms: s.swarms.HandOver(&child.swarms)}
+	} else {
+		s.splitReply = child.Snapshot(append(make([]byte, 0, headBytes+child.swarms.SwarmBytes()), fsm.ReplyOK))
+		s.swarms.Drop(&child.swarms)
+	}
 	s.indexSwarms()
 	return nil, nil
 }
 
-// divide returns the new shard. That shares memory with s, and serves only to be encoded.
+// heirloom is a torrent shard's fsm.Half. Only the swarms are moved. The rest is encoded, which leaves the halves nothing in common.
+type heirloom struct {
+	head   []byte
+	swarms swarms.Half
+}
+
+// KeepHalf implements fsm.Splitter.
+func (s *Shard) KeepHalf(half *fsm.Half) { s.keptHalf = half }
+
+// Inherit implements fsm.Splitter.
+func (s *Shard) Inherit(half fsm.Half) error {
+	left, ok := half.(*heirloom)
+	if !ok {
+		return fmt.Errorf("%v cannot inherit a %T", s.frame.Group, half)
+	}
+	return s.replace(func(fresh *Shard) error {
+		head := codec.Decoder(left.head)
+		fresh.codeHead(&head)
+		fresh.swarms.Inherit(left.swarms)
+		return head.Finish()
+	})
+}
+
+// divide returns the new shard. That shares memory with s, and serves only to be encoded or handed over.
 func (s *Shard) divide(group fsm.Group) *Shard {
 	child := new(*s)
 	child.connect()

@@ -21,7 +21,7 @@ var fieldsAtASplit = map[string]string{
 	"follows from the swarms, so indexSwarms empties and fills it": `
 		watched trials spares downloads listedPeers canaryIndex`,
 	"holds nothing of its own between two commands of level 4": `
-		archive counters doubts packer scratch counting encoded passage earlier largePage splitReply importing plainLists`,
+		archive counters doubts packer scratch counting encoded passage earlier largePage splitReply keptHalf importing plainLists`,
 }
 
 func TestASplitAccountsForEveryField(t *testing.T) {

@@ -130,7 +130,6 @@ func TestSealedWindowsAreFinalizedOnceAfterASplit(t *testing.T) {
 	}
 }
 
-// BenchmarkSplit times what announces wait for, in a shard of a million peers.
 // BenchmarkSplit divides a million peers that have claims in open windows, or that have all ended.
 func BenchmarkSplit(b *testing.B) {
 	r := newRig(b, usualIntervalMs)
@@ -148,13 +147,14 @@ func timeSplit(b *testing.B, r *rig) {
 	for b.Loop() {
 		parent, child := torrent.New(group, layout, r.policy, nil), torrent.New(group+1, layout, r.policy, nil)
 		loaded, began := parent.Restore(whole), time.Now()
-		half, err := fsm.OpenReply(parent.Apply(fsm.Stamp{AtMs: r.nowMs}, (&fsm.Split{Number: 1}).Encode(), true))
+		var half fsm.Half
+		parent.KeepHalf(&half)
+		_, err := fsm.OpenReply(parent.Apply(fsm.Stamp{AtMs: r.nowMs}, (&fsm.Split{Number: 1}).Encode(), true))
 		divided := time.Now()
-		if err := cmp.Or(loaded, err, child.Restore(half)); err != nil {
+		if err := cmp.Or(loaded, err, child.Inherit(half)); err != nil {
 			b.Fatal(err)
 		}
 		b.ReportMetric(float64(divided.Sub(began).Milliseconds()), "parent-ms")
 		b.ReportMetric(float64(time.Since(divided).Milliseconds()), "child-ms")
-		b.ReportMetric(float64(len(half))/1e6, "MB")
 	}
 }

@@ -2,6 +2,7 @@ package swarms
 
 import (
 	"container/heap"
+	"maps"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/torrent/frame"
@@ -15,27 +16,92 @@ func (s *Store) KeepOwn() {
 
 // Drop frees the swarms of the other half of a split, once that is encoded.
 func (s *Store) Drop(other *Store) {
-	t := s.table
-	for _, id := range other.sweepQueue {
-		t.preservePacked(id)
-		r := t.row(id)
-		sw := t.swarmOf(r)
-		if t.remove(id); sw != nil {
+	s.part(other, func(r *row) {
+		if sw := s.table.swarmOf(r); sw != nil {
 			s.discard(sw)
 		}
+	})
+	s.table.refile(s.sweepQueue, &s.table.schedules)
+}
+
+// Half is the swarms that a split has taken out of a Store. It shares no memory with that.
+type Half struct {
+	table      *table
+	counters   *counters
+	sweepQueue []rowID
+}
+
+// HandOver is Drop that moves the swarms. A packed one is copied as it is, and an open one changes hands.
+func (s *Store) HandOver(other *Store) Half {
+	from, to := s.table, newTable()
+	half := Half{table: to, counters: newCounters(&s.Policy), sweepQueue: make([]rowID, 0, other.Len())}
+	to.clients = clients{all: slices.Clone(from.clients.all), numbers: maps.Clone(from.clients.numbers)}
+	to.reindex(other.Len())
+	s.part(other, func(r *row) {
+		copied := *r
+		copied.body, copied.object = 0, 0
+		id := to.add(&copied)
+		half.sweepQueue = append(half.sweepQueue, id)
+		if r.body != 0 {
+			body := from.bodies.Get(r.body)
+			copy(to.resizeBody(id, len(body)), body)
+		}
+		if r.object != 0 {
+			*to.objectOf(to.row(id)) = from.objects[r.object]
+		}
+		if sw := from.swarmOf(r); sw != nil {
+			sw.Release()
+			sw.row = id
+			for i := range sw.peers {
+				s.Counters.move(&sw.peers[i], half.counters)
+			}
+		}
+	})
+	to.refile(half.sweepQueue, &from.schedules)
+	from.refile(s.sweepQueue, &from.schedules)
+	return half
+}
+
+// Inherit fills an empty store.
+func (s *Store) Inherit(half Half) {
+	s.table, s.Counters, s.sweepQueue = half.table, half.counters, half.sweepQueue
+}
+
+// part shows take each row of the other half, and then removes it.
+func (s *Store) part(other *Store, take func(*row)) {
+	t := s.table
+	for step, id := range other.sweepQueue {
+		if step%sweepAhead == 0 {
+			t.fetchBodies(other.sweepQueue[step:min(step+sweepAhead, other.Len())])
+		}
+		t.preservePacked(id)
+		take(t.row(id))
+		t.remove(id)
 	}
 	t.reindex(t.index.Cap())
-	// The schedules are filled in the queue's order, as a restore would.
-	before := t.schedules
+}
+
+// refile fills the schedules in the queue's order, as a restore would. The rows' slots are those in earlier.
+func (t *table) refile(queue []rowID, earlier *[stageSealed]schedule) {
+	before := *earlier
 	t.schedules = [stageSealed]schedule{}
-	for _, id := range s.sweepQueue {
+	for _, id := range queue {
 		if r := t.row(id); r.stage() != stageNone {
-			d := t.at(r.stage())
-			d.entries = append(d.entries, before[r.stage()-1].entries[r.slot])
-			r.slot = int32(len(d.entries) - 1)
+			d, entry := t.at(r.stage()), before[r.stage()-1].entries[r.slot]
+			entry.row, r.slot = id, int32(len(d.entries))
+			d.entries = append(d.entries, entry)
 			heap.Fix(d, int(r.slot))
 		}
 	}
+}
+
+// move puts p's account among other counters. Splits began with feature level 4, so it has no index.
+func (k *counters) move(p *Peer, to *counters) {
+	was := *p
+	if p.counted = 0; len(k.Get(&was)) > 0 {
+		to.Put(p, k.Get(&was))
+	}
+	k.Release(&was)
 }
 
 // Recount shows visit each swarm but the packed ones in which no member leeches or has two records, and counts the listed peers of those.
