@@ -16,32 +16,65 @@ An excuse that arrives later for released bytes is set aside. Otherwise the allo
 
 ## Paying once
 
-A release may be too large for one command, and its node may die. Each member shard keeps a cursor for it, under the id in the preview's `seen`, and a command counts only if it begins where that cursor stands. So any attempt on any node carries on, and two at once pay nothing twice. The shards are paid in turn, each bounded by what is left of the preview's total.
+A release may be too large for one command, and its node may die. Each member shard counts the pages that it has paid, under the id in the preview's `seen`, and a command counts only if its page is the next. So any attempt on any node carries on, and two at once pay nothing twice.
 
-Storing the preview's rows would have fixed exactly who is paid, but makes a preview a write of up to 400,000 rows. So a member that enters the chosen standing between preview and release is paid although it was not shown, and as much of the others' bytes is then `left_for_later`. Refusing such a release was rejected, since on a large site somebody's standing changes every few minutes.
+## Paying only what was shown
+
+At first a preview wrote nothing, and its `seen` carried only a total. So a member that qualified after the preview was paid from that total, and as much of the others' bytes was left.
+
+| option | result |
+| --- | --- |
+| Refuse a release whose rows differ from the preview's | On a large site somebody's holds change every few seconds. |
+| Keep the time at which each member's standing or ban last changed | It misses the swarms' side: a proof that comes after the preview frees bytes too. |
+| Keep the preview in the memory of its node | The release may come to another node, or after a restart. |
+| **The member shards keep the preview's rows** | Chosen. A row is a member, a torrent, bytes and worth, in about 32 bytes. The release checks each anew, and pays at most that. |
+
+I had feared a write of 400,000 rows. That is 13 MB over all shards, in commands of 128 KiB that decode nothing. A shard keeps 16 MiB for a day.
 
 ## Free downloads
 
-Those who invent free downloads are in good standing, so a release by standing would pay them. A verdict says whether its hold rests on such a download. That was not enough, because an accomplice can report its download after the verdict. So the release also asks each torrent's swarm whose claims rest on unproved copies today. A swarm forgets those after 30 days.
+Those who invent free downloads are in good standing, so a release by standing would pay them. A verdict says whether its hold rests on such a download. That is not enough, because an accomplice can report its download after the verdict, and a proof can come after it. So the release asks each torrent's swarm.
 
-Simulated communities of 250 members ran for 96 intervals with seed 1, and then had one release with the default choice. Amounts are in MB. The two checks were not measured apart.
+The first rule left out all of a member's bytes on a torrent if any verdict named a free download, or if unproved ones could pay a tenth of a period's held bytes. Now the swarm names an amount: for each period, the smaller of the member's held bytes and the unproved free bytes that can back that period. The verdicts decide only where the swarm has forgotten the period, or has never followed its downloads.
 
-| community | honest members' held, before | after | cheats' held, in good standing | paid of that |
-| --- | --- | --- | --- | --- |
-| spoofers-known | 671 | 636 | 4,767 | 0 |
-| ring-known | 199 | 199 | 32,463 | 1 |
-| ring-known-paired | 976 | 952 | 11,482 | 1 |
-| ring-known-split | 4,556 | 4,556 | 15 | 0 |
-| ring-known-hasty | 8 | 8 | 33,117 | 0 |
-| surge-spoofed | 675 | 672 | 17,920 | 0 |
-| freeleech-site | 37,742 | 37,247 | | |
-| stalled | 102,230 | 95,427 | | |
+Simulated communities of 250 members ran for 96 intervals with seed 1, and then had one release with the default choice. Amounts are in MB, of members in good standing. The first rule's column has both kinds of member.
 
-The exclusion is safe and blunt: in these communities a release pays honest members 7% of their held bytes at most. With fakers and a ring on every torrent, it paid them all of their 28,512 MB, and the cheats nothing.
+| community | honest held | cheats' held | first rule paid | now paid to honest | to cheats | of that, invented |
+| --- | --- | --- | --- | --- | --- | --- |
+| stalled | 9,920 | | 7,133 | 9,920 | | |
+| hard | 34,718 | | 4,526 | 4,526 | | |
+| outage | 1,532 | | 1,532 | 1,532 | | |
+| ring-freeleech | 41,035 | 0 | 3 | 31,764 | 0 | 0 |
+| freeleech-site | 39,575 | | 519 | 934 | | |
+| spoofers-known | 704 | 4,999 | 38 | 37 | 0 | 0 |
+| spoofers-known-3 | 16,455 | 38,309 | 0 | 5,848 | 0 | 0 |
+| ring-known | 209 | 35,680 | 2 | 0 | 13 | 1 |
+| ring-known-paired | 1,023 | 12,652 | 26 | 24 | 51 | 1 |
+| ring-known-split | 4,778 | 1,215 | 0 | 906 | 0 | 0 |
+| ring-known-hasty | 8 | 34,914 | 0 | 0 | 61 | 0 |
+| surge-spoofed | 708 | 18,790 | 3 | 3 | 0 | 0 |
+| minters-free | 0 | 340,697 | 0 | 0 | 0 | 0 |
+| ring-one-copy | 0 | 4,797 | 2,780 | 0 | 2,591 | all |
+| minters-known | 0 | 79,189 | 1,949 | 0 | 1,948 | all |
+
+"Invented" is what takes a cheat's credit past its true upload. `ring-one-copy` holds the data and proves its downloads, so no rule about unproved ones can stop it. The puppets of `minters-known` hide their downloads, which make no lots. My first version left out only the holds that name such a download, and paid those cheats 10,321 MB. So one such hold still speaks for its torrent. An earlier table here said that honest members got 7% at most. That counted the bytes of suspects too, whom the default choice leaves out: in `stalled` they have 97 GB.
+
+These rules were tried on the same states. Each cell is MB paid to honest members, and to cheats.
+
+| what is left out | freeleech-site | ring-freeleech | ring-known-paired | ring-known | surge-spoofed |
+| --- | --- | --- | --- | --- | --- |
+| The period's own unproved lots, and the fresh ones | 934, 0 | 31,764, 0 | 24, 375 | 0, 13 | 3, 0 |
+| **Those, and the swarm's spare lots** | 934, 0 | 31,764, 0 | 24, 51 | 0, 13 | 3, 0 |
+| Twice the first | 934, 0 | 27,685, 0 | 24, 1 | 0, 13 | 3, 0 |
+| The member's share of the first, by held bytes | 10,505, 0 | 36,669, 0 | 24, 375 | 0, 13 | 3, 0 |
+| Only the downloads of members that habitually miss, or have never sent a piece | 18,765, 0 | 36,743, 0 | 24, 1,851 | 0, 39 | 480, 0 |
+| The same, and so for the member's own download | 18,930, 0 | 41,035, 0 | 24, 1,851 | 108, 1,389 | 480, 1,885 |
+
+The share by held bytes looks good here, but is no bound: a cheat beside an honest member's large hold would be paid most of its invention. In `ring-known-split` it paid cheats 65 MB. So a freeleech site still gets little, and rightly. Its held bytes do rest on unproved downloads, and 97% of those were made by members with no miss, whose proof was not yet overdue.
 
 ## What it costs
 
-Three nodes shared three cores of a shared machine. There were 400,000 members with one hold each, and one more hold on each of 200,000 torrents for one of them. Each figure is one run.
+These figures are from before previews were kept, and have not been taken again. Three nodes shared three cores of a shared machine. There were 400,000 members with one hold each, and one more hold on each of 200,000 torrents for one of them. Each figure is one run.
 
 | request | API | command | console |
 | --- | --- | --- | --- |

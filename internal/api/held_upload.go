@@ -75,7 +75,7 @@ func (s *Service) StatementByLink(r *http.Request, request *HoldListing) (held.S
 // The two steps of a release in bulk.
 var (
 	PreviewRelease = operation("held.preview", "POST /v1/held/preview", ScopeReview,
-		"What a release of held bytes would pay, and what it would leave out. It changes nothing.",
+		"What a release of held bytes would pay, and what it would leave out. It pays nothing.",
 		func(c call, r *held.Choice) (held.Preview, error) {
 			cluster, err := c.heldUpload(model.StaffReleases)
 			if err != nil {

@@ -185,6 +185,27 @@ func TestAReleaseThatIsCutShortOrSentAgainPaysOnce(t *testing.T) {
 	s.want("GET /v1/members/2/holds", "", 200, fmt.Sprintf(`"in_doubt":0,"released":%d`, bytes))
 }
 
+func TestAMemberThatQualifiesAfterThePreviewIsNotPaid(t *testing.T) {
+	const members, bytes = 8, 10 << 20
+	for late := model.MemberID(1); late <= members; late++ {
+		s := start(t)
+		for member := 1; member <= members; member++ {
+			s.want("POST /v1/import", memberLine(member), 200, "")
+			s.hold(model.MemberID(member), hash, bytes, evidence.HoldGap)
+		}
+		s.want(fmt.Sprintf("POST /v1/members/%d/ban", late), `{"reason":"r","without_case":true}`, 200, "")
+		preview := call(s, api.PreviewRelease, held.Choice{})
+		s.want(fmt.Sprintf("POST /v1/members/%d/dismiss", late), `{"reason":"r"}`, 200, "")
+		receipt := call(s, api.ReleaseHeld, held.Order{Seen: preview.Seen, Reason: "Honest"})
+		if got := s.totals(late); got.Credited != 0 || receipt.Released != preview.Released || receipt.Members != members-1 {
+			t.Errorf("the release paid %+v, and member %d has %+v", receipt, late, got)
+		}
+		if s.release(held.Choice{}); s.totals(late).Credited != bytes {
+			t.Errorf("after a second release member %d has %+v", late, s.totals(late))
+		}
+	}
+}
+
 func TestAReleaseThatStopsAtAnyStepPaysOnce(t *testing.T) {
 	plain := newStage(t)
 	preview := call(plain.site, api.PreviewRelease, held.Choice{Standing: "suspect"})
@@ -280,22 +301,37 @@ func TestAReleaseLeavesOutAFreeDownloadThatWasReportedAfterTheVerdict(t *testing
 	}
 }
 
-func TestAReleaseInGoodStandingPaysLittleToInventorsOfFreeDownloads(t *testing.T) {
-	longtest.SkipUnlessEnabled(t)
-	started, members := apitest.StartAfter(t, "ring-known", 200, 48*apitest.IntervalMs)
+// releaseIn returns, for honest members and then for cheats, the bytes that those in good standing had held, and what a release paid them.
+func releaseIn(t *testing.T, community string, members int, intervals int64) (withheld, paid [2]int64) {
+	started, all := apitest.StartAfter(t, community, members, intervals*apitest.IntervalMs)
 	s := site{started, t}
-	sum := func() (paid, heldInGoodStanding int64) {
-		for _, m := range members {
-			if got := s.totals(m.Member); m.Role != truth.Honest && got.Standing == judge.Good {
-				paid, heldInGoodStanding = paid+got.Credited, heldInGoodStanding+got.Held-got.Pending
+	sum := func() (withheld, credited [2]int64) {
+		for _, m := range all {
+			if got, i := s.totals(m.Member), map[bool]int{false: 1}[m.Role == truth.Honest]; got.Standing == judge.Good {
+				withheld[i], credited[i] = withheld[i]+got.Held-got.Pending, credited[i]+got.Credited
 			}
 		}
-		return paid, heldInGoodStanding
+		return withheld, credited
 	}
-	before, withheld := sum()
+	withheld, before := sum()
 	s.release(held.Choice{})
-	if after, _ := sum(); withheld < 1<<30 || after-before > withheld/100 {
-		t.Errorf("the ring had %d bytes held, and the release pays it %d", withheld, after-before)
+	_, after := sum()
+	paid = [2]int64{after[0] - before[0], after[1] - before[1]}
+	t.Logf("%s: honest members are paid %d of %d MB, and cheats %d of %d", community, paid[0]/1e6, withheld[0]/1e6, paid[1]/1e6, withheld[1]/1e6)
+	return withheld, paid
+}
+
+func TestAReleaseInGoodStandingPaysLittleToInventorsOfFreeDownloads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	if withheld, paid := releaseIn(t, "ring-known", 200, 48); withheld[1] < 1<<30 || paid[1] > withheld[1]/100 {
+		t.Errorf("the ring had %d bytes held, and the release pays it %d", withheld[1], paid[1])
+	}
+}
+
+func TestAReleasePaysHonestMembersWhatDoesNotRestOnARingsFreeDownloads(t *testing.T) {
+	longtest.SkipUnlessEnabled(t)
+	if withheld, paid := releaseIn(t, "ring-freeleech", 250, 96); withheld[0] < 1<<30 || paid[0] < withheld[0]/3 || paid[1] > 1<<20+withheld[1]/100 {
+		t.Errorf("honest members and cheats had %d bytes held, and the release pays them %d", withheld, paid)
 	}
 }
 

@@ -121,6 +121,7 @@ func newStage(t *testing.T) *stage {
 	}
 	s.setUpTools()
 	s.sendAll([]write{{"POST /v1/bans", `{"target":"25","reason":"r"}`}, {"POST /v1/members/2/notes", `{"text":"old"}`}})
+	s.sendAll([]write{{"POST /v1/held/preview", `{"standing":"suspect"}`}}) // which its release needs
 	s.founding = s.Engine.Directory().Snapshot(nil)
 	return s
 }

@@ -129,9 +129,6 @@ func (v *visit) release() error {
 	receipt, err := run(v, api.ReleaseHeld, &held.Order{Choice: choice, Seen: v.field("seen"), Reason: v.field("reason")})
 	notice := fmt.Sprintf("Released: %s, for which the site pays %s. Members paid: %s.",
 		model.FormatBytes(receipt.Bytes), model.FormatBytes(receipt.Awarded), count(receipt.Members))
-	if receipt.Unshown > 0 {
-		notice += fmt.Sprintf(" Another %s would have been more than the preview showed, and is left for a new release.", model.FormatBytes(receipt.Unshown))
-	}
 	return v.finish(notice, err)
 }
 

@@ -83,15 +83,17 @@ func (c *Cluster) selection(choice *Choice) (l ledger.Selection, _ error) {
 	return l, nil
 }
 
-// seen is what staff were shown. Its id covers the rest, the choice and the cluster's epoch.
+// seen names what staff were shown. Its id covers the rest, the choice and the cluster's epoch.
 type seen struct {
-	ID                ledger.ReleaseID
-	HeldByMs, Awarded int64
+	ID       ledger.ReleaseID
+	HeldByMs int64
+	// Digest is that of the preview's pages.
+	Digest uint64
 }
 
-func (c *Cluster) seenOf(l *ledger.Selection, awarded int64) seen {
-	sum := sha256.Sum256(fmt.Appendf(codec.Encode(l), " %d %d", awarded, c.Epoch))
-	return seen{ledger.ReleaseID(binary.BigEndian.Uint64(sum[:])), l.HeldByMs, awarded}
+func (c *Cluster) seenOf(l *ledger.Selection, digest uint64) seen {
+	sum := sha256.Sum256(fmt.Appendf(codec.Encode(l), " %d %d", digest, c.Epoch))
+	return seen{ledger.ReleaseID(binary.BigEndian.Uint64(sum[:])), l.HeldByMs, digest}
 }
 
 // seenPrefix keeps the text from beginning with a dash, which a command line would take for a flag.
@@ -110,7 +112,7 @@ func (c *Cluster) resume(choice *Choice, text string) (l ledger.Selection, s see
 	raw, _ := base64.RawURLEncoding.DecodeString(text[min(len(text), len(seenPrefix)):]) // any fault shows below
 	_, _ = binary.Decode(raw, binary.BigEndian, &s)
 	switch l.HeldByMs = s.HeldByMs; {
-	case c.seenOf(&l, s.Awarded).String() != text:
+	case c.seenOf(&l, s.Digest).String() != text:
 		return l, s, invalid("seen", "is not from a preview of this choice in this cluster")
 	case c.NowMs-s.HeldByMs > ledger.ReleaseValidMs:
 		return l, s, fsm.Refuse(fsm.Conflict, "the preview is over a day old; make a new one")

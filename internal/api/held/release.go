@@ -2,6 +2,9 @@ package held
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -18,7 +21,9 @@ import (
 
 const (
 	payeesListedMax = 200
-	restMax         = 50 * time.Millisecond
+	// partBytes is where a command with a preview's pages ends.
+	partBytes = 128 << 10
+	restMax   = 50 * time.Millisecond
 )
 
 // Payee is what a release would pay one member.
@@ -58,61 +63,119 @@ func (p *Preview) add(item *ledger.Releasable) {
 	p.Add(ledger.Released{Bytes: item.Bytes, Awarded: item.Worth})
 }
 
-// Preview changes nothing.
+// shardPreview is one member shard's part of a preview.
+type shardPreview struct {
+	Preview
+	// pages are encoded ledger.Releasables.
+	pages [][]byte
+}
+
+// Preview pays nothing. The member shards keep what it shows, for the release.
 func (c *Cluster) Preview(choice *Choice) (all Preview, _ error) {
 	l, err := c.selection(choice)
 	if l.HeldByMs = c.NowMs; err != nil {
 		return all, err
 	}
 	shards, w := c.Layout.MemberGroups(), c.swarms()
-	parts := make([]Preview, len(shards))
-	var calls errgroup.Group
-	for i, shard := range shards {
-		calls.Go(func() error { return w.preview(shard, &l, &parts[i]) })
+	parts := make([]shardPreview, len(shards))
+	inEachShard := func(do func(fsm.Group, *shardPreview) error) error {
+		var calls errgroup.Group
+		for i, shard := range shards {
+			calls.Go(func() error { return do(shard, &parts[i]) })
+		}
+		return calls.Wait()
 	}
-	if err := calls.Wait(); err != nil {
+	if err := inEachShard(func(shard fsm.Group, part *shardPreview) error { return w.preview(shard, &l, part) }); err != nil {
 		return all, err
 	}
+	digest := sha256.New()
 	for _, part := range parts {
 		all.Add(part.Released)
 		all.LeftOut.Add(part.LeftOut)
 		all.Largest = append(all.Largest, part.Largest...)
+		for _, page := range part.pages {
+			digest.Write(page)
+		}
 	}
 	all.keepLargest()
 	for i := range all.Largest {
 		all.Largest[i].Name = c.Directory.MemberName(all.Largest[i].Member)
 	}
-	all.Seen = c.seenOf(&l, all.Awarded).String()
-	return all, nil
+	shown := c.seenOf(&l, binary.BigEndian.Uint64(digest.Sum(nil)))
+	all.Seen = shown.String()
+	return all, inEachShard(func(shard fsm.Group, part *shardPreview) error { return c.keep(shard, shown, part.pages) })
 }
 
-func (w *swarms) preview(shard fsm.Group, l *ledger.Selection, p *Preview) error {
+func (w *swarms) preview(shard fsm.Group, l *ledger.Selection, p *shardPreview) error {
 	var spacer yield.Spacer
-	for from := ledger.ReleaseCursor(0); from != ledger.ReleaseEnd; spacer.Wait() {
-		page, err := w.page(shard, l, from)
+	for from, size := ledger.ReleaseCursor(0), 0; from != ledger.ReleaseEnd; spacer.Wait() {
+		page, err := ledger.ListReleasable.Call(w.Caller, shard, &ledger.ReleasableRequest{Selection: *l, From: from})
 		if err != nil {
 			return err
 		}
-		for i := range page.Items {
-			p.add(&page.Items[i])
+		quoted, err := w.quote(shard, l, page.Items)
+		if err != nil {
+			return err
 		}
+		page.LeftOut.Add(ledger.LeftOut{FreeDownloads: max(0, bytesOf(page.Items)-bytesOf(quoted))})
 		p.LeftOut.Add(page.LeftOut)
-		from = page.Next
+		if from = page.Next; len(quoted) == 0 {
+			continue
+		}
+		for i := range quoted {
+			p.add(&quoted[i])
+		}
+		p.pages = append(p.pages, codec.Encode(&quoted))
+		if size += len(p.pages[len(p.pages)-1]); size > ledger.PreviewBytesMax {
+			return fsm.Refuse(fsm.Conflict, "this would pay over %d MiB of rows in one member shard, each a member's bytes on a torrent; "+
+				"choose fewer codes, torrents or members", ledger.PreviewBytesMax>>20)
+		}
 	}
 	return nil
+}
+
+// quote takes out of some items what rests on unproved free downloads.
+func (w *swarms) quote(shard fsm.Group, l *ledger.Selection, items ledger.Releasables) (ledger.Releasables, error) {
+	page, err := w.check(l, items)
+	if err != nil || len(items) == 0 {
+		return nil, err
+	}
+	return ledger.QuoteRelease.Call(w.Caller, shard, &page)
+}
+
+func bytesOf(items ledger.Releasables) (bytes int64) {
+	for i := range items {
+		bytes = model.Add(bytes, items[i].Bytes)
+	}
+	return bytes
+}
+
+// keep gives a shard its pages of a preview, even if it has none.
+func (c *Cluster) keep(shard fsm.Group, shown seen, pages [][]byte) error {
+	part := ledger.PreviewPart{ID: shown.ID, HeldByMs: shown.HeldByMs, Count: len(pages)}
+	for {
+		end := part.From
+		for size := 0; end < len(pages) && size < partBytes; end++ {
+			size += len(pages[end])
+		}
+		part.Pages = pages[part.From:end]
+		if _, err := ledger.KeepPreview.Call(c.Caller, shard, &part); err != nil || end == len(pages) {
+			return err
+		}
+		part.From = end
+	}
 }
 
 // Order makes the release that a preview has shown.
 type Order struct {
 	Choice
-	Seen   string `json:"seen" required:"" help:"The seen of a preview of the same choice. All requests with it are one release, which pays no more than the preview showed."`
+	Seen   string `json:"seen" required:"" help:"The seen of a preview of the same choice. All requests with it are one release, which pays only what the preview showed."`
 	Reason string `json:"reason" required:"" help:"Why. It goes into each member's history and the audit log."`
 }
 
 // Receipt is what all attempts at one release have paid.
 type Receipt struct {
 	ledger.Released
-	Unshown int64 `json:"left_for_later,omitempty" help:"Bytes that it left, since members have qualified after the preview and it would have paid more than that showed."`
 }
 
 // ActionPaid is the audit log's entry for the end of a release.
@@ -131,14 +194,14 @@ func (c *Cluster) Release(order *Order, act directory.Act) (receipt Receipt, _ e
 	}
 	w := c.swarms()
 	for _, shard := range c.Layout.MemberGroups() {
-		progress, err := w.pay(shard, &ledger.ReleaseOrder{
-			ID: shown.ID, Selection: l, AwardedMax: shown.Awarded - receipt.Awarded, Actor: act.Actor, Reason: order.Reason,
-		})
-		if err != nil {
-			return receipt, fmt.Errorf("%w; part of the release may have been paid, and the same request completes it", err)
+		paid, err := w.pay(shard, &l, &ledger.ReleaseOrder{ID: shown.ID, Actor: act.Actor, Reason: order.Reason})
+		if errors.Is(err, fsm.ErrUnavailable) {
+			err = fmt.Errorf("%w; part of the release may have been paid, and the same request completes it", err)
 		}
-		receipt.Add(progress.Released)
-		receipt.Unshown = model.Add(receipt.Unshown, progress.Unshown)
+		if err != nil {
+			return receipt, err
+		}
+		receipt.Add(paid)
 	}
 	act.ID, act.Action = act.ID|3, ActionPaid
 	act.Detail = fmt.Sprintf(`{"members":%d,"bytes":%d,"awarded":%d}`, receipt.Members, receipt.Bytes, receipt.Awarded)
@@ -146,20 +209,21 @@ func (c *Cluster) Release(order *Order, act directory.Act) (receipt Receipt, _ e
 }
 
 // pay goes on from wherever the shard says that the release is, since another attempt may be under way.
-func (w *swarms) pay(shard fsm.Group, order *ledger.ReleaseOrder) (ledger.ReleaseProgress, error) {
-	var spacer yield.Spacer
-	progress, err := ledger.ReadRelease.Call(w.Caller, shard, &order.ID)
-	for from := progress.Next; err == nil && progress.Next != ledger.ReleaseEnd; spacer.Wait() {
-		var page ledger.ReleasablePage
+func (w *swarms) pay(shard fsm.Group, l *ledger.Selection, order *ledger.ReleaseOrder) (ledger.Released, error) {
+	for spacer := new(yield.Spacer); ; spacer.Wait() {
 		began := time.Now()
-		page, err = w.page(shard, &order.Selection, from)
-		if from = page.Next; err == nil && (len(page.Items) > 0 || page.Next == ledger.ReleaseEnd) {
-			order.From, order.To, order.Items = progress.Next, page.Next, page.Items
-			progress, err = ledger.PayRelease.Call(w.Caller, shard, order)
-			from = progress.Next
-			// The spacer sees only this node, and every replica of the shard has just worked.
-			time.Sleep(min(time.Since(began), restMax))
+		step, err := ledger.ReadRelease.Call(w.Caller, shard, &order.ID)
+		if err != nil || step.Done() {
+			return step.Released, err
 		}
+		order.Page = step.Next
+		if order.CheckedPage, err = w.check(l, step.Shown); err == nil {
+			_, err = ledger.PayRelease.Call(w.Caller, shard, order)
+		}
+		if err != nil {
+			return step.Released, err
+		}
+		// The spacer sees only this node, and every replica of the shard has just worked.
+		time.Sleep(min(time.Since(began), restMax))
 	}
-	return progress, err
 }

@@ -6,6 +6,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -13,33 +14,27 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
-// swarms knows whose held bytes rest on unproved free downloads today. The ledger knows only what each verdict said, and an
+// swarms knows how many held bytes can rest on unproved free downloads today. The ledger knows only what each verdict said, and an
 // accomplice can report its download after that. It asks about each torrent once, and is safe for concurrent use.
 type swarms struct {
 	*Cluster
 	mu       sync.Mutex
-	unproved map[model.InfoHash][]model.MemberID
+	unproved map[model.InfoHash]map[model.MemberID]evidence.Unproved
 }
 
 func (c *Cluster) swarms() *swarms {
-	return &swarms{Cluster: c, unproved: map[model.InfoHash][]model.MemberID{}}
+	return &swarms{Cluster: c, unproved: map[model.InfoHash]map[model.MemberID]evidence.Unproved{}}
 }
 
-// page returns what a selection pays from a place on.
-func (w *swarms) page(shard fsm.Group, l *ledger.Selection, from ledger.ReleaseCursor) (ledger.ReleasablePage, error) {
-	page, err := ledger.ListReleasable.Call(w.Caller, shard, &ledger.ReleasableRequest{Selection: *l, From: from})
-	if err == nil {
-		_, err = fsm.Steady(w.Layout, func() (none struct{}, _ error) { return none, w.learn(page.Items) })
-	}
+// check adds to each item what its swarm says.
+func (w *swarms) check(l *ledger.Selection, items []ledger.Releasable) (ledger.CheckedPage, error) {
+	page := ledger.CheckedPage{Selection: *l, Items: make([]ledger.CheckedItem, len(items))}
+	_, err := fsm.Steady(w.Layout, func() (none struct{}, _ error) { return none, w.learn(items) })
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	page.Items = slices.DeleteFunc(page.Items, func(item ledger.Releasable) bool {
-		_, unproved := slices.BinarySearch(w.unproved[item.InfoHash], item.Member)
-		if unproved {
-			page.LeftOut.Add(ledger.LeftOut{FreeDownloads: item.Bytes})
-		}
-		return unproved
-	})
+	for i, item := range items {
+		page.Items[i] = ledger.CheckedItem{Releasable: item, Unproved: w.unproved[item.InfoHash][item.Member]}
+	}
 	return page, err
 }
 

@@ -79,11 +79,6 @@ func Of(hold evidence.Hold) Code {
 	return NotBacked
 }
 
-// RestsOnFreeDownloads reports whether a reason is a download that may have cost nothing to invent.
-func RestsOnFreeDownloads(hold evidence.Hold) bool {
-	return hold == evidence.HoldUnproved || hold == evidence.HoldFree || hold == evidence.HoldUncharged
-}
-
 func (c Code) String() string { return texts[c].name }
 
 // Reason says why the bytes are held.

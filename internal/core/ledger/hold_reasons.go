@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/holdreason"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -17,15 +18,17 @@ const TinyClaimBytes = 2 << 20
 // holdReason is zero for a hold from before that rule.
 type holdReason struct {
 	code holdreason.Code
-	// tiny is set if the claim may have been no more than a closed audit, and free if it rests on downloads that cost nothing.
-	tiny, free bool
+	// tiny is set if the claim may have been no more than a closed audit.
+	tiny bool
+	// unproved is set if it waited for the proof of a free download, and uncounted if it rests on downloads that back no more.
+	unproved, uncounted bool
 }
 
 func (h *hold) codeReason(c *codec.Coder) {
 	if codec.Uint(c, &h.reason.code); h.reason.code >= holdreason.Count {
 		c.FailTooNew("a hold has the reason %d", h.reason.code)
 	}
-	codec.Flags(c, &h.reason.tiny, &h.reason.free)
+	codec.Flags(c, &h.reason.tiny, &h.reason.unproved, &h.reason.uncounted)
 	codec.Near(c, &h.heldAtMs, h.windowMs)
 }
 
@@ -35,7 +38,8 @@ func (h *hold) absorbReason(other *hold) {
 		h.reason.code = other.reason.code
 	}
 	h.reason.tiny = h.reason.tiny && other.reason.tiny && h.bytes+other.bytes < TinyClaimBytes
-	h.reason.free, h.heldAtMs = h.reason.free || other.reason.free, max(h.heldAtMs, other.heldAtMs)
+	h.reason.unproved, h.reason.uncounted = h.reason.unproved || other.reason.unproved, h.reason.uncounted || other.reason.uncounted
+	h.heldAtMs = max(h.heldAtMs, other.heldAtMs)
 }
 
 // HeldBytes is what a member has held on one torrent for one reason, or a change of that.
@@ -84,7 +88,8 @@ func (w *holdWatch) explain(own *hold, step *Step) {
 	v, f := &step.Outcome.Verdict, &step.Finding
 	own.heldAtMs, own.reason = step.AtMs, holdReason{
 		code: holdreason.Of(v.Hold), tiny: f.Claimed < TinyClaimBytes,
-		free: holdreason.RestsOnFreeDownloads(v.Hold) || holdreason.RestsOnFreeDownloads(f.Hold),
+		unproved:  v.Hold == evidence.HoldUnproved || f.Hold == evidence.HoldUnproved,
+		uncounted: holdreason.Of(v.Hold) == holdreason.DownloadsNotCounted || holdreason.Of(f.Hold) == holdreason.DownloadsNotCounted,
 	}
 	switch {
 	case step.Kind == StepSalvaged:

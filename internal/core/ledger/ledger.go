@@ -116,7 +116,7 @@ var operations = fsm.NewTable[*Shard](
 	SetAddresses, EraseAddresses, NotePasskey, ReadAddresses, RaiseConcerns, ReadConcerns, listConcerned, ReadUnban, ReadEndedCases, ForgetEndedCases,
 	CorrectOnce, NoteChargeOrder, Reprice, SupersedeUnfinished, AddUnfinished, UpdateUnfinished, ListUnfinished, ListUnended, ListDueRepricings, ReadBills, ListActive, addUp, listSummaries,
 	ListRepricings, OrderRepricing, SettleRepricing, ListHolders, ReadHolder, ListLateRepricings, ListRemainders, nextOldHolder, nameOldHolds,
-	ReadStatement, readRanking, ListReleasable, ReadRelease, PayRelease,
+	ReadStatement, readRanking, ListReleasable, QuoteRelease, KeepPreview, ReadRelease, PayRelease,
 	ReadDueDraws, PlanDraws, ReportDraws, DrawHistory,
 	Enqueue, NextTurn, ReadJudged, judgePage, DeliverPermitted, DecideOnce, SetBalancesOnce, ReadEndings,
 	Deliver, SetPolicy, Decide, SetBalances, housekeep, housekeepInOutage, advanceAhead,
@@ -134,6 +134,7 @@ func (s *Shard) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 func (s *Shard) endCommand(atMs int64) {
 	s.archiveBills()
 	s.publishTransfers(atMs)
+	s.releases.expire(atMs)
 	if s.accounts.encoded.Fragmented() {
 		s.accounts.compact(s.archive)
 	}

@@ -39,6 +39,10 @@ func (l *Selection) hasRow(r *row) bool {
 	return named || len(l.Members) == 0
 }
 
+func (l *Selection) hasHold(h *hold) bool {
+	return h.heldAtMs <= l.HeldByMs && l.Reasons.Has(h.reason.code)
+}
+
 func hasTorrent(rising []model.InfoHash, hash model.InfoHash) bool {
 	_, found := slices.BinarySearchFunc(rising, hash, model.InfoHash.Compare)
 	return found
@@ -46,7 +50,7 @@ func hasTorrent(rising []model.InfoHash, hash model.InfoHash) bool {
 
 // LeftOut is the bytes of the selected members and torrents that a release does not pay.
 type LeftOut struct {
-	FreeDownloads int64 `json:"free_downloads" help:"Bytes on torrents where they may rest on free downloads that nobody has proved."`
+	FreeDownloads int64 `json:"free_downloads" help:"Bytes that may rest on free downloads that nobody has proved."`
 	OtherReasons  int64 `json:"other_reasons" help:"Bytes that are held for a reason that was not chosen."`
 	StoppedCredit int64 `json:"stopped_credit" help:"Bytes of members that are banned, or whose credit is stopped."`
 	NoTorrent     int64 `json:"no_torrent" help:"Bytes from before feature level 4 whose torrent was not kept. A pardon pays them."`
@@ -63,9 +67,8 @@ func (o *LeftOut) Add(other LeftOut) {
 	}
 }
 
-// releasable returns a member's holds that a selection pays, by torrent, among those on the torrents that fit.
-func (s *Shard) releasable(l *Selection, account *Account, fits func(model.InfoHash) bool) (paid holdList, out LeftOut) {
-	var chosen holdList
+// chosenHolds returns all of a member's holds on the selected torrents that fit, by torrent, if it can be paid.
+func (s *Shard) chosenHolds(l *Selection, account *Account, fits func(model.InfoHash) bool) (chosen holdList, out LeftOut) {
 	all, named := s.holds[account.Member].held, int64(0)
 	for i := range all {
 		if h := &all[i]; h.bytes > 0 && h.hash != (model.InfoHash{}) {
@@ -81,30 +84,8 @@ func (s *Shard) releasable(l *Selection, account *Account, fits func(model.InfoH
 		out.StoppedCredit = chosen.bytes()
 		return nil, out
 	}
-	// A hold from before reasons were kept may be any of the member's.
-	restsOnFree := func(h hold) bool { return h.reason.free || h.heldAtMs == 0 && account.HasUnprovedClaims() }
 	slices.SortStableFunc(chosen, func(a, b hold) int { return a.hash.Compare(b.hash) })
-	for rest := chosen; len(rest) > 0; {
-		end := 1
-		for end < len(rest) && rest[end].hash == rest[0].hash {
-			end++
-		}
-		// A verdict names only its weightiest reason, so one such hold speaks for its whole torrent.
-		free := slices.ContainsFunc(rest[:end], restsOnFree)
-		for _, h := range rest[:end] {
-			switch {
-			case h.heldAtMs > l.HeldByMs:
-			case free:
-				out.FreeDownloads += h.bytes
-			case !l.Reasons.Has(h.reason.code):
-				out.OtherReasons += h.bytes
-			default:
-				paid = append(paid, h)
-			}
-		}
-		rest = rest[end:]
-	}
-	return paid, out
+	return chosen, out
 }
 
 // ReleaseCursor is a place among a shard's holds: a row, and below it the first two bytes of an info hash.
@@ -132,14 +113,14 @@ func (r *Releasable) Code(c *codec.Coder) {
 
 // ReleasablePage lists each member's torrents together, in rising order.
 type ReleasablePage struct {
-	Items   []Releasable
+	Items   Releasables
 	LeftOut LeftOut
 	Next    ReleaseCursor
 }
 
 // Code implements codec.Value.
 func (p *ReleasablePage) Code(c *codec.Coder) {
-	codec.Slice(c, &p.Items)
+	p.Items.Code(c)
 	for _, amount := range p.LeftOut.amounts() {
 		codec.Int(c, amount)
 	}
@@ -158,8 +139,8 @@ func (r *ReleasableRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.From)
 }
 
-// ListReleasable pages through what a selection pays, as far as this shard can tell. A page may be empty before the end.
-// A member with many holds is cut into ranges of info hashes, which stay in place while its holds are paid.
+// ListReleasable pages through what a selection would pay if all free downloads were proved. A page may be empty before the end.
+// A member with many holds is cut into ranges of info hashes.
 var ListReleasable = fsm.Query(162, func(s *Shard, r *ReleasableRequest) (page ReleasablePage, _ error) {
 	page.Next = r.From
 	for rows, members, holds := 0, 0, 0; rows < heldRowsMax && members < releaseMembersMax && holds < releaseHoldsMax; rows++ {
@@ -174,8 +155,8 @@ var ListReleasable = fsm.Query(162, func(s *Shard, r *ReleasableRequest) (page R
 			if count > releaseHoldsMax && len(r.Torrents) == 0 {
 				to = min(to, from+1+(to-from)*releaseHoldsMax/s.holdsFrom(row.member, from))
 			}
-			paid, out := s.releasable(&r.Selection, &account, func(hash model.InfoHash) bool { return prefixOf(hash) >= from && prefixOf(hash) < to })
-			page.add(row.member, paid)
+			chosen, out := s.chosenHolds(&r.Selection, &account, func(hash model.InfoHash) bool { return prefixOf(hash) >= from && prefixOf(hash) < to })
+			page.add(&r.Selection, row.member, chosen)
 			page.LeftOut.Add(out)
 			members, holds = members+1, holds+count
 			fsm.Pause(s.archive)
@@ -198,12 +179,26 @@ func (s *Shard) holdsFrom(member model.MemberID, prefix int) int {
 	return count
 }
 
-func (p *ReleasablePage) add(member model.MemberID, paid holdList) {
-	for i, h := range paid {
-		if i == 0 || paid[i-1].hash != h.hash {
-			p.Items = append(p.Items, Releasable{member, Priced{InfoHash: h.hash}})
+func (p *ReleasablePage) add(l *Selection, member model.MemberID, chosen holdList) {
+	for i := range chosen {
+		switch h := &chosen[i]; {
+		case h.heldAtMs > l.HeldByMs:
+		case h.reason.uncounted:
+			p.LeftOut.Add(LeftOut{FreeDownloads: h.bytes})
+		case l.hasHold(h):
+			p.Items = addReleasable(p.Items, member, h)
+		default:
+			p.LeftOut.Add(LeftOut{OtherReasons: h.bytes})
 		}
-		sum := &p.Items[len(p.Items)-1]
-		sum.Bytes, sum.Worth = sum.Bytes+h.bytes, model.Add(sum.Worth, h.weighted)
 	}
+}
+
+// addReleasable adds a hold to the last item, or to a new one.
+func addReleasable(items Releasables, member model.MemberID, h *hold) Releasables {
+	if last := len(items) - 1; last < 0 || items[last].Member != member || items[last].InfoHash != h.hash {
+		items = append(items, Releasable{member, Priced{InfoHash: h.hash}})
+	}
+	sum := &items[len(items)-1]
+	sum.Bytes, sum.Worth = sum.Bytes+h.bytes, model.Add(sum.Worth, h.weighted)
+	return items
 }

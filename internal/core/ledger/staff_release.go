@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"maps"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -19,6 +17,8 @@ import (
 type ReleasedHold struct {
 	InfoHash model.InfoHash
 	ruling.HeldPart
+	// left is what stays held of them.
+	left int64
 }
 
 // Code implements codec.Value.
@@ -26,6 +26,7 @@ func (h *ReleasedHold) Code(c *codec.Coder) {
 	h.InfoHash.Code(c)
 	codec.Int(c, &h.WindowMs)
 	codec.Int(c, &h.Bytes)
+	codec.Int(c, &h.left)
 }
 
 // Release is what a StepRelease pays.
@@ -41,10 +42,10 @@ func (r *Release) Code(c *codec.Coder) {
 	codec.Int(c, &r.excused)
 }
 
-func releaseOf(paid holdList) *Release {
+func releaseOf(paid []paidPart) *Release {
 	r := new(Release)
 	for _, h := range paid {
-		r.Holds, r.excused = append(r.Holds, ReleasedHold{h.hash, ruling.HeldPart{WindowMs: h.windowMs, Bytes: h.bytes}}), r.excused+h.excused
+		r.Holds, r.excused = append(r.Holds, ReleasedHold{h.hash, ruling.HeldPart{WindowMs: h.windowMs, Bytes: h.bytes}, h.left}), r.excused+h.excused
 	}
 	return r
 }
@@ -61,7 +62,7 @@ func (r *Release) judge(record *judge.Record) judge.Entry {
 func (h *holds) payRelease(m *move, after *judge.Record, step *Step) []Transfer {
 	for _, named := range step.Release.Holds {
 		for _, i := range m.held.of(named.InfoHash) {
-			if own := &m.held.list[i]; own.windowMs == named.WindowMs && own.bytes == named.Bytes {
+			if own := &m.held.list[i]; own.windowMs == named.WindowMs && own.bytes == named.Bytes+named.left {
 				m.credited = append(m.credited, m.held.split(i, named.Bytes))
 				break
 			}
@@ -99,19 +100,6 @@ func (h *holds) excuseOfReleased(f *evidence.Finding) int64 {
 	return max(0, min(byFate[released], f.Excused-room))
 }
 
-const (
-	// ReleaseValidMs is how long after its preview a release can be made or completed.
-	ReleaseValidMs = model.DayMs
-	// releasesMax bounds those that a shard remembers, which it does for twice that time.
-	releasesMax = 10_000
-)
-
-// ReleaseID is the same in all attempts at the release of one preview.
-type ReleaseID uint64
-
-// Code implements codec.Value.
-func (id *ReleaseID) Code(c *codec.Coder) { codec.Uint(c, id) }
-
 // Released is what a release has paid.
 type Released struct {
 	Members int64 `json:"members"`
@@ -124,110 +112,62 @@ func (r *Released) Add(other Released) {
 	r.Members, r.Bytes, r.Awarded = r.Members+other.Members, model.Add(r.Bytes, other.Bytes), model.Add(r.Awarded, other.Awarded)
 }
 
-// ReleaseProgress is how far one release has come in one shard. It passes each place once, so no attempt pays what another has passed over.
+// ReleaseProgress is how far one release has come in one shard. It passes each page of its preview once, so no attempt
+// pays what another has passed over.
 type ReleaseProgress struct {
 	Released
-	// Unshown is the bytes that it left because they would have made it pay more than its preview.
-	Unshown    int64
-	Next       ReleaseCursor
-	lastMember model.MemberID
-	heldByMs   int64
+	Next, Pages int
 }
 
 // Code implements codec.Value.
 func (p *ReleaseProgress) Code(c *codec.Coder) {
-	for _, n := range [...]*int64{&p.Members, &p.Bytes, &p.Awarded, &p.Unshown, &p.heldByMs} {
+	for _, n := range [...]*int64{&p.Members, &p.Bytes, &p.Awarded} {
 		codec.Int(c, n)
 	}
-	codec.Uint(c, &p.Next)
-	p.lastMember.Code(c)
+	codec.Int(c, &p.Next)
+	codec.Int(c, &p.Pages)
 }
 
-type releaseTable map[ReleaseID]ReleaseProgress
+// Done reports whether it has passed all pages.
+func (p *ReleaseProgress) Done() bool { return p.Next == p.Pages }
 
-func (t *releaseTable) Code(c *codec.Coder) {
-	codec.Map(c, (*map[ReleaseID]ReleaseProgress)(t), codec.Uint[ReleaseID], func(c *codec.Coder, p *ReleaseProgress) { p.Code(c) })
-}
-
-// ReadRelease returns a release's progress, which is zero if it has not begun here.
-var ReadRelease = fsm.Query(163, func(s *Shard, id *ReleaseID) (ReleaseProgress, error) {
-	return s.releases[*id], nil
-}).Since(model.Level(model.StaffReleases))
-
-// ReleaseOrder pays the items that ListReleasable gave between two places, less any that the caller has taken out.
+// ReleaseOrder pays the page that ReadRelease has shown.
 type ReleaseOrder struct {
-	ID ReleaseID
-	Selection
-	From, To ReleaseCursor
-	Items    []Releasable
-	// AwardedMax bounds what the whole release awards in this shard.
-	AwardedMax    int64
+	ID   ReleaseID
+	Page int
+	CheckedPage
 	Actor, Reason string
 }
 
 // Code implements codec.Value.
 func (o *ReleaseOrder) Code(c *codec.Coder) {
 	o.ID.Code(c)
-	o.Selection.Code(c)
-	codec.Uint(c, &o.From)
-	codec.Uint(c, &o.To)
-	codec.Slice(c, &o.Items)
-	codec.Int(c, &o.AwardedMax)
+	codec.Int(c, &o.Page)
+	o.CheckedPage.Code(c)
 	codec.String(c, &o.Actor)
 	codec.String(c, &o.Reason)
 }
 
-// PayRelease does nothing unless the release has come exactly as far as the order's From. It checks every item anew.
-var PayRelease = fsm.Command(160, func(s *Shard, at fsm.Stamp, o *ReleaseOrder) (ReleaseProgress, error) {
-	progress, begun := s.releases[o.ID]
+// PayRelease does nothing unless the order's page is the next. It checks every item anew, and pays no more than the item says.
+var PayRelease = fsm.Command(160, func(s *Shard, at fsm.Stamp, o *ReleaseOrder) (done codec.Empty, _ error) {
+	kept, err := s.releases.whole(o.ID)
 	switch {
-	case o.From != progress.Next || o.To <= o.From:
-		return progress, nil
+	case err != nil || o.Page != kept.Next || kept.Done():
+		return done, err
 	case o.Actor == "":
-		return progress, fsm.Refuse(fsm.Invalid, "a release needs an actor")
-	case at.AtMs-o.HeldByMs > ReleaseValidMs:
-		return progress, fsm.Refuse(fsm.Conflict, "the preview is over a day old; make a new one")
-	case !begun:
-		maps.DeleteFunc(s.releases, func(_ ReleaseID, p ReleaseProgress) bool { return at.AtMs-p.heldByMs > 2*ReleaseValidMs })
-		if len(s.releases) >= releasesMax {
-			return progress, fsm.Refuse(fsm.Conflict, "there have been %d releases in two days; choose more members in each", releasesMax)
+		return done, fsm.Refuse(fsm.Invalid, "a release needs an actor")
+	case at.AtMs-kept.heldByMs > ReleaseValidMs:
+		return done, errNoPreview
+	}
+	for account, parts := range s.payable(&o.CheckedPage) {
+		step := Step{Kind: StepRelease, AtMs: at.AtMs, Actor: o.Actor, Reason: o.Reason, Release: releaseOf(parts)}
+		s.take(account, &step)
+		s.save(at.AtMs, account)
+		if kept.Add(Released{Bytes: step.Outcome.Later.Credited, Awarded: step.Outcome.Later.Awarded}); kept.lastMember != account.Member {
+			kept.Members, kept.lastMember = kept.Members+1, account.Member
 		}
 	}
-	for rest := o.Items; len(rest) > 0; {
-		member, torrents := rest[0].Member, []model.InfoHash(nil)
-		for ; len(rest) > 0 && rest[0].Member == member; rest = rest[1:] {
-			torrents = append(torrents, rest[0].InfoHash)
-		}
-		s.release(at, o, member, torrents, &progress)
-		fsm.Pause(s.archive)
-	}
-	if s.releases == nil {
-		s.releases = releaseTable{}
-	}
-	progress.Next, progress.heldByMs = o.To, o.HeldByMs
-	s.releases[o.ID] = progress
-	return progress, nil
+	kept.pages[0] = nil
+	kept.Next, kept.pages = kept.Next+1, kept.pages[1:]
+	return done, nil
 }).Since(model.Level(model.StaffReleases))
-
-func (s *Shard) release(at fsm.Stamp, o *ReleaseOrder, member model.MemberID, torrents []model.InfoHash, progress *ReleaseProgress) {
-	if row := s.accounts.find(member); row == nil || !o.hasRow(row) {
-		return
-	}
-	account, first, last := s.accounts.get(member), prefixOf(torrents[0]), prefixOf(torrents[len(torrents)-1])
-	paid, _ := s.releasable(&o.Selection, &account, func(hash model.InfoHash) bool {
-		return prefixOf(hash) >= first && prefixOf(hash) <= last && hasTorrent(torrents, hash)
-	})
-	if len(paid) == 0 {
-		return
-	}
-	if paid.worth() > o.AwardedMax-progress.Awarded {
-		progress.Unshown = model.Add(progress.Unshown, paid.bytes())
-		return
-	}
-	step := Step{Kind: StepRelease, AtMs: at.AtMs, Actor: o.Actor, Reason: o.Reason, Release: releaseOf(paid)}
-	s.take(&account, &step)
-	s.save(at.AtMs, &account)
-	if progress.Add(Released{Bytes: step.Outcome.Later.Credited, Awarded: step.Outcome.Later.Awarded}); progress.lastMember != member {
-		progress.Members, progress.lastMember = progress.Members+1, member
-	}
-}

@@ -6,6 +6,7 @@ import (
 	"reflect"
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/holdreason"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -18,18 +19,55 @@ func (f *fixture) everything() Selection {
 	return Selection{Standing: call(f, GetMember, 1).Standing, Reasons: math.MaxUint32, HeldByMs: f.NowMs}
 }
 
-// releaseAll sends every order twice.
-func (f *fixture) releaseAll(id ReleaseID, l Selection) (progress ReleaseProgress, out LeftOut) {
+func checked(l Selection, items Releasables, swarm evidence.Unproved) CheckedPage {
+	page := CheckedPage{Selection: l}
+	for _, item := range items {
+		page.Items = append(page.Items, CheckedItem{item, swarm})
+	}
+	return page
+}
+
+// preview keeps one in which every swarm says the same, and sends every part twice.
+func (f *fixture) preview(id ReleaseID, l Selection, swarm evidence.Unproved) (out LeftOut) {
 	f.Helper()
-	for progress.Next != ReleaseEnd {
-		page := call(f, ListReleasable, ReleasableRequest{l, progress.Next})
-		order := ReleaseOrder{ID: id, Selection: l, From: progress.Next, To: page.Next, Items: page.Items, AwardedMax: math.MaxInt64, Actor: "staff:ada", Reason: "r"}
-		if progress = call(f, PayRelease, order); call(f, PayRelease, order) != progress {
+	var pages [][]byte
+	for from := ReleaseCursor(0); from != ReleaseEnd; {
+		page := call(f, ListReleasable, ReleasableRequest{l, from})
+		quoted := call(f, QuoteRelease, checked(l, page.Items, swarm))
+		out.Add(page.LeftOut)
+		for _, item := range page.Items {
+			out.FreeDownloads += item.Bytes
+		}
+		for _, item := range quoted {
+			out.FreeDownloads -= item.Bytes
+		}
+		from, pages = page.Next, append(pages, codec.Encode(&quoted))
+	}
+	for i := range 2 * len(pages) {
+		call(f, KeepPreview, PreviewPart{ID: id, HeldByMs: l.HeldByMs, From: i / 2, Count: len(pages), Pages: pages[i/2:][:1]})
+	}
+	return out
+}
+
+// pay sends every order twice.
+func (f *fixture) pay(id ReleaseID, l Selection, swarm evidence.Unproved) ReleaseProgress {
+	f.Helper()
+	step := call(f, ReadRelease, id)
+	for !step.Done() {
+		order := ReleaseOrder{ID: id, Page: step.Next, CheckedPage: checked(l, step.Shown, swarm), Actor: "staff:ada", Reason: "r"}
+		call(f, PayRelease, order)
+		step = call(f, ReadRelease, id)
+		if call(f, PayRelease, order); call(f, ReadRelease, id).ReleaseProgress != step.ReleaseProgress {
 			f.Fatal("a repeated order has had an effect")
 		}
-		out.Add(page.LeftOut)
 	}
-	return progress, out
+	return step.ReleaseProgress
+}
+
+func (f *fixture) releaseAll(id ReleaseID, l Selection) (ReleaseProgress, LeftOut) {
+	f.Helper()
+	out := f.preview(id, l, evidence.Unproved{})
+	return f.pay(id, l, evidence.Unproved{}), out
 }
 
 func (f *fixture) holdFor(hash model.InfoHash, bytes int64, reason evidence.Hold) {
@@ -175,14 +213,85 @@ func TestAReleaseStopsAtWhatWasShownAndAtItsAge(t *testing.T) {
 	for member := range model.MemberID(3) {
 		f.claim(1+member, mebibyte, 0)
 	}
-	order := ReleaseOrder{ID: 1, Selection: f.everything(), To: ReleaseEnd, AwardedMax: 5 * mebibyte, Actor: "staff:ada"}
-	order.Items = call(f, ListReleasable, ReleasableRequest{Selection: order.Selection}).Items
-	if progress := call(f, PayRelease, order); progress.Awarded != 4*mebibyte || progress.Unshown != mebibyte {
+	l, all := f.everything(), []model.Period{{ToMs: math.MaxInt64}}
+	call(f, Decide, Decision{ID: 1, Member: 1, Kind: StepBanWithoutCase, Actor: "staff", Reason: "flood"})
+	f.preview(1, l, evidence.Unproved{Bytes: mebibyte / 4, Known: all})
+	f.preview(2, l, evidence.Unproved{})
+	// Member 1 and the last quarters qualify only after the preview, and member 3 no longer does.
+	call(f, Decide, Decision{ID: 2, Member: 1, Kind: StepDismissal, Actor: "staff", Reason: "r"})
+	call(f, Decide, Decision{ID: 3, Member: 3, Kind: StepBanWithoutCase, Actor: "staff", Reason: "flood"})
+	if progress := f.pay(1, l, evidence.Unproved{Known: all}); progress.Released != (Released{1, mebibyte * 3 / 4, mebibyte * 3 / 2}) {
 		t.Errorf("the release comes to %+v", progress)
 	}
-	order.ID, f.NowMs = 2, f.NowMs+ReleaseValidMs+1
-	if progress, err := PayRelease.Call(f.Twins, group, &order); err == nil {
-		t.Errorf("a day later it comes to %+v", progress)
+	if account := call(f, GetMember, 1); account.Banned || account.JudgedHeld() != mebibyte {
+		t.Errorf("the member that was not shown has %+v", account)
+	}
+	order := ReleaseOrder{ID: 2, CheckedPage: checked(l, call(f, ReadRelease, 2).Shown, evidence.Unproved{}), Actor: "staff:ada"}
+	f.NowMs += ReleaseValidMs + 1
+	if _, err := PayRelease.Call(f.Twins, group, &order); err == nil {
+		t.Error("a day later it still pays")
+	}
+	if _, err := ReadRelease.Call(f.Twins, group, &order.ID); err == nil {
+		t.Error("a day later the preview is still kept")
+	}
+}
+
+func TestAReleasePaysNoDearerBytesInPlaceOfThoseThatWereShown(t *testing.T) {
+	f := start(t)
+	f.claim(1, 1000*mebibyte, 1000*mebibyte)
+	f.holdFor(model.InfoHash{1}, mebibyte, evidence.HoldGap)
+	l := f.everything()
+	page := checked(l, call(f, ListReleasable, ReleasableRequest{Selection: l}).Items, evidence.Unproved{})
+	page.Items[0].Worth /= 2
+	if got := call(f, QuoteRelease, page); len(got) != 1 || got[0].Bytes != mebibyte/2 || got[0].Worth != page.Items[0].Worth {
+		t.Errorf("%+v is quoted as %+v", page.Items, got)
+	}
+}
+
+func TestAReleaseLeavesOnlyTheBytesThatCanRestOnUnprovedDownloads(t *testing.T) {
+	all := []model.Period{{ToMs: math.MaxInt64}}
+	for name, c := range map[string]struct {
+		swarm evidence.Unproved
+		paid  int64
+	}{
+		"the swarm has forgotten":  {evidence.Unproved{}, 0},
+		"all have been proved":     {evidence.Unproved{Known: all}, 12 * mebibyte},
+		"some are unproved":        {evidence.Unproved{Bytes: 3 * mebibyte, Known: all}, 9 * mebibyte},
+		"the member's own is, too": {evidence.Unproved{Bytes: math.MaxInt64, Known: all}, 0},
+	} {
+		f := startWithTransfers(t)
+		f.claim(1, 1000*mebibyte, 1000*mebibyte)
+		f.holdFor(model.InfoHash{1}, 8*mebibyte, evidence.HoldUnproved)
+		f.holdFor(model.InfoHash{1}, 4*mebibyte, evidence.HoldGap)
+		f.holdFor(model.InfoHash{2}, mebibyte, evidence.HoldUncharged)
+		f.holdFor(model.InfoHash{2}, mebibyte, evidence.HoldWaiting)
+		// A second release finds nothing more.
+		for id, want := range []int64{c.paid, 0} {
+			l := f.everything()
+			out := f.preview(ReleaseID(id), l, c.swarm)
+			if got := f.pay(ReleaseID(id), l, c.swarm); got.Bytes != want || got.Awarded != 2*want || out.FreeDownloads != 14*mebibyte-c.paid {
+				t.Errorf("%s: release %d comes to %+v, and leaves %+v", name, id, got, out)
+			}
+		}
+		f.wantReplay()
+	}
+}
+
+func TestPreviewsMakeRoomForLaterOnesUnlessTheirReleaseHasBegun(t *testing.T) {
+	var kept releaseTable
+	third := [][]byte{make([]byte, PreviewBytesMax/3)}
+	for id, begun := range []int{1, 0, 0} {
+		kept = append(kept, keptPreview{id: ReleaseID(id), pages: third, ReleaseProgress: ReleaseProgress{Next: begun, Pages: begun + 1}})
+	}
+	if kept.makeRoom(3, PreviewBytesMax*3/4) || len(kept) != 3 {
+		t.Errorf("a preview that cannot fit leaves %d", len(kept))
+	}
+	if !kept.makeRoom(3, 100) || len(kept) != 2 || kept.find(1) != nil {
+		t.Errorf("one that can leaves %d", len(kept))
+	}
+	kept[1].Pages++
+	if _, err := kept.whole(2); err == nil {
+		t.Error("a preview that lacks a page can be released")
 	}
 }
 

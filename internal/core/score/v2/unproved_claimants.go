@@ -1,7 +1,7 @@
 package v2
 
 import (
-	"slices"
+	"math"
 
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -9,40 +9,55 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/lots"
 )
 
-// unprovedOneIn is chosen: a claim rests on unproved downloads that could pay this part of what it has held.
-const unprovedOneIn = 10
-
-// UnprovedClaimants lists, in rising order, the members whose held bytes in a swarm rest on a free download that is not
-// proved, their own or another's. It knows of those that were reported after the verdict too. It changes no verdict.
-func UnprovedClaimants(scorerState []byte) (members []model.MemberID, _ error) {
+// UnprovedClaimants says, for each member of a swarm with held bytes, how many of them can rest on free downloads that are
+// not proved. It knows of downloads and proofs that came after the verdict too. It changes no verdict.
+//
+// Nothing shows who sent an unproved download, so each claim of its period may rest on all of it. A member whose own
+// download is unproved may have had no data, so none of its claims is clear. See journal/releases-in-bulk.md.
+func UnprovedClaimants(scorerState []byte) (map[model.MemberID]evidence.Unproved, error) {
 	if len(scorerState) == 0 || isOfVersion1(scorerState) {
 		return nil, nil
 	}
 	s, err := decodeState(&evidence.Inputs{ScorerState: scorerState})
-	if err != nil || !slices.ContainsFunc(s.freeCopies, func(f freeCopy) bool { return f.unproved() > 0 }) {
+	if err != nil {
 		return nil, err
 	}
-	unproved := func(member model.MemberID) int64 {
-		if f := bymember.Find(s.freeCopies, member); f != nil {
-			return f.unproved()
-		}
-		return 0
+	claimants := map[model.MemberID]evidence.Unproved{}
+	loose, _ := s.unprovedIn(s.stock.fresh) // what any period may yet be given
+	for i := range s.history {
+		spare, _ := s.unprovedIn(s.history[i].Spares)
+		loose = model.Add(loose, spare)
 	}
-	sum := func(list []lots.Lot) (bytes int64) {
-		for _, lot := range list {
-			bytes = model.Add(bytes, min(lot.Free, unproved(lot.Member)))
-		}
-		return bytes
-	}
-	fresh := sum(s.stock.fresh)
 	for _, p := range append(s.closed, s.open) {
-		free := model.Add(fresh, sum(p.lots))
+		own, followed := s.unprovedIn(p.lots)
 		for i := range p.accounts {
 			a := &p.accounts[i]
-			if held := a.claimed - a.paid; held > 0 && (unproved(a.Member) > 0 || free > held/unprovedOneIn) {
-				members = append(members, a.Member)
+			if a.paid >= a.claimed {
+				continue
 			}
+			u := claimants[a.Member]
+			if u.Bytes = model.Add(u.Bytes, min(a.claimed-a.paid, model.Add(own, loose))); followed {
+				u.Known = append(u.Known, p.Period)
+			}
+			if f := bymember.Find(s.freeCopies, a.Member); f != nil && f.unproved() > 0 {
+				u.Bytes = math.MaxInt64
+			}
+			claimants[a.Member] = u
 		}
 	}
-	return bymember.Sorted(members), nil
+	return claimants, nil
+}
+
+// unprovedIn sums the free bytes of some lots that no proof covers. followed is false if there are others of which
+// nothing is known, since they were entered before level 6 or while no witness could ask.
+func (s *state) unprovedIn(list []lots.Lot) (bytes int64, followed bool) {
+	followed = true
+	for _, lot := range list {
+		if f := bymember.Find(s.freeCopies, lot.Member); f != nil {
+			bytes = model.Add(bytes, min(lot.Free, f.unproved()))
+		} else if lot.Free > 0 {
+			followed = false
+		}
+	}
+	return bytes, followed
 }
