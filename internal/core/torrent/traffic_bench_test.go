@@ -1,6 +1,7 @@
 package torrent_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"testing"
@@ -27,6 +28,7 @@ type echoer struct {
 	torrent              int32
 	uploaded, downloaded int64
 	echo                 model.Receipt
+	stopped              bool
 }
 
 // replicas applies one log to a leader and a follower, in entries as a node does.
@@ -37,16 +39,19 @@ type replicas struct {
 	random           *rand.Rand
 	commands         [fsm.PreviewMax][]byte
 	replies          [fsm.PreviewMax][]byte
-	announces        int64
-	led, followed    time.Duration
+	announces, long  int64
+	// pauseOneIn, unless it is zero, makes one in so many announces a stopped. Its client resumes at its next turn.
+	pauseOneIn    int
+	led, followed time.Duration
 }
 
 func newReplicas(tb testing.TB, shape traffic) *replicas {
 	x := &replicas{traffic: shape, leader: newRig(tb, shape.roundMs), follower: newRig(tb, shape.roundMs), random: rand.New(rand.NewPCG(1, 5))}
 	x.echoers = make([]echoer, shape.peers)
-	zipf := rand.NewZipf(x.random, 1.01, 100, uint64(shape.torrents-1))
+	const flatness = 0.15 // as in the load generator, so that half of the peers are in swarms that are too large to pack
+	low, high := math.Pow(0.5, flatness), math.Pow(float64(shape.torrents)+0.5, flatness)
 	for i := range x.echoers {
-		x.echoers[i].torrent = int32(zipf.Uint64())
+		x.echoers[i].torrent = int32(math.Pow(low+x.random.Float64()*(high-low), 1/flatness) - 0.5)
 	}
 	return x
 }
@@ -61,8 +66,12 @@ func (x *replicas) announceOf(peer int) *model.Announce {
 	a.Authorization = model.Authorization{Passkey: 2 + model.PasskeyHash(peer%60_000), SiteID: 1 + uint64(e.torrent), Private: true}
 	a.UserAgent.Set([]byte("qBittorrent/4.5.2"))
 	leeches := peer%10 == 0 && x.busyPercent > 0 || x.torrents == 1
-	if !e.echo.Empty() {
-		a.Event = model.EventNone
+	if e.stopped {
+		e.uploaded, e.downloaded, e.stopped = 0, 0, false
+	} else if !e.echo.Empty() {
+		if a.Event = model.EventNone; x.pauseOneIn > 0 && x.random.IntN(x.pauseOneIn) == 0 {
+			a.Event, e.stopped = model.EventStopped, true
+		}
 		if leeches {
 			e.downloaded += 1 + x.random.Int64N(16<<20)
 		}
@@ -110,6 +119,8 @@ func (x *replicas) apply(shard *torrent.Shard, at fsm.Stamp, leads bool) time.Du
 	for i, command := range x.commands {
 		if reply := shard.Apply(at, command, leads); leads {
 			x.replies[i] = append(x.replies[i][:0], reply...)
+		} else if !shard.TookShortPath() {
+			x.long++
 		}
 	}
 	return time.Since(start)
@@ -133,14 +144,30 @@ func BenchmarkTraffic(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			x := newReplicas(b, shape)
 			x.rounds(3)
-			x.led, x.followed = 0, 0
-			for b.Loop() {
-				x.entry()
-			}
-			announces := float64(b.N * len(x.commands))
-			b.ReportMetric(float64(x.led)/announces, "leader-ns")
-			b.ReportMetric(float64(x.followed)/announces, "follower-ns")
-			b.ReportMetric(float64(x.led+2*x.followed)/announces, "ns/op")
+			x.measure(b)
 		})
 	}
+}
+
+// BenchmarkAgedTraffic is the same for a shard that no cache holds, and of whose clients a quarter have paused once.
+func BenchmarkAgedTraffic(b *testing.B) {
+	x := newReplicas(b, traffic{"aged", "-qB4520-", 400_000, 30_000, 10, 25_000})
+	x.rounds(2)
+	x.pauseOneIn = 4
+	x.rounds(1)
+	x.pauseOneIn = 50
+	x.rounds(1)
+	x.measure(b)
+}
+
+func (x *replicas) measure(b *testing.B) {
+	x.led, x.followed, x.long = 0, 0, 0
+	for b.Loop() {
+		x.entry()
+	}
+	announces := float64(b.N * len(x.commands))
+	b.ReportMetric(100*float64(x.long)/announces, "long-%")
+	b.ReportMetric(float64(x.led)/announces, "leader-ns")
+	b.ReportMetric(float64(x.followed)/announces, "follower-ns")
+	b.ReportMetric(float64(x.led+2*x.followed)/announces, "ns/op")
 }
