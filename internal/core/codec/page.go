@@ -125,3 +125,24 @@ func (p *Page) PutUsual(m *Masks, at, amounts uint) (next uint) {
 	m.left -= amounts
 	return at
 }
+
+// Decoder returns a Coder that goes on reading at a position, which must not be past the encoding's end. It is for a rare part of the value.
+func (p *Page) Decoder(m *Masks, at, end uint) Coder {
+	return Coder{buf: p[:end], read: int(at), decoding: true, sparse: true, maskAt: int32(m.at), maskLeft: uint8(m.left)}
+}
+
+// Encoder is the same for writing. The part must fit in p.
+func (p *Page) Encoder(m *Masks, at uint) Coder {
+	return Coder{buf: p[:at], sparse: true, maskAt: int32(m.at), maskLeft: uint8(m.left)}
+}
+
+// After returns the position that such a Coder has reached, and brings m up to it. After an error that is past every encoding.
+func (m *Masks) After(c *Coder) (next uint) {
+	switch m.at, m.left = uint(c.maskAt), uint(c.maskLeft); {
+	case c.err != nil:
+		return PageBytes + 1
+	case c.decoding:
+		return uint(c.read)
+	}
+	return uint(len(c.buf))
+}

@@ -243,7 +243,7 @@ func TestAKnownPeersAnnounceAllocatesNothing(t *testing.T) {
 			}
 			commands = commands[4:]
 		})
-		if usual := shape.client != "-UT3550-"; allocations > 0 || usual && short != shape.peers {
+		if allocations > 0 || short != shape.peers {
 			t.Errorf("%s: four announces allocate %v times, and %d of %d take the short path", shape.name, allocations, short, shape.peers)
 		}
 	}

@@ -18,6 +18,8 @@ func BenchmarkAnnounce(b *testing.B) {
 		{name: "idle chain", prefix: "-qB4520-", short: true},
 		{name: "busy chain", prefix: "-qB4520-", rise: 50 << 20, short: true},
 		{name: "idle Transmission's chain", prefix: "-TR4060-", short: true},
+		{name: "resumed chain", prefix: "-qB4520-", rise: 50 << 20, paused: true, short: true},
+		{name: "idle unmeasured chain", prefix: unmeasured, short: true},
 		{name: "idle", prefix: "-qB4520-"},
 		{name: "busy", prefix: "-qB4520-", rise: 50 << 20},
 		{name: "resumed", prefix: "-qB4520-", rise: 50 << 20, paused: true},
@@ -44,7 +46,7 @@ func BenchmarkAnnounce(b *testing.B) {
 			r, chain := new(proof.Record), new(proof.Chain)
 			b.ReportAllocs()
 			for b.Loop() {
-				if c.short && chain.Admits(stored, &a, at.NowMs) {
+				if c.short && chain.Admits(stored, &a, at.NowMs, at.Policy) {
 					next = chain.Append(next[:0])
 					chain.IssueReceipt(new(model.Receipt))
 					continue

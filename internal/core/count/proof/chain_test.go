@@ -37,7 +37,7 @@ func observeStored(stored []byte, a *model.Announce, at proof.Arrival) (next []b
 
 // checkChain reports whether the chain admits a, and fails if it then differs from the long way.
 func checkChain(t *testing.T, chain *proof.Chain, stored []byte, a *model.Announce, at proof.Arrival) (admitted bool) {
-	if !chain.Admits(stored, a, at.NowMs) {
+	if !chain.Admits(stored, a, at.NowMs, at.Policy) {
 		return false
 	}
 	want, before, after, out, err := observeStored(stored, a, at)
@@ -117,7 +117,7 @@ func TestAChainEqualsItsRecord(t *testing.T) {
 	var calm, calmAdmitted, upsetAdmitted, damagedAdmitted int
 	for seed := range *chainSeeds {
 		random := rand.New(rand.NewPCG(seed, 7))
-		a := announceOf([]string{"-qB4520-", "-lt0D80-", "A2-1-36-", "-TR3000-", "-TR4060-"}[random.IntN(5)], model.EventStarted, 0)
+		a := announceOf([]string{"-qB4520-", "-lt0D80-", "A2-1-36-", "-TR3000-", "-TR4060-", unmeasured}[random.IntN(6)], model.EventStarted, 0)
 		a.Left = random.Int64N(1<<34) * random.Int64N(2)
 		gapMs, busyOneIn := []int64{2, 20_000, 100_000, intervalMs}[random.IntN(4)], 1+random.IntN(4)
 		upsetOneIn := []int{0, 40, 8}[seed%3]
@@ -135,7 +135,7 @@ func TestAChainEqualsItsRecord(t *testing.T) {
 			admitted := bitOf(checkChain(t, chain, stored, &a, at))
 			if upsetOneIn > 0 {
 				upsetAdmitted += admitted
-			} else if step >= 2 {
+			} else if step >= 2 && (step >= 3 || proof.IsMeasured(&a.PeerID)) {
 				calm, calmAdmitted = calm+1, calmAdmitted+admitted
 			}
 			damagedAdmitted += bitOf(checkChain(t, chain, flipped(stored, random), &a, at))
@@ -150,6 +150,54 @@ func TestAChainEqualsItsRecord(t *testing.T) {
 	}
 	if calmAdmitted != calm || upsetAdmitted < 10_000 || damagedAdmitted < 1000 {
 		t.Errorf("the chain took %d of %d usual announces, %d of upset clients and %d with damaged records", calmAdmitted, calm, upsetAdmitted, damagedAdmitted)
+	}
+}
+
+// A client is paused now and then, and most of its resumes are heard. Some draw a new key for each run.
+func TestAChainEqualsTheRecordOfAResumedClient(t *testing.T) {
+	chain, policies := new(proof.Chain), []model.Policy{policy, policy, model.FifthLevelPolicy(intervalMs, intervalMs), model.FourthLevelPolicy(15_000, 15_000)}
+	var calm, calmAdmitted, resumedAdmitted, damagedAdmitted int
+	for seed := range *chainSeeds {
+		random := rand.New(rand.NewPCG(seed, 8))
+		a := announceOf([]string{"-qB4520-", "-qB4520-", "-lt0D80-", "A2-1-36-", "-TR4060-", unmeasured}[random.IntN(6)], model.EventStarted, 0)
+		a.Left = random.Int64N(1<<34) * random.Int64N(2)
+		gapMs, busyOneIn, pauseOneIn := []int64{2, 20_000, 100_000, intervalMs}[random.IntN(4)], 1+random.IntN(4), 3+random.IntN(20)
+		at := proof.Arrival{NowMs: epochMs, Policy: &policies[random.IntN(len(policies))]}
+		isCalm := seed%2 == 0
+		var stored []byte
+		var sent []model.Announce
+		pauses := 0
+		for range 60 {
+			own := a
+			if sent = append(sent, a); !isCalm && random.IntN(16) == 0 {
+				upset(&a, sent, random)
+			}
+			admitted := bitOf(checkChain(t, chain, stored, &a, at))
+			if resumedAdmitted += admitted * min(pauses, 1); isCalm && pauses > 0 && a.Event == model.EventNone && proof.IsLibtorrent(&a.PeerID) && at.Policy == &policies[0] {
+				calm, calmAdmitted = calm+1, calmAdmitted+admitted
+			}
+			damagedAdmitted += bitOf(checkChain(t, chain, flipped(stored, random), &a, at))
+			if arrives := isCalm || random.IntN(16) > 0; arrives {
+				var out proof.Outcome
+				stored, _, _, out, _ = observeStored(stored, &a, at)
+				own.Echo = out.Receipt
+			}
+			if a, at.NowMs = own, at.NowMs+random.Int64N(gapMs); a.Event == model.EventStopped {
+				a.Event, a.Uploaded, a.Downloaded, pauses = model.EventStarted, 0, 0, pauses+1
+				a.Key += uint64(bitOf(!isCalm && random.IntN(2) == 0))
+				continue
+			}
+			if a.Event = model.EventNone; random.IntN(pauseOneIn) == 0 {
+				a.Event = model.EventStopped
+			}
+			if random.IntN(busyOneIn) == 0 {
+				fetched := min(a.Left, random.Int64N(1<<random.IntN(30)))
+				a.Uploaded, a.Downloaded, a.Left = a.Uploaded+random.Int64N(1<<random.IntN(36)), a.Downloaded+fetched, a.Left-fetched
+			}
+		}
+	}
+	if t.Logf("the chain took %d of %d usual announces after a pause, %d of any client and %d with damaged records", calmAdmitted, calm, resumedAdmitted, damagedAdmitted); calmAdmitted < calm*3/4 || resumedAdmitted < 10_000 || damagedAdmitted < 1000 {
+		t.Error("that is too few")
 	}
 }
 

@@ -159,7 +159,7 @@ func (l *Reading) code(c *codec.Coder, origin Pair, paid *Pair, currentMs, echoe
 
 // ReadLatest returns the Latest of the record that c is at, and reads no further.
 func ReadLatest(c *codec.Coder) (l Reading) {
-	const flagLifted, flagStopped = 1 << 0, 1 << 2
+	const flagLifted, flagHasStopped = 1 << 0, 1 << 2
 	var flags uint16
 	codeName(c, new(uint32))
 	if codec.Uint(c, &flags); flags&flagBegun != 0 {
@@ -169,7 +169,7 @@ func ReadLatest(c *codec.Coder) (l Reading) {
 	}
 	codec.Uint(c, new(uint16))
 	var origin Pair
-	if l.Stopped = flags&flagStopped != 0; flags&flagLifted != 0 {
+	if l.Stopped = flags&flagHasStopped != 0; flags&flagLifted != 0 {
 		origin = lift
 	}
 	l.code(c, origin, new(Pair), new(int64), new(int64), new(int64))

@@ -35,6 +35,9 @@ func habitOf(id *model.PeerID) (h habit, waitsMs int64) {
 	return unmeasured, patienceMs
 }
 
+// forgetsIDs reports whether id is aria2's.
+func forgetsIDs(id *model.PeerID) bool { return string(id[:3]) == "A2-" }
+
 // Identity names a record within one member's torrent. One of its fields is zero.
 type Identity struct {
 	PeerID model.PeerID
@@ -101,7 +104,7 @@ func (r *Record) readRequest(a *model.Announce, at *Arrival, q *request) {
 	q.atMs, q.counter, q.left = r.stampMs, Pair{a.Uploaded, a.Downloaded}, a.Left
 	q.endpoint, q.url, q.stopped = hashEndpoint(a.Addr), hashURL(a.URL), a.Event == model.EventStopped
 	q.total = q.counter
-	q.forgets = string(a.PeerID[:3]) == "A2-"
+	q.forgets = forgetsIDs(&a.PeerID)
 	q.forgot = q.forgets && a.Echo.Empty() && a.TrackerID.Chain == 0
 	if q.forgot && r.echoes {
 		q.settledMs = q.atMs // it gives up a request before it sends the next

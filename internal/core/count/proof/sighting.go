@@ -58,12 +58,17 @@ func (r *Record) sumOfRuns(v sighting, sure, prompt *fact) (now, then Pair, help
 	if v.request == nil {
 		return now, then, false
 	}
-	r.runs.take(v)
-	later := r.runs
+	return r.runs.sum(v, v.habit == plain || sure.resets, v.habit == plain || prompt.resets)
+}
+
+// sum is sumOfRuns for a client that is known to reset, or will be if the ticket comes back, or neither.
+func (s *runs) sum(v sighting, resets, willReset bool) (now, then Pair, helps bool) {
+	s.take(v)
+	later := *s
 	v.readAfterMs, v.answered = max(v.readAfterMs, v.settledMs), true
 	later.take(v)
-	helps = later.resumed() != r.runs.resumed() || v.stopped && later.total(true) != r.runs.total(true)
-	return r.runs.total(v.habit == plain || sure.resets), later.total(v.habit == plain || prompt.resets), helps
+	helps = later.resumed() != s.resumed() || v.stopped && later.total(true) != s.total(true)
+	return s.total(resets), later.total(willReset), helps
 }
 
 // withheld returns the download that will count if the client shows a reset.

@@ -44,7 +44,7 @@ func (s *Teller) TakeUsual(u *Usual, stored []byte, heardAtMs, currentAtMs int64
 		counterAt += max(0, n)
 	}
 	c, mayFinish := &u.chain, a.Left == 0 && bits&(accountLacks|accountFetched) != 0
-	if mayFinish || a.Corrupt > corrupt || !c.Admits(stored[counterAt:], a, s.Clock.NowMs) || c.ReadAfterMs < heardAtMs {
+	if mayFinish || a.Corrupt > corrupt || !c.Admits(stored[counterAt:], a, s.Clock.NowMs, &s.Policy) || c.ReadAfterMs < heardAtMs {
 		return false
 	}
 	rise := c.Rise()
