@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // pageClaims is chosen, so that a page is copied in well under a millisecond.
@@ -17,12 +18,17 @@ const pageClaims = 2048
 type claimList struct {
 	first claimPage
 	// rest is nil for all but crowded torrents. Each of its pages but the last is full.
-	rest []claimPage
+	rest []laterPage
 }
 
 type claimPage struct {
 	claims []evidence.Claim
 	shared bool
+}
+
+type laterPage struct {
+	claimPage
+	bounds claimBounds
 }
 
 func (l *claimList) len() int {
@@ -37,7 +43,7 @@ func (l *claimList) locate(i int) (*claimPage, int) {
 		return &l.first, i
 	}
 	i -= len(l.first.claims)
-	return &l.rest[i/pageClaims], i % pageClaims
+	return &l.rest[i/pageClaims].claimPage, i % pageClaims
 }
 
 // at returns a claim to be read.
@@ -46,18 +52,26 @@ func (l *claimList) at(i int) *evidence.Claim {
 	return &page.claims[i]
 }
 
-// edit returns a claim to be changed.
-func (l *claimList) edit(i int) *evidence.Claim {
-	page, i := l.locate(i)
+// merge adds a later claim to one.
+func (l *claimList) merge(position int, claim *evidence.Claim) {
+	page, i := l.locate(position)
 	if page.shared {
 		page.claims, page.shared = slices.Clone(page.claims), false
 	}
-	return &page.claims[i]
+	last := &page.claims[i]
+	last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
+	last.AfterReset = last.AfterReset || claim.AfterReset
+	last.Uploaded = model.Add(last.Uploaded, claim.Uploaded)
+	last.Downloaded = model.Add(last.Downloaded, claim.Downloaded)
+	last.Corrupt = model.Add(last.Corrupt, claim.Corrupt)
+	if page != &l.first {
+		l.rest[(position-len(l.first.claims))/pageClaims].bounds.take(last)
+	}
 }
 
 func (l *claimList) all() iter.Seq[*evidence.Claim] {
 	return func(yield func(*evidence.Claim) bool) {
-		for n, page := 0, l.first; ; n, page = n+1, l.rest[n] {
+		for n, page := 0, l.first; ; n, page = n+1, l.rest[n].claimPage {
 			for i := range page.claims {
 				if !yield(&page.claims[i]) {
 					return
@@ -74,25 +88,27 @@ func (l *claimList) all() iter.Seq[*evidence.Claim] {
 func (l *claimList) add(claim *evidence.Claim) {
 	page := &l.first
 	if n := len(l.rest); n > 0 {
-		page = &l.rest[n-1]
+		page = &l.rest[n-1].claimPage
 	}
 	if len(page.claims) == pageClaims {
-		l.rest = append(l.rest, claimPage{claims: make([]evidence.Claim, 0, pageClaims)})
-		page = &l.rest[len(l.rest)-1]
+		l.rest = append(l.rest, laterPage{claimPage{claims: make([]evidence.Claim, 0, pageClaims)}, noClaims})
+		page = &l.rest[len(l.rest)-1].claimPage
 	}
-	page.claims = append(page.claims, *claim)
+	if page.claims = append(page.claims, *claim); page != &l.first {
+		l.rest[len(l.rest)-1].bounds.take(claim)
+	}
 }
 
 // drop removes the first n claims. The rest move up in their page, unless a view has it or it is mostly empty.
 func (l *claimList) drop(n int) {
 	for n >= len(l.first.claims) && len(l.rest) > 0 {
-		n, l.first, l.rest = n-len(l.first.claims), l.rest[0], l.rest[1:]
+		n, l.first, l.rest = n-len(l.first.claims), l.rest[0].claimPage, l.rest[1:]
 	}
 	page, left := l.first.claims[:0], l.first.claims[n:]
 	if room := min(len(l.first.claims), 2*len(left)); l.first.shared || cap(page) > 2*room {
 		page = slices.Grow([]evidence.Claim(nil), room)
 	}
-	l.first, l.rest = claimPage{claims: append(page, left...)}, append([]claimPage(nil), l.rest...)
+	l.first, l.rest = claimPage{claims: append(page, left...)}, append([]laterPage(nil), l.rest...)
 }
 
 // view returns the claims as they are now, for any goroutine.
@@ -123,8 +139,9 @@ func (l *claimList) Code(c *codec.Coder) {
 		n := codec.Len(c, 0)
 		*l = claimList{first: claimPage{claims: slices.Grow(l.first.claims[:0], min(n, pageClaims))}}
 		for i := 0; i < n && c.Err() == nil; i++ {
-			l.add(&evidence.Claim{})
-			l.at(i).Code(c)
+			var claim evidence.Claim
+			claim.Code(c)
+			l.add(&claim)
 		}
 	case len(l.rest) == 0:
 		codec.Bulk(c, &l.first.claims)

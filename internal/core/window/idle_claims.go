@@ -16,17 +16,22 @@ func (b *Buffer) membersIdleInGaps(window model.Period, policy *model.Policy) (m
 		return nil
 	}
 	var few [gapsUsualMax]model.Period
-	gaps := b.appendAllGaps(few[:0], policy)
+	// An open session always has a gap since its last report, which is seldom as early as a due window.
+	gaps := slices.DeleteFunc(b.appendAllGaps(few[:0], policy), func(gap model.Period) bool { return gap.FromMs >= window.ToMs })
 	if len(gaps) == 0 {
 		return nil
 	}
-	for claim := range b.claims.all() {
-		if claim.ToMs > window.ToMs {
-			break
+	inAGap := func(idle model.Period) bool {
+		return idle.FromMs < idle.ToMs && slices.ContainsFunc(gaps, func(gap model.Period) bool { return gap.OverlapMs(idle) > 0 })
+	}
+	for claims, bounds := range b.claims.through(window.ToMs) {
+		if !inAGap(bounds.idle) {
+			continue
 		}
-		idle := model.Period{FromMs: claim.FromMs - int64(claim.IdleMs), ToMs: claim.FromMs}
-		if claim.IdleMs > 0 && slices.ContainsFunc(gaps, func(gap model.Period) bool { return gap.OverlapMs(idle) > 0 }) {
-			members = append(members, claim.Member)
+		for i := range claims {
+			if inAGap(idleTimeOf(&claims[i])) {
+				members = append(members, claims[i].Member)
+			}
 		}
 	}
 	slices.Sort(members)

@@ -34,13 +34,8 @@ func (b *Buffer) missing(window model.Period, policy *model.Policy) iter.Seq2[*s
 // claimedSinceMs returns the earliest time at which a window's claimed upload may have moved.
 func (q *windowQueue) claimedSinceMs(window model.Period) int64 {
 	sinceMs := window.FromMs
-	for claim := range q.claims.all() {
-		if claim.ToMs > window.ToMs {
-			break
-		}
-		if claim.Uploaded > 0 {
-			sinceMs = min(sinceMs, claim.FromMs)
-		}
+	for _, bounds := range q.claims.through(window.ToMs) {
+		sinceMs = min(sinceMs, bounds.uploadFromMs)
 	}
 	return sinceMs
 }

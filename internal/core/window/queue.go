@@ -56,12 +56,7 @@ func (q *windowQueue) Claim(id ClaimID) (claim evidence.Claim, found bool) {
 func (q *windowQueue) AddClaim(claim *evidence.Claim, previous ClaimID, policy *model.Policy) ClaimID {
 	if i, found := q.unsealed(previous); found {
 		if mergeable(q.claims.at(i), claim, q.claims.len() >= floodClaims, policy) {
-			last := q.claims.edit(i)
-			last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
-			last.AfterReset = last.AfterReset || claim.AfterReset
-			last.Uploaded = model.Add(last.Uploaded, claim.Uploaded)
-			last.Downloaded = model.Add(last.Downloaded, claim.Downloaded)
-			last.Corrupt = model.Add(last.Corrupt, claim.Corrupt)
+			q.claims.merge(i, claim)
 			return previous
 		}
 	}

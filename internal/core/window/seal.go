@@ -42,11 +42,8 @@ func (b *Buffer) Draft(window model.Period, clock *Clock, policy *model.Policy) 
 // Peek is Draft into the memory of an earlier Peek. The result lasts only until the buffer changes, and can be given to Seal.
 func (b *Buffer) Peek(d *Draft, window model.Period, clock *Clock, policy *model.Policy) {
 	own, sinceMs := 0, window.FromMs
-	for claim := range b.claims.all() {
-		if claim.ToMs > window.ToMs {
-			break
-		}
-		own, sinceMs = own+1, min(sinceMs, claim.FromMs)
+	for claims, bounds := range b.claims.through(window.ToMs) {
+		own, sinceMs = own+len(claims), min(sinceMs, bounds.fromMs)
 	}
 	trials, laterTrials := b.splitTrials(window)
 	*d = Draft{SinceMs: sinceMs, claims: b.claims, ownClaims: own, observations: b.observations, laterTrials: laterTrials, coder: d.coder, Inputs: evidence.Inputs{
