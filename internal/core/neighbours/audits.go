@@ -18,7 +18,7 @@ func (g *Graph) worthAuditing(n *node) bool {
 // witnesses are about and it still awaits one. Those who cannot be dialled meet a witness
 // only through a reply.
 func (g *Graph) Busy(member model.MemberID, nowMs int64, witnesses bool) bool {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	if !known {
 		return false
 	}
@@ -28,7 +28,7 @@ func (g *Graph) Busy(member model.MemberID, nowMs int64, witnesses bool) bool {
 
 // NoteAudit records that a member has had its probe or its closed audit assigned.
 func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
-	if self, known := g.byMember[member]; known {
+	if self, known := g.Number(member); known {
 		n := &g.nodes[self]
 		n.probed, n.tried = n.probed || kind == model.AuditProbe, n.tried || kind == model.AuditTrial
 	}
@@ -38,7 +38,7 @@ func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
 // often has no connection to spare when it is shown the witness.
 func (g *Graph) RepeatProbes(members []model.MemberID) {
 	for _, member := range members {
-		if self, known := g.byMember[member]; known && g.nodes[self].missedProbes < model.ProbesMax-1 {
+		if self, known := g.Number(member); known && g.nodes[self].missedProbes < model.ProbesMax-1 {
 			g.nodes[self].missedProbes++
 			g.nodes[self].probed = false
 		}
@@ -48,7 +48,7 @@ func (g *Graph) RepeatProbes(members []model.MemberID) {
 // DoubtProbe has a member await another probe if its line, by this one, cannot have carried
 // its claim in all the time before the calm. Otherwise one machine's word would hold its bytes.
 func (g *Graph) DoubtProbe(member model.MemberID, bytes, ms int64) {
-	if self, known := g.byMember[member]; known && model.Scale(bytes, g.traffic.quietMs, max(1, ms)) < g.nodes[self].uploaded {
+	if self, known := g.Number(member); known && model.Scale(bytes, g.traffic.quietMs, max(1, ms)) < g.nodes[self].uploaded {
 		g.nodes[self].doubted = true
 		g.RepeatProbes([]model.MemberID{member})
 	}
@@ -60,7 +60,7 @@ const secondOpinionCopies = 8
 // DoubtLargeClaim has the member of one await another probe, whatever the last one showed. A machine that
 // vouches for cheats has its probes dropped, which would otherwise leave their claims unchecked.
 func (g *Graph) DoubtLargeClaim(member model.MemberID) {
-	if self, known := g.byMember[member]; known && g.nodes[self].probed && g.nodes[self].uploaded/secondOpinionCopies >= g.size {
+	if self, known := g.Number(member); known && g.nodes[self].probed && g.nodes[self].uploaded/secondOpinionCopies >= g.size {
 		g.nodes[self].doubted = true
 		g.RepeatProbes([]model.MemberID{member})
 	}

@@ -24,6 +24,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/slots"
 )
 
 const (
@@ -55,7 +56,7 @@ type Graph struct {
 	delivered bool
 
 	// The rest follows from the above, and is no part of a snapshot.
-	byMember map[model.MemberID]uint32
+	byMember slots.Table // of positions in record.Members
 	// links is a ring of each node's latest neighbours. It is in pages, since growing a
 	// storm's in one array would hold up its shard. They are slices, since checking an array's
 	// pointer for nil would read the page's first byte, which is one more cache miss.
@@ -142,10 +143,9 @@ func (g *Graph) Code(c *codec.Coder) {
 		c.Fail("a storm's neighbours are inconsistent")
 		return
 	}
-	g.byMember = make(map[model.MemberID]uint32, len(g.nodes))
-	for i, member := range g.record.Members {
-		g.byMember[member] = uint32(i)
-		g.addRing(uint32(i))
+	g.reindex()
+	for i := range uint32(len(g.nodes)) {
+		g.addRing(i)
 	}
 	g.seats = make([]seat, len(g.nodes))
 	g.reseatAll()
@@ -178,10 +178,10 @@ func (g *Graph) wants(a *Announce) int64 {
 
 // New starts a graph among the members that are there, oldest first. The torrent's size must be positive.
 func New(founders []Announce, size, intervalMs, nowMs int64, seed uint64) *Graph {
-	g := &Graph{size: size, intervalMs: intervalMs, byMember: map[model.MemberID]uint32{}}
+	g := &Graph{size: size, intervalMs: intervalMs}
 	g.record.StartMs = nowMs
 	for i := range founders {
-		if _, known := g.byMember[founders[i].Member]; !known {
+		if _, known := g.Number(founders[i].Member); !known {
 			g.add(&founders[i], 0)
 		}
 	}
@@ -197,7 +197,7 @@ func New(founders []Announce, size, intervalMs, nowMs int64, seed uint64) *Graph
 func (g *Graph) Hear(a *Announce, nowMs int64, seed uint64) {
 	atMs := g.sinceStart(nowMs)
 	g.advance(atMs)
-	self, known := g.byMember[a.Member]
+	self, known := g.Number(a.Member)
 	switch {
 	case known:
 		g.update(self, a, atMs)
@@ -233,7 +233,11 @@ func (g *Graph) sinceStart(nowMs int64) uint32 {
 
 func (g *Graph) add(a *Announce, atMs uint32) uint32 {
 	self, left := uint32(len(g.nodes)), g.wants(a)
-	g.byMember[a.Member], g.record.Members = self, append(g.record.Members, a.Member)
+	if g.record.Members = append(g.record.Members, a.Member); int(self) < g.byMember.Cap() {
+		g.byMember.Add(model.Mix(uint64(a.Member)), int(self))
+	} else {
+		g.reindex()
+	}
 	g.nodes = append(g.nodes, node{left: left, lacks: min(a.Left, g.size), heardMs: atMs, checkedLeft: left, checkedMs: atMs})
 	if a.Downloaded {
 		g.nodes[self].downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
@@ -296,7 +300,7 @@ func (g *Graph) listed(self uint32) []uint32 {
 
 // AppendListed appends the neighbours that a member is shown: all of them, or those that leech.
 func (g *Graph) AppendListed(dst []model.MemberID, member model.MemberID, leechersOnly bool) []model.MemberID {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	if !known {
 		return dst
 	}
@@ -310,7 +314,7 @@ func (g *Graph) AppendListed(dst []model.MemberID, member model.MemberID, leeche
 
 // LeechedAtMs returns when one of a member's neighbours last leeched, which is now while one does.
 func (g *Graph) LeechedAtMs(member model.MemberID, nowMs int64) int64 {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	if !known {
 		return g.record.StartMs
 	}
@@ -320,7 +324,7 @@ func (g *Graph) LeechedAtMs(member model.MemberID, nowMs int64) int64 {
 // FounderLeeched reports whether a member is a founder, and another has leeched since a time. They met before
 // there were neighbours, and keep their connections.
 func (g *Graph) FounderLeeched(member model.MemberID, sinceMs, nowMs int64) bool {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	for i := 0; i < g.record.Founders && known && int(self) < g.record.Founders; i++ {
 		other := &g.nodes[i]
 		if i != int(self) && (g.record.StartMs+int64(other.leechedMs) > sinceMs || other.left > 0 && g.present(other, g.sinceStart(nowMs))) {

@@ -19,13 +19,13 @@ func (g *Graph) NoteToursFromStart() { g.record.Toured = true }
 
 // OwesPiece reports whether a member has a surplus that no piece vouches for, and may be asked again.
 func (g *Graph) OwesPiece(member model.MemberID) bool {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	return known && g.nodes[self].owesPiece()
 }
 
 // Arriving reports whether a member is beginning its download before the calm, and has never been asked.
 func (g *Graph) Arriving(member model.MemberID) bool {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	if !known {
 		return false
 	}
@@ -35,7 +35,7 @@ func (g *Graph) Arriving(member model.MemberID) bool {
 
 // Served reports whether a member has sent a witness a good piece in this storm, and needs no better one so far.
 func (g *Graph) Served(member model.MemberID) bool {
-	self, known := g.byMember[member]
+	self, known := g.Number(member)
 	if !known {
 		return false
 	}
@@ -45,14 +45,14 @@ func (g *Graph) Served(member model.MemberID) bool {
 
 // NoteTour records that a member was booked on one.
 func (g *Graph) NoteTour(member model.MemberID) {
-	if self, known := g.byMember[member]; known {
+	if self, known := g.Number(member); known {
 		g.nodes[self].tours++
 	}
 }
 
 // NotePiece records that a member has sent a witness a good piece. partBytes is zero for a whole proof.
 func (g *Graph) NotePiece(member model.MemberID, partBytes int64) {
-	if self, known := g.byMember[member]; known {
+	if self, known := g.Number(member); known {
 		n := &g.nodes[self]
 		n.served, n.provedBytes = n.served || partBytes == 0, max(n.provedBytes, partBytes)
 	}

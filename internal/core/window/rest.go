@@ -55,3 +55,12 @@ func (q *windowQueue) Claimants() iter.Seq[model.MemberID] {
 func (b *Buffer) Touch() int64 {
 	return int64(b.claims.len()+len(b.outcomes)+len(b.audits)+len(b.subjects)+len(b.drawn)) + int64(b.claimsTaken)
 }
+
+// TouchClaim does the same for a peer's last claim, to which its next may be added.
+func (q *windowQueue) TouchClaim(id ClaimID) int64 {
+	if i, found := q.unsealed(id); found {
+		claim := q.claims.at(i)
+		return claim.ToMs + int64(claim.Revision)
+	}
+	return 0
+}

@@ -117,9 +117,9 @@ func (t *scratch) pickShort(sw *swarms.Swarm, p *swarms.Peer, want int, keys Dra
 		// A run of places from one that moves only to a newcomer.
 		n := (jumpHash(Draws(model.Mix(uint64(keys)+uint64(turn%2))), size) + turn/2) % size
 		if n >= len(list) {
-			t.picks = append(t.picks, ^int32(n-len(list)))
+			t.picks = append(t.picks, witnessPick(n-len(list)))
 		} else if member := sw.At(list[n]).Member; member != p.Member && !isolates(sw, member) {
-			t.picks = append(t.picks, list[n])
+			t.picks = append(t.picks, sw.Contact(list[n]))
 		}
 	}
 }

@@ -20,15 +20,28 @@ const (
 	SeedersShownRefillMs = 4 * model.DayMs
 )
 
-// listBudgets holds when each member's budget will be full again. The others' are full.
-type listBudgets map[model.MemberID]int64
+// purgeEveryMs is chosen. A purge walks all budgets, which would be most of a tick.
+const purgeEveryMs = 60_000
 
-func (b *listBudgets) Code(c *codec.Coder) {
-	codec.Map(c, (*map[model.MemberID]int64)(b), codec.Uint, codec.Int)
+// listBudgets holds when each member's budget will be full again. The others' are full.
+type listBudgets struct {
+	// fullAtMs may still have some that were full by expiredAtMs. Those are no part of the state.
+	fullAtMs                map[model.MemberID]int64
+	expiredAtMs, purgedAtMs int64
 }
 
-func (b listBudgets) expire(nowMs int64) {
-	maps.DeleteFunc(b, func(_ model.MemberID, fullAtMs int64) bool { return fullAtMs <= nowMs })
+// Code must follow purge.
+func (b *listBudgets) Code(c *codec.Coder) { codec.Map(c, &b.fullAtMs, codec.Uint, codec.Int) }
+
+func (b *listBudgets) expire(nowMs int64) {
+	if b.expiredAtMs = nowMs; nowMs-b.purgedAtMs >= purgeEveryMs {
+		b.purge()
+	}
+}
+
+func (b *listBudgets) purge() {
+	maps.DeleteFunc(b.fullAtMs, func(_ model.MemberID, fullAtMs int64) bool { return fullAtMs <= b.expiredAtMs })
+	b.purgedAtMs = b.expiredAtMs
 }
 
 // PayForSeeders reports whether the list for a recorded announce may hold seeders. A storm's holds only neighbours.
@@ -38,14 +51,14 @@ func (s *Lister) PayForSeeders(a *model.Announce, sw *swarms.Swarm, self int32) 
 	if p.Role == swarms.RoleSeeder || p.Flags&swarms.FlagShownSeeders != 0 || seeders == 0 || !getsList || sw.Storm != nil {
 		return true
 	}
-	fullAtMs := max(s.listBudgets[p.Member], s.Clock.NowMs)
+	fullAtMs := max(s.listBudgets.fullAtMs[p.Member], s.Clock.NowMs)
 	if fullAtMs-s.Clock.NowMs >= SeedersShownRefillMs {
 		return false
 	}
-	if s.listBudgets == nil {
-		s.listBudgets = listBudgets{}
+	if s.listBudgets.fullAtMs == nil {
+		s.listBudgets.fullAtMs = map[model.MemberID]int64{}
 	}
-	s.listBudgets[p.Member] = fullAtMs + int64(seeders*s.Layout.Modulus())*SeedersShownRefillMs/SeedersShownMax
+	s.listBudgets.fullAtMs[p.Member] = fullAtMs + int64(seeders*s.Layout.Modulus())*SeedersShownRefillMs/SeedersShownMax
 	sw.Edit(self).Flags |= swarms.FlagShownSeeders
 	return true
 }

@@ -20,18 +20,22 @@ func (s *Lister) Connect(f *frame.Frame) { s.Frame = f }
 
 // Sections lists its state.
 func (s *Lister) Sections() []codec.Section {
-	return []codec.Section{{Number: 57, Empty: len(s.listBudgets) == 0, Code: s.listBudgets.Code}}
+	s.listBudgets.purge()
+	return []codec.Section{{Number: 57, Empty: len(s.listBudgets.fullAtMs) == 0, Code: s.listBudgets.Code}}
 }
 
 // ExpireBudgets forgets those that are full again.
 func (s *Lister) ExpireBudgets() { s.listBudgets.expire(s.Clock.NowMs) }
 
 // BeginChild is for the child of a split, which begins with a copy of its parent's budgets.
-func (s *Lister) BeginChild() { s.listBudgets = maps.Clone(s.listBudgets) }
+func (s *Lister) BeginChild() { s.listBudgets.fullAtMs = maps.Clone(s.listBudgets.fullAtMs) }
 
 // Sample draws the indexes of up to want listed peers, as for a stranger.
-func Sample(sw *swarms.Swarm, want int, random *Draws) []int32 {
+func Sample(sw *swarms.Swarm, want int, random *Draws) (records []int32) {
 	var t scratch
 	t.pick(sw, &swarms.Peer{Role: swarms.RoleGone}, want, random)
-	return t.picks
+	for _, c := range t.picks {
+		records = append(records, c.Record)
+	}
+	return records
 }

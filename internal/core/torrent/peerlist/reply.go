@@ -20,9 +20,10 @@ const AudienceMax = 1000
 
 // scratch is memory that one reply after another is built in.
 type scratch struct {
-	witnesses  []window.Witness
-	picks      []int32
-	contacts   []swarms.Contact // of the picks
+	witnesses []window.Witness
+	places    []int32
+	// picks are the peers of the list. A witness's Record is the complement of its index.
+	picks      []swarms.Contact
 	v4, v6     []byte
 	ids4, ids6 []byte
 	encoded    []byte
@@ -53,7 +54,6 @@ func (s *Lister) Reply(a *model.Announce, ack *Ack) []byte {
 	random := Draws(model.Mix(uint64(s.Clock.NowMs)+model.Mix(uint64(a.Member))) ^
 		binary.LittleEndian.Uint64(a.PeerID[12:]) ^ model.Mix(binary.LittleEndian.Uint64(a.InfoHash[:])))
 	if a.Event != model.EventStopped {
-		sw.ReadyContacts(self)
 		want, sample := min(int(a.NumWant), model.NumWantMax), &random
 		asker := *sw.At(self)
 		if ack.HidesSeeders {
@@ -71,7 +71,7 @@ func (s *Lister) Reply(a *model.Announce, ack *Ack) []byte {
 		// The member's own records are looked up, since reading those of the picks would be slow.
 		for own := sw.NewestOf(a.Member); own != swarms.NoPeer; own = sw.At(own).Older {
 			if sw.At(own).Listed() {
-				t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i == own })
+				t.leaveOut(own)
 			}
 		}
 		if sw.HasCanaries {
@@ -114,8 +114,18 @@ func (t *scratch) encode(reply *model.AnnounceReply) []byte {
 	return t.encoded
 }
 
-// pick draws up to want peers other than p into t.picks, where a witness is
-// the complement of its index. A seeder gets only leechers.
+func witnessPick(index int) swarms.Contact { return swarms.Contact{Record: ^int32(index)} }
+
+func (t *scratch) leaveOut(record int32) {
+	for i := range t.picks {
+		if t.picks[i].Record == record {
+			t.picks = slices.Delete(t.picks, i, i+1)
+			return
+		}
+	}
+}
+
+// pick draws up to want peers other than p into t.picks. A seeder gets only leechers.
 //
 // The candidates are cut into want equal stretches and one is drawn from each,
 // which repeats nobody and takes O(want) at any swarm size. The picks are then
@@ -141,10 +151,10 @@ func (t *scratch) pick(sw *swarms.Swarm, p *swarms.Peer, want int, random *Draws
 	if p.Role == swarms.RoleSeeder {
 		want = ration(sw, p.Member, want, total, random)
 	}
-	t.picks = slices.Grow(t.picks[:0], want)[:want]
+	t.places, t.picks = slices.Grow(t.places[:0], want)[:want], slices.Grow(t.picks[:0], want)[:want]
 	// A stretch ends at total*(its number)/want, which is found without a division for each.
-	picks, next, whole, part := t.picks, *random, total/max(1, want), total%max(1, want)
-	for i, from, carry := 0, 0, 0; i < len(picks); i++ {
+	places, next, whole, part := t.places, *random, total/max(1, want), total%max(1, want)
+	for i, from, carry := 0, 0, 0; i < len(places); i++ {
 		length := whole
 		if carry += part; carry >= want {
 			length, carry = whole+1, carry-want
@@ -154,23 +164,19 @@ func (t *scratch) pick(sw *swarms.Swarm, p *swarms.Peer, want int, random *Draws
 			n++
 		}
 		other := next.Below(i + 1)
-		picks[i] = picks[other]
-		picks[other] = int32(n)
+		places[i] = places[other]
+		places[other] = int32(n)
 	}
 	*random = next
-	// The lists are read in a loop of their own, so that its cache misses overlap.
-	for i, pick := range t.picks {
-		switch n := int(pick); {
-		case n < len(leechers):
-			t.picks[i] = leechers[n]
-		case n < len(leechers)+len(seeders):
-			t.picks[i] = seeders[n-len(leechers)]
-		default:
-			t.picks[i] = ^int32(n - len(leechers) - len(seeders))
+	listed := len(leechers) + len(seeders)
+	sw.ListedContacts(t.picks, places, listed)
+	for i := 0; i < len(places) && len(t.witnesses) > 0; i++ {
+		if int(places[i]) >= listed {
+			t.picks[i] = witnessPick(int(places[i]) - listed)
 		}
 	}
 	if sw.Watched && sw.Buffer.IsolatesAnyone() {
-		t.picks = slices.DeleteFunc(t.picks, func(i int32) bool { return i >= 0 && isolates(sw, sw.At(i).Member) })
+		t.picks = slices.DeleteFunc(t.picks, func(c swarms.Contact) bool { return c.Record >= 0 && isolates(sw, sw.At(c.Record).Member) })
 	}
 }
 
@@ -190,34 +196,35 @@ func isolates(sw *swarms.Swarm, member model.MemberID) bool {
 
 // spell writes the picks as compact lists.
 func (t *scratch) spell(sw *swarms.Swarm, a *model.Announce, asker swarms.Scope) {
-	withIDs := a.WantPeerIDs
-	// The records are read in a loop of their own too.
-	contacts := slices.Grow(t.contacts[:0], len(t.picks))[:len(t.picks)]
-	for n, i := range t.picks {
-		if i >= 0 {
-			contacts[n] = sw.Contact(i)
+	const compactBytes = len(swarms.Contact{}.Address)
+	t.v4 = slices.Grow(t.v4, compactBytes*len(t.picks))
+	v4 := t.v4
+	for n := range t.picks {
+		c := &t.picks[n]
+		if c.Record < 0 || a.WantPeerIDs || c.Kind&swarms.ContactWide != 0 {
+			t.v4 = v4
+			t.spellAny(sw, c.Record, a, asker)
+			v4 = t.v4
+		} else if port := c.Address[4] | c.Address[5]; port != 0 && swarms.Reaches4(asker, &c.Address) {
+			v4 = v4[:len(v4)+compactBytes]
+			*(*[compactBytes]byte)(v4[len(v4)-compactBytes:]) = c.Address
 		}
 	}
-	t.contacts = contacts
-	for n, i := range t.picks {
-		if c := &contacts[n]; i >= 0 && !withIDs && c.Kind&swarms.ContactWide == 0 {
-			if port := c.Address[4] | c.Address[5]; port != 0 && swarms.Reaches4(asker, c.Address) {
-				t.v4 = slices.Grow(t.v4, len(c.Address))[:len(t.v4)+len(c.Address)]
-				*(*[6]byte)(t.v4[len(t.v4)-len(c.Address):]) = c.Address
-			}
-			continue
-		}
-		var e swarms.Endpoints
-		var id *model.PeerID
-		if i >= 0 {
-			e, id = sw.EndpointsOf(sw.At(i)), &sw.At(i).ID
-			e.Narrow(asker)
-		} else {
-			e.Locate(t.witnesses[^i].AddrFor(a.Addr.Addr()), 0, 0, swarms.ScopeOf)
-			id = &t.witnesses[^i].PeerID
-		}
-		t.add(&e, id, withIDs)
+	t.v4 = v4
+}
+
+// spellAny writes a pick for which its Contact is not enough.
+func (t *scratch) spellAny(sw *swarms.Swarm, record int32, a *model.Announce, asker swarms.Scope) {
+	var e swarms.Endpoints
+	var id *model.PeerID
+	if record >= 0 {
+		e, id = sw.EndpointsOf(sw.At(record)), &sw.At(record).ID
+		e.Narrow(asker)
+	} else {
+		e.Locate(t.witnesses[^record].AddrFor(a.Addr.Addr()), 0, 0, swarms.ScopeOf)
+		id = &t.witnesses[^record].PeerID
 	}
+	t.add(&e, id, a.WantPeerIDs)
 }
 
 // add appends one peer to the compact lists.

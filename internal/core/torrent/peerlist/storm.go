@@ -1,6 +1,8 @@
 package peerlist
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent/swarms"
 )
@@ -8,23 +10,30 @@ import (
 // pickNeighbours is pick in a storm. Beside its neighbours, a member is shown its auditor,
 // or else one of the watchers.
 func (t *scratch) pickNeighbours(sw *swarms.Swarm, p *swarms.Peer, want int, random *Draws) {
-	t.picks = t.picks[:0]
+	var numbers []uint32
 	if !isolates(sw, p.Member) {
-		t.picks = sw.AppendNewest(t.picks, sw.Storm.Listed(p.Member))
+		numbers = sw.Storm.Listed(p.Member)
 	}
-	isolations, shown := sw.Watched && sw.Buffer.IsolatesAnyone(), t.picks[:0]
-	for _, i := range t.picks {
-		i = shownTo(sw, p, i)
-		if i != swarms.NoPeer && (!isolations || !isolates(sw, sw.At(i).Member)) {
-			shown = append(shown, i)
+	picks := slices.Grow(t.picks[:0], len(numbers))[:len(numbers)]
+	sw.StormContacts(picks, numbers)
+	isolations, shown := sw.Watched && sw.Buffer.IsolatesAnyone(), 0
+	for _, c := range picks {
+		// Of a member's records, the newest that p has a use for is shown.
+		for !isOfUse(c.Role, p) && c.Kind&swarms.ContactHasOlder != 0 {
+			c = sw.Contact(sw.At(c.Record).Older)
+		}
+		if isOfUse(c.Role, p) && (!isolations || !isolates(sw, sw.At(c.Record).Member)) {
+			picks[shown], shown = c, shown+1
 		}
 	}
-	t.picks = shown
+	t.picks = picks[:shown]
 	shuffle := func() {
-		for i := range t.picks {
-			other := random.Below(i + 1)
-			t.picks[i], t.picks[other] = t.picks[other], t.picks[i]
+		picks, next := t.picks, *random
+		for i := range picks {
+			other := next.Below(i + 1)
+			picks[i], picks[other] = picks[other], picks[i]
 		}
+		*random = next
 	}
 	shuffle()
 	if len(t.witnesses) == 0 || want == 0 {
@@ -35,21 +44,12 @@ func (t *scratch) pickNeighbours(sw *swarms.Swarm, p *swarms.Peer, want int, ran
 	if !sw.Buffer.UnderAudit(p.Member) && !sw.Buffer.Toured(p.Member) {
 		witness = random.Below(len(t.witnesses))
 	}
-	t.picks = append(t.picks[:min(want-1, len(t.picks))], ^int32(witness))
+	t.picks = append(t.picks[:min(want-1, len(t.picks))], witnessPick(witness))
 	shuffle()
 }
 
-// shownTo returns the first record that p has a use for, in the chain from i.
-func shownTo(sw *swarms.Swarm, p *swarms.Peer, i int32) int32 {
-	for ; i != swarms.NoPeer; i = sw.At(i).Older {
-		switch c := sw.Contact(i); {
-		case c.Role == swarms.RoleLeecher || c.Role == swarms.RoleSeeder && p.Role != swarms.RoleSeeder:
-			return i
-		case c.Kind&swarms.ContactHasOlder == 0:
-			return swarms.NoPeer
-		}
-	}
-	return swarms.NoPeer
+func isOfUse(r swarms.Role, to *swarms.Peer) bool {
+	return r == swarms.RoleLeecher || r == swarms.RoleSeeder && to.Role != swarms.RoleSeeder
 }
 
 // busyInStorm reports whether a member gets the short interval.

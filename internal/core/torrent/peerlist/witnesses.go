@@ -35,12 +35,12 @@ func (s *Lister) listCanaries(sw *swarms.Swarm, a *model.Announce, ack *Ack, wan
 		want += added
 	}
 	for i := len(t.picks) - 1; i >= 0 && len(t.picks)+added > want; i-- {
-		if t.picks[i] >= 0 {
+		if t.picks[i].Record >= 0 {
 			t.picks = slices.Delete(t.picks, i, i+1)
 		}
 	}
 	for i := len(t.witnesses) - added; i < len(t.witnesses) && len(t.picks) < want; i++ {
-		t.picks = slices.Insert(t.picks, random.Below(len(t.picks)+1), ^int32(i))
+		t.picks = slices.Insert(t.picks, random.Below(len(t.picks)+1), witnessPick(i))
 	}
 }
 

@@ -6,16 +6,13 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/neighbours"
 )
 
-// A peer list reads a few bytes of each of 50 records. In a crowded swarm each is a cache
-// miss, which would be most of an announce's cost. So the leader copies those bytes into
-// arrays that are small enough to stay in the processor's cache. They are filled as they are
-// read, and are no part of the state.
-
-// crowdedFrom is the number of records from which that pays. It is chosen: 300 kB of them.
-const crowdedFrom = 4096
+// A peer list needs a few bytes of each of 50 records, and in a swarm on the heap each record is a cache miss.
+// So the leader keeps those bytes in the order in which lists read them: by place in the lists of leechers and
+// seeders, or by number in a storm. They are filled as they are read, and are no part of the state.
 
 // Contact is what a peer list needs of a record. Its zero value is not yet filled.
 type Contact struct {
+	Record  int32
 	Address [6]byte
 	Role    Role
 	Kind    contactKind
@@ -30,37 +27,44 @@ const (
 	ContactHasOlder
 )
 
+// contacts follows from the records. Whatever changes a record's role, place or address, or adds one, must forget that record.
 type contacts struct {
-	byRecord []Contact
-	// newest has, by a member's number in storm, its newest record plus one.
-	newest []int32
-	storm  *neighbours.Graph
-	// fetched only keeps the compiler from dropping reads.
-	fetched contactKind
+	byPlace [RoleGone][]Contact
+	// byNumber has the newest record of each member of storm.
+	byNumber []Contact
+	storm    *neighbours.Graph
 }
 
-func contactOf(p *Peer) Contact {
-	c := Contact{p.address, p.Role, contactFilled}
-	if p.Flags&FlagWide != 0 {
-		c.Kind |= ContactWide
+func kindOf(flags peerFlags) contactKind {
+	if flags&FlagWide != 0 {
+		return contactFilled | ContactWide
 	}
+	return contactFilled
+}
+
+// Contact returns that of a record, or an unlisted one for NoPeer. Only a storm asks for ContactHasOlder, so a packed swarm may leave that out.
+func (sw *Swarm) Contact(i int32) Contact {
+	if i == NoPeer {
+		return Contact{Record: NoPeer, Role: RoleGone, Kind: contactFilled}
+	}
+	if sw.isUnread(i) {
+		k := sw.body.key(int(i))
+		return Contact{i, k.address(), k.role(), kindOf(k.flags())}
+	}
+	p := &sw.peers[i]
+	c := Contact{i, p.address, p.Role, kindOf(p.Flags)}
 	if p.Older != NoPeer {
 		c.Kind |= ContactHasOlder
 	}
 	return c
 }
 
-// ReadyContacts readies a crowded swarm's contacts for the reply to its record self.
-func (sw *Swarm) ReadyContacts(self int32) {
-	if len(sw.peers) < crowdedFrom {
-		return
-	}
-	if sw.contacts == nil {
+// keptContacts returns nil for a swarm that keeps none.
+func (sw *Swarm) keptContacts() *contacts {
+	if sw.contacts == nil && sw.keepsContacts {
 		sw.contacts = new(contacts)
 	}
-	c := sw.contacts
-	c.byRecord = grown(c.byRecord, len(sw.peers))
-	c.byRecord[self] = contactOf(&sw.peers[self]) // its announce has just emptied that
+	return sw.contacts
 }
 
 func grown[T any](items []T, length int) []T {
@@ -70,70 +74,84 @@ func grown[T any](items []T, length int) []T {
 	return slices.Grow(items, length-len(items))[:length]
 }
 
-// Contact returns what a peer list needs of a record. Only a storm asks for ContactHasOlder, so a packed swarm may leave that out.
-func (sw *Swarm) Contact(i int32) Contact {
-	if sw.isUnread(i) {
-		k := sw.body.key(int(i))
-		return contactOf(&Peer{address: k.address(), Role: k.role(), Flags: k.flags(), Older: NoPeer})
-	}
-	if sw.contacts == nil || int(i) >= len(sw.contacts.byRecord) {
-		return contactOf(&sw.peers[i])
-	}
-	c := &sw.contacts.byRecord[i]
-	if c.Kind == 0 {
-		*c = contactOf(&sw.peers[i])
-	}
-	return *c
-}
-
-// AppendNewest appends NewestOf each of a storm's members, by number, and fetches their contacts.
-// Each pass is a loop of a few instructions, so that many of its cache misses overlap.
-func (sw *Swarm) AppendNewest(dst []int32, numbers []uint32) []int32 {
-	c := sw.contacts
-	if c == nil {
-		for _, number := range numbers {
-			dst = append(dst, sw.NewestOf(sw.Storm.Member(number)))
+// ListedContacts sets each of dst to the contact at its place, where the seeders' places follow the leechers'. It leaves
+// alone those whose place is not below end. ContactHasOlder may be out of date.
+func (sw *Swarm) ListedContacts(dst []Contact, places []int32, end int) {
+	leechers := int32(len(sw.lists[RoleLeecher]))
+	locate := func(place int32) (Role, int32) {
+		if place < leechers {
+			return RoleLeecher, place
 		}
-		return dst
+		return RoleSeeder, place - leechers
 	}
-	if c.storm != sw.Storm {
-		c.newest, c.storm = nil, sw.Storm
-	}
-	c.newest = grown(c.newest, sw.Storm.Len())
-	dst = grown(dst, len(dst)+len(numbers))
-	records, newest, byRecord := dst[len(dst)-len(numbers):], c.newest, c.byRecord
-	for i, number := range numbers {
-		records[i] = newest[number] - 1
-	}
-	var fetched contactKind
-	for _, record := range records {
-		if uint(record) < uint(len(byRecord)) {
-			fetched |= byRecord[record].Kind
+	c := sw.keptContacts()
+	if dst = dst[:len(places)]; c == nil {
+		for n, place := range places {
+			if r, at := locate(place); int(place) < end {
+				dst[n] = sw.Contact(sw.lists[r][at])
+			}
 		}
-	}
-	c.fetched = fetched
-	for i, number := range numbers {
-		if records[i] == NoPeer {
-			records[i] = sw.NewestOf(sw.Storm.Member(number))
-			newest[number] = records[i] + 1
-		}
-	}
-	return dst
-}
-
-// forget comes before a change to the record i.
-func (c *contacts) forget(i int32) {
-	if c != nil && int(i) < len(c.byRecord) {
-		c.byRecord[i] = Contact{}
-	}
-}
-
-// forgetNewest comes with a new record.
-func (c *contacts) forgetNewest(p *Peer) {
-	if c == nil || c.storm == nil || p.Older == NoPeer {
 		return
 	}
-	if number, known := c.storm.Number(p.Member); known && int(number) < len(c.newest) {
-		c.newest[number] = 0
+	c.byPlace[RoleLeecher] = grown(c.byPlace[RoleLeecher], min(end, int(leechers)))
+	c.byPlace[RoleSeeder] = grown(c.byPlace[RoleSeeder], end-int(leechers))
+	for n, place := range places { // a loop of its own, so that its cache misses overlap
+		if r, at := locate(place); int(place) < end {
+			dst[n] = c.byPlace[r][at]
+		}
+	}
+	for n, place := range places {
+		if dst[n].Kind == 0 && int(place) < end {
+			r, at := locate(place)
+			dst[n] = sw.Contact(sw.lists[r][at])
+			c.byPlace[r][at] = dst[n]
+		}
+	}
+}
+
+// StormContacts sets each of dst to the contact of the newest record of the storm's member with its number.
+func (sw *Swarm) StormContacts(dst []Contact, numbers []uint32) {
+	c := sw.keptContacts()
+	if dst = dst[:len(numbers)]; c == nil {
+		for n, number := range numbers {
+			dst[n] = sw.Contact(sw.NewestOf(sw.Storm.Member(number)))
+		}
+		return
+	}
+	if c.storm != sw.Storm {
+		c.byNumber, c.storm = nil, sw.Storm
+	}
+	c.byNumber = grown(c.byNumber, sw.Storm.Len())
+	byNumber := c.byNumber
+	for n, number := range numbers { // likewise
+		dst[n] = byNumber[number]
+	}
+	for n, number := range numbers {
+		if dst[n].Kind == 0 {
+			dst[n] = sw.Contact(sw.NewestOf(sw.Storm.Member(number)))
+			byNumber[number] = dst[n]
+		}
+	}
+}
+
+// forget comes before a change to p.
+func (c *contacts) forget(p *Peer) {
+	if c == nil {
+		return
+	}
+	if p.Listed() {
+		c.forgetPlace(p.Role, p.Position)
+	}
+	if c.storm == nil {
+		return
+	}
+	if number, known := c.storm.Number(p.Member); known && int(number) < len(c.byNumber) {
+		c.byNumber[number] = Contact{}
+	}
+}
+
+func (c *contacts) forgetPlace(r Role, at int32) {
+	if c != nil && int(at) < len(c.byPlace[r]) {
+		c.byPlace[r][at] = Contact{}
 	}
 }

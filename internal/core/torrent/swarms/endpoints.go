@@ -78,7 +78,7 @@ func (sw *Swarm) EndpointsOf(p *Peer) Endpoints {
 
 // SetEndpoints replaces those of p, which must come from Edit.
 func (sw *Swarm) SetEndpoints(p *Peer, e Endpoints) {
-	switch {
+	switch sw.contacts.forget(p); {
 	case p.Flags&FlagWide != 0:
 		sw.setWide(binary.LittleEndian.Uint32(p.address[:]), &e)
 	case e.V6 == [18]byte{} && e.silentMs == 0:

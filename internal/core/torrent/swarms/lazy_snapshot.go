@@ -201,7 +201,6 @@ func (f *swarmSnapshot) preserveHead() {
 
 // Edit returns a record that is about to change.
 func (sw *Swarm) Edit(i int32) *Peer {
-	sw.contacts.forget(i)
 	for f := sw.snapshotted; f != nil; f = f.earlier {
 		f.preserveRecord(i)
 	}

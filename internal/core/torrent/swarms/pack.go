@@ -83,7 +83,7 @@ func (s *Store) pack(sw *Swarm) {
 		r := s.table.row(sw.row)
 		s.table.removeBody(r)
 		s.table.objectOf(r).buffer, sw.store, sw.staysOpen = nil, nil, true
-		sw.mayRecycle, sw.recycles = false, false
+		sw.mayRecycle, sw.recycles, sw.keepsContacts = false, false, !s.packer.never
 		if len(sw.peers) <= packedRecordsMax { // its arrays may be a larger swarm's
 			sw.peers, sw.wide = slices.Clone(sw.peers), slices.Clone(sw.wide)
 			sw.lists[RoleLeecher], sw.lists[RoleSeeder] = slices.Clone(sw.lists[RoleLeecher]), slices.Clone(sw.lists[RoleSeeder])

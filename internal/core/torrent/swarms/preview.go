@@ -103,7 +103,7 @@ func (t *table) previewPacked(ahead []previewed) (sum int64) {
 func (s *Store) previewOpen(ahead []previewed) (sum int64) {
 	for i := range ahead {
 		if sw := ahead[i].swarm; sw != nil { // one field in each of its cache lines
-			sum += sw.sweptAtMs + sw.Size + sw.Watches + int64(len(sw.peers)+len(sw.wide)+sw.index.Cap()) + sw.pendingAtMs + int64(len(sw.Held))
+			sum += int64(sw.Hash[0]) + sw.Size + sw.Watches + int64(len(sw.peers)+len(sw.wide)+sw.index.Cap()+len(sw.Held)) + sw.pendingAtMs + int64(len(sw.body.bytes))
 		}
 	}
 	for i := range ahead {
@@ -111,6 +111,9 @@ func (s *Store) previewOpen(ahead []previewed) (sum int64) {
 			sum += int64(a.swarm.index.Touch(model.Mix(uint64(a.member))))
 			if a.swarm.Buffer != nil {
 				sum += a.swarm.Buffer.Touch()
+			}
+			if a.swarm.Storm != nil {
+				sum += a.swarm.Storm.TouchMember(a.member)
 			}
 		}
 	}
@@ -128,10 +131,13 @@ func (s *Store) previewOpen(ahead []previewed) (sum int64) {
 		}
 	}
 	for i := range ahead {
+		if a := &ahead[i]; a.peer != nil && a.swarm.Buffer != nil {
+			sum += a.swarm.Buffer.TouchClaim(a.peer.Claim)
+		}
+	}
+	for i := range ahead {
 		if a := &ahead[i]; a.peer != nil && a.swarm.Storm != nil {
-			if number, known := a.swarm.Storm.Number(a.member); known {
-				a.number = number + 1
-			}
+			a.number = uint32(1 + a.swarm.Storm.GuessNumber(a.member))
 		}
 	}
 	for i := range ahead {

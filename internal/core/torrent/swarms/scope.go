@@ -54,14 +54,16 @@ func ScopeOfAsker(a *model.Announce, policy *model.Policy) Scope {
 	return ScopeOf(a.Addr.Addr())
 }
 
+// mayBeNarrow has the first bytes of the IPv4 addresses that are below scopeGlobal. A switch would be mispredicted for most of a list's.
+var mayBeNarrow = [256]bool{0: true, 10: true, 100: true, 127: true, 169: true, 172: true, 192: true}
+
 // Reaches4 reports whether a peer of some scope can reach a compact IPv4 endpoint.
-func Reaches4(asker Scope, endpoint [6]byte) bool {
-	switch endpoint[0] {
-	case 0, 10, 100, 127, 169, 172, 192: // no other address is below scopeGlobal
-		return asker == scopeHost || ScopeOf(netip.AddrFrom4([4]byte(endpoint[:]))) >= asker
-	}
-	return true
+func Reaches4(asker Scope, endpoint *[6]byte) bool {
+	return asker == scopeHost || !mayBeNarrow[endpoint[0]] || scopeOf4(endpoint) >= asker
 }
+
+//go:noinline
+func scopeOf4(endpoint *[6]byte) Scope { return ScopeOf(netip.AddrFrom4([4]byte(endpoint[:]))) }
 
 // Narrow drops the endpoints that a peer of the given scope cannot reach, and should
 // not learn of. So a cluster that is all on one host or LAN still lists every peer.
@@ -69,7 +71,7 @@ func (e *Endpoints) Narrow(asker Scope) {
 	if asker == scopeHost {
 		return
 	}
-	if !Reaches4(asker, e.V4) {
+	if !Reaches4(asker, &e.V4) {
 		e.V4 = [6]byte{}
 	}
 	if e.Listens6() && ScopeOf(netip.AddrFrom16([16]byte(e.V6[:]))) < asker {

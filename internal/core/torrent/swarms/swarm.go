@@ -80,7 +80,7 @@ type Swarm struct {
 	// index has each member's newest record, unless the swarm is small or packed.
 	index     slots.Table
 	addresses *addressIndex // nil until a trial or a report needs it
-	contacts  *contacts     // nil unless the swarm is crowded
+	contacts  *contacts     // nil until a peer list needs them
 
 	Buffer      *window.Buffer               // nil until something is claimed or witnessed
 	Storm       *neighbours.Graph            // or nil
@@ -90,6 +90,8 @@ type Swarm struct {
 	HasCanaries bool
 	// touched says that it is in packer.touched, and staysOpen that it has outlasted a call, so that its row has no body.
 	touched, staysOpen bool
+	// keepsContacts follows staysOpen, but for the twin that tests compare a shard with.
+	keepsContacts bool
 	// misfits says that it did not fit a body, which is tried again after its next sweep.
 	misfits bool
 	// bufferIsAside says that it has a buffer, although Buffer is nil until takeBuffer.
@@ -179,7 +181,7 @@ func (sw *Swarm) Add(p *Peer) int32 {
 	if p.Older = sw.NewestOf(p.Member); !sw.addToBody(p) {
 		sw.unpack()
 	}
-	sw.contacts.forgetNewest(p)
+	sw.contacts.forget(p)
 	if n == cap(sw.peers) {
 		// Growing by a sixteenth, where append would double, bounds the waste.
 		sw.peers = append(slices.Grow([]Peer(nil), n+n/16+1), sw.peers...)
@@ -224,8 +226,9 @@ func (sw *Swarm) SetRole(i int32, to Role) {
 		return
 	}
 	p := sw.Edit(i)
-	if p.Listed() {
+	if sw.contacts.forget(p); p.Listed() {
 		list := sw.lists[p.Role]
+		sw.contacts.forgetPlace(p.Role, int32(len(list)-1))
 		last := list[len(list)-1]
 		list[p.Position], sw.Edit(last).Position = last, p.Position
 		sw.lists[p.Role] = list[:len(list)-1]
@@ -327,6 +330,7 @@ func (sw *Swarm) Counts() model.Counts {
 // Reuse puts the unlisted record p in the place of one of the same member, which has no account and no endpoints any more.
 func (sw *Swarm) Reuse(i int32, p *Peer) {
 	old := sw.Edit(i)
+	sw.contacts.forget(old)
 	p.Older, p.address, p.Flags = old.Older, old.address, p.Flags|old.Flags&FlagWide
 	*old = *p
 }
