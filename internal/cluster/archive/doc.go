@@ -6,6 +6,9 @@
 // order, so after a crash a group's archive is exactly as it was at its mark,
 // and entries up to the mark are skipped when the log is applied again.
 //
+// A group's committed writes wait in its own buffer, which reads search too. They pass to Pebble sorted and
+// in one batch, once they are many or the group takes a snapshot. No table holds two groups' keys.
+//
 // Every key ends with the entry that wrote it, and every range delete is
 // journalled. A replica can therefore be sent just what happened after its own
 // mark, and the sender reads only the blocks that hold such keys.
@@ -15,7 +18,7 @@
 //
 // # Format
 //
-// Up to 64 MiB of writes may wait for a slow disk. Past that, this node's machines wait, and if the
+// Beside the buffers, up to 64 MiB of memtables may wait for a slow disk. Past that, this node's machines wait, and if the
 // directory is among them the node says "try again". A key is
 //
 //		group (4 bytes) | section | body | inverted index of the entry that wrote it (8 bytes)

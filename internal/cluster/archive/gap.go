@@ -22,8 +22,10 @@ var errSourceBehind = errors.New("that copy of the history ends before the gap d
 // Require makes the archive reach a mark that it once had. If it does not, all
 // history up to there becomes a gap, and the machine can write on from that mark.
 func (g *Group) Require(mark uint64) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	if g.Mark() >= mark { // as it nearly always is, so that this waits for no spill
+		return nil
+	}
+	defer g.lockBoth()()
 	if g.mark >= mark {
 		return nil
 	}
@@ -43,9 +45,9 @@ func (g *Group) Fill(r io.Reader) error { return g.FillAfter(r, 0) }
 
 // FillAfter is Fill from an Export of the entries after one, where the gap then ends.
 func (g *Group) FillAfter(r io.Reader, after uint64) error {
-	g.mu.Lock()
+	g.storing.Lock()
 	f := filler{Group: g, after: after, end: g.gap.Load(), clearsAtStart: g.clears}
-	g.mu.Unlock()
+	g.storing.Unlock()
 	f.unreadJournal = g.keys.journal(f.end+1, 0)
 	export := exportReader{from: r, keys: g.keys}
 	add := func(records []record, last bool) error {
@@ -70,10 +72,10 @@ type filler struct {
 }
 
 // add commits under the Group's lock, so each delete is either in the journal by
-// then or commits later and removes the key itself.
+// then or is spilled later and removes the key itself.
 func (f *filler) add(records []record, last bool) error {
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.storing.Lock()
+	defer f.storing.Unlock()
 	if f.clears != f.clearsAtStart {
 		return ErrOvertaken
 	}
@@ -90,7 +92,7 @@ func (f *filler) add(records []record, last bool) error {
 	if last {
 		f.gap.Store(min(f.after, f.end))
 	}
-	return f.commit(batch, f.mark)
+	return f.commit(batch, f.stored.mark)
 }
 
 func (f *filler) readJournal() error {

@@ -21,16 +21,25 @@ type Group struct {
 	keys    keyspace
 	index   uint64 // the entry being applied
 	deletes uint32 // how many ranges that entry has deleted
-	scratch []byte
 
-	mu        sync.Mutex    // orders the machine's writes against an Import
-	mark      uint64        // the last committed entry that wrote
-	batch     *pebble.Batch // writes since the mark, or nil
-	batchMark uint64
-	clears    uint64
-	// gap, unless zero, is the entry up to which history is missing. It changes under mu.
-	gap atomic.Uint64
+	// storing orders the commits to Pebble. It is taken before mu.
+	storing sync.Mutex
+	// stored is the mark as Pebble has it.
+	stored storedMark
+	clears uint64
+	// fetched only keeps the compiler from dropping the reads of prefetch.
+	fetched int
+	// gap, unless zero, is the entry up to which history is missing. It changes under storing.
+	gap          atomic.Uint64
+	spillStarted atomic.Bool
+
+	mu           sync.Mutex
+	mark         uint64 // the last committed entry that wrote
+	buffer       buffer
+	countedBytes int // its share of Store.bufferedBytes
 }
+
+type storedMark struct{ mark, gap uint64 }
 
 // deletion is a journalled range of the machine's keys.
 type deletion struct{ from, to []byte }
@@ -48,38 +57,21 @@ func (g *Group) Enter(index uint64) {
 }
 
 // Put implements fsm.Archive.
-func (g *Group) Put(key, value []byte) {
-	g.write(func(batch *pebble.Batch) error {
-		g.scratch = g.keys.data(g.scratch[:0], key, g.index)
-		return batch.Set(g.scratch, value, nil)
-	})
-}
+func (g *Group) Put(key, value []byte) { g.write(key, value, 0) }
 
 // DeleteRange implements fsm.Archive.
 func (g *Group) DeleteRange(from, to []byte) {
-	if bytes.Compare(from, to) >= 0 {
-		return
+	if bytes.Compare(from, to) < 0 {
+		g.deletes++
+		g.write(from, to, g.deletes)
 	}
-	g.deletes++
-	g.write(func(batch *pebble.Batch) error {
-		return errors.Join(
-			batch.DeleteRange(g.keys.bound(nil, from), g.keys.bound(nil, to), nil),
-			batch.Set(g.keys.journal(g.index, g.deletes), codec.Encode(&deletion{from, to}), nil))
-	})
 }
 
-func (g *Group) write(add func(*pebble.Batch) error) {
+func (g *Group) write(key, value []byte, nthDelete uint32) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.index <= g.mark {
-		return
-	}
-	if g.batch == nil {
-		g.batch = g.store.db.NewBatch()
-	}
-	g.batchMark = g.index
-	if err := add(g.batch); err != nil {
-		g.store.fail(err)
+	if g.index > g.mark {
+		g.buffer.add(key, value, g.index, nthDelete)
 	}
 }
 
@@ -87,22 +79,26 @@ func (g *Group) write(add func(*pebble.Batch) error) {
 // It may be called only between entries.
 func (g *Group) Commit() uint64 {
 	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.batch != nil {
-		_ = g.commit(g.batch, g.batchMark) // the Store reports a failure
-		g.batch = nil
+	b, bytes := &g.buffer, 0
+	switch {
+	case b.committed == len(b.writes):
+	case g.store.Err() != nil: // nothing may follow a write that was lost
+		b.abandon()
+	default:
+		b.committed, g.mark, bytes = len(b.writes), b.writes[len(b.writes)-1].index, b.bytes
+		g.countBuffer()
 	}
-	return g.mark
+	mark := g.mark
+	g.mu.Unlock()
+	g.spillIfFull(bytes)
+	return mark
 }
 
 // Abandon discards the writes since the last Commit, which the log can make again.
 func (g *Group) Abandon() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.batch != nil {
-		_ = g.batch.Close() // it fails only when closed twice
-		g.batch = nil
-	}
+	g.buffer.abandon()
 }
 
 // Mark returns the last committed entry that wrote. Any goroutine may call it.
@@ -114,30 +110,45 @@ func (g *Group) Mark() uint64 {
 
 // Clear empties the archive of a replica that has left this node.
 func (g *Group) Clear() error {
-	g.Commit()
-	g.mu.Lock()
-	defer g.mu.Unlock()
+	g.Abandon()
+	defer g.lockBoth()()
 	g.index = 0
 	return g.reset(0)
 }
 
-// reset leaves nothing but a mark, with a gap up to it.
+func (g *Group) lockBoth() (unlock func()) {
+	g.storing.Lock()
+	g.mu.Lock()
+	return func() {
+		g.mu.Unlock()
+		g.storing.Unlock()
+	}
+}
+
+// reset leaves nothing but a mark, with a gap up to it. The caller holds both locks.
 func (g *Group) reset(mark uint64) error {
 	g.clears++
 	g.gap.Store(mark)
+	g.buffer.drop(g.buffer.committed)
+	g.countBuffer()
 	batch := g.store.db.NewBatch()
 	from, to := g.keys.bounds()
 	if err := batch.DeleteRange(from, to, nil); err != nil {
 		return err
 	}
-	return g.commit(batch, mark)
+	g.stored = storedMark{mark: markIndex} // which no mark equals
+	if err := g.commit(batch, mark); err != nil {
+		return err
+	}
+	g.mark = mark
+	return nil
 }
 
-// commit applies and closes a batch, and moves the mark with it.
+// commit applies and closes a batch, and moves the stored mark with it. The caller holds storing.
 func (g *Group) commit(batch *pebble.Batch, mark uint64) error {
-	err := batch.Set(g.keys.mark(), encodeMark(mark, g.gap.Load()), nil)
-	if err == nil {
-		err = g.store.Err() // nothing may follow a write that was lost
+	stored, err := storedMark{mark, g.gap.Load()}, g.store.Err() // nothing may follow a write that was lost
+	if err == nil && stored != g.stored {                        // or each table of a long transfer would overlap the one before
+		err = batch.Set(g.keys.mark(), encodeMark(stored.mark, stored.gap), nil)
 	}
 	if err == nil {
 		err = batch.Commit(pebble.NoSync)
@@ -146,7 +157,7 @@ func (g *Group) commit(batch *pebble.Batch, mark uint64) error {
 		g.store.fail(err)
 		return err
 	}
-	g.mark = mark
+	g.stored = stored
 	g.store.commits.Add(1)
 	return nil
 }
@@ -160,7 +171,7 @@ func (g *Group) loadMark() error {
 		return err
 	}
 	mark, gap, err := decodeMark(value)
-	g.mark = mark
+	g.mark, g.stored = mark, storedMark{mark, gap}
 	g.gap.Store(gap)
 	return errors.Join(err, closer.Close())
 }
@@ -196,6 +207,29 @@ func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	if !g.Complete() {
 		return ErrIncomplete
 	}
+	// A write that is spilled between these two steps is in both, and so is never missed.
+	g.mu.Lock()
+	latest, found := g.buffer.find(from, to)
+	g.mu.Unlock()
+	if !found && g.spill(nil) != nil {
+		return g.store.Err()
+	}
+	more := true
+	err := g.scanStored(from, to, func(key, value []byte) bool {
+		replaced := false
+		for ; more && len(latest) > 0 && bytes.Compare(latest[0].key(), key) <= 0; latest = latest[1:] {
+			more, replaced = visit(latest[0].key(), latest[0].value()), bytes.Equal(latest[0].key(), key)
+		}
+		more = more && (replaced || visit(key, value))
+		return more
+	})
+	for i := 0; err == nil && more && i < len(latest); i++ {
+		more = visit(latest[i].key(), latest[i].value())
+	}
+	return err
+}
+
+func (g *Group) scanStored(from, to []byte, visit func(key, value []byte) bool) error {
 	iter, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: g.keys.bound(nil, from), UpperBound: g.keys.bound(nil, to)})
 	if err != nil {
 		return err

@@ -96,6 +96,11 @@ func appendIndex(dst []byte, index uint64) []byte { return binary.BigEndian.Appe
 
 func indexOf(stored []byte) uint64 { return ^binary.BigEndian.Uint64(stored[len(stored)-indexBytes:]) }
 
+// tablesByGroup ends each table with its group, so that compacting one group's tables rewrites no other's.
+func tablesByGroup(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	return pebble.SpanPolicy{}, binary.BigEndian.AppendUint32(nil, binary.BigEndian.Uint32(first)+1), nil
+}
+
 // newIndexCollector has Pebble note the range of entries behind each block.
 func newIndexCollector() pebble.BlockPropertyCollector {
 	return sstable.NewBlockIntervalCollector(indexProperty, indexMapper{}, nil)

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,16 +22,18 @@ import (
 )
 
 const (
-	// Every snapshot flushes a small table whose keys span a whole level. At Pebble's
-	// default of 4, rewriting that level took a sixth of a busy node's time.
-	levelZeroDepth = 24
+	// A group's flushed tables are compacted once they lie half this deep, and each time that rewrites its part of
+	// the next level. A read opens them all. See journal/archive-by-group.md.
+	levelZeroDepth = 48
 
-	// Writes wait once this many memtables do. At Pebble's default of 2, one slow
+	// Pebble sorts a batch of over half a memtable as it is, and puts a smaller one into the memtable's skip list,
+	// with no pause. So memtables are small.
+	memTableBytes = 2 << 20
+	// Writes wait once this many memtables' worth do. At Pebble's default of 2, one slow
 	// flush stopped every machine that writes history.
-	memTablesMax = 8
+	memTablesMax = 32
 
-	memTableBytes = 8 << 20
-	cacheBytes    = 32 << 20 // Pebble charges the memtables to it
+	cacheBytes = 32 << 20 // Pebble charges the memtables to it
 
 	// Blocks are large, since history is written once and seldom read. A read opens one
 	// in each level, and only the last level's size counts on disk. Past 128 KiB, which a
@@ -54,6 +58,9 @@ type Store struct {
 
 	// hot is set while a compaction takes flushed tables.
 	hot atomic.Bool
+
+	spills        sync.WaitGroup // those in the background
+	bufferedBytes atomic.Int64
 
 	commits atomic.Uint64
 	flushMu sync.Mutex
@@ -157,6 +164,7 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Op
 	last := &options.Levels[len(options.Levels)-1]
 	last.BlockSize, last.IndexBlockSize = lastLevelBlockBytes, blockBytes
 	options.ApplyCompressionSettings(s.compression)
+	options.Experimental.SpanPolicyFunc = tablesByGroup
 	options.Experimental.ReadSamplingMultiplier = -1 // or a replay would set off compactions
 	return options
 }
@@ -169,7 +177,7 @@ func (s *Store) compression() pebble.DBCompressionSettings {
 		return pebble.DBCompressionFastest
 	}
 	last := *sstable.ZstdCompression
-	last.MinReductionPercent = 2
+	last.DataBlocks, last.MinReductionPercent = sstable.BalancedCompression.DataBlocks, 2 // zstd at level 1
 	settings := pebble.DBCompressionFastest
 	settings.Name, settings.Levels[len(settings.Levels)-1] = "FastestThenZstd", &last
 	return settings
@@ -192,6 +200,21 @@ func (s *Store) Group(group fsm.Group) (*Group, error) {
 
 // Flush makes everything durable that has been committed.
 func (s *Store) Flush() error {
+	s.spillAll()
+	return s.flush()
+}
+
+func (s *Store) spillAll() {
+	s.mu.Lock()
+	groups := slices.SortedFunc(maps.Values(s.groups), func(a, b *Group) int { return cmp.Compare(a.keys, b.keys) })
+	s.mu.Unlock()
+	for _, g := range groups {
+		_ = g.spill(nil) // a failure fails the Store
+	}
+}
+
+// flush makes durable what has been spilled.
+func (s *Store) flush() error {
 	wanted := s.commits.Load()
 	s.flushMu.Lock()
 	defer s.flushMu.Unlock()
@@ -215,6 +238,7 @@ func (s *Store) Flush() error {
 
 // Compact merges all tables of a Stepped Store, and deletes the old ones.
 func (s *Store) Compact() error {
+	s.spillAll()
 	if err := s.db.Compact(context.Background(), []byte{0}, []byte{0xff}, false); err != nil {
 		s.fail(err)
 	}
@@ -259,6 +283,15 @@ func (s *Store) DiskBytes() uint64 {
 
 // Close releases the database without flushing it. Only DiskBytes may follow.
 func (s *Store) Close() error {
+	spilled := make(chan struct{})
+	go func() { // apart, since a spill never returns from a database that has given up
+		s.spills.Wait()
+		close(spilled)
+	}()
+	select {
+	case <-s.wedged:
+	case <-spilled:
+	}
 	select {
 	case <-s.wedged:
 		return s.failure

@@ -68,6 +68,9 @@ type View struct {
 func (g *Group) View() (*View, error) { return g.view(0) }
 
 func (g *Group) view(after uint64) (*View, error) {
+	if g.spill(nil) != nil {
+		return nil, g.store.Err()
+	}
 	iter, err := g.changesAfter(after)
 	if err != nil {
 		return nil, err
@@ -228,9 +231,12 @@ func Deletions(r io.Reader, group fsm.Group, deleted func(from []byte)) error {
 // what follows the mark, and both the log and another Import apply all of that
 // again in order, so either converges.
 func (g *Group) Import(r io.Reader, from uint64) error {
-	g.mu.Lock()
+	g.storing.Lock()
 	clears := g.clears
-	g.mu.Unlock()
+	g.storing.Unlock()
+	if g.spill(nil) != nil {
+		return g.store.Err()
+	}
 	export := exportReader{from: r, keys: g.keys}
 	if err := export.eachPage(func(records []record) (err error) {
 		batch := g.store.db.NewBatch()
@@ -269,10 +275,13 @@ func (g *Group) deleteIfPresent(batch *pebble.Batch, deleted *deletion) error {
 }
 
 func (g *Group) commitImported(batch *pebble.Batch, clears, from, mark uint64) error {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.mark != from || g.batch != nil || g.clears != clears {
+	defer g.lockBoth()()
+	if g.mark != from || len(g.buffer.writes) > 0 || g.clears != clears {
 		return errors.Join(ErrOvertaken, batch.Close())
 	}
-	return g.commit(batch, mark)
+	if err := g.commit(batch, mark); err != nil {
+		return err
+	}
+	g.mark = mark
+	return nil
 }

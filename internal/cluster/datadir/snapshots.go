@@ -66,7 +66,7 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 	write := disk.WriteQuick
 	if s.dir.Layout.SplitOf(group) > 0 && index == replica.ChildStart().Index && header.archiveMark == 0 {
 		write = disk.WriteQuickNow // Announces wait for a child's first snapshot, which has no history.
-	} else if err := s.Archive.Flush(); err != nil {
+	} else if err := history.Flush(); err != nil {
 		return err
 	}
 	defer s.noteSnapshot(group, index)

@@ -1,0 +1,146 @@
+package archive
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"github.com/lanternhold/lanternhold/internal/core/arena"
+)
+
+// buffer holds a group's latest writes, in the order in which they were made.
+//
+// History is keyed by member and by torrent, so it comes in random order. In Pebble's memtable, a skip list,
+// each such key would cost dozens of cache misses. And since all groups share that table, each group's
+// snapshot would flush a sliver of every other's keys, for compactions to merge again and again.
+type buffer struct {
+	writes []write
+	// heads has each write's, apart so that a search reads little memory.
+	heads []head
+	// committed is how many of the writes belong to entries that have ended.
+	committed int
+	deletes   int // among all writes
+	bytes     int
+	slab      arena.Slab
+}
+
+// write is a key and its value, or the two ends of a range to delete. Its bytes never change.
+type write struct {
+	data     []byte
+	index    uint64 // of its entry
+	keyBytes uint32
+	// nthDelete counts the ranges that its entry has deleted, and is zero for a key.
+	nthDelete uint32
+}
+
+func (w *write) key() []byte   { return w.data[:w.keyBytes] }
+func (w *write) value() []byte { return w.data[w.keyBytes:] }
+
+// writeBytes is about what a write takes beside its data, here and in a batch.
+const writeBytes = 56
+
+// head is the start of a key, padded with zeros. Keys whose heads differ compare as those do.
+type head struct{ high, low uint64 }
+
+func headOf(key []byte) head {
+	var padded [16]byte
+	copy(padded[:], key)
+	return head{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
+}
+
+func (h head) less(other head) bool {
+	return h.high < other.high || h.high == other.high && h.low < other.low
+}
+
+func (b *buffer) add(key, value []byte, index uint64, nthDelete uint32) {
+	data := b.slab.Join(key, value)
+	b.writes, b.heads = append(b.writes, write{data, index, uint32(len(key)), nthDelete}), append(b.heads, headOf(key))
+	b.count(b.writes[len(b.writes)-1:], 1)
+}
+
+func (b *buffer) count(writes []write, sign int) {
+	for i := range writes {
+		b.bytes += sign * (len(writes[i].data) + writeBytes)
+		b.deletes += sign * int(min(writes[i].nthDelete, 1))
+	}
+}
+
+// abandon drops the writes that are not committed.
+func (b *buffer) abandon() {
+	b.count(b.writes[b.committed:], -1)
+	b.writes, b.heads = slices.Delete(b.writes, b.committed, len(b.writes)), b.heads[:b.committed]
+}
+
+// drop removes the first so many of the committed writes.
+func (b *buffer) drop(n int) {
+	b.count(b.writes[:n], -1)
+	b.writes, b.heads, b.committed = slices.Delete(b.writes, 0, n), slices.Delete(b.heads, 0, n), b.committed-n
+	if cap(b.writes) > writesKeptMin+4*n { // a burst is over
+		b.writes, b.heads = append([]write(nil), b.writes...), append([]head(nil), b.heads...)
+	}
+}
+
+// writesKeptMin is chosen.
+const writesKeptMin = 256
+
+// foundMax is about as many writes as are sorted in a tenth of a millisecond.
+const foundMax = 1024
+
+// find returns the latest write of each key in [from, to), in order of key.
+// It fails if they are many, or if a delete touches the range.
+func (b *buffer) find(from, to []byte) (found []write, ok bool) {
+	for i := 0; b.deletes > 0 && i < len(b.writes); i++ {
+		if w := &b.writes[i]; w.nthDelete > 0 && bytes.Compare(w.key(), to) < 0 && bytes.Compare(w.value(), from) > 0 {
+			return nil, false
+		}
+	}
+	first, last := headOf(from), headOf(to)
+	for i, h := range slices.Backward(b.heads) {
+		if h.less(first) || last.less(h) {
+			continue
+		}
+		if w := &b.writes[i]; w.nthDelete == 0 && bytes.Compare(w.key(), from) >= 0 && bytes.Compare(w.key(), to) < 0 {
+			if found = append(found, *w); len(found) > foundMax {
+				return nil, false
+			}
+		}
+	}
+	slices.SortStableFunc(found, func(a, b write) int { return bytes.Compare(a.key(), b.key()) })
+	return slices.CompactFunc(found, func(a, b write) bool { return bytes.Equal(a.key(), b.key()) }), true
+}
+
+// place is a write's position in a buffer, with its head.
+type place struct {
+	head
+	position int
+}
+
+// inOrder returns the positions of the writes as their stored keys sort, except that none passes a delete.
+// Of two writes of one stored key, the later stays later.
+func inOrder(writes []write, heads []head, pause func()) []place {
+	const comparisonsPerPause = 2048
+	comparisons := 0
+	compare := func(a, b place) int {
+		if comparisons++; comparisons%comparisonsPerPause == 0 {
+			pause()
+		}
+		switch {
+		case a.less(b.head):
+			return -1
+		case a.head != b.head:
+			return 1
+		}
+		v, w := &writes[a.position], &writes[b.position]
+		return cmp.Or(bytes.Compare(v.key(), w.key()), cmp.Compare(w.index, v.index), a.position-b.position)
+	}
+	places, start := make([]place, len(writes)), 0
+	for i := range writes {
+		if places[i] = (place{heads[i], i}); writes[i].nthDelete > 0 {
+			slices.SortFunc(places[start:i], compare)
+			start = i + 1
+		}
+	}
+	slices.SortFunc(places[start:], compare)
+	return places
+}

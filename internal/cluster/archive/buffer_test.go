@@ -1,0 +1,142 @@
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
+)
+
+func TestReadsAgreeWhereverTheWritesLie(t *testing.T) {
+	for seed := range uint64(6) {
+		_, group := open(t, vfs.NewMem(), "a")
+		twin, random := new(fsm.MemoryArchive), rand.New(rand.NewPCG(seed, 1))
+		stem := make([]byte, 7*(seed%3)) // so that keys may differ only past their heads
+		key := func() []byte { return slices.Concat(stem, randomKey(random)) }
+		merged := 0
+		for index := uint64(1); index <= 600; index++ {
+			group.Enter(index)
+			abandoned := random.IntN(10) == 0
+			targets := []fsm.Archive{group, twin}
+			if abandoned {
+				targets = targets[:1]
+			}
+			for n := range random.IntN(6) {
+				from, to, deletes := key(), key(), random.IntN(40) == 0
+				for _, archive := range targets {
+					if deletes {
+						archive.DeleteRange(from, to)
+					} else {
+						archive.Put(from, fmt.Append(nil, index, n))
+					}
+				}
+			}
+			if abandoned {
+				group.Abandon()
+			}
+			if group.Commit(); random.IntN(30) == 0 {
+				must(t, group.Flush())
+			}
+			from, to, most := key(), key(), 1+random.IntN(40)
+			if latest, _ := group.buffer.find(from, to); len(latest) > 0 && group.stored.mark > 0 {
+				merged++
+			}
+			if got, want := firstRows(t, group, from, to, most), firstRows(t, twin, from, to, most); !slices.Equal(got, want) {
+				t.Fatalf("seed %d, entry %d, [%x, %x):\ngot  %v\nwant %v", seed, index, from, to, got, want)
+			}
+		}
+		if merged < 50 {
+			t.Errorf("seed %d: only %d reads took rows from the buffer", seed, merged)
+		}
+	}
+}
+
+func firstRows(t *testing.T, a fsm.Archive, from, to []byte, most int) (rows []string) {
+	must(t, a.Scan(from, to, func(key, value []byte) bool {
+		rows = append(rows, fmt.Sprintf("%x=%s", key, value))
+		return len(rows) != most
+	}))
+	return rows
+}
+
+func TestAGroupsFlushWritesNoOtherGroupsKeys(t *testing.T) {
+	files := vfs.NewCrashableMem()
+	store, group := open(t, files, "a")
+	other, err := store.Group(fsm.Directory + 1)
+	must(t, err)
+	applyLog(group, 1, 1, 50)
+	applyLog(other, 2, 1, 50)
+	must(t, group.Flush())
+
+	crashed, survivor := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "a")
+	requireLog(t, survivor, 1, 50)
+	if lost, _ := crashed.Group(fsm.Directory + 1); lost.Mark() != 0 {
+		t.Errorf("the other group was flushed up to entry %d", lost.Mark())
+	}
+
+	applyLog(group, 1, 51, 100)
+	must(t, store.Flush())
+	levels, err := store.db.SSTables()
+	must(t, err)
+	for _, table := range slices.Concat(levels...) {
+		if first, last := table.Smallest.UserKey, table.Largest.UserKey; !bytes.Equal(first[:groupBytes], last[:groupBytes]) {
+			t.Errorf("a table reaches from %x to %x", first, last)
+		}
+	}
+}
+
+func TestSpillsBesideTheMachineLoseNothing(t *testing.T) {
+	const entries, perEntry = 500, 20
+	files := vfs.NewCrashableMem()
+	_, group := open(t, files, "a")
+	value := make([]byte, 3*spillBytes/(entries*perEntry))
+	count := func(g *Group, from, to []byte) (rows int) {
+		must(t, g.Scan(from, to, func(_, _ []byte) bool { rows++; return true }))
+		return rows
+	}
+	var flushes sync.WaitGroup
+	for index := uint64(1); index <= entries; index++ {
+		group.Enter(index)
+		for member := range uint64(perEntry) {
+			group.Put(fsm.Key('h', member, index), value)
+		}
+		if group.Commit(); index%200 == 0 {
+			flushes.Go(func() { _ = group.Flush() })
+		}
+		if index%7 != 0 {
+			continue
+		}
+		if rows := count(group, fsm.Key('h', 3), fsm.Key('h', 4)); rows != int(index) {
+			t.Fatalf("a member has %d rows after %d entries", rows, index)
+		}
+	}
+	flushes.Wait()
+	group.store.spills.Wait()
+	must(t, group.store.flush())
+	_, crashed := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "a")
+	if rows, mark := count(crashed, []byte{'h'}, []byte{'i'}), int(crashed.Mark()); mark < 400 || rows != mark*perEntry {
+		t.Errorf("%d rows at mark %d", rows, mark)
+	}
+}
+
+func TestABufferIsBounded(t *testing.T) {
+	store, group := open(t, vfs.NewMem(), "a")
+	value := make([]byte, spillBytes/8)
+	for index := uint64(1); index <= 40; index++ {
+		group.Enter(index)
+		group.Put(fsm.Key('h', index), value)
+		if group.Commit(); store.bufferedBytes.Load() >= bufferBytesMax {
+			t.Fatalf("%d bytes wait after entry %d", store.bufferedBytes.Load(), index)
+		}
+	}
+	must(t, store.Flush())
+	if waiting := store.bufferedBytes.Load(); waiting != 0 {
+		t.Errorf("%d bytes wait after a flush", waiting)
+	}
+}
