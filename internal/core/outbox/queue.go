@@ -26,6 +26,7 @@ type queue struct {
 	// something else may have it too. It becomes spare when that batch is dropped.
 	lent, spare []Usage
 	lentSeq     uint64
+	peakUsed    int // the most that a buffer has lately held
 }
 
 type queuedFinding struct {
@@ -106,15 +107,21 @@ func (q *queue) sealUsage(source fsm.Group) Batch {
 	waiting, n := q.usage, min(len(q.usage), BatchUsageMax)
 	batch.Usage, q.usage = waiting[:n:n], waiting[n:]
 	q.usageCut += uint64(n)
-	if n > 0 && len(q.usage) == 0 {
-		if q.usage = q.spare; cap(q.usage) < n || cap(q.usage) > spareUsagesMin+4*n {
-			q.usage = make([]Usage, 0, n+n/2)
+	if rest, used := q.usage, len(waiting); n > 0 && len(rest) <= movedUsagesMax {
+		// A full batch is often followed by a short one, so a buffer shrinks only after several of those.
+		q.peakUsed = max(used, q.peakUsed-q.peakUsed/8)
+		if q.usage = q.spare; cap(q.usage) < used || cap(q.usage) > spareUsagesMin+4*q.peakUsed {
+			q.usage = make([]Usage, 0, q.peakUsed+q.peakUsed/2)
 		}
+		q.usage = append(q.usage, rest...)
 		q.lent, q.lentSeq, q.spare = waiting[:0], q.seq, nil
-		q.reindex(n + n/4)
+		q.reindex(q.peakUsed + q.peakUsed/4)
 	}
 	return batch
 }
+
+// movedUsagesMax bounds what a batch may leave behind for its buffer to be used again. That takes 0.1 ms to copy.
+const movedUsagesMax = 2 * BatchUsageMax
 
 // spareUsagesMin is the size of a buffer that is kept however little of it is used. It is chosen.
 const spareUsagesMin = 256

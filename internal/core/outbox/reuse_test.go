@@ -79,3 +79,20 @@ func TestABufferThatOthersReadIsNotUsedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestBuffersAreUsedAgainWhenABatchLeavesUsageBehind(t *testing.T) {
+	o, cursor := newOutbox(), Cursor{Destination: layout.MemberGroup(1)}
+	turn := func() {
+		for n := range BatchUsageMax + 100 {
+			o.AddUsage(&Usage{Member: 1, SiteID: uint64(n), InfoHash: model.InfoHash{byte(n), byte(n >> 8)}, Uploaded: 1})
+		}
+		for range 2 {
+			cursor.Seq = o.Cut([]Cursor{cursor}, false)[0].Batch.Seq
+		}
+	}
+	turn()
+	turn()
+	if objects := testing.AllocsPerRun(5, turn); objects > 2 { // the two lists of deliveries
+		t.Errorf("two batches made %v objects", objects)
+	}
+}
