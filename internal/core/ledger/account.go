@@ -46,12 +46,6 @@ func (a *Account) Code(c *codec.Coder) {
 
 // codeTail codes what follows the record.
 func (a *Account) codeTail(c *codec.Coder) {
-	a.codeUsage(c)
-	a.codeAfterUsage(c)
-}
-
-// codeUsage codes the totals outside the record that usage adds to.
-func (a *Account) codeUsage(c *codec.Coder) {
 	codec.Int(c, &a.Downloaded)
 	codec.Int(c, &a.Charged)
 	// Whole hundredths, which are all that feature level 2 has, are coded as their number.
@@ -62,9 +56,6 @@ func (a *Account) codeUsage(c *codec.Coder) {
 	}
 	codec.Int(c, &a.Snatches)
 	codec.Int(c, &a.SeededMs)
-}
-
-func (a *Account) codeAfterUsage(c *codec.Coder) {
 	codec.Int(c, &a.OpeningUploaded)
 	codec.Int(c, &a.OpeningDownloaded)
 	corrected, audited := a.Corrected != Corrected{}, !a.Storage.Empty()
@@ -90,15 +81,4 @@ func (a *Account) Decisive() Position {
 		return a.convicting
 	}
 	return a.Last
-}
-
-func (a *Account) download(amount int64, percent model.Percent) {
-	a.Downloaded = model.Add(a.Downloaded, amount)
-	a.charge(amount, percent)
-}
-
-func (a *Account) charge(amount int64, percent model.Percent) {
-	millionths := a.chargedMillionths + amount%model.Million*percent.Millionths()
-	a.Charged = model.Add(model.Add(a.Charged, percent.Of(amount-amount%model.Million)), millionths/model.Million)
-	a.chargedMillionths = millionths % model.Million
 }

@@ -10,7 +10,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
-	"github.com/lanternhold/lanternhold/internal/core/storage"
 )
 
 // accounts is the table of members, in order of arrival. It holds each Account in its encoding,
@@ -18,7 +17,8 @@ import (
 type accounts struct {
 	rows    []row
 	encoded *arena.Arena
-	byID    map[model.MemberID]uint32
+	tabs    tabs
+	byID    memberIndex
 	// changes orders the rows by their latest change, for the feed. An entry is
 	// stale once its row has changed again, and stale ones are dropped in bulk.
 	changes []rowChange
@@ -28,8 +28,10 @@ type accounts struct {
 	// coder and decoded are here because they would escape from the stack to the heap.
 	coder   codec.Coder
 	decoded Account
-	// fetched only keeps the compiler from dropping the reads of prefetch.
-	fetched byte
+	// record and scratch are what recordWith and encode write in.
+	record, scratch []byte
+	// fetched only keeps the compiler from dropping the reads of prefetch.go.
+	fetched uint64
 }
 
 // row holds what scans select by.
@@ -38,13 +40,16 @@ type row struct {
 	changed    uint64 // the feed position of its latest change
 	judgedHeld int64
 	encoded    arena.Handle
+	// tab is the number of its tab, or zero. behind is set while that has more than the encoding.
+	tab    uint32
+	behind bool
 	// recordEnd is where the record ends in the encoding, or zero if that is not known.
 	recordEnd uint16
 	standing  judge.Standing
 	// noCircle is set if its circle is known not to be closed. It is no part of a snapshot.
 	noCircle bool
-	// awaitsUpload is its storage tally's, if recordEnd is known.
-	awaitsUpload bool
+	// explainsNoUpload is set if its storage tally is known to await none.
+	explainsNoUpload bool
 }
 
 type rowChange struct {
@@ -70,7 +75,7 @@ func (t *accounts) codeRow(c *codec.Coder, i int) {
 	codec.Uint(c, &r.changed)
 	codec.Int(c, &r.judgedHeld)
 	codec.Uint(c, &r.standing)
-	encoded := t.encoded.Get(r.encoded)
+	encoded := t.current(r)
 	codec.Borrowed(c, &encoded)
 	if c.Decoding() {
 		t.encoded.Set(&r.encoded, encoded)
@@ -79,48 +84,38 @@ func (t *accounts) codeRow(c *codec.Coder, i int) {
 
 // view returns the table as it is now, for encoding.
 func (t *accounts) view() accounts {
-	return accounts{rows: slices.Clone(t.rows), encoded: t.encoded.View()}
+	var pause pause
+	return accounts{rows: cloneRows(t.rows, pause), tabs: t.tabs.clone(pause), encoded: t.encoded.View()}
 }
 
+// cloneRows is slices.Clone for a table of megabytes.
+func cloneRows[T any](rows []T, pause pause) []T {
+	const rowsPerPause = 1024
+	clone := make([]T, 0, len(rows))
+	for part := range slices.Chunk(rows, rowsPerPause) {
+		pause.call()
+		clone = append(clone, part...)
+	}
+	return clone
+}
+
+func (t *accounts) memberAt(i int) model.MemberID { return t.rows[i].member }
+
 func (t *accounts) index() {
-	t.byID = make(map[model.MemberID]uint32, len(t.rows))
+	t.byID.rebuild(len(t.rows), t.memberAt)
 	t.changes = make([]rowChange, len(t.rows))
 	for i := range t.rows {
-		t.byID[t.rows[i].member] = uint32(i)
 		t.changes[i] = rowChange{t.rows[i].changed, uint32(i)}
 	}
 	slices.SortFunc(t.changes, func(a, b rowChange) int { return cmp.Compare(a.position, b.position) })
 }
 
-// find returns a member's row, or nil if nothing has happened yet. It lasts until the next put.
+// find returns a member's row, or nil if nothing has happened yet. It lasts until a row is added.
 func (t *accounts) find(member model.MemberID) *row {
-	if i, known := t.byID[member]; known {
+	if i, known := t.byID.find(member, t.memberAt); known {
 		return &t.rows[i]
 	}
 	return nil
-}
-
-// prefetch comes before the i'th of n members is loaded. Each takes three dependent cache misses,
-// so now and then it takes each of those steps for the next few members, whose misses then overlap.
-func (t *accounts) prefetch(i, n int, member func(i int) model.MemberID) {
-	const ahead, lineBytes = 32, 64
-	if i%ahead != 0 {
-		return
-	}
-	var rows [ahead]uint32
-	var encoded [ahead][]byte
-	n = min(ahead, n-i, len(t.rows))
-	for j := range n {
-		rows[j] = t.byID[member(i+j)]
-	}
-	for j := range n {
-		encoded[j] = t.encoded.Get(t.rows[rows[j]].encoded)
-	}
-	for _, bytes := range encoded[:n] {
-		for at := 0; at < len(bytes); at += lineBytes {
-			t.fetched += bytes[at]
-		}
-	}
 }
 
 // get returns a member's account, which is empty if nothing has happened yet.
@@ -131,14 +126,26 @@ func (t *accounts) get(member model.MemberID) Account {
 
 // at returns a row's account.
 func (t *accounts) at(r *row) Account {
-	t.decoded.decode(&t.coder, t.encoded.Get(r.encoded))
+	t.decode(r, &t.decoded)
 	return t.decoded
 }
 
-// encodingAt returns what Account.Code makes of a row's account. It lasts until the next put.
+// current returns a row's encoding, with its tab. It lasts until the table is next used.
+func (t *accounts) current(r *row) []byte {
+	if !r.behind {
+		return t.encoded.Get(r.encoded)
+	}
+	return t.encodeAnew(r)
+}
+
+func (t *accounts) encodeAnew(r *row) []byte {
+	encoded, _ := t.encode(&t.decoded, t.recordWith(&t.decoded, t.totalsAt(r, &t.decoded)))
+	return encoded
+}
+
+// encodingAt returns what Account.Code makes of a row's account. It lasts until the table is next used.
 func (t *accounts) encodingAt(r *row) []byte {
-	t.totalsAt(r, &t.decoded, true)
-	encoded := t.encoded.Get(r.encoded)
+	encoded := t.encodeAnew(r)
 	return encoded[:len(encoded)-len(t.decoded.latest)]
 }
 
@@ -149,8 +156,14 @@ func (t *accounts) load(member model.MemberID, account *Account) bool {
 		*account = Account{Member: member}
 		return false
 	}
-	account.decode(&t.coder, t.encoded.Get(r.encoded))
+	t.decode(r, account)
 	return true
+}
+
+func (t *accounts) decode(r *row, account *Account) {
+	if account.decode(&t.coder, t.encoded.Get(r.encoded)); r.behind {
+		t.tabs.at(r.tab).addTo(account)
+	}
 }
 
 func (a *Account) decode(c *codec.Coder, encoded []byte) {
@@ -160,40 +173,47 @@ func (a *Account) decode(c *codec.Coder, encoded []byte) {
 	a.latest = c.Buffer()
 }
 
-// unread is the parts of an account's encoding that were not decoded. It is zero if all were.
-type unread struct {
-	// record is what follows the record's totals, and end all that follows the totals of usage.
-	record, end []byte
-}
-
-// loadTotals is load for a usage, which changes only some totals, and the storage tally if it has seeding time.
-// It may leave the rest of the record encoded, and all that follows those totals unless withStorage is set.
-func (t *accounts) loadTotals(member model.MemberID, account *Account, withStorage bool) unread {
-	if r := t.find(member); r != nil {
-		return t.totalsAt(r, account, withStorage || r.awaitsUpload)
-	}
-	*account = Account{Member: member}
-	return unread{}
-}
-
-func (t *accounts) totalsAt(r *row, account *Account, withStorage bool) (rest unread) {
-	encoded, c := t.encoded.Get(r.encoded), &t.coder
+// totalsAt decodes a row's account, but may leave out what follows its record's totals. It then returns that part, encoded.
+func (t *accounts) totalsAt(r *row, account *Account) (rest []byte) {
 	if r.recordEnd == 0 {
-		account.decode(c, encoded)
-		return unread{}
+		t.decode(r, account)
+		return nil
 	}
+	encoded, c := t.encoded.Get(r.encoded), &t.coder
 	*c = codec.Decoder(encoded[:r.recordEnd])
 	account.Member.Code(c)
 	account.CodeHead(c)
-	rest.record, *c = c.Buffer(), codec.Decoder(encoded[r.recordEnd:])
-	if account.codeUsage(c); withStorage {
-		account.codeAfterUsage(c)
-		account.latest = c.Buffer()
-	} else {
-		rest.end, account.Storage = c.Buffer(), storage.Tally{}
-	}
+	rest, *c = c.Buffer(), codec.Decoder(encoded[r.recordEnd:])
+	account.codeTail(c)
 	mustDecode(c, "an account")
+	if account.latest = c.Buffer(); r.behind {
+		t.tabs.at(r.tab).addTo(account)
+	}
 	return rest
+}
+
+// recordWith encodes the record of an account from totalsAt.
+func (t *accounts) recordWith(account *Account, rest []byte) []byte {
+	c := &t.coder
+	if *c = codec.Encoder(t.record[:0]); rest == nil {
+		account.Record.Code(c)
+	} else {
+		account.CodeHead(c)
+	}
+	t.record = append(c.Buffer(), rest...)
+	return t.record
+}
+
+// encode returns what a row holds of an account whose record is encoded already.
+func (t *accounts) encode(account *Account, record []byte) (encoded []byte, recordEnd int) {
+	c := &t.coder
+	*c = codec.Encoder(t.scratch[:0])
+	account.Member.Code(c)
+	codec.Fixed(c, record)
+	recordEnd = len(c.Buffer())
+	account.codeTail(c)
+	t.scratch = append(c.Buffer(), account.latest...)
+	return t.scratch, recordEnd
 }
 
 // mustDecode is for rows. Only this package writes them, and snapshots are checksummed.
@@ -203,40 +223,76 @@ func mustDecode(c *codec.Coder, what string) {
 	}
 }
 
-func (t *accounts) put(account *Account, encoded []byte, recordEnd int, position uint64) *row {
-	i, known := t.byID[account.Member]
+// put stores an account whose record is encoded already. The caller must then call changed.
+func (t *accounts) put(account *Account, record []byte) *row {
+	encoded, recordEnd := t.encode(account, record)
+	i, known := t.byID.find(account.Member, t.memberAt)
 	if !known {
-		i = uint32(len(t.rows))
-		t.rows = append(t.rows, row{member: account.Member})
-		t.byID[account.Member] = i
+		i, t.rows = len(t.rows), append(t.rows, row{member: account.Member})
+		t.byID.addLast(len(t.rows), t.memberAt)
 	}
 	r := &t.rows[i]
 	if r.standing != judge.Good {
 		delete(t.summaries, r.member)
 	}
-	if int(i) < t.sums.rows {
-		t.totalsAt(r, &t.decoded, false)
+	if i < t.sums.rows {
+		t.totalsAt(r, &t.decoded)
 		t.sums.add(&t.decoded, -1)
 		t.sums.add(account, 1)
 	}
-	r.changed, r.judgedHeld, r.standing, r.recordEnd = position, account.JudgedHeld(), account.Standing, uint16(recordEnd)
-	r.awaitsUpload = account.Storage.AwaitsUpload()
+	r.judgedHeld, r.standing, r.recordEnd = account.JudgedHeld(), account.Standing, uint16(recordEnd)
+	r.explainsNoUpload = !account.Storage.AwaitsUpload()
 	if int(r.recordEnd) != recordEnd {
 		r.recordEnd = 0
 	}
-	t.encoded.Set(&r.encoded, encoded)
-	if len(t.changes) > len(t.rows)+len(t.rows)/2 {
-		t.changes = slices.DeleteFunc(t.changes, t.stale)
+	if r.behind = false; r.tab != 0 {
+		*t.tabs.at(r.tab) = account.tab()
 	}
-	t.changes = append(t.changes, rowChange{position, i})
+	t.encoded.Set(&r.encoded, encoded)
 	return r
+}
+
+// noteUsage follows a change of a row's tab, which had these amounts before.
+func (t *accounts) noteUsage(r *row, before *Amounts) {
+	if r.behind = true; r.standing != judge.Good {
+		delete(t.summaries, r.member)
+	}
+	if t.sums.rows == 0 {
+		return
+	}
+	if i, _ := t.byID.find(r.member, t.memberAt); i < t.sums.rows {
+		t.sums.addUsage(before, &t.tabs.at(r.tab).Amounts)
+	}
+}
+
+// changed moves a row to the end of the feed.
+func (t *accounts) changed(r *row, position uint64) {
+	if len(t.changes) > len(t.rows)+len(t.rows)/2 {
+		t.dropStale()
+	}
+	i, _ := t.byID.find(r.member, t.memberAt)
+	r.changed, t.changes = position, append(t.changes, rowChange{position, uint32(i)})
+}
+
+// dropStale keeps each row's last change. It reads no row, which would be a cache miss each.
+func (t *accounts) dropStale() {
+	seen, first := make([]uint64, len(t.rows)/64+1), len(t.changes)
+	for _, change := range slices.Backward(t.changes) {
+		if word, bit := &seen[change.row/64], uint64(1)<<(change.row%64); *word&bit == 0 {
+			first--
+			*word, t.changes[first] = *word|bit, change
+		}
+	}
+	t.changes = slices.Delete(t.changes, 0, first)
 }
 
 func (t *accounts) compact(archive fsm.Archive) {
 	old := t.encoded
 	t.encoded = new(arena.Arena)
 	for i := range t.rows {
-		fsm.Pause(archive)
+		if i%usagesAhead == 0 {
+			fsm.Pause(archive)
+		}
 		r := &t.rows[i]
 		encoded := old.Get(r.encoded)
 		r.encoded = 0
@@ -260,36 +316,9 @@ func (s *Shard) encodeRecord(record *judge.Record) {
 	s.encodedRecord = c.Buffer()
 }
 
-// saveTotals is save for an account from loadTotals.
-func (s *Shard) saveTotals(atMs int64, account *Account, rest unread) {
-	if rest.record == nil {
-		s.save(atMs, account)
-		return
-	}
-	c := &s.accounts.coder
-	*c = codec.Encoder(s.encodedRecord[:0])
-	account.CodeHead(c)
-	s.encodedRecord = append(c.Buffer(), rest.record...)
-	s.putRow(atMs, account, rest.end)
-}
-
 // saveEncoded is save for an account whose record is in s.encodedRecord.
 func (s *Shard) saveEncoded(atMs int64, account *Account) {
-	circle := account.Circle()
-	s.putRow(atMs, account, nil).noCircle = !circle.Closed()
-}
-
-// putRow takes end as in unread.
-func (s *Shard) putRow(atMs int64, account *Account, end []byte) *row {
-	c := &s.accounts.coder
-	*c = codec.Encoder(s.scratch[:0])
-	account.Member.Code(c)
-	codec.Fixed(c, s.encodedRecord)
-	recordEnd := len(c.Buffer())
-	if account.codeUsage(c); end == nil {
-		account.codeAfterUsage(c)
-		end = account.latest
-	}
-	s.scratch = append(c.Buffer(), end...)
-	return s.accounts.put(account, s.scratch, recordEnd, s.feed.advance(atMs))
+	circle, r := account.Circle(), s.accounts.put(account, s.encodedRecord)
+	r.noCircle = !circle.Closed()
+	s.accounts.changed(r, s.feed.advance(atMs))
 }

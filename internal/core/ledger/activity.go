@@ -15,15 +15,15 @@ import (
 // member's running totals, which makes it unique and shows whether the machine has
 // reached it yet.
 
-// recordActivity archives a usage's snatches and seeding time, which the account already includes.
-func (s *Shard) recordActivity(atMs int64, account *Account, u *outbox.Usage) {
+// recordActivity archives a usage's snatches and seeding time, which the tab already includes.
+func (s *Shard) recordActivity(atMs int64, tab *tab, u *outbox.Usage) {
 	for later := range s.snatchesIn(u) {
-		snatch := Snatch{N: account.Snatches - later, InfoHash: u.InfoHash, AtMs: atMs}
+		snatch := Snatch{N: tab.snatches - later, InfoHash: u.InfoHash, AtMs: atMs}
 		s.put(fsm.Key(snatchPrefix, uint64(u.Member), uint64(snatch.N)), &snatch)
 		s.put(snatcherKey(u.InfoHash, u.Member, uint64(snatch.N)), &milliseconds{atMs})
 	}
-	if u.SeededMs > 0 && account.SeededMs < math.MaxInt64 {
-		s.key, s.stretch.ms = appendStretchKey(s.key[:0], u.Member, u.InfoHash, uint64(account.SeededMs)), u.SeededMs
+	if u.SeededMs > 0 && tab.SeededMs < math.MaxInt64 {
+		s.key, s.stretch.ms = appendStretchKey(s.key[:0], u.Member, u.InfoHash, uint64(tab.SeededMs)), u.SeededMs
 		s.put(s.key, &s.stretch)
 	}
 }

@@ -222,7 +222,7 @@ func (a *Addresses) Code(c *codec.Coder) {
 
 // ReadAddresses describes a member's addresses.
 var ReadAddresses = fsm.Query(90, func(s *Shard, member *model.MemberID) (a Addresses, _ error) {
-	i, known := s.passkeyUse.byID[*member]
+	i, known := s.passkeyUse.find(*member)
 	if !known {
 		return a, nil
 	}

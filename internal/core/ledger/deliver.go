@@ -46,14 +46,12 @@ func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(*e
 	}
 	events := eventBlock{atMs: at.AtMs, activity: s.spareActivity, outages: batch.Outages}
 	for i := range batch.Usage {
-		fsm.Pause(s.archive)
-		s.accounts.prefetch(i, len(batch.Usage), func(i int) model.MemberID { return batch.Usage[i].Member })
+		s.beforeUsage(i, batch.Usage)
 		s.netAhead(&batch.Usage[i])
 		s.use(&batch.Usage[i], &events)
 	}
 	for i := range batch.Findings {
 		fsm.Pause(s.archive)
-		s.accounts.prefetch(i, len(batch.Findings), func(i int) model.MemberID { return batch.Findings[i].Member })
 		takeFinding(&batch.Findings[i])
 	}
 	s.endAhead(at.AtMs)
@@ -131,27 +129,33 @@ func (s *Shard) use(u *outbox.Usage, events *eventBlock) {
 		s.seeEndpoint(u, events.atMs)
 		return
 	}
-	account := &s.account
-	rest := s.accounts.loadTotals(u.Member, account, u.SeededMs > 0 && s.draws.begun())
-	if own := account.Storage.OwnUpload(u.InfoHash, u.Uploaded); own > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {
+	r, tab := s.openTab(u.Member)
+	own := u.Uploaded
+	if !r.explainsNoUpload {
+		s.changeStorage(r, func(account *Account) { own = account.Storage.OwnUpload(u.InfoHash, u.Uploaded) })
+	}
+	if own > uploadedBytesMin && s.policy().Follows(model.SecondScorer) {
 		s.passkeyUse.row(u.Member).uploadedAtMs = events.atMs
 	}
-	before := account.amounts()
-	account.Claim(u.Uploaded)
-	account.download(u.Downloaded, u.DownPercent)
+	before := tab.Amounts
+	tab.Claimed = model.Add(tab.Claimed, u.Uploaded)
+	tab.download(u.Downloaded, u.DownPercent)
 	if u.Recharged > 0 {
-		account.charge(u.Recharged, u.DownPercent)
+		tab.charge(u.Recharged, u.DownPercent)
 	}
-	account.Snatches = model.Add(account.Snatches, u.Snatches)
-	account.SeededMs = model.Add(account.SeededMs, u.SeededMs)
-	s.noteSeeding(events.atMs, account, u.InfoHash, account.SeededMs-before.SeededMs)
-	s.saveTotals(events.atMs, account, rest)
-	s.recordActivity(events.atMs, account, u)
-	s.noteUsage(events.atMs, account, before, u)
-	s.noteBill(events.atMs, u, account.Charged-before.Charged)
+	tab.snatches = model.Add(tab.snatches, u.Snatches)
+	tab.SeededMs = model.Add(tab.SeededMs, u.SeededMs)
+	s.accounts.noteUsage(r, &before)
+	if s.noteSeeding(events.atMs, &tab.stake, u.InfoHash, tab.SeededMs-before.SeededMs) {
+		s.changeStorage(r, func(account *Account) { s.draw(events.atMs, account) })
+	}
+	s.accounts.changed(r, s.feed.advance(events.atMs))
+	s.recordActivity(events.atMs, tab, u)
+	s.noteUsage(events.atMs, &before, &tab.Amounts, u)
+	s.noteBill(events.atMs, u, tab.Charged-before.Charged)
 	activity := Activity{
 		Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID,
-		Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: account.SeededMs,
+		Snatched: u.Snatches > 0, SeededMs: u.SeededMs, MemberSeededMs: tab.SeededMs,
 	}
 	for range max(s.snatchesIn(u), min(u.SeededMs, 1)) {
 		events.activity, activity.SeededMs = append(events.activity, activity), 0

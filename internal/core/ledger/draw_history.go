@@ -63,7 +63,7 @@ var DrawHistory = fsm.Query(151, func(s *Shard, r *DrawHistoryRequest) (page Dra
 	err := fsm.Scan(s.archive, drawEventKey(r.Member, r.After), drawEventKey(through, math.MaxUint64), func(key []byte, event *storage.Event) bool {
 		member, number := model.MemberID(binary.BigEndian.Uint64(key[1:])), binary.BigEndian.Uint64(key[9:])
 		if member != account.Member {
-			s.accounts.loadTotals(member, &account, true)
+			s.accounts.load(member, &account)
 		}
 		if number <= account.Storage.Events {
 			page = append(page, DrawEvent{Member: member, Number: number, Event: *event})

@@ -122,17 +122,19 @@ func (t *drawTable) drop(selects func(model.MemberID) bool) {
 	})
 }
 
-// noteSeeding gives the storage audits a rise of a member's seeding time. The caller saves the account.
-func (s *Shard) noteSeeding(atMs int64, account *Account, hash model.InfoHash, ms int64) {
-	t, tally := &s.draws, &account.Storage
+// noteSeeding gives the storage audits a rise of a member's seeding time, and reports whether a draw is due.
+func (s *Shard) noteSeeding(atMs int64, stake *storage.Stake, hash model.InfoHash, ms int64) (due bool) {
+	t := &s.draws
 	if ms == 0 || !t.begun() {
-		return
+		return false
 	}
-	tally.Seed(hash, ms, t.random())
-	if atMs >= t.openUntilMs || len(t.open) >= openDrawsMax || !tally.Due(atMs, t.behind) {
-		return
-	}
-	intervalMs := s.policy().IntervalMs
+	stake.Seed(hash, ms, t.random())
+	return atMs < t.openUntilMs && len(t.open) < openDrawsMax && stake.Due(atMs, t.behind)
+}
+
+// draw leaves it to its caller to save the account.
+func (s *Shard) draw(atMs int64, account *Account) {
+	t, tally, intervalMs := &s.draws, &account.Storage, s.policy().IntervalMs
 	event := tally.Draw(atMs, intervalMs, t.random(), s.policy().Follows(model.WaryAdvances))
 	s.recordDrawEvent(account, event)
 	if tally.HasPassed(event.InfoHash, atMs) {
@@ -160,17 +162,19 @@ func (s *Shard) endTry(atMs int64, d *OpenDraw, try storage.Try, dialled []stora
 	if waits := d.Wait(try.Result, atMs, intervalMs); waits {
 		return
 	}
-	account := &s.account
-	rest := s.accounts.loadTotals(d.Member, account, true)
-	event := account.Storage.Take(&d.Draw, try, atMs, intervalMs)
-	if try.Result == storage.GoodPiece {
-		account.Storage.NoteTaken(takeBytes)
-	}
-	for _, port := range dialled {
-		account.Storage.Ports.Note(port)
-	}
-	s.recordDrawEvent(account, event)
-	s.saveTotals(atMs, account, rest)
+	var event storage.Event
+	r, _ := s.openTab(d.Member)
+	s.changeStorage(r, func(account *Account) {
+		event = account.Storage.Take(&d.Draw, try, atMs, intervalMs)
+		if try.Result == storage.GoodPiece {
+			account.Storage.NoteTaken(takeBytes)
+		}
+		for _, port := range dialled {
+			account.Storage.Ports.Note(port)
+		}
+		s.recordDrawEvent(account, event)
+	})
+	s.accounts.changed(r, s.feed.advance(atMs))
 	if event.Outcome == storage.Open {
 		d.Retry(&d.Draw, atMs, intervalMs, s.draws.random())
 	} else {

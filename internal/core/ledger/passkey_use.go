@@ -65,7 +65,7 @@ type passkeyUseTable struct {
 	// key is zero until the planner or the site brings one. Until then the rows hold the digests as they came.
 	key  hashKey
 	rows []passkeyUseRow
-	byID map[model.MemberID]uint32
+	byID memberIndex
 	// requests are the recent calls of NumberTrials that numbered any, and numbers the reply to the last.
 	requests fsm.RecentIDs
 	numbers  TrialNumbers
@@ -76,24 +76,25 @@ func (t *passkeyUseTable) Code(c *codec.Coder) {
 	t.requests.Code(c)
 	t.numbers.Code(c)
 	codec.Bulk(c, &t.rows)
-	if !c.Decoding() {
-		return
+	if c.Decoding() {
+		t.index()
 	}
-	t.byID = make(map[model.MemberID]uint32, len(t.rows))
-	for i := range t.rows {
-		t.byID[t.rows[i].member] = uint32(i)
-	}
+}
+
+func (t *passkeyUseTable) index() { t.byID.rebuild(len(t.rows), t.memberAt) }
+
+func (t *passkeyUseTable) memberAt(i int) model.MemberID { return t.rows[i].member }
+
+func (t *passkeyUseTable) find(member model.MemberID) (i int, known bool) {
+	return t.byID.find(member, t.memberAt)
 }
 
 // row returns a member's row, which it adds if need be.
 func (t *passkeyUseTable) row(member model.MemberID) *passkeyUseRow {
-	i, known := t.byID[member]
+	i, known := t.find(member)
 	if !known {
-		if t.byID == nil {
-			t.byID = map[model.MemberID]uint32{}
-		}
-		i = uint32(len(t.rows))
-		t.rows, t.byID[member] = append(t.rows, passkeyUseRow{member: member}), i
+		i, t.rows = len(t.rows), append(t.rows, passkeyUseRow{member: member})
+		t.byID.addLast(len(t.rows), t.memberAt)
 	}
 	return &t.rows[i]
 }
@@ -138,7 +139,7 @@ func (t *passkeyUseTable) seeEndpoint(u *outbox.Usage, atMs int64) {
 }
 
 func (t *passkeyUseTable) passkeyUse(member model.MemberID, atMs int64, policy *model.Policy) conviction.PasskeyUse {
-	i, known := t.byID[member]
+	i, known := t.find(member)
 	if !known {
 		return conviction.PasskeyUse{}
 	}

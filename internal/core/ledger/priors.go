@@ -24,8 +24,7 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 	priors := make(PriorList, 0, len(*members))
 	var untried map[model.MemberID]uint8
 	for i, member := range *members {
-		fsm.Pause(s.archive)
-		s.accounts.prefetch(i, len(*members), func(i int) model.MemberID { return (*members)[i] })
+		s.beforeAccount(i, len(*members), func(i int) model.MemberID { return (*members)[i] })
 		if known := s.accounts.load(member, &s.account); known {
 			s.account.Upgrade(s.policy())
 			prior := s.account.Prior(member)

@@ -93,7 +93,7 @@ var readRanking = fsm.Query(161, func(s *Shard, r *RankingRequest) (ranking Rank
 			return
 		}
 		if r.BySeeding {
-			s.accounts.totalsAt(row, account, true)
+			s.accounts.totalsAt(row, account)
 			rank.Amount = account.SeededMs - account.Storage.VerifiedMs
 		}
 		if rank.Amount <= 0 {

@@ -42,6 +42,12 @@ func (r *runningSums) add(a *Account, sign int64) {
 	r.charged.add(sign * a.Charged)
 }
 
+func (r *runningSums) addUsage(before, after *Amounts) {
+	r.claimed.add(after.Claimed - before.Claimed)
+	r.pending.add(after.Claimed - before.Claimed)
+	r.charged.add(after.Charged - before.Charged)
+}
+
 // wideSum is a signed sum of 128 bits, since a sum of amounts can pass the largest one.
 type wideSum struct {
 	high int64
@@ -69,7 +75,7 @@ func (w *wideSum) amount() int64 {
 var addUp = fsm.Query(61, func(s *Shard, _ *codec.Empty) (Sums, error) {
 	t, r := &s.accounts, &s.accounts.sums
 	for end := min(len(t.rows), r.rows+PageRowsMax); r.rows < end; r.rows++ {
-		t.totalsAt(&t.rows[r.rows], &t.decoded, false)
+		t.totalsAt(&t.rows[r.rows], &t.decoded)
 		r.add(&t.decoded, 1)
 	}
 	return Sums{

@@ -102,9 +102,9 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 	for _, member := range slices.Concat(r.Also, s.takeTurns(usable, r.Limit, random), s.takeTurns(due, r.Limit, random), s.drawByHeld(r.Limit, random)) {
 		p := picked{member: member}
 		if row := s.accounts.find(member); row != nil {
-			p.account = slices.Clone(s.accounts.encoded.Get(row.encoded))
+			p.account = slices.Clone(s.accounts.current(row))
 		}
-		if i, known := s.passkeyUse.byID[member]; known {
+		if i, known := s.passkeyUse.find(member); known {
 			p.passkeyUse = s.passkeyUse.rows[i]
 		}
 		chosen = append(chosen, p)

@@ -100,18 +100,20 @@ func (s *Shard) noteTransfer(t *Transfer) {
 }
 
 // noteUsage follows a usage, which has taken the account from the totals before.
-func (s *Shard) noteUsage(atMs int64, account *Account, before Amounts, u *outbox.Usage) {
-	after := account.amounts()
+func (s *Shard) noteUsage(atMs int64, before, after *Amounts, u *outbox.Usage) {
+	if !s.policy().TransferFeed {
+		return
+	}
 	s.noteTransfer(&Transfer{
 		Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID, AtMs: atMs,
-		Snatched: u.Snatches > 0, TokenSpent: u.TokenSpent, MemberTotals: after,
+		Snatched: u.Snatches > 0, TokenSpent: u.TokenSpent, MemberTotals: *after,
 		Amounts: Amounts{
 			Claimed: after.Claimed - before.Claimed, Downloaded: after.Downloaded - before.Downloaded,
 			Charged: after.Charged - before.Charged, SeededMs: after.SeededMs - before.SeededMs,
 		},
 	})
 	for n := int64(1); n < s.snatchesIn(u) && keepsPairs(s.policy()); n++ {
-		s.noteTransfer(&Transfer{Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID, AtMs: atMs, Snatched: true, MemberTotals: after})
+		s.noteTransfer(&Transfer{Member: u.Member, InfoHash: u.InfoHash, AnnouncedUnder: u.SiteID, AtMs: atMs, Snatched: true, MemberTotals: *after})
 	}
 }
 

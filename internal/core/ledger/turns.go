@@ -18,6 +18,8 @@ import (
 const (
 	// judgedAtOnceMax keeps a command to about 10 ms, and a large site's window to a few round trips.
 	judgedAtOnceMax = 4 * outbox.BatchFindingsMax
+	// shortPageFindings keeps it to a few milliseconds, for which the shard's reads wait.
+	shortPageFindings = 384
 	// inboxFindingsMax is about 50 MiB. From there on, findings wait for no shard.
 	inboxFindingsMax = 1 << 18
 )
@@ -128,8 +130,16 @@ var ReadJudged = fsm.Query(219, func(s *Shard, period *model.Period) (Judged, er
 
 // Judge judges a turn's findings. permit returns which of some members may be convicted.
 func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error)) error {
-	request := pageRequest{number: turn.page, throughStartMs: turn.ThroughStartMs, partial: turn.partial}
-	for {
+	return JudgeInParts(caller, shard, turn, permit, nil)
+}
+
+// JudgeInParts is Judge with short pages while onTime, which may be nil, reports that there is time for more round trips.
+func JudgeInParts(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error), onTime func() bool) error {
+	page := func(number uint64) pageRequest {
+		short := onTime != nil && turn.Patience != nil && !turn.Full && onTime() // so the shard follows model.ShortPages
+		return pageRequest{number: number, throughStartMs: turn.ThroughStartMs, partial: turn.partial, short: short}
+	}
+	for request := page(turn.page); ; {
 		reply, err := judgePage.Call(caller, shard, &request)
 		switch {
 		case err != nil:
@@ -140,7 +150,7 @@ func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs
 				return err
 			}
 		case reply.more:
-			request = pageRequest{number: request.number + 1, throughStartMs: turn.ThroughStartMs, partial: turn.partial}
+			request = page(request.number + 1)
 		default:
 			return nil
 		}
@@ -152,13 +162,14 @@ type pageRequest struct {
 	number         uint64
 	throughStartMs int64
 	asked, partial bool
+	short          bool
 	permitted      MemberIDs
 }
 
 func (r *pageRequest) Code(c *codec.Coder) {
 	codec.Uint(c, &r.number)
 	codec.Int(c, &r.throughStartMs)
-	codec.Flags(c, &r.asked, &r.partial)
+	codec.Flags(c, &r.asked, &r.partial, &r.short)
 	r.permitted.Code(c)
 }
 
@@ -179,7 +190,11 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	if !r.partial {
 		s.inbox.putOff.returnThrough(r.throughStartMs, &s.inbox.waiting)
 	}
-	page := s.inbox.takeThrough(s.page[:0], r.throughStartMs, judgedAtOnceMax)
+	most := judgedAtOnceMax
+	if r.short && s.policy().Follows(model.ShortPages) {
+		most = shortPageFindings
+	}
+	page := s.inbox.takeThrough(s.page[:0], r.throughStartMs, most)
 	s.page = page
 	defer clear(page) // or it would keep the findings' memory
 	if !r.asked {
@@ -190,8 +205,7 @@ var judgePage = fsm.Command(216, func(s *Shard, at fsm.Stamp, r *pageRequest) (p
 	}
 	s.inbox.pages++
 	for i := range page {
-		fsm.Pause(s.archive)
-		s.accounts.prefetch(i, len(page), func(i int) model.MemberID { return page[i].member })
+		s.beforeAccount(i, len(page), func(i int) model.MemberID { return page[i].member })
 		if page[i].decode(&s.coder, &s.finding); r.partial && s.mustWait(&s.finding) {
 			s.inbox.putOff.add(page[i])
 		} else {

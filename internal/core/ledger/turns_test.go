@@ -120,3 +120,40 @@ func TestRestoresAndSalvagesSeeWaitingFindings(t *testing.T) {
 		t.Errorf("Enqueue passes for a delivery: %v, of batch %d", delivers, batch.Seq)
 	}
 }
+
+// pageCounter counts the commands that pass through it.
+type pageCounter struct {
+	fsm.Caller
+	pages int
+}
+
+func (c *pageCounter) Propose(group fsm.Group, command []byte) ([]byte, error) {
+	c.pages++
+	return c.Caller.Propose(group, command)
+}
+
+func TestShortPagesJudgeAsLongOnesDo(t *testing.T) {
+	const members = 2*shortPageFindings + 1
+	judged := func(onTime func() bool) (pages int, accounts []byte) {
+		f := start(t)
+		var findings []evidence.Finding
+		for i := range int64(members) {
+			findings = append(findings, f.finding(model.MemberID(1+i%50), mebibyte+i, i%3*mebibyte/2))
+			findings[i].InfoHash = model.InfoHash{byte(i / 50)}
+		}
+		f.enqueue(findings...)
+		counter := pageCounter{Caller: f.Twins}
+		if err := JudgeInParts(&counter, group, new(call(f, NextTurn, codec.Empty{})), nil, onTime); err != nil {
+			t.Fatal(err)
+		}
+		for member := range model.MemberID(50) {
+			accounts = codec.Append(accounts, new(call(f, GetMember, 1+member)))
+		}
+		return counter.pages, accounts
+	}
+	long, want := judged(nil)
+	short, got := judged(func() bool { return true })
+	if long != 1 || short != 3 || !slices.Equal(got, want) {
+		t.Errorf("%d long pages and %d short ones, with equal accounts: %v", long, short, slices.Equal(got, want))
+	}
+}

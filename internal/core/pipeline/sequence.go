@@ -32,6 +32,8 @@ type Sequencer struct {
 	Together func(calls []func())
 	// NoPermits convicts without asking the directory, as a Courier does that brings no policy.
 	NoPermits bool
+	// OnTime, if set, reports whether there is time to judge in short pages, which hold up the shard's reads more briefly.
+	OnTime func() bool
 
 	awaited []fsm.Group // the first shard that owed findings when all were last asked
 }
@@ -47,7 +49,7 @@ func (q *Sequencer) Run(nowMs int64) error {
 		if ready == nil {
 			return err
 		}
-		if err := ledger.Judge(q.Caller, q.Shard, ready, q.permit); err != nil {
+		if err := ledger.JudgeInParts(q.Caller, q.Shard, ready, q.permit, q.OnTime); err != nil {
 			return err
 		}
 	}

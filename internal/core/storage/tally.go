@@ -41,8 +41,9 @@ const (
 // decidedMs <= drawnMs <= totalMs, and VerifiedMs <= totalMs. None of the four ever falls.
 type Tally struct {
 	VerifiedMs int64
-	// totalMs is its seeding time since audits began. drawnMs is the stakes of all its draws, and decidedMs those of the ended ones.
-	totalMs, drawnMs, decidedMs int64
+	stake
+	// decidedMs is the stakes of its ended draws.
+	decidedMs int64
 	// earnedMs is what its passes have earned.
 	earnedMs int64
 	// recentMs sums the stakes of ended draws, each halved by every later one. recentPassedMs is the passed part of that.
@@ -50,13 +51,8 @@ type Tally struct {
 	// wary is set from its first draw under model.WaryAdvances. missed then counts the open draws that have met silence.
 	wary   bool
 	missed uint8
-	// sample is the torrent drawn so far for the next stake. It is secret.
-	sample model.InfoHash
-	// The next draw comes no sooner than soonestMs, and with the first seeding time after dueAtMs.
-	soonestMs, dueAtMs int64
 	// Draws counts its draws, and Events its recorded events.
 	Draws, Events uint64
-	open          uint8
 	// failures counts those since its last pass, up to unprovenFailures.
 	failures uint8
 	// left has a bit for each of its latest draws that found it gone from the torrent.
@@ -66,6 +62,26 @@ type Tally struct {
 	takenBytes int64
 	Ports      Ports
 }
+
+// Stake is the part of a Tally that seeding time reads and changes. A copy can take that time, for Tally.Raise to add later.
+type Stake struct {
+	// totalMs is its seeding time since audits began, and drawnMs the stakes of all its draws.
+	totalMs, drawnMs int64
+	// The next draw comes no sooner than soonestMs, and with the first seeding time after dueAtMs.
+	soonestMs, dueAtMs int64
+	// sample is the torrent drawn so far for the next stake. It is secret.
+	sample model.InfoHash
+	open   uint8
+}
+
+// stake lets Tally embed a Stake without exporting it.
+type stake = Stake
+
+// Stake returns a copy of the tally's.
+func (t *Tally) Stake() Stake { return t.stake }
+
+// TotalMs returns the member's seeding time since audits began.
+func (s *Stake) TotalMs() int64 { return s.totalMs }
 
 // pass stands for further draws of its torrent until a time.
 type pass struct {
@@ -155,10 +171,17 @@ func (t *Tally) ShowedNothing(policy *model.Policy, untried uint8) bool {
 
 // Seed adds seeding time on a torrent. That becomes the sample with the chance of its share in
 // the next stake so far, which is reservoir sampling. random must be secret.
-func (t *Tally) Seed(hash model.InfoHash, ms int64, random uint64) {
-	t.reach(model.Add(t.totalMs, ms))
-	if place, _ := bits.Mul64(random, uint64(t.totalMs-t.drawnMs)); place < uint64(ms) {
-		t.sample = hash
+func (s *Stake) Seed(hash model.InfoHash, ms int64, random uint64) {
+	s.totalMs = model.Add(s.totalMs, ms)
+	if place, _ := bits.Mul64(random, uint64(s.totalMs-s.drawnMs)); place < uint64(ms) {
+		s.sample = hash
+	}
+}
+
+// Raise adds the seeding time that a copy of the tally's Stake has taken. Nothing else may have changed the tally since.
+func (t *Tally) Raise(seeded *Stake) {
+	if t.sample = seeded.sample; seeded.totalMs != t.totalMs {
+		t.reach(seeded.totalMs)
 	}
 }
 
@@ -185,10 +208,10 @@ func withBonus(ms int64) int64 { return model.Add(ms, ms/bonusOneIn) }
 // Due reports whether it is time for a draw, which never depends on the sample. One comes early once the
 // stake equals all earlier ones together, so that the advance keeps up with a new member.
 // While the witnesses are behind, members take turns with one open draw each.
-func (t *Tally) Due(atMs int64, behind bool) bool {
-	stakeMs, hasRoom := t.totalMs-t.drawnMs, t.open == 0 || t.open < openMax && !behind
-	allowed := stakeMs > 0 && hasRoom && atMs >= t.soonestMs
-	return allowed && (atMs >= t.dueAtMs || stakeMs >= t.drawnMs)
+func (s *Stake) Due(atMs int64, behind bool) bool {
+	stakeMs, hasRoom := s.totalMs-s.drawnMs, s.open == 0 || s.open < openMax && !behind
+	allowed := stakeMs > 0 && hasRoom && atMs >= s.soonestMs
+	return allowed && (atMs >= s.dueAtMs || stakeMs >= s.drawnMs)
 }
 
 // Draw makes the sample a draw for all the time since the last one. wary says whether the policy follows model.WaryAdvances.
