@@ -20,6 +20,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/lanternhold/lanternhold/blackbox/client"
+	"github.com/lanternhold/lanternhold/internal/testcache"
 )
 
 // cluster is the processes of `lanternhold up`, as cluster.json describes them.
@@ -54,6 +55,9 @@ var given = flag.String("binary", "", "check this binary in place of a new build
 func build(t *testing.T) string {
 	if *given != "" {
 		return *given
+	}
+	if err := testcache.WatchBinary(); err != nil {
+		t.Fatal(err)
 	}
 	binary := filepath.Join(t.TempDir(), "lanternhold")
 	execute(t, "go", "build", "-o", binary, "../cmd/lanternhold")

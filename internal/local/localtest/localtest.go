@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/local"
+	"github.com/lanternhold/lanternhold/internal/testcache"
 )
 
 // startWait only keeps a broken cluster from hanging the tests.
@@ -23,6 +24,9 @@ var build = sync.OnceValues(func() ([]byte, error) {
 	command := exec.Command("go", "tool", "-n", "lanternhold")
 	command.Stderr = os.Stderr
 	if _, err := command.Output(); err != nil {
+		return nil, err
+	}
+	if err := testcache.WatchBinary(); err != nil {
 		return nil, err
 	}
 	// The first answer may name a temporary file; the second names the cached one.
