@@ -127,8 +127,8 @@ func TestSpillsBesideTheMachineLoseNothing(t *testing.T) {
 
 func TestABufferIsBounded(t *testing.T) {
 	store, group := open(t, vfs.NewMem(), "a")
-	value := make([]byte, spillBytes/8)
-	for index := uint64(1); index <= 40; index++ {
+	value := make([]byte, bufferBytesMax/8)
+	for index := uint64(1); index <= 20; index++ {
 		group.Enter(index)
 		group.Put(fsm.Key('h', index), value)
 		if group.Commit(); store.bufferedBytes.Load() >= bufferBytesMax {
@@ -138,5 +138,28 @@ func TestABufferIsBounded(t *testing.T) {
 	must(t, store.Flush())
 	if waiting := store.bufferedBytes.Load(); waiting != 0 {
 		t.Errorf("%d bytes wait after a flush", waiting)
+	}
+}
+
+func TestAReadPassesOverAHugeRowOfAnotherKind(t *testing.T) {
+	store, group := open(t, vfs.NewMem(), "a")
+	huge := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(huge)
+	for index := uint64(1); index <= 3; index++ {
+		group.Enter(index)
+		group.Put(fsm.Key('o', index), huge[:1000])
+		group.Put(fsm.Key('w', index), huge)
+		group.Commit()
+		must(t, store.Flush())
+	}
+	iter, err := group.rowsBetween(fsm.Key('o', 2), fsm.Key('o', 9))
+	must(t, err)
+	rows := 0
+	for valid := iter.First(); valid; valid = iter.Next() {
+		rows++
+	}
+	read := iter.Stats().InternalStats.BlockBytes
+	if must(t, iter.Close()); rows != 2 || read > 10_000 {
+		t.Errorf("%d rows cost %d bytes", rows, read)
 	}
 }

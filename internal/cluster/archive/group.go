@@ -229,8 +229,13 @@ func (g *Group) Scan(from, to []byte, visit func(key, value []byte) bool) error 
 	return err
 }
 
+func (g *Group) rowsBetween(from, to []byte) (*pebble.Iterator, error) {
+	lower, upper := g.keys.bound(nil, from), g.keys.bound(nil, to)
+	return g.store.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper, PointKeyFilters: blocksBetween(lower, upper)})
+}
+
 func (g *Group) scanStored(from, to []byte, visit func(key, value []byte) bool) error {
-	iter, err := g.store.db.NewIter(&pebble.IterOptions{LowerBound: g.keys.bound(nil, from), UpperBound: g.keys.bound(nil, to)})
+	iter, err := g.rowsBetween(from, to)
 	if err != nil {
 		return err
 	}

@@ -29,7 +29,7 @@ const (
 // markIndex stands as the mark's own index, so that every transfer includes it.
 const markIndex = math.MaxUint64 - 1
 
-const indexProperty = "lanternhold.index"
+const indexProperty, kindProperty = "lanternhold.index", "lanternhold.kind"
 
 // keyspace builds the stored keys of one group.
 type keyspace uint32
@@ -120,4 +120,29 @@ func (indexMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.Block
 
 func (indexMapper) MapRangeKeys(sstable.Span) (sstable.BlockInterval, error) {
 	return sstable.BlockInterval{}, nil
+}
+
+// newKindCollector has Pebble note the kinds of row in each block. A seek opens the block after its key in
+// every table, and that may be megabytes of a storm's window.
+func newKindCollector() pebble.BlockPropertyCollector {
+	return sstable.NewBlockIntervalCollector(kindProperty, kindMapper{}, nil)
+}
+
+// kindOf returns a stored key's section and the first byte of its body, which rise with the keys of a group.
+func kindOf(stored []byte) uint64 {
+	var kind [2]byte
+	copy(kind[:], stored[groupBytes:])
+	return uint64(binary.BigEndian.Uint16(kind[:]))
+}
+
+// blocksBetween lets an iterator pass over blocks with none of the kinds between two bounds.
+func blocksBetween(lower, upper []byte) []pebble.BlockPropertyFilter {
+	return []pebble.BlockPropertyFilter{sstable.NewBlockIntervalFilter(kindProperty, kindOf(lower), kindOf(upper)+1, nil)}
+}
+
+type kindMapper struct{ indexMapper }
+
+func (kindMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	kind := kindOf(key.UserKey)
+	return sstable.BlockInterval{Lower: kind, Upper: kind + 1}, nil
 }

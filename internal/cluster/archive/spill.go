@@ -14,7 +14,7 @@ import (
 // flushes a large batch as it is, so it becomes one table that holds no other group's keys.
 const (
 	// A buffer is spilled in the background from spillBytes on. From bufferBytesMax on, its machine waits.
-	spillBytes, bufferBytesMax = 8 << 20, 2 * spillBytes
+	spillBytes, bufferBytesMax = 8 << 20, 8 * spillBytes
 	// While all buffers together have more than storeBufferBytes, each is spilled from crowdedSpillBytes on.
 	storeBufferBytes, crowdedSpillBytes = 64 << 20, 1 << 20
 

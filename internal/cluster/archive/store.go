@@ -153,14 +153,14 @@ func (s *Store) options(files vfs.FS, logger *slog.Logger, mode Mode) *pebble.Op
 		CacheSize:                   cacheBytes,
 		L0CompactionThreshold:       levelZeroDepth,
 		L0StopWritesThreshold:       1000, // a stalled write would stall a shard
-		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newIndexCollector},
+		BlockPropertyCollectors:     []func() pebble.BlockPropertyCollector{newIndexCollector, newKindCollector},
 		EventListener: &pebble.EventListener{
 			BackgroundError: s.fail,
 			CompactionBegin: func(info pebble.CompactionInfo) { s.hot.Store(len(info.Input) > 0 && info.Input[0].Level == 0) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { s.fail(info.Details) },
 		},
 	}
-	options.Levels[0].BlockSize = blockBytes
+	options.Levels[0].BlockSize, options.Levels[0].BlockSizeThreshold = blockBytes, 1 // so that a huge value begins a block
 	last := &options.Levels[len(options.Levels)-1]
 	last.BlockSize, last.IndexBlockSize = lastLevelBlockBytes, blockBytes
 	options.ApplyCompressionSettings(s.compression)
