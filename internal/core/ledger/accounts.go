@@ -83,8 +83,7 @@ func (t *accounts) codeRow(c *codec.Coder, i int) {
 }
 
 // view returns the table as it is now, for encoding.
-func (t *accounts) view() accounts {
-	var pause pause
+func (t *accounts) view(pause pause) accounts {
 	return accounts{rows: cloneRows(t.rows, pause), tabs: t.tabs.clone(pause), encoded: t.encoded.View()}
 }
 

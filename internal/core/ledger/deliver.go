@@ -21,16 +21,16 @@ func (s *Shard) deliver(at fsm.Stamp, batch *outbox.Batch) (outbox.Cursor, error
 }
 
 func (s *Shard) deliverWith(at fsm.Stamp, batch *outbox.Batch, siteIDChangedMs map[model.InfoHash]int64, mayConvict func(model.MemberID) bool) (outbox.Cursor, error) {
-	return s.takeBatch(at, batch, func(f *evidence.Finding) {
+	return s.takeBatch(at, batch, func(_ int, f *evidence.Finding) {
 		if s.inbox.len() > 0 { // its courier has yet to hear of feature level 5
-			s.enqueue(at, f, siteIDChangedMs[f.InfoHash])
+			s.enqueue(at, f, s.encode(f), siteIDChangedMs[f.InfoHash])
 		} else {
 			s.judgeFinding(at, f, siteIDChangedMs[f.InfoHash], mayConvict(f.Member))
 		}
 	})
 }
 
-func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(*evidence.Finding)) (outbox.Cursor, error) {
+func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(int, *evidence.Finding)) (outbox.Cursor, error) {
 	cursor := outbox.Cursor{Destination: s.group, Seq: s.cursors[batch.Source]}
 	if batch.Seq != cursor.Seq+1 {
 		return cursor, nil
@@ -52,7 +52,7 @@ func (s *Shard) takeBatch(at fsm.Stamp, batch *outbox.Batch, takeFinding func(*e
 	}
 	for i := range batch.Findings {
 		fsm.Pause(s.archive)
-		takeFinding(&batch.Findings[i])
+		takeFinding(i, &batch.Findings[i])
 	}
 	s.endAhead(at.AtMs)
 	s.publish(&events)

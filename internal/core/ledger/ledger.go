@@ -149,7 +149,8 @@ func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, &s.state)
 // LazySnapshot implements fsm.LazySnapshotter.
 func (s *Shard) LazySnapshot() iter.Seq[[]byte] {
 	taken := s.state
-	taken.accounts, taken.pause = s.accounts.view(), func() { fsm.Pause(s.archive) }
+	taken.pause = func() { fsm.Pause(s.archive) }
+	taken.accounts, taken.passkeyUse.rows = s.accounts.view(taken.pause), cloneRows(s.passkeyUse.rows, taken.pause)
 	return codec.LazySnapshot(&taken)
 }
 

@@ -75,7 +75,7 @@ func (t *passkeyUseTable) Code(c *codec.Coder) {
 	codec.Fixed(c, t.key[:])
 	t.requests.Code(c)
 	t.numbers.Code(c)
-	codec.Bulk(c, &t.rows)
+	codec.Immutable(c, &t.rows) // a lazy snapshot has a copy
 	if c.Decoding() {
 		t.index()
 	}

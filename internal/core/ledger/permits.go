@@ -88,7 +88,7 @@ func (s *Shard) isSuspect(member model.MemberID) bool {
 func (s *Shard) telling(page []arrival) (findings []evidence.Finding) {
 	members := map[model.MemberID]bool{}
 	for i := range page {
-		fsm.Pause(s.archive)
+		s.beforeRow(i, len(page), func(i int) model.MemberID { return page[i].member })
 		if a := &page[i]; a.hasTrials || members[a.member] || s.isSuspect(a.member) {
 			findings, members[a.member] = append(findings, a.finding()), true
 		}

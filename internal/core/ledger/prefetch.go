@@ -51,19 +51,28 @@ func (s *Shard) beforeAccount(i, n int, member func(i int) model.MemberID) {
 	}
 }
 
+// beforeRow is beforeAccount for a loop that reads only rows.
+func (s *Shard) beforeRow(i, n int, member func(i int) model.MemberID) {
+	if i%usagesAhead != 0 {
+		return
+	}
+	fsm.Pause(s.archive)
+	var room [usagesAhead]int
+	if t, rows := &s.accounts, room[:min(usagesAhead, n-i)]; len(t.rows) > 0 {
+		t.fetched += t.byID.guessRows(rows, func(j int) model.MemberID { return member(i + j) })
+		t.fetched += t.fetchTabs(rows)
+	}
+}
+
 // beforeUsage comes before the i'th usage is taken.
 func (s *Shard) beforeUsage(i int, usage []outbox.Usage) {
 	if i%usagesAhead != 0 {
 		return
 	}
-	fsm.Pause(s.archive)
+	s.beforeRow(i, len(usage), func(i int) model.MemberID { return usage[i].Member })
 	usage = usage[i:min(i+usagesAhead, len(usage))]
 	var room [usagesAhead]int
 	var passkeys [usagesAhead]model.MemberID
-	if t, rows := &s.accounts, room[:len(usage)]; len(t.rows) > 0 {
-		s.accounts.fetched += t.byID.guessRows(rows, func(j int) model.MemberID { return usage[j].Member })
-		s.accounts.fetched += t.fetchTabs(rows)
-	}
 	n := 0
 	for j := range usage {
 		if u := &usage[j]; u.Uploaded > uploadedBytesMin || u.Endpoint.Address != 0 {

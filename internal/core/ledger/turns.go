@@ -26,13 +26,24 @@ const (
 
 // Enqueue is Deliver that leaves the findings to Judge. It takes no permits.
 var Enqueue = fsm.Command(215, func(s *Shard, at fsm.Stamp, r *PermittedBatch) (outbox.Cursor, error) {
-	s.spareBatch = outbox.Batch{Usage: r.Batch.Usage[:0], Findings: r.Batch.Findings[:0]}
-	return s.takeBatch(at, &r.Batch, func(f *evidence.Finding) { s.enqueue(at, f, r.siteIDChangedMs[f.InfoHash]) })
-}).Since(model.Level(model.OrderedFindings)).Reusing(func(s *Shard) PermittedBatch { return PermittedBatch{Batch: s.spareBatch} })
+	s.spareBatch = outbox.Batch{Usage: r.Batch.Usage[:0], Findings: r.Batch.Findings[:0], Encodings: r.Batch.Encodings[:0]}
+	encodings := r.Batch.Encodings
+	defer clear(encodings) // or they would keep the command's memory
+	return s.takeBatch(at, &r.Batch, func(i int, f *evidence.Finding) {
+		if len(encodings) != len(r.Batch.Findings) { // some were a sibling's
+			s.enqueue(at, f, s.encode(f), r.siteIDChangedMs[f.InfoHash])
+		} else {
+			s.enqueue(at, f, encodings[i], r.siteIDChangedMs[f.InfoHash])
+		}
+	})
+}).Since(model.Level(model.OrderedFindings)).Reusing(func(s *Shard) PermittedBatch {
+	s.spareBatch.Encodings = slices.Grow(s.spareBatch.Encodings, outbox.BatchFindingsMax)
+	return PermittedBatch{Batch: s.spareBatch}
+})
 
-func (s *Shard) enqueue(at fsm.Stamp, f *evidence.Finding, siteIDChangedMs int64) {
+func (s *Shard) enqueue(at fsm.Stamp, f *evidence.Finding, encoded []byte, siteIDChangedMs int64) {
 	s.free.touch(f, at.AtMs)
-	s.inbox.add(f, s.encode(f), at.AtMs, siteIDChangedMs)
+	s.inbox.add(f, encoded, at.AtMs, siteIDChangedMs)
 }
 
 // Turn describes the findings that are to be judged next.
@@ -90,8 +101,11 @@ var NextTurn = fsm.Query(215, func(s *Shard, _ *codec.Empty) (Turn, error) {
 	}
 	turn := s.turnOf(s.inbox.all()...)
 	if turn.Patience != nil && len(s.inbox.waiting) > 0 {
-		turn.Patience.Partial = new(s.turnOf(s.inbox.waiting))
-		turn.Patience.Partial.partial = true
+		partial := turn
+		if partial.Patience = new(*turn.Patience); len(s.inbox.putOff.waiting) > 0 {
+			partial = s.turnOf(s.inbox.waiting)
+		}
+		partial.partial, turn.Patience.Partial = true, &partial
 	}
 	return turn, nil
 })

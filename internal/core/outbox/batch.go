@@ -1,6 +1,8 @@
 package outbox
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -21,6 +23,8 @@ type Batch struct {
 	Outages  []model.Period // sent to the first member shard only, for the change feed
 	// Row, unless zero, is the shelved row whose findings the batch must be given before it is delivered.
 	Row uint64
+	// Encodings, if it has any capacity before the batch is decoded, gets each finding's. They point into the input.
+	Encodings [][]byte
 	// queued stands for Findings while the batch is in its Outbox, where it is only ever encoded.
 	queued []queuedFinding
 }
@@ -46,9 +50,16 @@ func (b *Batch) Code(c *codec.Coder) {
 	}
 	codec.Uint(c, &b.Seq)
 	codec.Refill(c, &b.Usage)
-	if c.Decoding() || len(b.queued) == 0 {
+	switch {
+	case c.Decoding() && cap(b.Encodings) > 0:
+		n := codec.Len(c, 0)
+		b.Findings, b.Encodings = slices.Grow(b.Findings[:0], n)[:n], b.Encodings[:0]
+		for i := range b.Findings {
+			b.Encodings = append(b.Encodings, b.Findings[i].Skim(c).Bytes)
+		}
+	case c.Decoding() || len(b.queued) == 0:
 		evidence.RefillFindings(c, &b.Findings)
-	} else {
+	default:
 		codec.SliceOf(c, &b.queued, func(c *codec.Coder, f *queuedFinding) { codec.Fixed(c, f.encoded) })
 	}
 	codec.Slice(c, &b.Outages)
