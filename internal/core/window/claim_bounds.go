@@ -8,24 +8,37 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// claimBounds sums up the times of some claims. While a storm's window is due, each tick and each
-// witness's report asks for those, and a walk over its claims would hold up the shard for milliseconds.
+// claimBounds sums up some claims. While a storm's window is due, each tick and each
+// witness's report asks about them, and a walk over its claims would hold up the shard for milliseconds.
 type claimBounds struct {
 	fromMs, uploadFromMs, toMs int64
 	// idle spans the times in which their uploads may have begun, if idle announces were copies.
 	idle model.Period
+	// joins counts those that show a new leecher, and free says that any may download at less than the full charge.
+	joins int64
+	free  bool
 }
 
-var noClaims = claimBounds{math.MaxInt64, math.MaxInt64, math.MinInt64, model.Period{FromMs: math.MaxInt64, ToMs: math.MinInt64}}
+var noClaims = claimBounds{
+	fromMs: math.MaxInt64, uploadFromMs: math.MaxInt64, toMs: math.MinInt64, idle: model.Period{FromMs: math.MaxInt64, ToMs: math.MinInt64},
+}
+
+func joinsOf(claim *evidence.Claim) int64 {
+	if claim.Joined && claim.LeftAfter > 0 {
+		return 1
+	}
+	return 0
+}
 
 // idleTimeOf may be empty.
 func idleTimeOf(claim *evidence.Claim) model.Period {
 	return model.Period{FromMs: claim.FromMs - int64(claim.IdleMs), ToMs: claim.FromMs}
 }
 
-// take follows a claim that is new, or into which a later one has been merged.
+// take follows a claim that is new, or into which a later one has been merged. Its joins must then have been taken off.
 func (b *claimBounds) take(claim *evidence.Claim) {
 	b.fromMs, b.toMs = min(b.fromMs, claim.FromMs), max(b.toMs, claim.ToMs)
+	b.joins, b.free = b.joins+joinsOf(claim), b.free || downloadsFree(claim) || partlyFree(claim)
 	if claim.Uploaded > 0 {
 		b.uploadFromMs = min(b.uploadFromMs, claim.FromMs)
 	}
@@ -50,4 +63,17 @@ func (l *claimList) through(toMs int64) iter.Seq2[[]evidence.Claim, claimBounds]
 			}
 		}
 	}
+}
+
+// mayHaveFree returns false only if no claim downloads at less than the full charge. For a short list it does not look.
+func (l *claimList) mayHaveFree() bool {
+	if len(l.rest) == 0 {
+		return true
+	}
+	for _, bounds := range l.through(math.MaxInt64) {
+		if bounds.free {
+			return true
+		}
+	}
+	return false
 }

@@ -26,6 +26,14 @@ func checkBounds(t *testing.T, b *Buffer, window model.Period, policy *model.Pol
 		}
 	}
 	slices.Sort(members)
+	var joins int64
+	var free bool
+	for claim := range b.claims.all() {
+		joins, free = joins+joinsOf(claim), free || partlyFree(claim)
+	}
+	if _, joined := (&Draft{claims: b.claims}).Leechers(); joined != joins || b.HasFreeDownloads() != free {
+		t.Fatalf("%d leechers have joined and free downloads are %v, but a walk finds %d and %v", joined, b.HasFreeDownloads(), joins, free)
+	}
 	var d Draft
 	b.Peek(&d, window, &Clock{NowMs: window.ToMs}, policy)
 	if d.ownClaims != own || d.SinceMs != sinceMs || b.claimedSinceMs(window) != uploadSinceMs || !slices.Equal(d.IdleInGaps, slices.Compact(members)) {
@@ -44,6 +52,10 @@ func TestThePagesBoundsAgreeWithTheirClaims(t *testing.T) {
 		nowMs += random.Int64N(3)
 		peer, farMs := random.IntN(peers), random.Int64N(1<<random.IntN(20))
 		claim := evidence.Claim{Member: model.MemberID(1 + peer), Period: model.Period{FromMs: nowMs - random.Int64N(5000), ToMs: nowMs}}
+		claim.Joined, claim.LeftAfter = random.IntN(20) == 0, random.Int64N(2)
+		if claim.DownPercent = model.Percent(100 * min(1, peer)); random.IntN(4) == 0 { // one peer downloads free
+			claim.Downloaded = 1
+		}
 		if claim.Uploaded = random.Int64N(2); random.IntN(100) == 0 {
 			claim.IdleMs = uint32(farMs)
 		} else if random.IntN(50) == 0 {

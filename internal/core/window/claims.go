@@ -59,13 +59,16 @@ func (l *claimList) merge(position int, claim *evidence.Claim) {
 		page.claims, page.shared = slices.Clone(page.claims), false
 	}
 	last := &page.claims[i]
+	joins := joinsOf(last)
 	last.ToMs, last.LeftAfter, last.Stopped = claim.ToMs, claim.LeftAfter, claim.Stopped
 	last.AfterReset = last.AfterReset || claim.AfterReset
 	last.Uploaded = model.Add(last.Uploaded, claim.Uploaded)
 	last.Downloaded = model.Add(last.Downloaded, claim.Downloaded)
 	last.Corrupt = model.Add(last.Corrupt, claim.Corrupt)
 	if page != &l.first {
-		l.rest[(position-len(l.first.claims))/pageClaims].bounds.take(last)
+		bounds := &l.rest[(position-len(l.first.claims))/pageClaims].bounds
+		bounds.joins -= joins
+		bounds.take(last)
 	}
 }
 

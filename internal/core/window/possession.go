@@ -30,7 +30,11 @@ func partlyFree(claim *evidence.Claim) bool {
 func (b *Buffer) FreeDownloaders(start int, policy *model.Policy) iter.Seq[model.MemberID] {
 	level3 := policy.Follows(model.ProofOfPossession)
 	return func(yield func(model.MemberID) bool) {
-		for i := range b.claims.len() {
+		claims := b.claims.len()
+		if !b.claims.mayHaveFree() {
+			claims = 0
+		}
+		for i := range claims {
 			claim := b.claims.at((start + i) % b.claims.len())
 			if !downloadsFree(claim) && (!level3 || !partlyFree(claim)) {
 				continue
@@ -55,6 +59,9 @@ func (book *auditBook) MayAskForPiece(member model.MemberID) bool {
 
 // HasFreeDownloads reports whether an unsealed claim downloads at less than the full charge.
 func (q *windowQueue) HasFreeDownloads() bool {
+	if !q.claims.mayHaveFree() {
+		return false
+	}
 	for claim := range q.claims.all() {
 		if partlyFree(claim) {
 			return true
@@ -78,6 +85,9 @@ func (book *auditBook) asked(policy *model.Policy) (members []model.MemberID) {
 
 // rememberFreeDownloaders is called with the number of claims that a seal takes.
 func (b *Buffer) rememberFreeDownloaders(claims int) {
+	if !b.claims.mayHaveFree() {
+		return
+	}
 	for i := range claims {
 		claim := b.claims.at(i)
 		if !partlyFree(claim) {

@@ -163,6 +163,9 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 		codec.Len(&out.Coder, int(f.records))
 	}
 	for f.next < f.records {
+		if f.next%recordsPerPiece == 0 {
+			f.fetchAccounts()
+		}
 		if encoded, ok := f.changed[f.next]; ok {
 			codec.Fixed(&out.Coder, encoded)
 		} else {
@@ -174,6 +177,17 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 		}
 	}
 	return out.WritePieces(yield)
+}
+
+// fetchAccounts reads those of the next piece into the cache, so that their misses overlap.
+func (f *swarmSnapshot) fetchAccounts() {
+	accounts, sum := f.shard.counters, int64(0)
+	for i := f.next; i < min(f.next+recordsPerPiece, f.records) && accounts.V1 == nil; i++ {
+		if f.changed[i] == nil {
+			sum += touchLines(accounts.Get(&f.swarm.peers[i]))
+		}
+	}
+	f.shard.table.fetched += byte(sum)
 }
 
 func (f *swarmSnapshot) encodeHead(c *codec.Coder) {

@@ -183,8 +183,7 @@ func (sw *Swarm) Add(p *Peer) int32 {
 	}
 	sw.contacts.forget(p)
 	if n == cap(sw.peers) {
-		// Growing by a sixteenth, where append would double, bounds the waste.
-		sw.peers = append(slices.Grow([]Peer(nil), n+n/16+1), sw.peers...)
+		sw.peers = append(slices.Grow([]Peer(nil), n+spareRecords(n)+1), sw.peers...)
 	}
 	sw.peers = append(sw.peers, *p)
 	switch {
@@ -196,6 +195,16 @@ func (sw *Swarm) Add(p *Peer) int32 {
 		sw.index.Set(at, model.Mix(uint64(p.Member)), n)
 	}
 	return int32(n)
+}
+
+// spareRecords is the room that a swarm of so many grows by. A sixteenth, where append would double, bounds the waste.
+// A storm gets more, since each copy holds up its shard for milliseconds.
+func spareRecords(records int) int {
+	const stormRecordsMin = 16384
+	if records >= stormRecordsMin {
+		return records / 2
+	}
+	return records / 16
 }
 
 // reindex chains each member's records, and makes an index with room for half as many again, if the swarm will keep one.
@@ -261,7 +270,7 @@ func (sw *Swarm) Compact(drop func(*Peer) bool) {
 		}
 	}
 	sw.peers = kept
-	if len(kept) < cap(kept)-cap(kept)/16 {
+	if len(kept) < cap(kept)-spareRecords(cap(kept)) {
 		sw.peers = append([]Peer(nil), kept...)
 	}
 	sw.rebuild()
