@@ -78,7 +78,10 @@ type Swarm struct {
 	// partialSeeds counts those with FlagPartial.
 	partialSeeds int64
 	// index has each member's newest record, unless the swarm is small or packed.
-	index     slots.Table
+	index slots.Table
+	// asked is the member of the last search, since an announce asks for its own five times. askedEnd is one more than the result.
+	asked     model.MemberID
+	askedEnd  int32
 	addresses *addressIndex // nil until a trial or a report needs it
 	contacts  *contacts     // nil until a peer list needs them
 
@@ -115,6 +118,13 @@ type Swarm struct {
 
 // NewestOf returns the head of the chain of a member's records, or NoPeer.
 func (sw *Swarm) NewestOf(member model.MemberID) int32 {
+	if member != sw.asked {
+		sw.asked, sw.askedEnd = member, 1+sw.searchNewest(member)
+	}
+	return sw.askedEnd - 1
+}
+
+func (sw *Swarm) searchNewest(member model.MemberID) int32 {
 	if sw.body.bytes != nil {
 		return sw.body.newestBefore(sw.body.records, member)
 	}
@@ -185,7 +195,7 @@ func (sw *Swarm) Add(p *Peer) int32 {
 	if n == cap(sw.peers) {
 		sw.peers = append(slices.Grow([]Peer(nil), n+spareRecords(n)+1), sw.peers...)
 	}
-	sw.peers = append(sw.peers, *p)
+	sw.peers, sw.asked, sw.askedEnd = append(sw.peers, *p), 0, 0
 	switch {
 	case sw.index.Cap() == 0 && (len(sw.peers) < indexedFrom || !sw.staysOpen && len(sw.peers) <= packedRecordsMax):
 	case len(sw.peers) > sw.index.Cap():
@@ -269,7 +279,7 @@ func (sw *Swarm) Compact(drop func(*Peer) bool) {
 			kept = append(kept, p)
 		}
 	}
-	sw.peers = kept
+	sw.peers, sw.asked, sw.askedEnd = kept, 0, 0
 	if len(kept) < cap(kept)-spareRecords(cap(kept)) {
 		sw.peers = append([]Peer(nil), kept...)
 	}
