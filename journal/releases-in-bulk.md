@@ -45,21 +45,22 @@ Simulated communities of 250 members ran for 96 intervals with seed 1, and then 
 | hard | 34,718 | | 4,526 | 4,526 | | |
 | outage | 1,532 | | 1,532 | 1,532 | | |
 | ring-freeleech | 41,035 | 0 | 3 | 31,764 | 0 | 0 |
-| freeleech-site | 39,575 | | 519 | 934 | | |
+| freeleech-site | 39,575 | | 519 | 755 | | |
 | spoofers-known | 704 | 4,999 | 38 | 37 | 0 | 0 |
 | spoofers-known-3 | 16,455 | 38,309 | 0 | 5,848 | 0 | 0 |
-| ring-known | 209 | 35,680 | 2 | 0 | 13 | 1 |
+| ring-known | 209 | 35,680 | 2 | 0 | 1 | 1 |
 | ring-known-paired | 1,023 | 12,652 | 26 | 24 | 51 | 1 |
 | ring-known-split | 4,778 | 1,215 | 0 | 906 | 0 | 0 |
 | ring-known-hasty | 8 | 34,914 | 0 | 0 | 61 | 0 |
 | surge-spoofed | 708 | 18,790 | 3 | 3 | 0 | 0 |
 | minters-free | 0 | 340,697 | 0 | 0 | 0 | 0 |
 | ring-one-copy | 0 | 4,797 | 2,780 | 0 | 2,591 | all |
-| minters-known | 0 | 79,189 | 1,949 | 0 | 1,948 | all |
+| minters-quiet | 9 | 5,907 | 2,118 | 9 | 2,108 | not measured |
+| minters-known | 0 | 79,189 | 1,949 | 0 | 1,948 | not measured |
 
-"Invented" is what takes a cheat's credit past its true upload. `ring-one-copy` holds the data and proves its downloads, so no rule about unproved ones can stop it. The puppets of `minters-known` hide their downloads, which make no lots. My first version left out only the holds that name such a download, and paid those cheats 10,321 MB. So one such hold still speaks for its torrent. An earlier table here said that honest members got 7% at most. That counted the bytes of suspects too, whom the default choice leaves out: in `stalled` they have 97 GB.
+"Invented" is what takes a cheat's credit past its true upload. `ring-one-copy` holds the data and proves its downloads, so no rule about unproved ones can stop it. The minters' puppets hide their downloads, which make no lots. My first version left out only the holds that name such a download, and paid `minters-known` 10,321 MB. So one such hold still speaks for its torrent. An earlier table here said that honest members got 7% at most. That counted the bytes of suspects too, whom the default choice leaves out: in `stalled` they have 97 GB.
 
-These rules were tried on the same states. Each cell is MB paid to honest members, and to cheats.
+These rules were tried on the same states, before that correction. Each cell is MB paid to honest members, and to cheats.
 
 | what is left out | freeleech-site | ring-freeleech | ring-known-paired | ring-known | surge-spoofed |
 | --- | --- | --- | --- | --- | --- |
