@@ -8,4 +8,18 @@ Package `api` had over 13,000 lines, all with access to each other's names. A wo
 | Repricing | Moved to `api/reprice`, with no change of behaviour. Its calls to several shards at once went to `api/fanout`, which `api` uses too. |
 | The watchman | It stays. Its three files use about 40 names from 20 others, among them cases, decisions, rotations and webhooks, so a package would be a list of callbacks. Cases and decisions must move first. |
 
-`POST /v1/witness/assignments`, which only a witness of 0.2.0 or earlier called, is gone, and so are a witness's fallback to it and the query that read a torrent's file whole. The gates on feature levels stay, since a cluster that opens old data runs at the old level until its last node has started.
+`POST /v1/witness/assignments`, which only a witness of 0.2.0 or earlier called, is gone, and so are a witness's fallback to it and the query that read a torrent's file whole.
+
+## What was kept only for earlier binaries
+
+A node raises its store, and so its links, to level 5 as it opens them. Only its state machines stay at the data's own level until the switch. So the gates fall into two kinds.
+
+| gate | outcome |
+| --- | --- |
+| On the level of the links: causal time, incarnations, the terms in snapshots, the fields of a node's heartbeat, fenced recovery, continuous backups | Deleted, with eleven rules. With them went level 3's question without a fence, and a leader's word that ended a replica's doubt. One byte of that stays in an answer, since 0.6.0 reads it. |
+| A command's fallback for an older node: an import without `more`, a replay without storage audits, a follower without its place | Deleted. |
+| On writes through the API, for levels 2 and 3 | Deleted. No write is taken below level 3, so they could not be reached. |
+| On writes, for levels 4 and 5 | Kept. One gate in their place was tried on paper: take no write below level 5. But the tests of repricing across those switches make their old data through the API, and a cluster that has lost a node stays at its old level until that is removed. |
+| `Since` on commands, and the commands that nothing sends any more | Kept. Stored logs hold them, with the answers that their level gave. |
+
+A node below level 5 is still read far enough to be refused by name. The fault simulator's long sweep expected to see a replica cleared by a leader, which could no longer happen; that counter is gone too.

@@ -33,9 +33,6 @@ type FreeleechGrant struct {
 var (
 	GrantFreeleech = operation("members.grant_freeleech", "PUT /v1/members/{id}/freeleech/{info_hash}", ScopeManage,
 		"Make one torrent's download free for one member.", func(c call, r *FreeleechGrant) (Done, error) {
-			if err := c.needLevel2For(r.EndsAtSnatch, "ends_at_snatch"); err != nil {
-				return done(err)
-			}
 			return done(do(c, directory.SetFreeleechToken, &directory.FreeleechToken{
 				Member: r.ID, InfoHash: r.InfoHash, ExpiresAtMs: r.ExpiresAt, EndsAtSnatch: r.EndsAtSnatch,
 			}))
@@ -84,9 +81,6 @@ type FreeleechChanged struct {
 // ChangeFreeleech grants and removes many tokens.
 var ChangeFreeleech = operation("freeleech.change", "POST /v1/freeleech-tokens", ScopeManage, "Grant or remove up to 10,000 freeleech tokens.",
 	func(c call, r *FreeleechChanges) (changed FreeleechChanged, _ error) {
-		if err := c.needLevel2(); err != nil {
-			return changed, err
-		}
 		if len(r.Tokens) > FreeleechChangesMax {
 			return changed, invalid("tokens", "has more than %d", FreeleechChangesMax)
 		}

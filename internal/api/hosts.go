@@ -43,7 +43,7 @@ var (
 		"Give a machine a new token, and end the old one at once. Its evidence is kept.",
 		func(c call, r *HostRef) (HostToken, error) {
 			first, err := c.Directory.FirstToken(r.ID)
-			if err := cmp.Or(err, c.needLevel2()); err != nil {
+			if err != nil {
 				return HostToken{}, err
 			}
 			token := c.newToken(directory.HolderWitness) + model.TokenSpoolSeparator + model.SpoolName(first)
@@ -56,19 +56,9 @@ var (
 	RetireHost = operation("machines.retire", "POST /v1/witness-machines/{id}/retirement", ScopeAdmin,
 		"End a machine's token for good. Its evidence is kept.",
 		func(c call, r *HostRef) (Done, error) {
-			if err := c.needLevel2(); err != nil {
-				return done(err)
-			}
 			return done(do(c, directory.RetireHost, &directory.HostNote{Host: r.ID}))
 		})
 )
-
-func (s *Service) needLevel2() error {
-	if policy := s.Directory.Policy(); !policy.Follows(model.MachineConduct) {
-		return fsm.Refuse(fsm.Conflict, "this needs feature level 2; upgrade every node first")
-	}
-	return nil
-}
 
 // Host is a witness host and how it is doing.
 type Host struct {

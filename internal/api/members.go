@@ -176,9 +176,6 @@ type ChangedMember struct {
 var ChangeMember = operation("members.change", "PATCH /v1/members/{id}", ScopeManage, "Change a member or, given a passkey, add one.",
 	func(c call, r *MemberChange) (ChangedMember, error) {
 		limits := directory.LimitsChange{DownloadSlots: r.DownloadSlots, HideAddress: r.HideAddress}
-		if err := c.needLevel2For(limits != directory.LimitsChange{}, "download_slots and hide_address"); err != nil {
-			return ChangedMember{}, err
-		}
 		err := changeNamed(c, directory.ChangeNamedMember, &directory.MemberChange{
 			ID: r.ID, Passkey: r.Passkey, MultiplierChange: directory.MultiplierChange(r.Percentages), CanLeech: r.CanLeech, Disabled: r.Disabled,
 			LimitsChange: limits,

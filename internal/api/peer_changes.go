@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 )
 
@@ -85,7 +86,7 @@ var errNoPeerCursor = invalid("after", "is not a cursor of this cluster's peer c
 var PeerChanges = operation("peer_changes", "GET /v1/peer-changes", ScopePeers,
 	"The present state of each peer and swarm that has changed. Every announce is a change.",
 	func(c call, r *PeerChangesRequest) (PeerChangePage, error) {
-		if err := c.needLevel2(); err != nil {
+		if err := c.needRule(model.PeerActivity); err != nil {
 			return PeerChangePage{}, err
 		}
 		cursor, restored, err := c.openPeerCursor(r.After)

@@ -88,14 +88,6 @@ type SettingsChange struct {
 	LostDiscountPercent *uint16 `json:"lost_discount_percent,omitempty" help:"Has no effect from feature level 6, at which a download across a restore is free."`
 }
 
-// needLevel2For refuses fields that are given before the cluster has feature level 2.
-func (s *Service) needLevel2For(given bool, fields string) error {
-	if err := s.needLevel2(); given && err != nil {
-		return fsm.Refuse(fsm.Conflict, "%s: %v", fields, err)
-	}
-	return nil
-}
-
 // trimPrefixes is there because the space in "-qB5, -TR4" would lock every Transmission out, as would a file's byte order mark.
 func trimPrefixes(prefixes *[]string) *[]string {
 	if prefixes != nil {
@@ -133,12 +125,6 @@ var ChangeSettings = operation("rules.change_settings", "PATCH /v1/settings", Sc
 		}
 		if r.Multipliers != nil {
 			later.BestMultiplier = new(*r.Multipliers == MultipliersBest)
-		}
-		if err := c.needLevel2For(later != directory.Level2Rules{}, "denied_clients, multipliers, announce_interval_ms and transfer_feed"); err != nil {
-			return ChangedRules{}, err
-		}
-		if r.Loading != nil && !new(c.Directory.Policy()).Follows(model.MovingIn) {
-			return ChangedRules{}, fsm.Refuse(fsm.Conflict, "loading: needs feature level 3, which the cluster has once every node is upgraded")
 		}
 		lost := directory.LostMultipliers{
 			MultiplierChange: directory.MultiplierChange{UpPercent: r.LostUpPercent, DownPercent: r.LostDownPercent}, Discount: r.LostDiscountPercent,

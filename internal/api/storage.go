@@ -180,9 +180,6 @@ var RecordedDraws = operation("recorded.storage", "GET /v1/recorded/storage/{sha
 func ReplayDraws(ctx context.Context, c *client.Client, shard uint16) (draws int64, differences []error, _ error) {
 	return ledger.ReplayDraws(ledger.DrawHistoryRequest{}, func(r *ledger.DrawHistoryRequest) (page ledger.DrawEvents, err error) {
 		err = fetchPage(ctx, c, RecordedDraws, &DrawsRequest{shard, r.Member, r.After}, &page)
-		if client.StatusOf(err) == http.StatusNotFound && r.Member == 0 {
-			return nil, nil // a node of the last release, which has no storage audits
-		}
 		return page, err
 	})
 }

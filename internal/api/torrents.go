@@ -106,9 +106,6 @@ type TorrentChange struct {
 // ChangeTorrent changes a torrent.
 var ChangeTorrent = operation("torrents.change", "PATCH /v1/torrents/{info_hash}", ScopeManage, "Change a torrent's multipliers or status, or its name or id on the site.",
 	func(c call, r *TorrentChange) (Torrent, error) {
-		if err := c.needLevel2For(r.Status != nil, "status"); err != nil {
-			return Torrent{}, err
-		}
 		if err := c.needRule(model.Promotions); err != nil && r.Owner != nil {
 			return Torrent{}, err
 		}

@@ -44,7 +44,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 			switch line.Type {
 			case trace.TypeWitnessJoin, trace.TypeWitnessReport:
 			case trace.TypeTrialReport:
-				if err := c.needLevel2(); err != nil {
+				if err := c.needRule(model.ClosedAudits); err != nil {
 					return line.Errorf("type", "%v", err)
 				}
 			default:
@@ -53,7 +53,7 @@ var witnessEvents = operation("witness.events", "POST /v1/witness/events", Scope
 			event := line.Witness
 			event.Host = c.who.host
 			if !policy.Follows(model.OwnersEvidence) && event.Trial != nil {
-				event.Trial.Concealed = false // a node of the last release could not decode it
+				event.Trial.Concealed = false // the earlier levels do not store it
 			}
 			// A deleted torrent passes: its last reports still decide verdicts.
 			if _, err := c.torrent(event.InfoHash); err != nil {

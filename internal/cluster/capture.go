@@ -63,9 +63,6 @@ func (n *Node) History(group fsm.Group, through uint64, w io.Writer) error {
 
 // HistoryBetween is History for the entries in (after, through], less what any group has deleted since.
 func (n *Node) HistoryBetween(group fsm.Group, after, through uint64, w io.Writer) error {
-	if err := n.checkFollowable(); err != nil {
-		return err
-	}
 	request := transfer.HistoryBetween(group, after, through)
 	return n.engine.Load().copyPart(request, w, func(r io.Reader) error { return archive.Check(r, group, through, nil) })
 }

@@ -121,18 +121,8 @@ func (n *Node) HearBackup(request *LogRequest) {
 	e.inbox.enqueue(func() { e.host.HearBackup(positions) })
 }
 
-func (n *Node) checkFollowable() error {
-	if level := n.Level(); !level.Follows(model.ContinuousBackup) {
-		return fsm.Refuse(fsm.Conflict, "a continuous backup needs feature level 4, and the cluster has %d", level)
-	}
-	return nil
-}
-
 // Logs gathers every group's entries from the tails of its replicas. It logs nothing and holds nothing back.
 func (n *Node) Logs(request *LogRequest) (*Logs, error) {
-	if err := n.checkFollowable(); err != nil {
-		return nil, err
-	}
 	return fsm.Steady(n.Layout, func() (*Logs, error) { return n.gatherLogs(request) })
 }
 

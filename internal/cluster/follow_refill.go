@@ -7,7 +7,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -23,9 +22,6 @@ const (
 func (e *engine) refillTail() {
 	answered := map[roster.NodeID]map[fsm.Group]fsm.Stamp{}
 	for time.Since(e.started) < refillFor && sleep.For(e.ctx, max(refillFirst, time.Since(e.started)/refillSlowing)) {
-		if !e.mesh.Level().Follows(model.TailsOutlastRestarts) {
-			continue
-		}
 		status, _ := ask(e, (*replica.Host).Status) // a node that has stopped knows no others
 		for _, node := range status.Nodes {
 			starts, _ := ask(e, (*replica.Host).TailStarts) // likewise

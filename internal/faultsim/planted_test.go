@@ -117,7 +117,7 @@ var zonedBugs = map[string][]bug{
 	}},
 	"TestAMoveAndAReturnLoseNothingWithFiveReplicas": {{
 		"an earlier incarnation that is heard", durability, "cluster/replica/incarnation.go",
-		"return h.config.Level.Follows(", "return !h.config.Level.Follows(",
+		"receiveIncarnations(heard Incarnations) {", "receiveIncarnations(heard Incarnations) { heard = nil",
 	}},
 	"TestZonedSeeds": {{
 		"a placement that ignores zones", durability, "cluster/roster/zones.go",
@@ -128,8 +128,9 @@ var zonedBugs = map[string][]bug{
 		"q.fence = q.highestTerm() + 1", "q.fence = q.highestTerm()",
 	}},
 	"TestAForgottenPromiseIsKept/votes": {{
-		"a leader's word beside a silent candidate", durability, "cluster/replica/question.go",
-		"r.lead != nil && !in.fencing", "r.lead != nil",
+		"a leader's word beside a silent candidate", durability, "cluster/replica/recovery.go",
+		"r.recovery.add(from, in, &g.members)", // only a leader's answer has a Match
+		"r.recovery.add(from, in, &g.members); if in.Match.Index != 0 && trust == Recovering { r.recovery.mend(&r.state, &g.members); r.clear(clearedByPeers); return }",
 	}},
 	"TestAForgottenPromiseIsKept/late_votes": {{
 		"a trial vote counted for the next term", durability, "cluster/replica/message.go",

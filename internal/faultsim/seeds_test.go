@@ -61,10 +61,10 @@ func TestSplittingSeeds(t *testing.T) {
 	sweep(t, RunSplitting, max(1, *seedCount/4), slices.Concat(onlyWithMoves, neverSimulated))
 }
 
-// These runs are larger, so there are fewer. None has feature level 3, which alone clears by a leader.
+// These runs are larger, so there are fewer.
 func TestZonedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, onlyWithMoves, onlyWithSplits, neverSimulated))
+	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat(onlyWithMoves, onlyWithSplits, neverSimulated))
 }
 
 func TestStallingSeeds(t *testing.T) {
@@ -73,7 +73,7 @@ func TestStallingSeeds(t *testing.T) {
 
 func TestCombinedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	sweep(t, RunCombined, max(1, *seedCount/4), slices.Concat([]string{"cleared_by_leader"}, neverSimulated))
+	sweep(t, RunCombined, max(1, *seedCount/4), neverSimulated)
 }
 
 // A change of the product shifts what a seed draws, so each of their causes has a scripted test too.

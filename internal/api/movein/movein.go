@@ -188,9 +188,6 @@ func (l *Loader) lines(ctx context.Context, path string, moreLines bool) error {
 // importLines sends one request of the import, and says whether more may follow.
 func (l *Loader) importLines(ctx context.Context, body []byte, more bool) (api.Imported, error) {
 	n, err := api.Import.Call(ctx, l.Client, &api.Lines{Body: body, More: more, Series: l.series})
-	if refusal, ok := errors.AsType[*client.Error](err); ok && strings.HasPrefix(refusal.Message, "more: is not a parameter") {
-		n, err = api.Import.Call(ctx, l.Client, &api.Lines{Body: body}) // the node is from before feature level 5
-	}
 	l.series = n.Series
 	return n, err
 }

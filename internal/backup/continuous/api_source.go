@@ -17,7 +17,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -32,17 +31,12 @@ type API struct {
 	*client.Client
 	// Place names the backup in the cluster's metrics.
 	Place string
-
-	// level is that of the last Logs.
-	level model.Level
 }
 
 // Logs implements Source.
 func (a *API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *cluster.Logs, err error) {
 	query := "?after=" + base64.RawURLEncoding.EncodeToString(codec.Encode(request))
-	if a.level.Follows(model.LagByPlace) {
-		query += "&place=" + url.QueryEscape(a.Place)
-	}
+	query += "&place=" + url.QueryEscape(a.Place)
 	if request.Epoch != 0 {
 		query += fmt.Sprintf("&epoch=%x", request.Epoch)
 	}
@@ -56,8 +50,6 @@ func (a *API) Logs(ctx context.Context, request *cluster.LogRequest) (logs *clus
 		err = finalError{err}
 	} else if err != nil {
 		err = errors.New(strings.ReplaceAll(err.Error(), query, "")) // it is long, and tells a reader nothing
-	} else {
-		a.level = logs.Level
 	}
 	return logs, err
 }

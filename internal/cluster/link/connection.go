@@ -52,15 +52,13 @@ func (h *hello) Code(c *codec.Coder) {
 	codec.String(c, &h.address)
 	codec.Uint(c, &h.purpose)
 	codec.Uint(c, &h.dial)
-	if h.level.Follows(model.OriginDraws) { // an earlier release is read only far enough to be refused by name
-		codec.Map(c, &h.origin.Draws, codec.Uint[uint64], codec.Uint[uint32])
+	if h.level < model.LevelMin && c.Decoding() { // it is read only far enough to be refused by name
+		codec.Fixed(c, make([]byte, len(c.Buffer())))
+		return
 	}
-	if h.level.Follows(model.Introductions) {
-		h.reference.Code(c)
-		codec.Bool(c, &h.waiting)
-	} else if c.Decoding() {
-		h.reference.current = true // If a second node has no later level either, there is no more to learn.
-	}
+	codec.Map(c, &h.origin.Draws, codec.Uint[uint64], codec.Uint[uint32])
+	h.reference.Code(c)
+	codec.Bool(c, &h.waiting)
 }
 
 // connection is a TLS connection whose far end has been checked.
@@ -171,6 +169,11 @@ func (m *Mesh) exchange(ctx context.Context, c *connection, ours *hello) (_ *hel
 // compareHellos says why two nodes cannot link, and notes that for the status.
 func (m *Mesh) compareHellos(c *connection, ours, theirs *hello) error {
 	node := c.peer.Node
+	if theirs.level < model.LevelMin {
+		m.refuse(c, Refusal{Outdated: true})
+		return fmt.Errorf("node %d is at feature level %d, and none below %d can serve beside this release; "+
+			"stop every node, and start them all on this one", node, theirs.level, model.LevelMin)
+	}
 	if theirs.genesis != ours.genesis {
 		m.refuse(c, Refusal{OtherSettings: true})
 		return fmt.Errorf("node %d has other shard counts or another founding policy than this node", node)

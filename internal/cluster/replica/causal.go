@@ -2,7 +2,6 @@ package replica
 
 import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // CausalTime is a reading of a hybrid logical clock (Kulkarni and others, 2014), in Unix microseconds. It orders the
@@ -47,5 +46,3 @@ func (h *Host) CloseMoment() (unixMs int64) {
 	h.Observe(StartOf(unixMs + 1))
 	return unixMs
 }
-
-func (h *Host) keepsCausalTime() bool { return h.config.Level.Follows(model.ContinuousBackup) }

@@ -199,21 +199,6 @@ func TestAWrongClockDoesNotMoveCausalTime(t *testing.T) {
 	}
 }
 
-// The last release would drop such a frame, and stop at such an entry.
-func TestNoCausalTimeIsSentOrLoggedBelowItsLevel(t *testing.T) {
-	c := newTestCluster(t, 1)
-	for _, n := range c.nodes {
-		n.config.Level, n.causal = model.Level3, 0
-	}
-	leader, follower := c.roles()
-	leader.causal = 1
-	leader.Submit(shard, Command, []byte{1}, func([]byte, error) {})
-	c.run(time.Second, tickInterval)
-	if follower.applied(shard) != 1 || follower.causal != 0 {
-		t.Errorf("a follower has %d commands, and the time %d", follower.applied(shard), follower.causal)
-	}
-}
-
 func TestEachItemOfAFrameBringsItsSendersTime(t *testing.T) {
 	c := newTestCluster(t, 1)
 	from, to := c.nodes[0], c.nodes[1]

@@ -105,7 +105,7 @@ func (h *Host) keepHoldover(next holdover) {
 	nowMs := next.read(h.now).UnixMs
 	kept := KeptHoldover{nowMs - h.uptimeMs(), nowMs - (h.now.Elapsed - next.checkedAt).Milliseconds(), next.outvoted}
 	moved := max(kept.BootTimeMs-h.kept.BootTimeMs, h.kept.BootTimeMs-kept.BootTimeMs) > bootTimeStepMs
-	if h.keepsIncarnations() && (moved || kept.CheckedAtMs > h.kept.CheckedAtMs+checkedAtStepMs || kept.Outvoted != h.kept.Outvoted) {
+	if moved || kept.CheckedAtMs > h.kept.CheckedAtMs+checkedAtStepMs || kept.Outvoted != h.kept.Outvoted {
 		h.kept = kept
 		h.env.RestartMarker.SetHoldover(kept)
 	}
@@ -147,8 +147,8 @@ func (h *Host) trustedClock() (unixMs int64, compared bool) {
 	if !next.known {
 		next = h.holdover
 	}
-	// A holdover that has run alone may have run fast. Peers tell theirs from feature level 5.
-	if next.known && h.keepsIncarnations() && (next.alone || h.silenceHasLasted()) {
+	// A holdover that has run alone may have run fast. Peers tell theirs.
+	if next.known && (next.alone || h.silenceHasLasted()) {
 		return unixMs, false
 	}
 	heard := func(p *peer) bool { return p.boot != 0 && h.awake-p.heardAt < clockMemory }

@@ -28,7 +28,6 @@ const (
 	logsReleased
 	clearedByRestartMarker
 	clearedByPeers
-	clearedByLeader
 	clearedByMajority
 	clearedByVouch
 	splitsApplied
@@ -81,7 +80,6 @@ var counterNames = [counterCount]string{
 	logsReleased:           "logs_released",
 	clearedByRestartMarker: "cleared_by_proof",
 	clearedByPeers:         "cleared_by_peers",
-	clearedByLeader:        "cleared_by_leader",
 	clearedByMajority:      "cleared_by_majority",
 	askedTwice:             "asked_twice",
 	incarnationsSuperseded: "incarnations_superseded",

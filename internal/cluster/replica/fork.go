@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // termStartsMax bounds a checkpoint's terms, since every Record carries them.
@@ -41,10 +39,10 @@ func (starts termStarts) termAt(index uint64) (term uint64) {
 	return term
 }
 
-// noteTermStart sees each entry before it is handed over. A list that has begun never skips a term, whatever this node's level.
+// noteTermStart sees each entry before it is handed over.
 func (r *replica) noteTermStart(entry position) {
 	starts := r.handed.Terms
-	if entry.Term != r.handed.Term && (len(starts) > 0 || r.host.config.Level.Follows(model.SnapshotsListTerms)) {
+	if entry.Term != r.handed.Term {
 		r.handed.Terms = append(slices.Clip(starts[max(0, len(starts)+1-termStartsMax):]), entry)
 	}
 }

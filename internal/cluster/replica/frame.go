@@ -36,7 +36,7 @@ const (
 	tagRequest
 	tagResponse
 	tagNodeHeartbeat
-	tagQuestion
+	_ // a question without a fence, before feature level 4
 	tagAnswer
 	tagNodeInfo
 	tagProbe
@@ -127,7 +127,7 @@ func (h *Host) hold(p *peer, out item) {
 		p.frameCausal, p.frameSplits = 0, 0 // the last frame may be lost
 		h.addIncarnations(p)
 	}
-	if p.frameCausal < h.causal && h.keepsCausalTime() {
+	if p.frameCausal < h.causal {
 		p.frameCausal = h.causal
 		p.addItem(&p.frameCausal)
 	}
@@ -251,8 +251,8 @@ func (h *Host) receiveItem(from *peer, kind tag, c *codec.Coder) {
 		if c.Err() == nil {
 			h.receiveNodeHeartbeat(from, &in)
 		}
-	case tagQuestion, tagFencingQuestion:
-		in := question{fencing: kind == tagFencingQuestion}
+	case tagFencingQuestion:
+		in := question{fencing: true}
 		in.Code(c)
 		if c.Err() == nil {
 			h.receiveQuestion(from, &in)

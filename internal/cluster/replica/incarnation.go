@@ -7,7 +7,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // An Incarnation is a series of runs of one node, each of which the restart marker has joined to the last.
@@ -64,8 +63,6 @@ func (*spell) tag() tag { return tagSpell }
 
 func (s *spell) Code(c *codec.Coder) { codec.Uint(c, s) }
 
-func (h *Host) keepsIncarnations() bool { return h.config.Level.Follows(model.Incarnations) }
-
 // resumeIncarnation continues the marker's incarnation, or else begins one in which nothing is cleared.
 func (h *Host) resumeIncarnation(boot *Boot) {
 	h.incarnations = maps.Clone(boot.Incarnations)
@@ -86,11 +83,9 @@ func (h *Host) beginIncarnation(last Incarnation, random uint64) {
 }
 
 func (h *Host) publishIncarnations() {
-	if h.keepsIncarnations() {
-		maps.DeleteFunc(h.incarnations, func(node roster.NodeID, _ Incarnation) bool { return h.wasRemoved(node) })
-		h.incarnationsDigest = h.incarnations.digest()
-		h.env.RestartMarker.SetIncarnations(maps.Clone(h.incarnations))
-	}
+	maps.DeleteFunc(h.incarnations, func(node roster.NodeID, _ Incarnation) bool { return h.wasRemoved(node) })
+	h.incarnationsDigest = h.incarnations.digest()
+	h.env.RestartMarker.SetIncarnations(maps.Clone(h.incarnations))
 }
 
 func (h *Host) wasRemoved(node roster.NodeID) bool {
@@ -99,9 +94,6 @@ func (h *Host) wasRemoved(node roster.NodeID) bool {
 
 // addIncarnations begins a frame with all that this node knows, unless the peer has shown that it knows the same. The spell then names the sender's.
 func (h *Host) addIncarnations(p *peer) {
-	if !h.keepsIncarnations() {
-		return
-	}
 	if p.nodeHeartbeat.info.IncarnationsDigest != h.incarnationsDigest {
 		p.addItem(&h.incarnations)
 	}
@@ -123,7 +115,7 @@ func (h *Host) receiveIncarnations(heard Incarnations) {
 // superseded reports whether a frame comes from another incarnation than its node's latest.
 func (h *Host) superseded(node roster.NodeID, sender spell) bool {
 	latest, known := h.incarnations[node]
-	return known && latest.Spell != sender && h.keepsIncarnations()
+	return known && latest.Spell != sender
 }
 
 // doubtAll withdraws what the restart marker has said of this disk.

@@ -38,8 +38,6 @@ type nodeInfo struct {
 	Spell       spell
 	Memory      Memory
 
-	// extended is set if the rest is sent, which takes a cluster at feature level 5.
-	extended           bool
 	IncarnationsDigest uint32
 	Holdover           holdoverReading
 	// DiskStall is how long its oldest write has been under way, or zero if that is less than requestTimeout.
@@ -54,14 +52,8 @@ type nodeInfo struct {
 	Effort effort
 }
 
-// serves reports whether the node can get announces acknowledged on a torrent shard. A build of
-// level 3 lists no shards, and is in service only if it serves them all.
-func (n *nodeInfo) serves(shard fsm.Group) bool {
-	if !n.Level.Follows(model.ServedShards) {
-		return !n.OutOfService
-	}
-	return !slices.Contains(n.Unserved, shard)
-}
+// serves reports whether the node can get announces acknowledged on a torrent shard.
+func (n *nodeInfo) serves(shard fsm.Group) bool { return !slices.Contains(n.Unserved, shard) }
 
 func (*nodeInfo) tag() tag { return tagNodeInfo }
 
@@ -100,34 +92,22 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Bool(c, &n.Paused)
 	codec.Bool(c, &n.BulkWork)
 	codec.SliceOf(c, &n.AppliesLate, codec.Uint[fsm.Group])
-	if n.Level.Follows(model.ServedShards) {
-		codec.SliceOf(c, &n.Unserved, codec.Uint[fsm.Group])
+	codec.SliceOf(c, &n.Unserved, codec.Uint[fsm.Group])
+	codec.Map(c, &n.TripsMs, codec.Uint[roster.NodeID], codec.Int[int])
+	codec.Uint(c, &n.UpgradeHold)
+	codec.Uint(c, &n.Spell)
+	n.Memory.code(c)
+	codec.Uint(c, &n.IncarnationsDigest)
+	n.Holdover.code(c)
+	codec.Int(c, &n.DiskStall)
+	codec.SliceOf(c, &n.Stalled, codec.Uint[fsm.Group])
+	codec.SliceOf(c, &n.ExpiredCertificates, codec.String[string])
+	if codec.Tail(c, true) {
+		codec.SliceOf(c, &n.BehindBackup, codec.Uint[fsm.Group])
 	}
-	if n.Level.Follows(model.Zones) {
-		codec.Map(c, &n.TripsMs, codec.Uint[roster.NodeID], codec.Int[int])
-	}
-	if n.Level.Follows(model.HeldUpgrades) {
-		codec.Uint(c, &n.UpgradeHold)
-	}
-	if n.Level.Follows(model.SplitShards) {
-		codec.Uint(c, &n.Spell)
-	}
-	if n.Level.Follows(model.MemoryBudget) {
-		n.Memory.code(c)
-	}
-	if n.Level.Follows(model.Incarnations) && codec.Tail(c, n.extended) {
-		codec.Uint(c, &n.IncarnationsDigest)
-		n.Holdover.code(c)
-		codec.Int(c, &n.DiskStall)
-		codec.SliceOf(c, &n.Stalled, codec.Uint[fsm.Group])
-		codec.SliceOf(c, &n.ExpiredCertificates, codec.String[string])
-		if codec.Tail(c, true) {
-			codec.SliceOf(c, &n.BehindBackup, codec.Uint[fsm.Group])
-		}
-		if codec.Tail(c, true) {
-			codec.Int(c, &n.Effort.BusyPercent)
-			codec.Int(c, &n.Effort.WriteTime)
-		}
+	if codec.Tail(c, true) {
+		codec.Int(c, &n.Effort.BusyPercent)
+		codec.Int(c, &n.Effort.WriteTime)
 	}
 }
 
@@ -137,7 +117,7 @@ func (h *Host) describeSelf(sequence uint64) nodeInfo {
 		Stopped: map[fsm.Group]string{}, Checksums: map[fsm.Group]checksum{},
 		Report: h.health.Report(), CatchingUp: !h.readiness.caughtUp, DiskFull: h.diskFull,
 		Unserved: h.unserved(), TripsMs: h.tripsMs(), Spell: h.spell, Memory: h.memory,
-		extended: h.keepsIncarnations(), IncarnationsDigest: h.incarnationsDigest, Holdover: h.holdover.read(h.now),
+		IncarnationsDigest: h.incarnationsDigest, Holdover: h.holdover.read(h.now),
 		DiskStall: h.diskStall(), ExpiredCertificates: h.expiredCertificates, BehindBackup: h.groupsBehindBackup(),
 		Effort: h.effort,
 	}

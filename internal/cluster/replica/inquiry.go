@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -42,11 +41,6 @@ func (q *inquiry) of(id ID) *answer {
 	return nil
 }
 
-// confirmed reports whether a leader that a majority follows has answered.
-func (q *inquiry) confirmed() bool {
-	return slices.ContainsFunc(slices.Collect(maps.Values(q.answers)), func(in *answer) bool { return in.Confirmed })
-}
-
 // canFence reports whether a majority has answered that would obey a fence. The asker is not among them.
 func (q *inquiry) canFence(members *membership) bool { return q.reached(members, 0) }
 
@@ -76,7 +70,7 @@ func (q *inquiry) joinersAnswered(members *membership, asker ID) bool {
 	return true
 }
 
-// settled reports whether the answers suffice without a leader's. Where no majority
+// settled reports whether the answers suffice. Where no majority
 // can be fenced, it takes the second answers of all the other voters.
 func (q *inquiry) settled(members *membership, asker ID) bool {
 	if q.canFence(members) {
@@ -109,7 +103,7 @@ func (q *inquiry) allAnsweredBefore(members *membership, asker ID) bool {
 // maybeBeginRound discards the first answers once all are in, if no fence follows. Until the last of them, a leader could
 // commit an entry with a forgotten acknowledgement and that of a voter which had answered, and then lose its own copy in a crash.
 func (q *inquiry) maybeBeginRound(members *membership, asker ID) bool {
-	if q.confirmed() || q.canFence(members) || !q.allAnswered(members, asker) || !q.joinersAnswered(members, asker) || q.allAnsweredBefore(members, asker) {
+	if q.canFence(members) || !q.allAnswered(members, asker) || !q.joinersAnswered(members, asker) || q.allAnsweredBefore(members, asker) {
 		return false
 	}
 	q.answers, q.answeredBefore = nil, members.voting()
@@ -133,14 +127,14 @@ func (q *inquiry) takeFloor(s *state, members *membership) {
 	for _, in := range q.answers {
 		s.Needed = later(s.Needed, in.Committed)
 		// Only a voter can be elected, so a floor at the end of another's log might never be reached.
-		if members.votes(in.From) || in.Confirmed {
+		if members.votes(in.From) {
 			floor = later(floor, in.Last)
 		}
 	}
 	s.Floor = later(floor, s.Needed)
 }
 
-// mend makes a state honour all that it may have forgotten, once the inquiry is confirmed or settled.
+// mend makes a state honour all that it may have forgotten, once the inquiry is settled.
 func (q *inquiry) mend(s *state, members *membership) {
 	s.Term, s.Vote = max(s.Term, q.highestTerm()), uint64(s.ID)
 	q.takeFloor(s, members)

@@ -165,7 +165,7 @@ func (f forger) message(from *testNode, r *replica) *message {
 }
 
 func (f forger) item(from *testNode, r *replica) item {
-	ask := question{Group: shard, Asker: f.anyID()}
+	ask := question{Group: shard, Asker: f.anyID(), fencing: true}
 	switch f.IntN(12) {
 	case 0:
 		return &request{Group: shard, Kind: Kind(f.IntN(5)), Term: f.near(r.state.Term), Attempt: f.Uint64(), Body: make([]byte, f.IntN(3))}

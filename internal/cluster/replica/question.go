@@ -13,19 +13,13 @@ import (
 type question struct {
 	Group fsm.Group
 	Asker ID
-	// fencing is set on the form of feature level 4, which has tags of its own. An answer
-	// in that form comes from a node that obeys a fence.
+	// fencing is set in every question, and in the answer of a node that obeys a fence. Other answers have a tag of their own.
 	fencing bool
 	// Fence, unless zero, is a term that the replica must reach before it answers.
 	Fence uint64
 }
 
-func (q *question) tag() tag {
-	if q.fencing {
-		return tagFencingQuestion
-	}
-	return tagQuestion
-}
+func (*question) tag() tag { return tagFencingQuestion }
 
 func (q *question) Code(c *codec.Coder) {
 	codec.Uint(c, &q.Group)
@@ -70,15 +64,11 @@ type answer struct {
 	Members membership
 	// Match is the last entry that the asker has acknowledged to this leader.
 	Match position
-	// Confirmed is set by a leader that a majority has followed since the question
-	// came. The asker was not among them, since it takes no part while in doubt. Only
-	// feature level 3 has it, where that majority is all the other voters.
-	Confirmed bool
 	// Unproven is set by a replica that is in doubt or below its floor. A plain answer does not carry it.
 	Unproven bool
 }
 
-// doubtfulAnswer is a fencing answer with Unproven set, from feature level 5.
+// doubtfulAnswer is a fencing answer with Unproven set.
 type doubtfulAnswer answer
 
 func (*doubtfulAnswer) tag() tag { return tagDoubtfulAnswer }
@@ -104,7 +94,7 @@ func (h *Host) formOf(out *answer) item {
 	switch {
 	case out.Proposed.Index != 0 && h.config.Level.Follows(model.AnswersNameJoiners):
 		return (*changingAnswer)(out)
-	case out.Unproven && out.fencing && h.config.Level.Follows(model.DoubtfulAnswers):
+	case out.Unproven && out.fencing:
 		return (*doubtfulAnswer)(out)
 	}
 	return out
@@ -126,7 +116,7 @@ func (a *answer) Code(c *codec.Coder) {
 	a.Committed.Code(c)
 	a.Members.Code(c)
 	a.Match.Code(c)
-	codec.Bool(c, &a.Confirmed)
+	codec.Bool(c, new(bool)) // unused, but release 0.6.0 reads it
 	if a.Term >= counterLimit {
 		c.Fail("term %d", a.Term)
 	}
@@ -151,11 +141,6 @@ func (h *Host) receiveQuestion(from *peer, in *question) {
 		r.obeyFence(in.Fence)
 	}
 	h.answer(g, blank)
-	if r := g.replica; r != nil && r.lead != nil && !in.fencing {
-		blank.Confirmed = true
-		// If there is no room, the asker asks again.
-		r.lead.reads.add(caller{}, 0, func(uint64) { h.answer(g, blank) })
-	}
 }
 
 // answer fills an answer in, and sends it once all that it tells of is durable.

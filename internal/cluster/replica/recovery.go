@@ -8,7 +8,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 const (
@@ -56,7 +55,7 @@ func (r *replica) recallMembers() {
 // a leader may meanwhile have received an acknowledgement from before the restart.
 func (r *replica) ask() {
 	h, doubt := r.host, &r.recovery
-	out := question{Group: r.group.name, Asker: r.state.ID, fencing: h.config.Level.Follows(model.FencedRecovery)}
+	out := question{Group: r.group.name, Asker: r.state.ID, fencing: true}
 	if r.mustFence() {
 		out.Fence = doubt.fence
 	}
@@ -102,7 +101,7 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	case trust != Recovering && trust != BelowFloor, r.recovery.askAt == Never:
 	case in.Asker == r.state.ID && in.Term >= r.state.Term && r.lacks(in.Match):
 		r.giveUp(oldByMatch, "its log lacks entries that it acknowledged")
-	case in.Confirmed && in.Asker == r.state.ID, !in.Confirmed && in.Asker == r.recovery.alias(r.state.ID):
+	case in.Asker == r.recovery.alias(r.state.ID):
 		r.recovery.add(from, in, &g.members)
 		if r.recovery.maybeBeginRound(&g.members, r.state.ID) {
 			h.counters[askedTwice]++
@@ -127,7 +126,7 @@ func (r *replica) lacks(entry position) bool {
 	return entry.Index > r.log.last().Index || term != 0 && entry.Term != 0 && term != entry.Term
 }
 
-// heardEnough reports whether the peers' answers suffice without a leader's. It goes by the
+// heardEnough reports whether the peers' answers suffice. It goes by the
 // newest membership that any of them knows to be committed.
 func (r *replica) heardEnough() bool {
 	doubt, members := &r.recovery, &r.group.members
@@ -144,8 +143,6 @@ func (r *replica) maybeClear() {
 	switch {
 	case r.trust() != Recovering || !members.has(r.state.ID):
 		return
-	case r.recovery.confirmed():
-		why = clearedByLeader
 	case !r.heardEnough() || r.heldByBackup():
 		return
 	case !r.recovery.allAnswered(members, r.state.ID):

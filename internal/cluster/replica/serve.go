@@ -185,11 +185,8 @@ func (r *replica) propose() {
 		return
 	}
 	putEntryHeader(lead.entry, h.config.Level, atMs)
-	data := lead.entry
-	if h.keepsCausalTime() {
-		h.causal = h.causal.Next(atMs)
-		data = appendCausalTime(data, h.causal)
-	}
+	h.causal = h.causal.Next(atMs)
+	data := appendCausalTime(lead.entry, h.causal)
 	if r.node.Propose(data) != nil {
 		return
 	}

@@ -5,7 +5,6 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // SetDiskSpace gives the figures that every node's Status shows for this one.
@@ -164,7 +163,7 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 	others := func(id ID) bool {
 		return id.Node() != member.Node && answers(id) && (!overdue || h.reportOf(id.Node(), g).Trust == Current)
 	}
-	canClear := h.config.Level.Follows(model.FencedRecovery) && g.members.majority(others)
+	canClear := g.members.majority(others)
 	return !canClear && slices.ContainsFunc(g.members.voting(), func(id ID) bool { return !answers(id) })
 }
 

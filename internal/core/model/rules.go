@@ -24,23 +24,8 @@ const (
 	// LateImportsLowerNothing keeps an import that a later one has overtaken from lowering a peer's base.
 	LateImportsLowerNothing = Rule(Level5)
 
-	// TailsOutlastRestarts lets a restarted node fetch from the others the entries that a continuous backup may lack.
-	TailsOutlastRestarts = Rule(Level5)
-
-	// LagByPlace lets a follower name its place, so that each has a metric.
-	LagByPlace = Rule(Level5)
-
 	// UndoBeginsATurn gives a hybrid's first hash a new turn when an undo brings it back.
 	UndoBeginsATurn = Rule(Level5)
-
-	// Incarnations has the nodes remember each other's latest incarnation, and ignore an earlier one.
-	Incarnations = Rule(Level5)
-
-	// DoubtfulAnswers has a replica say in its answer to a rebooted one whether it may be an older copy too.
-	DoubtfulAnswers = Rule(Level5)
-
-	// Introductions has a greeting name the removed nodes, for a node that has no roster.
-	Introductions = Rule(Level5)
 
 	// ChargesByStaff charges a hidden download only on staff's fenced order, and counts each of its pieces once.
 	ChargesByStaff = Rule(Level5)
@@ -168,9 +153,6 @@ const (
 	// Zones lets the operator give nodes zones, and groups five voters.
 	Zones = Rule(Level4)
 
-	// ContinuousBackup lets nodes ask each other for committed entries and spans of history.
-	ContinuousBackup = Rule(Level4)
-
 	// FrontEnds gives tokens to front-end nodes.
 	FrontEnds = Rule(Level4)
 
@@ -255,20 +237,11 @@ const (
 	// FleetControl lets the cluster pause, drain and cap witness machines.
 	FleetControl = Rule(Level4)
 
-	// FencedRecovery lets a majority of the other voters end a restarted replica's doubt.
-	FencedRecovery = Rule(Level4)
-
 	// MemoryBudget has each node tell the others of its memory, and lets an announce carry an Admission.
 	MemoryBudget = Rule(Level4)
 
 	// Summaries lists suspects without their whole accounts.
 	Summaries = Rule(Level4)
-
-	// HeldUpgrades has each node tell the others whether it holds the upgrade.
-	HeldUpgrades = Rule(Level4)
-
-	// ServedShards has each node tell the others on which shards it can get announces acknowledged.
-	ServedShards = Rule(Level4)
 
 	// SplitShards has a torrent shard refuse the torrents of others, and lets it split.
 	SplitShards = Rule(Level4)
@@ -323,9 +296,6 @@ const (
 
 	// NumberedReports finds a witness's missing reports by their numbers.
 	NumberedReports = Rule(Level3)
-
-	// OriginDraws has a link's greeting name the founders' draws, which tell two foundings apart.
-	OriginDraws = Rule(Level3)
 
 	// ExactTransfers feeds sites each change of credit by torrent.
 	ExactTransfers = Rule(Level3)
