@@ -55,7 +55,7 @@ func (s *segments) path(name uint64) string {
 
 func (s *segments) current() uint64 { return s.names[len(s.names)-1] }
 
-// open visits the payload of every frame, oldest first, and gets ready to
+// open visits the payload of every frame that is not in a spare segment, oldest first, and gets ready to
 // append. A payload is valid only during its visit.
 func (s *segments) open(visit func(segment uint64, payload []byte) error) error {
 	listed, err := s.files.List(s.dir)
@@ -71,17 +71,18 @@ func (s *segments) open(visit func(segment uint64, payload []byte) error) error 
 		return disk.Damaged("%s holds no log", s.dir)
 	}
 	slices.Sort(s.names)
-	s.last.Counter = s.names[0] - 1
-	var data, tail []byte
-	for _, name := range s.names {
+	needed, data := s.withoutSpares()
+	s.last.Counter = needed[0] - 1
+	var tail []byte
+	for _, name := range needed {
 		if data, err = readAll(s.files, s.path(name), data); err == nil {
-			tail, err = s.read(name, data, visit)
+			tail, err = s.read(name, needed[0], data, visit)
 		}
 		if err != nil {
 			return fmt.Errorf("%s: %w", s.path(name), err)
 		}
 	}
-	if s.oldest < s.names[0] {
+	if s.oldest < needed[0] {
 		return disk.Damaged("%s lacks the start of the log", s.dir)
 	}
 	if err := s.checkEnd(data[min(s.offset, len(data)):]); err != nil || s.readOnly {
@@ -101,8 +102,29 @@ func (s *segments) open(visit func(segment uint64, payload []byte) error) error 
 	return s.resetWatermark()
 }
 
-// read visits one segment's frames and returns the bytes of the last.
-func (s *segments) read(name uint64, data []byte, visit func(uint64, []byte) error) (tail []byte, err error) {
+// withoutSpares returns the names from the oldest that the last whole frame needs, and memory to read them in. After a
+// peak the spares can be gigabytes. Any of them might have been deleted by now, so nothing is lost by passing over them.
+// Damage that hides that frame is left for the reading to report.
+func (s *segments) withoutSpares() (needed []uint64, data []byte) {
+	var oldest uint64
+	for i := len(s.names) - 1; i >= max(0, len(s.names)-2) && oldest == 0; i-- { // the last may have no frame yet
+		var err error
+		if data, err = readAll(s.files, s.path(s.names[i]), data); err != nil {
+			break
+		}
+		for at, next := 0, s.names[i]; at < len(data); next++ {
+			f, ok := parse(data[at:], s.seed, next, next)
+			if !ok || f.version != formatVersion {
+				break
+			}
+			at, oldest = at+f.size(), f.oldest
+		}
+	}
+	return s.names[max(0, slices.Index(s.names, oldest)):], data
+}
+
+// read visits one segment's frames and returns the bytes of the last. The reading began at frame first.
+func (s *segments) read(name, first uint64, data []byte, visit func(uint64, []byte) error) (tail []byte, err error) {
 	if name != s.last.Counter+1 {
 		return nil, disk.Damaged("the log breaks off after frame %d", s.last.Counter)
 	}
@@ -122,7 +144,7 @@ func (s *segments) read(name uint64, data []byte, visit func(uint64, []byte) err
 			return tail, nil
 		case f.version != formatVersion:
 			return nil, fmt.Errorf("the log has format version %d, and this build reads %d", f.version, formatVersion)
-		case next > s.names[0] && f.previous != s.last.Checksum:
+		case next > first && f.previous != s.last.Checksum:
 			return nil, disk.Damaged("frame %d belongs to another copy of this log", next)
 		}
 		if err := visit(name, f.payload); err != nil {
