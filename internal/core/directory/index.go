@@ -21,6 +21,32 @@ func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32
 func (x *rowIndex) add(hash, row uint32)    { x[hash>>24].add(hash, row) }
 func (x *rowIndex) remove(hash, row uint32) { x[hash>>24].remove(hash, row) }
 
+// fill gives an empty index so many rows. It sorts them into the parts first, and then fills one part at a time,
+// which fits the processor's cache and never grows.
+func (x *rowIndex) fill(rows int, hashOf func(row uint32) uint32) {
+	hashes := make([]uint32, rows)
+	for row := range hashes {
+		hashes[row] = hashOf(uint32(row))
+		x[hashes[row]>>24].used++
+	}
+	var unplaced [len(x)][]slot
+	room := make([]slot, rows)
+	for i := range x {
+		unplaced[i], room = room[:0:x[i].used], room[x[i].used:]
+	}
+	for row, hash := range hashes {
+		unplaced[hash>>24] = append(unplaced[hash>>24], slot{hash, uint32(row) + 1})
+	}
+	for i := range x {
+		if x[i].used > 0 {
+			x[i].slots = make([]slot, max(indexSlotsMin, x[i].used*3/2))
+		}
+		for _, s := range unplaced[i] {
+			x[i].insert(s)
+		}
+	}
+}
+
 func (x *rowIndex) len() (rows int) {
 	for i := range x {
 		rows += x[i].used
@@ -161,7 +187,5 @@ func (s *state) index() {
 			s.byPasskey.add(hashOf(member.Passkey[:]), row)
 		}
 	}
-	for row := range uint32(s.torrents.rows) {
-		s.byHash.add(hashOf(s.torrents.peek(row).hash[:]), row)
-	}
+	s.byHash.fill(s.torrents.rows, func(row uint32) uint32 { return hashOf(s.torrents.peek(row).hash[:]) })
 }
