@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -31,6 +30,7 @@ const (
 type snapshots struct {
 	*engine
 	saves, sends *semaphore.Weighted
+	buffers      loadBuffers
 }
 
 func newSnapshots(e *engine) *snapshots {
@@ -79,6 +79,9 @@ func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) err
 	if wait := time.Until(s.node.leasesEnd); group == fsm.Directory && wait > 0 && !sleep.For(s.ctx, wait) {
 		return errStopped
 	}
+	s.buffers.begin()
+	var data []byte
+	defer func() { s.buffers.end(data) }()
 	if queues := s.groups[group]; queues.restoring == 0 {
 		places := s.placesToRestore(group)
 		if err := s.restores.Acquire(s.ctx, places); err != nil {
@@ -86,15 +89,13 @@ func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) err
 		}
 		queues.restoring = places
 	}
-	data, err := s.store.LoadSnapshot(group, index)
+	data, err := s.store.LoadSnapshotIn(nil, s.buffers.take(), group, index)
 	if errors.Is(err, disk.ErrDamaged) {
 		return err
 	}
-	defer datadir.Recycle(data)
 	if err == nil && len(data) == 0 && group == fsm.Directory {
-		data = s.node.emptyDirectory // its machine may have run under an earlier engine
-	}
-	if err == nil {
+		err = restore(s.node.emptyDirectory) // its machine may have run under an earlier engine
+	} else if err == nil {
 		err = restore(data)
 	}
 	s.check(group, err) // such as a newer format, which is no reason to give the replica up
@@ -141,7 +142,7 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 		defer s.sends.Release(1)
 		turn := yield.Stream(yield.Compressing)
 		turn.Begin()
-		data, err := s.store.LoadSnapshotIn(turn, group, index)
+		data, err := s.store.LoadSnapshotIn(turn, nil, group, index)
 		turn.End()
 		if err != nil && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")

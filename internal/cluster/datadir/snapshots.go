@@ -9,7 +9,6 @@ import (
 	"math"
 	"strconv"
 	"strings"
-	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
@@ -86,12 +85,12 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 // LoadSnapshot reads and checks a snapshot. If the archive does not reach it, the
 // history up to there becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
 func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
-	return s.LoadSnapshotIn(nil, group, index)
+	return s.LoadSnapshotIn(nil, nil, group, index)
 }
 
-// LoadSnapshotIn is LoadSnapshot as background work, which pauses in turn.
-func (s *Store) LoadSnapshotIn(turn *yield.Turn, group fsm.Group, index uint64) ([]byte, error) {
-	data, archiveMark, err := s.readSnapshot(group, index, turn)
+// LoadSnapshotIn is LoadSnapshot that pauses in turn, and uses buffer if that has room. Either may be nil.
+func (s *Store) LoadSnapshotIn(turn *yield.Turn, buffer []byte, group fsm.Group, index uint64) ([]byte, error) {
+	data, archiveMark, err := s.readSnapshot(group, index, turn, buffer)
 	if err != nil {
 		return nil, err
 	}
@@ -106,16 +105,9 @@ func (s *Store) LoadSnapshotIn(turn *yield.Turn, group fsm.Group, index uint64) 
 	return data, err
 }
 
-// recycled holds the memory of snapshots that have been restored, since a start reads one after another.
-var recycled = sync.Pool{New: func() any { return new([]byte) }}
-
-// Recycle takes back what LoadSnapshot returned.
-func Recycle(snapshot []byte) { recycled.Put(&snapshot) }
-
 // readSnapshotFile returns a file's header and the rest. Feature level 1 wrote it packed.
-func (s *Store) readSnapshotFile(path string, turn *yield.Turn) (opening, data []byte, err error) {
-	buffer, _ := recycled.Get().(*[]byte)
-	data, err = disk.ReadQuick(s.dir.Files, path, *buffer, turn)
+func (s *Store) readSnapshotFile(path string, turn *yield.Turn, buffer []byte) (opening, data []byte, err error) {
+	data, err = disk.ReadQuick(s.dir.Files, path, buffer, turn)
 	if errors.Is(err, disk.ErrNotQuick) {
 		err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
 			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
@@ -130,9 +122,9 @@ func (s *Store) readSnapshotFile(path string, turn *yield.Turn) (opening, data [
 	return opening, rest.Bytes(), err
 }
 
-func (s *Store) readSnapshot(group fsm.Group, index uint64, turn *yield.Turn) (data []byte, archiveMark uint64, err error) {
+func (s *Store) readSnapshot(group fsm.Group, index uint64, turn *yield.Turn, buffer []byte) (data []byte, archiveMark uint64, err error) {
 	path := s.snapshotPath(group, index)
-	opening, data, err := s.readSnapshotFile(path, turn)
+	opening, data, err := s.readSnapshotFile(path, turn, buffer)
 	if err != nil {
 		return nil, 0, err
 	}

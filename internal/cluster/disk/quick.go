@@ -109,7 +109,7 @@ func readQuick(file vfs.File, buffer []byte, turn *yield.Turn) ([]byte, error) {
 		return nil, ErrChecksum
 	}
 	if uint64(cap(buffer)) < length {
-		buffer = make([]byte, length, length+length/2) // the next may be longer
+		buffer = make([]byte, length, length+length/16) // the next may be a little longer
 	}
 	packed := &packedReader{from: io.NewSectionReader(file, 0, streamBytes)}
 	contents := &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}
