@@ -3,7 +3,7 @@
 
 config=$STATE/config/node.toml
 is_last() { ((index == ${#hosts[@]})); }
-ask() { curl -sf -m 70 -H "Authorization: Bearer $LANTERNHOLD_TOKEN" "http://${hosts[index - 1]}:$api_port$1"; }
+ask() { curl -sf -m 120 -H "Authorization: Bearer $LANTERNHOLD_TOKEN" "http://${hosts[index - 1]}:$api_port$1"; }
 pid() { cat "$RESULTS/pid"; }
 
 launch() {
