@@ -9,7 +9,7 @@ generate() {
 
 # against_cluster spreads the announces over all nodes that are ready.
 against_cluster() {
-	generate --announce "$(urls "${scheme:-http}" "${port:-$plain_port}")" --api "$(urls http "$api_port")" --follow-readyz \
+	generate --announce "$(urls "${scheme:-http}" "${port:-$plain_port}")" --api "$(urls http "$api_port")" --follow-readyz --pool $((3000 / ${#hosts[@]})) \
 		--largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70 "$@"
 }
 
@@ -34,8 +34,8 @@ backup)
 restart | dead | return | peak) against_cluster --start-at "$begin" ;;
 https) scheme=https port=$tls_port connection=new against_cluster --start-at "$begin" --no-resume --no-hybrid ;;
 ceiling)
-	generate --announce "$own_node" --api "$(urls http "$api_port")" --start-at "$begin" \
+	generate --announce "$own_node" --pool 3000 --api "$(urls http "$api_port")" --start-at "$begin" \
 		--largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70
 	;;
-bare) sleep 3 && generate --announce "$own_node" --start-at "$begin" --peers $((30000 * ${#hosts[@]})) --members 10000 ;;
+bare) sleep 2 && generate --announce "$own_node" --pool 3000 --start-at "$begin" --peers $((30000 * ${#hosts[@]})) --members 10000 ;;
 esac

@@ -12,7 +12,7 @@
 #   backup    the same rate, and a backup
 #   restart   the same rate, and the last node is killed and started at once
 #   dead      50,000 a second, twice; the last node is killed in the first run, and stays dead
-#   https     7,000, 10,000 and 14,000 a second with full handshakes
+#   https     from 5,000 to 14,000 a second with full handshakes
 #   return    14,000 a second, and the last node starts again
 #   peak      50,000 a second. Cut the nodes' power meanwhile, and give them the step boot.
 #   ceiling   each of RATES for 15 s
@@ -60,7 +60,7 @@ case $step in
 seedbox) length=60 ;;
 backup) length=80 ;;
 dead) rates=50000,50000 length=30 ;;
-https) rates=7000,10000,14000 length=15 ;;
+https) rates=5000,7000,10000,14000 length=10 ;;
 return) length=60 ;;
 peak) rates=50000 length=60 ;;
 ceiling | bare) rates=$RATES length=15 ;;

@@ -78,7 +78,8 @@ func (b *bench) scrape(ctx context.Context) error {
 	}
 	if b.options.AsProxy {
 		from := b.loopbackEndpoint(rand.IntN(b.stormFrom)).Addr().String()
-		_, err := getWith(ctx, b.target.AnnounceURLs[b.workers[0].readiness.pick(len(b.nodes))]+string(path), http.Header{"X-Forwarded-For": {from}})
+		node := pickNode(len(b.nodes), rand.IntN, func(node int) bool { return !b.workers[0].readiness.fails(node) })
+		_, err := getWith(ctx, b.target.AnnounceURLs[node]+string(path), http.Header{"X-Forwarded-For": {from}})
 		return err
 	}
 	return b.scrapers.pick().JSON(ctx, http.MethodGet, string(path), nil, nil)

@@ -44,8 +44,8 @@ type bench struct {
 	report   Report
 
 	nodes     []netip.AddrPort
-	inFlight  []chan struct{} // see dialDriver
-	tls       *tls.Config     // nil for plain HTTP
+	pools     []*pool     // by node
+	tls       *tls.Config // nil for plain HTTP
 	workers   []*worker
 	api       clients // nil for a tracker without accounts
 	scrapers  clients // of the announce port
@@ -111,7 +111,7 @@ func (b *bench) resolve() (err error) {
 			return fmt.Errorf("announce URL %q: %w", raw, err)
 		}
 		node := netip.AddrPortFrom(addr.AddrPort().Addr().Unmap(), addr.AddrPort().Port())
-		b.nodes, b.inFlight = append(b.nodes, node), append(b.inFlight, make(chan struct{}, inFlightPerNodeMax))
+		b.nodes, b.pools = append(b.nodes, node), append(b.pools, newPool(node, b.options.Pool))
 		spread = spread && node.Addr().Is4() && node.Addr().IsLoopback()
 		if parsed.Scheme == "https" {
 			b.tls = &tls.Config{ServerName: parsed.Hostname()}
@@ -139,6 +139,9 @@ func (b *bench) resolve() (err error) {
 func (b *bench) close() {
 	b.api.close()
 	b.scrapers.close()
+	for _, p := range b.pools {
+		p.closeIdle()
+	}
 	for _, w := range b.witnesses {
 		w.api.close()
 	}
@@ -164,6 +167,11 @@ func (b *bench) load(ctx context.Context) (err error) {
 	}
 	if err = b.age(ctx); err != nil {
 		return fmt.Errorf("restarting clients: %w", err)
+	}
+	for _, p := range b.pools {
+		if p.closeIdle(); b.options.Connection != connectionNew && !b.workers[0].spread {
+			p.open(b.options.Pool, b.tls)
+		}
 	}
 	if b.api != nil {
 		err = b.seatWitnesses(ctx)
@@ -217,11 +225,11 @@ func (b *bench) onWorkers(connection string, work func(index int, w *worker) err
 
 func (b *bench) newDriver(connection string) (driver, error) {
 	if b.tls == nil && (b.workers[0].spread || connection == connectionNew) {
-		return newPlainDriver(b.nodes, b.inFlight)
+		return newPlainDriver(b.pools)
 	}
 	config := b.tls.Clone()
 	if config != nil && b.options.Resume {
 		config.ClientSessionCache = tls.NewLRUClientSessionCache(1)
 	}
-	return newDialDriver(b.nodes, b.inFlight, config), nil
+	return &dialDriver{pools: b.pools, tls: config}, nil
 }

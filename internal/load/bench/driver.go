@@ -3,7 +3,6 @@ package bench
 import (
 	"bytes"
 	"crypto/tls"
-	"net"
 	"net/netip"
 	"sync"
 	"time"
@@ -45,30 +44,11 @@ type endedShot struct {
 
 // dialDriver gives each announce a goroutine and a net.Conn. It does TLS, and works on any system.
 type dialDriver struct {
-	nodes []netip.AddrPort
+	pools []*pool // by node
 	tls   *tls.Config
-	idle  []chan net.Conn // by node
-	// inFlight has a token for each announce to a node from the default address. All workers share it.
-	inFlight []chan struct{}
 
 	mu    sync.Mutex
 	ended []endedShot
-}
-
-// idlePerNodeMax bounds one worker's kept-alive connections to one node. With
-// fewer than are in flight after a stall, those it closed would use up the local ports.
-const idlePerNodeMax = inFlightPerNodeMax
-
-// inFlightPerNodeMax is under half of Linux's local ports. Beyond that half each connect searches them
-// all, and a generator never catches up. An announce that waits for its turn is late on its own clock.
-const inFlightPerNodeMax = 13_500
-
-func newDialDriver(nodes []netip.AddrPort, inFlight []chan struct{}, config *tls.Config) *dialDriver {
-	d := &dialDriver{nodes: nodes, inFlight: inFlight, tls: config}
-	for range nodes {
-		d.idle = append(d.idle, make(chan net.Conn, idlePerNodeMax))
-	}
-	return d
 }
 
 func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
@@ -84,11 +64,15 @@ func (d *dialDriver) send(s shot, from netip.Addr, request []byte) {
 var replyBuffers = sync.Pool{New: func() any { return new([replyBytesMax]byte) }}
 
 func (d *dialDriver) exchange(s *shot, from netip.Addr, request []byte) answer {
+	pool := d.pools[s.node]
 	if !from.IsValid() {
-		d.inFlight[s.node] <- struct{}{}
-		defer func() { <-d.inFlight[s.node] }()
+		pool.inFlight <- struct{}{}
+		defer func() { <-pool.inFlight }()
+		if time.Since(s.scheduled) > replyTimeout {
+			return lost
+		}
 	}
-	conn, err := d.connect(*s, from)
+	conn, err := pool.connect(s.keepAlive, from, d.tls)
 	if err != nil {
 		return lost
 	}
@@ -106,33 +90,13 @@ func (d *dialDriver) exchange(s *shot, from netip.Addr, request []byte) answer {
 		}
 	}
 	if err == nil && result != lost {
-		select {
-		case d.idle[s.node] <- conn:
-			return result
-		default:
-		}
+		pool.keep(conn)
+		return result
 	}
-	_ = conn.Close()
+	if _ = conn.Close(); s.keepAlive && result == lost {
+		pool.closeIdle() // they would fail too, one announce after another
+	}
 	return result
-}
-
-func (d *dialDriver) connect(s shot, from netip.Addr) (net.Conn, error) {
-	if s.keepAlive {
-		select {
-		case conn := <-d.idle[s.node]:
-			return conn, nil
-		default:
-		}
-	}
-	dialer := net.Dialer{Timeout: replyTimeout, KeepAlive: -1}
-	if from.IsValid() {
-		dialer.LocalAddr = &net.TCPAddr{IP: from.AsSlice()}
-	}
-	conn, err := dialer.Dial("tcp", d.nodes[s.node].String())
-	if err == nil && d.tls != nil {
-		conn = tls.Client(conn, d.tls)
-	}
-	return conn, err
 }
 
 func (d *dialDriver) collect(report func(shot, answer)) {
@@ -146,10 +110,5 @@ func (d *dialDriver) collect(report func(shot, answer)) {
 	}
 }
 
-func (d *dialDriver) close() {
-	for _, idle := range d.idle {
-		for range len(idle) {
-			_ = (<-idle).Close()
-		}
-	}
-}
+// close leaves the kept connections to the next run.
+func (d *dialDriver) close() {}

@@ -43,14 +43,14 @@ func (c *call) awaited() uint32 {
 	return unix.EPOLLRDHUP
 }
 
-func newPlainDriver(nodes []netip.AddrPort, _ []chan struct{}) (driver, error) {
+func newPlainDriver(pools []*pool) (driver, error) {
 	epoll, err := unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	if err != nil {
 		return nil, fmt.Errorf("epoll: %w", err)
 	}
-	d := &epollDriver{epoll: epoll, calls: map[int32]call{}, idle: make([][]int32, len(nodes))}
-	for _, node := range nodes {
-		if node.Addr().Is4() {
+	d := &epollDriver{epoll: epoll, calls: map[int32]call{}, idle: make([][]int32, len(pools))}
+	for _, p := range pools {
+		if node := p.node; node.Addr().Is4() {
 			d.nodes = append(d.nodes, &unix.SockaddrInet4{Addr: node.Addr().As4(), Port: int(node.Port())})
 			d.family = append(d.family, unix.AF_INET)
 		} else {

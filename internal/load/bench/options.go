@@ -18,6 +18,7 @@ type Options struct {
 
 	Connection string `enum:"new,keep-alive,mixed,proxied" default:"new" help:"A new connection for each announce; keep-alive; mixed: a new one for four peers in five; or proxied: kept connections that name the client in X-Forwarded-For, for nodes that trust this machine (127.0.0.2 on loopback) as a proxy."`
 	AsProxy    bool   `help:"Name the client in X-Forwarded-For in every request, on any kind of connection. Nodes on other machines must trust this one as a proxy, and then see each member at an address of its own."`
+	Pool       int    `placeholder:"N" help:"Over TLS or to another machine, use at most so many connections to each node, as a proxy would. Kept ones are opened beforehand. An announce that waits for one is late."`
 	Resume     bool   `default:"true" negatable:"" help:"Resume TLS sessions, where the announce URL is https."`
 	Hybrid     bool   `default:"true" negatable:"" help:"Offer the post-quantum key exchange X25519MLKEM768, and not X25519 alone."`
 	NoResend   bool   `help:"Do not send an announce whose connection failed once more, to another node."`
@@ -81,8 +82,8 @@ func (o *Options) check() error {
 		return errors.New("--herd must be from 0 to 100, and --reads from 0 to 1,000,000")
 	case !(min(o.DeafPercent, o.PausePercent) >= 0 && max(o.DeafPercent, o.PausePercent) <= 100):
 		return errors.New("--deaf-percent and --pause-percent: must be from 0 to 100")
-	case min(o.Restarts, o.StormPeers, o.Witnesses, o.Workers) < 0 || min(o.ReportDelay, o.StormJoin) < 0:
-		return errors.New("--restarts, --storm-peers, --storm-join, --witnesses, --workers and --report-delay: must not be negative")
+	case min(o.Restarts, o.StormPeers, o.Witnesses, o.Workers, o.Pool) < 0 || min(o.ReportDelay, o.StormJoin) < 0:
+		return errors.New("--restarts, --storm-peers, --storm-join, --witnesses, --workers, --pool and --report-delay: must not be negative")
 	case o.KillAfter < 0 || o.KillAfter >= o.Duration:
 		return errors.New("--kill-after: must be within --duration")
 	}

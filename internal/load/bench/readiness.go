@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -19,13 +18,20 @@ type readiness []atomic.Bool
 
 func (r readiness) fails(node int) bool { return node < len(r) && r[node].Load() }
 
-// pick returns one of so many nodes, and one that is ready if there is any.
-func (r readiness) pick(nodes int) int {
-	node := rand.IntN(nodes)
-	for tries := 1; tries < nodes && r.fails(node); tries++ {
-		node = (node + 1) % nodes
+// pickNode draws one of so many nodes evenly from those that are usable, or from all if none is.
+func pickNode(nodes int, draw func(int) int, usable func(node int) bool) int {
+	picked := draw(nodes)
+	if usable(picked) {
+		return picked
 	}
-	return node
+	for node, seen := 0, 0; node < nodes; node++ {
+		if usable(node) {
+			if seen++; draw(seen) == 0 {
+				picked = node
+			}
+		}
+	}
+	return picked
 }
 
 // follow keeps one node's entry current until ctx ends.

@@ -58,13 +58,9 @@ type worker struct {
 }
 
 func (w *worker) send(s shot) {
-	s.node = w.random.IntN(len(w.shunnedUntil))
-	for range len(w.shunnedUntil) {
-		if s.scheduled.After(w.shunnedUntil[s.node]) && !w.readiness.fails(s.node) {
-			break
-		}
-		s.node = (s.node + 1) % len(w.shunnedUntil)
-	}
+	s.node = pickNode(len(w.shunnedUntil), w.random.IntN, func(node int) bool {
+		return s.scheduled.After(w.shunnedUntil[node]) && !w.readiness.fails(node)
+	})
 	var from netip.Addr
 	if s.proxied = w.connection == connectionProxied || w.options.AsProxy; s.proxied && w.spread {
 		from = loopbackProxy
