@@ -16,8 +16,6 @@ const (
 	// graceFloor keeps a very short interval from refusing requests for ordinary
 	// scheduling delays.
 	graceFloor = time.Second
-	// idleChecksPerGrace bounds how much of its grace a request loses if its TLS client hangs up at once.
-	idleChecksPerGrace = 4
 	// beatEvery is how often the process notes that it is running.
 	beatEvery = 100 * time.Millisecond
 	// shortestPause is the least gap between two beats that is taken for a pause.

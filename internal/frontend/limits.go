@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/frontend/admit"
+	"github.com/lanternhold/lanternhold/internal/frontend/port"
 	"github.com/lanternhold/lanternhold/internal/frontend/query"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -26,7 +27,7 @@ func (s *Server) pressure() (_ admit.Pressure, idleCheckEvery time.Duration) {
 }
 
 func (s *Server) idleCheckEvery() time.Duration {
-	return time.Duration(s.fresh.grace.Load()) / idleChecksPerGrace
+	return time.Duration(s.fresh.grace.Load()) / port.IdleChecksPerGrace
 }
 
 // chargeScrape reports whether a scrape is within its member's limit. It comes before the

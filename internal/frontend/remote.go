@@ -73,7 +73,7 @@ func (r *Remote) tryAgain(x *port.Exchange) {
 func (r *Remote) pressure() (_ admit.Pressure, idleCheckEvery time.Duration) {
 	ready, state, trip := r.nodes.Nearest()
 	if ready == 0 {
-		return admit.Pressure{Yield: 1}, graceFloor / idleChecksPerGrace
+		return admit.Pressure{Yield: 1}, graceFloor / port.IdleChecksPerGrace
 	}
 	return admit.Pressure{NodeTrip: trip, Yield: state.Yield}, state.IdleCheckEvery
 }

@@ -103,6 +103,8 @@ func (s *Server) serve(x *port.Exchange) {
 	case distrusted:
 		s.reportProxyFault(proxyDistrusted, x.Via.Addr)
 		r.tryAgain(outcomeUnavailable)
+	case x.Surplus && !admit.IsFinal(r.announce.Event):
+		r.tryAgain(outcomeShed)
 	case x.Arrived.Add(-x.Delay).After(r.expiresAt):
 		r.tryAgain(outcomeTooOld)
 	case s.fresh.leased(x.Arrived) && r.known():

@@ -144,6 +144,11 @@ type Ticket struct {
 	shard, torrent, member uint16
 }
 
+// IsFinal reports whether an event is shed last, since most clients never resend it.
+func IsFinal(event model.Event) bool {
+	return event == model.EventStopped || event == model.EventCompleted
+}
+
 // Enter admits an announce, or reports that it must be shed. The caller hands an
 // admitted one's ticket to Leave.
 func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
@@ -156,8 +161,8 @@ func (g *Gate) Enter(shard fsm.Group, a *model.Announce) (Ticket, bool) {
 	}
 	ofShard, ofTorrent, ofMember := t.pool.shards[t.shard].Load(), t.pool.torrents[t.torrent].Load(), t.pool.members[t.member].Load()
 	var admitted bool
-	if a.Event == model.EventStopped || a.Event == model.EventCompleted {
-		// Most clients never resend these. They may use the last places and all
+	if IsFinal(a.Event) {
+		// These may use the last places and all
 		// that has shrunk away, and only a member that floods them is held back.
 		admitted = ofMember < finalFree
 	} else {

@@ -27,6 +27,8 @@ type Exchange struct {
 	Body      []byte     // empty; the handler appends the reply's body
 	Location  []byte     // empty; the handler appends a redirect's, which must be fit for a header
 	Mirrored  bool       // a proxy has sent this copy, and throws the reply away
+	// Surplus is set if the cores are too full for the request. The handler should refuse it as cheaply as it can, unless that loses data.
+	Surplus bool
 	// Delay is how long before Arrived the request was ready: its time in the kernel's
 	// queues, and for as long as the client had to hold it back for TLS.
 	Delay time.Duration
@@ -72,7 +74,7 @@ func (s *Server) newExchange(remote netip.Addr) *Exchange {
 
 func (s *Server) reuse(x *Exchange, remote netip.Addr) *Exchange {
 	x.remote, x.in, x.Body = remote.Unmap().WithZone(""), x.in[:0], x.Body[:0]
-	x.Delay, x.floods, x.Location = 0, s.floods, x.Location[:0]
+	x.Delay, x.floods, x.Location, x.Surplus = 0, s.floods, x.Location[:0], false
 	x.opening, x.preface, x.source = s.trusts(x.remote), noPreface, s.config.ProxyHeader
 	if x.Via = (Proxy{}); x.opening {
 		x.Via.Addr = x.remote

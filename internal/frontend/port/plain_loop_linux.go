@@ -18,12 +18,12 @@ const (
 	plainLoopsMax = 16
 	// plainAcceptsMax bounds one turn's accepting, so that a flood leaves time for replies.
 	plainAcceptsMax = 256
+	// surplusMax is how many more a turn takes to have them refused. A refusal costs a third of an acknowledgement,
+	// so a port that answered every client would serve none at three times its load. See journal/overload-and-cores.md.
+	surplusMax = plainAcceptsMax
 	// fullTurnsMax is how many turns in a row may leave a backlog before the rest of the process goes first.
 	// With one, work that does not yield would hold the port to a turn in 10 ms.
 	fullTurnsMax = 8
-	// backloggedAfter is how long the kernel's queue may stay filled before clients are taken to be turned away.
-	// It is when their kernels first repeat a SYN.
-	backloggedAfter = time.Second
 	// helpsFrom is how many connections a turn must find for another loop than the first to go on accepting.
 	helpsFrom = 8
 )
@@ -47,8 +47,7 @@ type plainLoop struct {
 	helps, stopped bool
 	// Nothing that is unread came before these times, on a watched connection and to the listener.
 	keptEmptyAt, listenerEmptyAt time.Time
-	// Only the first loop uses these. backlogAt is zero while it keeps up with the listener.
-	backlogAt, expiredAt time.Time
+	expiredAt                    time.Time // for the first loop
 }
 
 // keptConnection is in its loop's epoll set between two requests. It stays there during one, unless more comes.
@@ -104,9 +103,12 @@ func (l *plainLoop) turn() {
 	}
 	accepted, errno := 0, unix.EAGAIN
 	if (knocked || l.helps || rung) && !l.stopped {
-		accepted, errno = l.accept()
+		accepted, errno = l.acceptAll()
 	} else if all && l.first {
 		l.listenerEmptyAt = polledAt
+	}
+	if l.first {
+		l.keepHouse(began, errno != unix.EAGAIN)
 	}
 	for _, x := range l.received {
 		l.handle(x)
@@ -114,9 +116,6 @@ func (l *plainLoop) turn() {
 	taken := len(l.received)
 	clear(l.received)
 	l.received, l.helps = l.received[:0], !l.first && accepted >= helpsFrom
-	if l.first {
-		l.keepHouse(began, errno != unix.EAGAIN)
-	}
 	if accepted >= helpsFrom && time.Since(began) > gatherTime && !l.next.first {
 		l.next.ring()
 	}
@@ -136,25 +135,28 @@ func (l *plainLoop) turn() {
 }
 
 // keepHouse closes idle connections, and says whether the port is backlogged.
-//
-// When the cores are full, the surplus stays in the kernel. A refusal costs about half as much as an
-// acknowledgement, so answering all would lower what is served. See journal/overload-and-cores.md.
 func (l *plainLoop) keepHouse(now time.Time, leftSome bool) {
-	if !leftSome {
-		l.backlogAt = time.Time{}
-	} else if l.backlogAt.IsZero() {
-		l.backlogAt = now
-	}
-	l.server.backlogged.Store(leftSome && now.Sub(l.backlogAt) >= backloggedAfter)
+	l.server.backlogged.Store(l.server.backlog.note(now, leftSome))
 	if now.Sub(l.expiredAt) >= parkMax {
 		l.expiredAt = now
 		l.server.connections.evictBefore(now.Add(-IdleTimeout))
 	}
 }
 
-// accept returns how many connections it has taken, and why no more. That is zero if the turn is over.
-func (l *plainLoop) accept() (accepted int, _ unix.Errno) {
-	for lookedAt := time.Now(); accepted < plainAcceptsMax; {
+// acceptAll is accept for a turn's share, and then for the surplus. That keeps room in the kernel's queue,
+// which cannot tell a `stopped` from any other request.
+func (l *plainLoop) acceptAll() (accepted int, errno unix.Errno) {
+	if accepted, errno = l.accept(plainAcceptsMax, false); errno != 0 {
+		return accepted, errno
+	}
+	waiting, limit := socket.Backlog(l.listener)
+	surplus, errno := l.accept(min(surplusMax, l.server.backlog.surplus(time.Now(), waiting, limit)), true)
+	return accepted + surplus, errno
+}
+
+// accept returns how many connections it has taken, and why no more. That is zero if it has all that it wants.
+func (l *plainLoop) accept(wanted int, surplus bool) (accepted int, _ unix.Errno) {
+	for lookedAt := time.Now(); accepted < wanted; {
 		fd, remote, errno := l.server.take(l.listener)
 		if errno == unix.ECONNABORTED {
 			continue
@@ -166,6 +168,7 @@ func (l *plainLoop) accept() (accepted int, _ unix.Errno) {
 			return accepted, errno
 		}
 		x := l.newExchange(remote)
+		x.Surplus = surplus
 		x.readSocket(fd) // a stream meets any error again
 		accepted, lookedAt = accepted+1, x.Arrived
 		l.receive(fd, x, l.listenerEmptyAt)

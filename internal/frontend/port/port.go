@@ -40,6 +40,10 @@ const (
 	IdleTimeout = 2 * time.Minute
 )
 
+// IdleChecksPerGrace is the grace over the time that CheckIdleEvery should get. It bounds how much of its grace
+// a request loses if its TLS client hangs up at once.
+const IdleChecksPerGrace = 4
+
 // acceptRetryAfter is the pause after a failed accept, such as one that found no
 // free descriptor.
 const acceptRetryAfter = 10 * time.Millisecond
@@ -92,6 +96,7 @@ type Server struct {
 	handshakes  handshakeCounts
 	// begun counts the handshakes that have begun and not ended.
 	begun      atomic.Int64
+	backlog    backlog
 	backlogged atomic.Bool
 	intake     intake
 	// idleCheckEvery is a time.Duration; see CheckIdleEvery.

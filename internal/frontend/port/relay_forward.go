@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// forwardAfter is how long requests gather, since each batch wakes threads in both processes.
-	forwardAfter = 4 * time.Millisecond
+	// forwardEvery spaces the batches out, since each wakes threads in both processes.
+	forwardEvery = 4 * time.Millisecond
 	// heartbeatEvery is the longest between two batches, which may be empty.
 	heartbeatEvery = 100 * time.Millisecond
 )
@@ -74,12 +74,13 @@ func (f *Forwarder) forward(to io.Writer) error {
 	defer timer.Close()
 	w, heartbeat := batchWriter{to: to}, time.NewTimer(0)
 	var lastID uint64
+	var sentAt time.Time
 	for {
 		var x *Exchange
 		select {
 		case x = <-f.requests:
-			if !w.full() {
-				timer.Sleep(forwardAfter)
+			if wait := forwardEvery - time.Since(sentAt); wait > 0 && !w.full() {
+				timer.Sleep(wait)
 			}
 		case <-heartbeat.C:
 		}
@@ -98,6 +99,7 @@ func (f *Forwarder) forward(to io.Writer) error {
 		if err := w.send(); err != nil {
 			return err
 		}
+		sentAt = now
 		heartbeat.Reset(heartbeatEvery)
 	}
 }

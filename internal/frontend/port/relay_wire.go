@@ -75,7 +75,7 @@ func (x *Exchange) codeRequest(c *codec.Coder, id *uint64, age *time.Duration) {
 // decodeRequest returns a batch's next request, which Finish sends to finished. The caller sets Arrived.
 func decodeRequest(c *codec.Coder, finished chan *Exchange) (x *Exchange, age time.Duration) {
 	x, _ = exchanges.Get().(*Exchange)
-	x.Via = Proxy{}
+	x.Via, x.Surplus = Proxy{}, false
 	x.codeRequest(c, &x.relayID, &age)
 	x.in = append(append(x.in[:0], x.Target...), x.UserAgent...)
 	x.Target, x.UserAgent = x.in[:len(x.Target):len(x.Target)], x.in[len(x.Target):]

@@ -69,6 +69,7 @@ func (c *stream) serveAfter(rest []byte) {
 // next drops an answered request. A pipelined one keeps the arrival time and the delay of the one before it.
 func (x *Exchange) next() {
 	x.in, x.Body, x.Location = x.in[:copy(x.in, x.in[x.headBytes:])], x.Body[:0], x.Location[:0]
+	x.Surplus = false
 }
 
 // readRequest waits up to silence for a first byte, and HeadTimeout for the rest.

@@ -60,6 +60,7 @@ type handshake struct {
 // handshakeLoops returns the constructor of a port's loops.
 func (s *Server) handshakeLoops() func(ring []*loop, own *loop) worker {
 	queue, flooding, arrivals := s.newHandshakeQueue(), s.newHandshakeQueue(), new(arrivals)
+	queue.patience = s.patience
 	flooding.overflows = true // so that a flood cannot close the listener
 	return func(ring []*loop, own *loop) worker {
 		return &handshakeLoop{

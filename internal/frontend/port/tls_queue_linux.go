@@ -1,6 +1,7 @@
 package port
 
 import (
+	"cmp"
 	"net/netip"
 	"sync"
 	"time"
@@ -34,13 +35,16 @@ type accepted struct {
 
 // handshakeQueue holds the connections that wait for a handshake. Those that are not late are served
 // in order, and then the late ones, newest first, which is a form of adaptive LIFO (Maurer, "Fail at
-// Scale", 2015). A connection keeps its place for as long as its client waits, because it may carry
+// Scale", 2015). That alone would let the oldest wait for as long as any overload lasts. So while all can still
+// be saved, one that has used two fifths of its patience goes first. A connection keeps its place for as long as its client waits, because it may carry
 // a `stopped`, which most clients never send again.
 type handshakeQueue struct {
 	lengthMax int
 	// overflows says that the oldest are reset to keep to lengthMax. Otherwise the listener keeps to it.
 	overflows bool
 	refuse    func(accepted)
+	// patience returns the wait from which an announce may be lost. It is nil if none is worth saving.
+	patience func() time.Duration
 
 	mu sync.Mutex
 	// Both are oldest first.
@@ -55,6 +59,11 @@ func (s *Server) newHandshakeQueue() *handshakeQueue {
 		socket.Close(c.fd) // Its ClientHello is unread, so this sends a reset.
 		s.connections.remove()
 	}}
+}
+
+// patience is the client's, or else the grace, after which the node refuses a request.
+func (s *Server) patience() time.Duration {
+	return min(shortestPatience, IdleChecksPerGrace*cmp.Or(time.Duration(s.idleCheckEvery.Load()), IdleTimeout))
 }
 
 func (q *handshakeQueue) push(c accepted) {
@@ -110,6 +119,8 @@ func (q *handshakeQueue) pop(now time.Time) (c accepted, found bool) {
 	defer q.mu.Unlock()
 	q.age(now)
 	switch last := len(q.late) - 1; {
+	case last >= 0 && q.isUrgent(q.late[0], now):
+		c, q.late = q.late[0], q.late[1:]
 	case len(q.timely) > 0:
 		c, q.timely = q.timely[0], q.timely[1:]
 	case last >= 0:
@@ -118,6 +129,15 @@ func (q *handshakeQueue) pop(now time.Time) (c accepted, found bool) {
 		return c, false
 	}
 	return c, true
+}
+
+// isUrgent leaves the last fifth of the patience for the handshake and the announce.
+func (q *handshakeQueue) isUrgent(c accepted, now time.Time) bool {
+	if q.patience == nil {
+		return false
+	}
+	waited, fifth := now.Sub(c.at), q.patience()/5
+	return 2*fifth <= waited && waited < 4*fifth
 }
 
 func (q *handshakeQueue) age(now time.Time) {

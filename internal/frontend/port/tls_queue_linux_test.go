@@ -48,3 +48,49 @@ func TestAConnectionKeepsItsPlaceUntilItsClientHasGone(t *testing.T) {
 		t.Errorf("after the longest wait, refused %v", refused)
 	}
 }
+
+func TestAPassingShortageOfHandshakesLosesNobody(t *testing.T) {
+	// One is served in each turn. For 10 s a tenth more arrive, and then a tenth fewer.
+	const turn, turns = 10 * time.Millisecond, 1000
+	var s Server
+	for grace, patience := range map[time.Duration]time.Duration{5 * time.Minute: shortestPatience, 2 * time.Second: 2 * time.Second} {
+		s.CheckIdleEvery(grace / IdleChecksPerGrace)
+		q, now := &handshakeQueue{lengthMax: turns, patience: s.patience}, time.Now()
+		var longest time.Duration
+		for i := range 2*turns + 1 {
+			now = now.Add(turn)
+			if i%10 != 0 || i < turns {
+				q.push(accepted{at: now})
+			}
+			if i%10 == 0 && i < turns {
+				q.push(accepted{at: now})
+			}
+			if c, found := q.pop(now); found {
+				longest = max(longest, now.Sub(c.at))
+			}
+		}
+		if _, left := q.pop(now); left || longest < patience/5 || longest >= patience*4/5 {
+			t.Errorf("with a grace of %v the longest wait was %v, and some are left: %t", grace, longest, left)
+		}
+	}
+}
+
+// Oldest first, all would be too late.
+func TestALastingShortageOfHandshakesServesMostInTime(t *testing.T) {
+	const turn, turns = 10 * time.Millisecond, 3000
+	q, now, prompt := &handshakeQueue{lengthMax: 2 * turns, patience: new(Server).patience}, time.Now(), 0
+	for range turns {
+		now = now.Add(turn)
+		q.push(accepted{at: now})
+		q.push(accepted{at: now})
+		c, _ := q.pop(now)
+		if waited := now.Sub(c.at); waited >= shortestPatience {
+			t.Fatalf("a handshake was spent after %v", waited)
+		} else if waited <= newestFirstAfter {
+			prompt++
+		}
+	}
+	if prompt < turns*8/10 {
+		t.Errorf("%d of %d handshakes were prompt", prompt, turns)
+	}
+}

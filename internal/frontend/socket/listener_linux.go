@@ -8,12 +8,12 @@ import (
 )
 
 // RoundTrip returns that of a new connection's handshake, or zero if the kernel has not measured it.
-func RoundTrip(fd int) time.Duration {
-	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
-	if err != nil {
-		return 0
-	}
-	return time.Duration(info.Rtt) * time.Microsecond
+func RoundTrip(fd int) time.Duration { return time.Duration(tcpInfo(fd).Rtt) * time.Microsecond }
+
+// Backlog returns how many connections wait to be accepted, and how many may. Linux puts those in two other fields' place.
+func Backlog(listener int) (waiting, limit int) {
+	info := tcpInfo(listener)
+	return int(info.Unacked), int(info.Sacked)
 }
 
 // Drops returns the kernel's count of the packets that a socket has dropped. It wraps around.

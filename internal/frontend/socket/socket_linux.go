@@ -31,15 +31,19 @@ type Silence struct {
 
 // SilenceOf returns zeros if the kernel does not tell.
 func SilenceOf(fd int) Silence {
-	var info unix.TCPInfo
-	size := uint32(unsafe.Sizeof(info))
-	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
-		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	info := tcpInfo(fd)
 	return Silence{
 		SinceReceived: time.Duration(info.Last_data_recv) * time.Millisecond,
 		SinceSent:     time.Duration(info.Last_data_sent) * time.Millisecond,
 		HungUp:        info.State > unix.BPF_TCP_ESTABLISHED,
 	}
+}
+
+func tcpInfo(fd int) (info unix.TCPInfo) {
+	size := uint32(unsafe.Sizeof(info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, uintptr(fd), unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(&info)), uintptr(unsafe.Pointer(&size)), 0)
+	return info
 }
 
 // Send writes as much as the socket takes.
