@@ -21,9 +21,8 @@ const (
 	// surplusMax is how many more a turn takes to have them refused. A refusal costs a third of an acknowledgement,
 	// so a port that answered every client would serve none at three times its load. See journal/overload-and-cores.md.
 	surplusMax = plainAcceptsMax
-	// fullTurnsMax is how many turns in a row may leave a backlog before the rest of the process goes first.
-	// With one, work that does not yield would hold the port to a turn in 10 ms.
-	fullTurnsMax = 8
+	// owedMax bounds how long a loop goes on with a backlog before the rest of the process goes first. It is chosen.
+	owedMax = 50 * time.Millisecond
 	// helpsFrom is how many connections a turn must find for another loop than the first to go on accepting.
 	helpsFrom = 8
 )
@@ -32,10 +31,8 @@ const (
 // Any other makes its connection a stream.
 type plainLoop struct {
 	*loop
-	// keepers are the first half of the ring. Only they keep connections and take several turns in a row, so refusing
-	// a flood takes at most half of the cores from the announces that were admitted. The others use what is spare.
+	// keepers are the first half of the ring. Only they keep connections, so that their turns are longer and fewer.
 	keepers []*loop
-	keeps   bool
 	// nextKeeper is the place among them of the loop that gets the next kept connection.
 	nextKeeper int
 	kept       map[int32]*keptConnection // by descriptor
@@ -43,7 +40,9 @@ type plainLoop struct {
 	// call pushes the parser's and the handler's code out of the processor's cache.
 	received []*Exchange
 
-	fullTurns      int // in a row
+	// owed is how long the loop last gave way, less its turns since. It goes on meanwhile, so work that does not
+	// yield leaves it half of a processor, and refusing a flood takes no more.
+	owed           time.Duration
 	helps, stopped bool
 	// Nothing that is unread came before these times, on a watched connection and to the listener.
 	keptEmptyAt, listenerEmptyAt time.Time
@@ -77,8 +76,7 @@ func (k *keptConnection) Close() error {
 }
 
 func newPlainLoop(ring []*loop, own *loop) worker {
-	keepers := ring[:max(1, len(ring)/2)]
-	return &plainLoop{loop: own, keepers: keepers, keeps: slices.Contains(keepers, own), kept: map[int32]*keptConnection{}}
+	return &plainLoop{loop: own, keepers: ring[:max(1, len(ring)/2)], kept: map[int32]*keptConnection{}}
 }
 
 func (l *plainLoop) stopAccepting() { l.stopped = true }
@@ -116,16 +114,19 @@ func (l *plainLoop) turn() {
 	taken := len(l.received)
 	clear(l.received)
 	l.received, l.helps = l.received[:0], !l.first && accepted >= helpsFrom
-	if accepted >= helpsFrom && time.Since(began) > gatherTime && !l.next.first {
+	ended := time.Now()
+	if accepted >= helpsFrom && ended.Sub(began) > gatherTime && !l.next.first {
 		l.next.ring()
 	}
-	if l.fullTurns++; errno != 0 && all {
-		l.fullTurns = 0
+	leftSome := errno == 0 || !all
+	if l.owed -= ended.Sub(began); !leftSome {
+		l.owed = 0
 	}
 	switch underWay := l.server.connections.active(); {
-	case l.fullTurns%fullTurnsMax != 0 && l.keeps:
-	case l.fullTurns > 0:
+	case l.owed > 0:
+	case leftSome:
 		l.timer.Sleep(0)
+		l.owed = min(time.Since(ended), owedMax)
 	// A lone client that sends one request after another should not wait for naps.
 	case errno != unix.EAGAIN, taken > 1, taken == 1 && underWay > len(l.keepers):
 		l.timer.Sleep(gatherTime)
