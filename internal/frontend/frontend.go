@@ -148,7 +148,7 @@ func Start(config Config, local *directory.Directory, cluster Cluster) (*Server,
 	s.proxies.tell, s.proxies.tellings = config.TellNodes, rate.NewLimiter(tellingsPerSec, tellingsBurst)
 	s.fresh.start(local.Policy())
 
-	if err := s.openPorts(&config, s.serve, s.logger); err != nil {
+	if err := s.openPorts(&config, s.prepare, s.serve, s.logger); err != nil {
 		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())

@@ -18,9 +18,11 @@ type ports struct {
 	tlsPort *terminator.Terminator // or nil
 }
 
-func (p *ports) openPorts(config *Config, handler port.Handler, logger *slog.Logger) (err error) {
+func (p *ports) openPorts(config *Config, prepare func([]*port.Exchange), handler port.Handler, logger *slog.Logger) (err error) {
 	if config.Listen != "" {
-		plain := port.Config{Listen: config.Listen, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader, BudgetBytes: config.BudgetBytes}
+		plain := port.Config{
+			Listen: config.Listen, TrustedProxies: config.TrustedProxies, ProxyHeader: config.ProxyHeader, BudgetBytes: config.BudgetBytes, Prepare: prepare,
+		}
 		if p.port, err = port.Listen(plain, handler); err != nil {
 			return err
 		}

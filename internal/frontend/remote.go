@@ -38,7 +38,7 @@ func StartRemote(config Config, cluster uplink.PoolConfig) (_ *Remote, err error
 	if r.nodes, err = uplink.NewPool(cluster, r.tryAgain); err != nil {
 		return nil, err
 	}
-	if err := r.openPorts(&config, r.serve, config.Logger); err != nil {
+	if err := r.openPorts(&config, nil, r.serve, config.Logger); err != nil {
 		r.nodes.Close()
 		return nil, err
 	}

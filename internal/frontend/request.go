@@ -33,10 +33,12 @@ const (
 
 // request is an announce or a scrape on its way. It is reused with its Exchange.
 type request struct {
-	server   *Server
-	exchange *port.Exchange
-	target   query.Target
-	ticket   admit.Ticket
+	server    *Server
+	exchange  *port.Exchange
+	prepared  bool // parsed, and not yet served
+	target    query.Target
+	malformed error
+	ticket    admit.Ticket
 	// sentAt is when the client may be taken to have read its counters. expiresAt is at first a grace later.
 	sentAt, expiresAt time.Time
 
@@ -68,24 +70,15 @@ func (r *request) lastCallBy() time.Time { return r.exchange.WaitingSince().Add(
 
 // serve is the port's handler.
 func (s *Server) serve(x *port.Exchange) {
-	r, reused := x.Scratch.(*request)
-	if !reused {
-		r = newRequest(s)
-		x.Scratch = r
-	}
-	r.server, r.exchange = s, x
-	r.announce.InfoHash, r.announce.Event, r.announce.Uploaded = model.InfoHash{}, model.EventNone, 0 // for noteEnd, if they cannot be parsed
+	r := s.parsed(x)
 	r.sentAt, r.expiresAt = s.fresh.lifetime(x.Arrived.Add(-x.Delay))
-	var err error
-	r.target, err = query.ParseTarget(x.Target)
+	err := r.malformed
 	if err == nil && r.target.Action == query.ActionScrape {
 		if within := r.chargeScrape(); !within {
 			r.limited()
 			return
 		}
-	}
-	if err == nil {
-		err = r.parseQuery()
+		r.hashes, err = query.Scrape(r.target.Query)
 	}
 	if x.ProxyFault != port.NoProxyFault && err == nil && r.target.Action == query.ActionAnnounce {
 		s.reportProxyFault(x.ProxyFault, x.From)
@@ -112,22 +105,6 @@ func (s *Server) serve(x *port.Exchange) {
 	default:
 		s.confirmLater(r)
 	}
-}
-
-func (r *request) parseQuery() (err error) {
-	switch r.target.Action {
-	case query.ActionAnnounce:
-		r.compact, err = query.Announce(r.target.Query, r.exchange.From, &r.announce)
-		r.announce.URL = query.URL(r.exchange.Host, r.exchange.Target)
-		r.noteReturned()
-		if err == nil {
-			err = query.UserAgent(r.exchange.UserAgent, &r.announce)
-		}
-	case query.ActionScrape:
-		r.hashes, err = query.Scrape(r.target.Query)
-	case query.ActionNone:
-	}
-	return err
 }
 
 // authorize asks the node's copy of the directory, which may lag.

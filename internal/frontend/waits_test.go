@@ -110,11 +110,13 @@ func TestTheWaitsOfOneRequestShareADeadline(t *testing.T) {
 			}
 			c.stuck(cluster).Store(true)
 			door, err := port.Listen(port.Config{Listen: "127.0.0.1:0"}, func(x *port.Exchange) {
-				r := newRequest(node.server)
+				r := node.server.parse(x)
 				x.Arrived, x.Delay = x.Arrived.Add(handshake-c.waited), handshake
-				r.exchange, r.expiresAt = x, time.Now().Add(time.Minute)
-				r.target, _ = query.ParseTarget(x.Target)
-				if r.parseQuery() != nil || r.authorize() != nil {
+				r.expiresAt = time.Now().Add(time.Minute)
+				if r.target.Action == query.ActionScrape {
+					r.hashes, r.malformed = query.Scrape(r.target.Query)
+				}
+				if r.malformed != nil || r.authorize() != nil {
 					t.Error("the request is bad")
 				}
 				r.proceed()

@@ -124,14 +124,28 @@ func BenchmarkAuthorize(b *testing.B) {
 		d.byHash.add(hashOf(hash[:]), d.torrents.add(Torrent{InfoHash: hash, Size: 1 << 30, PieceLength: 1 << 20, Multipliers: plain()}))
 	}
 	tableBytes, random, a := liveBytes()-before, rand.New(rand.NewPCG(1, 2)), new(model.Announce)
-	b.ReportAllocs()
-	for i := 0; b.Loop(); i++ {
-		a.InfoHash = hashOfRow(random.IntN(torrents))
-		if _, err := d.Authorize(a, keys[i*7919%members]); err != nil {
-			b.Fatal(err)
-		}
+	for name, batch := range map[string]int{"alone": 1, "prefetched": 16} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			hashes, lookups := make([]model.InfoHash, batch), make([]Lookup, batch)
+			for i := 0; b.Loop(); i++ {
+				if i%batch == 0 {
+					for j := range batch {
+						hashes[j] = hashOfRow(random.IntN(torrents))
+						lookups[j] = LookupOf(&keys[(i+j)*7919%members], &hashes[j])
+					}
+					if batch > 1 {
+						d.Prefetch(lookups)
+					}
+				}
+				a.InfoHash = hashes[i%batch]
+				if _, err := d.Authorize(a, keys[i*7919%members]); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(tableBytes)/(1<<20), "MiB")
+		})
 	}
-	b.ReportMetric(float64(tableBytes)/(1<<20), "MiB")
 }
 
 func liveBytes() uint64 {

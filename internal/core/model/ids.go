@@ -69,6 +69,15 @@ type Passkey [32]byte
 
 var errNotPasskey = errors.New("must be 32 letters or digits")
 
+// isAlphanumeric is a table, since comparisons would be mispredicted for every other character of a passkey.
+var isAlphanumeric = func() (table [256]bool) {
+	for b := range table {
+		letter := b | 0x20
+		table[b] = '0' <= b && b <= '9' || 'a' <= letter && letter <= 'z'
+	}
+	return table
+}()
+
 // Code implements codec.Value.
 func (p *Passkey) Code(c *codec.Coder) { codec.Fixed(c, p[:]) }
 
@@ -81,7 +90,7 @@ func (p *Passkey) UnmarshalText(text []byte) error {
 		return errNotPasskey
 	}
 	for _, b := range text {
-		if letter := b | 0x20; (b < '0' || b > '9') && (letter < 'a' || letter > 'z') {
+		if !isAlphanumeric[b] {
 			return errNotPasskey
 		}
 	}

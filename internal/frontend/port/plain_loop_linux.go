@@ -108,8 +108,8 @@ func (l *plainLoop) turn() {
 	if l.first {
 		l.keepHouse(began, errno != unix.EAGAIN)
 	}
-	for _, x := range l.received {
-		l.handle(x)
+	for batch := range slices.Chunk(l.received, PreparedMax) {
+		l.handle(batch)
 	}
 	taken := len(l.received)
 	clear(l.received)
@@ -216,19 +216,26 @@ func (l *plainLoop) receive(fd int, x *Exchange, emptyAt time.Time) {
 	x.socket, l.received = fd, append(l.received, x)
 }
 
-func (l *plainLoop) handle(x *Exchange) {
-	s, fd := l.server, x.socket
-	if !s.isLone(fd, x) {
-		l.unwatch(fd)
-		go s.adopt(fd, x).serve()
-		return
+func (l *plainLoop) handle(batch []*Exchange) {
+	s, lone := l.server, batch[:0]
+	for _, x := range batch {
+		if !s.isLone(x.socket, x) {
+			l.unwatch(x.socket)
+			go s.adopt(x.socket, x).serve()
+			continue
+		}
+		x.replies, lone = &l.replies, append(lone, x)
+		if x.keepAlive && l.kept[int32(x.socket)] == nil {
+			// The loop that sends the reply keeps the connection, so a proxy's are spread out.
+			x.replies, l.nextKeeper = &l.keepers[l.nextKeeper].replies, (l.nextKeeper+1)%len(l.keepers)
+		}
 	}
-	x.replies = &l.replies
-	if x.keepAlive && l.kept[int32(fd)] == nil {
-		// The loop that sends the reply keeps the connection, so a proxy's are spread out.
-		x.replies, l.nextKeeper = &l.keepers[l.nextKeeper].replies, (l.nextKeeper+1)%len(l.keepers)
+	if s.config.Prepare != nil {
+		s.config.Prepare(lone)
 	}
-	s.handler(x)
+	for _, x := range lone {
+		s.handler(x)
+	}
 }
 
 func (l *plainLoop) send(x *Exchange, now time.Time) {

@@ -44,6 +44,9 @@ const (
 // a request loses if its TLS client hangs up at once.
 const IdleChecksPerGrace = 4
 
+// PreparedMax is chosen, so that what Prepare has read is still in the processor's first cache for the handler.
+const PreparedMax = 16
+
 // acceptRetryAfter is the pause after a failed accept, such as one that found no
 // free descriptor.
 const acceptRetryAfter = 10 * time.Millisecond
@@ -62,6 +65,8 @@ type Config struct {
 	// BudgetBytes is the node's memory budget, or zero for none. Connections that wait for their
 	// clients may hold an eighth of it, and TLS handshakes another. Past that, the oldest is closed.
 	BudgetBytes int64
+	// Prepare, if set, may be shown up to PreparedMax requests together, just before the handler gets each of them.
+	Prepare func([]*Exchange)
 }
 
 // waitingMax returns how many connections fit into such an eighth, if each holds as much as a stranger can make it.
