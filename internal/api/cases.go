@@ -174,20 +174,14 @@ func (s *Service) parties(shard fsm.Group) (parties []party, _ error) {
 	if err != nil || !s.keepsConcerns() {
 		return parties, err
 	}
-	concerned, err := ledger.OpenConcerns(s.Cluster, shard)
-	for i := range concerned {
-		parties = append(parties, *partyOf(&concerned[i])) // a member's later entry is the whole one
-	}
-	return parties, err
+	concerned, err := ledger.Concerned(s.Cluster, shard, new(s.Directory.Policy()).FeatureLevel())
+	return append(parties, concerned...), err // a member's later entry is the whole one
 }
 
 // party is a member of a case, without its account. There may be 100,000 of them.
-type party struct {
-	ledger.Summary
-	Concerns ledger.Concerns
-}
+type party = ledger.ConcernedSummary
 
-func partyOf(whole *ledger.Party) *party { return &party{whole.Summary(), whole.Concerns} }
+func partyOf(whole *ledger.Party) *party { return new(whole.Brief()) }
 
 // withAccount reads a party's account, which may have changed since its summary.
 func (s *Service) withAccount(p *party) (*ledger.Party, error) {

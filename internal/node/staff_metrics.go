@@ -16,9 +16,12 @@ import (
 // ledgerWaitMax keeps a shard that is down from failing the whole scrape.
 const ledgerWaitMax = 2 * time.Second
 
+// Counting reads every case, and holds announces up. So a count of manyCases is reported again for recountEvery. Both are chosen.
+const manyCases, recountEvery = 1000, time.Minute
+
 var (
 	casesDescription = prometheus.NewDesc("lanternhold_cases",
-		"Cases that are open, those of them that are referred to staff, and those closed by bans. The directory's leader reports them.", []string{"state"}, nil)
+		"Cases that are open, those of them that are referred to staff, and those closed by bans. The directory's leader reports them, and from 1,000 on counts them once a minute.", []string{"state"}, nil)
 	uploadDescription = prometheus.NewDesc("lanternhold_upload_bytes_total",
 		"Members' upload that is claimed, credited or forfeited.", []string{"shard", "state"}, nil)
 	heldDescription = prometheus.NewDesc("lanternhold_held_bytes",
@@ -33,6 +36,9 @@ var (
 type staffCollector struct {
 	*node
 	reading singleflight.Group
+	// Only the one reading uses these.
+	caseCounts []prometheus.Metric
+	recountAt  time.Time
 }
 
 // Describe implements prometheus.Collector.
@@ -95,9 +101,15 @@ func (c *staffCollector) cases() (metrics []prometheus.Metric) {
 	if !c.cluster.Leads(fsm.Directory) {
 		return nil
 	}
+	if time.Now().Before(c.recountAt) {
+		return c.caseCounts
+	}
 	if list, err := c.service.Cases(); err == nil && !list.Delayed {
 		for state, count := range map[string]int{"open": list.Open, "referred": list.Referred, "closed": list.Closed} {
 			metrics = append(metrics, prometheus.MustNewConstMetric(casesDescription, prometheus.GaugeValue, float64(count), state))
+		}
+		if list.Open+list.Closed >= manyCases {
+			c.caseCounts, c.recountAt = metrics, time.Now().Add(recountEvery)
 		}
 	}
 	return metrics

@@ -234,25 +234,74 @@ func (p *Party) Code(c *codec.Coder) {
 	p.Concerns.Code(c)
 }
 
-// listConcerned pages by member id.
 var listConcerned = fsm.Query(71, func(s *Shard, from *model.MemberID) (page Page[Party, *Party], _ error) {
-	for i, _ := s.concerns.span(*from); i < len(s.concerns); {
+	page.Next = s.pageOfConcerned(*from, func(member model.MemberID, open Concerns) {
+		page.Items = append(page.Items, Party{s.accounts.get(member), open})
+	})
+	return page, nil
+}).Since(model.Level4)
+
+// pageOfConcerned visits members that have an open concern in the order of their ids, and returns the next page's first, or zero.
+func (s *Shard) pageOfConcerned(from model.MemberID, visit func(model.MemberID, Concerns)) (next uint64) {
+	visited := 0
+	for i, _ := s.concerns.span(from); i < len(s.concerns); {
 		member := s.concerns[i].Member
-		if len(page.Items) == PageRowsMax {
-			page.Next = uint64(member)
-			break
+		if visited == PageRowsMax {
+			return uint64(member)
 		}
 		if open := s.concerns.open(member); len(open) > 0 {
-			page.Items = append(page.Items, Party{s.accounts.get(member), open})
+			visit(member, open)
+			visited++
 		}
 		_, i = s.concerns.span(member)
 	}
-	return page, nil
-}).Since(model.Level4)
+	return 0
+}
 
 // OpenConcerns returns a shard's members that have an open concern. It needs model.Concerns.
 func OpenConcerns(caller fsm.Caller, shard fsm.Group) ([]Party, error) {
 	return ReadPages(func(from uint64) (Page[Party, *Party], error) {
 		return listConcerned.Call(caller, shard, new(model.MemberID(from)))
+	})
+}
+
+// ConcernedSummary is a Party without its account.
+type ConcernedSummary struct {
+	Summary
+	Concerns Concerns
+}
+
+// Code implements codec.Value.
+func (m *ConcernedSummary) Code(c *codec.Coder) {
+	m.Summary.Code(c)
+	m.Concerns.Code(c)
+}
+
+// Brief leaves the account out.
+func (p *Party) Brief() ConcernedSummary { return ConcernedSummary{p.Summary(), p.Concerns} }
+
+type concernedPage = Page[ConcernedSummary, *ConcernedSummary]
+
+var listConcernedSummaries = fsm.Query(199, func(s *Shard, from *model.MemberID) (page concernedPage, _ error) {
+	var party Party
+	page.Next = s.pageOfConcerned(*from, func(member model.MemberID, open Concerns) {
+		party = Party{s.accounts.get(member), open}
+		page.Items = append(page.Items, party.Brief())
+	})
+	return page, nil
+}).Since(model.Level6)
+
+// Concerned is OpenConcerns without the accounts. level is one that the cluster has reached.
+func Concerned(caller fsm.Caller, shard fsm.Group, level model.Level) ([]ConcernedSummary, error) {
+	return ReadPages(func(from uint64) (page concernedPage, _ error) {
+		if level.Follows(model.ConcernSummaries) {
+			return listConcernedSummaries.Call(caller, shard, new(model.MemberID(from)))
+		}
+		parties, err := listConcerned.Call(caller, shard, new(model.MemberID(from)))
+		for i := range parties.Items {
+			page.Items = append(page.Items, parties.Items[i].Brief())
+		}
+		page.Next = parties.Next
+		return page, err
 	})
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"testing"
 
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -51,6 +52,34 @@ func TestAnOpenConcernAllowsABanOnJudgment(t *testing.T) {
 	if open := call(f, ReadConcerns, 1); account.Banned || account.Standing != judge.Good || len(open) > 0 {
 		t.Fatalf("after the dismissal: %+v with %+v", account, open)
 	}
+}
+
+func TestTheSummariesOfConcernedMembersFollowTheirAccounts(t *testing.T) {
+	f := start(t)
+	check := func(want int) {
+		t.Helper()
+		brief, err := Concerned(f.Twins, group, model.Level6)
+		if err != nil || len(brief) != want {
+			t.Fatalf("%d members have a concern, want %d: %v", len(brief), want, err)
+		}
+		whole, err := Concerned(f.Twins, group, model.Level5)
+		for i := range whole {
+			if err != nil || string(codec.Encode(&brief[i])) != string(codec.Encode(&whole[i])) {
+				t.Fatalf("got %+v, and from the account %+v: %v", brief[i], whole[i], err)
+			}
+		}
+	}
+	var found Concerns
+	for i := range PageRowsMax {
+		found = append(found, Concern{Member: model.MemberID(2 + i), Kind: ConcernSharedPasskey, Amount: 9})
+	}
+	call(f, RaiseConcerns, found)
+	call(f, RaiseConcerns, Concerns{{Member: 1, Kind: ConcernSharedAddress, Amount: 3}})
+	check(PageRowsMax + 1)
+	call(f, Decide, Decision{ID: 1, Member: 1, Kind: StepBanOnJudgment, Actor: "staff:ada"})
+	check(PageRowsMax + 1)
+	call(f, Decide, Decision{ID: 2, Member: 1, Kind: StepDismissal, Actor: "staff:ada"})
+	check(PageRowsMax)
 }
 
 func TestConcernsAreBoundedAndListedWhole(t *testing.T) {
