@@ -55,6 +55,9 @@ func (h head) less(other head) bool {
 
 func (b *buffer) add(key, value []byte, index uint64, nthDelete uint32) {
 	data := b.slab.Join(key, value)
+	if n := len(b.writes); n == cap(b.writes) { // doubling, since append would copy a long list five times
+		b.writes, b.heads = slices.Grow(b.writes, n), slices.Grow(b.heads, n)
+	}
 	b.writes, b.heads = append(b.writes, write{data, index, uint32(len(key)), nthDelete}), append(b.heads, headOf(key))
 	b.count(b.writes[len(b.writes)-1:], 1)
 }

@@ -22,6 +22,8 @@ type takers struct {
 	// units is all that was claimed since the list started.
 	units int64
 	list  []taker
+	// latest holds each taker's last swarms in turn, newest first, so that torrents in turn count once each.
+	latest []ruling.Key
 	// level3 is set if the list was started by that level's rules.
 	level3 bool
 }
@@ -38,8 +40,17 @@ type taker struct {
 	member model.MemberID
 	units  int64
 	swarms uint8
-	// latest holds its last swarms, newest first, so that torrents in turn count once each.
-	latest []ruling.Key
+}
+
+// latestOf returns how many of latest are a taker's.
+func (t *takers) latestOf(v *taker) int { return min(int(v.swarms), t.latestMax()) }
+
+// latestAt returns where those of the i'th taker lie.
+func (t *takers) latestAt(i int) (from, to int) {
+	for j := range i {
+		from += t.latestOf(&t.list[j])
+	}
+	return from, from + t.latestOf(&t.list[i])
 }
 
 func (t *takers) Code(c *codec.Coder) {
@@ -52,22 +63,21 @@ func (t *takers) Code(c *codec.Coder) {
 		t.units, t.level3 = max(units, ^units), units < 0
 	}
 	if n := codec.Len(c, len(t.list)); c.Decoding() {
-		t.list = slices.Grow([]taker(nil), n)[:n:n]
+		if t.list, t.latest = nil, nil; n > 0 {
+			t.list, t.latest = make([]taker, n), make([]ruling.Key, 0, 2*n)
+		}
 	}
-	var keys []ruling.Key // the takers share allocations
-	for i := 0; i < len(t.list) && c.Err() == nil; i++ {
+	for i, at := 0, 0; i < len(t.list) && c.Err() == nil; i++ {
 		v := &t.list[i]
-		v.member.Code(c)
+		codec.Uint(c, &v.member)
 		codec.Int(c, &v.units)
 		codec.Uint(c, &v.swarms)
-		if n := min(int(v.swarms), t.latestMax()); c.Decoding() {
-			if n > len(keys) || keys == nil {
-				keys = make([]ruling.Key, n+min(len(t.list)-i-1, evidence.TakersMax))
+		for range t.latestOf(v) {
+			if c.Decoding() {
+				t.latest = append(t.latest, 0)
 			}
-			v.latest, keys = keys[:n:n], keys[n:]
-		}
-		for i := range v.latest {
-			codec.Uint(c, &v.latest[i])
+			codec.Uint(c, &t.latest[at])
+			at++
 		}
 	}
 }
@@ -81,22 +91,22 @@ func (t *takers) observe(f *evidence.Finding, policy *model.Policy) {
 	}
 	if len(f.Takers) > 0 {
 		t.list = append(make([]taker, 0, max(len(t.list), min(len(t.list)+len(f.Takers), evidence.TakersMax))), t.list...)
+		t.latest = append(make([]ruling.Key, 0, len(t.latest)+len(f.Takers)), t.latest...)
 	}
-	var swarms []ruling.Key // that of each new taker
 	t.units = model.Add(t.units, f.Claimed/takerUnitBytes)
 	swarm := ruling.KeyOf(f.InfoHash, 0)
 	for _, part := range f.Takers {
-		known := t.taker(part.Member)
+		i := t.taker(part.Member)
+		known := &t.list[i]
 		known.units = model.Add(known.units, within(part.Bytes, f.Claimed)/takerUnitBytes)
-		if !slices.Contains(known.latest, swarm) {
-			if swarms == nil {
-				swarms = []ruling.Key{swarm}
-			}
-			kept := known.latest[:min(len(known.latest), t.latestMax()-1)]
-			if known.swarms, known.latest = min(known.swarms, 254)+1, swarms; len(kept) > 0 {
-				known.latest = slices.Concat(swarms, kept)
-			}
+		from, to := t.latestAt(i)
+		if slices.Contains(t.latest[from:to], swarm) {
+			continue
 		}
+		if to-from == t.latestMax() {
+			t.latest = slices.Delete(t.latest, to-1, to)
+		}
+		known.swarms, t.latest = min(known.swarms, 254)+1, slices.Insert(t.latest, from, swarm)
 	}
 }
 
@@ -115,8 +125,8 @@ func (t *takers) overflows(parts []evidence.Part) bool {
 	return length > evidence.TakersMax
 }
 
-// taker finds or adds a downloader, in place. In a full list it replaces the one that took the least.
-func (t *takers) taker(member model.MemberID) *taker {
+// taker finds or adds a downloader, in place, and returns its index. In a full list it replaces the one that took the least.
+func (t *takers) taker(member model.MemberID) int {
 	i := t.index(member)
 	switch {
 	case i >= 0:
@@ -124,9 +134,10 @@ func (t *takers) taker(member model.MemberID) *taker {
 		i, t.list = len(t.list), append(t.list, taker{member: member})
 	default:
 		i = t.index(slices.MinFunc(t.list, func(a, b taker) int { return cmp.Compare(a.units, b.units) }).member)
-		t.list[i] = taker{member: member}
+		from, to := t.latestAt(i)
+		t.list[i], t.latest = taker{member: member}, slices.Delete(t.latest, from, to)
 	}
-	return &t.list[i]
+	return i
 }
 
 // unitsOf sums what went to those who took in at least so many swarms.
