@@ -108,7 +108,7 @@ var zonedBugs = map[string][]bug{
 		"first.ID.spell() == h.spell", "false",
 	}},
 	"TestAnUnsavedChildLosesNothing": {{
-		"a parent that lets go of its unsaved child", progress, "cluster/replica/split.go",
+		"a parent that lets go of its unsaved child", scenario, "cluster/replica/split.go",
 		"!g.starting && !g.unsaved() && g.route.term > 0", "g.route.term > 0",
 	}},
 	"TestStallingSeeds": {{

@@ -49,7 +49,7 @@ func (s *Shard) split(_ fsm.Stamp, request *fsm.Split) (Half, error) {
 		*s.keptHalf = &heirloom{head: head.Buffer(), swarms: s.swarms.HandOver(&child.swarms)}
 	} else {
 		s.splitReply = child.Snapshot(append(make([]byte, 0, headBytes+child.swarms.SwarmBytes()), fsm.ReplyOK))
-		s.swarms.Drop(&child.swarms)
+		s.swarms.HandOver(&child.swarms) // to nobody
 	}
 	s.indexSwarms()
 	return nil, nil

@@ -14,16 +14,6 @@ func (s *Store) KeepOwn() {
 	s.Dormant = frame.KeptKeys(s.Dormant, s.Owns)
 }
 
-// Drop frees the swarms of the other half of a split, once that is encoded.
-func (s *Store) Drop(other *Store) {
-	s.part(other, func(r *row) {
-		if sw := s.table.swarmOf(r); sw != nil {
-			s.discard(sw)
-		}
-	})
-	s.table.refile(s.sweepQueue, &s.table.schedules)
-}
-
 // Half is the swarms that a split has taken out of a Store. It shares no memory with that.
 type Half struct {
 	table      *table
@@ -31,32 +21,34 @@ type Half struct {
 	sweepQueue []rowID
 }
 
-// HandOver is Drop that moves the swarms. A packed one is copied as it is, and an open one changes hands.
+// HandOver takes out the swarms of the other half of a split. Their rows are copied, and their bodies and objects change hands.
 func (s *Store) HandOver(other *Store) Half {
 	from, to := s.table, newTable()
 	half := Half{table: to, counters: newCounters(&s.Policy), sweepQueue: make([]rowID, 0, other.Len())}
 	to.clients = clients{all: slices.Clone(from.clients.all), numbers: maps.Clone(from.clients.numbers)}
 	to.reindex(other.Len())
-	s.part(other, func(r *row) {
-		copied := *r
-		copied.body, copied.object = 0, 0
-		id := to.add(&copied)
-		half.sweepQueue = append(half.sweepQueue, id)
-		if r.body != 0 {
-			body := from.bodies.Get(r.body)
-			copy(to.resizeBody(id, len(body)), body)
-		}
-		if r.object != 0 {
-			*to.objectOf(to.row(id)) = from.objects[r.object]
+	heirs := make([]rowID, from.made) // one more than each row's place in the half, or zero
+	for _, id := range other.sweepQueue {
+		from.preservePacked(id)
+		r := from.row(id)
+		heir := to.add(r)
+		half.sweepQueue, heirs[id] = append(half.sweepQueue, heir), heir+1
+		if to.row(heir).object = 0; r.object != 0 {
+			*to.objectOf(to.row(heir)) = from.objects[r.object]
 		}
 		if sw := from.swarmOf(r); sw != nil {
 			sw.Release()
-			sw.row = id
+			sw.row = heir
 			for i := range sw.peers {
 				s.Counters.move(&sw.peers[i], half.counters)
 			}
 		}
-	})
+		r.body = 0
+		from.remove(id)
+	}
+	heirOf := func(owner uint32) (uint32, bool) { return uint32(heirs[owner] - 1), heirs[owner] != 0 }
+	to.bodies = from.bodies.Divide(heirOf, from.noteMove, to.noteMove)
+	from.reindex(from.index.Cap())
 	to.refile(half.sweepQueue, &from.schedules)
 	from.refile(s.sweepQueue, &from.schedules)
 	return half
@@ -65,20 +57,6 @@ func (s *Store) HandOver(other *Store) Half {
 // Inherit fills an empty store.
 func (s *Store) Inherit(half Half) {
 	s.table, s.Counters, s.sweepQueue = half.table, half.counters, half.sweepQueue
-}
-
-// part shows take each row of the other half, and then removes it.
-func (s *Store) part(other *Store, take func(*row)) {
-	t := s.table
-	for step, id := range other.sweepQueue {
-		if step%sweepAhead == 0 {
-			t.fetchBodies(other.sweepQueue[step:min(step+sweepAhead, other.Len())])
-		}
-		t.preservePacked(id)
-		take(t.row(id))
-		t.remove(id)
-	}
-	t.reindex(t.index.Cap())
 }
 
 // refile fills the schedules in the queue's order, as a restore would. The rows' slots are those in earlier.
