@@ -12,7 +12,7 @@ const (
 	// shortRest is long enough for a processor to poll the network and to take work from another.
 	shortRest = 20 * time.Microsecond
 	// longRest leaves a core to another process, or to the collector.
-	longRest = time.Millisecond
+	longRest = 2 * time.Millisecond
 	// collectionRests leaves most idle time to a collection. The sooner that ends, the less it takes by force.
 	collectionRests = 8
 )

@@ -25,7 +25,9 @@ import "time"
 
 const (
 	// Slice is how long background work goes on before others go first.
-	Slice = 400 * time.Microsecond
+	Slice = 800 * time.Microsecond
+	// lateStep is what a late job's slices grow by.
+	lateStep = 400 * time.Microsecond
 	// lateSliceMax is what Go gives any goroutine.
 	lateSliceMax = 10 * time.Millisecond
 )
@@ -57,7 +59,7 @@ var kinds = [workKinds]struct {
 	name string
 	// patience is for how long it lets more urgent work go ahead.
 	patience time.Duration
-	// growth is the lateness that adds one Slice to its slices.
+	// growth is the lateness that adds one lateStep to its slices.
 	growth time.Duration
 }{
 	Answering:   {"answering", 0, 8 * time.Millisecond},
@@ -135,28 +137,37 @@ func (t *Turn) Do(work func()) {
 
 // wait ends the last slice, which took worked, and starts the next.
 func (t *Turn) wait(asked time.Time, worked time.Duration) {
-	extra := t.lateness(asked) / kinds[t.Work].growth * Slice //nolint:durationcheck // the quotient is a count
+	extra := t.lateness(asked) / kinds[t.Work].growth * lateStep //nolint:durationcheck // the quotient is a count
 	if extra >= lateSliceMax-Slice {
 		theLane.leave(t, asked, worked)
 		t.start(asked, lateSliceMax)
 		return
 	}
 	if t.rank.IsZero() || t.used >= Slice {
-		t.rank, t.used = asked.Add(kinds[t.Work].patience), 0
+		t.rank, t.used = asked.Add(t.patience(asked)), 0
 	}
 	p := theLane.exchange(t, asked, worked)
+	placed := time.Now()
+	now := placed
 	if p.worked >= Slice {
 		p.rest(t.Work == Answering || t.lateness(asked) > 0)
-		p.worked = 0
+		p.worked, now = 0, time.Now()
 	}
-	now := time.Now()
-	waited := now.Sub(asked)
-	// A slice that is longer than the wait for it would hold up announces, and hardly speed the job up.
-	slice := Slice - p.worked + min(extra, waited)
+	// A late job makes up only for the time that went to others than the lane. Making up for its wait
+	// behind other jobs would gain the lane nothing, and each long slice would lengthen the next.
+	slice := Slice - p.worked + min(extra, now.Sub(placed))
 	t.place = p
 	theLane.lease(p, now.Add(slice))
-	measured[t.Work].waited.Add(int64(waited))
+	measured[t.Work].waited.Add(int64(now.Sub(asked)))
 	t.start(now, slice)
+}
+
+// patience shrinks as the job gets late, so that it gains on other jobs before it does on announces.
+func (t *Turn) patience(now time.Time) time.Duration {
+	if t.lateness(now) > 0 {
+		return kinds[t.Work].patience / 4
+	}
+	return kinds[t.Work].patience
 }
 
 func (t *Turn) lateness(now time.Time) time.Duration {
