@@ -136,7 +136,7 @@
 // # Snapshots
 //
 // A replica takes a snapshot when it has logged an eighth of what its last one held, at least 6
-// MiB, and after 15 minutes at the latest. Within 20 s of the last it takes twice what that held. A
+// MiB, and after 15 minutes at the latest. Within 40 s of the last it takes twice what that held. A
 // shard goes on applying meanwhile: it is encoded a piece at a time, and a command first sets aside
 // the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
 // traffic. A leader keeps up to 64 MiB of older entries for a follower that it can still reach, and 16

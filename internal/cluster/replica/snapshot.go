@@ -21,9 +21,9 @@ const (
 	// hold addresses and pin the files of the shared Log.
 	snapshotAgeMax = 15 * time.Minute
 	// Sooner than snapshotHaste after its last snapshot, a group must have logged twice as much as that
-	// held, and from then on only a share. Both are chosen: at the peak a restart then applies ten
-	// seconds of the log on average, and snapshots take a tenth of a core.
-	snapshotHaste, quietDivisor = 20 * time.Second, 8
+	// held, and from then on only a share. Both are chosen: at the peak a restart then applies twenty
+	// seconds of the log on average, and snapshots take a twentieth of a core.
+	snapshotHaste, quietDivisor = 40 * time.Second, 8
 	// snapshotGap spreads the groups' snapshots out, so that their logs are not all long at once.
 	snapshotGap = 800 * time.Millisecond
 	// sendingMax bounds the snapshots that a node streams at once.
