@@ -44,7 +44,9 @@ type groupQueues struct {
 	pruned    atomic.Uint64 // snapshots below this index are gone on purpose
 	leads     atomic.Bool
 	awaited   atomic.Int32 // how many of the jobs are not at low priority
-	restoring int64        // how many places of engine.restores the running job holds
+	// urged ends the pause after jobs of low priority. A signal that is left over only shortens one.
+	urged     chan struct{}
+	restoring int64 // how many places of engine.restores the running job holds
 }
 
 func (e *engine) startGroups() error {
@@ -55,7 +57,7 @@ func (e *engine) startGroups() error {
 			return err
 		}
 		e.groups[group] = &groupQueues{
-			group: group, archive: history,
+			group: group, archive: history, urged: make(chan struct{}, 1),
 			jobs: startQueue(e, func(jobs []job) { e.runJobs(e.groups[group], jobs) }),
 			files: startQueue(e, func(changes []func()) {
 				for i := 0; i < len(changes) && e.ctx.Err() == nil; i++ {
@@ -84,7 +86,10 @@ func (e *engine) runJobs(queues *groupQueues, jobs []job) {
 	turn.End()
 	queues.oldest.Store(0)
 	if jobs[len(jobs)-1].lowPriority && queues.awaited.Load() == 0 && e.inService.Load() {
-		time.Sleep(lowPriorityPause)
+		select {
+		case <-time.After(lowPriorityPause):
+		case <-queues.urged:
+		}
 	}
 }
 
@@ -123,6 +128,7 @@ type executor struct{ *engine }
 func (e executor) Run(group fsm.Group, work, done func()) {
 	e.groups[group].awaited.Add(1)
 	e.groups[group].jobs.push(job{work, done, time.Now(), false})
+	signal(e.groups[group].urged)
 }
 
 func (e executor) RunAtLowPriority(group fsm.Group, work, done func()) {

@@ -9,6 +9,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // The transfer of a snapshot goes:
@@ -50,7 +51,7 @@ func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(snapshot []byte
 		return err
 	}
 	var snapshot []byte
-	if err := disk.Unpack(c, func(r io.Reader) (err error) {
+	if err := c.unpackInLane(func(r io.Reader) (err error) {
 		if err = history.Import(r, uint64(ours)); err == nil {
 			snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
 		}
@@ -90,5 +91,12 @@ func WholeHistory(group fsm.Group) Request {
 
 // FillHistory closes the gap in a group's history.
 func (c *Conn) FillHistory(store *datadir.Store, group fsm.Group) error {
-	return disk.Unpack(c, func(r io.Reader) error { return store.FillHistory(group, r) })
+	return c.unpackInLane(func(r io.Reader) error { return store.FillHistory(group, r) })
+}
+
+// unpackInLane is disk.Unpack as background work.
+func (c *Conn) unpackInLane(read func(io.Reader) error) error {
+	turn := yield.Stream(yield.Compressing)
+	defer turn.End()
+	return disk.Unpack(turn.Between(c), read)
 }
