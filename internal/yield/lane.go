@@ -107,3 +107,10 @@ func (l *lane) waitingJobs() int {
 	defer l.mu.Unlock()
 	return len(l.waiting)
 }
+
+// answerWaits reports whether a job that someone waits for needs a place. A long rest would keep it from that before each of its slices.
+func (l *lane) answerWaits() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.ContainsFunc(l.waiting, func(t *Turn) bool { return t.Work == Answering })
+}

@@ -12,9 +12,9 @@ const (
 	// shortRest is long enough for a processor to poll the network and to take work from another.
 	shortRest = 20 * time.Microsecond
 	// longRest leaves a core to another process, or to the collector.
-	longRest = 2 * time.Millisecond
+	longRest = time.Millisecond
 	// collectionRests leaves most idle time to a collection. The sooner that ends, the less it takes by force.
-	collectionRests = 8
+	collectionRests = 16
 )
 
 var collecting atomic.Bool
@@ -39,11 +39,11 @@ type place struct {
 
 // rest lets all other work go first. On a node with an idle processor it returns at once.
 func (p *place) rest(urgent bool) {
-	for i := 0; i < collectionRests && !urgent && collecting.Load(); i++ {
+	for i := 0; i < collectionRests && !urgent && collecting.Load() && !theLane.answerWaits(); i++ {
 		p.sleep(longRest)
 	}
 	if coresAreWanted() {
-		p.sleep(longRest)
+		p.sleep(2 * longRest)
 		return
 	}
 	// With no processor idle, nobody else polls the network.
