@@ -40,6 +40,7 @@ type pipe struct {
 	wake     chan struct{}
 	finished chan struct{}
 	lag      lag
+	control  *algorithm
 	began    time.Time
 
 	mu     sync.Mutex
@@ -54,7 +55,8 @@ func newPipe(mesh *Mesh, c *connection) *pipe {
 	c.socket.cork()
 	return &pipe{
 		connection: c, mesh: mesh, began: time.Now(),
-		wake: make(chan struct{}, 1), finished: make(chan struct{}), queued: make([]byte, lengthBytes),
+		control: newAlgorithm(congestionControl(c.socket.Conn), func(name string) bool { return setCongestionControl(c.socket.Conn, name) }),
+		wake:    make(chan struct{}, 1), finished: make(chan struct{}), queued: make([]byte, lengthBytes),
 	}
 }
 
@@ -150,7 +152,9 @@ func (p *pipe) watch(ctx context.Context) error {
 		if reads := p.socket.reads.Load(); reads != seen {
 			seen, silent = reads, -1
 		}
-		p.lag.observe(p.socket.writtenBytes.Load(), readTCP(p.socket.Conn).ackedBytes)
+		writtenBytes, state := p.socket.writtenBytes.Load(), readTCP(p.socket.Conn)
+		p.lag.observe(writtenBytes, state.ackedBytes)
+		p.control.observe(state)
 		p.mu.Lock()
 		if !p.wrote {
 			p.wakeWriter()

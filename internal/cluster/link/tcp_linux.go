@@ -10,23 +10,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// withSocket does nothing if the connection is closed or has no socket.
+func withSocket(conn net.Conn, use func(fd int)) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(fd uintptr) { use(int(fd)) })
+		}
+	}
+}
+
 // readTCP returns zeros if the connection is closed or is not TCP.
 func readTCP(conn net.Conn) (state tcpState) {
-	withSocket, ok := conn.(syscall.Conn)
-	if !ok {
-		return state
-	}
-	if raw, err := withSocket.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			if info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				state = tcpState{
-					ackedBytes: info.Bytes_acked, unsentBytes: int(info.Notsent_bytes),
-					segments: uint64(info.Data_segs_out), resent: uint64(info.Total_retrans),
-				}
+	withSocket(conn, func(fd int) {
+		if info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = tcpState{
+				ackedBytes: info.Bytes_acked, unsentBytes: int(info.Notsent_bytes),
+				segments: uint64(info.Data_segs_out), resent: uint64(info.Total_retrans),
 			}
-		})
-	}
+		}
+	})
 	return state
+}
+
+func congestionControl(conn net.Conn) (name string) {
+	withSocket(conn, func(fd int) { name, _ = unix.GetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION) })
+	return name
+}
+
+func setCongestionControl(conn net.Conn, name string) (taken bool) {
+	withSocket(conn, func(fd int) { taken = unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, name) == nil })
+	return taken
 }
 
 // directAccess returns a connection's reader, and its socket.offer.
