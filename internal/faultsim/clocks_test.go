@@ -144,3 +144,19 @@ func TestTwoRebootedNodesTakeTheEarlierClock(t *testing.T) {
 		t.Errorf("the two histories gave the stamps %d", stampsMs)
 	}
 }
+
+// Two clocks cannot tell which is wrong, and nothing has been logged yet.
+func TestANodeThatDiesAsTheClusterStartsHasStillOutvotedAClock(t *testing.T) {
+	t.Parallel()
+	w := scriptedWorld(3, 0)
+	w.nodes[0].clockOffsetMs = -model.DayMs
+	err := w.direct(func(s *task) {
+		s.sleep(30 * time.Millisecond)
+		s.nodes[1].kill()
+		s.sleep(3 * time.Second)
+		s.expectTrueStamps(s.nodes[2])
+	})
+	if err != nil {
+		t.Error(err)
+	}
+}

@@ -72,7 +72,9 @@ func (h *Host) hear(p *peer, head *header) {
 		h.nodeHeartbeats.urgent = true
 	}
 	h.readClock(p, head.UnixMs, first)
-	p.heardAt, p.lost = h.awake, false
+	if p.heardAt, p.lost = h.awake, false; first {
+		h.tickClock() // It may be gone again by the next tick.
+	}
 }
 
 // PeerLost says that a node's connection has broken. It is only a hint, which
