@@ -59,7 +59,7 @@ Each has one seed, so both may be only new draws. That was not looked into. The 
 ## Found on the way
 
 A member that has left without being asked for a piece counts as unproved in a window, unless its prior says otherwise. That prior was never fetched for it, and was there only if another window of the same page needed it. So which windows share a page can change the scorer's sample.
-The packed seal first dropped those priors, and the checksums showed it. It now keeps that accident (`DueWindow.Gone`), since always fetching them would redraw the simulated communities. It is a [known issue](../docs/known-issues.md#credit-and-verdicts), to be mended when they are next drawn.
+The packed seal first dropped those priors, and the checksums showed it. Level 6 now always reads them (`model.LeaversRecords`). That redrew the simulated communities, whose tests passed with no limit or seed changed.
 
 ## What users call
 

@@ -10,7 +10,6 @@ package pipeline
 import (
 	"cmp"
 	"fmt"
-	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -185,9 +184,6 @@ func (f *Finalizer) sealPacked(due torrent.DueWindows, reader *priorReader) erro
 	var own []evidence.Prior
 	for i, w := range due {
 		unauditable := f.Unauditable != nil && f.Unauditable(w.InfoHash)
-		if len(w.Gone) > 0 && !unauditable {
-			w.Members = slices.Compact(slices.Sorted(slices.Values(slices.Concat(w.Members, w.Gone))))
-		}
 		own = window.PriorsOf(own[:0], w.Members, priors)
 		seals[i] = torrent.PackedSeal{ID: w.ID, Unauditable: unauditable, Priors: evidence.PackPriors(&packer, own)}
 	}

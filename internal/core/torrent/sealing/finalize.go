@@ -49,8 +49,8 @@ func (s *Sealer) DueExcept(unread *UnreadHistory) func() DueWindows {
 		if due.AwaitsHistory && unread.has(sw.Hash) {
 			return true
 		}
-		if packs {
-			due.Gone = s.goneUnasked(sw, draft)
+		if s.Policy.Follows(model.LeaversRecords) {
+			draft.Asked = append(slices.Clip(draft.Asked), s.goneUnasked(sw, draft)...)
 		}
 		windows, drafts = append(windows, due), append(drafts, draft)
 		size += draft.Bytes()

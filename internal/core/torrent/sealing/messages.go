@@ -51,8 +51,6 @@ type DueWindow struct {
 	AwaitsHistory bool
 	// Packs is set from level 6, for all windows of a reply. Those that convert nothing are then for SealPacked.
 	Packs bool
-	// Gone comes with Packs. If the window can have audits, the scorer also uses these members' priors, where they were read for another.
-	Gone []model.MemberID
 }
 
 // Code implements codec.Value. DueWindows codes the other fields, which earlier levels lack.
@@ -76,10 +74,7 @@ func (d *DueWindows) Code(c *codec.Coder) {
 	}
 	if codec.Tail(c, awaits) {
 		for i := range *d {
-			w := &(*d)[i]
-			if codec.Flags(c, &w.AwaitsHistory, &w.Packs); w.Packs {
-				codec.Slice(c, &w.Gone)
-			}
+			codec.Flags(c, &(*d)[i].AwaitsHistory, &(*d)[i].Packs)
 		}
 	}
 }

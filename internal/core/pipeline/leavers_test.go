@@ -7,11 +7,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
-	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // The scorer takes a member without a prior for one that has never sent a piece.
-func TestKnownBugALeaversRecordIsReadOnlyForAnotherTorrent(t *testing.T) {
+func TestALeaversRecordIsReadWhateverElseIsOnItsPage(t *testing.T) {
 	const leaver, sizeBytes = 2, 1 << 34
 	free, other := model.InfoHash{1}, model.InfoHash{2}
 	// priorsOfTheLeaver counts the windows of the free torrent that ask after it, and those of them that have its prior.
@@ -49,9 +48,9 @@ func TestKnownBugALeaversRecordIsReadOnlyForAnotherTorrent(t *testing.T) {
 		}
 		return asked, known
 	}
-	asked, alone := priorsOfTheLeaver(false)
-	if _, beside := priorsOfTheLeaver(true); asked == 0 || beside != asked {
-		t.Fatalf("%d windows ask after the leaver, and %d have its prior while it uploads elsewhere", asked, beside)
+	for _, uploadsElsewhere := range []bool{false, true} {
+		if asked, known := priorsOfTheLeaver(uploadsElsewhere); asked == 0 || known != asked {
+			t.Errorf("uploading elsewhere is %v: %d windows ask after the leaver, and %d have its prior", uploadsElsewhere, asked, known)
+		}
 	}
-	knownbug.ExpectUnsized(t, alone == asked, "%d of %d windows have its prior, and all do while it uploads on another torrent", alone, asked)
 }
