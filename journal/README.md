@@ -240,6 +240,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Totals by member and torrent](totals-by-torrent.md)
 - [What an import, a proxy and a client mean](moving-in-rules.md)
 - [The bridges, and a ratio that waits for its verdict](bridge.md)
+- [A bridge for NexusPHP](nexusphp-bridge.md)
 - [Which of a site's addresses are the member's own](bridge-addresses.md)
 - [One lease for the bridges, and nothing taken from the database's defaults](bridge-lease.md)
 - [A table that is being loaded looks like one that was emptied](bridge-removals.md)

@@ -130,7 +130,7 @@ func wantEveryCommandIn(t *testing.T, script []string) {
 	// These need a real roster.
 	script = append(script, "cluster add ", "cluster drain ", "cluster remove ", "cluster replicas ", "cluster split ")
 	// These need a database, and run against MariaDB in package endtoend.
-	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge approve ", "bridge leave ")
+	script = append(script, "bridge gazelle ", "bridge unit3d ", "bridge nexusphp ", "bridge approve ", "bridge leave ")
 	for _, command := range kong.Must(&apiCommands{}).Model.Leaves(false) {
 		if !strings.Contains(strings.Join(script, ""), command.Path()+" ") {
 			t.Errorf("%s is not tested", command.Path())

@@ -39,6 +39,12 @@ type AddressSource struct {
 	Parse func(string) netip.Addr
 }
 
+// ParseAddr is the Parse of plain text.
+func ParseAddr(text string) netip.Addr {
+	addr, _ := netip.ParseAddr(text) // the zero address is none
+	return addr
+}
+
 // addressRound is what a pass tells the confirmer. The tracker has taken the members, and afresh is set if it may have lost their addresses.
 type addressRound struct {
 	members []uint64

@@ -40,6 +40,8 @@ type Bridge struct {
 	Announces Rates
 
 	site          Site
+	caller        Caller
+	deletions     hintedDeletions
 	reconcile     reconciler
 	wake          chan struct{}
 	addressRounds chan addressRound
@@ -73,10 +75,14 @@ type Bridge struct {
 	workingSince atomic.Pointer[time.Time]
 	tallies      tallies
 	uncalled     uncalled
+	// told is the reconciler's, and is set while the cluster shows a warning of this bridge's.
+	told bool
 	// watching is set if the old tracker still serves, and this bridge only reads the database.
 	watching bool
 	// closedAt is when this holder closed the cluster, because the site is leaving.
 	closedAt atomic.Pointer[time.Time]
+	// troubled is set while the site's own job fails.
+	troubled atomic.Bool
 	// feedDelayed is set while the feed's last page lacked some shard's part.
 	feedDelayed atomic.Bool
 }
@@ -92,24 +98,29 @@ func Open(api *client.Client, dsn, torrents string, log *slog.Logger, newSite fu
 	b.writer.setting, b.subjects = semaphore.NewWeighted(1), newSubjectQueues()
 	b.addressRounds = make(chan addressRound, 1)
 	b.site, b.Announces.Since = newSite(b), b.started
+	if b.caller, _ = b.site.(Caller); b.caller == nil {
+		b.caller = silentSite{}
+	}
 	b.reconcile = reconciler{Bridge: b}
 	return b, nil
 }
 
 // Run moves the site in if that is still to do, and then serves until ctx ends. Calls
-// that arrive meanwhile wait in the listener's queue.
+// that arrive meanwhile wait in the listener's queue. A site that makes none needs no listener.
 func (b *Bridge) Run(ctx context.Context, listener net.Listener) error {
-	defer listener.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return b.contend(ctx) })
-	group.Go(func() error {
-		select {
-		case <-b.serving:
-			return b.serveCalls(ctx, listener)
-		case <-ctx.Done():
-			return nil
-		}
-	})
+	if listener != nil {
+		defer listener.Close()
+		group.Go(func() error {
+			select {
+			case <-b.serving:
+				return b.serveCalls(ctx, listener)
+			case <-ctx.Done():
+				return nil
+			}
+		})
+	}
 	err := group.Wait()
 	if errors.Is(err, errLeft) && b.isServing() {
 		b.Log.Info("the site has left")
@@ -178,7 +189,7 @@ func (b *Bridge) catchUp(ctx context.Context) error {
 	}
 	plan, err := b.reconcile.run(ctx, true)
 	if err == nil && !rules.MovingIn {
-		b.noteUncalled(ctx, plan.newPasskeys+plan.newTorrents)
+		b.showWarnings(ctx, slices.Concat(b.noteUncalled(plan.newPasskeys+plan.newTorrents), b.refusalsSinceTheMove(ctx)))
 	}
 	b.reconcile.offerAddressRound()
 	if err != nil || !rules.MovingIn || b.restored.Load() {

@@ -51,6 +51,15 @@ func BadCall(format string, args ...any) error {
 // ErrNotFound answers a call for something that there is not, or one with a wrong key.
 var ErrNotFound = &client.Error{Status: http.StatusNotFound, Message: "not found"}
 
+// silentSite stands in for the Caller of a site that makes no calls.
+type silentSite struct{}
+
+func (silentSite) CallsAdvice() string { return "" }
+
+func (silentSite) Admit(*http.Request) (Call, bool) { return Call{Report: true}, true }
+
+func (silentSite) Answer(context.Context, *Call) (Reply, error) { return Reply{}, ErrNotFound }
+
 // wrongKeysEvery is the least time between two warnings of calls with a wrong key.
 const wrongKeysEvery = time.Minute
 
@@ -125,7 +134,7 @@ func (b *Bridge) serveCall(ctx context.Context, conn net.Conn) {
 	default:
 		if probe, answered := b.monitor(ctx, request); answered {
 			reply, header = probe, http.Header{"Content-Type": {"text/plain; version=0.0.4"}}
-		} else if call, admitted := b.site.Admit(request); admitted {
+		} else if call, admitted := b.caller.Admit(request); admitted {
 			b.tallies.calls.Add(1)
 			call.Method, call.Query, call.Body = request.Method, []byte(request.URL.RawQuery), body
 			reply, err = b.answer(b.awaitedUntil(ctx, func() bool { return isClosed(conn) }), &call)

@@ -5,6 +5,7 @@
 // Every bridge takes the site's calls (calls.go). One holds the lease (lease.go), and does these side by side:
 //
 //   - It makes the calls, its own and the standbys' (forward.go), which change the tracker at once.
+//     For a site that makes none, it follows the site's hints and its newest torrents (hints.go).
 //   - The reconciler (reconcile.go) makes the tracker agree with the site's tables, since
 //     sites drop calls that fail. A recent call outranks the row that it is about (notes.go),
 //     because sites call before they commit.

@@ -10,11 +10,19 @@ import (
 
 // DryRun says what the first pass would change, and fails if the move would. It changes nothing in the cluster or the database.
 func (b *Bridge) DryRun(ctx context.Context) (report string, _ error) {
+	review, err := b.site.Review(ctx)
+	if err != nil {
+		return "", err
+	}
 	plan, err := b.reconcile.plan(ctx)
 	if err != nil {
 		return "", err
 	}
-	return plan.String() + b.describeUnreadable(plan.Files), b.checkSettled(ctx)
+	report = plan.String() + b.describeUnreadable(plan.Files)
+	for _, warning := range review.Warnings {
+		report += "WARNING: " + warning + "\n"
+	}
+	return report, errors.Join(review.refusal(), b.checkSettled(ctx))
 }
 
 func (b *Bridge) describeUnreadable(torrents []Torrent) string {

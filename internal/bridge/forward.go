@@ -57,7 +57,7 @@ func (b *Bridge) answer(ctx context.Context, call *Call) (Reply, error) {
 			}
 			b.Warn(ctx, "a standby makes a call itself", err)
 		}
-		if reply, err := b.site.Answer(ctx, call); !errors.Is(err, errDeposed) {
+		if reply, err := b.caller.Answer(ctx, call); !errors.Is(err, errDeposed) {
 			return reply, err
 		}
 		if !sleep.For(ctx, forwardPollEvery) {
@@ -204,7 +204,7 @@ func (b *Bridge) serveMessage(ctx context.Context, id string, m *message) {
 		b.ReconcileSoon() // a turn may have crossed that call
 	}
 	if m.Call != nil {
-		answer, err := b.site.Answer(awaited, m.Call)
+		answer, err := b.caller.Answer(awaited, m.Call)
 		if errors.Is(err, errDeposed) || ctx.Err() != nil {
 			return // the standby sends it to the next holder
 		}

@@ -83,6 +83,8 @@ type given struct {
 	// lastMs is the time of the latest transfer, and earlierMs that of the latest one before the feed was last turned on, if any.
 	lastMs, earlierMs int64
 	from, through     rise
+	// credited is the highest that the ledger has had since sinceMs. The log has no such figure.
+	credited int64
 }
 
 // errZeroMoved says that the site has bytes of which it cannot be told whether they lie before or after the new zero.
@@ -93,6 +95,11 @@ var errZeroMoved = errors.New("its totals by torrent do not begin where the site
 func (g *given) take(t *Transfer, advance rise, loggedSnatches int64) (err error) {
 	totals := t.PairTotals.rise()
 	before := totals.minus(t.rise())
+	if !g.known || g.sinceMs != t.PairTotals.SinceMs {
+		g.credited = t.PairTotals.Credited - t.Credited
+	}
+	t.Credited = max(0, t.PairTotals.Credited-g.credited)
+	g.credited += t.Credited
 	switch sinceMs := t.PairTotals.SinceMs; {
 	case g.known && sinceMs == g.sinceMs:
 		g.from = g.from.minus(advance) // through has it
@@ -131,7 +138,7 @@ func (g *given) encode() (packed []byte) {
 	for _, number := range g.numbers() {
 		packed = binary.AppendVarint(packed, *number)
 	}
-	return packed
+	return binary.AppendVarint(packed, g.credited)
 }
 
 func (g *given) decode(packed []byte) error {
@@ -142,6 +149,7 @@ func (g *given) decode(packed []byte) error {
 		}
 		*number, packed = value, packed[size:]
 	}
+	g.credited, _ = binary.Varint(packed) // a row of an earlier release ends before it
 	g.known = true
 	return nil
 }

@@ -40,7 +40,7 @@ func (l *modelLedger) count(atMs int64, torrent uint64, r rise) Transfer {
 	l.atMs, l.member, l.whole[torrent] = atMs, Totals{Amounts{sum[0], sum[1], sum[2], sum[3]}, sum[seeded]}, l.whole[torrent].plus(r)
 	if t.MemberTotals = l.member; l.sinceMs != 0 {
 		p := l.pairs[torrent].plus(r)
-		l.pairs[torrent], t.PairTotals = p, &PairTotals{Totals{Amounts{p[0], p[1], p[2], p[3]}, p[seeded]}, l.sinceMs, p[snatches], p[doubted]}
+		l.pairs[torrent], t.PairTotals = p, &PairTotals{Totals{Amounts{p[0], p[1], p[2], p[3]}, p[seeded]}, l.sinceMs, p[snatches], p[doubted], 0}
 	}
 	l.feed = append(l.feed, t)
 	return t

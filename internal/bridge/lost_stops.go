@@ -75,6 +75,9 @@ func (b *Bridge) endedSinceBackup(ctx context.Context, peers []PeerChange) (ende
 			ON g.torrent = x.torrent AND g.member_id = x.member_id AND g.peer = x.peer SET x.at = GREATEST(x.at, g.at + 1)`)
 		// The site's rows also have the ends that were written before the bridge kept them.
 		for _, ends := range []string{stoppedSince, b.site.EndedSince()} {
+			if ends == "" {
+				continue
+			}
 			b.Warn(ctx, "the site's peers could not be compared with the restored ones", tx.attempt(refusesAll, func(tx *Tx) {
 				tx.each("SELECT x.n FROM lanternhold_restored x STRAIGHT_JOIN "+ends, func(rows *sql.Rows) error {
 					var n int

@@ -43,8 +43,14 @@ func (b *Bridge) problem(ctx context.Context) string {
 	if b.feedLag() > feedStaleAfter {
 		return "the feed has not been written to its end for over a minute; the log says why"
 	}
+	if b.troubled.Load() && b.lease.Load() != nil {
+		return "the site's own job fails; the log says why"
+	}
 	return ""
 }
+
+// SetTrouble has /healthz fail while an error of Site.Work lasts.
+func (b *Bridge) SetTrouble(err error) { b.troubled.Store(err != nil) }
 
 // feedLag is how long the holder of the lease has not reached the feed's end. It is zero on a standby.
 func (b *Bridge) feedLag() time.Duration {

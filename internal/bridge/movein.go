@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"database/sql"
 	"errors"
@@ -28,6 +29,9 @@ func (b *Bridge) moveIn(ctx context.Context) error {
 	var feed sql.NullString
 	if err := b.DB.QueryRowContext(ctx, "SELECT moved_in, (SELECT feed FROM lanternhold_cursors) FROM lanternhold_state").Scan(&movedIn, &feed); err != nil || movedIn {
 		return err
+	}
+	if review, err := b.site.Review(ctx); err != nil || len(review.Refusals) > 0 {
+		return cmp.Or(err, review.refusal())
 	}
 	if _, err := b.reconcile.plan(ctx); err != nil {
 		return err // a site that cannot be read has changed nothing

@@ -36,6 +36,8 @@ type Plan struct {
 
 	// withheld has the torrents that the site lacks and the tracker does not serve, and withhold those that are to join them.
 	withheld, withhold []model.InfoHash
+	// lackedIDs has the site's id for each of Delete and withheld.
+	lackedIDs map[model.InfoHash]uint64
 	// enabled and listed hold the site's members and torrents.
 	enabled map[uint64]bool
 	listed  map[model.InfoHash]bool
@@ -132,7 +134,12 @@ func (r *reconciler) read(ctx context.Context) (*Plan, error) {
 	if err := r.beginPass(ctx); err != nil {
 		return nil, err
 	}
-	return r.plan(ctx)
+	hinted := r.deletions.list()
+	plan, err := r.plan(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return plan, r.deleteHinted(ctx, plan, hinted)
 }
 
 func (r *reconciler) plan(ctx context.Context) (*Plan, error) {
@@ -177,15 +184,28 @@ func (p *Plan) letTokensLapse(now time.Time) {
 // Each part reads the tracker before the site. The other way round, a row that was added
 // in between would seem to have been removed from the site.
 
+// trackedMember is a member as the tracker has it.
+type trackedMember struct {
+	ID      uint64           `json:"id"`
+	Erased  bool             `json:"erased"`
+	Passkey model.PasskeyTag `json:"passkey_tag"`
+	Name    string           `json:"name"`
+	MemberRules
+}
+
+func (m *Member) hasPasskey() bool { return len(m.Passkey) == len(model.Passkey{}) }
+
+// hasPasskeyOf and agreesWith take a row that has a passkey.
+func (known *trackedMember) hasPasskeyOf(m *Member) bool {
+	return known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag()
+}
+
+func (known *trackedMember) agreesWith(m *Member) bool {
+	return known.hasPasskeyOf(m) && known.MemberRules == m.MemberRules && known.Name == cmp.Or(oneLine(m.Name), known.Name)
+}
+
 func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
-	type row struct {
-		ID      uint64           `json:"id"`
-		Erased  bool             `json:"erased"`
-		Passkey model.PasskeyTag `json:"passkey_tag"`
-		Name    string           `json:"name"`
-		MemberRules
-	}
-	listed, err := list[row](ctx, r.Bridge, membersPath, "members")
+	listed, err := list[trackedMember](ctx, r.Bridge, membersPath, "members")
 	if err != nil {
 		return err
 	}
@@ -196,7 +216,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 	if len(members) == 0 && len(listed) > 0 {
 		return errors.New("the site's database has no members and the tracker has some, so it is taken for the wrong one")
 	}
-	tracked := make(map[uint64]row, len(listed))
+	tracked := make(map[uint64]trackedMember, len(listed))
 	for _, m := range listed {
 		tracked[m.ID], plan.tracked[m.ID] = m, !m.Erased
 		if !m.Disabled && !m.Erased {
@@ -204,7 +224,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		}
 	}
 	for _, m := range members {
-		if len(m.Passkey) != len(model.Passkey{}) { // it cannot announce, so its last passkey must not work either
+		if !m.hasPasskey() { // it cannot announce, so its last passkey must not work either
 			if !m.Disabled {
 				r.WarnOnce(MemberPath(m.ID), "a member of the site is not served, since its passkey is not 32 characters long", "member", m.ID)
 			}
@@ -219,14 +239,12 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 		if isKnown && !known.Erased {
 			plan.taken[m.ID] = true
 		}
-		samePasskey := isKnown && known.Passkey == new(model.Passkey([]byte(m.Passkey))).Tag()
-		agrees := samePasskey && known.MemberRules == m.MemberRules && known.Name == cmp.Or(oneLine(m.Name), known.Name)
 		// A member that is disabled and unknown needs no row.
-		if known.Erased || !isKnown && m.Disabled || agrees && r.noted[MemberPath(m.ID)] == nil {
+		if known.Erased || !isKnown && m.Disabled || isKnown && known.agreesWith(&m) && r.noted[MemberPath(m.ID)] == nil {
 			continue
 		}
 		plan.Members, plan.tracked[m.ID] = append(plan.Members, m), true
-		if !samePasskey {
+		if !isKnown || !known.hasPasskeyOf(&m) {
 			plan.newPasskeys++
 		}
 	}
@@ -239,12 +257,7 @@ func (r *reconciler) planMembers(ctx context.Context, plan *Plan) error {
 }
 
 func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
-	type row struct {
-		Torrent
-		Deleted bool `json:"deleted"`
-		HasFile bool `json:"has_file"`
-	}
-	listed, err := list[row](ctx, r.Bridge, "/v1/torrents", "torrents")
+	listed, err := list[trackedTorrent](ctx, r.Bridge, "/v1/torrents", "torrents")
 	if err != nil {
 		return err
 	}
@@ -252,7 +265,7 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 	if err != nil {
 		return fmt.Errorf("reading the site's torrents: %w", err)
 	}
-	tracked, seen := make(map[model.InfoHash]row, len(listed)), plan.listed
+	tracked, seen := make(map[model.InfoHash]trackedTorrent, len(listed)), plan.listed
 	for _, t := range listed {
 		t.Status = cmp.Or(t.Status, Approved)
 		tracked[t.InfoHash] = t
@@ -269,11 +282,10 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 		if isKnown || t.FreeByRow {
 			plan.freeTorrents.follow(&r.freeTorrents, t.InfoHash, t.FreeByRow, known.Percentages, t.Percentages)
 		}
-		t.Name = cmp.Or(oneLine(t.Name), known.Name)
 		if r.withoutSnatches || isKnown && !known.Deleted && !r.loading {
 			t.Snatches = 0
 		}
-		if !isKnown || known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size) {
+		if known.needsLine(&t) {
 			plan.Torrents = append(plan.Torrents, t)
 		}
 		if !isKnown {
@@ -283,16 +295,32 @@ func (r *reconciler) planTorrents(ctx context.Context, plan *Plan) error {
 			plan.Files = append(plan.Files, t)
 		}
 	}
+	plan.lackedIDs = map[model.InfoHash]uint64{}
 	for _, t := range listed {
 		switch {
 		case t.Deleted || seen[t.InfoHash]:
+			continue
 		case plan.served.torrents[t.InfoHash]:
 			plan.Delete = append(plan.Delete, t.InfoHash)
 		default:
 			plan.withheld = append(plan.withheld, t.InfoHash)
 		}
+		plan.lackedIDs[t.InfoHash] = t.SiteID
 	}
 	return nil
+}
+
+// trackedTorrent is a torrent as the tracker has it. The zero value is one that it lacks.
+type trackedTorrent struct {
+	Torrent
+	Deleted bool `json:"deleted"`
+	HasFile bool `json:"has_file"`
+}
+
+// needsLine reports whether the site's row differs, and makes that ready to be sent.
+func (known *trackedTorrent) needsLine(t *Torrent) bool {
+	t.Name, t.disowned = cmp.Or(oneLine(t.Name), known.Name), known.Owner != 0 && t.Owner == 0
+	return known.Deleted || known.TorrentRules != t.TorrentRules || !known.HasFile && known.Size != max(model.UnknownShape.Size, t.Size)
 }
 
 func (r *reconciler) planTokens(ctx context.Context, plan *Plan) error {
@@ -334,7 +362,7 @@ func (r *reconciler) planSettings(ctx context.Context, plan *Plan) error {
 		return fmt.Errorf("reading the site's client list: %w", err)
 	}
 	wants.Clients, wants.DeniedClients = r.UsablePrefixes(wants.Clients), r.UsablePrefixes(wants.DeniedClients)
-	if plan.clientsChange = !has.sameClients(&wants); plan.clientsChange || has.Multipliers != wants.Multipliers {
+	if plan.clientsChange = !has.sameClients(&wants); plan.clientsChange || has.Multipliers != wants.Multipliers || !has.agreesWith(wants.SitePrices) {
 		plan.Settings = &wants
 	}
 	return nil

@@ -87,7 +87,9 @@ func cut(t *Transfer, b *books, g *given) error {
 
 // unrepeated returns the transfers without what the site has been given. It leaves their members in the table lanternhold_ids.
 func unrepeated(tx *Tx, site Site, transfers []Transfer) []Transfer {
-	isEmpty := func(t Transfer) bool { return t.rise() == rise{} && !t.TokenSpent && !t.SeedRepeated }
+	isEmpty := func(t Transfer) bool {
+		return t.rise() == rise{} && t.Credited == 0 && !t.TokenSpent && !t.SeedRepeated
+	}
 	if transfers = slices.DeleteFunc(transfers, isEmpty); len(transfers) == 0 {
 		return nil
 	}

@@ -57,6 +57,9 @@ var schema = []string{
 	seedingTable, ghostsTable, stopsTable, openingsTable,
 	// See gazelle/token_cache.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_uncached (n BIGINT AUTO_INCREMENT PRIMARY KEY, member_id BIGINT UNSIGNED NOT NULL) ENGINE=InnoDB`,
+	// See nexusphp/batches.go.
+	`CREATE TABLE IF NOT EXISTS lanternhold_announced (is_torrent BOOL, id BIGINT UNSIGNED, at BIGINT NOT NULL, page BIGINT NOT NULL,
+		PRIMARY KEY (is_torrent, id), KEY (page)) ENGINE=InnoDB`,
 	// See peers.go.
 	`CREATE TABLE IF NOT EXISTS lanternhold_scanned (torrent BIGINT UNSIGNED, member_id BIGINT UNSIGNED, peer BINARY(20), live BOOL NOT NULL,
 		PRIMARY KEY (torrent, member_id, peer)) ENGINE=InnoDB`,

@@ -8,8 +8,10 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Site is one family of sites: its tables and its calls.
+// Site is one family of sites, as its tables show it. One that calls its tracker is also a Caller.
 type Site interface {
+	// Review says what of the site the tracker cannot follow. It fails for one that cannot be bridged at all.
+	Review(ctx context.Context) (Review, error)
 	// Members and Torrents read all rows, or the one with an id that is not zero. Of
 	// torrents with one info hash, the one that is to be served comes first.
 	Members(ctx context.Context, id uint64) ([]Member, error)
@@ -37,7 +39,7 @@ type Site interface {
 	// Shown returns queries of the active peers (torrent, member_id, peer) and of the torrents that count any (torrent).
 	Shown() (peers, torrents string)
 	// EndedSince returns the table of peers and a condition that joins it to x.torrent, x.member_id and x.peer.
-	// It holds if a tracker has ended that peer, and its last announce was not before the Unix second x.at.
+	// It holds if a tracker has ended that peer, and its last announce was not before the Unix second x.at. It is empty if no row stays.
 	EndedSince() string
 	// Snatched returns a query that has a row if the site knows of a member's snatch of a torrent.
 	Snatched(member, torrent uint64) string
@@ -48,7 +50,10 @@ type Site interface {
 	WritePeers(tx *Tx, peers []PeerChange)
 	WriteCounts(tx *Tx, swarms []SwarmChange)
 	WriteTransfers(tx *Tx, transfers []Transfer)
+}
 
+// Caller is a Site that tells its tracker of changes over HTTP.
+type Caller interface {
 	// CallsAdvice says, in a sentence, which of the site's settings make it call its tracker.
 	CallsAdvice() string
 	// Admit checks a request's secret, and returns the Resource that it names and whether it is a Report.
@@ -99,6 +104,8 @@ type Torrent struct {
 	File string `json:"-"`
 	// FreeByRow is as a Member's.
 	FreeByRow bool `json:"-"`
+	// disowned is set if the tracker has an owner for it, and the site none.
+	disowned bool
 }
 
 // TorrentRules is what the tracker lists of a torrent.
@@ -108,6 +115,7 @@ type TorrentRules struct {
 	Status    string `json:"status"`
 	Freeleech bool   `json:"freeleech"`
 	Neutral   bool   `json:"neutral"`
+	Owner     uint64 `json:"owner,omitempty"`
 	Percentages
 }
 
@@ -130,6 +138,14 @@ type Settings struct {
 	Clients       []string `json:"clients"`
 	DeniedClients []string `json:"denied_clients"`
 	Multipliers   string   `json:"multipliers"`
+	// SitePrices is nil if the tables have none. Staff then set them at the tracker.
+	*SitePrices
+}
+
+// SitePrices are the sitewide multipliers.
+type SitePrices struct {
+	Percentages
+	OwnerUpPercent int `json:"owner_up_percent"`
 }
 
 // LivePeer is a peer with its client's counters, as a line of an import spells it.
@@ -195,6 +211,8 @@ type Transfer struct {
 	TokenSpent bool   `json:"token_spent"`
 	Amounts
 	SeededMs int64 `json:"seeded_ms"`
+	// Credited is the upload that has been paid, without its multipliers.
+	Credited int64 `json:"credited"`
 	// JudgedHeld is the change in the bytes that verdicts left held.
 	JudgedHeld   int64          `json:"doubted"`
 	MemberTotals Totals         `json:"member_totals"`
@@ -228,6 +246,7 @@ type PairTotals struct {
 	SinceMs    int64 `json:"since"`
 	Snatches   int64 `json:"snatches"`
 	JudgedHeld int64 `json:"doubted"`
+	Credited   int64 `json:"credited"`
 }
 
 // Totals are a member's running totals.

@@ -116,7 +116,11 @@ func (m Member) line() []byte {
 
 func (t Torrent) line() []byte {
 	t.Name, t.Size = oneLine(t.Name), max(model.UnknownShape.Size, t.Size)
-	return line("torrent", t, fmt.Sprintf(`,"piece_length":%d,"deleted":false`, model.UnknownShape.PieceLength))
+	more := fmt.Sprintf(`,"piece_length":%d,"deleted":false`, model.UnknownShape.PieceLength)
+	if t.disowned && t.Owner == 0 {
+		more += `,"owner":0`
+	}
+	return line("torrent", t, more)
 }
 
 // PutMember adds or changes a member for a call of the site, which vouches for the named fields.
@@ -137,16 +141,19 @@ func (b *Bridge) PutTorrent(ctx context.Context, t *Torrent, named ...string) er
 	said := fieldsOf(t).only(named...)
 	maps.Copy(said, fieldsOf(presence{Deleted: false}))
 	return b.called(ctx, TorrentPath(t.InfoHash), said, func(ctx context.Context) error {
-		row := *t
-		if row.Snatches > 0 && !b.needsSnatches(ctx, row.InfoHash) {
-			row.Snatches = 0
+		err := b.importTorrent(ctx, *t)
+		if err == nil {
+			b.Warn(ctx, "a torrent's file was not uploaded", b.uploadFile(ctx, t))
 		}
-		if err := b.API.Import(ctx, row.line()); err != nil {
-			return err
-		}
-		b.Warn(ctx, "a torrent's file was not uploaded", b.uploadFile(ctx, t))
-		return nil
+		return err
 	})
+}
+
+func (b *Bridge) importTorrent(ctx context.Context, t Torrent) error {
+	if t.Snatches > 0 && !b.needsSnatches(ctx, t.InfoHash) {
+		t.Snatches = 0
+	}
+	return b.API.Import(ctx, t.line())
 }
 
 // needsSnatches reports whether the tracker lacks a torrent, and no restore is the cause. After one,
@@ -218,7 +225,9 @@ func (b *Bridge) uploadFile(ctx context.Context, t *Torrent) error {
 // Rules is the part of GET /v1/policy that a bridge reads.
 type Rules struct {
 	Settings
-	Enforcement model.Enforcement `json:"enforcement"`
+	Enforcement    model.Enforcement `json:"enforcement"`
+	Level          model.Level       `json:"feature_level"`
+	OwnerUpPercent int               `json:"owner_up_percent"`
 
 	MovingIn           bool  `json:"moving_in"`
 	AfterRestore       bool  `json:"after_restore"`
@@ -232,6 +241,10 @@ type Rules struct {
 	WindowMs           int64 `json:"window_ms"`
 	IntervalMs         int64 `json:"interval_ms"`
 	AnnounceIntervalMs int64 `json:"announce_interval_ms"`
+}
+
+func (r *Rules) agreesWith(prices *SitePrices) bool {
+	return prices == nil || *prices == SitePrices{Percentages{int(r.UpPercent), int(r.DownPercent)}, r.OwnerUpPercent}
 }
 
 // Rules reads the tracker's. AnnounceIntervalMs is never zero.

@@ -24,6 +24,9 @@ func (b *Bridge) writeTransfers(tx *Tx, transfers []Transfer) {
 	writeRows(b, tx, rowKind[Transfer]{"transfer", (*Transfer).refusedID, b.site.WriteTransfers, b.findOrphans}, transfers)
 }
 
+// HasUserAndTorrent is Site.Parents for the tables users and torrents.
+const HasUserAndTorrent = "((SELECT 1 FROM users FORCE INDEX (PRIMARY) WHERE id = x.member_id) + (SELECT 1 FROM torrents FORCE INDEX (PRIMARY) WHERE id = x.torrent) IS NOT NULL)"
+
 // findOrphans holds back the transfers that the site has no row for, since its table may be being loaded again.
 // Once a whole pass has found the tables in order, the row is taken to be deleted.
 func (b *Bridge) findOrphans(tx *Tx, transfers []Transfer) (ready, orphans []Transfer) {

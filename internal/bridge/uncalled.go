@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -29,31 +30,41 @@ type uncalled struct {
 	calledAt    time.Time
 	// passed is set after the first pass, whose rows may have come while no bridge listened.
 	passed bool
-	// told is set while the cluster has a warning.
-	told bool
 }
 
 // noteUncalled follows a pass. arrived is how many of its rows the site should have called about.
-func (b *Bridge) noteUncalled(ctx context.Context, arrived int) {
+func (b *Bridge) noteUncalled(arrived int) (warnings []string) {
+	if b.caller == (silentSite{}) {
+		return nil
+	}
 	u := &b.uncalled
 	if len(b.reconcile.noted) > 0 {
 		u.calledAt = time.Now()
 		u.rows.Store(0)
 	}
 	if u.unconfirmed > 0 && time.Since(u.calledAt) > calledPasses*b.ReconcileEvery {
-		b.Log.Warn("the site's rows change, and it makes no calls", "rows", u.rows.Add(int64(u.unconfirmed)), "advice", b.site.CallsAdvice())
+		b.Log.Warn("the site's rows change, and it makes no calls", "rows", u.rows.Add(int64(u.unconfirmed)), "advice", b.caller.CallsAdvice())
 	}
 	if u.unconfirmed = 0; u.passed {
 		u.unconfirmed = arrived
 	}
 	u.passed = true
-	var warnings []string
 	if rows := u.rows.Load(); rows > 0 {
 		warnings = append(warnings, fmt.Sprintf("The site makes no calls to its bridge, so new torrents and passkeys work only after the next pass. "+
-			"Rows that have come without a call: %d. %s", rows, b.site.CallsAdvice()))
+			"Rows that have come without a call: %d. %s", rows, b.caller.CallsAdvice()))
 	}
-	if (len(warnings) > 0 || u.told) && b.tell(ctx, upkeep.BridgeNote{Warnings: warnings}) == nil {
-		u.told = len(warnings) > 0
+	return warnings
+}
+
+// showWarnings follows a pass, and puts them in the cluster's status.
+func (b *Bridge) showWarnings(ctx context.Context, warnings []string) {
+	const warningsMax, warningBytesMax = 8, 500 // of the API
+	warnings = warnings[:min(len(warnings), warningsMax)]
+	for i, text := range warnings {
+		warnings[i] = strings.ToValidUTF8(text[:min(len(text), warningBytesMax)], "")
+	}
+	if (len(warnings) > 0 || b.told) && b.tell(ctx, upkeep.BridgeNote{Warnings: warnings}) == nil {
+		b.told = len(warnings) > 0
 	}
 }
 

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/report"
@@ -20,12 +19,6 @@ import (
 // A bridge that watches keeps a trial cluster current while the old tracker serves. It only reads the database, takes
 // no calls and needs no lease. Nobody reads that cluster's replies, so a removal harms no member and needs no approval.
 // The site's totals at the start lie in the cluster, as opening balances, so a watcher may be restarted.
-
-const (
-	// A ring can be done with a torrent within one pass. So the newest rows are read much more often than the rest.
-	newestEvery = time.Second
-	newestRows  = 500
-)
 
 var errMovedIn = errors.New("this site has moved in, so there is no old tracker to watch; leave out --watch")
 
@@ -54,7 +47,7 @@ func (b *Bridge) Watch(ctx context.Context) error {
 	var jobs sync.WaitGroup
 	defer jobs.Wait()
 	jobs.Go(func() { b.confirmAddresses(ctx) })
-	jobs.Go(func() { b.followNewest(ctx) })
+	jobs.Go(func() { b.FollowNewest(ctx) })
 	for {
 		b.Warn(ctx, "the tracker was not reconciled with the site; trying again", w.copySite(ctx))
 		b.reconcile.offerAddressRound()
@@ -72,10 +65,15 @@ func (w *watcher) begin(ctx context.Context) error {
 	} else if err != nil && !errors.Is(err, sql.ErrNoRows) && !slices.Contains([]uint16{errNoSuchTable, errTableDenied}, errorNumber(err)) {
 		return err
 	}
+	review, err := w.site.Review(ctx)
+	if err != nil {
+		return err
+	}
+	w.Warn(ctx, "the move would be refused, and the totals may differ", review.refusal())
 	if _, err := w.reconcile.plan(ctx); err != nil {
 		return err // a site that cannot be read has changed nothing
 	}
-	err := w.Patch(ctx, SettingsPath, map[string]bool{"moving_in": true, "loading": true})
+	err = w.Patch(ctx, SettingsPath, map[string]bool{"moving_in": true, "loading": true})
 	if HasStatus(err, http.StatusConflict) {
 		w.loaded = true
 		w.Log.Info("the cluster has counted bytes, so its opening balances stay; the totals compare only if a watching bridge has loaded it")
@@ -144,42 +142,6 @@ func (w *watcher) siteTotals(ctx context.Context) (map[model.MemberID]report.Amo
 		totals[member] = total
 		return err
 	})
-}
-
-// followNewest registers each new torrent once it is approved. The passes do the rest.
-func (b *Bridge) followNewest(ctx context.Context) {
-	sent := map[uint64]bool{}
-	for sleep.For(ctx, newestEvery) {
-		rows, err := b.site.NewestTorrents(ctx, newestRows)
-		if err != nil {
-			continue // the passes log what is wrong
-		}
-		kept := map[uint64]bool{}
-		for _, t := range rows {
-			if sent[t.SiteID] || t.Status == Approved && b.addIfLacked(ctx, &t) == nil {
-				kept[t.SiteID] = true
-			}
-		}
-		sent = kept
-	}
-}
-
-// addIfLacked fails only if another try may help.
-func (b *Bridge) addIfLacked(ctx context.Context, t *Torrent) error {
-	var tracked struct {
-		presence
-		Status string `json:"status"`
-	}
-	err := b.Get(ctx, TorrentPath(t.InfoHash), &tracked)
-	if err == nil && (tracked.Deleted || tracked.Status != "" && tracked.Status != Approved) || HasStatus(err, http.StatusNotFound) {
-		if err = b.API.Import(ctx, t.line()); err == nil {
-			err = b.uploadFile(ctx, t)
-		}
-	}
-	if passing(err) {
-		return err
-	}
-	return nil
 }
 
 // compare gives the cluster the rise of the site's totals beside its own.

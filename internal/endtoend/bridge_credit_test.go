@@ -27,6 +27,9 @@ func (b *bridged) awaitLevel(member int, moved int64) {
 	if b.name == "unit3d" {
 		b.await(fmt.Sprint("SELECT SUM(uploaded), SUM(downloaded) FROM history WHERE user_id = ", member), want)
 	}
+	if b.name == "nexusphp" {
+		b.await(fmt.Sprint("SELECT SUM(uploaded), SUM(downloaded) FROM snatched WHERE userid = ", member), fmt.Sprint(ledger.Credited, " ", ledger.Downloaded))
+	}
 }
 
 // tradeUntil has a member seed to the next one through any node, and returns the bytes acknowledged.
@@ -45,7 +48,7 @@ func (b *bridged) tradeUntil(ctx context.Context, seeder int) (total int64) {
 }
 
 func TestTheSitesTotalsEqualTheLedgersWhateverIsKilled(t *testing.T) {
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		const pairs, kills = 10, 18
 		b := newBridged(t, f, local.Options{Cluster: quick})
 		b.addMembers(2 * pairs)
@@ -70,6 +73,10 @@ func TestTheSitesTotalsEqualTheLedgersWhateverIsKilled(t *testing.T) {
 				victims[kill%4].start()
 				continue
 			}
+			if b.redisServer != nil && kill%8 == 3 {
+				b.redisServer.kill()
+				b.redisServer.start()
+			}
 			node := random.IntN(len(b.Nodes))
 			b.cluster.KillNode(node)
 			must(t, b.cluster.StartNode(node))
@@ -79,11 +86,17 @@ func TestTheSitesTotalsEqualTheLedgersWhateverIsKilled(t *testing.T) {
 		for member := 1; member <= 2*pairs; member++ {
 			b.awaitLevel(member, moved[(member-1)/2])
 		}
+		if b.redis != nil {
+			b.awaitBatch(bonusBatch, 2*pairs)
+			b.awaitBatch(timesBatch, 2*pairs)
+			b.awaitBatch(countsBatch, pairs)
+			b.await("SELECT COUNT(*), COUNT(DISTINCT hit_and_run_id) - 1 FROM snatched", fmt.Sprint(2*pairs, pairs))
+		}
 	})
 }
 
 func TestCreditIsPaidOnceAcrossARestore(t *testing.T) {
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		const step = 1 << 20
 		b := newBridged(t, f, local.Options{Cluster: quick, Nodes: 1})
 		b.addMembers(2)

@@ -73,7 +73,7 @@ func TestASiteThatMakesNoCallsAndLacksFilesIsTold(t *testing.T) {
 }
 
 func TestLeavingOutlastsItsBridgeAndItsCommand(t *testing.T) {
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		const traded, unanswered = 8 << 20, 4 << 20
 		b := newSmallSite(t, f, 2)
 		leave := []string{"bridge", "leave", "--api", b.Nodes[0].APIURL, "--database", b.dsn, "--token", b.Token}
@@ -99,13 +99,16 @@ func TestLeavingOutlastsItsBridgeAndItsCommand(t *testing.T) {
 		if status, body := get(t.Context(), b.Nodes[0].AnnounceURL+peer{member: 1, hash: id20(1), uploaded: 2 * last}.target()); status != http.StatusServiceUnavailable {
 			t.Errorf("the cluster answers %d %s", status, body)
 		}
-		peers, member := "peers", "user_id"
-		if f.name == "gazelle" {
+		peers, member, active := "peers", "user_id", "active"
+		switch f.name {
+		case "gazelle":
 			peers, member = "xbt_files_users", "uid"
+		case "nexusphp":
+			member, active = "userid", "port" // its rows are all active
 		}
 		counters := fmt.Sprintf("SELECT uploaded FROM %s WHERE %s = 1", peers, member)
 		b.await(counters, fmt.Sprint(last))
-		b.exec("UPDATE %s SET uploaded = 77, active = 1", peers) // as the old tracker does
+		b.exec("UPDATE %s SET uploaded = 77, %s = 1", peers, active) // as the old tracker does
 
 		if output := run(t, leave...); !strings.Contains(output, "The site has left") || !strings.Contains(output, "DROP TABLE lanternhold_") {
 			t.Errorf("the command printed:\n%s", output)
@@ -114,7 +117,7 @@ func TestLeavingOutlastsItsBridgeAndItsCommand(t *testing.T) {
 		if totals, err := b.rows(f.totals + " ORDER BY id"); totals != fmt.Sprintf("1 %d 0, 2 0 %d", last, traded) {
 			t.Errorf("the site's totals are %s (%v)", totals, err)
 		}
-		b.await("SELECT DISTINCT uploaded, active FROM "+peers, "77 1")
+		b.await("SELECT DISTINCT uploaded, "+active+" FROM "+peers, "77 1")
 		failsWith(t, "this site has left", b.bridgeArgs()...)
 	})
 }

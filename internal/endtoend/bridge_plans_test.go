@@ -13,11 +13,12 @@ import (
 // balanced sums the transfers that have been written.
 var balanced = map[string]string{
 	"gazelle": "SELECT SUM(Balance) FROM torrents_leech_stats", "unit3d": "SELECT SUM(balance) FROM torrents",
+	"nexusphp": "SELECT COUNT(*) FROM lanternhold_given", // each has one byte, which waits for its verdict
 }
 
 // A database that stops soon after a dump was loaded keeps the statistics of empty tables.
 func TestASiteWithStaleStatisticsIsJoinedByKey(t *testing.T) {
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		const members = 16
 		s := &largeSite{bridged: newBridged(t, f, local.Options{}, "--innodb-stats-auto-recalc=0")}
 		s.fill(members)

@@ -25,6 +25,7 @@ import (
 	"testing"
 
 	_ "github.com/go-sql-driver/mysql"
+	"github.com/redis/go-redis/v9"
 
 	"github.com/lanternhold/lanternhold/internal/bridge/gazelle"
 	"github.com/lanternhold/lanternhold/internal/load/swarm"
@@ -146,6 +147,9 @@ type bridged struct {
 	bridgeOption []string
 	markers      int
 	proxyURL     string // if set, bridges reach the API through it
+	// Only NexusPHP has these.
+	redis       *redis.Client
+	redisServer *process
 }
 
 func newBridged(t *testing.T, f family, options local.Options, databaseFlags ...string) *bridged {
@@ -187,6 +191,9 @@ func newDatabase(t *testing.T, f family, databaseFlags ...string) *bridged {
 	}
 	b.exec("CREATE USER bridge@localhost; GRANT SELECT, INSERT, UPDATE, DELETE, CREATE, CREATE TEMPORARY TABLES ON test.* TO bridge@localhost")
 	b.dsn = strings.Replace(b.dsn, "root@", "bridge@", 1)
+	if f.name == "nexusphp" {
+		b.startRedis(socket + "r")
+	}
 	return b
 }
 
@@ -218,12 +225,15 @@ func (b *bridged) bridgeArgs() []string {
 	b.calls = addrs[0]
 	args := []string{
 		"bridge", b.name, "--api", cmp.Or(b.proxyURL, strings.Join(b.APIURLs(), ",")), "--token", b.Token, "--database", b.dsn, "--torrents", b.folder,
-		"--listen", b.calls, "--site-key", siteKey, chooseConvict,
+		"--listen", b.calls, chooseConvict,
 	}
-	if b.name == "gazelle" {
-		args = append(args, "--report-key", reportKey)
-	}
-	return append(args, b.bridgeOption...)
+	return slices.Concat(args, map[string][]string{
+		"gazelle": {"--site-key", siteKey, "--report-key", reportKey}, "unit3d": {"--site-key", siteKey},
+	}[b.name], b.folderOption(), b.bridgeOption)
+}
+
+func (b *bridged) folderOption() []string {
+	return map[string][]string{"nexusphp": {"--site", b.folder}}[b.name]
 }
 
 func (b *bridged) startBridge() *process {
@@ -369,9 +379,18 @@ func (b *bridged) call(method, target, body string) (status int, reply string) {
 	return response.StatusCode, reply
 }
 
+// forBothSites runs a test for the sites that make calls.
 func forBothSites(t *testing.T, test func(*testing.T, family)) {
+	forSites(t, test, gazelleSite, unit3dSite)
+}
+
+func forEverySite(t *testing.T, test func(*testing.T, family)) {
+	forSites(t, test, gazelleSite, unit3dSite, nexusphpSite)
+}
+
+func forSites(t *testing.T, test func(*testing.T, family), families ...family) {
 	t.Parallel()
-	for _, f := range []family{gazelleSite, unit3dSite} {
+	for _, f := range families {
 		t.Run(f.name, func(t *testing.T) {
 			t.Parallel()
 			test(t, f)

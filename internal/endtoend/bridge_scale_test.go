@@ -28,11 +28,15 @@ var bulk = map[string]string{
 			FROM seq_0_to_%[3]d ORDER BY 1, 2`,
 	"unit3d": `INSERT INTO users (id, username, passkey) SELECT seq, CONCAT('user', seq), LPAD(seq, 32, '0') FROM seq_1_to_%[1]d;
 		INSERT INTO peers SELECT seq DIV 5 + 1, seq %% %[2]d + 1, LPAD(seq DIV 5 + 1, 20, '0'), x'7f000001', 6881, '', 0, 0, 0, 1, 1, 1, NULL, NULL FROM seq_0_to_%[3]d`,
+	"nexusphp": `INSERT INTO users (id, username, passkey) SELECT seq, seq, LPAD(seq, 32, '0') FROM seq_1_to_%[1]d;
+		INSERT INTO peers (userid, torrent, peer_id, ip, port, seeder, last_action)
+		SELECT seq DIV 5 + 1, seq %% %[2]d + 1, LPAD(seq DIV 5 + 1, 20, '0'), '127.0.0.1', 6881, 'yes', ` + inChina + ` - INTERVAL 20 MINUTE FROM seq_0_to_%[3]d`,
 }
 
 // announcedRows counts the rows of the peers that have reported upload.
 var announcedRows = map[string]string{
 	"gazelle": "SELECT COUNT(*) FROM xbt_files_users WHERE mtime > 0", "unit3d": "SELECT COUNT(*) FROM peers WHERE uploaded > 0",
+	"nexusphp": "SELECT COUNT(*) FROM peers WHERE uploaded > 0",
 }
 
 type largeSite struct {
@@ -100,7 +104,7 @@ func TestALargeSiteMovesInAndKeepsUp(t *testing.T) {
 	if *bridgeMembers == 0 {
 		t.Skip("needs -bridge-members")
 	}
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		s := &largeSite{
 			bridged: newBridged(t, f, local.Options{}, "--innodb-buffer-pool-size=2G", "--innodb-log-file-size=1G"),
 			client:  &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 256}},

@@ -123,7 +123,7 @@ func (b *bridged) failPage(fault statementFault) (arm func(position int) <-chan 
 
 // Each member changes in one page only, so no later page mends what that one has lost.
 func TestAPageCountsOnceWhicheverOfItsStatementsFails(t *testing.T) {
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		for name, fault := range map[string]statementFault{
 			"a full table": {errorNumber: 1114, state: "HY000"},
 			"a bad value":  {errorNumber: 1264, state: "22003"},
@@ -149,8 +149,9 @@ func TestAPageCountsOnceWhicheverOfItsStatementsFails(t *testing.T) {
 					b.await(fmt.Sprintf("SELECT * FROM (%s) t WHERE id <= %d ORDER BY id", b.totals, member), strings.Join(totals, ", "))
 					b.await("SELECT COUNT(*) FROM lanternhold_refused", "0")
 					b.await(map[string]string{
-						"gazelle": "SELECT Snatched, (SELECT COUNT(*) FROM xbt_snatched), -Balance FROM torrents_leech_stats WHERE TorrentID = 1",
-						"unit3d":  "SELECT (SELECT times_completed FROM torrents WHERE id = 1), COUNT(completed_at), SUM(actual_downloaded) FROM history",
+						"gazelle":  "SELECT Snatched, (SELECT COUNT(*) FROM xbt_snatched), -Balance FROM torrents_leech_stats WHERE TorrentID = 1",
+						"unit3d":   "SELECT (SELECT times_completed FROM torrents WHERE id = 1), COUNT(completed_at), SUM(actual_downloaded) FROM history",
+						"nexusphp": "SELECT (SELECT times_completed FROM torrents WHERE id = 1), COUNT(completedat), SUM(downloaded) FROM snatched WHERE hit_and_run_id > 0",
 					}[f.name], fmt.Sprint(member, member, int64(member)*torrentBytes))
 				}
 				if len(totals) < statementsMin {

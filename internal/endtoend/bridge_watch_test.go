@@ -22,10 +22,10 @@ func (b *bridged) readOnlyDSN() string {
 }
 
 func (b *bridged) watchArgs(every string) []string {
-	return []string{
+	return append([]string{
 		"bridge", b.name, "--watch", "--api", strings.Join(b.APIURLs(), ","), "--database", b.readOnlyDSN(), "--torrents", b.folder, "--reconcile-every", every,
 		"--token", b.addToken("watcher", "read", "manage", "feed"),
-	}
+	}, b.folderOption()...)
 }
 
 func (b *bridged) addToken(name string, scopes ...string) string {
@@ -62,7 +62,7 @@ func (s *site) awaitReport(ok func(*report.Report) bool) {
 }
 
 func TestAWatchingBridgeKeepsATrialCurrentAndComparesItsTotals(t *testing.T) {
-	forBothSites(t, func(t *testing.T, f family) {
+	forEverySite(t, func(t *testing.T, f family) {
 		const size, invented = 64 << 20, 8 << 20
 		b := newBridged(t, f, local.Options{Cluster: quick, Nodes: 1})
 		b.addMembers(3)

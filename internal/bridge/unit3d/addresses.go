@@ -20,25 +20,20 @@ import (
 // A member types its seedboxes in, and the site encrypts their addresses.
 func (s *Site) AddressSources() []bridge.AddressSource {
 	return []bridge.AddressSource{
-		{Table: "sessions", Member: "user_id", Address: "ip_address", Order: "last_activity", Parse: parsePlain},
+		{Table: "sessions", Member: "user_id", Address: "ip_address", Order: "last_activity", Parse: bridge.ParseAddr},
 		{Table: "seedboxes", Member: "user_id", Address: "ip", Order: "id", Parse: s.parseSeedbox},
 	}
 }
 
-func parsePlain(text string) netip.Addr {
-	addr, _ := netip.ParseAddr(text) // the zero address is none
-	return addr
-}
-
 func (s *Site) parseSeedbox(text string) netip.Addr {
-	if addr := parsePlain(text); addr.IsValid() {
+	if addr := bridge.ParseAddr(text); addr.IsValid() {
 		return addr
 	}
 	plain, opened := s.AppKey.open(text)
 	if !opened {
 		s.WarnOnce("seedboxes", "some declared seedboxes cannot be read, so their cheats are left to staff; give the site's APP_KEY as --app-key")
 	}
-	return parsePlain(plain)
+	return bridge.ParseAddr(plain)
 }
 
 // AppKey is the site's APP_KEY, or empty.

@@ -4,9 +4,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/bridge"
 )
 
-// seedGapSecMax is the gap between two announces from which it earns no seed time.
-const seedGapSecMax = 9000
-
 // known joins a staged table x to its member's group, and leaves out the rows whose
 // member or torrent is gone, which the foreign keys would refuse.
 const known = " STRAIGHT_JOIN users u FORCE INDEX (PRIMARY) ON u.id = x.member_id " +
@@ -51,7 +48,7 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 	// Only a new announce ends a moderator's immunity. A lapse, or a restored cluster, sends an old one again.
 	history := `INSERT INTO history (user_id, torrent_id, agent, client_uploaded, client_downloaded, seeder, active, immune, created_at, updated_at)
 		SELECT x.member_id, x.torrent, x.client, x.up, x.down, x.any_seeding OR x.lacking = 0, x.any_live, ` + immune + ", " + at + ", " + at + `
-		FROM lanternhold_peers x` + known + seededOf + announced + `
+		FROM lanternhold_peers x` + known + bridge.SeededOf + announced + `
 		ON DUPLICATE KEY UPDATE
 			history.seedtime = history.seedtime + IF(history.seeder AND history.active AND x.lacking = 0 AND x.announces > 1 AND x.at > s.through AND ` + gap + ` BETWEEN 1 AND ? - 1, ` + gap + `, 0),
 			history.client_uploaded = IF(` + overtaken + `, history.client_uploaded, x.up),
@@ -60,7 +57,10 @@ func (*Site) WritePeers(tx *bridge.Tx, peers []bridge.PeerChange) {
 			history.agent = IF(x.client = '' OR ` + overtaken + `, history.agent, x.client),
 			history.active = x.any_live, history.immune = history.immune AND (` + immune + ` OR (history.updated_at >= ` + at + `) IS TRUE),
 			history.updated_at = GREATEST(COALESCE(history.updated_at, ` + at + "), " + at + ")"
-	estimateSeedTimes(tx, func() { tx.Exec(history, seedGapSecMax) })
+	bridge.EstimateSeedTimes(tx, historyOf, func() {
+		exemptTimeBeforeUpgrade(tx)
+		tx.Exec(history, bridge.GapSecMax)
+	})
 	// These are refused, or were imported and lapsed without announcing here.
 	tx.Exec(`UPDATE lanternhold_peers x STRAIGHT_JOIN peers p FORCE INDEX (PRIMARY) ON p.user_id = x.member_id AND p.torrent_id = x.torrent AND p.peer_id = x.peer
 		SET p.active = 0, p.visible = 0, p.uploaded = IF(x.refused, x.up, p.uploaded), p.downloaded = IF(x.refused, x.down, p.downloaded),
@@ -95,7 +95,7 @@ func (*Site) WriteTransfers(tx *bridge.Tx, transfers []bridge.Transfer) {
 			history.completed_at = COALESCE(history.completed_at, ` + wall("x.snatched_at") + ")")
 	tx.Exec("UPDATE " + bridge.Balances + " b STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = b.torrent SET t.balance = " +
 		bridge.Sum("COALESCE(t.balance, 0)", "b.rise") + ", t.updated_at = " + now())
-	settleSeedTimes(tx)
+	bridge.SettleSeedTimes(tx, historyOf)
 	bridge.StageSnatches(tx, transfers)
 	tx.Exec("UPDATE " + bridge.Snatches + " s STRAIGHT_JOIN torrents t FORCE INDEX (PRIMARY) ON t.id = s.torrent " +
 		"SET t.times_completed = " + bridge.WithSnatches("t.times_completed") + ", t.updated_at = " + now())

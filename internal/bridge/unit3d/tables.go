@@ -18,6 +18,9 @@ type Site struct {
 	AppKey AppKey
 }
 
+// Review implements bridge.Site.
+func (*Site) Review(context.Context) (bridge.Review, error) { return bridge.Review{}, nil }
+
 // user is a row of the table users, with what its rules depend on.
 type user struct {
 	ID          uint64 `json:"id"`
@@ -210,6 +213,4 @@ func (*Site) Snatched(member, torrent uint64) string {
 }
 
 // Parents implements bridge.Site.
-func (*Site) Parents() string {
-	return "((SELECT 1 FROM users FORCE INDEX (PRIMARY) WHERE id = x.member_id) + (SELECT 1 FROM torrents FORCE INDEX (PRIMARY) WHERE id = x.torrent) IS NOT NULL)"
-}
+func (*Site) Parents() string { return bridge.HasUserAndTorrent }

@@ -1,0 +1,32 @@
+CREATE TABLE settings (name VARCHAR(255) PRIMARY KEY, value MEDIUMTEXT);
+INSERT INTO settings VALUES ('torrent.uploaderdouble', '1'), ('torrent.approval_status_none_visible', 'yes'), ('torrent.paid_torrent_enabled', 'no'),
+	('seed_box.enabled', 'no'), ('main.maxdlsystem', 'no'), ('main.anninterthree', '3600'), ('hr.mode', 'global'), ('hr.include_rate', '0'),
+	('main.autoclean_interval_one', '3600'), ('main.autoclean_interval_three', '7200'), ('main.autoclean_interval_four', '86400');
+CREATE TABLE users (id BIGINT UNSIGNED PRIMARY KEY, username VARCHAR(40) NOT NULL, passkey VARCHAR(32) NOT NULL DEFAULT '', class TINYINT UNSIGNED NOT NULL DEFAULT 1,
+	enabled ENUM('yes', 'no') NOT NULL DEFAULT 'yes', parked ENUM('yes', 'no') NOT NULL DEFAULT 'no', downloadpos ENUM('yes', 'no') NOT NULL DEFAULT 'yes',
+	donor ENUM('yes', 'no') NOT NULL DEFAULT 'no', donoruntil DATETIME, uploaded BIGINT UNSIGNED NOT NULL DEFAULT 0, downloaded BIGINT UNSIGNED NOT NULL DEFAULT 0,
+	clientselect TINYINT UNSIGNED NOT NULL DEFAULT 0, showclienterror ENUM('yes', 'no') NOT NULL DEFAULT 'no', last_announce_at DATETIME);
+CREATE TABLE categories (id SMALLINT UNSIGNED PRIMARY KEY);
+INSERT INTO categories VALUES (1);
+CREATE TABLE torrents (id MEDIUMINT UNSIGNED PRIMARY KEY, info_hash VARBINARY(20) UNIQUE, name VARCHAR(255) NOT NULL, size BIGINT UNSIGNED NOT NULL,
+	category SMALLINT UNSIGNED NOT NULL DEFAULT 1, owner MEDIUMINT UNSIGNED NOT NULL DEFAULT 1, sp_state TINYINT UNSIGNED NOT NULL DEFAULT 1,
+	banned ENUM('yes', 'no') NOT NULL DEFAULT 'no', approval_status INT NOT NULL DEFAULT 0, hr TINYINT NOT NULL DEFAULT 0, price INT NOT NULL DEFAULT 0,
+	seeders MEDIUMINT UNSIGNED NOT NULL DEFAULT 0, leechers MEDIUMINT UNSIGNED NOT NULL DEFAULT 0, times_completed MEDIUMINT UNSIGNED NOT NULL DEFAULT 0,
+	visible ENUM('yes', 'no') NOT NULL DEFAULT 'no', last_action DATETIME);
+CREATE TABLE torrents_state (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, global_sp_state TINYINT UNSIGNED NOT NULL, `begin` DATETIME, deadline DATETIME);
+CREATE TABLE agent_allowed_family (id INT UNSIGNED PRIMARY KEY, family VARCHAR(50) NOT NULL, peer_id_pattern VARCHAR(200) NOT NULL,
+	peer_id_start VARCHAR(20) NOT NULL DEFAULT '', agent_pattern VARCHAR(200) NOT NULL DEFAULT '', agent_start VARCHAR(100) NOT NULL DEFAULT '');
+CREATE TABLE login_logs (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, uid INT NOT NULL, ip VARCHAR(128) NOT NULL, KEY (uid));
+CREATE TABLE peers (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, torrent MEDIUMINT UNSIGNED NOT NULL, userid MEDIUMINT UNSIGNED NOT NULL, peer_id VARBINARY(20) NOT NULL,
+	ip VARCHAR(64) NOT NULL DEFAULT '', ipv4 VARCHAR(64) NOT NULL DEFAULT '', ipv6 VARCHAR(64) NOT NULL DEFAULT '', port SMALLINT UNSIGNED NOT NULL DEFAULT 0,
+	uploaded BIGINT UNSIGNED NOT NULL DEFAULT 0, downloaded BIGINT UNSIGNED NOT NULL DEFAULT 0, to_go BIGINT UNSIGNED NOT NULL DEFAULT 0,
+	seeder ENUM('yes', 'no') NOT NULL DEFAULT 'no', started DATETIME, last_action DATETIME, prev_action DATETIME, agent VARCHAR(60) NOT NULL DEFAULT '',
+	finishedat INT UNSIGNED NOT NULL DEFAULT 0, downloadoffset BIGINT UNSIGNED NOT NULL DEFAULT 0, uploadoffset BIGINT UNSIGNED NOT NULL DEFAULT 0,
+	passkey CHAR(32) NOT NULL DEFAULT '', UNIQUE (torrent, peer_id, userid), KEY (userid), KEY (last_action));
+CREATE TABLE snatched (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, torrentid MEDIUMINT UNSIGNED NOT NULL, userid MEDIUMINT UNSIGNED NOT NULL,
+	ip VARCHAR(64) NOT NULL DEFAULT '', port SMALLINT UNSIGNED NOT NULL DEFAULT 0, uploaded BIGINT UNSIGNED NOT NULL DEFAULT 0,
+	downloaded BIGINT UNSIGNED NOT NULL DEFAULT 0, to_go BIGINT UNSIGNED NOT NULL DEFAULT 0, seedtime INT UNSIGNED NOT NULL DEFAULT 0,
+	leechtime INT UNSIGNED NOT NULL DEFAULT 0, last_action DATETIME, startdat DATETIME, completedat DATETIME, finished ENUM('yes', 'no') NOT NULL DEFAULT 'no',
+	hit_and_run_id BIGINT NOT NULL DEFAULT 0, leech_time_no_seeder BIGINT NOT NULL DEFAULT 0, UNIQUE (torrentid, userid), KEY (userid));
+CREATE TABLE hit_and_runs (id BIGINT UNSIGNED AUTO_INCREMENT PRIMARY KEY, uid INT NOT NULL, torrent_id INT NOT NULL, snatched_id INT NOT NULL UNIQUE,
+	created_at TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP, updated_at TIMESTAMP NOT NULL DEFAULT CURRENT_TIMESTAMP, UNIQUE (uid, torrent_id));
