@@ -11,7 +11,7 @@ import (
 
 const (
 	// forwardEvery spaces the batches out, since each wakes threads in both processes.
-	forwardEvery = 4 * time.Millisecond
+	forwardEvery = 2 * time.Millisecond
 	// heartbeatEvery is the longest between two batches, which may be empty.
 	heartbeatEvery = 100 * time.Millisecond
 )

@@ -1,11 +1,16 @@
 package port
 
-import "sync"
+import (
+	"sync"
+	"time"
+)
 
 // arrivals numbers a port's connections. One loop accepts at a time, so the numbers follow the kernel's order.
 type arrivals struct {
 	sync.Mutex
 	count uint64
+	// emptyAt is a time before which none of those that the kernel now holds had come.
+	emptyAt time.Time
 	// queueFull says that the listener ignores packets for that reason. Connections inherit that,
 	// so mayIgnore stays set until the kernel has none left from that time.
 	queueFull, mayIgnore bool

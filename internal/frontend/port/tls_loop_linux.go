@@ -13,9 +13,11 @@ import (
 const (
 	// sliceTime is how long a loop starts handshakes before the rest of the process has a turn, and
 	// how long it lets work gather when it has too little.
-	sliceTime = 2 * time.Millisecond
+	sliceTime = time.Millisecond
+	// idleNap follows a turn that found nothing, while clients are in the middle of their handshakes.
+	idleNap = 2 * time.Millisecond
 	// delayedAfter is the wait in the queue that shows the loops to be short of processor time. It is chosen.
-	delayedAfter = 2 * sliceTime
+	delayedAfter = 4 * time.Millisecond
 	// acceptsMax bounds one turn's accepting, so that a flood leaves time for handshakes.
 	acceptsMax = 512
 	// sparesMax bounds the coroutines that a loop keeps for their grown stacks.
@@ -92,17 +94,19 @@ func (l *handshakeLoop) turn() {
 	}
 	now := time.Now()
 	l.abandon(now.Add(-HeadTimeout))
-	stuck := l.accept(now)
+	stuck, begun := l.accept(now), len(l.suspended)
 	l.backlogged = l.begin()
 	l.followQueue()
 	switch {
 	case l.backlogged:
 		l.next.ring()
 		l.timer.Sleep(0)
-	case len(l.suspended) > 0 || stuck:
-		l.timer.Sleep(time.Until(turnStart.Add(sliceTime)))
-	default:
+	case len(l.suspended) == 0 && !stuck:
 		l.park()
+	case len(finished)+len(ready) == 0 && len(l.suspended) == begun:
+		l.timer.Sleep(idleNap)
+	default:
+		l.timer.Sleep(time.Until(turnStart.Add(sliceTime)))
 	}
 }
 
@@ -117,7 +121,7 @@ func (l *handshakeLoop) accept(now time.Time) (stuck bool) {
 		fd, remote, errno := l.server.take(l.listener)
 		switch {
 		case errno == unix.EAGAIN:
-			l.arrivals.mayIgnore = l.arrivals.queueFull
+			l.arrivals.mayIgnore, l.arrivals.emptyAt = l.arrivals.queueFull, now
 			return false
 		case errno == unix.ECONNABORTED:
 		case errno != 0:
@@ -132,7 +136,7 @@ func (l *handshakeLoop) accept(now time.Time) (stuck bool) {
 			if l.server.floods.has(remote, now) {
 				queue = l.flooding
 			}
-			queue.push(accepted{fd: fd, remote: remote, at: now, serial: l.arrivals.count})
+			queue.push(accepted{fd: fd, remote: remote, at: now, emptyAt: l.arrivals.emptyAt, serial: l.arrivals.count})
 		}
 	}
 	return false
@@ -212,7 +216,7 @@ func (l *handshakeLoop) advance(h *handshake) {
 // serve runs in the coroutine. As on a plain port, anything but a one-shot request becomes a stream.
 func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 	s, change := l.server, unix.EPOLL_CTL_ADD
-	c := &tlsSocket{server: s, fd: h.fd}
+	c := &tlsSocket{server: s, fd: h.fd, emptyAt: h.emptyAt}
 	c.await = func(events uint32) bool {
 		if h.abandoned {
 			return false
@@ -228,7 +232,10 @@ func (l *handshakeLoop) serve(h *handshake, suspend func(finished bool) bool) {
 		return resumed
 	}
 	x := l.newExchange(h.remote)
-	helloAt := time.Now().Add(-unreadFor(h.fd))
+	helloAt := time.Now()
+	if helloAt.Sub(h.emptyAt) >= shortestUnread {
+		helloAt = helloAt.Add(-unreadFor(h.fd))
+	}
 	c.conn = s.config.TLS().Server(x.beneathTLS(c))
 	if err := c.conn.Handshake(); err == nil {
 		s.handshakes.Completed.Add(1)

@@ -27,10 +27,11 @@ const (
 
 // accepted is a connection on which no cryptography has been spent.
 type accepted struct {
-	fd     int
-	remote netip.Addr
-	at     time.Time
-	serial uint64 // counts the port's connections in the order of their arrival
+	fd      int
+	remote  netip.Addr
+	at      time.Time
+	emptyAt time.Time // the listener's, when it was accepted
+	serial  uint64    // counts the port's connections in the order of their arrival
 }
 
 // handshakeQueue holds the connections that wait for a handshake. Those that are not late are served

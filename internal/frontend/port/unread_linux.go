@@ -17,6 +17,9 @@ func unreadFor(fd int) time.Duration { return noticeable(socket.SilenceOf(fd).Si
 // when its request came. That was after this side last sent anything, and after it last found nothing
 // to read, which was at emptyAt.
 func requestUnreadFor(fd int, emptyAt time.Time) time.Duration {
+	if time.Since(emptyAt) < shortestUnread {
+		return 0
+	}
 	silence := socket.SilenceOf(fd)
 	wait := silence.SinceReceived
 	if silence.HungUp {
