@@ -261,6 +261,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A trial beside the old tracker, and its report](a-trial-that-answers.md)
 - [Moving in without silent faults, and leaving](moving-in-and-leaving.md)
 - [The cluster's own certificate](own-certificate.md)
+- [The cluster's certificate on front-end nodes](certificates-for-front-ends.md)
 - [What a member may learn of its held bytes](members-statements.md)
 - [Releasing held bytes in bulk](releases-in-bulk.md)
 - [Tracing a flood](tracing-floods.md)

@@ -31,6 +31,7 @@ type frontEndNodeCommand struct {
 	Listen      string   `default:":7001" help:"The port for members' clients."`
 	TLSCertFile string   `type:"path" and:"tls" placeholder:"FILE" help:"Give both files to serve TLS. They are read again when they change."`
 	TLSKeyFile  string   `type:"path" and:"tls" placeholder:"FILE" help:"The certificate's key."`
+	ACMEDir     string   `name:"acme-dir" type:"path" placeholder:"DIR" help:"Or serve the cluster's own certificate, and keep it in this folder. The nodes need front_ends = true under [acme]."`
 	PlainListen string   `placeholder:"IP:PORT" help:"A second address that serves plain HTTP, where --listen serves TLS."`
 	proxyFlags
 	Monitor string `default:"127.0.0.1:7002" help:"The port for /healthz, /readyz and /metrics, which need no token."`
@@ -40,10 +41,13 @@ func (c *frontEndNodeCommand) Run(ctx context.Context) error {
 	if len(c.Nodes) == 0 || c.Listen == "" || c.Monitor == "" {
 		return errors.New("--nodes, --listen and --monitor must not be empty")
 	}
-	if c.PlainListen != "" && c.TLSCertFile == "" {
+	if c.ACMEDir != "" && c.TLSCertFile != "" {
+		return errors.New("give either --acme-dir or --tls-cert-file")
+	}
+	if c.PlainListen != "" && c.TLSCertFile == "" && c.ACMEDir == "" {
 		return errors.New("--plain-listen needs a certificate, since --listen serves plain HTTP without one")
 	}
-	return node.RunFrontEnd(ctx, &node.FrontEnd{Nodes: c.Nodes, Token: strings.TrimSpace(c.Token), Monitor: c.Monitor, Announce: config.Announce{
+	return node.RunFrontEnd(ctx, &node.FrontEnd{Nodes: c.Nodes, Token: strings.TrimSpace(c.Token), Monitor: c.Monitor, ACMEDir: c.ACMEDir, Announce: config.Announce{
 		Port:        config.Port{Listen: c.Listen, TLSCertFile: c.TLSCertFile, TLSKeyFile: c.TLSKeyFile},
 		PlainListen: c.PlainListen, TrustedProxies: c.TrustedProxies, ProxyHeader: c.ProxyHeader,
 	}})

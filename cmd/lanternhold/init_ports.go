@@ -28,6 +28,7 @@ type portFlags struct {
 	ACMEName      []string `name:"acme-name" placeholder:"NAME" help:"The tracker's name, for which the cluster obtains and renews a certificate."`
 	ACMEDirectory string   `name:"acme-directory" placeholder:"URL" help:"The ACME directory of the authority to ask. Naming it accepts its terms of service."`
 	ACMEEmail     string   `name:"acme-email" placeholder:"ADDRESS" help:"Where that authority may write to you."`
+	ACMEFrontEnds bool     `name:"acme-front-ends" help:"Let front-end nodes fetch that certificate and its key."`
 	TLSCertFile   string   `type:"existingfile" placeholder:"FILE" help:"Or your own certificate with its chain, which is copied to each node's folder."`
 	TLSKeyFile    string   `type:"existingfile" placeholder:"FILE" help:"Its key."`
 	TLSPorts      []string `placeholder:"announce,api" help:"The ports that serve the certificate. The default is announce."`
@@ -44,6 +45,8 @@ func (f *portFlags) check(ports []string) error {
 		return errors.New("give either --acme-name or --tls-cert-file")
 	case automatic != (f.ACMEDirectory != "") || !automatic && f.ACMEEmail != "":
 		return errors.New("--acme-name and --acme-directory go together, and --acme-email needs both; docs/install.md has Let's Encrypt's directory")
+	case !automatic && f.ACMEFrontEnds:
+		return errors.New("--acme-front-ends needs --acme-name")
 	case !automatic && !supplied && len(f.TLSPorts) > 0:
 		return errors.New("--tls-ports needs --acme-name or --tls-cert-file")
 	case slices.ContainsFunc(ports, func(name string) bool { return name != "announce" && name != "api" }):
@@ -68,7 +71,8 @@ func (f *portFlags) apply(node *config.Node, host hostFlags) error {
 	node.Announce.TrustedProxies, node.Announce.ProxyHeader = f.TrustedProxies, f.ProxyHeader
 	if len(f.ACMEName) > 0 {
 		dir := filepath.Join(filepath.Dir(filepath.Clean(node.DataDir)), "acme")
-		if node.ACME = (&acme.Config{Names: f.ACMEName, Directory: f.ACMEDirectory, Email: f.ACMEEmail, Ports: ports, Dir: dir}); slices.Contains(ports, "announce") {
+		node.ACME = &acme.Config{Names: f.ACMEName, Directory: f.ACMEDirectory, Email: f.ACMEEmail, Ports: ports, Dir: dir, FrontEnds: f.ACMEFrontEnds}
+		if slices.Contains(ports, "announce") {
 			plainPort = cmp.Or(plainPort, challengePort)
 		}
 	}

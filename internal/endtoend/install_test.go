@@ -243,3 +243,33 @@ func TestAClusterObtainsSharesAndRenewsItsCertificate(t *testing.T) {
 	}
 	l.requireExact(s)
 }
+
+// The name leads only to the front-end node, so the authority's checks pass through that.
+func TestAFrontEndNodeServesTheClustersCertificateAndFollowsItsRenewal(t *testing.T) {
+	t.Parallel()
+	if !inOwnNetwork(t) {
+		return
+	}
+	const edge = 9
+	a, own := startAuthority(t, 80*time.Second), newComputer(t)
+	a.reachable.Store(&[]int{edge})
+	own.run("./lanternhold init --dir kit --acme-name localhost --acme-front-ends --acme-directory " + a.directory + " 10.0.0.1" + quickFlags)
+	node := setUpNode(own, 1, true)
+	node.awaitStatus("announces are acknowledged")
+	f := &frontEnd{t: t, log: filepath.Join(own.root, "edge.log"), args: []string{
+		"front-end-node", "--token", siteOf(own, 1, 80).addFrontEnd("edge"), "--nodes", "10.0.0.1:7003", "--acme-dir", filepath.Join(own.root, "edge"),
+		"--listen", "10.0.0.9:7001", "--plain-listen", "10.0.0.9:80",
+	}}
+	f.start()
+	t.Cleanup(f.kill)
+	first := a.awaitShared(t, nil, 1, edge)
+	second := a.awaitShared(t, first, 1, edge)
+
+	// It starts with its copy while the cluster is away.
+	node.powerOff()
+	f.kill()
+	f.start()
+	if got := a.awaitShared(t, nil, edge); got.NotBefore.Before(second.NotBefore) {
+		t.Errorf("after a restart it serves the certificate of %v, and before that of %v", got.NotBefore, second.NotBefore)
+	}
+}

@@ -43,6 +43,14 @@ func (n *node) keepCertificate(ctx context.Context) {
 	}
 }
 
+// certificateForFrontEnds returns nil unless they may have it.
+func (n *node) certificateForFrontEnds() func() []byte {
+	if n.keeper == nil || !n.keeper.FrontEnds {
+		return nil
+	}
+	return n.keeper.Text
+}
+
 // describeRenewal adds what the keeper knows, if the port serves its certificate.
 func (n *node) describeRenewal(c *upkeep.Certificate, leaf *x509.Certificate) {
 	if n.keeper == nil || !slices.Contains(n.keeper.Ports, c.Port) {

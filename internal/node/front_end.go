@@ -15,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/frontend"
 	"github.com/lanternhold/lanternhold/internal/frontend/uplink"
+	"github.com/lanternhold/lanternhold/internal/node/acme"
 	"github.com/lanternhold/lanternhold/internal/node/budget"
 	"github.com/lanternhold/lanternhold/internal/node/config"
 )
@@ -24,19 +25,39 @@ const (
 	monitorHeaderBytesMax = 16 << 10
 )
 
-// FrontEnd is the settings of a front-end node, which holds no shards and writes no files.
+// FrontEnd is the settings of a front-end node, which holds no shards.
 type FrontEnd struct {
 	Nodes    []string
 	Token    string
 	Announce config.Announce
 	// Monitor is where /healthz, /readyz and /metrics are served.
 	Monitor string
+	// ACMEDir, if set, is where it keeps the cluster's certificate, which it then serves. It writes no other files.
+	ACMEDir string
+}
+
+// followCertificate points the announce port at a copy of the cluster's certificate, which it keeps current until ctx ends.
+func (f *FrontEnd) followCertificate(ctx context.Context, logger *slog.Logger) error {
+	follower := &acme.Follower{Dir: f.ACMEDir, Nodes: f.Nodes, Logger: logger, Fetch: func(ctx context.Context, node string) ([]byte, error) {
+		return uplink.FetchCertificate(ctx, node, f.Token)
+	}}
+	if err := follower.Prepare(ctx); err != nil {
+		return fmt.Errorf("acme-dir: %w", err)
+	}
+	f.Announce.TLSCertFile, f.Announce.TLSKeyFile = follower.File(), follower.File()
+	go follower.Run(ctx)
+	return nil
 }
 
 // RunFrontEnd serves until ctx ends.
 func RunFrontEnd(ctx context.Context, settings *FrontEnd) error {
 	p := newProcess(slog.LevelInfo)
 	p.budgetBytes = int64(budget.Find(os.DirFS("/"), 0))
+	if settings.ACMEDir != "" {
+		if err := settings.followCertificate(ctx, p.logger); err != nil {
+			return err
+		}
+	}
 	cluster := uplink.PoolConfig{Nodes: settings.Nodes, Token: settings.Token, Logger: p.logger}
 	p.watchCertificate = func(_ string, expiry func() time.Time) { cluster.CertificateExpiry = expiry }
 	ports, err := p.announcePorts(&settings.Announce)

@@ -111,7 +111,8 @@ func (p *process) announcePorts(settings *config.Announce) (frontend.Config, err
 // serveFrontEnds has announces answer what front-end nodes pass on.
 func (n *node) serveFrontEnds(announces *frontend.Server) *uplink.Hub {
 	return uplink.NewHub(n.peerPort, uplink.HubConfig{
-		Certificate: n.identity.TLS().Certificates[0], Credential: n.directory.Credential, Handler: announces.Handler(), Logger: n.logger,
+		PublicCertificate: n.certificateForFrontEnds(),
+		Certificate:       n.identity.TLS().Certificates[0], Credential: n.directory.Credential, Handler: announces.Handler(), Logger: n.logger,
 		Barrier: func() error { return n.cluster.Barrier(fsm.Directory) },
 		Leased:  announces.Leased, Lease: frontend.LeaseTime,
 		State: func() port.NodeState { return announces.State(n.cluster.InService()) },

@@ -35,8 +35,10 @@ func greet(to io.Writer, text string) error {
 	return disk.WriteRecord(to, codec.Encode(&greeting{text}))
 }
 
-func readGreeting(from io.Reader) (text string, err error) {
-	record, err := disk.ReadRecord(from, nil, greetingBytesMax)
+func readGreeting(from io.Reader) (string, error) { return readText(from, greetingBytesMax) }
+
+func readText(from io.Reader, bytesMax uint64) (text string, err error) {
+	record, err := disk.ReadRecord(from, nil, bytesMax)
 	if err != nil {
 		return "", err
 	}

@@ -32,6 +32,8 @@ var (
 type HubConfig struct {
 	// Certificate is the node's own, from the cluster's authority.
 	Certificate tls.Certificate
+	// PublicCertificate, if set, returns the chain and key that front-end nodes may serve to members.
+	PublicCertificate func() []byte
 	// Credential looks a token up in the node's copy of the directory, and Barrier makes that current.
 	Credential func(directory.SecretHash) (directory.Credential, bool)
 	Barrier    func() error
@@ -68,7 +70,7 @@ type Hub struct {
 func NewHub(listener *Listener, config HubConfig) *Hub {
 	h := &Hub{config: config, links: map[net.Conn]Link{}, tls: &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{config.Certificate}, SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
-		NextProtos: []string{expiredProtocol, proxiesProtocol},
+		NextProtos: []string{expiredProtocol, proxiesProtocol, certificateProtocol},
 	}}
 	h.ctx, h.stop = context.WithCancel(context.Background())
 	listener.hub.Store(h)
@@ -109,6 +111,11 @@ func (h *Hub) serve(conn abrupt) {
 	defer context.AfterFunc(h.ctx, func() { _ = conn.Close() })()
 	leasedUntil := time.Now().Add(h.config.Lease) // by the greeting's own barrier
 	link, err := h.identify(conn)
+	if conn.ConnectionState().NegotiatedProtocol == certificateProtocol {
+		h.config.Logger.Debug("a front-end node has asked for the certificate", "name", link.Name, "error", h.sendCertificate(conn, err))
+		_ = h.endGreeting(conn, link, net.ErrClosed) // it makes no link
+		return
+	}
 	if err = h.endGreeting(conn, link, err); err != nil {
 		h.config.Logger.Debug("refused a front-end node", "from", conn.RemoteAddr(), "error", errors.Join(err, greet(conn, err.Error())))
 		return

@@ -72,10 +72,9 @@ func (n *node) state() (port.NodeState, time.Duration) {
 
 // NewPool keeps a link to each node until Close. refuse answers the requests that no node does.
 func NewPool(config PoolConfig, refuse port.Handler) (*Pool, error) {
-	_, pin, _ := strings.Cut(config.Token, directory.FrontEndPinSeparator)
-	secure, err := pki.PinnedTLS(pin)
+	secure, pin, err := pinnedBy(config.Token)
 	if err != nil {
-		return nil, errors.New("token: it is not one that `lanternhold front-end add` printed")
+		return nil, err
 	}
 	secure.NextProtos = []string{proxiesProtocol}
 	p := &Pool{config: config, tls: secure, hashKey: sha256.Sum256([]byte(pin)), refuse: refuse}
@@ -94,6 +93,16 @@ func NewPool(config PoolConfig, refuse port.Handler) (*Pool, error) {
 		p.running.Go(func() { p.keepLinked(ctx, n) })
 	}
 	return p, nil
+}
+
+// pinnedBy returns a configuration that trusts only the cluster which has issued a token.
+func pinnedBy(token string) (_ *tls.Config, pin string, _ error) {
+	_, pin, _ = strings.Cut(token, directory.FrontEndPinSeparator)
+	secure, err := pki.PinnedTLS(pin)
+	if err != nil {
+		return nil, "", errors.New("token: it is not one that `lanternhold front-end add` printed")
+	}
+	return secure, pin, nil
 }
 
 // Close ends the links.
@@ -197,7 +206,7 @@ func (p *Pool) link(ctx context.Context, n *node) (linked bool, err error) {
 	conn := abrupt{tls.Client(raw, p.linkTLS(ctx, end))}
 	defer conn.Close()
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
-	if err := p.showToken(conn); err != nil {
+	if err := showToken(conn, p.config.Token); err != nil {
 		return false, err
 	}
 	p.config.Logger.Info("linked to a node", "address", n.address)
@@ -207,14 +216,14 @@ func (p *Pool) link(ctx context.Context, n *node) (linked bool, err error) {
 	return true, link.Run()
 }
 
-func (p *Pool) showToken(conn abrupt) error {
+func showToken(conn abrupt, token string) error {
 	if err := conn.SetDeadline(time.Now().Add(greetingTimeout)); err != nil {
 		return err
 	}
 	if _, err := conn.NetConn().Write([]byte{preamble}); err != nil {
 		return err
 	}
-	if err := greet(conn, p.config.Token); err != nil {
+	if err := greet(conn, token); err != nil {
 		return err
 	}
 	refusal, err := readGreeting(conn)

@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"path/filepath"
 	"regexp"
+	"slices"
 )
 
 // Config is the section [acme] of a node's configuration.
@@ -17,6 +18,9 @@ type Config struct {
 	Email     string   `toml:"email,omitempty"`
 	Ports     []string `toml:"ports" comment:"The ports that serve the certificate: announce, api or both."`
 	Dir       string   `toml:"dir" comment:"Where this node keeps the certificate. Keep it outside data_dir."`
+	// FrontEnds is off because it gives the key to whoever has a front-end node's token. Set it to spare those nodes
+	// certificates of their own. See journal/certificates-for-front-ends.md.
+	FrontEnds bool `toml:"front_ends,omitempty" comment:"Whether front-end nodes may fetch the certificate and its key."`
 }
 
 // File is where the chain and its key lie.
@@ -37,6 +41,9 @@ func (c *Config) Check() error {
 	}
 	if address, err := mail.ParseAddress(c.Email); c.Email != "" && (err != nil || address.Address != c.Email) {
 		return fmt.Errorf("email: %q is not an address", c.Email)
+	}
+	if c.FrontEnds && slices.Contains(c.Ports, "api") {
+		return errors.New("front_ends: must be false while the API serves the certificate, since a front-end node could pose as the API")
 	}
 	if c.Dir == "" {
 		return errors.New("dir: is missing")
