@@ -4,6 +4,7 @@ import (
 	"iter"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -39,6 +40,9 @@ func (h *hosted) Apply(at fsm.Stamp, command []byte, wantReply bool) []byte {
 
 // LazySnapshot implements fsm.LazySnapshotter, which embedding alone would hide.
 func (h *hosted) LazySnapshot() iter.Seq[[]byte] { return fsm.LazySnapshot(h.StateMachine) }
+
+// RestoreFrom implements fsm.StreamRestorer, likewise.
+func (h *hosted) RestoreFrom(c *codec.Coder) error { return fsm.RestoreFrom(h.StateMachine, c) }
 
 // BeginQuery implements fsm.LongQuerier, likewise.
 func (h *hosted) BeginQuery(query []byte) func() []byte { return fsm.BeginQuery(h.StateMachine, query) }

@@ -30,7 +30,6 @@ const (
 type snapshots struct {
 	*engine
 	saves, sends *semaphore.Weighted
-	buffers      loadBuffers
 }
 
 func newSnapshots(e *engine) *snapshots {
@@ -74,32 +73,27 @@ func (s *snapshots) check(group fsm.Group, err error) bool {
 	return err == nil
 }
 
-func (s *snapshots) Load(group fsm.Group, index uint64, restore func([]byte) error) error {
+func (s *snapshots) Load(group fsm.Group, index uint64, m fsm.StateMachine) (bytes int, _ error) {
 	// The snapshot may be older than what the machine holds. The replica votes meanwhile.
 	if wait := time.Until(s.node.leasesEnd); group == fsm.Directory && wait > 0 && !sleep.For(s.ctx, wait) {
-		return errStopped
+		return 0, errStopped
 	}
-	s.buffers.begin()
-	var data []byte
-	defer func() { s.buffers.end(data) }()
 	if queues := s.groups[group]; queues.restoring == 0 {
 		places := s.placesToRestore(group)
 		if err := s.restores.Acquire(s.ctx, places); err != nil {
-			return err
+			return 0, err
 		}
 		queues.restoring = places
 	}
-	data, err := s.store.LoadSnapshotIn(nil, s.buffers.take(), group, index)
+	bytes, err := s.store.RestoreSnapshot(group, index, m)
 	if errors.Is(err, disk.ErrDamaged) {
-		return err
+		return 0, err
 	}
-	if err == nil && len(data) == 0 && group == fsm.Directory {
-		err = restore(s.node.emptyDirectory) // its machine may have run under an earlier engine
-	} else if err == nil {
-		err = restore(data)
+	if err == nil && bytes == 0 && group == fsm.Directory {
+		bytes, err = len(s.node.emptyDirectory), m.Restore(s.node.emptyDirectory) // its machine may have run under an earlier engine
 	}
 	s.check(group, err) // such as a newer format, which is no reason to give the replica up
-	return err
+	return bytes, err
 }
 
 // placesToRestore keeps followers' loads to half the cores of a node that leads torrent shards, whose announces need the rest.
@@ -142,7 +136,7 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 		defer s.sends.Release(1)
 		turn := yield.Stream(yield.Compressing)
 		turn.Begin()
-		data, err := s.store.LoadSnapshotIn(turn, nil, group, index)
+		data, err := s.store.LoadSnapshotIn(turn, group, index)
 		turn.End()
 		if err != nil && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")

@@ -7,6 +7,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 )
@@ -95,6 +96,12 @@ func (m *watched) BeginQuery(query []byte) func() []byte {
 func (m *watched) Restore(snapshot []byte) error {
 	m.last = fsm.Stamp{}
 	return m.StateMachine.Restore(snapshot)
+}
+
+// RestoreFrom implements fsm.StreamRestorer.
+func (m *watched) RestoreFrom(c *codec.Coder) error {
+	m.last = fsm.Stamp{}
+	return fsm.RestoreFrom(m.StateMachine, c)
 }
 
 // watchedArchive is an Archive that shows the checks what is put in it.

@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
+	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -56,17 +57,17 @@ func (p *process) check(err error) bool {
 	return err == nil
 }
 
-func (s snapshots) Load(group fsm.Group, index uint64, restore func([]byte) error) error {
-	data, err := s.store.LoadSnapshot(group, index)
+func (s snapshots) Load(group fsm.Group, index uint64, m fsm.StateMachine) (int, error) {
+	bytes, err := s.store.RestoreSnapshot(group, index, m)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
-	case err == nil:
-		s.world.must(restore(data))
+	case errors.Is(err, codec.ErrMalformed):
+		s.world.must(err)
 	case !errors.Is(err, fsm.ErrDamaged):
 		s.check(err)
 	}
-	return err
+	return bytes, err
 }
 
 func (s snapshots) HasHistory(group fsm.Group) bool {

@@ -85,29 +85,75 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 // LoadSnapshot reads and checks a snapshot. If the archive does not reach it, the
 // history up to there becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
 func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
-	return s.LoadSnapshotIn(nil, nil, group, index)
+	return s.LoadSnapshotIn(nil, group, index)
 }
 
-// LoadSnapshotIn is LoadSnapshot that pauses in turn, and uses buffer if that has room. Either may be nil.
-func (s *Store) LoadSnapshotIn(turn *yield.Turn, buffer []byte, group fsm.Group, index uint64) ([]byte, error) {
-	data, archiveMark, err := s.readSnapshot(group, index, turn, buffer)
+// LoadSnapshotIn is LoadSnapshot as background work, which pauses in turn.
+func (s *Store) LoadSnapshotIn(turn *yield.Turn, group fsm.Group, index uint64) ([]byte, error) {
+	data, archiveMark, err := s.readSnapshot(group, index, turn)
 	if err != nil {
 		return nil, err
 	}
+	return data, s.requireHistory(group, index, archiveMark)
+}
+
+// restoreChunkBytes of a snapshot are decoded at a time. They fit a processor's own cache.
+const restoreChunkBytes = 256 << 10
+
+// errOldSnapshot says that a file has feature level 1's second record.
+var errOldSnapshot = errors.New("a snapshot file of version 1")
+
+// RestoreSnapshot is LoadSnapshot that gives the snapshot to m as it is read, and returns its length.
+// An empty one leaves m as it is. After an error m must not be used.
+func (s *Store) RestoreSnapshot(group fsm.Group, index uint64, m fsm.StateMachine) (length int, _ error) {
+	path := s.snapshotPath(group, index)
+	var header snapshotHeader
+	err := disk.StreamQuick(s.dir.Files, path, func(file io.Reader, fileBytes int) error {
+		rest := &io.LimitedReader{R: file, N: int64(fileBytes)}
+		opening, err := disk.ReadRecord(rest, nil, SnapshotBytesMax)
+		if err == nil {
+			header, err = decodeHeader(opening, path, group, index)
+		}
+		if err == nil && header.version == 1 {
+			err = errOldSnapshot
+		}
+		if length = int(rest.N); err != nil || length == 0 {
+			return err
+		}
+		return fsm.RestoreFrom(m, new(codec.StreamDecoder(length, restoreChunkBytes, func(chunk []byte) error {
+			_, err := io.ReadFull(rest, chunk)
+			return err
+		})))
+	})
+	if errors.Is(err, disk.ErrNotQuick) || errors.Is(err, errOldSnapshot) {
+		var data []byte
+		if data, header.archiveMark, err = s.readSnapshot(group, index, nil); err == nil && len(data) > 0 {
+			err = m.Restore(data)
+		}
+		length = len(data)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return length, s.requireHistory(group, index, header.archiveMark)
+}
+
+// requireHistory follows the reading of a sound snapshot.
+func (s *Store) requireHistory(group fsm.Group, index, archiveMark uint64) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	s.noteSnapshot(group, index)
 	if history.Mark() < archiveMark {
-		err = errors.Join(s.noteGap(group), history.Require(archiveMark))
+		return errors.Join(s.noteGap(group), history.Require(archiveMark))
 	}
-	return data, err
+	return nil
 }
 
 // readSnapshotFile returns a file's header and the rest. Feature level 1 wrote it packed.
-func (s *Store) readSnapshotFile(path string, turn *yield.Turn, buffer []byte) (opening, data []byte, err error) {
-	data, err = disk.ReadQuick(s.dir.Files, path, buffer, turn)
+func (s *Store) readSnapshotFile(path string, turn *yield.Turn) (opening, data []byte, err error) {
+	data, err = disk.ReadQuick(s.dir.Files, path, turn)
 	if errors.Is(err, disk.ErrNotQuick) {
 		err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
 			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
@@ -122,22 +168,27 @@ func (s *Store) readSnapshotFile(path string, turn *yield.Turn, buffer []byte) (
 	return opening, rest.Bytes(), err
 }
 
-func (s *Store) readSnapshot(group fsm.Group, index uint64, turn *yield.Turn, buffer []byte) (data []byte, archiveMark uint64, err error) {
+func (s *Store) readSnapshot(group fsm.Group, index uint64, turn *yield.Turn) (data []byte, archiveMark uint64, err error) {
 	path := s.snapshotPath(group, index)
-	opening, data, err := s.readSnapshotFile(path, turn, buffer)
+	opening, data, err := s.readSnapshotFile(path, turn)
 	if err != nil {
 		return nil, 0, err
 	}
-	var header snapshotHeader
-	switch err = codec.Decode(opening, &header); {
-	case err != nil:
-		err = fmt.Errorf("%s: %w", path, err)
-	case header.group != group || header.index != index:
-		err = disk.Damaged("%s holds %v at entry %d", path, header.group, header.index)
-	case header.version == 1:
+	header, err := decodeHeader(opening, path, group, index)
+	if err == nil && header.version == 1 {
 		data, err = disk.ReadRecord(bytes.NewReader(data), nil, SnapshotBytesMax)
 	}
 	return data, header.archiveMark, err
+}
+
+func decodeHeader(opening []byte, path string, group fsm.Group, index uint64) (header snapshotHeader, _ error) {
+	if err := codec.Decode(opening, &header); err != nil {
+		return header, fmt.Errorf("%s: %w", path, err)
+	}
+	if header.group != group || header.index != index {
+		return header, disk.Damaged("%s holds %v at entry %d", path, header.group, header.index)
+	}
+	return header, nil
 }
 
 // PruneSnapshots deletes the group's snapshots below index.

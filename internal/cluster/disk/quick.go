@@ -74,20 +74,64 @@ func WriteQuickNow(fs vfs.FS, path string, write func(io.Writer) error) error {
 	})
 }
 
-// ReadQuick returns the contents of a file that WriteQuick wrote, in buffer if they fit. It pauses in turn, which may be nil.
-func ReadQuick(fs vfs.FS, path string, buffer []byte, turn *yield.Turn) ([]byte, error) {
-	file, err := Rereading(fs, nil).Open(path)
+// ReadQuick returns the contents of a file that WriteQuick wrote. It pauses in turn, which may be nil.
+func ReadQuick(fs vfs.FS, path string, turn *yield.Turn) (contents []byte, _ error) {
+	err := StreamQuick(fs, path, func(r io.Reader, length int) error {
+		contents = make([]byte, length)
+		for part := range slices.Chunk(contents, quickBlockBytes) {
+			turn.Pause()
+			if _, err := io.ReadFull(r, part); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
 	if err != nil {
-		return nil, Classify(err)
-	}
-	contents, err := readQuick(file, buffer, turn)
-	if err = errors.Join(Classify(err), file.Close()); err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
 	return contents, nil
 }
 
-func readQuick(file vfs.File, buffer []byte, turn *yield.Turn) ([]byte, error) {
+// StreamQuick has use read the contents of such a file, whose bytes have each passed a checksum. What use leaves is
+// read too. If any of it is damaged or cannot be read, that error takes the place of use's, which it may have caused.
+func StreamQuick(fs vfs.FS, path string, use func(contents io.Reader, length int) error) error {
+	file, err := Rereading(fs, nil).Open(path)
+	if err != nil {
+		return Classify(err)
+	}
+	var outcome error
+	contents, err := openQuick(file)
+	if err == nil {
+		outcome = use(contents, contents.left)
+		_, err = io.Copy(io.Discard, contents)
+	}
+	if err = errors.Join(Classify(err), file.Close()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return outcome
+}
+
+// measuredReader fails unless its source has exactly so many bytes left, and then keeps failing.
+type measuredReader struct {
+	from io.Reader
+	left int
+	err  error
+}
+
+func (r *measuredReader) Read(p []byte) (n int, _ error) {
+	if r.err != nil {
+		return 0, r.err
+	}
+	n, r.err = r.from.Read(p)
+	if r.left -= n; r.left < 0 {
+		n, r.err = 0, ErrChecksum
+	} else if r.left > 0 {
+		r.err = cutShort(r.err)
+	}
+	return n, r.err
+}
+
+func openQuick(file vfs.File) (*measuredReader, error) {
 	var first [1]byte
 	if _, err := file.ReadAt(first[:], 0); err != nil {
 		return nil, err
@@ -108,20 +152,6 @@ func readQuick(file vfs.File, buffer []byte, turn *yield.Turn) ([]byte, error) {
 	if [quickTrailerBytes]byte(quickTrailer(length)) != trailer {
 		return nil, ErrChecksum
 	}
-	if uint64(cap(buffer)) < length {
-		buffer = make([]byte, length, length+length/16) // the next may be a little longer
-	}
 	packed := &packedReader{from: io.NewSectionReader(file, 0, streamBytes)}
-	contents := &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}
-	for part := range slices.Chunk(buffer[:length], quickBlockBytes) {
-		turn.Pause()
-		if _, err := io.ReadFull(contents, part); err != nil {
-			return nil, err
-		}
-	}
-	extra, err := io.Copy(io.Discard, contents)
-	if err == nil && extra > 0 {
-		err = ErrChecksum
-	}
-	return buffer[:length], err
+	return &measuredReader{from: &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}, left: int(length)}, nil
 }

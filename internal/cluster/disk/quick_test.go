@@ -19,7 +19,7 @@ func TestAQuickFileIsReadWholeOrNotAtAll(t *testing.T) {
 	if err := WriteQuick(files, "sound", func(w io.Writer) error { _, err := w.Write(want); return err }); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := ReadQuick(files, "sound", nil, nil); err != nil || !bytes.Equal(got, want) {
+	if got, err := ReadQuick(files, "sound", nil); err != nil || !bytes.Equal(got, want) {
 		t.Fatalf("read %d bytes: %v", len(got), err)
 	}
 	file, _ := files.Open("sound")
@@ -29,7 +29,7 @@ func TestAQuickFileIsReadWholeOrNotAtAll(t *testing.T) {
 			t.Fatal(err)
 		}
 		// A few changes to a copy's distance give the same contents.
-		got, err := ReadQuick(files, "changed", nil, nil)
+		got, err := ReadQuick(files, "changed", nil)
 		if !errors.Is(err, ErrDamaged) && (at > 0 || !errors.Is(err, ErrNotQuick)) && (err != nil || !bytes.Equal(got, want)) {
 			t.Errorf("%s at %d: %d bytes and %v", what, at, len(got), err)
 		}

@@ -195,11 +195,14 @@ func (s testSnapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byt
 	s.inputs = append(s.inputs, func() { done(len(data)) })
 }
 
-func (s testSnapshots) Load(group fsm.Group, index uint64, restore func([]byte) error) error {
-	if data, found := s.files[fmt.Sprint(group, index)]; found {
-		return restore(data)
+func (s testSnapshots) Load(group fsm.Group, index uint64, m fsm.StateMachine) (int, error) {
+	switch data, found := s.files[fmt.Sprint(group, index)]; {
+	case !found:
+		return 0, fsm.ErrDamaged
+	case len(data) > 0:
+		return len(data), m.Restore(data)
 	}
-	return fsm.ErrDamaged
+	return 0, nil
 }
 
 func (testSnapshots) HasHistory(fsm.Group) bool { return true }

@@ -48,10 +48,10 @@ type Snapshots interface {
 	// the snapshot, whose size it passes to done. It takes the pieces once, and never
 	// while the Executor runs work of that group.
 	Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(bytes int))
-	// Load reads and checks a snapshot, and passes it to restore. It is called on the
-	// Executor, and blocks. Only fsm.ErrDamaged reaches the Host: on any other
-	// failure, one of restore included, the node stops as it does for a failed write.
-	Load(group fsm.Group, index uint64, restore func(snapshot []byte) error) error
+	// Load reads and checks a snapshot, restores m from it unless it is empty, and returns its size. It is
+	// called on the Executor, and blocks. Only fsm.ErrDamaged reaches the Host: on any other
+	// failure, one of m's included, the node stops as it does for a failed write.
+	Load(group fsm.Group, index uint64, m fsm.StateMachine) (bytes int, _ error)
 	// HasHistory reports whether the group's archive is complete. While it is not, the
 	// replica votes and applies as ever, but cannot answer queries or send snapshots.
 	HasHistory(group fsm.Group) bool

@@ -159,14 +159,8 @@ func (r *replica) restore(index uint64) {
 	w, snapshots, name := r.worker, r.host.env.Snapshots, r.group.name
 	var size int
 	r.execute(func(m fsm.StateMachine) {
-		err := snapshots.Load(name, index, func(data []byte) error {
-			size = len(data)
-			if size == 0 {
-				return nil
-			}
-			return m.Restore(data)
-		})
-		if err != nil {
+		var err error
+		if size, err = snapshots.Load(name, index, m); err != nil {
 			w.failure = fmt.Errorf("snapshot %d: %w", index, err)
 		}
 	}, func() {

@@ -69,8 +69,13 @@ func (c *Coder) SetLevel(level uint8) { c.level = level }
 // AtLevel reports whether SetLevel named at least this level.
 func (c *Coder) AtLevel(level uint8) bool { return c.level >= level }
 
-// Buffer returns the bytes written so far or, when decoding, those still unread.
-func (c *Coder) Buffer() []byte { return c.buf[c.read:] }
+// Buffer returns the bytes written so far or, when decoding, those still unread. A stream fetches them all.
+func (c *Coder) Buffer() []byte {
+	if c.source != nil {
+		c.fetchAll()
+	}
+	return c.buf[c.read:]
+}
 
 func (c *Coder) unread() int { return len(c.buf) - c.read }
 

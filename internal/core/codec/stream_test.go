@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"slices"
+	"strings"
 	"testing"
 )
 
@@ -30,5 +31,61 @@ func TestAStreamDecodesAlikeInChunksOfAnySize(t *testing.T) {
 		if decode(encoded, chunk) == nil || decode(encoded[:chunk], len(encoded)) == nil || decode(slices.Concat(encoded, []byte{0}), len(encoded)+1) == nil {
 			t.Fatalf("chunks of %d took an input that is too short or too long", chunk)
 		}
+	}
+}
+
+type streamRow struct {
+	number int64
+	text   string
+}
+
+func (r *streamRow) Code(c *Coder) {
+	Int(c, &r.number)
+	String(c, &r.text)
+}
+
+func streamOf(encoded []byte, chunk int) *Coder {
+	r := bytes.NewReader(encoded)
+	return new(StreamDecoder(len(encoded), chunk, func(p []byte) error { _, err := io.ReadFull(r, p); return err }))
+}
+
+func TestAStreamGivesItsInputVerbatimWhileItUsesItsMemoryAgain(t *testing.T) {
+	var rows []streamRow
+	var encoded []byte
+	for i := range 40 {
+		rows = append(rows, streamRow{int64(1) << i, strings.Repeat(string(rune('a'+i)), i*i%50)})
+		encoded = Append(encoded, &rows[i])
+	}
+	for chunk := 1; chunk < 300; chunk++ {
+		c, rest := streamOf(encoded, chunk), encoded
+		for _, want := range rows[:30] {
+			var got streamRow
+			held := Verbatim(c, &got)
+			if got != want || !bytes.Equal(held, Encode(&want)) {
+				t.Fatalf("chunks of %d gave %v as %q, and not %v", chunk, got, held, want)
+			}
+			rest = rest[len(held):]
+			c.Advance()
+		}
+		if !bytes.Equal(c.Buffer(), rest) {
+			t.Fatalf("with chunks of %d, Buffer is not all that is unread", chunk)
+		}
+	}
+}
+
+func TestAStreamThatAdvancesMakesNoGarbage(t *testing.T) {
+	encoded := bytes.Repeat([]byte{0x81, 1}, 100_000)
+	if allocations := testing.AllocsPerRun(1, func() {
+		c := streamOf(encoded, 1000)
+		for range len(encoded) / 2 {
+			var n uint64
+			Uint(c, &n)
+			c.Advance()
+		}
+		if err := c.Finish(); err != nil {
+			t.Error(err)
+		}
+	}); allocations > 10 {
+		t.Errorf("200 chunks took %v allocations", allocations)
 	}
 }

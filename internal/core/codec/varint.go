@@ -22,7 +22,7 @@ func (c *Coder) readShort() (x uint64, ok bool) {
 
 // readUvarint reads any varint.
 func (c *Coder) readUvarint() (x uint64, ok bool) {
-	rest := c.Buffer()
+	rest := c.buf[c.read:]
 	if len(rest) >= 8 {
 		x = binary.LittleEndian.Uint64(rest)
 		if ends := ^x & continuations; ends != 0 {
@@ -31,7 +31,7 @@ func (c *Coder) readUvarint() (x uint64, ok bool) {
 		}
 	}
 	c.refill(binary.MaxVarintLen64)
-	x, n := binary.Uvarint(c.Buffer())
+	x, n := binary.Uvarint(c.buf[c.read:])
 	c.read += max(0, n)
 	return x, n > 0
 }

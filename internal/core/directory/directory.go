@@ -137,9 +137,14 @@ func (d *Directory) LazySnapshot() iter.Seq[[]byte] { return codec.LazySnapshot(
 
 // Restore implements fsm.StateMachine.
 func (d *Directory) Restore(snapshot []byte) error {
+	return d.RestoreFrom(new(codec.Decoder(snapshot)))
+}
+
+// RestoreFrom implements fsm.StreamRestorer.
+func (d *Directory) RestoreFrom(c *codec.Coder) error {
 	var restored state
-	if err := codec.Decode(snapshot, &restored); err != nil {
-		return err
+	if restored.Code(c); c.Finish() != nil {
+		return c.Err()
 	}
 	restored.index()
 	d.mu.Lock()

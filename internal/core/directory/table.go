@@ -72,6 +72,7 @@ func decodeRows[T any, P codec.Pointer[T]](c *codec.Coder, use func(*T)) {
 		row = empty
 		P(&row).Code(c)
 		use(&row)
+		c.Advance()
 	}
 }
 

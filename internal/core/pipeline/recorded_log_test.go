@@ -11,6 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -100,7 +101,7 @@ func (all replicas) checkpoints(t *testing.T, log []loggedCommand, before func(l
 		r := all.of[group]
 		digest, snapshot := r.digest()
 		lines = append(lines, fmt.Sprintf("%v at %d: %s", group, r.applied, digest))
-		if err := r.Restore(snapshot); err != nil {
+		if err := fsmtest.RestoreInChunks(r.StateMachine, snapshot); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/longtest"
 )
@@ -40,7 +41,7 @@ func TestACopyThatIsRestoredAtRandomStaysEqual(t *testing.T) {
 				if random.IntN(commandsPerRestore) == 0 {
 					r := restored.of[entry.group]
 					fresh := StateMachines(recorded.layout, policy)(entry.group, &r.archive)
-					if err := fresh.Restore(compare(entry.group)); err != nil {
+					if err := fsmtest.RestoreInChunks(fresh, compare(entry.group)); err != nil {
 						t.Fatal(err)
 					}
 					r.StateMachine = fresh

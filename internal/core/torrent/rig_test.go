@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -84,7 +85,7 @@ func (r *rig) restart() {
 	r.Helper()
 	snapshot := r.shard.Snapshot(nil)
 	r.shard = torrent.New(group, layout, r.policy, &r.archive)
-	if err := r.shard.Restore(snapshot); err != nil {
+	if err := fsmtest.RestoreInChunks(r.shard, snapshot); err != nil {
 		r.Fatal(err)
 	}
 	if !bytes.Equal(r.shard.Snapshot(nil), snapshot) {

@@ -13,7 +13,15 @@ func (s *Shard) Snapshot(dst []byte) []byte { return codec.Append(dst, s) }
 
 // Restore implements fsm.StateMachine. After an error the shard is unchanged.
 func (s *Shard) Restore(snapshot []byte) error {
-	return s.replace(func(fresh *Shard) error { return codec.Decode(snapshot, fresh) })
+	return s.RestoreFrom(new(codec.Decoder(snapshot)))
+}
+
+// RestoreFrom implements fsm.StreamRestorer.
+func (s *Shard) RestoreFrom(c *codec.Coder) error {
+	return s.replace(func(fresh *Shard) error {
+		fresh.Code(c)
+		return c.Finish()
+	})
 }
 
 // replace makes s the shard that fill makes of an empty one.

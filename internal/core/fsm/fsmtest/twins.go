@@ -28,8 +28,8 @@ func New(newStateMachine func(fsm.Archive) fsm.StateMachine) *Twins {
 func (t *Twins) Propose(_ fsm.Group, command []byte) ([]byte, error) {
 	at := fsm.Stamp{AtMs: t.NowMs}
 	reply := bytes.Clone(t.Leader.Apply(at, command, true))
-	for range 2 {
-		if err := t.Follower.Restore(t.Follower.Snapshot(nil)); err != nil {
+	for _, restore := range []func(fsm.StateMachine, []byte) error{fsm.StateMachine.Restore, RestoreInChunks} {
+		if err := restore(t.Follower, t.Follower.Snapshot(nil)); err != nil {
 			return nil, err
 		}
 		t.Follower.Apply(at, command, false)

@@ -62,6 +62,7 @@ func (s *Store) Decode(c *codec.Coder, count int) {
 			s.Reschedule(sw)
 			s.Settle(0)
 		}
+		c.Advance()
 	}
 	s.packer.accounts, s.packer.encodedBuffer = [packedRecordsMax][]byte{}, nil
 }
@@ -126,10 +127,8 @@ func (k *packer) decodeBuffer(c *codec.Coder, follows bool) *window.Buffer {
 	if k.encodedBuffer = nil; !follows {
 		return nil
 	}
-	unread, buffer := c.Buffer(), k.takeSpareBuffer()
-	buffer.Code(c)
-	// Of a stream it notes nonsense, but Check packs nothing.
-	k.encodedBuffer = unread[:max(0, len(unread)-len(c.Buffer()))]
+	buffer := k.takeSpareBuffer()
+	k.encodedBuffer = codec.Verbatim(c, buffer)
 	return buffer
 }
 
