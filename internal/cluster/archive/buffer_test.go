@@ -94,8 +94,9 @@ func TestAGroupsFlushWritesNoOtherGroupsKeys(t *testing.T) {
 func TestSpillsBesideTheMachineLoseNothing(t *testing.T) {
 	const entries, perEntry = 500, 20
 	files := vfs.NewCrashableMem()
-	_, group := open(t, files, "a")
-	value := make([]byte, 3*spillBytes/(entries*perEntry))
+	store, group := open(t, files, "a")
+	store.spillBytes = 2 * laneWritesMin * writeBytes
+	value := make([]byte, 8)
 	count := func(g *Group, from, to []byte) (rows int) {
 		must(t, g.Scan(from, to, func(_, _ []byte) bool { rows++; return true }))
 		return rows
@@ -117,8 +118,8 @@ func TestSpillsBesideTheMachineLoseNothing(t *testing.T) {
 		}
 	}
 	flushes.Wait()
-	group.store.spills.Wait()
-	must(t, group.store.flush())
+	store.spills.Wait()
+	must(t, store.flush())
 	_, crashed := open(t, files.CrashClone(vfs.CrashCloneCfg{}), "a")
 	if rows, mark := count(crashed, []byte{'h'}, []byte{'i'}), int(crashed.Mark()); mark < 400 || rows != mark*perEntry {
 		t.Errorf("%d rows at mark %d", rows, mark)
@@ -127,11 +128,13 @@ func TestSpillsBesideTheMachineLoseNothing(t *testing.T) {
 
 func TestABufferIsBounded(t *testing.T) {
 	store, group := open(t, vfs.NewMem(), "a")
-	value := make([]byte, bufferBytesMax/8)
+	store.spillBytes = 1000
+	group.spillStarted.Store(true) // as if one in the background never got its turn
+	value := make([]byte, store.spillBytes)
 	for index := uint64(1); index <= 20; index++ {
 		group.Enter(index)
 		group.Put(fsm.Key('h', index), value)
-		if group.Commit(); store.bufferedBytes.Load() >= bufferBytesMax {
+		if group.Commit(); store.bufferedBytes.Load() >= spillsBehindMax*int64(store.spillBytes) {
 			t.Fatalf("%d bytes wait after entry %d", store.bufferedBytes.Load(), index)
 		}
 	}

@@ -13,8 +13,8 @@ import (
 // A spill passes a group's committed writes on to Pebble, sorted and with their mark, as one batch. Pebble
 // flushes a large batch as it is, so it becomes one table that holds no other group's keys.
 const (
-	// A buffer is spilled in the background from spillBytes on. From bufferBytesMax on, its machine waits.
-	spillBytes, bufferBytesMax = 8 << 20, 8 * spillBytes
+	// A buffer is spilled in the background from spillBytes on. From spillsBehindMax times that on, its machine waits.
+	spillBytes, spillsBehindMax = 8 << 20, 8
 	// While all buffers together have more than storeBufferBytes, each is spilled from crowdedSpillBytes on.
 	storeBufferBytes, crowdedSpillBytes = 64 << 20, 1 << 20
 
@@ -26,8 +26,8 @@ const (
 // spillIfFull follows a Commit, which has left so many bytes in the buffer.
 func (g *Group) spillIfFull(bytes int) {
 	switch crowded := bytes >= crowdedSpillBytes && g.store.bufferedBytes.Load() > storeBufferBytes; {
-	case bytes < spillBytes && !crowded:
-	case bytes >= bufferBytesMax || g.store.mode == Stepped:
+	case bytes < g.store.spillBytes && !crowded:
+	case bytes >= spillsBehindMax*g.store.spillBytes || g.store.mode == Stepped:
 		_ = g.spill(nil) // the Store reports a failure
 	case g.spillStarted.CompareAndSwap(false, true):
 		g.store.spills.Go(func() {

@@ -60,6 +60,7 @@ type Store struct {
 	hot atomic.Bool
 
 	spills        sync.WaitGroup // those in the background
+	spillBytes    int
 	bufferedBytes atomic.Int64
 
 	commits atomic.Uint64
@@ -92,7 +93,7 @@ func Open(files vfs.FS, dir string, logger *slog.Logger, mode Mode) (*Store, err
 		}
 	}
 	s := &Store{
-		files: files, dir: dir, mode: mode,
+		files: files, dir: dir, mode: mode, spillBytes: spillBytes,
 		failed: make(chan struct{}), wedged: make(chan struct{}), groups: map[fsm.Group]*Group{},
 	}
 	options := s.options(files, logger, mode)

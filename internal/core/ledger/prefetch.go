@@ -39,14 +39,14 @@ func (s *Shard) beforeAccount(i, n int, member func(i int) model.MemberID) {
 	var room [accountsAhead]int
 	var encoded [accountsAhead][]byte
 	rows := room[:min(accountsAhead, n-i)]
-	s.accounts.fetched += t.byID.guessRows(rows, func(j int) model.MemberID { return member(i + j) })
-	s.accounts.fetched += t.fetchTabs(rows)
+	t.fetched += t.byID.guessRows(rows, func(j int) model.MemberID { return member(i + j) })
+	t.fetched += t.fetchTabs(rows)
 	for j, row := range rows {
 		encoded[j] = t.encoded.Get(t.rows[row].encoded)
 	}
 	for _, bytes := range encoded {
 		for at := 0; at < len(bytes); at += cacheLineBytes {
-			s.accounts.fetched += uint64(bytes[at])
+			t.fetched += uint64(bytes[at])
 		}
 	}
 }

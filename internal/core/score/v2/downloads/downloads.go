@@ -41,7 +41,7 @@ func (s *State) Code(c *codec.Coder) {
 	var previous Copies
 	codec.SliceOf(c, &s.Retired, func(c *codec.Coder, r *Copies) {
 		step := r.Member - previous.Member
-		step.Code(c)
+		codec.Uint(c, &step) // its own Code would move it to the heap
 		r.Member = previous.Member + step
 		codec.Near(c, &r.Backed, previous.Backed)
 		codec.Near(c, &r.Arrived, r.Backed)

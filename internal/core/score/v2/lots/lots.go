@@ -45,7 +45,7 @@ func (l *List) Code(c *codec.Coder) {
 	for i := 0; i < len(*l) && c.Err() == nil; i++ {
 		lot := &(*l)[i]
 		step := lot.Member - previous
-		step.Code(c)
+		codec.Uint(c, &step) // its own Code would move it to the heap
 		if previous += step; c.Decoding() {
 			lot.Member = previous
 		}
