@@ -138,10 +138,10 @@ func TestALinkOpensOneMembersPageUntilItExpires(t *testing.T) {
 	s.wantAs("", "GET "+others.Path, "", 404, "expired")
 }
 
-func (s site) release(choice held.Choice) {
+func (s site) release() {
 	s.Helper()
-	preview := call(s, api.PreviewRelease, choice)
-	receipt := call(s, api.ReleaseHeld, held.Order{Choice: choice, Seen: preview.Seen, Reason: "Honest"})
+	preview := call(s, api.PreviewRelease, held.Choice{})
+	receipt := call(s, api.ReleaseHeld, held.Order{Seen: preview.Seen, Reason: "Honest"})
 	if receipt.Released != preview.Released {
 		s.Errorf("the preview showed %+v, and the release paid %+v", preview.Released, receipt)
 	}
@@ -200,7 +200,7 @@ func TestAMemberThatQualifiesAfterThePreviewIsNotPaid(t *testing.T) {
 		if got := s.totals(late); got.Credited != 0 || receipt.Released != preview.Released || receipt.Members != members-1 {
 			t.Errorf("the release paid %+v, and member %d has %+v", receipt, late, got)
 		}
-		if s.release(held.Choice{}); s.totals(late).Credited != bytes {
+		if s.release(); s.totals(late).Credited != bytes {
 			t.Errorf("after a second release member %d has %+v", late, s.totals(late))
 		}
 	}
@@ -273,7 +273,7 @@ func TestADownloadThatIsReportedAfterAReleasePaysNothingMore(t *testing.T) {
 	s.wait(4)
 	s.want("PATCH /v1/torrents/"+hash.String(), `{"up_percent":100}`, 200, "")
 	s.hold(1, model.InfoHash{9}, torrentBytes, evidence.HoldOwnTransfer)
-	s.release(held.Choice{})
+	s.release()
 	s.announce(model.Announce{Member: 2, Event: model.EventCompleted, Downloaded: torrentBytes})
 	s.wait(20)
 	if got := s.totals(1); got.Credited != torrentBytes || got.Awarded != 3*torrentBytes || got.Held != torrentBytes {
@@ -295,7 +295,7 @@ func TestAReleaseLeavesOutAFreeDownloadThatWasReportedAfterTheVerdict(t *testing
 		s.waitAudited(8, seeder)
 		s.waitAudited(8, seeder, model.Announce{Member: 2, Downloaded: torrentBytes})
 		out := call(s, api.PreviewRelease, held.Choice{}).LeftOut
-		if s.release(held.Choice{}); s.totals(1).Credited != want || out.FreeDownloads != torrentBytes-want {
+		if s.release(); s.totals(1).Credited != want || out.FreeDownloads != torrentBytes-want {
 			t.Errorf("at %d%% the seeder has %+v, and %+v is left out", downPercent, s.totals(1), out)
 		}
 	}
@@ -314,7 +314,7 @@ func releaseIn(t *testing.T, community string, members int, intervals int64) (wi
 		return withheld, credited
 	}
 	withheld, before := sum()
-	s.release(held.Choice{})
+	s.release()
 	_, after := sum()
 	paid = [2]int64{after[0] - before[0], after[1] - before[1]}
 	t.Logf("%s: honest members are paid %d of %d MB, and cheats %d of %d", community, paid[0]/1e6, withheld[0]/1e6, paid[1]/1e6, withheld[1]/1e6)
