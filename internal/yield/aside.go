@@ -8,8 +8,8 @@ package yield
 // Adding the processor stops the world briefly, and first waits for a collection
 // that is under way. So this is not for frequent use.
 func Aside(work func()) {
-	processors.change(func() { processors.borrowers++ })
-	defer processors.change(func() { processors.borrowers-- })
+	processors.borrow()
+	defer processors.giveBack()
 	done := make(chan struct{})
 	go func() {
 		defer close(done)

@@ -9,52 +9,41 @@ import (
 	"time"
 )
 
-// processors decides GOMAXPROCS, which is the process's own while nobody wants otherwise.
+// processors decides GOMAXPROCS, which is the process's own while nobody borrows one more.
 var processors processorCount
 
 type processorCount struct {
 	mu        sync.Mutex
-	borrowers int  // of one more, for Aside
-	halved    bool // see LeaveHalf
+	borrowers int // for Aside
 	usual     int
 }
 
-func (p *processorCount) changed() bool { return p.borrowers > 0 || p.halved }
-
-// change runs edit under the lock, and applies the result.
-func (p *processorCount) change(edit func()) {
+func (p *processorCount) borrow() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	wasChanged := p.changed()
-	if !wasChanged {
+	if p.borrowers++; p.borrowers == 1 {
 		p.usual = runtime.GOMAXPROCS(0)
+		runtime.GOMAXPROCS(p.usual + 1)
 	}
-	edit()
-	count := p.usual
-	if p.halved {
-		count = Half(count)
-	}
-	switch {
-	case !wasChanged && !p.changed():
-	case p.changed() || os.Getenv("GOMAXPROCS") != "":
-		runtime.GOMAXPROCS(count + min(p.borrowers, 1))
+}
+
+func (p *processorCount) giveBack() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	switch p.borrowers--; {
+	case p.borrowers > 0:
+	case os.Getenv("GOMAXPROCS") != "":
+		runtime.GOMAXPROCS(p.usual)
 	default:
 		runtime.SetDefaultGOMAXPROCS() // which goes on following the container's limit
 	}
 }
 
-// Half is how many of so many processors LeaveHalf keeps.
-func Half(cores int) int { return (cores + 1) / 2 }
-
-// LeaveHalf has the process run on half of its processors, or on all again. A change stops the world
-// briefly.
-func LeaveHalf(leave bool) { processors.change(func() { processors.halved = leave }) }
-
-// Cores returns GOMAXPROCS as it is without Aside and LeaveHalf.
+// Cores returns GOMAXPROCS as it is without Aside.
 func Cores() int {
 	processors.mu.Lock()
 	defer processors.mu.Unlock()
-	if processors.changed() {
+	if processors.borrowers > 0 {
 		return processors.usual
 	}
 	return runtime.GOMAXPROCS(0)

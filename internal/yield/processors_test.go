@@ -6,20 +6,17 @@ import (
 	"time"
 )
 
-func TestHalfOfTheProcessorsAndASpareOneAddUp(t *testing.T) {
+func TestBorrowersShareOneSpareProcessor(t *testing.T) {
 	t.Setenv("GOMAXPROCS", "4")
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
-	var got [4]int
-	LeaveHalf(true)
-	cores := Cores()
-	got[0] = runtime.GOMAXPROCS(0)
+	var got [3]int
+	var cores int
 	Aside(func() {
+		Aside(func() { got[0], cores = runtime.GOMAXPROCS(0), Cores() })
 		got[1] = runtime.GOMAXPROCS(0)
-		LeaveHalf(false)
-		got[2] = runtime.GOMAXPROCS(0)
 	})
-	got[3] = runtime.GOMAXPROCS(0)
-	if cores != 4 || got != [4]int{2, 3, 5, 4} {
+	got[2] = runtime.GOMAXPROCS(0)
+	if cores != 4 || got != [3]int{5, 5, 4} {
 		t.Errorf("of %d cores it ran on %v", cores, got)
 	}
 }

@@ -25,9 +25,9 @@ func TestOnlyALastingBacklogHasASurplus(t *testing.T) {
 		return surplus
 	}
 	for range 2 {
-		for i := range backloggedAfter / step {
+		for i := range int(backloggedAfter / step) {
 			if surplus := burst(); surplus > 0 {
-				t.Fatalf("after %v, %d are refused", i*step, surplus)
+				t.Fatalf("in burst %d, %d are refused", i, surplus)
 			}
 		}
 		if full, half, long := burst(), b.surplus(now, limit/2, limit), b.surplus(now, limit, 16*limit); full != limit/2 || half != 0 || long != full {

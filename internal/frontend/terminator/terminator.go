@@ -100,7 +100,6 @@ func Start(config Config, handler port.Handler, logger *slog.Logger) (*Terminato
 	t.stop = stop
 	t.running.Go(func() { t.supervise(ctx, first) })
 	t.running.Go(func() { t.watch(ctx) })
-	t.running.Go(func() { shareCores(ctx) })
 	return t, nil
 }
 
