@@ -41,7 +41,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The speed of a backtest](backtest-speed.md)
 - [The cost of the staff's and the site's interfaces](other-interfaces.md)
 - [Handshakes that yield, and refusal before the cryptography](tls-handshakes.md)
-- [TLS in a process of its own](tls-process.md)
+- [What an HTTPS announce waits for](what-https-waits-for.md)
+- [TLS in a process of its own](tls-process.md) **Superseded in part** by [what-https-waits-for](what-https-waits-for.md).
 - [Which library shakes hands](tls-libraries.md)
 - [Front-end nodes](front-end-nodes.md)
 - [Fifteen nodes, and where their tail comes from](scaling-out.md)
@@ -69,7 +70,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 ## Overload, and slow machines
 
-- [Overload when the cores are full](overload-and-cores.md)
+- [Refusing a bounded surplus](bounded-surplus.md)
+- [Overload when the cores are full](overload-and-cores.md) **Superseded in part** by [bounded-surplus](bounded-surplus.md).
 - [Shedding](overload.md)
 - [One member's rate](rate-limit.md)
 - [Lanes and admission](admission.md)

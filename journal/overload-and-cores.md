@@ -1,5 +1,7 @@
 # Overload when the cores are full
 
+**Superseded in part:** the port now [refuses a bounded surplus](bounded-surplus.md), and leaves only the rest in the kernel.
+
 ## Problem
 
 Two live nodes of 2 cores acknowledged 24,000 announces a second, but only 16,000 when offered 30,000 with retries.

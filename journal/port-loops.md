@@ -42,7 +42,25 @@ So a kept connection costs a third less, and waits 2 ms longer. A new connection
 - **Closing without `shutdown`.** The look for late bytes would have to come before the send, and bytes that came between the two would make `close` drop the reply. The call's time is the transmission, which `close` would do in its place.
 - **io_uring,** which was no faster in a bare server. Accepting makes a socket, an inode and a file either way.
 - **Sending on the cluster's goroutine.** It would save the list, but one goroutine would then send all replies.
-- **Looking a whole turn's keys up together.** That would hide most of the two remaining misses, which take 2.3 µs among 5 million torrents on a busy Xeon. It needs a handler of two phases.
+
+## The floor, counted again
+
+A new connection with a fixed reply took 24 µs on one core of a shared Xeon, at 20,000 a second. The reply already shares its packet with the FIN, options are inherited, and the first read always finds the request.
+
+| | share | can it go? |
+| --- | --- | --- |
+| `accept` | 19% | No. It makes an inode, a dentry and a file. |
+| `recvfrom`, twice | 7% | The second is the look for late bytes, which is under 2%. |
+| `sendto` | 13% | No |
+| `shutdown` | 31% | Only its entry and lock, about 1%. The rest is the packet, and on loopback 24 points are the client's side. |
+| `close` | 12% | No |
+| Entering the kernel, and Go | 18% | |
+
+So four calls in place of six would save under 1 µs, and could lose a reply. The kernel's part is at its floor.
+
+The front end now sees 16 requests at a time. It parses them all, and then reads their rows of the directory together, so that the misses overlap.
+The directory fell from 13% of the port's time outside the kernel to 9%, which is about 0.5 µs. Those are two profiles of different loads on a busy machine.
+`BenchmarkAuthorize` took 1,965 ns alone and 1,723 and 1,100 with the prefetch, also on a busy machine. What remains is flat. Its largest part is a request's own memory, which has left the cache by the time of its acknowledgement.
 
 ## Wrong guesses
 

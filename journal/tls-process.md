@@ -1,5 +1,7 @@
 # TLS in a process of its own
 
+**Superseded in part:** the node [keeps all its processors](what-https-waits-for.md), and the queue saves its oldest connections while it can.
+
 ## Problem
 
 With a full handshake for each announce, three nodes of 2 cores used no more CPU than nginx, but their ceiling was half of its. At 8,000 a second the slow

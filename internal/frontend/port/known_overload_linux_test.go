@@ -30,7 +30,7 @@ func TestKnownBugALastingOverloadLeavesHTTPSClientsUnanswered(t *testing.T) {
 	knownbug.Expect(t, late, knownbug.Bound[int]{Right: 0, Worst: turns / 2}, "%d of %d clients had waited for over %v", late, 2*turns, promised)
 }
 
-// The held handler stands in for full cores, and a short queue for the kernel's 4,096.
+// The held handler stands in for cores that are too full even to refuse the surplus, and a short queue for the kernel's 4,096.
 func TestKnownBugFullCoresLeavePlainClientsUnanswered(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a single loop
 	const queueMax = 4

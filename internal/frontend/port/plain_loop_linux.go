@@ -19,7 +19,7 @@ const (
 	// plainAcceptsMax bounds one turn's accepting, so that a flood leaves time for replies.
 	plainAcceptsMax = 256
 	// surplusMax is how many more a turn takes to have them refused. A refusal costs a third of an acknowledgement,
-	// so a port that answered every client would serve none at three times its load. See journal/overload-and-cores.md.
+	// so a port that answered every client would serve none at three times its load. See journal/bounded-surplus.md.
 	surplusMax = plainAcceptsMax
 	// owedMax bounds how long a loop goes on with a backlog before the rest of the process goes first. It is chosen.
 	owedMax = 50 * time.Millisecond
