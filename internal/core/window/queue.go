@@ -127,6 +127,10 @@ func (q *windowQueue) Accept(chunk *Chunk, history *History) bool {
 		return false
 	}
 	q.sealed.chunks++
+	if have := len(q.scorerState); have > 0 && have+len(chunk.ScorerState) > cap(q.scorerState) {
+		// A storm's is tens of megabytes, and each copy holds up the shard. It is seldom much larger than the window's inputs.
+		q.scorerState = append(make([]byte, 0, max(2*have, q.sealed.Bytes)), q.scorerState...)
+	}
 	q.scorerState = append(q.scorerState, chunk.ScorerState...)
 	if chunk.Last {
 		history.put(chunk.ID, chunk.Digest, q.sealed.inputs(func() { fsm.Pause(history.archive) }))

@@ -131,7 +131,8 @@ func (c *Chain) readLinks(m *codec.Masks, at uint, h habit) bool {
 		}
 		if h == tiered { // its tracker ids span its counter, and are as old as its line
 			differs, at = differs|uint64(p.Byte(at)^flagOpened), p.Usual(m, at+1, 3)
-		} else if h == plain {
+		}
+		if h == plain { // an older link may have ended a run
 			allowed |= flagStopped
 		}
 		if differs != 0 || uint64(l.atMs|l.counter.Up|l.counter.Down|zero.Up|zero.Down|l.left) >= chainedMax || !newer.total.covers(l.total) {
