@@ -22,6 +22,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The cost of a census](census-cost.md)
 - [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [The short path of an announce](the-short-path.md)
+- [What an announce costs a shard that has aged](an-aged-shard.md)
 - [What an announce costs after it is acknowledged](after-the-announce.md)
 - [One loop for a plain request, from accept to close](port-loops.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)

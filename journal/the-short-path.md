@@ -1,5 +1,7 @@
 # The short path of an announce
 
+The short path has since been [widened](an-aged-shard.md) to resumed and unmeasured clients.
+
 ## The problem
 
 Applying an announce cost 32 µs over three replicas, and an idle seeder's cost nearly as much as a busy one's. One torrent of 200,000 peers was bound to its shard's core at 20,000 announces a second.
