@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"iter"
 	"math"
 	"slices"
@@ -16,11 +17,9 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
-// Further saves and sends wait their turn. Each takes a core while it runs, and
-// a send holds its snapshot in memory.
+// Further saves and sends wait their turn. Each takes a core while it runs.
 const (
 	savesMax = 2
 	sendsMax = 3
@@ -134,14 +133,11 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 			return
 		}
 		defer s.sends.Release(1)
-		turn := yield.Stream(yield.Compressing)
-		turn.Begin()
-		data, err := s.store.LoadSnapshotIn(turn, group, index)
-		turn.End()
-		if err != nil && index < s.groups[group].pruned.Load() {
+		err := s.store.UseSnapshot(group, index, func(snapshot io.Reader, length int) error {
+			return s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, snapshot, length)
+		})
+		if errors.Is(err, disk.ErrDamaged) && index < s.groups[group].pruned.Load() {
 			err = errors.New("a newer snapshot has replaced it")
-		} else if err == nil {
-			err = s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, data)
 		}
 		s.inbox.enqueue(func() { done(err) })
 	})
@@ -152,9 +148,9 @@ func (s *snapshots) HasHistory(group fsm.Group) bool {
 	return s.store.InMemory || s.groups[group].archive.Complete()
 }
 
-func (s *snapshots) send(to roster.NodeID, request transfer.Request, data []byte) error {
+func (s *snapshots) send(to roster.NodeID, request transfer.Request, snapshot io.Reader, length int) error {
 	return s.transferWith(to, request, func(conn *transfer.Conn) error {
-		return conn.SendSnapshot(s.groups[request.Group].archive, data)
+		return conn.SendSnapshot(s.groups[request.Group].archive, snapshot, length)
 	})
 }
 

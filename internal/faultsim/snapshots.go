@@ -1,8 +1,10 @@
 package faultsim
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"io"
 	"io/fs"
 	"iter"
 	"time"
@@ -58,7 +60,7 @@ func (p *process) check(err error) bool {
 }
 
 func (s snapshots) Load(group fsm.Group, index uint64, m fsm.StateMachine) (int, error) {
-	bytes, err := s.store.RestoreSnapshot(group, index, m)
+	size, err := s.store.RestoreSnapshot(group, index, m)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		s.world.fail(durability, "node %d needs snapshot %d of %v, which it has deleted", s.id, index, group)
@@ -67,7 +69,7 @@ func (s snapshots) Load(group fsm.Group, index uint64, m fsm.StateMachine) (int,
 	case !errors.Is(err, fsm.ErrDamaged):
 		s.check(err)
 	}
-	return bytes, err
+	return size, err
 }
 
 func (s snapshots) HasHistory(group fsm.Group) bool {
@@ -85,10 +87,17 @@ func (s snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []
 		if s.dead {
 			return
 		}
-		data, err := s.store.LoadSnapshot(group, index)
+		// The file is read before the transfer, during which the simulated disk may be replaced.
+		var data []byte
+		err := s.store.UseSnapshot(group, index, func(snapshot io.Reader, _ int) (err error) {
+			data, err = io.ReadAll(snapshot)
+			return err
+		})
 		if err == nil {
 			request := transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}
-			err = s.transferWith(t, to, request, func(conn *transfer.Conn) error { return conn.SendSnapshot(s.history(group), data) })
+			err = s.transferWith(t, to, request, func(conn *transfer.Conn) error {
+				return conn.SendSnapshot(s.history(group), bytes.NewReader(data), len(data))
+			})
 		}
 		s.enqueue(func() { done(err) })
 	})

@@ -1,6 +1,7 @@
 package faultsim
 
 import (
+	"io"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func (t *task) splitUnsaved() {
 	t.expect(stream.refused == 0 && stream.percentile(100) < 200*time.Millisecond,
 		"%d announces were refused, and one took %v", stream.refused, stream.percentile(100))
 	for _, n := range t.nodes {
-		_, err := n.process.store.LoadSnapshot(t.layout.TorrentGroups()[1], replica.ChildStart().Index)
+		err := n.process.store.UseSnapshot(t.layout.TorrentGroups()[1], replica.ChildStart().Index, func(io.Reader, int) error { return nil })
 		t.expect(err != nil, "node %d has saved the child already", n.id)
 	}
 }

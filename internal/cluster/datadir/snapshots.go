@@ -14,7 +14,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // SnapshotBytesMax bounds one group's snapshot. At tenfold size a torrent
@@ -82,63 +81,36 @@ func (s *Store) SaveSnapshot(group fsm.Group, index uint64, pieces iter.Seq[[]by
 	})
 }
 
-// LoadSnapshot reads and checks a snapshot. If the archive does not reach it, the
-// history up to there becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
-func (s *Store) LoadSnapshot(group fsm.Group, index uint64) ([]byte, error) {
-	return s.LoadSnapshotIn(nil, group, index)
-}
-
-// LoadSnapshotIn is LoadSnapshot as background work, which pauses in turn.
-func (s *Store) LoadSnapshotIn(turn *yield.Turn, group fsm.Group, index uint64) ([]byte, error) {
-	data, archiveMark, err := s.readSnapshot(group, index, turn)
-	if err != nil {
-		return nil, err
-	}
-	return data, s.requireHistory(group, index, archiveMark)
+// UseSnapshot has use read a snapshot of so many bytes, each of which has passed a checksum. Damage to
+// any of it takes the place of use's error. If the archive does not reach the snapshot, the
+// history up to there first becomes a gap. A missing file matches both fs.ErrNotExist and disk.ErrDamaged.
+func (s *Store) UseSnapshot(group fsm.Group, index uint64, use func(snapshot io.Reader, length int) error) error {
+	return s.streamSnapshot(group, index, func(archiveMark uint64, snapshot io.Reader, length int) error {
+		if err := s.requireHistory(group, index, archiveMark); err != nil {
+			return err
+		}
+		return use(snapshot, length)
+	})
 }
 
 // restoreChunkBytes of a snapshot are decoded at a time. They fit a processor's own cache.
 const restoreChunkBytes = 256 << 10
 
-// errOldSnapshot says that a file has feature level 1's second record.
-var errOldSnapshot = errors.New("a snapshot file of version 1")
-
-// RestoreSnapshot is LoadSnapshot that gives the snapshot to m as it is read, and returns its length.
+// RestoreSnapshot is UseSnapshot that restores m, and returns the snapshot's length.
 // An empty one leaves m as it is. After an error m must not be used.
 func (s *Store) RestoreSnapshot(group fsm.Group, index uint64, m fsm.StateMachine) (length int, _ error) {
-	path := s.snapshotPath(group, index)
-	var header snapshotHeader
-	err := disk.StreamQuick(s.dir.Files, path, func(file io.Reader, fileBytes int) error {
-		rest := &io.LimitedReader{R: file, N: int64(fileBytes)}
-		opening, err := disk.ReadRecord(rest, nil, SnapshotBytesMax)
-		if err == nil {
-			header, err = decodeHeader(opening, path, group, index)
-		}
-		if err == nil && header.version == 1 {
-			err = errOldSnapshot
-		}
-		if length = int(rest.N); err != nil || length == 0 {
-			return err
+	err := s.UseSnapshot(group, index, func(snapshot io.Reader, bytes int) error {
+		if length = bytes; length == 0 {
+			return nil
 		}
 		return fsm.RestoreFrom(m, new(codec.StreamDecoder(length, restoreChunkBytes, func(chunk []byte) error {
-			_, err := io.ReadFull(rest, chunk)
+			_, err := io.ReadFull(snapshot, chunk)
 			return err
 		})))
 	})
-	if errors.Is(err, disk.ErrNotQuick) || errors.Is(err, errOldSnapshot) {
-		var data []byte
-		if data, header.archiveMark, err = s.readSnapshot(group, index, nil); err == nil && len(data) > 0 {
-			err = m.Restore(data)
-		}
-		length = len(data)
-	}
-	if err != nil {
-		return 0, err
-	}
-	return length, s.requireHistory(group, index, header.archiveMark)
+	return length, err
 }
 
-// requireHistory follows the reading of a sound snapshot.
 func (s *Store) requireHistory(group fsm.Group, index, archiveMark uint64) error {
 	history, err := s.Archive.Group(group)
 	if err != nil {
@@ -151,34 +123,47 @@ func (s *Store) requireHistory(group fsm.Group, index, archiveMark uint64) error
 	return nil
 }
 
-// readSnapshotFile returns a file's header and the rest. Feature level 1 wrote it packed.
-func (s *Store) readSnapshotFile(path string, turn *yield.Turn) (opening, data []byte, err error) {
-	data, err = disk.ReadQuick(s.dir.Files, path, turn)
-	if errors.Is(err, disk.ErrNotQuick) {
-		err = disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
-			data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
+// streamSnapshot is UseSnapshot that leaves the archive alone. Feature level 1 wrote the file packed.
+func (s *Store) streamSnapshot(group fsm.Group, index uint64, use func(archiveMark uint64, snapshot io.Reader, length int) error) error {
+	path := s.snapshotPath(group, index)
+	read := func(file io.Reader, fileBytes int) error {
+		rest := &io.LimitedReader{R: file, N: int64(fileBytes)}
+		opening, err := disk.ReadRecord(rest, nil, SnapshotBytesMax)
+		if err != nil {
 			return err
-		})
+		}
+		header, err := decodeHeader(opening, path, group, index)
+		length := int(rest.N)
+		if err == nil && header.version == 1 {
+			length, err = disk.ReadRecordLength(rest, nil, uint64(rest.N))
+		}
+		if err != nil {
+			return err
+		}
+		return use(header.archiveMark, io.LimitReader(rest, int64(length)), length)
 	}
-	if err != nil {
-		return nil, nil, err
+	err := disk.StreamQuick(s.dir.Files, path, read)
+	if !errors.Is(err, disk.ErrNotQuick) {
+		return err
 	}
-	rest := bytes.NewBuffer(data)
-	opening, err = disk.ReadRecord(rest, nil, SnapshotBytesMax)
-	return opening, rest.Bytes(), err
+	var data []byte
+	if err := disk.ReadPacked(s.dir.Files, path, func(r io.Reader) (err error) {
+		data, err = io.ReadAll(io.LimitReader(r, SnapshotBytesMax))
+		return err
+	}); err != nil {
+		return err
+	}
+	return read(bytes.NewReader(data), len(data))
 }
 
-func (s *Store) readSnapshot(group fsm.Group, index uint64, turn *yield.Turn) (data []byte, archiveMark uint64, err error) {
-	path := s.snapshotPath(group, index)
-	opening, data, err := s.readSnapshotFile(path, turn)
-	if err != nil {
-		return nil, 0, err
-	}
-	header, err := decodeHeader(opening, path, group, index)
-	if err == nil && header.version == 1 {
-		data, err = disk.ReadRecord(bytes.NewReader(data), nil, SnapshotBytesMax)
-	}
-	return data, header.archiveMark, err
+// readSnapshot is streamSnapshot into memory.
+func (s *Store) readSnapshot(group fsm.Group, index uint64) (data []byte, archiveMark uint64, _ error) {
+	err := s.streamSnapshot(group, index, func(mark uint64, snapshot io.Reader, length int) error {
+		data, archiveMark = make([]byte, length), mark
+		_, err := io.ReadFull(snapshot, data)
+		return err
+	})
+	return data, archiveMark, err
 }
 
 func decodeHeader(opening []byte, path string, group fsm.Group, index uint64) (header snapshotHeader, _ error) {

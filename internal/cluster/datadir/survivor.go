@@ -74,7 +74,7 @@ func (s *Store) readLog() (err error) {
 
 // Load returns a snapshot, and a history that is complete at least up to it, unless Lacks then says otherwise.
 func (s *Survivor) Load(group fsm.Group, index uint64) ([]byte, *archive.Group, error) {
-	snapshot, archiveMark, err := s.readSnapshot(group, index, nil)
+	snapshot, archiveMark, err := s.readSnapshot(group, index)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
-	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -74,26 +73,8 @@ func WriteQuickNow(fs vfs.FS, path string, write func(io.Writer) error) error {
 	})
 }
 
-// ReadQuick returns the contents of a file that WriteQuick wrote. It pauses in turn, which may be nil.
-func ReadQuick(fs vfs.FS, path string, turn *yield.Turn) (contents []byte, _ error) {
-	err := StreamQuick(fs, path, func(r io.Reader, length int) error {
-		contents = make([]byte, length)
-		for part := range slices.Chunk(contents, quickBlockBytes) {
-			turn.Pause()
-			if _, err := io.ReadFull(r, part); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-	if err != nil {
-		return nil, err
-	}
-	return contents, nil
-}
-
-// StreamQuick has use read the contents of such a file, whose bytes have each passed a checksum. What use leaves is
-// read too. If any of it is damaged or cannot be read, that error takes the place of use's, which it may have caused.
+// StreamQuick has use read the contents of a file that WriteQuick wrote, whose bytes have each passed a checksum. What use
+// leaves is read too. If any of it is damaged or cannot be read, that error takes the place of use's, which it may have caused.
 func StreamQuick(fs vfs.FS, path string, use func(contents io.Reader, length int) error) error {
 	file, err := Rereading(fs, nil).Open(path)
 	if err != nil {
@@ -123,12 +104,23 @@ func (r *measuredReader) Read(p []byte) (n int, _ error) {
 		return 0, r.err
 	}
 	n, r.err = r.from.Read(p)
-	if r.left -= n; r.left < 0 {
-		n, r.err = 0, ErrChecksum
-	} else if r.left > 0 {
+	if r.left -= n; r.left > 0 {
 		r.err = cutShort(r.err)
+		return n, r.err
 	}
-	return n, r.err
+	// The last bytes are given only once the end has been seen, so whoever has read them all has the whole.
+	var extra int64
+	if r.err == nil {
+		extra, r.err = io.Copy(io.Discard, r.from)
+	}
+	switch {
+	case r.left < 0 || extra > 0:
+		r.err = ErrChecksum
+	case r.err == nil || errors.Is(r.err, io.EOF):
+		r.err = io.EOF
+		return n, r.err
+	}
+	return 0, r.err
 }
 
 func openQuick(file vfs.File) (*measuredReader, error) {

@@ -19,7 +19,7 @@ func TestAQuickFileIsReadWholeOrNotAtAll(t *testing.T) {
 	if err := WriteQuick(files, "sound", func(w io.Writer) error { _, err := w.Write(want); return err }); err != nil {
 		t.Fatal(err)
 	}
-	if got, err := ReadQuick(files, "sound", nil); err != nil || !bytes.Equal(got, want) {
+	if got, err := readQuick(files, "sound"); err != nil || !bytes.Equal(got, want) {
 		t.Fatalf("read %d bytes: %v", len(got), err)
 	}
 	file, _ := files.Open("sound")
@@ -29,7 +29,7 @@ func TestAQuickFileIsReadWholeOrNotAtAll(t *testing.T) {
 			t.Fatal(err)
 		}
 		// A few changes to a copy's distance give the same contents.
-		got, err := ReadQuick(files, "changed", nil)
+		got, err := readQuick(files, "changed")
 		if !errors.Is(err, ErrDamaged) && (at > 0 || !errors.Is(err, ErrNotQuick)) && (err != nil || !bytes.Equal(got, want)) {
 			t.Errorf("%s at %d: %d bytes and %v", what, at, len(got), err)
 		}
@@ -43,4 +43,13 @@ func TestAQuickFileIsReadWholeOrNotAtAll(t *testing.T) {
 			check("flipped", at, flipped)
 		}
 	}
+}
+
+func readQuick(files vfs.FS, path string) (contents []byte, _ error) {
+	err := StreamQuick(files, path, func(r io.Reader, length int) error {
+		contents = make([]byte, length)
+		_, err := io.ReadFull(r, contents)
+		return err
+	})
+	return contents, err
 }

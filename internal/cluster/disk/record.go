@@ -25,6 +25,15 @@ func WriteRecord(w io.Writer, record []byte) error {
 	return err
 }
 
+// CopyRecord is WriteRecord of so many bytes from r.
+func CopyRecord(w io.Writer, r io.Reader, length int) error {
+	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(length))); err != nil {
+		return err
+	}
+	_, err := io.CopyN(w, r, int64(length))
+	return err
+}
+
 // ReadRecordLength reads what WriteRecord wrote before the byte string. It uses buffer if that has room.
 func ReadRecordLength(r io.Reader, buffer []byte, bytesMax uint64) (int, error) {
 	buffer = slices.Grow(buffer[:0], 8)[:8]

@@ -23,17 +23,24 @@ type mark uint64
 
 func (m *mark) Code(c *codec.Coder) { codec.Uint(c, m) }
 
-// SendSnapshot returns nil once the receiver has the snapshot and the history behind it.
-func (c *Conn) SendSnapshot(history *archive.Group, snapshot []byte) error {
+// largeSnapshotBytes is chosen. From there on packing takes seconds of a leader's time, and is done lightly.
+const largeSnapshotBytes = 32 << 20
+
+// SendSnapshot returns nil once the receiver has the snapshot, of so many bytes, and the history behind it.
+func (c *Conn) SendSnapshot(history *archive.Group, snapshot io.Reader, length int) error {
 	var theirs mark
 	if err := ReadValue(c, &theirs); err != nil {
 		return err
 	}
-	if err := c.end(disk.Pack(c, func(w io.Writer) error {
+	pack := disk.Pack
+	if length >= largeSnapshotBytes {
+		pack = disk.PackLightly
+	}
+	if err := c.end(pack(c, func(w io.Writer) error {
 		if err := history.Export(w, archive.Since(uint64(theirs))); err != nil {
 			return err
 		}
-		return disk.WriteRecord(w, snapshot)
+		return disk.CopyRecord(w, snapshot, length)
 	})); err != nil {
 		return err
 	}
