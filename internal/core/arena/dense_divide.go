@@ -25,11 +25,10 @@ func (d *Dense) Divide(heirOf func(owner uint32) (heir uint32, has bool), moved,
 			copy(taken.bytesOf(taken.take(class, func(uint32, Slot) {})), d.bytesOf(slot(index)))
 		}
 		c.pages, c.slots = slices.Delete(c.pages, int(keptPages), len(c.pages)), kept
-		for index := range heirs.slots {
-			head := taken.bytesOf(slot(index))
-			heir, _ := heirOf(binary.LittleEndian.Uint32(head))
-			binary.LittleEndian.PutUint32(head, heir)
-			inherited(heir, slot(index))
+		for index, owner := range taken.owners(class) {
+			heir, _ := heirOf(owner)
+			binary.LittleEndian.PutUint32(taken.bytesOf(slot(uint32(index))), heir)
+			inherited(heir, slot(uint32(index)))
 		}
 	}
 	return taken
@@ -38,8 +37,9 @@ func (d *Dense) Divide(heirOf func(owner uint32) (heir uint32, has bool), moved,
 // partition puts first the strings of a class whose owner has no heir, and counts them.
 func (d *Dense) partition(class uint32, heirOf func(uint32) (uint32, bool), moved func(uint32, Slot)) uint32 {
 	slot := func(index uint32) Slot { return Slot(index<<denseClassBits | class) }
+	owners := d.owners(class)
 	goes := func(index uint32) bool {
-		_, has := heirOf(binary.LittleEndian.Uint32(d.bytesOf(slot(index))))
+		_, has := heirOf(owners[index])
 		return has
 	}
 	front, back, swapped := uint32(0), d.classes[class].slots, make([]byte, denseShapes[class].slotBytes)
@@ -54,9 +54,18 @@ func (d *Dense) partition(class uint32, heirOf func(uint32) (uint32, bool), move
 			copy(swapped, first)
 			copy(first, last)
 			copy(last, swapped)
-			moved(binary.LittleEndian.Uint32(first), slot(front))
+			moved(owners[back-1], slot(front))
 			front, back = front+1, back-1
 		}
 	}
 	return front
+}
+
+// owners lists those of a class's strings. In a loop of their own the reads wait for memory together.
+func (d *Dense) owners(class uint32) []uint32 {
+	owners := make([]uint32, d.classes[class].slots)
+	for index := range uint32(len(owners)) {
+		owners[index] = binary.LittleEndian.Uint32(d.bytesOf(Slot(index<<denseClassBits | class)))
+	}
+	return owners
 }

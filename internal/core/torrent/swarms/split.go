@@ -2,6 +2,7 @@ package swarms
 
 import (
 	"container/heap"
+	"iter"
 	"maps"
 	"slices"
 
@@ -10,8 +11,30 @@ import (
 
 // KeepOwn takes other shards' torrents out of what a snapshot has. It changes nothing in place, since the other half of a split shares that.
 func (s *Store) KeepOwn() {
-	s.sweepQueue = slices.DeleteFunc(slices.Clone(s.sweepQueue), func(id rowID) bool { return !s.Owns(s.table.row(id).hash) })
+	kept := make([]rowID, 0, s.Len())
+	for id, r := range s.table.inOrder(s.sweepQueue) {
+		if s.Owns(r.hash) {
+			kept = append(kept, id)
+		}
+	}
+	s.sweepQueue = kept
 	s.Dormant = frame.KeptKeys(s.Dormant, s.Owns)
+}
+
+// inOrder yields a queue's rows. It reads some ahead, so that they wait for memory together.
+func (t *table) inOrder(queue []rowID) iter.Seq2[rowID, *row] {
+	return func(yield func(rowID, *row) bool) {
+		for ids := range slices.Chunk(queue, sweepAhead) {
+			for _, id := range ids {
+				t.fetched += t.row(id).records
+			}
+			for _, id := range ids {
+				if !yield(id, t.row(id)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // Half is the swarms that a split has taken out of a Store. It shares no memory with that.
@@ -28,9 +51,8 @@ func (s *Store) HandOver(other *Store) Half {
 	to.clients = clients{all: slices.Clone(from.clients.all), numbers: maps.Clone(from.clients.numbers)}
 	to.reindex(other.Len())
 	heirs := make([]rowID, from.made) // one more than each row's place in the half, or zero
-	for _, id := range other.sweepQueue {
+	for id, r := range from.inOrder(other.sweepQueue) {
 		from.preservePacked(id)
-		r := from.row(id)
 		heir := to.add(r)
 		half.sweepQueue, heirs[id] = append(half.sweepQueue, heir), heir+1
 		if to.row(heir).object = 0; r.object != 0 {
@@ -39,8 +61,8 @@ func (s *Store) HandOver(other *Store) Half {
 		if sw := from.swarmOf(r); sw != nil {
 			sw.Release()
 			sw.row = heir
-			for i := range sw.peers {
-				s.Counters.move(&sw.peers[i], half.counters)
+			for peers := range slices.Chunk(sw.peers, sweepAhead) {
+				s.Counters.move(peers, half.counters)
 			}
 		}
 		r.body = 0
@@ -63,8 +85,8 @@ func (s *Store) Inherit(half Half) {
 func (t *table) refile(queue []rowID, earlier *[stageSealed]schedule) {
 	before := *earlier
 	t.schedules = [stageSealed]schedule{}
-	for _, id := range queue {
-		if r := t.row(id); r.stage() != stageNone {
+	for id, r := range t.inOrder(queue) {
+		if r.stage() != stageNone {
 			d, entry := t.at(r.stage()), before[r.stage()-1].entries[r.slot]
 			entry.row, r.slot = id, int32(len(d.entries))
 			d.entries = append(d.entries, entry)
@@ -73,13 +95,19 @@ func (t *table) refile(queue []rowID, earlier *[stageSealed]schedule) {
 	}
 }
 
-// move puts p's account among other counters. Splits began with feature level 4, so it has no index.
-func (k *counters) move(p *Peer, to *counters) {
-	was := *p
-	if p.counted = 0; len(k.Get(&was)) > 0 {
-		to.Put(p, k.Get(&was))
+// move puts the accounts of at most sweepAhead peers among other counters. Splits began with feature level 4, so none has an index.
+func (k *counters) move(peers []Peer, to *counters) {
+	var accounts [sweepAhead][]byte
+	for i := range peers {
+		accounts[i] = k.Get(&peers[i])
 	}
-	k.Release(&was)
+	for i := range peers {
+		p, was := &peers[i], peers[i].counted
+		if p.counted = 0; len(accounts[i]) > 0 {
+			to.Put(p, accounts[i])
+		}
+		k.arena.Release(was)
+	}
 }
 
 // Recount shows visit each swarm but the packed ones in which no member leeches or has two records, and counts the listed peers of those.
@@ -87,13 +115,20 @@ func (k *counters) move(p *Peer, to *counters) {
 func (s *Store) Recount(visit func(*Swarm)) (listed int64) {
 	s.BeginQuery()
 	defer s.EndQuery()
-	for _, id := range s.sweepQueue {
-		if r := s.table.row(id); !r.is(rowOpen|rowHasSpares) && r.leechers == 0 {
+	var shown []rowID
+	for id, r := range s.table.inOrder(s.sweepQueue) {
+		if r.is(rowOpen|rowHasSpares) || r.leechers > 0 {
+			shown = append(shown, id)
+		} else {
 			listed += int64(r.seeders)
-			continue
 		}
-		visit(s.open(id))
-		s.Settle(0)
+	}
+	for ids := range slices.Chunk(shown, sweepAhead) {
+		s.table.fetchBodies(ids)
+		for _, id := range ids {
+			visit(s.open(id))
+			s.Settle(0)
+		}
 	}
 	return listed
 }
