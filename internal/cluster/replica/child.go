@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -73,7 +72,7 @@ func (h *Host) startChild(g *group, first state, half fsm.Half, campaigns bool) 
 func (h *Host) inherit(g *group, w *worker, index uint64, half fsm.Half, saved func(bytes int, failure error)) {
 	g.starting = true
 	var failure error
-	pieces := iter.Seq[[]byte](fsm.Whole(nil))
+	pieces := fsm.Whole(nil)
 	ended := func(bytes int) {
 		if !h.diskFull { // or the next Host on this disk applies the split again
 			g.starting = failure != nil // The parent's log is then all that there is.
