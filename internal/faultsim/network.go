@@ -49,10 +49,9 @@ func (p *process) Send(to roster.NodeID, frame []byte) {
 					receiver.raiseLevel() // and the link is made anew
 					return
 				}
-				lent := append(net.buffer[:0], frame...)
-				net.buffer = lent
-				w.must(receiver.host.Receive(l.from, lent))
-				clear(lent) // as a link's next batch would overwrite it
+				net.buffer = append(net.buffer[:0], frame...)
+				w.must(receiver.host.Receive(l.from, net.buffer))
+				clear(net.buffer) // as a link's next batch would overwrite it
 			})
 		}
 	}
