@@ -1,6 +1,8 @@
 # shellcheck shell=bash disable=SC2154
 # A generator's side of each step of machines.sh, which sources this.
 
+site=(--api "$(urls http "$api_port")" --largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70)
+
 generate() {
 	"$lanternhold" bench --json --parts "${#hosts[@]}" --part $((index - 1)) --duration "${length}s" --as-proxy --connection "${connection:-proxied}" \
 		--rate "$(tr , '\n' <<<"$rates" | awk -v scale="${RATE_SCALE:-1}" '{ print $1 * scale / 3 }' | paste -sd,)" "$@" \
@@ -9,17 +11,16 @@ generate() {
 
 # against_cluster spreads the announces over all nodes that are ready.
 against_cluster() {
-	generate --announce "$(urls "${scheme:-http}" "${port:-$plain_port}")" --api "$(urls http "$api_port")" --follow-readyz --pool $((3000 / ${#hosts[@]})) \
-		--largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70 "$@"
+	generate --announce "$(urls "${scheme:-http}" "${port:-$plain_port}")" --follow-readyz --pool $((3000 / ${#hosts[@]})) "${site[@]}" "$@"
 }
 
 # A generator with a node of its own stands for a load balancer, and costs the network least.
-own_node=http://${hosts[index - 1]}:$plain_port
+against_own_node() { generate --announce "http://${hosts[index - 1]}:$plain_port" --pool 3000 "$@"; }
 
 case $step in
 load)
 	for host in "${hosts[@]}"; do until curl -sf -o /dev/null "http://$host:$api_port/readyz"; do sleep 0.2; done; done
-	length=20 against_cluster
+	length=5 against_own_node "${site[@]}"
 	;;
 storm) against_cluster --start-at "$begin" --storm-peers 60000 --storm-join 20s ;;
 seedbox) against_cluster --start-at "$begin" --disturb reboot ;;
@@ -33,9 +34,6 @@ backup)
 	;;
 restart | dead | return | peak) against_cluster --start-at "$begin" ;;
 https) scheme=https port=$tls_port connection=new against_cluster --start-at "$begin" --no-resume --no-hybrid ;;
-ceiling)
-	generate --announce "$own_node" --pool 3000 --api "$(urls http "$api_port")" --start-at "$begin" \
-		--largest-site "$SHARE" --population "$STATE/population" --witnesses $((32 * ${#hosts[@]})) --reads 70
-	;;
-bare) sleep 2 && generate --announce "$own_node" --pool 3000 --start-at "$begin" --peers $((30000 * ${#hosts[@]})) --members 10000 ;;
+ceiling) against_own_node --start-at "$begin" "${site[@]}" ;;
+bare) sleep 2 && against_own_node --start-at "$begin" --peers $((10000 * ${#hosts[@]})) --members 10000 ;;
 esac

@@ -63,7 +63,8 @@ memory() {
 case $step in
 load)
 	cp -r "$KIT/node-$index" "$STATE/config"
-	sed -i "s#^data_dir.*#data_dir = '$STATE/data'${BUDGET:+\nmemory_budget = '$BUDGET'}#; s#listen = ':#listen = '${LISTEN:-}:#" "$config"
+	sed -i "s#^data_dir.*#data_dir = '$STATE/data'#; s#listen = ':#listen = '${LISTEN:-}:#" "$config"
+	[[ ! -v BUDGET ]] || sed -i "1i memory_budget = '$BUDGET'" "$config"
 	"$lanternhold" found --config "$config" >/dev/null
 	start_node
 	;;

@@ -26,7 +26,7 @@
 # which benchmarks/merge adds up. BUDGET is a node's memory_budget.
 set -euo pipefail
 
-: "${NODES:?}" "${KIT:?}" "${PROGRAMS:?}" "${SHARE:=1}" "${RATES:=60000,80000,100000,120000,150000}" "${PORT:=7000}"
+: "${NODES:?}" "${KIT:?}" "${PROGRAMS:?}" "${SHARE:=1}" "${RATES:=20000,35000,50000,65000,80000,95000}" "${PORT:=7000}"
 IFS=, read -ra hosts <<<"$NODES"
 lanternhold=$PROGRAMS/lanternhold
 tls_port=$((PORT + 1)) api_port=$((PORT + 2)) plain_port=$((PORT + 4))

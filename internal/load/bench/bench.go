@@ -156,6 +156,9 @@ func (b *bench) load(ctx context.Context) (err error) {
 		}
 		b.report.ImportSec = time.Since(began).Seconds()
 		b.say("imported %d members and their torrents in %.1f s", b.memberCount(), b.report.ImportSec)
+		if err = b.awaitOtherParts(ctx); err != nil {
+			return err
+		}
 	}
 	began := time.Now()
 	if err = b.drain(ctx); err != nil {

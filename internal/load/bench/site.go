@@ -4,12 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"iter"
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api/client"
+	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/trace"
 )
 
@@ -47,6 +50,25 @@ func (b *bench) importAll(ctx context.Context) error {
 		return cmp.Or(err, errors.New("the cluster already has members; a benchmark needs a new one"))
 	}
 	return b.importLines(ctx, b.declarations)
+}
+
+// otherImportsWaitMax is chosen, well above the time that the largest site's import takes.
+const otherImportsWaitMax = 10 * time.Minute
+
+// awaitOtherParts waits for their last torrents. Announces that are refused and repeated would slow those imports.
+func (b *bench) awaitOtherParts(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, otherImportsWaitMax)
+	defer cancel()
+	last := int(b.stormTorrent())
+	for torrent := max(0, last-b.options.Parts+1); torrent <= last && b.options.Parts > 1; {
+		err := b.api.pick().JSON(ctx, http.MethodGet, "/v1/torrents/"+b.infoHash(uint32(torrent)).String(), nil, nil)
+		if err == nil {
+			torrent++
+		} else if !sleep.For(ctx, time.Second) {
+			return fmt.Errorf("waiting for part %d to import its torrents: %w", torrent%b.options.Parts, err)
+		}
+	}
+	return nil
 }
 
 func (b *bench) importLines(ctx context.Context, all iter.Seq[*trace.Line]) error {
