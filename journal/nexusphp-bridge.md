@@ -38,6 +38,8 @@ The tracker cannot look a torrent up by the site's id, so a deletion's event ask
 | A queue in the database | grows by every announce while Redis is away, and its deletions contend with the exporter |
 | **One row for each id, with the number of its last page** | Chosen. The copier only reads, and starts from nothing after any failure, so an empty Redis is filled again too. |
 
+The first version set each time blindly, as the site does. While a site leaves, its own tracker already writes later times, and a last correction of seed time would have put an old one back and cost that member its bonus. So no time goes back.
+
 ## What the reading changed
 
 - **An upsert would have broken hit-and-runs.** `INSERT ... ON DUPLICATE KEY UPDATE` uses up an id each time, and `hit_and_runs.snatched_id` has 32 bits: five days at 5,000 announces a second. Rows are inserted only where they are missing.
@@ -51,6 +53,7 @@ The tracker cannot look a torrent up by the site's id, so a deletion's event ask
 
 `TestALargeSiteMovesInAndKeepsUp` with 20,000 members, 7,500 torrents and 100,000 peers, once, with three nodes, MariaDB 10.11, the bridge and the clients on two cores of a shared machine:
 the move took 11 s, the tables were 2.1 s behind at 1,100 announces a second, and 15 s behind after 57,500 first announces in 11 s.
+On the idle site, 40 new torrents were served 0.30 s after their rows on average, and 0.58 s at worst, without any event.
 
 ## The original Gazelle and GazellePW
 

@@ -100,6 +100,10 @@ func TestNexusPHPIsPricedAndWrittenAsByItsOwnTracker(t *testing.T) {
 	b.set("hr.mode", "manual")
 	b.set("hr.include_rate", "0.5")
 	b.moveIn()
+	enforce := func(stage string) {
+		run(t, "policy", "set", "--enforcement", stage, "--api", b.Nodes[0].APIURL, "--token", b.Token)
+	}
+	enforce("observe") // so that a trade is paid however late its leecher announces
 
 	// Each trade has 10 MiB, and is paid before the next begins.
 	moved, got, want := map[int]int64{}, map[[2]int]int64{}, map[int][2]int64{}
@@ -152,6 +156,7 @@ func TestNexusPHPIsPricedAndWrittenAsByItsOwnTracker(t *testing.T) {
 	b.await("SELECT MAX(id) <= 2 * COUNT(*), (SELECT COUNT(*) FROM hit_and_runs) FROM snatched", "1 1")
 
 	// Upload that nobody has received must clear no hit-and-run.
+	enforce("hold")
 	b.announce(peer{member: seeder, hash: id20(2), run: 999, event: "started"})
 	b.announce(peer{member: seeder, hash: id20(2), run: 999, uploaded: 1 << 40, event: "stopped"})
 	var ledger api.Member
@@ -160,6 +165,16 @@ func TestNexusPHPIsPricedAndWrittenAsByItsOwnTracker(t *testing.T) {
 	b.awaitBatch(bonusBatch, 5)
 	b.awaitBatch(timesBatch, 5)
 	b.awaitBatch(countsBatch, 7)
+
+	// A job puts a new hash in place, and the bonus hash has a later time than the bridge knows.
+	bonus, later := b.redis.Get(t.Context(), "batch_key:"+bonusBatch).Val(), fmt.Sprint(time.Now().Unix()+600)
+	must(t, b.redis.HSet(t.Context(), bonus, "1", later).Err())
+	must(t, b.redis.Set(t.Context(), "batch_key:"+timesBatch, "next", 0).Err())
+	b.announce(peer{member: owner, hash: id20(1), run: 999, event: "started"})
+	eventually(t, func() error { return b.redis.HGet(t.Context(), "next", "1").Err() })
+	if stamp := b.redis.HGet(t.Context(), bonus, "1").Val(); stamp != later {
+		t.Errorf("the time %s went back to %s", later, stamp)
+	}
 }
 
 func TestNexusPHPsPeersKeepTheirTimesAndCountOnFromTheOldTrackersRows(t *testing.T) {
@@ -168,6 +183,11 @@ func TestNexusPHPsPeersKeepTheirTimesAndCountOnFromTheOldTrackersRows(t *testing
 	options := local.Options{Cluster: quick, Nodes: 1}
 	options.Interval *= 900 // so that no peer lapses
 	b := newBridged(t, nexusphpSite, options)
+	// The bridge's tables get the database's collation, which need not be that of the site's.
+	b.exec("ALTER DATABASE test COLLATE utf8mb4_general_ci")
+	for _, table := range []string{"users", "torrents", "peers", "snatched", "settings"} {
+		b.exec("ALTER TABLE %s CONVERT TO CHARACTER SET utf8mb4 COLLATE utf8mb4_unicode_ci", table)
+	}
 	b.addMembers(2)
 	b.exec(b.addTorrent, 1, fmt.Sprintf("%x", id20(1)), int64(torrentBytes))
 	// The old tracker heard this leecher ten minutes ago.
@@ -182,7 +202,7 @@ func TestNexusPHPsPeersKeepTheirTimesAndCountOnFromTheOldTrackersRows(t *testing
 
 	b.announce(peer{member: 1, hash: id20(1), event: "started"})
 	b.await("SELECT ip, ipv4, ipv6, port, seeder, passkey, to_go FROM peers WHERE userid = 1", "127.0.0.1 127.0.0.1  1001 yes "+passkey(1)+" 0")
-	b.await("SELECT TIMESTAMPDIFF(SECOND, last_action, "+inChina+") >= 2 FROM peers WHERE userid = 1", "1")
+	b.await("SELECT TIMESTAMPDIFF(SECOND, last_action, "+inChina+") >= 3 FROM peers WHERE userid = 1", "1")
 	b.announce(peer{member: 1, hash: id20(1), uploaded: mib})
 	b.await("SELECT seedtime >= 2, seedtime = TIMESTAMPDIFF(SECOND, startdat, last_action) FROM snatched WHERE userid = 1", "1 1")
 	b.announce(peer{member: 1, hash: id20(1), uploaded: mib, event: "stopped"})
@@ -224,6 +244,8 @@ func TestNexusPHPsEventsAndNewestRowsNeedNoPass(t *testing.T) {
 		return nil
 	})
 	b.redisServer.start()
+	b.awaitBatch(bonusBatch, 1)
+	must(t, b.redis.FlushDB(t.Context()).Err())
 	b.awaitBatch(bonusBatch, 1)
 	b.exec(b.addMember+"UPDATE users SET parked = 'yes' WHERE id = 2", 3, passkey(3))
 	b.publishEvent("events", "user_created", 3)

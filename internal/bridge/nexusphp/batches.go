@@ -15,7 +15,7 @@ import (
 // The site's jobs pay bonus points to, and count for, only the ids in three hashes of Redis, which map each to the Unix
 // second of an announce. Redis takes no part in a transaction. So each page notes its ids in lanternhold_announced,
 // under a number above all earlier ones, and the holder of the lease copies what lies past the last number that it has seen.
-// Copying an id twice only has a job compute the same again. So a new holder, or one that Redis has failed, starts from nothing.
+// Copying an id twice only has a job compute the same again. So a new holder, or one that finds Redis failed or empty, starts from nothing.
 
 // batch is a key whose value names the present hash. The site's jobs put a new hash in the place of each that expires.
 type batch struct {
@@ -23,24 +23,31 @@ type batch struct {
 	ofTorrents, expires bool
 }
 
+const bonusKey = "batch_key:user_seed_bonus"
+
 var batches = []batch{
-	{key: "batch_key:user_seed_bonus"},
+	{key: bonusKey},
 	{key: "batch_key:user_seeding_leeching_time", expires: true},
 	{key: "batch_key:torrent_seeders_etc", ofTorrents: true, expires: true},
 }
 
 const (
 	copyEvery, retryEveryMax = time.Second, 10 * time.Second
-	// idsAtOnce holds Redis up for about a millisecond.
+	// idsAtOnce holds Redis up for a few milliseconds.
 	idsAtOnce = 1000
 )
 
 // addToBatch takes a batch's key, and then a name for a new hash, the seconds that a new one lasts or 0, and ids with their times.
-// It is one step, or the ids could go to a hash that a job has just finished with.
+// It is one step, or the ids could go to a hash that a job has just finished with. No time goes back, since
+// the site's own tracker writes later ones while the site leaves, and a member with an old one gets no bonus.
 var addToBatch = redis.NewScript(`
 local isNew = redis.call('SET', KEYS[1], ARGV[1], 'NX')
 local hash = redis.call('GET', KEYS[1])
-redis.call('HSET', hash, unpack(ARGV, 3))
+for i = 3, #ARGV, 2 do
+	if tonumber(ARGV[i + 1]) > (tonumber(redis.call('HGET', hash, ARGV[i])) or -1) then
+		redis.call('HSET', hash, ARGV[i], ARGV[i + 1])
+	end
+end
 if isNew and ARGV[2] ~= '0' then
 	redis.call('EXPIRE', KEYS[1], ARGV[2])
 	redis.call('EXPIRE', hash, ARGV[2])
@@ -76,6 +83,12 @@ func (s *Site) copyAnnounced(ctx context.Context, after int64) (last int64, _ er
 	set, err := readSettings(ctx, s.DB)
 	if err != nil {
 		return 0, err
+	}
+	kept, err := s.redis.Exists(ctx, bonusKey).Result()
+	if err != nil {
+		return 0, err
+	} else if kept == 0 {
+		after = 0
 	}
 	// The site's own tracker gives a hash this long, which outlasts the slowest of those jobs.
 	lifeSec := max(1, int64(set.number(cleanupSec+"one")+set.number(cleanupSec+"three")+set.number(cleanupSec+"four")))
@@ -113,7 +126,7 @@ func (s *Site) copyAnnounced(ctx context.Context, after int64) (last int64, _ er
 		return send(ofTorrents)
 	}, after)
 	if err == nil {
-		err = cmp.Or(send(false), send(true), s.redis.Ping(ctx).Err())
+		err = cmp.Or(send(false), send(true))
 	}
 	return last, err
 }

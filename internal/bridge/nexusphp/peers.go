@@ -1,6 +1,7 @@
 package nexusphp
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/lanternhold/lanternhold/internal/bridge"
@@ -71,7 +72,7 @@ func (s *Site) stagePeers(w *writer, peers []bridge.PeerChange) {
 			family = w.clients.familyOf(p.PeerChange)
 		}
 		return []any{
-			p.Member, p.SiteID, p.PeerID[:], p.Active, p.LastAtMs / 1000, s.wall(p.LastAtMs), s.wall(p.StartedAtMs),
+			p.Member, p.SiteID, p.PeerID[:], p.Active, p.LastAtMs / 1000, s.wall(p.LastAtMs), s.wall(cmp.Or(p.StartedAtMs, p.LastAtMs)),
 			p.Announces, p.FromBackup, address, address4, address6, p.Addr().Port(), fmt.Sprintf("%.*s", agentRunesMax, p.UserAgent), family,
 			p.Uploaded, p.Downloaded, p.Left, p.first, p.final, p.lastOfPair, p.lastOfMember, nil, nil, nil, 0,
 		}

@@ -29,7 +29,9 @@ func (s *Site) Review(ctx context.Context) (review bridge.Review, _ error) {
 		return review, err
 	}
 	review = set.review(rules.AnnounceIntervalMs / 1000)
-	if err := s.redis.Ping(ctx).Err(); err != nil {
+	asking, cancel := context.WithTimeout(ctx, bridge.DatabaseWaitMax) // each pass waits for this
+	defer cancel()
+	if err := s.redis.Ping(asking).Err(); err != nil {
 		review.Refusals = append(review.Refusals, fmt.Sprintf("The site's Redis at %s does not answer, and without it members get no bonus points: %v.", s.redis.Options().Addr, err))
 	}
 	if s.eventChannel == "" {
