@@ -6,7 +6,7 @@ Package `api` had over 13,000 lines, all with access to each other's names. A wo
 | --- | --- |
 | Held upload | Written as `api/held`. |
 | Repricing | Moved to `api/reprice`, with no change of behaviour. Its calls to several shards at once went to `api/fanout`, which `api` uses too. |
-| The watchman | It stays. Its three files use about 40 names from 20 others, among them cases, decisions, rotations and webhooks, so a package would be a list of callbacks. Cases and decisions must move first. |
+| The watchman | Its decisions moved to `api/watchman`, which needs four writes of the API: pause, ban, flag and copy a standing. A first attempt took the whole round for the watchman, with cases, rotations and webhooks, and so counted 40 callbacks. That schedule stays in `api`. |
 
 `POST /v1/witness/assignments`, which only a witness of 0.2.0 or earlier called, is gone, and so are a witness's fallback to it and the query that read a torrent's file whole.
 

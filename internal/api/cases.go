@@ -157,13 +157,6 @@ func waitsForStaff(a *party) bool {
 	return a.Referral == ruling.ReferralEarlierConviction || asks && !a.Banned
 }
 
-// flagged returns each member shard's accounts that are convicted, banned or referred, as fromServing does.
-func (s *Service) flagged() ([]*[]ledger.Summary, Delay, error) {
-	return fromServing(s.Layout.MemberGroups(), func(group fsm.Group) ([]ledger.Summary, error) {
-		return ledger.Ruled(s.Cluster, group, new(s.Directory.Policy()).FeatureLevel())
-	})
-}
-
 // parties returns those of a shard's members that are not in good standing, or have an open concern.
 func (s *Service) parties(shard fsm.Group) (parties []party, _ error) {
 	flagged, err := ledger.Flagged(s.Cluster, shard, new(s.Directory.Policy()).FeatureLevel())
@@ -191,7 +184,7 @@ func (s *Service) withAccount(p *party) (*ledger.Party, error) {
 
 func (s *Service) caseGroups() ([][]*party, Delay, error) {
 	shards, delay, err := fromServing(s.Layout.MemberGroups(), s.parties)
-	all := slices.Concat(present(shards)...)
+	all := slices.Concat(fanout.Present(shards)...)
 	parties, links := make(map[model.MemberID]*party, len(all)), make(map[model.MemberID][]model.MemberID, len(all))
 	for i := range all {
 		parties[all[i].Member] = &all[i]

@@ -58,10 +58,5 @@ var GetCluster = operation("cluster.status", "GET /v1/cluster", ScopeReview, "No
 // RaiseLevel switches the cluster to a feature level. Every node must have it.
 func (s *Service) RaiseLevel(level model.Level) error {
 	act := directory.RaisingAct(level, fmt.Sprintf("every node has feature level %d", level))
-	// The convictions are listed first, so that they count from the switch on. A later round adds any that are missed.
-	shards, _, _ := s.flagged()
-	if err := do(call{Service: s, act: act}, directory.RaiseTo(level), &codec.Empty{}); err != nil {
-		return err
-	}
-	return s.countEarlierConvictions(slices.Concat(present(shards)...))
+	return s.watchman().CountAcross(func() error { return do(call{Service: s, act: act}, directory.RaiseTo(level), &codec.Empty{}) })
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -25,14 +26,14 @@ func (s *Service) readEndedCases() (_ endedCases, complete bool) {
 	if err != nil {
 		return nil, false
 	}
-	whole := !slices.ContainsFunc(present(ended), func(page ledger.EndedCases) bool { return len(page) == ledger.PageRowsMax })
+	whole := !slices.ContainsFunc(fanout.Present(ended), func(page ledger.EndedCases) bool { return len(page) == ledger.PageRowsMax })
 	return ended, whole && !delay.Delayed
 }
 
 // conditions has the keys that they had while they were open, so one that was told then is not told again.
 func (e endedCases) conditions() conditions {
 	all := conditions{}
-	for _, ended := range slices.Concat(present(e)...) {
+	for _, ended := range slices.Concat(fanout.Present(e)...) {
 		target := fmt.Sprintf("/v1/members/%d", ended.Member)
 		all.add(actionCaseOpened, target, target, "The member was suspect for a moment. Its history shows why.")
 		if ended.ConvictedAtMs != 0 {

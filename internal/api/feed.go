@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -134,7 +135,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 		if err != nil {
 			return feed, err
 		}
-		c.NoteConsumer(StreamFeed, cursor.readThroughMs(present(pages), c.NowMs()))
+		c.NoteConsumer(StreamFeed, cursor.readThroughMs(fanout.Present(pages), c.NowMs()))
 		feed.Delayed = delay.Delayed
 		for i, page := range pages {
 			if page == nil {
@@ -155,7 +156,7 @@ var Feed = operation("feed", "GET /v1/feed", ScopeFeed, "Changes of credit, down
 			err = c.addTransfers(&feed, cursor.transfers, pages)
 		}
 		if feed.Delayed {
-			feed.ThroughMs = completeThroughMs(present(pages))
+			feed.ThroughMs = completeThroughMs(fanout.Present(pages))
 		}
 		feed.Next, feed.More = encodeCursor(&cursor), Delay{feed.Delayed}.more(r.After, feed.More)
 		return feed, err

@@ -73,7 +73,7 @@ func (s *Service) hiddenDownloads(member model.MemberID) (HiddenDownloadList, er
 		shards, delay, err := fromServing(s.Layout().TorrentGroups(), func(group fsm.Group) (torrent.HiddenDownloadList, error) {
 			return torrent.HiddenDownloads.Call(s.Cluster, group, new(member))
 		})
-		cases := slices.Concat(present(shards)...)
+		cases := slices.Concat(fanout.Present(shards)...)
 		slices.SortStableFunc(cases, func(a, b canary.Case) int { return cmp.Compare(b.FromMs, a.FromMs) })
 		return HiddenDownloadList{Delay: delay, Downloads: cases}, err
 	})

@@ -153,7 +153,7 @@ func (s *Service) rank(r *RankingListing, request ledger.RankingRequest) (Rankin
 		return Ranking{}, err
 	}
 	var all ledger.Ranking
-	for _, shard := range present(shards) {
+	for _, shard := range fanout.Present(shards) {
 		all.Add(&shard)
 	}
 	ranking := Ranking{Delay: delay, Count: all.Count, Total: all.Sum}

@@ -163,7 +163,7 @@ func (b *holdTable) addOutlooks(s *Service, member model.MemberID) (Delay, error
 	parts, delay, err := fromServing(s.Layout.TorrentGroups(), func(group fsm.Group) (torrent.ProgressList, error) {
 		return torrent.ReadProgress.Call(s.Cluster, group, &torrent.ProgressRequest{Member: member, Hashes: judgedHeld[group]})
 	})
-	for _, progress := range slices.Concat(present(parts)...) {
+	for _, progress := range slices.Concat(fanout.Present(parts)...) {
 		row := b.row(progress.InfoHash)
 		row.Pending, row.NextLookMs = progress.Unsealed, progress.NextDueMs
 	}

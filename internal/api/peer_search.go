@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -61,7 +62,7 @@ var SearchPeers = operation("peers.search", "GET /v1/peer-search", ScopePeers, "
 		}
 		shards, delay, err := fromServing(c.Layout.TorrentGroups(), func(shard fsm.Group) (peerSample, error) { return c.searchShard(shard, search) })
 		var all peerSample
-		for _, shard := range present(shards) {
+		for _, shard := range fanout.Present(shards) {
 			all.add(shard.peers)
 			all.more = all.more || shard.more
 		}

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"sync"
@@ -22,8 +21,6 @@ const downShardWait = 250 * time.Millisecond
 // gives up. A read that is served in vain does no harm, unlike a write.
 const halfCloseGap = 250 * time.Millisecond
 
-var errClientLeft = errors.New("the client has closed its connection")
-
 // reader is the cluster as a read sees it.
 type reader struct {
 	Cluster
@@ -34,7 +31,7 @@ type reader struct {
 // Query implements fsm.Caller.
 func (r reader) Query(group fsm.Group, query []byte) ([]byte, error) {
 	if r.left() {
-		return nil, fmt.Errorf("%w: %w", fsm.ErrUnavailable, errClientLeft)
+		return nil, fmt.Errorf("%w: %w", fsm.ErrUnavailable, fanout.ErrClientLeft)
 	}
 	if _, down := r.down.Load(group); !down {
 		return r.ask(group, query)
@@ -93,28 +90,10 @@ func (d Delay) failure() error {
 	return nil
 }
 
-// fromServing asks all the groups of one kind, and returns the answers by their index. That of a group which is
-// down is nil, so that its outage stays its own. It fails if all are down.
-func fromServing[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, error)) (answers []*Answer, delay Delay, err error) {
-	failures := make([]error, len(groups))
-	answers, err = fanout.Each(groups, func(group fsm.Group) (*Answer, error) {
-		answer, err := ask(group)
-		if errors.Is(err, fsm.ErrUnavailable) && !errors.Is(err, errClientLeft) {
-			failures[group.Index()] = err
-			return nil, nil
-		}
-		return &answer, err
-	})
-	down := 0
-	for _, failure := range failures {
-		if failure != nil {
-			down++
-		}
-	}
-	if err == nil && down == len(groups) {
-		err = failures[0]
-	}
-	return answers, Delay{down > 0}, err
+// fromServing is fanout.Serving for a reply.
+func fromServing[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, error)) ([]*Answer, Delay, error) {
+	answers, partial, err := fanout.Serving(groups, ask)
+	return answers, Delay{partial}, err
 }
 
 // delayedPause paces the readers of a stream, who ask again at once while there is more.
@@ -132,14 +111,5 @@ func (d Delay) more(cursor string, serving bool) bool {
 // callServing is callEach over the groups that answer.
 func callServing[M, Req, Resp any](s *Service, groups []fsm.Group, op *fsm.Op[M, Req, Resp], request *Req) (answers []Resp, _ Delay, _ error) {
 	all, delay, err := fromServing(groups, func(group fsm.Group) (Resp, error) { return op.Call(s.Cluster, group, request) })
-	return present(all), delay, err
-}
-
-func present[T any](answers []*T) (given []T) {
-	for _, answer := range answers {
-		if answer != nil {
-			given = append(given, *answer)
-		}
-	}
-	return given
+	return fanout.Present(all), delay, err
 }

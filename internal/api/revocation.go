@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
@@ -74,7 +75,7 @@ func (s *Service) previewRevocation(id model.HostID) (Revocation, error) {
 		return Revocation{}, err
 	}
 	result := Revocation{Delay: delay, Host: id, Name: m.Name, AlreadyRevoked: m.Revoked}
-	for _, effect := range slices.Concat(present(parts)...) {
+	for _, effect := range slices.Concat(fanout.Present(parts)...) {
 		if effect.Before == effect.After && effect.Awarded == 0 {
 			result.Unchanged++
 			continue

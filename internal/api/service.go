@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"github.com/lanternhold/lanternhold/internal/api/fanout"
+	"github.com/lanternhold/lanternhold/internal/api/watchman"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -94,8 +95,8 @@ type Service struct {
 	operator   directory.SecretHash
 	rooms      *rooms
 	bodies     *bodyClasses
-	down       *sync.Map                         // see reader
-	lastCounts []atomic.Pointer[convictionCount] // by member shard
+	down       *sync.Map // see reader
+	lastCounts watchman.Counts
 	files      witnessFiles
 	divided    *dividedWindows
 	// failedPolls says, for each torrent shard, whether the last call for a witness's poll failed.
@@ -111,7 +112,7 @@ func New(config Config) *Service {
 		config.NoteConsumer = func(string, int64) {}
 	}
 	s := &Service{Config: config, operator: directory.HashSecret(config.OperatorToken), rooms: newRooms(), down: new(sync.Map),
-		lastCounts: make([]atomic.Pointer[convictionCount], config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
+		lastCounts: make(watchman.Counts, config.Layout().MemberShards), files: newWitnessFiles(), divided: new(dividedWindows), failedPolls: new(sync.Map),
 		erasedThrough: new(atomic.Uint64), repairs: new(repairWatch), bodies: newBodyClasses(config.BudgetBytes)}
 	s.Upkeep, s.reports = new(upkeep.Memory), &report.Maker{Make: s.makeReport}
 	return s

@@ -2,6 +2,7 @@
 package fanout
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -25,6 +26,43 @@ func Each[Item, Answer any](items []Item, ask func(Item) (Answer, error)) ([]Ans
 		})
 	}
 	return answers, calls.Wait()
+}
+
+// ErrClientLeft marks a call that was given up for that reason, and says nothing of its group.
+var ErrClientLeft = errors.New("the client has closed its connection")
+
+// Serving asks all the groups of one kind, and returns the answers by their index. That of a group which is
+// down is nil, so that its outage stays its own. It fails if all are down.
+func Serving[Answer any](groups []fsm.Group, ask func(fsm.Group) (Answer, error)) (answers []*Answer, partial bool, err error) {
+	failures := make([]error, len(groups))
+	answers, err = Each(groups, func(group fsm.Group) (*Answer, error) {
+		answer, err := ask(group)
+		if errors.Is(err, fsm.ErrUnavailable) && !errors.Is(err, ErrClientLeft) {
+			failures[group.Index()] = err
+			return nil, nil
+		}
+		return &answer, err
+	})
+	down := 0
+	for _, failure := range failures {
+		if failure != nil {
+			down++
+		}
+	}
+	if err == nil && down == len(groups) {
+		err = failures[0]
+	}
+	return answers, down > 0, err
+}
+
+// Present returns those of Serving's answers that were given.
+func Present[T any](answers []*T) (given []T) {
+	for _, answer := range answers {
+		if answer != nil {
+			given = append(given, *answer)
+		}
+	}
+	return given
 }
 
 // CommandRowsMax keeps one command short, so that announces do not wait behind it.
