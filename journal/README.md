@@ -23,7 +23,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A beat as short as the machines allow, and fewer hand-offs](beat-by-need.md)
 - [The short path of an announce](the-short-path.md)
 - [What an announce costs a shard that has aged](an-aged-shard.md)
-- [What an announce costs after it is acknowledged](after-the-announce.md)
+- [What an announce costs after it is acknowledged](after-the-announce.md) **Superseded in part** by [archive-by-group](archive-by-group.md) and [accounts-in-place](accounts-in-place.md).
+- [Usage in place, and why members' reads were late](accounts-in-place.md)
 - [One loop for a plain request, from accept to close](port-loops.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)
 - [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md)
@@ -65,6 +66,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Twenty-five million peers](twenty-five-million-peers.md)
 - [How the ledger stores members and verdicts](ledger-storage.md)
 - [History in Pebble, sent by log index](archive.md)
+- [A buffer for each group before Pebble](archive-by-group.md)
 - [From 2.2 GB a day to under 1](disk-a-day.md)
 - [Findings for a member shard that is down](outbox-spill.md)
 - [Splitting torrent shards while they serve](splitting-shards.md)

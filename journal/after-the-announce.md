@@ -1,5 +1,7 @@
 # What an announce costs after it is acknowledged
 
+**Superseded in part** by [archive-by-group](archive-by-group.md), for the write buffer and `levelZeroDepth`, and by [accounts-in-place](accounts-in-place.md), for how a usage changes an account.
+
 ## The problem
 
 Windows, the ledger, Pebble and snapshots took a third of an announce's CPU, and made 70% of a node's garbage. The aim was 15 µs over three nodes, and a tenth of the garbage, with the same bits in every finding and verdict.
