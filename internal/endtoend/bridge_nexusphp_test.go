@@ -165,12 +165,16 @@ func TestNexusPHPIsPricedAndWrittenAsByItsOwnTracker(t *testing.T) {
 	b.awaitBatch(bonusBatch, 5)
 	b.awaitBatch(timesBatch, 5)
 	b.awaitBatch(countsBatch, 7)
+	b.requireBatchesNeverGoBack()
+}
 
-	// A job puts a new hash in place, and the bonus hash has a later time than the bridge knows.
+// requireBatchesNeverGoBack has a job put a new hash in place, and gives the bonus hash a later time than the bridge knows.
+func (b *bridged) requireBatchesNeverGoBack() {
+	t := b.t
 	bonus, later := b.redis.Get(t.Context(), "batch_key:"+bonusBatch).Val(), fmt.Sprint(time.Now().Unix()+600)
 	must(t, b.redis.HSet(t.Context(), bonus, "1", later).Err())
 	must(t, b.redis.Set(t.Context(), "batch_key:"+timesBatch, "next", 0).Err())
-	b.announce(peer{member: owner, hash: id20(1), run: 999, event: "started"})
+	b.announce(peer{member: 1, hash: id20(1), run: 999, event: "started"})
 	eventually(t, func() error { return b.redis.HGet(t.Context(), "next", "1").Err() })
 	if stamp := b.redis.HGet(t.Context(), bonus, "1").Val(); stamp != later {
 		t.Errorf("the time %s went back to %s", later, stamp)
