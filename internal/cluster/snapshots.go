@@ -163,8 +163,8 @@ func (s *snapshots) receive(from roster.NodeID, request *transfer.Request, conn 
 	if s.diskFull.Load() && !s.store.InMemory {
 		return errors.New("this node's disk is full")
 	}
-	return conn.ReceiveSnapshot(queues.archive, func(data []byte) error {
-		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, fsm.Whole(data)) }) {
+	return conn.ReceiveSnapshot(queues.archive, func(pieces iter.Seq[[]byte]) error {
+		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, pieces) }) {
 			return errStopped
 		}
 		refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, request.Note) })

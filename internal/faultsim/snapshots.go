@@ -117,9 +117,9 @@ func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, 
 	}
 	p.receiving[group] = true
 	defer delete(p.receiving, group)
-	return conn.ReceiveSnapshot(p.history(group), func(data []byte) (refusal error) {
+	return conn.ReceiveSnapshot(p.history(group), func(pieces iter.Seq[[]byte]) (refusal error) {
 		t.sleep(p.saveDelay())
-		if p.dead || !p.save(group, request.Index, fsm.Whole(data)) {
+		if p.dead || !p.save(group, request.Index, pieces) {
 			return errNoAnswer
 		}
 		taken := false

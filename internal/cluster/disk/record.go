@@ -65,6 +65,21 @@ func ReadRecord(r io.Reader, buffer []byte, bytesMax uint64) ([]byte, error) {
 	return record, nil
 }
 
+// ReadRecordInPieces is ReadRecord for hundreds of megabytes. Growing one buffer to that size cannot be
+// interrupted, and a collection that begins meanwhile stops the whole process until it is done.
+func ReadRecordInPieces(r io.Reader, bytesMax uint64) (pieces [][]byte, _ error) {
+	left, err := ReadRecordLength(r, nil, bytesMax)
+	for err == nil && left > 0 {
+		piece := make([]byte, min(left, chunkBytes))
+		_, err = io.ReadFull(r, piece)
+		pieces, left = append(pieces, piece), left-len(piece)
+	}
+	if err != nil {
+		return nil, cutShort(err)
+	}
+	return pieces, nil
+}
+
 func cutShort(err error) error {
 	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 		return errCutShort

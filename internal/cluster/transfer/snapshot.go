@@ -2,7 +2,9 @@ package transfer
 
 import (
 	"io"
+	"iter"
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
 	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
@@ -52,21 +54,21 @@ func (c *Conn) SendSnapshot(history *archive.Group, snapshot io.Reader, length i
 }
 
 // ReceiveSnapshot adds to the history, and then has keep make that and the snapshot durable.
-func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(snapshot []byte) error) error {
+func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(pieces iter.Seq[[]byte]) error) error {
 	ours := mark(history.Mark())
 	if err := disk.WriteRecord(c, codec.Encode(&ours)); err != nil {
 		return err
 	}
-	var snapshot []byte
+	var pieces [][]byte
 	if err := c.unpackInLane(func(r io.Reader) (err error) {
 		if err = history.Import(r, uint64(ours)); err == nil {
-			snapshot, err = disk.ReadRecord(r, nil, datadir.SnapshotBytesMax)
+			pieces, err = disk.ReadRecordInPieces(r, datadir.SnapshotBytesMax)
 		}
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := keep(snapshot); err != nil {
+	if err := keep(slices.Values(pieces)); err != nil {
 		return err
 	}
 	ours = mark(history.Mark())
