@@ -21,6 +21,8 @@
 //   - offset 28: version.
 //   - offset 32: records: group, state, what to discard, entries.
 //
+// A start reads no segment before the oldest that the last frame needs.
+//
 // Segments are reused, and old frames are told apart by their lower counters. A bad frame with a good
 // one after it is damage. The last frame is followed by its parity, which restores any one sector of it.
 //
