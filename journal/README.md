@@ -16,7 +16,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 - [Where the time of an announce goes](where-the-time-goes.md)
 - [The baseline](baseline.md)
-- [One lane for background work](background-lane.md)
+- [One lane for background work](background-lane.md) **Superseded in part** by [what-replication-costs](what-replication-costs.md).
+- [What replication costs, and what the slowest announces wait for](what-replication-costs.md)
 - [Collections, after the lane](rare-collections.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The cost of a census](census-cost.md)
@@ -70,7 +71,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A buffer for each group before Pebble](archive-by-group.md)
 - [From 2.2 GB a day to under 1](disk-a-day.md)
 - [Findings for a member shard that is down](outbox-spill.md)
-- [Splitting torrent shards while they serve](splitting-shards.md)
+- [Splitting torrent shards while they serve](splitting-shards.md) **Superseded in part** by [unsaved-children](unsaved-children.md).
+- [A split's child serves before it is saved](unsaved-children.md)
 
 ## Overload, and slow machines
 

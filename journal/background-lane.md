@@ -1,5 +1,7 @@
 # One lane for background work
 
+**Superseded in part** by [what-replication-costs.md](what-replication-costs.md), which has the length of slices, and how late ones grow.
+
 This supersedes the jobs that rest in [background-work.md](background-work.md), and the line of [spare-processors.md](spare-processors.md).
 
 ## Problem

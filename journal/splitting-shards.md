@@ -1,5 +1,7 @@
 # Splitting torrent shards while they serve
 
+**Superseded in part** by [unsaved-children.md](unsaved-children.md), which shortens the wait.
+
 The number of shards was fixed for a cluster's life. A site that outgrew it had to move in again without its history.
 A shard also acknowledged any hash that it was sent, so no caller could have been told that a torrent had moved.
 
