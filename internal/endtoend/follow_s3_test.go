@@ -20,6 +20,7 @@ func TestABackupInS3ResumesAndRestoresExactly(t *testing.T) {
 	f := s.follow("s3://" + s3test.Bucket + "/site")
 	must(t, f.stop())
 	stop := background(t, localtest.Binary(t), append(f.command(s), "--retention", "4s")...)
+	s.awaitBackedUp()
 	s.awaitMember(1, func(m api.Member) bool { return m.Verdicts > 0 })
 	r.stop()
 	must(t, stop())
