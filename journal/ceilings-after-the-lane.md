@@ -1,6 +1,6 @@
 # The ceilings after the lane, the short path and the new swarms
 
-All runs were on one EPYC machine of 32 cores, with 2 million peers and 15 s windows. Release 450a7c56 and a later build took turns three times under one generator. [Performance](../docs/performance.md) has the ceilings.
+All runs were on one EPYC machine of 32 cores, with 2 million peers and 15 s windows. Release 450a7c56 and a later build took turns three times under one generator. The ceilings of 8d97ddd2 were 103,800, 78,200 and 103,800 a second, at 99, 122 and 91 µs, and the release's were 33,400, 24,500 and 27,500. [Performance](../docs/performance.md) has the present ones.
 
 ## Before the work
 
@@ -47,3 +47,13 @@ Nodes had 2 cores each, and every announce made a full handshake. These ran besi
 | µs at 13,500/s | not reached, 422, 408 | 442, 480, 464 | |
 
 Neither build passed 8,000 a second, so HTTPS has gained nothing that these runs show. **Past its ceiling the later build is worse:** it refuses at 13,500/s, where the release still acknowledged everything on a quiet host. The cause was not traced.
+
+## Beside PostgreSQL
+
+With 60 s windows, 3a231ac0 sustained 95,506 a second in one search, with exact totals. Two others were cut off after 400 s, and their output was lost in a pipe's buffer, so they may have been descending to lower rates.
+PostgreSQL with a synchronous standby sustained 4,346, 25,953 and 25,953 between them. The first of those had a p99 of 48 to 135 ms at most rates, for no known cause.
+
+## After the archive's buffers and the accounts in place
+
+f494052c sustained 76,481, 114,192 and 114,192, and the first of those searches had a contended host. In the other two, cost no longer grew much with age: 65 to 78 µs in the first minute, and 74 to 90 in the third. At 137,500 a second nothing was refused, and p99 was 71 to 138 ms.
+So the ceiling is again set by the tail while windows are due, with about 2 of the 12 cores idle. Six times PostgreSQL would take all 12 at 77 µs.
