@@ -21,7 +21,7 @@ Windows of 4 s and an interval of 6 s brought verdicts within half a minute. The
 | Resident, MiB | 1,604, 1,689, 1,612 | 1,683, 1,638, 1,767 |
 | TB credited at the end, of 3.12 | 2.55, 2.54, 2.47 | 2.46, 2.50, 2.46 |
 
-The last row suggests that verdicts come a little later, as short pages would make them.
+The last row may mean that verdicts come a little later. Their delay was not measured.
 
 ## The changes
 
@@ -32,7 +32,9 @@ Figures here are from shared cores. Most are from a replay of the member shards'
    A tab takes 120 bytes for each active member, and a snapshot must encode the accounts that are behind, which took 0.4 s more.
 2. **A read no longer waits for the collector.** Every long wait of a read began at a multiple of 3 s, the collections' beat. A job that rested for the collector kept its place in the lane for 8 ms, so a member shard's leader got one slice in 8 ms.
    The rest now ends when such a job waits. On nodes of 2 cores, the p99 of a read's wait for its shard fell from 111 to 42 ms, in one run each. Reads as a whole still had 144 and 186 ms in those runs' last 16 s, when the nodes were full.
-3. **Short pages** (level 6). A read waits for the page of findings that is being judged, which was 2,048 and took 14 ms of CPU. A leader now asks for 384, if its quickest round trip took under 5 ms, and for the first 3 s of a turn. It was not timed by itself.
+3. **Short pages** (level 6). A read waits for the page of findings that is being judged, which was 2,048 and took 14 ms of CPU. A leader now asks for 384, if its quickest round trip took under 5 ms, and for the first 3 s of a turn.
+   f494052c took turns with and without them on the quiet machine, at 130,000 announces a second with 6 s windows. In the last 18 s, the p99 of reads was 30, 31 and 39 ms against 169, 108 and 74, and that of announces 51, 44 and 41 against 98, 89 and 46.
+   Slices over 2 ms halved, and the bytes credited by the end showed no difference. The first run without them was on a contended host, and a time limit cut off its check of totals.
 4. **The outbox reuses its buffers** also when a batch leaves usage behind. From about 80,000 announces a second it had grown a new one for each batch, which was 14% of a node's garbage.
 5. **The inbox keeps a finding's bytes as they came,** where it encoded them again. That was 0.35 s of 6.2.
 6. **A record's takers have no pointers.** The replay's garbage fell by 11%, and its time did not change.
@@ -40,7 +42,7 @@ Figures here are from shared cores. Most are from a replay of the member shards'
 ## What failed
 
 - **Fewer writes in `codec.Bits`:** one for both parts of a Golomb code, and a short way for single bits. The replay took 6.70 s against 6.80, side by side, which is noise. [The patch](patches/fewer-bit-writes.patch) is kept.
-- The first guess for the late reads was long commands, and short pages were built on it. The waits were still over 100 ms. Logging each job's start and length showed the beat at once.
+- The first guess for the late reads was long commands alone, and with short pages the waits were still over 100 ms. Logging each job's start and length showed the beat at once.
 
 ## Set aside on paper
 
