@@ -19,7 +19,7 @@ So an announce causes only 0.3 rows and 36 bytes. The cost was in rewriting them
 
 Each group gathers its writes in a buffer of its own, and reads search that too. At 8 MiB, or at the group's own snapshot, the buffer is sorted and goes to Pebble as one batch with the mark.
 Pebble flushes a batch of over half a memtable without inserting it anywhere, so memtables were made small. Tables end at each group's last key, so a group's compaction rewrites only its own part of the next level.
-The format is the same, and release 450a7c56 should open such an archive. That was not tried.
+The format is the same. In one trial, release 450a7c56 read, extended and compacted such an archive, and this build then read it again.
 
 The recording was replayed ten times under new keys, with snapshots as rare for each row as at about 100,000 announces a second. These are single runs on shared cores, where equal code took 56 and 89 s, so trust the bytes. About 9 s of each are the replay's own.
 
