@@ -7,7 +7,7 @@
 #   benchmarks/zones.sh [BENCH FLAGS]                          a zone is lost
 #   NODES=7 REPLICAS=5 LOST="1 2" benchmarks/zones.sh          two of five replicas are lost
 #
-# CORES gives each node so many cores, from FIRST_CORE on. The generator takes LOAD_CORES, or else the rest and those of the nodes in LOST.
+# CORES gives each node so many cores, from FIRST_CORE on, and half as many to those in LOST. The generator takes LOAD_CORES, or the rest.
 # SERVER and BENCH name builds of lanternhold for the nodes and for the generator, and DELAY one of benchmarks/delay.
 # It needs Linux, root, iproute2 and openssl, and stays in namespaces of its own.
 set -euo pipefail
@@ -30,9 +30,12 @@ trap 'kill -KILL $(jobs -p) 2>/dev/null; wait 2>/dev/null; rm -rf "$dir"' EXIT
 
 load_cores=$(awk '/^Cpus_allowed_list/ { print $2 }' /proc/self/status) cores=()
 if [[ -n ${CORES:-} ]]; then
-	load_cores=$((FIRST_CORE + NODES * CORES))-$(($(nproc) - 1))
-	for ((n = 1; n <= NODES; n++)); do cores[n]=$((FIRST_CORE + (n - 1) * CORES))-$((FIRST_CORE + n * CORES - 1)); done
-	for n in $LOST; do load_cores+=,${cores[n]}; done
+	next=$FIRST_CORE
+	for ((n = 1; n <= NODES; n++)); do
+		[[ " $LOST " == *" $n "* ]] && count=$(((CORES + 1) / 2)) || count=$CORES
+		cores[n]=$next-$((next + count - 1)) next=$((next + count))
+	done
+	load_cores=$next-$(($(nproc) - 1))
 fi
 load_cores=${LOAD_CORES:-$load_cores}
 
