@@ -111,12 +111,13 @@ func TestALongPauseBesideAChokedNodeLeavesTheThirdInService(t *testing.T) {
 	}
 }
 
-// A snapshot that fills its sender's link delays the probes as evenly as a longer route does.
+// A snapshot that fills its sender's link delays the probes as evenly as a longer route does. A node
+// is now and then found sick all the same, so the worst of a few runs counts.
 func TestKnownBugTheSenderOfASnapshotKeepsItsShardsWhenItFallsSick(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
 	t.Parallel()
 	var leads int
-	play(t, 5, 1, func(s *task) {
+	play(t, 5, 3, func(s *task) {
 		sick := s.leaderOf(fsm.Directory)
 		empty, filler := s.nodes[int(sick.id)%len(s.nodes)], make([]byte, 64<<10)
 		filler[0] = 1 // It is logged and refused, and a snapshot follows.
@@ -133,7 +134,7 @@ func TestKnownBugTheSenderOfASnapshotKeepsItsShardsWhenItFallsSick(t *testing.T)
 		empty.syncDelay = 3 * diagnosisMax
 		s.spawn(func(t *task) { t.afflict(sick, ailment{delay: 200 * time.Millisecond}, 3*diagnosisMax) })
 		s.offer(2*diagnosisMax, sick)
-		leads = sick.status().Leads
+		leads = max(leads, sick.status().Leads)
 	})
 	knownbug.Expect(t, leads, knownbug.Bound[int]{Right: 0, Worst: 4}, "20 s after it gained 200 ms of delay, the node leads %d shards", leads)
 }
