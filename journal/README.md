@@ -103,8 +103,10 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Recovery by a majority](recovery-by-a-majority.md)
 - [Incarnations](incarnations.md)
 - [Old disks, moved disks and the backup](old-disks-and-the-backup.md)
+- [A dead voter is suspended](a-dead-voter.md)
 - [Replacing a voter](replacing-a-voter.md)
 - [Zones and five replicas](zones.md)
+- [Losing a provider](losing-a-provider.md)
 - [Replicas that stop or differ](comparing-replicas.md)
 - [Damage costs only the part that it touched](damage.md)
 - [Large commands travel in fragments](large-commands.md)
