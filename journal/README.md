@@ -275,6 +275,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [What a member may learn of its held bytes](members-statements.md)
 - [Releasing held bytes in bulk](releases-in-bulk.md)
 - [Tracing a flood](tracing-floods.md)
+- [Three things that were not taken apart](what-stays-in-one-piece.md)
 - [Workflows leave package api](workflows-out-of-api.md)
 
 ## Tests and promises

@@ -31,6 +31,8 @@ At first a preview wrote nothing, and its `seen` carried only a total. So a memb
 
 I had feared a write of 400,000 rows. That is 13 MB over all shards, in commands of 128 KiB that decode nothing. A shard keeps 16 MiB for a day.
 
+In one run of 50 s on three real nodes, 150 members announced while three clients made 62 releases and nodes were killed six times. The receipts added up to the members' credit exactly, no member got more than it had been shown, and the replay was identical.
+
 ## Free downloads
 
 Those who invent free downloads are in good standing, so a release by standing would pay them. A verdict says whether its hold rests on such a download. That is not enough, because an accomplice can report its download after the verdict, and a proof can come after it. So the release asks each torrent's swarm.
