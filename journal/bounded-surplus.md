@@ -42,6 +42,18 @@ Three nodes of one core ran on a shared Xeon, with 200,000 peers. They passed 25
 At 75,000 a second, which is 2.3 to 3 times the ceiling, five runs acknowledged 195,000 to 317,000. That is more than the ceiling in each, but background work fell 2 s behind, so a longer run would serve less.
 The generator fell behind or ran out of descriptors in all five, so they do not rank the variants.
 
+Later 3a231ac0 and the finished build had one run of 10 s at each rate, on the same nodes. Both passed 25,000 a second, with a p99 of 41 and 45 ms, and no total was wrong. The host took about a fifth of the machine's processor time.
+
+| offered a second | | acknowledged | refused | lost |
+| --- | --- | --- | --- | --- |
+| 45,000 | before | 428,753 | 21,642 | 0 |
+| | now | 403,352 | 46,784 | 0 |
+| 75,000 | before | 392,998 | 135,811 | 222,008 |
+| | now | 320,032 | 238,497 | 191,425 |
+
+So at three times the ceiling it still served at least 27,000 a second, counting the 1.7 s for which replies came after the run. **The refusals cost 6% and 19% of the acknowledgements,** and at 45,000 the old build's gate had answered everybody too.
+The lost ones are probably those for which the generator had no descriptor. No run counted the `stopped` apart, so only the tests show that those get through.
+
 **The gate's shrinking stays.** It cost 3% of the acknowledgements here and halved their wait, and its tests bound that wait. The controller that could go was [the halving of a node's processors](what-https-waits-for.md).
 
 ## What is left

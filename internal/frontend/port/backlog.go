@@ -19,18 +19,26 @@ const (
 type backlog struct {
 	mu               sync.Mutex
 	since, crowdedAt time.Time // since is zero while the port keeps up
+	leftSome         bool      // at the last note
 }
 
 // note takes whether the first loop has left connections in the kernel, and reports whether the overload has lasted.
 func (b *backlog) note(now time.Time, leftSome bool) (lasts bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if !leftSome && now.Sub(b.crowdedAt) >= crowdedFor {
-		b.since = time.Time{}
-	} else if b.since.IsZero() {
+	if b.maybeEnd(now); leftSome && b.since.IsZero() {
 		b.since = now
 	}
+	b.leftSome = leftSome
+	b.maybeEnd(now)
 	return b.lasts(now)
+}
+
+// maybeEnd comes before any news, since a loop that is parked notes nothing.
+func (b *backlog) maybeEnd(now time.Time) {
+	if !b.leftSome && now.Sub(b.crowdedAt) >= crowdedFor {
+		b.since = time.Time{}
+	}
 }
 
 func (b *backlog) lasts(now time.Time) bool {
@@ -45,6 +53,7 @@ func (b *backlog) surplus(now time.Time, waiting, limit int) int {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	b.maybeEnd(now)
 	if b.crowdedAt = now; !b.lasts(now) {
 		return 0
 	}

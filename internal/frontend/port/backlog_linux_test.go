@@ -39,6 +39,21 @@ func TestOnlyALastingBacklogHasASurplus(t *testing.T) {
 	}
 }
 
+func TestTwoHiccupsWithAnIdlePortBetweenThemAreNoOverload(t *testing.T) {
+	const limit = 4096
+	for _, crowdedAgain := range []int{limit, 0} {
+		var b backlog
+		now := time.Now()
+		b.surplus(now, limit, limit)
+		b.note(now, true)
+		b.note(now.Add(20*time.Millisecond), false)
+		now = now.Add(backloggedAfter)
+		if surplus, lasts := b.surplus(now, crowdedAgain, limit), b.note(now, true); surplus > 0 || lasts {
+			t.Errorf("%d of %d are refused, and the overload has lasted: %t", surplus, crowdedAgain, lasts)
+		}
+	}
+}
+
 func TestALastingOverloadHandsTheSurplusOnToBeRefused(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // for a single loop
 	const limit, over = 700, 40
