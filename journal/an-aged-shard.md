@@ -46,6 +46,9 @@ The virtual machine has no performance counters, so misses were not counted dire
 
 The profiles are single runs on the shared machine. Together the changes took `BenchmarkTraffic/hot` from 11.4 and 9.1 µs on the leader to 9.2 and 7.9, in alternating runs on the EPYC. In a third pair its host was contended, and 12.2 became 13.1.
 
+`BenchmarkAgedTraffic` has 400,000 peers, of which a quarter have paused. With `-benchtime 40000x` the two builds ran side by side on the shared machine, three times.
+It took 16.2, 18.3 and 18.8 µs over three replicas before, and 15.0, 15.1 and 16.8 after. Most of that is the leader's gain. [The hot torrent](stalls-of-a-hot-torrent.md) has an entry of its own.
+
 Ten conditions of the wider short path were removed in turn, and `TestAChainEqualsTheRecordOfAResumedClient` caught seven. The other three have not been seen to change a result.
 
 ## What still takes the long way
@@ -76,4 +79,4 @@ The program's text was in huge pages already.
 
 ## The aim is missed
 
-The changes save an estimated 2 to 3 µs of the 19. The rest has no large item, and the misses alone are a third or more of the aim. Nine would need a record that an idle announce changes in place, with no swarm opened and no varint read.
+The changes save 1 to 3 µs in that benchmark, and an aged cluster was not profiled again at the first size. The rest has no large item, and the misses alone are a third or more of the aim. Nine would need a record that an idle announce changes in place, with no swarm opened and no varint read.
