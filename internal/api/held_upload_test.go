@@ -13,6 +13,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/holdreason"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
+	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -202,6 +203,42 @@ func TestAMemberThatQualifiesAfterThePreviewIsNotPaid(t *testing.T) {
 		}
 		if s.release(); s.totals(late).Credited != bytes {
 			t.Errorf("after a second release member %d has %+v", late, s.totals(late))
+		}
+	}
+}
+
+func TestAPreviewThatTakesSeveralCommandsIsReleasedWhole(t *testing.T) {
+	const torrents, bytes = 6000, 3 << 20
+	s := start(t)
+	findings := make([]evidence.Finding, torrents)
+	for i := range findings {
+		findings[i] = evidence.Finding{InfoHash: model.InfoHash{byte(i), byte(i >> 8), 1}, WindowStartMs: s.Engine.NowMs(), Claimed: bytes, Weighted: bytes, Hold: evidence.HoldGap}
+	}
+	s.Deliver(t, outbox.Usage{Member: 1}, findings...)
+	if s.release(); s.totals(1).Credited != torrents*bytes {
+		t.Errorf("the member has %+v", s.totals(1))
+	}
+}
+
+func TestAReleasePaysNothingIfAnyShardHasForgottenItsPreview(t *testing.T) {
+	const members = 8
+	s := start(t)
+	for member := 1; member <= members; member++ {
+		s.want("POST /v1/import", memberLine(member), 200, "")
+		s.hold(model.MemberID(member), hash, 10<<20, evidence.HoldGap)
+	}
+	seen, last := call(s, api.PreviewRelease, held.Choice{}).Seen, s.Engine.Layout().MemberGroup(1)
+	for member := range model.MemberID(members) {
+		last = max(last, s.Engine.Layout().MemberGroup(member+1))
+	}
+	large := ledger.PreviewPart{ID: 1, HeldByMs: s.Engine.NowMs(), Count: 1, Pages: [][]byte{make([]byte, ledger.PreviewBytesMax)}}
+	if _, err := ledger.KeepPreview.Call(s.Engine.Caller(), last, &large); err != nil {
+		t.Fatal(err)
+	}
+	s.want("POST /v1/held/release", fmt.Sprintf(`{"seen":%q,"reason":"r"}`, seen), 409, "make a new one. This request has paid nothing")
+	for member := model.MemberID(1); member <= members; member++ {
+		if got := s.totals(member); got.Credited != 0 {
+			t.Errorf("member %d has %+v", member, got)
 		}
 	}
 }

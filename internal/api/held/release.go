@@ -188,6 +188,12 @@ func (c *Cluster) Release(order *Order, act directory.Act) (receipt Receipt, _ e
 	if err = cmp.Or(err, directory.CheckText("reason", order.Reason, 1, directory.ReasonBytesMax)); err != nil {
 		return receipt, err
 	}
+	// Each shard forgets previews by itself. One that is down may still have this one.
+	for _, shard := range c.Layout.MemberGroups() {
+		if _, err := ledger.ReadRelease.Call(c.Caller, shard, &shown.ID); err != nil && !errors.Is(err, fsm.ErrUnavailable) {
+			return receipt, withNote(err, "This request has paid nothing")
+		}
+	}
 	act.ID, act.LookedUp = uint64(shown.ID)&^3|1, 0
 	if err := directory.Note.Do(c.Caller, act, &codec.Empty{}); err != nil {
 		return receipt, err
@@ -196,16 +202,24 @@ func (c *Cluster) Release(order *Order, act directory.Act) (receipt Receipt, _ e
 	for _, shard := range c.Layout.MemberGroups() {
 		paid, err := w.pay(shard, &l, &ledger.ReleaseOrder{ID: shown.ID, Actor: act.Actor, Reason: order.Reason})
 		if errors.Is(err, fsm.ErrUnavailable) {
-			err = fmt.Errorf("%w; part of the release may have been paid, and the same request completes it", err)
+			return receipt, fmt.Errorf("%w; part of the release may have been paid, and the same request completes it", err)
 		}
 		if err != nil {
-			return receipt, err
+			return receipt, withNote(err, "Part of the release may have been paid")
 		}
 		receipt.Add(paid)
 	}
 	act.ID, act.Action = act.ID|3, ActionPaid
 	act.Detail = fmt.Sprintf(`{"members":%d,"bytes":%d,"awarded":%d}`, receipt.Members, receipt.Bytes, receipt.Awarded)
 	return receipt, directory.Note.Do(c.Caller, act, &codec.Empty{})
+}
+
+// withNote adds a sentence to a refusal, of which the client is shown only its own words.
+func withNote(err error, note string) error {
+	if refusal, refused := errors.AsType[*fsm.Refusal](err); refused {
+		return fsm.Refuse(fsm.Conflict, "%v. %s", refusal, note)
+	}
+	return err
 }
 
 // pay goes on from wherever the shard says that the release is, since another attempt may be under way.
