@@ -17,6 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs.
@@ -134,6 +135,7 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 		}
 		defer s.sends.Release(1)
 		err := s.store.UseSnapshot(group, index, func(snapshot io.Reader, length int) error {
+			defer skim(snapshot)
 			return s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, snapshot, length)
 		})
 		if errors.Is(err, disk.ErrDamaged) && index < s.groups[group].pruned.Load() {
@@ -141,6 +143,16 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 		}
 		s.inbox.enqueue(func() { done(err) })
 	})
+}
+
+// skim reads what a failed transfer has left of a snapshot. The store would do that outside the lane, and it reports any damage.
+func skim(snapshot io.Reader) {
+	turn, block := yield.Stream(yield.Compressing), make([]byte, 64<<10)
+	turn.Begin()
+	defer turn.End()
+	for err := error(nil); err == nil; turn.Pause() {
+		_, err = snapshot.Read(block)
+	}
 }
 
 // HasHistory finds nothing missing in memory, where no history is wanted.
