@@ -23,27 +23,27 @@ Runs A have the default periods, so no window came due in them. Runs B have peri
 
 Every member's totals were read after each step, and none was ever wrong. No newcomer was refused for memory, and the kernel killed no node.
 
-| | 1A, 3a231ac0 | 1B, 3a231ac0 | 2A, ff1497e8 | 2B, ff1497e8 | target |
-| --- | --- | --- | --- | --- | --- |
-| Live heap, MiB | 3,033 to 3,089 | 3,001 to 3,088 | up to 3,153 | 3,037 to 3,121 | 3,379 |
-| The most resident in any step, MiB | 5,983 | 6,199 | 4,945 | 5,485 | 5,120 |
-| A storm of 60,000 at 14,000/s: p99 in ms (stolen) | 60 (0.8) | 61 (1.1) | 49 (0.2) | 62 (1.7) | |
-| A host restarts 1,012,000 peers, at 31,000/s in all | 75 (0.9) | 213 (1.5) | 61 (0.1) | 111 (1.1) | 50 |
-| A backup of 1.9 GiB at 14,000/s | 76 (1.1) | 134 (1.9) | 42 (0.4) | 96 (1.3) | 50 |
-| … its time, and how many of eight tens of seconds missed | 62 s, 8 | 66 s, 8 | 39 s, 1 | 61 s, 7 | none |
-| 50,000/s with one node dead | 436 (0.2) | 37% refused (1.0) | 213 (0.3) | 4.6% refused (0.5) | 50 |
-| HTTPS with one node dead, 5,000/s | 171 | 6,619 | 131 | 200 | |
-| … 14,000/s | 6,906 | 1.8% failed | 7,225 | 9,445 | 50 |
-| A node restarts at 14,000/s, s | 15.3, 10.2 | 16.9, 19.2 | 7.5 | 8.6 | 6 |
-| … its live heap just after, MiB | 4,345, 4,131 | 3,124, 3,172 | 3,163 | 3,188 | |
-| … after three minutes away, s | 25 | 38 | 23 | 26 | 6 |
-| A power cut at 50,000/s: seconds without an acknowledgement | 26.5 | 9.2 | 7.8 | 7.2 | |
-| … seconds in which some announces failed | 30 | 11, and 1 later | 10 | 8, and 3 later | 15 |
+| | 1A, 3a231ac0 | 1B, 3a231ac0 | 2A, ff1497e8 | 2B, ff1497e8 | 3A, ff1497e8 | 3B, ff1497e8 | target |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| Live heap, MiB | 3,033 to 3,089 | 3,001 to 3,088 | up to 3,153 | 3,037 to 3,121 | 3,017 to 3,088 | 3,087 to 3,097 | 3,379 |
+| The most resident in any step, MiB | 5,983 | 6,199 | 4,945 | 5,485 | 5,408 | 5,389 | 5,120 |
+| A storm of 60,000 at 14,000/s: p99 in ms (stolen) | 60 (0.8) | 61 (1.1) | 49 (0.2) | 62 (1.7) | 38 (0.6) | 40 (0.2) | |
+| A host restarts 1,012,000 peers, at 31,000/s in all | 75 (0.9) | 213 (1.5) | 61 (0.1) | 111 (1.1) | 48 (0.4) | 55 (0.1) | 50 |
+| A backup of 1.9 GiB at 14,000/s | 76 (1.1) | 134 (1.9) | 42 (0.4) | 96 (1.3) | 104 (1.7) | 46 (0.2) | 50 |
+| … its time, and how many of eight tens of seconds missed | 62 s, 8 | 66 s, 8 | 39 s, 1 | 61 s, 7 | 51 s, 8 | 47 s, 2 | none |
+| 50,000/s with one node dead | 436 (0.2) | 37% refused (1.0) | 213 (0.3) | 4.6% refused (0.5) | 106 (0.4) | 114 (0.1) | 50 |
+| HTTPS with one node dead, 5,000/s | 171 | 6,619 | 131 | 200 | 142 | 84 | |
+| … 14,000/s | 6,906 | 1.8% failed | 7,225 | 9,445 | 5,009 | 6,427 | 50 |
+| A node restarts at 14,000/s, s | 15.3, 10.2 | 16.9, 19.2 | 7.5 | 8.6 | 6.9 | 20.6, with 1.7 of its cores stolen | 6 |
+| … its live heap just after, MiB | 4,345, 4,131 | 3,124, 3,172 | 3,163 | 3,188 | 3,141 | 3,222 | |
+| … after three minutes away, s | 25 | 38 | 23 | 26 | 27 | 24 | 6 |
+| A power cut at 50,000/s: seconds without an acknowledgement | 26.5 | 9.2 | 7.8 | 7.2 | 6.7 | 9.0 | |
+| … seconds in which some announces failed | 30 | 11, and 1 later | 10 | 8, and 3 later | 9 | 10 | 15 |
 
-In 1B the nodes came back from the power cut on a build with [the first three changes](restarts-at-full-size.md), and kept it for the dead node and HTTPS. The power cuts also removed the restart marker and the page cache.
-After one, all replicas were current only after 25 to 37 s.
+In 1B the nodes came back from the power cut on a build with [the first three changes](restarts-at-full-size.md), and kept it for the dead node and HTTPS. In 3A and 3B the last node had the receiver that gathers pieces from its return on. The power cuts also removed the restart marker and the page cache.
+After one, all replicas were current only after 22 to 37 s. In the half minute in which a node died at 50,000/s, runs 2 and 3 refused nothing, and the longest wait was 1.1 to 1.3 s.
 
-The ceiling had one generator for each node, and 15 s at each rate. A dash means that over 1% were refused.
+Run 3 had no ceiling and no bare handler. The ceiling had one generator for each node, and 15 s at each rate. A dash means that over 1% were refused.
 
 | p99 in ms, at so many a second | 20,000 | 35,000 | 50,000 | 65,000 | 80,000 | 95,000 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -93,5 +93,5 @@ The power was cut at 200,000/s, which these nodes were already refusing a little
 - A node that was away for minutes fetches 2.7 GB of snapshots, where the log that it lacks is a fraction of that. Reading old entries back from the leader's disk is the only way to 6 s.
 - The directory should be restored on several cores, or before the shards.
 - With 60 s periods, sweeps were 30% of a restart's CPU in 1B.
-- With a node dead, member reads had a p99 of 170 to 460 ms. At 14,000/s it was 35 to 130, so they followed the announces, and the 865 ms of an earlier run was not traced.
+- Member reads mostly followed the announces' p99. But they had 514 ms in 3B's storm, where announces had 40, much like the 865 ms of an earlier run. Neither was traced.
 - A snapshot of level 5 still costs three times the release's, and a peer still takes 107 bytes. Neither was tried.

@@ -22,7 +22,7 @@ Without fresh pages, `BenchmarkLargestSite` restores all twelve shards' worth in
 | **Pass over the log's spare segments** | After a peak they can be most of the log. Not timed alone. | Kept |
 | **Fill the directory's index one part at a time** | `BenchmarkRestore`: 2.10 s became 1.08, on a shared machine | Kept |
 | Free the buffers with the last load | After a power cut a node's heap was 3.2 GiB. With the two above, the silence fell from 26.5 s to 9.2, on different machines | Built, and replaced by the next |
-| **Decode a snapshot as it is read, 256 kB at a time** | No buffer at all, so 1.1 GiB less is touched. With all of the above, 7.5 and 8.6 s | Kept |
+| **Decode a snapshot as it is read, 256 kB at a time** | No buffer at all, so 1.1 GiB less is touched. With all of the above, 7.5, 8.6 and 6.9 s, and 20.6 on a starved host | Kept |
 | Huge pages for the heap of a start | Touching 1 GiB took 0.45 to 0.67 s in small pages. In huge ones it took 1.4 to 2.5 s, and 0.1 if they had just been freed | Rejected. The host seems to take free huge blocks back. |
 | `MADV_POPULATE_WRITE` | 0.3 to 0.5 s for the same | Not built. It gains a quarter, and the core makes no system call. |
 
@@ -33,8 +33,8 @@ Damage may now be found halfway through a restore. A shard is decoded into a fre
 
 ## Sending and receiving
 
-A leader held each snapshot that it sent in memory, and reached 5,983 MiB. zstd took 19% of its CPU for a minute. It now copies from the file, and leaves out entropy coding from 32 MiB, as backups do. Its peak was then 4,945 MiB.
-The return took 23 and 26 s, against 25 and 38, which these hosts cannot tell apart. The stream is unchanged, so it needs no feature level. Sending the file as it lies would save the rest of the packing, but needs one, and was not built.
+A leader held each snapshot that it sent in memory, and reached 5,983 MiB. zstd took 19% of its CPU for a minute. It now copies from the file, and leaves out entropy coding from 32 MiB, as backups do. Its peak was then 4,945 to 5,485 MiB, over all steps.
+The return took 23 to 27 s, against 25 and 38, which these hosts cannot tell apart. The stream is unchanged, so it needs no feature level. Sending the file as it lies would save the rest of the packing, but needs one, and was not built.
 
 With 20 million torrents, a starved node went silent twice while it received the directory. Each time its links were dropped and the transfer began again, so it served nothing for about three minutes.
 The likely cause is the buffer that grew to hundreds of megabytes: Go cannot interrupt that copy, and a collection that begins meanwhile stops every other goroutine. In a profile at 25 million, that growth took 1.7 s in 8. The receiver now gathers pieces of 256 kB. The stall was not reproduced before or after.
