@@ -43,7 +43,14 @@ Each row is one run of `lanternhold bench` with `cluster split` in it. No announ
 | And pages change hands, on a machine so overloaded that the median was 91 ms | 1,338 |
 | And rows and accounts are read ahead, with the other speed work up to 3c95b101 | 444 |
 
-**So 0.2 s has not been shown.** Nodes with cores of their own were not measured: in the one attempt nothing showed that the split fell inside a run.
+On a quiet EPYC machine the nodes shared twelve cores, and the same shard took 3,000 announces a second. The two builds took turns, and no total was wrong.
+
+| | 3a231ac0 | 7460392f |
+| --- | --- | --- |
+| An announce's longest wait, ms | 978, 540, 577 | 157, 146, 170 |
+| p99 of members' reads in those 7 s, ms | not recorded, 228, 282 | 992, 587, 814 |
+
+So announces meet the target there. **Members' reads wait longer than before,** and the cause was not traced.
 
 In `BenchmarkSplit`, whose peers are all seeders in small swarms, the first step took the parent from 125 to 121 ms, and the child from 279 to 1. We had expected the parent to gain as well, but it was bound by memory and not by encoding.
 In a profile of the third row the parent spent two thirds of its time in handing over, and a sixth in counting its leechers again. The child then counts its own, which could run beside the parent's count.
