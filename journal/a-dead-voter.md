@@ -1,6 +1,6 @@
 # A dead voter is suspended
 
-**Not in the product yet.** [The patch](patches/dead-voter.patch) has the code, tests and docs. It waits for the rest of its 10,000 seeds.
+**Not in the product yet.** [The patch](patches/dead-voter.patch) has the code, tests and docs. It has passed its 10,000 seeds, and waits for a review and for the tests of real processes.
 
 ## Problem
 
@@ -83,3 +83,4 @@ So 3,000 random histories of 150 steps have up to six elections, five reboots, t
 
 The condition for landing was that 10,000 new seeds lose nothing. Of the first 6,320, none lost anything or gave a wrong answer. About two thirds were of `TestOutlivingSeeds`, and the rest of the five other sweeps.
 One failed for another reason: a node died in the first 35 ms of a new cluster beside a wrong clock. Nodes now compare clocks as soon as they hear each other. The first 3,280 seeds ran before that fix and before the stronger fault above, with the same mechanism.
+All 10,000 then ran on the patch's last build, and passed.

@@ -53,6 +53,9 @@ Neither build passed 8,000 a second, so HTTPS has gained nothing that these runs
 With 60 s windows, 3a231ac0 sustained 95,506 a second in one search, with exact totals. Two others were cut off after 400 s, and their output was lost in a pipe's buffer, so they may have been descending to lower rates.
 PostgreSQL with a synchronous standby sustained 4,346, 25,953 and 25,953 between them. The first of those had a p99 of 48 to 135 ms at most rates, for no known cause.
 
+c4ea38af sustained 107,160, 124,573 and 130,366 at 74, 71 and 65 µs, and the host was contended in the first two. PostgreSQL sustained 26,125 twice, and its first search was cut off at 13,767 on the contended host.
+**The search flatters long windows.** Its three runs of 10 s can lie between two windows, and none of the runs that set those rates showed a window waiting. The three that did show one missed 50 ms, at 114,000, 133,950 and 142,500. A rate should have to hold for a whole window.
+
 ## After the archive's buffers and the accounts in place
 
 f494052c sustained 76,481, 114,192 and 114,192, and the first of those searches had a contended host. In the other two, cost no longer grew much with age: 65 to 78 µs in the first minute, and 74 to 90 in the third. At 137,500 a second nothing was refused, and p99 was 71 to 138 ms.
