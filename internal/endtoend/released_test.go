@@ -59,13 +59,15 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// The files of a release. The earlier ones lack the last two.
+// The files of a release. The earlier ones lack some of the last four.
 const (
-	expectedFile   = "expected.json"
-	backupFile     = "backup.zip"
-	clusterFile    = "cluster.zip"
-	continuousFile = "continuous.zip" // the follower's folder, its key, and when its cluster was lost
-	tailFile       = "tail.json"      // further members, who are only in the logs of clusterFile
+	expectedFile    = "expected.json"
+	backupFile      = "backup.zip"
+	clusterFile     = "cluster.zip"
+	continuousFile  = "continuous.zip"    // the follower's folder, its key, and when its cluster was lost
+	tailFile        = "tail.json"         // further members, who are only in the logs of clusterFile
+	answersFile     = "answers.json"      // the API's answers by their paths
+	tailAnswersFile = "tail-answers.json" // those that only clusterFile gives
 )
 
 func TestReleasedDataOpensAndReplays(t *testing.T) {
@@ -80,10 +82,13 @@ func TestReleasedDataOpensAndReplays(t *testing.T) {
 		folder, name := filepath.Split(sample)
 		t.Run(filepath.Base(folder)+"/"+name, func(t *testing.T) {
 			var want map[int]stored
+			var answers map[string]any
 			text, err := os.ReadFile(filepath.Join(folder, expectedFile))
 			must(t, errors.Join(err, json.Unmarshal(text, &want)))
-			if text, err := os.ReadFile(filepath.Join(folder, tailFile)); err == nil && name == clusterFile {
-				must(t, json.Unmarshal(text, &want))
+			mergeIfPresent(t, filepath.Join(folder, answersFile), &answers)
+			if name == clusterFile {
+				mergeIfPresent(t, filepath.Join(folder, tailFile), &want)
+				mergeIfPresent(t, filepath.Join(folder, tailAnswersFile), &answers)
 			}
 			dir := filepath.Join(t.TempDir(), "cluster")
 			opens[name](t, sample, dir)
@@ -94,8 +99,43 @@ func TestReleasedDataOpensAndReplays(t *testing.T) {
 					t.Errorf("member %d has the verdicts %v, and had %v", member, got, was.Verdicts)
 				}
 			}
+			for path, was := range answers {
+				if got := s.readJSON(path); !extends(got, was) {
+					t.Errorf("%s answers %v, and answered %v", path, got, was)
+				}
+			}
 			s.replay()
 		})
+	}
+}
+
+func mergeIfPresent(t *testing.T, file string, into any) {
+	t.Helper()
+	if text, err := os.ReadFile(file); !errors.Is(err, os.ErrNotExist) {
+		must(t, errors.Join(err, json.Unmarshal(text, into)))
+	}
+}
+
+func (s *site) readJSON(path string) (answer map[string]any) {
+	s.t.Helper()
+	must(s.t, s.api.JSON(s.t.Context(), http.MethodGet, path, nil, &answer))
+	return answer
+}
+
+// extends reports whether one decoded JSON value is the other, but for further fields and longer lists.
+func extends(got, was any) bool {
+	switch was := was.(type) {
+	case map[string]any:
+		fields, ok := got.(map[string]any)
+		for name, value := range was {
+			ok = ok && extends(fields[name], value)
+		}
+		return ok
+	case []any:
+		items, ok := got.([]any)
+		return ok && len(items) >= len(was) && slices.EqualFunc(items[:len(was)], was, extends)
+	default:
+		return got == was
 	}
 }
 
