@@ -40,8 +40,9 @@ The last two gained nothing, and were not kept. On a quiet machine, in [a cluste
   `benchmarks/disk -members 4000 -days 3` added 26.1, 27.8 and 24.3 MB before, and 27.6, 28.1 and 23.5 after.
 - **Memory.** Each buffer is spilled at 8 MiB, or at 1 MiB once all together have 64. Its machine waits only at 64.
 - **After a crash** a group's history on disk is as old as its own last snapshot, where another group's used to flush it too. Its log has the rest.
-- A read that finds over 1,024 buffered rows in its range spills them first, and so does an export. A bridge that reads totals by torrent on a very busy site would thus lose some of the gain. That was not measured.
-- Such a read, or one that meets a buffered delete, first waits for any spill that is under way in the lane. On a torrent shard's leader, announces would wait too. That was not measured either.
+- A read that finds over 1,024 buffered rows in its range starts a spill in the background, and an export spills first. A bridge that reads totals by torrent on a very busy site would thus lose some of the gain. That was not measured.
+- At first such a read, or one that met a buffered delete, spilled the buffer itself, after waiting for any spill in the lane. A shard's announces then waited too, for the lane and for Pebble's disk.
+  A read now lays the buffer's deletes over Pebble's rows, and takes its puts 1,024 at a time. Only a backup of the directory still spills on a machine's own goroutine, as does a buffer of 64 MiB.
 - Part of the gain in a short run is work that is put off: the first compaction now comes after 24 spills of a group.
 
 Importing 1.9 GB into an empty archive took 17 s, where it took 61, in single runs on a shared disk. A transfer no longer writes its unchanged mark with each page, which made all its tables overlap.

@@ -87,32 +87,6 @@ func (b *buffer) drop(n int) {
 // writesKeptMin is chosen.
 const writesKeptMin = 256
 
-// foundMax is about as many writes as are sorted in a tenth of a millisecond.
-const foundMax = 1024
-
-// find returns the latest write of each key in [from, to), in order of key.
-// It fails if they are many, or if a delete touches the range.
-func (b *buffer) find(from, to []byte) (found []write, ok bool) {
-	for i := 0; b.deletes > 0 && i < len(b.writes); i++ {
-		if w := &b.writes[i]; w.nthDelete > 0 && bytes.Compare(w.key(), to) < 0 && bytes.Compare(w.value(), from) > 0 {
-			return nil, false
-		}
-	}
-	first, last := headOf(from), headOf(to)
-	for i, h := range slices.Backward(b.heads) {
-		if h.less(first) || last.less(h) {
-			continue
-		}
-		if w := &b.writes[i]; w.nthDelete == 0 && bytes.Compare(w.key(), from) >= 0 && bytes.Compare(w.key(), to) < 0 {
-			if found = append(found, *w); len(found) > foundMax {
-				return nil, false
-			}
-		}
-	}
-	slices.SortStableFunc(found, func(a, b write) int { return bytes.Compare(a.key(), b.key()) })
-	return slices.CompactFunc(found, func(a, b write) bool { return bytes.Equal(a.key(), b.key()) }), true
-}
-
 // place is a write's position in a buffer, with its head.
 type place struct {
 	head

@@ -44,7 +44,7 @@ func TestReadsAgreeWhereverTheWritesLie(t *testing.T) {
 				must(t, group.Flush())
 			}
 			from, to, most := key(), key(), 1+random.IntN(40)
-			if latest, _ := group.buffer.find(from, to); len(latest) > 0 && group.stored.mark > 0 {
+			if latest := group.buffer.find(from, to); len(latest.puts) > 0 && len(latest.deletes) == 0 && group.stored.mark > 0 {
 				merged++
 			}
 			if got, want := firstRows(t, group, from, to, most), firstRows(t, twin, from, to, most); !slices.Equal(got, want) {
@@ -53,6 +53,54 @@ func TestReadsAgreeWhereverTheWritesLie(t *testing.T) {
 		}
 		if merged < 50 {
 			t.Errorf("seed %d: only %d reads took rows from the buffer", seed, merged)
+		}
+	}
+}
+
+// A spill holds its group's lock for as long as it waits for the lane or the disk.
+func TestAReadWaitsForNoSpill(t *testing.T) {
+	for seed := range uint64(3) {
+		_, group := open(t, vfs.NewMem(), "a")
+		twin, random := new(fsm.MemoryArchive), rand.New(rand.NewPCG(seed, 2))
+		const keys = 6 * foundMax
+		key := func(n uint64) []byte { return slices.Concat(make([]byte, 8*seed), fsm.Key('h', n)) }
+		index, cutShort, deleted := uint64(0), 0, 0
+		enter := func() {
+			index++
+			group.Enter(index)
+			for n := range foundMax {
+				at, width, deletes := random.Uint64N(keys), random.Uint64N(keys/20), random.IntN(400) == 0
+				for _, archive := range []fsm.Archive{group, twin} {
+					if deletes {
+						archive.DeleteRange(key(at), key(at+width))
+					} else {
+						archive.Put(key(at), fmt.Append(nil, index, n))
+					}
+				}
+			}
+			group.Commit()
+		}
+		for range 3 {
+			enter()
+		}
+		must(t, group.Flush())
+		func() {
+			group.storing.Lock()
+			defer group.storing.Unlock()
+			for range 12 {
+				enter()
+				from, to, most := key(random.Uint64N(keys/4)), key(keys-random.Uint64N(keys/4)), 1+random.IntN(keys)
+				latest := group.buffer.find(from, to)
+				if deleted += len(latest.deletes); !bytes.Equal(latest.to, to) && most > 2*foundMax {
+					cutShort++
+				}
+				if got, want := firstRows(t, group, from, to, most), firstRows(t, twin, from, to, most); !slices.Equal(got, want) {
+					t.Fatalf("seed %d, entry %d, [%x, %x): %d rows differ from the %d expected", seed, index, from, to, len(got), len(want))
+				}
+			}
+		}()
+		if cutShort == 0 || deleted == 0 {
+			t.Errorf("seed %d: %d reads took several pieces, and they met %d deletes", seed, cutShort, deleted)
 		}
 	}
 }

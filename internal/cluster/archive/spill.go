@@ -27,8 +27,17 @@ const (
 func (g *Group) spillIfFull(bytes int) {
 	switch crowded := bytes >= crowdedSpillBytes && g.store.bufferedBytes.Load() > storeBufferBytes; {
 	case bytes < g.store.spillBytes && !crowded:
-	case bytes >= spillsBehindMax*g.store.spillBytes || g.store.mode == Stepped:
+	case bytes >= spillsBehindMax*g.store.spillBytes:
 		_ = g.spill(nil) // the Store reports a failure
+	default:
+		g.startSpill()
+	}
+}
+
+func (g *Group) startSpill() {
+	switch {
+	case g.store.mode == Stepped:
+		_ = g.spill(nil)
 	case g.spillStarted.CompareAndSwap(false, true):
 		g.store.spills.Go(func() {
 			defer g.spillStarted.Store(false)
