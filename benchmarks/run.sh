@@ -39,7 +39,12 @@ finish() {
 trap finish EXIT
 
 node_cores() { echo "$((FIRST_CORE + $1 * CORES))-$((FIRST_CORE + ($1 + 1) * CORES - 1))"; }
-bench() { taskset -c "$LOAD_CORES" "$work/lanternhold" bench ${PROFILES:+--profiles "$PROFILES"} "$@"; }
+bench() {
+	local window=()
+	# A search holds a baseline for as long as it holds the cluster.
+	if [[ $* == *--search* && $UP_FLAGS =~ --window[\ =]([^\ ]+) ]]; then window=(--window "${BASH_REMATCH[1]}"); fi
+	taskset -c "$LOAD_CORES" "$work/lanternhold" bench ${PROFILES:+--profiles "$PROFILES"} "${window[@]}" "$@"
+}
 
 # await waits for a command to succeed, as long as the last server started is alive.
 await() {

@@ -34,6 +34,11 @@ func (b *bench) watchBackground(ctx context.Context, seen *Background) {
 	}
 }
 
+func (b *bench) background(ctx context.Context) (now Background) {
+	b.watchBackground(ctx, &now)
+	return now
+}
+
 func (b *Background) add(node int, metrics []byte) {
 	_, lag := valuesOf(lagMetric, metrics)
 	_, backlog := valuesOf(backlogMetric, metrics)

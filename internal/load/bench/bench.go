@@ -29,7 +29,7 @@ type Report struct {
 	ImportSec  float64 `json:"import_sec"`
 	PreloadSec float64 `json:"preload_sec"`
 	Runs       []Run   `json:"runs"`
-	// Sustained is the last of three runs in a row that met the target, if a search found one.
+	// Sustained stands for the runs at the highest rate that held, if a search found one.
 	Sustained *Run    `json:"sustained,omitempty"`
 	Totals    *Totals `json:"totals,omitempty"`
 }

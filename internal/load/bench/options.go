@@ -12,7 +12,8 @@ type Options struct {
 	Rates    []float64     `name:"rate" default:"20000" help:"Announces a second from this generator. Several are run in turn."`
 	Duration time.Duration `default:"10s" help:"Length of one run."`
 	WarmUp   time.Duration `placeholder:"90s" help:"First offer the first rate for about this long, so that windows are falling due. These runs do not count."`
-	Search   bool          `help:"Starting from --rate, find the highest that keeps p99 at or under 50 ms for three runs in a row."`
+	Search   bool          `help:"Starting from --rate, find the highest that keeps p99 at or under 50 ms in every run through a whole --window, and in at least three, while verdicts keep up."`
+	Window   time.Duration `placeholder:"15s" help:"For --search, the length of the cluster's windows. Give the same for a tracker that it is compared with."`
 	Herd     float64       `placeholder:"1.3" help:"Finally offer this multiple of the highest rate."`
 	Disturb  []string      `enum:"none,announces,scrapes,import,reboot" placeholder:"KIND" help:"For each rate in turn, what happens beside it: none, one member's flood of announces or scrapes at 20,000 a second, an import of ten times the community, or the reboot of a seedbox host with the heaviest member and one in 500 others, or with 950,000 of the largest site's peers."`
 
@@ -72,6 +73,8 @@ func (o *Options) check() error {
 		return errors.New("--part: must be from 0 to --parts less one")
 	case len(o.Disturb) > len(o.Rates) || len(o.Disturb) > 0 && o.Search:
 		return errors.New("--disturb: needs a rate for each kind, and no --search")
+	case o.Search && o.Window <= 0:
+		return errors.New("--search: needs --window, the length of the cluster's windows")
 	case o.Search && o.Parts > 1:
 		return errors.New("--search: needs a single part; give several generators a list of rates")
 	case !(o.LargestSite >= 0 && o.LargestSite <= 10):

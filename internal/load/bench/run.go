@@ -13,11 +13,6 @@ import (
 )
 
 const (
-	// runsInARow must meet the target for a rate to be sustained.
-	runsInARow = 3
-	// A search climbs by searchClimb until a run fails, and then descends by searchDescent.
-	searchClimb   = 1.25
-	searchDescent = 0.95
 	// silenceShownMs is the shortest stretch without acknowledgements that a run's line mentions.
 	silenceShownMs = 300
 	// backlogShownSec is likewise the shortest backlog.
@@ -114,9 +109,12 @@ func (b *bench) runAll(ctx context.Context) error {
 	b.counting, b.killNext = true, o.KillAfter > 0
 	highest := slices.Max(o.Rates)
 	if o.Search {
-		if err := b.search(ctx); err != nil {
+		held, err := search{b, o.Duration, o.Window}.ceiling(ctx, o.Rates[0])
+		if err != nil {
 			return err
 		}
+		b.report.Sustained = worstOf(held)
+		b.say("sustained %v; the worst of %d runs, with their mean CPU", b.report.Sustained, len(held))
 		highest = b.report.Sustained.Rate
 	} else {
 		for i, rate := range o.Rates {
@@ -155,41 +153,6 @@ func (b *bench) warmUp(ctx context.Context) error {
 	b.report.Runs = nil
 	b.say("warmed up")
 	return nil
-}
-
-// search climbs until two runs in a row fail, so that one stall does not end it,
-// and then descends to the first rate that is sustained.
-func (b *bench) search(ctx context.Context) error {
-	rate := b.options.Rates[0]
-	for failed := 0; failed < 2; {
-		run, err := b.run(ctx, rate, time.Now().Add(rest))
-		if err != nil {
-			return err
-		}
-		failed++
-		if run.Met() {
-			rate, failed = rate*searchClimb, 0
-		}
-	}
-	for descent := searchDescent; rate > b.options.Rates[0]/20; descent = max(descent-0.01, 1/searchClimb) {
-		rate *= descent
-		for met, start := 0, time.Now().Add(rest); ; start = time.Now() {
-			run, err := b.run(ctx, rate, start)
-			if err != nil {
-				return err
-			}
-			if !run.Met() {
-				break
-			}
-			met++
-			if met == runsInARow {
-				b.report.Sustained = run
-				b.say("sustained %v", run)
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("no rate down to %.0f/s was sustained", rate)
 }
 
 // run offers one rate for the set duration, and waits for the replies.
