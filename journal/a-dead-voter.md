@@ -1,7 +1,5 @@
 # A dead voter is suspended
 
-**Not in the product yet.** [The patch](patches/dead-voter.patch) has the code, tests and docs. It has passed its 10,000 seeds, and waits for a review and for the tests of real processes.
-
 ## Problem
 
 A rebooted replica cannot know that its disk is current, so it needs [the answers of a majority without itself](recovery-by-a-majority.md). With three replicas that is both others.

@@ -96,6 +96,10 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 	case node.Refused != nil && node.Refused.Elsewhere != "":
 		return Repair{fmt.Sprintf("does not answer, and a machine with its certificate is refused at %s. If that one was replaced, stop it and start its successor. "+
 			"If it is the replacement, admit it.", node.Refused.Elsewhere), fmt.Sprintf("lanternhold cluster add %d %s", node.ID, shellWord(node.Refused.Elsewhere))}
+	case node.NeedsWriteOff != 0:
+		return Repair{fmt.Sprintf("waits for node %[1]d, with which it has gone on since a third node died. Bring node %[1]d back with its disk or, "+
+			"if this disk was not restored from a copy, write that one off on this machine.", node.NeedsWriteOff),
+			fmt.Sprintf("lanternhold cluster vouch --write-off %d --config %s", node.NeedsWriteOff, file)}
 	case node.NeedsVouch:
 		return Repair{"restarted while another replica was away or empty, and cannot prove that its disk is current. " +
 			"Bring the missing node back with its disk or, if this disk was not restored from a copy, vouch for it on that machine.",

@@ -14,6 +14,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/api/watchman"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -32,6 +33,7 @@ type Cluster interface {
 	Status() (replica.Status, error)
 	Vouch() error
 	ConfirmMove()
+	WriteOff(roster.NodeID) error
 }
 
 // Config is what a Service is built from.

@@ -7,12 +7,14 @@ import (
 	"net/netip"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // VouchRequest is the operator's word on one node's disk.
 type VouchRequest struct {
-	OriginalDeleted bool `json:"original_deleted,omitempty" help:"For a data directory that has moved: nothing is left at its former place."`
+	OriginalDeleted bool          `json:"original_deleted,omitempty" help:"For a data directory that has moved: nothing is left at its former place."`
+	WriteOff        roster.NodeID `json:"write_off,omitempty" placeholder:"NODE" help:"Also count this missing node's disk as lost, if the status asks for that."`
 }
 
 // Vouch acts on the answering node alone. Its tokens are known only from the machine in question, which may
@@ -27,6 +29,11 @@ var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin,
 		if c.repeated() {
 			return done(nil) // the operator spoke of the disk as it was then
 		}
+		if r.WriteOff != 0 {
+			if err := c.Cluster.WriteOff(r.WriteOff); err != nil {
+				return done(err)
+			}
+		}
 		if r.OriginalDeleted {
 			c.Cluster.ConfirmMove()
 		}
@@ -36,6 +43,9 @@ var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin,
 		// The audit log needs the quorum that this may or may not have restored.
 		if status, err := c.Cluster.Status(); err == nil {
 			c.act.Detail = fmt.Sprintf("node %d", status.Self)
+		}
+		if r.WriteOff != 0 {
+			c.act.Detail += fmt.Sprintf(", writing off node %d", r.WriteOff)
 		}
 		c.Logger.Warn("vouched for this node's disk", "actor", c.who.Name, "in_audit_log", c.note() == nil)
 		return done(nil)

@@ -27,6 +27,13 @@ func TestOnlyTheTokenInTheNodesFileVouches(t *testing.T) {
 	s.want("POST /v1/cluster/vouch", "", 200, "")
 }
 
+func TestAVouchWithANeedlessWriteOffChangesNothing(t *testing.T) {
+	s := start(t)
+	s.CutOff.Store(true)
+	s.want("POST /v1/cluster/vouch", `{"write_off":2}`, http.StatusConflict, "node 2")
+	s.want("GET /v1/cluster", "", 200, `"needs_vouch":true`)
+}
+
 // A machine that was restored whole has the former token in its file, and a directory from before the rotation.
 func TestARestoredMachineTakesItsFormerTokensVouchOnlyFromItself(t *testing.T) {
 	s := start(t)

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -109,6 +110,12 @@ func (n *Node) Status() (replica.Status, error) {
 // Vouch records the operator's word that this node's disk was not restored.
 func (n *Node) Vouch() error {
 	refusal, err := ask(n.engine.Load(), (*replica.Host).Vouch)
+	return cmp.Or(err, refusal)
+}
+
+// WriteOff is replica.Host.WriteOff.
+func (n *Node) WriteOff(lost roster.NodeID) error {
+	refusal, err := ask(n.engine.Load(), func(h *replica.Host) error { return h.WriteOff(lost) })
 	return cmp.Or(err, refusal)
 }
 

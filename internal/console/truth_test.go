@@ -169,11 +169,12 @@ func TestAnAutomaticBanIsShownAsTheClusters(t *testing.T) {
 func TestTheClusterPageGivesTheAdviceOfTheStatus(t *testing.T) {
 	b, site := startSignedIn(t, 1)
 	for advice, edit := range map[string]func(*replica.NodeStatus){
-		"lanternhold cluster vouch": func(n *replica.NodeStatus) { n.NeedsVouch = true },
-		"has a full disk":           func(n *replica.NodeStatus) { n.DiskFull = true },
-		"has a slow disk":           func(n *replica.NodeStatus) { n.SlowDisk = true },
-		"9000 ms off":               func(n *replica.NodeStatus) { n.BadClock, n.ClockOffsetMs = true, 9000 },
-		"its link with node 1":      func(n *replica.NodeStatus) { n.Reachable, n.HeardByOthers = false, true },
+		"cluster vouch --write-off 3":        func(n *replica.NodeStatus) { n.NeedsWriteOff = 3 },
+		"lanternhold cluster vouch --config": func(n *replica.NodeStatus) { n.NeedsVouch = true },
+		"has a full disk":                    func(n *replica.NodeStatus) { n.DiskFull = true },
+		"has a slow disk":                    func(n *replica.NodeStatus) { n.SlowDisk = true },
+		"9000 ms off":                        func(n *replica.NodeStatus) { n.BadClock, n.ClockOffsetMs = true, 9000 },
+		"its link with node 1":               func(n *replica.NodeStatus) { n.Reachable, n.HeardByOthers = false, true },
 	} {
 		b.lacks(b.open("/console/cluster", nil), advice)
 		site.EditStatus.Store(new(func(s *replica.Status) { edit(&s.Nodes[1]) }))

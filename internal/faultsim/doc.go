@@ -38,5 +38,5 @@
 // TestZonedSeeds runs a quarter as many seeds on five to seven nodes in three zones, mostly with five replicas. It
 // also cuts off and destroys zones, loses two disks at once, changes the number of replicas, and rolls a disk back
 // while the one node that counts on it is silent. TestSplittingSeeds runs as many while torrent shards split, and
-// strikes within milliseconds of a split.
+// strikes within milliseconds of a split. TestOutlivingSeeds keeps one of three voters away until it is suspended, and then harms another.
 package faultsim

@@ -163,6 +163,18 @@ var zonedBugs = map[string][]bug{
 		"a wait for every voter", scenario, "cluster/replica/recovery.go",
 		"answerWait = 2 * time.Second", "answerWait = time.Hour",
 	}},
+	"TestAPartnerClearsNobodyOnceTheSuspendedVoterMayBeBack": {{
+		"a suspension that is upheld after its end", durability, "cluster/replica/inquiry.go",
+		"in != nil && in.Upheld == members.Suspension.position", "in != nil",
+	}},
+	"TestASuspendedVoterReturnsToAParentWhoseChildHasNoLeader": {{
+		"a suspension that lasts until a child has a leader", progress, "cluster/replica/reconcile.go",
+		"case r.maybeReinstate():", "case !r.guardsChild() && r.maybeReinstate():",
+	}},
+	"TestASuspendedVoterThatIsBackCommitsNothingWithOnePartner": {{
+		"a suspended voter that still counts", durability, "cluster/replica/suspension.go",
+		"return other == r.suspensions.inForce(&r.group.members).Voter", "return false",
+	}},
 	"TestAFloorSinksWhenItsOnlyHolderDies": {{
 		"a floor that needs every voter to sink", scenario, "cluster/replica/recovery.go",
 		"BelowFloor || !r.heardEnough()", "BelowFloor || !r.recovery.allAnswered(&r.group.members, r.state.ID)",

@@ -109,6 +109,7 @@ func (w *world) describe() string {
 // heal requires that the cluster becomes whole by itself. The operator vouches
 // only in the one case that may need it: a machine has rebooted while another has lost its data,
 // or with five replicas two others. Five also need it if two have rebooted beside one that never answers again.
+// The operator writes a machine off only if it was destroyed while another voter was suspended.
 func (t *task) heal() {
 	t.note("heals")
 	t.healNetwork()
@@ -123,6 +124,9 @@ func (t *task) heal() {
 			t.vouchWhereAsked(anyGroup, append([]*node{t.harmed}, t.companions...)...)
 		case t.harmed != nil && t.harmed.gone:
 			t.vouchWhereAsked(twoVotersWait, t.harmed)
+		}
+		if t.now > healedAt+newsDelay && t.harmed != nil && t.harmed.gone {
+			t.writeOffWhereAsked(t.harmed)
 		}
 		grown := t.upgraded() && t.layout.TorrentShards >= t.wantedShards
 		return t.harmed == nil && t.whole() && grown

@@ -41,8 +41,11 @@ const coverageSeedsMin = 2000
 // replica reach these.
 var neverSimulated = []string{"messages_rejected", "batches_shed"}
 
+// These need a long death, and then another fault.
+var onlyAfterDeaths = []string{"cleared_by_partner", "waived_for_a_loss", "waived_by_operator"}
+
 func TestSeeds(t *testing.T) {
-	sweep(t, Run, *seedCount, slices.Concat(onlyWithMoves, onlyWithSplits, neverSimulated))
+	sweep(t, Run, *seedCount, slices.Concat(onlyWithMoves, onlyWithSplits, onlyAfterDeaths, neverSimulated))
 }
 
 func TestSeedsOnABeat(t *testing.T) {
@@ -58,22 +61,26 @@ var onlyWithMoves = []string{"incarnations_superseded"}
 var onlyWithSplits = []string{"splits_applied", "splits_missed"}
 
 func TestSplittingSeeds(t *testing.T) {
-	sweep(t, RunSplitting, max(1, *seedCount/4), slices.Concat(onlyWithMoves, neverSimulated))
+	sweep(t, RunSplitting, max(1, *seedCount/4), slices.Concat(onlyWithMoves, onlyAfterDeaths, neverSimulated))
 }
 
 // These runs are larger, so there are fewer.
 func TestZonedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat(onlyWithMoves, onlyWithSplits, neverSimulated))
+	sweep(t, RunZoned, max(1, *seedCount/4), slices.Concat(onlyWithMoves, onlyWithSplits, onlyAfterDeaths, neverSimulated))
 }
 
 func TestStallingSeeds(t *testing.T) {
-	sweep(t, RunStalling, max(1, *seedCount/4), slices.Concat(onlyWithSplits, neverSimulated))
+	sweep(t, RunStalling, max(1, *seedCount/4), slices.Concat(onlyWithSplits, onlyAfterDeaths, neverSimulated))
+}
+
+func TestOutlivingSeeds(t *testing.T) {
+	sweep(t, RunOutliving, max(1, *seedCount/4), neverSimulated)
 }
 
 func TestCombinedSeeds(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	sweep(t, RunCombined, max(1, *seedCount/4), neverSimulated)
+	sweep(t, RunCombined, max(1, *seedCount/4), slices.Concat(onlyAfterDeaths, neverSimulated))
 }
 
 // A change of the product shifts what a seed draws, so each of their causes has a scripted test too.

@@ -51,6 +51,8 @@ type world struct {
 	loss
 	// retiring is the node, if any, that the operator is replacing.
 	retiring *node
+	// outliving is set while a long absence is under way.
+	outliving bool
 
 	resizing
 	wantedShards int

@@ -202,6 +202,10 @@ func (n node) Epoch() uint64        { return n.Restores.Load() }
 
 func (node) ConfirmMove() {}
 
+func (node) WriteOff(id roster.NodeID) error {
+	return fsm.Refuse(fsm.Conflict, "no shard on this node waits for node %d to be written off", id)
+}
+
 func (n node) Vouch() error {
 	n.CutOff.Store(false)
 	return nil

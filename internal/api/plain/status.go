@@ -48,7 +48,8 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 		}
 		var replicas []string
 		for _, r := range group.Replicas {
-			replicas = append(replicas, fmt.Sprintf("%d: %s%s%s", r.Node, r.Trust, either(r.Voter, "", " (learner)"), either(r.Differs, " (differs)", "")))
+			replicas = append(replicas, fmt.Sprintf("%d: %s%s%s%s", r.Node, r.Trust,
+				either(r.Voter, "", " (learner)"), either(r.Suspended, " (suspended)", ""), either(r.Differs, " (differs)", "")))
 		}
 		fmt.Fprintf(out, "%s%s\t%s\t%s\n", heading, group.Name, either(group.Leader != 0, fmt.Sprint(group.Leader), "none"), strings.Join(replicas, ", "))
 		heading = ""

@@ -29,6 +29,7 @@ const (
 	clearedByRestartMarker
 	clearedByPeers
 	clearedByMajority
+	clearedByPartner
 	clearedByVouch
 	splitsApplied
 	stubsStarted
@@ -50,6 +51,10 @@ const (
 	swapsEnded
 	votersDemoted
 	votersRemoved
+	votersSuspended
+	votersReinstated
+	waivedForALoss
+	waivedByOperator
 	nodesMarked
 	nodesFoundSick
 	leadersDeposed
@@ -81,6 +86,7 @@ var counterNames = [counterCount]string{
 	clearedByRestartMarker: "cleared_by_proof",
 	clearedByPeers:         "cleared_by_peers",
 	clearedByMajority:      "cleared_by_majority",
+	clearedByPartner:       "cleared_by_partner",
 	askedTwice:             "asked_twice",
 	incarnationsSuperseded: "incarnations_superseded",
 	fencesSent:             "fences_sent",
@@ -103,6 +109,10 @@ var counterNames = [counterCount]string{
 	checksumsTaken:         "checksums_taken",
 	votersDemoted:          "voters_demoted",
 	votersRemoved:          "voters_removed",
+	votersSuspended:        "voters_suspended",
+	votersReinstated:       "voters_reinstated",
+	waivedForALoss:         "waived_for_a_loss",
+	waivedByOperator:       "waived_by_operator",
 	nodesFoundSick:         "nodes_found_sick",
 	leadersDeposed:         "leaders_deposed",
 	nodesMarked:            "nodes_marked",

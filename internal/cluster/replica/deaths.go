@@ -51,7 +51,11 @@ func (h *Host) watchTheDead() {
 
 func (h *Host) goneFor(id roster.NodeID, length time.Duration) bool {
 	info := &h.nodeHeartbeatOf(id).info
-	return info.DiskFull || info.DiskStall > length || id != h.config.Self && h.awake-h.peer(id).heardAt > length
+	return info.DiskFull || info.DiskStall > length || h.silentFor(id, length)
+}
+
+func (h *Host) silentFor(id roster.NodeID, length time.Duration) bool {
+	return id != h.config.Self && h.awake-h.peer(id).heardAt > length
 }
 
 func (h *Host) isBack(id roster.NodeID) bool {

@@ -70,9 +70,18 @@ func (q *inquiry) joinersAnswered(members *membership, asker ID) bool {
 	return true
 }
 
+// partnerUpholds reports whether the asker has decided nothing without one other voter since a suspension, and that one has answered.
+func (q *inquiry) partnerUpholds(members *membership, asker ID) bool {
+	in := q.of(members.Suspension.partnerOf(asker, members))
+	return in != nil && in.Upheld == members.Suspension.position
+}
+
 // settled reports whether the answers suffice. Where no majority
-// can be fenced, it takes the second answers of all the other voters.
+// can be fenced, it takes a partner's, or else the second answers of all the other voters.
 func (q *inquiry) settled(members *membership, asker ID) bool {
+	if q.partnerUpholds(members, asker) {
+		return true
+	}
 	if q.canFence(members) {
 		return q.fence != 0 && q.reached(members, q.fence) && !q.fearsSecondOldDisk(members, asker)
 	}

@@ -44,10 +44,15 @@ type membership struct {
 	// before a swap, and a decision needs a majority of these as well as of Voters.
 	// One that is in Learners too becomes a learner when the swap ends.
 	Outgoing []ID
+	// Suspension is zero unless one of three voters has lost its vote, which takes feature level 6.
+	Suspension suspension
 }
 
+// suspensionNumbers is how many follow the first zero if there is a suspension.
+const suspensionNumbers = 4
+
 // Code puts Outgoing behind the learners and a zero, which is no id. So a
-// configuration that is not joint has the encoding of feature level 1.
+// configuration that is not joint has the encoding of feature level 1. A suspension follows two zeros.
 func (m *membership) Code(c *codec.Coder) {
 	m.position.Code(c)
 	codeIDs(c, &m.Voters)
@@ -55,13 +60,19 @@ func (m *membership) Code(c *codec.Coder) {
 	if m.joint() {
 		rest = slices.Concat(m.Learners, []ID{0}, m.Outgoing)
 	}
+	if s := m.Suspension; s.Voter != 0 {
+		rest = slices.Concat(m.Learners, []ID{0, 0, s.Voter, ID(s.Term), ID(s.Index)})
+	}
 	codeIDs(c, &rest)
 	if !c.Decoding() {
 		return
 	}
-	m.Learners, m.Outgoing = rest, nil
+	m.Learners, m.Outgoing, m.Suspension = rest, nil, suspension{}
 	if i := slices.Index(rest, 0); i >= 0 {
 		m.Learners, m.Outgoing = rest[:i:i], rest[i+1:]
+	}
+	if tail := m.Outgoing; len(tail) == suspensionNumbers && tail[0] == 0 && slices.Contains(m.Voters, tail[1]) {
+		m.Outgoing, m.Suspension = nil, suspension{position{uint64(tail[2]), uint64(tail[3])}, tail[1]}
 	}
 	if !distinct(slices.Concat(m.Voters, m.Learners)) || !distinct(m.Outgoing) {
 		c.Fail("membership names a replica twice, or an impossible one")
@@ -127,6 +138,13 @@ func (m *membership) after(entry *raftpb.Entry) (membership, *raftpb.ConfChangeV
 		return *m, nil
 	}
 	next := membership{position: positionOf(entry), Voters: m.Voters, Learners: m.Learners}
+	if steps := change.GetChanges(); entry.GetType() == raftpb.EntryConfChange && steps[0].GetType() == raftpb.ConfChangeUpdateNode {
+		// Raft does nothing with such a step. It begins a suspension, or ends one if it names nobody.
+		if next.Suspension = suspensionIn(entry); next.Suspension.Voter != 0 && !m.votes(next.Suspension.Voter) {
+			return *m, nil
+		}
+		return next, change
+	}
 	if change.GetTransition() == raftpb.ConfChangeTransitionJointExplicit {
 		next.Outgoing = m.Voters
 	}
@@ -148,6 +166,9 @@ func (m *membership) after(entry *raftpb.Entry) (membership, *raftpb.ConfChangeV
 	}
 	if len(next.Voters) == 0 || len(m.Voters) == 0 {
 		return *m, nil
+	}
+	if !next.joint() && slices.Equal(next.Voters, m.Voters) {
+		next.Suspension = m.Suspension
 	}
 	return next, change
 }

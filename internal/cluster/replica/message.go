@@ -110,7 +110,7 @@ func (h *Host) receiveMessage(sender roster.NodeID, m *message) {
 		h.peer(sender).beat.owesEntries = false
 	}
 	r := h.recipient(m.Group, ID(m.GetTo()))
-	if r == nil || !r.screen(m) {
+	if r == nil || r.shuns(ID(m.GetFrom())) && !passesFrom(m.GetType()) || !r.screen(m) {
 		return
 	}
 	if r.contradictsCommitted(m.Message) {

@@ -189,7 +189,7 @@ func (h *Host) reportOf(node roster.NodeID, g *group) report {
 // those that its leader finds behind.
 func (h *Host) keepsUp(g *group, id ID, behind []ID) bool {
 	report := h.reportOf(id.Node(), g)
-	return report.ID == id && report.Trust == Current && !h.diskStalledOn(id.Node()) && !report.Lagging && !slices.Contains(behind, id) &&
+	return report.ID == id && id != g.members.Suspension.Voter && report.Trust == Current && !h.diskStalledOn(id.Node()) && !report.Lagging && !slices.Contains(behind, id) &&
 		!h.nodeHeartbeatOf(id.Node()).info.DiskFull
 }
 

@@ -40,6 +40,8 @@ type knowledge struct {
 	Last, Committed position
 	// Proposed is the membership at the end of the log, if that is not known to be committed. Only a changingAnswer carries it.
 	Proposed membership
+	// Upheld is the entry of the suspension that it upholds, or zero. Only a changingAnswer carries it.
+	Upheld position
 }
 
 func (r *replica) knowledge() knowledge {
@@ -52,6 +54,7 @@ func (r *replica) knowledge() knowledge {
 	if members.Index > r.state.Commit {
 		known.Proposed = members
 	}
+	known.Upheld = upheld(&members, r.state.Waived)
 	return known
 }
 
@@ -78,7 +81,7 @@ func (a *doubtfulAnswer) Code(c *codec.Coder) {
 	codec.Bool(c, &a.Unproven)
 }
 
-// changingAnswer is any answer with Proposed set, from feature level 6.
+// changingAnswer is any answer with Proposed or Upheld set, from feature level 6.
 type changingAnswer answer
 
 func (*changingAnswer) tag() tag { return tagChangingAnswer }
@@ -87,12 +90,13 @@ func (a *changingAnswer) Code(c *codec.Coder) {
 	codec.Bool(c, &a.fencing)
 	(*doubtfulAnswer)(a).Code(c)
 	a.Proposed.Code(c)
+	a.Upheld.Code(c)
 }
 
 // formOf returns the fullest form that an answer needs, and that the feature level has.
 func (h *Host) formOf(out *answer) item {
 	switch {
-	case out.Proposed.Index != 0 && h.config.Level.Follows(model.AnswersNameJoiners):
+	case (out.Proposed.Index != 0 || out.Upheld.Index != 0) && h.config.Level.Follows(model.AnswersNameJoiners):
 		return (*changingAnswer)(out)
 	case out.Unproven && out.fencing:
 		return (*doubtfulAnswer)(out)

@@ -102,8 +102,10 @@ func (r *replica) persist(m *raftpb.Message) {
 	if installing {
 		r.skipLoad()
 		r.install(m.GetSnapshot())
+		r.suspensions.logged = suspension{}
 	}
 	r.log.append(m.GetEntries())
+	r.suspensions.note(m.GetEntries())
 	r.noteLogged(m.GetEntries())
 	if r.state.Term != before.Term {
 		r.noteNewTerm()
@@ -141,7 +143,7 @@ func (r *replica) save(record Record) {
 }
 
 func (r *replica) send(m *raftpb.Message) {
-	if r.retired || r.node == nil {
+	if r.retired || r.node == nil || r.shuns(ID(m.GetTo())) && !passesTo(m.GetType()) {
 		return
 	}
 	if m.GetType() == raftpb.MsgSnap {

@@ -21,10 +21,12 @@ func (r *replica) reconcile() bool {
 	switch {
 	case r.handed.Members.joint():
 		return r.maybeEndSwap()
+	case r.maybeReinstate(): // A child may be waiting for that voter.
+		return true
 	case len(r.host.plan.Placement[r.group.name]) == 0 || r.guardsChild():
 		return false
 	}
-	return r.maybeChangeVoters() || r.maybeRemoveLearner() || r.maybeAddLearner()
+	return r.maybeChangeVoters() || r.maybeRemoveLearner() || r.maybeAddLearner() || r.maybeSuspend()
 }
 
 func (r *replica) changeMembers(kind raftpb.ConfChangeType, id ID, event counter) bool {

@@ -152,13 +152,16 @@ type state struct {
 	// can sink, but not below Needed, which a peer knew to be committed.
 	Floor, Needed position
 	// SplitAt is the parent's entry that stands in for Snapshot, while the replica is an unsaved child. Otherwise it is zero.
-	SplitAt  uint64
+	SplitAt uint64
+	// Waived is the entry of the last suspension that it has waived.
+	Waived   position
 	Snapshot checkpoint
 }
 
 func (s *state) Code(c *codec.Coder) {
-	if codec.VersionUpTo(c, "replica state", 1+uint8(min(s.SplitAt, 1)), 2) == 2 {
+	if codec.VersionUpTo(c, "replica state", 1+uint8(min(s.SplitAt|s.Waived.Index, 1)), 2) == 2 {
 		codec.Uint(c, &s.SplitAt)
+		s.Waived.Code(c)
 	}
 	codec.Uint(c, &s.ID)
 	codec.Uint(c, &s.Term)

@@ -25,7 +25,7 @@ const (
 type recovery struct {
 	inquiry
 	askAt time.Duration
-	// waitUntil is zero until a majority is among the answers.
+	// waitUntil is zero until a majority or a partner is among the answers.
 	waitUntil time.Duration
 	// fenceSent is set once the fence has been sent without waiting for askAt.
 	fenceSent bool
@@ -107,7 +107,7 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 			h.counters[askedTwice]++
 			r.recovery.askAt = h.awake
 		}
-		if r.recovery.waitUntil == 0 && r.recovery.canFence(&g.members) {
+		if r.recovery.waitUntil == 0 && (r.recovery.canFence(&g.members) || r.recovery.partnerUpholds(&g.members, r.state.ID)) {
 			r.recovery.waitUntil = h.awake + answerWait
 		}
 		if !r.recovery.fenceSent && r.mustFence() {
@@ -145,6 +145,8 @@ func (r *replica) maybeClear() {
 		return
 	case !r.heardEnough() || r.heldByBackup():
 		return
+	case r.recovery.partnerUpholds(members, r.state.ID):
+		why = clearedByPartner
 	case !r.recovery.allAnswered(members, r.state.ID):
 		why = clearedByMajority
 	}

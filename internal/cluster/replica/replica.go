@@ -42,6 +42,8 @@ type replica struct {
 	recovery recovery
 	timer    electionTimer
 
+	suspensions suspensions
+
 	// handed describes the Machine as it will be after the work now queued on the
 	// Executor, and applied is the index that it has really reached.
 	handed  checkpoint
@@ -122,6 +124,8 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 		return nil
 	}
 	r.log.append(entries)
+	r.suspensions.waived = found.Waived
+	r.suspensions.note(entries)
 	lastAtMs := found.Snapshot.AtMs
 	for _, entry := range entries {
 		in := openEntry(entry)
@@ -200,6 +204,7 @@ func (r *replica) tick() {
 		r.mark()
 	}
 	r.releaseChildren()
+	r.maybeWaive()
 	switch trust := r.trust(); {
 	case r.watchParent():
 	case trust != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):

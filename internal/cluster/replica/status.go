@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
@@ -84,6 +85,7 @@ func (h *Host) groupStatus(g *group) GroupStatus {
 		if report := h.reportOf(id.Node(), g); report.ID == id {
 			member.Trust, member.Applied, member.Damaged = report.Trust, report.Applied, report.Damaged
 		}
+		member.Suspended = id == g.members.Suspension.Voter
 		member.KeepsUp = leader.Leads && !h.stalled(g) && h.keepsUp(g, id, leader.Behind)
 		if member.Voter && g.members.joint() {
 			member.Joining, member.Leaving = !slices.Contains(g.members.Outgoing, id), !slices.Contains(g.members.Voters, id)
@@ -141,7 +143,9 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 			if member.Voter || !roster.KeptEverywhere(group.Group) {
 				status.Replicas++
 			}
-			status.NeedsVouch = status.NeedsVouch || !status.BehindBackup && h.needsVouch(h.groupByName[group.Group], member)
+			g := h.groupByName[group.Group]
+			status.NeedsVouch = status.NeedsVouch || !status.BehindBackup && h.needsVouch(g, member)
+			status.NeedsWriteOff = cmp.Or(status.NeedsWriteOff, h.awaitedBy(g, h.reportOf(node.ID, g).ID))
 		}
 	}
 	return status
@@ -159,9 +163,13 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 		return h.reportOf(node, g).ID == id && h.stoppedOn(node, g) == "" && !h.diskStalledOn(node)
 	}
 	// If the answers of unproven voters were enough, as beside an empty one, the wait would have ended by now.
-	overdue := len(g.members.Voters) >= roster.VotersMax && h.awake-g.route.servedAt > answerWait+leaderlessMax
+	overdue := h.awake-g.route.servedAt > answerWait+leaderlessMax
+	if partner := g.members.Suspension.partnerOf(h.reportOf(member.Node, g).ID, &g.members); partner != 0 && answers(partner) && !overdue {
+		return false
+	}
+	needsProof := overdue && len(g.members.Voters) >= roster.VotersMax
 	others := func(id ID) bool {
-		return id.Node() != member.Node && answers(id) && (!overdue || h.reportOf(id.Node(), g).Trust == Current)
+		return id.Node() != member.Node && answers(id) && (!needsProof || h.reportOf(id.Node(), g).Trust == Current)
 	}
 	canClear := g.members.majority(others)
 	return !canClear && slices.ContainsFunc(g.members.voting(), func(id ID) bool { return !answers(id) })

@@ -103,8 +103,10 @@ type NodeStatus struct {
 	Planned bool `json:"-"`
 	// NeedsVouch is true if a group has no leader while this node's replica waits
 	// for one that is missing. The operator can end the wait.
-	NeedsVouch   bool `json:"needs_vouch"`
-	BehindBackup bool `json:"behind_backup,omitempty" help:"Whether a continuous backup has acknowledged writes that its disk and most others lack."`
+	NeedsVouch bool `json:"needs_vouch"`
+	// NeedsWriteOff is the node, if any, without which a group stays down although this one and a suspended voter are there.
+	NeedsWriteOff roster.NodeID `json:"needs_write_off,omitempty" help:"A missing node for which its shards wait, until that returns or is written off."`
+	BehindBackup  bool          `json:"behind_backup,omitempty" help:"Whether a continuous backup has acknowledged writes that its disk and most others lack."`
 }
 
 // Refused is a process whose connections are refused.
@@ -156,10 +158,12 @@ func (g *GroupStatus) Unheard() bool {
 
 // MemberStatus is one member of a group.
 type MemberStatus struct {
-	Node    roster.NodeID `json:"node"`
-	Voter   bool          `json:"voter"`
-	Trust   Trust         `json:"standing"`
-	Applied uint64        `json:"applied"`
+	Node  roster.NodeID `json:"node"`
+	Voter bool          `json:"voter"`
+	// Suspended is true for a voter that has lost its vote until it is back.
+	Suspended bool   `json:"suspended,omitempty" help:"Whether it has lost its vote until its dead node returns."`
+	Trust     Trust  `json:"standing"`
+	Applied   uint64 `json:"applied"`
 	// Lag is how many entries it had applied fewer than the leader, as last reported.
 	// It is zero if that is not known.
 	Lag uint64 `json:"lag"`
