@@ -18,7 +18,8 @@ A node raises its store, and so its links, to level 5 as it opens them. Only its
 | --- | --- |
 | On the level of the links: causal time, incarnations, the terms in snapshots, the fields of a node's heartbeat, fenced recovery, continuous backups | Deleted, with eleven rules. With them went level 3's question without a fence, and a leader's word that ended a replica's doubt. One byte of that stays in an answer, since 0.6.0 reads it. |
 | A command's fallback for an older node: an import without `more`, a replay without storage audits, a follower without its place | Deleted. |
-| A front-end node's link without the proxies' addresses, and one gate in `node/deliver.go` | Still there. [A patch](patches/front-end-links-from-0.6.0.patch) deletes them, and refuses such a link by name. It has passed only the unit tests of those links. |
+| A front-end node's link without the proxies' addresses | Deleted. Either end refuses one that negotiates no protocol, and says why. |
+| On a member shard's leader asking for findings below level 5 | Deleted. Every node knows that query, and there it finds none. |
 | On writes through the API, for levels 2 and 3 | Deleted. No write is taken below level 3, so they could not be reached. |
 | On writes, for levels 4 and 5 | Kept. One gate could take their place, which takes no write below level 5. But the tests of repricing across those switches make their old data through the API, and a cluster that has lost a node stays at its old level until that is removed. |
 | `Since` on commands, and the commands that nothing sends any more | Kept. Stored logs hold them, with the answers that their level gave. |

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
@@ -71,9 +70,6 @@ func (n *node) sequence(ctx context.Context, shard fsm.Group) {
 	pace := judgingPace{quickest: math.MaxInt64}
 	sequencer := pipeline.Sequencer{Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, OnTime: pace.onTime}
 	n.whileLeading(ctx, shard, "judge", func() time.Duration { return min(n.period(), sequenceEvery) }, func() error {
-		if !n.cluster.Level().Follows(model.OrderedFindings) {
-			return nil
-		}
 		return pace.run(func() error { return sequencer.Run(n.cluster.NowMs()) })
 	})
 }

@@ -27,11 +27,10 @@ type RemoteLink struct {
 	// Reroute, if set before Run, is offered each request that the node has refused while it was unready. It must not block.
 	Reroute func(*Exchange) (taken bool)
 
-	conn    net.Conn
-	options RemoteOptions
-	lost    func(*Exchange)
-	origin  time.Time
-	wake    chan struct{}
+	conn   net.Conn
+	lost   func(*Exchange)
+	origin time.Time
+	wake   chan struct{}
 
 	mu                       sync.Mutex
 	state                    NodeState // Unlinked before the node's first batch, and after the end
@@ -44,8 +43,8 @@ type RemoteLink struct {
 
 // NewRemoteLink returns a link that takes requests once Run has heard from the node. lost gets those
 // that will have no reply, which the node may or may not have acted on. It must not block.
-func NewRemoteLink(conn net.Conn, options RemoteOptions, lost func(*Exchange)) *RemoteLink {
-	return &RemoteLink{conn: conn, options: options, lost: lost, origin: time.Now(), wake: make(chan struct{}, 1), unanswered: map[uint64]*Exchange{}}
+func NewRemoteLink(conn net.Conn, lost func(*Exchange)) *RemoteLink {
+	return &RemoteLink{conn: conn, lost: lost, origin: time.Now(), wake: make(chan struct{}, 1), unanswered: map[uint64]*Exchange{}}
 }
 
 // State returns what the node last said, and the round trip to it or how long its heartbeat is overdue.
@@ -69,9 +68,7 @@ func (l *RemoteLink) Send(x *Exchange) (taken bool) {
 	l.lastID++
 	l.unanswered[l.lastID] = x
 	x.codeRequest(&l.unsent, &l.lastID, new(x.Arrived.Sub(l.origin)+l.nodeAhead))
-	if l.options.NamesProxies {
-		codec.Addr(&l.unsent, &x.Via.Addr)
-	}
+	codec.Addr(&l.unsent, &x.Via.Addr)
 	l.wakeWriter()
 	return true
 }

@@ -20,7 +20,7 @@ const (
 // remoteRelay is the node's end of a link. unanswered never exceeds the capacity of finished, so Finish never blocks.
 type remoteRelay struct {
 	conn       net.Conn
-	options    RemoteOptions
+	frontEnd   string // tells the port from others
 	handler    Handler
 	state      func() (NodeState, error)
 	origin     time.Time
@@ -32,9 +32,9 @@ type remoteRelay struct {
 
 // ServeRemote handles the requests of a RemoteLink until conn ends, and closes that. It calls state before
 // it acts on a batch and before it sends one, and an error from there ends the link.
-func ServeRemote(conn net.Conn, options RemoteOptions, handler Handler, state func() (NodeState, error)) error {
+func ServeRemote(conn net.Conn, frontEnd string, handler Handler, state func() (NodeState, error)) error {
 	// The port forgets a request that is overdue, so it may count fewer than this end does.
-	r := &remoteRelay{conn: conn, options: options, handler: handler, state: state, origin: time.Now(), finished: make(chan *Exchange, 2*remoteRequestsMax)}
+	r := &remoteRelay{conn: conn, frontEnd: frontEnd, handler: handler, state: state, origin: time.Now(), finished: make(chan *Exchange, 2*remoteRequestsMax)}
 	ended, stop := make(chan error, 2), make(chan struct{})
 	var running sync.WaitGroup
 	running.Go(func() { ended <- r.reply(stop) })
@@ -63,9 +63,8 @@ func (r *remoteRelay) receive(c *codec.Coder) {
 	r.portAhead.Store(new(header.sentAt - clock))
 	for more(c) {
 		x, arrived := decodeRequest(c, r.finished)
-		if x.Via.FrontEnd = r.options.FrontEnd; r.options.NamesProxies {
-			codec.Addr(c, &x.Via.Addr)
-		}
+		x.Via.FrontEnd = r.frontEnd
+		codec.Addr(c, &x.Via.Addr)
 		switch {
 		case c.Err() != nil:
 		case !x.From.IsValid() || max(len(x.in), len(x.ProxyFault)) > HeadBytesMax:

@@ -33,7 +33,7 @@ func newRemoteRig(t *testing.T) *remoteRig {
 	r := &remoteRig{handled: make(chan *Exchange, 1), lost: make(chan *Exchange, 1), finished: make(chan *Exchange, 1)}
 	atPort, fromPort := net.Pipe()
 	atNode, fromNode := net.Pipe()
-	r.link = NewRemoteLink(atPort, RemoteOptions{}, func(x *Exchange) { r.lost <- x })
+	r.link = NewRemoteLink(atPort, func(x *Exchange) { r.lost <- x })
 	time.Sleep(time.Hour) // so that the two clocks differ
 	var running sync.WaitGroup
 	carry := func(from, to net.Conn, write writerFunc) {
@@ -54,7 +54,7 @@ func newRemoteRig(t *testing.T) *remoteRig {
 	})
 	running.Go(func() { t.Log(r.link.Run()) })
 	running.Go(func() {
-		t.Log(ServeRemote(atNode, RemoteOptions{}, func(x *Exchange) { r.handled <- x }, func() (NodeState, error) {
+		t.Log(ServeRemote(atNode, "", func(x *Exchange) { r.handled <- x }, func() (NodeState, error) {
 			if r.revoked.Load() {
 				return NodeState{}, errors.New("revoked")
 			}
@@ -146,6 +146,7 @@ func TestANodeEndsALinkThatBreaksItsBounds(t *testing.T) {
 			new(remoteRequestsHeader).Code(&w.Coder)
 			for range count {
 				x.codeRequest(&w.Coder, new(uint64), new(time.Duration))
+				codec.Addr(&w.Coder, &x.Via.Addr)
 			}
 			return w.send()
 		}
@@ -158,7 +159,7 @@ func TestANodeEndsALinkThatBreaksItsBounds(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			atPort, atNode := net.Pipe()
 			go func() { _ = write(atPort) }()
-			if err := ServeRemote(atNode, RemoteOptions{}, func(*Exchange) {}, func() (NodeState, error) { return NodeState{}, nil }); !strings.Contains(err.Error(), want) {
+			if err := ServeRemote(atNode, "", func(*Exchange) {}, func() (NodeState, error) { return NodeState{}, nil }); !strings.Contains(err.Error(), want) {
 				t.Errorf("the link ended with %q, want %q", err, want)
 			}
 		})

@@ -13,14 +13,6 @@ import (
 // RemoteVersion changes with the coding of these headers, of a request or of a reply.
 const RemoteVersion = 1
 
-// RemoteOptions is what a link's handshake has settled.
-type RemoteOptions struct {
-	// NamesProxies says that each request is followed by the address of its proxy. Both ends must agree on it.
-	NamesProxies bool
-	// FrontEnd tells the port from others, at the node's end.
-	FrontEnd string
-}
-
 // remoteRequestsMax bounds the unanswered requests of one link.
 const remoteRequestsMax = 16384
 

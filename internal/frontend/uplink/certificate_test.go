@@ -1,6 +1,8 @@
 package uplink
 
 import (
+	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"strings"
@@ -44,5 +46,22 @@ func TestOnlyAFrontEndsTokenGetsTheCertificateAndOnlyIfTheNodeSharesIt(t *testin
 			t.Errorf("%d greetings and %d links are left", hub.greetings, len(hub.links))
 		}
 		must(t, peers.Close())
+	}
+}
+
+func TestAFrontEndNodeThatOffersNoProtocolIsToldToUpgrade(t *testing.T) {
+	authority, err := pki.NewAuthority()
+	must(t, err)
+	identity, err := authority.Issue(1)
+	must(t, err)
+	raw, err := net.Dial("tcp", startNode(t, identity, nil))
+	must(t, err)
+	defer raw.Close()
+	token := "secret" + directory.FrontEndPinSeparator + identity.Pin()
+	secure, _, err := pinnedBy(token)
+	must(t, err)
+	// This end's own check has the same words, but would be that very error.
+	if err := showToken(abrupt{tls.Client(raw, secure)}, token); err == nil || errors.Is(err, errOutdated) || err.Error() != errOutdated.Error() {
+		t.Errorf("the node answers %v", err)
 	}
 }

@@ -8,8 +8,8 @@ import (
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
-// A front-end node whose own certificate has expired says so by the protocol that it offers in a link's handshake,
-// which a node of an earlier release ignores. It dials again whenever that changes.
+// A front-end node whose own certificate has expired says so by the protocol that it offers in a link's handshake.
+// It dials again whenever that changes.
 const (
 	expiredProtocol  = "lanternhold-expired"
 	expiryCheckEvery = time.Second

@@ -8,6 +8,7 @@ package uplink
 
 import (
 	"crypto/tls"
+	"errors"
 	"io"
 	"time"
 
@@ -52,8 +53,15 @@ type abrupt struct{ *tls.Conn }
 
 func (a abrupt) Close() error { return a.NetConn().Close() }
 
-// proxiesProtocol is offered in the TLS handshake by a front-end node that can name each request's proxy. expiredProtocol implies it.
+// proxiesProtocol is offered in the TLS handshake of a link for announces, unless expiredProtocol is. Each request then names its proxy.
 const proxiesProtocol = "lanternhold-proxies"
 
-// namesProxies is false if either end is of an earlier release, since those negotiate no protocol.
-func namesProxies(conn abrupt) bool { return conn.ConnectionState().NegotiatedProtocol != "" }
+var errOutdated = errors.New("one end of this link runs a release before 0.6.0; upgrade it")
+
+// checkRelease comes after the handshake. Those releases negotiate no protocol.
+func checkRelease(conn abrupt) error {
+	if conn.ConnectionState().NegotiatedProtocol == "" {
+		return errOutdated
+	}
+	return nil
+}

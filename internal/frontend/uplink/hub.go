@@ -1,6 +1,7 @@
 package uplink
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -121,8 +122,7 @@ func (h *Hub) serve(conn abrupt) {
 		return
 	}
 	if err = greet(conn, ""); err == nil {
-		options := port.RemoteOptions{NamesProxies: namesProxies(conn), FrontEnd: link.Name + "@" + link.Host}
-		err = port.ServeRemote(conn, options, h.config.Handler, func() (port.NodeState, error) {
+		err = port.ServeRemote(conn, link.Name+"@"+link.Host, h.config.Handler, func() (port.NodeState, error) {
 			_, err := h.nameOf(link.token)
 			if err == nil && !h.config.Leased() && time.Now().After(leasedUntil) {
 				err = errCannotCheck
@@ -144,7 +144,7 @@ func (h *Hub) identify(conn abrupt) (link Link, err error) {
 		return link, err
 	}
 	token, err := readGreeting(conn)
-	if err != nil {
+	if err = cmp.Or(err, checkRelease(conn)); err != nil {
 		return link, err
 	}
 	if h.config.Barrier() != nil {

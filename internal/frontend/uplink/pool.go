@@ -210,7 +210,7 @@ func (p *Pool) link(ctx context.Context, n *node) (linked bool, err error) {
 		return false, err
 	}
 	p.config.Logger.Info("linked to a node", "address", n.address)
-	link := port.NewRemoteLink(conn, port.RemoteOptions{NamesProxies: namesProxies(conn)}, p.resendOrRefuse)
+	link := port.NewRemoteLink(conn, p.resendOrRefuse)
 	link.Reroute = func(x *port.Exchange) bool { return p.resend(x, port.Ready) }
 	n.link.Store(link)
 	return true, link.Run()
@@ -230,5 +230,5 @@ func showToken(conn abrupt, token string) error {
 	if err == nil && refusal != "" {
 		err = errors.New(refusal)
 	}
-	return cmp.Or(err, conn.SetDeadline(time.Time{}))
+	return cmp.Or(err, checkRelease(conn), conn.SetDeadline(time.Time{}))
 }
