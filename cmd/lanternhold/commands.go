@@ -43,7 +43,7 @@ type apiCommands struct {
 	Cluster  clusterCommand  `cmd:"" group:"Run" help:"Show the cluster's state, vouch for a disk, or add, drain and remove nodes."`
 	FrontEnd frontEndCommand `cmd:"" group:"Run" help:"List, add or revoke front-end nodes."`
 
-	Bridge  bridgeCommand  `cmd:"" group:"Site" help:"Be the tracker of a Gazelle or UNIT3D site, with no PHP changed."`
+	Bridge  bridgeCommand  `cmd:"" group:"Site" help:"Be the tracker of a Gazelle, UNIT3D or NexusPHP site, with no PHP changed."`
 	Import  importCommand  `cmd:"" group:"Site" help:"Load members, torrents, opening balances, live peers and folders of torrent files."`
 	Member  memberCommand  `cmd:"" group:"Site" help:"Read, change, audit, ban or pardon a member."`
 	Torrent torrentCommand `cmd:"" group:"Site" help:"Read, change, watch or delete a torrent."`
