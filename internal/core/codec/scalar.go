@@ -93,7 +93,7 @@ func Borrowed(c *Coder, v *[]byte) {
 // Bytes codes a byte string. An empty one decodes as nil.
 func Bytes(c *Coder, v *[]byte) {
 	Borrowed(c, v)
-	if c.decoding {
+	if c.decoding && !c.givesUpBuffer(len(*v)) {
 		*v = append([]byte(nil), *v...)
 	}
 }

@@ -46,6 +46,17 @@ func (c *Coder) fetch(from int, buffer []byte) {
 //go:noinline
 func (c *Coder) fetchAll() { c.refill(uint64(c.unread() + c.source.left)) }
 
+// givesUpBuffer leaves a stream's buffer to the n bytes that were just taken from it, if it holds little else.
+// The names of a site's torrents are hundreds of megabytes, whose copy could not be interrupted.
+func (c *Coder) givesUpBuffer(n int) bool {
+	s := c.source
+	if s == nil || s.keeping || n <= s.chunkBytes || cap(c.buf)-n > n/8 {
+		return false
+	}
+	c.buf, c.read = append([]byte(nil), c.buf[c.read:]...), 0
+	return true
+}
+
 // Advance says that nothing which was decoded still points into the input. A stream then uses its memory again,
 // so that one of any length makes no garbage, and is decoded from the processor's cache.
 func (c *Coder) Advance() {

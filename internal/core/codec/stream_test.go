@@ -89,3 +89,35 @@ func TestAStreamThatAdvancesMakesNoGarbage(t *testing.T) {
 		t.Errorf("200 chunks took %v allocations", allocations)
 	}
 }
+
+func TestLongBytesFromAStreamAreNotOverwrittenByWhatFollows(t *testing.T) {
+	var texts [][]byte
+	c := Encoder(nil)
+	for i := range 60 {
+		texts = append(texts, bytes.Repeat([]byte{byte(i)}, i*i*i%1500))
+		Bytes(&c, &texts[i])
+	}
+	for chunk := 1; chunk < 300; chunk++ {
+		stream, got := streamOf(c.Buffer(), chunk), make([][]byte, len(texts))
+		for i := range got {
+			Bytes(stream, &got[i])
+			_ = append(got[i], 0xff, 0xff) // as its owner may
+			stream.Advance()
+		}
+		if err := stream.Finish(); err != nil || !slices.EqualFunc(got, texts, bytes.Equal) {
+			t.Fatalf("chunks of %d gave other bytes, or %v", chunk, err)
+		}
+	}
+}
+
+func TestLongBytesFromAStreamAreNotCopied(t *testing.T) {
+	text := make([]byte, 10_000)
+	encoder := Encoder(nil)
+	Bytes(&encoder, &text)
+	var filled []byte
+	r := bytes.NewReader(encoder.Buffer())
+	c := StreamDecoder(r.Len(), 100, func(p []byte) error { filled = p; _, err := io.ReadFull(r, p); return err })
+	if Bytes(&c, &text); c.Finish() != nil || &text[len(text)-1] != &filled[len(filled)-1] {
+		t.Errorf("they are not where the stream put them; the error is %v", c.Err())
+	}
+}

@@ -15,3 +15,6 @@ func Extend(c *Coder, n int) []byte {
 	c.buf = c.buf[:len(c.buf)+n]
 	return c.buf[len(c.buf)-n:]
 }
+
+// AtHand returns the input that a decoder can give without fetching more, for a caller that then Takes what it has used.
+func (c *Coder) AtHand() []byte { return c.buf[c.read:] }

@@ -92,3 +92,25 @@ func spreadSevens(x uint64, n uint) uint64 {
 func zigzag(x int64) uint64 { return uint64(x<<1 ^ x>>63) }
 
 func unzigzag(x uint64) int64 { return int64(x>>1) ^ -int64(x&1) }
+
+// Varints fills values from the start of src, and returns the rest of that. It gives up and returns nil at a varint
+// of over eight bytes, and at one that begins in the last seven of src. An Int's value is zigzagged.
+func Varints(src []byte, values []uint64) (rest []byte) {
+	at := 0
+	for i := range values {
+		if len(src)-at < 8 {
+			return nil
+		}
+		word := binary.LittleEndian.Uint64(src[at:])
+		if word&0x80 == 0 {
+			values[i], at = word&0x7f, at+1
+			continue
+		}
+		ends := ^word & continuations
+		if ends == 0 {
+			return nil
+		}
+		values[i], at = packSevens(word&(ends^(ends-1))), at+bits.TrailingZeros64(ends)>>3+1
+	}
+	return src[at:]
+}

@@ -21,31 +21,33 @@ func (x *rowIndex) find(hash uint32, holdsKey func(row uint32) bool) (row uint32
 func (x *rowIndex) add(hash, row uint32)    { x[hash>>24].add(hash, row) }
 func (x *rowIndex) remove(hash, row uint32) { x[hash>>24].remove(hash, row) }
 
-// fill gives an empty index so many rows. It sorts them into the parts first, and then fills one part at a time,
-// which fits the processor's cache and never grows.
-func (x *rowIndex) fill(rows int, hashOf func(row uint32) uint32) {
-	hashes := make([]uint32, rows)
-	for row := range hashes {
-		hashes[row] = hashOf(uint32(row))
-		x[hashes[row]>>24].used++
-	}
-	var unplaced [len(x)][]slot
-	room := make([]slot, rows)
-	for i := range x {
-		unplaced[i], room = room[:0:x[i].used], room[x[i].used:]
-	}
-	for row, hash := range hashes {
-		unplaced[hash>>24] = append(unplaced[hash>>24], slot{hash, uint32(row) + 1})
-	}
-	for i := range x {
-		if x[i].used > 0 {
-			x[i].slots = make([]slot, max(indexSlotsMin, x[i].used*3/2))
+// fill gives an empty index those of so many rows that have a key. It first lists each part's rows in that part's own
+// slots, and then places them one part at a time, which fits the processor's cache.
+func (x *rowIndex) fill(rows int, hashOf func(row uint32) (hash uint32, hasKey bool)) {
+	var listed [len(x)][]slot
+	for row := range uint32(rows) {
+		if hash, hasKey := hashOf(row); hasKey {
+			list := &listed[hash>>24]
+			if *list == nil {
+				*list = make([]slot, 0, slotsFor(rows/len(x)))
+			}
+			*list = append(*list, slot{hash, row + 1})
 		}
-		for _, s := range unplaced[i] {
+	}
+	var unplaced []slot
+	for i, list := range listed {
+		unplaced = append(unplaced[:0], list...)
+		clear(list)
+		if x[i] = (indexPart{list[:cap(list)], len(list)}); x[i].overfull() {
+			x[i].slots = make([]slot, slotsFor(len(list)))
+		}
+		for _, s := range unplaced {
 			x[i].insert(s)
 		}
 	}
 }
+
+func slotsFor(rows int) int { return max(indexSlotsMin, rows*3/2) }
 
 func (x *rowIndex) len() (rows int) {
 	for i := range x {
@@ -96,7 +98,7 @@ func (x *rowIndex) guess(hash uint32) (row uint32, found bool) {
 // add takes a row that the index does not have.
 func (x *indexPart) add(hash, row uint32) {
 	x.used++
-	if x.used > len(x.slots)/4*3 {
+	if x.overfull() {
 		old := x.slots
 		x.slots = make([]slot, max(indexSlotsMin, len(old)+len(old)/4))
 		for _, s := range old {
@@ -107,6 +109,8 @@ func (x *indexPart) add(hash, row uint32) {
 	}
 	x.insert(slot{hash, row + 1})
 }
+
+func (x *indexPart) overfull() bool { return x.used > len(x.slots)/4*3 }
 
 func (x *indexPart) insert(s slot) {
 	i := x.home(s.hash)
@@ -178,14 +182,14 @@ func (s *state) index() {
 		s.secondHashes[v1] = append(s.secondHashes[v1], v2) // secondRow does not depend on their order
 	}
 	for row := range uint32(s.members.rows) {
-		member := s.members.at(row)
-		s.byID.add(hashOfID(member.ID), row)
-		if member.Banned {
+		if member := s.members.peek(row); member.Banned {
 			s.banned[member.ID] = true
 		}
-		if !member.Erased {
-			s.byPasskey.add(hashOf(member.Passkey[:]), row)
-		}
 	}
-	s.byHash.fill(s.torrents.rows, func(row uint32) uint32 { return hashOf(s.torrents.peek(row).hash[:]) })
+	s.byID.fill(s.members.rows, func(row uint32) (uint32, bool) { return hashOfID(s.members.peek(row).ID), true })
+	s.byPasskey.fill(s.members.rows, func(row uint32) (uint32, bool) {
+		member := s.members.peek(row)
+		return hashOf(member.Passkey[:]), !member.Erased
+	})
+	s.byHash.fill(s.torrents.rows, func(row uint32) (uint32, bool) { return hashOf(s.torrents.peek(row).hash[:]), true })
 }

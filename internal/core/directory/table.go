@@ -36,15 +36,22 @@ func (t *table[T]) at(row uint32) *T {
 
 // add returns the new row's number.
 func (t *table[T]) add(item T) uint32 {
+	*t.grow() = item
+	return uint32(t.rows - 1)
+}
+
+// grow adds an empty row.
+func (t *table[T]) grow() *T {
 	if t.rows%pageRows == 0 {
 		// The first page grows, so that a small table stays small.
 		t.pages, t.snapshotted = append(t.pages, make([]T, 0, min(t.rows, pageRows))), append(t.snapshotted, false)
 	}
 	// A snapshot never reads past the length that its page had.
 	last := &t.pages[len(t.pages)-1]
-	*last = append(*last, item)
+	var empty T
+	*last = append(*last, empty)
 	t.rows++
-	return uint32(t.rows - 1)
+	return &(*last)[len(*last)-1]
 }
 
 // freeze returns the rows as they are now, for a snapshot to read while commands are applied.

@@ -26,10 +26,12 @@ type torrentTable struct {
 type packedTorrent struct {
 	hash    model.InfoHash
 	padding uint32 // or the row in wide
-	size    uint64 // 42 bits, and the revision's 22
-	added   uint64 // 42 bits, and 11 for each multiplier
-	ids     uint64 // 27 bits of SiteID, 25 of File, 5 of the piece length, 2 each of Status and Privacy, and 3 flags
+	size    uint64 // and the revision
+	added   uint64 // and the two multipliers
+	ids     uint64 // 5 bits of the piece length, SiteID, File, 2 bits each of Status and Privacy, and 3 flags
 }
+
+const sizeBits, revisionBits, timeBits, percentBits, siteIDBits, fileBits = 42, 22, 42, 11, 27, 25
 
 // isWide stands in the place of the piece length's bits.
 const isWide = 31
@@ -40,8 +42,8 @@ type bitField struct {
 	used int
 }
 
-func (f *bitField) put(value uint64, width int) {
-	f.word, f.used = f.word|value&(1<<width-1)<<f.used, f.used+width
+func (f bitField) with(value uint64, width int) bitField {
+	return bitField{f.word | value&(1<<width-1)<<f.used, f.used + width}
 }
 
 func (f *bitField) take(width int) (value uint64) {
@@ -57,30 +59,28 @@ func bit(flag bool) uint64 {
 }
 
 // pack reports whether unpack gives the same torrent back, so a field that it does not know is kept too.
-func pack(t *Torrent) (_ packedTorrent, fits bool) {
-	var size, added, ids bitField
-	size.put(uint64(t.Size), 42)
-	size.put(uint64(t.revision), 22)
-	added.put(uint64(t.AddedAtMs), 42)
-	added.put(uint64(t.UpPercent), 11)
-	added.put(uint64(t.DownPercent), 11)
-	ids.put(uint64(min(bits.Len64(uint64(t.PieceLength)), isWide-1)), 5)
-	ids.put(t.SiteID, 27)
-	ids.put(t.File, 25)
-	ids.put(uint64(t.Status), 2)
-	ids.put(uint64(t.Privacy), 2)
-	ids.put(bit(t.Freeleech)|bit(t.Neutral)<<1|bit(t.Deleted)<<2, 3)
-	p := packedTorrent{t.InfoHash, uint32(t.Padding), size.word, added.word, ids.word}
+func pack(t *Torrent) (p packedTorrent, fits bool) {
+	p.set(t)
 	return p, p.unpack() == *t
+}
+
+// set drops whatever does not fit.
+func (p *packedTorrent) set(t *Torrent) {
+	var size, added, ids bitField
+	size = size.with(uint64(t.Size), sizeBits).with(uint64(t.revision), revisionBits)
+	added = added.with(uint64(t.AddedAtMs), timeBits).with(uint64(t.UpPercent), percentBits).with(uint64(t.DownPercent), percentBits)
+	ids = ids.with(uint64(min(bits.Len64(uint64(t.PieceLength)), isWide-1)), 5).with(t.SiteID, siteIDBits).with(t.File, fileBits)
+	ids = ids.with(uint64(t.Status), 2).with(uint64(t.Privacy), 2).with(bit(t.Freeleech)|bit(t.Neutral)<<1|bit(t.Deleted)<<2, 3)
+	p.hash, p.padding, p.size, p.added, p.ids = t.InfoHash, uint32(t.Padding), size.word, added.word, ids.word
 }
 
 func (p *packedTorrent) unpack() Torrent {
 	size, added, ids := bitField{word: p.size}, bitField{word: p.added}, bitField{word: p.ids}
 	return Torrent{
 		InfoHash: p.hash, Padding: int64(p.padding),
-		Size: int64(size.take(42)), revision: model.PriceRevision(size.take(22)),
-		AddedAtMs: int64(added.take(42)), Multipliers: Multipliers{uint16(added.take(11)), uint16(added.take(11))},
-		PieceLength: int64(1) << ids.take(5) >> 1, SiteID: ids.take(27), File: ids.take(25),
+		Size: int64(size.take(sizeBits)), revision: model.PriceRevision(size.take(revisionBits)),
+		AddedAtMs: int64(added.take(timeBits)), Multipliers: Multipliers{uint16(added.take(percentBits)), uint16(added.take(percentBits))},
+		PieceLength: int64(1) << ids.take(5) >> 1, SiteID: ids.take(siteIDBits), File: ids.take(fileBits),
 		Status: Status(ids.take(2)), Privacy: Privacy(ids.take(2)),
 		Freeleech: ids.take(1) != 0, Neutral: ids.take(1) != 0, Deleted: ids.take(1) != 0,
 	}
@@ -152,14 +152,11 @@ func (t *torrentTable) setWriting(writing bool) {
 // Code gives the bytes of codec.Slice. Like Apply, it overlaps only with readers.
 func (t *torrentTable) Code(c *codec.Coder) {
 	if c.Decoding() {
-		*t = torrentTable{skim: t.skim}
-		decodeRows(c, func(row *Torrent) {
-			if t.skim == nil {
-				t.add(*row)
-			} else {
-				t.skim(row)
-			}
-		})
+		if *t = (torrentTable{skim: t.skim}); t.skim != nil {
+			decodeRows(c, t.skim)
+		} else {
+			t.decode(c)
+		}
 		return
 	}
 	frozen := torrentTable{table: t.freeze(), wide: t.wide.freeze(), owners: owners{t.owners.freeze()}}
