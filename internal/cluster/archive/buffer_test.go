@@ -203,6 +203,10 @@ func TestAReadPassesOverAHugeRowOfAnotherKind(t *testing.T) {
 		group.Commit()
 		must(t, store.Flush())
 	}
+	group.Enter(4)
+	group.Put(fsm.Key('w', 4), huge) // It shares its block with the mark.
+	group.Commit()
+	must(t, store.Flush())
 	iter, err := group.rowsBetween(fsm.Key('o', 2), fsm.Key('o', 9))
 	must(t, err)
 	rows := 0

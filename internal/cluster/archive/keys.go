@@ -143,6 +143,10 @@ func blocksBetween(lower, upper []byte) []pebble.BlockPropertyFilter {
 type kindMapper struct{ indexMapper }
 
 func (kindMapper) MapPointKey(key sstable.InternalKey, _ []byte) (sstable.BlockInterval, error) {
+	if key.UserKey[groupBytes] != sectionData {
+		// The mark is too short to end a block. Counted beside a huge row, it would make the block seem to hold every lower kind.
+		return sstable.BlockInterval{}, nil
+	}
 	kind := kindOf(key.UserKey)
 	return sstable.BlockInterval{Lower: kind, Upper: kind + 1}, nil
 }
