@@ -32,7 +32,8 @@ type addressIndex struct {
 
 type addressEntry struct {
 	addressKey
-	next int32
+	// A chain is linked both ways, since a peer that moves may leave an address that thousands share.
+	previous, next int32
 }
 
 // addressKey stands for an endpoint. The zero key is in no chain.
@@ -53,15 +54,24 @@ func (x *addressIndex) set(entry int32, key addressKey) {
 		return
 	}
 	if e.hash != 0 {
-		link := x.head(e.addressKey)
-		for *link != entry+1 {
-			link = &x.entries[*link-1].next
-		}
-		*link = e.next
+		x.unlink(e)
 	}
-	*e = addressEntry{addressKey: key}
-	if key.hash != 0 {
-		e.next, *x.head(key) = *x.head(key), entry+1
+	if *e = (addressEntry{addressKey: key}); key.hash == 0 {
+		return
+	}
+	if e.next, *x.head(key) = *x.head(key), entry+1; e.next != 0 {
+		x.entries[e.next-1].previous = entry + 1
+	}
+}
+
+func (x *addressIndex) unlink(e *addressEntry) {
+	if e.previous == 0 {
+		*x.head(e.addressKey) = e.next
+	} else {
+		x.entries[e.previous-1].next = e.next
+	}
+	if e.next != 0 {
+		x.entries[e.next-1].previous = e.previous
 	}
 }
 
