@@ -19,6 +19,8 @@ type deferred struct {
 	items  int
 	step   int // items to a piece
 	code   func(c *Coder, from, to int)
+	// bytes, if it is set, takes the place of those three.
+	bytes func() []byte
 }
 
 // LazySnapshotter is a Coder that puts off the long slices, which are most of a large
@@ -43,7 +45,7 @@ func (f *LazySnapshotter) WritePieces(yield func([]byte) bool) bool {
 	later, rest := f.later, f.buf
 	f.later, f.buf = nil, f.buf[:0]
 	for _, d := range later {
-		if !yield(d.before) {
+		if !yield(d.before) || d.bytes != nil && !f.writeBytes(d.bytes(), yield) {
 			return false
 		}
 		for from := 0; from < d.items; from += d.step {
@@ -55,6 +57,16 @@ func (f *LazySnapshotter) WritePieces(yield func([]byte) bool) bool {
 		}
 	}
 	return yield(rest)
+}
+
+func (f *LazySnapshotter) writeBytes(bytes []byte, yield func([]byte) bool) bool {
+	f.piece.buf = f.piece.buf[:0]
+	Len(&f.piece, len(bytes))
+	wanted := yield(f.piece.buf)
+	for from := 0; wanted && from < len(bytes); from += pieceBytesMax {
+		wanted = yield(bytes[from:min(from+pieceBytesMax, len(bytes))])
+	}
+	return wanted
 }
 
 // LazySnapshot captures v as it is now. The result, which serves once, yields the pieces
@@ -69,8 +81,12 @@ func (c *Coder) putsOff(items int) bool { return c.later != nil && items >= bulk
 
 func (c *Coder) putOff(items, step int, code func(c *Coder, from, to int)) {
 	Len(c, items)
-	*c.later = append(*c.later, deferred{c.buf, items, step, code})
-	c.buf = c.buf[len(c.buf):]
+	c.addDeferred(deferred{items: items, step: step, code: code})
+}
+
+func (c *Coder) addDeferred(d deferred) {
+	d.before, c.buf = c.buf, c.buf[len(c.buf):]
+	*c.later = append(*c.later, d)
 }
 
 // Bulk is Slice for items that a plain copy captures: nothing that they point
@@ -104,7 +120,16 @@ func ImmutableBytes(c *Coder, v *[]byte) {
 		return
 	}
 	bytes := *v
-	c.putOff(len(bytes), pieceBytesMax, func(c *Coder, from, to int) { Fixed(c, bytes[from:to]) })
+	LazyBytes(c, func() []byte { return bytes })
+}
+
+// LazyBytes encodes bytes that never change as Bytes does. A LazySnapshotter asks for them only when their turn comes.
+func LazyBytes(c *Coder, bytes func() []byte) {
+	if c.later != nil {
+		c.addDeferred(deferred{bytes: bytes})
+	} else {
+		Bytes(c, new(bytes()))
+	}
 }
 
 // Lazy encodes a number of items that never change, of which a LazySnapshotter puts step in a piece.

@@ -206,13 +206,14 @@ func (s *Sealed) inputs(pause func()) []byte {
 // Code implements codec.Value.
 func (s *Sealed) Code(c *codec.Coder) {
 	s.window.Code(c)
-	var inputs []byte
-	if !c.Decoding() {
-		inputs = s.Inputs()
-	}
-	codec.ImmutableBytes(c, &inputs)
-	if c.Decoding() {
-		s.encoded, s.Bytes = inputs, len(inputs)
+	switch {
+	case c.Decoding():
+		codec.Bytes(c, &s.encoded)
+		s.Bytes = len(s.encoded)
+	case s.later != nil: // A storm's take most of a second. By a snapshot's turn for them, its leader's scorer has usually had them encoded.
+		codec.LazyBytes(c, s.Inputs)
+	default:
+		codec.ImmutableBytes(c, &s.encoded)
 	}
 	codec.Int(c, &s.chunks)
 }
