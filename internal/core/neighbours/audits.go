@@ -22,14 +22,14 @@ func (g *Graph) Busy(member model.MemberID, nowMs int64, witnesses bool) bool {
 	if !known {
 		return false
 	}
-	n, atMs := &g.nodes[self], g.sinceStart(nowMs)
+	n, atMs := g.nodes.at(self), g.sinceStart(nowMs)
 	return n.left > 0 || witnesses && g.worthAuditing(n) && (!n.probed || !n.tried) || g.leechedMs(self, atMs) == atMs
 }
 
 // NoteAudit records that a member has had its probe or its closed audit assigned.
 func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
 	if self, known := g.Number(member); known {
-		n := &g.nodes[self]
+		n := g.nodes.edit(self)
 		n.probed, n.tried = n.probed || kind == model.AuditProbe, n.tried || kind == model.AuditTrial
 	}
 }
@@ -38,9 +38,9 @@ func (g *Graph) NoteAudit(member model.MemberID, kind model.AuditKind) {
 // often has no connection to spare when it is shown the witness.
 func (g *Graph) RepeatProbes(members []model.MemberID) {
 	for _, member := range members {
-		if self, known := g.Number(member); known && g.nodes[self].missedProbes < model.ProbesMax-1 {
-			g.nodes[self].missedProbes++
-			g.nodes[self].probed = false
+		if self, known := g.Number(member); known && g.nodes.at(self).missedProbes < model.ProbesMax-1 {
+			n := g.nodes.edit(self)
+			n.missedProbes, n.probed = n.missedProbes+1, false
 		}
 	}
 }
@@ -48,8 +48,8 @@ func (g *Graph) RepeatProbes(members []model.MemberID) {
 // DoubtProbe has a member await another probe if its line, by this one, cannot have carried
 // its claim in all the time before the calm. Otherwise one machine's word would hold its bytes.
 func (g *Graph) DoubtProbe(member model.MemberID, bytes, ms int64) {
-	if self, known := g.Number(member); known && model.Scale(bytes, g.traffic.quietMs, max(1, ms)) < g.nodes[self].uploaded {
-		g.nodes[self].doubted = true
+	if self, known := g.Number(member); known && model.Scale(bytes, g.traffic.quietMs, max(1, ms)) < g.nodes.at(self).uploaded {
+		g.nodes.edit(self).doubted = true
 		g.RepeatProbes([]model.MemberID{member})
 	}
 }
@@ -60,8 +60,8 @@ const secondOpinionCopies = 8
 // DoubtLargeClaim has the member of one await another probe, whatever the last one showed. A machine that
 // vouches for cheats has its probes dropped, which would otherwise leave their claims unchecked.
 func (g *Graph) DoubtLargeClaim(member model.MemberID) {
-	if self, known := g.Number(member); known && g.nodes[self].probed && g.nodes[self].uploaded/secondOpinionCopies >= g.size {
-		g.nodes[self].doubted = true
+	if self, known := g.Number(member); known && g.nodes.at(self).probed && g.nodes.at(self).uploaded/secondOpinionCopies >= g.size {
+		g.nodes.edit(self).doubted = true
 		g.RepeatProbes([]model.MemberID{member})
 	}
 }
@@ -74,20 +74,20 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		return nil, nil
 	}
 	atMs := g.sinceStart(nowMs)
-	unprobed, untried := make(claims, 0, len(g.nodes)), make(claims, 0, len(g.nodes))
-	for i := range g.nodes {
-		n := &g.nodes[i]
+	unprobed, untried := make(claims, 0, g.Len()), make(claims, 0, g.Len())
+	for i := range g.nodes.len {
+		n := g.nodes.at(i)
 		if !g.worthAuditing(n) || !g.present(n, atMs) {
 			continue
 		}
 		const doubtedOneIn = 16 // chosen: most such claims are false, so first probes of large ones come before them
 		if !n.probed && n.doubted {
-			unprobed = append(unprobed, claim{n.uploaded / doubtedOneIn, uint32(i)})
+			unprobed = append(unprobed, claim{n.uploaded / doubtedOneIn, i})
 		} else if !n.probed {
-			unprobed = append(unprobed, claim{n.uploaded, uint32(i)})
+			unprobed = append(unprobed, claim{n.uploaded, i})
 		}
 		if !n.tried && n.left == 0 {
-			untried = append(untried, claim{n.uploaded, uint32(i)})
+			untried = append(untried, claim{n.uploaded, i})
 		}
 	}
 	probed := map[uint32]bool{}
@@ -96,7 +96,7 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 		probes, probed[i] = append(probes, g.record.Members[i]), true
 	}
 	for heap.Init(&untried); len(untried) > 0 && len(trials) < trialsMax; heap.Pop(&untried) {
-		if i := untried[0].node; !probed[i] && g.leechedMs(i, atMs) < g.nodes[i].heardMs {
+		if i := untried[0].node; !probed[i] && g.leechedMs(i, atMs) < g.nodes.at(i).heardMs {
 			trials = append(trials, g.record.Members[i])
 		}
 	}
@@ -106,8 +106,8 @@ func (g *Graph) Unaudited(probesMax, trialsMax int, nowMs int64) (probes, trials
 // EarlySeeders returns, until the traffic has died down, the first few members that seed without having downloaded.
 func (g *Graph) EarlySeeders() (members []model.MemberID) {
 	const seedersMax = 16 // derived: the scorer takes no more for first seeders
-	for i := 0; i < len(g.nodes) && len(members) < seedersMax && g.traffic.quietMs == 0; i++ {
-		if n := &g.nodes[i]; n.lacks == 0 && n.downloaded == 0 && !n.stopped {
+	for i := uint32(0); i < g.nodes.len && len(members) < seedersMax && g.traffic.quietMs == 0; i++ {
+		if n := g.nodes.at(i); n.lacks == 0 && n.downloaded == 0 && !n.stopped {
 			members = append(members, g.record.Members[i])
 		}
 	}

@@ -25,12 +25,12 @@ func (g *Graph) gradeOf(left int64) uint16 {
 
 // reseat follows a change of a node.
 func (g *Graph) reseat(self uint32) {
-	n, s := &g.nodes[self], &g.seats[self]
+	n, s := g.nodes.at(self), &g.seats[self]
 	s.heardMs, s.grade, s.stopped = n.heardMs, g.gradeOf(n.left), n.stopped
 }
 
 func (g *Graph) reseatAll() {
-	for self := range uint32(len(g.nodes)) {
+	for self := range g.nodes.len {
 		g.reseat(self)
 	}
 }
@@ -51,7 +51,7 @@ func (g *Graph) suits(i, atMs uint32, fits wanting, least, most uint16) bool {
 		return false
 	}
 	near := s.grade == most || s.grade == least && fits.least > math.MinInt64
-	return !near || g.nodes[i].left >= fits.least && g.nodes[i].left <= fits.most
+	return !near || g.nodes.at(i).left >= fits.least && g.nodes.at(i).left <= fits.most
 }
 
 // draw pairs a member with up to count others, which are at most draws.
@@ -102,7 +102,7 @@ func (c *candidates) next(g *Graph) uint32 {
 
 func (c *candidates) refill(g *Graph) {
 	for i := range c.drawn {
-		c.drawn[i] = g.random.Uint32N(uint32(len(g.nodes)))
+		c.drawn[i] = g.random.Uint32N(g.nodes.len)
 	}
 	for _, i := range c.drawn {
 		c.fetched += g.seats[i].heardMs

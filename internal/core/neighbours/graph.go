@@ -50,7 +50,7 @@ type Graph struct {
 	progress list[evidence.Progress, *evidence.Progress]
 	// size is the torrent's, and intervalMs the policy's at the start.
 	size, intervalMs int64
-	nodes            []node // in the order of record.Members
+	nodes            nodeList // in the order of record.Members
 	traffic          traffic
 	// delivered is set once a window has had the record.
 	delivered bool
@@ -129,7 +129,7 @@ func (g *Graph) Code(c *codec.Coder) {
 	g.progress.Code(c)
 	codec.Int(c, &g.size)
 	codec.Int(c, &g.intervalMs)
-	codec.Bulk(c, &g.nodes)
+	g.nodes.Code(c)
 	g.traffic.Code(c)
 	codec.Bool(c, &g.delivered)
 	if c.AtLevel(3) {
@@ -139,15 +139,15 @@ func (g *Graph) Code(c *codec.Coder) {
 		return
 	}
 	record := g.wholeRecord()
-	if !record.Consistent() || len(g.nodes) != len(g.record.Members) || g.size <= 0 || g.intervalMs < bucketsPerInterval {
+	if !record.Consistent() || g.Len() != len(g.record.Members) || g.size <= 0 || g.intervalMs < bucketsPerInterval {
 		c.Fail("a storm's neighbours are inconsistent")
 		return
 	}
 	g.reindex()
-	for i := range uint32(len(g.nodes)) {
+	for i := range g.nodes.len {
 		g.addRing(i)
 	}
-	g.seats = make([]seat, len(g.nodes))
+	g.seats = make([]seat, g.Len())
 	g.reseatAll()
 	for _, pair := range record.Pairs {
 		*g.place(pair[0]) = pair[1]
@@ -185,9 +185,9 @@ func New(founders []Announce, size, intervalMs, nowMs int64, seed uint64) *Graph
 			g.add(&founders[i], 0)
 		}
 	}
-	g.record.Founders = len(g.nodes)
+	g.record.Founders = g.Len()
 	g.seed(seed)
-	for i := range uint32(len(g.nodes)) {
+	for i := range g.nodes.len {
 		g.drawFor(i, 0)
 	}
 	return g
@@ -201,9 +201,9 @@ func (g *Graph) Hear(a *Announce, nowMs int64, seed uint64) {
 	switch {
 	case known:
 		g.update(self, a, atMs)
-		if stalled := g.checkStall(&g.nodes[self], atMs); stalled {
+		if stalled := g.checkStall(g.nodes.edit(self), atMs); stalled {
 			g.seed(seed)
-			g.draw(self, rescueDraws, atMs, wanting{math.MinInt64, g.nodes[self].left - 1})
+			g.draw(self, rescueDraws, atMs, wanting{math.MinInt64, g.nodes.at(self).left - 1})
 		}
 	case !a.Stopped:
 		g.seed(seed)
@@ -216,8 +216,8 @@ func (g *Graph) Resize(size int64) {
 	if size == g.size {
 		return
 	}
-	for i := range g.nodes {
-		n := &g.nodes[i]
+	for i := range g.nodes.len {
+		n := g.nodes.edit(i)
 		for _, bytes := range [...]*int64{&n.left, &n.lacks, &n.checkedLeft, &n.downloaded} {
 			*bytes = model.Scale(*bytes, size, g.size)
 		}
@@ -232,15 +232,15 @@ func (g *Graph) sinceStart(nowMs int64) uint32 {
 }
 
 func (g *Graph) add(a *Announce, atMs uint32) uint32 {
-	self, left := uint32(len(g.nodes)), g.wants(a)
+	self, left := g.nodes.len, g.wants(a)
 	if g.record.Members = append(g.record.Members, a.Member); int(self) < g.byMember.Cap() {
 		g.byMember.Add(model.Mix(uint64(a.Member)), int(self))
 	} else {
 		g.reindex()
 	}
-	g.nodes = append(g.nodes, node{left: left, lacks: min(a.Left, g.size), heardMs: atMs, checkedLeft: left, checkedMs: atMs})
+	g.nodes.add(&node{left: left, lacks: min(a.Left, g.size), heardMs: atMs, checkedLeft: left, checkedMs: atMs})
 	if a.Downloaded {
-		g.nodes[self].downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
+		g.nodes.edit(self).downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
 	}
 	g.addRing(self)
 	g.seats = append(g.seats, seat{})
@@ -266,7 +266,7 @@ func (g *Graph) checkStall(n *node, atMs uint32) bool {
 // drawFor never pairs two seeders.
 func (g *Graph) drawFor(self, atMs uint32) {
 	fits := wanting{1, math.MaxInt64}
-	if g.nodes[self].left > 0 {
+	if g.nodes.at(self).left > 0 {
 		fits.least = math.MinInt64
 	}
 	g.draw(self, draws, atMs, fits)
@@ -305,7 +305,7 @@ func (g *Graph) AppendListed(dst []model.MemberID, member model.MemberID, leeche
 		return dst
 	}
 	for _, i := range g.listed(self) {
-		if !leechersOnly || g.nodes[i].left > 0 {
+		if !leechersOnly || g.nodes.at(i).left > 0 {
 			dst = append(dst, g.record.Members[i])
 		}
 	}
@@ -326,7 +326,7 @@ func (g *Graph) LeechedAtMs(member model.MemberID, nowMs int64) int64 {
 func (g *Graph) FounderLeeched(member model.MemberID, sinceMs, nowMs int64) bool {
 	self, known := g.Number(member)
 	for i := 0; i < g.record.Founders && known && int(self) < g.record.Founders; i++ {
-		other := &g.nodes[i]
+		other := g.nodes.at(uint32(i))
 		if i != int(self) && (g.record.StartMs+int64(other.leechedMs) > sinceMs || other.left > 0 && g.present(other, g.sinceStart(nowMs))) {
 			return true
 		}
@@ -336,7 +336,7 @@ func (g *Graph) FounderLeeched(member model.MemberID, sinceMs, nowMs int64) bool
 
 func (g *Graph) leechedMs(self, atMs uint32) (latestMs uint32) {
 	for _, i := range g.listed(self) {
-		other := &g.nodes[i]
+		other := g.nodes.at(i)
 		if other.left > 0 && g.present(other, atMs) {
 			return atMs
 		}

@@ -94,11 +94,47 @@ func TestASeatSaysWhatItsNodeWould(t *testing.T) {
 			g.Resize(size / 3)
 		}
 		i, atMs := random.Uint32N(uint32(g.Len())), uint32(step*10_000)
-		n := &g.nodes[i]
+		n := g.nodes.at(i)
 		for _, fits := range []wanting{{1, math.MaxInt64}, {math.MinInt64, math.MaxInt64}, {math.MinInt64, left()}, {math.MinInt64, n.left - 1}} {
 			if want := g.present(n, atMs) && n.left >= fits.least && n.left <= fits.most; g.suits(i, atMs, fits, g.gradeOf(fits.least), g.gradeOf(fits.most)) != want {
 				t.Fatalf("step %d: whether %+v is among %v should be %t", step, n, fits, want)
 			}
+		}
+	}
+}
+
+type atLastLevel struct{ *Graph }
+
+func (g atLastLevel) Code(c *codec.Coder) {
+	c.SetLevel(uint8(model.LevelMax))
+	g.Graph.Code(c)
+}
+
+func TestALazySnapshotIgnoresEachChangeOfANode(t *testing.T) {
+	const member, members = 7, 2*pageNodes + 5
+	changes := map[string]func(g *Graph){
+		"an announce": func(g *Graph) { g.Hear(&Announce{Member: member, Uploaded: 1, Left: 1}, 9_000_000, 1) },
+		"a newcomer":  func(g *Graph) { g.Hear(&Announce{Member: 9999, Downloaded: true}, 9_000_000, 1) },
+		"a new size":  func(g *Graph) { g.Resize(size / 3) },
+		"an audit":    func(g *Graph) { g.NoteAudit(member, model.AuditTrial) },
+		"a repeat":    func(g *Graph) { g.RepeatProbes([]model.MemberID{member}) },
+		"a doubt":     func(g *Graph) { g.DoubtProbe(member, 1, 1) },
+		"a big claim": func(g *Graph) { g.DoubtLargeClaim(member) },
+		"a tour":      func(g *Graph) { g.NoteTour(member) },
+		"a piece":     func(g *Graph) { g.NotePiece(member, 5) },
+	}
+	for name, change := range changes {
+		g := crowd(members)
+		g.Hear(&Announce{Member: member, Uploaded: 9 * size, Left: size}, 1000, 1)
+		g.NoteAudit(member, model.AuditProbe)
+		want, snapshot := codec.Encode(atLastLevel{g}), codec.LazySnapshot(atLastLevel{g})
+		change(g)
+		var got []byte
+		for piece := range snapshot {
+			got = append(got, piece...)
+		}
+		if changed := !bytes.Equal(codec.Encode(atLastLevel{g}), want); !changed || !bytes.Equal(got, want) {
+			t.Errorf("%s: changed the graph %t, and the snapshot %t", name, changed, !bytes.Equal(got, want))
 		}
 	}
 }

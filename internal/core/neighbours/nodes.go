@@ -32,7 +32,7 @@ func (g *Graph) GuessNumber(member model.MemberID) int {
 }
 
 // Len returns how many members have a number.
-func (g *Graph) Len() int { return len(g.nodes) }
+func (g *Graph) Len() int { return int(g.nodes.len) }
 
 // Member is the reverse of Number.
 func (g *Graph) Member(number uint32) model.MemberID { return g.record.Members[number] }
@@ -49,6 +49,6 @@ func (g *Graph) Listed(member model.MemberID) []uint32 {
 // Touch reads what an announce of the member with this number will, and returns a sum of it.
 func (g *Graph) Touch(number uint32) int64 {
 	const perLine = 16
-	n, ring := &g.nodes[number], g.ring(number)
+	n, ring := g.nodes.at(number), g.ring(number)
 	return int64(n.heardMs) + n.provedBytes + int64(g.record.Members[number]) + int64(g.seats[number].degree+ring[0]+ring[perLine]+ring[2*perLine]+ring[3*perLine])
 }

@@ -60,7 +60,7 @@ func ShortIntervalMs(intervalMs int64) int64 { return intervalMs / bucketsPerInt
 
 // update counts at most two copies of one member's downloads, as the scorer does.
 func (g *Graph) update(self uint32, a *Announce, atMs uint32) {
-	n, left, lacks := &g.nodes[self], g.wants(a), min(a.Left, g.size)
+	n, left, lacks := g.nodes.edit(self), g.wants(a), min(a.Left, g.size)
 	fell := min(max(0, n.lacks-lacks), model.Add(g.size, g.size)-n.downloaded)
 	ended := a.Stopped != n.stopped || n.left > 0 && left == 0
 	if n.left > 0 || left > 0 {
@@ -85,7 +85,7 @@ func (g *Graph) sample(self, atMs uint32) {
 	if g.delivered {
 		return
 	}
-	n := &g.nodes[self]
+	n := g.nodes.edit(self)
 	parts := func(bytes int64) uint32 {
 		return uint32(min(model.Scale(bytes, evidence.WholeCopy, g.size), math.MaxUint32))
 	}

@@ -20,7 +20,7 @@ func (g *Graph) NoteToursFromStart() { g.record.Toured = true }
 // OwesPiece reports whether a member has a surplus that no piece vouches for, and may be asked again.
 func (g *Graph) OwesPiece(member model.MemberID) bool {
 	self, known := g.Number(member)
-	return known && g.nodes[self].owesPiece()
+	return known && g.nodes.at(self).owesPiece()
 }
 
 // Arriving reports whether a member is beginning its download before the calm, and has never been asked.
@@ -29,7 +29,7 @@ func (g *Graph) Arriving(member model.MemberID) bool {
 	if !known {
 		return false
 	}
-	n := &g.nodes[self]
+	n := g.nodes.at(self)
 	return n.left > 0 && n.downloaded == 0 && n.tours == 0 && !n.stopped && g.traffic.quietMs == 0
 }
 
@@ -39,21 +39,21 @@ func (g *Graph) Served(member model.MemberID) bool {
 	if !known {
 		return false
 	}
-	n := &g.nodes[self]
+	n := g.nodes.at(self)
 	return n.served || n.provedBytes > 0 && !n.hasUnprovedSurplus()
 }
 
 // NoteTour records that a member was booked on one.
 func (g *Graph) NoteTour(member model.MemberID) {
 	if self, known := g.Number(member); known {
-		g.nodes[self].tours++
+		g.nodes.edit(self).tours++
 	}
 }
 
 // NotePiece records that a member has sent a witness a good piece. partBytes is zero for a whole proof.
 func (g *Graph) NotePiece(member model.MemberID, partBytes int64) {
 	if self, known := g.Number(member); known {
-		n := &g.nodes[self]
+		n := g.nodes.edit(self)
 		n.served, n.provedBytes = n.served || partBytes == 0, max(n.provedBytes, partBytes)
 	}
 }
@@ -61,8 +61,8 @@ func (g *Graph) NotePiece(member model.MemberID, partBytes int64) {
 // PastAudits returns the uploaders that lack a whole proof and cannot give one, since they have left or have under half of the torrent.
 func (g *Graph) PastAudits(nowMs int64) (members []model.MemberID) {
 	atMs := g.sinceStart(nowMs)
-	for i := range g.nodes {
-		n := &g.nodes[i]
+	for i := range g.nodes.len {
+		n := g.nodes.at(i)
 		if canProve := g.present(n, atMs) && n.lacks <= g.size/2; n.uploaded > 0 && !n.served && !canProve {
 			members = append(members, g.record.Members[i])
 		}
@@ -74,8 +74,8 @@ func (g *Graph) PastAudits(nowMs int64) (members []model.MemberID) {
 // before the calm. It also reports whether that has come.
 func (g *Graph) PiecesOwed(asked func(model.MemberID) bool, nowMs int64) (owing, leechers int64, calm bool) {
 	atMs, calm := g.sinceStart(nowMs), g.traffic.quietMs != 0
-	for i := range g.nodes {
-		switch n := &g.nodes[i]; {
+	for i := range g.nodes.len {
+		switch n := g.nodes.at(i); {
 		case n.served || !g.present(n, atMs):
 		case n.owesPiece() && !asked(g.record.Members[i]):
 			owing++
