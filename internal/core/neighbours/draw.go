@@ -9,12 +9,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 )
 
-// seat is what a draw reads of a candidate. Seats are an eighth of the nodes' size, so far more of them stay in the processor's cache.
+// seat is what a draw reads of a candidate whose grade may suit. Seats are far smaller than nodes, so far more of them stay in the processor's cache.
 type seat struct {
 	degree uint32
-	// The rest repeats its node. grade is the gradeOf what that wants.
+	// The rest repeats its node.
 	heardMs uint32
-	grade   uint16
 	stopped bool
 }
 
@@ -26,7 +25,7 @@ func (g *Graph) gradeOf(left int64) uint16 {
 // reseat follows a change of a node.
 func (g *Graph) reseat(self uint32) {
 	n, s := g.nodes.at(self), &g.seats[self]
-	s.heardMs, s.grade, s.stopped = n.heardMs, g.gradeOf(n.left), n.stopped
+	s.heardMs, s.stopped, g.grades[self] = n.heardMs, n.stopped, g.gradeOf(n.left)
 }
 
 func (g *Graph) reseatAll() {
@@ -46,25 +45,27 @@ type wanting struct{ least, most int64 }
 
 // suits reports whether a candidate is present, and among those wanting so much. least and most are the grades of those bounds.
 func (g *Graph) suits(i, atMs uint32, fits wanting, least, most uint16) bool {
-	s := &g.seats[i]
-	if s.grade < least || s.grade > most || s.stopped || !g.isRecent(s.heardMs, atMs) {
+	s, grade := &g.seats[i], g.grades[i]
+	if grade < least || grade > most || s.stopped || !g.isRecent(s.heardMs, atMs) {
 		return false
 	}
-	near := s.grade == most || s.grade == least && fits.least > math.MinInt64
+	near := grade == most || grade == least && fits.least > math.MinInt64
 	return !near || g.nodes.at(i).left >= fits.least && g.nodes.at(i).left <= fits.most
 }
 
 // draw pairs a member with up to count others, which are at most draws.
 func (g *Graph) draw(self uint32, count int, atMs uint32, fits wanting) {
-	var ahead candidates
 	var places [draws]*uint32
-	least, most, paired := g.gradeOf(fits.least), g.gradeOf(fits.most), 0
+	ahead, paired := candidates{least: g.gradeOf(fits.least), most: g.gradeOf(fits.most)}, 0
 	for ; paired < count; paired++ {
 		var best uint32
 		found := 0
-		for try := 0; try < triesMax && found < 2; try++ {
-			i := ahead.next(g)
-			if i == self || !g.suits(i, atMs, fits, least, most) || slices.Contains(g.listed(self), i) {
+		for ahead.tries = triesMax; found < 2; {
+			i, ok := ahead.next(g)
+			if !ok {
+				break
+			}
+			if i == self || !g.suits(i, atMs, fits, ahead.least, ahead.most) || slices.Contains(g.listed(self), i) {
 				continue
 			}
 			found++
@@ -84,28 +85,49 @@ func (g *Graph) draw(self uint32, count int, atMs uint32, fits wanting) {
 	}
 }
 
-// candidates draws members some at a time, so that the cache misses on their seats overlap.
+// drawnAtOnce is part of what a seed gives, since the founders' draws share one and each drops what it has left.
+const drawnAtOnce = 12
+
+// candidates draws members some at a time, so that the cache misses on their grades overlap, and then those on their seats.
 type candidates struct {
-	drawn [12]uint32
-	left  int
+	least, most uint16 // the grades that may suit
+	// tries is how many more members may be drawn.
+	tries int
+	drawn [drawnAtOnce]uint32
+	// left is how many of drawn are unused, and graded has a bit for each of those that has such a grade, lowest first.
+	left   int
+	graded uint
 	// fetched only keeps the compiler from dropping the reads.
 	fetched uint32
 }
 
-func (c *candidates) next(g *Graph) uint32 {
-	if c.left == 0 {
-		c.refill(g)
+// next passes over members until one has a grade that may suit, or the tries run out.
+func (c *candidates) next(g *Graph) (number uint32, ok bool) {
+	for c.tries > 0 {
+		if c.left == 0 {
+			c.refill(g)
+		}
+		misfits := bits.TrailingZeros(c.graded)
+		used := min(misfits+1, c.left, c.tries)
+		c.left, c.tries, c.graded = c.left-used, c.tries-used, c.graded>>used
+		if used > misfits {
+			return c.drawn[drawnAtOnce-1-c.left], true
+		}
 	}
-	c.left--
-	return c.drawn[len(c.drawn)-1-c.left]
+	return 0, false
 }
 
 func (c *candidates) refill(g *Graph) {
 	for i := range c.drawn {
 		c.drawn[i] = g.random.Uint32N(g.nodes.len)
 	}
-	for _, i := range c.drawn {
-		c.fetched += g.seats[i].heardMs
+	least, most, graded := uint(c.least), uint(c.most), uint(0)
+	for n, i := range c.drawn { // without a branch, which would fail half of the time
+		grade := uint(g.grades[i])
+		graded |= ^((grade - least) | (most - grade)) >> (bits.UintSize - 1) << n
 	}
-	c.left = len(c.drawn)
+	for rest := graded; rest != 0; rest &= rest - 1 {
+		c.fetched += g.seats[c.drawn[bits.TrailingZeros(rest)]].heardMs
+	}
+	c.left, c.graded = drawnAtOnce, graded
 }
