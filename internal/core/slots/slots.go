@@ -87,3 +87,12 @@ func (t *Table) Delete(hole Slot, hashOf func(position int) uint64) {
 	}
 	t.slots[hole] = 0
 }
+
+// Renumber follows keys that have moved in their owner's array, from each position to the one that moved has there.
+func (t *Table) Renumber(moved []int32) {
+	for at, slot := range t.slots {
+		if slot != 0 {
+			t.slots[at] = slot&^t.mask | uint32(moved[slot&t.mask-1]+1)
+		}
+	}
+}

@@ -50,7 +50,7 @@ func (s *Shard) eraseMember(_ fsm.Stamp, member *model.MemberID) (codec.Empty, e
 		if newest == swarms.NoPeer {
 			continue
 		}
-		sw.Release()
+		sw.Preserve()
 		if sw.Buffer != nil {
 			sw.Buffer.ForgetEndpoints(*member)
 		}

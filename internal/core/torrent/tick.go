@@ -156,7 +156,6 @@ func (s *Shard) expirePeers(sw *swarms.Swarm, listedSinceMs, horizonMs int64) {
 		expired = expired || p.HeardAtMs < horizonMs
 	}
 	if expired {
-		sw.Release()
 		s.registry.DropPeers(sw, func(p *swarms.Peer) bool { return p.HeardAtMs < horizonMs })
 	}
 	s.registry.ExpireForgotten(sw, horizonMs)

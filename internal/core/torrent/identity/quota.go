@@ -211,15 +211,9 @@ func (s *Registry) QuotaShare() int {
 	return SpareRecordsMax / s.Layout.Modulus()
 }
 
-// DropPeers forgets the unlisted records that drop selects, from a released swarm.
+// DropPeers forgets the unlisted records that drop selects.
 func (s *Registry) DropPeers(sw *swarms.Swarm, drop func(*swarms.Peer) bool) {
 	s.countSpares(sw, -1)
 	defer s.countSpares(sw, +1)
-	sw.Compact(func(p *swarms.Peer) bool {
-		dropped := drop(p)
-		if dropped {
-			s.swarms.Counters.Release(p)
-		}
-		return dropped
-	})
+	sw.Compact(drop, s.swarms.Counters.Release)
 }

@@ -75,6 +75,34 @@ func (x *addressIndex) unlink(e *addressEntry) {
 	}
 }
 
+// renumber follows Compact.
+func (x *addressIndex) renumber(moved []int32) {
+	if x == nil {
+		return
+	}
+	for entry := range int32(len(x.entries)) {
+		if moved[entry/2] == NoPeer {
+			x.set(entry, addressKey{})
+		}
+	}
+	relink := func(link int32) int32 {
+		if link == 0 {
+			return 0
+		}
+		return 2*moved[(link-1)/2] + (link-1)%2 + 1
+	}
+	for i, link := range x.heads {
+		x.heads[i] = relink(link)
+	}
+	kept := x.entries[:0]
+	for entry, e := range x.entries {
+		if moved[entry/2] != NoPeer {
+			kept = append(kept, addressEntry{e.addressKey, relink(e.previous), relink(e.next)})
+		}
+	}
+	x.entries = kept
+}
+
 // reindexAddresses must follow whatever gives a record a new endpoint.
 func (sw *Swarm) reindexAddresses(i int32) {
 	if sw.addresses == nil || int(2*i) >= len(sw.addresses.entries) {

@@ -155,3 +155,19 @@ func (c *contacts) forgetPlace(r Role, at int32) {
 		c.byPlace[r][at] = Contact{}
 	}
 }
+
+// renumber follows Compact. It forgets those of which more than the index may have changed.
+func (c *contacts) renumber(moved []int32) {
+	if c == nil {
+		return
+	}
+	for _, list := range [...][]Contact{c.byPlace[RoleLeecher], c.byPlace[RoleSeeder], c.byNumber} {
+		for i := range list {
+			if contact := &list[i]; contact.Kind != contactFilled || contact.Record == NoPeer || moved[contact.Record] == NoPeer {
+				*contact = Contact{}
+			} else {
+				contact.Record = moved[contact.Record]
+			}
+		}
+	}
+}

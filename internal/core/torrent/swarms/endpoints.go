@@ -78,7 +78,12 @@ func (sw *Swarm) EndpointsOf(p *Peer) Endpoints {
 
 // SetEndpoints replaces those of p, which must come from Edit.
 func (sw *Swarm) SetEndpoints(p *Peer, e Endpoints) {
-	switch sw.contacts.forget(p); {
+	sw.contacts.forget(p)
+	sw.storeEndpoints(p, e)
+}
+
+func (sw *Swarm) storeEndpoints(p *Peer, e Endpoints) {
+	switch {
 	case p.Flags&FlagWide != 0:
 		sw.setWide(binary.LittleEndian.Uint32(p.address[:]), &e)
 	case e.V6 == [18]byte{} && e.silentMs == 0:

@@ -100,7 +100,7 @@ func TestADamagedFlatSwarmIsRefusedOrCanBeRead(t *testing.T) {
 				sw.AppendAddrs(nil, sw.At(i))
 				sw.SetRole(i, RoleGone)
 			}
-			sw.Compact(func(*Peer) bool { return false })
+			sw.Compact(func(*Peer) bool { return false }, nil)
 		}
 		if _, err := decodeStore(encodeStore(s)); err != nil {
 			t.Fatalf("%x is accepted, and then gives a snapshot that is not: %v", damaged, err)

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 )
 
@@ -38,9 +39,9 @@ func (s *Store) LazySnapshot(codeHead func(*codec.Coder)) iter.Seq[[]byte] {
 		if sw.snapshotted != nil {
 			release(&sw.snapshotted.earlier)
 		}
-		sw.snapshotted = &swarmSnapshot{shard: f, swarm: sw, records: int32(len(sw.peers)), earlier: sw.snapshotted}
+		sw.snapshotted = &swarmSnapshot{shard: f, swarm: sw, records: len(sw.peers), end: sw.End(), earlier: sw.snapshotted}
 		if f.out.AtLevel(6) && sw.isFlat(s.Counters) {
-			sw.snapshotted.flat, sw.snapshotted.records = true, 0
+			sw.snapshotted.flat, sw.snapshotted.end = true, 0
 		}
 		f.open[sw.row] = sw.snapshotted
 		f.passOver(sw.row)
@@ -66,6 +67,9 @@ type shardSnapshot struct {
 	done    []uint64
 	open    map[rowID]*swarmSnapshot
 	changed map[rowID][]byte
+	// preserved has the open swarms' records that have changed, and record is where each is encoded first.
+	preserved arena.Arena
+	record    codec.Coder
 }
 
 // swarmSnapshot is the part of a swarm that a snapshot has yet to yield.
@@ -78,10 +82,13 @@ type swarmSnapshot struct {
 	head        *codec.LazySnapshotter
 	headYielded bool
 	// flat says that its head is all of it.
-	flat bool
-	// Of the records from next up to records, changed has those that are no longer as they were.
-	next, records int32
-	changed       map[int32][]byte
+	flat    bool
+	records int
+	// Of the swarm's records from next up to end, changed has those that are no longer as they were. It is nil until one is.
+	next, end int32
+	changed   []arena.Handle
+	// dropped has those that Compact has removed, under the index of the record that they come before.
+	dropped map[int32][]byte
 }
 
 func (f *shardSnapshot) writePieces(yield func([]byte) bool) {
@@ -160,14 +167,16 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 		return false
 	}
 	if !f.flat {
-		codec.Len(&out.Coder, int(f.records))
+		codec.Len(&out.Coder, f.records)
 	}
-	for f.next < f.records {
+	for f.next < f.end {
 		if f.next%recordsPerPiece == 0 {
 			f.fetchAccounts()
 		}
-		if encoded, ok := f.changed[f.next]; ok {
-			codec.Fixed(&out.Coder, encoded)
+		f.writeDropped()
+		if f.hasChanged(f.next) {
+			codec.Fixed(&out.Coder, f.shard.preserved.Get(f.changed[f.next]))
+			f.shard.preserved.Release(f.changed[f.next])
 		} else {
 			f.swarm.peers[f.next].code(&out.Coder, f.shard.counters)
 		}
@@ -176,14 +185,24 @@ func (f *swarmSnapshot) writePieces(yield func([]byte) bool) bool {
 			return false
 		}
 	}
+	f.writeDropped()
 	return out.WritePieces(yield)
 }
+
+func (f *swarmSnapshot) writeDropped() {
+	if encoded, found := f.dropped[f.next]; found {
+		codec.Fixed(&f.shard.out.Coder, encoded)
+		delete(f.dropped, f.next)
+	}
+}
+
+func (f *swarmSnapshot) hasChanged(i int32) bool { return f.changed != nil && f.changed[i] != 0 }
 
 // fetchAccounts reads those of the next piece into the cache, so that their misses overlap.
 func (f *swarmSnapshot) fetchAccounts() {
 	accounts, sum := f.shard.counters, int64(0)
-	for i := f.next; i < min(f.next+recordsPerPiece, f.records) && accounts.V1 == nil; i++ {
-		if f.changed[i] == nil {
+	for i := f.next; i < min(f.next+recordsPerPiece, f.end) && accounts.V1 == nil; i++ {
+		if !f.hasChanged(i) {
 			sum += touchLines(accounts.Get(&f.swarm.peers[i]))
 		}
 	}
@@ -225,16 +244,39 @@ func (f *swarmSnapshot) preserveRecord(i int32) {
 	if f.flat {
 		f.preserveHead()
 	}
-	if i < f.next || i >= f.records || f.changed[i] != nil {
+	if i < f.next || i >= f.end || f.hasChanged(i) {
 		return
 	}
 	if f.changed == nil {
-		f.changed = map[int32][]byte{}
+		f.changed = make([]arena.Handle, f.end)
 	}
-	c := codec.Encoder(make([]byte, 0, recordBytesUsual))
+	c := &f.shard.record
+	*c = codec.Encoder(c.Buffer()[:0])
 	c.SetLevel(f.shard.level)
-	f.swarm.peers[i].code(&c, f.shard.counters)
-	f.changed[i] = c.Buffer()
+	f.swarm.peers[i].code(c, f.shard.counters)
+	f.shard.preserved.Set(&f.changed[i], c.Buffer())
+}
+
+// renumber follows Compact, which has preserved the records that it removed.
+func (f *swarmSnapshot) renumber(moved []int32) {
+	next, dropped := keptBefore(moved, f.next), map[int32][]byte{}
+	end := next
+	for i := f.next; ; i++ {
+		if earlier, found := f.dropped[i]; found {
+			dropped[end] = append(dropped[end], earlier...)
+		}
+		switch {
+		case i == f.end:
+			f.next, f.end, f.dropped = next, end, dropped
+			return
+		case moved[i] == NoPeer:
+			dropped[end] = append(dropped[end], f.shard.preserved.Get(f.changed[i])...)
+			continue
+		case f.changed != nil:
+			f.changed[end] = f.changed[i]
+		}
+		end++
+	}
 }
 
 // recordBytesUsual holds the encoding of most records.
@@ -247,7 +289,7 @@ func (sw *Swarm) Release() { release(&sw.snapshotted) }
 func release(link **swarmSnapshot) {
 	for f := *link; f != nil; f = f.earlier {
 		f.preserveHead()
-		for i := f.next; i < f.records; i++ {
+		for i := f.next; i < f.end; i++ {
 			f.preserveRecord(i)
 		}
 	}

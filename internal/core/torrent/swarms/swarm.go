@@ -259,33 +259,6 @@ func (sw *Swarm) SetRole(i int32, to Role) {
 	}
 }
 
-// Compact removes the unlisted records that drop selects, and their aliases.
-func (sw *Swarm) Compact(drop func(*Peer) bool) {
-	sw.unpack()
-	moved := make([]int32, len(sw.peers))
-	kept, before := sw.peers[:0], Swarm{wide: sw.wide}
-	sw.wide, sw.addresses, sw.contacts = nil, nil, nil
-	for i := range sw.peers {
-		p := sw.peers[i]
-		if p.Role == RoleAlias {
-			p.Position = moved[p.Position]
-		}
-		moved[i] = NoPeer
-		if p.Position != NoPeer && (p.Listed() || !drop(&p)) {
-			e := before.EndpointsOf(&p)
-			p.Flags &^= FlagWide
-			sw.SetEndpoints(&p, e)
-			moved[i] = int32(len(kept))
-			kept = append(kept, p)
-		}
-	}
-	sw.peers, sw.asked, sw.askedEnd = kept, 0, 0
-	if len(kept) < cap(kept)-spareRecords(cap(kept)) {
-		sw.peers = append([]Peer(nil), kept...)
-	}
-	sw.rebuild()
-}
-
 // rebuild derives the lists and the index from the records, and reports whether
 // those are consistent.
 func (sw *Swarm) rebuild() bool {
