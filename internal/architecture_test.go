@@ -94,7 +94,7 @@ func TestImportsPointOneWay(t *testing.T) {
 		{"core/score", []string{"core/judge", "core/window", "core/fsm"}},
 		{"frontend", []string{"core/ledger", "core/judge", "api", "node", "offline", "load"}},
 		{"cluster", []string{"core/torrent", "core/ledger", "core/directory", "core/pipeline", "frontend", "api", "node"}},
-		{"api", []string{"frontend", "console", "node", "offline", "load"}},
+		{"api", []string{"cluster/replica", "frontend", "console", "node", "offline", "load"}},
 		{"node", []string{"local", "offline", "load", "witness"}},
 	} {
 		for _, s := range sources(t, rule.from) {

@@ -20,6 +20,6 @@ Package `announcelog` has the last open-addressed table that does not use `core/
 
 `BenchmarkAdd` ran ten times for each, alternately, on one core of a shared machine. The version on slots was slower in eight pairs. In the three quietest it took 384 to 399 ns against 325 to 336, which is 18% more. Every announce pays that, so the table stays.
 
-## The status, tails and recovery in `replica.Host`
+## Tails and recovery in `replica.Host`
 
-[A patch](patches/status-types-out-of-replica.patch) moves the status's types to a package `cluster/overview`, so that the API no longer imports replication. It builds, and the tests of that package and the API's tests of the status pass. No others were run, so it is not applied. The tail of committed entries and a restarted replica's inquiry are harder. Each has its own type and files, but needs that package's positions, memberships and packed commands, which would have to move first.
+The status's types moved to the package `cluster/overview`, so the API no longer imports replication, and `architecture_test.go` keeps it so. The tail of committed entries and a restarted replica's inquiry stay. Each has its own type and files, but needs `replica`'s positions, memberships and packed commands, which would have to move first.

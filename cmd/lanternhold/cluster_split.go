@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -29,7 +29,7 @@ func (c *clusterCommand) split(ctx context.Context) error {
 	var shown string
 	for ; ctx.Err() == nil; sleep.For(ctx, splitPollEvery) {
 		status, err := api.GetCluster.Call(ctx, cluster, &api.None{})
-		leaderless := slices.ContainsFunc(status.Status.Groups, func(g replica.GroupStatus) bool { return g.Leader == 0 })
+		leaderless := slices.ContainsFunc(status.Status.Groups, func(g overview.GroupStatus) bool { return g.Leader == 0 })
 		progress := fmt.Sprintf("There are %d of %d torrent shards.", status.TorrentShards, c.Split.TorrentShards)
 		if err != nil {
 			progress = fmt.Sprintf("Waiting for the cluster: %v", err)

@@ -6,7 +6,7 @@ import (
 	"net"
 	"strconv"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -55,7 +55,7 @@ var (
 
 // currentStatus is the status once this node has the roster. One that has just started lists only itself.
 // With an error it may be out of date, which is still enough to refuse.
-func (s *Service) currentStatus() (replica.Status, error) {
+func (s *Service) currentStatus() (overview.Status, error) {
 	behind := s.Cluster.Barrier(fsm.Roster)
 	status, err := s.Cluster.Status()
 	return status, cmp.Or(err, behind)

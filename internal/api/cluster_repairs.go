@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -19,7 +19,7 @@ const installedConfigFile = "/etc/lanternhold/node.toml"
 const yields = "so it leads only where no other node is better off"
 
 // RepairsFor returns what the nodes and shards of a status need, the most urgent first.
-func (s *Service) RepairsFor(status *replica.Status) []Repair {
+func (s *Service) RepairsFor(status *overview.Status) []Repair {
 	if hasLeft(status) {
 		return []Repair{{Problem: fmt.Sprintf("Node %d is drained, and no other node answers it, as after its removal. "+
 			"If another node's status no longer lists it, stop it for good.", status.Self)}}
@@ -29,7 +29,7 @@ func (s *Service) RepairsFor(status *replica.Status) []Repair {
 		urgent = append(urgent, Repair{Problem: fmt.Sprintf("%d shards, %s among them, have lost most of their copies, and what is left may lack "+
 			"acknowledged writes. If this lasts and the disks cannot be put back, salvage what is left or restore a backup, into a new cluster (docs/operations.md).", len(lost), lost[0])})
 	}
-	if slices.ContainsFunc(status.Nodes, func(node replica.NodeStatus) bool { return node.BehindBackup }) {
+	if slices.ContainsFunc(status.Nodes, func(node overview.NodeStatus) bool { return node.BehindBackup }) {
 		urgent = append(urgent, Repair{Problem: "Most disks have gone back to older copies, and lack acknowledged writes that the continuous backup has. " +
 			"Their shards stay down. Put the current disks back, or restore that backup (docs/backups.md)."})
 	}
@@ -56,8 +56,8 @@ func (s *Service) RepairsFor(status *replica.Status) []Repair {
 }
 
 // hasLeft reports whether the answering node is drained and alone. The others may drop it before it learns of its removal.
-func hasLeft(status *replica.Status) bool {
-	return status.Replicas > 0 && !slices.ContainsFunc(status.Nodes, func(node replica.NodeStatus) bool {
+func hasLeft(status *overview.Status) bool {
+	return status.Replicas > 0 && !slices.ContainsFunc(status.Nodes, func(node overview.NodeStatus) bool {
 		if node.ID == status.Self {
 			return node.Replicas > 0 || !node.Draining && node.Addr != ""
 		}
@@ -66,7 +66,7 @@ func hasLeft(status *replica.Status) bool {
 }
 
 // nameOf leaves the address out if it is unknown, as it is to a node without a roster.
-func nameOf(node *replica.NodeStatus) string {
+func nameOf(node *overview.NodeStatus) string {
 	if node.Addr == "" {
 		return fmt.Sprintf("Node %d", node.ID)
 	}
@@ -74,7 +74,7 @@ func nameOf(node *replica.NodeStatus) string {
 }
 
 // outageOf says why a node takes no part, if it does not.
-func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Repair {
+func (s *Service) outageOf(status *overview.Status, node *overview.NodeStatus) Repair {
 	file, start := s.configFileOf(node.ID, status.Self), "systemctl restart lanternhold"
 	if s.ConfigFile != installedConfigFile {
 		start = "lanternhold node --config " + file
@@ -122,7 +122,7 @@ func (s *Service) outageOf(status *replica.Status, node *replica.NodeStatus) Rep
 }
 
 // brokenLinks names each link once, at its lower end.
-func brokenLinks(node *replica.NodeStatus) Repair {
+func brokenLinks(node *overview.NodeStatus) Repair {
 	var others []string
 	for _, other := range node.LinksDown {
 		if other > node.ID {
@@ -135,7 +135,7 @@ func brokenLinks(node *replica.NodeStatus) Repair {
 	return Repair{Problem: fmt.Sprintf("runs, but its link with node %s is down. Check the network and firewalls between them.", strings.Join(others, " and node "))}
 }
 
-func expiredCertificates(node *replica.NodeStatus) Repair {
+func expiredCertificates(node *overview.NodeStatus) Repair {
 	if len(node.ExpiredCertificates) == 0 {
 		return Repair{}
 	}
@@ -143,7 +143,7 @@ func expiredCertificates(node *replica.NodeStatus) Repair {
 		strings.Join(node.ExpiredCertificates, " port and its "))}
 }
 
-func lackOfMemory(node *replica.NodeStatus) Repair {
+func lackOfMemory(node *overview.NodeStatus) Repair {
 	if node.Admits == model.AdmitEveryone || node.Dead {
 		return Repair{}
 	}
@@ -151,7 +151,7 @@ func lackOfMemory(node *replica.NodeStatus) Repair {
 		model.FormatBytes(float64(node.MemoryNeededBytes)), model.FormatBytes(float64(node.MemoryBudgetBytes)))}
 }
 
-func lackOfSpace(node *replica.NodeStatus) Repair {
+func lackOfSpace(node *overview.NodeStatus) Repair {
 	if node.DiskFull || !node.RunsOut() {
 		return Repair{}
 	}
@@ -172,7 +172,7 @@ func describeSickness(s *health.Sickness) string {
 }
 
 // upkeepOf says what a node needs that can wait.
-func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
+func upkeepOf(status *overview.Status, node *overview.NodeStatus) Repair {
 	var others []roster.NodeID
 	for _, other := range status.Nodes {
 		if other.Reachable && other.ID != node.ID {
@@ -202,7 +202,7 @@ func upkeepOf(status *replica.Status, node *replica.NodeStatus) Repair {
 }
 
 // upgradeOf says how a node keeps the cluster from the next feature level, whatever else it needs.
-func (s *Service) upgradeOf(status *replica.Status, node *replica.NodeStatus) Repair {
+func (s *Service) upgradeOf(status *overview.Status, node *overview.NodeStatus) Repair {
 	var newest model.Level
 	for _, other := range status.Nodes {
 		newest = max(newest, other.Level)
@@ -218,9 +218,9 @@ func (s *Service) upgradeOf(status *replica.Status, node *replica.NodeStatus) Re
 	return Repair{}
 }
 
-func hasDamagedReplica(status *replica.Status, node roster.NodeID) bool {
-	return slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
-		return slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Node == node && r.Damaged })
+func hasDamagedReplica(status *overview.Status, node roster.NodeID) bool {
+	return slices.ContainsFunc(status.Groups, func(group overview.GroupStatus) bool {
+		return slices.ContainsFunc(group.Replicas, func(r overview.MemberStatus) bool { return r.Node == node && r.Damaged })
 	})
 }
 
@@ -242,15 +242,15 @@ func shellWord(text string) string {
 }
 
 // shardRepairs reports the replicas of a shard that have stopped, and those that differ.
-func shardRepairs(group *replica.GroupStatus) (repairs []Repair) {
+func shardRepairs(group *overview.GroupStatus) (repairs []Repair) {
 	var stopped, differing []string
 	var reason string
 	var current int
 	for _, r := range group.Replicas {
-		if r.Trust == replica.Current {
+		if r.Trust == overview.Current {
 			current++
 		}
-		if r.Trust == replica.Stopped {
+		if r.Trust == overview.Stopped {
 			stopped, reason = append(stopped, fmt.Sprint(r.Node)), r.StopReason
 		}
 		if r.Differs {
@@ -278,7 +278,7 @@ func shardRepairs(group *replica.GroupStatus) (repairs []Repair) {
 
 // votersOf counts a group's voting nodes, and those of them whose replica passes a test.
 // A node that is being rebuilt can have two voters for a moment, and passes if either does.
-func votersOf(group *replica.GroupStatus, test func(replica.MemberStatus) bool) (voters, passing int) {
+func votersOf(group *overview.GroupStatus, test func(overview.MemberStatus) bool) (voters, passing int) {
 	passes := map[roster.NodeID]bool{}
 	for _, r := range group.Replicas {
 		if r.Voter {
@@ -294,20 +294,20 @@ func votersOf(group *replica.GroupStatus, test func(replica.MemberStatus) bool) 
 }
 
 // diskIsNeeded reports whether some group could not rebuild a node's replica from the others.
-func diskIsNeeded(status *replica.Status, node roster.NodeID) bool {
-	return slices.ContainsFunc(status.Groups, func(group replica.GroupStatus) bool {
-		votes := slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Node == node && r.Voter })
-		voters, current := votersOf(&group, func(r replica.MemberStatus) bool { return r.Trust == replica.Current })
+func diskIsNeeded(status *overview.Status, node roster.NodeID) bool {
+	return slices.ContainsFunc(status.Groups, func(group overview.GroupStatus) bool {
+		votes := slices.ContainsFunc(group.Replicas, func(r overview.MemberStatus) bool { return r.Node == node && r.Voter })
+		voters, current := votersOf(&group, func(r overview.MemberStatus) bool { return r.Trust == overview.Current })
 		return group.Unheard() || votes && 2*current <= voters
 	})
 }
 
 // lostShards names the groups in which half the voters or more answer, and have no data.
-func lostShards(status *replica.Status) (names []string) {
+func lostShards(status *overview.Status) (names []string) {
 	for _, group := range status.Groups {
-		voters, possible := votersOf(&group, func(r replica.MemberStatus) bool {
-			answers := slices.ContainsFunc(status.Nodes, func(n replica.NodeStatus) bool { return n.ID == r.Node && n.Reachable && !n.DiskFull })
-			return !answers || r.Trust != replica.Missing && r.Trust != replica.Empty
+		voters, possible := votersOf(&group, func(r overview.MemberStatus) bool {
+			answers := slices.ContainsFunc(status.Nodes, func(n overview.NodeStatus) bool { return n.ID == r.Node && n.Reachable && !n.DiskFull })
+			return !answers || r.Trust != overview.Missing && r.Trust != overview.Empty
 		})
 		if group.Leader == 0 && voters > 0 && 2*possible <= voters {
 			names = append(names, group.Name)

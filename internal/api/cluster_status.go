@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -13,8 +13,8 @@ import (
 
 // ClusterStatus is the cluster as the answering node sees it.
 type ClusterStatus struct {
-	replica.Status
-	replica.Tolerance
+	overview.Status
+	overview.Tolerance
 	fsm.Layout
 	FrontEndList
 	FeatureLevel model.Level `json:"feature_level" help:"The feature level whose rules apply. It rises by itself once every node's build has a higher one, unless a node holds the upgrade."`

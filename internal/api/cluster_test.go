@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -13,10 +13,10 @@ import (
 // startingNode learns what it is given only at a barrier on the roster.
 type startingNode struct {
 	Cluster
-	known, learns replica.Status
+	known, learns overview.Status
 }
 
-func (n *startingNode) Status() (replica.Status, error) { return n.known, nil }
+func (n *startingNode) Status() (overview.Status, error) { return n.known, nil }
 
 func (n *startingNode) Barrier(group fsm.Group) error {
 	if group == fsm.Roster {
@@ -26,14 +26,14 @@ func (n *startingNode) Barrier(group fsm.Group) error {
 }
 
 func TestAStartingNodeRemovesNoNodeThatMayHoldReplicas(t *testing.T) {
-	check := func(replicas int, members ...replica.MemberStatus) error {
-		return (&Service{Config: Config{Cluster: &startingNode{learns: replica.Status{
-			Nodes:  []replica.NodeStatus{{Node: roster.Node{ID: 5}, Replicas: replicas}},
-			Groups: []replica.GroupStatus{{Replicas: members}},
+	check := func(replicas int, members ...overview.MemberStatus) error {
+		return (&Service{Config: Config{Cluster: &startingNode{learns: overview.Status{
+			Nodes:  []overview.NodeStatus{{Node: roster.Node{ID: 5}, Replicas: replicas}},
+			Groups: []overview.GroupStatus{{Replicas: members}},
 		}}}}).checkRemovable(5)
 	}
-	heard := replica.MemberStatus{Node: 1, Trust: replica.Current}
-	if _, refused := errors.AsType[*fsm.Refusal](check(1, heard, replica.MemberStatus{Node: 5})); !refused {
+	heard := overview.MemberStatus{Node: 1, Trust: overview.Current}
+	if _, refused := errors.AsType[*fsm.Refusal](check(1, heard, overview.MemberStatus{Node: 5})); !refused {
 		t.Error("a node with a replica is not refused")
 	}
 	if err := check(0); !errors.Is(err, fsm.ErrUnavailable) {
@@ -45,9 +45,9 @@ func TestAStartingNodeRemovesNoNodeThatMayHoldReplicas(t *testing.T) {
 }
 
 func TestANodeDoesNotRemoveItself(t *testing.T) {
-	status := replica.Status{
-		Self: 4, Replicas: roster.VotersMin, Nodes: []replica.NodeStatus{{Node: roster.Node{ID: 1}}, {Node: roster.Node{ID: 4, Draining: true}, Reachable: true}},
-		Groups: []replica.GroupStatus{{Replicas: []replica.MemberStatus{{Node: 1, Trust: replica.Current}}}},
+	status := overview.Status{
+		Self: 4, Replicas: roster.VotersMin, Nodes: []overview.NodeStatus{{Node: roster.Node{ID: 1}}, {Node: roster.Node{ID: 4, Draining: true}, Reachable: true}},
+		Groups: []overview.GroupStatus{{Replicas: []overview.MemberStatus{{Node: 1, Trust: overview.Current}}}},
 	}
 	s := &Service{Config: Config{Cluster: &startingNode{learns: status}}}
 	if _, refused := errors.AsType[*fsm.Refusal](s.checkRemovable(4)); !refused {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
@@ -45,7 +45,7 @@ func TestKnownBugAShortRepairSendsNoWebhook(t *testing.T) {
 	s := start(t)
 	r, events := s.receive("json"), 0
 	for _, bad := range []bool{true, false} {
-		s.EditStatus.Store(new(func(status *replica.Status) { status.Nodes[1].BadClock = bad }))
+		s.EditStatus.Store(new(func(status *overview.Status) { status.Nodes[1].BadClock = bad }))
 		events += len(r.next())
 	}
 	knownbug.ExpectUnsized(t, events > 0, "%d events were sent", events)

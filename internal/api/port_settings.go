@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -67,7 +67,7 @@ func (s *Service) CheckPortSettings() error {
 	return nil
 }
 
-func (s *Service) lostPortSettings(status *replica.Status) (repairs []Repair) {
+func (s *Service) lostPortSettings(status *overview.Status) (repairs []Repair) {
 	ports := s.Directory.PortSettings()
 	for i := range status.Nodes {
 		if lost := ports.Lost(uint64(status.Nodes[i].ID)); len(lost) > 0 {

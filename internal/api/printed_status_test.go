@@ -7,30 +7,30 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/plain"
 	"github.com/lanternhold/lanternhold/internal/cluster/health"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 )
 
 func TestThePrintedStatusNamesEachFault(t *testing.T) {
 	s := start(t)
-	refuse := func(why replica.Refused) func(*replica.Status) {
-		return func(s *replica.Status) { s.Nodes[1].Reachable, s.Nodes[1].Refused = false, &why }
+	refuse := func(why overview.Refused) func(*overview.Status) {
+		return func(s *overview.Status) { s.Nodes[1].Reachable, s.Nodes[1].Refused = false, &why }
 	}
-	expire := func(s *replica.Status) { s.Nodes[1].ExpiredCertificates = []string{"announce"} }
-	for want, edit := range map[string]func(*replica.Status){
-		"announces are acknowledged,":                func(*replica.Status) {},
-		"announces are NOT acknowledged on 1 of":     func(s *replica.Status) { s.ShardsDown = 1 },
+	expire := func(s *overview.Status) { s.Nodes[1].ExpiredCertificates = []string{"announce"} }
+	for want, edit := range map[string]func(*overview.Status){
+		"announces are acknowledged,":                func(*overview.Status) {},
+		"announces are NOT acknowledged on 1 of":     func(s *overview.Status) { s.ShardsDown = 1 },
 		"are NOT acknowledged where the certificate": expire,
 		"expired certificate on its announce port":   expire,
-		"its link with node 3 is down":               func(s *replica.Status) { s.Nodes[1].LinksDown = []roster.NodeID{3} },
-		"a disk that has stopped answering":          func(s *replica.Status) { s.Nodes[1].DiskStalled = true },
-		"next to no disk space left":                 func(s *replica.Status) { s.Nodes[1].DiskFreeBytes = 0 },
-		"off node 1's":                               func(s *replica.Status) { s.Nodes[1].BadClock, s.Nodes[2].Reachable = true, false },
-		"holds the upgrade":                          func(s *replica.Status) { s.Nodes[1].HoldsUpgrade, s.Nodes[1].Sickness = true, new(health.Sickness) },
-		"runs an earlier release":                    func(s *replica.Status) { s.Nodes[0].Level, s.Nodes[1].SlowDisk, s.Nodes[2].SlowDisk = 1, true, true },
-		"different shard counts":                     refuse(replica.Refused{OtherSettings: true}),
-		"runs with an empty disk":                    refuse(replica.Refused{Waiting: true}),
-		"lanternhold cluster add 2 'new:7003'":       refuse(replica.Refused{Elsewhere: "new:7003"}),
+		"its link with node 3 is down":               func(s *overview.Status) { s.Nodes[1].LinksDown = []roster.NodeID{3} },
+		"a disk that has stopped answering":          func(s *overview.Status) { s.Nodes[1].DiskStalled = true },
+		"next to no disk space left":                 func(s *overview.Status) { s.Nodes[1].DiskFreeBytes = 0 },
+		"off node 1's":                               func(s *overview.Status) { s.Nodes[1].BadClock, s.Nodes[2].Reachable = true, false },
+		"holds the upgrade":                          func(s *overview.Status) { s.Nodes[1].HoldsUpgrade, s.Nodes[1].Sickness = true, new(health.Sickness) },
+		"runs an earlier release":                    func(s *overview.Status) { s.Nodes[0].Level, s.Nodes[1].SlowDisk, s.Nodes[2].SlowDisk = 1, true, true },
+		"different shard counts":                     refuse(overview.Refused{OtherSettings: true}),
+		"runs with an empty disk":                    refuse(overview.Refused{Waiting: true}),
+		"lanternhold cluster add 2 'new:7003'":       refuse(overview.Refused{Elsewhere: "new:7003"}),
 	} {
 		s.EditStatus.Store(&edit)
 		var text strings.Builder

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
@@ -43,11 +43,11 @@ func (s *Service) yieldsForCertificate() bool {
 		return true
 	}
 	status, err := s.Cluster.Status()
-	return err == nil && slices.ContainsFunc(status.Nodes, func(node replica.NodeStatus) bool {
+	return err == nil && slices.ContainsFunc(status.Nodes, func(node overview.NodeStatus) bool {
 		return node.ID != status.Self && node.Reachable && node.InService && !servesExpired(node)
 	})
 }
 
-func servesExpired(node replica.NodeStatus) bool {
+func servesExpired(node overview.NodeStatus) bool {
 	return slices.Contains(node.ExpiredCertificates, "announce")
 }

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 )
 
 // othersServe is a cluster whose other nodes are in service, with these certificates expired.
@@ -15,7 +15,7 @@ type othersServe struct {
 	expired []string
 }
 
-func (c othersServe) Status() (replica.Status, error) {
+func (c othersServe) Status() (overview.Status, error) {
 	status, err := c.Cluster.Status()
 	for i := range status.Nodes {
 		status.Nodes[i].InService, status.Nodes[i].ExpiredCertificates = true, c.expired

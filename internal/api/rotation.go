@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -141,7 +141,7 @@ func (s *Service) checkRotationEnds(abandon bool) error {
 }
 
 // nodesByToken names the nodes that last started with this node's token, and the others.
-func (s *Service) nodesByToken(status *replica.Status) (same, others string) {
+func (s *Service) nodesByToken(status *overview.Status) (same, others string) {
 	names := map[bool][]string{}
 	for _, node := range status.Nodes {
 		shares := node.ID == status.Self || s.SharesToken == nil || s.SharesToken(uint64(node.ID))
@@ -151,7 +151,7 @@ func (s *Service) nodesByToken(status *replica.Status) (same, others string) {
 }
 
 // rotationRepairs names the nodes that a rotation is waiting for.
-func (s *Service) rotationRepairs(status *replica.Status) []Repair {
+func (s *Service) rotationRepairs(status *overview.Status) []Repair {
 	if _, lapsed := s.lastRotation(); lapsed && s.hasToken(formerOutgoingName) {
 		return []Repair{{Problem: fmt.Sprintf("The operator's token was rotated under an earlier release, and this node still has the old one, which ends at feature level %d. "+
 			"Rotate it again or, if it has not leaked, abandon the rotation (docs/operations.md).", model.LapsedRotationsEnd)}}

@@ -13,7 +13,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api/fanout"
 	"github.com/lanternhold/lanternhold/internal/api/watchman"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -30,7 +30,7 @@ type Cluster interface {
 	Ready() bool
 	InService() bool
 	Epoch() uint64
-	Status() (replica.Status, error)
+	Status() (overview.Status, error)
 	Vouch() error
 	ConfirmMove()
 	WriteOff(roster.NodeID) error

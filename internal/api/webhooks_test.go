@@ -17,7 +17,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
 	"github.com/lanternhold/lanternhold/internal/api/webhook"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/judge"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -117,7 +117,7 @@ func TestAWebhookHearsOfEachEventUntilItHasAnswered(t *testing.T) {
 	r.expect("case_opened:1")
 
 	for offsetMs, want := range []string{"", "repair_needed:0", ""} {
-		s.EditStatus.Store(new(func(status *replica.Status) {
+		s.EditStatus.Store(new(func(status *overview.Status) {
 			status.Nodes[1].BadClock, status.Nodes[1].ClockOffsetMs = true, int64(900+offsetMs)
 		}))
 		r.expect(want)
@@ -220,7 +220,7 @@ func TestARepairThatLastsIsToldWithoutARound(t *testing.T) {
 	s.ClaimUnbacked(t, 2, 10)
 	r.expect("case_opened:2")
 	for _, bad := range []bool{true, true, false} {
-		s.EditStatus.Store(new(func(status *replica.Status) { status.Nodes[1].BadClock = bad }))
+		s.EditStatus.Store(new(func(status *overview.Status) { status.Nodes[1].BadClock = bad }))
 		if err := s.Service.NoteRepairs(); err != nil {
 			t.Fatal(err)
 		}

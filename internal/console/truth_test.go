@@ -11,7 +11,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apitest"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/offline/backtest"
@@ -168,16 +168,16 @@ func TestAnAutomaticBanIsShownAsTheClusters(t *testing.T) {
 
 func TestTheClusterPageGivesTheAdviceOfTheStatus(t *testing.T) {
 	b, site := startSignedIn(t, 1)
-	for advice, edit := range map[string]func(*replica.NodeStatus){
-		"cluster vouch --write-off 3":        func(n *replica.NodeStatus) { n.NeedsWriteOff = 3 },
-		"lanternhold cluster vouch --config": func(n *replica.NodeStatus) { n.NeedsVouch = true },
-		"has a full disk":                    func(n *replica.NodeStatus) { n.DiskFull = true },
-		"has a slow disk":                    func(n *replica.NodeStatus) { n.SlowDisk = true },
-		"9000 ms off":                        func(n *replica.NodeStatus) { n.BadClock, n.ClockOffsetMs = true, 9000 },
-		"its link with node 1":               func(n *replica.NodeStatus) { n.Reachable, n.HeardByOthers = false, true },
+	for advice, edit := range map[string]func(*overview.NodeStatus){
+		"cluster vouch --write-off 3":        func(n *overview.NodeStatus) { n.NeedsWriteOff = 3 },
+		"lanternhold cluster vouch --config": func(n *overview.NodeStatus) { n.NeedsVouch = true },
+		"has a full disk":                    func(n *overview.NodeStatus) { n.DiskFull = true },
+		"has a slow disk":                    func(n *overview.NodeStatus) { n.SlowDisk = true },
+		"9000 ms off":                        func(n *overview.NodeStatus) { n.BadClock, n.ClockOffsetMs = true, 9000 },
+		"its link with node 1":               func(n *overview.NodeStatus) { n.Reachable, n.HeardByOthers = false, true },
 	} {
 		b.lacks(b.open("/console/cluster", nil), advice)
-		site.EditStatus.Store(new(func(s *replica.Status) { edit(&s.Nodes[1]) }))
+		site.EditStatus.Store(new(func(s *overview.Status) { edit(&s.Nodes[1]) }))
 		b.want(b.open("/console/cluster", nil), 200, advice)
 	}
 }

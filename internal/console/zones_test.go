@@ -3,7 +3,7 @@ package console_test
 import (
 	"testing"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 )
 
 func TestTheClusterPageSaysWhetherAZoneCanBeLostAndWhyNot(t *testing.T) {
@@ -13,7 +13,7 @@ func TestTheClusterPageSaysWhetherAZoneCanBeLostAndWhyNot(t *testing.T) {
 		{"north", "south", "west"}:  `A zone can be lost</dt><dd class="yes">`,
 		{"north", "north", "south"}: "Zone north still holds a majority",
 	} {
-		site.EditStatus.Store(new(func(s *replica.Status) {
+		site.EditStatus.Store(new(func(s *overview.Status) {
 			for i, zone := range zones {
 				s.Nodes[i].Zone = zone
 			}

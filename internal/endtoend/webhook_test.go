@@ -14,7 +14,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/webhook"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/local"
@@ -60,7 +60,7 @@ func TestAWebhookLosesNothingWithItsSender(t *testing.T) {
 	unanswered, leader := next(arrived), 0
 	eventually(t, func() error {
 		status, err := api.GetCluster.Call(t.Context(), s.api, &api.None{})
-		i := slices.IndexFunc(status.Status.Groups, func(g replica.GroupStatus) bool { return g.Name == fsm.Directory.String() && g.Leader != 0 })
+		i := slices.IndexFunc(status.Status.Groups, func(g overview.GroupStatus) bool { return g.Name == fsm.Directory.String() && g.Leader != 0 })
 		if i < 0 {
 			return fmt.Errorf("the directory has no leader: %w", err)
 		}

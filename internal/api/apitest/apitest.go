@@ -15,7 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/api"
 	"github.com/lanternhold/lanternhold/internal/api/apiport"
 	"github.com/lanternhold/lanternhold/internal/api/client"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/console"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -49,7 +49,7 @@ type Site struct {
 	// Down, if set, is a group that has no majority.
 	Down atomic.Pointer[fsm.Group]
 	// EditStatus, if set, changes the status of a sound cluster.
-	EditStatus atomic.Pointer[func(*replica.Status)]
+	EditStatus atomic.Pointer[func(*overview.Status)]
 	// NoPermits has Deliver convict as it is done below level 3.
 	NoPermits bool
 	// Announces and Traffic stand in for the front end's.
@@ -211,22 +211,22 @@ func (n node) Vouch() error {
 	return nil
 }
 
-func (n node) Status() (replica.Status, error) {
-	status := replica.Status{Self: 1, Ready: n.Ready(), FullyReplicated: n.Ready(), Replicas: roster.VotersMin}
-	var replicas []replica.MemberStatus
+func (n node) Status() (overview.Status, error) {
+	status := overview.Status{Self: 1, Ready: n.Ready(), FullyReplicated: n.Ready(), Replicas: roster.VotersMin}
+	var replicas []overview.MemberStatus
 	var leader roster.NodeID
 	for id := roster.NodeID(1); id <= 3; id++ {
-		status.Nodes = append(status.Nodes, replica.NodeStatus{
+		status.Nodes = append(status.Nodes, overview.NodeStatus{
 			Node: roster.Node{ID: id, Addr: "node:7003"}, Reachable: n.Ready() || id == 1, NeedsVouch: !n.Ready() && id == 1,
-			DiskSpace: replica.DiskSpace{DiskFreeBytes: 3 << 38, DiskTotalBytes: 1 << 40},
+			DiskSpace: overview.DiskSpace{DiskFreeBytes: 3 << 38, DiskTotalBytes: 1 << 40},
 		})
-		replicas = append(replicas, replica.MemberStatus{Node: id, Voter: true})
+		replicas = append(replicas, overview.MemberStatus{Node: id, Voter: true})
 		if n.Ready() {
-			replicas[id-1].Trust, replicas[id-1].KeepsUp, leader = replica.Current, true, 1
+			replicas[id-1].Trust, replicas[id-1].KeepsUp, leader = overview.Current, true, 1
 		}
 	}
 	for _, group := range backtest.Layout.Groups() {
-		status.Groups = append(status.Groups, replica.GroupStatus{Name: group.String(), Leader: leader, Replicas: replicas})
+		status.Groups = append(status.Groups, overview.GroupStatus{Name: group.String(), Leader: leader, Replicas: replicas})
 	}
 	if edit := n.EditStatus.Load(); edit != nil {
 		(*edit)(&status)

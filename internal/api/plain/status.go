@@ -9,7 +9,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/lanternhold/lanternhold/internal/api"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
@@ -43,7 +43,7 @@ func WriteStatus(w io.Writer, status *api.ClusterStatus) error {
 	fmt.Fprintf(out, "\nThe rules are those of feature level %d.\n", status.FeatureLevel)
 	heading := "\nshard\tleader\treplicas, by node\n"
 	for _, group := range status.Status.Groups {
-		if group.Leader != 0 && !slices.ContainsFunc(group.Replicas, func(r replica.MemberStatus) bool { return r.Trust != replica.Current || r.Differs }) {
+		if group.Leader != 0 && !slices.ContainsFunc(group.Replicas, func(r overview.MemberStatus) bool { return r.Trust != overview.Current || r.Differs }) {
 			continue
 		}
 		var replicas []string

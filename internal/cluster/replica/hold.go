@@ -20,9 +20,15 @@ const (
 func (h *Host) HoldUpgrade(hold UpgradeHold) { h.config.UpgradeHold = hold }
 
 // markHolders sets HoldsUpgrade where the operator has yet to finish. An inherited hold shows only once no other is left.
-func markHolders(nodes []NodeStatus) {
-	decided := slices.ContainsFunc(nodes, func(n NodeStatus) bool { return n.hold == OwnHold || n.hold == FinishedHold })
-	for i, n := range nodes {
-		nodes[i].HoldsUpgrade = n.hold == OwnHold || n.hold == InheritedHold && !decided
+func (h *Host) markHolders(nodes []NodeStatus) {
+	holds := make([]UpgradeHold, len(nodes))
+	for i := range nodes {
+		if heard := h.nodeHeartbeatOf(nodes[i].ID); heard.Sequence > 0 {
+			holds[i] = heard.info.UpgradeHold
+		}
+	}
+	decided := slices.Contains(holds, OwnHold) || slices.Contains(holds, FinishedHold)
+	for i, hold := range holds {
+		nodes[i].HoldsUpgrade = hold == OwnHold || hold == InheritedHold && !decided
 	}
 }

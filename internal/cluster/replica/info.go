@@ -96,7 +96,7 @@ func (n *nodeInfo) codeFields(c *codec.Coder) {
 	codec.Map(c, &n.TripsMs, codec.Uint[roster.NodeID], codec.Int[int])
 	codec.Uint(c, &n.UpgradeHold)
 	codec.Uint(c, &n.Spell)
-	n.Memory.code(c)
+	codeMemory(c, &n.Memory)
 	codec.Uint(c, &n.IncarnationsDigest)
 	n.Holdover.code(c)
 	codec.Int(c, &n.DiskStall)

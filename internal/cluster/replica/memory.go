@@ -6,14 +6,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
-// Memory is how a node stands against its memory budget.
-type Memory struct {
-	MemoryNeededBytes uint64          `json:"memory_needed_bytes" help:"What it would hold without any garbage."`
-	MemoryBudgetBytes uint64          `json:"memory_budget_bytes" help:"Zero if it has none."`
-	Admits            model.Admission `json:"admits" help:"Whose announces its shards take: everyone, or near the budget known_members and then known_peers."`
-}
-
-func (m *Memory) code(c *codec.Coder) {
+func codeMemory(c *codec.Coder, m *Memory) {
 	codec.Uint(c, &m.MemoryNeededBytes)
 	codec.Uint(c, &m.MemoryBudgetBytes)
 	codec.Uint(c, &m.Admits)

@@ -44,7 +44,7 @@ func (h *Host) Status() Status {
 		next := h.nodeStatus(node, status.Groups)
 		status.Nodes, status.FullyReplicated = append(status.Nodes, next), status.FullyReplicated && len(next.LinksDown) == 0
 	}
-	markHolders(status.Nodes)
+	h.markHolders(status.Nodes)
 	return status
 }
 
@@ -109,7 +109,7 @@ func (h *Host) nodeStatus(node roster.Node, groups []GroupStatus) NodeStatus {
 	nodeHeartbeat := h.nodeHeartbeatOf(node.ID)
 	if nodeHeartbeat.Sequence > 0 {
 		status.Version, status.Level = nodeHeartbeat.info.Version, nodeHeartbeat.info.Level
-		status.hold, status.Memory = nodeHeartbeat.info.UpgradeHold, nodeHeartbeat.info.Memory
+		status.Memory = nodeHeartbeat.info.Memory
 	}
 	if status.Reachable {
 		status.BadClock, status.SlowDisk, status.DiskSpace = nodeHeartbeat.BadClock, nodeHeartbeat.SlowDisk, nodeHeartbeat.Space

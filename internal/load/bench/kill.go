@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
@@ -54,7 +54,7 @@ func (b *bench) killStormLeader(ctx context.Context, killAt time.Time) (cpuSec f
 // stormLeader returns the storm's shard and its leader's peer address.
 func (b *bench) stormLeader(ctx context.Context) (fsm.Group, string, error) {
 	var status struct {
-		replica.Status
+		overview.Status
 		fsm.Layout
 	}
 	if err := b.api.pick().JSON(ctx, http.MethodGet, "/v1/cluster", nil, &status); err != nil {
@@ -62,7 +62,7 @@ func (b *bench) stormLeader(ctx context.Context) (fsm.Group, string, error) {
 	}
 	shard := status.TorrentGroup(b.infoHash(b.stormTorrent()))
 	for _, node := range status.Nodes {
-		if slices.ContainsFunc(status.Status.Groups, func(g replica.GroupStatus) bool { return g.Name == shard.String() && g.Leader == node.ID }) {
+		if slices.ContainsFunc(status.Status.Groups, func(g overview.GroupStatus) bool { return g.Name == shard.String() && g.Leader == node.ID }) {
 			return shard, node.Addr, nil
 		}
 	}

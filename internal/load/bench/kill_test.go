@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/overview"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
@@ -28,11 +28,11 @@ func TestAWarmUpKillsNobody(t *testing.T) {
 	mux.HandleFunc("/v1/cluster", func(w http.ResponseWriter, _ *http.Request) {
 		layout := fsm.Layout{TorrentShards: 1, MemberShards: 1}
 		_ = json.NewEncoder(w).Encode(struct {
-			replica.Status
+			overview.Status
 			fsm.Layout
-		}{replica.Status{
-			Nodes:  []replica.NodeStatus{{Node: roster.Node{ID: 1, Addr: "node"}}},
-			Groups: []replica.GroupStatus{{Name: layout.TorrentGroups()[0].String(), Leader: 1}},
+		}{overview.Status{
+			Nodes:  []overview.NodeStatus{{Node: roster.Node{ID: 1, Addr: "node"}}},
+			Groups: []overview.GroupStatus{{Name: layout.TorrentGroups()[0].String(), Leader: 1}},
 		}, layout})
 	})
 	api := httptest.NewServer(mux)

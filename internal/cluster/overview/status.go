@@ -1,4 +1,5 @@
-package replica
+// Package overview is the cluster's status as one node sees it, and what follows from that. Package replica fills it in.
+package overview
 
 import (
 	"fmt"
@@ -73,7 +74,6 @@ type NodeStatus struct {
 	Level   model.Level `json:"feature_level"`
 	// HoldsUpgrade is true if it keeps the cluster from switching to that level.
 	HoldsUpgrade bool `json:"holds_upgrade"`
-	hold         UpgradeHold
 	// Refused is set while a process that claims to be this node is being turned away.
 	Refused *Refused `json:"refused,omitempty"`
 	// HeardByOthers is true if it is not Reachable from here, but another node hears it.
@@ -136,6 +136,13 @@ func (d DiskSpace) RunsOut() bool {
 	// Both are chosen. The first holds a few log segments and a snapshot, and a small disk needs one part in the second.
 	const freeBytesMin, freeDivisor = 128 << 20, 8
 	return d.DiskFreeBytes < min(freeBytesMin, d.DiskTotalBytes/freeDivisor)
+}
+
+// Memory is how a node stands against its memory budget.
+type Memory struct {
+	MemoryNeededBytes uint64          `json:"memory_needed_bytes" help:"What it would hold without any garbage."`
+	MemoryBudgetBytes uint64          `json:"memory_budget_bytes" help:"Zero if it has none."`
+	Admits            model.Admission `json:"admits" help:"Whose announces its shards take: everyone, or near the budget known_members and then known_peers."`
 }
 
 // GroupStatus is one group.
