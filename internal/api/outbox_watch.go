@@ -156,6 +156,7 @@ func (w *OutboxWatch) ask(group fsm.Group, gap time.Duration) {
 			return
 		}
 		if p.silentSince = (time.Time{}); group.Kind() == fsm.KindTorrent {
+			w.watermarks.NoteLayout(w.layout())
 			w.watermarks.NoteMarks(group, seqs, w.sinceStartMs(now))
 		} else {
 			w.watermarks.NoteCursors(group, seqs)
@@ -231,7 +232,9 @@ func (w *OutboxWatch) lagOf(destination fsm.Group, began time.Time) (l lag) {
 	w.readAt = time.Now()
 	nowMs := w.sinceStartMs(w.readAt)
 	neededMs, throughMs := max(1, w.sinceStartMs(began.Add(-totalsAgeMax))), nowMs
-	for _, source := range w.layout.TorrentGroups() {
+	layout := w.layout()
+	w.watermarks.NoteLayout(layout)
+	for _, source := range layout.TorrentGroups() {
 		deliveredMs := w.watermarks.Through(source, destination)
 		if throughMs = min(throughMs, deliveredMs); deliveredMs >= neededMs {
 			continue

@@ -14,10 +14,11 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 )
 
-// scriptedShards is two torrent shards and a member shard, which answer the watch with what a test has set.
+// scriptedShards is two torrent shards, which may split once, and a member shard, which answer the watch with what a test has set.
 type scriptedShards struct {
 	mu             sync.Mutex
-	marks, cursors [2]uint64
+	marks, cursors [3]uint64
+	splits         int
 	down           fsm.Group
 	// busy has the shard that is down fail as one that has a leader does.
 	busy    bool
@@ -58,7 +59,11 @@ func (s *scriptedShards) set(change func()) {
 func watchScripted(t *testing.T, level model.Level, test func(*testing.T, *scriptedShards, *OutboxWatch)) {
 	synctest.Test(t, func(t *testing.T) {
 		shards := &scriptedShards{down: fsm.Directory}
-		watch := NewOutboxWatch(shards, watchedLayout.Fixed(), func() model.Policy { return model.Policy{Level: level} })
+		layout := func() (now fsm.Layout) {
+			shards.set(func() { now = watchedLayout.AfterSplits(shards.splits) })
+			return now
+		}
+		watch := NewOutboxWatch(shards, layout, func() model.Policy { return model.Policy{Level: level} })
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go watch.Run(ctx)
@@ -92,6 +97,26 @@ func TestAReadWaitsOnlyForOldAnnounces(t *testing.T) {
 			t.Errorf("with a delivery stuck, a read gave %v", err)
 		}
 	})
+}
+
+func TestAfterASplitAReadWaitsOnlyForTheNewShardsOldAnnounces(t *testing.T) {
+	for _, readsAtOnce := range []bool{true, false} {
+		watchScripted(t, model.Level4, func(t *testing.T, shards *scriptedShards, watch *OutboxWatch) {
+			time.Sleep(10 * time.Second)
+			shards.set(func() { shards.splits, shards.marks[2] = 1, 1 })
+			if readsAtOnce {
+				if got, took, err := timedRead(watch); err != nil || got.Delayed || took > 0 {
+					t.Errorf("just after the split a read gave %+v, %v after %v", got, err, took)
+				}
+			}
+			// The parent's later answers say nothing of the child.
+			time.Sleep(totalsAgeMax + time.Millisecond)
+			time.AfterFunc(time.Second, func() { shards.set(func() { shards.cursors[2] = 1 }) })
+			if got, took, err := timedRead(watch); err != nil || got.Delayed || took < time.Second {
+				t.Errorf("with the child's first batch late, a read gave %+v, %v after %v", got, err, took)
+			}
+		})
+	}
 }
 
 func TestAReadStatesTheTimeWhileATorrentShardIsDown(t *testing.T) {

@@ -18,6 +18,7 @@ const marksMax = 16
 // two clocks are compared.
 type Watermarks struct {
 	routes [][]route // by member shard, and then by torrent shard
+	layout fsm.Layout
 }
 
 type route struct {
@@ -33,11 +34,23 @@ type mark struct {
 
 // NewWatermarks returns watermarks that know nothing yet.
 func NewWatermarks(layout fsm.Layout) *Watermarks {
-	w := &Watermarks{routes: make([][]route, layout.MemberShards)}
+	w := &Watermarks{routes: make([][]route, layout.MemberShards), layout: layout}
 	for i := range w.routes {
-		w.routes[i] = make([]route, fsm.ShardsMax) // so that splits need no notice
+		w.routes[i] = make([]route, fsm.ShardsMax) // so that a split moves none
 	}
 	return w
+}
+
+// NoteLayout gives each new shard its parent's times. Those were asked for before the split, when the child had
+// acknowledged nothing. So call this between any answer and NoteMarks, with the layout that the answer has left.
+func (w *Watermarks) NoteLayout(layout fsm.Layout) {
+	for index := w.layout.TorrentShards; index < layout.TorrentShards; index++ {
+		parent, child := layout.Sides(layout.SplitOf(fsm.NewGroup(fsm.KindTorrent, index)))
+		for _, routes := range w.routes {
+			routes[child.Index()].throughMs = routes[parent.Index()].throughMs
+		}
+		w.layout = layout
+	}
 }
 
 // NoteMarks takes the answer of torrent.ReadMarks, and a time from before it was asked.
