@@ -155,9 +155,9 @@ func (c *cluster) swapDisk(node int, disk string) {
 	c.must(os.Rename(disk, c.Nodes[node].DataDir))
 }
 
-// api returns the body of a node's answer, or nil unless its status is 200.
-func (c *cluster) api(node int, method, path, body string) []byte {
-	request, err := http.NewRequest(method, c.Nodes[node].APIURL+path, strings.NewReader(body))
+// get returns the body of a node's answer, or nil unless its status is 200.
+func (c *cluster) get(node int, path string) []byte {
+	request, err := http.NewRequest(http.MethodGet, c.Nodes[node].APIURL+path, nil)
 	c.must(err)
 	request.Header.Set("Authorization", "Bearer "+c.Token)
 	response, err := http.DefaultClient.Do(request)
@@ -181,7 +181,7 @@ type status struct {
 	WhyNot          []string `json:"why_not"`
 	TorrentShards   int      `json:"torrent_shards"`
 	FeatureLevel    int      `json:"feature_level"`
-	Repairs         []struct{ Problem string }
+	Repairs         []repair
 	Nodes           []struct {
 		Version      string
 		FeatureLevel int `json:"feature_level"`
@@ -190,16 +190,20 @@ type status struct {
 		Name       string
 		Leader     int
 		ComparedAt int64 `json:"compared_at"`
-		Replicas   []struct {
-			Node           int
-			Voter, Differs bool
-			Standing       string
-		}
+		Replicas   []replicaStatus
 	}
 }
 
+type repair struct{ Problem, Command string }
+
+type replicaStatus struct {
+	Node                      int
+	Voter, Suspended, Differs bool
+	Standing                  string
+}
+
 func (c *cluster) status(node int) (s status) {
-	_ = json.Unmarshal(c.api(node, http.MethodGet, "/v1/cluster", ""), &s) // a silent node's status is empty
+	_ = json.Unmarshal(c.get(node, "/v1/cluster"), &s) // a silent node's status is empty
 	return s
 }
 
@@ -207,7 +211,7 @@ func (c *cluster) status(node int) (s status) {
 func (c *cluster) reports(words string) bool { return c.status(0).names(words) }
 
 func (s status) names(words string) bool {
-	return slices.ContainsFunc(s.Repairs, func(r struct{ Problem string }) bool { return strings.Contains(r.Problem, words) })
+	return slices.ContainsFunc(s.Repairs, func(r repair) bool { return strings.Contains(r.Problem, words) })
 }
 
 // awaitReplicated asks every node, since one alone may not yet know of another's loss.

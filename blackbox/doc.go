@@ -25,6 +25,8 @@
 //   - -run Zones -zones: Cuts off and destroys zones, destroys two of five replicas twice, and changes zones and
 //     replicas under load. With root the zones are network namespaces 30 ms apart, and otherwise a silent zone is
 //     paused.
+//   - -run Outlive: Keeps one of three nodes dead while the others reboot, one of them with an old disk. It then
+//     kills a second, brings the first back, and runs the commands that the status gives.
 //   - -run Spill -spill: Keeps a member shard down until findings for it have moved to the archive.
 //
 // # Running it on separate machines

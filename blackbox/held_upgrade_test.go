@@ -1,7 +1,6 @@
 package main
 
 import (
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -74,7 +73,7 @@ var complaints = regexp.MustCompile(`(?m)^lanternhold_cluster_(bad_frames_total|
 
 // requireNoComplaint checks that a node has understood every file and frame. It would otherwise mend itself from the others.
 func (c *cluster) requireNoComplaint(node int) {
-	found := complaints.FindAllStringSubmatch(string(c.api(node, http.MethodGet, "/metrics", "")), -1)
+	found := complaints.FindAllStringSubmatch(string(c.get(node, "/metrics")), -1)
 	if len(found) != 4 || slices.ContainsFunc(found, func(match []string) bool { return match[3] != "0" }) {
 		c.t.Errorf("node %d reports %q", node+1, found)
 	}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"flag"
-	"net/http"
 	"regexp"
 	"slices"
 	"strconv"
@@ -52,7 +51,7 @@ func (c *cluster) awaitSpill() {
 	most := 0
 	c.await("a spill", func() bool {
 		for node := range c.Nodes {
-			if gauge := outboxGauge.FindSubmatch(c.api(node, http.MethodGet, "/metrics", "")); gauge != nil {
+			if gauge := outboxGauge.FindSubmatch(c.get(node, "/metrics")); gauge != nil {
 				items, err := strconv.Atoi(string(gauge[1]))
 				c.must(err)
 				most = max(most, items)

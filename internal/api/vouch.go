@@ -29,13 +29,13 @@ var Vouch = operation("cluster.vouch", "POST /v1/cluster/vouch", ScopeAdmin,
 		if c.repeated() {
 			return done(nil) // the operator spoke of the disk as it was then
 		}
+		if r.OriginalDeleted {
+			c.Cluster.ConfirmMove()
+		}
 		if r.WriteOff != 0 {
 			if err := c.Cluster.WriteOff(r.WriteOff); err != nil {
 				return done(err)
 			}
-		}
-		if r.OriginalDeleted {
-			c.Cluster.ConfirmMove()
 		}
 		if err := c.Cluster.Vouch(); err != nil {
 			return done(err)

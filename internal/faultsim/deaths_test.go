@@ -3,12 +3,14 @@ package faultsim
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
 // partners are the two nodes that outlive the third of a cluster. early is A's disk from before that death.
@@ -60,32 +62,97 @@ func (p partners) expectDown(through ...*node) {
 	p.expect(stream.refused == len(stream.latencies), "%d announces are acknowledged", len(stream.latencies)-stream.refused)
 }
 
+// split returns as soon as a node has made the child.
+func (p partners) split() {
+	p.spawn(func(t *task) { t.wantShards(2) })
+	p.awaitCount("splits_applied", 5*time.Second)
+}
+
+func (p partners) writeOff(n *node) (err error) {
+	p.a.process.enqueue(func() { err = p.a.process.host.WriteOff(n.id) })
+	p.sleep(time.Millisecond)
+	return err
+}
+
 func (n *node) reboot() {
 	n.cutPower()
 	n.start()
 }
 
+var partnersReboots = map[string]func(partners){
+	"of one":  func(p partners) { p.a.reboot() },
+	"of both": func(p partners) { p.a.reboot(); p.b.reboot() },
+	"of one that takes long": func(p partners) {
+		p.a.cutPower()
+		p.sleep(10 * time.Second)
+		p.a.start()
+	},
+	"of one with a disk from before the death": func(p partners) {
+		p.a.restoreCopy(p.early, true)
+		p.sleep(3 * time.Second) // A leader that still knows what it has acknowledged would have it rebuilt.
+		p.a.start()
+	},
+}
+
+func (p partners) expectNoVouch() {
+	p.sleep(time.Second)
+	p.expect(!p.a.status().NeedsVouch && !p.b.statusOf(p.a).NeedsVouch, "the status asks for a vouch")
+	p.expectServed(3*time.Second, p.a, p.b)
+}
+
 func TestARebootBesideANodeThatHasBeenDeadNeedsNoOperator(t *testing.T) {
-	for name, reboot := range map[string]func(partners){
-		"of one":  func(p partners) { p.a.reboot() },
-		"of both": func(p partners) { p.a.reboot(); p.b.reboot() },
-		"of one with a disk from before the death": func(p partners) {
-			p.a.restoreCopy(p.early, true)
-			p.sleep(3 * time.Second) // A leader that still knows what it has acknowledged would have it rebuilt.
-			p.a.start()
-		},
-	} {
+	for name, reboot := range partnersReboots {
 		t.Run(name, func(t *testing.T) {
 			playOutlived(t, levelSwitch{}, func(p partners) {
 				for range 2 {
 					reboot(p)
-					p.sleep(time.Second)
-					p.expect(!p.a.status().NeedsVouch, "the status asks for a vouch")
-					p.expectServed(3*time.Second, p.a, p.b)
+					p.expectNoVouch()
 				}
 			})
 		})
 	}
+}
+
+// A disk from before the split has no replica of the child at first, but has not lost it.
+func TestARebootBesideADeadNodeAndAnUnsavedChildNeedsNoOperator(t *testing.T) {
+	for name, reboot := range partnersReboots {
+		t.Run(name, func(t *testing.T) {
+			playOutlived(t, levelSwitch{}, func(p partners) {
+				p.splitsUpTo = slowSavesFrom
+				p.split()
+				p.sleep(time.Second)
+				if reboot(p); strings.Contains(name, "disk") {
+					p.sleep(5 * time.Second) // Once the parent is cleared, the child takes up to 3 s to save, and has its own wait of 2 s.
+				}
+				p.expectNoVouch()
+				p.expect(p.total("waived_for_a_loss") == 0, "a suspension was waived")
+			})
+		})
+	}
+}
+
+func TestKnownBugARebootJustAfterASplitBesideADeadNodeStopsTheChild(t *testing.T) {
+	playOutlived(t, levelSwitch{}, func(p partners) {
+		p.split()
+		p.sleep(100 * time.Millisecond)
+		p.a.reboot()
+		p.sleep(6 * time.Second)
+		stream := p.offer(time.Second, p.a, p.b)
+		knownbug.ExpectUnsized(t, stream.refused == 0, "%d of %d announces are refused", stream.refused, len(stream.latencies))
+		p.expect(p.a.status().NeedsVouch, "the status asks for no vouch")
+		vouch(p.task, p.a)
+		p.expectServed(2*time.Second, p.a, p.b)
+	})
+}
+
+func TestKnownBugANodeThatReturnsAfterASecondDeathMakesNoMajority(t *testing.T) {
+	playOutlived(t, levelSwitch{}, func(p partners) {
+		p.b.kill()
+		p.dead.start()
+		p.sleep(6 * time.Second)
+		stream := p.offer(time.Second, p.a, p.dead)
+		knownbug.ExpectUnsized(t, stream.refused == 0, "%d of %d announces are refused", stream.refused, len(stream.latencies))
+	})
 }
 
 func TestNoVoteIsSuspendedBelowFeatureLevel6(t *testing.T) {
@@ -131,18 +198,54 @@ func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsEmpty(t *testing.T) {
 
 func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsWrittenOff(t *testing.T) {
 	playOutlived(t, levelSwitch{}, func(p partners) {
-		writeOff := func(n *node) (err error) {
-			p.a.process.enqueue(func() { err = p.a.process.host.WriteOff(n.id) })
-			p.sleep(time.Millisecond)
-			return err
-		}
-		p.expect(writeOff(p.b) != nil, "a node that runs is written off")
+		p.expect(p.writeOff(p.b) != nil, "a node that runs is written off")
 		p.b.kill()
 		p.dead.start()
 		p.expectDown(p.a, p.dead)
 		p.expect(p.a.status().NeedsWriteOff == p.b.id && p.dead.status().NeedsWriteOff == 0, "the status has %+v", p.a.process.host.Status().Nodes)
-		p.expect(writeOff(p.dead) != nil && writeOff(p.b) == nil, "the wrong node can be written off")
+		p.expect(p.writeOff(p.dead) != nil && p.writeOff(p.b) == nil, "the wrong node can be written off")
 		p.expectServed(2*time.Second, p.a, p.dead)
+	})
+}
+
+// The voter that is back has no replica of the child until the parent serves again.
+func TestOneWriteOffAlsoFreesAChildThatTheSuspendedVoterHasMissed(t *testing.T) {
+	playOutlived(t, levelSwitch{}, func(p partners) {
+		p.split()
+		p.sleep(3 * time.Second)
+		p.b.kill()
+		p.dead.start()
+		p.require("the status asks for a write-off", func() bool { return p.a.status().NeedsWriteOff != 0 })
+		p.expect(p.writeOff(p.b) == nil, "the write-off is refused")
+		p.expectServed(4*time.Second, p.a, p.dead)
+	})
+}
+
+func TestADiskThatHasMovedWritesNobodyOff(t *testing.T) {
+	playOutlived(t, levelSwitch{}, func(p partners) {
+		p.b.kill()
+		p.dead.start()
+		p.a.move()
+		p.a.start()
+		p.require("the status asks for a write-off", func() bool { return p.a.status().NeedsWriteOff != 0 })
+		p.expect(p.writeOff(p.b) != nil && p.total("waived_by_operator") == 0, "the write-off is taken")
+	})
+}
+
+// B starts once without its disk, so A waives the suspension for good.
+func TestTheStatusAsksForAVouchIfThePartnerCannotClearADisk(t *testing.T) {
+	playOutlived(t, levelSwitch{}, func(p partners) {
+		p.b.cutPower()
+		unmounted := p.b.disk
+		p.b.disk = newDisk()
+		p.b.start()
+		p.expectDown(p.a, p.b)
+		p.b.restoreCopy(unmounted, true)
+		p.b.start()
+		p.expectDown(p.a, p.b)
+		p.expect(p.b.status().NeedsVouch && p.a.statusOf(p.b).NeedsVouch, "the status asks for no vouch")
+		vouch(p.task, p.b)
+		p.expectServed(2*time.Second, p.a, p.b)
 	})
 }
 
@@ -190,8 +293,7 @@ func TestAPartnerClearsNobodyOnceTheSuspendedVoterMayBeBack(t *testing.T) {
 // The child's other voters are in doubt, so it needs the one that must first be sent its parent's log.
 func TestASuspendedVoterReturnsToAParentWhoseChildHasNoLeader(t *testing.T) {
 	playOutlived(t, levelSwitch{}, func(p partners) {
-		p.spawn(func(t *task) { t.wantShards(2) })
-		p.awaitCount("splits_applied", 5*time.Second)
+		p.split()
 		p.a.reboot()
 		p.b.reboot()
 		p.sleep(5 * time.Second)

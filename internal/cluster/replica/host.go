@@ -236,6 +236,7 @@ func (h *Host) tick() {
 // A replica with state is not ended here: only its group can remove it.
 func (h *Host) tend(g *group) {
 	wanted := roster.KeptEverywhere(g.name) || h.plan.Holds(h.config.Self, g.name)
+	inherits, past := h.inherits(g)
 	switch r := g.replica; {
 	case h.writesNothing() || h.diskFull && !roster.KeptEverywhere(g.name):
 		h.setAside(g)
@@ -243,7 +244,9 @@ func (h *Host) tend(g *group) {
 		if !wanted && r.trust() == Empty {
 			r.retire("it is no longer planned here")
 		}
-	case g.dropping || g.stopped != "" || h.inherits(g):
+	case g.dropping || g.stopped != "" || inherits && past == nil:
+	case inherits:
+		past.passVote(g)
 	case wanted:
 		h.join(g)
 	case g.leftover && h.whole(g) && h.copiesKept(g) && !h.snapshotting:

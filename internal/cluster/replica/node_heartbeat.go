@@ -23,7 +23,8 @@ type nodeHeartbeat struct {
 	BadClock, SlowDisk, Resigned bool
 	Space                        DiskSpace
 	Reports                      []report
-	// Members covers the groups reported on, and those without a leader.
+	// Members covers the groups reported on, and those without a leader. It leaves out a
+	// child that the sender is yet to inherit, whose replica must not pass for lost.
 	Members map[fsm.Group]membership
 
 	info nodeInfo // sent as an item of its own
@@ -108,7 +109,7 @@ func (h *Host) sendNodeHeartbeats() {
 		if g.replica != nil {
 			out.Reports = append(out.Reports, g.replica.report())
 		}
-		if g.replica != nil || g.route.leader == 0 {
+		if inherits, _ := h.inherits(g); g.replica != nil || g.route.leader == 0 && !inherits {
 			out.Members[g.name] = g.members
 		}
 	}

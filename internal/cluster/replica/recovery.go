@@ -194,12 +194,8 @@ func (r *replica) clear(why counter) {
 // copy. It ends all doubt here and lifts the floors. If the word is false,
 // acknowledged writes can be lost, so it is refused where this node knows better.
 func (h *Host) Vouch() error {
-	if behind := h.groupsBehindBackup(); len(behind) > 0 {
-		return fsm.Refuse(fsm.Conflict, "the continuous backup has acknowledged writes to %v that this disk lacks, so it is an older copy; restore the backup", behind[0])
-	}
-	if h.surroundings.Moved {
-		return fsm.Refuse(fsm.Conflict, "this data directory last ran on another machine or at another path, and a return to that copy would lose writes; "+
-			"delete it there, and then vouch with --original-deleted")
+	if err := h.knownToBeACopy(); err != nil {
+		return err
 	}
 	for _, g := range h.groups {
 		if r := g.replica; r != nil && (r.trust() == Recovering || r.trust() == BelowFloor) {
@@ -207,6 +203,18 @@ func (h *Host) Vouch() error {
 			r.state.Floor, r.state.Needed = position{}, position{}
 			r.clear(clearedByVouch)
 		}
+	}
+	return nil
+}
+
+// knownToBeACopy refuses the operator's word on a disk that is behind its backup, or has moved.
+func (h *Host) knownToBeACopy() error {
+	if behind := h.groupsBehindBackup(); len(behind) > 0 {
+		return fsm.Refuse(fsm.Conflict, "the continuous backup has acknowledged writes to %v that this disk lacks, so it is an older copy; restore the backup", behind[0])
+	}
+	if h.surroundings.Moved {
+		return fsm.Refuse(fsm.Conflict, "this data directory last ran on another machine or at another path, and a return to that copy would lose writes; "+
+			"delete it there, and then vouch with --original-deleted")
 	}
 	return nil
 }

@@ -203,16 +203,17 @@ func (r *replica) releaseChildren() {
 	}
 }
 
-// inherits reports whether this node's replica of a child is to come from that of its parent, and starts any stub.
-func (h *Host) inherits(g *group) bool {
+// inherits reports whether this node's replica of a child is to come from that of its parent.
+// Unless it is nil, past is the replica that has gone past the split without making the child.
+func (h *Host) inherits(g *group) (_ bool, past *replica) {
 	if h.layout.SplitOf(g.name) == 0 || !g.untouched() {
-		return g.starting
+		return g.starting, nil
 	}
 	ancestor, split := h.nearestAncestor(g)
-	if ancestor == nil {
-		return false
+	if ancestor == nil || ancestor.starting || ancestor.replica.lastSplit < split {
+		return ancestor != nil, nil
 	}
-	return ancestor.starting || ancestor.replica.lastSplit < split || ancestor.replica.passVote(g)
+	return g.members.Index == 0 || ancestor.replica.heirIn(g) != 0, ancestor.replica
 }
 
 // nearestAncestor returns that of a child's ancestors which last had its torrents and has state on
@@ -230,12 +231,20 @@ func (h *Host) nearestAncestor(g *group) (_ *group, split int) {
 
 // passVote starts a stub if the replica's heir votes in a child. It reports false once there is nothing to wait for.
 func (r *replica) passVote(child *group) (waits bool) {
-	for _, id := range child.members.voting() {
-		if child.untouched() && id == r.state.ID.heir(child.name, id.spell()) {
-			r.host.startStub(child, id)
-		}
+	if id := r.heirIn(child); id != 0 && child.untouched() {
+		r.host.startStub(child, id)
 	}
 	return child.starting || child.untouched() && child.members.Index == 0
+}
+
+// heirIn returns the replica's heir among a child's voters, or zero.
+func (r *replica) heirIn(child *group) ID {
+	for _, id := range child.members.voting() {
+		if id == r.state.ID.heir(child.name, id.spell()) {
+			return id
+		}
+	}
+	return 0
 }
 
 // leave gives up a replica that its group has removed. Its children may still count on its votes, so those are passed on first.

@@ -164,8 +164,11 @@ func (h *Host) needsVouch(g *group, member MemberStatus) bool {
 	}
 	// If the answers of unproven voters were enough, as beside an empty one, the wait would have ended by now.
 	overdue := h.awake-g.route.servedAt > answerWait+leaderlessMax
-	if partner := g.members.Suspension.partnerOf(h.reportOf(member.Node, g).ID, &g.members); partner != 0 && answers(partner) && !overdue {
-		return false
+	voter := h.reportOf(member.Node, g).ID
+	if partner := g.members.Suspension.partnerOf(voter, &g.members); partner != 0 && answers(partner) {
+		if upholds, known := g.partnerUpholds(voter, partner); upholds || !known && !overdue {
+			return false
+		}
 	}
 	needsProof := overdue && len(g.members.Voters) >= roster.VotersMax
 	others := func(id ID) bool {

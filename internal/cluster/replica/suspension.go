@@ -135,6 +135,18 @@ func (r *replica) partner() ID {
 	return r.suspensions.inForce(&r.group.members).partnerOf(r.state.ID, &r.group.members)
 }
 
+// partnerUpholds is for the status. Only the nodes of the two know it, and the voter's expects so until it has an answer.
+func (g *group) partnerUpholds(voter, partner ID) (upholds, known bool) {
+	switch r, entry := g.replica, g.members.Suspension.position; {
+	case r != nil && r.state.ID == partner:
+		return r.knowledge().Upheld == entry, true
+	case r != nil && r.state.ID == voter:
+		in := r.recovery.of(partner)
+		return in == nil || in.Upheld == entry, true
+	}
+	return false, false
+}
+
 // maybeWaive lets the suspended voter count again once the partner's node says that it has lost the replica.
 func (r *replica) maybeWaive() {
 	h, partner := r.host, r.partner()
@@ -181,16 +193,20 @@ func (h *Host) awaitedBy(g *group, voter ID) roster.NodeID {
 	return partner.Node()
 }
 
-// WriteOff is the operator's word that a node's disk counts as lost. It waives the suspensions that keep
-// this node waiting for that one. If this disk goes back to an older copy before that node has been rebuilt
-// or has caught up, acknowledged writes can be lost.
+// WriteOff is the operator's word that a node's disk counts as lost, and is taken only while a group here waits for that node.
+// It waives every suspension that has the node as this one's partner, since the other groups may come to wait only later. If this
+// disk goes back to an older copy before that node has been rebuilt or has caught up, acknowledged writes can be lost.
 func (h *Host) WriteOff(node roster.NodeID) error {
-	err := fsm.Refuse(fsm.Conflict, "no shard on this node waits for node %d to be written off", node)
+	if node == 0 || !slices.ContainsFunc(h.groups, func(g *group) bool { return g.replica != nil && h.awaitedBy(g, g.replica.state.ID) == node }) {
+		return fsm.Refuse(fsm.Conflict, "no shard on this node waits for node %d to be written off", node)
+	}
+	if err := h.knownToBeACopy(); err != nil {
+		return err
+	}
 	for _, g := range h.groups {
-		if r := g.replica; r != nil && node != 0 && h.awaitedBy(g, r.state.ID) == node {
+		if r := g.replica; r != nil && r.partner().Node() == node && h.hidesReplica(node, g) {
 			r.waive(waivedByOperator)
-			err = nil
 		}
 	}
-	return err
+	return nil
 }
