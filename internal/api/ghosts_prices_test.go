@@ -43,18 +43,24 @@ func TestARepricingLeavesATrueChargeThatWasMadeDuringItsBlunder(t *testing.T) {
 	}
 }
 
-func TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder(t *testing.T) {
+// hideADownloadInABlunder has a ghost download while the full price stands, by mistake, in place of the site's settings.
+func hideADownloadInABlunder(t *testing.T, settings string) (site, *haunted, reprice.RepricingRequest) {
 	s := site{apitest.Start(t), t}
-	s.want("PATCH /v1/settings", `{"down_percent":0,"transfer_feed":true}`, 200, "")
+	s.want("PATCH /v1/settings", settings, 200, "")
 	s.wait(4)
 	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
 	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
 	h := hauntSite(t, s.Site)
 	h.show(0, hauntedBytes)
 	h.silent = true
-	s.want("PATCH /v1/settings", `{"down_percent":0}`, 200, "")
+	s.want("PATCH /v1/settings", settings, 200, "")
 	h.pass(1000)
 	period.To = s.clock()
+	return s, h, period
+}
+
+func TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder(t *testing.T) {
+	s, h, period := hideADownloadInABlunder(t, `{"down_percent":0,"transfer_feed":true}`)
 	h.charge()
 	h.settle()
 	if refund := call(s, api.Reprice, period).DownloadRemoved; refund != hauntedBytes {
@@ -63,17 +69,7 @@ func TestARepricingRefundsALateChargeOfADownloadThatRanDuringItsBlunder(t *testi
 }
 
 func TestAHiddenDownloadThatIsChargedAfterItsRepricingIsRefundedUnasked(t *testing.T) {
-	s := site{apitest.Start(t), t}
-	s.want("PATCH /v1/settings", `{"down_percent":50}`, 200, "")
-	s.wait(4)
-	period := reprice.RepricingRequest{From: s.clock(), Reason: "a blunder"}
-	s.want("PATCH /v1/settings", `{"down_percent":100}`, 200, "")
-	h := hauntSite(t, s.Site)
-	h.show(0, hauntedBytes)
-	h.silent = true
-	s.want("PATCH /v1/settings", `{"down_percent":50}`, 200, "")
-	h.pass(1000)
-	period.To = s.clock()
+	s, h, period := hideADownloadInABlunder(t, `{"down_percent":50}`)
 	call(s, api.Reprice, period)
 	h.charge()
 	h.settle()

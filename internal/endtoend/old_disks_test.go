@@ -27,18 +27,24 @@ func startDamagedNode(t *testing.T, dir, words string) (onNode []string, stop fu
 	return onNode, stop
 }
 
-// A copy at another path has no restart marker, like a machine that has rebooted.
-func TestAnOldDiskAsksForARestoreOfItsContinuousBackup(t *testing.T) {
-	t.Parallel()
-	dir, old, current := t.TempDir(), t.TempDir(), t.TempDir()
+// backUpAndCopy founds one node in dir, and stops and copies it once a follower has its data.
+func backUpAndCopy(t *testing.T, dir, old string) (*site, *followed) {
 	running := localtest.Start(t, local.Options{Dir: dir, Nodes: 1})
 	s := newSite(t, &running.Description)
 	f := s.follow(t.TempDir())
 	s.awaitBackedUp()
 	running.Stop()
 	must(t, os.CopyFS(old, os.DirFS(dir)))
+	return s, f
+}
 
-	running = localtest.Start(t, local.Options{Dir: dir})
+// A copy at another path has no restart marker, like a machine that has rebooted.
+func TestAnOldDiskAsksForARestoreOfItsContinuousBackup(t *testing.T) {
+	t.Parallel()
+	dir, old, current := t.TempDir(), t.TempDir(), t.TempDir()
+	s, f := backUpAndCopy(t, dir, old)
+
+	running := localtest.Start(t, local.Options{Dir: dir})
 	run(t, "access", "add-token", "after-the-copy", "--scopes", "read", "--config", filepath.Join(dir, "node-1", "node.toml"))
 	s.awaitBackedUp()
 	running.Stop()
@@ -63,17 +69,12 @@ func TestAnOldDiskAsksForARestoreOfItsContinuousBackup(t *testing.T) {
 func TestADiskThatHasOutlivedItsBackupIsNotHeldByIt(t *testing.T) {
 	t.Parallel()
 	dir, old, rebooted := t.TempDir(), t.TempDir(), t.TempDir()
-	running := localtest.Start(t, local.Options{Dir: dir, Nodes: 1})
-	s := newSite(t, &running.Description)
-	f := s.follow(t.TempDir())
-	s.awaitBackedUp()
-	running.Stop()
-	must(t, os.CopyFS(old, os.DirFS(dir)))
+	s, f := backUpAndCopy(t, dir, old)
 	addToken := func(name string) {
 		run(t, "access", "add-token", name, "--scopes", "read", "--api", s.Nodes[0].APIURL, "--token", s.Token)
 	}
 
-	running = localtest.Start(t, local.Options{Dir: dir})
+	running := localtest.Start(t, local.Options{Dir: dir})
 	for i := range 30 {
 		addToken(fmt.Sprint("lost-", i))
 	}

@@ -8,19 +8,25 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
+// readAndFallSilent has a follower send a read, after which only the leader sends anything.
+func (c *testCluster) readAndFallSilent(leader, follower *testNode) *outcomes {
+	var got outcomes
+	follower.Submit(shard, Query, nil, got.done)
+	follower.Flush()
+	for _, n := range c.nodes {
+		if n != leader {
+			n.queue = func(roster.NodeID, int, func()) {}
+		}
+	}
+	return &got
+}
+
 func TestAVotersReadTakesOneFrameEachWayFromLevel6(t *testing.T) {
 	for level, wantAtOnce := range map[model.Level]int{model.Level5: 0, model.Level6: 1} {
 		c := newTestCluster(t, 1)
 		leader, follower := c.roles()
 		follower.config.Level = level
-		var got outcomes
-		follower.Submit(shard, Query, nil, got.done)
-		follower.Flush()
-		for _, n := range c.nodes {
-			if n != leader {
-				n.queue = func(roster.NodeID, int, func()) {}
-			}
-		}
+		got := c.readAndFallSilent(leader, follower)
 		if c.run(time.Millisecond, time.Millisecond); got.served != wantAtOnce {
 			t.Errorf("at level %d, with no more frames to the leader, got %+v", level, got)
 		}
@@ -32,14 +38,7 @@ func TestAVoterOfALaterTermDoesNotConfirmARead(t *testing.T) {
 	c := newTestCluster(t, 1)
 	leader, follower := c.roles()
 	follower.groupByName[shard].replica.obeyFence(leader.groupByName[shard].replica.state.Term + 1)
-	var got outcomes
-	follower.Submit(shard, Query, nil, got.done)
-	follower.Flush()
-	for _, n := range c.nodes {
-		if n != leader {
-			n.queue = func(roster.NodeID, int, func()) {}
-		}
-	}
+	got := c.readAndFallSilent(leader, follower)
 	if c.run(10*time.Millisecond, time.Millisecond); !leader.Leads(shard) || len(leader.groupByName[shard].replica.lead.reads.confirming) != 1 || got.served != 0 {
 		t.Errorf("the old leader did not try to confirm the read, and gave %+v", got)
 	}
