@@ -136,6 +136,22 @@ func (a *Arena) Get(h Handle) []byte {
 	}
 }
 
+// Touch reads each cache line of a string's slot, without waiting for its length. It leaves a long one alone.
+func (a *Arena) Touch(h Handle) byte {
+	if class, index := h.split(); class != 0 && class != longClass {
+		return touchLines(a.slot(class, index))
+	}
+	return 0
+}
+
+func touchLines(slot []byte) (sum byte) {
+	const lineBytes = 64
+	for at := 0; at < len(slot); at += lineBytes {
+		sum += slot[at]
+	}
+	return sum + slot[len(slot)-1]
+}
+
 // Set replaces the string of *h, which it moves if need be.
 func (a *Arena) Set(h *Handle, bytes []byte) {
 	was := *h

@@ -72,14 +72,9 @@ func (d *Dense) Get(s Slot) []byte {
 func (d *Dense) Cap(s Slot) int { return int(denseShapes[s.class()].slotBytes) }
 
 // Touch reads each cache line of a string's first so many bytes, without waiting for its length.
-func (d *Dense) Touch(s Slot, bytes int) (sum byte) {
-	const lineBytes = 64
+func (d *Dense) Touch(s Slot, bytes int) byte {
 	slot := d.bytesOf(s)
-	slot = slot[:min(len(slot), denseHeadBytes+bytes)]
-	for at := 0; at < len(slot); at += lineBytes {
-		sum += slot[at]
-	}
-	return sum + slot[len(slot)-1]
+	return touchLines(slot[:min(len(slot), denseHeadBytes+bytes)])
 }
 
 // Resize gives the string in s, which may be zero, another length, and returns its slot. It keeps as many of its bytes

@@ -127,7 +127,7 @@ func (s *Store) previewOpen(ahead []previewed) (sum int64) {
 	}
 	for i := range ahead {
 		if p := ahead[i].peer; p != nil && s.Counters.V1 == nil {
-			sum += touchLines(s.Counters.Get(p))
+			sum += int64(s.Counters.arena.Touch(p.counted))
 		}
 	}
 	for i := range ahead {
