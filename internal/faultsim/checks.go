@@ -3,6 +3,7 @@ package faultsim
 import (
 	"hash/crc64"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/archive"
@@ -114,6 +115,11 @@ type watchedArchive struct {
 func (a watchedArchive) Put(key, value []byte) {
 	a.world.checks.replay.noteArchived(a.group, key, value)
 	a.Group.Put(key, value)
+}
+
+func (a watchedArchive) PutShared(key, start, rest []byte) {
+	a.world.checks.replay.noteArchived(a.group, key, slices.Concat(start, rest))
+	a.Group.PutShared(key, start, rest)
 }
 
 // compareHistory requires that two archives with the same mark hold the same.

@@ -27,18 +27,35 @@ type buffer struct {
 
 // write is a key and its value, or the two ends of a range to delete. Its bytes never change.
 type write struct {
-	data     []byte
+	data []byte
+	// rest, unless it is nil, is the end of a long value, and is shared with the machine.
+	rest     *[]byte
 	index    uint64 // of its entry
 	keyBytes uint32
 	// nthDelete counts the ranges that its entry has deleted, and is zero for a key.
 	nthDelete uint32
 }
 
-func (w *write) key() []byte   { return w.data[:w.keyBytes] }
-func (w *write) value() []byte { return w.data[w.keyBytes:] }
+func (w *write) key() []byte { return w.data[:w.keyBytes] }
+
+func (w *write) parts() (start, rest []byte) {
+	if w.rest != nil {
+		rest = *w.rest
+	}
+	return w.data[w.keyBytes:], rest
+}
+
+// value joins the parts.
+func (w *write) value() []byte {
+	start, rest := w.parts()
+	return append(slices.Clip(start), rest...)
+}
+
+// sharedBytesMin is copied in some microseconds.
+const sharedBytesMin = 64 << 10
 
 // writeBytes is about what a write takes beside its data, here and in a batch.
-const writeBytes = 56
+const writeBytes = 64
 
 // head is the start of a key, padded with zeros. Keys whose heads differ compare as those do.
 type head struct{ high, low uint64 }
@@ -53,18 +70,23 @@ func (h head) less(other head) bool {
 	return h.high < other.high || h.high == other.high && h.low < other.low
 }
 
-func (b *buffer) add(key, value []byte, index uint64, nthDelete uint32) {
-	data := b.slab.Join(key, value)
+func (b *buffer) add(key, value, rest []byte, index uint64, nthDelete uint32) {
+	w := write{index: index, keyBytes: uint32(len(key)), nthDelete: nthDelete}
+	if len(rest) >= sharedBytesMin {
+		w.rest, rest = new(rest), nil
+	}
+	w.data = b.slab.Join(key, value, rest)
 	if n := len(b.writes); n == cap(b.writes) { // doubling, since append would copy a long list five times
 		b.writes, b.heads = slices.Grow(b.writes, n), slices.Grow(b.heads, n)
 	}
-	b.writes, b.heads = append(b.writes, write{data, index, uint32(len(key)), nthDelete}), append(b.heads, headOf(key))
+	b.writes, b.heads = append(b.writes, w), append(b.heads, headOf(key))
 	b.count(b.writes[len(b.writes)-1:], 1)
 }
 
 func (b *buffer) count(writes []write, sign int) {
 	for i := range writes {
-		b.bytes += sign * (len(writes[i].data) + writeBytes)
+		_, rest := writes[i].parts()
+		b.bytes += sign * (len(writes[i].data) + len(rest) + writeBytes)
 		b.deletes += sign * int(min(writes[i].nthDelete, 1))
 	}
 }

@@ -218,3 +218,25 @@ func TestAReadPassesOverAHugeRowOfAnotherKind(t *testing.T) {
 		t.Errorf("%d rows cost %d bytes", rows, read)
 	}
 }
+
+func TestASharedValueReadsAsOneThatIsCopied(t *testing.T) {
+	_, group := open(t, vfs.NewMem(), "a")
+	twin, long := new(fsm.MemoryArchive), make([]byte, 2*sharedBytesMin)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(long)
+	group.Enter(1)
+	for i, restBytes := range []int{0, 5, sharedBytesMin - 1, sharedBytesMin, len(long)} {
+		start := []byte("start")[:i]
+		fsm.PutShared(group, fsm.Key('w', uint64(i)), start, long[:restBytes])
+		fsm.PutShared(twin, fsm.Key('w', uint64(i)), start, long[:restBytes])
+		clear(start)
+	}
+	if _, rest := group.buffer.writes[4].parts(); &rest[0] != &long[0] || group.buffer.bytes < 4*sharedBytesMin {
+		t.Errorf("a long value was copied, or the buffer counts only %d bytes", group.buffer.bytes)
+	}
+	for _, place := range []string{"buffer", "tables"} {
+		if got := firstRows(t, group, nil, []byte{0xff}, 9); len(got) != 5 || !slices.Equal(got, firstRows(t, twin, nil, []byte{0xff}, 9)) {
+			t.Errorf("the %d rows in the %s differ", len(got), place)
+		}
+		must(t, group.Flush())
+	}
+}

@@ -57,21 +57,24 @@ func (g *Group) Enter(index uint64) {
 }
 
 // Put implements fsm.Archive.
-func (g *Group) Put(key, value []byte) { g.write(key, value, 0) }
+func (g *Group) Put(key, value []byte) { g.write(key, value, nil, 0) }
+
+// PutShared implements fsm.Sharer.
+func (g *Group) PutShared(key, start, rest []byte) { g.write(key, start, rest, 0) }
 
 // DeleteRange implements fsm.Archive.
 func (g *Group) DeleteRange(from, to []byte) {
 	if bytes.Compare(from, to) < 0 {
 		g.deletes++
-		g.write(from, to, g.deletes)
+		g.write(from, to, nil, g.deletes)
 	}
 }
 
-func (g *Group) write(key, value []byte, nthDelete uint32) {
+func (g *Group) write(key, value, rest []byte, nthDelete uint32) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.index > g.mark {
-		g.buffer.add(key, value, g.index, nthDelete)
+		g.buffer.add(key, value, rest, g.index, nthDelete)
 	}
 }
 

@@ -80,7 +80,7 @@ func (g *Group) spill(turn *yield.Turn) error {
 			err = errors.Join(err, g.addDelete(batch, w))
 		} else {
 			key = g.keys.data(key[:0], w.key(), w.index)
-			err = errors.Join(err, batch.Set(key, w.value(), nil))
+			err = errors.Join(err, addPut(batch, key, w))
 		}
 	}
 	if err != nil {
@@ -93,6 +93,14 @@ func (g *Group) spill(turn *yield.Turn) error {
 	g.buffer.drop(n)
 	g.countBuffer()
 	return err
+}
+
+func addPut(batch *pebble.Batch, key []byte, w *write) error {
+	start, rest := w.parts()
+	op := batch.SetDeferred(len(key), len(start)+len(rest))
+	copy(op.Key, key)
+	copy(op.Value[copy(op.Value, start):], rest)
+	return op.Finish()
 }
 
 // prefetch reads some writes in two short loops, so that their cache misses overlap.

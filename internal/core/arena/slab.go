@@ -10,18 +10,23 @@ type Slab struct{ free []byte }
 const slabBytes = 8 << 10
 
 // Clone returns a copy of a string.
-func (s *Slab) Clone(text []byte) []byte { return s.Join(text, nil) }
+func (s *Slab) Clone(text []byte) []byte { return s.Join(text) }
 
-// Join returns a copy of two strings, one after the other.
-func (s *Slab) Join(first, second []byte) (text []byte) {
-	n := len(first) + len(second)
+// Join returns a copy of some strings, one after the other.
+func (s *Slab) Join(parts ...[]byte) (text []byte) {
+	n := 0
+	for _, part := range parts {
+		n += len(part)
+	}
 	if n > slabBytes/8 {
-		return slices.Concat(first, second)
+		return slices.Concat(parts...)
 	}
 	if n > len(s.free) {
 		s.free = make([]byte, slabBytes)
 	}
-	text, s.free = s.free[:n:n], s.free[n:]
-	copy(text[copy(text, first):], second)
+	text, s.free = s.free[:0:n], s.free[n:]
+	for _, part := range parts {
+		text = append(text, part...)
+	}
 	return text
 }

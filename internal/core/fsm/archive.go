@@ -25,6 +25,20 @@ type Archive interface {
 	Scan(from, to []byte, visit func(key, value []byte) bool) error
 }
 
+// Sharer is an Archive that need not copy a long value at once.
+type Sharer interface {
+	PutShared(key, start, rest []byte)
+}
+
+// PutShared puts a value in two parts. rest must never change, since the archive may keep it.
+func PutShared(archive Archive, key, start, rest []byte) {
+	if sharer, ok := archive.(Sharer); ok {
+		sharer.PutShared(key, start, rest)
+	} else {
+		archive.Put(key, slices.Concat(start, rest))
+	}
+}
+
 // Key returns an Archive key that sorts by its prefix and then by each number.
 func Key(prefix byte, numbers ...uint64) []byte {
 	return AppendKey(append(make([]byte, 0, 1+8*len(numbers)), prefix), numbers...)

@@ -47,8 +47,18 @@ type guardedArchive[P any] struct {
 func (g *guardedArchive[P]) Pause() { Pause(g.Archive) }
 
 func (g *guardedArchive[P]) Put(key, value []byte) {
+	g.mustBeDeclared(key)
+	g.Archive.Put(key, value)
+}
+
+// PutShared implements Sharer.
+func (g *guardedArchive[P]) PutShared(key, start, rest []byte) {
+	g.mustBeDeclared(key)
+	PutShared(g.Archive, key, start, rest)
+}
+
+func (g *guardedArchive[P]) mustBeDeclared(key []byte) {
 	if kind := g.kinds[key[0]]; kind.AtSplit == "" || kind.AtErasure == "" || kind.Divide == nil {
 		panic(fmt.Sprintf("fsm: rows of kind %q are not declared", key[0]))
 	}
-	g.Archive.Put(key, value)
 }

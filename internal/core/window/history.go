@@ -34,8 +34,8 @@ type History struct {
 	head    *evidence.HeadReader
 }
 
-// scratchBytesMax is chosen to hold all but a storm's records.
-const scratchBytesMax = 256 << 10
+// keptBytesMax is chosen. It bounds the inputs that head may keep alive, which are all but a storm's.
+const keptBytesMax = 256 << 10
 
 // NewHistory returns the empty history in archive.
 func NewHistory(archive fsm.Archive) History { return History{archive: archive} }
@@ -63,6 +63,7 @@ func (id ID) key() []byte {
 	return binary.BigEndian.AppendUint32(append(dayKey(dayOf(id.StartMs)), id.InfoHash[:]...), uint32(max(0, id.StartMs)%model.DayMs))
 }
 
+// put records inputs, which must never change.
 func (h *History) put(id ID, digest Digest, inputs []byte) {
 	day := dayOf(id.StartMs)
 	if h.Finalized == 0 || day < h.firstDay && h.keptFromDay == h.firstDay {
@@ -77,11 +78,9 @@ func (h *History) put(id ID, digest Digest, inputs []byte) {
 	_ = head.Read(inputs) // the shard encoded them itself
 	// Retention may have taken the start of a late window's run, and a split may have left the window before it elsewhere.
 	mayLackPrevious := day < h.keptFromDay || h.BeganAtMs != 0 && head.PreviousMs <= h.BeganAtMs
-	record := appendRecord(h.scratch[:0], digest, inputs, head, mayLackPrevious)
-	h.archive.Put(id.key(), record)
-	if cap(record) <= scratchBytesMax && len(inputs) <= scratchBytesMax {
-		h.scratch, h.head = record, head
-	} else {
+	start, rest := appendRecord(h.scratch[:0], digest, inputs, head, mayLackPrevious)
+	fsm.PutShared(h.archive, id.key(), start, rest)
+	if h.scratch, h.head = start, head; len(inputs) > keptBytesMax {
 		h.head = nil
 	}
 }

@@ -77,9 +77,9 @@ func NeededFromMs(windowStartMs int64, policy *model.Policy) int64 {
 	return runStartMs(windowStartMs, runWindows, policy)
 }
 
-// appendRecord appends a Record whose inputs are encoded already, and have been read into head. Unless
-// complete is set, it leaves out a scorer state that the run gives.
-func appendRecord(dst []byte, digest Digest, inputs []byte, head *evidence.HeadReader, complete bool) []byte {
+// appendRecord appends the start of a Record whose inputs are encoded already, and have been read into head. The rest
+// lies in those. Unless complete is set, it leaves out a scorer state that the run gives.
+func appendRecord(dst []byte, digest Digest, inputs []byte, head *evidence.HeadReader, complete bool) (start, rest []byte) {
 	in, windows := &head.Inputs, int64(runWindows)
 	if len(in.ScorerState) > largeScorerStateBytes {
 		windows = largeRunWindows
@@ -89,7 +89,7 @@ func appendRecord(dst []byte, digest Digest, inputs []byte, head *evidence.HeadR
 	c := codec.Encoder(dst)
 	(&Record{Digest: digest[:], Follows: follows}).codeHead(&c, in.Policy.CompactHistory)
 	if follows {
-		return head.AppendWithoutScorerState(c.Buffer(), inputs)
+		return head.AppendWithoutScorerState(c.Buffer(), inputs[:head.Len()]), inputs[head.Len():]
 	}
-	return append(c.Buffer(), inputs...)
+	return c.Buffer(), inputs
 }
