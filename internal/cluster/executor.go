@@ -37,7 +37,9 @@ type groupQueues struct {
 	// running is held through each job, and while a piece of a snapshot is made.
 	running sync.Mutex
 	// pausing is the running job's turn in the lane, if it has one. It changes under running.
-	pausing   *yield.Turn
+	pausing *yield.Turn
+	// stepAside is set while a piece is made, and lets go of running for some work. It changes under running.
+	stepAside func(work func())
 	turn      yield.Turn
 	oldest    atomic.Int64  // when the running job was queued, in Unix nanoseconds, or zero
 	receiving atomic.Bool   // a transfer is coming in
@@ -160,19 +162,28 @@ func (l *groupQueues) interleave(pieces iter.Seq[[]byte]) iter.Seq[[]byte] {
 	return func(use func([]byte) bool) {
 		turn := yield.Stream(yield.Encoding)
 		var joined []byte
+		var stepAside func(work func())
 		wanted := true
 		enter := func() {
 			if turn.Begin(); !l.running.TryLock() {
 				turn.End() // the job may be waiting for this place
 				l.running.Lock()
 			}
+			l.stepAside = stepAside
 		}
 		leave := func(last []byte) {
+			l.stepAside = nil
 			l.running.Unlock()
 			turn.End()
 			first := joined
 			joined = joined[:0]
 			wanted = wanted && (len(first) == 0 || use(first)) && (len(last) == 0 || use(last))
+		}
+		// The work stays out of the lane, since it may wait for a follower's job that is paused there.
+		stepAside = func(work func()) {
+			defer enter()
+			leave(nil)
+			work()
 		}
 		enter()
 		defer leave(nil)

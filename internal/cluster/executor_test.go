@@ -17,6 +17,14 @@ func TestJoinedPiecesAreTheSnapshotAndItsGroupRunsWhileTheyAreUsed(t *testing.T)
 				if queues.running.TryLock() {
 					t.Fatal("a job could run while a piece is made")
 				}
+				if random.IntN(20) == 0 {
+					(&history{queues: &queues}).StepAside(func() {
+						if !queues.running.TryLock() {
+							t.Fatal("no job could run while the snapshot stepped aside")
+						}
+						queues.running.Unlock()
+					})
+				}
 				piece = append(piece[:0], bytes.Repeat([]byte{byte(random.Uint32())}, random.IntN(1<<random.IntN(18)))...)
 				if made = append(made, piece...); !yield(piece) {
 					return

@@ -26,6 +26,15 @@ func (h *history) Pause() {
 	}
 }
 
+// StepAside implements fsm.Stepper.
+func (h *history) StepAside(work func()) {
+	if h.queues != nil && h.queues.stepAside != nil {
+		h.queues.stepAside(work)
+	} else {
+		work()
+	}
+}
+
 func newHosted(factory fsm.Factory, group fsm.Group) *hosted {
 	h := new(hosted)
 	h.StateMachine = factory(group, &h.history)

@@ -27,8 +27,10 @@ type deferred struct {
 // value. Its owner can go on changing what it was given.
 type LazySnapshotter struct {
 	Coder
-	later []deferred
-	piece Coder
+	// StepAside, if it is set, runs the function that LazyBytes was given. Its owner's value may change meanwhile.
+	StepAside func(work func())
+	later     []deferred
+	piece     Coder
 }
 
 // NewLazySnapshotter returns an empty LazySnapshotter.
@@ -45,7 +47,7 @@ func (f *LazySnapshotter) WritePieces(yield func([]byte) bool) bool {
 	later, rest := f.later, f.buf
 	f.later, f.buf = nil, f.buf[:0]
 	for _, d := range later {
-		if !yield(d.before) || d.bytes != nil && !f.writeBytes(d.bytes(), yield) {
+		if !yield(d.before) || d.bytes != nil && !f.writeBytes(d.bytes, yield) {
 			return false
 		}
 		for from := 0; from < d.items; from += d.step {
@@ -59,7 +61,13 @@ func (f *LazySnapshotter) WritePieces(yield func([]byte) bool) bool {
 	return yield(rest)
 }
 
-func (f *LazySnapshotter) writeBytes(bytes []byte, yield func([]byte) bool) bool {
+func (f *LazySnapshotter) writeBytes(get func() []byte, yield func([]byte) bool) bool {
+	var bytes []byte
+	if f.StepAside != nil {
+		f.StepAside(func() { bytes = get() })
+	} else {
+		bytes = get()
+	}
 	f.piece.buf = f.piece.buf[:0]
 	Len(&f.piece, len(bytes))
 	wanted := yield(f.piece.buf)
@@ -120,10 +128,10 @@ func ImmutableBytes(c *Coder, v *[]byte) {
 		return
 	}
 	bytes := *v
-	LazyBytes(c, func() []byte { return bytes })
+	c.putOff(len(bytes), pieceBytesMax, func(c *Coder, from, to int) { Fixed(c, bytes[from:to]) })
 }
 
-// LazyBytes encodes bytes that never change as Bytes does. A LazySnapshotter asks for them only when their turn comes.
+// LazyBytes is ImmutableBytes for bytes that are slow to get, and only encodes. A LazySnapshotter asks for them only when their turn comes.
 func LazyBytes(c *Coder, bytes func() []byte) {
 	if c.later != nil {
 		c.addDeferred(deferred{bytes: bytes})

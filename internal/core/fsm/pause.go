@@ -11,3 +11,15 @@ func Pause(archive Archive) {
 		pauser.Pause()
 	}
 }
+
+// Stepper is an Archive whose host can let commands go on in the middle of a lazy snapshot.
+type Stepper interface{ StepAside(work func()) }
+
+// StepAside runs long work for a lazy snapshot, at a point where that could yield a piece. The work must read nothing that a command changes.
+func StepAside(archive Archive, work func()) {
+	if stepper, ok := archive.(Stepper); ok {
+		stepper.StepAside(work)
+	} else {
+		work()
+	}
+}

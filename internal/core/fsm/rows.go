@@ -46,6 +46,9 @@ type guardedArchive[P any] struct {
 // Pause implements Pauser.
 func (g *guardedArchive[P]) Pause() { Pause(g.Archive) }
 
+// StepAside implements Stepper.
+func (g *guardedArchive[P]) StepAside(work func()) { StepAside(g.Archive, work) }
+
 func (g *guardedArchive[P]) Put(key, value []byte) {
 	g.mustBeDeclared(key)
 	g.Archive.Put(key, value)

@@ -210,7 +210,7 @@ func (s *Sealed) Code(c *codec.Coder) {
 	case c.Decoding():
 		codec.Bytes(c, &s.encoded)
 		s.Bytes = len(s.encoded)
-	case s.later != nil: // A storm's take most of a second. By a snapshot's turn for them, its leader's scorer has usually had them encoded.
+	case s.later != nil: // A storm's take most of a second to encode.
 		codec.LazyBytes(c, s.Inputs)
 	default:
 		codec.ImmutableBytes(c, &s.encoded)

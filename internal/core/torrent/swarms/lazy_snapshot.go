@@ -6,6 +6,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/arena"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // recordsPerPiece keeps a piece of a swarm's snapshot to a fraction of a millisecond.
@@ -29,6 +30,8 @@ func (s *Store) LazySnapshot(codeHead func(*codec.Coder)) iter.Seq[[]byte] {
 		counters: s.Counters, level: uint8(s.Policy.FeatureLevel()), out: codec.NewLazySnapshotter(),
 		table: t, queue: s.sweepQueue, done: make([]uint64, t.made/64+1), open: map[rowID]*swarmSnapshot{}, changed: map[rowID][]byte{},
 	}
+	archive := s.archive
+	f.out.StepAside = func(work func()) { fsm.StepAside(archive, work) }
 	codeHead(&f.out.Coder)
 	codec.Len(&f.out.Coder, s.Len())
 	for _, o := range t.objects {
@@ -200,13 +203,13 @@ func (f *swarmSnapshot) hasChanged(i int32) bool { return f.changed != nil && f.
 
 // fetchAccounts reads those of the next piece into the cache, so that their misses overlap.
 func (f *swarmSnapshot) fetchAccounts() {
-	accounts, sum := f.shard.counters, int64(0)
+	accounts, sum := f.shard.counters, byte(0)
 	for i := f.next; i < min(f.next+recordsPerPiece, f.end) && accounts.V1 == nil; i++ {
 		if !f.hasChanged(i) {
-			sum += touchLines(accounts.Get(&f.swarm.peers[i]))
+			sum += accounts.arena.Touch(f.swarm.peers[i].counted)
 		}
 	}
-	f.shard.table.fetched += byte(sum)
+	f.shard.table.fetched += sum
 }
 
 func (f *swarmSnapshot) encodeHead(c *codec.Coder) {
@@ -228,6 +231,7 @@ func (f *swarmSnapshot) preserveHead() {
 	if f.head == nil && !f.headYielded {
 		f.head = codec.NewLazySnapshotter()
 		f.head.SetLevel(f.shard.level)
+		f.head.StepAside = f.shard.out.StepAside
 		f.encodeHead(&f.head.Coder)
 	}
 }

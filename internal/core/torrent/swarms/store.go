@@ -24,7 +24,7 @@ type Store struct {
 	sweepQueue []rowID
 	table      *table
 	packer     packer
-	archive    fsm.Archive // only for its pauses
+	archive    fsm.Archive // only to pause and to step aside
 }
 
 // NewStore returns an empty Store, which must be connected.
