@@ -89,17 +89,19 @@ func (p *community) announce() {
 	}
 }
 
-func (p *community) finalize() {
+func (p *community) finalize() { p.finalizeWith(p) }
+
+func (p *community) finalizeWith(caller fsm.Caller) {
 	members := communityLayout.MemberGroups()[0]
-	if err := (&Finalizer{Caller: p, Layout: communityLayout, Shard: p.courier.Shard}).Run(); err != nil {
+	if err := (&Finalizer{Caller: caller, Layout: communityLayout, Shard: p.courier.Shard}).Run(); err != nil {
 		p.Fatal(err)
 	}
 	if err := p.courier.Drain(); err != nil {
 		p.Fatal(err)
 	}
-	turn, err := ledger.NextTurn.Call(p, members, &codec.Empty{})
+	turn, err := ledger.NextTurn.Call(caller, members, &codec.Empty{})
 	if turn.ThroughStartMs = math.MaxInt64; err == nil && turn.Waiting {
-		err = ledger.Judge(p, members, &turn, func(wanted ledger.MemberIDs) (ledger.MemberIDs, error) { return wanted, nil })
+		err = ledger.Judge(caller, members, &turn, func(wanted ledger.MemberIDs) (ledger.MemberIDs, error) { return wanted, nil })
 	}
 	if err != nil {
 		p.Fatal(err)
@@ -133,21 +135,4 @@ func TestPackedPriorsChangeNoBit(t *testing.T) {
 	if packed.packedSeals == 0 || plain.packedSeals > 0 {
 		t.Errorf("%d and %d seals were packed", packed.packedSeals, plain.packedSeals)
 	}
-}
-
-func BenchmarkFromClaimToVerdict(b *testing.B) {
-	const peers = 20_000
-	p := newCommunity(b, peers)
-	for range 6 {
-		p.announce()
-		p.finalize()
-	}
-	b.ReportAllocs()
-	for b.Loop() {
-		b.StopTimer()
-		p.announce()
-		b.StartTimer()
-		p.finalize()
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*peers), "ns/claim")
 }
