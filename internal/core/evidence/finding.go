@@ -249,8 +249,11 @@ type Result struct {
 }
 
 // Code implements codec.Value.
-func (r *Result) Code(c *codec.Coder) {
-	codec.Slice(c, &r.Findings)
+func (r *Result) Code(c *codec.Coder) { r.CodeWith(c, func() { codec.Slice(c, &r.Findings) }) }
+
+// CodeWith is Code that leaves the list of findings to its caller.
+func (r *Result) CodeWith(c *codec.Coder, findings func()) {
+	findings()
 	codec.Bytes(c, &r.ScorerState)
 	codec.Int(c, &r.RevisitAtMs)
 	codec.Int(c, &r.BaselineBytesPerSec)

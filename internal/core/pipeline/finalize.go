@@ -27,7 +27,7 @@ type Finalizer struct {
 	Shard  fsm.Group
 	// Unauditable, if set, is directory.Directory's method of that name.
 	Unauditable func(model.InfoHash) bool
-	// OnScored, if set, sees each window before its findings are proposed.
+	// OnScored, if set, sees each window before its findings are proposed. It must keep neither its inputs nor its findings.
 	OnScored func(*evidence.Inputs, *evidence.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
 	OnPage func()
@@ -61,7 +61,7 @@ func (f *Finalizer) Run() error {
 	var failed unscored
 	var away unread
 	var work workspace
-	work.scorer.Pause = f.Pause
+	work.scorer.Pause, work.scorer.LendsFindings = f.Pause, true
 	var due, part torrent.DueWindows
 	for {
 		overdue := f.Overdue != nil && f.Overdue()
@@ -200,6 +200,7 @@ func (f *Finalizer) score(reply []byte, work *workspace, failed *unscored) (chun
 	if err != nil {
 		return nil, err
 	}
+	work.chunker.Reset()
 	chunks = make(torrent.Chunks, 0, len(sealed))
 	for i := range sealed {
 		in := &sealed[i]
@@ -261,7 +262,7 @@ func (f *Finalizer) accept(chunks torrent.Chunks) error {
 	for len(chunks) > 0 {
 		count := 0
 		for findings, scorerState := 0, 0; count < len(chunks) && findings < window.ChunkFindingsMax && scorerState < window.ChunkScorerStateBytesMax; count++ {
-			findings, scorerState = findings+len(chunks[count].Findings), scorerState+len(chunks[count].ScorerState)
+			findings, scorerState = findings+chunks[count].FindingCount(), scorerState+len(chunks[count].ScorerState)
 		}
 		if _, err := torrent.Accept.Call(f.Caller, f.Shard, new(chunks[:count])); err != nil {
 			return err

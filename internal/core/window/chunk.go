@@ -2,6 +2,7 @@ package window
 
 import (
 	"crypto/sha256"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
@@ -28,12 +29,28 @@ type Chunk struct {
 	RevisitAtMs int64
 	Digest      Digest
 	Matches     []evidence.Match
+
+	// encoded, if it has any, stands for Findings.
+	encoded encodedFindings
 }
+
+type encodedFindings struct {
+	count int
+	bytes []byte
+}
+
+// FindingCount returns how many findings it has.
+func (ch *Chunk) FindingCount() int { return len(ch.Findings) + ch.encoded.count }
 
 // Code implements codec.Value.
 func (ch *Chunk) Code(c *codec.Coder) {
 	ch.code(c, func() {
-		codec.Slice(c, &ch.Findings)
+		if ch.encoded.count > 0 && !c.Decoding() {
+			codec.Len(c, ch.encoded.count)
+			codec.Fixed(c, ch.encoded.bytes)
+		} else {
+			codec.Slice(c, &ch.Findings)
+		}
 		codec.Bytes(c, &ch.ScorerState)
 	})
 }
@@ -89,11 +106,31 @@ func (l *SkimmedChunks) Release() {
 	l.Chunks, l.findings = l.Chunks[:0], l.findings[:0]
 }
 
-// Chunker splits one result after another. Its zero value is ready.
-type Chunker struct{ scratch []byte }
+// Chunker splits one result after another. It encodes each finding once, for both the digest and its chunk. Its zero value is ready.
+type Chunker struct {
+	// coder has the results since the last Reset.
+	coder codec.Coder
+	// parts has the last result's findings, by chunk.
+	parts []encodedFindings
+}
 
-// Append appends the chunks of the result of scoring in. There is always at least one.
+// Reset ends the life of the chunks so far.
+func (k *Chunker) Reset() { k.coder = codec.Encoder(k.coder.Buffer()[:0]) }
+
+// Append appends the chunks of the result of scoring in. There is always at least one. They
+// are only for encoding, and do not point to the result's findings.
 func (k *Chunker) Append(chunks []Chunk, in *evidence.Inputs, result *evidence.Result) []Chunk {
+	first := len(chunks)
+	chunks = appendChunks(chunks, in, result, k.digest(result))
+	for i := range chunks[first:] {
+		if chunks[first+i].Findings = nil; i < len(k.parts) {
+			chunks[first+i].encoded = k.parts[i]
+		}
+	}
+	return chunks
+}
+
+func appendChunks(chunks []Chunk, in *evidence.Inputs, result *evidence.Result, digest Digest) []Chunk {
 	id := ID{InfoHash: in.InfoHash, StartMs: in.Window.FromMs}
 	for i, findings, scorerState := 0, result.Findings, result.ScorerState; i == 0 || len(findings)+len(scorerState) > 0; i++ {
 		n, size := min(len(findings), ChunkFindingsMax), min(len(scorerState), ChunkScorerStateBytesMax)
@@ -101,19 +138,39 @@ func (k *Chunker) Append(chunks []Chunk, in *evidence.Inputs, result *evidence.R
 		findings, scorerState = findings[n:], scorerState[size:]
 	}
 	last := &chunks[len(chunks)-1]
-	last.Last, last.RevisitAtMs, last.Digest, last.Matches = true, result.RevisitAtMs, k.digest(result), result.Matches
+	last.Last, last.RevisitAtMs, last.Digest, last.Matches = true, result.RevisitAtMs, digest, result.Matches
 	return chunks
 }
 
+// findingBytes is a little more than most take.
+const findingBytes = 160
+
+// digest encodes a result, and keeps its findings' part of that.
 func (k *Chunker) digest(result *evidence.Result) Digest {
-	k.scratch = codec.Append(k.scratch[:0], result)
-	sum := sha256.Sum256(k.scratch)
+	c := &k.coder
+	c.Reserve(findingBytes*len(result.Findings) + len(result.ScorerState))
+	start := len(c.Buffer())
+	var kept int
+	k.parts = k.parts[:0]
+	result.CodeWith(c, func() {
+		codec.Len(c, len(result.Findings))
+		for findings := range slices.Chunk(result.Findings, ChunkFindingsMax) {
+			from := len(c.Buffer())
+			for i := range findings {
+				findings[i].Code(c)
+			}
+			k.parts = append(k.parts, encodedFindings{len(findings), c.Buffer()[from:]})
+		}
+		kept = len(c.Buffer())
+	})
+	sum := sha256.Sum256(c.Buffer()[start:])
+	*c = codec.Encoder(c.Buffer()[:kept])
 	return Digest(sum[:len(Digest{})])
 }
 
-// Chunks is Chunker.Append for one result.
+// Chunks returns those of one result, with their Findings.
 func Chunks(in *evidence.Inputs, result *evidence.Result) []Chunk {
-	return new(Chunker).Append(nil, in, result)
+	return appendChunks(nil, in, result, DigestOf(result))
 }
 
 // DigestOf returns the digest that replay compares.

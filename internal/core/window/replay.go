@@ -77,6 +77,7 @@ func (w *replayer) score(r *Record, previous *Replayed) (evidence.Result, error)
 		r.Inputs.ScorerState = previous.Result.ScorerState
 	}
 	result, err := w.scorer.Window(&r.Inputs)
+	w.chunker.Reset()
 	if digest := w.chunker.digest(&result); err == nil && !bytes.HasPrefix(digest[:], r.Digest) {
 		err = fmt.Errorf("recorded findings %x, recomputed %x", r.Digest, digest[:len(r.Digest)])
 	}

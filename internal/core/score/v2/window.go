@@ -68,6 +68,8 @@ type scorer struct {
 type Scorer struct {
 	// Pause, if set, is called every so often during a large window.
 	Pause func()
+	// LendsFindings saves a copy of each result's findings, which then last only until the next window.
+	LendsFindings bool
 
 	findings []evidence.Finding
 	priors   []*evidence.Prior
@@ -103,7 +105,7 @@ func (k *Scorer) Window(in *evidence.Inputs) (evidence.Result, error) {
 	matches := s.matchUnreported()
 	s.forget()
 	s.pause()
-	result := s.result()
+	result := s.result(k.LendsFindings)
 	result.Matches = matches
 	return result, nil
 }
@@ -236,7 +238,7 @@ func hostOf(f *evidence.Finding, host model.HostID) *evidence.HostObservation {
 	return &f.Hosts[i]
 }
 
-func (s *scorer) result() evidence.Result {
+func (s *scorer) result(lendsFindings bool) evidence.Result {
 	room := make([]byte, 0, len(s.in.ScorerState)*9/8)
 	result := evidence.Result{ScorerState: codec.Append(room, s.state)}
 	if s.baseline != (evidence.Baseline{}) {
@@ -246,10 +248,12 @@ func (s *scorer) result() evidence.Result {
 	for i := range s.findings {
 		if f := &s.findings[i]; saysAnything(f) {
 			f.Version, f.Member, f.InfoHash, f.WindowStartMs = evidence.Version2, s.members[i], s.in.InfoHash, s.in.Window.FromMs
-			kept = append(kept, *f)
+			if kept = kept[:len(kept)+1]; len(kept) <= i {
+				kept[len(kept)-1] = *f
+			}
 		}
 	}
-	if len(kept) > 0 && len(s.members) > keptMembersMax {
+	if len(kept) > 0 && (lendsFindings || len(s.members) > keptMembersMax) {
 		result.Findings = kept
 	} else {
 		result.Findings = append(result.Findings, kept...)
