@@ -23,7 +23,8 @@ type Batch struct {
 	Outages  []model.Period // sent to the first member shard only, for the change feed
 	// Row, unless zero, is the shelved row whose findings the batch must be given before it is delivered.
 	Row uint64
-	// Encodings, if it has any capacity before the batch is decoded, gets each finding's. They point into the input.
+	// Encodings, if it has any capacity before the batch is decoded, gets each finding's. They point into the input,
+	// and are what is encoded again. So whoever adds or removes a finding must empty them, and none may be changed.
 	Encodings [][]byte
 	// queued stands for Findings while the batch is in its Outbox, where it is only ever encoded.
 	queued []queuedFinding
@@ -57,6 +58,8 @@ func (b *Batch) Code(c *codec.Coder) {
 		for i := range b.Findings {
 			b.Encodings = append(b.Encodings, b.Findings[i].Skim(c).Bytes)
 		}
+	case !c.Decoding() && len(b.Encodings) > 0:
+		codec.SliceOf(c, &b.Encodings, func(c *codec.Coder, encoded *[]byte) { codec.Fixed(c, *encoded) })
 	case c.Decoding() || len(b.queued) == 0:
 		evidence.RefillFindings(c, &b.Findings)
 	default:

@@ -146,6 +146,7 @@ func (c *Courier) Collect() (torrent.Deliveries, error) {
 		if n := len(c.spare); n > 0 {
 			d.Batch, c.spare = c.spare[n-1], slices.Delete(c.spare, n-1, n)
 		}
+		d.Batch.Encodings = slices.Grow(d.Batch.Encodings, 1)
 		d.Code(decoder)
 	})
 	return deliveries, decoder.Finish()
@@ -153,7 +154,9 @@ func (c *Courier) Collect() (torrent.Deliveries, error) {
 
 // Recycle lets a later Collect use the memory of a delivery that the caller is done with.
 func (c *Courier) Recycle(delivery *outbox.Delivery) {
-	c.spare = append(c.spare, outbox.Batch{Usage: delivery.Batch.Usage[:0], Findings: delivery.Batch.Findings[:0]})
+	batch := &delivery.Batch
+	clear(batch.Encodings) // or they would keep the reply's memory
+	c.spare = append(c.spare, outbox.Batch{Usage: batch.Usage[:0], Findings: batch.Findings[:0], Encodings: batch.Encodings[:0]})
 }
 
 // Deliver hands a batch over, and the spilled ones that follow it, and returns the cursor
@@ -208,7 +211,7 @@ func (c *Courier) fetchAfter(run *outbox.Delivery, seq uint64) (outbox.Batch, er
 	if seq >= batch.Seq {
 		batch = outbox.Batch{Source: batch.Source, Seq: seq + 1}
 	}
-	batch.Row, batch.Findings = 0, row.Findings
+	batch.Row, batch.Findings, batch.Encodings = 0, row.Findings, nil
 	return batch, err
 }
 
