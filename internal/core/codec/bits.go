@@ -150,10 +150,7 @@ func Few[T any](b *Bits, v *[]T, order int, code func(*T)) {
 	n := uint64(len(*v))
 	Small(b, &n, order)
 	if b.decoding {
-		*v = nil
-		if n > 0 {
-			*v = make([]T, 0, min(n, uint64(b.unread())+1))
-		}
+		*v = Make[T](b.Coder, int(min(n, uint64(b.unread())+1)))[:0]
 	}
 	for i := 0; uint64(i) < n && b.err == nil; i++ {
 		if b.decoding {

@@ -51,6 +51,7 @@ type Coder struct {
 	err      error
 	later    *[]deferred // set in a LazySnapshotter
 	source   *source     // set in a StreamDecoder
+	pool     *Pool       // or nil
 }
 
 // Encoder returns a Coder that appends to dst.

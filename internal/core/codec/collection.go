@@ -27,10 +27,7 @@ func Slice[T any, P Pointer[T]](c *Coder, v *[]T) {
 func SliceOf[T any](c *Coder, v *[]T, code func(*Coder, *T)) {
 	n := Len(c, len(*v))
 	if c.decoding {
-		*v = nil
-		if n > 0 {
-			*v = make([]T, n)
-		}
+		*v = Make[T](c, n)
 	}
 	codeItems(c, (*v)[:n], code)
 }

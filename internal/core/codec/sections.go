@@ -23,13 +23,29 @@ func Sections(c *Coder, sections ...Section) {
 		if section.Empty {
 			continue
 		}
-		inner := Coder{level: c.level}
-		section.Code(&inner)
 		Uint(c, &section.Number)
-		c.putUvarint(uint64(len(inner.buf)))
-		c.buf = append(c.buf, inner.buf...)
+		inner := c.within(Coder{buf: c.buf[len(c.buf):], level: c.level}, section.Code)
+		c.putBefore(uint64(len(inner.buf)), inner.buf)
 	}
 	Uint(c, new(uint8))
+}
+
+// putBefore writes a varint and then some bytes, which may lie in the buffer's further capacity.
+func (c *Coder) putBefore(x uint64, bytes []byte) {
+	from := len(c.buf) + int(varintBytes(x))
+	c.Reserve(from + len(bytes) - len(c.buf))
+	copy(c.buf[from:from+len(bytes)], bytes)
+	c.putUvarint(x)
+	c.buf = c.buf[:from+len(bytes)]
+}
+
+// within runs code on another Coder and returns that. It lends it c's place, since it would move to the heap.
+func (c *Coder) within(inner Coder, code func(*Coder)) Coder {
+	outer := *c
+	*c = inner
+	code(c)
+	inner, *c = *c, outer
+	return inner
 }
 
 func decodeSections(c *Coder, sections []Section) {
@@ -55,8 +71,7 @@ func decodeSections(c *Coder, sections []Section) {
 			c.Fail("section %d is cut short", number)
 			return
 		}
-		inner := Coder{buf: c.take(int(length)), decoding: true, level: c.level}
-		sections[0].Code(&inner)
+		inner := c.within(Coder{buf: c.take(int(length)), decoding: true, level: c.level, pool: c.pool}, sections[0].Code)
 		if err := inner.Finish(); err != nil {
 			c.err, c.read = cmp.Or(c.err, err), len(c.buf)
 			return

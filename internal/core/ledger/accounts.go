@@ -28,6 +28,7 @@ type accounts struct {
 	// coder and decoded are here because they would escape from the stack to the heap.
 	coder   codec.Coder
 	decoded Account
+	lists   codec.Pool
 	// record and scratch are what recordWith and encode write in.
 	record, scratch []byte
 	// fetched only keeps the compiler from dropping the reads of prefetch.go.
@@ -148,25 +149,40 @@ func (t *accounts) encodingAt(r *row) []byte {
 	return encoded[:len(encoded)-len(t.decoded.latest)]
 }
 
-// load is get without the copy. It reports whether the member has a row.
-func (t *accounts) load(member model.MemberID, account *Account) bool {
-	r := t.find(member)
-	if r == nil {
+// load is get without the copy.
+func (t *accounts) load(member model.MemberID, account *Account) {
+	if r := t.find(member); r != nil {
+		t.decode(r, account)
+	} else {
 		*account = Account{Member: member}
-		return false
 	}
-	t.decode(r, account)
-	return true
 }
 
 func (t *accounts) decode(r *row, account *Account) {
-	if account.decode(&t.coder, t.encoded.Get(r.encoded)); r.behind {
+	t.decodeInto(nil, r, account)
+}
+
+// glance is load for an account that is only read, and whose lists last until the next glance.
+// It reports whether the member has a row, and otherwise leaves the account alone.
+func (t *accounts) glance(member model.MemberID, account *Account) bool {
+	r := t.find(member)
+	if r != nil {
+		t.lists.Reset()
+		t.decodeInto(&t.lists, r, account)
+	}
+	return r != nil
+}
+
+func (t *accounts) decodeInto(lists *codec.Pool, r *row, account *Account) {
+	if account.decode(&t.coder, lists, t.encoded.Get(r.encoded)); r.behind {
 		t.tabs.at(r.tab).addTo(account)
 	}
 }
 
-func (a *Account) decode(c *codec.Coder, encoded []byte) {
+// decode takes its lists from a pool, which may be nil.
+func (a *Account) decode(c *codec.Coder, lists *codec.Pool, encoded []byte) {
 	*c = codec.Decoder(encoded)
+	c.UsePool(lists)
 	a.Code(c)
 	mustDecode(c, "an account")
 	a.latest = c.Buffer()

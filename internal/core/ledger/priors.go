@@ -25,7 +25,7 @@ var Priors = fsm.Query(1, func(s *Shard, members *MemberIDs) (PriorList, error) 
 	var untried map[model.MemberID]uint8
 	for i, member := range *members {
 		s.beforeAccount(i, len(*members), func(i int) model.MemberID { return (*members)[i] })
-		if known := s.accounts.load(member, &s.account); known {
+		if known := s.accounts.glance(member, &s.account); known {
 			s.account.Upgrade(s.policy())
 			prior := s.account.Prior(member)
 			prior.Inflates = s.policy().Follows(model.InflatersPaidLast) && s.account.Inflates()

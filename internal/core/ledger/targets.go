@@ -116,7 +116,7 @@ func (s *Shard) auditTargets(r *TargetsRequest) func() Targets {
 		for _, p := range slices.CompactFunc(chosen, func(a, b picked) bool { return a.member == b.member }) {
 			target := Target{Member: p.member, Usable: usable(&p.passkeyUse), Due: due(&p.passkeyUse), TriedAtMs: p.passkeyUse.triedAtMs}
 			if p.account != nil {
-				account.decode(&c, p.account)
+				account.decode(&c, nil, p.account)
 				target.Standing, target.Held, target.Judged = account.Standing, account.JudgedHeld(), account.Judged
 				target.Bets, target.Stopped = account.Conviction().Status(), account.Conviction().StoppedPasskey()
 				target.Referred = account.Conviction().CalledAtBar() && account.Conviction().OnlyCalled()

@@ -194,16 +194,26 @@ func (f *Finalizer) sealPacked(due torrent.DueWindows, reader *priorReader) erro
 // packedPriorBytes is about what one takes.
 const packedPriorBytes = 16
 
-// score returns the findings of all the windows in a reply to Sealed that it can score.
+// score returns the findings of all the windows in a reply to Sealed that it can score. They last until the next call.
 func (f *Finalizer) score(reply []byte, work *workspace, failed *unscored) (chunks torrent.Chunks, _ error) {
-	sealed, err := f.decodeSealed(reply)
+	reply, err := fsm.OpenReply(reply)
 	if err != nil {
 		return nil, err
 	}
+	decoder, in := codec.Decoder(reply), new(evidence.Inputs)
+	decoder.UsePool(&work.inputs)
 	work.chunker.Reset()
-	chunks = make(torrent.Chunks, 0, len(sealed))
-	for i := range sealed {
-		in := &sealed[i]
+	windows := codec.Len(&decoder, 0)
+	chunks = make(torrent.Chunks, 0, windows)
+	for range windows {
+		if f.Pause != nil {
+			f.Pause()
+		}
+		work.inputs.Reset()
+		*in = evidence.Inputs{}
+		if in.Code(&decoder); decoder.Err() != nil {
+			break
+		}
 		result, err := scoreOrFail(&work.scorer, in)
 		if err != nil {
 			failed.Skip = append(failed.Skip, in.InfoHash)
@@ -215,27 +225,15 @@ func (f *Finalizer) score(reply []byte, work *workspace, failed *unscored) (chun
 		}
 		chunks = work.chunker.Append(chunks, in, &result)
 	}
-	return chunks, nil
-}
-
-// decodeSealed is Sealed.Decode with a pause before each window, since a page takes several milliseconds.
-func (f *Finalizer) decodeSealed(reply []byte) (sealed []evidence.Inputs, _ error) {
-	reply, err := fsm.OpenReply(reply)
-	if err != nil {
+	if err := decoder.Finish(); err != nil {
 		return nil, err
 	}
-	decoder := codec.Decoder(reply)
-	codec.SliceOf(&decoder, &sealed, func(c *codec.Coder, in *evidence.Inputs) {
-		if f.Pause != nil {
-			f.Pause()
-		}
-		in.Code(c)
-	})
-	return sealed, decoder.Finish()
+	return chunks, nil
 }
 
 // workspace is the memory in which one Run scores.
 type workspace struct {
+	inputs  codec.Pool
 	scorer  score.Scorer
 	chunker window.Chunker
 }

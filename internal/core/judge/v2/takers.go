@@ -63,9 +63,7 @@ func (t *takers) Code(c *codec.Coder) {
 		t.units, t.level3 = max(units, ^units), units < 0
 	}
 	if n := codec.Len(c, len(t.list)); c.Decoding() {
-		if t.list, t.latest = nil, nil; n > 0 {
-			t.list, t.latest = make([]taker, n), make([]ruling.Key, 0, 2*n)
-		}
+		t.list, t.latest = codec.Make[taker](c, n), codec.Make[ruling.Key](c, 2*n)[:0]
 	}
 	for i, at := 0, 0; i < len(t.list) && c.Err() == nil; i++ {
 		v := &t.list[i]

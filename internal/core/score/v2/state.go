@@ -40,8 +40,6 @@ type state struct {
 	paidGaps    []paidGap
 	// freeCopies is empty below level 6.
 	freeCopies freeCopies
-
-	pool *accountPool // or nil
 }
 
 func (s *state) Code(c *codec.Coder) {
@@ -54,8 +52,8 @@ func (s *state) Code(c *codec.Coder) {
 	}
 	c.SetLevel(codec.VersionUpTo(c, "a swarm's scorer state", uint8(level), uint8(model.Level4)))
 	s.level3, s.level4 = c.AtLevel(3), c.AtLevel(4)
-	s.open.code(c, s.pool)
-	codec.SliceOf(c, &s.closed, func(c *codec.Coder, p *period) { p.code(c, s.pool) })
+	s.open.Code(c)
+	codec.Slice(c, &s.closed)
 	codec.Int(c, &s.funds)
 	codec.Int(c, &s.reserve)
 	codec.Slice(c, (*[]balance.Bucket)(&s.history))
@@ -70,23 +68,21 @@ func (s *state) Code(c *codec.Coder) {
 	}
 }
 
-func decodeState(in *evidence.Inputs) (*state, error) { return decodeStateWith(in, nil) }
+func decodeState(in *evidence.Inputs) (*state, error) { return new(Scorer).decodeState(in) }
 
-// decodeState returns one that lasts until the next call.
+// decodeState returns one that lasts until the next call. Nothing that a window returns points into it.
 func (k *Scorer) decodeState(in *evidence.Inputs) (*state, error) {
-	k.accounts.used = 0
-	return decodeStateWith(in, &k.accounts)
-}
-
-func decodeStateWith(in *evidence.Inputs, pool *accountPool) (*state, error) {
-	s := &state{pool: pool}
-	switch {
+	k.pool.Reset()
+	switch k.state = (state{}); {
 	case len(in.ScorerState) == 0:
-		return s, nil
+		return &k.state, nil
 	case isOfVersion1(in.ScorerState):
 		return stateFromV1(in)
 	}
-	return s, codec.Decode(in.ScorerState, s)
+	k.coder = codec.Decoder(in.ScorerState)
+	k.coder.UsePool(&k.pool)
+	k.state.Code(&k.coder)
+	return &k.state, k.coder.Finish()
 }
 
 type unclaimed struct {
@@ -145,16 +141,9 @@ type period struct {
 }
 
 // Code hides the Period's, which would leave the rest out.
-func (p *period) Code(c *codec.Coder) { p.code(c, nil) }
-
-func (p *period) code(c *codec.Coder, pool *accountPool) {
+func (p *period) Code(c *codec.Coder) {
 	p.Period.Code(c)
-	if n := codec.Len(c, len(p.accounts)); c.Decoding() {
-		p.accounts = pool.take(n)
-	}
-	for i := 0; i < len(p.accounts) && c.Err() == nil; i++ {
-		p.accounts[i].Code(c)
-	}
+	codec.Slice(c, &p.accounts)
 	for _, bytes := range []*int64{&p.received, &p.late, &p.timing, &p.excuse} {
 		codec.Int(c, bytes)
 	}

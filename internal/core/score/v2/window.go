@@ -73,7 +73,9 @@ type Scorer struct {
 
 	findings []evidence.Finding
 	priors   []*evidence.Prior
-	accounts accountPool
+	state    state
+	pool     codec.Pool
+	coder    codec.Coder
 }
 
 // Members is that of a new Scorer.
@@ -85,6 +87,7 @@ func Window(in *evidence.Inputs) (evidence.Result, error) { return new(Scorer).W
 // Window scores one sealed window. It fails only for a ScorerState that no scorer wrote.
 func (k *Scorer) Window(in *evidence.Inputs) (evidence.Result, error) {
 	st, err := k.decodeState(in)
+	defer func() { k.state = state{} }() // a storm's is large
 	if err != nil {
 		return evidence.Result{}, fmt.Errorf("scorer state of torrent %s: %w", in.InfoHash, err)
 	}

@@ -39,7 +39,7 @@ type List []Lot
 // Code implements codec.Value.
 func (l *List) Code(c *codec.Coder) {
 	if n := codec.Len(c, len(*l)); c.Decoding() {
-		*l = slices.Grow(List(nil), n)[:n:n]
+		*l = codec.Make[Lot](c, n)
 	}
 	var previous model.MemberID
 	for i := 0; i < len(*l) && c.Err() == nil; i++ {
