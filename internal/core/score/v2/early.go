@@ -23,7 +23,7 @@ func (s *scorer) laterClaims() (sum laterClaims, own []laterClaims) {
 			sent := balance.Transfer{Period: c.Period, Bytes: float64(c.Uploaded)}
 			likely := sent.Within(model.Period{FromMs: c.FromMs, ToMs: p.ToMs})
 			sum = laterClaims{sum.all + sent.Bytes, sum.likely + likely}
-			if at := bymember.Index(p.accounts, c.Member); at >= 0 {
+			if at := bymember.Index(s.uploaders, c.Member); at >= 0 {
 				own[at] = laterClaims{own[at].all + sent.Bytes, own[at].likely + likely}
 			}
 		}

@@ -49,6 +49,8 @@ type scorer struct {
 	members  []model.MemberID
 	findings []evidence.Finding
 	priors   []*evidence.Prior
+	// uploaders has the keys of the open accounts, from when the window's uploads are entered until that period closes.
+	uploaders []bymember.Key
 	// spendable is funds, with the downloads that later windows will enter.
 	spendable float64
 	// reported is the window's downloads, and those after it.
@@ -213,7 +215,7 @@ func (s *scorer) place(member model.MemberID) (i int, listed bool) {
 	if s.lookups++; s.lookups%pauseEvery == 0 {
 		s.pause()
 	}
-	return slices.BinarySearch(s.members, member)
+	return bymember.Position(s.members, member)
 }
 
 // finding returns that of one of Members.

@@ -4,7 +4,7 @@ package bymember
 
 import (
 	"slices"
-	"sort"
+	"unsafe"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -22,16 +22,49 @@ type Item[T any] interface {
 
 // Index returns the position of a member's item, or -1.
 func Index[T any, P Item[T]](items []T, member model.MemberID) int {
-	at := func(i int) model.MemberID { return P(&items[i]).key().Member }
-	from, to := 0, len(items)
-	if to >= interpolatedFrom {
-		from, to = narrow(len(items), at, member)
-	}
-	i := from + sort.Search(to-from, func(i int) bool { return at(from+i) >= member })
-	if i == to || at(i) != member {
+	if len(items) == 0 {
 		return -1
 	}
-	return i
+	return column{unsafe.Pointer(&P(&items[0]).key().Member), unsafe.Sizeof(items[0])}.index(len(items), member)
+}
+
+// Position finds one of some Sorted members.
+func Position(members []model.MemberID, member model.MemberID) (i int, listed bool) {
+	if len(members) == 0 {
+		return -1, false
+	}
+	i = column{unsafe.Pointer(&members[0]), unsafe.Sizeof(member)}.index(len(members), member)
+	return i, i >= 0
+}
+
+// column is the keys of a list's items, which lie so many bytes apart. Generic code would make an indirect call for each that it reads.
+type column struct {
+	first  unsafe.Pointer
+	stride uintptr
+}
+
+// at must be given a position in the list.
+func (c column) at(i int) model.MemberID {
+	return *(*model.MemberID)(unsafe.Add(c.first, uintptr(i)*c.stride))
+}
+
+// index searches a list of n items, and n is positive.
+func (c column) index(n int, member model.MemberID) int {
+	from := 0
+	if n >= interpolatedFrom {
+		var to int
+		from, to = c.narrow(n, member)
+		n = to - from
+	}
+	for ; n > 1; n -= n / 2 {
+		if middle := from + n/2; c.at(middle-1) < member {
+			from = middle
+		}
+	}
+	if c.at(from) != member {
+		return -1
+	}
+	return from
 }
 
 const (
@@ -43,13 +76,13 @@ const (
 
 // narrow returns the only range of a list that can hold a member. It takes a few steps of an
 // interpolation search, so unevenly spread ids cost only those on top of a binary one.
-func narrow(n int, at func(int) model.MemberID, member model.MemberID) (from, to int) {
+func (c column) narrow(n int, member model.MemberID) (from, to int) {
 	low, high := 0, n-1
-	least, most := at(low), at(high)
+	least, most := c.at(low), c.at(high)
 	for step := 0; step < interpolationsMax && least < member && member < most && high-low > 1; step++ {
 		guess := low + 1 + int(float64(member-least-1)/float64(most-least)*float64(high-low-1))
 		guess = min(guess, high-1)
-		if found := at(guess); found <= member {
+		if found := c.at(guess); found <= member {
 			low, least = guess, found
 		} else {
 			high, most = guess, found
@@ -78,10 +111,20 @@ func Sorted(members []model.MemberID) []model.MemberID {
 	return slices.Compact(members)
 }
 
+// Keys returns the items' keys. A list of large items that is searched at random is better searched through those, which fit the cache.
+func Keys[T any, P Item[T]](items []T) []Key {
+	keys := make([]Key, len(items))
+	for i := range items {
+		keys[i] = *P(&items[i]).key()
+	}
+	return keys
+}
+
 // Insert returns items with a zero item added for each of members that has none.
 // It reorders members, and leaves pointers into items stale.
 func Insert[T any, P Item[T]](items []T, members []model.MemberID) []T {
-	members = Sorted(slices.DeleteFunc(members, func(member model.MemberID) bool { return Index[T, P](items, member) >= 0 }))
+	// In order, each search passes through what the last has fetched.
+	members = slices.DeleteFunc(Sorted(members), func(member model.MemberID) bool { return Index[T, P](items, member) >= 0 })
 	old := len(items)
 	items = append(items, make([]T, len(members))...)
 	// Merging from the end moves each item once.
