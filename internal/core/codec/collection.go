@@ -9,6 +9,9 @@ import (
 // Len codes the length of a collection and returns it. Every element must take
 // at least one byte, which bounds a decoded length by the input's.
 func Len(c *Coder, n int) int {
+	if c.none(n) {
+		return 0
+	}
 	length := uint64(n)
 	Uint(c, &length)
 	if c.decoding && !c.has(length) {
@@ -18,8 +21,26 @@ func Len(c *Coder, n int) int {
 	return int(length)
 }
 
+// none codes a length if it is zero, as most are, and if that is quick.
+func (c *Coder) none(n int) bool {
+	if !c.decoding {
+		return n == 0 && c.putShort(0)
+	}
+	if at := c.read; uint(at) < uint(len(c.buf)) && c.buf[at] == 0 {
+		c.read++
+		return true
+	}
+	return false
+}
+
 // Slice codes a slice of Values. An empty one decodes as nil.
 func Slice[T any, P Pointer[T]](c *Coder, v *[]T) {
+	if c.none(len(*v)) {
+		if c.decoding {
+			*v = nil
+		}
+		return
+	}
 	SliceOf(c, v, func(c *Coder, item *T) { P(item).Code(c) })
 }
 
@@ -29,11 +50,16 @@ func SliceOf[T any](c *Coder, v *[]T, code func(*Coder, *T)) {
 	if c.decoding {
 		*v = Make[T](c, n)
 	}
-	codeItems(c, (*v)[:n], code)
+	if n > 0 {
+		codeItems(c, (*v)[:n], code)
+	}
 }
 
 // Refill is Slice, but decodes into the spare capacity of an empty slice if that is enough.
 func Refill[T any, P Pointer[T]](c *Coder, v *[]T) {
+	if len(*v) == 0 && c.none(0) {
+		return
+	}
 	if !c.decoding || len(*v) > 0 || cap(*v) == 0 {
 		Slice[T, P](c, v)
 		return

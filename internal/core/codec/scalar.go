@@ -12,7 +12,11 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *Coder, v *T) {
 	}
 	x, ok := c.readShort()
 	if !ok {
-		x, ok = c.readUvarint()
+		if x, ok = c.readWord(); ok {
+			x = packSevens(x)
+		} else {
+			x, ok = c.readAny()
+		}
 	}
 	if !ok || uint64(T(x)) != x {
 		c.Fail("bad unsigned integer")
@@ -31,7 +35,11 @@ func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Coder, v *T) {
 	}
 	coded, ok := c.readShort()
 	if !ok {
-		coded, ok = c.readUvarint()
+		if coded, ok = c.readWord(); ok {
+			coded = packSevens(coded)
+		} else {
+			coded, ok = c.readAny()
+		}
 	}
 	x := unzigzag(coded)
 	if !ok || int64(T(x)) != x {
@@ -41,10 +49,33 @@ func Int[T ~int | ~int8 | ~int16 | ~int32 | ~int64](c *Coder, v *T) {
 	*v = T(x)
 }
 
+// Ints is Int for each of some small integers. Those of one or two bytes take no call.
+func Ints[T ~int32 | ~int64](c *Coder, values []T) {
+	for i := range values {
+		v := &values[i]
+		if at := len(c.buf); !c.decoding && zigzag(int64(*v)) < 1<<14 && cap(c.buf)-at >= 2 {
+			x := zigzag(int64(*v))
+			second := int(x+1<<14-1<<7) >> 14 // 1 if it takes two
+			into := c.buf[at : at+2]
+			into[second] = byte(x >> 7)
+			into[0], c.buf = byte(x)&0x7f|byte(second<<7), c.buf[:at+1+second]
+		} else if rest := c.buf[c.read:]; c.decoding && len(rest) >= 2 && rest[0]&rest[1] < 0x80 {
+			second := uint64(rest[0] >> 7)
+			*v, c.read = T(unzigzag(uint64(rest[0]&0x7f)|uint64(rest[1])<<7&-second)), c.read+1+int(second)
+		} else {
+			Int(c, v)
+		}
+	}
+}
+
 // Bool codes a boolean in one byte.
 func Bool(c *Coder, v *bool) {
 	b := bitOf(*v)
 	if !c.decoding && c.putShort(uint64(b)) {
+		return
+	}
+	if at := c.read; c.decoding && uint(at) < uint(len(c.buf)) && c.buf[at] <= 1 {
+		*v, c.read = c.buf[at] == 1, at+1
 		return
 	}
 	Uint(c, &b)

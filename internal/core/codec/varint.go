@@ -20,16 +20,30 @@ func (c *Coder) readShort() (x uint64, ok bool) {
 	return 0, false
 }
 
+// readWord reads a varint of up to eight bytes, if so many are at hand, and returns its bytes for packSevens.
+// The two are apart so that each can be inlined.
+func (c *Coder) readWord() (word uint64, ok bool) {
+	if c.read+8 > len(c.buf) {
+		return 0, false
+	}
+	word = binary.LittleEndian.Uint64(c.buf[c.read:])
+	ends := ^word & continuations
+	if ends != 0 {
+		c.read += bits.TrailingZeros64(ends)>>3 + 1
+	}
+	return word & (ends ^ (ends - 1)), ends != 0
+}
+
 // readUvarint reads any varint.
 func (c *Coder) readUvarint() (x uint64, ok bool) {
-	rest := c.buf[c.read:]
-	if len(rest) >= 8 {
-		x = binary.LittleEndian.Uint64(rest)
-		if ends := ^x & continuations; ends != 0 {
-			c.read += bits.TrailingZeros64(ends)>>3 + 1
-			return packSevens(x & (ends ^ (ends - 1))), true
-		}
+	if x, ok = c.readWord(); ok {
+		return packSevens(x), true
 	}
+	return c.readAny()
+}
+
+// readAny is the slow way of readUvarint.
+func (c *Coder) readAny() (x uint64, ok bool) {
 	c.refill(binary.MaxVarintLen64)
 	x, n := binary.Uvarint(c.buf[c.read:])
 	c.read += max(0, n)

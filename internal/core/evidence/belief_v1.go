@@ -16,8 +16,8 @@ func (e *Likelihoods) Code(c *codec.Coder) {
 	if c.Decoding() {
 		*e = Likelihoods{}
 	}
-	for i := 0; present && i < len(e); i++ {
-		codec.Int(c, &e[i])
+	if present {
+		codec.Ints(c, e[:])
 	}
 }
 
