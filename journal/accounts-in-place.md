@@ -41,7 +41,7 @@ Figures here are from shared cores. Most are from a replay of the member shards'
 
 ## What failed
 
-- **Fewer writes in `codec.Bits`:** one for both parts of a Golomb code, and a short way for single bits. The replay took 6.70 s against 6.80, side by side, which is noise. [The patch](patches/fewer-bit-writes.patch) is kept.
+- **Fewer writes in `codec.Bits`:** one for both parts of a Golomb code, and a short way for single bits. The replay took 6.70 s against 6.80, side by side, which is noise. A finer measurement later showed about 1%, and it went in.
 - The first guess for the late reads was long commands alone, and with short pages the waits were still over 100 ms. Logging each job's start and length showed the beat at once.
 
 ## Set aside on paper

@@ -44,8 +44,11 @@ func (b *Bits) write(v uint64, width int) {
 		return
 	}
 	v, width = v>>b.left, width-b.left
-	for ; width > 0; v, width = v>>8, width-8 {
-		b.buf = append(b.buf, byte(v))
+	b.Reserve((width + 7) >> 3)
+	at := len(b.buf)
+	b.buf = b.buf[:at+(width+7)>>3]
+	for i := range b.buf[at:] {
+		b.buf[at+i], v = byte(v), v>>8
 	}
 	b.at, b.left = len(b.buf)-1, -width&7
 }
@@ -71,7 +74,16 @@ func (b *Bits) Is(condition bool) bool {
 	if condition {
 		bit = 1
 	}
-	return b.field(bit, 1) == 1
+	switch {
+	case b.left == 0:
+		return b.field(bit, 1) == 1
+	case b.decoding:
+		condition = b.current>>((8-b.left)&7)&1 == 1
+	default:
+		b.buf[b.at] |= byte(bit << ((8 - b.left) & 7))
+	}
+	b.left--
+	return condition
 }
 
 // Flag codes a boolean in one bit.
@@ -88,10 +100,12 @@ func storeDecoded[T any](b *Bits, v *T, coded T) {
 // for each doubling after the first.
 func (b *Bits) golomb(v uint64, order int) uint64 {
 	doublings := bits.Len64(v >> order)
+	if low := order + max(doublings-1, 0); !b.decoding && doublings+1+low < 64 { // both parts in one write
+		b.write(1<<doublings-1|v&(1<<low-1)<<(doublings+1), doublings+1+low)
+		return v
+	}
 	if b.decoding {
-		for doublings = 0; doublings < 64-order && b.read(1) == 1; {
-			doublings++
-		}
+		doublings = b.readOnes(64 - order)
 	} else {
 		b.write(1<<doublings-1, min(doublings+1, 64-order))
 	}
@@ -99,6 +113,18 @@ func (b *Bits) golomb(v uint64, order int) uint64 {
 		return b.field(v, order)
 	}
 	return b.belowTop(v, order+doublings)
+}
+
+// readOnes counts up to so many set bits, and reads the clear one that ends fewer.
+func (b *Bits) readOnes(most int) (ones int) {
+	if run := bits.TrailingZeros8(^(b.current >> (8 - b.left))); run < min(b.left, most) {
+		b.left -= run + 1
+		return run
+	}
+	for ones < most && b.read(1) == 1 {
+		ones++
+	}
+	return ones
 }
 
 // belowTop codes a number of a known length, whose top bit goes without saying.
