@@ -50,3 +50,31 @@ func TestAnyBytesAreReadAsByTheStandardLibrary(t *testing.T) {
 		}
 	}
 }
+
+func TestIntsEqualsIntForEach(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	for range 50_000 {
+		var values, got, each [5]int32
+		var want Coder
+		for i := range values {
+			values[i] = int32(random.Uint32()) >> (31 - random.IntN(18) - random.IntN(2)*random.IntN(15))
+			Int(&want, &values[i])
+		}
+		room := bytes.Repeat([]byte{0xaa}, random.IntN(20))
+		c := Encoder(room[:0:len(room)])
+		Ints(&c, values[:])
+		input := want.Buffer()
+		if spare := room[min(len(input), len(room)):]; !bytes.Equal(c.Buffer(), input) || bytes.Count(spare, []byte{0xaa}) != len(spare) {
+			t.Fatalf("%d gave %x and left %x, want %x", values, c.Buffer(), spare, input)
+		}
+		input[random.IntN(len(input))] ^= byte(random.IntN(2) * random.IntN(256))
+		short, long := Decoder(input), Decoder(input)
+		Ints(&short, got[:])
+		for i := range each {
+			Int(&long, &each[i])
+		}
+		if got != each || short.read != long.read || (short.Err() == nil) != (long.Err() == nil) {
+			t.Fatalf("%x gave %d and %v, want %d and %v", input, got, short.Err(), each, long.Err())
+		}
+	}
+}
