@@ -279,6 +279,9 @@ func shareAmong(takers []evidence.Part, uploader model.MemberID, claimed int64, 
 	var total int64
 	for _, taker := range takers {
 		if taker.Member != uploader && claimed > balance.InFlightBytes {
+			if parts == nil {
+				parts = make([]evidence.Part, 0, len(takers))
+			}
 			parts, total = append(parts, taker), model.Add(total, taker.Bytes)
 		}
 	}

@@ -1,11 +1,10 @@
 package balance
 
 import (
-	"cmp"
 	"slices"
-	"sort"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/radix"
 )
 
 // Transfer is bytes that a member moved at unknown times within a period.
@@ -30,7 +29,11 @@ func (t *Transfer) span() model.Period {
 }
 
 // Timeline answers, in logarithmic time, how much was moved during a period.
-type Timeline struct{ moments []moment }
+type Timeline struct {
+	moments []moment
+	// times has each one's, apart so that a search reads little memory.
+	times []int64
+}
 
 // moment is a time at which a transfer starts or ends, with the sums through it.
 type moment struct {
@@ -51,9 +54,15 @@ func NewTimeline(transfers []Transfer) Timeline {
 		span := transfers[i].span()
 		changes = append(changes, change{span.FromMs, 2 * i}, change{span.ToMs, 2*i + 1})
 	}
-	// No tie is left, because the sums depend on the order.
-	slices.SortFunc(changes, func(a, b change) int { return cmp.Or(cmp.Compare(a.atMs, b.atMs), a.position-b.position) })
-	moments := make([]moment, len(changes))
+	// Ties keep their order, on which the sums depend.
+	radix.Sort(changes, func(c *change) uint64 { return radix.Signed(c.atMs) })
+	distinct := 0
+	for i := range changes {
+		if i == 0 || changes[i].atMs != changes[i-1].atMs {
+			distinct++
+		}
+	}
+	line := Timeline{make([]moment, 0, distinct), make([]int64, 0, distinct)}
 	var now moment
 	for i, c := range changes {
 		t := &transfers[c.position/2]
@@ -64,9 +73,11 @@ func NewTimeline(transfers []Transfer) Timeline {
 		} else {
 			now.ended, now.bytesPerMs = now.ended+t.Bytes, max(0, now.bytesPerMs-rate)
 		}
-		moments[i] = now
+		if i+1 == len(changes) || changes[i+1].atMs != c.atMs {
+			line.moments, line.times = append(line.moments, now), append(line.times, c.atMs)
+		}
 	}
-	return Timeline{moments}
+	return line
 }
 
 func (m moment) movedUntil(atMs int64) float64 {
@@ -74,8 +85,11 @@ func (m moment) movedUntil(atMs int64) float64 {
 }
 
 func (t *Timeline) at(atMs int64) moment {
-	if n := sort.Search(len(t.moments), func(i int) bool { return t.moments[i].atMs > atMs }); n > 0 {
-		return t.moments[n-1]
+	switch i, found := slices.BinarySearch(t.times, atMs); {
+	case found:
+		return t.moments[i]
+	case i > 0:
+		return t.moments[i-1]
 	}
 	return moment{}
 }

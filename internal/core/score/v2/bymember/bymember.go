@@ -7,6 +7,7 @@ import (
 	"unsafe"
 
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/radix"
 )
 
 // Key is embedded in the items of such a list.
@@ -107,7 +108,7 @@ func Find[T any, P Item[T]](items []T, member model.MemberID) *T {
 
 // Sorted returns members in rising order, each once. It reuses their memory.
 func Sorted(members []model.MemberID) []model.MemberID {
-	slices.Sort(members)
+	radix.Sort(members, func(member *model.MemberID) uint64 { return uint64(*member) })
 	return slices.Compact(members)
 }
 

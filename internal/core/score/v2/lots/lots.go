@@ -3,11 +3,11 @@
 package lots
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/radix"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 )
 
@@ -57,7 +57,7 @@ func (l *List) Code(c *codec.Coder) {
 // Sum adds up lots that may be in any order.
 func Sum(parts ...[]Lot) (sum List) {
 	all := slices.Concat(parts...)
-	slices.SortFunc(all, func(a, b Lot) int { return cmp.Compare(a.Member, b.Member) })
+	radix.Sort(all, func(lot *Lot) uint64 { return uint64(lot.Member) })
 	sum = all[:0]
 	for _, lot := range all {
 		if last := len(sum) - 1; last >= 0 && sum[last].Member == lot.Member {

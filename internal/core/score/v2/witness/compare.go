@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/exact"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/core/radix"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/belief"
 )
@@ -54,24 +55,26 @@ func Compare(in *evidence.Inputs, swarm *Swarm) (comparisons []Comparison) {
 	return comparisons
 }
 
-// uploads holds each member's claims, those after the window included.
-type uploads map[model.MemberID][]balance.Transfer
+// uploads holds the claims in order of member, those after the window included.
+type uploads []balance.Transfer
 
 func uploadsOf(in *evidence.Inputs) uploads {
-	u := make(uploads, len(in.Claims))
+	u := make(uploads, 0, len(in.Claims)+len(in.Later))
 	for _, claims := range [][]evidence.Claim{in.Claims, in.Later} {
 		for i := range claims {
 			if c := &claims[i]; c.Uploaded > 0 {
-				u[c.Member] = append(u[c.Member], balance.Transfer{Member: c.Member, Period: c.Period, Bytes: float64(c.Uploaded)})
+				u = append(u, balance.Transfer{Member: c.Member, Period: c.Period, Bytes: float64(c.Uploaded)})
 			}
 		}
 	}
+	radix.Sort(u, func(t *balance.Transfer) uint64 { return uint64(t.Member) })
 	return u
 }
 
 // during returns what a member claims to have sent in a period, and for how long.
 func (u uploads) during(member model.MemberID, period model.Period) (bytes float64, activeMs int64) {
-	for _, t := range u[member] {
+	for i := sort.Search(len(u), func(i int) bool { return u[i].Member >= member }); i < len(u) && u[i].Member == member; i++ {
+		t := &u[i]
 		bytes, activeMs = bytes+t.Within(period), activeMs+t.OverlapMs(period)
 	}
 	return bytes, min(activeMs, period.LengthMs())
