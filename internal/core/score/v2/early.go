@@ -3,7 +3,6 @@ package v2
 import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/score/v2/balance"
-	"github.com/lanternhold/lanternhold/internal/core/score/v2/bymember"
 )
 
 // The open period's estimate cuts all claims alike, also those that are reported after the window. A claim that is
@@ -23,7 +22,7 @@ func (s *scorer) laterClaims() (sum laterClaims, own []laterClaims) {
 			sent := balance.Transfer{Period: c.Period, Bytes: float64(c.Uploaded)}
 			likely := sent.Within(model.Period{FromMs: c.FromMs, ToMs: p.ToMs})
 			sum = laterClaims{sum.all + sent.Bytes, sum.likely + likely}
-			if at := bymember.Index(s.uploaders, c.Member); at >= 0 {
+			if at := s.uploaders.Index(c.Member); at >= 0 {
 				own[at] = laterClaims{own[at].all + sent.Bytes, own[at].likely + likely}
 			}
 		}

@@ -75,7 +75,7 @@ func (s *scorer) claimReceipts(b *windowEvents) {
 	// after began after the member's last claim, straddling did not end before it, and next is its later claims.
 	pending := make([]struct{ after, straddling, next int64 }, len(s.open.accounts))
 	for _, r := range b.receipts {
-		at := bymember.Index(s.uploaders, r.Member)
+		at := s.uploaders.Index(r.Member)
 		if at < 0 {
 			continue
 		}
@@ -87,7 +87,7 @@ func (s *scorer) claimReceipts(b *windowEvents) {
 		}
 	}
 	for i := range s.in.Later {
-		if at := bymember.Index(s.uploaders, s.in.Later[i].Member); at >= 0 {
+		if at := s.uploaders.Index(s.in.Later[i].Member); at >= 0 {
 			pending[at].next = model.Add(pending[at].next, max(0, s.in.Later[i].Uploaded))
 		}
 	}

@@ -49,8 +49,8 @@ type scorer struct {
 	members  []model.MemberID
 	findings []evidence.Finding
 	priors   []*evidence.Prior
-	// uploaders has the keys of the open accounts, from when the window's uploads are entered until that period closes.
-	uploaders []bymember.Key
+	// uploaders finds the open accounts, from when the window's uploads are entered until that period closes.
+	uploaders bymember.Finder[account, *account]
 	// spendable is funds, with the downloads that later windows will enter.
 	spendable float64
 	// reported is the window's downloads, and those after it.

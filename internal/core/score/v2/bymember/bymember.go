@@ -29,7 +29,7 @@ func Index[T any, P Item[T]](items []T, member model.MemberID) int {
 	return column{unsafe.Pointer(&P(&items[0]).key().Member), unsafe.Sizeof(items[0])}.index(len(items), member)
 }
 
-// Position finds one of some Sorted members.
+// Position finds one of some Sorted members. That of any other is -1.
 func Position(members []model.MemberID, member model.MemberID) (i int, listed bool) {
 	if len(members) == 0 {
 		return -1, false
@@ -110,15 +110,6 @@ func Find[T any, P Item[T]](items []T, member model.MemberID) *T {
 func Sorted(members []model.MemberID) []model.MemberID {
 	radix.Sort(members, func(member *model.MemberID) uint64 { return uint64(*member) })
 	return slices.Compact(members)
-}
-
-// Keys returns the items' keys. A list of large items that is searched at random is better searched through those, which fit the cache.
-func Keys[T any, P Item[T]](items []T) []Key {
-	keys := make([]Key, len(items))
-	for i := range items {
-		keys[i] = *P(&items[i]).key()
-	}
-	return keys
 }
 
 // Insert returns items with a zero item added for each of members that has none.

@@ -45,10 +45,11 @@ func TestALongListIsSearchedHoweverItsIDsAreSpread(t *testing.T) {
 			members[i] = model.MemberID(draw())
 		}
 		items, sorted := Insert([]Key(nil), slices.Clone(members)), Sorted(members)
+		finder := NewFinder(items)
 		for _, listed := range sorted {
 			for _, member := range []model.MemberID{listed - 1, listed, listed + 1} {
 				want, found := slices.BinarySearch(sorted, member)
-				if got := Index(items, member); found && got != want || !found && got != -1 {
+				if got := Index(items, member); found && got != want || !found && got != -1 || finder.Index(member) != got {
 					t.Fatalf("%s: member %d is at %d", name, member, got)
 				}
 			}

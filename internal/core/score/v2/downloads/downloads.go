@@ -103,9 +103,10 @@ func (s *State) Record(in *evidence.Inputs) Output {
 }
 
 func (t *torrent) takeAll(downloaders []Downloader, claims []evidence.Claim) (downloads []Download) {
+	finder := bymember.NewFinder(downloaders)
 	for i := range claims {
 		if claim := &claims[i]; Concerns(claim) {
-			if d := t.take(bymember.Find(downloaders, claim.Member), claim); d.Backing+d.Unbacked > 0 {
+			if d := t.take(finder.Find(claim.Member), claim); d.Backing+d.Unbacked > 0 {
 				if downloads == nil {
 					downloads = make([]Download, 0, min(len(claims)-i, len(downloaders)))
 				}
