@@ -55,10 +55,13 @@ func (o *Outbox) Shelve(destination fsm.Group, least int, archive fsm.Archive) {
 	if q == nil || len(q.findings) < least {
 		return
 	}
+	var encoded []byte
 	for findings := range slices.Chunk(q.findings, BatchFindingsMax) {
 		row := spilledBatch{Batch{Source: o.source, Seq: FirstRow + q.shelf.written, queued: findings}}
 		q.shelf.afterUsage = findings[len(findings)-1].afterUsage
-		archive.Put(spillKey(destination, row.Seq), codec.Encode(&row))
+		encoded = codec.Append(encoded[:0], &row)
+		archive.Put(spillKey(destination, row.Seq), encoded)
+		fsm.Pause(archive)
 		q.shelf.written++
 	}
 	q.findings = nil
