@@ -1,6 +1,8 @@
 package evidence
 
 import (
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 )
@@ -27,13 +29,28 @@ type Storm struct {
 // Pending reports whether the record is still to come.
 func (s *Storm) Pending() bool { return s != nil && len(s.Members) == 0 }
 
-// Bytes estimates the size of its encoding, which is zero for nil.
-func (s *Storm) Bytes() int {
+// StormPages is a record's Pairs and Progress as a shard keeps them. They reach a hundred megabytes, so it
+// leaves joining them to whoever encodes the inputs. No page changes.
+type StormPages struct {
+	Pairs    [][]Pair
+	Progress [][]Progress
+}
+
+// Bytes estimates the size of their encoding.
+func (p *StormPages) Bytes() (bytes int) {
 	const pairBytes, progressBytes = 6, 16
-	if s == nil {
-		return 0
+	for _, page := range p.Pairs {
+		bytes += pairBytes * len(page)
 	}
-	return pairBytes*len(s.Pairs) + progressBytes*len(s.Progress)
+	for _, page := range p.Progress {
+		bytes += progressBytes * len(page)
+	}
+	return bytes
+}
+
+// Join completes a record.
+func (p *StormPages) Join(s *Storm) {
+	s.Pairs, s.Progress = slices.Concat(p.Pairs...), slices.Concat(p.Progress...)
 }
 
 // Code implements codec.Value. None of the lists' items ever changes.

@@ -140,7 +140,8 @@ func (g *Graph) Code(c *codec.Coder) {
 	if !c.Decoding() || c.Err() != nil {
 		return
 	}
-	record := g.wholeRecord()
+	record, pages := g.record, g.pages()
+	pages.Join(&record)
 	if !record.Consistent() || g.Len() != len(g.record.Members) || g.size <= 0 || g.intervalMs < bucketsPerInterval {
 		c.Fail("a storm's neighbours are inconsistent")
 		return

@@ -49,8 +49,8 @@ func TestAStormWithoutAPeakStillDeliversItsRecord(t *testing.T) {
 	for nowMs := int64(0); ; nowMs += intervalMs / bucketsPerInterval {
 		left -= 1000
 		g.Hear(&Announce{Member: 2, Left: left}, nowMs, 0)
-		if record := g.Deliver(model.Period{ToMs: nowMs}, nowMs); !record.Pending() {
-			if nowMs != (busyIntervalsMax+1)*intervalMs || g.Deliver(model.Period{ToMs: nowMs + 1}, nowMs) != nil {
+		if record, _ := g.Deliver(model.Period{ToMs: nowMs}, nowMs); !record.Pending() {
+			if again, _ := g.Deliver(model.Period{ToMs: nowMs + 1}, nowMs); nowMs != (busyIntervalsMax+1)*intervalMs || again != nil {
 				t.Errorf("it came after %d ms, or twice", nowMs)
 			}
 			return

@@ -27,12 +27,13 @@ func (l *list[T, P]) add(item T) {
 	*last, l.len = append(*last, item), l.len+1
 }
 
-func (l *list[T, P]) joined() []T { return slices.Concat(l.pages...) }
+// view returns the pages as they are now, for any goroutine.
+func (l *list[T, P]) view() [][]T { return slices.Clone(l.pages) }
 
 // Code gives the bytes of codec.Slice.
 func (l *list[T, P]) Code(c *codec.Coder) {
 	if !c.Decoding() {
-		pages := slices.Clone(l.pages)
+		pages := l.view()
 		codec.Indexed(c, l.len, func(c *codec.Coder, i int) { P(&pages[i/pageItems][i%pageItems]).Code(c) })
 		return
 	}

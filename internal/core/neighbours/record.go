@@ -99,17 +99,18 @@ func (g *Graph) sample(self, atMs uint32) {
 
 // Deliver returns what goes into the inputs of a window that is being sealed: the record if the
 // window ends an interval after the traffic died down, a pending one before that, and otherwise nil.
-func (g *Graph) Deliver(window model.Period, nowMs int64) *evidence.Storm {
+// The record's long lists come apart.
+func (g *Graph) Deliver(window model.Period, nowMs int64) (record *evidence.Storm, pages evidence.StormPages) {
 	g.advance(g.sinceStart(nowMs))
 	switch {
 	case g.delivered || window.ToMs < g.record.StartMs:
-		return nil
+		return nil, pages
 	case g.traffic.quietMs == 0 || window.ToMs < g.record.StartMs+g.traffic.quietMs+g.intervalMs:
-		return g.Pending()
+		return g.Pending(), pages
 	}
-	record := g.wholeRecord()
+	record, pages = new(g.record), g.pages()
 	g.delivered, g.progress.pages, g.progress.len = true, nil, 0
-	return record
+	return record, pages
 }
 
 // Pending returns what tells a window that the record is still to come, or nil if it is not.
@@ -120,10 +121,8 @@ func (g *Graph) Pending() *evidence.Storm {
 	return &evidence.Storm{StartMs: g.record.StartMs, Toured: g.record.Toured}
 }
 
-func (g *Graph) wholeRecord() *evidence.Storm {
-	record := g.record
-	record.Pairs, record.Progress = g.pairs.joined(), g.progress.joined()
-	return &record
+func (g *Graph) pages() evidence.StormPages {
+	return evidence.StormPages{Pairs: g.pairs.view(), Progress: g.progress.view()}
 }
 
 // Over reports whether the swarm can go back to plain lists. A storm that no window

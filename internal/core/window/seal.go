@@ -23,6 +23,8 @@ type Draft struct {
 	AllPriors func() []evidence.Prior
 	// PackedPriors, if set, is the window's own in place of those. It need last only until Seal returns.
 	PackedPriors *evidence.PackedPriors
+	// StormPages has the lists that Storm lacks, unless that is pending.
+	StormPages evidence.StormPages
 
 	claims       claimList
 	ownClaims    int // the first so many are the window's
@@ -84,7 +86,7 @@ const itemBytes = 36
 
 // Bytes estimates the size of the encoded inputs.
 func (d *Draft) Bytes() int {
-	return itemBytes*(d.claims.len()+len(d.observations)) + len(d.ScorerState) + d.Storm.Bytes()
+	return itemBytes*(d.claims.len()+len(d.observations)) + len(d.ScorerState) + d.StormPages.Bytes()
 }
 
 // Members returns, in rising order, the members whose priors the scorer can use.
@@ -125,6 +127,9 @@ func (d *Draft) ownObservations() (n int) {
 
 // encode returns the inputs, in the draft's own memory. pause may be nil.
 func (d *Draft) encode(pause func()) []byte {
+	if d.Storm != nil && !d.Storm.Pending() {
+		d.StormPages.Join(d.Storm)
+	}
 	if d.deal(); d.AllPriors != nil {
 		d.Priors = PriorsOf(nil, score.Members(&d.Inputs), d.AllPriors())
 	}

@@ -146,7 +146,7 @@ func (s *Sealer) seal(id window.ID, unauditable bool, addRead func(*window.Draft
 	s.noteOverloads(in)
 	if sw.Storm != nil {
 		s.watch.NoteStormWindow(sw, period)
-		in.Storm = sw.Storm.Deliver(period, s.Clock.NowMs)
+		in.Storm, in.StormPages = sw.Storm.Deliver(period, s.Clock.NowMs)
 		if recorded := in.Storm != nil && !in.Storm.Pending(); recorded && s.Policy.Follows(model.DrawnPieces) {
 			in.PastAudits = sw.Storm.PastAudits(s.Clock.NowMs)
 		}
