@@ -49,6 +49,9 @@ func (h *HeadReader) Read(encoded []byte) error {
 	return c.Err()
 }
 
+// Len returns how many bytes the head takes, with the scorer state.
+func (h *HeadReader) Len() int { return h.stateTo }
+
 // AppendWithoutScorerState appends the packed Inputs that it has read to dst, as if they had no carry.
 func (h *HeadReader) AppendWithoutScorerState(dst, encoded []byte) []byte {
 	return append(append(append(dst, encoded[:h.stateFrom]...), 0), encoded[h.stateTo:]...)
