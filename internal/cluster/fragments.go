@@ -1,7 +1,9 @@
 package cluster
 
 import (
+	"cmp"
 	"math/rand/v2"
+	"sync"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -38,4 +40,24 @@ func (n *Node) Propose(group fsm.Group, command []byte) ([]byte, error) {
 		defer func() { <-s.inFlight[group] }()
 		return n.engine.Load().call(group, replica.Command, fragment)
 	}, rand.Uint64(), command)
+}
+
+// ProposeEach proposes commands in order without waiting between them, unless one needs fragments, and returns their replies.
+// A change of leader can still lose some and let later ones through, so each must be able to tell that it is out of turn.
+func (n *Node) ProposeEach(group fsm.Group, commands [][]byte) ([][]byte, error) {
+	replies, errs := make([][]byte, len(commands)), make([]error, len(commands))
+	var open sync.WaitGroup
+	for i, command := range commands {
+		if len(command) > fsm.FragmentBytesMax {
+			replies[i], errs[i] = n.Propose(group, command)
+			continue
+		}
+		open.Add(1)
+		n.engine.Load().inbox.submit(request{group: group, kind: replica.Command, expiresAt: replica.Never, done: func(reply []byte, err error) {
+			replies[i], errs[i] = reply, err
+			open.Done()
+		}}, command)
+	}
+	open.Wait()
+	return replies, cmp.Or(errs...)
 }

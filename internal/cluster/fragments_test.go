@@ -12,6 +12,7 @@ import (
 
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/virtual"
 )
 
 // narrow carries a fixed number of bytes a second each way.
@@ -143,4 +144,32 @@ func TestALargeCommandDoesNotStopOtherShards(t *testing.T) {
 	if elections := electionsSoFar() - before; err != nil || refused > 0 || slowest > time.Second || elections > 0 {
 		t.Errorf("the command gave %v after %v; other shards refused %d, and took up to %v; %d elections", err, took, refused, slowest, elections)
 	}
+}
+
+func TestCommandsThatAreProposedTogetherKeepTheirOrderAndShareRoundTrips(t *testing.T) {
+	virtual.Run(t, func(t *testing.T) {
+		const count = 8
+		r, shard := newRig(t).found(), testLayout.TorrentGroups()[0]
+		r.awaitWhole()
+		time.Sleep(30 * time.Second) // for the leaders to settle
+		for node := range 3 {
+			writer, began := uint64(node), time.Now()
+			_, err := add.Call(r.node(node), shard, &numbered{writer, 1})
+			must(t, err)
+			alone := time.Since(began)
+			var commands [][]byte
+			for i := range uint64(count) {
+				commands = append(commands, add.Encode(&numbered{writer, 2 + i}))
+			}
+			began = time.Now()
+			replies, err := r.node(node).ProposeEach(shard, commands)
+			if took := time.Since(began); err != nil || len(replies) != count || took > alone*count/2 {
+				t.Fatalf("node %d got %d replies in %v, and one in %v: %v", node+1, len(replies), took, alone, err)
+			}
+			for _, reply := range replies {
+				_, err := add.Decode(reply)
+				must(t, err)
+			}
+		}
+	})
 }

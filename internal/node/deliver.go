@@ -30,6 +30,7 @@ func spacingAfter(batch *outbox.Batch) time.Duration {
 func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 	caller := &courierCaller{Caller: n.cluster, routine: n.cluster.Routine()}
 	courier := &pipeline.Courier{Caller: asLeader{caller, shard, n.cluster.Leads}, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: together}
+	courier.ProposeEach = n.cluster.ProposeEach
 	courier.BringPolicy(n.layout(), n.directory.Policy)
 	d := dispatcher{
 		courier: courier, destinations: n.layout().MemberShards, period: n.period, hurried: &caller.hurried, recycle: courier.Recycle,

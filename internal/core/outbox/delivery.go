@@ -21,8 +21,8 @@ func (cu *Cursor) Code(c *codec.Coder) {
 type Delivery struct {
 	Destination fsm.Group
 	Batch       Batch
-	// SpilledAfter is how many batches are known to follow a spilled one, or one with a Row, in the archive. Only those may be
-	// fetched without another Cut, since a restored archive can hold later ones from the history that was lost.
+	// SpilledAfter is how many batches are known to follow a spilled one, or one with a Row, in the archive, or to follow any other
+	// in memory. Only those may be fetched without another Cut, since a restored archive can hold later ones from the history that was lost.
 	SpilledAfter uint64
 }
 

@@ -3,7 +3,7 @@
 //
 // Usage and findings wait in one queue for each member shard. A batch of up to 2,048 usages and 512
 // findings is sealed in the log before it first leaves, and is offered until the member shard's cursor
-// has passed it. A finding never overtakes the usage that it judges.
+// has passed it. A finding never overtakes the usage that it judges. A backlog leaves in runs of up to eight batches.
 //
 // While a member shard is down, usage of the same member, torrent, site id and multipliers adds up in place.
 // Findings cannot be added up: at full size about 115,000 an hour come for each of four member shards.

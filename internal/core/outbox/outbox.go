@@ -82,7 +82,9 @@ func (o *Outbox) Items() int {
 //
 // Cursors are not stored. A restored backup therefore offers every batch that
 // it holds again, and the destinations' own cursors sort out the repeats.
-func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
+func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery { return o.cut(cursors, held, false) }
+
+func (o *Outbox) cut(cursors []Cursor, held, runs bool) []Delivery {
 	var deliveries []Delivery
 	for i := range o.queues {
 		q, destination := &o.queues[i], fsm.NewGroup(fsm.KindMember, i)
@@ -98,7 +100,9 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 		}
 		next := slices.IndexFunc(q.sealed, func(b Batch) bool { return b.Seq > applied })
 		if next < 0 && q.waiting() > 0 {
-			next = len(q.sealed)
+			if next = len(q.sealed); runs {
+				o.sealBacklog(q)
+			}
 			q.sealRun(o.source)
 		}
 		if next < 0 {
@@ -107,6 +111,8 @@ func (o *Outbox) Cut(cursors []Cursor, held bool) []Delivery {
 		delivery := Delivery{Destination: destination, Batch: q.sealed[next], SpilledAfter: rowsAfter(q.sealed[next:])}
 		if delivery.Batch.Spilled() {
 			delivery.Batch.Seq, delivery.SpilledAfter = applied+1, delivery.Batch.Seq-applied-1
+		} else if runs {
+			delivery.SpilledAfter += inMemoryAfter(q.sealed[next:])
 		}
 		deliveries = append(deliveries, delivery)
 	}

@@ -24,6 +24,8 @@ type Courier struct {
 	SiteIDChangedMs func(model.InfoHash) int64
 	// Together is as for a Finalizer.
 	Together func(calls []func())
+	// ProposeEach, if set, proposes commands in order without a round trip between them.
+	ProposeEach func(fsm.Group, [][]byte) ([][]byte, error)
 	// Enqueues leaves the findings to a Sequencer. A Courier that brings the policy goes by that instead.
 	Enqueues bool
 
@@ -39,7 +41,7 @@ type Courier struct {
 
 // BringPolicy has the current policy go ahead of any batch. Otherwise the backlog of a member
 // shard that was down could be judged under rules that were replaced before its claims were made.
-// It also has the directory permit each conviction. Only one batch at a time may then be under way to each member shard.
+// It also has the directory permit each conviction. Only one delivery at a time may then be under way to each member shard.
 func (c *Courier) BringPolicy(layout fsm.Layout, current func() model.Policy) {
 	c.policy, c.told, c.unreadable = current, make([]uint64, layout.MemberShards), make([]int, layout.MemberShards)
 	c.unchecked = make([]int, layout.MemberShards)
@@ -53,7 +55,7 @@ func (c *Courier) prepare(delivery *outbox.Delivery) error {
 	attempts := &c.unreadable[delivery.Destination.Index()]
 	err := ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, false)
 	if !errors.Is(err, ledger.ErrFreeCopiesUnreadable) {
-		if slices.ContainsFunc(delivery.Batch.Findings, func(f evidence.Finding) bool { return len(f.Free) > 0 }) {
+		if hasFreeCopies(delivery.Batch) {
 			*attempts = 0
 		}
 		return err
@@ -84,6 +86,25 @@ func (c *Courier) checkRoom(delivery *outbox.Delivery) error {
 	return nil
 }
 
+func (c *Courier) tellPolicy(destination fsm.Group) (model.Policy, error) {
+	policy := c.policy()
+	if told := &c.told[destination.Index()]; policy.Revision > *told {
+		if err := SetPolicy(c.Caller, destination, &policy); err != nil {
+			return policy, err
+		}
+		*told = policy.Revision
+	}
+	return policy, nil
+}
+
+func (c *Courier) requestFor(delivery *outbox.Delivery, policy *model.Policy) *ledger.PermittedBatch {
+	request := &ledger.PermittedBatch{Batch: delivery.Batch}
+	if policy.TransferFeed && c.SiteIDChangedMs != nil {
+		request.NoteSiteIDs(c.SiteIDChangedMs)
+	}
+	return request
+}
+
 func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 	if c.policy == nil {
 		if err := ledger.Prepare(c.Caller, delivery.Destination, &delivery.Batch, false); err != nil {
@@ -94,12 +115,9 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		}
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
 	}
-	policy := c.policy()
-	if told := &c.told[delivery.Destination.Index()]; policy.Revision > *told {
-		if err := SetPolicy(c.Caller, delivery.Destination, &policy); err != nil {
-			return outbox.Cursor{}, err
-		}
-		*told = policy.Revision
+	policy, err := c.tellPolicy(delivery.Destination)
+	if err != nil {
+		return outbox.Cursor{}, err
 	}
 	if !policy.Follows(model.RestoredTerms) {
 		return ledger.Deliver.Call(c.Caller, delivery.Destination, &delivery.Batch)
@@ -109,17 +127,14 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 			return outbox.Cursor{}, err
 		}
 	}
-	request := ledger.PermittedBatch{Batch: delivery.Batch}
-	if policy.TransferFeed && c.SiteIDChangedMs != nil {
-		request.NoteSiteIDs(c.SiteIDChangedMs)
-	}
+	request := c.requestFor(delivery, &policy)
 	if policy.Follows(model.OrderedFindings) {
 		if err := c.checkRoom(delivery); err != nil {
 			return outbox.Cursor{}, err
 		}
-		return ledger.Enqueue.Call(c.Caller, delivery.Destination, &request)
+		return ledger.Enqueue.Call(c.Caller, delivery.Destination, request)
 	}
-	receipt, err := ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
+	receipt, err := ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, request)
 	if err != nil || len(receipt.Wanted) == 0 {
 		return receipt.Cursor, err
 	}
@@ -127,7 +142,7 @@ func (c *Courier) hand(delivery *outbox.Delivery) (outbox.Cursor, error) {
 		return outbox.Cursor{}, err
 	}
 	request.Asked = true
-	receipt, err = ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, &request)
+	receipt, err = ledger.DeliverPermitted.Call(c.Caller, delivery.Destination, request)
 	return receipt.Cursor, err
 }
 
@@ -159,41 +174,58 @@ func (c *Courier) Recycle(delivery *outbox.Delivery) {
 	c.spare = append(c.spare, outbox.Batch{Usage: batch.Usage[:0], Findings: batch.Findings[:0], Encodings: batch.Encodings[:0]})
 }
 
-// Deliver hands a batch over, and the spilled ones that follow it, and returns the cursor
+// Deliver hands a batch over, and those that are known to follow it, and returns the cursor
 // to pass to Confirm. It alone may run alongside the Courier's other calls.
 func (c *Courier) Deliver(delivery *outbox.Delivery) (outbox.Cursor, error) {
-	if delivery.Batch.Spilled() || delivery.Batch.Row != 0 {
-		return c.deliverSpilled(delivery)
+	if delivery.Batch.Spilled() || delivery.Batch.Row != 0 || delivery.SpilledAfter > 0 {
+		return c.deliverRun(delivery)
 	}
-	return c.handOrSpill(delivery)
+	cursor, err := c.hand(delivery)
+	return cursor, c.spillIfDown(delivery, err)
 }
 
-func (c *Courier) handOrSpill(delivery *outbox.Delivery) (outbox.Cursor, error) {
-	cursor, err := c.hand(delivery)
+func (c *Courier) spillIfDown(delivery *outbox.Delivery, err error) error {
 	if errors.Is(err, fsm.ErrUnavailable) {
 		stuck := outbox.Cursor{Destination: delivery.Destination, Seq: delivery.Batch.Seq - 1}
 		_, _ = torrent.Spill.Call(c.Caller, c.Shard, &stuck) // the next failure tries again
 	}
-	return cursor, err
+	return err
 }
 
-// deliverSpilled fetches each batch while the last is handed over, since later usage waits behind them.
-func (c *Courier) deliverSpilled(delivery *outbox.Delivery) (cursor outbox.Cursor, err error) {
+// deliverRun fetches batches while the last are handed over, since later usage waits behind them.
+// The first goes alone, since the answer to it shows whether the run begins where the member shard is.
+func (c *Courier) deliverRun(delivery *outbox.Delivery) (cursor outbox.Cursor, err error) {
 	together := c.Together
 	if together == nil {
 		together = inTurn
 	}
-	var next outbox.Batch
-	var fetchErr error
-	first := *delivery
-	fetchAfter := func(seq uint64) { next, fetchErr = c.fetchAfter(&first, seq) }
-	last := delivery.Batch.Seq + delivery.SpilledAfter
-	for fetchAfter(delivery.Batch.Seq - 1); fetchErr == nil; {
-		seq := next.Seq
-		if delivery.Batch = next; seq >= last {
-			return c.handOrSpill(delivery)
+	run := *delivery
+	last := run.Batch.Seq + run.SpilledAfter
+	fetch := func(after, count uint64) ([]outbox.Batch, error) {
+		batches, errs, calls := make([]outbox.Batch, count), make([]error, count), make([]func(), count)
+		for i := range count {
+			calls[i] = func() { batches[i], errs[i] = c.fetchAfter(&run, after+i) }
 		}
-		together([]func(){func() { cursor, err = c.handOrSpill(delivery) }, func() { fetchAfter(seq) }})
+		together(calls)
+		if sound := slices.IndexFunc(errs, func(err error) bool { return err != nil }); sound > 0 {
+			return batches[:sound], nil // the next fetch begins with the one that failed
+		}
+		return batches, errs[0]
+	}
+	next, fetchErr := fetch(run.Batch.Seq-1, 1)
+	for fetchErr == nil {
+		batches := next
+		hand := func() {
+			cursor, err = c.handEach(run.Destination, batches)
+			err = c.spillIfDown(delivery, err)
+		}
+		delivery.Batch = batches[len(batches)-1]
+		seq := delivery.Batch.Seq
+		if seq >= last {
+			hand()
+			return cursor, err
+		}
+		together([]func(){hand, func() { next, fetchErr = fetch(seq, min(last-seq, outbox.RunBatchesMax)) }})
 		if err != nil || cursor.Seq != seq {
 			return cursor, err
 		}
@@ -201,11 +233,50 @@ func (c *Courier) deliverSpilled(delivery *outbox.Delivery) (cursor outbox.Curso
 	return cursor, fetchErr
 }
 
+// handEach hands batches over in order. They go all at once, unless one needs free copies to be read after those before it are taken.
+func (c *Courier) handEach(destination fsm.Group, batches []outbox.Batch) (cursor outbox.Cursor, err error) {
+	if len(batches) == 1 || c.ProposeEach == nil || c.policy == nil || !new(c.policy()).Follows(model.OrderedFindings) || slices.ContainsFunc(batches, hasFreeCopies) {
+		for i := 0; i < len(batches) && err == nil && (i == 0 || cursor.Seq == batches[i-1].Seq); i++ {
+			cursor, err = c.hand(&outbox.Delivery{Destination: destination, Batch: batches[i]})
+		}
+		return cursor, err
+	}
+	policy, err := c.tellPolicy(destination)
+	if err != nil {
+		return cursor, err
+	}
+	commands := make([][]byte, len(batches))
+	for i := range batches {
+		delivery := outbox.Delivery{Destination: destination, Batch: batches[i]}
+		if err := c.checkRoom(&delivery); err != nil {
+			return cursor, err
+		}
+		commands[i] = ledger.Enqueue.Encode(c.requestFor(&delivery, &policy))
+	}
+	replies, err := c.ProposeEach(destination, commands)
+	for i := 0; i < len(replies) && err == nil; i++ {
+		var reached outbox.Cursor
+		if reached, err = ledger.Enqueue.Decode(replies[i]); reached.Seq >= cursor.Seq {
+			cursor = reached
+		}
+	}
+	return cursor, err
+}
+
+func hasFreeCopies(batch outbox.Batch) bool {
+	return slices.ContainsFunc(batch.Findings, func(f evidence.Finding) bool { return len(f.Free) > 0 })
+}
+
 // fetchAfter returns the whole batch after seq, of those that a delivery stands for.
 func (c *Courier) fetchAfter(run *outbox.Delivery, seq uint64) (outbox.Batch, error) {
 	batch := run.Batch
-	if batch.Row == 0 {
-		return torrent.Unspill.Call(c.Caller, c.Shard, &outbox.Cursor{Destination: run.Destination, Seq: seq})
+	switch after := (outbox.Cursor{Destination: run.Destination, Seq: seq}); {
+	case batch.Spilled():
+		return torrent.Unspill.Call(c.Caller, c.Shard, &after)
+	case batch.Row == 0 && seq < batch.Seq:
+		return batch, nil
+	case batch.Row == 0:
+		return torrent.ReadBatch.Call(c.Caller, c.Shard, &after)
 	}
 	row, err := torrent.Unspill.Call(c.Caller, c.Shard, &outbox.Cursor{Destination: run.Destination, Seq: batch.Row - batch.Seq + seq})
 	if seq >= batch.Seq {

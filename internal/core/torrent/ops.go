@@ -90,12 +90,14 @@ var (
 	ReadGauges = fsm.Query(11, (*Shard).gauges)
 	// Unspill returns the first spilled batch past a cursor.
 	Unspill = fsm.Query(20, query((*sealing.Sealer).Unspill))
+	// ReadBatch returns the batch past a cursor, of a run that is in memory.
+	ReadBatch = fsm.Query(21, query((*sealing.Sealer).ReadBatch)).Since(model.Level(model.RunsOfUsage))
 )
 
 var table = fsm.NewTable[*Shard](
 	Witness, Tick, fsm.Command(sealCode, command((*sealing.Sealer).Seal)), SealPacked, Cut, SetPolicy, Assign, ImportPeers, DeleteTorrent, EraseMember, HoldOutbox, Keep,
 	TakeCensus, ReadHomeTime, NoteCensus, ExpectDownloads, ShardsWithoutDownloads,
-	Split, AnnounceOverdue, handOver, takeOver, readSeeding, Spill, Unspill, ReadMarks, OwesFindings, ReadGauges, ReadRetention,
+	Split, AnnounceOverdue, handOver, takeOver, readSeeding, Spill, Unspill, ReadBatch, ReadMarks, OwesFindings, ReadGauges, ReadRetention,
 	Scrape, Due, DueExcept, fsm.LongQuery(sealedCode, longQuery((*sealing.Sealer).SealedEncoded)), Tasks, fsm.Query(recordedCode, query((*sealing.Sealer).Recorded)),
 	Peers, ReadStats, Survey, FindCandidates, FindSeeders, NoteWitnesses, ReadSpend, WitnessHosts,
 	ReadChanges, ReadLeeching, ReserveSlot, ReleaseSlot, CutSpentTokens, ImportSnatches, ImportOnce, ListPeers, readRecordedPart,

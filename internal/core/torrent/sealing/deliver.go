@@ -37,6 +37,9 @@ func (s *Sealer) Cut(_ fsm.Stamp, cursors *Cursors) (Deliveries, error) {
 			s.outbox.Shelve(destination, outbox.ShelveFindingsMin, s.archive)
 		}
 	}
+	if s.Policy.Follows(model.RunsOfUsage) {
+		return s.outbox.CutRuns(*cursors, len(s.leases) > 0), nil
+	}
 	deliveries := s.outbox.Cut(*cursors, len(s.leases) > 0)
 	if !s.Policy.Follows(model.DeliveredThrough) {
 		for i := range deliveries {
@@ -61,6 +64,11 @@ func (s *Sealer) Spill(_ fsm.Stamp, stuck *outbox.Cursor) (codec.Empty, error) {
 // Unspill implements the operation of that name.
 func (s *Sealer) Unspill(cursor *outbox.Cursor) (outbox.Batch, error) {
 	return outbox.Unspill(s.archive, cursor)
+}
+
+// ReadBatch implements the operation of that name.
+func (s *Sealer) ReadBatch(cursor *outbox.Cursor) (outbox.Batch, error) {
+	return s.outbox.BatchAfter(cursor)
 }
 
 // HoldOutbox implements the operation of that name.
