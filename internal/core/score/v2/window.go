@@ -47,6 +47,7 @@ type scorer struct {
 	// members is the result of Members, and findings and priors are in its order. A prior is
 	// nil if the member's record could not be fetched.
 	members  []model.MemberID
+	places   bymember.Places
 	findings []evidence.Finding
 	priors   []*evidence.Prior
 	// uploaders finds the open accounts, from when the window's uploads are entered until that period closes.
@@ -180,6 +181,7 @@ func (s *state) due(window model.Period) (due []int) {
 func (k *Scorer) begin(in *evidence.Inputs, st *state) *scorer {
 	s := &scorer{state: st, in: in, size: downloads.Size(in), stepMs: max(1, in.Policy.WindowMs, in.Policy.IntervalMs), members: st.members(in)}
 	s.stages, s.level4 = stagesOf(&in.Policy), in.Policy.Follows(model.RivalsHeard)
+	s.places = bymember.NewPlaces(s.members)
 	s.findings, s.priors = zeroed(k.findings, len(s.members)), zeroed(k.priors, len(s.members))
 	if s.pause = k.Pause; s.pause == nil {
 		s.pause = func() {}
@@ -215,7 +217,8 @@ func (s *scorer) place(member model.MemberID) (i int, listed bool) {
 	if s.lookups++; s.lookups%pauseEvery == 0 {
 		s.pause()
 	}
-	return bymember.Position(s.members, member)
+	i = s.places.Index(member)
+	return i, i >= 0
 }
 
 // finding returns that of one of Members.

@@ -29,15 +29,6 @@ func Index[T any, P Item[T]](items []T, member model.MemberID) int {
 	return column{unsafe.Pointer(&P(&items[0]).key().Member), unsafe.Sizeof(items[0])}.index(len(items), member)
 }
 
-// Position finds one of some Sorted members. That of any other is -1.
-func Position(members []model.MemberID, member model.MemberID) (i int, listed bool) {
-	if len(members) == 0 {
-		return -1, false
-	}
-	i = column{unsafe.Pointer(&members[0]), unsafe.Sizeof(member)}.index(len(members), member)
-	return i, i >= 0
-}
-
 // column is the keys of a list's items, which lie so many bytes apart. Generic code would make an indirect call for each that it reads.
 type column struct {
 	first  unsafe.Pointer
