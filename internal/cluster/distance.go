@@ -25,3 +25,7 @@ func (n *Node) SyncTime() time.Duration {
 	took, _ := ask(n.engine.Load(), (*replica.Host).SyncTime) // fails only on a stopped node
 	return took
 }
+
+// BusyPercent is the share of its cores that the busiest node has lately used or waited for.
+// It is zero while hardly any announces come.
+func (n *Node) BusyPercent() int { return int(n.engine.Load().busyPercent.Load()) }

@@ -47,6 +47,7 @@ type engine struct {
 	inbox            inbox
 	ready, inService atomic.Bool
 	diskFull         atomic.Bool
+	busyPercent      atomic.Int32
 	// restores has a place for each core. More at once would only add memory.
 	restores      *semaphore.Weighted
 	restorePlaces int64
@@ -144,6 +145,7 @@ func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
 	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
+	e.busyPercent.Store(int32(e.host.BusyPercent()))
 	if e.host.PlanIsCurrent() {
 		e.mesh.NoteCurrent()
 	}

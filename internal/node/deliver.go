@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"math"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -37,42 +36,6 @@ func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 		report: func(step string, err error) { n.report(shard, step, err) },
 	}
 	d.run(ctx, queued)
-}
-
-// sequenceEvery is the most that looking for a window's last findings adds to the delay of its verdicts.
-const sequenceEvery = 250 * time.Millisecond
-
-// Short pages take five times as many round trips. These are chosen, so that they cost a window's verdicts about a second at most.
-const (
-	shortPagesTripMax = 5 * time.Millisecond
-	shortPagesFor     = 3 * time.Second
-)
-
-// judgingPace says when a member shard has time for short pages: among near nodes, and for the first seconds of a run.
-type judgingPace struct {
-	began    time.Time
-	quickest time.Duration // of all runs, most of which are a single read
-}
-
-func (p *judgingPace) run(judge func() error) error {
-	p.began = time.Now()
-	err := judge()
-	if err == nil {
-		p.quickest = min(p.quickest, time.Since(p.began))
-	}
-	return err
-}
-
-func (p *judgingPace) onTime() bool {
-	return p.quickest <= shortPagesTripMax && time.Since(p.began) < shortPagesFor
-}
-
-func (n *node) sequence(ctx context.Context, shard fsm.Group) {
-	pace := judgingPace{quickest: math.MaxInt64}
-	sequencer := pipeline.Sequencer{Caller: n.cluster, Layout: n.layout, Shard: shard, Together: together, OnTime: pace.onTime}
-	n.whileLeading(ctx, shard, "judge", func() time.Duration { return min(n.period(), sequenceEvery) }, func() error {
-		return pace.run(func() error { return sequencer.Run(n.cluster.NowMs()) })
-	})
 }
 
 // courierCaller waits for the beat only while there is no backlog.

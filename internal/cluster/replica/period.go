@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -79,16 +80,33 @@ func (h *Host) wantedPeriod() time.Duration {
 	if h.config.AlwaysBeat {
 		return periodMax
 	}
-	needed, busyPercent := max(shortestPeriod, h.SyncTime()), h.effort.BusyPercent
+	needed := max(shortestPeriod, h.SyncTime(), periodMax*time.Duration(h.busiestPercent(sharedTripMax))/100)
 	for _, p := range h.peers {
 		if trip := h.health.Link(p.id).Trip; h.reachable(p.id) && trip <= sharedTripMax {
 			needed = max(needed, tripsPerBeat*trip)
-			if !h.health.Distrusted(p.id) {
-				busyPercent = max(busyPercent, p.nodeHeartbeat.info.Effort.BusyPercent)
-			}
 		}
 	}
-	return min(max(needed, periodMax*time.Duration(busyPercent)/100), periodLimit(h.beat.announces))
+	return min(needed, periodLimit(h.beat.announces))
+}
+
+// busiestPercent returns the highest BusyPercent of this node and the trusted ones within a round trip.
+func (h *Host) busiestPercent(tripMax time.Duration) int {
+	percent := h.effort.BusyPercent
+	for _, p := range h.peers {
+		if h.reachable(p.id) && h.health.Link(p.id).Trip <= tripMax && !h.health.Distrusted(p.id) {
+			percent = max(percent, p.nodeHeartbeat.info.Effort.BusyPercent)
+		}
+	}
+	return percent
+}
+
+// BusyPercent returns the share of its cores that the busiest node uses or waits for. It is zero
+// while this node has too few announces for a beat, since hardly any would then gain from a free core.
+func (h *Host) BusyPercent() int {
+	if h.beat.period == 0 {
+		return 0
+	}
+	return h.busiestPercent(math.MaxInt64)
 }
 
 // periodLimit returns the longest period that is of use with so many announces in a tick.

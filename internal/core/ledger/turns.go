@@ -69,6 +69,8 @@ type Patience struct {
 	LastDueMs int64
 	// WindowMs and HorizonMs are the policy's.
 	WindowMs, HorizonMs int64
+	// Findings is how many wait, so that a host can spread the work.
+	Findings int
 	// Partial is for the findings that are not put off yet, if there are any. It puts off those that must wait for the whole turn.
 	Partial *Turn
 }
@@ -78,6 +80,7 @@ func (p *Patience) Code(c *codec.Coder) {
 	codec.Int(c, &p.LastDueMs)
 	codec.Int(c, &p.WindowMs)
 	codec.Int(c, &p.HorizonMs)
+	codec.Int(c, &p.Findings)
 	codec.Optional(c, &p.Partial)
 }
 
@@ -119,7 +122,10 @@ func (s *Shard) turnOf(lists ...arrivals) Turn {
 		ThroughStartMs: dueMs - dueAfterStartMs, DueMs: dueMs, Cursors: s.allCursors(), page: s.inbox.pages + 1,
 	}
 	if policy.Follows(model.PatientTurns) {
-		turn.Patience = &Patience{LastDueMs: lastStartOf(lists, turn.ThroughStartMs) + dueAfterStartMs, WindowMs: policy.WindowMs, HorizonMs: policy.HorizonMs()}
+		turn.Patience = &Patience{
+			LastDueMs: lastStartOf(lists, turn.ThroughStartMs) + dueAfterStartMs, WindowMs: policy.WindowMs, HorizonMs: policy.HorizonMs(),
+			Findings: s.inbox.len(),
+		}
 	}
 	return turn
 }
@@ -147,10 +153,20 @@ func Judge(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs
 	return JudgeInParts(caller, shard, turn, permit, nil)
 }
 
-// JudgeInParts is Judge with short pages while onTime, which may be nil, reports that there is time for more round trips.
-func JudgeInParts(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error), onTime func() bool) error {
+// Pace is told before each page how many findings are done, and may rest. It reports whether there
+// is time for a short page, which holds up the shard's reads more briefly but takes as many round trips.
+type Pace func(done int) (onTime bool)
+
+// JudgeInParts is Judge at a pace, which may be nil. That is not asked if the turn is full, or has no Patience.
+func JudgeInParts(caller fsm.Caller, shard fsm.Group, turn *Turn, permit func(MemberIDs) (MemberIDs, error), pace Pace) error {
+	done := 0
 	page := func(number uint64) pageRequest {
-		short := onTime != nil && turn.Patience != nil && !turn.Full && onTime() // so the shard follows model.ShortPages
+		short := pace != nil && turn.Patience != nil && !turn.Full && pace(done) // so the shard follows model.ShortPages
+		if short {
+			done += shortPageFindings
+		} else {
+			done += judgedAtOnceMax
+		}
 		return pageRequest{number: number, throughStartMs: turn.ThroughStartMs, partial: turn.partial, short: short}
 	}
 	for request := page(turn.page); ; {

@@ -134,7 +134,7 @@ func (c *pageCounter) Propose(group fsm.Group, command []byte) ([]byte, error) {
 
 func TestShortPagesJudgeAsLongOnesDo(t *testing.T) {
 	const members = 2*shortPageFindings + 1
-	judged := func(onTime func() bool) (pages int, accounts []byte) {
+	judged := func(pace Pace) (pages int, accounts []byte) {
 		f := start(t)
 		var findings []evidence.Finding
 		for i := range int64(members) {
@@ -143,7 +143,7 @@ func TestShortPagesJudgeAsLongOnesDo(t *testing.T) {
 		}
 		f.enqueue(findings...)
 		counter := pageCounter{Caller: f.Twins}
-		if err := JudgeInParts(&counter, group, new(call(f, NextTurn, codec.Empty{})), nil, onTime); err != nil {
+		if err := JudgeInParts(&counter, group, new(call(f, NextTurn, codec.Empty{})), nil, pace); err != nil {
 			t.Fatal(err)
 		}
 		for member := range model.MemberID(50) {
@@ -152,7 +152,11 @@ func TestShortPagesJudgeAsLongOnesDo(t *testing.T) {
 		return counter.pages, accounts
 	}
 	long, want := judged(nil)
-	short, got := judged(func() bool { return true })
+	var told []int
+	short, got := judged(func(done int) bool { told = append(told, done); return true })
+	if !slices.Equal(told, []int{0, shortPageFindings, 2 * shortPageFindings}) {
+		t.Errorf("the pace was told %v", told)
+	}
 	if long != 1 || short != 3 || !slices.Equal(got, want) {
 		t.Errorf("%d long pages and %d short ones, with equal accounts: %v", long, short, slices.Equal(got, want))
 	}

@@ -17,7 +17,7 @@ import (
 const (
 	// silentShardWaitMs is derived: a longer silence is an outage, which puts that shard's windows off anyway.
 	silentShardWaitMs = torrent.OutageGapMs
-	// slowShardWaitMs is chosen: three times the 10 s in which a shard should finalize its windows.
+	// slowShardWaitMs is chosen to outlast the 25 s over which a shard spreads its windows when the cores are full.
 	slowShardWaitMs = 30_000
 )
 
@@ -32,8 +32,8 @@ type Sequencer struct {
 	Together func(calls []func())
 	// NoPermits convicts without asking the directory, as a Courier does that brings no policy.
 	NoPermits bool
-	// OnTime, if set, reports whether there is time to judge in short pages, which hold up the shard's reads more briefly.
-	OnTime func() bool
+	// Pace, if set, returns the pace of a turn that is about to be judged.
+	Pace func(*ledger.Patience) ledger.Pace
 
 	awaited []fsm.Group // the first shard that owed findings when all were last asked
 }
@@ -49,7 +49,11 @@ func (q *Sequencer) Run(nowMs int64) error {
 		if ready == nil {
 			return err
 		}
-		if err := ledger.JudgeInParts(q.Caller, q.Shard, ready, q.permit, q.OnTime); err != nil {
+		var pace ledger.Pace
+		if q.Pace != nil && ready.Patience != nil {
+			pace = q.Pace(ready.Patience)
+		}
+		if err := ledger.JudgeInParts(q.Caller, q.Shard, ready, q.permit, pace); err != nil {
 			return err
 		}
 	}
