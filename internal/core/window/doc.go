@@ -15,7 +15,8 @@
 // counts from the end of that wait.
 //
 // All torrents' windows fall due at the same moment. A shard's leader weighs what is due, and spreads
-// the work evenly over 6.5 s from that moment, or half a window if that is shorter. A small backlog
+// the work evenly over 6.5 s from that moment, or half a window if that is shorter. While announces
+// fill the cores it takes up to 25 s, or three fifths of a window, and judging up to 10 s more. A small backlog
 // takes less, and one that is already late is not paced. While it keeps pace it takes about 100 small
 // windows at a time, and otherwise 256.
 //
