@@ -22,6 +22,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 const (
@@ -145,7 +146,9 @@ func (e *engine) publish() {
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
 	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
-	e.busyPercent.Store(int32(e.host.BusyPercent()))
+	busyPercent := e.host.BusyPercent()
+	e.busyPercent.Store(int32(busyPercent))
+	yield.SetBusy(running && busyPercent >= yield.BusyPercent)
 	if e.host.PlanIsCurrent() {
 		e.mesh.NoteCurrent()
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // One torrent shard's batches follow each other by this much for each item, divided
@@ -132,6 +133,7 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 			busy[next.Destination], nextAt = true, time.Now().Add(wait+spacingAfter(&next.Batch))
 			go func() {
 				sleep.For(ctx, wait)
+				yield.AfterCollection()
 				cursor, err := d.courier.Deliver(next)
 				outcomes <- delivered{next, collectedAt, cursor, err}
 			}()

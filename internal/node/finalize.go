@@ -13,7 +13,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
 	"github.com/lanternhold/lanternhold/internal/core/window"
 	"github.com/lanternhold/lanternhold/internal/panics"
-	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -47,7 +46,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 			done += window.Weight(in)
 			scoring.Pause()
 		},
-		OnPage: func() { sleep.For(ctx, pace.rest(time.Now(), done)) },
+		OnPage: func() { pace.wait(ctx, done) },
 	}
 	return finalizer.Run()
 }

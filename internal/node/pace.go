@@ -1,6 +1,12 @@
 package node
 
-import "time"
+import (
+	"context"
+	"time"
+
+	"github.com/lanternhold/lanternhold/internal/sleep"
+	"github.com/lanternhold/lanternhold/internal/yield"
+)
 
 // All are chosen; journal/pacing-by-load.md has the measurements.
 const (
@@ -10,7 +16,7 @@ const (
 	finalizingSlowest = 25 * time.Second
 	judgingSlowest    = 10 * time.Second
 	// Work is slowed from slowedFromPercent of the busiest node's cores, and is slowest from slowestFromPercent.
-	slowedFromPercent, slowestFromPercent = 60, 80
+	slowedFromPercent, slowestFromPercent = yield.BusyPercent, 80
 	// lateMax is longer than a collection.
 	lateMax = 400 * time.Millisecond
 	// restsPerWork bounds a rest, so that a small backlog is not kept waiting for nothing. The slowest pace has three times as many.
@@ -63,6 +69,13 @@ func (p *pace) endsAt() time.Time { return p.doneAt.Add(p.takes(1-p.share, p.slo
 // onTime reports whether the work is at most lateMax behind.
 func (p *pace) onTime(now time.Time) bool {
 	return p.takes(1, p.slowness()) > 0 && now.Sub(p.doneAt) <= lateMax
+}
+
+// wait is for the time between two pieces of work.
+func (p *pace) wait(ctx context.Context, done int64) {
+	if sleep.For(ctx, p.rest(time.Now(), done)); p.onTime(time.Now()) {
+		yield.AfterCollection()
+	}
 }
 
 // rest takes the weight that is done in all, and returns how long to wait before the next piece.

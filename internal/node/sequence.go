@@ -8,7 +8,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
-	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
 // sequenceEvery is the most that looking for a window's last findings adds to the delay of its verdicts.
@@ -30,7 +29,7 @@ func (n *node) sequence(ctx context.Context, shard fsm.Group) {
 		spread := judgingSpread(time.Duration(turn.WindowMs)*time.Millisecond, time.Duration(n.cluster.NowMs()-turn.LastDueMs)*time.Millisecond)
 		pace := newPace(time.Now(), spread, int64(turn.Findings), n.cluster.BusyPercent)
 		return func(done int) bool {
-			sleep.For(ctx, pace.rest(time.Now(), int64(done)))
+			pace.wait(ctx, int64(done))
 			return quickest <= shortPagesTripMax && (time.Since(began) < shortPagesFor || pace.onTime(time.Now()))
 		}
 	}

@@ -69,18 +69,23 @@ func (l *lane) dispatch(now time.Time) {
 		return
 	}
 	processors := runtime.GOMAXPROCS(0)
+	open := openPlaces(processors)
 	for i := 0; i < processors && len(l.waiting) > 0; i++ {
 		if i == len(l.places) {
 			l.places = append(l.places, new(place))
 		}
 		p := l.places[i]
+		if p.holder != nil && (p.lapses.IsZero() || now.Before(p.lapses)) {
+			continue
+		}
+		next := l.takeFirst(func(t *Turn) bool { return i < open || t.lateness(now) > 0 })
+		if next == nil {
+			break
+		}
 		if p.holder != nil {
-			if p.lapses.IsZero() || now.Before(p.lapses) {
-				continue
-			}
 			p.worked = Slice
 		}
-		p.holder, p.lapses = l.takeFirst(), time.Time{}
+		p.holder, p.lapses = next, time.Time{}
 		p.holder.granted <- p
 	}
 	if len(l.waiting) > 0 && !l.watching {
@@ -89,8 +94,13 @@ func (l *lane) dispatch(now time.Time) {
 	}
 }
 
-func (l *lane) takeFirst() *Turn {
-	first := slices.MinFunc(l.waiting, func(a, b *Turn) int { return a.rank.Compare(b.rank) })
+// takeFirst returns nil if no job is eligible.
+func (l *lane) takeFirst(eligible func(*Turn) bool) (first *Turn) {
+	for _, t := range l.waiting {
+		if (first == nil || t.rank.Before(first.rank)) && eligible(t) {
+			first = t
+		}
+	}
 	l.waiting = slices.DeleteFunc(l.waiting, func(t *Turn) bool { return t == first })
 	return first
 }

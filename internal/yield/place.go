@@ -3,7 +3,6 @@ package yield
 import (
 	"runtime"
 	"runtime/metrics"
-	"sync/atomic"
 	"time"
 )
 
@@ -16,15 +15,6 @@ const (
 	// collectionRests leaves most idle time to a collection. The sooner that ends, the less it takes by force.
 	collectionRests = 16
 )
-
-var collecting atomic.Bool
-
-// Collect is runtime.GC, during which the lane nearly stops.
-func Collect() {
-	collecting.Store(true)
-	defer collecting.Store(false)
-	runtime.GC()
-}
 
 // place is the right to run one slice at a time.
 type place struct {

@@ -2,9 +2,9 @@
 //
 // Go has no priorities. A busy goroutine keeps its processor for 10 ms, and an announce passes through
 // about ten goroutines, each of which may wait that long. So all work that no announce waits for runs in
-// one lane, which has a place for each processor. Jobs take turns of one Slice there, and between two
-// slices every runnable goroutine and every ready connection goes first. A step of an announce thus waits
-// for one slice at most, however much is due. journal/background-lane.md has the measurements.
+// one lane, which has a place for each processor, or for half of them on a busy node. Jobs take turns of one Slice
+// there, and between two slices every runnable goroutine and every ready connection goes first. A step of an
+// announce thus waits for one slice at most, however much is due. journal/background-lane.md has the measurements.
 //
 //	turn := yield.Turn{Work: yield.Scoring}
 //	turn.Begin()
