@@ -90,7 +90,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A node that is sick but not dead](sick-nodes.md)
 - [Healthy nodes that were found sick, and the choked leader](own-work.md)
 - [One slow disk, on real machines](slow-disk.md)
-- [Work that is overdue](overdue-work.md)
+- [Work that is overdue](overdue-work.md) **Superseded in part** by [runs-of-batches](runs-of-batches.md).
+- [Catching up by runs of batches, and couriers that never stopped](runs-of-batches.md)
 - [When a node is ready](readiness.md)
 - [Five faults of the announce port](port-faults.md)
 - [The PROXY protocol](proxy-protocol.md)
