@@ -117,6 +117,7 @@ func TestTwoNodesOutliveTheThirdThroughRebootsAndAWriteOff(t *testing.T) {
 			n.start(c)
 			writeOff, vouch := n.awaitRepair(a, "vouch --write-off 2"), n.awaitRepair(c, "vouch")
 			execute(t, vouch...)
+			n.await("the grace for an election to end", func() bool { return n.get(a, "/readyz") == nil })
 			n.during(record.Fault{Kind: "before the write-off", CutOff: []int{a, c}}, func() { n.awaitAnnounces(a) })
 			execute(t, writeOff...)
 		})

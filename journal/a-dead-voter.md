@@ -60,6 +60,24 @@ So an old disk that its leader or its restart marker finds out is given up, and 
 - **Raft sends an entry before it hands it over for storage,** so the suspension would have reached C. The model shows that C can then be elected and commit with one partner. The leader now notes the entry before it proposes it.
 - **The first random fault did not catch a build that shuns nobody,** in 75 seeds. It brought C back before it cut a partner off, so the suspension always ended first. It now also does the reverse, and a scripted test has that history.
 
+## What the review found
+
+The proof was read against the code by a model that had not written it, with scripts of splits, replacements and full disks beside a suspension. Nothing was lost. Three faults kept a shard down, or asked for the wrong repair.
+
+- **A node that was yet to inherit a child passed for having lost it.** A disk from before a split has no replica of the child until the parent has caught up. Its heartbeats named the child's members meanwhile, so the partner waived, and could not clear it. They now leave such a child out.
+  That also closes a gap in the proof: a stale heartbeat of a sound node, from just before it started the child, could have caused a false waiver.
+- **A write-off freed only the shards that waited at that moment.** Those that the survivor had led wait up to 2 s later, and a child that the dead node has missed only once its parent serves. It now waives all that have that partner, and is refused wherever a vouch is.
+- **The status asked for a vouch during the wait of 2 s,** after any reboot of over 5 s. Counting from the node's start was tried, and was still wrong for a child. The two partners now go by what is upheld.
+
+Two gaps of under a second are left, in which a reboot needs a vouch as before.
+
+| gap | option | why not |
+| --- | --- | --- |
+| A child is suspended 0.4 to 1 s after its split | It inherits the suspension | A waiver would then have to be right before both partners have stored the child. It is not if the parent has stopped on a panic, and the model has no splits. |
+| A swap of voters ends the suspension when it is logged | Uphold it through the joint configuration | The entry that leaves that has the same gap. |
+
+A waiver is for good. If a partner starts once without its disk and then returns with it, its reboots need a vouch until the dead node is back or replaced.
+
 ## The checks
 
 `history_model_test.go` is a third model of replication. It has whole logs, suspensions, their ends, waivers and a swap of voters, and any replica may reboot while others are in doubt. It uses the product's memberships, shunning and inquiry.

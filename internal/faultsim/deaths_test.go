@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
@@ -145,6 +146,18 @@ func TestKnownBugARebootJustAfterASplitBesideADeadNodeStopsTheChild(t *testing.T
 	})
 }
 
+func TestKnownBugARebootAsADeadVoterIsReplacedNeedsAVouch(t *testing.T) {
+	playOutlived(t, levelSwitch{}, func(p partners) {
+		p.dead.disk = newDisk()
+		p.dead.start()
+		p.awaitCount("learners_promoted", 5*time.Second)
+		p.a.reboot()
+		p.sleep(8 * time.Second)
+		knownbug.ExpectUnsized(t, !p.a.status().NeedsVouch, "the status asks for a vouch")
+		vouch(p.task, p.a)
+	})
+}
+
 func TestKnownBugANodeThatReturnsAfterASecondDeathMakesNoMajority(t *testing.T) {
 	playOutlived(t, levelSwitch{}, func(p partners) {
 		p.b.kill()
@@ -177,6 +190,31 @@ func TestAVoterThatIsBackCountsAgain(t *testing.T) {
 		p.b.cutPower()
 		p.expectServed(2*time.Second, p.a, p.dead)
 	})
+}
+
+func TestASuspendedVoterIsReplacedLikeAnyOther(t *testing.T) {
+	for name, replace := range map[string]func(partners) *node{
+		"by an empty disk": func(p partners) *node {
+			p.dead.disk = newDisk()
+			p.dead.start()
+			return p.dead
+		},
+		"by another node": func(p partners) *node {
+			bury(p.dead)
+			p.growZone("", func() {})
+			p.administer(roster.Remove, p.dead)
+			return p.nodes[len(p.nodes)-1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			playOutlived(t, levelSwitch{}, func(p partners) {
+				successor := replace(p)
+				p.require("the cluster is whole", p.whole)
+				p.b.cutPower()
+				p.expectServed(2*time.Second, p.a, successor)
+			})
+		})
+	}
 }
 
 func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsEmpty(t *testing.T) {
