@@ -138,7 +138,7 @@ func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.
 	if err != nil {
 		return err
 	}
-	out := &sink{to: to}
+	out := &disk.Sink{To: to}
 	passOn := func(source io.Reader) error {
 		turn := yield.Turn{Work: yield.Compressing}
 		defer turn.End()
@@ -153,21 +153,10 @@ func (e *engine) copyPart(request transfer.Request, to io.Writer, check func(io.
 	} else {
 		err = e.transferWith(holder, request, func(conn *transfer.Conn) error { return passOn(conn) })
 	}
-	if out.err == nil && err != nil {
+	if out.Err == nil && err != nil {
 		return fmt.Errorf("%w: node %d did not send all of %v: %w", fsm.ErrUnavailable, holder, request.Group, err)
 	}
-	return out.err
-}
-
-// sink remembers a failed write, which is not the sender's fault.
-type sink struct {
-	to  io.Writer
-	err error
-}
-
-func (s *sink) Write(data []byte) (n int, _ error) {
-	n, s.err = s.to.Write(data)
-	return n, s.err
+	return out.Err
 }
 
 // holderOf prefers this node while its replica and archive are sound, and then the leader.

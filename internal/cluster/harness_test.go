@@ -284,6 +284,7 @@ type load struct {
 	acknowledged [24]atomic.Uint64
 	stopping     atomic.Bool
 	running      sync.WaitGroup
+	pause        atomic.Int64 // nanoseconds after each acknowledgement
 }
 
 func groupOf(writer int) fsm.Group {
@@ -293,6 +294,14 @@ func groupOf(writer int) fsm.Group {
 
 func (r *rig) startLoad() *load {
 	l := &load{rig: r}
+	l.resume()
+	r.t.Cleanup(l.stop)
+	return l
+}
+
+func (l *load) resume() {
+	r := l.rig
+	l.stopping.Store(false)
 	for writer := range l.acknowledged {
 		l.running.Go(func() {
 			for attempt := writer; !l.stopping.Load(); attempt++ {
@@ -300,6 +309,7 @@ func (r *rig) startLoad() *load {
 				switch _, err := add.Call(r.node(attempt%3), groupOf(writer), &next); {
 				case err == nil:
 					l.acknowledged[writer].Add(1)
+					time.Sleep(time.Duration(l.pause.Load()))
 				case errors.Is(err, fsm.ErrUnavailable):
 					time.Sleep(time.Millisecond)
 				default:
@@ -309,8 +319,6 @@ func (r *rig) startLoad() *load {
 			}
 		})
 	}
-	r.t.Cleanup(l.stop)
-	return l
 }
 
 func (l *load) stop() {

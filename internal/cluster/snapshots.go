@@ -3,7 +3,6 @@ package cluster
 import (
 	"errors"
 	"fmt"
-	"io"
 	"iter"
 	"math"
 	"slices"
@@ -12,12 +11,8 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/cluster/roster"
-	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/sleep"
-	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
 // Further saves and sends wait their turn. Each takes a core while it runs.
@@ -128,58 +123,7 @@ func (s *snapshots) inFileOrder(group fsm.Group, change func() bool) bool {
 	}
 }
 
-func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []byte, done func(error)) {
-	s.tasks.Go(func() {
-		if s.sends.Acquire(s.ctx, 1) != nil {
-			return
-		}
-		defer s.sends.Release(1)
-		err := s.store.UseSnapshot(group, index, func(snapshot io.Reader, length int) error {
-			defer skim(snapshot)
-			return s.send(to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}, snapshot, length)
-		})
-		if errors.Is(err, disk.ErrDamaged) && index < s.groups[group].pruned.Load() {
-			err = errors.New("a newer snapshot has replaced it")
-		}
-		s.inbox.enqueue(func() { done(err) })
-	})
-}
-
-// skim reads what a failed transfer has left of a snapshot. The store would do that outside the lane, and it reports any damage.
-func skim(snapshot io.Reader) {
-	turn, block := yield.Stream(yield.Compressing), make([]byte, 64<<10)
-	turn.Begin()
-	defer turn.End()
-	for err := error(nil); err == nil; turn.Pause() {
-		_, err = snapshot.Read(block)
-	}
-}
-
 // HasHistory finds nothing missing in memory, where no history is wanted.
 func (s *snapshots) HasHistory(group fsm.Group) bool {
 	return s.store.InMemory || s.groups[group].archive.Complete()
-}
-
-func (s *snapshots) send(to roster.NodeID, request transfer.Request, snapshot io.Reader, length int) error {
-	return s.transferWith(to, request, func(conn *transfer.Conn) error {
-		return conn.SendSnapshot(s.groups[request.Group].archive, snapshot, length)
-	})
-}
-
-func (s *snapshots) receive(from roster.NodeID, request *transfer.Request, conn *transfer.Conn) error {
-	group, queues := request.Group, s.groups[request.Group]
-	if !queues.receiving.CompareAndSwap(false, true) {
-		return errors.New("another transfer of this group is under way")
-	}
-	defer queues.receiving.Store(false)
-	if s.diskFull.Load() && !s.store.InMemory {
-		return errors.New("this node's disk is full")
-	}
-	return conn.ReceiveSnapshot(queues.archive, func(pieces iter.Seq[[]byte]) error {
-		if !s.inFileOrder(group, func() bool { return s.save(group, request.Index, pieces) }) {
-			return errStopped
-		}
-		refusal, err := ask(s.engine, func(h *replica.Host) error { return h.ReceiveSnapshot(from, request.Note) })
-		return errors.Join(err, refusal)
-	})
 }

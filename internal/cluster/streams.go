@@ -30,7 +30,7 @@ func (n *network) Serve(peer link.Peer, stream *link.Stream) {
 		switch {
 		case idOf(peer) == 0 || n.groups[request.Group] == nil:
 			return errors.New("there is no such node or group")
-		case request.Purpose == transfer.Snapshot:
+		case request.Purpose == transfer.Snapshot || request.Purpose == transfer.SnapshotFile:
 			return n.snapshots.receive(idOf(peer), request, conn)
 		case !n.hasRoster.Load():
 			return fmt.Errorf("%w: this node does not know yet which nodes were removed", fsm.ErrUnavailable)

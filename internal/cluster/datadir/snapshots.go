@@ -127,20 +127,11 @@ func (s *Store) requireHistory(group fsm.Group, index, archiveMark uint64) error
 func (s *Store) streamSnapshot(group fsm.Group, index uint64, use func(archiveMark uint64, snapshot io.Reader, length int) error) error {
 	path := s.snapshotPath(group, index)
 	read := func(file io.Reader, fileBytes int) error {
-		rest := &io.LimitedReader{R: file, N: int64(fileBytes)}
-		opening, err := disk.ReadRecord(rest, nil, SnapshotBytesMax)
+		header, snapshot, err := openSnapshot(file, fileBytes, path, group, index)
 		if err != nil {
 			return err
 		}
-		header, err := decodeHeader(opening, path, group, index)
-		length := int(rest.N)
-		if err == nil && header.version == 1 {
-			length, err = disk.ReadRecordLength(rest, nil, uint64(rest.N))
-		}
-		if err != nil {
-			return err
-		}
-		return use(header.archiveMark, io.LimitReader(rest, int64(length)), length)
+		return use(header.archiveMark, snapshot, int(snapshot.N))
 	}
 	err := disk.StreamQuick(s.dir.Files, path, read)
 	if !errors.Is(err, disk.ErrNotQuick) {
@@ -164,6 +155,21 @@ func (s *Store) readSnapshot(group fsm.Group, index uint64) (data []byte, archiv
 		return err
 	})
 	return data, archiveMark, err
+}
+
+// openSnapshot reads a file's contents up to the snapshot.
+func openSnapshot(file io.Reader, fileBytes int, path string, group fsm.Group, index uint64) (header snapshotHeader, snapshot *io.LimitedReader, _ error) {
+	snapshot = &io.LimitedReader{R: file, N: int64(fileBytes)}
+	opening, err := disk.ReadRecord(snapshot, nil, SnapshotBytesMax)
+	if err == nil {
+		header, err = decodeHeader(opening, path, group, index)
+	}
+	if err == nil && header.version == 1 {
+		var length int
+		length, err = disk.ReadRecordLength(snapshot, nil, uint64(snapshot.N))
+		snapshot.N = int64(length)
+	}
+	return header, snapshot, err
 }
 
 func decodeHeader(opening []byte, path string, group fsm.Group, index uint64) (header snapshotHeader, _ error) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"io"
+	"math"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -76,15 +77,66 @@ func WriteQuickNow(fs vfs.FS, path string, write func(io.Writer) error) error {
 // StreamQuick has use read the contents of a file that WriteQuick wrote, whose bytes have each passed a checksum. What use
 // leaves is read too. If any of it is damaged or cannot be read, that error takes the place of use's, which it may have caused.
 func StreamQuick(fs vfs.FS, path string, use func(contents io.Reader, length int) error) error {
+	return withQuick(fs, path, func(contents *measuredReader, _ *io.SectionReader) (outcome, damage error) {
+		outcome = use(contents, contents.left)
+		_, damage = io.Copy(io.Discard, contents)
+		return outcome, damage
+	})
+}
+
+// LendQuick is StreamQuick that also gives use the file as it lies, to pass on to someone who will check it.
+// So what use leaves of the contents is read only if it fails.
+func LendQuick(fs vfs.FS, path string, use func(contents io.Reader, length int, file *io.SectionReader) error) error {
+	return withQuick(fs, path, func(contents *measuredReader, file *io.SectionReader) (outcome, damage error) {
+		if outcome = use(contents, contents.left, file); outcome != nil {
+			damage = Skim(contents)
+		}
+		return outcome, damage
+	})
+}
+
+// CheckQuick reads a file that WriteQuick wrote, of so many bytes, from a stream. It lets begin read the first of its contents.
+func CheckQuick(file io.Reader, bytes int, begin func(contents io.Reader) error) error {
+	contents := &io.LimitedReader{R: quickContents(io.LimitReader(file, int64(bytes-quickTrailerBytes))), N: math.MaxInt64}
+	if err := begin(contents); err != nil {
+		return err
+	}
+	if _, err := io.Copy(io.Discard, contents); err != nil {
+		return err
+	}
+	var trailer [quickTrailerBytes]byte
+	if _, err := io.ReadFull(file, trailer[:]); err != nil {
+		return cutShort(err)
+	}
+	if [quickTrailerBytes]byte(quickTrailer(uint64(math.MaxInt64-contents.N))) != trailer {
+		return ErrChecksum
+	}
+	return nil
+}
+
+// Skim reads to the end as background work.
+func Skim(r io.Reader) (err error) {
+	turn, block := yield.Stream(yield.Compressing), make([]byte, quickBlockBytes)
+	turn.Begin()
+	defer turn.End()
+	for ; err == nil; turn.Pause() {
+		_, err = r.Read(block)
+	}
+	if err == io.EOF { // one that is wrapped is no sound end
+		return nil
+	}
+	return err
+}
+
+func withQuick(fs vfs.FS, path string, use func(*measuredReader, *io.SectionReader) (outcome, damage error)) error {
 	file, err := Rereading(fs, nil).Open(path)
 	if err != nil {
 		return Classify(err)
 	}
 	var outcome error
-	contents, err := openQuick(file)
+	contents, size, err := openQuick(file)
 	if err == nil {
-		outcome = use(contents, contents.left)
-		_, err = io.Copy(io.Discard, contents)
+		outcome, err = use(contents, io.NewSectionReader(file, 0, size))
 	}
 	if err = errors.Join(Classify(err), file.Close()); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -123,27 +175,31 @@ func (r *measuredReader) Read(p []byte) (n int, _ error) {
 	return 0, r.err
 }
 
-func openQuick(file vfs.File) (*measuredReader, error) {
+func openQuick(file vfs.File) (_ *measuredReader, fileBytes int64, _ error) {
 	var first [1]byte
 	if _, err := file.ReadAt(first[:], 0); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if first[0] != quickFirstByte {
-		return nil, ErrNotQuick
+		return nil, 0, ErrNotQuick
 	}
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	var trailer [quickTrailerBytes]byte
 	streamBytes := max(0, info.Size()-quickTrailerBytes)
 	if _, err := io.ReadFull(io.NewSectionReader(file, streamBytes, quickTrailerBytes), trailer[:]); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	length := binary.LittleEndian.Uint64(trailer[:])
 	if [quickTrailerBytes]byte(quickTrailer(length)) != trailer {
-		return nil, ErrChecksum
+		return nil, 0, ErrChecksum
 	}
-	packed := &packedReader{from: io.NewSectionReader(file, 0, streamBytes)}
-	return &measuredReader{from: &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}, left: int(length)}, nil
+	return &measuredReader{from: quickContents(io.NewSectionReader(file, 0, streamBytes)), left: int(length)}, info.Size(), nil
+}
+
+func quickContents(stream io.Reader) io.Reader {
+	packed := &packedReader{from: stream}
+	return &contentReader{s2.NewReader(packed, s2.ReaderMaxBlockSize(quickBlockBytes)), packed}
 }

@@ -30,8 +30,17 @@ func CopyRecord(w io.Writer, r io.Reader, length int) error {
 	if _, err := w.Write(binary.LittleEndian.AppendUint64(nil, uint64(length))); err != nil {
 		return err
 	}
-	_, err := io.CopyN(w, r, int64(length))
-	return err
+	buffer := make([]byte, min(length, copyBytesMax))
+	for ; length > 0; length -= len(buffer) {
+		buffer = buffer[:min(length, len(buffer))]
+		if _, err := io.ReadFull(r, buffer); err != nil {
+			return cutShort(err)
+		}
+		if _, err := w.Write(buffer); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ReadRecordLength reads what WriteRecord wrote before the byte string. It uses buffer if that has room.

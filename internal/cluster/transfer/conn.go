@@ -41,11 +41,12 @@ type Purpose uint8
 
 // The purposes.
 const (
-	Snapshot Purpose = iota + 1 // take a snapshot and an archive
-	State                       // give the current state, for a backup
-	History                     // give the archive through an index, and from feature level 4 on after the one in the note
-	Tails                       // give the latest committed entries, for a continuous backup; feature level 4
-	Question                    // answer the note from the node's own memory; feature level 4
+	Snapshot     Purpose = iota + 1 // take a snapshot and an archive
+	State                           // give the current state, for a backup
+	History                         // give the archive through an index, and from feature level 4 on after the one in the note
+	Tails                           // give the latest committed entries, for a continuous backup; feature level 4
+	Question                        // answer the note from the node's own memory; feature level 4
+	SnapshotFile                    // take a snapshot's file as it lies, and an archive; feature level 6
 )
 
 // Request opens a transfer.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"io"
 	"iter"
 	"math"
@@ -20,6 +21,13 @@ import (
 //	receiver: its archive's mark
 //	sender:   packed, the archive after that mark and then the snapshot; its status
 //	receiver: its new mark, once both are durable; its status
+//
+// From feature level 6 on the snapshot's file goes first, as it lies on the sender's disk. Neither side then packs it, or holds it in memory:
+//
+//	sender:   the request
+//	receiver: an empty record, if it will take the file
+//	sender:   the file
+//	receiver: its archive's mark, once it has checked the file; and so on as above, with an empty snapshot
 
 type mark uint64
 
@@ -73,6 +81,32 @@ func (c *Conn) ReceiveSnapshot(history *archive.Group, keep func(pieces iter.Seq
 	}
 	ours = mark(history.Mark())
 	return disk.WriteRecord(c, codec.Encode(&ours))
+}
+
+// SendSnapshotFile is SendSnapshot from feature level 6 on.
+func (c *Conn) SendSnapshotFile(history *archive.Group, file *io.SectionReader) error {
+	if err := ReadValue(c, new(codec.Empty)); err != nil {
+		return err
+	}
+	if err := disk.CopyRecord(yield.Spaced(c), file, int(file.Size())); err != nil {
+		return err
+	}
+	return c.SendSnapshot(history, bytes.NewReader(nil), 0)
+}
+
+// ReceiveSnapshotFile has stage store and check a file of so many bytes. It then adds to the history, and has keep make both durable.
+func (c *Conn) ReceiveSnapshotFile(history *archive.Group, stage func(file io.Reader, bytes int) error, keep func() error) error {
+	if err := disk.WriteRecord(c, nil); err != nil {
+		return err
+	}
+	bytes, err := disk.ReadRecordLength(c, nil, datadir.SnapshotBytesMax)
+	if err == nil {
+		err = stage(c, bytes)
+	}
+	if err != nil {
+		return err
+	}
+	return c.ReceiveSnapshot(history, func(iter.Seq[[]byte]) error { return keep() })
 }
 
 // WriteHistory answers a request for History. The directory deletes on request, and not
