@@ -112,6 +112,32 @@ func TestDeferredEntriesLeaveAtOnceWhenAMajorityNeedsThem(t *testing.T) {
 	}
 }
 
+// Had they been sent on its return, the follower would have taken them for the rest of the log, and loaded its own snapshot.
+func TestDeferredEntriesAreDroppedOnceASnapshotMustFollowThem(t *testing.T) {
+	s := newStorm(t, stormByteTime/10)
+	away, leader := s.follower, s.leader.replica()
+	sends, receives := away.queue, s.leader.queue
+	away.queue = func(roster.NodeID, int, func()) {}
+	s.leader.queue = func(to roster.NodeID, bytes int, deliver func()) {
+		if to != away.config.Self {
+			receives(to, bytes, deliver)
+		}
+	}
+	if s.offer(15*time.Second, s.leader); len(leader.lead.deferred) != 1 {
+		t.Fatal("nothing was deferred")
+	}
+	usualBytes := s.leader.config.SnapshotAfterBytes
+	s.leader.config.SnapshotAfterBytes = 1 << 10 // so that the snapshot leaves no tail for the follower
+	s.leader.SnapshotSoon(shard)
+	if s.offer(time.Second, s.leader); len(leader.lead.deferred) > 0 {
+		t.Error("entries wait that the log no longer continues")
+	}
+	away.queue, s.leader.queue, s.leader.config.SnapshotAfterBytes = sends, receives, usualBytes
+	if s.offer(3*time.Second, s.leader); away.counters[snapshotsInstalled] == 0 || len(leader.behind()) > 0 {
+		t.Errorf("the follower took %d snapshots, and %v are behind", away.counters[snapshotsInstalled], leader.behind())
+	}
+}
+
 // The link has room for the storm with one copy of each entry, and not with two.
 func TestAFullLinkDoesNotLeaveAFollowerEverFurtherBehind(t *testing.T) {
 	s, justCarries := shedStorm(t)
