@@ -34,6 +34,9 @@ type Options struct {
 	Promise int
 	// Beat has the nodes keep the beat that a heavier load would give them; see replica.Config.AlwaysBeat.
 	Beat bool
+	// SnapshotFiles has nodes at feature level 6 send a snapshot's file as it lies, as the server does. The seeds
+	// that other tests name were drawn with the packed transfer of the earlier levels.
+	SnapshotFiles bool
 }
 
 // Run plays the run of one seed. It returns how often each event happened, and

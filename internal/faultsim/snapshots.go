@@ -9,11 +9,13 @@ import (
 	"iter"
 	"time"
 
+	"github.com/lanternhold/lanternhold/internal/cluster/datadir"
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/cluster/transfer"
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/core/model"
 )
 
 // savesPerCompaction keeps the archive's tables few, and has compactions meet damage too.
@@ -87,19 +89,34 @@ func (s snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note []
 		if s.dead {
 			return
 		}
-		// The file is read before the transfer, during which the simulated disk may be replaced.
-		var data []byte
-		err := s.store.UseSnapshot(group, index, func(snapshot io.Reader, _ int) (err error) {
-			data, err = io.ReadAll(snapshot)
+		err := s.send(t, to, transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note})
+		s.enqueue(func() { done(err) })
+	})
+}
+
+// send reads the file before the transfer, during which the simulated disk may be replaced.
+func (s snapshots) send(t *task, to roster.NodeID, request transfer.Request) error {
+	var data []byte
+	group := request.Group
+	err := s.store.UseSnapshot(group, request.Index, func(snapshot io.Reader, _ int) (err error) {
+		data, err = io.ReadAll(snapshot)
+		return err
+	})
+	if err == nil && t.options.SnapshotFiles && s.store.Level() >= model.Level6 {
+		request.Purpose = transfer.SnapshotFile
+		err = s.store.LendSnapshot(group, request.Index, func(file *io.SectionReader) (err error) {
+			data, err = io.ReadAll(file)
 			return err
 		})
-		if err == nil {
-			request := transfer.Request{Purpose: transfer.Snapshot, Group: group, Index: index, Note: note}
-			err = s.transferWith(t, to, request, func(conn *transfer.Conn) error {
-				return conn.SendSnapshot(s.history(group), bytes.NewReader(data), len(data))
-			})
+	}
+	if err != nil {
+		return err
+	}
+	return s.transferWith(t, to, request, func(conn *transfer.Conn) error {
+		if request.Purpose == transfer.SnapshotFile {
+			return conn.SendSnapshotFile(s.history(group), io.NewSectionReader(bytes.NewReader(data), 0, int64(len(data))))
 		}
-		s.enqueue(func() { done(err) })
+		return conn.SendSnapshot(s.history(group), bytes.NewReader(data), len(data))
 	})
 }
 
@@ -117,9 +134,9 @@ func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, 
 	}
 	p.receiving[group] = true
 	defer delete(p.receiving, group)
-	return conn.ReceiveSnapshot(p.history(group), func(pieces iter.Seq[[]byte]) (refusal error) {
+	keep := func(makeDurable func() bool) (refusal error) {
 		t.sleep(p.saveDelay())
-		if p.dead || !p.save(group, request.Index, pieces) {
+		if p.dead || !makeDurable() {
 			return errNoAnswer
 		}
 		taken := false
@@ -131,7 +148,40 @@ func (p *process) serve(t *task, from roster.NodeID, request *transfer.Request, 
 			}
 		}
 		return refusal
+	}
+	if request.Purpose == transfer.Snapshot {
+		return conn.ReceiveSnapshot(p.history(group), func(pieces iter.Seq[[]byte]) error {
+			return keep(func() bool { return p.save(group, request.Index, pieces) })
+		})
+	}
+	err := conn.ReceiveSnapshotFile(p.history(group), func(file io.Reader, length int) error {
+		return p.stage(t, request, file, length)
+	}, func() error {
+		return keep(func() bool { return p.adopt(request) })
 	})
+	if !p.dead {
+		p.store.DiscardStaged(group)
+	}
+	return err
+}
+
+// stage writes only once it has waited, since a process that has died must not touch its disk.
+func (p *process) stage(t *task, request *transfer.Request, file io.Reader, length int) error {
+	data, _ := io.ReadAll(io.LimitReader(file, int64(length))) // the store has to notice that it is short
+	if p.dead {
+		return errNoAnswer
+	}
+	err := p.store.StageSnapshot(request.Group, request.Index, bytes.NewReader(data), length)
+	if err == nil {
+		t.note("snapshot_files_staged", p.id, request.Group)
+	} else if !errors.Is(err, datadir.ErrNotReceived) {
+		p.check(err)
+	}
+	return err
+}
+
+func (p *process) adopt(request *transfer.Request) bool {
+	return p.check(p.store.AdoptSnapshot(request.Group, request.Index))
 }
 
 // keepHistoryComplete closes gaps as the server does.
