@@ -9,11 +9,12 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 )
 
-// seat is what a draw reads of a candidate whose grade may suit. Seats are far smaller than nodes, so far more of them stay in the processor's cache.
+// seat is what a draw reads of a candidate. Seats are an eighth of the nodes' size, so far more of them stay in the processor's cache.
 type seat struct {
 	degree uint32
-	// The rest repeats its node.
+	// The rest repeats its node. grade is the gradeOf what that wants.
 	heardMs uint32
+	grade   uint16
 	stopped bool
 }
 
@@ -25,7 +26,7 @@ func (g *Graph) gradeOf(left int64) uint16 {
 // reseat follows a change of a node.
 func (g *Graph) reseat(self uint32) {
 	n, s := g.nodes.at(self), &g.seats[self]
-	s.heardMs, s.stopped, g.grades[self] = n.heardMs, n.stopped, g.gradeOf(n.left)
+	s.heardMs, s.grade, s.stopped = n.heardMs, g.gradeOf(n.left), n.stopped
 }
 
 func (g *Graph) reseatAll() {
@@ -45,27 +46,25 @@ type wanting struct{ least, most int64 }
 
 // suits reports whether a candidate is present, and among those wanting so much. least and most are the grades of those bounds.
 func (g *Graph) suits(i, atMs uint32, fits wanting, least, most uint16) bool {
-	s, grade := &g.seats[i], g.grades[i]
-	if grade < least || grade > most || s.stopped || !g.isRecent(s.heardMs, atMs) {
+	s := &g.seats[i]
+	if s.grade < least || s.grade > most || s.stopped || !g.isRecent(s.heardMs, atMs) {
 		return false
 	}
-	near := grade == most || grade == least && fits.least > math.MinInt64
+	near := s.grade == most || s.grade == least && fits.least > math.MinInt64
 	return !near || g.nodes.at(i).left >= fits.least && g.nodes.at(i).left <= fits.most
 }
 
 // draw pairs a member with up to count others, which are at most draws.
 func (g *Graph) draw(self uint32, count int, atMs uint32, fits wanting) {
+	var ahead candidates
 	var places [draws]*uint32
-	ahead, paired := candidates{least: g.gradeOf(fits.least), most: g.gradeOf(fits.most)}, 0
+	least, most, paired := g.gradeOf(fits.least), g.gradeOf(fits.most), 0
 	for ; paired < count; paired++ {
 		var best uint32
 		found := 0
-		for ahead.tries = triesMax; found < 2; {
-			i, ok := ahead.next(g)
-			if !ok {
-				break
-			}
-			if i == self || !g.suits(i, atMs, fits, ahead.least, ahead.most) || slices.Contains(g.listed(self), i) {
+		for try := 0; try < triesMax && found < 2; try++ {
+			i := ahead.next(g)
+			if i == self || !g.suits(i, atMs, fits, least, most) || slices.Contains(g.listed(self), i) {
 				continue
 			}
 			found++
@@ -85,49 +84,28 @@ func (g *Graph) draw(self uint32, count int, atMs uint32, fits wanting) {
 	}
 }
 
-// drawnAtOnce is part of what a seed gives, since the founders' draws share one and each drops what it has left.
-const drawnAtOnce = 12
-
-// candidates draws members some at a time, so that the cache misses on their grades overlap, and then those on their seats.
+// candidates draws members some at a time, so that the cache misses on their seats overlap.
 type candidates struct {
-	least, most uint16 // the grades that may suit
-	// tries is how many more members may be drawn.
-	tries int
-	drawn [drawnAtOnce]uint32
-	// left is how many of drawn are unused, and graded has a bit for each of those that has such a grade, lowest first.
-	left   int
-	graded uint
+	drawn [12]uint32
+	left  int
 	// fetched only keeps the compiler from dropping the reads.
 	fetched uint32
 }
 
-// next passes over members until one has a grade that may suit, or the tries run out.
-func (c *candidates) next(g *Graph) (number uint32, ok bool) {
-	for c.tries > 0 {
-		if c.left == 0 {
-			c.refill(g)
-		}
-		misfits := bits.TrailingZeros(c.graded)
-		used := min(misfits+1, c.left, c.tries)
-		c.left, c.tries, c.graded = c.left-used, c.tries-used, c.graded>>used
-		if used > misfits {
-			return c.drawn[drawnAtOnce-1-c.left], true
-		}
+func (c *candidates) next(g *Graph) uint32 {
+	if c.left == 0 {
+		c.refill(g)
 	}
-	return 0, false
+	c.left--
+	return c.drawn[len(c.drawn)-1-c.left]
 }
 
 func (c *candidates) refill(g *Graph) {
 	for i := range c.drawn {
 		c.drawn[i] = g.random.Uint32N(g.nodes.len)
 	}
-	least, most, graded := uint(c.least), uint(c.most), uint(0)
-	for n, i := range c.drawn { // without a branch, which would fail half of the time
-		grade := uint(g.grades[i])
-		graded |= ^((grade - least) | (most - grade)) >> (bits.UintSize - 1) << n
+	for _, i := range c.drawn {
+		c.fetched += g.seats[i].heardMs
 	}
-	for rest := graded; rest != 0; rest &= rest - 1 {
-		c.fetched += g.seats[c.drawn[bits.TrailingZeros(rest)]].heardMs
-	}
-	c.left, c.graded = drawnAtOnce, graded
+	c.left = len(c.drawn)
 }

@@ -62,8 +62,6 @@ type Graph struct {
 	// pointer for nil would read the page's first byte, which is one more cache miss.
 	links [][][listedMax]uint32
 	seats []seat // by node
-	// grades has the gradeOf what each node wants. Most candidates fail by that alone.
-	grades []uint16
 	// source and random are seeded anew for each draw.
 	source rand.PCG
 	random *rand.Rand
@@ -150,7 +148,7 @@ func (g *Graph) Code(c *codec.Coder) {
 	for i := range g.nodes.len {
 		g.addRing(i)
 	}
-	g.seats, g.grades = make([]seat, g.Len()), make([]uint16, g.Len())
+	g.seats = make([]seat, g.Len())
 	g.reseatAll()
 	for _, pair := range record.Pairs {
 		*g.place(pair[0]) = pair[1]
@@ -246,7 +244,7 @@ func (g *Graph) add(a *Announce, atMs uint32) uint32 {
 		g.nodes.edit(self).downloaded = g.size/evidence.WholeCopy + 1 // the least that the record shows
 	}
 	g.addRing(self)
-	g.seats, g.grades = append(g.seats, seat{}), append(g.grades, 0)
+	g.seats = append(g.seats, seat{})
 	g.reseat(self)
 	g.sample(self, atMs)
 	return self

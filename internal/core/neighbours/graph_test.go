@@ -138,34 +138,3 @@ func TestALazySnapshotIgnoresEachChangeOfANode(t *testing.T) {
 		}
 	}
 }
-
-func TestCandidatesAreThoseOfDrawingOneByOne(t *testing.T) {
-	random, g, exhausted := rand.New(rand.NewPCG(4, 2)), crowd(300), 0
-	for i := range g.grades {
-		g.grades[i] = uint16(random.IntN(100))
-	}
-	for seed := range uint64(300) {
-		g.seed(seed)
-		ahead := candidates{least: uint16(random.IntN(3)), most: uint16(random.IntN(1 << random.IntN(8)))}
-		twin, tries := rand.New(rand.NewPCG(seed, 0)), 0
-		for step := range 20 {
-			if step%3 == 0 {
-				ahead.tries = 1 + random.IntN(40)
-				tries = ahead.tries
-			}
-			want, found := uint32(0), false
-			for ; tries > 0 && !found; tries-- {
-				want = twin.Uint32N(g.nodes.len)
-				found = g.grades[want] >= ahead.least && g.grades[want] <= ahead.most
-			}
-			if got, ok := ahead.next(g); ok != found || ok && got != want {
-				t.Fatalf("seed %d, step %d: got %d, %t, want %d, %t", seed, step, got, ok, want, found)
-			} else if !ok {
-				exhausted++
-			}
-		}
-	}
-	if exhausted == 0 {
-		t.Error("the tries never ran out")
-	}
-}
