@@ -65,6 +65,7 @@ So an old disk that its leader or its restart marker finds out is given up, and 
 The proof was read against the code by a model that had not written it, with scripts of splits, replacements and full disks beside a suspension. Nothing was lost. Three faults kept a shard down, or asked for the wrong repair.
 
 - **A node that was yet to inherit a child passed for having lost it.** A disk from before a split has no replica of the child until the parent has caught up. Its heartbeats named the child's members meanwhile, so the partner waived, and could not clear it. They now leave such a child out.
+  Its test first allowed 7 s until service, which was a guess, and failed. The parent's wait, a slow save, the child's wait and an election take longer, so it allows 9 s, and 4 s for a disk that is current.
   That also closes a gap in the proof: a stale heartbeat of a sound node, from just before it started the child, could have caused a false waiver.
 - **A write-off freed only the shards that waited at that moment.** Those that the survivor had led wait up to 2 s later, and a child that the dead node has missed only once its parent serves. It now waives all that have that partner, and is refused wherever a vouch is.
 - **The status asked for a vouch during the wait of 2 s,** after any reboot of over 5 s. Counting from the node's start was tried, and was still wrong for a child. The two partners now go by what is upheld.
@@ -100,3 +101,12 @@ So 3,000 random histories of 150 steps have up to six elections, five reboots, t
 The condition for landing was that 10,000 new seeds lose nothing. Of the first 6,320, none lost anything or gave a wrong answer. About two thirds were of `TestOutlivingSeeds`, and the rest of the five other sweeps.
 One failed for another reason: a node died in the first 35 ms of a new cluster beside a wrong clock. Nodes now compare clocks as soon as they hear each other. The first 3,280 seeds ran before that fix and before the stronger fault above, with the same mechanism.
 All 10,000 then ran on the patch's last build, and passed.
+After the review's changes 4,200 new seeds passed: 3,000 of `TestOutlivingSeeds`, and 600 each of the splitting and the combined sweep.
+
+With real processes, `TestTwoNodesOutliveTheThirdThroughRebootsAndAWriteOff` in the black box runs about 950 announces a second, with three nodes on three busy cores. No promise was broken in its first two runs.
+
+| beside a suspended node | from the kill until the disks are cleared, s |
+| --- | --- |
+| One node reboots | 2.2, 2.5 |
+| Both reboot | 2.7, 3.2 |
+| One returns with an old disk, once its leaders have stepped down | 4.3, 3.8 |

@@ -95,10 +95,12 @@ var partnersReboots = map[string]func(partners){
 	},
 }
 
-func (p partners) expectNoVouch() {
-	p.sleep(time.Second)
-	p.expect(!p.a.status().NeedsVouch && !p.b.statusOf(p.a).NeedsVouch, "the status asks for a vouch")
-	p.expectServed(3*time.Second, p.a, p.b)
+// expectNoVouch requires service after a time, and that neither status asks for a vouch meanwhile.
+func (p partners) expectNoVouch(after time.Duration) {
+	p.sleep(time.Second) // for the nodes to hear each other
+	asks := p.await(after-time.Second, func() bool { return p.a.status().NeedsVouch || p.b.statusOf(p.a).NeedsVouch })
+	p.expect(!asks, "the status asks for a vouch")
+	p.expectServed(0, p.a, p.b)
 }
 
 func TestARebootBesideANodeThatHasBeenDeadNeedsNoOperator(t *testing.T) {
@@ -107,7 +109,7 @@ func TestARebootBesideANodeThatHasBeenDeadNeedsNoOperator(t *testing.T) {
 			playOutlived(t, levelSwitch{}, func(p partners) {
 				for range 2 {
 					reboot(p)
-					p.expectNoVouch()
+					p.expectNoVouch(4 * time.Second)
 				}
 			})
 		})
@@ -122,10 +124,12 @@ func TestARebootBesideADeadNodeAndAnUnsavedChildNeedsNoOperator(t *testing.T) {
 				p.splitsUpTo = slowSavesFrom
 				p.split()
 				p.sleep(time.Second)
-				if reboot(p); strings.Contains(name, "disk") {
-					p.sleep(5 * time.Second) // Once the parent is cleared, the child takes up to 3 s to save, and has its own wait of 2 s.
+				limit := 4 * time.Second
+				if strings.Contains(name, "disk") {
+					limit += 5 * time.Second // Once the parent is cleared, the child takes up to 3 s to save, and has its own wait of 2 s.
 				}
-				p.expectNoVouch()
+				reboot(p)
+				p.expectNoVouch(limit)
 				p.expect(p.total("waived_for_a_loss") == 0, "a suspension was waived")
 			})
 		})
