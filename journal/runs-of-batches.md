@@ -32,7 +32,7 @@ Round trips, one after another. The member shard had been down for 72 s, and was
 | **Up to eight batches proposed in order without waiting, at every level; and at level 6 one cut seals up to eight** | Chosen. |
 
 A member shard already ignores a batch that is out of turn, so a lost or reordered command costs only another cut. Batches whose findings rest on free copies still go one at a time. Without a backlog of over two batches nothing changes.
-A run has no spacing between its batches, as spilled ones never had, so a read of that member shard can wait for eight.
+A run's spacing comes after it and not between its batches, so a read of that member shard can wait for eight.
 
 `TestABacklogTakesFewerRoundTripsThanItHasBatches` counts at most 14 round trips for 24 batches in memory, which took two each, and 11 for spilled ones, which took one each.
 

@@ -22,8 +22,13 @@ const (
 	spacingPerFinding = 120 * time.Microsecond
 )
 
-func spacingAfter(batch *outbox.Batch) time.Duration {
+// spacingAfter takes the batches that follow in memory to be like the first. Those in the archive are overdue, and count for nothing.
+func spacingAfter(delivery *outbox.Delivery) time.Duration {
+	batch := &delivery.Batch
 	work := time.Duration(len(batch.Usage))*spacingPerUsage + time.Duration(len(batch.Findings))*spacingPerFinding
+	if batch.Row == 0 {
+		work *= time.Duration(min(1+delivery.SpilledAfter, outbox.RunBatchesMax))
+	}
 	return work / time.Duration(runtime.GOMAXPROCS(0))
 }
 
@@ -53,7 +58,7 @@ func (c *courierCaller) Propose(group fsm.Group, command []byte) ([]byte, error)
 	return c.routine.Propose(group, command)
 }
 
-// dispatcher keeps at most one batch under way to each member shard, each on its
+// dispatcher keeps at most one delivery under way to each member shard, each on its
 // own, so that one that is down delays only its own members.
 type dispatcher struct {
 	courier interface {
@@ -130,7 +135,7 @@ func (d *dispatcher) run(ctx context.Context, queued signal) {
 			if busy[next.Destination] {
 				continue
 			}
-			busy[next.Destination], nextAt = true, time.Now().Add(wait+spacingAfter(&next.Batch))
+			busy[next.Destination], nextAt = true, time.Now().Add(wait+spacingAfter(next))
 			go func() {
 				sleep.For(ctx, wait)
 				yield.AfterCollection()
