@@ -27,6 +27,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [What holds up a torrent of 200,000 peers](stalls-of-a-hot-torrent.md)
 - [What an announce costs after it is acknowledged](after-the-announce.md) **Superseded in part** by [archive-by-group](archive-by-group.md) and [accounts-in-place](accounts-in-place.md).
 - [Usage in place, and why members' reads were late](accounts-in-place.md)
+- [What a window costs from its seal to its verdicts](from-seal-to-verdict.md)
 - [One loop for a plain request, from accept to close](port-loops.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)
 - [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md)
