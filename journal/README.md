@@ -18,6 +18,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The baseline](baseline.md)
 - [One lane for background work](background-lane.md) **Superseded in part** by [what-replication-costs](what-replication-costs.md).
 - [What replication costs, and what the slowest announces wait for](what-replication-costs.md)
+- [Pacing windows by the load, and what is left of the tail](pacing-by-load.md)
 - [Collections, after the lane](rare-collections.md)
 - [Large deletions and writes](paced-deletion.md)
 - [The cost of a census](census-cost.md)
