@@ -33,13 +33,16 @@ func codeFlagAndPrivacy(c *codec.Coder, flag *bool, privacy *Privacy) {
 // IsPrivate reports whether the torrent's file is known to have the private flag.
 func (t *Torrent) IsPrivate() bool { return t.Privacy == Private }
 
+func (t *Torrent) flagIsUnread() bool { return t.HasPieces() && t.Privacy == PrivacyUnknown }
+
 // FilesOfUnknownPrivacy returns up to limit torrents of the local copy whose files were
 // stored below level 2, and have not been read since.
 func (d *Directory) FilesOfUnknownPrivacy(limit int) (hashes []model.InfoHash) {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
+	limit = min(limit, d.torrents.unreadFlags) // A search of every row would hold up a command, and all announces behind that.
 	for i := 0; i < d.torrents.rows && len(hashes) < limit; i++ {
-		if t := d.torrents.get(uint32(i)); t.HasPieces() && t.Privacy == PrivacyUnknown {
+		if t := d.torrents.get(uint32(i)); t.flagIsUnread() {
 			hashes = append(hashes, t.InfoHash)
 		}
 	}

@@ -66,7 +66,7 @@ func (t *torrentTable) addUsual(c *codec.Coder) bool {
 		AddedAtMs: int64(addedAtMs), File: file, Multipliers: Multipliers{uint16(up), uint16(down)}, Padding: int64(padding),
 		Freeleech: flags&rowFreeleech != 0, Neutral: neutral != 0, Deleted: last&rowDeleted != 0, Privacy: Privacy(last / rowPrivate),
 	}
-	t.withoutFiles += row.lacksFile()
+	t.count(&row, 1)
 	t.owners.set(uint32(t.rows), model.MemberID(owner))
 	t.table.grow().set(&row)
 	codec.Take(c, len(src)-len(rest))

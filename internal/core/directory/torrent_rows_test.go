@@ -40,7 +40,7 @@ func TestUsualRowsDecodeAsAnyOther(t *testing.T) {
 				t.Fatalf("%x gave %+v, and not %+v, %v", encoded, quick.get(0), row, reference.Err())
 			}
 		}
-		if len(c.Buffer()) != len(reference.Buffer()) || quick.rows != plain.rows || quick.withoutFiles != plain.withoutFiles || c.Err() != nil {
+		if len(c.Buffer()) != len(reference.Buffer()) || quick.rows != plain.rows || quick.withoutFiles != plain.withoutFiles || quick.unreadFlags != plain.unreadFlags || c.Err() != nil {
 			t.Fatalf("%x left %d bytes and not %d, with %v", encoded, len(c.Buffer()), len(reference.Buffer()), c.Err())
 		}
 	}

@@ -18,6 +18,8 @@ type torrentTable struct {
 	written []uint32
 	// withoutFiles counts the stored rows that are served and have no pieces.
 	withoutFiles int
+	// unreadFlags counts those that FilesOfUnknownPrivacy returns.
+	unreadFlags int
 	// skim, if set, is given each row that is decoded, and the table stays empty.
 	skim func(*Torrent)
 }
@@ -116,8 +118,14 @@ func (t *torrentTable) at(row uint32) *Torrent {
 }
 
 func (t *torrentTable) add(torrent Torrent) uint32 {
-	t.withoutFiles += torrent.lacksFile()
+	t.count(&torrent, 1)
 	return t.table.add(t.packed(uint32(t.rows), torrent))
+}
+
+// count adds a row to the counts so many times.
+func (t *torrentTable) count(torrent *Torrent, times int) {
+	t.withoutFiles += times * torrent.lacksFile()
+	t.unreadFlags += times * int(bit(torrent.flagIsUnread()))
 }
 
 // packed takes a new row of wide if it has to.
@@ -137,7 +145,8 @@ func (t *torrentTable) setWriting(writing bool) {
 	t.opened = nil
 	for _, row := range t.written {
 		torrent, before := opened[row], t.get(row)
-		t.withoutFiles += torrent.lacksFile() - before.lacksFile()
+		t.count(&before, -1)
+		t.count(torrent, 1)
 		switch p := t.peek(row); {
 		case *torrent == before:
 		case p.isWide():

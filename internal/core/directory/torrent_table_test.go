@@ -65,6 +65,9 @@ func TestTheTorrentTableAgreesWithASlice(t *testing.T) {
 			if rows.withoutFiles != len(served) {
 				t.Fatalf("after command %d, %d torrents lack files and %d are counted", command, len(served), rows.withoutFiles)
 			}
+			if unread := slices.DeleteFunc(slices.Clone(want), func(t Torrent) bool { return !t.flagIsUnread() }); rows.unreadFlags != len(unread) {
+				t.Fatalf("after command %d, %d files are of unknown privacy and %d are counted", command, len(unread), rows.unreadFlags)
+			}
 			if !slices.Equal(list(&Page{Limit: PageRowsMax}, rows.rows, rows.get), want) {
 				t.Fatalf("the rows differ after command %d", command)
 			}
