@@ -103,10 +103,13 @@ One failed for another reason: a node died in the first 35 ms of a new cluster b
 All 10,000 then ran on the patch's last build, and passed.
 After the review's changes 4,200 new seeds passed: 3,000 of `TestOutlivingSeeds`, and 600 each of the splitting and the combined sweep.
 
-With real processes, `TestTwoNodesOutliveTheThirdThroughRebootsAndAWriteOff` in the black box runs about 950 announces a second, with three nodes on three busy cores. No promise was broken in its first two runs.
+With real processes, `TestTwoNodesOutliveTheThirdThroughRebootsAndAWriteOff` in the black box runs about 950 announces a second, with three nodes on three busy cores. No promise was broken in seven runs. The table has the first two.
 
 | beside a suspended node | from the kill until the disks are cleared, s |
 | --- | --- |
 | One node reboots | 2.2, 2.5 |
 | Both reboot | 2.7, 3.2 |
 | One returns with an old disk, once its leaders have stepped down | 4.3, 3.8 |
+
+One further run, which is not kept as a test, left a node of 450a7c56 beside one that was dead for 38 s. Nothing was suspended until the cluster had reached feature level 6.
+A backup and a salvage that were then taken beside a suspended node both restored, and passed the black box's checks.
