@@ -26,6 +26,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The short path of an announce](the-short-path.md)
 - [What an announce costs a shard that has aged](an-aged-shard.md)
 - [What holds up a torrent of 200,000 peers](stalls-of-a-hot-torrent.md)
+- [A hot torrent, traced call by call](a-hot-torrent-traced.md)
 - [What an announce costs after it is acknowledged](after-the-announce.md) **Superseded in part** by [archive-by-group](archive-by-group.md) and [accounts-in-place](accounts-in-place.md).
 - [Usage in place, and why members' reads were late](accounts-in-place.md)
 - [What a window costs from its seal to its verdicts](from-seal-to-verdict.md)

@@ -1,6 +1,6 @@
 # What holds up a torrent of 200,000 peers
 
-The target is 60,000 announces a second on one torrent at a p99 of 50 ms, while its windows fall due. **It is still missed.**
+The target is 60,000 announces a second on one torrent at a p99 of 50 ms, while its windows fall due. **It is still missed.** [A later entry](a-hot-torrent-traced.md) removes most of the stalls below.
 
 ## Where the leader's shard spends its time
 
@@ -26,7 +26,7 @@ A build that logged each long call of the shard found these, in the second run.
 | Reading back one row of shelved findings, 556 times | 25 to 61 ms | The archive's reads now pass over blocks of other kinds, such as the window's inputs. |
 | A seal | 25 to 36 ms | Its further walks over the claims use the bounds too. Two walks over the records remain. |
 | Accepting a chunk of the result | up to 26 ms | The scorer's state gets its room at once. The last chunk still copies the inputs into the archive. |
-| Shelving a window's findings | up to 39 ms | Nothing yet. [A patch](patches/seal-encoded-at-its-turn.patch) reuses its buffer. |
+| Shelving a window's findings | up to 39 ms | Nothing yet. A patch, which has since landed, reused its buffer. |
 | A snapshot's capture just after a seal | not seen; by the code, most of a second | Nothing yet. That patch encodes the inputs only at their turn, which makes the wait rarer. It passed the tests of lazy snapshots, and was not timed. |
 
 Only the first change was timed. None of these calls was made incremental. A snapshot still copies the storm's nodes at once, which are 19 MB, and a sweep that drops a record still rebuilds the swarm's lists and index.
