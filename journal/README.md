@@ -59,6 +59,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 
 - [The largest site on separate machines](largest-site-on-machines.md)
 - [Restarts at full size](restarts-at-full-size.md)
+- [Restoring the directory](restoring-the-directory.md)
+- [A node that returns, and the two that went on](a-returning-node.md)
 - [Swarms that change in place](swarms-in-place.md)
 - [The account of a client that has just started](brief-beginnings.md)
 - [The directory's rows, imports and scrapes](directory-rows.md)
