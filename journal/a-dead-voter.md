@@ -101,7 +101,7 @@ So 3,000 random histories of 150 steps have up to six elections, five reboots, t
 The condition for landing was that 10,000 new seeds lose nothing. Of the first 6,320, none lost anything or gave a wrong answer. About two thirds were of `TestOutlivingSeeds`, and the rest of the five other sweeps.
 One failed for another reason: a node died in the first 35 ms of a new cluster beside a wrong clock. Nodes now compare clocks as soon as they hear each other. The first 3,280 seeds ran before that fix and before the stronger fault above, with the same mechanism.
 All 10,000 then ran on the patch's last build, and passed.
-After the review's changes 4,200 new seeds passed: 3,000 of `TestOutlivingSeeds`, and 600 each of the splitting and the combined sweep.
+After the review's changes 5,000 new seeds passed: 3,800 of `TestOutlivingSeeds`, and 600 each of the splitting and the combined sweep.
 
 With real processes, `TestTwoNodesOutliveTheThirdThroughRebootsAndAWriteOff` in the black box runs about 950 announces a second, with three nodes on three busy cores. No promise was broken in seven runs. The table has the first two.
 
