@@ -30,7 +30,7 @@ func (s *snapshots) Send(to roster.NodeID, group fsm.Group, index uint64, note [
 
 // sendStored sends the file as it lies, unless the receiver may be of an earlier release, or the file is of feature level 1.
 func (s *snapshots) sendStored(to roster.NodeID, request transfer.Request) error {
-	if s.mesh.Level() >= model.Level6 {
+	if s.mesh.Level().Follows(model.SnapshotFilesAreSent) {
 		request.Purpose = transfer.SnapshotFile
 		if err := s.store.LendSnapshot(request.Group, request.Index, func(file *io.SectionReader) error {
 			return s.transferWith(to, request, func(conn *transfer.Conn) error {

@@ -102,7 +102,7 @@ func (s snapshots) send(t *task, to roster.NodeID, request transfer.Request) err
 		data, err = io.ReadAll(snapshot)
 		return err
 	})
-	if err == nil && t.options.SnapshotFiles && s.store.Level() >= model.Level6 {
+	if err == nil && t.options.SnapshotFiles && s.store.Level().Follows(model.SnapshotFilesAreSent) {
 		request.Purpose = transfer.SnapshotFile
 		err = s.store.LendSnapshot(group, request.Index, func(file *io.SectionReader) (err error) {
 			data, err = io.ReadAll(file)
