@@ -36,6 +36,21 @@ A run's spacing comes after it and not between its batches, so a read of that me
 
 `TestABacklogTakesFewerRoundTripsThanItHasBatches` counts at most 14 round trips for 24 batches in memory, which took two each, and 11 for spilled ones, which took one each.
 
+## Result
+
+The test ran on both builds at once, on 6 cores each, under the same bursts. Both had the fix below, and the later one also had other changes of that hour. The outage's length varies, and with it the backlog, so the pairs are not exact. The times are from the nodes' own watch on the outboxes.
+
+| noise | build | spilled batches, and their time | totals last over 5 s old, after the shard's return | the test's checks |
+| --- | --- | --- | --- | --- |
+| As in the failed run | before | 17 in 1.4 s | 5.2 s | passed |
+| The same, on a quieter host | before | 17 in 1.3 s | 1.4 s | passed |
+| | with runs | 17 in 0.5 s | 1.0 s | passed |
+| Bursts half of the time, and two loops on each core | before | 34 in 6.4 s | 95 s, and up to 15 s old long after the outage | not reached |
+| | with runs | 17 in 0.6 s | 1.7 s, and never 4 s old again | not reached |
+
+The first row is the failed run's twin, which had a shorter outage. The last pair was stopped after 225 s, before either had judged its record, and no run here went on to the test's restore.
+So no run with runs of batches has met the failed run's 34 spilled batches, and the gain rests on these logs and on counting round trips.
+
 ## Former leaders went on delivering
 
 The log of the second row showed another fault. A courier collects the next batch at once if the last had 512 items or took a period, and never asked whether its node still led. Its calls were forwarded, and succeeded.
