@@ -32,7 +32,8 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [What a window costs from its seal to its verdicts](from-seal-to-verdict.md)
 - [One loop for a plain request, from accept to close](port-loops.md)
 - [The parts of a torrent shard](parts-of-a-torrent-shard.md)
-- [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md)
+- [A rate must hold through a whole window](whole-windows.md)
+- [The ceilings after the lane, the short path and the new swarms](ceilings-after-the-lane.md) **Superseded in part** by [whole-windows](whole-windows.md).
 - [The announce port's HTTP server](announce-server.md)
 - [Background work that announces do not feel](background-work.md) **Superseded in part** by [background-lane](background-lane.md).
 - [Followers can wait](spare-processors.md) **Superseded in part** by [background-lane](background-lane.md).
@@ -48,7 +49,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [The speed of a backtest](backtest-speed.md)
 - [The cost of the staff's and the site's interfaces](other-interfaces.md)
 - [Handshakes that yield, and refusal before the cryptography](tls-handshakes.md)
-- [What an HTTPS announce waits for](what-https-waits-for.md)
+- [What an HTTPS announce waits for](what-https-waits-for.md) **Superseded in part** by [whole-windows](whole-windows.md).
 - [TLS in a process of its own](tls-process.md) **Superseded in part** by [what-https-waits-for](what-https-waits-for.md).
 - [Which library shakes hands](tls-libraries.md)
 - [Front-end nodes](front-end-nodes.md)
