@@ -42,9 +42,25 @@ One cluster had them on and off for alternate windows of 40 s. Each figure is th
 | --- | --- | --- |
 | One node of one core, 16,000 a second over kept connections | 6.1, 4.4, 0.7, 0.6, 0.4 | 1.5, 2.0, 1.5, 0.9, 1.4, 1.3 |
 | The model, 64,000 a second | 0.3, 0.6 | 0.8, 13.6 |
+| The model with its files in memory, 76,000 a second | 0.5, 2.1 | 0.6, 2.5 |
 
-The changes level the load: the busiest tenth of the model's seconds began at 178 and 186% of a core, and then at 158 and 170. **They gain nothing at a rate that a burst still fits under.**
+The changes level the load: the busiest tenth of the model's seconds began at 178 and 186% of a core, and then at 158 and 170. **But these runs show no gain in the tail.** At 76,000 the host took 6 and 7 s from the machine in the windows without them, and 9 and 17 s in those with them.
 In the window with 13.6, all three nodes fell idle together for about two seconds and the generator lost 0.5% of the run's announces. Other work shared the disk, which is the likely cause, but it was not traced. The single node shared it too, and its totals were exact.
+
+## At full size
+
+Three nodes of 4 cores took 135,000 new connections a second for 180 s on a quiet machine, with 2 million peers and 60 s windows. The builds took turns, and no total was wrong. The later one has other changes too, so this is not the gain of these alone. A third run of the earlier one had refusals on a contended host, and is left out.
+
+| | 2651a0a9 | 641eff40 |
+| --- | --- | --- |
+| The worst p99 of 10 s, ms | 136, 107 | 78, 66, 74 |
+| Runs of 10 s over 50 ms, of 16 | 4, 7 | 3, 3, 2 |
+| The worst p99 of reads, ms | 197, 228 | 116, 137, 93 |
+| A due window's longest wait, s | 9 to 11 | 25 to 26 |
+| CPU for an announce, µs | 71 to 72 | 71 to 72 |
+
+So the tail is a third lower, and **135,000 a second still misses 50 ms.** The target was 157,000. The misses now lie where sealing ends and judging begins, and not in a window's first 20 s.
+The next things to try are more time for judging, a higher weight for the small windows that come last, and whether an inbox reaches the size from which it is judged without any pace.
 
 ## Reads after a split
 
@@ -58,7 +74,7 @@ Four shards split into eight under 1,000 announces a second, with 40,000 peers a
 | design | why not |
 | --- | --- |
 | Reads that overtake a leader's queued commands | The split's wait had another cause. On a torrent shard it would also break the reasoning above, since a child may serve before its parent's leader has applied the split. |
-| Pauses in the second half of a long query | A storm's takes slices of 20 ms, which make the longest waits when they meet a collection. This is the next thing to try. |
+| Pauses in the second half of a long query | A storm's takes slices of 20 ms, which make the longest waits when they meet a collection. It needs a new argument for every such query, and there was no time to measure it. |
 | Staggering the shards | Their ticks already have random phases within a second, and all are paced over the same time. |
 | Rarer collections | They would need more than the present 1 GiB of garbage, and memory misses its target already. |
 | Less CPU in the front end | Three quarters of it are system calls, and no function of the rest has 2%. |
