@@ -77,6 +77,8 @@ Two gaps of under a second are left, in which a reboot needs a vouch as before.
 | A child is suspended 0.4 to 1 s after its split | It inherits the suspension | A waiver would then have to be right before both partners have stored the child. It is not if the parent has stopped on a panic, and the model has no splits. |
 | A swap of voters ends the suspension when it is logged | Uphold it through the joint configuration | The entry that leaves that has the same gap. |
 
+The first gap is longer after a restart, since a leader must itself have heard nothing for 30 s. In a recorded run a node restarted 5 s before a split, and a power cut 4 s after it left that node's three children waiting for a vouch. Nothing was lost.
+
 A waiver is for good. If a partner starts once without its disk and then returns with it, its reboots need a vouch until the dead node is back or replaced.
 
 ## The checks
