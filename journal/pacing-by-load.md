@@ -60,7 +60,8 @@ Three nodes of 4 cores took 135,000 new connections a second for 180 s on a quie
 | CPU for an announce, µs | 71 to 72 | 71 to 72 |
 
 So the tail is a third lower, and **135,000 a second still misses 50 ms.** The target was 157,000. The misses now lie where sealing ends and judging begins, and not in a window's first 20 s.
-The next things to try are more time for judging, a higher weight for the small windows that come last, and whether an inbox reaches the size from which it is judged without any pace.
+We guessed that an inbox reaches the 262,144 findings from which it is judged without any pace. It does not: in one logged run at 110,000 a second each had about 79,000.
+But that run's nodes were near 60% of their cores, and judged one window in 7.5 s and the next in 0.85. So near that load judging is still a burst. The next things to try are a least time for judging on any node with much traffic, and a higher weight for the small windows that come last.
 
 ## Reads after a split
 
