@@ -307,6 +307,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [Promises that were weakened or dropped](promises-given-back.md)
 - [Stated limits, and the promise that each touches](limits-that-break-no-promise.md)
 - [The last check of level 4](last-check-of-level-4.md)
+- [The last check of 0.7.0](last-check-of-0.7.md)
 - [The state of every bug at release 2b0a0042](states.md)
 
 ## Measurements of earlier versions
