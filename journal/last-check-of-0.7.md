@@ -90,9 +90,14 @@ Fourteen rehearsals on earlier commits showed four. Other models judged the firs
 - It required the last byte of a deaf Transmission that passes its last run's total and stops within 125 s of resuming. That is `ADeafTransmissionsQuickSecondRunLosesItsLastRise`, and is probably the byte that earlier checks lost. Just that byte of just those clients is now allowed.
 - Its bans of ports also refused a few of the second generator's peers. That one refusal is no longer a failure there.
 
+## The scripts of earlier bugs
+
+The scripts of 97 earlier bugs in credit, verdicts, the cluster, guards and sites ran on the frozen code. Those of 73 more, in totals, counting and data, ran on d68fa88e, shortly before it. Those that move a site in were given `--enforcement convict`.
+All passed but two that also fail on 0.6.0: a half-closed write gets 503, and the known histories that count too much. One script could not run in its temporary folder, and got the right refusal when it was run alone.
+The scripts for heavy load, for S3 stores and for the tools, and the two longest, were not run.
+
 ## Not checked
 
 - The rows above that say "not here", separate machines, slow links, a held upgrade, and anything that takes days.
 - The new checks of idle seeders and relaunches were not shown to fail on a build with a fault. The older checks were, on doctored records of 0.5.0.
 - In `upgrade` the clients whose prices 0.6.0 is known to get wrong begin only after the switch.
-- The scripts of earlier bugs were not run on the frozen code.
