@@ -63,3 +63,35 @@ With four, the generator's 6 cores were full at about 10,000.
 | Resident memory, MiB | 3,013, 2,947, 2,943 | 2,836, 2,726, 2,945 |
 
 So the worst tail fell by about 40%, and verdicts come 15 s later. CPU stayed at 69 to 73 µs. Neither build holds this rate, and the later one mostly misses as a window's work ends.
+
+### Beside PostgreSQL
+
+Windows and the interval lasted 60 s. 325c5d1e has the code of 1b2134d3, and all its totals were exact. Rows are in the order of the searches.
+
+| server | ceiling | µs | stolen | rates that failed, as thousands a second: p99 in ms |
+| --- | --- | --- | --- | --- |
+| PostgreSQL | none | | 8 | 24.5: 121, 17.0: 109, 10.4: 95, 9.0: 51, 7.6: 67, 6.4: 55, 5.3: 51. A time limit ended it at 4.4. |
+| 325c5d1e | 129,396 | 70 | 7 | 144.9: 152, 137.7: 131 |
+| PostgreSQL | 22,528 | 372 | 2 | 30.8: 452, 28.9: 72, 26.9: 152, 24.8: 67 |
+| 325c5d1e | 115,859 | 77 | 3 | 158.3: 101, 148.8: 81, 138.4: 53, 127.3: 129 |
+| PostgreSQL | 26,909 | 343 | 1 | 30.8: refusals, 28.9: 382 |
+| 325c5d1e | 110,711 | 76 | 3 | 144.9: 77, 137.7: 97, 129.4: 63, 120.3: 52 |
+
+PostgreSQL's first search on a fresh machine has now been this slow three times, and the cause is not known. The first 10 s of our own first warm-up had over 1% unacknowledged.
+Every hold of ours from 138,400 down failed in a run that had a window waiting, and the runs between windows took 28 to 43 ms. So the old rule would have given up to 138,000. Six times PostgreSQL is 161,000, which takes all 12 cores at 74 µs.
+
+### The final code against the release
+
+Windows lasted 15 s. All six had exact totals, and nobody was convicted.
+
+| build | ceiling | µs | stolen | rates that failed, as thousands a second: p99 in ms |
+| --- | --- | --- | --- | --- |
+| 450a7c56 | 38,238 | 155 | 6 | 35.0: 183 once, 40.2: 131 |
+| 1b2134d3 | 120,175 | 83 | 6 | 126.5: over 1% unacknowledged, then 110 |
+| 450a7c56 | 25,779 | 224 | 3 | 46.3: 178, 44.0: 95, 41.3: 125, 38.4: 149, 35.4: 51, 32.2: 90, 29.0: 81 |
+| 1b2134d3 | 120,175 | 82 | 23 | 126.5: 141, then 76 |
+| 450a7c56 | 25,779 | 228 | 3 | 46.3: 140, 44.0: 52, 41.3: 123, 38.4: 53, 35.4: 79, 32.2: 72, 29.0: 51 |
+| 1b2134d3 | 111,150 | 89 | 3 | 145.5: 74, 138.2: 57, 129.9: 106, 120.8: 55 |
+
+Single runs still miss below the ceiling. Of the 12 runs of 1b2134d3's warm-ups at 110,000 that came after the first 20 s, one had a p99 of 70 ms and one of 50.
+2651a0a9 was not searched under this rule. f494052c, shortly before it, had 114,192 twice under the old one, so the ceiling with 15 s windows shows no gain beyond the search's step.
