@@ -93,6 +93,8 @@ func (b *busy) Propose(group fsm.Group, command []byte) ([]byte, error) {
 }
 
 func (b *busy) Query(group fsm.Group, query []byte) ([]byte, error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
 	return b.stateMachines[group].Query(query), nil
 }
 
