@@ -77,7 +77,7 @@ Windows and the interval lasted 60 s. 325c5d1e has the code of 1b2134d3, and all
 | PostgreSQL | 26,909 | 343 | 1 | 30.8: refusals, 28.9: 382 |
 | 325c5d1e | 110,711 | 76 | 3 | 144.9: 77, 137.7: 97, 129.4: 63, 120.3: 52 |
 
-PostgreSQL's first search on a fresh machine has now been this slow three times, and the cause is not known. The first 10 s of our own first warm-up had over 1% unacknowledged.
+PostgreSQL's first search on a fresh machine has now been slow three times, once on a contended host, and the cause is not known. The first 10 s of our own first warm-up had over 1% unacknowledged.
 Every hold of ours from 138,400 down failed in a run that had a window waiting, and the runs between windows took 28 to 43 ms. So the old rule would have given up to 138,000. Six times PostgreSQL is 161,000, which takes all 12 cores at 74 µs.
 
 ### The final code against the release
@@ -95,3 +95,34 @@ Windows lasted 15 s. All six had exact totals, and nobody was convicted.
 
 Single runs still miss below the ceiling. Of the 12 runs of 1b2134d3's warm-ups at 110,000 that came after the first 20 s, one had a p99 of 70 ms and one of 50.
 2651a0a9 was not searched under this rule. f494052c, shortly before it, had 114,192 twice under the old one, so the ceiling with 15 s windows shows no gain beyond the search's step.
+
+### Idle seeders
+
+1b2134d3 had 15 s windows, and all totals were exact.
+
+| ceiling | µs | stolen | rates that failed, as thousands a second: p99 in ms |
+| --- | --- | --- | --- |
+| 141,719 | 67 | 3 | 158.7: 58, 150.8: 54 |
+| 150,765 | 64 | 2 | 158.7: 59, then 61 |
+| 151,569 | 63 | 2 | 182.5: 61, 173.4: 53, 163.0: 62 |
+
+The generator sent 7 to 11 ms late at p99 at these ceilings, which counts in the latency. So they are partly its own.
+
+### One torrent of 200,000 peers
+
+1b2134d3 had 15 s windows and 100,000 other peers, and the generator had 4 cores. Rates are those of all announces, of which the torrent took nine tenths, and p99 is the torrent's. A dash means that over 1% went unacknowledged.
+
+| ceiling with `proxied` | µs | stolen | rates that failed, as thousands a second: p99 in ms |
+| --- | --- | --- | --- |
+| none | | 129 | 66.7: –, 63.4: 194, 59.6: –, 51.0: 136, 41.7: 272, 32.7: 50. A time limit ended it at 28.4, with no check of totals. |
+| 41,738 | 115 | 1 | 66.7: – and 98, 63.4: 113, 59.6: 112, 55.4: 131, 51.0: 111, 46.4: 66 |
+| 46,376 | 110 | 1 | 66.7: 107 and 118, 63.4: –, 59.6: 162, 55.4: 68, 51.0: 57 |
+
+Before windows fell due, 66,700 took 24 to 37 ms on the quiet host, apart from one first run of 70. So finalization sets this ceiling too. A search's last line gives the run that was worst for the other announces, which need not be the torrent's worst.
+
+Beside the last two, a second cluster on the other 16 cores took `keep-alive`, with its files in memory. There each peer's address changes at every announce. Once windows were due, 44,500 took –, 120 and 68 ms, and then 85, 75 and –. All six runs at 66,700 had a dash. Totals were exact.
+
+### The round's baseline
+
+b99be0bf ran once under the present generator, beside the first search above and so on a contended host. It had 2 million peers, 15 s windows and its files in memory, which flatters it. Its totals were exact.
+Two runs at each rate had a p99 of 18 and 19 ms at 20,000 a second, 25 and 27 at 30,000, and 146 and 66 at 40,000. There the generator's 4 cores were 129 and 48 ms behind, so this shows at least 30,000 and no ceiling.
