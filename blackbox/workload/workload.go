@@ -54,7 +54,7 @@ const (
 	// switchLag is the time that shards are given to follow the directory to a new feature level.
 	switchLag = 10 * time.Second
 	// NewestLevel is the feature level whose promises the manuals state.
-	NewestLevel = 6
+	NewestLevel = 7
 	// OwnersEvidenceLevel is the first that convicts only on evidence of the owner's. Reaching it reopens every case.
 	OwnersEvidenceLevel = 4
 )

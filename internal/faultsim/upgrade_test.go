@@ -11,7 +11,7 @@ import (
 // A quarter of TestSeeds' runs go from level 1 to the newest. These are as many for each other switch.
 func TestSeedsThroughEachSwitchOfLevel(t *testing.T) {
 	longtest.SkipUnlessEnabled(t)
-	for _, upgrades := range []levelSwitch{{model.Level2, model.LevelMax}, {model.Level3, model.LevelMax}, {model.Level4, model.LevelMax}, {model.Level5, model.LevelMax}} {
+	for _, upgrades := range []levelSwitch{{model.Level2, model.LevelMax}, {model.Level3, model.LevelMax}, {model.Level4, model.LevelMax}, {model.Level5, model.LevelMax}, {model.Level6, model.LevelMax}} {
 		for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/4); seed++ {
 			t.Run(fmt.Sprintf("from %d to %d, seed %d", upgrades.from, upgrades.to, seed), func(t *testing.T) {
 				t.Parallel()

@@ -71,6 +71,8 @@ func newWorld(random *rand.Rand, shape shape, options Options) *world {
 		network: network{cut: map[link]bool{}, arrivals: map[link]time.Duration{}, distance: map[link]time.Duration{}, segments: map[link]segments{}},
 	}
 	switch shape.upgrades.from {
+	case model.Level6:
+		w.policy = model.SixthLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
 	case model.Level5:
 		w.policy = model.FifthLevelPolicy(w.policy.WindowMs, w.policy.IntervalMs)
 	case model.Level4:

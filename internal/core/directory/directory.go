@@ -90,7 +90,7 @@ func New(policy model.Policy, archive fsm.Archive) *Directory {
 
 var operations = fsm.NewTable[*Directory](
 	importRows, ChangeMember.op, EraseMember.op, ChangeTorrent.op, DeleteTorrent.op, PutFile.op,
-	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, RaiseToLevel4.op, RaiseToLevel5.op, RaiseToLevel6.op,
+	SetFreeleechToken.op, ChangeRules.op, CompactHistory.op, RaiseToLevel2.op, RaiseToLevel3.op, RaiseToLevel4.op, RaiseToLevel5.op, RaiseToLevel6.op, RaiseToLevel7.op,
 	PutCredential.op, DeleteCredential.op, AddHost.op,
 	RevokeHost.op, FlagHost.op, OrderAudit.op, Note.op, SignOut.op, NameHybrids, SetNames, Heartbeat, Expire, MoveHorizon,
 	SetFreeleechTokens.op, EndTokenAtSnatch, EndSpentTokens,

@@ -17,13 +17,14 @@ var (
 	RaiseToLevel4 = raiseTo(236, model.Level4)
 	RaiseToLevel5 = raiseTo(237, model.Level5)
 	RaiseToLevel6 = raiseTo(238, model.Level6)
+	RaiseToLevel7 = raiseTo(239, model.Level7)
 )
 
 // RaiseTo returns the switch to a level above the first.
 func RaiseTo(level model.Level) Action[codec.Empty, *codec.Empty] {
 	return map[model.Level]Action[codec.Empty, *codec.Empty]{
 		model.Level2: RaiseToLevel2, model.Level3: RaiseToLevel3, model.Level4: RaiseToLevel4, model.Level5: RaiseToLevel5,
-		model.Level6: RaiseToLevel6,
+		model.Level6: RaiseToLevel6, model.Level7: RaiseToLevel7,
 	}[level]
 }
 

@@ -20,11 +20,13 @@ const (
 	Level5 Level = 5
 	// Level6 pays a free download's uploaders only on proof, and lets bytes name the change that priced them.
 	Level6 Level = 6
+	// Level7 keeps a record of each free download's proof, bounds what one sender can cost, and corrects rules that were wrong.
+	Level7 Level = 7
 	// LevelMin is that of the last release, which is the earliest that can serve beside this build. A
 	// cluster below it only applies the rest of its logs by their own rules, and waits for the switch.
-	LevelMin = Level5
+	LevelMin = Level6
 	// LevelMax is this build's.
-	LevelMax = Level6
+	LevelMax = Level7
 )
 
 // FeatureLevel returns the level whose rules apply.
@@ -73,5 +75,12 @@ func FourthLevelPolicy(windowMs, intervalMs int64) Policy {
 func FifthLevelPolicy(windowMs, intervalMs int64) Policy {
 	policy := DefaultPolicy(windowMs, intervalMs)
 	policy.Level = Level5
+	return policy
+}
+
+// SixthLevelPolicy returns the rules that release 0.7.0 gave a new cluster.
+func SixthLevelPolicy(windowMs, intervalMs int64) Policy {
+	policy := DefaultPolicy(windowMs, intervalMs)
+	policy.Level = Level6
 	return policy
 }
