@@ -52,7 +52,7 @@ func TestAGhostsCaseOutlastsASplitThatComesToLightDuringARound(t *testing.T) {
 		layout, known = known, engine.Layout()
 		return layout
 	}
-	h.check(pipeline.SpreadGhosts(h.site.Service.Cluster, lagging, new(engine.Directory().Policy())))
+	h.check(pipeline.SpreadGhosts(h.site.Service.Cluster, nil, lagging, new(engine.Directory().Policy())))
 	h.wantGhostCases("after that round", hauntedGhost)
 }
 

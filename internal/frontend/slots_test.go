@@ -116,12 +116,6 @@ func TestOnlyACurrentCopyRefusesADownload(t *testing.T) {
 func TestASilentShardWithoutTheMembersDownloadsBlocksNone(t *testing.T) {
 	f, second := startWithSlots(t, 1)
 	layout := f.server.layout()
-	inTurn := func(shards []fsm.Group, call func(fsm.Group) error) (err error) {
-		for _, shard := range shards {
-			err = errors.Join(err, call(shard))
-		}
-		return err
-	}
 	if err := f.Barrier(fsm.Directory); err != nil {
 		t.Fatal(err)
 	}
@@ -131,7 +125,7 @@ func TestASilentShardWithoutTheMembersDownloadsBlocksNone(t *testing.T) {
 		}
 	}
 	for _, shard := range layout.TorrentGroups() {
-		taker := pipeline.CensusTaker{Caller: f.fakeCluster, Directory: f.local, Layout: layout, Shard: shard, AtOnce: inTurn}
+		taker := pipeline.CensusTaker{Caller: f.fakeCluster, Directory: f.local, Layout: layout, Shard: shard}
 		if err := errors.Join(taker.Run(1), taker.Run(60_000)); err != nil {
 			t.Fatal(err)
 		}

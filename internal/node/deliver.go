@@ -10,6 +10,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
@@ -34,7 +35,7 @@ func spacingAfter(delivery *outbox.Delivery) time.Duration {
 
 func (n *node) deliver(ctx context.Context, shard fsm.Group, queued signal) {
 	caller := &courierCaller{Caller: n.cluster, routine: n.cluster.Routine()}
-	courier := &pipeline.Courier{Caller: asLeader{caller, shard, n.cluster.Leads}, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: together}
+	courier := &pipeline.Courier{Caller: asLeader{caller, shard, n.cluster.Leads}, Shard: shard, SiteIDChangedMs: n.directory.SiteIDChangedMs, Together: panics.Together}
 	courier.ProposeEach = n.cluster.ProposeEach
 	courier.BringPolicy(n.layout(), n.directory.Policy)
 	d := dispatcher{

@@ -4,8 +4,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -30,7 +28,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	var done int64
 	finalizer := pipeline.Finalizer{
 		Caller: asLeader{n.cluster, shard, n.cluster.Leads}, Layout: n.layout(), Shard: shard,
-		Together: together, Unauditable: n.directory.Unauditable,
+		Together: panics.Together, Unauditable: n.directory.Unauditable,
 		Scoring: func(long bool, work func()) {
 			if long {
 				aside(work)
@@ -51,18 +49,7 @@ func (n *node) finalize(ctx context.Context, shard fsm.Group) error {
 	return finalizer.Run()
 }
 
-// together and aside run work on other goroutines, and pass a panic on to their caller.
-
-func together(calls []func()) {
-	var running errgroup.Group
-	for _, call := range calls {
-		running.Go(func() error { return panics.Catch(call) })
-	}
-	if err := running.Wait(); err != nil {
-		panic(err)
-	}
-}
-
+// aside runs work on another goroutine, and passes a panic on to its caller.
 func aside(work func()) {
 	var err error
 	yield.Aside(func() { err = panics.Catch(work) })

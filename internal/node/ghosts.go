@@ -7,6 +7,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 func (n *node) spreadGhosts(ctx context.Context) {
@@ -15,6 +16,6 @@ func (n *node) spreadGhosts(ctx context.Context) {
 		if policy := n.directory.Policy(); !policy.Follows(model.Canaries) || len(n.directory.Hosts()) == 0 {
 			return nil
 		}
-		return pipeline.SpreadGhosts(n.cluster, n.layout, new(n.directory.Policy()))
+		return pipeline.SpreadGhosts(n.cluster, panics.Together, n.layout, new(n.directory.Policy()))
 	})
 }

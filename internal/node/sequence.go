@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 // sequenceEvery is the most that looking for a window's last findings adds to the delay of its verdicts.
@@ -24,7 +25,7 @@ const (
 func (n *node) sequence(ctx context.Context, shard fsm.Group) {
 	var began time.Time
 	quickest := time.Duration(math.MaxInt64) // of all runs, most of which are a single read
-	sequencer := pipeline.Sequencer{Caller: asLeader{n.cluster, shard, n.cluster.Leads}, Layout: n.layout, Shard: shard, Together: together}
+	sequencer := pipeline.Sequencer{Caller: asLeader{n.cluster, shard, n.cluster.Leads}, Layout: n.layout, Shard: shard, Together: panics.Together}
 	sequencer.Pace = func(turn *ledger.Patience) ledger.Pace {
 		spread := judgingSpread(time.Duration(turn.WindowMs)*time.Millisecond, time.Duration(n.cluster.NowMs()-turn.LastDueMs)*time.Millisecond)
 		pace := newPace(time.Now(), spread, int64(turn.Findings), n.cluster.BusyPercent)

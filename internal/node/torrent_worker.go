@@ -8,6 +8,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/pipeline"
+	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/sleep"
 )
 
@@ -48,7 +49,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 	})
 	running.Go(func() {
 		for due.await(ctx) {
-			n.report(shard, "finalize", guarded(func() error { return n.finalize(ctx, shard) }))
+			n.report(shard, "finalize", panics.Guard(func() error { return n.finalize(ctx, shard) }))
 			queued.raiseIf(true)
 		}
 	})
@@ -58,7 +59,7 @@ func (n *node) startTorrentWorker(ctx context.Context, running *sync.WaitGroup, 
 		}
 	})
 	running.Go(func() {
-		census, began := pipeline.CensusTaker{Caller: n.cluster, Directory: n.directory, Layout: n.layout(), Shard: shard, AtOnce: atOnce}, time.Now()
+		census, began := pipeline.CensusTaker{Caller: n.cluster, Directory: n.directory, Layout: n.layout(), Shard: shard, Together: panics.Together}, time.Now()
 		n.whileLeading(ctx, shard, "census", n.period, func() error { return census.Run(1 + time.Since(began).Milliseconds()) })
 	})
 	running.Go(func() { n.deliver(ctx, shard, queued) })

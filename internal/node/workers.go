@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	cryptorand "crypto/rand"
 	"errors"
@@ -11,8 +10,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/lanternhold/lanternhold/internal/core/audit"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -30,7 +27,7 @@ func (n *node) startWorkers(ctx context.Context, running *sync.WaitGroup) {
 	})
 	running.Go(func() { n.whileLeading(ctx, fsm.Directory, "raise level", n.period, n.raiseLevel) })
 	running.Go(func() { n.startTorrentWorkers(ctx, running) })
-	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, AtOnce: atOnce}
+	housekeeper := pipeline.Housekeeper{Caller: n.cluster, Layout: n.layout, Admits: n.admitsAll, Together: panics.Together}
 	for _, group := range n.layout.MemberGroups() {
 		var sentRevision uint64
 		running.Go(func() {
@@ -93,7 +90,7 @@ func (n *node) period() time.Duration {
 func (n *node) whileLeading(ctx context.Context, group fsm.Group, name string, period func() time.Duration, step func() error) {
 	repeat(ctx, period, func() {
 		if n.cluster.Leads(group) {
-			n.report(group, name, guarded(step))
+			n.report(group, name, panics.Guard(step))
 		}
 	})
 }
@@ -108,13 +105,6 @@ func repeat(ctx context.Context, period func() time.Duration, f func()) {
 			f()
 		}
 	}
-}
-
-// guarded turns a step's panic into its error. The next leader would meet the
-// same one, so it would otherwise end every node in turn.
-func guarded(step func() error) (err error) {
-	recovered := panics.Catch(func() { err = step() })
-	return cmp.Or(recovered, err)
 }
 
 // report logs a failed step, which the next period tries again.
@@ -155,13 +145,4 @@ func (n *node) spreadPolicy(shard fsm.Group, known *uint64) error {
 		*known = policy.Revision
 	}
 	return err
-}
-
-// atOnce implements pipeline.Housekeeper.AtOnce.
-func atOnce(shards []fsm.Group, call func(fsm.Group) error) error {
-	var calls errgroup.Group
-	for _, shard := range shards {
-		calls.Go(func() error { return call(shard) })
-	}
-	return calls.Wait()
 }

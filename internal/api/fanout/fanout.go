@@ -6,9 +6,8 @@ import (
 	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 // callsMax bounds the calls that one request has in flight.
@@ -17,7 +16,7 @@ const callsMax = 64
 // Each calls ask for all the items at once, and returns the answers in order.
 func Each[Item, Answer any](items []Item, ask func(Item) (Answer, error)) ([]Answer, error) {
 	answers := make([]Answer, len(items))
-	var calls errgroup.Group
+	var calls panics.Group
 	calls.SetLimit(callsMax)
 	for i, item := range items {
 		calls.Go(func() (err error) {

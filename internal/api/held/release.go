@@ -9,13 +9,12 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
+	"github.com/lanternhold/lanternhold/internal/panics"
 	"github.com/lanternhold/lanternhold/internal/yield"
 )
 
@@ -79,7 +78,7 @@ func (c *Cluster) Preview(choice *Choice) (all Preview, _ error) {
 	shards, w := c.Layout.MemberGroups(), c.swarms()
 	parts := make([]shardPreview, len(shards))
 	inEachShard := func(do func(fsm.Group, *shardPreview) error) error {
-		var calls errgroup.Group
+		var calls panics.Group
 		for i, shard := range shards {
 			calls.Go(func() error { return do(shard, &parts[i]) })
 		}

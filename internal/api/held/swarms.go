@@ -4,14 +4,13 @@ import (
 	"slices"
 	"sync"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	scorer "github.com/lanternhold/lanternhold/internal/core/score/v2"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 // swarms knows how many held bytes can rest on unproved free downloads today. The ledger knows only what each verdict said, and an
@@ -48,7 +47,7 @@ func (w *swarms) learn(items []ledger.Releasable) error {
 		}
 	}
 	w.mu.Unlock()
-	var calls errgroup.Group
+	var calls panics.Group
 	for shard, hashes := range byShard {
 		slices.SortFunc(hashes, model.InfoHash.Compare)
 		calls.Go(func() error { return w.ask(shard, slices.Compact(hashes)) })

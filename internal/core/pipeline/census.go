@@ -24,8 +24,7 @@ type CensusTaker struct {
 	Directory *directory.Directory
 	Layout    fsm.Layout
 	Shard     fsm.Group
-	// AtOnce calls all of the shards side by side, also if one fails.
-	AtOnce func(shards []fsm.Group, call func(fsm.Group) error) error
+	Together  fsm.Together
 
 	// seen is the directory's epoch as of seenAtMs, which is zero before the first Run. taken is that of the last census.
 	seen, taken         uint64
@@ -56,7 +55,7 @@ func (t *CensusTaker) Run(nowMs int64) error {
 func (t *CensusTaker) take(epoch uint64) error {
 	homes := t.Layout.AfterSplits(0).TorrentGroups()
 	parts := make([]torrent.Census, len(homes))
-	silent := t.AtOnce(homes, func(home fsm.Group) error {
+	silent := t.Together.Each(homes, func(home fsm.Group) error {
 		now, err := torrent.ReadHomeTime.Call(t.Caller, home, &codec.Empty{})
 		parts[home.Index()].AfterMs = int64(now)
 		return err
@@ -69,7 +68,7 @@ func (t *CensusTaker) take(epoch uint64) error {
 		part := &parts[torrent.Home(t.Layout, id).Index()]
 		part.Members = append(part.Members, id)
 	}
-	return errors.Join(silent, t.AtOnce(homes, func(home fsm.Group) (err error) {
+	return errors.Join(silent, t.Together.Each(homes, func(home fsm.Group) (err error) {
 		if part := &parts[home.Index()]; part.AfterMs != 0 {
 			part.Shard, part.AtMs, part.Epoch = all.Shard, all.AtMs, epoch
 			_, err = torrent.NoteCensus.Call(t.Caller, home, part)

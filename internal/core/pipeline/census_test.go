@@ -49,12 +49,7 @@ func TestACensusNeverHidesADownload(t *testing.T) {
 	d := s.machines[fsm.Directory].(*directory.Directory)
 	var takers []*CensusTaker
 	for _, shard := range shards.TorrentGroups() {
-		takers = append(takers, &CensusTaker{Caller: s, Directory: d, Layout: shards, Shard: shard, AtOnce: func(all []fsm.Group, call func(fsm.Group) error) error {
-			for _, group := range all {
-				check(call(group))
-			}
-			return nil
-		}})
+		takers = append(takers, &CensusTaker{Caller: s, Directory: d, Layout: shards, Shard: shard})
 	}
 	var limited [members + 1]bool
 	arriving, spared := map[int][]model.Announce{}, 0

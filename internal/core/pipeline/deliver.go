@@ -22,8 +22,7 @@ type Courier struct {
 	Shard  fsm.Group
 	// SiteIDChangedMs, if set, is the directory's.
 	SiteIDChangedMs func(model.InfoHash) int64
-	// Together is as for a Finalizer.
-	Together func(calls []func())
+	Together        fsm.Together
 	// ProposeEach, if set, proposes commands in order without a round trip between them.
 	ProposeEach func(fsm.Group, [][]byte) ([][]byte, error)
 	// Enqueues leaves the findings to a Sequencer. A Courier that brings the policy goes by that instead.
@@ -195,10 +194,6 @@ func (c *Courier) spillIfDown(delivery *outbox.Delivery, err error) error {
 // deliverRun fetches batches while the last are handed over, since later usage waits behind them.
 // The first goes alone, since the answer to it shows whether the run begins where the member shard is.
 func (c *Courier) deliverRun(delivery *outbox.Delivery) (cursor outbox.Cursor, err error) {
-	together := c.Together
-	if together == nil {
-		together = inTurn
-	}
 	run := *delivery
 	last := run.Batch.Seq + run.SpilledAfter
 	fetch := func(after, count uint64) ([]outbox.Batch, error) {
@@ -206,7 +201,7 @@ func (c *Courier) deliverRun(delivery *outbox.Delivery) (cursor outbox.Cursor, e
 		for i := range count {
 			calls[i] = func() { batches[i], errs[i] = c.fetchAfter(&run, after+i) }
 		}
-		together(calls)
+		c.Together.Do(calls...)
 		if sound := slices.IndexFunc(errs, func(err error) bool { return err != nil }); sound > 0 {
 			return batches[:sound], nil // the next fetch begins with the one that failed
 		}
@@ -225,7 +220,7 @@ func (c *Courier) deliverRun(delivery *outbox.Delivery) (cursor outbox.Cursor, e
 			hand()
 			return cursor, err
 		}
-		together([]func(){hand, func() { next, fetchErr = fetch(seq, min(last-seq, outbox.RunBatchesMax)) }})
+		c.Together.Do(hand, func() { next, fetchErr = fetch(seq, min(last-seq, outbox.RunBatchesMax)) })
 		if err != nil || cursor.Seq != seq {
 			return cursor, err
 		}

@@ -31,9 +31,8 @@ type Finalizer struct {
 	OnScored func(*evidence.Inputs, *evidence.Result)
 	// OnPage, if set, is called after each page of windows. A host may rest there.
 	OnPage func()
-	// Together, if set, makes calls to different shards at once, and waits for them.
-	// Without it each page waits a round trip for every member shard.
-	Together func(calls []func())
+	// Without Together, each page waits a round trip for every member shard.
+	Together fsm.Together
 	// Scoring, if set, runs the scoring of a page. A long one takes a large part of a second.
 	Scoring func(long bool, work func())
 	// OnTime, if set, reports whether there is time to take a page in parts. Each holds up
@@ -79,11 +78,11 @@ func (f *Finalizer) Run() error {
 			},
 			func() { accepted, finishErr = f.finishSealed(&work, &failed) },
 		}
+		var overlap fsm.Together
 		if overdue {
-			f.Together(stages)
-		} else {
-			inTurn(stages)
+			overlap = f.Together
 		}
+		overlap.Do(stages...)
 		if err := cmp.Or(sealErr, finishErr); err != nil {
 			return err
 		}

@@ -127,6 +127,7 @@ func TestAPageInPartsEndsAsAWholeOneDoes(t *testing.T) {
 	}
 	whole, pages := finalize(false, nil)
 	parted, parts := finalize(true, nil)
+	inTurn := func(calls []func()) { fsm.Together(nil).Do(calls...) }
 	backwards := func(calls []func()) {
 		slices.Reverse(calls)
 		inTurn(calls)

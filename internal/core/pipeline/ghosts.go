@@ -14,18 +14,17 @@ import (
 // SpreadGhosts gathers the hidden downloads of all torrent shards. It opens a case for each of their members, ends those
 // that have none left, and has every torrent shard give those members canaries. A shard that does not answer is left out,
 // and no case ends then. It needs model.Canaries.
-func SpreadGhosts(caller fsm.Caller, shards fsm.ShardMap, policy *model.Policy) (missed error) {
-	var cases []canary.Case
-	layout, complete := shards(), true
-	for _, shard := range layout.TorrentGroups() {
-		found, err := torrent.HiddenDownloads.Call(caller, shard, new(model.MemberID))
-		cases, missed = append(cases, found...), errors.Join(missed, err)
-		complete = complete && err == nil && len(found) < torrent.HiddenDownloadsMax
-	}
+func SpreadGhosts(caller fsm.Caller, together fsm.Together, shards fsm.ShardMap, policy *model.Policy) error {
+	layout := shards()
+	found, failures := fsm.AskEach(together, layout.TorrentGroups(), func(shard fsm.Group) ([]canary.Case, error) {
+		return torrent.HiddenDownloads.Call(caller, shard, new(model.MemberID))
+	})
+	missed := errors.Join(failures...)
+	complete := missed == nil && !slices.ContainsFunc(found, func(cases []canary.Case) bool { return len(cases) >= torrent.HiddenDownloadsMax })
 	complete = complete && shards() == layout // a split hides the torrents that it has moved
 	var suspects torrent.Suspects
 	concerns, hiding := map[fsm.Group]ledger.Concerns{}, map[model.MemberID]bool{}
-	for _, ghost := range canary.Rank(cases) {
+	for _, ghost := range canary.Rank(slices.Concat(found...)) {
 		bytes := model.Add(ghost.Charged, ghost.Open)
 		if hiding[ghost.Member] = bytes > 0; bytes > 0 && len(suspects) < canary.SuspectsMax {
 			shard := layout.MemberGroup(ghost.Member)
@@ -33,21 +32,21 @@ func SpreadGhosts(caller fsm.Caller, shards fsm.ShardMap, policy *model.Policy) 
 			suspects = append(suspects, ghost.Member)
 		}
 	}
-	for _, shard := range layout.MemberGroups() {
+	unraised := together.Each(layout.MemberGroups(), func(shard fsm.Group) (missed error) {
+		var groundless ledger.Concerns
 		if complete && policy.Follows(model.WithdrawnConcerns) {
-			groundless, err := groundlessConcerns(caller, shard, hiding)
-			concerns[shard], missed = append(concerns[shard], groundless...), errors.Join(missed, err)
+			groundless, missed = groundlessConcerns(caller, shard, hiding)
 		}
-		for page := range slices.Chunk(concerns[shard], ledger.PageRowsMax) {
+		for page := range slices.Chunk(slices.Concat(concerns[shard], groundless), ledger.PageRowsMax) {
 			_, err := ledger.RaiseConcerns.Call(caller, shard, &page)
 			missed = errors.Join(missed, err)
 		}
-	}
-	for _, shard := range layout.TorrentGroups() {
-		_, err := torrent.SuspectGhosts.Call(caller, shard, &suspects)
-		missed = errors.Join(missed, err)
-	}
-	return missed
+		return missed
+	})
+	return errors.Join(missed, unraised, together.Each(layout.TorrentGroups(), func(shard fsm.Group) error {
+		_, err := torrent.SuspectGhosts.Call(caller, shard, new(slices.Clone(suspects)))
+		return err
+	}))
 }
 
 // groundlessConcerns returns what withdraws a shard's concerns about hidden downloads, for the members that hide none.

@@ -27,23 +27,13 @@ const (
 type priorReader struct {
 	caller   fsm.Caller
 	layout   fsm.Layout
-	together func(calls []func())
+	together fsm.Together
 	downFor  []int // by member shard
 	merged   []evidence.Prior
 }
 
 func newPriorReader(f *Finalizer) *priorReader {
-	r := &priorReader{caller: f.Caller, layout: f.Layout, together: f.Together, downFor: make([]int, f.Layout.MemberShards)}
-	if r.together == nil {
-		r.together = inTurn
-	}
-	return r
-}
-
-func inTurn(calls []func()) {
-	for _, call := range calls {
-		call()
-	}
+	return &priorReader{caller: f.Caller, layout: f.Layout, together: f.Together, downFor: make([]int, f.Layout.MemberShards)}
 }
 
 // read returns the members' priors in order of member. Members of a shard that does
@@ -65,7 +55,7 @@ func (r *priorReader) read(members []model.MemberID, turn uint64) ([]evidence.Pr
 			calls = append(calls, func() { found[i], failures[i] = r.readShard(shard, byShard[i]) })
 		}
 	}
-	r.together(calls)
+	r.together.Do(calls...)
 	for i, err := range failures {
 		if errors.Is(err, fsm.ErrUnavailable) {
 			r.downFor[i] = readsWhileDown

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -32,12 +31,7 @@ func TestACensusKeepsALeecherThatIsListedAgain(t *testing.T) {
 	check(directory.Import(s, directory.Act{}, &directory.Rows{Members: []directory.MemberRow{row}}))
 	a := model.Announce{Member: 1, InfoHash: model.InfoHash{1}, PeerID: model.PeerID{1}, Addr: netip.MustParseAddrPort("192.0.2.1:6881"), Left: 1}
 	home, shard := torrent.Home(shards, 1), shards.TorrentGroup(a.InfoHash)
-	taker := &CensusTaker{Caller: s, Directory: d, Layout: shards, Shard: shard, AtOnce: func(all []fsm.Group, call func(fsm.Group) error) (err error) {
-		for _, group := range all {
-			err = errors.Join(err, call(group))
-		}
-		return err
-	}}
+	taker := &CensusTaker{Caller: s, Directory: d, Layout: shards, Shard: shard}
 	announce := func(event model.Event, thenSeconds int) {
 		a.Event = event
 		a.Seq++

@@ -79,7 +79,7 @@ func (d *debt) proposeEach(group fsm.Group, commands [][]byte) (replies [][]byte
 
 func (d *debt) courier() *Courier {
 	c := &Courier{Caller: d, Shard: debtSource, ProposeEach: d.proposeEach, Together: func(calls []func()) {
-		d.trip(func() { inTurn(calls) })
+		d.trip(func() { fsm.Together(nil).Do(calls...) })
 	}}
 	c.BringPolicy(layout, func() model.Policy { return d.policy })
 	return c

@@ -25,11 +25,10 @@ const (
 // So their order is the same in any cluster, and no window is sealed with priors that another torrent's findings
 // of that window have moved.
 type Sequencer struct {
-	Caller fsm.Caller
-	Layout fsm.ShardMap
-	Shard  fsm.Group
-	// Together is as for a Finalizer.
-	Together func(calls []func())
+	Caller   fsm.Caller
+	Layout   fsm.ShardMap
+	Shard    fsm.Group
+	Together fsm.Together
 	// NoPermits convicts without asking the directory, as a Courier does that brings no policy.
 	NoPermits bool
 	// Pace, if set, returns the pace of a turn that is about to be judged.
@@ -110,8 +109,7 @@ func (q *Sequencer) isOwed(turn *ledger.Turn) (_ bool, err error) {
 
 // firstOwing asks the shards side by side, and returns at most one.
 func (q *Sequencer) firstOwing(turn *ledger.Turn, shards []fsm.Group) ([]fsm.Group, error) {
-	owes, failures, calls := make([]torrent.Owing, len(shards)), make([]error, len(shards)), make([]func(), len(shards))
-	for i, shard := range shards {
+	owes, failures := fsm.AskEach(q.Together, shards, func(shard fsm.Group) (torrent.Owing, error) {
 		request := torrent.OwedRequest{Cursor: outbox.Cursor{Destination: q.Shard}, ThroughStartMs: turn.ThroughStartMs, AtMs: turn.DueMs}
 		if turn.Patience != nil {
 			request.UndelayedAtMs = turn.Patience.LastDueMs
@@ -119,13 +117,8 @@ func (q *Sequencer) firstOwing(turn *ledger.Turn, shards []fsm.Group) ([]fsm.Gro
 		if shard.Index() < len(turn.Cursors) {
 			request.Cursor.Seq = turn.Cursors[shard.Index()]
 		}
-		calls[i] = func() { owes[i], failures[i] = torrent.OwesFindings.Call(q.Caller, shard, &request) }
-	}
-	if q.Together != nil {
-		q.Together(calls)
-	} else {
-		inTurn(calls)
-	}
+		return torrent.OwesFindings.Call(q.Caller, shard, &request)
+	})
 	if i := slices.Index(owes, true); i >= 0 {
 		return shards[i : i+1], nil
 	}

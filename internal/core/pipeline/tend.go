@@ -3,6 +3,7 @@ package pipeline
 import (
 	"errors"
 	"math"
+	"slices"
 
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -23,9 +24,8 @@ type Housekeeper struct {
 	Layout fsm.ShardMap
 	// Admits, unless nil, reports whether the directory lets every member announce.
 	Admits func() bool
-	// AtOnce calls all torrent shards side by side, so that a round takes no longer with many distant ones.
-	// A long round counts as an outage. It is nil only for a simulator, whose Caller is for one goroutine.
-	AtOnce func(shards []fsm.Group, call func(fsm.Group) error) error
+	// Together keeps a round short with many distant torrent shards. A long round counts as an outage.
+	Together fsm.Together
 }
 
 // Tend is Housekeeper.Tend for a simulator.
@@ -52,12 +52,8 @@ type torrentShards struct {
 
 // each reports whether call succeeds for all shards.
 func (t *torrentShards) each(call func(fsm.Group) error) bool {
-	shards := t.Layout.TorrentGroups()
-	if t.AtOnce != nil && t.failure == nil {
-		t.failure = t.AtOnce(shards, call)
-	}
-	for i := 0; t.AtOnce == nil && t.failure == nil && i < len(shards); i++ {
-		t.failure = call(shards[i])
+	if t.failure == nil {
+		t.failure = t.Together.Each(t.Layout.TorrentGroups(), call)
 	}
 	return t.failure == nil
 }
@@ -86,30 +82,37 @@ func (t *torrentShards) Serve() bool {
 	})
 }
 
-// HaveServed stops at the first shard that has not, so until then it costs one read.
 func (t *torrentShards) HaveServed(sinceMs, forMs int64, destination fsm.Group) (last []outbox.BatchID, _ bool) {
 	if t.failure != nil {
 		return nil, false
 	}
-	last, t.failure = fsm.Steady(t.Layout, func() (last []outbox.BatchID, _ error) {
-		for _, shard := range t.Layout.TorrentGroups() {
-			served, err := torrent.ReadServedTime.Call(t.Caller, shard, &model.Period{FromMs: sinceMs})
-			if err != nil || served.ServedMs < forMs {
-				return nil, err
-			}
-			marks, err := torrent.ReadMarks.Call(t.Caller, shard, &codec.Empty{})
-			if err != nil {
-				return nil, err
-			}
-			// Asked about no window, a shard says whether it has findings in its archive that the mark leaves out.
-			mark := outbox.Cursor{Destination: destination, Seq: marks[destination.Index()]}
-			shelved, err := torrent.OwesFindings.Call(t.Caller, shard, &torrent.OwedRequest{Cursor: mark, ThroughStartMs: math.MinInt64 / 2})
-			if err != nil || shelved {
-				return nil, err
-			}
-			last = append(last, outbox.BatchID{Source: shard, Seq: mark.Seq})
+	last, t.failure = fsm.Steady(t.Layout, func() ([]outbox.BatchID, error) {
+		marks, failures := fsm.AskEach(t.Together, t.Layout.TorrentGroups(), func(shard fsm.Group) (outbox.BatchID, error) {
+			return t.markOnceServed(shard, sinceMs, forMs, destination)
+		})
+		if slices.Contains(marks, outbox.BatchID{}) {
+			return nil, errors.Join(failures...)
 		}
-		return last, nil
+		return marks, nil
 	})
 	return last, len(last) > 0
+}
+
+// markOnceServed returns the shard's last batch for the destination, or the zero value if it has yet to serve for that long.
+func (t *torrentShards) markOnceServed(shard fsm.Group, sinceMs, forMs int64, destination fsm.Group) (none outbox.BatchID, _ error) {
+	served, err := torrent.ReadServedTime.Call(t.Caller, shard, &model.Period{FromMs: sinceMs})
+	if err != nil || served.ServedMs < forMs {
+		return none, err
+	}
+	marks, err := torrent.ReadMarks.Call(t.Caller, shard, &codec.Empty{})
+	if err != nil {
+		return none, err
+	}
+	// Asked about no window, a shard says whether it has findings in its archive that the mark leaves out.
+	mark := outbox.Cursor{Destination: destination, Seq: marks[destination.Index()]}
+	shelved, err := torrent.OwesFindings.Call(t.Caller, shard, &torrent.OwedRequest{Cursor: mark, ThroughStartMs: math.MinInt64 / 2})
+	if err != nil || shelved {
+		return none, err
+	}
+	return outbox.BatchID{Source: shard, Seq: mark.Seq}, nil
 }

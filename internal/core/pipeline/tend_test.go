@@ -7,8 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/lanternhold/lanternhold/internal/core/codec"
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
@@ -17,6 +15,7 @@ import (
 	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/core/outbox"
 	"github.com/lanternhold/lanternhold/internal/core/torrent"
+	"github.com/lanternhold/lanternhold/internal/panics"
 )
 
 var layout = fsm.Layout{TorrentShards: 3, MemberShards: 1}
@@ -143,7 +142,7 @@ func (s *site) hold(batch outbox.Batch) {
 // tendFor returns what member 2 has then forfeited.
 func (s *site) tendFor(ms int64) int64 {
 	shard := layout.MemberGroups()[0]
-	housekeeper := Housekeeper{Caller: s, Layout: layout.Fixed(), Admits: func() bool { return !s.refusing }, AtOnce: atOnce}
+	housekeeper := Housekeeper{Caller: s, Layout: layout.Fixed(), Admits: func() bool { return !s.refusing }, Together: panics.Together}
 	for endMs := s.nowMs + ms; s.nowMs < endMs; s.nowMs += 1000 {
 		if err := housekeeper.Tend(shard); (err != nil) != (s.down != 0) {
 			s.Fatalf("with shard %v down, the error is %v", s.down, err)
@@ -240,7 +239,7 @@ func TestHeldBytesExpireWithManyDistantTorrentShards(t *testing.T) {
 		s, shard := farSite{newSite(t, model.DefaultPolicy(60_000, 60_000))}, layout.MemberGroups()[0]
 		s.nowMs = time.Now().UnixMilli()
 		s.hold(outbox.Batch{})
-		housekeeper := Housekeeper{Caller: s, Layout: layout.Fixed(), AtOnce: atOnce}
+		housekeeper := Housekeeper{Caller: s, Layout: layout.Fixed(), Together: panics.Together}
 		housekeeper.Layout = fsm.Layout{TorrentShards: 48, MemberShards: layout.MemberShards}.Fixed()
 		for range expiryMs / 1000 {
 			if err := housekeeper.Tend(shard); err != nil {
@@ -254,11 +253,38 @@ func TestHeldBytesExpireWithManyDistantTorrentShards(t *testing.T) {
 	})
 }
 
-// atOnce implements Housekeeper.AtOnce.
-func atOnce(shards []fsm.Group, call func(fsm.Group) error) error {
-	var calls errgroup.Group
-	for _, shard := range shards {
-		calls.Go(func() error { return call(shard) })
-	}
-	return calls.Wait()
+func TestRoundsOfAllShardsTakeAsLongWithManyAsWithFew(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		policy := model.DefaultPolicy(60_000, 60_000)
+		s := answersSlowly{}
+		for name, round := range map[string]func(fsm.ShardMap){
+			"hidden downloads": func(shards fsm.ShardMap) { _ = SpreadGhosts(s, panics.Together, shards, &policy) },
+			"served time": func(shards fsm.ShardMap) {
+				all := torrentShards{Housekeeper: Housekeeper{Caller: s, Layout: shards, Together: panics.Together}}
+				all.HaveServed(0, 0, layout.MemberGroups()[0])
+			},
+		} {
+			took := func(torrentShards int) time.Duration {
+				began := time.Now()
+				round(fsm.Layout{TorrentShards: torrentShards, MemberShards: 1}.Fixed())
+				return time.Since(began)
+			}
+			if few, many := took(1), took(96); few == 0 || many != few {
+				t.Errorf("%s: a round takes %s with one shard, and %s with 96", name, few, many)
+			}
+		}
+	})
+}
+
+// answersSlowly is distant shards that hold nothing.
+type answersSlowly struct{}
+
+func (answersSlowly) Query(group fsm.Group, query []byte) ([]byte, error) {
+	time.Sleep(time.Second)
+	return StateMachines(layout, model.DefaultPolicy(60_000, 60_000))(group, new(fsm.MemoryArchive)).Query(query), nil
+}
+
+func (answersSlowly) Propose(fsm.Group, []byte) ([]byte, error) {
+	time.Sleep(time.Second)
+	return []byte{fsm.ReplyOK}, nil
 }

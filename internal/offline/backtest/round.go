@@ -31,7 +31,7 @@ func (e *Engine) round(atMs int64, served bool) error {
 		return err
 	})
 	if err == nil && newWindow && e.hasCanaries {
-		err = pipeline.SpreadGhosts(&e.host, e.Layout, new(e.directory.Policy()))
+		err = pipeline.SpreadGhosts(&e.host, nil, e.Layout, new(e.directory.Policy()))
 	}
 	e.open = slices.ContainsFunc(e.sources, func(s source) bool { return s.work.Open > 0 || s.work.Outbox })
 	// Nobody reads claimed totals early here, so usage waits and coalesces, unless
