@@ -31,7 +31,7 @@ type Config struct {
 	DataDir string
 	// Identity names the node and its cluster.
 	Identity *pki.Identity
-	// RemovedDir is a folder outside DataDir, in which the node notes the nodes that were removed. It is made when needed.
+	// RemovedDir is a folder outside DataDir, in which the node notes the nodes that were removed or have joined. It is made when needed.
 	RemovedDir string
 	// Listener accepts the other nodes. The Node closes it, also if Start fails.
 	Listener net.Listener

@@ -36,7 +36,10 @@ const (
 	replaceWaitMax = 5 * time.Minute
 )
 
-var errStuck = errors.New("the store did not close in time, so its disk may have stopped answering")
+var (
+	errStuck  = errors.New("the store did not close in time, so its disk may have stopped answering")
+	errForked = errors.New("the store is a fork of the cluster's")
+)
 
 // engine is one Host with its store, links and goroutines.
 type engine struct {
@@ -49,6 +52,8 @@ type engine struct {
 	ready, inService atomic.Bool
 	diskFull         atomic.Bool
 	busyPercent      atomic.Int32
+	// currentPlan is the last version of the roster that was known to be its latest.
+	currentPlan atomic.Pointer[roster.Plan]
 	// restores has a place for each core. More at once would only add memory.
 	restores      *semaphore.Weighted
 	restorePlaces int64
@@ -79,7 +84,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	err := e.startGroups()
 	if err == nil {
 		net.Meet(new(roster.Plan))
-		e.host, err = replica.NewHost(e.hostConfig(), replica.Env{
+		e.host, err = replica.NewHost(e.hostConfig(net.later), replica.Env{
 			Log: startLogWriter(e), Snapshots: net.snapshots, Network: net, RestartMarker: store, Executor: executor{e},
 			NewStateMachine: e.newStateMachine, Logger: e.logger, OnSplit: func(layout fsm.Layout) { n.layout.Store(&layout) },
 		}, store.Boot, e.now())
@@ -97,6 +102,7 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	e.tasks.Go(e.settleEpoch)
 	e.tasks.Go(e.refillTail)
 	e.tasks.Go(e.tendDisk)
+	e.tasks.Go(func() { e.keepLaterPeers(net.later) })
 	if n.config.virtualBoot.IsZero() {
 		e.tasks.Go(e.watchCPU)
 	}
@@ -111,14 +117,14 @@ func newEngine(n *Node, store *datadir.Store) (*engine, error) {
 	return e, nil
 }
 
-func (e *engine) hostConfig() replica.Config {
+func (e *engine) hostConfig(later laterPeers) replica.Config {
 	c := &e.node.config
 	config := replica.Config{
 		Self: e.node.self.ID, Layout: e.node.Layout(), SnapshotAfterBytes: c.SnapshotAfterBytes, CompareEvery: c.CompareEvery,
 		Level: e.mesh.Level(), Version: c.Version, Store: e.store.ID, InMemory: e.store.InMemory,
 		UpgradeHold: e.upgradeHold(false), Uptime: c.uptime() - time.Since(e.started),
 	}
-	for _, peer := range c.Peers {
+	for _, peer := range slices.Concat(c.Peers, later) {
 		if peer.ID != config.Self {
 			config.Peers = append(config.Peers, peer.ID)
 		}
@@ -143,6 +149,9 @@ func (e *engine) now() replica.Time {
 }
 
 func (e *engine) publish() {
+	if e.host.IsASpentFork() {
+		e.stop(errForked)
+	}
 	running := e.ctx.Err() == nil
 	e.ready.Store(running && e.knowsEpoch() && e.host.Ready())
 	e.inService.Store(running && e.knowsEpoch() && e.host.InService())
@@ -151,6 +160,7 @@ func (e *engine) publish() {
 	yield.SetBusy(running && busyPercent >= yield.BusyPercent)
 	if e.host.PlanIsCurrent() {
 		e.mesh.NoteCurrent()
+		e.currentPlan.Store(e.host.Plan())
 	}
 	for _, group := range e.host.Layout().Groups() {
 		e.groups[group].leads.Store(running && e.host.Leads(group))
@@ -171,7 +181,7 @@ func (e *engine) resign() {
 // replaceable reports whether a stopped engine's node can go on with another.
 func (e *engine) replaceable() bool {
 	cause := context.Cause(e.ctx)
-	return errors.Is(cause, errSpaceAgain) || disk.IsFull(cause) || errors.Is(e.store.Archive.Err(), disk.ErrDamaged)
+	return errors.Is(cause, errSpaceAgain) || errors.Is(cause, errForked) || disk.IsFull(cause) || errors.Is(e.store.Archive.Err(), disk.ErrDamaged)
 }
 
 // close waits for a stopped engine's goroutines, and releases its store.

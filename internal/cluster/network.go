@@ -27,6 +27,8 @@ type network struct {
 	// addresses has every place at which a node is known to have been. The store keeps them, since a
 	// replica of the roster that is in doubt applies nothing until its peers are reached.
 	addresses []roster.Node
+	// later is what was noted outside the store at the start.
+	later     laterPeers
 	hasRoster atomic.Bool
 }
 
@@ -35,6 +37,7 @@ func newNetwork(e *engine) *network {
 	known := e.store.Membership()
 	n := &network{engine: e, snapshots: newSnapshots(e), unread: semaphore.NewWeighted(unreadBytesMax), removed: known.Removed}
 	n.recallRemoved()
+	n.later = n.recallLaterPeers()
 	e.mesh = link.New(link.Config{
 		Identity: e.node.config.Identity, Store: e.store.ID, Genesis: e.node.dir.Owner.Genesis,
 		Origin:  link.Origin{Founding: e.store.Origin, Draws: known.Draws},
@@ -45,7 +48,7 @@ func newNetwork(e *engine) *network {
 	for _, id := range n.removed {
 		e.mesh.Revoke(id)
 	}
-	n.addresses = slices.Clone(e.node.config.Peers)
+	n.addresses = slices.Concat(e.node.config.Peers, n.later)
 	for address, id := range known.Addresses {
 		n.addresses = append(n.addresses, roster.Node{ID: idOf(link.Peer{Node: id}), Addr: address})
 	}
@@ -114,7 +117,7 @@ func (n *network) Meet(plan *roster.Plan) {
 	}
 	for _, node := range plan.Nodes {
 		n.mesh.Pin(uint64(node.ID), node.Addr, plan.Stores[node.ID].Current, plan.Stores[node.ID].Former)
-		if !slices.ContainsFunc(n.addresses, func(known roster.Node) bool { return known.ID == node.ID && known.Addr == node.Addr }) {
+		if !hasAddress(n.addresses, node) {
 			n.addresses = append(n.addresses, node)
 			n.tasks.Go(func() { n.noteWrite(n.store.NoteAddress(uint64(node.ID), node.Addr)) })
 		}

@@ -140,8 +140,12 @@ func (n *Node) supervise() error {
 		switch {
 		case errors.Is(cause, errStopped):
 			return closeErr
-		case errors.Is(cause, errSpaceAgain) && errors.Is(closeErr, errStuck):
+		case (errors.Is(cause, errSpaceAgain) || errors.Is(cause, errForked)) && errors.Is(closeErr, errStuck):
 			return closeErr
+		case errors.Is(cause, errForked):
+			if err := e.store.SetAsideFork(); err != nil {
+				return err
+			}
 		case errors.Is(cause, errSpaceAgain):
 			n.dir.Logger.Info("the disk has free space again, so this node takes part again")
 		case disk.IsFull(cause) && !errors.Is(closeErr, errStuck):

@@ -9,7 +9,7 @@ import (
 )
 
 // removedDir holds an empty file for each removed node, named by its id. It lies beside the node's credentials, so
-// that a node which has lost its disk, and has no roster yet, still refuses their certificates.
+// that a node which has lost its disk, and has no roster yet, still refuses their certificates. It also holds the laterPeers.
 type removedDir string
 
 func (d removedDir) list() (nodes []uint64, _ error) {
@@ -29,19 +29,29 @@ func (d removedDir) file(node uint64) string {
 	return filepath.Join(string(d), strconv.FormatUint(node, 10))
 }
 
-func (d removedDir) add(node uint64) error {
+func (d removedDir) make() error {
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(string(d)))
+}
+
+func (d removedDir) add(node uint64) error {
+	if err := d.make(); err != nil {
 		return err
 	}
 	if err := os.WriteFile(d.file(node), nil, 0o600); err != nil {
 		return err
 	}
-	return errors.Join(syncDir(string(d)), syncDir(filepath.Dir(string(d))))
+	return syncDir(string(d))
 }
 
 // clear is for a new cluster, whose roster may give those ids out again.
 func (d removedDir) clear() error {
 	nodes, err := d.list()
+	if _, absent := os.Stat(d.laterPeersFile()); absent == nil {
+		err = errors.Join(err, os.Remove(d.laterPeersFile()))
+	}
 	for _, node := range nodes {
 		err = errors.Join(err, os.Remove(d.file(node)))
 	}

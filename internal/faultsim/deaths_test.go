@@ -10,7 +10,6 @@ import (
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
-	"github.com/lanternhold/lanternhold/internal/core/model"
 	"github.com/lanternhold/lanternhold/internal/knownbug"
 )
 
@@ -23,12 +22,12 @@ type partners struct {
 
 // playOutlived runs a script once the third node has been dead for a while. In the end
 // all run again, and must become whole with no operator and with exact totals.
-func playOutlived(t *testing.T, levels levelSwitch, script func(partners)) {
+func playOutlived(t *testing.T, script func(partners)) {
 	t.Helper()
 	t.Parallel()
 	for seed := range uint64(2) {
 		w := newWorld(rand.New(rand.NewPCG(seed, 9)), shape{
-			nodes: 3, upgrades: levels, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 3 * time.Second,
+			nodes: 3, layout: fsm.Layout{TorrentShards: 1, MemberShards: 1}, snapshotAfterBytes: 32 << 10, deadAfter: 3 * time.Second,
 		}, flagOptions())
 		err := w.direct(func(s *task) {
 			s.require("the cluster has started", s.whole)
@@ -106,7 +105,7 @@ func (p partners) expectNoVouch(after time.Duration) {
 func TestARebootBesideANodeThatHasBeenDeadNeedsNoOperator(t *testing.T) {
 	for name, reboot := range partnersReboots {
 		t.Run(name, func(t *testing.T) {
-			playOutlived(t, levelSwitch{}, func(p partners) {
+			playOutlived(t, func(p partners) {
 				for range 2 {
 					reboot(p)
 					p.expectNoVouch(4 * time.Second)
@@ -120,7 +119,7 @@ func TestARebootBesideANodeThatHasBeenDeadNeedsNoOperator(t *testing.T) {
 func TestARebootBesideADeadNodeAndAnUnsavedChildNeedsNoOperator(t *testing.T) {
 	for name, reboot := range partnersReboots {
 		t.Run(name, func(t *testing.T) {
-			playOutlived(t, levelSwitch{}, func(p partners) {
+			playOutlived(t, func(p partners) {
 				p.splitsUpTo = slowSavesFrom
 				p.split()
 				p.sleep(time.Second)
@@ -137,7 +136,7 @@ func TestARebootBesideADeadNodeAndAnUnsavedChildNeedsNoOperator(t *testing.T) {
 }
 
 func TestKnownBugARebootJustAfterASplitBesideADeadNodeStopsTheChild(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.split()
 		p.sleep(100 * time.Millisecond)
 		p.a.reboot()
@@ -151,7 +150,7 @@ func TestKnownBugARebootJustAfterASplitBesideADeadNodeStopsTheChild(t *testing.T
 }
 
 func TestKnownBugARebootAsADeadVoterIsReplacedNeedsAVouch(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.dead.disk = newDisk()
 		p.dead.start()
 		p.awaitCount("learners_promoted", 5*time.Second)
@@ -163,7 +162,7 @@ func TestKnownBugARebootAsADeadVoterIsReplacedNeedsAVouch(t *testing.T) {
 }
 
 func TestKnownBugANodeThatReturnsAfterASecondDeathMakesNoMajority(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.b.kill()
 		p.dead.start()
 		p.sleep(6 * time.Second)
@@ -172,14 +171,8 @@ func TestKnownBugANodeThatReturnsAfterASecondDeathMakesNoMajority(t *testing.T) 
 	})
 }
 
-func TestNoVoteIsSuspendedBelowFeatureLevel6(t *testing.T) {
-	playOutlived(t, levelSwitch{model.Level5, model.Level5}, func(p partners) {
-		p.expect(p.total("voters_suspended") == 0, "a vote was suspended")
-	})
-}
-
 func TestTheStatusShowsASuspendedVoter(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		for _, group := range p.a.process.host.Status().Groups {
 			wrong := func(m replica.MemberStatus) bool { return m.Suspended != (m.Node == p.dead.id) }
 			p.expect(!slices.ContainsFunc(group.Replicas, wrong), "%s has %+v", group.Name, group.Replicas)
@@ -188,7 +181,7 @@ func TestTheStatusShowsASuspendedVoter(t *testing.T) {
 }
 
 func TestAVoterThatIsBackCountsAgain(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.dead.reboot()
 		p.require("the cluster is whole", p.whole)
 		p.b.cutPower()
@@ -211,7 +204,7 @@ func TestASuspendedVoterIsReplacedLikeAnyOther(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			playOutlived(t, levelSwitch{}, func(p partners) {
+			playOutlived(t, func(p partners) {
 				successor := replace(p)
 				p.require("the cluster is whole", p.whole)
 				p.b.cutPower()
@@ -222,7 +215,7 @@ func TestASuspendedVoterIsReplacedLikeAnyOther(t *testing.T) {
 }
 
 func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsEmpty(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.b.kill()
 		p.b.disk = newDisk()
 		p.b.start()
@@ -239,7 +232,7 @@ func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsEmpty(t *testing.T) {
 }
 
 func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsWrittenOff(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.expect(p.writeOff(p.b) != nil, "a node that runs is written off")
 		p.b.kill()
 		p.dead.start()
@@ -252,7 +245,7 @@ func TestASurvivorGoesOnWithTheSuspendedVoterOnceTheOtherIsWrittenOff(t *testing
 
 // The voter that is back has no replica of the child until the parent serves again.
 func TestOneWriteOffAlsoFreesAChildThatTheSuspendedVoterHasMissed(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.split()
 		p.sleep(3 * time.Second)
 		p.b.kill()
@@ -264,7 +257,7 @@ func TestOneWriteOffAlsoFreesAChildThatTheSuspendedVoterHasMissed(t *testing.T) 
 }
 
 func TestADiskThatHasMovedWritesNobodyOff(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.b.kill()
 		p.dead.start()
 		p.a.move()
@@ -276,7 +269,7 @@ func TestADiskThatHasMovedWritesNobodyOff(t *testing.T) {
 
 // B starts once without its disk, so A waives the suspension for good.
 func TestTheStatusAsksForAVouchIfThePartnerCannotClearADisk(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.b.cutPower()
 		unmounted := p.b.disk
 		p.b.disk = newDisk()
@@ -293,7 +286,7 @@ func TestTheStatusAsksForAVouchIfThePartnerCannotClearADisk(t *testing.T) {
 
 // A returns with a disk that knows of no suspension, and meets only the voter that has missed everything.
 func TestAnOldDiskAndASuspendedVoterMakeNoMajority(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.b.kill()
 		p.a.restoreCopy(p.early, true)
 		p.a.start()
@@ -303,7 +296,7 @@ func TestAnOldDiskAndASuspendedVoterMakeNoMajority(t *testing.T) {
 }
 
 func TestASuspendedVoterThatIsBackCommitsNothingWithOnePartner(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.meetTheDeadAlone(p.a, []*node{p.dead}, p.dead.start)
 		p.a.restoreCopy(p.early, true)
 		p.a.start()
@@ -313,7 +306,7 @@ func TestASuspendedVoterThatIsBackCommitsNothingWithOnePartner(t *testing.T) {
 
 // A goes on with the voter that is back while B is cut off, and forgets that. B has the end of the suspension in its log, and no more.
 func TestAPartnerClearsNobodyOnceTheSuspendedVoterMayBeBack(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.sever(true, p.b, p.dead)
 		p.network.distance[link{p.a.id, p.b.id}] = 50 * time.Millisecond
 		p.dead.start()
@@ -334,7 +327,7 @@ func TestAPartnerClearsNobodyOnceTheSuspendedVoterMayBeBack(t *testing.T) {
 
 // The child's other voters are in doubt, so it needs the one that must first be sent its parent's log.
 func TestASuspendedVoterReturnsToAParentWhoseChildHasNoLeader(t *testing.T) {
-	playOutlived(t, levelSwitch{}, func(p partners) {
+	playOutlived(t, func(p partners) {
 		p.split()
 		p.a.reboot()
 		p.b.reboot()

@@ -12,6 +12,7 @@
 //	store/scrubbed     when the archive was last read through
 //	supplied-history   while SupplyHistory runs
 //	damaged/           parts that failed their checks, until they have been rebuilt
+//	fork-*/            a store that has served apart from its cluster, until the operator deletes it
 //
 // A store appears, and a part is set aside, by one rename, so each is whole or absent.
 package datadir
@@ -151,6 +152,14 @@ func (d *Dir) Create(origin uint64, fill func(*Store) error) error {
 		return errors.Join(err, d.Files.RemoveAll(temp))
 	}
 	return d.rename(temp, d.path("store"))
+}
+
+// SetAsideFork takes a whole store, which must be closed, out of use. It has acknowledged writes that no other has, and so is never deleted.
+func (s *Store) SetAsideFork() error {
+	d := s.dir
+	target := d.path(fmt.Sprintf("fork-%016x", d.NewStoreID()))
+	d.Logger.Error("this node's data is set aside, and will be copied from the other nodes", "kept_in", target)
+	return d.rename(d.path("store"), target)
 }
 
 // Open opens the store, and makes an empty one if there is none. A part that is

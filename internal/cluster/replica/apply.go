@@ -308,9 +308,3 @@ func (r *replica) setMembers(members membership) {
 	r.group.hearMembers(members)
 	r.host.nodeHeartbeats.urgent = true
 }
-
-func (g *group) hearMembers(members membership) {
-	if members.Index > g.members.Index {
-		g.members = members
-	}
-}

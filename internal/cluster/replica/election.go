@@ -167,7 +167,7 @@ func (l *leadership) tickIsDue(awake time.Duration) bool {
 }
 
 func (r *replica) mayLead() bool {
-	return r.trust() == Current && r.handed.Members.votes(r.state.ID) && !r.host.diskFull
+	return r.trust() == Current && r.handed.Members.votes(r.state.ID) && !r.host.diskFull && !r.outgrown()
 }
 
 // learnCommit takes the word of other nodes that a change of membership in this

@@ -45,6 +45,8 @@ type Host struct {
 	nextTick time.Duration
 
 	surroundings Surroundings
+	// forked is set for good once the disk is found to have served alone after its cluster grew.
+	forked bool
 	// backupExpectedUntil is when a follower that stays silent counts as retired.
 	backupExpectedUntil time.Duration
 	// foundUntilMs is the time of the latest entry that the disk had at the start.
@@ -281,6 +283,9 @@ func (h *Host) adopt(plan *roster.Plan) {
 	}
 	h.env.Network.Meet(plan)
 }
+
+// Plan returns this node's version of the roster.
+func (h *Host) Plan() *roster.Plan { return h.plan }
 
 // Leads reports whether this node believes that it leads a group. It may be
 // wrong for up to two seconds, so it is a hint for sharing out work.

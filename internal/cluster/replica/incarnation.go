@@ -123,13 +123,17 @@ func (h *Host) doubtAll(later Incarnation) {
 	h.counters[incarnationsSuperseded]++
 	h.env.Logger.Warn("the other nodes know of a later run of this node, so this disk may be an older copy, and waits for their answers")
 	h.beginIncarnation(later, h.random.Uint64())
+	h.publishIncarnations()
+	h.doubtReplicas()
+}
+
+func (h *Host) doubtReplicas() {
 	for _, g := range h.groups {
 		g.clearedAside = 0
 		if r := g.replica; r != nil && r.trust() != Empty {
 			r.doubt()
 		}
 	}
-	h.publishIncarnations()
 	h.publishCleared()
 	h.nodeHeartbeats.urgent = true
 }

@@ -18,6 +18,16 @@ func (h *Host) hearLeader(g *group, leader roster.NodeID, term uint64) {
 	route.leader, route.term, route.heardAt = leader, term, h.awake
 }
 
+// hearMembers notes a committed membership.
+func (g *group) hearMembers(members membership) {
+	if members.outgrew(g.members) {
+		g.route.leader, g.route.term = 0, 0 // A fork's term says nothing of the group's.
+	}
+	if members.Index > g.members.Index {
+		g.members = members
+	}
+}
+
 // resendTo sends again what waits for a node, since its connection was replaced.
 func (h *Host) resendTo(node roster.NodeID) {
 	for _, g := range h.groups {

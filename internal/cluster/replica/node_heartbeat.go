@@ -153,6 +153,7 @@ func (h *Host) receiveNodeHeartbeat(from *peer, in *nodeHeartbeat) {
 	for _, g := range h.groups {
 		g.hearMembers(in.Members[g.name])
 	}
+	h.noticeFork()
 	for _, report := range in.Reports {
 		g := h.groupByName[report.Group]
 		if g == nil || report.ID.Node() != from.id {
@@ -160,7 +161,7 @@ func (h *Host) receiveNodeHeartbeat(from *peer, in *nodeHeartbeat) {
 			continue
 		}
 		from.reports[g.name] = report
-		if report.Leads {
+		if report.Leads && !g.members.outgrew(in.Members[g.name]) {
 			h.hearLeader(g, from.id, report.Term)
 		}
 	}

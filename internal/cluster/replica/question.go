@@ -44,13 +44,22 @@ type knowledge struct {
 	Upheld position
 }
 
-func (r *replica) knowledge() knowledge {
-	committed := later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})
-	known := knowledge{From: r.state.ID, Term: r.state.Term, Last: r.log.last(), Committed: committed}
+// lastMembers returns the membership at the end of the log.
+func (r *replica) lastMembers() membership {
 	members := r.handed.Members
 	for _, entry := range r.log.after(r.handed.Index) {
 		members, _ = members.after(entry)
 	}
+	return members
+}
+
+func (r *replica) knowledge() knowledge {
+	if r.host.forked {
+		return knowledge{From: r.state.ID, Term: r.state.Term}
+	}
+	committed := later(r.state.Needed, position{r.log.term(r.state.Commit), r.state.Commit})
+	known := knowledge{From: r.state.ID, Term: r.state.Term, Last: r.log.last(), Committed: committed}
+	members := r.lastMembers()
 	if members.Index > r.state.Commit {
 		known.Proposed = members
 	}

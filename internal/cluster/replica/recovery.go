@@ -97,8 +97,10 @@ func (h *Host) receiveAnswer(from roster.NodeID, in *answer) {
 	}
 	r := g.replica
 	g.hearMembers(in.Members)
+	h.noticeFork()
 	switch trust := r.trust(); {
 	case trust != Recovering && trust != BelowFloor, r.recovery.askAt == Never:
+	case g.members.outgrew(in.Members) && in.From != 0: // It may be a fork that does not know so yet.
 	case in.Asker == r.state.ID && in.Term >= r.state.Term && r.lacks(in.Match):
 		r.giveUp(oldByMatch, "its log lacks entries that it acknowledged")
 	case in.Asker == r.recovery.alias(r.state.ID):
@@ -131,17 +133,33 @@ func (r *replica) lacks(entry position) bool {
 func (r *replica) heardEnough() bool {
 	doubt, members := &r.recovery, &r.group.members
 	// A lone voter has nobody to contradict it, yet its group may have grown since.
-	if len(members.voting()) == 1 && slices.ContainsFunc(r.host.peers, func(p *peer) bool { return doubt.answers[p.id] == nil }) {
+	if members.lone() && len(r.silentPeers()) > 0 {
 		return false
 	}
 	return doubt.settled(members, r.state.ID) && r.hasWaited()
+}
+
+// silentPeers lists the nodes that may have a vote by now, and have not answered.
+func (r *replica) silentPeers() (nodes []roster.NodeID) {
+	h := r.host
+	for _, node := range slices.Concat(h.config.Peers, nodesOf(r.group.members.all())) {
+		if node != h.config.Self && !h.wasRemoved(node) && r.recovery.answers[node] == nil {
+			nodes = append(nodes, node)
+		}
+	}
+	for _, p := range h.peers {
+		if h.hears(p) && r.recovery.answers[p.id] == nil {
+			nodes = append(nodes, p.id)
+		}
+	}
+	return nodes
 }
 
 // maybeClear ends the doubt once the answers are in.
 func (r *replica) maybeClear() {
 	members, why := &r.group.members, clearedByPeers
 	switch {
-	case r.trust() != Recovering || !members.has(r.state.ID):
+	case r.trust() != Recovering || !members.has(r.state.ID) || r.host.forked:
 		return
 	case !r.heardEnough() || r.heldByBackup():
 		return
@@ -151,6 +169,9 @@ func (r *replica) maybeClear() {
 		why = clearedByMajority
 	}
 	r.recovery.mend(&r.state, members)
+	if members.lone() && members.votes(r.state.ID) {
+		r.state.Term = max(r.state.Term, loneTermAt(r.host.now))
+	}
 	r.clear(why)
 	if r.trust() == BelowFloor {
 		r.host.counters[floorsSet]++
@@ -207,8 +228,11 @@ func (h *Host) Vouch() error {
 	return nil
 }
 
-// knownToBeACopy refuses the operator's word on a disk that is behind its backup, or has moved.
+// knownToBeACopy refuses the operator's word on a disk that is a fork, is behind its backup, or has moved.
 func (h *Host) knownToBeACopy() error {
+	if h.forked {
+		return errLedAlone
+	}
 	if behind := h.groupsBehindBackup(); len(behind) > 0 {
 		return fsm.Refuse(fsm.Conflict, "the continuous backup has acknowledged writes to %v that this disk lacks, so it is an older copy; restore the backup", behind[0])
 	}

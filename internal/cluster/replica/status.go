@@ -48,12 +48,17 @@ func (h *Host) Status() Status {
 	return status
 }
 
-// knownNodes returns the roster's nodes and this one. Without a roster it goes by the voters that other nodes report.
+// knownNodes returns the roster's nodes, this one, and those that a lone voter here waits for. Without a roster it goes by the voters that other nodes report.
 func (h *Host) knownNodes() []roster.Node {
 	nodes, ids := slices.Clone(h.plan.Nodes), []roster.NodeID{h.config.Self}
 	for i := 0; len(nodes) == 0 && i < len(h.groups); i++ {
 		for _, member := range h.groups[i].members.all() {
 			ids = append(ids, member.Node())
+		}
+	}
+	for _, g := range h.groups {
+		if r := g.replica; r != nil && r.trust() == Recovering && g.members.lone() {
+			ids = append(ids, r.silentPeers()...)
 		}
 	}
 	slices.Sort(ids)
