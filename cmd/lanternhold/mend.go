@@ -94,7 +94,5 @@ func (c *mendCommand) openMender(ctx context.Context) (mender, error) {
 	if err := c.judge(damage(reader.Faults)); err != nil {
 		return nil, err
 	}
-	moment := c.moment()
-	moment.AsLogged = true
-	return backup.Find(ctx, reader, moment)
+	return backup.Find(ctx, reader, c.moment())
 }

@@ -148,7 +148,7 @@ func TestATokenIsLostAtNoMomentOfAContinuousBackup(t *testing.T) {
 		must(t, err)
 		machines := newBusy(t, 0).stateMachines
 		for group, m := range machines {
-			must(t, m.Restore(p.groups[group].snapshot))
+			must(t, m.Restore(stateOf(t, p.Point, group)))
 		}
 		if charged := chargedOn(t, machines); charged != 0 {
 			t.Errorf("%d ms before the end, %d bytes are charged", f.nowMs-untilMs, charged)

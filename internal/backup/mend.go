@@ -21,7 +21,7 @@ func (f *File) Mend(ctx context.Context, node datadir.Options, group fsm.Group) 
 	return f.mend(ctx, node, group, f.History)
 }
 
-// Mend is File's, for a Point that was found with Moment.AsLogged.
+// Mend is File's.
 func (p *Point) Mend(ctx context.Context, node datadir.Options, group fsm.Group) error {
 	return p.mend(ctx, node, group, func(group fsm.Group, read func(io.Reader) error) error {
 		return new(lostParts).history(p.historyParts(group), read) // A damaged part must fail it.

@@ -19,8 +19,6 @@ type Moment struct {
 	UntilMs int64
 	// BeforeEntry is the number of an entry in the whole audit log. No step of that change is restored.
 	BeforeEntry uint64
-	// AsLogged leaves out what a restore changes. Such a Point is for Mend.
-	AsLogged bool
 }
 
 // Found is a Point, and what was met on the way to it.
@@ -48,7 +46,7 @@ func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found 
 	if err != nil {
 		return found, err
 	}
-	if err := found.replay(ctx, reader, bases, limit, moment.AsLogged); err != nil {
+	if err := found.replay(ctx, reader, bases, limit); err != nil {
 		return found, err
 	}
 	if moment == (Moment{}) && reader.Bases[len(reader.Bases)-1].End.MomentMs < reader.Head.MomentMs {
@@ -59,12 +57,12 @@ func Find(ctx context.Context, reader *continuous.Reader, moment Moment) (found 
 }
 
 // replay uses the first base whose objects are all sound, or else the first that lacks only history.
-func (f *Found) replay(ctx context.Context, reader *continuous.Reader, bases []*continuous.Base, limit replica.CausalTime, asLogged bool) (err error) {
+func (f *Found) replay(ctx context.Context, reader *continuous.Reader, bases []*continuous.Base, limit replica.CausalTime) (err error) {
 	var lacking *continuous.Base
 	var faultsBefore int
 	for len(bases) > 0 {
 		base := bases[0]
-		f.Point, err = replayFrom(ctx, reader, base, limit, asLogged)
+		f.Point, err = replayFrom(ctx, reader, base, limit)
 		if _, ofLog := errors.AsType[logError](err); ofLog && lacking != nil {
 			break
 		} else if ofLog || err != nil && !continuous.IsFault(err) {
@@ -92,7 +90,7 @@ func (f *Found) replay(ctx context.Context, reader *continuous.Reader, bases []*
 		return f.Faults[0]
 	}
 	f.Faults = f.Faults[:faultsBefore]
-	f.Point, err = replayFrom(ctx, reader, lacking, limit, asLogged)
+	f.Point, err = replayFrom(ctx, reader, lacking, limit)
 	return err
 }
 

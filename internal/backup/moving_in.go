@@ -19,10 +19,37 @@ import (
 // been the last entry before the backup.
 type move struct {
 	manifest *Manifest
-	// directory has not switched yet, since that adds to its history.
-	directory *directory.Directory
+
+	mu sync.Mutex // while shards are noted together
+	// policies are from before any switch. The directory's has caught up with the shards'.
+	policies map[fsm.Group]model.Policy
 	// convictions are the recent ones of the member shards that have yet to switch.
 	convictions map[fsm.Group]directory.Convictions
+}
+
+func newMove(m *Manifest) *move {
+	return &move{manifest: m, policies: map[fsm.Group]model.Policy{}, convictions: map[fsm.Group]directory.Convictions{}}
+}
+
+// note must be given every shard and then the directory, which it uses up, before any state is made.
+func (b *move) note(group fsm.Group, m fsm.StateMachine) (err error) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if d, is := m.(*directory.Directory); is {
+		b.catchUp(d)
+	}
+	policy := m.(policyHolder).Policy()
+	if b.policies[group] = policy; group.Kind() == fsm.KindMember && mustSwitch(m) {
+		var flagged []ledger.Summary
+		flagged, err = ledger.Flagged(offline{machine: m}, group, policy.FeatureLevel())
+		b.convictions[group] = pipeline.RecentConvictions(flagged, b.manifest.MomentMs())
+	}
+	return err
+}
+
+// catchUp does what an earlier release's salvage has not.
+func (b *move) catchUp(d *directory.Directory) {
+	catchUp(d, b.manifest.Layout, func(shard fsm.Group) model.Policy { return b.policies[shard] }, b.manifest.MomentMs())
 }
 
 // movingIn is the cluster.Source that a File becomes.
@@ -33,41 +60,18 @@ type movingIn struct {
 
 // movingIn loads every group, so that a restore fails before it writes.
 func (f *File) movingIn() (*movingIn, error) {
-	move, err := newMove(&f.Manifest, func(group fsm.Group) (fsm.StateMachine, error) {
+	move := newMove(&f.Manifest)
+	note := func(group fsm.Group) error {
 		m, err := f.load(group)
-		return m, err
-	})
-	return &movingIn{f, move}, err
-}
-
-func newMove(f *Manifest, load func(fsm.Group) (fsm.StateMachine, error)) (*move, error) {
-	b := &move{manifest: f, convictions: map[fsm.Group]directory.Convictions{}}
-	var noting sync.Mutex
-	policies := map[fsm.Group]model.Policy{}
-	if err := f.eachGroup(func(group fsm.Group) error {
-		m, err := load(group)
 		if err != nil {
 			return err
 		}
-		noting.Lock()
-		defer noting.Unlock()
-		switch policies[group] = m.(policyHolder).Policy(); {
-		case group == fsm.Directory:
-			b.directory = m.(*directory.Directory)
-		case group.Kind() == fsm.KindMember && mustSwitch(m):
-			var flagged []ledger.Summary
-			flagged, err = ledger.Flagged(offline{machine: m}, group, new(policies[group]).FeatureLevel())
-			b.convictions[group] = pipeline.RecentConvictions(flagged, f.TakenAt.UnixMilli())
-		}
-		return err
-	}); err != nil {
+		return move.note(group, m)
+	}
+	if err := together(groupsAtOnce(), shardsInOrder(f.Layout), note); err != nil {
 		return nil, err
 	}
-	// An earlier release's salvage has not done this.
-	catchUp(b.directory, f.Layout, func(shard fsm.Group) model.Policy { return policies[shard] }, f.TakenAt.UnixMilli())
-	b.directory.StartMovingIn()
-	b.directory.ForgetNodes()
-	return b, nil
+	return &movingIn{f, move}, note(fsm.Directory)
 }
 
 func mustSwitch(m fsm.StateMachine) bool { return !new(m.(policyHolder).Policy()).Has(model.LevelMax) }
@@ -91,13 +95,17 @@ func (m *Manifest) stamp(group fsm.Group) fsm.Stamp {
 }
 
 // State implements cluster.Source.
-func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte, err error) {
-	if group == fsm.Directory {
-		snapshot = b.directory.Snapshot(nil)
-	} else if snapshot, err = b.Snapshot(group); err != nil {
+func (b *movingIn) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
+	snapshot, err := b.Snapshot(group)
+	if err != nil {
 		return nil, err
 	}
-	m, err := restoreMachine(b.Layout, group, snapshot, history)
+	return b.state(group, snapshot, history)
+}
+
+// state returns the snapshot with which the new cluster begins. history holds all that is restored of the group's.
+func (b *move) state(group fsm.Group, snapshot []byte, history fsm.Archive) ([]byte, error) {
+	m, err := restoreMachine(b.manifest.Layout, group, snapshot, history)
 	if err != nil {
 		return nil, err
 	}
@@ -109,6 +117,16 @@ func (b *movingIn) State(group fsm.Group, history fsm.Archive) (snapshot []byte,
 
 // prepare makes the restore's own entry.
 func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
+	switch shard := m.(type) {
+	case *ledger.Shard:
+		if err := shard.RecountPairs(b.manifest.MomentMs()); err != nil {
+			return err
+		}
+	case *directory.Directory:
+		b.catchUp(shard)
+		shard.StartMovingIn()
+		shard.ForgetNodes()
+	}
 	if mustSwitch(m) {
 		if err := b.switchLevel(offline{m, b.manifest.stamp(group)}, group); err != nil {
 			return fmt.Errorf("switching to feature level %d: %w", model.LevelMax, err)
@@ -118,7 +136,7 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 	case *torrent.Shard:
 		shard.NoteRestore()
 	case *ledger.Shard:
-		shard.NoteRestore()
+		shard.NoteRestore(b.manifest.Layout)
 	case *directory.Directory:
 		shard.NoteRestore(b.manifest.MomentMs())
 	}
@@ -127,7 +145,7 @@ func (b *move) prepare(group fsm.Group, m fsm.StateMachine) error {
 
 func (b *move) switchLevel(caller fsm.Caller, group fsm.Group) error {
 	if group != fsm.Directory {
-		policy := b.directory.Policy()
+		policy := b.policies[fsm.Directory]
 		policy.Raise(model.LevelMax)
 		return pipeline.SetPolicy(caller, group, &policy)
 	}

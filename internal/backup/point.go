@@ -32,7 +32,7 @@ type Point struct {
 	// AuditEntries is the length of the audit log.
 	AuditEntries uint64
 
-	policy model.Policy
+	move   *move
 	ports  directory.PortsByNode
 	groups map[fsm.Group]*pointGroup
 	recent *archive.Store
@@ -55,7 +55,7 @@ type pointGroup struct {
 }
 
 // replayFrom makes the Point just before a limit from one of its bases.
-func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit replica.CausalTime, asLogged bool) (_ *Point, err error) {
+func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous.Base, limit replica.CausalTime) (_ *Point, err error) {
 	p := &Point{
 		Manifest: Manifest{Cluster: clusterName(reader.Head.Cluster), TakenAt: time.UnixMilli((limit - 1).UnixMs()).UTC(), Layout: base.Layout, Shards: map[string]Position{}},
 		groups:   map[fsm.Group]*pointGroup{},
@@ -74,7 +74,7 @@ func replayFrom(ctx context.Context, reader *continuous.Reader, base *continuous
 	}
 	if err == nil {
 		p.noteEnds(copies, min(limit, replica.StartOf(base.End.MomentMs+1)))
-		err = p.settle(asLogged)
+		err = p.settle()
 	}
 	if err == nil {
 		err = p.checkHistory()
@@ -176,36 +176,28 @@ func (p *Point) noteEnds(copies []*cut.Copy, limit replica.CausalTime) {
 	}
 }
 
-// settle tells each machine of the restore, unless it is to stay as logged, and replaces it with its snapshot.
-func (p *Point) settle(asLogged bool) error {
+// settle replaces each machine with its snapshot.
+func (p *Point) settle() error {
 	d := p.groups[fsm.Directory].Machine.(*directory.Directory)
-	p.policy, p.ports, p.AuditEntries = d.Policy(), d.PortSettings(), d.LogLength()
-	move, err := newMove(&p.Manifest, func(group fsm.Group) (fsm.StateMachine, error) { return p.groups[group].Machine, nil })
-	if err != nil {
-		return err
-	}
-	settleGroup := func(group fsm.Group) (err error) {
+	p.ports, p.AuditEntries, p.move = d.PortSettings(), d.LogLength(), newMove(&p.Manifest)
+	settleGroup := func(group fsm.Group) error {
 		g := p.groups[group]
-		g.inventory = g.Machine.(fsm.Inventoried).Inventory()
-		g.recent.Enter(p.stamp(group).Index)
-		if !asLogged {
-			err = move.prepare(group, g.Machine)
-		}
-		g.recent.Commit()
-		g.snapshot, g.Copy = g.Machine.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), nil
+		m := g.Machine
+		g.inventory = m.(fsm.Inventoried).Inventory()
+		g.snapshot, g.Copy = m.Snapshot(make([]byte, 0, unpackedPerPacked*g.stored.Snapshot.Bytes)), nil
+		return p.move.note(group, m)
+	}
+	if err := together(groupsAtOnce(), shardsInOrder(p.Layout), settleGroup); err != nil {
 		return err
 	}
-	if err := together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), shardsInOrder(p.Layout), settleGroup); err != nil {
-		return err
-	}
-	return settleGroup(fsm.Directory) // which the shards have read as it was
+	return settleGroup(fsm.Directory)
 }
 
 // Close releases the memory.
 func (p *Point) Close() error { return p.recent.Close() }
 
 // Policy returns the policy that was in force.
-func (p *Point) Policy() (model.Policy, error) { return p.policy, nil }
+func (p *Point) Policy() (model.Policy, error) { return p.move.policies[fsm.Directory], nil }
 
 // PortSettings returns those of the cluster's nodes.
 func (p *Point) PortSettings() (directory.PortsByNode, error) { return p.ports, nil }
@@ -236,8 +228,8 @@ func (g *pointGroup) readRecent(read func(io.Reader) error) error {
 }
 
 // State implements cluster.Source.
-func (p *Point) State(group fsm.Group, _ fsm.Archive) ([]byte, error) {
-	return p.groups[group].snapshot, nil
+func (p *Point) State(group fsm.Group, history fsm.Archive) ([]byte, error) {
+	return p.move.state(group, p.groups[group].snapshot, history)
 }
 
 // checkHistory finds the lost parts, so that another base can be tried. Verify reports what it lacks.

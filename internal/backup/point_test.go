@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/backup/continuous"
+	"github.com/lanternhold/lanternhold/internal/cluster"
 	"github.com/lanternhold/lanternhold/internal/core/directory"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/ledger"
@@ -25,6 +26,13 @@ func contentsOf(t *testing.T, history fsm.Archive) map[string]string {
 		return true
 	}))
 	return contents
+}
+
+// stateOf returns the snapshot with which a restored group begins.
+func stateOf(t *testing.T, source cluster.Source, group fsm.Group) []byte {
+	snapshot, err := source.State(group, new(fsm.MemoryArchive))
+	must(t, err)
+	return snapshot
 }
 
 // restoreExactly compares a Point with each group's whole log, applied from the start, and returns where the groups end.
@@ -53,7 +61,7 @@ func (f *followed) restoreExactly(reader *continuous.Reader, moment Moment) map[
 		if !maps.Equal(contentsOf(t, history), contentsOf(t, wanted)) {
 			t.Errorf("at %+v, %v has another history than it had", moment, group)
 		}
-		must(t, restored.stateMachines[group].Restore(p.groups[group].snapshot))
+		must(t, restored.stateMachines[group].Restore(stateOf(t, p.Point, group)))
 	}
 	restored.last.AtMs = f.nowMs + 10_000
 	for member, claimed := range restored.claims() {
@@ -258,8 +266,8 @@ func TestAMomentIsTheSameOnceTheBackupHasGrown(t *testing.T) {
 	second, err := Find(t.Context(), f.sound(), Moment{UntilMs: first.TakenAt.UnixMilli()})
 	must(t, err)
 	defer second.Close()
-	for group, g := range first.groups {
-		if !bytes.Equal(g.snapshot, second.groups[group].snapshot) {
+	for group := range first.groups {
+		if !bytes.Equal(stateOf(t, first.Point, group), stateOf(t, second.Point, group)) {
 			t.Errorf("%v differs", group)
 		}
 	}

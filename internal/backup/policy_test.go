@@ -46,7 +46,5 @@ func TestRestoreGivesAnOldDirectoryTheShardsPolicy(t *testing.T) {
 	must(t, err)
 	file, err := open(t, b.take())
 	must(t, err)
-	restored, err := file.movingIn()
-	must(t, err)
-	checkCaughtUp(t, restored.directory)
+	checkCaughtUp(t, restoredMachines(t, file)[fsm.Directory].(*directory.Directory))
 }

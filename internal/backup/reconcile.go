@@ -35,11 +35,13 @@ type offered struct {
 	// confirmed is the last that the member shard is known to have taken.
 	confirmed uint64
 	// skippedAtMs is when the member shard took the last batch after committed, and
-	// ahead the last of those whose usage it keeps, or zero.
+	// ahead the last of those whose usage it keeps, from this source and from each that was split off it later.
 	skippedAtMs int64
-	ahead       uint64
+	ahead       map[fsm.Group]uint64
 	// rowsTaken is how many shelved rows the member shard's snapshot has had, of those that still wait in this copy.
 	rowsTaken uint64
+	// overtaken is set if the member shard's snapshot has batches from after the end of this copy. They may be from a shard that was split off since.
+	overtaken bool
 }
 
 // momentMs is how far apart the logs of nodes that ran to the end may stop. It is chosen.
@@ -61,6 +63,7 @@ func (s *salvage) replay() (mayLack []string, _ error) {
 		}
 	}
 	for _, destination := range s.layout.MemberGroups() {
+		s.findOvertaken(s.copies[destination], routes)
 		if err := s.noteJudged(s.copies[destination], routes); err != nil {
 			return nil, fmt.Errorf("%v: %w", destination, err)
 		}
@@ -116,6 +119,24 @@ func (s *salvage) lateCopies(lacksDeliveries map[fsm.Group]bool) (sentences []st
 	return sentences
 }
 
+// holder returns the shard of the salvage that has a source's torrents. That is the source itself, unless it was split off after all copies end.
+func (s *salvage) holder(source fsm.Group) fsm.Group {
+	lineage := s.layout.Including(source).Lineage(source)
+	return slices.Max(slices.DeleteFunc(lineage, func(shard fsm.Group) bool { return s.layout.SplitOf(shard) > s.layout.Splits }))
+}
+
+// findOvertaken comes before the member shard's log is applied.
+func (s *salvage) findOvertaken(destination *groupCopy, routes map[route]*offered) {
+	members := destination.stateMachine.(*ledger.Shard)
+	for _, source := range s.layout.TorrentGroups() {
+		known := routes[route{source, destination.group}]
+		known.overtaken = members.Cursor(source) > known.last
+	}
+	for _, lost := range members.SourcesBeyond(s.layout) {
+		routes[route{s.holder(lost), destination.group}].overtaken = true
+	}
+}
+
 // replayMemberShard applies a member shard's log, as far as the torrent shards' copies allow.
 func (s *salvage) replayMemberShard(c *groupCopy, routes map[route]*offered) error {
 	members := c.stateMachine.(*ledger.Shard)
@@ -125,22 +146,22 @@ func (s *salvage) replayMemberShard(c *groupCopy, routes map[route]*offered) err
 		if !isDelivery {
 			return !bytes.HasPrefix(command, subtotals) // they may include credit that is left out
 		}
-		known := routes[route{batch.Source, c.group}]
-		if known == nil || batch.Seq <= known.committed {
+		holder := s.holder(batch.Source)
+		known := routes[route{holder, c.group}]
+		if known == nil || holder == batch.Source && batch.Seq <= known.committed {
 			return known != nil
 		}
 		known.skippedAtMs = at.AtMs
-		cursor := members.Cursor(batch.Source)
-		isNext := batch.Seq == max(cursor, known.ahead)+1
-		if isNext && members.AppliedLevel().Follows(model.TotalsByTorrent) && members.TakeAhead(at, &batch, cursor > known.last) == nil {
-			known.ahead = batch.Seq
+		isNext := batch.Seq == max(members.Cursor(batch.Source), known.ahead[batch.Source])+1
+		if isNext && members.AppliedLevel().Follows(model.TotalsByTorrent) && members.TakeAhead(at, &batch, known.overtaken) == nil {
+			known.ahead[batch.Source] = batch.Seq
 		}
 		return false
 	})
 }
 
 func (o *offered) leftOut() string {
-	if o.ahead == 0 {
+	if len(o.ahead) == 0 {
 		return "The upload, credit and verdicts that those members had from those torrents since then are left out. " +
 			"Clients that still run report their upload again."
 	}
@@ -203,7 +224,7 @@ func (s *salvage) noteJudged(destination *groupCopy, routes map[route]*offered) 
 	}
 	for _, source := range s.layout.TorrentGroups() {
 		c, known := s.copies[source], routes[route{source, destination.group}]
-		if members.Cursor(source) <= known.last {
+		if !known.overtaken {
 			continue
 		}
 		findings := func(visit func(*evidence.Finding)) error { return members.EachFinding(destination.stored, visit) }
@@ -238,7 +259,7 @@ func (s *salvage) replayTorrentShard(c *groupCopy, routes map[route]*offered) er
 		if err != nil {
 			return fmt.Errorf("%v: %w", c.group, err)
 		}
-		routes[route{c.group, destination}] = &offered{dropped: dropped}
+		routes[route{c.group, destination}] = &offered{dropped: dropped, ahead: map[fsm.Group]uint64{}}
 	}
 	applied := c.log.Snapshot.Index
 	observe := func() {
@@ -274,10 +295,10 @@ func (s *salvage) reconcile(r route, o *offered) (cost string) {
 	source, destination := s.copies[r.source], s.copies[r.destination]
 	members := destination.stateMachine.(*ledger.Shard)
 	cursor := members.Cursor(r.source)
-	if cursor > o.last {
+	if o.overtaken {
 		// The members have been given upload that the counters in this copy would count again.
 		source.stateMachine.(*torrent.Shard).ForgetCounters(r.destination)
-		members.SetCursor(r.source, source.outbox().Discard(r.destination, max(cursor, o.ahead), o.rowsTaken))
+		members.SetCursor(r.source, source.outbox().Discard(r.destination, max(cursor, o.ahead[r.source]), o.rowsTaken))
 		windows := "Replay may differ for a window that was open then."
 		if !new(source.stateMachine.(policyHolder).Policy()).Follows(model.RestoredTerms) {
 			windows = "A window that was open then may be judged twice, and replay may differ for it."

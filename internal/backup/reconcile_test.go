@@ -65,7 +65,7 @@ func (s *salvage) restored(t *testing.T) *busy {
 	for group, c := range s.copies {
 		must(t, b.stateMachines[group].Restore(c.stateMachine.Snapshot(nil)))
 		if shard, isLedger := b.stateMachines[group].(*ledger.Shard); isLedger {
-			shard.NoteRestore()
+			shard.NoteRestore(layout)
 		}
 	}
 	return b

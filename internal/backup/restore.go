@@ -65,7 +65,7 @@ func (m *Manifest) verify(
 ) (*Summary, error) {
 	summary := &Summary{Cluster: m.Cluster, TakenAt: m.TakenAt, Layout: m.Layout, MayLack: m.MayLack}
 	var summing sync.Mutex
-	err := m.eachGroup(func(group fsm.Group) error {
+	err := together(groupsAtOnce(), groupsInOrder(m.Layout), func(group fsm.Group) error {
 		contents, err := load(group)
 		if err != nil {
 			return err
@@ -94,9 +94,7 @@ func (m *Manifest) verify(
 	return summary, err
 }
 
-func (m *Manifest) eachGroup(check func(fsm.Group) error) error {
-	return together(min(groupsAtOnceMax, runtime.GOMAXPROCS(0)), groupsInOrder(m.Layout), check)
-}
+func groupsAtOnce() int { return min(groupsAtOnceMax, runtime.GOMAXPROCS(0)) }
 
 // load returns a group's machine without its history.
 func (f *File) load(group fsm.Group) (fsm.StateMachine, error) {

@@ -150,7 +150,7 @@ func TestEveryMomentOfASplitRestoresExactly(t *testing.T) {
 			p, err := Find(t.Context(), reader, Moment{UntilMs: base.FromMs + s.random.Int64N(base.End.MomentMs-base.FromMs+1)})
 			must(t, err)
 			s.requireExact(p.Layout, func(group fsm.Group) ([]byte, uint64) {
-				return p.groups[group].snapshot, p.Shards[group.String()].Index
+				return stateOf(t, p.Point, group), p.Shards[group.String()].Index
 			})
 			fromLogs += p.Layout.Splits - base.Layout.Splits
 			must(t, errors.Join(p.Close(), errors.Join(p.Faults...)))

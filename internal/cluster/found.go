@@ -93,7 +93,7 @@ func restoreGroup(store *datadir.Store, founding *replica.Founding, source Sourc
 
 // restoreRevision rises whenever a release makes another state of the same backup, so
 // that founders which different releases restored refuse each other.
-const restoreRevision uint8 = 5
+const restoreRevision uint8 = 6
 
 // originOf digests all that the founders must agree on.
 func originOf(founders []roster.Node, replicas roster.Replicas, stamps map[fsm.Group]fsm.Stamp, momentMs int64) uint64 {

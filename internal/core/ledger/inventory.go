@@ -33,7 +33,7 @@ func (s *Shard) Inventory() fsm.Inventory {
 }
 
 func (v *inventory) Found(key []byte) {
-	if len(key) == pairKeyBytes && key[0] == pairPrefix && key[len(key)-1] == riseRow {
+	if isRiseKey(key) {
 		v.rises -= min(v.rises, 1)
 	}
 	if len(key) == freeKeyBytes && key[0] == freePrefix {

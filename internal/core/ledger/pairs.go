@@ -113,6 +113,9 @@ type pairTable struct {
 	since   uint64
 	sinceMs int64
 	rises   uint64 // how many such rows were ever written
+	// undated is set from a restore that has begun the totals anew until their first rise, which then gives sinceMs.
+	// It has a section of its own.
+	undated bool
 }
 
 func (t *pairTable) Code(c *codec.Coder) {
@@ -128,10 +131,42 @@ func keepsPairs(policy *model.Policy) bool {
 // notePairPolicy starts the totals anew if the next policy begins to keep them.
 func (s *Shard) notePairPolicy(next *model.Policy, atMs int64) {
 	if keepsPairs(next) && !keepsPairs(s.policy()) {
-		s.pairs.since, s.pairs.sinceMs = s.feed.position, atMs
+		s.pairs.since, s.pairs.sinceMs, s.pairs.undated = s.feed.position, atMs, false
 		if next.Follows(model.OpeningDoubts) {
 			s.openPairs(atMs)
 		}
+	}
+}
+
+// RecountPairs starts the totals anew if a restore has lost any of their rows. They would otherwise have fallen, and a reader
+// that keeps the highest would pass over new bytes. It reads the archive, so it comes first in the restore's entry. No replica calls it.
+func (s *Shard) RecountPairs(atMs int64) error {
+	var found uint64
+	err := s.archive.Scan([]byte{pairPrefix}, []byte{pairPrefix + 1}, func(key, _ []byte) bool {
+		if isRiseKey(key) {
+			found++
+		}
+		return true
+	})
+	if err != nil || found >= s.pairs.rises {
+		return err
+	}
+	if s.pairs.rises = found; keepsPairs(s.policy()) {
+		// Readers tell a new start by its lying after all that they have, which only the restored cluster's clock does.
+		s.pairs.since, s.pairs.sinceMs, s.pairs.undated = s.feed.position, max(atMs, s.pairs.sinceMs+1), true
+		s.openPairs(atMs)
+	}
+	return nil
+}
+
+func isRiseKey(key []byte) bool {
+	return len(key) == pairKeyBytes && key[0] == pairPrefix && key[len(key)-1] == riseRow
+}
+
+// datePairs comes before a command's rises.
+func (s *Shard) datePairs(atMs int64) {
+	if s.pairs.undated {
+		s.pairs.sinceMs, s.pairs.undated = max(s.pairs.sinceMs, atMs), false
 	}
 }
 

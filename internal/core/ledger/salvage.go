@@ -1,6 +1,9 @@
 package ledger
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/lanternhold/lanternhold/internal/core/evidence"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -13,10 +16,18 @@ func (s *Shard) Policy() model.Policy { return *s.policy() }
 // Cursor returns the Seq of the last batch that was taken from a torrent shard.
 func (s *Shard) Cursor(source fsm.Group) uint64 { return s.cursors[source] }
 
-// NoteRestore is for the state from which every founder of a restored cluster starts. While expiry is off
-// no housekeeping sees the time that the restore has lost, so it is marked for SetPolicy.
-func (s *Shard) NoteRestore() {
+// SourcesBeyond lists the torrent shards from which it has taken batches, and that a layout lacks.
+func (s *Shard) SourcesBeyond(layout fsm.Layout) []fsm.Group {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.cursors)), func(source fsm.Group) bool { return source.Index() < layout.TorrentShards })
+}
+
+// NoteRestore is for the state from which every founder of a restored cluster starts. It takes the backup's layout.
+func (s *Shard) NoteRestore(layout fsm.Layout) {
+	for _, lost := range s.SourcesBeyond(layout) {
+		delete(s.cursors, lost) // a new shard of that name counts its batches from 1
+	}
 	s.ahead.sinceMs, s.aheadWait = 0, aheadWait{} // the lost time counts toward no horizon
+	// While expiry is off no housekeeping sees the time that the restore has lost, so it is marked for SetPolicy.
 	if s.policy().HeldExpiryMs == 0 {
 		s.served.NowMs = max(s.served.NowMs, 1)
 		s.served.MarkRestore()

@@ -161,6 +161,7 @@ func (s *Shard) publishTransfers(atMs int64) {
 		position := s.nextBlock(&s.feed.transfers, atMs)
 		s.put(fsm.Key(transfersPrefix, position), &s.transfers)
 		if keepsPairs(s.policy()) {
+			s.datePairs(atMs)
 			s.writeRises(s.transfers, position)
 		}
 		s.transfers = s.transfers[:0]

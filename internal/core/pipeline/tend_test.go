@@ -187,7 +187,7 @@ func TestExpiryThatIsTurnedOnAfterARestoreSkipsTheLostTime(t *testing.T) {
 	if _, err := ledger.Deliver.Call(s, shard, &batch); err != nil {
 		t.Fatal(err)
 	}
-	s.machines[shard].(*ledger.Shard).NoteRestore()
+	s.machines[shard].(*ledger.Shard).NoteRestore(layout)
 	s.nowMs += 2 * expiryMs
 	s.hold(outbox.Batch{}) // whose batch is a repeat
 	if early, late := s.tendFor(expiryMs*2/3), s.tendFor(expiryMs*2/3); early != 0 || late != 1000 {
