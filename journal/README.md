@@ -133,6 +133,7 @@ Rules that a later feature level superseded still apply to the logs of earlier o
 - [A continuous backup, and restoring to a moment](continuous-backup.md)
 - [Mending from a backup, and trusting one](mending-and-trusting-backups.md)
 - [What the site already has after a restore](repeats-after-a-restore.md)
+- [Cursors, counters and sequences that outlive a restore](what-outlives-a-restore.md)
 - [A download across a restore is free](free-across-a-restore.md)
 
 ## Counting

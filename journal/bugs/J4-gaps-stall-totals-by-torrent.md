@@ -10,6 +10,6 @@
 
 My first plan was to give `since` the backup's moment. A bridge that has read on in the lost cluster takes a start before its last transfer for an older one, and swallows the bytes again. The founders cannot agree on the present, so the first rise in the restored cluster dates the totals.
 
-**Cost.** A restore reads those rows once more. A reader that was ahead of the backup has to cap the first rises by `member_totals`, as the bridges do.
+**Cost.** A restore reads those rows once more. A reader that was ahead of the backup has to cap the first rises by `member_totals`. By reading, the bridges get the same from their log of transfers.
 
 **Tests.** `TestTotalsByTorrentBeginAnewOnlyWhereARestoreHasLostTheirRows` in `internal/backup`.
