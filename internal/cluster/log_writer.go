@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 type logWrite struct {
@@ -13,7 +16,10 @@ type logWrite struct {
 }
 
 // logWriter implements replica.Log. All that queues during one sync shares the next.
-type logWriter struct{ *queue[logWrite] }
+type logWriter struct {
+	*queue[logWrite]
+	engine *engine
+}
 
 func startLogWriter(e *engine) logWriter {
 	var records []replica.Record
@@ -41,7 +47,15 @@ func startLogWriter(e *engine) logWriter {
 				done()
 			}
 		}, false)
-	})}
+	}), e}
 }
 
 func (w logWriter) Append(records []replica.Record, done func()) { w.push(logWrite{records, done}) }
+
+func (w logWriter) Read(group fsm.Group, from uint64, bytesMax int, done func([]*raftpb.Entry, error)) {
+	e := w.engine
+	e.tasks.Go(func() {
+		entries, err := e.store.ReadLog(group, from, bytesMax)
+		e.inbox.enqueue(func() { done(entries, err) })
+	})
+}

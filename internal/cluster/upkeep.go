@@ -45,7 +45,11 @@ func (e *engine) watchFiles() {
 }
 
 func (e *engine) checkFiles() {
-	e.noteWrite(e.store.MendLog())
+	lost, err := e.store.MendLog()
+	e.noteWrite(err)
+	for group, through := range lost {
+		e.inbox.enqueue(func() { e.host.EntriesLost(group, through) })
+	}
 	for group, index := range e.store.DamagedSnapshots() {
 		e.inbox.enqueue(func() { e.host.SnapshotDamaged(group, index) })
 	}

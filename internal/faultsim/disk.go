@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/replica"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
 // sectorBytes is the unit in which a torn write survives or not.
@@ -153,4 +155,12 @@ func (p *process) tearWrite() {
 	if percent > 0 {
 		w.checks.durability.noteWritten(p.id, recordsOf(p.writes)) // It may turn out whole.
 	}
+}
+
+// Read implements replica.Log.
+func (p *process) Read(group fsm.Group, from uint64, bytesMax int, done func([]*raftpb.Entry, error)) {
+	p.later(p.world.between(0, 3*time.Millisecond)+p.syncDelay, func() {
+		entries, err := p.store.ReadLog(group, from, bytesMax)
+		p.enqueue(func() { done(entries, err) })
+	})
 }

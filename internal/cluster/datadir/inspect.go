@@ -10,19 +10,24 @@ import (
 // These find files that were cut short or removed under a running node. They look only at
 // sizes, so they are cheap. The archive has its own, CheckFiles.
 
-// MendLog writes the log and the identity again from memory, if they are damaged. Any goroutine may call it.
-func (s *Store) MendLog() error {
+// MendLog writes the log and the identity again, if they are damaged. Any goroutine may call it.
+// What it returns is for replica.Host.EntriesLost, also beside an error.
+func (s *Store) MendLog() (lostThrough map[fsm.Group]uint64, err error) {
 	s.logMu.Lock()
 	defer s.logMu.Unlock()
 	if s.logFailure != nil {
-		return nil
+		return nil, nil //nolint:nilnil // Nothing is lost, and that failure has been reported.
 	}
 	if cause := s.Log.Check(); errors.Is(cause, disk.ErrDamaged) {
-		s.dir.Logger.Error("the log is damaged, and is written again from memory", "error", cause)
-		if err := s.wroteLog(s.Log.Rewrite()); err != nil {
-			return err
+		s.dir.Logger.Error("the log is damaged, and is written again", "error", cause)
+		if lostThrough, err = s.Log.Rewrite(); s.wroteLog(err) != nil {
+			return nil, err
 		}
 	}
+	return lostThrough, s.mendIdentity()
+}
+
+func (s *Store) mendIdentity() error {
 	s.identityMu.Lock()
 	defer s.identityMu.Unlock()
 	if _, cause := s.dir.readIdentity(); errors.Is(cause, disk.ErrDamaged) {

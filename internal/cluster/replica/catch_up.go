@@ -76,7 +76,7 @@ func (h *Host) sendDeferred() {
 
 func (r *replica) sendDeferredTo(to ID) {
 	waiting, budget, awaited := r.lead.deferred[to], &r.host.peer(to.Node()).budget, r.awaits(to)
-	if last := waiting[len(waiting)-1]; last.GetIndex()+uint64(len(last.GetEntries())) < r.log.base.Index {
+	if last := waiting[len(waiting)-1]; last.GetIndex()+uint64(len(last.GetEntries())) < r.log.start().Index {
 		// A snapshot must follow them. They would tell a follower that returns to load its own: see expectsSnapshot.
 		waiting = nil
 	}

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/fsm/fsmtest"
@@ -55,6 +57,7 @@ type testNode struct {
 	cluster *testCluster
 	inputs  []func()
 	files   map[string][]byte
+	logs    map[fsm.Group]*Saved
 	// stuck holds the Executor's work on the shard, unless it is nil.
 	stuck []func()
 	// unsynced holds the ends of its writes, unless it is nil.
@@ -77,7 +80,7 @@ func foundTestCluster(tb testing.TB, torrentShards int, founders []roster.Node) 
 	tb.Helper()
 	c, layout := new(testCluster), fsm.Layout{TorrentShards: torrentShards, MemberShards: 1}
 	for _, founder := range founders {
-		n, boot := &testNode{cluster: c, files: map[string][]byte{}}, Boot{Saved: map[fsm.Group]*Saved{}}
+		n, boot := &testNode{cluster: c, files: map[string][]byte{}, logs: map[fsm.Group]*Saved{}}, Boot{Saved: map[fsm.Group]*Saved{}}
 		foundings, err := Found(founder.ID, founders, roster.VotersMin, layout, nil)
 		for _, f := range foundings {
 			boot.Saved[f.Record.Group] = &Saved{State: f.Record.State}
@@ -139,7 +142,23 @@ func (c *testCluster) roles() (leader, follower *testNode) {
 	return leader, follower
 }
 
-func (n *testNode) Append(_ []Record, done func()) {
+func (n *testNode) Read(group fsm.Group, from uint64, bytesMax int, done func([]*raftpb.Entry, error)) {
+	var entries []*raftpb.Entry
+	for _, entry := range n.logs[group].Entries {
+		if bytesMax > 0 && entry.GetIndex() == from+uint64(len(entries)) {
+			entries, bytesMax = append(entries, entry), bytesMax-entryBytes(entry)
+		}
+	}
+	n.inputs = append(n.inputs, func() { done(entries, nil) })
+}
+
+func (n *testNode) Append(records []Record, done func()) {
+	for i, record := range records {
+		if n.logs[record.Group] == nil {
+			n.logs[record.Group] = new(Saved)
+		}
+		n.logs[record.Group].Apply(&records[i])
+	}
 	if n.syncs++; n.unsynced != nil {
 		n.unsynced = append(n.unsynced, done)
 	} else {

@@ -26,6 +26,7 @@ const (
 	snapshotSendsFailed
 	loadsSkipped
 	logsReleased
+	logsReadBack
 	clearedByRestartMarker
 	clearedByPeers
 	clearedByMajority
@@ -83,6 +84,7 @@ var counterNames = [counterCount]string{
 	snapshotSendsFailed:    "snapshot_sends_failed",
 	loadsSkipped:           "loads_skipped",
 	logsReleased:           "logs_released",
+	logsReadBack:           "logs_read_back",
 	clearedByRestartMarker: "cleared_by_proof",
 	clearedByPeers:         "cleared_by_peers",
 	clearedByMajority:      "cleared_by_majority",

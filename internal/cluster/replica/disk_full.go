@@ -42,7 +42,7 @@ func (h *Host) recallShelved(g *group, saved *Saved) {
 	}
 	entries := saved.Entries[saved.countBelow(r.state.Snapshot.Index+1):]
 	if r.state.check(entries) == nil {
-		r.handed, r.log.base = r.state.Snapshot, r.state.Snapshot.position
+		r.handed, r.log = r.state.Snapshot, logAfter(r.state.Snapshot.position)
 		r.log.append(entries)
 		r.shelve()
 	}

@@ -139,11 +139,11 @@
 // MiB, and after 15 minutes at the latest. Within 40 s of the last it takes twice what that held. A
 // shard goes on applying meanwhile: it is encoded a piece at a time, and a command first sets aside
 // the old form of what it changes. Writing and sending happen apart from the machine and from Raft's
-// traffic. A leader keeps up to 64 MiB of older entries for a follower that it can still reach, and 16
-// for one that it cannot.
+// traffic. For up to 15 minutes a leader keeps older entries on its disk for a follower that lacks them, as long as they
+// are smaller than the snapshot. It keeps at least 64 MiB for one that it can still reach, and 16 for one that it cannot.
 //
-// A node whose logs hold over 128 MiB releases applied entries from memory, but for those tails, and then
-// takes a new snapshot for a follower that needs one. A node that was away for over 10 s loads a shard only once
+// A node whose logs hold over 128 MiB releases applied entries from memory, and reads them back
+// for a follower that needs them. A node that was away for over 10 s loads a shard only once
 // it knows that no snapshot will replace it. When all nodes start, each first loads the shards that it is to lead,
 // and none is ready until every shard's leader has applied its log.
 //

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
 	"github.com/lanternhold/lanternhold/internal/core/fsm"
 	"github.com/lanternhold/lanternhold/internal/core/model"
@@ -39,6 +41,9 @@ type Log interface {
 	// once they are synced and the Proof's write counter covers them. Calls
 	// finish in order. A crash keeps a prefix of all records, each one whole.
 	Append(records []Record, done func())
+	// Read passes done a group's synced entries from an index on, of about bytesMax
+	// at most, or none if that one has been discarded.
+	Read(group fsm.Group, from uint64, bytesMax int, done func([]*raftpb.Entry, error))
 }
 
 // Snapshots keeps snapshot files, named by group and log index, and the groups'

@@ -2,27 +2,23 @@ package replica
 
 import (
 	"cmp"
-	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// A replica needs the entries since its snapshot on its disk. In memory it needs only those that it has
-// not applied, and those that a follower may lack. So when snapshots fall behind the log, a node releases
-// the rest, and a follower that then turns out to need them waits for a new snapshot.
+// A replica needs the entries since its snapshot on its disk, and in memory only those that it has not applied.
+// So when snapshots fall behind the log, a node releases the rest. A leader also keeps the entries that a
+// follower lacks behind its snapshot, on its disk alone. It reads both kinds back; see read_back.go.
 
+// Each of these gives a size in terms of Config.SnapshotAfterBytes.
 const (
-	// heldMultiplier times Config.SnapshotAfterBytes is what a node holds of all its logs before it releases any.
+	// heldMultiplier is what a node holds of all its logs before it releases any.
 	heldMultiplier = 16
-	// The Log cannot move released entries out of an old file, and so keeps all later files too. A snapshot
-	// ends that after releasedAgeMax at the latest.
-	releasedAgeMax = 5 * time.Minute
-	// Behind a snapshot or a release, these shares of Config.SnapshotAfterBytes stay in memory:
-	// a little always, and more while a reachable follower still needs it. A follower that is
-	// restarting gets all that it lacks or nothing. At the peak that covers about half a minute.
-	tailDivisor          = 16
-	tailMultiplier       = 8
-	absentTailMultiplier = 2
+	// tailDivisor is what always stays in memory behind a snapshot.
+	tailDivisor = 16
+	// A follower that can be reached is kept keptMultiplier, and another absentMultiplier. Either
+	// is kept as much as the snapshot holds, if that is more, since it would be sent that instead.
+	keptMultiplier, absentMultiplier = 8, 2
 )
 
 // maybeReleaseEntries cuts each log that has over its share of the limit to half of that.
@@ -35,7 +31,7 @@ func (h *Host) maybeReleaseEntries() {
 	for _, g := range h.groups {
 		if r := g.replica; r != nil {
 			heldBytes += r.log.bytes
-			r.snapshots.wanted = r.snapshots.wanted || r.released() && h.awake-r.snapshots.takenAt > releasedAgeMax
+			r.maybeStopKeeping()
 		}
 	}
 	shareBytes := limitBytes / len(h.groups)
@@ -46,47 +42,74 @@ func (h *Host) maybeReleaseEntries() {
 	}
 }
 
-// released reports whether the log in memory begins after the snapshot.
-func (r *replica) released() bool { return r.log.base.Index > r.state.Snapshot.Index }
-
-// release keeps the entries behind a snapshot that is under way, and those that can start a child.
+// release waits while the replica cannot begin a snapshot, which is what replaces released entries if their file is lost.
 func (r *replica) release(through uint64) {
 	if through <= r.log.base.Index || r.snapshots.saving || r.guardsChild() {
 		return
 	}
-	if r.shortenLog(through); r.released() {
+	if r.log.release(through, r.tailBytes()); through > r.log.stored.Index {
 		r.host.counters[logsReleased]++
-		r.save(Record{Release: r.log.base.Index})
+		r.save(Record{Release: through})
 	}
 }
 
-// shortenLog discards from memory the entries up to an index, but for a tail that followers may need.
-func (r *replica) shortenLog(through uint64) {
-	needed, absentAt := through, through
+func (r *replica) tailBytes() int { return r.host.config.SnapshotAfterBytes / tailDivisor }
+
+// shortenLog saves the state of a replica that has a new snapshot, and lets go of what that covers.
+func (r *replica) shortenLog() {
+	r.log.unstore(r.lackedAfter())
+	r.log.release(r.log.within(r.state.Snapshot.Index, r.tailBytes()), r.tailBytes())
+	r.save(Record{Compact: r.log.stored.Index, Release: r.log.base.Index})
+}
+
+// maybeStopKeeping discards the entries behind the snapshot once no follower will be sent them.
+func (r *replica) maybeStopKeeping() {
+	snapshot := r.state.Snapshot.Index
+	if r.log.stored.Index < snapshot && r.lackedAfter() == snapshot {
+		r.log.unstore(snapshot)
+		r.save(Record{Compact: snapshot})
+	}
+	if r.log.stored.Index >= snapshot {
+		r.log.keptSince = r.host.awake
+	}
+}
+
+// lackedAfter returns the entry after which the Log should keep all: the snapshot's, or a follower's last.
+// A follower is kept all that it lacks or nothing. Entries hold addresses, so none is kept for long.
+func (r *replica) lackedAfter() uint64 {
+	h, snapshot := r.host, r.state.Snapshot.Index
+	after := snapshot
+	if h.awake-r.log.keptSince > snapshotAgeMax {
+		return after
+	}
 	r.eachProgress(func(id ID, progress *tracker.Progress) {
-		switch has := max(progress.Match, progress.PendingSnapshot, progress.Next-1); {
-		case !r.host.reachable(id.Node()):
-			absentAt = min(absentAt, cmp.Or(progress.Match, has))
+		has, multiplier := max(progress.Match, progress.PendingSnapshot, progress.Next-1), keptMultiplier
+		switch {
+		case !h.reachable(id.Node()):
+			has, multiplier = cmp.Or(progress.Match, has), absentMultiplier
 		case progress.State == tracker.StateReplicate:
-			needed = min(needed, progress.Match)
-		default:
-			needed = min(needed, has)
+			has = progress.Match
+		}
+		limitBytes := max(multiplier*h.config.SnapshotAfterBytes, r.snapshots.lastBytes)
+		if has < after && has >= r.log.stored.Index && r.log.bytesBetween(has, snapshot) <= limitBytes {
+			after = has
 		}
 	})
-	r.log.compact(r.log.tailFrom(through, needed, absentAt, r.host.config.SnapshotAfterBytes))
+	return after
 }
 
-// tailFrom returns the last entry to discard of those up to through. The slowest follower that
-// can be reached has the log up to needed, and the slowest of the others up to absentAt.
-func (l *memoryLog) tailFrom(through, needed, absentAt uint64, unitBytes int) uint64 {
-	from := min(l.within(through, unitBytes/tailDivisor), max(needed, l.within(through, unitBytes*tailMultiplier)))
-	if absentAt >= l.within(through, unitBytes*absentTailMultiplier) {
-		return min(from, absentAt)
+// bytesBetween returns the size of the entries after one and up to another. A stretch counts whole.
+func (l *memoryLog) bytesBetween(after, through uint64) (bytes int) {
+	for _, s := range l.releasedFrom(after + 1) {
+		if bytes += s.bytes; s.last.Index >= through {
+			return bytes
+		}
 	}
-	return from
+	after = max(after, l.base.Index)
+	return bytes + entriesBytes(l.after(after)[:through-after])
 }
 
-// within returns the lowest index from which the entries up to through take at most limitBytes.
+// within returns the lowest index from which the entries up to through are in memory, and take at most limitBytes.
 func (l *memoryLog) within(through uint64, limitBytes int) uint64 {
 	for ; through > l.base.Index; through-- {
 		if limitBytes -= entryBytes(l.after(through - 1)[0]); limitBytes < 0 {

@@ -1,48 +1,199 @@
 package replica
 
 import (
+	"iter"
 	"testing"
 	"time"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/roster"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-func TestEntriesInMemoryAreBoundedWhileSnapshotsFallBehind(t *testing.T) {
-	const unitBytes = 64 << 10
-	c := newTestCluster(t, 1)
-	leader, away := c.roles()
-	cut := func(from *testNode) func(roster.NodeID, int, func()) {
-		return func(to roster.NodeID, _ int, deliver func()) {
-			if from != away && to != away.config.Self {
+const (
+	unitBytes    = 64 << 10
+	commandBytes = unitBytes / 4
+)
+
+// absence is a cluster with short logs, one of whose followers is cut off.
+type absence struct {
+	*testCluster
+	t            *testing.T
+	leader, away *testNode
+	commands     uint64
+}
+
+func newAbsence(t *testing.T) *absence {
+	t.Helper()
+	a := &absence{testCluster: newTestCluster(t, 1), t: t}
+	a.leader, a.away = a.roles()
+	for _, n := range a.nodes {
+		n.config.SnapshotAfterBytes, n.snapshotting = unitBytes, true // as if that of another group never ended
+		n.queue = func(to roster.NodeID, _ int, deliver func()) {
+			if n != a.away && to != a.away.config.Self {
 				deliver()
 			}
 		}
 	}
-	for _, n := range c.nodes {
-		n.config.SnapshotAfterBytes, n.snapshotting, n.queue = unitBytes, true, cut(n) // as if that of another group never ended
-	}
+	a.run(3*time.Second, tickInterval)
+	return a
+}
+
+func (a *absence) log(commands int) {
+	a.t.Helper()
 	var got outcomes
-	const commands = 400 // six times the limit
 	for range commands {
-		leader.Submit(shard, Command, make([]byte, 16<<10), got.done)
-		c.run(tickInterval, tickInterval)
-		for i, n := range c.nodes {
-			if held := n.groupByName[shard].replica.log.bytes; held > (heldMultiplier+4)*unitBytes {
-				t.Fatalf("node %d holds %d bytes", i+1, held)
+		a.leader.Submit(shard, Command, make([]byte, commandBytes), got.done)
+		a.run(tickInterval, tickInterval)
+		for i, n := range a.nodes {
+			if held := n.replica().log.bytes; held > (heldMultiplier+4)*unitBytes {
+				a.t.Fatalf("node %d holds %d bytes", i+1, held)
 			}
 		}
 	}
-	if !leader.groupByName[shard].replica.released() || got.served != commands {
-		t.Fatalf("got %+v, and nothing was released", got)
+	if a.commands += uint64(commands); got.served != commands {
+		a.t.Fatalf("got %+v", got)
 	}
+}
 
-	// The only snapshot is one that the log no longer continues, and no other is due.
+func (a *absence) snapshot() {
+	a.leader.replica().takeSnapshot()
+	a.run(tickInterval, tickInterval)
+	a.leader.snapshotting = true
+}
+
+// end requires that the follower catches up, with so many snapshots.
+func (a *absence) end(snapshots uint64) {
+	a.t.Helper()
+	for _, n := range a.nodes {
+		n.queue = nil
+	}
+	a.run(40*time.Second, tickInterval)
+	applied := a.away.groupByName[shard].stateMachine.(*tally).commands
+	if installed := a.away.counters[snapshotsInstalled]; applied != a.commands || installed != snapshots {
+		a.t.Errorf("the node that was away has %d of %d commands, and needed %d snapshots", applied, a.commands, installed)
+	}
+}
+
+// onDisk returns how many entries the leader's Log has up to its snapshot.
+func (a *absence) onDisk() int {
+	return a.leader.logs[shard].countBelow(a.leader.replica().state.Snapshot.Index + 1)
+}
+
+func TestEntriesInMemoryAreBoundedAndAreReadBackForAFollower(t *testing.T) {
+	a := newAbsence(t)
+	if a.log(400); len(a.leader.replica().log.released) == 0 { // six times the limit
+		t.Fatal("nothing was released")
+	}
+	a.end(0)
+}
+
+func TestTheLastSnapshotServesAFollowerAlthoughLaterEntriesAreReleased(t *testing.T) {
+	a := newAbsence(t)
+	a.log(20)
+	if a.snapshot(); a.onDisk() > 0 {
+		t.Error("over two units are kept for a follower that is away")
+	}
+	a.log(400)
+	a.end(1)
+}
+
+func TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot(t *testing.T) {
+	for name, c := range map[string]struct {
+		commands, snapshotBytes int
+		away                    time.Duration
+		snapshots               uint64
+	}{
+		"little, beside a small snapshot": {2, 0, 0, 0},
+		"much, beside a large one":        {100, 301 * (commandBytes + 2*entryOverheadBytes), time.Minute, 0},
+		"more than a snapshot":            {100, 299 * commandBytes, 0, 1},
+		"for too long":                    {2, 0, snapshotAgeMax + time.Second, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a := newAbsence(t)
+			a.leader.env.Snapshots = paddedSnapshots{testSnapshots{a.leader}, c.snapshotBytes}
+			for range 3 {
+				a.log(c.commands)
+				if a.snapshot(); a.leader.replica().log.bytes > unitBytes/tailDivisor {
+					t.Errorf("%d bytes stay in memory behind a snapshot", a.leader.replica().log.bytes)
+				}
+			}
+			if a.run(c.away, stallMax); (a.onDisk() == 0) != (c.snapshots > 0) {
+				t.Errorf("%d entries are kept", a.onDisk())
+			}
+			if a.end(c.snapshots); a.onDisk() > 0 {
+				t.Errorf("%d entries are kept for nobody", a.onDisk())
+			}
+		})
+	}
+}
+
+func TestAFollowerGetsANewSnapshotIfEntriesCannotBeReadBack(t *testing.T) {
+	a := newAbsence(t)
+	a.log(400)
+	a.leader.logs[shard].Apply(&Record{Compact: 50})
+	a.leader.snapshotting, a.leader.replica().snapshots.loggedBytes = false, 0
+	a.end(1)
+}
+
+func TestReplicasThatAllLoseEntriesSaySoAndSaveThemselves(t *testing.T) {
+	a := newAbsence(t)
+	a.end(0)
+	a.log(400)
+	for _, n := range a.nodes {
+		n.EntriesLost(shard, 50)
+	}
+	if a.run(2*damageNews, tickInterval); a.leader.Status().FullyReplicated {
+		t.Error("the status hides the loss")
+	}
+	for _, n := range a.nodes {
+		n.snapshotting, n.replica().snapshots.loggedBytes = false, 0
+	}
+	a.run(2*damageNews, tickInterval)
+	for i, n := range a.nodes {
+		if n.counters[damagedReplicas] > 0 || n.replica().state.Snapshot.Index < 400 || !n.Status().FullyReplicated {
+			t.Errorf("node %d has not replaced its entries with a snapshot", i+1)
+		}
+	}
+}
+
+func TestNoReplicaIsGivenUpWhenAllSnapshotsAreSpoiltAtOnce(t *testing.T) {
+	c := newTestCluster(t, 1)
 	for _, n := range c.nodes {
-		n.snapshotting, n.queue, n.groupByName[shard].replica.snapshots.loggedBytes = false, nil, 0
+		n.SnapshotSoon(shard)
 	}
-	c.run(5*time.Second, tickInterval)
-	applied := away.groupByName[shard].stateMachine.(*tally).commands
-	if installed := away.counters[snapshotsInstalled]; applied != commands || installed != 1 {
-		t.Errorf("the node that was away has %d commands, from %d snapshots", applied, installed)
+	c.run(time.Second, tickInterval)
+	for _, n := range c.nodes {
+		n.SnapshotDamaged(shard, n.replica().handed.Index)
 	}
+	c.run(2*damageNews, tickInterval)
+	for i, n := range c.nodes {
+		if n.counters[damagedReplicas] > 0 || !n.replica().damaged {
+			t.Fatalf("node %d has let go of the last copy, or noticed nothing", i+1)
+		}
+	}
+	c.nodes[0].Submit(shard, Command, nil, func([]byte, error) {})
+	if c.run(time.Second, tickInterval); !c.nodes[0].Status().FullyReplicated {
+		t.Error("the snapshots were not replaced after the next entry")
+	}
+}
+
+func TestAnIdleReplicaWithASpoiltSnapshotIsRebuilt(t *testing.T) {
+	c := newTestCluster(t, 1)
+	_, follower := c.roles()
+	follower.SnapshotSoon(shard)
+	c.run(time.Second, tickInterval)
+	follower.SnapshotDamaged(shard, follower.replica().handed.Index)
+	if c.run(5*damageNews, tickInterval); follower.counters[damagedReplicas] != 1 || !follower.Status().FullyReplicated {
+		t.Errorf("%d replicas were given up", follower.counters[damagedReplicas])
+	}
+}
+
+// paddedSnapshots makes each snapshot seem to be of one size.
+type paddedSnapshots struct {
+	testSnapshots
+	bytes int
+}
+
+func (s paddedSnapshots) Save(group fsm.Group, index uint64, pieces iter.Seq[[]byte], done func(int)) {
+	s.testSnapshots.Save(group, index, pieces, func(int) { done(s.bytes) })
 }

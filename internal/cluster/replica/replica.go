@@ -73,8 +73,9 @@ type replica struct {
 	snapshots snapshotSchedule
 	checks    checks
 	// damaged is set if its files failed a check although it still runs from memory.
-	damaged bool
-	retired bool
+	damaged   bool
+	damagedAt time.Duration
+	retired   bool
 	// caughtUp is set once it has been level with its leader. See Host.catchUp.
 	caughtUp bool
 }
@@ -87,7 +88,7 @@ func (h *Host) newReplica(g *group, saved state) *replica {
 		g.stateMachine = h.env.NewStateMachine(g.name)
 	}
 	r := &replica{host: h, group: g, state: saved, handed: saved.Snapshot, worker: &worker{stateMachine: g.stateMachine}}
-	r.log.base, r.synced.committed = saved.Snapshot.position, saved.Commit
+	r.log, r.synced.committed = logAfter(saved.Snapshot.position), saved.Commit
 	h.Observe(saved.Snapshot.Causal)
 	r.rescheduleSnapshot(0)
 	r.checks.loggedAt = h.awake - h.jitter(h.config.CompareEvery*3/4) // so that groups take turns
@@ -137,6 +138,9 @@ func (h *Host) reopen(g *group, saved *Saved, boot *Boot) error {
 	if boot.Old {
 		r.giveUp(oldByRestartMarker, "the disk is older than this machine remembers")
 		return nil
+	}
+	if len(entries) < len(saved.Entries) { // They were kept for a follower.
+		r.save(Record{Compact: found.Snapshot.Index})
 	}
 	r.prepareLoad(lastAtMs)
 	if slices.Contains(boot.Cleared, found.ID) {
@@ -209,11 +213,12 @@ func (r *replica) tick() {
 	case r.watchParent():
 	case trust != Empty && r.group.members.Index >= r.handed.Members.Index && !r.group.members.has(r.state.ID):
 		r.leave()
-	case r.damaged && r.host.whole(r.group):
+	case r.needsRebuild():
 		r.giveUp(damagedReplicas, "its files are damaged")
 	case trust == Recovering:
 		r.ask()
 	case r.lead != nil:
+		r.readBack()
 		r.tickLeader()
 	default:
 		if trust == BelowFloor {
@@ -223,8 +228,8 @@ func (r *replica) tick() {
 	}
 }
 
-// giveUp ends a replica that has state, for good. Its files stay until a
-// snapshot replaces them or dropLeftover deletes them.
+// giveUp ends a replica that has state, for good. Its snapshots and history stay until
+// others replace them or dropLeftover deletes them. Its entries go, since nothing can use them without its state.
 func (r *replica) giveUp(why counter, reason string) {
 	r.host.counters[why]++
 	r.retire(reason)
@@ -232,7 +237,7 @@ func (r *replica) giveUp(why counter, reason string) {
 	if r.group.shelved.From == r.state.ID {
 		r.group.shelved = knowledge{}
 	}
-	r.host.write(Record{Group: r.group.name, State: tombstone(r.group.members)})
+	r.host.write(Record{Group: r.group.name, State: tombstone(r.group.members), Clear: true})
 	r.host.publishCleared()
 }
 

@@ -61,6 +61,8 @@ type leadership struct {
 	repeatAt map[roster.NodeID]time.Duration
 	// deferred has the appends that wait for each follower's lowest lane, in order.
 	deferred map[ID][]*raftpb.Message
+	// windows has the released entries that have been read back for followers.
+	windows []*window
 }
 
 func (r *replica) startLeading() {

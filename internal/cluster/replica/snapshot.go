@@ -42,6 +42,8 @@ type snapshotSchedule struct {
 	wanted, saving        bool
 	// through is an entry that a snapshot should hold soon. One that is under way may not.
 	through uint64
+	// lastBytes is what the last one held.
+	lastBytes int
 }
 
 func (r *replica) rescheduleSnapshot(lastBytes int) {
@@ -49,7 +51,7 @@ func (r *replica) rescheduleSnapshot(lastBytes int) {
 	least := r.host.config.SnapshotAfterBytes
 	due := max(least, lastBytes)
 	due -= r.host.random.IntN(due/4 + 1)
-	r.snapshots.dueBytes, r.snapshots.takenAt = due, r.host.awake
+	r.snapshots.dueBytes, r.snapshots.lastBytes, r.snapshots.takenAt = due, lastBytes, r.host.awake
 	r.snapshots.quietDueBytes = min(due, max(least*3/4, due/quietDivisor))
 }
 
@@ -140,9 +142,8 @@ func (r *replica) compact(point checkpoint) {
 	h := r.host
 	h.counters[snapshotsTaken]++
 	r.state.Snapshot, r.snapshots.wanted, r.damaged = point, point.Index < r.snapshots.through, false
-	r.save(Record{Compact: point.Index})
+	r.shortenLog()
 	r.pruneAfterSync()
-	r.shortenLog(point.Index)
 }
 
 // pruneAfterSync deletes older snapshots once neither a restart nor a restore
@@ -212,7 +213,7 @@ func checkpointOf(snapshot *raftpb.Snapshot) (point checkpoint) {
 // ignores one that does not list its recipient, so it must have the newest members. The log must also continue it.
 func (r *replica) offerSnapshot() (*raftpb.Snapshot, error) {
 	h := r.host
-	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index && !r.guardsChild() || r.released()
+	stale := r.state.Snapshot.Members.Index < r.handed.Members.Index && !r.guardsChild() || r.log.start().Index > r.state.Snapshot.Index
 	r.snapshots.wanted = r.snapshots.wanted || stale
 	if stale || r.unsaved() || h.sending >= sendingMax || r.lead == nil || h.awake < r.lead.sendAfter {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
@@ -227,7 +228,7 @@ func (r *replica) sendSnapshot(m *raftpb.Message) {
 	h.env.Snapshots.Send(out.To.Node(), out.Group, out.Point.Index, codec.Encode(&out), func(err error) {
 		h.sending--
 		if errors.Is(err, fsm.ErrDamaged) && out.Point.Index == r.state.Snapshot.Index {
-			r.damaged, r.snapshots.wanted = true, true
+			r.markDamaged()
 		}
 		if lead == nil || r.lead != lead {
 			return
@@ -281,7 +282,7 @@ func (r *replica) install(snapshot *raftpb.Snapshot) {
 		r.recovery.durable = true // Its id is new, so no disk can hold an older state of it.
 		h.publishCleared()
 	}
-	r.state.Snapshot, r.handed, r.log = point, point, memoryLog{base: point.position}
+	r.state.Snapshot, r.handed, r.log = point, point, logAfter(point.position)
 	r.snapshots.loggedBytes = 0
 	h.Observe(point.Causal)
 	r.setMembers(point.Members)

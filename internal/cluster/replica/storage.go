@@ -1,9 +1,11 @@
 package replica
 
 import (
+	"cmp"
 	"io"
 	"log"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -25,12 +27,40 @@ func entriesBytes(entries []*raftpb.Entry) (bytes int) {
 	return bytes
 }
 
-// memoryLog is a replica's entries since about its last snapshot or release. The Log on
-// disk is read only when the node starts.
+// memoryLog is what a replica knows of its log without the disk: the entries that
+// are in memory, and the terms and sizes of the released ones before them.
 type memoryLog struct {
-	base    position // of the entry before the first
-	entries []*raftpb.Entry
-	bytes   int
+	// stored is the entry after which the Log has them all. It may lie before or after base.
+	stored position
+	// released has the entries after stored and up to base, in order.
+	released []stretch
+	base     position // of the entry before the first
+	entries  []*raftpb.Entry
+	bytes    int // of the entries
+	// keptSince is when stored last was the snapshot's entry.
+	keptSince time.Duration
+}
+
+// stretch is a run of released entries of one term.
+type stretch struct {
+	last  position
+	bytes int
+}
+
+func logAfter(snapshot position) memoryLog { return memoryLog{stored: snapshot, base: snapshot} }
+
+// start returns the entry after which all can be had, from memory or from the Log.
+func (l *memoryLog) start() position {
+	if l.stored.Index < l.base.Index {
+		return l.stored
+	}
+	return l.base
+}
+
+// releasedFrom returns the stretches that have an entry or later ones.
+func (l *memoryLog) releasedFrom(index uint64) []stretch {
+	i, _ := slices.BinarySearchFunc(l.released, index, func(s stretch, index uint64) int { return cmp.Compare(s.last.Index, index) })
+	return l.released[i:]
 }
 
 func (l *memoryLog) last() position {
@@ -40,16 +70,18 @@ func (l *memoryLog) last() position {
 	return l.base
 }
 
-// after returns the entries past an index, which must lie in the log or be its base.
+// after returns the entries past an index, which must be in memory or be the base.
 func (l *memoryLog) after(index uint64) []*raftpb.Entry { return l.entries[index-l.base.Index:] }
 
 // term returns zero for an index that the log does not hold.
 func (l *memoryLog) term(index uint64) uint64 {
 	switch {
-	case index < l.base.Index || index > l.last().Index:
+	case index < l.start().Index || index > l.last().Index:
 		return 0
-	case index == l.base.Index:
-		return l.base.Term
+	case index == l.start().Index:
+		return l.start().Term
+	case index <= l.base.Index:
+		return l.releasedFrom(index)[0].last.Term
 	}
 	return l.after(index - 1)[0].GetTerm()
 }
@@ -66,9 +98,28 @@ func (l *memoryLog) append(entries []*raftpb.Entry) {
 	l.entries, l.bytes = append(l.entries, entries...), l.bytes+entriesBytes(entries)
 }
 
-// compact discards the entries up to and including index.
-func (l *memoryLog) compact(index uint64) {
-	*l = memoryLog{base: position{l.term(index), index}, entries: slices.Clone(l.after(index)), bytes: entriesBytes(l.after(index))}
+// release takes the entries up to and including index out of memory. Their sizes are kept to within about stretchBytes.
+func (l *memoryLog) release(index uint64, stretchBytes int) {
+	for _, entry := range l.entries[:index-l.base.Index] {
+		if l.bytes -= entryBytes(entry); entry.GetIndex() <= l.stored.Index {
+			continue
+		}
+		if n := len(l.released); n == 0 || l.released[n-1].last.Term != entry.GetTerm() || l.released[n-1].bytes >= stretchBytes {
+			l.released = append(l.released, stretch{})
+		}
+		last := &l.released[len(l.released)-1]
+		last.last, last.bytes = positionOf(entry), last.bytes+entryBytes(entry)
+	}
+	if index > l.base.Index {
+		l.base, l.entries = positionOf(l.after(index - 1)[0]), slices.Clone(l.after(index))
+	}
+}
+
+// unstore notes that the Log no longer has the entries up to and including index.
+func (l *memoryLog) unstore(index uint64) {
+	if index > l.stored.Index {
+		l.stored, l.released = position{l.term(index), index}, l.releasedFrom(index+1)
+	}
 }
 
 // storage shows a replica to Raft as a raft.Storage.
@@ -79,13 +130,13 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	return hard, s.handed.Members.confState(), nil
 }
 
-func (s storage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil }
+func (s storage) FirstIndex() (uint64, error) { return s.log.start().Index + 1, nil }
 
 func (s storage) LastIndex() (uint64, error) { return s.log.last().Index, nil }
 
 func (s storage) Term(index uint64) (uint64, error) {
 	switch {
-	case index < s.log.base.Index:
+	case index < s.log.start().Index:
 		return 0, raft.ErrCompacted
 	case index > s.log.last().Index:
 		return 0, raft.ErrUnavailable
@@ -93,11 +144,19 @@ func (s storage) Term(index uint64) (uint64, error) {
 	return s.log.term(index), nil
 }
 
+// Entries returns none while released ones have yet to be read back. Raft then
+// sends its follower an empty append, and asks again at the next answer.
 func (s storage) Entries(lo, hi, bytesMax uint64) ([]*raftpb.Entry, error) {
-	if lo <= s.log.base.Index {
+	var entries []*raftpb.Entry
+	switch {
+	case lo <= s.log.start().Index:
 		return nil, raft.ErrCompacted
+	case lo <= s.log.base.Index:
+		entries = s.readBackFrom(lo)
+	default:
+		entries = s.log.after(lo - 1)
 	}
-	entries := s.log.after(lo - 1)[:hi-lo]
+	entries = entries[:min(hi-lo, uint64(len(entries)))]
 	var bytes uint64
 	for i, entry := range entries {
 		bytes += uint64(entryBytes(entry))

@@ -2,13 +2,13 @@
 //
 // The log is a run of checksummed frames in recycled segment files. One frame
 // holds the records of many groups and costs two syncs, its own and the watermark's. It is read
-// only at start, since the entries that a replica needs are in memory too. The package starts
-// no goroutine and reads no clock, so a simulator can run it and crash it.
+// whole at a start. Live entries stay in memory until the Host releases them, and are then read
+// back from their files; see Excerpt. The package starts no goroutine
+// and reads no clock, so a simulator can run it and crash it.
 //
 // # Format
 //
-// Segments hold 16 MiB. The log takes up to three times its live entries of the last minutes, plus about seven segments. While
-// a group has entries that are no longer in memory, it also keeps all that was written since the first of them.
+// Segments hold 16 MiB. The log takes up to three times its live entries of the last minutes, plus about seven segments.
 //
 // A frame is one write and one sync, and holds the records of any number of groups. Frames start at
 // multiples of 32 bytes.

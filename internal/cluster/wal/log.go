@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,7 +37,7 @@ type Options struct {
 type Log struct {
 	segments
 	groups  []*group // by id
-	copying *group   // the one whose live entries are being copied forward
+	copying *group   // the last whose live entries were being copied forward
 	buffer  []byte
 }
 
@@ -80,26 +82,35 @@ func Open(files vfs.FS, dir string, options Options) (*Log, map[fsm.Group]*repli
 	saved := map[fsm.Group]*replica.Saved{}
 	for _, g := range l.groups {
 		g.copy = nil // one that a crash cut short
-		saved[g.id] = &replica.Saved{State: g.State, Entries: slices.Clone(g.Entries)}
+		// No release is stored, so this has them all.
+		saved[g.id] = &replica.Saved{State: g.held.State, Entries: l.find(g, g.first, math.MaxInt).held}
 	}
 	return l, saved, nil
 }
 
-func (l *Log) replay(segment uint64, payload []byte) error {
+func (l *Log) replay(segment uint64, offset int, payload []byte) error {
 	c := codec.Decoder(payload)
 	for len(c.Buffer()) > 0 {
-		it := item{record: new(replica.Record)}
+		it, start := item{record: new(replica.Record)}, len(payload)-len(c.Buffer())
 		it.Code(&c)
 		if c.Err() != nil {
 			return c.Err() // the frame passed its checksum, so this is not damage
 		}
-		l.group(it.record.Group).apply(it, segment)
+		l.group(it.record.Group).apply(it, placeFor(segment, offset+start, payload[start:len(payload)-len(c.Buffer())]))
 	}
 	return nil
 }
 
+func placeFor(segment uint64, offset int, encoded []byte) place {
+	return place{segment: segment, offset: uint32(offset), length: uint32(len(encoded)), checksum: crc32.Checksum(encoded, castagnoli)}
+}
+
+func (l *Log) search(id fsm.Group) (int, bool) {
+	return slices.BinarySearchFunc(l.groups, id, func(g *group, id fsm.Group) int { return cmp.Compare(g.id, id) })
+}
+
 func (l *Log) group(id fsm.Group) *group {
-	i, found := slices.BinarySearchFunc(l.groups, id, func(g *group, id fsm.Group) int { return cmp.Compare(g.id, id) })
+	i, found := l.search(id)
 	if !found {
 		l.groups = slices.Insert(l.groups, i, &group{id: id})
 	}
@@ -113,30 +124,43 @@ func (l *Log) Write(records []replica.Record) error {
 			return err
 		}
 	}
-	c := codec.Encoder(append(l.buffer[:0], make([]byte, headerBytes)...))
-	add := func(it item) {
-		it.Code(&c)
-		l.group(it.record.Group).apply(it, l.current())
+	c := l.beginFrame()
+	// The piece comes first, since it could not read what these records both add and release.
+	if it, due := l.nextCopy(records); due {
+		l.add(&c, it)
 	}
 	for i := range records {
-		add(item{roleChange, &records[i]})
-	}
-	if it, needed := l.nextCopy(len(c.Buffer())); needed {
-		add(it)
-	}
-	if len(c.Buffer()) > frameBytesMax {
-		return fmt.Errorf("a frame of %d bytes is over the limit of %d", len(c.Buffer()), frameBytesMax)
+		l.add(&c, item{roleChange, &records[i]}).dropSpoiltCopy(&records[i])
 	}
 	_, oldest := l.oldestNeeded()
-	buffer, err := l.append(c.Buffer(), oldest)
+	if err := l.endFrame(&c, oldest); err != nil {
+		return err
+	}
+	return l.trim()
+}
+
+func (l *Log) beginFrame() codec.Coder {
+	return codec.Encoder(append(l.buffer[:0], make([]byte, headerBytes)...))
+}
+
+// add puts an item into the frame that will be written next, and returns its group.
+func (l *Log) add(frame *codec.Coder, it item) *group {
+	g, start := l.group(it.record.Group), len(frame.Buffer())
+	it.Code(frame)
+	g.apply(it, placeFor(l.current(), l.offset+start, frame.Buffer()[start:]))
+	return g
+}
+
+func (l *Log) endFrame(frame *codec.Coder, oldest uint64) error {
+	if len(frame.Buffer()) > frameBytesMax {
+		return fmt.Errorf("a frame of %d bytes is over the limit of %d", len(frame.Buffer()), frameBytesMax)
+	}
+	buffer, err := l.append(frame.Buffer(), oldest)
 	l.buffer = nil
 	if cap(buffer) <= keptBytesMax {
 		l.buffer = buffer
 	}
-	if err != nil {
-		return err
-	}
-	return l.trim()
+	return err
 }
 
 // Position returns the last frame's. Its Counter is the store's write counter.

@@ -5,17 +5,16 @@ import (
 	"io/fs"
 
 	"github.com/lanternhold/lanternhold/internal/cluster/disk"
-	"github.com/lanternhold/lanternhold/internal/cluster/replica"
-	"github.com/lanternhold/lanternhold/internal/core/codec"
+	"github.com/lanternhold/lanternhold/internal/core/fsm"
 )
 
-// The log is read only at a start, so a file that is cut short or removed meanwhile would go unnoticed
-// until it is needed. All that is live in it is in memory too, from which it can be written again.
+// Most of the log is read only at a start, so a file that is cut short or removed meanwhile would go unnoticed
+// until it is needed. What is live can be written again, from memory and from the parts that are sound.
 
-// Check reports a file that has been cut short or removed since the log was opened.
+// Check reports a file that has been cut short or removed since the log was opened, or that Read found damaged.
 func (l *Log) Check() error {
-	if l.cut {
-		return disk.Damaged("a file in %s was cut short", l.dir)
+	if l.damage != nil {
+		return l.damage
 	}
 	for _, name := range l.names {
 		if err := l.checkSize(l.path(name), l.sizes[name]); err != nil {
@@ -36,34 +35,67 @@ func (l *Log) checkSize(path string, least int) error {
 // noticeCut comes before each write, which would make the file as long as it was.
 func (s *segments) noticeCut() error {
 	info, err := s.file.Stat()
-	s.cut = s.cut || err == nil && info.Size() < int64(min(s.offset, s.prepared))
+	if err == nil && info.Size() < int64(min(s.offset, s.prepared)) {
+		s.damage = disk.Damaged("%s was cut short", s.path(s.current()))
+	}
 	return err
 }
 
-// Rewrite replaces all files by one that holds what is live. A crash meanwhile leaves the log damaged, as it was.
-func (l *Log) Rewrite() error {
-	old := l.names
+// Rewrite replaces all files by new ones that hold what is live. A crash meanwhile leaves the log no worse than it was.
+//
+// A released entry that cannot be read is lost, and with it the group's earlier ones. Rewrite returns the last such
+// entry of each group. Until a snapshot covers that, the group's replica will not outlast a restart.
+func (l *Log) Rewrite() (lostThrough map[fsm.Group]uint64, _ error) {
+	spares, old, oldest := l.names[:l.spares()], l.names[l.spares():], l.oldest
 	if l.offset == 0 { // The new segment takes this one's name.
 		old = old[:len(old)-1]
 	}
-	l.names, l.copying, l.cut = nil, nil, false
-	if err := errors.Join(disk.MakeDir(l.files, l.dir), l.resetWatermark(), l.rotate()); err != nil {
-		return err
+	l.names, lostThrough = nil, map[fsm.Group]uint64{}
+	if err := errors.Join(disk.MakeDir(l.files, l.dir), l.remove(spares), l.resetWatermark(), l.rotate()); err != nil {
+		return nil, err
 	}
-	c := codec.Encoder(make([]byte, headerBytes))
+	c := l.beginFrame()
 	for _, g := range l.groups {
-		it := item{roleCopyFinal, &replica.Record{Group: g.id, State: g.State, Clear: true, Entries: g.Entries}}
-		it.Code(&c)
-		g.apply(it, l.current())
+		g.copy = nil
+		for final := false; !final; {
+			it, err := l.nextPiece(g, l.segmentBytes)
+			if errors.Is(err, disk.ErrDamaged) {
+				lostThrough[g.id] = g.loseUncopiedPlace()
+				continue
+			}
+			if err == nil && len(c.Buffer()) >= l.segmentBytes {
+				if err = l.endFrame(&c, oldest); err == nil {
+					err, c = l.rotate(), l.beginFrame()
+				}
+			}
+			if err != nil {
+				return nil, err
+			}
+			l.add(&c, it)
+			final = it.role == roleCopyFinal
+		}
 	}
-	if _, err := l.append(c.Buffer(), l.current()); err != nil {
-		return err
+	if err := l.endFrame(&c, l.names[0]); err != nil {
+		return nil, err
 	}
-	for _, name := range old {
-		delete(l.sizes, name)
-		if err := l.files.Remove(l.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	l.damage = nil
+	return lostThrough, l.remove(old)
+}
+
+// loseUncopiedPlace gives up the released entries through the place at which a copy has stopped, and returns the last.
+func (g *group) loseUncopiedPlace() uint64 {
+	through := min(g.released(), g.lastIn(g.placeOf(g.uncopied())))
+	g.forgetThrough(through)
+	g.copy = nil
+	return through
+}
+
+func (s *segments) remove(names []uint64) error {
+	for _, name := range names {
+		delete(s.sizes, name)
+		if err := s.files.Remove(s.path(name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}
-	return disk.SyncDir(l.files, l.dir)
+	return disk.SyncDir(s.files, s.dir)
 }

@@ -45,19 +45,24 @@ type segments struct {
 
 	watermark vfs.File
 
-	sizes map[uint64]int // how far each segment has frames
-	cut   bool           // a write has gone on past a part that was cut off
+	sizes  map[uint64]int // how far each segment has frames
+	damage error          // what a write or a read has met, and the sizes may not show
 }
 
-func (s *segments) path(name uint64) string {
-	return s.files.PathJoin(s.dir, fmt.Sprintf("%016x%s", name, segmentSuffix))
+// visitor is given a frame's payload, which begins at an offset in a segment.
+type visitor func(segment uint64, offset int, payload []byte) error
+
+func (s *segments) path(name uint64) string { return segmentPath(s.files, s.dir, name) }
+
+func segmentPath(files vfs.FS, dir string, name uint64) string {
+	return files.PathJoin(dir, fmt.Sprintf("%016x%s", name, segmentSuffix))
 }
 
 func (s *segments) current() uint64 { return s.names[len(s.names)-1] }
 
 // open visits the payload of every frame that is not in a spare segment, oldest first, and gets ready to
 // append. A payload is valid only during its visit.
-func (s *segments) open(visit func(segment uint64, payload []byte) error) error {
+func (s *segments) open(visit visitor) error {
 	listed, err := s.files.List(s.dir)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -124,7 +129,7 @@ func (s *segments) withoutSpares() (needed []uint64, data []byte) {
 }
 
 // read visits one segment's frames and returns the bytes of the last. The reading began at frame first.
-func (s *segments) read(name, first uint64, data []byte, visit func(uint64, []byte) error) (tail []byte, err error) {
+func (s *segments) read(name, first uint64, data []byte, visit visitor) (tail []byte, err error) {
 	if name != s.last.Counter+1 {
 		return nil, disk.Damaged("the log breaks off after frame %d", s.last.Counter)
 	}
@@ -147,7 +152,7 @@ func (s *segments) read(name, first uint64, data []byte, visit func(uint64, []by
 		case next > first && f.previous != s.last.Checksum:
 			return nil, disk.Damaged("frame %d belongs to another copy of this log", next)
 		}
-		if err := visit(name, f.payload); err != nil {
+		if err := visit(name, s.offset+headerBytes, f.payload); err != nil {
 			return nil, err
 		}
 		tail = data[s.offset:][:f.size()]

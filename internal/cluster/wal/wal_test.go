@@ -290,7 +290,8 @@ func TestDamageUnderARunningLogIsMendedFromMemory(t *testing.T) {
 		if err := log.Check(); !errors.Is(err, disk.ErrDamaged) {
 			t.Errorf("%s gave %v", name, err)
 		}
-		must(t, log.Rewrite())
+		_, err = log.Rewrite()
+		must(t, err)
 		fill(t, log, m, 3, 60)
 		must(t, errors.Join(log.Check(), log.Close()))
 		opened, saved, err := Open(vfs.Default, dir, Options{Store: small.Store, ReadOnly: true})
