@@ -89,11 +89,13 @@ func TestEntriesInMemoryAreBoundedAndAreReadBackForAFollower(t *testing.T) {
 
 func TestTheLastSnapshotServesAFollowerAlthoughLaterEntriesAreReleased(t *testing.T) {
 	a := newAbsence(t)
-	a.log(20)
+	a.log(150) // more than waits for it in the lowest lane
 	if a.snapshot(); a.onDisk() > 0 {
 		t.Error("over two units are kept for a follower that is away")
 	}
-	a.log(400)
+	if a.log(150); len(a.leader.replica().log.released) == 0 {
+		t.Error("nothing was released")
+	}
 	a.end(1)
 }
 
@@ -120,6 +122,7 @@ func TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot(t *testing.T) {
 			if a.run(c.away, stallMax); (a.onDisk() == 0) != (c.snapshots > 0) {
 				t.Errorf("%d entries are kept", a.onDisk())
 			}
+			a.leader.snapshotting = false // The follower's suspension calls for a new one.
 			if a.end(c.snapshots); a.onDisk() > 0 {
 				t.Errorf("%d entries are kept for nobody", a.onDisk())
 			}
@@ -130,7 +133,7 @@ func TestAFollowerIsKeptWhatItLacksWhileThatIsLessThanASnapshot(t *testing.T) {
 func TestAFollowerGetsANewSnapshotIfEntriesCannotBeReadBack(t *testing.T) {
 	a := newAbsence(t)
 	a.log(400)
-	a.leader.logs[shard].Apply(&Record{Compact: 50})
+	a.leader.logs[shard].Apply(&Record{Compact: 200})
 	a.leader.snapshotting, a.leader.replica().snapshots.loggedBytes = false, 0
 	a.end(1)
 }
