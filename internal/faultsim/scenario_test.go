@@ -20,7 +20,7 @@ const scenario = "scenario"
 func scriptedWorld(nodes int, seed uint64) *world {
 	return newWorld(rand.New(rand.NewPCG(seed, 1)), shape{
 		nodes: nodes, layout: fsm.Layout{TorrentShards: 6, MemberShards: 2}, snapshotAfterBytes: 32 << 10, deadAfter: 30 * time.Second,
-	}, Options{})
+	}, flagOptions())
 }
 
 // play runs a script on a cluster that has settled, once for each of a few seeds.

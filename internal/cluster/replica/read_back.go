@@ -36,6 +36,13 @@ func (r *replica) readBackFrom(index uint64) []*raftpb.Entry {
 	return nil
 }
 
+// keepReadingBack lets a follower catch up at its own pace, and not by one read in a tick.
+func (r *replica) keepReadingBack() {
+	if r.lead != nil && len(r.lead.windows) > 0 {
+		r.readBack()
+	}
+}
+
 // readBack moves a leader's windows along with its followers.
 func (r *replica) readBack() {
 	earlier := r.lead.windows
@@ -52,22 +59,21 @@ func (r *replica) readBack() {
 			w = earlier[i]
 		}
 		if acknowledged := min(progress.Match+1, next); acknowledged > w.first {
-			w.first, w.entries = acknowledged, slices.Clone(w.entries[acknowledged-w.first:])
+			w.first, w.entries = acknowledged, w.entries[acknowledged-w.first:]
 		}
 		r.lead.windows = append(r.lead.windows, w)
-		bytesMax := max(1, r.host.config.SnapshotAfterBytes/readDivisor)
-		if !w.reading && w.end() <= r.log.base.Index && entriesBytes(w.entries[next-w.first:]) < bytesMax {
-			r.extend(w, bytesMax)
+		if !w.reading && w.end() <= r.log.base.Index && entriesBytes(w.entries[next-w.first:]) < appendBytesMax {
+			r.extend(w)
 		}
 	})
 }
 
 // extend reads only after a sync: an entry may be applied, and released, before this node's own Log has it.
-func (r *replica) extend(w *window, bytesMax int) {
+func (r *replica) extend(w *window) {
 	h, from, through := r.host, w.end(), r.log.base.Index
 	w.reading = true
 	h.afterSync(func() {
-		h.env.Log.Read(r.group.name, from, bytesMax, func(entries []*raftpb.Entry, err error) {
+		h.env.Log.Read(r.group.name, from, max(1, h.config.SnapshotAfterBytes/readDivisor), func(entries []*raftpb.Entry, err error) {
 			w.reading = false
 			switch {
 			case r.retired || from <= r.log.stored.Index:
@@ -78,6 +84,7 @@ func (r *replica) extend(w *window, bytesMax int) {
 			default:
 				h.counters[logsReadBack]++
 				w.entries = append(w.entries, entries[:min(uint64(len(entries)), through+1-from)]...)
+				r.keepReadingBack()
 			}
 		})
 	})

@@ -17,7 +17,9 @@ func (r *replica) step(m *raftpb.Message) {
 	skip := r.needlessAppends(m)
 	// Step's only error here is for a reply from a replica that has been removed.
 	_ = r.node.Step(m)
-	r.drainSkipping(skip)
+	if r.drainSkipping(skip); m.GetType() == raftpb.MsgAppResp {
+		r.keepReadingBack()
+	}
 }
 
 // needless says which of Raft's messages are not sent. To Raft they are lost.
